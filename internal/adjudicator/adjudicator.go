@@ -48,6 +48,8 @@ type Counters struct {
 	Delayed, Deadlocks atomic.Uint64
 	// Waiting and Queued are gauges: of the commit requests that wait for anything, and the lock requests in line.
 	Waiting, Queued atomic.Int64
+	// BehindLocks counts those of both that wait for explicit locks, which is no sign of overload.
+	BehindLocks atomic.Int64
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.
@@ -128,6 +130,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.number, a.tenure = epoch.Number, nil
 	a.Counters.Waiting.Store(0)
 	a.Counters.Queued.Store(0)
+	a.Counters.BehindLocks.Store(0)
 	id := slices.IndexFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self })
 	if id >= 0 {
 		a.board.Clock.Observe(epoch.Start)
@@ -195,7 +198,7 @@ func (t *tenure) receive(from cluster.Process, p *transport.Packet) {
 	gateway := t.gateway(from)
 	if data := gateway.Receive(p); len(data) > 0 {
 		t.readRecords(data, func(kind record, c *wire.Codec) { t.fromGateway(gateway, kind, c) })
-		t.noteReasserted(from.Boot)
+		t.noteReasserted(from)
 	}
 }
 
@@ -247,6 +250,16 @@ func (t *tenure) fromGateway(gateway *transport.Stream, kind record, c *wire.Cod
 		var m Extension
 		if m.Fields(c); c.Err() == nil {
 			t.extendLeases(gateway, &m)
+		}
+	case renewalRecord:
+		var m Renewal
+		if m.Fields(c); c.Err() == nil {
+			t.renew(gateway, m)
+		}
+	case withdrawalRecord:
+		var m withdrawal
+		if m.Fields(c); c.Err() == nil {
+			t.stopWaiting(gateway, m.id)
 		}
 	case unlockRecord:
 		var m Unlock

@@ -21,15 +21,25 @@ func (t *tenure) decidedElsewhere(l lock.Lock) bool {
 	return table != keys.SchemaTable && table != keys.CatalogTable && !t.owners.Gathered(table)
 }
 
-// leavesToHome reports whether a rerun has come to write a gathered table, whose reservations only home knows.
-func (t *tenure) leavesToHome(writes []keys.Write) bool {
-	return !t.isHome() && slices.ContainsFunc(writes, func(w keys.Write) bool { return t.owners.Gathered(w.Key.Table()) })
+// leavesToHome reports whether a rerun has come to write or lock a gathered table, whose reservations only home knows.
+func (t *tenure) leavesToHome(writes []keys.Write, locked []lock.Lock) bool {
+	return !t.isHome() && (slices.ContainsFunc(writes, func(w keys.Write) bool { return t.owners.Gathered(w.Key.Table()) }) ||
+		slices.ContainsFunc(locked, func(l lock.Lock) bool { return t.owners.Gathered(l.Table()) }))
 }
 
 func (t *tenure) sendCopies(r *lockRequest) {
 	t.lastCopy++
 	r.number, r.awaiting, t.copied[t.lastCopy] = t.lastCopy, len(t.peers)-1, r
-	t.broadcast(copyRecord, &copyRequest{r.number, r.Client, r.kind == WaitInLine, r.Lease, r.snapshot, r.Locks})
+	t.broadcast(copyRecord, &copyRequest{r.number, r.Client, r.kind == WaitInLine && !r.announced, r.Explicit, r.Lease, r.snapshot, r.Locks})
+}
+
+// copyAgain follows a narrowing of a lock. The new copies come before the end of the old, so that no commit gets in between.
+func (t *tenure) copyAgain(r *lockRequest) {
+	if old := r.number; t.copied[old] != nil {
+		delete(t.copied, old)
+		t.sendCopies(r)
+		t.broadcast(endCopyRecord, &copyNote{number: old})
+	}
 }
 
 func (t *tenure) endCopies(r *lockRequest) {
@@ -65,8 +75,8 @@ func (t *tenure) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec
 		t.queue.Cancel(r.Client, t.env.Now(), func(other *reservation.Request) bool { return other == &r.Request })
 	default:
 		r.reply.Floor = max(r.reply.Floor, m.floor)
-		if r.awaiting--; r.awaiting == 0 {
-			t.startLease(r)
+		if r.awaiting--; r.awaiting == 0 && !r.announced {
+			t.announceGrant(r)
 		}
 	}
 }
@@ -74,6 +84,7 @@ func (t *tenure) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec
 func (t *tenure) takeCopy(home *transport.Stream, m *copyRequest) {
 	r := &lockRequest{from: home, snapshot: m.snapshot, number: m.number}
 	r.Client, r.Locks, r.Lease, r.Subject, t.copied[m.number] = m.client, m.locks, m.lease, r, r
+	r.Explicit = m.explicit
 	if t.adopt(r.Locks); m.waits {
 		t.queue.Copy(&r.Request, t.env.Now())
 	} else {

@@ -36,6 +36,9 @@ type txn struct {
 	reserved bool
 	// tried are the rows that its first attempt locked without waiting.
 	tried []lock.Lock
+	// locked are the other rows that it locked without asking, and metLock when it first had to wait for an explicit lock, or 0.
+	locked  []lock.Lock
+	metLock time.Duration
 	// relies are the definitions that it used. The first expanded of them have been made items.
 	relies   []keys.Definition
 	expanded int
@@ -109,7 +112,7 @@ func (t *tenure) admitWith(gateway *transport.Stream, r *Request, writes []keys.
 	*x = txn{
 		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
-		start: r.Start, patience: r.Patience, reserved: r.Reserved, tried: r.Tried,
+		start: r.Start, patience: r.Patience, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: t.floorOf(r),
 		writes: slices.Grow(x.writes[:0], len(r.Accesses)), amendments: x.amendments[:0],
 	}
@@ -180,9 +183,11 @@ func (t *tenure) sweepWaiting(now time.Duration) {
 	t.waiting = slices.DeleteFunc(t.waiting, func(x *txn) bool {
 		switch {
 		case x.state == ended:
-		case now > x.deadline, x.delayed != nil && x.delayed.WaitsInVain(now):
+		case x.metLock != 0 && now > x.metLock+longestLockWait:
+			t.refuse(x, Locked)
+		case x.metLock == 0 && now > x.deadline:
 			t.refuse(x, Busy)
-		case x.delayed != nil && x.onlyGatewayRetries() && t.queue.WaitsBehindARival(x.delayed, now):
+		case x.metLock == 0 && x.delayed != nil && x.onlyGatewayRetries() && t.queue.WaitsBehindARival(x.delayed, now):
 			// It is bound to conflict. If the line for its retry is too long, it must learn that while it is still at the door.
 			t.refuse(x, Conflict)
 		case x.resumeAt != 0 && now >= x.resumeAt:
@@ -218,6 +223,9 @@ func (t *tenure) advance(x *txn) {
 	if t.stillWaits(x) {
 		return
 	}
+	if len(x.tried) > 0 && t.awaitsLocks(x) {
+		return
+	}
 	for x.fetching == 0 {
 		t.expand(x)
 		if !t.check(x) {
@@ -232,7 +240,7 @@ func (t *tenure) advance(x *txn) {
 			return
 		}
 		// What a rerun will write is not known yet, so it looks for reservations itself.
-		if x.attempt != aborted && t.yields(x, x.writes) {
+		if x.attempt != aborted && t.yields(x, x.writes, x.locked) {
 			return
 		}
 		if !t.acquire(x) {

@@ -23,7 +23,7 @@ func init() {
 }
 
 const (
-	// ReassertGrace is how long the gateways are given, in a new epoch, to say which rows their clients have locked.
+	// ReassertGrace is how long the gateways are given, in a new epoch, to say which rows their clients have reserved.
 	ReassertGrace = maxUsualRTT + maxUsualRTT/2
 	// maxPassedOn bounds the locks in the message.
 	maxPassedOn = 4 * lock.MaxExact
@@ -46,8 +46,9 @@ type passedOn struct {
 type reserving struct{}
 
 type passedReservation struct {
-	client reservation.Client
-	locks  []lock.Lock
+	client   reservation.Client
+	explicit bool
+	locks    []lock.Lock
 }
 
 // lockHandOff is what an adjudicator keeps of reservations from one tenure to the next.
@@ -124,7 +125,7 @@ func (a *Adjudicator) passLeasesOn(next *cluster.Epoch) {
 	for i := 0; a.tenure != nil && i < len(a.tenure.leased) && locks < maxPassedOn; i++ {
 		// One that ended above the cut may have done so by a commit that is void. One that followed such a commit is asked for again.
 		if r := a.tenure.leased[i]; r.endedAt > next.Start && r.reply.Floor <= next.Start && !r.YieldsToCommits {
-			m.reservations, locks = append(m.reservations, passedReservation{r.Client, r.Locks}), locks+len(r.Locks)
+			m.reservations, locks = append(m.reservations, passedReservation{r.Client, r.Explicit, r.Locks}), locks+len(r.Locks)
 		}
 	}
 	for _, log := range next.Logs {
@@ -157,6 +158,7 @@ func (t *tenure) reservePassedOn() {
 		}
 		r := &lockRequest{kind: Reassert}
 		r.Client, r.Locks, r.Lease, r.Subject = passed.client, slices.Clone(passed.locks), passedOnLease, r
+		r.Explicit = passed.explicit
 		t.adopt(r.Locks)
 		t.queue.Seize(&r.Request, t.env.Now())
 	}
@@ -165,14 +167,16 @@ func (t *tenure) reservePassedOn() {
 
 // noteReasserted follows a gateway's first words to home, which begin with all that its clients still have. The rest of what
 // was passed on for them has been given up, and would keep writers waiting for nobody just after a pause.
-func (t *tenure) noteReasserted(gateway cluster.Boot) {
+func (t *tenure) noteReasserted(from cluster.Process) {
+	gateway := from.Boot
 	if !t.isHome() || t.reasserted[gateway] {
 		return
 	}
-	t.reasserted[gateway] = true
+	t.reasserted[gateway], t.heardFrom[from.Node] = true, true
 	for _, client := range t.queue.Clients(gateway) {
 		t.queue.Cancel(client, t.env.Now(), func(r *reservation.Request) bool { return r.Subject.(*lockRequest).from == nil })
 	}
+	t.grantIfLocksAreKnown(t.env.Now())
 	t.advanceAll()
 }
 
@@ -190,6 +194,7 @@ func (m *passedOn) Fields(c *wire.Codec) {
 	wire.Each(c, &m.reservations, func(c *wire.Codec, r *passedReservation) {
 		wire.Fixed(c, &r.client.Gateway)
 		wire.Int(c, &r.client.Ticket)
+		wire.Bool(c, &r.explicit)
 		wire.Slice(c, &r.locks)
 	})
 }

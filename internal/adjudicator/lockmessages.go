@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/adjudicator/lock"
@@ -19,10 +20,10 @@ type LockRequest struct {
 	// Age is when the client first tried, and gives its place in line.
 	Age   clock.Timestamp
 	Locks []lock.Lock
-	// ForUpdate says that the locks are on rows that the transaction reads for update. Otherwise they are on
-	// all that its last attempt touched.
-	ForUpdate bool
-	// Lease is how long the client needs from the reply to its commit. The adjudicator adds the round trips.
+	// Explicit says that the locks are on rows that the transaction reads for update, and last until they are released.
+	// Otherwise they are a reservation of all that its last attempt touched.
+	Explicit bool
+	// Lease is how long a retry needs from the reply to its commit. The adjudicator adds the round trips.
 	Lease time.Duration
 	// Slow says that the client takes longer than the contract allows for. Impatient has the request refused at once if
 	// its turn is far off. Turn is how long the client expects to take, which may be much less than the Lease.
@@ -47,7 +48,7 @@ const (
 	WaitInLine LockKind = iota
 	// TryRows is granted what nobody else has.
 	TryRows
-	// Reassert states what the client has been granted before, and gets no reply.
+	// Reassert states what the client has been granted before, and gets no reply unless that is Revoked.
 	Reassert
 )
 
@@ -65,7 +66,7 @@ type LockReply struct {
 type LockOutcome uint8
 
 const (
-	// Granted means that the lease has begun.
+	// Granted means that the locks are in force.
 	Granted LockOutcome = iota + 1
 	// Deadlock means that it would have waited for a client that waits for this one.
 	Deadlock
@@ -73,6 +74,10 @@ const (
 	NoRoom
 	// LineTooLong refuses one that is Impatient.
 	LineTooLong
+	// BehindLock is no answer yet. It says that a retry waits for a long-held lock, and not for its turn.
+	BehindLock
+	// Revoked means that the client has lost all that it had, or was waiting for, up to the request with this ID.
+	Revoked
 )
 
 // RowOutcome is what a TryRows found of one row.
@@ -85,11 +90,65 @@ const (
 	RowChanged
 )
 
-// Unlock ends some of a client's locks: those on Rows, or else the request that has the ID, or else all.
+// Unlock ends some of a client's locks. If it Narrows, it ends those on Rows and puts Weaker ones in the place of others.
+// Otherwise it ends the request that has the ID, or else all.
 type Unlock struct {
 	ID, Ticket uint64
 	Rows       []keys.Key
+	Weaker     []lock.Lock
 }
+
+// Narrows reports whether it is about single rows.
+func (u *Unlock) Narrows() bool { return len(u.Rows)+len(u.Weaker) > 0 }
+
+// Narrowing returns the function that applies an Unlock of single rows to a request's locks, and reports whether that changes them.
+func (u *Unlock) Narrowing() func([]lock.Lock) ([]lock.Lock, bool) {
+	replaced := make(map[string]*lock.Lock, len(u.Rows)+len(u.Weaker))
+	for _, key := range u.Rows {
+		replaced[string(key)] = nil
+	}
+	for i := range u.Weaker {
+		replaced[string(u.Weaker[i].Key)] = &u.Weaker[i]
+	}
+	return func(locks []lock.Lock) (left []lock.Lock, changed bool) {
+		if !slices.ContainsFunc(locks, func(l lock.Lock) bool { _, named := replaced[string(l.Key)]; return named }) {
+			return locks, false
+		}
+		for _, l := range locks {
+			if weaker, named := replaced[string(l.Key)]; !named {
+				left = append(left, l)
+			} else if weaker != nil {
+				left = append(left, *weaker)
+			}
+		}
+		return left, true
+	}
+}
+
+// Renewal asks the home adjudicator to keep the locks of a gateway's clients for LockLease more, and comes back as its promise.
+type Renewal struct {
+	// Sent is by the gateway's monotonic clock.
+	Sent time.Duration
+	// Through, in the promise, is a timestamp up to which nothing of the epoch rests on those locks having been revoked.
+	Through clock.Timestamp
+}
+
+// Renew writes a Renewal to the stream to the home adjudicator.
+func Renew(s *transport.Stream, m *Renewal) { write(s, renewalRecord, m) }
+
+// Fields implements wire.Value.
+func (m *Renewal) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Sent)
+	wire.Fixed(c, &m.Through)
+}
+
+// withdrawal asks a coordinator to refuse a request that waits for a lock.
+type withdrawal struct{ id uint64 }
+
+// Withdraw has a request that has been told Waiting refused as Locked, unless it has been decided meanwhile.
+func Withdraw(s *transport.Stream, id uint64) { write(s, withdrawalRecord, &withdrawal{id}) }
+
+func (m *withdrawal) Fields(c *wire.Codec) { wire.Int(c, &m.id) }
 
 // Lock writes a lock request to the stream to the home adjudicator.
 func Lock(s *transport.Stream, r *LockRequest) { write(s, lockRecord, r) }
@@ -114,12 +173,12 @@ func (m *Extension) Fields(c *wire.Codec) {
 
 // copyRequest has another adjudicator enforce a reservation too.
 type copyRequest struct {
-	number   uint64
-	client   reservation.Client
-	waits    bool
-	lease    time.Duration
-	snapshot clock.Timestamp
-	locks    []lock.Lock
+	number          uint64
+	client          reservation.Client
+	waits, explicit bool
+	lease           time.Duration
+	snapshot        clock.Timestamp
+	locks           []lock.Lock
 }
 
 // copyNote says of a copy that it is in force, with the floor that its adjudicator knows of, or that it is to end.
@@ -135,7 +194,7 @@ func (r *LockRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Kind)
 	wire.Fixed(c, &r.Age)
 	wire.Slice(c, &r.Locks)
-	wire.Flags(c, &r.ForUpdate, &r.Slow, &r.Impatient, &r.KeepsPlace)
+	wire.Flags(c, &r.Explicit, &r.Slow, &r.Impatient, &r.KeepsPlace)
 	wire.Int(c, &r.Lease)
 	wire.Int(c, &r.Turn)
 	wire.Fixed(c, &r.Snapshot)
@@ -158,13 +217,14 @@ func (u *Unlock) Fields(c *wire.Codec) {
 	wire.Int(c, &u.ID)
 	wire.Int(c, &u.Ticket)
 	wire.Slice(c, &u.Rows)
+	wire.Slice(c, &u.Weaker)
 }
 
 func (r *copyRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.number)
 	wire.Fixed(c, &r.client.Gateway)
 	wire.Int(c, &r.client.Ticket)
-	wire.Bool(c, &r.waits)
+	wire.Flags(c, &r.waits, &r.explicit)
 	wire.Int(c, &r.lease)
 	wire.Fixed(c, &r.snapshot)
 	wire.Slice(c, &r.locks)

@@ -20,12 +20,12 @@ import (
 const (
 	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
 	MaxLease = 6 * time.Second
-	// MaxSlowLease is the longest for a Slow one, whose rows' writers are refused instead. It has room for any transaction.
-	MaxSlowLease = 330 * time.Second
 	// longestLine is the longest wait to which an impatient request is admitted. Its statement has a third more.
 	longestLine = 5 * time.Second
-	// The locks of a gateway's clients are dropped when it has been away for abandonAfter.
-	abandonAfter = 2 * time.Second
+	// A commit that has waited for a lock for longestLockWait is sent back to be checked anew, before the history forgets its reads.
+	longestLockWait = 7300 * time.Millisecond
+	// A grant to a node that lags is put off by lagPause at a time.
+	lagPause = 500 * time.Millisecond
 )
 
 // locking is a tenure's part in lock requests.
@@ -38,20 +38,14 @@ type locking struct {
 	leased []*lockRequest
 	// announceLeasesAt is when the other sites are next to be told that there are any.
 	announceLeasesAt time.Duration
-	// reasserted has the gateways that have said which reservations their clients have.
-	reasserted map[cluster.Boot]bool
-	// reassertedBy is when all have had the time to. One whose clients have none says nothing.
-	reassertedBy time.Duration
-	// lastSeen is when each gateway was last known to run.
-	lastSeen map[*transport.Stream]time.Duration
-	trail    frontierTrail
+	// lockWaiters are the commits that have met an explicit lock.
+	lockWaiters map[requestID]*txn
+	holders
+	trail frontierTrail
 }
 
 func newLocking(now time.Duration) locking {
-	return locking{
-		copied: map[uint64]*lockRequest{}, reasserted: map[cluster.Boot]bool{}, reassertedBy: now + ReassertGrace,
-		lastSeen: map[*transport.Stream]time.Duration{},
-	}
+	return locking{copied: map[uint64]*lockRequest{}, lockWaiters: map[requestID]*txn{}, holders: newHolders(now)}
 }
 
 // lockRequest is one that is in the queue.
@@ -69,30 +63,36 @@ type lockRequest struct {
 	// number is its key in copied, or 0. awaiting counts the copies that are not yet in force.
 	number   uint64
 	awaiting int
+	// announced says that its client has been told of its grant.
+	announced bool
 }
 
 func (t *tenure) isHome() bool { return t.log == t.epoch.Home }
 
 func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
+	if m.Explicit && m.Kind != Reassert && !t.locksKnown {
+		t.heldBack = append(t.heldBack, heldBackLock{gateway, m})
+		return
+	}
 	r := &lockRequest{from: gateway, kind: m.Kind, snapshot: m.Snapshot, reply: LockReply{ID: m.ID, Ticket: m.Ticket}}
 	r.Client, r.Age = reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, m.Age
-	r.Locks, r.OutlastsLease, r.Subject = m.Locks, m.ForUpdate, r
+	r.Locks, r.Explicit, r.Subject = m.Locks, m.Explicit, r
 	r.Slow, r.Impatient, r.Turn = m.Slow, m.Impatient, m.Turn+t.farthest()
-	r.YieldsToCommits = m.KeepsPlace
-	if r.Lease = min(m.Lease, MaxLease); m.Slow {
-		r.Lease = min(m.Lease, MaxSlowLease)
+	if !m.Explicit {
+		r.Lease, r.YieldsToCommits = min(m.Lease, MaxLease), m.KeepsPlace
 	}
 	if m.Kind == TryRows {
 		t.pickRows(r, m)
 	}
 	t.adopt(r.Locks)
 	switch now := t.env.Now(); {
-	case !t.queue.HasRoom(r.Client, len(r.Locks)):
-		r.answer(NoRoom)
+	case m.Kind == Reassert && m.Explicit && !t.mayReassert(r):
+		t.revoke(gateway, r.Client, m.ID)
 	case m.Kind == Reassert:
 		t.queue.Seize(&r.Request, now)
+	case !t.queue.HasRoom(r.Client, len(r.Locks)):
+		r.answer(NoRoom)
 	case m.Kind == TryRows:
-		r.YieldsToCommits = t.queue.Overdrawn(&r.Request, now)
 		t.queue.Try(&r.Request, now)
 	case r.Impatient && t.queue.ExpectedWait(&r.Request, now) > longestLine:
 		r.answer(LineTooLong)
@@ -127,20 +127,24 @@ func (t *tenure) pickRows(r *lockRequest, m *LockRequest) {
 	}
 }
 
-// pickAgain takes from a TryRows the rows that a retry has locked while it waited.
+// pickAgain takes from a TryRows the rows that others have locked while it waited.
 func (t *tenure) pickAgain(r *lockRequest) {
-	var taken []keys.Key
+	var free []lock.Lock
 	picked := r.Locks
 	for i, outcome := range r.reply.Rows {
 		if outcome != RowGranted {
 			continue
 		}
-		if t.queue.TakenMeanwhile(r.Client, &picked[0]) {
-			r.reply.Rows[i], taken = RowTaken, append(taken, picked[0].Key)
+		if t.queue.Held(r.Client, &picked[0]) {
+			r.reply.Rows[i] = RowTaken
+		} else {
+			free = append(free, picked[0])
 		}
 		picked = picked[1:]
 	}
-	t.queue.Narrow(&r.Request, taken)
+	if len(free) < len(r.Locks) {
+		t.queue.Narrow(&r.Request, free)
+	}
 }
 
 // changedAt returns a timestamp at or above every write that a snapshot lacks of what a lock is on, or 0 if
@@ -167,14 +171,35 @@ func (r *lockRequest) answer(outcome LockOutcome) {
 
 func (t *tenure) unlock(gateway *transport.Stream, m *Unlock) {
 	client, now := reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, t.env.Now()
-	switch {
-	case len(m.Rows) > 0:
-		t.queue.Unlock(client, m.Rows)
-	case m.ID != 0:
-		t.queue.Cancel(client, now, func(r *reservation.Request) bool { return r.Subject.(*lockRequest).reply.ID == m.ID })
-	default:
-		t.queue.Release(client, now)
+	if m.Narrows() {
+		t.narrow(client, m)
+		return
 	}
+	t.heldBack = slices.DeleteFunc(t.heldBack, func(held heldBackLock) bool {
+		return held.from == gateway && held.Ticket == m.Ticket && (m.ID == 0 || held.ID == m.ID)
+	})
+	if m.ID == 0 {
+		t.queue.Release(client, now)
+	} else {
+		t.queue.Cancel(client, now, func(r *reservation.Request) bool { return r.Subject.(*lockRequest).reply.ID == m.ID })
+	}
+}
+
+// narrow gives up or weakens some of a client's explicit locks.
+func (t *tenure) narrow(client reservation.Client, m *Unlock) {
+	t.adopt(m.Weaker)
+	narrowing := m.Narrowing()
+	for _, r := range t.queue.Of(client) {
+		if !r.Explicit || r.State() != reservation.Granted {
+			continue
+		}
+		if left, changed := narrowing(r.Locks); changed {
+			if t.queue.Narrow(r, left); len(left) > 0 {
+				t.copyAgain(r.Subject.(*lockRequest))
+			}
+		}
+	}
+	t.queue.Cancel(client, t.env.Now(), func(r *reservation.Request) bool { return r.State() == reservation.Granted && len(r.Locks) == 0 })
 }
 
 func (t *tenure) extendLeases(gateway *transport.Stream, m *Extension) {
@@ -213,6 +238,8 @@ func (t *tenure) serveLock(r *lockRequest) {
 		t.grantLock(r)
 	case reservation.Deadlocked:
 		r.answer(Deadlock)
+	case reservation.Aside:
+		r.answer(BehindLock)
 	default:
 		r.endedAt = min(r.endedAt, t.last)
 		t.endCopies(r)
@@ -233,6 +260,14 @@ func (t *tenure) grantLock(r *lockRequest) {
 		write(r.from, copiedRecord, &copyNote{r.number, r.reply.Floor})
 		return
 	}
+	if r.Explicit && r.kind == WaitInLine && t.wouldHoldUpOthers(r) {
+		r.lookedAt = t.last
+		t.queue.Postpone(&r.Request, t.env.Now()+lagPause)
+		return
+	}
+	if r.Explicit && r.kind != Reassert {
+		r.reply.Floor = max(r.reply.Floor, t.revokedAt)
+	}
 	if r.Waited() {
 		r.reply.Floor = max(r.reply.Floor, t.last) // The snapshot is to be from after the wait.
 		t.blame(r.Locks[0].Table())
@@ -240,27 +275,35 @@ func (t *tenure) grantLock(r *lockRequest) {
 			t.pickAgain(r)
 		}
 	}
-	if t.lags(r.from.Peer()) {
+	if !r.Explicit && t.lags(r.from.Peer()) {
 		r.YieldsToCommits = true
 	}
-	if stopsCommits := r.Lease > 0 && !r.YieldsToCommits; stopsCommits && len(t.peers) > 1 && slices.ContainsFunc(r.Locks, t.decidedElsewhere) {
+	if !r.YieldsToCommits && len(t.peers) > 1 && slices.ContainsFunc(r.Locks, t.decidedElsewhere) {
 		t.sendCopies(r)
 	} else {
-		t.startLease(r)
+		t.announceGrant(r)
 	}
 }
 
-func (t *tenure) startLease(r *lockRequest) {
-	lease := r.Lease
-	if lease > 0 {
-		// The snapshot must become durable and reach the client's site, and the commit must come back and get its holds.
-		lease += 2*t.farthest() + 2*t.roundTrip()
-		t.Counters.Reservations.Add(1)
-		r.endedAt, t.leased = cluster.Never, append(t.leased, r)
-		t.announceLeases(t.env.Now())
+// wouldHoldUpOthers reports whether a lock is best not granted just now: its node is silent, or lags and wants rows that others are writing.
+// A lock cannot be made to yield, and a client that is seconds away would keep a busy row for that long at every turn.
+func (t *tenure) wouldHoldUpOthers(r *lockRequest) bool {
+	if t.isSilent(r.from) {
+		return true
 	}
-	r.answer(Granted)
-	t.queue.StartLease(&r.Request, t.env.Now(), lease)
+	since := max(r.lookedAt, r.snapshot, t.epoch.Start)
+	return t.lags(r.from.Peer()) && slices.ContainsFunc(r.Locks, func(l lock.Lock) bool { return t.changedAt(&l, since) != 0 })
+}
+
+// announceGrant answers a request that is in force at every adjudicator, and starts its lease if it has one.
+func (t *tenure) announceGrant(r *lockRequest) {
+	t.Counters.Reservations.Add(1)
+	r.announced, r.endedAt, t.leased = true, cluster.Never, append(t.leased, r)
+	t.announceLeases(t.env.Now())
+	if r.answer(Granted); !r.Explicit {
+		// The snapshot must become durable and reach the client's site, and the commit must come back and get its holds.
+		t.queue.StartLease(&r.Request, t.env.Now(), r.Lease+2*t.farthest()+2*t.roundTrip())
+	}
 }
 
 // farthest returns the longest round trip to a node that is in touch.
@@ -273,10 +316,10 @@ func (t *tenure) farthest() (rtt time.Duration) {
 	return min(rtt, maxUsualRTT)
 }
 
-// yields reports whether some writes would spoil another client's reservation. The transaction then waits for
+// yields reports whether another client has locked or reserved rows that a transaction writes or locks. The transaction then waits for
 // that to end, which takes a round trip to the client, so it holds nothing meanwhile.
-func (t *tenure) yields(x *txn, writes []keys.Write) bool {
-	obstacle, found := t.queue.Obstacle(x.client, writes)
+func (t *tenure) yields(x *txn, writes []keys.Write, locked []lock.Lock) bool {
+	obstacle, found := t.queue.Obstacle(x.client, writes, locked)
 	if !found {
 		return false
 	}
@@ -287,6 +330,10 @@ func (t *tenure) yields(x *txn, writes []keys.Write) bool {
 		}
 		set.Add(lock.ForWrite(w))
 	}
+	for _, l := range locked {
+		l.Key = bytes.Clone(l.Key)
+		set.Add(l)
+	}
 	if x.delayed == nil {
 		x.delayed = &reservation.Request{Client: x.client, Subject: x}
 	}
@@ -295,16 +342,28 @@ func (t *tenure) yields(x *txn, writes []keys.Write) bool {
 	t.blame(obstacle.Key.Table())
 	t.Counters.Delayed.Add(1)
 	t.queue.Block(x.delayed, set.Locks, obstacle, t.env.Now())
+	if x.metLock == 0 && x.delayed.BehindLock() {
+		x.metLock, t.lockWaiters[requestID{x.client.Gateway, x.request}] = t.env.Now(), x
+		write(x.gateway, verdictRecord, &Verdict{ID: x.request, Ruling: Waiting})
+	}
 	return true
+}
+
+// stopWaiting refuses a request that its gateway has withdrawn.
+func (t *tenure) stopWaiting(gateway *transport.Stream, id uint64) {
+	if x := t.lockWaiters[requestID{gateway.Peer().Boot, id}]; x != nil {
+		t.refuse(x, Locked)
+	}
 }
 
 // leaveQueue follows a transaction's commit, or the ruling with which it was refused.
 func (t *tenure) leaveQueue(x *txn, ruling Ruling) {
 	if x.delayed != nil {
 		t.queue.Done(x.delayed, ruling == Conflict, t.env.Now())
+		delete(t.lockWaiters, requestID{x.client.Gateway, x.request})
 	}
-	// The next in line need not wait for the gateway to say so. But what is TooOld will be submitted again.
-	if x.reserved && ruling != TooOld {
+	// The next in line need not wait for the gateway to say so. But what is TooOld or Locked may be submitted again.
+	if x.reserved && ruling != TooOld && ruling != Locked {
 		t.queue.Release(x.client, t.env.Now())
 	}
 }
@@ -323,23 +382,8 @@ func (t *tenure) sweepLocks(now time.Duration) {
 	t.forgetLeased(frontier)
 	t.announceLeases(now)
 	t.trail.extend(now, frontier)
-	view := t.board.View.Load()
-	for _, gateway := range t.gateways {
-		// A gateway that is silent will not use its leases, and each would stop a row's writers for a second.
-		if t.isHome() && (!view.Running(gateway.Peer()) || view.Peer(gateway.Peer().Node).Quiet) {
-			for _, client := range t.queue.Clients(gateway.Peer().Boot) {
-				t.queue.Lapse(client, now)
-			}
-		}
-		seen, known := t.lastSeen[gateway]
-		if !known || view.Running(gateway.Peer()) {
-			t.lastSeen[gateway] = now
-		} else if now > seen+abandonAfter && t.isHome() {
-			for _, client := range t.queue.Clients(gateway.Peer().Boot) {
-				t.queue.Release(client, now)
-			}
-			t.lastSeen[gateway] = now
-		}
-	}
-	t.Counters.Queued.Store(int64(t.queue.Count(reservation.Queued) + t.queue.Count(reservation.Resting) + t.queue.Count(reservation.Draining)))
+	t.sweepHolders(now)
+	queued := t.queue.Count(reservation.Queued) + t.queue.Count(reservation.Resting) + t.queue.Count(reservation.Draining) + t.queue.Count(reservation.Aside)
+	t.Counters.Queued.Store(int64(queued))
+	t.Counters.BehindLocks.Store(int64(queued - t.queue.Retries() + len(t.lockWaiters)))
 }

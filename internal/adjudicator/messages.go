@@ -34,6 +34,8 @@ const (
 	carriedRecord
 	preloadedRecord
 	extensionRecord
+	renewalRecord
+	withdrawalRecord
 )
 
 func write(s *transport.Stream, kind record, v wire.Value) {
@@ -67,6 +69,8 @@ type Request struct {
 	Relies []keys.Definition
 	// Tried are the rows that it locked with NOWAIT or SKIP LOCKED. It is aborted if another client has one.
 	Tried []lock.Lock
+	// Locked are the other rows that it locked without asking, and did not write. It waits while another client has one.
+	Locked []lock.Lock
 	// Program, if not nil, lets the adjudicator run the transaction again.
 	Program []byte
 }
@@ -109,21 +113,28 @@ type SpanRead struct {
 // Submit writes a request to the stream to its coordinator.
 func Submit(s *transport.Stream, r *Request) { write(s, requestRecord, r) }
 
-// ReadReplies calls one of two functions for each reply in what a gateway has received.
-func ReadReplies(data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply)) {
+// ReadReplies calls one of three functions for each reply in what a gateway has received.
+func ReadReplies(data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal)) {
 	for c := wire.Decoder(data); c.More(); {
 		var kind record
-		if wire.Int(&c, &kind); kind == verdictRecord {
+		switch wire.Int(&c, &kind); kind {
+		case verdictRecord:
 			var m Verdict
 			if m.Fields(&c); c.Err() == nil {
 				onVerdict(&m)
 			}
-			continue
-		}
-		var m LockReply
-		c.Require(kind == lockReplyRecord)
-		if m.Fields(&c); c.Err() == nil {
-			onLockReply(&m)
+		case lockReplyRecord:
+			var m LockReply
+			if m.Fields(&c); c.Err() == nil {
+				onLockReply(&m)
+			}
+		case renewalRecord:
+			var m Renewal
+			if m.Fields(&c); c.Err() == nil {
+				onRenewal(&m)
+			}
+		default:
+			c.Require(false)
 		}
 	}
 }
@@ -142,6 +153,10 @@ const (
 	Busy
 	// NeedsHome means that its rerun has tried a lock, and only the home adjudicator knows those.
 	NeedsHome
+	// Locked means that it has waited for another client's explicit lock, until it was withdrawn or about to be TooOld.
+	Locked
+	// Waiting is no ruling yet. It says that the request has met such a lock, so that its gateway must bound the wait.
+	Waiting
 )
 
 // Verdict tells a gateway that a request has not committed, and never will.
@@ -224,9 +239,10 @@ func (r *Request) Fields(c *wire.Codec) {
 		wire.Int(c, &r.Relies[i])
 	}
 	if c.Decoding() {
-		r.Tried = nil
+		r.Tried, r.Locked = nil, nil
 	}
 	wire.Slice(c, &r.Tried)
+	wire.Slice(c, &r.Locked)
 	wire.Bytes(c, &r.Program)
 }
 

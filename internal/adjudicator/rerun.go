@@ -36,7 +36,7 @@ type Source interface {
 	// Missed reports whether it has had to say that of some row.
 	Missed() bool
 	// Taken reports whether another client has a row locked, so that it could not be locked at once.
-	Taken(key keys.Key, mode lock.Mode) bool
+	Taken(l lock.Lock) bool
 	// Clock returns the time of day, which is later than any that an earlier commit has seen.
 	Clock() int64
 }
@@ -48,6 +48,8 @@ type Runner func(source Source, program []byte, allowed Allowance) Result
 type Result struct {
 	Ending Ending
 	Writes []keys.Write
+	// Locked is as in a Request.
+	Locked []lock.Lock
 	Answer []byte
 	// Work is how much it used. Client is whose share of the time that is.
 	Work   time.Duration
@@ -118,16 +120,15 @@ func (t *tenure) rerun(x *txn) bool {
 	case s.triedLock && !t.isHome():
 		t.refuse(x, NeedsHome)
 		return false
-	case s.triedLock && t.env.Now() < t.reassertedBy:
-		t.letGo(x)
-		x.changed, x.resumeAt = changed, t.reassertedBy
+	case s.triedLock && t.awaitsLocks(x):
+		x.changed = changed
 		return false
 	}
 	writes, answer, ok := result.Writes, result.Answer, result.Ending == Finished
 
 	s.unsure = t.expand(x) || s.unsure
 	complete := !s.unsure && !s.Missed()
-	if s.lost || result.Ending == Stopped || complete && (!ok || t.leavesToHome(writes)) {
+	if s.lost || result.Ending == Stopped || complete && (!ok || t.leavesToHome(writes, result.Locked)) {
 		x.stopReruns()
 		return true
 	}
@@ -139,7 +140,7 @@ func (t *tenure) rerun(x *txn) bool {
 	}
 	// New keys need new holds [R1], but this adjudicator's own are to be had on the spot.
 	if complete && !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
-		if !t.yields(x, writes) {
+		if !t.yields(x, writes, result.Locked) {
 			x.reruns++
 			t.commit(x, writes, answer)
 		}
@@ -171,9 +172,9 @@ func (s *source) Peek(key keys.Key) []byte {
 }
 
 // Taken implements Source.
-func (s *source) Taken(key keys.Key, mode lock.Mode) bool {
+func (s *source) Taken(l lock.Lock) bool {
 	s.triedLock = true
-	return s.t.queue.Taken(s.x.client, &lock.Lock{Mode: mode, Key: key})
+	return s.t.queue.Taken(s.x.client, &l)
 }
 
 // Missed implements Source.

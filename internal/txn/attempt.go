@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"slices"
 
-	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
@@ -39,12 +38,15 @@ type backing interface {
 	reserve(bytes int) error
 	release(bytes int)
 	// lockRow reports whether a row can be locked, as far as it knows.
-	lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error)
+	lockRow(key keys.Key, st strength, policy LockPolicy) (bool, error)
+	// unlockSince follows a return to a savepoint.
+	unlockSince(Savepoint)
 	// expectSkips returns how many rows SKIP LOCKED will probably pass over.
 	expectSkips() int
 	// loadsInBulk is Options.Bulk.
 	loadsInBulk() bool
 	Prefetches() bool
+	NeedLocks() error
 	MayCount() bool
 	Snapshot() clock.Timestamp
 	// readClock returns what the commit must be stamped above, and the time of day.
@@ -82,8 +84,8 @@ type attempt struct {
 	writes, writeBytes int
 	footprint
 	order
-	// locked says that something was read for update, and triesLocks that it has used NOWAIT or SKIP LOCKED.
-	locked, triesLocks bool
+	// locked says that something was read for update, locksRows that this was a user's row, and triesLocks that it has used NOWAIT or SKIP LOCKED.
+	locked, locksRows, triesLocks bool
 	// sorted counts the rows that its Skims list as sorted.
 	sorted int
 	// pinned counts the reads that rest on this very snapshot: scans that have not ended, and of the change feed.
@@ -109,8 +111,9 @@ type row struct {
 	// Only noteRead sets them.
 	read, guarded bool
 	usage
-	// forUpdate says that it was read so, and tried that it was locked without waiting.
-	forUpdate, tried bool
+	// lock is how strongly it was read for update, and tried says that it was locked without waiting.
+	lock  strength
+	tried bool
 	// skimmedBy is set if nothing has read it but that one run of SKIP LOCKED.
 	skimmedBy *Skims
 	// peeked says that the value is there for Unchecked reads alone.
@@ -218,6 +221,15 @@ func (a *attempt) untracked(key keys.Key) bool {
 	return a.readsAreFull() && key.Table() != keys.SchemaTable && a.find(key, key.Hash()) < 0
 }
 
+// readUntracked counts a read as one of its whole table, and a lock likewise.
+func (a *attempt) readUntracked(table keys.Table, mode ReadMode) (err error) {
+	if a.readTable(table, mode != Plain); mode.Locks() {
+		a.locksRows = true
+		_, err = a.lockRow(anyRowOf(table), mode.strength(), Wait)
+	}
+	return err
+}
+
 // Get implements Tx.
 func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) { return a.GetParts(key, mode, nil) }
 
@@ -225,7 +237,9 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) { return a.Ge
 func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
 	a.locked = a.locked || mode.Locks()
 	if a.untracked(key) {
-		a.readTable(key.Table(), mode != Plain)
+		if err := a.readUntracked(key.Table(), mode); err != nil {
+			return nil, err
+		}
 		a.few[0] = recent.Row{Key: bytes.Clone(key)}
 		err := a.fill(a.few[:1])
 		return a.few[0].Value, err
@@ -265,8 +279,9 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error
 
 // waitFor notes that the statement is to wait for a row's turn, unless the row is the attempt's own.
 func (a *attempt) waitFor(r *row, mode ReadMode) (err error) {
-	if r.op != keys.Insert {
-		_, err = a.lockRow(r.Key, mode.lockMode(), Wait)
+	if r.op != keys.Insert && r.Key.Table() >= keys.FirstUserTable {
+		a.locksRows = true
+		_, err = a.lockRow(r.Key, mode.strength(), Wait)
 	}
 	return err
 }
@@ -432,6 +447,16 @@ func (a *attempt) RollbackTo(point Savepoint) {
 		}
 	}
 	a.undo = a.undo[:point]
+	a.unlockSince(point)
+}
+
+// markUndo returns the last savepoint that comes before the present, and makes later ones differ from it. It is -1 if there is none.
+func (a *attempt) markUndo() Savepoint {
+	if !a.undoable {
+		return -1
+	}
+	a.SetPending(a.pending)
+	return Savepoint(len(a.undo) - 1)
 }
 
 // Pending implements Tx.

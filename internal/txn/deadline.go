@@ -19,6 +19,8 @@ const (
 	longStatement = patience / 2
 	// leastStep is ample for a read or a commit in health. Two of them fit between the deadline and the contract's limit.
 	leastStep = 400 * time.Millisecond
+	// afterLockWait is the least that a wait in line leaves each later read or commit.
+	afterLockWait = 900 * time.Millisecond
 )
 
 // startWatch begins a statement's time.
@@ -37,7 +39,7 @@ func wasProgress(call any, done bool, took time.Duration) bool {
 }
 
 // Waited implements Session.
-func (s *session) Waited() time.Duration { return s.waited }
+func (s *session) Waited() time.Duration { return s.waited + s.locks.waited }
 
 // worked returns the time that the statement is charged for beside its waits.
 func (s *session) worked() time.Duration {
@@ -53,5 +55,6 @@ func (s *session) used() time.Duration { return s.waited + s.worked() }
 // deadline returns when the statement's next read or commit is given up. Only waits can leave that less than leastStep: one
 // whose time runs out while it works would otherwise be refused by a cluster that is well, or left in doubt of its commit.
 func (s *session) deadline() time.Duration {
-	return s.g.env.Now() + max(patience-s.used(), min(leastStep, patience-s.waited))
+	left := max(patience-s.used(), min(leastStep, patience-s.waited))
+	return s.g.env.Now() + max(left-s.locks.waited, min(left, afterLockWait))
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// SKIP LOCKED offers the adjudicator at least minSpare rows beyond those that it wants, and at most maxSpare.
 	minSpare, maxSpare = 32, 4096
-	// From this try on, a transaction that is aborted by a FOR UPDATE is told so only at its commit. The next try
+	// From this try on, a transaction whose snapshot a FOR UPDATE has outdated is told so only at its commit. The next try
 	// then has all its rows reserved, and not only those up to that statement.
 	runsToTheEndFrom = 3
 )
@@ -30,7 +30,7 @@ type pass struct {
 	waits, tries []lock.Lock
 	// firm has an element for each of tries.
 	firm []bool
-	seen map[string]lock.Mode
+	seen map[string]strength
 	// skips says that some of tries are for SKIP LOCKED.
 	skips bool
 	// scouts, if not 0, has it skip rows until it has seen that many, to learn which it would take next.
@@ -44,12 +44,12 @@ type pass struct {
 	timeouts int
 }
 
-func (p *pass) want(key keys.Key, mode lock.Mode, policy LockPolicy, firm bool) {
-	if had, seen := p.seen[string(key)]; seen && had >= mode {
+func (p *pass) want(key keys.Key, st strength, policy LockPolicy, firm bool) {
+	if p.seen[string(key)] >= st {
 		return
 	}
-	p.seen[string(key)] = mode
-	l := lock.Lock{Mode: mode, Key: bytes.Clone(key)}
+	p.seen[string(key)] = st
+	l := st.on(bytes.Clone(key))
 	if policy == Wait {
 		p.waits = append(p.waits, l)
 	} else {
@@ -70,53 +70,51 @@ type statement struct {
 	before attempt
 	// beforeSnapshot is as in its passes.
 	beforeSnapshot bool
-	// first says that the transaction is interactive, and has touched no row before.
+	// first says that the transaction has touched no row before.
 	first bool
+	// uses is how many uses of locked rows came before it.
+	uses int
 }
 
 // Locking implements Open.
 func (s *session) Locking(run func() error) error {
-	st := &statement{run: run, before: s.attempt.clone(), first: !s.oneMessage && s.idle()}
-	var p *pass
-	defer func() { s.endStatement(p) }()
+	st := &statement{run: run, before: s.attempt.clone(), first: s.idle(), uses: len(s.locks.uses)}
+	defer s.endStatement()
 	for {
-		var err error
-		p, err = s.runPass(st, 0)
+		p, err := s.runPass(st, 0)
 		if interlude, ok := err.(*Interlude); ok && !s.oneMessage {
-			if p, err = nil, s.sitOut(st, interlude); err == nil {
+			if err = s.sitOut(st, interlude); err == nil {
 				continue
 			}
 		}
 		if err != nil || p.satisfied() {
 			return err
 		}
-		granted := len(s.locks.recent)
+		granted, waited, inLine := s.locks.count, s.waited, s.locks.waited
 		call, err := s.askFor(st, p)
-		stands, waited := false, s.waited
+		stands := false
 		if err == nil {
 			stands, err = s.take(st, p, call)
 		}
-		if p.unfinished && s.waited-waited <= ordinaryWait && len(s.locks.recent) > granted {
-			s.waited = waited // Such a statement gets its rows one by one, and each is progress.
+		if p.unfinished && s.waited+s.locks.waited-waited-inLine <= ordinaryWait && s.locks.count > granted {
+			s.waited, s.locks.waited = waited, inLine // Such a statement gets its rows one by one, and each is progress.
 		}
 		if err != nil && p.mayCatch(err) {
 			stands, err = false, s.findTaken(st, p, err)
 		}
-		if err != nil {
-			p = nil // It has locked nothing, and shown nothing of what it read.
-			s.attempt.revert(&st.before)
-			return err
-		}
-		if stands && !p.unfinished {
-			for _, row := range s.locks.recent {
-				if _, wanted := p.seen[string(row.Key)]; wanted {
-					row.wantedBy = p
-				}
-			}
+		if err == nil && stands && !p.unfinished {
 			return nil
 		}
-		s.attempt.revert(&st.before)
+		if s.takeBack(st); err != nil {
+			return err // It has locked nothing, and shown nothing of what it read.
+		}
 	}
+}
+
+// takeBack puts the attempt as it was before a statement.
+func (s *session) takeBack(st *statement) {
+	s.attempt.revert(&st.before)
+	s.locks.rewind(st.uses)
 }
 
 // LockingOneByOne implements Open.
@@ -127,39 +125,38 @@ func (s *session) LockingOneByOne(run func()) {
 }
 
 // lockNow asks for one row. If that has changed since the snapshot, the commit will be refused.
-func (s *session) lockNow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error) {
-	if has := s.locks.has(key, mode); has || policy != Wait && s.locks.taken[string(key)] {
+func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, error) {
+	if has := s.locks.has(key, st); has || policy != Wait && s.locks.taken[string(key)] {
 		return has, nil
 	}
-	p := &pass{seen: map[string]lock.Mode{}}
-	p.want(key, mode, policy, true)
+	p, alone := &pass{seen: map[string]strength{}}, &statement{uses: len(s.locks.uses)}
+	p.want(key, st, policy, true)
 	p.skips = false // There is no other row to offer.
-	call, err := s.askFor(new(statement), p)
-	if err == nil && call.Kind != adjudicator.Reassert {
+	call, err := s.askFor(alone, p)
+	if err == nil {
 		err = s.awaitLocks(call)
 	}
 	switch {
 	case err != nil:
-	case call.Kind == adjudicator.Reassert:
-		s.recordAll(p.waits)
 	case call.reply.Outcome == adjudicator.Deadlock:
-		err = s.goOnWithout(p.waits)
-	case call.reply.Outcome == adjudicator.Granted:
-		s.recordGrant(p, call)
+		err = s.abortWanting(p, errDeadlock)
+	case call.granted():
+		s.recordGrant(alone, p, call)
 	default:
 		err = s.refusalOf(call)
 	}
-	for _, row := range s.locks.recent {
-		row.wantedBy = p
+	has := s.locks.has(key, st)
+	if has {
+		s.locks.use(key, st, &s.attempt)
 	}
-	s.endStatement(p)
+	s.endStatement()
 	if err != nil && pgerr.From(err).Code == pgerr.LockNotAvailable {
 		return false, &LockTimeout{pgerr.From(err)}
 	}
 	if err == nil {
 		s.startWatch() // Each row is progress.
 	}
-	return s.locks.has(key, mode), err
+	return has, err
 }
 
 // findTaken follows a wait for rows that has timed out, and learns which of them others hold. The next pass meets the
@@ -167,7 +164,7 @@ func (s *session) lockNow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool
 func (s *session) findTaken(st *statement, p *pass, timeout error) error {
 	s.startWatch()
 	r := adjudicator.LockRequest{
-		Kind: adjudicator.TryRows, ForUpdate: true, Lease: interactiveLease,
+		Kind: adjudicator.TryRows, Explicit: true,
 		Locks: p.waits, Firm: slices.Repeat([]bool{true}, len(p.waits)), Want: len(p.waits),
 	}
 	_, err := s.take(st, p, s.requestLocks(r, patience))
@@ -178,7 +175,7 @@ func (s *session) findTaken(st *statement, p *pass, timeout error) error {
 
 // sitOut waits for an interlude, with the attempt as it was before the statement.
 func (s *session) sitOut(st *statement, interlude *Interlude) error {
-	s.attempt.revert(&st.before)
+	s.takeBack(st)
 	floor, err := interlude.Wait()
 	if err != nil || floor <= s.at {
 		return err
@@ -190,7 +187,7 @@ func (s *session) sitOut(st *statement, interlude *Interlude) error {
 }
 
 func (s *session) runPass(st *statement, scouts int) (*pass, error) {
-	p := &pass{seen: map[string]lock.Mode{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot}
+	p := &pass{seen: map[string]strength{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot}
 	s.locks.pass = p
 	savepoints := s.savepoints
 	err := st.run()
@@ -205,11 +202,11 @@ func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 // askFor sends the lock request for what a pass wants. Rows that are to be tried come first, since the others may
 // depend on which it gets.
 func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
-	r := adjudicator.LockRequest{ForUpdate: true, Lease: interactiveLease, Turn: interactiveLease}
-	limit := maxLockWait
+	r := adjudicator.LockRequest{Explicit: true, Turn: interactiveLease}
+	limit := s.lockLimit()
 	switch {
 	case p.skips:
-		s.attempt.revert(&st.before)
+		s.takeBack(st)
 		scout, err := s.runPass(st, len(p.tries)+min(max(2*s.locks.skipped, minSpare), maxSpare))
 		if err != nil && err != errScouted {
 			return nil, err
@@ -220,36 +217,20 @@ func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, scout.tries, scout.firm, len(p.tries), patience
 	case len(p.tries) > 0:
 		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, p.tries, p.firm, len(p.tries), patience
-	case s.locks.covers(p.waits, s.g.env.Now()):
-		r.Kind, r.Locks, r.Lease = adjudicator.Reassert, p.waits, 0
 	default:
-		var set lock.Set
-		for _, l := range p.waits {
-			set.Add(l)
-		}
-		// The contract gives a first statement a second from its answer, so the rows that it has need a new lease too.
-		for i := 0; st.first && !p.unfinished && i < len(s.locks.recent); i++ {
-			if row := s.locks.recent[i]; row.wantedBy == p {
-				set.Add(row.Lock)
-			}
-		}
-		r.Locks = set.Locks
+		r.Locks = gather(p.waits)
 	}
 	if s.locks.count+len(r.Locks) > maxLocked+maxSpare {
 		return nil, errTooManyLocks
 	}
-	if s.timeInLine(r.Kind, limit) <= 0 {
-		return nil, errLockTimeout(s.waited + s.locks.waited)
+	if s.timeInLine(limit) <= 0 {
+		return nil, s.lockTimedOut()
 	}
 	return s.requestLocks(r, limit), nil
 }
 
 // take waits for a pass's lock request, and moves the snapshot if it must. It reports whether the pass's answer stands.
 func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err error) {
-	if call.Kind == adjudicator.Reassert {
-		s.recordAll(p.waits)
-		return true, nil
-	}
 	if err := s.awaitLocks(call); err != nil {
 		return false, err
 	}
@@ -260,23 +241,20 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 			s.releaseLocks() // It will ask for all its rows together, and then holds none while it waits.
 			return false, nil
 		}
-		if err := s.abortByLock(st, p); err != nil {
-			s.recordAll(p.waits)
-			return true, err
-		}
-		return true, s.goOnWithout(p.waits)
+		s.takeBack(st)
+		return false, s.abortWanting(p, errDeadlock)
 	default:
 		return false, s.refusalOf(call)
 	}
-	rows := s.recordGrant(p, call)
+	rows := s.recordGrant(st, p, call)
 	if call.reply.Floor <= s.at {
 		return call.Kind == adjudicator.WaitInLine, nil
 	}
 	switch moved, outdated, err := s.moveSnapshot(st, rows); {
 	case err != nil:
 		return false, err
-	case outdated && !moved:
-		return false, s.abortByLock(st, p)
+	case outdated && !moved && !s.oneMessage && !s.opts.Replays && s.place.tries+1 < runsToTheEndFrom:
+		return false, s.abortWanting(p, errConflict)
 	}
 	return false, nil
 }
@@ -289,37 +267,18 @@ func (s *session) refusalOf(call *lockCall) error {
 	case call.Kind == adjudicator.TryRows:
 		return s.g.unavailable("lock the rows")
 	}
-	return errLockTimeout(s.waited + s.locks.waited)
-}
-
-// goOnWithout follows a deadlock that the client is not told of. It will be shown the rows, so NOWAIT and SKIP LOCKED
-// must find them taken. They get no lease, and so keep nobody waiting.
-func (s *session) goOnWithout(rows []lock.Lock) error {
-	if s.locks.count += len(rows); s.locks.count > maxLocked+maxSpare {
-		return errTooManyLocks
-	}
-	s.requestLocks(adjudicator.LockRequest{Kind: adjudicator.Reassert, ForUpdate: true, Locks: rows}, patience)
-	s.recordAll(rows)
-	// That gets no reply, and a nearer client could overtake it. A request for no rows is answered after it.
-	after := s.requestLocks(adjudicator.LockRequest{Kind: adjudicator.TryRows, ForUpdate: true}, max(patience, s.waited+s.locks.waited+leastStep))
-	if err := s.awaitLocks(after); err != nil || after.granted() {
-		return err
-	}
-	return s.refusalOf(after)
-}
-
-func (s *session) recordAll(granted []lock.Lock) {
-	for _, l := range granted {
-		s.locks.record(l, adjudicator.RowGranted)
-	}
+	return s.lockTimedOut()
 }
 
 // recordGrant notes what a lock request was granted, and returns the rows whose newest version the statement needs.
-func (s *session) recordGrant(p *pass, call *lockCall) (rows []keys.Key) {
+func (s *session) recordGrant(st *statement, p *pass, call *lockCall) (rows []keys.Key) {
 	if call.Kind == adjudicator.WaitInLine {
-		s.recordAll(p.waits)
-		s.locks.count += min(len(call.Locks), len(p.waits))
+		s.locks.count += len(call.Locks)
+		if slices.ContainsFunc(call.Locks, func(l lock.Lock) bool { return l.Key == nil }) {
+			s.locks.ranges = append(s.locks.ranges, heldRange{call.ID, st.uses})
+		}
 		for _, l := range p.waits {
+			s.locks.grant(l)
 			rows = append(rows, l.Key)
 		}
 		return rows
@@ -337,18 +296,23 @@ func (s *session) recordGrant(p *pass, call *lockCall) (rows []keys.Key) {
 	return rows
 }
 
-// abortByLock deals with a transaction that cannot commit, because of the rows that a pass wants.
-func (s *session) abortByLock(st *statement, p *pass) error {
-	if s.oneMessage || s.opts.Replays || s.place.tries+1 >= runsToTheEndFrom {
-		return nil
-	}
-	s.attempt.revert(&st.before)
+// abortWanting aborts a transaction because of the rows that a pass wants, which its retry then has reserved with the rest.
+func (s *session) abortWanting(p *pass, why error) error {
 	for _, l := range p.waits {
-		s.rows[s.touch(l.Key)].noteRead(readModeOf(l.Mode), nil)
+		r := &s.rows[s.touch(l.Key)]
+		r.noteRead(Guard, nil)
+		r.lock = max(r.lock, strengthOf(l))
 	}
-	s.took, s.aborted = s.g.env.Now()-s.began, true
-	s.lose(adjudicator.Verdict{Ruling: adjudicator.Conflict}, false)
-	return s.explained(errConflict)
+	return s.abort(why)
+}
+
+// abort ends a transaction before its commit. One that came in one message is simply tried again.
+func (s *session) abort(why error) error {
+	s.took, s.aborted = s.g.env.Now()-s.began, !s.oneMessage
+	if s.lose(adjudicator.Verdict{Ruling: adjudicator.Conflict}, false); s.oneMessage {
+		return errConflict
+	}
+	return s.explained(why)
 }
 
 // moveSnapshot moves the snapshot to the frontier, if nothing that the transaction has touched before this
@@ -356,7 +320,7 @@ func (s *session) abortByLock(st *statement, p *pass) error {
 // unless this is the first statement or no rows are given. The attempt is left as it was before the statement.
 func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated bool, err error) {
 	from := s.at
-	s.attempt.revert(&st.before)
+	s.takeBack(st)
 	s.at = s.g.frontier()
 	defer func() {
 		if !moved {
@@ -405,7 +369,7 @@ func (s *session) startLocking(st *statement, p *pass) error {
 		return err
 	}
 	if call.granted() {
-		s.recordGrant(p, call)
+		s.recordGrant(st, p, call)
 	}
 	return nil
 }

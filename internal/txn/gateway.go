@@ -135,7 +135,7 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 		env: env, board: board, store: local, written: written, newParker: newParker, Sched: sched.Real{},
 		sessions: map[uint64]*session{}, epoch: &cluster.Epoch{}, stores: store.NewClient(env, board, actor.Gateway),
 	}
-	g.cache.written, g.clients = written, map[uint64]*lockClient{}
+	g.cache.written, g.clients = written, map[uint64]*lockHolder{}
 	g.memory, g.bulk, g.names.roles = quota.NewPool(nodeMemory), quota.NewPool(bulkInFlight), map[string]nameQuota{}
 	g.notifications.roles, g.changeReads = map[string]quota.Bucket{}, readQuotas{}
 	g.rests.until = map[string]time.Duration{}
@@ -280,6 +280,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.stopped = true
 	case *lockCall:
 		g.startLock(m)
+	case *confirmCall:
+		m.began, g.lease.confirming = g.env.Now(), append(g.lease.confirming, m)
 	case *lockWait:
 		g.waitForLock(m)
 	case *adjudicator.Unlock:
@@ -343,7 +345,8 @@ func (g *Gateway) Flush() time.Duration {
 	if g.pin.Due(now, pinEvery) {
 		g.publishPins()
 	}
-	g.flushLocks()
+	g.flushLease(view, now)
+	g.flushLocks(now)
 	wait := min(g.stores.Flush(now), sweepEvery)
 	for _, s := range g.streams {
 		s.Flush(view, now)

@@ -26,6 +26,11 @@ var (
 		Code: pgerr.SerializationFailure, Message: errConflict.Message, Hint: largeReadHint,
 		Detail: "The transaction has read over 10000 rows, so the rows that it only reads are not reserved for its retry.",
 	}
+	errSlowConflict = &pgerr.Error{
+		Code: pgerr.SerializationFailure, Message: errConflict.Message,
+		Detail: "The transaction has taken over 4 s, so the rows that it only reads are not reserved for its retry.",
+		Hint:   "Begin it by reading the busy rows FOR UPDATE, or run it at REPEATABLE READ if it only reads them.",
+	}
 	errLargeReadRefused = &pgerr.Error{
 		Code: pgerr.LimitExceeded, Hint: largeReadHint,
 		Message: "a transaction that reads over 10000 rows keeps no writer from them, and others changed them during each of its attempts",
@@ -75,7 +80,7 @@ func (a *attempt) tablesOnlyRead() map[keys.Table]bool {
 	}
 	changed := map[keys.Table]int{}
 	for i := range a.rows {
-		if r := &a.rows[i]; r.op != 0 && r.op != keys.Insert || r.forUpdate {
+		if r := &a.rows[i]; r.op != 0 && r.op != keys.Insert || r.lock >= noKeyUpdate {
 			changed[r.Key.Table()]++
 		}
 	}
@@ -88,8 +93,12 @@ func (a *attempt) tablesOnlyRead() map[keys.Table]bool {
 
 // explained returns the error that the client is shown for err.
 func (s *session) explained(err error) error {
-	if err == errConflict && s.place.readsUnreserved {
+	switch {
+	case err != errConflict:
+	case s.place.readsUnreserved:
 		return errLargeReadConflict
+	case s.place.verySlow:
+		return errSlowConflict
 	}
 	return err
 }

@@ -3,10 +3,10 @@ package txn
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/transport"
 )
@@ -17,7 +17,7 @@ import (
 // then reasserts its clients' reservations, and holds back new requests until the other gateways have had time to.
 type reservations struct {
 	// clients has the connections that have made lock requests and not released them, by ticket.
-	clients map[uint64]*lockClient
+	clients map[uint64]*lockHolder
 	// lockCalls are those under way, oldest first. None is sent before sendLocksFrom.
 	lockCalls     []*lockCall
 	sendLocksFrom time.Duration
@@ -25,6 +25,7 @@ type reservations struct {
 	answeredLocks []*lockCall
 	// heldBack are commit requests that ask which rows are locked, and so must not be sent before sendLocksFrom either.
 	heldBack []*submitCall
+	lease    lockLease
 }
 
 const (
@@ -34,9 +35,12 @@ const (
 	snapshotTakes = 200 * time.Millisecond
 )
 
-type lockClient struct {
+type lockHolder struct {
 	waiting *lockCall
 	granted []grant
+	// firstID is that of the transaction's first request, and lost that of its explicit ones.
+	firstID uint64
+	lost    *atomic.Bool
 	// unclaimed says that its last call has ended while its session still waits for something else, such as a fresh snapshot.
 	unclaimed bool
 }
@@ -51,6 +55,12 @@ type lockCall struct {
 	// The wait in line may outlast its statement's deadline, but only on a node that is well.
 	deadline, statementDeadline time.Duration
 	state                       lockCallState
+	sentAt                      time.Duration
+	// lost is the transaction's, if it has asked for explicit locks.
+	lost *atomic.Bool
+	// lockDeadline, if not 0, takes the place of deadline once the request is known to be behindLock.
+	lockDeadline time.Duration
+	behindLock   bool
 	// parker is nil until the session waits.
 	parker Parker
 
@@ -82,21 +92,22 @@ func (g *Gateway) home() *transport.Stream { return g.streams[g.epoch.Home] }
 
 func (g *Gateway) startLock(call *lockCall) {
 	if g.clients[call.Ticket] == nil {
-		g.clients[call.Ticket] = new(lockClient)
+		g.clients[call.Ticket] = &lockHolder{firstID: call.ID}
 	}
 	client, now := g.clients[call.Ticket], g.env.Now()
-	if call.Kind == adjudicator.Reassert {
-		client.granted = append(client.granted, grant{call.LockRequest, now})
-		adjudicator.Lock(g.home(), &call.LockRequest)
-		return
+	client.waiting, client.lost, g.lockCalls = call, call.lost, append(g.lockCalls, call)
+	if call.lost != nil && call.lost.Load() {
+		g.revoke(client)
 	}
-	client.waiting, g.lockCalls = call, append(g.lockCalls, call)
 	g.sendLock(call, now)
 }
 
 func (g *Gateway) sendLock(call *lockCall, now time.Duration) {
 	if call.state == lockUnsent && now >= g.sendLocksFrom && len(g.streams) > 0 {
-		call.state = lockSent
+		call.state, call.sentAt = lockSent, now
+		if g.lease.sent+renewEvery <= now {
+			g.renewLease(now) // Its promise then comes before the grant.
+		}
 		adjudicator.Lock(g.home(), &call.LockRequest)
 	}
 }
@@ -112,10 +123,20 @@ func (g *Gateway) waitForLock(w *lockWait) {
 
 func (g *Gateway) receiveLockReply(reply *adjudicator.LockReply) {
 	client := g.clients[reply.Ticket]
+	if client != nil && reply.Outcome == adjudicator.Revoked && reply.ID >= client.firstID {
+		g.revoke(client)
+		return
+	}
 	if client == nil || client.waiting == nil || client.waiting.ID != reply.ID {
 		return
 	}
 	call := client.waiting
+	if reply.Outcome == adjudicator.BehindLock {
+		if call.lockDeadline != 0 {
+			call.behindLock, call.deadline = true, call.lockDeadline
+		}
+		return
+	}
 	if call.reply, call.state = *reply, lockAnswered; call.granted() {
 		kept := call.LockRequest
 		if kept.Kind == adjudicator.TryRows {
@@ -132,13 +153,35 @@ func (g *Gateway) receiveLockReply(reply *adjudicator.LockReply) {
 	g.answeredLocks = append(g.answeredLocks, call)
 }
 
+// revoke follows the loss of all that a client had at the adjudicator. If it has yet to be told of a lock, it just asks again.
+func (g *Gateway) revoke(client *lockHolder) {
+	call := client.waiting
+	told := func(kept grant) bool {
+		return kept.Explicit && len(kept.Locks) > 0 && (call == nil || kept.ID != call.ID)
+	}
+	if slices.ContainsFunc(client.granted, told) {
+		client.lost.Store(true)
+	}
+	if client.granted = nil; call == nil {
+		return
+	}
+	if call.reply = (adjudicator.LockReply{}); client.lost != nil && client.lost.Load() {
+		call.err = errLocksLost
+		g.endLock(call)
+		return
+	}
+	// The revocation may have left before the request arrived, which must then not be in the queue twice.
+	adjudicator.Release(g.home(), &adjudicator.Unlock{ID: call.ID, Ticket: call.Ticket})
+	call.state = lockUnsent
+}
+
 // flushLocks ends the calls that have been answered, and whose snapshot is there.
-func (g *Gateway) flushLocks() {
+func (g *Gateway) flushLocks(now time.Duration) {
 	if len(g.answeredLocks) == 0 || g.board.View.Load().Epoch.Number > g.epoch.Number {
 		return // The frontier may be in an epoch of which this core has yet to hear.
 	}
 	g.answeredLocks = slices.DeleteFunc(g.answeredLocks, func(call *lockCall) bool {
-		if call.state == lockAnswered && call.reply.Floor <= g.frontier() {
+		if call.state == lockAnswered && call.reply.Floor <= g.frontier() && (!call.Explicit || g.lease.keptSince(call.sentAt, now)) {
 			g.endLock(call)
 		}
 		return call.state != lockAnswered
@@ -182,8 +225,8 @@ func (g *Gateway) unlock(m *adjudicator.Unlock) {
 	if len(g.streams) > 0 {
 		adjudicator.Release(g.home(), m)
 	}
-	if len(m.Rows) > 0 {
-		client.forgetRows(m)
+	if m.Narrows() {
+		client.narrow(m)
 		return
 	}
 	if call := client.waiting; call != nil && (m.ID == 0 || m.ID == call.ID) {
@@ -195,22 +238,23 @@ func (g *Gateway) unlock(m *adjudicator.Unlock) {
 	}
 }
 
-func (c *lockClient) forgetRows(m *adjudicator.Unlock) {
-	gone := map[string]bool{}
-	for _, key := range m.Rows {
-		gone[string(key)] = true
-	}
+func (c *lockHolder) narrow(m *adjudicator.Unlock) {
+	narrowing := m.Narrowing()
 	for i := range c.granted {
-		if kept := &c.granted[i]; kept.ForUpdate {
-			kept.Locks = slices.DeleteFunc(slices.Clone(kept.Locks), func(l lock.Lock) bool { return gone[string(l.Key)] })
+		if kept := &c.granted[i]; kept.Explicit {
+			kept.Locks, _ = narrowing(kept.Locks)
 		}
 	}
+	c.granted = slices.DeleteFunc(c.granted, func(kept grant) bool { return len(kept.Locks) == 0 })
 }
 
 // reassertLocks tells a new epoch's adjudicator what the old one had granted.
 func (g *Gateway) reassertLocks() {
 	now := g.env.Now()
-	g.sendLocksFrom = now + adjudicator.ReassertGrace
+	if g.sendLocksFrom = now + adjudicator.ReassertGrace; len(g.streams) == 0 {
+		return
+	}
+	defer g.renewLease(now) // That also tells home that it has heard all.
 	committing := map[uint64]bool{}
 	for _, call := range g.pending {
 		if call != nil && call.Reserved {
@@ -228,9 +272,15 @@ func (g *Gateway) reassertLocks() {
 			call.state, call.reply = lockUnsent, adjudicator.LockReply{}
 			client.granted = slices.DeleteFunc(client.granted, func(kept grant) bool { return kept.ID == call.ID })
 		}
+		if !g.lease.outlasted(g.epoch.Number, g.epoch.Start) && slices.ContainsFunc(client.granted, func(kept grant) bool { return kept.Explicit }) {
+			g.revoke(client)
+		}
 		for i := range client.granted {
 			kept := client.granted[i].LockRequest
-			if kept.Lease = client.granted[i].leaseAfterHandOff(heldUp, now); len(kept.Locks) > 0 && len(g.streams) > 0 {
+			if !kept.Explicit {
+				kept.Lease = client.granted[i].leaseAfterHandOff(heldUp, now)
+			}
+			if len(kept.Locks) > 0 && (kept.Explicit || kept.Lease > 0) {
 				adjudicator.Lock(g.home(), &kept)
 			}
 		}

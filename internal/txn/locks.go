@@ -2,6 +2,7 @@ package txn
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/adjudicator"
@@ -12,52 +13,58 @@ import (
 )
 
 const (
-	// maxLockWait is how long a statement may be in line for rows. The contract says 10 s.
-	maxLockWait = 10 * time.Second
+	// defaultLockTimeout is how long a statement may wait for rows if it has no lock_timeout. It is the contract's.
+	defaultLockTimeout = 10 * time.Second
 	// Even a request that waits for nobody takes a round trip, which a lock_timeout is not meant to count.
 	lockTrip = 300 * time.Millisecond
-	// afterLockWait is the least patience that a statement has left for its reads.
-	afterLockWait = 900 * time.Millisecond
 	// maxLocked bounds the locks of one transaction, where a span that stands for many rows counts as one.
 	maxLocked = 100_000
 )
 
-// locks is a session's record of what its transaction has asked of the wait queue.
-type locks struct {
+// lockClient is a session's side of the wait queue.
+type lockClient struct {
 	// lastID numbers the connection's lock requests.
 	lastID uint64
-	// asked says that there is something to release, and count how many locks that is.
-	asked bool
-	count int
-	// waited is how long the present statement has been in line, and waitedInAll the attempt.
+	// skipped is how many rows the connection's last SKIP LOCKED had to pass over.
+	skipped int
+	// waited is how long the present statement has been in line, beyond what its patience is charged for. waitedInAll is
+	// all that the attempt has.
 	waited, waitedInAll time.Duration
+	// pass is nil except while a statement that locks is running.
+	pass *pass
+	// oneByOne is set during LockingOneByOne, and keeping during KeepingLocks.
+	oneByOne, keeping bool
 
-	// rows has the rows that it has been granted by FOR UPDATE or FOR SHARE. recent lists those that the present
-	// statement was the first to get, and refused has those that it has tried for in vain.
-	rows    map[string]*rowLock
-	recent  []*rowLock
+	transactionLocks
+}
+
+// transactionLocks is what a transaction has asked of the wait queue.
+type transactionLocks struct {
+	// asked says that there is something to release.
+	asked bool
+	heldRows
+	// lost is nil until it has asked for an explicit lock. The core sets it if they are revoked.
+	lost *atomic.Bool
+	// refused has the rows that the present statement has tried for in vain.
 	refused map[string]adjudicator.RowOutcome
 	// timeouts are those of the present statement's waits. Each pass is given them again, in order.
 	timeouts []*LockTimeout
 	// taken has the rows that earlier statements found locked by others. A query that is fetched in parts goes by
 	// that, since it has its rows locked beforehand and then runs outside any pass.
 	taken map[string]bool
-	// reserved has the keys of a retry's reservation, which lasts until reservedUntil.
-	reserved      map[string]lock.Mode
-	reservedUntil time.Duration
-	// pass is nil except while a statement that locks is running.
-	pass *pass
-	// oneByOne is set during LockingOneByOne.
-	oneByOne bool
-	// skipped is how many rows the connection's last SKIP LOCKED had to pass over.
-	skipped int
 }
 
-// rowLock is a row that has been granted.
-type rowLock struct {
-	lock.Lock
-	// wantedBy is the last pass that came upon it.
-	wantedBy *pass
+// lockLimit returns how long the statement may wait for other clients' locks in all.
+func (s *session) lockLimit() time.Duration {
+	if s.opts.LockTimeout > 0 {
+		return s.opts.LockTimeout + lockTrip
+	}
+	return defaultLockTimeout
+}
+
+// timeInLine returns how much of a limit on its waits the statement has left.
+func (s *session) timeInLine(limit time.Duration) time.Duration {
+	return limit - s.waited - s.locks.waited
 }
 
 // requestLocks sends a lock request, which may take up the statement's time until that has been limit.
@@ -65,119 +72,153 @@ func (s *session) requestLocks(r adjudicator.LockRequest, limit time.Duration) *
 	s.locks.lastID++
 	s.locks.asked = true
 	r.ID, r.Ticket, r.Age, r.Snapshot = s.locks.lastID, s.id, s.place.age, s.at
+	if r.Age == 0 {
+		r.Age = s.at
+	}
 	if s.oneMessage {
 		r.Age = r.Age.Add(-oneMessageHeadStart)
 	}
-	if !r.ForUpdate {
+	if !r.Explicit {
 		r.Snapshot = s.g.frontier()
+	} else if s.locks.lost == nil {
+		s.locks.lost = new(atomic.Bool)
 	}
-	call := &lockCall{LockRequest: r, deadline: s.g.env.Now() + s.timeInLine(r.Kind, limit), statementDeadline: s.due()}
+	now := s.g.env.Now()
+	call := &lockCall{LockRequest: r, lost: s.locks.lost, deadline: now + s.timeInLine(limit), statementDeadline: s.due()}
+	if s.oneMessage && !r.Explicit {
+		call.lockDeadline = now + s.timeInLine(s.lockLimit())
+	}
 	s.g.env.Post(actor.Gateway, call)
 	return call
 }
 
-// timeInLine returns how long a lock request may take. One that only tries waits for no lock, so lock_timeout is not for it.
-func (s *session) timeInLine(kind adjudicator.LockKind, limit time.Duration) time.Duration {
-	if s.opts.LockTimeout > 0 && kind != adjudicator.TryRows {
-		limit = min(limit, s.opts.LockTimeout+lockTrip)
-	}
-	return limit - s.waited - s.locks.waited
-}
-
 // awaitLocks returns when a lock request has ended. If it was granted, the frontier has reached its floor.
 func (s *session) awaitLocks(call *lockCall) error {
+	// A line for explicit locks is no sign of overload, and admission control must not refuse other rows' clients for it.
+	if call.Explicit && s.oneMessage {
+		s.ticket.Unblock()
+		defer s.ticket.Block()
+	} else if !call.Explicit && !s.oneMessage {
+		s.ticket.Block()
+		defer s.ticket.Unblock()
+	}
 	before := s.waited
 	if err := s.call(&lockWait{call, s.parker}); err != nil {
-		s.g.env.Post(actor.Gateway, &adjudicator.Unlock{ID: call.ID, Ticket: s.id})
+		s.unlock(&adjudicator.Unlock{ID: call.ID})
 		return err
 	}
-	s.locks.waitedInAll += s.waited - before
-	// The wait in line is longer than a statement's patience, of which some must be left.
-	if over := s.used() - (patience - afterLockWait); over > 0 {
-		s.waited, s.locks.waited = s.waited-over, s.locks.waited+over
+	took := s.waited - before
+	if s.locks.waitedInAll += took; call.Explicit && call.Kind == adjudicator.WaitInLine && !call.Slow || call.behindLock {
+		s.excuseWait(took)
+	} else {
+		s.excuseWait(s.used() - (patience - afterLockWait)) // A retry's wait is nearly as long as a statement's patience.
+	}
+	if call.err == errLocksLost {
+		return s.abort(errLocksLost)
 	}
 	return call.err
+}
+
+// excuseWait counts some of the statement's waiting as time in line.
+func (s *session) excuseWait(d time.Duration) {
+	if d > 0 {
+		s.waited, s.locks.waited = s.waited-d, s.locks.waited+d
+	}
+}
+
+func (s *session) unlock(m *adjudicator.Unlock) {
+	m.Ticket = s.id
+	s.g.env.Post(actor.Gateway, m)
 }
 
 // releaseLocks gives up all that the transaction has been granted or is waiting for.
 func (s *session) releaseLocks() {
 	if s.locks.asked {
-		s.g.env.Post(actor.Gateway, &adjudicator.Unlock{Ticket: s.id})
-		s.locks = locks{lastID: s.locks.lastID, waited: s.locks.waited, skipped: s.locks.skipped}
+		s.unlock(new(adjudicator.Unlock))
 	}
-}
-
-// cover notes the keys of a retry's reservation, for which a FOR UPDATE need not ask again.
-func (l *locks) cover(call *lockCall, now time.Duration) {
-	l.reserved, l.reservedUntil = wholeRows(call.Locks), now+call.Lease
-}
-
-// wholeRows returns the rows that some locks cover. A lock on some columns, or for one value, does not count: it
-// leaves the row to readers, who would then be in the way.
-func wholeRows(locks []lock.Lock) map[string]lock.Mode {
-	rows := make(map[string]lock.Mode, len(locks))
-	for _, l := range locks {
-		if l.Key != nil && l.Parts == keys.Whole && !l.Foreseen {
-			rows[string(l.Key)] = max(l.Mode, rows[string(l.Key)])
-		}
-	}
-	return rows
-}
-
-func (l *locks) covers(wanted []lock.Lock, now time.Duration) bool {
-	for _, w := range wanted {
-		if mode, ok := l.reserved[string(w.Key)]; !ok || mode < w.Mode {
-			return false
-		}
-	}
-	return now < l.reservedUntil
-}
-
-// has reports whether the row has been granted in that mode, or a stronger one.
-func (l *locks) has(key keys.Key, mode lock.Mode) bool {
-	row := l.rows[string(key)]
-	return row != nil && row.Mode >= mode
+	s.locks.transactionLocks = transactionLocks{}
 }
 
 // record notes what has come of asking for a row.
-func (l *locks) record(asked lock.Lock, outcome adjudicator.RowOutcome) {
-	if l.rows == nil {
-		l.rows = map[string]*rowLock{}
+func (l *transactionLocks) record(asked lock.Lock, outcome adjudicator.RowOutcome) {
+	if outcome == adjudicator.RowGranted {
+		l.grant(asked)
+		return
 	}
 	if l.refused == nil {
 		l.refused = map[string]adjudicator.RowOutcome{}
 	}
-	switch row := l.rows[string(asked.Key)]; {
-	case outcome != adjudicator.RowGranted:
-		l.refused[string(asked.Key)] = outcome
-	case row != nil:
-		row.Mode = max(row.Mode, asked.Mode)
-	default:
-		row = &rowLock{Lock: asked}
-		l.rows[string(asked.Key)], l.recent = row, append(l.recent, row)
-	}
+	l.refused[string(asked.Key)] = outcome
 }
 
-// endStatement unlocks the rows that the statement was granted, and that its last pass did not want.
-func (s *session) endStatement(last *pass) {
-	var unwanted []keys.Key
-	for _, row := range s.locks.recent {
-		if last == nil || row.wantedBy != last {
-			unwanted = append(unwanted, row.Key)
-			delete(s.locks.rows, string(row.Key))
-		}
-	}
+// endStatement unlocks the rows that the statement was granted, and that its last pass did not keep.
+func (s *session) endStatement() {
 	for key, outcome := range s.locks.refused {
 		if outcome == adjudicator.RowTaken {
 			s.locks.noteTaken(key)
 		}
 	}
-	if s.locks.recent, s.locks.refused, s.locks.timeouts = nil, nil, nil; len(unwanted) > 0 {
-		s.g.env.Post(actor.Gateway, &adjudicator.Unlock{Ticket: s.id, Rows: unwanted})
+	s.locks.refused, s.locks.timeouts = nil, nil
+	s.unlockSurplus()
+}
+
+func (s *session) unlockSurplus() {
+	for _, held := range s.locks.unsettled {
+		// The row stays read, and is checked. But the commit must not wait for whoever locks it next.
+		if i := s.find(held.key, held.key.Hash()); i >= 0 {
+			r := &s.rows[i]
+			r.lock, r.tried = min(r.lock, held.used), r.tried && held.used != unlocked
+		}
+	}
+	for _, m := range s.locks.surplus() {
+		s.unlock(m)
 	}
 }
 
-func (l *locks) noteTaken(key string) {
+// unlockSince implements backing.
+func (s *session) unlockSince(point Savepoint) {
+	l := &s.locks
+	n := l.usesBefore(point)
+	switch {
+	case n == len(l.uses):
+	case l.keeping:
+		undoneBy := s.markUndo()
+		for i := n; i < len(l.uses); i++ {
+			l.uses[i].undoneBy = undoneBy
+		}
+	default:
+		if l.rewind(n); l.pass == nil {
+			s.unlockSurplus()
+		}
+	}
+}
+
+// KeepingLocks implements Open.
+func (s *session) KeepingLocks(rollBack func()) {
+	s.locks.keeping = true
+	defer func() { s.locks.keeping = false }()
+	rollBack()
+}
+
+// CheckLocks implements Open.
+func (s *session) CheckLocks() error {
+	l := &s.locks
+	if l.lost == nil || len(l.rows) == 0 && !l.lost.Load() {
+		return nil
+	}
+	if s.g.env.Now() >= time.Duration(s.g.lease.until.Load()) && !l.lost.Load() {
+		call := &confirmCall{parker: s.parker, lost: l.lost, deadline: s.deadline()}
+		if err := s.call(call); err != nil {
+			return err
+		}
+	}
+	if l.lost.Load() {
+		return s.abort(errLocksLost)
+	}
+	return nil
+}
+
+func (l *transactionLocks) noteTaken(key string) {
 	if l.taken == nil || len(l.taken) >= maxLocked {
 		l.taken = map[string]bool{}
 	}
@@ -188,20 +229,25 @@ func (l *locks) noteTaken(key string) {
 var errScouted = errors.New("the statement has shown enough rows to choose from")
 
 // lockRow implements backing. It takes a row that has not been asked for to be free, and notes it.
-func (s *session) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error) {
-	p := s.locks.pass
-	switch {
-	case p == nil && s.locks.oneByOne && !s.oneMessage:
-		return s.lockNow(key, mode, policy)
-	case p == nil, policy == Wait && s.oneMessage:
-		return true, nil
+func (s *session) lockRow(key keys.Key, st strength, policy LockPolicy) (locked bool, err error) {
+	switch p := s.locks.pass; {
+	case p != nil:
+		locked, err = s.lockInPass(p, key, st, policy)
+	case s.locks.oneByOne && !s.oneMessage:
+		locked, err = s.lockNow(key, st, policy)
+	default:
+		return true, nil // Its request names the row, and the adjudicator looks.
 	}
-	if row := s.locks.rows[string(key)]; row != nil {
-		row.wantedBy = p
+	if locked {
+		s.locks.use(key, st, &s.attempt)
 	}
+	return locked, err
+}
+
+func (s *session) lockInPass(p *pass, key keys.Key, st strength, policy LockPolicy) (bool, error) {
 	refusal := s.locks.refused[string(key)]
 	switch {
-	case s.locks.has(key, mode):
+	case s.locks.has(key, st):
 		return true, nil
 	case refusal == adjudicator.RowTaken && policy != Wait:
 		return false, nil
@@ -210,7 +256,7 @@ func (s *session) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool
 		return false, s.locks.timeouts[p.timeouts-1]
 	}
 	// A row that was passed over for having changed, and is still wanted, is not to be passed over again.
-	p.want(key, mode, policy, refusal == adjudicator.RowChanged || policy == NoWait)
+	p.want(key, st, policy, refusal == adjudicator.RowChanged || policy == NoWait)
 	if p.scouts == 0 || policy != SkipLocked {
 		return true, nil
 	}
@@ -220,12 +266,46 @@ func (s *session) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool
 	return false, nil
 }
 
-func errLockTimeout(waited time.Duration) error {
-	return pgerr.New(pgerr.LockNotAvailable, "could not lock the rows, for which other transactions were in line first, within %v; try again later",
-		waited.Round(100*time.Millisecond))
+// NeedLocks implements Tx.
+func (s *session) NeedLocks() error {
+	if p := s.locks.pass; p == nil && s.oneMessage && s.locksRows || p != nil && (p.beforeSnapshot || !p.satisfied()) {
+		return errNeedLocks
+	}
+	return nil
+}
+
+// unaskedLocks returns the rows that the attempt has taken to be free, without having been granted them: those that it tried
+// for, and the others that it does not write.
+func (s *session) unaskedLocks() (tried, locked []lock.Lock) {
+	for i := 0; s.locksRows && i < len(s.rows); i++ {
+		switch r := &s.rows[i]; {
+		case r.lock == unlocked || !r.tried && r.op != 0 || s.locks.has(r.Key, r.lock):
+		case r.tried:
+			tried = append(tried, r.lock.on(r.Key))
+		default:
+			locked = append(locked, r.lock.on(r.Key))
+		}
+	}
+	return tried, locked
+}
+
+func (s *session) lockTimedOut() error {
+	return &pgerr.Error{
+		Code:    pgerr.LockNotAvailable,
+		Message: "could not lock the rows within " + (s.waited + s.locks.waited).Round(100*time.Millisecond).String() + ", since other transactions have them or were in line first",
+		Hint:    "Try again later, or raise lock_timeout.",
+	}
 }
 
 var (
 	errTooManyLocks = pgerr.New(pgerr.LimitExceeded, "a transaction may lock %d rows one by one; split it into several", maxLocked)
 	errNoRoom       = pgerr.New(pgerr.Overloaded, "open transactions have locked too many rows for this statement to lock its own; try again after a pause")
+	errDeadlock     = &pgerr.Error{
+		Code: pgerr.SerializationFailure, Message: "deadlock detected: the transaction would have waited for rows of one that waits for it", Hint: errConflict.Hint,
+	}
+	errLocksLost = &pgerr.Error{
+		Code:    pgerr.SerializationFailure,
+		Message: "the transaction has lost its row locks, since this node was out of touch or the adjudicator failed",
+		Hint:    "Another transaction may have had the rows meanwhile. Try the transaction again.",
+	}
 )

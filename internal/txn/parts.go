@@ -29,8 +29,10 @@ type usage struct {
 
 // noteRead records that the attempt has used the snapshot's value of the row.
 func (r *row) noteRead(mode ReadMode, use *Use) {
-	if mode.Locks() {
-		use, r.forUpdate = nil, r.forUpdate || mode == ForUpdate
+	if st := mode.strength(); st == keyShare {
+		use, r.lock = Existence, max(r.lock, st)
+	} else if st != unlocked {
+		use, r.lock = nil, max(r.lock, st)
 	}
 	r.skimmedBy = nil
 	if !r.read {

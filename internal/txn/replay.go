@@ -15,6 +15,10 @@ func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
 	if !s.open || s.aborted || s.writes == 0 && !s.locked {
 		return s.Commit()
 	}
+	if err := s.CheckLocks(); err != nil {
+		s.Rollback()
+		return err
+	}
 	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
 	err := s.commitReplayable(program, &summary)
 	for replays := 0; err == errConflict && replays < maxReplays && s.waited < patience/2; replays++ {
@@ -59,7 +63,7 @@ func (s *session) commitReplayable(program []byte, summary *Summary) error {
 	}
 	// An attempt that is older than the adjudicator's memory has not conflicted for that. The stores can
 	// still check it, where a one-message transaction would simply start over.
-	if err == errVoid {
+	if err == errVoid || err == errWaitedForLock {
 		s.request(s.opts.Isolation, nil).Start = summary.Start
 		commit, err = s.submit()
 	}

@@ -60,6 +60,7 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		a       attempt
 		backing accepted
 		writes  []keys.Write
+		locked  []lock.Lock
 		buf     []byte
 	)
 	run := func(program []byte) ([]byte, error) {
@@ -118,7 +119,13 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 				writes = append(writes, keys.Write{Op: r.op, Key: r.Key, Value: r.written, Changed: r.wrote})
 			}
 		}
-		result.Writes, result.Answer = writes, answer
+		locked = locked[:0]
+		for i := 0; a.locksRows && i < len(a.rows); i++ {
+			if r := &a.rows[i]; r.lock != unlocked && !r.tried && r.op == 0 {
+				locked = append(locked, r.lock.on(r.Key))
+			}
+		}
+		result.Writes, result.Locked, result.Answer = writes, locked, answer
 		return result
 	}
 }
@@ -204,9 +211,14 @@ func (b *accepted) fillWithin(rows []recent.Row, _ int) error { return b.fill(ro
 // Prefetches implements Tx. A row that a rerun does not need must not be counted as missing.
 func (b *accepted) Prefetches() bool { return false }
 
-func (b *accepted) lockRow(key keys.Key, mode lock.Mode, policy LockPolicy) (bool, error) {
-	return policy == Wait || !b.source.Taken(key, mode), nil
+func (b *accepted) lockRow(key keys.Key, st strength, policy LockPolicy) (bool, error) {
+	return policy == Wait || !b.source.Taken(st.on(key)), nil
 }
+
+func (b *accepted) unlockSince(Savepoint) {}
+
+// NeedLocks implements Tx. A rerun has no time to spend.
+func (b *accepted) NeedLocks() error { return nil }
 
 func (b *accepted) expectSkips() int { return 0 }
 

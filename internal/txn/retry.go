@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/adjudicator/conflict"
 	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
@@ -22,10 +21,9 @@ const (
 	// interactiveLease has room for the one second that the contract allows an attempt.
 	interactiveLease = 1100 * time.Millisecond
 	// A client whose last try took longer gets the lease that it needs, up to longestLease. A commit that meets
-	// two of those is still answered within 10 s.
+	// two of those is still answered within 10 s. One that is slower still, and has lost twice on the same rows,
+	// gets explicit locks on those that it writes.
 	longestLease = 4 * time.Second
-	// One that is slower still has writers refused, so it must first have lost lossesBeforeLongLease times.
-	lossesBeforeLongLease = 2
 	// The lease of a one-message transaction is oneMessageLease, and twice what its last attempt took.
 	oneMessageLease = 400 * time.Millisecond
 	// A one-message transaction counts as older by oneMessageHeadStart. Its client expects an answer in a round trip
@@ -57,10 +55,6 @@ type place struct {
 	failed time.Duration
 	// lostAgain says that the last two of them touched some of the same rows.
 	lostAgain bool
-	// slowLosses counts the last of them that took over longestLease, wrote some of the same rows, and did not miss their turn.
-	// slowRows has the hashes of some rows that the last of those wrote or locked.
-	slowLosses int
-	slowRows   []uint64
 	// floor is the least snapshot that shows what it last conflicted with.
 	floor clock.Timestamp
 	// opening is the fingerprint of the last try's first statement, and took how long that try ran.
@@ -70,6 +64,8 @@ type place struct {
 	touched []lock.Lock
 	lease   time.Duration
 	slow    bool
+	// verySlow says that the last try outlasted every lease. touched then has only the rows that it wrote or locked.
+	verySlow bool
 	// readsUnreserved says that the last try read too much, so that touched lacks some of what it was checked for.
 	readsUnreserved bool
 	// missedTurn says that the present try has gone ahead without that.
@@ -105,7 +101,6 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	p.tries, p.failed, p.floor = p.tries+1, s.g.env.Now(), max(p.floor, verdict.Floor)
 	p.opening, p.took = s.opts.Fingerprint, s.took-s.locks.waitedInAll
 	s.releaseLocks()
-	s.countSlowLoss()
 
 	var set lock.Set
 	before := p.touched
@@ -113,22 +108,31 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 		set.Add(before[i])
 	}
 	p.touched, p.readsUnreserved = nil, false
-	leaseWillDo := p.chooseLease(s.oneMessage)
+	wasVerySlow := p.verySlow
+	p.chooseLease(s.oneMessage)
 	metChange := verdict.Ruling == adjudicator.SchemaChanged && !s.writesSchema()
 	withSchema := p.tries+1 >= lastTry || metChange && p.tries+1 >= triesAgainstSchema
 	if !metChange || s.needsRowsAfterChange() {
 		p.readsUnreserved = s.addTouched(&set) && !metChange
 	}
-	if !leaseWillDo {
-		return
-	}
 	if withSchema {
 		s.addDefinitions(&set)
 	}
-	if p.touched = set.Locks; p.slow && p.lease > longestLease {
+	if p.touched = set.Locks; p.verySlow {
 		p.touched = onWrittenRows(p.touched)
 	}
-	p.lostAgain = shareRows(before, p.touched)
+	p.lostAgain = shareRows(before, p.touched) && wasVerySlow == p.verySlow
+}
+
+// onWrittenRows returns explicit locks for the rows of the user's tables that are to be written or locked. Whoever may write a row could
+// lock it in any case. But one scan must not stop all of a table's writers, nor any role those of the database's own tables.
+func onWrittenRows(locks []lock.Lock) (written []lock.Lock) {
+	for _, l := range locks {
+		if l.Mode == lock.Exclusive && l.Table() >= keys.FirstUserTable {
+			written = append(written, lock.Lock{Mode: l.Mode, Key: l.Key, Span: l.Span})
+		}
+	}
+	return written
 }
 
 // shareRows reports whether two sets of locks have a key in common, or spans of the same table.
@@ -144,37 +148,6 @@ func shareRows(a, b []lock.Lock) bool {
 	return slices.ContainsFunc(b, func(l lock.Lock) bool { return inA[scope{l.Table(), string(l.Key)}] })
 }
 
-// countSlowLoss counts anew for other rows, since a connection may run one slow transaction after another.
-func (s *session) countSlowLoss() {
-	const maxSlowRows = 64
-	p := &s.place
-	if p.took <= longestLease {
-		p.slowLosses, p.slowRows = 0, nil
-		return
-	}
-	var rows []uint64
-	again := false
-	for i := range s.rows {
-		if r := &s.rows[i]; (r.op != 0 || r.forUpdate) && r.Key.Table() >= keys.FirstUserTable {
-			again = again || slices.Contains(p.slowRows, r.hash)
-			if len(rows) < maxSlowRows {
-				rows = append(rows, r.hash)
-			}
-		}
-	}
-	if p.slowRows = rows; !again {
-		p.slowLosses = 1
-	} else if !p.missedTurn {
-		p.slowLosses++
-	}
-}
-
-// onWrittenRows returns the locks on rows of the user's tables that are to be written or locked. Whoever may write a row can keep
-// its other writers out in any case. But one scan must not have all of a table's refused, nor any role those of the database's own tables.
-func onWrittenRows(locks []lock.Lock) []lock.Lock {
-	return slices.DeleteFunc(locks, func(l lock.Lock) bool { return l.Mode != lock.Exclusive || l.Table() < keys.FirstUserTable })
-}
-
 // needsRowsAfterChange reports whether to reserve the rows of an attempt that a schema change has aborted. All on a
 // table meet its change at once, and need have no quarrel with each other.
 func (s *session) needsRowsAfterChange() bool {
@@ -188,20 +161,18 @@ func (s *session) needsRowsAfterChange() bool {
 	}
 }
 
-// chooseLease sets the lease for the next try, and reports whether that may do. One that is too short would stop others in vain.
-func (p *place) chooseLease(oneMessage bool) bool {
+// chooseLease sets the lease for the next try.
+func (p *place) chooseLease(oneMessage bool) {
 	switch p.slow = !oneMessage && p.took > interactiveLease; {
 	case oneMessage:
 		p.lease = oneMessageLease + 2*p.took
-	case p.slowLosses >= lossesBeforeLongLease:
-		p.lease = min(p.took+p.took*time.Duration(p.slowLosses-1)/8, adjudicator.MaxSlowLease)
 	case p.slow:
 		// The margin grows with the tries, since attempts do not all take equally long.
 		p.lease = min(p.took+p.took*time.Duration(p.tries)/4, longestLease)
 	default:
 		p.lease = interactiveLease
 	}
-	return p.took <= p.lease
+	p.verySlow = p.took > p.lease
 }
 
 func (a *attempt) writesSchema() bool {
@@ -224,7 +195,7 @@ func (s *session) addTouched(set *lock.Set) (leftOut bool) {
 		r := &s.rows[i]
 		switch table := r.Key.Table(); {
 		case !r.checked(isolation) || r.tried && !withTried || table == keys.NameTable || table.Counts():
-		case r.forUpdate:
+		case r.lock >= noKeyUpdate:
 			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(r.Key)})
 		case r.op != 0 && len(r.written) <= maxForeseen && len(s.rows) <= maxBrought:
 			set.Add(lock.ForWrite(keys.Write{Key: bytes.Clone(r.Key), Value: bytes.Clone(r.written), Changed: r.wrote}))
@@ -275,24 +246,30 @@ func (read *spanRead) lock() lock.Lock {
 	return l
 }
 
+// wantsTurn reports whether there is something to reserve for the next try.
+func (p *place) wantsTurn() bool { return len(p.touched) > 0 && (!p.verySlow || p.lostAgain) }
+
 // askForTurn sends a retry's lock request, unless it needs none or has had one granted.
 func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
-	if len(s.place.touched) == 0 || s.locks.asked || s.g.trouble(true) != "" {
+	if !s.place.wantsTurn() || s.locks.asked || s.g.trouble(true) != "" {
 		return nil
 	}
 	wait := retryWait - s.worked()
 	if s.oneMessage {
-		wait -= 2 * verdictSlack // It has yet to commit, in the same statement.
+		// It has yet to commit, in the same statement, but has not lost the time that it has waited for locks.
+		wait = min(wait-2*verdictSlack+s.locks.waited, max(s.lockLimit(), defaultLockTimeout))
+	} else if s.opts.LockTimeout > 0 {
+		wait = min(wait, s.lockLimit())
 	}
 	if left, ok := timeLeft(s.ctx); ok && s.place.waitedLate {
 		// That write and this COMMIT may be in one request, which has only one answer's time.
 		wait = min(wait, s.waited+s.locks.waited+left-(patience-retryWait))
 	}
-	r.Locks, r.Turn = s.place.touched, s.place.took
+	r.Locks, r.Turn, r.Explicit = s.place.touched, s.place.took, s.place.verySlow && !r.KeepsPlace
 	r.Slow, r.Impatient = s.place.slow, s.oneMessage && s.waited < doorTime
 	call := s.requestLocks(r, wait)
 	if s.place.kept != 0 {
-		s.g.env.Post(actor.Gateway, &adjudicator.Unlock{ID: s.place.kept, Ticket: s.id})
+		s.unlock(&adjudicator.Unlock{ID: s.place.kept})
 		s.place.kept = 0
 	}
 	return call
@@ -307,7 +284,7 @@ func (s *session) startInteractive() error {
 	}
 	st, first := s.scout(s.opts.FirstLocks)
 	if !p.isResumed(s.opts.Fingerprint, first) {
-		if p.missedTurn = len(p.touched) > 0; p.missedTurn && !p.slow {
+		if p.missedTurn = p.wantsTurn(); p.missedTurn && !p.slow {
 			p.lastRows = userRows(p.touched)
 		}
 		return s.startLocking(st, first)
@@ -320,12 +297,12 @@ func (s *session) startInteractive() error {
 
 // isResumed reports whether to reserve what the last try touched. A client need not try again, and a pool gives its
 // connection to others. So a transaction that begins otherwise is taken for the retry only after a second loss
-// on the same rows, and never for a lease that has writers refused.
+// on the same rows, and never for explicit locks.
 func (p *place) isResumed(opening uint64, first *pass) bool {
 	switch {
-	case len(p.touched) == 0:
+	case !p.wantsTurn():
 		return false
-	case p.lostAgain && p.lease <= longestLease:
+	case p.lostAgain && !p.verySlow:
 		return true
 	case opening != p.opening:
 		return false
@@ -370,7 +347,8 @@ func (s *session) startInTurn(fresh, toCommit bool) error {
 	case err != nil:
 		return err
 	case call.granted():
-		s.locks.cover(call, s.g.env.Now())
+	case s.oneMessage && s.locks.waited > 0 && s.timeInLine(s.lockLimit()) <= 0:
+		return s.lockTimedOut()
 	case s.oneMessage:
 		return s.g.gaveUp()
 	}
@@ -396,7 +374,7 @@ func (s *session) startWhenGranted(call *lockCall, fresh, toCommit bool) error {
 // of a minute. If its turn comes meanwhile, that is kept for long enough for its retry to begin. No writer need wait
 // for that, since the retry takes its snapshot only after a grant of its own.
 func (s *session) waitBeforeFailing() {
-	if !s.place.missedTurn {
+	if !s.place.missedTurn || s.place.verySlow {
 		return
 	}
 	// Whatever ends the wait, the transaction has conflicted.
@@ -428,7 +406,19 @@ func (s *session) waitLate() error {
 	if err := s.awaitLocks(call); err != nil {
 		return err
 	}
-	s.g.env.Post(actor.Gateway, &adjudicator.Unlock{ID: call.ID, Ticket: s.id})
+	s.unlock(&adjudicator.Unlock{ID: call.ID})
 	s.place.missedTurn, s.place.waitedLate, s.locks.asked = !call.granted(), true, false
 	return nil
+}
+
+// wholeRows returns the rows that some locks cover. A lock on some columns, or for one value, does not count: it
+// leaves the row to readers, who would then be in the way.
+func wholeRows(locks []lock.Lock) map[string]lock.Mode {
+	rows := make(map[string]lock.Mode, len(locks))
+	for _, l := range locks {
+		if l.Key != nil && l.Parts == keys.Whole && !l.Foreseen {
+			rows[string(l.Key)] = max(l.Mode, rows[string(l.Key)])
+		}
+	}
+	return rows
 }

@@ -154,7 +154,9 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key,
 		return true, nil
 	}
 	if mode.Locks() && a.untracked(found.Key) {
-		a.readTable(found.Key.Table(), true)
+		if err := a.readUntracked(found.Key.Table(), mode); err != nil {
+			return false, err
+		}
 	} else if mode.Locks() {
 		r := &a.rows[a.touch(found.Key)]
 		if err := a.waitFor(r, mode); err != nil {

@@ -47,6 +47,8 @@ type session struct {
 	needsHome bool
 	// mustClaim says that an attempt at this transaction has lost with a counter among its writes.
 	mustClaim bool
+	// locksHere says that it must ask for its locks as it runs.
+	locksHere bool
 	// began is when the attempt began, by the monotonic clock, and took how long it ran.
 	began, took time.Duration
 	// sentBack is when a one-message transaction last had to be tried again here, or 0.
@@ -55,7 +57,7 @@ type session struct {
 
 	// aside is the place of a client that has run something else between two tries.
 	place, aside place
-	locks        locks
+	locks        lockClient
 	// reading and submitting are used again, unless a call is abandoned.
 	reading    *readCall
 	submitting *submitCall
@@ -106,13 +108,6 @@ func (s *session) call(c any) error {
 }
 
 func (s *session) post(ctx context.Context, c any) bool {
-	switch c.(type) {
-	case *submitCall, *lockWait:
-		if !s.oneMessage {
-			s.ticket.Block()
-			defer s.ticket.Unblock()
-		}
-	}
 	start := s.g.env.Now()
 	s.g.env.Post(actor.Gateway, c)
 	done := s.parker.Park(ctx)
@@ -202,14 +197,21 @@ func (s *session) Commit() error {
 	if !s.open {
 		return pgerr.New(pgerr.Internal, "no transaction is open")
 	}
-	if s.aborted {
+	if err := s.mayCommit(); err != nil {
 		s.Rollback()
-		return s.explained(errConflict)
+		return err
 	}
 	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
 	err := s.commitOpen(&summary)
 	s.finish(summary, err == errConflict || s.idle())
 	return s.explained(err)
+}
+
+func (s *session) mayCommit() error {
+	if s.aborted {
+		return s.explained(errConflict)
+	}
+	return s.CheckLocks()
 }
 
 var errConflict = &pgerr.Error{
@@ -276,7 +278,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	s.ctx = ctx
 	s.opts, s.oneMessage, s.fresh, s.handedOver = opts, true, opts.Since != 0, false
 	s.place.floor = opts.Since
-	defer func() { s.needsHome, s.mustClaim = false, false }()
+	defer func() { s.needsHome, s.mustClaim, s.locksHere = false, false, false }()
 	if opts.OnlyIfFar {
 		return s.readFar(program, attempt)
 	}
@@ -311,6 +313,8 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 		case errNeedFresh:
 			summary.Attempts-- // Nothing aborted it.
 			fresh = true
+		case errWaitedForLock:
+			summary.Attempts--
 		case errConflict:
 			// Snapshot isolation spares it the check of its reads, but only on a fresh snapshot.
 			fresh = opts.Isolation == RepeatableRead && !s.needsOnlyNewPlan()
@@ -362,7 +366,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	if s.handedOver = err == errTooFar; s.handedOver {
 		return s.handOver(program, summary)
 	}
-	if err == errNeedLocks || err == nil && s.triesLocks && s.mustLockHere(program, answer) {
+	if err == errNeedLocks || err == nil && s.locksRows && s.mustLockHere(program, answer, commit) {
 		answer, commit, err = s.attemptWithLocks(attempt)
 		summary.Start = s.at
 	}
@@ -375,6 +379,7 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	if err != nil {
 		return nil, err
 	}
+	handles := s.locksRows && s.savepoints > 0 && !s.locksHere // A handler may catch the timeout of a lock.
 	if !commit {
 		s.discardWrites()
 	}
@@ -398,18 +403,28 @@ func (s *session) try(program []byte, attempt Attempt, summary *Summary) ([]byte
 	if request := s.request(isolation, program); isolation == RepeatableRead {
 		request.Start = s.at
 	}
-	return s.decide(answer, summary)
+	decided, err := s.decide(answer, summary)
+	if err != nil && handles && pgerr.From(err).Code == pgerr.LockNotAvailable {
+		s.locksHere = true
+		return nil, errWaitedForLock
+	}
+	return decided, err
 }
 
-// mustLockHere reports whether an attempt that has used NOWAIT or SKIP LOCKED must ask which rows are free, because no
-// adjudicator is going to run it again if they are not.
-func (s *session) mustLockHere(program, answer []byte) bool {
-	return !s.rerunnable(program, answer) || s.place.tries > 0 || s.writes == 0 && s.fresh
+// mustLockHere reports whether an attempt that has locked rows must ask for them, because no adjudicator is going to look at
+// its request, or to run it again if the rows that it tried for are not free.
+func (s *session) mustLockHere(program, answer []byte, commit bool) bool {
+	rerunnable := s.rerunnable(program, answer)
+	if s.locksHere || (s.writes == 0 || !commit) && (s.fresh || !rerunnable || s.place.tries > 0) {
+		return true
+	}
+	return s.triesLocks && (!rerunnable || s.place.tries > 0)
 }
 
 // attemptWithLocks makes the attempt again, as one statement that locks.
 func (s *session) attemptWithLocks(attempt Attempt) (answer []byte, commit bool, err error) {
 	s.attempt.reset(s)
+	s.locks.rewind(0)
 	if err := s.checkName(s.opts.Name); err != nil {
 		return nil, false, err
 	}
@@ -478,5 +493,6 @@ func (s *session) readAt(at clock.Timestamp) {
 	s.noteRole()
 	s.pin.Store(int64(at))
 	s.foresight.reset()
+	s.locks.rewind(0)
 	s.attempt.reset(s)
 }

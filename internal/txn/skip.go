@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tidewater/internal/adjudicator/conflict"
-	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
 )
@@ -29,15 +28,15 @@ type Skims struct {
 
 // TryLock implements Tx.
 func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool, error) {
-	a.triesLocks = true
+	a.locksRows, a.triesLocks = true, true
 	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].op == keys.Insert {
 		return true, nil
 	}
-	free, err := a.lockRow(key, mode.lockMode(), policy)
+	free, err := a.lockRow(key, mode.strength(), policy)
 	if err != nil || !free {
 		return false, err
 	}
-	if _, err := a.Get(key, Guard); err != nil {
+	if _, err := a.GetParts(key, Guard, Existence); err != nil {
 		return false, err
 	}
 	r := &a.rows[a.touch(key)]
@@ -143,20 +142,6 @@ func rowsIn(span keys.Span, lists ...[]keys.Key) (rows []recent.Row) {
 		}
 	}
 	return recent.Newest(rows)
-}
-
-// triedRows returns the rows that the attempt has taken to be free, without having been granted them.
-func (s *session) triedRows() (tried []lock.Lock) {
-	for i := 0; s.triesLocks && i < len(s.rows); i++ {
-		l := lock.Lock{Key: s.rows[i].Key}
-		if s.rows[i].forUpdate {
-			l.Mode = lock.Exclusive
-		}
-		if s.rows[i].tried && !s.locks.has(l.Key, l.Mode) {
-			tried = append(tried, l)
-		}
-	}
-	return tried
 }
 
 // prefetchAhead fetches the rows that some entries of an index point to, ever more at a time. It is called

@@ -62,6 +62,7 @@ type submitCall struct {
 	sent bool
 
 	preloaded preloaded
+	lockedCommit
 	// aheadUntil, if not 0, is that of the last copy that was sent ahead.
 	aheadUntil clock.Timestamp
 
@@ -102,7 +103,8 @@ func (g *Gateway) submit(call *submitCall) {
 	call.coordinator = coordinator{g.epoch.Number, g.chooseCoordinator(call)}
 	rtt := g.board.View.Load().Peer(g.streams[call.coordinator.log].Peer().Node).RTT
 	// The coordinator gives up before the gateway does, so that a long wait ends in a verdict, not in doubt.
-	call.Patience = max(call.deadline-call.submitted-rtt-verdictSlack, 0)
+	left := call.deadline - call.submitted - rtt
+	call.Patience = max(left-verdictSlack, left/4, 0)
 	if stream := g.streams[call.coordinator.log]; call.preloaded.uses < preloadUses && slices.Contains(call.preloaded.holders, stream.Peer()) {
 		call.preloaded.uses++
 		adjudicator.SubmitPreloaded(stream, &call.Request, call.preloaded.id)
@@ -162,12 +164,16 @@ func (g *Gateway) receiveReplies(from cluster.Process, p *transport.Packet) {
 	if i < 0 || p.Epoch != g.epoch.Number || p.To != g.board.Self.Boot {
 		return
 	}
-	adjudicator.ReadReplies(g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply)
+	adjudicator.ReadReplies(g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply, g.receiveRenewal)
 }
 
 func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
 	call := g.find(verdict.ID)
 	if call == nil {
+		return
+	}
+	if verdict.Ruling == adjudicator.Waiting {
+		call.noteWaiting()
 		return
 	}
 	if call.verdict = *verdict; g.isFinal(call) {
@@ -230,6 +236,7 @@ func (g *Gateway) wakeVoided(now time.Duration) time.Duration {
 func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
 	g.settleEach(func(call *submitCall) bool {
+		g.withdrawIfDue(call, now)
 		late := now > call.deadline || g.overdue(call.due, now)
 		return (hopeless || late || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
 	})

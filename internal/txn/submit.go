@@ -36,9 +36,10 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	call := s.submitting
 	s.checkedAt, s.took = isolation, s.g.env.Now()-s.began
 	*call = submitCall{atHome: s.triesLocks || s.needsHome, Request: adjudicator.Request{
-		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: slices.Grow(call.Accesses[:0], len(s.rows)), Relies: s.relies, Tried: s.triedRows(), Program: program,
+		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: slices.Grow(call.Accesses[:0], len(s.rows)), Relies: s.relies, Program: program,
 		Start: s.claimedStart(), ClockRead: s.clockRead,
 	}}
+	call.Tried, call.Locked = s.unaskedLocks()
 	amends := s.mayBeAmended() && (program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughToAmend())
 	// The owner of its hottest key decides. The best guess at that is the one written last.
 	newest := clock.Timestamp(-2)
@@ -113,7 +114,7 @@ func (s *session) submit() (*commitlog.Commit, error) {
 		if cap(call.Accesses) > smallAttempt {
 			call.Accesses = nil
 		}
-		call.Spans, call.Tried, call.commit = nil, nil, nil
+		call.Spans, call.Tried, call.Locked, call.commit, call.ctx = nil, nil, nil, nil, nil
 	}()
 	paid, err := s.payForDisk(call.Program != nil)
 	if err != nil {
@@ -158,11 +159,18 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 		if s.reading != nil {
 			call.after = s.reading.started
 		}
-		s.post(context.Background(), call) // Once it is submitted, cancelling cannot stop it.
+		s.awaitFate(call)
 
 		switch ruling := call.verdict.Ruling; {
 		case call.err != nil || call.commit != nil:
 			return call.commit, call.err
+		case ruling == adjudicator.Locked:
+			if err := s.afterLocked(call); err != nil {
+				return nil, err
+			} else if call.Program != nil {
+				return nil, errWaitedForLock
+			}
+			continue
 		case ruling == adjudicator.NeedsHome:
 			s.needsHome = true
 			return nil, errVoid
@@ -181,5 +189,19 @@ func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
 		}
 		s.lose(call.verdict, true)
 		return nil, errConflict
+	}
+}
+
+// awaitFate hands a request to the core, and returns when it is settled. Cancelling can stop it only while it waits for a lock.
+func (s *session) awaitFate(call *submitCall) {
+	if !s.oneMessage {
+		s.ticket.Block()
+		defer s.ticket.Unblock()
+	}
+	call.lockedCommit = lockedCommit{ctx: s.ctx, ticket: s.ticket, lockDeadline: s.g.env.Now() + s.timeInLine(s.lockLimit())}
+	before := s.waited
+	if s.post(context.Background(), call); call.metLock {
+		s.ticket.Block()
+		s.excuseWait(s.waited - before)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
@@ -51,30 +50,32 @@ const (
 	// is then written, and writes are always checked.
 	Guard
 	// ForUpdate reads are checked at both levels, even if the transaction writes nothing.
-	// In a statement that is run by Open.Locking, they also wait for their rows' turn.
+	// In a statement that is run by Open.Locking, they wait for their rows, and lock them.
 	ForUpdate
 	// Unchecked reads are never checked. A rerun may see the first attempt's value, or a later one.
 	// They are for the catalog, since Rely says which parts of it matter. Only Get takes this mode.
 	Unchecked
 	// ForShare is ForUpdate, but its lock does not exclude others of its kind.
 	ForShare
+	// ForNoKeyUpdate is ForUpdate, but does not exclude ForKeyShare.
+	ForNoKeyUpdate
+	// ForKeyShare reads only that the row is there, and its lock excludes only ForUpdate and the row's deletion.
+	ForKeyShare
 )
 
 // Locks reports whether a read in this mode locks its row.
-func (m ReadMode) Locks() bool { return m == ForUpdate || m == ForShare }
+func (m ReadMode) Locks() bool { return m.strength() != unlocked }
 
-func (m ReadMode) lockMode() lock.Mode {
-	if m == ForUpdate {
-		return lock.Exclusive
+// Stronger returns the mode whose lock excludes more.
+func (m ReadMode) Stronger(other ReadMode) ReadMode {
+	if other.strength() > m.strength() {
+		return other
 	}
-	return lock.Shared
+	return m
 }
 
-func readModeOf(mode lock.Mode) ReadMode {
-	if mode == lock.Exclusive {
-		return ForUpdate
-	}
-	return ForShare
+func (m ReadMode) strength() strength {
+	return [...]strength{ForKeyShare: keyShare, ForShare: share, ForNoKeyUpdate: noKeyUpdate, ForUpdate: update}[m]
 }
 
 // LockPolicy says what a read for update does about a row that another transaction has locked.
@@ -145,11 +146,15 @@ type Tx interface {
 	// it does not come to is a conflict only if it changes those parts, and leaves a row that passes opts.Match.
 	Sorted(rows []keys.Key, opts ScanOptions)
 
+	// NeedLocks comes before the statement spends time on purpose. An attempt takes rows to be free, and asks for their locks
+	// afterwards. This ends a run that lacks some, which is then made again with them.
+	NeedLocks() error
+
 	// Rely makes the attempt conflict with a change of any of the definitions since its snapshot, at
 	// both levels, if it has to be adjudicated.
 	Rely(definitions []keys.Definition)
 
-	// Savepoint marks the writes so far. RollbackTo drops later writes, and keeps all reads.
+	// Savepoint marks the writes so far. RollbackTo drops later writes and locks, and keeps all reads.
 	Savepoint() Savepoint
 	RollbackTo(Savepoint)
 
@@ -254,7 +259,7 @@ type Options struct {
 	// MaxLag, if not 0, makes Run give up once the node's frontier is that old, or a read has taken that
 	// long. It is for one of several transactions that make up a statement.
 	MaxLag time.Duration
-	// LockTimeout, if not 0, shortens the time that a statement may wait for rows.
+	// LockTimeout, if not 0, is how long a statement or a commit may wait for rows that others have locked, in place of 10 s.
 	LockTimeout time.Duration
 	// FirstLocks, if not nil, runs the first statement of an interactive transaction, which locks rows. Begin calls it
 	// to learn which, and takes the snapshot after waiting for them. Its results must be thrown away.
@@ -306,6 +311,11 @@ type Open interface {
 	// LockingOneByOne runs a statement that cannot start over. Each row that it lacks is asked for on the spot, which takes
 	// a round trip and never moves the snapshot.
 	LockingOneByOne(run func())
+	// KeepingLocks calls a function whose RollbackTo unlocks no row.
+	KeepingLocks(rollBack func())
+	// CheckLocks must come before each statement but the first. It gives 40001 if others may have had the rows that the
+	// transaction has locked. It costs nothing while the node is in touch.
+	CheckLocks() error
 	// PeekOutcome is Outcomes for a run that is only a guess. It forbids nothing, so its 0 is not final.
 	PeekOutcome(name string) (clock.Timestamp, error)
 	// Export visits every row that some tables have in the snapshot, roughly in the order of the buckets. It does not

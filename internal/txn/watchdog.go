@@ -271,10 +271,10 @@ func (w *worker) Rely(d keys.Definition) {
 	}
 }
 
-func (w *worker) Taken(key keys.Key, mode lock.Mode) bool {
+func (w *worker) Taken(l lock.Lock) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.state == running && w.source.Taken(key, mode)
+	return w.state == running && w.source.Taken(l)
 }
 
 func (w *worker) Clock() int64 {

@@ -70,16 +70,16 @@ func testEachJobRunsOnce(t *testing.T, l *lab.Lab) {
 	}
 }
 
-// A writer waits only for a lease, which has then ended. The row is still locked, until its connection goes.
+// The row is locked for as long as anybody will wait, until its connection goes.
 func testLocksLastAsLongAsTheirTransaction(t *testing.T, l *lab.Lab) {
 	holder, other := connect(t, l, "east"), connect(t, l, "west")
 	other.must("CREATE TABLE berths (id int PRIMARY KEY, n int); INSERT INTO berths VALUES (1, 0), (2, 0)")
 	holder.expect("0", "BEGIN; SELECT n FROM berths WHERE id = 1 FOR UPDATE")
-	other.expect("UPDATE 1", "UPDATE berths SET n = 1 WHERE id = 1")
+	other.expect("ERROR 55P03", "SET LOCAL lock_timeout = '2s'; UPDATE berths SET n = 1 WHERE id = 1")
 	other.expect("ERROR 55P03", "SELECT n FROM berths WHERE id = 1 FOR UPDATE NOWAIT")
 	other.expect("2", "SELECT id FROM berths FOR UPDATE SKIP LOCKED")
 	check(t, holder.conn.PgConn().Conn().Close())
-	for other.answer("SELECT n FROM berths WHERE id = 1 FOR UPDATE NOWAIT") != "1" {
+	for other.answer("SELECT n FROM berths WHERE id = 1 FOR UPDATE NOWAIT") != "0" {
 		check(t, other.context().Err())
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/base/keys"
 )
 
-// A reservation is charged for the time that commits have waited for it. The charge is a debt on the keys that
+// A retry's reservation is charged for the time that commits have waited for it. The charge is a debt on the keys that
 // they came to write, which time pays off, and the next request for those keys rests until it is paid. So a row that
 // is merely warm is reserved back to back, and only a hot row, or a predicate over a busy table, rests. A rest is for
 // the writers' sake, so it ends once they have gone.
@@ -21,14 +21,14 @@ const (
 	readers debtor = iota
 	writers
 	slowClients
-	// The debt of a long lease can take half an hour to pay, which a client of two seconds must not wait for.
-	longLeases
+	// The debt of a very slow retry can take half an hour to pay, which a client of two seconds must not wait for.
+	verySlowClients
 )
 
 func (r *Request) debtorFor(l *lock.Lock) debtor {
 	switch {
-	case r.isLong():
-		return longLeases
+	case r.Slow && r.Explicit:
+		return verySlowClients
 	case r.Slow:
 		return slowClients
 	case l.Mode == lock.Shared:
@@ -39,22 +39,18 @@ func (r *Request) debtorFor(l *lock.Lock) debtor {
 
 // tolerated is how many commits may be waiting for one lock, on average, before it rests. Whoever locks a row for
 // writing has the right to change it. Anyone may read, or dawdle, and that must not cost even a lone writer much.
-var tolerated = [...]float64{readers: 0.2, writers: 4, slowClients: 0.2, longLeases: 0.2}
+var tolerated = [...]float64{readers: 0.2, writers: 4, slowClients: 0.2}
 
 const (
 	// A charge is at most maxCharge times as long as its reservation, so reservations always get a fifth of the time.
 	maxCharge = 5
 	// A debt below allowance makes nobody rest, since one unlucky commit says little about a key.
 	allowance = 500 * time.Millisecond
-	// A debt is at most maxDebt, or what one lease can leave if that is more.
-	maxDebt = 30 * time.Second
-	// A line of impatient requests does not rest as it goes. What it leaves must not outlast the wait of a FOR UPDATE.
+	maxDebt   = 30 * time.Second
+	// A line of impatient requests does not rest as it goes. What it leaves must not outlast the wait of a retry.
 	maxImpatientDebt = 5 * time.Second
 	// The writers have gone when nothing that a request rests for has been written for idleAfter.
 	idleAfter = 500 * time.Millisecond
-	// A request that may not wait cannot rest either. It yields to commits instead, but only once the debt is more than any
-	// one reservation can leave, since that may cost its client a conflict.
-	overdraft = 8 * time.Second
 	// The charge for a span is put on maxSamples of the keys that were wanted in it. A later request that covers
 	// as much then finds one, and one for a few rows mostly does not.
 	maxSamples = 4
@@ -121,6 +117,9 @@ func (b *billing) length(now time.Duration) time.Duration {
 func (ds *debts) charge(commit *Request, now time.Duration) {
 	commit.closeDelay(now)
 	for _, d := range commit.delays {
+		if d.reservation.Explicit {
+			continue
+		}
 		if d.lock.Table() == keys.SchemaTable {
 			continue // A series of schema changes would have clients rest through the try that they are promised.
 		}
@@ -134,15 +133,12 @@ func (ds *debts) charge(commit *Request, now time.Duration) {
 		}
 		b := r.bills[d.lock]
 		b.amount = min(b.amount+time.Duration(float64(d.length)/tolerated[of]), maxCharge*r.length(now))
-		if r.isLong() && r.until == 0 {
-			b.amount = maxCharge * r.Lease // A commit that is refused has waited little, and lost more.
-		}
 		if len(b.debts) < maxSamples {
 			if owed := ds.on(d.Key, of); !slices.Contains(b.debts, owed) {
 				b.debts = append(b.debts, owed)
 			}
 		}
-		limit := max(maxDebt, maxCharge*r.Lease)
+		limit := maxDebt
 		if r.Impatient && of == writers {
 			limit = maxImpatientDebt
 		}
@@ -151,6 +147,15 @@ func (ds *debts) charge(commit *Request, now time.Duration) {
 		}
 	}
 	commit.delays = nil
+}
+
+// chargeLocks bills a very slow retry for all the time that it had its rows, since their other users may have given up meanwhile.
+func (ds *debts) chargeLocks(r *Request, now time.Duration) {
+	for i := 0; r.Explicit && r.Slow && i < min(len(r.Locks), maxSamples); i++ {
+		if key := r.Locks[i].Key; key != nil {
+			ds.on(key, verySlowClients).paidAt = r.since + maxCharge*r.length(now)
+		}
+	}
 }
 
 func (ds *debts) on(key keys.Key, of debtor) *debt {
@@ -182,11 +187,6 @@ func (ds *debts) paidAt(l *lock.Lock, of debtor) (at time.Duration) {
 	return at
 }
 
-// Overdrawn reports whether reservations that did not rest have had more than their share of one of a request's rows.
-func (q *Queue) Overdrawn(r *Request, now time.Duration) bool {
-	return q.debts.clearAt(r)+allowance > now+overdraft
-}
-
 // clearAt returns when a request's locks may be reserved.
 func (ds *debts) clearAt(r *Request) (at time.Duration) {
 	for i := range r.Locks {
@@ -198,8 +198,8 @@ func (ds *debts) clearAt(r *Request) (at time.Duration) {
 
 // hasWriters reports whether what a request rests for is still being written, or would be but for another reservation.
 func (q *Queue) hasWriters(r *Request, now time.Duration, stillWritten func(*Request, []*lock.Lock) bool) bool {
-	if r.isLong() {
-		return true // However rare they are, it would have them refused. If they have gone, it wins without its turn.
+	if r.Explicit {
+		return true // However rare they are, it would keep them out for long. If they have gone, it wins without its turn.
 	}
 	owing := q.debts.owing(r, now)
 	return stillWritten(r, owing) || slices.ContainsFunc(owing, func(l *lock.Lock) bool {

@@ -30,13 +30,13 @@ func (q *Queue) Check(commits []*Request) error {
 }
 
 func (q *Queue) check(r *Request) error {
-	waits := r.state == Queued || r.state == Draining || r.state == Blocked
+	waits := r.state == Queued || r.state == Draining || r.state == Blocked || r.state == Aside && r.due == 0
 	switch on := r.parkedOn; {
 	case r.woken:
 		return nil
 	case waits != (on != nil):
 		return fmt.Errorf("is parked on %v", on)
-	case r.state == Resting && !r.timed, r.state == Granted && r.due != 0 && !r.timed:
+	case r.state == Resting && !r.timed, (r.state == Granted || r.state == Aside) && r.due != 0 && !r.timed:
 		return fmt.Errorf("has no timer")
 	case r.state == Granted:
 		return q.checkGranted(r)
@@ -52,11 +52,16 @@ func (q *Queue) check(r *Request) error {
 	return nil
 }
 
-// checkGranted: of those that came through the line, no two that exclude each other are in force at once.
+// checkGranted: no two explicit locks that exclude each other are in force at once, nor any two requests that came through the line.
 func (q *Queue) checkGranted(r *Request) error {
-	for i := 0; i < len(r.Locks) && r.origin == fromLine; i++ {
+	for i := 0; i < len(r.Locks) && r.isLock() && r.origin != copied && r.origin != seized; i++ {
+		if q.Held(r.Client, &r.Locks[i]) {
+			return fmt.Errorf("has a row that another client has locked")
+		}
+	}
+	for i := 0; i < len(r.Locks) && r.origin == fromLine && !r.longHeld; i++ {
 		rival := q.reserved.Find(&r.Locks[i], lock.Last, func(e *lock.Entry[*Request]) bool {
-			return e.Owner.state == Granted && e.Owner.origin == fromLine && e.Owner.Client != r.Client
+			return e.Owner.state == Granted && e.Owner.origin == fromLine && !e.Owner.longHeld && e.Owner.Client != r.Client
 		})
 		if rival != nil {
 			return fmt.Errorf("overlaps one of %v", rival.Owner.Client)

@@ -1,8 +1,9 @@
 // Package reservation is an adjudicator's wait queue: whose turn it is on contended rows.
 //
-// A reservation keeps other commits from writing some keys and spans, for a lease, while one client makes an
-// attempt. It only schedules. This package sees no history and no log, and the attempt is checked like any
-// other, so a reservation that is lost or wrong costs a retry and nothing else.
+// It grants two things. An explicit lock is for FOR UPDATE and its kind, and lasts until it is released. A retry's reservation
+// is a guess at what its next attempt will touch, and lasts for a lease. Both keep other commits from writing some keys and spans,
+// and both only schedule. This package sees no history and no log, and every attempt is checked like any
+// other, so one that is lost or wrong costs a retry and nothing else.
 //
 // There is one rule, first come, first served, and a lock request meets it twice.
 //
@@ -13,7 +14,7 @@
 //     many keys it needs, and for no more unless it comes just as one is about to be granted.
 //
 // A commit waits only for a reservation that is Granted, and that its writes would spoil. What it reads can
-// spoil none. Between the two steps, a request may have to rest while its keys' debts are paid: see debts.go.
+// spoil none. Between the two steps, a retry may have to rest while its keys' debts are paid: see debts.go.
 package reservation
 
 import (
@@ -24,7 +25,6 @@ import (
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
 )
 
 // Client is a connection. Its requests never wait for each other.
@@ -45,8 +45,8 @@ const (
 	Draining
 	// Granted is a reservation in force.
 	Granted
-	// Lapsed is one whose lease is over. It makes nobody wait, but its rows still count as Taken.
-	Lapsed
+	// Aside is a request that is in nobody's way, until a long-held lock ends or it is due: see explicit.go.
+	Aside
 	// Blocked is a commit that waits for a reservation.
 	Blocked
 	// Passing is a commit whose wait is over. It keeps its place until it is Done.
@@ -56,7 +56,7 @@ const (
 )
 
 func (s State) String() string {
-	return [...]string{"idle", "queued", "resting", "draining", "granted", "lapsed", "blocked", "passing", "deadlocked"}[s]
+	return [...]string{"idle", "queued", "resting", "draining", "granted", "aside", "blocked", "passing", "deadlocked"}[s]
 }
 
 // Request is a lock request and then its reservation, or else a commit that has had to wait.
@@ -65,8 +65,9 @@ type Request struct {
 	// Age is when its transaction first tried.
 	Age   clock.Timestamp
 	Locks []lock.Lock
-	// OutlastsLease says that its rows were read for update, and count as Taken until they are released.
-	OutlastsLease bool
+	// Explicit says that its rows were read for update. It has a Lease only if it stands in for a lock of the last epoch.
+	// One that is also Slow is for a very slow retry, which did not ask for locks. Only that kind rests.
+	Explicit bool
 	// Slow says that it needs a longer lease than the contract promises. Slow requests stand in a line of their own, and have
 	// their own debts, so that others wait for one of them at most.
 	Slow bool
@@ -91,7 +92,10 @@ type Request struct {
 	// drained is the newest arrival of the moment when no reservation was left in its way, or 0 until then.
 	drained uint64
 	// entries are its locks in the index that goes with its state.
-	entries []lock.Entry[*Request]
+	entries, heldEntries []lock.Entry[*Request]
+	// searched is the last search for a deadlock that has come by.
+	searched uint64
+	longHeld bool
 	// Invariant: r.parkedOn.waiters[r.place] is r, and all of r.waiters are parked on r.
 	parkedOn *Request
 	place    int
@@ -99,7 +103,7 @@ type Request struct {
 	// woken says that it is in Queue.woken, and timed that it is in Queue.timed.
 	woken, timed bool
 	waited       bool
-	// due is when its lease ends, or its rest is next looked at. restEnd is 0 until it has come to the head of the line, unless it is Impatient.
+	// due is when its lease ends, its lock is long held, or its wait is next looked at. restEnd is 0 until it has come to the head of the line, unless it is Impatient.
 	due, restEnd time.Duration
 	billing
 }
@@ -128,11 +132,15 @@ type Queue struct {
 	// reserved has the locks of those who are Draining or Granted, and commits those of the Blocked and the
 	// Passing. Both are by arrival.
 	reserved, commits lock.Index[*Request]
-	lapsed            lock.Index[*Request]
-	debts             debts
+	// held has the explicit ones among the Granted once more, and longHeld counts those that are so.
+	held     lock.Index[*Request]
+	longHeld int
+	// waitingToLock counts the explicit requests that are Queued or Draining.
+	waitingToLock int
+	debts         debts
 
-	clients  map[Client]*client
-	arrivals uint64
+	clients            map[Client]*client
+	arrivals, searches uint64
 	// woken are to look again, in this order. timed have a due time, or had one.
 	woken, timed []*Request
 	counts       [Deadlocked + 1]int
@@ -143,15 +151,26 @@ type client struct {
 	requests []*Request
 	// waiting is the last of its requests or commits that was parked.
 	waiting *Request
-	// since is when it was first granted one.
-	since time.Duration
 }
 
 // Count returns how many requests are in a state other than Idle.
 func (q *Queue) Count(state State) int { return q.counts[state] }
 
+// Retries returns how many requests for a reservation stand in line.
+func (q *Queue) Retries() int {
+	return q.counts[Queued] + q.counts[Resting] + q.counts[Draining] - q.waitingToLock
+}
+
+// Of returns a client's lock requests, oldest first. They must not be changed.
+func (q *Queue) Of(by Client) []*Request {
+	if c := q.clients[by]; c != nil {
+		return c.requests
+	}
+	return nil
+}
+
 // Locks returns how many locks the queue keeps for lock requests.
-func (q *Queue) Locks() int { return q.line.Len() + q.reserved.Len() + q.lapsed.Len() }
+func (q *Queue) Locks() int { return q.line.Len() + q.reserved.Len() }
 
 // Enqueue puts a lock request in line. Next returns it once it is Granted or Deadlocked.
 func (q *Queue) Enqueue(r *Request, now time.Duration) {
@@ -186,19 +205,13 @@ func (q *Queue) join(r *Request, now time.Duration, origin origin, state State) 
 }
 
 // StartLease sets the end of a Granted reservation, which until then has none.
-func (q *Queue) StartLease(r *Request, now, lease time.Duration) {
-	if lease == 0 {
-		q.endLease(r, now)
-	} else {
-		q.setDue(r, now+lease)
-	}
-}
+func (q *Queue) StartLease(r *Request, now, lease time.Duration) { q.setDue(r, now+lease) }
 
 // Extend makes the leases that a client still has at least so long. One that is over stays so: others may have the rows by now.
 func (q *Queue) Extend(by Client, lease time.Duration) {
 	if c := q.clients[by]; c != nil {
 		for _, r := range c.requests {
-			if r.state == Granted && r.due != 0 {
+			if r.state == Granted && r.due != 0 && !r.Explicit {
 				r.due = max(r.due, r.since+lease)
 			}
 		}
@@ -209,37 +222,11 @@ func (q *Queue) Extend(by Client, lease time.Duration) {
 func (q *Queue) Lapse(by Client, now time.Duration) {
 	if c := q.clients[by]; c != nil {
 		for _, r := range slices.Clone(c.requests) {
-			if r.state == Granted && r.due != 0 {
+			if r.state == Granted && r.due != 0 && !r.Explicit {
 				q.endLease(r, now)
 			}
 		}
 	}
-}
-
-// Taken reports whether another client has locked a row, or is about to. A retry's reservation locks nothing, unless it is too long to wait for.
-func (q *Queue) Taken(by Client, l *lock.Lock) bool {
-	// One who is waiting for this client's own reservation of the row comes second.
-	return q.lockedFor(by, l, func(other *Request) bool { return other.state != Draining || !q.keepsFrom(by, l) })
-}
-
-// TakenMeanwhile reports whether another client has locked a row while a request that tried for it was waiting.
-func (q *Queue) TakenMeanwhile(by Client, l *lock.Lock) bool {
-	return q.lockedFor(by, l, func(other *Request) bool { return other.state != Draining })
-}
-
-func (r *Request) locksRows() bool { return r.OutlastsLease || r.isLong() }
-
-func (q *Queue) lockedFor(by Client, l *lock.Lock, counts func(*Request) bool) bool {
-	locks := func(e *lock.Entry[*Request]) bool {
-		return e.Owner.Client != by && e.Owner.locksRows() && counts(e.Owner)
-	}
-	return q.reserved.Find(l, lock.Last, locks) != nil || q.lapsed.Find(l, lock.Last, locks) != nil
-}
-
-// Awaited reports whether a commit is waiting to write a row, and not for this client's reservation of it. A request that
-// is only tried passes all who wait, so a few of those in turn could otherwise keep the commit out for ever.
-func (q *Queue) Awaited(by Client, l *lock.Lock) bool {
-	return q.commits.Find(l, lock.Last, func(e *lock.Entry[*Request]) bool { return !q.keepsFrom(by, e.Lock) }) != nil
 }
 
 // Release ends all of a client's lock requests.
@@ -269,30 +256,6 @@ func (q *Queue) Cancel(by Client, now time.Duration, picks func(*Request) bool) 
 	}
 }
 
-// Unlock gives up some of the rows that a client has read for update.
-func (q *Queue) Unlock(by Client, rows []keys.Key) {
-	if c := q.clients[by]; c != nil {
-		q.giveUp(c.requests, rows)
-	}
-}
-
-// Narrow takes some rows out of one reservation.
-func (q *Queue) Narrow(r *Request, rows []keys.Key) { q.giveUp([]*Request{r}, rows) }
-
-func (q *Queue) giveUp(requests []*Request, rows []keys.Key) {
-	gone := map[string]bool{}
-	for _, key := range rows {
-		gone[string(key)] = true
-	}
-	isGone := func(l lock.Lock) bool { return gone[string(l.Key)] }
-	for _, r := range requests {
-		if has := r.state == Granted || r.state == Lapsed; has && r.OutlastsLease && slices.ContainsFunc(r.Locks, isGone) {
-			r.Locks = slices.DeleteFunc(slices.Clone(r.Locks), isGone)
-			q.move(r, r.state)
-		}
-	}
-}
-
 // Clients returns the connections of one gateway that have lock requests, in a fixed order.
 func (q *Queue) Clients(gateway cluster.Boot) (found []Client) {
 	for c := range q.clients {
@@ -309,12 +272,14 @@ func (q *Queue) Clients(gateway cluster.Boot) (found []Client) {
 func (q *Queue) Tick(now time.Duration, stillWritten func(*Request, []*lock.Lock) bool) {
 	q.timed = slices.DeleteFunc(q.timed, func(r *Request) bool {
 		switch {
-		case r.due == 0 || r.state != Resting && r.state != Granted:
+		case r.due == 0 || r.state != Resting && r.state != Granted && r.state != Aside:
 		case now < r.due:
 			return false
+		case r.state == Granted && r.isLock():
+			q.noteLongHeld(r)
 		case r.state == Granted:
 			q.endLease(r, now)
-		case now >= r.restEnd:
+		case r.state == Aside, now >= r.restEnd:
 			q.wake(r)
 		case q.hasWriters(r, now, stillWritten):
 			r.due = min(r.restEnd, now+idleAfter)
@@ -337,18 +302,13 @@ func (q *Queue) setDue(r *Request, due time.Duration) {
 }
 
 func (q *Queue) endLease(r *Request, now time.Duration) {
-	if !r.OutlastsLease {
-		q.Cancel(r.Client, now, func(other *Request) bool { return other == r })
-		return
-	}
-	r.until = now
-	q.move(r, Lapsed)
-	q.wake(r)
+	q.Cancel(r.Client, now, func(other *Request) bool { return other == r })
 }
 
 func (q *Queue) end(r *Request, now time.Duration) {
 	if r.state == Granted {
 		r.until = now
+		q.debts.chargeLocks(r, now)
 		q.wake(r) // The caller may have copies to end.
 	}
 	q.move(r, Idle)
@@ -370,8 +330,6 @@ func (q *Queue) indexOf(state State) *lock.Index[*Request] {
 		return &q.reserved
 	case Blocked, Passing:
 		return &q.commits
-	case Lapsed:
-		return &q.lapsed
 	}
 	return nil
 }
@@ -380,6 +338,19 @@ func (q *Queue) indexOf(state State) *lock.Index[*Request] {
 func (q *Queue) become(r *Request, state State) {
 	q.counts[r.state]--
 	q.counts[state]++
+	if r.Explicit && (r.state == Queued || r.state == Draining) {
+		q.waitingToLock--
+	}
+	if r.Explicit && (state == Queued || state == Draining) {
+		q.waitingToLock++
+	}
+	q.held.Remove(r.heldEntries)
+	if r.heldEntries = nil; r.Explicit && state == Granted {
+		r.heldEntries = q.held.Insert(r.Locks, r.byArrival(), r)
+	} else if r.longHeld {
+		r.longHeld = false
+		q.longHeld--
+	}
 	r.state = state
 }
 

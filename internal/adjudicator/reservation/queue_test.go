@@ -75,7 +75,7 @@ func (b *bench) commit(rows ...int) {
 
 func (b *bench) try(c *Request) {
 	w := c.Subject.(*write)
-	if o, blocked := b.Obstacle(c.Client, w.writes); blocked {
+	if o, blocked := b.Obstacle(c.Client, w.writes, nil); blocked {
 		var locks []lock.Lock
 		for _, write := range w.writes {
 			locks = append(locks, lock.ForWrite(write))
@@ -92,8 +92,9 @@ func (b *bench) serve() {
 	for r := b.Next(b.now); r != nil; r = b.Next(b.now) {
 		switch r.State() {
 		case Granted:
-			b.grantedAt[r], b.granted = b.now, append(b.granted, r)
-			b.StartLease(r, b.now, lease)
+			if b.grantedAt[r], b.granted = b.now, append(b.granted, r); !r.Explicit {
+				b.StartLease(r, b.now, lease)
+			}
 		case Passing:
 			b.try(r)
 		case Deadlocked:
@@ -270,21 +271,6 @@ func TestCommitWaitsOnlyForReservationsInForce(t *testing.T) {
 	}
 }
 
-// A client takes the next of a commit's rows each time that its last lease is about to end.
-func TestCommitIsNotKeptOutRowByRow(t *testing.T) {
-	b := newBench(t, time.Hour)
-	last := b.request(forWriting(0))
-	b.commit(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
-	for row := 1; len(b.commits) > 0; b.step() {
-		if last.State() == Granted && b.now > b.grantedAt[last]+lease*9/10 && row < 10 {
-			last, row = b.requestOf(last.Client, forWriting(row)), row+1
-		}
-	}
-	if last.State() != Deadlocked || b.longest > passFor+lease {
-		t.Errorf("the commit waited for %v, and the client's last request is %v", b.longest, last.State())
-	}
-}
-
 // The holder of row 2 comes to wait behind an older request for rows 1 to 3, which only later finds row 2 in its way.
 func TestRequestThatHoldsNothingIsNoVictim(t *testing.T) {
 	b := newBench(t, time.Hour)
@@ -317,7 +303,7 @@ func TestIdleReaderForgivesNoDebtOfOthers(t *testing.T) {
 func TestRetryIsNotRefusedARowForWhichOthersAwaitIt(t *testing.T) {
 	b, row := newBench(t, lease), forWriting(1)
 	retry := b.request(row)
-	other := &Request{Client: Client{Ticket: 100}, Locks: []lock.Lock{row}, OutlastsLease: true}
+	other := &Request{Client: Client{Ticket: 100}, Locks: []lock.Lock{row}, Explicit: true}
 	b.Try(other, b.now)
 	if b.serve(); other.State() != Draining || b.Taken(retry.Client, &row) || !b.Taken(Client{Ticket: 101}, &row) {
 		t.Errorf("one that tries the row is %v, and for the retry it is taken: %v", other.State(), b.Taken(retry.Client, &row))
@@ -341,12 +327,12 @@ func TestWriteDoesNotVisitEverySpanAroundIt(t *testing.T) {
 	for row := range rows {
 		writes = append(writes, keys.Write{Key: rowKey(row), Value: []byte{1}})
 	}
-	if _, blocked := b.Obstacle(Client{}, writes); blocked || visits > rows*spans/10 {
+	if _, blocked := b.Obstacle(Client{}, writes, nil); blocked || visits > rows*spans/10 {
 		t.Errorf("a commit of %d rows has visited %d spans, and is blocked: %v", rows, visits, blocked)
 	}
 	b.Seize(&Request{Client: Client{Ticket: 99}, Locks: []lock.Lock{forWriting(rows - 1)}}, b.now)
 	b.serve()
-	if _, blocked := b.Obstacle(Client{}, writes); !blocked {
+	if _, blocked := b.Obstacle(Client{}, writes, nil); !blocked {
 		t.Error("it passes a row that is reserved for writing")
 	}
 }

@@ -12,10 +12,8 @@ import (
 // moves. In a line that is the one just ahead, so a turn wakes one waiter however many there are.
 
 const (
-	// maxCycle bounds the search for a deadlock. A longer one ends with the first lease in it.
-	maxCycle = 16
-	// A client that needs more rows passes those who wait for it, until they have done so for passFor. That is more than a usual lease.
-	passFor = 2 * time.Second
+	// briefWait is how long a commit that is bound to conflict waits all the same, in case its rival fails.
+	briefWait = time.Second
 	// maxLines bounds the keys whose lines ExpectedWait goes through.
 	maxLines = 16
 	// A commit looks at so many reserved reads, which takes some tens of nanoseconds each. If there are more around its
@@ -24,7 +22,7 @@ const (
 )
 
 // Next returns a request of which there is news, or nil if there is none. It is Granted, Passing or
-// Deadlocked, or has become Lapsed or Idle.
+// Deadlocked, or has gone Aside or become Idle.
 func (q *Queue) Next(now time.Duration) *Request {
 	for len(q.woken) > 0 {
 		r := q.woken[0]
@@ -41,13 +39,25 @@ func (q *Queue) Pending() bool { return len(q.woken) > 0 }
 
 // advance takes a request as far as it can go, and reports whether that is news.
 func (q *Queue) advance(r *Request, now time.Duration) bool {
+	if r.state == Aside {
+		r.drained, r.due = 0, 0
+		q.move(r, Queued)
+	}
+	if waits := r.state == Queued || r.state == Resting || r.state == Draining; waits && r.isGuess() {
+		if held := q.longLockOn(r, lock.Exclusive); held != nil {
+			r.due = 0
+			q.move(r, Aside)
+			q.park(r, held)
+			return true
+		}
+	}
 	switch r.state {
 	case Queued, Resting:
 		if ahead := q.aheadInLine(r); ahead != nil {
 			q.become(r, Queued)
 			return q.park(r, ahead)
 		}
-		if q.rests(r, now) {
+		if (!r.Explicit || r.Slow) && q.rests(r, now) {
 			return false
 		}
 		if admitted := q.admittedBefore(r); admitted != nil {
@@ -63,11 +73,8 @@ func (q *Queue) advance(r *Request, now time.Duration) bool {
 		}
 		q.become(r, Granted)
 		r.since, r.due = now, 0
-		if c := q.clients[r.Client]; c.since == 0 {
-			c.since = now
-		}
-		for _, waiter := range r.waiters {
-			q.chargeLongLease(r, waiter)
+		if r.isLock() {
+			q.setDue(r, now+longHeld)
 		}
 	case Blocked:
 		q.become(r, Passing)
@@ -102,6 +109,9 @@ func (q *Queue) aheadInLine(r *Request) *Request {
 // ExpectedWait estimates how long a request would be in line, and rest. The impatient all count, since they come in
 // no order of age.
 func (q *Queue) ExpectedWait(r *Request, now time.Duration) time.Duration {
+	if q.longLockOn(r, lock.Exclusive) != nil {
+		return 0 // It waits for a lock, and so by its lock_timeout.
+	}
 	var longest time.Duration
 	for i, lines := 0, 0; i < len(r.Locks) && lines < maxLines; i++ {
 		var length time.Duration
@@ -142,7 +152,10 @@ func (q *Queue) slowLeaseLeft(r *Request, now time.Duration) time.Duration {
 	if slow == nil {
 		return 0
 	}
-	return max(slow.leaseLeft(now), 0)
+	if slow.state != Granted {
+		return slow.Lease
+	}
+	return max(slow.since+slow.Lease-now, 0)
 }
 
 // rests has a request wait for the debts on its keys, if there are any. It does so once, since others
@@ -176,7 +189,7 @@ func (q *Queue) earlier(r *Request) *Request {
 		return firstFound(&q.commits, r.Locks, r.byArrival(), stops)
 	case tried:
 		return firstFound(&q.reserved, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool {
-			return !e.Owner.locksRows() && e.Lock.Mode == lock.Exclusive && isAhead(e)
+			return !e.Owner.isLock() && e.Lock.Mode == lock.Exclusive && isAhead(e)
 		})
 	}
 	return nil
@@ -201,17 +214,14 @@ func firstFound(index *lock.Index[*Request], locks []lock.Lock, limit lock.Rank,
 }
 
 // stops returns the test of whether r must wait for the owner of an entry that excludes it. A client that has a
-// reservation and needs more passes those who are waiting for that very reservation. It does so only for a while,
-// or by taking a waiter's rows one after another it could keep that out for as many leases as there are rows.
+// reservation and needs more passes those who are waiting for that very reservation.
 func (q *Queue) stops(r *Request) func(*lock.Entry[*Request]) bool {
 	c := q.clients[r.Client]
 	return func(e *lock.Entry[*Request]) bool {
 		switch other := e.Owner; {
-		case other.Client == r.Client:
+		case other.Client == r.Client, r.isGuess() && q.standsStill(other):
 			return false
 		case other.state == Granted || len(c.requests) == 1:
-			return true
-		case r.origin == fromLine && r.arrivedAt > max(other.arrivedAt, c.since)+passFor:
 			return true
 		default:
 			return !q.keepsFrom(r.Client, e.Lock) && !q.waitsFor(other, r.Client)
@@ -224,48 +234,14 @@ func (q *Queue) keepsFrom(by Client, l *lock.Lock) bool {
 	return q.reserved.Find(l, lock.Last, func(e *lock.Entry[*Request]) bool { return e.Owner.Client == by && e.Owner.state == Granted }) != nil
 }
 
-// waitsFor reports whether a request, or its client if it is Granted, is parked behind a request of another client.
-func (q *Queue) waitsFor(r *Request, other Client) bool {
-	end, _ := q.follow(r, other)
-	return end != nil
-}
-
-// follow returns the request of a client at which a chain of waits ends, or nil if it does not come to that client.
-// It also returns the last request on the way that waits although its own client has a reservation.
-func (q *Queue) follow(r *Request, to Client) (end, holder *Request) {
-	for hops := 0; r != nil && hops < maxCycle; hops++ {
-		switch {
-		case r.Client == to:
-			return r, holder
-		case r.state != Granted:
-			r = r.parkedOn
-		case q.clients[r.Client].waiting != nil:
-			holder = q.clients[r.Client].waiting
-			r = holder.parkedOn
-		default:
-			return nil, nil
-		}
-	}
-	return nil, nil
-}
-
-// park makes r wait for another request. If that would close a cycle through a reservation of r's client, then r is
-// Deadlocked, and park reports true. A client that is waited for only because it is older is never the victim.
+// park makes r wait for another request. If that would close a cycle, then r is Deadlocked, and park reports true.
 func (q *Queue) park(r, on *Request) (deadlocked bool) {
-	r.waited = true
-	if c := q.clients[r.Client]; c != nil && r.origin == fromLine {
-		end, holder := q.follow(on, r.Client)
-		if end != nil && (end.state == Granted || holder == nil) {
-			q.move(r, Deadlocked)
-			return true
-		}
-		if c.waiting = r; end != nil {
-			q.wake(holder) // It will pass r, now that r waits for it, or find the cycle itself.
-		}
-	}
 	r.unpark()
+	if r.waited = true; q.closesCycle(r, on) {
+		q.move(r, Deadlocked)
+		return true
+	}
 	r.parkedOn, r.place, on.waiters = on, len(on.waiters), append(on.waiters, r)
-	q.chargeLongLease(on, r)
 	return false
 }
 
@@ -288,13 +264,25 @@ type Obstacle struct {
 	Key         keys.Key
 }
 
-// Obstacle returns a reservation of another client that some writes would spoil, if there is one.
-func (q *Queue) Obstacle(by Client, writes []keys.Write) (Obstacle, bool) {
+// Obstacle returns what keeps a commit waiting, if anything: another client's lock on a row that it writes or has
+// locked without asking, or a reservation that its writes would spoil.
+func (q *Queue) Obstacle(by Client, writes []keys.Write, locked []lock.Lock) (Obstacle, bool) {
 	if q.counts[Granted] == 0 {
 		return Obstacle{}, false
 	}
 	inForce := func(e *lock.Entry[*Request]) bool {
 		return e.Owner.state == Granted && e.Owner.Client != by && !e.Owner.YieldsToCommits
+	}
+	for i := range locked {
+		if e := q.held.Find(&locked[i], lock.Last, inForce); e != nil {
+			return Obstacle{e.Owner, e.Lock, locked[i].Key}, true
+		}
+	}
+	for i := 0; i < len(writes) && q.held.Len() > 0; i++ {
+		l := lock.ForWrite(writes[i])
+		if e := q.held.Find(&l, lock.Last, inForce); e != nil {
+			return Obstacle{e.Owner, e.Lock, l.Key}, true
+		}
 	}
 	visits := visitsPerCommit
 	for _, w := range writes {
@@ -305,6 +293,14 @@ func (q *Queue) Obstacle(by Client, writes []keys.Write) (Obstacle, bool) {
 		}
 	}
 	return Obstacle{}, false
+}
+
+// WaitsBehindARival reports whether a commit has waited for briefWait, behind another that writes one of the same rows.
+func (q *Queue) WaitsBehindARival(r *Request, now time.Duration) bool {
+	if r.state != Blocked || now < r.arrivedAt+briefWait {
+		return false
+	}
+	return firstFound(&q.commits, r.Locks, r.byArrival(), func(*lock.Entry[*Request]) bool { return true }) != nil
 }
 
 // Block makes a commit wait for an obstacle, with locks for its writes. One that has waited before keeps its

@@ -13,7 +13,7 @@ import (
 
 const (
 	lockGap = 800 * time.Millisecond
-	// One transaction in overstayEvery stays open for overstay, which is longer than its rows are reserved.
+	// One transaction in overstayEvery stays open for overstay, which is longer than any lease.
 	overstayEvery, overstay = 16, 2500 * time.Millisecond
 )
 
@@ -26,7 +26,7 @@ func (r *run) takeTurns(ctx context.Context, c *client) {
 		if l.Policy != history.SkipLocked {
 			l.Wanted = 1 + c.rng.IntN(history.TurnRows)
 		}
-		if l.Policy != history.Waits && c.rng.IntN(3) == 0 {
+		if c.rng.IntN(3) == 0 {
 			c.lockInOneMessage(l)
 		} else {
 			c.lockAndAdd(ctx, l)
@@ -74,9 +74,12 @@ func (c *client) lockAndAdd(ctx context.Context, l *history.Lock) {
 		if c.rng.IntN(overstayEvery) == 0 {
 			sleep(ctx, overstay)
 		}
-		t.Submitted = c.rec.now()
-		if c.exchange(a, way, 0, command("UPDATE check_turns SET n = $2 WHERE k = $1", l.Got, l.Saw+1), command("COMMIT")) {
-			t.Result = history.OK
+		sent := c.rec.now()
+		if c.exchange(a, way, 0, command("UPDATE check_turns SET n = $2 WHERE k = $1", l.Got, l.Saw+1)) {
+			l.WentOn, t.Submitted = sent, c.rec.now()
+			if c.exchange(a, way, 0, command("COMMIT")) {
+				t.Result = history.OK
+			}
 		}
 	}
 	if t.End = c.rec.now(); !c.pg.IsClosed() && c.pg.TxStatus() != 'I' {

@@ -35,7 +35,7 @@ func (w *world) runCalmly() {
 		if op.code() == pgerr.SerializationFailure && op.tries >= 5 && w.keepsItsRows(op) {
 			w.fail("calm", "%v lost its fifth try", op)
 		}
-		if op.code() == pgerr.SerializationFailure && op.takesTurn() && op.Name == "" && w.keepsItsRows(op) {
+		if op.code() == pgerr.SerializationFailure && op.takesTurn() && op.Name == "" && w.keepsItsLocks() {
 			w.fail("calm", "%v conflicted, although it had waited for its turn", op)
 		}
 	}
@@ -61,6 +61,11 @@ func (w *world) handOffs() (epochs []*cluster.Epoch) {
 
 // keepsItsRows reports whether a transaction's tries are short, and all touch the same rows.
 func (w *world) keepsItsRows(op *operation) bool {
-	return op.pause < 50*ms && !slices.Contains(w.steps, migrate) && len(w.handOffs()) == 0 &&
+	return op.pause < 50*ms && w.keepsItsLocks() &&
 		!slices.ContainsFunc(op.program.steps, func(s step) bool { return s.kind > total })
+}
+
+// keepsItsLocks reports whether nothing but a write could abort a client that has locked its row, however long it takes.
+func (w *world) keepsItsLocks() bool {
+	return !slices.Contains(w.steps, migrate) && len(w.handOffs()) == 0
 }

@@ -97,7 +97,7 @@ func (j *judge) checkErrors() {
 		case code == pgerr.CannotServe || code == pgerr.Overloaded:
 		case op.err == txn.ErrReadHere && op.OnlyIfFar:
 		case code == pgerr.SerializationFailure && op.interactive && op.outcome == nil:
-		case code == pgerr.LockNotAvailable && op.mayWaitInLine(), op.err == errTaken:
+		case code == pgerr.LockNotAvailable && (op.mayWaitInLine() || op.hasWaitedOut()), op.err == errTaken:
 		case code == pgerr.QueryCanceled && op.timeout > 0:
 		case code == pgerr.UniqueViolation && op.Name != "":
 		case code == pgerr.SnapshotTooOld && op.changes != nil:

@@ -253,7 +253,7 @@ func (c *client) send(r request) *operation {
 		op.asked = c.now
 		tx.SetContext(ctx)
 	}
-	answer, commit, err := op.run(tx, nil, pause)
+	answer, commit, err := op.run(&holder{Open: tx, client: c, op: op}, nil, pause)
 	op.answer, op.shown, op.partial = answer, true, err != nil
 	c.checkDurable(op)
 	if err == nil && commit {
@@ -262,7 +262,9 @@ func (c *client) send(r request) *operation {
 		} else {
 			pause()
 		}
-		err = c.commit(tx, op)
+		if err = c.goesOn(tx, op); err == nil {
+			err = c.commit(tx, op)
+		}
 	}
 	tx.Rollback()
 	return c.end(op, err)

@@ -167,7 +167,7 @@ func TestFirstForUpdateIsNoVictimOfAnEarlierTry(t *testing.T) {
 // Each client takes 2 s over a card that others write all the time, and goes on to its next transaction when it has won.
 func TestSlowTransactionsWinAndLeaveOthersMostOfTheTime(t *testing.T) {
 	t.Parallel()
-	for name, steps := range map[string][]step{"plain": {credit(1)}, "for update": takeTurn(1), "report": {{kind: survey}, credit(9)}} {
+	for name, steps := range map[string][]step{"plain": {credit(1)}, "report": {{kind: survey}, credit(9)}} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *stage) {
 				commits, stop := s.loops(1, func(int) request { return request{steps: []step{credit(1)}} })
@@ -187,8 +187,7 @@ func TestSlowTransactionsWinAndLeaveOthersMostOfTheTime(t *testing.T) {
 				}
 				for wins != [3]int{2, 2, 2} {
 					op := s.gets(s.submit(s.east, inTurn(1, 0)), "")
-					// Those that lock first also take ordinary turns.
-					s.expect(name == "for update" || op.ended-op.began < 4500*ms, "a quick client waits for one long lease, and not for %v", op.ended-op.began)
+					s.expect(op.ended-op.began < 4500*ms, "a quick client waits for one long lease, and not for %v", op.ended-op.began)
 					s.runFor(2 * time.Second)
 				}
 				beside := int(time.Duration(*commits-alone) * 5 * time.Second / (s.now - began))
@@ -212,20 +211,20 @@ func (s *stage) tryUntilSettled(r request) (last *operation) {
 	return last
 }
 
-// writeAlways has a client at central write card 1 five times a second. It expects each write to commit, or to be refused at the door.
+// writeAlways has a client at central write card 1 five times a second. It expects each write to commit, or to wait out its lock_timeout of a second.
 func (s *stage) writeAlways() (commits, refusals *int, stop func()) {
 	commits, refusals = new(int), new(int)
 	stopped := false
 	s.central.process.spawn(func(c *client) {
 		for ; !stopped; c.sleep(130 * ms) {
 			began := c.now
-			switch op := c.send(request{steps: []step{credit(1)}}); {
+			switch op := c.send(request{Options: txn.Options{LockTimeout: time.Second}, steps: []step{credit(1)}}); {
 			case op.err == nil:
 				*commits++
-			case op.code() == pgerr.Overloaded && c.now-began < 2*time.Second:
+			case op.code() == pgerr.LockNotAvailable && c.now-began < 2*time.Second:
 				*refusals++
 			default:
-				c.fail("script", "%v is neither committed nor refused at the door", op)
+				c.fail("script", "%v is neither committed nor refused in time", op)
 			}
 		}
 	})
@@ -669,7 +668,7 @@ func TestVerySlowClientsLeaveARareWriterMostOfTheTime(t *testing.T) {
 		refused := 0
 		for range writes {
 			s.runFor(6 * time.Second)
-			op := s.submit(s.central, request{steps: []step{credit(1)}})
+			op := s.submit(s.central, request{Options: txn.Options{LockTimeout: time.Second}, steps: []step{credit(1)}})
 			if s.within(10*time.Second, "it is answered", func() bool { return op.over }); op.err != nil {
 				refused++
 			}
@@ -704,13 +703,13 @@ func TestOnlyARetryGetsALongLease(t *testing.T) {
 	}
 }
 
-// A client locks a card and goes quiet, and the adjudicator changes as its lease is about to end.
+// A retry has a card reserved and goes quiet, and the adjudicator changes as its lease is about to end.
 func TestHandOffGivesAnIdleClientNoSecondLease(t *testing.T) {
 	t.Parallel()
 	for after := 600 * ms; after < 1500*ms; after += 200 * ms {
 		script(t, func(s *stage) {
 			home := s.adjudicator()
-			s.submit(s.west, inTurn(1, 5*time.Second))
+			s.afterLosing(func(c *client) { c.send(request{steps: []step{credit(1)}, interactive: true, pause: 5 * time.Second}) })()
 			s.runFor(300 * ms)
 			writer := s.submit(s.east, request{steps: []step{credit(1)}})
 			s.runFor(after - 300*ms)
@@ -755,20 +754,20 @@ func TestSlowClientThatLocksAnotherRowIsNotTakenForTheRetry(t *testing.T) {
 		s.west.process.spawn(func(c *client) {
 			for _, card := range []uint8{1, 2, 3} {
 				r := inTurn(card, 0)
-				r.linger = 2500 * ms
+				r.steps, r.linger = append(r.steps, step{kind: get, row: card + 10}), 2500*ms
 				sent = append(sent, c.send(r))
 			}
 		})
 		for i, card := range []uint8{1, 2} {
 			s.runFor(400 * ms)
-			s.commit(s.central, credit(card))
+			s.commit(s.central, credit(card+10))
 			s.within(5*time.Second, "it ends", func() bool { return len(sent) > i })
 			s.gets(sent[i], pgerr.SerializationFailure)
 		}
 		s.runFor(500 * ms)
 		began := s.now
-		s.commit(s.central, credit(2))
-		s.expect(s.now-began < 200*ms, "a writer of the last card waits for nobody, but took %v", s.now-began)
+		s.commit(s.central, credit(2), credit(12))
+		s.expect(s.now-began < 200*ms, "a writer of the last cards waits for nobody, but took %v", s.now-began)
 	})
 }
 

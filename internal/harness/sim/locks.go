@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
@@ -23,6 +25,15 @@ func scanMode(arg uint8) txn.ReadMode { return txn.ReadMode(arg >> 4 % 3) }
 // statement does one step. In an interactive transaction, one that locks waits for its rows.
 func (x *execution) statement(s step) {
 	open, interactive := x.tx.(txn.Open)
+	h, checked := x.tx.(*holder)
+	if checked && h.begun {
+		x.err = h.client.goesOn(h.Open, h.op)
+	} else if checked {
+		h.begun = true
+	}
+	if x.err != nil {
+		return
+	}
 	if !interactive || !s.locks() {
 		x.do(s)
 		return
@@ -36,7 +47,59 @@ func (x *execution) statement(s step) {
 	if err != nil {
 		*x = before
 		x.err = err
+	} else if checked && s.kind == lock {
+		h.client.holds.granted(h.op, s.row, h.client.now)
 	}
+}
+
+// holder is an interactive transaction whose locks are checked.
+type holder struct {
+	txn.Open
+	client *client
+	op     *operation
+	begun  bool
+}
+
+// holds has, for each card, the times in which a client has relied on having it FOR UPDATE.
+type holds map[uint8][]*hold
+
+// hold lasts from when the client was told of its lock to the beginning of its last statement that was let go on.
+type hold struct {
+	op          *operation
+	from, until time.Duration
+}
+
+func (hs *holds) granted(op *operation, card uint8, now time.Duration) {
+	if *hs == nil {
+		*hs = holds{}
+	}
+	(*hs)[card] = append((*hs)[card], &hold{op, now, now})
+}
+
+// goesOn comes before each statement. It checks that locks exclude: whatever the faults, no two clients both go on with one card.
+func (c *client) goesOn(tx txn.Open, op *operation) error {
+	began := c.now
+	if err := tx.CheckLocks(); err != nil {
+		if pgerr.From(err).Code == pgerr.SerializationFailure {
+			c.reach("a client learned that it had lost its locks")
+		}
+		return err
+	}
+	for _, s := range op.program.steps {
+		all := c.holds[s.row]
+		i := slices.IndexFunc(all, func(h *hold) bool { return h.op == op })
+		if s.kind != lock || i < 0 {
+			continue
+		}
+		own := all[i]
+		own.until = began
+		for _, other := range all {
+			if other.op != op && max(own.from, other.from) < min(own.until, other.until) {
+				c.fail("exclusion", "%v and %v both went on with card %d locked", op, other.op, s.row)
+			}
+		}
+	}
+	return nil
 }
 
 var errTaken = pgerr.New(pgerr.LockNotAvailable, "the card is locked")
@@ -77,4 +140,9 @@ func (op *operation) takesTurn() bool {
 
 func (op *operation) mayWaitInLine() bool {
 	return op.sql != nil || op.interactive && slices.ContainsFunc(op.program.steps, step.locks)
+}
+
+// hasWaitedOut reports whether a transaction that does not wait in line itself has been behind a lock for as long as it must.
+func (op *operation) hasWaitedOut() bool {
+	return op.ended-op.began >= cmp.Or(op.LockTimeout, 10*time.Second)
 }

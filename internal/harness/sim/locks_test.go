@@ -139,17 +139,20 @@ func TestForUpdateGivesUpAfterTenSeconds(t *testing.T) {
 	})
 }
 
-func TestOnlyWritersOfAReservedRowWaitAndNotForLong(t *testing.T) {
-	t.Parallel()
+func TestOnlyWritersOfALockedRowWait(t *testing.T) {
 	underBothPlacements(t, func(s *stage) {
 		s.commit(s.west, credit(1))
-		defer s.keepLocked(s.east, 1)()
-		began, writer := s.now, s.submit(s.west, request{steps: []step{credit(1)}})
+		release := s.keepLocked(s.east, 1)
+		writer := s.submit(s.west, request{steps: []step{credit(1)}})
 		s.commit(s.west, step{kind: get, row: 1}, credit(2))
 		s.expect(!writer.over, "a commit that only reads the card goes first")
-		s.gets(writer, "")
-		s.expect(s.now-began > 900*ms && s.now-began < 2*time.Second, "the writer waits out a lease, and not %v", s.now-began)
+		s.gets(writer, pgerr.LockNotAvailable)
 		s.expect(!s.isFree(s.central, 1), "the card is still locked")
+
+		writer = s.submit(s.west, request{steps: []step{credit(1)}})
+		s.runFor(8500 * ms)
+		release()
+		s.within(300*ms, "a writer goes on as soon as the lock has ended", func() bool { return writer.over && writer.err == nil })
 	})
 }
 
@@ -186,9 +189,8 @@ func TestDeadlockEndsAtOnce(t *testing.T) {
 	})
 }
 
-// The loser replays, so it is shown its rows and goes on.
-func TestRowsOfADeadlocksLoserCountAsLocked(t *testing.T) {
-	t.Parallel()
+// A replay could make up for a conflict, but not for having shown a client a row that another has.
+func TestDeadlocksLoserIsShownNoRow(t *testing.T) {
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1), credit(2))
 		winner := s.submit(s.east, request{steps: []step{{kind: lock, row: 1}, {kind: lock, row: 2}}, interactive: true, pause: 50 * ms})
@@ -197,9 +199,8 @@ func TestRowsOfADeadlocksLoserCountAsLocked(t *testing.T) {
 			interactive: true, pause: 50 * ms, linger: 4 * time.Second,
 		})
 		s.gets(winner, "")
-		s.runFor(500 * ms)
-		s.expect(!s.isFree(s.central, 1) && !loser.over, "NOWAIT is refused a row that an open transaction has been shown FOR UPDATE")
-		s.within(5*time.Second, "the loser ends", func() bool { return loser.over })
+		s.gets(loser, pgerr.SerializationFailure)
+		s.expect(loser.partial && loser.ended-loser.began < time.Second, "it is told at its FOR UPDATE")
 	})
 }
 
@@ -233,24 +234,25 @@ func TestReportsHaveASmallShareOfABusyTable(t *testing.T) {
 }
 
 // A client locks a hot card with NOWAIT, keeps it for a second, and does so again at once.
-func TestNoWaitHasASmallShareOfAHotRow(t *testing.T) {
-	t.Parallel()
+func TestWritersWaitForOneLockOfAHotRow(t *testing.T) {
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
-		commits, stop := s.loops(8, func(int) request { return request{steps: []step{credit(1)}} })
-		s.runFor(5 * time.Second)
-		alone, locks, done := *commits, 0, false
+		first := len(s.record.operations)
+		_, stop := s.loops(8, func(int) request { return request{steps: []step{credit(1)}} })
+		locks, done := 0, false
 		s.central.process.spawn(func(c *client) {
 			for !done {
 				c.tryLock(1, func() { locks++; c.sleep(time.Second) })
 			}
 		})
 		s.runFor(40 * time.Second)
-		beside := (*commits - alone) / 8
 		done = true
 		stop()
 		s.runFor(2 * time.Second)
-		s.expect(3*beside > 2*alone && locks >= 5, "writers keep their rate, but had %d of %d beside %d locks", beside, alone, locks)
+		s.expect(locks >= 30, "the client gets the card, but did so %d times", locks)
+		for _, op := range s.record.operations[first:] {
+			s.expect(op.err == nil && op.ended-op.began < 1300*ms, "%v waits for one lock at most, and not for %v", op, op.ended-op.began)
+		}
 	})
 }
 
@@ -313,46 +315,5 @@ func TestCommitOfManyRowsIsNotStarvedByNoWait(t *testing.T) {
 		}
 		done = true
 		s.runFor(2 * time.Second)
-	})
-}
-
-// The loser is far from the adjudicator, and asks for a free card together with the winner's. NOWAIT asks from nearby.
-func TestRowsOfADeadlocksLoserAreLockedWhenItIsAnswered(t *testing.T) {
-	t.Parallel()
-	script(t, func(s *stage) {
-		s.commit(s.west, credit(1), credit(2), credit(3))
-		s.submit(s.east, request{steps: []step{{kind: lock, row: 1}, {kind: lock, row: 2}}, interactive: true, pause: 300 * ms})
-		var shown, free, asked bool
-		lockAll := func(tx txn.Open, cards ...uint8) error {
-			return tx.Locking(func() (err error) {
-				for i := 0; i < len(cards) && err == nil; i++ {
-					_, err = tx.Get(rowKey(cardTable, cards[i]), txn.ForUpdate)
-				}
-				return err
-			})
-		}
-		s.west.process.spawn(func(c *client) {
-			tx, err := c.session.Begin(t.Context(), txn.Options{Replays: true})
-			if err == nil && lockAll(tx, 2) == nil {
-				c.sleep(600 * ms)
-				shown = lockAll(tx, 1, 3) == nil
-				for !asked {
-					c.sleep(ms)
-				}
-			}
-		})
-		s.central.process.spawn(func(c *client) {
-			tx, err := c.session.Begin(t.Context(), txn.Options{})
-			for !shown {
-				c.sleep(ms)
-			}
-			asked = err == nil && tx.Locking(func() (err error) {
-				free, err = tx.TryLock(rowKey(cardTable, 3), txn.ForUpdate, txn.NoWait)
-				return err
-			}) == nil
-		})
-		s.within(3*time.Second, "NOWAIT is answered", func() bool { return asked })
-		s.expect(s.central.process.cores.Adjudicator.Counters.Deadlocks.Load() > 0, "there was a deadlock")
-		s.expect(!free, "NOWAIT is refused a row that an open transaction has been shown FOR UPDATE")
 	})
 }

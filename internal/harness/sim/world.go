@@ -18,6 +18,7 @@ var siteNames = [...]cluster.Site{"east", "central", "west"}
 
 // world is one run: a cluster, its clients, and all that has happened to them.
 type world struct {
+	holds holds
 	shape
 	rand *rand.Rand
 	// now is true time, which no node knows.

@@ -112,7 +112,7 @@ func (c *Cores) withAdjudicator(measure func() admission.Node) func() admission.
 		n, counters := measure(), &c.Adjudicator.Counters
 		decided := counters.Commits.Load()
 		n.Decided, before = int64(decided-before), decided
-		n.Parked = counters.Waiting.Load() + counters.Queued.Load()
+		n.Parked = counters.Waiting.Load() + counters.Queued.Load() - counters.BehindLocks.Load()
 		return n
 	}
 }

@@ -566,14 +566,17 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 	}
 }
 
+var lockModes = map[pg.LockClauseStrength]txn.ReadMode{
+	pg.LockClauseStrength_LCS_FORKEYSHARE: txn.ForKeyShare, pg.LockClauseStrength_LCS_FORSHARE: txn.ForShare,
+	pg.LockClauseStrength_LCS_FORNOKEYUPDATE: txn.ForNoKeyUpdate, pg.LockClauseStrength_LCS_FORUPDATE: txn.ForUpdate,
+}
+
 // lock has a table locked as a clause says. Of several clauses, the strongest and the least patient count.
 func (b *block) lock(it *item, clause *pg.LockingClause) {
 	if !it.lock.Mode.Locks() {
-		b.locked, it.lock = append(b.locked, it), exec.Lock{Table: it.table, Row: it.row, Mode: txn.ForShare}
+		b.locked, it.lock = append(b.locked, it), exec.Lock{Table: it.table, Row: it.row}
 	}
-	if clause.Strength >= pg.LockClauseStrength_LCS_FORNOKEYUPDATE {
-		it.lock.Mode = txn.ForUpdate
-	}
+	it.lock.Mode = it.lock.Mode.Stronger(lockModes[clause.Strength])
 	switch clause.WaitPolicy {
 	case pg.LockWaitPolicy_LockWaitSkip:
 		it.lock.Policy = max(it.lock.Policy, txn.SkipLocked)

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"tidewater/internal/base/keys"
 	"tidewater/internal/txn"
 )
@@ -108,3 +110,26 @@ func (s *Session) firstLocks() func(txn.Tx) error {
 		return nil
 	}
 }
+
+// checkLocks comes before each later statement of a transaction. No savepoint can save one that has lost its rows.
+func (s *Session) checkLocks() error {
+	s.open.SetLockTimeout(s.lockTimeout())
+	err := s.open.CheckLocks()
+	if isConflict(err) {
+		s.dropTranscript()
+		s.lost = err
+	}
+	return err
+}
+
+// lockTimeout returns the lock_timeout of the program's last statement. A SET LOCAL before that may have ended already.
+func (s *Session) lockTimeout() time.Duration {
+	for i := len(s.program.ops) - 1; i >= 0; i-- {
+		if o := &s.program.ops[i]; o.kind == opExecute && o.settings != nil {
+			return o.settings.lockTimeout
+		}
+	}
+	return s.settings.lockTimeout
+}
+
+func (noDatabase) NeedLocks() error { return nil }

@@ -336,7 +336,7 @@ func (r *runner) lockAhead(open txn.Open, q *query) error {
 	before, start, random := own.tx.Savepoint(), len(own.out), own.random
 	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
 	err := s.runLocking(open, own, func() error { return own.run(&whole) })
-	own.tx.RollbackTo(before)
+	open.KeepingLocks(func() { own.tx.RollbackTo(before) })
 	own.out, own.random = own.out[:start], random
 	redraw()
 	s.locks.rewind(lockSteps)

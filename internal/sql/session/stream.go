@@ -75,7 +75,7 @@ func (s *Session) openTransaction() error {
 	s.startTranscript()
 	next := s.newOp(opExecute, nil)
 	opts := s.options(s.readOnly && !s.wasWritable() && !next.mayWriteTemporary())
-	opts.FirstLocks, opts.LockTimeout = s.firstLocks(), s.settings.lockTimeout
+	opts.FirstLocks = s.firstLocks()
 	var err error
 	if opts.Since, err = s.claimAhead(&opts); err != nil {
 		return err
@@ -96,6 +96,9 @@ func (s *Session) openTransaction() error {
 // away. It goes by this site's newest snapshot, since a fresh one would cost every statement a round trip.
 func (s *Session) continueTransaction() error {
 	s.open.SetContext(s.ctx)
+	if err := s.checkLocks(); err != nil {
+		return err
+	}
 	if s.settings.identity.user == catalog.Founder && s.settings.identity.role == "" {
 		return nil
 	}
@@ -126,6 +129,7 @@ func (s *Session) options(cannotWrite bool) txn.Options {
 	}
 	opts.Bulk = opts.Role == catalog.Founder
 	opts.SchemaChangeReservesReads = true
+	opts.LockTimeout = s.lockTimeout()
 	opts.Replays = s.transcript != nil
 	opts.Continues, s.continues = s.continues, true
 	opts.Fingerprint = s.program.fingerprint()

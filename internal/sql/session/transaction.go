@@ -124,6 +124,7 @@ func (s *Session) commitOpen(commit bool) {
 	s.dropPortals(0)
 	s.endQueries()
 	s.open.SetName(s.name)
+	s.open.SetLockTimeout(s.settings.lockTimeout)
 	s.startStatement(s.settings)
 	err := s.settleOpen()
 	if err == nil {
@@ -254,7 +255,7 @@ func (s *Session) cleanUpAfterError() {
 	switch {
 	case s.savepoints == nil || s.lost != nil:
 		s.rollbackOpen()
-	case s.open != nil && s.locks.holder != nil:
+	case s.open != nil:
 		// Any way on leads at least this far back, so the locks that were taken since need not wait for it.
 		s.open.RollbackTo(s.marks[s.savepoints.index])
 		s.locks.stirred = true

@@ -105,6 +105,7 @@ func currentSetting(s *plan.Schema, f *exec.Frame) types.Value {
 // sleep wakes often, to see whether it has been cancelled.
 func sleep(f *exec.Frame) types.Value {
 	const nap = 5 * time.Millisecond
+	f.Check(f.Tx.NeedLocks())
 	for start := time.Now(); time.Since(start).Seconds() < f.Slots[0].Float(); time.Sleep(nap) {
 		// Beside an adjudicator that is more than any allowance.
 		f.Check(f.Tx.Step(int(nap / txn.StepWork)))

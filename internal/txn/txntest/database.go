@@ -267,6 +267,12 @@ func (o *open) SetName(name string) { o.opts.Name = name }
 
 func (o *open) LockingOneByOne(run func()) { run() }
 
+// KeepingLocks implements txn.Open.
+func (o *open) KeepingLocks(rollBack func()) { rollBack() }
+
+// CheckLocks implements txn.Open.
+func (o *open) CheckLocks() error { return nil }
+
 func (o *open) PeekOutcome(name string) (clock.Timestamp, error) {
 	o.db.mu.RLock()
 	defer o.db.mu.RUnlock()

@@ -330,3 +330,6 @@ func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
 	}
 	return committed, nil
 }
+
+// NeedLocks implements txn.Tx.
+func (t *tx) NeedLocks() error { return nil }

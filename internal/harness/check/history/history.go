@@ -200,6 +200,8 @@ type Lock struct {
 	Saw         int64
 	// Answered is Never if it failed.
 	Answered Time
+	// WentOn is when the next statement was sent, if that succeeded, and otherwise 0.
+	WentOn Time
 }
 
 // Unbounded is the Max of a read that sets no upper bound.

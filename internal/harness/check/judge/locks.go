@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// commitWithin is how soon after its FOR UPDATE a transaction must commit, to be spared a conflict.
-	commitWithin = time.Second
 	// lineLimit is how long a FOR UPDATE waits before it gets 55P03.
 	lineLimit = 10 * time.Second
 	// unlockTakes is ample for the end of a transaction to reach the adjudicator.
@@ -36,10 +34,11 @@ func (j *judge) checkLocks() {
 		added[count] = t
 	}
 	for _, t := range lockers {
+		j.checkExclusion(t, lockers)
 		if j.metFault(t) {
 			continue
 		}
-		if l := t.Lock; t.Code == "40001" && (l.Answered == history.Never || t.Submitted-l.Answered < commitWithin) {
+		if t.Code == "40001" {
 			j.broke(history.Turns, "%v began by locking its row, and was told %q", t, t.Message)
 		}
 		if t.Lock.Policy != history.Waits {
@@ -48,19 +47,36 @@ func (j *judge) checkLocks() {
 	}
 }
 
-// metFault reports whether a transaction was open during a fault, which may lose a lock. The hand-back that follows one may not.
-func (j *judge) metFault(t *history.Txn) bool { return j.during(t.Begin, t.End, anyFault) }
-
-// checkTry judges a NOWAIT or a SKIP LOCKED: it got no row that was locked, and passed none that was free.
-func (j *judge) checkTry(t *history.Txn, lockers []*history.Txn) {
-	l, over := t.Lock, min(t.Lock.Answered, t.End)
+// checkExclusion judges a transaction that got a row. Only a fault lets it have one that another has locked, and even then
+// the two must not both go on with it.
+func (j *judge) checkExclusion(t *history.Txn, lockers []*history.Txn) {
+	l := t.Lock
 	for _, other := range lockers {
-		held := other.Form == history.Interactive && other.Lock.Answered < t.Begin && over < other.Submitted
-		// A fault that came only after the try does not explain it.
-		if held && l.Got != 0 && other.Lock.Got == l.Got && !j.during(other.Begin, t.End, anyFault) {
+		o := other.Lock
+		if other == t || l.Got == 0 || o.Got != l.Got || other.Form != history.Interactive {
+			continue
+		}
+		if o.Answered <= l.Answered && l.Answered < min(l.WentOn, o.WentOn) {
+			j.broke(history.Locked, "%v and %v both went on with row %d locked", other, t, l.Got)
+		}
+		// A one-message transaction's answer may come after the next holder's.
+		got := l.Answered
+		if t.Form != history.Interactive {
+			got = t.Begin
+		}
+		// A fault that came only afterwards does not explain it.
+		if o.Answered < got && l.Answered < other.Submitted && !j.during(other.Begin, l.Answered, anyFault) {
 			j.broke(history.Locked, "%v got row %d, which %v had locked all the while", t, l.Got, other)
 		}
 	}
+}
+
+// metFault reports whether a transaction was open during a fault, which may lose a lock. The hand-back that follows one may not.
+func (j *judge) metFault(t *history.Txn) bool { return j.during(t.Begin, t.End, anyFault) }
+
+// checkTry judges a NOWAIT or a SKIP LOCKED: it passed no row that was free.
+func (j *judge) checkTry(t *history.Txn, lockers []*history.Txn) {
+	l := t.Lock
 	for row := 1; row <= history.TurnRows; row++ {
 		refused := t.Code == "55P03" && row == l.Wanted
 		skipped := l.Policy == history.SkipLocked && l.Answered != history.Never && (l.Got == 0 || row < l.Got)
@@ -95,7 +111,7 @@ func (j *judge) unlockedBy(t *history.Txn) history.Time {
 func (j *judge) checkLockTimeout(t *history.Txn) {
 	switch {
 	case t.Lock != nil && t.Lock.Policy == history.NoWait:
-	case t.Form != history.Interactive || !t.MayConflict || t.Slowest < lineLimit:
+	case t.Slowest < lineLimit:
 		j.broke(history.Turns, "%v had not been in line for %v, and was told %q", t, lineLimit, t.Message)
 	}
 }

@@ -18,10 +18,23 @@ func TestLocks(t *testing.T) {
 	const waits, noWait, skips = history.Waits, history.NoWait, history.SkipLocked
 	judgeStories(t, []story{
 		{name: "taking turns", tell: func(s *sketch) {
-			s.txn(0, 3000).locks(waits, 1, 0).told("40001", "too slow")
+			s.txn(0, 3000).locks(waits, 1, 0)
 			s.txn(100, 200).locks(noWait, 0, 0).told("55P03", "locked")
 			s.txn(100, 200).locks(skips, 2, 0)
-			s.txn(2000, 2100).locks(waits, 1, 0)
+			s.txn(3000, 3100).locks(waits, 1, 1)
+		}},
+		{name: "a conflict after a long turn", broken: history.Turns, says: "began by locking", tell: func(s *sketch) {
+			s.txn(0, 3000).locks(waits, 1, 0).told("40001", "too slow")
+		}},
+		{name: "a second holder", broken: history.Locked, says: "had locked all the while", tell: func(s *sketch) {
+			s.txn(0, 3000).locks(waits, 1, 0)
+			s.txn(2000, 3100).locks(waits, 1, 1)
+		}},
+		{name: "two holders who go on after a fault", broken: history.Locked, says: "both went on", tell: func(s *sketch) {
+			wentOn := func(t *history.Txn) { t.Lock.WentOn = ms(2500) }
+			s.txn(0, 3000).locks(waits, 1, 0).with(wentOn).told("40001", "conflict")
+			s.fault(100, 200)
+			s.txn(2000, 2600).locks(waits, 1, 0).with(wentOn)
 		}},
 		{name: "a conflict in its turn", broken: history.Turns, says: "began by locking", tell: func(s *sketch) {
 			s.txn(0, 900).locks(waits, 1, 0).told("40001", "conflict")
@@ -34,7 +47,7 @@ func TestLocks(t *testing.T) {
 			s.txn(0, 900).locks(waits, 0, 0).told("55P03", "locked")
 		}},
 		{name: "a lock that lapses", broken: history.Locked, says: "had locked all the while", tell: func(s *sketch) {
-			s.txn(0, 3000).locks(waits, 1, 0).told("40001", "too slow")
+			s.txn(0, 3000).locks(waits, 1, 1)
 			s.txn(2000, 2100).locks(skips, 1, 0)
 		}},
 		{name: "a lock that lingers", broken: history.Locked, says: "nobody had locked", tell: func(s *sketch) {
@@ -42,7 +55,8 @@ func TestLocks(t *testing.T) {
 			s.txn(2000, 2100).locks(noWait, 0, 0).told("55P03", "locked")
 		}},
 		{name: "the row of an earlier try", broken: history.Locked, says: "nobody had locked", tell: func(s *sketch) {
-			s.txn(0, 3000).locks(waits, 1, 0).told("40001", "too slow")
+			s.txn(0, 900).locks(waits, 1, 0).told("40001", "conflict")
+			s.fault(100, 200)
 			s.txn(5000, 5900).locks(waits, 2, 0).with(func(t *history.Txn) { t.Lock.Wanted = 2 })
 			s.txn(5100, 5200).locks(noWait, 0, 0).told("55P03", "locked")
 		}},

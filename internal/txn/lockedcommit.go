@@ -1,0 +1,64 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/txn/admission"
+)
+
+// A commit that writes or locks a row which another client has locked waits at its coordinator, where it goes before all locks
+// that are not yet granted. The coordinator tells the gateway, which owns the statement's time, and withdraws the request
+// when that is up or the statement is cancelled.
+
+// A request is withdrawn withdrawalTakes before its gateway would give it up, so that it ends in a verdict and not in doubt.
+const withdrawalTakes = 600 * time.Millisecond
+
+// errWaitedForLock ends an attempt that has waited for a lock for so long that it is cheaper to make again than to check again.
+var errWaitedForLock = errors.New("the attempt has waited long for a lock")
+
+// lockedCommit is a submitCall's part in such a wait.
+type lockedCommit struct {
+	ctx          context.Context
+	ticket       admission.Ticket
+	lockDeadline time.Duration
+	// metLock says that the coordinator has told of the wait.
+	metLock, withdrawn bool
+}
+
+// noteWaiting takes the coordinator's word that a request waits for a lock. A successor may say so again.
+func (call *submitCall) noteWaiting() {
+	if !call.metLock {
+		call.ticket.Unblock() // The wait is no sign of overload.
+	}
+	call.metLock, call.withdrawn, call.deadline = true, false, max(call.deadline, call.lockDeadline)
+}
+
+func (call *submitCall) withdrawAt() time.Duration {
+	return min(call.lockDeadline, call.deadline-withdrawalTakes)
+}
+
+func (g *Gateway) withdrawIfDue(call *submitCall, now time.Duration) {
+	if call.metLock && !call.withdrawn && call.coordinator.epoch == g.epoch.Number && (now >= call.withdrawAt() || call.ctx.Err() != nil) {
+		call.withdrawn = true
+		adjudicator.Withdraw(g.streams[call.coordinator.log], call.ID)
+	}
+}
+
+// afterLocked follows the ruling Locked. It returns nil if the statement has the time to wait on.
+func (s *session) afterLocked(call *submitCall) error {
+	now := s.g.env.Now()
+	switch {
+	case s.ctx.Err() != nil:
+		return cancelled(s.ctx)
+	case now < call.withdrawAt():
+		return nil
+	case now < call.lockDeadline:
+		if err := s.sleep(call.lockDeadline - now); err != nil {
+			return err
+		}
+	}
+	return s.lockTimedOut()
+}
