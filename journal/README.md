@@ -33,6 +33,7 @@ Start with the first three.
 | [holds](holds.md) | Who waits for whom, when transactions want the same keys? |
 | [columns](columns.md) | How is a read checked by column, by an adjudicator that knows no SQL? |
 | [replay](replay.md) | How can a transaction be run again after its client has seen results? |
+| [lasting-locks](lasting-locks.md) | How does a lock exclude through faults, and a report stop nobody? |
 | [wait-queue](wait-queue.md) | How do retries and `FOR UPDATE` take turns without slowing a fare? |
 | [skip-locked](skip-locked.md) | How does a statement lock rows that it has yet to find, in one round trip? |
 | [grips](grips.md) | Why did TPC-C collapse, twice? |

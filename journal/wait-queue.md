@@ -8,7 +8,7 @@ sysbench made 13 transactions a second. `FOR UPDATE` did not wait at all.
 
 ## What we chose
 
-All of it came in 5908aff. [docs/locks.md](../docs/locks.md) describes the result.
+All of it came in 5908aff. [docs/locks.md](../docs/locks.md) describes the result. Explicit locks [have since lost their leases](lasting-locks.md).
 
 | question | before | now | why |
 | --- | --- | --- | --- |

@@ -122,6 +122,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After a `ROLLBACK TO`, the change feed showed a `TRUNCATE` or a rewrite in the wrong place among its commit's rows](feed-misplaces-an-emptying.md) |
 | wrong answer | [The change feed showed old commits under today's names, and nothing of a TRUNCATE](feed-rewrites-old-commits.md) |
 | wrong answer | [A `FETCH` that was prepared before its cursor existed always got 0A000](fetch-prepared-before-its-cursor.md) |
+| wrong answer | [After a second, `FOR UPDATE` gave a second client a row that the first still had](for-update-has-two-holders.md) |
 | wrong answer | [`FOR UPDATE OF` a view locked nothing](for-update-of-view-locks-nothing.md) |
 | wrong answer | [`FOR UPDATE` returned a row that a function of the same query had changed](for-update-returns-a-row-that-it-changed.md) |
 | wrong answer | [A parent could be deleted although it had a child](foreign-key-leaves-an-orphan.md) |
@@ -222,6 +223,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Settings were accepted, and did nothing](settings-are-ignored.md) |
 | wrong answer | [`lastval()` gave the value of a `setval` on another sequence](setval-changes-lastval.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
+| wrong answer | [`SKIP LOCKED` left out a row whose lock had been undone, or did not exclude it](skip-locked-hides-free-row.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
 | wrong answer | [A `STABLE` or `IMMUTABLE` function could write, through a `WITH` query](stable-function-writes-in-with.md) |
 | wrong answer | [A `STABLE` trigger that a cascade fired saw what the statement had written](stable-trigger-sees-a-cascade.md) |
@@ -458,6 +460,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
 | promise | [Every commit that a long lease had had refused stayed in the adjudicator's memory until that ended](refused-commits-stay-in-memory.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
+| promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |

@@ -14,6 +14,7 @@ no reservation.
 over 5 s to run is refused after a second, with 53000, or 40001 if it is interactive. Such leases have a fifth of a row's time between them.
 They ended at 40 s at first, so that a line was always under the minute for which five tries are promised. But then a longer transaction
 never won. One that only reads the busy rows [still cannot](transaction-without-a-lease-never-commits.md).
+Since [locks last](../lasting-locks.md), that lease is an explicit lock, and writers wait for it as for any other.
 
 **Cost.** A client that may write a row, also through a function, can have its other writers refused for 5.5 minutes in every 27.
 An interactive one of those can need more than five tries, since its line is then over a minute long. Other very slow clients wait out that rest. `NOWAIT` and

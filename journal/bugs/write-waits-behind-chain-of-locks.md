@@ -2,13 +2,13 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestCommitDoesNotWaitForChainsOfReservations` and `TestCommitIsNotKeptOutRowByRow` in `internal/adjudicator/reservation`
+- **Test:** `TestCommitDoesNotWaitForChainsOfReservations` in `internal/adjudicator/reservation`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** Behind two chains of 14 overlapping locks, an `UPDATE` of 28 rows was refused after 8 s.
 
 **Cause.** A waiting commit stopped only the requests that came after it. And a client that held one of its rows could pass it for the next, again and again.
 
-**Fix.** A request that has nothing else to wait for lets pass, once, the commits that have met two reservations. A client passes those who wait for it for only 2 s.
+**Fix.** A request that has nothing else to wait for lets pass, once, the commits that have met two reservations. A client passed those who wait for it for only 2 s, until [locks came to last](../lasting-locks.md): now the commit waits for that client's end in any case.
 
-**Cost.** A transaction that goes on locking more rows for over 2 s, while a commit waits for it and for those rows, gets 40001.
+**Cost.** None.

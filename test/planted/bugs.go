@@ -286,6 +286,13 @@ var bugs = []bug{
 	{name: "waiter-is-not-woken", edits: []edit{
 		{"adjudicator/reservation/queue.go", "waiter.parkedOn = nil", "if waiter.parkedOn = nil; state == Draining { continue }"},
 	}},
+	{name: "holder-trusts-an-old-lease", edits: []edit{
+		{"txn/locklease.go", "l.until.Store(int64(at + adjudicator.LockLease))", "l.until.Store(int64(at + time.Minute))"},
+	}},
+	{name: "lock-is-reasserted-late", edits: []edit{
+		{"adjudicator/lockholders.go", "return !t.locksKnown && !slices", "return !slices"},
+		{"txn/locklease.go", "return l.promisedIn+1 == next && cut <= l.promise.Through", "return true"},
+	}},
 	{name: "window-goes-stale", edits: []edit{
 		{"adjudicator/decide.go", "t.windows.apply(w)", ""},
 	}},

@@ -336,3 +336,25 @@ func TestWriteDoesNotVisitEverySpanAroundIt(t *testing.T) {
 		t.Error("it passes a row that is reserved for writing")
 	}
 }
+
+// A commit waits for a client's lock and for the rows that the client locks next, however late it does so.
+func TestHolderPassesThoseWhoWaitForIt(t *testing.T) {
+	b, holder := newBench(t, time.Hour), Client{Ticket: 1}
+	for row := range 10 {
+		r := &Request{Client: holder, Explicit: true, Locks: []lock.Lock{forWriting(row)}}
+		b.Enqueue(r, b.now)
+		if b.serve(); row == 0 {
+			b.commit(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+		}
+		for end := b.now + lease; b.now < end; {
+			b.step()
+		}
+		if r.State() != Granted || len(b.commits) == 0 {
+			t.Fatalf("its request for row %d is %v, and %d commits wait", row, r.State(), len(b.commits))
+		}
+	}
+	b.Release(holder, b.now)
+	if b.serve(); len(b.commits) > 0 {
+		t.Error("the commit waits on")
+	}
+}
