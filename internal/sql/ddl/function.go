@@ -36,6 +36,9 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 		fail.With("54023", "functions cannot have more than %d arguments", maxArguments)
 	}
 	c.returnType(def, n.ReturnType)
+	if !def.Set && slices.ContainsFunc(n.Options, func(o *pg.Node) bool { return o.GetDefElem().Defname == "rows" }) {
+		fail.With(invalidValue, "ROWS is not applicable when function does not return a set")
+	}
 	if n.SqlBody != nil {
 		c.bindBody(def, n.SqlBody.GetReturnStmt().Returnval)
 	}

@@ -106,7 +106,11 @@ func alterStorage(t *catalog.Table, cmd *pg.AlterTableCmd) bool {
 	case pg.AlterTableType_AT_SetCompression:
 		plan.ColumnOf(t, cmd.Name)
 		checkCompression(cmd.Def.GetString_().GetSval())
-	case pg.AlterTableType_AT_ResetRelOptions, pg.AlterTableType_AT_DropOids, pg.AlterTableType_AT_SetLogged:
+	case pg.AlterTableType_AT_ResetRelOptions:
+		if slices.ContainsFunc(cmd.Def.GetList().Items, func(n *pg.Node) bool { return n.GetDefElem().Arg != nil }) {
+			fail.With(parse.SyntaxError, "RESET must not include values for parameters")
+		}
+	case pg.AlterTableType_AT_DropOids, pg.AlterTableType_AT_SetLogged:
 	default:
 		return false
 	}

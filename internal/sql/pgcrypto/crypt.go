@@ -31,6 +31,8 @@ func Salt(env Env, kind string, rounds int) string {
 	switch kind = strings.ToLower(kind); {
 	case kind == "des" || kind == "xdes":
 		fail.Unsupported("a password hashed by %s (use bf)", kind)
+	case kind == "md5" && rounds != 0 && rounds != md5Rounds:
+		fail.With(badArgument, "gen_salt: Incorrect number of rounds")
 	case kind == "md5":
 		salt := env.Random(8)
 		for i, b := range salt {

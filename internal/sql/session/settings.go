@@ -132,7 +132,8 @@ func (in *settings) with(name, value string) (*settings, error) {
 	changed.values = maps.Clone(in.values)
 	changed.values[strings.Clone(name)] = strings.Clone(shown)
 	changed.measure()
-	if len(changed.values) > maxSettings || len(name)+len(value) > maxSettingBytes {
+	// Invented parameters must not crowd out one of the others, such as the log_statement that audits their role.
+	if _, known := definitions[name]; !known && len(changed.values) > maxSettings || len(name)+len(value) > maxSettingBytes {
 		return nil, pgerr.New(pgerr.LimitExceeded, "a connection may have %d settings, of %d bytes each", maxSettings, maxSettingBytes)
 	}
 	return &changed, nil

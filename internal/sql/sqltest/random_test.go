@@ -132,7 +132,7 @@ func (p *pair) attempt(sql string) bool {
 }
 
 // unordered matches statements, or random uuids in their answers, that may depend on the order of rows, or on more than SQL.
-var unordered = regexp.MustCompile(`(?i)\b(limit|offset|fetch|distinct on|\w+_agg|now|random|gen_random_uuid|current_\w+|localtimestamp|clock_timestamp|explain|show|bump)\b|\$\$.*SELECT.*INTO|` +
+var unordered = regexp.MustCompile(`(?i)\b(limit|offset|fetch|distinct on|\w+_agg|now|random|gen_random_\w+|gen_salt|uuid_generate_v1\w*|pgp_sym_encrypt\w*|current_\w+|localtimestamp|clock_timestamp|explain|show|bump)\b|\$\$.*SELECT.*INTO|` +
 	`[0-9a-f]{8}-[0-9a-f]{4}-4`)
 
 var (

@@ -3,6 +3,7 @@ package sqltest
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
@@ -87,7 +88,8 @@ func TestSettingsChooseWhatIsLogged(t *testing.T) {
 
 func TestARoleCannotEscapeItsAudit(t *testing.T) {
 	s, log := newLoggingServer(t)
-	s.connect(catalog.Founder, catalog.DefaultDatabase).must("CREATE USER ann", "ALTER ROLE ann SET log_statement = 'all'", "CREATE DATABASE own OWNER ann")
+	admin := s.connect(catalog.Founder, catalog.DefaultDatabase)
+	admin.must("CREATE USER ann", "ALTER ROLE ann SET log_statement = 'all'", "CREATE DATABASE own OWNER ann")
 	ann := s.connect("ann", catalog.DefaultDatabase)
 	for _, sql := range []string{
 		"SET log_statement = 'none'", "SET log_min_messages = panic", "SELECT set_config('log_statement', 'none', false)",
@@ -96,6 +98,11 @@ func TestARoleCannotEscapeItsAudit(t *testing.T) {
 	} {
 		ann.gives(sql, "ERROR 42501")
 	}
+	for i := range 300 {
+		ann.must(fmt.Sprintf("ALTER ROLE ann SET a.b%d = 1", i))
+	}
+	admin.must("ALTER ROLE ann SET log_statement = 'all'") // which now comes last
+	s.connect("ann", "own").gives("SHOW log_statement", "| all |")
 	ann.must("ALTER ROLE ann RESET ALL", "RESET ALL", "DISCARD ALL")
 	for _, c := range []*client{ann, s.connect("ann", "own")} {
 		log.take()
