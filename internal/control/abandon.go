@@ -14,7 +14,7 @@ import (
 // that could [R8]. If those will never answer, an operator can abandon them, and thereby vouches for the
 // disks that are left. The others then stop listening to them, recover their seats and seal the logs without
 // their word, and mark them in the next revision. A node that is so marked may have commits, or whole
-// epochs, that the rest have gone on without. So it is shunned until it shows its new
+// epochs, that the rest have gone on without. So it is excluded until it shows its new
 // generation, which only a blank disk takes on.
 
 // Wait is why a cluster commits nothing, or can change no role, although two of its sites are in touch.
@@ -85,11 +85,11 @@ func couldCommit(epoch *cluster.Epoch, among func(cluster.Process) bool) bool {
 
 // reconsiderAbandoning forgets the requests to abandon nodes if the next revision, which was proposed before them, has made those
 // nodes a quorum. They may have committed under it, and the operator has been told that nothing would be lost.
-func (c *Control) reconsiderAbandoning(next *cluster.Epoch) {
-	shunned := c.shunned()
-	among := func(p cluster.Process) bool { return slices.Contains(shunned, p.Node) }
-	if couldCommit(next, among) && !couldCommit(c.epoch, among) {
-		c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return w.Change == Abandon })
+func (p *placement) reconsiderAbandoning(next *cluster.Epoch) {
+	abandoning := p.abandoning()
+	among := func(peer cluster.Process) bool { return slices.Contains(abandoning, peer.Node) }
+	if couldCommit(next, among) && !couldCommit(p.epoch, among) {
+		p.changes = slices.DeleteFunc(p.changes, func(w pendingChange) bool { return w.Kind == Abandon })
 	}
 }
 
@@ -113,10 +113,10 @@ func (w *Wait) Describe(view *cluster.View) string {
 	return strings.Join(names, " and ")
 }
 
-// shunned returns the members that an operator has asked to abandon, and that no revision marks yet.
-func (c *Control) shunned() (nodes []cluster.NodeID) {
-	for _, w := range c.wishes {
-		if w.Change == Abandon && !w.granted(c.epoch) {
+// abandoning returns the members that an operator has asked to abandon, and that no revision marks yet.
+func (p *placement) abandoning() (nodes []cluster.NodeID) {
+	for _, w := range p.changes {
+		if w.Kind == Abandon && !w.granted(p.epoch) {
 			nodes = append(nodes, w.Member.ID)
 		}
 	}
@@ -124,20 +124,20 @@ func (c *Control) shunned() (nodes []cluster.NodeID) {
 	return nodes
 }
 
-// shuns reports whether a message is from a disk that the cluster has gone on without: that of a node that has been
+// excludes reports whether a message is from a disk that the cluster has gone on without: that of a node that has been
 // abandoned, another than the one that was vouched for, or one of another history.
-func (c *Control) shuns(from cluster.Process, message any) bool {
+func (c *Control) excludes(from cluster.Process, message any) bool {
 	member := c.epoch.Member(from.Node)
 	if member == nil || from == c.board.Self {
 		return false
 	}
-	if slices.Contains(c.shunned(), from.Node) {
+	if slices.Contains(c.placement.abandoning(), from.Node) {
 		return true
 	}
-	if m, ok := message.(*announcement); ok && !c.knows(m.epoch.Generation) {
+	if m, ok := message.(*announcement); ok && !c.identity.knows(m.epoch.Generation) {
 		return false // Its sender's pings cannot pass until this is adopted, which it is only if it descends from our files.
 	}
-	p, shown := c.peer(from.Node), uint64(0)
+	p, shown := c.detector.peer(from.Node), uint64(0)
 	m, pinged := message.(*ping)
 	if relayed, ok := message.(*relayedPing); ok {
 		m, pinged = &relayed.ping, true
@@ -151,9 +151,9 @@ func (c *Control) shuns(from cluster.Process, message any) bool {
 	if from.Boot != member.Vouch.Boot {
 		due = max(due, member.Vouch.Generation)
 	}
-	shunned := shown < due || pinged && c.isStranger(m.status)
-	if shunned && pinged && c.mayTell(from.Node, m.status) && p.announced.Due(c.env.Now(), 3*pingEvery) {
+	excluded := shown < due || pinged && c.identity.isStranger(m.status)
+	if excluded && pinged && c.mayTell(from.Node, m.status) && p.announced.Due(c.env.Now(), 3*pingEvery) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch}) // It adopts this if it is blank, or else tells its operator.
 	}
-	return shunned
+	return excluded
 }

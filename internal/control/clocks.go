@@ -24,43 +24,63 @@ const (
 	awaitClocksFor, awaitWitnessesFor = 2 * time.Second, 10 * time.Second
 )
 
-// wallOffset returns how far a peer's wall clock is ahead of ours, and by how much that may be wrong.
-func (c *Control) wallOffset(p *peer, now time.Duration) (offset, doubt time.Duration, ok bool) {
+// clockKeeper steers the cluster's time, and fences this node if its wall clock is wrong.
+type clockKeeper struct {
+	*common
+	source clock.Source
+	// wall is the wall clock when the view was last made.
+	wall clock.Timestamp
+	// doubted is when some clock at another site last seemed too far from this one, or none was known.
+	doubted time.Duration
+	// guessesTime is as in cluster.Status. The time is then set anew whenever more clocks are heard.
+	guessesTime bool
+	// knowsTimeOfDay says that over a third of the wall clocks have been heard to agree.
+	knowsTimeOfDay bool
+	// fenced says what is wrong with the clock, if anything is.
+	fenced string
+	// suspectSince is since when the others' clocks have been against ours, and awaitingClocksSince
+	// since when any clock at another site has been known.
+	suspectSince, awaitingClocksSince time.Duration
+}
+
+// wallOffset returns how far the peer's wall clock is ahead of ours, and by how much that may be wrong.
+func (p *peer) wallOffset(wall clock.Timestamp, now time.Duration) (offset, doubt time.Duration, ok bool) {
 	estimate, ok := p.clock.Estimate(now)
 	if !ok || !p.heardWithin(deadAfter, now) {
 		return 0, 0, false
 	}
-	return p.last.wall.Add(now + estimate.Offset - p.last.mono).Sub(c.wall), estimate.Doubt, true
+	return p.last.wall.Add(now + estimate.Offset - p.last.mono).Sub(wall), estimate.Doubt, true
 }
 
-// tendClock sets and steers the cluster's time, and judges this node's wall clock.
+// tend sets and steers the cluster's time, and judges this node's wall clock.
 //
 // The cluster's time follows the median of all wall clocks. Every node works out the same median, so
 // adjudicators agree to about a millisecond, and skew holds no frontier back. A third of the clocks
 // can be wrong without moving it out of bounds.
-func (c *Control) tendClock(now, elapsed time.Duration) {
-	self, members := c.epoch.SiteOf(c.board.Self.Node), len(c.epoch.Members)
+func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, elapsed time.Duration) {
+	k.wall = k.source.Wall().Add(now - k.env.Now())
+	self, members := k.epoch.SiteOf(k.board.Self.Node), len(k.epoch.Members)
 	offsets, sites := []time.Duration{0}, []cluster.Site{self}
 	var clusterTimes []clock.Timestamp
 	// against has the offsets of the peers that are too far from our wall clock, and witnesses their sites.
 	var against []time.Duration
 	var witnesses []cluster.Site
-	for i := range c.epoch.Members {
-		member := &c.epoch.Members[i]
-		p := c.peers[member.ID]
+	for i := range k.epoch.Members {
+		member := &k.epoch.Members[i]
+		p := peers[member.ID]
 		if p == nil {
 			continue
 		}
-		offset, doubt, ok := c.wallOffset(p, now)
+		offset, doubt, ok := p.wallOffset(k.wall, now)
 		if !ok {
 			continue
 		}
 		offsets, sites = append(offsets, offset), appendNew(sites, member.Site)
 		if p.last.steady != 0 && !p.last.status.GuessesTime {
-			clusterTimes = append(clusterTimes, c.wall.Add(offset)+p.last.steady-p.last.wall)
+			clusterTimes = append(clusterTimes, k.wall.Add(offset)+p.last.steady-p.last.wall)
 		}
 		if member.Site != self && offset.Abs() > threshold {
-			c.doubted = now
+			k.doubted = now
 		}
 		if offset.Abs() > threshold+doubt {
 			against = append(against, offset)
@@ -70,39 +90,39 @@ func (c *Control) tendClock(now, elapsed time.Duration) {
 		}
 	}
 
-	if c.everJoined || c.epoch.Names(func(p cluster.Process) bool { return p == c.board.Self }) {
-		c.guessesTime = false // It may have been used.
+	if hasServed || k.epoch.Names(func(p cluster.Process) bool { return p == k.board.Self }) {
+		k.guessesTime = false // It may have been used.
 	}
-	switch target := c.wall.Add(median(offsets)); {
+	switch target := k.wall.Add(median(offsets)); {
 	case len(sites) < 2:
-		c.awaitingClocksSince, c.doubted = now, now
-	case c.board.Clock.Now() != 0 && !c.guessesTime:
-		c.board.Clock.Slew(target, median(append(clusterTimes, c.board.Clock.Now())), elapsed)
+		k.awaitingClocksSince, k.doubted = now, now
+	case k.board.Clock.Now() != 0 && !k.guessesTime:
+		k.board.Clock.Slew(target, median(append(clusterTimes, k.board.Clock.Now())), elapsed)
 	case len(clusterTimes) > 0:
-		c.board.Clock.Set(median(clusterTimes))
-		c.guessesTime = false
-	case len(offsets) >= members || c.guessesTime || now > c.awaitingClocksSince+clockWait(offsets, members):
-		c.board.Clock.Set(target)
-		c.guessesTime = len(offsets) < members && !overAThirdAgree(offsets, members)
+		k.board.Clock.Set(median(clusterTimes))
+		k.guessesTime = false
+	case len(offsets) >= members || k.guessesTime || now > k.awaitingClocksSince+clockWait(offsets, members):
+		k.board.Clock.Set(target)
+		k.guessesTime = len(offsets) < members && !overAThirdAgree(offsets, members)
 	}
-	c.tendTimeOfDay(offsets, members)
-	c.board.Clock.Observe(max(c.epoch.Start, c.board.Store.Load().Frontier))
+	k.tendTimeOfDay(offsets, members)
+	k.board.Clock.Observe(max(k.epoch.Start, k.board.Store.Load().Frontier))
 
-	c.judgeClock(against, len(witnesses), now)
+	k.judgeClock(against, len(witnesses), now)
 }
 
 // tendTimeOfDay goes by the last clocks that were too many to be all wrong.
-func (c *Control) tendTimeOfDay(offsets []time.Duration, members int) {
+func (k *clockKeeper) tendTimeOfDay(offsets []time.Duration, members int) {
 	switch {
 	case overAThirdAgree(offsets, members):
-		c.board.Clock.SetTimeOfDay(c.wall.Add(median(offsets)))
-		c.knowsTimeOfDay = true
-	case c.knowsTimeOfDay:
-	case c.board.Clock.Now() == 0:
+		k.board.Clock.SetTimeOfDay(k.wall.Add(median(offsets)))
+		k.knowsTimeOfDay = true
+	case k.knowsTimeOfDay:
+	case k.board.Clock.Now() == 0:
 		// A request that arrives now waits for the node to serve, and is refused if this clock then proves wrong.
-		c.board.Clock.SetTimeOfDay(c.wall)
+		k.board.Clock.SetTimeOfDay(k.wall)
 	default:
-		c.board.Clock.ForgetTimeOfDay()
+		k.board.Clock.ForgetTimeOfDay()
 	}
 }
 
@@ -127,23 +147,23 @@ func overAThirdAgree(offsets []time.Duration, members int) bool {
 
 // judgeClock fences this node, or lifts the fence. It is given the offsets of the clocks that are too far
 // from ours, and the number of other sites that they are in.
-func (c *Control) judgeClock(against []time.Duration, witnesses int, now time.Duration) {
-	wasFenced := c.fenced != ""
-	c.fenced = ""
+func (k *clockKeeper) judgeClock(against []time.Duration, witnesses int, now time.Duration) {
+	wasFenced := k.fenced != ""
+	k.fenced = ""
 	// If at most a third of the clocks are wrong, only a wrong one is against more than a third [R11].
-	if 3*len(against) <= len(c.epoch.Members) || witnesses < len(c.epoch.Sites())-1 {
-		c.suspectSince = now
-	} else if now >= c.suspectSince+fenceAfter {
+	if 3*len(against) <= len(k.epoch.Members) || witnesses < len(k.epoch.Sites())-1 {
+		k.suspectSince = now
+	} else if now >= k.suspectSince+fenceAfter {
 		off, direction := median(against), "behind"
 		if off < 0 {
 			direction = "ahead of"
 		}
-		c.fenced = fmt.Sprintf("its clock is %v %s both other sites (bound %v), so check its time service", off.Abs().Round(time.Millisecond), direction, ClockBound)
+		k.fenced = fmt.Sprintf("its clock is %v %s both other sites (bound %v), so check its time service", off.Abs().Round(time.Millisecond), direction, ClockBound)
 	}
-	if fenced := c.fenced != ""; fenced && !wasFenced {
-		c.env.Logger().Warn("this node takes no commits: " + c.fenced)
+	if fenced := k.fenced != ""; fenced && !wasFenced {
+		k.env.Logger().Warn("this node takes no commits: " + k.fenced)
 	} else if wasFenced && !fenced {
-		c.env.Logger().Info("this node's clock is back within bounds")
+		k.env.Logger().Info("this node's clock is back within bounds")
 	}
 }
 

@@ -1,12 +1,17 @@
 // Package control watches the cluster, and decides who does what. It is never on a transaction's path.
 //
-// Every node pings the others (peers.go), compares clocks (clocks.go), times its disk (disk.go), and
-// posts what it makes of that as its view (view.go).
+// Each job has a type of its own. Control passes messages and time to them, and posts what they find as the node's view (view.go).
 //
-// Any change of a role is a new revision of the epoch. A member of the council sees the need (steward.go,
-// standby.go), plans the next placement (plan.go, with voters.go, members.go, shares.go and gather.go),
-// and has the council agree on it (council.go). If the adjudicators change, it first seals their logs
-// (sealing.go, and package seal), and the revision begins a new epoch. The decision then spreads from node to node.
+//	failureDetector  who is alive, and by which way (detector.go, partner.go, standby.go)
+//	clockKeeper      the cluster's time, and whether this node's clock is wrong (clocks.go)
+//	diskIdentity     which cluster and which history this node's files are of (identity.go)
+//	diskProbe        whether its disk is slow (probe.go)
+//	placement        what the next plan goes by (placement.go); a planner makes that plan (plan.go)
+//	council          this node's seat in the Raft group (council.go), and its recovery after a restart (recovery.go)
+//
+// Any change of a role is a new revision of the epoch. A member of the council sees the need (proposer.go), plans the next
+// placement, and has the council agree on it. If the adjudicators change, it first seals their logs (sealing.go, and
+// package seal), and the revision begins a new epoch. The decision then spreads from node to node.
 package control
 
 import (
@@ -31,86 +36,55 @@ const lookEvery = 50 * time.Millisecond
 // complainEvery is how often an error that needs an operator is logged again.
 const complainEvery = 10 * time.Second
 
-// Control is the core.
-type Control struct {
+// common is what all of Control's parts share. Only Control changes the epoch.
+type common struct {
 	env      actor.Env
 	board    *cluster.Board
-	clocks   clock.Source
 	fs       vfs.FS
 	dir      string
 	settings config.Cluster
+	epoch    *cluster.Epoch
+	complain actor.Every
+}
 
-	epoch   *cluster.Epoch
-	early   actor.Early
-	council *council
-	steward
-	epochWatch
-	chokeWatch
-	// busyUntil is until when the cluster counts as busy.
-	busyUntil time.Duration
-	// home has the voters of a lone adjudicator's site.
-	home       []cluster.Process
-	beats      beats
-	wishes     []wish
-	finalizing finalizing
-	provenance
-	// boots are those of the processes that have run on this disk, this one included.
-	boots []cluster.Boot
-	// upgraded and writers are as in saved.
-	upgraded bool
-	writers  []cluster.Boot
-	// found is what the node started with, and foundWriters what control's file then named.
-	found        Files
-	foundWriters []cluster.Boot
-	// refused says that the cluster has gone on without the files that this node has.
-	refused bool
-	// rivalled says that it has been told of another history, which seems later than its own.
-	rivalled bool
+// Control is the core.
+type Control struct {
+	*common
+	detector  *failureDetector
+	clocks    *clockKeeper
+	identity  *diskIdentity
+	probe     *diskProbe
+	placement *placement
+	// council is nil unless the node has a seat in this revision's.
+	council  *council
+	proposer proposer
+
+	early actor.Early
+	look  actor.Every
 	// unsaved is as in commitlog.Unsaved.
 	unsaved cluster.EpochNumber
-	// fileless says that the node found no file of control's. forgotten is as in saved.
-	fileless  bool
-	forgotten cluster.Boot
-
-	peers map[cluster.NodeID]*peer
-	// wall is the wall clock at looked, which is when the view was last made.
-	wall   clock.Timestamp
-	looked time.Duration
-	// ran is when the core last ran.
-	ran                  time.Duration
-	look, ping, complain actor.Every
-	probe                probe
-
-	// doubted is when some clock at another site last seemed too far from this one, or none was known.
-	doubted time.Duration
-	// guessesTime is as in cluster.Status. The time is then set anew whenever more clocks are heard.
-	guessesTime bool
-	// knowsTimeOfDay says that over a third of the wall clocks have been heard to agree.
-	knowsTimeOfDay bool
-	// fenced says what is wrong with the clock, if anything is.
-	fenced string
-	// suspectSince is since when the others' clocks have been against ours, and awaitingClocksSince
-	// since when any clock at another site has been known.
-	suspectSince, awaitingClocksSince time.Duration
-	// inTouchSince is since when the node has been running, and hearing another site.
-	inTouchSince time.Duration
-	// joined says that it has caught up since then, and everJoined since it started.
+	// joined says that the node has caught up since it was last out of touch, and everJoined since it started.
 	joined, everJoined bool
+}
+
+func newControl(shared *common, source clock.Source) *Control {
+	now := shared.env.Now()
+	detector := &failureDetector{common: shared, peers: map[cluster.NodeID]*peer{}, looked: now, ran: now, inTouchSince: now}
+	return &Control{
+		common: shared, detector: detector, identity: &diskIdentity{common: shared}, probe: &diskProbe{common: shared},
+		clocks:    &clockKeeper{common: shared, source: source, awaitingClocksSince: now, suspectSince: now},
+		placement: newPlacement(shared, detector, now),
+	}
 }
 
 // Open reads control's state in dir. Begin must follow.
 func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, dir string, settings config.Cluster) (*Control, error) {
-	now := env.Now()
-	c := &Control{
-		env: env, board: board, clocks: clocks, fs: fs, dir: dir, settings: settings,
-		peers: map[cluster.NodeID]*peer{}, looked: now, ran: now, inTouchSince: now, awaitingClocksSince: now, suspectSince: now,
-	}
-	c.faltered, c.avoided = map[siteLink]time.Duration{}, map[cluster.Site]time.Duration{}
+	c := newControl(&common{env: env, board: board, fs: fs, dir: dir, settings: settings}, clocks)
 	found, err := c.load()
 	if err != nil {
 		return nil, err
 	}
-	if c.fileless = found == nil; c.fileless || found.epoch.Number == 0 {
+	if c.identity.fileless = found == nil; c.identity.fileless || found.epoch.Number == 0 {
 		founding := foundingEpoch(settings)
 		if found == nil {
 			found = new(saved)
@@ -121,24 +95,24 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 	if err := board.Formats.CheckCluster(found.epoch.Format); err != nil {
 		return nil, fmt.Errorf("%s cannot be used: %w", dir, err)
 	}
-	c.epoch, c.began, c.moved = &found.epoch, now, now
-	c.council, c.upgraded, c.writers = c.takeSeat(found.council), found.upgraded, found.writers
-	c.forgotten = found.forgotten
+	c.epoch = &found.epoch
+	c.council, c.identity.upgraded, c.identity.writers = c.takeSeat(found.council), found.upgraded, found.writers
+	c.identity.forgotten = found.forgotten
 	return c, nil
 }
 
 // Begin posts the first view, unless the node's files do not belong together. The other cores are told of the epoch when they first run.
 func (c *Control) Begin(files Files) error {
-	c.boots = append(slices.Clip(files.LogBoots), c.board.Self.Boot)
-	if err := c.trace(files); err != nil {
+	c.identity.boots = append(slices.Clip(files.LogBoots), c.board.Self.Boot)
+	if err := c.identity.trace(files); err != nil {
 		return err
 	}
 	if err := c.beginFile(files); err != nil {
 		return err
 	}
-	c.found, c.foundWriters = files, c.writers
-	if c.writers = []cluster.Boot{c.board.Self.Boot}; files.Store != "" {
-		c.writers = append(c.writers, files.StoreBoot)
+	c.identity.found, c.identity.foundWriters = files, c.identity.writers
+	if c.identity.writers = []cluster.Boot{c.board.Self.Boot}; files.Store != "" {
+		c.identity.writers = append(c.identity.writers, files.StoreBoot)
 	}
 	c.publish(c.env.Now())
 	c.tellCores()
@@ -167,7 +141,7 @@ func (c *Control) tellCores() {
 
 // announce adopts a revision that the council has decided, and tells everyone.
 func (c *Control) announce(next *cluster.Epoch) {
-	if !c.speaks(next) || !c.mayAdopt(next) {
+	if !c.speaks(next) || !c.identity.mayAdopt(next) {
 		c.council = nil // It has nothing left to decide.
 		return
 	}
@@ -226,13 +200,13 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	var saved func()
 	if next.Number > c.epoch.Number {
 		saved = c.holdLogsBack(next)
-		c.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
+		c.placement.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
 	}
-	c.reconsiderAbandoning(next)
-	c.epoch, c.steward = next, steward{adopted: now}
-	c.note(next.Owner(c.board.Self.Node))
+	c.placement.reconsiderAbandoning(next)
+	c.epoch, c.proposer, c.detector.confirmed = next, proposer{adopted: now}, false
+	c.identity.note(next.Owner(c.board.Self.Node))
 	c.forgetStrangers()
-	c.home = c.homeVoters()
+	c.detector.home = c.detector.homeVoters()
 	c.council = c.takeSeat(councilState{})
 	var state councilState
 	if c.council != nil {
@@ -252,7 +226,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 // Handle implements actor.Core.
 func (c *Control) Handle(from cluster.Process, message any) {
 	c.noticePause()
-	if c.shuns(from, message) {
+	if c.excludes(from, message) {
 		return
 	}
 	// current reports whether a message is about this revision.
@@ -268,9 +242,9 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	case *relayedPing:
 		c.receivePing(from, &m.ping, false)
 	case *transport.Refused:
-		c.peer(m.Node).refused = c.env.Now()
+		c.detector.peer(m.Node).refused = c.env.Now()
 	case *announcement:
-		if !c.foreign(from.Node, m.epoch.Cluster) && c.speaks(m.epoch) && c.mayAdopt(m.epoch) {
+		if !c.identity.foreign(from.Node, m.epoch.Cluster) && c.speaks(m.epoch) && c.identity.mayAdopt(m.epoch) {
 			c.hear(m.epoch)
 		}
 	case *councilMessage:
@@ -278,13 +252,13 @@ func (c *Control) Handle(from cluster.Process, message any) {
 			c.stepCouncil(from, m.message)
 			c.look = actor.Every{}
 		}
-	case *inquiry:
-		if current(m.revision) && c.council != nil && c.agreesTo(m) {
-			c.env.Send(from.Node, actor.Control, &testimony{m.revision, from.Boot, m.without, c.council.state, c.forgotSeat()})
+	case *recoveryRequest:
+		if current(m.revision) && c.council != nil && c.council.agreesTo(m, c.placement.abandoning()) {
+			c.env.Send(from.Node, actor.Control, &recoveryReply{m.revision, from.Boot, m.without, c.council.state, c.identity.forgotSeat()})
 		}
-	case *testimony:
+	case *recoveryReply:
 		if current(m.revision) && m.to == c.board.Self.Boot && c.council != nil && slices.Equal(m.without, c.council.without) {
-			c.council.testimonies[from.Node] = m
+			c.council.replies[from.Node] = m
 			c.look = actor.Every{}
 		}
 	case *commitlog.Sealed:
@@ -292,34 +266,25 @@ func (c *Control) Handle(from cluster.Process, message any) {
 			c.takeReport(from, m)
 		}
 	case *beat:
-		if len(c.home) > 0 && from == c.home[0] {
-			c.beats.receive(from, c.env.Now())
+		if len(c.detector.home) > 0 && from == c.detector.home[0] {
+			c.detector.beats.receive(from, c.env.Now())
 		}
 	case *suspicion:
 		if current(m.revision) {
 			c.weighSuspicion(from, c.env.Now())
 		}
-	case *Wish:
-		c.takeWish(from, m)
+	case *MembershipChange:
+		c.placement.takeChange(from, m)
 	case *Finalize:
-		c.takeFinalize(from, m)
+		c.placement.takeFinalize(from, m)
 	}
 }
 
 // noticePause keeps a time in which this core did not run from counting against anyone else.
 func (c *Control) noticePause() {
-	now := c.env.Now()
-	if now > c.ran+starvedAfter {
-		c.starvedUntil = now + starveMemory
+	if now := c.env.Now(); c.detector.noticePause(now) {
+		c.clocks.suspectSince, c.placement.moved = now, now
 	}
-	if gap := now - c.ran; gap > ownPause {
-		c.excuse(gap)
-		c.suspectSince, c.moved = now, now
-		if gap > deadAfter-2*pingEvery {
-			c.inTouchSince = now
-		}
-	}
-	c.ran = now
 }
 
 // Flush implements actor.Core.
@@ -328,15 +293,28 @@ func (c *Control) Flush() time.Duration {
 	now := c.env.Now()
 	nextBeat := c.tendBeats(now)
 	if c.look.Due(now, lookEvery) {
-		c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return now > w.until || w.granted(c.epoch) })
-		c.probeDisk(now)
+		c.placement.dropSettledChanges(now)
+		c.probe.tend(now)
 		view := c.publish(now)
-		if c.ping.Due(now, pingEvery-lookEvery/4) {
-			c.sendPings(view, now)
-		}
+		c.detector.sendPings(view, c.clocks.source, now)
 		c.govern(view, now)
-		c.complainOfLeftovers(view, now)
+		c.identity.complainOfLeftovers(view, now)
 	}
 	c.runCouncil(now)
 	return min(c.look.Wait(now), nextBeat)
+}
+
+func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
+	if c.epoch.Member(from.Node) == nil || c.identity.foreign(from.Node, m.status.Cluster) {
+		return
+	}
+	now := c.env.Now()
+	p := c.detector.hear(from, m, direct, now)
+	if direct && c.council != nil {
+		c.council.listenAgain(from.Node, m)
+	}
+	behind := m.status.Revision < c.epoch.Revision || m.status.Epoch < c.epoch.Number || c.epoch.HasTwin(m.status.Epoch, m.status.Founder)
+	if behind && c.mayTell(from.Node, m.status) && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
+		c.env.Send(from.Node, actor.Control, &announcement{c.epoch})
+	}
 }

@@ -24,41 +24,33 @@ const councilResend = 150 * time.Millisecond
 // has. So it does not vote until it has heard from the other members [R8]: see recovery.go. Mostly the others decide
 // without it, and it never has to.
 type council struct {
+	*common
 	members []cluster.Process
 	// self is this node's Raft id: its place among the members, from 1.
 	self uint64
 	// state is the last that was handed to the disk. It covers all that the others have been told.
 	state councilState
 
-	// raft is nil while the seat is in doubt. testimonies are then what the others have said.
-	raft        *raft.RawNode
-	storage     *raft.MemoryStorage
-	testimonies map[cluster.NodeID]*testimony
-	// without are the members whose testimony it does without, and vouched says that this is on an operator's word.
-	without []cluster.NodeID
-	vouched bool
-	// standIn is the Raft id of an abandoned member that is taken to agree to everything, or 0.
-	standIn uint64
-	// deaf is a member whose Raft messages it ignores, since another has recovered its seat without that one.
-	// deafened is when it last promised that.
-	deaf     cluster.NodeID
-	deafened time.Duration
+	// raft is nil while the seat is in doubt.
+	raft    *raft.RawNode
+	storage *raft.MemoryStorage
+	seatRecovery
 
 	saving bool
 	// proposedIn is the term in which this member last proposed.
 	proposedIn uint64
-	// stirrer is the other member that was last heard to campaign or to propose, and stirred is when.
-	stirrer cluster.Process
-	stirred time.Duration
+	// lastCandidate is the other member that was last heard to campaign or to propose, and lastCampaign is when.
+	lastCandidate cluster.Process
+	lastCampaign  time.Duration
 	// urged says that a candidate with a shorter log has been refused, and needs us to stand.
 	urged bool
 	// campaigned is about when this member last asked for votes, or 0.
 	campaigned time.Duration
 	// campaigns counts the terms in which it has stood.
 	campaigns int
-	// canvass has its requests for votes in the last of those, until one is refused.
-	canvass []raftpb.Message
-	resend  actor.Every
+	// voteRequests has its requests for votes in the last of those, until one is refused.
+	voteRequests []raftpb.Message
+	resend       actor.Every
 }
 
 type councilState struct {
@@ -93,7 +85,8 @@ func (c *Control) takeSeat(found councilState) *council {
 	if place < 0 {
 		return nil
 	}
-	s := &council{members: members, self: uint64(place + 1), state: found, testimonies: map[cluster.NodeID]*testimony{}}
+	s := &council{common: c.common, members: members, self: uint64(place + 1), state: found}
+	s.replies = map[cluster.NodeID]*recoveryReply{}
 	if members[place] == c.board.Self {
 		s.start(birthState(s.self))
 		if place == 0 {
@@ -163,7 +156,7 @@ func (s *council) hearsMajority(view *cluster.View) bool {
 }
 
 // ignores reports whether no Raft message may pass between this member and another, in either direction.
-// Our testimony may have left out what the absent member acknowledges. And the stand-in would be told to
+// Our reply may have left out what the absent member acknowledges. And the stand-in would be told to
 // commit entries that it is only taken to have, and would decide whatever it has in their place.
 func (s *council) ignores(node cluster.NodeID) bool {
 	return node == s.deaf || s.standIn != 0 && slices.Contains(s.without, node)
@@ -188,7 +181,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 			view := c.board.View.Load()
 			s.urged = s.urged || !s.standsAside(view, view.Peer(from.Node))
 		case order > 0, m.From < s.self && m.Term >= before.Term:
-			s.stirrer, s.stirred = from, c.env.Now()
+			s.lastCandidate, s.lastCampaign = from, c.env.Now()
 		}
 	}
 	if m.Term < before.Term {
@@ -202,7 +195,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		return
 	}
 	if m.Type == raftpb.MsgVoteResp && m.Reject {
-		s.canvass = nil
+		s.voteRequests = nil
 	}
 	_ = s.raft.Step(m) // It fails only for a sender outside the group.
 	// Every leader appends an empty entry, even the first member at birth, which shows no wish to act.
@@ -211,7 +204,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 	case before.RaftState != raft.StateLeader && after.RaftState == raft.StateLeader:
 		skipProbes(s.raft, len(s.members))
 	case m.Type == raftpb.MsgVote && after.Vote == m.From, proposes:
-		s.stirrer, s.stirred = from, c.env.Now()
+		s.lastCandidate, s.lastCampaign = from, c.env.Now()
 	}
 }
 
@@ -252,9 +245,9 @@ func (c *Control) proposal(entry raftpb.Entry) *cluster.Epoch {
 // anotherActs reports whether a member that is still running has lately campaigned or proposed, and may yet bring about a decision.
 func (c *Control) anotherActs(view *cluster.View, now time.Duration) bool {
 	s := c.council
-	other := view.Peer(s.stirrer.Node)
-	if !view.Running(s.stirrer) {
-		return s.stirrer.Node != "" && now < other.Since+c.stagger(view)
+	other := view.Peer(s.lastCandidate.Node)
+	if !view.Running(s.lastCandidate) {
+		return s.lastCandidate.Node != "" && now < other.Since+c.stagger(view)
 	} else if s.standsAside(view, other) {
 		return false
 	}
@@ -266,7 +259,7 @@ func (c *Control) anotherActs(view *cluster.View, now time.Duration) bool {
 	if other.Status.SlowDisk || slices.ContainsFunc(s.members, hasSlowDisk) && !cluster.Majority(s.members, savesSoon) {
 		wait += slowElection // It saves each new term before it asks for votes, and a majority saves those and its proposal.
 	}
-	return now < s.stirred+wait+c.stagger(view)
+	return now < s.lastCampaign+wait+c.stagger(view)
 }
 
 // stagger returns how long this member leaves to those before it, once all have given up on another. If they stood
@@ -287,7 +280,7 @@ func (s *council) standsAside(view *cluster.View, member *cluster.Peer) bool {
 
 // isQuick reports whether a peer's vote can be expected soon.
 func isQuick(peer *cluster.Peer) bool {
-	return !peer.Status.SlowDisk && !peer.Choked && peer.RTT < farRoundTrip
+	return !peer.Status.SlowDisk && !peer.Congested && peer.RTT < farRoundTrip
 }
 
 // electionTime returns how long an election and a decision take, on quick disks.
@@ -319,7 +312,7 @@ func (c *Control) seekLead(now, roundTrip time.Duration) {
 		return
 	}
 	wait := electionTime(roundTrip)
-	undecided := s.raft.BasicStatus().RaftState == raft.StateCandidate && len(s.canvass) > 0
+	undecided := s.raft.BasicStatus().RaftState == raft.StateCandidate && len(s.voteRequests) > 0
 	if !undecided {
 		wait = s.backOff(wait)
 	}
@@ -328,10 +321,10 @@ func (c *Control) seekLead(now, roundTrip time.Duration) {
 	}
 	s.urged, s.campaigned = false, now+time.Duration(c.env.Rand().Int64N(int64(councilResend)))
 	if undecided {
-		c.sendCouncil(s.canvass)
+		c.sendCouncil(s.voteRequests)
 		return
 	}
-	s.campaigns, s.canvass = s.campaigns+1, nil
+	s.campaigns, s.voteRequests = s.campaigns+1, nil
 	_ = s.raft.Campaign()
 }
 
@@ -352,7 +345,7 @@ func (c *Control) runCouncil(now time.Duration) {
 	if s.leads() && s.raft.BasicStatus().Commit < birthIndex+uint64(len(s.state.entries)) && s.resend.Due(now, councilResend) {
 		s.raft.Tick()
 	}
-	for c.council == s && !c.refused && !s.saving && s.raft.HasReady() {
+	for c.council == s && !c.identity.refused && !s.saving && s.raft.HasReady() {
 		ready := s.raft.Ready()
 		if !raft.IsEmptyHardState(ready.HardState) {
 			s.state.term, s.state.vote = ready.Term, ready.Vote
@@ -377,7 +370,7 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 	}
 	for _, m := range ready.Messages {
 		if m.Type == raftpb.MsgVote {
-			s.canvass = append(s.canvass, m)
+			s.voteRequests = append(s.voteRequests, m)
 		}
 	}
 	c.sendCouncil(ready.Messages)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,17 +16,7 @@ import (
 	"tidewater/internal/storage/commitlog"
 )
 
-const (
-	stateFile = "control"
-	probeFile = "probe"
-
-	probeEvery = 200 * time.Millisecond
-	// A disk is slow after slowProbes syncs in a row that took over slowSync, or fewer that take
-	// stuckAfter in all. It is well again after as many that were quick.
-	slowSync   = 60 * time.Millisecond
-	slowProbes = 5
-	stuckAfter = time.Second
-)
+const stateFile = "control"
 
 // saved is all that control keeps on disk: the newest epoch, and this node's part in its council.
 // They are one file, so a node that has forgotten its votes in a council knows what it decided.
@@ -107,11 +96,11 @@ func (c *Control) load() (*saved, error) {
 
 // beginFile writes a missing file before this process is listed among the boots. So a disk that lists one has had the file.
 func (c *Control) beginFile(files Files) error {
-	if !c.fileless {
+	if !c.identity.fileless {
 		return nil
 	}
 	if n := len(files.LogBoots); n > 0 {
-		c.forgotten = files.LogBoots[n-1]
+		c.identity.forgotten = files.LogBoots[n-1]
 	}
 	if err := c.replaceFile(c.encode(councilState{})); err != nil {
 		return fmt.Errorf("%w: %w", commitlog.ErrDisk, err)
@@ -121,7 +110,7 @@ func (c *Control) beginFile(files Files) error {
 
 func (c *Control) encode(state councilState) []byte {
 	format := c.Format()
-	data := format.Append([]byte{0, 0, 0, 0, byte(format)}, &saved{c.board.Self.Node, *c.epoch, state, c.upgraded, c.writers, c.forgotten})
+	data := format.Append([]byte{0, 0, 0, 0, byte(format)}, &saved{c.board.Self.Node, *c.epoch, state, c.identity.upgraded, c.identity.writers, c.identity.forgotten})
 	binary.LittleEndian.PutUint32(data, wire.Checksum(data[4:]))
 	return data
 }
@@ -193,58 +182,4 @@ func writeFile(disk vfs.FS, path string, data []byte) error {
 		err = f.SyncData()
 	}
 	return errors.Join(err, f.Close())
-}
-
-// probe times a small write now and then. A node that has no log still has to know that its disk is
-// slow or full, or it would be given one.
-type probe struct {
-	every actor.Every
-	// since is when the write in progress began, or 0.
-	since time.Duration
-	slow  bool
-	// against counts the last probes that contradict slow.
-	against int
-	// wasted is how long the last probes have taken, since one that was quick.
-	wasted time.Duration
-}
-
-// inDoubt reports whether the last probe was slow, or is overdue, although the disk still counts as well.
-func (p *probe) inDoubt(now time.Duration) bool {
-	return !p.slow && (p.against > 0 || p.since != 0 && now > p.since+slowSync)
-}
-
-func (c *Control) probeDisk(now time.Duration) {
-	p := &c.probe
-	if p.since != 0 && now-p.since+p.wasted > stuckAfter || c.board.LogStuck.Load() {
-		c.setSlowDisk(true)
-	}
-	if p.since != 0 || !p.every.Due(now, probeEvery) {
-		return
-	}
-	p.since = now
-	var slow bool
-	c.env.Background(actor.DiskProbes, func() {
-		start := c.env.Now()
-		slow = writeFile(c.fs, c.fs.PathJoin(c.dir, probeFile), []byte("probe\n")) != nil || c.env.Now() > start+slowSync
-	}, func() {
-		p.wasted += c.env.Now() - p.since
-		if !slow {
-			p.wasted = 0
-		}
-		p.since, p.against = 0, p.against+1
-		if slow == p.slow {
-			p.against = 0
-		} else if p.against >= slowProbes {
-			c.setSlowDisk(slow)
-		}
-	})
-}
-
-func (c *Control) setSlowDisk(slow bool) {
-	if slow && !c.probe.slow {
-		c.env.Logger().Warn("this node's disk is slow or full, so it gives up its logs")
-	} else if !slow && c.probe.slow {
-		c.env.Logger().Info("this node's disk is well again")
-	}
-	c.probe.slow, c.probe.against = slow, 0
 }

@@ -17,7 +17,8 @@ import (
 func seatedMember(t *testing.T, self int) (*Control, *actortest.Env) {
 	members := []cluster.Process{{Node: "a", Boot: 1}, {Node: "b", Boot: 1}, {Node: "c", Boot: 1}}
 	env := actortest.NewEnv(t)
-	c := &Control{env: env, board: cluster.NewBoard(members[self-1], nil), fs: vfs.NewMem(), epoch: &cluster.Epoch{Number: 1, Revision: 1, Council: members}}
+	epoch := &cluster.Epoch{Number: 1, Revision: 1, Council: members}
+	c := newControl(&common{env: env, board: cluster.NewBoard(members[self-1], nil), fs: vfs.NewMem(), epoch: epoch}, nil)
 	view := &cluster.View{Epoch: c.epoch}
 	for _, member := range members {
 		view.Peers = append(view.Peers, cluster.Peer{Process: member, Alive: true, Status: &cluster.Status{}})

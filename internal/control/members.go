@@ -11,61 +11,66 @@ import (
 	"tidewater/internal/base/keys"
 )
 
-// A Wish that has not been granted within wishLife is forgotten.
-const wishLife = 30 * time.Second
+// A MembershipChange that has not been granted within changeLife is forgotten.
+const changeLife = 30 * time.Second
 
-// wish is a Wish that is being kept until the council grants it.
-type wish struct {
-	Wish
+// pendingChange is a MembershipChange that is being kept until the council grants it.
+type pendingChange struct {
+	MembershipChange
 	until time.Duration
 }
 
-// takeWish keeps a wish for a while, in place of any other about that node. One that was made here
+// takeChange keeps a change for a while, in place of any other about that node. One that was made here
 // is passed on to all, since any of them may be in a council before it is granted.
-func (c *Control) takeWish(from cluster.Process, m *Wish) {
-	if m.Change == Abandon && stranded(c.board.View.Load(), append(c.shunned(), m.Member.ID)) > 0 {
+func (p *placement) takeChange(from cluster.Process, m *MembershipChange) {
+	if m.Kind == Abandon && stranded(p.board.View.Load(), append(p.abandoning(), m.Member.ID)) > 0 {
 		return
 	}
-	if member := c.epoch.Member(m.Member.ID); m.Change == Abandon && from == c.board.Self && member != nil {
+	if member := p.epoch.Member(m.Member.ID); m.Kind == Abandon && from == p.board.Self && member != nil {
 		m.Member.Generation = member.Generation
 	}
-	c.wishes = slices.DeleteFunc(c.wishes, func(w wish) bool { return w.Member.ID == m.Member.ID })
-	c.wishes = append(c.wishes, wish{*m, c.env.Now() + wishLife})
-	for i := 0; from == c.board.Self && i < len(c.epoch.Members); i++ {
-		if id := c.epoch.Members[i].ID; id != from.Node {
-			c.env.Send(id, actor.Control, m)
+	p.changes = slices.DeleteFunc(p.changes, func(w pendingChange) bool { return w.Member.ID == m.Member.ID })
+	p.changes = append(p.changes, pendingChange{*m, p.env.Now() + changeLife})
+	for i := 0; from == p.board.Self && i < len(p.epoch.Members); i++ {
+		if id := p.epoch.Members[i].ID; id != from.Node {
+			p.env.Send(id, actor.Control, m)
 		}
 	}
 }
 
-// grantWishes changes the membership as operators have asked, as far as that is safe by now.
-func (p *planner) grantWishes() {
+// dropSettledChanges forgets the requests that have been granted, or have lapsed.
+func (p *placement) dropSettledChanges(now time.Duration) {
+	p.changes = slices.DeleteFunc(p.changes, func(w pendingChange) bool { return now > w.until || w.granted(p.epoch) })
+}
+
+// grantChanges changes the membership as operators have asked, as far as that is safe by now.
+func (p *planner) grantChanges() {
 	for i := range p.next.Members {
 		if m := &p.next.Members[i]; m.Abandoned && p.view.Peer(m.ID).Alive && p.view.Peer(m.ID).Status.Generation >= m.Generation {
 			m.Abandoned = false
 			p.because("%s has been wiped, and is back", m.ID)
 		}
 	}
-	for _, w := range p.wishes {
+	for _, w := range p.changes {
 		member := p.next.Member(w.Member.ID)
 		switch {
-		case w.Change == Add && member == nil && slices.Contains(p.next.Sites(), w.Member.Site):
+		case w.Kind == Add && member == nil && slices.Contains(p.next.Sites(), w.Member.Site):
 			w.Member.Stores, w.Member.Second, w.Member.Leaving = keys.Set{}, keys.Set{}, false
 			w.Member.Generation = p.epoch.Generation
 			p.next.Members = append(p.next.Members, w.Member)
 			p.because("%s was added", w.Member.ID)
 		case member == nil:
-		case w.Change == Abandon && !member.Abandoned:
+		case w.Kind == Abandon && !member.Abandoned:
 			p.beginGeneration()
 			member.Abandoned, member.Generation = true, p.next.Generation
 			p.because("an operator has abandoned %s", member.ID)
-		case w.Change == Add && member.Leaving:
+		case w.Kind == Add && member.Leaving:
 			member.Leaving = false
 			p.because("%s is to stay", member.ID)
-		case (w.Change == Drain || w.Change == Remove) && !member.Leaving && HasStayingMate(p.view, p.next.Members, member):
+		case (w.Kind == Drain || w.Kind == Remove) && !member.Leaving && HasStayingMate(p.view, p.next.Members, member):
 			member.Leaving = true
 			p.because("%s is being drained", member.ID)
-		case w.Change == Remove && member.Leaving && Drained(p.view, member.ID):
+		case w.Kind == Remove && member.Leaving && Drained(p.view, member.ID):
 			p.next.Members = slices.DeleteFunc(p.next.Members, func(m cluster.Member) bool { return m.ID == w.Member.ID })
 			p.because("%s was removed", w.Member.ID)
 		}
@@ -115,14 +120,14 @@ func (p *planner) presentBoot(m *cluster.Member) cluster.Boot {
 	return peer.Boot
 }
 
-// granted reports whether an epoch has what a wish asks for. The wish must then be dropped, or a node
+// granted reports whether an epoch has what a change asks for. The change must then be dropped, or a node
 // that missed the operator's next one would undo that.
-func (w wish) granted(epoch *cluster.Epoch) bool {
+func (w pendingChange) granted(epoch *cluster.Epoch) bool {
 	member := epoch.Member(w.Member.ID)
 	if member == nil {
-		return w.Change != Add
+		return w.Kind != Add
 	}
-	switch w.Change {
+	switch w.Kind {
 	case Add:
 		return !member.Leaving
 	case Drain:

@@ -16,9 +16,9 @@ func init() {
 	transport.Register[relayedPing](51, transport.Urgent)
 	transport.Register[announcement](52, transport.Urgent)
 	transport.Register[councilMessage](53, transport.Urgent)
-	transport.Register[inquiry](54, transport.Urgent)
-	transport.Register[testimony](55, transport.Urgent)
-	transport.Register[Wish](56, transport.Urgent)
+	transport.Register[recoveryRequest](54, transport.Urgent)
+	transport.Register[recoveryReply](55, transport.Urgent)
+	transport.Register[MembershipChange](56, transport.Urgent)
 	transport.Register[beat](57, transport.Urgent)
 	transport.Register[suspicion](58, transport.Urgent)
 	transport.Register[Finalize](59, transport.Urgent)
@@ -52,8 +52,8 @@ type councilMessage struct {
 	message  raftpb.Message
 }
 
-// inquiry is how a member of a council that has restarted asks the others what it may have forgotten.
-type inquiry struct {
+// recoveryRequest is how a member of a council that has restarted asks the others what it may have forgotten.
+type recoveryRequest struct {
 	revision cluster.Revision
 	// without are the members that it does not ask. Only one that stops listening to them may answer.
 	without []cluster.NodeID
@@ -61,8 +61,8 @@ type inquiry struct {
 	vouched bool
 }
 
-// testimony answers an inquiry.
-type testimony struct {
+// recoveryReply answers a recoveryRequest.
+type recoveryReply struct {
 	revision cluster.Revision
 	to       cluster.Boot
 	without  []cluster.NodeID
@@ -71,19 +71,19 @@ type testimony struct {
 	forgot bool
 }
 
-// Wish is an operator's request to change the membership. Any node takes one, posted to its control.
-type Wish struct {
-	Change Change
+// MembershipChange is an operator's request to change the membership. Any node takes one, posted to its control.
+type MembershipChange struct {
+	Kind ChangeKind
 	// Member needs only its ID, unless it is to be added. Control fills in the Generation of one that is to be abandoned.
 	Member cluster.Member
 }
 
-// Change is what a Wish asks for.
-type Change uint8
+// ChangeKind is what a MembershipChange asks for.
+type ChangeKind uint8
 
 const (
 	// Add makes a node a member, or takes back a Drain.
-	Add Change = iota + 1
+	Add ChangeKind = iota + 1
 	// Drain moves a member's data and roles to the other nodes of its site.
 	Drain
 	// Remove forgets a member that is drained, or dead.
@@ -122,13 +122,13 @@ func (*beat) Fields(*wire.Codec) {}
 
 func (m *suspicion) Fields(c *wire.Codec) { wire.Int(c, &m.revision) }
 
-func (m *inquiry) Fields(c *wire.Codec) {
+func (m *recoveryRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &m.revision)
 	wire.Each(c, &m.without, wire.String[cluster.NodeID])
 	wire.Bool(c, &m.vouched)
 }
 
-func (m *testimony) Fields(c *wire.Codec) {
+func (m *recoveryReply) Fields(c *wire.Codec) {
 	wire.Int(c, &m.revision)
 	wire.Fixed(c, &m.to)
 	wire.Each(c, &m.without, wire.String[cluster.NodeID])
@@ -137,7 +137,7 @@ func (m *testimony) Fields(c *wire.Codec) {
 }
 
 // Fields implements wire.Value.
-func (w *Wish) Fields(c *wire.Codec) {
-	wire.Int(c, &w.Change)
+func (w *MembershipChange) Fields(c *wire.Codec) {
+	wire.Int(c, &w.Kind)
 	w.Member.Fields(c)
 }

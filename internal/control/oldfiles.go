@@ -13,19 +13,19 @@ import (
 // this file has all that control concedes to them meanwhile.
 
 // claimUnowned takes the files of format 4 to be whose the rest are, or says why it cannot. witness is the file that named the cluster.
-func (c *Control) claimUnowned(files Files, witness string) error {
+func (id *diskIdentity) claimUnowned(files Files, witness string) error {
 	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(files.Owners)), func(path string) bool { return files.Owners[path].Cluster != 0 })
 	switch {
 	case len(paths) == 0:
 		return nil
-	case c.cluster == 0:
+	case id.cluster == 0:
 		return fmt.Errorf("%s is from an earlier release, and without an intact %s nothing says which cluster wrote it", paths[0], witness)
-	case c.epoch.Number > 0 && !c.upgraded:
+	case id.epoch.Number > 0 && !id.upgraded:
 		return fmt.Errorf("%s is from an earlier release, and %s was begun by a later one", paths[0], witness)
-	case c.epoch.Number == 0:
-		c.earliest = 0 // Only control's file could have said that this is no disk which was abandoned since.
+	case id.epoch.Number == 0:
+		id.earliest = 0 // Only control's file could have said that this is no disk which was abandoned since.
 	}
-	c.upgraded = true
+	id.upgraded = true
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,10 +12,10 @@ import (
 // that has a longer round trip to its partner than to one of those is not itself to blame.
 
 // partner returns the only other member of a node's site, or "" if there are more or none.
-func (c *Control) partner(node cluster.NodeID) (partner cluster.NodeID) {
-	site := c.epoch.SiteOf(node)
-	for i := range c.epoch.Members {
-		if m := &c.epoch.Members[i]; m.Site == site && m.ID != node {
+func (d *failureDetector) partner(node cluster.NodeID) (partner cluster.NodeID) {
+	site := d.epoch.SiteOf(node)
+	for i := range d.epoch.Members {
+		if m := &d.epoch.Members[i]; m.Site == site && m.ID != node {
 			if partner != "" {
 				return ""
 			}
@@ -26,23 +27,49 @@ func (c *Control) partner(node cluster.NodeID) (partner cluster.NodeID) {
 
 // accuses returns the node of this site that this one finds slow, or "". The gateway compares its neighbours
 // with each other. If it has only one, that is slow once it is much farther away than another site.
-func (c *Control) accuses(now time.Duration) cluster.NodeID {
-	partner := c.partner(c.board.Self.Node)
+func (d *failureDetector) accuses(now time.Duration) cluster.NodeID {
+	partner := d.partner(d.board.Self.Node)
 	if partner == "" {
-		return *c.board.Accuses.Load()
+		return *d.board.Accuses.Load()
 	}
-	p := c.peer(partner)
+	p := d.peer(partner)
 	trip := min(p.latest[0], p.latest[1])
 	nearer := func(m cluster.Member) bool {
-		far := c.peers[m.ID]
+		far := d.peers[m.ID]
 		if far == nil || m.ID == partner || far.latest[1] == 0 {
 			return false
 		}
 		// A link that has just become slow shows that at first by its silence.
 		return max(far.latest[0], far.latest[1], now-far.direct)+detourGain < trip
 	}
-	if p.heardWithin(quietAfter, now) && slices.ContainsFunc(c.epoch.Members, nearer) {
+	if p.heardWithin(quietAfter, now) && slices.ContainsFunc(d.epoch.Members, nearer) {
 		return partner
 	}
 	return ""
+}
+
+// findSluggish marks the nodes that two of their neighbours, or their only one, have accused for sluggishAfter. No threshold
+// could tell a slow machine from a busy cluster, but its neighbours have the same load.
+func (d *failureDetector) findSluggish(view *cluster.View, busy bool, now time.Duration) {
+	timeout := sluggishAfter
+	if d.settings.Placement == "spread" && busy {
+		timeout /= 2 // Most commits wait for its holds, and a false alarm costs only a retreat.
+	}
+	for i := range view.Peers {
+		suspect, accusers := &view.Peers[i], 0
+		for j := range view.Peers {
+			if other := &view.Peers[j]; other.Alive && other.Status.Accuses == suspect.Node {
+				accusers++
+			}
+		}
+		p := d.peer(suspect.Node)
+		if accusers >= 2 || accusers == 1 && d.partner(suspect.Node) != "" {
+			p.accusedSince, p.clearSince = cmp.Or(p.accusedSince, now), 0
+			p.sluggish = p.sluggish || now >= p.accusedSince+timeout
+		} else {
+			p.accusedSince, p.clearSince = 0, cmp.Or(p.clearSince, now)
+			p.sluggish = p.sluggish && now < p.clearSince+sluggishAfter
+		}
+		suspect.Sluggish = p.sluggish
+	}
 }

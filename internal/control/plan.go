@@ -60,7 +60,13 @@ func (c change) orBecause(reason string) change {
 // planner works out the placement that is best now. It keeps whatever is good enough from the
 // current revision, so the plan differs from that only if there is a reason to change.
 type planner struct {
-	*Control
+	*placement
+	// wall is the wall clock, and adopted when this node learned of the revision.
+	wall    clock.Timestamp
+	adopted time.Duration
+	// leaving is the site whose links hold commits up, or "".
+	leaving cluster.Site
+
 	view  *cluster.View
 	now   time.Duration
 	scope scope
@@ -81,14 +87,15 @@ type planner struct {
 // plan returns the next placement.
 func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) change {
 	p := &planner{
-		Control: c, view: view, now: now, scope: scope, wants: view.Settings(), trips: map[[2]cluster.Site]time.Duration{},
+		placement: c.placement, wall: c.clocks.wall, adopted: c.proposer.adopted, leaving: c.siteToLeave(view),
+		view: view, now: now, scope: scope, wants: view.Settings(), trips: map[[2]cluster.Site]time.Duration{},
 		next: &cluster.Epoch{Generation: c.epoch.Generation, Forks: c.epoch.Forks, Members: slices.Clone(c.epoch.Members)},
-		free: scope == endEpoch || now >= c.began+leastLife,
+		free: scope == endEpoch || now >= c.placement.began+leastLife,
 	}
 	if c.epoch.Number == 0 {
 		p.because("the cluster was founded")
 	}
-	p.grantWishes()
+	p.grantChanges()
 	for _, site := range p.next.Sites() {
 		if len(p.nodes(site, impaired)) > 0 {
 			p.sites, p.voting = append(p.sites, site), append(p.voting, site)
@@ -96,7 +103,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 			p.voting = append(p.voting, site)
 		}
 	}
-	if len(p.sites) < 2 || !p.mayFound(view) || p.hasLeftovers(view) {
+	if len(p.sites) < 2 || !c.mayFound(view) || c.hasLeftovers(view) {
 		return change{}
 	}
 	rises := p.chooseFormat()
@@ -139,7 +146,7 @@ func (p *planner) grade(id cluster.NodeID) grade {
 	switch status := peer.Status; {
 	case !peer.Alive || member == nil || member.Abandoned:
 		return absent
-	case p.confirmed && p.scope != keepLogs && p.lost(peer):
+	case p.detector.confirmed && p.scope != keepLogs && p.detector.lost(peer):
 		return absent
 	case status.SlowDisk, status.Stuck, status.Draining, member.Leaving:
 		return impaired
@@ -147,7 +154,7 @@ func (p *planner) grade(id cluster.NodeID) grade {
 		return sluggish
 	case status.Fenced:
 		return fenced
-	case status.Ready && p.now >= p.peer(id).wellSince+settleTime:
+	case status.Ready && p.now >= p.detector.peer(id).wellSince+settleTime:
 		return settled
 	}
 	return healthy
@@ -164,7 +171,7 @@ func (p *planner) sluggish(peer *cluster.Peer) bool {
 func (p *planner) ailment(process cluster.Process) string {
 	peer, what := p.view.Peer(process.Node), "is being drained"
 	switch {
-	case !peer.Alive || p.lost(peer):
+	case !peer.Alive || p.detector.lost(peer):
 		what = "is out of reach"
 	case peer.Boot != process.Boot:
 		what = "has restarted"
@@ -174,7 +181,7 @@ func (p *planner) ailment(process cluster.Process) string {
 		what = "is stuck"
 	case peer.Status.Fenced:
 		what = "has a wrong clock"
-	case peer.Site == p.siteToLeave(p.view):
+	case peer.Site == p.leaving:
 		what = "is behind links that are too narrow or too slow"
 	case peer.Sluggish:
 		what = "is slower than its neighbours"
@@ -257,7 +264,7 @@ func (p *planner) fit(site cluster.Site, enough grade) []cluster.Process {
 
 // adjudicators chooses the processes that lead logs.
 func (p *planner) adjudicators(ending bool) []cluster.Process {
-	fit, count := p.unchoked(p.fit("", healthy)), keys.Buckets
+	fit, count := p.uncongested(p.fit("", healthy)), keys.Buckets
 	p.next.Fled = slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool { return p.grade(old.Node) == sluggish })
 	p.next.FailOver = p.next.Fled || slices.ContainsFunc(leaders(p.epoch), func(old cluster.Process) bool {
 		return p.grade(old.Node) == absent || p.view.Peer(old.Node).Status.Stuck
@@ -287,7 +294,7 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 		fit = nil
 	}
 	for _, node := range fit {
-		well := p.grade(node.Node) >= least || ending && p.now >= p.peer(node.Node).wellSince+briefSettleTime
+		well := p.grade(node.Node) >= least || ending && p.now >= p.detector.peer(node.Node).wellSince+briefSettleTime
 		if len(chosen) < count && well && !slices.Contains(chosen, node) {
 			chosen = append(chosen, node)
 			p.because("%s can adjudicate", node.Node)

@@ -14,7 +14,7 @@ import (
 // for that time, at which a commit takes one round trip.
 
 // noteCommits remembers when the cluster was last busy, since it commits nothing during the pause that a fault begins with.
-func (c *Control) noteCommits(view *cluster.View, now time.Duration) {
+func (p *placement) noteCommits(view *cluster.View, now time.Duration) {
 	commits := 0
 	for i := range view.Peers {
 		if view.Peers[i].Alive {
@@ -22,7 +22,7 @@ func (c *Control) noteCommits(view *cluster.View, now time.Duration) {
 		}
 	}
 	if commits >= busyCommits {
-		c.busyUntil = now + busyMemory
+		p.busyUntil = now + busyMemory
 	}
 }
 
@@ -34,7 +34,7 @@ func (p *planner) retreats() bool {
 	fault := p.fault()
 	if len(p.epoch.Logs) == 1 {
 		// A slow machine may look well just because it has lost its roles.
-		onProbation := p.epoch.Fled && p.now < p.began+chokeMemory
+		onProbation := p.epoch.Fled && p.now < p.began+congestionMemory
 		return fault != "" || onProbation || slices.ContainsFunc(p.next.Members, p.recovers)
 	}
 	if fault == "" || !p.free {
@@ -52,7 +52,7 @@ func (p *planner) fault() string {
 		}
 	}
 	for _, m := range p.next.Members {
-		if peer := p.view.Peer(m.ID); !m.Abandoned && (p.grade(m.ID) < healthy || peer.Site == p.siteToLeave(p.view)) {
+		if peer := p.view.Peer(m.ID); !m.Abandoned && (p.grade(m.ID) < healthy || peer.Site == p.leaving) {
 			return p.ailment(peer.Process)
 		}
 	}
@@ -78,12 +78,12 @@ func (p *planner) recovers(m cluster.Member) bool {
 	switch {
 	case m.Abandoned:
 		return false
-	case peer.Choked || p.now < p.avoided[m.Site]:
+	case peer.Congested || p.now < p.avoided[m.Site]:
 		return true
 	case slices.ContainsFunc(peer.Status.Links, func(l cluster.Link) bool { return !l.Direct || l.Detour }):
 		return true
 	}
-	return p.now < p.peer(m.ID).wellSince+briefSettleTime
+	return p.now < p.detector.peer(m.ID).wellSince+briefSettleTime
 }
 
 // goneAround reports whether no node of one site sends to the other directly, or none of the other to it.

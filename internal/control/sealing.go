@@ -53,10 +53,10 @@ func (s *sealing) due(requests []seal.Request, now time.Duration) (due []seal.Re
 
 // seal asks for what is still missing. Once every log is sealed and in two sites, it returns the epoch as it will be remembered.
 func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, bool) {
-	s, epoch := c.sealing, c.epoch
-	facts := seal.Facts{Epoch: epoch, Nodes: sealNodes(view, anyPeer), Reports: s.reports, Abandoning: c.shunned(), Leaving: s.leaves}
+	s, epoch := c.proposer.sealing, c.epoch
+	facts := seal.Facts{Epoch: epoch, Nodes: sealNodes(view, anyPeer), Reports: s.reports, Abandoning: c.placement.abandoning(), Leaving: s.leaves}
 	for i := range facts.Nodes {
-		facts.Nodes[i].Late = c.lost(view.Peer(facts.Nodes[i].Node))
+		facts.Nodes[i].Late = c.detector.lost(view.Peer(facts.Nodes[i].Node))
 	}
 	verdict := seal.Decide(facts)
 	s.reports = verdict.Reports
@@ -73,7 +73,7 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 }
 
 func (c *Control) sealOf(id cluster.LogID) *commitlog.Seal {
-	return &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number, Log: id}, Revision: c.epoch.Revision, Steward: c.board.Self.Node}
+	return &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number, Log: id}, Revision: c.epoch.Revision, Proposer: c.board.Self.Node}
 }
 
 // sealNodes returns some of the peers within reach, as a seal sees them.
@@ -99,27 +99,4 @@ func sealable(view *cluster.View, log *cluster.Log, answers func(*cluster.Peer) 
 // SealObstacle returns what the disks within reach put in the way of a seal, as far as heartbeats show.
 func SealObstacle(view *cluster.View) seal.Obstacle {
 	return seal.Forecast(seal.Facts{Epoch: view.Epoch, Nodes: sealNodes(view, anyPeer)})
-}
-
-// isBlank is as in cluster.Evidence.
-func (c *Control) isBlank() bool {
-	elsewhere := func(voter cluster.Process) bool {
-		return voter.Node == c.board.Self.Node && !slices.Contains(c.boots, voter.Boot)
-	}
-	return !c.found.OtherLogBoots && slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool {
-		return slices.ContainsFunc(slices.Concat(l.VoterSets()...), elsewhere)
-	})
-}
-
-// lost reports whether a peer should be counted out of a hand-off, although it may not yet be given up.
-func (c *Control) lost(peer *cluster.Peer) bool {
-	switch {
-	case peer.Quiet:
-		return true
-	case !c.confirmed || peer.Node == c.board.Self.Node:
-		return false
-	case peer.Process == c.beats.from:
-		return c.beats.overdue()
-	}
-	return !c.peer(peer.Node).heardWithin(siteSilence, c.looked)
 }

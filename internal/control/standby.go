@@ -55,34 +55,34 @@ func (b *beats) overdue() bool {
 }
 
 // homeVoters returns the voters at a lone adjudicator's site, itself first.
-func (c *Control) homeVoters() []cluster.Process {
-	if len(c.epoch.Logs) != 1 {
+func (d *failureDetector) homeVoters() []cluster.Process {
+	if len(d.epoch.Logs) != 1 {
 		return nil
 	}
-	return c.epoch.Quorum(c.epoch.Logs[0].Voters).Home()
+	return d.epoch.Quorum(d.epoch.Logs[0].Voters).Home()
 }
 
 // tendBeats sends beats or listens for them, and returns how long it is until it must be called again.
 func (c *Control) tendBeats(now time.Duration) time.Duration {
-	b := &c.beats
+	b := &c.detector.beats
 	if b.decay.Due(now, gapHalfLife) {
 		b.longestGap /= 2
 	}
-	switch place := slices.Index(c.home, c.board.Self); {
-	case place == 0 && len(c.home) > 1:
+	switch place := slices.Index(c.detector.home, c.board.Self); {
+	case place == 0 && len(c.detector.home) > 1:
 		if b.send.Due(now, beatEvery) {
-			for _, mate := range c.home[1:] {
+			for _, mate := range c.detector.home[1:] {
 				c.env.Send(mate.Node, actor.Control, &beat{})
 			}
 		}
 		return b.send.Wait(now)
-	case place > 0 && b.from == c.home[0]:
+	case place > 0 && b.from == c.detector.home[0]:
 		wasOverdue := b.overdue()
 		b.silence, b.looked = b.silence+min(now-b.looked, 2*beatEvery), now
 		if b.overdue() && !wasOverdue {
 			b.silenced, b.silencedAt = b.from, b.heard
 		}
-		if b.overdue() && (!wasOverdue || c.phase == suspecting) {
+		if b.overdue() && (!wasOverdue || c.proposer.phase == suspecting) {
 			c.look = actor.Every{}
 		}
 		return beatEvery + beatEvery/2
@@ -92,21 +92,21 @@ func (c *Control) tendBeats(now time.Duration) time.Duration {
 }
 
 // suspects reports whether this node has the grounds to take a lone adjudicator for lost.
-func (c *Control) suspects(view *cluster.View, now time.Duration) bool {
-	if len(c.epoch.Logs) != 1 {
+func (d *failureDetector) suspects(view *cluster.View, now time.Duration) bool {
+	if len(d.epoch.Logs) != 1 {
 		return false
 	}
-	adjudicator := c.epoch.Logs[0].Adjudicator()
-	home := c.epoch.SiteOf(adjudicator.Node)
+	adjudicator := d.epoch.Logs[0].Adjudicator()
+	home := d.epoch.SiteOf(adjudicator.Node)
 	if home == view.Self().Site {
-		return c.beats.from == adjudicator && c.beats.overdue()
+		return d.beats.from == adjudicator && d.beats.overdue()
 	}
 	silence := quietAfter
-	if len(c.home) > 1 {
+	if len(d.home) > 1 {
 		silence = siteSilence
 	}
-	return !slices.ContainsFunc(c.epoch.Members, func(m cluster.Member) bool {
-		return m.Site == home && c.peer(m.ID).heardWithin(silence, now)
+	return !slices.ContainsFunc(d.epoch.Members, func(m cluster.Member) bool {
+		return m.Site == home && d.peer(m.ID).heardWithin(silence, now)
 	})
 }
 
@@ -130,19 +130,32 @@ func (c *Control) voiceSuspicion(view *cluster.View, now time.Duration) {
 // weighSuspicion seals the log here if this node shares the suspicion. The report of that is its answer.
 func (c *Control) weighSuspicion(from cluster.Process, now time.Duration) {
 	c.tendBeats(now)
-	if now >= c.inTouchSince+holdOff && c.suspects(c.board.View.Load(), now) {
-		c.env.Post(actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number}, Revision: c.epoch.Revision, Steward: from.Node})
+	if now >= c.detector.inTouchSince+holdOff && c.detector.suspects(c.board.View.Load(), now) {
+		c.env.Post(actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number}, Revision: c.epoch.Revision, Proposer: from.Node})
 	}
 }
 
 // takeReport notes how far a node has a sealed log.
 func (c *Control) takeReport(from cluster.Process, m *commitlog.Sealed) {
-	if c.phase == suspecting && c.sealing == nil {
+	if c.proposer.phase == suspecting && c.proposer.sealing == nil {
 		c.env.Logger().Info("ending the epoch", "epoch", c.epoch.Number, "reason", "the adjudicator has fallen silent")
-		c.confirmed, c.sealing = true, newSealing(c.epoch, c.env.Now())
+		c.detector.confirmed, c.proposer.sealing = true, newSealing(c.epoch, c.env.Now())
 	}
-	if c.sealing != nil {
-		c.sealing.add(from, m)
+	if c.proposer.sealing != nil {
+		c.proposer.sealing.add(from, m)
 		c.look = actor.Every{}
 	}
+}
+
+// lost reports whether a peer should be counted out of a hand-off, although it may not yet be given up.
+func (d *failureDetector) lost(peer *cluster.Peer) bool {
+	switch {
+	case peer.Quiet:
+		return true
+	case !d.confirmed || peer.Node == d.board.Self.Node:
+		return false
+	case peer.Process == d.beats.from:
+		return d.beats.overdue()
+	}
+	return !d.peer(peer.Node).heardWithin(siteSilence, d.looked)
 }

@@ -19,12 +19,12 @@ const (
 	// A node is sluggish once its neighbours have found it late for this long, and until they have not for as long.
 	sluggishAfter = time.Second
 
-	// A link counts as faltering for falterMemory after it was last seen to, and a site as choked once both of its links have for chokedAfter.
-	falterMemory, chokedAfter = deadAfter, 2 * pingEvery
-	// It holds commits up if no frontier is within chokedLag, while no node's work waits busyDelay for a processor.
-	// It is then avoided for chokeMemory.
-	chokedLag, busyDelay = 5 * pingEvery, 20 * time.Millisecond
-	chokeMemory          = 6 * settleTime
+	// A link counts as faltering for falterMemory after it was last seen to, and a site as congested once both of its links have for congestedAfter.
+	falterMemory, congestedAfter = deadAfter, 2 * pingEvery
+	// It holds commits up if no frontier is within congestedLag, while no node's work waits busyDelay for a processor.
+	// It is then avoided for congestionMemory.
+	congestedLag, busyDelay = 5 * pingEvery, 20 * time.Millisecond
+	congestionMemory        = 6 * settleTime
 	// A node that has not run for starvedAfter says so for longer than the pings that it missed are remembered.
 	starvedAfter, starveMemory = pingEvery + lookEvery, 2 * falterMemory
 

@@ -28,14 +28,14 @@ type finalizing struct {
 }
 
 // takeFinalize drops a request that cannot be granted now. It must not lie in wait for the last node's upgrade.
-func (c *Control) takeFinalize(from cluster.Process, m *Finalize) {
-	if len(Lacking(c.board.View.Load(), m.To)) > 0 {
+func (p *placement) takeFinalize(from cluster.Process, m *Finalize) {
+	if len(Lacking(p.board.View.Load(), m.To)) > 0 {
 		return
 	}
-	c.finalizing = finalizing{m.To, c.env.Now() + finalizeLife}
-	for _, member := range c.epoch.Members {
-		if from == c.board.Self && member.ID != from.Node {
-			c.env.Send(member.ID, actor.Control, m)
+	p.finalizing = finalizing{m.To, p.env.Now() + finalizeLife}
+	for _, member := range p.epoch.Members {
+		if from == p.board.Self && member.ID != from.Node {
+			p.env.Send(member.ID, actor.Control, m)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -17,21 +16,20 @@ const caughtUp = time.Second
 
 // publish posts a new view on the board.
 func (c *Control) publish(now time.Duration) *cluster.View {
-	c.wall = c.clocks.Wall().Add(now - c.env.Now())
-	c.tendClock(now, min(now-c.looked, ownPause))
-	c.looked = now
+	c.clocks.tend(c.detector.peers, c.everJoined, now, min(now-c.detector.looked, ownPause))
+	c.detector.looked = now
 	inRevision := func(posted *atomic.Uint64) bool {
 		return c.epoch.Revision > 0 && posted.Load() == uint64(c.epoch.Revision)
 	}
 	status := &cluster.Status{
-		Cluster: c.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Founder: c.epoch.Founder, Links: c.links(now),
-		Generation: c.generation(), Drawn: c.drawn, Evidence: c.evidence(),
+		Cluster: c.identity.cluster, Epoch: c.epoch.Number, Revision: c.epoch.Revision, Founder: c.epoch.Founder, Links: c.detector.links(now),
+		Generation: c.identity.generation(), Drawn: c.identity.drawn, Evidence: c.identity.evidence(),
 		Sealed: inRevision(&c.board.Sealed), Settled: inRevision(&c.board.Settled),
-		Fenced: c.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
+		Fenced: c.clocks.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()), EverSecured: clock.Timestamp(c.board.EverSecured.Load()),
-		Starved: now < c.starvedUntil, GuessesTime: c.guessesTime,
-		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.accuses(now), Pins: *c.board.Pins.Load(),
+		Starved: now < c.detector.starvedUntil, GuessesTime: c.clocks.guessesTime,
+		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.detector.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Formats: c.board.Formats,
 		Wants:   sharedSettings(c.settings),
@@ -42,22 +40,22 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		status.History = cluster.HistoryLacking
 	}
 	if s := c.council; s != nil {
-		status.Seated, status.Ignores, status.Forgot = s.raft != nil, s.deaf, c.forgotSeat()
+		status.Seated, status.Ignores, status.Forgot = s.raft != nil, s.deaf, c.identity.forgotSeat()
 	}
-	view := &cluster.View{Epoch: c.epoch, Peers: c.describe(now)}
+	view := &cluster.View{Epoch: c.epoch, Peers: c.detector.describe(c.clocks.wall, now)}
 	view.Peers[0] = cluster.Peer{
 		Process: c.board.Self, Site: c.epoch.SiteOf(c.board.Self.Node), Status: status,
-		Alive: c.board.Clock.Now() != 0, Since: c.inTouchSince,
+		Alive: c.board.Clock.Now() != 0, Since: c.detector.inTouchSince,
 	}
-	c.findSluggish(view, now)
-	c.findChoked(view, now)
-	c.noteCommits(view, now)
+	c.detector.findSluggish(view, now < c.placement.busyUntil, now)
+	c.placement.findCongested(view, now)
+	c.placement.noteCommits(view, now)
 	view.Trouble, view.Detail = c.diagnose(view, now)
 	view.HasServed = c.everJoined
 	status.Ready = c.joined && c.lag(view) == ""
 	for _, peer := range view.Peers {
 		if s := peer.Status; !peer.Alive || !s.Ready || s.Unwell() || peer.Sluggish {
-			c.peer(peer.Node).wellSince = now
+			c.detector.peer(peer.Node).wellSince = now
 		}
 	}
 	if last := c.board.View.Load(); last != nil && last.Trouble == view.Trouble {
@@ -70,46 +68,9 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 			c.env.Logger().Warn("this node does not serve clients", "trouble", view.Trouble, "detail", view.Detail)
 		}
 	}
-	c.board.Cluster.Store(c.cluster)
+	c.board.Cluster.Store(c.identity.cluster)
 	c.board.View.Store(view)
 	return view
-}
-
-func (c *Control) evidence() cluster.Evidence {
-	e := cluster.Evidence{
-		Blank: c.isBlank(), LogDamaged: c.board.LogDamaged.Load(), LostEpoch: c.lostEpoch(),
-		Logged: *c.board.Logged.Load(), Unreceived: *c.board.Unreceived.Load(), Remnant: c.found.Remnant,
-	}
-	if c.found.Voted.Epoch > c.epoch.Number {
-		e.Voted = c.found.Voted
-	}
-	return e
-}
-
-// findSluggish marks the nodes that two of their neighbours, or their only one, have accused for sluggishAfter. No threshold
-// could tell a slow machine from a busy cluster, but its neighbours have the same load.
-func (c *Control) findSluggish(view *cluster.View, now time.Duration) {
-	patience := sluggishAfter
-	if c.settings.Placement == "spread" && now < c.busyUntil {
-		patience /= 2 // Most commits wait for its holds, and a false alarm costs only a retreat.
-	}
-	for i := range view.Peers {
-		suspect, accusers := &view.Peers[i], 0
-		for j := range view.Peers {
-			if other := &view.Peers[j]; other.Alive && other.Status.Accuses == suspect.Node {
-				accusers++
-			}
-		}
-		p := c.peer(suspect.Node)
-		if accusers >= 2 || accusers == 1 && c.partner(suspect.Node) != "" {
-			p.accusedSince, p.clearSince = cmp.Or(p.accusedSince, now), 0
-			p.sluggish = p.sluggish || now >= p.accusedSince+patience
-		} else {
-			p.accusedSince, p.clearSince = 0, cmp.Or(p.clearSince, now)
-			p.sluggish = p.sluggish && now < p.clearSince+sluggishAfter
-		}
-		suspect.Sluggish = p.sluggish
-	}
 }
 
 // diagnose returns why this node cannot serve, if it cannot. It also notes when the node has lost
@@ -121,11 +82,11 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 		return cluster.CutOff, "it has been removed from the cluster"
 	}
 	if !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != self.Site }) {
-		c.inTouchSince, c.joined = now, false
-		if c.refused {
+		c.detector.inTouchSince, c.joined = now, false
+		if c.identity.refused {
 			return cluster.CutOff, "an operator has abandoned or removed it or this disk, and its data folder must be emptied"
 		}
-		if c.rivalled {
+		if c.identity.rivalled {
 			return cluster.CutOff, "another node has a history that an operator began without this disk's"
 		}
 		if !self.Alive {
@@ -133,8 +94,8 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 		}
 		return cluster.CutOff, "it reaches no other site"
 	}
-	if c.fenced != "" {
-		return cluster.BadClock, c.fenced
+	if c.clocks.fenced != "" {
+		return cluster.BadClock, c.clocks.fenced
 	}
 	if c.joined {
 		return "", ""
@@ -148,7 +109,7 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 	switch lag, missing := c.lag(view), member.Stores.Without(store.Kept()).Len(); {
 	case !votes:
 		return cluster.CatchingUp, "it waits for an epoch in which its site votes"
-	case !c.everJoined && now < c.doubted+vouchAfter && now < c.inTouchSince+probation:
+	case !c.everJoined && now < c.clocks.doubted+vouchAfter && now < c.detector.inTouchSince+probation:
 		return cluster.CatchingUp, "it has just started, and is comparing its time with the other sites'"
 	case !c.everJoined && c.namesFormerSelf():
 		return cluster.CatchingUp, "it waits for an epoch that does not count on what it had before it restarted"

@@ -25,7 +25,9 @@ func (p *planner) keepsVote(site cluster.Site) bool {
 
 // grace returns for how long the voters of a site that is away keep their places, while all is well with the rest.
 func (p *planner) grace(voters []cluster.Process) time.Duration {
-	mayRun := func(v cluster.Process) bool { return !p.peer(v.Node).gone(p.now) && !p.next.Member(v.Node).Abandoned }
+	mayRun := func(v cluster.Process) bool {
+		return !p.detector.peer(v.Node).gone(p.now) && !p.next.Member(v.Node).Abandoned
+	}
 	switch {
 	case !cluster.Majority(voters, mayRun):
 		return 0

@@ -104,7 +104,7 @@ var bugs = []bug{
 		{"control/clocks.go", "threshold+doubt", "threshold+0*doubt"},
 	}},
 	{name: "R11-follow-the-wall-clock", edits: []edit{
-		{"control/clocks.go", "c.board.Clock.Observe(max(", "if c.board.Clock.Now() != 0 { c.board.Clock.Set(c.wall) }; c.board.Clock.Observe(max("},
+		{"control/clocks.go", "k.board.Clock.Observe(max(", "if k.board.Clock.Now() != 0 { k.board.Clock.Set(k.wall) }; k.board.Clock.Observe(max("},
 	}},
 
 	// These put back what the simulator has found.
@@ -197,8 +197,8 @@ var bugs = []bug{
 		{"adjudicator/takeover.go", "frontier := a.board.Store.Load().Frontier", "var frontier clock.Timestamp"},
 	}},
 	{name: "abandoned-node-is-let-in", edits: []edit{
-		{"control/owner.go", "self != nil && self.Generation <= c.earliest &&", "self != nil &&"},
-		{"control/view.go", "Generation: c.generation(),", "Generation: c.latest,"},
+		{"control/identity.go", "self != nil && self.Generation <= id.earliest &&", "self != nil &&"},
+		{"control/view.go", "Generation: c.identity.generation(),", "Generation: c.identity.latest,"},
 	}},
 	{name: "lane-goes-back-for-every-complaint", edits: []edit{
 		{"storage/commitlog/lane.go", "l.to == from && l.pass == m.pass", "l.to == from"},
@@ -348,7 +348,7 @@ var bugs = []bug{
 		{"storage/commitlog/run.go", "findFragments(s, places, data),", "[]*fragment(nil),"},
 	}, "--faults corrupt-logs"},
 	{"candidate-never-waits-for-slow-votes", []edit{
-		{"control/council.go", "raft.StateCandidate && len(s.canvass) > 0", "raft.StateCandidate && false"},
+		{"control/council.go", "raft.StateCandidate && len(s.voteRequests) > 0", "raft.StateCandidate && false"},
 		{"control/council.go", "wait = s.backOff(wait)", ""},
 	}, "--faults slow-disks-stay"},
 	{"site-loses-its-votes-beside-a-full-one", []edit{

@@ -164,8 +164,8 @@ type Peer struct {
 	Quiet bool
 	// Sluggish says that its neighbours have long found it much slower than each other.
 	Sluggish bool
-	// Choked says that both links of its site are too narrow or too slow, and the third is not.
-	Choked bool
+	// Congested says that both links of its site are too narrow or too slow, and the third is not.
+	Congested bool
 	// Second is that of its Member.
 	Second keys.Set
 	// Via is the node that relays to the peer when the direct link is cut or lossy, or "".

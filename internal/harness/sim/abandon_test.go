@@ -21,7 +21,7 @@ func (s *stage) abandon(at *machine, lost ...*machine) {
 	s.runFor(10 * time.Second)
 	s.expect(s.record.epoch() == epoch, "it does wait")
 	for _, m := range lost {
-		at.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Abandon, Member: cluster.Member{ID: m.id}})
+		at.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: control.Abandon, Member: cluster.Member{ID: m.id}})
 	}
 	s.nextEpoch(10 * time.Second)
 	s.runFor(3 * time.Second)

@@ -254,7 +254,7 @@ func TestHandOffMakesNoSecondHolder(t *testing.T) {
 				next := s.submit(s.east, request{steps: []step{{kind: lock, row: 1}, {kind: get, row: 2}}, interactive: true, pause: 20 * ms})
 				s.after(away, s.isolate(s.west))
 				s.runFor(before)
-				home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+				home.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
 				s.within(20*time.Second, "both end", func() bool { return holder.over && next.over })
 				s.expect(holder.err != nil || next.err != nil || next.ended > holder.ended-time.Second, "the holder goes on only if it has had the card alone")
 			}, func(s *shape) { s.nodes = [...]int{1, 3, 1} })
@@ -276,7 +276,7 @@ func TestHolderGoesOnThroughAHandOff(t *testing.T) {
 				home.kill()
 				defer home.start()
 			} else {
-				home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+				home.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
 			}
 			s.nextEpoch(5 * time.Second)
 			s.expect(s.gets(holder, "").Commit < s.gets(next, "").Commit, "the holder commits first")

@@ -494,7 +494,7 @@ func TestReservationOutlastsAHandOffWithNoFault(t *testing.T) {
 			s.runFor(time.Second)
 			holder := s.submit(s.west, inTurn(1, 400*ms))
 			s.runFor(after)
-			home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+			home.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
 			s.nextEpoch(5 * time.Second)
 			s.gets(holder, "")
 			stopped = true
@@ -543,7 +543,7 @@ func TestReservationThatEndsInAHandOffKeepsNoWriterWaiting(t *testing.T) {
 			over := false
 			s.east.process.spawn(func(c *client) { over = c.tryLock(1, func() { c.sleep(300 * ms) }) })
 			s.runFor(after)
-			home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+			home.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
 			s.nextEpoch(5 * time.Second)
 			s.within(5*time.Second, "the holder ends", func() bool { return over })
 			began := s.now
@@ -713,7 +713,7 @@ func TestHandOffGivesAnIdleClientNoSecondLease(t *testing.T) {
 			s.runFor(300 * ms)
 			writer := s.submit(s.east, request{steps: []step{credit(1)}})
 			s.runFor(after - 300*ms)
-			home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+			home.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
 			s.nextEpoch(5 * time.Second)
 			s.gets(writer, "")
 			s.expect(writer.ended-writer.began < 2*time.Second, "a writer waits under 2 s, and not %v", writer.ended-writer.began)
@@ -737,7 +737,7 @@ func TestLateCommitKeepsItsTurnInAHandOff(t *testing.T) {
 			s.runFor(200 * ms)
 			holder := s.submit(s.west, inTurn(1, 490*ms))
 			s.runFor(after)
-			home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+			home.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
 			s.nextEpoch(5 * time.Second)
 			s.gets(holder, "")
 			stopped = true

@@ -170,7 +170,7 @@ func TestRecoveryCanDoWithoutAnotherNode(t *testing.T) {
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))
 			late, dying := s.site(1)[2], s.site(2)[2]
-			s.drop(dying, s.machines, "testimony", "inquiry")
+			s.drop(dying, s.machines, "recoveryReply", "recoveryRequest")
 			heal := s.isolate(late)
 			for _, m := range s.machines {
 				if m != late || restarts {
@@ -200,7 +200,7 @@ func TestOldPingDoesNotEndTheIgnoring(t *testing.T) {
 	script(t, func(s *stage) {
 		late, mute := s.site(1)[2], s.site(2)[2]
 		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool {
-			return slices.Contains([]string{"testimony", "inquiry"}, nameOf(e.Message)) && e.From.Node == mute.id
+			return slices.Contains([]string{"recoveryReply", "recoveryRequest"}, nameOf(e.Message)) && e.From.Node == mute.id
 		}})
 		killAll(s.machines)
 		s.startAll()

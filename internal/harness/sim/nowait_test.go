@@ -41,7 +41,7 @@ func TestRerunJustAfterAHandOffSeesALock(t *testing.T) {
 		release := s.keepLocked(s.west, 1)
 		s.runFor(2 * time.Second)
 		home := s.adjudicator()
-		home.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+		home.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
 		var ops []*operation
 		for n, number := 0, s.record.epoch().Number; n < 100; n++ {
 			s.expect(n < 80 || s.record.epoch().Number > number, "the epoch has ended")

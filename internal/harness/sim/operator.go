@@ -59,8 +59,8 @@ func (w *world) beginHarmlessFaults() (end func()) {
 }
 
 // ask posts an operator's request about a member to a node.
-func (w *world) ask(at *machine, change control.Change, subject *machine) {
-	at.process.loops[actor.Control].Post(actor.Control, &control.Wish{Change: change, Member: cluster.Member{ID: subject.id, Site: siteNames[subject.site]}})
+func (w *world) ask(at *machine, change control.ChangeKind, subject *machine) {
+	at.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: change, Member: cluster.Member{ID: subject.id, Site: siteNames[subject.site]}})
 }
 
 func (m *machine) report() *status.Report { return status.New("sim", m.process.board.View.Load()) }
@@ -178,7 +178,7 @@ func (w *world) replaceNode() {
 }
 
 // change repeats a request until the status shows it done.
-func (w *world) change(change control.Change, subject *machine, done func(*status.Node) bool) {
+func (w *world) change(change control.ChangeKind, subject *machine, done func(*status.Node) bool) {
 	last := new(status.Report)
 	if !w.poll(w.members(w.others([]*machine{subject})), func(at *machine, r *status.Report) bool {
 		w.ask(at, change, subject)

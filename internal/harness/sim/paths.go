@@ -26,12 +26,12 @@ var pathsByLog = []struct{ prefix, path string }{
 }
 
 var pathsByMessage = map[string]string{
-	"suspicion":   "a voter was asked whether it hears the adjudicator",
-	"Ahead":       "requests were sent ahead to the standby",
-	"gap":         "a lane had to go back",
-	"pastEntries": "a gap in a log's history was filled",
-	"testimony":   "a member of a council asked what it may have forgotten",
-	"copyReply":   "a bucket was copied between stores",
+	"suspicion":     "a voter was asked whether it hears the adjudicator",
+	"Ahead":         "requests were sent ahead to the standby",
+	"gap":           "a lane had to go back",
+	"pastEntries":   "a gap in a log's history was filled",
+	"recoveryReply": "a member of a council asked what it may have forgotten",
+	"copyReply":     "a bucket was copied between stores",
 }
 
 var pathsByReason = []struct{ part, path string }{
@@ -58,7 +58,7 @@ func (p *process) noteSent(e *transport.Envelope) {
 	if path, rare := pathsByMessage[name]; rare {
 		p.reach(path)
 	}
-	if name == "Sealed" && p.chance(0.1) || name == "testimony" || name == "councilMessage" && p.chance(0.1) {
+	if name == "Sealed" && p.chance(0.1) || name == "recoveryReply" || name == "councilMessage" && p.chance(0.1) {
 		p.ambush(p.machine)
 	}
 }

@@ -100,7 +100,7 @@ func TestStraySealIsLifted(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		for _, m := range s.voters(1) {
-			m.process.loops[actor.Control].Post(actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: 1}, Revision: 1, Steward: s.west.id})
+			m.process.loops[actor.Control].Post(actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: 1}, Revision: 1, Proposer: s.west.id})
 		}
 		s.expect(s.stamps(s.commit(s.east, credit(1)))[0].epoch == 1, "the commit is in the first epoch")
 	}, threeNodes)

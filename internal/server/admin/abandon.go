@@ -65,7 +65,7 @@ func (c *Client) Abandon(ctx context.Context, targets []string, sure bool, out i
 			return err
 		}
 		select {
-		case <-time.After(wishEvery):
+		case <-time.After(askEvery):
 		case <-ctx.Done():
 			return fmt.Errorf("stopped waiting; the nodes' logs say what holds them up: %w", ctx.Err())
 		}

@@ -16,12 +16,12 @@ import (
 	"tidewater/internal/server/status"
 )
 
-// Control keeps a wish only for a while, so a command repeats it this often until it is fulfilled.
-const wishEvery = 500 * time.Millisecond
+// Control keeps a change only for a while, so a command repeats it this often until it is fulfilled.
+const askEvery = 500 * time.Millisecond
 
-// request is a control.Wish as it is posted.
+// request is a control.MembershipChange as it is posted.
 type request struct {
-	Change control.Change
+	Change control.ChangeKind
 	Node   config.Node
 }
 
@@ -104,47 +104,47 @@ func (c *Client) change(ctx context.Context, req request, progress io.Writer, st
 			return nil
 		}
 		select {
-		case <-time.After(wishEvery):
+		case <-time.After(askEvery):
 		case <-ctx.Done():
 			return fmt.Errorf("stopped waiting, but the change may go on; run the command again to finish it: %w", ctx.Err())
 		}
 	}
 }
 
-// ReadWish is the node's end of a change. It returns what to post to control, or answers why control
+// ReadChange is the node's end of a change. It returns what to post to control, or answers why control
 // would not grant it and returns nil.
-func ReadWish(w http.ResponseWriter, r *http.Request, view *cluster.View) *control.Wish {
+func ReadChange(w http.ResponseWriter, r *http.Request, view *cluster.View) *control.MembershipChange {
 	var req request
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(&req); err != nil || req.Change < control.Add || req.Change > control.Abandon {
 		http.Error(w, "this is no request of `tidewater member`", http.StatusBadRequest)
 		return nil
 	}
 	n := req.Node
-	wish := &control.Wish{
-		Change: req.Change,
+	change := &control.MembershipChange{
+		Kind:   req.Change,
 		Member: cluster.Member{ID: cluster.NodeID(n.Name), Site: cluster.Site(n.Site), Peer: n.Peer, SQL: n.SQL, HTTP: n.HTTP},
 	}
-	if err := check(wish, view); err != nil {
+	if err := check(change, view); err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 		return nil
 	}
-	return wish
+	return change
 }
 
-func check(wish *control.Wish, view *cluster.View) error {
-	epoch, wanted := view.Epoch, &wish.Member
+func check(change *control.MembershipChange, view *cluster.View) error {
+	epoch, wanted := view.Epoch, &change.Member
 	member := epoch.Member(wanted.ID)
 	switch {
-	case wish.Change == control.Remove && member == nil:
+	case change.Kind == control.Remove && member == nil:
 		return nil
 	case epoch.Number == 0:
 		return fmt.Errorf("node %s is not yet a member itself; give the URL of a node that is", view.Self().Node)
 	case view.Trouble == cluster.CutOff:
 		return fmt.Errorf("node %s cannot change the members, since %s; give the URL of another node", view.Self().Node, view.Detail)
-	case wish.Change == control.Abandon && view.Peer(wanted.ID).Alive:
+	case change.Kind == control.Abandon && view.Peer(wanted.ID).Alive:
 		return fmt.Errorf("%s is within reach, so it need not be abandoned", wanted.ID)
-	case wish.Change == control.Abandon:
-	case wish.Change == control.Add:
+	case change.Kind == control.Abandon:
+	case change.Kind == control.Add:
 		return checkNewcomer(epoch, wanted)
 	case member != nil && !member.Leaving && !control.HasStayingMate(view, epoch.Members, member):
 		return fmt.Errorf("%s cannot leave: site %s has no other node that is up and staying, to take over its rows; add one first", member.ID, member.Site)

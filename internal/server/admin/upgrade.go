@@ -37,7 +37,7 @@ func (c *Client) Finalize(ctx context.Context, out io.Writer) error {
 			return nil
 		}
 		select {
-		case <-time.After(wishEvery):
+		case <-time.After(askEvery):
 		case <-ctx.Done():
 			return fmt.Errorf("stopped waiting, but the format may still rise in the next seconds; `tidewater status` shows it: %w", ctx.Err())
 		}

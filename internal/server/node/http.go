@@ -41,8 +41,8 @@ func (n *node) handler() http.Handler {
 
 	operator := func(pattern string, page http.HandlerFunc) { mux.Handle(pattern, n.operatorOnly(n.lasting(page))) }
 	operator("POST /members", n.running(func(p *process, w http.ResponseWriter, r *http.Request) {
-		if wish := admin.ReadWish(w, r, p.board.View.Load()); wish != nil {
-			p.loops[actor.Control].Post(actor.Control, wish)
+		if change := admin.ReadChange(w, r, p.board.View.Load()); change != nil {
+			p.loops[actor.Control].Post(actor.Control, change)
 		}
 	}))
 	operator("POST /upgrade/finalize", n.running(func(p *process, w http.ResponseWriter, r *http.Request) {

@@ -210,7 +210,7 @@ func TestLargeEntryGoesToEachSiteOnce(t *testing.T) {
 	v.run(2*time.Second, 0)
 	for range 30 {
 		for _, n := range v.nodes[3:] {
-			n.Handle(n.board.Self, &Seal{Name: Name{Epoch: 1}, Revision: 1, Steward: "c2", CopyFrom: "c3"})
+			n.Handle(n.board.Self, &Seal{Name: Name{Epoch: 1}, Revision: 1, Proposer: "c2", CopyFrom: "c3"})
 		}
 		v.run(150*time.Millisecond, 0)
 	}
@@ -274,13 +274,13 @@ func TestLargeEntryAboveAllVotesIsCopiedForTheCut(t *testing.T) {
 	v.run(time.Second, 10)
 	v.add(3 << 20)
 	v.nodes[0].Flush()
-	v.nodes[0].Handle(cluster.Process{}, &Seal{Name: Name{Epoch: 1}, Revision: 1, Steward: "c2"})
+	v.nodes[0].Handle(cluster.Process{}, &Seal{Name: Name{Epoch: 1}, Revision: 1, Proposer: "c2"})
 	for _, n := range v.nodes[1:3] {
-		n.Handle(cluster.Process{}, &Seal{Name: Name{Epoch: 1}, Revision: 1, Steward: "c2"})
+		n.Handle(cluster.Process{}, &Seal{Name: Name{Epoch: 1}, Revision: 1, Proposer: "c2"})
 	}
 	v.run(100*time.Millisecond, 0)
 	east := v.nodes[3]
-	east.Handle(cluster.Process{}, &Seal{Name: Name{Epoch: 1}, Revision: 1, Steward: "c2", CopyFrom: "c2"})
+	east.Handle(cluster.Process{}, &Seal{Name: Name{Epoch: 1}, Revision: 1, Proposer: "c2", CopyFrom: "c2"})
 	if v.run(time.Second, 0); east.log().synced() != v.nodes[0].log().synced() {
 		t.Error("east has no copy")
 	}

@@ -164,7 +164,7 @@ const Unsubscribe = -1
 type Seal struct {
 	Name     Name
 	Revision cluster.Revision
-	Steward  cluster.NodeID
+	Proposer cluster.NodeID
 	// CopyFrom, if set, is a holder whose further entries the node is to fetch.
 	CopyFrom cluster.NodeID
 }
@@ -298,7 +298,7 @@ func (m *Consumed) Fields(c *wire.Codec) {
 func (m *Seal) Fields(c *wire.Codec) {
 	m.Name.Fields(c)
 	wire.Int(c, &m.Revision)
-	wire.String(c, &m.Steward)
+	wire.String(c, &m.Proposer)
 	wire.String(c, &m.CopyFrom)
 }
 

@@ -20,12 +20,12 @@ import (
 // log after all, the promise has lapsed.
 type seal struct {
 	revision cluster.Revision
-	// steward is who last asked for it, and reported what that one has been told.
-	steward  cluster.NodeID
+	// proposer is who last asked for it, and reported what that one has been told.
+	proposer cluster.NodeID
 	reported *Sealed
 	// end is how far the node had voted, or for one that is no voter how far it had the log.
 	end clock.Timestamp
-	// source is where the steward has said that more entries are, and asked is when that was last asked.
+	// source is where the proposer has said that more entries are, and asked is when that was last asked.
 	source cluster.NodeID
 	asked  time.Duration
 	// unreadableSince has, for each entry that another node has asked for, since when every read of it has failed.
@@ -42,20 +42,20 @@ func (r *replica) takeSeal(m *Seal) {
 			r.seal.end = r.voter.voted
 		}
 	}
-	r.seal.steward, r.seal.reported = m.Steward, nil
+	r.seal.proposer, r.seal.reported = m.Proposer, nil
 	if now := r.env.Now(); m.CopyFrom != "" && now >= r.seal.asked+fetchTimeout {
 		r.seal.source = m.CopyFrom
 		r.copyOn()
 	}
 }
 
-// copyOn asks for the next entries that the steward wants copied here.
+// copyOn asks for the next entries that the proposer wants copied here.
 func (r *replica) copyOn() {
 	r.seal.asked = r.env.Now()
 	r.env.Send(r.seal.source, actor.CommitLog, &fetch{name: r.name, first: r.next()})
 }
 
-// report tells the steward whatever is new about the log's end, and about who has it.
+// report tells the proposer whatever is new about the log's end, and about who has it.
 func (r *replica) report(self cluster.Process, lost clock.Timestamp, blank bool) {
 	if r.beyond() != 0 && r.writing() {
 		return // It would say that the mending has stopped short.
@@ -71,7 +71,7 @@ func (r *replica) report(self cluster.Process, lost clock.Timestamp, blank bool)
 	}
 	if last := r.seal.reported; last == nil || last.Beyond != m.Beyond || last.Lost != m.Lost || last.Mending != m.Mending || !slices.Equal(last.Copies, m.Copies) {
 		r.seal.reported = m
-		r.env.Send(r.seal.steward, actor.Control, m)
+		r.env.Send(r.seal.proposer, actor.Control, m)
 	}
 }
 

@@ -34,6 +34,25 @@ const (
 	farRoundTrip = time.Second
 )
 
+// failureDetector tells from pings who is within reach, and by which way. standby.go has its quicker watch over a lone adjudicator.
+type failureDetector struct {
+	*common
+	peers map[cluster.NodeID]*peer
+	ping  actor.Every
+	// looked is when the view was last made, and ran when the core last ran.
+	looked, ran time.Duration
+	// inTouchSince is since when the node has been running, and hearing another site.
+	inTouchSince time.Duration
+	// starvedUntil is until when a pause of this node's own may be what makes its links seem to falter.
+	starvedUntil time.Duration
+
+	// home has the voters of a lone adjudicator's site.
+	home  []cluster.Process
+	beats beats
+	// confirmed says that another voter has not heard the adjudicator either, in this revision.
+	confirmed bool
+}
+
 // peer is what has been heard from another member.
 type peer struct {
 	boot cluster.Boot
@@ -65,76 +84,79 @@ type peer struct {
 	announced actor.Every
 }
 
-func (c *Control) peer(id cluster.NodeID) *peer {
-	p := c.peers[id]
+func (d *failureDetector) peer(id cluster.NodeID) *peer {
+	p := d.peers[id]
 	if p == nil {
-		p = &peer{last: ping{status: &cluster.Status{}}, since: c.env.Now()}
-		c.peers[id] = p
+		p = &peer{last: ping{status: &cluster.Status{}}, since: d.env.Now()}
+		d.peers[id] = p
 	}
 	return p
 }
 
-func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
-	if c.epoch.Member(from.Node) == nil || c.foreign(from.Node, m.status.Cluster) {
-		return
-	}
-	p, now := c.peer(from.Node), c.env.Now()
+// hear notes a ping, and returns its sender.
+func (d *failureDetector) hear(from cluster.Process, m *ping, direct bool, now time.Duration) *peer {
+	p := d.peer(from.Node)
 	if p.boot != from.Boot {
 		*p = peer{boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now}
 	}
 	p.heard = now
-	c.beats.hearFrom(from, now)
+	d.beats.hearFrom(from, now)
 	if m.mono >= p.last.mono {
 		p.last = *m
 	}
-	if us, known := m.status.Link(c.board.Self.Node); known && !us.Direct && !direct {
+	if us, known := m.status.Link(d.board.Self.Node); known && !us.Direct && !direct {
 		p.missedUs = now
 	}
 	if direct {
-		c.listenAgain(from.Node, m)
 		p.direct, p.echo, p.echoAt = now, m.mono, now
-		if m.echoBoot == c.board.Self.Boot {
+		if m.echoBoot == d.board.Self.Boot {
 			p.echoed = max(p.echoed, m.echo)
 		}
-		if rtt := now - m.echo - m.held; m.echoBoot == c.board.Self.Boot && m.held < maxHeld && rtt < maxTrip {
+		if rtt := now - m.echo - m.held; m.echoBoot == d.board.Self.Boot && m.held < maxHeld && rtt < maxTrip {
 			p.clock.Add(now, max(rtt, time.Microsecond), m.mono)
 			p.latest = [2]time.Duration{rtt, p.latest[0]}
 		}
 	}
-	behind := m.status.Revision < c.epoch.Revision || m.status.Epoch < c.epoch.Number || c.epoch.HasTwin(m.status.Epoch, m.status.Founder)
-	if behind && c.mayTell(from.Node, m.status) && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
-		c.env.Send(from.Node, actor.Control, &announcement{c.epoch})
-	}
+	return p
 }
 
-// foreign reports whether a node belongs to another cluster of the same name.
-func (c *Control) foreign(node cluster.NodeID, id uint64) bool {
-	foreign := id != 0 && c.cluster != 0 && id != c.cluster
-	if foreign && c.complain.Due(c.env.Now(), complainEvery) {
-		c.env.Logger().Error("ignoring a node of another cluster; one of the two has the wrong data folder", "peer", node)
+func (d *failureDetector) sendPings(view *cluster.View, clocks clock.Source, now time.Duration) {
+	if !d.ping.Due(now, pingEvery-lookEvery/4) {
+		return
 	}
-	return foreign
-}
-
-func (c *Control) sendPings(view *cluster.View, now time.Duration) {
-	base := ping{mono: now, wall: c.clocks.Wall(), steady: c.board.Clock.Now(), status: view.Self().Status}
+	base := ping{mono: now, wall: clocks.Wall(), steady: d.board.Clock.Now(), status: view.Self().Status}
 	for _, other := range view.Peers[1:] {
-		p, m := c.peer(other.Node), base
+		p, m := d.peer(other.Node), base
 		if p.echoAt != 0 {
 			m.echo, m.held, m.echoBoot = p.echo, now-p.echoAt, p.boot
 		}
-		c.env.Send(other.Node, actor.Control, &m)
+		d.env.Send(other.Node, actor.Control, &m)
 		if other.Via != "" {
-			c.env.Send(other.Node, actor.Control, &relayedPing{base})
+			d.env.Send(other.Node, actor.Control, &relayedPing{base})
 		}
 	}
+}
+
+// noticePause reports whether the core has not run for long, and keeps that time from counting against any peer.
+func (d *failureDetector) noticePause(now time.Duration) (paused bool) {
+	gap := now - d.ran
+	if d.ran = now; gap > starvedAfter {
+		d.starvedUntil = now + starveMemory
+	}
+	if gap > ownPause {
+		d.excuse(gap)
+	}
+	if gap > max(ownPause, deadAfter-2*pingEvery) {
+		d.inTouchSince = now
+	}
+	return gap > ownPause
 }
 
 // excuse makes up for a time in which this node was not listening, so that it does not wake up
 // from a pause believing that everyone else is dead.
-func (c *Control) excuse(gap time.Duration) {
-	for _, p := range c.peers {
-		now := c.env.Now()
+func (d *failureDetector) excuse(gap time.Duration) {
+	for _, p := range d.peers {
+		now := d.env.Now()
 		if p.heard != 0 {
 			p.heard = min(p.heard+gap, now)
 		}
@@ -156,13 +178,13 @@ func (p *peer) gone(now time.Duration) bool { return p.refused > p.heard && now 
 
 // unheard reports whether a peer has been silent for unheardAfter, and another confirms that, and
 // none denies it.
-func (c *Control) unheard(id cluster.NodeID, now time.Duration) bool {
-	if c.peer(id).heardWithin(unheardAfter, now) {
+func (d *failureDetector) unheard(id cluster.NodeID, now time.Duration) bool {
+	if d.peer(id).heardWithin(unheardAfter, now) {
 		return false
 	}
 	confirmed := false
-	for i := range c.epoch.Members {
-		if witness := c.peers[c.epoch.Members[i].ID]; witness != nil && witness.heardWithin(quietAfter, now) {
+	for i := range d.epoch.Members {
+		if witness := d.peers[d.epoch.Members[i].ID]; witness != nil && witness.heardWithin(quietAfter, now) {
 			if _, hears := witness.hears(id, now); hears {
 				return false
 			}
@@ -186,17 +208,17 @@ func (p *peer) missesUs(now time.Duration) bool {
 }
 
 // links returns how this node hears the others.
-func (c *Control) links(now time.Duration) []cluster.Link {
-	links := make([]cluster.Link, 0, len(c.epoch.Members))
-	for i := range c.epoch.Members {
-		id := c.epoch.Members[i].ID
-		if p := c.peers[id]; p != nil && p.heardWithin(deadAfter, now) {
-			link := cluster.Link{Node: id, Direct: p.direct != 0 && now < p.direct+quietAfter, Delivery: c.delivery(id)}
+func (d *failureDetector) links(now time.Duration) []cluster.Link {
+	links := make([]cluster.Link, 0, len(d.epoch.Members))
+	for i := range d.epoch.Members {
+		id := d.epoch.Members[i].ID
+		if p := d.peers[id]; p != nil && p.heardWithin(deadAfter, now) {
+			link := cluster.Link{Node: id, Direct: p.direct != 0 && now < p.direct+quietAfter, Delivery: d.delivery(id)}
 			if estimate, ok := p.clock.Estimate(now); ok {
 				p.rtt, link.RTT = estimate.RTT, estimate.RTT
 			}
 			if link.Direct || link.Lossy {
-				via, _ := c.detour(id, now)
+				via, _ := d.detour(id, now)
 				link.Detour = via != ""
 			}
 			links = append(links, link)
@@ -205,47 +227,47 @@ func (c *Control) links(now time.Duration) []cluster.Link {
 	return links
 }
 
-func (c *Control) delivery(to cluster.NodeID) cluster.Delivery {
-	return (*c.board.Deliveries.Load())[to]
+func (d *failureDetector) delivery(to cluster.NodeID) cluster.Delivery {
+	return (*d.board.Deliveries.Load())[to]
 }
 
 // describe returns this node's beliefs about the others, nearest first, after an empty place for itself.
-func (c *Control) describe(now time.Duration) []cluster.Peer {
-	self := c.board.Self.Node
-	peers := make([]cluster.Peer, 1, len(c.epoch.Members)+1)
-	for i := range c.epoch.Members {
-		member := &c.epoch.Members[i]
+func (d *failureDetector) describe(wall clock.Timestamp, now time.Duration) []cluster.Peer {
+	self := d.board.Self.Node
+	peers := make([]cluster.Peer, 1, len(d.epoch.Members)+1)
+	for i := range d.epoch.Members {
+		member := &d.epoch.Members[i]
 		if member.ID == self {
 			continue
 		}
-		p := c.peer(member.ID)
+		p := d.peer(member.ID)
 		described := cluster.Peer{
 			Process: cluster.Process{Node: member.ID, Boot: p.boot}, Site: member.Site, Second: member.Second,
 			Quiet: !p.heardWithin(quietAfter, now), RTT: p.rtt, Status: p.last.status,
 		}
 		if _, direct := p.hears(self, now); direct {
-			described.Via, described.RTT = c.detour(member.ID, now)
+			described.Via, described.RTT = d.detour(member.ID, now)
 		} else {
-			described.Via, described.RTT = c.bypass(member.ID, now)
+			described.Via, described.RTT = d.bypass(member.ID, now)
 		}
-		if offset, _, ok := c.wallOffset(p, now); ok {
+		if offset, _, ok := p.wallOffset(wall, now); ok {
 			described.Offset = offset
 		}
 		_, mutual := p.last.status.Link(self)
 		// A node whose clock is not yet set can take no role, and so does not count.
-		alive := mutual && p.heardWithin(deadAfter, now) && !c.unheard(member.ID, now) && p.last.steady != 0 && described.RTT != 0
+		alive := mutual && p.heardWithin(deadAfter, now) && !d.unheard(member.ID, now) && p.last.steady != 0 && described.RTT != 0
 		if alive != p.alive {
 			p.alive, p.since = alive, now
 			news := "lost touch with a node"
 			if alive {
 				news = "in touch with a node"
 			}
-			c.env.Logger().Info(news, "peer", member.ID)
+			d.env.Logger().Info(news, "peer", member.ID)
 		}
 		described.Alive, described.Since = p.alive, p.since
 		peers = append(peers, described)
 	}
-	site := c.epoch.SiteOf(self)
+	site := d.epoch.SiteOf(self)
 	distance := func(p cluster.Peer) time.Duration {
 		if p.Site == site && p.Via == "" {
 			return 0
@@ -258,28 +280,28 @@ func (c *Control) describe(now time.Duration) []cluster.Peer {
 
 // bypass is relay for a peer that the direct link does not reach. It prefers the third site, unless that is slow. A neighbour
 // of either end is nearer, but may be behind the same bad link, and only have had a stray ping.
-func (c *Control) bypass(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	if c.isFar(to) {
-		if via, rtt := c.relay(to, true, now); via != "" && rtt < farRoundTrip || c.delivery(to).Lossy {
+func (d *failureDetector) bypass(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
+	if d.isFar(to) {
+		if via, rtt := d.relay(to, true, now); via != "" && rtt < farRoundTrip || d.delivery(to).Lossy {
 			return via, rtt
 		}
 	}
-	if via, rtt = c.relay(to, false, now); via == "" && c.isFar(to) {
-		return c.unmeasuredRelay(to, now)
+	if via, rtt = d.relay(to, false, now); via == "" && d.isFar(to) {
+		return d.unmeasuredRelay(to, now)
 	}
 	return via, rtt
 }
 
 // unmeasuredRelay is the last resort. A link that is down one way has no round trip, but still carries messages the other way.
-func (c *Control) unmeasuredRelay(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	target := c.peer(to)
+func (d *failureDetector) unmeasuredRelay(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
+	target := d.peer(to)
 	if target.rtt == 0 || !target.alive && now < target.since+deadAfter {
 		return "", target.rtt // Its links may only be new.
 	}
-	for i := range c.epoch.Members {
-		id := c.epoch.Members[i].ID
-		if p := c.peers[id]; p != nil && c.avoidsLink(id, to) {
-			_, first := p.hears(c.board.Self.Node, now)
+	for i := range d.epoch.Members {
+		id := d.epoch.Members[i].ID
+		if p := d.peers[id]; p != nil && d.avoidsLink(id, to) {
+			_, first := p.hears(d.board.Self.Node, now)
 			_, second := target.hears(id, now)
 			switch {
 			case first && second:
@@ -293,17 +315,17 @@ func (c *Control) unmeasuredRelay(to cluster.NodeID, now time.Duration) (via clu
 	return via, rtt + target.rtt
 }
 
-func (c *Control) isFar(node cluster.NodeID) bool {
-	return c.epoch.SiteOf(node) != c.epoch.SiteOf(c.board.Self.Node)
+func (d *failureDetector) isFar(node cluster.NodeID) bool {
+	return d.epoch.SiteOf(node) != d.epoch.SiteOf(d.board.Self.Node)
 }
 
 // detour is relay for a peer that the direct link reaches. It returns a relay only if that link is lossy, or far slower.
-func (c *Control) detour(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	p := c.peer(to)
-	direct, lossy := p.rtt, c.delivery(to).Lossy
-	if !lossy && c.isFar(to) && p.missesUs(now) {
+func (d *failureDetector) detour(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
+	p := d.peer(to)
+	direct, lossy := p.rtt, d.delivery(to).Lossy
+	if !lossy && d.isFar(to) && p.missesUs(now) {
 		// It may be only its answers that are lost, so a slow way round is not worth it.
-		if via, rtt := c.relay(to, true, now); via != "" && rtt < farRoundTrip {
+		if via, rtt := d.relay(to, true, now); via != "" && rtt < farRoundTrip {
 			return via, rtt
 		}
 	}
@@ -311,7 +333,7 @@ func (c *Control) detour(to cluster.NodeID, now time.Duration) (via cluster.Node
 		direct = latest // No queue that pings meet is so long.
 	}
 	if lossy || direct > detourGain {
-		if via, rtt := c.relay(to, true, now); lossy || rtt < direct-detourGain {
+		if via, rtt := d.relay(to, true, now); lossy || rtt < direct-detourGain {
 			return via, rtt
 		}
 	}
@@ -321,15 +343,15 @@ func (c *Control) detour(to cluster.NodeID, now time.Duration) (via cluster.Node
 // relay returns the best node through which to reach one that does not hear us well, and the round
 // trip by that way. If there is none, it returns the direct link's. aroundLink says that the trouble
 // is the link between the two sites.
-func (c *Control) relay(to cluster.NodeID, aroundLink bool, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	target := c.peer(to)
-	for i := range c.epoch.Members {
-		id := c.epoch.Members[i].ID
-		p := c.peers[id]
-		if p == nil || id == to || aroundLink && !c.avoidsLink(id, to) {
+func (d *failureDetector) relay(to cluster.NodeID, aroundLink bool, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
+	target := d.peer(to)
+	for i := range d.epoch.Members {
+		id := d.epoch.Members[i].ID
+		p := d.peers[id]
+		if p == nil || id == to || aroundLink && !d.avoidsLink(id, to) {
 			continue
 		}
-		_, first := p.hears(c.board.Self.Node, now)
+		_, first := p.hears(d.board.Self.Node, now)
 		link, second := target.hears(id, now)
 		if !target.heardWithin(quietAfter, now) {
 			link, second = p.hears(to, now) // We cannot tell whom it hears, so guess that links work both ways.
@@ -346,11 +368,11 @@ func (c *Control) relay(to cluster.NodeID, aroundLink bool, now time.Duration) (
 }
 
 // avoidsLink reports whether a relay leads around a bad link. One at either end's site would use that same link.
-func (c *Control) avoidsLink(via, to cluster.NodeID) bool {
-	site := c.epoch.SiteOf(via)
-	if site == c.epoch.SiteOf(c.board.Self.Node) || site == c.epoch.SiteOf(to) {
+func (d *failureDetector) avoidsLink(via, to cluster.NodeID) bool {
+	site := d.epoch.SiteOf(via)
+	if site == d.epoch.SiteOf(d.board.Self.Node) || site == d.epoch.SiteOf(to) {
 		return false
 	}
-	onward, _ := c.peer(via).last.status.Link(to)
-	return !c.delivery(via).Lossy && !onward.Lossy
+	onward, _ := d.peer(via).last.status.Link(to)
+	return !d.delivery(via).Lossy && !onward.Lossy
 }

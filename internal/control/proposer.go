@@ -13,7 +13,7 @@ const maxPast = 1000
 
 // phase is where a member of the council stands on the next revision.
 //
-//	watching ──→ waiting ──→ acting ──→ (the council decides, and the next steward begins by watching)
+//	watching ──→ waiting ──→ acting ──→ (the council decides, and the next proposer begins by watching)
 //	    │                      ↑ │
 //	    └──→ suspecting ───────┘ └─ if the adjudicators change, it seals the logs before it proposes
 type phase uint8
@@ -29,51 +29,36 @@ const (
 	acting
 )
 
-// steward is a member of the council as it looks after one revision.
-type steward struct {
+// proposer is a member of the council as it looks after one revision.
+type proposer struct {
 	// adopted is when this node learned of the revision.
 	adopted time.Duration
 	phase   phase
 	// since is when a change was first called for.
 	since time.Duration
-	// confirmed says that another voter has not heard the adjudicator either.
-	confirmed bool
 	// sealing is nil until it has begun to end the epoch.
 	sealing *sealing
-}
-
-// epochWatch is what a member of the council notes across the revisions of one epoch.
-type epochWatch struct {
-	// began is when this node learned of the epoch.
-	began time.Duration
-	// betterSince is since when another site has been a better home for the adjudicators, or 0.
-	betterSince time.Duration
-	// proven says that the first adjudicator has been well for settleTime of it.
-	proven bool
-	// highest is the highest frontier that any node has reported, and moved when it last rose.
-	highest clock.Timestamp
-	moved   time.Duration
 }
 
 // govern takes the next step towards another revision, if one is called for and this node's to bring about.
 func (c *Control) govern(view *cluster.View, now time.Duration) {
 	if !c.mayGovern(view, now) {
-		c.phase, c.moved = watching, now
+		c.proposer.phase, c.placement.moved = watching, now
 		return
 	}
-	if self := view.Self(); self.Choked && c.council.standsAside(view, self) {
-		c.phase, c.moved, c.sealing = watching, now, nil // It hears too little to judge anybody.
+	if self := view.Self(); self.Congested && c.council.standsAside(view, self) {
+		c.proposer.phase, c.placement.moved, c.proposer.sealing = watching, now, nil // It hears too little to judge anybody.
 		return
 	}
 	c.standForElection(view, now)
 	change := c.wanted(view, now)
-	if next := c.nextPhase(change, view, now); next != c.phase {
-		if c.phase == watching || c.phase == suspecting {
-			c.since = now
+	if next := c.nextPhase(change, view, now); next != c.proposer.phase {
+		if c.proposer.phase == watching || c.proposer.phase == suspecting {
+			c.proposer.since = now
 		}
-		c.phase = next
+		c.proposer.phase = next
 	}
-	switch c.phase {
+	switch c.proposer.phase {
 	case suspecting:
 		c.voiceSuspicion(view, now)
 	case acting:
@@ -88,15 +73,16 @@ func (c *Control) mayGovern(view *cluster.View, now time.Duration) bool {
 	if s == nil || c.yieldsToRival() {
 		return false
 	}
-	c.chooseWitnesses(view, now)
+	s.chooseWitnesses(view, c.placement.abandoning(), c.detector.inTouchSince, now)
 	// One that others ignore would draw the votes of the rest, and could never win.
 	if isIgnored(view, c.board.Self.Node) {
 		s.leaveSeat()
 		return false
 	}
 	can, mustRecover := s.canDecide(view)
-	if s.raft == nil && mustRecover && can && c.mayFound(view) {
-		c.recoverSeat(now)
+	if s.raft == nil && mustRecover && can && c.mayFound(view) && s.recoverSeat(c.placement.abandoning(), c.identity.forgotSeat(), now) {
+		s.saving = true
+		c.save(s.state, func() { s.saving = false })
 	}
 	if !can || s.raft == nil {
 		return false
@@ -104,16 +90,16 @@ func (c *Control) mayGovern(view *cluster.View, now time.Duration) bool {
 	if view.Trouble == cluster.CutOff || !view.Self().Alive {
 		return false
 	}
-	return now >= c.inTouchSince+holdOff || c.epoch.Number == 0
+	return now >= c.detector.inTouchSince+holdOff || c.epoch.Number == 0
 }
 
 // wanted returns the change that is called for. It has no reason if there is none.
 func (c *Control) wanted(view *cluster.View, now time.Duration) change {
-	stalled := c.stalled(view, now)
+	stalled := c.placement.stalled(view, now)
 	if len(c.epoch.Logs) > 0 {
-		c.proven = c.proven || now > max(c.began, c.peer(c.epoch.Logs[0].Adjudicator().Node).wellSince)+settleTime
+		c.placement.proven = c.placement.proven || now > max(c.placement.began, c.detector.peer(c.epoch.Logs[0].Adjudicator().Node).wellSince)+settleTime
 	}
-	if c.sealing != nil && c.sealOverdue(view, now) {
+	if c.proposer.sealing != nil && c.sealOverdue(view, now) {
 		// What the seal lacks may be out of reach, and the logs can go on without it.
 		return c.plan(view, now, keepLogs).orBecause("the logs could not be sealed")
 	}
@@ -125,7 +111,7 @@ func (c *Control) wanted(view *cluster.View, now time.Duration) change {
 		return ending
 	case stalled:
 		return c.plan(view, now, endEpoch).orBecause("commits had stalled")
-	case c.sealing != nil || c.anySealed(view):
+	case c.proposer.sealing != nil || c.anySealed(view):
 		return planned.orBecause("a log was sealed in vain")
 	}
 	return planned
@@ -134,20 +120,20 @@ func (c *Control) wanted(view *cluster.View, now time.Duration) change {
 func (c *Control) nextPhase(change change, view *cluster.View, now time.Duration) phase {
 	turn, _ := c.turn(view)
 	switch {
-	case c.confirmed && change.reason != "":
+	case c.detector.confirmed && change.reason != "":
 		return acting
-	case turn == 0 && !change.ends && c.suspects(view, now):
+	case turn == 0 && !change.ends && c.detector.suspects(view, now):
 		return suspecting
 	case change.reason == "":
 		return watching
-	case c.phase == acting && c.sealing != nil:
+	case c.proposer.phase == acting && c.proposer.sealing != nil:
 		return acting
 	case !c.council.hearsMajority(view):
 		return waiting
 	}
 	waited := time.Duration(0)
-	if c.phase == waiting || c.phase == acting {
-		waited = now - c.since
+	if c.proposer.phase == waiting || c.proposer.phase == acting {
+		waited = now - c.proposer.since
 	}
 	switch s := c.council; {
 	case waited < maxNews && c.inFlux(view, now) && c.canWait(change, view):
@@ -169,13 +155,13 @@ func (c *Control) act(change change, view *cluster.View, now time.Duration) {
 		}
 		return
 	}
-	if c.sealing == nil {
+	if c.proposer.sealing == nil {
 		c.env.Logger().Info("ending the epoch", "epoch", c.epoch.Number, "reason", change.reason)
-		c.sealing = newSealing(c.epoch, now)
+		c.proposer.sealing = newSealing(c.epoch, now)
 	}
-	c.sealing.leaves = c.siteToLeave(view)
+	c.proposer.sealing.leaves = c.siteToLeave(view)
 	if past, sealed := c.seal(view, now); sealed && c.council.mayPropose() {
-		c.env.Logger().Info("the logs are sealed", "epoch", c.epoch.Number, "after", (now - c.sealing.began).Round(time.Millisecond))
+		c.env.Logger().Info("the logs are sealed", "epoch", c.epoch.Number, "after", (now - c.proposer.sealing.began).Round(time.Millisecond))
 		c.council.propose(c.succeed(change, past, view))
 	}
 }
@@ -183,10 +169,10 @@ func (c *Control) act(change change, view *cluster.View, now time.Duration) {
 // sealOverdue reports whether sealing has taken far too long, although every adjudicator could go on.
 func (c *Control) sealOverdue(view *cluster.View, now time.Duration) bool {
 	lost := func(l cluster.Log) bool { return !view.Running(l.Adjudicator()) }
-	if c.epoch.Number == 0 || now <= c.sealing.began+sealLimit || slices.ContainsFunc(c.epoch.Logs, lost) {
+	if c.epoch.Number == 0 || now <= c.proposer.sealing.began+sealLimit || slices.ContainsFunc(c.epoch.Logs, lost) {
 		return false
 	}
-	return now > c.sealing.began+sealLimit+4*c.sealRoundTrip(view)
+	return now > c.proposer.sealing.began+sealLimit+4*c.sealRoundTrip(view)
 }
 
 // sealRoundTrip returns the round trip to those whose answers a seal needs. That may be a slow site which the council can do without.
@@ -210,7 +196,9 @@ func (c *Control) sealRoundTrip(view *cluster.View) time.Duration {
 func (c *Control) standForElection(view *cluster.View, now time.Duration) {
 	s := c.council
 	before := s.members[:s.self-1]
-	heard := func(member cluster.Process) bool { return c.peer(member.Node).heardWithin(quietAfter+pingEvery, now) }
+	heard := func(member cluster.Process) bool {
+		return c.detector.peer(member.Node).heardWithin(quietAfter+pingEvery, now)
+	}
 	if len(before) == 0 || slices.ContainsFunc(before, heard) {
 		return
 	}
@@ -223,12 +211,13 @@ func (c *Control) standForElection(view *cluster.View, now time.Duration) {
 // inFlux reports whether a peer has just been lost or found, or may be about to be lost. After a takeover
 // that is so of the last adjudicator, which pings have yet to give up.
 func (c *Control) inFlux(view *cluster.View, now time.Duration) bool {
-	return now < c.began+quietAfter || slices.ContainsFunc(view.Peers[1:], func(p cluster.Peer) bool { return p.Alive && p.Quiet || now < p.Since+newsSpread })
+	isNews := func(p cluster.Peer) bool { return p.Alive && p.Quiet || now < p.Since+newsSpread }
+	return now < c.placement.began+quietAfter || slices.ContainsFunc(view.Peers[1:], isNews)
 }
 
 // canWait reports whether commits go on without a change.
 func (c *Control) canWait(change change, view *cluster.View) bool {
-	if change.ends || c.sealing != nil || c.anySealed(view) {
+	if change.ends || c.proposer.sealing != nil || c.anySealed(view) {
 		return false
 	}
 	well := func(p cluster.Process) bool { return view.Running(p) && !view.Peer(p.Node).Status.SlowDisk }
@@ -241,21 +230,8 @@ func (c *Control) anySealed(view *cluster.View) bool {
 	})
 }
 
-// stalled notes how far the frontiers are, and reports whether none has moved for too long.
-func (c *Control) stalled(view *cluster.View, now time.Duration) bool {
-	for _, peer := range view.Peers {
-		if frontier := peer.Status.Store.Frontier; peer.Alive && frontier > c.highest {
-			c.highest, c.moved = frontier, now
-		}
-	}
-	if c.commitsAreSlow(view) {
-		return now > c.moved+slowStallLimit
-	}
-	return now > c.moved+stallLimit
-}
-
 // commitsAreSlow reports whether the quick voters of some log are not enough to make an entry durable.
-func (c *Control) commitsAreSlow(view *cluster.View) bool {
+func (c *common) commitsAreSlow(view *cluster.View) bool {
 	quick := func(voter cluster.Process) bool { return view.Running(voter) && isQuick(view.Peer(voter.Node)) }
 	return slices.ContainsFunc(c.epoch.Logs, func(l cluster.Log) bool { return !c.epoch.Quorum(l.Voters).Commits(quick) })
 }
@@ -281,7 +257,7 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 			continue
 		}
 		trips = append(trips, peer.RTT)
-		prompt := c.peer(member.Node).heardWithin(siteSilence, c.looked) && peer.RTT < farRoundTrip
+		prompt := c.detector.peer(member.Node).heardWithin(siteSilence, c.detector.looked) && peer.RTT < farRoundTrip
 		if uint64(i+1) < s.self && prompt && !c.staysOut(view, peer) && (slowDisk || !peer.Status.SlowDisk) {
 			if wait += turnLength; peer.Status.SlowDisk {
 				wait += turnLength // It saves the revision, and then its term or its proposal, before anybody hears of it.
@@ -298,13 +274,13 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 	return min(wait, maxTurns*turnLength), roundTrip
 }
 
-// staysOut reports whether a member will not act, although it is within reach: it is choked, or has come
+// staysOut reports whether a member will not act, although it is within reach: it is congested, or has come
 // back while this one was in touch, and holds off.
 func (c *Control) staysOut(view *cluster.View, member *cluster.Peer) bool {
-	if member.Choked && c.council.standsAside(view, member) {
+	if member.Congested && c.council.standsAside(view, member) {
 		return true
 	}
-	return member.Since > c.inTouchSince+holdOff && c.looked < member.Since+holdOff
+	return member.Since > c.detector.inTouchSince+holdOff && c.detector.looked < member.Since+holdOff
 }
 
 // revise completes a planned revision that keeps the logs.
@@ -343,7 +319,7 @@ func isLeaving(epoch *cluster.Epoch, id cluster.NodeID) bool {
 }
 
 // settled reports whether a log's voters have taken the place of its former ones.
-func (c *Control) settled(log *cluster.Log, view *cluster.View) bool {
+func (c *common) settled(log *cluster.Log, view *cluster.View) bool {
 	status := view.Peer(log.Adjudicator().Node).Status
 	return status.Revision == c.epoch.Revision && status.Settled
 }
@@ -373,7 +349,7 @@ func (c *Control) succeed(change change, past cluster.Past, view *cluster.View) 
 	next.Start, next.Checkpoint, next.Past = past.Cut, past.Cut, append(slices.Clone(c.epoch.Past), past)
 	now := c.board.Clock.Now()
 	for _, member := range c.epoch.Members {
-		now = max(now, c.peer(member.ID).last.steady)
+		now = max(now, c.detector.peer(member.ID).last.steady)
 	}
 	next.Resumed = c.epoch.Resumed
 	if now.Sub(past.Cut) > leap {

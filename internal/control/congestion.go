@@ -8,23 +8,21 @@ import (
 )
 
 // Every commit enters and leaves an adjudicator's site. If that site's links carry less than the commits need, all sites
-// wait, although pings get through and the other two have a good link between them. Such a site is choked. Its members
+// wait, although pings get through and the other two have a good link between them. Such a site is congested. Its members
 // of the council stand aside, it is given no adjudicator, and it loses those that it has once commits fall behind.
 //
 // Each node judges that for itself. What it remembers only keeps adjudicators from going to a site, and never takes
-// them from one. So two stewards that remember differently do not move them back and forth.
+// them from one. So two proposers that remember differently do not move them back and forth.
 
-// chokeWatch is what this node has seen of the links between sites.
-type chokeWatch struct {
+// congestionWatch is what this node has seen of the links between sites.
+type congestionWatch struct {
 	// faltered says when each link was last seen to lose or hold up packets.
 	faltered map[siteLink]time.Duration
-	// choking is the site that has looked choked since chokingSince, or "".
-	choking      cluster.Site
-	chokingSince time.Duration
+	// congested is the site that has looked congested since congestedSince, or "".
+	congested      cluster.Site
+	congestedSince time.Duration
 	// avoided says until when each site is avoided, for having held commits up.
 	avoided map[cluster.Site]time.Duration
-	// starvedUntil is until when a pause of this node's own may be what makes its links seem to falter.
-	starvedUntil time.Duration
 }
 
 // siteLink is the link between two sites, in both directions.
@@ -32,38 +30,38 @@ type siteLink [2]cluster.Site
 
 func linkOf(a, b cluster.Site) siteLink { return siteLink{min(a, b), max(a, b)} }
 
-// findChoked marks the nodes of a site whose two links falter, while the third link is heard to work.
-func (c *Control) findChoked(view *cluster.View, now time.Duration) {
+// findCongested marks the nodes of a site whose two links falter, while the third link is heard to work.
+func (p *placement) findCongested(view *cluster.View, now time.Duration) {
 	heard := pairsByLink(view)
 	for link, pairs := range heard {
 		if pairs.falter() {
-			c.faltered[link] = now
+			p.faltered[link] = now
 		}
 	}
 	falters := func(a, b cluster.Site) bool {
-		at, ever := c.faltered[linkOf(a, b)]
+		at, ever := p.faltered[linkOf(a, b)]
 		return ever && now < at+falterMemory
 	}
-	var choking cluster.Site
-	sites := c.epoch.Sites()
+	var congested cluster.Site
+	sites := p.epoch.Sites()
 	for i, site := range sites {
 		a, b := sites[(i+1)%len(sites)], sites[(i+2)%len(sites)]
 		if _, thirdWorks := heard[linkOf(a, b)]; thirdWorks && falters(site, a) && falters(site, b) && !falters(a, b) {
-			choking = site
+			congested = site
 		}
 	}
-	if choking != c.choking {
-		c.choking, c.chokingSince = choking, now
+	if congested != p.congested {
+		p.congested, p.congestedSince = congested, now
 	}
-	if choking == "" || now < c.chokingSince+chokedAfter {
+	if congested == "" || now < p.congestedSince+congestedAfter {
 		return
 	}
 	for i := range view.Peers {
-		view.Peers[i].Choked = view.Peers[i].Site == choking
+		view.Peers[i].Congested = view.Peers[i].Site == congested
 	}
 	// Without its adjudicators the site needs less of its links, and may look well although they are as narrow as ever.
-	if c.commitsLag(view) && hasNarrowLink(view, choking) {
-		c.avoided[choking] = now + chokeMemory
+	if p.commitsLag(view) && hasNarrowLink(view, congested) {
+		p.avoided[congested] = now + congestionMemory
 	}
 }
 
@@ -125,37 +123,37 @@ func hasNarrowLink(view *cluster.View, site cluster.Site) bool {
 }
 
 // commitsLag reports whether every frontier is far behind, and no disk, processor or large entry explains that.
-func (c *Control) commitsLag(view *cluster.View) bool {
-	now := c.board.Clock.Now()
-	keepsUp := func(p cluster.Peer) bool { return p.Alive && now.Sub(p.Status.Store.Frontier) < chokedLag }
-	busy := func(p cluster.Peer) bool {
-		return p.Alive && (p.Status.Load.Delay > busyDelay || p.Status.Starved || p.Status.Shipping)
+func (p *placement) commitsLag(view *cluster.View) bool {
+	now := p.board.Clock.Now()
+	keepsUp := func(peer cluster.Peer) bool { return peer.Alive && now.Sub(peer.Status.Store.Frontier) < congestedLag }
+	busy := func(peer cluster.Peer) bool {
+		return peer.Alive && (peer.Status.Load.Delay > busyDelay || peer.Status.Starved || peer.Status.Shipping)
 	}
 	syncs := func(voter cluster.Process) bool { return !view.Peer(voter.Node).Status.SlowDisk }
-	waitsForDisk := func(l cluster.Log) bool { return !c.epoch.Quorum(l.Voters).Commits(syncs) }
-	return !slices.ContainsFunc(view.Peers, keepsUp) && !slices.ContainsFunc(view.Peers, busy) && !slices.ContainsFunc(c.epoch.Logs, waitsForDisk)
+	waitsForDisk := func(l cluster.Log) bool { return !p.epoch.Quorum(l.Voters).Commits(syncs) }
+	return !slices.ContainsFunc(view.Peers, keepsUp) && !slices.ContainsFunc(view.Peers, busy) && !slices.ContainsFunc(p.epoch.Logs, waitsForDisk)
 }
 
 // siteToLeave returns a site whose links hold commits up, or "". Pings to it come and go, so once the logs are
 // being sealed for its sake, it is left whatever is heard from it.
 func (c *Control) siteToLeave(view *cluster.View) cluster.Site {
-	if c.sealing != nil && c.sealing.leaves != "" {
-		return c.sealing.leaves
+	if c.proposer.sealing != nil && c.proposer.sealing.leaves != "" {
+		return c.proposer.sealing.leaves
 	}
-	if i := slices.IndexFunc(view.Peers, func(p cluster.Peer) bool { return p.Choked }); i >= 0 && c.commitsLag(view) {
+	if i := slices.IndexFunc(view.Peers, func(p cluster.Peer) bool { return p.Congested }); i >= 0 && c.placement.commitsLag(view) {
 		return view.Peers[i].Site
 	}
 	return ""
 }
 
-// unchoked leaves out the nodes that would hold commits up as adjudicators. If that is all of them, every link may be
+// uncongested leaves out the nodes that would hold commits up as adjudicators. If that is all of them, every link may be
 // narrow, and moving on would only cost pauses.
-func (p *planner) unchoked(nodes []cluster.Process) []cluster.Process {
-	leaving := p.siteToLeave(p.view)
+func (p *planner) uncongested(nodes []cluster.Process) []cluster.Process {
+	leaving := p.leaving
 	adjudicates := func(site cluster.Site) bool { return len(p.in(site, leaders(p.epoch))) > 0 }
 	free := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Process) bool {
 		peer := p.view.Peer(node.Node)
-		return peer.Site == leaving || !adjudicates(peer.Site) && (peer.Choked || p.now < p.avoided[peer.Site])
+		return peer.Site == leaving || !adjudicates(peer.Site) && (peer.Congested || p.now < p.avoided[peer.Site])
 	})
 	if len(free) > 0 {
 		return free

@@ -79,6 +79,27 @@ func (f *Files) hasLeftSegments(e *cluster.Epoch) bool {
 	return false
 }
 
+// diskIdentity knows whose files the node has, and so which revisions and which peers are of its history.
+type diskIdentity struct {
+	*common
+	provenance
+	// boots are those of the processes that have run on this disk, this one included.
+	boots []cluster.Boot
+	// upgraded and writers are as in saved.
+	upgraded bool
+	writers  []cluster.Boot
+	// found is what the node started with, and foundWriters what control's file then named.
+	found        Files
+	foundWriters []cluster.Boot
+	// fileless says that the node found no file of control's. forgotten is as in saved.
+	fileless  bool
+	forgotten cluster.Boot
+	// refused says that the cluster has gone on without the files that this node has.
+	refused bool
+	// rivalled says that it has been told of another history, which seems later than its own.
+	rivalled bool
+}
+
 // provenance sums up the owners of the files that a node has, or has had since it started.
 type provenance struct {
 	// cluster is 0 while the disk is blank.
@@ -100,39 +121,39 @@ func (p *provenance) note(owner cluster.Owner) {
 }
 
 // knows reports whether a generation is one of the history that this node has.
-func (c *Control) knows(generation uint64) bool {
-	return generation < cluster.FirstDrawn || c.epoch.Descends(generation) || slices.Contains(c.drawn, generation)
+func (id *diskIdentity) knows(generation uint64) bool {
+	return generation < cluster.FirstDrawn || id.epoch.Descends(generation) || slices.Contains(id.drawn, generation)
 }
 
 // isStranger reports whether a node has files of another history, or of a generation that this node has yet to hear of.
-func (c *Control) isStranger(status *cluster.Status) bool {
-	if c.epoch.Number == 0 {
+func (id *diskIdentity) isStranger(status *cluster.Status) bool {
+	if id.epoch.Number == 0 {
 		return false // Its files name only some generations of its history.
 	}
-	return slices.ContainsFunc(status.Drawn, func(generation uint64) bool { return !c.knows(generation) })
+	return slices.ContainsFunc(status.Drawn, func(generation uint64) bool { return !id.knows(generation) })
 }
 
 // forgetStrangers drops what a node heard before it had a revision to judge by. The other cores listen to any process that the view names.
 func (c *Control) forgetStrangers() {
-	maps.DeleteFunc(c.peers, func(_ cluster.NodeID, p *peer) bool { return c.isStranger(p.last.status) })
+	maps.DeleteFunc(c.detector.peers, func(_ cluster.NodeID, p *peer) bool { return c.identity.isStranger(p.last.status) })
 }
 
 // meetRival notes a revision that seems later than this node's files, and does not come from them. Each history has then gone on
 // without the other, and only an operator knows which is wanted. So neither takes anything from the other, or is told to give way.
-func (c *Control) meetRival() {
-	if c.rivalled = true; c.complain.Due(c.env.Now(), complainEvery) {
-		c.env.Logger().Error("another node has a history that an operator began without this one's; keep the disks with which the cluster " +
+func (id *diskIdentity) meetRival() {
+	if id.rivalled = true; id.complain.Due(id.env.Now(), complainEvery) {
+		id.env.Logger().Error("another node has a history that an operator began without this one's; keep the disks with which the cluster " +
 			"went on last, empty the data folders of the other nodes, and restart those that do not serve")
 	}
 }
 
 // yieldsToRival reports whether a node that has yet to serve should leave its history alone, since it has met one that seems later.
-func (c *Control) yieldsToRival() bool { return c.rivalled && !c.everJoined }
+func (c *Control) yieldsToRival() bool { return c.identity.rivalled && !c.everJoined }
 
 // lostEpoch is as in cluster.Status. A node votes in no epoch before that is decided.
-func (c *Control) lostEpoch() (last cluster.EpochNumber) {
-	for _, number := range c.found.LastEpochs {
-		if number > c.epoch.Number && !c.refused {
+func (id *diskIdentity) lostEpoch() (last cluster.EpochNumber) {
+	for _, number := range id.found.LastEpochs {
+		if number > id.epoch.Number && !id.refused {
 			last = max(last, number)
 		}
 	}
@@ -140,36 +161,36 @@ func (c *Control) lostEpoch() (last cluster.EpochNumber) {
 }
 
 // trace settles whose the disk is, or says why its files cannot be used together.
-func (c *Control) trace(files Files) error {
+func (id *diskIdentity) trace(files Files) error {
 	const advice = "put this node's own files back, or empty its data folder and let it fetch all from the others"
-	c.note(c.epoch.Owner(c.board.Self.Node))
-	witness := c.fs.PathJoin(c.dir, stateFile)
-	self := c.epoch.Member(c.board.Self.Node)
+	id.note(id.epoch.Owner(id.board.Self.Node))
+	witness := id.fs.PathJoin(id.dir, stateFile)
+	self := id.epoch.Member(id.board.Self.Node)
 	for _, path := range slices.Sorted(maps.Keys(files.Owners)) {
 		owner := files.Owners[path]
 		switch {
 		case owner.Cluster == 0:
 			continue // It is of format 4.
-		case owner.Node != c.board.Self.Node:
+		case owner.Node != id.board.Self.Node:
 			return fmt.Errorf("%s belongs to node %s; %s", path, owner.Node, advice)
-		case c.cluster == 0:
+		case id.cluster == 0:
 			witness = path
-		case owner.Cluster != c.cluster:
+		case owner.Cluster != id.cluster:
 			return fmt.Errorf("%s and %s are of different clusters; %s", path, witness, advice)
-		case owner.Generation < c.epoch.Generation && !c.epoch.Descends(owner.Generation):
+		case owner.Generation < id.epoch.Generation && !id.epoch.Descends(owner.Generation):
 			return fmt.Errorf("%s and %s are of different histories of the cluster; %s", path, witness, advice)
 		case self != nil && owner.Generation < self.Generation:
 			return fmt.Errorf("%s is from before this node was abandoned or added; %s", path, advice)
-		case self != nil && owner.Generation < self.Vouch.Generation && !files.goesWith(path, c.writers, self.Vouch):
+		case self != nil && owner.Generation < self.Vouch.Generation && !files.goesWith(path, id.writers, self.Vouch):
 			// The disk's own files are as early, until they have been written again. A later process writes the later generation.
 			return fmt.Errorf("%s is not from the disk that an operator has vouched for; %s", path, advice)
 		}
-		c.note(owner)
+		id.note(owner)
 	}
-	if files.hasLeftSegments(c.epoch) {
-		return fmt.Errorf("the log in %s has a file with commits that the cluster has gone on without; %s", c.dir, advice)
+	if files.hasLeftSegments(id.epoch) {
+		return fmt.Errorf("the log in %s has a file with commits that the cluster has gone on without; %s", id.dir, advice)
 	}
-	if err := c.claimUnowned(files, witness); err != nil {
+	if err := id.claimUnowned(files, witness); err != nil {
 		return fmt.Errorf("%w; %s", err, advice)
 	}
 	return nil
@@ -177,48 +198,48 @@ func (c *Control) trace(files Files) error {
 
 // mayAdopt reports false of a revision of another cluster, of one from a history that has been abandoned, and of one
 // that has gone on without this node's files.
-func (c *Control) mayAdopt(next *cluster.Epoch) bool {
-	if c.cluster == 0 {
+func (id *diskIdentity) mayAdopt(next *cluster.Epoch) bool {
+	if id.cluster == 0 {
 		return true
 	}
-	if next.Cluster != c.cluster || next.Generation < c.latest {
+	if next.Cluster != id.cluster || next.Generation < id.latest {
 		return false
 	}
-	if slices.ContainsFunc(c.drawn, func(generation uint64) bool { return !next.Descends(generation) }) {
-		c.meetRival()
+	if slices.ContainsFunc(id.drawn, func(generation uint64) bool { return !next.Descends(generation) }) {
+		id.meetRival()
 		return false
 	}
 	// A node that was removed cannot tell whether it was abandoned first. If it took on the new generation,
 	// its files would pass for that one's.
-	self := next.Member(c.board.Self.Node)
-	if self == nil && next.Generation == c.latest || self != nil && self.Generation <= c.earliest && c.isVouchedFor(self) && !c.found.hasLeftSegments(next) {
+	self := next.Member(id.board.Self.Node)
+	if self == nil && next.Generation == id.latest || self != nil && self.Generation <= id.earliest && id.isVouchedFor(self) && !id.found.hasLeftSegments(next) {
 		return true
 	}
-	if c.refused = true; c.complain.Due(c.env.Now(), complainEvery) {
-		c.env.Logger().Error("an operator has abandoned this node, removed it, or vouched for another disk of its, and the cluster has gone on without this one; " +
+	if id.refused = true; id.complain.Due(id.env.Now(), complainEvery) {
+		id.env.Logger().Error("an operator has abandoned this node, removed it, or vouched for another disk of its, and the cluster has gone on without this one; " +
 			"stop it, empty its data folder, and start it again")
 	}
 	return false
 }
 
 // isVouchedFor reports false of a disk from before the member's Vouch, unless it is the one that this names.
-func (c *Control) isVouchedFor(self *cluster.Member) bool {
+func (id *diskIdentity) isVouchedFor(self *cluster.Member) bool {
 	// Control's file may have been lost or early, so that trace knew nothing of this vouch. One later file does not speak for the rest.
-	known := c.epoch.Member(self.ID)
-	judged := known != nil && known.Vouch.Generation >= self.Vouch.Generation || self.Vouch.Boot == c.board.Self.Boot
-	if !judged && !c.found.mayAllBeVouchedFor(self.Vouch, c.foundWriters) {
+	known := id.epoch.Member(self.ID)
+	judged := known != nil && known.Vouch.Generation >= self.Vouch.Generation || self.Vouch.Boot == id.board.Self.Boot
+	if !judged && !id.found.mayAllBeVouchedFor(self.Vouch, id.foundWriters) {
 		return false
 	}
-	return self.Vouch.Generation <= c.latest || slices.Contains(c.boots, self.Vouch.Boot)
+	return self.Vouch.Generation <= id.latest || slices.Contains(id.boots, self.Vouch.Boot)
 }
 
-// generation returns what this node shows the others, who shun it if that is too low. It has adopted its revision, so
+// generation returns what this node shows the others, who exclude it if that is too low. It has adopted its revision, so
 // its files count as being from the generation in which they were vouched for.
-func (c *Control) generation() uint64 {
-	if self := c.epoch.Member(c.board.Self.Node); self != nil {
-		return max(c.earliest, self.Vouch.Generation)
+func (id *diskIdentity) generation() uint64 {
+	if self := id.epoch.Member(id.board.Self.Node); self != nil {
+		return max(id.earliest, self.Vouch.Generation)
 	}
-	return c.earliest
+	return id.earliest
 }
 
 // mayTell reports whether this node may pass its revision on to another. Until it reaches another site it may have
@@ -227,7 +248,7 @@ func (c *Control) mayTell(node cluster.NodeID, theirs *cluster.Status) bool {
 	view := c.board.View.Load()
 	site := view.Self().Site
 	inTouch := slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Alive && p.Site != site })
-	if c.refused || c.yieldsToRival() {
+	if c.identity.refused || c.yieldsToRival() {
 		return false
 	}
 	return inTouch || theirs.Cluster != 0 || c.epoch.SiteOf(node) != site
@@ -242,13 +263,52 @@ func (c *Control) hasLeftovers(view *cluster.View) bool {
 	return slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Status.Cluster != 0 })
 }
 
-func (c *Control) complainOfLeftovers(view *cluster.View, now time.Duration) {
-	if c.epoch.Number > 0 || c.cluster == 0 {
+func (id *diskIdentity) complainOfLeftovers(view *cluster.View, now time.Duration) {
+	if id.epoch.Number > 0 || id.cluster == 0 {
 		return
 	}
 	mayKnow := func(p cluster.Peer) bool { return !p.Alive || p.Status.Epoch > 0 }
-	if !slices.ContainsFunc(view.Peers, mayKnow) && c.complain.Due(now, complainEvery) {
-		c.env.Logger().Error("this node has files of a cluster that no other node knows, so no new cluster is founded; "+
-			"if nothing in it is needed, stop it, empty its data folder, and start it again", "folder", c.dir)
+	if !slices.ContainsFunc(view.Peers, mayKnow) && id.complain.Due(now, complainEvery) {
+		id.env.Logger().Error("this node has files of a cluster that no other node knows, so no new cluster is founded; "+
+			"if nothing in it is needed, stop it, empty its data folder, and start it again", "folder", id.dir)
 	}
+}
+
+// foreign reports whether a node belongs to another cluster of the same name.
+func (id *diskIdentity) foreign(node cluster.NodeID, theirs uint64) bool {
+	foreign := theirs != 0 && id.cluster != 0 && theirs != id.cluster
+	if foreign && id.complain.Due(id.env.Now(), complainEvery) {
+		id.env.Logger().Error("ignoring a node of another cluster; one of the two has the wrong data folder", "peer", node)
+	}
+	return foreign
+}
+
+// isBlank is as in cluster.Evidence.
+func (id *diskIdentity) isBlank() bool {
+	elsewhere := func(voter cluster.Process) bool {
+		return voter.Node == id.board.Self.Node && !slices.Contains(id.boots, voter.Boot)
+	}
+	return !id.found.OtherLogBoots && slices.ContainsFunc(id.epoch.Logs, func(l cluster.Log) bool {
+		return slices.ContainsFunc(slices.Concat(l.VoterSets()...), elsewhere)
+	})
+}
+
+// forgotSeat reports whether the council names a process of this node that is known not to have run on this disk, or
+// whose votes were lost with control's file.
+func (id *diskIdentity) forgotSeat() bool {
+	remembered := id.boots[slices.Index(id.boots, id.forgotten)+1:]
+	return id.epoch.Number > 0 && !id.found.predateBoots() && slices.ContainsFunc(id.epoch.Council, func(member cluster.Process) bool {
+		return member.Node == id.board.Self.Node && !slices.Contains(remembered, member.Boot)
+	})
+}
+
+func (id *diskIdentity) evidence() cluster.Evidence {
+	e := cluster.Evidence{
+		Blank: id.isBlank(), LogDamaged: id.board.LogDamaged.Load(), LostEpoch: id.lostEpoch(),
+		Logged: *id.board.Logged.Load(), Unreceived: *id.board.Unreceived.Load(), Remnant: id.found.Remnant,
+	}
+	if id.found.Voted.Epoch > id.epoch.Number {
+		e.Voted = id.found.Voted
+	}
+	return e
 }

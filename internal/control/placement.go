@@ -1,0 +1,53 @@
+package control
+
+import (
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+)
+
+// placement is what a node remembers between plans: how the epoch and the links have fared, and what operators have asked for.
+type placement struct {
+	*common
+	detector *failureDetector
+	epochWatch
+	congestionWatch
+	// busyUntil is until when the cluster counts as busy.
+	busyUntil  time.Duration
+	changes    []pendingChange
+	finalizing finalizing
+}
+
+func newPlacement(shared *common, detector *failureDetector, now time.Duration) *placement {
+	return &placement{
+		common: shared, detector: detector, epochWatch: epochWatch{began: now, moved: now},
+		congestionWatch: congestionWatch{faltered: map[siteLink]time.Duration{}, avoided: map[cluster.Site]time.Duration{}},
+	}
+}
+
+// epochWatch is what a member of the council notes across the revisions of one epoch.
+type epochWatch struct {
+	// began is when this node learned of the epoch.
+	began time.Duration
+	// betterSince is since when another site has been a better home for the adjudicators, or 0.
+	betterSince time.Duration
+	// proven says that the first adjudicator has been well for settleTime of it.
+	proven bool
+	// highest is the highest frontier that any node has reported, and moved when it last rose.
+	highest clock.Timestamp
+	moved   time.Duration
+}
+
+// stalled notes how far the frontiers are, and reports whether none has moved for too long.
+func (p *placement) stalled(view *cluster.View, now time.Duration) bool {
+	for _, peer := range view.Peers {
+		if frontier := peer.Status.Store.Frontier; peer.Alive && frontier > p.highest {
+			p.highest, p.moved = frontier, now
+		}
+	}
+	if p.commitsAreSlow(view) {
+		return now > p.moved+slowStallLimit
+	}
+	return now > p.moved+stallLimit
+}
