@@ -145,6 +145,9 @@ func (w *world) mixReleases() (finalizedAmongFaults bool) {
 	if !w.runUntil(recoveryLimit, w.allServe) {
 		w.fail("progress", "the cluster was not founded")
 	}
+	if w.misled != 0 {
+		w.misleadClocks() // Or the end of a fault would set one clock right, and leave it fenced for good.
+	}
 	w.beginFaults()
 	for end := w.now + w.length; w.now < end; w.runFor(w.between(0, 2*w.length/time.Duration(6*len(w.machines)))) {
 		switch m := oneOf(w.rand, w.machines...); {
