@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/poison"
 	"tidewater/internal/sql/catalog"
@@ -202,6 +204,9 @@ type exchange struct {
 	protocol   protocol
 	statements []statement
 	results    []result
+	// epoch is the newest when it was asked.
+	asked, answered time.Duration
+	epoch           cluster.EpochNumber
 }
 
 func (d *dialogue) String() string {
@@ -258,12 +263,13 @@ func (c *connection) say(statements ...statement) result {
 		}
 	}
 	op.asked = c.now
-	d.exchanges = append(d.exchanges, exchange{protocol: c.protocol, statements: statements})
+	d.exchanges = append(d.exchanges, exchange{protocol: c.protocol, statements: statements, asked: c.now, epoch: c.record.epoch().Number})
 	results := c.request(c.protocol, statements...)
 	if c.stopped {
 		hangUp()
 	}
-	d.exchanges[len(d.exchanges)-1].results = results
+	last := &d.exchanges[len(d.exchanges)-1]
+	last.results, last.answered = results, c.now
 	c.answered(op)
 	if err := failure(results); isMishap(err) {
 		op.err = err

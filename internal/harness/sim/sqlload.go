@@ -234,6 +234,11 @@ type sqlShape struct {
 // drawSQLShape is drawShape for clients that speak SQL.
 func drawSQLShape(random *rand.Rand) shape {
 	s := drawShape(random)
+	for range 2 { // Transactions meet most, and locks can be judged, where there is no fault.
+		if !s.calm {
+			s = drawShape(random)
+		}
+	}
 	s.steps, s.leaps, s.staleReaders = nil, false, false
 	// A transaction of SQL costs ten times one of the simulator's own.
 	s.think = max(s.think, time.Duration(s.clientsPerNode*(s.nodes[0]+s.nodes[1]+s.nodes[2]))*s.length/400)

@@ -23,13 +23,15 @@ import (
 type sqlJudge struct {
 	*judge
 	db     *txntest.Database
+	spy    *lockSpy
 	driver *driver
 	// applied counts the commits of the order that the model has.
 	applied int
 	// sequences are those that have been moved out of the cluster's way.
 	sequences map[string]bool
 	// kept has the drawn values of each commit that has any.
-	kept map[*accepted][]drawnValue
+	kept   map[*accepted][]drawnValue
+	grants []grant
 }
 
 // trial is a transaction that is to be run on the model, as of a timestamp.
@@ -43,7 +45,8 @@ type trial struct {
 
 func (j *judge) checkSQL() {
 	s := &sqlJudge{judge: j, db: txntest.New(txntest.Options{}), sequences: map[string]bool{}, kept: map[*accepted][]drawnValue{}}
-	s.driver = newDriver(session.NewEngine(), s.db)
+	s.spy = &lockSpy{Database: s.db}
+	s.driver = newDriver(session.NewEngine(), s.spy)
 	defer s.driver.session.Close()
 	explained := map[*accepted]bool{}
 	for _, t := range s.trials() {
@@ -68,7 +71,9 @@ func (j *judge) checkSQL() {
 			j.fail("once", "no transaction whose fate is unknown explains the commit at %s", stamp(c.Timestamp))
 		}
 	}
-	s.checkDrawn()
+	if s.checkDrawn(); s.calm {
+		s.checkLocks()
+	}
 }
 
 // trials returns them in the order of their timestamps.
@@ -164,6 +169,7 @@ func (s *sqlJudge) try(t trial) (check, difference string) {
 			statements, got = append(slices.Clone(statements[:min(n, len(statements)-1)]), stumble), got[:n]
 		}
 		want := s.driver.request(min(e.protocol, unnamed), statements...)
+		s.noteGrants(t.op, t.op.sql.exchanges[i:])
 		for k := range got {
 			if difference == "" && (k >= len(want) || !sameResult(got[k], want[k], t.op.sql.onlyReads())) {
 				check, difference = "clean", fmt.Sprintf("answers %v with %.2000s", statements, fmt.Sprint(want))
