@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
@@ -393,7 +394,7 @@ func reuse(buf []byte) []byte {
 	if cap(buf) > maxKept {
 		return nil
 	}
-	return buf[:0]
+	return poison.Reuse(buf)
 }
 
 var errTimeout = pgerr.New(pgerr.QueryCanceled, "canceling statement due to statement timeout")
