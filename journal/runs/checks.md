@@ -153,7 +153,7 @@ Six more alarms in O1 and O2 were the checker's own mistakes. Its clients were c
 only 20 s for a crashed node's temporary tables to go, which took under 80; and no 40003 for a cancelled commit. It revoked an owner's own privileges, which [cannot be done](../../docs/roles.md). It compared with a dump that
 PostgreSQL itself does not load unchanged. And it searched the changes for a name that a random key can contain, which is its likely but unproved reason for one alarm about P48.
 
-`demo` worked on two cores at 1d42b17. The runs that showed [what `--aimed` can find](../../docs/testing.md#planted-bugs) had planted bugs; without them, its four faults of disks passed at c02dbbe with the same flags.
+`demo` worked on two cores at 1d42b17. The runs that showed [what `--aimed` can find](simulator.md#planted-bugs) had planted bugs; without them, its four faults of disks passed at c02dbbe with the same flags.
 Its very first trial failed on a mistake of its own, as it closed a portal of the protocol from SQL.
 
 ## Earlier, while the first fixes went in
