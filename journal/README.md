@@ -7,7 +7,7 @@ Figures are of the commits that an entry names, and are not kept up to date; [th
 [The bugs](bugs/README.md) have a file each, mended or not, and [one page](what-the-fixes-cost.md) adds up what their fixes cost.
 
 Every measured run is on record, the failed ones too: [in a lab](runs/lab.md), [on separate machines](runs/machines.md), [over lossy links](runs/links.md),
-[under faults](runs/faults.md), [contention](runs/contention.md) and [overload](runs/overload.md), [TPC-C](runs/tpc.md), and [the checks of the promises](runs/checks.md).
+[under faults](runs/faults.md), [contention](runs/contention.md) and [overload](runs/overload.md), [TPC-C](runs/tpc.md), [the simulator and planted bugs](runs/simulator.md), and [the checks of the promises](runs/checks.md).
 
 Commit ff22a13 holds work that is not in the tree: adjudicators on several threads and machines, restore to a point in time, statistics, collations, rolling upgrades and packages.
 It was never reviewed. Its fixes were taken out of it one by one, and the features were left there.
@@ -71,6 +71,7 @@ Start with the first three.
 | [tpcc](tpcc.md) | What did TPC-C need of the planner, and of reruns? |
 | **Testing and operating** | |
 | [simulator](simulator.md) | How are rare races found, and which were? |
+| [simulated-sql](simulated-sql.md) | How does a seed run real SQL, and what judges it? |
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
 | [options](options.md) | How do we know that no option is accepted and then ignored? |
 | [lab](lab.md) | How are faults made without root, and what is not modelled? |

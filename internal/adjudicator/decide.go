@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
@@ -173,6 +174,9 @@ func (t *tenure) keep(x *txn) {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
 		x.deadline = t.env.Now() + x.patience
 	} else if !x.scheduled && x.delayed == nil && cap(x.items) <= smallTxn && len(t.spare) < maxWave {
+		if poison.On() {
+			x.spoil()
+		}
 		t.spare = append(t.spare, x)
 	}
 }

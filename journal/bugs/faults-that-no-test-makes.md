@@ -12,7 +12,7 @@ could not find [a folder that was never synced](data-folder-is-not-synced.md). T
 
 **Fix.** The lab lists each change of a name until its folder is synced or five seconds have passed, and a power loss undoes the last of
 those, or all (`lab/fault/names.go`). The simulator's disk already did. Its seeds now send commits of over 2 MiB, with a fault close behind.
-It also has faults that stay (`--lasting`), an operator who abandons nodes (`--operator`), and bad blocks in several sites at once. It still
-runs no SQL, which `tidewater check` does on a lab.
+It also has faults that stay (`--lasting`), an operator who abandons nodes (`--operator`), and bad blocks in several sites at once. One seed
+in four [runs SQL](../simulated-sql.md).
 
 **Cost.** A lab's node writes a small file for each change of a name.

@@ -8,12 +8,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-	"weak"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
@@ -110,7 +110,7 @@ type fitted struct {
 	// A plan that is far larger than its statement, or whose functions are not paid for, is only in large, and lasts until the next collection.
 	// So whoever keeps a statement can tell from that how much memory it keeps.
 	usual *Plan
-	large weak.Pointer[Plan]
+	large sched.Weak[Plan]
 }
 
 // A usual plan has at most leastPlan, and planFactor times the memory of its statement.
@@ -175,7 +175,7 @@ func (s *Schema) ready(q *Query) *Plan {
 func (q *Query) keep(s *Schema, p *Plan) {
 	f := &fitted{schema: s, usual: p}
 	if p.unit.Memory() > leastPlan+planFactor*q.Statement.Memory || !p.unit.PayForCalls() {
-		f.usual, f.large = nil, weak.Make(p)
+		f.usual, f.large = nil, sched.MakeWeak(p)
 	}
 	if last := q.plans[0].Load(); last != nil && last.schema.Viewpoint != s.Viewpoint {
 		others := map[string]*fitted{}

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/txn"
 )
@@ -23,7 +24,7 @@ func (r *runner) serve(s *Session) {
 // release returns a runner to its pool, with its buffer if that was in use and is of a usual size.
 func (r *runner) release(pool *sync.Pool) {
 	if r.out != nil && cap(r.out) <= 4*spillAt {
-		r.own = r.out
+		r.own = poison.Reuse(r.out)
 	}
 	r.endQueries()
 	r.x.Govern(nil)
