@@ -26,6 +26,9 @@ Most of the memory that is left is garbage, of which a node lets 384 MiB gather.
 A change edits a copy of the catalog through plain pointers, so nothing says which objects it has touched. It still copies them all, compares them all, checks them all for flaws,
 and compresses their lines. So a migration takes time by the square of its size. Copying and comparing treat the fields that hold no pointers as bytes.
 
+At ten times the size, with other tests on the same cores, about 6,200 of the 16,000 statements had run after 273 s. Each then took about 55 ms, and the node had 1.6 GiB.
+Half of its live heap was the maps of tables of old versions, which the cache of statements keeps alive.
+
 ## What we guessed wrong
 
 That the stored rows were all of the memory. After they were compressed, half of the live heap was the digests of old versions, which the cache of statements kept.
