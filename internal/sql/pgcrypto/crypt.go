@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	//lint:ignore SA1019 Blowfish is a poor cipher for data, but bcrypt is made of it.
 	"golang.org/x/crypto/blowfish"
 
 	"tidewater/internal/sql/fail"
