@@ -58,7 +58,7 @@ func (s *session) changedUpToFrontier(r *adjudicator.Request, c *catchUp) (bool,
 	if r.Start == 0 {
 		why = forNewStart
 	}
-	changed, err := s.changedSinceUntil(r.Checked, s.checkedAt, why, s.busyTime()+maxStoreTime-c.spent)
+	changed, err := s.changedSinceUntil(r.Checked, s.submitting.checkedAt, why, s.busyTime()+maxStoreTime-c.spent)
 	if err == errSlowCheck {
 		s.at = s.g.frontier()
 		changed, err = s.loggedSince(r.Checked, c.pinned)
@@ -68,7 +68,7 @@ func (s *session) changedUpToFrontier(r *adjudicator.Request, c *catchUp) (bool,
 		s.at = s.g.frontier() // The logs have been trimmed.
 		s.checkPin.Store(int64(s.at))
 		defer s.checkPin.Store(0)
-		changed, err = s.changedSince(r.Checked, s.checkedAt, why)
+		changed, err = s.changedSince(r.Checked, s.submitting.checkedAt, why)
 	}
 	// The old snapshot has stayed pinned meanwhile, since what a scan read is not all kept.
 	c.pinned = s.at
@@ -125,8 +125,8 @@ func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads
 		}
 		return byTable[table]
 	}
-	for _, r := range s.rowsToCheck(since, s.checkedAt) {
-		rows, used := of(r.Key.Table()).rows, r.checkedParts(s.checkedAt)
+	for _, r := range s.rowsToCheck(since, s.submitting.checkedAt) {
+		rows, used := of(r.Key.Table()).rows, r.checkedParts(s.submitting.checkedAt)
 		if also, twice := rows[string(r.Key)]; twice { // A definition may have been read as a row too.
 			used = used.Union(also)
 		}
@@ -134,7 +134,7 @@ func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads
 	}
 	for i := range s.spans {
 		read := &s.spans[i]
-		if !read.guarded && s.checkedAt != Serializable || s.g.written.Last(read.span.Table) <= since {
+		if !read.guarded && s.submitting.checkedAt != Serializable || s.g.written.Last(read.span.Table) <= since {
 			continue
 		}
 		reads := of(read.span.Table)

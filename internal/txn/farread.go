@@ -35,23 +35,23 @@ func lacksRows(view *cluster.View) bool {
 }
 
 // readFar hands a read over if its attempt meets a row that this site lacks.
-func (s *session) readFar(program []byte, attempt Attempt) ([]byte, error) {
-	if s.g.trouble(true) != "" {
+func (r *runner) readFar() ([]byte, error) {
+	if r.g.trouble(true) != "" {
 		return nil, ErrReadHere
 	}
-	summary, last := Summary{Attempts: 1}, s.last
-	defer func() { s.finish(last, false) }()
-	s.opts.MaxLag = farReadLag
-	s.readAt(s.g.frontier())
-	if _, _, err := s.runOrHandOver(program, attempt); err != errTooFar {
+	last := r.last
+	defer func() { r.finish(last, false) }()
+	r.opts.MaxLag, r.summary.Attempts = farReadLag, 1
+	r.readAt(r.g.frontier())
+	if _, err := r.runOrHandOver(r.program); err != errTooFar {
 		return nil, ErrReadHere
 	}
-	switch answer, err := s.handOver(program, &summary); {
+	switch answer, err := r.answerOf(r.decide(r.handOver(), func(outcome) outcome { return failure(ErrReadHere) })); {
 	case err == nil:
-		last = summary
+		last = r.summary
 		return answer, nil
-	case s.waited < ordinaryWait:
+	case r.waited < ordinaryWait:
 		return nil, ErrReadHere
 	}
-	return nil, s.g.unavailable("read the rows")
+	return nil, r.g.unavailable("read the rows")
 }

@@ -118,9 +118,9 @@ func (s *session) takeBack(st *statement) {
 }
 
 // LockingOneByOne implements Open.
-func (s *session) LockingOneByOne(run func()) {
-	s.locks.oneByOne = true
-	defer func() { s.locks.oneByOne = false }()
+func (t *interactive) LockingOneByOne(run func()) {
+	t.locks.oneByOne = true
+	defer func() { t.locks.oneByOne = false }()
 	run()
 }
 
@@ -224,7 +224,7 @@ func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 		return nil, errTooManyLocks
 	}
 	if s.timeInLine(limit) <= 0 {
-		return nil, s.lockTimedOut()
+		return nil, s.lockTimeoutError()
 	}
 	return s.requestLocks(r, limit), nil
 }
@@ -267,7 +267,7 @@ func (s *session) refusalOf(call *lockCall) error {
 	case call.Kind == adjudicator.TryRows:
 		return s.g.unavailable("lock the rows")
 	}
-	return s.lockTimedOut()
+	return s.lockTimeoutError()
 }
 
 // recordGrant notes what a lock request was granted, and returns the rows whose newest version the statement needs.
@@ -308,10 +308,11 @@ func (s *session) abortWanting(p *pass, why error) error {
 
 // abort ends a transaction before its commit. One that came in one message is simply tried again.
 func (s *session) abort(why error) error {
-	s.took, s.aborted = s.g.env.Now()-s.began, !s.oneMessage
+	s.took = s.g.env.Now() - s.began
 	if s.lose(adjudicator.Verdict{Ruling: adjudicator.Conflict}, false); s.oneMessage {
 		return errConflict
 	}
+	s.open.state = aborted
 	return s.explained(why)
 }
 

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"tidewater/internal/adjudicator"
@@ -15,9 +14,6 @@ import (
 
 // A request is withdrawn withdrawalTakes before its gateway would give it up, so that it ends in a verdict and not in doubt.
 const withdrawalTakes = 600 * time.Millisecond
-
-// errWaitedForLock ends an attempt that has waited for a lock for so long that it is cheaper to make again than to check again.
-var errWaitedForLock = errors.New("the attempt has waited long for a lock")
 
 // lockedCommit is a submitCall's part in such a wait.
 type lockedCommit struct {
@@ -47,18 +43,20 @@ func (g *Gateway) withdrawIfDue(call *submitCall, now time.Duration) {
 	}
 }
 
-// afterLocked follows the ruling Locked. It returns nil if the statement has the time to wait on.
-func (s *session) afterLocked(call *submitCall) error {
+// afterLocked follows the ruling Locked.
+func (s *session) afterLocked(call *submitCall) outcome {
 	now := s.g.env.Now()
 	switch {
 	case s.ctx.Err() != nil:
-		return cancelled(s.ctx)
+		return failure(cancelled(s.ctx))
+	case now < call.withdrawAt() && call.Program != nil:
+		return outcome{kind: waitedForLock}
 	case now < call.withdrawAt():
-		return nil
+		return outcome{kind: due, floor: call.verdict.Floor}
 	case now < call.lockDeadline:
 		if err := s.sleep(call.lockDeadline - now); err != nil {
-			return err
+			return failure(err)
 		}
 	}
-	return s.lockTimedOut()
+	return outcome{kind: lockTimedOut, err: s.lockTimeoutError()}
 }

@@ -194,26 +194,26 @@ func (s *session) unlockSince(point Savepoint) {
 }
 
 // KeepingLocks implements Open.
-func (s *session) KeepingLocks(rollBack func()) {
-	s.locks.keeping = true
-	defer func() { s.locks.keeping = false }()
+func (t *interactive) KeepingLocks(rollBack func()) {
+	t.locks.keeping = true
+	defer func() { t.locks.keeping = false }()
 	rollBack()
 }
 
 // CheckLocks implements Open.
-func (s *session) CheckLocks() error {
-	l := &s.locks
+func (t *interactive) CheckLocks() error {
+	l := &t.locks
 	if l.lost == nil || len(l.rows) == 0 && !l.lost.Load() {
 		return nil
 	}
-	if s.g.env.Now() >= time.Duration(s.g.lease.until.Load()) && !l.lost.Load() {
-		call := &confirmCall{parker: s.parker, lost: l.lost, deadline: s.deadline()}
-		if err := s.call(call); err != nil {
+	if t.g.env.Now() >= time.Duration(t.g.lease.until.Load()) && !l.lost.Load() {
+		call := &confirmCall{parker: t.parker, lost: l.lost, deadline: t.deadline()}
+		if err := t.call(call); err != nil {
 			return err
 		}
 	}
 	if l.lost.Load() {
-		return s.abort(errLocksLost)
+		return t.abort(errLocksLost)
 	}
 	return nil
 }
@@ -289,7 +289,7 @@ func (s *session) unaskedLocks() (tried, locked []lock.Lock) {
 	return tried, locked
 }
 
-func (s *session) lockTimedOut() error {
+func (s *session) lockTimeoutError() error {
 	return &pgerr.Error{
 		Code:    pgerr.LockNotAvailable,
 		Message: "could not lock the rows within " + (s.waited + s.locks.waited).Round(100*time.Millisecond).String() + ", since other transactions have them or were in line first",

@@ -169,9 +169,9 @@ func (s *session) Outcomes(names ...string) (Committed, error) {
 }
 
 // PeekOutcome implements Open.
-func (s *session) PeekOutcome(name string) (clock.Timestamp, error) {
-	aside := s.g.newSession()
+func (t *interactive) PeekOutcome(name string) (clock.Timestamp, error) {
+	aside := t.g.newSession()
 	defer aside.Close()
-	committed, err := aside.settle(s.ctx, s.opts.Role, []string{name}, 0, s.waited)
+	committed, err := aside.settle(t.ctx, t.opts.Role, []string{name}, 0, t.waited)
 	return committed[name], err
 }

@@ -53,10 +53,10 @@ func (s *session) claimedStart() clock.Timestamp {
 
 // stopCounting follows an attempt that was not committed. If it wrote a counter, that is the likeliest cause, and would be again.
 // So the next attempt claims its values, and waits for no turn.
-func (s *session) stopCounting(err error) {
-	lost := err == errConflict && s.submitting != nil && s.submitting.verdict.Ruling != adjudicator.SchemaChanged
-	if s.counted && (lost || s.place.outlastsMemory) {
-		s.mustClaim, s.place.touched = true, nil
+func (r *runner) stopCounting(kind outcomeKind) {
+	lost := kind == conflicted && r.submitting != nil && r.submitting.verdict.Ruling != adjudicator.SchemaChanged
+	if r.counted && (lost || r.place.outlastsMemory) {
+		r.mustClaim, r.place.touched = true, nil
 	}
 }
 
@@ -72,7 +72,7 @@ func (s *session) rewindTo(at clock.Timestamp) {
 
 // MayCount implements Tx. With several adjudicators, a commit would keep the counter from all others while it asked for its other keys.
 func (s *session) MayCount() bool {
-	return s.oneMessage && !s.mustClaim && len(s.g.board.View.Load().Epoch.Logs) == 1
+	return s.oneMessage && !s.runner.mustClaim && len(s.g.board.View.Load().Epoch.Logs) == 1
 }
 
 // Snapshot implements Tx.

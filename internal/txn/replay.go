@@ -3,77 +3,77 @@ package txn
 import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/storage/commitlog"
 )
 
 // maxReplays bounds the attempts that a gateway makes for one COMMIT. Each has the rows of the last
 // reserved for it, so a second is needed only where a replay moves on to other contended rows.
 const maxReplays = 3
 
+// replayer makes the attempts at one CommitOrReplay.
+type replayer struct {
+	*interactive
+	program []byte
+	replay  Attempt
+	summary Summary
+	replays int
+}
+
 // CommitOrReplay implements Open.
-func (s *session) CommitOrReplay(program []byte, replay Attempt) error {
-	if !s.open || s.aborted || s.writes == 0 && !s.locked {
-		return s.Commit()
+func (t *interactive) CommitOrReplay(program []byte, replay Attempt) error {
+	if t.state != inProgress || t.writes == 0 && !t.locked {
+		return t.Commit()
 	}
-	if err := s.CheckLocks(); err != nil {
-		s.Rollback()
+	if err := t.mayCommit(); err != nil {
 		return err
 	}
-	summary := Summary{Start: s.at, Attempts: s.place.tries + 1}
-	err := s.commitReplayable(program, &summary)
-	for replays := 0; err == errConflict && replays < maxReplays && s.waited < patience/2; replays++ {
-		var same bool
-		if same, err = s.replayHere(replay); !same {
-			break
-		}
-		summary.Start = s.at
-		summary.Attempts++
-		err = s.commitReplayable(program, &summary)
-	}
-	if err == errConflict {
-		err = s.conflictUnlessNameTaken()
-	}
-	s.finish(summary, err == errConflict)
-	return s.explained(err)
+	r := replayer{interactive: t, program: program, replay: replay, summary: Summary{Start: t.at, Attempts: t.place.tries + 1}}
+	o := t.decide(r.prepare(), r.again)
+	r.summary.note(o.commit)
+	t.end(r.summary, o.err == errConflict)
+	return t.explained(o.err)
 }
 
-// replayHere makes another attempt, at a snapshot that shows what the last one conflicted with. That
-// is later than the first, and so as fresh. If the attempt may not commit, the conflict stands.
-func (s *session) replayHere(replay Attempt) (same bool, err error) {
-	if err = s.startInTurn(false, true); err == nil {
-		_, same, err = replay(&s.attempt)
+// prepare fills in the request, and lets its adjudicator replay the attempt if that is small enough.
+func (r *replayer) prepare() outcome {
+	if err := r.claimName(r.opts.Name); err != nil {
+		return failure(err)
 	}
-	if err == nil && !same || err != nil && pgerr.From(err).Code == pgerr.SerializationFailure {
-		return false, errConflict
+	if !r.rerunnable(r.program, nil) {
+		return r.prepareAsItIs()
 	}
-	return same, err
+	r.replayableRequest(r.wrapped(r.program))
+	return outcome{kind: ready}
 }
 
-// commitReplayable has the attempt decided, and lets its adjudicator replay it if it is small enough.
-func (s *session) commitReplayable(program []byte, summary *Summary) error {
-	if err := s.claimName(s.opts.Name); err != nil {
-		return err
+func (r *replayer) prepareAsItIs() outcome {
+	r.request(r.opts.Isolation, nil).Start = r.summary.Start
+	return outcome{kind: ready}
+}
+
+// again follows an attempt that was not decided. After a conflict it makes another, at a snapshot that shows what the last one
+// conflicted with. That is later than the first, and so as fresh. If the new attempt may not commit, the conflict stands.
+func (r *replayer) again(o outcome) outcome {
+	if o.kind == void || o.kind == waitedForLock {
+		// An attempt that is older than the adjudicator's memory has not conflicted for that. The stores can
+		// still check it, where a one-message transaction would simply start over.
+		return r.prepareAsItIs()
 	}
-	var commit *commitlog.Commit
-	err := errVoid
-	if s.rerunnable(program, nil) {
-		s.program = s.appendProgram(s.program[:0], program)
-		s.replayableRequest(s.program)
-		commit, err = s.submit()
+	if r.replays++; o.kind != conflicted || r.replays > maxReplays || r.waited >= patience/2 {
+		return r.giveUp(o)
 	}
-	// An attempt that is older than the adjudicator's memory has not conflicted for that. The stores can
-	// still check it, where a one-message transaction would simply start over.
-	if err == errVoid || err == errWaitedForLock {
-		s.request(s.opts.Isolation, nil).Start = summary.Start
-		commit, err = s.submit()
+	same, err := false, r.startInTurn(false, true)
+	if err == nil {
+		_, same, err = r.replay(&r.attempt)
 	}
-	if commit == nil {
-		return err
+	switch {
+	case err == nil && !same, err != nil && pgerr.From(err).Code == pgerr.SerializationFailure:
+		return r.giveUp(o)
+	case err != nil:
+		return failure(err)
 	}
-	if summary.Start, summary.Attempts = commit.Start, summary.Attempts+commit.Reruns; commit.Wrote {
-		summary.Commit, summary.OnlyName = commit.Timestamp, commit.OnlyName
-	}
-	return err
+	r.summary.Start = r.at
+	r.summary.Attempts++
+	return r.prepare()
 }
 
 // replayableRequest is checked as the transaction's level says, and brings along what a replay will read.

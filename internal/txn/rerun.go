@@ -161,6 +161,12 @@ func (s *session) appendProgram(buf, program []byte) []byte {
 	return append(buf, program...)
 }
 
+// wrapped returns a program as a Runner needs it. That lasts until the next call.
+func (s *session) wrapped(program []byte) []byte {
+	s.programBuffer = s.appendProgram(s.programBuffer[:0], program)
+	return s.programBuffer
+}
+
 // client says with whom the session shares an adjudicator's time for reruns, and its watchdog's suspicion.
 // An application mostly has one role. So that one bad statement does not delay all its others, the sessions
 // whose requests have lately been sent back count as a client of their own.

@@ -348,7 +348,7 @@ func (s *session) startInTurn(fresh, toCommit bool) error {
 		return err
 	case call.granted():
 	case s.oneMessage && s.locks.waited > 0 && s.timeInLine(s.lockLimit()) <= 0:
-		return s.lockTimedOut()
+		return s.lockTimeoutError()
 	case s.oneMessage:
 		return s.g.gaveUp()
 	}
@@ -373,41 +373,41 @@ func (s *session) startWhenGranted(call *lockCall, fresh, toCommit bool) error {
 // the conflict that followed. No statement may wait over 10 s, and only this way can five tries outlast a line
 // of a minute. If its turn comes meanwhile, that is kept for long enough for its retry to begin. No writer need wait
 // for that, since the retry takes its snapshot only after a grant of its own.
-func (s *session) waitBeforeFailing() {
-	if !s.place.missedTurn || s.place.verySlow {
+func (t *interactive) waitBeforeFailing() {
+	if !t.place.missedTurn || t.place.verySlow {
 		return
 	}
 	// Whatever ends the wait, the transaction has conflicted.
-	call := s.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true})
-	if call != nil && s.awaitLocks(call) == nil && call.granted() {
-		s.place.kept, s.locks.asked = call.ID, false
+	call := t.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true})
+	if call != nil && t.awaitLocks(call) == nil && call.granted() {
+		t.place.kept, t.locks.asked = call.ID, false
 	}
 }
 
 // Write implements Tx. A try that was not taken for the retry shows here that it is one. It then stays in line for this statement
 // too, or it would have one wait less than a line of a minute needs.
-func (s *session) Write(op keys.Op, key keys.Key, value []byte) error {
+func (t *interactive) Write(op keys.Op, key keys.Key, value []byte) error {
 	// One that locks has its own waits, and with NOWAIT must have none.
-	if s.place.lastRows[string(key)] && !s.locked {
-		if err := s.waitLate(); err != nil {
+	if t.place.lastRows[string(key)] && !t.locked {
+		if err := t.waitLate(); err != nil {
 			return err
 		}
 	}
-	return s.attempt.Write(op, key, value)
+	return t.attempt.Write(op, key, value)
 }
 
 // waitLate waits for a turn that the attempt cannot use, since it has its snapshot, and passes that on at once.
-func (s *session) waitLate() error {
-	s.place.lastRows = nil
-	call := s.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true})
+func (t *interactive) waitLate() error {
+	t.place.lastRows = nil
+	call := t.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true})
 	if call == nil {
 		return nil
 	}
-	if err := s.awaitLocks(call); err != nil {
+	if err := t.awaitLocks(call); err != nil {
 		return err
 	}
-	s.unlock(&adjudicator.Unlock{ID: call.ID})
-	s.place.missedTurn, s.place.waitedLate, s.locks.asked = !call.granted(), true, false
+	t.unlock(&adjudicator.Unlock{ID: call.ID})
+	t.place.missedTurn, t.place.waitedLate, t.locks.asked = !call.granted(), true, false
 	return nil
 }
 

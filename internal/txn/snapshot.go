@@ -71,7 +71,7 @@ var errTooFar = errors.New("the rows are at another site")
 // cost a round trip more. But at that site the adjudicator would have to borrow as well. And where adjudicators
 // are in several sites, each step would cost them a round trip for holds.
 func (s *session) handsOver(rows int) bool {
-	return s.mayHandOver && rows <= smallAttempt && s.rerunnable([]byte{}, nil)
+	return s.runner.mayHandOver && rows <= smallAttempt && s.rerunnable([]byte{}, nil)
 }
 
 // decidingSite returns the site that has all the adjudicators, or "".

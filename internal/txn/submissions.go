@@ -62,6 +62,7 @@ type submitCall struct {
 	sent bool
 
 	preloaded preloaded
+	submission
 	lockedCommit
 	// aheadUntil, if not 0, is that of the last copy that was sent ahead.
 	aheadUntil clock.Timestamp

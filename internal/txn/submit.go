@@ -1,8 +1,8 @@
 package txn
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/commitlog"
 )
 
 const (
@@ -21,9 +20,6 @@ const (
 	// slowestRate, in bytes a second, gives a large commit more than the usual patience.
 	slowestRate = 5 << 20
 )
-
-// errVoid ends an attempt that was not decided, and is cheaper to make again than to check again.
-var errVoid = errors.New("the attempt did not outlive its epoch")
 
 // request fills in the session's request from its attempt.
 func (s *session) request(isolation Isolation, program []byte) *adjudicator.Request {
@@ -34,8 +30,8 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		s.place.age = s.at
 	}
 	call := s.submitting
-	s.checkedAt, s.took = isolation, s.g.env.Now()-s.began
-	*call = submitCall{atHome: s.triesLocks || s.needsHome, Request: adjudicator.Request{
+	s.took = s.g.env.Now() - s.began
+	*call = submitCall{submission: submission{checkedAt: isolation}, atHome: s.triesLocks || s.runner.needsHome, Request: adjudicator.Request{
 		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: slices.Grow(call.Accesses[:0], len(s.rows)), Relies: s.relies, Program: program,
 		Start: s.claimedStart(), ClockRead: s.clockRead,
 	}}
@@ -103,93 +99,112 @@ func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
 	return request
 }
 
-// submit has the session's request decided. Its errors include errConflict and errVoid.
-func (s *session) submit() (*commitlog.Commit, error) {
-	if !s.oneMessage {
-		defer s.noteCommit(s.g.env.Now())
-	}
-	call := s.submitting
-	defer func() {
-		clear(call.Accesses)
-		if cap(call.Accesses) > smallAttempt {
-			call.Accesses = nil
-		}
-		call.Spans, call.Tried, call.Locked, call.commit, call.ctx = nil, nil, nil, nil, nil
-	}()
-	paid, err := s.payForDisk(call.Program != nil)
-	if err != nil {
-		return nil, err
-	}
-	commit, err := s.send(call)
-	if paid > 0 && err != nil && pgerr.From(err).Code != pgerr.CompletionUnknown {
-		s.g.diskShares.giveBack(s.opts.Role, paid)
-	}
-	return commit, err
+// submission is what a session keeps of a request from its first sending to its last.
+type submission struct {
+	// checkedAt is the level at which it is checked.
+	checkedAt Isolation
+	checks    catchUp
+	// began is when the session took it up, and sentAt when its preload, if any, had left.
+	began, sentAt time.Duration
+	// paid and weight are what it counts for against its role's shares of the disks and of large commits.
+	paid   int64
+	weight int
 }
 
-// send is submit, for a request that the disks have room for.
-func (s *session) send(call *submitCall) (*commitlog.Commit, error) {
-	weight, err := s.makeWay()
-	if err != nil {
-		return nil, err
+// submit takes the session's request, which is ready or due, one step further.
+func (s *session) submit(o outcome) outcome {
+	call := s.submitting
+	if o.kind == ready {
+		if err := s.beginSubmission(call); err != nil {
+			return failure(err)
+		}
+	}
+	err := s.await(o.floor, false, true)
+	if err == nil {
+		err = cmp.Or(s.proceed(0), s.checkAge())
+	}
+	if err == nil && o.floor != 0 {
+		err = s.checkAgain(&call.Request, &call.checks)
+	}
+	switch {
+	case err == errSnapshotLost && s.oneMessage:
+		return outcome{kind: void}
+	case err != nil:
+		return failure(err)
+	}
+	call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.requestBytes(), s.opts.MaxLag
+	call.deadline = s.deadline() + time.Duration(call.size)*time.Second/slowestRate
+	if call.due = s.due(); s.weight() > bulkWeight {
+		call.due = call.deadline // It may hold up the frontier itself, which is no stall.
+	}
+	if s.reading != nil {
+		call.after = s.reading.started
+	}
+	s.awaitFate(call)
+	return s.afterFate(call)
+}
+
+// beginSubmission waits until there is room for the request, and sends its writes ahead if they are many.
+func (s *session) beginSubmission(call *submitCall) (err error) {
+	call.began, call.checks = s.g.env.Now(), catchUp{pinned: call.Checked}
+	if call.paid, err = s.payForDisk(call.Program != nil); err != nil {
+		call.paid = 0
+		return err
+	}
+	if call.weight, err = s.makeWay(); err != nil {
+		return err
 	}
 	err = s.preload(call)
-	defer s.giveWay(weight, s.g.env.Now())
-	if err != nil {
-		return nil, err
-	}
-	checks := catchUp{pinned: call.Checked}
-	for floor := clock.Timestamp(0); ; floor = call.verdict.Floor {
-		if err := s.await(floor, false, true); err != nil {
-			return nil, err
-		}
-		if err := errors.Join(s.proceed(0), s.checkAge()); err != nil {
-			return nil, pgerr.From(err)
-		}
-		if floor != 0 {
-			if err := s.checkAgain(&call.Request, &checks); err != nil {
-				return nil, err
-			}
-		}
-		call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.requestBytes(), s.opts.MaxLag
-		call.deadline = s.deadline() + time.Duration(call.size)*time.Second/slowestRate
-		if call.due = s.due(); s.weight() > bulkWeight {
-			call.due = call.deadline // It may hold up the frontier itself, which is no stall.
-		}
-		if s.reading != nil {
-			call.after = s.reading.started
-		}
-		s.awaitFate(call)
+	call.sentAt = s.g.env.Now()
+	return err
+}
 
-		switch ruling := call.verdict.Ruling; {
-		case call.err != nil || call.commit != nil:
-			return call.commit, call.err
-		case ruling == adjudicator.Locked:
-			if err := s.afterLocked(call); err != nil {
-				return nil, err
-			} else if call.Program != nil {
-				return nil, errWaitedForLock
-			}
-			continue
-		case ruling == adjudicator.NeedsHome:
-			s.needsHome = true
-			return nil, errVoid
-		case ruling == adjudicator.TooOld && call.Program != nil:
-			s.place.floor, s.place.outlastsMemory = call.verdict.Floor, s.took-s.waited > maxStoreTime
-			if s.oneMessage && call.Checked >= s.g.board.View.Load().Epoch.Start && s.waited > ordinaryWait {
-				s.place.tries++ // It grew old in a queue, and not in a fail-over.
-			}
-			return nil, errVoid
-		case ruling == adjudicator.TooOld && s.waited < patience-2*verdictSlack:
-			continue
-		case ruling == adjudicator.Busy && s.oneMessage && s.place.tries == 0 && call.deadline-call.submitted < patience/2:
-			return nil, s.g.unavailable("commit") // A fault took most of its time, and not the line.
-		case ruling == adjudicator.Busy && s.oneMessage:
-			return nil, s.g.gaveUp()
-		}
-		s.lose(call.verdict, true)
-		return nil, errConflict
+// endSubmission gives back what a request has taken.
+func (s *session) endSubmission(o outcome) {
+	call := s.submitting
+	if call.weight > 0 {
+		s.giveWay(call.weight, call.sentAt)
 	}
+	inDoubt := o.kind == failed && pgerr.From(o.err).Code == pgerr.CompletionUnknown
+	if call.paid > 0 && o.kind != decided && !inDoubt {
+		s.g.diskShares.giveBack(s.opts.Role, call.paid)
+	}
+	if !s.oneMessage {
+		s.noteCommit(call.began)
+	}
+	if clear(call.Accesses); cap(call.Accesses) > smallAttempt {
+		call.Accesses = nil
+	}
+	call.Spans, call.Tried, call.Locked, call.commit, call.ctx = nil, nil, nil, nil, nil
+}
+
+// afterFate says what a settled request's fate means for its transaction.
+func (s *session) afterFate(call *submitCall) outcome {
+	switch ruling := call.verdict.Ruling; {
+	case call.err != nil:
+		return failure(call.err)
+	case call.commit != nil:
+		return outcome{kind: decided, commit: call.commit}
+	case ruling == adjudicator.Locked:
+		return s.afterLocked(call)
+	case ruling == adjudicator.NeedsHome:
+		s.runner.needsHome = s.oneMessage
+		return outcome{kind: void}
+	case ruling == adjudicator.TooOld && call.Program != nil:
+		s.place.floor, s.place.outlastsMemory = call.verdict.Floor, s.took-s.waited > maxStoreTime
+		if s.oneMessage && call.Checked >= s.g.board.View.Load().Epoch.Start && s.waited > ordinaryWait {
+			s.place.tries++ // It grew old in a queue, and not in a fail-over.
+		}
+		return outcome{kind: void}
+	case ruling == adjudicator.TooOld && s.waited < patience-2*verdictSlack:
+		return outcome{kind: due, floor: call.verdict.Floor}
+	case ruling == adjudicator.Busy && s.oneMessage && s.place.tries == 0 && call.deadline-call.submitted < patience/2:
+		return failure(s.g.unavailable("commit")) // A fault took most of its time, and not the line.
+	case ruling == adjudicator.Busy && s.oneMessage:
+		return failure(s.g.gaveUp())
+	}
+	s.lose(call.verdict, true)
+	return outcome{kind: conflicted}
 }
 
 // awaitFate hands a request to the core, and returns when it is settled. Cancelling can stop it only while it waits for a lock.

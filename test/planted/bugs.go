@@ -24,7 +24,7 @@ var bugs = []bug{
 		{"storage/commitlog/feed.go", "m.Missing = m.Through == s.After", "if r != nil && known && cut != cluster.Never && m.Through >= r.synced() { m.Through = cut }; m.Missing = m.Through == s.After"},
 	}, "--placement spread --faults kill-node,cut-site"},
 	{"decline-from-a-stale-snapshot", []edit{
-		{"txn/session.go", "case s.writes == 0 && s.fresh:", "case s.writes == 0:"},
+		{"txn/isolation.go", "case !f.writes && f.fresh:", "case !f.writes:"},
 	}, "--faults none"},
 	{"hold-times-out", []edit{
 		{"adjudicator/holdtable.go", "type hold struct {", "type hold struct { sweeps int;"},

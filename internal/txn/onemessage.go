@@ -1,0 +1,269 @@
+package txn
+
+import (
+	"context"
+	"errors"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/keys"
+)
+
+// maxAttempts ends a transaction that keeps finding new rows to conflict on. One that is too slow for
+// the longest reservation ends sooner.
+const maxAttempts = 12
+
+// errNeedFresh ends an attempt that must be made again on a fresh snapshot.
+var errNeedFresh = errors.New("the transaction needs a fresh snapshot")
+
+// runner makes the attempts at one one-message transaction. It is dropped whole at that transaction's end.
+type runner struct {
+	*session
+	// program and body are as given to Run.
+	program []byte
+	body    Attempt
+	summary Summary
+	// answer is that of the last attempt that was made here.
+	answer []byte
+
+	// wantsFresh says that the next attempt is to have a fresh snapshot.
+	wantsFresh bool
+	// mayHandOver says that the attempt can be finished beside the adjudicator, and handedOver that the last
+	// one was left to it.
+	mayHandOver, handedOver bool
+	// needsHome says that a rerun has tried a lock.
+	needsHome bool
+	// mustClaim says that an attempt has lost with a counter among its writes.
+	mustClaim bool
+	// locksHere says that its attempts must ask for their locks as they run.
+	locksHere bool
+}
+
+// Run implements Session.
+func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt Attempt) ([]byte, error) {
+	if !opts.Continues {
+		s.startWatch()
+	}
+	return s.run(ctx, opts, program, attempt)
+}
+
+func (s *session) run(ctx context.Context, opts Options, program []byte, attempt Attempt) ([]byte, error) {
+	s.open.Rollback()
+	s.takePlace(false)
+	s.ctx, s.opts, s.oneMessage, s.fresh, s.place.floor = ctx, opts, true, opts.Since != 0, opts.Since
+	// The first attempt does not ask for a fresh snapshot. The check of its reads makes up for that.
+	// But snapshot isolation that cannot be rerun is better off with no such check.
+	r := &s.runner
+	*r = runner{session: s, program: program, body: attempt, wantsFresh: program == nil && opts.Isolation == RepeatableRead}
+	defer func() { *r = runner{} }()
+	if opts.OnlyIfFar {
+		return r.readFar()
+	}
+	if err := s.admit(); err != nil {
+		s.last = Summary{Start: s.g.frontier()}
+		return nil, err
+	}
+	s.ticket.Block()
+	defer s.ticket.Unblock()
+	defer s.noteCommit(s.g.env.Now())
+	defer func() { s.finish(r.summary, false) }()
+	return r.answerOf(s.decide(r.try(), r.again))
+}
+
+// answerOf returns the answer that counts: the last attempt's, or a rerun's.
+func (r *runner) answerOf(o outcome) ([]byte, error) {
+	if o.kind != decided {
+		return nil, o.err
+	}
+	if r.summary.note(o.commit); o.commit != nil && o.commit.Reruns > 0 && !o.commit.Amended {
+		return o.commit.Answer, nil
+	}
+	return r.answer, nil
+}
+
+// again follows an attempt that was not decided.
+func (r *runner) again(o outcome) outcome {
+	switch r.stopCounting(o.kind); o.kind {
+	case lockTimedOut:
+		if !r.locksRows || r.savepoints == 0 || r.locksHere {
+			return failure(o.err)
+		}
+		r.locksHere = true // A handler may catch the timeout, if the attempt meets it as it runs.
+		r.summary.Attempts--
+	case waitedForLock:
+		r.summary.Attempts-- // Nothing aborted it.
+	case needsFresh:
+		r.summary.Attempts--
+		r.wantsFresh = true
+	case conflicted:
+		// Snapshot isolation spares it the check of its reads, but only on a fresh snapshot.
+		r.sentBack, r.wantsFresh = r.g.env.Now(), r.opts.Isolation == RepeatableRead && !r.needsOnlyNewPlan()
+	case void:
+		r.wantsFresh = r.wantsFresh || r.place.outlastsMemory // If it only reads, it then needs no check.
+	}
+	lost, late := o.kind == conflicted, r.waited >= patience-2*verdictSlack || r.summary.Attempts >= maxAttempts
+	switch {
+	case lost && r.largeReadIsHopeless():
+		return failure(errLargeReadRefused)
+	case late && !lost && r.place.tries == 0:
+		return failure(r.g.unavailable("commit"))
+	case late, lost && r.place.tries > 1 && r.took > adjudicator.MaxLease:
+		return failure(r.g.gaveUp())
+	}
+	return r.try()
+}
+
+// needsOnlyNewPlan reports whether the last request was sent back by a schema change, and could otherwise have been run again.
+// A fresh snapshot would cost it a round trip, and spare it nothing.
+func (r *runner) needsOnlyNewPlan() bool {
+	call := r.submitting
+	return call != nil && call.verdict.Ruling == adjudicator.SchemaChanged && call.Program != nil
+}
+
+// try waits for the transaction's turn, if it needs one, and makes an attempt.
+func (r *runner) try() outcome {
+	earlier := r.worthPrefetching()
+	if len(r.place.touched) > 0 { // It is about to wait in line, which is in vain if it has lost its name.
+		if taken := r.nameTakenMeanwhile(); taken != nil {
+			return failure(taken)
+		}
+	}
+	if err := r.startInTurn(r.wantsFresh, true); err != nil {
+		return failure(err)
+	}
+	r.summary.Start = r.at
+	r.summary.Attempts++
+	o, err := r.attemptOnce(earlier)
+	switch {
+	case err == errSnapshotLost:
+		return outcome{kind: void}
+	case err != nil:
+		return outcomeOf(err)
+	}
+	return o
+}
+
+// worthPrefetching returns what the last attempt read. Reads that went one after another can then go
+// together, which matters if they are borrowed. An attempt that will be handed over again needs none.
+func (r *runner) worthPrefetching() []keys.Key {
+	if r.handedOver && len(r.place.touched) == 0 {
+		return nil
+	}
+	return r.fetchedKeys()
+}
+
+// attemptOnce runs the transaction on the session's snapshot. Its errors are those of the Tx.
+func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
+	if err := r.Prefetch(prefetch); err != nil {
+		return outcome{}, err
+	}
+	if err := r.checkName(r.opts.Name); err != nil {
+		return outcome{}, err
+	}
+	program := r.program
+	if r.place.outlastsMemory {
+		program = nil // With one it would start over, and be too old again.
+	}
+	commit, err := r.runOrHandOver(program)
+	if r.handedOver = err == errTooFar; r.handedOver {
+		return r.handOver(), nil
+	}
+	if err == errNeedLocks || err == nil && r.locksRows && r.mustLockHere(program, commit) {
+		commit, err = r.runWithLocks()
+		r.summary.Start = r.at
+	}
+	switch {
+	case err != nil:
+		return outcome{}, err
+	case !commit:
+		r.discardWrites()
+	case r.writes == 0 && r.opts.Name != "" && !r.rerunnable(program, r.answer):
+		return r.commitName()
+	default:
+		if err := r.claimName(r.opts.Name); err != nil {
+			return outcome{}, err
+		}
+	}
+	return r.prepare(program), nil
+}
+
+// prepare fills in the request, if any, that makes the attempt's answer count.
+func (r *runner) prepare(program []byte) outcome {
+	facts := attemptFacts{
+		isolation: r.opts.Isolation, fresh: r.fresh, writes: r.writes > 0, scans: len(r.spans) > 0,
+		rerunnable: r.rerunnable(program, r.answer), lostBefore: r.place.tries > 0,
+	}
+	switch facts.rule() {
+	case answerAtOnce:
+		return outcome{kind: decided}
+	case retryFresh:
+		return outcome{kind: needsFresh}
+	case checkAndRerun:
+		r.request(Serializable, r.wrapped(program))
+	case checkAllReads:
+		r.request(Serializable, nil)
+	case checkAsSnapshot:
+		r.request(RepeatableRead, nil).Start = r.at
+	}
+	return outcome{kind: ready}
+}
+
+// mustLockHere reports whether an attempt that has locked rows must ask for them, because no adjudicator is going to look at
+// its request, or to run it again if the rows that it tried for are not free.
+func (r *runner) mustLockHere(program []byte, commit bool) bool {
+	if r.locksHere {
+		return true
+	}
+	notRunAgain := !r.rerunnable(program, r.answer) || r.place.tries > 0
+	if r.writes == 0 || !commit {
+		return r.fresh || notRunAgain
+	}
+	return r.triesLocks && notRunAgain
+}
+
+// runWithLocks makes the attempt again, as one statement that locks.
+func (r *runner) runWithLocks() (commit bool, err error) {
+	r.attempt.reset(r.session)
+	r.locks.rewind(0)
+	if err := r.checkName(r.opts.Name); err != nil {
+		return false, err
+	}
+	err = r.Locking(func() (err error) {
+		r.answer, commit, err = r.body(&r.attempt)
+		return err
+	})
+	return commit, err
+}
+
+// commitName ends a named attempt that only read, and too much to be run again. Its reads might never
+// pass a check, and on a fresh snapshot they need none.
+func (r *runner) commitName() (outcome, error) {
+	if !r.fresh {
+		return outcome{kind: needsFresh}, nil
+	}
+	r.attempt.reset(r.session)
+	if err := r.claimName(r.opts.Name); err != nil {
+		return outcome{}, err
+	}
+	r.request(Serializable, nil).Start = r.at
+	return outcome{kind: ready}, nil
+}
+
+// runOrHandOver makes the attempt, unless it turns out that the adjudicator had better: errTooFar.
+func (r *runner) runOrHandOver(program []byte) (commit bool, err error) {
+	// Writes that the gateway never sees cannot be counted against a share of the disks.
+	counted := r.g.shortage.Load() != nil && !r.opts.OnlyIfFar
+	r.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && !r.locks.asked && !counted
+	if !r.opts.OnlyIfFar { // Otherwise LacksRows has asked already.
+		r.mayHandOver = r.mayHandOver && r.g.mayHandOver()
+	}
+	r.answer, commit, err = r.body(&r.attempt)
+	r.mayHandOver = false
+	return commit, err
+}
+
+// handOver has an unfinished attempt made beside the adjudicator.
+func (r *runner) handOver() outcome {
+	r.discardWrites()
+	r.answer, r.request(Serializable, r.wrapped(r.program)).Aborted = nil, true
+	return outcome{kind: ready}
+}
