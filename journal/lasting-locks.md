@@ -13,10 +13,10 @@ A second fault had the same root. A retry reserved all that it had read, so `INS
 
 | question | options | chosen, and why |
 | --- | --- | --- |
-| what bounds a lock? | a lease for each lock, renewed by its client; **one lease for each node** | a client may be idle for minutes, but its node is not. Ten small messages a second, and only while the node has locks |
+| what bounds a lock? | a lease for each lock, renewed by its client; **one lease for each node** | a client may be idle for minutes, but its node is not. A dozen small messages a second, and only while the node has locks |
 | how does a holder learn of a loss? | a message from home; **it goes on only while its lease runs, and otherwise asks** | a message may be late or lost with its epoch. Asking, and not failing, keeps the locks of a slow site |
 | may a replaced home still renew? | | it can, so a promise counts only as far as the gateway's questions for a fresh snapshot show that the epoch went on |
-| what does a hand-off do? | revoke all; **reassert** | an epoch ends with no fault when the adjudicator goes back to the best site. The new home waits for every node's word, or 0.63 s |
+| what does a hand-off do? | revoke all; **reassert** | an epoch ends with no fault when the adjudicator goes back to the best site. The new home waits for every node's word, or 0.53 s |
 | and if the fail-over took longer than the lease? | give the locks up; **compare the cut with the promise** | home promises a timestamp too, and stamps every later grant above it. A cut below it proves that nobody was shown the row |
 | where does a write wait? | at its gateway, in the lock queue; **at the coordinator** | a thousand writers would take turns at 11 a second. At the coordinator they are amended or run again together |
 | who ends that wait? | a deadline in the request; **the gateway withdraws it** | a cancel needs that message anyway, and then time has one owner |
@@ -47,4 +47,4 @@ A scan of a table whose rows the transaction all changes is still reserved, or `
 - A client that may lock a row can keep its writers out until they time out. One that locks a hot row for a second, again and again, leaves its 24 writers 134 commits in 5 s
   where they made 1,399 alone (the simulator). Before, they kept two thirds, and the client's lock was not one.
 - A retry's `FOR UPDATE` takes a round trip, which its reservation used to spare it.
-- While any node is down, no lock is granted for 0.63 s after a hand-off, where that was 0.3 s.
+- While any node is down, no lock is granted for 0.53 s after a hand-off, where that was 0.3 s.

@@ -21,7 +21,7 @@ import (
 
 const (
 	// LockLease is how long a Renewal keeps a node's locks.
-	LockLease = 600 * time.Millisecond
+	LockLease = 500 * time.Millisecond
 	// leaseMargin is for clocks that run at different rates.
 	leaseMargin = LockLease / 20
 	// What a gateway's clients are waiting for is dropped when it has been away for abandonAfter.

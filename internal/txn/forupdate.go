@@ -19,9 +19,9 @@ import (
 const (
 	// SKIP LOCKED offers the adjudicator at least minSpare rows beyond those that it wants, and at most maxSpare.
 	minSpare, maxSpare = 32, 4096
-	// From this try on, a transaction whose snapshot a FOR UPDATE has outdated is told so only at its commit. The next try
-	// then has all its rows reserved, and not only those up to that statement.
-	runsToTheEndFrom = 3
+	// A transaction that has lost at so many locking statements, each later than the last, is told of a further loss only at its commit.
+	// Its next try then has all its rows reserved. Otherwise it could need a try for each such statement.
+	lossesBeforeRunningOn = 2
 )
 
 // pass is one run of a statement.
@@ -79,6 +79,7 @@ type statement struct {
 // Locking implements Open.
 func (s *session) Locking(run func() error) error {
 	st := &statement{run: run, before: s.attempt.clone(), first: s.idle(), uses: len(s.locks.uses)}
+	s.locks.statements++
 	defer s.endStatement()
 	for {
 		p, err := s.runPass(st, 0)
@@ -124,7 +125,7 @@ func (t *interactive) LockingOneByOne(run func()) {
 	run()
 }
 
-// lockNow asks for one row. If that has changed since the snapshot, the commit will be refused.
+// lockNow asks for one row. The snapshot cannot move, so it is a conflict if that has changed.
 func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, error) {
 	if has := s.locks.has(key, st); has || policy != Wait && s.locks.taken[string(key)] {
 		return has, nil
@@ -141,7 +142,9 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 	case call.reply.Outcome == adjudicator.Deadlock:
 		err = s.abortWanting(p, errDeadlock)
 	case call.granted():
-		s.recordGrant(alone, p, call)
+		if rows := s.recordGrant(alone, p, call); call.reply.Floor > s.at && s.locks.has(key, st) {
+			err = s.checkUnchanged(p, rows)
+		}
 	default:
 		err = s.refusalOf(call)
 	}
@@ -157,6 +160,18 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 		s.startWatch() // Each row is progress.
 	}
 	return has, err
+}
+
+// checkUnchanged is for rows that a statement has been granted in the middle of its run.
+func (s *session) checkUnchanged(p *pass, rows []keys.Key) error {
+	from := s.at
+	s.at = s.g.frontier()
+	outdated, err := s.writtenSince(from, rows)
+	if s.at = from; err != nil || !outdated {
+		return err
+	}
+	s.locks.statements++
+	return s.abortIfOutdated(p)
 }
 
 // findTaken follows a wait for rows that has timed out, and learns which of them others hold. The next pass meets the
@@ -253,8 +268,8 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	switch moved, outdated, err := s.moveSnapshot(st, rows); {
 	case err != nil:
 		return false, err
-	case outdated && !moved && !s.oneMessage && !s.opts.Replays && s.place.tries+1 < runsToTheEndFrom:
-		return false, s.abortWanting(p, errConflict)
+	case outdated && !moved:
+		return false, s.abortIfOutdated(p)
 	}
 	return false, nil
 }
@@ -294,6 +309,20 @@ func (s *session) recordGrant(st *statement, p *pass, call *lockCall) (rows []ke
 		}
 	}
 	return rows
+}
+
+// abortIfOutdated follows the grant of rows that have changed since a snapshot that cannot move. A client that has a lock acts
+// on what it is shown, so it is told at once, unless it has asked for replays or could not win so.
+func (s *session) abortIfOutdated(p *pass) error {
+	later := s.locks.statements > s.place.lostAtLock
+	if s.oneMessage || s.opts.Replays || later && s.place.lockLosses >= lossesBeforeRunningOn {
+		return nil
+	}
+	if !later {
+		s.place.lockLosses = 0
+	}
+	s.place.lockLosses, s.place.lostAtLock = s.place.lockLosses+1, s.locks.statements
+	return s.abortWanting(p, errConflict)
 }
 
 // abortWanting aborts a transaction because of the rows that a pass wants, which its retry then has reserved with the rest.

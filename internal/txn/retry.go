@@ -42,6 +42,8 @@ const (
 	// Definitions are reserved only for a client's last try of the five that it is promised, or when schema changes
 	// have aborted it again and again. Otherwise a schema change would wait for every client that retries.
 	lastTry, triesAgainstSchema = 5, 3
+	// Rows that it only tried for are reserved from this try on.
+	triesAgainstRivals = 3
 	// maxForeseen bounds a written value that goes with a lock request, so that others' filters can be tried on it.
 	maxForeseen = 512
 )
@@ -55,6 +57,8 @@ type place struct {
 	failed time.Duration
 	// lostAgain says that the last two of them touched some of the same rows.
 	lostAgain bool
+	// lostAtLock is the number of the locking statement at which it last lost, and lockLosses how often that has been a later one than before.
+	lostAtLock, lockLosses int
 	// floor is the least snapshot that shows what it last conflicted with.
 	floor clock.Timestamp
 	// opening is the fingerprint of the last try's first statement, and took how long that try ran.
@@ -190,7 +194,7 @@ func (a *attempt) writesSchema() bool {
 func (s *session) addTouched(set *lock.Set) (leftOut bool) {
 	isolation, large := s.opts.Isolation, s.readsTooMuchToReserve()
 	// Rows that it would not wait for are probably not wanted again, unless it keeps losing.
-	withTried := !s.oneMessage && s.place.tries+1 >= runsToTheEndFrom
+	withTried := !s.oneMessage && s.place.tries+1 >= triesAgainstRivals
 	for i := range s.rows {
 		r := &s.rows[i]
 		switch table := r.Key.Table(); {

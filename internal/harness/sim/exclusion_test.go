@@ -283,3 +283,47 @@ func TestHolderGoesOnThroughAHandOff(t *testing.T) {
 		}, func(s *shape) { s.nodes = [...]int{1, 3, 1} })
 	}
 }
+
+// A worker reads a seat, and then locks it, while another takes it. It does so with one seat after another, on one connection.
+func TestHolderIsShownNoOutdatedRow(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		for id := 1; id <= 3; id++ {
+			east.run("BEGIN; SELECT n FROM seats WHERE id = %d", id)
+			west.run("UPDATE seats SET n = 1 WHERE id = %d", id)
+			east.send(fmt.Sprintf(lockSeat, id, "UPDATE")).gets(pgerr.SerializationFailure)
+			east.run("ROLLBACK")
+		}
+	})
+}
+
+// Each of six busy cards is read, and then locked.
+func TestTransactionOfManyLockingStatementsWinsInFiveTries(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		var steps []step
+		for card := range uint8(6) {
+			steps = append(steps, step{kind: get, row: card}, step{kind: lock, row: card})
+		}
+		_, stop := s.loops(2, func(n int) request { return request{steps: []step{credit(uint8(n))}} })
+		s.gets(s.tryUntilSettled(request{steps: steps, interactive: true}), "")
+		stop()
+	})
+}
+
+// The lock is undone, so that a writer gets by. It changes a column that the holder has not looked at.
+func TestAllOfALockedRowIsChecked(t *testing.T) {
+	story := func(failOver bool) func(s *stage, east, _, west *terminal) {
+		return func(s *stage, east, _, west *terminal) {
+			east.run("BEGIN; SAVEPOINT a; SELECT 1 FROM seats WHERE id = 1 FOR UPDATE")
+			east.run("ROLLBACK TO a")
+			west.run("UPDATE seats SET n = 1 WHERE id = 1")
+			if failOver {
+				s.central.kill()
+				defer s.central.start()
+			}
+			east.send("UPDATE seats SET n = 1 WHERE id = 2; COMMIT").gets(pgerr.SerializationFailure)
+		}
+	}
+	t.Run("by the adjudicators", func(t *testing.T) { withSeats(t, story(false)) })
+	t.Run("against the stores", func(t *testing.T) { withSeats(t, story(true)) })
+}

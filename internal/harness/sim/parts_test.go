@@ -33,16 +33,12 @@ func TestOnlyThePartsThatWereUsedConflict(t *testing.T) {
 		"a scan, and back":             {[]step{{count, 0, 0}}, [][]step{credits, debits}, conflict},
 		"through a filter":             {[]step{{count, 1, 1}}, [][]step{credits, debits}, conflict},
 		"the same part of another row": {[]step{{glance, 1, 0}}, [][]step{{credit(3)}, {credit(3)}, signs, signs}, ""},
-		"a locked row":                 {[]step{{lock, 1, 0}, {glance, 1, 0}}, [][]step{signs}, conflict},
 		"two writers":                  {[]step{{glance, 1, 0}, {sign, 1, 0}}, [][]step{signs}, conflict},
 	} {
 		story := func(failOver bool) func(*stage) {
 			return func(s *stage) {
 				s.commit(s.west, credit(1))
 				steps := append([]step{credit(2)}, c.reads...)
-				if c.reads[0].kind == lock {
-					steps = append(c.reads, credit(2)) // The write then comes after its lease, and not before its lock.
-				}
 				reader := s.submit(s.east, request{steps: steps, interactive: true, pause: 2 * time.Second})
 				s.runFor(500 * ms)
 				for _, steps := range c.meanwhile {
