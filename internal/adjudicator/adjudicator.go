@@ -163,6 +163,12 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 		a.takePassedOn(m)
 	case *reserving:
 		a.lockHandOff.reservingUntil = a.env.Now() + reservingFor
+	case *NoLocks:
+		if m.Epoch > a.number {
+			a.early.Hold(from, m)
+		} else if m.Epoch == a.number && a.tenure != nil {
+			a.tenure.noteReasserted(from)
+		}
 	case *commitlog.Tail:
 		a.takeTail(m)
 	case *transport.Preload:

@@ -20,6 +20,7 @@ import (
 func init() {
 	transport.Register[passedOn](48, transport.Normal)
 	transport.Register[reserving](49, transport.Normal)
+	transport.Register[NoLocks](47, transport.Normal)
 }
 
 const (
@@ -44,6 +45,13 @@ type passedOn struct {
 // reserving tells any node that may succeed home that there will be something to pass on. It leaves with the first
 // grant, since a node's status would come too late for an epoch that ends just then.
 type reserving struct{}
+
+// NoLocks tells a new epoch's home that a gateway has nothing to reassert. It is not sent on the gateway's stream, which
+// would count as blocked while a slow disk keeps that adjudicator from beginning. Its loss only makes home wait.
+type NoLocks struct{ Epoch cluster.EpochNumber }
+
+// Fields implements wire.Value.
+func (m *NoLocks) Fields(c *wire.Codec) { wire.Int(c, &m.Epoch) }
 
 type passedReservation struct {
 	client   reservation.Client

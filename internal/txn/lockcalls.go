@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/transport"
 )
@@ -252,6 +253,10 @@ func (c *lockHolder) narrow(m *adjudicator.Unlock) {
 func (g *Gateway) reassertLocks() {
 	now := g.env.Now()
 	if g.sendLocksFrom = now + adjudicator.ReassertGrace; len(g.streams) == 0 {
+		return
+	}
+	if len(g.clients) == 0 {
+		g.env.Send(g.home().Peer().Node, actor.Adjudicator, &adjudicator.NoLocks{Epoch: g.epoch.Number})
 		return
 	}
 	defer g.renewLease(now) // That also tells home that it has heard all.
