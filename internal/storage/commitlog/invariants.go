@@ -43,7 +43,7 @@ func (r *replica) checkRuns() error {
 		switch {
 		case i > 0 && f.next() < r.runs[i-1].next():
 			return fmt.Errorf("has a run that ends at %d after one that ends at %d", f.next(), r.runs[i-1].next())
-		case i > 0 && r.current && f.first > r.runs[i-1].next() && f.after > r.durable:
+		case i > 0 && r.current && f.after > r.durable && r.hasGapBefore(f):
 			return fmt.Errorf("has a gap up to %d, and is durable only through %d", f.after, r.durable)
 		case len(f.places) > 0 && (len(f.segments) == 0 || f.segments[0].first > f.first):
 			return fmt.Errorf("has entry %d in no segment", f.first)
@@ -64,6 +64,11 @@ func (r *replica) checkRuns() error {
 		closed = entry.Closed()
 	}
 	return nil
+}
+
+// hasGapBefore is false of a second copy, which lies within another run.
+func (r *replica) hasGapBefore(f *run) bool {
+	return f.first > firstIndex && !slices.ContainsFunc(r.runs, func(g *run) bool { return g.first < f.first && f.first <= g.next() })
 }
 
 func sizeOfAll(entries []Entry) (size int) {
