@@ -22,7 +22,8 @@ type application struct {
 	turns []func(*connection)
 	// changes each draw a schema change.
 	changes []func(*connection) string
-	// audit returns a row for each rule that is broken, and dumps read all rows.
+	// audit returns a row for each rule that is broken. It looks nothing up row by row in a table that grows, since each
+	// look may be a trip to a busy node. dumps read all rows.
 	audit func(rows int) string
 	dumps []string
 }
@@ -207,13 +208,17 @@ var ledger = &application{
 			SELECT 'the books do not balance' WHERE (SELECT sum(balance) FROM wallets) <> 0
 			UNION ALL SELECT 'the postings do not explain ' || owner FROM wallets w
 			 WHERE balance < -overdraft OR (balance, postings) <> (SELECT coalesce(sum(amount), 0), count(*) FROM postings WHERE wallet = w.id)
-			UNION ALL SELECT 'the running balance is wrong at ' || drawn_id FROM postings p
-			 WHERE balance_after <> amount + coalesce((SELECT balance_after FROM postings WHERE wallet = p.wallet AND place = p.place - 1), 0)
-			UNION ALL SELECT 'a payment lacks postings: ' || id FROM payments p WHERE (SELECT sum(abs(amount)) FROM postings WHERE payment = p.id) IS DISTINCT FROM 2 * amount
+			UNION ALL SELECT 'the running balance is wrong at ' || drawn_id
+			  FROM (SELECT *, sum(amount) OVER w AS running, row_number() OVER w AS n FROM postings WINDOW w AS (PARTITION BY wallet ORDER BY place)) p
+			 WHERE (balance_after, place) <> (running, n)
+			UNION ALL SELECT 'a payment and its postings differ: ' || id
+			  FROM (SELECT id, 2 * amount AS due FROM payments UNION ALL SELECT payment, -abs(amount) FROM postings) p GROUP BY id HAVING sum(due) <> 0
+			UNION ALL SELECT 'the index of postings is wrong'
+			 WHERE (SELECT count(*) FROM postings WHERE payment >= '00000000-0000-0000-0000-000000000000') <> (SELECT count(*) FROM postings)
 			UNION ALL SELECT 'a key was used twice' WHERE (SELECT count(*) - count(DISTINCT idempotency_key) FROM payments) <> 0
 			UNION ALL SELECT 'an index of payments is wrong, or a wallet is gone'
 			 WHERE (SELECT sum((SELECT count(*) FROM payments WHERE payer = w.id) + (SELECT count(*) FROM payments WHERE payee = w.id)) FROM wallets w) <> 2 * (SELECT count(*) FROM payments)
-			UNION ALL SELECT 'an invoice has no wallet' FROM invoices i WHERE NOT EXISTS (SELECT FROM wallets WHERE id = i.wallet)
+			UNION ALL SELECT 'an invoice has no wallet' FROM invoices WHERE wallet NOT IN (SELECT id FROM wallets)
 			UNION ALL SELECT 'the turnover is wrong' FROM turnover WHERE (invoiced, invoices) <> (SELECT coalesce(sum(amount), 0), count(*) FROM invoices)`
 	},
 	dumps: []string{"TABLE wallets", "TABLE payments", "TABLE postings", "TABLE invoices", "TABLE turnover"},
