@@ -12,6 +12,9 @@ import (
 // standstill is longer than a reservation that its client abandons, and the rest that follows it.
 const standstill = 5 * time.Second
 
+// slowPause is the least pause of a slow client.
+const slowPause = 100 * ms
+
 // runCalmly checks what is promised only while nothing is wrong. Under faults a deadlock would pass
 // for one more pause, which some time-out ends.
 func (w *world) runCalmly() {
@@ -19,14 +22,16 @@ func (w *world) runCalmly() {
 	first := len(w.record.operations)
 	w.runFor(w.length)
 	w.resting = true
-	waiting := func(op *operation) bool { return !op.over && op.pause < 100*ms }
-	for ended := -1; slices.ContainsFunc(w.record.operations, waiting); {
-		if ended == len(w.record.ended) {
+	waiting := func(op *operation) bool { return !op.over && op.pause < slowPause }
+	// A slow client keeps its locks for as long as it likes, so each answer that it gets is progress too.
+	progress := func() int { return len(w.record.ended) + w.slowLockersAnswers }
+	for before := -1; slices.ContainsFunc(w.record.operations, waiting); {
+		if before == progress() {
 			w.fail("calm", "nothing has ended for %v, while %v waits", standstill, w.record.operations[slices.IndexFunc(w.record.operations, waiting)])
 			return
 		}
-		ended = len(w.record.ended)
-		w.runUntil(standstill, func() bool { return len(w.record.ended) > ended })
+		before = progress()
+		w.runUntil(standstill, func() bool { return progress() > before })
 	}
 	for _, op := range w.record.operations[first:] {
 		if code := op.code(); code == pgerr.CannotServe || code == pgerr.CompletionUnknown {
