@@ -23,13 +23,12 @@ func TestEverySettingIsReadAsInPostgreSQL(t *testing.T) {
 			continue
 		}
 		for _, value := range values {
-			sql := fmt.Sprintf("BEGIN; SELECT set_config('%s', '%s', true)", name, value)
+			// The value ends with its statement, or a timeout of 1 ms would strike the next.
+			sql := fmt.Sprintf("SELECT set_config('%s', '%s', true)", name, value)
 			got, want := ours.run(sql), theirs.run(sql)
 			if sqlstate(got) != "0A000" && !slices.Equal(got, want) {
 				t.Errorf("%s\ngot:  %s %s\nwant: %s %s", sql, got, ours.message, want, theirs.message)
 			}
-			ours.must("ROLLBACK")
-			theirs.must("ROLLBACK")
 		}
 	}
 }
