@@ -28,8 +28,9 @@ const (
 
 	// The densest text, such as 1+1+1, takes about 500 bytes of a child's memory for each of its own.
 	leastMemory, memoryPerByte, maxMemory = 16 << 20, 1 << 10, 1 << 30
-	// A child has a second of CPU, and one more for each bytesPerSecond.
-	bytesPerSecond, maxSeconds = 256 << 10, 20
+	// A child has a second of CPU, and one more for each bytesPerSecond. The densest text takes about 4 µs a byte,
+	// and twice that on a processor whose caches are shared, so this leaves slack for a busy machine.
+	bytesPerSecond, maxSeconds = 32 << 10, 20
 
 	// startPatience is how long to try to start a child, while the machine is out of files or processes.
 	startPatience, startAgainAfter = 5 * time.Second, 10 * time.Millisecond
