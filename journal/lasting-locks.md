@@ -40,7 +40,8 @@ A scan of a table whose rows the transaction all changes is still reserved, or `
 - **That a line behind a lock concerns only its row.** A retry stands in line for all its rows at once, so one lock of a minute would hold up each of those, and whoever waits
   for them in turn. Such a retry now steps aside.
 - **That following the one request on which each waits finds every deadlock.** It found those of up to 16 steps, and a lease ended the rest. Now the search goes to a row's holders first.
-- **That a slow node is like a silent one.** Its locks used to yield to writers. A lock that excludes cannot, so it is not granted while others write the row.
+- **That a slow node is like a silent one.** Its locks used to yield to writers. A lock that excludes cannot, so it is not granted while others write the row. At first that counted
+  other holders' writes too, and a slow site never got a turn among clients that all lock.
 
 ## What it costs
 

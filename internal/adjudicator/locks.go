@@ -40,6 +40,8 @@ type locking struct {
 	announceLeasesAt time.Duration
 	// lockWaiters are the commits that have met an explicit lock.
 	lockWaiters map[requestID]*txn
+	// commitsInTurn has, in order, the recent timestamps of the commits whose clients had locks or reservations.
+	commitsInTurn []clock.Timestamp
 	holders
 	trail frontierTrail
 }
@@ -285,14 +287,18 @@ func (t *tenure) grantLock(r *lockRequest) {
 	}
 }
 
-// wouldHoldUpOthers reports whether a lock is best not granted just now: its node is silent, or lags and wants rows that others are writing.
+// wouldHoldUpOthers reports whether a lock is best not granted just now: its node is silent, or lags and wants rows that others are writing without taking turns.
 // A lock cannot be made to yield, and a client that is seconds away would keep a busy row for that long at every turn.
 func (t *tenure) wouldHoldUpOthers(r *lockRequest) bool {
 	if t.isSilent(r.from) {
 		return true
 	}
 	since := max(r.lookedAt, r.snapshot, t.epoch.Start)
-	return t.lags(r.from.Peer()) && slices.ContainsFunc(r.Locks, func(l lock.Lock) bool { return t.changedAt(&l, since) != 0 })
+	return t.lags(r.from.Peer()) && slices.ContainsFunc(r.Locks, func(l lock.Lock) bool {
+		at := t.changedAt(&l, max(since, t.history.Horizon()))
+		_, inTurn := slices.BinarySearch(t.commitsInTurn, at)
+		return at != 0 && !inTurn
+	})
 }
 
 // announceGrant answers a request that is in force at every adjudicator, and starts its lease if it has one.
@@ -362,6 +368,9 @@ func (t *tenure) leaveQueue(x *txn, ruling Ruling) {
 		t.queue.Done(x.delayed, ruling == Conflict, t.env.Now())
 		delete(t.lockWaiters, requestID{x.client.Gateway, x.request})
 	}
+	if x.reserved && ruling == 0 {
+		t.commitsInTurn = append(t.commitsInTurn, t.last)
+	}
 	// The next in line need not wait for the gateway to say so. But what is TooOld or Locked may be submitted again.
 	if x.reserved && ruling != TooOld && ruling != Locked {
 		t.queue.Release(x.client, t.env.Now())
@@ -383,6 +392,8 @@ func (t *tenure) sweepLocks(now time.Duration) {
 	t.announceLeases(now)
 	t.trail.extend(now, frontier)
 	t.sweepHolders(now)
+	forgotten, _ := slices.BinarySearch(t.commitsInTurn, t.history.Horizon())
+	t.commitsInTurn = t.commitsInTurn[forgotten:]
 	queued := t.queue.Count(reservation.Queued) + t.queue.Count(reservation.Resting) + t.queue.Count(reservation.Draining) + t.queue.Count(reservation.Aside)
 	t.Counters.Queued.Store(int64(queued))
 	t.Counters.BehindLocks.Store(int64(queued - t.queue.Retries() + len(t.lockWaiters)))

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/pgerr"
@@ -109,9 +110,17 @@ func (t *interactive) mayCommit() (err error) {
 	return err
 }
 
+// onlyReads reports whether the transaction has no write and no lock left, so that its snapshot alone makes it serializable.
+func (t *interactive) onlyReads() bool {
+	if t.writes > 0 || !t.locked {
+		return t.writes == 0
+	}
+	return t.locksRows && len(t.locks.rows) == 0 && !slices.ContainsFunc(t.rows, func(r row) bool { return r.lock != unlocked })
+}
+
 // prepare fills in the request for the commit, if that needs one.
 func (t *interactive) prepare() outcome {
-	if t.writes == 0 && !t.locked {
+	if t.onlyReads() {
 		if t.opts.Name == "" {
 			return outcome{kind: decided}
 		}

@@ -20,7 +20,7 @@ type replayer struct {
 
 // CommitOrReplay implements Open.
 func (t *interactive) CommitOrReplay(program []byte, replay Attempt) error {
-	if t.state != inProgress || t.writes == 0 && !t.locked {
+	if t.state != inProgress || t.onlyReads() {
 		return t.Commit()
 	}
 	if err := t.mayCommit(); err != nil {

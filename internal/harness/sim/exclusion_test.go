@@ -327,3 +327,27 @@ func TestAllOfALockedRowIsChecked(t *testing.T) {
 	t.Run("by the adjudicators", func(t *testing.T) { withSeats(t, story(false)) })
 	t.Run("against the stores", func(t *testing.T) { withSeats(t, story(true)) })
 }
+
+func TestUndoneLockAbortsNoReader(t *testing.T) {
+	withSeats(t, func(_ *stage, east, _, west *terminal) {
+		east.run("BEGIN; SAVEPOINT a; "+lockSeat, 1, "UPDATE")
+		east.run("ROLLBACK TO a")
+		west.run("UPDATE seats SET n = 1 WHERE id = 1")
+		east.run("COMMIT")
+	})
+}
+
+func TestSlowSiteGetsItsTurnAmongLockers(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.hinderBoth(hindrance{from: s.site(2), to: s.others(s.site(2)), delay: 400 * ms})
+		s.runFor(5 * time.Second)
+		first := len(s.record.operations)
+		_, stop := s.loops(1, func(int) request { return inTurn(1, 0) })
+		s.runFor(30 * time.Second)
+		stop()
+		for _, op := range s.record.operations[first:] {
+			s.gets(op, "")
+		}
+	})
+}
