@@ -19,7 +19,7 @@ const (
 	longStatement = patience / 2
 	// leastStep is ample for a read or a commit in health. Two of them fit between the deadline and the contract's limit.
 	leastStep = 400 * time.Millisecond
-	// afterLockWait is the least that a wait in line leaves each later read or commit.
+	// afterLockWait is the least that a wait in line leaves for all later reads and the commit. Only a longer lock_timeout moves the deadline.
 	afterLockWait = 900 * time.Millisecond
 )
 
@@ -56,5 +56,8 @@ func (s *session) used() time.Duration { return s.waited + s.worked() }
 // whose time runs out while it works would otherwise be refused by a cluster that is well, or left in doubt of its commit.
 func (s *session) deadline() time.Duration {
 	left := max(patience-s.used(), min(leastStep, patience-s.waited))
-	return s.g.env.Now() + max(left-s.locks.waited, min(left, afterLockWait))
+	if inLine := s.locks.waited - max(s.opts.LockTimeout-defaultLockTimeout, 0); inLine > 0 {
+		left = max(left-inLine, min(left, afterLockWait-(s.waited-s.locks.waitedBefore)))
+	}
+	return s.g.env.Now() + left
 }

@@ -98,7 +98,7 @@ func (s *session) Locking(run func() error) error {
 			stands, err = s.take(st, p, call)
 		}
 		if p.unfinished && s.waited+s.locks.waited-waited-inLine <= ordinaryWait && s.locks.count > granted {
-			s.waited, s.locks.waited = waited, inLine // Such a statement gets its rows one by one, and each is progress.
+			s.waited, s.locks.waited, s.locks.waitedBefore = waited, inLine, min(s.locks.waitedBefore, waited) // Such a statement gets its rows one by one, and each is progress.
 		}
 		if err != nil && p.mayCatch(err) {
 			stands, err = false, s.findTaken(st, p, err)

@@ -30,6 +30,8 @@ type lockClient struct {
 	// waited is how long the present statement has been in line, beyond what its patience is charged for. waitedInAll is
 	// all that the attempt has.
 	waited, waitedInAll time.Duration
+	// waitedBefore is the session's waited as of the end of its last wait in line.
+	waitedBefore time.Duration
 	// pass is nil except while a statement that locks is running.
 	pass *pass
 	// oneByOne is set during LockingOneByOne, and keeping during KeepingLocks.
@@ -61,7 +63,7 @@ func (s *session) lockLimit() time.Duration {
 	if s.opts.LockTimeout > 0 {
 		return s.opts.LockTimeout + lockTrip
 	}
-	return defaultLockTimeout
+	return defaultLockTimeout - s.worked()
 }
 
 // timeInLine returns how much of a limit on its waits the statement has left.
@@ -125,6 +127,7 @@ func (s *session) awaitLocks(call *lockCall) error {
 func (s *session) excuseWait(d time.Duration) {
 	if d > 0 {
 		s.waited, s.locks.waited = s.waited-d, s.locks.waited+d
+		s.locks.waitedBefore = s.waited
 	}
 }
 

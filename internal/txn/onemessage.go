@@ -104,6 +104,8 @@ func (r *runner) again(o outcome) outcome {
 	switch {
 	case lost && r.largeReadIsHopeless():
 		return failure(errLargeReadRefused)
+	case r.locks.waited > 0 && r.opts.LockTimeout == 0 && r.timeInLine(r.lockLimit()) <= 0 && o.kind != lockTimedOut:
+		return failure(r.lockTimeoutError())
 	case late && !lost && r.place.tries == 0:
 		return failure(r.g.unavailable("commit"))
 	case late, lost && r.place.tries > 1 && r.took > adjudicator.MaxLease:

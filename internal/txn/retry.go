@@ -261,7 +261,7 @@ func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
 	wait := retryWait - s.worked()
 	if s.oneMessage {
 		// It has yet to commit, in the same statement, but has not lost the time that it has waited for locks.
-		wait = min(wait-2*verdictSlack+s.locks.waited, max(s.lockLimit(), defaultLockTimeout))
+		wait = min(wait-2*verdictSlack+s.locks.waited, max(s.lockLimit(), defaultLockTimeout-s.worked())-afterLockWait)
 	} else if s.opts.LockTimeout > 0 {
 		wait = min(wait, s.lockLimit())
 	}
