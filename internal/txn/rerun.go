@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/store"
@@ -81,7 +82,7 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		if err := cmp.Or(backing.spend(len(program)/bytesPerStep), a.checkName(name)); err != nil {
 			return nil, err
 		}
-		answer, commit, err := rerun(&a, c.Buffer(), buf[:0])
+		answer, commit, err := rerun(&a, c.Buffer(), poison.Reuse(buf))
 		if err == nil && len(answer)+a.writeBytes > maxRerunBytes {
 			err = errNotHere
 		}

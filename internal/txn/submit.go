@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/poison"
 	"tidewater/internal/base/recent"
 )
 
@@ -174,7 +175,10 @@ func (s *session) endSubmission(o outcome) {
 	if !s.oneMessage {
 		s.noteCommit(call.began)
 	}
-	if clear(call.Accesses); cap(call.Accesses) > smallAttempt {
+	if clear(call.Accesses); poison.On() {
+		call.spoil()
+	}
+	if cap(call.Accesses) > smallAttempt {
 		call.Accesses = nil
 	}
 	call.Spans, call.Tried, call.Locked, call.commit, call.ctx = nil, nil, nil, nil, nil

@@ -18,5 +18,9 @@ func init() {
 		{name: "replay-compares-no-results", edits: []edit{
 			{"sql/session/replay.go", "digestOf(c.hash) != o.shown.digest || ", ""},
 		}},
+		// Without poison nothing shows this, until some change makes the buffer's next user come sooner.
+		{name: "answer-is-recycled-before-it-is-sent", edits: []edit{
+			{"sql/session/decide.go", "			if s.conclude(s.deliver(answer)); !s.skipping {", "			if s.answer = reuse(s.answer); true { s.conclude(s.deliver(answer)) }; if !s.skipping {"},
+		}},
 	}...)
 }
