@@ -47,9 +47,9 @@ var bugs = []bug{
 	{"failure-takes-its-values-back", []edit{
 		{"txn/attempt.go", "if !a.counted || !a.rows[i].Key.Table().Counts() {", "if true {"},
 	}, "--faults none"},
-	{"claimed-values-outlive-their-snapshot", []edit{
+	{name: "claimed-values-outlive-their-snapshot", edits: []edit{
 		{"sql/session/nextval.go", "case !keeps && run.asOf <", "case !keeps && false && run.asOf <"},
-	}, "--faults none"},
+	}},
 	{name: "amendment-keeps-ids-and-times", edits: []edit{
 		{"txn/order.go", "return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage)", "return true"},
 	}},

@@ -102,6 +102,19 @@ func TestCallThatLosesAHotRowDrawsAgain(t *testing.T) {
 	}
 }
 
+func TestValuesClaimedBeforeALockAreNotUsedUnderIt(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, _, west := s.atEachSite()
+		east.run("BEGIN; INSERT INTO posts SELECT FROM generate_series(1, 3)") // It claims more than three.
+		earlier := west.send(heat + "; " + insertPost).integer()
+		east.run("SELECT n FROM hot WHERE k = 1 FOR UPDATE")
+		later := east.send(insertPost).integer()
+		s.expect(later > earlier, "the lock's next holder gets a higher id than %d, and not %d", earlier, later)
+		east.run("ROLLBACK")
+	}, withSQL)
+}
+
 func TestClockOfACallThatIsRunAgainIsLater(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {

@@ -205,6 +205,21 @@ func (d *draws) used(series sequence.Series) (n int64) {
 	return n
 }
 
+// surrender gives up what is left of a series' last claim, which was for another definition. So ALTER SEQUENCE leaves no gap.
+func (d *draws) surrender(series sequence.Series) (unused sequence.Tail) {
+	for i := len(d.runs) - 1; i >= 0; i-- {
+		r := &d.runs[i]
+		if r.source.Series != series || r.origin != claimed {
+			continue
+		}
+		if r.shown < r.Count && !r.Wrapped {
+			unused, r.Count, r.used = r.tail(), r.shown, min(r.used, r.shown)
+		}
+		break
+	}
+	return unused
+}
+
 // dropUnused makes a gap of the rest of a series' runs.
 func (d *draws) dropUnused(series sequence.Series) {
 	for i := range d.runs {

@@ -103,7 +103,7 @@ func (s *Session) isStillNext(run *valueRun) (still bool) {
 func (r *runner) claimMore(source sequence.Source) error {
 	const singles, growth = 2, 3
 	d, s := r.draws(), r.session
-	q, drawn := sequence.Claim{Source: source, Need: 1}, d.used(source.Series)
+	q, drawn := sequence.Claim{Source: source, Unused: d.surrender(source.Series), Need: 1}, d.used(source.Series)
 	expected := max(d.expected.of(source.Series), int64(bytes.Count(r.op.copyData, []byte{'\n'})))
 	switch {
 	case len(d.runs) >= maxRuns:

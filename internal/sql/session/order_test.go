@@ -34,7 +34,13 @@ func TestQuietSequenceHasNoGaps(t *testing.T) {
 		a: SELECT max(nextval('s')) FROM generate_series(1002, 1010) => 1010
 		a: ROLLBACK
 		b: SELECT last_value FROM s => 1010
-		b: SELECT nextval('s') => 1011`)
+		b: SELECT nextval('s') => 1011
+		a: BEGIN
+		a: SELECT max(nextval('s')) FROM generate_series(1012, 1014) => 1014
+		a: ALTER SEQUENCE s INCREMENT 10
+		a: SELECT nextval('s') => 1024
+		a: COMMIT
+		b: SELECT nextval('s') => 1034`)
 }
 
 func TestValueOfAFailedTransactionIsNotGivenAgain(t *testing.T) {
