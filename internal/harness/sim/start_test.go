@@ -17,6 +17,7 @@ func (s *stage) loseStart() map[*machine]*disk {
 	for _, m := range s.site(0) {
 		spoiled[m] = m.disk.copy()
 	}
+	s.runFor(300 * ms) // Or east's snapshot and west's disk may have that end between them.
 	for _, m := range s.site(2) {
 		m.losePower()
 	}
