@@ -42,6 +42,19 @@ A scan of a table whose rows the transaction all changes is still reserved, or `
 - **That following the one request on which each waits finds every deadlock.** It found those of up to 16 steps, and a lease ended the rest. Now the search goes to a row's holders first.
 - **That a slow node is like a silent one.** Its locks used to yield to writers. A lock that excludes cannot, so it is not granted while others write the row. At first that counted
   other holders' writes too, and a slow site never got a turn among clients that all lock.
+- **That every gateway could greet a new home on its stream.** A stream that a slow disk left unanswered counted as blocked, and that fail-over took 25 s instead of 21.
+- **That a stale row under a lock is harmless**, since the commit is refused. From its third try on, a client was shown one. But it acts on the row before it commits.
+
+## The storms
+
+`tidewater bench --workload storm --nodes-per-site 1`, 12 s a run, on one core of a busy machine, in turn with 099e3b7. Every audit passed, and each site had 30 to 37% of the commits in both.
+
+| commits a second | 099e3b7 | now |
+| --- | --- | --- |
+| 30 clients on one card, retrying | 11.2, 11.0, 10.8 | 11.0, 10.9, 10.8 |
+| the same with `FOR UPDATE` | 10.8, 11.2, 11.0 | 10.9, 11.1, 11.0 |
+| 300 clients on 40 cards, retrying | 333, 350, 322 | 337, 325, 324 |
+| the same with `FOR UPDATE` | 360, 379, 361 | 354, 365, 364 |
 
 ## What it costs
 

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/control"
+	"tidewater/internal/txn"
 )
 
 // A lock excludes: each sentence of that rule in docs/interface.md.
@@ -350,4 +351,35 @@ func TestSlowSiteGetsItsTurnAmongLockers(t *testing.T) {
 			s.gets(op, "")
 		}
 	})
+}
+
+// Each waits for longer than an adjudicator remembers. The holder changes the card, unless the writer could not be run again.
+func TestEveryKindOfWriterOutwaitsALongLock(t *testing.T) {
+	t.Parallel()
+	write := []step{{kind: get, row: 1}, credit(1)}
+	for name, r := range map[string]request{
+		"run again":   {steps: write},
+		"amended":     {steps: []step{{tally, 1, 1}}},
+		"local":       {steps: write, local: true},
+		"only locks":  {steps: []step{{kind: lock, row: 1}, credit(2)}, local: true},
+		"replayed":    {steps: []step{{tally, 1, 1}}, interactive: true, Options: txn.Options{Replays: true}},
+		"interactive": {steps: write, interactive: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			underBothPlacements(t, func(s *stage) {
+				s.commit(s.west, credit(1))
+				holds := request{steps: takeTurn(1), interactive: true, linger: 8500 * ms}
+				if r.interactive && !r.Replays {
+					holds.steps = holds.steps[:1]
+				}
+				holder := s.submit(s.east, holds)
+				s.runFor(200 * ms)
+				writer := s.submit(s.west, r)
+				s.runFor(8 * time.Second)
+				s.expect(!writer.over, "it waits, but %v", writer)
+				s.gets(holder, "")
+				s.gets(writer, "")
+			})
+		})
+	}
 }

@@ -38,8 +38,9 @@ func Contenders(h *history.History, a *history.Attack) Waits {
 	return waitsDuring(h, a, func(t *history.Txn) bool { return isOneMessage(t) && !isBystander(t) })
 }
 
+// isOneMessage leaves out one that waits for its turn among clients who keep their locks for seconds on purpose.
 func isOneMessage(t *history.Txn) bool {
-	return t.Form != history.Interactive && t.Form != history.Schema
+	return t.Form != history.Interactive && t.Form != history.Schema && (t.Lock == nil || t.Lock.Policy != history.Waits)
 }
 
 func isBystander(t *history.Txn) bool {

@@ -47,8 +47,6 @@ func Pauses(h *history.History) []Pause {
 			if t.Result == history.OK {
 				delete(waitingSince, t.Node)
 			}
-		case t.Lock != nil && t.Lock.Policy == history.Waits:
-			// It waits for clients that keep their locks for seconds on purpose.
 		case isOneMessage(t):
 			for _, p := range struck(t.Begin, t.End, t.Node) {
 				p.Contended = max(p.Contended, t.Slowest)
