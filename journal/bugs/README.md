@@ -247,6 +247,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `WITH` query that nothing reads wrote before the rest of its statement](unread-with-query-runs-first.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
 | wrong answer | [An UPDATE changed the row that its `BEFORE` statement trigger had inserted](update-sees-rows-of-its-statement-trigger.md) |
+| wrong answer | [After an upgrade, an index on a function with `COLLATE "C"` missed its rows and took duplicates](upgrade-changes-a-collating-function.md) |
 | wrong answer | [An upgrade made `'integer'::regtype` mean a user's enum of that name](upgrade-takes-an-enum-for-integer.md) |
 | wrong answer | [After an upgrade, an index, a generated column or a check was trusted although its expression had changed its meaning](upgrade-trusts-a-changed-expression.md) |
 | wrong answer | [An upsert updated a row that its own function or trigger had just written](upsert-overwrites-its-functions-write.md) |

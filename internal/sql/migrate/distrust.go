@@ -54,35 +54,35 @@ func distrust(schema *plan.Schema) {
 	}
 	for _, t := range schema.Catalog.Tables {
 		in := schema.In(exec.Scope{Database: t.Database}, catalog.Founder)
-		computed{in, t}.distrust()
-		if t.Successor != nil {
-			computed{in, t.Successor}.distrust()
+		for ; t != nil; t = t.Successor {
+			setAside(t, computed{in, t}.mayDiffer)
 		}
 	}
 	schema.Catalog.Judged = true
+}
+
+// setAside marks the indexes, generated columns and checks of a table whose expressions may give something else now.
+func setAside(t *catalog.Table, mayDiffer func(text string) bool) {
+	for i := range t.Columns {
+		column := &t.Columns[i]
+		column.Stale = column.Stale || mayDiffer(column.Generated)
+	}
+	for i := range t.Checks {
+		check := &t.Checks[i]
+		check.NotValid = check.NotValid || mayDiffer(check.Expr)
+	}
+	for _, index := range t.Indexes {
+		index.Stale = index.Stale || mayDiffer(index.Where)
+		for _, column := range index.Columns {
+			index.Stale = index.Stale || mayDiffer(column.Expr)
+		}
+	}
 }
 
 // computed judges the expressions over one table's rows.
 type computed struct {
 	schema *plan.Schema
 	table  *catalog.Table
-}
-
-func (c computed) distrust() {
-	for i := range c.table.Columns {
-		column := &c.table.Columns[i]
-		column.Stale = column.Stale || c.mayDiffer(column.Generated)
-	}
-	for i := range c.table.Checks {
-		check := &c.table.Checks[i]
-		check.NotValid = check.NotValid || c.mayDiffer(check.Expr)
-	}
-	for _, index := range c.table.Indexes {
-		index.Stale = index.Stale || c.mayDiffer(index.Where)
-		for _, column := range index.Columns {
-			index.Stale = index.Stale || c.mayDiffer(column.Expr)
-		}
-	}
 }
 
 func (c computed) mayDiffer(text string) bool {

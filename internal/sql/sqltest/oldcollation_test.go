@@ -1,0 +1,46 @@
+package sqltest
+
+import (
+	"bytes"
+	"testing"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+)
+
+// ignoringCollate returns a database as format 8 would have left it, had the statements said "C" for "default".
+func ignoringCollate(t *testing.T, statements string) *client {
+	s, edit := editableServer(t)
+	s.connect("tidewater", "tidewater").must(statements)
+	edit(func(c *catalog.Catalog) {
+		encoded := bytes.ReplaceAll(catalog.Encode(c), []byte(`\"default\"`), []byte(`\"C\"`))
+		*c = *fail.Must(catalog.Decode[catalog.Catalog](encoded))
+		c.Format = wire.Format8
+	})
+	return s.connect("tidewater", "tidewater")
+}
+
+func TestWhatAFunctionComputedWithoutItsCollationIsSetAside(t *testing.T) {
+	const functions = `CREATE FUNCTION direct(s text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT lower(s collate "default")$$;
+		CREATE FUNCTION bound(s text) RETURNS text IMMUTABLE RETURN lower(s COLLATE "default");
+		CREATE FUNCTION "Far ""one"""(s text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RETURN DIRECT(s); END$$;
+		CREATE FUNCTION farther(s text) RETURNS text IMMUTABLE RETURN "Far ""one"""(s);
+		CREATE FUNCTION by_default(s text, same text DEFAULT lower('É' COLLATE "default")) RETURNS text IMMUTABLE RETURN replace(lower(s), 'é', same);
+		CREATE FUNCTION indirect(s text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT lower(s) AS collated$$;`
+	for function, setAside := range map[string]bool{"direct": true, "bound": true, "farther": true, "by_default": true, "indirect": false} {
+		t.Run(function, func(t *testing.T) {
+			c := ignoringCollate(t, functions+`CREATE TABLE t (id int PRIMARY KEY, s text CHECK (`+function+`(s) <> ''));
+				CREATE UNIQUE INDEX ON t (`+function+`(s)); INSERT INTO t VALUES (1, 'Éa');
+				CREATE TABLE g (s text, kept text GENERATED ALWAYS AS (`+function+`(s)) STORED); INSERT INTO g VALUES ('Éa')`)
+			c.gives("SELECT id FROM t WHERE "+function+"(s) = "+function+"('Éa')", "| 1 |")
+			c.gives("SELECT kept = "+function+"(s) FROM g", "| t |")
+			duplicate, validated := "ERROR 23505", "| t |"
+			if setAside {
+				duplicate, validated = "ERROR 55000", "| f |"
+			}
+			c.gives("INSERT INTO t VALUES (2, 'Éa')", duplicate)
+			c.gives("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", validated)
+		})
+	}
+}
