@@ -58,6 +58,21 @@ Bugs that only these seeds can reach, with `simulate --sql`, which was stopped a
 | a plan outlives its definitions | 6 of 15 | once, clean, serial, audit |
 | an `UPDATE` hides its last column from the check by column | 6 of 25 | clean |
 | a replay compares no results | 6 of 36 | clean, audit |
+| an answer's buffer is recycled before it is sent, which only poison shows | 6 of 6 | a panic |
+
+The package's tests took 396 s of CPU, against 496 s without seeds of SQL, without invariants and with the collector's default pace (one run each, side by side). The gain is the collector's, which now runs an eighth as often.
+
+## What it found
+
+About 2,600 seeds of SQL and 750 others, while sequences and locks were being rewritten:
+
+| seed's failure | cause |
+| --- | --- |
+| an answer after 11.1 s | each step after a wait for a lock got new time. Mended |
+| two transactions with one `clock_timestamp()` | [timestamps that are astray](bugs/clock-loses-its-order-while-timestamps-are-astray.md). Open |
+| a calm run stood still for 5 s | the check was of the old rule: a slow client now keeps its locks |
+| a gap in a log above what is durable | the invariant took a second copy of some entries for a run after a gap |
+| a node had not read all rows after 30 s | the audit looked up each of a thousand postings by itself, at a busy node |
 
 ## What we guessed wrong
 
