@@ -89,7 +89,8 @@ type attempt struct {
 	// sorted counts the rows that its Skims list as sorted.
 	sorted int
 	// pinned counts the reads that rest on this very snapshot: scans that have not ended, and of the change feed.
-	pinned int
+	// surveys counts those among them that are a survey's.
+	pinned, surveys int
 	// needsGateway says that it has done what only a gateway can.
 	needsGateway bool
 	// brought counts the rows that scans have read, of which maxBrought are kept.
@@ -127,6 +128,8 @@ type row struct {
 	// uses counts the times that it was got or set, and recipe is as given to Amendable.
 	uses   int
 	recipe []byte
+	// copiedAtUse, if not 0, is what uses was when a copy's query, which was the first to read the row, ended.
+	copiedAtUse int
 }
 
 // undo has what a write replaced, or what SetPending did if row is noRow.

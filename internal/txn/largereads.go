@@ -19,7 +19,8 @@ const (
 	largeReadTime = 2 * time.Second
 )
 
-const largeReadHint = "Run it at REPEATABLE READ, which does not check the rows that it only reads, or have it read fewer rows."
+const largeReadHint = "Run it at REPEATABLE READ, which does not check the rows that it only reads, or have it read fewer rows. " +
+	"A change of a table's definition needs a pause in the table's writes instead, or a transaction of its own."
 
 var (
 	errLargeReadConflict = &pgerr.Error{
@@ -39,9 +40,6 @@ var (
 
 // readsTooMuchToReserve reports whether the attempt is checked for more than maxReservedReads rows.
 func (s *session) readsTooMuchToReserve() bool {
-	if s.opts.SchemaChangeReservesReads && s.writesSchema() {
-		return false
-	}
 	// A row that is found through an index is read twice, and one of the two counts.
 	var rows, entries int
 	count := func(table keys.Table, n int) {

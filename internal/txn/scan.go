@@ -16,6 +16,8 @@ const firstPage, lastPage = 128, 8192
 type spanRead struct {
 	span    keys.Span
 	guarded bool
+	// copied says that it was made by a copy's query.
+	copied bool
 	// skims is set if it was for SKIP LOCKED. ofSorted says that it is no scan, but stands for the rows that were sorted.
 	skims    *Skims
 	ofSorted bool

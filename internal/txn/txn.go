@@ -167,6 +167,9 @@ type Tx interface {
 	// statement is cancelled, or when an attempt beside an adjudicator has used its allowance.
 	Step(n int) error
 
+	// Surveyor returns a new one, or nil beside an adjudicator.
+	Surveyor() Surveyor
+
 	// Changes returns up to limit commits that wrote user tables, in order, with timestamps above
 	// after and not above a fresh snapshot. It stops early after a few megabytes, but returns none only
 	// if there are none.
@@ -241,9 +244,6 @@ type Options struct {
 	Role string
 	// Bulk lets it have MaxWrites, whatever they are, and more than a role's share of the disks. It is for the operator, who loads dumps and rewrites tables.
 	Bulk bool
-	// SchemaChangeReservesReads exempts a transaction that changes the schema from the rule that one which reads over 10,000 rows
-	// has none reserved that it only reads. It then wins beside any traffic, but stops that traffic for as long as its scans take.
-	SchemaChangeReservesReads bool
 	// ReadOnly says that the transaction cannot write, and so is no retry of one that conflicted.
 	ReadOnly bool
 	// Replays says that it will end in CommitOrReplay, to which a conflict should then be left.

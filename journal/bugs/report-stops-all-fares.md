@@ -10,5 +10,6 @@
 **Cause.** Its retry had all that it had read reserved, for as long as its scan took.
 
 **Fix.** A transaction that reads over 10,000 rows has none reserved that it only reads, and is refused if it cannot win so.
+The validation of a constraint and `CREATE TABLE AS`, which must not be refused, [need no such reservation](../surveys.md).
 
 **Cost.** Such a report must run at `REPEATABLE READ`, as its hint says.

@@ -344,6 +344,19 @@ var bugs = []bug{
 		{"sql/ddl/store.go", "	work()\n	c.begin()", "	stale := catalog.Clone(c.Catalog); work(); c.begin(); c.Catalog = stale"},
 		{"sql/ddl/store.go", "	c.requireSound()\n", ""},
 	}, "--aimed --faults none"},
+	{"survey-goes-unchecked-at-the-end", []edit{
+		{"txn/survey.go", "s.spans = append(s.spans, readsOf(watches)...)", ""},
+		{"txn/survey.go", "if s.writes > maxReservedWrites ||", "if s.writes > 0 ||"},
+	}, ""},
+	{"survey-misses-a-deleted-parent", []edit{
+		{"sql/plan/validate.go", "= former.Rows, nil", "= nil, nil"},
+	}, ""},
+	{"used-index-follows-its-table", []edit{
+		{"txn/survey.go", "v.follow(s.withoutUsedFills(watches))", "v.follow(watches)"},
+	}, ""},
+	{"used-copy-goes-unchecked", []edit{
+		{"txn/copies.go", "return usesNew && changesOlder", "return usesNew && changesOlder && false"},
+	}, ""},
 	{"bad-byte-ends-the-log", []edit{
 		{"storage/commitlog/run.go", "findFragments(s, places, data),", "[]*fragment(nil),"},
 	}, "--faults corrupt-logs"},

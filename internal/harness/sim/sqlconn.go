@@ -245,7 +245,7 @@ func (c *client) connect() *connection {
 }
 
 var (
-	schemaChange = regexp.MustCompile(`(?im)(^|;) *(CREATE|ALTER|DROP|TRUNCATE|GRANT|REVOKE) `)
+	schemaChange = regexp.MustCompile(`(?im)(^|;) *(CREATE|ALTER|DROP|TRUNCATE|GRANT|REVOKE|SELECT \S+ INTO) `)
 	repeatable   = regexp.MustCompile(`(?i)REPEATABLE READ`)
 )
 

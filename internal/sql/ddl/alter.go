@@ -6,14 +6,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
-	"tidewater/internal/txn"
 )
 
 // rowWork is what a table's rows need after its definition has changed, beside new indexes.
@@ -332,15 +330,15 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	case rekeyed || work.rewrite:
 		c.announceEmptying(old)
 		c.renew(t)
-		schema.BackfillTable(old, t, work.using).Run(c.run, nil, 0)
+		schema.BackfillTable(old, t, work.using).RunWhole(c.run)
 		c.retire(old)
 	default:
 		if work.validate {
-			c.validate(t)
+			c.validate(old, t)
 		}
 		for _, index := range added {
 			if !index.Sparse {
-				schema.BackfillIndex(t, index).Run(c.run, nil, 0)
+				schema.BackfillIndex(t, index).RunWhole(c.run)
 			}
 		}
 		c.refill(t, work.stale)
@@ -367,20 +365,8 @@ func (c *Change) refill(t *catalog.Table, stale []uint32) {
 			continue
 		}
 		c.renewIndex(t, index)
-		c.forRows().BackfillIndex(t, index).Run(c.run, nil, 0)
+		c.forRows().BackfillIndex(t, index).RunWhole(c.run)
 	}
-}
-
-func (c *Change) validate(t *catalog.Table) {
-	layout, w := c.before.Validator(t.Validated(), c.run.Interrupt)
-	defer c.before.ActAs(c.run, t.Owner)()
-	f := c.run.Push(layout)
-	f.Scan(keys.Span{Table: t.ID}, txn.ScanOptions{Mode: txn.Guard}, func(key keys.Key, value []byte) bool {
-		f.Handle(w.Table.Decode(f.Slots[w.New:], nil, key, value))
-		w.Validate(f)
-		return true
-	})
-	c.run.Pop()
 }
 
 func (c *Change) rename(n *pg.RenameStmt) string {

@@ -155,13 +155,6 @@ func requireWritable(t *catalog.Table, key *catalog.ForeignKey) {
 	}
 }
 
-func (c *Change) validateForeignKey(t *catalog.Table, key *catalog.ForeignKey) {
-	key.NotValid = false
-	c.after().ValidateForeignKey(c.run, t, key)
-	// A function that is called later would check its writes against the tables as the statement found them.
-	c.run.Altered[t.ID], c.run.Altered[c.Catalog.TableByOID(key.Parent).ID] = true, true
-}
-
 // recheckForeignKeys follows a change of a column's type, and of its values if they were rewritten.
 func (c *Change) recheckForeignKeys(t *catalog.Table, ordinal int, rewritten bool) {
 	recheck := func(child *catalog.Table, key *catalog.ForeignKey, columns []int) {
@@ -193,8 +186,8 @@ func (c *Change) validateConstraint(t *catalog.Table, name string) rowWork {
 	if i < 0 {
 		fail.With(wrongKind, "constraint %q of relation %q is not a foreign key or check constraint", name, t.Name)
 	}
-	defer func() { t.Checks[i].NotValid = false }()
-	return rowWork{validate: t.Checks[i].NotValid}
+	t.Checks[i].NotValid = false
+	return rowWork{validate: true}
 }
 
 func requireConstraint(t *catalog.Table, name string) {

@@ -37,10 +37,6 @@ type Build struct {
 	Contested bool
 }
 
-// An index of a table within these bounds is built at once, in a transaction that is small enough to
-// be run again beside an adjudicator. So it takes one commit, and writers cannot make it lose.
-const smallRows, smallBytes = 200, 64 << 10
-
 // Staging says whether the filling of an index or a table is left to the caller, as a Build.
 type Staging uint8
 
@@ -52,14 +48,7 @@ const (
 )
 
 func (c *Change) stages(t *catalog.Table) bool {
-	if c.Staging != UnlessSmall {
-		return c.Staging == Always
-	}
-	rows, size := 0, 0
-	return !c.run.Scan(keys.Span{Table: t.ID}, txn.ScanOptions{Expect: smallRows + 1}, func(key keys.Key, value []byte) bool {
-		rows, size = rows+1, size+len(key)+len(value)
-		return rows <= smallRows && size <= smallBytes
-	})
+	return c.Staging == Always || c.Staging == UnlessSmall && !c.run.IsSmall(t.ID)
 }
 
 // startSuccessor moves the new definition t aside, to be filled, and puts old back in its place.

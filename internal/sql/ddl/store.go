@@ -31,6 +31,7 @@ func Apply(run *exec.Run, tx Transaction, edit func(c *Change)) {
 	defer func() { run.Altered = nil }()
 	c := &Change{run: run, tx: tx}
 	c.begin()
+	run.NoteSchemaChange(c.before.Catalog)
 	edit(c)
 	c.store()
 }

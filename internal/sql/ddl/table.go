@@ -101,12 +101,17 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 	}
 	insert := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{Relation: plan.RelationName([]string{t.Schema, t.Name}), SelectStmt: query}}}
 	var count int64
+	onlyReads := !u.AllEffects().Writes
 	c.outside(func() {
 		u := plan.NewUnit(c.tx.Schema())
 		fill := u.CompileNode(source, insert).Bind(func(*exec.Frame) bool { return true })
 		f := c.run.Push(&u.Layout)
 		defer plan.HostOf(f).Enter(u)()
-		fill(f)
+		if onlyReads {
+			c.run.Copy(func() { fill(f) })
+		} else {
+			fill(f)
+		}
 		count = f.Count
 	})
 	return "SELECT " + strconv.FormatInt(count, 10)

@@ -353,6 +353,17 @@ func (x *Executor) Settle() (err error) {
 	return nil
 }
 
+// FinishSurveys follows Settle, and brings up to date what schema changes have done with whole tables. It may move the snapshot.
+func (x *Executor) FinishSurveys() (err error) {
+	if !x.run.Pending().HasSurveys() {
+		return nil
+	}
+	defer fail.Catch(&err)
+	defer x.run.Finish()
+	x.run.FinishSurveys(x.schema.Catalog)
+	return nil
+}
+
 func (x *Executor) frame(p *Plan, params []types.Value) *exec.Frame {
 	f := x.run.Push(&p.unit.Layout)
 	for i, param := range p.unit.Params {

@@ -136,6 +136,8 @@ type Backfill struct {
 	// Each row is decoded into the slots from Row on, and Prepare makes the new row from it.
 	Row     int
 	Prepare Step
+	// Made, if not nil, gets the key that each row has in the Successor. It is for keys that cannot be computed again.
+	Made map[string]keys.Key
 }
 
 // Batch is what one transaction of a backfill leaves for the next.
@@ -215,7 +217,9 @@ func (b *Backfill) fill(f *Frame, rows []storedRow, batch *Batch) {
 		case b.marks() && !b.claim(f, row.key):
 		case b.Successor != nil:
 			made.load(f, i)
-			b.reflect(f, false, true)
+			if b.reflect(f, false, true); b.Made != nil {
+				b.Made[string(row.key)] = b.Successor.Table.appendKey(nil, f.Slots[b.Successor.New:])
+			}
 		default:
 			b.load(f, row)
 			b.reflect(f, false, true)

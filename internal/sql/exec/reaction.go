@@ -127,6 +127,11 @@ type Pending struct {
 	Barriers *List[Passage]
 	// NewTables counts those that it has created, emptied or rewritten.
 	NewTables int64
+	// Committed is the catalog from before its first change of the schema, if it has made one.
+	Committed *catalog.Catalog
+	// Surveys has the latest first. Copied says that it has run Copy.
+	Surveys *List[Survey]
+	Copied  bool
 	// rewrites has the latest first.
 	rewrites *List[standingRewrites]
 	// bytes estimates the memory of all that has ever been added.

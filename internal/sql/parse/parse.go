@@ -60,9 +60,24 @@ func (p Parser) Parse(text string) ([]*Statement, error) {
 		if raw.StmtLen > 0 {
 			own = own[:raw.StmtLen]
 		}
-		statements[i] = &Statement{Node: raw.Stmt, Text: strings.TrimSpace(own), Source: text, Author: p.caller.Role, Memory: memory / len(statements)}
+		statements[i] = &Statement{Node: asCreateTable(raw.Stmt), Text: strings.TrimSpace(own), Source: text, Author: p.caller.Role, Memory: memory / len(statements)}
 	}
 	return statements, nil
+}
+
+// asCreateTable turns SELECT INTO into the CREATE TABLE AS that it stands for, and returns any other statement as it is.
+func asCreateTable(n *pg.Node) *pg.Node {
+	first := n.GetSelectStmt()
+	for first.GetLarg() != nil {
+		first = first.Larg
+	}
+	into := first.GetIntoClause()
+	if into == nil {
+		return n
+	}
+	first.IntoClause = nil
+	create := &pg.CreateTableAsStmt{Query: n, Into: into, Objtype: pg.ObjectType_OBJECT_TABLE, IsSelectInto: true}
+	return &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}}
 }
 
 // One parses text that must be exactly one statement.

@@ -9,7 +9,6 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
-	"tidewater/internal/txn"
 )
 
 // Settle runs what the transaction has deferred, in order: all of it, or what is now immediate. The
@@ -163,19 +162,4 @@ func (u *Unit) deferrablesNamed(name *pg.RangeVar, toDefer bool) (oids []uint32)
 	}
 	fail.With("42704", "constraint %q does not exist", name.Relname)
 	return nil
-}
-
-// ValidateUnique fails if the rows of a table break a deferrable UNIQUE constraint.
-func (s *Schema) ValidateUnique(run *exec.Run, def *catalog.Table, index *catalog.Index) {
-	u, t := NewUnit(s), exec.NewTable(def)
-	row := u.NewSlots(t.Width())
-	x, _ := u.indexWriter(t, index, row, row)
-	all := &exec.Access{Table: t, Row: row, Mode: txn.Guard}
-	all.Rows(func(f *exec.Frame) bool {
-		if values := x.New.Values(f); x.MustDiffer(values) && x.Duplicated(f, values) {
-			x.Refuse(f, values)
-		}
-		return true
-	})(run.Push(&u.Layout))
-	run.Pop()
 }

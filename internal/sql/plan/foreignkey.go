@@ -16,7 +16,6 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
-	"tidewater/internal/txn"
 )
 
 const foreignKeyViolation pgerr.Code = "23503"
@@ -408,27 +407,3 @@ func (positional) Marker([]string) (Variable, bool) { return Variable{}, false }
 
 // Conflict implements Variables.
 func (positional) Conflict() string { return UseColumn }
-
-// ValidateForeignKey fails unless every row of a table has its parent.
-func (s *Schema) ValidateForeignKey(run *exec.Run, child *catalog.Table, def *catalog.ForeignKey) {
-	u := NewUnit(s)
-	k := u.foreignKey(child, def)
-	row := u.NewSlots(k.child.Width())
-	valuesOf := k.childKey(u, row)
-	all := &exec.Access{Table: k.child, Row: row, Mode: txn.Guard}
-	validate := exec.Prefetched(&u.Layout, all.Rows, everyColumn(k.child, row), func(f *exec.Frame, list []keys.Key) []keys.Key {
-		if values := valuesOf(f); values != nil {
-			list = append(list, k.lookup.AppendKey(nil, values))
-		}
-		return list
-	})(func(f *exec.Frame) bool {
-		if values := valuesOf(f); values == nil && k.isMixed(f.Slots[row:]) {
-			k.refuseMixed()
-		} else if values != nil && !k.lookup.Exists(f, values) {
-			k.refuse(f, values, false)
-		}
-		return true
-	})
-	validate(run.Push(&u.Layout))
-	run.Pop()
-}

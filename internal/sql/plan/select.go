@@ -137,7 +137,7 @@ func (u *Unit) query(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *que
 func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *block {
 	switch {
 	case stmt.IntoClause != nil:
-		fail.Unsupported("SELECT INTO a table (use CREATE TABLE AS)")
+		fail.With(parse.SyntaxError, "SELECT ... INTO is not allowed here")
 	case stmt.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES:
 		fail.Unsupported("FETCH WITH TIES")
 	}

@@ -199,21 +199,24 @@ func everyColumn(t *exec.Table, row int) slots { return exec.Span(row, len(t.Col
 type Backfill struct {
 	exec.Backfill
 	unit *Unit
+	// keyFollows says that the key of a successor's row can be computed again from the old row.
+	keyFollows bool
 }
 
 // BackfillIndex compiles the filling of an index.
 func (s *Schema) BackfillIndex(def *catalog.Table, index *catalog.Index) *Backfill {
+	def, index = settled(def, index)
 	u, t := NewUnit(s.seenBy(def.Owner)), exec.NewTable(def)
 	row := u.NewSlots(t.Width())
 	x, _ := u.indexWriter(t, index, row, row)
-	return &Backfill{exec.Backfill{Build: exec.Build{Progress: index.Progress, Index: x}, From: t, Row: row, Prepare: proceed}, u}
+	return &Backfill{Backfill: exec.Backfill{Build: exec.Build{Progress: index.Progress, Index: x}, From: t, Row: row, Prepare: proceed}, unit: u}
 }
 
 // BackfillTable compiles the copying of a table's rows into another table, whose constraints they
 // must meet. A column is computed from the old row if using has an expression for it. Otherwise it is
 // copied from that of the same name, or else is generated or gets its default.
 func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]string) *Backfill {
-	u, from, to := NewUnit(s.seenBy(fromDef.Owner)), exec.NewTable(fromDef), exec.NewTable(toDef.Validated())
+	u, from, to := NewUnit(s.seenBy(fromDef.Owner)), exec.NewTable(fromDef), exec.NewTable(catalog.Clone(toDef).Validated())
 	row, newRow := u.NewSlots(from.Width()), u.NewSlots(to.Width())
 	values := make([]*expr, len(to.Columns))
 	for i, c := range to.Columns {
@@ -235,7 +238,10 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]s
 	if refresh := u.refreshing(from, row, u.usedOf(u.staleSlots(from, row)), true); refresh != nil {
 		prepare = exec.Filter(exec.OneRow, refresh)(prepare)
 	}
-	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: prepare}, u}
+	unsure := func(i int) bool {
+		return from.Column(to.Columns[i].Name) < 0 || !values[i].effectless() || values[i].mutable
+	}
+	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: prepare}, u, !to.Keyless() && !slices.ContainsFunc(to.Key, unsure)}
 }
 
 // Effects returns those of the expressions that it computes.

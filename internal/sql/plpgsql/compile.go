@@ -183,7 +183,7 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 // parseSelect parses an expression, as the query that gives its value.
 func (c *compiler) parseSelect(text string) *parse.Statement {
 	source := c.parseSQL("SELECT " + text)
-	if source.Node.GetSelectStmt().GetIntoClause() != nil {
+	if source.Node.GetCreateTableAsStmt().GetIsSelectInto() {
 		fail.With(parse.SyntaxError, `syntax error at or near "INTO", in the expression %s`, text)
 	}
 	return source

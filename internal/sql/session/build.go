@@ -20,7 +20,7 @@ var youngBuild, longestFailOver = 10 * time.Second, 3500 * time.Millisecond
 func (s *Session) buildOnline() {
 	var notices []byte
 	role := s.settings.identity.user
-	ctx, opts, began, failed := s.ctx, txn.Options{Role: role, Bulk: role == catalog.Founder, SchemaChangeReservesReads: true}, s.engine.env.Now(), false
+	ctx, opts, began, failed := s.ctx, txn.Options{Role: role, Bulk: role == catalog.Founder}, s.engine.env.Now(), false
 	builder, end := s.engine.janitor.beginBuild()
 	defer end()
 	steps := 0

@@ -110,6 +110,7 @@ func (noDatabase) Rely([]keys.Definition)                             {}
 func (noDatabase) Padded(int) error                                   { return nil }
 func (noDatabase) Amendable(keys.Key, []byte)                         {}
 func (noDatabase) Updated(keys.Parts)                                 {}
+func (noDatabase) Surveyor() txn.Surveyor                             { return nil }
 func (noDatabase) Pending() any                                       { return nil }
 func (noDatabase) SetPending(any)                                     {}
 func (noDatabase) Savepoint() txn.Savepoint                           { return 0 }

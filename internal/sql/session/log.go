@@ -223,10 +223,5 @@ func classOfSelect(n *pg.SelectStmt) statementClass {
 	for _, with := range n.GetWithClause().GetCtes() {
 		class = min(class, classOf(with.GetCommonTableExpr().Ctequery))
 	}
-	for ; n != nil; n = n.Larg {
-		if n.IntoClause != nil {
-			return classDDL
-		}
-	}
 	return class
 }

@@ -104,7 +104,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	r.endQueries()
 	r.spill = nil
 	if err == nil && tx.Pending() != nil {
-		err = r.settle()
+		err = r.settleAndFinish()
 	}
 	// The gateway does not hear what a replay beside an adjudicator has drawn, and currval must stay true.
 	if err == nil && (digestOfAll(r.out) != p.settled || r.session == nil && !slices.EqualFunc(drawnBefore, p.draws.runs, usedAlike)) {

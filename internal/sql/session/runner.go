@@ -163,7 +163,7 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	r.endQueries()
 	ran := err == nil
 	if ran && p.commit && tx.Pending() != nil {
-		err = r.settle()
+		err = r.settleAndFinish()
 	}
 	if err == nil && p.commit {
 		err = r.passFence()
@@ -210,6 +210,14 @@ func (r *runner) settle() error {
 		}
 	}
 	return r.x.Settle()
+}
+
+// settleAndFinish is settle, and then finishes the surveys.
+func (r *runner) settleAndFinish() error {
+	if err := r.settle(); err != nil {
+		return err
+	}
+	return r.x.FinishSurveys()
 }
 
 // giveBack returns the answer of a rerun that has strayed.

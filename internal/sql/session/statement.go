@@ -89,11 +89,6 @@ func (st *statement) inParts() bool {
 	if query == nil || st.local != nil {
 		return false
 	}
-	for part := query; part != nil; part = part.Larg {
-		if part.IntoClause != nil {
-			return false
-		}
-	}
 	for _, with := range query.GetWithClause().GetCtes() {
 		if with.GetCommonTableExpr().GetCtequery().GetSelectStmt() == nil {
 			return false

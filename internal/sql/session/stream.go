@@ -129,7 +129,6 @@ func (s *Session) options(cannotWrite bool) txn.Options {
 		opts.Isolation = txn.Serializable
 	}
 	opts.Bulk = opts.Role == catalog.Founder
-	opts.SchemaChangeReservesReads = true
 	opts.LockTimeout = s.lockTimeout()
 	opts.Replays = s.transcript != nil
 	opts.Continues, s.continues = s.continues, true

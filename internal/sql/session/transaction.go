@@ -170,6 +170,9 @@ func (s *Session) settleOpen() error {
 	if err == nil && exec.PendingOf(s.open).Checks != nil {
 		err = s.runLocking(s.open, r, r.settle)
 	}
+	if err == nil && exec.PendingOf(s.open).HasSurveys() {
+		err = r.settleAndFinish() // Outside a statement that locks, the snapshot is free to move.
+	}
 	if err == nil {
 		err = r.guardBarriers()
 	}

@@ -278,7 +278,7 @@ func TestTablesFunctionsUseOnlyTheSchemasOfItsOwner(t *testing.T) {
 	s.connect("low", "tidewater").must("ALTER TABLE checked VALIDATE CONSTRAINT checked_s_check",
 		"CREATE OR REPLACE FUNCTION bait(text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN hidden.pin(); END'")
 	admin := s.connect("tidewater", "tidewater")
-	statements := []string{"CREATE INDEX ON checked (bait(s))", "ALTER TABLE checked ALTER s SET NOT NULL", "ALTER TYPE e RENAME VALUE 'a' TO 'b'", "SELECT n FROM stale"}
+	statements := []string{"CREATE INDEX ON checked (bait(s))", "ALTER TABLE checked ADD CHECK (bait(s) > 1)", "ALTER TYPE e RENAME VALUE 'a' TO 'b'", "SELECT n FROM stale"}
 	for _, sql := range statements {
 		admin.gives(sql, "ERROR 42501")
 	}

@@ -333,3 +333,6 @@ func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
 
 // NeedLocks implements txn.Tx.
 func (t *tx) NeedLocks() error { return nil }
+
+// Surveyor implements txn.Tx. Without one, a survey's reads are checked like any others.
+func (t *tx) Surveyor() txn.Surveyor { return nil }

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/pgerr"
+)
+
+// withLines makes 300 stops, each on one of the first 9 of 10 lines. That is too many rows to be run again beside an adjudicator.
+func (s *stage) withLines() (east, central, west *terminal) {
+	east, central, west = s.atEachSite()
+	east.run("CREATE TABLE lines (id int PRIMARY KEY, name text)")
+	east.run("CREATE TABLE stops (id int PRIMARY KEY, line int, code int, visits int, note text)")
+	east.run("CREATE TABLE migrations (version int)")
+	east.run("INSERT INTO lines SELECT i, 'x' FROM generate_series(1, 10) i")
+	east.run("INSERT INTO stops SELECT i, 1 + i %% 9, i, 0, 'x' FROM generate_series(1, 300) i")
+	s.runFor(time.Second) // Every store gets the tables.
+	return east, central, west
+}
+
+// constraintRace is a constraint, a write that breaks it, and a query that counts the rows which do.
+type constraintRace struct {
+	name, alter, breaks, count string
+	code                       pgerr.Code
+}
+
+const (
+	duplicateCodes = "SELECT count(code) - count(DISTINCT code) FROM stops"
+	orphans        = "SELECT count(*) FROM stops WHERE line NOT IN (SELECT id FROM lines)"
+	addParent      = "ADD FOREIGN KEY (line) REFERENCES lines"
+)
+
+var constraintRaces = []constraintRace{
+	{"not null", "ALTER code SET NOT NULL", "UPDATE stops SET code = NULL WHERE id = 5", "SELECT count(*) FROM stops WHERE code IS NULL", "23502"},
+	{"check", "ADD CHECK (visits + code > 0)", "INSERT INTO stops VALUES (900, 1, -900, 0)", "SELECT count(*) FROM stops WHERE code < 0", "23514"},
+	{"new column", "ADD least int DEFAULT 0 CHECK (visits >= least)", "UPDATE stops SET visits = -1 WHERE id = 5", "SELECT count(*) FROM stops WHERE visits < 0", "23514"},
+	{"child", addParent, "UPDATE stops SET line = 99 WHERE id = 5", orphans, "23503"},
+	{"parent", addParent, "DELETE FROM lines WHERE id = 3", orphans, "23503"},
+	{"rewritten parent", "DROP note; ALTER TABLE lines DROP name; ALTER TABLE stops " + addParent, "DELETE FROM lines WHERE id = 3", orphans, "23503"},
+	{"unique", "ADD UNIQUE (code)", "UPDATE stops SET code = 6 WHERE id = 5", duplicateCodes, "23505"},
+	{"deferrable", "ADD UNIQUE (code) DEFERRABLE", "UPDATE stops SET code = 6 WHERE id = 5", duplicateCodes, "23505"},
+	{"primary key", "DROP CONSTRAINT stops_pkey, ADD PRIMARY KEY (code)", "UPDATE stops SET code = 6 WHERE id = 5", duplicateCodes, "23505"},
+}
+
+func eachRace(t *testing.T, play func(s *stage, race constraintRace)) {
+	t.Parallel()
+	for _, race := range constraintRaces {
+		t.Run(race.name, func(t *testing.T) { script(t, func(s *stage) { play(s, race) }, withSQL) })
+	}
+}
+
+const definitionOfStops = "SELECT (SELECT count(*) FROM pg_constraint WHERE conrelid = 'stops'::regclass) || ' ' || " +
+	"(SELECT count(*) || ' ' || count(*) FILTER (WHERE attnotnull) FROM pg_attribute WHERE attrelid = 'stops'::regclass)"
+
+func TestRowThatBreaksANewConstraintMeanwhileFailsItsCommit(t *testing.T) {
+	eachRace(t, func(s *stage, race constraintRace) {
+		east, _, west := s.withLines()
+		before := west.aside(definitionOfStops).value()
+		east.run("BEGIN; ALTER TABLE stops %s", race.alter)
+		west.run("%s", race.breaks)
+		east.send("COMMIT").gets(race.code)
+		s.expect(west.aside(definitionOfStops).value() == before, "nothing is left of the constraint")
+	})
+}
+
+func TestWriterThatBeganBeforeAConstraintCannotBreakIt(t *testing.T) {
+	eachRace(t, func(s *stage, race constraintRace) {
+		east, _, west := s.withLines()
+		west.run("BEGIN; %s", race.breaks)
+		east.run("BEGIN; ALTER TABLE stops %s", race.alter)
+		east.run("COMMIT")
+		west.send("COMMIT").gets(pgerr.SerializationFailure)
+	})
+}
+
+// The write is sent at one moment after another of the commit, with and without a hand-off in the midst of that.
+func TestNoMomentLetsARowPastANewConstraint(t *testing.T) {
+	t.Parallel()
+	for i, race := range constraintRaces {
+		for step := range 6 {
+			delay, handsOff := time.Duration(step*45+i*5)*time.Millisecond, (step+i)%3 == 0
+			t.Run(fmt.Sprint(race.name, " ", delay), func(t *testing.T) {
+				script(t, func(s *stage) {
+					east, central, west := s.withLines()
+					if step%2 == 0 {
+						west.run("BEGIN; ALTER TABLE stops %s", race.alter)
+						west.send("COMMIT")
+					} else {
+						west.send("BEGIN; ALTER TABLE stops " + race.alter + "; COMMIT")
+					}
+					s.runFor(delay)
+					if central.send(race.breaks); handsOff {
+						s.handOff()
+					}
+					altered, broken := west.await().last.err == nil, central.await().last.err == nil
+					s.expect(altered != broken || handsOff && !altered, "one of the two commits, not %v and %v", west.last, central.last)
+					s.expect(!altered || east.run("%s", race.count) == "0", "no row breaks the constraint")
+				}, withSQL)
+			})
+		}
+	}
+}
+
+// keepWriting has two sites write stops and lines in every way that keeps to the constraints, and returns their longest wait so far.
+func (s *stage) keepWriting(writers ...*terminal) (longest *time.Duration, stop func()) {
+	longest, stopped := new(time.Duration), false
+	for site, t := range writers {
+		t.start(func() {
+			for n := 1000 * (site + 1); !stopped; n++ {
+				id := 1 + n%100 + 100*site
+				for _, write := range []string{
+					fmt.Sprintf("UPDATE stops SET visits = visits + 1, code = %d, line = 1 + %d %% 9 WHERE id = %d", 10000+n, n, id),
+					fmt.Sprintf("INSERT INTO stops (id, line, code, visits) VALUES (%d, 2, %[1]d, 0), (-%[1]d, 2, 20000 + %[1]d, 0)", n),
+					fmt.Sprintf("DELETE FROM stops WHERE id = %d", n),
+					fmt.Sprintf("INSERT INTO lines VALUES (%d)", n),
+					fmt.Sprintf("DELETE FROM lines WHERE id = %d", n),
+				} {
+					began := s.now
+					got := t.conn.say(sql(write))
+					s.expect(got.err == nil, "%s succeeds, and does not get %v", write, got)
+					*longest = max(*longest, s.now-began)
+				}
+			}
+		})
+	}
+	return longest, func() {
+		stopped = true
+		for _, t := range writers {
+			t.await()
+		}
+	}
+}
+
+func TestSchemaChangesSucceedBesideWritersAndHoldNoneUp(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{
+		"ALTER TABLE stops ALTER code SET NOT NULL",
+		"ALTER TABLE stops ADD CHECK (visits + code > 0)",
+		"ALTER TABLE stops " + addParent,
+		"CREATE INDEX ON stops (line); ALTER TABLE stops " + addParent,
+		"ALTER TABLE stops ADD CONSTRAINT k CHECK (visits >= 0) NOT VALID; ALTER TABLE stops VALIDATE CONSTRAINT k",
+		"ALTER TABLE stops ADD UNIQUE (code)",
+		"ALTER TABLE stops ADD UNIQUE (code) DEFERRABLE",
+		"ALTER TABLE stops DROP CONSTRAINT stops_pkey, ADD PRIMARY KEY (code)",
+		"ALTER TABLE stops ADD twice int GENERATED ALWAYS AS (2 * code) STORED UNIQUE",
+		"ALTER TABLE stops DROP note",
+		"ALTER TABLE stops ALTER code TYPE numeric, DROP note; ALTER TABLE lines DROP name; CREATE INDEX ON stops (line); ALTER TABLE stops " + addParent,
+		"ALTER TABLE stops ALTER visits TYPE numeric",
+		"CREATE TABLE copy AS SELECT * FROM stops; CREATE INDEX ON copy (code)",
+		"SELECT sum(visits) INTO copy FROM stops JOIN lines ON lines.id = line",
+	} {
+		t.Run(change, func(t *testing.T) {
+			script(t, func(s *stage) {
+				east, central, west := s.withLines()
+				longest, stop := s.keepWriting(central, west)
+				east.run("BEGIN; %s", change)
+				s.runFor(2 * time.Second)
+				east.run("INSERT INTO migrations VALUES (1)")
+				east.run("COMMIT")
+				s.runFor(time.Second)
+				stop()
+				s.expect(*longest < 700*time.Millisecond, "no writer waits for more than a few round trips, but one took %v", *longest)
+				all := east.run("SELECT count(*) || ' ' || sum(code) FROM stops")
+				for _, indexed := range []string{"code > 0", "line > 0"} {
+					s.expect(east.run("SELECT count(*) || ' ' || sum(code) FROM stops WHERE %s", indexed) == all, "each index has every row")
+				}
+				s.expect(east.run("SELECT sum(visits) = count(*) FILTER (WHERE id < 0) FROM stops") == "t", "no write is lost")
+			}, withSQL)
+		})
+	}
+}
+
+func TestValidationOfAnEnforcedConstraintWatchesNothing(t *testing.T) {
+	script(t, func(s *stage) {
+		east, central, west := s.withLines()
+		east.run("ALTER TABLE stops ADD CONSTRAINT k CHECK (visits >= 0) NOT VALID, ADD CONSTRAINT f FOREIGN KEY (line) REFERENCES lines NOT VALID")
+		_, stop := s.keepWriting(central, west)
+		east.run("BEGIN; ALTER TABLE stops VALIDATE CONSTRAINT k, VALIDATE CONSTRAINT f")
+		s.runFor(time.Second)
+		began := s.now
+		east.run("COMMIT")
+		s.expect(s.now-began < 120*time.Millisecond, "the commit takes one round trip, not %v", s.now-began)
+		stop()
+	}, withSQL)
+}
+
+func TestTransactionThatUsesWhatItHasBuiltConflictsWithWriters(t *testing.T) {
+	t.Parallel()
+	for _, work := range []string{
+		"CREATE INDEX ON stops (visits); UPDATE stops SET note = 'busy' WHERE visits = 7",
+		"ALTER TABLE stops DROP note; UPDATE stops SET visits = visits + 1 WHERE id = 5",
+		"CREATE TABLE copy AS SELECT * FROM stops; INSERT INTO migrations SELECT sum(visits) FROM copy",
+		"CREATE TABLE copy AS SELECT * FROM stops; DELETE FROM stops WHERE id = 6",
+		"CREATE TABLE copy AS SELECT * FROM stops; DROP TABLE stops",
+		"CREATE TABLE copy AS SELECT * FROM stops; ALTER TABLE stops RENAME TO old_stops",
+		"CREATE TABLE copy AS SELECT * FROM stops; INSERT INTO migrations SELECT sum(visits) FROM stops",
+		"CREATE TABLE copy AS SELECT * FROM stops WHERE id = 5; INSERT INTO migrations SELECT visits FROM stops WHERE id = 5",
+	} {
+		t.Run(strings.ReplaceAll(work, " ", "_"), func(t *testing.T) {
+			script(t, func(s *stage) {
+				east, _, west := s.withLines()
+				east.run("BEGIN; %s", work)
+				west.run("UPDATE stops SET visits = 7 WHERE id = 5")
+				east.send("COMMIT").gets(pgerr.SerializationFailure)
+			}, withSQL)
+		})
+	}
+}
+
+func TestCopyInOneMessageIsWholeAndFresh(t *testing.T) {
+	script(t, func(s *stage) {
+		_, central, west := s.withLines()
+		central.run("INSERT INTO stops SELECT i, 1, i, 0 FROM generate_series(301, 600) i")
+		central.run("UPDATE stops SET visits = 1")
+		west.run("CREATE TABLE copy AS SELECT * FROM stops")
+		s.expect(west.run("SELECT sum(visits) FROM copy") == "600", "the copy has what was acknowledged before it")
+	}, withSQL)
+}

@@ -1,0 +1,64 @@
+package ddl
+
+import (
+	"slices"
+
+	"tidewater/internal/sql/catalog"
+)
+
+// validate tests a table's rows against those of its NOT NULL and CHECK constraints which old does not vouch for.
+func (c *Change) validate(old, t *catalog.Table) {
+	fresh := catalog.Clone(t).Validated()
+	if sameTypes(old, t) {
+		fresh.Checks = slices.DeleteFunc(fresh.Checks, func(k catalog.Check) bool { return slices.Contains(old.Checks, k) })
+	}
+	addsNotNull := false
+	for i := range fresh.Columns {
+		column := &fresh.Columns[i]
+		column.NotNull = column.NotNull && (i >= len(old.Columns) || !old.Columns[i].NotNull)
+		addsNotNull = addsNotNull || column.NotNull
+	}
+	if !addsNotNull && len(fresh.Checks) == 0 {
+		return
+	}
+	committed := c.asCommitted(t)
+	enforced := !addsNotNull && committed != nil && !slices.ContainsFunc(fresh.Checks, func(k catalog.Check) bool {
+		k.NotValid = true
+		return !slices.Contains(committed.Checks, k)
+	})
+	c.before.ValidateChecks(c.run, fresh, enforced)
+}
+
+// sameTypes reports whether t has all of old's columns, in their places and with their types and collations.
+func sameTypes(old, t *catalog.Table) bool {
+	same := func(a, b catalog.Column) bool { return a.Type == b.Type && a.Collation == b.Collation }
+	return len(old.Columns) <= len(t.Columns) && slices.EqualFunc(old.Columns, t.Columns[:len(old.Columns)], same)
+}
+
+// asCommitted returns the definition by which other transactions write a table, unless this one has changed its columns or its rows' place.
+func (c *Change) asCommitted(t *catalog.Table) *catalog.Table {
+	committed := c.run.Pending().Committed.TableByOID(t.OID)
+	sameName := func(a, b catalog.Column) bool { return a.Name == b.Name }
+	if committed == nil || committed.ID != t.ID || !sameTypes(committed, t) || !slices.EqualFunc(committed.Columns, t.Columns, sameName) {
+		return nil
+	}
+	return committed
+}
+
+func (c *Change) validateForeignKey(t *catalog.Table, key *catalog.ForeignKey) {
+	parent := c.Catalog.TableByOID(key.Parent)
+	key.NotValid = false
+	// The survey keeps its definitions until the commit, and this change goes on editing its own.
+	settled := c.before.With(catalog.Clone(c.Catalog))
+	child := settled.Catalog.TableByOID(t.OID)
+	settled.ValidateForeignKey(c.run, child, child.ForeignKey(key.Name), c.isEnforced(t, parent, key))
+	// A function that is called later would check its writes against the tables as the statement found them.
+	c.run.Altered[t.ID], c.run.Altered[parent.ID] = true, true
+}
+
+// isEnforced reports whether other transactions are held to a foreign key already, on both its sides.
+func (c *Change) isEnforced(child, parent *catalog.Table, key *catalog.ForeignKey) bool {
+	child, parent = c.asCommitted(child), c.asCommitted(parent)
+	return child != nil && parent != nil && !child.TriggersOff && !parent.TriggersOff &&
+		slices.ContainsFunc(child.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.OID == key.OID })
+}

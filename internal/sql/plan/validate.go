@@ -1,0 +1,133 @@
+package plan
+
+import (
+	"slices"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+)
+
+// The work of a schema change on all of a table's rows is an exec.Survey, so that it succeeds beside the table's writers.
+
+// ValidateChecks fails unless every row of a table meets the NOT NULL and CHECK constraints of def. enforced says that
+// other transactions are held to those already, so that what they write needs no watching.
+func (s *Schema) ValidateChecks(run *exec.Run, def *catalog.Table, enforced bool) {
+	layout, w := s.Validator(def, run.Interrupt)
+	test := &exec.RowTest{Layout: layout, Table: w.Table, Row: w.New, Columns: slices.Clone(w.NotNull), Test: w.Validate}
+	u := NewUnit(s.seenBy(def.Owner))
+	for _, check := range def.Checks {
+		test.Columns = append(test.Columns, u.CheckColumns(w.Table, check.Expr)...)
+	}
+	survey := exec.Survey{Table: def.ID}
+	if !enforced || u.CallsFunctions() { // This transaction may have replaced a function.
+		survey.Watches = []exec.Watch{s.asOwner(def.Owner, test.Watch())}
+	}
+	defer s.ActAs(run, def.Owner)()
+	run.Survey(survey, func() { test.All(run) })
+}
+
+// settled returns copies of a table and one of its indexes. A survey keeps them until the commit, and their statement goes on editing its own.
+func settled(def *catalog.Table, index *catalog.Index) (*catalog.Table, *catalog.Index) {
+	clone := catalog.Clone(def)
+	return clone, clone.Indexes[slices.Index(def.Indexes, index)]
+}
+
+// asOwner has a watch do its work as a table's owner.
+func (s *Schema) asOwner(owner string, w exec.Watch) exec.Watch {
+	acting := func(work func(*exec.Run, []recent.Row)) func(*exec.Run, []recent.Row) {
+		if work == nil {
+			return nil
+		}
+		return func(run *exec.Run, rows []recent.Row) {
+			defer s.ActAs(run, owner)()
+			work(run, rows)
+		}
+	}
+	w.Removed, w.Added = acting(w.Removed), acting(w.Added)
+	return w
+}
+
+// ValidateForeignKey fails unless every row of a table has its parent. enforced is as for ValidateChecks.
+func (s *Schema) ValidateForeignKey(run *exec.Run, child *catalog.Table, def *catalog.ForeignKey, enforced bool) {
+	u := NewUnit(s)
+	k := u.foreignKey(child, def)
+	row := u.NewSlots(k.child.Width())
+	valuesOf := k.childKey(u, row)
+	children := &exec.RowTest{Layout: &u.Layout, Table: k.child, Row: row, Columns: slices.Clone(k.Columns)}
+	children.Keys = func(f *exec.Frame, list []keys.Key) []keys.Key {
+		if values := valuesOf(f); values != nil {
+			list = append(list, k.lookup.AppendKey(nil, values))
+		}
+		return list
+	}
+	children.Test = func(f *exec.Frame) {
+		if values := valuesOf(f); values == nil && k.isMixed(f.Slots[row:]) {
+			k.refuseMixed()
+		} else if values != nil && !k.lookup.Exists(f, values) {
+			k.refuse(f, values, false)
+		}
+	}
+	survey := exec.Survey{Table: child.ID, Reads: append(child.IDs(), k.lookup.ID)}
+	if !enforced {
+		former := k.formerParents(u)
+		parents := former.Watch()
+		parents.Removed, parents.Added = former.Rows, nil
+		survey.Watches = []exec.Watch{children.Watch(), parents}
+	}
+	run.Survey(survey, func() { children.All(run) })
+}
+
+// formerParents tests rows that the parent's table used to have: their values must still be there, or have no children.
+func (k *foreignKey) formerParents(u *Unit) *exec.RowTest {
+	row, scratch := u.NewSlots(k.parent.Width()), u.NewSlots(len(k.Columns))
+	return &exec.RowTest{Layout: &u.Layout, Table: k.parent, Row: row, Columns: slices.Clone(k.ParentColumns), Test: func(f *exec.Frame) {
+		values := f.Slots[scratch:][:len(k.Columns)]
+		for i, ordinal := range k.ParentColumns {
+			if values[i] = f.Slots[row+ordinal]; values[i].IsNull() {
+				return
+			}
+		}
+		if !k.holds(f, values) {
+			k.refuse(f, values, false)
+		}
+	}}
+}
+
+// ValidateUnique fails if the rows of a table break a deferrable UNIQUE constraint, whose index has been filled.
+func (s *Schema) ValidateUnique(run *exec.Run, def *catalog.Table, index *catalog.Index) {
+	def, index = settled(def, index)
+	u, t := NewUnit(s), exec.NewTable(def)
+	row := u.NewSlots(t.Width())
+	x, _ := u.indexWriter(t, index, row, row)
+	test := &exec.RowTest{Layout: &u.Layout, Table: t, Row: row, Columns: NewUnit(s).IndexColumns(t, index), Test: func(f *exec.Frame) {
+		if values := x.New.Values(f); x.MustDiffer(values) && x.Duplicated(f, values) {
+			x.Refuse(f, values)
+		}
+	}}
+	run.Survey(exec.Survey{Table: def.ID, Reads: index.IDs(), Watches: []exec.Watch{test.Watch()}}, func() { test.All(run) })
+}
+
+// RunWhole does all the filling in the present transaction.
+func (b *Backfill) RunWhole(run *exec.Run) {
+	work := func() { b.Run(run, nil, 0) }
+	if b.Successor != nil && b.Effects().UsesTables {
+		work() // A new row may depend on more than its old one.
+		return
+	}
+	framed := func(step func(*exec.Frame, []recent.Row)) func(*exec.Run, []recent.Row) {
+		return func(run *exec.Run, rows []recent.Row) {
+			step(run.Push(&b.unit.Layout), rows)
+			run.Pop()
+		}
+	}
+	survey, w := exec.Survey{Table: b.From.ID}, exec.Watch{Table: b.From.ID, Removed: framed(b.Remove), Added: framed(b.Add)}
+	if b.Successor == nil {
+		survey.Fills, w.Use = b.Index.Index.IDs(), b.From.UseOfColumns(NewUnit(b.unit.schema).IndexColumns(b.From, b.Index.Index))
+	} else if survey.Fills = b.Successor.Table.IDs(); !b.keyFollows {
+		b.Made = map[string]keys.Key{}
+	}
+	survey.Watches = []exec.Watch{b.unit.schema.asOwner(b.From.Owner, w)}
+	run.Survey(survey, work)
+}

@@ -1,0 +1,312 @@
+package txn
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
+)
+
+// A survey is work that a schema change does on each row of a table by itself, such as the test of a constraint. A scan of a busy
+// table would never pass its check, and to reserve it would stop the table's writers for as long as the scan takes. But such work
+// can be brought up to date. So the scan is not recorded. Just before the commit the snapshot moves to the frontier, and the work is
+// done again for the rows that have changed. Only then does the table count as read, as of the new snapshot.
+//
+// That last check is an ordinary one, and safety rests on it alone. A reservation, for one round trip, lets it pass.
+// See journal/surveys.md.
+
+const (
+	// The snapshot is moved until a move takes less than quickMove, or maxMoves times. The last move comes after those.
+	quickMove, maxMoves = 30 * time.Millisecond, 8
+	// maxFollowed bounds the changed keys of one table in one move.
+	maxFollowed = 4 << 20
+	// Writers may queue behind a survey's reservation, so it waits no longer than surveyWait for its turn.
+	surveyWait = 500 * time.Millisecond
+	// Writers also wait while the commit is on its way, which for a large one is most of a second. A larger one reserves nothing.
+	maxReservedWrites, maxReservedBytes, largeSurveyLease = 200_000, 16 << 20, 1500 * time.Millisecond
+)
+
+// Surveyor reads the snapshot, overlaid by the attempt's writes, and records nothing. It serves one statement, or one commit.
+type Surveyor interface {
+	Get(key keys.Key) ([]byte, error)
+	// Prefetch forgets what it fetched before.
+	Prefetch(keys []keys.Key) error
+	Scan(span keys.Span, opts ScanOptions, visit func(key keys.Key, value []byte) (bool, error)) error
+	// StartsOver reports whether the transaction is tried again after a conflict, without its client's help.
+	StartsOver() bool
+	// Begin comes before the reads of a survey. The snapshot then stays where it is until CatchUp.
+	Begin()
+	// CatchUp comes last before the commit, and is given the watches of all the surveys, in order. It returns their errors too.
+	CatchUp(watches []Watch) error
+
+	// Copying runs a query whose rows go into a new table, and nowhere else.
+	Copying(query func())
+	// ExemptCopies comes before the commit. It spares those queries' reads the check, unless the transaction does more with them
+	// than to keep the copy: see copies.go.
+	ExemptCopies(tables Tables) error
+}
+
+// Watch is a table on which a survey's work rests.
+type Watch struct {
+	Table keys.Table
+	// Use is what the work has used of each row.
+	Use *Use
+	// Fills are the new tables and indexes that the work has written.
+	Fills []keys.Table
+	// Removed is given the former values of the rows that have changed or gone. After that, Added is given the present values of those
+	// that have changed or come. Either may be nil.
+	Removed, Added func(rows []recent.Row) error
+	// Derived is set if the Table is among the Fills of an earlier watch, which alone changes it. It returns the former and the
+	// present values of the rows that have changed since its last call.
+	Derived func() (was, is []recent.Row)
+}
+
+// errCannotFollow makes a change of a watched row a conflict.
+var errCannotFollow = errors.New("a survey cannot follow a change of its table")
+
+// Surveyor implements Tx.
+func (a *attempt) Surveyor() Surveyor {
+	if s, atGateway := a.backing.(*session); atGateway {
+		return &surveyor{s: s}
+	}
+	return nil
+}
+
+type surveyor struct {
+	s          *session
+	prefetched map[string][]byte
+}
+
+func (v *surveyor) StartsOver() bool { return v.s.oneMessage }
+
+func (v *surveyor) Begin() {
+	a := &v.s.attempt
+	a.pinned, a.surveys, a.needsGateway = a.pinned+1, a.surveys+1, true
+}
+
+// written returns what the attempt has made of a key, if it has written it.
+func (v *surveyor) written(key keys.Key) (value []byte, ok bool) {
+	if i := v.s.find(key, key.Hash()); i >= 0 && v.s.rows[i].op != 0 {
+		return v.s.rows[i].written, true
+	}
+	return nil, false
+}
+
+func (v *surveyor) Get(key keys.Key) ([]byte, error) {
+	if value, ok := v.written(key); ok {
+		return value, nil
+	}
+	if value, ok := v.prefetched[string(key)]; ok {
+		return value, nil
+	}
+	one := []recent.Row{{Key: bytes.Clone(key)}}
+	err := v.s.fill(one)
+	return one[0].Value, err
+}
+
+func (v *surveyor) Prefetch(wanted []keys.Key) error {
+	v.prefetched = make(map[string][]byte, len(wanted))
+	var rows []recent.Row
+	for _, key := range wanted {
+		if _, twice := v.prefetched[string(key)]; !twice {
+			v.prefetched[string(key)], rows = nil, append(rows, recent.Row{Key: bytes.Clone(key)})
+		}
+	}
+	if err := v.s.fillWithin(rows, maxPrefetchBytes); err != nil {
+		if v.prefetched = nil; err != errTooMuch {
+			return err
+		}
+		return nil
+	}
+	for _, r := range rows {
+		v.prefetched[string(r.Key)] = r.Value
+	}
+	return nil
+}
+
+func (v *surveyor) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
+	a := &v.s.attempt
+	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
+	whole := store.Scan{Span: span, Buckets: span.Buckets(), Reverse: opts.Reverse, Limit: firstPage}
+	if opts.Expect > 0 {
+		whole.Limit = min(opts.Expect+1, lastPage)
+	}
+	// None of its rows is kept for a rerun, and none counts against those of other scans.
+	defer func(brought int) { a.brought = brought }(a.brought)
+	a.brought, opts.Mode, opts.Leads = maxBrought, Plain, false
+	return a.visitPages(whole, opts, &span, new(foundRows), visit)
+}
+
+func (v *surveyor) CatchUp(watches []Watch) error {
+	s := v.s
+	err := v.follow(s.withoutUsedFills(watches))
+	s.spans = append(s.spans, readsOf(watches)...)
+	if err == errCannotFollow {
+		return s.abort(errConflict)
+	}
+	return err
+}
+
+// readsOf returns what watches have read of the tables that others can write. Each is too large to be reserved for a retry, which would scan it again.
+func readsOf(watches []Watch) (reads []spanRead) {
+	for _, w := range watches {
+		if w.Derived == nil {
+			reads = append(reads, spanRead{span: keys.Span{Table: w.Table}, guarded: true, use: w.Use, covered: wholeTable})
+		}
+	}
+	return reads
+}
+
+// follow moves the snapshot as far as it can, with the watched tables reserved for the last move.
+func (v *surveyor) follow(watches []Watch) error {
+	s := v.s
+	if s.pinned > s.surveys || s.locks.pass != nil {
+		return nil // Something else rests on this very snapshot.
+	}
+	for range maxMoves {
+		began := s.g.env.Now()
+		if moved, err := v.move(watches); !moved || err != nil {
+			return err
+		}
+		if s.g.env.Now()-began < quickMove {
+			break
+		}
+	}
+	if s.writes > maxReservedWrites || s.writeBytes > maxReservedBytes {
+		return nil
+	}
+	var set lock.Set
+	for _, read := range readsOf(watches) {
+		set.Add(read.lock())
+	}
+	// If the reservation is not granted the commit is tried without.
+	request := adjudicator.LockRequest{Locks: set.Locks, Lease: oneMessageLease}
+	if s.weight() > bulkWeight {
+		request.Lease = largeSurveyLease
+	}
+	if err := s.awaitLocks(s.requestLocks(request, s.waited+s.locks.waited+surveyWait)); err != nil {
+		return err
+	}
+	_, err := v.move(watches)
+	return err
+}
+
+// withoutUsedFills makes any change a conflict for a watch whose Fills the transaction has gone on to read. What it
+// found there would be outdated by the change.
+func (s *session) withoutUsedFills(watches []Watch) []Watch {
+	read := map[keys.Table]bool{}
+	for i := range s.spans {
+		read[s.spans[i].span.Table] = true
+	}
+	for i := range s.rows {
+		// A survey writes each key once. Any other use of one is the transaction's own.
+		if r := &s.rows[i]; r.read || r.uses > 1 {
+			read[r.Key.Table()] = true
+		}
+	}
+	watches, refuse := slices.Clone(watches), func([]recent.Row) error { return errCannotFollow }
+	for i := range watches {
+		if w := &watches[i]; slices.ContainsFunc(w.Fills, func(id keys.Table) bool { return read[id] }) {
+			w.Removed, w.Added = refuse, refuse
+		}
+	}
+	return watches
+}
+
+// move takes the snapshot to the frontier, and the surveys with it. The snapshot stays if the transaction's recorded reads
+// do not hold there, or the logs no longer say what has changed. The commit's own check then decides.
+func (v *surveyor) move(watches []Watch) (moved bool, err error) {
+	s, from := v.s, v.s.at
+	s.at = s.g.frontier()
+	s.checkPin.Store(int64(s.at))
+	defer s.checkPin.Store(0)
+	isolation := s.opts.Isolation
+	if s.oneMessage && !s.fresh {
+		isolation = Serializable
+	}
+	outdated, err := s.changedSince(from, isolation, forCommit)
+	changed := make([][]recent.Row, len(watches))
+	for i := 0; i < len(watches) && !outdated && err == nil; i++ {
+		changed[i], err = s.changedKeys(watches[i], from)
+	}
+	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
+		outdated, err = true, nil
+	}
+	if outdated || err != nil {
+		s.at = from
+		return false, err
+	}
+	if v.prefetched = nil; s.at > from {
+		err = s.refresh()
+	}
+	for i := 0; i < len(watches) && err == nil; i++ {
+		err = s.show(watches[i], changed[i], from)
+	}
+	if err == errVersionLost {
+		err = errSnapshotLost
+	}
+	s.pin.Store(int64(s.at))
+	return true, err
+}
+
+// changedKeys returns, in order, the keys of the rows in which commits above since have changed what a watch has used.
+func (s *session) changedKeys(w Watch, since clock.Timestamp) ([]recent.Row, error) {
+	changed := map[string]bool{}
+	for after := since; w.Derived == nil && after < s.at && s.g.written.Last(w.Table) > after; {
+		commits, through, err := s.writesOf(w.Table, after)
+		if err == nil {
+			err = s.proceed(0)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for i := range commits {
+			for _, write := range commits[i].Writes {
+				if write.Key.Table() == w.Table && w.Use.parts().Meets(write.Changed) {
+					changed[string(write.Key)] = true
+				}
+			}
+		}
+		if after = through; len(changed) > maxFollowed {
+			return nil, errCannotFollow
+		}
+	}
+	rows := make([]recent.Row, 0, len(changed))
+	for _, key := range slices.Sorted(maps.Keys(changed)) {
+		rows = append(rows, recent.Row{Key: keys.Key(key)})
+	}
+	return rows, nil
+}
+
+// show gives a watch the rows that have changed, as they were at since and as they are.
+func (s *session) show(w Watch, changed []recent.Row, since clock.Timestamp) error {
+	was, is := changed, changed
+	if w.Derived != nil {
+		was, is = w.Derived()
+	}
+	inBatches := func(rows []recent.Row, at clock.Timestamp, take func([]recent.Row) error) (err error) {
+		for ; len(rows) > 0 && take != nil && err == nil; rows = rows[min(len(rows), recheckBatch):] {
+			batch := slices.Clone(rows[:min(len(rows), recheckBatch)])
+			if w.Derived == nil {
+				err = s.fillAsOf(at, batch)
+			}
+			if batch = slices.DeleteFunc(batch, func(r recent.Row) bool { return r.Value == nil }); len(batch) > 0 && err == nil {
+				err = take(batch)
+			}
+		}
+		return err
+	}
+	if err := inBatches(was, since, w.Removed); err != nil {
+		return err
+	}
+	return inBatches(is, s.at, w.Added)
+}
