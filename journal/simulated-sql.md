@@ -58,6 +58,7 @@ Bugs that only these seeds can reach, with `simulate --sql`, which was stopped a
 | a plan outlives its definitions | 6 of 15 | once, clean, serial, audit |
 | an `UPDATE` hides its last column from the check by column | 6 of 25 | clean |
 | a replay compares no results | 6 of 36 | clean, audit |
+| claimed values of a sequence outlive their snapshot | 4 of 50 | drawn |
 | an answer's buffer is recycled before it is sent, which only poison shows | 6 of 6 | a panic |
 
 The package's tests took 396 s of CPU, against 496 s without seeds of SQL, without invariants and with the collector's default pace (one run each, side by side). The gain is the collector's, which now runs an eighth as often.

@@ -82,6 +82,7 @@ func (t *terminal) aside(text string) result {
 func (t *terminal) name(name string) { t.start(func() { t.conn.name(name) }).await() }
 
 func TestFaresOnOneCardAreRunAgainBesideTheAdjudicator(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		east, west := s.connect(s.east), s.connect(s.west)
 		s.runFor(time.Second) // Every store gets the tables.
@@ -94,10 +95,23 @@ func TestFaresOnOneCardAreRunAgainBesideTheAdjudicator(t *testing.T) {
 }
 
 func TestTopUpInTwoMessagesDoesNotEraseAFare(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		east, west := s.connect(s.east), s.connect(s.west)
 		balance := east.run("BEGIN; SELECT balance FROM cards WHERE id = 7")
 		west.run("SELECT tap(1, 7, 0)")
 		east.send("UPDATE cards SET balance = " + balance + " + 500 WHERE id = 7; COMMIT").gets(pgerr.SerializationFailure)
+	}, withSQL)
+}
+
+func TestNamedFareIsChargedOnceAtAnySite(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, west := s.connect(s.east), s.connect(s.west)
+		east.name("fare")
+		east.run("SELECT tap(1, 0, 0)")
+		west.name("fare")
+		west.send("SELECT tap(2, 0, 0)").gets(pgerr.UniqueViolation)
+		s.expect(west.run("SELECT balance FROM cards WHERE id = 0") == "880", "the card has paid once")
 	}, withSQL)
 }
