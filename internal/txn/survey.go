@@ -29,8 +29,9 @@ const (
 	quickMove, maxMoves = 30 * time.Millisecond, 8
 	// maxFollowed bounds the changed keys of one table in one move.
 	maxFollowed = 4 << 20
-	// Writers may queue behind a survey's reservation, so it waits no longer than surveyWait for its turn.
-	surveyWait = 500 * time.Millisecond
+	// Writers may queue behind a survey's reservation, so it waits no longer than surveyWait for its turn. It then lets them
+	// by, and asks again, up to maxSurveyTurns times.
+	surveyWait, maxSurveyTurns = 400 * time.Millisecond, 12
 	// Writers also wait while the commit is on its way, which for a large one is most of a second. A larger one reserves nothing.
 	maxReservedWrites, maxReservedBytes, largeSurveyLease = 200_000, 16 << 20, 1500 * time.Millisecond
 )
@@ -148,6 +149,9 @@ func (v *surveyor) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, [
 
 func (v *surveyor) CatchUp(watches []Watch) error {
 	s := v.s
+	if s.oneMessage && !s.fresh && s.opts.Isolation == RepeatableRead {
+		return errNeedFresh // It would be told so anyway, but with the tables reserved.
+	}
 	err := v.follow(s.withoutUsedFills(watches))
 	s.spans = append(s.spans, readsOf(watches)...)
 	if err == errCannotFollow {
@@ -172,32 +176,48 @@ func (v *surveyor) follow(watches []Watch) error {
 	if s.pinned > s.surveys || s.locks.pass != nil {
 		return nil // Something else rests on this very snapshot.
 	}
-	for range maxMoves {
-		began := s.g.env.Now()
-		if moved, err := v.move(watches); !moved || err != nil {
+	for range maxSurveyTurns {
+		if moved, err := v.approach(watches); !moved || err != nil {
 			return err
 		}
-		if s.g.env.Now()-began < quickMove {
+		if s.writes > maxReservedWrites || s.writeBytes > maxReservedBytes {
+			break
+		}
+		call := s.requestLocks(s.surveyReservation(watches), s.waited+s.locks.waited+surveyWait)
+		if err := s.awaitLocks(call); err != nil {
+			return err
+		}
+		if call.granted() {
+			_, err := v.move(watches)
+			if err != nil {
+				s.unlock(&adjudicator.Unlock{ID: call.ID}) // The attempt may be made again, with all its scans.
+			}
+			return err
+		}
+	}
+	return nil // The commit is tried without a reservation.
+}
+
+// approach moves the snapshot until little is left to do.
+func (v *surveyor) approach(watches []Watch) (moved bool, err error) {
+	for range maxMoves {
+		began := v.s.g.env.Now()
+		if moved, err = v.move(watches); !moved || err != nil || v.s.g.env.Now()-began < quickMove {
 			break
 		}
 	}
-	if s.writes > maxReservedWrites || s.writeBytes > maxReservedBytes {
-		return nil
-	}
+	return moved, err
+}
+
+func (s *session) surveyReservation(watches []Watch) adjudicator.LockRequest {
 	var set lock.Set
 	for _, read := range readsOf(watches) {
 		set.Add(read.lock())
 	}
-	// If the reservation is not granted the commit is tried without.
-	request := adjudicator.LockRequest{Locks: set.Locks, Lease: oneMessageLease}
 	if s.weight() > bulkWeight {
-		request.Lease = largeSurveyLease
+		return adjudicator.LockRequest{Locks: set.Locks, Lease: largeSurveyLease}
 	}
-	if err := s.awaitLocks(s.requestLocks(request, s.waited+s.locks.waited+surveyWait)); err != nil {
-		return err
-	}
-	_, err := v.move(watches)
-	return err
+	return adjudicator.LockRequest{Locks: set.Locks, Lease: oneMessageLease}
 }
 
 // withoutUsedFills makes any change a conflict for a watch whose Fills the transaction has gone on to read. What it
@@ -229,11 +249,7 @@ func (v *surveyor) move(watches []Watch) (moved bool, err error) {
 	s.at = s.g.frontier()
 	s.checkPin.Store(int64(s.at))
 	defer s.checkPin.Store(0)
-	isolation := s.opts.Isolation
-	if s.oneMessage && !s.fresh {
-		isolation = Serializable
-	}
-	outdated, err := s.changedSince(from, isolation, forCommit)
+	outdated, err := s.changedSince(from, s.opts.Isolation, forCommit)
 	changed := make([][]recent.Row, len(watches))
 	for i := 0; i < len(watches) && !outdated && err == nil; i++ {
 		changed[i], err = s.changedKeys(watches[i], from)

@@ -36,6 +36,7 @@ const (
 var constraintRaces = []constraintRace{
 	{"not null", "ALTER code SET NOT NULL", "UPDATE stops SET code = NULL WHERE id = 5", "SELECT count(*) FROM stops WHERE code IS NULL", "23502"},
 	{"check", "ADD CHECK (visits + code > 0)", "INSERT INTO stops VALUES (900, 1, -900, 0)", "SELECT count(*) FROM stops WHERE code < 0", "23514"},
+	{"whole row", "ADD CHECK (stops IS NOT NULL)", "UPDATE stops SET note = NULL WHERE id = 5", "SELECT count(*) FROM stops WHERE note IS NULL", "23514"},
 	{"new column", "ADD least int DEFAULT 0 CHECK (visits >= least)", "UPDATE stops SET visits = -1 WHERE id = 5", "SELECT count(*) FROM stops WHERE visits < 0", "23514"},
 	{"child", addParent, "UPDATE stops SET line = 99 WHERE id = 5", orphans, "23503"},
 	{"parent", addParent, "DELETE FROM lines WHERE id = 3", orphans, "23503"},
@@ -184,6 +185,43 @@ func TestValidationOfAnEnforcedConstraintWatchesNothing(t *testing.T) {
 		east.run("COMMIT")
 		s.expect(s.now-began < 120*time.Millisecond, "the commit takes one round trip, not %v", s.now-began)
 		stop()
+	}, withSQL)
+}
+
+func TestValidationSucceedsBesideARowLock(t *testing.T) {
+	script(t, func(s *stage) {
+		east, central, west := s.withLines()
+		longest, stop := s.keepWriting(central)
+		west.run("BEGIN; SELECT 1 FROM stops WHERE id = 300 FOR UPDATE")
+		east.run("BEGIN; ALTER TABLE stops ADD CHECK (visits >= 0)")
+		east.run("COMMIT")
+		west.send("UPDATE stops SET visits = -1 WHERE id = 300; COMMIT").gets(pgerr.SerializationFailure)
+		stop()
+		s.expect(*longest < 700*time.Millisecond, "no writer waits for the lock too, but one took %v", *longest)
+	}, withSQL)
+}
+
+// Each increment is right by its own snapshot. The later one is amended or run again, while the validation trusts the writers.
+func TestAmendedWriteKeepsToAConstraintThatIsBeingValidated(t *testing.T) {
+	script(t, func(s *stage) {
+		east, central, west := s.withLines()
+		central.run("ALTER TABLE stops ADD CONSTRAINT once CHECK (visits <= 1) NOT VALID")
+		central.run("BEGIN; ALTER TABLE stops VALIDATE CONSTRAINT once")
+		east.send("UPDATE stops SET visits = visits + 1 WHERE id = 5")
+		west.send("UPDATE stops SET visits = visits + 1 WHERE id = 5")
+		east.gets("")
+		west.gets("23514")
+		central.run("COMMIT")
+	}, withSQL)
+}
+
+func TestRollbackToASavepointEndsASurvey(t *testing.T) {
+	script(t, func(s *stage) {
+		east, _, west := s.withLines()
+		east.run("BEGIN; ALTER TABLE stops ADD CHECK (visits >= 0); SAVEPOINT p; ALTER TABLE stops ADD UNIQUE (code); ROLLBACK TO p")
+		west.run("UPDATE stops SET code = 6, visits = 1 WHERE id = 5")
+		east.run("COMMIT")
+		west.send("UPDATE stops SET visits = -1 WHERE id = 5").gets("23514")
 	}, withSQL)
 }
 

@@ -252,8 +252,8 @@ type RowTest struct {
 // UseOfColumns is UseOf for the columns with some ordinals.
 func (t *Table) UseOfColumns(ordinals []int) *txn.Use {
 	want := make([]bool, t.Width())
-	for _, i := range ordinals {
-		want[i] = true
+	for i := range want {
+		want[i] = slices.Contains(ordinals, i)
 	}
 	return t.UseOf(want)
 }

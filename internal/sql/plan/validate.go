@@ -16,7 +16,7 @@ import (
 func (s *Schema) ValidateChecks(run *exec.Run, def *catalog.Table, enforced bool) {
 	layout, w := s.Validator(def, run.Interrupt)
 	test := &exec.RowTest{Layout: layout, Table: w.Table, Row: w.New, Columns: slices.Clone(w.NotNull), Test: w.Validate}
-	u := NewUnit(s.seenBy(def.Owner))
+	u := unitWithRow(s.seenBy(def.Owner), w.Table)
 	for _, check := range def.Checks {
 		test.Columns = append(test.Columns, u.CheckColumns(w.Table, check.Expr)...)
 	}
@@ -26,6 +26,13 @@ func (s *Schema) ValidateChecks(run *exec.Run, def *catalog.Table, enforced bool
 	}
 	defer s.ActAs(run, def.Owner)()
 	run.Survey(survey, func() { test.All(run) })
+}
+
+// unitWithRow returns a unit whose first slots are a table's row, so that an expression's own slots are not taken for columns.
+func unitWithRow(s *Schema, t *exec.Table) *Unit {
+	u := NewUnit(s)
+	u.NewSlots(t.Width())
+	return u
 }
 
 // settled returns copies of a table and one of its indexes. A survey keeps them until the commit, and their statement goes on editing its own.
@@ -101,7 +108,7 @@ func (s *Schema) ValidateUnique(run *exec.Run, def *catalog.Table, index *catalo
 	u, t := NewUnit(s), exec.NewTable(def)
 	row := u.NewSlots(t.Width())
 	x, _ := u.indexWriter(t, index, row, row)
-	test := &exec.RowTest{Layout: &u.Layout, Table: t, Row: row, Columns: NewUnit(s).IndexColumns(t, index), Test: func(f *exec.Frame) {
+	test := &exec.RowTest{Layout: &u.Layout, Table: t, Row: row, Columns: unitWithRow(s, t).IndexColumns(t, index), Test: func(f *exec.Frame) {
 		if values := x.New.Values(f); x.MustDiffer(values) && x.Duplicated(f, values) {
 			x.Refuse(f, values)
 		}
@@ -124,7 +131,7 @@ func (b *Backfill) RunWhole(run *exec.Run) {
 	}
 	survey, w := exec.Survey{Table: b.From.ID}, exec.Watch{Table: b.From.ID, Removed: framed(b.Remove), Added: framed(b.Add)}
 	if b.Successor == nil {
-		survey.Fills, w.Use = b.Index.Index.IDs(), b.From.UseOfColumns(NewUnit(b.unit.schema).IndexColumns(b.From, b.Index.Index))
+		survey.Fills, w.Use = b.Index.Index.IDs(), b.From.UseOfColumns(unitWithRow(b.unit.schema, b.From).IndexColumns(b.From, b.Index.Index))
 	} else if survey.Fills = b.Successor.Table.IDs(); !b.keyFollows {
 		b.Made = map[string]keys.Key{}
 	}
