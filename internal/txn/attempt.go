@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 
 	"tidewater/internal/base/clock"
@@ -62,26 +61,12 @@ type backing interface {
 type attempt struct {
 	backing
 
-	// rows are the keys touched, in the order of their first touch.
-	rows []row
-	// byHash and byShelf index the rows once there are many. byShelf has only written ones, and is
-	// made by the first scan that needs it.
-	byHash  map[uint64]int32
-	byShelf map[recent.Shelf][]int32
-	// spareIndex is an empty map for byHash, or nil.
-	spareIndex map[uint64]int32
-	spans      []spanRead
-	relies     []keys.Definition
-	// undo has what each write replaced, from the first savepoint on.
-	undo     []undo
-	undoable bool
-	// savepoints counts those that have been made.
-	savepoints int
-	pending    any
-	arena      recent.Arena
+	Buffer
 
-	// writes counts the rows that have an op, and writeBytes all bytes ever written.
-	writes, writeBytes int
+	spans  []spanRead
+	relies []keys.Definition
+	// writeBytes counts all bytes ever written.
+	writeBytes int
 	footprint
 	order
 	// locked says that something was read for update, locksRows that this was a user's row, and triesLocks that it has used NOWAIT or SKIP LOCKED.
@@ -94,9 +79,8 @@ type attempt struct {
 	// needsGateway says that it has done what only a gateway can.
 	needsGateway bool
 	// brought counts the rows that scans have read, of which maxBrought are kept.
-	brought   int
-	steps     int
-	lastWrite lastWrite
+	brought int
+	steps   int
 	// few is where a few rows are read without allocating.
 	few [4]recent.Row
 }
@@ -125,23 +109,13 @@ type row struct {
 	op      keys.Op
 	written []byte
 	wrote   keys.Parts
+	stamp
 	// uses counts the times that it was got or set, and recipe is as given to Amendable.
 	uses   int
 	recipe []byte
 	// copiedAtUse, if not 0, is what uses was when a copy's query, which was the first to read the row, ended.
 	copiedAtUse int
 }
-
-// undo has what a write replaced, or what SetPending did if row is noRow.
-type undo struct {
-	row     int32
-	op      keys.Op
-	written []byte
-	wrote   keys.Parts
-	pending any
-}
-
-const noRow = -1
 
 // reset readies the attempt for another transaction.
 func (a *attempt) reset(b backing) {
@@ -161,61 +135,9 @@ func (a *attempt) reset(b backing) {
 	} else if a.arena.Reset(); cap(rows) > smallAttempt {
 		rows = nil
 	}
-	*a = attempt{backing: b, rows: rows[:0], relies: a.relies[:0], arena: a.arena, spareIndex: spareIndex}
-}
-
-func (a *attempt) find(key keys.Key, hash uint64) int {
-	if a.byHash == nil {
-		for i := range a.rows {
-			if r := &a.rows[i]; r.hash == hash && bytes.Equal(r.Key, key) {
-				return i
-			}
-		}
-		return -1
-	}
-	i := int(a.byHash[hash]) - 1
-	for i >= 0 && !bytes.Equal(a.rows[i].Key, key) {
-		i = int(a.rows[i].sameHash) - 1
-	}
-	return i
-}
-
-// touch returns the index of the key's row, which it adds if need be.
-func (a *attempt) touch(key keys.Key) int {
-	hash := key.Hash()
-	if i := a.find(key, hash); i >= 0 {
-		return i
-	}
-	if len(a.rows) == cap(a.rows) && len(a.rows) >= rowsPerCopy {
-		a.rows = enlarged(a.rows)
-	}
-	a.rows = append(a.rows, row{Row: recent.Row{Key: a.arena.Copy(key)}, hash: hash})
-	a.keyBytes += len(key)
-	indexed := len(a.rows) - 1
-	if a.byHash == nil && len(a.rows) > smallAttempt {
-		if a.byHash, a.spareIndex, indexed = a.spareIndex, nil, 0; a.byHash == nil {
-			a.byHash = make(map[uint64]int32, 4*smallAttempt)
-		}
-	}
-	for ; a.byHash != nil && indexed < len(a.rows); indexed++ {
-		r := &a.rows[indexed]
-		r.sameHash, a.byHash[r.hash] = a.byHash[r.hash], int32(indexed+1)
-	}
-	return len(a.rows) - 1
-}
-
-// rowsPerCopy take well under a millisecond to copy.
-const rowsPerCopy = 4096
-
-// enlarged makes room for half as many rows again. append would move them all in one piece, which nothing can interrupt,
-// and if the collector wants to stop the process meanwhile, every client of the node waits.
-func enlarged(rows []row) []row {
-	larger := make([]row, 0, len(rows)+len(rows)/2)
-	for part := range slices.Chunk(rows, rowsPerCopy) {
-		larger = append(larger, part...)
-		runtime.Gosched()
-	}
-	return larger
+	history, arena, relies := a.history.emptied(), a.arena, a.relies[:0]
+	*a = attempt{}
+	a.backing, a.rows, a.relies, a.arena, a.spareIndex, a.history = b, rows[:0], relies, arena, spareIndex, history
 }
 
 // untracked reports whether a read of the key is to be left out of rows. To count all of the schema as read instead
@@ -234,10 +156,12 @@ func (a *attempt) readUntracked(table keys.Table, mode ReadMode) (err error) {
 }
 
 // Get implements Tx.
-func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) { return a.GetParts(key, mode, nil) }
+func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
+	return a.GetParts(key, mode, nil, Present)
+}
 
 // GetParts implements Tx.
-func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
+func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error) {
 	a.locked = a.locked || mode.Locks()
 	if a.untracked(key) {
 		if err := a.readUntracked(key.Table(), mode); err != nil {
@@ -255,8 +179,8 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error
 			return nil, err
 		}
 	}
-	if r.op != 0 {
-		return r.written, nil
+	if value, own := a.valueAsOf(r, asOf); own {
+		return value, nil
 	}
 	if !r.fetched && !(r.peeked && mode == Unchecked) {
 		var err error
@@ -344,27 +268,7 @@ func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
 		return pgerr.New(pgerr.LimitExceeded, "a transaction may write %d MiB, and %d rows and index entries, or %d rows and index entries "+
 			"if no more than %d of them are rows; split it into several", MaxWriteBytes>>20, maxUsualWrites, MaxWrites, maxIndexedRows)
 	}
-	i := a.touch(key)
-	r := &a.rows[i]
-	if a.undoable {
-		a.undo = append(a.undo, undo{row: int32(i), op: r.op, written: r.written, wrote: r.wrote})
-	}
-	value = a.arena.Copy(value)
-	if op == keys.Delete {
-		value = nil
-	}
-	switch {
-	case r.op == keys.Insert && op == keys.Delete:
-		// Nothing is left to write, but the attempt has relied on the key being free.
-		op, r.fetched = 0, true
-		r.noteRead(Guard, nil)
-	case r.op == keys.Insert:
-		op = keys.Insert
-	case r.op != 0 && op == keys.Insert:
-		op = keys.Update
-	}
-	a.noteWrite(i)
-	a.set(i, op, value)
+	a.Put(op, key, value)
 	return a.account()
 }
 
@@ -387,30 +291,6 @@ func (a *attempt) mayWrite(key keys.Key) bool {
 	return a.writes < MaxWrites && (a.loadsInBulk() || a.writtenRows+countsAsRow(key) <= maxIndexedRows)
 }
 
-// countsAsRow returns 1 for a user's row or a notification, and 0 for an index entry or the database's own key.
-func countsAsRow(key keys.Key) int {
-	table := key.Table()
-	if table == keys.NotificationTable || table >= keys.FirstUserTable && table <= keys.LastFamily {
-		return 1
-	}
-	return 0
-}
-
-func (a *attempt) set(i int, op keys.Op, value []byte) {
-	r := &a.rows[i]
-	r.uses++
-	if r.op != 0 {
-		a.writes, a.writtenRows = a.writes-1, a.writtenRows-countsAsRow(r.Key)
-		a.writtenKeyBytes -= len(r.Key)
-	}
-	r.op, r.written = op, value
-	if op != 0 {
-		a.writes, a.writtenRows = a.writes+1, a.writtenRows+countsAsRow(r.Key)
-		a.writtenKeyBytes += len(r.Key)
-		a.shelve(i)
-	}
-}
-
 // Amendable implements Tx.
 func (a *attempt) Amendable(key keys.Key, recipe []byte) { a.rows[a.touch(key)].recipe = recipe }
 
@@ -420,57 +300,10 @@ func (a *attempt) amendable(r *row) bool {
 		!slices.ContainsFunc(a.spans, func(s spanRead) bool { return s.span.Contains(r.Key) })
 }
 
-func (a *attempt) shelve(i int) {
-	if r := &a.rows[i]; a.byShelf != nil && !r.shelved {
-		shelf := recent.ShelfOf(r.Key.Bucket(), r.Key.Table())
-		r.shelved, a.byShelf[shelf] = true, append(a.byShelf[shelf], int32(i))
-	}
-}
-
-// Savepoint implements Tx.
-func (a *attempt) Savepoint() Savepoint {
-	a.undoable = true
-	a.savepoints++
-	return Savepoint(len(a.undo))
-}
-
 // RollbackTo implements Tx.
 func (a *attempt) RollbackTo(point Savepoint) {
-	for _, u := range slices.Backward(a.undo[point:]) {
-		if u.row == noRow {
-			a.pending = u.pending
-			continue
-		}
-		a.set(int(u.row), u.op, u.written)
-		r := &a.rows[u.row]
-		r.wrote = u.wrote
-		// Notifications are delivered in the order of their rows, so one that is sent again must get a new one.
-		if r.op == 0 && r.Key.Table() == keys.NotificationTable {
-			r.Key = r.Key[:keys.HeaderLen]
-		}
-	}
-	a.undo = a.undo[:point]
+	a.Buffer.RollbackTo(point)
 	a.unlockSince(point)
-}
-
-// markUndo returns the last savepoint that comes before the present, and makes later ones differ from it. It is -1 if there is none.
-func (a *attempt) markUndo() Savepoint {
-	if !a.undoable {
-		return -1
-	}
-	a.SetPending(a.pending)
-	return Savepoint(len(a.undo) - 1)
-}
-
-// Pending implements Tx.
-func (a *attempt) Pending() any { return a.pending }
-
-// SetPending implements Tx.
-func (a *attempt) SetPending(pending any) {
-	if a.undoable {
-		a.undo = append(a.undo, undo{row: noRow, pending: a.pending})
-	}
-	a.pending = pending
 }
 
 // discardWrites turns the attempt into one that failed: its answer still rests on its reads.

@@ -78,7 +78,7 @@ func TestAttemptAgainstAMap(t *testing.T) {
 					t.Fatalf("seed %d: key %d is %q, want %q", seed, n, got, model[n])
 				}
 			case choice < 4:
-				checkScan(t, &a, model, r)
+				checkScan(t, &a, model, Present, r)
 			case choice == 4:
 				saved, point = maps.Clone(model), a.Savepoint()
 			case choice == 5:
@@ -110,10 +110,10 @@ func TestAttemptAgainstAMap(t *testing.T) {
 }
 
 // checkScan also checks that the span recorded has every row visited, and none beyond.
-func checkScan(t *testing.T, a *attempt, model rows, r *rand.Rand) {
+func checkScan(t *testing.T, a *attempt, model rows, asOf Command, r *rand.Rand) {
 	start := r.IntN(testKeys)
 	span := keys.Span{Table: keys.FirstUserTable, Start: []byte{byte(start)}, End: []byte{byte(start + 1 + r.IntN(testKeys))}}
-	opts, limit := ScanOptions{Reverse: r.IntN(2) == 0, Mode: ReadMode(r.IntN(3))}, 1+r.IntN(12)
+	opts, limit := ScanOptions{Reverse: r.IntN(2) == 0, Mode: ReadMode(r.IntN(3)), AsOf: asOf}, 1+r.IntN(12)
 	want, visited := model.in(span, opts.Reverse), 0
 	err := a.Scan(span, opts, func(key keys.Key, value []byte) (bool, error) {
 		if visited >= len(want) || !bytes.Equal(key, want[visited].Key) || !bytes.Equal(value, want[visited].Value) {

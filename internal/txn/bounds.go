@@ -53,10 +53,6 @@ var errTooMuch = errors.New("the rows are too large to be fetched together")
 
 // footprint measures an attempt.
 type footprint struct {
-	// keyBytes counts the keys of all its rows, and writtenKeyBytes of those that have an op.
-	keyBytes, writtenKeyBytes int
-	// writtenRows is as countsAsRow says.
-	writtenRows int
 	// padding is the sum of what Padded was told.
 	padding int
 	// valueBytes counts the values that it has read and keeps.
@@ -99,7 +95,7 @@ func (a *attempt) keep(bytes int) error {
 func (a *attempt) account() error {
 	const rowBytes = int(unsafe.Sizeof(row{})) + 32 // and its place in byHash
 	used := len(a.rows)*rowBytes + len(a.undo)*int(unsafe.Sizeof(undo{})) + len(a.spans)*int(unsafe.Sizeof(spanRead{})) +
-		a.arena.Size() + a.valueBytes + a.spanBytes
+		len(a.versions)*int(unsafe.Sizeof(version{})) + a.arena.Size() + a.valueBytes + a.spanBytes
 	if used <= a.reserved+freeMemory {
 		return nil
 	}

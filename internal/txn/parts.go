@@ -65,24 +65,3 @@ func (r *row) checkedParts(isolation Isolation) keys.Parts {
 	}
 	return r.guardedUse
 }
-
-// Updated implements Tx.
-func (a *attempt) Updated(changed keys.Parts) {
-	a.rows[a.lastWrite.row].wrote = a.lastWrite.before.Union(changed)
-}
-
-// lastWrite is what Updated needs to know of the Write before it.
-type lastWrite struct {
-	row int
-	// before is what the attempt's earlier writes have changed of the row.
-	before keys.Parts
-}
-
-// noteWrite takes a write to change all of its row, until Updated says otherwise.
-func (a *attempt) noteWrite(i int) {
-	r := &a.rows[i]
-	if a.lastWrite = (lastWrite{i, r.wrote}); r.op == 0 {
-		a.lastWrite.before = keys.NoParts
-	}
-	r.wrote = keys.Whole
-}

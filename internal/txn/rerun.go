@@ -114,12 +114,7 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		for _, d := range a.relies {
 			source.Rely(d)
 		}
-		buf, writes = answer, writes[:0]
-		for i := range a.rows {
-			if r := &a.rows[i]; r.op != 0 {
-				writes = append(writes, keys.Write{Op: r.op, Key: r.Key, Value: r.written, Changed: r.wrote})
-			}
-		}
+		buf, writes = answer, a.AppendWrites(writes[:0])
 		locked = locked[:0]
 		for i := 0; a.locksRows && i < len(a.rows); i++ {
 			if r := &a.rows[i]; r.lock != unlocked && !r.tried && r.op == 0 {

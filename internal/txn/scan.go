@@ -95,7 +95,7 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 
 // visitPages does the work of Scan. If a visit ends it, it narrows visited to the part of the span that it went through.
 func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, visited *keys.Span, found *foundRows, visit func(keys.Key, []byte) (bool, error)) error {
-	own := whole.Sort(a.writesIn(whole.Span))
+	own := whole.Sort(a.WritesIn(whole.Span, opts.AsOf))
 	for i := 0; opts.Match != nil && i < len(own); i++ {
 		if r := &own[i]; r.Value != nil && !opts.Match(r.Key, r.Value) {
 			r.Value = nil
@@ -176,40 +176,6 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key,
 		r.noteRead(mode, nil)
 	}
 	return visit(found.Key, found.Value)
-}
-
-// ownVersion marks the attempt's own writes among the rows of a scan.
-const ownVersion = -1
-
-func (a *attempt) writesIn(span keys.Span) (found []recent.Row) {
-	consider := func(r *row) {
-		if r.op != 0 && span.Contains(r.Key) {
-			found = append(found, recent.Row{Key: r.Key, Version: ownVersion, Value: r.written})
-		}
-	}
-	if a.writes == 0 {
-		return nil
-	}
-	if a.byHash == nil {
-		for i := range a.rows {
-			consider(&a.rows[i])
-		}
-		return found
-	}
-	if a.byShelf == nil {
-		a.byShelf = map[recent.Shelf][]int32{}
-		for i := range a.rows {
-			if a.rows[i].op != 0 {
-				a.shelve(i)
-			}
-		}
-	}
-	for bucket := range span.Buckets().Each() {
-		for _, i := range a.byShelf[recent.ShelfOf(bucket, span.Table)] {
-			consider(&a.rows[i])
-		}
-	}
-	return found
 }
 
 // foundRows are the snapshot's rows that a scan has passed so far.

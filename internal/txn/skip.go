@@ -36,7 +36,7 @@ func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool,
 	if err != nil || !free {
 		return false, err
 	}
-	if _, err := a.GetParts(key, Guard, Existence); err != nil {
+	if _, err := a.GetParts(key, Guard, Existence, Present); err != nil {
 		return false, err
 	}
 	r := &a.rows[a.touch(key)]
@@ -46,10 +46,10 @@ func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool,
 }
 
 // Skim implements Tx.
-func (a *attempt) Skim(by *Skims, key keys.Key, use *Use) ([]byte, error) {
+func (a *attempt) Skim(by *Skims, key keys.Key, use *Use, asOf Command) ([]byte, error) {
 	i := a.find(key, key.Hash())
 	readByOthers := i >= 0 && a.rows[i].read && a.rows[i].skimmedBy != by
-	value, err := a.GetParts(key, Plain, use)
+	value, err := a.GetParts(key, Plain, use, asOf)
 	if i = a.find(key, key.Hash()); err != nil || readByOthers || i < 0 {
 		return value, err
 	}

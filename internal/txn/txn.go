@@ -102,7 +102,8 @@ type Tx interface {
 	Get(key keys.Key, mode ReadMode) ([]byte, error)
 	// GetParts is Get for a caller that uses only some parts of the value. A commit that changes none of
 	// them, nor whether the row is there, is then no conflict, unless the attempt also writes or locks the row.
-	GetParts(key keys.Key, mode ReadMode, use *Use) ([]byte, error)
+	// It sees the attempt's own writes as of a command.
+	GetParts(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error)
 	// Prefetch fetches many keys in one round trip, ahead of their Gets. It is only a hint.
 	Prefetch(keys []keys.Key) error
 	// Prefetches reports whether Prefetch does anything. Beside an adjudicator it does not.
@@ -115,6 +116,10 @@ type Tx interface {
 	// Write buffers a write. The caller has made sure, by a read or by the key's construction, that
 	// the row is absent for an Insert and present otherwise. Only an index entry may be Updated unseen.
 	Write(op keys.Op, key keys.Key, value []byte) error
+	// Command returns the number as of which a read sees the writes so far, and no later one. It is the same until the next write.
+	Command() Command
+	// WrittenSince reports whether the key has a write that a command does not see, and that has not been rolled back. That is no read of the key.
+	WrittenSince(key keys.Key, command Command) bool
 	// Padded comes before a Write whose value stands for so many bytes more, which every reader of the change feed must go through.
 	Padded(bytes int) error
 	// Updated says of the Write just before it, an Update, that it changed only some parts of the value.
@@ -139,7 +144,7 @@ type Tx interface {
 	// TryLock reads a row that exists ForUpdate or ForShare, unless another transaction has it locked.
 	TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (locked bool, err error)
 	// Skim is GetParts in the mode Plain, for a row or an index entry among which SKIP LOCKED chooses.
-	Skim(by *Skims, key keys.Key, use *Use) ([]byte, error)
+	Skim(by *Skims, key keys.Key, use *Use, asOf Command) ([]byte, error)
 	// Skipped says that SKIP LOCKED has skipped a row. A write of it is no conflict for what that run has read.
 	Skipped(by *Skims, key keys.Key)
 	// Sorted says that SKIP LOCKED is about to choose among rows by an order that rests on opts.Use. A write of one that
@@ -203,6 +208,8 @@ type Committed map[string]clock.Timestamp
 type ScanOptions struct {
 	Mode    ReadMode
 	Reverse bool
+	// AsOf says which of the attempt's own writes the scan sees.
+	AsOf Command
 	// Expect is how many rows the caller will probably visit, or 0 if it cannot tell.
 	Expect int
 	// Buckets, if not empty, has the bucket of every key that the span could hold.

@@ -125,10 +125,10 @@ func (r *replay) writes() map[string][]byte {
 }
 
 func (r *replay) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return r.GetParts(key, mode, nil)
+	return r.GetParts(key, mode, nil, txn.Present)
 }
 
-func (r *replay) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+func (r *replay) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, _ txn.Command) ([]byte, error) {
 	if mode == txn.ForUpdate {
 		use = nil
 	}
@@ -161,7 +161,7 @@ func (r *replay) Scan(span keys.Span, options txn.ScanOptions, visit func(keys.K
 		if mode == txn.ForUpdate && r.value(key) == nil {
 			mode = txn.Plain
 		}
-		if value, _ := r.GetParts(key, mode, options.Use); value != nil {
+		if value, _ := r.GetParts(key, mode, options.Use, txn.Present); value != nil {
 			if more, err := visit(key, value); !more {
 				return err
 			}

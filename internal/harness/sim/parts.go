@@ -39,7 +39,7 @@ func visible(use *txn.Use, value []byte) []byte {
 func (x *execution) readParts(key keys.Key, mode txn.ReadMode, use *txn.Use) {
 	var value []byte
 	if x.err == nil {
-		value, x.err = x.tx.GetParts(key, mode, use)
+		value, x.err = x.tx.GetParts(key, mode, use, txn.Present)
 	}
 	if x.err == nil {
 		x.see(key, visible(use, value))

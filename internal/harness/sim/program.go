@@ -114,7 +114,7 @@ func (p *program) Fields(c *wire.Codec) {
 // rows is what a program needs of a txn.Tx.
 type rows interface {
 	Get(keys.Key, txn.ReadMode) ([]byte, error)
-	GetParts(keys.Key, txn.ReadMode, *txn.Use) ([]byte, error)
+	GetParts(keys.Key, txn.ReadMode, *txn.Use, txn.Command) ([]byte, error)
 	Updated(keys.Parts)
 	Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error
 	Write(keys.Op, keys.Key, []byte) error

@@ -33,11 +33,11 @@ type watchedTx struct {
 }
 
 func (w *watchedTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return w.GetParts(key, mode, nil)
+	return w.GetParts(key, mode, nil, txn.Present)
 }
 
-func (w *watchedTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
-	value, err := w.Tx.GetParts(key, mode, use)
+func (w *watchedTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+	value, err := w.Tx.GetParts(key, mode, use, asOf)
 	if key.Table() >= keys.FirstUserTable {
 		w.uses, w.was = w.uses+1, value
 	}

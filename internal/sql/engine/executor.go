@@ -44,9 +44,7 @@ type Executor struct {
 
 	// Newer is the node's latest schema, if that has changed since the snapshot. It takes effect at Begin.
 	Newer *Schema
-	// Frozen, if set, is the view through which statements read.
-	Frozen *exec.Frozen
-	// Origin is set together with Frozen. Statements then run as acting, if that is set, and not as their Env's role.
+	// Origin is set for a portal's query. Statements then run as acting, if that is set, and not as their Env's role.
 	Origin *exec.Origin
 	acting exec.Actor
 	// AsPrepared, if set, is the environment of the statement's literals.
@@ -90,9 +88,9 @@ func (x *Executor) forgetChanges() {
 	}
 }
 
-// NoteOrigin sets Origin to the present privileges.
+// NoteOrigin sets Origin to the present privileges and rows.
 func (x *Executor) NoteOrigin(literals builtin.Env) {
-	x.Origin = &exec.Origin{Actor: x.run.Actor, Newer: x.run.Newer, Literals: literals}
+	x.Origin = &exec.Origin{Actor: x.run.Actor, Newer: x.run.Newer, Literals: literals, Snapshot: x.run.Now()}
 }
 
 // GoOnAs gives a query's functions the role of a later statement, and all that has been revoked by then.
@@ -278,8 +276,9 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 		defer x.host.Enter(p.unit)()
 	}
 	f := x.frame(p, params)
-	f.LookThrough(x.Frozen)
-	f.Origin, f.AsPrepared = x.Origin, x.AsPrepared
+	if f.Origin, f.AsPrepared = x.Origin, x.AsPrepared; x.Origin != nil {
+		f.Pin(x.Origin.Snapshot)
+	}
 	p.body(f)
 	x.host.refresh()
 	tag = p.tag

@@ -18,10 +18,10 @@ type replayTx struct {
 }
 
 func (r *replayTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return r.GetParts(key, mode, nil)
+	return r.GetParts(key, mode, nil, txn.Present)
 }
 
-func (r *replayTx) GetParts(key keys.Key, mode txn.ReadMode, _ *txn.Use) ([]byte, error) {
+func (r *replayTx) GetParts(key keys.Key, mode txn.ReadMode, _ *txn.Use, asOf txn.Command) ([]byte, error) {
 	if r.next++; r.next > len(r.values) {
 		value, err := r.Tx.Get(key, mode)
 		r.values = append(r.values, value)

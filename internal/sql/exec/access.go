@@ -109,8 +109,8 @@ func (a *Access) RowKeys(f *Frame, list []keys.Key) []keys.Key {
 
 // evaluate returns the values of the equalities, or nil if one is NULL and so matches nothing.
 func (a *Access) evaluate(f *Frame) []types.Value {
-	if f.view != nil && f.view.catalog != f.Catalog {
-		a.requireInView(f)
+	if f.snapshot.pinned && f.snapshot.catalog != f.Catalog {
+		a.requireInSnapshot(f)
 	}
 	values := f.Slots[a.Scratch : a.Scratch+len(a.Equal)]
 	for i, e := range a.Equal {
@@ -126,9 +126,9 @@ func (a *Access) get(f *Frame, key keys.Key, mode txn.ReadMode, use *txn.Use) []
 	if a.Skips == nil {
 		return f.read(key, mode, use)
 	}
-	value, err := f.Tx.Skim(a.Skips.skims(f), key, use)
+	value, err := f.Tx.Skim(a.Skips.skims(f), key, use, f.snapshot.command)
 	f.Check(err)
-	return f.viewed(key, value)
+	return value
 }
 
 func (a *Access) readPoint(f *Frame, key keys.Key) bool {

@@ -60,8 +60,8 @@ func (t guardingTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 }
 
 // GetParts implements txn.Tx.
-func (t guardingTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
-	return t.Tx.GetParts(key, guarded(mode), use)
+func (t guardingTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+	return t.Tx.GetParts(key, guarded(mode), use, asOf)
 }
 
 // Scan implements txn.Tx.

@@ -98,7 +98,5 @@ func (l Lock) Take(f *Frame) bool {
 
 // Rewritten reports whether the row has been written since its statement began.
 func (l Lock) Rewritten(f *Frame) bool {
-	return f.view != nil && slices.ContainsFunc(l.Keys(f, nil), func(key keys.Key) bool {
-		return f.view.wrote(key) || f.view.rewrites != nil && f.view.rewrites.has(f.Tx, unbucketed(key))
-	})
+	return f.anyWrites() && slices.ContainsFunc(l.Keys(f, nil), f.rewritten)
 }

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"slices"
 
-	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/fail"
 )
 
@@ -28,8 +27,6 @@ type OpenQuery struct {
 	// frames and charged are what it has while it is suspended.
 	frames  []*Frame
 	charged int
-	// frozen is its view, if writes may come between its rows.
-	frozen *Frozen
 	// retained is what the owner keeps for it until it is closed.
 	retained int
 	// stack is the part of that which is for the stack of its calls.
@@ -53,16 +50,6 @@ func (f *Frame) OpenQuery(run func(q *OpenQuery)) *OpenQuery {
 // Suspend is for the query itself. It reports whether more rows are wanted.
 func (q *OpenQuery) Suspend() bool { return q.yield(struct{}{}) }
 
-// Freeze makes the query's frame see its tables as they are now, unless it has the older view of a caller.
-func (q *OpenQuery) Freeze(f *Frame, mayLock bool) {
-	if !f.HasView() {
-		if q.frozen = NewFrozen(f.Catalog); mayLock {
-			q.frozen.MayLock()
-		}
-		f.LookThrough(q.frozen)
-	}
-}
-
 // Retain counts bytes until the query is closed.
 func (q *OpenQuery) Retain(bytes int) {
 	q.retained += bytes
@@ -80,7 +67,6 @@ func (q *OpenQuery) Resume() {
 	var suspended bool
 	stack := r.stackGrownBy(q.owner, func() { _, suspended = resume() })
 	if !suspended {
-		q.frozen = nil
 		return
 	}
 	q.resume, q.frames, q.charged = resume, slices.Clone(r.frames[q.base.depth:r.depth]), r.memory.charged-q.base.memory
@@ -123,7 +109,7 @@ func (q *OpenQuery) close() {
 		r.Unwind(q.base)
 	}
 	q.owner.resultBytes -= q.retained
-	q.closed, q.resume, q.frozen = true, nil, nil
+	q.closed, q.resume = true, nil
 	r.queries = slices.DeleteFunc(r.queries, func(open *OpenQuery) bool { return open == q })
 }
 
@@ -134,16 +120,5 @@ func (r *Run) QueriesOpened() int { return r.queriesOpened }
 func (r *Run) CloseQueries(since int) {
 	for len(r.queries) > 0 && r.queries[len(r.queries)-1].number >= since {
 		r.queries[len(r.queries)-1].close()
-	}
-}
-
-// keepForQueries comes before a write.
-func (r *Run) keepForQueries(op keys.Op, key keys.Key) {
-	for _, q := range r.queries {
-		if q.frozen != nil {
-			before := q.frozen.Bytes()
-			r.Check(q.frozen.Keep(r.Tx, op, key))
-			q.Retain(q.frozen.Bytes() - before)
-		}
 	}
 }

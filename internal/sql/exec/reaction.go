@@ -132,8 +132,6 @@ type Pending struct {
 	// Surveys has the latest first. Copied says that it has run Copy.
 	Surveys *List[Survey]
 	Copied  bool
-	// rewrites has the latest first.
-	rewrites *List[standingRewrites]
 	// bytes estimates the memory of all that has ever been added.
 	bytes int
 }

@@ -119,8 +119,9 @@ func OrNulls(layout *Layout, input Source, slots []int) Source {
 // Limit is a LIMIT and an OFFSET, either of which may be nil.
 type Limit struct {
 	Count, Offset Expr
-	// MaySkip says that rows which are Rewritten are left out between a sort and the limit.
-	MaySkip bool
+	// WritesBetween is set if rows which are Rewritten are left out between a sort and the limit. It reports whether the
+	// statement itself may write while those rows pass.
+	WritesBetween func() bool
 	// slot holds the rows still to skip, then those still to pass, then whether next wanted more.
 	slot int
 }

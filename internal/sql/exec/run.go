@@ -327,17 +327,17 @@ type Frame struct {
 	Origin *Origin
 	// AsPrepared is set if the frame's statement was prepared in another time zone.
 	AsPrepared builtin.Env
-	// view is set while the frame's statement runs under Viewing.
-	view *view
+	snapshot   Snapshot
 	// stack is the sum of the heights up to this frame.
 	stack int
 }
 
-// Origin is what a query began with. Its own privileges and literals go by that, and all else by the present.
+// Origin is what a query began with. Its own privileges, literals and rows go by that, and all else by the present.
 type Origin struct {
 	Actor
 	Newer    *catalog.Catalog
 	Literals builtin.Env
+	Snapshot Snapshot
 }
 
 // Literals returns the environment in which the statement's literals are read.
@@ -382,8 +382,8 @@ func (r *Run) Pop() {
 	f := r.frames[r.depth]
 	clear(f.Slots)
 	clear(f.State)
-	f.AsPrepared = nil
-	f.Count, f.HasRow, f.Result, f.resultBytes, f.Stream, f.view, f.Origin = 0, false, nil, 0, nil, nil, nil
+	f.AsPrepared, f.snapshot = nil, Snapshot{}
+	f.Count, f.HasRow, f.Result, f.resultBytes, f.Stream, f.Origin = 0, false, nil, 0, nil, nil
 }
 
 // Mark is a point to which a Run can be unwound.
@@ -461,7 +461,7 @@ func (r *Run) Get(key keys.Key, mode txn.ReadMode) []byte {
 
 // GetParts is Get for a caller that uses only some parts of the value.
 func (r *Run) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
-	value, err := r.Tx.GetParts(key, mode, use)
+	value, err := r.Tx.GetParts(key, mode, use, txn.Present)
 	r.Check(err)
 	return value
 }
@@ -479,7 +479,6 @@ func (r *Run) Write(op keys.Op, key keys.Key, value []byte) {
 	}
 	r.NoteWrite()
 	r.Spend(writeWork + len(key) + len(value))
-	r.keepForQueries(op, key)
 	r.Check(r.Tx.Write(op, key, value))
 }
 

@@ -68,7 +68,7 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 		fill := input(func(f *Frame) bool {
 			b := f.State[state].(*buffer)
 			b.add(f)
-			if limit != nil && !(limit.MaySkip && f.HasView()) {
+			if limit != nil && !limit.maySkip(f) {
 				if n := limit.Wanted(f); n > 0 && b.rows > 2*n+256 {
 					b.keepFirst(f, by, n)
 				}
@@ -91,4 +91,9 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 			return true
 		}
 	}
+}
+
+// maySkip reports whether the limit may want more of a sort's rows than it passes on.
+func (l *Limit) maySkip(f *Frame) bool {
+	return l.WritesBetween != nil && (f.Pinned() || l.WritesBetween() || f.anyWrites())
 }

@@ -188,29 +188,13 @@ func (w *Writer) maintain(f *Frame, hasOld, hasNew bool) {
 	}
 }
 
-// Unchanged reports whether the old row is still in the table as it is in its slots, and the statement has not written it.
-func (w *Writer) Unchanged(f *Frame) bool {
-	f.value = w.Table.Codec.AppendValue(f.value[:0], f.Slots[w.Old:])
-	f.oldKey = w.Table.appendKey(f.oldKey[:0], f.Slots[w.Old:])
-	if f.view.wrote(f.oldKey) {
-		return false
-	}
-	// What is stored may lack columns that were added later, so the row is read and encoded again.
-	seen := len(f.value)
-	if !w.load(f, f.oldKey) {
-		return false
-	}
-	f.value = w.Table.Codec.AppendValue(f.value, f.Slots[w.Old:])
-	return bytes.Equal(f.value[:seen], f.value[seen:])
-}
-
-// Rewritten reports whether the statement's view has seen a write of the old row.
+// Rewritten reports whether the old row has been written since the statement began.
 func (w *Writer) Rewritten(f *Frame) bool {
-	if f.view == nil {
+	if !f.anyWrites() {
 		return false
 	}
 	f.oldKey = w.Table.appendKey(f.oldKey[:0], f.Slots[w.Old:])
-	return f.view.wrote(f.oldKey)
+	return f.rewritten(f.oldKey)
 }
 
 func (w *Writer) load(f *Frame, key keys.Key) bool {

@@ -148,7 +148,7 @@ func (u *Unit) withoutRewritten(r rel, b *block) rel {
 		}
 		r.source = exec.Filter(r.source, func(f *exec.Frame) bool { return !it.lock.Rewritten(f) || writtenInWith[it.table] })
 		if b.limit != nil {
-			b.limit.MaySkip = true
+			b.limit.WritesBetween = u.writesBetweenRows()
 		}
 	}
 	return r

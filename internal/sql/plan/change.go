@@ -54,21 +54,19 @@ type change struct {
 	subqueryRow []*expr
 }
 
-// mayReadOwnWrites reports whether the statement could meet rows that it has written, if it wrote
-// as it went. One scan of the table cannot, since it does not see what is written while it runs.
-func (c *change) mayReadOwnWrites() bool {
+// rereadsTarget reports whether the statement may begin a scan of its target after a write. The answer would be right, but each
+// such scan has to pass over all the writes so far.
+func (c *change) rereadsTarget() bool {
 	return c.mentions[c.target.table] > 1 || len(c.otherCalls) > 0
 }
 
 // batched finds all rows before it writes any if wait is set, and fetches in batches the keys that w
 // will read, unless w is nil. keep has the slots of a row. Neither is done if that would show, as to a volatile function
-// that uses tables: it must see the rows written before it was called. The statement then has a view.
+// that uses tables: it must see the rows written before it was called.
 func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	if r.one {
 		return r
 	}
-	// A check, a default or a condition may call a function for one row after another has been written.
-	c.callsLate = c.callsLate || len(c.otherCalls) > 0
 	plain := r.source
 	if wait {
 		r.source = exec.Materialize(&c.Layout, r.source, keep)
@@ -80,35 +78,39 @@ func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	return r
 }
 
+// pacing is what the parts of a statement need to know of the whole, and so is filled in once all of it has been compiled.
+type pacing struct {
+	rowByRow, writesInWith bool
+	callsOut               func() bool
+}
+
+func (u *Unit) pacingOf() *pacing {
+	if u.pacing == nil {
+		u.pacing = &pacing{callsOut: u.callsOut()}
+	}
+	return u.pacing
+}
+
 // singly returns a test, for run time, of whether each row must go all its way before the next is made.
 func (u *Unit) singly() func() bool {
-	if u.rowByRow == nil {
-		u.rowByRow = new(bool)
-	}
-	rowByRow, callsOut := u.rowByRow, u.callsOut()
-	return func() bool { return *rowByRow || callsOut() }
+	whole, callsOut := u.pacingOf(), u.callsOut()
+	return func() bool { return whole.rowByRow || callsOut() }
+}
+
+// writesBetweenRows returns a test, for run time, of whether the statement may write between two rows of one of its queries.
+func (u *Unit) writesBetweenRows() func() bool {
+	whole := u.pacingOf()
+	return func() bool { return whole.rowByRow || whole.writesInWith || whole.callsOut() }
 }
 
 // settleBatches follows all of a statement. currval tells whether rows have been made ahead. So does a subquery that
-// locks, which skips the rows written so far, and the order of the AFTER triggers of two writes, if one reads the other.
+// locks, which skips the rows written so far, and so do two writes of which one reads the other,
+// by the order of their AFTER triggers or by the keys of a table that they share.
 func (u *Unit) settleBatches() {
 	isRead := func(c *cte) bool { return c.references > 0 }
-	shows := u.seesDraws || u.locksOwnRows || u.hasAfterTrigger && len(u.written) > 1 && slices.ContainsFunc(u.changing, isRead)
-	if shows && u.rowByRow != nil && len(u.written) > 0 {
-		*u.rowByRow, u.readsLate = true, true
-		u.readBetweenWrites()
-	}
-}
-
-// lateClause comes before a clause that is evaluated between writes, and returns what must follow it.
-func (c *change) lateClause() (end func()) {
-	mentions, otherCalls, withReads := c.mentions[c.target.table], len(c.otherCalls), c.withReads
-	return func() {
-		if c.withReads > withReads { // A WITH query was compiled earlier, but may first be run here.
-			mentions, otherCalls = 1, 0
-		}
-		c.callsLate = c.callsLate || len(c.otherCalls) > otherCalls
-		c.readsLate = c.readsLate || c.mentions[c.target.table] > mentions
+	shows := u.seesDraws || u.locksOwnRows || len(u.written) > 1 && (u.hasAfterTrigger || u.writesAnyTwice()) && slices.ContainsFunc(u.changing, isRead)
+	if u.pacing != nil {
+		*u.pacing = pacing{rowByRow: shows && len(u.written) > 0, writesInWith: u.changing != nil, callsOut: u.callsOut()}
 	}
 }
 
@@ -142,14 +144,14 @@ func (c *change) rows(set *joinSet) rel {
 	return r
 }
 
-// settle puts off the writes until all rows have been found, if they could change which are: a row
-// that moves in a key or an index could be met again. made has the new row's slots, if there is one.
+// settle puts off the writes until all rows have been found, if more than one scan may find them. made has the new row's
+// slots, if there is one.
 func (c *change) settle(r rel, set *joinSet, w *exec.Writer, made slots) rel {
-	wait := len(set.items) > 1 || c.mayReadOwnWrites()
+	wait := len(set.items) > 1 || c.rereadsTarget()
 	if made == nil {
 		return c.batched(r, wait, nil, c.usedOf(set.slots()))
 	}
-	return c.batched(r, wait || w.KeyChanges || len(w.Indexes) > 0, w, c.usedOf(set.slots()).union(made))
+	return c.batched(r, wait, w, c.usedOf(set.slots()).union(made))
 }
 
 func (c *change) update(n *pg.UpdateStmt) *query {
@@ -171,51 +173,6 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	return c.finish("Update", c.settle(r, set, w.Writer, exec.Span(newRow, t.Width())), returning, c.updating(w))
 }
 
-// updating returns the step that replaces the old row with the new, and reports whether it did.
-func (c *change) updating(w *write) exec.Step {
-	prepare, requireUnchanged := c.preparing(w), c.requiringUnchanged(w)
-	return func(f *exec.Frame) bool {
-		if !prepare(f) {
-			return false
-		}
-		w.Validate(f)
-		if len(w.Checks) > 0 { // A check may call a function too.
-			requireUnchanged(f)
-		}
-		w.Update(f)
-		return exec.All(f, w.After)
-	}
-}
-
-// requiringUnchanged returns the test that must follow all that is called before a row is updated or deleted.
-//
-// The statement has chosen the row, and computed its new values, by what it was when the statement began. To write
-// would undo whatever its functions and triggers have done to the row since, and so it fails, as in PostgreSQL.
-func (c *change) requiringUnchanged(w *write) func(*exec.Frame) {
-	callsOut := c.callsOut()
-	return func(f *exec.Frame) {
-		// It has a view if another part of the statement calls out.
-		if (callsOut() || f.HasView()) && !w.Unchanged(f) {
-			fail.With("27000", "tuple to be updated or deleted was already modified by an operation triggered by the current command")
-		}
-	}
-}
-
-// preparing returns the step that comes before a row is updated or deleted, and reports whether it is to be.
-func (c *change) preparing(w *write) exec.Step {
-	requireUnchanged := c.requiringUnchanged(w)
-	return func(f *exec.Frame) bool {
-		requireUnchanged(f)
-		if !exec.All(f, w.Before) {
-			return false
-		}
-		if len(w.Before) > 0 {
-			requireUnchanged(f)
-		}
-		return true
-	}
-}
-
 func (c *change) delete(n *pg.DeleteStmt) *query {
 	set := c.find(n.Relation, "DELETE", n.WithClause, n.UsingClause, n.WhereClause)
 	t, row := c.target.table, c.target.row
@@ -223,14 +180,7 @@ func (c *change) delete(n *pg.DeleteStmt) *query {
 	c.target.stale = c.usedOf(c.target.stale)
 	r := c.rows(set)
 	w := c.write(catalog.OnDelete, row, row, everyColumn(t, row))
-	prepare := c.preparing(w)
-	return c.finish("Delete", c.settle(r, set, w.Writer, nil), returning, func(f *exec.Frame) bool {
-		if !prepare(f) {
-			return false
-		}
-		w.Delete(f)
-		return exec.All(f, w.After)
-	})
+	return c.finish("Delete", c.settle(r, set, w.Writer, nil), returning, c.deleting(w))
 }
 
 // finish makes the writes, by a step that reports whether it wrote, and evaluates RETURNING.
@@ -247,7 +197,6 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 		return nil
 	}
 	t := c.target.table
-	defer c.lateClause()()
 	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).in(t.Schema, name.Alias).and(c.others), "RETURNING"
 	targets, _ := c.targets(list, c.scope, queryOptions{})
 	if len(targets) == 0 {

@@ -33,10 +33,10 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	write := plainInsert(w)
 	if n.OnConflictClause != nil {
 		c.scope.names = visible
-		write = c.onConflict(n.OnConflictClause, w, r.one)
+		write = c.onConflict(n.OnConflictClause, w)
 	}
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
-	return c.finish("Insert", c.batched(r, c.mayReadOwnWrites(), w, everyColumn(t, newRow)), returning, write)
+	return c.finish("Insert", c.batched(r, c.rereadsTarget(), w, everyColumn(t, newRow)), returning, write)
 }
 
 func plainInsert(w *exec.Writer) exec.Step {
@@ -225,7 +225,7 @@ func CopyColumns(t *catalog.Table, listed []*pg.Node) []int {
 }
 
 // onConflict compiles the writing of one row of an INSERT ... ON CONFLICT.
-func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool) exec.Step {
+func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer) exec.Step {
 	arbiters := c.arbiters(n, w)
 	conflicts := func(f *exec.Frame) bool {
 		w.Validate(f)
@@ -244,7 +244,6 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 	t := w.Table
 	c.need("UPDATE", t)
 	c.need("SELECT", t)
-	defer c.lateClause()()
 	excluded := c.NewSlots(len(t.Columns))
 	c.scope.names, c.scope.clause = c.scope.and(namesOf("excluded", nil, columnsOf(t), excluded)), "UPDATE"
 	assign, changed := c.assign(c.assignments(n.TargetList), w.New)
@@ -254,17 +253,12 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 		wanted = func(f *exec.Frame) bool { return refresh(f) && condition(f) }
 	}
 	update := c.updating(c.write(catalog.OnUpdate, w.Old, w.New, changed))
-	var touched exec.Touched
-	if !single {
-		touched = exec.NewTouched(&c.Layout)
-	}
-	c.accessed = append(c.accessed, t.ID) // So a view tells which rows its functions and triggers have written.
 	return func(f *exec.Frame) bool {
 		if !exec.All(f, w.Before) {
 			return false
 		}
 		if conflicts(f) {
-			if !single && touched.Has(f, t, w.Old) || w.Rewritten(f) {
+			if w.Rewritten(f) {
 				fail.With("21000", "ON CONFLICT DO UPDATE command cannot affect row a second time")
 			}
 			copy(f.Slots[excluded:][:len(t.Columns)], f.Slots[w.New:])
@@ -274,9 +268,6 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer, single bool)
 			if assign(f); !update(f) {
 				return false
 			}
-		}
-		if !single {
-			touched.Add(f, t, w.New)
 		}
 		return true
 	}

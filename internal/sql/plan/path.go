@@ -284,9 +284,7 @@ func (p *path) residual(conditions []*expr) []*expr {
 // access compiles the path. Every expression that reads the table must have been compiled.
 func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	it := p.item
-	u.accessed = append(u.accessed, it.table.ID)
 	if p.index != nil {
-		u.accessed = append(u.accessed, p.index.ID)
 		u.needToCall(p.answered)
 	}
 	a := &exec.Access{Table: it.table, Index: p.index, Row: it.row, Lists: p.lists, Nulls: p.nulls, Reverse: p.reverse, Scratch: u.NewSlots(len(p.equal))}

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"slices"
-	"sync"
 
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
@@ -93,26 +92,12 @@ func (u *Unit) firingForStatement(rows exec.Source) exec.Source {
 	}
 }
 
-// whole adds to a statement's rows what comes before and after all of them. Its view is older than its first trigger.
+// whole adds to a statement's rows the reactions that follow all of them.
 func (u *Unit) whole(source exec.Source) exec.Source {
-	source = u.viewing(source)
 	if u.reacts && !u.cascading {
-		source = exec.Reacting(source)
-	}
-	viewed := func(next exec.Step) exec.Step { return exec.Viewing(nil, source(next)) }
-	switch cascades := u.cascades; {
-	case u.hasStableTrigger:
-		return viewed
-	case len(cascades) > 0 && !u.cascading: // Their AFTER triggers run among its own reactions.
-		return exec.Either(sync.OnceValue(func() bool { return fireStableTriggers(cascades) }), viewed, source)
+		return exec.Reacting(source)
 	}
 	return source
-}
-
-// fireStableTriggers reports whether some cascades, or those that they set off, have a trigger that is not volatile.
-// Like reachable, it is for run time.
-func fireStableTriggers(cascades []*Routine) bool {
-	return slices.ContainsFunc(reachable(cascades), func(r *Routine) bool { return r.unit.cascading && r.unit.hasStableTrigger })
 }
 
 // watchUniqueness checks the deferrable UNIQUE constraints. Their indexes take duplicates, so whoever
@@ -157,7 +142,7 @@ func (r *Routine) call(f *exec.Frame, args ...[]types.Value) types.Value {
 		n += copy(callee.Slots[n:], part)
 	}
 	if volatility(r.Def) != builtin.Volatile {
-		callee.ShareView(f)
+		callee.Pin(f.Snapshot())
 	}
 	r.runVetted(callee)
 	result := callee.Slots[len(r.Def.Args)]

@@ -151,7 +151,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 			skip = skip || r.Def.Strict && callee.Slots[i].IsNull()
 		}
 		if stable {
-			callee.ShareView(f)
+			callee.Pin(f.Snapshot())
 		}
 		if !skip {
 			r.runVetted(callee)

@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 
-	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -149,7 +148,6 @@ func (u *Unit) triggers(w *write, chosen func(*catalog.Trigger) bool, perStateme
 			u.volatileCalls = append(u.volatileCalls, g.function) // It runs before the statement's last read.
 		}
 		u.hasAfterTrigger = u.hasAfterTrigger || !def.Before
-		u.hasStableTrigger = u.hasStableTrigger || volatility(g.function.Def) != builtin.Volatile
 	}
 	return perRow
 }

@@ -91,15 +91,11 @@ type statement struct {
 	ValueRows exec.Expr
 	// mentions counts the statement's references to each table.
 	mentions map[*exec.Table]int
-	// written has the table of each INSERT, UPDATE and DELETE in it, and accessed what it reads.
-	written  []*exec.Table
-	accessed []keys.Table
-	// readsLate says that it may read a table after it has written there.
-	readsLate bool
-	// volatileCalls and otherCalls are the users' functions that it calls. The others must see the tables as
-	// the statement does, and callsLate says that one of them may be called after a write.
+	// written has the table of each INSERT, UPDATE and DELETE in it, and ownRows has an entry for each whose old rows it replaces.
+	written []*exec.Table
+	ownRows []*ownRows
+	// volatileCalls and otherCalls are the users' functions that it calls.
 	volatileCalls, otherCalls []*Routine
-	callsLate                 bool
 	// lockedTables has the table of each of its locking clauses so far.
 	lockedTables []*exec.Table
 	// writing is the target of the write that is being compiled. locksOwnRows says that one may lock rows of its target between two writes.
@@ -118,11 +114,9 @@ type statement struct {
 	takesWholeRow bool
 	// openParams are the outputs of set operations' arms that are parameters with no type as yet.
 	openParams []openParam
-	// withReads counts the uses of all its WITH queries.
-	withReads int
-	// seesDraws says that it calls currval or lastval. rowByRow is for singly, and is set once all of it has been compiled.
+	// seesDraws says that it calls currval or lastval.
 	seesDraws bool
-	rowByRow  *bool
+	pacing    *pacing
 	// writtenInWith has their tables once all of the statement has been compiled, if it locks rows.
 	writtenInWith map[*exec.Table]bool
 	subplans      []*node
@@ -135,8 +129,6 @@ type statement struct {
 	opening, closing []exec.Step
 	// reacts says that it may queue reactions.
 	reacts, hasAfterTrigger bool
-	// hasStableTrigger says that one of its triggers is not volatile, and so must see none of its writes, even afterwards.
-	hasStableTrigger bool
 	// cascades are the actions of foreign keys that it may set off.
 	cascades []*Routine
 	// These are kept within the limits of limits.go.
@@ -244,6 +236,7 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 	s.Columns, s.First, s.rel = q.columns, q.first, u.withChanging(q)
 	s.ChangesInWith = u.changing != nil
 	u.settleBatches()
+	u.settleOwnRows()
 	u.needCalls()
 	s.rel.source = u.whole(u.onDemand(s.rel.source))
 	if command := u.writingCommand(s.Command); command != "" {
@@ -270,32 +263,6 @@ func (u *Unit) writingCommand(tag string) string {
 // utility makes a statement of a step that gives no rows.
 func (u *Unit) utility(step exec.Step) *query {
 	return &query{rel: rel{source: func(exec.Step) exec.Step { return step }, explain: &node{label: "Utility"}}}
-}
-
-func (u *Unit) mayNeedView() bool {
-	return len(u.otherCalls) > 0 || len(u.accessed) > 0 && (u.readsLate || len(u.volatileCalls) > 0)
-}
-
-// viewing hides from the statement's reads what it and its functions write, if they could see that.
-func (u *Unit) viewing(source exec.Source) exec.Source {
-	if !u.mayNeedView() {
-		return source
-	}
-	accessed, readsLate, callsLate := u.accessed, u.readsLate, u.callsLate
-	callsOut, othersRead := u.callsOut(), usesTables(u.otherCalls)
-	return func(next exec.Step) exec.Step {
-		run := source(next)
-		ofOwn, ofAll := exec.Viewing(accessed, run), exec.Viewing(nil, run)
-		return func(f *exec.Frame) bool {
-			switch {
-			case othersRead() && (readsLate || callsLate || callsOut()): // They may read any table.
-				return ofAll(f)
-			case len(accessed) > 0 && (readsLate || callsOut()):
-				return ofOwn(f)
-			}
-			return run(f)
-		}
-	}
 }
 
 // callsOut returns a test, for run time, of whether the statement calls a volatile function that uses tables,
@@ -349,14 +316,6 @@ func (u *Unit) CallsFunctions() bool {
 	return slices.ContainsFunc(u.calls, func(r *Routine) bool { return r.native == nil })
 }
 
-// usesTables returns a test, for run time, of whether any of some functions uses tables.
-func usesTables(calls []*Routine) func() bool {
-	if len(calls) == 0 {
-		return func() bool { return false }
-	}
-	return sync.OnceValue(func() bool { return withCalls(Effects{}, calls).UsesTables })
-}
-
 // Buffer makes the statement run to its end before it gives its first row.
 func (s *Statement) Buffer() {
 	s.rel.source = exec.Materialize(&s.unit.Layout, s.rel.source, exec.Span(s.First, len(s.Columns)))
@@ -372,12 +331,14 @@ func (s *Statement) Bind(next exec.Step) exec.Step {
 	if first == end {
 		return func(f *exec.Frame) bool {
 			guard.check(f)
+			defer f.EndStatement(f.BeginStatement())
 			f.Count = 0
 			return run(f)
 		}
 	}
 	return func(f *exec.Frame) bool {
 		guard.check(f)
+		defer f.EndStatement(f.BeginStatement())
 		f.Count = 0
 		mark := f.Mark()
 		clear(f.State[first:end])
@@ -408,17 +369,21 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 	} else {
 		e = u.coerce(e, to, builtin.PLAssignment, "a variable")
 	}
+	u.settleBatches()
 	if u.queries > 0 { // Otherwise no row stands between the expression and its calls.
 		u.needCalls()
 	}
 	eval, end, guard := e.eval, u.States, u.guard
-	if u.mayNeedView() || u.acting != nil {
+	if u.acting != nil {
 		result := u.NewSlots(1)
-		run := u.viewing(u.onDemand(exec.OneRow))(exec.Assign(result, []exec.Expr{eval}, proceed))
+		run := u.onDemand(exec.OneRow)(exec.Assign(result, []exec.Expr{eval}, proceed))
 		eval = func(f *exec.Frame) types.Value {
 			run(f)
 			return f.Slots[result]
 		}
+	}
+	if u.queries > 0 || len(u.otherCalls) > 0 {
+		eval = asStatement(eval)
 	}
 	if first == end && len(guard.needs) == 0 {
 		return eval, e.typ
@@ -434,6 +399,14 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 		f.Unwind(mark)
 		return v
 	}, e.typ
+}
+
+// asStatement gives an expression one snapshot for all that it reads.
+func asStatement(eval exec.Expr) exec.Expr {
+	return func(f *exec.Frame) types.Value {
+		defer f.EndStatement(f.BeginStatement())
+		return eval(f)
+	}
 }
 
 // bareExpression compiles a SELECT that needs no query around its one value. It returns nil for any other, such as

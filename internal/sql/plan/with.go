@@ -175,7 +175,6 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 		fail.Unsupported("reading a WITH query that has no RETURNING clause")
 	}
 	c.references++
-	u.withReads++
 	u.dependOn(c.demand)
 	if c.recursion == nil && (c.references > 1 || c.query.volatile) { // PostgreSQL then computes all its columns.
 		u.dependOnSlots(c.query.outputSlots())
@@ -232,7 +231,8 @@ func (s *scope) forgetting(source exec.Source) exec.Source {
 
 // orderShows reports whether anything in the statement could tell in which order its parts run.
 func (u *Unit) orderShows() bool {
-	return len(u.volatileCalls)+len(u.cascades) > 0 || u.hasAfterTrigger || u.acts
+	// A function that is not volatile may call one that is.
+	return len(u.volatileCalls)+len(u.otherCalls)+len(u.cascades) > 0 || u.hasAfterTrigger || u.acts || u.writesAnyTwice()
 }
 
 // onDemand has the WITH queries that act make each row when it is first read, as in PostgreSQL, if the order shows.
@@ -244,7 +244,6 @@ func (u *Unit) onDemand(source exec.Source) exec.Source {
 	for _, c := range acting {
 		c.onDemand = true
 	}
-	u.readBetweenWrites()
 	return func(next exec.Step) exec.Step {
 		run := source(next)
 		forget := func(f *exec.Frame) {
@@ -264,22 +263,12 @@ func (u *Unit) onDemand(source exec.Source) exec.Source {
 	}
 }
 
-// readBetweenWrites notes that any of the statement's reads and calls may come after any of its writes.
-func (u *Unit) readBetweenWrites() {
-	u.readsLate = u.readsLate || slices.ContainsFunc(u.written, func(t *exec.Table) bool { return u.mentions[t] > 1 })
-	u.callsLate = u.callsLate || len(u.written) > 0 && len(u.otherCalls) > 0
-}
-
 // withChanging runs the WITH queries that write. As in PostgreSQL, what has not been read of them follows the rest of the
 // statement, the last one first. But if the order does not show, one that is read comes first, which needs no coroutine.
 func (u *Unit) withChanging(q *query) rel {
 	r := q.rel
 	var last []*exec.Shared
 	for _, c := range slices.Backward(u.changing) {
-		if slices.Contains(u.written[slices.Index(u.written, c.target)+1:], c.target) {
-			fail.Unsupported("writing table %q twice in one statement", c.target.Name)
-		}
-		u.readsLate, u.callsLate = u.readsLate || u.mentions[c.target] > 1, u.callsLate || len(u.otherCalls) > 0
 		if u.writtenInWith != nil {
 			u.writtenInWith[c.target] = true
 		}
@@ -292,7 +281,6 @@ func (u *Unit) withChanging(q *query) rel {
 	if last == nil {
 		return r
 	}
-	u.readBetweenWrites()
 	rest := r.source
 	// No row is given before all is written, since its reader may never ask for the next.
 	r.source = exec.Materialize(&u.Layout, func(next exec.Step) exec.Step {

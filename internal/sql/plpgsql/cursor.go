@@ -38,7 +38,7 @@ func (s *site) open(f *exec.Frame, canTell func(*lateUnit) bool) *result {
 			*r = l.empty
 			r.whole = l.ChangesRows()
 			if r.query, lazy = q, canTell(l); lazy {
-				q.Freeze(inner, l.Locks)
+				inner.Pin(inner.Snapshot())
 			}
 			r.suspend = q.Suspend
 			if !r.whole {

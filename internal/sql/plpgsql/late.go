@@ -208,7 +208,9 @@ func (s *site) enter(f *exec.Frame, run func(l *lateUnit, inner *exec.Frame)) {
 	l.VetTypes(f)
 	defer host.Enter(l.Unit)()
 	inner := f.Push(&l.Layout)
-	inner.ShareView(f)
+	if f.Pinned() {
+		inner.Pin(f.Snapshot())
+	}
 	for _, v := range l.imports {
 		if inner.Slots[v.to] = f.Slots[v.from]; v.field != noField {
 			inner.Slots[v.to] = f.Slots[v.from].Row().Values[v.field]

@@ -119,11 +119,16 @@ func (noDatabase) Changes(clock.Timestamp, int) ([]txn.Commit, error) { return n
 func (noDatabase) Version(keys.Key) (clock.Timestamp, error)          { return 0, errNoDatabase }
 func (noDatabase) Outcomes(...string) (txn.Committed, error)          { return nil, errNoDatabase }
 
-func (noDatabase) GetParts(keys.Key, txn.ReadMode, *txn.Use) ([]byte, error) { return nil, nil }
+func (noDatabase) GetParts(keys.Key, txn.ReadMode, *txn.Use, txn.Command) ([]byte, error) {
+	return nil, nil
+}
 
 func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error {
 	return nil
 }
+
+func (noDatabase) Command() txn.Command                    { return txn.Present }
+func (noDatabase) WrittenSince(keys.Key, txn.Command) bool { return false }
 
 func (noDatabase) WriteCounter(keys.Op, keys.Key, []byte) error { return errNoDatabase }
 func (noDatabase) MayCount() bool                               { return false }
@@ -134,6 +139,8 @@ func (d noDatabase) Clock() int64                               { return d.clock
 func (d noDatabase) Step(int) error { return context.Cause(d.ctx) }
 
 func (noDatabase) TryLock(keys.Key, txn.ReadMode, txn.LockPolicy) (bool, error) { return true, nil }
-func (noDatabase) Skim(*txn.Skims, keys.Key, *txn.Use) ([]byte, error)          { return nil, errNoDatabase }
-func (noDatabase) Skipped(*txn.Skims, keys.Key)                                 {}
-func (noDatabase) Sorted([]keys.Key, txn.ScanOptions)                           {}
+func (noDatabase) Skim(*txn.Skims, keys.Key, *txn.Use, txn.Command) ([]byte, error) {
+	return nil, errNoDatabase
+}
+func (noDatabase) Skipped(*txn.Skims, keys.Key)       {}
+func (noDatabase) Sorted([]keys.Key, txn.ScanOptions) {}

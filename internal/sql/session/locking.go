@@ -24,11 +24,7 @@ func (s *Session) runOp(r *runner, o *op) error {
 // openTx returns the runner's transaction, if that can wait for locks. One that is READ ONLY and came in one message can,
 // although it is not the session's open one.
 func (r *runner) openTx() txn.Open {
-	tx := r.tx
-	if qs, wrapped := tx.(*queries); wrapped {
-		tx = qs.Tx
-	}
-	open, _ := tx.(txn.Open)
+	open, _ := r.tx.(txn.Open)
 	return open
 }
 
@@ -37,7 +33,7 @@ func (r *runner) openTx() txn.Open {
 func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer error) {
 	r.seed()
 	spill, start, random := r.spill, len(r.out), r.random
-	redraw, thaw, lockSteps := s.draws.mark(), r.queries.mark(), len(s.locks.steps)
+	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
 	r.spill, r.startsOver = nil, true
 	defer func() { r.spill, r.startsOver, s.locks.failures = spill, false, nil }()
 
@@ -51,7 +47,6 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 		ran = true
 		r.out, r.random = r.out[:start], random
 		redraw()
-		thaw()
 		s.locks.rewind(lockSteps)
 		if answer = r.x.Begin(r.tx, r); answer == nil {
 			answer = run()
@@ -65,7 +60,6 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 		return answer
 	}
 	r.out = r.out[:start]
-	thaw()
 	s.locks.rewind(lockSteps)
 	if r.x.Abort(err); isLockRefusal(err) {
 		r.x.Abort(nil) // A savepoint can still save the transaction.

@@ -5,11 +5,9 @@ import (
 	"slices"
 
 	"tidewater/internal/base/governor"
-	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
-	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
 )
 
@@ -18,18 +16,14 @@ import (
 // two of them the query is a coroutine, and three rules keep it and its transaction from disturbing each other:
 //
 //   - It stops only just after a row of its result. No function is under way there, so it holds no savepoint.
-//   - It has a frozen view, which hears of every write. So it reads its tables as they were when it began.
+//   - It keeps its command number, and so reads its tables as they were when it began.
 //   - It is ended before its attempt is, so that all its scans are among the attempt's reads.
 //
 // Running it to its end and keeping the rows would be simpler. But that bounds the size of a result, and calls
 // functions for rows that nobody asks for.
 
-const (
-	// suspendedCharge is for the stack, the page and the buffer of a query.
-	suspendedCharge = 1 << 20
-	// maxFrozenBytes bounds the old rows that one transaction keeps for its queries.
-	maxFrozenBytes = 512 << 20
-)
+// suspendedCharge is for the stack, the page and the buffer of a query.
+const suspendedCharge = 1 << 20
 
 // parts ties together the ops of one portal's query.
 type parts struct {
@@ -45,8 +39,7 @@ type parts struct {
 type query struct {
 	runner *runner
 	// op is the one that opened it, with what differs in the present fetch.
-	op     op
-	frozen *exec.Frozen
+	op op
 	// resume and stop are nil until the first fetch.
 	resume func() (struct{}, bool)
 	stop   func()
@@ -55,53 +48,22 @@ type query struct {
 	stack int
 }
 
-// queries is the Tx of an attempt that has had any.
+// queries are those of one attempt.
 type queries struct {
-	txn.Tx
 	session *Session
 	open    map[*parts]*query
 	memory  governor.Account
 }
 
-// Write implements txn.Tx.
-func (qs *queries) Write(op keys.Op, key keys.Key, value []byte) error {
-	for _, q := range qs.open {
-		if err := q.frozen.Keep(qs.Tx, op, key); err != nil {
-			return err
-		}
-	}
-	if err := qs.account(); err != nil {
-		return err
-	}
-	return qs.Tx.Write(op, key, value)
-}
-
 func (qs *queries) account() error {
-	frozen, stacks := 0, 0
+	stacks := 0
 	for _, q := range qs.open {
-		frozen, stacks = frozen+q.frozen.Bytes(), stacks+q.stack
+		stacks += q.stack
 	}
-	if frozen > maxFrozenBytes {
-		return pgerr.New(pgerr.LimitExceeded, "a transaction may keep %d MiB of old rows for its open portals and cursors; close some", maxFrozenBytes>>20)
-	}
-	return qs.memory.Set(qs.session.User(), frozen+stacks+len(qs.open)*suspendedCharge)
+	return qs.memory.Set(qs.session.User(), stacks+len(qs.open)*suspendedCharge)
 }
 
-// mark is exec.Frozen.Mark for all of them. Like end and endAll, it may be called on nil.
-func (qs *queries) mark() (back func()) {
-	var marks []func()
-	if qs != nil {
-		for _, q := range qs.open {
-			marks = append(marks, q.frozen.Mark())
-		}
-	}
-	return func() {
-		for _, back := range marks {
-			back()
-		}
-	}
-}
-
+// end, like endAll, may be called on nil.
 func (qs *queries) end(id *parts) {
 	if qs == nil || qs.open[id] == nil {
 		return
@@ -203,34 +165,28 @@ func (r *runner) authorize() error {
 func (r *runner) freeze(o *op) error {
 	s := r.session
 	if r.queries == nil {
-		r.queries = &queries{Tx: r.tx, session: s, open: map[*parts]*query{}, memory: s.engine.kept.Account()}
-		if r.tx = r.queries; r.interactive {
+		r.queries = &queries{session: s, open: map[*parts]*query{}, memory: s.engine.kept.Account()}
+		if r.interactive {
 			s.queries = r.queries
-		}
-		if err := r.x.Begin(r.tx, r); err != nil {
-			return err
 		}
 	}
 	if len(r.queries.open) > maxPortals { // The unnamed portal is not counted.
 		return errTooManyPortals
 	}
-	q := &query{runner: s.takeRunner(), op: *o, frozen: exec.NewFrozen(r.x.Schema().Catalog)}
+	q := &query{runner: s.takeRunner(), op: *o}
 	q.op.kind, q.op.expect, q.op.index, q.op.parts = opExecute, r.expected(o), 0, nil
 	q.op.args = slices.Clone(o.args)
 	r.queries.open[o.parts] = q
 
 	own := q.runner
 	if q.err = own.begin(r.tx, &program{ops: []op{q.op}}, nil); q.err == nil {
-		own.x.Newer, own.x.Frozen = r.x.Newer, q.frozen
+		own.x.Newer = r.x.Newer
 		q.err = own.assume()
 	}
 	if q.err == nil {
 		own.x.NoteOrigin(asBound{own})
-		var plan *engine.Plan
 		// So the snapshot cannot move past a change of what it uses.
-		if plan, q.err = own.plan(); q.err == nil && plan.Locks {
-			q.frozen.MayLock()
-		}
+		_, q.err = own.plan()
 	}
 	if q.err != nil && own.fromTx(q.err) {
 		r.x.Abort(own.x.TxErr())
@@ -330,8 +286,8 @@ func (r *runner) lockAhead(open txn.Open, q *query) error {
 	}
 	s, own, whole := r.session, q.runner, q.op
 	whole.limit, whole.command = 0, moveCommand
-	own.op, own.queries, own.dryRun = &whole, r.queries, &dryRun{open, q.op.limit}
-	defer func() { own.queries, own.dryRun = nil, nil }()
+	own.op, own.dryRun = &whole, &dryRun{open, q.op.limit}
+	defer func() { own.dryRun = nil }()
 	own.seed()
 	before, start, random := own.tx.Savepoint(), len(own.out), own.random
 	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)

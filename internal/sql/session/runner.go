@@ -47,7 +47,7 @@ type runner struct {
 	assumed *identity
 	// interactive says that tx is the session's open transaction, which outlasts the program.
 	interactive bool
-	// queries, if set, is also tx.
+	// queries is nil until the attempt has had a query that runs in parts.
 	queries *queries
 	// suspend is set on the runner of a query. It reports whether more rows are wanted.
 	suspend func() bool
@@ -112,9 +112,7 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	r.x.Newer, r.freshSince = nil, 0
 	if r.interactive = r.session != nil && tx == txn.Tx(r.session.open); r.interactive {
 		r.x.Newer = r.session.newer
-		if r.queries = r.session.queries; r.queries != nil {
-			r.tx = r.queries
-		}
+		r.queries = r.session.queries
 	}
 	r.x.SmallBuildsOnly = p.mayBuildOnline
 	return r.x.Begin(r.tx, r)

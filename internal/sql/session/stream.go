@@ -29,7 +29,7 @@ func (r *runner) release(pool *sync.Pool) {
 	r.endQueries()
 	r.x.Govern(nil)
 	r.x.Finish()
-	r.startsOver, r.interactive, r.queries, r.suspend, r.x.Frozen = false, false, nil, nil, nil
+	r.startsOver, r.interactive, r.queries, r.suspend = false, false, nil, nil
 	r.present, r.x.Origin = nil, nil
 	r.session, r.tx, r.program, r.op, r.out, r.spill = nil, nil, nil, nil, nil, nil
 	clear(r.params)

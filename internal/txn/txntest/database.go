@@ -229,7 +229,7 @@ func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, att
 		case !commit && t.counters == nil:
 			return answer, nil
 		case !commit:
-			t.log, t.latest, t.opts.Name = nil, nil, ""
+			t.Buffer, t.opts.Name = txn.Buffer{}, ""
 		}
 		if err = s.commit(t); err == nil {
 			return answer, nil
@@ -282,7 +282,7 @@ func (o *open) PeekOutcome(name string) (clock.Timestamp, error) {
 // Locking moves the snapshot only for a transaction that has touched nothing.
 func (o *open) Locking(run func() error) error {
 	for {
-		before, idle := o.Savepoint(), len(o.log)+len(o.keys)+len(o.spans) == 0
+		before, idle := o.Savepoint(), len(o.netWrites())+len(o.keys)+len(o.spans) == 0
 		err := run()
 		interlude, ok := err.(*txn.Interlude)
 		if !ok {
@@ -300,7 +300,7 @@ func (o *open) Locking(run func() error) error {
 
 func (o *open) Commit() (err error) {
 	o.Rollback()
-	if len(o.log) > 0 || o.forUpdate || o.opts.Name != "" {
+	if len(o.netWrites()) > 0 || o.forUpdate || o.opts.Name != "" {
 		o.db.roundTrips.Add(1)
 		err = o.session.commit(o.tx)
 	}

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
 	"tidewater/internal/txn"
 )
 
@@ -23,9 +24,9 @@ type tx struct {
 	opts  txn.Options
 	start clock.Timestamp
 
-	// log holds the writes in the order made, and latest the index in it of each key's last.
-	log    []logged
-	latest *btreemap.BTreeMap[string, int]
+	txn.Buffer
+	// writes counts the calls of Write.
+	writes int
 
 	// The reads that are to be checked at commit.
 	keys      map[string]keys.Parts
@@ -34,26 +35,11 @@ type tx struct {
 	// oneMessage says that it is an attempt of Run. counters are the writes that commit even if it fails.
 	oneMessage bool
 	counters   []keys.Write
-
-	pending any
-	// savepoints has what each savepoint goes back to.
-	savepoints []savepoint
-}
-
-type savepoint struct {
-	writes  int
-	pending any
 }
 
 type spanRead struct {
 	keys.Span
 	used keys.Parts
-}
-
-type logged struct {
-	keys.Write
-	// previous is the index of the same key's write before this one, or -1.
-	previous int
 }
 
 func newTree[V any]() *btreemap.BTreeMap[string, V] {
@@ -102,28 +88,22 @@ func partsOf(use *txn.Use) keys.Parts {
 	return use.Parts
 }
 
-func (t *tx) lastWrite(key keys.Key) int {
-	if t.latest != nil {
-		if _, i, ok := t.latest.Get(order(key)); ok {
-			return i
-		}
-	}
-	return -1
-}
-
 func (t *tx) dependsOn(w keys.Write) bool {
 	if used, read := t.keys[string(w.Key)]; read && used.Meets(w.Changed) {
 		return true
 	}
-	return t.lastWrite(w.Key) >= 0 || slices.ContainsFunc(t.spans, func(s spanRead) bool { return s.Contains(w.Key) && s.used.Meets(w.Changed) })
+	_, written := t.Own(w.Key, txn.Present)
+	return written || slices.ContainsFunc(t.spans, func(s spanRead) bool { return s.Contains(w.Key) && s.used.Meets(w.Changed) })
 }
 
-func (t *tx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) { return t.GetParts(key, mode, nil) }
+func (t *tx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
+	return t.GetParts(key, mode, nil, txn.Present)
+}
 
-func (t *tx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+func (t *tx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
 	t.noteRead(key, mode, use)
-	if i := t.lastWrite(key); i >= 0 {
-		return t.log[i].Value, nil
+	if value, own := t.Own(key, asOf); own {
+		return value, nil
 	}
 	t.db.mu.RLock()
 	defer t.db.mu.RUnlock()
@@ -139,8 +119,8 @@ func (t *tx) TryLock(key keys.Key, mode txn.ReadMode, _ txn.LockPolicy) (bool, e
 	return true, nil
 }
 
-func (t *tx) Skim(_ *txn.Skims, key keys.Key, use *txn.Use) ([]byte, error) {
-	return t.GetParts(key, txn.Plain, use)
+func (t *tx) Skim(_ *txn.Skims, key keys.Key, use *txn.Use, asOf txn.Command) ([]byte, error) {
+	return t.GetParts(key, txn.Plain, use, asOf)
 }
 
 func (t *tx) Skipped(*txn.Skims, keys.Key)       {}
@@ -158,25 +138,25 @@ func (t *tx) Prefetch([]keys.Key) error { return nil }
 func (t *tx) Prefetches() bool { return true }
 
 // visible returns the span's rows in order.
-func (t *tx) visible(span keys.Span) []keys.Write {
-	var rows []keys.Write
+func (t *tx) visible(span keys.Span, asOf txn.Command) []recent.Row {
+	rows := t.WritesIn(span, asOf)
+	written := len(rows) > 0
 	t.db.mu.RLock()
 	within(t.db.rows, span, func(r *row) {
-		if t.lastWrite(r.key) < 0 {
-			rows = append(rows, keys.Write{Key: r.key, Value: r.valueAt(t.start)})
+		if _, own := t.Own(r.key, asOf); !own {
+			rows = append(rows, recent.Row{Key: r.key, Value: r.valueAt(t.start)})
 		}
 	})
 	t.db.mu.RUnlock()
-	if t.latest != nil {
-		within(t.latest, span, func(i int) { rows = append(rows, t.log[i].Write) })
-		slices.SortFunc(rows, func(a, b keys.Write) int { return bytes.Compare(a.Key[1:], b.Key[1:]) })
+	if written {
+		slices.SortFunc(rows, func(a, b recent.Row) int { return bytes.Compare(a.Key[1:], b.Key[1:]) })
 	}
-	return slices.DeleteFunc(rows, func(w keys.Write) bool { return w.Value == nil || !span.Contains(w.Key) })
+	return slices.DeleteFunc(rows, func(r recent.Row) bool { return r.Value == nil || !span.Contains(r.Key) })
 }
 
 func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) (err error) {
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
-	rows := t.visible(span)
+	rows := t.visible(span, opts.AsOf)
 	if opts.Reverse {
 		slices.Reverse(rows)
 	}
@@ -205,28 +185,15 @@ func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []b
 }
 
 func (t *tx) Write(op keys.Op, key keys.Key, value []byte) error {
-	if len(t.log) >= txn.MaxWrites {
+	if t.writes++; t.writes > txn.MaxWrites {
 		return pgerr.New(pgerr.LimitExceeded, "a transaction may make %d writes", txn.MaxWrites)
 	}
-	w := keys.Write{Op: op, Key: bytes.Clone(key)}
-	if op != keys.Delete {
-		w.Value = append([]byte{}, value...)
-	}
-	if t.latest == nil {
-		t.latest = newTree[int]()
-	}
-	t.log = append(t.log, logged{w, t.lastWrite(key)})
-	t.latest.ReplaceOrInsert(order(key), len(t.log)-1)
+	t.Put(op, key, value)
 	return nil
 }
 
-func (t *tx) Updated(changed keys.Parts) {
-	last := &t.log[len(t.log)-1]
-	if last.previous >= 0 {
-		changed = changed.Union(t.log[last.previous].Changed)
-	}
-	last.Changed = changed
-}
+// netWrites returns one write for each key that changed, in the order first made.
+func (t *tx) netWrites() []keys.Write { return append(t.AppendWrites(nil), t.counters...) }
 
 func (t *tx) MayCount() bool            { return t.oneMessage }
 func (t *tx) Snapshot() clock.Timestamp { return t.start }
@@ -241,48 +208,6 @@ func (t *tx) WriteCounter(op keys.Op, key keys.Key, value []byte) error {
 func (t *tx) Amendable(keys.Key, []byte) {}
 
 func (t *tx) Padded(int) error { return nil }
-
-// netWrites returns one write for each key that changed, in the order first made.
-func (t *tx) netWrites() []keys.Write {
-	var writes []keys.Write
-	for _, first := range t.log {
-		if first.previous >= 0 {
-			continue
-		}
-		w := t.log[t.lastWrite(first.Key)].Write
-		switch {
-		case first.Op == keys.Insert && w.Op == keys.Delete:
-			continue
-		case first.Op == keys.Insert:
-			w.Op = keys.Insert
-		case w.Op == keys.Insert:
-			w.Op = keys.Update
-		}
-		writes = append(writes, w)
-	}
-	return append(writes, t.counters...)
-}
-
-func (t *tx) Pending() any           { return t.pending }
-func (t *tx) SetPending(pending any) { t.pending = pending }
-
-func (t *tx) Savepoint() txn.Savepoint {
-	t.savepoints = append(t.savepoints, savepoint{len(t.log), t.pending})
-	return txn.Savepoint(len(t.savepoints) - 1)
-}
-
-func (t *tx) RollbackTo(point txn.Savepoint) {
-	mark := t.savepoints[point].writes
-	t.pending = t.savepoints[point].pending
-	for _, w := range slices.Backward(t.log[mark:]) {
-		if w.previous < 0 {
-			t.latest.Delete(order(w.Key))
-		} else {
-			t.latest.ReplaceOrInsert(order(w.Key), w.previous)
-		}
-	}
-	t.log = t.log[:mark]
-}
 
 func (t *tx) Step(int) error {
 	if t.ctx.Err() == nil {

@@ -1,0 +1,283 @@
+package txn
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+)
+
+// Buffer holds a transaction's writes until its commit, with their savepoints and their command numbers. Every Tx has one:
+// a gateway's attempt, a rerun and the database of tests. The zero value is empty.
+type Buffer struct {
+	// rows are the keys touched, in the order of their first touch.
+	rows []row
+	// byHash and byShelf index the rows once there are many. byShelf has only written ones, and is
+	// made by the first scan that needs it.
+	byHash  map[uint64]int32
+	byShelf map[recent.Shelf][]int32
+	// spareIndex is an empty map for byHash, or nil.
+	spareIndex map[uint64]int32
+	// undo has what each write replaced, from the first savepoint on.
+	undo     []undo
+	undoable bool
+	// savepoints counts those that have been made.
+	savepoints int
+	pending    any
+	arena      recent.Arena
+	history
+	lastWrite lastWrite
+
+	// writes counts the rows that have an op, and writtenRows those of them that countsAsRow counts.
+	writes, writtenRows int
+	// keyBytes counts the keys of all rows, and writtenKeyBytes of those that have an op.
+	keyBytes, writtenKeyBytes int
+}
+
+// Put buffers a write, and checks no limit.
+func (b *Buffer) Put(op keys.Op, key keys.Key, value []byte) {
+	i := b.touch(key)
+	r := &b.rows[i]
+	if b.undoable {
+		b.undo = append(b.undo, undo{row: int32(i), op: r.op, written: r.written, wrote: r.wrote, stamp: r.stamp})
+	}
+	b.stampWrite(r)
+	value = b.arena.Copy(value)
+	if op == keys.Delete {
+		value = nil
+	}
+	switch {
+	case r.op == keys.Insert && op == keys.Delete:
+		// Nothing is left to write, but the attempt has relied on the key being free.
+		op, r.fetched = 0, true
+		r.noteRead(Guard, nil)
+	case r.op == keys.Insert:
+		op = keys.Insert
+	case r.op != 0 && op == keys.Insert:
+		op = keys.Update
+	}
+	b.noteWrite(i)
+	b.set(i, op, value)
+}
+
+// undo has what a write replaced, or what SetPending did if row is noRow.
+type undo struct {
+	row     int32
+	op      keys.Op
+	written []byte
+	wrote   keys.Parts
+	stamp   stamp
+	pending any
+}
+
+const noRow = -1
+
+func (b *Buffer) find(key keys.Key, hash uint64) int {
+	if b.byHash == nil {
+		for i := range b.rows {
+			if r := &b.rows[i]; r.hash == hash && bytes.Equal(r.Key, key) {
+				return i
+			}
+		}
+		return -1
+	}
+	i := int(b.byHash[hash]) - 1
+	for i >= 0 && !bytes.Equal(b.rows[i].Key, key) {
+		i = int(b.rows[i].sameHash) - 1
+	}
+	return i
+}
+
+// touch returns the index of the key's row, which it adds if need be.
+func (b *Buffer) touch(key keys.Key) int {
+	hash := key.Hash()
+	if i := b.find(key, hash); i >= 0 {
+		return i
+	}
+	if len(b.rows) == cap(b.rows) && len(b.rows) >= rowsPerCopy {
+		b.rows = enlarged(b.rows)
+	}
+	b.rows = append(b.rows, row{Row: recent.Row{Key: b.arena.Copy(key)}, hash: hash})
+	b.keyBytes += len(key)
+	indexed := len(b.rows) - 1
+	if b.byHash == nil && len(b.rows) > smallAttempt {
+		if b.byHash, b.spareIndex, indexed = b.spareIndex, nil, 0; b.byHash == nil {
+			b.byHash = make(map[uint64]int32, 4*smallAttempt)
+		}
+	}
+	for ; b.byHash != nil && indexed < len(b.rows); indexed++ {
+		r := &b.rows[indexed]
+		r.sameHash, b.byHash[r.hash] = b.byHash[r.hash], int32(indexed+1)
+	}
+	return len(b.rows) - 1
+}
+
+// rowsPerCopy take well under a millisecond to copy.
+const rowsPerCopy = 4096
+
+// enlarged makes room for half as many rows again. append would move them all in one piece, which nothing can interrupt,
+// and if the collector wants to stop the process meanwhile, every client of the node waits.
+func enlarged(rows []row) []row {
+	larger := make([]row, 0, len(rows)+len(rows)/2)
+	for part := range slices.Chunk(rows, rowsPerCopy) {
+		larger = append(larger, part...)
+		runtime.Gosched()
+	}
+	return larger
+}
+
+// countsAsRow returns 1 for a user's row or a notification, and 0 for an index entry or the database's own key.
+func countsAsRow(key keys.Key) int {
+	table := key.Table()
+	if table == keys.NotificationTable || table >= keys.FirstUserTable && table <= keys.LastFamily {
+		return 1
+	}
+	return 0
+}
+
+func (b *Buffer) set(i int, op keys.Op, value []byte) {
+	r := &b.rows[i]
+	r.uses++
+	if r.op != 0 {
+		b.writes, b.writtenRows = b.writes-1, b.writtenRows-countsAsRow(r.Key)
+		b.writtenKeyBytes -= len(r.Key)
+	}
+	r.op, r.written = op, value
+	if op != 0 {
+		b.writes, b.writtenRows = b.writes+1, b.writtenRows+countsAsRow(r.Key)
+		b.writtenKeyBytes += len(r.Key)
+	}
+	b.shelve(i)
+}
+
+func (b *Buffer) shelve(i int) {
+	if r := &b.rows[i]; b.byShelf != nil && !r.shelved {
+		shelf := recent.ShelfOf(r.Key.Bucket(), r.Key.Table())
+		r.shelved, b.byShelf[shelf] = true, append(b.byShelf[shelf], int32(i))
+	}
+}
+
+// Savepoint implements Tx.
+func (b *Buffer) Savepoint() Savepoint {
+	b.undoable = true
+	b.savepoints++
+	return Savepoint(len(b.undo))
+}
+
+// RollbackTo implements Tx.
+func (b *Buffer) RollbackTo(point Savepoint) {
+	for _, u := range slices.Backward(b.undo[point:]) {
+		if u.row == noRow {
+			b.pending = u.pending
+			continue
+		}
+		b.set(int(u.row), u.op, u.written)
+		r := &b.rows[u.row]
+		r.wrote = u.wrote
+		b.restoreStamp(r, u.stamp)
+		// Notifications are delivered in the order of their rows, so one that is sent again must get a new one.
+		if r.op == 0 && r.Key.Table() == keys.NotificationTable {
+			r.Key = r.Key[:keys.HeaderLen]
+		}
+	}
+	b.undo = b.undo[:point]
+}
+
+// markUndo returns the last savepoint that comes before the present, and makes later ones differ from it. It is -1 if there is none.
+func (b *Buffer) markUndo() Savepoint {
+	if !b.undoable {
+		return -1
+	}
+	b.SetPending(b.pending)
+	return Savepoint(len(b.undo) - 1)
+}
+
+// Pending implements Tx.
+func (b *Buffer) Pending() any { return b.pending }
+
+// SetPending implements Tx.
+func (b *Buffer) SetPending(pending any) {
+	if b.undoable {
+		b.undo = append(b.undo, undo{row: noRow, pending: b.pending})
+	}
+	b.pending = pending
+}
+
+// Updated implements Tx.
+func (b *Buffer) Updated(changed keys.Parts) {
+	b.rows[b.lastWrite.row].wrote = b.lastWrite.before.Union(changed)
+}
+
+// lastWrite is what Updated needs to know of the Write before it.
+type lastWrite struct {
+	row int
+	// before is what the attempt's earlier writes have changed of the row.
+	before keys.Parts
+}
+
+// noteWrite takes a write to change all of its row, until Updated says otherwise.
+func (b *Buffer) noteWrite(i int) {
+	r := &b.rows[i]
+	if b.lastWrite = (lastWrite{i, r.wrote}); r.op == 0 {
+		b.lastWrite.before = keys.NoParts
+	}
+	r.wrote = keys.Whole
+}
+
+// ownVersion marks the attempt's own writes among the rows of a scan.
+const ownVersion = -1
+
+// WritesIn returns in no order the rows of a span that the buffer decides as of a command. A deleted one has no value.
+func (b *Buffer) WritesIn(span keys.Span, asOf Command) (found []recent.Row) {
+	consider := func(r *row) {
+		if !r.everWritten() || !span.Contains(r.Key) {
+			return
+		}
+		if value, own := b.valueAsOf(r, asOf); own {
+			found = append(found, recent.Row{Key: r.Key, Version: ownVersion, Value: value})
+		}
+	}
+	if b.writes == 0 && len(b.versions) == 0 || asOf == firstCommand {
+		return nil
+	}
+	if b.byHash == nil {
+		for i := range b.rows {
+			consider(&b.rows[i])
+		}
+		return found
+	}
+	if b.byShelf == nil {
+		b.byShelf = map[recent.Shelf][]int32{}
+		for i := range b.rows {
+			if b.rows[i].everWritten() {
+				b.shelve(i)
+			}
+		}
+	}
+	for bucket := range span.Buckets().Each() {
+		for _, i := range b.byShelf[recent.ShelfOf(bucket, span.Table)] {
+			consider(&b.rows[i])
+		}
+	}
+	return found
+}
+
+// Own returns the key's value as of a command, if a write of the buffer decides that.
+func (b *Buffer) Own(key keys.Key, asOf Command) (value []byte, own bool) {
+	if i := b.find(key, key.Hash()); i >= 0 {
+		return b.valueAsOf(&b.rows[i], asOf)
+	}
+	return nil, false
+}
+
+// AppendWrites appends the net write of each key that has one.
+func (b *Buffer) AppendWrites(writes []keys.Write) []keys.Write {
+	for i := range b.rows {
+		if r := &b.rows[i]; r.op != 0 {
+			writes = append(writes, keys.Write{Op: r.op, Key: r.Key, Value: r.written, Changed: r.wrote})
+		}
+	}
+	return writes
+}
