@@ -53,6 +53,7 @@ Start with the first three.
 | **SQL** | |
 | [sessions](sessions.md) | How is a one-message transaction told from an interactive one? |
 | [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |
+| [command-numbers](command-numbers.md) | Which of its transaction's writes does a statement see? |
 | [literals](literals.md) | How do queries with values in their text share a plan? |
 | [parser-processes](parser-processes.md) | How does a node survive whatever text its C parser is given? |
 | [rerun-budget](rerun-budget.md) | How is a rerun kept from stalling the adjudicator? |

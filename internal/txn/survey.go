@@ -38,7 +38,7 @@ const (
 
 // Surveyor reads the snapshot, overlaid by the attempt's writes, and records nothing. It serves one statement, or one commit.
 type Surveyor interface {
-	Get(key keys.Key) ([]byte, error)
+	Get(key keys.Key, asOf Command) ([]byte, error)
 	// Prefetch forgets what it fetched before.
 	Prefetch(keys []keys.Key) error
 	Scan(span keys.Span, opts ScanOptions, visit func(key keys.Key, value []byte) (bool, error)) error
@@ -94,16 +94,8 @@ func (v *surveyor) Begin() {
 	a.pinned, a.surveys, a.needsGateway = a.pinned+1, a.surveys+1, true
 }
 
-// written returns what the attempt has made of a key, if it has written it.
-func (v *surveyor) written(key keys.Key) (value []byte, ok bool) {
-	if i := v.s.find(key, key.Hash()); i >= 0 && v.s.rows[i].op != 0 {
-		return v.s.rows[i].written, true
-	}
-	return nil, false
-}
-
-func (v *surveyor) Get(key keys.Key) ([]byte, error) {
-	if value, ok := v.written(key); ok {
+func (v *surveyor) Get(key keys.Key, asOf Command) ([]byte, error) {
+	if value, ok := v.s.Own(key, asOf); ok {
 		return value, nil
 	}
 	if value, ok := v.prefetched[string(key)]; ok {

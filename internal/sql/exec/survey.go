@@ -196,7 +196,7 @@ func (t surveyingTx) Write(op keys.Op, key keys.Key, value []byte) error {
 		case op == keys.Insert:
 			tap.is = append(tap.is, recent.Row{Key: slices.Clone(key), Value: append([]byte{}, value...)})
 		default:
-			old, err := t.surveyor.Get(key)
+			old, err := t.surveyor.Get(key, txn.Present)
 			if err != nil {
 				return err
 			}
@@ -210,15 +210,15 @@ func (t surveyingTx) surveys(key keys.Key) bool { return slices.Contains(t.table
 
 // Get implements txn.Tx.
 func (t surveyingTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return t.GetParts(key, mode, nil)
+	return t.GetParts(key, mode, nil, txn.Present)
 }
 
 // GetParts implements txn.Tx.
-func (t surveyingTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) ([]byte, error) {
+func (t surveyingTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
 	if t.surveys(key) && !mode.Locks() {
-		return t.surveyor.Get(key)
+		return t.surveyor.Get(key, asOf)
 	}
-	return t.Tx.GetParts(key, mode, use)
+	return t.Tx.GetParts(key, mode, use, asOf)
 }
 
 // Prefetch implements txn.Tx.
