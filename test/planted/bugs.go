@@ -263,7 +263,7 @@ var bugs = []bug{
 		{"txn/parts.go", "r.used = r.used.Union(use.parts());", "r.used = use.parts();"},
 	}},
 	{name: "parts-of-the-last-write-only", edits: []edit{
-		{"txn/parts.go", "a.lastWrite.before.Union(changed)", "changed"},
+		{"txn/buffer.go", "b.lastWrite.before.Union(changed)", "changed"},
 	}},
 	{name: "parts-pass-the-stores", edits: []edit{
 		{"txn/recheck.go", "return parts != keys.NoParts && parts.Meets(changed(was, is))", "return false"},
@@ -332,7 +332,7 @@ var bugs = []bug{
 		{"sql/session/env.go", "if r.drain() == nil {", "if r.suspend != nil && len(r.out) > 4096 { r.suspend() }; if r.drain() == nil {"},
 	}, "--aimed --faults none"},
 	{"query-sees-later-writes", []edit{
-		{"sql/session/query.go", "q.frozen.Keep(qs.Tx, op, key); err != nil {", "error(nil); q == nil {"},
+		{"sql/engine/executor.go", "f.Pin(x.Origin.Snapshot)", ""},
 	}, "--aimed --faults none"},
 	{"closed-query-goes-unchecked", []edit{
 		{"sql/session/query.go", "if q.stop != nil {", "if q.stop != nil { return } else if false {"},
