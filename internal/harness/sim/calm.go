@@ -27,6 +27,11 @@ func (w *world) runCalmly() {
 	progress := func() int { return len(w.record.ended) + w.slowLockersAnswers }
 	for before := -1; slices.ContainsFunc(w.record.operations, waiting); {
 		if before == progress() {
+			for _, op := range w.record.operations {
+				if !op.over {
+					w.tracef("still open, with pauses of %v, last asked at %.4f: %v", op.pause, op.asked.Seconds(), op)
+				}
+			}
 			w.fail("calm", "nothing has ended for %v, while %v waits", standstill, w.record.operations[slices.IndexFunc(w.record.operations, waiting)])
 			return
 		}
