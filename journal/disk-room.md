@@ -27,3 +27,4 @@ With all of them the same disks took 220,000 rows, and gave the room back after 
   good if a snapshot was open when they met. Each step therefore deletes two keys that no row has, at the ends of its range.
 - **Tables that always end at a bucket's bounds** would prove a bound on each compaction. But every flush would make and sync dozens of files. Not built.
 - **A deleted row still takes room for ten minutes**: its key, and the key again in the queue of expiries. To delete very narrow rows can take more room than it frees, until then.
+  We left that to a warning in the manual, and [it stopped a cluster](bugs/narrow-deletes-fill-the-disks.md). Such deletions now have a share.

@@ -23,6 +23,8 @@ const (
 	oldRowsAtOnce = 1024
 	// leastReplaced is a role's share of replaced rows when next to nothing is spare, if the reserve has room for that.
 	leastReplaced = 32 << 20
+	// A deletion surely frees room if its rows are tombstoneMargin times as large as what they leave, since a store compresses them.
+	tombstoneMargin = 2
 )
 
 // diskShares is safe for concurrent use.
@@ -69,25 +71,28 @@ func (g *Gateway) watchDisks(view *cluster.View) {
 		if g.shortage.Swap(nil) != nil {
 			g.diskShares.reset()
 			g.replacedShares.reset()
+			g.tombstoneShares.reset()
 			g.env.Logger().Info("the disks have room again, and rows are no longer limited")
 		}
 		return
 	}
 	if g.renewReplaced.Due(g.env.Now(), MaxAge) {
 		g.replacedShares.reset()
+		g.tombstoneShares.reset()
 	}
 	nodes := int64(len(view.Peers))
 	share := shortage.Spare / nodes
 	replacedShare := max(share, min(leastReplaced, shortage.RoomForUpdates()/nodes))
-	if g.shortage.Swap(&diskShortage{shortage, share, replacedShare}) == nil {
+	if g.shortage.Swap(&diskShortage{shortage, share, replacedShare, shortage.RoomForTombstones() / nodes}) == nil {
 		g.env.Logger().Warn("a disk is nearly full, so new rows are limited", "disk", shortage.Node, "spare_mib", shortage.Spare>>20)
 	}
 }
 
 // diskShortage is a cluster.Shortage, and what one role may write and replace at this node while it lasts.
+// tombstoneShare is for all roles together.
 type diskShortage struct {
 	cluster.Shortage
-	share, replacedShare int64
+	share, replacedShare, tombstoneShare int64
 }
 
 // storedBytes returns the room that the attempt's new rows and versions take in a store, whatever they replace, and its name
@@ -148,7 +153,7 @@ func (s *session) payForDisk(mayBeRerun bool) (paid int64, err error) {
 	}
 	stored := s.storedBytes()
 	if stored == 0 {
-		return 0, nil
+		return 0, s.payForTombstones(shortage)
 	}
 	if mayBeRerun && s.takeDisk(shortage, rerunGrowth*stored) {
 		return rerunGrowth * stored, nil
@@ -180,6 +185,28 @@ func (s *session) payForReplacing(shortage *diskShortage, bytes int64) error {
 	}
 	return pgerr.New(pgerr.Overloaded, "the disk of node %s is nearly full, and this transaction would take role %q beyond the %d KiB that it may "+
 		"update here in %v; retry later, delete rows, drop tables or add disk space", shortage.Node, s.opts.Role, share>>10, MaxAge)
+}
+
+// payForTombstones accounts for deletions once half of the reserve is gone. A deleted row leaves its key in a store, twice, for
+// ten minutes. So narrow rows take more room when they are deleted, and could fill the disk until not even a DROP commits.
+func (s *session) payForTombstones(shortage *diskShortage) error {
+	if shortage.Level < cluster.SpaceCritical {
+		return nil
+	}
+	var bytes int64
+	for i := range s.rows {
+		if r := &s.rows[i]; r.op == keys.Delete && r.Key.Table() >= keys.FirstUserTable {
+			bytes += 2 * storedSize(r.Key, nil)
+		}
+	}
+	if frees, err := s.frees(tombstoneMargin * bytes); frees || err != nil {
+		return err
+	}
+	if s.g.tombstoneShares.take("", bytes, shortage.tombstoneShare) {
+		return nil
+	}
+	return pgerr.New(pgerr.Overloaded, "the disk of node %s is almost full, and these rows are so narrow that deleting them takes more room for ten minutes; "+
+		"delete fewer of them in each %v, truncate or drop tables, or add disk space", shortage.Node, MaxAge)
 }
 
 // frees reports whether the rows that the attempt replaces or deletes come to at least so many bytes.

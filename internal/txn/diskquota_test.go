@@ -91,6 +91,35 @@ func TestFullDisksStillTakeWhatAddsNothing(t *testing.T) {
 	}
 }
 
+// A deleted row leaves its key behind for ten minutes, which is more than a narrow one frees.
+func TestDeletionsOfNarrowRowsCannotFillADisk(t *testing.T) {
+	const reserve, narrow, wide = 1 << 20, 8, 1000
+	g, left := newTestGateway(t), 2*storedSize(numberedKey(0, 0), nil)
+	remove := func(level cluster.SpaceLevel, role string, size int) pgerr.Code {
+		showDisk(g, cluster.Space{Level: level, Reserve: reserve, Rows: true})
+		return storeRow(g, role, keys.Delete, size, 0)
+	}
+	taken := int64(0)
+	for ; remove(cluster.SpaceCritical, "app", narrow) == ""; taken += left {
+		if taken > reserve/16/3 {
+			t.Fatalf("one node of three has let deletions take %d KiB", taken>>10)
+		}
+	}
+	if code := remove(cluster.SpaceCritical, "tidewater", narrow); taken == 0 || code != pgerr.Overloaded {
+		t.Errorf("after %d bytes, the superuser gets %q", taken, code)
+	}
+	if code := remove(cluster.SpaceCritical, "app", wide); code != "" {
+		t.Errorf("a deletion that frees room gets %s", code)
+	}
+	if code := remove(cluster.SpaceLow, "app", narrow); code != "" {
+		t.Errorf("with half of the reserve left, a deletion gets %s", code)
+	}
+	g.env.(*actortest.Env).Time += MaxAge
+	if code := remove(cluster.SpaceCritical, "app", narrow); code != "" {
+		t.Errorf("a while later, a deletion gets %s", code)
+	}
+}
+
 // Snapshots can hold every old version, so updates that add nothing may still take room, for as long as a snapshot lives.
 func TestUpdatesOfOneRoleCannotTakeTheReserve(t *testing.T) {
 	const total, history, size = 8 << 30, 1 << 30, 1 << 20

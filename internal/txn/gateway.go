@@ -94,9 +94,10 @@ type Gateway struct {
 	rests         rests
 	names         nameQuotas
 	notifications notificationQuotas
-	// diskShares counts what roles add during a shortage, and replacedShares what they replace beyond that.
-	diskShares, replacedShares diskShares
-	renewReplaced              actor.Every
+	// diskShares counts what roles add during a shortage, replacedShares what they replace beyond that, and
+	// tombstoneShares what their deletions of narrow rows leave.
+	diskShares, replacedShares, tombstoneShares diskShares
+	renewReplaced                               actor.Every
 	// shortage is nil while the disks have room.
 	shortage atomic.Pointer[diskShortage]
 

@@ -353,6 +353,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A damaged log file that had long been mended came back after a power loss, and stopped the cluster](mended-segment-comes-back.md) |
 | hang | [The cluster waited for ever for a damaged entry, although another site had a good copy](mending-a-log-stalls.md) |
 | hang | [With two sites lost for good, only a backup was offered, although the third had every commit](most-of-a-council-cannot-be-abandoned.md) |
+| hang | [Deleting narrow rows filled every disk, and then not even `DROP` worked](narrow-deletes-fill-the-disks.md) |
 | hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
 | hang | [After a long pause a node kept asking another site for commits that its own site had](node-keeps-to-a-silent-stand-in.md) |
 | hang | [With one site away, a node that had been cut off stayed behind, and its site did not serve](node-stays-behind-while-a-site-is-away.md) |

@@ -71,6 +71,9 @@ func (s *Space) RoomForLogs(history int64) int64 {
 // RoomForUpdates returns how much of the reserve one role's old versions may take.
 func (s *Space) RoomForUpdates() int64 { return s.Reserve / 8 }
 
+// RoomForTombstones returns how much of the reserve's second half deleted keys may take at a time. Three such lots can be there at once.
+func (s *Space) RoomForTombstones() int64 { return s.Reserve / 16 }
+
 // Fields implements wire.Value.
 func (s *Space) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Level)
