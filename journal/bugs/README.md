@@ -419,6 +419,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A migration of empty tables took gigabytes](empty-schema-takes-gigabytes.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
+| promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,8 +16,15 @@ import (
 
 // Finalize raises the cluster's format to the newest that any of its nodes speaks, and returns once it has that.
 // It is refused unless every member is within reach and speaks it.
-func (c *Client) Finalize(ctx context.Context, out io.Writer) error {
-	for asked := false; ; asked = true {
+func (c *Client) Finalize(ctx context.Context, out io.Writer) (err error) {
+	asked := false
+	defer func() {
+		// No later failure takes back a request that a node has passed on, and the operator must not count on the way back.
+		if err != nil && asked {
+			err = fmt.Errorf("the request was sent, so the format may have risen or rise in the next seconds; see `tidewater status` at a node that commits: %w", err)
+		}
+	}()
+	for {
 		report, err := c.Status(ctx)
 		if err != nil {
 			return err
@@ -26,7 +34,11 @@ func (c *Client) Finalize(ctx context.Context, out io.Writer) error {
 			return fmt.Errorf("node %s is not yet a member; give the URL of a node that is", report.Node)
 		case to > report.Format:
 			body, _ := json.Marshal(control.Finalize{To: to}) // A request is plain data.
-			if err := c.Post(ctx, "/upgrade/finalize", body); err != nil {
+			err := c.Post(ctx, "/upgrade/finalize", body)
+			if _, refused := errors.AsType[*Refusal](err); !refused && !c.speaksSQL() {
+				asked = true // Only the answer may have been lost.
+			}
+			if err != nil {
 				return err
 			}
 		case asked:
@@ -39,7 +51,7 @@ func (c *Client) Finalize(ctx context.Context, out io.Writer) error {
 		select {
 		case <-time.After(askEvery):
 		case <-ctx.Done():
-			return fmt.Errorf("stopped waiting, but the format may still rise in the next seconds; `tidewater status` shows it: %w", ctx.Err())
+			return ctx.Err()
 		}
 	}
 }
