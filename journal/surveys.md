@@ -52,6 +52,9 @@ Each cell has the statement's time and those clients' longest wait, in seconds. 
 
 A change of a table's definition costs its writers one more round trip in any case, to be planned again. The copy of a million rows reserves nothing: all commits wait behind one that large.
 
+At 5,000 fares a second on 100,000 cards, checks and a foreign key cost a fare at most 0.26 s, also in a block that stayed open for 12 s. `DROP COLUMN` cost 0.67 s. `ADD UNIQUE` on `entries`, into which
+every fare inserts, cost 0.51 s in a block at about 35,000 rows, and 1.12 s at 160,000. By itself, and so in batches, it cost 0.23 s. A block with a check committed although the adjudicator was killed just before.
+
 ## Wrong guesses
 
 - We meant to refuse rewrites of busy tables. They turned out to be the same steps as an index.
