@@ -86,7 +86,7 @@ func TestRunsOnOneLoad(t *testing.T) {
 			})
 		}
 		must(t, group.Wait())
-		near(t, "commits a second", l.audited(t, records...).CommitsPerSecond, 200, 0.2)
+		near(t, "requests a second", l.audited(t, records...).OfferedPerSecond, 200, 0.2)
 	})
 
 	o := l.options(Peak, 2*time.Second)

@@ -10,8 +10,10 @@ import (
 
 // A LoadResult is what a run measured of one Load. A commit is a transaction that ended as its application meant it to.
 type LoadResult struct {
-	Load             Load    `json:"load"`
+	Load Load `json:"load"`
+	// These two are as in a Result.
 	CommitsPerSecond float64 `json:"commits_per_second"`
+	OfferedPerSecond float64 `json:"offered_per_second"`
 	// Success is the share of transactions that committed, and Retried the share that were sent more than once.
 	Success  float64  `json:"success"`
 	Retried  float64  `json:"retried"`
@@ -58,7 +60,7 @@ func (r *Result) addLoad(i int, records []*Record) (commits int64) {
 	load := r.Plan.Loads[i]
 	result := LoadResult{Load: load, Errors: map[string]ErrorCount{}, Held: true}
 	var sites [siteCount]histogram
-	var retried, count int64
+	var retried, succeeded, count int64
 	for k, name := range load.app().Mix().Kinds {
 		kind := KindResult{Name: name}
 		var waits [siteCount]histogram
@@ -81,16 +83,19 @@ func (r *Result) addLoad(i int, records []*Record) (commits int64) {
 	for site := range sites {
 		w := sites[site].waits()
 		result.Sites[site], result.Held = w, result.Held && w.P99 < millis(GateTime)
-		commits, count = commits+w.Succeeded(), count+w.Count
+		succeeded, count = succeeded+w.Succeeded(), count+w.Count
 	}
-	result.CommitsPerSecond, result.Success, result.Retried = ratio(float64(commits), r.Seconds), ratio(commits, count), ratio(retried, count)
+	result.Success, result.Retried = ratio(succeeded, count), ratio(retried, count)
 	result.Held = result.Held && result.Success >= leastSuccess
 
 	var seconds []secondFigures
 	for _, record := range records {
 		mergeErrors(result.Errors, record.Loads[i].Errors)
 		seconds = mergeSeconds(seconds, record.Loads[i].Seconds)
+		commits += record.Loads[i].Commits
 	}
+	result.CommitsPerSecond, result.OfferedPerSecond = ratio(float64(commits), r.Seconds), ratio(float64(count), r.Seconds)
+	r.OfferedPerSecond += result.OfferedPerSecond
 	for at := range r.Series {
 		r.Series[at].Loads = append(r.Series[at].Loads, load.second(seconds[at]))
 	}
@@ -141,8 +146,8 @@ func (l *LoadResult) writeTable(w io.Writer, rtt RTT, line lineWriter) {
 	if l.Held {
 		verdict = "held"
 	}
-	line(l.Load.Name, "%.1f commits a second; %.4f%% succeeded; %.1f%% were retried, up to %d attempts; %s",
-		l.CommitsPerSecond, 100*l.Success, 100*l.Retried, l.Attempts.Max, verdict)
+	line(l.Load.Name, "%.1f commits a second, of %.1f offered; %.4f%% succeeded; %.1f%% were retried, up to %d attempts; %s",
+		l.CommitsPerSecond, l.OfferedPerSecond, 100*l.Success, 100*l.Retried, l.Attempts.Max, verdict)
 	if s := l.Surge; s != nil {
 		line("surge", "%.0f commits a second, and %d in the worst; normal %d s after it", s.MeanCommits, s.LeastCommits, s.NormalAfter)
 	}

@@ -21,6 +21,8 @@ type LoadRecord struct {
 	// WrongAnswer is the first, if there was one.
 	WrongAnswer string
 
+	// Commits counts those that ended in the measured time.
+	Commits int64
 	// Kinds go by app.Mix.Kinds, and leave out the warm-up. Errors and Seconds do not.
 	Kinds   []kindFigures
 	Errors  map[string]ErrorCount
@@ -217,12 +219,15 @@ func (l *loadRun) settle(site int, a arrival, receipt app.Receipt, tries int64, 
 		l.record.Receipts = append(l.record.Receipts, receipt)
 	}
 	l.second.Requests.add(now-a.due, committed)
+	if committed && r.measured.holds(now) {
+		l.record.Commits++
+	}
 
-	// An open loop is measured by when a transaction was due, and a closed one by when it ended. One that ends
+	// An open loop's waits are measured by when a transaction was due, and a closed one's by when it ended. One that ends
 	// after the measured time adds no commit, but its failure still counts.
 	measured := a.due >= r.Warmup
 	if l.Clients > 0 {
-		measured = now >= r.Warmup && (now < r.end() || !committed)
+		measured = r.measured.holds(now) || now >= r.Warmup && !committed
 	}
 	if !measured {
 		return

@@ -41,7 +41,7 @@ func (r *run) prepare() (*Record, []*client, error) {
 		// When all sites fail, the last to be left and the first to be back get everyone's requests.
 		r.queues[site] = make(chan request, 1000+int(r.topRate()/float64(r.Parts)*backlog.Seconds()))
 		t := &r.tallies[site]
-		t.plan, t.longest = &r.Plan, make([]time.Duration, len(r.roster.nodes))
+		t.plan, t.measured, t.longest = &r.Plan, r.measured, make([]time.Duration, len(r.roster.nodes))
 		t.figures.Errors = map[string]ErrorCount{}
 		t.ledger = newBookkeeper(&r.Plan, r.data, r.tag, share)
 	}

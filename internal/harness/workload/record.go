@@ -39,7 +39,7 @@ type Record struct {
 	GeneratorCPU time.Duration
 }
 
-const recordFormat = "tidewater workload record 1"
+const recordFormat = "tidewater workload record 2"
 
 // Save writes the record to a file.
 func (r *Record) Save(path string) error {

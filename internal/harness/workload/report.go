@@ -138,7 +138,7 @@ func (r *Result) describeTraffic(line lineWriter) {
 	for _, s := range r.Sites {
 		declines, moved, hedged = declines+s.Declined, moved+s.Moved, hedged+s.Hedged
 	}
-	line("commits", "%.1f a second; %.4f%% succeeded; %d were declines", r.CommitsPerSecond, 100*r.Success, declines)
+	line("commits", "%.1f a second, of %.1f offered; %.4f%% succeeded; %d were declines", r.CommitsPerSecond, r.OfferedPerSecond, 100*r.Success, declines)
 	if r.Plan.Workload.openLoop() {
 		line("attempts", "%.2f a commit, at most %d, in a sample of %d", r.Attempts.Mean(), r.Attempts.Max, r.Attempts.Transactions)
 		line("shares", "of successes (and of requests): %s", bySite(func(i int) string {

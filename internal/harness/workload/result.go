@@ -22,7 +22,10 @@ type Result struct {
 	Start   time.Time `json:"start"`
 	Seconds float64   `json:"seconds"`
 
+	// CommitsPerSecond is of those that ended in the measured time, and OfferedPerSecond of the requests and
+	// transactions that were due in it. They part as a backlog grows.
 	CommitsPerSecond float64 `json:"commits_per_second"`
+	OfferedPerSecond float64 `json:"offered_per_second"`
 	// Success is the share of requests and reads that succeeded.
 	Success  float64 `json:"success"`
 	Held     bool    `json:"held"`
@@ -193,6 +196,7 @@ func (f *siteFigures) merge(other siteFigures) {
 	for c, h := range other.Waits {
 		f.Waits[c].merge(h)
 	}
+	f.Commits += other.Commits
 	f.Declined += other.Declined
 	f.Moved += other.Moved
 	f.Hedged += other.Hedged
@@ -225,7 +229,7 @@ func (r *Result) addNodes(record *Record) {
 }
 
 func (r *Result) addSites(figures *[siteCount]siteFigures) (commits int64) {
-	var requests, reads, failed int64
+	var requests, reads, succeeded, failed int64
 	for site := range figures {
 		f := &figures[site]
 		s := SiteResult{
@@ -236,13 +240,15 @@ func (r *Result) addSites(figures *[siteCount]siteFigures) (commits int64) {
 		r.Sites[site] = s
 		r.Attempts.merge(f.Attempts)
 		requests, reads = requests+s.Requests.Count, reads+s.Reads.Count
-		commits, failed = commits+s.Requests.Succeeded(), failed+s.Requests.Failed+s.Reads.Failed
+		commits += f.Commits
+		succeeded, failed = succeeded+s.Requests.Succeeded(), failed+s.Requests.Failed+s.Reads.Failed
 	}
 	for site := range r.Sites {
 		s := &r.Sites[site]
-		s.RequestShare, s.SuccessShare = ratio(s.Requests.Count, requests), ratio(s.Requests.Succeeded(), commits)
+		s.RequestShare, s.SuccessShare = ratio(s.Requests.Count, requests), ratio(s.Requests.Succeeded(), succeeded)
 	}
 	r.Success = ratio(requests+reads-failed, requests+reads)
+	r.OfferedPerSecond += ratio(float64(requests), r.Seconds)
 	return commits
 }
 
@@ -264,6 +270,7 @@ func (r *Result) addStorm(figures *[siteCount]siteFigures) (commits int64) {
 	}
 	s.CommitsPerSecond, s.FewestCommits = ratio(float64(commits), r.Seconds), slices.Min(clients)
 	r.Storm = s
+	r.OfferedPerSecond += ratio(float64(begun), r.Seconds)
 	if r.Plan.Workload == Storm {
 		r.Success, r.Attempts = ratio(commits, begun), s.Attempts
 	}

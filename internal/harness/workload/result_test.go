@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"tidewater/internal/harness/workload/app"
 )
 
 func TestPercentilesAreNeverLow(t *testing.T) {
@@ -40,9 +42,9 @@ type sample struct {
 }
 
 func recordOf(samples ...sample) *Record {
-	plan := Plan{Workload: Peak, Parts: 1, Sample: 100, Warmup: time.Second, RTT: RTTOf([3]float64{70, 110, 150})}
+	plan := Plan{Workload: Peak, Parts: 1, Sample: 100, Warmup: time.Second, Duration: time.Second, RTT: RTTOf([3]float64{70, 110, 150})}
 	data := datasetFor(Peak, 10_000)
-	t := tally{plan: &plan, longest: make([]time.Duration, 1), ledger: newBookkeeper(&plan, data, 1, 1)}
+	t := tally{plan: &plan, measured: plan.window(), longest: make([]time.Duration, 1), ledger: newBookkeeper(&plan, data, 1, 1)}
 	for _, s := range samples {
 		r := s.request
 		if r.due += plan.Warmup; r.card == 0 {
@@ -85,6 +87,47 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
+func TestABacklogIsNotCommitted(t *testing.T) {
+	const ms = time.Millisecond
+	record := recordOf(
+		sample{n: 100, wait: 100 * ms},
+		sample{n: 300, wait: 5000 * ms},
+		sample{20, 100 * ms, request{due: -50 * ms}},
+		sample{7, 10 * ms, request{due: -50 * ms}},
+		sample{9, 100 * ms, request{op: opRead}},
+	)
+	record.Servers = []ServerUsage{{CPUSeconds: 0.12}}
+	r, err := Summarize(record)
+	must(t, err)
+	if r.CommitsPerSecond != 120 || r.OfferedPerSecond != 400 || r.CPUPerCommit != 1000 {
+		t.Errorf("%v commits a second of %v offered, at %v µs each; want 120 of 400 at 1000", r.CommitsPerSecond, r.OfferedPerSecond, r.CPUPerCommit)
+	}
+}
+
+func TestALoadsBacklogIsNotCommitted(t *testing.T) {
+	for _, interrupted := range []bool{false, true} {
+		r := &run{RunOptions: RunOptions{Plan: Plan{Workload: LoadsOnly, Parts: 1, Duration: time.Hour, Loads: []Load{{Name: "caps", Rate: 1}}}}}
+		r.measured = r.window()
+		l := &loadRun{Load: r.Loads[0], run: r, record: LoadRecord{Kinds: make([]kindFigures, 2)}}
+		settleAfter := func(wait time.Duration) {
+			r.clock.start.Store(new(time.Now().Add(-wait)))
+			l.settle(0, arrival{}, app.Receipt{}, 1, true)
+		}
+		settleAfter(time.Second)
+		if interrupted {
+			r.measured.to.Store(int64(time.Minute))
+			settleAfter(2 * time.Minute)
+		} else {
+			settleAfter(2 * time.Hour)
+		}
+		result, err := Summarize(&Record{Plan: r.Plan, Measured: time.Second, Loads: []LoadRecord{l.record}})
+		must(t, err)
+		if got := result.Loads[0]; got.CommitsPerSecond != 1 || got.OfferedPerSecond != 2 || got.Success != 1 || result.CommitsPerSecond != 1 {
+			t.Errorf("interrupted %v: got %+v", interrupted, got)
+		}
+	}
+}
+
 func TestFailuresAreInfiniteWaits(t *testing.T) {
 	r, err := Summarize(recordOf(sample{n: 98, wait: time.Millisecond}, sample{n: 2}))
 	if err != nil {
@@ -122,7 +165,7 @@ func TestSplitRunNeedsEachRecordOnce(t *testing.T) {
 // East's clients wait out central's cut, and east is itself cut off later.
 func TestPauseCountsANodeUntilItIsLost(t *testing.T) {
 	plan := Plan{Workload: Peak, Parts: 1, Sample: 100}
-	east := tally{plan: &plan, longest: make([]time.Duration, 2), ledger: newBookkeeper(&plan, datasetFor(Peak, 10_000), 1, 1)}
+	east := tally{plan: &plan, measured: plan.window(), longest: make([]time.Duration, 2), ledger: newBookkeeper(&plan, datasetFor(Peak, 10_000), 1, 1)}
 	stayed := request{card: 1, due: 20 * time.Second, tries: 1}
 	east.add(&stayed, 1, true, 23*time.Second)
 	left := request{card: 1, due: 110 * time.Second, tries: 2, node: 1}

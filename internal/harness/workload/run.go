@@ -29,6 +29,22 @@ func (c *runClock) now() time.Duration {
 	return 0
 }
 
+// A window is the measured time, by the run's clock. Commits count if they end within it, whenever they were due,
+// since that is the time for which the servers' CPU is read.
+type window struct {
+	from time.Duration
+	// to comes forward if the run is interrupted.
+	to atomic.Int64
+}
+
+func (p *Plan) window() *window {
+	w := &window{from: p.Warmup}
+	w.to.Store(int64(p.end()))
+	return w
+}
+
+func (w *window) holds(t time.Duration) bool { return w.from <= t && int64(t) < w.to.Load() }
+
 // A run is one process's share of the traffic. One goroutine follows the schedule and queues each
 // request when it is due, whatever became of the earlier ones. The sites' clients take them from
 // there.
@@ -40,13 +56,14 @@ type run struct {
 	tag           uint32
 	tellsAttempts bool
 
-	clock   runClock
-	roster  *roster
-	queues  [siteCount]chan request
-	tallies [siteCount]tally
-	hedges  hedges
-	tank    tank
-	loads   []*loadRun
+	clock    runClock
+	measured *window
+	roster   *roster
+	queues   [siteCount]chan request
+	tallies  [siteCount]tally
+	hedges   hedges
+	tank     tank
+	loads    []*loadRun
 	// unsettled counts the open-loop requests that are queued or with a client, and the clients of closed
 	// loops that are still at work.
 	unsettled atomic.Int64
@@ -65,7 +82,7 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 	if o.OnStart != nil {
 		o.OnStart(o.Plan)
 	}
-	r := &run{RunOptions: o, tag: newTag()}
+	r := &run{RunOptions: o, tag: newTag(), measured: o.window()}
 	var stop context.CancelFunc
 	r.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -100,12 +117,17 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 	if o.OnClock != nil {
 		o.OnClock(record.Start)
 	}
-	sending, stopSending := context.WithCancel(r.ctx)
-	watching.Go(func() { record.Servers, record.GeneratorCPU = measureUsage(sending, o.Warmup, o.HTTP, o.Metrics) })
+	// A generator that has fallen behind sends for longer than is measured.
+	measuring, stopMeasuring := context.WithTimeout(r.ctx, r.end()-r.clock.now())
+	watching.Go(func() {
+		record.Servers, record.GeneratorCPU = measureUsage(measuring, o.Warmup-r.clock.now(), o.HTTP, o.Metrics)
+	})
 
-	record.Measured = max(0, r.dispatch(ctx)-o.Warmup)
+	end := r.dispatch(ctx)
+	r.measured.to.Store(int64(end))
+	record.Measured = max(0, end-o.Warmup)
 	r.stopped.Store(true)
-	stopSending()
+	stopMeasuring()
 	r.drain(ctx, stop)
 	working.Wait()
 	watching.Wait()

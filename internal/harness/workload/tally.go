@@ -22,7 +22,9 @@ const (
 
 // siteFigures is what one process measured at one site, after the warm-up.
 type siteFigures struct {
-	Waits    [classCount]histogram
+	Waits [classCount]histogram
+	// Commits counts the open-loop requests that were answered in the measured time. Waits go by when they were due.
+	Commits  int64
 	Declined int64
 	// Moved counts the requests that this site served for a lost one.
 	Moved                   int64
@@ -72,7 +74,8 @@ func mergeSeconds(into, more []secondFigures) []secondFigures {
 
 // A tally takes the outcome of every request that is settled at one site.
 type tally struct {
-	plan *Plan
+	plan     *Plan
+	measured *window
 
 	mu      sync.Mutex
 	figures siteFigures
@@ -110,6 +113,9 @@ func (t *tally) measure(r *request, answer int64, succeeded bool, now time.Durat
 		t.second.Requests.add(wait, succeeded)
 	} else if succeeded {
 		t.second.Reads++
+	}
+	if succeeded && r.op != opRead && t.measured.holds(now) {
+		f.Commits++
 	}
 	if r.due < t.plan.Warmup {
 		return
@@ -152,7 +158,7 @@ func (t *tally) addStorm(r *request, balance int64, succeeded bool, now time.Dur
 		return
 	}
 	t.figures.StormAttempts.add(int64(r.tries))
-	if !succeeded || now < t.plan.end() {
+	if !succeeded || t.measured.holds(now) {
 		t.figures.Waits[classStorm].add(now-r.due, succeeded)
 	}
 }
