@@ -83,7 +83,7 @@ func (m *mixFlags) defineRough(f *pflag.FlagSet, p *workload.Plan) {
 }
 
 func (m *mixFlags) define(f *pflag.FlagSet) {
-	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, storm, rough, hotrow (which changes one row from all sites), or a load")
+	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, guarded, storm, rough, hotrow (which changes one row from all sites), or a load")
 	f.StringArrayVar(&m.beside, "beside", nil, "a `load` to run beside the workload; repeat it for more")
 }
 
@@ -92,6 +92,8 @@ func (m *mixFlags) apply(p *workload.Plan, given func(flag string) bool) error {
 	switch kind := workload.Kind(m.workload); kind {
 	case workload.Peak, workload.Uniform, workload.Storm, workload.HotRow:
 		p.Workload = kind
+	case workload.GuardedName:
+		p.Workload, p.Guarded = workload.Peak, true
 	case "rough":
 		p.Workload, p.TroubleEvery = workload.Peak, cmp.Or(m.troubleEvery, workload.DefaultTroubleEvery)
 		if !given("duration") {
@@ -100,7 +102,7 @@ func (m *mixFlags) apply(p *workload.Plan, given func(flag string) bool) error {
 	default:
 		l, err := workload.ParseLoad(m.workload)
 		if err != nil {
-			return fmt.Errorf("the workload is none of peak, uniform, storm, rough and hotrow, and %w", err)
+			return fmt.Errorf("the workload is none of peak, uniform, guarded, storm, rough and hotrow, and %w", err)
 		}
 		if given("rate") {
 			l.Rate = p.Rate
@@ -125,7 +127,7 @@ func newWorkloadInit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Create the schema and load the cards",
-		Long:  "Create the tables that a run with the same --workload and --beside needs, and fill them.\nOf Ferrolink's workloads, only uniform has tables of its own.\n\n" + workload.LoadsHelp,
+		Long:  "Create the tables that a run with the same --workload and --beside needs, and fill them.\nOf Ferrolink's workloads, only uniform and guarded have tables of their own.\n\n" + workload.LoadsHelp,
 		Example: `  tidewater workload init --lab /tmp/lab --cards 6000000
   tidewater workload init --url postgres://localhost/ferrolink --workload uniform --drop
   tidewater workload init --lab /tmp/lab --workload tpcc,warehouses=50`,
@@ -140,7 +142,7 @@ func newWorkloadInit() *cobra.Command {
 				return err
 			}
 			began := time.Now()
-			o.Workload, o.Loads = plan.Workload, plan.Loads
+			o.Workload, o.Guarded, o.Loads = plan.Workload, plan.Guarded, plan.Loads
 			o.Targets, o.Progress = nodes.Targets, workload.ProgressBar(os.Stderr, term.IsTerminal(int(os.Stderr.Fd())))
 			if err := workload.Init(cmd.Context(), o); err != nil {
 				return err

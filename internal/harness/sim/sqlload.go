@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/harness/workload"
+	"tidewater/internal/harness/workload/payments"
 )
 
 // application is a schema and what its clients do with it.
@@ -161,7 +162,7 @@ var ledger = &application{
 		for n := range rows {
 			wallets = append(wallets, fmt.Sprintf("('%s', 'owner%d', 100)", uuidOf(n), n))
 		}
-		return ledgerSchema + "INSERT INTO wallets (id, owner, overdraft) VALUES " + strings.Join(wallets, ", ") + ";"
+		return payments.Wallets + ledgerSchema + "INSERT INTO wallets (id, owner, overdraft) VALUES " + strings.Join(wallets, ", ") + ";"
 	},
 	calls: []func(*connection) statement{
 		pay, pay, pay, pay, invoice, invoice,

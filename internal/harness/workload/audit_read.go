@@ -84,7 +84,7 @@ func (a *siteAudit) readFerrolink(ctx context.Context, urls []string, scans int)
 func digestAccounts(ctx context.Context, urls []string) (digest sum, err error) {
 	s := &session{urls: urls}
 	defer s.close()
-	parts, err := collect(ctx, s, "SELECT id, balance FROM accounts", func(row [][]byte) sum {
+	parts, err := collect(ctx, s, "SELECT id, balance::bigint FROM accounts", func(row [][]byte) sum {
 		return perCard(integer(row[0]), integer(row[1]))
 	})
 	for _, part := range parts {
@@ -112,7 +112,7 @@ func (a *siteAudit) readPayouts(ctx context.Context, s *session) error {
 }
 
 func (a *siteAudit) readAccounts(ctx context.Context, s *session, where string) error {
-	rows, err := collect(ctx, s, "SELECT id, balance FROM accounts WHERE "+where, func(row [][]byte) accountRow {
+	rows, err := collect(ctx, s, "SELECT id, balance::bigint FROM accounts WHERE "+where, func(row [][]byte) accountRow {
 		return accountRow{integer(row[0]), integer(row[1])}
 	})
 	if err == nil {

@@ -28,6 +28,8 @@ type Dataset struct {
 	Gates            int64 `json:"gates"`
 	FareAccounts     int64 `json:"fare_accounts"`
 	ClearingAccounts int64 `json:"clearing_accounts"`
+	// Guarded is as in a Plan.
+	Guarded bool `json:"guarded,omitempty"`
 }
 
 func datasetFor(kind Kind, cards int64) Dataset {
@@ -112,7 +114,12 @@ func findDataset(ctx context.Context, s *session) (Dataset, error) {
 	kind := Peak
 	err = s.query(ctx, fmt.Sprintf("SELECT id FROM gates WHERE id = %d", datasetFor(Uniform, cards).Gates),
 		nil, func([][]byte) { kind = Uniform })
-	return datasetFor(kind, cards), err
+	if err != nil {
+		return Dataset{}, err
+	}
+	data := datasetFor(kind, cards)
+	data.Guarded, err = accountsAreGuarded(ctx, s)
+	return data, err
 }
 
 // lastID finds the end of a table's ids by rounds of lookups, since max(id) may scan it whole.

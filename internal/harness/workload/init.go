@@ -20,7 +20,9 @@ type InitOptions struct {
 	Targets Targets
 	// Workload chooses the gates and accounts. Uniform has its own; the others share Peak's.
 	Workload Kind
-	Cards    int64
+	// Guarded is as in a Plan.
+	Guarded bool
+	Cards   int64
 	// Loads names more applications to load.
 	Loads []Load
 	// Drop removes an earlier load first.
@@ -76,7 +78,7 @@ func (t table) rowsFrom(first int64) []app.Copy {
 
 func (d Dataset) schema() app.Schema {
 	// Payouts would not fit the new accounts.
-	schema := app.Schema{Create: Schema + hotRowSchema, Drop: dropAll + ";" + payout.App{}.Schema().Drop}
+	schema := app.Schema{Create: d.script() + hotRowSchema, Drop: dropAll + ";" + payout.App{}.Schema().Drop}
 	for _, t := range d.tables() {
 		for first := int64(1); first <= t.rows; first += batchRows {
 			schema.Batches = append(schema.Batches, func() []app.Copy { return t.rowsFrom(first) })
@@ -97,7 +99,9 @@ func Init(ctx context.Context, o InitOptions) error {
 			return fmt.Errorf("cannot load %d cards: choose from %d to %d, since the first %d are fleet cards",
 				o.Cards, fleetCards+1, maxCards, fleetCards)
 		}
-		schemas = append(schemas, datasetFor(o.Workload, o.Cards).schema())
+		data := datasetFor(o.Workload, o.Cards)
+		data.Guarded = o.Guarded
+		schemas = append(schemas, data.schema())
 	}
 	for _, l := range o.Loads {
 		if err := l.settle(); err != nil {

@@ -11,9 +11,12 @@ import (
 	"time"
 
 	"tidewater/internal/harness/workload/app"
+	"tidewater/internal/harness/workload/batches"
 	"tidewater/internal/harness/workload/caps"
+	"tidewater/internal/harness/workload/payments"
 	"tidewater/internal/harness/workload/payout"
 	"tidewater/internal/harness/workload/queue"
+	"tidewater/internal/harness/workload/tenants"
 	"tidewater/internal/harness/workload/tpcc"
 )
 
@@ -47,12 +50,17 @@ type Load struct {
 	BusyCards   int64 `json:"busy_cards,omitempty"`
 	Accounts    int   `json:"accounts,omitempty"`
 	Range       bool  `json:"range,omitempty"`
+	// Size is the number of wallets, items or tenants. With 0, a run uses those that are loaded.
+	Size int64 `json:"size,omitempty"`
 }
 
 // LoadsHelp tells people what ParseLoad reads.
 const LoadsHelp = `A load is written NAME[,OPTION]..., and runs alone (--workload) or beside another (--beside):
   caps         sums a card's rows and adds one; rate=10000, busy-cards=(a tenth of the rate)
   tpcc         TPC-C as functions; rate=1000, warehouses=10, interactive, for-update
+  ledger       payments in a double-entry ledger, with hot merchants; rate=5000, wallets=1000000
+  batches      small writes to jsonb rows, among batches and an outbox; rate=5000, items=500000
+  tenants      tenants with a few hot rows each; rate=10000, tenants=300
   queue        workers take jobs with SKIP LOCKED; clients=30
   hot-account  interactive updates of Ferrolink's busiest account; rate=1, for-update
   bulk         one message changes many fare accounts; rate=100, accounts=100, range
@@ -66,7 +74,8 @@ type loadKind struct {
 	rate    float64
 	clients int
 	// wait is a generous guess at a transaction's, from which the number of connections follows.
-	wait time.Duration
+	wait      time.Duration
+	leastSize int64
 	// onFerrolink says that it writes to Ferrolink's tables.
 	onFerrolink bool
 	options     func(*Load, *flag.FlagSet)
@@ -92,6 +101,21 @@ var loadKinds = []loadKind{
 		app: func(l Load) app.App {
 			return &tpcc.App{Warehouses: l.Warehouses, Shrink: l.Shrink, Interactive: l.Interactive, ForUpdate: l.ForUpdate}
 		},
+	},
+	{
+		name: "ledger", rate: 5000, wait: 250 * time.Millisecond, leastSize: payments.LeastWallets,
+		options: func(l *Load, f *flag.FlagSet) { f.Int64Var(&l.Size, "wallets", 0, "") },
+		app:     func(l Load) app.App { return &payments.App{Wallets: l.Size} },
+	},
+	{
+		name: "batches", rate: 5000, wait: 400 * time.Millisecond, leastSize: batches.LeastItems,
+		options: func(l *Load, f *flag.FlagSet) { f.Int64Var(&l.Size, "items", 0, "") },
+		app:     func(l Load) app.App { return &batches.App{Items: l.Size} },
+	},
+	{
+		name: "tenants", rate: 10_000, wait: 200 * time.Millisecond, leastSize: tenants.LeastTenants,
+		options: func(l *Load, f *flag.FlagSet) { f.Int64Var(&l.Size, "tenants", 0, "") },
+		app:     func(l Load) app.App { return &tenants.App{Tenants: l.Size} },
 	},
 	{
 		name: "queue", clients: 30, wait: 400 * time.Millisecond,
@@ -189,7 +213,7 @@ func (l *Load) settle() error {
 }
 
 func (l Load) validate() error {
-	const mostShrink = 100
+	const mostShrink, mostSize = 100, 100_000_000
 	switch {
 	case min(l.Rate, l.SurgeRate) < 0 || min(int64(l.Clients), int64(l.Connections), l.Warehouses, l.Shrink, l.BusyCards, int64(l.Accounts)) < 0:
 		return errors.New("no option may be negative")
@@ -197,6 +221,8 @@ func (l Load) validate() error {
 		return errors.New("a closed loop has clients, and no rate, surge or connections")
 	case (l.SurgeRate > 0) != (l.SurgeFor > 0):
 		return errors.New("give a surge both a rate and a length")
+	case l.Size != 0 && (l.Size < l.kind().leastSize || l.Size > mostSize):
+		return fmt.Errorf("choose a size from %d to %d", l.kind().leastSize, mostSize)
 	case l.Accounts > payout.FareAccounts:
 		return fmt.Errorf("there are only %d fare accounts", payout.FareAccounts)
 	case l.Shrink > 0 && mostShrink%l.Shrink != 0:

@@ -14,6 +14,8 @@ import (
 // and its figures are those of the whole run.
 type Plan struct {
 	Workload Kind `json:"workload"`
+	// Guarded has Peak run on accounts that are numeric, with a CHECK and a guard.
+	Guarded bool `json:"guarded,omitempty"`
 	// Rate is in requests a second. Peak and Uniform send a tenth as many reads on top.
 	Rate float64 `json:"rate"`
 	// SurgeRate takes the place of Rate for the first SurgeFor of the measured time.

@@ -67,9 +67,12 @@ func (r *run) survey() (err error) {
 	if r.data, err = findDataset(r.ctx, s); err != nil {
 		return err
 	}
-	if (r.Workload == Peak || r.Workload == Uniform) && r.data != datasetFor(r.Workload, r.data.Cards) {
+	if (r.Workload == Peak || r.Workload == Uniform) && r.data.Gates != datasetFor(r.Workload, r.data.Cards).Gates {
 		return fmt.Errorf("the database has %d gates, which %s does not run on; load it with `tidewater workload init --drop --workload %[2]s`",
 			r.data.Gates, r.Workload)
+	}
+	if r.Workload == Peak && r.data.Guarded != r.Guarded {
+		return fmt.Errorf("peak and guarded have different accounts; load them with `tidewater workload init --drop --workload %s`", r.name())
 	}
 	r.tellsAttempts = s.query(r.ctx, statements[opAttempts].Query, nil, func([][]byte) {}) == nil
 	if r.tank.Before, _, err = readTank(r.ctx, s); r.Workload != HotRow && sqlState(err) == undefinedTable {

@@ -11,7 +11,7 @@ import (
 func (p Plan) String() string {
 	var what []string
 	if p.Workload.openLoop() {
-		what = append(what, fmt.Sprintf("%s at %.0f a second on %d connections", p.Workload, p.Rate, p.Connections))
+		what = append(what, fmt.Sprintf("%s at %.0f a second on %d connections", p.name(), p.Rate, p.Connections))
 	}
 	if p.TroubleEvery > 0 {
 		what = append(what, fmt.Sprintf("rough, with a trouble every %v", p.TroubleEvery))

@@ -2,10 +2,11 @@ package workload
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"tidewater/internal/harness/workload/app"
 )
 
 // An op is a kind of request. It also numbers the request's prepared statement.
@@ -68,31 +69,6 @@ const (
 
 var opShares = [...]float64{opTap: 0.80, opTopUp: 0.12, opTransfer: 0.03, opInspect: 0.05, opRead: readShare}
 
-// weights draws indexes in proportion to their weight. It holds the running totals.
-type weights []float64
-
-func (w weights) with(weight float64) weights {
-	if len(w) > 0 {
-		weight += w.total()
-	}
-	return append(w, weight)
-}
-
-func (w weights) total() float64 { return w[len(w)-1] }
-
-func (w weights) draw(r *rand.Rand) int64 {
-	i, _ := slices.BinarySearch(w, r.Float64()*w.total())
-	return int64(i)
-}
-
-// zipf is built by hand because math/rand's needs an exponent above 1.
-func zipf(n int64) (w weights) {
-	for rank := range n {
-		w = w.with(math.Pow(float64(rank+1), -zipfExponent))
-	}
-	return w
-}
-
 // A schedule yields one part's requests for all sites, in the order in which they are due. It
 // depends only on the plan and the part, so processes that each send one site's requests agree on
 // which top-ups are chased, and when, without talking.
@@ -103,8 +79,8 @@ type schedule struct {
 	rand      *rand.Rand
 	// choices and their weights give the site and op of an arrival.
 	choices      []request
-	weights      weights
-	gates, fleet weights
+	weights      app.Weights
+	gates, fleet app.Weights
 	// arrival is the time of the next Poisson arrival, in nanoseconds.
 	arrival float64
 	// chasers are the chasing taps that are not due yet, earliest first.
@@ -115,11 +91,11 @@ type schedule struct {
 func newSchedule(p Plan, data Dataset, part int) *schedule {
 	s := &schedule{plan: p, data: data, contended: p.Workload == Peak, rand: rand.New(rand.NewPCG(p.Seed, uint64(part)))}
 	if s.contended {
-		s.gates, s.fleet = zipf(data.Gates/siteCount), zipf(fleetCards)
+		s.gates, s.fleet = app.Zipf(data.Gates/siteCount, zipfExponent), app.Zipf(fleetCards, zipfExponent)
 	}
 	offer := func(site int, o op, weight float64) {
 		s.choices = append(s.choices, request{site: uint8(site), op: o})
-		s.weights = s.weights.with(weight)
+		s.weights = s.weights.With(weight)
 	}
 	for site, siteShare := range siteShares {
 		if p.Workload == HotRow {
@@ -140,7 +116,7 @@ func newSchedule(p Plan, data Dataset, part int) *schedule {
 }
 
 func (s *schedule) drawArrival() {
-	rate := s.plan.rateAt(time.Duration(s.arrival)) * s.weights.total()
+	rate := s.plan.rateAt(time.Duration(s.arrival)) * s.weights.Total()
 	s.arrival += s.rand.ExpFloat64() * (float64(time.Second) * float64(s.plan.Parts) / rate)
 }
 
@@ -157,7 +133,7 @@ func (s *schedule) next() (r request) {
 }
 
 func (s *schedule) arrive() request {
-	r := s.choices[s.weights.draw(s.rand)]
+	r := s.choices[s.weights.Draw(s.rand)]
 	r.due, r.card = time.Duration(s.arrival), s.card()
 	s.drawArrival()
 	switch r.op {
@@ -193,7 +169,7 @@ func (s *schedule) card() uint32 {
 	case !s.contended:
 		return uint32(1 + s.rand.Int64N(s.data.Cards))
 	case s.rand.Float64() < fleetShare:
-		return uint32(1 + s.fleet.draw(s.rand))
+		return uint32(1 + s.fleet.Draw(s.rand))
 	}
 	return uint32(fleetCards + 1 + s.rand.Int64N(s.data.Cards-fleetCards))
 }
@@ -201,7 +177,7 @@ func (s *schedule) card() uint32 {
 func (s *schedule) gate(site uint8) uint32 {
 	first, end := 1+s.data.Gates*int64(site)/siteCount, 1+s.data.Gates*int64(site+1)/siteCount
 	if s.contended {
-		return uint32(first + s.gates.draw(s.rand))
+		return uint32(first + s.gates.Draw(s.rand))
 	}
 	return uint32(first + s.rand.Int64N(end-first))
 }

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"tidewater/internal/harness/workload/app"
 )
 
 // A Kind is one of the workloads.
@@ -108,9 +110,4 @@ func (r RTT) Floor(site int) time.Duration {
 	return min(r[site], r[(site+siteCount-1)%siteCount])
 }
 
-// mix scrambles x. It is the finalizer of SplitMix64.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
+func mix(x uint64) uint64 { return app.Mix64(x) }
