@@ -341,6 +341,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A cluster that served went back an epoch, and stopped for good, when an emptied site's own disks returned](forgotten-revision-undoes-an-epoch.md) |
 | hang | [Whole entries after a gap were never used, if an empty run began where they do](fragment-finds-no-place-in-an-empty-run.md) |
 | hang | [A damaged log's last good entry was never used, and the cluster waited for good](fragment-is-not-placed-after-two-runs.md) |
+| hang | [A node whose disk was full removed no segment of its logs](full-disk-is-not-trimmed.md) |
 | hang | [A site whose logs had dozens of bad entries did not serve for half a minute](gaps-are-mended-one-by-one.md) |
 | hang | [Commits waited a second when they came back to a link that had been very lossy](healed-link-is-slow-to-return.md) |
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |

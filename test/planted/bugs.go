@@ -215,6 +215,9 @@ var bugs = []bug{
 	{name: "cut-below-a-fragment", edits: []edit{
 		{"storage/commitlog/seal.go", "Beyond: r.beyond(), ", ""},
 	}},
+	{name: "trimming-waits-for-room", edits: []edit{
+		{"storage/commitlog/secured.go", "disk.impatient()", "disk.FS"},
+	}},
 	{name: "restart-forgets-why-logs-were-trimmed", edits: []edit{
 		{"storage/frontier/repair.go", "view.EverSecured()", "view.Secured()"},
 	}},

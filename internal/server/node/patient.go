@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/storage/commitlog"
 )
 
 // fullPause is the time between tries, while there is one of the shortages.
@@ -26,6 +28,10 @@ type patientFS struct {
 	vfs.FS
 	ctx context.Context
 }
+
+var _ commitlog.PatientFS = patientFS{}
+
+func (fs patientFS) Impatient() vfs.FS { return fs.FS }
 
 func (fs patientFS) retry(try func() error) error {
 	for {

@@ -60,14 +60,19 @@ func (l *Logs) setUsed(used bool) {
 	}
 	l.used = used
 	disk, path := l.disk, l.disk.FS.PathJoin(l.disk.Dir, usedFile)
+	missing := false
 	l.env.Background(actor.LogTrims, func() {
 		if !used {
 			_ = disk.FS.Remove(path)
-		} else if f, err := disk.FS.Create(path, vfs.WriteCategoryUnspecified); err == nil {
+		} else if f, err := disk.impatient().Create(path, vfs.WriteCategoryUnspecified); err == nil {
 			f.Close()
+		} else {
+			missing = true
 		}
 		_ = SyncDir(disk.FS, disk.Dir)
-	}, nil)
+	}, func() {
+		l.used = l.used && !missing // It is tried again.
+	})
 }
 
 // Boots returns those of the processes that are known to have kept their logs here, and whether any other may have.

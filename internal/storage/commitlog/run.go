@@ -44,6 +44,20 @@ type Disk struct {
 	logs *Logs
 }
 
+// PatientFS is a file system whose writes wait for room while the disk is full.
+type PatientFS interface {
+	// Impatient returns the same files, with writes that fail instead.
+	Impatient() vfs.FS
+}
+
+// impatient returns the file system for writes in the lane actor.LogTrims. One that waited for room would hold up the removals that make it.
+func (d Disk) impatient() vfs.FS {
+	if fs, waits := d.FS.(PatientFS); waits {
+		return fs.Impatient()
+	}
+	return d.FS
+}
+
 // owner returns that of a segment that is begun now.
 func (d Disk) owner() cluster.Owner {
 	if d.logs == nil {

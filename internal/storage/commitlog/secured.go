@@ -51,7 +51,7 @@ func (l *Logs) saveSecured(trims bool) {
 	disk := l.disk
 	var err error
 	l.env.Background(actor.LogTrims, func() {
-		err = replaceFile(disk.FS, disk.FS.PathJoin(disk.Dir, securedFile), appendRecord(nil, wire.Append(nil, &next)))
+		err = replaceFile(disk.impatient(), disk.FS.PathJoin(disk.Dir, securedFile), appendRecord(nil, wire.Append(nil, &next)))
 	}, func() {
 		if l.savingSecured--; err != nil {
 			l.secured = secured{} // It is tried again.

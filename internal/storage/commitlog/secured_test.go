@@ -31,3 +31,38 @@ func TestSecuredOutlastsARestartInItsOwnHistory(t *testing.T) {
 		}
 	}
 }
+
+// fullDisk has no room for a new file. A node's own would wait for room, unless it is asked not to.
+type fullDisk struct {
+	vfs.FS
+	t       *testing.T
+	patient bool
+}
+
+func (d fullDisk) Impatient() vfs.FS { return fullDisk{d.FS, d.t, false} }
+
+func (d fullDisk) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	if d.patient {
+		d.t.Errorf("the write of %s waits for room, ahead of the removals that would make it", name)
+	}
+	return nil, syscall.ENOSPC
+}
+
+func TestTrimmingNeedsNoRoom(t *testing.T) {
+	fs := vfs.NewMem()
+	p := boot(t, fs, 1, 3)
+	p.vote(5)
+	p.setUsed(false)
+	p.env.Settle()
+	p.flushed, p.disk.FS = 70, fullDisk{fs, t, true}
+	for _, hasRoom := range []bool{false, true} {
+		p.trimHistory()
+		p.env.Settle()
+		for _, name := range []string{securedFile, usedFile} {
+			if _, err := fs.Stat("data/log/" + name); (err == nil) != hasRoom {
+				t.Errorf("with room (%t), the file %s gives %v", hasRoom, name, err)
+			}
+		}
+		p.disk.FS = fs
+	}
+}
