@@ -78,42 +78,6 @@ func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	return r
 }
 
-// pacing is what the parts of a statement need to know of the whole, and so is filled in once all of it has been compiled.
-type pacing struct {
-	rowByRow, writesInWith bool
-	callsOut               func() bool
-}
-
-func (u *Unit) pacingOf() *pacing {
-	if u.pacing == nil {
-		u.pacing = &pacing{callsOut: u.callsOut()}
-	}
-	return u.pacing
-}
-
-// singly returns a test, for run time, of whether each row must go all its way before the next is made.
-func (u *Unit) singly() func() bool {
-	whole, callsOut := u.pacingOf(), u.callsOut()
-	return func() bool { return whole.rowByRow || callsOut() }
-}
-
-// writesBetweenRows returns a test, for run time, of whether the statement may write between two rows of one of its queries.
-func (u *Unit) writesBetweenRows() func() bool {
-	whole := u.pacingOf()
-	return func() bool { return whole.rowByRow || whole.writesInWith || whole.callsOut() }
-}
-
-// settleBatches follows all of a statement. currval tells whether rows have been made ahead. So does a subquery that
-// locks, which skips the rows written so far, and so do two writes of which one reads the other,
-// by the order of their AFTER triggers or by the keys of a table that they share.
-func (u *Unit) settleBatches() {
-	isRead := func(c *cte) bool { return c.references > 0 }
-	shows := u.seesDraws || u.locksOwnRows || len(u.written) > 1 && (u.hasAfterTrigger || u.writesAnyTwice()) && slices.ContainsFunc(u.changing, isRead)
-	if u.pacing != nil {
-		*u.pacing = pacing{rowByRow: shows && len(u.written) > 0, writesInWith: u.changing != nil, callsOut: u.callsOut()}
-	}
-}
-
 // find resolves the rows that an UPDATE or a DELETE works on.
 func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, from []*pg.Node, where *pg.Node) *joinSet {
 	c.with(with, c.scope)

@@ -70,33 +70,6 @@ func (u *Unit) checkSize() {
 // called after that. It may be nil.
 type Interrupt func()
 
-// Interruptibly runs compile, which fills the unit, and has it call interrupt every few milliseconds.
-func (u *Unit) Interruptibly(interrupt Interrupt, compile func()) {
-	if interrupt == nil {
-		compile()
-		return
-	}
-	called := false
-	u.interrupt = func() { called = true; interrupt() }
-	defer func() { u.interrupt = nil }() // The unit outlasts its first caller.
-	// Some errors are kept in the code, to be raised when it runs. This one must not be among them.
-	if compile(); called {
-		interrupt()
-	}
-}
-
-// CheckInterrupt is for a step of compiling that waits for something else, and so needs no rest.
-func (u *Unit) CheckInterrupt() {
-	if u.interrupt != nil {
-		u.interrupt()
-	}
-}
-
-func (u *Unit) rest() {
-	u.CheckInterrupt()
-	u.pacer.Rest()
-}
-
 // CompileCalls compiles the functions that the unit can reach, which is otherwise done when they are first needed.
 func (u *Unit) CompileCalls(interrupt Interrupt) { reachableUnless(interrupt, u.calls) }
 
@@ -108,14 +81,6 @@ func (u *Unit) requireOrderable(set *joinSet) {
 	}
 	if u.weighings += len(set.items) * len(set.items) * conditions; u.weighings > maxWeighings {
 		fail.With("54001", "the statement is too complex: its joins have too many conditions")
-	}
-}
-
-// paceComparing has work that makes no nodes give way to others: the ordering of a large join, or a search among many keys.
-func (u *Unit) paceComparing(conditions int) {
-	if u.weighedSinceRest += conditions; u.weighedSinceRest >= weighingsPerRest {
-		u.weighedSinceRest = 0
-		u.rest()
 	}
 }
 

@@ -94,22 +94,6 @@ func (t lockTarget) authorize(f *exec.Frame, anyOf []catalog.Privileges) {
 	}
 }
 
-// Targets returns the OIDs of the tables, but for temporary ones, that the unit and its functions are known to write to.
-// Like AllEffects, it must not be used while a function is being compiled.
-func (u *Unit) Targets() (oids []uint32) {
-	tables := slices.Clip(u.targetTables)
-	for _, r := range reachable(u.calls) {
-		tables = append(tables, r.unit.targetTables...)
-	}
-	for _, t := range tables {
-		if !t.Temporary() {
-			oids = append(oids, t.OID)
-		}
-	}
-	slices.Sort(oids)
-	return slices.Compact(oids)
-}
-
 func (u *Unit) notify(n *pg.NotifyStmt) exec.Step {
 	u.Writes = true
 	return func(f *exec.Frame) bool {

@@ -91,12 +91,6 @@ func (g *guard) vet(vet func(catalog.Object)) {
 	}
 }
 
-func (u *Unit) noteTypeSource(qualifier string, o catalog.Object) {
-	if qualifier == "" && !slices.ContainsFunc(u.typeSources, func(known catalog.Object) bool { return known.OID == o.OID }) {
-		u.typeSources = append(u.typeSources, o)
-	}
-}
-
 // VetTypes comes before the unit runs. A planted type runs no code, but its errors show the values that it refuses.
 func (u *Unit) VetTypes(f *exec.Frame) {
 	for i := 0; f.Vet != nil && i < len(u.typeSources); i++ {

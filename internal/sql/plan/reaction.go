@@ -75,10 +75,18 @@ func (c *change) generate(w *write) (steps []exec.Step) {
 	return steps
 }
 
+// reactions are the triggers and checks that one statement sets off.
+type reactions struct {
+	// opening and closing run the statement triggers of the write that is being compiled.
+	opening, closing []exec.Step
+	// reacts says that it may queue reactions.
+	reacts bool
+}
+
 // firingForStatement adds to the rows of one INSERT, UPDATE or DELETE the triggers that come before and after them all.
-func (u *Unit) firingForStatement(rows exec.Source) exec.Source {
-	opening, closing := u.opening, u.closing
-	if u.opening, u.closing = nil, nil; len(opening)+len(closing) == 0 {
+func (r *reactions) firingForStatement(rows exec.Source) exec.Source {
+	opening, closing := r.opening, r.closing
+	if r.opening, r.closing = nil, nil; len(opening)+len(closing) == 0 {
 		return rows
 	}
 	return func(next exec.Step) exec.Step {

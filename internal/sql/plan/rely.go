@@ -63,12 +63,6 @@ func (u *Unit) Mentions(table uint32) bool {
 	return false
 }
 
-func (u *Unit) relyOn(d keys.Definition) {
-	if !slices.Contains(u.definitions, d) {
-		u.definitions = append(u.definitions, d)
-	}
-}
-
 // Locate is Schema.Locate.
 func (u *Unit) Locate(name *pg.RangeVar) (catalog.Namespace, bool) {
 	u.relyOn(catalog.RelationDefinition(u.schema.at.Database, name.Relname))
@@ -82,10 +76,6 @@ func (u *Unit) Locate(name *pg.RangeVar) (catalog.Namespace, bool) {
 		name.Catalogname, name.Schemaname = "", in.Schema
 	}
 	return in, found
-}
-
-func (u *Unit) relyOnRelation(in catalog.Namespace, name string) {
-	u.relyOn(catalog.RelationDefinition(in.Database, name))
 }
 
 // tableByOID returns a table that a definition refers to.

@@ -26,13 +26,6 @@ func (u *Unit) ownRowsOf(t *exec.Table) *ownRows {
 	return u.ownRows[i]
 }
 
-// writesTwice reports whether several parts of the statement write a table.
-func (u *Unit) writesTwice(t *exec.Table) bool {
-	return slices.Contains(u.written[slices.Index(u.written, t)+1:], t)
-}
-
-func (u *Unit) writesAnyTwice() bool { return slices.ContainsFunc(u.written, u.writesTwice) }
-
 // settleOwnRows follows all of a statement.
 func (u *Unit) settleOwnRows() {
 	for _, own := range u.ownRows {

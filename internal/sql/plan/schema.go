@@ -289,11 +289,6 @@ type Effects struct {
 // AllEffects returns the effects of the unit and of every function that it can reach.
 func (u *Unit) AllEffects() Effects { return withCalls(u.Effects, u.calls) }
 
-// CallsOnly reports whether every function that the unit can reach is a Native with one of the names.
-func (u *Unit) CallsOnly(names []string) bool {
-	return !slices.ContainsFunc(reachable(u.calls), func(r *Routine) bool { return r.native == nil || !slices.Contains(names, r.native.Name) })
-}
-
 func withCalls(all Effects, calls []*Routine) Effects {
 	for _, r := range reachable(calls) {
 		e := r.unit.Effects

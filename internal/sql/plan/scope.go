@@ -368,8 +368,3 @@ func (u *Unit) star(ref *pg.ColumnRef, s *scope) []binding {
 	}
 	return s.columns
 }
-
-// usedOf returns those of the slots that some expression reads.
-func (u *Unit) usedOf(all slots) slots {
-	return slices.DeleteFunc(slices.Clone(all), func(slot int) bool { return !u.used[slot] })
-}

@@ -3,12 +3,9 @@ package plan
 import (
 	"slices"
 	"strings"
-	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tidewater/internal/base/governor"
-	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
@@ -24,8 +21,6 @@ type Unit struct {
 	Effects
 	// Params are a client's $1, $2 and so on. Those of Unknown type are inferred from their use.
 	Params []Variable
-	// targetTables has each table that a statement of the unit writes to.
-	targetTables []*catalog.Table
 	// Conversions give the values of the last of a template's Params.
 	Conversions []Conversion
 	// NeedsValues says that a template's plan may differ from that of a statement that it stands for.
@@ -43,43 +38,14 @@ type Unit struct {
 	// Collation is that of the arguments of the function, if the unit is one's body.
 	Collation catalog.Collation
 
-	schema  *Schema
-	naming  naming
-	definer *definer
-	// inStoredExpr is set within a default, a check, an index or the like, but not within a view or a body.
-	inStoredExpr bool
-	// oldEntryOf is set within the index entry of a row that is about to go. PostgreSQL never computes that, so the
-	// user needs no EXECUTE if the table's owner, who chose the calls, has it.
-	oldEntryOf *exec.Table
-	// cascading is set for a foreign key's action, whose reactions join those of the statement that caused it.
-	cascading bool
-	// childsOwner is the role that such an action runs as.
-	childsOwner string
-	// author is the session whose text is being qualified.
-	author builtin.Env
-	// definitions are those that it has looked up.
-	definitions []keys.Definition
-	calls       []*Routine
-	// typeSources are the enums and relations from which it has taken types by way of the search path.
-	typeSources []catalog.Object
-	// found, if set, is told of each relation and each user's function that a name may mean by way of the search path.
-	found func(catalog.Object)
-	// used has the slots that some expression reads. Other columns are not decoded.
-	used map[int]bool
-	// records has the fields of the slots that hold a function's several results.
-	records map[int][]Column
-	// collations has the nodes that were last compiled to something with one.
-	collations map[*pg.Node]collated
-	// aliasesInRows has those of regclass and its kin that it has put into rows.
-	aliasesInRows []types.Type
+	schema *Schema
 	// volatiles counts the volatile calls compiled so far.
 	volatiles int
-	// nodes counts all its expressions. restedAt is its size when pacer last rested.
-	nodes, restedAt int
-	pacer           governor.Pacer
-	interrupt       Interrupt
-	// weighings and weighedSinceRest count the work of ordering its joins.
-	weighings, weighedSinceRest int
+
+	textKind
+	slotFacts
+	dependencies
+	compileWork
 	statement
 }
 
@@ -91,48 +57,25 @@ type statement struct {
 	ValueRows exec.Expr
 	// mentions counts the statement's references to each table.
 	mentions map[*exec.Table]int
-	// written has the table of each INSERT, UPDATE and DELETE in it, and ownRows has an entry for each whose old rows it replaces.
-	written []*exec.Table
-	ownRows []*ownRows
-	// volatileCalls and otherCalls are the users' functions that it calls.
-	volatileCalls, otherCalls []*Routine
-	// lockedTables has the table of each of its locking clauses so far.
-	lockedTables []*exec.Table
-	// writing is the target of the write that is being compiled. locksOwnRows says that one may lock rows of its target between two writes.
-	writing      *exec.Table
-	locksOwnRows bool
 	// assigning is set within the assignments of an UPDATE.
 	assigning bool
 	// namesIndex is set within the target of ON CONFLICT, whose literals must compare with those of an index.
 	namesIndex bool
-	// acts is for Statement.Acts, and actingNatives counts the calls that have set it.
-	acts          bool
-	actingNatives int
-	// changing has the WITH queries that write, and acting those that act. actingReads has one of those for each use.
-	changing, acting, actingReads []*cte
 	// takesWholeRow says that it uses all the columns of some row, whichever those are.
 	takesWholeRow bool
 	// openParams are the outputs of set operations' arms that are parameters with no type as yet.
 	openParams []openParam
-	// seesDraws says that it calls currval or lastval.
-	seesDraws bool
-	pacing    *pacing
-	// writtenInWith has their tables once all of the statement has been compiled, if it locks rows.
-	writtenInWith map[*exec.Table]bool
-	subplans      []*node
+	subplans   []*node
 	// guard is usersGuard, except within a view that has its owner's privileges.
 	guard, usersGuard *guard
 	// views are those whose queries are being compiled, and nullable counts the enclosing nullable sides of outer joins.
 	views    []*catalog.View
 	nullable int
-	// opening and closing run the statement triggers of the write that is being compiled.
-	opening, closing []exec.Step
-	// reacts says that it may queue reactions.
-	reacts, hasAfterTrigger bool
-	// cascades are the actions of foreign keys that it may set off.
-	cascades []*Routine
 	// These are kept within the limits of limits.go.
 	nesting, queries int
+
+	actions
+	reactions
 	demands
 }
 
@@ -165,7 +108,7 @@ const (
 
 // NewUnit returns an empty unit.
 func NewUnit(schema *Schema) *Unit {
-	return &Unit{schema: schema, naming: byPath, used: map[int]bool{}, records: map[int][]Column{}}
+	return &Unit{schema: schema, textKind: textKind{naming: byPath}, slotFacts: slotFacts{used: map[int]bool{}, records: map[int][]Column{}}}
 }
 
 // Column is a column of a result.
@@ -265,55 +208,11 @@ func (u *Unit) utility(step exec.Step) *query {
 	return &query{rel: rel{source: func(exec.Step) exec.Step { return step }, explain: &node{label: "Utility"}}}
 }
 
-// callsOut returns a test, for run time, of whether the statement calls a volatile function that uses tables,
-// if only through one that is not. Most functions are volatile because that is the default, and should not cost batching.
-func (u *Unit) callsOut() func() bool {
-	volatile, others := u.volatileCalls, u.otherCalls
-	if len(volatile)+len(others) == 0 {
-		return func() bool { return false }
-	}
-	return sync.OnceValue(func() bool {
-		// One that is bound late may write by calls that nobody can foresee, whatever it is declared to be.
-		indirect := slices.DeleteFunc(reachable(others), func(r *Routine) bool {
-			return r.native != nil || volatility(r.Def) != builtin.Volatile && !r.unit.Writes
-		})
-		return withCalls(Effects{}, slices.Concat(volatile, indirect)).UsesTables
-	})
-}
-
-// CallsVolatile is callsOut for a client's statement, which is its unit's only one.
-func (u *Unit) CallsVolatile() bool { return u.callsOut()() }
-
-// MayCallForEachRow reports whether the latest statement is a query that calls a user's volatile function for a value.
-func (u *Unit) MayCallForEachRow() bool {
-	return len(u.written) == 0 && slices.ContainsFunc(u.volatileCalls, func(r *Routine) bool { return !r.Def.Set })
-}
-
 // ActsForEachRow reports whether the unit's only statement is a query for which it matters when, and whether, a row is made.
 // Like AllEffects, it must not be used while a function is being compiled.
 func (u *Unit) ActsForEachRow() bool {
 	effects := u.AllEffects()
 	return len(u.written) == 0 && (u.volatiles > 0 || effects.Writes || effects.Local)
-}
-
-// ChangesRows reports whether the unit itself has an INSERT, UPDATE or DELETE.
-func (u *Unit) ChangesRows() bool { return len(u.written) > 0 }
-
-// OnlyReads reports whether neither the unit nor a function that is bound with it has an INSERT, UPDATE or DELETE.
-// Like AllEffects, it must not be used while a function is being compiled.
-func (u *Unit) OnlyReads() bool {
-	return u.targetTables == nil && !slices.ContainsFunc(reachable(u.calls), func(r *Routine) bool { return r.unit.targetTables != nil })
-}
-
-// ActsInFunctions reports whether a function that the unit can reach calls a volatile Native, such as nextval.
-// Like AllEffects, it must not be used while a function is being compiled.
-func (u *Unit) ActsInFunctions() bool {
-	return slices.ContainsFunc(reachable(u.calls), func(r *Routine) bool { return r.unit.actingNatives > 0 })
-}
-
-// CallsFunctions reports whether the unit calls a function that a user has written.
-func (u *Unit) CallsFunctions() bool {
-	return slices.ContainsFunc(u.calls, func(r *Routine) bool { return r.native == nil })
 }
 
 // Buffer makes the statement run to its end before it gives its first row.

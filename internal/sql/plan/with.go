@@ -89,9 +89,6 @@ func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
 	}
 }
 
-// actingCalls grows with each call of a user's volatile function or of a Native such as nextval, and each use of a WITH query that acts.
-func (u *Unit) actingCalls() int { return len(u.volatileCalls) + u.actingNatives + len(u.actingReads) }
-
 func renamed(q *query, def *pg.CommonTableExpr) *query {
 	if len(def.Aliascolnames) > len(q.columns) {
 		fail.With("42P10", "WITH query %q has %d columns available but %d columns specified", def.Ctename, len(q.columns), len(def.Aliascolnames))
@@ -227,12 +224,6 @@ func (s *scope) forgetting(source exec.Source) exec.Source {
 		}
 	}
 	return source
-}
-
-// orderShows reports whether anything in the statement could tell in which order its parts run.
-func (u *Unit) orderShows() bool {
-	// A function that is not volatile may call one that is.
-	return len(u.volatileCalls)+len(u.otherCalls)+len(u.cascades) > 0 || u.hasAfterTrigger || u.acts || u.writesAnyTwice()
 }
 
 // onDemand has the WITH queries that act make each row when it is first read, as in PostgreSQL, if the order shows.

@@ -1,0 +1,120 @@
+package plan
+
+import (
+	"slices"
+	"sync"
+
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/exec"
+)
+
+// What a statement reads never depends on the order in which its parts run: see exec.Snapshot. But the order of its writes, locks,
+// draws and volatile calls may show. It makes rows ahead, to fetch their keys together, only if it does not.
+
+// actions are what one statement does beside reading.
+type actions struct {
+	// written has the table of each INSERT, UPDATE and DELETE in it, and ownRows has an entry for each whose old rows it replaces.
+	written []*exec.Table
+	ownRows []*ownRows
+	// writing is the target of the write that is being compiled. locksOwnRows says that one may lock rows of its target between two writes.
+	writing      *exec.Table
+	locksOwnRows bool
+	// lockedTables has the table of each of its locking clauses so far.
+	lockedTables []*exec.Table
+	// volatileCalls and otherCalls are the users' functions that it calls.
+	volatileCalls, otherCalls []*Routine
+	// acts is for Statement.Acts, and actingNatives counts the calls that have set it.
+	acts          bool
+	actingNatives int
+	// seesDraws says that it calls currval or lastval.
+	seesDraws bool
+	// changing has the WITH queries that write, and acting those that act. actingReads has one of those for each use.
+	changing, acting, actingReads []*cte
+	// writtenInWith has their tables once all of the statement has been compiled, if it locks rows.
+	writtenInWith map[*exec.Table]bool
+	// cascades are the actions of foreign keys that it may set off.
+	cascades        []*Routine
+	pacing          *pacing
+	hasAfterTrigger bool
+}
+
+// ChangesRows reports whether the unit itself has an INSERT, UPDATE or DELETE.
+func (a *actions) ChangesRows() bool { return len(a.written) > 0 }
+
+// writesTwice reports whether several parts of the statement write a table.
+func (a *actions) writesTwice(t *exec.Table) bool {
+	return slices.Contains(a.written[slices.Index(a.written, t)+1:], t)
+}
+
+func (a *actions) writesAnyTwice() bool { return slices.ContainsFunc(a.written, a.writesTwice) }
+
+// actingCalls grows with each call of a user's volatile function or of a Native such as nextval, and each use of a WITH query that acts.
+func (a *actions) actingCalls() int {
+	return len(a.volatileCalls) + a.actingNatives + len(a.actingReads)
+}
+
+// callsOut returns a test, for run time, of whether the statement calls a volatile function that uses tables,
+// if only through one that is not. Most functions are volatile because that is the default, and should not cost batching.
+func (a *actions) callsOut() func() bool {
+	volatile, others := a.volatileCalls, a.otherCalls
+	if len(volatile)+len(others) == 0 {
+		return func() bool { return false }
+	}
+	return sync.OnceValue(func() bool {
+		// One that is bound late may write by calls that nobody can foresee, whatever it is declared to be.
+		indirect := slices.DeleteFunc(reachable(others), func(r *Routine) bool {
+			return r.native != nil || volatility(r.Def) != builtin.Volatile && !r.unit.Writes
+		})
+		return withCalls(Effects{}, slices.Concat(volatile, indirect)).UsesTables
+	})
+}
+
+// CallsVolatile is callsOut for a client's statement, which is its unit's only one.
+func (a *actions) CallsVolatile() bool { return a.callsOut()() }
+
+// MayCallForEachRow reports whether the latest statement is a query that calls a user's volatile function for a value.
+func (a *actions) MayCallForEachRow() bool {
+	return len(a.written) == 0 && slices.ContainsFunc(a.volatileCalls, func(r *Routine) bool { return !r.Def.Set })
+}
+
+// orderShows reports whether anything in the statement could tell in which order its parts run.
+func (a *actions) orderShows() bool {
+	// A function that is not volatile may call one that is.
+	return len(a.volatileCalls)+len(a.otherCalls)+len(a.cascades) > 0 || a.hasAfterTrigger || a.acts || a.writesAnyTwice()
+}
+
+// pacing is what the parts of a statement need to know of the whole, and so is filled in once all of it has been compiled.
+type pacing struct {
+	rowByRow, writesInWith bool
+	callsOut               func() bool
+}
+
+func (a *actions) pacingOf() *pacing {
+	if a.pacing == nil {
+		a.pacing = &pacing{callsOut: a.callsOut()}
+	}
+	return a.pacing
+}
+
+// singly returns a test, for run time, of whether each row must go all its way before the next is made.
+func (a *actions) singly() func() bool {
+	whole, callsOut := a.pacingOf(), a.callsOut()
+	return func() bool { return whole.rowByRow || callsOut() }
+}
+
+// writesBetweenRows returns a test, for run time, of whether the statement may write between two rows of one of its queries.
+func (a *actions) writesBetweenRows() func() bool {
+	whole := a.pacingOf()
+	return func() bool { return whole.rowByRow || whole.writesInWith || whole.callsOut() }
+}
+
+// settleBatches follows all of a statement. currval tells whether rows have been made ahead. So does a subquery that
+// locks, which skips the rows written so far, and so do two writes of which one reads the other,
+// by the order of their AFTER triggers or by the keys of a table that they share.
+func (a *actions) settleBatches() {
+	isRead := func(c *cte) bool { return c.references > 0 }
+	shows := a.seesDraws || a.locksOwnRows || len(a.written) > 1 && (a.hasAfterTrigger || a.writesAnyTwice()) && slices.ContainsFunc(a.changing, isRead)
+	if a.pacing != nil {
+		*a.pacing = pacing{rowByRow: shows && len(a.written) > 0, writesInWith: a.changing != nil, callsOut: a.callsOut()}
+	}
+}
