@@ -19,7 +19,8 @@ const (
 	longStatement = patience / 2
 	// leastStep is ample for a read or a commit in health. Two of them fit between the deadline and the contract's limit.
 	leastStep = 400 * time.Millisecond
-	// afterLockWait is the least that a wait in line leaves for all later reads and the commit. Only a longer lock_timeout moves the deadline.
+	// afterLockWait is the least that a wait in line leaves for all later reads and the commit, as far as the contract's limit allows.
+	// Only a longer lock_timeout moves the deadline.
 	afterLockWait = 900 * time.Millisecond
 )
 
@@ -36,6 +37,13 @@ func wasProgress(call any, done bool, took time.Duration) bool {
 		return took <= ordinaryWait
 	}
 	return false
+}
+
+// NoteWait implements Session.
+func (s *session) NoteWait(took time.Duration) {
+	if took > ordinaryWait {
+		s.waited += took
+	}
 }
 
 // Waited implements Session.
@@ -57,7 +65,9 @@ func (s *session) used() time.Duration { return s.waited + s.worked() }
 func (s *session) deadline() time.Duration {
 	left := max(patience-s.used(), min(leastStep, patience-s.waited))
 	if inLine := s.locks.waited - max(s.opts.LockTimeout-defaultLockTimeout, 0); inLine > 0 {
-		left = max(left-inLine, min(left, afterLockWait-(s.waited-s.locks.waitedBefore)))
+		since := s.waited - s.locks.waitedBefore
+		grace := min(afterLockWait-since, max(left-inLine+answerLimit-patience, leastStep/2-since))
+		left = max(left-inLine, min(left, grace))
 	}
 	return s.g.env.Now() + left
 }

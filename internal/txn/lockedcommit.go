@@ -60,3 +60,15 @@ func (s *session) afterLocked(call *submitCall) outcome {
 	}
 	return outcome{kind: lockTimedOut, err: s.lockTimeoutError()}
 }
+
+// tooLateToSubmit follows waits in line that have left so little time that a request might end in doubt. A refusal is better.
+func (s *session) tooLateToSubmit() outcome {
+	left := s.timeInLine(s.lockLimit())
+	if left > leastStep {
+		return failure(s.g.gaveUp())
+	}
+	if err := s.sleep(left); err != nil {
+		return failure(err)
+	}
+	return failure(s.lockTimeoutError())
+}

@@ -133,7 +133,7 @@ func (s *session) submit(o outcome) outcome {
 	case err != nil:
 		return failure(err)
 	case s.locks.waited > 0 && s.oneMessage && s.deadline()-s.g.env.Now() < leastStep:
-		return failure(s.g.gaveUp()) // A refusal is better than the doubt in which so short a deadline might end.
+		return s.tooLateToSubmit()
 	}
 	call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.requestBytes(), s.opts.MaxLag
 	call.deadline = s.deadline() + time.Duration(call.size)*time.Second/slowestRate

@@ -372,6 +372,8 @@ type Session interface {
 	Last() Summary
 	// Waited returns how long the present statement has made no progress.
 	Waited() time.Duration
+	// NoteWait tells of a wait of the present statement in another Session. Like a read, it was progress only if it was short.
+	NoteWait(took time.Duration)
 	// Close rolls back what is open.
 	Close()
 }

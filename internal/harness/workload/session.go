@@ -21,6 +21,7 @@ const (
 	undefinedTable  = "42P01"
 	duplicateTable  = "42P07"
 	overloaded      = "53000"
+	lockTimeout     = "55P03"
 	shuttingDown    = "57P01"
 	cannotServe     = "57P03"
 )
@@ -42,7 +43,7 @@ func inDoubt(err error) bool {
 // transient reports whether another try may succeed.
 func transient(err error) bool {
 	switch sqlState(err) {
-	case "", conflict, fateUnknown, deadlock, overloaded, shuttingDown, cannotServe:
+	case "", conflict, fateUnknown, deadlock, overloaded, lockTimeout, shuttingDown, cannotServe:
 		return true
 	}
 	return false
@@ -122,7 +123,7 @@ func (s *session) retry(ctx context.Context, try func(context.Context, *pgconn.P
 		if err == nil || !transient(err) || time.Now().After(deadline) {
 			return err
 		}
-		if state := sqlState(err); state != conflict && state != overloaded {
+		if state := sqlState(err); state != conflict && state != overloaded && state != lockTimeout {
 			s.close()
 		}
 		if !sleep(ctx, pause) {

@@ -124,7 +124,9 @@ func (r *runner) claimMore(source sequence.Source) error {
 
 // claim adds a run for each of some claims. Only the first must get any values.
 func (s *Session) claim(opts txn.Options, list ...sequence.Claim) error {
+	began := s.engine.env.Now()
 	blocks, asOf, err := sequence.Await(s.ctx, s.db, opts, list...)
+	s.txn.NoteWait(s.engine.env.Now().Sub(began))
 	for i, b := range blocks {
 		if b.Count > 0 {
 			s.draws.add(valueRun{source: list[i].Source, Block: b, origin: claimed, asOf: asOf})

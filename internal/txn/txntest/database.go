@@ -192,6 +192,9 @@ func (s *session) Last() txn.Summary { return s.last }
 
 // Waited implements txn.Session.
 func (s *session) Waited() time.Duration { return 0 }
+
+// NoteWait implements txn.Session.
+func (*session) NoteWait(time.Duration) {}
 func (s *session) Close()                {}
 
 func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
