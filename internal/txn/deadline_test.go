@@ -1,0 +1,36 @@
+package txn
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWaitsInLineAndElsewhereShareTheDeadline(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		// The statement has been in line, and then waited for claims of 1.5 s each, and for something else.
+		inLine, other, lockTimeout time.Duration
+		claims                     int
+		want                       time.Duration
+	}{
+		"no wait":                {want: patience},
+		"some time in line":      {inLine: 5 * time.Second, want: 4 * time.Second},
+		"nearly all of it":       {inLine: 8500 * ms, want: afterLockWait},
+		"and another wait":       {inLine: 8500 * ms, other: 600 * ms, want: 300 * ms},
+		"up to the limit":        {inLine: 9500 * ms, want: 500 * ms},
+		"a longer lock_timeout":  {inLine: 20 * time.Second, lockTimeout: time.Minute, want: patience},
+		"claims are no progress": {claims: 4, want: 3 * time.Second},
+	} {
+		s := newTestGateway(t).newSession()
+		s.opts.LockTimeout, s.waited = c.lockTimeout, c.inLine
+		s.excuseWait(c.inLine)
+		for range c.claims {
+			s.NoteWait(1500 * ms)
+		}
+		now := s.g.env.Now()
+		s.waited, s.arrived = s.waited+c.other, now-c.inLine-c.other-time.Duration(c.claims)*1500*ms
+		if left := s.deadline() - now; left != c.want {
+			t.Errorf("%s leaves %v, and not %v", name, left, c.want)
+		}
+	}
+}
