@@ -195,7 +195,7 @@ func (s *session) Waited() time.Duration { return 0 }
 
 // NoteWait implements txn.Session.
 func (*session) NoteWait(time.Duration) {}
-func (s *session) Close()                {}
+func (s *session) Close()               {}
 
 func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
 	t := s.db.begin(ctx, opts)
