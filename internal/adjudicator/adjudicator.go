@@ -101,7 +101,8 @@ type tenure struct {
 	// held has the holds of other coordinators' transactions.
 	held map[rank]*hold
 	locking
-	contention contention
+	lastHolders lastHolders
+	contention  contention
 
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec
@@ -136,7 +137,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		a.board.Clock.Observe(epoch.Start)
 		t := &tenure{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
-			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
+			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()), lastHolders: newLastHolders(epoch.Start),
 			inherited: inheritance{cluster.Never, map[requestID]struct{}{}},
 			undecided: map[uint64]*txn{}, held: map[rank]*hold{}, locking: newLocking(a.env.Now()), windows: windows{byScope: map[scope][]*window{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},

@@ -73,6 +73,6 @@ func (t *tenure) amend(x *txn) bool {
 	}
 	x.reruns++
 	t.Counters.Amended.Add(1)
-	t.commit(x, x.writes, nil)
+	t.commit(x, x.writes, x.locked, nil)
 	return true
 }

@@ -34,6 +34,7 @@ type txn struct {
 	patience time.Duration
 	program  []byte
 	checked  clock.Timestamp
+	drewAt   clock.Timestamp
 	reserved bool
 	// tried are the rows that its first attempt locked without waiting.
 	tried []lock.Lock
@@ -113,7 +114,7 @@ func (t *tenure) admitWith(gateway *transport.Stream, r *Request, writes []keys.
 	*x = txn{
 		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
-		start: r.Start, patience: r.Patience, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
+		start: r.Start, drewAt: r.DrewAt, patience: r.Patience, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: t.floorOf(r),
 		writes: slices.Grow(x.writes[:0], len(r.Accesses)), amendments: x.amendments[:0],
 	}
@@ -252,7 +253,7 @@ func (t *tenure) advance(x *txn) {
 		}
 		switch {
 		case x.attempt == intact:
-			t.commit(x, x.writes, nil)
+			t.commit(x, x.writes, x.locked, nil)
 			return
 		case x.attempt == amendable:
 			if t.amend(x) {
@@ -299,6 +300,9 @@ func (t *tenure) check(x *txn) bool {
 		if t.queue.Taken(x.client, &x.tried[i]) {
 			x.attempt = aborted
 		}
+	}
+	if x.drewAt != 0 && x.attempt != aborted && t.drewTooEarly(x) {
+		x.attempt = aborted
 	}
 	return len(x.spans) == 0 || t.checkSpans(x)
 }
@@ -355,7 +359,7 @@ func (x *txn) noteSpan(verdict conflict.Verdict) {
 func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 
 // commit stamps the transaction, and puts it in the log.
-func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
+func (t *tenure) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
 	c := commitlog.Commit{
 		Origin: x.client.Gateway, Request: x.request,
 		Reruns: x.reruns, Amended: x.attempt == amendable, Answer: answer, Writes: writes,
@@ -383,6 +387,7 @@ func (t *tenure) commit(x *txn, writes []keys.Write, answer []byte) {
 	}
 	t.Counters.Commits.Add(1)
 	t.Hot.note(x)
+	t.noteHolder(x, locked, c.Timestamp)
 	t.end(x, c.Timestamp, writes)
 	t.leaveQueue(x, 0)
 }

@@ -270,6 +270,11 @@ func (t *tenure) grantLock(r *lockRequest) {
 	if r.Explicit && r.kind != Reassert {
 		r.reply.Floor = max(r.reply.Floor, t.revokedAt)
 	}
+	for i := 0; i < len(r.Locks) && t.lastHolders.newest > max(r.snapshot, r.reply.Floor); i++ {
+		if r.Explicit || r.Locks[i].Key != nil {
+			r.reply.Floor = max(r.reply.Floor, t.lastHolders.lastRival(r.Locks[i]))
+		}
+	}
 	if r.Waited() {
 		r.reply.Floor = max(r.reply.Floor, t.last) // The snapshot is to be from after the wait.
 		t.blame(r.Locks[0].Table())

@@ -61,6 +61,9 @@ type Request struct {
 	Checked clock.Timestamp
 	// ClockRead is the last reading of the clock that the attempt has seen, or 0.
 	ClockRead clock.Timestamp
+	// DrewAt is the snapshot of a one-message attempt that has read the clock or used claimed values, and otherwise 0.
+	// The attempt is aborted if a row that it locks or writes has had another holder since.
+	DrewAt clock.Timestamp
 	// Aborted says that the attempt cannot commit: it has met a conflict, or was left unfinished.
 	Aborted  bool
 	Accesses []Access
@@ -213,6 +216,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Start)
 	wire.Fixed(c, &r.Checked)
 	wire.Int(c, &r.ClockRead)
+	wire.Int(c, &r.DrewAt)
 	wire.Len(c, &r.Accesses)
 	for i := range r.Accesses {
 		a := &r.Accesses[i]

@@ -142,7 +142,7 @@ func (t *tenure) rerun(x *txn) bool {
 	if complete && !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
 		if !t.yields(x, writes, result.Locked) {
 			x.reruns++
-			t.commit(x, writes, answer)
+			t.commit(x, writes, result.Locked, answer)
 		}
 		return false
 	}

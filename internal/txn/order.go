@@ -51,6 +51,26 @@ func (s *session) claimedStart() clock.Timestamp {
 	return max(s.at, s.claimedAt)
 }
 
+// drewAt is as in a Request.
+func (s *session) drewAt() clock.Timestamp {
+	if !s.oneMessage || s.claimedAt == 0 && s.clockRead == 0 {
+		return 0
+	}
+	return s.at
+}
+
+// mustLockToDraw reports whether an attempt has drawn ids or times under locks whose last holders it cannot leave to its adjudicator.
+// One adjudicator of several does not know them all, and a retry may take longer than any remembers.
+func (r *runner) mustLockToDraw() bool {
+	if r.drewAt() == 0 || r.place.tries == 0 && r.g.hasOneAdjudicator() {
+		return false
+	}
+	tried, locked := r.unaskedLocks()
+	return len(tried)+len(locked) > 0
+}
+
+func (g *Gateway) hasOneAdjudicator() bool { return len(g.board.View.Load().Epoch.Logs) == 1 }
+
 // stopCounting follows an attempt that was not committed. If it wrote a counter, that is the likeliest cause, and would be again.
 // So the next attempt claims its values, and waits for no turn.
 func (r *runner) stopCounting(kind outcomeKind) {
@@ -72,7 +92,7 @@ func (s *session) rewindTo(at clock.Timestamp) {
 
 // MayCount implements Tx. With several adjudicators, a commit would keep the counter from all others while it asked for its other keys.
 func (s *session) MayCount() bool {
-	return s.oneMessage && !s.runner.mustClaim && len(s.g.board.View.Load().Epoch.Logs) == 1
+	return s.oneMessage && !s.runner.mustClaim && s.g.hasOneAdjudicator()
 }
 
 // Snapshot implements Tx.

@@ -163,6 +163,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A deferred `MATCH FULL` key refused a partly NULL row at once](match-full-is-not-deferred.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
+| wrong answer | [A lock on a row that nobody wrote did not order ids and times](mutex-row-does-not-order-draws.md) |
 | wrong answer | [One node with a shorter name_age let a name commit twice](name-age-differs.md) |
 | wrong answer | [After an abandonment, an old store of an earlier format was taken, and so was an old log without its list of boots](nameless-old-files-are-taken.md) |
 | wrong answer | [A transaction that was run again after `ALTER SEQUENCE … MINVALUE` got one value twice](narrowed-sequence-repeats-a-value.md) |
@@ -262,6 +263,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After `ADD COLUMN`, an index on the whole row kept a deleted row's entry](whole-row-index-keeps-an-entry.md) |
 | wrong answer | [A `WITH` query drew values and took advisory locks for rows that had not been read](with-query-draws-and-locks-ahead.md) |
 | wrong answer | [A `WITH` query that only `RETURNING` or `ON CONFLICT` read saw its statement's own writes](with-query-sees-its-statements-writes.md) |
+| wrong answer | [A write passed for a ping, and left its name to the next transaction](write-passes-for-a-ping.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
 | security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |

@@ -53,6 +53,12 @@ var bugs = []bug{
 	{name: "amendment-keeps-ids-and-times", edits: []edit{
 		{"txn/order.go", "return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage)", "return true"},
 	}},
+	{name: "last-holders-are-forgotten", edits: []edit{
+		{"adjudicator/decide.go", "t.noteHolder(x, locked, c.Timestamp)", ""},
+	}},
+	{name: "spread-draws-before-its-locks", edits: []edit{
+		{"txn/onemessage.go", "r.locksHere || r.mustLockToDraw()", "r.locksHere"},
+	}},
 	{"two-hold-a-lock", []edit{
 		{"sql/advisory/lock.go", "if slices.ContainsFunc(q.held, e.excludes) {", "if len(q.held) > 1 {"},
 	}, "--faults none"},

@@ -208,3 +208,39 @@ func TestTimeFollowsClocksThatAreSetRight(t *testing.T) {
 		}
 	}, withSQL)
 }
+
+// A row may serve only as a mutex, as it does for an outbox. Then no write of it tells of its last holder.
+func TestDrawsUnderALockOnARowThatNobodyWritesAreInOrder(t *testing.T) {
+	t.Parallel()
+	const (
+		mutex   = "SELECT k FROM (SELECT k FROM hot WHERE k = 1 FOR UPDATE) locked OFFSET 1; "
+		many    = "WITH many AS (INSERT INTO posts SELECT FROM generate_series(1, 600) RETURNING drawn_id) SELECT min(drawn_id) AS drawn_id FROM many"
+		stamped = "INSERT INTO stamps DEFAULT VALUES RETURNING (extract(epoch FROM drawn_at) * 1000000)::bigint AS drawn_at"
+	)
+	for _, c := range []struct {
+		far, near string
+		placement func(*shape)
+	}{
+		{mutex + stamped, mutex + stamped, func(*shape) {}},
+		{heat + "; " + stamped, mutex + stamped, func(*shape) {}},
+		{mutex + many, mutex + insertPost, func(*shape) {}},
+		{mutex + stamped, mutex + stamped, spread},
+		{mutex + insertPost, mutex + insertPost, spread},
+	} {
+		script(t, func(s *stage) {
+			_, central, west := s.atEachSite()
+			central.run("CREATE TABLE stamps (drawn_key uuid PRIMARY KEY DEFAULT gen_random_uuid(), drawn_at timestamptz DEFAULT clock_timestamp())")
+			warm([]*terminal{central, west}, c.far, c.near)
+			for delay := 10 * ms; delay < 300*ms; delay += 40 * ms {
+				s.runFor(time.Second)
+				west.send(c.far)
+				central.send(insertPost) // It takes the counter from under the first attempt, so that a large one claims its values.
+				s.runFor(delay)
+				central.gets("")
+				near, far := central.send(c.near).integer(), west.integer()
+				nearFirst := central.conn.busy.Commit < west.conn.busy.Commit
+				s.expect(nearFirst == (near < far), "%d and %d are in the order of their commits", near, far)
+			}
+		}, withSQL, c.placement)
+	}
+}

@@ -288,6 +288,7 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 		answer, commit, err = r.attempt(tx, &s.program, s.answer[:0])
 		s.answer = answer
 	} else {
+		s.noteWait()
 		answer, commit, err = r.attempt(tx, &s.program, nil)
 	}
 	if s.attempts == 1 && err == nil && (s.unseeded && r.seeded || s.program.unlifted && len(s.draws.counters) > 0) {

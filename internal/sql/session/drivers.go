@@ -37,7 +37,7 @@ func openingOf(p *portal) uint64 {
 // noteOpening comes before a transaction's statements are run, up to its first real work. That takes the name, or if it is a repeat, its old one.
 func (s *Session) noteOpening(p *portal) {
 	last := s.repeat
-	switch p.purpose() {
+	switch s.purposeOfPortal(p) {
 	case ping:
 		s.repeat = repeat{} // No driver pings before it repeats.
 		return

@@ -94,6 +94,8 @@ func TestNameGoesToRealWork(t *testing.T) {
 		"SELECT (SELECT count(*) FROM t)", "SELECT 1 UNION SELECT 1 FROM t", "SELECT FROM pg_mine", "SELECT pg_sleep(0)", "SELECT abs(1)", "DELETE FROM t WHERE false",
 		"BEGIN READ ONLY|SELECT 1|SELECT FROM t|COMMIT", "BEGIN|SELECT 1|INSERT INTO t DEFAULT VALUES|COMMIT", "SELECT 1; INSERT INTO t DEFAULT VALUES",
 		"PREPARE ping (text) AS SELECT $1|EXECUTE ping(touch()::text)", "BEGIN|ROLLBACK AND CHAIN|SELECT FROM t|COMMIT",
+		"SELECT version(1)", "SELECT version(1) FROM pg_type LIMIT 1", "BEGIN|SELECT version(1)|COMMIT", "PREPARE ping (text) AS SELECT $1|EXECUTE ping(version(1)::text)",
+		"SET search_path = public, pg_catalog|SELECT FROM pg_type",
 		"RESET tidewater.next_name|BEGIN|SELECT 1|SET tidewater.next_name = 'a'|SELECT touch()|COMMIT",
 	}
 	spend := []string{
@@ -104,6 +106,7 @@ func TestNameGoesToRealWork(t *testing.T) {
 		t.Run(requests, func(t *testing.T) {
 			s, out := start(t, txntest.New(txntest.Options{}))
 			s.Query([]byte("CREATE FUNCTION touch() RETURNS void LANGUAGE sql AS 'INSERT INTO t DEFAULT VALUES'; CREATE TABLE pg_mine (n int)"))
+			s.Query([]byte("CREATE FUNCTION version(int) RETURNS int LANGUAGE sql AS 'SELECT touch(); SELECT 1'; CREATE VIEW public.pg_type AS SELECT version(1)"))
 			for request := range strings.SplitSeq("SET tidewater.next_name = 'a'|"+requests+"|"+next, "|") {
 				s.Query([]byte(request))
 			}

@@ -11,7 +11,7 @@ import (
 )
 
 // purpose tells an application's statements from those that drivers and pools send unasked, which must not take its
-// tidewater.next_name. It goes by the text alone, so a statement's purpose is the same whatever it finds and wherever it runs.
+// tidewater.next_name. It goes by the text, and not by what a statement finds.
 type purpose uint8
 
 const (
@@ -67,10 +67,30 @@ func readsUsersTable(query *pg.SelectStmt) bool {
 	})
 }
 
-// purpose is that of the portal's statement, unless the arguments of an EXECUTE do real work.
-func (p *portal) purpose() purpose {
-	if p.argsBy != nil && p.argsBy.purpose == realWork {
+// purposeOfPortal is that of a portal's statement, unless the arguments of an EXECUTE do real work. The text can mislead, since a user's
+// function or view may have a built-in name. So while a name waits, whatever may write is real work too.
+func (s *Session) purposeOfPortal(p *portal) purpose {
+	byText := p.prepared.statement.purpose
+	if byText == realWork || p.argsBy != nil && p.argsBy.purpose == realWork {
 		return realWork
 	}
-	return p.prepared.statement.purpose
+	if s.nextName == "" && s.repeat.name == "" {
+		return byText
+	}
+	if s.catchUp(); s.mayWrite(p, p.prepared.statement) || p.argsBy != nil && s.mayWrite(p, p.argsBy) {
+		return realWork
+	}
+	return byText
+}
+
+// mayWrite goes by the node's latest catalog. A statement that does not compile takes the name when it fails.
+func (s *Session) mayWrite(p *portal, st *statement) bool {
+	planner := s.guessIn(s.identityFor(st).sees(s.engine.sql.Latest()))
+	plan, err := planner(st.query)
+	if st.Lifted && (err != nil || plan.NeedsValues) {
+		if st, err = s.parseWritten(p.written); err == nil {
+			plan, err = planner(st.query)
+		}
+	}
+	return err == nil && !plan.ReadOnly
 }
