@@ -200,7 +200,7 @@ func (r *runner) prepare(program []byte) outcome {
 	case retryFresh:
 		return outcome{kind: needsFresh}
 	case checkAndRerun:
-		r.request(Serializable, r.wrapped(program))
+		r.request(Serializable, r.wrapped(program)).Aborted = facts.writes && r.mustDrawUnderLocks()
 	case checkAllReads:
 		r.request(Serializable, nil)
 	case checkAsSnapshot:
@@ -212,14 +212,14 @@ func (r *runner) prepare(program []byte) outcome {
 // mustLockHere reports whether an attempt that has locked rows must ask for them, because no adjudicator is going to look at
 // its request, or to run it again if the rows that it tried for are not free.
 func (r *runner) mustLockHere(program []byte, commit bool) bool {
-	if r.locksHere || r.mustLockToDraw() {
+	if r.locksHere {
 		return true
 	}
 	notRunAgain := !r.rerunnable(program, r.answer) || r.place.tries > 0
 	if r.writes == 0 || !commit {
 		return r.fresh || notRunAgain
 	}
-	return r.triesLocks && notRunAgain
+	return notRunAgain && (r.triesLocks || r.mustDrawUnderLocks())
 }
 
 // runWithLocks makes the attempt again, as one statement that locks.

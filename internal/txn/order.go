@@ -59,9 +59,10 @@ func (s *session) drewAt() clock.Timestamp {
 	return s.at
 }
 
-// mustLockToDraw reports whether an attempt has drawn ids or times under locks whose last holders it cannot leave to its adjudicator.
-// One adjudicator of several does not know them all, and a retry may take longer than any remembers.
-func (r *runner) mustLockToDraw() bool {
+// mustDrawUnderLocks reports whether an attempt has drawn ids or times under locks whose last holders it cannot leave to its adjudicator.
+// One adjudicator of several does not know them all, and a retry may take longer than any remembers. So it is made again, either
+// beside its adjudicator or with its locks.
+func (r *runner) mustDrawUnderLocks() bool {
 	if r.drewAt() == 0 || r.place.tries == 0 && r.g.hasOneAdjudicator() {
 		return false
 	}

@@ -11,8 +11,8 @@ after a higher id, and a reader of `id > last` missed 3. About half committed af
 **Cause.** A one-message attempt draws at its gateway, and has its locks only for the moment of its decision. The order rested on the conflict check, which sees only writes.
 
 **Fix.** An adjudicator remembers the last commit that had each row locked. An attempt that read the clock or used a claim is aborted if a row that it locks or writes has had
-another holder since its snapshot. A lock is granted with a snapshot that has its last holder. Under `spread`, and in a retry, such an attempt asks for its locks first.
+another holder since its snapshot. A lock is granted with a snapshot that has its last holder. Under `spread`, and in a retry, such an attempt is made again beside its adjudicator, or else with its locks.
 
 We did not simply run all such calls beside the adjudicator: a key that is made from the time would cost each a read of a store, even with no rival.
 
-**Cost.** A map entry for each row that a commit had locked, of at most 131,072. Under `spread`, a round trip or two for a call that draws under a lock on a row that it does not write.
+**Cost.** A map entry for each row that a commit had locked, of at most 131,072. Under `spread`, a rerun or a round trip for a call that draws under a lock on a row that it does not write.

@@ -57,7 +57,7 @@ var bugs = []bug{
 		{"adjudicator/decide.go", "t.noteHolder(x, locked, c.Timestamp)", ""},
 	}},
 	{name: "spread-draws-before-its-locks", edits: []edit{
-		{"txn/onemessage.go", "r.locksHere || r.mustLockToDraw()", "r.locksHere"},
+		{"txn/order.go", "return len(tried)+len(locked) > 0", "return len(tried)+len(locked) < 0"},
 	}},
 	{"two-hold-a-lock", []edit{
 		{"sql/advisory/lock.go", "if slices.ContainsFunc(q.held, e.excludes) {", "if len(q.held) > 1 {"},

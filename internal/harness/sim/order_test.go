@@ -226,6 +226,7 @@ func TestDrawsUnderALockOnARowThatNobodyWritesAreInOrder(t *testing.T) {
 		{mutex + many, mutex + insertPost, func(*shape) {}},
 		{mutex + stamped, mutex + stamped, spread},
 		{mutex + insertPost, mutex + insertPost, spread},
+		{mutex + many, mutex + insertPost, spread},
 	} {
 		script(t, func(s *stage) {
 			_, central, west := s.atEachSite()

@@ -56,7 +56,8 @@ func TestValueOfAFailedTransactionIsNotGivenAgain(t *testing.T) {
 }
 
 func TestRollbackUndoesNoSetval(t *testing.T) {
-	for _, cache := range []int{1, 50} {
+	// With a CACHE, the node that drew 1001 keeps the rest of its block.
+	for cache, next := range map[int][2]string{1: {"1002", "1003"}, 50: {"1051", "1002"}} {
 		steps(t, fmt.Sprint("CREATE SEQUENCE s CACHE ", cache), `
 			b: SELECT nextval('s') => 1
 			a: BEGIN
@@ -64,9 +65,9 @@ func TestRollbackUndoesNoSetval(t *testing.T) {
 			b: SELECT nextval('s') => 101
 			a: ROLLBACK
 			a: BEGIN; SELECT setval('s', 1000); SELECT nextval('s'); ROLLBACK => 1000 1001
-			b: SELECT nextval('s') > 1001 => t
+			b: SELECT nextval('s') => `+next[0]+`
 			a: BEGIN
-			a: SELECT nextval('s') > 1001 => t
+			a: SELECT nextval('s') => `+next[1]+`
 			a: INSERT INTO log SELECT setval('s', 5000, false)
 			a: SELECT nextval('s') => 5000
 			a: COMMIT`)

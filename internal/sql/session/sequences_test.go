@@ -2,6 +2,8 @@ package session
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -167,6 +169,37 @@ func TestNodesGiveEachValueOfASequenceOnce(t *testing.T) {
 		expectRow(t, s, out, "SELECT FROM given HAVING count(*) = 2000", "I")
 		s.Query([]byte("SELECT nextval('s')"))
 		out.expect(t, "2200H, I")
+	}
+}
+
+// A range may be exhausted while other nodes still have blocks of it, but no value comes twice.
+func TestNodesWithBlocksGiveNoValueTwice(t *testing.T) {
+	const nodes, values = 4, 20_000
+	for first, r := range map[int64]sequence.Range{1: {Min: 1, Max: values, Increment: 1}, -1: {Min: -3 * values, Max: -1, Increment: -3}} {
+		db, source := txntest.New(txntest.Options{}), sequence.Source{Series: sequence.Series{From: sequence.Position{Last: first}}, Range: r}
+		var drawn [nodes][]int64
+		var all sync.WaitGroup
+		for i, wanted := range [nodes]int{1, 700, values, values} {
+			all.Go(func() {
+				var allocator sequence.Allocator
+				for len(drawn[i]) < wanted {
+					v, err := allocator.Next(t.Context(), db, source, 1024)
+					if errors.Is(err, sequence.ErrExhausted) {
+						return
+					} else if err != nil || !r.Contains(v) {
+						t.Errorf("got %d and %v", v, err)
+						return
+					}
+					drawn[i] = append(drawn[i], v)
+				}
+			})
+		}
+		all.Wait()
+		// Each of two nodes may have stopped with two blocks, of at most a 64th each.
+		got := slices.Sorted(slices.Values(slices.Concat(drawn[:]...)))
+		if count, distinct := len(got), len(slices.Compact(got)); count < values-4*values/64 || distinct != count {
+			t.Errorf("%+v gave %d values, of which %d differ", r, count, distinct)
+		}
 	}
 }
 
