@@ -455,6 +455,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A loss of power while a node started could leave its store without a manifest](marker-outlasts-its-manifest.md) |
 | promise | [A few odd statements were refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [The dump of a table that names itself in a `regclass` default did not load](new-table-cannot-name-itself.md) |
+| promise | [After an upgrade, a table with `COLLATE` on a number in a check or an index took no writes](old-collate-of-a-number.md) |
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
 | promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |

@@ -10,12 +10,13 @@ import (
 )
 
 // keepDefaultCollation has a table's checks, indexes and generated columns go on meaning what they did. Format 8 ignored
-// COLLATE, so their rows and entries were computed under the default.
+// COLLATE, so their rows and entries were computed under the default. The clauses are dropped, since it also took them
+// on types for which even COLLATE "default" is an error.
 func keepDefaultCollation(s *plan.Schema) {
 	for _, t := range s.Catalog.Tables {
 		for ; t != nil; t = t.Successor {
 			for _, text := range computedTexts(t) {
-				*text = withDefaultCollation(*text)
+				*text = withoutCollate(*text)
 			}
 		}
 	}
@@ -37,7 +38,7 @@ func computedTexts(t *catalog.Table) (texts []*string) {
 	return texts
 }
 
-func withDefaultCollation(text string) string {
+func withoutCollate(text string) string {
 	var out strings.Builder
 	lexer, done := parse.Lexer{Text: text}, 0
 	for t := lexer.Next(); t.Kind != parse.End; {
@@ -45,7 +46,7 @@ func withDefaultCollation(text string) string {
 			t = lexer.Next()
 			continue
 		}
-		out.WriteString(text[done:t.Pos] + `COLLATE "default"`)
+		out.WriteString(strings.TrimRight(text[done:t.Pos], " "))
 		for more := true; more; more = t.Is(".") {
 			name := lexer.Next()
 			done, t = name.Pos+len(name.Text), lexer.Next()

@@ -44,3 +44,22 @@ func TestWhatAFunctionComputedWithoutItsCollationIsSetAside(t *testing.T) {
 		})
 	}
 }
+
+// Format 8 took a COLLATE on any type. Here it is put in the place of a harmless sum.
+func TestOldCollationOfANumberDoesNotStopWrites(t *testing.T) {
+	s, edit := editableServer(t)
+	s.connect("tidewater", "tidewater").must(`CREATE TABLE t (n int CHECK (abs(n + 0) < 9), twice int GENERATED ALWAYS AS (2 * abs(n + 0)) STORED);
+		CREATE UNIQUE INDEX ON t (abs(n + 0)); INSERT INTO t VALUES (1)`)
+	edit(func(c *catalog.Catalog) {
+		encoded := bytes.ReplaceAll(catalog.Encode(c), []byte("n + 0"), []byte(`n COLLATE \"C\"`))
+		if bytes.Count(encoded, []byte("COLLATE")) != 3 {
+			t.Errorf("the catalog is %s", encoded)
+		}
+		*c = *fail.Must(catalog.Decode[catalog.Catalog](encoded))
+		c.Format = wire.Format8
+	})
+	c := s.connect("tidewater", "tidewater")
+	c.gives("INSERT INTO t VALUES (2) RETURNING twice", "| 4 |")
+	c.gives("INSERT INTO t VALUES (-1)", "ERROR 23505")
+	c.gives("INSERT INTO t VALUES (9)", "ERROR 23514")
+}
