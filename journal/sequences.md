@@ -62,6 +62,13 @@ Its order then rests on the estimates of the clocks, and not on the stamps.
 The last row is the control. It shows that the noise, and other changes since 099e3b7, are as large as the cost. The interactive p99 is each connection's first two transactions, which pay for their claim.
 The rate at which one adjudicator's thread is full of such reruns was not measured.
 
+With 300 clients, links of 4 ms, and the nodes and `pgbench` on four cores of a very busy machine, these were the thousands of inserts a second in three runs of 4 s:
+
+| key | 099e3b7 | now |
+| --- | --- | --- |
+| `bigserial` | 9.7, 12.6, 16.2 | 10.1, 12.7, 11.4 |
+| `md5(nextval(…))`, for which a rerun must ask a store | 12.3, 12.6, 14.3 | 6.5, 8.0, 10.3 |
+
 These are single runs, with clients that send again at once:
 
 | | 099e3b7 | now |
@@ -78,6 +85,8 @@ These are single runs, with clients that send again at once:
   draws for itself, so transactions that share both a hot row and a sequence commit one to a round trip.
 - **Reruns had been rare, and hid what could not be run again.** `currval('s')` looked its name up as it ran, and a simple query's `nextval('s')` had its literal lifted into a parameter. An order with
   three lines took 228 ms, and takes 77 now that both are settled when they are planned.
+- **`current_setting` kept a call at its gateway,** so an audit trigger with a `serial` paid for a claim: 152 ms, not 76. The settings that an attempt has read now travel before its program.
+- **The order rested on writes alone,** and [a row that served only as a mutex](bugs/mutex-row-does-not-order-draws.md) gave none.
 - **A node takes requests before it has the time.** The first `now()` after a restart was still a day ahead, since it came from the last commit.
 - **Recalls are gone.** With blocks for all, a range could run out while nodes still had values, and 200 lines fetched those back. An ordered sequence leaves none with a node.
 

@@ -22,6 +22,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
+| promise | [A call's `start_ts` can follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 
 ## Limit

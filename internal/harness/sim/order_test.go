@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"tidewater/internal/base/knownbug"
 )
 
 const (
@@ -244,4 +246,20 @@ func TestDrawsUnderALockOnARowThatNobodyWritesAreInOrder(t *testing.T) {
 			}
 		}, withSQL, c.placement)
 	}
+}
+
+func TestClockOfACallIsLaterThanThoseBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		_, central, west := s.atEachSite()
+		near, far := "INSERT INTO hot VALUES (2, 0); "+readClock, "INSERT INTO hot VALUES (3, 0); "+readClock
+		west.send(far)
+		s.runFor(20 * ms)
+		earlier, later := central.send(near).integer(), west.integer()
+		if central.conn.busy.Commit <= west.conn.busy.Start && later <= earlier {
+			evidence = fmt.Errorf("a call read %d, and started after the commit of one that read %d", later, earlier)
+		}
+	}, withSQL)
+	knownbug.Always(t, "start-of-a-call-can-follow-its-clock", evidence)
 }

@@ -140,7 +140,7 @@ func (c *Change) refillCopy(d *catalog.Database) {
 func (c *Change) requireHarmless(fill *plan.Backfill, t *catalog.Table, index *catalog.Index) {
 	var fault string
 	switch effects := fill.Effects(); {
-	case effects.Local || effects.ReadsCatalog: // They would be found in the connection's database.
+	case effects.Local || effects.ReadsCatalog || effects.ReadsSettings: // They would be found in the connection's database.
 		fault = "looks up names as it runs"
 	case fill.Acts(): // The copy would differ from its template.
 		fault = "writes"

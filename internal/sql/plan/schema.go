@@ -62,7 +62,9 @@ type Native struct {
 	ReadsCatalog bool
 	// ReadsScope says that it is given one only for its Scope, and so relies on no definition.
 	ReadsScope bool
-	Run        func(s *Schema, f *exec.Frame)
+	// ReadsSettings says that it answers from the connection's settings.
+	ReadsSettings bool
+	Run           func(s *Schema, f *exec.Frame)
 }
 
 // version is one version of the catalog, made ready for lookups.
@@ -216,7 +218,7 @@ func (r *Routine) compileUnless(interrupt Interrupt) {
 	r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 	if r.native != nil {
 		var s *Schema
-		r.unit.Effects = Effects{Writes: r.native.Writes, Locks: r.native.Locks, Local: r.native.Local, ReadsCatalog: r.native.ReadsCatalog}
+		r.unit.Effects = Effects{Writes: r.native.Writes, Locks: r.native.Locks, Local: r.native.Local, ReadsCatalog: r.native.ReadsCatalog, ReadsSettings: r.native.ReadsSettings}
 		r.unit.UsesTables = r.native.SeesDraws
 		if r.native.ReadsCatalog || r.native.ReadsScope {
 			s = r.schema
@@ -280,6 +282,8 @@ type Effects struct {
 	Locks bool
 	// Local is set by functions that must run on the client's own node.
 	Local bool
+	// ReadsSettings is set by current_setting, whose answer may change between two rows of a cursor.
+	ReadsSettings bool
 	// UsesTables is set by any statement that names one, and by currval, which also sees how far its caller has come.
 	UsesTables bool
 	// ReadsCatalog is set by the views and functions that may depend on any definition.
@@ -292,7 +296,10 @@ func (u *Unit) AllEffects() Effects { return withCalls(u.Effects, u.calls) }
 func withCalls(all Effects, calls []*Routine) Effects {
 	for _, r := range reachable(calls) {
 		e := r.unit.Effects
-		all = Effects{all.Writes || e.Writes, all.Locks || e.Locks, all.Local || e.Local, all.UsesTables || e.UsesTables, all.ReadsCatalog || e.ReadsCatalog}
+		all = Effects{
+			Writes: all.Writes || e.Writes, Locks: all.Locks || e.Locks, Local: all.Local || e.Local, ReadsSettings: all.ReadsSettings || e.ReadsSettings,
+			UsesTables: all.UsesTables || e.UsesTables, ReadsCatalog: all.ReadsCatalog || e.ReadsCatalog,
+		}
 	}
 	return all
 }

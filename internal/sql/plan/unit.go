@@ -212,7 +212,7 @@ func (u *Unit) utility(step exec.Step) *query {
 // Like AllEffects, it must not be used while a function is being compiled.
 func (u *Unit) ActsForEachRow() bool {
 	effects := u.AllEffects()
-	return len(u.written) == 0 && (u.volatiles > 0 || effects.Writes || effects.Local)
+	return len(u.written) == 0 && (u.volatiles > 0 || effects.Writes || effects.Local || effects.ReadsSettings)
 }
 
 // Buffer makes the statement run to its end before it gives its first row.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -54,4 +55,36 @@ func TestRestartsDoNotUseUpASmallSequence(t *testing.T) {
 	}
 	s.Query([]byte("SELECT FROM few WHERE id > 32767 / 10"))
 	out.expect(t, "SELECT 0, I")
+}
+
+// An audit trigger reads a setting, and draws an id for its entry.
+func TestRerunHasTheSettingsThatItsAttemptRead(t *testing.T) {
+	const insert = "INSERT INTO audit (who) SELECT current_setting('app.' || CASE WHEN count(*) = 0 THEN 'who' ELSE '%s' END, true) FROM t"
+	for _, c := range []struct {
+		message, want string
+		trips         int64
+	}{
+		{fmt.Sprintf(insert, "WHO"), "{ann}", 1},
+		{"BEGIN; SET LOCAL app.who = 'bob'; " + fmt.Sprintf(insert, "who") + "; COMMIT", "{bob}", 1},
+		{"INSERT INTO audit (who) SELECT current_setting('app.none', true)", "{NULL}", 1},
+		// The rerun wants another setting, or the statements have different ones.
+		{fmt.Sprintf(insert, "deputy"), "{dee}", 3},
+		{fmt.Sprintf(insert, "who") + "; SET LOCAL app.who = 'bob'; " + fmt.Sprintf(insert, "who"), "{ann,bob}", 3},
+	} {
+		memory := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
+		db := meddler{Database: memory, between: new(func())}
+		s, out := start(t, db)
+		other, seen := join(t, memory)
+		s.Query([]byte("CREATE TABLE audit (id serial PRIMARY KEY, who text); SET app.who = 'ann'; SET app.deputy = 'dee'"))
+		var before int64
+		*db.between = func() {
+			other.Query([]byte("INSERT INTO t DEFAULT VALUES; INSERT INTO audit (who) VALUES ('other')"))
+			before = memory.RoundTrips() - 1
+		}
+		if s.Query([]byte(c.message)); memory.RoundTrips()-before != c.trips {
+			t.Errorf("%s took %d round trips, want %d: %s", c.message, memory.RoundTrips()-before, c.trips, out.take())
+		}
+		seen.take()
+		expectRow(t, other, seen, "SELECT FROM audit WHERE id > 1 HAVING array_agg(who ORDER BY id)::text = '"+c.want+"'", "I")
+	}
 }

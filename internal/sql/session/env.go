@@ -99,11 +99,18 @@ func (r *runner) Random() uint64 {
 
 // Setting implements engine.Env.
 func (r *runner) Setting(name string) (string, bool) {
-	if r.session == nil {
-		r.strayed = true
-		return "", false
+	name = strings.ToLower(name)
+	if s := r.session; s != nil {
+		s.noteSettingRead(name)
+		return s.setting(r.op.settings, name)
 	}
-	return r.session.setting(r.op.settings, strings.ToLower(name))
+	for _, read := range r.program.settings {
+		if string(read.name) == name {
+			return string(read.value), read.exists
+		}
+	}
+	r.strayed = true
+	return "", false
 }
 
 // Settings implements engine.Env.

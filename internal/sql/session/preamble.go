@@ -1,6 +1,9 @@
 package session
 
 import (
+	"slices"
+	"strings"
+
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
 )
@@ -20,6 +23,39 @@ func (s *sender) Fields(c *wire.Codec) {
 	s.fence.Fields(c)
 }
 
+// readSetting is an answer of current_setting.
+type readSetting struct {
+	name, value []byte
+	exists      bool
+}
+
+func (s *readSetting) Fields(c *wire.Codec) {
+	wire.Bytes(c, &s.name)
+	wire.Bytes(c, &s.value)
+	wire.Bool(c, &s.exists)
+}
+
+// A rerun that wants a setting beyond these limits goes back to its gateway.
+const maxEncodedSettings, maxEncodedSettingBytes = 16, 4 << 10
+
+func (s *Session) noteSettingRead(name string) {
+	if len(s.settingsRead) < maxEncodedSettings && name != "tidewater.status" && !slices.Contains(s.settingsRead, name) {
+		s.settingsRead = append(s.settingsRead, strings.Clone(name))
+	}
+}
+
+// encodeSettings adds the settings that the transaction has read, if all of its statements and its commit have the same ones.
+func (s *Session) encodeSettings() {
+	if len(s.settingsRead) == 0 || slices.ContainsFunc(s.program.ops, func(o op) bool { return o.kind == opExecute && o.settings != s.settings }) {
+		return
+	}
+	for _, name := range s.settingsRead {
+		if value, exists := s.setting(s.settings, name); len(name)+len(value) <= maxEncodedSettingBytes {
+			s.preamble = wire.Append(append(s.preamble, programSetting), &readSetting{[]byte(name), []byte(value), exists})
+		}
+	}
+}
+
 // maxEncodedRuns is more than a transaction has that is small enough for a rerun.
 const maxEncodedRuns = 512
 
@@ -35,6 +71,7 @@ func (s *Session) encodePreamble() {
 			s.preamble = wire.Append(append(s.preamble, programDraws), run)
 		}
 	}
+	s.encodeSettings()
 	if h := s.locks.holder; h != nil || s.showsProcess {
 		from := sender{process: s.process}
 		if h != nil {
@@ -46,16 +83,20 @@ func (s *Session) encodePreamble() {
 
 // decodePreamble returns the rest of an encoded program.
 func (p *program) decodePreamble(encoded []byte) []byte {
-	p.draws.runs, p.sender = p.draws.runs[:0], sender{}
+	p.draws.runs, p.settings, p.sender = p.draws.runs[:0], p.settings[:0], sender{}
 	if p.hasDrawn = len(encoded) > 0 && encoded[0] == programHasDrawn; p.hasDrawn {
 		encoded = encoded[1:]
 	}
-	for len(encoded) > 0 && (encoded[0] == programDraws || encoded[0] == programSender) {
+	for len(encoded) > 0 && (encoded[0] == programDraws || encoded[0] == programSender || encoded[0] == programSetting) {
 		c := wire.Decoder(encoded[1:])
-		if encoded[0] == programSender {
+		switch encoded[0] {
+		case programSender:
 			p.sender.known = true
 			p.sender.Fields(&c)
-		} else {
+		case programSetting:
+			p.settings = append(p.settings, readSetting{})
+			p.settings[len(p.settings)-1].Fields(&c)
+		default:
 			p.draws.runs = append(p.draws.runs, valueRun{})
 			p.draws.runs[len(p.draws.runs)-1].Fields(&c)
 		}

@@ -51,6 +51,8 @@ type program struct {
 	// hasDrawn says that its gateway's attempt has, so that a rerun must tell what it has drawn, even if that is nothing.
 	hasDrawn bool
 	sender   sender
+	// settings are those that its gateway's attempts have read.
+	settings []readSetting
 }
 
 type opKind byte
@@ -92,6 +94,7 @@ const (
 	programDraws    = sequence.ProgramMark - 1
 	programSender   = sequence.ProgramMark - 2
 	programHasDrawn = sequence.ProgramMark - 4
+	programSetting  = sequence.ProgramMark - 5
 )
 
 // op is one step of a program.

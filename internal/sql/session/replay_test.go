@@ -55,7 +55,7 @@ func TestCopyReplayThatNeedsItsGateway(t *testing.T) {
 	s.Query([]byte("DROP TABLE t; CREATE TABLE c (id int PRIMARY KEY, n int, who text); INSERT INTO c VALUES (1, 0)"))
 	other, _ := start(t, db)
 	out.words = nil
-	s.Query([]byte("UPDATE c SET n = n + 1, who = current_setting('application_name') WHERE id = 1; COPY c (id, n) FROM STDIN"))
+	s.Query([]byte("UPDATE c SET n = n + 1, who = pg_sleep(0)::text WHERE id = 1; COPY c (id, n) FROM STDIN"))
 	s.CopyData([]byte("2\t0\n"))
 	other.Query([]byte("UPDATE c SET n = n + 1 WHERE id = 1"))
 	s.CopyDone()
@@ -265,7 +265,8 @@ func TestReplayExpectsTheErrorOfABind(t *testing.T) {
 func TestReplayRunsBesideTheAdjudicatorIfItCan(t *testing.T) {
 	for statement, atGateway := range map[string]int64{
 		"SELECT n FROM c WHERE id = 1; SAVEPOINT a; SELECT 1 / n FROM c; ROLLBACK TO a": 0,
-		"SELECT current_setting('application_name') FROM c":                             1,
+		"SELECT current_setting('application_name') FROM c":                             0,
+		"SELECT pg_sleep(0) FROM c":                                                     1,
 		"INSERT INTO log VALUES ('" + strings.Repeat("x", maxProgram) + "')":            1,
 	} {
 		eachWayToReplay(t, func(r *replayer) {

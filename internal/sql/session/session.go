@@ -200,7 +200,9 @@ type Session struct {
 	spillFunc func([]byte) error
 	// Buffers that last from one request to the next.
 	scratch, encoded, preamble, answer []byte
-	tag                                [32]byte
+	// settingsRead names the settings that the transaction has read, for its preamble.
+	settingsRead []string
+	tag          [32]byte
 
 	// ctx is replaced only after it has been cancelled, so that a request needs none of its own.
 	ctx       context.Context

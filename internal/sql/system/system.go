@@ -60,7 +60,7 @@ func fixed(text string) func(*exec.Frame) types.Value {
 func sessionFunctions() []plan.Native {
 	user := func(f *exec.Frame) types.Value { return types.NewText(f.Env.User()) }
 	setting := scalar("current_setting", types.Text, nil, types.Text, types.Bool)
-	setting.Args[1].Default, setting.Local, setting.ReadsScope = "false", true, true
+	setting.Args[1].Default, setting.ReadsSettings, setting.ReadsScope = "false", true, true
 	setting.Run = func(s *plan.Schema, f *exec.Frame) { f.Slots[2] = currentSetting(s, f) }
 	configure := scalar("set_config", types.Text, func(f *exec.Frame) types.Value {
 		if f.Slots[0].IsNull() {
