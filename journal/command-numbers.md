@@ -30,6 +30,21 @@ the statement's number.
 
 The database of tests had a write buffer of its own, so the SQL scripts never ran the real one. It now has `txn.Buffer` too.
 
+## What it costs
+
+Sixty short runs of each, in turns, on one core of a machine that was busy with other work. Times are in nanoseconds, as the least, the
+median and the greatest. None of these allocates, before or after. The differences are within the noise.
+
+| benchmark | before | after |
+| --- | --- | --- |
+| `Tap/adjudicator` in sql/engine | 1,923, 3,661, 3,997 | 1,871, 3,561, 3,777 |
+| `Tap/gateway` | 2,213, 4,108, 4,448 | 2,094, 3,995, 4,323 |
+| `Rerun` in server/pgwire | 794, 1,600, 1,926 | 686, 1,483, 1,658 |
+
+At first each statement restored its frame's earlier number, by a deferred call. To take a number was then 2.6% of a fare's profile.
+That was needless, since a frame's statements never overlap, and it is now 1.4%. A query that bumps one row and reads its old value
+for each of 30,000 rows took 70 ms on a lab, and 765 ms for 300,000.
+
 ## What stays a guess
 
 When rows are *made*. A statement may compute rows ahead, to fetch their keys in one round trip, and a volatile function could

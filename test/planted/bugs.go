@@ -341,7 +341,8 @@ var bugs = []bug{
 		{"sql/session/env.go", "if r.drain() == nil {", "if r.suspend != nil && len(r.out) > 4096 { r.suspend() }; if r.drain() == nil {"},
 	}, "--aimed --faults none"},
 	{"query-sees-later-writes", []edit{
-		{"sql/engine/executor.go", "f.Pin(x.Origin.Snapshot)", ""},
+		{"sql/exec/snapshot.go", "opts.AsOf = f.snapshot.command", "if f.Origin == nil { opts.AsOf = f.snapshot.command }"},
+		{"sql/exec/snapshot.go", "value, err := f.Tx.GetParts(key, mode, use, f.snapshot.command)", "asOf := f.snapshot.command; if f.Origin != nil { asOf = txn.Present }; value, err := f.Tx.GetParts(key, mode, use, asOf)"},
 	}, "--aimed --faults none"},
 	{"closed-query-goes-unchecked", []edit{
 		{"sql/session/query.go", "if q.stop != nil {", "if q.stop != nil { return } else if false {"},

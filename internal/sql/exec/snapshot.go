@@ -16,7 +16,7 @@ import (
 //     with which it was opened. Their frames are pinned.
 //   - Constraints read the present.
 //
-// The zero Snapshot is that of a frame in which no statement is running, and shows the present.
+// The zero Snapshot is that of a frame that runs no statement, such as an index build's, and shows the present.
 type Snapshot struct {
 	command txn.Command
 	pinned  bool
@@ -26,17 +26,14 @@ type Snapshot struct {
 // Now returns a snapshot of all that the transaction has written so far.
 func (r *Run) Now() Snapshot { return Snapshot{command: r.Tx.Command(), catalog: r.Catalog} }
 
-// BeginStatement gives the frame a new snapshot, unless it is pinned. The result is for EndStatement, since the body of
-// a loop runs within the loop's query.
-func (f *Frame) BeginStatement() (outer Snapshot) {
-	if outer = f.snapshot; !outer.pinned {
-		f.snapshot = f.Now()
+// BeginStatement gives the frame a new snapshot, unless it is pinned. A frame's statements do not overlap: a loop's query has
+// run to its end before the loop's body begins, or else has a frame of its own.
+func (f *Frame) BeginStatement() {
+	if !f.snapshot.pinned {
+		f.snapshot.command = f.Tx.Command()
+		f.snapshot.catalog = f.Catalog
 	}
-	return outer
 }
-
-// EndStatement undoes BeginStatement.
-func (f *Frame) EndStatement(outer Snapshot) { f.snapshot = outer }
 
 // Snapshot returns that of the frame's statement, or the present if there is none.
 func (f *Frame) Snapshot() Snapshot {

@@ -230,14 +230,14 @@ func (s *Statement) Bind(next exec.Step) exec.Step {
 	if first == end {
 		return func(f *exec.Frame) bool {
 			guard.check(f)
-			defer f.EndStatement(f.BeginStatement())
+			f.BeginStatement()
 			f.Count = 0
 			return run(f)
 		}
 	}
 	return func(f *exec.Frame) bool {
 		guard.check(f)
-		defer f.EndStatement(f.BeginStatement())
+		f.BeginStatement()
 		f.Count = 0
 		mark := f.Mark()
 		clear(f.State[first:end])
@@ -303,7 +303,7 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 // asStatement gives an expression one snapshot for all that it reads.
 func asStatement(eval exec.Expr) exec.Expr {
 	return func(f *exec.Frame) types.Value {
-		defer f.EndStatement(f.BeginStatement())
+		f.BeginStatement()
 		return eval(f)
 	}
 }
