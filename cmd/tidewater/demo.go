@@ -82,6 +82,7 @@ second, the worst site's p99 above its floor, and the CPU a commit summed over a
 	// These two only add files, and are off so that a run leaves none. Give them to plot a run, or to see where its CPU goes.
 	f.StringVar(&o.ResultFile, "json", "", "also write the whole result to this `file`")
 	f.StringVar(&o.ProfileDir, "profile", "", "save each node's CPU profile in this `folder`")
+	generatorFlags(f, &o.Options)
 	labFlags(f, &o.Lab)
 	f.Var(f.Lookup("rtt").Value, "links", "the same as --rtt, in `ms`")
 	f.Lookup("links").DefValue = f.Lookup("rtt").DefValue

@@ -61,6 +61,7 @@ Cases: ` + strings.Join(drill.Cases(), ", ") + ".",
 	f.Int64Var(&o.Cards, "cards", 100_000, "how many cards to load")
 	f.IntVar(&o.Plan.Connections, "connections", 0, "connections in all (default: four fifths of the rate, plus 60)")
 	f.DurationVar(&o.Plan.Hedge, "hedge", workload.DefaultHedge, hedgeHelp)
+	generatorFlags(f, &o)
 	labFlags(f, &o.Lab)
 	return cmd
 }

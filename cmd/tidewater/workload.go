@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/term"
 
+	"tidewater/internal/harness/demo"
 	"tidewater/internal/harness/drill"
 	"tidewater/internal/harness/lab"
 	"tidewater/internal/harness/workload"
@@ -47,7 +48,7 @@ var workloadFaults = workloadCommand.PersistentFlags().DurationSlice("fault-at",
 
 func init() {
 	root.AddCommand(workloadCommand)
-	workloadCommand.AddCommand(newWorkloadInit(), newWorkloadRun(), newWorkloadSchedule(), newWorkloadAudit())
+	workloadCommand.AddCommand(newWorkloadInit(), newWorkloadRun(), newWorkloadSchedule(), newWorkloadAudit(), newWorkloadGenerate())
 }
 
 // workloadNodes returns what --url and --lab say of the nodes.
@@ -68,6 +69,15 @@ func workloadNodes() (o workload.RunOptions, err error) {
 }
 
 const hedgeHelp = "send a request again through another node after this long, and avoid nodes that are not ready; 0 does neither"
+
+// workload.Plan says why --stock-pgx is off.
+const stockPgxHelp = "send through pgx's own calls, with a goroutine for each connection"
+
+// generatorFlags are those of the commands that start generators by themselves.
+func generatorFlags(f *pflag.FlagSet, o *demo.Options) {
+	f.IntVar(&o.Generators, "generators", 0, "processes that send the traffic (default: as many as the rate and the limit on open files ask for)")
+	f.BoolVar(&o.Plan.StockPgx, "stock-pgx", false, stockPgxHelp)
+}
 
 // mixFlags choose the traffic.
 type mixFlags struct {
@@ -223,6 +233,7 @@ writes a --record, and "workload audit" takes them all and reports.
 	f.DurationVar(&o.Patience, "patience", workload.DefaultPatience, "leave a node that is silent for this long while others answer")
 	f.DurationVar(&o.GiveUp, "give-up", workload.DefaultGiveUp, "do not try a request again after it has waited this long")
 	f.Int64Var(&o.Sample, "sample", 0, "check the declines and reads of one card in so many (default: 1, 10 or 100, by the run's size)")
+	f.BoolVar(&o.StockPgx, "stock-pgx", false, stockPgxHelp)
 	f.Uint64Var(&o.Seed, "seed", 0, "decides the requests (default: a fresh one)")
 	f.StringVar(&flags.part, "part", "1/1", "send only part `I/N` of the traffic")
 	f.StringVar(&o.Site, "site", "", "send only this site's traffic")
@@ -301,7 +312,27 @@ func sendTraffic(ctx context.Context, o workload.RunOptions, progress io.Writer)
 		return nil, err
 	}
 	defer l.Close()
-	return drill.Run(ctx, l, o, progress)
+	records, err := drill.Run(ctx, l, o, progress)
+	if err != nil {
+		return nil, err
+	}
+	return records[0], nil // The options have no Command, so there is one.
+}
+
+func newWorkloadGenerate() *cobra.Command {
+	return &cobra.Command{
+		Use:    "generate",
+		Short:  "Be one of the generators of bench or drill",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			nodes, err := workloadNodes()
+			if err != nil {
+				return err
+			}
+			return workload.Generate(cmd.Context(), os.Stdin, os.Stdout, nodes.HTTP)
+		},
+	}
 }
 
 func newWorkloadSchedule() *cobra.Command {

@@ -506,6 +506,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Writers of hot rows waited half a second more than others after a hand-off](writer-waits-for-a-reservation-that-has-ended.md) |
 | promise | [After a power loss, a few wrong clocks that started first put the whole cluster's time off](wrong-clocks-that-start-first-set-the-time.md) |
 | test | [`tidewater check` did not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
+| test | [A run that fell behind still printed its offered rate as commits a second](commits-a-second-was-the-offered-rate.md) |
 | test | [The drill failed now and then, with "it is reading its disk"](drill-asks-a-starting-node.md) |
 | test | [The lab's power loss and the simulator left some cases out](faults-that-no-test-makes.md) |
 | test | [The check excused a stall of a hot row if an honest retry was stalled with it](harm-hides-behind-a-stalled-rival.md) |

@@ -110,7 +110,7 @@ func Bench(ctx context.Context, o BenchOptions, out *os.File) error {
 				})
 			}
 		}
-		record, err := drill.Run(sending, s.lab, s.traffic, out)
+		records, err := drill.Run(sending, s.lab, s.traffic, out)
 		if err != nil {
 			return err
 		}
@@ -122,7 +122,7 @@ func Bench(ctx context.Context, o BenchOptions, out *os.File) error {
 				return fmt.Errorf("node %s ended during the run:\n%s", n.Name, n.LogTail(10))
 			}
 		}
-		result, err := s.judge(ctx, record, out)
+		result, err := s.judge(ctx, records, out)
 		if err != nil {
 			return err
 		}

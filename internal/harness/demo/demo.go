@@ -44,7 +44,7 @@ func Run(ctx context.Context, o Options, in, out *os.File) error {
 		if err := s.lab.Wait(afterwards, lab.All); err != nil {
 			return err
 		}
-		if _, err := s.judge(afterwards, record, out); err != nil {
+		if _, err := s.judge(afterwards, []*workload.Record{record}, out); err != nil {
 			return err
 		}
 		fmt.Fprintf(out, "%-10s %v\n", "money", money)

@@ -15,11 +15,11 @@ func Drill(ctx context.Context, o Options, trials drill.Options, out *os.File) e
 	}
 	var parts []*drill.Part
 	err := onStage(ctx, o, out, func(s *stage) error {
-		record, judged, err := drill.Table(ctx, s.lab, s.traffic, trials, out)
+		records, judged, err := drill.Table(ctx, s.lab, s.traffic, trials, out)
 		if parts = judged; err != nil {
 			return err
 		}
-		_, err = s.judge(context.WithoutCancel(ctx), record, out)
+		_, err = s.judge(context.WithoutCancel(ctx), records, out)
 		return err
 	})
 	if len(parts) == 0 {

@@ -21,6 +21,8 @@ type Options struct {
 	Lab   lab.Options
 	Plan  workload.Plan
 	Cards int64
+	// Generators is as in workload.RunOptions.
+	Generators int
 }
 
 // A stage is a running lab with Ferrolink's data loaded.
@@ -66,7 +68,10 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 		return err
 	}
 	o.Plan.RTT = s.traffic.RTT
-	s.traffic.Plan = o.Plan
+	s.traffic.Plan, s.traffic.Generators = o.Plan, o.Generators
+	if s.traffic.Command, err = drill.Generator(l); err != nil {
+		return err
+	}
 	if o.Plan.Hedge > 0 || o.Plan.TroubleEvery > 0 {
 		s.traffic.Quiesce = workload.LongestWork
 	}
@@ -96,14 +101,14 @@ func (s *stage) printLines(out io.Writer) {
 	s.traffic.OnSecond = func(second workload.Second) { fmt.Fprintln(out, second) }
 }
 
-// judge audits every site against the record of a run, and returns the result if they pass.
-func (s *stage) judge(ctx context.Context, record *workload.Record, out io.Writer) (*workload.Result, error) {
-	result, err := workload.Summarize(record)
+// judge audits every site against the records of a run, and returns the result if they pass.
+func (s *stage) judge(ctx context.Context, records []*workload.Record, out io.Writer) (*workload.Result, error) {
+	result, err := workload.Summarize(records...)
 	if err != nil {
 		return nil, err
 	}
 	fmt.Fprintln(out, "auditing every site")
-	if result.Audit, err = workload.Audit(ctx, workload.AuditOptions{Targets: s.traffic.Targets, Records: []*workload.Record{record}}); err != nil {
+	if result.Audit, err = workload.Audit(ctx, workload.AuditOptions{Targets: s.traffic.Targets, Records: records}); err != nil {
 		return nil, err
 	}
 	fmt.Fprintln(out)

@@ -74,7 +74,7 @@ func (d *drill) forget() {
 }
 
 // beside runs the traffic, and disturb beside it. A plan with no duration lasts as long as disturb does.
-func beside(ctx context.Context, l *lab.Lab, o workload.RunOptions, disturb func(context.Context, *drill, workload.Plan) error) (*workload.Record, error) {
+func beside(ctx context.Context, l *lab.Lab, o workload.RunOptions, disturb func(context.Context, *drill, workload.Plan) error) ([]*workload.Record, error) {
 	d := &drill{lab: l, rtt: o.RTT, settled: make([]workload.Settled, 0, int(o.Rate*longestTrial.Seconds()))}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -96,14 +96,14 @@ func beside(ctx context.Context, l *lab.Lab, o workload.RunOptions, disturb func
 			}
 		})
 	}
-	record, err := workload.Run(ctx, o)
+	records, err := workload.RunAll(ctx, o)
 	disturbing.Wait()
 	// A node that was stopped or cut off may yet commit a request that its client gave up long ago.
 	time.Sleep(time.Until(d.lifted.Add(o.Quiesce)))
 	if errors.Is(failure, context.Canceled) {
 		failure = nil // An interrupted run ends in order, and can be audited.
 	}
-	return record, errors.Join(err, failure)
+	return records, errors.Join(err, failure)
 }
 
 // Traffic returns the options of a load on all of a lab's nodes, but for its plan.
@@ -116,10 +116,16 @@ func Traffic(l *lab.Lab) (o workload.RunOptions, err error) {
 	return o, err
 }
 
-// Run is workload.Run on a lab. If the plan is a rough one it makes the troubles, and prints what each did to the clients.
-func Run(ctx context.Context, l *lab.Lab, o workload.RunOptions, out io.Writer) (*workload.Record, error) {
+// Generator returns the command that starts one more process of a load on a lab.
+func Generator(l *lab.Lab) ([]string, error) {
+	program, err := l.Program()
+	return []string{program, "workload", "generate", "--lab", l.Dir()}, err
+}
+
+// Run is workload.RunAll on a lab. If the plan is a rough one it makes the troubles, and prints what each did to the clients.
+func Run(ctx context.Context, l *lab.Lab, o workload.RunOptions, out io.Writer) ([]*workload.Record, error) {
 	if o.TroubleEvery == 0 {
-		return workload.Run(ctx, o)
+		return workload.RunAll(ctx, o)
 	}
 	return beside(ctx, l, o, func(ctx context.Context, d *drill, plan workload.Plan) error {
 		for _, trouble := range plan.Troubles {

@@ -62,11 +62,11 @@ func TestRoughRunsByItselfOnALab(t *testing.T) {
 	o.Workload, o.Rate, o.TroubleEvery, o.Duration, o.Quiesce = workload.Peak, 300, 2*time.Second, 14*time.Second, workload.LongestWork
 	o.Hedge = 60 * time.Millisecond
 	var out strings.Builder
-	record, err := Run(t.Context(), l, o, &out)
+	records, err := Run(t.Context(), l, o, &out)
 	must(t, err)
-	_, err = workload.Audit(t.Context(), workload.AuditOptions{Targets: o.Targets, Records: []*workload.Record{record}})
+	_, err = workload.Audit(t.Context(), workload.AuditOptions{Targets: o.Targets, Records: records})
 	must(t, err)
-	r, err := workload.Summarize(record)
+	r, err := workload.Summarize(records...)
 	must(t, err)
 	hedged := r.Sites[0].Hedged + r.Sites[1].Hedged + r.Sites[2].Hedged
 	if r.Success != 1 || hedged == 0 || len(r.Recoveries) != 7 {

@@ -69,9 +69,9 @@ func (o *Options) Validate() error {
 
 const tableRow = "%3v %-30v %5v %-26v %7v %7v %6v %-7v %5v %6v %6v %9v  %v\n"
 
-// Table runs trials under the traffic, and prints each as it ends. It returns the record of the traffic, and
+// Table runs trials under the traffic, and prints each as it ends. It returns the records of the traffic, and
 // the parts that were judged.
-func Table(ctx context.Context, l *lab.Lab, traffic workload.RunOptions, o Options, out io.Writer) (*workload.Record, []*Part, error) {
+func Table(ctx context.Context, l *lab.Lab, traffic workload.RunOptions, o Options, out io.Writer) ([]*workload.Record, []*Part, error) {
 	chosen, err := o.scenarios()
 	if err != nil {
 		return nil, nil, err
@@ -87,7 +87,7 @@ func Table(ctx context.Context, l *lab.Lab, traffic workload.RunOptions, o Optio
 		parts = append(parts, t.parts...)
 		return o.print(t, out)
 	}
-	record, err := beside(ctx, l, traffic, func(ctx context.Context, d *drill, plan workload.Plan) error {
+	records, err := beside(ctx, l, traffic, func(ctx context.Context, d *drill, plan workload.Plan) error {
 		fmt.Fprintf(out, "%v\nWaits are in ms. A second's p99 is given above its floor. Again is in seconds.\n", plan)
 		fmt.Fprintf(out, tableRow, "row", "case", "trial", "target", "longest", "before", "worst", "second", "again", "own", "epochs", "revisions", "verdict")
 		t := d.newTrial(ctx, 0)
@@ -105,7 +105,7 @@ func Table(ctx context.Context, l *lab.Lab, traffic workload.RunOptions, o Optio
 		}
 		return t.err
 	})
-	return record, parts, err
+	return records, parts, err
 }
 
 func (o *Options) print(t *trial, out io.Writer) error {

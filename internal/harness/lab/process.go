@@ -102,14 +102,19 @@ func (n Node) surelyRunning() bool {
 	return false
 }
 
+// Program returns the path of the tidewater program that the lab's nodes are started with.
+func (l *Lab) Program() (string, error) {
+	if l.launch.Binary != "" {
+		return l.launch.Binary, nil
+	}
+	return os.Executable()
+}
+
 // spawn starts a node's process, and returns a channel that gets its exit code as a shell gives it.
 func (l *Lab) spawn(n Node) (<-chan int, error) {
-	binary := l.launch.Binary
-	if binary == "" {
-		var err error
-		if binary, err = os.Executable(); err != nil {
-			return nil, err
-		}
+	binary, err := l.Program()
+	if err != nil {
+		return nil, err
 	}
 	if err := os.MkdirAll(n.Data, 0o700); err != nil {
 		return nil, err

@@ -178,7 +178,9 @@ func expectRecords(records []*Record) (*expectation, error) {
 		doubts: map[int64]entry{}, ran: map[int64]interval{}, sightings: map[int64][]observation{},
 	}
 	e.sums = make([]spanSums, e.spans.count())
-	if len(records) > 1 {
+	if len(records) > 1 && records[0].SharedClock {
+		e.slack = sharedClockError.Milliseconds()
+	} else if len(records) > 1 {
 		e.slack = 2 * clockError.Milliseconds()
 	}
 	for _, r := range records {

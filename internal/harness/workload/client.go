@@ -4,6 +4,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 const (
@@ -15,17 +17,22 @@ const (
 	homingOdds = 16
 )
 
-// A client is a goroutine with one connection to a node of its site.
+// A client has one connection to a node of its site.
 type client struct {
 	*run
 	site, number int
 	greeting     *greeting
-	// work sends the client's traffic, and returns when the run is over.
+	// work sends the client's traffic, and returns when the run is over. A loop does the work of its clients.
 	work func()
 	conn *conn
 	// pooled says that it waits for its own node when that is lost, since the other nodes' pools have room.
 	pooled bool
-	flight flight
+
+	// request is the open-loop request that it has taken last, at the time taken. latestDraw is the tank's at that time.
+	request    request
+	taken      time.Duration
+	latestDraw int64
+	flight     flight
 }
 
 // reconnect makes sure that the client has a connection, and reports false once the run is over.
@@ -51,54 +58,117 @@ func (c *client) goHome() {
 	}
 }
 
-// serve sends the site's requests, one at a time, until its queue is closed.
+// ready reports whether the client can take a request.
+func (c *client) ready() bool {
+	return c.conn != nil && !c.conn.closed.Load() && !c.roster.avoids(c.conn.node)
+}
+
+// getReady waits while the client's node is avoided, and connects. It reports false once the run is over.
+func (c *client) getReady() bool {
+	if c.conn != nil {
+		c.roster.awaitUse(c.conn)
+	}
+	return c.reconnect() && c.ctx.Err() == nil
+}
+
+// serve sends the site's requests, one at a time, until the run is over. A loop takes the same steps.
 func (c *client) serve() {
-	for c.reconnect() {
+	for c.ready() || c.getReady() {
 		r, ok := <-c.queues[c.site]
-		switch {
-		case !ok:
+		if !ok {
 			return
-		case c.conn.closed.Load():
-			c.enqueue(r)
-		case c.roster.avoids(c.conn.node):
-			c.enqueue(r)
-			c.roster.awaitUse(c.conn)
-		case r.bounces > 0 && r.node == c.conn.node.index:
-			r.bounces--
-			c.enqueue(r)
-		default:
-			c.try(r)
+		}
+		if c.take(r) {
+			c.try()
 			c.goHome()
 		}
 	}
 }
 
-// try sends a request once, and settles it or queues it again.
-func (c *client) try(r request) {
+// try sends the request once, and settles it or queues it again.
+func (c *client) try() {
+	answer, err := c.conn.execute(c.bindRequest(), nil)
+	if !c.land(answer, err) {
+		c.retryOrFail(err)
+	} else if c.sampleAttempts() {
+		c.addAttempts(c.conn.call(opAttempts))
+	}
+}
+
+// take reports whether the client is to send a request now. If not, it has queued the request again or failed it.
+func (c *client) take(r request) bool {
 	n, now := c.conn.node, c.clock.now()
-	if now-r.due > c.GiveUp || r.hedged && c.hedges.answered(r.seq) {
+	switch {
+	case !c.ready():
+		c.enqueue(r)
+		return false
+	case r.bounces > 0 && r.node == n.index:
+		r.bounces--
+		c.enqueue(r)
+		return false
+	case now-r.due > c.GiveUp || r.hedged && c.hedges.answered(r.seq):
 		c.fail(r)
-		return
+		return false
 	}
 	if r.tries == 0 {
 		r.sent, r.first = now, n.index
 	}
 	r.tries, r.node = r.tries+1, n.index
 	r.excuseUntil(time.Duration(c.roster.returned[c.site].Load()))
+	c.request, c.taken = r, now
 	n.inFlight.Add(1)
-	answer, err := c.sendOpenToHedge(&r, now)
+	if c.mayHedge() {
+		c.flight.begin(r, now)
+	}
+	if r.op == opDraw {
+		c.latestDraw = c.tank.latestDraw()
+	}
+	return true
+}
+
+// mayHedge reports whether a second copy of the request may set out while it is in flight.
+func (c *client) mayHedge() bool { return c.Hedge != 0 && !c.request.hedged }
+
+func (c *client) bindRequest() *pgproto3.Bind {
+	r := &c.request
+	id, card, other := requestID(c.tag, r.seq), int64(r.card), int64(r.other)
+	switch r.op {
+	case opTap:
+		return c.conn.bindCall(r.op, id, card, other)
+	case opTopUp, opTransfer:
+		return c.conn.bindCall(r.op, id, card, other, int64(r.amount))
+	case opInspect:
+		return c.conn.bindCall(r.op, card, other)
+	case opDraw:
+		return c.conn.bindCall(r.op, 1)
+	}
+	return c.conn.bindCall(opRead, card)
+}
+
+// land ends the request's flight. If it succeeded, land settles it and reports true.
+func (c *client) land(answer int64, err error) bool {
+	r, n := &c.request, c.conn.node
+	if c.mayHedge() {
+		r.hedged = c.flight.end()
+	}
+	if r.op == opDraw {
+		c.tank.add(answer, err, c.latestDraw)
+	}
 	n.inFlight.Add(-1)
 	if err == nil || sqlState(err) != "" {
 		n.answers.Add(1)
 	}
 	if err == nil {
-		n.newestAnswered.Store(max(int64(now), n.newestAnswered.Load()))
-		c.succeed(r, answer)
-		c.sampleAttempts(r)
-		return
+		n.newestAnswered.Store(max(int64(c.taken), n.newestAnswered.Load()))
+		c.succeed(*r, answer)
 	}
+	return err == nil
+}
 
-	if now := c.clock.now(); now-r.due < c.GiveUp && n.wentAway(err) {
+// retryOrFail follows a try that ended with an error. It may pause.
+func (c *client) retryOrFail(err error) {
+	r := c.request
+	if now := c.clock.now(); now-r.due < c.GiveUp && c.conn.node.wentAway(err) {
 		r.excuseUntil(now)
 	}
 	if errors.Is(err, errNotSent) {
@@ -136,43 +206,21 @@ func (c *client) mayRetry(err error, dropRefused bool) bool {
 	return transient(err)
 }
 
-// sendOpenToHedge is send, during which a second copy may set out.
-func (c *client) sendOpenToHedge(r *request, now time.Duration) (int64, error) {
-	if c.Hedge == 0 || r.hedged {
-		return c.send(r)
+// sampleAttempts counts the attempts of a few of the requests that succeed. It reports whether the server must be
+// asked for its own first, with the answer going to addAttempts.
+func (c *client) sampleAttempts() (ask bool) {
+	if r := &c.request; r.op == opRead || r.hedged || r.seq%attemptsSample != 0 || r.due < c.Warmup {
+		return false
 	}
-	c.flight.begin(*r, now)
-	answer, err := c.send(r)
-	r.hedged = c.flight.end()
-	return answer, err
+	if !c.tellsAttempts {
+		c.addAttempts(1, nil)
+	}
+	return c.tellsAttempts
 }
 
-func (c *client) send(r *request) (int64, error) {
-	id, card, other := requestID(c.tag, r.seq), int64(r.card), int64(r.other)
-	switch r.op {
-	case opTap:
-		return c.conn.call(r.op, id, card, other)
-	case opTopUp, opTransfer:
-		return c.conn.call(r.op, id, card, other, int64(r.amount))
-	case opInspect:
-		return c.conn.call(r.op, card, other)
-	case opDraw:
-		return c.tank.draw(c.conn)
+// addAttempts adds the attempts that the server made to the client's own.
+func (c *client) addAttempts(attempts int64, err error) {
+	if err == nil {
+		c.tallies[c.site].addAttempts(attempts + int64(c.request.tries) - 1)
 	}
-	return c.conn.call(opRead, card)
-}
-
-// sampleAttempts adds the attempts that the server made to the client's own, for a few requests.
-func (c *client) sampleAttempts(r request) {
-	if r.op == opRead || r.hedged || r.seq%attemptsSample != 0 || r.due < c.Warmup {
-		return
-	}
-	attempts := int64(1)
-	if c.tellsAttempts {
-		var err error
-		if attempts, err = c.conn.call(opAttempts); err != nil {
-			return
-		}
-	}
-	c.tallies[c.site].addAttempts(attempts + int64(r.tries) - 1)
 }

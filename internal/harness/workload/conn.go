@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync/atomic"
 
@@ -36,22 +37,41 @@ var statements = [opCount]pgproto3.Parse{
 
 var errNotSent = errors.New("the connection was closed before the request was sent")
 
-// A conn carries timed traffic, one statement at a time. pgconn opens it, and from then on it is
-// driven through pgx's codec directly, so that a request needs no timer, context or allocation.
+// A conn carries timed traffic, one statement at a time. pgconn opens it, and unless it is a stock one it is from
+// then on driven through pgx's codec directly, so that a request needs no timer, context or allocation.
 // To interrupt one, another goroutine closes it.
 type conn struct {
 	node   *node
 	socket net.Conn
-	wire   *pgproto3.Frontend
+	// A stock connection has no wire. That of a loop has one only while it needs it.
+	wire  *codec
+	stock *stockConn
+	// polled lies beneath socket, if a loop is to drive the connection.
+	polled *polledSocket
 	closed atomic.Bool
 	// calls is odd while a statement is in flight. The watchdog finds stuck ones by it.
 	calls atomic.Uint32
 	// inTransaction is as the server last reported it.
 	inTransaction bool
+	// answer and failure are what has come so far for the statement in flight.
+	answer  int64
+	failure error
 
 	bind   pgproto3.Bind
 	params [4][]byte
 	space  [4][8]byte
+}
+
+// A codec is pgx's, on a socket that can be exchanged between messages.
+type codec struct {
+	*pgproto3.Frontend
+	io.ReadWriter
+}
+
+func newCodec(socket io.ReadWriter) *codec {
+	c := &codec{ReadWriter: socket}
+	c.Frontend = pgproto3.NewFrontend(c, c)
+	return c
 }
 
 var (
@@ -63,36 +83,56 @@ var (
 func dial(ctx context.Context, n *node, g *greeting) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	pg, err := pgconn.ConnectConfig(ctx, n.config)
-	if err != nil {
-		return nil, err
-	}
-	for _, setting := range g.settings {
-		if err := pg.Exec(ctx, setting).Close(); err != nil {
-			pg.Close(ctx)
-			return nil, fmt.Errorf("%s: %w", setting, err)
+	c, config := &conn{node: n}, *n.config
+	if g.driver == byLoop {
+		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			socket, err := n.config.DialFunc(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			c.polled = &polledSocket{Conn: socket}
+			return c.polled, nil
 		}
 	}
-	hijacked, err := pg.Hijack()
+	pg, err := pgconn.ConnectConfig(ctx, &config)
 	if err != nil {
-		pg.Close(ctx)
 		return nil, err
 	}
-	c := &conn{node: n, socket: hijacked.Conn, wire: hijacked.Frontend}
-	c.bind.ParameterFormatCodes, c.bind.ResultFormatCodes = binaryFormat, binaryFormat
+	c.socket, c.bind.ParameterFormatCodes, c.bind.ResultFormatCodes = pg.Conn(), binaryFormat, binaryFormat
 	defer context.AfterFunc(ctx, c.close)()
-	for _, statement := range g.statements {
-		c.wire.SendParse(statement)
-	}
-	if _, err := c.exchange(nil); err != nil {
+	if err := c.greet(ctx, pg, g); err != nil {
 		c.close()
 		return nil, fmt.Errorf("preparing statements at %s: %w", n.name, err)
 	}
 	return c, nil
 }
 
-// call runs a prepared statement, and returns the number or boolean that it answers.
-func (c *conn) call(o op, args ...int64) (int64, error) {
+func (c *conn) greet(ctx context.Context, pg *pgconn.PgConn, g *greeting) (err error) {
+	for _, setting := range g.settings {
+		if err := pg.Exec(ctx, setting).Close(); err != nil {
+			return fmt.Errorf("%s: %w", setting, err)
+		}
+	}
+	if g.driver == byStockPgx {
+		c.stock, err = prepareStock(ctx, pg, g.statements)
+		return err
+	}
+	if _, err := pg.Hijack(); err != nil {
+		return err
+	}
+	c.wire = newCodec(c.socket)
+	for _, statement := range g.statements {
+		c.wire.SendParse(statement)
+	}
+	if err := c.flush(); err != nil {
+		return err
+	}
+	_, err = c.receive(nil)
+	return err
+}
+
+// bindCall returns the message that gives a prepared statement its arguments. It is valid until the next.
+func (c *conn) bindCall(o op, args ...int64) *pgproto3.Bind {
 	for i, arg := range args {
 		binary.BigEndian.PutUint64(c.space[i][:], uint64(arg))
 		c.params[i] = c.space[i][:]
@@ -101,50 +141,85 @@ func (c *conn) call(o op, args ...int64) (int64, error) {
 		}
 	}
 	c.bind.PreparedStatement, c.bind.Parameters = statements[o].Name, c.params[:len(args)]
-	return c.execute(&c.bind, nil)
+	return &c.bind
 }
 
-// execute is like exchange, for one statement.
+// call runs a prepared statement, and returns the number or boolean that it answers.
+func (c *conn) call(o op, args ...int64) (int64, error) {
+	return c.execute(c.bindCall(o, args...), nil)
+}
+
+// execute sends a statement and receives its answer.
 func (c *conn) execute(bind *pgproto3.Bind, row func(values [][]byte)) (int64, error) {
+	if c.stock != nil {
+		return c.executeStock(bind, row)
+	}
+	if err := c.send(bind); err != nil {
+		return 0, err
+	}
+	return c.receive(row)
+}
+
+func (c *conn) send(bind *pgproto3.Bind) error {
 	c.wire.SendBind(bind)
 	c.wire.SendExecute(executeMessage)
-	c.calls.Add(1)
-	defer c.calls.Add(1)
-	return c.exchange(row)
+	return c.flush()
 }
 
-// exchange sends what is buffered with a Sync, and reads up to its answer. It hands the rows to row, or if
-// that is nil returns the last one's number. It closes the connection if that breaks.
-func (c *conn) exchange(row func(values [][]byte)) (answer int64, failure error) {
+// flush sends what is buffered, with a Sync.
+func (c *conn) flush() error {
 	c.wire.SendSync(syncMessage)
+	c.begin()
 	if c.wire.Flush() != nil {
 		c.close()
-		return 0, errNotSent // nothing commits without the Sync, which comes last
+		return errNotSent // nothing commits without the Sync, which comes last
 	}
+	return nil
+}
+
+// receive reads up to the answer to a Sync, and closes the connection if that breaks. It hands the rows to row, or
+// if that is nil returns the last one's number. After errWouldBlock, another call goes on where this one stopped.
+func (c *conn) receive(row func(values [][]byte)) (int64, error) {
 	for {
 		message, err := c.wire.Receive()
-		if err != nil {
+		if errors.Is(err, errWouldBlock) {
+			return 0, errWouldBlock
+		} else if err != nil {
 			c.close()
 			return 0, err
 		}
 		switch m := message.(type) {
 		case *pgproto3.DataRow:
-			if row != nil {
-				row(m.Values)
-			} else {
-				answer = integer(m.Values[0])
-			}
+			c.addRow(m.Values, row)
 		case *pgproto3.ErrorResponse:
-			failure = pgconn.ErrorResponseToPgError(m)
+			c.failure = pgconn.ErrorResponseToPgError(m)
 			if m.Severity == "FATAL" {
 				c.close()
-				return 0, failure
+				return 0, c.failure
 			}
 		case *pgproto3.ReadyForQuery:
-			c.inTransaction = m.TxStatus != 'I'
-			return answer, failure
+			c.end(m.TxStatus)
+			return c.answer, c.failure
 		}
 	}
+}
+
+func (c *conn) begin() {
+	c.answer, c.failure = 0, nil
+	c.calls.Add(1)
+}
+
+func (c *conn) addRow(values [][]byte, row func(values [][]byte)) {
+	if row != nil {
+		row(values)
+	} else {
+		c.answer = integer(values[0])
+	}
+}
+
+func (c *conn) end(transactionStatus byte) {
+	c.inTransaction = transactionStatus != 'I'
+	c.calls.Add(1)
 }
 
 func (c *conn) close() {

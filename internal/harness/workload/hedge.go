@@ -108,7 +108,7 @@ func (s *hedges) settle(t *tally, q request, answer int64, succeeded bool, now t
 }
 
 // hedgeLate sends a second copy of each request that is late at its node.
-func (r *run) hedgeLate(clients []*client) {
+func (r *run) hedgeLate() {
 	for sleep(r.ctx, hedgeInterval) {
 		for site, nodes := range r.roster.bySite {
 			var newest time.Duration
@@ -116,8 +116,8 @@ func (r *run) hedgeLate(clients []*client) {
 				newest = max(newest, time.Duration(n.newestAnswered.Load()))
 			}
 			sentBy := min(r.clock.now()-r.Hedge, newest-overtaken)
-			for _, c := range clients {
-				if c.site == site && len(nodes) > 1 && c.flight.sentBy(sentBy) {
+			for _, c := range r.openLoop[site] {
+				if len(nodes) > 1 && c.flight.sentBy(sentBy) {
 					r.hedge(&c.flight, sentBy)
 				}
 			}

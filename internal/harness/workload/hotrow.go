@@ -44,11 +44,14 @@ type tank struct {
 	latest int64
 }
 
-func (t *tank) draw(c *conn) (int64, error) {
+func (t *tank) latestDraw() int64 {
 	t.mu.Lock()
-	latest := t.latest
-	t.mu.Unlock()
-	answer, err := c.call(opDraw, 1)
+	defer t.mu.Unlock()
+	return t.latest
+}
+
+// add takes the outcome of a try that was sent when latestDraw gave latest.
+func (t *tank) add(answer int64, err error, latest int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err == nil {
@@ -58,7 +61,6 @@ func (t *tank) draw(c *conn) (int64, error) {
 	} else if inDoubt(err) {
 		t.Doubts++
 	}
-	return answer, err
 }
 
 // note records an answer to a request that was sent when the highest draw known was latest. It says

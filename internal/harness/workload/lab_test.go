@@ -24,8 +24,9 @@ type loadedLab struct {
 	metrics []string
 }
 
-func loadLab(t *testing.T) loadedLab {
-	options := labtest.Options(1)
+func loadLab(t *testing.T) loadedLab { return loadLabWith(t, labtest.Options(1)) }
+
+func loadLabWith(t *testing.T, options lab.Options) loadedLab {
 	options.RTT = []float64{7, 11, 15}
 	l := loadedLab{Lab: labtest.Up(t, options)}
 	for _, n := range l.Nodes {

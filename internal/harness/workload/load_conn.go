@@ -12,22 +12,23 @@ import (
 
 // A greeting is what a connection sends before its traffic.
 type greeting struct {
+	driver     driver
 	settings   []string
 	statements []*pgproto3.Parse
 	// names finds a load's statement by its text.
 	names map[string]string
 }
 
-func greetingOf(ops ...op) *greeting {
-	g := new(greeting)
+func greetingOf(d driver, ops ...op) *greeting {
+	g := &greeting{driver: d}
 	for _, o := range ops {
 		g.statements = append(g.statements, &statements[o])
 	}
 	return g
 }
 
-func greetingFor(l Load, mix app.Mix) *greeting {
-	g := greetingOf(opBegin, opCommit, opRollback)
+func greetingFor(d driver, l Load, mix app.Mix) *greeting {
+	g := greetingOf(d, opBegin, opCommit, opRollback)
 	g.settings, g.names = mix.Settings, map[string]string{}
 	if l.Replay {
 		g.settings = append(g.settings, "SET tidewater.replay = on")

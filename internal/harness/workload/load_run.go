@@ -73,7 +73,7 @@ func (r *run) newLoadRun(index int) (*loadRun, error) {
 	if err != nil {
 		return nil, fmt.Errorf("loading %s: %w", l.Name, err)
 	}
-	l.greeting = greetingFor(l.Load, mix)
+	l.greeting = greetingFor(r.driver(false), l.Load, mix)
 	l.record = LoadRecord{Tag: newTag(), Kinds: make([]kindFigures, len(mix.Kinds)), Errors: map[string]ErrorCount{}}
 	for site := range l.queues {
 		l.queues[site] = make(chan arrival, 1000+int(l.topRate()/float64(r.Parts)*backlog.Seconds()))
@@ -149,10 +149,8 @@ func (l *loadRun) abandon(site int, a arrival) {
 func (l *loadRun) abandonQueued() {
 	for site, queue := range l.queues {
 		for range len(queue) {
-			select {
-			case a := <-queue:
+			if a, ok := poll(queue); ok {
 				l.abandon(site, a)
-			default:
 			}
 		}
 	}

@@ -73,6 +73,11 @@ type Plan struct {
 	// Sample makes the audit check the declines and reads of one card in so many. The default is 1,
 	// 10 or 100, by the size of the run.
 	Sample int64 `json:"sample"`
+	// StockPgx sends all traffic through pgx's own calls, with a goroutine for each connection.
+	//
+	// It gains nothing, and is off since it takes more of the CPU. Set it to show that a figure needs no special
+	// client. See journal/load-generator.md.
+	StockPgx bool `json:"stock_pgx,omitempty"`
 	// Parts is the number of equal parts into which the traffic is split.
 	Parts int `json:"parts"`
 }
@@ -94,6 +99,11 @@ type RunOptions struct {
 	// HTTP, if set, fetches both.
 	HTTP *http.Client
 
+	// Command starts a process that calls Generate. Without one, RunAll uses this process alone.
+	Command []string
+	// Generators is how many RunAll starts. The default is as many as the rate and the limit on open files ask for.
+	Generators int
+
 	// OnStart, if set, is given the plan with its defaults filled in, before connecting.
 	OnStart func(Plan)
 	// OnClock, if set, is told when the warm-up began, as it does.
@@ -105,6 +115,10 @@ type RunOptions struct {
 	// Quiesce is how long after the last try that was left in doubt Run returns at the earliest. Such
 	// a try may still commit, and the audit needs tables that stand still.
 	Quiesce time.Duration
+
+	// Generate sets these two. agreeOnStart returns the start, once all processes are ready for it.
+	agreeOnStart func() (time.Time, error)
+	onCounts     func(secondCounts)
 }
 
 // Defaults of a Plan.
@@ -195,8 +209,8 @@ func (o *RunOptions) validate() error {
 		return fmt.Errorf("the rate is %v; it must be above 0", o.Rate)
 	case o.SurgeRate < 0 || (o.SurgeRate > 0) != (o.SurgeFor > 0):
 		return fmt.Errorf("a surge of %v a second for %v: give both a rate and a length, or neither", o.SurgeRate, o.SurgeFor)
-	case min(o.Duration, o.Warmup, o.Patience, o.GiveUp, o.Hedge, o.TroubleEvery) < 0 || o.Connections < 0 || o.Sample < 0:
-		return errors.New("durations, connections and the sample must not be negative")
+	case min(o.Duration, o.Warmup, o.Patience, o.GiveUp, o.Hedge, o.TroubleEvery) < 0 || min(o.Connections, o.Generators) < 0 || o.Sample < 0:
+		return errors.New("durations, connections, generators and the sample must not be negative")
 	case o.Warmup > maxWarmup:
 		return fmt.Errorf("the warm-up is %v; the rules allow at most %v", o.Warmup, maxWarmup)
 	case o.StormClients < 0 || o.StormClients%siteCount != 0:
@@ -205,7 +219,7 @@ func (o *RunOptions) validate() error {
 		return fmt.Errorf("a storm on %d cards: choose from 1 to %d", o.StormCards, fleetCards)
 	case o.Part < 0 || o.Part >= o.Parts:
 		return fmt.Errorf("there is no part %d of %d", o.Part+1, o.Parts)
-	case o.Split() && (o.Seed == 0 || o.StartAt.IsZero()):
+	case o.Split() && (o.Seed == 0 || o.StartAt.IsZero() && o.agreeOnStart == nil):
 		return errors.New("the processes of a split run need the same --seed and --start-at")
 	}
 	return o.Workload.validate()

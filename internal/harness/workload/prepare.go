@@ -53,11 +53,35 @@ func (r *run) prepare() (*Record, []*client, error) {
 		return nil, nil, err
 	}
 
-	record := &Record{Plan: r.Plan, Dataset: r.data, Part: r.Part, Site: r.Site, Tag: r.tag}
+	record := &Record{Plan: r.Plan, Dataset: r.data, Part: r.Part, Site: r.Site, Tag: r.tag, SharedClock: r.agreeOnStart != nil}
 	if record.Openings, err = readOpenings(r.ctx, &r.RunOptions, r.data.spans()); err != nil {
 		return nil, nil, err
 	}
-	return record, clients, r.connectAll(clients)
+	if err := r.connectAll(clients); err != nil {
+		return nil, nil, err
+	}
+	r.arrivals = r.newArrivals()
+	return record, clients, r.makeLoops()
+}
+
+// makeLoops gives a loop to each site whose open-loop clients are to have one.
+func (r *run) makeLoops() error {
+	for site, clients := range r.openLoop {
+		if len(clients) > 0 && r.driver(true) == byLoop {
+			l, err := r.newLoop(site, clients)
+			if err != nil {
+				return err
+			}
+			r.loops = append(r.loops, l)
+		}
+	}
+	return nil
+}
+
+func (r *run) closeLoops() {
+	for _, l := range r.loops {
+		l.poller.close()
+	}
 }
 
 // survey learns what the database holds and can tell.
@@ -91,7 +115,7 @@ func (r *run) clients() (clients []*client) {
 	if r.tellsAttempts {
 		ops = append(ops, opAttempts)
 	}
-	greeting := greetingOf(ops...)
+	greeting, stormGreeting := greetingOf(r.driver(true), ops...), greetingOf(r.driver(false), stormOps...)
 	own, _ := siteIndex(r.Site)
 	for site, urls := range r.Targets {
 		count := r.connectionsAt(site)
@@ -104,7 +128,7 @@ func (r *run) clients() (clients []*client) {
 		for i := range count {
 			c := &client{run: r, site: site, number: r.Part*count + i, greeting: greeting, pooled: r.Hedge > 0}
 			c.work = c.serve
-			clients = append(clients, c)
+			clients, r.openLoop[site] = append(clients, c), append(r.openLoop[site], c)
 		}
 		for i := r.Part; r.sends(site) && i < r.StormClients/siteCount; i += r.Parts {
 			c := &client{run: r, site: site, number: i, greeting: stormGreeting}
@@ -148,19 +172,29 @@ func (r *run) connectAll(clients []*client) error {
 
 // awaitStart starts the clock, at the agreed time if there is one.
 func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
-	start := time.Now()
-	if !r.StartAt.IsZero() {
-		// Any later, and another process may have written before this one read the openings.
-		lead := r.StartAt.Sub(start)
-		if lead < 2*clockError {
-			return start, fmt.Errorf("this process was ready %v too late for --start-at; choose a later time",
-				(2*clockError - lead).Round(time.Millisecond))
-		}
-		start = start.Add(lead)
-		if !sleep(ctx, lead) {
-			return start, ctx.Err()
-		}
+	at, err := r.chooseStart()
+	if err != nil {
+		return at, err
+	}
+	now := time.Now()
+	start := now.Add(at.Sub(now)) // This one has a reading of the monotonic clock.
+	if start.After(now) && !sleep(ctx, start.Sub(now)) {
+		return start, ctx.Err()
 	}
 	r.clock.start.Store(&start)
 	return start, nil
+}
+
+func (r *run) chooseStart() (time.Time, error) {
+	switch lead := time.Until(r.StartAt); {
+	case r.agreeOnStart != nil:
+		return r.agreeOnStart()
+	case r.StartAt.IsZero():
+		return time.Now(), nil
+	case lead < 2*clockError:
+		// Another process may have written before this one read the openings.
+		return r.StartAt, fmt.Errorf("this process was ready %v too late for --start-at; choose a later time",
+			(2*clockError - lead).Round(time.Millisecond))
+	}
+	return r.StartAt, nil
 }

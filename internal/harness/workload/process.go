@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -18,8 +19,8 @@ var runtimeTuned sync.Mutex
 // Requests allocate next to nothing, but even an idle heap is collected every two minutes, which scans
 // the stacks of 20,000 clients. So it collects now, and then not until the process has grown by a
 // gigabyte. And idle threads spin: 50,000 requests a second took 4.7 cores with 32 of them, and 2.0
-// with four.
-func tuneRuntime(rate float64) (restore func()) {
+// with four. A loop keeps its thread even while it naps, so it gets one more.
+func tuneRuntime(rate float64, loops int) (restore func()) {
 	if !runtimeTuned.TryLock() {
 		return func() {}
 	}
@@ -27,7 +28,7 @@ func tuneRuntime(rate float64) (restore func()) {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	limit, percent := debug.SetMemoryLimit(int64(stats.Sys)+1<<30), debug.SetGCPercent(-1)
-	threads := runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 3+int(rate/20_000)))
+	threads := runtime.GOMAXPROCS(loops + min(runtime.GOMAXPROCS(0), 3+int(rate/20_000)))
 	return func() {
 		runtime.GOMAXPROCS(threads)
 		debug.SetGCPercent(percent)
@@ -36,12 +37,20 @@ func tuneRuntime(rate float64) (restore func()) {
 	}
 }
 
-func checkFileLimit(connections int) error {
+// connectionLimit is how many connections a process may open.
+func connectionLimit() int {
 	const otherFiles = 200
 	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) == nil && uint64(connections+otherFiles) > limit.Cur {
-		return fmt.Errorf("this process needs %d connections but may open %d files; split the run with --part, or lower --connections",
-			connections, limit.Cur)
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32)) - otherFiles
+}
+
+func checkFileLimit(connections int) error {
+	if limit := connectionLimit(); connections > limit {
+		return fmt.Errorf("this process needs %d connections but has files for %d; split the run with --part or --generators, or lower --connections",
+			connections, limit)
 	}
 	return nil
 }

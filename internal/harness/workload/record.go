@@ -23,6 +23,8 @@ type Record struct {
 	Site string
 	// Start is by this process's own wall clock. All else is timed from it by the monotonic one.
 	Start time.Time
+	// SharedClock says that all the run's processes were on one machine.
+	SharedClock bool
 	// Measured is the time after the warm-up for which requests were sent.
 	Measured time.Duration
 

@@ -31,6 +31,12 @@ func (p Plan) String() string {
 	for _, l := range p.Loads {
 		what = append(what, l.String())
 	}
+	if p.StockPgx {
+		what = append(what, "through stock pgx")
+	}
+	if p.Parts > 1 {
+		what = append(what, fmt.Sprintf("in %d parts", p.Parts))
+	}
 	return fmt.Sprintf("%s; seed %d", strings.Join(what, "; "), p.Seed)
 }
 

@@ -144,11 +144,14 @@ type SiteSecond struct {
 // Commits is the site's commits in that second.
 func (s SiteSecond) Commits() int64 { return s.Succeeded() + s.StormCommits }
 
-func newSecond(at int, p *Plan, figures [siteCount]secondFigures) Second {
+func (p *Plan) second(at int, counts secondCounts) Second {
 	s := Second{At: at, Warmup: time.Duration(at)*time.Second <= p.Warmup}
-	for site, f := range figures {
+	for site, f := range counts.Sites {
 		s.Sites[site] = SiteSecond{f.Requests.waits(), f.Reads, f.StormCommits, f.Refused}
 		s.Pause = max(s.Pause, millis(f.Pause))
+	}
+	for i, f := range counts.Loads {
+		s.Loads = append(s.Loads, p.Loads[i].second(f))
 	}
 	return s
 }
@@ -280,7 +283,7 @@ func (r *Result) addStorm(figures *[siteCount]siteFigures) (commits int64) {
 func (r *Result) addSeries(figures *[siteCount]siteFigures) {
 	for i := range figures[0].Seconds {
 		second := [siteCount]secondFigures{figures[0].Seconds[i], figures[1].Seconds[i], figures[2].Seconds[i]}
-		r.Series = append(r.Series, newSecond(i+1, &r.Plan, second))
+		r.Series = append(r.Series, r.Plan.second(i+1, secondCounts{Sites: second}))
 	}
 }
 

@@ -13,6 +13,9 @@ import (
 const (
 	// clockError is how far a generator's wall clock may be from true time.
 	clockError = 100 * time.Millisecond
+	// sharedClockError is how far apart two processes of one machine may take the start to be. Each reads the wall
+	// clock and then the monotonic one, and may lose its core in between.
+	sharedClockError = 20 * time.Millisecond
 	// backlog is how much of the traffic a site's queue can hold. A request that finds it full fails.
 	backlog = 20 * time.Second
 	// interruptGrace is how long an interrupted run waits for its last answers.
@@ -45,9 +48,8 @@ func (p *Plan) window() *window {
 
 func (w *window) holds(t time.Duration) bool { return w.from <= t && int64(t) < w.to.Load() }
 
-// A run is one process's share of the traffic. One goroutine follows the schedule and queues each
-// request when it is due, whatever became of the earlier ones. The sites' clients take them from
-// there.
+// A run is one process's share of the traffic. Each request is queued when it is due, whatever became of
+// the earlier ones. The sites' clients take them from there.
 type run struct {
 	RunOptions
 	// ctx ends when the last request has been settled or given up.
@@ -61,6 +63,10 @@ type run struct {
 	roster   *roster
 	queues   [siteCount]chan request
 	tallies  [siteCount]tally
+	arrivals *arrivals
+	// openLoop holds the clients that take requests from the queues.
+	openLoop [siteCount][]*client
+	loops    []*loop
 	hedges   hedges
 	tank     tank
 	loads    []*loadRun
@@ -86,6 +92,7 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 	var stop context.CancelFunc
 	r.ctx, stop = context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	defer r.closeLoops()
 
 	keepRunning := context.AfterFunc(ctx, stop)
 	record, clients, err := r.prepare()
@@ -94,20 +101,25 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	defer tuneRuntime(o.statementRate() / float64(o.Parts))()
+	defer tuneRuntime(o.statementRate()/float64(o.Parts), len(r.loops))()
 	if record.Start, err = r.awaitStart(ctx); err != nil {
 		return nil, err
 	}
 
 	var working, watching sync.WaitGroup
 	for _, c := range clients {
-		working.Go(c.work)
+		if c.greeting.driver != byLoop {
+			working.Go(c.work)
+		}
+	}
+	for _, l := range r.loops {
+		working.Go(l.work)
 	}
 	watching.Go(r.watch)
 	watching.Go(r.roster.closeStuck)
 	watching.Go(r.countSeconds)
 	if o.Hedge > 0 {
-		watching.Go(func() { r.hedgeLate(clients) })
+		watching.Go(r.hedgeLate)
 		for site, urls := range o.Ready {
 			for i, url := range urls {
 				watching.Go(func() { r.roster.watchReady(r.roster.bySite[site][i], cmp.Or(o.HTTP, http.DefaultClient), url) })
@@ -125,6 +137,7 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 
 	end := r.dispatch(ctx)
 	r.measured.to.Store(int64(end))
+	r.arrivals.finish()
 	record.Measured = max(0, end-o.Warmup)
 	r.stopped.Store(true)
 	stopMeasuring()
@@ -164,17 +177,9 @@ func (r *run) dispatch(ctx context.Context) time.Duration {
 		loads.Go(func() { l.dispatch(ctx) })
 	}
 	pace, end := pacer{ctx: ctx, clock: &r.clock}, r.end()
-	if r.Rate > 0 {
-		s := newSchedule(r.Plan, r.data, r.Part)
-		for next := s.next(); next.due < end; next = s.next() {
-			if r.sends(int(next.site)) {
-				if !pace.reach(next.due) {
-					break
-				}
-				r.unsettled.Add(1)
-				r.enqueue(next)
-			}
-		}
+	// Loops queue the arrivals themselves, in each turn.
+	for len(r.loops) == 0 && !r.arrivals.ended && pace.reach(min(r.arrivals.next.due, end)) {
+		r.arrivals.queueDue(pace.now)
 	}
 	pace.reach(end)
 	return min(pace.now, end)
@@ -243,14 +248,19 @@ func (q *request) settled(succeeded bool, now time.Duration) Settled {
 // unqueue passes on what a site's queue holds at this moment.
 func (r *run) unqueue(site int, to func(request)) {
 	for range len(r.queues[site]) {
-		select {
-		case q, ok := <-r.queues[site]:
-			if ok {
-				to(q)
-			}
-		default:
+		if q, ok := poll(r.queues[site]); ok {
+			to(q)
 		}
 	}
+}
+
+// poll takes from a queue without waiting.
+func poll[T any](queue <-chan T) (next T, ok bool) {
+	select {
+	case next, ok = <-queue:
+	default:
+	}
+	return next, ok
 }
 
 // watch gives up on hung nodes, and moves on the requests that wait at a lost site.
@@ -270,26 +280,28 @@ func (r *run) watch() {
 
 func (r *run) countSeconds() {
 	for second := 1; sleep(r.ctx, time.Duration(second)*time.Second-r.clock.now()); second++ {
-		var figures [siteCount]secondFigures
-		for site := range figures {
-			figures[site] = r.tallies[site].endSecond()
+		var counts secondCounts
+		for site := range counts.Sites {
+			counts.Sites[site] = r.tallies[site].endSecond()
 		}
-		s := newSecond(second, &r.Plan, figures)
 		for _, l := range r.loads {
-			s.Loads = append(s.Loads, l.Load.second(l.endSecond()))
+			counts.Loads = append(counts.Loads, l.endSecond())
+		}
+		if r.onCounts != nil {
+			r.onCounts(counts)
 		}
 		if r.OnSecond != nil {
-			r.OnSecond(s)
+			r.OnSecond(r.second(second, counts))
 		}
 	}
 }
 
 // drain waits for the last requests, then calls stop and fails those that are left.
 func (r *run) drain(ctx context.Context, stop func()) {
-	const poll = 5 * time.Millisecond
+	const nap = 5 * time.Millisecond
 	began := time.Now()
 	for r.unsettled.Load() > 0 && time.Since(began) < r.GiveUp && (ctx.Err() == nil || time.Since(began) < interruptGrace) {
-		time.Sleep(poll)
+		time.Sleep(nap)
 	}
 	stop()
 	for r.unsettled.Load() > 0 {
@@ -299,7 +311,7 @@ func (r *run) drain(ctx context.Context, stop func()) {
 		for _, l := range r.loads {
 			l.abandonQueued()
 		}
-		time.Sleep(poll)
+		time.Sleep(nap)
 	}
 	for site, queue := range r.queues {
 		close(queue)

@@ -7,7 +7,7 @@ import (
 // stormSeqs is where a storm's request numbers begin, above the schedule's.
 const stormSeqs = 1 << 31
 
-var stormGreeting = greetingOf(opBegin, opRead, opLock, opSetBalance, opAddEntry, opCommit, opRollback)
+var stormOps = []op{opBegin, opRead, opLock, opSetBalance, opAddEntry, opCommit, opRollback}
 
 // storm tops up fleet cards in interactive transactions, back to back, until the run stops sending.
 func (c *client) storm() {

@@ -62,6 +62,17 @@ func (s *secondFigures) take() secondFigures {
 	return taken
 }
 
+// secondCounts is all that makes a Second, in a form that can be added up over processes.
+type secondCounts struct {
+	Sites [siteCount]secondFigures
+	Loads []secondFigures
+}
+
+func (c *secondCounts) merge(other secondCounts) {
+	mergeSeconds(c.Sites[:], other.Sites[:])
+	c.Loads = mergeSeconds(c.Loads, other.Loads)
+}
+
 func mergeSeconds(into, more []secondFigures) []secondFigures {
 	for i, second := range more {
 		if i == len(into) {
