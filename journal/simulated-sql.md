@@ -71,7 +71,7 @@ About 3,000 seeds of SQL and 1,500 others, while sequences and locks were being 
 | --- | --- |
 | an answer after 11.1 s | each step after a wait for a lock got new time. Mended |
 | two transactions with one `clock_timestamp()` | [timestamps that are astray](bugs/clock-loses-its-order-while-timestamps-are-astray.md). Open |
-| twelve clients all waited, with no fault | [not known](bugs/lockers-and-writers-stand-still.md). Open |
+| twelve clients all waited, with no fault | [a deadlock across two adjudicators](bugs/lockers-and-writers-stand-still.md) |
 | a calm run stood still for 5 s | the check was of the old rule: a slow client now keeps its locks |
 | a gap in a log above what is durable | the invariant took a second copy of some entries for a run after a gap |
 | a node had not read all rows after 30 s | the audit looked up each of a thousand postings by itself, at a busy node |

@@ -334,6 +334,12 @@ func (t *tenure) yields(x *txn, writes []keys.Write, locked []lock.Lock) bool {
 	if !found {
 		return false
 	}
+	t.blame(obstacle.Key.Table())
+	if obstacle.IsLock() && !t.isHome() {
+		// Copies of later locks would wait for it here, and so close cycles that home cannot see.
+		t.refuse(x, NeedsHome)
+		return true
+	}
 	var set lock.Set
 	for _, w := range writes {
 		if x.attempt == aborted { // These are a rerun's, and last only until the next.
@@ -350,7 +356,6 @@ func (t *tenure) yields(x *txn, writes []keys.Write, locked []lock.Lock) bool {
 	}
 	t.letGo(x)
 	x.resumeAt = 0
-	t.blame(obstacle.Key.Table())
 	t.Counters.Delayed.Add(1)
 	t.queue.Block(x.delayed, set.Locks, obstacle, t.env.Now())
 	if x.metLock == 0 && x.delayed.BehindLock() {

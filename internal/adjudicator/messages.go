@@ -154,7 +154,7 @@ const (
 	TooOld
 	// Busy means that it could not have its keys in time.
 	Busy
-	// NeedsHome means that its rerun has tried a lock, and only the home adjudicator knows those.
+	// NeedsHome means that its rerun has tried a lock, or that it must wait for one. Only the home adjudicator knows all who wait.
 	NeedsHome
 	// Locked means that it has waited for another client's explicit lock, until it was withdrawn or about to be TooOld.
 	Locked

@@ -312,10 +312,10 @@ func (s *session) recordGrant(st *statement, p *pass, call *lockCall) (rows []ke
 }
 
 // abortIfOutdated follows the grant of rows that have changed since a snapshot that cannot move. A client that has a lock acts
-// on what it is shown, so it is told at once, unless it has asked for replays or could not win so.
+// on what it is shown, so it is told at once, unless it could not win so.
 func (s *session) abortIfOutdated(p *pass) error {
 	later := s.locks.statements > s.place.lostAtLock
-	if s.oneMessage || s.opts.Replays || later && s.place.lockLosses >= lossesBeforeRunningOn {
+	if s.oneMessage || later && s.place.lockLosses >= lossesBeforeRunningOn {
 		return nil
 	}
 	if !later {

@@ -30,7 +30,7 @@ type runner struct {
 	// mayHandOver says that the attempt can be finished beside the adjudicator, and handedOver that the last
 	// one was left to it.
 	mayHandOver, handedOver bool
-	// needsHome says that a rerun has tried a lock.
+	// needsHome says that a rerun has tried a lock, or a request has met one.
 	needsHome bool
 	// mustClaim says that an attempt has lost with a counter among its writes.
 	mustClaim bool

@@ -194,8 +194,8 @@ func (s *session) afterFate(call *submitCall) outcome {
 	case ruling == adjudicator.Locked:
 		return s.afterLocked(call)
 	case ruling == adjudicator.NeedsHome:
-		s.runner.needsHome = s.oneMessage
-		return outcome{kind: void}
+		s.runner.needsHome, call.atHome = s.oneMessage, true
+		return outcome{kind: due}
 	case ruling == adjudicator.TooOld && call.Program != nil:
 		s.place.floor, s.place.outlastsMemory = call.verdict.Floor, s.took-s.waited > maxStoreTime
 		if s.oneMessage && call.Checked >= s.g.board.View.Load().Epoch.Start && s.waited > ordinaryWait {

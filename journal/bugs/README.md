@@ -9,7 +9,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
-| hang | [Transactions that lock, and writes that wait for them, can all stand still](lockers-and-writers-stand-still.md) |
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
@@ -209,6 +208,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
 | wrong answer | [After `ADD COLUMN`, JDBC committed a named statement without its name, and its outcome was false](repeated-statement-loses-its-name.md) |
 | wrong answer | [`CREATE OR REPLACE FUNCTION` broke a view, or gave it another column](replacing-a-function-renames-its-outputs.md) |
+| wrong answer | [Under replay, `FOR UPDATE` could show a row as it no longer was](replay-shows-an-outdated-locked-row.md) |
 | wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
 | wrong answer | [After ALTER COLUMN TYPE a check let in rows that it had refused, and an index held other values](retyping-changes-what-a-check-means.md) |
@@ -351,6 +351,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A large commit that was lost on its way stopped all commits for a second a MiB](large-commit-lost-stops-all-commits.md) |
 | hang | [A large commit crossed a narrow link several times](large-request-is-sent-again-and-again.md) |
 | hang | [After a power loss, a node refused its own log as not being the one that was vouched for](list-of-boots-outruns-control.md) |
+| hang | [Transactions that lock, and writes that wait for them, could all stand still](lockers-and-writers-stand-still.md) |
 | hang | [A transaction with over 8 s of scans never got through its COMMIT while others wrote the same tables](long-transaction-rechecks-for-ever.md) |
 | hang | [Around a very lossy link, the requests of one pair of nodes stood still for 5 to 9 s](lossy-link-holds-requests-for-seconds.md) |
 | hang | [Log files that had been mended long before kept the cluster from coming back](mended-file-stops-a-later-seal.md) |

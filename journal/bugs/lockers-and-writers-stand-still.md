@@ -1,16 +1,17 @@
-# Transactions that lock, and writes that wait for them, can all stand still
+# Transactions that lock, and writes that wait for them, could all stand still
 
 - **Kind:** hang
-- **State:** open
-- **Test:** `TestLockersAndWritersDoNotStandStill` in `internal/harness/sim`
+- **State:** mended
+- **Test:** `TestNoCycleClosesThroughAWaitingWrite` in `internal/harness/sim`
 - **Found by:** the simulator
 
 **How it showed.** In seed 40183 of SQL, with no fault and twelve clients on four cards, nothing ended for over 5 s. An interactive transaction had locked cards 2 and 3, and waited
-for card 1, which no answer had given to anybody. All others waited too. Among them was a one-message transaction that locks card 2 and writes card 1, and two that asked for card 1.
+for card 1, which no answer had given to anybody. All others waited too.
 
-**Cause.** Not known. It looks like a cycle through the line, which the search for deadlocks misses: a waiting write goes before the locks that are not yet granted.
-But scripts with the holder and that writer, and with one more client in line, did not stand still. The run ends at the standstill, so we have not seen the timeout end it.
+**Cause.** A deadlock across two adjudicators, which neither could see. A commit of both rows waited for the first client's lock at a coordinator that was not home. Home granted the other row to a second
+client, and the copy of that lock waited for the commit. The first client then asked for that row, and waited at home for the second. A lease used to end such a cycle.
+We first guessed at a hole in the search for deadlocks. A dump of each adjudicator's queue showed that neither had a cycle.
 
-**Fix.** None has been tried.
+**Fix.** A commit that meets an explicit lock elsewhere is sent to home, and waits there. So every wait that has no lease is in one queue.
 
-**Cost.** None.
+**Cost.** With several adjudicators, a round trip for a commit that is about to wait for a lock.

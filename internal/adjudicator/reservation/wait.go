@@ -264,6 +264,9 @@ type Obstacle struct {
 	Key         keys.Key
 }
 
+// IsLock reports whether it is an explicit lock, whose holder may go on to wait for more.
+func (o Obstacle) IsLock() bool { return o.reservation.Explicit }
+
 // Obstacle returns what keeps a commit waiting, if anything: another client's lock on a row that it writes or has
 // locked without asking, or a reservation that its writes would spoil.
 func (q *Queue) Obstacle(by Client, writes []keys.Write, locked []lock.Lock) (Obstacle, bool) {

@@ -383,3 +383,42 @@ func TestEveryKindOfWriterOutwaitsALongLock(t *testing.T) {
 		})
 	}
 }
+
+// A write of two seats waits for the holder of one. The other is wanted by a third client, and then by that holder.
+func TestNoCycleClosesThroughAWaitingWrite(t *testing.T) {
+	for first := 1; first <= 3; first++ {
+		for second := 1; second <= 3; second++ {
+			if first == second {
+				continue
+			}
+			t.Run(fmt.Sprint(first, second), func(t *testing.T) {
+				withSeats(t, func(s *stage, east, central, west *terminal) {
+					east.run("BEGIN; "+lockSeat, first, "UPDATE")
+					west.send(fmt.Sprintf("UPDATE seats SET n = n + 1 WHERE id IN (%d, %d)", first, second))
+					s.runFor(500 * ms)
+					central.send(fmt.Sprintf("BEGIN; "+lockSeat, second, "UPDATE"))
+					s.runFor(500 * ms)
+					east.send(fmt.Sprintf(lockSeat, second, "UPDATE"))
+					s.within(time.Second, "the holder passes those who wait for it", func() bool { return !east.waiting() })
+					east.gets("")
+					east.run("COMMIT")
+					s.expect(central.gets("").value() == "1", "the write goes before the lock that was not yet granted")
+					central.run("COMMIT")
+					west.gets("")
+				})
+			})
+		}
+	}
+}
+
+// A replay could make up for the busy counter, but not for a seat that the worker has been shown as free.
+func TestReplayShowsNoOutdatedRow(t *testing.T) {
+	withSeats(t, func(_ *stage, east, _, west *terminal) {
+		east.aside("SET tidewater.replay = on")
+		east.aside("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 3")
+		west.run("UPDATE seats SET n = n + 1 WHERE id IN (1, 3)")
+		shown := east.aside(fmt.Sprintf(lockSeat, 1, "UPDATE"))
+		east.expect(shown.err != nil && shown.err.Code == pgerr.SerializationFailure, "it is told at its FOR UPDATE, but got %v", shown.err)
+		east.aside("ROLLBACK")
+	})
+}

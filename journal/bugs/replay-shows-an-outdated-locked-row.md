@@ -1,0 +1,14 @@
+# Under replay, `FOR UPDATE` could show a row as it no longer was
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestReplayShowsNoOutdatedRow` in `internal/harness/sim`
+- **Found by:** a review of the change before its release
+
+**How it showed.** A worker bumped a busy counter, and then locked a job that another had just finished. It was shown the job as pending, and got 40001 only at its `COMMIT`.
+
+**Cause.** The counter kept the snapshot from moving, and under `tidewater.replay` every conflict was left to the commit.
+
+**Fix.** It gets 40001 at its `FOR UPDATE`, as without replay.
+
+**Cost.** A replay no longer saves such a transaction where the client had looked only at columns that stayed the same.
