@@ -61,6 +61,7 @@ type Control struct {
 
 	early actor.Early
 	look  actor.Every
+	saves saveQueue
 	// unsaved is as in commitlog.Unsaved.
 	unsaved cluster.EpochNumber
 	// joined says that the node has caught up since it was last out of touch, and everJoined since it started.

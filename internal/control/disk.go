@@ -126,16 +126,39 @@ func (c *Control) replaceFile(data []byte) error {
 	return commitlog.SyncDir(c.fs, c.dir)
 }
 
-// save writes the epoch and the council's state, and then calls done if that is not nil.
+// saveQueue has what is to be written once the write in progress has ended. The file is replaced whole, so only its last
+// contents are kept. On a slow disk, a vote would otherwise wait for each of the revisions before it in turn.
+type saveQueue struct {
+	writing bool
+	data    []byte
+	done    []func()
+}
+
+// save writes the epoch and the council's state, or later ones, and then calls done if that is not nil.
 func (c *Control) save(state councilState, done func()) {
-	data := c.encode(state)
+	if c.saves.data = c.encode(state); done != nil {
+		c.saves.done = append(c.saves.done, done)
+	}
+	c.writeSaves()
+}
+
+func (c *Control) writeSaves() {
+	queued := c.saves
+	if queued.writing || queued.data == nil {
+		return
+	}
+	c.saves = saveQueue{writing: true}
 	var err error
-	c.env.Background(actor.ControlWrites, func() { err = c.replaceFile(data) }, func() {
+	c.env.Background(actor.ControlWrites, func() { err = c.replaceFile(queued.data) }, func() {
 		if err != nil {
 			c.env.Crash(fmt.Errorf("saving the epoch: %w", err))
-		} else if done != nil {
+			return
+		}
+		for _, done := range queued.done {
 			done()
 		}
+		c.saves.writing = false
+		c.writeSaves()
 	})
 }
 

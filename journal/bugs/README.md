@@ -390,6 +390,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
 | hang | [After an upgrade from format 4 or 5 with one disk emptied, the cluster waited for an operator](upgraded-standby-seems-emptied.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
+| hang | [On a slow disk, a vote in the council waited until every earlier revision had been saved](vote-waits-for-outdated-revisions.md) |
 | hang | [While every disk took 1.5 s to sync, no node took commits](watermark-stops-very-slow-disks.md) |
 | hang | [One very wide row made scans of other rows slow, or fail](wide-row-slows-other-scans.md) |
 | hang | [Behind a narrow link, a wiped site never got past a large commit](wiped-site-never-passes-a-large-commit.md) |

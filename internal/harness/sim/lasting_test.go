@@ -86,6 +86,23 @@ func TestQuickMembersDoNotDuelOverSlowDisks(t *testing.T) {
 	}, threeNodes, coarse)
 }
 
+// East's disks turn slow one by one, and each causes revisions. Its votes must not wait until it has saved all of those.
+func TestVoteWaitsForNoOutdatedRevision(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		first := s.record.epoch().Revision
+		for _, m := range s.site(0) {
+			s.delaySyncs(2*time.Second, []*machine{m})
+			s.runFor(700 * ms)
+		}
+		s.runFor(4 * time.Second)
+		s.expect(s.record.epoch().Revision >= first+4, "there have been four revisions, and not %d", s.record.epoch().Revision-first)
+		killAll(s.site(1))
+		s.nextEpoch(8 * time.Second) // A write in progress, the vote, and the proposal.
+		s.commitsInSpite(20*time.Second, 2)
+	}, threeNodes, coarse)
+}
+
 // Four syncs in a row would put every frontier so far behind that no node took commits.
 func TestCommitsGoOnWhileEveryDiskIsVerySlow(t *testing.T) {
 	t.Parallel()
