@@ -51,6 +51,10 @@ A build computed both at every step, from the same state, and compared the cut, 
 - In all 1,668 the old seal cut and the new one waits. Each has bad or abandoned disks in two sites or three, and damage beyond the end. That was [a bug](bugs/empty-and-damaged-disks-hide-a-quorum.md): empty disks and damaged ones
   each had a rule, which counted the other kind as witnesses. In no case does the new seal cut where the old one waited, or elsewhere.
 
+A review compared the two rules for one log again, on 200,000 sets of its own. The new one never cut where the old waited, or elsewhere. Nearly every new wait was needed: the spoiled, absent and abandoned
+disks were a quorum, or a damaged entry in another site proved home's disks old too. One kind is needless. A process says `Blank` of all its logs if an earlier process of its node is a former voter of any, and its word is then
+not taken even for its own votes. That matters only until the new voters have taken over, and only if another site's log is damaged in that moment. It errs towards waiting, and we left it.
+
 The tests are a table with a row for each case of [the bugs](bugs/README.md), a check that no entry about the seal lacks a row, and five properties over a model of the disks.
 
 ## What we guessed wrong

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/control/seal"
 )
 
 // East is away. The second log has lost its adjudicator, and can be sealed at home. The first has not, but two of
@@ -32,5 +33,24 @@ func TestWaitIsReportedForALogWhoseAdjudicatorRuns(t *testing.T) {
 	}
 	if wait := Awaited(view); wait == nil || wait.Describe(view) != "site east" {
 		t.Errorf("the cluster is said to wait for %+v", wait)
+	}
+}
+
+func TestOnlyDisksWithinReachLeadToTheStart(t *testing.T) {
+	epoch := &cluster.Epoch{Number: 2, Start: 30, Checkpoint: 30, Past: []cluster.Past{{Number: 1, Start: 10, Cut: 30, Holders: make([][]cluster.NodeID, 1)}}}
+	for what, status := range map[string]*cluster.Status{
+		"a store":         {Epoch: 2, Store: cluster.StoreStatus{Frontier: 30}},
+		"a damaged store": {Epoch: 2, Store: cluster.StoreStatus{Frontier: 30, Damaged: true}},
+		"a log":           {Evidence: cluster.Evidence{Logged: []cluster.Stretch{{Epoch: 1, After: 10, Through: 30}}}},
+	} {
+		for _, alive := range []bool{false, true} {
+			view := &cluster.View{Epoch: epoch, Peers: []cluster.Peer{
+				{Alive: true, Status: &cluster.Status{Store: cluster.StoreStatus{Frontier: 25}}},
+				{Alive: alive, Status: status},
+			}}
+			if waits := SealObstacle(view).Reason == seal.BeforeStart; waits == alive {
+				t.Errorf("%s has the start, and is within reach (%t); the seal waits: %t", what, alive, waits)
+			}
+		}
 	}
 }

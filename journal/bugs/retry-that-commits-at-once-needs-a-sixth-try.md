@@ -7,6 +7,7 @@
 
 **How it showed.** In the simulator, when 82 clients made a line of 57 s for one row. Each began its retries with another statement than its first
 try, and ended them with `UPDATE …; COMMIT` in one request. A fifth try was lost after 56 s. In a line of 43 s none was.
+With other luck the same clients make a line of 57 to 62 s. In each of twelve runs, the first such loss came after 53.5 to 54.3 s.
 
 **Cause.** Five tries outlast a minute only with seven waits of 8.5 s. A second try that begins otherwise has [one at its write](changed-retry-needs-a-sixth-try.md)
 and one at its end. If those are in one request, they must [share its 10 s](write-and-commit-wait-twice.md).

@@ -1,7 +1,7 @@
 # After a storm of restarts, eight good nodes wait for the ninth
 
 - **Kind:** hang
-- **State:** limit
+- **State:** open
 - **Test:** `TestEightNodesNeedNoOperatorAfterTheCouncilHasShrunk` in `internal/harness/sim`; `TestOldProposalOfASmallCouncilEndsInNoDeadEnd` shows the way out, and `TestClusterOutlastsASiteBesideTwoLostNodes` what a fix would cost
 - **Found by:** a developer, with the simulator
 
@@ -23,7 +23,10 @@ to do without that node after a restart they must not be. So it trades a wait th
 of the council is gone. It also cost two hand-offs when home lost two nodes, and did nothing for the test's case, in which four nodes are
 down and no commit is possible without a small quorum.
 
-No seal can help, for the same reason. Take a second history, in which another site is lost after the two nodes, and the last node commits with the third site, as is promised.
+No seal can help, for the same reason. Take a second history, in which another site is lost after the two nodes, and the last node commits with the third site.
 The power fails, the third site is put back from a snapshot, and all but the last node return. The eight have the same disks in both histories, and to go on would lose commits in this one.
+
+That proves a trade, and not a limit. No design both commits in the second history and goes on in the first. But the contract promises only a site and *one* more node.
+To outlast a site and two is our own choice, and a design without it does not wait here, as the storms above show. So the bug stays open. To close it, either make that choice a promise, or give it up.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 # An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole
 
 - **Kind:** lost data
-- **State:** open
+- **State:** limit
 - **Test:** `TestCommitOutlivesTwoDisksThatLookOlder` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
@@ -17,11 +17,7 @@ site has the logs up to that change.
 It also waits if a [segment's header](log-ends-below-what-a-header-knows.md) or a [store that was set aside](store-that-is-set-aside-shows-nothing.md)
 says that a log was durable further, or if a [watermark tells of a later epoch](watermark-of-a-forgotten-epoch.md).
 
-The proof below does not cover these signs, which do not count:
-
-- Any sign of a node that is out of reach, if the rest are enough to end the epoch. To wait for it would be to stop whenever a node is lost.
-- A watermark, or a store that was set aside, of another generation than the revision. It may be of a history that an operator has given up.
-- The rows of a store that was set aside, if none of its 256 newest files has a legible checkpoint beyond the logs.
+The proof below is for disks that keep no sign. [Two kinds of sign are still passed over](signs-of-a-lost-commit-are-passed-over.md), which is an open bug.
 
 **Cause.** A site whose disk has gone back whole is, byte for byte, a site that the commit had not reached when the power failed. The third
 site has never heard of it either.
@@ -34,6 +30,8 @@ the entry. With damage at home, let the same damage strike. The disks of all thr
 write, and nothing else outlasts a power loss. So any rule does the same in both. In the second it must go on, since a power loss and one
 bad disk are promised to need no operator. So it goes on in the first. To have a third site sync each commit would only move the bound, and
 stop all commits while one site is away.
+
+A sign on a node that is out of reach is as good as none. The disks within reach are then equal in both histories, and a power loss after which one node stays down needs no operator either.
 
 **Cost.** None.
 

@@ -2,6 +2,7 @@ package seal
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/knownbug"
 )
 
 const three, nine = "cew", "abcefgwxy"
@@ -143,7 +145,7 @@ var cases = []sealCase{
 	row("log-ends-below-what-a-header-knows", "it tells only of its own log", three, "c'7 e'7 w'3|c'5 e'5 w'3", "cut 5, sealed", header("w", 0, 7)),
 	row("log-ends-below-what-a-header-knows", "the operator gives it up", three, "e'5 w'3", "cut 5", header("w", 0, 7), abandoning("c")),
 	row("store-that-is-set-aside-shows-nothing", "it had flushed more", three, "c'5 e'5 w'5", "wait: known durable e", remnant("e", cluster.Remnant{Frontier: 7, Cluster: 7, Generation: 3})),
-	row("store-that-is-set-aside-shows-nothing", "in another generation", three, "c'5 e'5 w'5", "cut 5, sealed", remnant("e", cluster.Remnant{Frontier: 7, Cluster: 7, Generation: 2})),
+	row("signs-of-a-lost-commit-are-passed-over", "a store that was set aside in another generation", three, "c'5 e'5 w'5", "cut 5, sealed", remnant("e", cluster.Remnant{Frontier: 7, Cluster: 7, Generation: 2})),
 	row("two-sites-lose-control-files", "a node has the log of a later epoch", three, "c'5 e'5 w'5", "wait: later epoch e", hasSegmentOf("e", 3)),
 	row("segment-outruns-its-epoch", "no operator overrides that, so no segment may come before its epoch", three, "e'5 w'0?", "wait: later epoch e", hasSegmentOf("e", 3), abandoning("c")),
 	row("watermark-of-a-forgotten-epoch", "it has voted in a later one", three, "c'0? e'5 w'5", "wait: later epoch c", watermark("c", cluster.Voted{Epoch: 3, Cluster: 7, Generation: 3})),
@@ -198,6 +200,21 @@ func TestForecastTellsOfEveryLastingWait(t *testing.T) {
 		if v.Stage != Waiting && forecast.Reason != None && forecast.Reason != DamagedLog {
 			t.Errorf("%s: %q is told as %q", c.why, outcome(facts, v), reasonNames[forecast.Reason])
 		}
+	}
+}
+
+// The files `control` have gone back to before generation 4, in which central has voted and east has flushed.
+func TestSignOfAForgottenGenerationStopsTheSeal(t *testing.T) {
+	for _, sign := range []sign{
+		watermark("c", cluster.Voted{Epoch: 3, Cluster: 7, Generation: 4}),
+		remnant("e", cluster.Remnant{Frontier: 7, Cluster: 7, Generation: 4}),
+	} {
+		c := row("", "", three, "c'0? e'5 w'5", "", sign)
+		var evidence error
+		if v := Decide(c.facts(t)); v.Stage != Waiting {
+			evidence = fmt.Errorf("the epoch is cut at %d", v.Cut)
+		}
+		knownbug.Always(t, "signs-of-a-lost-commit-are-passed-over", evidence)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/txn"
 )
 
-// The scripts of this file show bugs that are still open. Each has its page in journal/bugs.
+// The scripts of this file show bugs that are still open, or that no design can mend. Each has its page in journal/bugs.
 
 func creditsOf(class uint64) func(int) request {
 	return func(n int) request {
