@@ -142,7 +142,7 @@ func (w *world) strikeWith(f fault, target []*machine) {
 		n.backups[m.index] = m.disk.copy()
 	}
 	lasts := oneOf(w.rand, w.spread(10*ms, time.Second), w.between(time.Second, max(w.length/2, 3*time.Second)))
-	lasts = min(lasts, n.end-w.now)
+	lasts = min(lasts, max(n.end-w.now, 0)) // A story may end its faults a little late.
 	w.tracef("FAULT %s on %v for %v", f.name, target, lasts)
 	w.reach("fault: " + f.name)
 	end := f.strike(w, target, lasts)
