@@ -22,7 +22,7 @@ The other way to the same figure is to let the standby decide before the council
 ## A request in two places
 
 A copy that was sent ahead may commit after its gateway has been told something else by the old adjudicator. So a copy counts only in the very next
-epoch, and only if the cut is within 60 ms of where the log fell silent. A verdict is held back until the frontier has passed that, or the epoch is known.
+epoch, and only if the cut is within 90 ms of where the log fell silent ([at first 60](bugs/planned-move-outruns-requests-sent-ahead.md)). A verdict is held back until the frontier has passed that, or the epoch is known.
 The successor finds in the log's tail which requests have committed, and refuses those that are older than its tail. Each of these has a planted bug and a script.
 
 ## False alarms

@@ -25,7 +25,8 @@ const (
 	// After awayAfter, the standby would have taken over. So the whole site may be lost.
 	awayAfter = 200 * time.Millisecond
 	// A copy counts if the cut is no more than aheadFor above the frontier at which the log fell silent.
-	aheadFor = 60 * time.Millisecond
+	// In a planned move, the old adjudicator goes on for about a round trip after the new home has stopped voting.
+	aheadFor = 90 * time.Millisecond
 	// Larger requests wait for the cut.
 	maxCarried = 64 << 10
 )

@@ -467,6 +467,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Some passwords were accepted, and then could not log in](password-cannot-log-in.md) |
 | promise | [After a fail-over of just over a second, pools left good connections idle](pause-makes-every-node-unready.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
+| promise | [In a planned move of the adjudicator, the third site's requests sometimes waited for one more round trip](planned-move-outruns-requests-sent-ahead.md) |
 | promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [A `READ ONLY` transaction could not write a temporary table](read-only-refuses-temporary-tables.md) |
