@@ -117,6 +117,10 @@ func (c *conn) greet(ctx context.Context, pg *pgconn.PgConn, g *greeting) (err e
 		c.stock, err = prepareStock(ctx, pg, g.statements)
 		return err
 	}
+	// After a slow write pgconn has a read of its own pending, which would take the next answer.
+	if err := pg.SyncConn(ctx); err != nil {
+		return err
+	}
 	if _, err := pg.Hijack(); err != nil {
 		return err
 	}

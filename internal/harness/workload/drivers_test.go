@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"tidewater/internal/harness/lab/labtest"
 )
 
@@ -134,5 +136,32 @@ func TestGeneratorsNeeded(t *testing.T) {
 		if got := c.plan.generatorsNeeded(files); got != c.want && canPoll {
 			t.Errorf("%+v: %d generators, want %d", c.plan, got, c.want)
 		}
+	}
+}
+
+// A stalledSocket returns late from its first write, as on a busy machine. pgconn then leaves a read pending.
+type stalledSocket struct {
+	net.Conn
+	once sync.Once
+}
+
+func (s *stalledSocket) Write(b []byte) (int, error) {
+	defer s.once.Do(func() { time.Sleep(100 * time.Millisecond) })
+	return s.Conn.Write(b)
+}
+
+func (l loadedLab) testStalledLogin(t *testing.T) {
+	config, err := pgconn.ParseConfig(l.targets[0][0])
+	must(t, err)
+	config.TLSConfig, config.Fallbacks = nil, nil
+	config.DialFunc = func(_ context.Context, network, address string) (net.Conn, error) {
+		socket, err := net.Dial(network, address)
+		return &stalledSocket{Conn: socket}, err
+	}
+	c, err := dial(t.Context(), &node{config: config}, greetingOf(byGoroutine, opRead))
+	must(t, err)
+	defer c.close()
+	if balance, err := c.call(opRead, 1); err != nil || balance != fleetBalance {
+		t.Errorf("got %d, %v", balance, err)
 	}
 }

@@ -67,6 +67,8 @@ func TestRunsOnOneLoad(t *testing.T) {
 		t.Errorf("a second load: %v", err)
 	}
 
+	t.Run("a stalled login", l.testStalledLogin)
+
 	t.Run("hotrow", func(t *testing.T) {
 		record, err := Run(t.Context(), l.options(HotRow, time.Second))
 		must(t, err)
