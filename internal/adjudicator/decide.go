@@ -36,6 +36,8 @@ type txn struct {
 	checked  clock.Timestamp
 	drewAt   clock.Timestamp
 	reserved bool
+	// drewUnderLocks is too.
+	drewUnderLocks bool
 	// tried are the rows that its first attempt locked without waiting.
 	tried []lock.Lock
 	// locked are the other rows that it locked without asking, and metLock when it first had to wait for an explicit lock, or 0.
@@ -114,7 +116,7 @@ func (t *tenure) admitWith(gateway *transport.Stream, r *Request, writes []keys.
 	*x = txn{
 		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
-		start: r.Start, drewAt: r.DrewAt, patience: r.Patience, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
+		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, patience: r.Patience, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: t.floorOf(r),
 		writes: slices.Grow(x.writes[:0], len(r.Accesses)), amendments: x.amendments[:0],
 	}
@@ -301,7 +303,7 @@ func (t *tenure) check(x *txn) bool {
 			x.attempt = aborted
 		}
 	}
-	if x.drewAt != 0 && x.attempt != aborted && t.drewTooEarly(x) {
+	if x.attempt != aborted && (x.drewAt != 0 && t.drewTooEarly(x) || x.drewUnderLocks && t.hasLostLocks(x)) {
 		x.attempt = aborted
 	}
 	return len(x.spans) == 0 || t.checkSpans(x)

@@ -73,6 +73,11 @@ func (t *tenure) noteHolder(x *txn, locked []lock.Lock, at clock.Timestamp) {
 	}
 }
 
+// hasLostLocks reports whether a transaction's explicit locks have been revoked, which its gateway may not have heard when it sent the request.
+func (t *tenure) hasLostLocks(x *txn) bool {
+	return !slices.ContainsFunc(t.queue.Of(x.client), isGrantedLock)
+}
+
 // drewTooEarly reports whether a row that the first attempt locks or writes may have had another holder since it drew its ids or times.
 func (t *tenure) drewTooEarly(x *txn) bool {
 	h := &t.lastHolders

@@ -129,11 +129,11 @@ func (t *tenure) revoke(gateway *transport.Stream, client reservation.Client, id
 	write(gateway, lockReplyRecord, &LockReply{ID: id, Ticket: client.Ticket, Outcome: Revoked})
 }
 
-// mayReassert reports whether a lock of the last epoch is still good: nobody can have locked its rows since, and nobody has written them.
+// mayReassert reports whether a lock of the last epoch is still good: nobody can have been granted its rows since, and no commit has locked or written them.
 // A fail-over does not keep commits waiting for the gateways' word.
 func (t *tenure) mayReassert(r *lockRequest) bool {
 	return !t.locksKnown && !slices.ContainsFunc(r.Locks, func(l lock.Lock) bool {
-		return t.queue.Held(r.Client, &l) || t.changedAt(&l, t.epoch.Start) != 0
+		return t.queue.Held(r.Client, &l) || t.changedAt(&l, t.epoch.Start) != 0 || t.lastHolders.lastRival(l) != 0
 	})
 }
 

@@ -64,6 +64,8 @@ type Request struct {
 	// DrewAt is the snapshot of a one-message attempt that has read the clock or used claimed values, and otherwise 0.
 	// The attempt is aborted if a row that it locks or writes has had another holder since.
 	DrewAt clock.Timestamp
+	// DrewUnderLocks says that the attempt has done either, and was granted explicit locks. It is aborted if those have been revoked.
+	DrewUnderLocks bool
 	// Aborted says that the attempt cannot commit: it has met a conflict, or was left unfinished.
 	Aborted  bool
 	Accesses []Access
@@ -211,7 +213,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Int(c, &r.ID)
 	wire.Int(c, &r.Ticket)
 	wire.Fixed(c, &r.Age)
-	wire.Flags(c, &r.Reserved, &r.Aborted)
+	wire.Flags(c, &r.Reserved, &r.Aborted, &r.DrewUnderLocks)
 	wire.Int(c, &r.Patience)
 	wire.Int(c, &r.Start)
 	wire.Fixed(c, &r.Checked)

@@ -51,9 +51,12 @@ func (s *session) claimedStart() clock.Timestamp {
 	return max(s.at, s.claimedAt)
 }
 
+// drew reports whether the attempt has ids or times that no conflict check keeps in order.
+func (o *order) drew() bool { return o.claimedAt != 0 || o.clockRead != 0 }
+
 // drewAt is as in a Request.
 func (s *session) drewAt() clock.Timestamp {
-	if !s.oneMessage || s.claimedAt == 0 && s.clockRead == 0 {
+	if !s.oneMessage || !s.drew() {
 		return 0
 	}
 	return s.at

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestDrawsUnderALockOnARowThatNobodyWritesAreInOrder` in `internal/harness/sim`
+- **Test:** `TestDrawsUnderALockOnARowThatNobodyWritesAreInOrder` and `TestHolderThatHasLostItsRowCommitsNoEarlierId` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 
 **How it showed.** Six clients locked one row `FOR UPDATE` and then added to an outbox, in one message. Where they claimed their ids, as with `current_setting` in the statement, 16 of 92 committed
@@ -12,6 +12,9 @@ after a higher id, and a reader of `id > last` missed 3. About half committed af
 
 **Fix.** An adjudicator remembers the last commit that had each row locked. An attempt that read the clock or used a claim is aborted if a row that it locks or writes has had
 another holder since its snapshot. A lock is granted with a snapshot that has its last holder. Under `spread`, and in a retry, such an attempt is made again beside its adjudicator, or else with its locks.
+
+With that mended, a reader still missed one row in 460 under faults. An interactive holder's `COMMIT` was under way when its lock was revoked, or a call took the row before a new adjudicator
+had heard of the lock. Now such a lock is not reasserted, and a commit that has drawn under locks which it has lost gets 40001.
 
 We did not simply run all such calls beside the adjudicator: a key that is made from the time would cost each a read of a store, even with no rival.
 

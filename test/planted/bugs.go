@@ -56,6 +56,12 @@ var bugs = []bug{
 	{name: "last-holders-are-forgotten", edits: []edit{
 		{"adjudicator/decide.go", "t.noteHolder(x, locked, c.Timestamp)", ""},
 	}},
+	{name: "revoked-holder-commits-its-ids", edits: []edit{
+		{"adjudicator/decide.go", "x.drewUnderLocks && t.hasLostLocks(x)", "false"},
+	}},
+	{name: "lock-is-reasserted-after-another-holder", edits: []edit{
+		{"adjudicator/lockholders.go", " || t.lastHolders.lastRival(l) != 0", ""},
+	}},
 	{name: "spread-draws-before-its-locks", edits: []edit{
 		{"txn/order.go", "return len(tried)+len(locked) > 0", "return len(tried)+len(locked) < 0"},
 	}},

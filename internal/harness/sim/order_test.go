@@ -6,13 +6,17 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/knownbug"
+	"tidewater/internal/control"
 )
 
 const (
 	orderTables = "CREATE TABLE posts (drawn_id bigserial PRIMARY KEY); CREATE TABLE hot (k int PRIMARY KEY, n int); INSERT INTO hot VALUES (1, 0)"
 	insertPost  = "INSERT INTO posts DEFAULT VALUES RETURNING drawn_id"
 	heat        = "UPDATE hot SET n = n + 1 WHERE k = 1"
+	mutex       = "SELECT k FROM (SELECT k FROM hot WHERE k = 1 FOR UPDATE) locked OFFSET 1; "
 	readClock   = "SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::bigint AS drawn_at"
 )
 
@@ -215,7 +219,6 @@ func TestTimeFollowsClocksThatAreSetRight(t *testing.T) {
 func TestDrawsUnderALockOnARowThatNobodyWritesAreInOrder(t *testing.T) {
 	t.Parallel()
 	const (
-		mutex   = "SELECT k FROM (SELECT k FROM hot WHERE k = 1 FOR UPDATE) locked OFFSET 1; "
 		many    = "WITH many AS (INSERT INTO posts SELECT FROM generate_series(1, 600) RETURNING drawn_id) SELECT min(drawn_id) AS drawn_id FROM many"
 		stamped = "INSERT INTO stamps DEFAULT VALUES RETURNING (extract(epoch FROM drawn_at) * 1000000)::bigint AS drawn_at"
 	)
@@ -262,4 +265,28 @@ func TestClockOfACallIsLaterThanThoseBeforeItsStart(t *testing.T) {
 		}
 	}, withSQL)
 	knownbug.Always(t, "start-of-a-call-can-follow-its-clock", evidence)
+}
+
+// The holder is away while its COMMIT is under way, or while a new adjudicator learns of the locks, and a call takes the row meanwhile.
+func TestHolderThatHasLostItsRowCommitsNoEarlierId(t *testing.T) {
+	t.Parallel()
+	for _, handsOff := range []bool{false, true} {
+		for away := 200 * ms; away < 2*time.Second; away += 200 * ms {
+			script(t, func(s *stage) {
+				east, _, west := s.atEachSite()
+				warm([]*terminal{east}, mutex+insertPost)
+				first := west.send("BEGIN; " + mutex + insertPost).integer()
+				s.after(away, s.isolate(s.west))
+				if east.send(mutex + insertPost); handsOff {
+					home := s.adjudicator()
+					home.process.loops[actor.Control].Post(actor.Control, &control.MembershipChange{Kind: control.Drain, Member: cluster.Member{ID: home.id, Site: siteNames[home.site]}})
+					s.runFor(away + 300*ms)
+				}
+				west.send("COMMIT")
+				s.within(20*time.Second, "both end", func() bool { return !east.waiting() && !west.waiting() })
+				second, held := east.integer(), west.conn.busy
+				s.expect(held.Commit < east.conn.busy.Commit, "id %d does not commit after id %d", first, second)
+			}, withSQL, func(s *shape) { s.nodes = [...]int{1, 3, 1} })
+		}
+	}
 }
