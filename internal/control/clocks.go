@@ -14,6 +14,8 @@ const (
 	// any healthy one. The threshold lies between, and leaves 5 ms either way for measuring.
 	ClockBound = 80 * time.Millisecond
 	threshold  = 85 * time.Millisecond
+	// slowTrip is longer than a round trip between healthy sites.
+	slowTrip = 400 * time.Millisecond
 	// When all clocks are stepped together, each disagrees with the others' last pings for a moment.
 	fenceAfter = 500 * time.Millisecond
 	// A node that starts takes no commits until the other sites' clocks have agreed with its own for
@@ -36,6 +38,8 @@ type clockKeeper struct {
 	guessesTime bool
 	// knowsTimeOfDay says that over a third of the wall clocks have been heard to agree.
 	knowsTimeOfDay bool
+	// timeOfDayAtZero is the time of day as last set, less the monotonic clock.
+	timeOfDayAtZero clock.Timestamp
 	// fenced says what is wrong with the clock, if anything is.
 	fenced string
 	// suspectSince is since when the others' clocks have been against ours, and awaitingClocksSince
@@ -65,6 +69,7 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 	// against has the offsets of the peers that are too far from our wall clock, and witnesses their sites.
 	var against []time.Duration
 	var witnesses []cluster.Site
+	var longestTrip time.Duration
 	for i := range k.epoch.Members {
 		member := &k.epoch.Members[i]
 		p := peers[member.ID]
@@ -76,6 +81,8 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 			continue
 		}
 		offsets, sites = append(offsets, offset), appendNew(sites, member.Site)
+		estimate, _ := p.clock.Estimate(now)
+		longestTrip = max(longestTrip, estimate.RTT)
 		if p.last.steady != 0 && !p.last.status.GuessesTime {
 			clusterTimes = append(clusterTimes, k.wall.Add(offset)+p.last.steady-p.last.wall)
 		}
@@ -105,18 +112,21 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 		k.board.Clock.Set(target)
 		k.guessesTime = len(offsets) < members && !overAThirdAgree(offsets, members)
 	}
-	k.tendTimeOfDay(offsets, members)
+	k.tendTimeOfDay(offsets, members, longestTrip, now)
 	k.board.Clock.Observe(max(k.epoch.Start, k.board.Store.Load().Frontier))
 
 	k.judgeClock(against, len(witnesses), now)
 }
 
-// tendTimeOfDay goes by the last clocks that were too many to be all wrong.
-func (k *clockKeeper) tendTimeOfDay(offsets []time.Duration, members int) {
-	switch {
+// tendTimeOfDay goes by the last clocks that were too many to be all wrong. An offset is wrong by up to half
+// of its round trip, so it makes no change that a slow ping could account for.
+func (k *clockKeeper) tendTimeOfDay(offsets []time.Duration, members int, longestTrip, now time.Duration) {
+	heard := k.wall.Add(median(offsets))
+	switch change := heard.Sub(k.timeOfDayAtZero.Add(now)).Abs(); {
+	case k.knowsTimeOfDay && longestTrip > slowTrip && change < longestTrip/2+ClockBound:
 	case overAThirdAgree(offsets, members):
-		k.board.Clock.SetTimeOfDay(k.wall.Add(median(offsets)))
-		k.knowsTimeOfDay = true
+		k.board.Clock.SetTimeOfDay(heard)
+		k.knowsTimeOfDay, k.timeOfDayAtZero = true, heard.Add(-now)
 	case k.knowsTimeOfDay:
 	case k.board.Clock.Now() == 0:
 		// A request that arrives now waits for the node to serve, and is refused if this clock then proves wrong.

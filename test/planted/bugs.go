@@ -62,6 +62,9 @@ var bugs = []bug{
 	{name: "lock-is-reasserted-after-another-holder", edits: []edit{
 		{"adjudicator/lockholders.go", " || t.lastHolders.lastRival(l) != 0", ""},
 	}},
+	{name: "late-pings-set-the-time-of-day", edits: []edit{
+		{"control/clocks.go", "longestTrip > slowTrip &&", "longestTrip > slowTrip && false &&"},
+	}},
 	{name: "spread-draws-before-its-locks", edits: []edit{
 		{"txn/order.go", "return len(tried)+len(locked) > 0", "return len(tried)+len(locked) < 0"},
 	}},

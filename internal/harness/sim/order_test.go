@@ -290,3 +290,21 @@ func TestHolderThatHasLostItsRowCommitsNoEarlierId(t *testing.T) {
 		}
 	}
 }
+
+// Pings that have been seconds on their way, as the first after a stall have, say little of the clocks.
+func TestLatePingsDoNotMoveTheTimeOfDay(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{1500 * ms, 3 * time.Second} {
+		script(t, func(s *stage) {
+			timeAt := func(m *machine) int64 { return m.process.board.Clock.TimeOfDay(m.process.board.Clock.Now()) }
+			s.runFor(time.Second)
+			heal := s.hinder(hindrance{from: s.others(only(s.east)), to: only(s.east), delay: delay})
+			for end := s.now + 15*time.Second; s.now < end; s.runFor(50 * ms) {
+				apart := time.Duration(timeAt(s.east) - timeAt(s.central))
+				// Such pings still slew the timestamps, which SQL is told until they are half a second off.
+				s.expect(apart.Abs() < 500*ms+control.ClockBound, "the sites tell nearly the same time, and are not %v apart", apart)
+			}
+			heal()
+		})
+	}
+}
