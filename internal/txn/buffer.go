@@ -17,7 +17,7 @@ type Buffer struct {
 	// byHash and byShelf index the rows once there are many. byShelf has only written ones, and is
 	// made by the first scan that needs it.
 	byHash  map[uint64]int32
-	byShelf map[recent.Shelf][]int32
+	byShelf map[recent.Partition][]int32
 	// spareIndex is an empty map for byHash, or nil.
 	spareIndex map[uint64]int32
 	// undo has what each write replaced, from the first savepoint on.
@@ -154,8 +154,8 @@ func (b *Buffer) set(i int, op keys.Op, value []byte) {
 
 func (b *Buffer) shelve(i int) {
 	if r := &b.rows[i]; b.byShelf != nil && !r.shelved {
-		shelf := recent.ShelfOf(r.Key.Bucket(), r.Key.Table())
-		r.shelved, b.byShelf[shelf] = true, append(b.byShelf[shelf], int32(i))
+		partition := recent.PartitionOf(r.Key.Bucket(), r.Key.Table())
+		r.shelved, b.byShelf[partition] = true, append(b.byShelf[partition], int32(i))
 	}
 }
 
@@ -249,7 +249,7 @@ func (b *Buffer) WritesIn(span keys.Span, asOf Command) (found []recent.Row) {
 		return found
 	}
 	if b.byShelf == nil {
-		b.byShelf = map[recent.Shelf][]int32{}
+		b.byShelf = map[recent.Partition][]int32{}
 		for i := range b.rows {
 			if b.rows[i].everWritten() {
 				b.shelve(i)
@@ -257,7 +257,7 @@ func (b *Buffer) WritesIn(span keys.Span, asOf Command) (found []recent.Row) {
 		}
 	}
 	for bucket := range span.Buckets().Each() {
-		for _, i := range b.byShelf[recent.ShelfOf(bucket, span.Table)] {
+		for _, i := range b.byShelf[recent.PartitionOf(bucket, span.Table)] {
 			consider(&b.rows[i])
 		}
 	}

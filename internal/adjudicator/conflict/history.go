@@ -29,10 +29,10 @@ type History struct {
 	// start is the epoch's. Nothing is known of the time before it.
 	start clock.Timestamp
 	// horizon is the highest timestamp that has been forgotten, and forgotten the same for each
-	// shelf. So a table that is seldom written can be checked from long ago.
+	// partition. So a table that is seldom written can be checked from long ago.
 	// Invariant: start <= horizon <= max(start, this node's frontier) [R4].
 	horizon   clock.Timestamp
-	forgotten map[recent.Shelf]clock.Timestamp
+	forgotten map[recent.Partition]clock.Timestamp
 	// written is when each table was last written, which spares most reads their look-up. Tables may
 	// share an element.
 	written [8][256]clock.Timestamp
@@ -49,7 +49,7 @@ type generation struct {
 func NewHistory(start clock.Timestamp, now time.Duration) *History {
 	return &History{
 		generations: []generation{{recent.New(nil), start, now}},
-		start:       start, horizon: start, forgotten: map[recent.Shelf]clock.Timestamp{},
+		start:       start, horizon: start, forgotten: map[recent.Partition]clock.Timestamp{},
 	}
 }
 
@@ -119,9 +119,9 @@ func (h *History) NewerIn(span keys.Span, buckets keys.Set, asOf clock.Timestamp
 	}
 }
 
-// Covers reports whether every write to the shelf above asOf is remembered.
+// Covers reports whether every write to the partition above asOf is remembered.
 func (h *History) Covers(bucket keys.Bucket, table keys.Table, asOf clock.Timestamp) bool {
-	return asOf >= h.horizon || asOf >= h.start && asOf >= h.forgotten[recent.ShelfOf(bucket, table)]
+	return asOf >= h.horizon || asOf >= h.start && asOf >= h.forgotten[recent.PartitionOf(bucket, table)]
 }
 
 // CoversAll is Covers for several buckets of a table.
@@ -159,8 +159,8 @@ func (h *History) Age(now time.Duration, frontier clock.Timestamp) {
 	for len(h.generations) > 2 && h.generations[0].newest <= frontier &&
 		(size > rememberBytes || now > h.generations[1].opened+rememberFor) {
 		oldest := h.generations[0]
-		for shelf, newest := range oldest.writes.Shelves() {
-			h.forgotten[shelf] = max(h.forgotten[shelf], newest)
+		for partition, newest := range oldest.writes.Partitions() {
+			h.forgotten[partition] = max(h.forgotten[partition], newest)
 		}
 		h.horizon, size = oldest.newest, size-oldest.writes.Size()
 		h.generations = slices.Delete(h.generations, 0, 1)

@@ -34,18 +34,18 @@ func (r Rank) Compare(s Rank) int {
 // locks, whether they are on many keys or wait in line for one. A B-tree could find keys, but not the spans
 // around a key, and the libraries of interval trees know nothing of rank.
 type Index[T any] struct {
-	roots map[shelf]*Entry[T]
+	roots map[tableMode]*Entry[T]
 	size  int
 	// serial counts insertions, and so tells apart entries that are otherwise alike.
 	serial uint64
 }
 
-type shelf struct {
+type tableMode struct {
 	table keys.Table
 	mode  Mode
 }
 
-func shelfOf(l *Lock) shelf { return shelf{l.Table(), l.Mode} }
+func tableModeOf(l *Lock) tableMode { return tableMode{l.Table(), l.Mode} }
 
 // Entry is a lock in an Index.
 type Entry[T any] struct {
@@ -85,14 +85,14 @@ func (ix *Index[T]) Len() int { return ix.size }
 // Insert adds an owner's locks, which must not change until their entries have been removed.
 func (ix *Index[T]) Insert(locks []Lock, rank Rank, owner T) []Entry[T] {
 	if ix.roots == nil {
-		ix.roots = map[shelf]*Entry[T]{}
+		ix.roots = map[tableMode]*Entry[T]{}
 	}
 	entries := make([]Entry[T], len(locks))
 	for i := range entries {
 		l := &locks[i]
 		ix.serial++
 		entries[i] = Entry[T]{Lock: l, Owner: owner, bounds: boundsOf(l), rank: rank, serial: ix.serial}
-		ix.roots[shelfOf(l)] = ix.roots[shelfOf(l)].insert(&entries[i])
+		ix.roots[tableModeOf(l)] = ix.roots[tableModeOf(l)].insert(&entries[i])
 	}
 	ix.size += len(entries)
 	return entries
@@ -101,7 +101,7 @@ func (ix *Index[T]) Insert(locks []Lock, rank Rank, owner T) []Entry[T] {
 // Remove takes out what one Insert has added.
 func (ix *Index[T]) Remove(entries []Entry[T]) {
 	for i := range entries {
-		at := shelfOf(entries[i].Lock)
+		at := tableModeOf(entries[i].Lock)
 		if root := ix.roots[at].remove(&entries[i]); root != nil {
 			ix.roots[at] = root
 		} else {
@@ -125,9 +125,9 @@ func (ix *Index[T]) FindWithin(visits *int, l *Lock, limit Rank, accept func(*En
 		return nil
 	}
 	within, unbounded := boundsOf(l), math.MaxInt
-	found := ix.roots[shelf{l.Table(), Exclusive}].find(&unbounded, l, &within, limit, accept)
+	found := ix.roots[tableMode{l.Table(), Exclusive}].find(&unbounded, l, &within, limit, accept)
 	if found == nil && l.Mode == Exclusive {
-		found = ix.roots[shelf{l.Table(), Shared}].find(visits, l, &within, limit, accept)
+		found = ix.roots[tableMode{l.Table(), Shared}].find(visits, l, &within, limit, accept)
 	}
 	return found
 }

@@ -118,13 +118,13 @@ func (s *Set) Add(l Lock) {
 }
 
 func (s *Set) escalate() {
-	counts, merged := map[shelf]int{}, map[shelf]*keys.Span{}
+	counts, merged := map[tableMode]int{}, map[tableMode]*keys.Span{}
 	for i := range s.Locks {
-		counts[shelfOf(&s.Locks[i])]++
+		counts[tableModeOf(&s.Locks[i])]++
 	}
 	kept := s.Locks[:0]
 	for _, l := range s.Locks {
-		at, span := shelfOf(&l), l.cover()
+		at, span := tableModeOf(&l), l.cover()
 		switch hull := merged[at]; {
 		case counts[at] < minMerged:
 			kept = append(kept, l)

@@ -32,17 +32,19 @@ func (r *Row) Fields(c *wire.Codec) {
 	wire.Bytes(c, &r.Value)
 }
 
-// Shelf is the keys of one table in one bucket.
-type Shelf uint64
+// Partition is the keys of one table in one bucket.
+type Partition uint64
 
-// ShelfOf returns the shelf of a table in a bucket.
-func ShelfOf(bucket keys.Bucket, table keys.Table) Shelf { return Shelf(table)<<8 | Shelf(bucket) }
+// PartitionOf returns the partition of a table in a bucket.
+func PartitionOf(bucket keys.Bucket, table keys.Table) Partition {
+	return Partition(table)<<8 | Partition(bucket)
+}
 
 // Writes is an append-only set of row versions. It is dropped as a whole, never trimmed.
 //
 // It holds no pointers, so the collector does not walk it: millions of linked rows would cost 100 ms
 // at p99. Nor is it ordered, which would tax every write for the sake of scans. Each record is on
-// two chains instead, one by the hash of its key and one by its shelf, and a scan walks the second.
+// two chains instead, one by the hash of its key and one by its partition, and a scan walks the second.
 //
 // Versions of one key must be added in order. Those of different keys need not be.
 type Writes struct {
@@ -52,51 +54,51 @@ type Writes struct {
 	// of the newest record that has it. A look-up costs one cache miss, where Go's map costs three.
 	slots  []slot
 	used   int
-	tables map[keys.Table]*shelves
+	tables map[keys.Table]*partitions
 	// warmed keeps the compiler from dropping Warm's reads.
 	warmed uint32
 }
 
 type slot struct{ tag, at uint32 }
 
-// shelves has each bucket's head of one table. Its parts are made as they are needed, since a commit may write
+// partitions has each bucket's head of one table. Its pieces are made as they are needed, since a commit may write
 // one row in each of a million tables and indexes.
-type shelves [keys.Buckets / shelvesAtOnce]*[shelvesAtOnce]head
+type partitions [keys.Buckets / partitionsAtOnce]*[partitionsAtOnce]head
 
-const shelvesAtOnce = 16
+const partitionsAtOnce = 16
 
-// head is a shelf's newest record, and its highest version.
+// head is a partition's newest record, and its highest version.
 type head struct {
 	at     uint32
 	newest clock.Timestamp
 }
 
-func (s *shelves) head(bucket keys.Bucket) head {
-	if part := s[bucket/shelvesAtOnce]; part != nil {
-		return part[bucket%shelvesAtOnce]
+func (s *partitions) head(bucket keys.Bucket) head {
+	if part := s[bucket/partitionsAtOnce]; part != nil {
+		return part[bucket%partitionsAtOnce]
 	}
 	return head{}
 }
 
-func (s *shelves) claim(bucket keys.Bucket) *head {
-	part := &s[bucket/shelvesAtOnce]
+func (s *partitions) claim(bucket keys.Bucket) *head {
+	part := &s[bucket/partitionsAtOnce]
 	if *part == nil {
-		*part = new([shelvesAtOnce]head)
+		*part = new([partitionsAtOnce]head)
 	}
-	return &(*part)[bucket%shelvesAtOnce]
+	return &(*part)[bucket%partitionsAtOnce]
 }
 
 // The layout of a record. The key and the value follow.
 const (
-	atVersion     = 0
-	atShelfNewest = 8 // the highest version on the shelf so far
-	atNextByHash  = 16
-	atNextOnShelf = 20
-	atKeyLen      = 24
-	atValueLen    = 28 // 0 for a deletion, or the length plus 1
-	atChanged     = 32
-	atNextUnlike  = 40 // the next by hash that changed other parts
-	atKey         = 44
+	atVersion         = 0
+	atPartitionNewest = 8 // the highest version in the partition so far
+	atNextByHash      = 16
+	atNextInPartition = 20
+	atKeyLen          = 24
+	atValueLen        = 28 // 0 for a deletion, or the length plus 1
+	atChanged         = 32
+	atNextUnlike      = 40 // the next by hash that changed other parts
+	atKey             = 44
 )
 
 const (
@@ -115,7 +117,7 @@ func New(like *Writes) *Writes {
 	if like != nil && like.Size() < maxUsualSize {
 		size, slots = like.Size(), max(minSlots, 1<<bits.Len(uint(2*like.used+like.used/4)))
 	}
-	return &Writes{arena: make([]byte, 1, 1+size+size/8), slots: make([]slot, slots), tables: map[keys.Table]*shelves{}}
+	return &Writes{arena: make([]byte, 1, 1+size+size/8), slots: make([]slot, slots), tables: map[keys.Table]*partitions{}}
 }
 
 // Size returns the bytes that the records take.
@@ -181,22 +183,22 @@ func (w *Writes) Add(key keys.Key, hash uint64, version clock.Timestamp, value [
 func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, value []byte, changed keys.Parts) {
 	table := w.tables[key.Table()]
 	if table == nil {
-		table = new(shelves)
+		table = new(partitions)
 		w.tables[key.Table()] = table
 	}
 	if 2*w.used >= len(w.slots) {
 		w.resize(2 * len(w.slots))
 	}
-	shelf, s := table.claim(key.Bucket()), w.slot(uint32(hash>>32))
-	shelf.newest = max(shelf.newest, version)
+	partition, s := table.claim(key.Bucket()), w.slot(uint32(hash>>32))
+	partition.newest = max(partition.newest, version)
 	if s.at == 0 {
 		w.used++
 	}
 	var header [atKey]byte
 	le.PutUint64(header[atVersion:], uint64(version))
-	le.PutUint64(header[atShelfNewest:], uint64(shelf.newest))
+	le.PutUint64(header[atPartitionNewest:], uint64(partition.newest))
 	le.PutUint32(header[atNextByHash:], s.at)
-	le.PutUint32(header[atNextOnShelf:], shelf.at)
+	le.PutUint32(header[atNextInPartition:], partition.at)
 	le.PutUint32(header[atKeyLen:], uint32(len(key)))
 	if value != nil {
 		le.PutUint32(header[atValueLen:], uint32(len(value))+1)
@@ -212,16 +214,16 @@ func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, v
 	if size := atKey + len(key) + len(value); cap(w.arena)-len(w.arena) < size && len(w.arena) < maxUsualSize/2 {
 		w.arena = slices.Grow(w.arena, len(w.arena)+size) // append would copy a large commit's rows five times over.
 	}
-	shelf.at = uint32(len(w.arena))
-	*s = slot{uint32(hash >> 32), shelf.at}
+	partition.at = uint32(len(w.arena))
+	*s = slot{uint32(hash >> 32), partition.at}
 	w.arena = append(append(append(w.arena, header[:]...), key...), value...)
 }
 
-func (w *Writes) shelfNewest(at uint32) clock.Timestamp {
+func (w *Writes) partitionNewest(at uint32) clock.Timestamp {
 	if at == 0 {
 		return 0
 	}
-	return clock.Timestamp(le.Uint64(w.arena[at+atShelfNewest:]))
+	return clock.Timestamp(le.Uint64(w.arena[at+atPartitionNewest:]))
 }
 
 func (w *Writes) row(at uint32) Row {
@@ -272,7 +274,7 @@ func (w *Writes) InSpan(span keys.Span, buckets keys.Set, after, upTo clock.Time
 			return
 		}
 		for bucket := range buckets.Each() {
-			for at := table.head(bucket).at; w.shelfNewest(at) > after; at = le.Uint32(w.arena[at+atNextOnShelf:]) {
+			for at := table.head(bucket).at; w.partitionNewest(at) > after; at = le.Uint32(w.arena[at+atNextInPartition:]) {
 				if row := w.row(at); after < row.Version && row.Version <= upTo && span.Contains(row.Key) && !yield(row) {
 					return
 				}
@@ -281,12 +283,12 @@ func (w *Writes) InSpan(span keys.Span, buckets keys.Set, after, upTo clock.Time
 	}
 }
 
-// Shelves yields each shelf that has a write, with its highest version, in no fixed order.
-func (w *Writes) Shelves() iter.Seq2[Shelf, clock.Timestamp] {
-	return func(yield func(Shelf, clock.Timestamp) bool) {
+// Partitions yields each partition that has a write, with its highest version, in no fixed order.
+func (w *Writes) Partitions() iter.Seq2[Partition, clock.Timestamp] {
+	return func(yield func(Partition, clock.Timestamp) bool) {
 		for id, table := range w.tables {
 			for bucket := range keys.All.Each() {
-				if shelf := table.head(bucket); shelf.at != 0 && !yield(ShelfOf(bucket, id), shelf.newest) {
+				if partition := table.head(bucket); partition.at != 0 && !yield(PartitionOf(bucket, id), partition.newest) {
 					return
 				}
 			}
@@ -296,7 +298,7 @@ func (w *Writes) Shelves() iter.Seq2[Shelf, clock.Timestamp] {
 
 // Latest yields the newest version of every key, in the order of whole keys.
 func (w *Writes) Latest() iter.Seq[Row] {
-	// Sorting shelf by shelf keeps each sort small enough for the processor's cache.
+	// Sorting partition by partition keeps each sort small enough for the processor's cache.
 	var byBucket [keys.Buckets][]uint32
 	for _, id := range slices.Sorted(maps.Keys(w.tables)) {
 		table := w.tables[id]
@@ -310,7 +312,7 @@ func (w *Writes) Latest() iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		var rows []Row
 		for _, at := range heads {
-			for rows = rows[:0]; at != 0; at = le.Uint32(w.arena[at+atNextOnShelf:]) {
+			for rows = rows[:0]; at != 0; at = le.Uint32(w.arena[at+atNextInPartition:]) {
 				rows = append(rows, w.row(at))
 			}
 			for _, row := range Newest(rows) {

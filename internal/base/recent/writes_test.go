@@ -56,13 +56,13 @@ func TestWritesAgreeWithAList(t *testing.T) {
 	if got, want := slices.Collect(w.Latest()), where(func(r Row) bool { return r.Version == newest[string(r.Key)] }); !reflect.DeepEqual(got, want) {
 		t.Errorf("the latest rows are %v, want %v", got, want)
 	}
-	shelves := map[Shelf]clock.Timestamp{}
+	partitions := map[Partition]clock.Timestamp{}
 	for _, r := range list {
-		shelf := ShelfOf(r.Key.Bucket(), r.Key.Table())
-		shelves[shelf] = max(shelves[shelf], r.Version)
+		partition := PartitionOf(r.Key.Bucket(), r.Key.Table())
+		partitions[partition] = max(partitions[partition], r.Version)
 	}
-	if got := maps.Collect(w.Shelves()); !maps.Equal(got, shelves) {
-		t.Errorf("the shelves are %v, want %v", got, shelves)
+	if got := maps.Collect(w.Partitions()); !maps.Equal(got, partitions) {
+		t.Errorf("the partitions are %v, want %v", got, partitions)
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package node wires the cores into a process: goroutines, sockets and files.
 //
 // node.go starts and restarts a process, and drain.go ends it in order. loop.go and machinery.go run its
-// cores, and pacer.go batches the work of a busy gateway. pressure.go measures the load, and valve.go works
-// out how much of it to admit. http.go, metrics.go and figures.go are what operators see.
+// cores, and pacer.go batches the work of a busy gateway. pressure.go measures the load for admission
+// control. http.go, metrics.go and figures.go are what operators see.
 package node
 
 import (

@@ -102,7 +102,7 @@ func TestPagesOfManyTablesHaveEveryRowOnce(t *testing.T) {
 	for table := testTable; table < testTable+40; table++ {
 		tables = append(tables, table)
 		for n := range r.random.IntN(3) * r.random.IntN(9) {
-			key := keys.Key(shelfKey(7, table, []byte{byte(n)}))
+			key := keys.Key(partitionKey(7, table, []byte{byte(n)}))
 			want = append(want, keys.Write{Key: key, Value: key})
 		}
 	}

@@ -244,7 +244,7 @@ func readChunk(b *base, bucket keys.Bucket, from []byte) (*copyReply, error) {
 	for reply.more = it.First(); reply.more && copies.Size() < copyChunkBytes; {
 		if key := keys.Key(it.Key()); len(key) >= keys.HeaderLen && key.Table() != live {
 			if live = key.Table(); isQueued(b, live) {
-				it.SetBounds(shelfKey(bucket, live+1, nil), end)
+				it.SetBounds(partitionKey(bucket, live+1, nil), end)
 				reply.more = it.First()
 				continue
 			}

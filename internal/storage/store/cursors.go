@@ -30,9 +30,9 @@ func scanBase(b *base, q *Scan) (page Page, err error) {
 	}()
 	share := q.Limit/max(q.Buckets.Len(), 1) + 1
 	for bucket := range q.Buckets.Each() {
-		c := cursor{start: shelfKey(bucket, q.Span.Table, q.Span.Start), end: shelfKey(bucket, q.Span.Table, q.Span.End), next: share}
+		c := cursor{start: partitionKey(bucket, q.Span.Table, q.Span.Start), end: partitionKey(bucket, q.Span.Table, q.Span.End), next: share}
 		if len(q.Span.End) == 0 {
-			c.end = shelfKey(bucket, q.Span.Table+1, nil)
+			c.end = partitionKey(bucket, q.Span.Table+1, nil)
 		}
 		if err := h.fill(&c); err != nil {
 			return Page{}, err

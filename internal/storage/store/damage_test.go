@@ -43,12 +43,12 @@ func (r *rig) harm(change func(data []byte) []byte) {
 	}
 }
 
-// quietRig waits for the census. One that began late would read the files that the test is about to
+// quietRig waits until the Bloom filter is loaded. A load that began late would read the files that the test is about to
 // damage, and the sound blocks would stay in the cache.
 func quietRig(t *testing.T) *rig {
 	r := newRig(t)
 	r.damaged = true
-	<-r.writer.engine.(*pebbleEngine).census.ended
+	<-r.writer.engine.(*pebbleEngine).allKeys.ended
 	return r
 }
 

@@ -123,12 +123,12 @@ func (d *discarder) queued(from keys.Table) (group []keys.Table) {
 // empty deletes the rows of some tables, and reports whether it has got through them all.
 func (d *discarder) empty(group []keys.Table) bool {
 	for bucket := range keys.All.Each() {
-		end := shelfKey(bucket, group[len(group)-1]+1, nil)
-		for rest := group; len(rest) > 0 && d.seek(shelfKey(bucket, rest[0], nil), end); {
+		end := partitionKey(bucket, group[len(group)-1]+1, nil)
+		for rest := group; len(rest) > 0 && d.seek(partitionKey(bucket, rest[0], nil), end); {
 			found := keys.Key(d.it.Key()).Table()
 			for ; len(rest) > 0 && rest[0] <= found; rest = rest[1:] {
 				if rest[0] == found {
-					d.emptyShelf(bucket, found)
+					d.emptyPartition(bucket, found)
 				}
 			}
 			if d.work >= discardWork {
@@ -139,14 +139,14 @@ func (d *discarder) empty(group []keys.Table) bool {
 	return true
 }
 
-// emptyShelf deletes a table's rows in a bucket, at the first of which the iterator stands.
-func (d *discarder) emptyShelf(bucket keys.Bucket, table keys.Table) {
+// emptyPartition deletes a table's rows in a bucket, at the first of which the iterator stands.
+func (d *discarder) emptyPartition(bucket keys.Bucket, table keys.Table) {
 	var rows [][]byte
 	for ok := true; ok && len(rows) <= fewRows && keys.Key(d.it.Key()).Table() == table; ok = d.it.Next() {
 		rows = append(rows, bytes.Clone(d.it.Key()))
 	}
 	if d.work += len(rows); len(rows) > fewRows {
-		d.changes().DeleteRange(shelfKey(bucket, table, nil), shelfKey(bucket, table+1, nil))
+		d.changes().DeleteRange(partitionKey(bucket, table, nil), partitionKey(bucket, table+1, nil))
 		return
 	}
 	for _, row := range rows {

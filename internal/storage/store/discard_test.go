@@ -60,7 +60,7 @@ func TestDroppedTablesGoInBoundedSteps(t *testing.T) {
 	}
 	stored := func(from, to keys.Table) (n int) {
 		for bucket := range keys.All.Each() {
-			n += count(shelfKey(bucket, from, nil), shelfKey(bucket, to, nil))
+			n += count(partitionKey(bucket, from, nil), partitionKey(bucket, to, nil))
 		}
 		return n
 	}
@@ -70,7 +70,7 @@ func TestDroppedTablesGoInBoundedSteps(t *testing.T) {
 	for table := testTable; table < end; table++ {
 		for bucket := 0; table < testTable+full && bucket < keys.Buckets; bucket++ {
 			for n := range fewRows + bucket%2 {
-				rows = append(rows, keys.Write{Key: shelfKey(keys.Bucket(bucket), table, []byte{byte(n)}), Value: []byte{}})
+				rows = append(rows, keys.Write{Key: partitionKey(keys.Bucket(bucket), table, []byte{byte(n)}), Value: []byte{}})
 			}
 		}
 		if table != kept {
@@ -98,7 +98,7 @@ func TestDroppedTablesGoInBoundedSteps(t *testing.T) {
 // A table is dropped, and a copy brings rows of it that the new store would never be told to delete.
 func TestCopyLeavesNoRowOfADroppedTable(t *testing.T) {
 	const dropped = testTable + 1
-	row := keys.Write{Key: shelfKey(7, dropped, []byte{1}), Value: []byte{}}
+	row := keys.Write{Key: partitionKey(7, dropped, []byte{1}), Value: []byte{}}
 	expectNone := func(r *rig) {
 		r.flush()
 		snapshot := r.writer.engine.Snapshot()

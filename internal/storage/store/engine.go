@@ -78,7 +78,7 @@ func isRefusal(err error) bool {
 }
 
 // OpenPebble opens the Engine in dir. Half of cacheBytes are for blocks, and the rest for rows and the
-// census.
+// Bloom filter.
 func OpenPebble(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger) (Engine, error) {
 	if err := installReplacement(fs, dir); err != nil {
 		return nil, fmt.Errorf("%w: %w", errWriteFailed, err)
@@ -152,7 +152,7 @@ func (e *pebbleEngine) open() (err error) {
 	e.db, e.free, e.settled = db, free, newSettled(db, e.reclaimer.begin())
 	e.reclaimer.start(db, uint64(opts.LBaseMaxBytes))
 	e.scrubber = startScrubber(db, checkingFS{e.fs}, e.dir, scrubPause, e.backgroundError)
-	e.census, e.rows = takeCensus(db.NewSnapshot(), keys), newRowCache(memory[2*8*words:], slots)
+	e.allKeys, e.rows = loadAllKeys(db.NewSnapshot(), keys), newRowCache(memory[2*8*words:], slots)
 	return nil
 }
 
@@ -247,7 +247,7 @@ type pebbleEngine struct {
 
 	// db is nil while it is closed.
 	db        *pebble.DB
-	census    *census
+	allKeys   *allKeys
 	scrubber  *scrubber
 	reclaimer reclaimer
 	rows      *rowCache
@@ -301,7 +301,7 @@ func (e *pebbleEngine) Close() error {
 	}
 	e.db = nil
 	e.settled.release()
-	e.census.close()
+	e.allKeys.close()
 	e.scrubber.close()
 	e.reclaimer.close()
 	err := errors.Join(db.Close(), e.free())
@@ -352,10 +352,10 @@ func (e *pebbleEngine) note(b *pebble.Batch) error {
 		}
 		e.wide.note(key, len(value))
 		hash := hashOf(key)
-		if !e.settled.replaced.Load() && isUserRow(key) && !e.census.lacks(hash) {
+		if !e.settled.replaced.Load() && isUserRow(key) && !e.allKeys.lacks(hash) {
 			e.settled.replaced.Store(true)
 		}
-		e.census.keys.add(hash)
+		e.allKeys.keys.add(hash)
 		e.settled.add(hash)
 		e.rows.update(key, hash, value, e.batches)
 	}
@@ -375,7 +375,7 @@ func (s *pebbleSnapshot) Close() error {
 
 func (s *pebbleSnapshot) Get(key []byte) ([]byte, error) {
 	hash, rows := hashOf(key), s.engine.rows
-	if s.engine.census.lacks(hash) {
+	if s.engine.allKeys.lacks(hash) {
 		return nil, nil
 	}
 	if value := rows.get(key, hash, s.batches); value != nil {

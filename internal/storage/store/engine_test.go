@@ -112,8 +112,8 @@ func TestCachedRowsAreThoseOfTheSnapshot(t *testing.T) {
 	}
 }
 
-func TestCensusFindsTheKeysFromBeforeARestart(t *testing.T) {
-	const keyCount = 2*censusStep + 1
+func TestBloomFilterFindsTheKeysFromBeforeARestart(t *testing.T) {
+	const keyCount = 2*keysPerStep + 1
 	fs := vfs.NewMem()
 	key := func(i int) []byte { return fmt.Appendf(nil, "%06d", i) }
 	engine := openTestEngine(t, fs, 1<<20)
@@ -134,23 +134,23 @@ func TestCensusFindsTheKeysFromBeforeARestart(t *testing.T) {
 	if err := batch.Commit(); err != nil {
 		t.Fatal(err)
 	}
-	census := engine.(*pebbleEngine).census
+	allKeys := engine.(*pebbleEngine).allKeys
 	for _, when := range []string{"during", "after"} {
 		for i := keyCount - 1; i >= 0; i-- {
 			if got, err := snapshot.Get(key(i)); err != nil || !bytes.Equal(got, key(i)) {
-				t.Fatalf("%s the census, key %d has %q (%v)", when, i, got, err)
+				t.Fatalf("%s the loading of the filter, key %d has %q (%v)", when, i, got, err)
 			}
 		}
-		<-census.ended
+		<-allKeys.ended
 	}
 	spared := 0
 	for i := range 1000 {
-		if census.lacks(hashOf(key(keyCount + i))) {
+		if allKeys.lacks(hashOf(key(keyCount + i))) {
 			spared++
 		}
 	}
 	if spared < 900 {
-		t.Errorf("the census knows only %d of 1000 absent keys to be absent", spared)
+		t.Errorf("the filter knows only %d of 1000 absent keys to be absent", spared)
 	}
 }
 

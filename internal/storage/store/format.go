@@ -53,15 +53,15 @@ func parseRow(key keys.Key, value []byte) recent.Row {
 	return row
 }
 
-// shelfKey returns the key that has these columns in a bucket and a table.
-func shelfKey(bucket keys.Bucket, table keys.Table, columns []byte) []byte {
+// partitionKey returns the key that has these columns in a bucket and a table.
+func partitionKey(bucket keys.Bucket, table keys.Table, columns []byte) []byte {
 	buf := append(make([]byte, 0, keys.HeaderLen+len(columns)), byte(bucket))
 	return append(binary.BigEndian.AppendUint32(buf, uint32(table)), columns...)
 }
 
 // bucketBounds returns the bounds of all rows in a bucket.
 func bucketBounds(bucket keys.Bucket) (start, end []byte) {
-	return shelfKey(bucket, 1, nil), shelfKey(bucket, ^keys.Table(0), nil)
+	return partitionKey(bucket, 1, nil), partitionKey(bucket, ^keys.Table(0), nil)
 }
 
 // checkpoint is written with every layer, and says what the Engine holds: for the complete buckets,

@@ -20,7 +20,7 @@ import (
 )
 
 // pair is a store that has every bucket, and one whose buckets come and go and are copied from it. Both
-// are on Pebble, with its row cache, filters and census, which the simulator replaces.
+// are on Pebble, with its row cache, filters and allKeys, which the simulator replaces.
 type pair struct {
 	source, subject *rig
 	copier          *Copier

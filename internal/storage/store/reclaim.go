@@ -91,8 +91,8 @@ func (r *reclaimer) close() {
 func compactAll(ctx context.Context, db *pebble.DB, room uint64) error {
 	// Pebble rewrites tables of the last level only where something comes down on them. So at each end of
 	// the range a key is deleted that no row can have.
-	start := func(bucket int) []byte { return shelfKey(keys.Bucket(bucket), 0, []byte{0}) }
-	end := func(bucket int) []byte { return shelfKey(keys.Bucket(bucket), noTable, []byte{0}) }
+	start := func(bucket int) []byte { return partitionKey(keys.Bucket(bucket), 0, []byte{0}) }
+	end := func(bucket int) []byte { return partitionKey(keys.Bucket(bucket), noTable, []byte{0}) }
 	for first, last := 0, 0; first < keys.Buckets; first = last + 1 {
 		for last = first; last+1 < keys.Buckets; last++ {
 			if size, err := db.EstimateDiskUsage(start(first), end(last+1)); err != nil || size > room {

@@ -9,65 +9,65 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// censusStep is how many keys a census counts between its pauses.
-const censusStep = 20_000
+// keysPerStep is how many keys are added to the filter between two pauses.
+const keysPerStep = 20_000
 
-// census is a filter of every key that the Engine has had since it was opened.
+// allKeys is a Bloom filter of every key that the Engine has had since it was opened.
 //
 // Each insert first asks whether its key is taken, and that is the dearest read for Pebble, which must
 // look in every level. The filter answers 97 in 100 of those while it has a byte for each key. It has a
 // fixed size and never forgets, so with many more keys than that it is merely of no use.
-type census struct {
+type allKeys struct {
 	keys filter
-	// taken says that the keys from before the opening are in it.
-	taken       atomic.Bool
+	// loaded says that the keys from before the opening are in it.
+	loaded      atomic.Bool
 	stop, ended chan struct{}
 }
 
-// takeCensus counts the keys of a snapshot in the background, and then closes it.
-func takeCensus(snapshot *pebble.Snapshot, keys filter) *census {
-	c := &census{keys: keys, stop: make(chan struct{}), ended: make(chan struct{})}
+// loadAllKeys adds the keys of a snapshot to a filter in the background, and then closes it.
+func loadAllKeys(snapshot *pebble.Snapshot, keys filter) *allKeys {
+	a := &allKeys{keys: keys, stop: make(chan struct{}), ended: make(chan struct{})}
 	go func() {
-		defer close(c.ended)
+		defer close(a.ended)
 		defer snapshot.Close()
 		for from := []byte{0}; ; {
 			start := time.Now()
 			var err error
 			// An error leaves the filter unused. Pebble has reported it, if it is damage.
-			if from, err = c.count(snapshot, from); err != nil || from == nil {
-				c.taken.Store(err == nil)
+			if from, err = a.load(snapshot, from); err != nil || from == nil {
+				a.loaded.Store(err == nil)
 				return
 			}
 			// A node that has just started has better uses for most of its disk and its time.
 			select {
 			case <-time.After(4 * time.Since(start)):
-			case <-c.stop:
+			case <-a.stop:
 				return
 			}
 		}
 	}()
-	return c
+	return a
 }
 
-// count adds some keys, and returns the next, or nil after the last.
-func (c *census) count(snapshot *pebble.Snapshot, from []byte) (next []byte, err error) {
+// load adds some keys, and returns the next, or nil after the last.
+func (a *allKeys) load(snapshot *pebble.Snapshot, from []byte) (next []byte, err error) {
 	it, err := snapshot.NewIter(nil)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, it.Close()) }()
 	for n, ok := 0, it.SeekGE(from); ok; n, ok = n+1, it.Next() {
-		if n == censusStep {
+		if n == keysPerStep {
 			return bytes.Clone(it.Key()), nil
 		}
-		c.keys.add(hashOf(it.Key()))
+		a.keys.add(hashOf(it.Key()))
 	}
 	return nil, nil
 }
 
-func (c *census) lacks(hash uint64) bool { return c.taken.Load() && c.keys.lacks(hash) }
+func (a *allKeys) lacks(hash uint64) bool { return a.loaded.Load() && a.keys.lacks(hash) }
 
-func (c *census) close() {
-	close(c.stop)
-	<-c.ended
+func (a *allKeys) close() {
+	close(a.stop)
+	<-a.ended
 }
