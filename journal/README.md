@@ -83,3 +83,14 @@ Start with the first three.
 | [hedging](hedging.md) | How are a lost node's own clients answered, and how is a fault measured? |
 | [upgrades](upgrades.md) | How does a format change while the cluster runs, with a way back? |
 | [operations](operations.md) | What do restarts, backups and metrics cost? |
+
+## Words that have changed
+
+An entry keeps the words of its time. So do the names of planted bugs and of metrics.
+
+| the journal says | the code says |
+| --- | --- |
+| census | Bloom filter, `allKeys` |
+| shelf | partition |
+| valve | admission control |
+| steward, wish | proposer, membership change |
