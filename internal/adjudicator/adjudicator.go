@@ -101,8 +101,9 @@ type tenure struct {
 	// held has the holds of other coordinators' transactions.
 	held map[rank]*hold
 	locking
-	lastHolders lastHolders
-	contention  contention
+	// writingHolders are those among the lastHolders that wrote something.
+	lastHolders, writingHolders lastHolders
+	contention                  contention
 
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec
@@ -137,7 +138,8 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		a.board.Clock.Observe(epoch.Start)
 		t := &tenure{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
-			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()), lastHolders: newLastHolders(epoch.Start),
+			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
+			lastHolders: newLastHolders(epoch.Start), writingHolders: newLastHolders(epoch.Start),
 			inherited: inheritance{cluster.Never, map[requestID]struct{}{}},
 			undecided: map[uint64]*txn{}, held: map[rank]*hold{}, locking: newLocking(a.env.Now()), windows: windows{byScope: map[scope][]*window{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},

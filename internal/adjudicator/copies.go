@@ -74,7 +74,7 @@ func (t *tenure) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec
 		delete(t.copied, m.number)
 		t.queue.Cancel(r.Client, t.env.Now(), func(other *reservation.Request) bool { return other == &r.Request })
 	default:
-		r.reply.Floor = max(r.reply.Floor, m.floor)
+		r.reply.Floor, r.reply.LastHolder = max(r.reply.Floor, m.floor), max(r.reply.LastHolder, m.lastHolder)
 		if r.awaiting--; r.awaiting == 0 && !r.announced {
 			t.announceGrant(r)
 		}

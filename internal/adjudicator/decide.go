@@ -389,7 +389,7 @@ func (t *tenure) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer 
 	}
 	t.Counters.Commits.Add(1)
 	t.Hot.note(x)
-	t.noteHolder(x, locked, c.Timestamp)
+	t.noteHolder(x, locked, c.Timestamp, c.Wrote)
 	t.end(x, c.Timestamp, writes)
 	t.leaveQueue(x, 0)
 }

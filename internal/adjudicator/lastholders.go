@@ -59,16 +59,33 @@ func (h *lastHolders) lastRival(l lock.Lock) (at clock.Timestamp) {
 	return at
 }
 
+// lastRivalOfAny returns a timestamp at or above every commit that had a lock which excludes one of these. That is only exact above after.
+func (h *lastHolders) lastRivalOfAny(locks []lock.Lock, after clock.Timestamp) clock.Timestamp {
+	if h.newest <= after {
+		return max(h.newest, h.since)
+	}
+	at := h.since
+	for _, l := range locks {
+		at = max(at, h.lastRival(l))
+	}
+	return at
+}
+
 // noteHolder follows the commit of a transaction, which has taken the given locks without asking.
-func (t *tenure) noteHolder(x *txn, locked []lock.Lock, at clock.Timestamp) {
-	t.lastHolders.note(locked, at)
-	t.lastHolders.note(x.tried, at)
+func (t *tenure) noteHolder(x *txn, locked []lock.Lock, at clock.Timestamp, wrote bool) {
+	note := func(locks []lock.Lock) {
+		if t.lastHolders.note(locks, at); wrote {
+			t.writingHolders.note(locks, at)
+		}
+	}
+	note(locked)
+	note(x.tried)
 	if !x.reserved {
 		return
 	}
 	for _, r := range t.queue.Of(x.client) {
 		if r.Explicit && r.State() == reservation.Granted {
-			t.lastHolders.note(r.Locks, at)
+			note(r.Locks)
 		}
 	}
 }

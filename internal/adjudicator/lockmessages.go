@@ -58,6 +58,8 @@ type LockReply struct {
 	Outcome    LockOutcome
 	// Floor is the least snapshot that has all earlier writes of what was granted.
 	Floor clock.Timestamp
+	// LastHolder is no higher. A snapshot below it may lack what an earlier holder of these locks has written elsewhere.
+	LastHolder clock.Timestamp
 	// Rows says what became of the first so many of a TryRows' locks.
 	Rows []RowOutcome
 }
@@ -181,10 +183,10 @@ type copyRequest struct {
 	locks           []lock.Lock
 }
 
-// copyNote says of a copy that it is in force, with the floor that its adjudicator knows of, or that it is to end.
+// copyNote says of a copy that it is in force, with the timestamps that its adjudicator knows of, or that it is to end.
 type copyNote struct {
-	number uint64
-	floor  clock.Timestamp
+	number            uint64
+	floor, lastHolder clock.Timestamp
 }
 
 // Fields implements wire.Value.
@@ -209,6 +211,7 @@ func (r *LockReply) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Ticket)
 	wire.Int(c, &r.Outcome)
 	wire.Fixed(c, &r.Floor)
+	wire.Fixed(c, &r.LastHolder)
 	wire.Each(c, &r.Rows, wire.Int)
 }
 
@@ -233,4 +236,5 @@ func (r *copyRequest) Fields(c *wire.Codec) {
 func (n *copyNote) Fields(c *wire.Codec) {
 	wire.Int(c, &n.number)
 	wire.Fixed(c, &n.floor)
+	wire.Fixed(c, &n.lastHolder)
 }

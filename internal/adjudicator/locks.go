@@ -258,8 +258,12 @@ func (t *tenure) grantLock(r *lockRequest) {
 	for i := range r.Locks {
 		r.reply.Floor = max(r.reply.Floor, t.changedAt(&r.Locks[i], r.snapshot))
 	}
+	if r.Explicit {
+		r.reply.LastHolder = t.writingHolders.lastRivalOfAny(r.Locks, r.snapshot)
+		r.reply.Floor = max(r.reply.Floor, r.reply.LastHolder)
+	}
 	if !t.isHome() {
-		write(r.from, copiedRecord, &copyNote{r.number, r.reply.Floor})
+		write(r.from, copiedRecord, &copyNote{r.number, r.reply.Floor, r.reply.LastHolder})
 		return
 	}
 	if r.Explicit && r.kind == WaitInLine && t.wouldHoldUpOthers(r) {

@@ -38,6 +38,8 @@ type backing interface {
 	release(bytes int)
 	// lockRow reports whether a row can be locked, as far as it knows.
 	lockRow(key keys.Key, st strength, policy LockPolicy) (bool, error)
+	// locksNewRow reports whether a row that the attempt has inserted, at this place in its rows, is locked like any other.
+	locksNewRow(i int) bool
 	// unlockSince follows a return to a savepoint.
 	unlockSince(Savepoint)
 	// expectSkips returns how many rows SKIP LOCKED will probably pass over.
@@ -175,7 +177,7 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use, asOf Command) 
 	r := &a.rows[i]
 	r.uses++
 	if mode.Locks() {
-		if err := a.waitFor(r, mode); err != nil {
+		if err := a.waitFor(i, mode); err != nil {
 			return nil, err
 		}
 	}
@@ -204,9 +206,9 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use, asOf Command) 
 	return r.Value, nil
 }
 
-// waitFor notes that the statement is to wait for a row's turn, unless the row is the attempt's own.
-func (a *attempt) waitFor(r *row, mode ReadMode) (err error) {
-	if r.op != keys.Insert && r.Key.Table() >= keys.FirstUserTable {
+// waitFor notes that the statement is to wait for a row's turn.
+func (a *attempt) waitFor(i int, mode ReadMode) (err error) {
+	if r := &a.rows[i]; (r.op != keys.Insert || a.locksNewRow(i)) && r.Key.Table() >= keys.FirstUserTable {
 		a.locksRows = true
 		_, err = a.lockRow(r.Key, mode.strength(), Wait)
 	}

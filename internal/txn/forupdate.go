@@ -37,6 +37,8 @@ type pass struct {
 	scouts int
 	// beforeSnapshot says that the transaction has not got its snapshot yet, so that nothing of the pass will count.
 	beforeSnapshot bool
+	// earlierRows is how many rows the transaction had touched before the statement.
+	earlierRows int
 	// unfinished says that it has stopped short, because it could not go on without its locks.
 	unfinished bool
 	// handles says that it has made a savepoint, as an exception handler does, and timeouts counts those that it has been given.
@@ -202,7 +204,7 @@ func (s *session) sitOut(st *statement, interlude *Interlude) error {
 }
 
 func (s *session) runPass(st *statement, scouts int) (*pass, error) {
-	p := &pass{seen: map[string]strength{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot}
+	p := &pass{seen: map[string]strength{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot, earlierRows: len(st.before.rows)}
 	s.locks.pass = p
 	savepoints := s.savepoints
 	err := st.run()
@@ -265,10 +267,16 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	if call.reply.Floor <= s.at {
 		return call.Kind == adjudicator.WaitInLine, nil
 	}
+	// A row may serve only as a mutex for others, and its holder must then see what the last one wrote. So the snapshot
+	// moves unless it has to be repeatable. If a serializable one cannot, its commit would conflict in any case.
+	follows := call.reply.LastHolder > s.at && s.opts.Isolation == Serializable && s.pinned == 0
+	if follows {
+		rows = nil
+	}
 	switch moved, outdated, err := s.moveSnapshot(st, rows); {
 	case err != nil:
 		return false, err
-	case outdated && !moved:
+	case !moved && (outdated || follows):
 		return false, s.abortIfOutdated(p)
 	}
 	return false, nil
@@ -311,7 +319,7 @@ func (s *session) recordGrant(st *statement, p *pass, call *lockCall) (rows []ke
 	return rows
 }
 
-// abortIfOutdated follows the grant of rows that have changed since a snapshot that cannot move. A client that has a lock acts
+// abortIfOutdated follows the grant of rows that have changed, or changed hands, since a snapshot that cannot move. A client that has a lock acts
 // on what it is shown, so it is told at once, unless it could not win so.
 func (s *session) abortIfOutdated(p *pass) error {
 	later := s.locks.statements > s.place.lostAtLock

@@ -249,6 +249,12 @@ func (s *session) lockRow(key keys.Key, st strength, policy LockPolicy) (locked 
 	return locked, err
 }
 
+// locksNewRow implements backing. Two clients may each insert the same key, lock the row, and act on that. But a key that
+// the statement has made up itself may be another in its next pass.
+func (s *session) locksNewRow(i int) bool {
+	return s.locks.pass != nil && i < s.locks.pass.earlierRows
+}
+
 func (s *session) lockInPass(p *pass, key keys.Key, st strength, policy LockPolicy) (bool, error) {
 	refusal := s.locks.refused[string(key)]
 	switch {

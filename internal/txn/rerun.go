@@ -222,6 +222,8 @@ func (b *accepted) unlockSince(Savepoint) {}
 // NeedLocks implements Tx. A rerun has no time to spend.
 func (b *accepted) NeedLocks() error { return nil }
 
+func (b *accepted) locksNewRow(int) bool { return false }
+
 func (b *accepted) expectSkips() int { return 0 }
 
 func (b *accepted) borrows() bool { return false }

@@ -160,8 +160,9 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key,
 			return false, err
 		}
 	} else if mode.Locks() {
-		r := &a.rows[a.touch(found.Key)]
-		if err := a.waitFor(r, mode); err != nil {
+		place := a.touch(found.Key)
+		r := &a.rows[place]
+		if err := a.waitFor(place, mode); err != nil {
 			return false, err
 		}
 		if found.Version == ownVersion {

@@ -29,7 +29,7 @@ type Skims struct {
 // TryLock implements Tx.
 func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool, error) {
 	a.locksRows, a.triesLocks = true, true
-	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].op == keys.Insert {
+	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].op == keys.Insert && !a.locksNewRow(i) {
 		return true, nil
 	}
 	free, err := a.lockRow(key, mode.strength(), policy)

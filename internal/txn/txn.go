@@ -253,8 +253,6 @@ type Options struct {
 	Bulk bool
 	// ReadOnly says that the transaction cannot write, and so is no retry of one that conflicted.
 	ReadOnly bool
-	// Replays says that it will end in CommitOrReplay, to which a conflict should then be left.
-	Replays bool
 	// MaxStaleness, if not 0, lets Begin use the site's newest snapshot if it is that recent. Set it
 	// only for a transaction that cannot write.
 	MaxStaleness time.Duration

@@ -139,11 +139,13 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
 | wrong answer | [A function stored a label that its enum no longer had](held-value-keeps-its-old-label.md) |
 | wrong answer | [The entry with the highest id was not the latest, even under a row lock](highest-id-is-not-the-latest.md) |
+| wrong answer | [The holder of a row that serves as a mutex did not see what the last holder had written](holder-misses-the-last-holders-work.md) |
 | wrong answer | [A row that its statement's function had rewritten with the same values was updated without 27000](identical-rewrite-passes.md) |
 | wrong answer | [A regular expression that ignored case took σ for ς, and s for ſ](ignoring-case-mixes-letters.md) |
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
 | wrong answer | [An index could depend on its writer's time zone, or on an enum's last label](index-depends-on-the-zone.md) |
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
+| wrong answer | [A row that two transactions had each inserted could be locked by both](inserted-row-has-two-holders.md) |
 | wrong answer | [A prepared statement and a held cursor did not follow `RENAME VALUE`](labels-of-kept-text.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
 | wrong answer | [`now()` went back by seconds when a cut was healed](late-ping-moves-now.md) |

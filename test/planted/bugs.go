@@ -54,7 +54,13 @@ var bugs = []bug{
 		{"txn/order.go", "return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage)", "return true"},
 	}},
 	{name: "last-holders-are-forgotten", edits: []edit{
-		{"adjudicator/decide.go", "t.noteHolder(x, locked, c.Timestamp)", ""},
+		{"adjudicator/decide.go", "t.noteHolder(x, locked, c.Timestamp, c.Wrote)", ""},
+	}},
+	{name: "holder-keeps-its-old-snapshot", edits: []edit{
+		{"txn/forupdate.go", "follows := call.reply.LastHolder > s.at &&", "follows := false &&"},
+	}},
+	{name: "commit-waits-away-from-home", edits: []edit{
+		{"adjudicator/locks.go", "if obstacle.IsLock() && !t.isHome() {", "if false {"},
 	}},
 	{name: "revoked-holder-commits-its-ids", edits: []edit{
 		{"adjudicator/decide.go", "x.drewUnderLocks && t.hasLostLocks(x)", "false"},

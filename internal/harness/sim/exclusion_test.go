@@ -9,7 +9,6 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/control"
-	"tidewater/internal/txn"
 )
 
 // A lock excludes: each sentence of that rule in docs/interface.md.
@@ -362,14 +361,14 @@ func TestEveryKindOfWriterOutwaitsALongLock(t *testing.T) {
 		"amended":     {steps: []step{{tally, 1, 1}}},
 		"local":       {steps: write, local: true},
 		"only locks":  {steps: []step{{kind: lock, row: 1}, credit(2)}, local: true},
-		"replayed":    {steps: []step{{tally, 1, 1}}, interactive: true, Options: txn.Options{Replays: true}},
+		"replayed":    {steps: []step{{tally, 1, 1}}, interactive: true, replays: true},
 		"interactive": {steps: write, interactive: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			underBothPlacements(t, func(s *stage) {
 				s.commit(s.west, credit(1))
 				holds := request{steps: takeTurn(1), interactive: true, linger: 8500 * ms}
-				if r.interactive && !r.Replays {
+				if r.interactive && !r.replays {
 					holds.steps = holds.steps[:1]
 				}
 				holder := s.submit(s.east, holds)
@@ -420,5 +419,67 @@ func TestReplayShowsNoOutdatedRow(t *testing.T) {
 		shown := east.aside(fmt.Sprintf(lockSeat, 1, "UPDATE"))
 		east.expect(shown.err != nil && shown.err.Code == pgerr.SerializationFailure, "it is told at its FOR UPDATE, but got %v", shown.err)
 		east.aside("ROLLBACK")
+	})
+}
+
+// The first seat is locked only to guard the second. The next holder has read the third before, with its snapshot.
+func TestHolderSeesWhatTheLastHolderDid(t *testing.T) {
+	withSeats(t, func(s *stage, east, central, west *terminal) {
+		for n, waits := range []bool{true, false} {
+			west.run("BEGIN; SELECT n FROM seats WHERE id = 3")
+			east.run("BEGIN; "+lockSeat, 1, "UPDATE")
+			if waits {
+				west.send(fmt.Sprintf(lockSeat, 1, "UPDATE"))
+				s.runFor(500 * ms)
+			}
+			if east.run("UPDATE seats SET n = n + 1 WHERE id = 2; COMMIT"); !waits {
+				west.send(fmt.Sprintf(lockSeat, 1, "UPDATE"))
+			}
+			west.gets("")
+			s.expect(west.run("SELECT n FROM seats WHERE id = 2") == fmt.Sprint(n+1), "it sees the guarded seat as it is")
+			west.run("COMMIT")
+		}
+
+		west.run("BEGIN; SELECT n FROM seats WHERE id = 3")
+		central.run(lockSeat+"; UPDATE seats SET n = n + 1 WHERE id IN (2, 3)", 1, "UPDATE")
+		west.send(fmt.Sprintf(lockSeat, 1, "UPDATE")).gets(pgerr.SerializationFailure)
+		west.run("ROLLBACK")
+	})
+}
+
+// Each worker makes sure that the row is there, and then locks it.
+func TestRowThatTwoInsertHasOneHolder(t *testing.T) {
+	withSeats(t, func(s *stage, east, central, west *terminal) {
+		for _, worker := range []*terminal{east, central, west} {
+			worker.run("BEGIN; INSERT INTO seats VALUES (4, 0) ON CONFLICT DO NOTHING")
+		}
+		east.run(lockSeat, 4, "UPDATE")
+		central.send(fmt.Sprintf(lockSeat+" NOWAIT", 4, "UPDATE")).gets(pgerr.LockNotAvailable)
+		west.send(fmt.Sprintf(lockSeat, 4, "UPDATE"))
+		s.runFor(2 * time.Second)
+		s.expect(west.waiting(), "the second waits")
+		east.run("UPDATE seats SET n = 1 WHERE id = 4; COMMIT")
+		west.gets(pgerr.SerializationFailure)
+		west.run("ROLLBACK")
+		central.run("ROLLBACK")
+	})
+}
+
+// A client at each site locks a busy card, and takes 2 s over it, again and again.
+func TestSlowLockersWinAndWritersWaitForOneOfThem(t *testing.T) {
+	t.Parallel()
+	underBothPlacements(t, func(s *stage) {
+		first := len(s.record.operations)
+		_, stopWriters := s.loops(1, func(int) request { return request{steps: []step{credit(1)}} })
+		s.runFor(5 * time.Second)
+		turns, stopLockers := s.loops(1, func(int) request { return request{steps: takeTurn(1), interactive: true, linger: 2 * time.Second} })
+		s.runFor(25 * time.Second)
+		s.expect(*turns >= 10, "the card is hardly ever idle, but was locked %d times", *turns)
+		stopLockers()
+		stopWriters()
+		for _, op := range s.record.operations[first:] {
+			s.gets(op, "")
+			s.expect(op.interactive || op.ended-op.began < 2700*ms, "%v waits for one lock at most, and not for %v", op, op.ended-op.began)
+		}
 	})
 }

@@ -140,6 +140,7 @@ func TestForUpdateGivesUpAfterTenSeconds(t *testing.T) {
 }
 
 func TestOnlyWritersOfALockedRowWait(t *testing.T) {
+	t.Parallel()
 	underBothPlacements(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		release := s.keepLocked(s.east, 1)
@@ -191,11 +192,12 @@ func TestDeadlockEndsAtOnce(t *testing.T) {
 
 // A replay could make up for a conflict, but not for having shown a client a row that another has.
 func TestDeadlocksLoserIsShownNoRow(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1), credit(2))
 		winner := s.submit(s.east, request{steps: []step{{kind: lock, row: 1}, {kind: lock, row: 2}}, interactive: true, pause: 50 * ms})
 		loser := s.submit(s.west, request{
-			Options: txn.Options{Replays: true}, steps: []step{{kind: lock, row: 2}, {kind: lock, row: 1}},
+			replays: true, steps: []step{{kind: lock, row: 2}, {kind: lock, row: 1}},
 			interactive: true, pause: 50 * ms, linger: 4 * time.Second,
 		})
 		s.gets(winner, "")
@@ -235,6 +237,7 @@ func TestReportsHaveASmallShareOfABusyTable(t *testing.T) {
 
 // A client locks a hot card with NOWAIT, keeps it for a second, and does so again at once.
 func TestWritersWaitForOneLockOfAHotRow(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		first := len(s.record.operations)
