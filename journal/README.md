@@ -93,4 +93,6 @@ An entry keeps the words of its time. So do the names of planted bugs and of met
 | census | Bloom filter, `allKeys` |
 | shelf | partition |
 | valve | admission control |
+| window, gap, stock | range cache, negative cache, read-ahead |
+| wave | batch |
 | steward, wish | proposer, membership change |

@@ -13,7 +13,7 @@ of the thread. Each transaction that waited entered *all* its keys, so one waiti
 | change | commit | result |
 | --- | --- | --- |
 | a waiter enters only the lock that it is waiting for, and a grip only what has changed | 2adc1ee | alone, no gain at 3,000 a second: p99 23 s |
-| together with [cheaper reruns](../internal/adjudicator/gaps.go) | 8967ea4 | 3,000 held, with the table absent from the profile |
+| together with [cheaper reruns](../internal/adjudicator/negativecache.go) | 8967ea4 | 3,000 held, with the table absent from the profile |
 
 That is safe because a coordinator's own entries never were for safety: it checks its own keys as it stamps. Only a hold that is granted to another coordinator must be whole.
 

@@ -43,7 +43,7 @@ commits a second, with the lab and pgbench on 7 cores of a busy machine.
 | | commit | `tickets` | `jobs` | `rooms` |
 | --- | --- | --- | --- | --- |
 | each rerun merges its span with all that was written since its snapshot | 17049ba | 6 | 878 | 4,150 |
-| reruns share a [window](../internal/adjudicator/windows.go) that each write keeps up to date | 21354f8 | 132 | 704 | 5,623 |
+| reruns share a [window](../internal/adjudicator/rangecache.go) that each write keeps up to date | 21354f8 | 132 | 704 | 5,623 |
 | a store scans with one iterator, and remembers runs of tombstones | bdc8973 | 287 | 6,341 | 4,523 |
 
 We had blamed the adjudicator alone, whose work did grow with the square of the rate. But the profile after the windows showed
@@ -61,7 +61,7 @@ Two of these failed at first, in ways that `peak` cannot show. Their figures are
 
 - **A request brings along all that its rerun will read.** Not if the hot value keys a new row. Each rerun then asked a store
   whether its keys were free, and kept the counter meanwhile: 3,867 commits a second over four counters. Since `cd10046` the
-  adjudicator remembers [empty spans](../internal/adjudicator/gaps.go), and it was 11,822. Keys that are scattered by the
+  adjudicator remembers [empty spans](../internal/adjudicator/negativecache.go), and it was 11,822. Keys that are scattered by the
   hot value, or rows that it names and that exist, still cost a fetch each.
 - **A rerun costs microseconds.** Not if its text is new, and must be parsed and planned while all others wait: 2,152 a second.
   See [literals.md](literals.md).

@@ -16,7 +16,7 @@ took 3 s each, alternately, on a shared machine.
 | the top ten by an index; CPU in ms | a seek in each of 256 buckets | a store's snapshot remembers the pages of wide scans (eafd002) | 2.0, 2.0, 1.8 | 0.82, 0.73, 0.71 |
 | taking the lowest key of a table; CPU in ms | the same | the same | 6.8, 7.6, 8.9 | 1.9, 1.7, 1.8 |
 | ten consecutive ids; CPU in ms | the same | a short range of integers or dates names its buckets (432b817) | 1.7, 1.6, 1.6 | 0.84, 0.85, 0.84 |
-| taking a job by an index; median at east in ms | each rerun fetched its row, and kept the queue meanwhile | the next rows are [fetched ahead](../internal/adjudicator/stock.go) (45860c6) | 83, 124, 390 | 86, 83, 88 |
+| taking a job by an index; median at east in ms | each rerun fetched its row, and kept the queue meanwhile | the next rows are [fetched ahead](../internal/adjudicator/readahead.go) (45860c6) | 83, 124, 390 | 86, 83, 88 |
 
 The queue looked healthy in the first run, because its rows were new and the adjudicator still remembered them.
 

@@ -37,9 +37,9 @@ const (
 // Counters count what an adjudicator has done since the node started.
 type Counters struct {
 	Commits, Reruns, Amended, Conflicts, Reservations, Wounds atomic.Uint64
-	// Fetches counts reruns' reads of stores, Vacant and Stocked those that a gap or the stock spared, and
-	// Windows those opened.
-	Fetches, Vacant, Stocked, Windows atomic.Uint64
+	// Fetches counts reruns' reads of stores, and KnownAbsent and ReadAheadHits those that the negative cache
+	// and the read-ahead spared. CachedRanges counts the ranges that were added to the range cache.
+	Fetches, KnownAbsent, ReadAheadHits, CachedRanges atomic.Uint64
 	// Postponed counts the reruns that had to wait for a budget, and Stopped those that passed their time.
 	Postponed, Stopped atomic.Uint64
 	// Carried counts the requests that were taken over from the last epoch.
@@ -82,15 +82,15 @@ type tenure struct {
 
 	// last is at or above every timestamp that this adjudicator has stamped, closed or been told of
 	// in a release. It starts at the cut [R7].
-	last      clock.Timestamp
-	history   *conflict.History
-	inherited inheritance
-	windows   windows
-	gaps      gaps
-	stock     stock
-	pacing    pacing
-	budget    budget
-	holds     holdTable
+	last          clock.Timestamp
+	history       *conflict.History
+	inherited     inheritance
+	rangeCache    rangeCache
+	negativeCache negativeCache
+	readAhead     readAhead
+	pacing        pacing
+	budget        budget
+	holds         holdTable
 	// runnable are the holds to advance, in order.
 	runnable []*hold
 
@@ -115,7 +115,7 @@ type tenure struct {
 	// These are reused from one transaction to the next.
 	request Request
 	spare   []*txn
-	wave    []*txn
+	batch   []*txn
 	hashes  []uint64
 	source  source
 	amended []byte
@@ -141,7 +141,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
 			lastHolders: newLastHolders(epoch.Start), writingHolders: newLastHolders(epoch.Start),
 			inherited: inheritance{cluster.Never, map[requestID]struct{}{}},
-			undecided: map[uint64]*txn{}, held: map[rank]*hold{}, locking: newLocking(a.env.Now()), windows: windows{byScope: map[scope][]*window{}},
+			undecided: map[uint64]*txn{}, held: map[rank]*hold{}, locking: newLocking(a.env.Now()), rangeCache: rangeCache{byScope: map[scope][]*cachedRange{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
 			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
 		}
@@ -329,13 +329,13 @@ func (a *Adjudicator) Flush() time.Duration {
 	if t == nil {
 		return time.Second
 	}
-	t.decideWave()
+	t.decideBatch()
 	now := a.env.Now()
 	if t.sweep.Due(now, sweepEvery) {
 		t.sweepWaiting(now)
 		t.sweepLocks(now)
 		t.reviewContention(now)
-		t.windows.closeIdle(now)
+		t.rangeCache.dropIdle(now)
 		t.history.Age(now, a.board.Store.Load().Frontier)
 	}
 	t.advanceAll()

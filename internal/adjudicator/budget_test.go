@@ -123,16 +123,16 @@ func TestCostlyFiltersDelayOthersByOneTurnAtMost(t *testing.T) {
 	}
 }
 
-func TestWindowThatCostsMuchToKeepIsClosed(t *testing.T) {
+func TestCachedRangeThatCostsMuchToKeepIsDropped(t *testing.T) {
 	const each = 8 * time.Microsecond
 	b := newBench(t)
 	total, q := b.filtering(each), &store.Scan{Span: keys.Span{Table: keys.FirstUserTable}}
-	b.tenure.openWindow(&spanItem{Predicate: conflict.Predicate{Span: q.Span}, fetched: true, current: true}, q, []byte{1})
+	b.tenure.addRange(&spanItem{Predicate: conflict.Predicate{Span: q.Span}, fetched: true, current: true}, q, []byte{1})
 	for n := range 10_000 {
-		b.tenure.windows.apply(keys.Write{Key: numbered(n), Value: []byte{1}})
+		b.tenure.rangeCache.apply(keys.Write{Key: numbered(n), Value: []byte{1}})
 	}
-	if ws := &b.tenure.windows; *total > MaxWork+each || ws.find(q, []byte{1}) != nil || ws.count != 0 {
-		t.Errorf("its filter took %v of one commit, and %d windows are open", *total, ws.count)
+	if cache := &b.tenure.rangeCache; *total > MaxWork+each || cache.find(q, []byte{1}) != nil || cache.count != 0 {
+		t.Errorf("its filter took %v of one commit, and %d ranges are cached", *total, cache.count)
 	}
 }
 

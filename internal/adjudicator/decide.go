@@ -100,7 +100,7 @@ const (
 	aborted
 )
 
-// admit takes in a request, and decides it at once or with its wave if nothing is in its way.
+// admit takes in a request, and decides it at once or with its batch if nothing is in its way.
 func (t *tenure) admit(gateway *transport.Stream, r *Request) { t.admitWith(gateway, r, nil) }
 
 // admitWith is admit for a request whose writes may be given apart. Its accesses then only read.
@@ -151,7 +151,7 @@ func (t *tenure) admitWith(gateway *transport.Stream, r *Request, writes []keys.
 	switch {
 	case len(t.undecided) >= maxUndecided:
 		t.refuse(x, Busy)
-	case t.joinWave(x):
+	case t.joinBatch(x):
 		return
 	default:
 		t.advance(x)
@@ -176,7 +176,7 @@ func (t *tenure) keep(x *txn) {
 	if x.state != ended {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
 		x.deadline = t.env.Now() + x.patience
-	} else if !x.scheduled && x.delayed == nil && cap(x.items) <= smallTxn && len(t.spare) < maxWave {
+	} else if !x.scheduled && x.delayed == nil && cap(x.items) <= smallTxn && len(t.spare) < maxBatch {
 		if poison.On() {
 			x.spoil()
 		}
@@ -385,7 +385,7 @@ func (t *tenure) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer 
 	t.history.Expect(writes)
 	for _, w := range writes {
 		t.history.Add(w, c.Timestamp)
-		t.windows.apply(w)
+		t.rangeCache.apply(w)
 	}
 	t.Counters.Commits.Add(1)
 	t.Hot.note(x)

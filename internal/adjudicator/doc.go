@@ -17,7 +17,7 @@
 //     (rerun.go), or just has its additions redone (amend.go).
 //
 // With one adjudicator and only one-message transactions, steps 2 and 3 find nothing to wait for.
-// gaps.go, windows.go and stock.go spare reruns their reads of stores, and wave.go spares checks their
-// cache misses. budget.go and pacing.go keep costly reruns from taking all the time.
+// negativecache.go, rangecache.go and readahead.go spare reruns their reads of stores, and batch.go spares
+// checks their cache misses. budget.go and pacing.go keep costly reruns from taking all the time.
 // contention.go and hot.go only report, and invariants.go is for the simulator.
 package adjudicator

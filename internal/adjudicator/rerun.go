@@ -77,10 +77,10 @@ const (
 	// A transaction that still needs more after this many extensions goes back to its gateway.
 	maxExtensions = 16
 	maxItems      = 2048
-	// A scan fetches fetchRows, or readAhead where that is evidently too few. One that expects a row or two
+	// A scan fetches fetchRows, or manyRows where that is evidently too few. One that expects a row or two
 	// fetches fewestRows, since the stores may still have some that have been taken meanwhile.
-	fewestRows, fetchRows, readAhead = 16, 64, 1024
-	fetchTimeout                     = 3 * time.Second
+	fewestRows, fetchRows, manyRows = 16, 64, 1024
+	fetchTimeout                    = 3 * time.Second
 )
 
 // source implements Source, for one rerun.
@@ -94,10 +94,10 @@ type source struct {
 	// triedLock says that it has asked whether a row is locked.
 	triedLock bool
 	readClock bool
-	// window is the last that it has looked through, and missedAfter what that was when it first missed a key.
-	window, missedAfter *window
-	missingKeys         []recent.Row
-	missingScans        []store.Scan
+	// lastRange is the last cached range that it has looked through, and missedAfter what that was when it first missed a key.
+	lastRange, missedAfter *cachedRange
+	missingKeys            []recent.Row
+	missingScans           []store.Scan
 }
 
 // rerun makes another attempt at a transaction that has all its holds. It reports whether the
@@ -202,10 +202,10 @@ func (s *source) Get(key keys.Key) []byte {
 			}
 		}
 	}
-	if value, shown := s.t.windows.get(key); shown {
+	if value, shown := s.t.rangeCache.get(key); shown {
 		return value
 	}
-	vacantAt, vacant := s.t.vacant(key)
+	vacantAt, knownAbsent := s.t.knownAbsent(key)
 	if item == nil && s.t.owns(key) {
 		if row, ok := s.t.history.Newer(key, key.Hash(), vacantAt); ok {
 			item = s.t.addItem(s.x, row.Key, row.Version)
@@ -213,36 +213,36 @@ func (s *source) Get(key keys.Key) []byte {
 			return row.Value
 		}
 	}
-	if at := vacantAt; vacant && item == nil {
-		s.t.Counters.Vacant.Add(1)
+	if at := vacantAt; knownAbsent && item == nil {
+		s.t.Counters.KnownAbsent.Add(1)
 		item = s.t.addItem(s.x, bytes.Clone(key), at)
 		item.known, s.grew = true, true
 		s.x.floor, s.x.current = max(s.x.floor, at), s.x.current && item.own
 		return nil
 	}
-	if row, ok := s.t.inStock(key); ok && item == nil {
-		s.t.Counters.Stocked.Add(1)
+	if row, ok := s.t.fetchedAhead(key); ok && item == nil {
+		s.t.Counters.ReadAheadHits.Add(1)
 		item = s.t.addItem(s.x, bytes.Clone(key), row.at)
 		item.known, item.value, s.grew = true, row.value, true
 		s.x.floor = max(s.x.floor, row.at)
 		return row.value
 	}
 	if len(s.missingKeys) == 0 {
-		s.missedAfter = s.window
+		s.missedAfter = s.lastRange
 	}
 	s.missingKeys = append(s.missingKeys, recent.Row{Key: bytes.Clone(key)})
 	return nil
 }
 
-// Scan implements Source. It answers from the window, or else the transaction's own span, that covers
+// Scan implements Source. It answers from the cached range, or else the transaction's own span, that covers
 // the most of q's beginning.
 func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
-	if w := s.t.windows.find(q, filter); w != nil {
-		w.used, w.upkeep, s.window = s.t.env.Now(), 0, w
+	if w := s.t.rangeCache.find(q, filter); w != nil {
+		w.used, w.upkeep, s.lastRange = s.t.env.Now(), 0, w
 		return pageOf(w.rows, w.span, q)
 	}
 	var best *spanItem
-	refiltered, long := false, s.window != nil || s.x.extensions > 0
+	refiltered, long := false, s.lastRange != nil || s.x.extensions > 0
 	for i := range s.x.spans {
 		switch span := &s.x.spans[i]; {
 		case !coversFirst(span.Span, q) || s.t.cheaperToFetch(s.x, span):
@@ -261,7 +261,7 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		missing.Span.Start, missing.Span.End = bytes.Clone(q.Span.Start), bytes.Clone(q.Span.End)
 		missing.Limit = min(max(2*q.Limit, fewestRows), fetchRows)
 		if long {
-			missing.Limit = readAhead
+			missing.Limit = manyRows
 		}
 		s.missingScans = append(s.missingScans, missing)
 		return store.Page{}
@@ -272,7 +272,7 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		return store.Page{}
 	}
 	if newer >= hotWrites || s.x.extensions > 0 && len(best.Matched) > fetchRows {
-		s.t.wantWindow(best, q, filter)
+		s.t.cacheSpan(best, q, filter)
 	}
 	return pageOf(best.rows, best.Span, q)
 }
@@ -323,7 +323,7 @@ func (t *tenure) fetch(x *txn, s *source) {
 	}
 	if rows := s.missingKeys; len(rows) > 0 {
 		if s.missedAfter != nil {
-			t.restock(s.missedAfter, rows[0].Key, at)
+			t.fetchFollowing(s.missedAfter, rows[0].Key, at)
 		}
 		start(&store.Read{Rows: rows}, func() {
 			for _, row := range rows {
@@ -335,7 +335,7 @@ func (t *tenure) fetch(x *txn, s *source) {
 					item.known, item.value, item.asOf, item.version = true, row.Value, at, at
 				}
 			}
-			t.surveyAbsent(x, rows, at)
+			t.probeAbsent(x, rows, at)
 		})
 	}
 	for _, q := range s.missingScans {

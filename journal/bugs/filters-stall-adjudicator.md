@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** mended
-- **Test:** `TestCostlyFiltersDelayOthersByOneTurnAtMost` in `internal/adjudicator`; also `TestFiltersOfReservationsShareABoundInEachTurn`, `TestWindowThatCostsMuchToKeepIsClosed`, `TestOwnerGathersEachVersionOnceHoweverManySpansHaveIt` and `TestCoordinatorTriesBoundedVersions`
+- **Test:** `TestCostlyFiltersDelayOthersByOneTurnAtMost` in `internal/adjudicator`; also `TestFiltersOfReservationsShareABoundInEachTurn`, `TestCachedRangeThatCostsMuchToKeepIsDropped`, `TestOwnerGathersEachVersionOnceHoweverManySpansHaveIt` and `TestCoordinatorTriesBoundedVersions`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It was read in the code. One request's filters could take 130 ms at each check, and a large commit 0.25 ms for each row

@@ -318,13 +318,13 @@ var bugs = []bug{
 		{"txn/locklease.go", "return l.promisedIn+1 == next && cut <= l.promise.Through", "return true"},
 	}},
 	{name: "window-goes-stale", edits: []edit{
-		{"adjudicator/decide.go", "t.windows.apply(w)", ""},
+		{"adjudicator/decide.go", "t.rangeCache.apply(w)", ""},
 	}},
 	{name: "failed-scan-counts-as-read", edits: []edit{
 		{"txn/scan.go", "var found foundRows", "var found foundRows; read.kept = keptRows"},
 	}},
 	{name: "window-believes-a-request", edits: []edit{
-		{"adjudicator/windows.go", "if hot.fetched {", "if hot.fetched = true; hot.fetched {"},
+		{"adjudicator/rangecache.go", "if hot.fetched {", "if hot.fetched = true; hot.fetched {"},
 	}},
 	{name: "change-is-undone-unnoticed", edits: []edit{
 		{"txn/recheck.go", "if c.why == forNewStart ||", "if c.why != forNewStart ||"},
@@ -335,19 +335,19 @@ var bugs = []bug{
 		{"txn/submissions.go", "g.owners.Gathered(s.Span.Table) }) {", "g.owners.Gathered(s.Span.Table) })) {"},
 	}},
 	{name: "gap-goes-unchecked", edits: []edit{
-		{"adjudicator/gaps.go", "return g.at, true", "return t.last, true"},
+		{"adjudicator/negativecache.go", "return g.at, true", "return t.last, true"},
 	}},
 	{name: "stock-goes-before-memory", edits: []edit{
-		{"adjudicator/rerun.go", "if item == nil && s.t.owns(key) {", "if _, stocked := s.t.inStock(key); !stocked && item == nil && s.t.owns(key) {"},
+		{"adjudicator/rerun.go", "if item == nil && s.t.owns(key) {", "if _, rowAhead := s.t.fetchedAhead(key); !rowAhead && item == nil && s.t.owns(key) {"},
 	}},
 	{name: "stock-has-the-wrong-rows", edits: []edit{
-		{"adjudicator/stock.go", "stocked{bytes.Clone(row.Value),", "stocked{bytes.Clone(rows[0].Value),"},
+		{"adjudicator/readahead.go", "rowAhead{bytes.Clone(row.Value),", "rowAhead{bytes.Clone(rows[0].Value),"},
 	}},
 
 	// These take out fixes of bugs that the check had missed until it had its aimed clients and faults.
 	{"scan-that-broke-off-misleads-others", []edit{
 		{"txn/scan.go", "var found foundRows", "var found foundRows; read.kept = keptRows"},
-		{"adjudicator/windows.go", "if hot.fetched {", "if hot.fetched = true; hot.fetched {"},
+		{"adjudicator/rangecache.go", "if hot.fetched {", "if hot.fetched = true; hot.fetched {"},
 	}, "--aimed --nodes-per-site 3 --faults late-node,kill-node"},
 	{"sorted-rows-go-unchecked", []edit{
 		{"txn/skip.go", "read.ofSorted = true", "if read.ofSorted = true; len(rows) > 0 { return }"},

@@ -290,7 +290,7 @@ func compile(filter []byte) txn.Match {
 	}
 }
 
-// compileCounted makes filters so costly that checks are often postponed, and windows closed.
+// compileCounted makes filters so costly that checks are often postponed, and cached ranges dropped.
 func compileCounted(filter []byte, spent *time.Duration) txn.Match {
 	match := compile(filter)
 	if match == nil {

@@ -8,9 +8,9 @@ import (
 )
 
 // The queue is an index on the jobs: each entry's value is the key of a job. When all clients take its
-// first entry, their reruns share a window on it, and the adjudicator fetches the next jobs into its stock.
+// first entry, their reruns share a cached range, and the adjudicator reads the next jobs ahead.
 
-// jobsPerFill is more than the writes that open a window. Eight fills name every job once.
+// jobsPerFill is more than the writes that get a range cached. Eight fills name every job once.
 const jobsPerFill = 32
 
 // A take with the arg looksAhead first reads the jobs of the first aheadJobs entries, in small pages. Where its site lacks
@@ -31,7 +31,7 @@ func (x *execution) lookAhead() {
 }
 
 // take works on the first job, or fills the queue if it is empty. With an arg of 0 or 1 it also writes
-// a job that is further down, and so may be in stock.
+// a job that is further down, and so may have been read ahead.
 func (x *execution) take(s step) {
 	var entry, job keys.Key
 	if x.err == nil && s.arg == looksAhead {

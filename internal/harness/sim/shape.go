@@ -123,7 +123,7 @@ func drawShape(random *rand.Rand) shape {
 		s.misled = oneOf[time.Duration](random, 1, 1, -1) * oneOf(random, 200*ms, 450*ms, time.Second, 4*time.Second, 15*time.Second, 24*time.Hour)
 	}
 	if percent(4) {
-		// Only a lone adjudicator keeps a stock.
+		// Only a lone adjudicator reads ahead.
 		s.steps, s.settings.Adjudicators, s.settings.Placement = []stepKind{take, take, take, oneOf(random, s.steps...)}, 1, "auto"
 		s.interactive, s.think = min(s.interactive, 0.2), min(s.think, 150*ms)
 	}
