@@ -95,4 +95,6 @@ An entry keeps the words of its time. So do the names of planted bugs and of met
 | valve | admission control |
 | window, gap, stock | range cache, negative cache, read-ahead |
 | wave | batch |
+| hold, grip | intent, retained key |
+| tenure | term |
 | steward, wish | proposer, membership change |

@@ -60,8 +60,8 @@ type Adjudicator struct {
 	stores *store.Client
 	early  actor.Early
 	number cluster.EpochNumber
-	// tenure is nil unless this process adjudicates in the epoch.
-	tenure *tenure
+	// term is nil unless this process adjudicates in the epoch.
+	term *term
 	standby
 	lockHandOff lockHandOff
 	preloads    transport.Preloads
@@ -70,8 +70,8 @@ type Adjudicator struct {
 	Hot      HotKeys
 }
 
-// tenure is an adjudicator's state in one epoch.
-type tenure struct {
+// term is an adjudicator's state in one epoch.
+type term struct {
 	*Adjudicator
 	epoch  *cluster.Epoch
 	log    cluster.LogID
@@ -90,16 +90,16 @@ type tenure struct {
 	readAhead     readAhead
 	pacing        pacing
 	budget        budget
-	holds         holdTable
-	// runnable are the holds to advance, in order.
-	runnable []*hold
+	intents       intentTable
+	// runnable are the intents to advance, in order.
+	runnable []*intent
 
 	// undecided has the transactions that have had to wait, by id, and waiting the same in order.
 	undecided map[uint64]*txn
 	waiting   []*txn
 	nextID    uint64
-	// held has the holds of other coordinators' transactions.
-	held map[rank]*hold
+	// foreignIntents has the intents of other coordinators' transactions.
+	foreignIntents map[rank]*intent
 	locking
 	// writingHolders are those among the lastHolders that wrote something.
 	lastHolders, writingHolders lastHolders
@@ -119,7 +119,7 @@ type tenure struct {
 	hashes  []uint64
 	source  source
 	amended []byte
-	share   hold
+	share   intent
 	release release
 }
 
@@ -129,19 +129,19 @@ func New(env actor.Env, board *cluster.Board, reruns Reruns) *Adjudicator {
 }
 
 func (a *Adjudicator) enter(epoch *cluster.Epoch) {
-	a.number, a.tenure = epoch.Number, nil
+	a.number, a.term = epoch.Number, nil
 	a.Counters.Waiting.Store(0)
 	a.Counters.Queued.Store(0)
 	a.Counters.BehindLocks.Store(0)
 	id := slices.IndexFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self })
 	if id >= 0 {
 		a.board.Clock.Observe(epoch.Start)
-		t := &tenure{
+		t := &term{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
 			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
 			lastHolders: newLastHolders(epoch.Start), writingHolders: newLastHolders(epoch.Start),
 			inherited: inheritance{cluster.Never, map[requestID]struct{}{}},
-			undecided: map[uint64]*txn{}, held: map[rank]*hold{}, locking: newLocking(a.env.Now()), rangeCache: rangeCache{byScope: map[scope][]*cachedRange{}},
+			undecided: map[uint64]*txn{}, foreignIntents: map[rank]*intent{}, locking: newLocking(a.env.Now()), rangeCache: rangeCache{byScope: map[scope][]*cachedRange{}},
 			contention: contention{queued: map[keys.Table]int{}, seen: map[keys.Table]time.Duration{}},
 			entry:      wire.Encoder(commitlog.NewEntry(0)), peers: make([]*transport.Stream, len(epoch.Logs)),
 		}
@@ -150,7 +150,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 				t.peers[other] = transport.NewStream(a.env, epoch.Number, actor.Adjudicator, epoch.Logs[other].Adjudicator(), actor.Adjudicator)
 			}
 		}
-		a.tenure = t
+		a.term = t
 		t.reservePassedOn()
 	}
 }
@@ -169,8 +169,8 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 	case *NoLocks:
 		if m.Epoch > a.number {
 			a.early.Hold(from, m)
-		} else if m.Epoch == a.number && a.tenure != nil {
-			a.tenure.noteReasserted(from)
+		} else if m.Epoch == a.number && a.term != nil {
+			a.term.noteReasserted(from)
 		}
 	case *commitlog.Tail:
 		a.takeTail(m)
@@ -183,20 +183,20 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 	case *transport.Packet:
 		if m.Epoch > a.number {
 			a.early.Hold(from, m)
-		} else if m.Epoch == a.number && m.To == a.board.Self.Boot && a.tenure != nil {
-			a.tenure.receive(from, m)
+		} else if m.Epoch == a.number && m.To == a.board.Self.Boot && a.term != nil {
+			a.term.receive(from, m)
 		}
 	case *stamped:
-		if m.epoch == a.number && a.tenure != nil {
+		if m.epoch == a.number && a.term != nil {
 			a.board.Clock.Observe(m.timestamp)
-			a.tenure.activeTill = a.env.Now() + activeFor
+			a.term.activeTill = a.env.Now() + activeFor
 		}
 	default:
 		a.stores.Handle(from, message)
 	}
 }
 
-func (t *tenure) receive(from cluster.Process, p *transport.Packet) {
+func (t *term) receive(from cluster.Process, p *transport.Packet) {
 	is := func(s *transport.Stream) bool { return s != nil && s.Peer() == from }
 	if p.From == actor.Adjudicator {
 		if log := slices.IndexFunc(t.peers, is); log >= 0 {
@@ -212,7 +212,7 @@ func (t *tenure) receive(from cluster.Process, p *transport.Packet) {
 }
 
 // gateway returns the stream to a gateway, which may be new.
-func (t *tenure) gateway(peer cluster.Process) *transport.Stream {
+func (t *term) gateway(peer cluster.Process) *transport.Stream {
 	i := slices.IndexFunc(t.gateways, func(s *transport.Stream) bool { return s.Peer() == peer })
 	if i < 0 {
 		i, t.gateways = len(t.gateways), append(t.gateways, transport.NewStream(t.env, t.number, actor.Adjudicator, peer, actor.Gateway))
@@ -220,7 +220,7 @@ func (t *tenure) gateway(peer cluster.Process) *transport.Stream {
 	return t.gateways[i]
 }
 
-func (t *tenure) readRecords(data []byte, handle func(record, *wire.Codec)) {
+func (t *term) readRecords(data []byte, handle func(record, *wire.Codec)) {
 	c := wire.Decoder(data)
 	for c.More() {
 		var kind record
@@ -233,7 +233,7 @@ func (t *tenure) readRecords(data []byte, handle func(record, *wire.Codec)) {
 	}
 }
 
-func (t *tenure) fromGateway(gateway *transport.Stream, kind record, c *wire.Codec) {
+func (t *term) fromGateway(gateway *transport.Stream, kind record, c *wire.Codec) {
 	switch kind {
 	case requestRecord:
 		t.request.Fields(c)
@@ -281,13 +281,13 @@ func (t *tenure) fromGateway(gateway *transport.Stream, kind record, c *wire.Cod
 }
 
 // advanceAll moves on everything that may be able to, including what this frees in turn.
-func (t *tenure) advanceAll() {
-	for t.advanceHolds(); t.queue.Pending(); t.advanceHolds() {
+func (t *term) advanceAll() {
+	for t.advanceIntents(); t.queue.Pending(); t.advanceIntents() {
 		t.serveQueue()
 	}
 }
 
-func (t *tenure) advanceHolds() {
+func (t *term) advanceIntents() {
 	for i := 0; i < len(t.runnable); i++ {
 		h := t.runnable[i]
 		h.scheduled = false
@@ -303,7 +303,7 @@ func (t *tenure) advanceHolds() {
 	t.runnable = t.runnable[:0]
 }
 
-func (t *tenure) schedule(h *hold) {
+func (t *term) schedule(h *intent) {
 	h.parkedOn = nil
 	if !h.scheduled {
 		h.scheduled = true
@@ -313,7 +313,7 @@ func (t *tenure) schedule(h *hold) {
 
 // stamp returns the next commit timestamp above floor, and the moment just before it. The log's
 // number is in its low bits, so no two logs give the same one.
-func (t *tenure) stamp(floor clock.Timestamp) (before, ts clock.Timestamp) {
+func (t *term) stamp(floor clock.Timestamp) (before, ts clock.Timestamp) {
 	before = max(t.last, floor, t.board.Clock.Now())
 	t.last = (before | (1<<logBits - 1)) + 1 + clock.Timestamp(t.log)
 	return before, t.last
@@ -325,7 +325,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	if a.lockHandOff.awaitUntil != 0 && a.awaitPassedOn() {
 		return entryEvery
 	}
-	t := a.tenure
+	t := a.term
 	if t == nil {
 		return time.Second
 	}
@@ -357,7 +357,7 @@ func (a *Adjudicator) Flush() time.Duration {
 }
 
 // nextEntry returns when the next log entry is due.
-func (t *tenure) nextEntry(now time.Duration) time.Duration {
+func (t *term) nextEntry(now time.Duration) time.Duration {
 	switch {
 	case t.awaited || len(commitlog.Entry(t.entry.Buffer()).Commits()) > 0:
 		return t.appended + entryEvery
@@ -367,13 +367,13 @@ func (t *tenure) nextEntry(now time.Duration) time.Duration {
 	return t.appended + idleClose
 }
 
-func (t *tenure) appendIfDue(now time.Duration) {
+func (t *term) appendIfDue(now time.Duration) {
 	if now >= t.nextEntry(now) {
 		t.appendEntry(now)
 	}
 }
 
-func (t *tenure) appendEntry(now time.Duration) {
+func (t *term) appendEntry(now time.Duration) {
 	entry := commitlog.Entry(t.entry.Buffer())
 	t.last, t.appended, t.awaited = max(t.last, t.board.Clock.Now()), now, false
 	entry.Close(t.last)

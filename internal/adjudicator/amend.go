@@ -55,7 +55,7 @@ func (x *txn) growth() (bytes int) {
 
 // amend commits an amendable transaction, with its writes brought up to date. If it cannot, it
 // reports false and the attempt is aborted.
-func (t *tenure) amend(x *txn) bool {
+func (t *term) amend(x *txn) bool {
 	if x.growth() > maxGrowth {
 		x.attempt = aborted
 		return false

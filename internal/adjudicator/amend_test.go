@@ -10,7 +10,7 @@ func TestRowsThatHaveGrownMuchAreNotAmended(t *testing.T) {
 	for size, want := range map[int]bool{5: true, 10 << 10: true, 10 << 20: false} {
 		b := newBench(t)
 		b.reruns.Amend = func(dst, _, _, _, is []byte) ([]byte, keys.Parts, bool) { return append(dst, is...), keys.Whole, true }
-		before := b.tenure.last
+		before := b.term.last
 		b.submit(rewrite(numbered(0), size))
 		small := rewrite(numbered(0), 10)
 		small.Recipe = []byte{1}

@@ -9,7 +9,7 @@ import "tidewater/internal/base/cluster"
 const maxBatch = 64
 
 // joinBatch reports whether the transaction will be decided with the next batch.
-func (t *tenure) joinBatch(x *txn) bool {
+func (t *term) joinBatch(x *txn) bool {
 	if len(t.peers) > 1 || !x.rerunnable || len(x.spans) > 0 {
 		return false
 	}
@@ -21,7 +21,7 @@ func (t *tenure) joinBatch(x *txn) bool {
 	return true
 }
 
-func (t *tenure) decideBatch() {
+func (t *term) decideBatch() {
 	t.warm()
 	for _, x := range t.batch {
 		t.advance(x)
@@ -33,7 +33,7 @@ func (t *tenure) decideBatch() {
 }
 
 // warm takes the cache misses of the batch's written keys.
-func (t *tenure) warm() {
+func (t *term) warm() {
 	hashes, oldest := t.hashes[:0], cluster.Never
 	for _, x := range t.batch {
 		oldest = min(oldest, x.checked)

@@ -24,7 +24,7 @@ const (
 	MaxWork = 2 * time.Millisecond
 	// maxFilterWork is the most that one check's filters may take. To need more is a conflict.
 	maxFilterWork = 2 * MaxWork
-	// maxLockWork is for the filters of all reservations and holds in one turn. Beyond it they keep out every write to their spans.
+	// maxLockWork is for the filters of all reservations and intents in one turn. Beyond it they keep out every write to their spans.
 	maxLockWork = 8 * MaxWork
 	// turnWork is the budget of a turn, for work beyond cheapWork.
 	turnWork = time.Millisecond
@@ -68,7 +68,7 @@ func (s rerunState) before(other rerunState) bool {
 	return cmp.Or(cmp.Compare(s.stops, other.stops), cmp.Compare(s.place, other.place)) < 0
 }
 
-func (t *tenure) allowance(x *txn) Allowance {
+func (t *term) allowance(x *txn) Allowance {
 	a := Allowance{Work: cheapWork, Time: maxTime}
 	wouldPass := len(t.budget.queue) > 0 && x.cost.place == 0
 	if t.budget.spent < turnWork && !wouldPass {
@@ -86,7 +86,7 @@ func (t *tenure) allowance(x *txn) Allowance {
 
 // suspends charges for a rerun. If that could not finish but a later one may, it sets the transaction
 // to wait, and reports true.
-func (t *tenure) suspends(x *txn, allowed Allowance, result *Result) bool {
+func (t *term) suspends(x *txn, allowed Allowance, result *Result) bool {
 	t.budget.spent += max(result.Work-cheapWork, 0)
 	switch result.Ending {
 	case OutOfWork:
@@ -123,7 +123,7 @@ func (m *filterMeter) needsMore() bool { return m.spent > m.allowed && m.allowed
 
 // compile returns a filter's Match, which charges a transaction's meter during a check, and otherwise the turn's
 // account for locks. Once that is exhausted every row matches, which can only add a conflict or a wait.
-func (t *tenure) compile(filter []byte, meter *filterMeter) Match {
+func (t *term) compile(filter []byte, meter *filterMeter) Match {
 	var work time.Duration
 	match := t.reruns.Compile(filter, &work)
 	if match == nil {
@@ -144,7 +144,7 @@ func (t *tenure) compile(filter []byte, meter *filterMeter) Match {
 const checkingClient = 0
 
 // postpone queues a transaction. It waits as it would for a store, but holds nothing meanwhile.
-func (t *tenure) postpone(x *txn, client uint16) {
+func (t *term) postpone(x *txn, client uint16) {
 	b := &t.budget
 	t.Counters.Postponed.Add(1)
 	t.letGo(x)
@@ -160,14 +160,14 @@ func (t *tenure) postpone(x *txn, client uint16) {
 	b.queue = slices.Insert(b.queue, after, x)
 }
 
-func (t *tenure) resume(x *txn) {
-	if x.fetching--; x.state != ended && t.tenure == t {
-		t.schedule(&x.hold)
+func (t *term) resume(x *txn) {
+	if x.fetching--; x.state != ended && t.term == t {
+		t.schedule(&x.intent)
 	}
 }
 
 // runPostponed ends a turn: it gives what is left of the budget to the queue, and starts a new budget.
-func (t *tenure) runPostponed() {
+func (t *term) runPostponed() {
 	b := &t.budget
 	for len(b.queue) > 0 && b.spent < turnWork {
 		x := b.queue[0]

@@ -106,7 +106,7 @@ func TestCostlyFiltersDelayOthersByOneTurnAtMost(t *testing.T) {
 	const crowd, writes = 50, 100
 	for each, want := range map[time.Duration]uint64{MaxWork / writes: crowd, 2 * maxFilterWork / writes: 0} {
 		b := newBench(t)
-		total, before := b.filtering(each), b.tenure.last
+		total, before := b.filtering(each), b.term.last
 		for n := range writes {
 			b.submit(ownRow(n))
 		}
@@ -127,11 +127,11 @@ func TestCachedRangeThatCostsMuchToKeepIsDropped(t *testing.T) {
 	const each = 8 * time.Microsecond
 	b := newBench(t)
 	total, q := b.filtering(each), &store.Scan{Span: keys.Span{Table: keys.FirstUserTable}}
-	b.tenure.addRange(&spanItem{Predicate: conflict.Predicate{Span: q.Span}, fetched: true, current: true}, q, []byte{1})
+	b.term.addRange(&spanItem{Predicate: conflict.Predicate{Span: q.Span}, fetched: true, current: true}, q, []byte{1})
 	for n := range 10_000 {
-		b.tenure.rangeCache.apply(keys.Write{Key: numbered(n), Value: []byte{1}})
+		b.term.rangeCache.apply(keys.Write{Key: numbered(n), Value: []byte{1}})
 	}
-	if cache := &b.tenure.rangeCache; *total > MaxWork+each || cache.find(q, []byte{1}) != nil || cache.count != 0 {
+	if cache := &b.term.rangeCache; *total > MaxWork+each || cache.find(q, []byte{1}) != nil || cache.count != 0 {
 		t.Errorf("its filter took %v of one commit, and %d ranges are cached", *total, cache.count)
 	}
 }
@@ -141,7 +141,7 @@ func TestFiltersOfReservationsShareABoundInEachTurn(t *testing.T) {
 	b := newBench(t)
 	total := b.filtering(each)
 	locks := []lock.Lock{{Span: &conflict.Predicate{Span: keys.Span{Table: keys.FirstUserTable}}, Filter: []byte{1}}}
-	b.tenure.adopt(locks)
+	b.term.adopt(locks)
 	write := lock.ForWrite(keys.Write{Key: numbered(0), Value: []byte{1}})
 	for tries := 0; !locks[0].Excludes(&write) && tries < 100_000; tries++ {
 	}

@@ -13,7 +13,7 @@ import (
 const maxClockLead = 80 * time.Millisecond
 
 // floorOf returns what the commit of a request must be stamped above.
-func (t *tenure) floorOf(r *Request) clock.Timestamp {
+func (t *term) floorOf(r *Request) clock.Timestamp {
 	if r.ClockRead == 0 {
 		return r.Checked
 	}

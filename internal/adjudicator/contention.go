@@ -15,7 +15,7 @@ import (
 // and control gives those whole to one adjudicator, which can run their transactions again.
 
 const (
-	// A table is contended once queueLimit holds have joined a queue within contentionWindow.
+	// A table is contended once queueLimit intents have joined a queue within contentionWindow.
 	queueLimit       = 6
 	contentionWindow = 2 * time.Second
 )
@@ -28,11 +28,11 @@ type contention struct {
 	seen map[keys.Table]time.Duration
 }
 
-// noteQueue counts a hold that is parked behind others that wait. The keys that the first of them
+// noteQueue counts an intent that is parked behind others that wait. The keys that the first of them
 // needs from elsewhere are to blame as well, even before it has those here: a table that is left out
 // now may have to wait seconds for the next epoch. No gathering would shorten a line of schema changes.
-func (t *tenure) noteQueue(obstacle obstacle) {
-	other := obstacle.hold
+func (t *term) noteQueue(obstacle obstacle) {
+	other := obstacle.intent
 	if alone := len(other.waiters) == 0 && other.state == granted; alone || other.altersSchema() {
 		return
 	}
@@ -44,7 +44,7 @@ func (t *tenure) noteQueue(obstacle obstacle) {
 	}
 }
 
-func (t *tenure) blame(table keys.Table) {
+func (t *term) blame(table keys.Table) {
 	if len(t.peers) == 1 || table < keys.FirstUserTable && table != keys.NameTable {
 		return
 	}
@@ -56,7 +56,7 @@ func (t *tenure) blame(table keys.Table) {
 }
 
 // noteConflict keeps the gathered tables of a transaction that has conflicted from being scattered.
-func (t *tenure) noteConflict(x *txn) {
+func (t *term) noteConflict(x *txn) {
 	for i := 0; len(t.epoch.Gathered) > 0 && i < min(len(x.items), smallTxn); i++ {
 		if item := &x.items[i]; item.version > item.asOf && t.owners.Gathered(item.key.Table()) {
 			t.contention.seen[item.key.Table().Family()] = t.env.Now()
@@ -64,7 +64,7 @@ func (t *tenure) noteConflict(x *txn) {
 	}
 }
 
-func (t *tenure) reviewContention(now time.Duration) {
+func (t *term) reviewContention(now time.Duration) {
 	if c := &t.contention; c.window.Due(now, contentionWindow) {
 		clear(c.queued)
 		maps.DeleteFunc(c.seen, func(_ keys.Table, at time.Duration) bool { return now > at+cluster.GatherFor })
@@ -72,7 +72,7 @@ func (t *tenure) reviewContention(now time.Duration) {
 	}
 }
 
-func (t *tenure) reportContention() {
+func (t *term) reportContention() {
 	families := slices.Sorted(maps.Keys(t.contention.seen))
 	t.board.Contended.Store(&families)
 }

@@ -12,29 +12,29 @@ import (
 )
 
 // Where there are several adjudicators, home copies each reservation that it grants to the others, and answers its
-// client once all have it in force. Every coordinator then keeps its own commits from spoiling one, so holds play no
+// client once all have it in force. Every coordinator then keeps its own commits from spoiling one, so intents play no
 // part in it. Copies arrive everywhere in the order granted, and so cannot wait for each other in a cycle.
 
 // decidedElsewhere reports whether gateways may send a write of what is locked to another adjudicator than home.
-func (t *tenure) decidedElsewhere(l lock.Lock) bool {
+func (t *term) decidedElsewhere(l lock.Lock) bool {
 	table := l.Table()
 	return table != keys.SchemaTable && table != keys.CatalogTable && !t.owners.Gathered(table)
 }
 
 // leavesToHome reports whether a rerun has come to write or lock a gathered table, whose reservations only home knows.
-func (t *tenure) leavesToHome(writes []keys.Write, locked []lock.Lock) bool {
+func (t *term) leavesToHome(writes []keys.Write, locked []lock.Lock) bool {
 	return !t.isHome() && (slices.ContainsFunc(writes, func(w keys.Write) bool { return t.owners.Gathered(w.Key.Table()) }) ||
 		slices.ContainsFunc(locked, func(l lock.Lock) bool { return t.owners.Gathered(l.Table()) }))
 }
 
-func (t *tenure) sendCopies(r *lockRequest) {
+func (t *term) sendCopies(r *lockRequest) {
 	t.lastCopy++
 	r.number, r.awaiting, t.copied[t.lastCopy] = t.lastCopy, len(t.peers)-1, r
 	t.broadcast(copyRecord, &copyRequest{r.number, r.Client, r.kind == WaitInLine && !r.announced, r.Explicit, r.Lease, r.snapshot, r.Locks})
 }
 
 // copyAgain follows a narrowing of a lock. The new copies come before the end of the old, so that no commit gets in between.
-func (t *tenure) copyAgain(r *lockRequest) {
+func (t *term) copyAgain(r *lockRequest) {
 	if old := r.number; t.copied[old] != nil {
 		delete(t.copied, old)
 		t.sendCopies(r)
@@ -42,14 +42,14 @@ func (t *tenure) copyAgain(r *lockRequest) {
 	}
 }
 
-func (t *tenure) endCopies(r *lockRequest) {
+func (t *term) endCopies(r *lockRequest) {
 	if t.isHome() && t.copied[r.number] != nil {
 		delete(t.copied, r.number)
 		t.broadcast(endCopyRecord, &copyNote{number: r.number})
 	}
 }
 
-func (t *tenure) broadcast(kind record, m wire.Value) {
+func (t *term) broadcast(kind record, m wire.Value) {
 	for _, peer := range t.peers {
 		if peer != nil {
 			write(peer, kind, m)
@@ -57,7 +57,7 @@ func (t *tenure) broadcast(kind record, m wire.Value) {
 	}
 }
 
-func (t *tenure) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec) {
+func (t *term) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec) {
 	if kind == copyRecord {
 		var m copyRequest
 		if m.Fields(c); c.Err() == nil {
@@ -81,7 +81,7 @@ func (t *tenure) receiveAboutCopy(peer cluster.LogID, kind record, c *wire.Codec
 	}
 }
 
-func (t *tenure) takeCopy(home *transport.Stream, m *copyRequest) {
+func (t *term) takeCopy(home *transport.Stream, m *copyRequest) {
 	r := &lockRequest{from: home, snapshot: m.snapshot, number: m.number}
 	r.Client, r.Locks, r.Lease, r.Subject, t.copied[m.number] = m.client, m.locks, m.lease, r, r
 	r.Explicit = m.explicit

@@ -25,7 +25,7 @@ const (
 
 // txn is a transaction that this adjudicator decides.
 type txn struct {
-	hold
+	intent
 	// These are as in its Request.
 	gateway  *transport.Stream
 	client   reservation.Client
@@ -50,8 +50,8 @@ type txn struct {
 	writes     []keys.Write
 	amendments []amendment
 
-	// asked are the other owners that have a hold for it, granted or not. current says that those
-	// holds cover all that it now wants, and awaiting is how many are not yet granted.
+	// asked are the other owners that have an intent for it, granted or not. current says that those
+	// intents cover all that it now wants, and awaiting is how many are not yet granted.
 	asked    []cluster.LogID
 	current  bool
 	awaiting int
@@ -64,15 +64,15 @@ type txn struct {
 	changed bool
 	reruns  int
 
-	// grip says that it keeps this adjudicator's keys while it waits for other owners or for a store.
+	// retains says that it keeps this adjudicator's keys while it waits for other owners or for a store.
 	// Normally it does not, so that a hot key is never held across a network hop.
-	grip bool
+	retains bool
 	// extensions counts the times that a rerun has needed more keys, since it last let go.
 	extensions int
 	// fetching counts its reads of stores. wounded says that an older transaction waits meanwhile.
 	fetching int
 	wounded  bool
-	// parks counts the times that it has waited for a hold, and wounds that it has had to let go.
+	// parks counts the times that it has waited for an intent, and wounds that it has had to let go.
 	parks, wounds int
 
 	cost    rerunState
@@ -101,10 +101,10 @@ const (
 )
 
 // admit takes in a request, and decides it at once or with its batch if nothing is in its way.
-func (t *tenure) admit(gateway *transport.Stream, r *Request) { t.admitWith(gateway, r, nil) }
+func (t *term) admit(gateway *transport.Stream, r *Request) { t.admitWith(gateway, r, nil) }
 
 // admitWith is admit for a request whose writes may be given apart. Its accesses then only read.
-func (t *tenure) admitWith(gateway *transport.Stream, r *Request, writes []keys.Write) {
+func (t *term) admitWith(gateway *transport.Stream, r *Request, writes []keys.Write) {
 	var x *txn
 	if n := len(t.spare); n > 0 {
 		x, t.spare = t.spare[n-1], t.spare[:n-1]
@@ -114,7 +114,7 @@ func (t *tenure) admitWith(gateway *transport.Stream, r *Request, writes []keys.
 	t.nextID++
 	count := len(r.Accesses) + len(writes)
 	*x = txn{
-		hold:    hold{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
+		intent:  intent{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, patience: r.Patience, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: t.floorOf(r),
@@ -159,7 +159,7 @@ func (t *tenure) admitWith(gateway *transport.Stream, r *Request, writes []keys.
 	t.keep(x)
 }
 
-func (t *tenure) addAccess(x *txn, a *Access) *item {
+func (t *term) addAccess(x *txn, a *Access) *item {
 	item := t.addItem(x, a.Key, x.checked)
 	item.known, item.value, item.exclusive, item.used = a.Seen, a.Old, a.Op != 0, a.Used
 	item.foreseen, item.next = a.Op != 0, a.New
@@ -172,7 +172,7 @@ func (t *tenure) addAccess(x *txn, a *Access) *item {
 }
 
 // keep puts a transaction that has had its first chance among those that wait, or else reuses it.
-func (t *tenure) keep(x *txn) {
+func (t *term) keep(x *txn) {
 	if x.state != ended {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
 		x.deadline = t.env.Now() + x.patience
@@ -185,7 +185,7 @@ func (t *tenure) keep(x *txn) {
 }
 
 // sweepWaiting acts on the deadlines of the transactions that wait.
-func (t *tenure) sweepWaiting(now time.Duration) {
+func (t *term) sweepWaiting(now time.Duration) {
 	var due []*txn
 	t.waiting = slices.DeleteFunc(t.waiting, func(x *txn) bool {
 		switch {
@@ -204,7 +204,7 @@ func (t *tenure) sweepWaiting(now time.Duration) {
 	})
 	slices.SortFunc(due, func(a, b *txn) int { return a.compare(b.rank) })
 	for _, x := range due {
-		t.schedule(&x.hold)
+		t.schedule(&x.intent)
 	}
 	t.Counters.Waiting.Store(int64(len(t.waiting)))
 }
@@ -215,18 +215,18 @@ func (x *txn) onlyGatewayRetries() bool {
 }
 
 // owns reports whether the key is checked here. Every adjudicator checks the schema.
-func (t *tenure) owns(key keys.Key) bool {
+func (t *term) owns(key keys.Key) bool {
 	return t.owners.Of(key) == t.log || key.Table() == keys.SchemaTable
 }
 
-func (t *tenure) addItem(x *txn, key keys.Key, asOf clock.Timestamp) *item {
+func (t *term) addItem(x *txn, key keys.Key, asOf clock.Timestamp) *item {
 	x.items = append(x.items, item{key: key, hash: key.Hash(), asOf: asOf, version: asOf, own: t.owns(key)})
 	return &x.items[len(x.items)-1]
 }
 
 // advance takes a transaction as far as it can go. It is called again whenever what it waits for
 // may have come.
-func (t *tenure) advance(x *txn) {
+func (t *term) advance(x *txn) {
 	if t.stillWaits(x) {
 		return
 	}
@@ -285,7 +285,7 @@ func (x *txn) hopeless() Ruling {
 // check brings the transaction up to date with the recent writes: all those to this adjudicator's
 // keys, and those to any key that it has decided itself, which the owner's grant may not have had.
 // It reports false if the check is too costly to finish in this turn.
-func (t *tenure) check(x *txn) bool {
+func (t *term) check(x *txn) bool {
 	for i := range x.items {
 		item := &x.items[i]
 		if item.unchecked {
@@ -310,7 +310,7 @@ func (t *tenure) check(x *txn) bool {
 }
 
 // checkSpans is check for the spans. It charges for their filters as for a rerun.
-func (t *tenure) checkSpans(x *txn) bool {
+func (t *term) checkSpans(x *txn) bool {
 	x.filters = filterMeter{allowed: cheapWork}
 	if t.allowance(x).Full() {
 		x.filters.allowed = maxFilterWork
@@ -361,7 +361,7 @@ func (x *txn) noteSpan(verdict conflict.Verdict) {
 func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 
 // commit stamps the transaction, and puts it in the log.
-func (t *tenure) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
+func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
 	c := commitlog.Commit{
 		Origin: x.client.Gateway, Request: x.request,
 		Reruns: x.reruns, Amended: x.attempt == amendable, Answer: answer, Writes: writes,
@@ -408,7 +408,7 @@ func summarize(writes []keys.Write) (wrote, onlyName bool) {
 	return wrote, wrote
 }
 
-func (t *tenure) refuse(x *txn, ruling Ruling) {
+func (t *term) refuse(x *txn, ruling Ruling) {
 	if ruling == Conflict && x.checked < t.epoch.Start {
 		ruling = TooOld // The last epoch's log may not say which columns a write changed, and the stores can tell.
 	}
@@ -422,10 +422,10 @@ func (t *tenure) refuse(x *txn, ruling Ruling) {
 	t.leaveQueue(x, ruling)
 }
 
-// end releases the transaction's holds. ts is 0 unless it has committed.
-func (t *tenure) end(x *txn, ts clock.Timestamp, writes []keys.Write) {
+// end releases the transaction's intents. ts is 0 unless it has committed.
+func (t *term) end(x *txn, ts clock.Timestamp, writes []keys.Write) {
 	t.releaseOwners(x, ts, writes)
-	t.withdraw(&x.hold)
+	t.withdraw(&x.intent)
 	x.state = ended
 	if x.deadline != 0 {
 		delete(t.undecided, x.id)

@@ -11,7 +11,7 @@
 //     spans.go, schema.go). A request that has conflicted and cannot be run again here is refused at once.
 //  2. Yield. If its writes would spoil another client's reservation, it waits for that to end (locks.go, and
 //     package reservation). This step only schedules, and could be left out without harm to any promise of safety.
-//  3. Acquire. If other adjudicators own some of its keys, it asks them for holds (holds.go, holdtable.go), which
+//  3. Acquire. If other adjudicators own some of its keys, it asks them for intents (intents.go, intenttable.go), which
 //     are taken as in wound-wait locking (woundwait.go). Their answers are checked too.
 //  4. Commit: it is stamped and put in the log. If something has changed, it is first run again on the spot
 //     (rerun.go), or just has its additions redone (amend.go).

@@ -35,7 +35,7 @@ type Floor struct {
 }
 
 func (a *Adjudicator) answerFloor(from cluster.Process, m *AskFloor) {
-	t := a.tenure
+	t := a.term
 	switch {
 	case m.Epoch > a.number:
 		a.early.Hold(from, m)

@@ -13,35 +13,35 @@ func (a *Adjudicator) Invariants() func() error { return a.CheckInvariants }
 
 // CheckInvariants returns an error if the adjudicator's state contradicts itself.
 func (a *Adjudicator) CheckInvariants() error {
-	t := a.tenure
+	t := a.term
 	if t == nil {
 		return nil
 	}
-	var holds []*hold
+	var intents []*intent
 	var delayed []*reservation.Request
 	for _, x := range t.undecided {
 		if !x.willGoOn() {
 			return fmt.Errorf("transaction %d waits for nothing, and so for ever", x.id)
 		}
-		if holds = append(holds, &x.hold); x.delayed != nil {
+		if intents = append(intents, &x.intent); x.delayed != nil {
 			delayed = append(delayed, x.delayed)
 		}
 		if x.isBlocked() && (x.state != idle || len(x.asked) > 0) {
-			return fmt.Errorf("transaction %d keeps holds while it waits for a client", x.id)
+			return fmt.Errorf("transaction %d keeps intents while it waits for a client", x.id)
 		}
 	}
-	for _, h := range t.held {
-		holds = append(holds, h)
+	for _, h := range t.foreignIntents {
+		intents = append(intents, h)
 	}
 	entries := 0
-	for _, h := range holds {
-		if err := t.checkHold(h); err != nil {
-			return fmt.Errorf("the hold of transaction %d of log %d %w", h.id, h.coordinator, err)
+	for _, h := range intents {
+		if err := t.checkIntent(h); err != nil {
+			return fmt.Errorf("the intent of transaction %d of log %d %w", h.id, h.coordinator, err)
 		}
 		entries += len(h.entries)
 	}
-	if entries != t.holds.index.Len() {
-		return fmt.Errorf("the table has %d locks, and the holds have %d", t.holds.index.Len(), entries)
+	if entries != t.intents.index.Len() {
+		return fmt.Errorf("the table has %d locks, and the intents have %d", t.intents.index.Len(), entries)
 	}
 	return t.queue.Check(delayed)
 }
@@ -56,7 +56,7 @@ func (x *txn) willGoOn() bool {
 	return x.fetching > 0 || x.awaiting > 0 || x.resumeAt != 0
 }
 
-func (t *tenure) checkHold(h *hold) error {
+func (t *term) checkIntent(h *intent) error {
 	switch on := h.parkedOn; {
 	case h.state == ended:
 		return fmt.Errorf("has ended, and is still kept")
@@ -70,7 +70,7 @@ func (t *tenure) checkHold(h *hold) error {
 	// This is what safety rests on [R2]. Spans are left out, since a rerun may change what a predicate was tried on.
 	for i := range h.entries {
 		l := h.entries[i].Lock
-		rival := t.holds.index.Find(l, lock.Rank{Age: schemaAge}, func(e *lock.Entry[*hold]) bool {
+		rival := t.intents.index.Find(l, lock.Rank{Age: schemaAge}, func(e *lock.Entry[*intent]) bool {
 			return e.Owner != h && e.Lock.Key != nil && !h.poolsWith(e.Owner)
 		})
 		if l.Key != nil && rival != nil {

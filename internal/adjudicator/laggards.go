@@ -38,7 +38,7 @@ func (f *frontierTrail) extend(now time.Duration, frontier clock.Timestamp) {
 }
 
 // lags reports whether a gateway's clients could not commit within a lease.
-func (t *tenure) lags(gateway cluster.Process) bool {
+func (t *term) lags(gateway cluster.Process) bool {
 	peer := t.board.View.Load().Peer(gateway.Node)
 	return peer.Sluggish || peer.Status.Store.Frontier < t.trail.passed
 }

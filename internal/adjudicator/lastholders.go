@@ -72,7 +72,7 @@ func (h *lastHolders) lastRivalOfAny(locks []lock.Lock, after clock.Timestamp) c
 }
 
 // noteHolder follows the commit of a transaction, which has taken the given locks without asking.
-func (t *tenure) noteHolder(x *txn, locked []lock.Lock, at clock.Timestamp, wrote bool) {
+func (t *term) noteHolder(x *txn, locked []lock.Lock, at clock.Timestamp, wrote bool) {
 	note := func(locks []lock.Lock) {
 		if t.lastHolders.note(locks, at); wrote {
 			t.writingHolders.note(locks, at)
@@ -91,12 +91,12 @@ func (t *tenure) noteHolder(x *txn, locked []lock.Lock, at clock.Timestamp, wrot
 }
 
 // hasLostLocks reports whether a transaction's explicit locks have been revoked, which its gateway may not have heard when it sent the request.
-func (t *tenure) hasLostLocks(x *txn) bool {
+func (t *term) hasLostLocks(x *txn) bool {
 	return !slices.ContainsFunc(t.queue.Of(x.client), isGrantedLock)
 }
 
 // drewTooEarly reports whether a row that the first attempt locks or writes may have had another holder since it drew its ids or times.
-func (t *tenure) drewTooEarly(x *txn) bool {
+func (t *term) drewTooEarly(x *txn) bool {
 	h := &t.lastHolders
 	changedHands := func(l lock.Lock) bool { return h.lastRival(l) > x.drewAt }
 	switch {

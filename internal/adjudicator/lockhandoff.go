@@ -59,12 +59,12 @@ type passedReservation struct {
 	locks    []lock.Lock
 }
 
-// lockHandOff is what an adjudicator keeps of reservations from one tenure to the next.
+// lockHandOff is what an adjudicator keeps of reservations from one term to the next.
 type lockHandOff struct {
 	// newest is the last epoch of which it has heard, and lastHome the home adjudicator of the one before, if known.
 	newest   *cluster.Epoch
 	lastHome cluster.Process
-	// awaitUntil is 0 unless newest is held back for the message, which is kept in passed until a tenure takes it.
+	// awaitUntil is 0 unless newest is held back for the message, which is kept in passed until a term takes it.
 	awaitUntil time.Duration
 	passed     *passedOn
 	// reservingUntil is until when the last word that home has reservations holds.
@@ -83,7 +83,7 @@ func (a *Adjudicator) hearOf(epoch *cluster.Epoch) {
 			a.passLeasesOn(epoch)
 		}
 	}
-	h.newest, a.tenure = epoch, nil
+	h.newest, a.term = epoch, nil
 	a.awaitPassedOn()
 }
 
@@ -114,7 +114,7 @@ func (a *Adjudicator) expectsPassedOn() bool {
 }
 
 // announceLeases tells the other sites that there are reservations, unless it has just done so.
-func (t *tenure) announceLeases(now time.Duration) {
+func (t *term) announceLeases(now time.Duration) {
 	if len(t.leased) == 0 || now < t.announceLeasesAt {
 		return
 	}
@@ -130,9 +130,9 @@ func (t *tenure) announceLeases(now time.Duration) {
 // passLeasesOn tells the adjudicators of the next epoch what has been granted in this one.
 func (a *Adjudicator) passLeasesOn(next *cluster.Epoch) {
 	m, locks := &passedOn{epoch: next.Number}, 0
-	for i := 0; a.tenure != nil && i < len(a.tenure.leased) && locks < maxPassedOn; i++ {
+	for i := 0; a.term != nil && i < len(a.term.leased) && locks < maxPassedOn; i++ {
 		// One that ended above the cut may have done so by a commit that is void. One that followed such a commit is asked for again.
-		if r := a.tenure.leased[i]; r.endedAt > next.Start && r.reply.Floor <= next.Start && !r.YieldsToCommits {
+		if r := a.term.leased[i]; r.endedAt > next.Start && r.reply.Floor <= next.Start && !r.YieldsToCommits {
 			m.reservations, locks = append(m.reservations, passedReservation{r.Client, r.Explicit, r.Locks}), locks+len(r.Locks)
 		}
 	}
@@ -148,13 +148,13 @@ func (a *Adjudicator) passLeasesOn(next *cluster.Epoch) {
 func (a *Adjudicator) takePassedOn(m *passedOn) {
 	if a.lockHandOff.passed = m; a.lockHandOff.awaitUntil != 0 {
 		a.awaitPassedOn()
-	} else if a.tenure != nil {
-		a.tenure.reservePassedOn()
+	} else if a.term != nil {
+		a.term.reservePassedOn()
 	}
 }
 
 // reservePassedOn puts in force what the last home had granted, if that has come.
-func (t *tenure) reservePassedOn() {
+func (t *term) reservePassedOn() {
 	m := t.lockHandOff.passed
 	if m == nil || m.epoch != t.epoch.Number {
 		return
@@ -175,7 +175,7 @@ func (t *tenure) reservePassedOn() {
 
 // noteReasserted follows a gateway's first words to home, which begin with all that its clients still have. The rest of what
 // was passed on for them has been given up, and would keep writers waiting for nobody just after a pause.
-func (t *tenure) noteReasserted(from cluster.Process) {
+func (t *term) noteReasserted(from cluster.Process) {
 	gateway := from.Boot
 	if !t.isHome() || t.reasserted[gateway] {
 		return
@@ -189,7 +189,7 @@ func (t *tenure) noteReasserted(from cluster.Process) {
 }
 
 // forgetLeased drops the reservations that ended below any cut that may yet be made.
-func (t *tenure) forgetLeased(durable clock.Timestamp) {
+func (t *term) forgetLeased(durable clock.Timestamp) {
 	t.leased = slices.DeleteFunc(t.leased, func(r *lockRequest) bool { return r.endedAt <= durable })
 }
 

@@ -66,7 +66,7 @@ func newHolders(now time.Duration) holders {
 	}
 }
 
-func (t *tenure) renew(gateway *transport.Stream, m Renewal) {
+func (t *term) renew(gateway *transport.Stream, m Renewal) {
 	now := t.env.Now()
 	m.Through = max(t.last, t.board.Clock.Now()).Add(LockLease)
 	t.leases[gateway] = nodeLease{until: now + LockLease + leaseMargin, through: m.Through, seen: now}
@@ -74,19 +74,19 @@ func (t *tenure) renew(gateway *transport.Stream, m Renewal) {
 }
 
 // isAway reports whether the pings of a gateway's node are late.
-func (t *tenure) isAway(gateway *transport.Stream) bool {
+func (t *term) isAway(gateway *transport.Stream) bool {
 	view := t.board.View.Load()
 	return !view.Running(gateway.Peer()) || view.Peer(gateway.Peer().Node).Quiet
 }
 
 // isSilent reports whether a gateway's locks may be revoked. Renewals can be stuck behind a large request, so its pings must be late too.
-func (t *tenure) isSilent(gateway *transport.Stream) bool {
+func (t *term) isSilent(gateway *transport.Stream) bool {
 	lease := t.leases[gateway]
 	return t.env.Now() > lease.until && t.last > lease.through && t.isAway(gateway)
 }
 
 // sweepHolders takes from the clients of the nodes that are away what would keep others waiting.
-func (t *tenure) sweepHolders(now time.Duration) {
+func (t *term) sweepHolders(now time.Duration) {
 	if !t.isHome() {
 		return
 	}
@@ -120,7 +120,7 @@ func isGrantedLock(r *reservation.Request) bool {
 }
 
 // revoke ends all of a client's requests, and one with the id that is not in the queue.
-func (t *tenure) revoke(gateway *transport.Stream, client reservation.Client, id uint64) {
+func (t *term) revoke(gateway *transport.Stream, client reservation.Client, id uint64) {
 	for _, r := range t.queue.Of(client) {
 		id = max(id, r.Subject.(*lockRequest).reply.ID)
 	}
@@ -131,14 +131,14 @@ func (t *tenure) revoke(gateway *transport.Stream, client reservation.Client, id
 
 // mayReassert reports whether a lock of the last epoch is still good: nobody can have been granted its rows since, and no commit has locked or written them.
 // A fail-over does not keep commits waiting for the gateways' word.
-func (t *tenure) mayReassert(r *lockRequest) bool {
+func (t *term) mayReassert(r *lockRequest) bool {
 	return !t.locksKnown && !slices.ContainsFunc(r.Locks, func(l lock.Lock) bool {
 		return t.queue.Held(r.Client, &l) || t.changedAt(&l, t.epoch.Start) != 0 || t.lastHolders.lastRival(l) != 0
 	})
 }
 
 // grantIfLocksAreKnown takes up the requests that were held back, once no node can still have locks that it has not reasserted.
-func (t *tenure) grantIfLocksAreKnown(now time.Duration) {
+func (t *term) grantIfLocksAreKnown(now time.Duration) {
 	unheard := func(m cluster.Member) bool { return !t.heardFrom[m.ID] }
 	if t.locksKnown || now < t.knownBy && slices.ContainsFunc(t.epoch.Members, unheard) {
 		return
@@ -153,7 +153,7 @@ func (t *tenure) grantIfLocksAreKnown(now time.Duration) {
 }
 
 // awaitsLocks reports whether a transaction that asks which rows are locked must wait until that is known. It then looks again soon.
-func (t *tenure) awaitsLocks(x *txn) bool {
+func (t *term) awaitsLocks(x *txn) bool {
 	if t.locksKnown || !t.isHome() {
 		return false
 	}

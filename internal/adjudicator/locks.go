@@ -28,7 +28,7 @@ const (
 	lagPause = 500 * time.Millisecond
 )
 
-// locking is a tenure's part in lock requests.
+// locking is a term's part in lock requests.
 type locking struct {
 	queue reservation.Queue
 	// copied has the reservations that are at several adjudicators, by the number that home gave them.
@@ -69,9 +69,9 @@ type lockRequest struct {
 	announced bool
 }
 
-func (t *tenure) isHome() bool { return t.log == t.epoch.Home }
+func (t *term) isHome() bool { return t.log == t.epoch.Home }
 
-func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
+func (t *term) admitLock(gateway *transport.Stream, m *LockRequest) {
 	if m.Explicit && m.Kind != Reassert && !t.locksKnown {
 		t.heldBack = append(t.heldBack, heldBackLock{gateway, m})
 		return
@@ -104,7 +104,7 @@ func (t *tenure) admitLock(gateway *transport.Stream, m *LockRequest) {
 }
 
 // adopt makes decoded locks ready for use. A key may be kept for minutes, and must not keep its whole packet.
-func (t *tenure) adopt(locks []lock.Lock) {
+func (t *term) adopt(locks []lock.Lock) {
 	for i := range locks {
 		l := &locks[i]
 		if l.Key = bytes.Clone(l.Key); l.Filter != nil {
@@ -114,7 +114,7 @@ func (t *tenure) adopt(locks []lock.Lock) {
 }
 
 // pickRows narrows a TryRows to the rows that it gets.
-func (t *tenure) pickRows(r *lockRequest, m *LockRequest) {
+func (t *term) pickRows(r *lockRequest, m *LockRequest) {
 	r.Locks = nil
 	for i := 0; i < len(m.Locks) && len(r.Locks) < m.Want; i++ {
 		l, outcome := &m.Locks[i], RowGranted
@@ -130,7 +130,7 @@ func (t *tenure) pickRows(r *lockRequest, m *LockRequest) {
 }
 
 // pickAgain takes from a TryRows the rows that others have locked while it waited.
-func (t *tenure) pickAgain(r *lockRequest) {
+func (t *term) pickAgain(r *lockRequest) {
 	var free []lock.Lock
 	picked := r.Locks
 	for i, outcome := range r.reply.Rows {
@@ -151,7 +151,7 @@ func (t *tenure) pickAgain(r *lockRequest) {
 
 // changedAt returns a timestamp at or above every write that a snapshot lacks of what a lock is on, or 0 if
 // it lacks none that this adjudicator owns or has decided.
-func (t *tenure) changedAt(l *lock.Lock, snapshot clock.Timestamp) clock.Timestamp {
+func (t *term) changedAt(l *lock.Lock, snapshot clock.Timestamp) clock.Timestamp {
 	if l.Key == nil {
 		if t.history.CheckSpan(l.Span, snapshot) == conflict.Commit {
 			return 0
@@ -171,7 +171,7 @@ func (r *lockRequest) answer(outcome LockOutcome) {
 	}
 }
 
-func (t *tenure) unlock(gateway *transport.Stream, m *Unlock) {
+func (t *term) unlock(gateway *transport.Stream, m *Unlock) {
 	client, now := reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, t.env.Now()
 	if m.Narrows() {
 		t.narrow(client, m)
@@ -188,7 +188,7 @@ func (t *tenure) unlock(gateway *transport.Stream, m *Unlock) {
 }
 
 // narrow gives up or weakens some of a client's explicit locks.
-func (t *tenure) narrow(client reservation.Client, m *Unlock) {
+func (t *term) narrow(client reservation.Client, m *Unlock) {
 	t.adopt(m.Weaker)
 	narrowing := m.Narrowing()
 	for _, r := range t.queue.Of(client) {
@@ -204,12 +204,12 @@ func (t *tenure) narrow(client reservation.Client, m *Unlock) {
 	t.queue.Cancel(client, t.env.Now(), func(r *reservation.Request) bool { return r.State() == reservation.Granted && len(r.Locks) == 0 })
 }
 
-func (t *tenure) extendLeases(gateway *transport.Stream, m *Extension) {
+func (t *term) extendLeases(gateway *transport.Stream, m *Extension) {
 	t.queue.Extend(reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, min(m.Lease, MaxLease))
 }
 
 // serveQueue acts on the next news from the wait queue.
-func (t *tenure) serveQueue() {
+func (t *term) serveQueue() {
 	next := t.queue.Next(t.env.Now())
 	if next == nil {
 		return
@@ -225,16 +225,16 @@ func (t *tenure) serveQueue() {
 	}
 }
 
-func (t *tenure) serveCommit(x *txn) {
+func (t *term) serveCommit(x *txn) {
 	switch x.delayed.State() {
 	case reservation.Passing:
-		t.schedule(&x.hold)
+		t.schedule(&x.intent)
 	case reservation.Deadlocked:
 		t.refuse(x, Conflict)
 	}
 }
 
-func (t *tenure) serveLock(r *lockRequest) {
+func (t *term) serveLock(r *lockRequest) {
 	switch r.State() {
 	case reservation.Granted:
 		t.grantLock(r)
@@ -250,7 +250,7 @@ func (t *tenure) serveLock(r *lockRequest) {
 
 // grantLock follows a reservation's coming into force here. No commit that this adjudicator stamps from now on
 // can spoil it, so a snapshot that has the earlier ones will still be good at the client's commit.
-func (t *tenure) grantLock(r *lockRequest) {
+func (t *term) grantLock(r *lockRequest) {
 	if r.from == nil {
 		t.queue.StartLease(&r.Request, t.env.Now(), r.Lease)
 		return
@@ -298,7 +298,7 @@ func (t *tenure) grantLock(r *lockRequest) {
 
 // wouldHoldUpOthers reports whether a lock is best not granted just now: its node is silent, or lags and wants rows that others are writing without taking turns.
 // A lock cannot be made to yield, and a client that is seconds away would keep a busy row for that long at every turn.
-func (t *tenure) wouldHoldUpOthers(r *lockRequest) bool {
+func (t *term) wouldHoldUpOthers(r *lockRequest) bool {
 	if t.isSilent(r.from) {
 		return true
 	}
@@ -311,18 +311,18 @@ func (t *tenure) wouldHoldUpOthers(r *lockRequest) bool {
 }
 
 // announceGrant answers a request that is in force at every adjudicator, and starts its lease if it has one.
-func (t *tenure) announceGrant(r *lockRequest) {
+func (t *term) announceGrant(r *lockRequest) {
 	t.Counters.Reservations.Add(1)
 	r.announced, r.endedAt, t.leased = true, cluster.Never, append(t.leased, r)
 	t.announceLeases(t.env.Now())
 	if r.answer(Granted); !r.Explicit {
-		// The snapshot must become durable and reach the client's site, and the commit must come back and get its holds.
+		// The snapshot must become durable and reach the client's site, and the commit must come back and get its intents.
 		t.queue.StartLease(&r.Request, t.env.Now(), r.Lease+2*t.farthest()+2*t.roundTrip())
 	}
 }
 
 // farthest returns the longest round trip to a node that is in touch.
-func (t *tenure) farthest() (rtt time.Duration) {
+func (t *term) farthest() (rtt time.Duration) {
 	for _, peer := range t.board.View.Load().Peers {
 		if peer.Alive {
 			rtt = max(rtt, peer.RTT)
@@ -333,7 +333,7 @@ func (t *tenure) farthest() (rtt time.Duration) {
 
 // yields reports whether another client has locked or reserved rows that a transaction writes or locks. The transaction then waits for
 // that to end, which takes a round trip to the client, so it holds nothing meanwhile.
-func (t *tenure) yields(x *txn, writes []keys.Write, locked []lock.Lock) bool {
+func (t *term) yields(x *txn, writes []keys.Write, locked []lock.Lock) bool {
 	obstacle, found := t.queue.Obstacle(x.client, writes, locked)
 	if !found {
 		return false
@@ -370,14 +370,14 @@ func (t *tenure) yields(x *txn, writes []keys.Write, locked []lock.Lock) bool {
 }
 
 // stopWaiting refuses a request that its gateway has withdrawn.
-func (t *tenure) stopWaiting(gateway *transport.Stream, id uint64) {
+func (t *term) stopWaiting(gateway *transport.Stream, id uint64) {
 	if x := t.lockWaiters[requestID{gateway.Peer().Boot, id}]; x != nil {
 		t.refuse(x, Locked)
 	}
 }
 
 // leaveQueue follows a transaction's commit, or the ruling with which it was refused.
-func (t *tenure) leaveQueue(x *txn, ruling Ruling) {
+func (t *term) leaveQueue(x *txn, ruling Ruling) {
 	if x.delayed != nil {
 		t.queue.Done(x.delayed, ruling == Conflict, t.env.Now())
 		delete(t.lockWaiters, requestID{x.client.Gateway, x.request})
@@ -392,14 +392,14 @@ func (t *tenure) leaveQueue(x *txn, ruling Ruling) {
 }
 
 // stillWritten reports whether the writers for whom a request is resting have been at work since the last call.
-func (t *tenure) stillWritten(resting *reservation.Request, owing []*lock.Lock) bool {
+func (t *term) stillWritten(resting *reservation.Request, owing []*lock.Lock) bool {
 	r := resting.Subject.(*lockRequest)
 	since := max(r.lookedAt, r.snapshot, t.epoch.Start)
 	r.lookedAt = t.last
 	return slices.ContainsFunc(owing, func(l *lock.Lock) bool { return t.changedAt(l, since) != 0 })
 }
 
-func (t *tenure) sweepLocks(now time.Duration) {
+func (t *term) sweepLocks(now time.Duration) {
 	t.queue.Tick(now, t.stillWritten)
 	frontier := t.board.Store.Load().Frontier
 	t.forgetLeased(frontier)

@@ -24,7 +24,7 @@ const (
 	lockRecord
 	lockReplyRecord
 	unlockRecord
-	holdRecord
+	intentRecord
 	grantRecord
 	releaseRecord
 	woundRecord
@@ -172,11 +172,11 @@ type Verdict struct {
 	Floor clock.Timestamp
 }
 
-// holdRequest asks an owner to check and hold its share of a transaction's keys. It replaces any earlier
-// hold of the transaction there.
-type holdRequest struct{ hold *hold }
+// intentRequest asks an owner to check and hold its share of a transaction's keys. It replaces any earlier
+// intent of the transaction there.
+type intentRequest struct{ intent *intent }
 
-// grant answers a hold.
+// grant answers an intent.
 type grant struct {
 	id    uint64
 	round int
@@ -188,7 +188,7 @@ type grant struct {
 	newer           []recent.Row
 }
 
-// release is the coordinator's final word on a hold, and the only thing that ends it [R2].
+// release is the coordinator's final word on an intent, and the only thing that ends it [R2].
 type release struct {
 	id uint64
 	// timestamp is 0 if the transaction did not commit.
@@ -196,7 +196,7 @@ type release struct {
 	writes    []keys.Write
 }
 
-// wound asks a coordinator to let go of a transaction's holds, since an older one waits for them.
+// wound asks a coordinator to let go of a transaction's intents, since an older one waits for them.
 type wound struct {
 	id    uint64
 	round int
@@ -278,25 +278,25 @@ func (v *Verdict) Fields(c *wire.Codec) {
 	wire.Fixed(c, &v.Floor)
 }
 
-func (h *holdRequest) Fields(c *wire.Codec) {
-	wire.Int(c, &h.hold.id)
-	wire.Int(c, &h.hold.round)
-	wire.Fixed(c, &h.hold.age)
-	wire.Flags(c, &h.hold.rerunnable, &h.hold.keepsStart)
-	wire.Bool(c, &h.hold.pooled)
-	wire.Len(c, &h.hold.items)
-	for i := range h.hold.items {
-		item := &h.hold.items[i]
+func (h *intentRequest) Fields(c *wire.Codec) {
+	wire.Int(c, &h.intent.id)
+	wire.Int(c, &h.intent.round)
+	wire.Fixed(c, &h.intent.age)
+	wire.Flags(c, &h.intent.rerunnable, &h.intent.keepsStart)
+	wire.Bool(c, &h.intent.pooled)
+	wire.Len(c, &h.intent.items)
+	for i := range h.intent.items {
+		item := &h.intent.items[i]
 		item.key.Fields(c)
 		wire.Fixed(c, &item.asOf)
 		wire.Bool(c, &item.exclusive)
 		wire.Int(c, &item.used)
 	}
-	wire.Len(c, &h.hold.spans)
-	for i := range h.hold.spans {
-		h.hold.spans[i].Span.Fields(c)
-		wire.Fixed(c, &h.hold.spans[i].asOf)
-		wire.Int(c, &h.hold.spans[i].Used)
+	wire.Len(c, &h.intent.spans)
+	for i := range h.intent.spans {
+		h.intent.spans[i].Span.Fields(c)
+		wire.Fixed(c, &h.intent.spans[i].asOf)
+		wire.Int(c, &h.intent.spans[i].Used)
 	}
 }
 

@@ -44,7 +44,7 @@ type negativeCache struct {
 }
 
 // knownAbsent reports whether the negative cache shows that a key had no row, and as of when.
-func (t *tenure) knownAbsent(key keys.Key) (clock.Timestamp, bool) {
+func (t *term) knownAbsent(key keys.Key) (clock.Timestamp, bool) {
 	if len(t.negativeCache.known) == 0 {
 		return 0, false
 	}
@@ -63,8 +63,8 @@ func (t *tenure) knownAbsent(key keys.Key) (clock.Timestamp, bool) {
 //
 // If the first attempt inserted into the same bucket, the counter is in a later column of the key, and
 // the keys that follow will be in that bucket too. Otherwise they may be in any, and only a counter that is so
-// hot that the transaction has had to grip it is worth the search.
-func (t *tenure) probeAbsent(x *txn, fetched []recent.Row, at clock.Timestamp) {
+// hot that the transaction has had to retain it is worth the search.
+func (t *term) probeAbsent(x *txn, fetched []recent.Row, at clock.Timestamp) {
 	var probed []keys.Table
 	for _, row := range fetched {
 		key := row.Key
@@ -76,7 +76,7 @@ func (t *tenure) probeAbsent(x *txn, fetched []recent.Row, at clock.Timestamp) {
 		if x.insertedBeside(key) {
 			span.Narrow, span.Bucket = true, key.Bucket()
 		}
-		if span.Narrow && t.negativeCache.allowNarrow(t.env.Now()) || x.grip && t.negativeCache.wide.Due(t.env.Now(), wideProbeEvery) {
+		if span.Narrow && t.negativeCache.allowNarrow(t.env.Now()) || x.retains && t.negativeCache.wide.Due(t.env.Now(), wideProbeEvery) {
 			t.probe(span, at)
 		}
 	}
@@ -100,11 +100,11 @@ func (g *negativeCache) allowNarrow(now time.Duration) bool {
 }
 
 // probe looks how far a span has no rows at a timestamp. No one waits for it.
-func (t *tenure) probe(span keys.Span, at clock.Timestamp) {
+func (t *term) probe(span keys.Span, at clock.Timestamp) {
 	now, q := t.env.Now(), &store.Scan{Span: span, Buckets: span.Buckets(), Limit: 1}
 	read := &store.Read{Scan: q, At: at, Deadline: now + fetchTimeout}
 	read.Done = func() {
-		if read.Err != nil || t.tenure != t {
+		if read.Err != nil || t.term != t {
 			return
 		}
 		if page := q.Merge(read.Pages); len(page.Rows) > 0 {

@@ -23,8 +23,8 @@ const (
 	fewNewer = 8
 )
 
-// newerInSpans returns the versions that another coordinator must try on a hold's spans, or false if they are too many.
-func (t *tenure) newerInSpans(h *hold) (versions []recent.Row, complete bool) {
+// newerInSpans returns the versions that another coordinator must try on an intent's spans, or false if they are too many.
+func (t *term) newerInSpans(h *intent) (versions []recent.Row, complete bool) {
 	for row := range t.versionsInSpans(h) {
 		if versions = append(versions, row); len(versions) > maxGathered {
 			return nil, false
@@ -47,7 +47,7 @@ func newestOfEach(rows []recent.Row) (newest []recent.Row) {
 	return newest
 }
 
-func (t *tenure) versionsInSpans(h *hold) iter.Seq[recent.Row] {
+func (t *term) versionsInSpans(h *intent) iter.Seq[recent.Row] {
 	used := func(s *spanItem) keys.Parts {
 		if h.rerunnable {
 			return keys.Whole // A rerun may use other parts.

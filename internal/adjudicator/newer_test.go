@@ -20,7 +20,7 @@ func spanOf(from, to int) spanItem {
 
 func TestOwnerGathersEachVersionOnceHoweverManySpansHaveIt(t *testing.T) {
 	const rows = 200
-	owner, h := &tenure{history: conflict.NewHistory(0, 0)}, &hold{}
+	owner, h := &term{history: conflict.NewHistory(0, 0)}, &intent{}
 	for n := range 2 * rows {
 		owner.history.Add(keys.Write{Key: numbered(n), Value: []byte("new")}, 1)
 	}

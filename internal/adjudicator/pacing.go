@@ -20,7 +20,7 @@ type pacing struct {
 
 // pace either charges for a schema change's rerun, or sets it to wait for the next sweep and reports true.
 // One whose rerun has already had to fetch more keys goes on.
-func (t *tenure) pace(x *txn) bool {
+func (t *term) pace(x *txn) bool {
 	p, now := &t.pacing, t.env.Now()
 	owing := p.paidAt > now+maxDebt
 	wouldPass := !x.paced && now < p.lineUntil

@@ -44,7 +44,7 @@ func SubmitPreloaded(s *transport.Stream, r *Request, id transport.PreloadID) {
 }
 
 // admitPreloaded is admit for such a request. If its writes are gone, its gateway submits it again.
-func (t *tenure) admitPreloaded(gateway *transport.Stream, r *Request, id transport.PreloadID) {
+func (t *term) admitPreloaded(gateway *transport.Stream, r *Request, id transport.PreloadID) {
 	var writes []keys.Write
 	onlyReads := !slices.ContainsFunc(r.Accesses, func(a Access) bool { return a.Op != 0 })
 	if m := t.preloads.Use(t.env.Now(), id.Names); m != nil && onlyReads {

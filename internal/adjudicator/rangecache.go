@@ -153,7 +153,7 @@ func (c *rangeCache) find(q *store.Scan, filter []byte) (best *cachedRange) {
 	return best
 }
 
-func (t *tenure) hasRoomForRange(span keys.Span) bool {
+func (t *term) hasRoomForRange(span keys.Span) bool {
 	return len(t.peers) == 1 && t.rangeCache.count < maxRanges && len(t.rangeCache.byScope[scopeOf(span)]) < maxPerScope
 }
 
@@ -169,7 +169,7 @@ func knownPart(q *store.Scan, known keys.Span) keys.Span {
 
 // cacheSpan caches a hot span that is up to date, from where a scan begins in it. If a request
 // brought the span, it is read again from the stores. No one waits for that.
-func (t *tenure) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
+func (t *term) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
 	if hot.fetched {
 		t.addRange(hot, q, filter)
 		return
@@ -182,7 +182,7 @@ func (t *tenure) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
 	read := &store.Read{Scan: again, At: t.fetchAt(), Deadline: t.env.Now() + fetchTimeout}
 	read.Done = func() {
 		t.rangeCache.fetching = false
-		if read.Err != nil || t.tenure != t || t.rangeCache.find(again, filter) != nil {
+		if read.Err != nil || t.term != t || t.rangeCache.find(again, filter) != nil {
 			return
 		}
 		if !t.history.CoversAll(span.Buckets(), span.Table, read.At) {
@@ -197,7 +197,7 @@ func (t *tenure) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
 	t.stores.Start(read)
 }
 
-func (t *tenure) addRange(known *spanItem, q *store.Scan, filter []byte) {
+func (t *term) addRange(known *spanItem, q *store.Scan, filter []byte) {
 	if !known.fetched || !known.current {
 		panic("adjudicator: a cached range must be made of the stores' rows and all newer writes")
 	}

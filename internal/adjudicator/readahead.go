@@ -15,7 +15,7 @@ import (
 // range cache an entry whose row nobody has read yet. Asking a store for each would keep the queue for a local
 // round trip, and so allow a few hundred commits a second. But an entry's value is its row's key. So when
 // a rerun misses a key that a cached range gave it, the rows of the next entries are read ahead.
-// Like the range cache, that needs one adjudicator to own all keys, so such a row needs no hold.
+// Like the range cache, that needs one adjudicator to own all keys, so such a row needs no intent.
 
 const (
 	// One read fetches readAheadRows. Those of up to maxRowAheadBytes are kept, and each is used for rowAheadLife.
@@ -40,7 +40,7 @@ type rowAhead struct {
 }
 
 // fetchedAhead returns a row that has not expired, and whose later writes the memory has [R4].
-func (t *tenure) fetchedAhead(key keys.Key) (rowAhead, bool) {
+func (t *term) fetchedAhead(key keys.Key) (rowAhead, bool) {
 	row, ok := t.readAhead.rows[string(key)]
 	return row, ok && t.env.Now() < row.until && t.history.Covers(key.Bucket(), key.Table(), row.at)
 }
@@ -66,7 +66,7 @@ func (w *cachedRange) following(key keys.Key) (rows []recent.Row) {
 }
 
 // fetchFollowing fetches the rows that reruns will want after one that is missing. No one waits for it.
-func (t *tenure) fetchFollowing(w *cachedRange, missing keys.Key, at clock.Timestamp) {
+func (t *term) fetchFollowing(w *cachedRange, missing keys.Key, at clock.Timestamp) {
 	if t.readAhead.filling {
 		return
 	}

@@ -85,9 +85,9 @@ const (
 
 // source implements Source, for one rerun.
 type source struct {
-	t *tenure
+	t *term
 	x *txn
-	// grew says that the transaction has got an item that its holds may not cover.
+	// grew says that the transaction has got an item that its intents may not cover.
 	grew bool
 	// unsure says that it has read what has yet to be checked, and lost what cannot be had here.
 	unsure, lost bool
@@ -100,9 +100,9 @@ type source struct {
 	missingScans           []store.Scan
 }
 
-// rerun makes another attempt at a transaction that has all its holds. It reports whether the
+// rerun makes another attempt at a transaction that has all its intents. It reports whether the
 // transaction should be advanced again at once.
-func (t *tenure) rerun(x *txn) bool {
+func (t *term) rerun(x *txn) bool {
 	s := &t.source
 	*s = source{t: t, x: x}
 	keepsChanging, changed := x.changed && x.extensions > 0, x.changed
@@ -133,12 +133,12 @@ func (t *tenure) rerun(x *txn) bool {
 		return true
 	}
 	// The rows of a new table get new keys with every schema change that goes first. So such a change
-	// keeps the catalog, and asks for all its holds in one round trip.
+	// keeps the catalog, and asks for all its intents in one round trip.
 	alters := x.altersSchema()
 	for i := 0; i < len(writes) && (complete || alters); i++ {
-		s.holdForWriting(writes[i].Key, writes[i].Value)
+		s.wantExclusive(writes[i].Key, writes[i].Value)
 	}
-	// New keys need new holds [R1], but this adjudicator's own are to be had on the spot.
+	// New keys need new intents [R1], but this adjudicator's own are to be had on the spot.
 	if complete && !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
 		if !t.yields(x, writes, result.Locked) {
 			x.reruns++
@@ -151,14 +151,14 @@ func (t *tenure) rerun(x *txn) bool {
 		return true
 	}
 	// If its keys depend on a value that keeps changing, it gets nowhere unless it keeps that value.
-	if x.grip = x.grip || alters || keepsChanging; x.grip && !t.blocked(x) {
-		t.takeGrip(x)
+	if x.retains = x.retains || alters || keepsChanging; x.retains && !t.blocked(x) {
+		t.retainKeys(x)
 	}
 	t.fetch(x, s)
 	return true
 }
 
-func (t *tenure) blocked(x *txn) bool {
+func (t *term) blocked(x *txn) bool {
 	_, blocked := t.obstacle(x)
 	return blocked
 }
@@ -277,8 +277,8 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 	return pageOf(best.rows, best.Span, q)
 }
 
-// holdForWriting makes sure that the transaction wants a key to itself.
-func (s *source) holdForWriting(key keys.Key, value []byte) {
+// wantExclusive makes sure that the transaction wants a key to itself.
+func (s *source) wantExclusive(key keys.Key, value []byte) {
 	item := s.x.item(key)
 	s.startChecking(item)
 	if item == nil {
@@ -287,7 +287,7 @@ func (s *source) holdForWriting(key keys.Key, value []byte) {
 	}
 	if !item.exclusive {
 		item.exclusive, s.grew = true, true
-		if s.t.holds.index.Len() > 0 {
+		if s.t.intents.index.Len() > 0 {
 			// Without the value it would wait for every filter on its table.
 			item.foreseen, item.next = true, bytes.Clone(value)
 		}
@@ -296,18 +296,18 @@ func (s *source) holdForWriting(key keys.Key, value []byte) {
 }
 
 // fetchAt returns a timestamp such that memory has every write above it, and the stores every write up to it.
-func (t *tenure) fetchAt() clock.Timestamp {
+func (t *term) fetchAt() clock.Timestamp {
 	return max(t.board.Store.Load().Frontier, t.history.Horizon())
 }
 
 // fetch reads what a rerun missed from the stores, and then advances the transaction.
-func (t *tenure) fetch(x *txn, s *source) {
+func (t *term) fetch(x *txn, s *source) {
 	at := t.fetchAt()
 	start := func(read *store.Read, learn func()) {
 		read.At, read.Deadline = at, t.env.Now()+fetchTimeout
 		read.Done = func() {
 			x.fetching--
-			if x.state == ended || t.tenure != t {
+			if x.state == ended || t.term != t {
 				return
 			}
 			x.tooOld = x.tooOld || read.Err != nil
@@ -315,7 +315,7 @@ func (t *tenure) fetch(x *txn, s *source) {
 				learn()
 			}
 			x.floor, x.current = max(x.floor, at), false
-			t.schedule(&x.hold)
+			t.schedule(&x.intent)
 		}
 		x.fetching++
 		t.Counters.Fetches.Add(1)

@@ -12,8 +12,8 @@ import (
 
 // expand makes keys of the transaction's definitions if they may have to be checked, and reports
 // whether there were new ones.
-func (t *tenure) expand(x *txn) bool {
-	calm := t.holds.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)
+func (t *term) expand(x *txn) bool {
+	calm := t.intents.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)
 	if x.expanded == len(x.relies) || calm {
 		return false
 	}

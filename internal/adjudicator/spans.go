@@ -45,7 +45,7 @@ type spanItem struct {
 	filter []byte
 }
 
-func (t *tenure) newSpan(read SpanRead, asOf clock.Timestamp) spanItem {
+func (t *term) newSpan(read SpanRead, asOf clock.Timestamp) spanItem {
 	return spanItem{
 		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skipping: read.Skipping},
 		asOf:      asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, filter: read.Filter, bare: read.Bare,
@@ -53,7 +53,7 @@ func (t *tenure) newSpan(read SpanRead, asOf clock.Timestamp) spanItem {
 }
 
 // addSpan adds a span that a request has brought.
-func (t *tenure) addSpan(x *txn, read SpanRead) {
+func (t *term) addSpan(x *txn, read SpanRead) {
 	s := t.newSpan(read, x.checked)
 	if s.filter != nil {
 		s.Match = t.compile(s.filter, &x.filters)
@@ -62,7 +62,7 @@ func (t *tenure) addSpan(x *txn, read SpanRead) {
 }
 
 // fetchedSpan returns as much of a scan's span as a read of the stores has covered.
-func (t *tenure) fetchedSpan(read *store.Read) spanItem {
+func (t *term) fetchedSpan(read *store.Read) spanItem {
 	page, span := read.Scan.Merge(read.Pages), read.Scan.Span
 	if page.More {
 		span, _ = read.Scan.Split(page.Edge)
@@ -81,12 +81,12 @@ func (s *spanItem) take(newer []recent.Row) {
 
 // cheaperToFetch reports whether a span that came with the request is too old to bring up to date. To do that walks
 // all newer writes of its bucket, so in a backlog each rerun would cost more, and the backlog would never drain.
-func (t *tenure) cheaperToFetch(x *txn, s *spanItem) bool {
+func (t *term) cheaperToFetch(x *txn, s *spanItem) bool {
 	return s.Span.Narrow && s.asOf == x.checked && t.board.Store.Load().Frontier.Sub(s.asOf) > refetchAfter
 }
 
 // catchUp makes a span current, and returns how many versions that took, or false if too many.
-func (t *tenure) catchUp(s *spanItem) (int, bool) {
+func (t *term) catchUp(s *spanItem) (int, bool) {
 	if s.current {
 		return 0, true
 	}
@@ -105,7 +105,7 @@ func (t *tenure) catchUp(s *spanItem) (int, bool) {
 }
 
 // valueInSpan returns the value of a key in the span, unless the filter has left it out.
-func (t *tenure) valueInSpan(s *spanItem, key keys.Key) (value []byte, known bool) {
+func (t *term) valueInSpan(s *spanItem, key keys.Key) (value []byte, known bool) {
 	row, found := recent.Find(s.rows, key)
 	if newer, ok := t.history.Newer(key, key.Hash(), max(s.asOf, row.Version)); ok {
 		return newer.Value, true

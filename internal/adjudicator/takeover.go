@@ -42,7 +42,7 @@ func (m *Ahead) Fields(c *wire.Codec) {
 // Carry writes a request of the last epoch to the stream to this one's adjudicator.
 func Carry(s *transport.Stream, r *Request) { write(s, carriedRecord, r) }
 
-// standby is what is kept for a tenure that has yet to begin.
+// standby is what is kept for a term that has yet to begin.
 type standby struct {
 	// next is an epoch that names this process, and waits for its commitlog.Tail. That may also come first.
 	next *cluster.Epoch
@@ -57,7 +57,7 @@ type sentAhead struct {
 	*Ahead
 }
 
-// inheritance is what a tenure knows of the requests of the last epoch.
+// inheritance is what a term knows of the requests of the last epoch.
 type inheritance struct {
 	// after is the timestamp above which it has all of that epoch's commits.
 	after clock.Timestamp
@@ -70,11 +70,11 @@ type requestID struct {
 	id      uint64
 }
 
-// learn begins a new epoch, as soon as all that its tenure begins with is there.
+// learn begins a new epoch, as soon as all that its term begins with is there.
 func (a *Adjudicator) learn(epoch *cluster.Epoch) {
 	a.next = epoch
 	if epoch.Succeeds(a.board.Self) && (a.tail == nil || a.tail.Epoch != epoch.Number) {
-		a.tenure = nil
+		a.term = nil
 		return
 	}
 	tail, ahead := a.tail, a.ahead
@@ -84,7 +84,7 @@ func (a *Adjudicator) learn(epoch *cluster.Epoch) {
 	a.next, a.ahead, a.aheadBytes = nil, nil, 0
 	a.enter(epoch)
 	if epoch.Succeeds(a.board.Self) {
-		a.tenure.inherit(tail)
+		a.term.inherit(tail)
 	}
 	for _, m := range ahead {
 		a.takeAhead(m.from, m.Ahead)
@@ -98,8 +98,8 @@ func (a *Adjudicator) takeTail(tail *commitlog.Tail) {
 	}
 }
 
-// inherit begins the tenure's history with the end of the last log.
-func (t *tenure) inherit(tail *commitlog.Tail) {
+// inherit begins the term's history with the end of the last log.
+func (t *term) inherit(tail *commitlog.Tail) {
 	history, known := conflict.NewHistory(tail.After, t.env.Now()), map[requestID]struct{}{}
 	var commits []commitlog.Commit
 	for _, entry := range tail.Entries {
@@ -126,7 +126,7 @@ func (a *Adjudicator) takeAhead(from cluster.Process, m *Ahead) {
 		a.keepAhead(from, m)
 		return
 	}
-	t := a.tenure
+	t := a.term
 	if t == nil || m.Epoch+1 != a.number || !t.epoch.Succeeds(a.board.Self) || t.epoch.Start > m.Until {
 		return
 	}
@@ -156,7 +156,7 @@ func (a *Adjudicator) keepAhead(from cluster.Process, m *Ahead) {
 }
 
 // admitCarried takes in a request of the last epoch, unless it has committed there or has come before [R6].
-func (t *tenure) admitCarried(gateway *transport.Stream, r *Request) {
+func (t *term) admitCarried(gateway *transport.Stream, r *Request) {
 	id := requestID{gateway.Peer().Boot, r.ID}
 	if _, known := t.inherited.known[id]; known {
 		return

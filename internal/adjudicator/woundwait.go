@@ -7,7 +7,7 @@ import (
 	"tidewater/internal/adjudicator/lock"
 )
 
-// A hold that cannot be granted is parked on one hold that is in its way, and looks again when that one
+// An intent that cannot be granted is parked on one intent that is in its way, and looks again when that one
 // leaves the table. If it is the older of the two, the other is wounded, and lets go of all that it has. So no
 // cycle of waits can last.
 
@@ -22,76 +22,76 @@ const (
 // waited stopped others on all its keys, one wait would spread to every transaction that shares any row with it.
 func (x *txn) modest() bool { return x.parks < insistAfter && len(x.asked) == 0 && !x.altersSchema() }
 
-// takeGrip has a transaction keep keys while it waits for a store or for other owners. Nothing may be in its way.
-func (t *tenure) takeGrip(x *txn) {
+// retainKeys has a transaction keep keys while it waits for a store or for other owners. Nothing may be in its way.
+func (t *term) retainKeys(x *txn) {
 	if x.state == waiting {
-		t.withdraw(&x.hold) // Those behind it may want only what it is not going to keep.
+		t.withdraw(&x.intent) // Those behind it may want only what it is not going to keep.
 	}
-	t.holds.enter(&x.hold, granted, x.locks(func(item *item) bool { return item.contended || !x.modest() }))
+	t.intents.enter(&x.intent, granted, x.locks(func(item *item) bool { return item.contended || !x.modest() }))
 }
 
-// acquire reports whether the transaction has its holds at all other owners, and nothing is in its
+// acquire reports whether the transaction has its intents at all other owners, and nothing is in its
 // way here. If not, it has been set to wait.
-func (t *tenure) acquire(x *txn) bool {
+func (t *term) acquire(x *txn) bool {
 	obstacle, blocked := t.obstacle(x)
 	mustAsk := !x.current && len(t.peers) > 1
 	if x.wounded && (blocked || mustAsk) {
 		t.letGo(x)
-		t.schedule(&x.hold)
+		t.schedule(&x.intent)
 		return false
 	}
-	// One that has a grip needs the keys here first. So does a schema change, or a line of them would stop every owner.
-	if hereFirst := x.grip || x.altersSchema(); !x.current && !(blocked && hereFirst) {
+	// One that retains its keys needs the keys here first. So does a schema change, or a line of them would stop every owner.
+	if hereFirst := x.retains || x.altersSchema(); !x.current && !(blocked && hereFirst) {
 		t.askOwners(x)
 	}
 	switch {
-	case blocked && (x.awaiting == 0 || x.grip):
-		t.park(&x.hold, obstacle)
+	case blocked && (x.awaiting == 0 || x.retains):
+		t.park(&x.intent, obstacle)
 	case x.awaiting == 0:
 		return true
-	case x.grip:
-		t.takeGrip(x)
+	case x.retains:
+		t.retainKeys(x)
 	}
 	return false
 }
 
-// obstacle returns a hold that a transaction must wait for. A lone adjudicator has only grips, which just schedule. There
-// one that has a grip waits for no other, so it ends soon, and need not look up its keys again at every step.
-func (t *tenure) obstacle(x *txn) (obstacle, bool) {
+// obstacle returns an intent that a transaction must wait for. A lone adjudicator has only retained keys, which just schedule. There
+// a transaction that retains its keys waits for no other, so it ends soon, and need not look up its keys again at every step.
+func (t *term) obstacle(x *txn) (obstacle, bool) {
 	if len(t.peers) == 1 && x.state == granted && !x.altersSchema() {
 		return obstacle{}, false
 	}
-	return t.holds.obstacle(&x.hold)
+	return t.intents.obstacle(&x.intent)
 }
 
 // stillWaits parks a transaction again if the one lock that it was waiting for has gone to another. All who wait for
-// a grip are woken together, and that must cost far less than to check each of them and look up all its keys.
-func (t *tenure) stillWaits(x *txn) bool {
+// a retained key are woken together, and that must cost far less than to check each of them and look up all its keys.
+func (t *term) stillWaits(x *txn) bool {
 	if x.state != waiting || len(x.entries) != 1 || !x.modest() {
 		return false
 	}
-	obstacle, blocked := t.holds.obstacleTo(&x.hold, x.entries[0].Lock)
+	obstacle, blocked := t.intents.obstacleTo(&x.intent, x.entries[0].Lock)
 	if blocked {
-		t.parkOn(&x.hold, obstacle.hold)
+		t.parkOn(&x.intent, obstacle.intent)
 	}
 	return blocked
 }
 
 // letGo releases everything, for a transaction that will ask again. Grants that are on their way will be ignored.
-func (t *tenure) letGo(x *txn) {
+func (t *term) letGo(x *txn) {
 	t.releaseOwners(x, 0, nil)
-	t.withdraw(&x.hold)
+	t.withdraw(&x.intent)
 	x.current, x.awaiting, x.wounded, x.extensions = false, 0, false, 0
 	x.round++
 }
 
-// withdraw takes a hold out of the table, and wakes those that wait for it, oldest first.
-func (t *tenure) withdraw(h *hold) {
-	t.holds.leave(h)
+// withdraw takes an intent out of the table, and wakes those that wait for it, oldest first.
+func (t *term) withdraw(h *intent) {
+	t.intents.leave(h)
 	if h.parkedOn = nil; len(h.waiters) == 0 {
 		return
 	}
-	slices.SortFunc(h.waiters, func(a, b *hold) int { return a.compare(b.rank) })
+	slices.SortFunc(h.waiters, func(a, b *intent) int { return a.compare(b.rank) })
 	for _, waiter := range h.waiters {
 		if waiter.parkedOn == h {
 			t.schedule(waiter)
@@ -100,8 +100,8 @@ func (t *tenure) withdraw(h *hold) {
 	h.waiters = nil
 }
 
-func (t *tenure) park(h *hold, obstacle obstacle) {
-	other := obstacle.hold
+func (t *term) park(h *intent, obstacle obstacle) {
+	other := obstacle.intent
 	if h.parkedOn == other {
 		return
 	}
@@ -109,15 +109,15 @@ func (t *tenure) park(h *hold, obstacle obstacle) {
 	if x := h.txn; x != nil && x.modest() {
 		x.parks++
 		t.withdraw(h)
-		t.holds.enter(h, waiting, []lock.Lock{obstacle.wanted})
+		t.intents.enter(h, waiting, []lock.Lock{obstacle.wanted})
 	} else if h.state != waiting || len(h.entries) == 1 {
 		t.withdraw(h)
-		t.holds.enter(h, waiting, h.allLocks())
+		t.intents.enter(h, waiting, h.allLocks())
 	}
 	t.parkOn(h, other)
 }
 
-func (t *tenure) parkOn(h, other *hold) {
+func (t *term) parkOn(h, other *intent) {
 	h.parkedOn, other.waiters = other, append(other.waiters, h)
 	switch {
 	case other.state != granted || h.compare(other.rank) > 0: // It just waits.
@@ -128,10 +128,10 @@ func (t *tenure) parkOn(h, other *hold) {
 	}
 }
 
-// wound makes a transaction let go of its holds, for an older one that waits for them.
-func (t *tenure) wound(x *txn) {
+// wound makes a transaction let go of its intents, for an older one that waits for them.
+func (t *term) wound(x *txn) {
 	if x.fetching > 0 {
-		x.wounded = true // It waits for no hold, and may well finish without another.
+		x.wounded = true // It waits for no intent, and may well finish without another.
 		return
 	}
 	t.Counters.Wounds.Add(1)
@@ -141,6 +141,6 @@ func (t *tenure) wound(x *txn) {
 	if x.wounds++; x.wounds > 1 || len(x.spans) > 0 {
 		x.resumeAt = t.env.Now() + time.Duration(min(x.wounds+1, maxBackoff))*t.roundTrip()
 	} else {
-		t.schedule(&x.hold)
+		t.schedule(&x.intent)
 	}
 }

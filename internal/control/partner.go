@@ -53,7 +53,7 @@ func (d *failureDetector) accuses(now time.Duration) cluster.NodeID {
 func (d *failureDetector) findSluggish(view *cluster.View, busy bool, now time.Duration) {
 	timeout := sluggishAfter
 	if d.settings.Placement == "spread" && busy {
-		timeout /= 2 // Most commits wait for its holds, and a false alarm costs only a retreat.
+		timeout /= 2 // Most commits wait for its grants, and a false alarm costs only a retreat.
 	}
 	for i := range view.Peers {
 		suspect, accusers := &view.Peers[i], 0

@@ -27,8 +27,8 @@ var bugs = []bug{
 		{"txn/isolation.go", "case !f.writes && f.fresh:", "case !f.writes:"},
 	}, "--faults none"},
 	{"hold-times-out", []edit{
-		{"adjudicator/holdtable.go", "type hold struct {", "type hold struct { sweeps int;"},
-		{"adjudicator/adjudicator.go", "t.sweepWaiting(now)", "t.sweepWaiting(now); for _, c := range t.held { if c.state == granted { if c.sweeps++; c.sweeps > 10 { t.dropHold(c.coordinator, c.id) } } }"},
+		{"adjudicator/intenttable.go", "type intent struct {", "type intent struct { sweeps int;"},
+		{"adjudicator/adjudicator.go", "t.sweepWaiting(now)", "t.sweepWaiting(now); for _, c := range t.foreignIntents { if c.state == granted { if c.sweeps++; c.sweeps > 10 { t.dropIntent(c.coordinator, c.id) } } }"},
 	}, "--placement spread --faults slow-link,cut-link"},
 	{"old-disk-votes", []edit{
 		{"control/council.go", "if members[place] == c.board.Self {", "if members[place] != c.board.Self && c.epoch.Number > 0 { found.term = max(found.term, 2); s.start(found) } else if members[place] == c.board.Self {"},
@@ -115,7 +115,7 @@ var bugs = []bug{
 		{"base/clock/steady.go", "if offset == 0 || offset >= least ||", "if offset != 1 || offset >= least ||"},
 	}},
 	{name: "R9-one-owner-of-the-schema", edits: []edit{
-		{"adjudicator/holds.go", "return written // [R9]", "return false"},
+		{"adjudicator/intents.go", "return written // [R9]", "return false"},
 	}},
 	{name: "R10-never-borrow", edits: []edit{
 		{"storage/store/client.go", "	if peer == nil {\n		c.stall(p)", "	if peer == nil || peer.Site != view.Self().Site {\n		c.stall(p)"},
@@ -299,7 +299,7 @@ var bugs = []bug{
 		{"txn/replay.go", "request.Accesses[i].Recipe = nil", "_ = i"},
 	}},
 	{name: "definitions-go-unchecked", edits: []edit{
-		{"adjudicator/schema.go", "t.holds.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)", "t.holds.altering == 0"},
+		{"adjudicator/schema.go", "t.intents.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)", "t.intents.altering == 0"},
 	}},
 	{name: "snapshot-moves-past-a-read", edits: []edit{
 		{"txn/forupdate.go", "s.changedSince(from, Serializable,", "s.changedSince(from, RepeatableRead,"},

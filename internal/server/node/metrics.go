@@ -87,7 +87,7 @@ func (s scrape) process(p *process) {
 	s.counter("reservations", "Times that keys were kept for a client's retry, or for its FOR UPDATE.", &adjudicator.Reservations)
 	s.counter("delayed_commits", "Times that a commit waited for a reservation.", &adjudicator.Delayed)
 	s.counter("deadlocks", "Times that two clients each waited for rows of the other's.", &adjudicator.Deadlocks)
-	s.counter("wounds", "Times that a transaction gave up its holds to an older one.", &adjudicator.Wounds)
+	s.counter("wounds", "Times that a transaction gave up its intents on keys to an older one.", &adjudicator.Wounds)
 	s.gauge("admitted_share", "Share of the offered work that this node has the time for.", 1-float64(p.board.Load.Load().Refusing)/1000)
 	s.gauge("in_flight", "Requests submitted and not yet decided.", float64(p.Gateway.InFlight()))
 	s.gauge("connections", "Clients that are logged in.", float64(p.clients.Connections()))

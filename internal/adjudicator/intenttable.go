@@ -9,12 +9,12 @@ import (
 	"tidewater/internal/base/keys"
 )
 
-// hold is what a transaction needs of one adjudicator while it is being decided: its written keys to itself,
+// intent is what a transaction needs of one adjudicator while it is being decided: its written keys to itself,
 // and its read keys and spans shared. It gets all of them at once or none.
 //
-// Holds are for safety. They last for round trips between nodes and never wait for a client, so they know
+// Intents are for safety. They last for round trips between nodes and never wait for a client, so they know
 // nothing of reservations.
-type hold struct {
+type intent struct {
 	rank
 	// round counts the times that the coordinator has asked.
 	round int
@@ -24,30 +24,30 @@ type hold struct {
 	rerunnable bool
 	// keepsStart says that it commits with the start that it came with, unless it is run again.
 	keepsStart bool
-	// pooled holds of one coordinator do not exclude each other, since that coordinator orders them, and
+	// pooled intents of one coordinator do not exclude each other, since that coordinator orders them, and
 	// checks each against the others' writes. So a hot key that another adjudicator owns takes any
-	// number of commits in a round trip, rather than one. A coordinator's own holds are never pooled.
+	// number of commits in a round trip, rather than one. A coordinator's own intents are never pooled.
 	pooled bool
 	// txn is the transaction if it is decided here, and otherwise nil.
 	txn *txn
 
-	state holdState
+	state intentState
 	// Invariant: it has entries in the table only while it is waiting or granted.
-	entries []lock.Entry[*hold]
-	// waiters are parked on this hold, and parkedOn is the hold that this one waits for.
-	waiters  []*hold
-	parkedOn *hold
-	// scheduled says that it is in the list of holds to advance.
+	entries []lock.Entry[*intent]
+	// waiters are parked on this intent, and parkedOn is the intent that this one waits for.
+	waiters  []*intent
+	parkedOn *intent
+	// scheduled says that it is in the list of intents to advance.
 	scheduled bool
 }
 
-type holdState uint8
+type intentState uint8
 
 const (
-	// An idle hold stands in nobody's way.
-	idle holdState = iota
-	// A waiting hold keeps younger ones from going ahead of it. Otherwise a stream of readers would starve
-	// a writer, and holds would be granted only to be taken back.
+	// An idle intent stands in nobody's way.
+	idle intentState = iota
+	// A waiting intent keeps younger ones from going ahead of it. Otherwise a stream of readers would starve
+	// a writer, and intents would be granted only to be taken back.
 	waiting
 	granted
 	ended
@@ -86,7 +86,7 @@ type item struct {
 	contended bool
 	// amendable says that its write is among the amendments.
 	amendable bool
-	// own says that this adjudicator owns the key. Only the coordinator's hold has others.
+	// own says that this adjudicator owns the key. Only the coordinator's intent has others.
 	own bool
 	// unchecked says that the key is only brought along for a rerun, and is neither held nor checked.
 	unchecked bool
@@ -103,8 +103,8 @@ type item struct {
 	next     []byte
 }
 
-// item returns the hold's item for a key, or nil.
-func (c *hold) item(key keys.Key) *item {
+// item returns the intent's item for a key, or nil.
+func (c *intent) item(key keys.Key) *item {
 	hash := key.Hash()
 	for i := range c.items {
 		if item := &c.items[i]; item.hash == hash && bytes.Equal(item.key, key) {
@@ -123,26 +123,26 @@ func (i *item) lock() lock.Lock {
 
 func (s *spanItem) lock() lock.Lock { return lock.Lock{Span: &s.Predicate} }
 
-func (h *hold) poolsWith(other *hold) bool {
+func (h *intent) poolsWith(other *intent) bool {
 	return h.pooled && other.pooled && h.coordinator == other.coordinator
 }
 
-// holdTable has the holds that are waiting or granted. With one adjudicator it is mostly empty, and costs nothing.
-type holdTable struct {
-	// index ranks a waiting hold by its age, and one that is granted before all others.
-	index lock.Index[*hold]
+// intentTable has the intents that are waiting or granted. With one adjudicator it is mostly empty, and costs nothing.
+type intentTable struct {
+	// index ranks a waiting intent by its age, and one that is granted before all others.
+	index lock.Index[*intent]
 	// altering counts the entries that are for writing the schema.
 	altering int
 }
 
-// obstacle is a hold that another must wait for, and the lock of the other's that it excludes.
+// obstacle is an intent that another must wait for, and the lock of the other's that it excludes.
 type obstacle struct {
-	*hold
+	*intent
 	wanted lock.Lock
 }
 
 // obstacle returns something that keeps h from being granted, if anything does.
-func (t *holdTable) obstacle(h *hold) (obstacle, bool) {
+func (t *intentTable) obstacle(h *intent) (obstacle, bool) {
 	if t.index.Len() == 0 {
 		return obstacle{}, false
 	}
@@ -164,8 +164,8 @@ func (t *holdTable) obstacle(h *hold) (obstacle, bool) {
 }
 
 // obstacleTo is obstacle for one of h's locks.
-func (t *holdTable) obstacleTo(h *hold, l *lock.Lock) (obstacle, bool) {
-	e := t.index.Find(l, h.order(), func(e *lock.Entry[*hold]) bool { return e.Owner != h && !h.poolsWith(e.Owner) })
+func (t *intentTable) obstacleTo(h *intent, l *lock.Lock) (obstacle, bool) {
+	e := t.index.Find(l, h.order(), func(e *lock.Entry[*intent]) bool { return e.Owner != h && !h.poolsWith(e.Owner) })
 	if e == nil {
 		return obstacle{}, false
 	}
@@ -173,7 +173,7 @@ func (t *holdTable) obstacleTo(h *hold, l *lock.Lock) (obstacle, bool) {
 }
 
 // locks returns those of its own keys that a function picks, and its spans.
-func (h *hold) locks(picks func(*item) bool) []lock.Lock {
+func (h *intent) locks(picks func(*item) bool) []lock.Lock {
 	var set lock.Set
 	for i := range h.items {
 		if item := &h.items[i]; item.own && picks(item) {
@@ -188,11 +188,11 @@ func (h *hold) locks(picks func(*item) bool) []lock.Lock {
 	return set.Locks
 }
 
-func (h *hold) allLocks() []lock.Lock { return h.locks(func(*item) bool { return true }) }
+func (h *intent) allLocks() []lock.Lock { return h.locks(func(*item) bool { return true }) }
 
-// enter puts the hold in the table, as waiting or granted. A hold that is granted to another coordinator must be entered
+// enter puts the intent in the table, as waiting or granted. An intent that is granted to another coordinator must be entered
 // with all its locks. Any other entry only schedules, since a coordinator checks its own keys as it stamps.
-func (t *holdTable) enter(h *hold, state holdState, locks []lock.Lock) {
+func (t *intentTable) enter(h *intent, state intentState, locks []lock.Lock) {
 	t.leave(h)
 	rank := h.order()
 	if state == granted {
@@ -202,8 +202,8 @@ func (t *holdTable) enter(h *hold, state holdState, locks []lock.Lock) {
 	t.altering += schemaWrites(h.entries)
 }
 
-// leave makes the hold idle, unless it has ended.
-func (t *holdTable) leave(h *hold) {
+// leave makes the intent idle, unless it has ended.
+func (t *intentTable) leave(h *intent) {
 	if h.state == waiting || h.state == granted {
 		t.index.Remove(h.entries)
 		t.altering -= schemaWrites(h.entries)
@@ -211,7 +211,7 @@ func (t *holdTable) leave(h *hold) {
 	}
 }
 
-func schemaWrites(entries []lock.Entry[*hold]) (n int) {
+func schemaWrites(entries []lock.Entry[*intent]) (n int) {
 	for i := range entries {
 		if l := entries[i].Lock; l.Mode == lock.Exclusive && l.Table() == keys.SchemaTable {
 			n++

@@ -11,12 +11,12 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// A transaction needs a hold at each adjudicator that owns some of its keys and does not decide it.
+// A transaction needs an intent at each adjudicator that owns some of its keys and does not decide it.
 // The coordinator asks for it, the owner answers with a grant once nothing is in its way, and the coordinator
 // ends it with a release. In between, the owner may send a wound to ask for it back.
 
 // concerns reports whether another owner must hold a key, and learn of a write to it.
-func (t *tenure) concerns(owner cluster.LogID, key keys.Key, written bool) bool {
+func (t *term) concerns(owner cluster.LogID, key keys.Key, written bool) bool {
 	if key.Table() == keys.SchemaTable {
 		return written // [R9]
 	}
@@ -27,7 +27,7 @@ func (t *tenure) concerns(owner cluster.LogID, key keys.Key, written bool) bool 
 const maxUsualRTT = 200 * time.Millisecond
 
 // roundTrip returns the round trip to the farthest other owner.
-func (t *tenure) roundTrip() (rtt time.Duration) {
+func (t *term) roundTrip() (rtt time.Duration) {
 	for _, peer := range t.peers {
 		if peer != nil {
 			rtt = max(rtt, t.board.View.Load().Peer(peer.Peer().Node).RTT)
@@ -37,7 +37,7 @@ func (t *tenure) roundTrip() (rtt time.Duration) {
 }
 
 // askOwners sends each other owner its share of the transaction's keys and spans.
-func (t *tenure) askOwners(x *txn) {
+func (t *term) askOwners(x *txn) {
 	x.current, x.awaiting = true, 0
 	if len(t.peers) == 1 {
 		return
@@ -46,8 +46,8 @@ func (t *tenure) askOwners(x *txn) {
 	share := &t.share
 	share.rank, share.round, share.rerunnable = x.rank, x.round, x.rerunnable
 	share.keepsStart = x.start != 0
-	// A schema change needs no more than its grip on the version here to keep the next one back.
-	share.pooled = x.rerunnable && (!x.grip || x.altersSchema())
+	// A schema change need only retain the version here to keep the next one back.
+	share.pooled = x.rerunnable && (!x.retains || x.altersSchema())
 	for id, peer := range t.peers {
 		owner := cluster.LogID(id)
 		if peer == nil {
@@ -66,7 +66,7 @@ func (t *tenure) askOwners(x *txn) {
 		}
 		switch i := slices.Index(x.asked, owner); {
 		case len(share.items)+len(share.spans) > 0:
-			write(peer, holdRecord, &holdRequest{share})
+			write(peer, intentRecord, &intentRequest{share})
 			x.awaiting++
 			if i < 0 {
 				x.asked = append(x.asked, owner)
@@ -81,8 +81,8 @@ func (t *tenure) askOwners(x *txn) {
 	}
 }
 
-// releaseOwners ends the transaction's holds, and gives each owner its share of the writes.
-func (t *tenure) releaseOwners(x *txn, ts clock.Timestamp, writes []keys.Write) {
+// releaseOwners ends the transaction's intents, and gives each owner its share of the writes.
+func (t *term) releaseOwners(x *txn, ts clock.Timestamp, writes []keys.Write) {
 	for _, owner := range x.asked {
 		m := &t.release
 		m.id, m.timestamp, m.writes = x.id, ts, m.writes[:0]
@@ -96,13 +96,13 @@ func (t *tenure) releaseOwners(x *txn, ts clock.Timestamp, writes []keys.Write) 
 	x.asked = nil
 }
 
-func (t *tenure) fromPeer(peer cluster.LogID, kind record, c *wire.Codec) {
+func (t *term) fromPeer(peer cluster.LogID, kind record, c *wire.Codec) {
 	switch kind {
-	case holdRecord:
-		m := holdRequest{&hold{rank: rank{coordinator: peer}}}
+	case intentRecord:
+		m := intentRequest{&intent{rank: rank{coordinator: peer}}}
 		m.Fields(c)
 		if c.Err() == nil {
-			t.takeHold(m.hold)
+			t.takeIntent(m.intent)
 		}
 	case releaseRecord:
 		t.release.Fields(c)
@@ -126,34 +126,34 @@ func (t *tenure) fromPeer(peer cluster.LogID, kind record, c *wire.Codec) {
 	}
 }
 
-func (t *tenure) takeHold(c *hold) {
+func (t *term) takeIntent(c *intent) {
 	for i := range c.items {
 		c.items[i].hash, c.items[i].own = c.items[i].key.Hash(), true
 	}
 	for i := range c.spans {
 		c.spans[i].own = t.owners.Share(t.log, c.spans[i].Span)
 	}
-	// The new hold gets the first try at the keys that the one it replaces gives up.
+	// The new intent gets the first try at the keys that the one it replaces gives up.
 	t.schedule(c)
-	t.dropHold(c.coordinator, c.id)
-	t.held[rank{coordinator: c.coordinator, id: c.id}] = c
+	t.dropIntent(c.coordinator, c.id)
+	t.foreignIntents[rank{coordinator: c.coordinator, id: c.id}] = c
 }
 
-func (t *tenure) dropHold(coordinator cluster.LogID, id uint64) {
-	if old := t.held[rank{coordinator: coordinator, id: id}]; old != nil {
-		delete(t.held, rank{coordinator: coordinator, id: id})
+func (t *term) dropIntent(coordinator cluster.LogID, id uint64) {
+	if old := t.foreignIntents[rank{coordinator: coordinator, id: id}]; old != nil {
+		delete(t.foreignIntents, rank{coordinator: coordinator, id: id})
 		t.withdraw(old)
 		old.state = ended
 	}
 }
 
-// tryGrant grants another coordinator's hold, and tells it what has changed, unless it must wait.
-func (t *tenure) tryGrant(c *hold) {
-	if obstacle, blocked := t.holds.obstacle(c); blocked {
+// tryGrant grants another coordinator's intent, and tells it what has changed, unless it must wait.
+func (t *term) tryGrant(c *intent) {
+	if obstacle, blocked := t.intents.obstacle(c); blocked {
 		t.park(c, obstacle)
 		return
 	}
-	t.holds.enter(c, granted, c.allLocks())
+	t.intents.enter(c, granted, c.allLocks())
 	m := grant{id: c.id, round: c.round, floor: t.last}
 	for i := range c.items {
 		item := &c.items[i]
@@ -178,7 +178,7 @@ func (t *tenure) tryGrant(c *hold) {
 }
 
 // takeGrant brings the transaction up to date with what an owner has reported.
-func (t *tenure) takeGrant(x *txn, m *grant) {
+func (t *term) takeGrant(x *txn, m *grant) {
 	x.floor, x.tooOld = max(x.floor, m.floor), x.tooOld || m.tooOld
 	if m.changed && len(m.newer) == 0 {
 		x.attempt = aborted
@@ -187,17 +187,17 @@ func (t *tenure) takeGrant(x *txn, m *grant) {
 	x.updateItems(m.newer)
 	x.updateSpans(m.newer)
 	if x.awaiting--; x.awaiting == 0 {
-		t.schedule(&x.hold)
+		t.schedule(&x.intent)
 	}
 }
 
-func (t *tenure) takeRelease(coordinator cluster.LogID, m *release) {
+func (t *term) takeRelease(coordinator cluster.LogID, m *release) {
 	// Whoever writes a key that this transaction read or wrote is now stamped above it [R2].
 	t.last = max(t.last, m.timestamp)
 	for _, w := range m.writes {
 		t.history.Add(w, m.timestamp)
 	}
-	t.dropHold(coordinator, m.id)
+	t.dropIntent(coordinator, m.id)
 	if cap(m.writes) > smallTxn {
 		m.writes = nil
 	}
