@@ -27,7 +27,7 @@ Safety rests on that ordinary check, and on the rule that a writer with the old 
 The same steps serve a check, both sides of a foreign key, an index and a rewrite. A survey of a table that an earlier one has filled is given that one's writes.
 A constraint that was committed `NOT VALID` holds for all later writers already, so its validation watches nothing.
 
-A copy cannot be brought up to date, since its query is arbitrary. It needs no check either, as long as no other write rests on it (`txn/copies.go`).
+A copy cannot be brought up to date, since its query is arbitrary. It needs no check either, as long as its transaction changes nothing older (`txn/copies.go`).
 
 ## Numbers
 
@@ -60,10 +60,13 @@ every fare inserts, cost 0.51 s in a block at about 35,000 rows, and 1.12 s at 1
 - We meant to refuse rewrites of busy tables. They turned out to be the same steps as an index.
 - At first a survey could not follow another. But to replace a primary key is two rewrites, with a keyless table between them, and got 40001 every time.
 - `Written.LastChange` looked like a cheap way to skip the logs. It leaves out insertions.
-- To exempt every transaction that only adds tables would have failed all migration tools, which also write their own table of versions.
+- We first let a copy's transaction write older tables that it had not copied, for the sake of migration tools and their table of versions. That [lost rows](bugs/copy-misses-rows-of-a-source-that-it-closes.md).
+  A row of versions cannot be told from a row that closes a period, unless one knows who has read it, and commits do not keep their reads.
+- We took every table that is surveyed for [too large to reserve](bugs/small-migration-is-refused-as-a-large-read.md), and a large rewrite for a reader.
 
 ## What is left
 
-- Writers of the watched columns wait while the commit travels, which grows with its size. Over 200,000 writes nothing is reserved, and the change is refused if they keep coming.
+- Writers of the watched columns wait while the commit travels, which grows with its size. Over 200,000 writes only a rewrite reserves them, and any other change is refused if they keep coming.
+- A table that is rewritten again after `ROLLBACK TO` gets the same ids, and so counts as one that the transaction has used.
 - An adjudicator passes at most 32,768 writes of other columns for one scan. A table that takes more in the last round trip makes the change lose. We have not measured at such rates.
 - Any other schema change between a block's snapshot and its commit is still a conflict.

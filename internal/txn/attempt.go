@@ -78,6 +78,8 @@ type attempt struct {
 	// pinned counts the reads that rest on this very snapshot: scans that have not ended, and of the change feed.
 	// surveys counts those among them that are a survey's.
 	pinned, surveys int
+	// surveyed has how many rows its surveys have found in each table.
+	surveyed map[keys.Table]int
 	// needsGateway says that it has done what only a gateway can.
 	needsGateway bool
 	// brought counts the rows that scans have read, of which maxBrought are kept.

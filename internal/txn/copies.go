@@ -7,20 +7,21 @@ import (
 )
 
 // CREATE TABLE AS keeps what a query has found in one fresh snapshot. A query that only reads needs no check for that, and on a
-// busy table could pass none. So its reads are not checked either, unless the copy may have been the ground for some other write:
-// that is if the transaction changes what it has copied, or uses a new table and writes an older one.
+// busy table could pass none. So its reads are not checked either, if the transaction changes nothing that others go by: it
+// might then have happened at its snapshot. Any write of an older row or definition ends that, whether or not it comes from the
+// copy. It may be what tells the source's writers that the copy has been made, as a flag or a trigger does.
 
-// Tables tells what a transaction has done to the schema.
+// Tables tells what a transaction that has altered no definition has done to the schema.
 type Tables struct {
 	// FirstNew is the least id that a table which it has made can have.
 	FirstNew keys.Table
-	// Replaced has the ids of the older tables that it has dropped, renamed, emptied or rewritten.
-	Replaced map[keys.Table]bool
+	// Dropped has the families of the older tables that it has dropped.
+	Dropped map[keys.Table]bool
 }
 
-func (t Tables) isNew(id keys.Table) bool { return id.Family() >= t.FirstNew }
-
-func (t Tables) isOlder(id keys.Table) bool { return id >= keys.FirstUserTable && !t.isNew(id) }
+func (t Tables) isOlder(id keys.Table) bool {
+	return id >= keys.FirstUserTable && id.Family() < t.FirstNew
+}
 
 func (v *surveyor) Copying(query func()) {
 	a := &v.s.attempt
@@ -43,7 +44,7 @@ func (v *surveyor) ExemptCopies(tables Tables) error {
 	s := v.s
 	sources, count := s.copySources(tables)
 	switch {
-	case len(sources) == 0 || s.reliesOnCopies(sources, tables):
+	case len(sources) == 0 || s.changesOlder(sources, tables):
 		return nil
 	case s.oneMessage && count <= maxBrought && s.place.tries == 0:
 		return nil // If it conflicts it is run again, which is quicker than a fresh snapshot.
@@ -76,27 +77,12 @@ func (a *attempt) copySources(tables Tables) (sources map[keys.Table]bool, count
 	return sources, count
 }
 
-// reliesOnCopies reports whether a change of something older may rest on what was copied.
-func (a *attempt) reliesOnCopies(sources map[keys.Table]bool, tables Tables) bool {
-	usesNew := slices.ContainsFunc(a.spans, func(read spanRead) bool { return !read.guarded && tables.isNew(read.span.Table) })
-	changesOlder := len(tables.Replaced) > 0
-	for id := range tables.Replaced {
-		if sources[id.Family()] {
+// changesOlder reports whether the attempt writes a row of an older table, or drops one that it has copied from.
+func (a *attempt) changesOlder(sources map[keys.Table]bool, tables Tables) bool {
+	for family := range tables.Dropped {
+		if sources[family] {
 			return true
 		}
 	}
-	for i := range a.rows {
-		switch r := &a.rows[i]; {
-		case tables.isNew(r.Key.Table()):
-			// An insertion is one use of its key, and to see that the key is free is another.
-			usesNew = usesNew || r.uses > 2 || r.uses > 1 && !r.read
-		case r.op == 0 || !tables.isOlder(r.Key.Table()):
-		case sources[r.Key.Table().Family()] && r.Key.Table().Place() == 0:
-			return true
-		default:
-			// The entries of a new index change no row.
-			changesOlder = changesOlder || r.Key.Table().Place() == 0
-		}
-	}
-	return usesNew && changesOlder
+	return slices.ContainsFunc(a.rows, func(r row) bool { return r.op != 0 && tables.isOlder(r.Key.Table()) })
 }

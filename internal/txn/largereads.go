@@ -20,7 +20,7 @@ const (
 )
 
 const largeReadHint = "Run it at REPEATABLE READ, which does not check the rows that it only reads, or have it read fewer rows. " +
-	"A change of a table's definition needs a pause in the table's writes instead, or a transaction of its own."
+	"A change of a table's definition needs a transaction of its own instead, or one that begins with LOCK TABLE."
 
 var (
 	errLargeReadConflict = &pgerr.Error{
@@ -104,7 +104,7 @@ func (s *session) explained(err error) error {
 // largeReadIsHopeless reports whether a one-message transaction has lost often enough with its reads unreserved.
 func (s *session) largeReadIsHopeless() bool {
 	p := &s.place
-	return p.readsUnreserved && p.tries > 1 && (p.tries >= lastTry || s.g.env.Now()-s.arrived+p.took > largeReadTime)
+	return p.readsUnreserved && (p.tries > 1 || p.surveyOutrun) && (p.tries >= lastTry || s.g.env.Now()-s.arrived+p.took > largeReadTime)
 }
 
 // examinedFor estimates how many rows a filter was tried on, for a page that is not the last. A page of wide rows ends before its limit.

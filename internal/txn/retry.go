@@ -72,6 +72,8 @@ type place struct {
 	verySlow bool
 	// readsUnreserved says that the last try read too much, so that touched lacks some of what it was checked for.
 	readsUnreserved bool
+	// surveyOutrun says that a survey could not keep up with its table's writers, and so would not in another try.
+	surveyOutrun bool
 	// missedTurn says that the present try has gone ahead without that.
 	missedTurn bool
 	// lastRows has the keys of touched, if the present try was not taken for the retry and has yet to write one of them.

@@ -32,7 +32,8 @@ const (
 	// Writers may queue behind a survey's reservation, so it waits no longer than surveyWait for its turn. It then lets them
 	// by, and asks again, up to maxSurveyTurns times.
 	surveyWait, maxSurveyTurns = 400 * time.Millisecond, 12
-	// Writers also wait while the commit is on its way, which for a large one is most of a second. A larger one reserves nothing.
+	// Writers also wait while the commit is on its way, which for a large one is most of a second. A larger one reserves nothing,
+	// unless it rewrites a table: an index can be built in batches instead, but a rewrite has no other way.
 	maxReservedWrites, maxReservedBytes, largeSurveyLease = 200_000, 16 << 20, 1500 * time.Millisecond
 )
 
@@ -51,8 +52,8 @@ type Surveyor interface {
 
 	// Copying runs a query whose rows go into a new table, and nowhere else.
 	Copying(query func())
-	// ExemptCopies comes before the commit. It spares those queries' reads the check, unless the transaction does more with them
-	// than to keep the copy: see copies.go.
+	// ExemptCopies comes before the commit of a transaction that has altered no definition. It spares those queries' reads the
+	// check, unless the transaction changes an older table: see copies.go.
 	ExemptCopies(tables Tables) error
 }
 
@@ -63,6 +64,8 @@ type Watch struct {
 	Use *Use
 	// Fills are the new tables and indexes that the work has written.
 	Fills []keys.Table
+	// Rewrites says that the first of the Fills takes the Table's place.
+	Rewrites bool
 	// Removed is given the former values of the rows that have changed or gone. After that, Added is given the present values of those
 	// that have changed or come. Either may be nil.
 	Removed, Added func(rows []recent.Row) error
@@ -136,7 +139,16 @@ func (v *surveyor) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, [
 	// None of its rows is kept for a rerun, and none counts against those of other scans.
 	defer func(brought int) { a.brought = brought }(a.brought)
 	a.brought, opts.Mode, opts.Leads = maxBrought, Plain, false
-	return a.visitPages(whole, opts, &span, new(foundRows), visit)
+	count := 0
+	err := a.visitPages(whole, opts, &span, new(foundRows), func(key keys.Key, value []byte) (bool, error) {
+		count++
+		return visit(key, value)
+	})
+	if a.surveyed == nil {
+		a.surveyed = map[keys.Table]int{}
+	}
+	a.surveyed[span.Table] = max(a.surveyed[span.Table], count)
+	return err
 }
 
 func (v *surveyor) CatchUp(watches []Watch) error {
@@ -145,19 +157,29 @@ func (v *surveyor) CatchUp(watches []Watch) error {
 		return errNeedFresh // It would be told so anyway, but with the tables reserved.
 	}
 	err := v.follow(s.withoutUsedFills(watches))
-	s.spans = append(s.spans, readsOf(watches)...)
+	s.spans = append(s.spans, s.readsOf(watches)...)
 	if err == errCannotFollow {
+		s.place.surveyOutrun = true
 		return s.abort(errConflict)
 	}
 	return err
 }
 
-// readsOf returns what watches have read of the tables that others can write. Each is too large to be reserved for a retry, which would scan it again.
-func readsOf(watches []Watch) (reads []spanRead) {
+// readsOf returns what watches have read of the tables that others can write. If those have few rows, a retry has them reserved like any other reads.
+func (a *attempt) readsOf(watches []Watch) (reads []spanRead) {
+	counted, rows := map[keys.Table]bool{}, 0
 	for _, w := range watches {
-		if w.Derived == nil {
-			reads = append(reads, spanRead{span: keys.Span{Table: w.Table}, guarded: true, use: w.Use, covered: wholeTable})
+		if w.Derived != nil {
+			continue
 		}
+		read := spanRead{span: keys.Span{Table: w.Table}, guarded: true, use: w.Use}
+		if !counted[w.Table] {
+			counted[w.Table], read.covered = true, a.surveyed[w.Table]
+		}
+		reads, rows = append(reads, read), rows+read.covered
+	}
+	for i := 0; i < len(reads) && rows > maxReservedReads; i++ {
+		reads[i].covered = wholeTable // Also that of a foreign key's parents, which were not counted.
 	}
 	return reads
 }
@@ -172,7 +194,8 @@ func (v *surveyor) follow(watches []Watch) error {
 		if moved, err := v.approach(watches); !moved || err != nil {
 			return err
 		}
-		if s.writes > maxReservedWrites || s.writeBytes > maxReservedBytes {
+		if s.commitSize() > 1 && !slices.ContainsFunc(watches, func(w Watch) bool { return w.Rewrites }) {
+			s.place.surveyOutrun = true
 			break
 		}
 		call := s.requestLocks(s.surveyReservation(watches), s.waited+s.locks.waited+surveyWait)
@@ -201,13 +224,18 @@ func (v *surveyor) approach(watches []Watch) (moved bool, err error) {
 	return moved, err
 }
 
+// commitSize returns the size of the attempt's writes, in units of maxReservedWrites or maxReservedBytes, rounded up.
+func (a *attempt) commitSize() int {
+	return 1 + max((a.writes-1)/maxReservedWrites, (a.writeBytes-1)/maxReservedBytes)
+}
+
 func (s *session) surveyReservation(watches []Watch) adjudicator.LockRequest {
 	var set lock.Set
-	for _, read := range readsOf(watches) {
+	for _, read := range s.readsOf(watches) {
 		set.Add(read.lock())
 	}
 	if s.weight() > bulkWeight {
-		return adjudicator.LockRequest{Locks: set.Locks, Lease: largeSurveyLease}
+		return adjudicator.LockRequest{Locks: set.Locks, Lease: min(time.Duration(s.commitSize())*largeSurveyLease, longestLease)}
 	}
 	return adjudicator.LockRequest{Locks: set.Locks, Lease: oneMessageLease}
 }

@@ -94,6 +94,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
 | wrong answer | [A `COPY FROM` stored wrong values, if a migration renamed or converted its columns while its data arrived](copy-follows-renamed-columns.md) |
 | wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
+| wrong answer | [A copy lacked rows, although its transaction had closed the source or put a trigger on it](copy-misses-rows-of-a-source-that-it-closes.md) |
 | wrong answer | [In the copy of a template, a `regclass` column showed numbers and matched no table](copy-of-a-template-names-the-template.md) |
 | wrong answer | [The copy of a template had rows that the template had not](copy-runs-functions-that-write.md) |
 | wrong answer | [`COPY FROM` took a stray carriage return for the end of a row](copy-splits-a-row-at-a-carriage-return.md) |
@@ -490,6 +491,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node that was cut from one site went round through a site that was seconds away](slow-third-site-as-relay.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
 | promise | [On a small disk that was nearly full, one role's updates had everybody's refused](small-disk-loses-its-reserve.md) |
+| promise | [A migration of 300 busy rows was refused for reading over 10,000, and no large busy table could be rewritten](small-migration-is-refused-as-a-large-read.md) |
 | promise | [With old logs in two sites the cluster waited for good, and status spoke of a fail-over](spoiled-sites-pass-for-a-fail-over.md) |
 | promise | [Under spread, a busy application's waits grew for as long as a fault lasted](spread-backlog-grows-in-a-fault.md) |
 | promise | [After an upgrade, `ADD PRIMARY KEY` always got 55006 on a table with an index that had been set aside](stale-index-blocks-a-primary-key.md) |

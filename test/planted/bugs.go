@@ -370,8 +370,8 @@ var bugs = []bug{
 		{"sql/ddl/store.go", "	c.requireSound()\n", ""},
 	}, "--aimed --faults none"},
 	{"survey-goes-unchecked-at-the-end", []edit{
-		{"txn/survey.go", "s.spans = append(s.spans, readsOf(watches)...)", ""},
-		{"txn/survey.go", "if s.writes > maxReservedWrites ||", "if s.writes > 0 ||"},
+		{"txn/survey.go", "s.spans = append(s.spans, s.readsOf(watches)...)", ""},
+		{"txn/survey.go", "if s.commitSize() > 1 && !slices", "if s.commitSize() > 0 || !slices"},
 	}, ""},
 	{"survey-misses-a-deleted-parent", []edit{
 		{"sql/plan/validate.go", "= former.Rows, nil", "= nil, nil"},
@@ -380,7 +380,10 @@ var bugs = []bug{
 		{"txn/survey.go", "v.follow(s.withoutUsedFills(watches))", "v.follow(watches)"},
 	}, ""},
 	{"used-copy-goes-unchecked", []edit{
-		{"txn/copies.go", "return usesNew && changesOlder", "return usesNew && changesOlder && false"},
+		{"txn/copies.go", "r.op != 0 && tables.isOlder(r.Key.Table()) }", "false }"},
+	}, ""},
+	{"copy-beside-a-new-trigger-goes-unchecked", []edit{
+		{"sql/exec/survey.go", "p.Copied && !present.Alters(p.Committed)", "p.Copied"},
 	}, ""},
 	{"bad-byte-ends-the-log", []edit{
 		{"storage/commitlog/run.go", "findFragments(s, places, data),", "[]*fragment(nil),"},

@@ -150,8 +150,9 @@ func TestSchemaChangesSucceedBesideWritersAndHoldNoneUp(t *testing.T) {
 		"ALTER TABLE stops DROP note",
 		"ALTER TABLE stops ALTER code TYPE numeric, DROP note; ALTER TABLE lines DROP name; CREATE INDEX ON stops (line); ALTER TABLE stops " + addParent,
 		"ALTER TABLE stops ALTER visits TYPE numeric",
-		"CREATE TABLE copy AS SELECT * FROM stops; CREATE INDEX ON copy (code)",
-		"SELECT sum(visits) INTO copy FROM stops JOIN lines ON lines.id = line",
+		"ALTER TABLE stops ADD drawn_odds float8 DEFAULT random()",
+		"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; CREATE TABLE copy AS SELECT * FROM stops; CREATE INDEX ON copy (code)",
+		"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT sum(visits) INTO copy FROM stops JOIN lines ON lines.id = line",
 	} {
 		t.Run(change, func(t *testing.T) {
 			script(t, func(s *stage) {
@@ -246,6 +247,103 @@ func TestTransactionThatUsesWhatItHasBuiltConflictsWithWriters(t *testing.T) {
 			}, withSQL)
 		})
 	}
+}
+
+func TestCopyThatChangesNothingOlderSucceedsBesideWriters(t *testing.T) {
+	t.Parallel()
+	for _, change := range []string{
+		"CREATE TABLE copy AS SELECT * FROM stops; CREATE INDEX ON copy (code); DELETE FROM copy WHERE id = 1; GRANT SELECT ON copy TO PUBLIC",
+		"SELECT sum(visits) INTO copy FROM stops JOIN lines ON lines.id = line",
+		"CREATE SCHEMA archive; CREATE TABLE archive.stops AS TABLE stops",
+		"DROP TABLE migrations; CREATE TABLE migrations AS SELECT sum(visits) FROM stops",
+	} {
+		t.Run(change, func(t *testing.T) {
+			script(t, func(s *stage) {
+				east, central, west := s.withLines()
+				longest, stop := s.keepWriting(central, west)
+				east.run("BEGIN; %s", change)
+				s.runFor(2 * time.Second)
+				east.run("COMMIT")
+				stop()
+				s.expect(*longest < 700*time.Millisecond, "no writer waits for more than a few round trips, but one took %v", *longest)
+			}, withSQL)
+		})
+	}
+}
+
+// Each of these would have kept the other client's row out, or have brought it into the copy.
+func TestCopyThatClosesItsSourceMissesNoRow(t *testing.T) {
+	t.Parallel()
+	for name, closes := range map[string]string{
+		"flag":       "UPDATE lines SET name = 'closed' WHERE id = 1",
+		"list":       "INSERT INTO migrations VALUES (1)",
+		"trigger":    "CREATE TRIGGER mirror AFTER INSERT ON stops FOR EACH ROW EXECUTE FUNCTION mirror()",
+		"constraint": "ALTER TABLE stops ADD CHECK (line <> 1) NOT VALID",
+		"function":   "CREATE OR REPLACE FUNCTION is_open() RETURNS boolean LANGUAGE sql AS 'SELECT false'",
+		"view":       "CREATE OR REPLACE VIEW open_stops AS TABLE copy",
+	} {
+		t.Run(name, func(t *testing.T) {
+			script(t, func(s *stage) {
+				east, _, west := s.withLines()
+				west.run(`CREATE FUNCTION mirror() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO copy VALUES (NEW.*); RETURN NULL; END $$;
+					CREATE FUNCTION is_open() RETURNS boolean LANGUAGE sql AS 'SELECT true'; CREATE VIEW open_stops AS TABLE stops`)
+				east.run("BEGIN; CREATE TABLE copy AS TABLE stops; %s", closes)
+				west.run("INSERT INTO stops SELECT 900, id FROM lines WHERE id = 1 AND name <> 'closed' AND is_open() AND NOT EXISTS (TABLE migrations)")
+				east.send("COMMIT").gets(pgerr.SerializationFailure)
+			}, withSQL)
+		})
+	}
+}
+
+// These cannot be brought up to date. But they read few rows, so a retry has those reserved.
+func TestSmallMigrationWinsLikeAnyOtherTransaction(t *testing.T) {
+	t.Parallel()
+	for _, work := range []string{
+		"ALTER TABLE stops DROP note; UPDATE stops SET visits = visits WHERE id = 5",
+		"CREATE INDEX ON stops (visits); UPDATE stops SET note = 'busy' WHERE visits = 7",
+		"CREATE TABLE copy AS TABLE stops; ALTER TABLE stops ADD CHECK (visits >= 0), " + addParent,
+	} {
+		for _, oneMessage := range []bool{true, false} {
+			t.Run(fmt.Sprint(work, oneMessage), func(t *testing.T) {
+				script(t, func(s *stage) {
+					east, central, west := s.withLines()
+					_, stop := s.keepWriting(east, central)
+					defer stop()
+					if s.runFor(time.Second); oneMessage {
+						west.run("%s", work)
+						return
+					}
+					for try := 1; ; try++ {
+						west.run("BEGIN; %s", work)
+						s.runFor(300 * time.Millisecond)
+						if west.send("COMMIT").await().last.err == nil {
+							return
+						}
+						if try == 5 {
+							s.t.Fatalf("the fifth try got %v", west.last)
+						}
+					}
+				}, withSQL)
+			})
+		}
+	}
+}
+
+func TestRewriteOfAnySizeSucceedsBesideWriters(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it commits 17 MiB")
+	}
+	script(t, func(s *stage) {
+		east, central, west := s.withLines()
+		for part := range 3 {
+			east.run("UPDATE stops SET note = repeat('x', 180000) WHERE id > 200 AND id %% 3 = %d", part)
+		}
+		_, stop := s.keepWriting(central, west)
+		east.run("BEGIN; ALTER TABLE stops ALTER visits TYPE numeric")
+		east.run("COMMIT")
+		stop()
+		s.expect(east.run("SELECT sum(visits) = count(*) FILTER (WHERE id < 0) FROM stops") == "t", "no write is lost")
+	}, withSQL)
 }
 
 func TestCopyInOneMessageIsWholeAndFresh(t *testing.T) {

@@ -20,8 +20,10 @@ type Survey struct {
 	// Reads are the other tables and indexes that the work looks at. Watches must cover all of that which others can change.
 	Reads []keys.Table
 	// Fills are the new ones that it writes.
-	Fills   []keys.Table
-	Watches []Watch
+	Fills []keys.Table
+	// Rewrites says that the first of those takes the Table's place.
+	Rewrites bool
+	Watches  []Watch
 }
 
 // Watch is a txn.Watch, whose functions raise their errors.
@@ -117,8 +119,8 @@ func (p Pending) HasSurveys() bool { return p.Surveys != nil || p.Copied }
 // FinishSurveys comes last before the commit, and is given the transaction's catalog.
 func (r *Run) FinishSurveys(present *catalog.Catalog) {
 	p, v := r.Pending(), r.Tx.Surveyor()
-	if p.Copied {
-		r.Check(v.ExemptCopies(changesOf(p.Committed, present)))
+	if p.Copied && !present.Alters(p.Committed) {
+		r.Check(v.ExemptCopies(newTables(p.Committed, present)))
 	}
 	var watches []txn.Watch
 	var taps []*tap
@@ -135,7 +137,8 @@ func (r *Run) FinishSurveys(present *catalog.Catalog) {
 	}
 	for _, s := range p.Surveys.Reversed() {
 		for _, w := range s.Watches {
-			watch := txn.Watch{Table: w.Table, Use: w.Use, Fills: s.Fills, Removed: follower(&s, w.Removed), Added: follower(&s, w.Added)}
+			watch := txn.Watch{Table: w.Table, Use: w.Use, Fills: s.Fills, Rewrites: s.Rewrites}
+			watch.Removed, watch.Added = follower(&s, w.Removed), follower(&s, w.Added)
 			if !r.isShared(w.Table) {
 				t := &tap{table: w.Table}
 				taps, watch.Derived = append(taps, t), t.drain
@@ -153,18 +156,14 @@ func (r *Run) FinishSurveys(present *catalog.Catalog) {
 	}
 }
 
-func changesOf(committed, present *catalog.Catalog) txn.Tables {
-	tables := txn.Tables{FirstNew: committed.NextID, Replaced: map[keys.Table]bool{}}
-	kept := map[keys.Table]*catalog.Table{}
-	for _, t := range present.Tables {
-		kept[t.ID] = t
+// newTables tells the tables of a transaction that has altered no definition.
+func newTables(committed, present *catalog.Catalog) txn.Tables {
+	tables := txn.Tables{FirstNew: committed.NextID, Dropped: map[keys.Table]bool{}}
+	for _, t := range committed.Tables {
+		tables.Dropped[t.ID.Family()] = true
 	}
-	for _, old := range committed.Tables {
-		if t := kept[old.ID]; t == nil || t.Name != old.Name || t.Namespace != old.Namespace {
-			for _, id := range old.IDs() {
-				tables.Replaced[id] = true
-			}
-		}
+	for _, t := range present.Tables {
+		delete(tables.Dropped, t.ID.Family())
 	}
 	return tables
 }

@@ -129,7 +129,7 @@ func (b *Backfill) RunWhole(run *exec.Run) {
 			run.Pop()
 		}
 	}
-	survey, w := exec.Survey{Table: b.From.ID}, exec.Watch{Table: b.From.ID, Removed: framed(b.Remove), Added: framed(b.Add)}
+	survey, w := exec.Survey{Table: b.From.ID, Rewrites: b.Successor != nil}, exec.Watch{Table: b.From.ID, Removed: framed(b.Remove), Added: framed(b.Add)}
 	if b.Successor == nil {
 		survey.Fills, w.Use = b.Index.Index.IDs(), b.From.UseOfColumns(unitWithRow(b.unit.schema, b.From).IndexColumns(b.From, b.Index.Index))
 	} else if survey.Fills = b.Successor.Table.IDs(); !b.keyFollows {

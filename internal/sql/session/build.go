@@ -89,6 +89,9 @@ func (s *Session) attemptStep(tx txn.Tx, step func(*engine.Executor) error) (ans
 		err = step(r.x)
 	}
 	if err == nil {
+		err = r.x.FinishSurveys() // No step makes a survey today, but one that went unfinished would go unchecked.
+	}
+	if err == nil {
 		err = r.passFence()
 	}
 	answer, r.out = r.out, nil
