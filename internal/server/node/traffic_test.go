@@ -236,8 +236,13 @@ func record(t testing.TB, schema string, cards, rate int, length time.Duration) 
 			request(c)
 		}
 		c.gateway.Flush()
-		r.packets = append(r.packets, mail{c.board.Self, c.Take()[0].(*transport.Packet)})
-		decider.turn(r.packets[len(r.packets)-1:])
+		// The gateway also says that it has no locks, which a first epoch need not hear.
+		for _, sent := range c.Take() {
+			if packet, ok := sent.(*transport.Packet); ok {
+				r.packets = append(r.packets, mail{c.board.Self, packet})
+				decider.turn(r.packets[len(r.packets)-1:])
+			}
+		}
 	}
 	return r
 }

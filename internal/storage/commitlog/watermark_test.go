@@ -234,13 +234,14 @@ func TestTornWatermarkKeepsTheOneBefore(t *testing.T) {
 		after, _ := readWatermark(disk)
 		for at := range len(after) {
 			for _, torn := range [][]byte{slices.Concat(after[:at], before[at:]), slices.Concat(before[:at], after[at:])} {
-				left := Disk{FS: vfs.NewMem(), Dir: "log"}
-				if err := replaceFile(left.FS, left.watermarkPath(), torn); err != nil {
-					t.Fatal(err)
-				}
 				want := voted
 				if bytes.Equal(torn, after) {
 					want++
+				}
+				// Under the race detector, the file system in memory spoils each buffer that it has written.
+				left := Disk{FS: vfs.NewMem(), Dir: "log"}
+				if err := replaceFile(left.FS, left.watermarkPath(), torn); err != nil {
+					t.Fatal(err)
 				}
 				if w, err := loadWatermark(left); err != nil || w.synced == nil || w.synced.of(last) != want {
 					t.Fatalf("after a vote for %d and a tear at byte %d, the file has %+v, with %v", voted, at, w.synced, err)
