@@ -97,4 +97,5 @@ An entry keeps the words of its time. So do the names of planted bugs and of met
 | wave | batch |
 | hold, grip | intent, retained key |
 | tenure | term |
+| patience, impatient | timeout, fail fast |
 | steward, wish | proposer, membership change |

@@ -84,7 +84,7 @@ func TestARerunThatNeverFitsGoesBackToItsGateway(t *testing.T) {
 
 // sendRequest sends the bench's nth request.
 func (b *bench) sendRequest(n uint64, r Request) {
-	r.ID, r.Ticket, r.Patience = n, n, time.Minute
+	r.ID, r.Ticket, r.Timeout = n, n, time.Minute
 	stream := transport.Stream{Out: wire.Encoder(nil)}
 	Submit(&stream, &r)
 	b.Handle(b.gateway, &transport.Packet{Epoch: 1, From: actor.Gateway, To: b.board.Self.Boot, Seq: n, Data: stream.Out.Buffer()})

@@ -31,7 +31,7 @@ type txn struct {
 	client   reservation.Client
 	request  uint64
 	start    clock.Timestamp
-	patience time.Duration
+	timeout  time.Duration
 	program  []byte
 	checked  clock.Timestamp
 	drewAt   clock.Timestamp
@@ -116,7 +116,7 @@ func (t *term) admitWith(gateway *transport.Stream, r *Request, writes []keys.Wr
 	*x = txn{
 		intent:  intent{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
-		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, patience: r.Patience, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
+		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, timeout: r.Timeout, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: t.floorOf(r),
 		writes: slices.Grow(x.writes[:0], len(r.Accesses)), amendments: x.amendments[:0],
 	}
@@ -175,7 +175,7 @@ func (t *term) addAccess(x *txn, a *Access) *item {
 func (t *term) keep(x *txn) {
 	if x.state != ended {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
-		x.deadline = t.env.Now() + x.patience
+		x.deadline = t.env.Now() + x.timeout
 	} else if !x.scheduled && x.delayed == nil && cap(x.items) <= smallTxn && len(t.spare) < maxBatch {
 		if poison.On() {
 			x.spoil()

@@ -25,10 +25,10 @@ type LockRequest struct {
 	Explicit bool
 	// Lease is how long a retry needs from the reply to its commit. The adjudicator adds the round trips.
 	Lease time.Duration
-	// Slow says that the client takes longer than the contract allows for. Impatient has the request refused at once if
+	// Slow says that the client takes longer than the contract allows for. FailFast has the request refused at once if
 	// its turn is far off. Turn is how long the client expects to take, which may be much less than the Lease.
-	Slow, Impatient bool
-	Turn            time.Duration
+	Slow, FailFast bool
+	Turn           time.Duration
 	// KeepsPlace says that no attempt will be made under it. It keeps the client's turn from other lock requests, and lets commits pass.
 	KeepsPlace bool
 	// Snapshot is the gateway's. The reply says whether a newer one is needed.
@@ -74,7 +74,7 @@ const (
 	Deadlock
 	// NoRoom means that the adjudicator keeps too many locks already.
 	NoRoom
-	// LineTooLong refuses one that is Impatient.
+	// LineTooLong refuses one that has FailFast.
 	LineTooLong
 	// BehindLock is no answer yet. It says that a retry waits for a long-held lock, and not for its turn.
 	BehindLock
@@ -196,7 +196,7 @@ func (r *LockRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Kind)
 	wire.Fixed(c, &r.Age)
 	wire.Slice(c, &r.Locks)
-	wire.Flags(c, &r.Explicit, &r.Slow, &r.Impatient, &r.KeepsPlace)
+	wire.Flags(c, &r.Explicit, &r.Slow, &r.FailFast, &r.KeepsPlace)
 	wire.Int(c, &r.Lease)
 	wire.Int(c, &r.Turn)
 	wire.Fixed(c, &r.Snapshot)

@@ -20,7 +20,7 @@ import (
 const (
 	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
 	MaxLease = 6 * time.Second
-	// longestLine is the longest wait to which an impatient request is admitted. Its statement has a third more.
+	// longestLine is the longest wait to which a fail-fast request is admitted. Its statement has a third more.
 	longestLine = 5 * time.Second
 	// A commit that has waited for a lock for longestLockWait is sent back to be checked anew, before the history forgets its reads.
 	longestLockWait = 7300 * time.Millisecond
@@ -79,7 +79,7 @@ func (t *term) admitLock(gateway *transport.Stream, m *LockRequest) {
 	r := &lockRequest{from: gateway, kind: m.Kind, snapshot: m.Snapshot, reply: LockReply{ID: m.ID, Ticket: m.Ticket}}
 	r.Client, r.Age = reservation.Client{Gateway: gateway.Peer().Boot, Ticket: m.Ticket}, m.Age
 	r.Locks, r.Explicit, r.Subject = m.Locks, m.Explicit, r
-	r.Slow, r.Impatient, r.Turn = m.Slow, m.Impatient, m.Turn+t.farthest()
+	r.Slow, r.FailFast, r.Turn = m.Slow, m.FailFast, m.Turn+t.farthest()
 	if !m.Explicit {
 		r.Lease, r.YieldsToCommits = min(m.Lease, MaxLease), m.KeepsPlace
 	}
@@ -96,7 +96,7 @@ func (t *term) admitLock(gateway *transport.Stream, m *LockRequest) {
 		r.answer(NoRoom)
 	case m.Kind == TryRows:
 		t.queue.Try(&r.Request, now)
-	case r.Impatient && t.queue.ExpectedWait(&r.Request, now) > longestLine:
+	case r.FailFast && t.queue.ExpectedWait(&r.Request, now) > longestLine:
 		r.answer(LineTooLong)
 	default:
 		t.queue.Enqueue(&r.Request, now)

@@ -52,8 +52,8 @@ type Request struct {
 	Age clock.Timestamp
 	// Reserved says that the client has reservations, which end when the request is decided.
 	Reserved bool
-	// Patience is how long it may wait for its keys.
-	Patience time.Duration
+	// Timeout is how long it may wait for its keys.
+	Timeout time.Duration
 	// Start is its snapshot. It is 0 if every read is checked and the client has seen none, so that
 	// any timestamp at which the reads hold will do.
 	Start clock.Timestamp
@@ -214,7 +214,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Ticket)
 	wire.Fixed(c, &r.Age)
 	wire.Flags(c, &r.Reserved, &r.Aborted, &r.DrewUnderLocks)
-	wire.Int(c, &r.Patience)
+	wire.Int(c, &r.Timeout)
 	wire.Int(c, &r.Start)
 	wire.Fixed(c, &r.Checked)
 	wire.Int(c, &r.ClockRead)

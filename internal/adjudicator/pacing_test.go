@@ -73,7 +73,7 @@ func (b *bench) send(accesses ...Access) {
 	b.sent = append(b.sent, accesses)
 	stream := transport.Stream{Out: wire.Encoder(nil)}
 	Submit(&stream, &Request{
-		ID: uint64(n), Ticket: uint64(n), Age: clock.Timestamp(b.env.Time), Patience: 7 * time.Second,
+		ID: uint64(n), Ticket: uint64(n), Age: clock.Timestamp(b.env.Time), Timeout: 7 * time.Second,
 		Aborted: true, Accesses: accesses, Program: []byte{byte(n)},
 	})
 	b.Handle(b.gateway, &transport.Packet{Epoch: 1, From: actor.Gateway, To: b.board.Self.Boot, Seq: uint64(n), Data: stream.Out.Buffer()})

@@ -43,7 +43,7 @@ const (
 	// All commits wait noticeably behind a request of over heavyWeight, and the stores are still busy with it when it has
 	// been decided. So its role then sends no other for as long as it took, or the delays would add up. If other roles
 	// use the node it rests neighbourRest times as long, though never so long that its next request is refused for that.
-	heavyWeight, neighbourRest, maxRest = 32 << 20, 8, patience / 3
+	heavyWeight, neighbourRest, maxRest = 32 << 20, 8, waitTimeout / 3
 )
 
 // maxPrefetchBytes bounds the values that are fetched before they are needed.
@@ -148,7 +148,7 @@ func (s *session) makeWay() (weight int, err error) {
 		return 0, nil
 	}
 	for s.mustRest(weight) || s.g.bulk.Take(s.opts.Role, weight) != quota.Granted {
-		if s.waited > patience/2 {
+		if s.waited > waitTimeout/2 {
 			return 0, pgerr.New(pgerr.Overloaded, "node %s already has its limit of large commits under way; try again after a pause", s.g.board.Self.Node)
 		}
 		if err := s.sleep(sweepEvery); err != nil {
@@ -214,7 +214,7 @@ type sleepCall struct {
 	until  time.Duration
 }
 
-// sleep uses up that much of the statement's patience, or up to a sweep more.
+// sleep uses up that much of the statement's time, or up to a sweep more.
 func (s *session) sleep(d time.Duration) error {
 	return s.call(&sleepCall{s.parker, s.g.env.Now() + d})
 }

@@ -299,7 +299,7 @@ func (g *Gateway) askHolder(q *question, view *cluster.View, now time.Duration) 
 	// A holder that is away may have it still. It is waited for, unless it has been away for long.
 	awaited := slices.ContainsFunc(q.holders, func(node cluster.NodeID) bool {
 		peer := view.Peer(node)
-		return !peer.Alive && view.Epoch.Member(node) != nil && now < peer.Since+patience
+		return !peer.Alive && view.Epoch.Member(node) != nil && now < peer.Since+waitTimeout
 	})
 	trimmed = q.gone == len(q.tried) && !awaited
 	q.tried, q.gone, q.due = nil, 0, now+repeatEvery

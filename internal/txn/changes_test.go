@@ -17,7 +17,7 @@ func askedHolder(t *testing.T) (*Gateway, *actortest.Env, *historyCall) {
 		{Process: cluster.Process{Node: "west-1"}, Alive: true, Status: &cluster.Status{}},
 	}})
 	g := NewGateway(env, board, nil, nil, NewParker)
-	call := &historyCall{parker: NewParker(), deadline: env.Time + patience, questions: []question{{holders: []cluster.NodeID{"west-1"}}}}
+	call := &historyCall{parker: NewParker(), deadline: env.Time + waitTimeout, questions: []question{{holders: []cluster.NodeID{"west-1"}}}}
 	call.questions[0].Limit = 1
 	g.Handle(cluster.Process{}, call)
 	return g, env, call
@@ -43,7 +43,7 @@ func announcedAnswer(t *testing.T) (*Gateway, *actortest.Env, *historyCall) {
 
 func TestALargeCommitIsAwaitedWhileItArrives(t *testing.T) {
 	g, env, _ := announcedAnswer(t)
-	for end := env.Time + 3*patience; env.Time < end; env.Time += 100 * time.Millisecond {
+	for end := env.Time + 3*waitTimeout; env.Time < end; env.Time += 100 * time.Millisecond {
 		g.Handle(cluster.Process{}, &transport.Trickling{Node: "west-1"})
 		g.reviewHistories(g.board.View.Load(), env.Time)
 	}
@@ -95,7 +95,7 @@ func TestLostQuestionIsNotAwaitedBehindOtherMessages(t *testing.T) {
 // readChanges starts a role's call, as askedHolder does.
 func readChanges(g *Gateway, role string) *historyCall {
 	call := &historyCall{
-		parker: NewParker(), role: role, deadline: g.env.Now() + patience, questions: []question{{holders: []cluster.NodeID{"west-1"}}},
+		parker: NewParker(), role: role, deadline: g.env.Now() + waitTimeout, questions: []question{{holders: []cluster.NodeID{"west-1"}}},
 	}
 	g.Handle(cluster.Process{}, call)
 	return call
@@ -123,7 +123,7 @@ func TestReadersOfALargeCommitTakeTurns(t *testing.T) {
 	if answered += answer(work) - 1; other.open != 0 {
 		t.Error("another role had to wait")
 	}
-	for end := env.Time + patience + time.Second; env.Time < end; env.Time += sweepEvery {
+	for end := env.Time + waitTimeout + time.Second; env.Time < end; env.Time += sweepEvery {
 		g.reviewHistories(g.board.View.Load(), env.Time)
 		answered += answer(work)
 	}

@@ -11,12 +11,12 @@ import (
 // otherwise. It is making progress, and is charged for its waits alone.
 
 const (
-	// patience is the time from a statement's beginning to its deadline. The contract says 10 s.
-	patience = 9 * time.Second
+	// waitTimeout is the time from a statement's beginning to its deadline. The contract says 10 s.
+	waitTimeout = 9 * time.Second
 	// A read that took less than ordinaryWait was progress.
 	ordinaryWait = time.Second
 	// A statement that has made progress for longStatement is a long one.
-	longStatement = patience / 2
+	longStatement = waitTimeout / 2
 	// leastStep is ample for a read or a commit in health. Two of them fit between the deadline and the contract's limit.
 	leastStep = 400 * time.Millisecond
 	// afterLockWait is the least that a wait in line leaves for all later reads and the commit, as far as the contract's limit allows.
@@ -57,16 +57,16 @@ func (s *session) worked() time.Duration {
 	return 0
 }
 
-// used returns how much of its patience the statement has used up.
+// used returns how much of its time the statement has used up.
 func (s *session) used() time.Duration { return s.waited + s.worked() }
 
 // deadline returns when the statement's next read or commit is given up. Only waits can leave that less than leastStep: one
 // whose time runs out while it works would otherwise be refused by a cluster that is well, or left in doubt of its commit.
 func (s *session) deadline() time.Duration {
-	left := max(patience-s.used(), min(leastStep, patience-s.waited))
+	left := max(waitTimeout-s.used(), min(leastStep, waitTimeout-s.waited))
 	if inLine := s.locks.waited - max(s.opts.LockTimeout-defaultLockTimeout, 0); inLine > 0 {
 		since := s.waited - s.locks.waitedBefore
-		grace := min(afterLockWait-since, max(left-inLine+answerLimit-patience, leastStep/2-since))
+		grace := min(afterLockWait-since, max(left-inLine+answerLimit-waitTimeout, leastStep/2-since))
 		left = max(left-inLine, min(left, grace))
 	}
 	return s.g.env.Now() + left

@@ -13,12 +13,12 @@ func TestWaitsInLineAndElsewhereShareTheDeadline(t *testing.T) {
 		claims                     int
 		want                       time.Duration
 	}{
-		"no wait":                {want: patience},
+		"no wait":                {want: waitTimeout},
 		"some time in line":      {inLine: 5 * time.Second, want: 4 * time.Second},
 		"nearly all of it":       {inLine: 8500 * ms, want: afterLockWait},
 		"and another wait":       {inLine: 8500 * ms, other: 600 * ms, want: 300 * ms},
 		"up to the limit":        {inLine: 9500 * ms, want: 500 * ms},
-		"a longer lock_timeout":  {inLine: 20 * time.Second, lockTimeout: time.Minute, want: patience},
+		"a longer lock_timeout":  {inLine: 20 * time.Second, lockTimeout: time.Minute, want: waitTimeout},
 		"claims are no progress": {claims: 4, want: 3 * time.Second},
 	} {
 		s := newTestGateway(t).newSession()

@@ -38,7 +38,7 @@ func (s *session) Export(tables []keys.Table, visit func(keys.Key, []byte) error
 	return nil
 }
 
-// exportPages returns a page of each bucket, in their order. Each such read gets the patience of a statement.
+// exportPages returns a page of each bucket, in their order. Each such read gets a statement's whole timeout.
 func (s *session) exportPages(q *store.Scan) ([]store.Page, error) {
 	s.startWatch()
 	if err := s.proceed(0); err != nil {

@@ -184,7 +184,7 @@ func (s *session) findTaken(st *statement, p *pass, timeout error) error {
 		Kind: adjudicator.TryRows, Explicit: true,
 		Locks: p.waits, Firm: slices.Repeat([]bool{true}, len(p.waits)), Want: len(p.waits),
 	}
-	_, err := s.take(st, p, s.requestLocks(r, patience))
+	_, err := s.take(st, p, s.requestLocks(r, waitTimeout))
 	s.startWatch()
 	s.locks.timeouts = append(s.locks.timeouts, &LockTimeout{pgerr.From(timeout)})
 	return err
@@ -231,9 +231,9 @@ func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 		if len(scout.tries) < len(p.tries) {
 			scout = p // The statement took another course.
 		}
-		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, scout.tries, scout.firm, len(p.tries), patience
+		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, scout.tries, scout.firm, len(p.tries), waitTimeout
 	case len(p.tries) > 0:
-		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, p.tries, p.firm, len(p.tries), patience
+		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, p.tries, p.firm, len(p.tries), waitTimeout
 	default:
 		r.Locks = gather(p.waits)
 	}

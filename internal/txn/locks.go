@@ -27,7 +27,7 @@ type lockClient struct {
 	lastID uint64
 	// skipped is how many rows the connection's last SKIP LOCKED had to pass over.
 	skipped int
-	// waited is how long the present statement has been in line, beyond what its patience is charged for. waitedInAll is
+	// waited is how long the present statement has been in line, beyond what counts towards its timeout. waitedInAll is
 	// all that the attempt has.
 	waited, waitedInAll time.Duration
 	// waitedBefore is the session's waited as of the end of its last wait in line.
@@ -115,7 +115,7 @@ func (s *session) awaitLocks(call *lockCall) error {
 	if s.locks.waitedInAll += took; call.Explicit && call.Kind == adjudicator.WaitInLine && !call.Slow || call.behindLock {
 		s.excuseWait(took)
 	} else {
-		s.excuseWait(s.used() - (patience - afterLockWait)) // A retry's wait is nearly as long as a statement's patience.
+		s.excuseWait(s.used() - (waitTimeout - afterLockWait)) // A retry's wait is nearly as long as a statement's timeout.
 	}
 	if call.err == errLocksLost {
 		return s.abort(errLocksLost)

@@ -80,7 +80,7 @@ func (s *session) payForName() error {
 }
 
 func (s *session) payForBareNames(cost int) error {
-	wait, ok := s.g.names.spend(s.opts.Role, cost, s.g.env.Now(), max(patience/2-s.waited, 0))
+	wait, ok := s.g.names.spend(s.opts.Role, cost, s.g.env.Now(), max(waitTimeout/2-s.waited, 0))
 	switch {
 	case !ok:
 		return pgerr.New(pgerr.Overloaded, "role %q is over this node's limit on names that come with no write to a table, such as those for which "+

@@ -67,7 +67,7 @@ func (s *session) payForNotifications() error {
 		return pgerr.New(pgerr.LimitExceeded, "a transaction that writes no table may send %d MiB of notifications, or about 20,000 short ones; split it into several",
 			notificationsAtOnce>>20)
 	}
-	wait, ok := s.g.notifications.spend(s.opts.Role, cost, s.g.env.Now(), max(patience/2-s.waited, 0))
+	wait, ok := s.g.notifications.spend(s.opts.Role, cost, s.g.env.Now(), max(waitTimeout/2-s.waited, 0))
 	switch {
 	case !ok:
 		return pgerr.New(pgerr.Overloaded, "role %q is over this node's limit on notifications that come with no write to a table, which is %d MiB a second; "+

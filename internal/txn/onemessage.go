@@ -100,7 +100,7 @@ func (r *runner) again(o outcome) outcome {
 	case void:
 		r.wantsFresh = r.wantsFresh || r.place.outlastsMemory // If it only reads, it then needs no check.
 	}
-	lost, late := o.kind == conflicted, r.waited >= patience-2*verdictSlack || r.summary.Attempts >= maxAttempts
+	lost, late := o.kind == conflicted, r.waited >= waitTimeout-2*verdictSlack || r.summary.Attempts >= maxAttempts
 	switch {
 	case lost && r.largeReadIsHopeless():
 		return failure(errLargeReadRefused)

@@ -12,7 +12,7 @@ import (
 // One request may be many transactions and waits, each with a deadline of its own: a lock's queue, a claim of a
 // sequence's values, the steps of a schema change, several statements. They may add up to any time on a node that
 // is well. But a node that has stalled owes its answer within answerLimit of the request's arrival. So whatever the request
-// then waits for is given up once it is older than patience. That holds also if the stall has just ended, and has
+// then waits for is given up once it is older than waitTimeout. That holds also if the stall has just ended, and has
 // taken most of that time. One that has outlived answerLimit in health is a long one, and only the deadlines of its
 // later parts count.
 
@@ -22,7 +22,7 @@ const (
 	// A frontier that has stood still for stalledAfter waits for more than a fail-over. Its age cannot tell, since slow links add to that.
 	stalledAfter = 2 * time.Second
 	// A request that has lost longStall to one stall has not been making progress, even if it does when it falls due.
-	longStall = patience / 2
+	longStall = waitTimeout / 2
 )
 
 // stallWatch tells whether the node makes progress.
@@ -62,7 +62,7 @@ func timeLeft(ctx context.Context) (left time.Duration, ok bool) {
 		return 0, false
 	}
 	is := age()
-	return max(patience-is, 0), is < answerLimit
+	return max(waitTimeout-is, 0), is < answerLimit
 }
 
 // due returns from when the session's next call is given up if the node is stalled.
@@ -74,7 +74,7 @@ func (s *session) due() time.Duration {
 }
 
 func (g *Gateway) overdue(due, now time.Duration) bool {
-	arrived := due - patience
+	arrived := due - waitTimeout
 	return now > due && (g.stall.stalled.Load() || g.stall.longAt > max(arrived+longStall, 0))
 }
 

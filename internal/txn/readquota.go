@@ -18,7 +18,7 @@ const (
 )
 
 // readPace lets a role take about a twentieth of a holder's thread. The burst is such that a reader
-// of the largest commits waits for less than its patience.
+// of the largest commits waits for less than its timeout.
 var readPace = quota.Rate{Burst: 64 << 20, PerSecond: 32 << 20}
 
 // readQuotas belongs to the gateway's core.

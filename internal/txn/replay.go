@@ -58,7 +58,7 @@ func (r *replayer) again(o outcome) outcome {
 		// still check it, where a one-message transaction would simply start over.
 		return r.prepareAsItIs()
 	}
-	if r.replays++; o.kind != conflicted || r.replays > maxReplays || r.waited >= patience/2 {
+	if r.replays++; o.kind != conflicted || r.replays > maxReplays || r.waited >= waitTimeout/2 {
 		return r.giveUp(o)
 	}
 	same, err := false, r.startInTurn(false, true)

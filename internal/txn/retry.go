@@ -33,7 +33,7 @@ const (
 	doorTime = 2 * time.Second
 
 	// retryWait is how long one statement waits for a retry's turn. After that it goes ahead without.
-	retryWait = patience - 500*time.Millisecond
+	retryWait = waitTimeout - 500*time.Millisecond
 	// keepPlaceFor is how long a client may stay away between two tries.
 	keepPlaceFor = time.Minute
 	// comeBackWithin is how long a turn is kept for a client that is between two tries.
@@ -269,10 +269,10 @@ func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
 	}
 	if left, ok := timeLeft(s.ctx); ok && s.place.waitedLate {
 		// That write and this COMMIT may be in one request, which has only one answer's time.
-		wait = min(wait, s.waited+s.locks.waited+left-(patience-retryWait))
+		wait = min(wait, s.waited+s.locks.waited+left-(waitTimeout-retryWait))
 	}
 	r.Locks, r.Turn, r.Explicit = s.place.touched, s.place.took, s.place.verySlow && !r.KeepsPlace
-	r.Slow, r.Impatient = s.place.slow, s.oneMessage && s.waited < doorTime
+	r.Slow, r.FailFast = s.place.slow, s.oneMessage && s.waited < doorTime
 	call := s.requestLocks(r, wait)
 	if s.place.kept != 0 {
 		s.unlock(&adjudicator.Unlock{ID: s.place.kept})

@@ -32,7 +32,7 @@ type submissions struct {
 }
 
 const (
-	// verdictSlack is the part of a statement's patience that is kept for a verdict to come back.
+	// verdictSlack is the part of a statement's time that is kept for a verdict to come back.
 	verdictSlack = time.Second
 	// A node that has been cut off for doubtAfter stops hoping to learn its requests' fates.
 	doubtAfter = 2 * time.Second
@@ -105,7 +105,7 @@ func (g *Gateway) submit(call *submitCall) {
 	rtt := g.board.View.Load().Peer(g.streams[call.coordinator.log].Peer().Node).RTT
 	// The coordinator gives up before the gateway does, so that a long wait ends in a verdict, not in doubt.
 	left := call.deadline - call.submitted - rtt
-	call.Patience = max(left-verdictSlack, left/4, 0)
+	call.Timeout = max(left-verdictSlack, left/4, 0)
 	if stream := g.streams[call.coordinator.log]; call.preloaded.uses < preloadUses && slices.Contains(call.preloaded.holders, stream.Peer()) {
 		call.preloaded.uses++
 		adjudicator.SubmitPreloaded(stream, &call.Request, call.preloaded.id)

@@ -18,7 +18,7 @@ import (
 const (
 	// An attempt that is too large to be run again can still be amended, if it has no more than maxAmended rows.
 	maxAmended = 8192
-	// slowestRate, in bytes a second, gives a large commit more than the usual patience.
+	// slowestRate, in bytes a second, gives a large commit more than the usual timeout.
 	slowestRate = 5 << 20
 )
 
@@ -202,9 +202,9 @@ func (s *session) afterFate(call *submitCall) outcome {
 			s.place.tries++ // It grew old in a queue, and not in a fail-over.
 		}
 		return outcome{kind: void}
-	case ruling == adjudicator.TooOld && s.waited < patience-2*verdictSlack:
+	case ruling == adjudicator.TooOld && s.waited < waitTimeout-2*verdictSlack:
 		return outcome{kind: due, floor: call.verdict.Floor}
-	case ruling == adjudicator.Busy && s.oneMessage && s.place.tries == 0 && call.deadline-call.submitted < patience/2:
+	case ruling == adjudicator.Busy && s.oneMessage && s.place.tries == 0 && call.deadline-call.submitted < waitTimeout/2:
 		return failure(s.g.unavailable("commit")) // A fault took most of its time, and not the line.
 	case ruling == adjudicator.Busy && s.oneMessage:
 		return failure(s.g.gaveUp())

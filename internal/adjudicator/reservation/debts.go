@@ -47,8 +47,8 @@ const (
 	// A debt below allowance makes nobody rest, since one unlucky commit says little about a key.
 	allowance = 500 * time.Millisecond
 	maxDebt   = 30 * time.Second
-	// A line of impatient requests does not rest as it goes. What it leaves must not outlast the wait of a retry.
-	maxImpatientDebt = 5 * time.Second
+	// A line of fail-fast requests does not rest as it goes. What it leaves must not outlast the wait of a retry.
+	maxFailFastDebt = 5 * time.Second
 	// The writers have gone when nothing that a request rests for has been written for idleAfter.
 	idleAfter = 500 * time.Millisecond
 	// The charge for a span is put on maxSamples of the keys that were wanted in it. A later request that covers
@@ -139,8 +139,8 @@ func (ds *debts) charge(commit *Request, now time.Duration) {
 			}
 		}
 		limit := maxDebt
-		if r.Impatient && of == writers {
-			limit = maxImpatientDebt
+		if r.FailFast && of == writers {
+			limit = maxFailFastDebt
 		}
 		for _, owed := range b.debts {
 			owed.paidAt = max(owed.paidAt, min(b.from+b.amount, now+limit))

@@ -71,10 +71,10 @@ type Request struct {
 	// Slow says that it needs a longer lease than the contract promises. Slow requests stand in a line of their own, and have
 	// their own debts, so that others wait for one of them at most.
 	Slow bool
-	// Impatient says that its client would rather be refused than wait for long. Once it is let in it is too late for that,
+	// FailFast has it refused on arrival if its estimated wait is too long. A queued request cannot be refused,
 	// so it waits for no rest and no slow request that ExpectedWait left out. Turn is how long it expects to keep its keys.
-	Impatient bool
-	Turn      time.Duration
+	FailFast bool
+	Turn     time.Duration
 	// Lease is how long it may keep them.
 	Lease time.Duration
 	// YieldsToCommits says that it keeps only other lock requests waiting.
@@ -103,7 +103,7 @@ type Request struct {
 	// woken says that it is in Queue.woken, and timed that it is in Queue.timed.
 	woken, timed bool
 	waited       bool
-	// due is when its lease ends, its lock is long held, or its wait is next looked at. restEnd is 0 until it has come to the head of the line, unless it is Impatient.
+	// due is when its lease ends, its lock is long held, or its wait is next looked at. restEnd is 0 until it has come to the head of the line, unless it has FailFast.
 	due, restEnd time.Duration
 	billing
 }
@@ -174,7 +174,7 @@ func (q *Queue) Locks() int { return q.line.Len() + q.reserved.Len() }
 
 // Enqueue puts a lock request in line. Next returns it once it is Granted or Deadlocked.
 func (q *Queue) Enqueue(r *Request, now time.Duration) {
-	if r.Impatient {
+	if r.FailFast {
 		r.restEnd = max(q.debts.clearAt(r), now)
 	}
 	q.join(r, now, fromLine, Queued)

@@ -106,7 +106,7 @@ func (q *Queue) aheadInLine(r *Request) *Request {
 	return nil
 }
 
-// ExpectedWait estimates how long a request would be in line, and rest. The impatient all count, since they come in
+// ExpectedWait estimates how long a request would be in line, and rest. Fail-fast requests all count, since they come in
 // no order of age.
 func (q *Queue) ExpectedWait(r *Request, now time.Duration) time.Duration {
 	if q.longLockOn(r, lock.Exclusive) != nil {
@@ -117,7 +117,7 @@ func (q *Queue) ExpectedWait(r *Request, now time.Duration) time.Duration {
 		var length time.Duration
 		q.line.Find(&r.Locks[i], lock.Last, func(e *lock.Entry[*Request]) bool {
 			// One that has many keys in a span counts once for each, so spans go only by their debts.
-			if other := e.Owner; !other.Slow && (other.Impatient || other.Age < r.Age) {
+			if other := e.Owner; !other.Slow && (other.FailFast || other.Age < r.Age) {
 				length += other.Turn
 			}
 			return r.Locks[i].Key == nil
@@ -129,7 +129,7 @@ func (q *Queue) ExpectedWait(r *Request, now time.Duration) time.Duration {
 	return longest + q.slowLeaseLeft(r, now) + max(q.debts.clearAt(r)-now, 0)
 }
 
-// admittedBefore returns an impatient request that was let in while a slow one was not yet due.
+// admittedBefore returns a fail-fast request that was let in while a slow one was not yet due.
 func (q *Queue) admittedBefore(r *Request) *Request {
 	if !r.Slow {
 		return nil
@@ -139,7 +139,7 @@ func (q *Queue) admittedBefore(r *Request) *Request {
 	}
 	stops := q.stops(r)
 	return firstFound(&q.line, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool {
-		return e.Owner.Impatient && e.Owner.arrival <= r.rested && stops(e)
+		return e.Owner.FailFast && e.Owner.arrival <= r.rested && stops(e)
 	})
 }
 

@@ -15,17 +15,17 @@ func (b *bench) enqueue(r *Request) *Request {
 	return r
 }
 
-// A turn has been kept for the slow client, and the impatient one waits for that.
+// A turn has been kept for the slow client, and the fail-fast one waits for that.
 func TestSlowRetryDoesNotWaitForThoseWhoWaitForIt(t *testing.T) {
 	b := newBench(t, time.Second)
 	kept := b.request(forWriting(1))
-	b.enqueue(&Request{Client: Client{Ticket: 2}, Impatient: true, Locks: kept.Locks})
+	b.enqueue(&Request{Client: Client{Ticket: 2}, FailFast: true, Locks: kept.Locks})
 	if retry := b.enqueue(&Request{Client: kept.Client, Slow: true, Locks: kept.Locks}); retry.State() != Granted {
 		t.Errorf("the retry is %v", retry.State())
 	}
 }
 
-// The slow wait for the impatient, who wait for older ones, who wait for the slow.
+// The slow wait for the fail-fast, who wait for older ones, who wait for the slow.
 func TestMixedLinesAreServed(t *testing.T) {
 	const rows = 4
 	for seed := range uint64(20) {
@@ -36,7 +36,7 @@ func TestMixedLinesAreServed(t *testing.T) {
 			locks := []lock.Lock{forWriting(random.IntN(rows)), forReading(random.IntN(rows), rows)}
 			requests = append(requests, b.enqueue(&Request{
 				Client: Client{Ticket: ticket + 1}, Age: clock.Timestamp(1 + random.IntN(1000)),
-				Slow: kind == 0, Impatient: kind == 1, Locks: locks[:1+random.IntN(2)],
+				Slow: kind == 0, FailFast: kind == 1, Locks: locks[:1+random.IntN(2)],
 			}))
 			b.commit(random.IntN(rows))
 			b.step()

@@ -353,7 +353,7 @@ func TestRestartedNodeDoesNotTrustItsSnapshotsAge(t *testing.T) {
 }
 
 // The logs stall while the gateway has no trouble of its own. A step of an index build must not then use
-// a whole statement's patience, since the steps before it have used some.
+// a whole statement's timeout, since the steps before it have used some.
 func TestStepOfAStatementGivesUpOnAStall(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {

@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/txn"
 )
 
-// Each step of a build has a statement's whole patience, since a build may rightly take minutes. But most
+// Each step of a build has a statement's whole timeout, since a build may rightly take minutes. But most
 // take seconds, and like any statement must be answered within 10 s if the cluster stalls. So while a
 // build is young, and has little to lose, it gives up on a stall that is longer than any fail-over's.
 var youngBuild, longestFailOver = 10 * time.Second, 3500 * time.Millisecond
