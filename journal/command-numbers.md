@@ -50,7 +50,8 @@ for each of 30,000 rows took 70 ms on a lab, and 765 ms for 300,000.
 When rows are *made*. A statement may compute rows ahead, to fetch their keys in one round trip, and a volatile function could
 tell. So `callsOut`, `pacing` and `orderShows` remain. A miss there changes the order of effects, and no longer what a scan sees.
 An UPDATE that moves keys or index entries used to find all its rows before it wrote any, and now streams.
-One that scans its target again still waits, since each new scan passes over the buffered writes of its buckets.
+One that scans its target again still waits, since each new scan passed over the buffered writes of its buckets.
+We had missed that [a list of values begins many scans too](bugs/update-by-a-list-passes-its-own-writes.md).
 
 ## What the comparison with PostgreSQL found
 
@@ -62,3 +63,11 @@ once, but that test showed three differences, all in the order of effects:
   nobody could tell. They now go row by row if one reads the other.
 - Under `FOR UPDATE`, PostgreSQL calls such a `STABLE` function also for the rows that it then passes over. That stays, since the
   function breaks its own declaration. docs/sql.md lists it, and the test leaves it out.
+
+## What a review found on real processes
+
+Eighteen clients at three sites ran such statements against a few hot rows, in one message, and four clients did in open transactions with cursors, locks and savepoints.
+About 23,500 transactions, most of which were amended or run again, were replayed in PostgreSQL in the order of their timestamps. No answer differed.
+
+A loop that rewrites one row a million times raised its node's peak memory from 53 MB to 238 MB. A second one, under an open cursor, raised it to 274 MB.
+Versions are kept whether a cursor is open or not. A loop without end gets 54000 at the limit on a transaction's writes, by when the node had 1.5 GB.

@@ -2,8 +2,10 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"runtime"
 	"slices"
+	"sort"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
@@ -17,7 +19,7 @@ type Buffer struct {
 	// byHash and byShelf index the rows once there are many. byShelf has only written ones, and is
 	// made by the first scan that needs it.
 	byHash  map[uint64]int32
-	byShelf map[recent.Partition][]int32
+	byShelf map[recent.Partition][]firstWrite
 	// spareIndex is an empty map for byHash, or nil.
 	spareIndex map[uint64]int32
 	// undo has what each write replaced, from the first savepoint on.
@@ -60,6 +62,9 @@ func (b *Buffer) Put(op keys.Op, key keys.Key, value []byte) {
 	}
 	b.noteWrite(i)
 	b.set(i, op, value)
+	if b.byShelf != nil && !r.shelved {
+		b.shelve(firstWrite{int32(i), r.command})
+	}
 }
 
 // undo has what a write replaced, or what SetPending did if row is noRow.
@@ -149,14 +154,43 @@ func (b *Buffer) set(i int, op keys.Op, value []byte) {
 		b.writes, b.writtenRows = b.writes+1, b.writtenRows+countsAsRow(r.Key)
 		b.writtenKeyBytes += len(r.Key)
 	}
-	b.shelve(i)
 }
 
-func (b *Buffer) shelve(i int) {
-	if r := &b.rows[i]; b.byShelf != nil && !r.shelved {
-		partition := recent.PartitionOf(r.Key.Bucket(), r.Key.Table())
-		r.shelved, b.byShelf[partition] = true, append(b.byShelf[partition], int32(i))
+// firstWrite names a written row. None of the row's values has a stamp below command.
+type firstWrite struct {
+	row     int32
+	command Command
+}
+
+// shelve keeps each partition's list in the order of the commands, if it is called in that order.
+func (b *Buffer) shelve(w firstWrite) {
+	r := &b.rows[w.row]
+	partition := recent.PartitionOf(r.Key.Bucket(), r.Key.Table())
+	r.shelved, b.byShelf[partition] = true, append(b.byShelf[partition], w)
+}
+
+// shelveAll makes byShelf. It includes a row whose writes have cancelled out, since a rollback may bring one of them back.
+func (b *Buffer) shelveAll() {
+	var written []firstWrite
+	for i := range b.rows {
+		if r := &b.rows[i]; r.older != 0 {
+			written = append(written, firstWrite{int32(i), firstCommand})
+		} else if r.command != Present {
+			written = append(written, firstWrite{int32(i), r.command})
+		}
 	}
+	slices.SortStableFunc(written, func(x, y firstWrite) int { return cmp.Compare(x.command, y.command) })
+	b.byShelf = map[recent.Partition][]firstWrite{}
+	for _, w := range written {
+		b.shelve(w)
+	}
+}
+
+// shelvedBefore leaves out the rows that only later commands have written. So a statement that begins a scan for each
+// member of a list does not pass over its own writes each time.
+func (b *Buffer) shelvedBefore(partition recent.Partition, asOf Command) []firstWrite {
+	written := b.byShelf[partition]
+	return written[:sort.Search(len(written), func(i int) bool { return !asOf.sees(written[i].command) })]
 }
 
 // Savepoint implements Tx.
@@ -249,16 +283,11 @@ func (b *Buffer) WritesIn(span keys.Span, asOf Command) (found []recent.Row) {
 		return found
 	}
 	if b.byShelf == nil {
-		b.byShelf = map[recent.Partition][]int32{}
-		for i := range b.rows {
-			if b.rows[i].everWritten() {
-				b.shelve(i)
-			}
-		}
+		b.shelveAll()
 	}
 	for bucket := range span.Buckets().Each() {
-		for _, i := range b.byShelf[recent.PartitionOf(bucket, span.Table)] {
-			consider(&b.rows[i])
+		for _, w := range b.shelvedBefore(recent.PartitionOf(bucket, span.Table), asOf) {
+			consider(&b.rows[w.row])
 		}
 	}
 	return found

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 )
 
 // A read as of a command must show the rows as they were when it was taken, whatever has been written or rolled back since.
@@ -86,5 +87,39 @@ func TestOldestVersionOfAHotRowIsFewSkipsAway(t *testing.T) {
 	}
 	if skips > 20 {
 		t.Errorf("it takes %d skips", skips)
+	}
+}
+
+// A statement may begin a scan for each member of a list. If each passed over its writes so far, it would take quadratic time.
+func TestScanDoesNotPassOverWritesOfLaterCommands(t *testing.T) {
+	for _, firstScan := range []int{0, testKeys / 2} {
+		var b Buffer
+		b.Put(keys.Update, testKey(0), []byte{1})
+		asOf, span, passed := b.Command(), keys.Span{Table: testKey(0).Table()}, 0
+		for n := range testKeys {
+			if b.Put(keys.Update, testKey(n), []byte{2}); n >= firstScan && len(b.WritesIn(span, asOf)) != 1 {
+				t.Fatalf("after key %d, a scan sees %v", n, b.WritesIn(span, asOf))
+			}
+		}
+		for bucket := range span.Buckets().Each() {
+			passed += len(b.shelvedBefore(recent.PartitionOf(bucket, span.Table), asOf))
+		}
+		if passed != 1 {
+			t.Errorf("a scan passes over %d rows, of which it can see one", passed)
+		}
+	}
+}
+
+func TestScanSeesARowThatARollbackBringsBack(t *testing.T) {
+	var b Buffer
+	for n := range testKeys {
+		b.Put(keys.Insert, testKey(n), []byte{1})
+	}
+	span, point := keys.Span{Table: testKey(0).Table()}, b.Savepoint()
+	b.Put(keys.Delete, testKey(0), nil)
+	without := len(b.WritesIn(span, Present))
+	b.RollbackTo(point)
+	if with := len(b.WritesIn(span, b.Command())); without != testKeys-1 || with != testKeys {
+		t.Errorf("of %d rows it sees %d, and after the rollback %d", testKeys, without, with)
 	}
 }

@@ -503,6 +503,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A call that no row reached was not refused without `EXECUTE`](unreached-call-needs-no-execute.md) |
 | promise | [A sound store was set aside because the node was not permitted to read one of its files](unreadable-table-sets-the-store-aside.md) |
 | promise | [A query got 42501 for a function in a view's column that it did not use](unused-view-column-needs-execute.md) |
+| promise | [An `UPDATE` of keys that chose its rows by a long list took quadratic time](update-by-a-list-passes-its-own-writes.md) |
 | promise | [On a nearly full disk, one role's updates had everybody's refused](updates-take-the-reserve.md) |
 | promise | [After an upgrade, the dump of a `regclass` column's default did not load](upgraded-dump-does-not-load.md) |
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
