@@ -9,6 +9,44 @@ and `aimed` the 13 that strike the adjudicator, the standby, slow links and the 
 
 ## Latest
 
+These ran on eight cores in all, with **up to six labs on four cores at once**, while the machine's disk was so busy that nodes often called it slow. So their pauses say little.
+Fixes were landing meanwhile, so each has its own commit, and **none is of the last commit**. `run` is the runner of the checker's scripts, and `cases` that of its SQL cases.
+
+| run | commit | command | verdict |
+| --- | --- | --- | --- |
+| R37 | a8359fc | `referee -faults every -load 1000 -duration 13m -seed 101` | **failed**: `long-pause` of 3.0 s under `node-away`, and `lab-command`, as the cluster was not healthy a minute after the third site was emptied. That ended the run after 33 faults; the rest of its record passed: 64,315 succeeded. One allowed wait |
+| R38 | 2876863 | `referee -faults aimed -load 1000 -duration 4m -seed 268108389` | passed: 27,383 succeeded, through 14 faults |
+| R39 | 2876863 | `referee -faults all -duration 4m -lab '--placement spread' -seed 139778517` | **failed**: `long-pause` of 2.7 s, for a paused node. The rest passed: 15,826 succeeded, through 13 faults |
+| R40 | 2876863 | `referee -faults none -load 1000 -duration 2m -seed 109` | passed: 10,237 succeeded. The epoch changed 26 times, 23 of them for a slow disk |
+| R41, R42 | 2876863; 099e3b7, side by side | `referee -faults wipe-round -load 1000 -duration 60s -seed 101` | **both failed**: `lab-command`, as the cluster was not healthy within a minute. The rest of both records passed |
+| R43 | 20788be | `referee -faults aimed -load 1000 -duration 2m -seed 3111419935` | passed, alone on four cores: 20,439 succeeded, through 9 faults |
+| B6 | a8359fc; 2876863 for 17, most of them about locks | `run BINARY open mended waits`, in three to five parts side by side | **failed**: 94 of 104 pass. Six that judge a time show, and one was too slow to tell: see B7. The three `waits` show, as they are documented to: [small-council-needs-every-seat](../bugs/small-council-needs-every-seat.md), [copy-query-gets-40001](../bugs/copy-query-gets-40001.md) and [answer-takes-over-10-s](../bugs/answer-takes-over-10-s.md) |
+| B7 | 2876863 and 099e3b7 | `run BINARY NAME` for those seven, with at most two labs on four cores | **failed** in one, at both commits. See below |
+| B8 | a8359fc | `cases BINARY` | **failed**: 7 of 21 agree with PostgreSQL. 13 ask for features that are still missing. In `running-balance-by-id` the balance was right, but two calls came in the other order |
+| B9 | 2876863 | `cases BINARY`, alone on four cores | 8 agree, `running-balance-by-id` among them; the same 13 do not |
+
+No run of the referee lost a commit or gave a wrong answer, and no audit of the load failed. `tidewater check`, the simulator and the seeds 107, 108 and 323802542 were not run.
+
+| script | B6 | B7 at 2876863 | B7 at 099e3b7 |
+| --- | --- | --- | --- |
+| `report-stops-all-fares` | **7.4 s** | 0.3 s, alone | **2.9 s**, beside a small lab |
+| `padded-filter-stalls-cluster` | **4.4 s** | 0.7 s | 0.7 s |
+| `large-commit-stalls-cluster` | **2.8 s** | 1.5 s | 1.9 s |
+| `large-catalog-stalls-cluster` | **2.5 s** | 0.4 s | 0.4 s |
+| `healed-link-stays-dead` | **4.3 s** | passed | passed |
+| `refusal-53000-comes-late` | **2 late** | **4 late** | **5 late** |
+| `fast-clock-forgets-names-early` | too slow to tell | passed | not run |
+
+- As `node-away` began in R37, eight nodes of all three sites called their disks slow, the first of them before it. Around the pause of R39, five had. Neither seed was run at 099e3b7.
+- In R37 the emptied sites served after 9, 11 and 22 s, and the first two were healthy within 50 s. What status said of the third was not recorded, and no disk was slow then. The likely cause is
+  [the fetching of history](../bugs/long-history-delays-healthy.md) on overloaded cores. That was not shown: R41 and R42 failed alike, but afterwards status named a slow disk in both.
+- The late 53000s came after 6.6 s in each run. They look like [line-slows-and-refuses-late](../bugs/line-slows-and-refuses-late.md), with turns that take longer than was estimated.
+- `running-balance-by-id` gives a client 0.4 s to start, and on those cores that took over a second. With 1.5 s, the second call came second in six tries of six.
+- The referee does not judge the order of sequences, or who holds a lock, so the records of R37 to R41 and R43 were checked for both (`H` in the list). None of 6,093 transactions drew a value below one that was committed before its
+  start or its snapshot; in R42, at 099e3b7, 283 of 437 did. None of 8,169 locks had a second holder, or let a write past. That check is weak: the referee's holders are quick, and it finds nothing in R42 either.
+
+## Before 099e3b7
+
 These began at 0e60cf2. They ran one at a time on ten cores of their own, while the machine's other cores and its disk were busy.
 Fixes were still landing, so each has its own commit, and **none is of the last commit**.
 
@@ -206,3 +244,89 @@ The referee's labs had `--cache-mib 128`, and those with faults `--history-mib 2
 | C5 | `tidewater check --hostile`, on twenty cores | auto 2, 1191798254 | **failed**: harm 12 times, with waits of up to 8.5 s; 14 errors at good nodes; a lost turn; a late 53000 |
 
 `job-hidden` means that `SKIP LOCKED` found no job though one was free, `unavailable` that a site which the fault spared committed nothing for too long, and `hang` that an answer took over 10 s.
+
+## Earlier verdicts
+
+The list of promises had these until it was cut down to the present ones. *Held* at 0f3ed47 means in every run at that commit that has the promise's check; after *broken* come the runs or the
+cases that showed it. The last column is the same for the runs from 6d3e994 to 099e3b7, and for the bugs that were then open. A run that it calls *earlier* is of a commit before 6d3e994.
+Most bugs at 0f3ed47 were found by cases that aimed at them, and by no run.
+
+| id | at 0f3ed47 | up to 099e3b7 |
+| --- | --- | --- |
+| P1 | held | held |
+| P2 | **broken**: [stores-discard-rows-while-logs-are-away](../bugs/stores-discard-rows-while-logs-are-away.md), [bad-byte-in-log-drops-later-commits](../bugs/bad-byte-in-log-drops-later-commits.md), [portal-undoes-committed-writes](../bugs/portal-undoes-committed-writes.md), [nested-ddl-erases-table](../bugs/nested-ddl-erases-table.md) | held |
+| P3 | **broken**: R7, R9 (`job-hidden`), [skip-locked-misses-acknowledged-commit](../bugs/skip-locked-reads-too-little.md), [hand-over-empties-index-scan](../bugs/hand-over-empties-index-scan.md) | held |
+| P4 | **broken** as worded, in R6 to R8 and R11; P5 stands for it | **broken** as worded, in each run of the referee with faults: [read-sees-unacknowledged-commit](../bugs/read-sees-unacknowledged-commit.md) |
+| P5 | **broken**: [foreign-store-is-served](../bugs/foreign-store-is-served.md) | held |
+| P6 | held | held |
+| P7 | **broken**: [abandoned-disk-comes-back](../bugs/foreign-store-is-served.md) | held |
+| P8 | held | held |
+| P9 | held | held |
+| P10 | **broken**: [slow-transaction-never-commits](../bugs/slow-transaction-never-commits.md) | held in the runs; **broken** by [transaction-without-a-lease-never-commits](../bugs/transaction-without-a-lease-never-commits.md), [scans-outlast-the-logs](../bugs/scans-outlast-the-logs.md) |
+| P11 | **broken**: [failed-fetch-misplaces-savepoint](../bugs/portal-undoes-committed-writes.md) | held |
+| P12 | **broken**: [closed-portal-allows-write-skew](../bugs/portal-undoes-committed-writes.md) | held |
+| P13 | **broken**: [for-update-of-view-locks-nothing](../bugs/for-update-of-view-locks-nothing.md) | held |
+| P14 | **broken**: [moved-snapshot-passes-a-write](../bugs/undone-change-passes.md) | held |
+| P15 | **broken**: [replay-commits-other-than-notice](../bugs/discarded-attempts-leave-traces.md) | held |
+| P16 | **broken**: [discarded-attempts-leave-traces](../bugs/discarded-attempts-leave-traces.md) | held |
+| P17 | **broken**: [error-after-commit](../bugs/portal-undoes-committed-writes.md) | held |
+| P18 | **broken**: [outcome-false-after-prepare](../bugs/outcome-false-after-prepare.md), [fast-clock-forgets-names-early](../bugs/fast-clock-forgets-names-early.md) | held |
+| P19 | **broken**: [removal-loses-history](../bugs/removal-loses-history.md) | held |
+| P20 | held | held in the runs; **broken** by [timestamps-stay-ahead](../bugs/timestamps-stay-ahead.md) |
+| P21 | held | held in the runs; **broken** by [slow-clock-stretches-staleness](../bugs/slow-clock-stretches-staleness.md) |
+| P22 | **broken**: [bad-byte-in-log-drops-later-commits](../bugs/bad-byte-in-log-drops-later-commits.md), [bad-blocks-erase-every-copy](../bugs/bad-blocks-erase-every-copy.md), [abandoned-disk-comes-back](../bugs/foreign-store-is-served.md) | held in the runs; **broken** by [two-spoiled-disks-lose-a-commit](../bugs/two-spoiled-disks-lose-a-commit.md) |
+| P23 | **broken**: R12, [alter-sequence-hangs-nextval](../bugs/alter-sequence-hangs-nextval.md) | held. A request that makes progress [can take longer](../bugs/answer-takes-over-10-s.md), as in B3 and B5; **broken** by [refusal-after-a-preload-comes-late](../bugs/refusal-after-a-preload-comes-late.md) |
+| P24 | **broken**: C1, [deferred-lock-closes-connection](../bugs/deferred-lock-closes-connection.md) | held in the runs; **broken** by [many-large-commits-stall-narrow-links](../bugs/many-large-commits-stall-narrow-links.md) |
+| P25 | **broken**: [copy-query-gets-40001](../bugs/copy-query-gets-40001.md) | held in the R and C runs; **broken** by [copy-query-gets-40001](../bugs/copy-query-gets-40001.md), as in B3 and B5 |
+| P26 | held | held in the runs; **broken** by [retry-that-commits-at-once-needs-a-sixth-try](../bugs/retry-that-commits-at-once-needs-a-sixth-try.md) |
+| P27 | **broken**: [old-place-aborts-for-update](../bugs/old-place-aborts-for-update.md) | held |
+| P28 | **broken**: R7, R9 (`job-hidden`), [for-update-of-view-locks-nothing](../bugs/for-update-of-view-locks-nothing.md) | held |
+| P29 | held | held |
+| P30 | held | held |
+| P31 | **broken**: [stuck-council-is-not-reported](../bugs/stuck-council-is-not-reported.md) | held, but for one seed of T3, which is mended |
+| P32 | **broken**: C1 to C4, R7, [healed-link-stays-dead](../bugs/healed-link-stays-dead.md) | held under `auto`, in C19, C20, C23 and C28; **broken** under `spread`, in C18 and C24, though not in C27; **broken** by [pauses-exceed-their-limits](../bugs/pauses-exceed-their-limits.md) |
+| P33 | **broken**: [power-loss-recovery-waits-for-one-node](../bugs/power-loss-recovery-waits-for-one-node.md) | held in the runs, but for two seeds of T3, which now pass; **broken** by [small-council-needs-every-seat](../bugs/small-council-needs-every-seat.md) and [node-stays-behind-while-a-site-is-away](../bugs/node-stays-behind-while-a-site-is-away.md) |
+| P34 | not checked | held: R28, R35, T2 and T3 |
+| P35 | **broken**: [refusal-53000-comes-late](../bugs/refusal-53000-comes-late.md) | held in the runs; **broken** by [overload-reaches-bystanders](../bugs/overload-reaches-bystanders.md), [line-slows-and-refuses-late](../bugs/line-slows-and-refuses-late.md) |
+| P36 | not checked | held in O4, for 288 s |
+| P37 | **broken**: R7, R12 (`slow-site`) | held for a slow site, and for the round trip in O4; for hot rows under faults see P32 |
+| P38 | **broken**: [one-call-holds-every-slot](../bugs/one-call-holds-every-slot.md) | held: O4 |
+| P39 | not checked | held: O4 |
+| P40 | held | held |
+| P41 | **broken**: 44 cases of one client's SQL | held for the statements of S1 to S5; the rest not checked; **broken** by [small-differences-from-postgres](../bugs/small-differences-from-postgres.md) |
+| P42 | **broken**: [hand-over-empties-index-scan](../bugs/hand-over-empties-index-scan.md) | held |
+| P43 | **broken**: [add-primary-key-undoes-other-changes](../bugs/add-primary-key-undoes-other-changes.md) | held in the runs; **broken** by [copy-fails-beside-a-migration](../bugs/copy-fails-beside-a-migration.md) |
+| P44 | held | held |
+| P45 | **broken**: [rolled-back-alter-repeats-sequence](../bugs/rolled-back-alter-repeats-sequence.md) | held |
+| P46 | held | held |
+| P47 | **broken**: [read-only-lock-keeps-old-snapshot](../bugs/read-only-lock-keeps-old-snapshot.md) | held |
+| P48 | **broken**: [nested-ddl-reaches-other-database](../bugs/nested-ddl-erases-table.md) | held: O4 |
+| P49 | **broken**: [dump-zeroes-intervals](../bugs/dump-changes-definitions.md) | held for the rows, in S3; for definitions earlier, in O2 and O3 |
+| P50 | **broken**: C5, [truncates-end-every-node](../bugs/truncates-end-every-node.md), [one-call-holds-every-slot](../bugs/one-call-holds-every-slot.md) | **broken** in C21, C22, C25, C26 and C29; **broken** by [hot-rows-are-at-the-hostile-limit](../bugs/hot-rows-are-at-the-hostile-limit.md), [indexed-commit-delays-others](../bugs/indexed-commit-delays-others.md), [many-large-commits-stall-narrow-links](../bugs/many-large-commits-stall-narrow-links.md), [some-large-commits-cross-whole](../bugs/some-large-commits-cross-whole.md), [handshake-flood-from-own-address](../bugs/handshake-flood-from-own-address.md) |
+| P51 | **broken**: [do-block-exhausts-memory](../bugs/do-block-exhausts-memory.md) | held: C21, C22, C25, C26 and C29 |
+| P52 | not checked | held: O4 |
+| P53 | **broken**: [stored-expression-hijack](../bugs/stored-expression-hijack.md) | held earlier, in O3. The published flaws were not checked |
+| P54 | **broken**: [revoke-from-view-owner-ignored](../bugs/revoke-from-view-owner-ignored.md) | held: O4 |
+| P55 | **broken**: [backup-keeps-dangling-temp-references](../bugs/backup-keeps-dangling-temp-references.md) | held for whole backups, in S3; for failures earlier, in O1 to O3. Over links of 5 Mbit/s a restore [can give up](../bugs/many-large-commits-stall-narrow-links.md) |
+| P56 | **broken**: [removal-loses-history](../bugs/removal-loses-history.md) | held for a change of members, and for SIGTERM in S2 to S5 |
+| P57 | held | held |
+| P58 | **broken**: [failed-flush-freezes-node](../bugs/failed-flush-freezes-node.md) | held |
+| P59 | **broken**: [abandoned-disk-comes-back](../bugs/foreign-store-is-served.md) | held earlier, in O1 to O3 |
+| P60 | **broken**: [status-would-survive-is-false](../bugs/status-would-survive-is-false.md) | held for *healthy*, and in O5 for what it would survive; `/readyz` not checked |
+| P61 | in doubt: C1 and C2 had waits of 2.9 to 3.6 s on hot rows, under noise | held, to the 2 s of P32 |
+| P62 | not checked | held: O4 |
+| P63 | held for `lab`; the rest not checked | held for `lab`, `demo` and the README; for `go test ./...` on two cores in T4 |
+
+Those verdicts are of this wording, where it has changed since:
+
+| id | promise |
+| --- | --- |
+| P10 | Retries do not livelock, and favour no site for ever. |
+| P23 | No request waits for ever: a node that cannot make progress answers within 10 s. *Limit: slow links, large builds.* |
+| P26 | A retry on its connection wins within 5 attempts at any site, if each takes under 1 s and the line is under a minute. *Limit: no fault.* |
+| P27 | `FOR UPDATE` is served oldest first, and gets 55P03 after 10 s. Quick clients that begin so get no 40001 but by a fault. *Limit: hand-offs under `spread`.* |
+| P28 | `SKIP LOCKED` skips and `NOWAIT` refuses a reserved row while its transaction is open, unless a fault loses it. |
+| P38 | A cancel request or `statement_timeout` stops a statement, with 57014. *Limit: one call of a function, up to 8 s.* |
+| P45 | No fault makes a sequence repeat. `setval` is transactional, and `last_value` is never behind. |
+| P58 | A corrupt block costs no connection. A full or failing disk does not cost the store. |
+| P59 | An abandoned node's disks are refused for good. So is another format, with nothing changed. |
