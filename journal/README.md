@@ -98,4 +98,6 @@ An entry keeps the words of its time. So do the names of planted bugs and of met
 | hold, grip | intent, retained key |
 | tenure | term |
 | patience, impatient | timeout, fail fast |
+| strayed | needs its gateway |
+| choked | congested |
 | steward, wish | proposer, membership change |

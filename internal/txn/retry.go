@@ -29,8 +29,8 @@ const (
 	// A one-message transaction counts as older by oneMessageHeadStart. Its client expects an answer in a round trip
 	// or two, and interactive ones may have been in line for seconds. They wait at most that much longer.
 	oneMessageHeadStart = 5 * time.Second
-	// Its request may be refused for the length of the line only within doorTime, since 53000 is to come at the door.
-	doorTime = 2 * time.Second
+	// Its request may be refused for the length of the line only within failFastWithin, since 53000 is promised to come early.
+	failFastWithin = 2 * time.Second
 
 	// retryWait is how long one statement waits for a retry's turn. After that it goes ahead without.
 	retryWait = waitTimeout - 500*time.Millisecond
@@ -272,7 +272,7 @@ func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
 		wait = min(wait, s.waited+s.locks.waited+left-(waitTimeout-retryWait))
 	}
 	r.Locks, r.Turn, r.Explicit = s.place.touched, s.place.took, s.place.verySlow && !r.KeepsPlace
-	r.Slow, r.FailFast = s.place.slow, s.oneMessage && s.waited < doorTime
+	r.Slow, r.FailFast = s.place.slow, s.oneMessage && s.waited < failFastWithin
 	call := s.requestLocks(r, wait)
 	if s.place.kept != 0 {
 		s.unlock(&adjudicator.Unlock{ID: s.place.kept})

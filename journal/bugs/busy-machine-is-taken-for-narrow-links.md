@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestStarvedNodeIsNotChoked` in `internal/harness/sim`
+- **Test:** `TestStarvedNodeIsNotCongested` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** Once, in a lab of three nodes on three busy cores. The simulator does the same when one node, or all of them, stop for about 300 ms several times in a row.

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestAdjudicatorLeavesAChokedSite` in `internal/harness/sim`
+- **Test:** `TestAdjudicatorLeavesACongestedSite` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** With the adjudicators' site capped at 1 Mbit/s, the other two committed nothing for 8 to 14 s. With west capped, the adjudicator moved four times in 20 s.

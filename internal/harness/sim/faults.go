@@ -357,8 +357,8 @@ func changeMembers(w *world, target []*machine, _ time.Duration) func() {
 	}
 	if p := oneOf(w.rand, w.machines...).process; p != nil {
 		w.tracef("%s is asked for change %d to %s", p.id, change, subject.id)
-		wish := &control.MembershipChange{Kind: change, Member: cluster.Member{ID: subject.id, Site: siteNames[subject.site]}}
-		p.loops[actor.Control].Post(actor.Control, wish)
+		request := &control.MembershipChange{Kind: change, Member: cluster.Member{ID: subject.id, Site: siteNames[subject.site]}}
+		p.loops[actor.Control].Post(actor.Control, request)
 	}
 	return nil
 }

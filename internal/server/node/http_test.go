@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/txn"
 )
 
-// Control allows a frontier to lag by a round trip, which on a choked link is more than the gateway bears.
+// Control allows a frontier to lag by a round trip, which on a congested link is more than the gateway bears.
 func TestNodeIsNotReadyWhileItCannotCommit(t *testing.T) {
 	self := cluster.Process{Node: "west", Boot: 1}
 	board := cluster.NewBoard(self, clock.System())

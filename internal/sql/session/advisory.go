@@ -73,7 +73,7 @@ func (r *runner) mayChangeLocks() bool { return r.session != nil && !r.program.r
 func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool, error) {
 	s := r.session
 	if !r.mayChangeLocks() {
-		return false, r.stray()
+		return false, r.sendBack()
 	}
 	l := &s.locks
 	if len(l.steps) >= maxLockSteps {
@@ -222,7 +222,7 @@ func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (c
 // Unlock implements engine.Env.
 func (r *runner) Unlock(c advisory.Claim) bool {
 	if r.session == nil {
-		r.strayed = true
+		r.needsGateway = true
 		return false
 	}
 	l := &r.session.locks
@@ -230,7 +230,7 @@ func (r *runner) Unlock(c advisory.Claim) bool {
 		return false
 	}
 	if !r.mayChangeLocks() {
-		r.strayed = true
+		r.needsGateway = true
 		return false
 	}
 	r.session.dropTranscript()
@@ -241,7 +241,7 @@ func (r *runner) Unlock(c advisory.Claim) bool {
 // UnlockAll implements engine.Env.
 func (r *runner) UnlockAll() {
 	if r.session == nil || !r.mayChangeLocks() && len(r.session.locks.counts) > 0 {
-		r.strayed = true
+		r.needsGateway = true
 		return
 	}
 	r.session.unlockAll()

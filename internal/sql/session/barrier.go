@@ -119,7 +119,7 @@ func (r *runner) passBarrier(table advisory.Name, mode txn.ReadMode) (b advisory
 		}
 	}
 	if s == nil {
-		return 0, false, r.stray()
+		return 0, false, r.sendBack()
 	}
 	if _, err = r.obtain(table.Writing(), true, cmp.Or(r.op.settings.lockTimeout, writerWait)); err == nil {
 		s.locks.noteTable(table, writing)

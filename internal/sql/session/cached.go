@@ -22,7 +22,7 @@ func (r *runner) nextCached(source sequence.Source, cache int64) (v int64, err e
 	}
 	if s == nil {
 		r.lacks = source
-		return 0, r.stray()
+		return 0, r.sendBack()
 	}
 	if v, err = s.engine.sequences.Next(s.ctx, s.db, source, cache); err == nil {
 		d.addCached(source, v)

@@ -89,7 +89,7 @@ func (r *runner) Currval(id catalog.SequenceID) (exec.Drawn, bool) {
 		}
 	}
 	if r.session == nil {
-		r.strayed = true
+		r.needsGateway = true
 		return exec.Drawn{}, false
 	}
 	if r.session.draws.discarded {

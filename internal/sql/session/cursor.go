@@ -236,7 +236,7 @@ func appendInFormats(dst []byte, row Row, columns []engine.Column, formats Forma
 // Cursors implements engine.Env.
 func (r *runner) Cursors() (list []exec.Cursor) {
 	if r.session == nil {
-		r.strayed = true
+		r.needsGateway = true
 		return nil
 	}
 	for name, p := range r.session.portals {

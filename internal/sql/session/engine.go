@@ -79,7 +79,7 @@ func (e *Engine) NewRerun() txn.Rerun {
 		case len(decoder.unknown) > 0:
 			return nil, false, decoder.unprepared()
 		case !ok && isReplay(decoder.program.decodePreamble(program)):
-			return nil, false, errStrayed
+			return nil, false, errNeedsGateway
 		case !ok:
 			return appendRecord(buf, recordNeedsGateway, ""), false, nil
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // A runner is its statements' engine.Env. What the program carries is the same in every attempt. If one
-// beside an adjudicator asks for what only the session knows, it has strayed, and goes back to its gateway.
+// beside an adjudicator asks for what only the session knows, it is sent back to its gateway.
 
 // Notice implements engine.Env. It cannot fail, so past the limit on answers it drops the notice.
 func (r *runner) Notice(severity string, notice *pgerr.Error) {
@@ -53,7 +53,7 @@ func (r *runner) ClockTime() int64 { return max(r.tx.Clock(), r.program.now) }
 
 // StatementTime implements engine.Env.
 func (r *runner) StatementTime() int64 {
-	r.strayed = r.strayed || r.session == nil && r.program.hasLaterOps
+	r.needsGateway = r.needsGateway || r.session == nil && r.program.hasLaterOps
 	return max(r.op.received, r.program.now)
 }
 
@@ -109,14 +109,14 @@ func (r *runner) Setting(name string) (string, bool) {
 			return string(read.value), read.exists
 		}
 	}
-	r.strayed = true
+	r.needsGateway = true
 	return "", false
 }
 
 // Settings implements engine.Env.
 func (r *runner) Settings() (list []engine.Setting) {
 	if r.session == nil {
-		r.strayed = true
+		r.needsGateway = true
 		return nil
 	}
 	for _, name := range slices.Concat(definitionNames, transactionSettings) {
@@ -166,7 +166,7 @@ func (r *runner) Configure(name string, value types.Value, local bool) (shown st
 // Last implements engine.Env.
 func (r *runner) Last() txn.Summary {
 	if r.session == nil {
-		r.strayed = true
+		r.needsGateway = true
 		return txn.Summary{}
 	}
 	return r.session.last
@@ -174,7 +174,7 @@ func (r *runner) Last() txn.Summary {
 
 // Backends implements engine.Env.
 func (r *runner) Backends() []engine.Backend {
-	if r.strayed = r.strayed || r.session == nil; r.strayed || r.session.neighbours == nil {
+	if r.needsGateway = r.needsGateway || r.session == nil; r.needsGateway || r.session.neighbours == nil {
 		return nil
 	}
 	return r.session.neighbours.Backends()
@@ -183,7 +183,7 @@ func (r *runner) Backends() []engine.Backend {
 // Backend implements engine.Env.
 func (r *runner) Backend(id uint32) (engine.Backend, bool) {
 	r.confirmBeforeActing()
-	if r.strayed = r.strayed || r.session == nil; r.strayed || r.session.neighbours == nil {
+	if r.needsGateway = r.needsGateway || r.session == nil; r.needsGateway || r.session.neighbours == nil {
 		return engine.Backend{}, false
 	}
 	b, found := r.session.neighbours.Backend(id)

@@ -171,7 +171,7 @@ func (r *runner) plan() (*engine.Plan, error) {
 			return nil, err
 		}
 		if err != nil || plan.NeedsValues {
-			return nil, r.stray()
+			return nil, r.sendBack()
 		}
 		return plan, nil
 	}

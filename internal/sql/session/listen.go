@@ -107,7 +107,7 @@ func (s *Session) deliverNotifications() {
 // Channels implements engine.Env.
 func (r *runner) Channels() []string {
 	if r.session == nil {
-		r.strayed = true
+		r.needsGateway = true
 		return nil
 	}
 	return slices.Sorted(maps.Keys(r.session.listening.channels))
@@ -119,6 +119,6 @@ func (r *runner) ProcessID() uint32 {
 		r.session.showsProcess = true
 		return r.session.process
 	}
-	r.strayed = r.strayed || !r.program.sender.known
+	r.needsGateway = r.needsGateway || !r.program.sender.known
 	return r.program.sender.process
 }

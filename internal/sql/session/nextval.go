@@ -53,7 +53,7 @@ func (r *runner) Nextval(def *catalog.Sequence, source sequence.Source) (v int64
 
 // abortUnlessAnswer keeps an exception handler from catching what is no error of the statement.
 func (r *runner) abortUnlessAnswer(err error) error {
-	if err != nil && err != errStrayed && !errors.Is(err, sequence.ErrExhausted) {
+	if err != nil && err != errNeedsGateway && !errors.Is(err, sequence.ErrExhausted) {
 		r.x.Abort(err)
 	}
 	return err
@@ -68,7 +68,7 @@ func (r *runner) nextClaimed(source sequence.Source) (int64, error) {
 		run := d.unused(source, claimed)
 		switch {
 		case run == nil && s == nil:
-			return 0, r.stray()
+			return 0, r.sendBack()
 		case run == nil:
 			if err := r.claimMore(source); err != nil {
 				return 0, err
@@ -142,7 +142,7 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	d := r.draws()
 	switch {
 	case r.session == nil:
-		return r.stray()
+		return r.sendBack()
 	case r.op.readOnly && !r.mayWriteTemporary():
 		return exec.ErrReadOnly("setval()")
 	case d.counting:
@@ -183,7 +183,7 @@ func (r *runner) setByClaim(source sequence.Source, to sequence.Position) error 
 func (r *runner) Reached(source sequence.Source) (at sequence.Progress, err error) {
 	s := r.session
 	if s == nil {
-		return at, r.stray()
+		return at, r.sendBack()
 	}
 	if c := s.draws.counterOf(source.Series); c != nil {
 		at, err = c.Progress(source.Range)

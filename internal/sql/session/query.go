@@ -234,7 +234,7 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 		open.SetLockTimeout(o.settings.lockTimeout)
 		open.LockingOneByOne(func() { suspended = q.run() })
 	}
-	r.out, r.random, r.seeded, r.strayed = own.out, own.random, own.seeded, r.strayed || own.strayed
+	r.out, r.random, r.seeded, r.needsGateway = own.out, own.random, own.seeded, r.needsGateway || own.needsGateway
 	own.out, own.spill = nil, nil
 	if stack := own.x.StackNeeded(); suspended && stack > q.stack {
 		q.stack = stack

@@ -117,7 +117,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 		err = r.tidy()
 	}
 	switch {
-	case err == nil && r.strayed:
+	case err == nil && r.needsGateway:
 		return errDiffers
 	case err == nil, err == errDiffers:
 		return err
@@ -140,8 +140,8 @@ func (r *runner) replayOp(o *op) error {
 	switch {
 	case err != nil && r.fromTx(err):
 		return err
-	case r.strayed:
-		return errStrayed
+	case r.needsGateway:
+		return errNeedsGateway
 	case err != nil:
 		r.out = r.appendError(r.out, err)
 	}

@@ -79,8 +79,8 @@ type runner struct {
 
 	random rand.ChaCha8
 	seeded bool
-	// strayed is set when an attempt beside an adjudicator asks for what only the session knows.
-	strayed bool
+	// needsGateway is set when an attempt beside an adjudicator asks for what only the session knows.
+	needsGateway bool
 	// startsOver says that whoever runs the statement will heed a txn.Interlude.
 	startsOver bool
 	// lacks is set if that was a value of a sequence.
@@ -93,7 +93,7 @@ func newRunner(e *engine.Engine, env sched.Env) *runner {
 	r := &runner{x: e.NewExecutor(), env: env}
 	r.x.MayCompile = func() error {
 		if r.session == nil {
-			return r.stray()
+			return r.sendBack()
 		}
 		return nil
 	}
@@ -105,7 +105,7 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	if len(p.ops) > 0 {
 		r.op = &p.ops[0]
 	}
-	r.marks, r.assumed, r.seeded, r.strayed = r.marks[:0], r.identity(), false, false
+	r.marks, r.assumed, r.seeded, r.needsGateway = r.marks[:0], r.identity(), false, false
 	if r.assumed.role != "" { // A role that is refused must fail its statement, and not the whole transaction.
 		r.assumed = nobody
 	}
@@ -175,7 +175,7 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 		return nil, false, r.x.TxErr()
 	case errors.Is(err, engine.ErrLarge):
 		return nil, false, err
-	case r.strayed:
+	case r.needsGateway:
 		return r.giveBack(buf), false, nil
 	case err == nil:
 		commit = p.commit
@@ -199,7 +199,7 @@ func (r *runner) settle() error {
 		last.identity, last.settings, last.readOnly = s.identityFor(nil), s.settings, s.readOnly
 		r.op = &last
 	} else if s == nil && r.program.endsOtherwise && exec.PendingOf(r.tx).Checks != nil {
-		return r.stray()
+		return r.sendBack()
 	}
 	if r.assumed != r.op.identity {
 		r.assumed = r.op.identity
@@ -218,7 +218,7 @@ func (r *runner) settleAndFinish() error {
 	return r.x.FinishSurveys()
 }
 
-// giveBack returns the answer of a rerun that has strayed.
+// giveBack returns the answer of a rerun that needs its gateway.
 func (r *runner) giveBack(buf []byte) []byte {
 	lacks := r.lacks
 	if r.lacks = (sequence.Source{}); lacks != r.lacks {
@@ -253,7 +253,7 @@ func (r *runner) prefetch() error {
 			r.x.Anticipate(plan, r.params)
 		}
 	})
-	r.op, r.strayed = first, false
+	r.op, r.needsGateway = first, false
 	return r.x.Prefetch()
 }
 
@@ -337,11 +337,12 @@ func (r *runner) describe(sh *shape) {
 	r.out = closeSized(out, start, 0)
 }
 
-var errStrayed = errors.New("the statement can run only at its gateway")
+var errNeedsGateway = errors.New("the statement can run only at its gateway")
 
-func (r *runner) stray() error {
-	r.strayed = true
-	return errStrayed
+// sendBack ends a rerun, so that its gateway makes the next attempt.
+func (r *runner) sendBack() error {
+	r.needsGateway = true
+	return errNeedsGateway
 }
 
 // notePlace is told of each plan of the program, as early as that is known.
@@ -355,7 +356,7 @@ func (r *runner) execute(plan *engine.Plan) error {
 	r.notePlace(plan)
 	switch {
 	case r.session == nil && plan.Local:
-		return r.stray()
+		return r.sendBack()
 	case r.session != nil && !r.program.replays: // A replay is a part of its COMMIT.
 		r.session.startOp(r.op)
 	}
@@ -376,7 +377,7 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	}
 	r.watchGuesses()
 	if err := r.bind(plan); err != nil && r.session == nil && r.op.statement.Lifted {
-		return r.stray()
+		return r.sendBack()
 	} else if err != nil {
 		return err
 	}
@@ -494,7 +495,7 @@ func (r *runner) evaluateArguments(plan *engine.Plan) error {
 		return pgerr.New(pgerr.NotSupported, "a query that calls set_config, or only asks about its connection, cannot have arguments that use the database")
 	}
 	if r.session == nil && list.Local {
-		return r.stray()
+		return r.sendBack()
 	}
 	if r.op.readOnly && !list.ReadOnly {
 		r.x.SetTx(r.readOnlyTx())

@@ -69,7 +69,7 @@ func (r *runner) Expect(change *parse.Statement) {
 // TempSchema implements engine.Env.
 func (r *runner) TempSchema() string {
 	if r.session == nil {
-		r.strayed = true
+		r.needsGateway = true
 		return ""
 	}
 	r.session.allowFor(createsTemporary)

@@ -8,8 +8,8 @@ import (
 	"tidewater/internal/base/cluster"
 )
 
-// choke lets only control's messages into and out of a site, whose nodes report their links as narrow.
-func (s *stage) choke(site int) (heal func()) {
+// congest lets only control's messages into and out of a site, whose nodes report their links as narrow.
+func (s *stage) congest(site int) (heal func()) {
 	others := slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.site == site })
 	report := func(d cluster.Delivery) {
 		deliveries := map[cluster.NodeID]cluster.Delivery{}
@@ -30,13 +30,13 @@ func (s *stage) choke(site int) (heal func()) {
 	}
 }
 
-func TestAdjudicatorLeavesAChokedSite(t *testing.T) {
+func TestAdjudicatorLeavesACongestedSite(t *testing.T) {
 	t.Parallel()
 	for _, size := range []func(*shape){coarse, threeNodes} {
 		script(t, func(s *stage) {
 			s.commit(s.east, credit(1))
 			stuck := s.submit(s.central, request{steps: []step{credit(1)}})
-			heal := s.choke(1)
+			heal := s.congest(1)
 			s.nextEpoch(2 * time.Second)
 			s.expect(s.adjudicator().site != 1, "the adjudicator leaves central")
 			s.commit(s.west, credit(1))
@@ -50,16 +50,16 @@ func TestAdjudicatorLeavesAChokedSite(t *testing.T) {
 }
 
 // The site that was left is still avoided when the next home's links become narrow.
-func TestAdjudicatorLeavesASecondChokedSite(t *testing.T) {
+func TestAdjudicatorLeavesASecondCongestedSite(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
-		heal := s.choke(1)
+		heal := s.congest(1)
 		s.nextEpoch(2 * time.Second)
 		s.runFor(time.Second)
 		heal()
 		s.runFor(3 * time.Second)
 		home := s.adjudicator().site
-		defer s.choke(home)()
+		defer s.congest(home)()
 		s.within(2*time.Second, "the adjudicator leaves its new home", func() bool { return s.adjudicator().site != home })
 		s.runFor(2 * time.Second)
 		s.commit(s.central, credit(1))
@@ -68,7 +68,7 @@ func TestAdjudicatorLeavesASecondChokedSite(t *testing.T) {
 }
 
 // The other sites miss the pings of two nodes, as they would on narrow links. But so does the third node.
-func TestSiteThatLosesTwoNodesIsNotChoked(t *testing.T) {
+func TestSiteThatLosesTwoNodesIsNotCongested(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		voters := s.voters(1)
@@ -129,7 +129,7 @@ func TestSlowNodeOfTwoLosesItsRoles(t *testing.T) {
 
 // On a busy machine an adjudicator stops now and then, never for long enough to be given up. Both other sites miss
 // a ping and commits fall behind, as they would on narrow links.
-func TestStarvedNodeIsNotChoked(t *testing.T) {
+func TestStarvedNodeIsNotCongested(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.runFor(6 * time.Second)
