@@ -37,7 +37,7 @@ type backing interface {
 	reserve(bytes int) error
 	release(bytes int)
 	// lockRow reports whether a row can be locked, as far as it knows.
-	lockRow(key keys.Key, st strength, policy LockPolicy) (bool, error)
+	lockRow(key keys.Key, st strength, policy LockPolicy, use *Use) (bool, error)
 	// locksNewRow reports whether a row that the attempt has inserted, at this place in its rows, is locked like any other.
 	locksNewRow(i int) bool
 	// unlockSince follows a return to a savepoint.
@@ -154,7 +154,7 @@ func (a *attempt) untracked(key keys.Key) bool {
 func (a *attempt) readUntracked(table keys.Table, mode ReadMode) (err error) {
 	if a.readTable(table, mode != Plain); mode.Locks() {
 		a.locksRows = true
-		_, err = a.lockRow(anyRowOf(table), mode.strength(), Wait)
+		_, err = a.lockRow(anyRowOf(table), mode.strength(), Wait, nil)
 	}
 	return err
 }
@@ -179,7 +179,7 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use, asOf Command) 
 	r := &a.rows[i]
 	r.uses++
 	if mode.Locks() {
-		if err := a.waitFor(i, mode); err != nil {
+		if err := a.waitFor(i, mode, use); err != nil {
 			return nil, err
 		}
 	}
@@ -209,10 +209,10 @@ func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use, asOf Command) 
 }
 
 // waitFor notes that the statement is to wait for a row's turn.
-func (a *attempt) waitFor(i int, mode ReadMode) (err error) {
+func (a *attempt) waitFor(i int, mode ReadMode, use *Use) (err error) {
 	if r := &a.rows[i]; (r.op != keys.Insert || a.locksNewRow(i)) && r.Key.Table() >= keys.FirstUserTable {
 		a.locksRows = true
-		_, err = a.lockRow(r.Key, mode.strength(), Wait)
+		_, err = a.lockRow(r.Key, mode.strength(), Wait, use)
 	}
 	return err
 }

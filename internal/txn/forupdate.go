@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
 )
 
 // A statement that locks rows cannot wait for each in turn: that would be a round trip for each, and the wait
@@ -31,6 +33,8 @@ type pass struct {
 	// firm has an element for each of tries.
 	firm []bool
 	seen map[string]strength
+	// shown has what it has looked at of each row that it locks, under replay. That is all of a row that is missing here.
+	shown map[string]*Use
 	// skips says that some of tries are for SKIP LOCKED.
 	skips bool
 	// scouts, if not 0, has it skip rows until it has seen that many, to learn which it would take next.
@@ -57,6 +61,17 @@ func (p *pass) want(key keys.Key, st strength, policy LockPolicy, firm bool) {
 	} else {
 		p.tries, p.firm, p.skips = append(p.tries, l), append(p.firm, firm), p.skips || policy == SkipLocked
 	}
+}
+
+// show notes a locking read of a row. Reads that differ count as one of all of it.
+func (p *pass) show(key keys.Key, use *Use) {
+	if p.shown == nil {
+		p.shown = map[string]*Use{}
+	}
+	if earlier, again := p.shown[string(key)]; again && earlier != use {
+		use = nil
+	}
+	p.shown[string(key)] = use
 }
 
 func (p *pass) satisfied() bool { return len(p.waits)+len(p.tries) == 0 }
@@ -270,14 +285,38 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	// A row may serve only as a mutex for others, and its holder must then see what the last one wrote. So the snapshot
 	// moves unless it has to be repeatable. If a serializable one cannot, its commit would conflict in any case.
 	follows := call.reply.LastHolder > s.at && s.opts.Isolation == Serializable && s.pinned == 0
+	only := rows
 	if follows {
-		rows = nil
+		only = nil
 	}
-	switch moved, outdated, err := s.moveSnapshot(st, rows); {
-	case err != nil:
+	moved, outdated, err := s.moveSnapshot(st, only)
+	if moved || err != nil || !outdated && !follows {
 		return false, err
-	case !moved && (outdated || follows):
-		return false, s.abortIfOutdated(p)
+	}
+	if s.opts.Replays {
+		if misleads, err := s.misleads(p, rows); !misleads || err != nil {
+			return false, err // The replay may yet make up for the rest.
+		}
+	}
+	return false, s.abortIfOutdated(p)
+}
+
+// misleads reports whether the snapshot lacks a change to what a pass has looked at of some rows.
+func (s *session) misleads(p *pass, rows []keys.Key) (bool, error) {
+	for chunk := range slices.Chunk(rows, recheckBatch) {
+		was := make([]recent.Row, len(chunk))
+		for i, key := range chunk {
+			was[i].Key = key
+		}
+		is := slices.Clone(was)
+		if err := cmp.Or(s.fill(was), s.fillAsOf(s.g.frontier(), is)); err != nil {
+			return true, err
+		}
+		for i, key := range chunk {
+			if use := p.shown[string(key)]; is[i].Version > s.at && (use == nil || differs(use.Parts, use.Changed, was[i].Value, is[i].Value)) {
+				return true, nil
+			}
+		}
 	}
 	return false, nil
 }

@@ -234,9 +234,12 @@ func (l *transactionLocks) noteTaken(key string) {
 var errScouted = errors.New("the statement has shown enough rows to choose from")
 
 // lockRow implements backing. It takes a row that has not been asked for to be free, and notes it.
-func (s *session) lockRow(key keys.Key, st strength, policy LockPolicy) (locked bool, err error) {
+func (s *session) lockRow(key keys.Key, st strength, policy LockPolicy, use *Use) (locked bool, err error) {
 	switch p := s.locks.pass; {
 	case p != nil:
+		if s.opts.Replays {
+			p.show(key, use)
+		}
 		locked, err = s.lockInPass(p, key, st, policy)
 	case s.locks.oneByOne && !s.oneMessage:
 		locked, err = s.lockNow(key, st, policy)

@@ -213,7 +213,7 @@ func (b *accepted) fillWithin(rows []recent.Row, _ int) error { return b.fill(ro
 // Prefetches implements Tx. A row that a rerun does not need must not be counted as missing.
 func (b *accepted) Prefetches() bool { return false }
 
-func (b *accepted) lockRow(key keys.Key, st strength, policy LockPolicy) (bool, error) {
+func (b *accepted) lockRow(key keys.Key, st strength, policy LockPolicy, _ *Use) (bool, error) {
 	return policy == Wait || !b.source.Taken(st.on(key)), nil
 }
 

@@ -121,7 +121,7 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, visited *keys.S
 					return err
 				}
 			}
-			more, err := a.visitRow(r, opts.Mode, visit)
+			more, err := a.visitRow(r, opts.Mode, opts.Use, visit)
 			if !more || err != nil {
 				edge := q.EdgeAfter(r.Key)
 				*visited, _ = whole.Split(edge)
@@ -151,7 +151,7 @@ func matching(rows []recent.Row, match Match) (kept []recent.Row) {
 	return kept
 }
 
-func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key, []byte) (bool, error)) (bool, error) {
+func (a *attempt) visitRow(found recent.Row, mode ReadMode, use *Use, visit func(keys.Key, []byte) (bool, error)) (bool, error) {
 	if found.Value == nil {
 		return true, nil
 	}
@@ -162,7 +162,7 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, visit func(keys.Key,
 	} else if mode.Locks() {
 		place := a.touch(found.Key)
 		r := &a.rows[place]
-		if err := a.waitFor(place, mode); err != nil {
+		if err := a.waitFor(place, mode, use); err != nil {
 			return false, err
 		}
 		if found.Version == ownVersion {

@@ -13,4 +13,4 @@ and would have paid again. They got 40001 only at their `COMMIT`.
 **Fix.** A grant names the last commit that had the lock and wrote anything. A serializable snapshot moves past that, or else the statement gets 40001. `REPEATABLE READ` keeps its snapshot, as in PostgreSQL.
 At first every wait moved it, but then a `NOWAIT` that only looked could abort the next holder early. Of 140 such workers' turns under faults, none is now shown too little, and one gets 40001.
 
-**Cost.** A check of the transaction's reads against the stores, when a lock has changed hands since its snapshot. A replay does not save one that fails this.
+**Cost.** A check of the transaction's reads against the stores, when a lock has changed hands since its snapshot.

@@ -9,6 +9,6 @@
 
 **Cause.** The counter kept the snapshot from moving, and under `tidewater.replay` every conflict was left to the commit.
 
-**Fix.** It gets 40001 at its `FOR UPDATE`, as without replay.
+**Fix.** It gets 40001 at its `FOR UPDATE` if a column that this looks at has changed. At first any change of the row did that, and a test of replay end to end showed that this refused transactions which a replay can save.
 
-**Cost.** A replay no longer saves such a transaction where the client had looked only at columns that stayed the same.
+**Cost.** Two more reads of the rows, where the snapshot cannot move. A lock that is taken after a join or a sort, or without waiting, counts as looking at all columns.

@@ -162,7 +162,7 @@ func (c *client) drawRequest() request {
 	if c.chance(c.repeatable) {
 		r.Isolation = txn.RepeatableRead
 	}
-	r.replays = c.replaying > 0 && c.chance(c.replaying)
+	r.Replays = c.replaying > 0 && c.chance(c.replaying)
 	if c.chance(0.15) {
 		r.Name = fmt.Sprint("n", len(c.record.names))
 		c.record.names = append(c.record.names, r.Name)
@@ -201,8 +201,6 @@ type request struct {
 	txn.Options
 	steps       []step
 	interactive bool
-	// replays has an interactive transaction end in CommitOrReplay.
-	replays bool
 	// local keeps a transaction from being run again beside an adjudicator.
 	local bool
 	// pause comes before each step of an interactive transaction, and before its commit.
@@ -273,7 +271,7 @@ func (c *client) send(r request) *operation {
 }
 
 func (c *client) commit(tx txn.Open, op *operation) error {
-	if !op.replays {
+	if !op.Replays {
 		return tx.Commit()
 	}
 	var encoded []byte

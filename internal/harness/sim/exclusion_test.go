@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/control"
+	"tidewater/internal/txn"
 )
 
 // A lock excludes: each sentence of that rule in docs/interface.md.
@@ -361,14 +362,14 @@ func TestEveryKindOfWriterOutwaitsALongLock(t *testing.T) {
 		"amended":     {steps: []step{{tally, 1, 1}}},
 		"local":       {steps: write, local: true},
 		"only locks":  {steps: []step{{kind: lock, row: 1}, credit(2)}, local: true},
-		"replayed":    {steps: []step{{tally, 1, 1}}, interactive: true, replays: true},
+		"replayed":    {steps: []step{{tally, 1, 1}}, interactive: true, Options: txn.Options{Replays: true}},
 		"interactive": {steps: write, interactive: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			underBothPlacements(t, func(s *stage) {
 				s.commit(s.west, credit(1))
 				holds := request{steps: takeTurn(1), interactive: true, linger: 8500 * ms}
-				if r.interactive && !r.replays {
+				if r.interactive && !r.Replays {
 					holds.steps = holds.steps[:1]
 				}
 				holder := s.submit(s.east, holds)
@@ -414,6 +415,11 @@ func TestNoCycleClosesThroughAWaitingWrite(t *testing.T) {
 func TestReplayShowsNoOutdatedRow(t *testing.T) {
 	withSeats(t, func(_ *stage, east, _, west *terminal) {
 		east.aside("SET tidewater.replay = on")
+		east.aside("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 3")
+		west.run("UPDATE seats SET n = n + 1 WHERE id IN (1, 3)")
+		east.expect(east.aside("SELECT id FROM seats WHERE id = 1 FOR UPDATE").err == nil, "a lock that shows nothing outdated is granted")
+		east.aside("ROLLBACK") // The record has no place for what is sent aside. replay.script commits this.
+
 		east.aside("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 3")
 		west.run("UPDATE seats SET n = n + 1 WHERE id IN (1, 3)")
 		shown := east.aside(fmt.Sprintf(lockSeat, 1, "UPDATE"))

@@ -197,7 +197,7 @@ func TestDeadlocksLoserIsShownNoRow(t *testing.T) {
 		s.commit(s.west, credit(1), credit(2))
 		winner := s.submit(s.east, request{steps: []step{{kind: lock, row: 1}, {kind: lock, row: 2}}, interactive: true, pause: 50 * ms})
 		loser := s.submit(s.west, request{
-			replays: true, steps: []step{{kind: lock, row: 2}, {kind: lock, row: 1}},
+			Options: txn.Options{Replays: true}, steps: []step{{kind: lock, row: 2}, {kind: lock, row: 1}},
 			interactive: true, pause: 50 * ms, linger: 4 * time.Second,
 		})
 		s.gets(winner, "")

@@ -104,7 +104,7 @@ func TestReplayTakesANewStart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *stage) {
 				s.commit(s.west, credit(1))
-				r.interactive, r.replays, r.pause = true, true, max(r.pause, time.Second)
+				r.interactive, r.Replays, r.pause = true, true, max(r.pause, time.Second)
 				op := s.submit(s.east, r)
 				s.runFor(500 * ms)
 				rival := s.commit(s.west, credit(1))
@@ -123,7 +123,7 @@ func TestReplayMustGiveTheSameAnswer(t *testing.T) {
 	for _, isolation := range []txn.Isolation{txn.Serializable, txn.RepeatableRead} {
 		script(t, func(s *stage) {
 			s.commit(s.west, credit(1))
-			r := request{steps: []step{{get, 2, 0}, {tally, 1, 1}}, interactive: true, pause: time.Second, replays: true, Options: txn.Options{Isolation: isolation}}
+			r := request{steps: []step{{get, 2, 0}, {tally, 1, 1}}, interactive: true, pause: time.Second, Options: txn.Options{Isolation: isolation, Replays: true}}
 			both := s.submit(s.east, r)
 			r.steps = []step{{get, 2, 0}, {tally, 3, 1}}
 			onlyRead := s.submit(s.east, r)
@@ -143,7 +143,7 @@ func TestRowThatPassesThroughAReplayablePredicateIsNoticed(t *testing.T) {
 			card := s.card(owner, 0)
 			s.commit(s.west, credit(card))
 			steps := []step{{kind: sift, arg: 1}, {kind: claim, row: uint8(i)}}
-			op := s.submit(s.east, request{steps: steps, interactive: true, pause: time.Second, replays: true})
+			op := s.submit(s.east, request{steps: steps, interactive: true, pause: time.Second, Options: txn.Options{Replays: true}})
 			s.runFor(1300 * ms)
 			s.commit(s.west, credit(card))
 			last := s.commit(s.west, credit(card))

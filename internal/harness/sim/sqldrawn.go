@@ -76,7 +76,7 @@ var locking = regexp.MustCompile(`FOR (UPDATE|SHARE)|\b(tap|top_up|transfer)\(`)
 // drawnAfter returns a timestamp of whose commits a transaction surely knew when it drew its values, or 0.
 func (s *sqlJudge) drawnAfter(op *operation, c *accepted, series string) (after clock.Timestamp) {
 	switch {
-	case op.replays || op.interactive && op.sql.locksLate():
+	case op.Replays || op.interactive && op.sql.locksLate():
 		return 0
 	case op.interactive || series != clockSeries:
 		return c.Start

@@ -330,7 +330,7 @@ func (c *connection) transact(app *application) {
 		r.Name = fmt.Sprint("n", len(c.record.names))
 		c.record.names = append(c.record.names, r.Name)
 	}
-	if r.replays = r.interactive && c.chance(c.replaying); r.replays {
+	if r.Replays = r.interactive && c.chance(c.replaying); r.Replays {
 		c.aside("SET tidewater.replay = on")
 		defer c.aside("RESET tidewater.replay")
 	}

@@ -130,6 +130,7 @@ func (s *Session) options(cannotWrite bool) txn.Options {
 	}
 	opts.Bulk = opts.Role == catalog.Founder
 	opts.LockTimeout = s.lockTimeout()
+	opts.Replays = s.transcript != nil
 	opts.Continues, s.continues = s.continues, true
 	opts.Fingerprint = s.program.fingerprint()
 	if cannotWrite && s.name == "" {
