@@ -8,7 +8,7 @@ audit must be small enough to copy about.
 
 ## Sending
 
-A goroutine for each connection takes requests from its site's queue. It drives pgx's codec directly, since
+At first a goroutine for each connection took requests from its site's queue, as those of storms and loads still do. It drives pgx's codec directly, since
 `pgconn` resets a timer on every write. Requests and histograms hold no pointers, and the collector is
 held off for the run. No request has a deadline: a watchdog closes the connections of a silent node.
 
@@ -25,6 +25,50 @@ on 150 connections to a local PostgreSQL 15, commit 56ca2d1, one run of 3 to 5 s
 So a run limits its own threads by its rate. With that (d7f5782), 50,000 a second on 19,000 connections, against a
 throw-away server that answered after 70 ms, gave p50 70.7 and p99 72.7 to 73.2 ms in each of ten seconds, on about
 2.3 cores and 320 MB. The first second's p99 was 99 ms, so a run needs its warm-up.
+
+## One loop for each site
+
+At 100,000 a second the goroutines took 2.7 cores and sent up to 25 ms late. A throw-away epoll loop, with no record, retries or TLS, had taken 8 to 11 µs
+a request against their 27. We wanted that without a second copy of the logic. So a request's steps (`take`, `land`, `retryOrFail`) belong to the client, and either a
+goroutine or the site's loop takes them. A client that must wait, to connect or after a refusal, leaves the loop for a goroutine and comes back. The loop also follows the schedule.
+TLS needed nothing new: `crypto/tls` and pgx's codec both go on after a temporary error.
+
+All figures are of `peak` on two cores, 5 s a run, against a throw-away server on two others that answered after 70 ms. **The host was overloaded,** with a load of 100 to 150 on 32
+cores, so only figures that were taken in turn can be compared. Three rounds at 40,000 a second, on 8,060 connections:
+
+| step | µs a request | p50 from due to sent, ms | its p99 |
+| --- | --- | --- | --- |
+| a goroutine for each connection (0458943e) | 31.0, 31.4, 32.8 | 0.1, 1.2, 0.5 | 14.5, 23.7, 21.6 |
+| a loop for each site | 25.8, 28.6, 29.0 | 0.4, 0.4, 0.5 | 0.9, 2.0, 1.4 |
+| and one codec for all its connections (ec33ff6e) | 26.9, 27.8, 25.6 | 0.4, 0.4, 0.4 | 2.4, 1.6, 5.0 |
+| the throw-away loop | 24.4, 25.8, 24.4 | | |
+| `--stock-pgx` | 26.0 (behind), 31.6, 32.9 | 174, 0.2, 0.1 | 399, 21.4, 15.1 |
+
+Single runs, with the goroutines first and the loops second:
+
+| | µs a request | p99 from due to sent, ms |
+| --- | --- | --- |
+| 2,000 a second | 166; 153 | 1.2; 1.1 |
+| 40,000, hedged | 29.8; 27.5 | 32.0; 1.6 |
+| 40,000, answered after 1 ms, on 300 connections | 28.8; 22.6 | 0.9; 1.3 |
+| 70,000, of which 59,500 and 68,900 were answered | 27.3; 21.0 | 942; 157 |
+
+**The aim of 8 to 11 µs was not shown.** The loop saves a sixth, and sends ten times less late at p99. It is within a tenth of the throw-away loop, which here took over twice
+what it took before. Three quarters of its time is the kernel's, and at 40,000 a second about 0.4 cores go to what does not grow with the rate, which we take to be wake-ups. It needs
+a run on a quiet machine. Of six earlier rounds, in which other programs shared the two cores, the goroutines were cheaper in three, by up to a sixth. Each time they had fallen behind, and so worked in batches.
+
+- The shared codec was to save 2.4 µs of cache misses, by the profile. It saved about 1, which is within the noise. It stays since it also saves 8 KiB a connection.
+- Naps of 500 µs in place of 250 gave 30.9 µs against 31.7 at 25,000 a second, and doubled the median lateness. The naps cost something: an answer too may lie for one.
+- We guessed that cold sockets were the rest. With 300 warm ones it still took 23 µs.
+- Taking the idle connection that was used last would leave most connections unused, which is another load for the server. We did not try it.
+- The first version gave each connection a new codec as soon as pgconn had opened it. After a write that takes over 15 ms, pgconn has a read of its own pending, which then
+  swallowed the greeting's answer: a busy machine made healthy nodes look lost. `SyncConn` mends that.
+
+## Several processes
+
+`bench` and `drill` start the parts of a split run as children. The children say when they have connected, and only then is the start chosen, so no time has to be guessed.
+They send their seconds, and for a drill each request's times, every 20 ms. One machine has one clock, so the audit widens their requests by 20 ms and not by 200.
+A process is given at most 100,000 requests a second. That is worked out from the throw-away loop's cost, and what splitting gains by itself was not measured.
 
 ## When to leave a node
 
