@@ -100,4 +100,5 @@ An entry keeps the words of its time. So do the names of planted bugs and of met
 | patience, impatient | timeout, fail fast |
 | strayed | needs its gateway |
 | choked | congested |
+| amendment, recipe | commutative update, delta |
 | steward, wish | proposer, membership change |

@@ -36,7 +36,7 @@ const (
 
 // Counters count what an adjudicator has done since the node started.
 type Counters struct {
-	Commits, Reruns, Amended, Conflicts, Reservations, Wounds atomic.Uint64
+	Commits, Reruns, Commuted, Conflicts, Reservations, Wounds atomic.Uint64
 	// Fetches counts reruns' reads of stores, and KnownAbsent and ReadAheadHits those that the negative cache
 	// and the read-ahead spared. CachedRanges counts the ranges that were added to the range cache.
 	Fetches, KnownAbsent, ReadAheadHits, CachedRanges atomic.Uint64
@@ -113,14 +113,14 @@ type term struct {
 	announce, sweep actor.Every
 
 	// These are reused from one transaction to the next.
-	request Request
-	spare   []*txn
-	batch   []*txn
-	hashes  []uint64
-	source  source
-	amended []byte
-	share   intent
-	release release
+	request     Request
+	spare       []*txn
+	batch       []*txn
+	hashes      []uint64
+	source      source
+	deltaValues []byte
+	share       intent
+	release     release
 }
 
 // New returns an adjudicator, which waits for an epoch that names it.

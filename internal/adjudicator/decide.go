@@ -47,8 +47,8 @@ type txn struct {
 	relies   []keys.Definition
 	expanded int
 	// writes are those of its first attempt.
-	writes     []keys.Write
-	amendments []amendment
+	writes []keys.Write
+	deltas []commutativeWrite
 
 	// asked are the other owners that have an intent for it, granted or not. current says that those
 	// intents cover all that it now wants, and awaiting is how many are not yet granted.
@@ -94,8 +94,8 @@ type attemptState uint8
 const (
 	// An intact attempt can commit as it is.
 	intact attemptState = iota
-	// An amendable one has conflicted, but only on rows that it adds to.
-	amendable
+	// One that commutes has conflicted, but only on rows that it adds to.
+	commutes
 	// After an aborted one, only a rerun can commit the transaction.
 	aborted
 )
@@ -118,7 +118,7 @@ func (t *term) admitWith(gateway *transport.Stream, r *Request, writes []keys.Wr
 		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, timeout: r.Timeout, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: t.floorOf(r),
-		writes: slices.Grow(x.writes[:0], len(r.Accesses)), amendments: x.amendments[:0],
+		writes: slices.Grow(x.writes[:0], len(r.Accesses)), deltas: x.deltas[:0],
 	}
 	if r.Aborted {
 		x.attempt = aborted
@@ -129,8 +129,8 @@ func (t *term) admitWith(gateway *transport.Stream, r *Request, writes []keys.Wr
 	for i := range r.Accesses {
 		a := &r.Accesses[i]
 		item := t.addAccess(x, a)
-		if item.amendable = a.Recipe != nil; item.amendable {
-			x.amendments = append(x.amendments, amendment{len(x.items) - 1, len(x.writes), a.Recipe, a.Old})
+		if item.commutative = a.Delta != nil; item.commutative {
+			x.deltas = append(x.deltas, commutativeWrite{len(x.items) - 1, len(x.writes), a.Delta, a.Old})
 		}
 		if a.Op != 0 {
 			x.writes = append(x.writes, a.write())
@@ -211,7 +211,7 @@ func (t *term) sweepWaiting(now time.Duration) {
 
 // onlyGatewayRetries reports whether a conflict would be hidden from its client, but not made up for here.
 func (x *txn) onlyGatewayRetries() bool {
-	return x.start == 0 && x.program == nil && len(x.amendments) == 0
+	return x.start == 0 && x.program == nil && len(x.deltas) == 0
 }
 
 // owns reports whether the key is checked here. Every adjudicator checks the schema.
@@ -257,8 +257,8 @@ func (t *term) advance(x *txn) {
 		case x.attempt == intact:
 			t.commit(x, x.writes, x.locked, nil)
 			return
-		case x.attempt == amendable:
-			if t.amend(x) {
+		case x.attempt == commutes:
+			if t.applyDeltas(x) {
 				return
 			}
 		case x.altersSchema() && t.pace(x), !t.rerun(x):
@@ -347,7 +347,7 @@ func (t *term) checkSpans(x *txn) bool {
 	return true
 }
 
-// noteSpan takes the verdict on one of its spans. No amendment can make up for a change in one.
+// noteSpan takes the verdict on one of its spans. No delta can make up for a change in one.
 func (x *txn) noteSpan(verdict conflict.Verdict) {
 	switch verdict {
 	case conflict.Conflict:
@@ -364,7 +364,7 @@ func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
 	c := commitlog.Commit{
 		Origin: x.client.Gateway, Request: x.request,
-		Reruns: x.reruns, Amended: x.attempt == amendable, Answer: answer, Writes: writes,
+		Reruns: x.reruns, Commuted: x.attempt == commutes, Answer: answer, Writes: writes,
 	}
 	c.Wrote, c.OnlyName = summarize(writes)
 	// All its keys are checked and held up to this moment, so its reads are also a snapshot at this

@@ -14,7 +14,7 @@
 //  3. Acquire. If other adjudicators own some of its keys, it asks them for intents (intents.go, intenttable.go), which
 //     are taken as in wound-wait locking (woundwait.go). Their answers are checked too.
 //  4. Commit: it is stamped and put in the log. If something has changed, it is first run again on the spot
-//     (rerun.go), or just has its additions redone (amend.go).
+//     (rerun.go), or just has its additions redone (commutative.go).
 //
 // With one adjudicator and only one-message transactions, steps 2 and 3 find nothing to wait for.
 // negativecache.go, rangecache.go and readahead.go spare reruns their reads of stores, and batch.go spares

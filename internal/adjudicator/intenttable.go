@@ -84,8 +84,8 @@ type item struct {
 	used keys.Parts
 	// contended says that a commit has changed what the transaction used of it.
 	contended bool
-	// amendable says that its write is among the amendments.
-	amendable bool
+	// commutative says that its write has a delta.
+	commutative bool
 	// own says that this adjudicator owns the key. Only the coordinator's intent has others.
 	own bool
 	// unchecked says that the key is only brought along for a rerun, and is neither held nor checked.

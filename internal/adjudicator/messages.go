@@ -94,8 +94,8 @@ type Access struct {
 	Op      keys.Op
 	New     []byte
 	Changed keys.Parts
-	// Recipe, if not nil, says that Old went into New and nowhere else, and how: see Amend.
-	Recipe []byte
+	// Delta, if not nil, says that Old went into New and nowhere else, and how: see ApplyDelta.
+	Delta []byte
 }
 
 func (a *Access) write() keys.Write {
@@ -227,13 +227,13 @@ func (r *Request) Fields(c *wire.Codec) {
 		wire.Bytes(c, &a.Old)
 		if wire.Int(c, &a.Op); a.Op != 0 {
 			wire.Bytes(c, &a.New)
-			wire.Bytes(c, &a.Recipe)
+			wire.Bytes(c, &a.Delta)
 			wire.Int(c, &a.Changed)
 			a.Used = keys.Whole
 		} else if wire.Int(c, &a.Used); c.Decoding() {
-			a.New, a.Recipe, a.Changed = nil, nil, keys.Whole
+			a.New, a.Delta, a.Changed = nil, nil, keys.Whole
 		}
-		c.Require(a.Recipe == nil || a.Op == keys.Update)
+		c.Require(a.Delta == nil || a.Op == keys.Update)
 		c.Require(a.Op <= keys.Delete && (a.Op == 0 || !a.Unchecked && (a.Op == keys.Delete) == (a.New == nil)))
 	}
 	wire.Len(c, &r.Spans)

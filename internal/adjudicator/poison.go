@@ -14,5 +14,5 @@ func (x *txn) spoil() {
 	for i := range x.writes {
 		x.writes[i] = keys.Write{Op: poison.Byte, Key: poison.Junk(), Value: poison.Junk()}
 	}
-	*x = txn{intent: intent{items: x.items, state: waiting, txn: x}, program: poison.Junk(), relies: x.relies, writes: x.writes, amendments: x.amendments}
+	*x = txn{intent: intent{items: x.items, state: waiting, txn: x}, program: poison.Junk(), relies: x.relies, writes: x.writes, deltas: x.deltas}
 }

@@ -8,7 +8,7 @@ import (
 	"tidewater/internal/transport"
 )
 
-// EncodeWrites returns the request's writes as its commit will have them, unless it is amended or run again.
+// EncodeWrites returns the request's writes as its commit will have them, unless its deltas are applied or it is run again.
 func (r *Request) EncodeWrites() []byte {
 	count, size := 0, 0
 	for i := range r.Accesses {
@@ -34,7 +34,7 @@ func SubmitPreloaded(s *transport.Stream, r *Request, id transport.PreloadID) {
 		switch a := &r.Accesses[i]; {
 		case a.Op == 0:
 			rest.Accesses = append(rest.Accesses, *a)
-		case a.Seen || a.Recipe != nil:
+		case a.Seen || a.Delta != nil:
 			Submit(s, r) // A write does not say what its row was before.
 			return
 		}

@@ -17,8 +17,8 @@ import (
 
 // Reruns is what an adjudicator is handed in place of a knowledge of SQL.
 type Reruns struct {
-	Run   Runner
-	Amend Amend
+	Run        Runner
+	ApplyDelta ApplyDelta
 	// Compile makes sense of a span's filter, or returns nil. Each match adds its work to spent.
 	Compile func(filter []byte, spent *time.Duration) Match
 }

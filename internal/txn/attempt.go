@@ -114,9 +114,9 @@ type row struct {
 	written []byte
 	wrote   keys.Parts
 	stamp
-	// uses counts the times that it was got or set, and recipe is as given to Amendable.
-	uses   int
-	recipe []byte
+	// uses counts the times that it was got or set, and delta is as given to Commutative.
+	uses  int
+	delta []byte
 	// copiedAtUse, if not 0, is what uses was when a copy's query, which was the first to read the row, ended.
 	copiedAtUse int
 }
@@ -295,12 +295,12 @@ func (a *attempt) mayWrite(key keys.Key) bool {
 	return a.writes < MaxWrites && (a.loadsInBulk() || a.writtenRows+countsAsRow(key) <= maxIndexedRows)
 }
 
-// Amendable implements Tx.
-func (a *attempt) Amendable(key keys.Key, recipe []byte) { a.rows[a.touch(key)].recipe = recipe }
+// Commutative implements Tx.
+func (a *attempt) Commutative(key keys.Key, delta []byte) { a.rows[a.touch(key)].delta = delta }
 
-// amendable reports whether the row was got once and then updated, by a recipe, and used no more.
-func (a *attempt) amendable(r *row) bool {
-	return r.recipe != nil && r.uses == 2 && r.read && r.op == keys.Update &&
+// commutative reports whether the row was got once and then updated, by a delta, and used no more.
+func (a *attempt) commutative(r *row) bool {
+	return r.delta != nil && r.uses == 2 && r.read && r.op == keys.Update &&
 		!slices.ContainsFunc(a.spans, func(s spanRead) bool { return s.span.Contains(r.Key) })
 }
 

@@ -59,8 +59,8 @@ type footprint struct {
 	valueBytes int
 	// spanCount is weighted as maxSpans says.
 	spanCount, spanBytes int
-	// amendBytes counts the recipes and the old values that its request brings for amendments.
-	amendBytes int
+	// deltaBytes counts the deltas that its request brings, and their old values.
+	deltaBytes int
 	// reserved is how much of the node's memory it has been granted.
 	reserved int
 	// prefetchedTooMuch says that it reads rows so wide that they must be fetched one by one.
@@ -128,7 +128,7 @@ func (s *session) release(bytes int) { s.g.memory.Return(s.payer, bytes) }
 
 // requestBytes returns about how large the attempt's request is.
 func (a *attempt) requestBytes() int {
-	return a.writeBytes + a.keyBytes - a.writtenKeyBytes + a.spanBytes + a.amendBytes
+	return a.writeBytes + a.keyBytes - a.writtenKeyBytes + a.spanBytes + a.deltaBytes
 }
 
 func (a *attempt) weight() int {

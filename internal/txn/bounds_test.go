@@ -254,10 +254,10 @@ func TestARoleWithManyPinsDisplacesOnlyItsOwn(t *testing.T) {
 	}
 }
 
-func TestAmendmentsAreCountedInTheirRequest(t *testing.T) {
-	for name, c := range map[string]struct{ rows, old, recipe int }{
-		"long recipes":     {rows: 4000, old: 8, recipe: 1600},
-		"large old values": {rows: 100, old: 1 << 20, recipe: 2},
+func TestDeltasAreCountedInTheirRequest(t *testing.T) {
+	for name, c := range map[string]struct{ rows, old, delta int }{
+		"long deltas":      {rows: 4000, old: 8, delta: 1600},
+		"large old values": {rows: 100, old: 1 << 20, delta: 2},
 	} {
 		s := beginUniform(newTestGateway(t), "app", make([]byte, c.old))
 		s.oneMessage = true
@@ -269,7 +269,7 @@ func TestAmendmentsAreCountedInTheirRequest(t *testing.T) {
 			if err := s.Write(keys.Update, key, []byte("cleared")); err != nil {
 				t.Fatal(err)
 			}
-			s.Amendable(key, make([]byte, c.recipe))
+			s.Commutative(key, make([]byte, c.delta))
 		}
 		if size := len(wire.Append(nil, s.request(Serializable, nil))); size > 3*s.requestBytes() || size > 16<<20 {
 			t.Errorf("%s: a request of %d bytes counts as %d", name, size, s.requestBytes())

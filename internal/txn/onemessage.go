@@ -74,7 +74,7 @@ func (r *runner) answerOf(o outcome) ([]byte, error) {
 	if o.kind != decided {
 		return nil, o.err
 	}
-	if r.summary.note(o.commit); o.commit != nil && o.commit.Reruns > 0 && !o.commit.Amended {
+	if r.summary.note(o.commit); o.commit != nil && o.commit.Reruns > 0 && !o.commit.Commuted {
 		return o.commit.Answer, nil
 	}
 	return r.answer, nil

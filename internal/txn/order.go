@@ -40,8 +40,8 @@ func (a *attempt) Clock() (timeOfDay int64) {
 	return timeOfDay
 }
 
-// mayBeAmended reports whether the attempt may count as of a later snapshot than its own, without being run again.
-func (s *session) mayBeAmended() bool { return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage) }
+// mayCommute reports whether the attempt may count as of a later snapshot than its own, without being run again.
+func (s *session) mayCommute() bool { return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage) }
 
 // claimedStart returns the start of an attempt that has used a claim, and otherwise 0, which leaves the choice to its adjudicator.
 func (s *session) claimedStart() clock.Timestamp {

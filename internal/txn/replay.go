@@ -83,9 +83,9 @@ func (s *session) replayableRequest(program []byte) {
 	if s.opts.Isolation == Serializable {
 		return
 	}
-	// An amended attempt takes a new start, which only reads that are all checked can follow.
+	// An attempt whose deltas are applied takes a new start, which only reads that are all checked can follow.
 	for i := range request.Accesses {
-		request.Accesses[i].Recipe = nil
+		request.Accesses[i].Delta = nil
 	}
 	for i := range s.rows {
 		if r := &s.rows[i]; r.read && r.op == 0 && !r.guarded && !r.peeked {

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// An attempt that is too large to be run again can still be amended, if it has no more than maxAmended rows.
-	maxAmended = 8192
+	// An attempt that is too large to be run again can still have its deltas applied, if it has no more than maxDeltaRows rows.
+	maxDeltaRows = 8192
 	// slowestRate, in bytes a second, gives a large commit more than the usual timeout.
 	slowestRate = 5 << 20
 )
@@ -37,10 +37,10 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		Start: s.claimedStart(), ClockRead: s.clockRead, DrewAt: s.drewAt(), DrewUnderLocks: s.drew() && len(s.locks.rows) > 0,
 	}}
 	call.Tried, call.Locked = s.unaskedLocks()
-	amends := s.mayBeAmended() && (program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughToAmend())
+	sendsDeltas := s.mayCommute() && (program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughForDeltas())
 	// The owner of its hottest key decides. The best guess at that is the one written last.
 	newest := clock.Timestamp(-2)
-	s.amendBytes = 0
+	s.deltaBytes = 0
 	for i := range s.rows {
 		r := &s.rows[i]
 		if !r.checked(isolation) {
@@ -53,9 +53,9 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		if program != nil && (r.fetched || r.peeked) {
 			access.Seen, access.Old = true, r.Value
 		}
-		if amends && s.amendable(r) {
-			access.Seen, access.Old, access.Recipe = true, r.Value, r.recipe
-			s.amendBytes += len(r.Value) + len(r.recipe)
+		if sendsDeltas && s.commutative(r) {
+			access.Seen, access.Old, access.Delta = true, r.Value, r.delta
+			s.deltaBytes += len(r.Value) + len(r.delta)
 		}
 		call.Accesses = append(call.Accesses, access)
 		heat := r.Version
@@ -76,8 +76,8 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	return &call.Request
 }
 
-func (a *attempt) smallEnoughToAmend() bool {
-	return len(a.rows) <= maxAmended && len(a.spans) <= smallAttempt && a.writeBytes+a.valueBytes <= maxAmended<<11
+func (a *attempt) smallEnoughForDeltas() bool {
+	return len(a.rows) <= maxDeltaRows && len(a.spans) <= smallAttempt && a.writeBytes+a.valueBytes <= maxDeltaRows<<11
 }
 
 // request returns what an adjudicator needs to check a read, and if rerun to make it again.

@@ -124,10 +124,10 @@ type Tx interface {
 	Padded(bytes int) error
 	// Updated says of the Write just before it, an Update, that it changed only some parts of the value.
 	Updated(changed keys.Parts)
-	// Amendable says of the key's last Get and Write that the value which was read went into the one
-	// that was written and nowhere else, in a way that adjudicator.Amend can repeat from recipe. It is
-	// only a hint, which lapses if the attempt uses the key in any other way. recipe must never change.
-	Amendable(key keys.Key, recipe []byte)
+	// Commutative says of the key's last Get and Write that the value which was read went into the one
+	// that was written and nowhere else, in a way that adjudicator.ApplyDelta can repeat from delta. It is
+	// only a hint, which lapses if the attempt uses the key in any other way. delta must never change.
+	Commutative(key keys.Key, delta []byte)
 
 	// MayCount reports whether the attempt may use WriteCounter: it is of a one-message transaction, which has not lost over a counter.
 	MayCount() bool

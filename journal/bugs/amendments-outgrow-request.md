@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** mended
-- **Test:** `TestRowsThatHaveGrownMuchAreNotAmended` in `internal/adjudicator`; also `TestAmendmentsAreCountedInTheirRequest`
+- **Test:** `TestRowsThatHaveGrownMuchTakeNoDeltas` in `internal/adjudicator`; also `TestDeltasAreCountedInTheirRequest`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** It was read in the code. An update that adds to thousands of rows was amended on their newest values, however large those

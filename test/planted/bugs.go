@@ -296,7 +296,7 @@ var bugs = []bug{
 		{"adjudicator/decide.go", "x.start != 0 && x.reruns == 0", "x.start != 0"},
 	}},
 	{name: "replay-amends-unchecked-reads", edits: []edit{
-		{"txn/replay.go", "request.Accesses[i].Recipe = nil", "_ = i"},
+		{"txn/replay.go", "request.Accesses[i].Delta = nil", "_ = i"},
 	}},
 	{name: "definitions-go-unchecked", edits: []edit{
 		{"adjudicator/schema.go", "t.intents.altering == 0 && t.history.Untouched(keys.SchemaTable, x.checked)", "t.intents.altering == 0"},

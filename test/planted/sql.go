@@ -4,10 +4,10 @@ package main
 func init() {
 	bugs = append(bugs, []bug{
 		{name: "amended-numeric-loses-an-addend", edits: []edit{
-			{"sql/types/amend.go", "exact.Add(&sum, &sum, terms[2])", "exact.Add(&sum, &sum, terms[0])"},
+			{"sql/types/commutative.go", "exact.Add(&sum, &sum, terms[2])", "exact.Add(&sum, &sum, terms[0])"},
 		}},
 		{name: "amended-update-returns-the-old-value", edits: []edit{
-			{"sql/plan/amend.go", "returned.has(w.New+i) && change != types.Replaced", "returned.has(w.New+i) && change == types.Kept"},
+			{"sql/plan/commutative.go", "returned.has(w.New+i) && change != types.Replaced", "returned.has(w.New+i) && change == types.Kept"},
 		}},
 		{name: "plan-outlives-its-definitions", edits: []edit{
 			{"sql/engine/executor.go", "x.run.Tx.Rely(p.definitions)", ""},

@@ -359,7 +359,7 @@ func TestEveryKindOfWriterOutwaitsALongLock(t *testing.T) {
 	write := []step{{kind: get, row: 1}, credit(1)}
 	for name, r := range map[string]request{
 		"run again":   {steps: write},
-		"amended":     {steps: []step{{tally, 1, 1}}},
+		"commuted":    {steps: []step{{tally, 1, 1}}},
 		"local":       {steps: write, local: true},
 		"only locks":  {steps: []step{{kind: lock, row: 1}, credit(2)}, local: true},
 		"replayed":    {steps: []step{{tally, 1, 1}}, interactive: true, Options: txn.Options{Replays: true}},

@@ -92,7 +92,7 @@ func FuzzStream(f *testing.F) {
 			_ = tx.Scan(keys.Span{Table: entryTable, Start: value}, txn.ScanOptions{}, func(keys.Key, []byte) (bool, error) { return true, nil })
 			return nil, true, tx.Write(keys.Update, key, program)
 		})
-		core := adjudicator.New(env, board, adjudicator.Reruns{Run: run, Amend: amend, Compile: compileCounted})
+		core := adjudicator.New(env, board, adjudicator.Reruns{Run: run, ApplyDelta: applyDelta, Compile: compileCounted})
 		core.Handle(self, epoch)
 		for seq := range uint64(2) {
 			core.Handle(peer, &transport.Packet{Epoch: 1, From: actor.Gateway, To: self.Boot, Seq: seq, Data: fromGateway})

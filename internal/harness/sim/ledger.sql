@@ -24,7 +24,7 @@ CREATE TABLE postings (
 );
 CREATE INDEX postings_by_payment ON postings (payment);
 
--- Invoices share no row but the turnover, so their commits can be amended.
+-- Invoices share no row but the turnover, so their commits commute.
 CREATE TABLE invoices (
     drawn_id bigserial PRIMARY KEY,
     wallet   uuid NOT NULL REFERENCES wallets,

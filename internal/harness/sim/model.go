@@ -187,6 +187,6 @@ func (r *replay) Clock() int64                                 { return 0 }
 
 func (r *replay) Updated(keys.Parts)             {}
 func (r *replay) Padded(int) error               { return nil }
-func (r *replay) Amendable(keys.Key, []byte)     {}
+func (r *replay) Commutative(keys.Key, []byte)   {}
 func (r *replay) Savepoint() txn.Savepoint       { return txn.Savepoint(len(r.log)) }
 func (r *replay) RollbackTo(point txn.Savepoint) { r.log = r.log[:point] }

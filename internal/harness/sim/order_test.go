@@ -82,7 +82,7 @@ func TestInsertThatLosesTheCounterTakesNoSecondRoundTrip(t *testing.T) {
 	}, withSQL)
 }
 
-// Were its addition to the hot row amended, it would commit after the other, and keep a lower id or an earlier time.
+// Were its delta applied to the hot row, it would commit after the other, and keep a lower id or an earlier time.
 func TestCallThatLosesAHotRowDrawsAgain(t *testing.T) {
 	t.Parallel()
 	many := "WITH many AS (INSERT INTO posts SELECT FROM generate_series(1, 600) RETURNING drawn_id) SELECT min(drawn_id) AS drawn_id FROM many"

@@ -95,7 +95,7 @@ func TestMovedSnapshotShowsThePartsThatWereNotUsed(t *testing.T) {
 func TestReplayTakesANewStart(t *testing.T) {
 	t.Parallel()
 	for name, r := range map[string]request{
-		"amended":           {steps: []step{{tally, 1, 1}}},
+		"commuted":          {steps: []step{{tally, 1, 1}}},
 		"run again":         {steps: []step{{tally, 1, 1}, {tally, 1, 1}}},
 		"at its gateway":    {steps: []step{{tally, 1, 1}}, local: true},
 		"repeatable read":   {steps: []step{{tally, 1, 1}, {get, 2, 0}}, Options: txn.Options{Isolation: txn.RepeatableRead}},

@@ -67,7 +67,7 @@ func (p *process) noteSent(e *transport.Envelope) {
 func (p *process) count() {
 	a, g := &p.cores.Adjudicator.Counters, &p.cores.Gateway.Counters
 	p.reached["a transaction was run again beside an adjudicator"] += int(a.Reruns.Load())
-	p.reached["an attempt was amended"] += int(a.Amended.Load())
+	p.reached["an attempt's deltas were applied"] += int(a.Commuted.Load())
 	p.reached["a rerun fetched rows from a store"] += int(a.Fetches.Load())
 	p.reached["a rerun knew from the negative cache that a key was free"] += int(a.KnownAbsent.Load())
 	p.reached["a rerun found a row that was read ahead"] += int(a.ReadAheadHits.Load())

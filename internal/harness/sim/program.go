@@ -119,7 +119,7 @@ type rows interface {
 	Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error
 	Write(keys.Op, keys.Key, []byte) error
 	Rely([]keys.Definition)
-	Amendable(keys.Key, []byte)
+	Commutative(keys.Key, []byte)
 	Savepoint() txn.Savepoint
 	RollbackTo(txn.Savepoint)
 }
@@ -139,8 +139,8 @@ func rerun(tx txn.Tx, encoded, buf []byte) ([]byte, bool, error) {
 	return buf, true, nil
 }
 
-// amend is the clients' adjudicator.Amend, which repeats a tally.
-func amend(dst, _, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
+// applyDelta is the clients' adjudicator.ApplyDelta, which repeats a tally.
+func applyDelta(dst, _, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
 	const last = valueLen - 1
 	if len(was) != valueLen || len(wrote) != valueLen || len(is) != valueLen || is[last] == full {
 		return nil, keys.Whole, false
@@ -243,7 +243,7 @@ func (x *execution) do(s step) {
 			x.write(card, found, (n+s.arg)%8)
 		}
 		if found && !x.declined && x.err == nil {
-			x.tx.Amendable(card, []byte{})
+			x.tx.Commutative(card, []byte{})
 		}
 	case glance:
 		x.readParts(card, txn.Plain, useNumber)

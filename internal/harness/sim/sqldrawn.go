@@ -80,7 +80,7 @@ func (s *sqlJudge) drawnAfter(op *operation, c *accepted, series string) (after 
 		return 0
 	case op.interactive || series != clockSeries:
 		return c.Start
-	case c.Amended:
+	case c.Commuted:
 		return 0
 	}
 	// An attempt that meets no conflict keeps its gateway's reading of the clock, which came after the rows that it read.

@@ -16,26 +16,26 @@ type attempts uint8
 
 const (
 	asANodeDoes attempts = iota
-	// neverAmended runs every loser again, and onlyAtGateways does that at its gateway.
-	neverAmended
+	// withoutDeltas runs every loser again, and onlyAtGateways does that at its gateway.
+	withoutDeltas
 	onlyAtGateways
 )
 
-var allAttempts = []attempts{asANodeDoes, asANodeDoes, asANodeDoes, neverAmended, onlyAtGateways}
+var allAttempts = []attempts{asANodeDoes, asANodeDoes, asANodeDoes, withoutDeltas, onlyAtGateways}
 
 // reruns gives a process its SQL engine, if it is to have one, and returns what its adjudicator runs requests with.
 // There is no watchdog, which goes by the clock: reruns are bounded by their count of work alone.
 func (p *process) reruns() adjudicator.Reruns {
 	if p.sqlShape == nil {
-		return adjudicator.Reruns{Run: txn.NewRunner(rerun), Amend: amend, Compile: compileCounted}
+		return adjudicator.Reruns{Run: txn.NewRunner(rerun), ApplyDelta: applyDelta, Compile: compileCounted}
 	}
 	sched.PinWeak()
 	p.sql = session.NewEngineIn(scheduler{p})
 	p.sql.NameNode(string(p.id))
-	r := adjudicator.Reruns{Run: txn.NewRunner(p.sql.NewRerun()), Amend: types.Amend, Compile: filter.CompileCounted}
+	r := adjudicator.Reruns{Run: txn.NewRunner(p.sql.NewRerun()), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
 	switch p.attempts {
-	case neverAmended:
-		r.Amend = func(_, _, _, _, _ []byte) ([]byte, keys.Parts, bool) { return nil, keys.Whole, false }
+	case withoutDeltas:
+		r.ApplyDelta = func(_, _, _, _, _ []byte) ([]byte, keys.Parts, bool) { return nil, keys.Whole, false }
 	case onlyAtGateways:
 		r.Run = func(adjudicator.Source, []byte, adjudicator.Allowance) adjudicator.Result {
 			return adjudicator.Result{Ending: adjudicator.NeedsGateway}

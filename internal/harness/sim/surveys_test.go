@@ -202,8 +202,8 @@ func TestValidationSucceedsBesideARowLock(t *testing.T) {
 	}, withSQL)
 }
 
-// Each increment is right by its own snapshot. The later one is amended or run again, while the validation trusts the writers.
-func TestAmendedWriteKeepsToAConstraintThatIsBeingValidated(t *testing.T) {
+// Each increment is right by its own snapshot. The later one commutes or is run again, while the validation trusts the writers.
+func TestDeltaKeepsToAConstraintThatIsBeingValidated(t *testing.T) {
 	script(t, func(s *stage) {
 		east, central, west := s.withLines()
 		central.run("ALTER TABLE stops ADD CONSTRAINT once CHECK (visits <= 1) NOT VALID")

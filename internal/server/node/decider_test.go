@@ -75,13 +75,13 @@ func (d *decider) play(t testing.TB, r *traffic) {
 	}
 }
 
-func TestAmendingDoesNotChangeWhatIsWritten(t *testing.T) {
+func TestDeltasDoNotChangeWhatIsWritten(t *testing.T) {
 	r := record(t, workload.Schema, 20_000, 200_000, 150*time.Millisecond)
 	unable := r.reruns(t)
-	unable.Amend = func(_, _, _, _, _ []byte) ([]byte, keys.Parts, bool) { return nil, keys.Whole, false }
-	amending, rerunning := r.newDecider(t, r.reruns(t)), r.newDecider(t, unable)
+	unable.ApplyDelta = func(_, _, _, _, _ []byte) ([]byte, keys.Parts, bool) { return nil, keys.Whole, false }
+	applying, rerunning := r.newDecider(t, r.reruns(t)), r.newDecider(t, unable)
 	var logs [2][]commitlog.Commit
-	for i, d := range []*decider{amending, rerunning} {
+	for i, d := range []*decider{applying, rerunning} {
 		d.play(t, r)
 		for _, entry := range d.entries {
 			logs[i] = append(logs[i], commitsOf(t, entry)...)
@@ -90,8 +90,8 @@ func TestAmendingDoesNotChangeWhatIsWritten(t *testing.T) {
 	if !slices.EqualFunc(logs[0], logs[1], func(a, b commitlog.Commit) bool { return reflect.DeepEqual(a.Writes, b.Writes) }) {
 		t.Error("the logs differ")
 	}
-	if amended := amending.Counters.Amended.Load(); amended < uint64(r.requests)/3 {
-		t.Errorf("only %d of %d requests were amended", amended, r.requests)
+	if applied := applying.Counters.Commuted.Load(); applied < uint64(r.requests)/3 {
+		t.Errorf("only %d of %d requests had their deltas applied", applied, r.requests)
 	}
 }
 
@@ -130,7 +130,7 @@ func (r *traffic) timeDeciding(b *testing.B) {
 	r.report(b, "in-B", in)
 	r.report(b, "logged-B", out)
 	r.report(b, "reruns", int(d.Counters.Reruns.Load()))
-	r.report(b, "amended", int(d.Counters.Amended.Load()))
+	r.report(b, "commuted", int(d.Counters.Commuted.Load()))
 }
 
 // voter is a commit log's core, with what it has cost.

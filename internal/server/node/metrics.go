@@ -81,7 +81,7 @@ func (s scrape) process(p *process) {
 	s.counter("reruns", "Attempts made beside this node's adjudicator.", &adjudicator.Reruns)
 	s.counter("reruns_postponed", "Reruns that were costly, and waited for others to go first.", &adjudicator.Postponed)
 	s.counter("reruns_stopped", "Reruns that the watchdog stopped, for taking longer than their counted work.", &adjudicator.Stopped)
-	s.counter("amended", "Attempts beside the adjudicator that only brought additions up to date, and so were no reruns.", &adjudicator.Amended)
+	s.counter("amended", "Attempts beside the adjudicator that only brought additions up to date, and so were no reruns.", &adjudicator.Commuted)
 	s.counter("fetches", "Store reads that reruns had to wait for.", &adjudicator.Fetches)
 	s.counter("conflicts", "Requests sent back to their gateways.", &adjudicator.Conflicts)
 	s.counter("reservations", "Times that keys were kept for a client's retry, or for its FOR UPDATE.", &adjudicator.Reservations)

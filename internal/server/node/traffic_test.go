@@ -122,7 +122,7 @@ func connect(t testing.TB, sql *session.Engine, db txn.Database) *session.Sessio
 	return s
 }
 
-// guardedSchema has a constraint on the hot rows, so that no write to them can be amended.
+// guardedSchema has a constraint on the hot rows, so that no write to them commutes.
 var guardedSchema = workload.Schema + "ALTER TABLE accounts ADD CHECK (balance < 1000000000000);"
 
 // load returns a store that has Ferrolink's tables at the dawn.

@@ -26,8 +26,8 @@ type Writer struct {
 	Builds  []Build
 	// KeyChanges says that an update may change the primary key.
 	KeyChanges bool
-	// Recipe is set if the writes of an update can be amended.
-	Recipe []byte
+	// Delta is set if the writes of an update commute.
+	Delta []byte
 	// The statement runs Before ahead of validating a row, and skips the row if one of them says so. It runs
 	// After once the row is written.
 	Before, After []Step
@@ -165,8 +165,8 @@ func (w *Writer) Update(f *Frame) {
 	f.encodeNew(t, f.Slots[w.New:])
 	f.Write(keys.Update, f.key, f.value)
 	f.Tx.Updated(t.Codec.Changed(f.Slots[w.Old:], f.Slots[w.New:]))
-	if w.Recipe != nil {
-		f.Tx.Amendable(f.key, w.Recipe)
+	if w.Delta != nil {
+		f.Tx.Commutative(f.key, w.Delta)
 	}
 	w.maintain(f, true, true)
 }

@@ -131,7 +131,7 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
 	c.target.stale = c.usedOf(c.target.stale) // The writer takes the rest as they are stored.
 	w := c.write(catalog.OnUpdate, c.target.row, newRow, changed)
-	w.Recipe = c.recipe(set, list, returning, w.Writer)
+	w.Delta = c.delta(set, list, returning, w.Writer)
 	r := c.rows(set)
 	r.source = exec.Filter(r.source, assign)
 	return c.finish("Update", c.settle(r, set, w.Writer, exec.Span(newRow, t.Width())), returning, c.updating(w))

@@ -108,7 +108,7 @@ func (noDatabase) Prefetches() bool                                   { return f
 func (noDatabase) Write(keys.Op, keys.Key, []byte) error              { return errNoDatabase }
 func (noDatabase) Rely([]keys.Definition)                             {}
 func (noDatabase) Padded(int) error                                   { return nil }
-func (noDatabase) Amendable(keys.Key, []byte)                         {}
+func (noDatabase) Commutative(keys.Key, []byte)                       {}
 func (noDatabase) Updated(keys.Parts)                                 {}
 func (noDatabase) Surveyor() txn.Surveyor                             { return nil }
 func (noDatabase) Pending() any                                       { return nil }

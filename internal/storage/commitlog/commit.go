@@ -27,10 +27,10 @@ type Commit struct {
 	Origin  cluster.Boot
 	Request uint64
 	// Reruns counts the attempts made beside the adjudicator. If there were any, Answer is the
-	// last one's answer [R6], unless that only Amended the gateway's attempt, whose answer then stands.
-	Reruns  int
-	Amended bool
-	Answer  []byte
+	// last one's answer [R6], unless it Commuted: then only the deltas of the gateway's attempt were applied, and its answer stands.
+	Reruns   int
+	Commuted bool
+	Answer   []byte
 	// Wrote stays true where a feed has left out the writes that its reader does not store.
 	// OnlyName says that its one write is that of its name.
 	Wrote, OnlyName bool
@@ -53,7 +53,7 @@ func (m *Commit) header(c *wire.Codec) {
 	}
 	// Most of a feed's commits are another gateway's, and have only their writes.
 	hasOrigin := m.Origin != 0
-	if wire.Flags(c, &hasOrigin, &m.Amended, &m.Wrote, &m.OnlyName); hasOrigin {
+	if wire.Flags(c, &hasOrigin, &m.Commuted, &m.Wrote, &m.OnlyName); hasOrigin {
 		wire.Fixed(c, &m.Origin)
 		wire.Int(c, &m.Request)
 		wire.Int(c, &m.Reruns)

@@ -205,7 +205,7 @@ func (t *tx) WriteCounter(op keys.Op, key keys.Key, value []byte) error {
 	return nil
 }
 
-func (t *tx) Amendable(keys.Key, []byte) {}
+func (t *tx) Commutative(keys.Key, []byte) {}
 
 func (t *tx) Padded(int) error { return nil }
 

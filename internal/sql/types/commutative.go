@@ -23,27 +23,27 @@ const (
 	Increased
 	// Seen columns have gone into a condition, a result or a new value, and so must be as they were.
 	Seen
-	// increasedNumeric is how a recipe says that of a numeric.
+	// increasedNumeric is how a delta says that of a numeric.
 	increasedNumeric
 )
 
-// recipeFormat is the one in which recipes last changed. It is their first byte.
-const recipeFormat = byte(wire.Format9)
+// deltaFormat is the one in which deltas last changed. It is their first byte.
+const deltaFormat = byte(wire.Format9)
 
-// After that a recipe has a byte for each field up to the last that is not Kept: its Kind, and above that its Change.
+// After that a delta has a byte for each field up to the last that is not Kept: its Kind, and above that its Change.
 // Increased integers have their width in bytes instead.
 const (
 	changeShift = 5
 	kindMask    = 1<<changeShift - 1
 )
 
-// Recipe returns what Amend needs to know of an UPDATE, given its change to each column.
+// Delta returns what ApplyDelta needs to know of an UPDATE, given its change to each column.
 // It is nil if the UPDATE has seen them all.
-func (c *RowCodec) Recipe(changes []Change) []byte {
+func (c *RowCodec) Delta(changes []Change) []byte {
 	if !slices.ContainsFunc(c.fields, func(f field) bool { return changes[f.ordinal] != Seen }) {
 		return nil
 	}
-	recipe, last := make([]byte, len(c.fields)), -1
+	delta, last := make([]byte, len(c.fields)), -1
 	for i, f := range c.fields {
 		change, detail := changes[f.ordinal], byte(f.kind)
 		if change == Increased && f.kind == KindNumeric {
@@ -51,29 +51,29 @@ func (c *RowCodec) Recipe(changes []Change) []byte {
 		} else if change == Increased {
 			detail = byte(f.Type.Len())
 		}
-		recipe[i] = byte(change)<<changeShift | detail
+		delta[i] = byte(change)<<changeShift | detail
 		if change != Kept {
 			last = i
 		}
 	}
-	return slices.Concat([]byte{recipeFormat}, recipe[:last+1])
+	return slices.Concat([]byte{deltaFormat}, delta[:last+1])
 }
 
-// Amend appends the value that an UPDATE makes of is, given that it made wrote of was, and returns
+// ApplyDelta appends the value that an UPDATE makes of is, given that it made wrote of was, and returns
 // the parts that it changes. It reports false where only running the statement can tell: for a NULL, an
-// overflow, a row that lacks columns, or a recipe of another format.
-func Amend(dst, recipe, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
-	if len(recipe) == 0 || recipe[0] != recipeFormat {
+// overflow, a row that lacks columns, or a delta of another format.
+func ApplyDelta(dst, delta, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
+	if len(delta) == 0 || delta[0] != deltaFormat {
 		return nil, keys.Whole, false
 	}
-	recipe = recipe[1:]
+	delta = delta[1:]
 	old, made, now := newFieldReader(was), newFieldReader(wrote), newFieldReader(is)
-	if old.count != made.count || now.count != made.count || len(recipe) > made.count {
+	if old.count != made.count || now.count != made.count || len(delta) > made.count {
 		return nil, keys.Whole, false
 	}
 	dst = append(dst, is[:len(is)-len(now.rest)]...)
 	nulls, changed := len(dst)-len(now.nulls), keys.NoParts
-	for i, code := range recipe {
+	for i, code := range delta {
 		change, kind := Change(code>>changeShift), Kind(code&kindMask)
 		if change == Increased {
 			kind = KindInt

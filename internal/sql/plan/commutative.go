@@ -11,7 +11,7 @@ import (
 
 // Most hot rows are counters and balances, which transactions add to without looking at them. Such an
 // UPDATE does the same whatever those columns hold. So if the row has changed by the time of the commit, but
-// in no column that it did look at, the write can be amended, and nothing else need be run again: see txn.Tx.Amendable.
+// in no column that it did look at, the write's delta can be applied to the new row, and nothing else need be run again: see txn.Tx.Commutative.
 
 // assignment is one member of a SET list.
 type assignment struct {
@@ -20,9 +20,9 @@ type assignment struct {
 	syntax *pg.Node
 }
 
-// recipe returns the recipe for amending an UPDATE's writes, or nil if there can be none. RETURNING reads
+// delta returns the delta of an UPDATE's writes, or nil if there can be none. RETURNING reads
 // the new row, from the slots of w.
-func (c *change) recipe(set *joinSet, list []assignment, returning []binding, w *exec.Writer) []byte {
+func (c *change) delta(set *joinSet, list []assignment, returning []binding, w *exec.Writer) []byte {
 	if len(set.items) > 1 || w.KeyChanges || len(w.Checks)+len(w.Indexes)+len(w.Builds)+len(w.Before)+len(w.After) > 0 {
 		return nil
 	}
@@ -40,14 +40,14 @@ func (c *change) recipe(set *joinSet, list []assignment, returning []binding, w 
 			changes[i] = types.Seen
 		}
 	}
-	return t.Codec.Recipe(changes)
+	return t.Codec.Delta(changes)
 }
 
 // addend returns x if the value is the number in a slot plus or minus x, exactly, and otherwise nil.
 func (a assignment) addend(slot int) *expr {
 	sum := a.value
 	if sum.op == "cast" && a.syntax.GetAExpr() != nil {
-		sum = sum.args[0] // to the column's type, whose range and rounding Amend checks
+		sum = sum.args[0] // to the column's type, whose range and rounding ApplyDelta checks
 	}
 	if sum.kind != computed || len(sum.args) != 2 {
 		return nil

@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/txn"
 )
 
-const amendSchema = `
+const deltaSchema = `
 	CREATE TABLE t (id int PRIMARY KEY, note text, x float8, small int2, n int, d numeric, j jsonb, day date, big bigint, last text);
 	CREATE TABLE guarded (id numeric PRIMARY KEY, checked int CHECK (checked >= 0), indexed int UNIQUE, n int);
 	INSERT INTO t VALUES (1, 'a', 1, 1, 1, 1, '1', '2000-01-01', 1, 'z');
@@ -26,10 +26,10 @@ const amendSchema = `
 // watchedTx notes what an attempt does with the one row that it uses.
 type watchedTx struct {
 	txn.Tx
-	uses               int
-	was, wrote, recipe []byte
-	changed            keys.Parts
-	rows               string
+	uses              int
+	was, wrote, delta []byte
+	changed           keys.Parts
+	rows              string
 }
 
 func (w *watchedTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
@@ -49,8 +49,8 @@ func (w *watchedTx) Write(op keys.Op, key keys.Key, value []byte) error {
 	return w.Tx.Write(op, key, value)
 }
 
-func (w *watchedTx) Updated(changed keys.Parts)          { w.changed = changed }
-func (w *watchedTx) Amendable(_ keys.Key, recipe []byte) { w.recipe = recipe }
+func (w *watchedTx) Updated(changed keys.Parts)           { w.changed = changed }
+func (w *watchedTx) Commutative(_ keys.Key, delta []byte) { w.delta = delta }
 
 func (db *database) watch(sql string) (*watchedTx, error) {
 	tx := db.begin(txn.Serializable)
@@ -61,9 +61,9 @@ func (db *database) watch(sql string) (*watchedTx, error) {
 	return w, err
 }
 
-// Each statement meets a change of each column. It may be amended only where it did not look.
-func TestUpdateIsNotAmendedOverWhatItSaw(t *testing.T) {
-	amended := 0
+// Each statement meets a change of each column. Its delta may be applied only where it did not look.
+func TestDeltaIsNotAppliedOverWhatItsUpdateSaw(t *testing.T) {
+	applied := 0
 	for _, sql := range []string{
 		"UPDATE t SET n = n + 1 WHERE id = 1 RETURNING n",
 		"UPDATE t SET n = n + 1, last = note, d = d + big WHERE id = 1 RETURNING last, x, (SELECT j)",
@@ -99,31 +99,31 @@ func TestUpdateIsNotAmendedOverWhatItSaw(t *testing.T) {
 			"t SET note = NULL", "t SET x = 1e20", "t SET small = 7", "t SET n = -70000", "t SET d = 2.5", "t SET d = 2", "t SET j = '2'",
 			"t SET day = '2001-01-01'", "t SET big = -40000", "t SET last = 'y'", "guarded SET checked = 5", "guarded SET indexed = 5", "guarded SET n = 5",
 		} {
-			db := newDatabase(t, amendSchema)
+			db := newDatabase(t, deltaSchema)
 			first, err := db.watch(sql)
 			if err != nil || first.wrote == nil {
 				t.Fatalf("%s wrote nothing, with %v", sql, err)
 			}
-			if first.recipe == nil || first.uses != 2 {
+			if first.delta == nil || first.uses != 2 {
 				break
 			}
 			db.must("UPDATE " + change)
 			again, err := db.watch(sql)
-			value, _, ok := types.Amend(nil, first.recipe, first.was, first.wrote, again.was)
+			value, _, ok := types.ApplyDelta(nil, first.delta, first.was, first.wrote, again.was)
 			if ok && (err != nil || !bytes.Equal(value, again.wrote) || first.rows != again.rows) {
-				t.Errorf("%s was amended over %s, which gives %x and %q, with %v", sql, change, again.wrote, again.rows, err)
+				t.Errorf("the delta of %s was applied over %s, which gives %x and %q, with %v", sql, change, again.wrote, again.rows, err)
 			}
 			if ok {
-				amended++
+				applied++
 			}
 		}
 	}
-	if amended < 150 {
-		t.Errorf("only %d were amended", amended)
+	if applied < 150 {
+		t.Errorf("only %d deltas were applied", applied)
 	}
 }
 
-func TestAmendingANumericGivesWhatRunningAgainWould(t *testing.T) {
+func TestDeltaOfANumericGivesWhatRunningAgainWould(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow")
 	}
@@ -131,7 +131,7 @@ func TestAmendingANumericGivesWhatRunningAgainWould(t *testing.T) {
 	numbers := []string{"0", "0.00", "1", "-1", "0.005", "-0.005", "0.01", "-0.01", "1.50", "-1.50", "5", "-5", "45.25", "-45.25", "98.99", "-98.99", "0.015", "'NaN'", "NULL"}
 	number := func() string { return numbers[random.IntN(len(numbers))] }
 	for _, column := range []string{"free", "money", "tens"} {
-		amended := 0
+		applied := 0
 		for range 3000 {
 			sql := "UPDATE t SET " + column + " = " + column + []string{" + ", " - "}[random.IntN(2)] + number() + " WHERE id = 1"
 			db.must("UPDATE t SET " + column + " = " + number())
@@ -141,20 +141,20 @@ func TestAmendingANumericGivesWhatRunningAgainWould(t *testing.T) {
 			}
 			db.must("UPDATE t SET " + column + " = " + number())
 			again, err := db.watch(sql)
-			if value, _, ok := types.Amend(nil, first.recipe, first.was, first.wrote, again.was); ok {
-				if amended++; err != nil || !bytes.Equal(value, again.wrote) {
-					t.Fatalf("%s made %x of %x, and then %x of %x with %v, but was amended to %x", sql, first.wrote, first.was, again.wrote, again.was, err, value)
+			if value, _, ok := types.ApplyDelta(nil, first.delta, first.was, first.wrote, again.was); ok {
+				if applied++; err != nil || !bytes.Equal(value, again.wrote) {
+					t.Fatalf("%s made %x of %x, and then %x of %x with %v, but its delta gave %x", sql, first.wrote, first.was, again.wrote, again.was, err, value)
 				}
 			}
 		}
-		if amended < 30 {
-			t.Errorf("%s was amended only %d times", column, amended)
+		if applied < 30 {
+			t.Errorf("the delta of %s was applied only %d times", column, applied)
 		}
 	}
 }
 
-func TestAmendingGivesWhatRunningAgainWould(t *testing.T) {
-	db, random := newDatabase(t, amendSchema), rand.New(rand.NewPCG(1, 2))
+func TestDeltaGivesWhatRunningAgainWould(t *testing.T) {
+	db, random := newDatabase(t, deltaSchema), rand.New(rand.NewPCG(1, 2))
 	oneOf := func(choices ...string) string { return choices[random.IntN(len(choices))] }
 	shuffle := func() {
 		db.must(fmt.Sprintf("UPDATE t SET note = %s, x = %s, small = %s, n = %s, d = %s, j = %s, big = %s, last = %s",
@@ -168,7 +168,7 @@ func TestAmendingGivesWhatRunningAgainWould(t *testing.T) {
 		"big = big + 9223372036854775807", beyondBigint, "big = big - 5, n = n + 5, note = 'b'",
 		"last = NULL, x = 2, n = n + 0", "d = 2.5, j = DEFAULT",
 	} {
-		sql, amended := "UPDATE t SET "+set+" WHERE id = 1", 0
+		sql, applied := "UPDATE t SET "+set+" WHERE id = 1", 0
 		for range 400 {
 			shuffle()
 			first, err := db.watch(sql)
@@ -177,43 +177,43 @@ func TestAmendingGivesWhatRunningAgainWould(t *testing.T) {
 			}
 			shuffle()
 			again, err := db.watch(sql)
-			if first.recipe == nil || first.uses != 2 {
-				t.Fatalf("%s is not amendable", sql)
+			if first.delta == nil || first.uses != 2 {
+				t.Fatalf("%s is not commutative", sql)
 			}
-			value, changed, ok := types.Amend([]byte("kept"), first.recipe, first.was, first.wrote, again.was)
+			value, changed, ok := types.ApplyDelta([]byte("kept"), first.delta, first.was, first.wrote, again.was)
 			if ok && err == nil && changed != again.changed {
-				t.Fatalf("%s: amending changed the parts %b, and running again %b", sql, changed, again.changed)
+				t.Fatalf("%s: its delta changed the parts %b, and running again %b", sql, changed, again.changed)
 			}
 			if ok && (err != nil || string(value) != "kept"+string(again.wrote)) {
-				t.Fatalf("%s on %x gives %x and %v, but was amended to %x", sql, again.was, again.wrote, err, value)
+				t.Fatalf("%s on %x gives %x and %v, but its delta gave %x", sql, again.was, again.wrote, err, value)
 			} else if ok {
-				amended++
+				applied++
 			}
 		}
-		if (amended == 0) != (set == beyondBigint) {
-			t.Errorf("%s was amended %d times", sql, amended)
+		if (applied == 0) != (set == beyondBigint) {
+			t.Errorf("the delta of %s was applied %d times", sql, applied)
 		}
 	}
 }
 
-func TestRowThatLacksAColumnIsNotAmended(t *testing.T) {
+func TestRowThatLacksAColumnTakesNoDelta(t *testing.T) {
 	const sql = "UPDATE t SET n = n + 1 WHERE id = 1"
-	db := newDatabase(t, amendSchema+"; ALTER TABLE t ADD later int DEFAULT 5")
+	db := newDatabase(t, deltaSchema+"; ALTER TABLE t ADD later int DEFAULT 5")
 	w, err := db.watch(sql)
-	if _, _, ok := types.Amend(nil, w.recipe, w.was, w.wrote, w.was); ok || err != nil {
-		t.Errorf("it was amended, or failed with %v", err)
+	if _, _, ok := types.ApplyDelta(nil, w.delta, w.was, w.wrote, w.was); ok || err != nil {
+		t.Errorf("its delta was applied, or failed with %v", err)
 	}
 }
 
-func TestRecipeOfAnotherFormatIsNotFollowed(t *testing.T) {
-	w, err := newDatabase(t, amendSchema).watch("UPDATE t SET n = n + 1 WHERE id = 1")
+func TestDeltaOfAnotherFormatIsNotApplied(t *testing.T) {
+	w, err := newDatabase(t, deltaSchema).watch("UPDATE t SET n = n + 1 WHERE id = 1")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for later, want := range []bool{true, false} {
-		recipe := append([]byte{w.recipe[0] + byte(later)}, w.recipe[1:]...)
-		if _, _, ok := types.Amend(nil, recipe, w.was, w.wrote, w.was); ok != want {
-			t.Errorf("with a recipe of format %d, amended is %v", recipe[0], ok)
+		delta := append([]byte{w.delta[0] + byte(later)}, w.delta[1:]...)
+		if _, _, ok := types.ApplyDelta(nil, delta, w.was, w.wrote, w.was); ok != want {
+			t.Errorf("with a delta of format %d, applied is %v", delta[0], ok)
 		}
 	}
 }
