@@ -101,4 +101,6 @@ An entry keeps the words of its time. So do the names of planted bugs and of met
 | strayed | needs its gateway |
 | choked | congested |
 | amendment, recipe | commutative update, delta |
+| foresight, sequel | prefetcher, successor |
+| interlude | `RetryAfter` |
 | steward, wish | proposer, membership change |

@@ -52,8 +52,8 @@ type backing interface {
 	Snapshot() clock.Timestamp
 	// readClock returns what the commit must be stamped above, and the time of day.
 	readClock() (clock.Timestamp, int64)
-	// foresee returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
-	foresee(wanted []keys.Key) []keys.Key
+	// extendPrefetch returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
+	extendPrefetch(wanted []keys.Key) []keys.Key
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)
 	Version(key keys.Key) (clock.Timestamp, error)
 	Outcomes(names ...string) (Committed, error)
@@ -107,8 +107,8 @@ type row struct {
 	skimmedBy *Skims
 	// peeked says that the value is there for Unchecked reads alone.
 	peeked bool
-	// shelved says that it is in byShelf.
-	shelved bool
+	// inPartition says that it is in byPartition.
+	inPartition bool
 	// op is the net write, or 0, and written its value, which differs from the snapshot's in wrote at most.
 	op      keys.Op
 	written []byte
@@ -232,7 +232,7 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 		return nil
 	}
 	rows, places := a.few[:0], make([]int, 0, len(a.few))
-	for _, key := range a.foresee(wanted) {
+	for _, key := range a.extendPrefetch(wanted) {
 		if a.untracked(key) {
 			break
 		}

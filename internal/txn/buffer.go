@@ -16,10 +16,10 @@ import (
 type Buffer struct {
 	// rows are the keys touched, in the order of their first touch.
 	rows []row
-	// byHash and byShelf index the rows once there are many. byShelf has only written ones, and is
+	// byHash and byPartition index the rows once there are many. byPartition has only written ones, and is
 	// made by the first scan that needs it.
-	byHash  map[uint64]int32
-	byShelf map[recent.Partition][]firstWrite
+	byHash      map[uint64]int32
+	byPartition map[recent.Partition][]firstWrite
 	// spareIndex is an empty map for byHash, or nil.
 	spareIndex map[uint64]int32
 	// undo has what each write replaced, from the first savepoint on.
@@ -62,7 +62,7 @@ func (b *Buffer) Put(op keys.Op, key keys.Key, value []byte) {
 	}
 	b.noteWrite(i)
 	b.set(i, op, value)
-	if b.byShelf != nil && !r.shelved {
+	if b.byPartition != nil && !r.inPartition {
 		b.shelve(firstWrite{int32(i), r.command})
 	}
 }
@@ -166,10 +166,10 @@ type firstWrite struct {
 func (b *Buffer) shelve(w firstWrite) {
 	r := &b.rows[w.row]
 	partition := recent.PartitionOf(r.Key.Bucket(), r.Key.Table())
-	r.shelved, b.byShelf[partition] = true, append(b.byShelf[partition], w)
+	r.inPartition, b.byPartition[partition] = true, append(b.byPartition[partition], w)
 }
 
-// shelveAll makes byShelf. It includes a row whose writes have cancelled out, since a rollback may bring one of them back.
+// shelveAll makes byPartition. It includes a row whose writes have cancelled out, since a rollback may bring one of them back.
 func (b *Buffer) shelveAll() {
 	var written []firstWrite
 	for i := range b.rows {
@@ -180,7 +180,7 @@ func (b *Buffer) shelveAll() {
 		}
 	}
 	slices.SortStableFunc(written, func(x, y firstWrite) int { return cmp.Compare(x.command, y.command) })
-	b.byShelf = map[recent.Partition][]firstWrite{}
+	b.byPartition = map[recent.Partition][]firstWrite{}
 	for _, w := range written {
 		b.shelve(w)
 	}
@@ -189,7 +189,7 @@ func (b *Buffer) shelveAll() {
 // shelvedBefore leaves out the rows that only later commands have written. So a statement that begins a scan for each
 // member of a list does not pass over its own writes each time.
 func (b *Buffer) shelvedBefore(partition recent.Partition, asOf Command) []firstWrite {
-	written := b.byShelf[partition]
+	written := b.byPartition[partition]
 	return written[:sort.Search(len(written), func(i int) bool { return !asOf.sees(written[i].command) })]
 }
 
@@ -282,7 +282,7 @@ func (b *Buffer) WritesIn(span keys.Span, asOf Command) (found []recent.Row) {
 		}
 		return found
 	}
-	if b.byShelf == nil {
+	if b.byPartition == nil {
 		b.shelveAll()
 	}
 	for bucket := range span.Buckets().Each() {

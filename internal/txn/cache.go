@@ -21,8 +21,8 @@ type cache struct {
 
 type cachedRow struct {
 	recent.Row
-	asOf   clock.Timestamp
-	sequel sequel
+	asOf      clock.Timestamp
+	successor successor
 }
 
 const (

@@ -100,8 +100,8 @@ func (s *session) Locking(run func() error) error {
 	defer s.endStatement()
 	for {
 		p, err := s.runPass(st, 0)
-		if interlude, ok := err.(*Interlude); ok && !s.oneMessage {
-			if err = s.sitOut(st, interlude); err == nil {
+		if retry, ok := err.(*RetryAfter); ok && !s.oneMessage {
+			if err = s.waitToRetry(st, retry); err == nil {
 				continue
 			}
 		}
@@ -205,10 +205,10 @@ func (s *session) findTaken(st *statement, p *pass, timeout error) error {
 	return err
 }
 
-// sitOut waits for an interlude, with the attempt as it was before the statement.
-func (s *session) sitOut(st *statement, interlude *Interlude) error {
+// waitToRetry waits as a RetryAfter asks, with the attempt as it was before the statement.
+func (s *session) waitToRetry(st *statement, retry *RetryAfter) error {
 	s.takeBack(st)
-	floor, err := interlude.Wait()
+	floor, err := retry.Wait()
 	if err != nil || floor <= s.at {
 		return err
 	}
@@ -454,10 +454,10 @@ func (s *session) startLocking(st *statement, p *pass) error {
 // clone returns a copy of the attempt that later reads and writes do not change.
 func (a *attempt) clone() attempt {
 	c := *a
-	c.rows, c.byHash, c.byShelf = slices.Clone(a.rows), maps.Clone(a.byHash), nil
+	c.rows, c.byHash, c.byPartition = slices.Clone(a.rows), maps.Clone(a.byHash), nil
 	c.spans, c.relies = slices.Clone(a.spans), slices.Clone(a.relies)
 	for i := range c.rows {
-		c.rows[i].shelved = false
+		c.rows[i].inPartition = false
 	}
 	return c
 }

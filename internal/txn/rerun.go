@@ -230,7 +230,7 @@ func (b *accepted) borrows() bool { return false }
 
 func (b *accepted) loadsInBulk() bool { return false }
 
-func (b *accepted) foresee(wanted []keys.Key) []keys.Key { return wanted }
+func (b *accepted) extendPrefetch(wanted []keys.Key) []keys.Key { return wanted }
 
 func (b *accepted) peek(rows []recent.Row) error {
 	for i := range rows {

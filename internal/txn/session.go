@@ -30,8 +30,8 @@ type session struct {
 
 	attempt
 	admitted
-	foresight foresight
-	opts      Options
+	prefetcher prefetcher
+	opts       Options
 	// oneMessage says which of runner and open has the transaction.
 	oneMessage bool
 	runner     runner
@@ -150,7 +150,7 @@ func (s *session) readAt(at clock.Timestamp) {
 	s.at, s.began, s.locks.waitedInAll = at, s.g.env.Now(), 0
 	s.noteRole()
 	s.pin.Store(int64(at))
-	s.foresight.reset()
+	s.prefetcher.reset()
 	s.locks.rewind(0)
 	s.attempt.reset(s)
 }

@@ -44,10 +44,10 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 		}
 	}
 	if len(call.Rows) == 0 {
-		s.foresight.note(nil)
+		s.prefetcher.note(nil)
 		return nil
 	}
-	s.foresight.note(call.Rows[0].Key)
+	s.prefetcher.note(call.Rows[0].Key)
 	call.NearOnly = s.handsOver(len(call.Rows))
 	if err := s.read(call); err != nil {
 		return err
@@ -89,8 +89,8 @@ func decidingSite(e *cluster.Epoch) cluster.Site {
 // Prefetches implements Tx.
 func (s *session) Prefetches() bool { return true }
 
-func (s *session) foresee(wanted []keys.Key) []keys.Key {
-	return s.foresight.extend(wanted, &s.g.cache, s.at)
+func (s *session) extendPrefetch(wanted []keys.Key) []keys.Key {
+	return s.prefetcher.extend(wanted, &s.g.cache, s.at)
 }
 
 func (s *session) peek(rows []recent.Row) error { return s.fill(rows) }

@@ -283,14 +283,14 @@ type Options struct {
 	Upkeep bool
 }
 
-// Interlude is the error with which a statement asks to wait for something outside its transaction, and then
+// RetryAfter is the error with which a statement asks to wait for something outside its transaction, and then
 // to be run again, in a snapshot that has the timestamp that Wait returns. Locking sees to that, as far as
 // it can move the snapshot. Run returns it, and has then committed nothing.
-type Interlude struct {
+type RetryAfter struct {
 	Wait func() (clock.Timestamp, error)
 }
 
-func (*Interlude) Error() string { return "the statement must wait, and be run again" }
+func (*RetryAfter) Error() string { return "the statement must wait, and be run again" }
 
 // LockTimeout is the one error of a Tx that does not end the attempt. A read that locks gives it if the wait for
 // its row has run out, and a statement may catch it.

@@ -108,7 +108,7 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 		acquire := s.acquiring(c, wait, timeout)
 		if r.startsOver {
 			r.resumeLater()
-			err := &txn.Interlude{Wait: acquire}
+			err := &txn.RetryAfter{Wait: acquire}
 			r.x.Abort(err)
 			return false, err
 		}
@@ -120,7 +120,7 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 	return true, nil
 }
 
-// resumeLater comes before an interlude. The ops before the present one will be run again too, and none of that is its time.
+// resumeLater comes before the wait of a txn.RetryAfter. The ops before the present one will be run again too, and none of that is its time.
 func (r *runner) resumeLater() {
 	for i := range r.program.ops {
 		r.program.ops[i].resumes = false

@@ -192,9 +192,9 @@ func (s *Session) run() {
 			s.locks.rewind(0)
 			s.draws.hideUncommitted()
 		}
-		if interlude, ok := err.(*txn.Interlude); ok {
+		if retry, ok := err.(*txn.RetryAfter); ok {
 			var floor clock.Timestamp
-			if floor, err = interlude.Wait(); err == nil {
+			if floor, err = retry.Wait(); err == nil {
 				// It keeps its program, since writers that have waited for a table together may all want one row.
 				since, s.attempts = max(since, floor), 0
 				s.continues = false // Each lock is progress, and a statement may take thousands.

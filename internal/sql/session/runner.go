@@ -81,7 +81,7 @@ type runner struct {
 	seeded bool
 	// needsGateway is set when an attempt beside an adjudicator asks for what only the session knows.
 	needsGateway bool
-	// startsOver says that whoever runs the statement will heed a txn.Interlude.
+	// startsOver says that whoever runs the statement will heed a txn.RetryAfter.
 	startsOver bool
 	// lacks is set if that was a value of a sequence.
 	lacks sequence.Source

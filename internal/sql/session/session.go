@@ -188,7 +188,7 @@ type Session struct {
 	continues bool
 	// arrived is when the present request did, as a time since the engine started.
 	arrived atomic.Int64
-	// timeoutAt is when the timer goes off. interrupted says that it runs for an op that is in an interlude, and
+	// timeoutAt is when the timer goes off. interrupted says that it runs for an op that waits for a retry, and
 	// timeoutLeft is what that had left when the next run began.
 	timeoutAt   time.Time
 	interrupted bool
@@ -404,7 +404,7 @@ var errTimeout = pgerr.New(pgerr.QueryCanceled, "canceling statement due to stat
 // startStatement starts statement_timeout afresh, unless the statement is being tried again.
 func (s *Session) startStatement(in *settings) { s.startTimer(in.statementTimeout) }
 
-// startOp is startStatement, but one that resumes gets only what it had left when its interlude ended.
+// startOp is startStatement, but one that resumes gets only what it had left when its wait for a retry ended.
 func (s *Session) startOp(o *op) {
 	if s.interrupted {
 		s.interrupted, s.timeoutLeft = false, max(s.timeoutAt.Sub(s.engine.env.Now()), 1)

@@ -287,12 +287,12 @@ func (o *open) Locking(run func() error) error {
 	for {
 		before, idle := o.Savepoint(), len(o.netWrites())+len(o.keys)+len(o.spans) == 0
 		err := run()
-		interlude, ok := err.(*txn.Interlude)
+		retry, ok := err.(*txn.RetryAfter)
 		if !ok {
 			return err
 		}
 		o.RollbackTo(before)
-		if _, err := interlude.Wait(); err != nil {
+		if _, err := retry.Wait(); err != nil {
 			return err
 		}
 		if idle {

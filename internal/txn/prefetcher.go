@@ -8,16 +8,16 @@ import (
 	"tidewater/internal/base/keys"
 )
 
-// A sequel is the key that transactions go on to fetch once they have read a cached row: mostly the
+// A successor is the key that transactions go on to fetch once they have read a cached row: mostly the
 // row that it refers to. Such a key is not known in time for the first round trip to the stores, and
 // would cost a second.
-type sequel struct {
+type successor struct {
 	// seen is the hash of the last key that followed, and key is that key if it did so twice running.
 	seen atomic.Uint64
 	key  atomic.Pointer[keys.Key]
 }
 
-func (s *sequel) observe(key keys.Key) {
+func (s *successor) observe(key keys.Key) {
 	if hash := key.StableHash(); s.seen.Swap(hash) != hash {
 		s.key.Store(nil)
 	} else if len(key) <= maxCachedRow {
@@ -25,33 +25,33 @@ func (s *sequel) observe(key keys.Key) {
 	}
 }
 
-// foresight is a prefetcher. It adds to an attempt's first prefetch the sequels of its cached rows, and
+// prefetcher adds to an attempt's first prefetch the successors of its cached rows, and
 // learns them from the attempt's next round trip. A wrong guess costs one read: what is fetched and not
 // used is not checked.
-type foresight struct {
+type prefetcher struct {
 	// prefetched says that the first prefetch has begun, and fetched that it is over.
 	prefetched, fetched bool
-	// leads are the sequels of its cached rows.
-	leads  []*sequel
+	// leads are the successors of its cached rows.
+	leads  []*successor
 	wanted []keys.Key
 }
 
-func (f *foresight) reset() {
+func (f *prefetcher) reset() {
 	clear(f.leads)
 	clear(f.wanted)
-	*f = foresight{leads: f.leads[:0], wanted: f.wanted[:0]}
+	*f = prefetcher{leads: f.leads[:0], wanted: f.wanted[:0]}
 }
 
 // extend returns the keys to prefetch in place of those that are wanted.
-func (f *foresight) extend(wanted []keys.Key, c *cache, at clock.Timestamp) []keys.Key {
+func (f *prefetcher) extend(wanted []keys.Key, c *cache, at clock.Timestamp) []keys.Key {
 	if f.prefetched || len(wanted) > smallAttempt/2 {
 		return wanted
 	}
 	f.prefetched, f.wanted = true, append(f.wanted, wanted...)
 	for _, key := range wanted {
 		if cached := c.find(key, at); cached != nil {
-			f.leads = append(f.leads, &cached.sequel)
-			if next := cached.sequel.key.Load(); next != nil {
+			f.leads = append(f.leads, &cached.successor)
+			if next := cached.successor.key.Load(); next != nil {
 				f.wanted = append(f.wanted, *next)
 			}
 		}
@@ -60,7 +60,7 @@ func (f *foresight) extend(wanted []keys.Key, c *cache, at clock.Timestamp) []ke
 }
 
 // note is told of each fetch, with the first key that takes a round trip, or nil.
-func (f *foresight) note(far keys.Key) {
+func (f *prefetcher) note(far keys.Key) {
 	if !f.fetched {
 		f.fetched = f.prefetched
 	} else if far != nil {

@@ -11,19 +11,19 @@ import (
 	"tidewater/internal/storage/frontier"
 )
 
-func TestForesightLearnsWhatFollowsACachedRow(t *testing.T) {
+func TestPrefetcherLearnsWhatFollowsACachedRow(t *testing.T) {
 	c, at := &cache{written: new(frontier.Written)}, clock.Timestamp(0).Add(time.Hour)
 	cached, other := testKey(1), testKey(2)
 	c.put(recent.Row{Key: cached}, at)
 
-	var f foresight
-	// run plays an attempt that goes on to need a key, and checks what was foreseen for it.
-	run := func(next keys.Key, foreseen ...keys.Key) {
+	var f prefetcher
+	// run plays an attempt that goes on to need a key, and checks what was prefetched for it.
+	run := func(next keys.Key, prefetched ...keys.Key) {
 		t.Helper()
 		f.reset()
 		got := f.extend([]keys.Key{other, cached}, c, at)[2:]
-		if !slices.EqualFunc(got, foreseen, slices.Equal) {
-			t.Fatalf("foresaw %v, want %v", got, foreseen)
+		if !slices.EqualFunc(got, prefetched, slices.Equal) {
+			t.Fatalf("prefetched %v, want %v", got, prefetched)
 		}
 		f.note(other)
 		f.note(nil)
