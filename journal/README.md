@@ -103,4 +103,5 @@ An entry keeps the words of its time. So do the names of planted bugs and of met
 | amendment, recipe | commutative update, delta |
 | foresight, sequel | prefetcher, successor |
 | interlude | `RetryAfter` |
+| parts | column mask |
 | steward, wish | proposer, membership change |

@@ -12,7 +12,7 @@ import (
 
 // ApplyDelta appends what an attempt would write to a row that holds is, given that it wrote wrote when the
 // row held was. delta is the attempt's own. It reports false if only a rerun can tell.
-type ApplyDelta func(dst, delta, was, wrote, is []byte) (value []byte, changed keys.Parts, ok bool)
+type ApplyDelta func(dst, delta, was, wrote, is []byte) (value []byte, changed keys.ColumnMask, ok bool)
 
 // commutativeWrite says that one of a transaction's first writes can be made again by itself.
 type commutativeWrite struct {

@@ -9,7 +9,9 @@ import (
 func TestRowsThatHaveGrownMuchTakeNoDeltas(t *testing.T) {
 	for size, want := range map[int]bool{5: true, 10 << 10: true, 10 << 20: false} {
 		b := newBench(t)
-		b.reruns.ApplyDelta = func(dst, _, _, _, is []byte) ([]byte, keys.Parts, bool) { return append(dst, is...), keys.Whole, true }
+		b.reruns.ApplyDelta = func(dst, _, _, _, is []byte) ([]byte, keys.ColumnMask, bool) {
+			return append(dst, is...), keys.Whole, true
+		}
 		before := b.term.last
 		b.submit(rewrite(numbered(0), size))
 		small := rewrite(numbered(0), 10)

@@ -81,7 +81,7 @@ type item struct {
 	asOf      clock.Timestamp
 	exclusive bool
 	// used is what the first attempt used of a row that it only read, and otherwise the Whole.
-	used keys.Parts
+	used keys.ColumnMask
 	// contended says that a commit has changed what the transaction used of it.
 	contended bool
 	// commutative says that its write has a delta.

@@ -89,11 +89,11 @@ type Access struct {
 	// Unchecked says that a later write to the key does not matter.
 	Unchecked bool
 	// Used is what it used of a row that it only read. A writer uses the Whole.
-	Used keys.Parts
+	Used keys.ColumnMask
 	// Op is 0 if it wrote nothing. Changed is where New differs from what it read.
 	Op      keys.Op
 	New     []byte
-	Changed keys.Parts
+	Changed keys.ColumnMask
 	// Delta, if not nil, says that Old went into New and nowhere else, and how: see ApplyDelta.
 	Delta []byte
 }
@@ -106,7 +106,7 @@ func (a *Access) write() keys.Write {
 // are sent with a Program. Without one, a Filter comes with just their keys.
 type SpanRead struct {
 	Span   keys.Span
-	Used   keys.Parts
+	Used   keys.ColumnMask
 	Filter []byte
 	Rows   []recent.Row
 	// Bare says that Rows are not the span's content: they were too many, or the scan broke off. A rerun fetches them.

@@ -48,9 +48,9 @@ func newestOfEach(rows []recent.Row) (newest []recent.Row) {
 }
 
 func (t *term) versionsInSpans(h *intent) iter.Seq[recent.Row] {
-	used := func(s *spanItem) keys.Parts {
+	used := func(s *spanItem) keys.ColumnMask {
 		if h.rerunnable {
-			return keys.Whole // A rerun may use other parts.
+			return keys.Whole // A rerun may use other columns.
 		}
 		return s.Used
 	}

@@ -112,7 +112,7 @@ type row struct {
 	// op is the net write, or 0, and written its value, which differs from the snapshot's in wrote at most.
 	op      keys.Op
 	written []byte
-	wrote   keys.Parts
+	wrote   keys.ColumnMask
 	stamp
 	// uses counts the times that it was got or set, and delta is as given to Commutative.
 	uses  int
@@ -161,11 +161,11 @@ func (a *attempt) readUntracked(table keys.Table, mode ReadMode) (err error) {
 
 // Get implements Tx.
 func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
-	return a.GetParts(key, mode, nil, Present)
+	return a.GetColumns(key, mode, nil, Present)
 }
 
-// GetParts implements Tx.
-func (a *attempt) GetParts(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error) {
+// GetColumns implements Tx.
+func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error) {
 	a.locked = a.locked || mode.Locks()
 	if a.untracked(key) {
 		if err := a.readUntracked(key.Table(), mode); err != nil {

@@ -72,7 +72,7 @@ type undo struct {
 	row     int32
 	op      keys.Op
 	written []byte
-	wrote   keys.Parts
+	wrote   keys.ColumnMask
 	stamp   stamp
 	pending any
 }
@@ -240,7 +240,7 @@ func (b *Buffer) SetPending(pending any) {
 }
 
 // Updated implements Tx.
-func (b *Buffer) Updated(changed keys.Parts) {
+func (b *Buffer) Updated(changed keys.ColumnMask) {
 	b.rows[b.lastWrite.row].wrote = b.lastWrite.before.Union(changed)
 }
 
@@ -248,14 +248,14 @@ func (b *Buffer) Updated(changed keys.Parts) {
 type lastWrite struct {
 	row int
 	// before is what the attempt's earlier writes have changed of the row.
-	before keys.Parts
+	before keys.ColumnMask
 }
 
 // noteWrite takes a write to change all of its row, until Updated says otherwise.
 func (b *Buffer) noteWrite(i int) {
 	r := &b.rows[i]
 	if b.lastWrite = (lastWrite{i, r.wrote}); r.op == 0 {
-		b.lastWrite.before = keys.NoParts
+		b.lastWrite.before = keys.NoColumns
 	}
 	r.wrote = keys.Whole
 }

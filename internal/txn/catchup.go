@@ -78,8 +78,8 @@ func (s *session) changedUpToFrontier(r *adjudicator.Request, c *catchUp) (bool,
 
 // tableReads is what is checked of one table.
 type tableReads struct {
-	// rows has the parts that must be unchanged, by key.
-	rows  map[string]keys.Parts
+	// rows has the columns that must be unchanged, by key.
+	rows  map[string]keys.ColumnMask
 	spans []conflict.SpanRead
 	// unlisted has the scans with a filter that have not kept the rows which matched it.
 	unlisted map[*conflict.Predicate]bool
@@ -121,12 +121,12 @@ func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads
 	byTable := map[keys.Table]*tableReads{}
 	of := func(table keys.Table) *tableReads {
 		if byTable[table] == nil {
-			byTable[table] = &tableReads{rows: map[string]keys.Parts{}, unlisted: map[*conflict.Predicate]bool{}}
+			byTable[table] = &tableReads{rows: map[string]keys.ColumnMask{}, unlisted: map[*conflict.Predicate]bool{}}
 		}
 		return byTable[table]
 	}
 	for _, r := range s.rowsToCheck(since, s.submitting.checkedAt) {
-		rows, used := of(r.Key.Table()).rows, r.checkedParts(s.submitting.checkedAt)
+		rows, used := of(r.Key.Table()).rows, r.checkedColumns(s.submitting.checkedAt)
 		if also, twice := rows[string(r.Key)]; twice { // A definition may have been read as a row too.
 			used = used.Union(also)
 		}
@@ -138,7 +138,7 @@ func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads
 			continue
 		}
 		reads := of(read.span.Table)
-		p := &conflict.Predicate{Span: read.span, Used: read.use.parts(), Match: read.match, Skipping: read.skipping()}
+		p := &conflict.Predicate{Span: read.span, Used: read.use.columns(), Match: read.match, Skipping: read.skipping()}
 		if read.kept != keptNothing {
 			p.Matched = read.rows
 		} else if p.Match != nil && p.Skipping == nil {

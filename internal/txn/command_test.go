@@ -36,7 +36,7 @@ func TestCommandsAgainstCopiesOfAMap(t *testing.T) {
 			_, present := model[n]
 			switch then, choice := commands[c], r.IntN(40); {
 			case choice < 8:
-				if got, _ := a.GetParts(testKey(n), Plain, nil, then.number); !bytes.Equal(got, then.rows.Get(testKey(n))) {
+				if got, _ := a.GetColumns(testKey(n), Plain, nil, then.number); !bytes.Equal(got, then.rows.Get(testKey(n))) {
 					t.Fatalf("seed %d: key %d was %q, want %q", seed, n, got, then.rows[n])
 				}
 				if got := a.WrittenSince(testKey(n), then.number); got != slices.Contains(log[seen[c]:], n) {
@@ -69,7 +69,7 @@ func TestReadOfAnOlderCommandIsChecked(t *testing.T) {
 	a.reset(&accepted{source: rows{1: "old"}, attempt: &a, allowed: math.MaxInt})
 	before, point := a.Command(), a.Savepoint()
 	a.Put(keys.Update, testKey(1), []byte("new"))
-	value, err := a.GetParts(testKey(1), Plain, nil, before)
+	value, err := a.GetColumns(testKey(1), Plain, nil, before)
 	if a.RollbackTo(point); string(value) != "old" || err != nil || !a.rows[0].checked(Serializable) {
 		t.Errorf("it read %q with the error %v, and checks the row: %v", value, err, a.rows[0].checked(Serializable))
 	}

@@ -313,7 +313,7 @@ func (s *session) misleads(p *pass, rows []keys.Key) (bool, error) {
 			return true, err
 		}
 		for i, key := range chunk {
-			if use := p.shown[string(key)]; is[i].Version > s.at && (use == nil || differs(use.Parts, use.Changed, was[i].Value, is[i].Value)) {
+			if use := p.shown[string(key)]; is[i].Version > s.at && (use == nil || differs(use.Columns, use.Changed, was[i].Value, is[i].Value)) {
 				return true, nil
 			}
 		}

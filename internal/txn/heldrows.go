@@ -32,20 +32,20 @@ func (st strength) on(key keys.Key) lock.Lock {
 	}
 	switch st {
 	case keyShare:
-		l.Parts = keys.NoParts
+		l.Columns = keys.NoColumns
 	case noKeyUpdate:
-		l.Parts = allColumns
+		l.Columns = allColumns
 	}
 	return l
 }
 
 func strengthOf(l lock.Lock) strength {
 	switch {
-	case l.Mode == lock.Exclusive && l.Parts == keys.Whole:
+	case l.Mode == lock.Exclusive && l.Columns == keys.Whole:
 		return update
 	case l.Mode == lock.Exclusive:
 		return noKeyUpdate
-	case l.Parts == keys.Whole:
+	case l.Columns == keys.Whole:
 		return share
 	}
 	return keyShare

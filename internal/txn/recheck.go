@@ -16,7 +16,7 @@ import (
 // The stores can check an attempt for the time before an adjudicator's history [R4], and say whether its snapshot may
 // move. They keep values, and not what each commit changed. So a row that has been written is first compared with what
 // it was. If the read still holds, something may yet have been changed and changed back. That is ruled out if no commit
-// has changed those parts of any row of the table, and otherwise by going through the row's versions. A read of which
+// has changed those columns of any row of the table, and otherwise by going through the row's versions. A read of which
 // neither can be shown counts as changed.
 
 const (
@@ -112,7 +112,7 @@ func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
 			if now[i].Version <= since {
 				continue
 			}
-			used := r.checkedParts(isolation)
+			used := r.checkedColumns(isolation)
 			matters := func(was, is []byte) bool { return differs(used, r.changed, was, is) || c.why.suspects(was, is) }
 			if changed, err := c.rowChanged(r.Value, now[i], used, matters); changed || err != nil {
 				return true, err
@@ -123,8 +123,8 @@ func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
 }
 
 // rowChanged reports whether any of the writes that took a row from was to its newest version matters. If those
-// two do not differ in a way that does, such a write must have deleted the row or changed one of the watched parts.
-func (c *recheck) rowChanged(was []byte, newest recent.Row, watched keys.Parts, matters func(was, is []byte) bool) (bool, error) {
+// two do not differ in a way that does, such a write must have deleted the row or changed one of the watched columns.
+func (c *recheck) rowChanged(was []byte, newest recent.Row, watched keys.ColumnMask, matters func(was, is []byte) bool) (bool, error) {
 	if matters(was, newest.Value) {
 		return true, nil
 	}
@@ -156,13 +156,13 @@ func (s *session) fillAsOf(at clock.Timestamp, rows []recent.Row) error {
 	return err
 }
 
-// differs reports whether two versions of a row differ in any of some parts. A row that is absent in
+// differs reports whether two versions of a row differ in any of some columns. A row that is absent in
 // either has come or gone between them.
-func differs(parts keys.Parts, changed func(was, is []byte) keys.Parts, was, is []byte) bool {
-	if parts == keys.Whole || was == nil || is == nil {
+func differs(columns keys.ColumnMask, changed func(was, is []byte) keys.ColumnMask, was, is []byte) bool {
+	if columns == keys.Whole || was == nil || is == nil {
 		return true
 	}
-	return parts != keys.NoParts && parts.Meets(changed(was, is))
+	return columns != keys.NoColumns && columns.Meets(changed(was, is))
 }
 
 // spanChanged reports whether any write in a scan's span matters to it.
@@ -202,7 +202,7 @@ func (c *recheck) rowsMatterTo(read *spanRead, newer []recent.Row) (bool, error)
 		return true, err
 	}
 	for i, row := range newer {
-		watched := read.use.parts()
+		watched := read.use.columns()
 		if !read.wants(row.Key, row.Value) {
 			watched = read.filtered // It can have mattered only while it matched.
 		}
@@ -224,7 +224,7 @@ func (read *spanRead) changedBy(key keys.Key, was, is []byte) bool {
 	if !read.wants(key, was) && !read.wants(key, is) {
 		return read.match == nil // Without a filter, a row that is absent at both ends has come and gone.
 	}
-	return read.use == nil || differs(read.use.Parts, read.use.Changed, was, is)
+	return read.use == nil || differs(read.use.Columns, read.use.Changed, was, is)
 }
 
 // writtenSince reports whether the stores, as of s.at, show a write above since to any of some keys.
@@ -242,7 +242,7 @@ func (s *session) writtenSince(since clock.Timestamp, wanted []keys.Key) (bool, 
 }
 
 // refresh follows a move of the snapshot. What the attempt has used still holds, but not what it only has at hand:
-// rows that it prefetched, and the parts of rows that it did not use.
+// rows that it prefetched, and the columns of rows that it did not use.
 func (s *session) refresh() error {
 	var stale []keys.Key
 	for i := range s.rows {

@@ -210,7 +210,7 @@ func (s *session) addTouched(set *lock.Set) (leftOut bool) {
 		case large && table >= keys.FirstUserTable:
 			leftOut = true
 		case table != keys.SchemaTable:
-			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Parts: r.checkedParts(isolation)})
+			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Columns: r.checkedColumns(isolation)})
 		}
 	}
 	var onlyRead map[keys.Table]bool
@@ -233,7 +233,7 @@ func (s *session) addTouched(set *lock.Set) (leftOut bool) {
 func (s *session) addDefinitions(set *lock.Set) {
 	for i := range s.rows {
 		if r := &s.rows[i]; r.op == 0 && r.Key.Table() == keys.SchemaTable && r.checked(s.opts.Isolation) {
-			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Parts: r.checkedParts(s.opts.Isolation)})
+			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Columns: r.checkedColumns(s.opts.Isolation)})
 		}
 	}
 	for _, d := range s.relies {
@@ -242,7 +242,7 @@ func (s *session) addDefinitions(set *lock.Set) {
 }
 
 func (read *spanRead) lock() lock.Lock {
-	l := lock.Lock{Span: &conflict.Predicate{Span: read.span, Used: read.use.parts()}}
+	l := lock.Lock{Span: &conflict.Predicate{Span: read.span, Used: read.use.columns()}}
 	if read.filter != nil && read.kept != keptNothing {
 		l.Filter = read.filter
 		for _, r := range read.rows {
@@ -422,7 +422,7 @@ func (t *interactive) waitLate() error {
 func wholeRows(locks []lock.Lock) map[string]lock.Mode {
 	rows := make(map[string]lock.Mode, len(locks))
 	for _, l := range locks {
-		if l.Key != nil && l.Parts == keys.Whole && !l.Foreseen {
+		if l.Key != nil && l.Columns == keys.Whole && !l.Foreseen {
 			rows[string(l.Key)] = max(l.Mode, rows[string(l.Key)])
 		}
 	}

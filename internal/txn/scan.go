@@ -23,7 +23,7 @@ type spanRead struct {
 	ofSorted bool
 	filter   []byte
 	match    Match
-	filtered keys.Parts
+	filtered keys.ColumnMask
 	use      *Use
 	// kept says what rows are good for.
 	rows []recent.Row

@@ -36,7 +36,7 @@ func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool,
 	if err != nil || !free {
 		return false, err
 	}
-	if _, err := a.GetParts(key, Guard, Existence, Present); err != nil {
+	if _, err := a.GetColumns(key, Guard, Existence, Present); err != nil {
 		return false, err
 	}
 	r := &a.rows[a.touch(key)]
@@ -49,7 +49,7 @@ func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool,
 func (a *attempt) Skim(by *Skims, key keys.Key, use *Use, asOf Command) ([]byte, error) {
 	i := a.find(key, key.Hash())
 	readByOthers := i >= 0 && a.rows[i].read && a.rows[i].skimmedBy != by
-	value, err := a.GetParts(key, Plain, use, asOf)
+	value, err := a.GetColumns(key, Plain, use, asOf)
 	if i = a.find(key, key.Hash()); err != nil || readByOthers || i < 0 {
 		return value, err
 	}
@@ -94,7 +94,7 @@ func (a *attempt) Sorted(rows []keys.Key, opts ScanOptions) {
 	}
 	if opts.Match != nil {
 		// A row could leave, move, and come back.
-		opts.Use = &Use{Parts: opts.Use.Parts.Union(opts.Filtered), Changed: opts.Use.Changed}
+		opts.Use = &Use{Columns: opts.Use.Columns.Union(opts.Filtered), Changed: opts.Use.Changed}
 	}
 	read := newSpanRead(hullOf(rows), opts)
 	read.ofSorted = true

@@ -49,7 +49,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 			}
 			continue
 		}
-		access := adjudicator.Access{Key: r.Key, Op: r.op, New: r.written, Used: r.checkedParts(isolation), Changed: r.wrote}
+		access := adjudicator.Access{Key: r.Key, Op: r.op, New: r.written, Used: r.checkedColumns(isolation), Changed: r.wrote}
 		if program != nil && (r.fetched || r.peeked) {
 			access.Seen, access.Old = true, r.Value
 		}
@@ -82,7 +82,7 @@ func (a *attempt) smallEnoughForDeltas() bool {
 
 // request returns what an adjudicator needs to check a read, and if rerun to make it again.
 func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
-	request := adjudicator.SpanRead{Span: read.span, Used: read.use.parts()}
+	request := adjudicator.SpanRead{Span: read.span, Used: read.use.columns()}
 	if read.skims != nil {
 		request.Skipping, request.Filter = read.skipping(), read.filter
 	}

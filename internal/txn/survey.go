@@ -307,7 +307,7 @@ func (s *session) changedKeys(w Watch, since clock.Timestamp) ([]recent.Row, err
 		}
 		for i := range commits {
 			for _, write := range commits[i].Writes {
-				if write.Key.Table() == w.Table && w.Use.parts().Meets(write.Changed) {
+				if write.Key.Table() == w.Table && w.Use.columns().Meets(write.Changed) {
 					changed[string(write.Key)] = true
 				}
 			}

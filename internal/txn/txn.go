@@ -100,10 +100,10 @@ type Tx interface {
 	// Get returns the key's value, or nil if there is none. It may cross the site's network, except
 	// for a key that Get, Prefetch or a write has touched before in this attempt.
 	Get(key keys.Key, mode ReadMode) ([]byte, error)
-	// GetParts is Get for a caller that uses only some parts of the value. A commit that changes none of
+	// GetColumns is Get for a caller that uses only some columns. A commit that changes none of
 	// them, nor whether the row is there, is then no conflict, unless the attempt also writes or locks the row.
 	// It sees the attempt's own writes as of a command.
-	GetParts(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error)
+	GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error)
 	// Prefetch fetches many keys in one round trip, ahead of their Gets. It is only a hint.
 	Prefetch(keys []keys.Key) error
 	// Prefetches reports whether Prefetch does anything. Beside an adjudicator it does not.
@@ -122,8 +122,8 @@ type Tx interface {
 	WrittenSince(key keys.Key, command Command) bool
 	// Padded comes before a Write whose value stands for so many bytes more, which every reader of the change feed must go through.
 	Padded(bytes int) error
-	// Updated says of the Write just before it, an Update, that it changed only some parts of the value.
-	Updated(changed keys.Parts)
+	// Updated says of the Write just before it, an Update, that it changed only some columns.
+	Updated(changed keys.ColumnMask)
 	// Commutative says of the key's last Get and Write that the value which was read went into the one
 	// that was written and nowhere else, in a way that adjudicator.ApplyDelta can repeat from delta. It is
 	// only a hint, which lapses if the attempt uses the key in any other way. delta must never change.
@@ -143,12 +143,12 @@ type Tx interface {
 
 	// TryLock reads a row that exists ForUpdate or ForShare, unless another transaction has it locked.
 	TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (locked bool, err error)
-	// Skim is GetParts in the mode Plain, for a row or an index entry among which SKIP LOCKED chooses.
+	// Skim is GetColumns in the mode Plain, for a row or an index entry among which SKIP LOCKED chooses.
 	Skim(by *Skims, key keys.Key, use *Use, asOf Command) ([]byte, error)
 	// Skipped says that SKIP LOCKED has skipped a row. A write of it is no conflict for what that run has read.
 	Skipped(by *Skims, key keys.Key)
 	// Sorted says that SKIP LOCKED is about to choose among rows by an order that rests on opts.Use. A write of one that
-	// it does not come to is a conflict only if it changes those parts, and leaves a row that passes opts.Match.
+	// it does not come to is a conflict only if it changes those columns, and leaves a row that passes opts.Match.
 	Sorted(rows []keys.Key, opts ScanOptions)
 
 	// NeedLocks comes before the statement spends time on purpose. An attempt takes rows to be free, and asks for their locks
@@ -220,10 +220,10 @@ type ScanOptions struct {
 	// match later. It must be a pure function. Filter says the same in a form that any node can compile.
 	Match  Match
 	Filter []byte
-	// Use is as for GetParts. It must include all that Match looks at.
+	// Use is as for GetColumns. It must include all that Match looks at.
 	Use *Use
-	// Filtered are the parts that Match looks at, or more.
-	Filtered keys.Parts
+	// Filtered are the columns that Match looks at, or more.
+	Filtered keys.ColumnMask
 	// Skims is set if SKIP LOCKED chooses among the rows. The Mode is then Plain.
 	Skims *Skims
 }

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestOnlyThePartsThatWereUsedConflict` and `TestRowThatPassesThroughAReplayablePredicateIsNoticed` in `internal/harness/sim`, `SnapshotStaysBehindWhatWasUndone` of `TestContract` in `test/e2e`
+- **Test:** `TestOnlyTheColumnsThatWereUsedConflict` and `TestRowThatPassesThroughAReplayablePredicateIsNoticed` in `internal/harness/sim`, `SnapshotStaysBehindWhatWasUndone` of `TestContract` in `test/e2e`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** moved-snapshot-passes-a-write: a later `FOR UPDATE` moved the snapshot past two commits that changed a column which had been read, and changed it back. A commit did the same

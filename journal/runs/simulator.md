@@ -95,7 +95,7 @@ The watermark tells it that entries are missing, which is mostly enough. Two scr
 in which the commit's other disk is old, and `TestEntriesAfterDamageCountWhereTheWatermarkIsOld`.
 
 Nor did they catch `snapshot-moves-and-keeps-old-rows`. It needs a transaction that uses part of a row, has its snapshot moved by `FOR UPDATE` past a write
-to another part, and then uses that part too. No other rule covers this: `TestMovedSnapshotShowsThePartsThatWereNotUsed` now gets an old row from that bug, and loses an update.
+to another part, and then uses that part too. No other rule covers this: `TestMovedSnapshotShowsTheColumnsThatWereNotUsed` now gets an old row from that bug, and loses an update.
 
 The [aimed clients and faults](../../docs/promises.md#aimed-at-past-bugs) were tried on bugs whose fixes were taken out again, with
 `go run ./test/planted -lab-only NAME`. Each was caught in one run of 45 s.

@@ -35,7 +35,7 @@ var bugs = []bug{
 		{"control/seal/end.go", "return remembers(epoch, reports, voter, old)", "return remembers(epoch, reports, voter, old[:0])"},
 	}, "--faults old-disk-alone"},
 	{"parent-unchecked-at-snapshot-isolation", []edit{
-		{"sql/exec/run.go", "r.GetParts(key, txn.Guard, txn.Existence)", "r.GetParts(key, txn.Plain, txn.Existence)"},
+		{"sql/exec/run.go", "r.GetColumns(key, txn.Guard, txn.Existence)", "r.GetColumns(key, txn.Plain, txn.Existence)"},
 	}, "--faults none --duration 3m"},
 	{"blocks-overlap", []edit{
 		{"sql/sequence/claim.go", "	taken.Generation = ", "	if q.Want > scarce && q.Need == 0 { c.firstLap.value.Last -= 5 }; taken.Generation = "},
@@ -284,13 +284,13 @@ var bugs = []bug{
 		{"adjudicator/conflict/conflict.go", " || h.changes(key, hash, asOf, used))", ")"},
 	}},
 	{name: "parts-of-the-last-read-only", edits: []edit{
-		{"txn/parts.go", "r.used = r.used.Union(use.parts());", "r.used = use.parts();"},
+		{"txn/columns.go", "r.used = r.used.Union(use.columns());", "r.used = use.columns();"},
 	}},
 	{name: "parts-of-the-last-write-only", edits: []edit{
 		{"txn/buffer.go", "b.lastWrite.before.Union(changed)", "changed"},
 	}},
 	{name: "parts-pass-the-stores", edits: []edit{
-		{"txn/recheck.go", "return parts != keys.NoParts && parts.Meets(changed(was, is))", "return false"},
+		{"txn/recheck.go", "return columns != keys.NoColumns && columns.Meets(changed(was, is))", "return false"},
 	}},
 	{name: "replay-keeps-its-start", edits: []edit{
 		{"adjudicator/decide.go", "x.start != 0 && x.reruns == 0", "x.start != 0"},
@@ -357,7 +357,7 @@ var bugs = []bug{
 	}, "--aimed --faults none"},
 	{"query-sees-later-writes", []edit{
 		{"sql/exec/snapshot.go", "opts.AsOf = f.snapshot.command", "if f.Origin == nil { opts.AsOf = f.snapshot.command }"},
-		{"sql/exec/snapshot.go", "value, err := f.Tx.GetParts(key, mode, use, f.snapshot.command)", "asOf := f.snapshot.command; if f.Origin != nil { asOf = txn.Present }; value, err := f.Tx.GetParts(key, mode, use, asOf)"},
+		{"sql/exec/snapshot.go", "value, err := f.Tx.GetColumns(key, mode, use, f.snapshot.command)", "asOf := f.snapshot.command; if f.Origin != nil { asOf = txn.Present }; value, err := f.Tx.GetColumns(key, mode, use, asOf)"},
 	}, "--aimed --faults none"},
 	{"closed-query-goes-unchecked", []edit{
 		{"sql/session/query.go", "if q.stop != nil {", "if q.stop != nil { return } else if false {"},

@@ -13,7 +13,7 @@ func init() {
 			{"sql/engine/executor.go", "x.run.Tx.Rely(p.definitions)", ""},
 		}},
 		{name: "update-hides-its-last-column", edits: []edit{
-			{"sql/types/parts.go", "!Identical(was[ordinal], is[ordinal]) {", "i < len(c.fields)-1 && !Identical(was[ordinal], is[ordinal]) {"},
+			{"sql/types/mask.go", "!Identical(was[ordinal], is[ordinal]) {", "i < len(c.fields)-1 && !Identical(was[ordinal], is[ordinal]) {"},
 		}},
 		{name: "replay-compares-no-results", edits: []edit{
 			{"sql/session/replay.go", "digestOf(c.hash) != o.shown.digest || ", ""},

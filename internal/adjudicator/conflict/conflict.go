@@ -27,7 +27,7 @@ const (
 func (v Verdict) String() string { return [...]string{"commit", "conflict", "too old"}[v] }
 
 // MaxTried bounds the writes that are tried against one predicate. More than that are a conflict.
-// One that changed none of the parts that were used is much cheaper to pass, and maxPassed bounds those.
+// One that changed none of the columns that were used is much cheaper to pass, and maxPassed bounds those.
 const MaxTried, maxPassed = 2048, 32 << 10
 
 // Predicate is what a scan read: the rows of a span, or those of them that match a filter.
@@ -37,7 +37,7 @@ const MaxTried, maxPassed = 2048, 32 << 10
 type Predicate struct {
 	Span keys.Span
 	// Used is what it used of each row, which includes all that Match looks at.
-	Used keys.Parts
+	Used keys.ColumnMask
 	// Match is nil if the scan wanted every row. If it is not, Matched has the rows that it found, in order.
 	Match   keys.Match
 	Matched []recent.Row
@@ -60,7 +60,7 @@ func (s *Skipping) Watches(key keys.Key) bool {
 }
 
 // ChangedBy reports whether a write of a key in the span changes what was read. A deletion has no value.
-func (p *Predicate) ChangedBy(key keys.Key, value []byte, changed keys.Parts) bool {
+func (p *Predicate) ChangedBy(key keys.Key, value []byte, changed keys.ColumnMask) bool {
 	if !p.Used.Meets(changed) {
 		return false
 	}
@@ -92,11 +92,11 @@ func (p *Predicate) Check(newer iter.Seq[recent.Row]) Verdict {
 	return Commit
 }
 
-// CheckKey checks the parts of a row that were used as of a timestamp, which for a writer are the Whole.
+// CheckKey checks the columns of a row that were used as of a timestamp, which for a writer are the Whole.
 //
 // It also returns the row's newest version, if that is above asOf, even with a Commit: another attempt
-// may use other parts. That version's Changed meets the parts if, and only if, the verdict is a Conflict.
-func (h *History) CheckKey(key keys.Key, hash uint64, asOf clock.Timestamp, used keys.Parts) (recent.Row, Verdict) {
+// may use other columns. That version's Changed meets the columns if, and only if, the verdict is a Conflict.
+func (h *History) CheckKey(key keys.Key, hash uint64, asOf clock.Timestamp, used keys.ColumnMask) (recent.Row, Verdict) {
 	newest, written := h.Newer(key, hash, asOf)
 	if written && (used.Meets(newest.Changed) || h.changes(key, hash, asOf, used)) {
 		newest.Changed = keys.Whole

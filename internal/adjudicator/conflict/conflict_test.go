@@ -44,8 +44,8 @@ func rowKey(table keys.Table, row int) keys.Key {
 
 func (w *world) table() keys.Table { return keys.FirstUserTable + keys.Table(w.IntN(2)*w.IntN(3)) }
 
-func (w *world) parts() keys.Parts {
-	return []keys.Parts{keys.Whole, keys.NoParts, keys.Part(0), keys.Part(1), keys.Part(1), keys.Part(2).Union(keys.Part(0))}[w.IntN(6)]
+func (w *world) columns() keys.ColumnMask {
+	return []keys.ColumnMask{keys.Whole, keys.NoColumns, keys.Column(0), keys.Column(1), keys.Column(1), keys.Column(2).Union(keys.Column(0))}[w.IntN(6)]
 }
 
 func (w *world) step() {
@@ -54,9 +54,9 @@ func (w *world) step() {
 	if w.IntN(4) > 0 {
 		write.Value = []byte{byte(w.IntN(6))}
 	}
-	// Filters look at part 0, which is the value. The other parts are only said to change.
+	// Filters look at column 0, which is the value. The other columns are only said to change.
 	if old := w.model.valueAt(write.Key, w.last); old != nil && write.Value != nil {
-		if write.Changed = w.parts(); !write.Changed.Meets(keys.Part(0)) {
+		if write.Changed = w.columns(); !write.Changed.Meets(keys.Column(0)) {
 			write.Value = old
 		}
 	}
@@ -75,7 +75,7 @@ func (w *world) snapshot() clock.Timestamp {
 // scan reads a random predicate from the model.
 func (w *world) scan(asOf clock.Timestamp) *Predicate {
 	table, from := w.table(), w.IntN(rowsPerTable)
-	p := &Predicate{Span: keys.Span{Table: table}, Used: w.parts()}
+	p := &Predicate{Span: keys.Span{Table: table}, Used: w.columns()}
 	switch first := rowKey(table, from); w.IntN(3) {
 	case 0:
 		p.Span.Start, p.Span.End = first.Columns(), rowKey(table, from+w.IntN(8)).Columns()
@@ -87,7 +87,7 @@ func (w *world) scan(asOf clock.Timestamp) *Predicate {
 		return p
 	}
 	wanted := byte(w.IntN(6))
-	p.Used = p.Used.Union(keys.Part(0))
+	p.Used = p.Used.Union(keys.Column(0))
 	p.Match = func(_ keys.Key, value []byte) bool { return value[0] == wanted }
 	for row := range rowsPerTable {
 		if key := rowKey(table, row); p.Span.Contains(key) && matches(p, key, w.model.valueAt(key, asOf)) {
@@ -121,7 +121,7 @@ func TestVerdictsAgreeWithAModel(t *testing.T) {
 		for range 500 {
 			w.step()
 			key, asOf := rowKey(w.table(), w.IntN(rowsPerTable)), w.snapshot()
-			used, written, changed := w.parts(), false, false
+			used, written, changed := w.columns(), false, false
 			for _, r := range w.model {
 				if r.Version > asOf && bytes.Equal(r.Key, key) {
 					written, changed = true, changed || r.Changed.Meets(used)

@@ -84,12 +84,12 @@ func (h *History) Newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent
 	return recent.Row{}, false
 }
 
-// changes reports whether a version of the key above asOf has changed any of some parts, or may have.
-func (h *History) changes(key keys.Key, hash uint64, asOf clock.Timestamp, parts keys.Parts) bool {
+// changes reports whether a version of the key above asOf has changed any of some columns, or may have.
+func (h *History) changes(key keys.Key, hash uint64, asOf clock.Timestamp, columns keys.ColumnMask) bool {
 	tried := 0
 	for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
 		for changed := range h.generations[i].writes.Changes(key, hash, asOf) {
-			if tried++; tried > MaxTried || changed.Meets(parts) {
+			if tried++; tried > MaxTried || changed.Meets(columns) {
 				return true
 			}
 		}

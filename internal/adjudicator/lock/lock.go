@@ -29,8 +29,8 @@ type Lock struct {
 	Span *conflict.Predicate
 	// Filter is what the span's Match is compiled from.
 	Filter []byte
-	// Parts are those of Key's row that a reader uses, or that a writer changes.
-	Parts keys.Parts
+	// Columns are those of Key's row that a reader uses, or that a writer changes.
+	Columns keys.ColumnMask
 	// Foreseen says that Value is what will be written to Key, so that predicates can be tried on it.
 	Foreseen bool
 	Value    []byte
@@ -38,7 +38,7 @@ type Lock struct {
 
 // ForWrite returns the lock that a write needs.
 func ForWrite(w keys.Write) Lock {
-	return Lock{Mode: Exclusive, Key: w.Key, Parts: w.Changed, Foreseen: true, Value: w.Value}
+	return Lock{Mode: Exclusive, Key: w.Key, Columns: w.Changed, Foreseen: true, Value: w.Value}
 }
 
 // Table returns the table that the lock is in.
@@ -55,7 +55,7 @@ func (l *Lock) Excludes(other *Lock) bool {
 	case l.Mode == Shared && other.Mode == Shared:
 		return false
 	case l.Key != nil && other.Key != nil:
-		return bytes.Equal(l.Key, other.Key) && (l.Mode == other.Mode || l.Parts.Meets(other.Parts))
+		return bytes.Equal(l.Key, other.Key) && (l.Mode == other.Mode || l.Columns.Meets(other.Columns))
 	case l.Key != nil:
 		return other.spanExcludes(l)
 	case other.Key != nil:
@@ -71,7 +71,7 @@ func (l *Lock) spanExcludes(onKey *Lock) bool {
 	if !l.Span.Span.Contains(onKey.Key) {
 		return false
 	}
-	return l.Mode == Exclusive || !onKey.Foreseen || l.Span.ChangedBy(onKey.Key, onKey.Value, onKey.Parts)
+	return l.Mode == Exclusive || !onKey.Foreseen || l.Span.ChangedBy(onKey.Key, onKey.Value, onKey.Columns)
 }
 
 // Fields implements wire.Value. Whoever decodes a lock with a Filter must compile it.
@@ -82,7 +82,7 @@ func (l *Lock) Fields(c *wire.Codec) {
 	c.Require(l.Mode <= Exclusive)
 	if !onSpan {
 		l.Key.Fields(c)
-		wire.Int(c, &l.Parts)
+		wire.Int(c, &l.Columns)
 		wire.Bytes(c, &l.Value)
 		return
 	}

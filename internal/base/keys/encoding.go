@@ -26,16 +26,16 @@ func (s *Set) Fields(c *wire.Codec) {
 
 // Fields implements wire.Value.
 func (w *Write) Fields(c *wire.Codec) {
-	// An update of only some parts has an op of its own, which they follow. Older logs have none of these.
-	const updateOfParts = Delete + 1
+	// An update of only some columns has an op of its own, which they follow. Older logs have none of these.
+	const updateOfColumns = Delete + 1
 	op := w.Op
 	if op == Update && w.Changed != Whole {
-		op = updateOfParts
+		op = updateOfColumns
 	}
 	if wire.Int(c, &op); c.Decoding() {
 		w.Op, w.Changed = op, Whole
 	}
-	if op == updateOfParts {
+	if op == updateOfColumns {
 		if wire.Int(c, &w.Changed); c.Decoding() {
 			w.Op = Update
 		}

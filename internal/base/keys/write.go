@@ -20,7 +20,7 @@ type Write struct {
 	// Value is nil for a Delete, and may be empty but is not nil otherwise.
 	Value []byte
 	// Changed is for the conflict check. It is the Whole unless the write is an Update.
-	Changed Parts
+	Changed ColumnMask
 }
 
 // EncodedSize returns about how many bytes Fields takes for it.

@@ -22,7 +22,7 @@ type Row struct {
 	// Value is nil if the row is absent or deleted.
 	Value []byte
 	// Changed is what the commit changed, where that is known. It is not encoded.
-	Changed keys.Parts
+	Changed keys.ColumnMask
 }
 
 // Fields implements wire.Value.
@@ -97,7 +97,7 @@ const (
 	atKeyLen          = 24
 	atValueLen        = 28 // 0 for a deletion, or the length plus 1
 	atChanged         = 32
-	atNextUnlike      = 40 // the next by hash that changed other parts
+	atNextUnlike      = 40 // the next by hash that changed other columns
 	atKey             = 44
 )
 
@@ -180,7 +180,7 @@ func (w *Writes) Add(key keys.Key, hash uint64, version clock.Timestamp, value [
 }
 
 // AddChange is Add for a version of which it is known what it changed.
-func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, value []byte, changed keys.Parts) {
+func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, value []byte, changed keys.ColumnMask) {
 	table := w.tables[key.Table()]
 	if table == nil {
 		table = new(partitions)
@@ -205,7 +205,7 @@ func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, v
 	}
 	if changed != keys.Whole {
 		unlike := s.at
-		if unlike != 0 && keys.Parts(le.Uint64(w.arena[unlike+atChanged:])) == changed {
+		if unlike != 0 && keys.ColumnMask(le.Uint64(w.arena[unlike+atChanged:])) == changed {
 			unlike = le.Uint32(w.arena[unlike+atNextUnlike:])
 		}
 		le.PutUint64(header[atChanged:], uint64(changed))
@@ -230,7 +230,7 @@ func (w *Writes) row(at uint32) Row {
 	record := w.arena[at:]
 	keyEnd := atKey + le.Uint32(record[atKeyLen:])
 	row := Row{Key: record[atKey:keyEnd:keyEnd], Version: clock.Timestamp(le.Uint64(record[atVersion:]))}
-	row.Changed = keys.Parts(le.Uint64(record[atChanged:]))
+	row.Changed = keys.ColumnMask(le.Uint64(record[atChanged:]))
 	if n := le.Uint32(record[atValueLen:]); n > 0 {
 		row.Value = record[keyEnd : keyEnd+n-1 : keyEnd+n-1]
 	}
@@ -248,9 +248,9 @@ func (w *Writes) Get(key keys.Key, hash uint64, upTo clock.Timestamp) (Row, bool
 }
 
 // Changes yields what the key's versions above after have changed. A hot row's versions mostly change
-// the same parts, and such a run takes one step.
-func (w *Writes) Changes(key keys.Key, hash uint64, after clock.Timestamp) iter.Seq[keys.Parts] {
-	return func(yield func(keys.Parts) bool) {
+// the same columns, and such a run takes one step.
+func (w *Writes) Changes(key keys.Key, hash uint64, after clock.Timestamp) iter.Seq[keys.ColumnMask] {
+	return func(yield func(keys.ColumnMask) bool) {
 		for at := w.slot(uint32(hash >> 32)).at; at != 0; {
 			row, next := w.row(at), uint32(atNextByHash)
 			if bytes.Equal(row.Key, key) {

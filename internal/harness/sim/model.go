@@ -85,7 +85,7 @@ type replay struct {
 	commit bool
 }
 
-// used is a read of a row, or of some parts of it.
+// used is a read of a row, or of some columns of it.
 type used struct {
 	key keys.Key
 	use *txn.Use
@@ -125,10 +125,10 @@ func (r *replay) writes() map[string][]byte {
 }
 
 func (r *replay) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return r.GetParts(key, mode, nil, txn.Present)
+	return r.GetColumns(key, mode, nil, txn.Present)
 }
 
-func (r *replay) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, _ txn.Command) ([]byte, error) {
+func (r *replay) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, _ txn.Command) ([]byte, error) {
 	if mode == txn.ForUpdate {
 		use = nil
 	}
@@ -161,7 +161,7 @@ func (r *replay) Scan(span keys.Span, options txn.ScanOptions, visit func(keys.K
 		if mode == txn.ForUpdate && r.value(key) == nil {
 			mode = txn.Plain
 		}
-		if value, _ := r.GetParts(key, mode, options.Use, txn.Present); value != nil {
+		if value, _ := r.GetColumns(key, mode, options.Use, txn.Present); value != nil {
 			if more, err := visit(key, value); !more {
 				return err
 			}
@@ -185,7 +185,7 @@ func (r *replay) Snapshot() clock.Timestamp                    { return r.at }
 func (r *replay) UsedClaim(clock.Timestamp)                    {}
 func (r *replay) Clock() int64                                 { return 0 }
 
-func (r *replay) Updated(keys.Parts)             {}
+func (r *replay) Updated(keys.ColumnMask)        {}
 func (r *replay) Padded(int) error               { return nil }
 func (r *replay) Commutative(keys.Key, []byte)   {}
 func (r *replay) Savepoint() txn.Savepoint       { return txn.Savepoint(len(r.log)) }

@@ -77,7 +77,7 @@ const (
 	take
 	// audit reads every row.
 	audit
-	// The rest use only parts of rows: see parts.go. glance reads a card's number, and count those of all
+	// The rest use only some columns of rows: see columns.go. glance reads a card's number, and count those of all
 	// cards, by sift's filter if row is odd. probe learns whether a claim or a card is there.
 	glance
 	count
@@ -114,8 +114,8 @@ func (p *program) Fields(c *wire.Codec) {
 // rows is what a program needs of a txn.Tx.
 type rows interface {
 	Get(keys.Key, txn.ReadMode) ([]byte, error)
-	GetParts(keys.Key, txn.ReadMode, *txn.Use, txn.Command) ([]byte, error)
-	Updated(keys.Parts)
+	GetColumns(keys.Key, txn.ReadMode, *txn.Use, txn.Command) ([]byte, error)
+	Updated(keys.ColumnMask)
 	Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error
 	Write(keys.Op, keys.Key, []byte) error
 	Rely([]keys.Definition)
@@ -140,13 +140,13 @@ func rerun(tx txn.Tx, encoded, buf []byte) ([]byte, bool, error) {
 }
 
 // applyDelta is the clients' adjudicator.ApplyDelta, which repeats a tally.
-func applyDelta(dst, _, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
+func applyDelta(dst, _, was, wrote, is []byte) ([]byte, keys.ColumnMask, bool) {
 	const last = valueLen - 1
 	if len(was) != valueLen || len(wrote) != valueLen || len(is) != valueLen || is[last] == full {
 		return nil, keys.Whole, false
 	}
 	value := append(append(dst, wrote[:last]...), (is[last]+wrote[last]-was[last])%8)
-	return value, changedParts(is, value[len(dst):]), true
+	return value, changedColumns(is, value[len(dst):]), true
 }
 
 // A value is a mark that is found nowhere else, the id of its writer, and a number.
@@ -246,7 +246,7 @@ func (x *execution) do(s step) {
 			x.tx.Commutative(card, []byte{})
 		}
 	case glance:
-		x.readParts(card, txn.Plain, useNumber)
+		x.readColumns(card, txn.Plain, useNumber)
 	case count:
 		options := txn.ScanOptions{Use: useNumber}
 		if s.row%2 == 1 {
@@ -255,7 +255,7 @@ func (x *execution) do(s step) {
 		}
 		x.scanWith(keys.Span{Table: cardTable}, s.arg, options)
 	case probe:
-		x.readParts(rowKey(cardTable+2*keys.Table(s.arg%2), s.row), txn.Guard, txn.Existence)
+		x.readColumns(rowKey(cardTable+2*keys.Table(s.arg%2), s.row), txn.Guard, txn.Existence)
 	case sign:
 		x.bump(card, txn.Plain, 0)
 	case blind:
@@ -332,7 +332,7 @@ func (x *execution) write(key keys.Key, exists bool, n uint8) {
 		x.signed, x.err = true, x.tx.Write(op, key, value)
 	}
 	if x.err == nil && exists {
-		x.tx.Updated(changedParts(x.last, value))
+		x.tx.Updated(changedColumns(x.last, value))
 	}
 }
 

@@ -48,14 +48,14 @@ type spiedTx struct {
 	spy *lockSpy
 }
 
-func (t spiedTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
-	value, err := t.Tx.GetParts(key, mode, use, asOf)
+func (t spiedTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+	value, err := t.Tx.GetColumns(key, mode, use, asOf)
 	t.spy.note(key, value, mode)
 	return value, err
 }
 
 func (t spiedTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return t.GetParts(key, mode, nil, txn.Present)
+	return t.GetColumns(key, mode, nil, txn.Present)
 }
 
 func (t spiedTx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
@@ -74,8 +74,8 @@ func (o *spiedOpen) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	return o.reads.Get(key, mode)
 }
 
-func (o *spiedOpen) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
-	return o.reads.GetParts(key, mode, use, asOf)
+func (o *spiedOpen) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+	return o.reads.GetColumns(key, mode, use, asOf)
 }
 
 func (o *spiedOpen) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {

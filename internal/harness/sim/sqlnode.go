@@ -35,7 +35,7 @@ func (p *process) reruns() adjudicator.Reruns {
 	r := adjudicator.Reruns{Run: txn.NewRunner(p.sql.NewRerun()), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
 	switch p.attempts {
 	case withoutDeltas:
-		r.ApplyDelta = func(_, _, _, _, _ []byte) ([]byte, keys.Parts, bool) { return nil, keys.Whole, false }
+		r.ApplyDelta = func(_, _, _, _, _ []byte) ([]byte, keys.ColumnMask, bool) { return nil, keys.Whole, false }
 	case onlyAtGateways:
 		r.Run = func(adjudicator.Source, []byte, adjudicator.Allowance) adjudicator.Result {
 			return adjudicator.Result{Ending: adjudicator.NeedsGateway}

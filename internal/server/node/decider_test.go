@@ -78,7 +78,7 @@ func (d *decider) play(t testing.TB, r *traffic) {
 func TestDeltasDoNotChangeWhatIsWritten(t *testing.T) {
 	r := record(t, workload.Schema, 20_000, 200_000, 150*time.Millisecond)
 	unable := r.reruns(t)
-	unable.ApplyDelta = func(_, _, _, _, _ []byte) ([]byte, keys.Parts, bool) { return nil, keys.Whole, false }
+	unable.ApplyDelta = func(_, _, _, _, _ []byte) ([]byte, keys.ColumnMask, bool) { return nil, keys.Whole, false }
 	applying, rerunning := r.newDecider(t, r.reruns(t)), r.newDecider(t, unable)
 	var logs [2][]commitlog.Commit
 	for i, d := range []*decider{applying, rerunning} {

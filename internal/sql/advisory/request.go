@@ -219,7 +219,7 @@ func (q *request) acquire(tx txn.Tx, c Claim) (result outcome, err error) {
 // startLease writes the first beat. It does not depend on later ones, so that it conflicts with none.
 func (q *request) startLease(tx txn.Tx) error {
 	key := beatKey(q.holder.lease)
-	if beat, err := tx.GetParts(key, txn.Guard, txn.Existence, txn.Present); beat != nil || err != nil {
+	if beat, err := tx.GetColumns(key, txn.Guard, txn.Existence, txn.Present); beat != nil || err != nil {
 		return err
 	}
 	return tx.Write(keys.Insert, key, wire.Append(nil, &q.now))

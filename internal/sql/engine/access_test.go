@@ -18,17 +18,17 @@ type meter struct {
 }
 
 func (m *meter) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return m.GetParts(key, mode, nil, txn.Present)
+	return m.GetColumns(key, mode, nil, txn.Present)
 }
 
-func (m *meter) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+func (m *meter) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
 	if key.Table() >= keys.FirstUserTable {
 		if m.rows++; !m.fetched[string(key)] {
 			m.fetched[string(key)] = true
 			m.trips++
 		}
 	}
-	return m.Tx.GetParts(key, mode, use, asOf)
+	return m.Tx.GetColumns(key, mode, use, asOf)
 }
 
 func (m *meter) Prefetch(list []keys.Key) error {

@@ -28,16 +28,16 @@ type watchedTx struct {
 	txn.Tx
 	uses              int
 	was, wrote, delta []byte
-	changed           keys.Parts
+	changed           keys.ColumnMask
 	rows              string
 }
 
 func (w *watchedTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return w.GetParts(key, mode, nil, txn.Present)
+	return w.GetColumns(key, mode, nil, txn.Present)
 }
 
-func (w *watchedTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
-	value, err := w.Tx.GetParts(key, mode, use, asOf)
+func (w *watchedTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+	value, err := w.Tx.GetColumns(key, mode, use, asOf)
 	if key.Table() >= keys.FirstUserTable {
 		w.uses, w.was = w.uses+1, value
 	}
@@ -49,7 +49,7 @@ func (w *watchedTx) Write(op keys.Op, key keys.Key, value []byte) error {
 	return w.Tx.Write(op, key, value)
 }
 
-func (w *watchedTx) Updated(changed keys.Parts)           { w.changed = changed }
+func (w *watchedTx) Updated(changed keys.ColumnMask)      { w.changed = changed }
 func (w *watchedTx) Commutative(_ keys.Key, delta []byte) { w.delta = delta }
 
 func (db *database) watch(sql string) (*watchedTx, error) {
@@ -182,7 +182,7 @@ func TestDeltaGivesWhatRunningAgainWould(t *testing.T) {
 			}
 			value, changed, ok := types.ApplyDelta([]byte("kept"), first.delta, first.was, first.wrote, again.was)
 			if ok && err == nil && changed != again.changed {
-				t.Fatalf("%s: its delta changed the parts %b, and running again %b", sql, changed, again.changed)
+				t.Fatalf("%s: its delta changed the columns %b, and running again %b", sql, changed, again.changed)
 			}
 			if ok && (err != nil || string(value) != "kept"+string(again.wrote)) {
 				t.Fatalf("%s on %x gives %x and %v, but its delta gave %x", sql, again.was, again.wrote, err, value)

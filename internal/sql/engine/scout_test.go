@@ -17,12 +17,12 @@ type scoutTx struct {
 func (s *scoutTx) Prefetches() bool { return false }
 func (s *scoutTx) Missed() bool     { return len(s.missed) > 0 }
 
-func (s *scoutTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+func (s *scoutTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
 	if key.Table() >= keys.FirstUserTable && !s.fetched[string(key)] {
 		s.missed = append(s.missed, string(key))
 		return nil, nil
 	}
-	return s.Tx.GetParts(key, mode, use, asOf)
+	return s.Tx.GetColumns(key, mode, use, asOf)
 }
 
 func TestLoopFindsAllThatItMissesInFewAttempts(t *testing.T) {

@@ -18,10 +18,10 @@ type replayTx struct {
 }
 
 func (r *replayTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return r.GetParts(key, mode, nil, txn.Present)
+	return r.GetColumns(key, mode, nil, txn.Present)
 }
 
-func (r *replayTx) GetParts(key keys.Key, mode txn.ReadMode, _ *txn.Use, asOf txn.Command) ([]byte, error) {
+func (r *replayTx) GetColumns(key keys.Key, mode txn.ReadMode, _ *txn.Use, asOf txn.Command) ([]byte, error) {
 	if r.next++; r.next > len(r.values) {
 		value, err := r.Tx.Get(key, mode)
 		r.values = append(r.values, value)
@@ -33,7 +33,7 @@ func (r *replayTx) GetParts(key keys.Key, mode txn.ReadMode, _ *txn.Use, asOf tx
 func (r *replayTx) Write(keys.Op, keys.Key, []byte) error { r.writes++; return nil }
 func (r *replayTx) Prefetches() bool                      { return r.gateway }
 func (r *replayTx) Prefetch(list []keys.Key) error        { r.prefetched += len(list); return nil }
-func (r *replayTx) Updated(keys.Parts)                    {}
+func (r *replayTx) Updated(keys.ColumnMask)               {}
 func (r *replayTx) Step(int) error                        { return nil }
 func (r *replayTx) Rely([]keys.Definition)                {}
 

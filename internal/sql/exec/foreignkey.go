@@ -59,9 +59,9 @@ func (t guardingTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	return t.Tx.Get(key, guarded(mode))
 }
 
-// GetParts implements txn.Tx.
-func (t guardingTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
-	return t.Tx.GetParts(key, guarded(mode), use, asOf)
+// GetColumns implements txn.Tx.
+func (t guardingTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+	return t.Tx.GetColumns(key, guarded(mode), use, asOf)
 }
 
 // Scan implements txn.Tx.

@@ -459,15 +459,15 @@ func (r *Run) Get(key keys.Key, mode txn.ReadMode) []byte {
 	return value
 }
 
-// GetParts is Get for a caller that uses only some parts of the value.
-func (r *Run) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
-	value, err := r.Tx.GetParts(key, mode, use, txn.Present)
+// GetColumns is Get for a caller that uses only some columns.
+func (r *Run) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
+	value, err := r.Tx.GetColumns(key, mode, use, txn.Present)
 	r.Check(err)
 	return value
 }
 
 // Exists reports whether a key has a row. That is checked at both levels, and no update conflicts with it.
-func (r *Run) Exists(key keys.Key) bool { return r.GetParts(key, txn.Guard, txn.Existence) != nil }
+func (r *Run) Exists(key keys.Key) bool { return r.GetColumns(key, txn.Guard, txn.Existence) != nil }
 
 // RelyOnCatalog makes the attempt conflict with any schema change.
 func (r *Run) RelyOnCatalog() { r.Get(keys.SchemaVersion, txn.Guard) }

@@ -14,8 +14,8 @@ type Sieve struct {
 	// slots from Scratch on.
 	Operands []Expr
 	Scratch  int
-	// Parts are those of a row that the Term looks at.
-	Parts keys.Parts
+	// Columns are those of a row that the Term looks at.
+	Columns keys.ColumnMask
 }
 
 // apply gives a scan its filter, unless that would be too long. An error in an operand is left for
@@ -36,6 +36,6 @@ func (s *Sieve) apply(f *Frame, opts *txn.ScanOptions) {
 	}
 	encoded := s.Term.Append(make([]byte, 0, 32), values)
 	if opts.Match = filter.Compile(encoded); opts.Match != nil {
-		opts.Filter, opts.Filtered = encoded, s.Parts
+		opts.Filter, opts.Filtered = encoded, s.Columns
 	}
 }

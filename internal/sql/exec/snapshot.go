@@ -71,9 +71,9 @@ func (a *Access) requireInSnapshot(f *Frame) {
 	}
 }
 
-// read is GetParts in the frame's snapshot.
+// read is GetColumns in the frame's snapshot.
 func (f *Frame) read(key keys.Key, mode txn.ReadMode, use *txn.Use) []byte {
-	value, err := f.Tx.GetParts(key, mode, use, f.snapshot.command)
+	value, err := f.Tx.GetColumns(key, mode, use, f.snapshot.command)
 	f.Check(err)
 	return value
 }

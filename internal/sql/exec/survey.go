@@ -209,15 +209,15 @@ func (t surveyingTx) surveys(key keys.Key) bool { return slices.Contains(t.table
 
 // Get implements txn.Tx.
 func (t surveyingTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return t.GetParts(key, mode, nil, txn.Present)
+	return t.GetColumns(key, mode, nil, txn.Present)
 }
 
-// GetParts implements txn.Tx.
-func (t surveyingTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+// GetColumns implements txn.Tx.
+func (t surveyingTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
 	if t.surveys(key) && !mode.Locks() {
 		return t.surveyor.Get(key, asOf)
 	}
-	return t.Tx.GetParts(key, mode, use, asOf)
+	return t.Tx.GetColumns(key, mode, use, asOf)
 }
 
 // Prefetch implements txn.Tx.

@@ -56,7 +56,7 @@ func (t *Table) Decode(row []types.Value, want []bool, key keys.Key, value []byt
 
 // UseOf returns what a read uses that decodes the wanted slots.
 func (t *Table) UseOf(want []bool) *txn.Use {
-	return &txn.Use{Parts: t.Codec.Parts(want), Changed: t.Codec.ChangedValues}
+	return &txn.Use{Columns: t.Codec.Mask(want), Changed: t.Codec.ChangedValues}
 }
 
 // own returns the key to which an index's entry leads, if it is one of this table's. Privileges are

@@ -140,7 +140,7 @@ func (w *Writer) insertRow(f *Frame) {
 	for _, i := range t.Key {
 		checkKeyValue(row[i], t.KeyName)
 	}
-	if !t.Keyless() && f.GetParts(f.key, probe(t.Progress), txn.Existence) != nil {
+	if !t.Keyless() && f.GetColumns(f.key, probe(t.Progress), txn.Existence) != nil {
 		var names, values []string
 		for _, i := range t.Key {
 			names, values = append(names, t.Columns[i].Name), append(values, f.Show(t.Columns[i].Type, row[i]))
@@ -218,7 +218,7 @@ func (w *Writer) Conflict(f *Frame, index *IndexWriter, load bool) bool {
 		}
 	}
 	if key != nil && !load {
-		return f.GetParts(key, txn.Plain, txn.Existence) != nil
+		return f.GetColumns(key, txn.Plain, txn.Existence) != nil
 	}
 	return key != nil && w.load(f, key)
 }

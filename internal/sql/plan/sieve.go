@@ -25,7 +25,7 @@ func (u *Unit) sieveOf(p *path, conditions []*expr) *exec.Sieve {
 	}
 	compiled := &exec.Sieve{Term: term, Operands: evalsOf(s.operands), Scratch: u.NewSlots(len(s.operands))}
 	if p.index == nil {
-		compiled.Parts = p.item.useOf(s.tested).Parts
+		compiled.Columns = p.item.useOf(s.tested).Columns
 	}
 	return compiled
 }

@@ -109,7 +109,7 @@ func (noDatabase) Write(keys.Op, keys.Key, []byte) error              { return e
 func (noDatabase) Rely([]keys.Definition)                             {}
 func (noDatabase) Padded(int) error                                   { return nil }
 func (noDatabase) Commutative(keys.Key, []byte)                       {}
-func (noDatabase) Updated(keys.Parts)                                 {}
+func (noDatabase) Updated(keys.ColumnMask)                            {}
 func (noDatabase) Surveyor() txn.Surveyor                             { return nil }
 func (noDatabase) Pending() any                                       { return nil }
 func (noDatabase) SetPending(any)                                     {}
@@ -119,7 +119,7 @@ func (noDatabase) Changes(clock.Timestamp, int) ([]txn.Commit, error) { return n
 func (noDatabase) Version(keys.Key) (clock.Timestamp, error)          { return 0, errNoDatabase }
 func (noDatabase) Outcomes(...string) (txn.Committed, error)          { return nil, errNoDatabase }
 
-func (noDatabase) GetParts(keys.Key, txn.ReadMode, *txn.Use, txn.Command) ([]byte, error) {
+func (noDatabase) GetColumns(keys.Key, txn.ReadMode, *txn.Use, txn.Command) ([]byte, error) {
 	return nil, nil
 }
 

@@ -77,14 +77,14 @@ func (r *runner) temporaryTables() map[keys.Table]bool {
 }
 
 func (t *readOnlyTx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return t.GetParts(key, mode, nil, txn.Present)
+	return t.GetColumns(key, mode, nil, txn.Present)
 }
 
-func (t *readOnlyTx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+func (t *readOnlyTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
 	if mode.Locks() && t.refuses(key.Table()) {
 		return nil, exec.ErrReadOnly("SELECT FOR UPDATE")
 	}
-	return t.Tx.GetParts(key, mode, use, asOf)
+	return t.Tx.GetColumns(key, mode, use, asOf)
 }
 
 func (t *readOnlyTx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {

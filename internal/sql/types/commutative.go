@@ -60,9 +60,9 @@ func (c *RowCodec) Delta(changes []Change) []byte {
 }
 
 // ApplyDelta appends the value that an UPDATE makes of is, given that it made wrote of was, and returns
-// the parts that it changes. It reports false where only running the statement can tell: for a NULL, an
+// the columns that it changes. It reports false where only running the statement can tell: for a NULL, an
 // overflow, a row that lacks columns, or a delta of another format.
-func ApplyDelta(dst, delta, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
+func ApplyDelta(dst, delta, was, wrote, is []byte) ([]byte, keys.ColumnMask, bool) {
 	if len(delta) == 0 || delta[0] != deltaFormat {
 		return nil, keys.Whole, false
 	}
@@ -72,7 +72,7 @@ func ApplyDelta(dst, delta, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
 		return nil, keys.Whole, false
 	}
 	dst = append(dst, is[:len(is)-len(now.rest)]...)
-	nulls, changed := len(dst)-len(now.nulls), keys.NoParts
+	nulls, changed := len(dst)-len(now.nulls), keys.NoColumns
 	for i, code := range delta {
 		change, kind := Change(code>>changeShift), Kind(code&kindMask)
 		if change == Increased {
@@ -104,7 +104,7 @@ func ApplyDelta(dst, delta, was, wrote, is []byte) ([]byte, keys.Parts, bool) {
 			dst = binary.AppendVarint(dst, sum)
 		}
 		if change != Kept && !bytes.Equal(dst[start:], field) {
-			changed = changed.Union(keys.Part(i))
+			changed = changed.Union(keys.Column(i))
 		}
 	}
 	return append(dst, now.rest...), changed, old.rest != nil && made.rest != nil && now.rest != nil

@@ -185,7 +185,7 @@ func (l *tableList) note(w *keys.Write) {
 		if l.places == nil {
 			l.places = map[keys.Table]int{}
 		}
-		i, l.list = len(l.list), append(l.list, TableWrites{table, keys.NoParts})
+		i, l.list = len(l.list), append(l.list, TableWrites{table, keys.NoColumns})
 		l.places[table] = i
 	}
 	if w.Op != keys.Insert {

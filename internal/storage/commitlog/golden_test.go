@@ -24,6 +24,6 @@ func TestGoldenRecords(t *testing.T) {
 	key := keys.Append(nil, keys.FirstUserTable, []byte("key"))
 	wiretest.Golden(t, "commit", wire.Format4, wiretest.Always(&Commit{
 		Timestamp: 9, Start: 1, Origin: 2, Request: 3, Reruns: 4, Commuted: true, Answer: []byte("answer"), Wrote: true,
-		Writes: []keys.Write{{Op: keys.Insert, Key: key, Value: []byte("new")}, {Op: keys.Update, Key: key, Value: []byte{}, Changed: keys.Part(2)}, {Op: keys.Delete, Key: key}},
+		Writes: []keys.Write{{Op: keys.Insert, Key: key, Value: []byte("new")}, {Op: keys.Update, Key: key, Value: []byte{}, Changed: keys.Column(2)}, {Op: keys.Delete, Key: key}},
 	}))
 }

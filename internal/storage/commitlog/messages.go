@@ -142,7 +142,7 @@ type Feed struct {
 // changes NoParts of those, and a deletion the Whole.
 type TableWrites struct {
 	Table   keys.Table
-	Changed keys.Parts
+	Changed keys.ColumnMask
 }
 
 // Fields implements wire.Value.

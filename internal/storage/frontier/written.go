@@ -21,11 +21,11 @@ const slots = 1024
 // partStamps says when a row of a table was last deleted or replaced whole, and when each part of one was last updated.
 type partStamps struct {
 	whole atomic.Int64
-	parts [keys.DistinctParts]atomic.Int64
+	parts [keys.DistinctColumns]atomic.Int64
 }
 
 // Note records that the table may have been written at timestamps up to ts, and what that changed in the rows that it had.
-func (w *Written) Note(table keys.Table, changed keys.Parts, ts clock.Timestamp) {
+func (w *Written) Note(table keys.Table, changed keys.ColumnMask, ts clock.Timestamp) {
 	raise(&w.last[table%slots], ts)
 	stamps := &w.changed[table%slots]
 	if changed == keys.Whole {
@@ -33,7 +33,7 @@ func (w *Written) Note(table keys.Table, changed keys.Parts, ts clock.Timestamp)
 		return
 	}
 	for n := range stamps.parts {
-		if changed.Meets(keys.Part(n)) {
+		if changed.Meets(keys.Column(n)) {
 			raise(&stamps.parts[n], ts)
 		}
 	}
@@ -70,14 +70,14 @@ func (w *Written) Last(table keys.Table) clock.Timestamp {
 }
 
 // LastChange is Last for the writes that delete a row of the table, or change some parts of one.
-func (w *Written) LastChange(table keys.Table, parts keys.Parts) clock.Timestamp {
+func (w *Written) LastChange(table keys.Table, parts keys.ColumnMask) clock.Timestamp {
 	if parts == keys.Whole {
 		return w.Last(table)
 	}
 	stamps := &w.changed[table%slots]
 	last := stamps.whole.Load()
 	for n := range stamps.parts {
-		if parts.Meets(keys.Part(n)) {
+		if parts.Meets(keys.Column(n)) {
 			last = max(last, stamps.parts[n].Load())
 		}
 	}

@@ -29,7 +29,7 @@ type tx struct {
 	writes int
 
 	// The reads that are to be checked at commit.
-	keys      map[string]keys.Parts
+	keys      map[string]keys.ColumnMask
 	spans     []spanRead
 	forUpdate bool
 	// oneMessage says that it is an attempt of Run. counters are the writes that commit even if it fails.
@@ -39,7 +39,7 @@ type tx struct {
 
 type spanRead struct {
 	keys.Span
-	used keys.Parts
+	used keys.ColumnMask
 }
 
 func newTree[V any]() *btreemap.BTreeMap[string, V] {
@@ -69,7 +69,7 @@ func (t *tx) noteRead(key keys.Key, mode txn.ReadMode, use *txn.Use) {
 	t.forUpdate = t.forUpdate || mode.Locks()
 	if t.checks(mode) {
 		if t.keys == nil {
-			t.keys = map[string]keys.Parts{}
+			t.keys = map[string]keys.ColumnMask{}
 		}
 		used := partsOf(use)
 		if mode.Locks() {
@@ -81,11 +81,11 @@ func (t *tx) noteRead(key keys.Key, mode txn.ReadMode, use *txn.Use) {
 	}
 }
 
-func partsOf(use *txn.Use) keys.Parts {
+func partsOf(use *txn.Use) keys.ColumnMask {
 	if use == nil {
 		return keys.Whole
 	}
-	return use.Parts
+	return use.Columns
 }
 
 func (t *tx) dependsOn(w keys.Write) bool {
@@ -97,10 +97,10 @@ func (t *tx) dependsOn(w keys.Write) bool {
 }
 
 func (t *tx) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
-	return t.GetParts(key, mode, nil, txn.Present)
+	return t.GetColumns(key, mode, nil, txn.Present)
 }
 
-func (t *tx) GetParts(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+func (t *tx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
 	t.noteRead(key, mode, use)
 	if value, own := t.Own(key, asOf); own {
 		return value, nil
@@ -120,7 +120,7 @@ func (t *tx) TryLock(key keys.Key, mode txn.ReadMode, _ txn.LockPolicy) (bool, e
 }
 
 func (t *tx) Skim(_ *txn.Skims, key keys.Key, use *txn.Use, asOf txn.Command) ([]byte, error) {
-	return t.GetParts(key, txn.Plain, use, asOf)
+	return t.GetColumns(key, txn.Plain, use, asOf)
 }
 
 func (t *tx) Skipped(*txn.Skims, keys.Key)       {}

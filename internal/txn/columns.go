@@ -2,29 +2,29 @@ package txn
 
 import "tidewater/internal/base/keys"
 
-// Use says which parts of its rows' values a read uses. It must not change. A nil Use is all of them.
+// Use says which columns of its rows a read uses. It must not change. A nil Use is all of them.
 type Use struct {
-	Parts keys.Parts
-	// Changed returns the parts in which two values of a row differ. An adjudicator is told that by each
-	// writer, but a store keeps only values. It may be nil if Parts is NoParts.
-	Changed func(was, is []byte) keys.Parts
+	Columns keys.ColumnMask
+	// Changed returns the columns in which two values of a row differ. An adjudicator is told that by each
+	// writer, but a store keeps only values. It may be nil if Columns is NoColumns.
+	Changed func(was, is []byte) keys.ColumnMask
 }
 
 // Existence is the Use of a read that learns only whether its row is there.
-var Existence = &Use{Parts: keys.NoParts}
+var Existence = &Use{Columns: keys.NoColumns}
 
-func (u *Use) parts() keys.Parts {
+func (u *Use) columns() keys.ColumnMask {
 	if u == nil {
 		return keys.Whole
 	}
-	return u.Parts
+	return u.Columns
 }
 
 // usage is what all of an attempt's reads have used of one row.
 type usage struct {
 	// used is valid once the row has been read, and guardedUse once it has been read other than Plain.
-	used, guardedUse keys.Parts
-	changed          func(was, is []byte) keys.Parts
+	used, guardedUse keys.ColumnMask
+	changed          func(was, is []byte) keys.ColumnMask
 }
 
 // noteRead records that the attempt has used the snapshot's value of the row.
@@ -36,18 +36,18 @@ func (r *row) noteRead(mode ReadMode, use *Use) {
 	}
 	r.skimmedBy = nil
 	if !r.read {
-		r.read, r.used = true, keys.NoParts
+		r.read, r.used = true, keys.NoColumns
 	}
-	if r.used = r.used.Union(use.parts()); use != nil && use.Changed != nil {
+	if r.used = r.used.Union(use.columns()); use != nil && use.Changed != nil {
 		r.changed = use.Changed
 	}
 	if mode == Plain {
 		return
 	}
 	if !r.guarded {
-		r.guarded, r.guardedUse = true, keys.NoParts
+		r.guarded, r.guardedUse = true, keys.NoColumns
 	}
-	r.guardedUse = r.guardedUse.Union(use.parts())
+	r.guardedUse = r.guardedUse.Union(use.columns())
 }
 
 // checked reports whether a level checks the row.
@@ -55,8 +55,8 @@ func (r *row) checked(isolation Isolation) bool {
 	return r.op != 0 || r.guarded || r.read && isolation == Serializable
 }
 
-// checkedParts returns the parts of the row that must be unchanged at a level.
-func (r *row) checkedParts(isolation Isolation) keys.Parts {
+// checkedColumns returns the columns of the row that must be unchanged at a level.
+func (r *row) checkedColumns(isolation Isolation) keys.ColumnMask {
 	switch {
 	case r.op != 0:
 		return keys.Whole

@@ -6,29 +6,29 @@ import (
 	"tidewater/internal/base/keys"
 )
 
-// The parts of a row, by which conflicts are checked, are the fields of its value. A column that the
-// key holds is no part: it can change only with the row's existence.
+// A column mask, by which conflicts are checked, has a bit for each field of a row's value. A column that the
+// key holds has none: it can change only with the row's existence.
 
-// Parts returns the parts that hold the wanted columns.
-func (c *RowCodec) Parts(want []bool) keys.Parts {
-	parts := keys.NoParts
+// Mask returns the mask of the wanted columns.
+func (c *RowCodec) Mask(want []bool) keys.ColumnMask {
+	mask := keys.NoColumns
 	for i := range c.fields {
 		if want[c.fields[i].ordinal] {
-			parts = parts.Union(keys.Part(i))
+			mask = mask.Union(keys.Column(i))
 		}
 	}
-	return parts
+	return mask
 }
 
-// Changed returns the parts in which two rows differ.
-func (c *RowCodec) Changed(was, is []Value) keys.Parts {
-	parts := keys.NoParts
+// Changed returns the columns in which two rows differ.
+func (c *RowCodec) Changed(was, is []Value) keys.ColumnMask {
+	mask := keys.NoColumns
 	for i := range c.fields {
 		if ordinal := c.fields[i].ordinal; !Identical(was[ordinal], is[ordinal]) {
-			parts = parts.Union(keys.Part(i))
+			mask = mask.Union(keys.Column(i))
 		}
 	}
-	return parts
+	return mask
 }
 
 // Identical is stricter than equality: 1.0 and 1.00 are equal, but a client can tell them apart.
@@ -44,7 +44,7 @@ func Identical(a, b Value) bool {
 }
 
 // ChangedValues is Changed for rows as they are stored.
-func (c *RowCodec) ChangedValues(was, is []byte) keys.Parts {
+func (c *RowCodec) ChangedValues(was, is []byte) keys.ColumnMask {
 	before, after := make([]Value, c.width()), make([]Value, c.width())
 	if c.Lacks(is) < 0 || c.decodeFields(before, nil, was, new(rowPadding)) != nil || c.decodeFields(after, nil, is, new(rowPadding)) != nil {
 		return keys.Whole

@@ -9,7 +9,7 @@ import (
 )
 
 // Each reader uses the number of card 1, or only its existence, and then writes a card of its own.
-func TestOnlyThePartsThatWereUsedConflict(t *testing.T) {
+func TestOnlyTheColumnsThatWereUsedConflict(t *testing.T) {
 	t.Parallel()
 	const conflict = pgerr.SerializationFailure
 	signs, credits, debits := []step{{sign, 1, 0}}, []step{credit(1)}, []step{{add, 1, 1}}
@@ -57,7 +57,7 @@ func TestOnlyThePartsThatWereUsedConflict(t *testing.T) {
 	}
 }
 
-// A one-message transaction is not run again for a write to other parts. If it is run again for another
+// A one-message transaction is not run again for a write to other columns. If it is run again for another
 // reason, it sees that write.
 func TestRerunSeesWritesThatDidNotAbortIt(t *testing.T) {
 	t.Parallel()
@@ -74,7 +74,7 @@ func TestRerunSeesWritesThatDidNotAbortIt(t *testing.T) {
 
 // A wait for card 2 moves the snapshot past a write to a part of card 1 that has not been used. Nothing checks
 // that write afterwards, so the transaction must not go on with the card that it has at hand.
-func TestMovedSnapshotShowsThePartsThatWereNotUsed(t *testing.T) {
+func TestMovedSnapshotShowsTheColumnsThatWereNotUsed(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ before, meanwhile, after step }{
 		"read":    {step{glance, 1, 0}, step{sign, 1, 0}, step{get, 1, 0}},
@@ -153,8 +153,8 @@ func TestRowThatPassesThroughAReplayablePredicateIsNoticed(t *testing.T) {
 	}, spread)
 }
 
-// A commit that has been open for longer than any row's versions are kept outlives writes to other parts of what it read.
-func TestLongTransactionOutlivesManyWritesToOtherParts(t *testing.T) {
+// A commit that has been open for longer than any row's versions are kept outlives writes to other columns of what it read.
+func TestLongTransactionOutlivesManyWritesToOtherColumns(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))

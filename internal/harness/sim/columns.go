@@ -8,21 +8,21 @@ import (
 	"tidewater/internal/txn"
 )
 
-// A value has two parts, as a row has columns: its number, and the id of its writer. Every write changes
+// A value has two columns: its number, and the id of its writer. Every write changes
 // the second, and only some the first.
 var (
-	numberPart, writerPart = keys.Part(0), keys.Part(1)
-	useNumber              = &txn.Use{Parts: numberPart, Changed: changedParts}
+	numberColumn, writerColumn = keys.Column(0), keys.Column(1)
+	useNumber                  = &txn.Use{Columns: numberColumn, Changed: changedColumns}
 )
 
-func changedParts(was, is []byte) keys.Parts {
+func changedColumns(was, is []byte) keys.ColumnMask {
 	switch {
 	case len(was) != valueLen || len(is) != valueLen:
 		return keys.Whole
 	case was[valueLen-1] != is[valueLen-1]:
-		return writerPart.Union(numberPart)
+		return writerColumn.Union(numberColumn)
 	}
-	return writerPart
+	return writerColumn
 }
 
 // visible returns as much of a value as a read may look at.
@@ -36,10 +36,10 @@ func visible(use *txn.Use, value []byte) []byte {
 	return value[len(value)-1:]
 }
 
-func (x *execution) readParts(key keys.Key, mode txn.ReadMode, use *txn.Use) {
+func (x *execution) readColumns(key keys.Key, mode txn.ReadMode, use *txn.Use) {
 	var value []byte
 	if x.err == nil {
-		value, x.err = x.tx.GetParts(key, mode, use, txn.Present)
+		value, x.err = x.tx.GetColumns(key, mode, use, txn.Present)
 	}
 	if x.err == nil {
 		x.see(key, visible(use, value))
