@@ -239,6 +239,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `STABLE` trigger that a cascade fired saw what the statement had written](stable-trigger-sees-a-cascade.md) |
 | wrong answer | [A `STABLE` trigger function saw the rows that its statement had written](stable-trigger-sees-its-statement.md) |
 | wrong answer | [After an upgrade, a unique index on a generated column took a value that an old row now has too](stale-column-takes-a-duplicate.md) |
+| wrong answer | [A statement saw `transaction_read_only` as a later one had set it](statement-reads-a-later-read-only.md) |
 | wrong answer | [`statement_timestamp()` was the time of the transaction](statement-timestamp-stands-still.md) |
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
 | wrong answer | [A store that came back with commits beyond its epoch's cut served rows that no other site had](store-beyond-the-cut-serves.md) |

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -100,6 +101,9 @@ func (r *runner) Random() uint64 {
 // Setting implements engine.Env.
 func (r *runner) Setting(name string) (string, bool) {
 	name = strings.ToLower(name)
+	if name == "transaction_read_only" { // The session's mode may be that of a later statement.
+		return option.OnOff(r.op.readOnly), true
+	}
 	if s := r.session; s != nil {
 		s.noteSettingRead(name)
 		return s.setting(r.op.settings, name)
@@ -157,7 +161,7 @@ func (r *runner) Configure(name string, value types.Value, local bool) (shown st
 	} else {
 		err = r.session.assign(name, value.Text(), local)
 	}
-	r.op.settings, r.present = r.session.settings, r.session.settings.identity
+	r.op.settings, r.op.readOnly, r.present = r.session.settings, r.session.readOnly, r.session.settings.identity
 	r.x.SetUser(cmp.Or(r.present.role, r.present.user))
 	shown, _ = r.Setting(name)
 	return shown, err

@@ -308,3 +308,21 @@ func TestReplayChecksForeignKeysAgain(t *testing.T) {
 		}
 	}
 }
+
+// A statement may be run, or run again, after its connection has gone on to later ones.
+func TestStatementReadsTheSettingsOfItsOwnTime(t *testing.T) {
+	for _, c := range []struct{ before, name, after, want string }{
+		{"SET LOCAL app.who = 'ann'", "app.who", "SET LOCAL app.who = 'bob'", "ann"},
+		{"SET TRANSACTION READ WRITE", "transaction_read_only", "SET TRANSACTION READ ONLY", "off"},
+	} {
+		statements := fmt.Sprintf("%s; INSERT INTO log VALUES (current_setting('%s')); %s", c.before, c.name, c.after)
+		eachWayToReplay(t, func(r *replayer) {
+			r.send(statements)
+			r.commit("", "COMMIT")
+			r.Query([]byte("BEGIN; " + statements + "; COMMIT"))
+			if got := r.send("TABLE log"); !slices.Equal(got, []string{c.want, c.want}) {
+				r.t.Errorf("%s stored %q, by a replay and in one message", statements, got)
+			}
+		})
+	}
+}
