@@ -139,7 +139,7 @@ type Feed struct {
 }
 
 // TableWrites says that a table was written, and what that changed in the rows which it had. An insertion
-// changes NoParts of those, and a deletion the Whole.
+// changes NoColumns of those, and a deletion the Whole.
 type TableWrites struct {
 	Table   keys.Table
 	Changed keys.ColumnMask
