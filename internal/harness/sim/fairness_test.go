@@ -843,3 +843,36 @@ func TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries(t *testing.T) {
 	})
 	knownbug.Always(t, "retry-that-commits-at-once-needs-a-sixth-try", evidence)
 }
+
+// The youngest client is the quickest. So its second try may have its turn before the line has formed, and passes that on without a wait.
+func TestYoungestRetryThatBeginsOtherwiseWinsInFiveTries(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		const clients = 86
+		done, began := 0, s.now
+		_, stop := s.loops(2, func(int) request { return request{Options: txn.Options{Fingerprint: 2}, steps: []step{credit(1)}} })
+		retry := func(m *machine, pause time.Duration) {
+			m.process.spawn(func(c *client) {
+				r := request{steps: []step{credit(1)}, interactive: true, pause: pause}
+				for r.tries = 1; c.send(r).err != nil; r.tries++ {
+					if r.Fingerprint = 1; r.tries == 5 && c.now-began < time.Minute {
+						evidence = fmt.Errorf("a fifth try was lost after %v", c.now-began)
+					}
+					if r.tries == 6 {
+						c.fail("script", "a sixth try was lost")
+					}
+				}
+				done++
+			})
+		}
+		for i := range clients - 1 {
+			retry([]*machine{s.east, s.west}[i%2], 250*ms)
+		}
+		s.runFor(5 * ms)
+		retry(s.east, 240*ms)
+		s.within(2*time.Minute, "all have won", func() bool { return done == clients })
+		stop()
+	})
+	knownbug.Sometimes(t, "retry-that-passes-an-early-turn-needs-a-sixth-try", evidence)
+}
