@@ -21,11 +21,16 @@ func (t *term) floorOf(r *Request) clock.Timestamp {
 }
 
 // Clock implements Source.
-func (s *source) Clock() int64 {
+func (s *source) Clock(began int64) int64 {
 	t, x := s.t, s.x
 	if !s.readClock {
 		s.readClock, x.floor = true, max(x.floor, t.last).Add(time.Microsecond) // SQL tells no finer times apart.
 	}
-	x.floor = max(x.floor, t.board.Clock.Now())
-	return t.board.Clock.TimeOfDay(x.floor)
+	now := t.board.Clock.Now()
+	x.floor = max(x.floor, now)
+	// The transaction began by its gateway's clock, which may be ahead, and its first attempt may not have read the clock.
+	if lead := time.Duration(began - t.board.Clock.TimeOfDay(x.floor)); lead > 0 {
+		x.floor = max(x.floor, min(x.floor.Add(lead), now.Add(maxClockLead)))
+	}
+	return max(t.board.Clock.TimeOfDay(x.floor), began)
 }

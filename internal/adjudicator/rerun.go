@@ -37,8 +37,8 @@ type Source interface {
 	Missed() bool
 	// Taken reports whether another client has a row locked, so that it could not be locked at once.
 	Taken(l lock.Lock) bool
-	// Clock returns the time of day, which is later than any that an earlier commit has seen.
-	Clock() int64
+	// Clock returns the time of day, which is later than any that an earlier commit has seen, and not before began.
+	Clock(began int64) int64
 }
 
 // Runner runs a request's program.

@@ -51,7 +51,7 @@ type backing interface {
 	MayCount() bool
 	Snapshot() clock.Timestamp
 	// readClock returns what the commit must be stamped above, and the time of day.
-	readClock() (clock.Timestamp, int64)
+	readClock(began int64) (clock.Timestamp, int64)
 	// extendPrefetch returns the keys to prefetch: those wanted, and any that are likely to be wanted next.
 	extendPrefetch(wanted []keys.Key) []keys.Key
 	Changes(after clock.Timestamp, limit int) ([]Commit, error)

@@ -33,7 +33,7 @@ func (r rows) Get(key keys.Key) []byte {
 }
 
 func (r rows) Peek(key keys.Key) []byte { return r.Get(key) }
-func (r rows) Clock() int64             { return 0 }
+func (r rows) Clock(int64) int64        { return 0 }
 func (r rows) Taken(lock.Lock) bool     { return false }
 func (r rows) Rely(keys.Definition)     {}
 func (rows) Missed() bool               { return false }

@@ -35,8 +35,8 @@ func (a *attempt) UsedClaim(asOf clock.Timestamp) {
 }
 
 // Clock implements Tx.
-func (a *attempt) Clock() (timeOfDay int64) {
-	a.clockRead, timeOfDay = a.readClock()
+func (a *attempt) Clock(began int64) (timeOfDay int64) {
+	a.clockRead, timeOfDay = a.readClock(began)
 	return timeOfDay
 }
 
@@ -102,7 +102,10 @@ func (s *session) MayCount() bool {
 // Snapshot implements Tx.
 func (s *session) Snapshot() clock.Timestamp { return s.at }
 
-func (s *session) readClock() (clock.Timestamp, int64) { return s.g.readClock() }
+func (s *session) readClock(began int64) (clock.Timestamp, int64) {
+	now, timeOfDay := s.g.readClock()
+	return now, max(timeOfDay, began)
+}
 
 // readClock gives a time that SQL, which counts microseconds, finds later than any commit that the node has.
 func (g *Gateway) readClock() (clock.Timestamp, int64) {
@@ -123,4 +126,4 @@ func (b *accepted) MayCount() bool { return true }
 func (b *accepted) Snapshot() clock.Timestamp { return 0 }
 
 // The adjudicator sees to it that the commit is stamped above the reading.
-func (b *accepted) readClock() (clock.Timestamp, int64) { return 0, b.source.Clock() }
+func (b *accepted) readClock(began int64) (clock.Timestamp, int64) { return 0, b.source.Clock(began) }

@@ -139,7 +139,8 @@ type Tx interface {
 	// is later. It then commits with that start or not at all.
 	UsedClaim(asOf clock.Timestamp)
 	// Clock returns the time of day, which is later than any that a commit in the snapshot has seen.
-	Clock() int64
+	// It is not before began, the time of day at which the transaction began.
+	Clock(began int64) int64
 
 	// TryLock reads a row that exists ForUpdate or ForShare, unless another transaction has it locked.
 	TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (locked bool, err error)

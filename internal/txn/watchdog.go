@@ -277,11 +277,11 @@ func (w *worker) Taken(l lock.Lock) bool {
 	return w.state == running && w.source.Taken(l)
 }
 
-func (w *worker) Clock() int64 {
+func (w *worker) Clock(began int64) int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.state != running {
 		return 0
 	}
-	return w.source.Clock()
+	return w.source.Clock(began)
 }

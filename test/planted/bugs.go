@@ -50,6 +50,9 @@ var bugs = []bug{
 	{name: "claimed-values-outlive-their-snapshot", edits: []edit{
 		{"sql/session/nextval.go", "case !keeps && run.asOf <", "case !keeps && false && run.asOf <"},
 	}},
+	{name: "rerun-reads-a-clock-above-its-commit", edits: []edit{
+		{"adjudicator/clock.go", "lead > 0 {", "lead > 0 && false {"},
+	}},
 	{name: "amendment-keeps-ids-and-times", edits: []edit{
 		{"txn/order.go", "return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage)", "return true"},
 	}},

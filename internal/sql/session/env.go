@@ -50,7 +50,7 @@ type asPrepared struct{ *runner }
 func (p asPrepared) Zone() *time.Location { return p.op.preparedIn }
 
 // ClockTime implements engine.Env.
-func (r *runner) ClockTime() int64 { return max(r.tx.Clock(), r.program.now) }
+func (r *runner) ClockTime() int64 { return r.tx.Clock(r.program.now) }
 
 // StatementTime implements engine.Env.
 func (r *runner) StatementTime() int64 {

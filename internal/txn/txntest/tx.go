@@ -198,7 +198,7 @@ func (t *tx) netWrites() []keys.Write { return append(t.AppendWrites(nil), t.cou
 func (t *tx) MayCount() bool            { return t.oneMessage }
 func (t *tx) Snapshot() clock.Timestamp { return t.start }
 func (t *tx) UsedClaim(clock.Timestamp) {}
-func (t *tx) Clock() int64              { return t.db.TimeOfDay() }
+func (t *tx) Clock(began int64) int64   { return max(t.db.TimeOfDay(), began) }
 
 func (t *tx) WriteCounter(op keys.Op, key keys.Key, value []byte) error {
 	t.counters = append(t.counters, keys.Write{Op: op, Key: bytes.Clone(key), Value: bytes.Clone(value)})
