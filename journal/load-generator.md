@@ -54,8 +54,10 @@ Single runs, with the goroutines first and the loops second:
 | 70,000, of which 59,500 and 68,900 were answered | 27.3; 21.0 | 942; 157 |
 
 **The aim of 8 to 11 µs was not shown.** The loop saves a sixth, and sends ten times less late at p99. It is within a tenth of the throw-away loop, which here took over twice
-what it took before. Three quarters of its time is the kernel's, and at 40,000 a second about 0.4 cores go to what does not grow with the rate, which we take to be wake-ups. It needs
-a run on a quiet machine. Of six earlier rounds, in which other programs shared the two cores, the goroutines were cheaper in three, by up to a sixth. Each time they had fallen behind, and so worked in batches.
+what it took before. Three quarters of its time is the kernel's, and at 40,000 a second about 0.4 cores go to what does not grow with the rate, which we take to be wake-ups. Of six earlier rounds, in which other programs shared the two cores, the goroutines were cheaper in three, by up to a sixth. Each time they had fallen behind, and so worked in batches.
+
+On a 32-core machine of its own, against real nodes at 50,000 a second, 0458943 took 42.7, 44.9 and 44.7 µs a request, and bbef0dc 27.3, 30.8 and 31.6, in turn. The host was busy in all
+but the run of 27.3, and only that one was on target. So the loops save about a third there, and 150,000 a second would still need about four cores.
 
 - The shared codec was to save 2.4 µs of cache misses, by the profile. It saved about 1, which is within the noise. It stays since it also saves 8 KiB a connection.
 - Naps of 500 µs in place of 250 gave 30.9 µs against 31.7 at 25,000 a second, and doubled the median lateness. The naps cost something: an answer too may lie for one.

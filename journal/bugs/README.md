@@ -26,7 +26,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [A call's `start_ts` can follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
-| promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 
 ## Limit
 
@@ -37,6 +36,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
+| promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
 
 ## Mended

@@ -34,6 +34,13 @@ These pass, or fail later, where PostgreSQL refuses them.
 | `Bind` of an unknown name to a `regclass` parameter, with no `Execute` | 42P01 |
 | `Bind` of an unknown label: `BindComplete` comes before the error | 22P02, at once |
 
+A review also saw these, which have no test yet:
+
+- A `STABLE` function sees other writes than in PostgreSQL when it is called by a deferred trigger, by `EXECUTE q(writer(), …)`, or by an added column's default that writes.
+- `SELECT writer(), f()`, where `f` returns a set by `FOR UPDATE LIMIT`, gives a row that PostgreSQL skips.
+- Under replay, `current_setting('tidewater.next_name')` can give a later statement's value.
+- A cursor's name may be used again where PostgreSQL gives 42P03.
+
 **Cause.** There is no one cause. Rows that are kept are kept as text, in which only a whole column is known to be a label. An adjudicator is sent a statement's text, and not what its labels meant.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.
 

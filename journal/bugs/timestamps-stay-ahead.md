@@ -1,7 +1,7 @@
 # After a start with most clocks ahead, timestamps stay ahead
 
 - **Kind:** promise
-- **State:** open
+- **State:** limit
 - **Test:** `TestTimestampsReturnToTheTimeAfterAStartWithWrongClocks` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 

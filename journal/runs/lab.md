@@ -10,6 +10,20 @@ and every Ferrolink run passed its audit. Waits are in ms **above the floor**, f
 Most runs are short and were made once, on a million cards after 4 s of warm-up (`--cards 1000000 --warmup 4s`).
 The same run can differ by a fifth in CPU, with how busy the host is, and by a factor of two in p99 near saturation.
 
+## Against 099e3b7
+
+`bench/line --rate 50000 --cards 1000000 --warmup 5s --duration 25s`, in turn with 099e3b7, three times each. These commits have ordered sequences, lasting locks, format 9
+and command numbers, and no work on the servers' speed. Waits are east's, above the floor. Every run passed its audit.
+
+| commit | µs a commit | p50 | p99 | 099e3b7: µs | p50 | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| f1ca350 | 222, 219, 226 | 15, 15, 15 | 26, 24, 25 | 258, 230, 220 | 17, 16, 15 | 37, 25, 25 |
+| 5113b80 | 284, 246, 225 | 20, 18, 17 | 37, 29, 27 | 286, 244, 230 | 18, 16, 16 | 39, 26, 25 |
+| cb24477 | 245, 234, 231 | 18, 17, 17 | 34, 28, 29 | 254, 222, 239 | 17, 15, 16 | 37, 26, 26 |
+
+All were on target, but for 099e3b7's first run in each of the last two rows. The CPU is the same within the noise. **The median wait is 1 to 2 ms longer** in those two rows. They
+have [the new generator](../load-generator.md), which naps between its turns, and also the last of the changes to locks. We did not find which of them it is.
+
 ## Targets
 
 Runs are at `9a31090`, or at `072a07d` where they say so. [Two rows were run again](#at-64c85ad) on later code. The first column is the
