@@ -9,7 +9,15 @@ and `aimed` the 13 that strike the adjudicator, the standby, slow links and the 
 
 ## Latest
 
-These ran on eight cores in all, with **up to six labs on four cores at once**, while the machine's disk was so busy that nodes often called it slow. So their pauses say little.
+These had cores of their own. After R44 the product changed only in a rerun's reading of the clock, and in `current_setting('transaction_read_only')`. B10 and B11 have both changes.
+
+| run | commit | command | verdict |
+| --- | --- | --- | --- |
+| R44 | e510fff | `referee -faults every -load 1000 -duration 13m -seed 101`, on twelve cores | passed: 136,853 succeeded, through 68 faults of all 48 kinds. It repeats R37, whose cores were overloaded |
+| B10 | badd0e8 | `run BINARY open`, and five that had judged a time and shown in B6, on four cores each | all 17 pass |
+| B11 | badd0e8 | `cases BINARY` | as B9: 8 agree, and 13 ask for features that are missing |
+
+The next ran earlier, on eight cores in all, with **up to six labs on four cores at once**, while the machine's disk was so busy that nodes often called it slow. So their pauses say little.
 Fixes were landing meanwhile, so each has its own commit, and **none is of the last commit**. `run` is the runner of the checker's scripts, and `cases` that of its SQL cases.
 
 | run | commit | command | verdict |
