@@ -9,7 +9,7 @@ and `aimed` the 13 that strike the adjudicator, the standby, slow links and the 
 
 ## Latest
 
-These had cores of their own. After R44 the product changed only in a rerun's reading of the clock, and in `current_setting('transaction_read_only')`. B10 and B11 have both changes.
+These had cores of their own. After R44 the database changed only in a rerun's reading of the clock, and B10 and B11 have that change.
 
 | run | commit | command | verdict |
 | --- | --- | --- | --- |

@@ -105,6 +105,10 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 	if record.Start, err = r.awaitStart(ctx); err != nil {
 		return nil, err
 	}
+	// The caller must know the start before any request settles, and a loop sends as soon as it works.
+	if o.OnClock != nil {
+		o.OnClock(record.Start)
+	}
 
 	var working, watching sync.WaitGroup
 	for _, c := range clients {
@@ -125,9 +129,6 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 				watching.Go(func() { r.roster.watchReady(r.roster.bySite[site][i], cmp.Or(o.HTTP, http.DefaultClient), url) })
 			}
 		}
-	}
-	if o.OnClock != nil {
-		o.OnClock(record.Start)
 	}
 	// A generator that has fallen behind sends for longer than is measured.
 	measuring, stopMeasuring := context.WithTimeout(r.ctx, r.end()-r.clock.now())
