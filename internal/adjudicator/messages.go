@@ -36,6 +36,9 @@ const (
 	extensionRecord
 	renewalRecord
 	withdrawalRecord
+	templateRecord
+	callRecord
+	roomRecord
 )
 
 func write(s *transport.Stream, kind record, v wire.Value) {
@@ -118,8 +121,8 @@ type SpanRead struct {
 // Submit writes a request to the stream to its coordinator.
 func Submit(s *transport.Stream, r *Request) { write(s, requestRecord, r) }
 
-// ReadReplies calls one of three functions for each reply in what a gateway has received.
-func ReadReplies(data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal)) {
+// ReadReplies calls one of four functions for each reply in what a gateway has received.
+func ReadReplies(data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal), onRoom func(Room)) {
 	for c := wire.Decoder(data); c.More(); {
 		var kind record
 		switch wire.Int(&c, &kind); kind {
@@ -137,6 +140,11 @@ func ReadReplies(data []byte, onVerdict func(*Verdict), onLockReply func(*LockRe
 			var m Renewal
 			if m.Fields(&c); c.Err() == nil {
 				onRenewal(&m)
+			}
+		case roomRecord:
+			var m Room
+			if m.Fields(&c); c.Err() == nil {
+				onRoom(m)
 			}
 		default:
 			c.Require(false)
@@ -162,6 +170,8 @@ const (
 	Locked
 	// Waiting is no ruling yet. It says that the request has met such a lock, so that its gateway must bound the wait.
 	Waiting
+	// SentBack means that a call was not run, and that its gateway is to make the attempt.
+	SentBack
 )
 
 // Verdict tells a gateway that a request has not committed, and never will.

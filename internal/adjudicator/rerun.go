@@ -19,6 +19,8 @@ import (
 type Reruns struct {
 	Run        Runner
 	ApplyDelta ApplyDelta
+	// Open returns the routine for a template, or nil if its calls are to be sent back. Without Open, all are.
+	Open func(template []byte) Routine
 	// Compile makes sense of a span's filter, or returns nil. Each match adds its work to spent.
 	Compile func(filter []byte, spent *time.Duration) Match
 }

@@ -29,6 +29,8 @@ type Ahead struct {
 	// Requests are encoded, one after another. Round, if not 0, is as in an AskFloor.
 	Requests []byte
 	Round    uint64
+	// Calls are written by a CallEncoder of their own. They count as Carried.
+	Calls []byte
 }
 
 // Fields implements wire.Value.
@@ -37,6 +39,7 @@ func (m *Ahead) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.Until)
 	wire.Bytes(c, &m.Requests)
 	wire.Int(c, &m.Round)
+	wire.Bytes(c, &m.Calls)
 }
 
 // Carry writes a request of the last epoch to the stream to this one's adjudicator.

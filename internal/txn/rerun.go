@@ -168,7 +168,7 @@ func (s *session) wrapped(program []byte) []byte {
 // whose requests have lately been sent back count as a client of their own.
 func (s *session) client() uint16 {
 	const lately = 10 * time.Second
-	client := uint16(xxhash.Sum64String(s.opts.Role)) &^ (sentBackLately | onlyReads | storesLittle)
+	client := clientOfRole(s.opts.Role)
 	if s.sentBack != 0 && s.began < s.sentBack+lately {
 		client |= sentBackLately
 	}
@@ -177,6 +177,10 @@ func (s *session) client() uint16 {
 
 // A client takes clientBytes, of which sentBackLately is one bit. The bits onlyReads and storesLittle are no part of it.
 const clientBytes, sentBackLately, onlyReads, storesLittle = 2, 1, 2, 4
+
+func clientOfRole(role string) uint16 {
+	return uint16(xxhash.Sum64String(role)) &^ (sentBackLately | onlyReads | storesLittle)
+}
 
 func isRead(program []byte) bool { return len(program) > 0 && program[0]&onlyReads != 0 }
 

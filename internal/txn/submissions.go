@@ -165,7 +165,7 @@ func (g *Gateway) receiveReplies(from cluster.Process, p *transport.Packet) {
 	if i < 0 || p.Epoch != g.epoch.Number || p.To != g.board.Self.Boot {
 		return
 	}
-	adjudicator.ReadReplies(g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply, g.receiveRenewal)
+	adjudicator.ReadReplies(g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply, g.receiveRenewal, func(adjudicator.Room) {})
 }
 
 func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {

@@ -1,0 +1,107 @@
+package adjudicator
+
+import (
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+)
+
+// A call is a one-message transaction that has had no attempt at its gateway. It names a template, which is the part
+// of its program that never changes, and brings the rest as arguments. Its fate comes back as a Request's does: a
+// commit through the log, with its answer, and anything else as a Verdict, after which its gateway makes the attempt.
+
+const (
+	// MaxTemplateBytes and MaxArgumentBytes bound a call. A larger transaction must be a Request.
+	MaxTemplateBytes, MaxArgumentBytes = 32 << 10, 32 << 10
+	// One stream has at most maxTemplates at a time, of streamTemplateBytes in all.
+	maxTemplates, streamTemplateBytes = 4096, 4 << 20
+)
+
+// Template is what the calls of one statement, role and settings have in common. It never changes.
+// A gateway's sessions should share one, since each is sent to the adjudicator apart.
+type Template struct{ Bytes []byte }
+
+// Call asks a lone adjudicator to run a transaction.
+type Call struct {
+	// ID, Ticket and Timeout are as in a Request, and requests and calls share their numbers.
+	ID, Ticket uint64
+	Timeout    time.Duration
+	// Sent is the gateway's frontier when it first submitted the call. Its commit lies above that.
+	Sent clock.Timestamp
+	// Carried says that it was submitted in the last epoch too, and may have committed there [R6].
+	Carried   bool
+	Template  *Template
+	Arguments []byte
+}
+
+// fields codes all but the Template, for which its number stands.
+func (m *Call) fields(c *wire.Codec, template *int) {
+	wire.Int(c, &m.ID)
+	wire.Int(c, &m.Ticket)
+	milliseconds := (m.Timeout + time.Millisecond - 1) / time.Millisecond
+	if wire.Int(c, &milliseconds); c.Decoding() {
+		m.Timeout = milliseconds * time.Millisecond
+	}
+	wire.Fixed(c, &m.Sent)
+	wire.Bool(c, &m.Carried)
+	wire.Int(c, template)
+	wire.Bytes(c, &m.Arguments)
+}
+
+// CallEncoder writes the calls of one stream, or of one Ahead, each template before its first use. The zero value is ready.
+type CallEncoder struct {
+	numbers map[*Template]int
+	bytes   int
+}
+
+// Append writes a call to a stream's Out, or to what will be the Calls of an Ahead.
+func (e *CallEncoder) Append(out *wire.Codec, m *Call) {
+	number, sent := e.numbers[m.Template]
+	if !sent {
+		if e.numbers == nil || len(e.numbers) == maxTemplates || e.bytes+len(m.Template.Bytes) > streamTemplateBytes {
+			e.numbers, e.bytes = map[*Template]int{}, 0 // Number 0 makes the receiver forget all others.
+		}
+		number = len(e.numbers)
+		e.numbers[m.Template], e.bytes = number, e.bytes+len(m.Template.Bytes)
+		wire.Int(out, new(templateRecord))
+		wire.Int(out, &number)
+		wire.Bytes(out, &m.Template.Bytes)
+	}
+	wire.Int(out, new(callRecord))
+	m.fields(out, &number)
+}
+
+// Room says which calls an adjudicator would like. It tells each gateway at that one's first message, and then of every change.
+// This only schedules: a call that comes all the same is run, or SentBack.
+type Room uint8
+
+// Each includes the ones before.
+const (
+	// RoomForNone is also that of an adjudicator which is one of several.
+	RoomForNone Room = iota
+	// RoomForTyped is for calls that write and have a typed program. Those cost it less than their requests would.
+	RoomForTyped
+	// RoomForWrites is for all calls that write.
+	RoomForWrites
+	RoomForAll
+)
+
+// Fields implements wire.Value.
+func (r *Room) Fields(c *wire.Codec) { wire.Int(c, r) }
+
+// Routine runs the calls of one template. An adjudicator opens one when it first meets the template, which must be quick,
+// and calls it from one goroutine at a time. No watchdog stops a routine, so it must bound its own work.
+type Routine interface {
+	// Keys calls want with each key that follows from the arguments alone. It need not know any. A key lasts only for that call.
+	Keys(arguments []byte, want func(keys.Key))
+	// Run is a Runner for a typed program, and returns nil if it gives the call up. An Ending is Finished or Unprepared.
+	//
+	// All that source gives is the newest, the schema too, so nothing need be given to Rely. While schema stays the same, no key of
+	// keys.SchemaTable has been written: the checks of the catalog's version, of privileges and of barriers still hold [R9].
+	// It is never 0. A check during which source has Missed is void.
+	Run(source Source, schema uint64, arguments []byte) *Result
+	// Program appends what a Runner needs to run the same call.
+	Program(dst, arguments []byte) []byte
+}

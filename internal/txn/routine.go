@@ -1,0 +1,115 @@
+package txn
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+)
+
+// A call's template and arguments each begin with this package's part, as a program does, and go on with SQL's.
+
+// NewTemplate returns the template of a role's calls, given SQL's part of it. Calls that onlyRead are sent back if they
+// come to write. Their writes cannot be counted against a share of the disks, so there must be no calls while those are short.
+func NewTemplate(role string, onlyRead bool, sql []byte) *adjudicator.Template {
+	header := clientOfRole(role)
+	if onlyRead {
+		header |= onlyReads
+	}
+	c := wire.Encoder(binary.LittleEndian.AppendUint16(nil, header))
+	wire.Int(&c, new(programFormat))
+	return &adjudicator.Template{Bytes: append(c.Buffer(), sql...)}
+}
+
+// BeginArguments appends the start of a call's arguments, to which the caller appends SQL's part. name is the transaction's, or "".
+func BeginArguments(dst []byte, name string) []byte {
+	c := wire.Encoder(dst)
+	wire.String(&c, &name)
+	return c.Buffer()
+}
+
+// Routines returns the Open of an adjudicator.Reruns. The routines that open returns are given only SQL's parts of the
+// template and the arguments, and their Program is one for a Rerun. Their Run must give up a call that does not commit.
+func Routines(open func(template []byte) adjudicator.Routine) func(template []byte) adjudicator.Routine {
+	return func(template []byte) adjudicator.Routine {
+		c := wire.Decoder(template[min(clientBytes, len(template)):])
+		var format wire.Format
+		if wire.Int(&c, &format); format != programFormat || template[0]&storesLittle != 0 {
+			return nil
+		}
+		sql := open(c.Buffer())
+		if sql == nil {
+			return nil
+		}
+		return &routine{sql: sql, header: template[:len(template)-len(c.Buffer())]}
+	}
+}
+
+// routine adds a transaction's name, and the limits of a rerun, to one of SQL's routines.
+type routine struct {
+	sql    adjudicator.Routine
+	header []byte
+	// These are reused from one call to the next.
+	name   keys.Key
+	writes []keys.Write
+}
+
+var committedFate = []byte{nameCommitted}
+
+// split returns the key of a call's name, or nil, and SQL's part of its arguments.
+func (r *routine) split(arguments []byte) (name keys.Key, rest []byte, ok bool) {
+	size, n := binary.Uvarint(arguments)
+	if n <= 0 || size > maxNameLen || int(size) > len(arguments)-n {
+		return nil, nil, false
+	}
+	if size > 0 {
+		r.name = keys.Append(r.name[:0], keys.NameTable, arguments[n:n+int(size)])
+		name = r.name
+	}
+	return name, arguments[n+int(size):], true
+}
+
+// Keys implements adjudicator.Routine.
+func (r *routine) Keys(arguments []byte, want func(keys.Key)) {
+	if name, rest, ok := r.split(arguments); ok {
+		if r.sql.Keys(rest, want); name != nil {
+			want(name)
+		}
+	}
+}
+
+// Run implements adjudicator.Routine.
+func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte) *adjudicator.Result {
+	name, rest, ok := r.split(arguments)
+	if !ok || name != nil && len(source.Get(name)) > 0 {
+		return nil
+	}
+	result := r.sql.Run(source, schema, rest)
+	if result == nil || result.Ending != adjudicator.Finished {
+		return result
+	}
+	size := len(result.Answer)
+	for i := range result.Writes {
+		size += len(result.Writes[i].Key) + len(result.Writes[i].Value)
+	}
+	if size > maxRerunBytes || len(result.Writes) > 0 && isRead(r.header) {
+		return nil
+	}
+	if name != nil {
+		r.writes = append(append(r.writes[:0], result.Writes...), keys.Write{Op: keys.Insert, Key: name, Value: committedFate})
+		result.Writes = r.writes
+	}
+	result.Client, result.Work = clientOf(r.header), result.Work+time.Duration(size/bytesPerStep)*StepWork
+	return result
+}
+
+// Program implements adjudicator.Routine.
+func (r *routine) Program(dst, arguments []byte) []byte {
+	_, rest, ok := r.split(arguments)
+	if dst = append(dst, r.header...); !ok {
+		return dst // A Runner sends it back.
+	}
+	return r.sql.Program(append(dst, arguments[:len(arguments)-len(rest)]...), rest)
+}
