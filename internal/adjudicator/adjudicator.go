@@ -147,7 +147,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		}
 		for other := range epoch.Logs {
 			if other != id {
-				t.peers[other] = transport.NewStream(a.env, epoch.Number, actor.Adjudicator, epoch.Logs[other].Adjudicator(), actor.Adjudicator)
+				t.peers[other] = transport.NewStream(a.env, epoch, actor.Adjudicator, epoch.Logs[other].Adjudicator(), actor.Adjudicator)
 			}
 		}
 		a.term = t
@@ -215,13 +215,13 @@ func (t *term) receive(from cluster.Process, p *transport.Packet) {
 func (t *term) gateway(peer cluster.Process) *transport.Stream {
 	i := slices.IndexFunc(t.gateways, func(s *transport.Stream) bool { return s.Peer() == peer })
 	if i < 0 {
-		i, t.gateways = len(t.gateways), append(t.gateways, transport.NewStream(t.env, t.number, actor.Adjudicator, peer, actor.Gateway))
+		i, t.gateways = len(t.gateways), append(t.gateways, transport.NewStream(t.env, t.epoch, actor.Adjudicator, peer, actor.Gateway))
 	}
 	return t.gateways[i]
 }
 
 func (t *term) readRecords(data []byte, handle func(record, *wire.Codec)) {
-	c := wire.Decoder(data)
+	c := t.epoch.ActiveFormat().Decoder(data)
 	for c.More() {
 		var kind record
 		wire.Int(&c, &kind)

@@ -363,7 +363,7 @@ func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 // commit stamps the transaction, and puts it in the log.
 func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
 	c := commitlog.Commit{
-		Origin: x.client.Gateway, Request: x.request,
+		Format: t.epoch.ActiveFormat(), Origin: x.client.Gateway, Request: x.request,
 		Reruns: x.reruns, Commuted: x.attempt == commutes, Answer: answer, Writes: writes,
 	}
 	c.Wrote, c.OnlyName = summarize(writes)

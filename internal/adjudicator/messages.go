@@ -122,8 +122,8 @@ type SpanRead struct {
 func Submit(s *transport.Stream, r *Request) { write(s, requestRecord, r) }
 
 // ReadReplies calls one of four functions for each reply in what a gateway has received.
-func ReadReplies(data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal), onRoom func(Room)) {
-	for c := wire.Decoder(data); c.More(); {
+func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal), onRoom func(Room)) {
+	for c := format.Decoder(data); c.More(); {
 		var kind record
 		switch wire.Int(&c, &kind); kind {
 		case verdictRecord:

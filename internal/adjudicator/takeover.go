@@ -26,7 +26,8 @@ const maxAheadBytes = 64 << 20
 type Ahead struct {
 	Epoch cluster.EpochNumber
 	Until clock.Timestamp
-	// Requests are encoded, one after another. Round, if not 0, is as in an AskFloor.
+	// Requests are encoded in Format, one after another. The next epoch may have a later one. Round, if not 0, is as in an AskFloor.
+	Format   wire.Format
 	Requests []byte
 	Round    uint64
 	// Calls are written by a CallEncoder of their own. They count as Carried.
@@ -37,6 +38,7 @@ type Ahead struct {
 func (m *Ahead) Fields(c *wire.Codec) {
 	wire.Int(c, &m.Epoch)
 	wire.Fixed(c, &m.Until)
+	wire.Int(c, &m.Format)
 	wire.Bytes(c, &m.Requests)
 	wire.Int(c, &m.Round)
 	wire.Bytes(c, &m.Calls)
@@ -134,7 +136,7 @@ func (a *Adjudicator) takeAhead(from cluster.Process, m *Ahead) {
 		return
 	}
 	gateway := t.gateway(from)
-	for c := wire.Decoder(m.Requests); c.More(); t.advanceAll() {
+	for c := m.Format.Decoder(m.Requests); c.More(); t.advanceAll() {
 		if t.request.Fields(&c); c.Err() == nil {
 			t.admitCarried(gateway, &t.request)
 		}

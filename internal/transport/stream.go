@@ -55,10 +55,11 @@ func (p *Packet) Fields(c *wire.Codec) {
 type Stream struct {
 	env        actor.Env
 	epoch      cluster.EpochNumber
+	format     wire.Format
 	self, part actor.Part
 	peer       cluster.Process
 
-	// Out is what has been written since the last Flush.
+	// Out is what has been written since the last Flush. Its records are in the format of the epoch, which both ends know.
 	Out wire.Codec
 	// unacked are the data of the packets from number acked on.
 	unacked []piece
@@ -93,8 +94,9 @@ const maxEarlyBytes = 4 << 20
 var maxPiece = maxFrame / 4
 
 // NewStream returns self's end of the stream to a part of peer.
-func NewStream(env actor.Env, epoch cluster.EpochNumber, self actor.Part, peer cluster.Process, part actor.Part) *Stream {
-	return &Stream{env: env, epoch: epoch, self: self, peer: peer, part: part}
+func NewStream(env actor.Env, epoch *cluster.Epoch, self actor.Part, peer cluster.Process, part actor.Part) *Stream {
+	format := epoch.ActiveFormat()
+	return &Stream{env: env, epoch: epoch.Number, format: format, self: self, peer: peer, part: part, Out: format.Encoder(nil)}
 }
 
 // Peer returns the process at the other end.
@@ -175,7 +177,7 @@ func (s *Stream) Flush(view *cluster.View, now time.Duration) {
 			s.send(s.acked+uint64(len(s.unacked)), next)
 			s.unacked, rest = append(s.unacked, next), rest[size:]
 		}
-		s.Out = wire.Encoder(make([]byte, 0, min(len(data)+len(data)/4, 64<<10)))
+		s.Out = s.format.Encoder(make([]byte, 0, min(len(data)+len(data)/4, 64<<10)))
 	}
 	if s.ackDue != 0 && now >= s.ackDue {
 		s.send(0, piece{})

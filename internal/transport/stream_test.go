@@ -23,7 +23,7 @@ func TestStreamDeliversOnceAndInOrder(t *testing.T) {
 	const count = 300
 	for seed := range uint64(20) {
 		random, env := rand.New(rand.NewPCG(seed, 0)), actortest.NewEnv(t)
-		streams := [2]*Stream{NewStream(env, 1, actor.Gateway, ends[1], actor.Gateway), NewStream(env, 1, actor.Gateway, ends[0], actor.Gateway)}
+		streams := [2]*Stream{NewStream(env, &cluster.Epoch{Number: 1}, actor.Gateway, ends[1], actor.Gateway), NewStream(env, &cluster.Epoch{Number: 1}, actor.Gateway, ends[0], actor.Gateway)}
 		var written, read [2]int
 		var flying []any
 		for end := env.Time + time.Hour; read != [2]int{count, count} || len(streams[0].unacked)+len(streams[1].unacked) > 0; env.Time += 10 * time.Millisecond {
@@ -57,7 +57,7 @@ func TestStreamDeliversOnceAndInOrder(t *testing.T) {
 
 func TestStreamNeedsNoSecondCopyOfWhatCameEarly(t *testing.T) {
 	env := actortest.NewEnv(t)
-	sender, receiver := NewStream(env, 1, actor.Gateway, ends[1], actor.Gateway), NewStream(env, 1, actor.Gateway, ends[0], actor.Gateway)
+	sender, receiver := NewStream(env, &cluster.Epoch{Number: 1}, actor.Gateway, ends[1], actor.Gateway), NewStream(env, &cluster.Epoch{Number: 1}, actor.Gateway, ends[0], actor.Gateway)
 	for _, text := range []string{"a", "b", "c"} {
 		sender.Out = wire.Encoder([]byte(text))
 		sender.Flush(bothRun, env.Time)
@@ -75,7 +75,7 @@ func TestStreamCutsWhatIsTooLargeForAFrame(t *testing.T) {
 	defer func(was int) { maxPiece = was }(maxPiece)
 	maxPiece = 4
 	env, text := actortest.NewEnv(t), "eleven long"
-	from, to := NewStream(env, 1, actor.Gateway, ends[1], actor.Gateway), NewStream(env, 1, actor.Gateway, ends[0], actor.Gateway)
+	from, to := NewStream(env, &cluster.Epoch{Number: 1}, actor.Gateway, ends[1], actor.Gateway), NewStream(env, &cluster.Epoch{Number: 1}, actor.Gateway, ends[0], actor.Gateway)
 	wire.String(&from.Out, &text)
 	from.Flush(bothRun, env.Time)
 	var got []string
@@ -106,7 +106,7 @@ func TestStreamIsPatientOnANarrowLink(t *testing.T) {
 			{Process: ends[1], Alive: true, Via: c.via},
 			{Process: cluster.Process{Node: "c"}, Alive: true, Status: &cluster.Status{Links: []cluster.Link{{Node: "b", Delivery: c.next}}}},
 		}}
-		s := NewStream(env, 1, actor.Gateway, ends[1], actor.Adjudicator)
+		s := NewStream(env, &cluster.Epoch{Number: 1}, actor.Gateway, ends[1], actor.Adjudicator)
 		wire.Int(&s.Out, &one)
 		for after, want := range c.want {
 			s.Flush(view, env.Time+time.Duration(after)*4*time.Second)
@@ -122,7 +122,7 @@ func TestLargePacketIsNotRepeatedWhileItCrosses(t *testing.T) {
 	env := actortest.NewEnv(t)
 	status := &cluster.Status{Links: []cluster.Link{{Node: "b", Delivery: cluster.Delivery{Hauling: true}}}}
 	view := &cluster.View{Peers: []cluster.Peer{{Process: ends[0], Status: status}, bothRun.Peers[1]}}
-	s := NewStream(env, 1, actor.Gateway, ends[1], actor.Adjudicator)
+	s := NewStream(env, &cluster.Epoch{Number: 1}, actor.Gateway, ends[1], actor.Adjudicator)
 	sentIn := func(d time.Duration) int {
 		for end := env.Time + d; env.Time < end; env.Time += 10 * time.Millisecond {
 			s.Flush(view, env.Time)
@@ -149,11 +149,25 @@ func TestLargePacketIsNotRepeatedWhileItCrosses(t *testing.T) {
 
 func TestStreamDoesNotRepeatItselfToAnotherProcess(t *testing.T) {
 	env, one := actortest.NewEnv(t), 1
-	s := NewStream(env, 1, actor.Gateway, cluster.Process{Node: "b", Boot: 3}, actor.Adjudicator)
+	s := NewStream(env, &cluster.Epoch{Number: 1}, actor.Gateway, cluster.Process{Node: "b", Boot: 3}, actor.Adjudicator)
 	wire.Int(&s.Out, &one)
 	s.Flush(bothRun, env.Time)
 	s.Flush(bothRun, env.Time+time.Minute)
 	if sent := env.Take(); len(sent) != 1 {
 		t.Errorf("sent %d packets, want 1", len(sent))
+	}
+}
+
+func TestRecordsAreInTheFormatOfTheEpoch(t *testing.T) {
+	const next = wire.Format9 + 1
+	for _, format := range []wire.Format{wire.Format9, next} {
+		s := NewStream(new(actortest.Env), &cluster.Epoch{Number: 1, Format: format}, actor.Gateway, cluster.Process{Node: "b"}, actor.Adjudicator)
+		for flush := range 2 {
+			if s.Out.Since(next) != (format == next) {
+				t.Errorf("after %d flushes, a stream of format %d writes in another", flush, format)
+			}
+			wire.Int(&s.Out, &flush)
+			s.Flush(nil, 0)
+		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
 )
 
 // When one lone adjudicator succeeds another, the gateway carries its pending requests over, and the new one
@@ -75,8 +74,8 @@ func (g *Gateway) sendAhead(heir cluster.Process, sent *sentAhead) {
 	if heir.Node == "" || g.following != g.epoch.Number {
 		return
 	}
-	m := &adjudicator.Ahead{Epoch: g.epoch.Number, Until: g.frontier().Add(aheadFor)}
-	var out wire.Codec
+	m := &adjudicator.Ahead{Epoch: g.epoch.Number, Until: g.frontier().Add(aheadFor), Format: g.epoch.ActiveFormat()}
+	out := m.Format.Encoder(nil)
 	for _, call := range g.pending[max(sent.request, g.firstID)-g.firstID:] {
 		if call != nil && call.carriable() && call.coordinator.epoch == g.epoch.Number && call.verdict.Ruling == 0 {
 			call.Request.Fields(&out)

@@ -81,7 +81,7 @@ type voidedCall struct {
 func (g *Gateway) connect() {
 	g.streams, g.owners = nil, g.epoch.Owners()
 	for i := range g.epoch.Logs {
-		g.streams = append(g.streams, transport.NewStream(g.env, g.epoch.Number, actor.Gateway, g.epoch.Logs[i].Adjudicator(), actor.Adjudicator))
+		g.streams = append(g.streams, transport.NewStream(g.env, g.epoch, actor.Gateway, g.epoch.Logs[i].Adjudicator(), actor.Adjudicator))
 	}
 }
 
@@ -165,7 +165,7 @@ func (g *Gateway) receiveReplies(from cluster.Process, p *transport.Packet) {
 	if i < 0 || p.Epoch != g.epoch.Number || p.To != g.board.Self.Boot {
 		return
 	}
-	adjudicator.ReadReplies(g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply, g.receiveRenewal, func(adjudicator.Room) {})
+	adjudicator.ReadReplies(g.epoch.ActiveFormat(), g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply, g.receiveRenewal, func(adjudicator.Room) {})
 }
 
 func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {

@@ -19,9 +19,15 @@ import (
 	"tidewater/internal/base/wire"
 )
 
+// stampedSince is the first format whose commits name it. All earlier ones have one layout.
+const stampedSince = wire.Format9
+
 // Commit is an accepted transaction. One that declined or failed has no writes, and is logged all
 // the same, because its answer may rest on writes that are not yet durable [R1].
 type Commit struct {
+	// Format is that of the epoch in which it was accepted, or 0 if that was before stampedSince. Each commit names its own, since
+	// commits outlive their epochs, and leave their entries for feeds and histories.
+	Format           wire.Format
 	Timestamp, Start clock.Timestamp
 	// Origin is the gateway that waits for it, and Request its number there.
 	Origin  cluster.Boot
@@ -39,12 +45,13 @@ type Commit struct {
 
 // Fields implements wire.Value.
 func (m *Commit) Fields(c *wire.Codec) {
-	m.header(c)
+	outer := m.header(c)
 	wire.Slice(c, &m.Writes)
+	c.Use(outer)
 }
 
-// header codes all but the writes.
-func (m *Commit) header(c *wire.Codec) {
+// header codes all but the writes, for which it leaves the Codec in the commit's format. It returns the format that was in use.
+func (m *Commit) header(c *wire.Codec) (outer wire.Format) {
 	wire.Fixed(c, &m.Timestamp)
 	span := m.Timestamp - m.Start
 	wire.Int(c, &span)
@@ -52,13 +59,19 @@ func (m *Commit) header(c *wire.Codec) {
 		m.Start = m.Timestamp - span
 	}
 	// Most of a feed's commits are another gateway's, and have only their writes.
-	hasOrigin := m.Origin != 0
-	if wire.Flags(c, &hasOrigin, &m.Commuted, &m.Wrote, &m.OnlyName); hasOrigin {
+	hasOrigin, stamped := m.Origin != 0, m.Format >= stampedSince
+	wire.Flags(c, &hasOrigin, &m.Commuted, &m.Wrote, &m.OnlyName, &stamped)
+	if outer = c.Use(stampedSince - 1); stamped {
+		wire.Stamp(c, &m.Format)
+		c.Require(m.Format >= stampedSince)
+	}
+	if hasOrigin {
 		wire.Fixed(c, &m.Origin)
 		wire.Int(c, &m.Request)
 		wire.Int(c, &m.Reruns)
 		wire.Bytes(c, &m.Answer)
 	}
+	return outer
 }
 
 // Entry is the content of a log entry: a closed timestamp, and then commits in timestamp order. The

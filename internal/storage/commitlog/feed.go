@@ -209,7 +209,7 @@ func (s *subscription) add(c *Commit) {
 	case c.Origin == s.subscriber.Boot:
 		c.header(&s.out)
 	case count > 0:
-		(&Commit{Timestamp: c.Timestamp, Start: c.Timestamp}).header(&s.out)
+		(&Commit{Format: c.Format, Timestamp: c.Timestamp, Start: c.Timestamp}).header(&s.out)
 	default:
 		return
 	}
@@ -256,7 +256,7 @@ func (l *Logs) history(m *AskHistory) *History {
 	for step := 0; step < historyBytes/feedStep && reply.Work < historyWork && reply.Through < through && count < m.Limit; step++ {
 		reached, work := r.each(reply.Through, through, func(c *Commit) bool {
 			if writes := m.shows(c.Writes); len(writes) > 0 {
-				shown := Commit{Timestamp: c.Timestamp, Start: c.Start, Writes: writes}
+				shown := Commit{Format: c.Format, Timestamp: c.Timestamp, Start: c.Start, Writes: writes}
 				shown.Fields(&out)
 				count++
 			}

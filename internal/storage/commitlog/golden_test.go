@@ -22,8 +22,26 @@ func TestGoldenRecords(t *testing.T) {
 	wiretest.Golden(t, "slot", wire.Format9, func(f wire.Format) wire.Value { return &slot{version: f, sequence: 6, watermark: votes} })
 	wiretest.Golden(t, "secured", wire.Format9, func(f wire.Format) wire.Value { return &secured{format: f, through: 3, owner: owner} })
 	key := keys.Append(nil, keys.FirstUserTable, []byte("key"))
-	wiretest.Golden(t, "commit", wire.Format4, wiretest.Always(&Commit{
-		Timestamp: 9, Start: 1, Origin: 2, Request: 3, Reruns: 4, Commuted: true, Answer: []byte("answer"), Wrote: true,
-		Writes: []keys.Write{{Op: keys.Insert, Key: key, Value: []byte("new")}, {Op: keys.Update, Key: key, Value: []byte{}, Changed: keys.Column(2)}, {Op: keys.Delete, Key: key}},
-	}))
+	wiretest.Golden(t, "commit", wire.Format4, func(f wire.Format) wire.Value {
+		return &Commit{
+			Format: f, Timestamp: 9, Start: 1, Origin: 2, Request: 3, Reruns: 4, Commuted: true, Answer: []byte("answer"), Wrote: true,
+			Writes: []keys.Write{{Op: keys.Insert, Key: key, Value: []byte("new")}, {Op: keys.Update, Key: key, Value: []byte{}, Changed: keys.Column(2)}, {Op: keys.Delete, Key: key}},
+		}
+	})
+}
+
+func TestCommitsOfSeveralFormatsNameTheirOwn(t *testing.T) {
+	formats := []wire.Format{wire.Format9 + 1, wire.Format8, wire.Format9}
+	var data []byte
+	for _, format := range formats {
+		data = wire.Append(data, &Commit{Format: format})
+	}
+	in := wire.Decoder(data)
+	for _, format := range formats {
+		var c Commit
+		if c.header(&in); !in.Since(format) || in.Since(format+1) {
+			t.Errorf("a commit of format %d is read in another", format)
+		}
+		wire.Slice(&in, &c.Writes)
+	}
 }
