@@ -186,7 +186,7 @@ func (s *Session) run() {
 	var since clock.Timestamp
 	for shortages := 0; ; {
 		opts := s.options(false)
-		opts.Digest, opts.Since = digest(encoded), since
+		opts.Digest, opts.Since = s.program.digest(encoded), since
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		if s.noteOutcome(err); err != nil {
 			s.locks.rewind(0)

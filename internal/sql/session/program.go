@@ -3,7 +3,6 @@ package session
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,6 +43,8 @@ type program struct {
 	scouts bool
 	// unlifted says that a statement has taken the place of its template since the program was last encoded.
 	unlifted bool
+	// templateBytes is how much of it was its template, when it was last encoded.
+	templateBytes int
 	// settled is the transcript's.
 	settled digest128
 	// draws is used only beside an adjudicator. A session keeps its own, which outlast a program.
@@ -204,50 +205,77 @@ func (p *program) drawSeed(env sched.Env) {
 	p.hasSeed = true
 }
 
+// An encoded program is its template and then its arguments. The template is the same whenever a role sends the same
+// statements: the flags, the identity and the ops. The arguments are the time, any seed, and what each op was bound to.
+
 // encode appends the program to dst. It returns nil if no other node can run it.
 func (p *program) encode(dst []byte) []byte {
-	if len(p.ops) == 0 {
+	p.templateBytes = 0
+	start := len(dst)
+	if dst = p.encodeTemplate(dst); dst == nil {
 		return nil
 	}
-	id := p.ops[0].identity
-	p.unlifted = false
-	dst = append(dst, byteOf(p.commit)*programCommits|byteOf(p.replays)*programReplays|byteOf(p.endsOtherwise)*programEndsOtherwise)
-	flags := len(dst) - 1
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(p.now))
-	if dst = appendString(dst, id.encoded); p.replays {
+	templateBytes := len(dst) - start
+	if dst = appendTime(dst, p.now); dst[start]&programHasSeed != 0 {
+		dst = append(dst, p.seed[:]...)
+	}
+	if p.replays {
 		dst = append(dst, p.settled[:]...)
 	}
 	for i := range p.ops {
-		if st := p.ops[i].statement; st != nil && st.random.Load() {
-			dst[flags] |= programHasSeed
-			dst = append(dst, p.seed[:]...)
-			break
-		}
-	}
-	if slices.ContainsFunc(p.ops, func(o op) bool { return o.limit > 0 }) {
-		dst[flags] |= programLimits
-	}
-	var previous *statement
-	for i := range p.ops {
 		o := &p.ops[i]
-		if o.identity != id || id.tidies || len(dst)+len(o.args)+len(o.copyData) > maxProgram || !o.travels() {
+		if len(dst)+len(o.args)+len(o.copyData) > maxProgram {
 			return nil
 		}
-		if o.statement != nil && o.statement.alters() {
-			dst[flags] |= programAlters
-		}
-		if o.kind == opExecute && o.received > p.now {
-			dst[flags] |= programHasLaterOps
-		}
-		dst, previous = o.encode(dst, previous), o.statement
-		if dst[flags]&programLimits != 0 {
-			dst = binary.AppendUvarint(dst, uint64(o.limit))
+		if o.kind == opExecute {
+			dst = appendString(appendString(dst, []byte(o.args)), o.copyData)
 		}
 		if p.replays && o.statement != nil {
 			dst = o.shown.encode(dst, p.now)
 		}
 	}
+	p.templateBytes = templateBytes
 	return dst
+}
+
+// timeBytes is the size of the time with which a program's arguments begin.
+const timeBytes = 8
+
+func appendTime(dst []byte, now int64) []byte {
+	return binary.LittleEndian.AppendUint64(dst, uint64(now))
+}
+
+func (p *program) encodeTemplate(dst []byte) []byte {
+	if len(p.ops) == 0 {
+		return nil
+	}
+	id, flags := p.ops[0].identity, p.flags()
+	p.unlifted = false
+	dst = binary.AppendUvarint(appendString(append(dst, flags), id.encoded), uint64(len(p.ops)))
+	var previous *statement
+	for i := range p.ops {
+		o := &p.ops[i]
+		if o.identity != id || id.tidies || len(dst) > maxProgram || !o.travels() {
+			return nil
+		}
+		dst, previous = o.encode(dst, previous), o.statement
+		if flags&programLimits != 0 {
+			dst = binary.AppendUvarint(dst, uint64(o.limit))
+		}
+	}
+	return dst
+}
+
+func (p *program) flags() byte {
+	flags := byteOf(p.commit)*programCommits | byteOf(p.replays)*programReplays | byteOf(p.endsOtherwise)*programEndsOtherwise
+	for i := range p.ops {
+		o := &p.ops[i]
+		flags |= byteOf(o.limit > 0)*programLimits | byteOf(o.kind == opExecute && o.received > p.now)*programHasLaterOps
+		if st := o.statement; st != nil {
+			flags |= byteOf(st.random.Load())*programHasSeed | byteOf(st.alters())*programAlters
+		}
+	}
+	return flags
 }
 
 // isReplay reports whether an encoded program is a transcript's.
@@ -263,13 +291,16 @@ func (p *program) fingerprint() uint64 {
 	return 0
 }
 
-// digest returns a hash of an encoded program without its flags and its time, or 0 if there is none.
-func digest(encoded []byte) uint64 {
+// digest returns a hash of the program, as it was last encoded, without its flags and its time. It is 0 if there is none.
+func (p *program) digest(encoded []byte) uint64 {
 	if encoded == nil {
 		return 0
 	}
-	return xxhash.Sum64(encoded[1+8:])
+	return digestOfTemplate(encoded[:p.templateBytes]) ^ digestOfArguments(encoded[p.templateBytes:])
 }
+
+func digestOfTemplate(template []byte) uint64   { return xxhash.Sum64(template[1:]) }
+func digestOfArguments(arguments []byte) uint64 { return xxhash.Sum64(arguments[timeBytes:]) }
 
 func (o *op) encode(dst []byte, previous *statement) []byte {
 	dst = append(dst, byte(o.kind)|byteOf(o.readOnly)*flagReadOnly|byteOf(o.guarded)*flagGuarded)
@@ -294,9 +325,6 @@ func (o *op) encode(dst []byte, previous *statement) []byte {
 		dst[flags] |= flagArgsByStmt
 		dst = appendString(dst, o.argsBy.key)
 	}
-	if o.kind == opExecute {
-		dst = appendString(appendString(dst, []byte(o.args)), o.copyData)
-	}
 	return dst
 }
 
@@ -318,25 +346,26 @@ type programDecoder struct {
 func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 	p := &d.program
 	r := reader{data: p.decodePreamble(encoded)}
-	flags := r.byte()
-	p.commit, p.hasSeed, p.replays = flags&programCommits != 0, flags&programHasSeed != 0, flags&programReplays != 0
-	p.hasLaterOps, p.endsOtherwise = flags&programHasLaterOps != 0, flags&programEndsOtherwise != 0
-	p.now = int64(r.uint32()) | int64(r.uint32())<<32
-	id := d.identity(r.bytes())
-	if p.replays {
-		copy(p.settled[:], r.take(uint64(len(p.settled))))
-	}
-	if p.hasSeed {
-		copy(p.seed[:], r.take(uint64(len(p.seed))))
-	}
-	if id == nil {
+	if !d.readTemplate(&r) || !p.decodeArguments(r.data) {
 		return nil, false
 	}
+	return p, true
+}
+
+// readTemplate fills in all of d.program but its arguments.
+func (d *programDecoder) readTemplate(r *reader) bool {
+	p, flags := &d.program, r.byte()
+	p.commit, p.hasSeed, p.replays = flags&programCommits != 0, flags&programHasSeed != 0, flags&programReplays != 0
+	p.hasLaterOps, p.endsOtherwise = flags&programHasLaterOps != 0, flags&programEndsOtherwise != 0
 	p.ops, d.shown, p.alters, d.unknown = p.ops[:0], d.shown[:0], flags&programAlters != 0, nil
-	for len(r.data) > 0 {
+	id := d.identity(r.bytes())
+	if id == nil {
+		return false
+	}
+	for n := r.uvarint(); n > 0 && !r.short; n-- {
 		p.ops = append(p.ops, op{identity: id})
-		if !d.decodeOp(&r, p.ops) {
-			return nil, false
+		if !d.decodeOp(r, p.ops) {
+			return false
 		}
 		o := &p.ops[len(p.ops)-1]
 		if flags&programLimits != 0 {
@@ -345,10 +374,31 @@ func (d *programDecoder) decode(encoded []byte) (*program, bool) {
 		if p.replays && o.statement != nil {
 			d.shown = append(d.shown, shown{})
 			o.shown = &d.shown[len(d.shown)-1]
+		}
+	}
+	return !r.short
+}
+
+// decodeArguments completes a program whose template has been read.
+func (p *program) decodeArguments(encoded []byte) bool {
+	r := reader{data: encoded}
+	p.now = int64(r.uint32()) | int64(r.uint32())<<32
+	if p.hasSeed {
+		copy(p.seed[:], r.take(uint64(len(p.seed))))
+	}
+	if p.replays {
+		copy(p.settled[:], r.take(uint64(len(p.settled))))
+	}
+	for i := range p.ops {
+		o := &p.ops[i]
+		if o.kind == opExecute {
+			o.args, o.copyData = r.bytes(), r.bytes()
+		}
+		if o.shown != nil {
 			o.shown.decode(&r, p.now)
 		}
 	}
-	return p, !r.short
+	return !r.short && len(r.data) == 0
 }
 
 // decodeOp fills in the last of ops.
@@ -374,9 +424,6 @@ func (d *programDecoder) decodeOp(r *reader, ops []op) bool {
 		if o.argsBy = d.statement(r.bytes()); o.argsBy == nil {
 			return false
 		}
-	}
-	if o.kind == opExecute {
-		o.args, o.copyData = r.bytes(), r.bytes()
 	}
 	return o.statement != nil
 }
