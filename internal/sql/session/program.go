@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -43,6 +44,8 @@ type program struct {
 	scouts bool
 	// unlifted says that a statement has taken the place of its template since the program was last encoded.
 	unlifted bool
+	// copies is set on an encoded or decoded program of which some op has the input of a COPY.
+	copies bool
 	// templateBytes is how much of it was its template, when it was last encoded.
 	templateBytes int
 	// settled is the transcript's.
@@ -228,7 +231,9 @@ func (p *program) encode(dst []byte) []byte {
 			return nil
 		}
 		if o.kind == opExecute {
-			dst = appendString(appendString(dst, []byte(o.args)), o.copyData)
+			if dst = appendString(dst, []byte(o.args)); p.copies {
+				dst = appendString(dst, o.copyData)
+			}
 		}
 		if p.replays && o.statement != nil {
 			dst = o.shown.encode(dst, p.now)
@@ -250,8 +255,8 @@ func (p *program) encodeTemplate(dst []byte) []byte {
 		return nil
 	}
 	id, flags := p.ops[0].identity, p.flags()
-	p.unlifted = false
-	dst = binary.AppendUvarint(appendString(append(dst, flags), id.encoded), uint64(len(p.ops)))
+	p.unlifted, p.copies = false, slices.ContainsFunc(p.ops, func(o op) bool { return len(o.copyData) > 0 })
+	dst = binary.AppendUvarint(appendString(append(dst, flags), id.encoded), uint64(len(p.ops))<<1|uint64(byteOf(p.copies)))
 	var previous *statement
 	for i := range p.ops {
 		o := &p.ops[i]
@@ -362,7 +367,9 @@ func (d *programDecoder) readTemplate(r *reader) bool {
 	if id == nil {
 		return false
 	}
-	for n := r.uvarint(); n > 0 && !r.short; n-- {
+	count := r.uvarint()
+	p.copies = count&1 != 0
+	for n := count >> 1; n > 0 && !r.short; n-- {
 		p.ops = append(p.ops, op{identity: id})
 		if !d.decodeOp(r, p.ops) {
 			return false
@@ -392,7 +399,9 @@ func (p *program) decodeArguments(encoded []byte) bool {
 	for i := range p.ops {
 		o := &p.ops[i]
 		if o.kind == opExecute {
-			o.args, o.copyData = r.bytes(), r.bytes()
+			if o.args = r.bytes(); p.copies {
+				o.copyData = r.bytes()
+			}
 		}
 		if o.shown != nil {
 			o.shown.decode(&r, p.now)
