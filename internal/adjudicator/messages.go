@@ -69,7 +69,7 @@ type Request struct {
 	DrewAt clock.Timestamp
 	// DrewUnderLocks says that the attempt has done either, and was granted explicit locks. It is aborted if those have been revoked.
 	DrewUnderLocks bool
-	// Aborted says that the attempt cannot commit: it has met a conflict, or was left unfinished.
+	// Aborted says that the attempt cannot commit: it has met a conflict, or must draw its values under its locks.
 	Aborted  bool
 	Accesses []Access
 	Spans    []SpanRead

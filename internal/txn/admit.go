@@ -107,9 +107,6 @@ func (s *session) discharge(attempts int) {
 	s.admitted = admitted{idleSince: s.g.env.Now()}
 }
 
-// mayHandOver reports whether the adjudicators are the better place to read what this site lacks, and have the time for one more such transaction.
-func (g *Gateway) mayHandOver() bool { return g.farFromAdjudicators.Load() && g.gate.MayHandOver() }
-
 // tickAdmission shows admission control what the node has measured, and posts what it makes of that.
 func (g *Gateway) tickAdmission(view *cluster.View, now time.Duration) {
 	var node admission.Node

@@ -87,8 +87,8 @@ type Gateway struct {
 	gate      admission.Gate
 	// inFlight counts the requests that have been submitted and not yet decided.
 	inFlight, inFlightBytes atomic.Int64
-	// farFromAdjudicators says that they are all in one other site.
-	farFromAdjudicators, siteLacksRows atomic.Bool
+	// siteLacksRows says that some rows must be borrowed from another site.
+	siteLacksRows atomic.Bool
 	// These are what roles share: see bounds.go and namequota.go.
 	memory, bulk  *quota.Pool
 	rests         rests
@@ -311,8 +311,6 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 func (g *Gateway) enter(epoch *cluster.Epoch) {
 	former := g.epoch
 	if g.epoch = epoch; epoch.Number > former.Number {
-		site := decidingSite(epoch)
-		g.farFromAdjudicators.Store(site != "" && site != epoch.SiteOf(g.board.Self.Node))
 		g.connect()
 		g.reassertLocks()
 		g.carryOver(former)

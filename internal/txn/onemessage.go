@@ -27,9 +27,6 @@ type runner struct {
 
 	// wantsFresh says that the next attempt is to have a fresh snapshot.
 	wantsFresh bool
-	// mayHandOver says that the attempt can be finished beside the adjudicator, and handedOver that the last
-	// one was left to it.
-	mayHandOver, handedOver bool
 	// needsHome says that a rerun has tried a lock, or a request has met one.
 	needsHome bool
 	// mustClaim says that an attempt has lost with a counter among its writes.
@@ -55,9 +52,6 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	r := &s.runner
 	*r = runner{session: s, program: program, body: attempt, wantsFresh: program == nil && opts.Isolation == RepeatableRead}
 	defer func() { *r = runner{} }()
-	if opts.OnlyIfFar {
-		return r.readFar()
-	}
 	if err := s.admit(); err != nil {
 		s.last = Summary{Start: s.g.frontier()}
 		return nil, err
@@ -123,7 +117,8 @@ func (r *runner) needsOnlyNewPlan() bool {
 
 // try waits for the transaction's turn, if it needs one, and makes an attempt.
 func (r *runner) try() outcome {
-	earlier := r.worthPrefetching()
+	// Reads that the last attempt made one after another can now go together, which matters if they are borrowed.
+	earlier := r.fetchedKeys()
 	if len(r.place.touched) > 0 { // It is about to wait in line, which is in vain if it has lost its name.
 		if taken := r.nameTakenMeanwhile(); taken != nil {
 			return failure(taken)
@@ -144,15 +139,6 @@ func (r *runner) try() outcome {
 	return o
 }
 
-// worthPrefetching returns what the last attempt read. Reads that went one after another can then go
-// together, which matters if they are borrowed. An attempt that will be handed over again needs none.
-func (r *runner) worthPrefetching() []keys.Key {
-	if r.handedOver && len(r.place.touched) == 0 {
-		return nil
-	}
-	return r.fetchedKeys()
-}
-
 // attemptOnce runs the transaction on the session's snapshot. Its errors are those of the Tx.
 func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 	if err := r.Prefetch(prefetch); err != nil {
@@ -165,10 +151,8 @@ func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 	if r.place.outlastsMemory {
 		program = nil // With one it would start over, and be too old again.
 	}
-	commit, err := r.runOrHandOver(program)
-	if r.handedOver = err == errTooFar; r.handedOver {
-		return r.handOver(), nil
-	}
+	answer, commit, err := r.body(&r.attempt)
+	r.answer = answer
 	if err == errNeedLocks || err == nil && r.locksRows && r.mustLockHere(program, commit) {
 		commit, err = r.runWithLocks()
 		r.summary.Start = r.at
@@ -248,24 +232,4 @@ func (r *runner) commitName() (outcome, error) {
 	}
 	r.request(Serializable, nil).Start = r.at
 	return outcome{kind: ready}, nil
-}
-
-// runOrHandOver makes the attempt, unless it turns out that the adjudicator had better: errTooFar.
-func (r *runner) runOrHandOver(program []byte) (commit bool, err error) {
-	// Writes that the gateway never sees cannot be counted against a share of the disks.
-	counted := r.g.shortage.Load() != nil && !r.opts.OnlyIfFar
-	r.mayHandOver = program != nil && len(program) < maxRerunBytes/4 && !r.locks.asked && !counted
-	if !r.opts.OnlyIfFar { // Otherwise LacksRows has asked already.
-		r.mayHandOver = r.mayHandOver && r.g.mayHandOver()
-	}
-	r.answer, commit, err = r.body(&r.attempt)
-	r.mayHandOver = false
-	return commit, err
-}
-
-// handOver has an unfinished attempt made beside the adjudicator.
-func (r *runner) handOver() outcome {
-	r.discardWrites()
-	r.answer, r.request(Serializable, r.wrapped(r.program)).Aborted = nil, true
-	return outcome{kind: ready}
 }

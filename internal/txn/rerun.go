@@ -92,9 +92,6 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		if err == nil && !commit {
 			a.discardWrites()
 		}
-		if err == nil && a.writes > 0 && isRead(program) {
-			err = errNotHere // Its gateway judged it by an old catalog, and would take a doubt about its fate for harmless.
-		}
 		if err == nil && commit {
 			err = a.claimName(name)
 		}
@@ -139,9 +136,6 @@ func endingOf(err error) (_ adjudicator.Ending, prepare func()) {
 // appendProgram appends what a Runner needs: the client, the format, any limit on what it stores, the transaction's name, and then SQL's own program.
 func (s *session) appendProgram(buf, program []byte) []byte {
 	header := s.client()
-	if s.opts.OnlyIfFar {
-		header |= onlyReads
-	}
 	mayStore, limited := s.rerunLimit()
 	if limited {
 		header |= storesLittle

@@ -3,7 +3,6 @@ package txn
 import (
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"tidewater/internal/base/cluster"
@@ -48,7 +47,6 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 		return nil
 	}
 	s.prefetcher.note(call.Rows[0].Key)
-	call.NearOnly = s.handsOver(len(call.Rows))
 	if err := s.read(call); err != nil {
 		return err
 	}
@@ -63,29 +61,6 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 	return nil
 }
 
-// errTooFar ends an attempt that is better finished beside the adjudicator.
-var errTooFar = errors.New("the rows are at another site")
-
-// handsOver reports whether the transaction should be sent on unfinished, if some of so many rows are not to
-// be had in this site. Its request passes the adjudicator's site anyway, and each step that it borrowed would
-// cost a round trip more. But at that site the adjudicator would have to borrow as well. And where adjudicators
-// are in several sites, each step would cost them a round trip for holds.
-func (s *session) handsOver(rows int) bool {
-	return s.runner.mayHandOver && rows <= smallAttempt && s.rerunnable([]byte{}, nil)
-}
-
-// decidingSite returns the site that has all the adjudicators, or "".
-func decidingSite(e *cluster.Epoch) cluster.Site {
-	if len(e.Logs) == 0 {
-		return ""
-	}
-	site := e.SiteOf(e.Logs[0].Adjudicator().Node)
-	if slices.ContainsFunc(e.Logs, func(l cluster.Log) bool { return e.SiteOf(l.Adjudicator().Node) != site }) {
-		return ""
-	}
-	return site
-}
-
 // Prefetches implements Tx.
 func (s *session) Prefetches() bool { return true }
 
@@ -96,9 +71,6 @@ func (s *session) extendPrefetch(wanted []keys.Key) []keys.Key {
 func (s *session) peek(rows []recent.Row) error { return s.fill(rows) }
 
 func (s *session) scan(q *store.Scan, filter []byte) (store.Page, error) {
-	if s.opts.OnlyIfFar {
-		return store.Page{}, ErrReadHere
-	}
 	if err := s.proceed(0); err != nil {
 		return store.Page{}, err
 	}
@@ -133,6 +105,17 @@ func (s *session) readPages(q *store.Scan, filter []byte, byBucket bool) ([]stor
 
 func (s *session) borrows() bool { return s.g.siteLacksRows.Load() }
 
+// lacksRows reports whether some bucket is on no node of this site that answers.
+func lacksRows(view *cluster.View) bool {
+	var held keys.Set
+	for _, peer := range view.Peers {
+		if peer.Site == view.Self().Site && peer.Alive && !peer.Quiet && !peer.Status.Closing {
+			held = held.Union(peer.Status.Store.Complete)
+		}
+	}
+	return held != keys.All
+}
+
 func (s *session) readPage(call *readCall) error {
 	if !call.Scan.Long() {
 		return s.read(call)
@@ -144,7 +127,7 @@ func (s *session) readCall() *readCall {
 	if s.reading == nil {
 		s.reading = new(readCall)
 	}
-	s.reading.Scan, s.reading.NearOnly = nil, false
+	s.reading.Scan = nil
 	return s.reading
 }
 
@@ -164,8 +147,6 @@ func (s *session) read(call *readCall) error {
 		return err
 	case errors.Is(call.Err, store.ErrTooOld):
 		return errSnapshotLost
-	case errors.Is(call.Err, store.ErrTooFar):
-		return errTooFar
 	case errors.Is(call.Err, store.ErrTooMuch):
 		call.Rows, call.places = nil, nil
 		return errTooMuch
@@ -178,9 +159,6 @@ func (s *session) read(call *readCall) error {
 func (s *session) proceed(int) error {
 	if s.ctx.Err() != nil {
 		return cancelled(s.ctx)
-	}
-	if s.opts.OnlyIfFar && s.g.env.Now() > s.began+farReadWork {
-		return ErrReadHere
 	}
 	if s.attempt.writes > 0 || s.oneMessage {
 		return s.checkAge()

@@ -117,7 +117,7 @@ func (g *Gateway) submit(call *submitCall) {
 // chooseCoordinator returns the owner of the request's hottest key, as far as that can be told. Schema
 // changes all conflict with each other, so they stand in one line.
 func (g *Gateway) chooseCoordinator(call *submitCall) cluster.LogID {
-	// Only home may write a gathered table, and an attempt that was handed over has not shown what it will write.
+	// Only home may write a gathered table, and an attempt that cannot commit has not shown what its rerun will write.
 	if call.atHome || call.Reserved || call.Aborted && len(g.epoch.Gathered) > 0 {
 		return g.epoch.Home
 	}

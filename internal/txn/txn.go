@@ -257,8 +257,6 @@ type Options struct {
 	// MaxStaleness, if not 0, lets Begin use the site's newest snapshot if it is that recent. Set it
 	// only for a transaction that cannot write.
 	MaxStaleness time.Duration
-	// OnlyIfFar has Run end with ErrReadHere, unless the transaction, which must only read, is best handed over.
-	OnlyIfFar bool
 	// Since, if not 0, is a commit that was made after the client's request arrived. Every snapshot that
 	// has it is fresh, so none need be asked for. Begin takes that very snapshot, if it can.
 	Since clock.Timestamp
@@ -390,8 +388,6 @@ type Database interface {
 	TimeOfDay() int64
 	// Stalled returns error 57P03 if the node can make no progress just now, and otherwise nil.
 	Stalled() error
-	// LacksRows reports whether reads are worth trying with OnlyIfFar just now.
-	LacksRows() bool
 	// Peek reads this site's newest snapshot without crossing a wide-area link, for what need not
 	// be fresh, such as checking a password. It fails with 57P03 if the node has no snapshot yet.
 	Peek(ctx context.Context, read func(Tx) error) error

@@ -201,9 +201,6 @@ var bugs = []bug{
 	{name: "each-list-of-voters-is-blocked-by-itself", edits: []edit{
 		{"base/cluster/quorum.go", "home, away = home || Majority(q.Home(), others), away || q.hasSecondSite(others)", "home, away = home || q.Commits(others), true"},
 	}},
-	{name: "far-read-may-write", edits: []edit{
-		{"txn/rerun.go", "if err == nil && a.writes > 0 && isRead(program) {", "if false {"},
-	}},
 	{name: "votes-of-a-later-revision-count", edits: []edit{
 		{"storage/commitlog/logs.go", "|| revision > l.epoch.Revision {", "|| revision > l.epoch.Revision+1<<20 {"},
 	}},

@@ -23,17 +23,12 @@ type Cluster struct {
 	// 185,000 (dbd821e). Try more only if the adjudicator's thread is full and the traffic falls apart by key, which was not
 	// measured. See journal/placement.md.
 	Adjudicators int `toml:"adjudicators"`
-	// SecondCopies says which sites keep each row on two of their nodes: "home", which is the adjudicators',
-	// "everywhere" or "nowhere".
+	// SecondCopies says which sites keep each row on two of their nodes, if they have the room: "everywhere", "home", which is the
+	// adjudicators', or "nowhere".
 	//
-	// "everywhere" spares scans and interactive transactions a second round trip while a node of their site is lost. That gain was
-	// not measured; with no second copies, the readers of a dead store had a p99 of 170 ms on a floor of 70 (4d04225). It is off
-	// because it doubles the disk and the applying at two more sites, and other transactions can be handed over instead. Turn it
-	// on if sites away from home scan, and must stay fast without a node.
-	//
-	// "nowhere" saves the room of home's second copy, with which 50 warehouses of TPC-C took 30 GB in place of 17 (45bf1e5). It is
-	// off because the loss of a node at home then costs a second round trip. Choose it only if disk is short. See
-	// journal/late-stores.md for both.
+	// "home" and "nowhere" keep four and three copies on disk in place of six, and "home" saved 4 to 20% of a commit's CPU (3018610).
+	// They are off because a site with one copy pays a second round trip while one of its nodes is lost: a p99 of 170 ms on a floor
+	// of 70 (4d04225). Choose them only if machines are short and that wait does no harm. See journal/late-stores.md.
 	SecondCopies string `toml:"second_copies"`
 	// RepairAfter is how long a node may be away before its site's other nodes take over its data.
 	RepairAfter time.Duration `toml:"repair_after"`
@@ -63,7 +58,7 @@ func Defaults() Cluster {
 	return Cluster{
 		Placement:    "auto",
 		Adjudicators: 1,
-		SecondCopies: "home",
+		SecondCopies: "everywhere",
 		RepairAfter:  30 * time.Second,
 		HistoryAge:   6 * time.Hour,
 		HistoryMiB:   1024,

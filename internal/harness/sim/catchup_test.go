@@ -82,9 +82,9 @@ func TestCheckThatOutlastsAnAdjudicatorsMemory(t *testing.T) {
 			s.gets(slow, c.want)
 			stop()
 		}
-		t.Run(name, func(t *testing.T) { script(t, story, twoNodes) })
+		t.Run(name, func(t *testing.T) { script(t, story, twoNodes, secondCopiesAtHome) })
 		if name == "other rows" || name == "a new row" {
-			t.Run(name+" with several logs", func(t *testing.T) { script(t, story, twoNodes, spread) })
+			t.Run(name+" with several logs", func(t *testing.T) { script(t, story, twoNodes, secondCopiesAtHome, spread) })
 		}
 	}
 }
@@ -124,7 +124,7 @@ func TestScansThatOutlastTheLogsCommit(t *testing.T) {
 		s.within(5*time.Minute, "its commit is answered", func() bool { return ended != nil })
 		s.expect(*ended == nil || pgerr.From(*ended).Code == pgerr.LimitExceeded, "it commits or gets 54000, and not %v", *ended)
 		stop()
-	}, twoNodes, func(s *shape) { s.settings.HistoryAge, s.segmentBytes, s.tick = 100*ms, 1<<10, 20*ms })
+	}, twoNodes, secondCopiesAtHome, func(s *shape) { s.settings.HistoryAge, s.segmentBytes, s.tick = 100*ms, 1<<10, 20*ms })
 	if !t.Failed() {
 		knownbug.Always(t, "scans-outlast-the-logs", *ended)
 	}

@@ -95,7 +95,6 @@ func (j *judge) checkErrors() {
 		case j.commits[op] != nil:
 			j.fail("errors", "%v committed at %s all the same", op, stamp(j.commits[op].Timestamp))
 		case code == pgerr.CannotServe || code == pgerr.Overloaded:
-		case op.err == txn.ErrReadHere && op.OnlyIfFar:
 		case code == pgerr.SerializationFailure && op.interactive && op.outcome == nil:
 		case code == pgerr.LockNotAvailable && (op.mayWaitInLine() || op.hasWaitedOut()), op.err == errTaken:
 		case code == pgerr.QueryCanceled && op.timeout > 0:

@@ -233,7 +233,7 @@ func TestStoresKeepTheirRowsWhileTheLogsAreAway(t *testing.T) {
 		s.network.hindrances = nil
 		s.wipe(s.site(s.central.site)...)
 		s.startAll()
-	}, twoNodes, shortHistory)
+	}, twoNodes, secondCopiesAtHome, shortHistory)
 }
 
 // East and central have gone on without west, and then east is lost. West must not wait for east's copy of the log.

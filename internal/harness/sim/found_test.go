@@ -143,7 +143,7 @@ func TestNodeThatLostItsRowsWaitsForItsSite(t *testing.T) {
 		s.within(5*time.Second, "its rows are given away", func() bool { return s.record.epoch().Member(s.east.id).Stores.Empty() })
 		s.east.start()
 		s.expect(!s.runUntil(4*time.Second, s.east.serving), "it does not serve")
-	}, twoNodes, func(s *shape) { s.settings.RepairAfter, s.settings.HistoryAge = time.Second, 100*ms })
+	}, twoNodes, secondCopiesAtHome, func(s *shape) { s.settings.RepairAfter, s.settings.HistoryAge = time.Second, 100*ms })
 }
 
 // An election is lost while round trips take seconds. The next must not wait for that once they do not.

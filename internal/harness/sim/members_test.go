@@ -97,7 +97,7 @@ func TestOldDamagedStoreDoesNotMakeItsSiteWhole(t *testing.T) {
 		s.runFor(500 * ms)
 		s.east.start()
 		s.expect(!s.runUntil(4*time.Second, s.east.serving), "it does not serve")
-	}, twoNodes, shortHistory, func(s *shape) { s.settings.RepairAfter = time.Second })
+	}, twoNodes, secondCopiesAtHome, shortHistory, func(s *shape) { s.settings.RepairAfter = time.Second })
 }
 
 // The logs may be trimmed as far as a store has flushed. Its successor has the same buckets on disk, from

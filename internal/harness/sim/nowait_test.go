@@ -28,7 +28,7 @@ func TestRerunAtAnyAdjudicatorSeesALock(t *testing.T) {
 	}, spread)
 }
 
-// East lacks a store, and hands its transactions over before they have come to the card. The lock's gateway is farther away.
+// East lacks a store, so its transactions borrow rows before they come to the card. The lock's gateway is farther away.
 func TestRerunJustAfterAHandOffSeesALock(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
@@ -53,7 +53,7 @@ func TestRerunJustAfterAHandOffSeesALock(t *testing.T) {
 		}
 		release()
 		s.site(0)[1].start()
-	}, threeNodes)
+	}, threeNodes, secondCopiesAtHome)
 }
 
 // A retry's reservation is only a guess, and NOWAIT waits for its end. That is no wait for a lock, nor a fault of the node.

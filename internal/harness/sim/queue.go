@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/txn"
@@ -13,21 +15,27 @@ import (
 // jobsPerFill is more than the writes that get a range cached. Eight fills name every job once.
 const jobsPerFill = 32
 
-// A take with the arg looksAhead first reads the jobs of the first aheadJobs entries, in small pages. Where its site lacks
-// one of them, that scan breaks off.
+// A take with the arg looksAhead first reads the jobs of the first aheadJobs entries, in small pages. It breaks that
+// scan off with an error, which it catches.
 const looksAhead, aheadJobs = 5, 6
 
 const brokenScan = "a scan broke off half-way"
+
+var errLookedEnough = errors.New("the scan has looked far enough")
 
 func (x *execution) lookAhead() {
 	seen := 0
 	x.err = x.tx.Scan(keys.Span{Table: queueTable}, txn.ScanOptions{Expect: 1, Leads: true}, func(key keys.Key, job []byte) (bool, error) {
 		x.see(key, job)
 		x.read(job, txn.Plain)
-		seen++
-		return seen < aheadJobs, x.err
+		if seen++; seen == aheadJobs {
+			return false, cmp.Or(x.err, errLookedEnough)
+		}
+		return true, x.err
 	})
-	x.brokeOff = x.brokeOff || x.err != nil && seen > 0
+	if x.err == errLookedEnough {
+		x.err, x.brokeOff = nil, true
+	}
 }
 
 // take works on the first job, or fills the queue if it is empty. With an arg of 0 or 1 it also writes

@@ -364,7 +364,7 @@ func TestR10SiteThatLosesANodeVotesAndReadsOn(t *testing.T) {
 		s.expect(has(mate) != keys.All, "it has read rows that it does not have")
 		s.within(15*time.Second, "it has all rows", func() bool { return has(mate) == keys.All })
 		s.east.start()
-	}, twoNodes, func(s *shape) { s.settings.RepairAfter = 5 * time.Second })
+	}, twoNodes, secondCopiesAtHome, func(s *shape) { s.settings.RepairAfter = 5 * time.Second })
 }
 
 // Central's store fails under its adjudicator. The process and the epoch go on, and the rows come back.

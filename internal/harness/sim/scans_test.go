@@ -9,20 +9,19 @@ import (
 	"tidewater/internal/txn"
 )
 
-// East lacks half its rows, so a scan of the queue is handed over when it comes to a job that it lacks.
+// Two takers break off a scan of the queue. One of them loses, and its rerun must not take the rows that it brings for the whole span.
 func TestScanThatBreaksOffIsMadeAgainInFull(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.commit(s.central, step{kind: take, arg: 2})
 		s.commit(s.east, credit(1)) // It has the catalog in its cache from now on.
-		mate := s.site(0)[1]
-		mate.kill()
-		s.runFor(2 * time.Second)
-		for range jobsPerFill - 1 {
-			s.commit(s.east, step{kind: take, arg: looksAhead})
+		for range jobsPerFill/2 - 1 {
+			taker := request{steps: []step{{kind: take, arg: looksAhead}}}
+			first, second := s.submit(s.east, taker), s.submit(s.east, taker)
+			s.gets(first, "")
+			s.gets(second, "")
 		}
 		s.expect(s.reached[brokenScan] > 0, "a scan has broken off")
-		mate.start()
 	}, twoNodes)
 }
 

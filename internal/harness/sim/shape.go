@@ -84,7 +84,7 @@ func drawShape(random *rand.Rand) shape {
 	if s.nodes[1] >= 3 && percent(75) {
 		s.settings.Adjudicators, s.settings.Placement = 1, "auto" // Only a lone adjudicator has a standby.
 	}
-	s.settings.SecondCopies = oneOf(random, "home", "home", "everywhere", "nowhere")
+	s.settings.SecondCopies = oneOf(random, "home", "everywhere", "everywhere", "nowhere")
 	s.settings.RepairAfter = oneOf(random, 300*ms, time.Second, 3*time.Second, 30*time.Second)
 	s.settings.HistoryAge = oneOf(random, 100*ms, 2*time.Second, time.Hour)
 	s.segmentBytes = oneOf[int64](random, 256, 2<<10, 1<<20)

@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/transport"
-	"tidewater/internal/txn"
 )
 
 // What a successor may do with the requests that it is sent ahead, or that are carried over.
@@ -53,25 +52,4 @@ func TestCopyDoesNotOutliveItsAlarm(t *testing.T) {
 		s.runFor(time.Second)
 		old.start()
 	}, fourNodes)
-}
-
-// What seemed to be a read is handed over, and writes after all. Its gateway would not say that its fate is in doubt, so it must not commit.
-func TestFarReadThatWritesCommitsNothing(t *testing.T) {
-	t.Parallel()
-	script(t, func(s *stage) {
-		m := s.site(2)[1]
-		s.west.kill()
-		s.site(2)[2].kill()
-		s.runFor(time.Second)
-		heal := s.dropAll(s.machines, only(m), replication, "Feed")
-		var steps []step
-		for card := range uint8(8) {
-			steps = append(steps, credit(card))
-		}
-		op := s.submit(m, request{steps: steps, Options: txn.Options{OnlyIfFar: true}})
-		s.within(3*time.Second, "it is answered", func() bool { return op.over })
-		heal()
-		s.expect(len(s.stamps(op)) == 0, "%v is not accepted", op)
-		s.startAll()
-	}, threeNodes)
 }

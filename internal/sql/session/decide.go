@@ -38,7 +38,7 @@ func (s *Session) decide(commit bool) {
 	if s.name == "" { // a name is a key that the transaction writes
 		v = s.judge()
 	}
-	if v == readsOnly && !s.hasSavepoints() && (s.readFar() || s.read()) {
+	if v == readsOnly && !s.hasSavepoints() && s.read() {
 		return
 	}
 	s.program.mayBuildOnline = v == buildsOnline && commit && s.block == noBlock
@@ -103,28 +103,6 @@ func (s *Session) hasSavepoints() bool {
 		}
 	}
 	return false
-}
-
-// readFar has a program that only reads run beside the adjudicator, if this site lacks its rows. It reports
-// false, having sent nothing, if that is not the way.
-func (s *Session) readFar() bool {
-	if !s.db.LacksRows() || s.settings.maxStaleness != 0 {
-		return false
-	}
-	opts := s.options(false)
-	opts.OnlyIfFar = true
-	answer, err := s.txn.Run(s.ctx, opts, s.program.encode(nil), s.attemptFunc)
-	s.attempts, s.answer = 0, nil
-	switch kind, _, _ := nextRecord(answer); {
-	case err == txn.ErrReadHere || kind.repeats():
-		return false
-	case err != nil:
-		s.refuse(err)
-	default:
-		s.last, s.summed = s.txn.Last(), true
-		s.conclude(s.deliver(answer))
-	}
-	return true
 }
 
 // read streams the results of a program from a snapshot. It reports false, having sent nothing, if

@@ -29,7 +29,6 @@ const (
 var (
 	ErrTooOld      = errors.New("no store has the snapshot any more")
 	ErrTooMuch     = errors.New("the rows are larger than the read has room for")
-	ErrTooFar      = errors.New("the rows are at another site")
 	ErrUnavailable = errors.New("no store that has the rows answers")
 )
 
@@ -47,8 +46,6 @@ type Read struct {
 	// ByBucket asks for a page of each bucket instead.
 	ByBucket bool
 
-	// NearOnly ends a read of keys that would have to leave the site.
-	NearOnly bool
 	// MaxBytes, if not 0, ends a read of keys whose values pass it, if there are more to ask for.
 	MaxBytes int
 	// Deadline is when to give up, by the monotonic clock. It is put off while a large page is arriving.
@@ -158,11 +155,6 @@ func (c *Client) routeKey(view *cluster.View, p piece) {
 	peer := holder(c.board, view, p.read.Rows[p.row].Key.Bucket(), p.read.At, p.tried, c.Late())
 	if peer == nil {
 		c.stall(p)
-		return
-	}
-	if p.read.NearOnly && peer.Site != view.Self().Site {
-		p.read.Err = ErrTooFar
-		p.read.finishPiece()
 		return
 	}
 	for _, batch := range slices.Backward(c.filling) {

@@ -32,7 +32,6 @@ type Gate struct {
 	// floor is what the links make a commit wait. The others are those of a sample.
 	floor, commits, excess atomic.Int64
 	refusals
-	handOvers handOvers
 
 	// The rest belongs to Tick.
 	controller       controller
@@ -189,7 +188,6 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 		refused: float64(g.refused.Swap(0)), repeated: float64(g.repeated.Swap(0)),
 	}
 	g.ticked = now
-	g.handOvers.tick(peers.adjudicatorDelay, s.interval)
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

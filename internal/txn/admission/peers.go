@@ -10,9 +10,9 @@ import (
 type peerLoad struct {
 	// share is what they have the time for.
 	share float64
-	// delay is the longest standing queue at a core. adjudicatorDelay and parked are of the adjudicators alone.
-	delay, adjudicatorDelay time.Duration
-	parked                  int64
+	// delay is the longest standing queue at a core. parked is of the adjudicators alone.
+	delay  time.Duration
+	parked int64
 	// culprit is the worst that any other node is refusing.
 	culprit cluster.Traffic
 	// floor is what the links make a commit wait.
@@ -43,7 +43,6 @@ func survey(view *cluster.View) (p peerLoad) {
 	for i := range view.Epoch.Logs {
 		if peer := view.Peer(view.Epoch.Logs[i].Adjudicator().Node); peer.Alive {
 			need(peer)
-			p.adjudicatorDelay = max(p.adjudicatorDelay, peer.Status.Load.Delay)
 			p.floor, p.parked = max(p.floor, peer.RTT), p.parked+peer.Status.Load.Parked
 		}
 	}

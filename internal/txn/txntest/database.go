@@ -91,9 +91,6 @@ func (db *Database) Now() clock.Timestamp { return clock.Timestamp(time.Now().Un
 // TimeOfDay implements txn.Database.
 func (db *Database) TimeOfDay() int64 { return int64(db.Now()) }
 
-// LacksRows implements txn.Database.
-func (db *Database) LacksRows() bool { return false }
-
 // Stalled implements txn.Database.
 func (db *Database) Stalled() error { return nil }
 
