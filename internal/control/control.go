@@ -208,6 +208,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	c.identity.note(next.Owner(c.board.Self.Node))
 	c.forgetStrangers()
 	c.detector.home = c.detector.homeVoters()
+	c.detector.listenForBeats(now) // The silence of one adjudicator must not count against the next.
 	c.council = c.takeSeat(councilState{})
 	var state councilState
 	if c.council != nil {
@@ -267,9 +268,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 			c.takeReport(from, m)
 		}
 	case *beat:
-		if len(c.detector.home) > 0 && from == c.detector.home[0] {
-			c.detector.beats.receive(from, c.env.Now())
-		}
+		c.detector.hearBeat(from, c.env.Now())
 	case *suspicion:
 		if current(m.revision) {
 			c.weighSuspicion(from, c.env.Now())
@@ -302,7 +301,7 @@ func (c *Control) Flush() time.Duration {
 		c.identity.complainOfLeftovers(view, now)
 	}
 	c.runCouncil(now)
-	return min(c.look.Wait(now), nextBeat)
+	return min(c.look.Wait(now), nextBeat, wakeEvery)
 }
 
 func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {

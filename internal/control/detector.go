@@ -45,6 +45,9 @@ type failureDetector struct {
 	inTouchSince time.Duration
 	// starvedUntil is until when a pause of this node's own may be what makes its links seem to falter.
 	starvedUntil time.Duration
+	// ownGaps are the times for which the core has not run, and stalls the periods in which it was held up.
+	ownGaps delays
+	stalls  stalls
 
 	// home has the voters of a lone adjudicator's site.
 	home  []cluster.Process
@@ -81,7 +84,9 @@ type peer struct {
 	since time.Duration
 	// wellSince is since when it has been alive, caught up and without a fault.
 	wellSince time.Duration
-	announced actor.Every
+	// diskTrustedFrom is when its disk will have been quick for long enough to take over from a slow one.
+	diskTrustedFrom time.Duration
+	announced       actor.Every
 }
 
 func (d *failureDetector) peer(id cluster.NodeID) *peer {
@@ -100,7 +105,7 @@ func (d *failureDetector) hear(from cluster.Process, m *ping, direct bool, now t
 		*p = peer{boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now}
 	}
 	p.heard = now
-	d.beats.hearFrom(from, now)
+	d.hearBeat(from, now)
 	if m.mono >= p.last.mono {
 		p.last = *m
 	}
@@ -142,6 +147,12 @@ func (d *failureDetector) noticePause(now time.Duration) (paused bool) {
 	gap := now - d.ran
 	if d.ran = now; gap > starvedAfter {
 		d.starvedUntil = now + starveMemory
+	}
+	if gap > stallGap {
+		d.stalls.note(now)
+	}
+	if gap < falseAlarm {
+		d.ownGaps.note(gap, now)
 	}
 	if gap > ownPause {
 		d.excuse(gap)

@@ -48,7 +48,7 @@ func (d *failureDetector) accuses(now time.Duration) cluster.NodeID {
 	return ""
 }
 
-// findSluggish marks the nodes that two of their neighbours, or their only one, have accused for sluggishAfter. No threshold
+// findSluggish marks the stragglers, and the nodes that two of their neighbours, or their only one, have accused for sluggishAfter. No threshold
 // could tell a slow machine from a busy cluster, but its neighbours have the same load.
 func (d *failureDetector) findSluggish(view *cluster.View, busy bool, now time.Duration) {
 	timeout := sluggishAfter
@@ -63,7 +63,9 @@ func (d *failureDetector) findSluggish(view *cluster.View, busy bool, now time.D
 			}
 		}
 		p := d.peer(suspect.Node)
-		if accusers >= 2 || accusers == 1 && d.partner(suspect.Node) != "" {
+		if straggles(view, suspect) {
+			p.accusedSince, p.clearSince, p.sluggish = cmp.Or(p.accusedSince, now), 0, true
+		} else if accusers >= 2 || accusers == 1 && d.partner(suspect.Node) != "" {
 			p.accusedSince, p.clearSince = cmp.Or(p.accusedSince, now), 0
 			p.sluggish = p.sluggish || now >= p.accusedSince+timeout
 		} else {

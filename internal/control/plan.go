@@ -214,7 +214,7 @@ func (p *planner) clients(node cluster.Process) int {
 func (p *planner) successor(nodes []cluster.Process) cluster.Process {
 	if standby, elsewhere := p.epoch.Heirs(); slices.Contains(nodes, standby) {
 		return standby
-	} else if slices.Contains(nodes, elsewhere) && p.clients(elsewhere) <= p.clients(p.freest(nodes))+1 {
+	} else if slices.Contains(nodes, elsewhere) {
 		return elsewhere
 	}
 	voters := slices.DeleteFunc(slices.Clone(p.oldVoters(0)), func(v cluster.Process) bool { return !slices.Contains(nodes, v) })
@@ -335,7 +335,13 @@ func (p *planner) home(fit []cluster.Process, ending bool) cluster.Site {
 		}
 	}
 	if current == "" {
-		return cmp.Or(bestSettled, best)
+		chosen := cmp.Or(bestSettled, best)
+		// The heir has the requests that were on their way, and is warm. Only a site that is clearly better is worth more.
+		_, heir := p.epoch.Heirs()
+		if site := p.next.SiteOf(heir.Node); slices.Contains(fit, heir) && p.cost(chosen) >= p.cost(site)-moveGain {
+			return site
+		}
+		return chosen
 	}
 	// A site that has just come back is waited for, if it will be better still.
 	if bestSettled == "" || p.cost(bestSettled) >= p.cost(current)-moveGain || !ending && p.cost(best) < p.cost(bestSettled)-moveGain {

@@ -9,7 +9,8 @@ import (
 const (
 	probeFile = "probe"
 
-	probeEvery = 200 * time.Millisecond
+	// Probes are probeEvery apart, and doubtEvery after one that was slow on a disk that counts as well.
+	probeEvery, doubtEvery = 200 * time.Millisecond, 100 * time.Millisecond
 	// A disk is slow after slowProbes syncs in a row that took over slowSync, or fewer that take
 	// stuckAfter in all. It is well again after as many that were quick.
 	slowSync   = 60 * time.Millisecond
@@ -22,9 +23,9 @@ const (
 type diskProbe struct {
 	*common
 	every actor.Every
-	// since is when the write in progress began, or 0.
-	since time.Duration
-	slow  bool
+	// since is when the write in progress began, or 0, and began when the last one did.
+	since, began time.Duration
+	slow         bool
 	// against counts the last probes that contradict slow.
 	against int
 	// wasted is how long the last probes have taken, since one that was quick.
@@ -40,10 +41,11 @@ func (p *diskProbe) tend(now time.Duration) {
 	if p.since != 0 && now-p.since+p.wasted > stuckAfter || p.board.LogStuck.Load() {
 		p.setSlow(true)
 	}
-	if p.since != 0 || !p.every.Due(now, probeEvery) {
+	hurries := p.inDoubt(now) && now >= p.began+doubtEvery
+	if p.since != 0 || !p.every.Due(now, probeEvery) && !hurries {
 		return
 	}
-	p.since = now
+	p.since, p.began = now, now
 	var slow bool
 	p.env.Background(actor.DiskProbes, func() {
 		start := p.env.Now()

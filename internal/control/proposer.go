@@ -104,6 +104,9 @@ func (c *Control) wanted(view *cluster.View, now time.Duration) change {
 		return c.plan(view, now, keepLogs).orBecause("the logs could not be sealed")
 	}
 	planned := c.plan(view, now, asNeeded)
+	if planned.ends && c.tradesSlowDisks(planned, view, now) {
+		planned = c.plan(view, now, keepLogs)
+	}
 	switch {
 	case planned.ends:
 		ending := c.plan(view, now, endEpoch)
@@ -257,7 +260,7 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 			continue
 		}
 		trips = append(trips, peer.RTT)
-		prompt := c.detector.peer(member.Node).heardWithin(siteSilence, c.detector.looked) && peer.RTT < farRoundTrip
+		prompt := c.detector.isPrompt(member.Node) && peer.RTT < farRoundTrip
 		if uint64(i+1) < s.self && prompt && !c.staysOut(view, peer) && (slowDisk || !peer.Status.SlowDisk) {
 			if wait += turnLength; peer.Status.SlowDisk {
 				wait += turnLength // It saves the revision, and then its term or its proposal, before anybody hears of it.

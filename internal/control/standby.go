@@ -13,82 +13,14 @@ import (
 // adjudicator is given up sooner, on the word of two voters. Those of its own site miss its beats. Those
 // of the other sites find its whole site quiet. A false alarm costs one hand-off, and no promise.
 
-// beats is a voter's watch over the adjudicator of its site.
-type beats struct {
-	// from is whose they are, heard when the last came, and looked when the silence was last added to.
-	from          cluster.Process
-	heard, looked time.Duration
-	// silence counts only the time in which this node was running, and could have heard one.
-	silence time.Duration
-	// longestGap is the longest that has lately proved harmless. It outlasts the adjudicator, since
-	// it mostly tells how busy the machines are.
-	longestGap time.Duration
-	// silenced is the last one whose beats were overdue, and silencedAt when it was heard before that.
-	silenced    cluster.Process
-	silencedAt  time.Duration
-	send, decay actor.Every
-}
-
-func (b *beats) receive(from cluster.Process, now time.Duration) {
-	if gap := now - b.heard; from == b.from && gap < mostSilence {
-		b.longestGap = max(b.longestGap, gap)
-	}
-	if from == b.silenced {
-		b.silenced = cluster.Process{}
-	}
-	b.from, b.heard, b.looked, b.silence = from, now, now, 0
-}
-
-// hearFrom notes a ping. If that is from an adjudicator whose silence was acted on, the alarm may have been false.
-func (b *beats) hearFrom(from cluster.Process, now time.Duration) {
-	if from != b.silenced {
-		return
-	}
-	if gap := now - b.silencedAt; gap < falseAlarm {
-		b.longestGap = max(b.longestGap, min(gap, mostSilence))
-	}
-	b.silenced = cluster.Process{}
-}
-
-func (b *beats) overdue() bool {
-	return b.silence >= min(max(2*b.longestGap, leastSilence), mostSilence)
-}
-
-// homeVoters returns the voters at a lone adjudicator's site, itself first.
-func (d *failureDetector) homeVoters() []cluster.Process {
-	if len(d.epoch.Logs) != 1 {
-		return nil
-	}
-	return d.epoch.Quorum(d.epoch.Logs[0].Voters).Home()
-}
-
-// tendBeats sends beats or listens for them, and returns how long it is until it must be called again.
+// tendBeats sends beats and listens for them, and returns how long it is until it must be called again.
 func (c *Control) tendBeats(now time.Duration) time.Duration {
-	b := &c.detector.beats
-	if b.decay.Due(now, gapHalfLife) {
-		b.longestGap /= 2
+	alarm, wait := c.detector.listenForBeats(now)
+	// The third voter at home may miss the beats a little later than this one, so it is asked again soon.
+	if alarm || c.proposer.phase == suspecting && c.detector.beats.overdue(theAdjudicator) && now >= c.detector.looked+beatEvery {
+		c.look = actor.Every{}
 	}
-	switch place := slices.Index(c.detector.home, c.board.Self); {
-	case place == 0 && len(c.detector.home) > 1:
-		if b.send.Due(now, beatEvery) {
-			for _, mate := range c.detector.home[1:] {
-				c.env.Send(mate.Node, actor.Control, &beat{})
-			}
-		}
-		return b.send.Wait(now)
-	case place > 0 && b.from == c.detector.home[0]:
-		wasOverdue := b.overdue()
-		b.silence, b.looked = b.silence+min(now-b.looked, 2*beatEvery), now
-		if b.overdue() && !wasOverdue {
-			b.silenced, b.silencedAt = b.from, b.heard
-		}
-		if b.overdue() && (!wasOverdue || c.proposer.phase == suspecting) {
-			c.look = actor.Every{}
-		}
-		return beatEvery + beatEvery/2
-	}
-	b.from = cluster.Process{}
-	return lookEvery
+	return min(wait, c.detector.sendBeats(now))
 }
 
 // suspects reports whether this node has the grounds to take a lone adjudicator for lost.
@@ -99,7 +31,9 @@ func (d *failureDetector) suspects(view *cluster.View, now time.Duration) bool {
 	adjudicator := d.epoch.Logs[0].Adjudicator()
 	home := d.epoch.SiteOf(adjudicator.Node)
 	if home == view.Self().Site {
-		return d.beats.from == adjudicator && d.beats.overdue()
+		return d.beats.overdue(theAdjudicator)
+	} else if d.beats.overdue(allOfHome) {
+		return true
 	}
 	silence := quietAfter
 	if len(d.home) > 1 {
@@ -154,8 +88,16 @@ func (d *failureDetector) lost(peer *cluster.Peer) bool {
 		return true
 	case !d.confirmed || peer.Node == d.board.Self.Node:
 		return false
-	case peer.Process == d.beats.from:
-		return d.beats.overdue()
+	case d.beats.of == theAdjudicator && peer.Process == d.beats.adjudicator:
+		return d.beats.overdue(theAdjudicator)
 	}
-	return !d.peer(peer.Node).heardWithin(siteSilence, d.looked)
+	return !d.isPrompt(peer.Node)
+}
+
+// isPrompt reports whether a node has been heard just now, as far as pings and beats can tell.
+func (d *failureDetector) isPrompt(node cluster.NodeID) bool {
+	if d.beats.overdue(allOfHome) && d.isAtHome(node) {
+		return false
+	}
+	return d.peer(node).heardWithin(siteSilence, d.looked)
 }

@@ -4,18 +4,26 @@ import "time"
 
 // When a role moves.
 const (
-	// The adjudicator's node sends the other voters of its site a beat this often.
-	beatEvery = 10 * time.Millisecond
-	// They take it for lost after twice the longest gap that they have lately seen between beats, within
-	// these bounds. Less than the least would gain nothing: a takeover has to wait for the last entries to
-	// be acknowledged from another site. The gaps that they remember are halved every gapHalfLife.
-	leastSilence, mostSilence = 7 * beatEvery, quietAfter
-	gapHalfLife               = time.Minute
-
-	// An adjudicator that is heard again within falseAlarm had only stalled, and the next is given longer.
+	// Beats go to the other voters at home every beatEvery, and to those of the other sites every farBeatEvery.
+	beatEvery, farBeatEvery = 10 * time.Millisecond, 40 * time.Millisecond
+	// The adjudicator is taken for lost after leastSilence, plus lateFactor times as long as its beats are expected to be late.
+	// A false alarm costs about a round trip, so to wait for longer than mostSilence cannot pay.
+	leastSilence, mostSilence, lateFactor = 3 * beatEvery, 12 * beatEvery, 6
+	// A home of several machines is taken for lost likewise, once none of them has been heard for a time within these bounds.
+	leastSiteSilence, siteSilence = 3 * farBeatEvery, 2*pingEvery + pingEvery/2
+	// A delay is expected again for freshPeriods, or for as long as recurringPeriods of the last delayPeriods have had one like it.
+	delayPeriod                                  = 2 * time.Second
+	freshPeriods, recurringPeriods, delayPeriods = 3, 4, 60
+	// A node that is heard again within falseAlarm had only stalled.
 	falseAlarm = time.Second
-	// A home of several machines is taken for lost once none of them has been heard for siteSilence.
-	siteSilence = 2*pingEvery + pingEvery/2
+
+	// The core runs every wakeEvery at least. Its node has stalled if it has not for stallGap, or if no neighbour is within nearTrip.
+	wakeEvery, stallGap, nearTrip = 20 * time.Millisecond, 45 * time.Millisecond, 25 * time.Millisecond
+	// A straggler has stalled in stragglerStalls of the recentPeriods. A calm node has in calmStalls of the last 64 at most.
+	stallPeriod                                = 100 * time.Millisecond
+	recentPeriods, stragglerStalls, calmStalls = 10, 5, 3
+	// A disk is not given the role of a slow one within doubtMemory of a slow sync.
+	doubtMemory = 2*probeEvery + pingEvery
 	// A node is sluggish once its neighbours have found it late for this long, and until they have not for as long.
 	sluggishAfter = time.Second
 

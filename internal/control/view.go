@@ -28,7 +28,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Fenced: c.clocks.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()), EverSecured: clock.Timestamp(c.board.EverSecured.Load()),
-		Starved: now < c.detector.starvedUntil, GuessesTime: c.clocks.guessesTime,
+		Starved: now < c.detector.starvedUntil, Stalls: c.detector.ownStalls(now), GuessesTime: c.clocks.guessesTime,
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.detector.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Formats: c.board.Formats,
@@ -48,6 +48,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Alive: c.board.Clock.Now() != 0, Since: c.detector.inTouchSince,
 	}
 	c.detector.findSluggish(view, now < c.placement.busyUntil, now)
+	c.detector.noteDisks(view, now)
 	c.placement.findCongested(view, now)
 	c.placement.noteCommits(view, now)
 	view.Trouble, view.Detail = c.diagnose(view, now)

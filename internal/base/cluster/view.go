@@ -50,6 +50,8 @@ type Status struct {
 	Stuck, Blocked bool
 	// Starved says that the node has lately gone without a processor for long enough to miss a ping.
 	Starved bool
+	// Stalls has a bit for each tenth of a second in which the node did not run for a while, or its link was slow. The lowest is for the present one.
+	Stalls uint64
 	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
 	Shipping bool
 	Load     Load
@@ -365,6 +367,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	}
 	s.Load.Fields(c)
 	wire.String(c, &s.Accuses)
+	wire.Int(c, &s.Stalls)
 	s.Store.Complete.Fields(c)
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)
