@@ -35,6 +35,7 @@ type council struct {
 	raft    *raft.RawNode
 	storage *raft.MemoryStorage
 	seatRecovery
+	offering
 
 	saving bool
 	// proposedIn is the term in which this member last proposed.
@@ -378,6 +379,9 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 		if next := c.proposal(entry); next != nil {
 			c.announce(next)
 			return
+		}
+		if s.offerIn(entry) != nil {
+			s.offerAgreed, c.look = true, actor.Every{}
 		}
 	}
 	s.raft.Advance(ready)

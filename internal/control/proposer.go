@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/control/seal"
 )
 
 // maxPast bounds the epochs that are remembered for the change feed's sake alone.
@@ -99,6 +100,10 @@ func (c *Control) wanted(view *cluster.View, now time.Duration) change {
 	if len(c.epoch.Logs) > 0 {
 		c.placement.proven = c.placement.proven || now > max(c.placement.began, c.detector.peer(c.epoch.Logs[0].Adjudicator().Node).wellSince)+settleTime
 	}
+	if offer := c.council.standingOffer(); offer != nil {
+		// It may have been acted on, so the logs cannot be kept.
+		return c.plan(view, now, endEpoch).orBecause("a hand-off was left unfinished")
+	}
 	if c.proposer.sealing != nil && c.sealOverdue(view, now) {
 		// What the seal lacks may be out of reach, and the logs can go on without it.
 		return c.plan(view, now, keepLogs).orBecause("the logs could not be sealed")
@@ -163,9 +168,34 @@ func (c *Control) act(change change, view *cluster.View, now time.Duration) {
 		c.proposer.sealing = newSealing(c.epoch, now)
 	}
 	c.proposer.sealing.leaves = c.siteToLeave(view)
-	if past, sealed := c.seal(view, now); sealed && c.council.mayPropose() {
-		c.env.Logger().Info("the logs are sealed", "epoch", c.epoch.Number, "after", (now - c.proposer.sealing.began).Round(time.Millisecond))
-		c.council.propose(c.succeed(change, past, view))
+	c.endEpoch(change, view, now)
+}
+
+// endEpoch takes the step that the seal has come far enough for.
+func (c *Control) endEpoch(change change, view *cluster.View, now time.Duration) {
+	s, offer := c.council, c.council.standingOffer()
+	verdict := c.seal(view, offer, now)
+	past := cluster.Past{Number: c.epoch.Number, Founder: c.epoch.Founder, Start: c.epoch.Start, Cut: verdict.Cut, Holders: verdict.Holders}
+	say := func(news string) {
+		c.env.Logger().Info(news, "epoch", c.epoch.Number, "after", (now - c.proposer.sealing.began).Round(time.Millisecond))
+	}
+	switch {
+	case verdict.Offer == seal.MayOffer && s.mayOffer(change.next):
+		say("the next epoch is offered")
+		s.offer(c.succeed(change, past, view))
+	case verdict.Offer == seal.Certain && s.offerAgreed:
+		say("the offer is agreed, and its cut is durable")
+		c.announce(offer)
+	case verdict.Stage != seal.Sealed || !s.mayPropose():
+	case verdict.Offer != seal.NoOffer:
+		say("the logs are sealed at the offered cut")
+		s.propose(offer)
+	case offer != nil:
+		say("the logs are sealed below the offered cut")
+		s.propose(c.succeed(change, past, view))
+	default:
+		say("the logs are sealed")
+		s.propose(c.succeed(change, past, view))
 	}
 }
 

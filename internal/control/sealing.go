@@ -51,15 +51,22 @@ func (s *sealing) due(requests []seal.Request, now time.Duration) (due []seal.Re
 	return due
 }
 
-// seal asks for what is still missing. Once every log is sealed and in two sites, it returns the epoch as it will be remembered.
-func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, bool) {
+// seal asks for what is still missing, and returns how far it has come. offer is the one in the council's log, or nil.
+func (c *Control) seal(view *cluster.View, offer *cluster.Epoch, now time.Duration) seal.Verdict {
 	s, epoch := c.proposer.sealing, c.epoch
 	facts := seal.Facts{Epoch: epoch, Nodes: sealNodes(view, anyPeer), Reports: s.reports, Abandoning: c.placement.abandoning(), Leaving: s.leaves}
 	for i := range facts.Nodes {
 		facts.Nodes[i].Late = c.detector.lost(view.Peer(facts.Nodes[i].Node))
 	}
+	if offer != nil {
+		facts.Offered = offer.Start
+	}
 	verdict := seal.Decide(facts)
 	s.reports = verdict.Reports
+	if now < s.began+sealResend && c.sealsAtHome(view) {
+		// The other sites are left to vote for the last entries, which are on their way there. An offer needs those durable.
+		verdict.Ask = slices.DeleteFunc(verdict.Ask, func(r seal.Request) bool { return !c.detector.isAtHome(r.To) })
+	}
 	for _, r := range s.due(verdict.Ask, now) {
 		m := c.sealOf(r.Log)
 		m.CopyFrom = r.CopyFrom
@@ -68,8 +75,17 @@ func (c *Control) seal(view *cluster.View, now time.Duration) (cluster.Past, boo
 	if why := verdict.Obstacle.Explain(epoch.Number); why != "" && now > s.began+sealLimit && c.complain.Due(now, complainEvery) {
 		c.env.Logger().Error("the epoch cannot be ended", "epoch", epoch.Number, "why", why)
 	}
-	past := cluster.Past{Number: epoch.Number, Founder: epoch.Founder, Start: epoch.Start, Cut: verdict.Cut, Holders: verdict.Holders}
-	return past, verdict.Stage == seal.Sealed
+	return verdict
+}
+
+// sealsAtHome reports whether this node is at a lone adjudicator's site, whose voters are well enough to end the log by themselves.
+func (c *Control) sealsAtHome(view *cluster.View) bool {
+	d := c.detector
+	answers := func(voter cluster.Process) bool {
+		peer := view.Peer(voter.Node)
+		return d.isAtHome(voter.Node) && view.Running(voter) && !d.lost(peer) && !peer.Status.Stuck
+	}
+	return d.isAtHome(c.board.Self.Node) && c.epoch.Blocks(&c.epoch.Logs[0], answers)
 }
 
 func (c *Control) sealOf(id cluster.LogID) *commitlog.Seal {

@@ -48,6 +48,8 @@ type LogEvidence struct {
 	Blank bool
 	// Copies are those that it knows of.
 	Copies []Copy
+	// Durable is how far it has counted a quorum, if it is a voter.
+	Durable clock.Timestamp
 }
 
 // Fields implements wire.Value.
@@ -57,6 +59,7 @@ func (e *LogEvidence) Fields(c *wire.Codec) {
 	wire.Fixed(c, &e.Lost)
 	wire.Flags(c, &e.Mending, &e.Blank)
 	wire.Slice(c, &e.Copies)
+	wire.Fixed(c, &e.Durable)
 }
 
 // Copy says that a process has synced a log through a timestamp.

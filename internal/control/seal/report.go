@@ -27,11 +27,13 @@ type Report struct {
 	Kept    clock.Timestamp
 	Mending bool
 	Copies  []cluster.Copy
+	// Durable is how far it has counted a quorum.
+	Durable clock.Timestamp
 }
 
 // Read turns a disk's answer to a seal into a report.
 func Read(from cluster.Process, e cluster.LogEvidence) Report {
-	r := Report{From: from, End: e.End, Had: max(e.End, e.Beyond, e.Lost), Kept: e.Beyond, Mending: e.Mending, Copies: e.Copies}
+	r := Report{From: from, End: e.End, Had: max(e.End, e.Beyond, e.Lost), Kept: e.Beyond, Mending: e.Mending, Copies: e.Copies, Durable: e.Durable}
 	switch {
 	case e.Blank:
 		r.State = Unknown

@@ -33,6 +33,8 @@ type Facts struct {
 	Abandoning []cluster.NodeID
 	// Leaving is the congested site for whose sake the epoch ends, or "".
 	Leaving cluster.Site
+	// Offered is the cut of the offer in the council's log, or 0. Only an epoch with one log has offers (offer.go).
+	Offered clock.Timestamp
 }
 
 // Node is a process within reach.
@@ -58,6 +60,7 @@ const (
 // Verdict is what follows from the facts.
 type Verdict struct {
 	Stage Stage
+	Offer Offer
 	// Obstacle says why the stage is Waiting.
 	Obstacle Obstacle
 	// Cut is the least of the logs' ends. Holders has the nodes that have some of each log. Both are set unless the stage is Waiting.
@@ -86,12 +89,16 @@ func Decide(f Facts) Verdict {
 	}
 	v.Ask = f.askVoters()
 	if v.Obstacle = f.findCut(&v); v.Obstacle.Reason != None {
-		return v
+		if !f.offerStands(v.Reports) {
+			return v
+		}
+		v.Obstacle, v.Cut = Obstacle{}, f.Offered
 	}
 	v.Stage = Sealed
 	for i := range f.Epoch.Logs {
 		f.secure(&v, cluster.LogID(i))
 	}
+	v.Offer = f.judgeOffer(&v)
 	return v
 }
 
@@ -111,6 +118,9 @@ func (f *Facts) findCut(v *Verdict) Obstacle {
 				v.Ask = append(v.Ask, Request{To: node, Log: id})
 			}
 			return obstacle
+		}
+		if f.Offered != 0 {
+			end = min(end, f.Offered)
 		}
 		if obstacle := f.disproof(id, end); obstacle.Reason != None {
 			// The operator is about to exchange disks, and those that are taken out must no longer speak.
@@ -174,9 +184,10 @@ func (f *Facts) askVoters() (requests []Request) {
 // secure notes who has a log as far as the cut. Unless two sites do, it asks for a copy, since the cut will make those entries exist.
 func (f *Facts) secure(v *Verdict, id cluster.LogID) {
 	copies := f.copies(v.Reports[id], v.Cut)
-	holders, sites := slices.Clone(f.Epoch.Logs[id].Holders), []cluster.Site(nil)
+	sites := f.sitesOf(copies)
+	holders := slices.Clone(f.Epoch.Logs[id].Holders)
 	for _, node := range copies {
-		holders, sites = appendNew(holders, node), appendNew(sites, f.Epoch.SiteOf(node))
+		holders = appendNew(holders, node)
 	}
 	v.Holders = append(v.Holders, holders)
 	if len(sites) >= 2 {
@@ -206,7 +217,15 @@ func (f *Facts) copies(reports []Report, cut clock.Timestamp) []cluster.NodeID {
 			quick = append(quick, node.Node)
 		}
 	}
-	return append(quick, slow...)
+	return f.findable(append(quick, slow...), cut)
+}
+
+// sitesOf returns the sites of some nodes, in their order.
+func (f *Facts) sitesOf(nodes []cluster.NodeID) (sites []cluster.Site) {
+	for _, node := range nodes {
+		sites = appendNew(sites, f.Epoch.SiteOf(node))
+	}
+	return sites
 }
 
 // copiers returns the nodes that should copy a log from the one site that has it. Every voter within reach is asked, since any of

@@ -64,15 +64,26 @@ func (r *replica) report(self cluster.Process, lost clock.Timestamp, blank bool)
 		End: max(r.seal.end, min(r.synced(), r.found)), Beyond: r.beyond(), Lost: lost, Mending: len(r.fragments) > 0 && !r.askedAll, Blank: blank,
 		Copies: []cluster.Copy{{Process: self, Synced: r.synced()}},
 	}}
-	for i := 0; r.voter != nil && i < len(r.voter.peers); i++ {
-		if p := r.voter.peers[i]; p.heard.synced != 0 {
-			m.Copies = append(m.Copies, cluster.Copy{Process: p.Process, Synced: p.heard.synced})
+	if v := r.voter; v != nil {
+		m.Durable = min(v.home, v.away)
+		for _, p := range v.peers {
+			if p.heard.synced != 0 {
+				m.Copies = append(m.Copies, cluster.Copy{Process: p.Process, Synced: p.heard.synced})
+			}
 		}
 	}
-	if last := r.seal.reported; last == nil || last.Beyond != m.Beyond || last.Lost != m.Lost || last.Mending != m.Mending || !slices.Equal(last.Copies, m.Copies) {
+	if m.addsTo(r.seal.reported) {
 		r.seal.reported = m
 		r.env.Send(r.seal.proposer, actor.Control, m)
 	}
+}
+
+// addsTo reports whether a report has news for a proposer that was last sent another, or nil.
+func (m *Sealed) addsTo(last *Sealed) bool {
+	if last == nil || last.Durable != m.Durable || !slices.Equal(last.Copies, m.Copies) {
+		return true
+	}
+	return last.Beyond != m.Beyond || last.Lost != m.Lost || last.Mending != m.Mending
 }
 
 // serve answers a fetch.
