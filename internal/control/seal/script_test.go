@@ -156,6 +156,15 @@ func stuck(node cluster.NodeID) sign     { return func(s *scene) { s.node(node).
 func late(node cluster.NodeID) sign      { return func(s *scene) { s.node(node).Late = true } }
 func far(node cluster.NodeID) sign       { return func(s *scene) { s.node(node).Far = true } }
 
+func offered(cut clock.Timestamp) sign { return func(s *scene) { s.Offered = cut } }
+
+// counted has the first report say how far the log is durable.
+func counted(through clock.Timestamp) sign {
+	return func(s *scene) { s.Reports[0][0].Durable = through }
+}
+
+func council(nodes string) sign { return func(s *scene) { s.Epoch.Council = testLog(nodes).Voters } }
+
 func abandoning(nodes ...cluster.NodeID) sign { return func(s *scene) { s.Abandoning = nodes } }
 
 func abandoned(node cluster.NodeID) sign {
