@@ -94,6 +94,7 @@ func (t *term) sweepHolders(now time.Duration) {
 	// If this adjudicator has stood still itself, the renewals may be waiting to be read.
 	stoodStill := now > t.swept+LockLease/2
 	t.swept = now
+	revoked := false
 	for _, gateway := range t.gateways {
 		lease := t.leases[gateway]
 		if lease.seen == 0 || t.board.View.Load().Running(gateway.Peer()) {
@@ -110,8 +111,12 @@ func (t *term) sweepHolders(now time.Duration) {
 			t.queue.Lapse(client, now) // It will not use its reservations, and each would stop a row's writers for a second.
 			if requests := t.queue.Of(client); silent && (now > lease.seen+abandonAfter || slices.ContainsFunc(requests, isGrantedLock)) {
 				t.revoke(gateway, client, 0)
+				revoked = true
 			}
 		}
+	}
+	if revoked {
+		t.appendEntry(now) // The next holders wait for the frontier to get here, and an idle log would take its time.
 	}
 }
 

@@ -51,6 +51,7 @@ type council struct {
 	campaigns int
 	// voteRequests has its requests for votes in the last of those, until one is refused.
 	voteRequests []raftpb.Message
+	refused      bool
 	resend       actor.Every
 }
 
@@ -196,7 +197,7 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		return
 	}
 	if m.Type == raftpb.MsgVoteResp && m.Reject {
-		s.voteRequests = nil
+		s.voteRequests, s.refused = nil, true
 	}
 	_ = s.raft.Step(m) // It fails only for a sender outside the group.
 	// Every leader appends an empty entry, even the first member at birth, which shows no wish to act.
@@ -317,7 +318,7 @@ func (c *Control) seekLead(now, roundTrip time.Duration) {
 	if !undecided {
 		wait = s.backOff(wait)
 	}
-	if s.campaigned != 0 && now <= s.campaigned+wait {
+	if s.campaigned != 0 && !s.refusedOnce() && now <= s.campaigned+wait {
 		return
 	}
 	s.urged, s.campaigned = false, now+time.Duration(c.env.Rand().Int64N(int64(councilResend)))
@@ -328,6 +329,10 @@ func (c *Control) seekLead(now, roundTrip time.Duration) {
 	s.campaigns, s.voteRequests = s.campaigns+1, nil
 	_ = s.raft.Campaign()
 }
+
+// refusedOnce reports whether this member's first election has met a refusal. It need not sit that one out: a site that was cut off
+// has spent its votes of that term on its own first member. A rival that still stands shows in anotherActs.
+func (s *council) refusedOnce() bool { return s.campaigns == 1 && s.refused }
 
 // mayPropose reports whether this member leads, and has yet to propose in its term.
 func (s *council) mayPropose() bool { return s.leads() && s.proposedIn != s.raft.BasicStatus().Term }

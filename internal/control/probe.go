@@ -11,10 +11,10 @@ const (
 
 	// Probes are probeEvery apart, and doubtEvery after one that was slow on a disk that counts as well.
 	probeEvery, doubtEvery = 200 * time.Millisecond, 100 * time.Millisecond
-	// A disk is slow after slowProbes syncs in a row that took over slowSync, or fewer that take
-	// stuckAfter in all. It is well again after as many that were quick.
+	// A disk is slow after slowProbes syncs in a row that took over slowSync, or two that take half of
+	// stuckAfter in all, or one that takes all of it. It is well again after slowProbes that were quick.
 	slowSync   = 60 * time.Millisecond
-	slowProbes = 5
+	slowProbes = 4
 	stuckAfter = time.Second
 )
 
@@ -38,7 +38,11 @@ func (p *diskProbe) inDoubt(now time.Duration) bool {
 }
 
 func (p *diskProbe) tend(now time.Duration) {
-	if p.since != 0 && now-p.since+p.wasted > stuckAfter || p.board.LogStuck.Load() {
+	limit := stuckAfter
+	if p.wasted > 0 && now > p.since+slowSync {
+		limit /= 2
+	}
+	if p.since != 0 && now-p.since+p.wasted > limit || p.board.LogStuck.Load() {
 		p.setSlow(true)
 	}
 	hurries := p.inDoubt(now) && now >= p.began+doubtEvery

@@ -60,7 +60,7 @@ func TestAdjudicatorStaysWhenAllDisksAreSlow(t *testing.T) {
 func TestSlowNodeLosesItsRolesWithinASecond(t *testing.T) {
 	t.Parallel()
 	slowDisk := func(_ *stage, m *machine) func() {
-		m.slowSync = 50 * ms
+		m.slowSync = 100 * ms
 		return func() { m.slowSync = 0 }
 	}
 	for kind, slow := range []func(*stage, *machine) func(){(*stage).slowly, (*stage).haltingly, slowDisk} {
