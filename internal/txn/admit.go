@@ -50,22 +50,40 @@ func (c *queueCall) Wake(admitted bool) {
 	c.parker.Unpark()
 }
 
+// gateVerdict is what admission.Gate.Decide returns.
+type gateVerdict struct {
+	decision admission.Decision
+	ticket   admission.Ticket
+	delay    time.Duration
+}
+
+func (s *session) class() admission.ClassID {
+	return admission.ClassID{Role: s.opts.Role, Statement: s.opts.Fingerprint}
+}
+
 // admit asks admission control whether the transaction may begin.
 func (s *session) admit() error {
 	if s.opts.Upkeep {
 		return nil
 	}
+	request := admission.Request{Class: s.class(), Digest: s.opts.Digest, Interactive: !s.oneMessage, Retry: s.place.tries > 0}
+	return s.obey(s.askGate(request, s.g.env.Now()))
+}
+
+func (s *session) askGate(request admission.Request, now time.Duration) (v gateVerdict) {
 	g := s.g
-	request := admission.Request{
-		Class: admission.ClassID{Role: s.opts.Role, Statement: s.opts.Fingerprint}, Digest: s.opts.Digest,
-		Interactive: !s.oneMessage, Retry: s.place.tries > 0,
-		BackToBack: s.idleSince != 0 && g.env.Now()-s.idleSince < admission.BackToBack,
-		Again:      s.refusedAt != 0 && s.refused == s.opts.Fingerprint && g.env.Now()-s.refusedAt < admission.BackToBack,
+	if !request.Retry && (g.inFlight.Load() >= maxInFlight || g.inFlightBytes.Load() >= maxInFlightBytes) {
+		return gateVerdict{decision: admission.Refuse}
 	}
-	decision, ticket, delay := admission.Refuse, admission.Ticket{}, time.Duration(0)
-	if request.Retry || g.inFlight.Load() < maxInFlight && g.inFlightBytes.Load() < maxInFlightBytes {
-		decision, ticket, delay = g.gate.Decide(request)
-	}
+	request.BackToBack = s.idleSince != 0 && now-s.idleSince < admission.BackToBack
+	request.Again = s.refusedAt != 0 && s.refused == request.Class.Statement && now-s.refusedAt < admission.BackToBack
+	v.decision, v.ticket, v.delay = g.gate.Decide(request)
+	return v
+}
+
+// obey returns once the transaction may begin, or with its refusal.
+func (s *session) obey(v gateVerdict) error {
+	g, decision, ticket, delay := s.g, v.decision, v.ticket, v.delay
 	if decision == admission.Queue {
 		call := &queueCall{ticket: ticket, parker: s.parker}
 		if err := s.call(call); err != nil {
@@ -90,6 +108,8 @@ func (s *session) admit() error {
 
 func (s *session) noteCommit(began time.Duration) { s.g.gate.NoteCommit(s.g.env.Now() - began) }
 
+func (a *attempt) rowsUsed() int { return len(a.rows) + a.brought + a.writes }
+
 // discharge tells admission control what the transaction took, in so many attempts like its last.
 func (s *session) discharge(attempts int) {
 	if s.ticket == (admission.Ticket{}) {
@@ -98,12 +118,16 @@ func (s *session) discharge(attempts int) {
 	if !s.oneMessage {
 		attempts = 1 // Each is admitted by itself.
 	}
-	s.ticket.Finish(admission.Usage{
+	usage := admission.Usage{
 		Statements: s.statements,
-		Rows:       attempts * (len(s.rows) + s.brought + s.writes),
+		Rows:       attempts * s.rowsUsed(),
 		Computing:  time.Duration(attempts*s.steps) * StepWork,
 		Conflicted: s.place.tries > s.triesBefore,
-	})
+	}
+	if s.last.Called {
+		usage = s.template.usage()
+	}
+	s.ticket.Finish(usage)
 	s.admitted = admitted{idleSince: s.g.env.Now()}
 }
 

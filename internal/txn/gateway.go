@@ -73,6 +73,8 @@ type Counters struct {
 	// Commits counts requests that came back through the log, and Resubmitted those that an epoch's
 	// end made void.
 	Commits, Resubmitted, Unknown, Refused, FreshReads atomic.Uint64
+	// Calls counts the requests that had no attempt here, and CallsSentBack those of them that were not decided.
+	Calls, CallsSentBack atomic.Uint64
 }
 
 // Gateway is the core that carries sessions' calls to stores, logs and adjudicators, in batches. It
@@ -100,6 +102,9 @@ type Gateway struct {
 	renewReplaced                               actor.Every
 	// shortage is nil while the disks have room.
 	shortage atomic.Pointer[diskShortage]
+	// room is the adjudicator.Room that was told last.
+	room      atomic.Uint32
+	templates templates
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session
@@ -110,6 +115,8 @@ type Gateway struct {
 	Measure func() admission.Node
 	// Sched is what Env returns. It may be replaced before the first session.
 	Sched sched.Env
+	// Placement may be set before the first session.
+	Placement Placement
 
 	// The rest belongs to the core. epoch is the newest known, and following the frontier's.
 	epoch     *cluster.Epoch
@@ -139,6 +146,7 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 	g.cache.written, g.clients = written, map[uint64]*lockHolder{}
 	g.memory, g.bulk, g.names.roles = quota.NewPool(nodeMemory), quota.NewPool(bulkInFlight), map[string]nameQuota{}
 	g.notifications.roles, g.changeReads = map[string]quota.Bucket{}, readQuotas{}
+	g.templates.byKey = map[templateKey]*Template{}
 	g.rests.until = map[string]time.Duration{}
 	return g
 }
@@ -242,6 +250,8 @@ type Step struct {
 	Read, Leads bool
 	// After is when the core took the read that led to it, or 0.
 	After time.Duration
+	// Batched says that it brings the calls of a whole round, which have waited for each other already.
+	Batched bool
 }
 
 // StepOf describes an event that was posted to a gateway.
@@ -251,6 +261,8 @@ func StepOf(event any) Step {
 		return Step{Read: true, Leads: call.leads, After: call.started}
 	case *submitCall:
 		return Step{After: call.after}
+	case *startedCalls:
+		return Step{Batched: true}
 	}
 	return Step{}
 }
@@ -263,6 +275,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.stores.Start(&m.Read)
 	case *submitCall:
 		g.submit(m)
+	case *startedCalls:
+		g.submitStarted(m)
 	case *awaitCall:
 		g.gated = append(g.gated, m)
 	case *historyCall:
@@ -311,7 +325,9 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 func (g *Gateway) enter(epoch *cluster.Epoch) {
 	former := g.epoch
 	if g.epoch = epoch; epoch.Number > former.Number {
-		g.connect()
+		if g.connect(); len(g.streams) != 1 {
+			g.room.Store(uint32(adjudicator.RoomForNone))
+		}
 		g.reassertLocks()
 		g.carryOver(former)
 		g.voidEarlier()
@@ -343,6 +359,7 @@ func (g *Gateway) Flush() time.Duration {
 	g.gate.Release(now)
 	if g.pin.Due(now, pinEvery) {
 		g.publishPins()
+		g.templates.forgetIdle(now)
 	}
 	g.flushLease(view, now)
 	g.flushLocks(now)

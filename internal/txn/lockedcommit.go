@@ -20,6 +20,8 @@ type lockedCommit struct {
 	ctx          context.Context
 	ticket       admission.Ticket
 	lockDeadline time.Duration
+	// timeoutAt, if not 0, stands in for a timer that would end ctx.
+	timeoutAt time.Duration
 	// metLock says that the coordinator has told of the wait.
 	metLock, withdrawn bool
 }
@@ -36,8 +38,12 @@ func (call *submitCall) withdrawAt() time.Duration {
 	return min(call.lockDeadline, call.deadline-withdrawalTakes)
 }
 
+func (call *submitCall) cancelled(now time.Duration) bool {
+	return call.ctx.Err() != nil || call.timeoutAt != 0 && now >= call.timeoutAt
+}
+
 func (g *Gateway) withdrawIfDue(call *submitCall, now time.Duration) {
-	if call.metLock && !call.withdrawn && call.coordinator.epoch == g.epoch.Number && (now >= call.withdrawAt() || call.ctx.Err() != nil) {
+	if call.metLock && !call.withdrawn && call.coordinator.epoch == g.epoch.Number && (now >= call.withdrawAt() || call.cancelled(now)) {
 		call.withdrawn = true
 		adjudicator.Withdraw(g.streams[call.coordinator.log], call.ID)
 	}
@@ -46,10 +52,11 @@ func (g *Gateway) withdrawIfDue(call *submitCall, now time.Duration) {
 // afterLocked follows the ruling Locked.
 func (s *session) afterLocked(call *submitCall) outcome {
 	now := s.g.env.Now()
+	s.runner.callsLeft = 0
 	switch {
 	case s.ctx.Err() != nil:
 		return failure(cancelled(s.ctx))
-	case now < call.withdrawAt() && call.Program != nil:
+	case now < call.withdrawAt() && (call.Program != nil || call.isCall()):
 		return outcome{kind: waitedForLock}
 	case now < call.withdrawAt():
 		return outcome{kind: due, floor: call.verdict.Floor}

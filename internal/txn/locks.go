@@ -59,11 +59,13 @@ type transactionLocks struct {
 }
 
 // lockLimit returns how long the statement may wait for other clients' locks in all.
-func (s *session) lockLimit() time.Duration {
-	if s.opts.LockTimeout > 0 {
-		return s.opts.LockTimeout + lockTrip
+func (s *session) lockLimit() time.Duration { return lockLimit(s.opts.LockTimeout, s.worked()) }
+
+func lockLimit(lockTimeout, worked time.Duration) time.Duration {
+	if lockTimeout > 0 {
+		return lockTimeout + lockTrip
 	}
-	return defaultLockTimeout - s.worked()
+	return defaultLockTimeout - worked
 }
 
 // timeInLine returns how much of a limit on its waits the statement has left.

@@ -58,6 +58,14 @@ func (n *nameQuotas) spend(role string, cost int, now, longest time.Duration) (w
 	return wait, true
 }
 
+// hasRoom reports whether the role could write bare names of that cost at once.
+func (n *nameQuotas) hasRoom(role string, cost int, now time.Duration) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	q := n.roles[role]
+	return q.pace.Wait(namePace, cost, now) <= 0 && q.allowance.Wait(nameAllowance, cost, now) <= 0
+}
+
 func (n *nameQuotas) earn(role string, cost int, now time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

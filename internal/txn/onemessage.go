@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/txn/admission"
 )
 
 // maxAttempts ends a transaction that keeps finding new rows to conflict on. One that is too slow for
@@ -33,11 +34,14 @@ type runner struct {
 	mustClaim bool
 	// locksHere says that its attempts must ask for their locks as they run.
 	locksHere bool
+	// called says that it has been sent as a call, and callsLeft how often it may still be.
+	called    bool
+	callsLeft int
 }
 
 // Run implements Session.
 func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt Attempt) ([]byte, error) {
-	if !opts.Continues {
+	if !opts.Continues && !opts.Resumes {
 		s.startWatch()
 	}
 	return s.run(ctx, opts, program, attempt)
@@ -52,7 +56,17 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	r := &s.runner
 	*r = runner{session: s, program: program, body: attempt, wantsFresh: program == nil && opts.Isolation == RepeatableRead}
 	defer func() { *r = runner{} }()
-	if err := s.admit(); err != nil {
+	var err error
+	first := (*runner).firstTry
+	if opts.Resumes {
+		verdict := s.takeBatched()
+		if err = s.obey(verdict); verdict.decision == admission.Admit {
+			first = (*runner).resume
+		}
+	} else {
+		err = s.admit()
+	}
+	if err != nil {
 		s.last = Summary{Start: s.g.frontier()}
 		return nil, err
 	}
@@ -60,12 +74,23 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	defer s.ticket.Unblock()
 	defer s.noteCommit(s.g.env.Now())
 	defer func() { s.finish(r.summary, false) }()
-	return r.answerOf(s.decide(r.try(), r.again))
+	o := s.decide(first(r), r.again)
+	defer r.learnPlacement(o)
+	return r.answerOf(o)
+}
+
+func (r *runner) firstTry() outcome {
+	r.template = nil
+	r.choosePlacement()
+	return r.try()
 }
 
 // answerOf returns the answer that counts: the last attempt's, or a rerun's.
 func (r *runner) answerOf(o outcome) ([]byte, error) {
 	if o.kind != decided {
+		if r.called {
+			r.summary.Attempts = max(r.summary.Attempts, 1)
+		}
 		return nil, o.err
 	}
 	if r.summary.note(o.commit); o.commit != nil && o.commit.Reruns > 0 && !o.commit.Commuted {
@@ -117,6 +142,10 @@ func (r *runner) needsOnlyNewPlan() bool {
 
 // try waits for the transaction's turn, if it needs one, and makes an attempt.
 func (r *runner) try() outcome {
+	if r.callsLeft > 0 && len(r.place.touched) == 0 && r.g.takesCalls(r.template) {
+		return r.prepareCall()
+	}
+	r.callsLeft = 0
 	// Reads that the last attempt made one after another can now go together, which matters if they are borrowed.
 	earlier := r.fetchedKeys()
 	if len(r.place.touched) > 0 { // It is about to wait in line, which is in vain if it has lost its name.

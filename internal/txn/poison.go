@@ -13,5 +13,6 @@ func (call *submitCall) spoil() {
 		call.Accesses[i] = adjudicator.Access{Key: poison.Junk(), Op: poison.Byte, New: poison.Junk()}
 	}
 	poison.Bytes(call.Program)
+	poison.Bytes(call.arguments)
 	call.ID, call.parker = math.MaxUint64, nil
 }

@@ -51,8 +51,13 @@ type session struct {
 	// reading and submitting are used again, unless a call is abandoned.
 	reading    *readCall
 	submitting *submitCall
-	// programBuffer is for wrapped.
+	// programBuffer is for wrapped, and for a call's arguments.
 	programBuffer []byte
+	// template is that of the last one-message transaction, or nil.
+	template *Template
+	// toAttempt is a template for which StartCall has chosen an attempt, and so has left that to the next Run.
+	toAttempt *Template
+	batched   batchedCall
 }
 
 // SetContext implements Open.
@@ -67,6 +72,7 @@ func (s *session) Last() Summary { return s.last }
 
 // Close implements Session.
 func (s *session) Close() {
+	s.EndCall()
 	s.open.Rollback()
 	s.locks.asked = s.locks.lastID != 0 // A turn may have been kept for a retry that never came.
 	s.releaseLocks()

@@ -76,17 +76,22 @@ func (g *Gateway) sendAhead(heir cluster.Process, sent *sentAhead) {
 	}
 	m := &adjudicator.Ahead{Epoch: g.epoch.Number, Until: g.frontier().Add(aheadFor), Format: g.epoch.ActiveFormat()}
 	out := m.Format.Encoder(nil)
+	calls, encoder := out, adjudicator.CallEncoder{}
 	for _, call := range g.pending[max(sent.request, g.firstID)-g.firstID:] {
 		if call != nil && call.carriable() && call.coordinator.epoch == g.epoch.Number && call.verdict.Ruling == 0 {
-			call.Request.Fields(&out)
+			if call.isCall() {
+				call.appendCall(&encoder, &calls, true)
+			} else {
+				call.Request.Fields(&out)
+			}
 			call.aheadUntil = m.Until
 		}
 	}
-	sent.request, m.Requests = g.firstID+uint64(len(g.pending)), out.Buffer()
+	sent.request, m.Requests, m.Calls = g.firstID+uint64(len(g.pending)), out.Buffer(), calls.Buffer()
 	if g.lastRound > sent.round && g.readsWait() {
 		m.Round, sent.round = g.lastRound, g.lastRound
 	}
-	if len(m.Requests) > 0 || m.Round != 0 {
+	if len(m.Requests)+len(m.Calls) > 0 || m.Round != 0 {
 		g.env.Send(heir.Node, actor.Adjudicator, m)
 	}
 }
@@ -101,11 +106,19 @@ func (g *Gateway) carryOver(former *cluster.Epoch) {
 		case call == nil || call.coordinator.epoch != former.Number:
 		case next && g.epoch.Succeeds(heir) && (call.aheadUntil != 0 || carries && call.carriable()):
 			call.coordinator, call.verdict, call.aheadUntil = coordinator{epoch: g.epoch.Number}, adjudicator.Verdict{}, 0
-			adjudicator.Carry(g.streams[0], &call.Request)
+			g.carry(call)
 		case call.aheadUntil != 0 && !next:
 			// The epoch in between may have had its copy.
 			call.coordinator, call.verdict, call.aheadUntil = coordinator{epoch: former.Number + 1}, adjudicator.Verdict{}, 0
 		}
+	}
+}
+
+func (g *Gateway) carry(call *submitCall) {
+	if call.isCall() {
+		call.appendCall(&g.calls, &g.streams[0].Out, true)
+	} else {
+		adjudicator.Carry(g.streams[0], &call.Request)
 	}
 }
 

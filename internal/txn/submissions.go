@@ -23,6 +23,8 @@ type submissions struct {
 	// streams has one to each of the epoch's adjudicators.
 	streams []*transport.Stream
 	owners  *cluster.Owners
+	// calls writes those of the stream to the home adjudicator.
+	calls adjudicator.CallEncoder
 	// pending[i] is request firstID+i, or nil once that is settled.
 	pending []*submitCall
 	firstID uint64
@@ -49,7 +51,10 @@ type coordinator struct {
 
 type submitCall struct {
 	adjudicator.Request
-	parker Parker
+	// template and arguments are set if it is a call.
+	template  *adjudicator.Template
+	arguments []byte
+	parker    Parker
 	// after is that of Step.
 	after time.Duration
 	// The coordinator is the owner of bucket, unless the request needs the wait queue, which is atHome.
@@ -79,7 +84,7 @@ type voidedCall struct {
 }
 
 func (g *Gateway) connect() {
-	g.streams, g.owners = nil, g.epoch.Owners()
+	g.streams, g.owners, g.calls = nil, g.epoch.Owners(), adjudicator.CallEncoder{}
 	for i := range g.epoch.Logs {
 		g.streams = append(g.streams, transport.NewStream(g.env, g.epoch, actor.Gateway, g.epoch.Logs[i].Adjudicator(), actor.Adjudicator))
 	}
@@ -106,10 +111,14 @@ func (g *Gateway) submit(call *submitCall) {
 	// The coordinator gives up before the gateway does, so that a long wait ends in a verdict, not in doubt.
 	left := call.deadline - call.submitted - rtt
 	call.Timeout = max(left-verdictSlack, left/4, 0)
-	if stream := g.streams[call.coordinator.log]; call.preloaded.uses < preloadUses && slices.Contains(call.preloaded.holders, stream.Peer()) {
+	switch stream := g.streams[call.coordinator.log]; {
+	case call.isCall():
+		g.Counters.Calls.Add(1)
+		call.appendCall(&g.calls, &stream.Out, false)
+	case call.preloaded.uses < preloadUses && slices.Contains(call.preloaded.holders, stream.Peer()):
 		call.preloaded.uses++
 		adjudicator.SubmitPreloaded(stream, &call.Request, call.preloaded.id)
-	} else {
+	default:
 		adjudicator.Submit(stream, &call.Request)
 	}
 }
@@ -118,7 +127,7 @@ func (g *Gateway) submit(call *submitCall) {
 // changes all conflict with each other, so they stand in one line.
 func (g *Gateway) chooseCoordinator(call *submitCall) cluster.LogID {
 	// Only home may write a gathered table, and an attempt that cannot commit has not shown what its rerun will write.
-	if call.atHome || call.Reserved || call.Aborted && len(g.epoch.Gathered) > 0 {
+	if call.atHome || call.Reserved || call.isCall() || call.Aborted && len(g.epoch.Gathered) > 0 {
 		return g.epoch.Home
 	}
 	atHome := func(a adjudicator.Access) bool {
@@ -165,7 +174,7 @@ func (g *Gateway) receiveReplies(from cluster.Process, p *transport.Packet) {
 	if i < 0 || p.Epoch != g.epoch.Number || p.To != g.board.Self.Boot {
 		return
 	}
-	adjudicator.ReadReplies(g.epoch.ActiveFormat(), g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply, g.receiveRenewal, func(adjudicator.Room) {})
+	adjudicator.ReadReplies(g.epoch.ActiveFormat(), g.streams[i].Receive(p), g.receiveVerdict, g.receiveLockReply, g.receiveRenewal, g.receiveRoom)
 }
 
 func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {

@@ -135,7 +135,7 @@ func (s *session) submit(o outcome) outcome {
 	case s.locks.waited > 0 && s.oneMessage && s.deadline()-s.g.env.Now() < leastStep:
 		return s.tooLateToSubmit()
 	}
-	call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.requestBytes(), s.opts.MaxLag
+	call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.requestBytes()+len(call.arguments), s.opts.MaxLag
 	call.deadline = s.deadline() + time.Duration(call.size)*time.Second/slowestRate
 	if call.due = s.due(); s.weight() > bulkWeight {
 		call.due = call.deadline // It may hold up the frontier itself, which is no stall.
@@ -190,9 +190,15 @@ func (s *session) afterFate(call *submitCall) outcome {
 	case call.err != nil:
 		return failure(call.err)
 	case call.commit != nil:
+		if call.isCall() {
+			s.runner.summary.Called = true
+			s.payForCalledName(call.commit)
+		}
 		return outcome{kind: decided, commit: call.commit}
 	case ruling == adjudicator.Locked:
 		return s.afterLocked(call)
+	case call.isCall() && ruling != adjudicator.Busy:
+		return s.afterCall(call.verdict)
 	case ruling == adjudicator.NeedsHome:
 		s.runner.needsHome, call.atHome = s.oneMessage, true
 		return outcome{kind: due}

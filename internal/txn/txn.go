@@ -276,6 +276,11 @@ type Options struct {
 	// Preamble, if not nil, is read after each attempt of Run, and put before the program. It lets an
 	// attempt leave something for its reruns.
 	Preamble *[]byte
+	// TemplateBytes, if not 0, is how much of Run's program is its template. It says that the program can do with no
+	// attempt here and no Preamble, and so lets Run send it as a call.
+	TemplateBytes int
+	// Resumes says that StartCall has begun this very transaction, and that Run is to go on from there.
+	Resumes bool
 	// Continues says that the session's last transaction was run for the same statement, whose one deadline they share.
 	Continues bool
 	// Upkeep is for what the node does to keep a promise, which admission control lets in whatever the load.
@@ -355,11 +360,14 @@ type Summary struct {
 	Commit   clock.Timestamp
 	OnlyName bool
 	Attempts int
+	// Called says that its answer is that of a call.
+	Called bool
 }
 
 // Session is one client connection. It runs one transaction at a time, and keeps the client's place
 // in line from one try to the next. Its errors are *pgerr.Error.
 type Session interface {
+	Caller
 	// Begin takes a fresh snapshot, which costs a round trip to the nearest site. It is for
 	// interactive transactions, and for one-message transactions that are known not to write.
 	Begin(ctx context.Context, opts Options) (Open, error)
@@ -380,6 +388,8 @@ type Session interface {
 // Database is a node's gateway, as SQL sees it. It is safe for concurrent use.
 type Database interface {
 	NewSession() Session
+	// NewBatch returns a Batch. wake is called on any goroutine when it has something to Deliver, and must not block.
+	NewBatch(wake func()) Batch
 	// Env is where sessions get their timers, goroutines and randomness.
 	Env() sched.Env
 	// Now is the cluster's time, which does not follow this machine's clock when that is wrong.

@@ -136,6 +136,7 @@ func (m *machine) start() {
 		m.fail("progress", "%s cannot start: %v", m.id, err)
 		return
 	}
+	p.cores.Gateway.Placement = p.placement()
 	m.process, p.frontier = p, p.board.Store.Load().Frontier
 	for part := range p.loops {
 		p.loops[part].core = p.cores.All[part]

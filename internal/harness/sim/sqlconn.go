@@ -34,6 +34,14 @@ func sql(text string, args ...any) statement {
 	return st
 }
 
+func (st statement) params() []session.Param {
+	params := make([]session.Param, len(st.args))
+	for i, arg := range st.args {
+		params[i].Data = []byte(arg)
+	}
+	return params
+}
+
 var parameter = regexp.MustCompile(`\$\d`)
 
 // String returns the text with literals for its parameters.
@@ -83,6 +91,8 @@ type driver struct {
 	session *session.Session
 	// names has the statements that are prepared, by their text.
 	names map[string][]byte
+	// lender is nil if it takes no shortcuts.
+	lender *lender
 
 	results []result
 	next    result
@@ -113,6 +123,9 @@ func (d *driver) request(way protocol, statements ...statement) []result {
 		poison.Bytes(text) // As in pgwire, a message lasts only for its call.
 		return d.results
 	}
+	if d.lender != nil && d.takeShortcut(way, statements) {
+		return d.results
+	}
 	var fresh []string
 	for _, st := range statements {
 		name := d.names[st.text]
@@ -126,10 +139,7 @@ func (d *driver) request(way protocol, statements ...statement) []result {
 			d.session.Parse(name, text, nil)
 			poison.Bytes(text)
 		}
-		params := make([]session.Param, len(st.args))
-		for i, arg := range st.args {
-			params[i].Data = []byte(arg)
-		}
+		params := st.params()
 		d.session.Bind(nil, name, params, nil)
 		for _, param := range params {
 			poison.Bytes(param.Data)
@@ -137,7 +147,9 @@ func (d *driver) request(way protocol, statements ...statement) []result {
 		d.session.DescribePortal(nil)
 		d.session.Execute(nil, 0)
 	}
-	d.session.Sync()
+	if d.session.Sync(); d.lender != nil {
+		d.learnShortcut(way, statements)
+	}
 	if failure(d.results) != nil { // What followed the error has been skipped.
 		for _, text := range fresh {
 			delete(d.names, text)
@@ -240,6 +252,7 @@ type connection struct {
 
 func (c *client) connect() *connection {
 	conn := &connection{client: c, driver: newDriver(c.process.sql, c.cores.Gateway)}
+	conn.lender = newLender(c)
 	c.abandon = conn.driver.session.Abandon
 	return conn
 }

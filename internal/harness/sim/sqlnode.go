@@ -19,9 +19,18 @@ const (
 	// withoutDeltas runs every loser again, and onlyAtGateways does that at its gateway.
 	withoutDeltas
 	onlyAtGateways
+	// asCalls makes first attempts beside the adjudicator whenever that may be, since few runs are busy enough to learn it.
+	asCalls
 )
 
-var allAttempts = []attempts{asANodeDoes, asANodeDoes, asANodeDoes, withoutDeltas, onlyAtGateways}
+var allAttempts = []attempts{asANodeDoes, asCalls, asCalls, withoutDeltas, onlyAtGateways}
+
+func (p *process) placement() txn.Placement {
+	if p.sqlShape != nil && p.attempts == asCalls {
+		return txn.AtAdjudicator
+	}
+	return txn.Learnt
+}
 
 // reruns gives a process its SQL engine, if it is to have one, and returns what its adjudicator runs requests with.
 // There is no watchdog, which goes by the clock: reruns are bounded by their count of work alone.

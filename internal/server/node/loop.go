@@ -98,7 +98,7 @@ func (l *loop) serve(m mail, limit int) {
 func (l *loop) gather(m mail) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.pacer == nil || l.pacer.phase == unpaced {
+	if l.pacer == nil || l.pacer.phase == unpaced || l.pacer.stepOf(m.message).Batched {
 		return false
 	}
 	if l.pacer.gather(m) {

@@ -75,23 +75,31 @@ type conn struct {
 	flushWanted bool
 	// deadline is when the session has a timeout to enforce, or zero.
 	deadline time.Time
-	decoded  decoded
+
+	loan loan
 
 	out []byte
 	// writeErr ends the connection.
 	writeErr      error
 	writeDeadline time.Time
+
+	recording recording
+	decoded   decoded
 }
 
 func newConn(server *Server, nc net.Conn, id uint32) *conn {
 	c := &conn{server: server, socket: nc, stream: nc, id: id}
 	c.login, c.endLogin = context.WithCancel(context.Background())
 	rand.Read(c.secret[:])
+	c.joinLoop()
 	return c
 }
 
 // wake makes a connection that is waiting for its client look at the server's state.
-func (c *conn) wake() { _ = c.socket.SetReadDeadline(time.Unix(1, 0)) } // it fails only if closed
+func (c *conn) wake() {
+	_ = c.socket.SetReadDeadline(time.Unix(1, 0)) // it fails only if closed
+	c.loan.recall()
+}
 
 // kill ends a connection from another goroutine, which may not close its socket.
 func (c *conn) kill() {
@@ -101,6 +109,7 @@ func (c *conn) kill() {
 	if s := c.running.Load(); s != nil {
 		s.Abandon()
 	}
+	c.loan.recall()
 }
 
 // close keeps c.reading for good, since the socket's file number may go to another client.
@@ -113,7 +122,7 @@ func (c *conn) serve() {
 	defer c.close()
 	defer func() {
 		if r := recover(); r != nil {
-			c.server.opts.Logger.Error("a connection met a bug, and was closed", "panic", r, "stack", string(debug.Stack()))
+			c.logPanic(r)
 		}
 		c.buffer.Close()
 	}()
@@ -127,6 +136,10 @@ func (c *conn) serve() {
 		c.report('E', "FATAL", e)
 		c.flush()
 	}
+}
+
+func (c *conn) logPanic(cause any) {
+	c.server.opts.Logger.Error("a connection met a bug, and was closed", "panic", cause, "stack", string(debug.Stack()))
 }
 
 var errShutdown = pgerr.New("57P01", "terminating connection because this node is shutting down; connect to another node")
@@ -178,6 +191,9 @@ func (c *conn) pump() error {
 		if c.server.draining.Load() && c.session.Idle() {
 			return errShutdown
 		}
+		if c.lend() {
+			continue
+		}
 		if err := c.fill(); err != nil {
 			return err
 		}
@@ -208,6 +224,7 @@ func (c *conn) handleBuffered() error {
 			break
 		}
 		c.taken += size
+		c.recording.addMessage(buffered[:size])
 		if err := c.handle(buffered[0], buffered[headerLen:size]); err != nil {
 			return err
 		}
@@ -249,7 +266,11 @@ func (c *conn) fill() error {
 		c.in = append(c.in[:0], unread...)
 	}
 	c.taken = 0
+	return c.readMore()
+}
 
+// readMore reads once, into the room that the buffer has.
+func (c *conn) readMore() error {
 	n, err := c.read(c.in[len(c.in):cap(c.in)])
 	c.in = c.in[:len(c.in)+n]
 	if n > 0 {
@@ -264,7 +285,7 @@ func (c *conn) flush() {
 	if len(c.out) == 0 {
 		return
 	}
-	if c.writeErr == nil {
+	if c.recording.addReplies(c.out); c.writeErr == nil {
 		c.writeErr = c.write()
 	}
 	poison.Bytes(c.out)
@@ -275,6 +296,16 @@ func (c *conn) flush() {
 }
 
 func (c *conn) write() error {
+	if holder(c.loan.holder.Load()) == ownGoroutine {
+		if err := c.extendWriteDeadline(); err != nil {
+			return err
+		}
+	}
+	_, err := c.stream.Write(c.out)
+	return err
+}
+
+func (c *conn) extendWriteDeadline() error {
 	// Moving a deadline costs more than reading the clock, so it is moved only when half spent.
 	if timeout := c.server.opts.WriteTimeout; time.Until(c.writeDeadline) < timeout {
 		c.writeDeadline = time.Now().Add(2 * timeout)
@@ -285,6 +316,5 @@ func (c *conn) write() error {
 			return io.EOF
 		}
 	}
-	_, err := c.stream.Write(c.out)
-	return err
+	return nil
 }

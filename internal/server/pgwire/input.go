@@ -112,10 +112,22 @@ func (c *conn) wellFormed(m *message) bool {
 }
 
 func (c *conn) bind(m *message) {
-	portal, statement := m.string(), m.string()
-	paramFormats := m.formats(c.decoded.formats[:0])
-	params := c.decoded.params[:0]
 	defer clear(c.decoded.params[:]) // so that they do not keep a large buffer alive
+	if b := m.bind(c.decoded.params[:0], c.decoded.formats[:0]); c.wellFormed(m) {
+		c.session.Bind(b.portal, b.statement, b.params, b.results)
+	}
+}
+
+type bindMessage struct {
+	portal, statement []byte
+	params            []session.Param
+	results           session.Formats
+}
+
+// bind reads a Bind, whose lists it appends to those given.
+func (m *message) bind(params []session.Param, formats []byte) bindMessage {
+	portal, statement := m.string(), m.string()
+	paramFormats := m.formats(formats)
 	for n := m.count(); n > 0 && !m.malformed; n-- {
 		param := session.Param{Binary: paramFormats.Binary(len(params))}
 		if size := m.int32(); size != -1 {
@@ -126,9 +138,7 @@ func (c *conn) bind(m *message) {
 	if len(paramFormats) > 1 && len(paramFormats) != len(params) {
 		m.malformed = true
 	}
-	if results := m.formats(paramFormats[:0]); c.wellFormed(m) {
-		c.session.Bind(portal, statement, params, results)
-	}
+	return bindMessage{portal, statement, params, m.formats(paramFormats[:0])}
 }
 
 func (c *conn) describeOrClose(kind byte, m *message) {

@@ -165,12 +165,19 @@ func (c *conn) Ready(status byte) {
 
 	c.out = append(c.out, 'Z', 0, 0, 0, 5, status)
 	c.flush()
-	if onAnswer := c.server.opts.OnAnswer; onAnswer != nil && c.arrived != 0 {
-		onAnswer(time.Since(c.server.started)-c.arrived, c.session.TakeCommitting())
+	if c.noteAnswer(); c.loan.loop != nil {
+		c.learnRoute()
 	}
+	c.recording.reset(status)
 	c.flushWanted = false
 	if cap(c.out) > smallBuffer {
 		c.out = nil
+	}
+}
+
+func (c *conn) noteAnswer() {
+	if onAnswer := c.server.opts.OnAnswer; onAnswer != nil && c.arrived != 0 {
+		onAnswer(time.Since(c.server.started)-c.arrived, c.session.TakeCommitting())
 	}
 }
 

@@ -2,7 +2,8 @@
 // What the messages mean is the business of package session.
 //
 // A node holds tens of thousands of connections, so each has one goroutine and two small buffers, and
-// a request costs one read, one write and no allocation.
+// a request costs one read, one write and no allocation. Requests that are calls, and come again and again, do not even
+// wake that goroutine: pattern.go learns them, loan.go lends their connection to a loop, and loop.go serves them.
 package pgwire
 
 import (
@@ -73,6 +74,11 @@ type Server struct {
 	strangers *listen.Guard
 	// hashing is held while a password that came in the clear is checked.
 	hashing chan struct{}
+	// loops never changes once the server is made. looping counts their goroutines.
+	loops        []*loop
+	looping      sync.WaitGroup
+	loopsStopped atomic.Bool
+	patterns     patterns
 
 	mu         sync.Mutex
 	listeners  []net.Listener
@@ -96,6 +102,7 @@ func NewServer(opts Options) *Server {
 	s.opts.Password, s.opts.TLS = "", withALPN(opts.TLS)
 	s.sessions, s.hashing = quota.NewPool(opts.MaxConnections), make(chan struct{}, 1)
 	s.strangers = listen.NewGuard(func() int { return min(opts.MaxConnections-s.Connections(), maxLogins) + opts.SpareLogins })
+	s.startLoops()
 	return s
 }
 
@@ -202,6 +209,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	}
 	stop := context.AfterFunc(ctx, func() { s.Close() })
 	s.handlers.Wait()
+	s.stopLoops()
 	if !stop() {
 		return ctx.Err()
 	}
@@ -214,5 +222,6 @@ func (s *Server) Close() error {
 		c.kill()
 	}
 	s.handlers.Wait()
+	s.stopLoops()
 	return nil
 }

@@ -28,14 +28,17 @@ const (
 
 // decide runs a one-message transaction, and sends its replies.
 func (s *Session) decide(commit bool) {
-	s.start()
-	s.startStatement(s.settings)
+	if s.start(); s.loan.resumes {
+		s.resumeStatement()
+	} else {
+		s.startStatement(s.settings)
+	}
 	s.continues = false
 	s.program.commit = commit
 	s.program.endAs(s.identityFor(nil), s.readOnly)
 	s.program.drawSeed(s.engine.env)
 	v := mayWrite
-	if s.name == "" { // a name is a key that the transaction writes
+	if s.name == "" && !s.loan.resumes { // a name is a key that the transaction writes
 		v = s.judge()
 	}
 	if v == readsOnly && !s.hasSavepoints() && s.read() {
@@ -162,8 +165,9 @@ func (s *Session) run() {
 	s.drawSpares()
 	s.chooseCounting(encoded != nil)
 	var since clock.Timestamp
-	for shortages := 0; ; {
+	for shortages, templateBytes := 0, s.callableBytes(); ; templateBytes = 0 {
 		opts := s.options(false)
+		opts.TemplateBytes, opts.Resumes, s.loan.resumes = templateBytes, s.loan.resumes, false
 		opts.Digest, opts.Since = s.program.digest(encoded), since
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		if s.noteOutcome(err); err != nil {
@@ -202,7 +206,8 @@ func (s *Session) run() {
 			s.refuse(err)
 			return
 		}
-		switch {
+		switch s.noteRun(kind); {
+		case (kind == recordNeedsValues || kind == recordNeedsGateway) && s.txn.Last().Called: // An attempt here may find what it lacked.
 		case kind == recordNeedsValues:
 			// Whatever keeps it from drawing, the gateway's next attempt will meet too.
 			if shortages++; shortages > maxShortages || s.drawMore(body) != nil {
@@ -217,6 +222,7 @@ func (s *Session) run() {
 				return
 			}
 		default:
+			s.noteCall(encoded, answer)
 			if s.conclude(s.deliver(answer)); !s.skipping {
 				s.forgetPending()
 			}

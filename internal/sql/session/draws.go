@@ -262,5 +262,5 @@ func (s *Session) endDraws(committed bool) {
 		d.counters = nil
 	}
 	*d = draws{runs: emptied(d.runs), counters: d.counters[:0], currvals: currvals{latest: emptied(d.latest)}}
-	s.preamble, s.settingsRead = reuse(s.preamble), nil
+	s.preamble, s.settingsRead, s.usedProcess = reuse(s.preamble), nil, false
 }

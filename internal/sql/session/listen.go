@@ -116,7 +116,7 @@ func (r *runner) Channels() []string {
 // ProcessID implements engine.Env. Once a connection has asked for it, its programs carry it.
 func (r *runner) ProcessID() uint32 {
 	if r.session != nil {
-		r.session.showsProcess = true
+		r.session.showsProcess, r.session.usedProcess = true, true
 		return r.session.process
 	}
 	r.needsGateway = r.needsGateway || !r.program.sender.known

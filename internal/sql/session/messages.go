@@ -104,6 +104,7 @@ func (s *Session) Parse(name, text []byte, paramOIDs []uint32) {
 	if err != nil {
 		s.Fail(err)
 	} else if s.allows(st) && s.prepare(string(name), st) {
+		s.trail.noteParse(name, s.prepared[string(name)])
 		s.signal(ParseComplete)
 	}
 }
@@ -140,14 +141,7 @@ func (s *Session) Bind(portalName, statementName []byte, params []Param, results
 	if p == nil {
 		return
 	}
-	p.args = appendString(p.args, []byte(results))
-	for _, param := range params {
-		header := uint64(0)
-		if param.Data != nil {
-			header = uint64(len(param.Data)+1)<<1 | uint64(byteOf(param.Binary))
-		}
-		p.args = append(binary.AppendUvarint(p.args, header), param.Data...)
-	}
+	p.args = appendArguments(p.args, params, results)
 	switch fits := len(portalName) == 0 && s.kept.Covers(len(p.args)) || s.portalsFit(); {
 	case fits && (len(params) > 0 || prepared.shape == nil && prepared.statement.mayHaveParams()):
 		s.completeBind(p)
@@ -180,6 +174,7 @@ func (s *Session) Execute(name []byte, limit int) {
 	if s.noteRequested(1); s.enter() {
 		if p := s.findPortal(name); p != nil && s.allows(p.prepared.statement) {
 			s.noteArrival()
+			s.trail.noteExecute(p.prepared.statement)
 			s.execute(p, max(limit, 0))
 		}
 	}

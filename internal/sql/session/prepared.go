@@ -194,7 +194,9 @@ func (s *Session) replacePrepared(name string, p *prepared) {
 	}
 	if previous := s.prepared[name]; previous != nil {
 		s.preparedBytes -= previous.size
-		delete(s.prepared, name)
+		if delete(s.prepared, name); name != "" {
+			s.loan.version++
+		}
 		if previous.retained != nil {
 			s.letGo(previous.retained)
 		}

@@ -36,7 +36,7 @@ type program struct {
 	now            int64
 	// seed makes every attempt draw the same random numbers, and so touch the same keys. It travels
 	// only for statements that have been seen to need it.
-	seed    [16]byte
+	seed    [seedBytes]byte
 	hasSeed bool
 	// replays says that the ops are a transcript's, and must give what they have shown.
 	replays bool
@@ -182,6 +182,18 @@ func (f Formats) Binary(column int) bool {
 	return len(f) == 1 && f[0] != 0 || column < len(f) && f[column] != 0
 }
 
+func appendArguments(dst []byte, params []Param, results Formats) arguments {
+	dst = appendString(dst, []byte(results))
+	for _, param := range params {
+		header := uint64(0)
+		if param.Data != nil {
+			header = uint64(len(param.Data)+1)<<1 | uint64(byteOf(param.Binary))
+		}
+		dst = append(binary.AppendUvarint(dst, header), param.Data...)
+	}
+	return dst
+}
+
 func (a arguments) split() (Formats, reader) {
 	if len(a) == 0 {
 		return nil, reader{}
@@ -203,9 +215,13 @@ func (p *program) endAs(id *identity, readOnly bool) {
 }
 
 func (p *program) drawSeed(env sched.Env) {
-	binary.LittleEndian.PutUint64(p.seed[:], env.Random())
-	binary.LittleEndian.PutUint64(p.seed[8:], env.Random())
+	drawSeed(&p.seed, env)
 	p.hasSeed = true
+}
+
+func drawSeed(seed *[seedBytes]byte, env sched.Env) {
+	binary.LittleEndian.PutUint64(seed[:], env.Random())
+	binary.LittleEndian.PutUint64(seed[8:], env.Random())
 }
 
 // An encoded program is its template and then its arguments. The template is the same whenever a role sends the same
@@ -243,8 +259,8 @@ func (p *program) encode(dst []byte) []byte {
 	return dst
 }
 
-// timeBytes is the size of the time with which a program's arguments begin.
-const timeBytes = 8
+// A program's arguments begin with the time, and then any seed.
+const timeBytes, seedBytes = 8, 16
 
 func appendTime(dst []byte, now int64) []byte {
 	return binary.LittleEndian.AppendUint64(dst, uint64(now))

@@ -325,6 +325,7 @@ func (s *Session) rewind(r *reply) {
 
 // giveUp fails a request because its program cannot be run, or run any further.
 func (s *Session) giveUp(err error) {
+	err = s.dropUnresumedCall(err)
 	s.lost = err
 	if s.sent < len(s.replies) {
 		s.failAt(&s.replies[s.sent], err)
@@ -336,6 +337,7 @@ func (s *Session) giveUp(err error) {
 // fail reports an error that the session found by itself. The statements before it still have to
 // be answered, and if one of them fails too, that is the error that counts.
 func (s *Session) fail(err error) {
+	err = s.dropUnresumedCall(err)
 	if s.block == noBlock && s.open == nil && s.executes > 0 {
 		s.decide(false)
 	} else {
@@ -349,6 +351,7 @@ func (s *Session) fail(err error) {
 // abort sends an error, and skips the rest of the request. The error may have come from the middle of
 // a statement that is still running, so the cleaning up is left to the end of the request.
 func (s *Session) abort(err error) {
+	s.trail.stage = offTrail
 	s.logReport(s.settings, "ERROR", pgerr.From(err))
 	s.out.Error(pgerr.From(err))
 	s.skipping, s.copying = true, nil

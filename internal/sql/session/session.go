@@ -70,7 +70,7 @@ type Options struct {
 	Status func() []byte
 	// ProcessID is what the client has been told to cancel requests with.
 	ProcessID uint32
-	// Wake, if not nil, is called on any goroutine when Attend has something to do. It must not block.
+	// Wake, if not nil, is called on any goroutine when Attend has something to do, or a loan must end. It must not block.
 	Wake func()
 	// Logger, if not nil, gets what log_statement and its kin ask for.
 	Logger *slog.Logger
@@ -113,9 +113,10 @@ type Session struct {
 	counts, summed bool
 
 	wake func()
-	// showsProcess says that a statement has asked for process.
+	// showsProcess says that a statement has asked for process, and usedProcess that one of this transaction has.
 	process      uint32
 	showsProcess bool
+	usedProcess  bool
 	listening    listening
 	locks        advisoryLocks
 
@@ -133,6 +134,9 @@ type Session struct {
 	preparedBytes int
 	portals       map[string]*portal
 	unnamed       *portal
+
+	trail trail
+	loan  loan
 
 	// What is waiting to run, and the replies that wait for it.
 	program  program
@@ -281,8 +285,9 @@ var errCancelled = pgerr.New(pgerr.QueryCanceled, "canceling statement due to us
 // Cancel ends the request that is running, if there is one.
 func (s *Session) Cancel() {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.cancel(errCancelled)
+	s.mu.Unlock()
+	s.wake() // A session that is lent must not start another call with this context.
 }
 
 // Abandon cancels the request that is running, and all later ones, because the client is gone.
@@ -340,13 +345,21 @@ func (s *Session) EndWait() {
 // enter begins the handling of a message, and reports whether it is to be carried out.
 func (s *Session) enter() bool {
 	if !s.busy {
-		s.busy = true
-		s.arrived.Store(int64(sched.Since(s.engine.env, s.engine.started)))
-		if s.ctx.Err() != nil {
-			s.renewContext()
-		}
+		s.beginRequest()
 	}
 	return !s.skipping
+}
+
+func (s *Session) beginRequest() {
+	s.busy = true
+	if s.beginTrail(); s.loan.resumes {
+		s.arrived.Store(int64(s.loan.began))
+		return
+	}
+	s.arrived.Store(int64(sched.Since(s.engine.env, s.engine.started)))
+	if s.ctx.Err() != nil {
+		s.renewContext()
+	}
 }
 
 // ready ends a request.

@@ -38,10 +38,10 @@ func (r *runner) release(pool *sync.Pool) {
 
 // force runs the program so far, because the client is waiting and the transaction has not ended.
 func (s *Session) force() {
-	switch {
-	case len(s.replies) == 0 || s.skipping:
+	if len(s.replies) == 0 || s.skipping {
 		return
-	case s.open == nil && s.block == noBlock && s.executes == 0:
+	}
+	if s.trail.stage = offTrail; s.open == nil && s.block == noBlock && s.executes == 0 {
 		s.describeOnly()
 		return
 	}

@@ -209,6 +209,9 @@ func (s *Session) endQueries() {
 }
 
 func (s *Session) endTransaction(committed bool) {
+	if s.trail.stage == beforeCall {
+		s.trail.stage = offTrail
+	}
 	s.rollbackOpen()
 	if s.counts && !s.summed { // It never had a snapshot.
 		s.last = txn.Summary{Start: s.db.Now(), Attempts: 1}

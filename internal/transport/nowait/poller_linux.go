@@ -29,10 +29,11 @@ type Poller struct {
 	closed  bool
 	sockets map[int32]*socket
 	lastID  int32
+	sets    []*Set
 	events  [256]unix.EpollEvent
 }
 
-// patientID stands for the patient set among the IDs of sockets, which are positive.
+// patientID stands for the patient set among the IDs of sockets, which are positive. Those of Sets are negative.
 const patientID = 0
 
 // NewPoller returns a Poller that runs until Close.
@@ -73,6 +74,9 @@ func (p *Poller) Close() {
 		p.file.Close()
 		p.watcher.Wait()
 		unix.Close(p.patient)
+		for _, s := range p.sets {
+			unix.Close(s.fd)
+		}
 	}
 }
 
@@ -106,12 +110,12 @@ func (p *Poller) setPolled(polled bool, events uint32) {
 func (p *Poller) drain(set int) (inputs int) {
 	nested := false
 	for n := len(p.events); n == len(p.events) && !p.closed; {
-		// With no time to wait, it cannot be interrupted.
-		got, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&p.events)), uintptr(n), 0, 0, 0)
-		n = max(int(got), 0)
+		n = len(pollNow(set, p.events[:]))
 		for _, event := range p.events[:n] {
 			if event.Fd == patientID {
 				nested = true
+			} else if event.Fd < 0 {
+				p.sets[^event.Fd].heard()
 			} else if s := p.sockets[event.Fd]; s != nil && s.notify(event.Events) {
 				inputs++
 			}
@@ -121,6 +125,13 @@ func (p *Poller) drain(set int) (inputs int) {
 		inputs += p.drain(p.patient)
 	}
 	return inputs
+}
+
+// pollNow returns the events that a set has, as many as there is room for.
+func pollNow(set int, room []unix.EpollEvent) []unix.EpollEvent {
+	// With no time to wait, it cannot be interrupted.
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), 0, 0, 0)
+	return room[:max(int(n), 0)]
 }
 
 // Adopt takes a connection away from Go's poller, and returns one to use instead. If that cannot be

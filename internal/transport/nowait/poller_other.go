@@ -2,7 +2,10 @@
 
 package nowait
 
-import "net"
+import (
+	"errors"
+	"net"
+)
 
 // Poller leaves all sockets to Go's poller, since it needs epoll to do better.
 type Poller struct{}
@@ -27,3 +30,15 @@ func Unhurried(net.Conn) {}
 
 // HungUp reports whether the peer has closed a connection. It misses one that has left something to read.
 func HungUp(conn net.Conn) bool { return peekEnd(conn) }
+
+// Set needs epoll, so here there is none, and no connection is Lendable.
+type Set struct{}
+
+// NewSet returns errors.ErrUnsupported.
+func (*Poller) NewSet(func()) (*Set, error) { return nil, errors.ErrUnsupported }
+
+// Listen has nothing to listen to.
+func (*Set) Listen() {}
+
+// Poll finds nothing.
+func (*Set) Poll() (more bool) { return false }

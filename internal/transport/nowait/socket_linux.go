@@ -34,6 +34,9 @@ type socket struct {
 	local, remote net.Addr
 	in, out       direction
 	hungUp        atomic.Bool
+	// onInput is set while it is lent.
+	onInput atomic.Pointer[func()]
+	backlog atomic.Pointer[[]byte]
 
 	// These belong to the reader. set is the epoll set that has it, and readAt when it last got input.
 	set    int
@@ -65,7 +68,7 @@ func (s *socket) notify(events uint32) (input bool) {
 	if events&(unix.EPOLLOUT|hangUpEvents) != 0 && !s.out.ready.Swap(true) {
 		s.out.ring()
 	}
-	if input = events&(unix.EPOLLIN|hangUpEvents) != 0 && !s.in.ready.Swap(true); input {
+	if input = events&(unix.EPOLLIN|hangUpEvents) != 0 && !s.in.ready.Swap(true); input && !s.lent() {
 		s.in.ring()
 	}
 	return input
@@ -110,50 +113,75 @@ func (d *direction) setDeadline(t time.Time) error {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	if len(p) > 0 && s.lent() {
+		return s.readLent(p)
+	}
 	s.chooseSet()
 	for len(p) > 0 {
 		if err := s.in.await(); err != nil {
 			return 0, err
 		}
-		n, err := Read(uintptr(s.fd), p)
-		// The end of the stream may lie behind a short read, and its event has been and gone.
-		if n == len(p) || s.hungUp.Load() {
-			s.in.ready.Store(true)
-		}
-		switch {
-		case n > 0:
+		if n, err := s.readOnce(p); err != unix.EAGAIN {
 			s.readAt = time.Since(origin)
-			return n, nil
-		case err == nil:
-			return 0, io.EOF
-		case err != unix.EAGAIN:
-			return 0, os.NewSyscallError("read", err)
+			return n, err
 		}
 	}
 	return 0, nil
 }
 
+// readOnce follows the clearing of in.ready. It returns EAGAIN as it is.
+func (s *socket) readOnce(p []byte) (int, error) {
+	n, err := receive(s.fd, p)
+	// The end of the stream may lie behind a short read, and its event has been and gone.
+	if n == len(p) || s.hungUp.Load() || n == 0 && err != unix.EAGAIN {
+		s.in.ready.Store(true)
+	}
+	switch {
+	case n > 0 || err == unix.EAGAIN:
+		return n, err
+	case err == nil:
+		return 0, io.EOF
+	}
+	return 0, os.NewSyscallError("read", err)
+}
+
 // chooseSet goes by how long the last input took to handle. A socket that cannot move stays.
 func (s *socket) chooseSet() {
-	if !s.poller.polled.Load() || s.readAt == 0 {
-		return
+	p := s.poller
+	switch polled := p.polled.Load() && s.readAt != 0; {
+	case polled && time.Since(origin)-s.readAt >= longRequest:
+		s.moveTo(p.patient)
+	case polled || s.set != p.patient:
+		s.moveTo(p.prompt)
 	}
-	set := s.poller.prompt
-	if time.Since(origin)-s.readAt >= longRequest {
-		set = s.poller.patient
-	}
+}
+
+func (s *socket) moveTo(set int) bool {
 	if set != s.set && control(set, unix.EPOLL_CTL_ADD, s.fd, s.id, socketEvents) == nil {
 		_ = control(s.set, unix.EPOLL_CTL_DEL, s.fd, s.id, 0) // it is a member
 		s.set = set
 	}
+	return s.set == set
 }
 
-func (s *socket) Write(p []byte) (written int, err error) {
+func (s *socket) Write(p []byte) (int, error) {
+	if s.lent() {
+		return s.writeLent(p)
+	}
+	if backlog := s.backlog.Swap(nil); backlog != nil {
+		if _, err := s.writeAll(*backlog); err != nil {
+			return 0, err
+		}
+	}
+	return s.writeAll(p)
+}
+
+func (s *socket) writeAll(p []byte) (written int, err error) {
 	for written < len(p) {
 		if err := s.out.await(); err != nil {
 			return written, err
 		}
-		n, err := Write(uintptr(s.fd), p[written:])
+		n, err := send(s.fd, p[written:])
 		written += n
 		if err == unix.EAGAIN {
 			continue

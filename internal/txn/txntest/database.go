@@ -31,12 +31,16 @@ type Options struct {
 	// It is off since it runs everything twice. Set it in a test of what must survive a rerun. It has no figures, and no journal
 	// entry.
 	Rerun txn.Rerun
+	// Calls, with Rerun, leaves out the first attempt wherever a cluster might. Set it in a test of calls or of shortcuts.
+	Calls bool
 }
 
 // Database implements txn.Database.
 type Database struct {
 	opts                    Options
 	roundTrips, replaysHere atomic.Int64
+	startedCalls            atomic.Int64
+	calls                   calls
 	// turn gives Rerun one caller at a time. No other attempt holds it, since one may wait for another Run.
 	turn sync.Mutex
 
@@ -181,8 +185,10 @@ func (db *Database) commit(t *tx) (clock.Timestamp, error) {
 }
 
 type session struct {
-	db   *Database
-	last txn.Summary
+	db       *Database
+	last     txn.Summary
+	template *txn.Template
+	fate     fate
 }
 
 func (s *session) Last() txn.Summary { return s.last }
@@ -205,6 +211,17 @@ func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error)
 }
 
 func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	if opts.Resumes {
+		return s.fate.answer, s.fate.err
+	}
+	if s.template = nil; !s.db.opts.Calls || opts.TemplateBytes == 0 {
+		return s.run(ctx, opts, program, attempt)
+	}
+	s.template = s.db.calls.template(program[:opts.TemplateBytes])
+	return s.call(ctx, opts, program)
+}
+
+func (s *session) run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
 	s.db.roundTrips.Add(1)
 	rerun, run := s.db.opts.Rerun != nil && program != nil, attempt
 	for attempts := 1; ; attempts++ {

@@ -1,0 +1,157 @@
+package pgwire
+
+import (
+	"errors"
+	"runtime"
+	"time"
+
+	"tidewater/internal/transport/nowait"
+	"tidewater/internal/txn"
+)
+
+const (
+	// With busyLoop calls on their way, a loop gets more than one request in a round, and stops waking for each.
+	busyLoop = 48
+	round    = 2 * time.Millisecond
+	// One loop can serve about as much as the rest of a node does with processorsPerLoop.
+	processorsPerLoop = 8
+)
+
+// loop serves, on one goroutine, the requests that have routes on the connections that are lent to it. It never waits for any of
+// them. For whatever else comes, it gives the connection back with its input unhandled. See journal/clients-loop.md.
+type loop struct {
+	server *Server
+	set    *nowait.Set
+	batch  txn.Batch
+	bell   chan struct{}
+	matcher
+	// in and out stand in for each connection's buffers, which are not in the processor's cache.
+	in  [maxLoopBytes]byte
+	out []byte
+}
+
+// startLoops starts those that the server is to have. It does without if it must.
+func (s *Server) startLoops() {
+	for s.opts.Poller != nil && len(s.loops)*processorsPerLoop < runtime.GOMAXPROCS(0) {
+		l := &loop{server: s, bell: make(chan struct{}, 1)}
+		var err error
+		if l.set, err = s.opts.Poller.NewSet(l.ring); err != nil {
+			if !errors.Is(err, errors.ErrUnsupported) {
+				s.opts.Logger.Warn("cannot make a loop for clients, so their requests will cost more CPU", "error", err)
+			}
+			return
+		}
+		l.batch = s.opts.Database.NewBatch(l.ring)
+		s.loops = append(s.loops, l)
+		s.looping.Go(l.run)
+	}
+}
+
+// stopLoops follows the end of the last connection.
+func (s *Server) stopLoops() {
+	s.loopsStopped.Store(true)
+	for _, l := range s.loops {
+		l.ring()
+	}
+	s.looping.Wait()
+}
+
+func (l *loop) ring() {
+	select {
+	case l.bell <- struct{}{}:
+	default:
+	}
+}
+
+// run makes a round whenever answers come. An idle loop also makes one for each input, and a busy one only if it is a round since the last.
+func (l *loop) run() {
+	timer := time.NewTimer(round)
+	defer timer.Stop()
+	for !l.server.loopsStopped.Load() {
+		more := l.set.Poll()
+		l.batch.Submit()
+		pending := l.batch.Deliver()
+		l.batch.Submit() // An answer may have had a request waiting behind it.
+		switch {
+		case more:
+		case pending < busyLoop:
+			l.set.Listen()
+			<-l.bell
+		default:
+			timer.Reset(round)
+			select {
+			case <-l.bell:
+			case <-timer.C:
+			}
+		}
+	}
+}
+
+// takeInput is called when a lent connection has input. If the loop has the connection already, the input waits for the answer.
+func (l *loop) takeInput(c *conn) {
+	if c.loan.pass(nobody, theLoop) {
+		defer l.survive(c)
+		l.serveNext(c)
+	}
+}
+
+// survive keeps a bug that one connection meets from ending the others.
+func (l *loop) survive(c *conn) {
+	if r := recover(); r != nil {
+		c.logPanic(r)
+		c.writeErr = errPanicked
+		c.loan.giveBack(theLoop)
+	}
+}
+
+var errPanicked = errors.New("the connection met a bug in its loop")
+
+// serveNext starts the call of a connection's next request, or lets go of the connection.
+func (l *loop) serveNext(c *conn) {
+	if c.loan.recalled.Load() || c.writeErr != nil || c.loan.socket.Backlogged() {
+		c.loan.giveBack(theLoop)
+		return
+	}
+	input := c.in[c.taken:]
+	if len(input) == 0 {
+		n, err := c.read(l.in[:])
+		if n == 0 && errors.Is(err, nowait.ErrNoInput) {
+			c.loan.release()
+			return
+		}
+		input, c.arrived = l.in[:n], time.Since(l.server.started)
+		c.in, c.taken = append(c.in[:0], input...), 0
+	}
+	r, size := l.match(c.loan.routes, input)
+	if r == nil {
+		c.loan.misses++
+		c.loan.giveBack(theLoop)
+		return
+	}
+	if c.loan.misses = 0; !c.session.StartCall(l.batch, &r.Shortcut, &l.arguments) {
+		c.loan.giveBack(theLoop)
+		return
+	}
+	c.loan.pattern, c.loan.requestBytes = r.pattern, size
+	c.phase.Add(1)
+}
+
+// answer is called when the fate of a connection's call has come.
+func (l *loop) answer(c *conn) {
+	defer l.survive(c)
+	c.phase.Add(1)
+	replies, own := c.loan.pattern.replies, c.out
+	c.out = l.out[:0]
+	plain := c.session.FinishCall(func() { c.out, replies = append(c.out, replies[0]...), replies[1:] })
+	if plain {
+		c.out = append(c.out, replies[0]...)
+		c.flush()
+	}
+	if c.out, l.out = own, c.out; !plain {
+		c.loan.giveBack(theLoop)
+		return
+	}
+	c.taken += c.loan.requestBytes
+	c.noteAnswer()
+	l.serveNext(c)
+}

@@ -1,0 +1,268 @@
+package session
+
+import (
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
+	"tidewater/internal/txn"
+)
+
+// A client mostly sends the same few requests again and again, with other parameters. If such a request was one call, and left
+// the session as it found it, then the next of its kind needs none of the session's work: its call can be made straight from the
+// parameters, and its replies straight from the answer. That is a shortcut.
+//
+// An idle session is lent to a goroutine that takes the shortcuts of many. If a call's answer is anything but plain results, the
+// session is given back, and gets the request's messages in the ordinary way. Its transaction then resumes the call that was made.
+// So errors, notices, refusals and second attempts have no code here.
+
+// maxShortcutStatements is the width of Shortcut.runs.
+const maxShortcutStatements = 64
+
+// Shortcut stands for a request that has been one call.
+type Shortcut struct {
+	template *txn.Template
+	digest   uint64
+	// runs has a bit for each of the request's Executes, which is clear for BEGIN and COMMIT.
+	runs uint64
+	// unnamed is the statement that the request's last Parse made, if it had any.
+	unnamed *prepared
+	seeded  bool
+}
+
+// Runs reports whether the answer has the result of an Execute, given its place among those of the request.
+func (sc *Shortcut) Runs(execute int) bool { return sc.runs>>execute&1 != 0 }
+
+// trailStage says how far a request has come on the one way that makes a shortcut: any BEGIN, statements, and any COMMIT.
+type trailStage uint8
+
+const (
+	offTrail trailStage = iota
+	beforeCall
+	afterCall
+)
+
+// trail follows the present request.
+type trail struct {
+	stage    trailStage
+	executes int
+	Shortcut
+}
+
+// loan is what the session keeps for its shortcuts.
+type loan struct {
+	// version changes whenever they lapse, which is with the named statements and with settings.
+	version  uint64
+	settings *settings
+	// call is the one that was begun last, by taken at began, which is a time since the engine started.
+	call  txn.Call
+	taken Shortcut
+	began time.Duration
+	// resumes says that the session's next request is that call's.
+	resumes bool
+	// unnamed, if not nil, is what the shortcuts have left as the unnamed statement.
+	unnamed *prepared
+}
+
+func (s *Session) beginTrail() {
+	if s.trail = (trail{}); s.isPlain() {
+		s.trail.stage = beforeCall
+	}
+}
+
+// isPlain reports whether a transaction that began now would depend on nothing but the settings and the statements, and
+// owe the connection nothing but its replies.
+func (s *Session) isPlain() bool {
+	switch {
+	case s.block != noBlock, s.nextName != "", s.repeat.name != "":
+		return false
+	case s.locks.holder != nil, s.listening.listener != nil, s.temporary.schema != "", len(s.portals) > 0:
+		return false
+	}
+	return !s.settings.log.asked()
+}
+
+// noteParse follows a Parse that has succeeded.
+func (t *trail) noteParse(name []byte, p *prepared) {
+	if t.unnamed = p; len(name) > 0 || p.retained != nil || t.stage == afterCall {
+		t.stage = offTrail
+	}
+}
+
+// noteExecute comes before a statement is run.
+func (t *trail) noteExecute(st *statement) {
+	command := st.Node.GetTransactionStmt()
+	begins := command.GetKind() == pg.TransactionStmtKind_TRANS_STMT_BEGIN || command.GetKind() == pg.TransactionStmtKind_TRANS_STMT_START
+	switch {
+	case t.stage != beforeCall || t.executes == maxShortcutStatements:
+		t.stage = offTrail
+	case st.query != nil && st.local == nil && st.Node.GetCopyStmt() == nil:
+		t.runs |= 1 << t.executes
+	case begins && t.executes == 0:
+	case command.GetKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT && !command.Chain && t.runs != 0:
+	default:
+		t.stage = offTrail
+	}
+	t.executes++
+}
+
+// noteCall follows a transaction that has been answered, of which encoded was the program.
+func (s *Session) noteCall(encoded, answer []byte) {
+	if t := &s.trail; t.stage == beforeCall && s.last.Called && s.program.commit && isPlainAnswer(answer) {
+		t.stage, t.template = afterCall, s.txn.Template()
+		t.digest, t.seeded = digestOfTemplate(encoded[:s.program.templateBytes]), encoded[0]&programHasSeed != 0
+	}
+}
+
+// isPlainAnswer reports whether every statement has succeeded, with the shape that was expected, and with nothing to tell but its result.
+func isPlainAnswer(answer []byte) bool {
+	for len(answer) > 0 {
+		kind, body, rest := nextRecord(answer)
+		switch answer = rest; kind {
+		case recordRow, recordTag, recordSelected, recordDrawn:
+		case recordShape:
+			if len(body) > 0 {
+				return false
+			}
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// Shortcut returns that of the request which is just ending, if it has one. The caller must see to it that the request had only
+// unnamed portals, each run at once and whole, and that it parsed the unnamed statement before it used that.
+func (s *Session) Shortcut() (Shortcut, bool) {
+	return s.trail.Shortcut, s.trail.stage == afterCall && s.trail.runs != 0
+}
+
+// ShortcutVersion returns a number that changes when the session's shortcuts so far are no longer valid.
+func (s *Session) ShortcutVersion() uint64 {
+	if l := &s.loan; l.settings != s.settings {
+		l.settings = s.settings
+		l.version++
+	}
+	return s.loan.version
+}
+
+// Lend reports whether shortcuts may be taken now. If so, another goroutine may call StartCall and FinishCall until Reclaim.
+// done is as in txn.Call.
+func (s *Session) Lend(done func()) bool {
+	if s.busy || !s.isPlain() {
+		return false
+	}
+	if s.ctx.Err() != nil {
+		s.renewContext()
+	}
+	s.loan.call = txn.Call{Context: s.ctx, LockTimeout: s.settings.lockTimeout, StatementTimeout: s.settings.statementTimeout, Done: done}
+	return s.ctx.Err() == nil
+}
+
+// Reclaim ends a loan.
+func (s *Session) Reclaim() {
+	if l := &s.loan; l.unnamed != nil {
+		s.setPrepared("", l.unnamed)
+		l.unnamed = nil
+	}
+}
+
+// Arguments gathers those of one call at a time.
+type Arguments struct{ encoded []byte }
+
+// Begin is followed by an Add for each Execute that the shortcut Runs.
+func (a *Arguments) Begin(sc *Shortcut) {
+	a.encoded = append(a.encoded[:0], make([]byte, timeBytes+int(byteOf(sc.seeded))*seedBytes)...)
+}
+
+// Add takes what a statement is bound to.
+func (a *Arguments) Add(params []Param, results Formats) {
+	start := len(a.encoded) + 1
+	a.encoded = closeSized(appendArguments(append(a.encoded, 0), params, results), start, 0)
+}
+
+// StartCall takes a shortcut. If it reports false, the session must be reclaimed and given the request.
+func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
+	appendTime(a.encoded[:0], s.db.TimeOfDay())
+	if sc.seeded {
+		drawSeed((*[seedBytes]byte)(a.encoded[timeBytes:]), s.engine.env)
+	}
+	l := &s.loan
+	l.taken, l.began = *sc, sched.Since(s.engine.env, s.engine.started)
+	l.call.Template, l.call.Arguments, l.call.Digest = sc.template, a.encoded, sc.digest^digestOfArguments(a.encoded)
+	start := s.txn.StartCall(in, &l.call)
+	l.resumes = start != txn.NotStarted
+	return start == txn.Started
+}
+
+// FinishCall follows the done of a call. It gives the Output each result, after a call of beforeResult, and leaves the other replies to
+// its caller. If it reports false it has done nothing, and the session must be reclaimed and given the request.
+func (s *Session) FinishCall(beforeResult func()) bool {
+	answer, ok := s.txn.CallAnswer()
+	if !ok || !isPlainAnswer(answer) {
+		return false
+	}
+	var to reply
+	for begun := false; len(answer) > 0; {
+		kind, body, rest := nextRecord(answer)
+		switch answer = rest; kind {
+		case recordShape:
+		case recordDrawn:
+			s.draws.readLatest(body)
+			s.endDraws(true)
+		default:
+			if !begun {
+				beforeResult()
+			}
+			begun = !kind.ends()
+			s.sendRecord(&to, kind, body)
+		}
+	}
+	l := &s.loan
+	s.txn.EndCall()
+	s.last, l.resumes = s.txn.Last(), false
+	if l.taken.unnamed != nil {
+		l.unnamed = l.taken.unnamed
+	}
+	s.noteAnswered(l.taken.template)
+	s.startIdling()
+	return true
+}
+
+// resumeStatement is startStatement for the request of a call that has been made already.
+func (s *Session) resumeStatement() {
+	limit := s.settings.statementTimeout
+	if left := limit - s.requestAge(); limit == 0 || left > 0 {
+		s.startTimer(max(left, 0))
+	} else {
+		s.cancel(errTimeout)
+	}
+}
+
+var errCallNotResumed = &pgerr.Error{
+	Code:    pgerr.CompletionUnknown,
+	Message: "the transaction was submitted, and its gateway could not pass on the answer",
+	Hint:    "Repeat it if it is idempotent.",
+}
+
+// dropUnresumedCall returns what to tell a client whose request fails. If that is before its call has been resumed, the cause is a bad
+// parameter, of which the call has failed too. Should the call have succeeded, the client must not take it for rolled back.
+func (s *Session) dropUnresumedCall(err error) error {
+	if !s.loan.resumes {
+		return err
+	}
+	answer, answered := s.txn.CallAnswer()
+	s.loan.resumes = false
+	s.txn.EndCall()
+	for answered && len(answer) > 0 {
+		var kind recordKind
+		kind, _, answer = nextRecord(answer)
+		answered = kind != recordError && kind != recordRefusal && !kind.repeats()
+	}
+	if answered {
+		return errCallNotResumed
+	}
+	return err
+}

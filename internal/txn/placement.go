@@ -1,0 +1,226 @@
+package txn
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/txn/admission"
+)
+
+// A one-message transaction makes its first attempt at its gateway, since gateways grow in number with the machines. But an
+// attempt that is going to conflict is wasted, with its reads and its large request. So a gateway notes for each template how its
+// attempts fare. Once most have conflicted, its transactions go to the adjudicator as calls. One in every probePeriod is
+// still attempted here, and by those the template comes back. This only schedules: either way gives the same answers.
+
+// Placement says where first attempts are made.
+type Placement uint8
+
+const (
+	// Learnt is what a node does.
+	Learnt Placement = iota
+	// AtGateway makes no calls, and AtAdjudicator makes one whenever it may. They are for the simulator and for measurements,
+	// and are off since each is the dearer way for some loads. See journal/clients-loop.md.
+	AtGateway
+	AtAdjudicator
+)
+
+const (
+	probePeriod = 200 * time.Millisecond
+	// A template's score is its attempts that conflicted less those that did not. It goes to the adjudicator at placingScore,
+	// and comes back at 0, which from maxScore takes about five seconds.
+	placingScore, maxScore = 16, 24
+	// A call that is sent back costs its client a second round trip. If more than one in sentBackWeight is, so that they add up
+	// to maxSentBack, the template stays at the gateway for barredFor.
+	sentBackWeight, maxSentBack = 32, 8 * 32
+	barredFor                   = 10 * time.Second
+	// maxCallSteps keeps at the gateways the transactions of which a few thousand a second would fill the adjudicator's thread.
+	maxCallSteps = int(250 * time.Microsecond / StepWork)
+
+	// A template is forgotten after templateLife without an attempt. Each counts as its bytes and templateCharge.
+	templateLife                      = 30 * time.Second
+	maxTemplateMemory, templateCharge = 8 << 20, 1 << 10
+)
+
+// Template is what a node knows of the transactions that differ only in their arguments. It is safe for concurrent use.
+type Template struct {
+	wire  *adjudicator.Template
+	class admission.ClassID
+
+	// placed says that its transactions are calls, and typed that the adjudicator runs those without the ordinary engine.
+	placed, typed atomic.Bool
+	// attemptedAt is when one was last chosen to be attempted here.
+	attemptedAt atomic.Int64
+	sentBack    atomic.Int64
+	// rows and steps are those of the last attempt, and stand for a call's in admission control.
+	rows, steps atomic.Int64
+
+	mu          sync.Mutex
+	score       int
+	barredUntil time.Duration
+}
+
+// SetTyped says whether the template has a typed program. An adjudicator that is short of time takes only such calls.
+func (t *Template) SetTyped(typed bool) { t.typed.Store(typed) }
+
+// NoteAnswered follows a transaction that was answered by a call, or could have been.
+func (t *Template) NoteAnswered() {
+	if t.sentBack.Load() > 0 {
+		t.sentBack.Add(-1)
+	}
+}
+
+// NoteSentBack follows a transaction that needed its gateway.
+func (t *Template) NoteSentBack() {
+	if t.sentBack.Add(sentBackWeight) >= maxSentBack {
+		t.placed.Store(false)
+	}
+}
+
+// noteAttempt follows a transaction whose first attempt was made here.
+func (t *Template) noteAttempt(conflicted bool, now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.sentBack.Load() >= maxSentBack:
+		t.sentBack.Store(0)
+		t.score, t.barredUntil = 0, now+barredFor
+	case now < t.barredUntil:
+	case conflicted:
+		t.score = min(t.score+1, maxScore)
+	default:
+		t.score = max(t.score-1, 0)
+	}
+	t.placed.Store(t.score >= placingScore || t.score > 0 && t.placed.Load())
+}
+
+// choosesCall reports whether the template's next transaction is to be a call.
+func (t *Template) choosesCall(p Placement, now time.Duration) bool {
+	if p != Learnt {
+		return p == AtAdjudicator
+	}
+	last := t.attemptedAt.Load()
+	switch {
+	case !t.placed.Load():
+		return false
+	case now < time.Duration(last)+probePeriod:
+		return true
+	}
+	return !t.attemptedAt.CompareAndSwap(last, int64(now))
+}
+
+func (t *Template) usage() admission.Usage {
+	return admission.Usage{Statements: 1, Rows: int(t.rows.Load()), Computing: time.Duration(t.steps.Load()) * StepWork}
+}
+
+// templates has those of which some attempt has lately conflicted. It is safe for concurrent use.
+type templates struct {
+	mu     sync.RWMutex
+	byKey  map[templateKey]*Template
+	memory int
+}
+
+type templateKey struct{ role, bytes string }
+
+func (ts *templates) find(role string, bytes []byte) *Template {
+	ts.mu.RLock()
+	defer ts.mu.RUnlock()
+	return ts.byKey[templateKey{role, string(bytes)}]
+}
+
+// add returns the template, or nil if there is no room for it.
+func (ts *templates) add(class admission.ClassID, bytes []byte, now time.Duration) *Template {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	key := templateKey{class.Role, string(bytes)}
+	if t := ts.byKey[key]; t != nil || ts.memory >= maxTemplateMemory {
+		return t
+	}
+	t := &Template{wire: NewTemplate(class.Role, false, bytes), class: class}
+	t.attemptedAt.Store(int64(now))
+	ts.byKey[key] = t
+	ts.memory += len(bytes) + templateCharge
+	return t
+}
+
+func (ts *templates) forgetIdle(now time.Duration) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	maps.DeleteFunc(ts.byKey, func(key templateKey, t *Template) bool {
+		idle := now > time.Duration(t.attemptedAt.Load())+templateLife
+		if idle {
+			t.placed.Store(false) // Connections may still have it.
+			ts.memory -= len(key.bytes) + templateCharge
+		}
+		return idle
+	})
+}
+
+// takesCalls reports whether the cluster wants a template's calls just now. Writes that the gateway never sees cannot be
+// counted against a share of the disks.
+func (g *Gateway) takesCalls(t *Template) bool {
+	room := adjudicator.Room(g.room.Load())
+	return (room >= adjudicator.RoomForWrites || room == adjudicator.RoomForTyped && t.typed.Load()) && g.shortage.Load() == nil
+}
+
+// callable reports whether the transaction's program could be sent as a call.
+func (r *runner) callable() bool {
+	const headers = 16
+	size := r.opts.TemplateBytes
+	return size > 0 && r.program != nil && r.g.Placement != AtGateway && len(r.opts.Name) <= maxNameLen &&
+		size+headers <= adjudicator.MaxTemplateBytes && len(r.program)-size+len(r.opts.Name)+headers <= adjudicator.MaxArgumentBytes
+}
+
+func (r *runner) addTemplate() {
+	r.template = r.g.templates.add(r.class(), r.program[:r.opts.TemplateBytes], r.g.env.Now())
+}
+
+// choosePlacement comes before the transaction's first attempt.
+func (r *runner) choosePlacement() {
+	if !r.callable() {
+		return
+	}
+	g := r.g
+	if r.template = g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes]); r.template == nil && g.Placement == AtAdjudicator {
+		r.addTemplate()
+	}
+	chosen := r.toAttempt
+	if r.toAttempt = nil; r.template == nil || r.template == chosen || !r.template.choosesCall(g.Placement, g.env.Now()) {
+		return
+	}
+	// Only an attempt can tell beforehand that a name will come with no write.
+	if r.opts.Name == "" || g.names.hasRoom(r.opts.Role, nameCost(r.opts.Name), g.env.Now()) {
+		r.callsLeft = maxCalls
+	}
+}
+
+// learnPlacement follows a transaction that has been decided.
+func (r *runner) learnPlacement(o outcome) {
+	if r.called || o.kind != decided || !r.callable() {
+		return
+	}
+	conflicted := r.summary.Attempts > 1
+	if r.template == nil && conflicted && r.g.hasOneAdjudicator() {
+		r.addTemplate()
+	}
+	t := r.template
+	if t == nil {
+		return
+	}
+	now := r.g.env.Now()
+	if !t.placed.Load() {
+		t.attemptedAt.Store(int64(now))
+	}
+	t.rows.Store(int64(r.rowsUsed()))
+	t.steps.Store(int64(r.steps))
+	t.noteAttempt(conflicted && r.suitsAdjudicator(), now)
+}
+
+// suitsAdjudicator reports whether the last attempt would have been quick as a call. One that scans brings its rows
+// along, where the adjudicator would have to fetch them.
+func (r *runner) suitsAdjudicator() bool {
+	return r.rerunnable(r.program, r.answer) && len(r.spans) == 0 && len(r.rows) <= smallAttempt && r.steps <= maxCallSteps &&
+		!r.triesLocks && r.bareNotifications() == 0
+}
