@@ -14,26 +14,33 @@ func init() { root.AddCommand(newStatus()) }
 
 // talking gives a command the flags that say how to reach a node, and runs it with a client of that node.
 func talking(cmd *cobra.Command, run func(client *admin.Client, args []string) error) *cobra.Command {
-	var target admin.Target
-	var passwordFile string
-	f := cmd.Flags()
-	f.StringVar(&target.URL, "url", "", "the `URL` of any one node")
-	f.StringVar(&target.Authority, "ca", "", "the `file` of the certificate authority to trust")
-	f.StringVar(&passwordFile, "password-file", "", "a `file` with the password of the URL's user, who is by default tidewater")
-	cobra.CheckErr(cmd.MarkFlagRequired("url"))
-	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
-		if passwordFile != "" {
-			if target.Password, err = node.ReadPassword(passwordFile); err != nil {
-				return err
-			}
-		}
-		client, err := admin.NewClient(target)
+	url := cmd.Flags().String("url", "", "the `URL` of any one node")
+	connect := loginFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		client, err := connect(*url)
 		if err != nil {
 			return err
 		}
 		return run(client, args)
 	}
 	return cmd
+}
+
+// loginFlags adds the flags that go with a command's --url, and returns a function that makes clients by them.
+func loginFlags(cmd *cobra.Command) func(url string) (*admin.Client, error) {
+	var target admin.Target
+	f := cmd.Flags()
+	f.StringVar(&target.Authority, "ca", "", "the `file` of the certificate authority to trust")
+	passwordFile := f.String("password-file", "", "a `file` with the password of the URL's user, who is by default tidewater")
+	cobra.CheckErr(cmd.MarkFlagRequired("url"))
+	return func(url string) (_ *admin.Client, err error) {
+		if target.URL = url; *passwordFile != "" && target.Password == "" {
+			if target.Password, err = node.ReadPassword(*passwordFile); err != nil {
+				return nil, err
+			}
+		}
+		return admin.NewClient(target)
+	}
 }
 
 func newStatus() *cobra.Command {

@@ -95,11 +95,24 @@ func (g *Gateway) Written(table keys.Table) (last, frontier clock.Timestamp) {
 
 // Notifications implements Database.
 func (g *Gateway) Notifications(ctx context.Context, after clock.Timestamp) (commits []Commit, through clock.Timestamp, err error) {
+	return g.follow(ctx, "", keys.NotificationTable, after)
+}
+
+// archiveRole is no role's name. It gives archivers a share of the logs' time that is apart from that of notifications.
+const archiveRole = "\x00archive"
+
+// Log returns in order the commits in (after, through], with all their writes. through is this site's newest
+// snapshot, unless there are very many.
+func (g *Gateway) Log(ctx context.Context, after clock.Timestamp) (commits []Commit, through clock.Timestamp, err error) {
+	return g.follow(ctx, archiveRole, commitlog.AllTables, after)
+}
+
+func (g *Gateway) follow(ctx context.Context, role string, table keys.Table, after clock.Timestamp) ([]Commit, clock.Timestamp, error) {
 	s := g.newSession()
 	defer s.Close()
 	s.SetContext(ctx)
-	s.at = g.frontier()
-	return s.writesOf(keys.NotificationTable, after)
+	s.at, s.opts.Role = g.frontier(), role
+	return s.writesOf(table, after)
 }
 
 // writesOf returns the first commits above after that wrote a table, with those writes alone, and how far that is all of them.
@@ -142,6 +155,9 @@ func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]
 }
 
 func shown(c *commitlog.Commit, only keys.Table) Commit {
+	if only == commitlog.AllTables {
+		return Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: c.Writes}
+	}
 	commit := Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: c.Writes[:0]}
 	for _, w := range c.Writes {
 		if table := w.Key.Table(); table.InChangeFeed() || table == only {

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
@@ -18,8 +19,7 @@ func (g *Gateway) publishPins() {
 	g.mu.Lock()
 	for _, s := range g.sessions {
 		for _, pin := range [...]int64{s.pin.Load(), s.checkPin.Load()} {
-			if at := clock.Timestamp(pin); at != 0 && pinEvery < frontier.Sub(at) && frontier.Sub(at) < maxPinned {
-				role := *s.pinnedBy.Load()
+			if at, role := clock.Timestamp(pin), *s.pinnedBy.Load(); at != 0 && needsPin(role, frontier.Sub(at)) {
 				byRole[role] = append(byRole[role], cluster.PinOf(at))
 			}
 		}
@@ -27,6 +27,11 @@ func (g *Gateway) publishPins() {
 	g.mu.Unlock()
 	pins := rankPins(byRole)
 	g.board.Pins.Store(&pins)
+}
+
+// needsPin limits only the snapshots of clients, who have roles. A backup has none, and takes as long as it takes.
+func needsPin(role string, age time.Duration) bool {
+	return pinEvery < age && (age < maxPinned || role == "")
 }
 
 // rankPins numbers each role's seconds from its newest, and keeps the best rank of each second.

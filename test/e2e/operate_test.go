@@ -174,10 +174,13 @@ func TestBackupUnderLoadRestores(t *testing.T) {
 	check(t, err)
 	_, err = watch.Status(t.Context())
 	check(t, err)
-	for path, method := range map[string]string{"/backup?rate=1": "GET", "/restore/0/begin": "POST", "/members": "POST"} {
+	for path, method := range map[string]string{"/backup?rate=1": "GET", "/restore/0/begin": "POST", "/members": "POST",
+		"/archive": "GET", "/marks/backup": "POST", "/restore/table/0/begin": "POST"} {
 		_, err := watch.Do(t.Context(), method, path, nil)
 		if refusal, ok := errors.AsType[*admin.Refusal](err); !ok || refusal.Code != http.StatusForbidden {
 			t.Errorf("%s gave %v to a role that may only watch", path, err)
 		}
 	}
+	connect(t, l, l.Nodes[0].Name).must("ALTER ROLE watch SUPERUSER")
+	says(t, l, true, "100%", "backup "+path+".next --ca "+l.Authority+" --url "+strings.Replace(l.Nodes[0].HTTP, "//", "//watch:secret@", 1))
 }

@@ -74,6 +74,8 @@ const (
 
 	// GenerationTable counts the calls of setval on each sequence. It too is seldom written.
 	GenerationTable Table = 13
+	// BackupTable says how far the last backup and the archive reach.
+	BackupTable Table = 14
 	// EmptiedTable has no rows: see Emptied.
 	EmptiedTable Table = 15
 

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/harness/lab"
 	"tidewater/internal/harness/workload"
 	"tidewater/internal/server/backup"
+	"tidewater/internal/server/backup/place"
 	"tidewater/internal/server/status"
 )
 
@@ -42,7 +43,11 @@ func takeBackup(ctx context.Context, s *stage, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return backup.Take(ctx, client, s.backupFile(), backup.DefaultRate, out)
+	file, err := place.Access{}.File(s.backupFile())
+	if err != nil {
+		return err
+	}
+	return backup.Take(ctx, client, file, backup.DefaultRate, out)
 }
 
 // judgeBackup restores the backup into a lab of another size, and audits that.
@@ -60,7 +65,11 @@ func judgeBackup(ctx context.Context, s *stage, result *workload.Result, out io.
 	if err != nil {
 		return err
 	}
-	if err := backup.Restore(ctx, client, s.backupFile(), out); err != nil {
+	file, err := place.Access{}.File(s.backupFile())
+	if err != nil {
+		return err
+	}
+	if err := backup.Restore(ctx, client, file, backup.Selection{}, out); err != nil {
 		return err
 	}
 	targets, err := targetsOf(fresh)

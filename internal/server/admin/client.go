@@ -75,6 +75,9 @@ func NewClient(t Target) (*Client, error) {
 	return c, nil
 }
 
+// Host returns the node's address, without the password that its URL may have.
+func (c *Client) Host() string { return c.url.Host }
+
 func (c *Client) speaksSQL() bool { return strings.HasPrefix(c.url.Scheme, "postgres") }
 
 // Refusal is a node's answer that it will not or cannot do something.
@@ -89,7 +92,7 @@ func (r *Refusal) Error() string { return r.Message }
 // a *Refusal.
 func (c *Client) Do(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
 	if c.speaksSQL() {
-		return nil, errors.New("this command needs the node's http or https URL, which is `http` in the cluster file")
+		return nil, &Refusal{http.StatusBadRequest, "this command needs the node's http or https URL, which is `http` in the cluster file"}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.url.String(), "/")+path, bytes.NewReader(body))
 	if err != nil {

@@ -69,7 +69,7 @@ func TestBackupBeginsAgainWhenItsSnapshotIsLost(t *testing.T) {
 			db := &forgetful{Database: txntest.New(txntest.Options{}), code: c.code}
 			db.losses.Store(int32(c.losses))
 			mux := http.NewServeMux()
-			mux.HandleFunc("/backup", Server{Database: db}.Backup)
+			mux.HandleFunc("/backup", Server{Database: db, History: func() History { return 1 }}.Backup)
 			node := httptest.NewServer(mux)
 			defer node.Close()
 			client, err := admin.NewClient(admin.Target{URL: node.URL})
@@ -77,8 +77,8 @@ func TestBackupBeginsAgainWhenItsSnapshotIsLost(t *testing.T) {
 				t.Fatal(err)
 			}
 			path := filepath.Join(t.TempDir(), "backup")
-			if err = Take(t.Context(), client, path, DefaultRate, io.Discard); err == nil {
-				err = Check(t.Context(), path, io.Discard)
+			if err = Take(t.Context(), client, fileAt(t, path), DefaultRate, io.Discard); err == nil {
+				err = Check(t.Context(), fileAt(t, path), io.Discard)
 			}
 			left, _ := os.ReadDir(filepath.Dir(path))
 			if tries := int(db.seen.Load()); tries != c.tries || len(left) != c.files || (err == nil) != (c.files == 1) {
@@ -92,13 +92,13 @@ func TestBackupBeginsAgainWhenItsSnapshotIsLost(t *testing.T) {
 func TestRestoreLoadsOnlyWhatItHasChecked(t *testing.T) {
 	checked, _ := sample(t, nil)
 	var other bytes.Buffer
-	w, err := newWriter(&other)
+	w, err := newWriter(&other, backupFile)
 	if err != nil {
 		t.Fatal(err)
 	}
 	stranger := row{keys.Append(nil, keys.FirstUserTable, []byte("stranger")), []byte("v")}
 	path := filepath.Join(t.TempDir(), "backup")
-	err = errors.Join(w.write(headerFrame, &header{id: 8, catalog: []byte("{}")}), w.write(batchFrame, &batch{[]row{stranger}}), w.finish(nil))
+	err = errors.Join(w.write(headerFrame, &header{format: backupFile.newest, id: 8, catalog: []byte("{}")}), w.write(bodyFrame, &batch{[]row{stranger}}), w.finish(nil))
 	if err := errors.Join(err, os.WriteFile(path, checked, 0o600)); err != nil {
 		t.Fatal(err)
 	}
@@ -114,7 +114,7 @@ func TestRestoreLoadsOnlyWhatItHasChecked(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := Restore(t.Context(), client, path, io.Discard); err == nil {
+	if err := Restore(t.Context(), client, fileAt(t, path), Selection{}, io.Discard); err == nil {
 		t.Error("the restore has succeeded")
 	}
 }
@@ -122,13 +122,13 @@ func TestRestoreLoadsOnlyWhatItHasChecked(t *testing.T) {
 // On a narrow link, many batches would queue for longer than a commit may take.
 func TestRestoreSendsOneBatchAtATimeUntilOneHasGoneWell(t *testing.T) {
 	var file bytes.Buffer
-	w, err := newWriter(&file)
+	w, err := newWriter(&file, backupFile)
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = w.write(headerFrame, &header{id: 8, catalog: []byte("{}")})
+	err = w.write(headerFrame, &header{format: backupFile.newest, id: 8, catalog: []byte("{}")})
 	for i := range byte(batchesAtOnce) {
-		err = errors.Join(err, w.write(batchFrame, &batch{[]row{{keys.Append(nil, keys.FirstUserTable, []byte{i}), []byte("v")}}}))
+		err = errors.Join(err, w.write(bodyFrame, &batch{[]row{{keys.Append(nil, keys.FirstUserTable, []byte{i}), []byte("v")}}}))
 	}
 	path := filepath.Join(t.TempDir(), "backup")
 	if err := errors.Join(err, w.finish(nil), os.WriteFile(path, file.Bytes(), 0o600)); err != nil {
@@ -154,14 +154,14 @@ func TestRestoreSendsOneBatchAtATimeUntilOneHasGoneWell(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := Restore(t.Context(), client, path, io.Discard); err != nil || answered.Load() != batchesAtOnce {
+	if err := Restore(t.Context(), client, fileAt(t, path), Selection{}, io.Discard); err != nil || answered.Load() != batchesAtOnce {
 		t.Errorf("the restore has loaded %d batches, and ended with %v", answered.Load(), err)
 	}
 }
 
 func TestThrottleWidensAndNarrows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		th := newThrottle()
+		th := newThrottle(batchesAtOnce)
 		for _, step := range []struct {
 			takes        time.Duration
 			times, limit int

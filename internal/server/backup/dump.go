@@ -11,27 +11,42 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/txn"
 )
 
-const (
-	// A batch is also one transaction of a restore.
-	batchRows  = 4096
-	batchBytes = 1 << 20
-	// stallLimit is how long a client may leave a backup unread, while stores keep its snapshot.
-	stallLimit = time.Minute
-)
+// stallLimit is how long a client may leave a backup unread, while stores keep its snapshot. It allows for the upload of one part to S3.
+const stallLimit = 5 * time.Minute
 
 // errSnapshotLost is known to the client by its text.
-var errSnapshotLost = errors.New("the stores no longer keep its snapshot, since they restarted or an hour has passed; try again, with a higher --rate if need be")
+var errSnapshotLost = errors.New("the stores no longer keep its snapshot, since they restarted or ran short of memory; try again")
 
 // Server is a node's end of backups and restores.
 type Server struct {
 	Database txn.Database
 	Cluster  string
+	// History returns the cluster's, as this node knows it just now.
+	History func() History
+	// Unready returns why clients should go to another node, or "".
+	Unready func() string
+	// Log is txn.Gateway.Log.
+	Log func(ctx context.Context, after clock.Timestamp) (commits []txn.Commit, through clock.Timestamp, err error)
+}
+
+// Admit reports whether a user is a superuser, and otherwise answers the request.
+func (s Server) Admit(ctx context.Context, w http.ResponseWriter, user string) (superuser bool) {
+	err := s.Database.Peek(ctx, func(tx txn.Tx) error {
+		c, err := readCatalog(tx, txn.Plain)
+		superuser = err == nil && c.Role(user) != nil && c.Role(user).Superuser
+		return err
+	})
+	if answer(w, err); err == nil && !superuser {
+		http.Error(w, "permission denied: only a superuser may do this", http.StatusForbidden)
+	}
+	return err == nil && superuser
 }
 
 // Backup answers with a backup, read at no more than the request's rate, in rows a second.
@@ -48,8 +63,8 @@ func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
 		answer(w, err)
 		return
 	}
-	h := &header{id: rand.Uint64(), cluster: s.Cluster, taken: s.Database.Now()}
-	c, err := readCatalog(tx)
+	h := &header{format: backupFile.newest, id: rand.Uint64(), cluster: s.Cluster, taken: tx.Snapshot(), history: s.History()}
+	c, err := readCatalog(tx, txn.Plain)
 	if err != nil {
 		answer(w, err)
 		return
@@ -57,8 +72,7 @@ func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
 	c.DropTemporary()
 	h.catalog = catalog.Encode(c)
 
-	w.Header().Set("Content-Type", "application/octet-stream")
-	out, err := newWriter(impatient{w, http.NewResponseController(w)})
+	out, err := answerWithFile(w, backupFile)
 	if err != nil {
 		return
 	}
@@ -72,6 +86,11 @@ func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
 	_ = out.finish(err) // If that fails, the client sees a backup without an end.
 }
 
+func answerWithFile(w http.ResponseWriter, kind fileKind) (*writer, error) {
+	w.Header().Set("Content-Type", "application/octet-stream")
+	return newWriter(impatient{w, http.NewResponseController(w)}, kind)
+}
+
 type impatient struct {
 	io.Writer
 	conn *http.ResponseController
@@ -82,8 +101,8 @@ func (w impatient) Write(p []byte) (int, error) {
 	return w.Writer.Write(p)
 }
 
-func readCatalog(tx txn.Tx) (*catalog.Catalog, error) {
-	version, err := tx.Get(keys.SchemaVersion, txn.Plain)
+func readCatalog(tx txn.Tx, mode txn.ReadMode) (*catalog.Catalog, error) {
+	version, err := tx.Get(keys.SchemaVersion, mode)
 	if err != nil || version == nil {
 		return catalog.Empty(), err
 	}
@@ -114,42 +133,26 @@ type dump struct {
 	rate int
 	// due is when the rows that have been sent are paid for.
 	due time.Time
-
-	batch
-	bytes int
 }
 
 // copy goes bucket by bucket. Buckets are alike in size, so the client can tell how far it has got.
 func (d *dump) copy(tables []keys.Table) error {
-	if err := d.tx.Export(tables, d.add); err != nil {
+	rows := batcher{visit: d.send}
+	if err := d.tx.Export(tables, rows.add); err != nil {
 		return err
 	}
-	return d.flush()
+	return rows.flush()
 }
 
-func (d *dump) add(key keys.Key, value []byte) error {
-	if d.bytes+len(key)+len(value) > batchBytes || len(d.rows) == batchRows {
-		if err := d.flush(); err != nil {
-			return err
-		}
-	}
-	d.rows, d.bytes = append(d.rows, row{key, value}), d.bytes+len(key)+len(value)
-	return nil
-}
-
-func (d *dump) flush() error {
-	if len(d.rows) == 0 {
-		return nil
-	}
-	if err := d.out.write(batchFrame, &d.batch); err != nil {
+func (d *dump) send(b *batch) error {
+	if err := d.out.write(bodyFrame, b); err != nil {
 		return err
 	}
 	// Time that was lost to a fail-over is not made up for, just when the cluster is busiest.
-	d.due = d.due.Add(time.Duration(len(d.rows)) * time.Second / time.Duration(d.rate))
+	d.due = d.due.Add(time.Duration(len(b.rows)) * time.Second / time.Duration(d.rate))
 	if now := time.Now(); d.due.Before(now) {
 		d.due = now
 	}
-	d.rows, d.bytes = d.rows[:0], 0
 	select {
 	case <-time.After(time.Until(d.due)):
 		return nil

@@ -1,58 +1,49 @@
-// Package backup copies a database at one timestamp into a file, and loads such a file into a new cluster.
+// Package backup copies a database at one timestamp into a file, keeps an archive of the commits that follow, and
+// loads the two into a cluster.
 //
 // A backup holds the stored keys and values, and the catalog as it is stored. So it has every table,
 // index, function, role and grant without knowing what they are, and a restore runs no SQL. Keys name
 // buckets and not nodes, so the new cluster may have any size.
 //
-// A file is one line of text, which gives the format, and then a Zstandard stream of frames: a header,
-// batches of rows, and a trailer. Each frame is its kind, four bytes of length, and its fields.
+// Server is a node's end: dump.go, tail.go, load.go, loadtable.go and marks.go. The rest runs in the operator's
+// commands, so a node needs no key, and no way to reach the files.
 package backup
 
 import (
-	"bufio"
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"hash"
 	"io"
 	"slices"
-
-	"github.com/klauspost/compress/zstd"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/txn"
 )
 
-// format must rise with any change to these frames, or to how keys, rows or the catalog are stored. An earlier
-// release would silently leave out what it does not know. This one reads all formats from oldestFormat on.
-const (
-	format, oldestFormat = 4, 1
-	firstLine            = "Tidewater backup, format %d\n"
+// A format must rise with any change to its frames, or to how keys, rows or the catalog are stored. An earlier
+// release would silently leave out what it does not know.
+var (
+	backupFile  = fileKind{"backup", 1, 5}
+	archiveFile = fileKind{"archive", 1, 1}
 )
 
-// The kinds of frame. A failure is how a node says why it stops in the middle.
-const (
-	headerFrame byte = iota + 1
-	batchFrame
-	trailerFrame
-	failureFrame
-)
-
-// maxFrame has room for the largest row that can be written, after a batch that was nearly full.
-const maxFrame = 2 * txn.MaxWriteBytes
+// firstWithHistory is the first format of a backup that can be rolled forward.
+const firstWithHistory = 5
 
 // ownTables are those of the database's own tables that a backup holds.
 var ownTables = []keys.Table{keys.NameTable, keys.SeriesTable, keys.CounterTable, keys.GenerationTable}
 
+func isBackedUp(table keys.Table) bool {
+	return table >= keys.FirstUserTable || slices.Contains(ownTables, table)
+}
+
 type header struct {
+	// format is that of the file, which its first line gives.
+	format int
 	// id is random, and lets an unfinished restore be told from one of another backup.
 	id      uint64
 	cluster string
+	// taken is the snapshot's timestamp. Before firstWithHistory it was only near that, and history is 0.
 	taken   clock.Timestamp
+	history History
 	catalog []byte
 }
 
@@ -63,118 +54,77 @@ type row struct {
 	value []byte
 }
 
-// trailer has the SHA-256 of all frames before it.
-type trailer struct{ sum []byte }
-
-type failure struct{ message string }
-
-func (f *failure) Error() string        { return f.message }
-func (f *failure) Is(target error) bool { return f.message == target.Error() }
-
 func (h *header) Fields(c *wire.Codec) {
 	wire.Fixed(c, &h.id)
 	wire.String(c, &h.cluster)
 	wire.Fixed(c, &h.taken)
 	wire.Bytes(c, &h.catalog)
+	if h.format >= firstWithHistory {
+		wire.Fixed(c, &h.history)
+	}
 }
 
-func (b *batch) Fields(c *wire.Codec)   { wire.Slice(c, &b.rows) }
-func (t *trailer) Fields(c *wire.Codec) { wire.Bytes(c, &t.sum) }
-func (f *failure) Fields(c *wire.Codec) { wire.String(c, &f.message) }
+func (b *batch) Fields(c *wire.Codec) {
+	wire.Slice(c, &b.rows)
+	c.Require(len(b.rows) > 0)
+}
 
 func (r *row) Fields(c *wire.Codec) {
 	wire.Bytes(c, &r.key)
 	wire.Bytes(c, &r.value)
-	c.Require(r.value != nil && len(r.key) >= keys.HeaderLen && (r.key.Table() >= keys.FirstUserTable || slices.Contains(ownTables, r.key.Table())))
-}
-
-// writer writes a backup.
-type writer struct {
-	stream *zstd.Encoder
-	sum    hash.Hash
-	frame  []byte
-}
-
-func newWriter(w io.Writer) (*writer, error) {
-	if _, err := fmt.Fprintf(w, firstLine, format); err != nil {
-		return nil, err
-	}
-	stream, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
-	return &writer{stream: stream, sum: sha256.New()}, err
-}
-
-func (w *writer) write(kind byte, v wire.Value) error {
-	w.frame = wire.Append(append(w.frame[:0], kind, 0, 0, 0, 0), v)
-	binary.BigEndian.PutUint32(w.frame[1:], uint32(len(w.frame)-5))
-	w.sum.Write(w.frame)
-	_, err := w.stream.Write(w.frame)
-	return err
-}
-
-// finish ends the backup: as a whole one, unless it has failed.
-func (w *writer) finish(failed error) error {
-	if failed != nil {
-		return errors.Join(w.write(failureFrame, &failure{failed.Error()}), w.stream.Close())
-	}
-	return errors.Join(w.write(trailerFrame, &trailer{w.sum.Sum(nil)}), w.stream.Close())
+	c.Require(r.value != nil && len(r.key) >= keys.HeaderLen && isBackedUp(r.key.Table()))
 }
 
 // read hands each batch of a backup to visit, which may keep it. It returns the header only if the
 // backup is whole, and as it was written.
 func read(r io.Reader, visit func(*batch) error) (*header, error) {
-	buffered, found := bufio.NewReader(r), 0
-	if line, err := buffered.ReadSlice('\n'); err != nil && err != io.EOF && err != bufio.ErrBufferFull {
-		return nil, err
-	} else if _, err := fmt.Sscanf(string(line), firstLine, &found); err != nil {
-		return nil, errors.New("it is not a Tidewater backup")
-	} else if found < oldestFormat || found > format {
-		return nil, fmt.Errorf("it has format %d and this release reads only %d to %d; use the release that made it", found, oldestFormat, format)
-	}
-	stream, err := zstd.NewReader(buffered)
+	h := new(header)
+	err := readFrames(r, backupFile, func(format int, fields []byte) error {
+		h.format = format
+		return wire.Decode(fields, h)
+	}, func(fields []byte) error {
+		b := new(batch)
+		if err := wire.Decode(fields, b); err != nil {
+			return err
+		}
+		return visit(b)
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer stream.Close()
-
-	sum, h := sha256.New(), new(header)
-	for frames := 0; ; frames++ {
-		before := sum.Sum(nil)
-		kind, body, err := readFrame(io.TeeReader(stream, sum))
-		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return nil, errors.New("it is partial or damaged: it ends too soon")
-		} else if err != nil {
-			return nil, fmt.Errorf("it is damaged: %w", err)
-		}
-		b, t, f := new(batch), new(trailer), new(failure)
-		switch {
-		case kind == failureFrame && wire.Decode(body, f) == nil:
-			return nil, fmt.Errorf("the node could not finish it: %w", f)
-		case frames == 0 && kind == headerFrame && wire.Decode(body, h) == nil:
-		case frames > 0 && kind == batchFrame && wire.Decode(body, b) == nil && len(b.rows) > 0:
-			if err := visit(b); err != nil {
-				return nil, err
-			}
-		case frames > 0 && kind == trailerFrame && wire.Decode(body, t) == nil:
-			if _, err := io.ReadFull(stream, make([]byte, 1)); err != io.EOF || !bytes.Equal(t.sum, before) {
-				return nil, errors.New("it is damaged: it does not match its checksum")
-			}
-			return h, nil
-		default:
-			return nil, fmt.Errorf("it is damaged: frame %d makes no sense", frames)
-		}
-	}
+	return h, nil
 }
 
-func readFrame(r io.Reader) (kind byte, body []byte, err error) {
-	var head [5]byte
-	if _, err := io.ReadFull(r, head[:]); err != nil {
-		return 0, nil, err
+const (
+	// A batch is also one transaction of a restore.
+	batchRows  = 4096
+	batchBytes = 1 << 20
+)
+
+// batcher gathers rows into batches for visit, which may keep them. It copies the rows, since each might keep a whole frame in memory.
+type batcher struct {
+	visit func(*batch) error
+	rows  []row
+	data  []byte
+}
+
+func (b *batcher) add(key keys.Key, value []byte) error {
+	if len(b.data)+len(key)+len(value) > batchBytes || len(b.rows) == batchRows {
+		if err := b.flush(); err != nil {
+			return err
+		}
 	}
-	size := binary.BigEndian.Uint32(head[1:])
-	if size > maxFrame {
-		return 0, nil, fmt.Errorf("a frame claims to have %d bytes", size)
+	b.data = append(append(b.data, key...), value...)
+	copied := b.data[len(b.data)-len(key)-len(value):]
+	b.rows = append(b.rows, row{copied[:len(key)], copied[len(key):]})
+	return nil
+}
+
+func (b *batcher) flush() error {
+	if len(b.rows) == 0 {
+		return nil
 	}
-	body = make([]byte, size)
-	_, err = io.ReadFull(r, body)
-	return head[0], body, err
+	full := &batch{b.rows}
+	b.rows, b.data = make([]row, 0, len(b.rows)), make([]byte, 0, min(len(b.data), batchBytes))
+	return b.visit(full)
 }

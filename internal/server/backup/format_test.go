@@ -16,15 +16,15 @@ import (
 
 func sample(t *testing.T, failed error) (file []byte, rows []row) {
 	var out bytes.Buffer
-	w, err := newWriter(&out)
+	w, err := newWriter(&out, backupFile)
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = w.write(headerFrame, &header{id: 7, cluster: "test", catalog: []byte("{}")})
+	err = w.write(headerFrame, &header{format: backupFile.newest, id: 7, cluster: "test", catalog: []byte("{}")})
 	for i := range 30 {
 		rows = append(rows, row{keys.Append(nil, keys.FirstUserTable, fmt.Append(nil, i)), bytes.Repeat([]byte{byte(i)}, i)})
 		if i%10 == 9 {
-			err = errors.Join(err, w.write(batchFrame, &batch{rows[i-9:]}))
+			err = errors.Join(err, w.write(bodyFrame, &batch{rows[i-9:]}))
 		}
 	}
 	if err := errors.Join(err, w.finish(failed)); err != nil {
@@ -63,7 +63,7 @@ func TestRefusalsSayWhy(t *testing.T) {
 	failed, _ := sample(t, errors.New("the node is stopping"))
 	for want, file := range map[string][]byte{
 		"not a Tidewater backup": []byte("-- PostgreSQL database dump\n"),
-		"has format 5":           bytes.Replace(whole, []byte("format 4"), []byte("format 5"), 1),
+		"has format 6":           bytes.Replace(whole, []byte("format 5"), []byte("format 6"), 1),
 		"partial":                whole[:len(whole)/2],
 		"damaged":                append(bytes.Clone(whole), "more"...),
 		"the node is stopping":   failed,
@@ -84,19 +84,19 @@ func TestCheckFindsAFlawInAnOldBackupsSchema(t *testing.T) {
 			table.Triggers = []*catalog.Trigger{{OID: c.NewOID(), Name: "fill", Function: c.NewOID()}}
 		}
 		var out, log bytes.Buffer
-		w, err := newWriter(&out)
+		w, err := newWriter(&out, backupFile)
 		if err != nil {
 			t.Fatal(err)
 		}
 		path := filepath.Join(t.TempDir(), "backup")
-		err = errors.Join(w.write(headerFrame, &header{catalog: catalog.Encode(c)}), w.finish(nil))
-		if err := errors.Join(err, os.WriteFile(path, bytes.Replace(out.Bytes(), []byte("format 4"), []byte("format 1"), 1), 0o600)); err != nil {
+		err = errors.Join(w.write(headerFrame, &header{format: 1, catalog: catalog.Encode(c)}), w.finish(nil))
+		if err := errors.Join(err, os.WriteFile(path, bytes.Replace(out.Bytes(), []byte("format 5"), []byte("format 1"), 1), 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		if err := Check(t.Context(), path, &log); (err != nil) != flawed || strings.Contains(log.String(), "trigger fill") != flawed {
+		if err := Check(t.Context(), fileAt(t, path), &log); (err != nil) != flawed || strings.Contains(log.String(), "trigger fill") != flawed {
 			t.Errorf("the check gave %v, and said %q", err, &log)
 		}
-		if _, _, err := check(t.Context(), path, &log, func(*batch) {}); err != nil {
+		if _, _, err := check(t.Context(), fileAt(t, path), &log, func(*batch) {}); err != nil {
 			t.Errorf("it cannot be restored: %v", err)
 		}
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -59,22 +60,34 @@ func (s Server) Restore(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	_, err = s.transact(r.Context(), txn.Options{Bulk: true}, func(tx txn.Tx) ([]byte, error) {
+		version, err := tx.Get(keys.SchemaVersion, txn.Guard)
+		if err != nil {
+			return nil, err
+		}
+		return nil, step(tx, string(version))
+	})
+	answer(w, err)
+}
+
+// transact commits what work writes, unless it fails. A refusal is the transaction's answer, and so rests on a fresh snapshot.
+func (s Server) transact(ctx context.Context, opts txn.Options, work func(txn.Tx) ([]byte, error)) ([]byte, error) {
+	const done, refused = 0, 1
 	session := s.Database.NewSession()
 	defer session.Close()
-	refused, err := session.Run(r.Context(), txn.Options{Bulk: true}, nil, func(tx txn.Tx) ([]byte, bool, error) {
-		version, err := tx.Get(keys.SchemaVersion, txn.Guard)
-		if err == nil {
-			err = step(tx, string(version))
-		}
+	result, err := session.Run(ctx, opts, nil, func(tx txn.Tx) ([]byte, bool, error) {
+		result, err := work(tx)
 		if why, ok := errors.AsType[refusal](err); ok {
-			return []byte(why), false, nil
+			return append([]byte{refused}, why...), false, nil
 		}
-		return nil, true, err
+		return append([]byte{done}, result...), true, err
 	})
-	if len(refused) > 0 {
-		err = refusal(refused)
+	if err != nil {
+		return nil, err
+	} else if result[0] == refused {
+		return nil, refusal(result[1:])
 	}
-	answer(w, err)
+	return result[1:], nil
 }
 
 func parseStep(name, id string, body []byte) (func(tx txn.Tx, version string) error, error) {
@@ -109,6 +122,10 @@ func writeRows(tx txn.Tx, version, id string, b *batch) error {
 	if err := checkNames(tx, b); err != nil {
 		return err
 	}
+	return insertRows(tx, b)
+}
+
+func insertRows(tx txn.Tx, b *batch) error {
 	for _, r := range b.rows {
 		if err := tx.Write(keys.Insert, r.key, r.value); err != nil {
 			return err

@@ -32,16 +32,16 @@ func (a *arrivals) watch(ctx context.Context, client *admin.Client, limit time.D
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if a.Load() == before && !lives(ctx, client, limit) && a.Load() == before {
+		if a.Load() == before && !answers(ctx, client, "/healthz", limit) && a.Load() == before {
 			return fmt.Errorf("the node has sent nothing for over %v, and does not answer; try again, at another node", limit)
 		}
 	}
 }
 
-func lives(ctx context.Context, client *admin.Client, limit time.Duration) bool {
+func answers(ctx context.Context, client *admin.Client, page string, limit time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	answer, err := client.Do(ctx, http.MethodGet, "/healthz", nil)
+	answer, err := client.Do(ctx, http.MethodGet, page, nil)
 	if err == nil {
 		answer.Close()
 	}

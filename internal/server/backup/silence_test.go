@@ -35,7 +35,7 @@ func TestBackupEndsOnlyWhenItsNodeFallsSilent(t *testing.T) {
 				t.Fatal(err)
 			}
 			dir := t.TempDir()
-			err = take(t.Context(), client, filepath.Join(dir, "backup"), 1, io.Discard, time.Second)
+			err = take(t.Context(), client, fileAt(t, filepath.Join(dir, "backup")), 1, io.Discard, time.Second)
 			if err == nil || !strings.Contains(err.Error(), "has sent nothing") || checks.Load() != 3 {
 				t.Errorf("after %d health checks, the backup ended with %v", checks.Load(), err)
 			}

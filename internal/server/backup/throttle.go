@@ -12,11 +12,13 @@ const slowBatch = 2 * time.Second
 // cluster, time out, and be sent again behind themselves.
 type throttle struct {
 	changed *sync.Cond
-	// Invariant: 1 <= limit <= batchesAtOnce.
-	limit, running int
+	// Invariant: 1 <= limit <= most.
+	limit, most, running int
 }
 
-func newThrottle() *throttle { return &throttle{changed: sync.NewCond(new(sync.Mutex)), limit: 1} }
+func newThrottle(most int) *throttle {
+	return &throttle{changed: sync.NewCond(new(sync.Mutex)), limit: 1, most: most}
+}
 
 // run waits until there is room to send. Those that it waits for must end by themselves.
 func (t *throttle) run(send func() error) error {
@@ -40,7 +42,7 @@ func (t *throttle) leave(wentWell bool) {
 	t.changed.L.Lock()
 	defer t.changed.L.Unlock()
 	if t.running--; wentWell {
-		t.limit = min(t.limit+1, batchesAtOnce)
+		t.limit = min(t.limit+1, t.most)
 	} else {
 		t.limit = max(t.limit/2, 1)
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -14,15 +13,14 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/server/admin"
-	"tidewater/internal/server/backup"
 	"tidewater/internal/server/console"
 	"tidewater/internal/sql/catalog"
 )
 
 const readingDisk = "catching up: it is reading its disk"
 
-// handler serves three kinds of page: health checks for anyone, figures for those who may execute
-// tidewater.status(), and what changes the cluster or shows its rows for the user tidewater alone.
+// handler serves four kinds of page: health checks for anyone, figures for those who may execute
+// tidewater.status(), backups for superusers, and what changes the cluster or profiles a node for the user tidewater alone.
 func (n *node) handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
@@ -35,7 +33,9 @@ func (n *node) handler() http.Handler {
 	})
 
 	mux.Handle("GET /", console.Handler())
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics(), promhttp.HandlerOpts{}))
+	metrics := n.metrics()
+	metrics.MustRegister(&reachCollector{collector: collector{n}})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /status", n.running(func(p *process, w http.ResponseWriter, _ *http.Request) { writeJSON(w, n.report(p)) }))
 	mux.HandleFunc("GET /traffic", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, n.diary.Samples()) })
 
@@ -50,8 +50,7 @@ func (n *node) handler() http.Handler {
 			p.loops[actor.Control].Post(actor.Control, request)
 		}
 	}))
-	operator("GET /backup", n.copying(backup.Server.Backup))
-	operator("POST /restore/{id}/{step}", n.copying(backup.Server.Restore))
+	n.handleBackups(mux)
 	operator("GET /debug/pprof/", pprof.Index)
 	operator("GET /debug/pprof/profile", pprof.Profile)
 	operator("GET /debug/pprof/trace", pprof.Trace)
@@ -79,21 +78,6 @@ func (n *node) running(page func(*process, http.ResponseWriter, *http.Request)) 
 			http.Error(w, fmt.Sprintf("node %s is %s", n.Name, readingDisk), http.StatusServiceUnavailable)
 		}
 	}
-}
-
-// copying is for pages that run transactions, which must have ended before the store is closed.
-func (n *node) copying(page func(backup.Server, http.ResponseWriter, *http.Request)) http.HandlerFunc {
-	return n.running(func(p *process, w http.ResponseWriter, r *http.Request) {
-		if !p.copies.TryRLock() {
-			http.Error(w, fmt.Sprintf("node %s is stopping", n.Name), http.StatusServiceUnavailable)
-			return
-		}
-		defer p.copies.RUnlock()
-		ctx, cancel := context.WithCancel(r.Context())
-		defer cancel()
-		defer context.AfterFunc(p.alive, cancel)()
-		page(backup.Server{Database: p.Gateway, Cluster: n.Cluster.Name}, w, r.WithContext(ctx))
-	})
 }
 
 func writeJSON(w http.ResponseWriter, v any) {

@@ -26,12 +26,17 @@ type Stored struct {
 	encoded []byte
 }
 
+// Rows is what Read needs of a transaction.
+type Rows interface {
+	Get(keys.Key, txn.ReadMode) ([]byte, error)
+}
+
 // Read returns the catalog of a database that has a schema version. The read is not checked: the
 // caller relies on the version, or on definitions.
 //
 // Beside an adjudicator the catalog may be newer than the version that the attempt has read. That
 // is as good, since whatever the attempt relies on is checked from its older snapshot.
-func Read(tx txn.Tx) (Stored, error) {
+func Read(tx Rows) (Stored, error) {
 	row, err := tx.Get(key, txn.Unchecked)
 	version, encoded, ok := bytes.Cut(row, []byte{0})
 	if err == nil && !ok {

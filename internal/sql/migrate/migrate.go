@@ -71,6 +71,11 @@ func Rows(tx txn.Tx, c *catalog.Catalog, to wire.Format) error {
 	return nil
 }
 
+// RowsDiffer reports whether rows of one format must be converted before they can be read as another.
+func RowsDiffer(a, b wire.Format) bool {
+	return slices.ContainsFunc(steps, func(s step) bool { return s.rows != nil && min(a, b) < s.to && s.to <= max(a, b) })
+}
+
 // Changes reports whether a catalog or its rows have a step to take on their way to a format.
 func Changes(c *catalog.Catalog, to wire.Format) bool {
 	return slices.ContainsFunc(steps, func(s step) bool {

@@ -224,6 +224,9 @@ func (s *subscription) add(c *Commit) {
 
 // shows returns what the answer is to have of a commit's writes.
 func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
+	if m.Only == AllTables {
+		return writes
+	}
 	for _, w := range writes {
 		if table := w.Key.Table(); m.Only == 0 && table.InChangeFeed() {
 			return writes

@@ -187,6 +187,9 @@ type AskHistory struct {
 	Only keys.Table
 }
 
+// AllTables, as Only, asks for every write, also those to the database's own tables. No table has this id.
+const AllTables = ^keys.Table(0)
+
 // History answers AskHistory with the commits up to Through, which may be less than was asked for.
 type History struct {
 	ID uint64

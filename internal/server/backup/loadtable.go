@@ -1,0 +1,203 @@
+package backup
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/migrate"
+	"tidewater/internal/txn"
+)
+
+// One table comes back into a cluster that is in use by the same three steps as a whole backup:
+//
+//  1. begin creates it under a staging name, and answers with its id.
+//  2. Each batch writes rows under that id, if the table is still as begin made it.
+//  3. finish gives it its name.
+//
+// So the name never shows a part of the rows. The staging table is an ordinary one, so a backup that is taken meanwhile
+// has its rows, and what an interrupted restore leaves can be dropped.
+
+const (
+	stagingPrefix = "restoring_"
+	// maxName is the longest name that SQL can spell.
+	maxName = 63
+
+	errStagingDisturbed = refusal("the table that was being filled has been changed, emptied or dropped")
+)
+
+// RestoreTable carries out one step. The request's path has the values id, which is 0 for the first, and step.
+func (s Server) RestoreTable(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxFrame))
+	if err != nil {
+		answer(w, err)
+		return
+	}
+	step, err := parseTableStep(r.PathValue("step"), r.PathValue("id"), body)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	result, err := s.transact(r.Context(), txn.Options{Bulk: true}, func(tx txn.Tx) ([]byte, error) {
+		c, err := readCatalog(tx, txn.Guard)
+		if err != nil {
+			return nil, err
+		}
+		return step(tx, c)
+	})
+	answer(w, err)
+	_, _ = w.Write(result) // It fails only if the client has gone.
+}
+
+func parseTableStep(name, idText string, body []byte) (func(txn.Tx, *catalog.Catalog) ([]byte, error), error) {
+	number, err := strconv.ParseUint(idText, 10, 32)
+	id, copied, b := keys.Table(number), new(tableCopy), new(batch)
+	switch {
+	case err != nil:
+	case name == "begin":
+		return copied.begin, json.Unmarshal(body, copied)
+	case name == "rows":
+		return func(tx txn.Tx, c *catalog.Catalog) ([]byte, error) { return nil, fillTable(tx, c, id, b) }, wire.Decode(body, b)
+	case name == "finish":
+		return func(tx txn.Tx, c *catalog.Catalog) ([]byte, error) { return nil, copied.finish(tx, c, id) }, json.Unmarshal(body, copied)
+	}
+	return nil, errors.New("this is no step of `tidewater restore --table`")
+}
+
+func (p *tableCopy) begin(tx txn.Tx, c *catalog.Catalog) ([]byte, error) {
+	in, exists := p.To.namespace(c)
+	switch {
+	case c.Format < wire.Spoken.Oldest:
+		return nil, refusal("the cluster has yet to convert its catalog to this release's format; try again in a few seconds")
+	case !exists:
+		return nil, refusal(fmt.Sprintf("the cluster has no schema %s in a database %s; create it, or give another with --as", p.To.Schema, p.To.Database))
+	case migrate.RowsDiffer(p.RowFormat, c.RowFormat):
+		return nil, refusal("the backup's rows have another format than the cluster's; restore all of it into a new cluster, and copy the table from there")
+	}
+	if err := p.checkName(c, in); err != nil {
+		return nil, err
+	}
+	if t := c.Table(in, p.Staging); t != nil {
+		return fmt.Append(nil, uint32(t.ID)), nil
+	}
+	t := &catalog.Table{ID: c.NewID(), OID: c.NewOID(), Namespace: in, Name: p.Staging, Owner: catalog.Founder, Columns: slices.Clone(p.Columns), Key: p.Key}
+	t.Comment = stagingComment(t.ID)
+	if len(t.Key) > 0 {
+		t.KeyName, t.KeyOID = freeKeyName(c, t), c.NewOID()
+	}
+	for i := range t.Columns {
+		if err := p.findEnum(c, in.Database, &t.Columns[i]); err != nil {
+			return nil, err
+		}
+	}
+	c.Tables = append(c.Tables, t)
+	return fmt.Append(nil, uint32(t.ID)), publish(tx, c, t)
+}
+
+// stagingComment has the table's first id, and so tells whether it has been emptied or rewritten since.
+func stagingComment(id keys.Table) string {
+	return fmt.Sprintf("part of a table that `tidewater restore` is bringing back (%d)", id)
+}
+
+func (p *tableCopy) checkName(c *catalog.Catalog, in catalog.Namespace) error {
+	if c.HasRelation(in, p.To.Name) || c.Enum(in, p.To.Name) != nil {
+		return refusal(fmt.Sprintf("%s already exists, and a restore replaces nothing; give another name with --as", p.To))
+	}
+	return nil
+}
+
+// findEnum gives a column the cluster's own enum of the same name. A stored value has its label and its rank, so those must agree.
+func (p *tableCopy) findEnum(c *catalog.Catalog, database uint32, column *catalog.Column) error {
+	old := (&catalog.Catalog{Enums: p.Enums}).EnumOf(column.Type)
+	if old == nil {
+		return nil
+	}
+	e := c.Enum(catalog.Namespace{Database: database, Schema: old.Schema}, old.Name)
+	differs := func(l catalog.Label) bool {
+		i := e.Label(l.Name)
+		return i < 0 || e.Labels[i].Rank != l.Rank
+	}
+	if e == nil || slices.ContainsFunc(old.Labels, differs) {
+		return refusal(fmt.Sprintf("the column %s needs the type %s.%s with the labels that it had; create it as it was, or restore all of the backup into a new cluster",
+			column.Name, old.Schema, old.Name))
+	}
+	column.Type.OID += e.OID - old.OID // An array's OID follows its enum's.
+	return nil
+}
+
+func freeKeyName(c *catalog.Catalog, t *catalog.Table) string {
+	for n, end := 1, "_pkey"; ; n, end = n+1, fmt.Sprint("_pkey", n) {
+		name := strings.ToValidUTF8(t.Name[:min(len(t.Name), maxName-len(end))], "") + end
+		if !c.HasRelation(t.Namespace, name) {
+			return name
+		}
+	}
+}
+
+func tableByID(c *catalog.Catalog, id keys.Table) *catalog.Table {
+	return catalog.Find(c.Tables, func(t *catalog.Table) bool { return t.ID == id })
+}
+
+// isStaging reports whether rows may be put into a table as they are. They would bypass an index or a constraint.
+func isStaging(t *catalog.Table) bool {
+	if t == nil || !strings.HasPrefix(t.Name, stagingPrefix) || t.Comment != stagingComment(t.ID) {
+		return false
+	}
+	return len(t.Indexes)+len(t.Checks)+len(t.ForeignKeys) == 0 && t.Successor == nil
+}
+
+func fillTable(tx txn.Tx, c *catalog.Catalog, id keys.Table, b *batch) error {
+	if !isStaging(tableByID(c, id)) {
+		return errStagingDisturbed
+	}
+	if slices.ContainsFunc(b.rows, func(r row) bool { return r.key.Table() != id }) {
+		return refusal("the batch has rows of another table")
+	}
+	return insertRows(tx, b)
+}
+
+func (p *tableCopy) finish(tx txn.Tx, c *catalog.Catalog, id keys.Table) error {
+	t := tableByID(c, id)
+	if t != nil && t.Name == p.To.Name {
+		return nil
+	} else if !isStaging(t) {
+		return errStagingDisturbed
+	}
+	if err := p.checkName(c, t.Namespace); err != nil {
+		return err
+	}
+	staging := *t
+	if err := tx.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(t)); err != nil {
+		return err
+	}
+	if t.Name, t.Comment, t.Renamings = p.To.Name, "", t.Renamings+1; len(t.Key) > 0 {
+		t.KeyName = freeKeyName(c, t)
+	}
+	return publish(tx, c, &staging, t)
+}
+
+// publish stores a catalog in which only some tables' names have a new meaning, and so aborts nobody who uses others.
+func publish(tx txn.Tx, c *catalog.Catalog, tables ...*catalog.Table) error {
+	var changed []keys.Definition
+	for _, t := range tables {
+		if changed = append(changed, catalog.RelationDefinition(t.Database, t.Name)); t.KeyName != "" {
+			changed = append(changed, catalog.RelationDefinition(t.Database, t.KeyName))
+		}
+	}
+	op := keys.Update
+	if version, err := tx.Get(keys.SchemaVersion, txn.Guard); err != nil {
+		return err
+	} else if version == nil {
+		op = keys.Insert
+	}
+	return catalog.Write(tx, op, rand.Text(), c, changed)
+}

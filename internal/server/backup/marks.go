@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/txn"
+)
+
+// Only a command knows that its file is durable, so it tells the cluster afterwards. That is kept in a row, which all nodes see
+// and which outlasts them. No backup has those rows, since a restored cluster has not been backed up.
+
+// markKind is the key of such a row.
+type markKind string
+
+const (
+	backupMark  markKind = "backup"
+	archiveMark markKind = "archive"
+)
+
+func (k markKind) key() keys.Key { return keys.Append(nil, keys.BackupTable, []byte(k)) }
+
+// mark says how far the files reach. The zero value is that there are none.
+type mark struct {
+	timestamp clock.Timestamp
+	// timeOfDay is in nanoseconds since 1970.
+	timeOfDay int64
+}
+
+func (m *mark) Fields(c *wire.Codec) {
+	wire.Fixed(c, &m.timestamp)
+	wire.Fixed(c, &m.timeOfDay)
+}
+
+const markQuery = "history=%d&through=%d"
+
+func markPage(kind markKind, history History, through clock.Timestamp) string {
+	return "/marks/" + string(kind) + "?" + fmt.Sprintf(markQuery, history, through)
+}
+
+// Mark notes that a backup or an archive reaches a timestamp. The request's path has the value kind.
+func (s Server) Mark(w http.ResponseWriter, r *http.Request) {
+	var history History
+	var m mark
+	kind := markKind(r.PathValue("kind"))
+	if _, err := fmt.Sscanf(r.URL.RawQuery, markQuery, &history, &m.timestamp); err != nil || kind != backupMark && kind != archiveMark {
+		http.Error(w, "this is no request of `tidewater backup` or `tidewater archive`", http.StatusBadRequest)
+		return
+	}
+	m.timeOfDay = int64(m.timestamp.Add(-s.lead()))
+	_, err := s.transact(r.Context(), txn.Options{Upkeep: true}, func(tx txn.Tx) ([]byte, error) {
+		switch old, err := readMark(tx, kind); {
+		case err != nil:
+			return nil, err
+		case history != s.History():
+			return nil, refusal("the file is of " + otherHistory)
+		case old.timestamp >= m.timestamp:
+			return nil, nil
+		case old.timestamp == 0:
+			return nil, tx.Write(keys.Insert, kind.key(), wire.Append(nil, &m))
+		}
+		return nil, tx.Write(keys.Update, kind.key(), wire.Append(nil, &m))
+	})
+	answer(w, err)
+}
+
+func readMark(tx txn.Tx, kind markKind) (m mark, err error) {
+	value, err := tx.Get(kind.key(), txn.Plain)
+	if value != nil {
+		err = wire.Decode(value, &m)
+	}
+	return m, err
+}
+
+// Reach has the time of the newest whole backup's snapshot, and that up to which commits are archived. Never is the start of 1970.
+type Reach struct{ Backup, Archive time.Time }
+
+// ReadReach goes by this site's newest snapshot.
+func ReadReach(ctx context.Context, db txn.Database) (r Reach, err error) {
+	err = db.Peek(ctx, func(tx txn.Tx) error {
+		backup, err := readMark(tx, backupMark)
+		if err != nil {
+			return err
+		}
+		archive, err := readMark(tx, archiveMark)
+		r = Reach{time.Unix(0, backup.timeOfDay), time.Unix(0, archive.timeOfDay)}
+		return err
+	})
+	return r, err
+}

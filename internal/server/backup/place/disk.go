@@ -1,0 +1,118 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+)
+
+// disk is the path of a folder.
+type disk string
+
+func (d disk) create(_ context.Context, name string, content io.Reader, _ int64) error {
+	path := filepath.Join(string(d), name)
+	if _, err := os.Lstat(path); err == nil {
+		return fs.ErrExist
+	}
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(string(d), name+".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if _, err := io.Copy(file, content); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	// Unlike a renaming, a link fails if the name has been taken meanwhile. But not all file systems have links.
+	if err = os.Link(file.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return err
+	}
+	return syncFolder(string(d))
+}
+
+// makeFolder does not make the folder's parent too, which is more likely a slip or a disk that is not mounted.
+func makeFolder(path string) error {
+	if err := os.Mkdir(path, 0o700); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+func syncFolder(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func (d disk) open(_ context.Context, name string) (io.ReadCloser, error) {
+	return os.Open(filepath.Join(string(d), name))
+}
+
+func (d disk) list(context.Context) (names []string, err error) {
+	entries, err := os.ReadDir(string(d))
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(filepath.Dir(filepath.Clean(string(d))))
+	}
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, err
+}
+
+// pipe has one file, which can be read or written once.
+type pipe struct {
+	in  io.Reader
+	out io.Writer
+}
+
+func (p pipe) create(_ context.Context, _ string, content io.Reader, _ int64) error {
+	_, err := io.Copy(p.out, content)
+	return err
+}
+
+func (p pipe) open(context.Context, string) (io.ReadCloser, error) { return io.NopCloser(p.in), nil }
+func (pipe) list(context.Context) ([]string, error)                { return nil, errors.ErrUnsupported }
+
+// scratchCopy has one file, which can only be read. It has no name on the disk, so a killed process leaves nothing.
+type scratchCopy struct{ file *os.File }
+
+func newScratchCopy(folder string, content io.Reader) (scratchCopy, error) {
+	file, err := os.CreateTemp(folder, "tidewater-restore-")
+	if err != nil {
+		return scratchCopy{}, err
+	}
+	if err = os.Remove(file.Name()); err == nil {
+		_, err = io.Copy(file, content)
+	}
+	if err != nil {
+		file.Close()
+	}
+	return scratchCopy{file}, err
+}
+
+func (s scratchCopy) open(context.Context, string) (io.ReadCloser, error) {
+	return io.NopCloser(io.NewSectionReader(s.file, 0, math.MaxInt64)), nil
+}
+
+func (scratchCopy) list(context.Context) ([]string, error) { return nil, errors.ErrUnsupported }
+
+func (scratchCopy) create(context.Context, string, io.Reader, int64) error {
+	return errors.ErrUnsupported
+}

@@ -1,0 +1,144 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
+)
+
+// The commits of an archive are not replayed into the cluster. They are first folded into the last write of each key. So all of
+// the archive has been checked before the cluster is touched, a hot row is loaded once, and a batch may still be repeated
+// or overtaken without harm.
+
+// maxLead is how far timestamps may be ahead for a time of day to be taken as one.
+const maxLead = time.Second
+
+// rollForward returns what a backup would hold that was taken just before the selected moment. It keeps the commits in written.
+func rollForward(ctx context.Context, base image, written *overlay, selection Selection, log io.Writer) (image, error) {
+	if base.format < firstWithHistory {
+		return image{}, errors.New("the backup is from a release that kept no archive; restore it without --archive")
+	}
+	a, err := openArchive(ctx, selection.Archive)
+	if err != nil {
+		return image{}, err
+	}
+	wanted := interval{base.taken, max(a.last().through, base.taken)}
+	if before := selection.Before.timestamp; before > base.taken {
+		wanted.through = before - 1
+	} else if before != 0 {
+		return image{}, fmt.Errorf("the backup is as of %s, which is not before %s; use an earlier one", moment(base.taken), moment(before))
+	}
+	segments, err := a.covering(base.history, wanted)
+	if err != nil {
+		return image{}, err
+	}
+	lead, err := a.fold(ctx, segments, wanted, written, log)
+	if err != nil {
+		return image{}, err
+	}
+	if selection.Before.isTime && lead > maxLead {
+		return image{}, fmt.Errorf("wrong clocks had put the cluster's timestamps %v ahead of the time of day; give --before a commit timestamp", lead.Round(time.Second))
+	}
+	c, err := catalogAfter(base, written)
+	if err != nil {
+		return image{}, err
+	}
+	h := *base.header
+	// The id depends on the moment, so that an unfinished restore cannot be finished to another.
+	h.id, h.taken, h.catalog = h.id+uint64(wanted.through-wanted.after), wanted.through, catalog.Encode(c)
+	return image{&h, func(visit func(*batch) error) error { return merge(base, written, liveTables(c), visit) }}, nil
+}
+
+// fold puts an interval's writes into an overlay, and returns the lead of the timestamps at its end.
+func (a *archive) fold(ctx context.Context, segments []segment, wanted interval, written *overlay, log io.Writer) (lead time.Duration, err error) {
+	count, reached, began, said := 0, wanted.after, time.Now(), time.Now()
+	for i, s := range segments {
+		err := a.read(ctx, s, func(k *chunk) error {
+			for _, c := range k.commits {
+				if reached < c.timestamp && c.timestamp <= wanted.through {
+					written.put(c.writes)
+					count++
+				}
+			}
+			if reached < wanted.through {
+				reached, lead = max(reached, k.through), k.lead
+			}
+			return written.failed()
+		})
+		if err != nil {
+			return 0, err
+		}
+		if time.Since(said) >= time.Second {
+			said = time.Now()
+			fmt.Fprintf(log, "%3d%%  rolled %d commits forward\n", 100*i/len(segments), count)
+		}
+	}
+	if err := written.settle(); err != nil {
+		return 0, err
+	}
+	fmt.Fprintf(log, "100%%  rolled %d commits forward in %.1f s, as with --before %d\n", count, time.Since(began).Seconds(), wanted.through+1)
+	return lead, nil
+}
+
+func catalogAfter(base image, written *overlay) (*catalog.Catalog, error) {
+	stored, err := catalog.Read(written)
+	if errors.Is(err, catalog.ErrMissing) {
+		return catalog.Decode[catalog.Catalog](base.catalog) // The schema has not changed since.
+	} else if err != nil {
+		return nil, err
+	}
+	c, err := stored.Decode()
+	if err != nil {
+		return nil, err
+	}
+	if newest := max(c.Format, c.RowFormat); newest > wire.Spoken.Newest {
+		return nil, wire.Spoken.CheckFile("the catalog", newest)
+	}
+	c.DropTemporary()
+	return c, nil
+}
+
+// merge visits the rows that some tables have once written is laid over base. It goes bucket by bucket, so that progress shows.
+func merge(base image, written *overlay, tables []keys.Table, visit func(*batch) error) error {
+	live := map[keys.Table]bool{}
+	for _, table := range tables {
+		live[table] = true
+	}
+	out, merged := batcher{visit: visit}, 0
+	addWrittenBelow := func(bucket int) (err error) {
+		for ; merged < bucket && err == nil; merged++ {
+			err = written.each(keys.Bucket(merged), func(key keys.Key, value []byte) error {
+				if !live[key.Table()] {
+					return nil
+				}
+				return out.add(key, value)
+			})
+		}
+		return err
+	}
+	err := base.each(func(b *batch) error {
+		untouched, err := written.without(b.rows)
+		for _, r := range untouched {
+			if err == nil && live[r.key.Table()] {
+				err = out.add(r.key, r.value)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return addWrittenBelow(int(b.rows[0].key.Bucket()))
+	})
+	if err == nil {
+		err = addWrittenBelow(keys.Buckets)
+	}
+	if err != nil {
+		return err
+	}
+	return out.flush()
+}

@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/server/admin"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/migrate"
+	"tidewater/internal/sql/parse"
+)
+
+// tableBatchesAtOnce is low, since the cluster has clients, whose commits wait behind each batch.
+const tableBatchesAtOnce = 2
+
+// tableName says where a table is, in a way that means the same in any cluster.
+type tableName struct{ Database, Schema, Name string }
+
+func (n tableName) String() string { return n.Database + "." + n.Schema + "." + n.Name }
+
+// with reads a name as SQL does, and takes the parts that it lacks from n.
+func (n tableName) with(text string) (tableName, error) {
+	given, ok := parse.SplitNames(text, '.')
+	if !ok || len(given) == 0 || len(given) > 3 || slices.Contains(given, "") {
+		return n, fmt.Errorf("%q is not a name like table, schema.table or database.schema.table", text)
+	}
+	parts := append([]string{n.Database, n.Schema}[:3-len(given)], given...)
+	return tableName{parts[0], parts[1], parts[2]}, nil
+}
+
+// namespace returns the table's schema, if a catalog has that.
+func (n tableName) namespace(c *catalog.Catalog) (in catalog.Namespace, exists bool) {
+	d := c.DatabaseNamed(n.Database)
+	if d == nil || d.Schema(n.Schema) == nil {
+		return in, false
+	}
+	in = catalog.Namespace{Database: d.OID, Schema: n.Schema}
+	return in, !in.Temporary()
+}
+
+// tableCopy describes a table that is to be brought back. It has only what it takes to read the rows, since all else may depend
+// on functions, sequences, tables and roles that the cluster no longer has.
+type tableCopy struct {
+	To tableName
+	// Staging is the table's name until it has all its rows.
+	Staging   string
+	Columns   []catalog.Column
+	Key       []int
+	Enums     []*catalog.Enum
+	RowFormat wire.Format
+}
+
+func describeTable(m image, selection Selection) (*tableCopy, keys.Table, error) {
+	c, err := migrate.DecodeCatalog(m.catalog)
+	if err != nil {
+		return nil, 0, err
+	}
+	from, err := tableName{Database: catalog.DefaultDatabase, Schema: catalog.PublicSchema}.with(selection.Table)
+	if err != nil {
+		return nil, 0, err
+	}
+	in, _ := from.namespace(c)
+	t := c.Table(in, from.Name)
+	if t == nil {
+		return nil, 0, fmt.Errorf("there was no table %s as of %s", from, moment(m.taken))
+	}
+	to, err := from.with(cmp.Or(selection.As, selection.Table))
+	// Only the same restore finds what an interrupted one has left.
+	sum := sha256.Sum256(fmt.Append(nil, m.id, t.ID, to))
+	copied := &tableCopy{To: to, Staging: fmt.Sprintf("%s%x", stagingPrefix, sum[:8]), Key: t.Key, RowFormat: c.RowFormat}
+	for _, column := range t.Columns {
+		copied.Columns = append(copied.Columns, catalog.Column{
+			Name: column.Name, Type: column.Type, Collation: column.Collation, NotNull: column.NotNull, Missing: column.Missing,
+		})
+		if e := c.EnumOf(column.Type); e != nil {
+			copied.Enums = append(copied.Enums, e)
+		}
+	}
+	return copied, t.ID, err
+}
+
+// restoreTable loads one table of an image into a cluster that is in use.
+func restoreTable(ctx context.Context, client *admin.Client, m image, selection Selection, log io.Writer) error {
+	copied, oldID, err := describeTable(m, selection)
+	if err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	description, err := json.Marshal(copied)
+	if err != nil {
+		return err
+	}
+	answer, err := beginRestore(ctx, client, "/restore/table/0/", description)
+	if err != nil {
+		return err
+	}
+	newID, err := strconv.ParseUint(string(answer), 10, 32)
+	if err != nil {
+		return fmt.Errorf("%s does not answer as a Tidewater node would", client.Host())
+	}
+	table := image{m.header, func(visit func(*batch) error) error {
+		out := batcher{visit: visit}
+		err := m.each(func(b *batch) (err error) {
+			for _, r := range b.rows {
+				if err == nil && r.key.Table() == oldID {
+					err = out.add(r.key.In(keys.Table(newID)), r.value)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return out.flush()
+	}}
+	if err := table.load(ctx, client, fmt.Sprintf("/restore/table/%d/", newID), tableBatchesAtOnce, description, log); err != nil {
+		return fmt.Errorf("%w; to give it up, drop the table %s", err, copied.Staging)
+	}
+	fmt.Fprintf(log, "%s has the rows, the columns and the primary key. It has no other indexes or constraints, and no defaults, triggers or grants.\n", copied.To)
+	return nil
+}

@@ -1,0 +1,185 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/txn"
+)
+
+const (
+	// tailPause is how long a node lets commits gather, once it has sent an archiver all that there are.
+	tailPause = 50 * time.Millisecond
+	// tailStall is the archiver's silenceLimit, and how long a node's frontier may stand before it is left for another.
+	// It is short, since under load the logs may keep only a minute.
+	tailStall = 2 * time.Second
+	// segmentBytes, as txn.Commit counts them, ends a file early. The archiver holds one in memory, compressed to about a tenth.
+	segmentBytes = 512 << 20
+	// headStart is how far back a new archive begins, for the sake of a backup that was started together with it.
+	headStart = 10 * time.Second
+)
+
+const errOtherHistory = refusal("the archive is of " + otherHistory + "; start an archive in a new place, and then take a backup")
+
+// tailRequest asks for the next file of an archive.
+type tailRequest struct {
+	// history and after are 0 for the first file, whose start the node chooses.
+	history History
+	after   clock.Timestamp
+	// length is for how long the node follows the logs. With 0 it goes as far as all that has been acknowledged.
+	length time.Duration
+}
+
+const tailQuery = "history=%d&after=%d&length=%d"
+
+func (t tailRequest) page() string {
+	return "/archive?" + fmt.Sprintf(tailQuery, t.history, t.after, t.length)
+}
+
+// tail is a file of an archive in progress.
+type tail struct {
+	Server
+	tailRequest
+	// commits have been read and not yet written. They are all that there are up to through.
+	commits []txn.Commit
+	through clock.Timestamp
+}
+
+// Archive answers with the next file of an archive. It reads the commit logs as the change feed does, so an
+// archiver that is slow or away holds nothing up.
+func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
+	t := &tail{Server: s}
+	if _, err := fmt.Sscanf(r.URL.RawQuery, tailQuery, &t.history, &t.after, &t.length); err != nil {
+		http.Error(w, "this is no request of `tidewater archive`", http.StatusBadRequest)
+		return
+	}
+	goal, err := t.begin(r.Context())
+	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
+		err = refusal(fmt.Sprintf("the cluster no longer has the commits after %s, so the archive would have a gap; "+
+			"start an archive in a new place, then take a backup, and raise history_mib or history_age", moment(t.after)))
+	}
+	if why := s.Unready(); err != nil && why != "" {
+		err = errors.New(why) // What such a node knows of the cluster may be old, so its refusal must not stop the archiver.
+	}
+	if err != nil {
+		answer(w, err)
+		return
+	}
+	out, err := answerWithFile(w, archiveFile)
+	if err != nil || out.write(headerFrame, &segmentHeader{t.history, t.after}) != nil {
+		return
+	}
+	_ = out.finish(t.follow(r.Context(), out, goal)) // If that fails, the archiver sees a file without an end.
+}
+
+// begin reads the first commits, and returns a timestamp that the file should reach however short it is.
+// Only the first and the last file need other sites, so a cluster that cannot commit can still be archived.
+func (t *tail) begin(ctx context.Context) (goal clock.Timestamp, err error) {
+	first, starts := t.history == 0, []clock.Timestamp{t.after}
+	if first || t.length == 0 {
+		session := t.Database.NewSession()
+		defer session.Close()
+		tx, err := session.Begin(ctx, txn.Options{ReadOnly: true, Upkeep: true})
+		if err != nil {
+			return 0, err
+		}
+		if goal = tx.Snapshot(); first {
+			t.history = t.History()
+			if starts, err = firstStarts(tx); err != nil {
+				return 0, err
+			}
+		}
+	}
+	for _, t.after = range starts {
+		if err = t.read(ctx, t.after); err == nil || pgerr.From(err).Code != pgerr.SnapshotTooOld {
+			break
+		}
+	}
+	return goal, err
+}
+
+// firstStarts returns where a new archive might begin, the earliest first. It reaches back to the last backup if the logs do.
+func firstStarts(tx txn.Tx) ([]clock.Timestamp, error) {
+	starts := []clock.Timestamp{tx.Snapshot().Add(-headStart), tx.Snapshot()}
+	backup, err := readMark(tx, backupMark)
+	if backup.timestamp != 0 {
+		starts = append(starts, backup.timestamp)
+	}
+	slices.Sort(starts)
+	return starts, err
+}
+
+func (t *tail) read(ctx context.Context, after clock.Timestamp) (err error) {
+	// A node learns of an epoch before its frontier enters it, so the history is checked afterwards.
+	if t.commits, t.through, err = t.Log(ctx, after); t.History() != t.history {
+		return errOtherHistory
+	}
+	return err
+}
+
+// follow writes the commits that have been read, and those that come after. Any trouble only ends the file early, so that
+// the archiver keeps what it has, and asks again.
+func (t *tail) follow(ctx context.Context, out *writer, goal clock.Timestamp) error {
+	reached, size, began, advanced := t.after, 0, time.Now(), time.Now()
+	for {
+		if t.through > reached {
+			written, err := t.write(out)
+			if err != nil {
+				return err
+			}
+			reached, size, advanced = t.through, size+written, time.Now()
+		}
+		complete := time.Since(began) >= t.length && reached >= goal && reached > t.after
+		if complete || size >= segmentBytes || time.Since(advanced) >= tailStall || ctx.Err() != nil {
+			break
+		}
+		if _, frontier := t.Database.Written(keys.SchemaTable); frontier.Sub(reached) < tailPause {
+			time.Sleep(tailPause)
+		}
+		if t.read(ctx, reached) != nil {
+			break
+		}
+	}
+	if reached == t.after {
+		return errors.New("its frontier has not passed the archive's end")
+	}
+	return nil
+}
+
+// write never splits a commit, and puts none behind a large one.
+func (t *tail) write(out *writer) (size int, err error) {
+	k, flushed := chunk{lead: t.lead(), commits: make([]commit, 0, len(t.commits))}, 0
+	for i := range t.commits {
+		c := &t.commits[i]
+		if c.Writes = slices.DeleteFunc(c.Writes, isTransient); len(c.Writes) > 0 {
+			k.commits, size = append(k.commits, commit{c.Timestamp, c.Writes}), size+c.Size()
+		}
+		if size-flushed >= batchBytes {
+			k.through = c.Timestamp
+			if err := out.write(bodyFrame, &k); err != nil {
+				return 0, err
+			}
+			k.commits, flushed = k.commits[:0], size
+		}
+	}
+	k.through = t.through
+	return size, out.write(bodyFrame, &k)
+}
+
+// lead returns how far timestamps are ahead of the time of day.
+func (s Server) lead() time.Duration {
+	now := s.Database.Now()
+	return max(now.Sub(clock.Timestamp(s.Database.TimeOfDay())), 0)
+}
+
+// isTransient reports whether a write is of no use to a restore, such as that of an advisory lock.
+func isTransient(w keys.Write) bool {
+	return w.Key.Table() != keys.CatalogTable && !isBackedUp(w.Key.Table())
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater/internal/server/backup"
+	"tidewater/internal/sql/catalog"
+)
+
+// handleBackups adds the pages of backups, archives and restores.
+func (n *node) handleBackups(mux *http.ServeMux) {
+	handle := func(pattern string, page backupPage) { mux.Handle(pattern, n.copying(page)) }
+	handle("GET /backup", backup.Server.Backup)
+	handle("GET /archive", backup.Server.Archive)
+	handle("POST /marks/{kind}", backup.Server.Mark)
+	handle("POST /restore/{id}/{step}", backup.Server.Restore)
+	handle("POST /restore/table/{id}/{step}", backup.Server.RestoreTable)
+}
+
+type backupPage func(backup.Server, http.ResponseWriter, *http.Request)
+
+// copying serves such a page to any superuser, who could do as much in SQL. Its transactions must have ended before the store is closed.
+func (n *node) copying(page backupPage) http.HandlerFunc {
+	return n.running(func(p *process, w http.ResponseWriter, r *http.Request) {
+		if !p.copies.TryRLock() {
+			http.Error(w, fmt.Sprintf("node %s is stopping", n.Name), http.StatusServiceUnavailable)
+			return
+		}
+		defer p.copies.RUnlock()
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		defer context.AfterFunc(p.alive, cancel)()
+		server := backup.Server{
+			Database: p.Gateway, Cluster: n.Cluster.Name, Log: p.Gateway.Log, Unready: n.unready,
+			History: func() backup.History { return backup.HistoryOf(p.board.View.Load().Epoch) },
+		}
+		// guard has checked the password.
+		if user, _, _ := r.BasicAuth(); n.Security.Password == "" || user == catalog.Founder || server.Admit(ctx, w, user) {
+			n.lasting(func(w http.ResponseWriter, r *http.Request) { page(server, w, r) })(w, r.WithContext(ctx))
+		}
+	})
+}
+
+// reachWait bounds what a store in trouble adds to a scrape.
+const reachWait = 250 * time.Millisecond
+
+// reachCollector gives the last figures that the node could read, and none before the first.
+type reachCollector struct {
+	collector
+	last atomic.Pointer[backup.Reach]
+}
+
+func (c *reachCollector) Collect(metrics chan<- prometheus.Metric) {
+	if p := c.current.Load(); p != nil && p.copies.TryRLock() {
+		defer p.copies.RUnlock()
+		ctx, cancel := context.WithTimeout(p.alive, reachWait)
+		defer cancel()
+		if reach, err := backup.ReadReach(ctx, p.Gateway); err == nil {
+			c.last.Store(&reach)
+		}
+	}
+	if reach, s := c.last.Load(), scrape(metrics); reach != nil {
+		s.gauge("backup_timestamp_seconds", "The time as of which the newest whole backup was taken, or 0.", float64(reach.Backup.UnixMilli())/1e3)
+		s.gauge("archive_timestamp_seconds", "The time up to which commits have been archived, or 0.", float64(reach.Archive.UnixMilli())/1e3)
+	}
+}
