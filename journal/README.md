@@ -9,7 +9,7 @@ Figures are of the commits that an entry names, and are not kept up to date; [th
 Every measured run is on record, the failed ones too: [in a lab](runs/lab.md), [on separate machines](runs/machines.md), [over lossy links](runs/links.md),
 [under faults](runs/faults.md), [contention](runs/contention.md) and [overload](runs/overload.md), [TPC-C](runs/tpc.md), [the simulator and planted bugs](runs/simulator.md), and [the checks of the promises](runs/checks.md).
 
-Commit ff22a13 holds work that is not in the tree: adjudicators on several threads and machines, restore to a point in time, statistics, collations, rolling upgrades and packages.
+Commit ff22a13 holds work that is not in the tree: adjudicators on several threads and machines, statistics, collations, rolling upgrades and packages.
 It was never reviewed. Its fixes were taken out of it one by one, and the features were left there.
 
 Start with the first three.

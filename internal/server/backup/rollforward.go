@@ -7,8 +7,10 @@ import (
 	"io"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/server/backup/place"
 	"tidewater/internal/sql/catalog"
 )
 
@@ -24,7 +26,7 @@ func rollForward(ctx context.Context, base image, written *overlay, selection Se
 	if base.format < firstWithHistory {
 		return image{}, errors.New("the backup is from a release that kept no archive; restore it without --archive")
 	}
-	a, err := openArchive(ctx, selection.Archive)
+	a, err := awaitArchive(ctx, selection.Archive, selection.Before.timestamp-1)
 	if err != nil {
 		return image{}, err
 	}
@@ -53,6 +55,22 @@ func rollForward(ctx context.Context, base image, written *overlay, selection Se
 	// The id depends on the moment, so that an unfinished restore cannot be finished to another.
 	h.id, h.taken, h.catalog = h.id+uint64(wanted.through-wanted.after), wanted.through, catalog.Encode(c)
 	return image{&h, func(visit func(*batch) error) error { return merge(base, written, liveTables(c), visit) }}, nil
+}
+
+// awaitArchive opens an archive. A timestamp that has only just passed may be in the archiver's next file, so it waits for that.
+func awaitArchive(ctx context.Context, folder *place.Folder, through clock.Timestamp) (*archive, error) {
+	const patience = 6 * DefaultEvery
+	for {
+		a, err := openArchive(ctx, folder)
+		if err != nil || a.last().through >= through || time.Since(time.Unix(0, int64(through))).Abs() > patience {
+			return a, err
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // fold puts an interval's writes into an overlay, and returns the lead of the timestamps at its end.

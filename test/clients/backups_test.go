@@ -1,0 +1,142 @@
+//go:build clients
+
+// The tag clients is explained in main_test.go.
+
+package clients
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/server/backup/place"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startS3 starts SeaweedFS on loopback, with a bucket called vault.
+func startS3(t *testing.T) place.S3 {
+	dir, s3 := t.TempDir(), place.S3{KeyID: "tester", Secret: "not-a-secret"}
+	config := fmt.Sprintf(`{"identities": [{"name": "tester", "actions": ["Admin"], "credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, s3.KeyID, s3.Secret)
+	must(t, os.WriteFile(filepath.Join(dir, "s3.json"), []byte(config), 0o600))
+	weed := exec.CommandContext(t.Context(), "weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
+		"-master.volumeSizeLimitMB=256", "-volume.max=30", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock",
+		"-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")
+	var reserved []net.Listener
+	for _, flag := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
+		port, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		reserved, weed.Args = append(reserved, port), append(weed.Args, fmt.Sprintf("-%s=%d", flag, port.Addr().(*net.TCPAddr).Port))
+	}
+	for _, port := range reserved {
+		port.Close()
+	}
+	var log strings.Builder
+	weed.Dir, weed.Env, weed.Stdout, weed.Stderr = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}, &log, &log
+	must(t, weed.Start())
+	t.Cleanup(func() {
+		if _ = weed.Wait(); t.Failed() {
+			t.Log(log.String())
+		}
+	})
+	address := reserved[0].Addr().String()
+	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(s3.KeyID, s3.Secret, ""), MaxRetries: 1})
+	must(t, err)
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		if err := client.MakeBucket(t.Context(), "vault", minio.MakeBucketOptions{}); err == nil || time.Since(began) > 2*time.Minute {
+			must(t, err)
+			s3.Endpoint = "http://" + address
+			return s3
+		}
+	}
+}
+
+func TestBackupRunbook(t *testing.T) {
+	s3 := startS3(t)
+	t.Run("in a folder", func(t *testing.T) { followBackupRunbook(t, "VAULT="+t.TempDir()) })
+	t.Run("in S3", func(t *testing.T) {
+		followBackupRunbook(t, "VAULT=s3://vault/tidewater", "AWS_ENDPOINT_URL="+s3.Endpoint, "AWS_ACCESS_KEY_ID="+s3.KeyID, "AWS_SECRET_ACCESS_KEY="+s3.Secret)
+	})
+	t.Run("an object is whole or absent", func(t *testing.T) { testObjects(t, s3) })
+}
+
+// followBackupRunbook runs the page's commands in one shell.
+func followBackupRunbook(t *testing.T, variables ...string) {
+	page, err := os.ReadFile("../../docs/backups.md")
+	must(t, err)
+	script := ""
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
+		script += string(block[1])
+	}
+	old, fresh, dir := labtest.Up(t, labtest.Options(1)).Nodes, labtest.Up(t, labtest.Options(1)).Nodes[0], t.TempDir()
+	must(t, os.Symlink(labtest.Binary, filepath.Join(dir, "tidewater")))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
+	shell.Dir, shell.SysProcAttr, shell.WaitDelay = dir, &syscall.SysProcAttr{Setpgid: true}, time.Second
+	shell.Env = append(variables, "PATH="+dir+":"+os.Getenv("PATH"), "TMPDIR="+dir,
+		"NODE=--url "+old[0].HTTP, "SPARE=--url "+old[2].HTTP, "SQL="+old[0].SQL, "NEW=--url "+fresh.HTTP, "NEW_SQL="+fresh.SQL)
+	out, err := shell.CombinedOutput()
+	if err != nil {
+		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // The archiver may be left.
+		t.Fatalf("%v:\n%s", err, out)
+	}
+	for _, promise := range regexp.MustCompile(`# prints: (.*)`).FindAllStringSubmatch(script, -1) {
+		if strings.Count(string(out), promise[1]) < strings.Count(script, promise[0]) {
+			t.Errorf("a command does not print %q:\n%s", promise[1], out)
+		}
+	}
+}
+
+func testObjects(t *testing.T, s3 place.S3) {
+	folder, err := place.Access{S3: s3}.Folder("s3://vault/objects")
+	must(t, err)
+	content := []byte(strings.Repeat("more than one part ", 4<<20))
+	stream := func(file place.File, end error) error {
+		return file.Stream(t.Context(), func(w io.Writer) error { _, err := w.Write(content); return errors.Join(err, end) })
+	}
+	must(t, stream(folder.File("whole"), nil))
+	if err := stream(folder.File("cut"), io.ErrUnexpectedEOF); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("a backup that was cut gave %v", err)
+	}
+	if err := stream(folder.File("whole"), nil); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("a second file of one name gave %v", err)
+	}
+	if names, err := folder.List(t.Context()); err != nil || !slices.Equal(names, []string{"whole"}) {
+		t.Errorf("the folder has %q, and %v", names, err)
+	}
+	must(t, folder.File("whole").Read(t.Context(), func(r io.Reader) error {
+		got, err := io.ReadAll(r)
+		if !slices.Equal(got, content) {
+			t.Errorf("%d bytes came back, which are not the %d that were stored", len(got), len(content))
+		}
+		return err
+	}))
+	s3.Secret = "wrong"
+	file, err := place.Access{S3: s3}.File("s3://vault/objects/stranger")
+	must(t, err)
+	if err := stream(file, nil); err == nil || !strings.Contains(err.Error(), "s3://vault/objects/stranger cannot be written") {
+		t.Errorf("a wrong secret gave %v", err)
+	}
+}
