@@ -17,11 +17,13 @@ type placement struct {
 	busyUntil  time.Duration
 	changes    []pendingChange
 	finalizing finalizing
+	// crampedUntil is when each site may try again to keep second copies.
+	crampedUntil map[cluster.Site]time.Duration
 }
 
 func newPlacement(shared *common, detector *failureDetector, now time.Duration) *placement {
 	return &placement{
-		common: shared, detector: detector, epochWatch: epochWatch{began: now, moved: now},
+		common: shared, detector: detector, epochWatch: epochWatch{began: now, moved: now}, crampedUntil: map[cluster.Site]time.Duration{},
 		congestionWatch: congestionWatch{faltered: map[siteLink]time.Duration{}, avoided: map[cluster.Site]time.Duration{}},
 	}
 }

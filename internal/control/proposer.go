@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/control/seal"
 )
 
-// maxPast bounds the epochs that are remembered for the change feed's sake alone.
+// maxPast bounds the epochs that are remembered only for the change feed, or for a store that is behind.
 const maxPast = 1000
 
 // phase is where a member of the council stands on the next revision.
@@ -388,8 +388,10 @@ func (c *Control) succeed(change change, past cluster.Past, view *cluster.View) 
 	if now.Sub(past.Cut) > leap {
 		next.Resumed = now
 	}
-	for flushed := view.Flushed(); len(next.Past) > 1 && next.Past[0].Cut <= flushed &&
-		(len(next.Past) > maxPast || next.Age(next.Past[0].Cut, past.Cut) > view.Settings().HistoryAge); {
+	needless := func(cut clock.Timestamp) bool {
+		return next.Age(cut, past.Cut) > view.Settings().HistoryAge && cut <= clock.Timestamp(c.board.KeptAfter.Load())
+	}
+	for flushed := view.Flushed(); len(next.Past) > 1 && next.Past[0].Cut <= flushed && (len(next.Past) > maxPast || needless(next.Past[0].Cut)); {
 		next.Past = next.Past[1:]
 	}
 	next.Past, _ = handOnHistory(view, next.Members, next.Past)

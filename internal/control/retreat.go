@@ -98,8 +98,8 @@ func (p *planner) goneAround(a, b cluster.Site) bool {
 	return !sends(a, b) || !sends(b, a)
 }
 
-// refuges returns those of the nodes to which the cluster may retreat: if it can, those of sites that have lost none. There are no
-// second copies under spread, and a site that lacks a store can hand its transactions over only if the adjudicator is elsewhere.
+// refuges returns those of the nodes to which the cluster may retreat: if it can, those of sites that have lost none. The others
+// have less capacity, and their adjudicator might have to borrow rows for its reruns.
 func (p *planner) refuges(nodes []cluster.Process) []cluster.Process {
 	whole := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Process) bool {
 		return slices.ContainsFunc(p.next.Members, func(m cluster.Member) bool {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
@@ -10,17 +11,17 @@ import (
 // placeStores gives each of a site's buckets to one of its nodes, or to two.
 func (p *planner) placeStores(site cluster.Site) {
 	seconds := map[cluster.NodeID]keys.Set{}
-	doubled := false
 	for i := range p.next.Members {
 		if m := &p.next.Members[i]; m.Site == site {
-			seconds[m.ID], doubled = m.Second, doubled || !m.Second.Empty()
+			seconds[m.ID] = m.Second
 			m.Stores, m.Second = m.Stores.Without(m.Second), keys.Set{}
 		}
 	}
 	holders := p.placeFirstCopies(site)
-	if p.wantsSecondCopies(site, doubled) {
+	if p.wantsSecondCopies(site) && p.hasRoomForSecondCopies(site, holders) {
 		p.placeSecondCopies(holders, seconds)
 	}
+	p.coverAbsentRows(holders, seconds)
 	for i := range p.next.Members {
 		if m := &p.next.Members[i]; m.Site == site {
 			if m.Stores = m.Stores.Union(m.Second); m.Second != seconds[m.ID] {
@@ -30,51 +31,28 @@ func (p *planner) placeStores(site cluster.Site) {
 	}
 }
 
-// wantsSecondCopies reports whether a site should have each row twice. The adjudicators' site should: others
-// hand it their transactions when they lack a store, and it has nobody to hand them to. A site that is home only
-// during a short fault is spared the copying.
-func (p *planner) wantsSecondCopies(site cluster.Site, has bool) bool {
-	if p.wants.SecondCopies != "home" || p.wants.Spread {
-		return p.wants.SecondCopies == "everywhere"
+// absence returns for how long a member has been away. Time in which its whole site was does not count against the slower nodes.
+func (p *planner) absence(m *cluster.Member) time.Duration {
+	absent, back := p.view.Peer(m.ID), p.now
+	if absent.Alive {
+		return 0
 	}
-	if site == p.next.SiteOf(p.next.Logs[0].Adjudicator().Node) {
-		return has || p.epoch.Number == 0 || p.now > p.began+p.wants.RepairAfter
-	}
-	return has && p.now < p.began+keepCopiesFor
-}
-
-// placeSecondCopies spreads each holder's buckets evenly over the others, so that all share its load if
-// it is lost. It keeps those of the former second copies that it can.
-func (p *planner) placeSecondCopies(holders []*cluster.Member, former map[cluster.NodeID]keys.Set) {
-	for _, first := range holders {
-		others := slices.DeleteFunc(slices.Clone(holders), func(m *cluster.Member) bool { return m == first })
-		free, share := first.Stores, (first.Stores.Len()+len(others)-1)/max(len(others), 1)
-		for _, m := range others {
-			kept := pick(former[m.ID].Intersect(free), keys.Set{}, share)
-			m.Second, free = m.Second.Union(kept), free.Without(kept)
-		}
-		for _, m := range others {
-			gained := pick(free, p.view.Peer(m.ID).Status.Store.Complete, share-m.Second.Intersect(first.Stores).Len())
-			m.Second, free = m.Second.Union(gained), free.Without(gained)
+	for _, peer := range p.view.Peers {
+		if peer.Site == m.Site && peer.Alive {
+			back = min(back, peer.Since)
 		}
 	}
+	return p.now - max(absent.Since, back)
 }
 
 // placeFirstCopies shares a site's buckets evenly among its nodes, moves as few as it can, and returns the
 // nodes. One that is away keeps its share for a while, since most come back sooner than a copy would take.
 func (p *planner) placeFirstCopies(site cluster.Site) []*cluster.Member {
-	// Time in which the whole site was away does not count against its slower nodes.
-	back := p.now
-	for _, peer := range p.view.Peers {
-		if peer.Site == site && peer.Alive {
-			back = min(back, peer.Since)
-		}
-	}
 	var holders, others []*cluster.Member
 	for i := range p.next.Members {
 		m := &p.next.Members[i]
 		peer := p.view.Peer(m.ID)
-		awaited := !m.Stores.Empty() && p.now < max(peer.Since, back)+p.wants.RepairAfter
+		awaited := !m.Stores.Empty() && p.absence(m) < p.wants.RepairAfter
 		// A node that has no share gets one only once it has shown that it stays.
 		ready := peer.Alive && (!m.Stores.Empty() || p.epoch.Number == 0 || p.grade(m.ID) == settled)
 		if m.Site == site && !m.Leaving && (ready || awaited) {

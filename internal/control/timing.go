@@ -83,9 +83,6 @@ const (
 	diskNews    = pingEvery - goneAfter + probeEvery + slowSync + 2*lookEvery + pingEvery
 	diskVerdict = 2 * stuckAfter
 
-	// A site that is no longer home keeps its second copies this long, since the adjudicators mostly come back.
-	keepCopiesFor = 10 * time.Minute
-
 	// A gap of leap between two epochs may not have been real time: all clocks may have been set ahead.
 	leap = time.Minute
 )

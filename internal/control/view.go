@@ -33,6 +33,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Formats: c.board.Formats,
 		Wants:   sharedSettings(c.settings),
+		Room:    *c.board.Room.Load(),
 	}
 	if inRevision(&c.board.HistoryWhole) {
 		status.History = cluster.HistoryWhole

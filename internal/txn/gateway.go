@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/quota"
 	"tidewater/internal/base/sched"
@@ -350,7 +351,7 @@ func (g *Gateway) Flush() time.Duration {
 		if slow := g.stores.Slow(view); slow != *g.board.Accuses.Load() {
 			g.board.Accuses.Store(&slow)
 		}
-		g.siteLacksRows.Store(lacksRows(view))
+		g.siteLacksRows.Store(view.NearBuckets() != keys.All)
 		g.watchDisks(view)
 	}
 	if g.tick.Due(now, admission.TickEvery) {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
@@ -104,17 +103,6 @@ func (s *session) readPages(q *store.Scan, filter []byte, byBucket bool) ([]stor
 }
 
 func (s *session) borrows() bool { return s.g.siteLacksRows.Load() }
-
-// lacksRows reports whether some bucket is on no node of this site that answers.
-func lacksRows(view *cluster.View) bool {
-	var held keys.Set
-	for _, peer := range view.Peers {
-		if peer.Site == view.Self().Site && peer.Alive && !peer.Quiet && !peer.Status.Closing {
-			held = held.Union(peer.Status.Store.Complete)
-		}
-	}
-	return held != keys.All
-}
 
 func (s *session) readPage(call *readCall) error {
 	if !call.Scan.Long() {

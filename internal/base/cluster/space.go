@@ -39,13 +39,20 @@ const storeSlack = 1 << 30
 // The compactions of a large store are larger, and may rewrite one part in compactedPart of it before they free anything.
 const compactedPart = 32
 
+// leastReserve is that of a disk with an empty store.
+func leastReserve(total, history int64) int64 { return min(history+storeSlack, total/4) }
+
+// ampleFree returns how many bytes must be free for SpaceAmple.
+func ampleFree(total, stored, history int64) int64 {
+	return leastReserve(total, history)*3/2 + stored/15
+}
+
 // MeasureSpace judges a disk that has a store of some size, and logs that may grow to history bytes.
 func MeasureSpace(total, free, stored, history int64) Space {
-	least := min(history+storeSlack, total/4)
-	reserve := min(least+stored/compactedPart, total/4)
+	reserve := min(leastReserve(total, history)+stored/compactedPart, total/4)
 	space := Space{Spare: max(free-reserve, 0), Reserve: reserve, Rows: stored > total/2}
 	switch {
-	case free >= least+least/2+stored/15:
+	case free >= ampleFree(total, stored, history):
 		return Space{}
 	case free >= reserve/2:
 		space.Level = SpaceLow

@@ -57,6 +57,7 @@ type Status struct {
 	Load     Load
 	Store    StoreStatus
 	Space    Space
+	Room     Room
 	// Secured is the furthest that it knows stores in two sites to have had every bucket on disk, by what has been heard since
 	// all nodes last started. EverSecured also counts what its disk had noted before.
 	Secured, EverSecured clock.Timestamp
@@ -96,6 +97,8 @@ type StoreStatus struct {
 	Salvage keys.Set
 	// Stranded says that it keeps rows which it cannot bring up to date, until a holder of the log comes back.
 	Stranded bool
+	// Late says that Frontier has lately trailed the clock by more than is usual.
+	Late bool
 }
 
 // Kept returns the buckets of which the store's disk may have the last copy.
@@ -322,8 +325,11 @@ type Board struct {
 	Load atomic.Pointer[Load]
 	// Figures is posted by the node, once a second.
 	Figures atomic.Pointer[Figures]
-	// Space is posted by the node, for its Status.
+	// Space and Room are posted by the node, for its Status.
 	Space atomic.Pointer[Space]
+	Room  atomic.Pointer[Room]
+	// KeptAfter is posted by the commit log. It keeps what follows that timestamp for stores that are behind.
+	KeptAfter atomic.Int64
 	// Deliveries is posted by the transport, for the peers at other sites.
 	Deliveries atomic.Pointer[map[NodeID]Delivery]
 }
@@ -349,6 +355,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b.Deliveries.Store(new(map[NodeID]Delivery))
 	b.Load.Store(&Load{})
 	b.Space.Store(&Space{})
+	b.Room.Store(&Room{})
 	return b
 }
 
@@ -373,7 +380,8 @@ func (s *Status) Fields(c *wire.Codec) {
 	s.Store.Durable.Fields(c)
 	wire.Fixed(c, &s.Store.Flushed)
 	short := s.Space.Level != SpaceAmple
-	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime)
+	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime, &s.Store.Late)
+	s.Room.Fields(c)
 	if short {
 		s.Space.Fields(c)
 	}

@@ -30,7 +30,8 @@ type Cluster struct {
 	// They are off because a site with one copy pays a second round trip while one of its nodes is lost: a p99 of 170 ms on a floor
 	// of 70 (4d04225). Choose them only if machines are short and that wait does no harm. See journal/late-stores.md.
 	SecondCopies string `toml:"second_copies"`
-	// RepairAfter is how long a node may be away before its site's other nodes take over its data.
+	// RepairAfter is how long a node may be away before its site's other nodes take over its data. Rows of which
+	// the site has no other copy are copied sooner.
 	RepairAfter time.Duration `toml:"repair_after"`
 	// HistoryAge and HistoryMiB bound the commit logs that a node keeps for the change feed.
 	HistoryAge time.Duration `toml:"history_age"`
@@ -59,7 +60,7 @@ func Defaults() Cluster {
 		Placement:    "auto",
 		Adjudicators: 1,
 		SecondCopies: "everywhere",
-		RepairAfter:  30 * time.Second,
+		RepairAfter:  10 * time.Minute,
 		HistoryAge:   6 * time.Hour,
 		HistoryMiB:   1024,
 		NameAge:      24 * time.Hour,

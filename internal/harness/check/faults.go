@@ -14,7 +14,7 @@ const (
 	sitePauseLimit = 3 * time.Second
 )
 
-// longAbsence outlasts a lab's default --repair-after, so that a lost node's data is taken over.
+// longAbsence has a site copy the rows that it lacks. In a lab with --repair-after 30s, a lost node's whole share is taken over.
 const longAbsence = 35 * time.Second
 
 // faultKind is one kind of episode. Whatever its script leaves in force is undone afterwards.

@@ -102,6 +102,7 @@ func (m *machine) start() {
 	p := &process{machine: m, origin: m.between(time.Hour, 2*time.Hour), rate: (m.rand.Float64() - 0.5) / 5000}
 	p.board = cluster.NewBoard(cluster.Process{Node: m.id, Boot: cluster.Boot(m.rand.Uint64() | 1)}, p)
 	p.board.Formats = cmp.Or(m.formats, wire.Spoken)
+	p.board.Room.Store(new(m.room))
 	if m.busy {
 		p.board.Figures.Store(&cluster.Figures{Commits: 1000})
 	}

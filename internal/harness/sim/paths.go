@@ -40,6 +40,7 @@ var pathsByMessage = map[string]string{
 var pathsByReason = []struct{ part, path string }{
 	{"loses its vote", "a lost site was demoted"},
 	{"take over the rows", "a site repaired the loss of a node"},
+	{"only its absent nodes have", "a site copied the rows that it lacked"},
 	{"commits are faster", "the adjudicators moved to a better site"},
 	{"one adjudicator is faster", "a busy cluster retreated to one adjudicator"},
 	{"is contended", "a contended table was gathered"},

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
 )
 
@@ -27,6 +28,8 @@ type shape struct {
 	// tick is a busy machine, and makes a run cheaper.
 	tick, lag time.Duration
 	syncTime  time.Duration
+	// room is what each node finds of its disk. The zero value keeps no log for a store that is behind.
+	room cluster.Room
 
 	clientsPerNode int
 	// think is the mean pause between a client's transactions.
@@ -141,6 +144,8 @@ func drawShape(random *rand.Rand) shape {
 	if nodes := s.nodes[0] + s.nodes[1] + s.nodes[2]; s.settings.Placement == "spread" && (nodes > 3 || s.length > 10*time.Second) {
 		s.tick, s.lag = 40*ms, 8*ms
 	}
+	diskBytes := oneOf[int64](random, 0, 100<<10, 1<<30)
+	s.room = cluster.Room{Free: diskBytes, Total: diskBytes}
 	return s
 }
 

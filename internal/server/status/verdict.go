@@ -269,7 +269,7 @@ func (r *Report) problems(view *cluster.View) []string {
 	for _, link := range r.Links {
 		problems = append(problems, link.problems()...)
 	}
-	problems = append(problems, damage(view)...)
+	problems = append(append(problems, damage(view)...), singleCopies(view)...)
 	if shortage := view.Shortage(); shortage.Level != cluster.SpaceAmple {
 		add("The disk of %s is nearly full, with %d MiB left for rows, so roles that add more are refused. Drop tables, or add disk space.", shortage.Node, shortage.Spare>>20)
 	}

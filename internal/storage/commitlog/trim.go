@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 )
 
 // age returns how old a commit is. It goes by the frontier, since the clock may leap before the epoch that says so.
@@ -26,8 +27,17 @@ func (l *Logs) retained() Retention {
 // maxBytes returns how large the logs may be. That is less than the retention on a small disk that is down to its reserve.
 func (l *Logs) maxBytes() int64 { return l.board.Space.Load().RoomForLogs(l.retained().Bytes) }
 
-// trimHistory removes the oldest segments, while they are beyond the retention and stores in two
-// sites have their commits on disk.
+// keptForReplay returns the timestamp after which logs of some size are kept for stores that are behind, and up to how many
+// bytes. A replay takes a fraction of the time that a store was away, and a copy of its rows may take hours.
+func (l *Logs) keptForReplay(size int64) (after clock.Timestamp, bytes int64) {
+	if bytes = l.board.Room.Load().ForReplay(size); bytes == 0 {
+		return cluster.Never, 0
+	}
+	return l.board.View.Load().NeededAfter(l.restoring.trimmed), bytes
+}
+
+// trimHistory removes the oldest segments, while they are beyond the retention, stores in two
+// sites have their commits on disk, and they are not kept for a replay.
 func (l *Logs) trimHistory() {
 	total := l.size()
 	l.setUsed(total > 0)
@@ -35,6 +45,8 @@ func (l *Logs) trimHistory() {
 	l.flushed = max(l.flushed, l.board.View.Load().Secured())
 	l.board.Secured.Store(int64(l.flushed))
 	l.saveSecured(false)
+	keptAfter, keptBytes := l.keptForReplay(total)
+	l.board.KeptAfter.Store(int64(keptAfter))
 	for {
 		oldest, through := l.oldestSegment()
 		if oldest == nil {
@@ -46,6 +58,9 @@ func (l *Logs) trimHistory() {
 		}
 		// Control forgets an epoch only when it has been flushed.
 		if known && through > flushed {
+			break
+		}
+		if known && through > keptAfter && total <= keptBytes {
 			break
 		}
 		l.saveSecured(true)

@@ -59,6 +59,9 @@ type Follower struct {
 	// flushedAt is the frontier at which it was last flushed for another store's sake.
 	flushedAt clock.Timestamp
 	tending   actor.Every
+
+	punctuality punctuality
+	replay      replayPace
 }
 
 // NewFollower returns a follower that goes on from where the store is.
@@ -159,12 +162,14 @@ func (f *Follower) Flush() time.Duration {
 		f.written.noteAll(f.store.Frontier() + 1) // The gateway forgets the rows that it has kept.
 		f.publish()
 	}
-	if !f.store.Backlogged() {
+	f.punctuality.note(f.board.Clock.Now().Sub(f.store.Frontier()), f.following.Number, now)
+	if !f.store.Backlogged() && now >= f.replay.paidAt {
 		f.advance()
 	}
 	if f.tending.Due(now, tendEvery) && f.latest.Number > 0 {
 		f.store.KeepNames(view.NameAge())
 		f.repair(view, now)
+		f.replay.tend(view, f.store.Frontier(), now)
 		f.flushForPredecessors(view)
 		f.store.Tend(view)
 		f.publish()
@@ -175,8 +180,10 @@ func (f *Follower) Flush() time.Duration {
 		wait = min(wait, f.challenge(s, view, now))
 	}
 	f.server.Flush()
-	f.copier.Flush()
-	return wait
+	if now < f.replay.paidAt {
+		wait = min(wait, f.replay.paidAt-now)
+	}
+	return min(wait, f.copier.Flush())
 }
 
 // advance applies, in timestamp order, the commits that every log has now passed.
@@ -190,6 +197,7 @@ func (f *Follower) advance() {
 	}
 	news := &Advance{Epoch: f.following.Number, Frontier: frontier}
 	f.store.SetEpoch(f.following.Number, f.following.Founder)
+	covered, writes := frontier.Sub(f.store.Frontier()), 0
 	f.store.Advance(frontier, func(apply func(clock.Timestamp, []keys.Write)) {
 		for {
 			var first *source
@@ -203,12 +211,14 @@ func (f *Follower) advance() {
 			}
 			c := first.next()
 			apply(c.Timestamp, c.Writes)
+			writes += len(c.Writes)
 			if c.Origin == f.board.Self.Boot {
 				news.Outcomes = append(news.Outcomes, c)
 			}
 			first.pop()
 		}
 	})
+	f.replay.charge(covered, writes, f.env.Now())
 	f.board.Clock.Observe(frontier)
 	f.publish()
 	f.env.Post(actor.Gateway, news)
@@ -224,5 +234,6 @@ func (f *Follower) advance() {
 func (f *Follower) publish() {
 	status := f.store.Status()
 	status.Stranded = slices.ContainsFunc(f.sources, func(s *source) bool { return s.stranded })
+	status.Late = f.punctuality.late
 	f.board.Store.Store(&status)
 }

@@ -14,7 +14,7 @@ const (
 	// rebuildAfter is how long a store looks for the log that it needs before it gives up its rows.
 	rebuildAfter = time.Second
 	// A store that takes over a bucket must be this close behind before the old one lets go.
-	handOverLag = 2 * time.Second
+	closeBehind = 2 * time.Second
 )
 
 // repair makes the store hold what the epoch gives it, and rebuilds it if the logs cannot.
@@ -76,9 +76,12 @@ func (f *Follower) wanted(view *cluster.View) keys.Set {
 	for i := range f.latest.Members {
 		member := &f.latest.Members[i]
 		if peer := view.Peer(member.ID); member.Site == self.Site && member != self && peer.Alive &&
-			status.Frontier.Sub(peer.Status.Store.Frontier) < handOverLag {
+			status.Frontier.Sub(peer.Status.Store.Frontier) < closeBehind {
 			kept = kept.Without(member.Stores.Intersect(peer.Status.Store.DurableThrough(status.Flushed)))
 		}
+	}
+	if self.Stores.Empty() && !self.Leaving && status.Flushed != 0 {
+		return kept.Union(status.Complete) // It was away beyond repair_after, and gets these rows back once it has caught up.
 	}
 	return self.Stores.Union(kept)
 }
@@ -94,7 +97,7 @@ func (f *Follower) rebuild(view *cluster.View) {
 	}
 	var replaceable keys.Set
 	for _, peer := range view.Peers[1:] {
-		if store := peer.Status.Store; peer.Alive && store.Frontier > f.store.Frontier() && at.Sub(store.Frontier) < handOverLag {
+		if store := peer.Status.Store; peer.Alive && store.Frontier > f.store.Frontier() && at.Sub(store.Frontier) < closeBehind {
 			replaceable = replaceable.Union(store.Complete)
 			if f.store.Frontier() == 0 {
 				replaceable = replaceable.Union(store.Salvage) // An empty store has nothing to lose.

@@ -212,7 +212,7 @@ func (s *source) holderFails(view *cluster.View, now time.Duration) bool {
 
 // tryNearerHolder gives the holders that a stand-in has replaced another chance.
 func (f *Follower) tryNearerHolder(s *source, view *cluster.View, now time.Duration) {
-	behind := f.board.Clock.Now().Sub(s.closed) > handOverLag
+	behind := f.board.Clock.Now().Sub(s.closed) > closeBehind
 	if behind && now < s.heard+silence {
 		// A whole window may be on its way, and would be sent again if this site still lacks the entries.
 		if mates := s.mates(view); len(mates) > 0 {

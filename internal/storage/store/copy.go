@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	// These three hold a repair to about 10 MB a second. At 40, repairs halved a busy cluster's commits.
-	copiesAtOnce   = 16
-	copyChunkBytes = 64 << 10
-	copyPace       = 100 * time.Millisecond
+	copiesAtOnce = 16
+	// copyPace is the pause after a refusal.
+	copyPace = 100 * time.Millisecond
 
 	copyTimeout = 5 * time.Second
 )
@@ -34,6 +33,7 @@ type Copier struct {
 	active []*bucketCopy
 	// filling is the store's count of fillings when they were begun.
 	filling int
+	budget  copyBudget
 }
 
 type bucketCopy struct {
@@ -43,9 +43,12 @@ type bucketCopy struct {
 	awaited bool
 	newest  clock.Timestamp
 	tried   []cluster.NodeID
-	// due is when to ask, or to ask another. It is ignored while a chunk is being written.
+	// due is when to ask, or to ask another.
 	asked, due time.Duration
-	writing    bool
+	// writing counts the chunks that are being written. The next is fetched beside one, but not beside two.
+	writing int
+	// ended says that the last chunk has come.
+	ended bool
 }
 
 // NewCopier returns a copier for the store.
@@ -54,7 +57,26 @@ func NewCopier(env actor.Env, board *cluster.Board, store *Store) *Copier {
 }
 
 // Flush starts copies and asks for chunks. It must be called after every change of the held buckets.
-func (c *Copier) Flush() {
+// It returns how long it can go without being called again.
+func (c *Copier) Flush() time.Duration {
+	if c.begin(); len(c.active) == 0 {
+		c.budget = copyBudget{}
+		return copyPace
+	}
+	now := c.env.Now()
+	if !c.budget.allows(c.board.View.Load(), now) {
+		return c.budget.paidAt - now
+	}
+	for _, b := range c.active {
+		if b.writing < 2 && !b.ended && now >= b.due {
+			c.ask(b, now)
+		}
+	}
+	return copyPace
+}
+
+// begin ends the copies that are no longer wanted, and starts others. Buckets that the site must borrow come first.
+func (c *Copier) begin() {
 	if c.filling != c.store.fillings {
 		c.filling, c.active = c.store.fillings, nil
 	}
@@ -66,16 +88,17 @@ func (c *Copier) Flush() {
 	for _, b := range c.active {
 		missing.Remove(b.request.bucket)
 	}
-	for bucket := range missing.Each() {
-		if len(c.active) == copiesAtOnce {
-			break
-		}
-		start, _ := bucketBounds(bucket)
-		c.active = append(c.active, &bucketCopy{request: copyRequest{bucket: bucket, from: start, atLeast: c.store.Frontier()}})
+	if missing.Empty() || len(c.active) == copiesAtOnce {
+		return
 	}
-	for _, b := range c.active {
-		if now := c.env.Now(); !b.writing && now >= b.due {
-			c.ask(b, now)
+	near := c.board.View.Load().NearBuckets()
+	for _, buckets := range [...]keys.Set{missing.Without(near), missing.Intersect(near)} {
+		for bucket := range buckets.Each() {
+			if len(c.active) == copiesAtOnce {
+				return
+			}
+			start, _ := bucketBounds(bucket)
+			c.active = append(c.active, &bucketCopy{request: copyRequest{bucket: bucket, from: start, atLeast: c.store.Frontier()}})
 		}
 	}
 }
@@ -103,6 +126,7 @@ func (c *Copier) ask(b *bucketCopy, now time.Duration) {
 	// A chunk that is asked for again keeps its id, since the first answer may only be late.
 	b.request.id, b.tried = cmp.Or(b.request.id, c.env.Rand().Uint64()|1), append(b.tried, peer.Node)
 	b.asked, b.due, b.awaited = now, now+copyTimeout, true
+	b.request.size = max(min(b.request.size, c.budget.inFlight(peer.RTT)/len(c.active)), minChunkBytes)
 	request := b.request
 	c.env.Send(peer.Node, actor.Frontier, &request)
 }
@@ -131,29 +155,44 @@ func (c *Copier) Handle(message any) bool {
 		}
 		return true
 	}
-	b.request.id = 0
+	now := c.env.Now()
+	c.budget.charge((&Page{Rows: m.rows}).Size(), now)
+	if b.request.id = 0; now < b.asked+slowChunk {
+		b.request.size *= 2
+	} else {
+		b.request.size /= 2
+	}
 	if m.at < horizon(c.store.Frontier()) {
 		// One of its rows may have been deleted since, and the tombstone that would outdo it is gone.
 		b.request.atLeast = c.store.Frontier()
 		return true
 	}
-	b.tried, b.newest, b.writing = nil, max(b.newest, m.at), true
+	b.tried, b.newest, b.due, b.ended = nil, max(b.newest, m.at), now, !m.more
+	if m.more {
+		b.request.from = successor(m.rows[len(m.rows)-1].Key)
+	}
+	c.write(b, m)
+	return true
+}
+
+// write has a chunk written. Writes end in order, so the end of the last chunk's is that of the copy. If one
+// fails, later chunks have been asked for already, and the bucket is begun again.
+func (c *Copier) write(b *bucketCopy, m *copyReply) {
+	b.writing++
 	running, written := c.store.running(), false
 	c.store.background(actor.StoreWrites, func() (err error) {
 		written, err = c.store.filling().writeCopy(m.rows, running)
 		return err
 	}, func() {
-		if b.writing = false; !written || c.filling != c.store.fillings {
+		b.writing--
+		i := slices.Index(c.active, b)
+		if i < 0 || c.filling != c.store.fillings || written && m.more {
 			return
 		}
-		if m.more {
-			b.request.from = successor(m.rows[len(m.rows)-1].Key)
-		} else if i := slices.Index(c.active, b); i >= 0 {
-			c.active = slices.Delete(c.active, i, i+1)
+		if c.active = slices.Delete(c.active, i, i+1); written {
 			c.store.copied[b.request.bucket] = b.newest
 		}
 	})
-	return true
 }
 
 // askedChunk is a request that waits for the Engine to be brought up to date.
@@ -220,7 +259,7 @@ func (s *Store) sendChunk(c askedChunk) {
 	}
 	b.refs.Add(1)
 	s.background(actor.Reads, func() error {
-		reply, err := readChunk(b, c.bucket, c.from)
+		reply, err := readChunk(b, c.bucket, c.from, min(max(c.size, minChunkBytes), maxChunkBytes))
 		if s.fail(err); err != nil && len(reply.rows) == 0 {
 			reply.refusal = NotHere
 		}
@@ -232,7 +271,7 @@ func (s *Store) sendChunk(c askedChunk) {
 
 // readChunk returns the rows before any damage that it meets. Those may be bad in every other store.
 // It leaves out dropped tables, since the store that gets them would not know to delete them.
-func readChunk(b *base, bucket keys.Bucket, from []byte) (*copyReply, error) {
+func readChunk(b *base, bucket keys.Bucket, from []byte, size int) (*copyReply, error) {
 	reply := &copyReply{at: b.at}
 	_, end := bucketBounds(bucket)
 	it, err := b.Iterate(from, end)
@@ -241,7 +280,7 @@ func readChunk(b *base, bucket keys.Bucket, from []byte) (*copyReply, error) {
 	}
 	var copies recent.Arena
 	var live keys.Table
-	for reply.more = it.First(); reply.more && copies.Size() < copyChunkBytes; {
+	for reply.more = it.First(); reply.more && copies.Size() < size; {
 		if key := keys.Key(it.Key()); len(key) >= keys.HeaderLen && key.Table() != live {
 			if live = key.Table(); isQueued(b, live) {
 				it.SetBounds(partitionKey(bucket, live+1, nil), end)

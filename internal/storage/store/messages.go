@@ -72,6 +72,8 @@ type copyRequest struct {
 	bucket  keys.Bucket
 	from    []byte
 	atLeast clock.Timestamp
+	// size is about how many bytes of them.
+	size int
 }
 
 type copyReply struct {
@@ -129,6 +131,7 @@ func (m *copyRequest) Fields(c *wire.Codec) {
 	wire.Int(c, &m.bucket)
 	wire.Bytes(c, &m.from)
 	wire.Fixed(c, &m.atLeast)
+	wire.Int(c, &m.size)
 }
 
 func (m *copyReply) Fields(c *wire.Codec) {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"testing"
+	"time"
 
 	"tidewater/internal/harness/lab"
 )
@@ -38,6 +39,7 @@ func Main(m *testing.M) {
 // Options returns the options of a lab with so many nodes a site, which run Binary and end with the tests.
 func Options(nodesPerSite int) lab.Options {
 	o := lab.Defaults()
+	o.Cluster.RepairAfter = 30 * time.Second // No test waits ten minutes for a repair.
 	o.NodesPerSite = nodesPerSite
 	o.Launch = lab.Launch{Binary: Binary, Tied: true}
 	return o

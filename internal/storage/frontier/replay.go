@@ -1,0 +1,75 @@
+package frontier
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/storage/store"
+)
+
+const (
+	// The frontier is late if it has trailed the clock by lateBy more than is usual.
+	lateBy = 30 * time.Millisecond
+	// What is usual falls at once, and rises by usualDrift in each period, since a link may have become longer for good.
+	usualDrift = time.Millisecond / 2
+
+	// A replay gets through up to maxReplaySpeed seconds of the logs in a second. At the least share that is still four.
+	maxReplaySpeed = 32
+	// It is not held back below leastReplayRate writes a second, which delays nobody.
+	leastReplayRate = 200_000
+	// It may make up for replayCredit in which it had nothing to apply.
+	replayCredit = 100 * time.Millisecond
+)
+
+// punctuality judges whether the frontier is on time. Copies and replays give way to commits by that.
+type punctuality struct {
+	late   bool
+	period actor.Every
+	// worst is the greatest lag in this period, and usual that of the best recent period of the epoch.
+	worst, usual time.Duration
+	epoch        cluster.EpochNumber
+}
+
+// note takes how far the frontier trails the clock, just before it is moved.
+func (p *punctuality) note(lag time.Duration, epoch cluster.EpochNumber, now time.Duration) {
+	if p.worst = max(p.worst, lag); !p.period.Due(now, store.PaceEvery) {
+		return
+	}
+	if p.usual = min(p.usual+usualDrift, p.worst); epoch != p.epoch {
+		p.usual, p.epoch = p.worst, epoch // The adjudicator may be in another site.
+	}
+	p.late, p.worst = p.worst > p.usual+lateBy, lag
+}
+
+// replayPace holds back a store that is far behind its neighbours. The voter that feeds it also makes commits durable, and
+// is sent more credit only as the feeds are applied.
+type replayPace struct {
+	replaying bool
+	throttle  store.Throttle
+	speed     float64
+	// What has been applied is paid for at paidAt.
+	paidAt time.Duration
+}
+
+// tend finds out whether the store is replaying. If no node of its site serves there is nobody to give way to, and clients are waiting.
+func (r *replayPace) tend(view *cluster.View, frontier clock.Timestamp, now time.Duration) {
+	ahead := func(p cluster.Peer) bool {
+		return p.Alive && p.Site == view.Self().Site && p.Status.Ready && p.Status.Store.Frontier.Sub(frontier) > closeBehind
+	}
+	if !slices.ContainsFunc(view.Peers, ahead) {
+		*r = replayPace{}
+		return
+	}
+	r.replaying, r.speed = true, maxReplaySpeed*r.throttle.Share(view, now)
+}
+
+// charge takes the time that a step of the frontier has covered, and its writes.
+func (r *replayPace) charge(covered time.Duration, writes int, now time.Duration) {
+	if r.replaying {
+		price := min(time.Duration(float64(covered)/r.speed), time.Duration(writes)*time.Second/leastReplayRate)
+		r.paidAt = max(r.paidAt, now-replayCredit) + min(price, time.Second)
+	}
+}
