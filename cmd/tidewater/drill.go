@@ -18,6 +18,7 @@ func init() { root.AddCommand(newDrill()) }
 func newDrill() *cobra.Command {
 	o := demo.Options{Lab: lab.Defaults(), Plan: workload.Plan{Workload: workload.Peak, Warmup: 3 * time.Second, Sample: 10}}
 	o.Lab.NodesPerSite = 4
+	o.Lab.Cluster.RepairAfter = 30 * time.Second // Each trial of a repair waits that long.
 	var trials drill.Options
 	var jsonFile string
 	cmd := &cobra.Command{

@@ -348,7 +348,7 @@ func (g *Gateway) Flush() time.Duration {
 		g.wakeSleepers(now)
 		g.reviewPreloads(view, now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
-		if slow := g.stores.Slow(view); slow != *g.board.Accuses.Load() {
+		if slow := g.stores.Slow(); slow != *g.board.Accuses.Load() {
 			g.board.Accuses.Store(&slow)
 		}
 		g.siteLacksRows.Store(view.NearBuckets() != keys.All)

@@ -12,8 +12,6 @@ In the simulator, once reruns take time, it tripled the waits at west.
 room for them. Gateways stopped only once they heard of a queue of 25 ms, and all began again as soon as it was gone, so the queue kept
 coming back.
 
-**Fix.** A gateway hands over a share, and borrows for the rest. It cuts the share as soon as the adjudicator's queue is 5 ms, and lets it
-grow again over 10 s. **This has not been run on those servers.**
+**Fix.** At first a gateway handed over only a share, and borrowed for the rest. Now every site keeps second copies, and hand-over is gone.
 
-**Cost.** The first second can still have waits of half a second.
-Near capacity, the site that lacks a store pays a second round trip for more of its transactions.
+**Cost.** Six copies of each row on disk, for four.

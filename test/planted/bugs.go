@@ -168,6 +168,21 @@ var bugs = []bug{
 	{name: "forgotten-deletion-never-happened", edits: []edit{
 		{"storage/store/expiry.go", "return max(snapshot.Add(-tombstoneAge), 0)", "return 0"},
 	}},
+	{name: "logs-forget-an-absent-store", edits: []edit{
+		{"storage/commitlog/trim.go", "known && through > keptAfter &&", "false &&"},
+	}},
+	{name: "epochs-forget-an-absent-store", edits: []edit{
+		{"control/proposer.go", " && cut <= clock.Timestamp(c.board.KeptAfter.Load())", ""},
+	}},
+	{name: "kept-logs-fill-the-disk", edits: []edit{
+		{"base/cluster/room.go", "min(part, logs+r.Free-part)", "part"},
+	}},
+	{name: "second-copies-fill-the-disk", edits: []edit{
+		{"control/secondcopies.go", "grows && room < needs:", "grows && false:"},
+	}},
+	{name: "site-without-rows-waits-for-repair-after", edits: []edit{
+		{"control/shares.go", "p.coverAbsentRows(holders, seconds)", ""},
+	}},
 	{name: "old-chunk-brings-a-row-back", edits: []edit{
 		{"storage/store/copy.go", "if m.at < horizon(c.store.Frontier()) {", "if false {"},
 	}},

@@ -99,9 +99,7 @@ type Client struct {
 
 // NewClient returns a client whose replies come to part.
 func NewClient(env actor.Env, board *cluster.Board, part actor.Part) *Client {
-	c := &Client{env: env, board: board, part: part, nextID: env.Rand().Uint64()}
-	c.average, c.silentSince = map[cluster.NodeID]time.Duration{}, map[cluster.NodeID]time.Duration{}
-	return c
+	return &Client{env: env, board: board, part: part, nextID: env.Rand().Uint64()}
 }
 
 // Start begins a read.
@@ -276,8 +274,7 @@ func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
 func (c *Client) Handle(from cluster.Process, message any) bool {
 	switch m := message.(type) {
 	case *getReply:
-		delete(c.silentSince, from.Node)
-		if c.endProbes(c.env.Now(), func(p probe) bool { return p.id == m.id }) {
+		if c.takeProbe(from.Node, m, c.env.Now()) {
 			break
 		}
 		r := c.take(m.id, len(m.results))

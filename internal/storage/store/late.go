@@ -9,57 +9,66 @@ import (
 	"tidewater/internal/base/cluster"
 )
 
-// Pings take a third of a second to show that a node is silent, and never show that it is merely slow. A
-// gate cannot wait for that. So a Client whose read is overdue probes every store of its site, and does
-// without one that is late while another is prompt, until it has been prompt again for a while.
+// Pings take a third of a second to show that a node is silent, and never show that it is merely slow. A gate
+// cannot wait for that. So a Client whose read is overdue probes every store of its site, and avoids the one that
+// lags far behind all the others, until it has been prompt again for a while.
 //
-// It does without one at most, and only while the others are quick. Otherwise the site is overloaded, or
-// this node is, and sending the reads elsewhere would only spread that.
+// Stores are only ever compared with each other. When all are slow, the site is overloaded or this node is, and
+// reading elsewhere would only spread that.
+
 const (
-	// A read inside a site takes well under a millisecond. After overdueAfter its store is probed, and
-	// the probe is given as long again.
+	// A read inside a site takes well under a millisecond. After overdueAfter its store is probed.
 	overdueAfter = 6 * time.Millisecond
-	// The others count as quick while their answers take quickAnswer on average.
-	quickAnswer = overdueAfter / 2
 	// Probes are probeEvery apart while there is cause, and patrolEvery otherwise.
 	probeEvery, patrolEvery = 20 * time.Millisecond, 110 * time.Millisecond
-	// One prompt answer clears a store, but relapseProbes in a row are needed if it was late within relapseWithin before.
+	// A probe is late once it has taken overdueAfter more than slowFactor times what the other stores usually take.
+	slowFactor = 3
+	// One prompt answer clears a store, unless it was cleared within relapseWithin. Then it takes relapseProbes in a row.
 	relapseProbes, relapseWithin = 10, time.Second
+	// Averages are over about so many probes, of which one counts for longestAnswer at most.
+	averagedProbes, longestAnswer = 16, 60 * time.Millisecond
 
 	// A late store is reported as slow, which costs it its roles, if its answers take slowAnswer on average and
-	// slowFactor times as long as those of every other. One answer counts for longestAnswer at most.
-	slowAnswer, slowFactor = 4 * time.Millisecond, 4
-	longestAnswer          = 60 * time.Millisecond
+	// accusingFactor times as long as those of every other.
+	slowAnswer, accusingFactor = 4 * time.Millisecond, 4
 	// At an average of verySlowAnswer, most of its last answers have taken longer than that.
 	verySlowAnswer = longestAnswer * 2 / 3
 )
 
-// prober is the part of a Client that finds the late store. Any goroutine may read late.
+// prober is the part of a Client that finds the late store.
 type prober struct {
-	// late is the store that is done without, or nil. owed counts the prompt answers that would clear it.
+	// late is the store that is avoided, or nil. Any goroutine may read it.
 	late atomic.Pointer[cluster.NodeID]
-	owed int
-	// cleared is the last one that was, at clearedAt.
-	cleared   cluster.NodeID
-	clearedAt time.Duration
+	// stores are those of this site's other nodes that answer pings, and have caught up.
+	stores []*probedStore
+	// probed is when the last probes were sent.
+	probed time.Duration
+}
 
-	// unanswered are the probes that are still awaited. The last were sent at probed, and have yet to be judged if judging.
+type probedStore struct {
+	node cluster.NodeID
+	// unanswered are its probes that are still awaited, oldest first.
 	unanswered []probe
-	probed     time.Duration
-	judging    bool
-	// average is how long each store's answers have lately taken.
-	average map[cluster.NodeID]time.Duration
-	// silentSince has the stores that have answered nothing since they were probed, and when that was.
-	silentSince map[cluster.NodeID]time.Duration
+	// answered is when the newest probe that it has answered in time was sent.
+	answered time.Duration
+	// usual is how long its answers have lately taken.
+	usual time.Duration
+	// owed counts the prompt answers that it must give to be used again. cleared is when it last had.
+	owed    int
+	cleared time.Duration
 }
 
 type probe struct {
 	id   uint64
-	node cluster.NodeID
 	sent time.Duration
+	late bool
 }
 
-// Late returns the store of this site that the client does without, or "". Any goroutine may call it.
+func (s *probedStore) note(took time.Duration) {
+	s.usual += (min(took, longestAnswer) - s.usual) / averagedProbes
+}
+
+// Late returns the store of this site that the client avoids, or "". Any goroutine may call it.
 func (c *Client) Late() cluster.NodeID {
 	if late := c.late.Load(); late != nil {
 		return *late
@@ -69,141 +78,157 @@ func (c *Client) Late() cluster.NodeID {
 
 // Slow returns the late store if it is much slower than all others of the site, and otherwise "". On busy
 // machines every store is late now and then.
-func (c *Client) Slow(view *cluster.View) cluster.NodeID {
-	late := c.Late()
-	comparable := func(peer cluster.Peer) bool {
-		return peer.Node != late && probes(view, &peer) && slowFactor*c.average[peer.Node] > c.average[late]
-	}
-	if c.average[late] < slowAnswer || slices.ContainsFunc(view.Peers[1:], comparable) {
+func (c *Client) Slow() cluster.NodeID {
+	late := c.probedStore(c.Late())
+	comparable := func(s *probedStore) bool { return s != late && accusingFactor*s.usual > late.usual }
+	if late == nil || late.usual < slowAnswer || slices.ContainsFunc(c.stores, comparable) {
 		return ""
 	}
-	return late
+	return late.node
 }
 
-// probes reports whether a peer is one of those that are probed.
-func probes(view *cluster.View, peer *cluster.Peer) bool {
-	return peer.Site == view.Self().Site && peer.Alive && !peer.Quiet && peer.Status.Ready
+func (c *Client) probedStore(node cluster.NodeID) *probedStore {
+	if i := slices.IndexFunc(c.stores, func(s *probedStore) bool { return s.node == node }); i >= 0 {
+		return c.stores[i]
+	}
+	return nil
 }
 
-// endProbes stops waiting for some probes, and reports whether there were any.
-func (c *Client) endProbes(now time.Duration, ends func(probe) bool) bool {
-	n := len(c.unanswered)
-	c.unanswered = slices.DeleteFunc(c.unanswered, func(p probe) bool {
-		if ends(p) {
-			c.average[p.node] += (min(now-p.sent, longestAnswer) - c.average[p.node]) / 16
-		}
-		return ends(p)
-	})
-	return len(c.unanswered) < n
-}
-
-// silent returns the stores that have yet to answer the last probe.
-func (c *Client) silent() (nodes []cluster.NodeID) {
-	for _, p := range c.unanswered {
-		if p.sent == c.probed {
-			nodes = append(nodes, p.node)
+// takeProbe reports whether a reply is to a probe that was still awaited. A wait for the frontier can make a store
+// late, but not slow: the voter that feeds it may be to blame.
+func (c *Client) takeProbe(from cluster.NodeID, m *getReply, now time.Duration) bool {
+	s := c.probedStore(from)
+	if s == nil {
+		return false
+	}
+	i := slices.IndexFunc(s.unanswered, func(p probe) bool { return p.id == m.id })
+	if i < 0 {
+		return false
+	}
+	p := s.unanswered[i]
+	s.note(max(now-p.sent-m.behind, 0))
+	if s.unanswered = slices.Delete(s.unanswered, i, i+1); p.late {
+		return true
+	}
+	s.answered = max(s.answered, p.sent)
+	if s.owed > 0 {
+		if s.owed--; s.owed == 0 {
+			s.cleared = now
+			c.late.Store(nil)
 		}
 	}
-	return nodes
+	return true
 }
 
 // probe judges the probes that have had their time, and sends the next. It returns when it is next due.
 func (c *Client) probe(view *cluster.View, now time.Duration) time.Duration {
-	if c.judging {
-		silent := c.silent()
-		if len(silent) > 0 && now < c.probed+overdueAfter {
-			return c.probed + overdueAfter
-		}
-		c.judging = false
-		c.judgeProbes(view, silent, now)
+	due := c.nextProbes()
+	if now >= due {
+		c.sendProbes(view, now)
+		due = now + probeEvery
+	}
+	for _, s := range c.stores {
+		due = min(due, c.judge(s, view, now))
+	}
+	return due
+}
+
+func (c *Client) nextProbes() time.Duration {
+	if c.Late() != "" {
+		return c.probed + probeEvery
 	}
 	due := c.probed + patrolEvery
-	near := func(r *request) bool { return r.to != c.board.Self.Node && view.Peer(r.to).Site == view.Self().Site }
-	if c.Late() != "" || len(c.silentSince) > 0 {
-		due = c.probed + probeEvery
-	} else if i := slices.IndexFunc(c.sent, near); i >= 0 {
+	near := func(r *request) bool { return c.probedStore(r.to) != nil }
+	if i := slices.IndexFunc(c.sent, near); i >= 0 {
 		due = min(due, max(c.sent[i].sent+overdueAfter, c.probed+probeEvery))
 	}
-	if now < due {
-		return due
-	}
-	c.endProbes(now, func(p probe) bool { return now > p.sent+longestAnswer })
+	return due
+}
+
+// sendProbes asks each store for nothing, as of this node's frontier. So a store that is behind is late too, as its reads are.
+func (c *Client) sendProbes(view *cluster.View, now time.Duration) {
+	var stores []*probedStore
 	for _, peer := range view.Peers[1:] {
-		if !probes(view, &peer) {
-			delete(c.average, peer.Node)
-			delete(c.silentSince, peer.Node)
-		} else {
-			if _, silent := c.silentSince[peer.Node]; !silent {
-				c.silentSince[peer.Node] = now
-			}
-			c.nextID++
-			c.unanswered, c.judging = append(c.unanswered, probe{c.nextID, peer.Node, now}), true
-			c.env.Send(peer.Node, actor.Frontier, &getRequest{id: c.nextID, reply: c.part})
+		if peer.Site != view.Self().Site || !peer.Alive || peer.Quiet || !peer.Status.Ready {
+			continue
 		}
-	}
-	if c.probed = now; !c.judging {
-		c.late.Store(nil)
-	}
-	return now + overdueAfter
-}
-
-func (c *Client) judgeProbes(view *cluster.View, silent []cluster.NodeID, now time.Duration) {
-	late := c.Late()
-	suspect := late
-	if suspect == "" && len(silent) == 1 {
-		suspect = silent[0]
-	}
-	switch {
-	case suspect == "":
-	case !c.standsOut(view, suspect, now):
-		c.late.Store(nil)
-		c.owed = 0
-	case len(silent) == 1 && silent[0] == late:
-		c.owed = max(c.owed, c.penalty(late, now))
-	case slices.Contains(silent, late):
-	case late != "":
-		if c.owed--; c.owed <= 0 {
-			c.late.Store(nil)
-			c.cleared, c.clearedAt = late, now
+		s := c.probedStore(peer.Node)
+		if s == nil {
+			s = &probedStore{node: peer.Node}
 		}
-	default:
-		c.late.Store(&suspect)
-		c.owed = c.penalty(suspect, now)
-		c.withdrawFrom(view, suspect)
+		c.nextID++
+		s.unanswered, stores = append(s.unanswered, probe{id: c.nextID, sent: now}), append(stores, s)
+		c.env.Send(peer.Node, actor.Frontier, &getRequest{id: c.nextID, reply: c.part, at: c.board.Store.Load().Frontier})
+	}
+	c.stores, c.probed = stores, now
+	if c.probedStore(c.Late()) == nil {
+		c.late.Store(nil)
 	}
 }
 
-// standsOut reports whether a late store differs from the others: they are quick, or it has answered nothing at
-// all for much longer than they take.
-func (c *Client) standsOut(view *cluster.View, node cluster.NodeID, now time.Duration) bool {
+// judge looks at a store's unanswered probes, and returns when it must do so again.
+func (c *Client) judge(s *probedStore, view *cluster.View, now time.Duration) time.Duration {
+	due, awaited := now+patrolEvery, s.unanswered[:0]
+	for _, p := range s.unanswered {
+		allowed, overtaken := c.compare(s, p.sent)
+		if !p.late && overtaken && now >= p.sent+allowed {
+			p.late = true
+			c.avoid(s, view, now)
+		}
+		switch {
+		case now < p.sent+allowed:
+			due = min(due, p.sent+allowed)
+		case now < p.sent+longestAnswer:
+			due = min(due, now+probeEvery)
+		default:
+			s.note(now - p.sent)
+			continue
+		}
+		awaited = append(awaited, p)
+	}
+	s.unanswered = awaited
+	return due
+}
+
+// compare returns how long a store's probe may take, and whether all others have answered theirs.
+func (c *Client) compare(s *probedStore, sent time.Duration) (allowed time.Duration, overtaken bool) {
 	var usual time.Duration
-	for _, peer := range view.Peers[1:] {
-		if peer.Node != node && probes(view, &peer) {
-			usual = max(usual, c.average[peer.Node])
+	overtaken = true
+	for _, other := range c.stores {
+		if other != s {
+			usual, overtaken = max(usual, other.usual), overtaken && other.answered >= sent
 		}
 	}
-	since, silent := c.silentSince[node]
-	return usual <= quickAnswer || silent && now > since+overdueAfter+slowFactor*usual
+	return overdueAfter + slowFactor*usual, overtaken
 }
 
-// penalty returns how many prompt answers a store owes for a late one.
-func (c *Client) penalty(node cluster.NodeID, now time.Duration) int {
-	if node == c.cleared && now < c.clearedAt+relapseWithin || c.owed > 1 {
-		return relapseProbes
+// avoid makes a store the late one. There is only one, since two might have both copies of a row.
+func (c *Client) avoid(s *probedStore, view *cluster.View, now time.Duration) {
+	if s.owed > 1 || now < s.cleared+relapseWithin && s.cleared != 0 {
+		s.owed = relapseProbes
+	} else {
+		s.owed = 1
 	}
-	return 1
+	if former := c.probedStore(c.Late()); former != s {
+		if former != nil {
+			former.owed = 0
+		}
+		c.late.Store(&s.node)
+		c.withdrawFrom(view, s.node)
+	}
 }
 
-// withdrawFrom gives the pieces that wait for a late store to another, where that is better.
+// withdrawFrom gives the pieces that wait for a late store, or are about to be sent to it, to another, where that is better.
 func (c *Client) withdrawFrom(view *cluster.View, late cluster.NodeID) {
 	var withdrawn []piece
-	c.sent = slices.DeleteFunc(c.sent, func(r *request) bool {
+	withdraw := func(r *request) bool {
 		stays := r.to != late || r.pieces[0].read.Scan != nil && !c.allNear(view, &r.pieces[0])
 		if !stays {
 			withdrawn = append(withdrawn, r.pieces...)
 		}
 		return !stays
-	})
+	}
+	c.sent, c.filling = slices.DeleteFunc(c.sent, withdraw), slices.DeleteFunc(c.filling, withdraw)
 	for _, p := range withdrawn {
 		c.route(view, p)
 	}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
@@ -24,7 +26,7 @@ func init() {
 type getRequest struct {
 	id    uint64
 	reply actor.Part
-	// at is the latest of the gets' timestamps. A probe has none.
+	// at is the latest of the gets' timestamps. A probe has no gets, and names its sender's frontier.
 	at   clock.Timestamp
 	gets []get
 }
@@ -37,6 +39,8 @@ type get struct {
 type getReply struct {
 	id      uint64
 	results []result
+	// behind is how long the request waited for the store's frontier.
+	behind time.Duration
 }
 
 type result struct {
@@ -98,6 +102,7 @@ func (m *getRequest) Fields(c *wire.Codec) {
 
 func (m *getReply) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.id)
+	wire.Int(c, &m.behind)
 	wire.Len(c, &m.results)
 	for i := range m.results {
 		wire.Int(c, &m.results[i].refusal)

@@ -12,6 +12,9 @@ import (
 // holder returns the store to ask for a bucket: the nearest that has it and has not been tried, and
 // in one site the first copy, whose rows are in its cache. Those that are late, lag or are about to stop come
 // last but for those that are damaged. It returns nil if there is none.
+//
+// A store that is a little behind is still better than another site. So is a late one in a site that keeps second copies, unless it
+// is sluggish: the other copy is then gone, so the remaining stores are busy, and each is late in turn.
 func holder(board *cluster.Board, view *cluster.View, bucket keys.Bucket, at clock.Timestamp, tried []cluster.NodeID, late cluster.NodeID) *cluster.Peer {
 	var second, fallback, damaged *cluster.Peer
 	for i := range view.Peers {
@@ -23,10 +26,10 @@ func holder(board *cluster.Board, view *cluster.View, bucket keys.Bucket, at clo
 		case peer.Status.Store.Salvage.Has(bucket):
 			damaged = cmp.Or(damaged, peer)
 		case !peer.Status.Store.Complete.Has(bucket):
-		case !prompt(board, peer, at) || peer.Node == late:
-			if fallback == nil {
-				fallback = peer
-			}
+		case !prompt(board, peer, at) || peer.Node == late && (peer.Second.Empty() || peer.Sluggish):
+			fallback = cmp.Or(fallback, peer)
+		case peer.Node == late || !peer.Status.Ready:
+			second = cmp.Or(second, peer)
 		case peer.Second.Has(bucket):
 			second = peer
 		default:
@@ -56,7 +59,7 @@ func (c *Client) Near(view *cluster.View, bucket keys.Bucket, at clock.Timestamp
 func (c *Client) scanHolder(view *cluster.View, bucket keys.Bucket, p *piece) *cluster.Peer {
 	if peer := holder(c.board, view, bucket, p.read.At, p.tried, c.Late()); peer == nil || peer.Site == view.Self().Site {
 		return peer
-	} else if c.average[c.Late()] > verySlowAnswer && (!p.read.Scan.Long() || p.read.Filter != nil) {
+	} else if late := c.probedStore(c.Late()); late != nil && late.usual > verySlowAnswer && (!p.read.Scan.Long() || p.read.Filter != nil) {
 		return peer
 	}
 	return holder(c.board, view, bucket, p.read.At, p.tried, "")

@@ -36,9 +36,9 @@ type Server struct {
 
 type parkedRead struct {
 	at    clock.Timestamp
-	until time.Duration
+	since time.Duration
 	lane  actor.Lane
-	serve func()
+	serve func(behind time.Duration)
 }
 
 // NewServer returns a server for the store.
@@ -48,8 +48,8 @@ func NewServer(env actor.Env, store *Store) *Server { return &Server{env: env, s
 func (s *Server) Handle(from cluster.Process, message any) bool {
 	switch m := message.(type) {
 	case *getRequest:
-		s.serveAt(m.at, actor.Reads, func() {
-			reply := &getReply{id: m.id, results: make([]result, len(m.gets))}
+		s.serveAt(m.at, actor.Reads, func(behind time.Duration) {
+			reply := &getReply{id: m.id, behind: behind, results: make([]result, len(m.gets))}
 			size := 0
 			for i, g := range m.gets {
 				if size > maxPageBytes {
@@ -66,7 +66,7 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		if m.scan.Long() {
 			lane = actor.Scans
 		}
-		s.serveAt(m.at, lane, func() {
+		s.serveAt(m.at, lane, func(time.Duration) {
 			page, refusal := s.store.Scan(&m.scan, m.at)
 			page.Rows = s.matching(page.Rows, m.filter)
 			if size := page.Size(); size >= LeastRate {
@@ -94,11 +94,11 @@ func (s *Server) matching(rows []recent.Row, filter []byte) []recent.Row {
 	})
 }
 
-func (s *Server) serveAt(at clock.Timestamp, lane actor.Lane, serve func()) {
+func (s *Server) serveAt(at clock.Timestamp, lane actor.Lane, serve func(behind time.Duration)) {
 	if at > s.store.Frontier() && len(s.parked) < maxParkedReads {
-		s.parked = append(s.parked, parkedRead{at, s.env.Now() + maxParked, lane, serve})
+		s.parked = append(s.parked, parkedRead{at, s.env.Now(), lane, serve})
 	} else {
-		s.env.Background(lane, serve, nil)
+		s.env.Background(lane, func() { serve(0) }, nil)
 	}
 }
 
@@ -106,9 +106,9 @@ func (s *Server) serveAt(at clock.Timestamp, lane actor.Lane, serve func()) {
 func (s *Server) Flush() {
 	now := s.env.Now()
 	s.parked = slices.DeleteFunc(s.parked, func(r parkedRead) bool {
-		due := r.at <= s.store.Frontier() || now > r.until
+		due := r.at <= s.store.Frontier() || now > r.since+maxParked
 		if due {
-			s.env.Background(r.lane, r.serve, nil)
+			s.env.Background(r.lane, func() { r.serve(now - r.since) }, nil)
 		}
 		return due
 	})

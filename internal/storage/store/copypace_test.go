@@ -1,0 +1,64 @@
+package store
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+)
+
+// The source has endless buckets, and time is made up. A chunk takes a round trip, and its bytes at 200 MB a second.
+func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
+	for name, c := range map[string]struct {
+		buckets int
+		rtt     time.Duration
+	}{"one bucket": {1, 0}, "many": {40, 0}, "one from another site": {1, 70 * time.Millisecond}} {
+		r := newRig(t)
+		var wanted keys.Set
+		for bucket := range c.buckets {
+			wanted.Add(keys.Bucket(bucket))
+		}
+		r.Hold(keys.Set{})
+		r.Hold(wanted)
+		peers := []cluster.Peer{eastern("self", keys.Set{}, keys.Set{}), eastern("source", keys.All, keys.Set{})}
+		peers[1].RTT = c.rtt
+		board := cluster.NewBoard(peers[0].Process, nil)
+		board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: peers})
+		copier, value := NewCopier(r.env, board, r.Store), make([]byte, maxChunkBytes)
+		arrivals := map[*copyRequest]time.Duration{}
+		megabytesIn := func(length time.Duration) (bytes int) {
+			for end := r.env.Time + length; r.env.Time < end; r.env.Time += time.Millisecond {
+				copier.Flush()
+				for _, m := range r.env.Take() {
+					request := m.(*copyRequest)
+					arrivals[request] = r.env.Time + c.rtt + time.Duration(request.size)*5
+				}
+				for m, at := range arrivals {
+					if at <= r.env.Time {
+						delete(arrivals, m)
+						// Every chunk has the same row, so that only the first takes room.
+						row := recent.Row{Key: binary.BigEndian.AppendUint32([]byte{byte(m.bucket)}, uint32(testTable)), Version: 1, Value: value[:m.size]}
+						copier.Handle(&copyReply{id: m.id, rows: []recent.Row{row}, more: true})
+						bytes += m.size
+					}
+				}
+				r.env.Settle()
+			}
+			return bytes / 1e6
+		}
+		expect := func(when string, after time.Duration, least, most int) {
+			megabytesIn(after)
+			if got := megabytesIn(time.Second); got < least || got > most {
+				t.Errorf("%s, %s: %d MB a second, want %d to %d", name, when, got, least, most)
+			}
+		}
+		expect("on time", 4*time.Second, 50, 76)
+		peers[1].Status.Store.Late = true
+		expect("late", time.Second, 7, 10)
+		peers[1].Status.Store.Late = false
+		expect("on time again", 4*time.Second, 50, 76)
+	}
+}
