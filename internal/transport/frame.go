@@ -24,6 +24,11 @@ const (
 	// Batches of requests and commits shrink to half or less, for about a nanosecond and a half a byte.
 	// Fewer bytes than minPacked gain too little. maxPacked bounds what is compressed before any is sent.
 	minPacked, maxPacked = 2 << 10, 4 << 20
+	// quickBytes are written or read in passing, by a thread that has other work. More are left to the connection's goroutine.
+	quickBytes = 256 << 10
+
+	// A frame of over tricklePiece that is slow to arrive is reported every trickleEvery.
+	tricklePiece, trickleEvery = 16 << 10, 100 * time.Millisecond
 )
 
 func appendFrame(buf []byte, v wire.Value) []byte {
@@ -41,7 +46,9 @@ func fillHeader(frame []byte, flags uint32) {
 
 // frameWriter compresses the frames that it writes, where that pays.
 type frameWriter struct {
-	to     io.Writer
+	to io.Writer
+	// plain says that it never does. Inside a site, TCP carries a byte for less than compression takes to save it.
+	plain  bool
 	packed []byte
 }
 
@@ -67,7 +74,7 @@ func frameLen(frames []byte) int { return frameHeader + int(binary.LittleEndian.
 
 // pack returns one frame that holds the others, or else the frames as they are.
 func (w *frameWriter) pack(frames []byte) []byte {
-	if len(frames) < minPacked || len(frames) > maxPacked {
+	if w.plain || len(frames) < minPacked || len(frames) > maxPacked {
 		return frames
 	}
 	w.packed = slices.Grow(w.packed[:0], frameHeader+s2.MaxEncodedLen(len(frames)))
@@ -86,6 +93,8 @@ type frameReader struct {
 	unpacked []byte
 	// trickling, if set, is called now and then while a large frame is slow to arrive.
 	trickling func()
+	// reported is when that was last called for this frame, or else when its first piece came.
+	reported time.Time
 }
 
 // read fills v from the next message, which may have up to limit bytes. v keeps the frame's memory.
@@ -137,22 +146,27 @@ func (r *frameReader) readFrame(limit uint32) (body []byte, packed bool, err err
 }
 
 func (r *frameReader) fill(body []byte) error {
-	const piece, reportEvery = 16 << 10, 100 * time.Millisecond
-	if r.trickling != nil && len(body) > piece {
-		for reported := time.Now(); len(body) > piece; {
-			n, err := io.ReadAtLeast(r.from, body, piece)
-			body = body[n:]
-			if err != nil {
+	if r.trickling != nil && len(body) > tricklePiece {
+		for r.notePiece(); len(body) > tricklePiece; r.notePiece() {
+			n, err := io.ReadAtLeast(r.from, body, tricklePiece)
+			if body = body[n:]; err != nil {
 				return err
-			}
-			if now := time.Now(); now.Sub(reported) > reportEvery {
-				reported = now
-				r.trickling()
 			}
 		}
 	}
+	r.reported = time.Time{}
 	_, err := io.ReadFull(r.from, body)
 	return err
+}
+
+// notePiece is called whenever more of a large frame has come.
+func (r *frameReader) notePiece() {
+	if now := time.Now(); r.reported.IsZero() {
+		r.reported = now
+	} else if now.Sub(r.reported) > trickleEvery {
+		r.reported = now
+		r.trickling()
+	}
 }
 
 func verify(header, body []byte) error {

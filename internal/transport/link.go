@@ -34,8 +34,8 @@ const (
 // link is the queue for one connection to a peer, and the goroutine that writes it. Whatever
 // gathers during one write goes out in the next, so batches grow with the load.
 //
-// While that goroutine has nothing to do, senders write for themselves what is too small to compress,
-// since waking it costs more than the write. On a TLS connection, which cannot write in part, they do not.
+// While that goroutine has nothing to do, senders write for themselves up to quickBytes,
+// since waking it costs more than the write.
 type link struct {
 	mesh  *Mesh
 	peer  cluster.NodeID
@@ -52,13 +52,17 @@ type link struct {
 	queued []byte
 	// pieces are those of preloads. One goes with each write, so no other message waits for more than that.
 	pieces []*Envelope
-	// begun is how much of the first queued frame a sender has written.
-	begun int
-	// idle is the connection while senders may write to it. Nothing is queued then.
-	idle nowait.Writer
+	// idle is the connection while senders may write to it.
+	idle *outlet
 }
 
 func (l *link) push(e *Envelope) {
+	l.add(e)
+	l.flush()
+}
+
+// add queues a message, which flush must follow.
+func (l *link) add(e *Envelope) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e.Format = max(e.Format, l.floor)
@@ -69,9 +73,15 @@ func (l *link) push(e *Envelope) {
 	case !piece && len(l.queued) < maxQueued:
 		l.queued = appendFrame(l.queued, e)
 	}
-	if l.idle != nil && !piece && len(l.queued) < minPacked {
-		if l.begun = l.idle.WriteNow(l.queued); l.begun == len(l.queued) {
-			l.queued, l.begun = l.queued[:0], 0
+}
+
+// flush writes what is queued if that is quick, and otherwise leaves it to the goroutine.
+func (l *link) flush() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.idle != nil && len(l.pieces) == 0 && len(l.queued) <= quickBytes {
+		gone := l.idle.writeNow(l.queued)
+		if l.queued = poison.Reuse(l.queued); gone {
 			return
 		}
 	}
@@ -83,30 +93,36 @@ func (l *link) push(e *Envelope) {
 }
 
 // take returns what is queued, in exchange for a buffer that is no longer needed. If there is
-// nothing, it leaves conn, which may be nil, to the senders.
-func (l *link) take(spare []byte, conn nowait.Writer) (queued []byte, begun int) {
+// nothing, it leaves out to the senders.
+func (l *link) take(spare []byte, out *outlet) (queued []byte) {
 	if cap(spare) > keptBuffer {
 		spare = nil
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	queued, begun = l.queued, l.begun
+	queued = l.queued
 	if len(l.pieces) > 0 {
 		queued = appendFrame(queued, l.pieces[0])
 		l.pieces[0], l.pieces = nil, l.pieces[1:]
 	}
-	l.queued, l.begun, l.idle = poison.Reuse(spare), 0, nil
-	if len(queued) == 0 {
-		l.idle = conn
+	if l.queued = poison.Reuse(spare); len(queued) == 0 {
+		l.idle = out
 	}
-	return queued, begun
+	return queued
+}
+
+// reclaim takes the connection back from the senders.
+func (l *link) reclaim() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.idle = nil
 }
 
 // discard empties the queue of a connection that has failed. Senders repeat what still matters.
 func (l *link) discard() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queued, l.pieces, l.begun, l.idle = nil, nil, 0, nil
+	l.queued, l.pieces, l.idle = nil, nil, nil
 }
 
 func (l *link) run() {
@@ -142,14 +158,15 @@ func (l *link) serve() error {
 	ctx, hangUp := context.WithCancel(l.mesh.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { raw.Close() })
-	conn, err := l.handshake(raw, hangUp)
+	socket := spillingConn{raw, &spill{to: raw}}
+	conn, err := l.handshake(socket, hangUp)
 	if err != nil {
 		return err
 	}
 	l.mesh.workers.Go(func() { l.watch(ctx, hangUp) })
 	if member.Site == epoch.SiteOf(l.mesh.opts.Board.Self.Node) {
 		l.unanswered.Store(0)
-		return l.serveNear(ctx, hangUp, conn)
+		return l.serveNear(ctx, hangUp, conn, socket)
 	}
 	far, err := l.openStream(conn, raw)
 	if err != nil {
@@ -165,41 +182,42 @@ func (l *link) serve() error {
 		l.mesh.complain(string(l.peer), far.Run())
 		hangUp()
 	})
-	return l.write(ctx, far)
+	stream := &spill{to: far}
+	return l.write(ctx, &outlet{frameWriter{to: stream}, stream})
 }
 
-// serveNear writes to a peer of the same site, where a loss costs TCP little.
-func (l *link) serveNear(ctx context.Context, hangUp func(), conn net.Conn) error {
+// serveNear writes to a peer of the same site, where a loss costs TCP little. socket lies under conn.
+func (l *link) serveNear(ctx context.Context, hangUp func(), conn net.Conn, socket spillingConn) error {
 	l.mesh.workers.Go(func() {
-		io.Copy(io.Discard, conn) // Returns when the peer dies, so that we redial before the next write.
+		// It returns when the peer dies, so that we redial before the next write. A read through TLS might write too.
+		io.Copy(io.Discard, socket)
 		hangUp()
 	})
 	if _, err := conn.Write(appendFrame(nil, new(offer))); err != nil {
 		return err
 	}
-	return l.write(ctx, conn)
+	return l.write(ctx, &outlet{frameWriter{to: conn, plain: true}, socket.spill})
 }
 
 // write writes what is queued, until the connection fails or ctx ends.
-func (l *link) write(ctx context.Context, conn io.Writer) (err error) {
-	direct, _ := conn.(nowait.Writer)
-	out := frameWriter{to: conn}
+func (l *link) write(ctx context.Context, out *outlet) error {
 	var batch []byte
-	for begun := 0; err == nil; {
-		switch batch, begun = l.take(batch, direct); {
-		case begun > 0:
-			_, err = conn.Write(batch[begun:])
-		case len(batch) > 0:
-			err = out.write(batch)
-		default:
-			select {
-			case <-l.wake:
-			case <-ctx.Done():
-				return nil
+	for {
+		l.reclaim()
+		if err := out.finish(); err != nil {
+			return err
+		}
+		for batch = l.take(batch, out); len(batch) > 0; batch = l.take(batch, out) {
+			if err := out.write(batch); err != nil {
+				return err
 			}
 		}
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return nil
+		}
 	}
-	return err
 }
 
 // rtt returns the round trip to expect. It is generous for a peer that has not been reached, whose

@@ -64,11 +64,12 @@ func TestLinkDeliversEveryMessageAndCompresses(t *testing.T) {
 	// With its context ended, write returns as soon as it has caught up.
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	raw := 0
+	raw, under := 0, &spill{to: s}
+	out := &outlet{frameWriter{to: under}, under}
 	for i := range uint64(count) {
 		l.push(&Envelope{Format: wire.Format9, Message: &Packet{Seq: i, Data: payload(i)}})
 		if raw += len(payload(i)); s.random.IntN(3) == 0 || i == count-1 {
-			if err := l.write(ended, s); err != nil {
+			if err := l.write(ended, out); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -9,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/transport/datagram"
 	"tidewater/internal/transport/listen"
 	"tidewater/internal/transport/nowait"
+	"tidewater/internal/transport/reactor"
 )
 
 const handshakeTimeout = 10 * time.Second
@@ -39,10 +40,9 @@ type Options struct {
 	TLS *tls.Config
 	// Deliver takes each message for this node, and must not block.
 	Deliver func(from cluster.Process, part actor.Part, message any)
-	// Serve takes the place of Deliver for a message of class Normal that has none behind it. It may
-	// use the goroutine to act on the message, but must not block either.
-	Serve  func(from cluster.Process, part actor.Part, message any)
-	Logger *slog.Logger
+	// Reactor, if not nil, reads the port and the connections of class Normal. It must outlast the Mesh.
+	Reactor *reactor.Reactor
+	Logger  *slog.Logger
 }
 
 // Mesh connects a node to all others. A connection carries messages one way only, in order, and loses none
@@ -67,7 +67,7 @@ type linkID struct {
 
 // NewMesh returns a Mesh that accepts its peers on listener.
 func NewMesh(opts Options, listener net.Listener) *Mesh {
-	m := &Mesh{opts: opts, links: map[linkID]*link{}}
+	m := &Mesh{opts: opts, links: map[linkID]*link{}, endpoint: datagram.Endpoint{Reactor: opts.Reactor}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	context.AfterFunc(m.ctx, func() { listener.Close() })
 	m.workers.Go(func() {
@@ -80,8 +80,7 @@ func NewMesh(opts Options, listener net.Listener) *Mesh {
 		}
 	})
 	if opts.Port != nil {
-		context.AfterFunc(m.ctx, func() { opts.Port.Close() })
-		m.workers.Go(func() { opts.Port.Serve(m.endpoint.Receive) })
+		m.workers.Go(func() { opts.Port.Serve(m.ctx, opts.Reactor, m.endpoint.Receive) })
 	}
 	m.workers.Go(m.measure)
 	return m
@@ -97,12 +96,37 @@ func (m *Mesh) Close() {
 
 // Send queues a message for another node, or drops it if too much is queued. It never blocks.
 func (m *Mesh) Send(to cluster.NodeID, part actor.Part, message wire.Value) {
+	m.route(to, message).push(Wrap(m.opts.Board, to, part, message))
+}
+
+// Batch gathers messages, so that each peer gets its share in one write. It is not safe for concurrent use.
+type Batch struct{ links []*link }
+
+// Add is Mesh.Send, but the message may wait for Flush.
+func (b *Batch) Add(m *Mesh, to cluster.NodeID, part actor.Part, message wire.Value) {
+	l := m.route(to, message)
+	l.add(Wrap(m.opts.Board, to, part, message))
+	if !slices.Contains(b.links, l) {
+		b.links = append(b.links, l)
+	}
+}
+
+// Flush sends what has been added. It never blocks.
+func (b *Batch) Flush() {
+	for _, l := range b.links {
+		l.flush()
+	}
+	b.links = b.links[:0]
+}
+
+// route returns the link by which a message leaves.
+func (m *Mesh) route(to cluster.NodeID, message wire.Value) *link {
 	class := ClassOf(message)
 	hop := NextHop(m.opts.Board.View.Load(), to, class)
 	if class == Probe {
 		m.link(to, Normal) // Any node may be given a role at a moment when commits cannot wait for a handshake.
 	}
-	m.link(hop, class).push(Wrap(m.opts.Board, to, part, message))
+	return m.link(hop, class)
 }
 
 func (m *Mesh) link(peer cluster.NodeID, class Class) *link {
@@ -177,43 +201,18 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	conn.SetDeadline(time.Time{})
 	var frames io.Reader = conn
+	lend := func(ready func()) func() { return nowait.Under(raw).Lend(m.opts.Reactor, ready) }
 	if err == nil && len(terms.nonce) > 0 {
 		var stream *datagram.Reader
 		if stream, err = m.acceptStream(conn, raw, theirs.from, &terms); err == nil {
-			frames = stream
+			frames, lend = stream, stream.Lend
 			defer stream.Close()
 		}
 	}
 	if err == nil {
-		err = m.dispatch(frames, theirs.from)
+		err = m.dispatch(frames, lend, theirs.from)
 	}
 	m.complain(conn.RemoteAddr().String(), err)
-}
-
-// dispatch delivers or relays the messages that come from a peer, until that fails.
-func (m *Mesh) dispatch(frames io.Reader, peer cluster.NodeID) error {
-	buffer := bufio.NewReaderSize(frames, 64<<10)
-	trickling := func() {
-		for _, part := range []actor.Part{actor.CommitLog, actor.Frontier, actor.Gateway} {
-			m.opts.Deliver(m.opts.Board.Self, part, &Trickling{peer})
-		}
-	}
-	for in := (frameReader{from: buffer, trickling: trickling}); ; {
-		var e Envelope
-		if err := in.read(maxFrame, &e); err != nil {
-			return err
-		}
-		if e.IsForeignTo(m.opts.Board) {
-			continue
-		}
-		if here := e.To == m.opts.Board.Self.Node; here && buffer.Buffered()+len(in.unpacked) == 0 && ClassOf(e.Message) == Normal {
-			m.opts.Serve(e.From, e.Part, e.Message)
-		} else if here {
-			m.opts.Deliver(e.From, e.Part, e.Message)
-		} else if m.opts.Board.View.Load().Epoch.Member(e.To) != nil {
-			m.link(e.To, ClassOf(e.Message)).push(&e)
-		}
-	}
 }
 
 // complain logs an error that an operator must mend. Broken links are control's to report.

@@ -12,22 +12,27 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/base/wire"
 )
 
 const (
 	unbounded = math.MaxInt
-	// timerSlack is how late a core may be flushed rather than have its timer set again.
+	// timerSlack is how early or late a core may be flushed rather than have its timer set again.
 	timerSlack = 50 * time.Microsecond
+	// A turn of over slowTurn is worth a thread of its own, and should not keep the other cores waiting. Its core
+	// then runs apart for apartFor times as long as the turn took, up to longestApart.
+	slowTurn, apartFor, longestApart = 500 * time.Microsecond, 20, time.Second
 )
 
 // loop is a core's inbox and goroutine, and its actor.Env.
 //
 // A core runs in turns, each of which handles all the mail that has come. Waking a thread costs more
-// than most turns do, so a goroutine that brings mail and has nothing else to do takes the turn
-// itself. The loop's own goroutine takes the others.
+// than most turns do. So the reactor takes those that fall due during its round, and a goroutine that brings
+// mail and has nothing else to do takes the turn itself. The loop's own goroutine takes the others.
 type loop struct {
 	*machinery
+	part actor.Part
 	rand *rand.Rand
 	wake chan struct{}
 	// pacer, if set, gathers the events that the core's Env posts to the core. They are the calls of
@@ -37,6 +42,7 @@ type loop struct {
 	leastDelay atomic.Int64
 	// progress counts the calls of the core that have returned, for the watchdog.
 	progress atomic.Uint64
+	outbox   outbox
 
 	mu    sync.Mutex
 	inbox []mail
@@ -45,12 +51,14 @@ type loop struct {
 	// taken says that a turn is under way. Since the last began, fired says that the timer has fired,
 	// and gathered that the pacer's phase has become complete.
 	taken, fired, gathered bool
+	// apart says that the reactor leaves the turns to the loop's goroutine.
+	apart bool
 
 	// The rest belongs to whoever has the turn.
-	core    actor.Core
-	batch   []mail
-	timer   *time.Timer
-	timerAt time.Duration
+	core                actor.Core
+	batch               []mail
+	timer               sched.Timer
+	timerAt, apartUntil time.Duration
 }
 
 type mail struct {
@@ -62,8 +70,8 @@ type mail struct {
 type finished func()
 
 // newLoop returns a loop whose first turn is kept for run, which brings the core.
-func newLoop(m *machinery) *loop {
-	return &loop{machinery: m, wake: make(chan struct{}, 1), taken: true, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
+func newLoop(m *machinery, part actor.Part) *loop {
+	return &loop{machinery: m, part: part, wake: make(chan struct{}, 1), taken: true, rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 }
 
 // add reports whether the mail is the first in the inbox. The caller holds mu.
@@ -77,14 +85,48 @@ func (l *loop) add(m mail, limit int) (first bool) {
 	return first
 }
 
-// push leaves mail for the loop's goroutine.
+// push leaves mail for the next turn.
 func (l *loop) push(m mail, limit int) {
 	l.mu.Lock()
-	wake := l.add(m, limit) && !l.taken
+	wake := l.add(m, limit) && l.unattended()
 	l.mu.Unlock()
 	if wake {
 		l.rouse()
 	}
+}
+
+// fire is the timer's function.
+func (l *loop) fire() {
+	l.mu.Lock()
+	l.fired = true
+	l.mu.Unlock()
+	l.rouseIfNeeded()
+}
+
+// wantsTurn reports whether a turn is due. The caller holds mu.
+func (l *loop) wantsTurn() bool { return l.fired || l.gathered || len(l.inbox) > 0 }
+
+// unattended reports whether nobody but the loop's goroutine will look for a turn that is due. The caller holds mu.
+func (l *loop) unattended() bool { return !l.taken && (l.apart || !l.inRound.Load()) }
+
+func (l *loop) rouseIfNeeded() {
+	l.mu.Lock()
+	wake := l.wantsTurn() && l.unattended()
+	l.mu.Unlock()
+	if wake {
+		l.rouse()
+	}
+}
+
+// attend is for the reactor. It takes a turn that is due, and reports whether there was one.
+func (l *loop) attend() bool {
+	l.mu.Lock()
+	if l.taken || l.apart || !l.wantsTurn() {
+		l.mu.Unlock()
+		return false
+	}
+	l.turnAndUnlock()
+	return true
 }
 
 // serve adds mail, and takes a turn unless one is under way.
@@ -103,7 +145,7 @@ func (l *loop) gather(m mail) bool {
 	}
 	if l.pacer.gather(m) {
 		l.gathered = true
-		if !l.taken {
+		if l.unattended() {
 			l.rouse()
 		}
 	}
@@ -118,7 +160,11 @@ func (l *loop) rouse() {
 }
 
 func (l *loop) run(ctx context.Context, core actor.Core) {
-	l.core, l.timer = core, time.NewTimer(0)
+	timers := l.reactor
+	if l.part == actor.Control {
+		timers = nil // Beats and pings must not wait for another core's turn.
+	}
+	l.core, l.timer = core, timers.NewTimer(l.fire)
 	defer l.timer.Stop()
 	l.mu.Lock()
 	l.taken = false
@@ -127,9 +173,6 @@ func (l *loop) run(ctx context.Context, core actor.Core) {
 		select {
 		case <-l.wake:
 			l.mu.Lock()
-		case <-l.timer.C:
-			l.mu.Lock()
-			l.fired = true
 		case <-ctx.Done():
 			return
 		}
@@ -158,19 +201,23 @@ func (l *loop) turnAndUnlock() {
 	l.taken, l.fired, l.gathered = true, false, false
 	l.mu.Unlock()
 
-	l.turn(since, due)
+	ended := l.turn(since, due)
+	if took := ended - now; took > slowTurn {
+		l.apartUntil = max(l.apartUntil, ended+min(took*apartFor, longestApart))
+	}
 
 	l.mu.Lock()
-	l.taken = false
-	more := l.fired || l.gathered || len(l.inbox) > 0
+	l.taken, l.apart = false, l.part == actor.Control || ended < l.apartUntil
 	l.mu.Unlock()
-	if more {
-		l.rouse()
-	}
+	l.rouseIfNeeded()
 }
 
 // turn hands the core the batch, whose first mail came at since. The next turn is due by due, unless that is 0.
-func (l *loop) turn(since, due time.Duration) {
+// It returns when the turn ended.
+func (l *loop) turn(since, due time.Duration) (ended time.Duration) {
+	if l.part == actor.CommitLog {
+		l.outbox.open() // The other cores batch by themselves.
+	}
 	for _, m := range l.batch {
 		if done, ok := m.message.(finished); ok {
 			done()
@@ -180,14 +227,13 @@ func (l *loop) turn(since, due time.Duration) {
 		l.progress.Add(1)
 	}
 	wait := l.core.Flush()
+	l.outbox.flush()
 	l.progress.Add(1)
 	now := l.clock.Mono()
 	if due != 0 {
 		wait = due - now // What the core has to do by itself waits for a round too, and so shares its wake-up.
 	}
-	// Setting a timer may wake a thread, so one that would fire too early is left to do so. But a
-	// pacer's phases nearly always end before their time.
-	if l.timerAt == 0 || now+wait < l.timerAt-timerSlack || due > l.timerAt {
+	if l.timerAt == 0 || (now+wait-l.timerAt).Abs() > timerSlack {
 		l.timerAt = now + wait
 		l.timer.Reset(wait)
 	}
@@ -195,6 +241,7 @@ func (l *loop) turn(since, due time.Duration) {
 		l.leastDelay.Store(delay)
 	}
 	clear(l.batch)
+	return now
 }
 
 func (l *loop) Now() time.Duration   { return l.clock.Mono() }
@@ -206,7 +253,7 @@ func (l *loop) Send(to cluster.NodeID, part actor.Part, message wire.Value) {
 	if to == l.board.Self.Node {
 		l.Post(part, message)
 	} else {
-		l.mesh.Send(to, part, message)
+		l.outbox.send(l.mesh, to, part, message)
 	}
 }
 

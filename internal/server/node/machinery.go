@@ -5,19 +5,21 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/transport"
+	"tidewater/internal/transport/reactor"
 )
 
 // maxInbox bounds the messages from other nodes that wait for a core. Events from this node are
 // bounded by the connections and the windows behind them.
 const maxInbox = 100_000
 
-// machinery runs a process's cores: one goroutine for each, and some for their slow work.
+// machinery runs a process's cores: a reactor for their quick turns, a goroutine for each, and some for their slow work.
 type machinery struct {
 	board  *cluster.Board
 	clock  clock.Source
@@ -26,6 +28,9 @@ type machinery struct {
 	crash   func(error)
 	mesh    *transport.Mesh
 	cancels *cancelRelay
+	// reactor may be nil. inRound says that it has yet to look for the turns that are due.
+	reactor *reactor.Reactor
+	inRound atomic.Bool
 
 	loops   [actor.Parts]*loop
 	lanes   [actor.Lanes]*lane
@@ -36,7 +41,7 @@ func newMachinery(board *cluster.Board, source clock.Source, logger *slog.Logger
 	m := &machinery{board: board, clock: source, logger: logger, crash: crash}
 	m.cancels = newCancelRelay(m)
 	for part := range m.loops {
-		m.loops[part] = newLoop(m)
+		m.loops[part] = newLoop(m, actor.Part(part))
 	}
 	for id := range m.lanes {
 		l := &lane{workers: &m.workers, width: 1}
@@ -62,8 +67,27 @@ func (m *machinery) deliver(from cluster.Process, part actor.Part, message any) 
 	}
 }
 
-func (m *machinery) serve(from cluster.Process, part actor.Part, message any) {
-	m.loops[part].serve(mail{from, message}, maxInbox)
+// commitPath has the cores in the order in which a commit passes them.
+var commitPath = [...]actor.Part{actor.Adjudicator, actor.CommitLog, actor.Frontier, actor.Gateway}
+
+// startReactor must come before run. stop ends the reactor.
+func (m *machinery) startReactor() (err error) {
+	m.reactor, err = reactor.New(func() { m.inRound.Store(true) }, m.takeTurns)
+	return err
+}
+
+// takeTurns ends a round of the reactor. The second pass is for what a later core has posted to an earlier one.
+func (m *machinery) takeTurns() {
+	for pass, took := 0, true; pass < 2 && took; pass++ {
+		took = false
+		for _, part := range commitPath {
+			took = m.loops[part].attend() || took
+		}
+	}
+	m.inRound.Store(false)
+	for _, part := range commitPath {
+		m.loops[part].rouseIfNeeded()
+	}
 }
 
 // lane runs jobs in order, on up to width goroutines. They stay, since a new one would have to grow
@@ -121,4 +145,5 @@ func (m *machinery) stop() {
 		l.mu.Unlock()
 	}
 	m.workers.Wait()
+	m.reactor.Close()
 }

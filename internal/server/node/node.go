@@ -206,13 +206,16 @@ func (n *node) runProcess(ctx context.Context) error {
 		poller.Close()
 		return err
 	}
+	if err := p.startReactor(); err != nil {
+		n.Logger.Warn("this node gives each link and core a thread, which takes more CPU", "error", err)
+	}
 	port, err := nowait.ListenUDP(n.self.Peer)
 	if err != nil {
 		n.Logger.Warn("this node takes no datagrams, and reaches other sites over TCP; free its peer port for UDP too", "error", err)
 	}
 	p.mesh = transport.NewMesh(transport.Options{
 		Port: port, Address: n.self.Peer, Path: n.Machine.Path,
-		Cluster: n.Cluster.Name, Board: board, Dial: n.Machine.Dial, Deliver: p.deliver, Serve: p.serve, TLS: n.tls.peers, Logger: n.Logger,
+		Cluster: n.Cluster.Name, Board: board, Dial: n.Machine.Dial, Deliver: p.deliver, Reactor: p.reactor, TLS: n.tls.peers, Logger: n.Logger,
 	}, listen.Guarded(peers, n.files.strangers))
 	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight, stepOf: txn.StepOf}
 	p.clients = pgwire.NewServer(pgwire.Options{

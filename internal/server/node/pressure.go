@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"time"
 
-	"tidewater/internal/base/actor"
 	"tidewater/internal/txn/admission"
 )
 
@@ -27,7 +26,7 @@ func (p *process) watchScheduling(ctx context.Context) {
 // measure implements Parts.Measure.
 func (p *process) measure() admission.Node {
 	n := admission.Node{Scheduling: time.Duration(p.scheduling.Load())}
-	for _, part := range []actor.Part{actor.Adjudicator, actor.CommitLog, actor.Frontier, actor.Gateway} {
+	for _, part := range commitPath {
 		n.CoreDelay = max(n.CoreDelay, p.loops[part].takeDelay())
 	}
 	return n

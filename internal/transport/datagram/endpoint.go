@@ -6,11 +6,17 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater/internal/base/sched"
+	"tidewater/internal/transport/reactor"
 )
 
 // Endpoint is a node's streams, to which it hands the datagrams that arrive. It answers only those that a
 // stream has authenticated, and only to that stream's peer, so nobody can use it to send to a third party.
 type Endpoint struct {
+	// Reactor, which may be nil, has the streams' timers.
+	Reactor *reactor.Reactor
+
 	mu    sync.RWMutex
 	flows map[flowID]flow
 
@@ -89,11 +95,11 @@ func clock() time.Duration { return time.Since(origin) }
 
 // alarm calls a function at a time that changes often.
 type alarm struct {
-	timer *time.Timer
+	timer sched.Timer
 	at    time.Duration
 }
 
-func newAlarm(ring func()) alarm { return alarm{time.AfterFunc(never, ring), never} }
+func (e *Endpoint) newAlarm(ring func()) alarm { return alarm{e.Reactor.NewTimer(ring), never} }
 
 // set must be called with the ringing function's lock held. That function first sets at to never.
 func (a *alarm) set(at, now time.Duration) {

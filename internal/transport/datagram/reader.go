@@ -3,6 +3,7 @@ package datagram
 import (
 	"bufio"
 	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -38,6 +39,9 @@ type Reader struct {
 	unreadBytes int
 	changed     sync.Cond
 	err         error
+	// ready is set while the stream is lent, and news says that it is to be called.
+	ready func()
+	news  bool
 }
 
 // NewReader returns the receiving end of a stream, which takes over conn. Its owner must call Run.
@@ -46,7 +50,7 @@ func (e *Endpoint) NewReader(conn io.ReadWriteCloser, terms Terms) (*Reader, err
 		endpoint: e, conn: conn, send: terms.Send, framed: make(chan []byte, 1),
 		receiver: newReceiver(), packets: opener{keys: terms.packetKeys()}, sealer: sealer{keys: terms.ackKeys()},
 	}
-	r.changed.L, r.alarm = &r.mu, newAlarm(r.ring)
+	r.changed.L, r.alarm = &r.mu, e.newAlarm(r.ring)
 	return r, e.register(r.packets.id, r)
 }
 
@@ -64,6 +68,24 @@ func (r *Reader) Run() {
 	writing.Wait()
 }
 
+// Lend has whoever brings the stream more to read, or its end, call ready. Until reclaim, Read does not wait, and
+// fails instead with os.ErrDeadlineExceeded.
+func (r *Reader) Lend(ready func()) (reclaim func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ready = ready
+	return func() { r.Lend(nil) }
+}
+
+func (r *Reader) unlockAndTell() {
+	ready, news := r.ready, r.news
+	r.news = false
+	r.mu.Unlock()
+	if news && ready != nil {
+		ready()
+	}
+}
+
 // Close ends the stream.
 func (r *Reader) Close() { r.fail(io.ErrClosedPipe) }
 
@@ -73,7 +95,8 @@ func (r *Reader) fail(err error) {
 		r.err = err
 	}
 	r.alarm.timer.Stop()
-	r.mu.Unlock()
+	r.news = true
+	r.unlockAndTell()
 	r.changed.Broadcast()
 	r.conn.Close()
 }
@@ -91,7 +114,7 @@ func (r *Reader) readConnection() error {
 		}
 		r.owesConnection = true
 		ok := r.receive(&p, size, clock())
-		r.mu.Unlock()
+		r.unlockAndTell()
 		if !ok {
 			return errImpossible
 		}
@@ -100,7 +123,7 @@ func (r *Reader) readConnection() error {
 
 func (r *Reader) receiveDatagram(datagram []byte, now time.Duration) Drop {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlockAndTell()
 	if r.unreadBytes > maxUnread {
 		return notDropped // To the sender it is a loss like any other.
 	}
@@ -126,6 +149,7 @@ func (r *Reader) receive(p *packet, size int, now time.Duration) (ok bool) {
 		r.unread, r.unreadBytes = append(r.unread, segment), r.unreadBytes+len(segment)
 	}
 	if r.unreadBytes > 0 && r.receiver.pushed || r.unreadBytes >= wakeAt {
+		r.news = true
 		r.changed.Broadcast()
 	}
 	r.receiver.ready, r.receiver.pushed = r.receiver.ready[:0], false
@@ -169,6 +193,8 @@ func (r *Reader) Read(p []byte) (n int, err error) {
 	for r.unreadBytes == 0 {
 		if r.err != nil {
 			return 0, r.err
+		} else if r.ready != nil {
+			return 0, os.ErrDeadlineExceeded
 		}
 		r.changed.Wait()
 	}

@@ -45,7 +45,7 @@ type Writer struct {
 func (e *Endpoint) NewWriter(conn io.ReadWriteCloser, terms Terms, policy Policy) (*Writer, error) {
 	w := &Writer{endpoint: e, conn: conn, send: terms.Send, sealer: sealer{keys: terms.packetKeys()}, acks: opener{keys: terms.ackKeys()}}
 	w.drained.L, w.loaded.L = &w.mu, &w.mu
-	w.sender, w.alarm = newSender(w, policy, clock()), newAlarm(w.ring)
+	w.sender, w.alarm = newSender(w, policy, clock()), e.newAlarm(w.ring)
 	return w, e.register(w.acks.id, w)
 }
 

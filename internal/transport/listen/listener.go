@@ -54,6 +54,9 @@ func (c *conn) current() *Stranger {
 	return c.stranger
 }
 
+// NetConn returns the connection underneath, as that of TLS does.
+func (c *conn) NetConn() net.Conn { return c.Conn }
+
 func (c *conn) Write(p []byte) (int, error) {
 	if !c.written.Swap(true) {
 		c.current().Spoke()

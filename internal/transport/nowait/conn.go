@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -31,6 +32,10 @@ type Conn struct {
 	net.Conn
 	raw     syscall.RawConn
 	in, out transfer
+	// While it is lent, reads is how many more are worth making in the round.
+	lent     atomic.Bool
+	reads    atomic.Int32
+	readOnce func(fd uintptr)
 }
 
 // transfer is the state of the call in one direction. A closure for each call would be allocated.
@@ -54,6 +59,7 @@ func Wrap(conn net.Conn) net.Conn {
 	}
 	c := &Conn{Conn: conn, raw: raw}
 	c.in.try, c.out.try = c.in.read, c.out.write
+	c.readOnce = func(fd uintptr) { c.in.read(fd) }
 	return c
 }
 
@@ -85,6 +91,9 @@ func (t *transfer) run(name string, p []byte, poll func(func(uintptr) bool) erro
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
+	if c.lent.Load() {
+		return c.readNow(p)
+	}
 	n, err := c.in.run("read", p, c.raw.Read)
 	if n == 0 && err == nil && len(p) > 0 {
 		err = io.EOF

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"tidewater/internal/transport/reactor"
 )
 
 const (
@@ -50,13 +52,31 @@ func ListenUDP(address string) (*UDP, error) {
 	return u, nil
 }
 
-// Serve passes on all that arrives until Close, from one goroutine or several. handle must not keep the datagrams.
-func (u *UDP) Serve(handle func(datagrams [][]byte)) {
+// Serve passes on all that arrives until ctx ends, and then closes the port. It calls handle from the reactor, or
+// without one from several goroutines. handle must not keep the datagrams.
+func (u *UDP) Serve(ctx context.Context, from *reactor.Reactor, handle func(datagrams [][]byte)) {
 	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer u.Close()
+	shared := newUDPReader(handle) // The reactor reads one socket at a time, and so keeps these buffers warm.
 	for _, conn := range u.conns {
-		readers.Go(func() { readUDP(conn, handle) })
+		raw, _ := conn.SyscallConn() // It fails only for a nil conn.
+		read := func(fd uintptr) {
+			for i := 0; i < readsInARound && shared(fd) == udpBatch; i++ {
+			}
+		}
+		// Control and Read fail only once the port is closed.
+		if stop := from.Watch(raw.Control, func() { _ = raw.Control(read) }); stop != nil {
+			defer stop()
+			continue
+		}
+		readers.Go(func() {
+			own := newUDPReader(handle)
+			for try := func(fd uintptr) bool { return own(fd) > 0 }; raw.Read(try) == nil; {
+			}
+		})
 	}
-	readers.Wait()
+	<-ctx.Done()
 }
 
 // Sender returns a function that sends datagrams to an address, and drops those that cannot go at once. It is

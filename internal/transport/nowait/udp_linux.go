@@ -42,25 +42,22 @@ func (m *messages) call(trap, fd uintptr, count int) (int, unix.Errno) {
 	return int(n), errno
 }
 
-func readUDP(conn *net.UDPConn, handle func([][]byte)) {
+// newUDPReader returns a function that passes on up to udpBatch datagrams without waiting, and returns how many.
+func newUDPReader(handle func([][]byte)) func(fd uintptr) int {
 	m, buffers, batch := new(messages), new([udpBatch][maxUDP]byte), make([][]byte, udpBatch)
 	for i := range buffers {
 		m.set(i, buffers[i][:])
 	}
-	n, errno := 0, unix.Errno(0)
-	read := func(fd uintptr) bool {
-		n, errno = m.call(unix.SYS_RECVMMSG, fd, udpBatch)
-		return errno != unix.EAGAIN
-	}
-	raw, _ := conn.SyscallConn() // It fails only for a nil conn.
-	for raw.Read(read) == nil {
+	return func(fd uintptr) int {
+		n, errno := m.call(unix.SYS_RECVMMSG, fd, udpBatch)
 		if errno != 0 {
-			continue
+			return 0
 		}
 		for i := range n {
 			batch[i] = buffers[i][:m.headers[i].length]
 		}
 		handle(batch[:n])
+		return n
 	}
 }
 

@@ -3,7 +3,6 @@
 package nowait
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 
@@ -16,13 +15,16 @@ func prepareUDP(fd int) (buffer int) {
 	return wantedBuffer
 }
 
-func readUDP(conn *net.UDPConn, handle func([][]byte)) {
-	for buffer := make([]byte, maxUDP); ; {
-		if n, err := conn.Read(buffer); err == nil {
-			handle([][]byte{buffer[:n]})
-		} else if errors.Is(err, net.ErrClosed) {
-			return
+// newUDPReader returns a function that passes on a datagram without waiting, and returns how many there were.
+func newUDPReader(handle func([][]byte)) func(fd uintptr) int {
+	buffer := make([]byte, maxUDP)
+	return func(fd uintptr) int {
+		n, err := Read(fd, buffer)
+		if err != nil {
+			return 0
 		}
+		handle([][]byte{buffer[:n]})
+		return 1
 	}
 }
 
