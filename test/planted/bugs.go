@@ -16,7 +16,7 @@ var bugs = []bug{
 		{"storage/frontier/follower.go", "frontier = min(frontier, s.closed)", "frontier = min(f.following.Cut, max(frontier%f.following.Cut, s.closed))"},
 	}, "--placement spread --faults kill-node,cut-site"},
 	{"skip-the-sync", []edit{
-		{"storage/commitlog/run.go", "f.file.SyncData()", "error(nil)"},
+		{"base/actor/durable.go", "return w.File.SyncData()", "if len(w.Pieces) > 1 { return nil }; return w.File.SyncData()"},
 	}, "--faults power-loss"},
 	{"cut-at-the-greatest", []edit{
 		{"control/seal/seal.go", "min(v.Cut, end)", "max(v.Cut%cluster.Never, end)"},

@@ -224,8 +224,11 @@ func (f *file) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// WriteAt only overwrites, and only in one place between two syncs.
+// WriteAt appends, or else overwrites in only one place between two syncs.
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	if int(offset) == len(f.data) {
+		return f.Write(p)
+	}
 	if int(offset)+len(p) > len(f.data) || f.overwritten != nil && offset != f.overwrittenAt {
 		panic("the simulator has no such write")
 	}

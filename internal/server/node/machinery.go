@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
+	"tidewater/internal/base/uring"
 	"tidewater/internal/transport"
 	"tidewater/internal/transport/reactor"
 )
@@ -31,6 +32,8 @@ type machinery struct {
 	// reactor may be nil. inRound says that it has yet to look for the turns that are due.
 	reactor *reactor.Reactor
 	inRound atomic.Bool
+	// ring may be nil too.
+	ring *uring.Ring
 
 	loops   [actor.Parts]*loop
 	lanes   [actor.Lanes]*lane
@@ -90,52 +93,6 @@ func (m *machinery) takeTurns() {
 	}
 }
 
-// lane runs jobs in order, on up to width goroutines. They stay, since a new one would have to grow
-// its stack again for every read of the store.
-type lane struct {
-	workers *sync.WaitGroup
-	width   int
-
-	mu            sync.Mutex
-	more          sync.Cond
-	jobs          []func()
-	running, idle int
-	stopped       bool
-}
-
-func (l *lane) add(job func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.stopped {
-		return
-	}
-	l.jobs = append(l.jobs, job)
-	if l.idle > 0 {
-		l.idle--
-		l.more.Signal()
-	} else if l.running < l.width {
-		l.running++
-		l.workers.Go(l.work)
-	}
-}
-
-func (l *lane) work() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for !l.stopped {
-		if len(l.jobs) == 0 {
-			l.idle++
-			l.more.Wait()
-			continue
-		}
-		job := l.jobs[0]
-		l.jobs[0], l.jobs = nil, l.jobs[1:]
-		l.mu.Unlock()
-		job()
-		l.mu.Lock()
-	}
-}
-
 // stop waits for the cores, whose context has ended, and for the work that has begun.
 func (m *machinery) stop() {
 	for _, l := range m.lanes {
@@ -145,5 +102,7 @@ func (m *machinery) stop() {
 		l.mu.Unlock()
 	}
 	m.workers.Wait()
-	m.reactor.Close()
+	if m.reactor.Close(); m.ring != nil {
+		m.ring.Close()
+	}
 }

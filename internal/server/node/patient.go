@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/base/actor"
 	"tidewater/internal/storage/commitlog"
 )
 
@@ -98,4 +99,14 @@ func (f patientFile) Write(p []byte) (written int, err error) {
 func (f patientFile) WriteAt(p []byte, offset int64) (written int, err error) {
 	err = f.fs.retry(func() error { written, err = f.File.WriteAt(p, offset); return err })
 	return written, err
+}
+
+// BeginDirect implements actor.DirectFile. It goes around no file system but the real one, unless that allows it.
+func (f patientFile) BeginDirect(pieces []actor.Piece) (fd uintptr, end func(synced bool) error) {
+	if inner, allows := f.File.(actor.DirectFile); allows {
+		return inner.BeginDirect(pieces)
+	} else if f.fs.FS != vfs.Default {
+		return 0, nil
+	}
+	return f.Fd(), func(bool) error { return nil }
 }

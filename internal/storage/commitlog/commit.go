@@ -99,6 +99,13 @@ func (e Entry) Closed() clock.Timestamp {
 // Commits returns the encoded commits.
 func (e Entry) Commits() []byte { return e[min(len(e), 8):] }
 
+func totalSize(entries []Entry) (bytes int) {
+	for _, entry := range entries {
+		bytes += len(entry)
+	}
+	return bytes
+}
+
 // DecodeCommits appends the commits in data, which they point into.
 func DecodeCommits(commits []Commit, data []byte) ([]Commit, error) {
 	// The commits' writes share one allocation, or a few.

@@ -179,10 +179,7 @@ func (v *voter) send(l *lane, entries []Entry, omitted omission, limit uint64, n
 	if len(entries) == 0 {
 		return
 	}
-	bytes := 0
-	for _, entry := range entries {
-		bytes += len(entry)
-	}
+	bytes := totalSize(entries)
 	l.next, l.skips = l.next+uint64(len(entries)), false
 	l.unsynced, l.bytes = append(l.unsynced, sent{l.next, bytes}), l.bytes+bytes
 	// Megabytes at once need new buffers, which would keep the other lanes' commits waiting.

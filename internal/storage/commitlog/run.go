@@ -29,6 +29,8 @@ const (
 	cachedEntries = 4096
 	// keptBuffer bounds the buffer that one write leaves to the next.
 	keptBuffer = 4 << 20
+	// quickWrite bounds the entries that the core makes into records itself.
+	quickWrite = 1 << 20
 )
 
 // ErrDisk reports a segment that cannot be synced, opened or read to its end. To go on without it would be to deny its commits.
@@ -102,7 +104,7 @@ type run struct {
 	appending *segment
 	// writingSince is when the append in progress began, or 0.
 	writingSince time.Duration
-	// file and buffer belong to the lane that writes.
+	// file and buffer belong to the append in progress, and to the lane once the run is retired.
 	file   vfs.File
 	buffer []byte
 }
@@ -304,10 +306,9 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 		header = appendRecord(make([]byte, markSize), wire.Append(nil, &s.segmentHeader))
 	}
 	before := point{s.size + int64(len(header)), f.closed()}
-	var err error
 	f.writingSince = f.env.Now()
 	f.appending = s // If it is retired meanwhile, the next append must begin a new file.
-	f.inLane(func() { err = f.write(s.path, header, before, entries) }, func() {
+	f.startWrite(s.path, header, before, entries, func(err error) {
 		if err != nil {
 			// After a failed sync nobody can say what the file holds. A restart reads it to find out.
 			f.env.Crash(fmt.Errorf("writing the commit log: %w", err))
@@ -330,6 +331,16 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	})
 }
 
+// startWrite has write done, and then calls done.
+func (f *run) startWrite(path string, header []byte, before point, entries []Entry, done func(error)) {
+	if header == nil && totalSize(entries) <= quickWrite && !f.isUnsaved() {
+		f.prepare(nil, before, entries).Start(f.env, actor.LogWrites(f.name.Log), done)
+		return
+	}
+	var err error
+	f.inLane(func() { err = f.write(path, header, before, entries) }, func() { done(err) })
+}
+
 // write runs in the lane. A header, which has room for the mark, begins a new file. The entries go after before.
 func (f *run) write(path string, header []byte, before point, entries []Entry) (err error) {
 	if header != nil {
@@ -338,6 +349,14 @@ func (f *run) write(path string, header []byte, before point, entries []Entry) (
 			return err
 		}
 	}
+	if err := f.prepare(header, before, entries).Do(); err != nil || header == nil {
+		return err
+	}
+	return f.disk.publish(path)
+}
+
+// prepare returns the write of the entries' records, and of the mark that covers them.
+func (f *run) prepare(header []byte, before point, entries []Entry) actor.DurableWrite {
 	buf, last := append(poison.Reuse(f.buffer), header...), before
 	for _, entry := range entries {
 		buf = appendRecord(buf, entry)
@@ -346,19 +365,11 @@ func (f *run) write(path string, header []byte, before point, entries []Entry) (
 	if cap(buf) <= keptBuffer {
 		f.buffer = buf
 	}
-	if _, err := f.file.Write(buf); err != nil {
-		return err
-	}
+	records := actor.Piece{Offset: before.offset - int64(len(header)), Data: buf}
 	if header != nil {
 		before = last // The file gets its name only once this is synced.
 	}
-	if _, err := f.file.WriteAt(markRecord(before, last), 0); err != nil {
-		return err
-	}
-	if err := f.file.SyncData(); err != nil || header == nil {
-		return err
-	}
-	return f.disk.publish(path)
+	return actor.DurableWrite{File: f.file, Pieces: []actor.Piece{records, {Data: markRecord(before, last)}}}
 }
 
 func (f *run) closeFile() {

@@ -110,7 +110,7 @@ func TestRestartSyncsWhatItFinds(t *testing.T) {
 		fs := vfs.NewCrashableMem()
 		env, f := writeLog(t, fs, 2)
 		entry := testEntry(f.next())
-		_, err := f.file.Write(appendRecord(nil, entry))
+		_, err := f.file.WriteAt(appendRecord(nil, entry), f.segments[0].size)
 		if before := (point{f.segments[0].size, f.closed()}); err == nil && marked {
 			_, err = f.file.WriteAt(markRecord(before, point{before.offset + recordHeader + int64(len(entry)), entry.Closed()}), 0)
 		}

@@ -17,9 +17,14 @@ type heldWork struct {
 	work, done func()
 }
 
+func (f *run) isUnsaved() bool {
+	l := f.disk.logs
+	return l != nil && l.unsaved != 0 && f.name.Epoch >= l.unsaved
+}
+
 // inLane runs work on the run's files, in the order of the calls.
 func (f *run) inLane(work, done func()) {
-	if l := f.disk.logs; l != nil && l.unsaved != 0 && f.name.Epoch >= l.unsaved {
+	if l := f.disk.logs; f.isUnsaved() {
 		l.held = append(l.held, heldWork{f, work, done})
 		return
 	}

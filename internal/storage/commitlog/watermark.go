@@ -132,10 +132,8 @@ func (l *Logs) raiseWatermark(now time.Duration) {
 		return
 	}
 	next.cluster, next.generation = l.epoch.Cluster, l.epoch.Generation
-	var err error
-	write := w.raise(next)
 	w.writingSince = now
-	l.env.Background(actor.LogWatermarks, func() { err = write() }, func() {
+	w.raise(next).Start(l.env, actor.LogWatermarks, func(err error) {
 		if err != nil {
 			l.env.Crash(fmt.Errorf("writing the commit log's watermark: %w", err))
 			return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/wire"
 )
 
@@ -120,16 +121,11 @@ func (w *watermarkFile) begin(disk Disk, first *watermark) (err error) {
 	return err
 }
 
-// raise returns the work that puts a watermark in the older slot, and syncs it.
-func (w *watermarkFile) raise(next *watermark) func() error {
+// raise returns the write that puts a watermark in the older slot.
+func (w *watermarkFile) raise(next *watermark) actor.DurableWrite {
 	w.sequence++
-	s, file := slot{wire.Format9, w.sequence, *next}, w.file
-	return func() error {
-		if _, err := file.WriteAt(s.bytes(), s.offset()); err != nil {
-			return err
-		}
-		return file.SyncData()
-	}
+	s := slot{wire.Format9, w.sequence, *next}
+	return actor.DurableWrite{File: w.file, Pieces: []actor.Piece{{Offset: s.offset(), Data: s.bytes()}}}
 }
 
 func (w *watermarkFile) stuck(now time.Duration) bool {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/actor"
 )
 
 // Disk is a node's file system. It is the real one, but can be slow or full, and keeps the ledgers
@@ -215,6 +217,14 @@ func (f *file) write(size int, offset int64, do func() (int, error)) (int, error
 		return do()
 	}
 	return f.ledger.write(f.File, size, offset, do)
+}
+
+// BeginDirect implements actor.DirectFile, for as long as nothing is wrong with the disk.
+func (f *file) BeginDirect(pieces []actor.Piece) (fd uintptr, end func(synced bool) error) {
+	if setting := f.disk.setting; f.ledger == nil || setting.full.Load() || setting.delay.Load() > 0 {
+		return 0, nil
+	}
+	return f.Fd(), f.ledger.beginDirect(f.File, pieces)
 }
 
 func (f *file) Preallocate(offset, length int64) error {

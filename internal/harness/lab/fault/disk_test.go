@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/actor"
 )
 
 func newDisk(t *testing.T) (b *Board, d *Disk, data string) {
@@ -62,6 +64,16 @@ func TestPowerLossLeavesTheLastSyncAndATornWrite(t *testing.T) {
 				path += "a"
 				f, err = d.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 				check(t, err)
+			case 2: // a direct write, whose sync may not come
+				p := actor.Piece{Offset: int64(min(random.IntN(2*len(content)+1), len(content))), Data: noise(1 + random.IntN(300))}
+				fd, end := f.(actor.DirectFile).BeginDirect([]actor.Piece{p})
+				_, err := syscall.Pwrite(int(fd), p.Data, p.Offset)
+				content = overlay(content, p.Data, int(p.Offset))
+				done := random.IntN(2) == 0
+				if since = append(since, content); done {
+					synced, since = content, [][]byte{content}
+				}
+				check(t, errors.Join(err, end(done)))
 			default:
 				write()
 			}

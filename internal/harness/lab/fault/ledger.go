@@ -15,6 +15,9 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/transport/nowait"
 )
 
 // An inode names a file through renames and links.
@@ -36,6 +39,8 @@ func (i inode) ledgerPath(dir string) string {
 type ledger struct {
 	inode inode
 	file  *os.File
+	// cached is the file for reads and writes, so that the ledger wakes no thread which the node itself would not.
+	cached nowait.CachedFile
 
 	// The Disk's lock guards these.
 	users   int
@@ -64,6 +69,7 @@ func newLedger(dir string, info fs.FileInfo) (*ledger, error) {
 	if l.file, err = os.Create(l.inode.ledgerPath(dir)); err != nil {
 		return nil, err
 	}
+	l.cached = nowait.CachedFile(l.file.Fd())
 	return l, l.setHeader(header{synced: l.length, begin: headerSize, end: headerSize})
 }
 
@@ -73,7 +79,7 @@ func (l *ledger) setHeader(h header) error {
 	order.PutUint64(b[8:], uint64(h.begin))
 	order.PutUint64(b[16:], uint64(h.end))
 	l.header = h
-	_, err := l.file.WriteAt(b[:], 0)
+	_, err := l.cached.WriteAt(b[:], 0)
 	return err
 }
 
@@ -94,14 +100,14 @@ func (l *ledger) write(f vfs.File, size int, offset int64, do func() (int, error
 	defer l.mu.Unlock()
 	if overlap := int(min(int64(size), l.length-offset)); overlap > 0 {
 		l.record = slices.Grow(l.record[:0], recordHead+overlap)[:recordHead+overlap]
-		n, err := f.ReadAt(l.record[recordHead:], offset)
+		n, err := nowait.CachedFile(f.Fd()).ReadAt(l.record[recordHead:], offset)
 		if err != nil && err != io.EOF {
 			return 0, err
 		}
 		order.PutUint64(l.record[0:], uint64(offset))
 		order.PutUint64(l.record[8:], uint64(n))
 		h := l.header
-		if _, err := l.file.WriteAt(l.record[:recordHead+n], h.end); err != nil {
+		if _, err := l.cached.WriteAt(l.record[:recordHead+n], h.end); err != nil {
 			return 0, err
 		}
 		h.end += int64(recordHead + n)
@@ -131,7 +137,34 @@ func (l *ledger) sync(f vfs.File, do func() error) error {
 	if err := do(); err != nil {
 		return err
 	}
+	return l.noteSync(h)
+}
 
+// beginDirect is write for each piece and then sync, where the caller does both itself. It returns nil if that cannot begin at once.
+func (l *ledger) beginDirect(f vfs.File, pieces []actor.Piece) (end func(synced bool) error) {
+	if !l.syncing.TryLock() {
+		return nil
+	}
+	for _, p := range pieces {
+		if _, err := l.write(f, len(p.Data), p.Offset, func() (int, error) { return len(p.Data), nil }); err != nil {
+			l.syncing.Unlock()
+			return nil
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := header{synced: l.length, begin: l.header.end}
+	return func(synced bool) error {
+		defer l.syncing.Unlock()
+		if !synced {
+			return nil
+		}
+		return l.noteSync(h)
+	}
+}
+
+// noteSync drops the records that a sync has made needless. h has the length and their end, as of its beginning.
+func (l *ledger) noteSync(h header) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	h.end = l.header.end
@@ -139,10 +172,10 @@ func (l *ledger) sync(f vfs.File, do func() error) error {
 	// header changes. Otherwise the ledger of a file that is never at rest would grow for ever.
 	if left := h.end - h.begin; left == 0 || headerSize+left <= l.header.begin {
 		l.record = slices.Grow(l.record[:0], int(left))[:left]
-		if _, err := l.file.ReadAt(l.record, h.begin); err != nil {
+		if _, err := l.cached.ReadAt(l.record, h.begin); err != nil {
 			return err
 		}
-		if _, err := l.file.WriteAt(l.record, headerSize); err != nil {
+		if _, err := l.cached.WriteAt(l.record, headerSize); err != nil {
 			return err
 		}
 		h.begin, h.end = headerSize, headerSize+left
