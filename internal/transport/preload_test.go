@@ -60,7 +60,7 @@ func TestMessagesOvertakeAPreload(t *testing.T) {
 	}
 	for n := range all {
 		l.push(&Envelope{Format: wire.Format9, Message: &Packet{Seq: uint64(n)}})
-		batch, _ := l.take(nil, nil)
+		batch := l.take(nil, nil)
 		var first, second Envelope
 		in := frameReader{from: bytes.NewReader(batch)}
 		if in.read(maxFrame, &first) != nil || in.read(maxFrame, &second) != nil || len(batch) > 2*PieceBytes {

@@ -20,9 +20,9 @@ const (
 	unbounded = math.MaxInt
 	// timerSlack is how early or late a core may be flushed rather than have its timer set again.
 	timerSlack = 50 * time.Microsecond
-	// A turn of over slowTurn is worth a thread of its own, and should not keep the other cores waiting. Its core
-	// then runs apart for apartFor times as long as the turn took, up to longestApart.
-	slowTurn, apartFor, longestApart = 500 * time.Microsecond, 20, time.Second
+	// A core whose last turns have taken over slowTurn on average runs apart. It is worth a thread of its own,
+	// and should not keep the others waiting.
+	slowTurn, turnsAveraged = 300 * time.Microsecond, 16
 )
 
 // loop is a core's inbox and goroutine, and its actor.Env.
@@ -55,10 +55,10 @@ type loop struct {
 	apart bool
 
 	// The rest belongs to whoever has the turn.
-	core                actor.Core
-	batch               []mail
-	timer               sched.Timer
-	timerAt, apartUntil time.Duration
+	core              actor.Core
+	batch             []mail
+	timer             sched.Timer
+	timerAt, meanTurn time.Duration
 }
 
 type mail struct {
@@ -201,13 +201,11 @@ func (l *loop) turnAndUnlock() {
 	l.taken, l.fired, l.gathered = true, false, false
 	l.mu.Unlock()
 
-	ended := l.turn(since, due)
-	if took := ended - now; took > slowTurn {
-		l.apartUntil = max(l.apartUntil, ended+min(took*apartFor, longestApart))
-	}
+	took := l.turn(since, due) - now
+	l.meanTurn += (took - l.meanTurn) / turnsAveraged
 
 	l.mu.Lock()
-	l.taken, l.apart = false, l.part == actor.Control || ended < l.apartUntil
+	l.taken, l.apart = false, l.part == actor.Control || l.meanTurn > slowTurn
 	l.mu.Unlock()
 	l.rouseIfNeeded()
 }

@@ -228,7 +228,7 @@ func TestTornWatermarkKeepsTheOneBefore(t *testing.T) {
 	for voted := clock.Timestamp(1); voted < 4; voted++ {
 		next := &watermark{epoch: 3, closed: slices.Repeat([]clock.Timestamp{voted + 1}, int(last.Log)+1), cluster: 1 << 63, generation: 1 << 63}
 		before, _ := readWatermark(disk)
-		if err := file.raise(next)(); err != nil {
+		if err := file.raise(next).Do(); err != nil {
 			t.Fatal(err)
 		}
 		after, _ := readWatermark(disk)
