@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/store"
@@ -32,14 +33,16 @@ const (
 	sweepEvery = 20 * time.Millisecond
 	// logBits is how many low bits of a number tell the logs apart.
 	logBits = 8
+
+	defaultRowBytes = 256 << 20
 )
 
 // Counters count what an adjudicator has done since the node started.
 type Counters struct {
 	Commits, Reruns, Commuted, Conflicts, Reservations, Wounds atomic.Uint64
-	// Fetches counts reruns' reads of stores, and KnownAbsent and ReadAheadHits those that the negative cache
-	// and the read-ahead spared. CachedRanges counts the ranges that were added to the range cache.
-	Fetches, KnownAbsent, ReadAheadHits, CachedRanges atomic.Uint64
+	// Fetches counts reruns' reads of stores, and KnownAbsent those that the negative cache spared.
+	// RowsReadAhead counts the rows that were fetched before any rerun asked. CachedRanges counts the ranges that were added to the range cache.
+	Fetches, KnownAbsent, RowsReadAhead, CachedRanges atomic.Uint64
 	// Postponed counts the reruns that had to wait for a budget, and Stopped those that passed their time.
 	Postponed, Stopped atomic.Uint64
 	// Carried counts the requests that were taken over from the last epoch.
@@ -50,6 +53,11 @@ type Counters struct {
 	Waiting, Queued atomic.Int64
 	// BehindLocks counts those of both that wait for explicit locks, which is no sign of overload.
 	BehindLocks atomic.Int64
+	// TypedCalls counts the calls that their routines committed, and OrdinaryCalls those that became requests.
+	TypedCalls, OrdinaryCalls, CallsSentBack atomic.Uint64
+	// Room is a gauge of what it offers to calls.
+	Room atomic.Int64
+	Rows RowCounters
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.
@@ -65,6 +73,12 @@ type Adjudicator struct {
 	standby
 	lockHandOff lockHandOff
 	preloads    transport.Preloads
+	// rows is nil unless this process is a lone adjudicator or one of its heirs, or lately was.
+	rows *resident
+	heir
+
+	// RowLimits may be set before the core is run.
+	RowLimits RowLimits
 
 	Counters Counters
 	Hot      HotKeys
@@ -87,7 +101,6 @@ type term struct {
 	inherited     inheritance
 	rangeCache    rangeCache
 	negativeCache negativeCache
-	readAhead     readAhead
 	pacing        pacing
 	budget        budget
 	intents       intentTable
@@ -104,6 +117,13 @@ type term struct {
 	// writingHolders are those among the lastHolders that wrote something.
 	lastHolders, writingHolders lastHolders
 	contention                  contention
+	calls                       calling
+	room                        roomMeter
+	sample                      sample
+	// readingAhead says that fetchFollowing has a read under way.
+	readingAhead bool
+	// rowCopies has the rows that reruns took from the table lately. Its memory is never used again.
+	rowCopies recent.Arena
 
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec
@@ -125,7 +145,7 @@ type term struct {
 
 // New returns an adjudicator, which waits for an epoch that names it.
 func New(env actor.Env, board *cluster.Board, reruns Reruns) *Adjudicator {
-	return &Adjudicator{env: env, board: board, reruns: reruns, stores: store.NewClient(env, board, actor.Adjudicator)}
+	return &Adjudicator{env: env, board: board, reruns: reruns, stores: store.NewClient(env, board, actor.Adjudicator), RowLimits: RowLimitsFor(defaultRowBytes)}
 }
 
 func (a *Adjudicator) enter(epoch *cluster.Epoch) {
@@ -133,6 +153,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.Counters.Waiting.Store(0)
 	a.Counters.Queued.Store(0)
 	a.Counters.BehindLocks.Store(0)
+	a.Counters.Room.Store(0)
 	id := slices.IndexFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self })
 	if id >= 0 {
 		a.board.Clock.Observe(epoch.Start)
@@ -150,6 +171,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 				t.peers[other] = transport.NewStream(a.env, epoch, actor.Adjudicator, epoch.Logs[other].Adjudicator(), actor.Adjudicator)
 			}
 		}
+		t.calls, t.room = calling{callers: map[*transport.Stream]*templates{}, schema: 1}, t.newRoomMeter(a.env.Now())
 		a.term = t
 		t.reservePassedOn()
 	}
@@ -174,6 +196,12 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 		}
 	case *commitlog.Tail:
 		a.takeTail(m)
+	case *commitlog.Durable:
+		a.takeDurable(m)
+	case *lookedUp:
+		a.takeSample(m)
+	case *Walk:
+		a.walk(m)
 	case *transport.Preload:
 		a.preloads.Keep(m, a.env.Now())
 	case *Ahead:
@@ -216,6 +244,7 @@ func (t *term) gateway(peer cluster.Process) *transport.Stream {
 	i := slices.IndexFunc(t.gateways, func(s *transport.Stream) bool { return s.Peer() == peer })
 	if i < 0 {
 		i, t.gateways = len(t.gateways), append(t.gateways, transport.NewStream(t.env, t.epoch, actor.Adjudicator, peer, actor.Gateway))
+		write(t.gateways[i], roomRecord, &t.room.offered)
 	}
 	return t.gateways[i]
 }
@@ -240,6 +269,10 @@ func (t *term) fromGateway(gateway *transport.Stream, kind record, c *wire.Codec
 		if c.Err() == nil {
 			t.admit(gateway, &t.request)
 		}
+	case callRecord:
+		t.receiveCall(gateway, t.templatesOf(gateway), c, false)
+	case templateRecord:
+		t.receiveTemplate(t.templatesOf(gateway), c)
 	case carriedRecord:
 		if t.request.Fields(c); c.Err() == nil {
 			t.admitCarried(gateway, &t.request)
@@ -327,8 +360,9 @@ func (a *Adjudicator) Flush() time.Duration {
 	}
 	t := a.term
 	if t == nil {
-		return time.Second
+		return a.follow(a.env.Now())
 	}
+	t.runCalls()
 	t.decideBatch()
 	now := a.env.Now()
 	if t.sweep.Due(now, sweepEvery) {
@@ -337,9 +371,14 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.reviewContention(now)
 		t.rangeCache.dropIdle(now)
 		t.history.Age(now, a.board.Store.Load().Frontier)
+		t.reviewRoom(now)
+		t.sendSample(a.board.View.Load().Epoch, now)
+		t.countRows()
 	}
 	t.advanceAll()
 	t.runPostponed()
+	t.fetchForCalls(now)
+	nextPage := t.loadRows(now)
 	a.stores.Flush(now)
 	view := a.board.View.Load()
 	for _, streams := range [...][]*transport.Stream{t.peers, t.gateways} {
@@ -350,10 +389,10 @@ func (a *Adjudicator) Flush() time.Duration {
 		}
 	}
 	t.appendIfDue(now)
-	if len(t.runnable)+len(t.budget.queue) > 0 {
+	if len(t.runnable)+len(t.budget.queue)+len(t.calls.due) > 0 {
 		return 0
 	}
-	return min(t.nextEntry(now)-now, sweepEvery)
+	return min(t.nextEntry(now)-now, sweepEvery, nextPage)
 }
 
 // nextEntry returns when the next log entry is due.

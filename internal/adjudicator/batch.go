@@ -22,6 +22,9 @@ func (t *term) joinBatch(x *txn) bool {
 }
 
 func (t *term) decideBatch() {
+	if len(t.batch) == 0 {
+		return
+	}
 	t.warm()
 	for _, x := range t.batch {
 		t.advance(x)
@@ -44,5 +47,6 @@ func (t *term) warm() {
 		}
 	}
 	t.history.Warm(hashes, oldest)
+	t.rows.Warm(hashes)
 	t.hashes = hashes
 }

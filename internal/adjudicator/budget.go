@@ -68,6 +68,9 @@ func (s rerunState) before(other rerunState) bool {
 	return cmp.Or(cmp.Compare(s.stops, other.stops), cmp.Compare(s.place, other.place)) < 0
 }
 
+// hasRoom reports whether costly work may be done at once, with no wait in the queue.
+func (b *budget) hasRoom() bool { return b.spent < turnWork && len(b.queue) == 0 }
+
 func (t *term) allowance(x *txn) Allowance {
 	a := Allowance{Work: cheapWork, Time: maxTime}
 	wouldPass := len(t.budget.queue) > 0 && x.cost.place == 0
@@ -88,6 +91,7 @@ func (t *term) allowance(x *txn) Allowance {
 // to wait, and reports true.
 func (t *term) suspends(x *txn, allowed Allowance, result *Result) bool {
 	t.budget.spent += max(result.Work-cheapWork, 0)
+	t.room.work += result.Work + rerunWork
 	switch result.Ending {
 	case OutOfWork:
 		if allowed.Full() {

@@ -22,15 +22,21 @@ func (t *term) floorOf(r *Request) clock.Timestamp {
 
 // Clock implements Source.
 func (s *source) Clock(began int64) int64 {
-	t, x := s.t, s.x
-	if !s.readClock {
-		s.readClock, x.floor = true, max(x.floor, t.last).Add(time.Microsecond) // SQL tells no finer times apart.
+	first := !s.readClock
+	s.readClock = true
+	return s.t.readClock(&s.x.floor, first, began)
+}
+
+// readClock is Clock for an attempt that is stamped above floor, which it raises. It may be the attempt's first reading.
+func (t *term) readClock(floor *clock.Timestamp, first bool, began int64) int64 {
+	if first {
+		*floor = max(*floor, t.last).Add(time.Microsecond) // SQL tells no finer times apart.
 	}
 	now := t.board.Clock.Now()
-	x.floor = max(x.floor, now)
+	*floor = max(*floor, now)
 	// The transaction began by its gateway's clock, which may be ahead, and its first attempt may not have read the clock.
-	if lead := time.Duration(began - t.board.Clock.TimeOfDay(x.floor)); lead > 0 {
-		x.floor = max(x.floor, min(x.floor.Add(lead), now.Add(maxClockLead)))
+	if lead := time.Duration(began - t.board.Clock.TimeOfDay(*floor)); lead > 0 {
+		*floor = max(*floor, min(floor.Add(lead), now.Add(maxClockLead)))
 	}
-	return max(t.board.Clock.TimeOfDay(x.floor), began)
+	return max(t.board.Clock.TimeOfDay(*floor), began)
 }

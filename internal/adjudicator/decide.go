@@ -363,17 +363,29 @@ func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 // commit stamps the transaction, and puts it in the log.
 func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
 	c := commitlog.Commit{
-		Format: t.epoch.ActiveFormat(), Origin: x.client.Gateway, Request: x.request,
+		Origin: x.client.Gateway, Request: x.request,
 		Reruns: x.reruns, Commuted: x.attempt == commutes, Answer: answer, Writes: writes,
 	}
-	c.Wrote, c.OnlyName = summarize(writes)
 	// All its keys are checked and held up to this moment, so its reads are also a snapshot at this
 	// moment. That start is above every version that it read or overwrote [R1].
 	c.Start, c.Timestamp = t.stamp(x.floor)
 	if x.start != 0 && x.reruns == 0 {
 		c.Start = x.start
 	}
-	size := 0
+	t.record(&c)
+	if t.Hot.picks(len(x.items)) {
+		t.Hot.note(x.rewritten)
+	}
+	t.noteHolder(x, locked, c.Timestamp, c.Wrote)
+	t.end(x, c.Timestamp, writes)
+	t.leaveQueue(x, 0)
+}
+
+// record puts a commit that has just been stamped in the log, and in all that must see every write.
+func (t *term) record(c *commitlog.Commit) {
+	writes, size := c.Writes, 0
+	c.Format = t.epoch.ActiveFormat()
+	c.Wrote, c.OnlyName = summarize(writes)
 	for i := range writes {
 		size += writes[i].EncodedSize()
 	}
@@ -385,13 +397,14 @@ func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []
 	t.history.Expect(writes)
 	for _, w := range writes {
 		t.history.Add(w, c.Timestamp)
-		t.rangeCache.apply(w)
+		if t.rangeCache.apply(w); w.Key.Table() == keys.SchemaTable {
+			t.calls.schema++ // [R9]
+		}
+	}
+	if t.rows != nil {
+		t.rows.Apply(writes, c.Timestamp)
 	}
 	t.Counters.Commits.Add(1)
-	t.Hot.note(x)
-	t.noteHolder(x, locked, c.Timestamp, c.Wrote)
-	t.end(x, c.Timestamp, writes)
-	t.leaveQueue(x, 0)
 }
 
 // summarize reports whether a transaction has written anything of its own, and whether that is only its name.

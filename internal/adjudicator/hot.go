@@ -3,9 +3,11 @@ package adjudicator
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"sync"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 )
 
@@ -32,23 +34,42 @@ type HotKey struct {
 	Share float64
 }
 
-// note counts in the manner of Misra and Gries: a key that finds no slot wears down all the others.
-func (h *HotKeys) note(x *txn) {
-	if h.commits++; h.commits%hotSample != 0 || len(x.items) > smallTxn {
-		return
+// picks counts a commit of so many keys, and reports whether it is one of the sample.
+func (h *HotKeys) picks(count int) bool {
+	h.commits++
+	return h.commits%hotSample == 0 && count <= smallTxn
+}
+
+// rewritten yields the keys that the transaction writes, and that others wrote while it was on its way. No other can be very hot.
+func (x *txn) rewritten(yield func(keys.Key) bool) {
+	for i := range x.items {
+		if item := &x.items[i]; item.exclusive && item.version != item.asOf && !yield(item.key) {
+			return
+		}
 	}
+}
+
+// rewritten is the same for a call that was sent at a timestamp.
+func (t *term) rewritten(writes []keys.Write, sent clock.Timestamp) iter.Seq[keys.Key] {
+	return func(yield func(keys.Key) bool) {
+		for _, w := range writes {
+			if _, newer := t.history.Newer(w.Key, w.Key.Hash(), sent); newer && !yield(w.Key) {
+				return
+			}
+		}
+	}
+}
+
+// note counts in the manner of Misra and Gries: a key that finds no slot wears down all the others.
+func (h *HotKeys) note(rewritten iter.Seq[keys.Key]) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, item := range x.items {
-		// A key that was not written while the transaction was on its way cannot be very hot.
-		if !item.exclusive || item.version == item.asOf {
-			continue
-		}
-		switch i := slices.IndexFunc(h.slots, func(s HotKey) bool { return bytes.Equal(s.Key, item.key) }); {
+	for key := range rewritten {
+		switch i := slices.IndexFunc(h.slots, func(s HotKey) bool { return bytes.Equal(s.Key, key) }); {
 		case i >= 0:
 			h.slots[i].Share++
 		case len(h.slots) < hotSlots:
-			h.slots = append(h.slots, HotKey{bytes.Clone(item.key), 1})
+			h.slots = append(h.slots, HotKey{bytes.Clone(key), 1})
 		default:
 			h.wear(func(count float64) float64 { return count - 1 })
 		}

@@ -6,6 +6,10 @@ import (
 
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/adjudicator/reservation"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/commitlog"
 )
 
 // Invariants implements actor.Checked.
@@ -78,4 +82,14 @@ func (t *term) checkIntent(h *intent) error {
 		}
 	}
 	return nil
+}
+
+// Believes returns what the table of rows would say of a key, as of the row's Version in an epoch. It changes nothing.
+// It knows nothing while the table has commits that are in no entry of the log yet.
+func (a *Adjudicator) Believes(key keys.Key) (row recent.Row, epoch cluster.EpochNumber, known bool) {
+	if a.rows == nil || a.term != nil && len(commitlog.Entry(a.term.entry.Buffer()).Commits()) > 0 {
+		return row, 0, false
+	}
+	value, known := a.rows.Peek(key)
+	return recent.Row{Key: key, Version: a.rows.Through(), Value: value}, a.rows.epoch, known
 }

@@ -73,20 +73,21 @@ func (h *lastHolders) lastRivalOfAny(locks []lock.Lock, after clock.Timestamp) c
 
 // noteHolder follows the commit of a transaction, which has taken the given locks without asking.
 func (t *term) noteHolder(x *txn, locked []lock.Lock, at clock.Timestamp, wrote bool) {
-	note := func(locks []lock.Lock) {
-		if t.lastHolders.note(locks, at); wrote {
-			t.writingHolders.note(locks, at)
-		}
-	}
-	note(locked)
-	note(x.tried)
+	t.noteLocks(locked, at, wrote)
+	t.noteLocks(x.tried, at, wrote)
 	if !x.reserved {
 		return
 	}
 	for _, r := range t.queue.Of(x.client) {
 		if r.Explicit && r.State() == reservation.Granted {
-			note(r.Locks)
+			t.noteLocks(r.Locks, at, wrote)
 		}
+	}
+}
+
+func (t *term) noteLocks(locks []lock.Lock, at clock.Timestamp, wrote bool) {
+	if t.lastHolders.note(locks, at); wrote {
+		t.writingHolders.note(locks, at)
 	}
 }
 

@@ -83,6 +83,9 @@ func (a *Adjudicator) hearOf(epoch *cluster.Epoch) {
 			a.passLeasesOn(epoch)
 		}
 	}
+	if a.term != nil {
+		a.term.leaveRows(epoch)
+	}
 	h.newest, a.term = epoch, nil
 	a.awaitPassedOn()
 }

@@ -207,6 +207,9 @@ func (s *source) Get(key keys.Key) []byte {
 	if value, shown := s.t.rangeCache.get(key); shown {
 		return value
 	}
+	if value, known := s.t.lookUp(key); known {
+		return s.keep(item, key, value)
+	}
 	vacantAt, knownAbsent := s.t.knownAbsent(key)
 	if item == nil && s.t.owns(key) {
 		if row, ok := s.t.history.Newer(key, key.Hash(), vacantAt); ok {
@@ -222,18 +225,22 @@ func (s *source) Get(key keys.Key) []byte {
 		s.x.floor, s.x.current = max(s.x.floor, at), s.x.current && item.own
 		return nil
 	}
-	if row, ok := s.t.fetchedAhead(key); ok && item == nil {
-		s.t.Counters.ReadAheadHits.Add(1)
-		item = s.t.addItem(s.x, bytes.Clone(key), row.at)
-		item.known, item.value, s.grew = true, row.value, true
-		s.x.floor = max(s.x.floor, row.at)
-		return row.value
-	}
 	if len(s.missingKeys) == 0 {
 		s.missedAfter = s.lastRange
 	}
 	s.missingKeys = append(s.missingKeys, recent.Row{Key: bytes.Clone(key)})
 	return nil
+}
+
+// keep gives the transaction a row of the table, for which it may have an item already. If it has to wait, the row is checked from now.
+func (s *source) keep(item *item, key keys.Key, value []byte) []byte {
+	if item == nil {
+		item, s.grew = s.t.addItem(s.x, s.t.rowCopies.Copy(key), s.t.last), true
+	}
+	if item.known, item.value = true, nil; value != nil {
+		item.value = s.t.rowCopies.Copy(value)
+	}
+	return item.value
 }
 
 // Scan implements Source. It answers from the cached range, or else the transaction's own span, that covers
@@ -337,6 +344,7 @@ func (t *term) fetch(x *txn, s *source) {
 					item.known, item.value, item.asOf, item.version = true, row.Value, at, at
 				}
 			}
+			t.keepFetched(rows, at)
 			t.probeAbsent(x, rows, at)
 		})
 	}

@@ -90,6 +90,9 @@ func (a *Adjudicator) learn(epoch *cluster.Epoch) {
 	a.enter(epoch)
 	if epoch.Succeeds(a.board.Self) {
 		a.term.inherit(tail)
+		a.term.takeOverRows(tail)
+	} else if a.term != nil {
+		a.term.takeOverRows(nil)
 	}
 	for _, m := range ahead {
 		a.takeAhead(m.from, m.Ahead)
@@ -141,6 +144,15 @@ func (a *Adjudicator) takeAhead(from cluster.Process, m *Ahead) {
 			t.admitCarried(gateway, &t.request)
 		}
 	}
+	var known templates
+	t.readRecords(m.Calls, func(kind record, c *wire.Codec) {
+		c.Use(m.Format)
+		if c.Require(kind == callRecord || kind == templateRecord); kind == callRecord {
+			t.receiveCall(gateway, &known, c, true)
+		} else {
+			t.receiveTemplate(&known, c)
+		}
+	})
 	if m.Round != 0 {
 		a.answerFloor(from, &AskFloor{Epoch: a.number, Round: m.Round, Urgent: true})
 	}
@@ -160,18 +172,25 @@ func (a *Adjudicator) keepAhead(from cluster.Process, m *Ahead) {
 	}
 }
 
-// admitCarried takes in a request of the last epoch, unless it has committed there or has come before [R6].
 func (t *term) admitCarried(gateway *transport.Stream, r *Request) {
-	id := requestID{gateway.Peer().Boot, r.ID}
+	if t.carries(gateway, r.ID, r.Checked) {
+		t.admit(gateway, r)
+	}
+}
+
+// carries reports whether to take in a request or a call of the last epoch, which can have committed there only above a timestamp.
+// It is not to if it has, or if it has come before [R6].
+func (t *term) carries(gateway *transport.Stream, request uint64, above clock.Timestamp) bool {
+	id := requestID{gateway.Peer().Boot, request}
 	if _, known := t.inherited.known[id]; known {
-		return
+		return false
 	}
 	t.inherited.known[id] = struct{}{}
-	if r.Checked < t.inherited.after {
+	if above < t.inherited.after {
 		// It may have committed before what is known here. Its gateway will have seen that by the cut.
-		write(gateway, verdictRecord, &Verdict{ID: r.ID, Ruling: TooOld, Floor: t.epoch.Start})
-		return
+		write(gateway, verdictRecord, &Verdict{ID: request, Ruling: TooOld, Floor: t.epoch.Start})
+		return false
 	}
 	t.Counters.Carried.Add(1)
-	t.admit(gateway, r)
+	return true
 }

@@ -223,7 +223,8 @@ var bugs = []bug{
 		{"adjudicator/takeover.go", "known[requestID{c.Origin, c.Request}] = struct{}{}", ""},
 	}},
 	{name: "standby-takes-what-is-older-than-its-tail", edits: []edit{
-		{"adjudicator/takeover.go", "if r.Checked < t.inherited.after {", "if r.Checked = max(r.Checked, t.history.Horizon()); false {"},
+		{"adjudicator/takeover.go", "if above < t.inherited.after {", "if false {"},
+		{"adjudicator/takeover.go", "if t.carries(gateway, r.ID, r.Checked) {", "if r.Checked = max(r.Checked, t.history.Horizon()); t.carries(gateway, r.ID, r.Checked) {"},
 	}},
 	{name: "verdict-does-not-wait-for-the-copy", edits: []edit{
 		{"txn/standby.go", "(call.aheadUntil == 0 ||", "(call.aheadUntil >= 0 ||"},
@@ -356,7 +357,7 @@ var bugs = []bug{
 		{"adjudicator/rerun.go", "if item == nil && s.t.owns(key) {", "if _, rowAhead := s.t.fetchedAhead(key); !rowAhead && item == nil && s.t.owns(key) {"},
 	}},
 	{name: "stock-has-the-wrong-rows", edits: []edit{
-		{"adjudicator/readahead.go", "rowAhead{bytes.Clone(row.Value),", "rowAhead{bytes.Clone(rows[0].Value),"},
+		{"adjudicator/readahead.go", "t.keepFetched(read.Rows, at)", "for i := range read.Rows { read.Rows[i].Value = read.Rows[0].Value }; t.keepFetched(read.Rows, at)"},
 	}},
 
 	// These take out fixes of bugs that the check had missed until it had its aimed clients and faults.

@@ -119,6 +119,19 @@ func (h *History) NewerIn(span keys.Span, buckets keys.Set, asOf clock.Timestamp
 	}
 }
 
+// KeysAbove yields the key of every write above a timestamp, which must not be below the horizon.
+func (h *History) KeysAbove(asOf clock.Timestamp) iter.Seq[keys.Key] {
+	return func(yield func(keys.Key) bool) {
+		for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
+			for row := range h.generations[i].writes.All() {
+				if row.Version > asOf && !yield(row.Key) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Covers reports whether every write to the partition above asOf is remembered.
 func (h *History) Covers(bucket keys.Bucket, table keys.Table, asOf clock.Timestamp) bool {
 	return asOf >= h.horizon || asOf >= h.start && asOf >= h.forgotten[recent.PartitionOf(bucket, table)]

@@ -129,6 +129,9 @@ func (c Cluster) Validate() error {
 	checkCount("history_mib", c.HistoryMiB)
 	checkDuration("name_age", c.NameAge)
 	checkCount("cache_mib", c.CacheMiB)
+	if most := 512 << 10; c.RowMemoryMiB < 0 || c.RowMemoryMiB > most {
+		bad("row_memory_mib is %d; give at most %d, or 0 for a tenth of the machine's memory", c.RowMemoryMiB, most)
+	}
 
 	names, addresses := map[string]bool{}, map[string]string{}
 	for i, n := range c.Nodes {

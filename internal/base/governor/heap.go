@@ -31,7 +31,7 @@ var heapLimit atomic.Int64
 func LimitHeap() {
 	collectAt := debug.SetMemoryLimit(-1)
 	if collectAt == math.MaxInt64 {
-		collectAt = min(defaultHeapLimit/4*5, machineMemory()/4*3)
+		collectAt = min(defaultHeapLimit/4*5, MachineMemory()/4*3)
 		debug.SetMemoryLimit(collectAt)
 	}
 	heapLimit.Store(collectAt / 5 * 4)
@@ -68,8 +68,8 @@ func CheckHeap() error {
 		"retry after a pause, or at another node", limit>>20)
 }
 
-// machineMemory returns the least of the machine's memory and its control groups' limits, where Linux tells.
-func machineMemory() int64 { return memoryIn(os.DirFS("/")) }
+// MachineMemory returns the least of the machine's memory and its control groups' limits, where Linux tells.
+func MachineMemory() int64 { return memoryIn(os.DirFS("/")) }
 
 // groupLimits says, for each version of control groups, how a process's group is listed and where its limit is.
 var groupLimits = []struct{ label, root, file string }{

@@ -283,6 +283,18 @@ func (w *Writes) InSpan(span keys.Span, buckets keys.Set, after, upTo clock.Time
 	}
 }
 
+// All yields every version, in the order in which they were added.
+func (w *Writes) All() iter.Seq[Row] {
+	return func(yield func(Row) bool) {
+		for at := 1; at < len(w.arena); {
+			row := w.row(uint32(at))
+			if at += atKey + len(row.Key) + len(row.Value); !yield(row) {
+				return
+			}
+		}
+	}
+}
+
 // Partitions yields each partition that has a write, with its highest version, in no fixed order.
 func (w *Writes) Partitions() iter.Seq2[Partition, clock.Timestamp] {
 	return func(yield func(Partition, clock.Timestamp) bool) {

@@ -162,6 +162,7 @@ func (c *client) drawRequest() request {
 	if c.chance(c.repeatable) {
 		r.Isolation = txn.RepeatableRead
 	}
+	r.call = c.calling > 0 && c.chance(c.calling)
 	r.Replays = c.replaying > 0 && c.chance(c.replaying)
 	if c.chance(0.15) {
 		r.Name = fmt.Sprint("n", len(c.record.names))
@@ -211,6 +212,8 @@ type request struct {
 	age time.Duration
 	// commitsAtOnce puts the commit of an interactive transaction in one request with its last step.
 	commitsAtOnce bool
+	// call lets a one-message transaction make its first attempt beside the adjudicator.
+	call bool
 	// tries counts the times that it has been sent, from 1.
 	tries int
 }
@@ -230,6 +233,9 @@ func (c *client) send(r request) *operation {
 		var encoded []byte
 		if !r.local {
 			encoded = wire.Append(nil, &op.program)
+		}
+		if r.call {
+			r.TemplateBytes = templateBytes(encoded)
 		}
 		answer, err := c.session.Run(ctx, r.Options, encoded, func(tx txn.Tx) ([]byte, bool, error) { return op.run(tx, nil, func() {}) })
 		if op.answer, op.shown = answer, err == nil; op.brokeOff {

@@ -87,6 +87,9 @@ func (l *loop) run() {
 	if err := l.check(); err != nil && !l.dead {
 		l.fail("invariants", "at %s, %v", l.id, err)
 	}
+	if l == &l.loops[actor.Adjudicator] && !l.dead {
+		l.checkRows()
+	}
 	if !l.served && l.serving() {
 		l.served = true
 		l.tempt(l.machine)

@@ -82,6 +82,8 @@ type process struct {
 	// served says that it has caught up since it started.
 	served   bool
 	frontier clock.Timestamp
+	// rowsChecked counts the keys that checkRows has looked at.
+	rowsChecked int
 }
 
 // Wall implements clock.Source.
@@ -129,6 +131,7 @@ func (m *machine) start() {
 		OpenEngine: func() (store.Engine, error) { return &m.disk.engine, nil },
 		Remnant:    m.disk.engine.remnant,
 		Reruns:     p.reruns(),
+		RowLimits:  p.rowLimits(),
 		NewParker:  func() txn.Parker { return &parker{client: m.current} },
 		Sched:      scheduler{p},
 		Measure:    p.measure,

@@ -101,8 +101,8 @@ func (s step) String() string {
 }
 
 func (p *program) Fields(c *wire.Codec) {
-	wire.Int(c, &p.id)
 	wire.Int(c, &p.cards)
+	wire.Int(c, &p.id)
 	wire.Each(c, &p.steps, func(c *wire.Codec, s *step) {
 		wire.Int(c, &s.kind)
 		wire.Int(c, &s.row)

@@ -24,6 +24,7 @@ type record struct {
 	operations, ended []*operation
 	names             []string
 	accepted          []accepted
+	logged            logged
 	acks              []ack
 	// epochs has the first revision of each epoch at its number less one, and revisions all of them likewise.
 	epochs, revisions []*cluster.Epoch

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
 )
@@ -37,8 +38,8 @@ type shape struct {
 	// cards is how many rows the clients share, and steps what their programs are made of.
 	cards int
 	steps []stepKind
-	// interactive, repeatable and replaying are the shares of such transactions.
-	interactive, repeatable, replaying float64
+	// interactive, repeatable, replaying and calling are the shares of such transactions.
+	interactive, repeatable, replaying, calling float64
 	// staleReaders gives each node one more client, which reads only under max_staleness.
 	staleReaders bool
 
@@ -50,6 +51,8 @@ type shape struct {
 	calm bool
 	// busy has the nodes report the commits of a busy application, which a run could not afford to make.
 	busy bool
+	// rows are the limits of each table of rows. If they are zero, each process draws its own.
+	rows adjudicator.RowLimits
 	// sqlShape is nil unless the clients speak SQL.
 	*sqlShape
 }
@@ -59,12 +62,13 @@ func plainShape() shape {
 	return shape{
 		nodes: [...]int{1, 1, 1}, settings: config.Defaults(), segmentBytes: 1 << 20,
 		trips: [...]time.Duration{70 * ms, 110 * ms, 150 * ms},
-		tick:  ms, lag: ms / 10, syncTime: ms, cards: 8,
+		tick:  ms, lag: ms / 10, syncTime: ms, cards: 8, rows: adjudicator.RowLimitsFor(1 << 20),
 	}
 }
 
 func drawShape(random *rand.Rand) shape {
 	s := plainShape()
+	s.rows = adjudicator.RowLimits{}
 	percent := func(n int) bool { return random.IntN(100) < n }
 	switch size := random.IntN(100); {
 	case size < 45:
@@ -140,6 +144,7 @@ func drawShape(random *rand.Rand) shape {
 	if s.replaying = oneOf(random, 0, 0, 0.3, 0.9); s.replaying > 0 {
 		s.steps = append(s.steps, tally) // It shows nothing of its card, so its replays can succeed.
 	}
+	s.calling = oneOf(random, 0, 0.3, 0.7, 1)
 	// The cost of a run grows with its nodes times its logs, so the largest get the coarsest timers.
 	if nodes := s.nodes[0] + s.nodes[1] + s.nodes[2]; s.settings.Placement == "spread" && (nodes > 3 || s.length > 10*time.Second) {
 		s.tick, s.lag = 40*ms, 8*ms

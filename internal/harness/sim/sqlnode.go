@@ -26,7 +26,7 @@ const (
 var allAttempts = []attempts{asANodeDoes, asCalls, asCalls, withoutDeltas, onlyAtGateways}
 
 func (p *process) placement() txn.Placement {
-	if p.sqlShape != nil && p.attempts == asCalls {
+	if p.sqlShape == nil || p.attempts == asCalls { // Only some of the small programs have a template.
 		return txn.AtAdjudicator
 	}
 	return txn.Learnt
@@ -36,7 +36,7 @@ func (p *process) placement() txn.Placement {
 // There is no watchdog, which goes by the clock: reruns are bounded by their count of work alone.
 func (p *process) reruns() adjudicator.Reruns {
 	if p.sqlShape == nil {
-		return adjudicator.Reruns{Run: txn.NewRunner(rerun), ApplyDelta: applyDelta, Compile: compileCounted}
+		return adjudicator.Reruns{Run: txn.NewRunner(rerun), Open: txn.Routines(openRoutine), ApplyDelta: applyDelta, Compile: compileCounted}
 	}
 	sched.PinWeak()
 	p.sql = session.NewEngineIn(scheduler{p})

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"maps"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
+	"tidewater/internal/base/governor"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/control"
 	"tidewater/internal/sql/migrate"
@@ -41,6 +43,7 @@ type Parts struct {
 	Measure func() admission.Node
 	// SegmentBytes is the size of a log's files, or 0 for a sixteenth of the history.
 	SegmentBytes int64
+	RowLimits    adjudicator.RowLimits
 }
 
 // Cores are the state machines of one process.
@@ -97,6 +100,7 @@ func Assemble(p Parts) (*Cores, error) {
 	}
 	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
+	c.Adjudicator.RowLimits = p.RowLimits
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
 	c.Gateway.Measure, c.Gateway.Sched = c.withAdjudicator(p.Measure), p.Sched
 	c.All = [...]actor.Core{
@@ -122,4 +126,17 @@ func (c *Cores) close() error {
 	c.logs.Close()
 	c.store.Close()
 	return c.engine.Close()
+}
+
+// rowMemory returns the most that the table of rows may take. Only three nodes have one at a time, so the default also suits a lab.
+func rowMemory(settings config.Cluster) int {
+	if settings.RowMemoryMiB > 0 {
+		return settings.RowMemoryMiB << 20
+	}
+	const unknownMachine = 8 << 30
+	machine := governor.MachineMemory()
+	if machine == math.MaxInt64 {
+		machine = unknownMachine
+	}
+	return int(machine / 10)
 }

@@ -197,6 +197,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		OpenEngine: n.openEngine,
 		Remnant:    store.ReadRemnant(n.fs, n.storeDir()),
 		Reruns:     rerunner,
+		RowLimits:  adjudicator.RowLimitsFor(rowMemory(n.Cluster)),
 		NewParker:  txn.NewParker,
 		Sched:      sched.Real{},
 		Measure:    p.measure,

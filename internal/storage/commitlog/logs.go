@@ -243,6 +243,8 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		l.renew(m)
 	case *AskHistory:
 		l.answerHistory(from, m)
+	case *AskDurable:
+		l.postDurable(m)
 	}
 }
 

@@ -1,0 +1,148 @@
+package adjudicator
+
+import (
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/transport"
+)
+
+// A cluster that is sized for calls cannot carry its load with a cold adjudicator. So the heirs follow their own replicas
+// of the log into tables of their own. The log says nothing of reads, so the adjudicator also sends them a sample
+// of the keys that it looks up. Their misses among those set off the same scans that its own would.
+
+func init() { transport.Register[lookedUp](46, transport.Normal) }
+
+const (
+	// An heir's table must be within the log's tail when it takes over.
+	followEvery = 25 * time.Millisecond
+	// A table is given up if the frontier gets maxFollowLag ahead of it, or if its process has been no heir for keepRowsFor.
+	maxFollowLag, keepRowsFor = 10 * time.Second, time.Minute
+
+	// One key in sampleOneIn is sent, every sampleEvery. The number is a prime, so that it favours no key of a call.
+	sampleOneIn    = 509
+	sampleEvery    = 200 * time.Millisecond
+	maxSampleBytes = 32 << 10
+)
+
+// lookedUp has a sample of the keys that an adjudicator has looked up, encoded one after another.
+type lookedUp struct{ keys []byte }
+
+func (m *lookedUp) Fields(c *wire.Codec) { wire.Bytes(c, &m.keys) }
+
+// sample gathers the next lookedUp.
+type sample struct {
+	skip int
+	out  wire.Codec
+	due  actor.Every
+}
+
+func (s *sample) note(key keys.Key, oneIn int) {
+	if s.skip--; s.skip < 0 {
+		s.skip = oneIn - 1
+		s.add(key)
+	}
+}
+
+func (s *sample) add(key keys.Key) {
+	if len(s.out.Buffer())+len(key) < maxSampleBytes {
+		key.Fields(&s.out)
+	}
+}
+
+func (t *term) sendSample(epoch *cluster.Epoch, now time.Duration) {
+	if len(t.sample.out.Buffer()) == 0 || !t.sample.due.Due(now, sampleEvery) {
+		return
+	}
+	m := &lookedUp{t.sample.out.Buffer()}
+	t.sample.out = wire.Codec{}
+	standby, elsewhere := epoch.Heirs()
+	if standby.Node != "" {
+		t.env.Send(standby.Node, actor.Adjudicator, m)
+	}
+	if elsewhere.Node != "" && elsewhere != standby {
+		t.env.Send(elsewhere.Node, actor.Adjudicator, m)
+	}
+}
+
+// heir is the state of a process that keeps a table of rows, and has no term.
+type heir struct {
+	keepRowsUntil time.Duration
+	following     actor.Every
+	// asking says that the commit log has yet to answer.
+	asking bool
+}
+
+// follow keeps up the table of a process that has no term. It returns how long it can go without being called again.
+func (a *Adjudicator) follow(now time.Duration) time.Duration {
+	epoch, frontier := a.board.View.Load().Epoch, a.board.Store.Load().Frontier
+	if standby, elsewhere := epoch.Heirs(); standby == a.board.Self || elsewhere == a.board.Self {
+		a.keepRowsUntil = now + keepRowsFor
+		if a.rows == nil && frontier >= epoch.Start {
+			a.beginRows(epoch.Number, epoch.Generation, frontier)
+		}
+	}
+	if r := a.rows; r != nil && (now > a.keepRowsUntil || r.generation < epoch.Generation || epoch.Age(r.Through(), frontier) > maxFollowLag) {
+		a.dropRows()
+	}
+	if a.countRows(); a.rows == nil {
+		return time.Second
+	}
+	if a.following.Due(now, followEvery) {
+		a.askDurable()
+	}
+	return min(a.following.Wait(now), a.load(now), a.stores.Flush(now))
+}
+
+func (a *Adjudicator) askDurable() {
+	if !a.asking {
+		a.asking = true
+		a.env.Post(actor.CommitLog, &commitlog.AskDurable{Epoch: a.rows.epoch, Generation: a.rows.generation, After: a.rows.Through()})
+	}
+}
+
+func (a *Adjudicator) takeDurable(m *commitlog.Durable) {
+	a.asking = false
+	r := a.rows
+	if a.term != nil || r == nil || m.Asked != (commitlog.AskDurable{Epoch: r.epoch, Generation: r.generation, After: r.Through()}) {
+		return
+	}
+	if r.epoch = m.Epoch; !r.applyEntries(m.Entries, m.Through) {
+		a.dropRows()
+	} else if m.More {
+		a.askDurable()
+	}
+}
+
+// takeSample fetches those of the adjudicator's keys that this heir lacks. Each stands for many that were not sampled.
+func (a *Adjudicator) takeSample(m *lookedUp) {
+	r := a.rows
+	if a.term != nil || r == nil {
+		return
+	}
+	read := new(store.Read)
+	for in := wire.Decoder(m.keys); in.More(); {
+		var key keys.Key
+		if key.Fields(&in); in.Err() != nil {
+			return
+		}
+		if _, known := r.Get(key, key.Hash()); !known {
+			read.Rows = append(read.Rows, recent.Row{Key: key})
+		}
+	}
+	a.readForRows(read, func() {
+		if read.Err != nil {
+			return
+		}
+		for _, row := range read.Rows {
+			r.Fill(row.Key, row.Value, read.At)
+		}
+		a.noteMisses(read.Rows, a.RowLimits.SampleOneIn)
+	})
+}

@@ -1,0 +1,232 @@
+package adjudicator
+
+import (
+	"sync/atomic"
+
+	"tidewater/internal/adjudicator/rowtable"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/commitlog"
+)
+
+// A lone adjudicator sees every write as it is stamped, and its heirs see it in the log. So each keeps a table of rows,
+// which calls and reruns believe with no check [R12]. The table outlasts epochs. Wherever it cannot be shown to have
+// had exactly the commits up to its timestamp, it is dropped, and an empty one takes its place. That is slower, and never wrong.
+
+// RowLimits are the sizes of a table of rows. The simulator makes them all small.
+type RowLimits struct {
+	Bytes int
+	// PageRows is the length of a page of the scans that fill it. Heirs are told of one look-up in SampleOneIn.
+	PageRows, SampleOneIn int
+}
+
+// RowLimitsFor returns the usual ones for a table of at most so many bytes.
+func RowLimitsFor(bytes int) RowLimits { return RowLimits{bytes, pageRows, sampleOneIn} }
+
+// RowCounters count what the table of rows has done since the node started.
+type RowCounters struct {
+	// Hits counts the keys of which the table knew, and Misses those that had to be fetched.
+	Hits, Misses atomic.Uint64
+	// Scanned counts the rows that were read in the background, and Dropped the times that a whole table was given up.
+	Evicted, Scanned, Dropped atomic.Uint64
+	// Inherited counts the terms that began with the table that the process had kept.
+	Inherited atomic.Uint64
+	// Rows, Bytes and Filters are gauges.
+	Rows, Bytes, Filters atomic.Int64
+}
+
+// resident is a table of rows, and all that lasts exactly as long.
+type resident struct {
+	*rowtable.Table
+	// epoch is the one in which the table's timestamp lies, in a generation.
+	epoch      cluster.EpochNumber
+	generation uint64
+	// readAt is the highest timestamp at which stores were read for it.
+	readAt clock.Timestamp
+	loader
+	// hits has yet to be added to the counters, and evicted has been.
+	hits, evicted uint64
+
+	// These are reused from one entry of the log to the next.
+	commits [maxBatch]commitlog.Commit
+	hashes  []uint64
+}
+
+func (a *Adjudicator) beginRows(epoch cluster.EpochNumber, generation uint64, at clock.Timestamp) {
+	a.dropRows()
+	a.rows = &resident{Table: rowtable.New(at, a.RowLimits.Bytes), epoch: epoch, generation: generation}
+}
+
+func (a *Adjudicator) dropRows() {
+	if a.rows != nil {
+		a.Counters.Rows.Dropped.Add(1)
+		a.rows.Close()
+		a.rows = nil
+	}
+}
+
+// belongsTo reports whether all that the table has had is part of an epoch's history.
+func (r *resident) belongsTo(epoch *cluster.Epoch) bool {
+	cut, known := epoch.CutOf(r.epoch)
+	return known && r.Through() <= cut && r.generation == epoch.Generation
+}
+
+// leaveRows takes the term's void commits out of the table, given a later epoch.
+func (t *term) leaveRows(later *cluster.Epoch) {
+	cut, known := later.CutOf(t.epoch.Number)
+	switch {
+	case t.rows == nil:
+	case !known || cut < t.history.Horizon() || cut < t.rows.readAt:
+		t.dropRows()
+	case cut < t.rows.Through():
+		t.rows.Rewind(cut, t.history.KeysAbove(cut))
+	default:
+		t.rows.Advance(cut)
+	}
+}
+
+// takeOverRows gives a new term its table. That is the one that was kept, if the last log's tail brings it to the cut.
+func (t *term) takeOverRows(tail *commitlog.Tail) {
+	switch r := t.rows; {
+	case len(t.epoch.Logs) > 1:
+		t.dropRows()
+	case r != nil && r.belongsTo(t.epoch) && r.reaches(t.epoch.Start, tail):
+		r.epoch = t.number
+		t.Counters.Rows.Inherited.Add(1)
+	default:
+		t.beginRows(t.number, t.epoch.Generation, t.epoch.Start)
+	}
+}
+
+// reaches brings the table to a cut, and reports whether it could. tail may be nil.
+func (r *resident) reaches(cut clock.Timestamp, tail *commitlog.Tail) bool {
+	if r.Through() >= cut {
+		return r.Through() == cut
+	}
+	return tail != nil && tail.After <= r.Through() && r.applyEntries(tail.Entries, cut)
+}
+
+// applyEntries shows the table the commits of some entries that it lacks, up to a timestamp. It reports false if they are malformed.
+func (r *resident) applyEntries(entries []commitlog.Entry, through clock.Timestamp) bool {
+	for _, entry := range entries {
+		if entry.Closed() <= r.Through() {
+			continue
+		}
+		for in := wire.Decoder(entry.Commits()); in.More(); {
+			commits := r.decodeSome(&in)
+			if in.Err() != nil {
+				return false
+			}
+			for i := range commits {
+				if c := &commits[i]; r.Through() < c.Timestamp && c.Timestamp <= through {
+					r.Apply(c.Writes, c.Timestamp)
+				}
+			}
+		}
+	}
+	r.Advance(through)
+	return true
+}
+
+// decodeSome decodes the next commits, and takes the cache misses of their keys together. They last until the next call.
+func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
+	n, hashes := 0, r.hashes[:0]
+	for in.More() {
+		c := &r.commits[n]
+		if cap(c.Writes) > smallTxn {
+			c.Writes = nil
+		}
+		*c = commitlog.Commit{Writes: c.Writes}
+		if c.Fields(in); in.Err() != nil {
+			return nil
+		}
+		for i := range min(len(c.Writes), smallTxn) {
+			hashes = append(hashes, c.Writes[i].Key.Hash())
+		}
+		if n++; n == len(r.commits) {
+			break
+		}
+	}
+	r.Warm(hashes)
+	r.hashes = hashes
+	return r.commits[:n]
+}
+
+// lookUp returns a key's newest value, if that is in memory. It lasts until the table is next changed.
+func (t *term) lookUp(key keys.Key) (value []byte, known bool) {
+	if t.rows == nil {
+		return nil, false
+	}
+	t.sample.note(key, t.RowLimits.SampleOneIn)
+	if value, known = t.rows.Get(key, key.Hash()); known {
+		t.rows.hits++
+	}
+	return value, known
+}
+
+// keepFetched puts in the table rows that the stores had at a timestamp. The history has what was written while they were on their way.
+func (t *term) keepFetched(rows []recent.Row, at clock.Timestamp) {
+	r := t.rows
+	if r == nil || at > t.last {
+		return // The frontier is in a later epoch.
+	}
+	r.Advance(t.last)
+	r.readAt = max(r.readAt, at)
+	for _, row := range rows {
+		if newer, written := t.history.Newer(row.Key, row.Key.Hash(), at); written {
+			r.Fill(row.Key, newer.Value, t.last)
+		} else if t.history.Covers(row.Key.Bucket(), row.Key.Table(), at) {
+			r.Fill(row.Key, row.Value, t.last)
+		}
+	}
+	t.noteMisses(rows, 1)
+}
+
+func (a *Adjudicator) countRows() {
+	var usage rowtable.Usage
+	c := &a.Counters.Rows
+	if r := a.rows; r != nil {
+		usage = r.Usage()
+		c.Hits.Add(r.hits)
+		c.Evicted.Add(usage.Evicted - r.evicted)
+		r.hits, r.evicted = 0, usage.Evicted
+	}
+	c.Rows.Store(int64(usage.Rows))
+	c.Bytes.Store(int64(usage.Bytes))
+	c.Filters.Store(int64(usage.Filters))
+}
+
+// Walk is posted to an adjudicator's core for a page of its table of rows, so that those can be compared with the stores'.
+// Rows of dropped tables may be among them. A walk may meet a row twice, and leaves out those that were written above At.
+type Walk struct {
+	// At is a timestamp that a frontier has reached in Epoch.
+	Epoch cluster.EpochNumber
+	At    clock.Timestamp
+	// Page counts from 0.
+	Page int
+	// Done is called as part of the core, with rows that are the caller's, and the number of pages. A row that is known to be absent
+	// has no value. There are no pages if the node has no table, or if that has yet to reach At.
+	Done func(rows []recent.Row, pages int)
+}
+
+func (a *Adjudicator) walk(m *Walk) {
+	r := a.rows
+	if r == nil || r.epoch < m.Epoch || r.Through() < m.At {
+		m.Done(nil, 0)
+		return
+	}
+	var rows []recent.Row
+	var arena recent.Arena
+	if m.Page < r.Pages() {
+		for row := range r.Page(m.Page, m.At) {
+			if row.Key = arena.Copy(row.Key); row.Value != nil {
+				row.Value = arena.Copy(row.Value)
+			}
+			rows = append(rows, row)
+		}
+	}
+	m.Done(rows, r.Pages())
+}

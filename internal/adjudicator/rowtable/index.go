@@ -1,0 +1,166 @@
+package rowtable
+
+import (
+	"math"
+	"math/bits"
+)
+
+const (
+	// An index is in parts of up to about partBytes, which grow one at a time, so that nobody waits long for that.
+	partBytes  = 2 << 20
+	firstLevel = 3
+
+	slotBytes, tagBits = 8, 28
+)
+
+// slot has a record's place above some bits of its key's hash, or is 0. Those bits also say where in its part the slot
+// belongs, so slots are moved with no look at their records.
+type slot uint64
+
+func tagOf(hash uint64) uint64 { return hash & (1<<tagBits - 1) }
+
+func slotOf(hash uint64, place int) slot {
+	return slot(uint64(place/alignment+1)<<tagBits | tagOf(hash))
+}
+
+func (s slot) tag() uint64 { return tagOf(uint64(s)) }
+func (s slot) place() int  { return int(s>>tagBits-1) * alignment }
+
+// index finds records by the hashes of their keys, with open addressing and linear probing.
+//
+// The hash differs from one process to the next. So what is evicted goes by count alone, and a simulation repeats.
+type index struct {
+	memory *memory
+	parts  []part
+	// levels[n] has room for every part at 1<<n slots. All parts grow at about the same time, so they can share huge pages.
+	levels [tagBits + 1]level
+	// Invariant: count <= limit.
+	count, limit, bytes int
+	// prepared is the highest level whose pages have been asked for.
+	prepared int
+}
+
+type part struct {
+	slots []slot
+	count int
+}
+
+type level struct {
+	slots []slot
+	// left counts the parts that have outgrown it.
+	left int
+}
+
+// noSlots is shared by the parts that have had no record, and stays empty.
+var noSlots = make([]slot, 1)
+
+// newIndex returns one whose last level has so many bytes, a power of two. It needs half as many again as it moves there.
+func newIndex(m *memory, bytes int) index {
+	x := index{memory: m, parts: make([]part, max(bytes/partBytes, 1)), limit: nearlyFull(bytes/slotBytes) - 1, prepared: firstLevel}
+	for i := range x.parts {
+		x.parts[i].slots = noSlots
+	}
+	return x
+}
+
+// nearlyFull returns how many records so many slots have shortly before they must grow, which is at three quarters.
+func nearlyFull(slots int) int { return slots * 7 / 10 }
+
+// level returns the memory of a level, or nil if the system has none to give.
+func (x *index) level(n int) []slot {
+	l := &x.levels[n]
+	if l.slots == nil {
+		l.slots = take[slot](x.memory, len(x.parts)<<n)
+		x.bytes += slotBytes * len(l.slots)
+	}
+	return l.slots
+}
+
+func (x *index) partNumber(hash uint64) int { return int(hash>>32) & (len(x.parts) - 1) }
+func (x *index) part(hash uint64) *part     { return &x.parts[x.partNumber(hash)] }
+
+// first returns the slot at which a search begins.
+func (x *index) first(hash uint64) slot {
+	slots := x.part(hash).slots
+	return slots[hash&uint64(len(slots)-1)]
+}
+
+// likelyPlace returns the place of the first record that may have a hash, or else 0.
+func (x *index) likelyPlace(hash uint64) int {
+	slots, tag := x.part(hash).slots, tagOf(hash)
+	for i, mask := tag, uint64(len(slots)-1); slots[i&mask] != 0; i++ {
+		if s := slots[i&mask]; s.tag() == tag {
+			return s.place()
+		}
+	}
+	return 0
+}
+
+// search returns where a slot is, or with 0 the first free one, from where a tag belongs.
+func (p *part) search(tag uint64, wanted slot) uint64 {
+	mask := uint64(len(p.slots) - 1)
+	for i := tag & mask; ; i = (i + 1) & mask {
+		switch p.slots[i] {
+		case wanted:
+			return i
+		case 0:
+			panic("rowtable: a record is not in the index")
+		}
+	}
+}
+
+// makeRoom comes before add. It reports false if the system has no memory to give.
+func (x *index) makeRoom(hash uint64) bool {
+	p := x.part(hash)
+	if 4*(p.count+1) <= 3*len(p.slots) {
+		return true
+	}
+	n, old := max(bits.Len(uint(len(p.slots))), firstLevel), p.slots
+	grown := x.level(n)
+	if grown == nil {
+		return false
+	}
+	p.slots = grown[x.partNumber(hash)<<n:][:1<<n]
+	for _, s := range old {
+		if s != 0 {
+			p.slots[p.search(s.tag(), 0)] = s
+		}
+	}
+	l := &x.levels[n-1]
+	if l.left++; l.left == len(x.parts) && l.slots != nil {
+		release(x.memory, l.slots)
+		x.bytes, l.slots = x.bytes-slotBytes*len(l.slots), nil
+	}
+	return true
+}
+
+func (x *index) add(hash uint64, place int) {
+	p := x.part(hash)
+	p.slots[p.search(tagOf(hash), 0)] = slotOf(hash, place)
+	p.count++
+	if x.count++; x.count == nearlyFull(len(x.parts)<<x.prepared) {
+		x.prepared++
+		if next := x.level(x.prepared); next != nil {
+			prepare(x.memory, next, 0, math.MaxInt)
+		}
+	}
+}
+
+func (x *index) move(hash uint64, from, to int) {
+	p := x.part(hash)
+	p.slots[p.search(tagOf(hash), slotOf(hash, from))] = slotOf(hash, to)
+}
+
+// remove closes the gap with the slots that follow, so that no tombstones gather.
+func (x *index) remove(hash uint64, place int) {
+	p := x.part(hash)
+	mask, gap := uint64(len(p.slots)-1), p.search(tagOf(hash), slotOf(hash, place))
+	for i := (gap + 1) & mask; p.slots[i] != 0; i = (i + 1) & mask {
+		if (i-p.slots[i].tag())&mask >= (i-gap)&mask {
+			p.slots[gap], gap = p.slots[i], i
+		}
+	}
+	p.slots[gap] = 0
+	p.count--
+	x.count--
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package rowtable
+
+func populate([]byte) {}
+
+func preferHugePages([]byte) {}

@@ -1,0 +1,290 @@
+// Package rowtable keeps the newest values of rows in memory, for an adjudicator and its heirs.
+//
+// A Table is shown every write in order, so a row that it has once had stays exact at no cost. It is a cache all the same: it
+// evicts, and for a key that it knows nothing of it says so. Bloom filters let it tell that most new keys have no row (filter.go).
+//
+// Rows lie in segments outside Go's heap, where the collector neither walks them nor doubles its goal for them. Segments
+// form three queues, by which rows that are only written never push out those that are read (queues.go).
+// A Table knows nothing of buckets, so ranges can each have their own. It is not safe for concurrent use.
+package rowtable
+
+import (
+	"bytes"
+	"iter"
+	"math/bits"
+	"runtime"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+)
+
+const (
+	// MinBytes and MaxBytes bound the memory that a Table can be given.
+	MinBytes, MaxBytes = 4 << 10, 512 << 30
+	// maxRowBytes is the most that a key and its value may take to be kept.
+	maxRowBytes = 8 << 10
+	// A commit of more than bulkWrites is a load, whose rows are kept while there is memory to spare.
+	bulkWrites = 256
+	// warmAtOnce is how many keys have their cache misses taken together.
+	warmAtOnce = 128
+)
+
+// Table has some of the database's rows as of one timestamp.
+type Table struct {
+	// Invariant: each record is its key's state from the record's asOf up to through.
+	through clock.Timestamp
+	// Invariant: each key that was written above horizon has a record, unless the key is too long for any.
+	horizon clock.Timestamp
+
+	index index
+	segments
+	filters filters
+
+	evicted uint64
+	hashes  []uint64
+	// warmed keeps the compiler from dropping Warm's reads.
+	warmed uint64
+}
+
+// New returns a table that will be shown every write above a timestamp, and takes at most so many bytes. It takes them as it fills.
+func New(through clock.Timestamp, limit int) *Table {
+	t := &Table{through: through, horizon: through}
+	t.memory = new(memory)
+	runtime.AddCleanup(t, (*memory).releaseAll, t.memory)
+	limit = min(max(limit, MinBytes), MaxBytes)
+	indexBytes := 1 << (bits.Len(uint(limit/4)) - 1)
+	arena := take[byte](t.memory, limit-limit/8-indexBytes*3/2)
+	if arena == nil {
+		return New(through, limit/2) // The system has no address space for that much.
+	}
+	t.segments, t.index = newSegments(t.memory, arena), newIndex(t.memory, indexBytes)
+	t.filters = filters{memory: t.memory, limit: limit / 8, byTable: map[keys.Table]*filter{}}
+	return t
+}
+
+// Close gives the memory back without waiting for the collector. Nothing may use the table afterwards.
+func (t *Table) Close() { t.memory.releaseAll() }
+
+// Through returns the timestamp as of which the table is exact.
+func (t *Table) Through() clock.Timestamp { return t.through }
+
+// Advance says that the table has been shown every write up to a timestamp.
+func (t *Table) Advance(through clock.Timestamp) { t.through = max(t.through, through) }
+
+// find returns a key's record and its place, or nil.
+func (t *Table) find(key keys.Key, hash uint64) (record, int) {
+	slots, tag := t.index.part(hash).slots, tagOf(hash)
+	for i, mask := tag, uint64(len(slots)-1); slots[i&mask] != 0; i++ {
+		if s := slots[i&mask]; s.tag() == tag {
+			if r := t.record(s.place()); bytes.Equal(r.key(), key) {
+				return r, s.place()
+			}
+		}
+	}
+	return nil, 0
+}
+
+// Get returns a key's value, which is nil if it has no row, or false if that is not in memory. hash is the key's Hash.
+// The value lasts until the table is next changed.
+func (t *Table) Get(key keys.Key, hash uint64) (value []byte, known bool) {
+	r, _ := t.find(key, hash)
+	if r == nil {
+		return nil, t.filters.lack(key)
+	}
+	r.use()
+	return r.value(), r.kind() != opaque
+}
+
+// Peek is Get that counts as no use of the row.
+func (t *Table) Peek(key keys.Key) (value []byte, known bool) {
+	if r, _ := t.find(key, key.Hash()); r != nil {
+		return r.value(), r.kind() != opaque
+	}
+	return nil, t.filters.lack(key)
+}
+
+// Keeps reports whether it may help to Fill a key: it is not known to be one whose value the table leaves to the stores.
+func (t *Table) Keeps(key keys.Key) bool {
+	r, _ := t.find(key, key.Hash())
+	return len(key) <= t.maxRow && (r == nil || r.kind() != opaque)
+}
+
+// Warm reads what look-ups of some keys will, so that the processor waits for all those cache misses at once.
+func (t *Table) Warm(hashes []uint64) {
+	sum := uint64(0)
+	for _, hash := range hashes {
+		sum += uint64(t.index.first(hash))
+	}
+	for _, hash := range hashes {
+		place := t.index.likelyPlace(hash)
+		sum += uint64(t.arena[place]) + uint64(t.arena[min(place+2*headerLen, len(t.arena)-1)])
+	}
+	t.warmed = sum
+}
+
+// WarmFilter is Warm for the filter of a key's table, if that has one.
+func (t *Table) WarmFilter(key keys.Key) { t.warmed += t.filters.warm(key) }
+
+// Apply shows the table the next commit.
+func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) {
+	t.through = ts
+	if len(writes) <= bulkWrites {
+		for i := range writes {
+			w, to := &writes[i], written
+			if w.Op == keys.Update {
+				to = used
+			}
+			t.apply(w, w.Key.Hash(), to)
+		}
+		return
+	}
+	for ; len(writes) > 0; writes = writes[min(warmAtOnce, len(writes)):] {
+		var room [warmAtOnce]uint64
+		hashes := room[:min(warmAtOnce, len(writes))]
+		for i := range hashes {
+			hashes[i] = writes[i].Key.Hash()
+		}
+		t.Warm(hashes)
+		for i, hash := range hashes {
+			t.apply(&writes[i], hash, spare)
+		}
+	}
+}
+
+func (t *Table) apply(w *keys.Write, hash uint64, to queueID) {
+	if table, dropped := w.Key.DroppedTable(); dropped {
+		t.filters.drop(table) // Its rows are left to be evicted, since its id is never used again.
+	}
+	old, place := t.find(w.Key, hash)
+	existed := old != nil && old.kind() == present
+	if w.Value != nil && !existed {
+		t.filters.add(w.Key, w.Op == keys.Insert)
+	}
+	kind, value := t.kindOf(w.Key, w.Value)
+	if existed && kind == present && old.fits(len(value)) {
+		old.set(t.through, kind, value)
+		old.use()
+		return
+	}
+	uses := uint8(0)
+	if to == used {
+		uses = usesOfOneVisit
+	}
+	if old != nil {
+		if existed && kind == present && old.uses() > 0 {
+			to, uses = used, max(uses, old.uses())
+		}
+		t.remove(hash, place)
+	}
+	t.insert(to, hash, recent.Row{Key: w.Key, Version: t.through, Value: w.Value}, uses)
+}
+
+// kindOf returns how a row is kept. Stores forget names with no write, so only a store can tell whether one is still there.
+func (t *Table) kindOf(key keys.Key, value []byte) (kind, []byte) {
+	switch {
+	case value == nil:
+		return absent, nil
+	case len(key)+len(value) > t.maxRow || key.Table() == keys.NameTable:
+		return opaque, nil
+	}
+	return present, value
+}
+
+// insert adds a record for a key that has none.
+func (t *Table) insert(to queueID, hash uint64, row recent.Row, uses uint8) {
+	if len(row.Key) > t.maxRow {
+		return
+	}
+	kind, value := t.kindOf(row.Key, row.Value)
+	size := recordSize(len(row.Key), len(value))
+	t.makeRoom(to, size)
+	if !t.index.makeRoom(hash) {
+		t.horizon = max(t.horizon, row.Version)
+		return
+	}
+	place := t.claim(to, size)
+	r := t.record(place)
+	r.begin(size, row.Key, uses)
+	r.set(row.Version, kind, value)
+	t.index.add(hash, place)
+}
+
+func (t *Table) remove(hash uint64, place int) {
+	t.index.remove(hash, place)
+	t.vacate(place)
+}
+
+// Fill offers the table what a key had at a timestamp, because somebody wants it. The table takes that only
+// if it can tell that the key has not been written since.
+func (t *Table) Fill(key keys.Key, value []byte, at clock.Timestamp) {
+	to := used
+	if value == nil {
+		to = written // Most keys that are found absent are about to be inserted.
+	}
+	t.fill(to, key.Hash(), recent.Row{Key: key, Version: at, Value: value})
+}
+
+// Preload is Fill for rows that nobody wants yet. It evicts nothing, and reports whether there is room for more.
+func (t *Table) Preload(rows []recent.Row, at clock.Timestamp) bool {
+	for ; len(rows) > 0; rows = rows[min(warmAtOnce, len(rows)):] {
+		var room [warmAtOnce]uint64
+		hashes := room[:min(warmAtOnce, len(rows))]
+		for i := range hashes {
+			hashes[i] = rows[i].Key.Hash()
+		}
+		t.Warm(hashes)
+		for i := 0; i < len(hashes) && t.HasRoom(); i++ {
+			t.fill(spare, hashes[i], recent.Row{Key: rows[i].Key, Version: at, Value: rows[i].Value})
+		}
+	}
+	return t.HasRoom()
+}
+
+func (t *Table) fill(to queueID, hash uint64, row recent.Row) {
+	if row.Version < t.horizon || row.Version > t.through {
+		return
+	}
+	if r, _ := t.find(row.Key, hash); r == nil {
+		t.insert(to, hash, row, 0)
+	}
+}
+
+// Rewind takes the table back to an earlier timestamp, given the keys that were written above it. No row or key that
+// it was offered may have been read from the stores above that timestamp.
+func (t *Table) Rewind(to clock.Timestamp, void iter.Seq[keys.Key]) {
+	for key := range void {
+		hash := key.Hash()
+		if r, place := t.find(key, hash); r != nil {
+			t.remove(hash, place)
+		}
+	}
+	t.through, t.horizon = to, to
+}
+
+// Pages returns how many pages a walk of the table has.
+func (t *Table) Pages() int { return len(t.all) }
+
+// Page yields the rows of one page that are known as of a timestamp, the absent ones too. Rows move when others
+// are evicted, so a walk that lets the table change between its pages may meet some twice, and others not at all.
+func (t *Table) Page(page int, at clock.Timestamp) iter.Seq[recent.Row] {
+	return func(yield func(recent.Row) bool) {
+		for _, r := range records(t.content(page)) {
+			known := r.kind() != opaque && r.asOf() <= at && at <= t.through
+			if known && !yield(recent.Row{Key: r.key(), Version: r.asOf(), Value: r.value()}) {
+				return
+			}
+		}
+	}
+}
+
+// Usage is what a Table holds.
+type Usage struct {
+	Rows, Bytes, Filters int
+	Evicted              uint64
+}
+
+// Usage returns what the table holds.
+func (t *Table) Usage() Usage {
+	return Usage{t.index.count, len(t.all)*t.segmentBytes + t.index.bytes + t.filters.bytes, len(t.filters.byTable), t.evicted}
+}

@@ -1,0 +1,259 @@
+package rowtable
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+)
+
+const cards, entries = keys.FirstUserTable, keys.FirstUserTable + 1
+
+func keyOf(table keys.Table, n int) keys.Key {
+	return keys.Append(nil, table, binary.BigEndian.AppendUint64(nil, uint64(n)))
+}
+
+func (t *Table) get(key keys.Key) ([]byte, bool) { return t.Get(key, key.Hash()) }
+
+func (t *Table) write(op keys.Op, key keys.Key, value []byte) {
+	t.Apply([]keys.Write{{Op: op, Key: key, Value: value}}, t.through+1)
+}
+
+// check returns an error if the index, the segments and their counts disagree.
+func (t *Table) check() error {
+	count := 0
+	for id, q := range t.queues {
+		live := 0
+		for _, number := range q.numbers {
+			for offset, r := range records(t.content(number)) {
+				if found, place := t.find(r.key(), r.key().Hash()); found == nil || place != number*t.segmentBytes+offset {
+					return fmt.Errorf("the index does not lead to the record of %x", r.key())
+				}
+				live, count = live+r.size(), count+1
+			}
+		}
+		if live != q.live {
+			return fmt.Errorf("queue %d has %d bytes, and counts %d", id, live, q.live)
+		}
+	}
+	if count != t.index.count || count > t.index.limit {
+		return fmt.Errorf("there are %d records, and the index counts %d of at most %d", count, t.index.count, t.index.limit)
+	}
+	return nil
+}
+
+// The database is a list of snapshots, one for each timestamp. Fetches and scans come late, and cuts make commits void.
+func TestTableNeverContradictsTheDatabase(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		limit, count := MinBytes<<random.IntN(6), 10+random.IntN(150)
+		table, snapshots, written := New(0, limit), []map[string][]byte{{}}, [][]keys.Key{nil}
+		var readAt clock.Timestamp
+		anyKey := func() keys.Key {
+			n := random.IntN(count)
+			if n%17 == 0 {
+				return append(keyOf(cards, n), make([]byte, 10*n)...)
+			}
+			return keyOf([]keys.Table{cards, entries, keys.NameTable}[n%3], n)
+		}
+		lately := func() clock.Timestamp {
+			at := max(table.Through()-clock.Timestamp(random.IntN(1<<random.IntN(7))), 0)
+			readAt = max(readAt, at)
+			return at
+		}
+		hits := 0
+		for step := range 1500 {
+			key, now := anyKey(), snapshots[table.Through()]
+			switch n := random.IntN(100); {
+			case n < 40:
+				w := keys.Write{Op: keys.Op(1 + random.IntN(3)), Key: key}
+				if w.Op != keys.Delete {
+					w.Value = bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(10)))
+				}
+				now = maps.Clone(now)
+				now[string(key)] = w.Value
+				snapshots, written = append(snapshots, now), append(written, []keys.Key{key})
+				table.Apply([]keys.Write{w}, table.Through()+1)
+			case n < 55:
+				at := lately()
+				table.Fill(key, snapshots[at][string(key)], at)
+			case n < 58:
+				table.BeginFilter(key.Table())
+			case n < 63:
+				at, rows := lately(), []recent.Row(nil)
+				for _, k := range slices.Sorted(maps.Keys(snapshots[at])) {
+					if value := snapshots[at][k]; value != nil && keys.Key(k).Table() == key.Table() {
+						rows = append(rows, recent.Row{Key: keys.Key(k), Value: value})
+					}
+				}
+				table.ShowKeys(key.Table(), rows, at, keys.All)
+				table.Preload(rows, at)
+			case n < 64:
+				cut := max(table.Through()-clock.Timestamp(random.IntN(5)), readAt)
+				table.Rewind(cut, slices.Values(slices.Concat(written[cut+1:]...)))
+				snapshots, written = snapshots[:cut+1], written[:cut+1]
+			default:
+				value, known := table.get(key)
+				if want := now[string(key)]; known && (!bytes.Equal(value, want) || (value == nil) != (want == nil)) {
+					t.Fatalf("seed %d, step %d: %x has %x, and the table says %x", seed, step, key, want, value)
+				}
+				if known {
+					hits++
+				}
+			}
+		}
+		if err := table.check(); err != nil || hits == 0 || table.Usage().Bytes > limit {
+			t.Fatalf("seed %d: %v, with %d hits and %d of %d bytes", seed, err, hits, table.Usage().Bytes, limit)
+		}
+	}
+}
+
+func TestInsertsAndLoadsDoNotPushOutRowsThatAreRead(t *testing.T) {
+	const limit, hot = 1 << 20, 5000
+	table, value := New(0, limit), make([]byte, 20)
+	for n := range hot {
+		table.Fill(keyOf(cards, n), value, 0)
+		table.get(keyOf(cards, n))
+	}
+	var load []keys.Write
+	for n := range 100_000 {
+		table.write(keys.Insert, keyOf(entries, n), value)
+		if load = append(load, keys.Write{Op: keys.Insert, Key: keyOf(cards, hot+n), Value: value}); len(load) == 1000 {
+			table.Apply(load, table.Through()+1)
+			load = load[:0]
+		}
+	}
+	for n := range hot {
+		if _, known := table.get(keyOf(cards, n)); !known {
+			t.Fatalf("card %d was evicted", n)
+		}
+	}
+	if usage := table.Usage(); usage.Bytes > limit || usage.Evicted == 0 {
+		t.Errorf("the table has %+v", usage)
+	}
+}
+
+func TestMemoryStaysLevelUnderChurn(t *testing.T) {
+	table := New(0, 1<<30)
+	for n := range 300_000 {
+		table.write(keys.Update, keyOf(cards, n%1000), make([]byte, 10+n/1000%2*200))
+	}
+	if usage := table.Usage(); usage.Rows != 1000 || usage.Bytes > 2<<20 {
+		t.Errorf("a thousand rows take %+v", usage)
+	}
+}
+
+func TestFilterKnowsMostNewKeysUntilItIsFull(t *testing.T) {
+	table, value := New(0, 4<<20), []byte{1}
+	table.BeginFilter(entries)
+	table.ShowKeys(entries, nil, 0, keys.All)
+	missed := func(from, to int) (count int) {
+		for n := from; n < to; n++ {
+			if _, known := table.get(keyOf(entries, n)); !known {
+				count++
+			}
+			table.write(keys.Insert, keyOf(entries, n), value)
+		}
+		return count
+	}
+	if count := missed(0, 200_000); count > 2000 {
+		t.Errorf("%d of 200,000 new keys missed", count)
+	}
+	if missed(200_000, 1_000_000); missed(1_000_000, 1_000_100) != 100 || table.Usage().Filters != 0 {
+		t.Error("a filter that is full is still believed")
+	}
+}
+
+func TestDroppingATableFreesItsFilter(t *testing.T) {
+	table := New(0, 1<<20)
+	table.BeginFilter(entries)
+	if table.write(keys.Insert, keys.Dropped(entries), []byte{}); table.Usage().Filters != 0 || table.filters.bytes != 0 {
+		t.Errorf("the table has %+v", table.Usage())
+	}
+}
+
+// Stores forget a name with no write. One that is then used again must not pass for new, even if a scan has missed it.
+func TestNamesAreLeftToTheStores(t *testing.T) {
+	table, name := New(0, MinBytes), keyOf(keys.NameTable, 1)
+	table.write(keys.Insert, name, []byte{1})
+	if _, known := table.get(name); known || table.Keeps(name) {
+		t.Error("the table vouches for a name")
+	}
+	table.BeginFilter(keys.NameTable)
+	table.ShowKeys(keys.NameTable, nil, table.Through(), keys.All)
+	if table.write(keys.Insert, name, []byte{1}); table.filters.lack(name) {
+		t.Error("the filter lacks a name that was used again")
+	}
+}
+
+func TestWalkLeavesOutLaterWrites(t *testing.T) {
+	table := New(0, 1<<20)
+	for n := range 3000 {
+		table.write(keys.Update, keyOf(cards, n%2000), []byte{byte(n / 2000)})
+	}
+	count := 0
+	for page := range table.Pages() {
+		for row := range table.Page(page, 2000) {
+			if count++; row.Value[0] != 0 {
+				t.Fatalf("%x is from after the walk's timestamp", row.Key)
+			}
+		}
+	}
+	if count != 1000 {
+		t.Errorf("the walk met %d rows, and 1000 are unchanged", count)
+	}
+}
+
+// BenchmarkFare reads and updates one of ten million rows, and inserts another, in batches whose misses are taken together.
+func BenchmarkFare(b *testing.B) {
+	const count, batch = 10_000_000, 64
+	table, value := New(0, 8<<30), make([]byte, 16)
+	for from := 0; from < count; from += 1000 {
+		var load []keys.Write
+		for n := range 1000 {
+			load = append(load, keys.Write{Op: keys.Insert, Key: keyOf(cards, from+n), Value: value})
+		}
+		table.Apply(load, table.Through()+1)
+	}
+	loaded := table.Usage().Bytes
+	table.BeginFilter(entries)
+	table.ShowKeys(entries, nil, table.Through(), keys.All)
+	var writes [2 * batch]keys.Write
+	var hashes [2 * batch]uint64
+	next := 0
+	for _, warmed := range []bool{true, false} {
+		b.Run(fmt.Sprintf("warmed=%v", warmed), func(b *testing.B) {
+			for done := 0; done < b.N; done += batch {
+				for i := range writes {
+					w, table, n := &writes[i], cards, rand.IntN(count)
+					if w.Op, w.Value = keys.Update, value; i%2 == 1 {
+						w.Op, table, n, next = keys.Insert, entries, next, next+1
+					}
+					var column [8]byte
+					binary.BigEndian.PutUint64(column[:], uint64(n))
+					w.Key = keys.Append(w.Key[:0], table, column[:])
+					hashes[i] = w.Key.Hash()
+				}
+				if warmed {
+					table.Warm(hashes[:])
+					for i := range writes {
+						table.WarmFilter(writes[i].Key)
+					}
+				}
+				for i := 0; i < len(writes); i += 2 {
+					table.Get(writes[i].Key, hashes[i])
+					table.Get(writes[i+1].Key, hashes[i+1])
+					table.Apply(writes[i:i+2], table.Through()+1)
+				}
+			}
+			b.ReportMetric(float64(loaded)/count, "B/row")
+		})
+	}
+}

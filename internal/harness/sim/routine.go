@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"tidewater/internal/adjudicator"
+	locks "tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/txn"
+)
+
+// templateBytes returns how much of an encoded program is its template, which is the number of cards.
+func templateBytes(encoded []byte) int {
+	_, n := binary.Uvarint(encoded)
+	return n
+}
+
+// routine runs the clients' programs as a typed program does: straight on the adjudicator's rows, and with
+// the schema's version read only when that may have changed. It implements adjudicator.Routine, and rows.
+type routine struct {
+	template []byte
+	prepared bool
+	// version is the value of keys.SchemaVersion while the adjudicator's number for the schema is this one.
+	schema  uint64
+	version []byte
+
+	source adjudicator.Source
+	// log has the writes of the running call in the order made.
+	log    []keys.Write
+	locked []locks.Lock
+}
+
+func openRoutine(template []byte) adjudicator.Routine { return &routine{template: template} }
+
+var errNotTyped = errors.New("a routine cannot scan")
+
+func (r *routine) Program(dst, arguments []byte) []byte {
+	return append(append(dst, r.template...), arguments...)
+}
+
+func (r *routine) decode(arguments []byte) (p program, ok bool) {
+	err := wire.Decode(r.Program(nil, arguments), &p)
+	return p, err == nil && !slices.ContainsFunc(p.steps, func(s step) bool { return s.kind == grab || s.kind == migrate })
+}
+
+func (r *routine) Keys(arguments []byte, want func(keys.Key)) {
+	p, _ := r.decode(arguments)
+	for _, s := range p.steps {
+		want(rowKey(cardTable, s.row))
+	}
+}
+
+func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte) *adjudicator.Result {
+	p, ok := r.decode(arguments)
+	switch {
+	case !ok:
+		return nil
+	case !r.prepared:
+		return &adjudicator.Result{Ending: adjudicator.Unprepared, Prepare: func() { r.prepared = true }}
+	case schema != r.schema:
+		if r.schema, r.version = 0, bytes.Clone(source.Get(keys.SchemaVersion)); !source.Missed() {
+			r.schema = schema
+		}
+	}
+	r.source, r.log, r.locked = source, nil, nil
+	answer, commit, err := p.run(r, nil, func() {})
+	if err != nil || !commit {
+		return nil
+	}
+	result := &adjudicator.Result{Answer: answer, Locked: r.locked}
+	for i, w := range r.log {
+		existed := source.Get(w.Key) != nil
+		switch {
+		case slices.ContainsFunc(r.log[i+1:], func(later keys.Write) bool { return bytes.Equal(later.Key, w.Key) }), w.Value == nil && !existed:
+			continue
+		case w.Value != nil && existed:
+			w.Op = keys.Update
+		case w.Value != nil:
+			w.Op = keys.Insert
+		}
+		result.Writes = append(result.Writes, w)
+	}
+	return result
+}
+
+func (r *routine) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
+	if mode == txn.ForUpdate {
+		r.locked = append(r.locked, locks.Lock{Mode: locks.Exclusive, Key: key})
+	}
+	for _, w := range slices.Backward(r.log) {
+		if bytes.Equal(w.Key, key) {
+			return w.Value, nil
+		}
+	}
+	if bytes.Equal(key, keys.SchemaVersion) {
+		return r.version, nil
+	}
+	return r.source.Get(key), nil
+}
+
+func (r *routine) GetColumns(key keys.Key, mode txn.ReadMode, _ *txn.Use, _ txn.Command) ([]byte, error) {
+	return r.Get(key, mode)
+}
+
+func (r *routine) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error {
+	return errNotTyped
+}
+
+func (r *routine) Write(op keys.Op, key keys.Key, value []byte) error {
+	r.log = append(r.log, keys.Write{Op: op, Key: key, Value: value})
+	return nil
+}
+
+func (r *routine) Rely([]keys.Definition)         {}
+func (r *routine) Updated(keys.ColumnMask)        {}
+func (r *routine) Commutative(keys.Key, []byte)   {}
+func (r *routine) Savepoint() txn.Savepoint       { return txn.Savepoint(len(r.log)) }
+func (r *routine) RollbackTo(point txn.Savepoint) { r.log = r.log[:point] }
