@@ -2,12 +2,15 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
@@ -36,10 +39,7 @@ func TestArchiverStopsRatherThanMislead(t *testing.T) {
 			}
 			return []txn.Commit{{Timestamp: after + 1, Writes: []keys.Write{{Key: keys.Append(nil, keys.FirstUserTable, nil)}}}}, after + 1, nil
 		}
-		node := httptest.NewServer(http.HandlerFunc(server.Archive))
-		defer node.Close()
-		client, err := admin.NewClient(admin.Target{URL: node.URL})
-		must(t, err)
+		client := serve(t, http.HandlerFunc(server.Archive))
 		folder, err := place.Access{}.Folder(t.TempDir())
 		must(t, err)
 		if err := Archive(t.Context(), []*admin.Client{client}, folder, leastEvery, io.Discard); err == nil || !strings.Contains(err.Error(), says) {
@@ -50,4 +50,60 @@ func TestArchiverStopsRatherThanMislead(t *testing.T) {
 			t.Errorf("the check gave %v, and said %q", err, &said)
 		}
 	}
+}
+
+// The storage fails for a while, and the logs meanwhile lose all that has been read. At the end the archiver is far behind.
+func TestArchiverOutlastsItsStorageAndCatchesUpBeforeItStops(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	var reads, trimmed atomic.Int64
+	var stopping atomic.Bool
+	server := Server{Database: db, Unready: func() string { return "" }, History: func() History { return 1 }}
+	server.Log = func(_ context.Context, after clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
+		if !stopping.Load() && trimmed.Swap(int64(after)) > int64(after) {
+			return nil, 0, pgerr.New(pgerr.SnapshotTooOld, "trimmed")
+		}
+		reads.Add(1)
+		time.Sleep(leastEvery) // So a file has no more than two reads.
+		return nil, min(after.Add(headStart/20), db.Now()), nil
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/archive", server.Archive)
+	mux.HandleFunc("/archive/end", server.ArchiveEnd)
+	mux.HandleFunc("/marks/{kind}", server.Mark)
+	dir := t.TempDir()
+	must(t, errors.Join(os.Mkdir(dir+"/disk", 0o700), os.Symlink("disk", dir+"/mount")))
+	folder, err := place.Access{}.Folder(dir + "/mount/commits")
+	must(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	ended, nodes := make(chan error, 1), []*admin.Client{serve(t, mux)}
+	go func() { ended <- Archive(ctx, nodes, folder, leastEvery, io.Discard) }()
+	await := func(holds func() bool) {
+		for !holds() && len(ended) == 0 {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	reach := func() time.Time {
+		reach, err := ReadReach(t.Context(), db)
+		must(t, err)
+		return reach.Archive
+	}
+	await(func() bool { return reach().Unix() > 0 })
+	must(t, os.Remove(dir+"/mount"))
+	enough := reads.Load() + 6
+	await(func() bool { return reads.Load() >= enough })
+	must(t, os.Symlink("disk", dir+"/mount"))
+	stopping.Store(true)
+	stopped := time.Now()
+	stop()
+	if must(t, errors.Join(<-ended, CheckArchive(t.Context(), folder, io.Discard))); reach().Before(stopped) {
+		t.Errorf("the archive reaches %v, and was stopped at %v", reach(), stopped)
+	}
+}
+
+func serve(t *testing.T, pages http.Handler) *admin.Client {
+	node := httptest.NewServer(pages)
+	t.Cleanup(node.Close)
+	client, err := admin.NewClient(admin.Target{URL: node.URL})
+	must(t, err)
+	return client
 }

@@ -33,7 +33,7 @@ type tailRequest struct {
 	// history and after are 0 for the first file, whose start the node chooses.
 	history History
 	after   clock.Timestamp
-	// length is for how long the node follows the logs. With 0 it goes as far as all that has been acknowledged.
+	// length is for how long the node follows the logs.
 	length time.Duration
 }
 
@@ -60,7 +60,7 @@ func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this is no request of `tidewater archive`", http.StatusBadRequest)
 		return
 	}
-	goal, err := t.begin(r.Context())
+	err := t.begin(r.Context())
 	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
 		err = refusal(fmt.Sprintf("the cluster no longer has the commits after %s, so the archive would have a gap; "+
 			"start an archive in a new place, then take a backup, and raise history_mib or history_age", moment(t.after)))
@@ -76,33 +76,42 @@ func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
 	if err != nil || out.write(headerFrame, &segmentHeader{t.history, t.after}) != nil {
 		return
 	}
-	_ = out.finish(t.follow(r.Context(), out, goal)) // If that fails, the archiver sees a file without an end.
+	_ = out.finish(t.follow(r.Context(), out)) // If that fails, the archiver sees a file without an end.
 }
 
-// begin reads the first commits, and returns a timestamp that the file should reach however short it is.
-// Only the first and the last file need other sites, so a cluster that cannot commit can still be archived.
-func (t *tail) begin(ctx context.Context) (goal clock.Timestamp, err error) {
-	first, starts := t.history == 0, []clock.Timestamp{t.after}
-	if first || t.length == 0 {
-		session := t.Database.NewSession()
-		defer session.Close()
-		tx, err := session.Begin(ctx, txn.Options{ReadOnly: true, Upkeep: true})
-		if err != nil {
-			return 0, err
+// ArchiveEnd answers with a timestamp that no commit which has been acknowledged is above.
+func (s Server) ArchiveEnd(w http.ResponseWriter, r *http.Request) {
+	answer(w, s.readFresh(r.Context(), func(tx txn.Tx) error {
+		_, err := fmt.Fprint(w, int64(tx.Snapshot()))
+		return err
+	}))
+}
+
+func (s Server) readFresh(ctx context.Context, read func(txn.Tx) error) error {
+	session := s.Database.NewSession()
+	defer session.Close()
+	tx, err := session.Begin(ctx, txn.Options{ReadOnly: true, Upkeep: true})
+	if err != nil {
+		return err
+	}
+	return read(tx)
+}
+
+// begin reads the first commits. Only an archive's first file needs other sites, so a cluster that cannot commit can still be archived.
+func (t *tail) begin(ctx context.Context) (err error) {
+	starts := []clock.Timestamp{t.after}
+	if t.history == 0 {
+		if err := t.readFresh(ctx, func(tx txn.Tx) error { starts, err = firstStarts(tx); return err }); err != nil {
+			return err
 		}
-		if goal = tx.Snapshot(); first {
-			t.history = t.History()
-			if starts, err = firstStarts(tx); err != nil {
-				return 0, err
-			}
-		}
+		t.history = t.History()
 	}
 	for _, t.after = range starts {
 		if err = t.read(ctx, t.after); err == nil || pgerr.From(err).Code != pgerr.SnapshotTooOld {
 			break
 		}
 	}
-	return goal, err
+	return err
 }
 
 // firstStarts returns where a new archive might begin, the earliest first. It reaches back to the last backup if the logs do.
@@ -126,7 +135,7 @@ func (t *tail) read(ctx context.Context, after clock.Timestamp) (err error) {
 
 // follow writes the commits that have been read, and those that come after. Any trouble only ends the file early, so that
 // the archiver keeps what it has, and asks again.
-func (t *tail) follow(ctx context.Context, out *writer, goal clock.Timestamp) error {
+func (t *tail) follow(ctx context.Context, out *writer) error {
 	reached, size, began, advanced := t.after, 0, time.Now(), time.Now()
 	for {
 		if t.through > reached {
@@ -136,7 +145,7 @@ func (t *tail) follow(ctx context.Context, out *writer, goal clock.Timestamp) er
 			}
 			reached, size, advanced = t.through, size+written, time.Now()
 		}
-		complete := time.Since(began) >= t.length && reached >= goal && reached > t.after
+		complete := time.Since(began) >= t.length && reached > t.after
 		if complete || size >= segmentBytes || time.Since(advanced) >= tailStall || ctx.Err() != nil {
 			break
 		}

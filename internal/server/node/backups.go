@@ -18,6 +18,7 @@ func (n *node) handleBackups(mux *http.ServeMux) {
 	handle := func(pattern string, page backupPage) { mux.Handle(pattern, n.copying(page)) }
 	handle("GET /backup", backup.Server.Backup)
 	handle("GET /archive", backup.Server.Archive)
+	handle("GET /archive/end", backup.Server.ArchiveEnd)
 	handle("POST /marks/{kind}", backup.Server.Mark)
 	handle("POST /restore/{id}/{step}", backup.Server.Restore)
 	handle("POST /restore/table/{id}/{step}", backup.Server.RestoreTable)
