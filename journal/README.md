@@ -82,6 +82,8 @@ Start with the first three.
 | [loads](loads.md) | How do other applications run beside Ferrolink, and what is a pause? |
 | [hedging](hedging.md) | How are a lost node's own clients answered, and how is a fault measured? |
 | [upgrades](upgrades.md) | How does a format change while the cluster runs, with a way back? |
+| [archive](archive.md) | How is a mistaken `DELETE` undone? |
+| [backup-places](backup-places.md) | How do backups reach S3 or a pipe, encrypted, and how long do they take? |
 | [operations](operations.md) | What do restarts, backups and metrics cost? |
 
 ## Words that have changed

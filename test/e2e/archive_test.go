@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -120,7 +121,15 @@ func TestRestoreUndoesAMistakenDelete(t *testing.T) {
 		says(t, source, true, "loaded "+deleted+" rows", restore+steady.HTTP+" --table entries --as entries_before")
 		c.must("INSERT INTO entries SELECT * FROM entries_before")
 		c.expect("ERROR 23505", "INSERT INTO entries_before SELECT * FROM entries_before LIMIT 1")
-		says(t, source, true, "loaded 1 rows", "restore "+backup+" --table dropped --url "+steady.HTTP)
+		whole, err := os.ReadFile(backup)
+		check(t, err)
+		for _, content := range [][]byte{whole[:len(whole)-1], whole} {
+			piped := exec.CommandContext(t.Context(), labtest.Binary, "restore", "-", "--table", "dropped", "--url", steady.HTTP)
+			piped.Stdin = bytes.NewReader(content)
+			if out, err := piped.CombinedOutput(); (err == nil) != (len(content) == len(whole)) {
+				t.Fatalf("%d of the backup's %d bytes gave %v: %s", len(content), len(whole), err, out)
+			}
+		}
 		c.expect("glad", "SELECT mood FROM dropped WHERE mood > 'sad'")
 	})
 	check(t, source.Down())
@@ -146,4 +155,27 @@ func TestRestoreUndoesAMistakenDelete(t *testing.T) {
 	c.expect("t", "SELECT committed FROM tidewater.outcome('before')")
 	c.expect("f", "SELECT committed FROM tidewater.outcome('mistake')")
 	audit(t, l, runFerrolink(t, l, time.Second, nil))
+}
+
+// An archiver that has been away for longer than the logs reach must not go on as if nothing were missing.
+func TestArchiverRefusesToLeaveAGap(t *testing.T) {
+	o := labtest.Options(1)
+	o.Cluster.HistoryMiB = 1
+	l := labtest.Up(t, o)
+	dir, east := filepath.Join(t.TempDir(), "commits"), l.Nodes[0]
+	stop := startArchiver(t, dir, east)
+	awaitReach(t, l, east, "archive", time.Now())
+	check(t, stop(os.Interrupt))
+	c := connect(t, l, "east")
+	c.must("CREATE TABLE filler AS SELECT 'first' AS text")
+	_, first := c.lastCommit()
+	for range 3 {
+		c.must("INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 1000)")
+	}
+	// Logs are kept until the stores have flushed them, which a new epoch brings about.
+	check(t, errors.Join(l.Drain("central"), l.Start("central"), l.Wait(t.Context(), lab.All)))
+	eventually(t, "the history is trimmed", func() bool { return c.answer("SELECT count(*) FROM tidewater.changes(%d, 1)", first) == "ERROR 72000" })
+	says(t, l, false, "the archive would have a gap", "archive "+dir+" --url "+east.HTTP)
+	startArchiver(t, dir+"-anew", east)
+	awaitReach(t, l, east, "archive", time.Now())
 }

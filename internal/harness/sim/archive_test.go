@@ -39,7 +39,7 @@ func (a *archiver) follow() {
 // An archive has every commit that wrote, with all its writes, and none that the end of an epoch made void.
 func TestArchiveHasTheOneOrderAmongFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range uint64(24) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			a := new(archiver)

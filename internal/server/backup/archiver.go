@@ -23,7 +23,7 @@ const (
 	uploadLimit = 2 * time.Minute
 	// partingLimit is how long an archiver that is told to stop may take over its last files.
 	partingLimit = 15 * time.Second
-	// So much may wait in memory while the storage fails. That is minutes of a load of which the logs keep only seconds.
+	// So much may wait in memory while the storage fails. The logs do not wait for it.
 	maxWaitingBytes, maxWaitingFiles = 1 << 30, 1 << 14
 )
 
