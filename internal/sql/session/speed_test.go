@@ -1,0 +1,165 @@
+package session
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+	stores "tidewater/internal/storage/store"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
+)
+
+// request is a transaction of prepared statements, with the schema and the rows that it meets.
+type request struct {
+	name       string
+	files      []string
+	setup      string
+	statements []bound
+}
+
+type bound struct {
+	text string
+	args []argument
+}
+
+type argument struct {
+	typ  types.Type
+	text string
+}
+
+func ints(t types.Type, texts ...string) (args []argument) {
+	for _, text := range texts {
+		args = append(args, argument{t, text})
+	}
+	return args
+}
+
+func uuidOf(digit string) argument { return argument{types.UUID, strings.Repeat(digit, 32)} }
+
+var requests = []request{
+	{"tap", []string{"schema.sql"}, `
+		INSERT INTO cards VALUES (7000000, 50000); INSERT INTO accounts VALUES (3, 123456789);
+		INSERT INTO fares VALUES (2, 120); INSERT INTO gates VALUES (4000, 2, 3)`,
+		[]bound{{"SELECT tap($1, $2, $3)", append(ints(types.Int8, "1099511627776", "7000000"), argument{types.Int4, "4000"})}}},
+	{"pay", []string{"payments/wallets.sql", "payments/schema.sql"},
+		`INSERT INTO wallets SELECT repeat(g::text, 32)::uuid, 'owner ' || g, 2000, 0 FROM generate_series(1, 3) g`,
+		[]bound{{"SELECT * FROM pay($1, $2, $3, $4, $5, $6)",
+			[]argument{uuidOf("9"), {types.Text, "order-3k2j4h5g6f7d8"}, uuidOf("1"), uuidOf("2"), uuidOf("3"), {types.Numeric, "12.34"}}}}},
+	{"edit", []string{"batches/schema.sql"}, `INSERT INTO items VALUES (77, 3, 10, 1, '{"edited": 4, "colour": "green", "sizes": [1, 2, 3]}')`,
+		[]bound{{"SELECT edit_item($1, $2, $3)", ints(types.Int8, "123456", "77", "5")}}},
+	{"move", []string{"tenants/schema.sql"}, `INSERT INTO pools VALUES (1, 1, 100000), (2, 1, 100000)`,
+		[]bound{{"SELECT move_credit($1, $2, 1, $3, 1, $4)", ints(types.Int8, "123456", "2", "1", "50")}}},
+	{"pipeline", nil, `
+		CREATE TABLE accounts (id bigint PRIMARY KEY, owner text NOT NULL, balance bigint NOT NULL, note text, changed timestamptz);
+		CREATE TABLE history (id bigint PRIMARY KEY, account bigint REFERENCES accounts, delta bigint, at timestamptz DEFAULT now());
+		CREATE INDEX ON history (account);
+		INSERT INTO accounts VALUES (70000, 'some owner', 100, 'a note of some length')`,
+		[]bound{
+			{"UPDATE accounts SET balance = balance + $1, changed = now() WHERE id = $2", ints(types.Int8, "5", "70000")},
+			{"SELECT balance FROM accounts WHERE id = $1", ints(types.Int8, "70000")},
+			{"INSERT INTO history VALUES ($1, $2, $3)", ints(types.Int8, "123456", "70000", "5")},
+		}},
+}
+
+// recording is an adjudicator.Source that answers from a Tx at first, and from then on gives the same answers in turn, at no cost.
+type recording struct {
+	adjudicator.Source
+	tx                  txn.Tx
+	values              [][]byte
+	pages               []stores.Page
+	nextValue, nextPage int
+}
+
+func (s *recording) Get(key keys.Key) []byte {
+	if s.nextValue++; s.nextValue > len(s.values) {
+		s.values = append(s.values, fail.Must(s.tx.Get(key, txn.Plain)))
+	}
+	return s.values[s.nextValue-1]
+}
+
+func (s *recording) Scan(q *stores.Scan, _ []byte) stores.Page {
+	if s.nextPage++; s.nextPage > len(s.pages) {
+		var page stores.Page
+		fail.If(s.tx.Scan(q.Span, txn.ScanOptions{Reverse: q.Reverse}, func(key keys.Key, value []byte) (bool, error) {
+			page.Rows = append(page.Rows, recent.Row{Key: key, Value: value})
+			return true, nil
+		}))
+		s.pages = append(s.pages, page)
+	}
+	return s.pages[s.nextPage-1]
+}
+
+func (s *recording) Peek(key keys.Key) []byte { return s.Get(key) }
+func (*recording) Rely(keys.Definition)       {}
+func (*recording) Missed() bool               { return false }
+
+// rerun returns the request's whole work beside an adjudicator, from the bytes of its program to those of its writes and its answer.
+func (q request) rerun(t testing.TB, e *Engine) func() {
+	var program []byte
+	source, inner := new(recording), e.NewRerun()
+	db := txntest.New(txntest.Options{Rerun: func(tx txn.Tx, encoded, buf []byte) ([]byte, bool, error) {
+		program = bytes.Clone(encoded)
+		return inner(tx, encoded, buf)
+	}})
+	out := new(listener)
+	s := fail.Must(NewEngine().NewSession(Options{Database: db, Output: out, Login: Login{User: "tidewater", Trusted: true}}))
+	t.Cleanup(s.Close)
+	for _, file := range q.files {
+		s.Query(fail.Must(os.ReadFile("../../harness/workload/" + file)))
+	}
+	s.Query([]byte(q.setup))
+	source.tx = fail.Must(db.NewSession().Begin(t.Context(), txn.Options{}))
+	for _, st := range q.statements {
+		var params []Param
+		for _, a := range st.args {
+			params = append(params, Param{types.AppendBinary(nil, a.typ, fail.Must(types.ParseText(a.typ, a.text, nil))), true})
+		}
+		s.Parse(nil, []byte(st.text), nil)
+		s.Bind(nil, nil, params, Formats{1})
+		s.Execute(nil, 0)
+	}
+	s.Sync()
+
+	c := wire.Encoder([]byte{0, 0})
+	wire.Int(&c, new(wire.Format9))
+	wire.String(&c, new(string))
+	program = append(c.Buffer(), program...)
+	runner := txn.NewRunner(inner)
+	run := func() {
+		source.nextValue, source.nextPage = 0, 0
+		if r := runner(source, program, adjudicator.Allowance{Work: adjudicator.MaxWork}); r.Ending != adjudicator.Finished || len(r.Writes) < 2 {
+			t.Fatalf("the rerun ended with %d, %d writes and the answer %q, after %s", r.Ending, len(r.Writes), r.Answer, out.take())
+		}
+	}
+	run()
+	return run
+}
+
+func BenchmarkRerun(b *testing.B) {
+	for _, q := range requests {
+		b.Run(q.name, func(b *testing.B) {
+			run := q.rerun(b, NewEngine())
+			b.ReportAllocs()
+			// The machine may be shared, so the best of many short stretches tells more than their mean.
+			const stretch = 100
+			best := time.Hour
+			for done := 0; done < b.N; done += stretch {
+				began := time.Now()
+				for range stretch {
+					run()
+				}
+				best = min(best, time.Since(began))
+			}
+			b.ReportMetric(float64(best)/stretch, "best-ns/op")
+		})
+	}
+}
