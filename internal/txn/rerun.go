@@ -9,7 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/poison"
@@ -60,8 +59,7 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 	var (
 		a       attempt
 		backing accepted
-		writes  []keys.Write
-		locked  []lock.Lock
+		result  adjudicator.Result
 		buf     []byte
 	)
 	run := func(program []byte) ([]byte, error) {
@@ -101,25 +99,30 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		backing = accepted{source: source, attempt: &a, allowed: int(allowed.Work / StepWork)}
 		a.reset(&backing)
 		answer, err := run(program)
-		result := adjudicator.Result{
-			Work: time.Duration(min(a.steps+backing.ownSteps, backing.allowed)) * StepWork, Client: clientOf(program),
+		for i := 0; err == nil && i < len(a.relies); i++ {
+			source.Rely(a.relies[i])
 		}
-		if err != nil {
-			result.Ending, result.Prepare = endingOf(err)
-			return result
+		if backing.conclude(&result, answer, err); err == nil {
+			buf = answer
 		}
-		for _, d := range a.relies {
-			source.Rely(d)
-		}
-		buf, writes = answer, a.AppendWrites(writes[:0])
-		locked = locked[:0]
-		for i := 0; a.locksRows && i < len(a.rows); i++ {
-			if r := &a.rows[i]; r.lock != unlocked && !r.tried && r.op == 0 {
-				locked = append(locked, r.lock.on(r.Key))
-			}
-		}
-		result.Writes, result.Locked, result.Answer = writes, locked, answer
+		result.Client = clientOf(program)
 		return result
+	}
+}
+
+// conclude fills in the result of the attempt, and uses the memory of the last one again.
+func (b *accepted) conclude(result *adjudicator.Result, answer []byte, err error) {
+	a := b.attempt
+	*result = adjudicator.Result{Work: time.Duration(min(a.steps+b.ownSteps, b.allowed)) * StepWork, Writes: result.Writes[:0], Locked: result.Locked[:0]}
+	if err != nil {
+		result.Ending, result.Prepare = endingOf(err)
+		return
+	}
+	result.Writes, result.Answer = a.AppendWrites(result.Writes), answer
+	for i := 0; a.locksRows && i < len(a.rows); i++ {
+		if r := &a.rows[i]; r.lock != unlocked && !r.tried && r.op == 0 {
+			result.Locked = append(result.Locked, r.lock.on(r.Key))
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"strconv"
 
 	"tidewater/internal/base/governor"
@@ -39,6 +40,8 @@ type Executor struct {
 	// CompiledOnly ends an attempt with txn.Unprepared rather than decode a catalog or plan a statement,
 	// which cannot be metered.
 	CompiledOnly bool
+	// Unwatched ends an attempt rather than give it a plan whose time cannot be told from its count of work.
+	Unwatched bool
 	// MayCompile, if set, can refuse a function that compiles as it runs. A schema change's plan does not tell of those.
 	MayCompile func() error
 
@@ -172,9 +175,14 @@ func (x *Executor) Plan(q *Query) (p *Plan, err error) {
 		x.run.RelyOnCatalog()
 		return nil, err
 	}
+	if x.Unwatched && (p.Unpredictable != "" || p.definitions == nil) {
+		x.run.Check(errNeedsWatchdog)
+	}
 	x.relyOn(p)
 	return p, nil
 }
+
+var errNeedsWatchdog = errors.New("the statement can run only under a watchdog")
 
 func (x *Executor) compiled(q *Query) (*Plan, error) {
 	schema := x.schema

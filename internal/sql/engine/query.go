@@ -56,6 +56,11 @@ type Plan struct {
 	Online bool
 	// NeedsValues says that the plan is of a template, and must not be used.
 	NeedsValues bool
+	// Keys are some that it is going to read, and InKeys says which of Params they need.
+	Keys   []exec.ParamKey
+	InKeys []bool
+	// Unpredictable is as for a plan.Unit.
+	Unpredictable string
 
 	schema *Schema
 	// definitions is nil for a plan that relies on the whole catalog.
@@ -270,12 +275,25 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 		p.Params = append(p.Params, param.Type)
 	}
 	p.unit.CompileCalls(interrupt)
+	p.listKeys()
+	p.Unpredictable = p.unit.Unpredictable()
 	effects := p.unit.AllEffects()
 	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local, ddl.CanBeOnline(source.Node)
 	// The query of CREATE TABLE AS is compiled only as it runs.
 	p.Locks = effects.Locks && analyzed || source.Node.GetCreateTableAsStmt() != nil
 	if (p.change == nil || p.needless != nil) && !effects.ReadsCatalog {
 		p.definitions, p.Targets = p.unit.Definitions(), p.unit.Targets()
+	}
+}
+
+func (p *Plan) listKeys() {
+	p.Keys, p.InKeys = p.unit.ParamKeys(), make([]bool, len(p.Params))
+	for _, k := range p.Keys {
+		for _, c := range k.Columns {
+			if c.Param >= 0 {
+				p.InKeys[c.Param] = true
+			}
+		}
 	}
 }
 

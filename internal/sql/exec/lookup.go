@@ -35,3 +35,32 @@ func (r *Run) FetchAnticipated() {
 	}
 	r.Prefetch(list)
 }
+
+// ParamKey is a key that follows from a statement's parameters with no computing.
+type ParamKey struct {
+	Table   keys.Table
+	Orders  []types.Order
+	Columns []ParamColumn
+}
+
+// ParamColumn is the parameter at an index, or a constant if that is negative.
+type ParamColumn struct {
+	Param    int
+	Constant types.Value
+}
+
+// Append appends the key, unless one of its columns is NULL.
+func (k *ParamKey) Append(dst []byte, params []types.Value) keys.Key {
+	var few [4]types.Value
+	values := few[:0]
+	for _, c := range k.Columns {
+		v := c.Constant
+		if c.Param >= 0 {
+			v = params[c.Param]
+		}
+		if values = append(values, v); v.IsNull() {
+			return dst
+		}
+	}
+	return appendKey(dst, k.Table, k.Orders, values)
+}

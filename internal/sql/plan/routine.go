@@ -115,6 +115,9 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 	if !slices.Contains(u.calls, r) {
 		u.calls = append(u.calls, r)
 	}
+	if u.Variables == nil && u.source != nil && r.native == nil {
+		u.clientsCalls = append(u.clientsCalls, c)
+	}
 	guard := r.guard()
 	if t := u.oldEntryOf; t != nil && r.native == nil && u.schema.Catalog.AllowsOn(u.schema.Actor(t.Owner).Role, catalog.Execute, r.Def.Object()) {
 		guard.needs = nil

@@ -31,6 +31,8 @@ type Unit struct {
 	Trigger *TriggerRows
 	// Lookups collects the keys that the statements will read. The caller may take them out.
 	Lookups []*Lookup
+	// FirstLookups are those that a function knows as it begins.
+	FirstLookups []*Lookup
 	// EnumLiterals has the literals that it has read as values of enums, or as arrays of them.
 	EnumLiterals map[*pg.String]types.Type
 	// Late is set on one statement of a function that is bound late.
@@ -41,6 +43,10 @@ type Unit struct {
 	schema *Schema
 	// volatiles counts the volatile calls compiled so far.
 	volatiles int
+	// clientsCalls are the calls of users' functions in a client's statement.
+	clientsCalls []*call
+	// unpredictable is for Unpredictable.
+	unpredictable string
 
 	textKind
 	slotFacts

@@ -24,7 +24,9 @@ func (c *compiler) schedule() *schedule {
 		a := c.anyStatement()
 		list.add(a, c.unit.Lookups, c.assigned[before:])
 	}
-	c.nesting--
+	if c.nesting--; c.nesting == 0 && c.unit.FirstLookups == nil && len(list.fetches) > 0 {
+		c.unit.FirstLookups = list.fetches[0]
+	}
 	c.unit.Lookups = outer
 	return list
 }

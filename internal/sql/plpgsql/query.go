@@ -259,6 +259,7 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 			return set || s.Changes
 		}))
 	}
+	c.unit.FirstLookups = c.unit.Lookups
 	return func(f *exec.Frame) {
 		for _, step := range steps {
 			step(f)

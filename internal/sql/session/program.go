@@ -130,6 +130,9 @@ type op struct {
 	// limit, if not 0, is the number of rows after which a SELECT stops.
 	limit int
 
+	// planned, if set, is where a routine keeps the op's latest plan.
+	planned **engine.Plan
+
 	// The rest stays with the gateway.
 	settings *settings
 	inBlock  bool

@@ -317,6 +317,9 @@ func (r *runner) run(o *op) (err error) {
 	if expect := r.expected(o); expect != 0 && expect != o.statement.shapeOf(plan).hash {
 		return errChangedShape
 	}
+	if o.planned != nil {
+		*o.planned = plan
+	}
 	return r.execute(plan)
 }
 

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -102,8 +103,9 @@ func (s *recording) Peek(key keys.Key) []byte { return s.Get(key) }
 func (*recording) Rely(keys.Definition)       {}
 func (*recording) Missed() bool               { return false }
 
-// rerun returns the request's whole work beside an adjudicator, from the bytes of its program to those of its writes and its answer.
-func (q request) rerun(t testing.TB, e *Engine) func() {
+// beside returns the request's whole work beside an adjudicator, from the bytes of its arguments to those of its writes and its
+// answer: as a rerun, and as a call. The call is nil if the request needs a preamble.
+func (q request) beside(t testing.TB, e *Engine) (rerun, call func() *adjudicator.Result, listKeys func(func(keys.Key))) {
 	var program []byte
 	source, inner := new(recording), e.NewRerun()
 	db := txntest.New(txntest.Options{Rerun: func(tx txn.Tx, encoded, buf []byte) ([]byte, bool, error) {
@@ -129,37 +131,73 @@ func (q request) rerun(t testing.TB, e *Engine) func() {
 	}
 	s.Sync()
 
+	if words := out.take(); strings.Contains(words, "42") {
+		t.Fatal(words)
+	}
+
 	c := wire.Encoder([]byte{0, 0})
 	wire.Int(&c, new(wire.Format9))
 	wire.String(&c, new(string))
-	program = append(c.Buffer(), program...)
-	runner := txn.NewRunner(inner)
-	run := func() {
+	wrapped, runner := append(c.Buffer(), program...), txn.NewRunner(inner)
+	var result adjudicator.Result
+	rerun = func() *adjudicator.Result {
 		source.nextValue, source.nextPage = 0, 0
-		if r := runner(source, program, adjudicator.Allowance{Work: adjudicator.MaxWork}); r.Ending != adjudicator.Finished || len(r.Writes) < 2 {
-			t.Fatalf("the rerun ended with %d, %d writes and the answer %q, after %s", r.Ending, len(r.Writes), r.Answer, out.take())
+		result = runner(source, wrapped, adjudicator.Allowance{Work: adjudicator.MaxWork})
+		return &result
+	}
+
+	decoder := programDecoder{engine: e.sql, statements: &e.rerunStatements}
+	r := reader{data: program}
+	if len(decoder.program.decodePreamble(program)) < len(program) || !decoder.readTemplate(&r) {
+		return rerun, nil, nil
+	}
+	routine, rows := e.OpenRoutine(program[:len(program)-len(r.data)]), &recording{tx: source.tx}
+	routine.Run(&recording{tx: source.tx}, 1, r.data)
+	return rerun, func() *adjudicator.Result {
+		rows.nextValue, rows.nextPage = 0, 0
+		return routine.Run(rows, 1, r.data)
+	}, func(want func(keys.Key)) { routine.Keys(r.data, want) }
+}
+
+func TestCallGivesWhatARerunDoes(t *testing.T) {
+	for _, q := range requests {
+		rerun, call, listKeys := q.beside(t, NewEngine())
+		if call == nil {
+			continue
+		}
+		want, got, listed := rerun(), call(), 0
+		if listKeys(func(keys.Key) { listed++ }); listed < 2 && q.name != "move" {
+			t.Errorf("%s lists %d keys", q.name, listed)
+		}
+		if got == nil || len(want.Writes) < 2 || fmt.Sprint(got.Writes, got.Locked, got.Answer) != fmt.Sprint(want.Writes, want.Locked, want.Answer) {
+			t.Errorf("%s as a call gave %+v, and as a rerun %+v", q.name, got, want)
 		}
 	}
-	run()
-	return run
 }
 
 func BenchmarkRerun(b *testing.B) {
 	for _, q := range requests {
-		b.Run(q.name, func(b *testing.B) {
-			run := q.rerun(b, NewEngine())
-			b.ReportAllocs()
-			// The machine may be shared, so the best of many short stretches tells more than their mean.
-			const stretch = 100
-			best := time.Hour
-			for done := 0; done < b.N; done += stretch {
-				began := time.Now()
-				for range stretch {
-					run()
-				}
-				best = min(best, time.Since(began))
-			}
-			b.ReportMetric(float64(best)/stretch, "best-ns/op")
-		})
+		rerun, call, _ := q.beside(b, NewEngine())
+		b.Run(q.name+"-rerun", func(b *testing.B) { timeBest(b, rerun) })
+		if call != nil {
+			b.Run(q.name+"-call", func(b *testing.B) { timeBest(b, call) })
+		}
 	}
+}
+
+// timeBest also reports the best of many short stretches, which on a shared machine tells more than their mean.
+func timeBest(b *testing.B, run func() *adjudicator.Result) {
+	b.ReportAllocs()
+	const stretch = 100
+	best := time.Hour
+	for done := 0; done < b.N; done += stretch {
+		began := time.Now()
+		for range stretch {
+			if r := run(); r == nil || len(r.Writes) < 2 {
+				b.Fatalf("the result was %+v", r)
+			}
+		}
+		best = min(best, time.Since(began))
+	}
+	b.ReportMetric(float64(best)/stretch, "best-ns/op")
 }

@@ -1,0 +1,128 @@
+package session
+
+import (
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/poison"
+	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+// restAfterOverrun is how many calls a routine leaves to the watchdog's runner, once one has used up its work.
+const restAfterOverrun = 1024
+
+// maxKeyArgument bounds the parameters that Keys reads, since nothing counts its work.
+const maxKeyArgument = 256
+
+// routine implements adjudicator.Routine. It is a runner that keeps one template decoded, and reads the adjudicator's rows directly.
+type routine struct {
+	engine   *Engine
+	template []byte
+	decoder  programDecoder
+	// runner is nil until the template has been decoded.
+	runner *runner
+	tx     txn.CallTx
+	// plans has the plan that each op had when it last ran, or nil.
+	plans []*engine.Plan
+	// rests counts the calls that it is still to give up untried.
+	rests int
+
+	answer []byte
+	key    keys.Key
+	params []types.Value
+}
+
+// OpenRoutine returns what runs the calls of a template beside an adjudicator.
+func (e *Engine) OpenRoutine(template []byte) adjudicator.Routine {
+	return &routine{engine: e, template: template, decoder: programDecoder{engine: e.sql, statements: &e.rerunStatements}}
+}
+
+// Program implements adjudicator.Routine.
+func (t *routine) Program(dst, arguments []byte) []byte {
+	return append(append(dst, t.template...), arguments...)
+}
+
+// Run implements adjudicator.Routine.
+func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte) *adjudicator.Result {
+	if t.rests > 0 {
+		t.rests--
+		return nil
+	}
+	if t.tx.Begin(source, schema, arguments) != nil {
+		return nil
+	}
+	commit, err := t.attempt(arguments)
+	switch result := t.tx.Result(t.answer, err); {
+	case result.Ending == adjudicator.OutOfWork:
+		t.rests = restAfterOverrun
+	case result.Ending == adjudicator.Unprepared, result.Ending == adjudicator.Finished && commit:
+		return result
+	}
+	return nil
+}
+
+func (t *routine) attempt(arguments []byte) (commit bool, err error) {
+	p := &t.decoder.program
+	if t.runner == nil {
+		if err := t.decode(); err != nil {
+			return false, err
+		}
+	}
+	if p.decodePreamble(nil); !p.decodeArguments(arguments) {
+		return false, errNeedsGateway
+	}
+	t.answer, commit, err = t.runner.attempt(&t.tx, p, poison.Reuse(t.answer))
+	t.runner.x.Finish()
+	return commit, err
+}
+
+func (t *routine) decode() error {
+	p, r := &t.decoder.program, reader{data: t.template}
+	switch ok := t.decoder.readTemplate(&r); {
+	case len(t.decoder.unknown) > 0:
+		return t.decoder.unprepared()
+	case !ok || len(r.data) > 0 || p.alters || p.replays || p.copies:
+		return errNeedsGateway
+	}
+	t.runner, t.plans = newRunner(t.engine.sql, t.engine.env), make([]*engine.Plan, len(p.ops))
+	t.runner.x.CompiledOnly, t.runner.x.Unwatched = true, true
+	for i := range p.ops {
+		p.ops[i].planned = &t.plans[i]
+	}
+	return nil
+}
+
+// Keys implements adjudicator.Routine. It goes by the plans of the last call, since a key too many does no harm.
+func (t *routine) Keys(arguments []byte, want func(keys.Key)) {
+	p := &t.decoder.program
+	if t.runner == nil || t.rests > 0 || !p.decodeArguments(arguments) {
+		return
+	}
+	for i, plan := range t.plans {
+		if plan == nil || len(plan.Keys) == 0 {
+			continue
+		}
+		t.readKeyParams(plan, p.ops[i].args)
+		for k := range plan.Keys {
+			if t.key = plan.Keys[k].Append(t.key[:0], t.params); len(t.key) > 0 {
+				want(t.key)
+			}
+		}
+	}
+}
+
+// readKeyParams sets t.params. Those that no key needs, or that are bad, are NULL.
+func (t *routine) readKeyParams(plan *engine.Plan, args arguments) {
+	_, in := args.split()
+	t.params = t.params[:0]
+	for i, inKey := range plan.InKeys {
+		v := types.Null
+		if header := in.uvarint(); header != 0 {
+			if data := in.take(header>>1 - 1); inKey && len(data) <= maxKeyArgument {
+				v, _ = parseParam(plan.Params[i], data, header&1 != 0, t.decoder.program.ops[0].identity.zone)
+			}
+		}
+		t.params = append(t.params, v)
+	}
+}

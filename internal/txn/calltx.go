@@ -1,0 +1,66 @@
+package txn
+
+import (
+	"bytes"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/keys"
+)
+
+const (
+	// maxUnwatchedSteps is far below a rerun's allowance, because no watchdog stands behind the count.
+	maxUnwatchedSteps = maxRerunSteps / 8
+	// These bound what a CallTx remembers of keys.SchemaTable: the catalog's version, and some barriers.
+	maxSchemaRows, maxSchemaRowBytes = 32, 64
+)
+
+// CallTx is the Tx of a routine's calls, one after another. The zero value is ready.
+type CallTx struct {
+	attempt
+	accepted accepted
+	result   adjudicator.Result
+
+	// schemaRows are as the source gave them while it had this number.
+	schema     uint64
+	schemaRows []keys.Write
+}
+
+// Begin starts an attempt, with the arguments of adjudicator.Routine.Run.
+func (c *CallTx) Begin(source adjudicator.Source, schema uint64, arguments []byte) error {
+	c.accepted = accepted{source: source, attempt: &c.attempt, allowed: maxUnwatchedSteps}
+	if c.reset(&c.accepted); schema != c.schema {
+		c.schema, c.schemaRows = schema, nil
+	}
+	return c.accepted.spend(len(arguments) / bytesPerStep)
+}
+
+// Get implements Tx. A call is decided on the spot, so its reads of the schema need not be recorded.
+func (c *CallTx) Get(key keys.Key, mode ReadMode) ([]byte, error) {
+	if key.Table() != keys.SchemaTable {
+		return c.GetColumns(key, mode, nil, Present)
+	}
+	for i := range c.schemaRows {
+		if r := &c.schemaRows[i]; bytes.Equal(r.Key, key) {
+			return r.Value, nil
+		}
+	}
+	value := c.accepted.source.Get(key)
+	if !c.Missed() && len(c.schemaRows) < maxSchemaRows && len(value) <= maxSchemaRowBytes {
+		c.schemaRows = append(c.schemaRows, keys.Write{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+	}
+	return value, c.accepted.spend(stepsPerGet)
+}
+
+// Write implements Tx. Get would not see a write to the schema.
+func (c *CallTx) Write(op keys.Op, key keys.Key, value []byte) error {
+	if key.Table() == keys.SchemaTable {
+		return errNotHere
+	}
+	return c.attempt.Write(op, key, value)
+}
+
+// Result ends the attempt, given what a Rerun returns. It lasts until the next Begin.
+func (c *CallTx) Result(answer []byte, err error) *adjudicator.Result {
+	c.accepted.conclude(&c.result, answer, err)
+	return &c.result
+}
