@@ -5,6 +5,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
 
@@ -21,7 +22,8 @@ func init() {
 type AskFloor struct {
 	Epoch cluster.EpochNumber
 	Round uint64
-	// Urgent says that a client waits, so that an idle log should not take its time.
+	// Urgent says that a client waits. The answer is then an empty commit in the log, which leaves home by two other
+	// machines, and so is not lost with the adjudicator. Otherwise it is a message, so that an idle log does not grow.
 	Urgent bool
 }
 
@@ -34,14 +36,26 @@ type Floor struct {
 	Timestamp clock.Timestamp
 }
 
+// roundMark sets the number of a round apart from those of its gateway's requests.
+const roundMark = 1 << 62
+
+// FloorIn returns the answer that a commit stands for, or false if it is the outcome of a request. The frontier has reached it in epoch.
+func FloorIn(c *commitlog.Commit, epoch cluster.EpochNumber) (Floor, bool) {
+	return Floor{c.Origin, epoch, c.Request &^ roundMark, c.Timestamp}, c.Request&roundMark != 0
+}
+
 func (a *Adjudicator) answerFloor(from cluster.Process, m *AskFloor) {
 	t := a.term
 	switch {
 	case m.Epoch > a.number:
 		a.early.Hold(from, m)
-	case m.Epoch == a.number && t != nil:
+	case m.Epoch < a.number || t == nil:
+	case m.Urgent:
+		answer := commitlog.Commit{Origin: from.Boot, Request: m.Round | roundMark}
+		answer.Start, answer.Timestamp = t.stamp(0)
+		answer.Fields(&t.entry)
+	default:
 		t.last++
-		t.awaited = t.awaited || m.Urgent
 		a.env.Send(from.Node, actor.Gateway, &Floor{from.Boot, m.Epoch, m.Round, t.last})
 	}
 }

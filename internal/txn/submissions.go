@@ -194,13 +194,17 @@ func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
 }
 
 func (g *Gateway) advance(m *frontier.Advance) {
+	commits := len(m.Outcomes)
 	for _, commit := range m.Outcomes {
-		if call := g.take(commit.Request); call != nil {
+		if floor, isAnswer := adjudicator.FloorIn(commit, m.Epoch); isAnswer {
+			g.receiveFloor(&floor)
+			commits--
+		} else if call := g.take(commit.Request); call != nil {
 			call.commit, call.verdict = commit, adjudicator.Verdict{}
 			call.parker.Unpark()
 		}
 	}
-	g.Counters.Commits.Add(uint64(len(m.Outcomes)))
+	g.Counters.Commits.Add(uint64(commits))
 	if m.Skipped {
 		g.settleEach(g.giveUp)
 	}

@@ -96,6 +96,9 @@ var bugs = []bug{
 	{name: "R3-answer-with-the-frontier", edits: []edit{
 		{"adjudicator/fresh.go", "m.Round, t.last}", "m.Round, max(a.board.Store.Load().Frontier, 1)}"},
 	}},
+	{name: "R3-answer-a-read-with-the-frontier", edits: []edit{
+		{"adjudicator/fresh.go", "answer.Fields(&t.entry)", "a.env.Send(from.Node, actor.Gateway, &Floor{from.Boot, m.Epoch, m.Round, max(a.board.Store.Load().Frontier, 1)})"},
+	}},
 	{name: "R3-believe-a-replaced-adjudicator", edits: []edit{
 		{"txn/fresh.go", "!known || r.floor > cut {", "!known || cut < 0 {"},
 	}},

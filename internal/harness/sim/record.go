@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"time"
 
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
@@ -163,7 +164,9 @@ func (p *process) witness(part actor.Part, event any) {
 			p.fail("order", "%s logged an entry that cannot be decoded", p.id)
 		}
 		for _, c := range commits {
-			r.accepted = append(r.accepted, accepted{c, e.Name.Epoch, p.now})
+			if _, answersRead := adjudicator.FloorIn(&c, e.Name.Epoch); !answersRead {
+				r.accepted = append(r.accepted, accepted{c, e.Name.Epoch, p.now})
+			}
 		}
 	case *frontier.Advance:
 		// A node whose store is newer than its control file announces an old epoch, without moving.
