@@ -51,7 +51,7 @@ func (a *Adjudicator) answerFloor(from cluster.Process, m *AskFloor) {
 		a.early.Hold(from, m)
 	case m.Epoch < a.number || t == nil:
 	case m.Urgent:
-		answer := commitlog.Commit{Origin: from.Boot, Request: m.Round | roundMark}
+		answer := commitlog.Commit{Format: t.epoch.ActiveFormat(), Origin: from.Boot, Request: m.Round | roundMark}
 		answer.Start, answer.Timestamp = t.stamp(0)
 		answer.Fields(&t.entry)
 	default:
