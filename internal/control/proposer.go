@@ -166,6 +166,7 @@ func (c *Control) act(change change, view *cluster.View, now time.Duration) {
 	if c.proposer.sealing == nil {
 		c.env.Logger().Info("ending the epoch", "epoch", c.epoch.Number, "reason", change.reason)
 		c.proposer.sealing = newSealing(c.epoch, now)
+		c.warnGateways(change.next)
 	}
 	c.proposer.sealing.leaves = c.siteToLeave(view)
 	c.endEpoch(change, view, now)

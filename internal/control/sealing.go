@@ -63,9 +63,9 @@ func (c *Control) seal(view *cluster.View, offer *cluster.Epoch, now time.Durati
 	}
 	verdict := seal.Decide(facts)
 	s.reports = verdict.Reports
-	if now < s.began+sealResend && c.sealsAtHome(view) {
-		// The other sites are left to vote for the last entries, which are on their way there. An offer needs those durable.
-		verdict.Ask = slices.DeleteFunc(verdict.Ask, func(r seal.Request) bool { return !c.detector.isAtHome(r.To) })
+	if now < s.began+sealResend && s.leaves == "" && c.homeCanSeal(view) {
+		// The other sites are left to vote for the last entries, which are on their way there. Their clients wait for that, and so does an offer.
+		verdict.Ask = slices.DeleteFunc(verdict.Ask, func(r seal.Request) bool { return c.detector.isFar(r.To) && !c.detector.isAtHome(r.To) })
 	}
 	for _, r := range s.due(verdict.Ask, now) {
 		m := c.sealOf(r.Log)
@@ -78,14 +78,14 @@ func (c *Control) seal(view *cluster.View, offer *cluster.Epoch, now time.Durati
 	return verdict
 }
 
-// sealsAtHome reports whether this node is at a lone adjudicator's site, whose voters are well enough to end the log by themselves.
-func (c *Control) sealsAtHome(view *cluster.View) bool {
+// homeCanSeal reports whether the voters at a lone adjudicator's site are well enough to end the log by themselves.
+func (c *Control) homeCanSeal(view *cluster.View) bool {
 	d := c.detector
 	answers := func(voter cluster.Process) bool {
 		peer := view.Peer(voter.Node)
 		return d.isAtHome(voter.Node) && view.Running(voter) && !d.lost(peer) && !peer.Status.Stuck
 	}
-	return d.isAtHome(c.board.Self.Node) && c.epoch.Blocks(&c.epoch.Logs[0], answers)
+	return len(d.home) > 0 && c.epoch.Blocks(&c.epoch.Logs[0], answers)
 }
 
 func (c *Control) sealOf(id cluster.LogID) *commitlog.Seal {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/storage/commitlog"
@@ -66,6 +67,15 @@ func (c *Control) weighSuspicion(from cluster.Process, now time.Duration) {
 	c.tendBeats(now)
 	if now >= c.detector.inTouchSince+holdOff && c.detector.suspects(c.board.View.Load(), now) {
 		c.env.Post(actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number}, Revision: c.epoch.Revision, Proposer: from.Node})
+	}
+}
+
+// warnGateways tells them that the standby is about to take over, if that is the plan.
+func (c *Control) warnGateways(next *cluster.Epoch) {
+	if len(next.Logs) == 1 && next.Logs[0].Adjudicator() == c.epoch.Standby {
+		for _, member := range c.epoch.Members {
+			c.env.Send(member.ID, actor.Gateway, &adjudicator.Moving{Epoch: c.epoch.Number})
+		}
 	}
 }
 

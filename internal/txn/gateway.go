@@ -310,6 +310,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.receiveReplies(from, m)
 	case *adjudicator.Floor:
 		g.receiveFloor(m)
+	case *adjudicator.Moving:
+		g.hearOfMove(m)
 	case *commitlog.History:
 		g.receiveHistory(m)
 	case *commitlog.HistoryComing:

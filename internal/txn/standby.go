@@ -35,6 +35,9 @@ type hedging struct {
 	// advanced is when the frontier last moved, and pace the usual time between that.
 	advanced, pace         time.Duration
 	toStandby, toElsewhere sentAhead
+	// moving is the last epoch that was said to be ending, which is believed until movingUntil.
+	moving      cluster.EpochNumber
+	movingUntil time.Duration
 	// withheld are the pending requests that have a verdict.
 	withheld []uint64
 	// reached is the frontier of which the core has had all outcomes.
@@ -53,12 +56,25 @@ func (call *submitCall) carriable() bool {
 // notePace records that the frontier has moved.
 func (g *Gateway) notePace(now time.Duration) {
 	g.pace += (min(now-g.advanced, longestGap) - g.pace) / 8
-	g.advanced, g.toStandby, g.toElsewhere = now, sentAhead{}, sentAhead{}
+	if g.advanced = now; !g.isMoving(now) {
+		g.toStandby, g.toElsewhere = sentAhead{}, sentAhead{}
+	}
+}
+
+// hearOfMove has the log count as silent for a while, although its last entries are still coming.
+func (g *Gateway) hearOfMove(m *adjudicator.Moving) {
+	if m.Epoch == g.epoch.Number {
+		g.moving, g.movingUntil = m.Epoch, g.env.Now()+awayAfter
+	}
+}
+
+func (g *Gateway) isMoving(now time.Duration) bool {
+	return g.moving == g.epoch.Number && now < g.movingUntil
 }
 
 // hedge sends requests ahead if the log is silent, and returns how long it is until that could be so.
 func (g *Gateway) hedge(now time.Duration) time.Duration {
-	if wait := g.advanced + max(leastSilence, 3*g.pace) - now; wait > 0 {
+	if wait := g.advanced + max(leastSilence, 3*g.pace) - now; wait > 0 && !g.isMoving(now) {
 		return wait
 	}
 	standby, elsewhere := g.epoch.Heirs()

@@ -279,6 +279,15 @@ var bugs = []bug{
 	{name: "absent-site-keeps-its-seats-in-a-small-council", edits: []edit{
 		{"control/voters.go", "p.unfitVoters() >= 2", "p.unfitVoters() < 0"},
 	}},
+	{name: "R7-offer-binds-nobody", edits: []edit{
+		{"control/offer.go", "for _, entry := range s.state.entries {", "for _, entry := range s.state.entries[:0] {"},
+	}},
+	{name: "R7-offer-need-not-be-durable", edits: []edit{
+		{"control/seal/offer.go", "r.Durable >= v.Cut", "r.Durable >= 0"},
+	}},
+	{name: "R7-offer-need-not-be-agreed", edits: []edit{
+		{"control/proposer.go", "seal.Certain && s.offerAgreed:", "seal.Certain:"},
+	}},
 	{name: "cut-in-one-site", edits: []edit{
 		{"control/seal/seal.go", "if len(sites) >= 2 {", "if len(sites) >= 1 {"},
 	}},

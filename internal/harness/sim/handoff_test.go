@@ -18,3 +18,15 @@ func TestFreshReadIsAnsweredThroughTheLog(t *testing.T) {
 		s.expect(s.gets(read, "").Start >= write.Commit, "the read sees the write")
 	}, fourNodes)
 }
+
+func TestGatewaysAreWarnedOfAPlannedMove(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		heal := s.isolate(s.site(1)...)
+		s.nextEpoch(time.Second)
+		heal()
+		s.within(15*time.Second, "the standby is at central", func() bool { return s.record.epoch().SiteOf(s.record.epoch().Standby.Node) == "central" })
+		excess := s.longestExcess(2*time.Second, nil, func() { s.expect(s.adjudicator().site == 0, "east still adjudicates") })
+		s.expect(s.adjudicator().site == 1 && excess < 265*ms-110*ms, "central adjudicates, and no request was %v above its floor", excess)
+	}, fourNodes)
+}

@@ -149,3 +149,19 @@ func TestSecondFaultAtEachStepOfAHandOff(t *testing.T) {
 		})
 	}
 }
+
+// The offered cut is durable, but no other site hears of the offer. Those go on without home, which must not have begun its epoch.
+func TestR7OfferNeedsTheCouncil(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		home, op := s.site(1), s.justStamped()
+		s.dropAll(home, s.others(home), "councilMessage", "announcement")
+		s.loseAdjudicator()
+		s.runFor(200 * ms)
+		s.isolate(home...)
+		s.nextEpoch(10 * time.Second)
+		s.expect(s.adjudicator().site == 0 && len(s.stamps(s.gets(op, ""))) == 1, "east adjudicates, and has the last commit")
+		s.network.hindrances = nil
+		s.startAll()
+	}, fourNodes)
+}
