@@ -148,9 +148,7 @@ func (d *failureDetector) noticePause(now time.Duration) (paused bool) {
 	if d.ran = now; gap > starvedAfter {
 		d.starvedUntil = now + starveMemory
 	}
-	if gap > stallGap {
-		d.stalls.note(now)
-	}
+	d.stalls.note(gap > stallGap, gap > hiccupGap, now)
 	if gap < falseAlarm {
 		d.ownGaps.note(gap, now)
 	}

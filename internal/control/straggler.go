@@ -8,25 +8,29 @@ import (
 )
 
 // A node knows best that it stalls: its core does not run, or its pings take long to all of its neighbours. It cannot know whether
-// another would do better. So each tells the others in which periods it has stalled, and a node is a straggler only beside calm neighbours.
+// another would do better. So each tells the others how often it has stalled, and a node is a straggler only beside calm neighbours.
 
-// stalls are the periods in which this node has stalled.
+// stalls has the periods in which this node was held up. A hiccup is less than a stall, so that machines which are all
+// just at the threshold do not count as one straggler and its calm neighbours.
 type stalls struct {
-	// periods is as in cluster.Status, at the time of the period newest.
-	periods uint64
-	newest  int64
+	// These have a bit for each period. The lowest is for the period newest.
+	stalled, hiccuped uint64
+	newest            int64
 }
 
-func (s *stalls) note(now time.Duration) {
-	s.periods, s.newest = s.asOf(now)|1, int64(now/stallPeriod)
+func (s *stalls) note(stalled, hiccuped bool, now time.Duration) {
+	passed := max(int64(now/stallPeriod)-s.newest, 0)
+	s.stalled, s.hiccuped, s.newest = s.stalled<<passed, s.hiccuped<<passed, s.newest+passed
+	if stalled {
+		s.stalled |= 1
+	}
+	if hiccuped {
+		s.hiccuped |= 1
+	}
 }
 
-func (s *stalls) asOf(now time.Duration) uint64 {
-	return s.periods << max(int64(now/stallPeriod)-s.newest, 0)
-}
-
-// ownStalls returns this node's Status.Stalls.
-func (d *failureDetector) ownStalls(now time.Duration) uint64 {
+// ownStalls returns what this node's status says of them.
+func (d *failureDetector) ownStalls(now time.Duration) (stalled, hiccuped int) {
 	neighbours, quickest := 0, maxTrip
 	for i := range d.epoch.Members {
 		id := d.epoch.Members[i].ID
@@ -35,26 +39,22 @@ func (d *failureDetector) ownStalls(now time.Duration) uint64 {
 		}
 	}
 	// With one neighbour, either end may be the slow one: see partner.go.
-	if neighbours >= 2 && quickest > nearTrip {
-		d.stalls.note(now)
+	if neighbours >= 2 {
+		d.stalls.note(quickest > nearTrip, quickest > nearTrip/2, now)
 	}
-	return d.stalls.asOf(now)
-}
-
-func recentStalls(peer *cluster.Peer) int {
-	return bits.OnesCount64(peer.Status.Stalls & (1<<recentPeriods - 1))
+	return bits.OnesCount64(d.stalls.stalled & (1<<recentPeriods - 1)), bits.OnesCount64(d.stalls.hiccuped)
 }
 
 // straggles reports whether a node keeps stalling, while at least half of its neighbours hardly have.
 func straggles(view *cluster.View, suspect *cluster.Peer) bool {
-	if !suspect.Alive || recentStalls(suspect) < stragglerStalls {
+	if !suspect.Alive || suspect.Status.Stalls < stragglerStalls {
 		return false
 	}
 	neighbours, calm := 0, 0
 	for i := range view.Peers {
 		if other := &view.Peers[i]; other.Alive && other.Site == suspect.Site && other.Node != suspect.Node {
 			neighbours++
-			if recentStalls(other) <= 1 && bits.OnesCount64(other.Status.Stalls) <= calmStalls {
+			if other.Status.Stalls <= 1 && other.Status.Hiccups <= calmHiccups {
 				calm++
 			}
 		}

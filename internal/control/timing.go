@@ -8,7 +8,7 @@ const (
 	beatEvery, farBeatEvery = 10 * time.Millisecond, 40 * time.Millisecond
 	// The adjudicator is taken for lost after leastSilence, plus lateFactor times as long as its beats are expected to be late.
 	// A false alarm costs about a round trip, so to wait for longer than mostSilence cannot pay.
-	leastSilence, mostSilence, lateFactor = 3 * beatEvery, 12 * beatEvery, 6
+	leastSilence, mostSilence, lateFactor = 3 * beatEvery, 12 * beatEvery, 3
 	// A home of several machines is taken for lost likewise, once none of them has been heard for a time within these bounds.
 	leastSiteSilence, siteSilence = 3 * farBeatEvery, 2*pingEvery + pingEvery/2
 	// A delay is expected again for freshPeriods, or for as long as recurringPeriods of the last delayPeriods have had one like it.
@@ -19,9 +19,10 @@ const (
 
 	// The core runs every wakeEvery at least. Its node has stalled if it has not for stallGap, or if no neighbour is within nearTrip.
 	wakeEvery, stallGap, nearTrip = 20 * time.Millisecond, 45 * time.Millisecond, 25 * time.Millisecond
-	// A straggler has stalled in stragglerStalls of the recentPeriods. A calm node has in calmStalls of the last 64 at most.
-	stallPeriod                                = 100 * time.Millisecond
-	recentPeriods, stragglerStalls, calmStalls = 10, 5, 3
+	hiccupGap                     = (wakeEvery + stallGap) / 2
+	// A straggler has stalled in stragglerStalls of the recentPeriods. A calm node has had hiccups in calmHiccups of the last 64 at most.
+	stallPeriod                                 = 100 * time.Millisecond
+	recentPeriods, stragglerStalls, calmHiccups = 10, 5, 4
 	// A disk is not given the role of a slow one within doubtMemory of a slow sync.
 	doubtMemory = 2*probeEvery + pingEvery
 	// A node is sluggish once its neighbours have found it late for this long, and until they have not for as long.

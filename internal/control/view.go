@@ -28,13 +28,14 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Fenced: c.clocks.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()), EverSecured: clock.Timestamp(c.board.EverSecured.Load()),
-		Starved: now < c.detector.starvedUntil, Stalls: c.detector.ownStalls(now), GuessesTime: c.clocks.guessesTime,
+		Starved: now < c.detector.starvedUntil, GuessesTime: c.clocks.guessesTime,
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.detector.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Formats: c.board.Formats,
 		Wants:   sharedSettings(c.settings),
 		Room:    *c.board.Room.Load(),
 	}
+	status.Stalls, status.Hiccups = c.detector.ownStalls(now)
 	if inRevision(&c.board.HistoryWhole) {
 		status.History = cluster.HistoryWhole
 	} else if c.board.HistoryWhole.Load() == 0 {

@@ -50,8 +50,9 @@ type Status struct {
 	Stuck, Blocked bool
 	// Starved says that the node has lately gone without a processor for long enough to miss a ping.
 	Starved bool
-	// Stalls has a bit for each tenth of a second in which the node did not run for a while, or its link was slow. The lowest is for the present one.
-	Stalls uint64
+	// Stalls counts the tenths of the last second in which the node did not run for a while, or its link was slow.
+	// Hiccups counts those of the last six seconds in which that was so, or nearly.
+	Stalls, Hiccups int
 	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
 	Shipping bool
 	Load     Load
@@ -375,6 +376,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	s.Load.Fields(c)
 	wire.String(c, &s.Accuses)
 	wire.Int(c, &s.Stalls)
+	wire.Int(c, &s.Hiccups)
 	s.Store.Complete.Fields(c)
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)
