@@ -90,6 +90,8 @@ func (p *process) count() {
 	p.reached["a request was carried over to the next adjudicator"] += int(a.Carried.Load())
 	p.reached["a transaction let go for an older one"] += int(a.Wounds.Load())
 	p.reached["a request was submitted again in a later epoch"] += int(g.Resubmitted.Load())
+	p.reached["a transaction was sent as a call"] += int(g.Calls.Load())
+	p.reached["a call was not decided, and its gateway went on"] += int(g.CallsSentBack.Load())
 }
 
 // countEpochs adds up why epochs ended.

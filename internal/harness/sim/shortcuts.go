@@ -72,8 +72,10 @@ func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 		}
 	}
 	if !s.FinishCall(repeatFixed) {
+		l.parker.client.reach("a session resumed the call of a shortcut")
 		return false
 	}
 	repeatFixed()
+	l.parker.client.reach("a request took a shortcut")
 	return true
 }

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/txn"
 )
 
 const (
@@ -140,7 +141,7 @@ func (l *loop) serve(m mail, limit int) {
 func (l *loop) gather(m mail) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.pacer == nil || l.pacer.phase == unpaced || l.pacer.stepOf(m.message).Batched {
+	if l.pacer == nil || l.pacer.phase == unpaced {
 		return false
 	}
 	if l.pacer.gather(m) {
@@ -256,7 +257,10 @@ func (l *loop) Send(to cluster.NodeID, part actor.Part, message wire.Value) {
 }
 
 func (l *loop) Post(part actor.Part, event any) {
-	if to, m := l.loops[part], (mail{l.board.Self, event}); to != l || !l.gather(m) {
+	switch to, m := l.loops[part], (mail{l.board.Self, event}); {
+	case txn.StepOf(event).Batched:
+		to.serve(m, unbounded) // The clients' loop has nothing else to do.
+	case to != l || !l.gather(m):
 		to.push(m, unbounded)
 	}
 }

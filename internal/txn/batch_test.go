@@ -1,0 +1,156 @@
+package txn
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/poison"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/frontier"
+	"tidewater/internal/txn/admission"
+)
+
+// caller is a gateway whose core runs on the test's goroutine, with a template that it has placed at the adjudicator.
+type caller struct {
+	*actortest.Env
+	g     *Gateway
+	batch Batch
+	call  Call
+}
+
+func (c *caller) Post(_ actor.Part, event any) { c.g.Handle(cluster.Process{}, event) }
+
+func newCaller(t *testing.T) *caller {
+	self := cluster.Process{Node: "east-1"}
+	epoch := &cluster.Epoch{Number: 1, Logs: []cluster.Log{{Buckets: keys.All, Voters: []cluster.Process{self}}}}
+	board := cluster.NewBoard(self, clock.System())
+	board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{{Process: self, Status: &cluster.Status{}}}})
+	board.Store.Store(&cluster.StoreStatus{Frontier: board.Clock.Now().Add(MaxAge)})
+	c := &caller{Env: actortest.NewEnv(t)}
+	c.g = NewGateway(c, board, nil, nil, NewParker)
+	c.Post(actor.Gateway, epoch)
+	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
+	c.g.receiveRoom(adjudicator.RoomForWrites)
+	c.batch = c.g.NewBatch(func() {})
+	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
+	for range placingScore {
+		c.call.Template.noteAttempt(true, c.Now())
+	}
+	return c
+}
+
+func (c *caller) starts() Start { return c.g.newSession().StartCall(c.batch, &c.call) }
+
+// resume fails the test if that makes an attempt.
+func (c *caller) resume(t *testing.T, s *session) ([]byte, error) {
+	return s.Run(t.Context(), Options{Resumes: true, TemplateBytes: len("fare")}, []byte("farecard"), func(Tx) ([]byte, bool, error) {
+		t.Fatal("an attempt was made")
+		return nil, false, nil
+	})
+}
+
+func TestCallsOfABatchDoNotAllocate(t *testing.T) {
+	defer poison.Set(false)()
+	const round = 100
+	c, advance := newCaller(t), new(frontier.Advance)
+	var sessions []*session
+	for range round {
+		sessions, advance.Outcomes = append(sessions, c.g.newSession()), append(advance.Outcomes, &commitlog.Commit{Reruns: 1, Answer: []byte("paid")})
+	}
+	allocations := testing.AllocsPerRun(100, func() {
+		for _, s := range sessions {
+			s.StartCall(c.batch, &c.call)
+		}
+		c.batch.Submit()
+		for i, s := range sessions {
+			advance.Outcomes[i].Request = s.submitting.ID
+		}
+		c.Post(actor.Gateway, advance)
+		c.batch.Deliver()
+		for _, s := range sessions {
+			answer, _ := s.CallAnswer()
+			if s.EndCall(); string(answer) != "paid" || s.Last().Attempts != 1 {
+				t.Fatalf("the answer is %q, and the summary %+v", answer, s.Last())
+			}
+		}
+	})
+	if allocations > round/10 {
+		t.Fatalf("a round of %d calls makes %v allocations", round, allocations)
+	}
+}
+
+func TestResumedCallIsNeitherSentNorAttemptedAgain(t *testing.T) {
+	c := newCaller(t)
+	committed, inDoubt := c.g.newSession(), c.g.newSession()
+	committed.StartCall(c.batch, &c.call)
+	inDoubt.StartCall(c.batch, &c.call)
+	c.batch.Submit()
+	c.Post(actor.Gateway, &frontier.Advance{Outcomes: []*commitlog.Commit{{Reruns: 1, Answer: []byte("paid")}}, Skipped: true})
+	c.batch.Deliver()
+	if answer, err := c.resume(t, committed); string(answer) != "paid" || !committed.Last().Called {
+		t.Errorf("the call that committed gave %q and %v", answer, err)
+	}
+	if _, err := c.resume(t, inDoubt); err == nil || pgerr.From(err).Code != pgerr.CompletionUnknown {
+		t.Errorf("the call whose fate was missed gave %v", err)
+	}
+	if sent := c.g.Counters.Calls.Load(); sent != 2 {
+		t.Errorf("%d calls were sent", sent)
+	}
+}
+
+func TestCallBeyondTheBoundOnRequestsIsRefused(t *testing.T) {
+	c := newCaller(t)
+	c.g.inFlight.Store(maxInFlight)
+	s := c.g.newSession()
+	if start := s.StartCall(c.batch, &c.call); start != NotAdmitted {
+		t.Fatalf("the call's start is %d", start)
+	}
+	c.g.inFlight.Store(0)
+	if _, err := c.resume(t, s); !errors.Is(err, ErrRefused) || c.g.Counters.Refused.Load() != 1 {
+		t.Fatalf("it ends with %v, and %d refusals are counted", err, c.g.Counters.Refused.Load())
+	}
+}
+
+func TestNoCallIsStartedWithoutRoom(t *testing.T) {
+	for name, hinder := range map[string]func(*caller){
+		"no room":     func(c *caller) { c.g.receiveRoom(adjudicator.RoomForNone) },
+		"only typed":  func(c *caller) { c.g.receiveRoom(adjudicator.RoomForTyped) },
+		"short disks": func(c *caller) { c.g.shortage.Store(new(diskShortage)) },
+		"forgotten":   func(c *caller) { c.g.templates.forgetIdle(c.Now() + 2*templateLife) },
+		"sent back": func(c *caller) {
+			for range maxSentBack / sentBackWeight {
+				c.call.Template.NoteSentBack()
+			}
+			for range 2 * placingScore {
+				c.call.Template.noteAttempt(true, c.Now())
+			}
+		},
+	} {
+		c := newCaller(t)
+		before := c.starts()
+		if hinder(c); before != Started || c.starts() != NotStarted {
+			t.Errorf("%s: the start was %d before, and is %d", name, before, c.starts())
+		}
+	}
+}
+
+func TestTemplatesAreBounded(t *testing.T) {
+	g := newTestGateway(t)
+	for i := range 10 * maxTemplateMemory / templateCharge {
+		g.templates.add(admission.ClassID{}, fmt.Append(nil, i), 0)
+	}
+	if len(g.templates.byKey) > maxTemplateMemory/templateCharge {
+		t.Fatalf("%d templates are kept", len(g.templates.byKey))
+	}
+	if g.templates.forgetIdle(2 * templateLife); g.templates.memory != 0 {
+		t.Fatalf("%d bytes are still counted", g.templates.memory)
+	}
+}
