@@ -42,6 +42,7 @@ func (p *process) reruns() adjudicator.Reruns {
 	p.sql = session.NewEngineIn(scheduler{p})
 	p.sql.NameNode(string(p.id))
 	r := adjudicator.Reruns{Run: txn.NewRunner(p.sql.NewRerun()), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
+	r.Open = txn.Routines(p.sql.OpenRoutine)
 	switch p.attempts {
 	case withoutDeltas:
 		r.ApplyDelta = func(_, _, _, _, _ []byte) ([]byte, keys.ColumnMask, bool) { return nil, keys.Whole, false }

@@ -296,7 +296,7 @@ func awaitClosing(ctx context.Context, limit time.Duration, closeAll func()) boo
 
 func newReruns(sql *session.Engine, logger *slog.Logger) (_ adjudicator.Reruns, stop func()) {
 	run, stop := txn.Watched(logger, func() adjudicator.Runner { return txn.NewRunner(sql.NewRerun()) })
-	return adjudicator.Reruns{Run: run, ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}, stop
+	return adjudicator.Reruns{Run: run, Open: txn.Routines(sql.OpenRoutine), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}, stop
 }
 
 // tidy has the temporary tables and the builds of lost nodes removed.
