@@ -105,6 +105,7 @@ func BenchmarkAdjudicatorsMachine(b *testing.B) {
 			b.Run(fmt.Sprintf("log/nodes=%d", nodes), func(b *testing.B) { r.timeLogging(b, nodes) })
 		}
 	})
+	b.Run("calls", func(b *testing.B) { timeCalls(b, workload.Schema, 1_000_000) })
 	b.Run("guarded", func(b *testing.B) {
 		r := record(b, guardedSchema, 1_000_000, 400_000, 1500*time.Millisecond)
 		b.Run("decide", r.timeDeciding)

@@ -207,12 +207,16 @@ func (r *traffic) newCaller(t testing.TB, i int, rows *store.Store, written *fro
 	c.gateway = txn.NewGateway(c, c.board, rows, written, func() txn.Parker { return c })
 	c.Post(actor.Gateway, r.epoch)
 	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
-	c.client = connect(t, r.sql, c.gateway)
+	c.connect(t, r.sql, c.gateway)
+	return c
+}
+
+func (c *caller) connect(t testing.TB, sql *session.Engine, db txn.Database) {
+	c.client = connect(t, sql, db)
 	for name, params := range map[string]string{"tap": "$2, $3::int", "top_up": "$2, $3, $4", "transfer": "$2, $3, $4", "inspect": "$2::int"} {
 		oids := map[string]int{"tap": 3, "inspect": 2, "top_up": 4, "transfer": 4}[name]
 		c.client.Parse([]byte(name), fmt.Appendf(nil, "SELECT %s($1, %s)", name, params), slices.Repeat([]uint32{20}, oids))
 	}
-	return c
 }
 
 // record makes peak's traffic at a rate a second.

@@ -1,0 +1,56 @@
+package main
+
+// These lie in the adjudicator's side of calls, and in its table of rows.
+func init() {
+	bugs = append(bugs, []bug{
+		{name: "call-ignores-locks", edits: []edit{
+			{"adjudicator/calls.go", "result.Writes, result.Locked); found {", "result.Writes, result.Locked); found && false {"},
+		}},
+		{name: "call-locks-what-is-locked", edits: []edit{
+			{"adjudicator/calls.go", "client, result.Writes, result.Locked)", "client, result.Writes, nil)"},
+		}},
+		{name: "call-commits-with-rows-missing", edits: []edit{
+			{"adjudicator/calls.go", "	case s.Missed():", "	case s.Missed() && c.fetches == 0:"},
+		}},
+		{name: "call-keeps-an-old-schema", edits: []edit{
+			{"adjudicator/decide.go", "t.calls.schema++", ""},
+		}},
+		{name: "carried-call-runs-again", edits: []edit{
+			{"adjudicator/calls.go", "if (c.Carried || ahead) &&", "if ahead &&"},
+		}},
+		{name: "calls-stay-out-of-the-history", edits: []edit{
+			{"adjudicator/decide.go", "		t.history.Add(w, c.Timestamp)", "		if c.Request != t.calls.last { t.history.Add(w, c.Timestamp) }"},
+			{"adjudicator/calls.go", "	t.record(&commit)", "	t.calls.last = c.ID; t.record(&commit); t.calls.last = 1 << 60"},
+			{"adjudicator/calls.go", "type calling struct {", "type calling struct { last uint64;"},
+			{"adjudicator/adjudicator.go", "schema: 1}", "schema: 1, last: 1 << 60}"},
+		}},
+		{name: "fetched-row-ignores-later-writes", edits: []edit{
+			{"adjudicator/resident.go", "r.Fill(row.Key, newer.Value, t.last)", "_ = newer; r.Fill(row.Key, row.Value, t.last)"},
+		}},
+		{name: "table-forgets-what-it-has-evicted", edits: []edit{
+			{"adjudicator/rowtable/queues.go", "t.horizon = max(t.horizon, r.asOf())", ""},
+		}},
+		{name: "table-keeps-void-writes", edits: []edit{
+			{"adjudicator/resident.go", "t.history.KeysAbove(cut)", "t.history.KeysAbove(t.last)"},
+		}},
+		{name: "successor-skips-the-tail", edits: []edit{
+			{"adjudicator/resident.go", "r.applyEntries(tail.Entries, cut)", "r.applyEntries(nil, cut)"},
+		}},
+		{name: "successor-leaps-to-the-tail", edits: []edit{
+			{"adjudicator/resident.go", "tail.After <= r.Through() && ", ""},
+		}},
+		{name: "heir-follows-beyond-what-is-durable", edits: []edit{
+			{"storage/commitlog/durable.go", "r.readable(next.Cut)", "min(r.synced(), next.Cut)"},
+			{"storage/commitlog/durable.go", "cut < m.After ||", "cut < 0 ||"},
+		}},
+		{name: "filter-is-believed-before-its-scan-ends", edits: []edit{
+			{"adjudicator/rowtable/filter.go", "f.complete.Has(key.Bucket()) && ", ""},
+		}},
+		{name: "filter-misses-new-keys", edits: []edit{
+			{"adjudicator/rowtable/table.go", "if w.Value != nil && !existed {", "if w.Value != nil && old == nil {"},
+		}},
+		{name: "filter-is-scanned-from-before-it-began", edits: []edit{
+			{"adjudicator/rowtable/filter.go", "&filter{since: t.through}", "&filter{}"},
+		}},
+	}...)
+}
