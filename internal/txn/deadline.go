@@ -67,6 +67,9 @@ func (s *session) deadline() time.Duration {
 	if inLine := s.locks.waited - max(s.opts.LockTimeout-defaultLockTimeout, 0); inLine > 0 {
 		since := s.waited - s.locks.waitedBefore
 		grace := min(afterLockWait-since, max(left-inLine+answerLimit-waitTimeout, leastStep/2-since))
+		if s.opts.LockTimeout == 0 {
+			grace = min(grace, left-inLine+answerLimit-waitTimeout+leastStep/2) // The wait itself may have ended after the limit.
+		}
 		left = max(left-inLine, min(left, grace))
 	}
 	return s.g.env.Now() + left

@@ -18,6 +18,7 @@ func TestWaitsInLineAndElsewhereShareTheDeadline(t *testing.T) {
 		"nearly all of it":       {inLine: 8500 * ms, want: afterLockWait},
 		"and another wait":       {inLine: 8500 * ms, other: 600 * ms, want: 300 * ms},
 		"up to the limit":        {inLine: 9500 * ms, want: 500 * ms},
+		"beyond the limit":       {inLine: 10050 * ms, want: 150 * ms},
 		"a longer lock_timeout":  {inLine: 20 * time.Second, lockTimeout: time.Minute, want: waitTimeout},
 		"claims are no progress": {claims: 4, want: 3 * time.Second},
 	} {
