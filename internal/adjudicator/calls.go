@@ -28,6 +28,8 @@ const (
 	maxCallFetches = 8
 	// callFetchTimeout is well within the time that a gateway keeps for a verdict to come back.
 	callFetchTimeout = 700 * time.Millisecond
+	// A routine whose runs keep asking for scans is tried ever more seldom, but for one call in longestRest at least.
+	longestRest = 255
 	// maxListed bounds the keys of one call that are looked at before it runs.
 	maxListed = 64
 )
@@ -158,6 +160,10 @@ func (t *term) runCall(c *call, listed []keys.Key) {
 	case c.fetches > maxCallFetches, r.state == broken, r.costly && !t.budget.hasRoom():
 		t.takeOrdinaryWay(c)
 		return
+	case r.rests > 0:
+		r.rests--
+		t.takeOrdinaryWay(c)
+		return
 	case r.state == preparing:
 		t.setAside(c, &r.waiting)
 		return
@@ -171,6 +177,7 @@ func (t *term) runCall(c *call, listed []keys.Key) {
 	}
 	switch {
 	case s.needsMore:
+		r.rests, r.nextRest = r.nextRest, min(2*r.nextRest+1, longestRest)
 		t.takeOrdinaryWay(c)
 	case s.Missed():
 		t.awaitRows(c, s.missing, listed)
@@ -180,6 +187,7 @@ func (t *term) runCall(c *call, listed []keys.Key) {
 	case result == nil || result.Ending != Finished || t.mustYield(c, result):
 		t.takeOrdinaryWay(c)
 	default:
+		r.nextRest = 0
 		t.commitCall(c, result, s.floor)
 	}
 }

@@ -16,6 +16,8 @@ type routine struct {
 	state routineState
 	// costly says that its last run took more than cheapWork.
 	costly bool
+	// rests counts the calls that are to take the ordinary way untried. nextRest is how many follow the next run that needs more than keys.
+	rests, nextRest int
 	// waiting are the calls that have been set aside while it is being prepared.
 	waiting []call
 }
