@@ -1,7 +1,7 @@
 # A statement whose wait in line ended late was answered after 10.26 s
 
 - **Kind:** promise
-- **State:** fixed
+- **State:** mended
 - **Test:** `TestWaitsInLineAndElsewhereShareTheDeadline` in `internal/txn`
 - **Found by:** the simulator
 
