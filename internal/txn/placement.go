@@ -38,6 +38,8 @@ const (
 	barredFor                   = 10 * time.Second
 	// maxCallSteps keeps at the gateways the transactions of which a few thousand a second would fill the adjudicator's thread.
 	maxCallSteps = int(250 * time.Microsecond / StepWork)
+	// A call of up to lightSteps costs the adjudicator no more than its request would, and so is sent even when that is short of time.
+	lightSteps = int64(20 * time.Microsecond / StepWork)
 
 	// A template is forgotten after templateLife without an attempt. Each counts as its bytes and templateCharge.
 	templateLife                      = 30 * time.Second
@@ -49,8 +51,8 @@ type Template struct {
 	wire  *adjudicator.Template
 	class admission.ClassID
 
-	// placed says that its transactions are calls, and typed that the adjudicator runs those without the ordinary engine.
-	placed, typed atomic.Bool
+	// placed says that its transactions are calls.
+	placed atomic.Bool
 	// attemptedAt is when one was last chosen to be attempted here.
 	attemptedAt atomic.Int64
 	sentBack    atomic.Int64
@@ -61,9 +63,6 @@ type Template struct {
 	score       int
 	barredUntil time.Duration
 }
-
-// SetTyped says whether the template has a typed program. An adjudicator that is short of time takes only such calls.
-func (t *Template) SetTyped(typed bool) { t.typed.Store(typed) }
 
 // NoteAnswered follows a transaction that was answered by a call, or could have been.
 func (t *Template) NoteAnswered() {
@@ -162,7 +161,7 @@ func (ts *templates) forgetIdle(now time.Duration) {
 // counted against a share of the disks.
 func (g *Gateway) takesCalls(t *Template) bool {
 	room := adjudicator.Room(g.room.Load())
-	return (room >= adjudicator.RoomForWrites || room == adjudicator.RoomForTyped && t.typed.Load()) && g.shortage.Load() == nil
+	return (room >= adjudicator.RoomForWrites || room == adjudicator.RoomForTyped && t.steps.Load() <= lightSteps) && g.shortage.Load() == nil
 }
 
 // callable reports whether the transaction's program could be sent as a call.
