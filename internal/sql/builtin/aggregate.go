@@ -92,7 +92,7 @@ type wideSum struct {
 func newWideSum() Accumulator { return new(wideSum) }
 
 func (s *wideSum) Add(_ Env, args []value) error {
-	sum, ok := addInts(s.recent, args[0].Int())
+	sum, ok := AddInts(s.recent, args[0].Int())
 	if !ok {
 		s.earlier.Add(&s.earlier, apd.NewBigInt(s.recent))
 		sum = args[0].Int()

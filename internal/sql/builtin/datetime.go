@@ -101,7 +101,7 @@ func addInterval(t typ, sign int64) binaryCode {
 				}
 			}
 		}
-		sum, ok := addInts(v.Int(), sign*micros)
+		sum, ok := AddInts(v.Int(), sign*micros)
 		if !ok {
 			return null, types.TimestampOutOfRange()
 		}
@@ -124,7 +124,7 @@ func subtractTimestamps(_ Env, a, b value) (value, error) {
 	if !a.Finite() || !b.Finite() {
 		return null, pgerr.New(codeBadField, "cannot subtract infinite timestamps")
 	}
-	micros, ok := subtractInts(a.Int(), b.Int())
+	micros, ok := SubtractInts(a.Int(), b.Int())
 	return makeInterval(0, micros/types.Day, micros%types.Day, ok)
 }
 
@@ -153,8 +153,8 @@ func dateBin(_ Env, args []value) (value, error) {
 	source, origin := args[1], args[2]
 	months, days, micros := fieldsOf(args[0])
 	stride, dayOK := multiplyInts(days, types.Day)
-	stride, sumOK := addInts(stride, micros)
-	distance, distanceOK := subtractInts(source.Int(), origin.Int())
+	stride, sumOK := AddInts(stride, micros)
+	distance, distanceOK := SubtractInts(source.Int(), origin.Int())
 	switch {
 	case !source.Finite():
 		return source, nil
@@ -171,7 +171,7 @@ func dateBin(_ Env, args []value) (value, error) {
 	if past < 0 {
 		past += stride
 	}
-	if binned, ok := subtractInts(source.Int(), past); ok {
+	if binned, ok := SubtractInts(source.Int(), past); ok {
 		return types.MakeTimestamp(binned)
 	}
 	return null, types.TimestampOutOfRange()

@@ -67,17 +67,20 @@ func (t *intType) check(n int64, ok bool) (value, error) {
 	return types.NewInt(n), nil
 }
 
-func addInts(a, b int64) (int64, bool)      { return a + b, (a+b < a) == (b < 0) }
-func subtractInts(a, b int64) (int64, bool) { return a - b, (a-b > a) == (b < 0) }
+// AddInts returns a + b, and whether that has not overflowed.
+func AddInts(a, b int64) (int64, bool) { return a + b, (a+b < a) == (b < 0) }
+
+// SubtractInts returns a - b, and whether that has not overflowed.
+func SubtractInts(a, b int64) (int64, bool) { return a - b, (a-b > a) == (b < 0) }
 
 func multiplyInts(a, b int64) (int64, bool) {
 	return a * b, a == 0 || a*b/a == b && (a != -1 || b != math.MinInt64)
 }
 
-func (t *intType) add(_ Env, a, b value) (value, error) { return t.check(addInts(a.Int(), b.Int())) }
+func (t *intType) add(_ Env, a, b value) (value, error) { return t.check(AddInts(a.Int(), b.Int())) }
 
 func (t *intType) subtract(_ Env, a, b value) (value, error) {
-	return t.check(subtractInts(a.Int(), b.Int()))
+	return t.check(SubtractInts(a.Int(), b.Int()))
 }
 
 func (t *intType) multiply(_ Env, a, b value) (value, error) {
@@ -98,7 +101,7 @@ func remainder(_ Env, a, b value) (value, error) {
 	return types.NewInt(a.Int() % b.Int()), nil
 }
 
-func (t *intType) negate(_ Env, a value) (value, error) { return t.check(subtractInts(0, a.Int())) }
+func (t *intType) negate(_ Env, a value) (value, error) { return t.check(SubtractInts(0, a.Int())) }
 
 func (t *intType) abs(env Env, a value) (value, error) {
 	if a.Int() < 0 {

@@ -50,13 +50,13 @@ func makeInterval(months, days, micros int64, ok bool) (value, error) {
 
 func addIntervals(_ Env, a, b value) (value, error) {
 	months, days, micros := fieldsOf(a)
-	micros, ok := addInts(micros, b.Interval().Micros)
+	micros, ok := AddInts(micros, b.Interval().Micros)
 	return makeInterval(months+int64(b.Interval().Months), days+int64(b.Interval().Days), micros, ok)
 }
 
 func subtractIntervals(_ Env, a, b value) (value, error) {
 	months, days, micros := fieldsOf(a)
-	micros, ok := subtractInts(micros, b.Interval().Micros)
+	micros, ok := SubtractInts(micros, b.Interval().Micros)
 	return makeInterval(months-int64(b.Interval().Months), days-int64(b.Interval().Days), micros, ok)
 }
 
@@ -130,6 +130,6 @@ func opposed(upper, lower int64) int64 {
 func buildInterval(_ Env, args []value) (value, error) {
 	field := func(i int) int64 { return argOr(args, i, newInt(0)).Int() }
 	seconds := math.RoundToEven(argOr(args, 6, types.NewFloat(0)).Float() * 1e6)
-	micros, ok := addInts(field(4)*types.Hour+field(5)*types.Minute, int64(seconds))
+	micros, ok := AddInts(field(4)*types.Hour+field(5)*types.Minute, int64(seconds))
 	return makeInterval(12*field(0)+field(1), 7*field(2)+field(3), micros, ok && fitsInt64(seconds))
 }

@@ -69,7 +69,7 @@ func integerSeries(_ Env, args []value, emit func(value) error) error {
 	if step == 0 {
 		return zeroStep()
 	}
-	for n, ok := args[0].Int(), true; ok && (n == last || n < last == (step > 0)); n, ok = addInts(n, step) {
+	for n, ok := args[0].Int(), true; ok && (n == last || n < last == (step > 0)); n, ok = AddInts(n, step) {
 		if err := emit(types.NewInt(n)); err != nil {
 			return err
 		}

@@ -95,9 +95,10 @@ func (s *Schema) agreesGlobally(other *Schema) bool {
 
 // Engine is what a node's executors share. It is safe for concurrent use.
 type Engine struct {
-	empty  *Schema
-	latest atomic.Pointer[Schema]
-	memory *governor.Budget
+	empty   *Schema
+	latest  atomic.Pointer[Schema]
+	memory  *governor.Budget
+	library *plan.Library
 	// Random makes the ids of schemas. It may be replaced before the engine is used.
 	Random func() uint64
 
@@ -116,10 +117,14 @@ func New() *Engine {
 	empty := catalog.NewImage(catalog.Empty())
 	e := &Engine{empty: &Schema{Schema: plan.NewSchema(empty.Catalog, library), image: empty, viewers: new(viewers)}}
 	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
+	e.library = library
 	e.Random = sched.Real{}.Random
 	e.latest.Store(e.empty)
 	return e
 }
+
+// UseOnlyClosures sets plan.Library.OnlyClosures. It must come before the engine is used.
+func (e *Engine) UseOnlyClosures() { e.library.OnlyClosures = true }
 
 // Used returns the memory that running statements have been granted.
 func (e *Engine) Used() int { return e.memory.Used() }

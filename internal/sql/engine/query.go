@@ -403,6 +403,11 @@ func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analy
 		for _, text := range lines {
 			line(text)
 		}
+		if options["verbose"] == "on" {
+			for _, text := range s.ExplainTyped() {
+				line(text)
+			}
+		}
 		if start := time.Now(); analyze {
 			run(f)
 			line(fmt.Sprint("Rows: ", f.Count))

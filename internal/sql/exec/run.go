@@ -221,6 +221,7 @@ type Run struct {
 	anticipatedBytes []byte
 	// These buffers are never in use while an expression is evaluated, since it may call a function.
 	key, oldKey, entry, oldEntry, value []byte
+	slab                                types.Slab
 }
 
 // Start binds the Run to an attempt.
@@ -328,6 +329,8 @@ type Frame struct {
 	// AsPrepared is set if the frame's statement was prepared in another time zone.
 	AsPrepared builtin.Env
 	snapshot   Snapshot
+	// found is the row that the frame's statement is about to patch.
+	found storedRow
 	// stack is the sum of the heights up to this frame.
 	stack int
 }
@@ -382,7 +385,7 @@ func (r *Run) Pop() {
 	f := r.frames[r.depth]
 	clear(f.Slots)
 	clear(f.State)
-	f.AsPrepared, f.snapshot = nil, Snapshot{}
+	f.AsPrepared, f.snapshot, f.found.value = nil, Snapshot{}, nil
 	f.Count, f.HasRow, f.Result, f.resultBytes, f.Stream, f.Origin = 0, false, nil, 0, nil, nil
 }
 

@@ -71,8 +71,11 @@ func (t *Table) own(key keys.Key) keys.Key {
 // decode is Decode into the slots from first on, and is paid for.
 func (t *Table) decode(f *Frame, first int, want []bool, key keys.Key, value []byte) {
 	f.Handle(len(value))
-	padding := t.Decode(f.Slots[first:], want, key, value)
-	for i := 0; len(value)+padding > smallValue && f.memory.looks > 0 && i < len(t.Columns); i++ {
+	t.noteDecoded(f, first, want, len(value), t.Decode(f.Slots[first:], want, key, value))
+}
+
+func (t *Table) noteDecoded(f *Frame, first int, want []bool, stored, padding int) {
+	for i := 0; stored+padding > smallValue && f.memory.looks > 0 && i < len(t.Columns); i++ {
 		if v := f.Slots[first+i]; want == nil || want[i] {
 			f.noteMade(v, v.Size())
 		}
@@ -94,15 +97,22 @@ func (r *Run) newHiddenKey(table keys.Table) types.Value {
 // appendKey appends the key, or the start of the keys, with these leading columns.
 func appendKey(dst []byte, table keys.Table, orders []types.Order, values []types.Value) keys.Key {
 	start := len(dst)
-	dst = binary.BigEndian.AppendUint32(append(dst, 0), uint32(table))
+	dst = beginKey(dst, table)
 	for i, v := range values {
 		dst = orders[i].AppendKey(dst, v)
 		if i == 0 {
-			dst[start] = byte(keys.BucketOf(dst[start+keys.HeaderLen:]))
+			setBucket(dst[start:])
 		}
 	}
 	return dst
 }
+
+func beginKey(dst []byte, table keys.Table) keys.Key {
+	return binary.BigEndian.AppendUint32(append(dst, 0), uint32(table))
+}
+
+// setBucket completes the header of a key that has just its first column.
+func setBucket(key keys.Key) { key[0] = byte(keys.BucketOf(key.Columns())) }
 
 func checkKeySize(key keys.Key, index string) {
 	if len(key) > MaxKeyBytes {

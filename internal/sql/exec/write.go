@@ -163,10 +163,15 @@ func (w *Writer) Update(f *Frame) {
 		}
 	}
 	f.encodeNew(t, f.Slots[w.New:])
-	f.Write(keys.Update, f.key, f.value)
-	f.Tx.Updated(t.Codec.Changed(f.Slots[w.Old:], f.Slots[w.New:]))
+	w.replace(f, f.key, t.Codec.Changed(f.Slots[w.Old:], f.Slots[w.New:]))
+}
+
+// replace writes f.value over a row.
+func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
+	f.Write(keys.Update, key, f.value)
+	f.Tx.Updated(changed)
 	if w.Delta != nil {
-		f.Tx.Commutative(f.key, w.Delta)
+		f.Tx.Commutative(key, w.Delta)
 	}
 	w.maintain(f, true, true)
 }
@@ -269,8 +274,11 @@ func (t Touched) count(f *Frame, table *Table, row, more int) int {
 
 // encodeNew leaves in f.value a row that is about to be written.
 func (f *Frame) encodeNew(t *Table, row []types.Value) {
-	var spaces int
-	if f.value, spaces = t.Codec.AppendPadded(f.value[:0], row); spaces > 0 {
+	f.setValue(t.Codec.AppendPadded(f.value[:0], row))
+}
+
+func (f *Frame) setValue(value []byte, spaces int) {
+	if f.value = value; spaces > 0 {
 		f.Check(f.Tx.Padded(spaces))
 	}
 }

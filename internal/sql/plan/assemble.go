@@ -146,7 +146,8 @@ func (u *Unit) withoutRewritten(r rel, b *block) rel {
 		if it.table == u.writing || slices.ContainsFunc(u.actingReads[b.actingReads:], func(c *cte) bool { return c.target == it.table }) {
 			writtenInWith = nil
 		}
-		r.source = exec.Filter(r.source, func(f *exec.Frame) bool { return !it.lock.Rewritten(f) || writtenInWith[it.table] })
+		unchanged := func(f *exec.Frame) bool { return !it.lock.Rewritten(f) || writtenInWith[it.table] }
+		r = r.followedBy(exec.Filter(r.source, unchanged), stepping(unchanged))
 		if b.limit != nil {
 			b.limit.WritesBetween = u.writesBetweenRows()
 		}

@@ -288,7 +288,7 @@ func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 		}
 	}
 	u.noteBuiltin(fn.Name)
-	return compose(fn.Name, fn.Result, u.caller(fn, evalsOf(args)), args...).mark(fn.Volatility)
+	return compose(fn.Name, fn.Result, u.caller(fn, evalsOf(args)), args...).mark(fn.Volatility).does(formOfCall(fn))
 }
 
 func (u *Unit) caller(fn *builtin.Func, args []exec.Expr) exec.Expr {

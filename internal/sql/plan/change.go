@@ -132,9 +132,11 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	c.target.stale = c.usedOf(c.target.stale) // The writer takes the rest as they are stored.
 	w := c.write(catalog.OnUpdate, c.target.row, newRow, changed)
 	w.Delta = c.delta(set, list, returning, w.Writer)
+	c.planPatch(w, returning)
 	r := c.rows(set)
-	r.source = exec.Filter(r.source, assign)
-	return c.finish("Update", c.settle(r, set, w.Writer, exec.Span(newRow, t.Width())), returning, c.updating(w))
+	r = r.followedBy(exec.Filter(r.source, assign), w.makingNewRow(c.target, list))
+	r, update := c.settle(r, set, w.Writer, exec.Span(newRow, t.Width())), c.updating(w)
+	return c.finish("Update", r, returning, update, w.patching(c.target, update))
 }
 
 func (c *change) delete(n *pg.DeleteStmt) *query {
@@ -144,12 +146,15 @@ func (c *change) delete(n *pg.DeleteStmt) *query {
 	c.target.stale = c.usedOf(c.target.stale)
 	r := c.rows(set)
 	w := c.write(catalog.OnDelete, row, row, everyColumn(t, row))
-	return c.finish("Delete", c.settle(r, set, w.Writer, nil), returning, c.deleting(w))
+	r, remove := c.settle(r, set, w.Writer, nil), c.deleting(w)
+	return c.finish("Delete", r, returning, remove, stepping(remove))
 }
 
 // finish makes the writes, by a step that reports whether it wrote, and evaluates RETURNING.
-func (c *change) finish(label string, r rel, returning []binding, write exec.Step) *query {
-	rows := c.firingForStatement(exec.Writing(c.target.table, exec.Filter(r.source, write)))
+func (c *change) finish(label string, r rel, returning []binding, write exec.Step, emit emitRow) *query {
+	r = r.followedBy(exec.Writing(c.target.table, exec.Filter(r.source, write)), emit)
+	r.form.target = c.target.table.Table
+	rows := c.firingForStatement(r.source)
 	q := c.project(r.then(label+" on "+c.target.table.Name, rows), returning)
 	c.targetTables, c.writing = append(c.targetTables, c.target.table.Table), nil
 	q.outer, q.volatile, c.written = c.scope.outer, true, append(c.written, c.target.table)

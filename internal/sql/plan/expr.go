@@ -43,6 +43,7 @@ type expr struct {
 	kind exprKind
 	typ  types.Type
 	eval exec.Expr
+	form exprForm
 	// op, made and args identify the computation: see same. The op of a column or a subquery is its name.
 	// made is the type that the computation gives, which a cast that changes no value leaves as it is.
 	op    string
@@ -82,7 +83,8 @@ type expr struct {
 }
 
 func constantExpr(v types.Value, t types.Type) *expr {
-	return &expr{kind: constant, typ: t, value: v, eval: func(*exec.Frame) types.Value { return v }}
+	e := &expr{kind: constant, typ: t, value: v, eval: func(*exec.Frame) types.Value { return v }}
+	return e.does(exprForm{operation: givesConstant})
 }
 
 func slotExpr(kind exprKind, slot int, t types.Type) *expr {
@@ -90,7 +92,7 @@ func slotExpr(kind exprKind, slot int, t types.Type) *expr {
 	if kind == column || kind == aggregated {
 		e.refs = slots{slot}
 	}
-	return e
+	return e.does(exprForm{operation: readsSlot})
 }
 
 func variableExpr(v Variable) *expr {
@@ -377,11 +379,7 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 	}
 	arg, convert, work := e.eval, conversion.Convert, builtin.CastWork(e.typ, to)
 	isLiteral := e.kind == constant && e.typ == types.Unknown
-	cast := compose("cast", to, func(f *exec.Frame) types.Value {
-		v := arg(f)
-		if v.IsNull() {
-			return v
-		}
+	apply := func(f *exec.Frame, v types.Value) types.Value {
 		if work != nil {
 			f.Spend(work(v))
 		}
@@ -389,8 +387,14 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 			return f.Made(fail.Must(convert(f.Literals(), v)))
 		}
 		return f.Made(fail.Must(convert(f.Builtin, v)))
+	}
+	cast := compose("cast", to, func(f *exec.Frame) types.Value {
+		if v := arg(f); !v.IsNull() {
+			return apply(f, v)
+		}
+		return types.Null
 	}, e)
-	return cast.mark(conversion.Volatility)
+	return cast.mark(conversion.Volatility).does(exprForm{operation: casts, cast: apply})
 }
 
 // mark records the volatility of a new expression's own computation.

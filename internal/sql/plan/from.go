@@ -50,6 +50,8 @@ type item struct {
 	isTarget bool
 	// access is how a table is read, once that has been compiled.
 	access *exec.Access
+	// patched is set on the target of an exec.Patch, and has the columns that must be decoded.
+	patched []bool
 }
 
 func queryItem(q *query) *item { return &item{query: q, slots: q.outputSlots(), outer: q.outer} }
@@ -288,7 +290,7 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 }
 
 func oneRow() rel {
-	return rel{source: exec.OneRow, rows: 1, one: true, explain: &node{label: "Result"}}
+	return rel{source: exec.OneRow, rows: 1, one: true, explain: &node{label: "Result"}}.does(assigning(0, nil))
 }
 
 // numbered adds the column of WITH ORDINALITY.

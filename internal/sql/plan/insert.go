@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -29,14 +30,16 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	c.override = n.Override
 	r := c.newRows(n.SelectStmt.GetSelectStmt(), listed, newRow)
 	c.override = pg.OverridingKind_OVERRIDING_NOT_SET
-	w := c.write(catalog.OnInsert, c.target.row, newRow, everyColumn(t, newRow)).Writer
-	write := plainInsert(w)
+	insertion := c.write(catalog.OnInsert, c.target.row, newRow, everyColumn(t, newRow))
+	w, write := insertion.Writer, plainInsert(insertion.Writer)
+	emit := insertion.inserting(write)
 	if n.OnConflictClause != nil {
 		c.scope.names = visible
 		write = c.onConflict(n.OnConflictClause, w)
+		emit = stepping(write)
 	}
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
-	return c.finish("Insert", c.batched(r, c.rereadsTarget(), w, everyColumn(t, newRow)), returning, write)
+	return c.finish("Insert", c.batched(r, c.rereadsTarget(), w, everyColumn(t, newRow)), returning, write, emit)
 }
 
 func plainInsert(w *exec.Writer) exec.Step {
@@ -86,7 +89,7 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 		return c.completed(q.rel, given(len(q.columns)), q.outputs(), row)
 	}
 	c.scope.clause = "VALUES"
-	var defaults []exec.Expr
+	var defaults []*expr
 	written := make([]*expr, len(c.target.table.Columns))
 	rows := make([][]exec.Expr, len(stmt.ValuesLists))
 	for r, list := range stmt.ValuesLists {
@@ -96,16 +99,22 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 			defaults = c.defaultsBeside(columns)
 		}
 		requireSameWidth(len(items), len(columns))
-		rows[r] = slices.Clone(defaults)
+		rows[r] = make([]exec.Expr, len(defaults))
 		for j, item := range items {
 			i := columns[j]
 			written[i] = c.assigned(item, i)
-			rows[r][i] = written[i].eval
+		}
+		for i, byDefault := range defaults {
+			rows[r][i] = cmp.Or(written[i], byDefault).eval
 		}
 	}
 	if len(rows) == 1 {
 		c.noteInsert(c.target.table, written)
 		c.noteParents(c.target.table, written)
+		for i, e := range written {
+			defaults[i] = cmp.Or(e, defaults[i])
+		}
+		return valuesRel(row, rows).does(assigning(row, defaults))
 	}
 	return valuesRel(row, rows)
 }
@@ -130,11 +139,11 @@ func (c *change) expandRecords(list []*pg.Node) []*pg.Node {
 }
 
 // defaultsBeside returns a row of expressions with the defaults of all columns but these.
-func (c *change) defaultsBeside(columns []int) []exec.Expr {
-	row := make([]exec.Expr, len(c.target.table.Columns))
+func (c *change) defaultsBeside(columns []int) []*expr {
+	row := make([]*expr, len(c.target.table.Columns))
 	for i := range row {
 		if !slices.Contains(columns, i) {
-			row[i] = c.columnDefault(i).eval
+			row[i] = c.columnDefault(i)
 		}
 	}
 	return row
@@ -144,10 +153,9 @@ func (c *change) defaultsBeside(columns []int) []exec.Expr {
 func (c *change) completed(r rel, columns []int, values []*expr, row int) rel {
 	exprs := c.defaultsBeside(columns)
 	for j, i := range columns {
-		exprs[i] = c.store(values[j], i).eval
+		exprs[i] = c.store(values[j], i)
 	}
-	r.source = exec.Project(r.source, row, exprs)
-	return r
+	return r.followedBy(exec.Project(r.source, row, evalsOf(exprs)), assigning(row, exprs))
 }
 
 // CopyIn compiles a COPY FROM, which reads rows of its Columns from Run.Input.
@@ -193,7 +201,7 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 		values[i] = u.ranked(e)
 	}
 	r := c.batched(c.completed(input.rel, listed, values, row), false, w, everyColumn(t, row))
-	s.Command, s.Columns, s.Changes, s.rel = "COPY", input.columns, true, c.finish("Copy", r, nil, plainInsert(w)).rel
+	s.Command, s.Columns, s.Changes, s.rel = "COPY", input.columns, true, c.finish("Copy", r, nil, plainInsert(w), stepping(plainInsert(w))).rel
 	if s.rel.source = u.whole(s.rel.source); !t.Temporary() {
 		s.rel.source = before(func(f *exec.Frame) { f.RefuseInReadOnly("COPY FROM") }, s.rel.source)
 	}

@@ -45,7 +45,8 @@ func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 	if len(gate) > 0 {
 		rest := slices.DeleteFunc(slices.Clone(set.where), func(c *expr) bool { return !c.refs.meets(inputs) && !c.volatile })
 		r, got := u.join(&joinSet{items: set.items, where: rest}, want)
-		r.source, r.explain = exec.Nest(oneRow().filter(gate).source, r.source), r.explain.note("One-Time Filter", gate)
+		gated := oneRow().filter(gate).nest(r)
+		r.source, r.form, r.explain = gated.source, gated.form, r.explain.note("One-Time Filter", gate)
 		return r, got
 	}
 	if len(set.items) > 1 {
@@ -237,14 +238,16 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 			}
 		} else if s.path != nil && s.path.followsOuterRow() && (i == 0 || !r.one) {
 			access.ReadAhead(&u.Layout)
+			inner.form = relForm{} // The same source now reads in another way.
 		}
 		if s.item.optional {
-			inner.source = exec.OrNulls(&u.Layout, inner.source, s.item.slots)
+			inner = u.orNulls(inner, s.item.slots)
 			label = map[string]string{"Nested Loop": "Nested Loop Left Join", "Hash Join": "Hash Left Join"}[label]
 		}
 		inner.rows = max(1, s.fanout)
 		if i > 0 {
-			inner = rel{exec.Nest(r.source, inner.source), r.rows * inner.rows, r.one && inner.one, &node{label: label, children: []*node{r.explain, inner.explain}}}
+			both := r.nest(inner)
+			inner = rel{both.source, r.rows * inner.rows, r.one && inner.one, &node{label: label, children: []*node{r.explain, inner.explain}}, both.form}
 		}
 		r, filled = inner.filter(s.after), filled.union(u.usedOf(s.item.slots))
 		computed = computed || s.item.table == nil

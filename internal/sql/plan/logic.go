@@ -105,8 +105,10 @@ func junction(op string, decisive bool, args []*expr) *expr {
 		}
 		return result
 	}, args...)
-	e.folds = slices.ContainsFunc(args, (*expr).mayFold)
-	return e
+	if e.folds = slices.ContainsFunc(args, (*expr).mayFold); decisive {
+		return e.does(exprForm{operation: isOr})
+	}
+	return e.does(exprForm{operation: isAnd})
 }
 
 func negate(e *expr) *expr {
@@ -116,14 +118,14 @@ func negate(e *expr) *expr {
 			return types.NewBool(!v.Bool())
 		}
 		return types.Null
-	}, e)
+	}, e).does(exprForm{operation: isNot})
 }
 
 func isNull(e *expr, want bool) *expr {
 	arg := e.eval
 	return compose(map[bool]string{true: "is null", false: "is not null"}[want], types.Bool, func(f *exec.Frame) types.Value {
 		return types.NewBool(arg(f).IsNull() == want)
-	}, e)
+	}, e).does(exprForm{operation: map[bool]operation{true: testsNull, false: testsNotNull}[want]})
 }
 
 func (u *Unit) nullTest(n *pg.NullTest, s *scope) *expr {

@@ -91,7 +91,7 @@ func (u *Unit) binary(op string, left, right *expr, location int32) *expr {
 		return types.NewBool(verdict[1+max(-1, min(1, types.Compare(x, y)))])
 	}, args...)
 	e.kind = comparison
-	return e
+	return e.does(exprForm{operation: isComparison})
 }
 
 // handled pays for comparing a value that may be large.

@@ -306,7 +306,8 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 		a.High = exec.Bound{Value: p.high.value.eval, Inclusive: p.high.op == "<="}
 	}
 	rows := a.Rows
-	if refresh := u.refreshing(it.table, it.row, u.usedOf(it.stale), it.isTarget); refresh != nil {
+	refresh := u.refreshing(it.table, it.row, u.usedOf(it.stale), it.isTarget)
+	if refresh != nil {
 		rows = exec.Filter(rows, refresh)
 	}
 	for _, slot := range it.slots {
@@ -319,5 +320,9 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	if !p.point() {
 		a.Sieve = u.sieveOf(p, residual)
 	}
-	return a, rel{source: rows, rows: p.rows, one: p.one(), explain: p.describe(residual)}.filter(residual)
+	r := rel{source: rows, rows: p.rows, one: p.one(), explain: p.describe(residual)}
+	if p.one() && len(p.nulls) == 0 && refresh == nil && a.Skips == nil {
+		r = r.does(readingPoint(it, a, values))
+	}
+	return a, r.filter(residual)
 }

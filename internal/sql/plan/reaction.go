@@ -11,7 +11,7 @@ import (
 
 // write is one kind of write that a statement makes to its table.
 type write struct {
-	*exec.Writer
+	upkeep
 	event catalog.Events
 	// set has the slots of the new row that the statement sets, and changed all those that may differ
 	// from the old row's.
@@ -24,7 +24,7 @@ func (w *write) changes(ordinal int) bool { return w.changed.has(w.New + ordinal
 // write compiles the writing of one row, with all that comes before it and follows from it.
 func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *write {
 	t := c.target.table
-	w := &write{Writer: &exec.Writer{Table: t, Old: oldRow, New: newRow}, event: event, set: set, changed: set}
+	w := &write{upkeep: upkeep{Writer: &exec.Writer{Table: t, Old: oldRow, New: newRow}}, event: event, set: set, changed: set}
 	c.setGenerated(w)
 	before := c.beforeTriggers(w)
 	if len(before) > 0 {
@@ -34,7 +34,7 @@ func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *wri
 		before = append(before, c.generate(w)...)
 		before = append(before, c.guardStaleKeys(w)...)
 	}
-	w.Writer = c.writer(t, oldRow, newRow, w.changed)
+	w.upkeep = c.upkeep(t, oldRow, newRow, w.changed)
 	w.Before = before
 
 	early, late := c.afterTriggers(w)
@@ -143,17 +143,23 @@ func (u *Unit) internalRoutine(key internalKey, def *catalog.Function, build fun
 
 // call runs an internal routine, and returns its one result.
 func (r *Routine) call(f *exec.Frame, args ...[]types.Value) types.Value {
-	r.compile()
-	f.Tick()
-	callee, n := f.Push(&r.unit.Layout), 0
+	callee, n := r.push(f), 0
 	for _, part := range args {
 		n += copy(callee.Slots[n:], part)
-	}
-	if volatility(r.Def) != builtin.Volatile {
-		callee.Pin(f.Snapshot())
 	}
 	r.runVetted(callee)
 	result := callee.Slots[len(r.Def.Args)]
 	f.Pop()
 	return result
+}
+
+// push returns a frame for an internal routine, which the caller must Pop.
+func (r *Routine) push(f *exec.Frame) *exec.Frame {
+	r.compile()
+	f.Tick()
+	callee := f.Push(&r.unit.Layout)
+	if volatility(r.Def) != builtin.Volatile {
+		callee.Pin(f.Snapshot())
+	}
+	return callee
 }

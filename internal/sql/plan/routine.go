@@ -209,6 +209,16 @@ func (u *Unit) routineRows(c *call, q *query) {
 	def, invoke := c.routine.Def, u.invoke(c)
 	results, width := u.resultsOf(def), len(def.Results)
 	q.columns, q.first = results.columns, results.first
+	if !def.Set && c.routine.native == nil {
+		call := func(f *exec.Frame) bool {
+			copy(f.Slots[results.first:][:width], invoke(f).Slots[len(def.Args):])
+			f.Pop()
+			return true
+		}
+		q.source = exec.Filter(exec.OneRow, call)
+		q.rel = q.does(stepping(call))
+		return
+	}
 	q.source = func(next exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {
 			callee, row := invoke(f), f.Slots[q.first:][:width]

@@ -28,6 +28,9 @@ type Library struct {
 	// then the results. A set-returning function gives its rows to Frame.Return instead.
 	Compile func(u *Unit, def *catalog.Function) func(f *exec.Frame)
 
+	// OnlyClosures leaves out typed programs. It gains nothing, and is for comparing the two ways: see journal/typed-programs.md.
+	OnlyClosures bool
+
 	memos            memos
 	indexing         sync.Once
 	functions, views map[string][]*Native

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -20,6 +21,7 @@ type rel struct {
 	rows    float64
 	one     bool
 	explain *node
+	form    relForm
 }
 
 // then puts an operator on top.
@@ -30,7 +32,12 @@ func (r rel) then(label string, source exec.Source) rel {
 
 func (r rel) filter(conditions []*expr) rel {
 	if len(conditions) > 0 {
-		r.source = exec.Filter(r.source, allTrue(conditions))
+		conditions := slices.Clone(conditions)
+		r = r.followedBy(exec.Filter(r.source, allTrue(conditions)), func(m emitter, none *typed.Label) {
+			for _, c := range conditions {
+				m.branch(none, c, typed.True, false)
+			}
+		})
 		r.explain = r.explain.note("Filter", conditions)
 	}
 	return r
@@ -250,7 +257,8 @@ func (u *Unit) project(r rel, targets []binding) *query {
 		}
 	}
 	if len(targets) > 0 {
-		q.source = exec.Project(r.source, q.first, evalsOf(valuesOf(targets)))
+		values := valuesOf(targets)
+		q.rel = r.followedBy(exec.Project(r.source, q.first, evalsOf(values)), assigning(q.first, values))
 	}
 	return q
 }

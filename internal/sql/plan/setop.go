@@ -52,7 +52,7 @@ func requireSameWidth(a, b int) {
 }
 
 func valuesRel(first int, rows [][]exec.Expr) rel {
-	return rel{exec.Values(first, rows), float64(len(rows)), len(rows) == 1, &node{label: "Values Scan"}}
+	return rel{source: exec.Values(first, rows), rows: float64(len(rows)), one: len(rows) == 1, explain: &node{label: "Values Scan"}}
 }
 
 func (q *query) types() []types.Type { return typesOf(q.outputs()) }

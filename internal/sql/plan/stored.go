@@ -162,8 +162,19 @@ func (u *Unit) indexWriter(t *exec.Table, index *catalog.Index, oldRow, newRow i
 
 // writer compiles the upkeep of t for a statement that can change only these slots of the new row.
 func (u *Unit) writer(t *exec.Table, oldRow, newRow int, changed slots) *exec.Writer {
+	return u.upkeep(t, oldRow, newRow, changed).Writer
+}
+
+// upkeep is a Writer, with the expressions of its checks, and the slots of the new row that those and its indexes read.
+type upkeep struct {
+	*exec.Writer
+	checks []*expr
+	reads  slots
+}
+
+func (u *Unit) upkeep(t *exec.Table, oldRow, newRow int, changed slots) upkeep {
 	u.Writes = true
-	w := &exec.Writer{Table: t, Old: oldRow, New: newRow}
+	w := upkeep{Writer: &exec.Writer{Table: t, Old: oldRow, New: newRow}}
 	w.KeyChanges = slices.ContainsFunc(t.Key, func(i int) bool { return changed.has(newRow + i) })
 	for i, c := range t.Columns {
 		if c.NotNull && changed.has(newRow+i) {
@@ -176,6 +187,7 @@ func (u *Unit) writer(t *exec.Table, oldRow, newRow int, changed slots) *exec.Wr
 		passed := !check.NotValid && !e.mutable && e.effectless() && len(e.refs) > 0
 		if !passed || e.refs.meets(changed) {
 			w.Checks = append(w.Checks, exec.Check{Name: check.Name, Expr: e.eval})
+			w.checks, w.reads = append(w.checks, e), w.reads.union(e.refs)
 		}
 	}
 	for _, index := range t.Indexes {
@@ -184,7 +196,7 @@ func (u *Unit) writer(t *exec.Table, oldRow, newRow int, changed slots) *exec.Wr
 		case !index.Exists():
 			w.Builds = append(w.Builds, exec.Build{Progress: index.Progress, Index: x})
 		default:
-			w.Indexes = append(w.Indexes, x)
+			w.Indexes, w.reads = append(w.Indexes, x), w.reads.union(reads)
 		}
 	}
 	if next := t.Successor; next != nil {

@@ -14,7 +14,7 @@ import (
 // fires it again.
 
 // TriggerRows are the records of a trigger's function. Each has a slot that is NULL if there is no such
-// row, and then a slot for each column.
+// row, and then a slot for each column. A function may return the first slot of NEW, which is no row, in place of that record.
 type TriggerRows struct {
 	Columns  []Column
 	Old, New int
@@ -28,7 +28,7 @@ var triggerVariables = []catalog.Param{
 	{Name: "tg_argv", Type: fail.Must(types.ArrayOf(types.Text))}, {Name: "tg_op", Type: types.Text},
 }
 
-var eventNames = map[catalog.Events]string{catalog.OnInsert: "INSERT", catalog.OnDelete: "DELETE", catalog.OnUpdate: "UPDATE", catalog.OnTruncate: "TRUNCATE"}
+var eventNames = [...]string{catalog.OnInsert: "INSERT", catalog.OnDelete: "DELETE", catalog.OnUpdate: "UPDATE", catalog.OnTruncate: "TRUNCATE"}
 
 // asTrigger returns a trigger's function with the arguments that it has for a table with these columns.
 func asTrigger(fn *catalog.Function, columns []Column) (*catalog.Function, *TriggerRows) {
@@ -87,10 +87,42 @@ func (g *trigger) fire(f *exec.Frame, varying []types.Value) types.Value {
 	return g.function.call(f, g.fixed, varying)
 }
 
+// fireBefore gives the write the row that the function returns, and reports whether it is to go on.
+func (g *trigger) fireBefore(f *exec.Frame, w *write) bool {
+	f.Triggers++
+	defer func() { f.Triggers-- }()
+	callee, args, width := g.function.push(f), len(g.function.Def.Args), len(g.table.Columns)
+	g.fillVarying(callee.Slots[copy(callee.Slots, g.fixed):], f, w)
+	g.function.runVetted(callee)
+	row := callee.Slots[args]
+	fits := func(field types.Field, column catalog.Column) bool { return field.Type.Is(column.Type) }
+	switch {
+	case !g.ForEachRow || w.event == catalog.OnDelete || row.IsNull():
+		f.Pop()
+		return !g.ForEachRow || !row.IsNull()
+	case row.Kind() != types.KindRow:
+		copy(f.Slots[w.New:], callee.Slots[args-width:args])
+	case slices.EqualFunc(row.Row().Fields, g.table.Columns, fits):
+		copy(f.Slots[w.New:], row.Row().Values)
+	default:
+		fail.With("42804", "returned row structure does not match the structure of the triggering table")
+	}
+	f.Pop()
+	for i := range g.table.Columns {
+		if t := g.table.Columns[i].Type; t.Mod != 0 {
+			f.Slots[w.New+i] = fail.Must(types.Conform(t, f.Slots[w.New+i], false))
+		}
+	}
+	return true
+}
+
 // varying returns the rest of the function's arguments: the operation, the old row and the new.
 func (g *trigger) varying(f *exec.Frame, w *write) []types.Value {
+	return g.fillVarying(make([]types.Value, 1+2*(1+len(g.table.Columns))), f, w)
+}
+
+func (g *trigger) fillVarying(values []types.Value, f *exec.Frame, w *write) []types.Value {
 	width := len(g.table.Columns)
-	values := make([]types.Value, 1+2*(1+width))
 	values[0] = types.NewText(eventNames[w.event])
 	put := func(at, row int) {
 		values[at] = types.NewInt(0)
@@ -155,20 +187,7 @@ func (u *Unit) triggers(w *write, chosen func(*catalog.Trigger) bool, perStateme
 func (u *Unit) beforeTriggers(w *write) []exec.Step {
 	defer u.asChildsOwner()()
 	var opening []exec.Step
-	perRow := u.triggers(w, func(def *catalog.Trigger) bool { return def.Before }, &opening, func(g *trigger, f *exec.Frame) bool {
-		row := g.fire(f, g.varying(f, w))
-		if !g.ForEachRow || w.event == catalog.OnDelete || row.IsNull() {
-			return !g.ForEachRow || !row.IsNull()
-		}
-		fits := func(field types.Field, column catalog.Column) bool { return field.Type.Is(column.Type) }
-		if !slices.EqualFunc(row.Row().Fields, g.table.Columns, fits) {
-			fail.With("42804", "returned row structure does not match the structure of the triggering table")
-		}
-		for i, v := range row.Row().Values {
-			f.Slots[w.New+i] = fail.Must(types.Conform(g.table.Columns[i].Type, v, false))
-		}
-		return true
-	})
+	perRow := u.triggers(w, func(def *catalog.Trigger) bool { return def.Before }, &opening, func(g *trigger, f *exec.Frame) bool { return g.fireBefore(f, w) })
 	if len(opening) > 0 {
 		subject := w.subject()
 		u.opening, u.reacts = append(u.opening, func(f *exec.Frame) bool { return !f.Open(subject) || exec.All(f, opening) }), true
@@ -231,7 +250,7 @@ func (s *Schema) FireOnTruncate(run *exec.Run, tables []*catalog.Table, before b
 
 func (s *Schema) fireOnTruncate(run *exec.Run, table uint32, def *catalog.Trigger) {
 	u := NewUnit(s)
-	w := &write{Writer: &exec.Writer{Table: u.tableByOID(table)}, event: catalog.OnTruncate}
+	w := &write{upkeep: upkeep{Writer: &exec.Writer{Table: u.tableByOID(table)}}, event: catalog.OnTruncate}
 	g, wanted := u.trigger(w.Table, def), u.triggerCondition(w.Table, def, w.Old, w.New).eval
 	f := run.Push(&u.Layout)
 	defer HostOf(f).Enter(u)()

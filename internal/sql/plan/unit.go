@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 )
 
@@ -37,6 +38,8 @@ type Unit struct {
 	EnumLiterals map[*pg.String]types.Type
 	// Late is set on one statement of a function that is bound late.
 	Late bool
+	// NotesValues is set while TypedValueOf may be called. At other times goroutines may share the unit, and call Convert.
+	NotesValues bool
 	// Collation is that of the arguments of the function, if the unit is one's body.
 	Collation catalog.Collation
 
@@ -47,6 +50,10 @@ type Unit struct {
 	clientsCalls []*call
 	// unpredictable is for Unpredictable.
 	unpredictable string
+	// endOfTemporaries is the slot after an emitter's, or 0. lastValue is for TypedValueOf.
+	endOfTemporaries int
+	lastValue        *expr
+	counts           statementCounts
 
 	textKind
 	slotFacts
@@ -150,6 +157,12 @@ type Statement struct {
 	rel        rel
 	firstState int
 	guard      *guard
+
+	// typed is set if a program makes its rows. start is set too if that is all that the source with the ID inlined does.
+	typed   relForm
+	emitter emitter
+	start   *exec.Start
+	inlined typed.ID
 }
 
 func (u *Unit) begin(source *parse.Statement) *Statement {
@@ -187,9 +200,14 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 	u.settleBatches()
 	u.settleOwnRows()
 	u.needCalls()
+	s.settleTyped()
 	s.rel.source = u.whole(u.onDemand(s.rel.source))
-	if command := u.writingCommand(s.Command); command != "" {
+	command := u.writingCommand(s.Command)
+	if command != "" {
 		s.rel.source = before(func(f *exec.Frame) { f.RefuseInReadOnly(command) }, s.rel.source)
+	}
+	if s.Typed() && !u.reacts && s.firstState == u.States {
+		s.start, s.inlined = &exec.Start{Authorize: s.guard.check, Command: command, Target: s.typed.target}, typed.IDOf(s.rel.source)
 	}
 	s.Acts = u.acts && len(u.written) == 0 && !s.rel.one
 	s.ReturnsRows = s.Command == "SELECT" || len(q.columns) > 0
@@ -278,6 +296,7 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 	if u.queries > 0 { // Otherwise no row stands between the expression and its calls.
 		u.needCalls()
 	}
+	u.lastValue = e
 	eval, end, guard := e.eval, u.States, u.guard
 	if u.acting != nil {
 		result := u.NewSlots(1)
@@ -348,7 +367,11 @@ func NeedsQuery(source *parse.Statement) bool {
 
 // Convert returns the value of a slot as another type.
 func (u *Unit) Convert(slot int, from, to types.Type, context builtin.Context) exec.Expr {
-	return u.coerce(slotExpr(variable, slot, from), to, context, "the result").eval
+	e := u.coerce(slotExpr(variable, slot, from), to, context, "the result")
+	if u.NotesValues {
+		u.lastValue = e
+	}
+	return e.eval
 }
 
 // table resolves a table that the statement reads or writes.

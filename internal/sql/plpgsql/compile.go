@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 )
 
@@ -31,14 +32,14 @@ const statementWork, raiseWork = 32, 1024
 const statementBytes, nameBytes = 2 << 10, 64
 
 // signal says where control goes after a statement. Each block and loop has signals of its own.
-type signal int
+type signal = typed.Signal
 
 const (
 	proceed signal = iota
 	returned
 )
 
-type action func(f *exec.Frame) signal
+type action = typed.Action
 
 type compiler struct {
 	unit *plan.Unit
@@ -58,6 +59,7 @@ type compiler struct {
 	late bool
 	// running is set for the command of an EXECUTE, and at a site. All connections share the unit by then, so it must not change.
 	running bool
+	forms   forms
 }
 
 // anyEffects are those of code that is not known until it runs.
@@ -85,6 +87,7 @@ func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 func (c *compiler) function() func(f *exec.Frame) {
 	u, def := c.unit, c.def
 	c.scanner, c.signals = newScanner(def.Body), returned
+	defer c.noteForms()()
 	c.declareParameters()
 	u.Variables = c
 	if def.Language == "sql" {
@@ -98,7 +101,7 @@ func (c *compiler) function() func(f *exec.Frame) {
 		c.conflict = c.name()
 	}
 	c.found, c.rowCount = c.declare("found", types.Bool).slot, u.NewSlots(1)
-	body := c.blockStatement(c.label())
+	body := c.program(c.blockStatement(c.label()))
 	c.accept(";")
 	if c.peek().Kind != parse.End {
 		c.unexpected()
@@ -169,7 +172,7 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 		e, to = c.unit.Value(statement, to)
 		rows, rowCount := c.unit.ValueRows, c.rowCount
 		if rows == nil {
-			return e
+			return c.noteValue(e)
 		}
 		return func(f *exec.Frame) types.Value {
 			v := e(f)
@@ -216,6 +219,7 @@ func (c *compiler) statementIn(u *plan.Unit, source *parse.Statement, hints ...t
 		u.Effects = anyEffects
 	}
 	s := u.Compile(source, hints...)
+	u.CountStatement(s)
 	if (s.Changes || s.ChangesInWith || settles) && c.def.Volatility != "volatile" {
 		fail.With(pgerr.NotSupported, "%s is not allowed in a non-volatile function", strings.Fields(s.Command)[0])
 	}

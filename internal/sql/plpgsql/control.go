@@ -10,7 +10,7 @@ import (
 )
 
 // statements compiles up to the word that ends a block or a branch.
-func (c *compiler) statements() action { return c.schedule().action() }
+func (c *compiler) statements() action { return c.sequence(c.schedule().withFetches()) }
 
 func (c *compiler) schedule() *schedule {
 	if c.nesting++; c.nesting > maxNesting {
@@ -106,14 +106,15 @@ func (c *compiler) blockStatement(label string) action {
 	c.expect("begin")
 	body := c.statements()
 	if c.accept("exception") {
-		body = c.handlers(body)
+		body = c.handlers(c.program(body))
 	}
 	c.expect("end")
 	c.endLabel(label)
-	run := sequence(append(actions, body))
+	run := c.sequence(append(actions, body))
 	if label == "" {
 		return run
 	}
+	run = c.program(run)
 	return func(f *exec.Frame) signal {
 		if s := run(f); s != b.exit {
 			return s
@@ -157,7 +158,7 @@ func (c *compiler) ifStatement() action {
 		otherwise = c.statements()
 	}
 	c.expect("end", "if")
-	return choose(branches, otherwise)
+	return c.choose(branches, otherwise)
 }
 
 func (c *compiler) caseStatement() action {
@@ -196,7 +197,7 @@ func (c *compiler) caseStatement() action {
 		otherwise = c.statements()
 	}
 	c.expect("end", "case")
-	return sequence(append(start, choose(branches, otherwise)))
+	return c.sequence(append(start, c.choose(branches, otherwise)))
 }
 
 func (c *compiler) jump() action {
@@ -217,7 +218,7 @@ func (c *compiler) jump() action {
 	}
 	a := func(*exec.Frame) signal { return to }
 	if c.accept("when") {
-		return choose([]branch{{c.valueUntil(types.Bool, ";"), a}}, nil)
+		return c.choose([]branch{{c.valueUntil(types.Bool, ";"), a}}, nil)
 	}
 	return a
 }
@@ -277,7 +278,7 @@ func (c *compiler) loopStatement(label string) (a action) {
 	if l.counts {
 		l.ahead = body.hoist()
 	}
-	l.body = body.action()
+	l.body = c.program(c.sequence(body.withFetches()))
 	c.expect("end", "loop")
 	c.endLabel(label)
 	return a

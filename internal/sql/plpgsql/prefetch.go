@@ -45,7 +45,7 @@ func (s *schedule) add(a action, lookups []*plan.Lookup, assigned []*variable) {
 	}
 }
 
-func (s *schedule) action() action {
+func (s *schedule) withFetches() []action {
 	var all []action
 	for i, a := range s.actions {
 		if lookups := s.fetches[i]; len(lookups) > 1 {
@@ -53,7 +53,7 @@ func (s *schedule) action() action {
 		}
 		all = append(all, a)
 	}
-	return sequence(all)
+	return all
 }
 
 func prefetch(lookups []*plan.Lookup) action {

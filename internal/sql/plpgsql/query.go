@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 )
 
@@ -95,7 +96,8 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 		if s.ReturnsRows && !perform {
 			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
 		}
-		return c.counted(tallyOf(source), s.Bind(func(*exec.Frame) bool { return true }))
+		t, more := tallyOf(source), func(*exec.Frame) bool { return true }
+		return c.inlining(c.counted(t, s.Bind(more)), s, t, c.counted(t, more), func(*typed.Builder) {})
 	})
 }
 
@@ -121,8 +123,7 @@ func (c *compiler) query(source *parse.Statement, targets []*variable, strict bo
 			}
 			return only
 		})
-		return func(f *exec.Frame) signal {
-			run(f)
+		conclude := func(f *exec.Frame) signal {
 			record(f, f.Count)
 			if strict && f.Count == 0 {
 				fail.With("P0002", "query returned no rows")
@@ -130,6 +131,10 @@ func (c *compiler) query(source *parse.Statement, targets []*variable, strict bo
 			row.store(f, f.Count > 0)
 			return proceed
 		}
+		return c.inlining(func(f *exec.Frame) signal {
+			run(f)
+			return conclude(f)
+		}, s, tallyOf(source), conclude, c.storing(row))
 	})
 }
 
@@ -216,6 +221,8 @@ func (c *compiler) returnStatement() action {
 			fail.With("42804", "RETURN cannot have a parameter in a function that returns a set, void or OUT parameters")
 		}
 		return func(*exec.Frame) signal { return returned }
+	case !c.def.ReturnsRow():
+		return c.returnValue()
 	}
 	yield := c.yieldWritten()
 	return func(f *exec.Frame) signal {

@@ -220,7 +220,7 @@ func (c *compiler) handlers(body action) action {
 			}
 		}
 		c.expect("then")
-		h.body = c.statements()
+		h.body = c.program(c.statements())
 		handlers = append(handlers, h)
 	}
 	return func(f *exec.Frame) (s signal) {

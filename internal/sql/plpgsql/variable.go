@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 )
 
@@ -174,6 +175,9 @@ func (c *compiler) declaration() action {
 	c.declareType(v, c.textUntil(";", ":=", "=", "default", "not"))
 	v.notNull = c.accept("not", "null")
 	start := v.clear()
+	if c.nesting == 0 { // A frame begins with NULL in all its slots.
+		c.does(start, func(*typed.Builder) {})
+	}
 	if c.accept(":=") || c.accept("=") || c.accept("default") {
 		start = c.assignment(v)
 	} else if c.expect(";"); v.notNull {
@@ -307,10 +311,14 @@ func (c *compiler) assignment(v *variable) action {
 		}
 	}
 	value, _ := c.value(text, v.typ)
-	return func(f *exec.Frame) signal {
+	set := func(f *exec.Frame) signal {
 		v.set(f, value(f))
 		return proceed
 	}
+	if !v.isPlain() {
+		return set
+	}
+	return c.does(set, func(b *typed.Builder) { c.typedValue(value).Emit(b, v.slot) })
 }
 
 func (c *compiler) isNullLiteral(text string) bool {
@@ -342,7 +350,7 @@ func (c *compiler) storer(s *plan.Statement, targets []*variable) *storer {
 	for i, v := range st.targets {
 		value := func(*exec.Frame) types.Value { return types.Null }
 		if i < len(s.Columns) {
-			value = c.unit.Convert(s.First+i, s.Columns[i].Type, v.typ, builtin.PLAssignment)
+			value = c.noteValue(c.unit.Convert(s.First+i, s.Columns[i].Type, v.typ, builtin.PLAssignment))
 		}
 		st.values = append(st.values, value)
 	}

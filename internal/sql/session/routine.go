@@ -38,6 +38,9 @@ func (e *Engine) OpenRoutine(template []byte) adjudicator.Routine {
 	return &routine{engine: e, template: template, decoder: programDecoder{engine: e.sql, statements: &e.rerunStatements}}
 }
 
+// UseOnlyClosures is that of an engine.Engine.
+func (e *Engine) UseOnlyClosures() { e.sql.UseOnlyClosures() }
+
 // Program implements adjudicator.Routine.
 func (t *routine) Program(dst, arguments []byte) []byte {
 	return append(append(dst, t.template...), arguments...)

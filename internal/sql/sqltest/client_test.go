@@ -63,8 +63,13 @@ func tidewater(t testing.TB) *client {
 	return dial(t, config)
 }
 
+var onlyClosures = flag.Bool("closures", false, "run without typed programs")
+
 func serve(t testing.TB) (url string) {
 	engine := session.NewEngine()
+	if *onlyClosures {
+		engine.UseOnlyClosures()
+	}
 	return serveWith(t, engine, txntest.New(txntest.Options{Rerun: engine.NewRerun()}))
 }
 

@@ -46,7 +46,9 @@ func Identical(a, b Value) bool {
 // ChangedValues is Changed for rows as they are stored.
 func (c *RowCodec) ChangedValues(was, is []byte) keys.ColumnMask {
 	before, after := make([]Value, c.width()), make([]Value, c.width())
-	if c.Lacks(is) < 0 || c.decodeFields(before, nil, was, new(rowPadding)) != nil || c.decodeFields(after, nil, is, new(rowPadding)) != nil {
+	_, errBefore := c.DecodeFields(before, nil, was, nil)
+	_, errAfter := c.DecodeFields(after, nil, is, nil)
+	if c.Lacks(is) < 0 || errBefore != nil || errAfter != nil {
 		return keys.Whole
 	}
 	return c.Changed(before, after)

@@ -61,7 +61,7 @@ func NewRowCodec(columns []Column, key []int) *RowCodec {
 
 // AppendKey appends the row's whole key. The table must have a primary key.
 func (c *RowCodec) AppendKey(dst []byte, table keys.Table, row []Value) keys.Key {
-	var first [32]byte
+	var first [48]byte
 	dst = keys.Append(dst, table, AppendKey(first[:0], row[c.key[0].ordinal]))
 	for i := 1; i < len(c.key); i++ {
 		dst = AppendKey(dst, row[c.key[i].ordinal])
@@ -89,8 +89,9 @@ func (c *RowCodec) AppendPadded(dst []byte, row []Value) (_ []byte, spaces int) 
 		} else {
 			requireRoom(dst)
 			start := len(dst)
-			dst = appendField(dst, v)
-			fail.If(padding.add(dst[start:], v.kind))
+			if dst = appendField(dst, v); v.kind.mayBePadded() {
+				fail.If(padding.add(dst[start:], v.kind))
+			}
 		}
 	}
 	return dst, int(padding)
@@ -99,44 +100,48 @@ func (c *RowCodec) AppendPadded(dst []byte, row []Value) (_ []byte, spaces int) 
 // Decode sets row[i] for each column i that is wanted, and leaves the rest alone. A nil want is all
 // columns. The values share no memory with key or value. It returns the padding that they have beyond those.
 func (c *RowCodec) Decode(row []Value, want []bool, key keys.Key, value []byte) (int, error) {
-	if c.keyReads > 0 {
+	if c.wantsKey(want) {
 		if err := c.DecodeKey(row, want, key); err != nil {
 			return 0, err
 		}
 	}
-	var padding rowPadding
-	err := c.decodeFields(row, want, value, &padding)
-	return int(padding), err
+	return c.DecodeFields(row, want, value, nil)
 }
 
-func (c *RowCodec) decodeFields(row []Value, want []bool, value []byte, padding *rowPadding) error {
-	count, nulls, src := splitRow(value)
-	if src == nil {
-		return corrupt("row")
+func (c *RowCodec) wantsKey(want []bool) bool {
+	for i := range c.keyReads {
+		if want == nil || want[c.key[i].ordinal] {
+			return true
+		}
 	}
-	for i := range c.fields {
+	return false
+}
+
+// DecodeFields is Decode for just the columns that the value holds.
+func (c *RowCodec) DecodeFields(row []Value, want []bool, value []byte, slab *Slab) (int, error) {
+	count, nulls, src := splitRow(value)
+	var padding rowPadding
+	for i := 0; i < len(c.fields) && src != nil; i++ {
 		f := &c.fields[i]
 		wanted := want == nil || want[f.ordinal]
 		var v Value
 		switch {
 		case i >= count:
 			v = f.Missing
-		case nulls[i/8]&(1<<(i%8)) != 0:
+		case nulls[uint(i)/8]&(1<<(uint(i)%8)) != 0:
+		case wanted && f.kind.mayBePadded() && padding.add(src, f.kind) != nil:
+			return 0, errRowTooLarge
 		default:
-			if wanted && f.kind.mayBePadded() {
-				if err := padding.add(src, f.kind); err != nil {
-					return err
-				}
-			}
-			if v, src = readField(src, f.kind, wanted); src == nil {
-				return corrupt("row")
-			}
+			v, src = slab.readField(src, f.kind, wanted)
 		}
 		if wanted {
 			row[f.ordinal] = v
 		}
 	}
-	return nil
+	if src == nil {
+		return 0, corrupt("row")
+	}
+	return int(padding), nil
 }
 
 // EachField decodes the columns that a row's value holds, one at a time, so that they need not all be
@@ -273,6 +278,10 @@ func appendHeaded(dst []byte, header uint64, size int) []byte {
 
 // readField passes one field, and decodes it if it is wanted. rest is nil if src is corrupt.
 func readField(src []byte, kind Kind, wanted bool) (v Value, rest []byte) {
+	return (*Slab)(nil).readField(src, kind, wanted)
+}
+
+func (s *Slab) readField(src []byte, kind Kind, wanted bool) (v Value, rest []byte) {
 	switch kind {
 	case KindInt, KindBool, KindDate, KindTimestamp:
 		if n, size := binary.Varint(src); size > 0 {
@@ -291,7 +300,7 @@ func readField(src []byte, kind Kind, wanted bool) (v Value, rest []byte) {
 	}
 	body, rest := src[size:size+int(length)], src[size+int(length):]
 	if wanted {
-		if v = decodeBody(body, kind); v.IsNull() {
+		if v = s.decodeBody(body, kind); v.IsNull() {
 			return Null, nil
 		}
 	}
@@ -299,7 +308,7 @@ func readField(src []byte, kind Kind, wanted bool) (v Value, rest []byte) {
 }
 
 // decodeBody decodes counted bytes, and returns NULL if they are corrupt.
-func decodeBody(body []byte, kind Kind) Value {
+func (s *Slab) decodeBody(body []byte, kind Kind) Value {
 	switch kind {
 	case KindPadded:
 		spaces, n := binary.Uvarint(body)
@@ -350,5 +359,5 @@ func decodeBody(body []byte, kind Kind) Value {
 	if kind == KindUUID && len(body) != 16 {
 		return Null
 	}
-	return newString(kind, string(body))
+	return newString(kind, s.string(body))
 }

@@ -1,0 +1,195 @@
+package plan
+
+import (
+	"fmt"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/typed"
+)
+
+// emitRow compiles the making of at most one row. The instructions jump to none, or go on with the row in its slots.
+type emitRow func(m emitter, none *typed.Label)
+
+// relForm lets a rel be compiled to instructions, for as long as its source is the one that was described.
+type relForm struct {
+	of   typed.ID
+	emit emitRow
+	// target is the table of a write. Its writers are admitted before the instructions of emit.
+	target *catalog.Table
+}
+
+func (r rel) isTyped() bool { return r.form.emit != nil && r.form.of == typed.IDOf(r.source) }
+
+// does describes a new source.
+func (r rel) does(emit emitRow) rel {
+	r.form = relForm{of: typed.IDOf(r.source), emit: emit}
+	return r
+}
+
+// followedBy gives r a source that runs the present one, and then does with each row what emit does.
+func (r rel) followedBy(source exec.Source, emit emitRow) rel {
+	if first := r.form.emit; r.isTyped() {
+		r.form.of, r.form.emit = typed.IDOf(source), func(m emitter, none *typed.Label) {
+			first(m, none)
+			emit(m, none)
+		}
+	}
+	r.source = source
+	return r
+}
+
+// nest gives r the rows of inner for each of its own.
+func (r rel) nest(inner rel) rel {
+	source := exec.Nest(r.source, inner.source)
+	if inner.isTyped() && inner.form.target == nil {
+		return r.followedBy(source, inner.form.emit)
+	}
+	r.source = source
+	return r
+}
+
+// orNulls is exec.OrNulls.
+func (u *Unit) orNulls(r rel, slots []int) rel {
+	isTyped, emit := r.isTyped() && r.form.target == nil, r.form.emit
+	if r.source = exec.OrNulls(&u.Layout, r.source, slots); !isTyped {
+		return r
+	}
+	return r.does(func(m emitter, _ *typed.Label) {
+		var none, end typed.Label
+		emit(m, &none)
+		m.Jump(&end)
+		m.Place(&none)
+		for _, slot := range slots {
+			m.value(slot, nullExpr)
+		}
+		m.Place(&end)
+	})
+}
+
+// assigning is exec.Assign.
+func assigning(first int, values []*expr) emitRow {
+	return func(m emitter, _ *typed.Label) {
+		for i, e := range values {
+			m.value(first+i, e)
+		}
+	}
+}
+
+// stepping has the ordinary code do a step.
+func stepping(step exec.Step) emitRow {
+	return func(m emitter, none *typed.Label) { m.Step(step, none) }
+}
+
+// readingPoint is the Rows of an access of one row, whose equalities have these values.
+func readingPoint(it *item, a *exec.Access, values []*expr) emitRow {
+	return func(m emitter, none *typed.Label) {
+		p := &exec.Point{Access: a, Decoded: a.Want, Keeps: it.patched != nil}
+		if p.Keeps {
+			p.Decoded = it.patched
+		}
+		for i, e := range values {
+			slot := e.slot
+			if e.operation() != readsSlot {
+				slot = a.Scratch + i
+				m.value(slot, e)
+			}
+			if p.Key = append(p.Key, slot); !allNeverFail(values[i+1:]) {
+				m.JumpOn(none, typed.Operand(slot), typed.Null, true)
+			}
+		}
+		p.Known = knownColumns(p, values)
+		m.Read(p, none)
+	}
+}
+
+// knownColumns returns exec.Point.Known.
+func knownColumns(p *exec.Point, values []*expr) []int {
+	known := []int{}
+	for i, column := range p.Table.Key {
+		switch t := p.Table.Columns[column].Type; {
+		case !p.Decoded[column] || !t.KeyKeepsValue():
+			column = -1
+		case p.Index != nil || values[i].typ.Kind() != t.Kind():
+			return nil
+		}
+		if p.Index == nil {
+			known = append(known, column)
+		}
+	}
+	if p.Table.Keyless() {
+		return nil
+	}
+	return known
+}
+
+// settleTyped follows all of a statement but its reactions, and has a program make its row if that can be.
+func (s *Statement) settleTyped() {
+	u := s.unit
+	if !u.Typed() || !s.rel.isTyped() || u.changing != nil || u.acting != nil {
+		return
+	}
+	form, m := s.rel.form, u.emitter()
+	s.typed, s.emitter = form, m
+	s.rel.source = func(next exec.Step) exec.Step {
+		const enough = 1
+		var b typed.Builder
+		var none, stop typed.Label
+		form.emit(m.to(&b), &none)
+		b.Step(next, &stop)
+		b.Place(&none)
+		b.Return(0)
+		b.Place(&stop)
+		b.Return(enough)
+		program, target := b.Program(), form.target
+		return func(f *exec.Frame) bool {
+			if target != nil {
+				f.AdmitWriter(target)
+			}
+			return program.Run(f) != enough
+		}
+	}
+}
+
+// Typed reports whether a program makes the statement's rows.
+func (s *Statement) Typed() bool { return s.typed.emit != nil }
+
+// Inlines reports whether Emit can take the place of Bind.
+func (s *Statement) Inlines() bool { return s.start != nil && s.inlined == typed.IDOf(s.rel.source) }
+
+// Emit compiles the statement into a larger program, which jumps to none if there is no row. It leaves Frame.Count at 0.
+func (s *Statement) Emit(b *typed.Builder, none *typed.Label) {
+	b.Start(s.start)
+	s.typed.emit(s.emitter.to(b), none)
+}
+
+// statementCounts is what EXPLAIN tells of a function's SQL.
+type statementCounts struct{ all, typed int }
+
+// CountStatement is told of each statement of a function.
+func (u *Unit) CountStatement(s *Statement) {
+	if u.counts.all++; s.Typed() {
+		u.counts.typed++
+	}
+}
+
+// ExplainTyped says how a client's statement and its functions run. Like AllEffects, it must not be used while a function is being compiled.
+func (s *Statement) ExplainTyped() []string {
+	lines := []string{"Typed: yes"}
+	switch {
+	case s.Typed():
+	case !s.rel.one:
+		lines[0] = "Typed: no, since it may have several rows"
+	default:
+		lines[0] = "Typed: no, since it does more than read and write rows by their keys"
+	}
+	for _, r := range reachable(s.unit.calls) {
+		if counts := r.unit.counts; counts.all > 0 {
+			lines = append(lines, fmt.Sprintf("Typed in %s: %d of %d statements", r.Def.Name, counts.typed, counts.all))
+		}
+	}
+	if name := s.unit.Unpredictable(); name != "" {
+		lines = append(lines, "Needs a watchdog beside the adjudicator, for: "+name)
+	}
+	return lines
+}

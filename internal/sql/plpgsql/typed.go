@@ -1,0 +1,167 @@
+package plpgsql
+
+import (
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/typed"
+)
+
+// forms says how to compile a function's closures to instructions. A closure that it does not know is simply called.
+type forms struct {
+	actions map[typed.ID]func(*typed.Builder)
+	values  map[typed.ID]*plan.TypedValue
+}
+
+// isTyped reports whether forms are being noted.
+func (c *compiler) isTyped() bool { return c.forms.actions != nil }
+
+// noteForms does so until stop is called, if the function is to have programs.
+func (c *compiler) noteForms() (stop func()) {
+	if c.unit.NotesValues = !c.late && c.unit.Typed(); c.unit.NotesValues {
+		c.forms = forms{map[typed.ID]func(*typed.Builder){}, map[typed.ID]*plan.TypedValue{}}
+	}
+	return func() { c.forms, c.unit.NotesValues = forms{}, false }
+}
+
+// does notes the instructions that do what an action does, and returns the action.
+func (c *compiler) does(a action, emit func(*typed.Builder)) action {
+	if c.isTyped() {
+		c.forms.actions[typed.IDOf(a)] = emit
+	}
+	return a
+}
+
+// noteValue is given what the unit has just compiled, and returns it.
+func (c *compiler) noteValue(e exec.Expr) exec.Expr {
+	if c.isTyped() {
+		c.typedValue(e)
+	}
+	return e
+}
+
+func (c *compiler) typedValue(e exec.Expr) *plan.TypedValue {
+	id := typed.IDOf(e)
+	if c.forms.values[id] == nil {
+		c.forms.values[id] = c.unit.TypedValueOf(e)
+	}
+	return c.forms.values[id]
+}
+
+func (c *compiler) emit(b *typed.Builder, a action) {
+	if emit := c.forms.actions[typed.IDOf(a)]; emit != nil {
+		emit(b)
+	} else {
+		b.Act(a)
+	}
+}
+
+// program returns an action that does the same as one program. It is for the body of a function, a loop or a handler.
+func (c *compiler) program(a action) action {
+	if c.forms.actions[typed.IDOf(a)] == nil {
+		return a
+	}
+	var b typed.Builder
+	c.emit(&b, a)
+	return b.Program().Run
+}
+
+func (c *compiler) sequence(actions []action) action {
+	if len(actions) == 1 {
+		return actions[0]
+	}
+	return c.does(sequence(actions), func(b *typed.Builder) {
+		for _, a := range actions {
+			b.Spend(statementWork)
+			c.emit(b, a)
+		}
+	})
+}
+
+func (c *compiler) choose(branches []branch, otherwise action) action {
+	return c.does(choose(branches, otherwise), func(b *typed.Builder) {
+		var end typed.Label
+		for i, branch := range branches {
+			var next typed.Label
+			b.Spend(statementWork)
+			c.typedValue(branch.test).EmitTest(b, &next)
+			if c.emit(b, branch.body); otherwise != nil || i < len(branches)-1 {
+				b.Jump(&end)
+			}
+			b.Place(&next)
+		}
+		if otherwise != nil {
+			c.emit(b, otherwise)
+		}
+		b.Place(&end)
+	})
+}
+
+// inlining describes an action that runs a statement, and then conclude. withRow compiles what that does beside setting
+// FOUND, if there is a row.
+func (c *compiler) inlining(a action, s *plan.Statement, t tally, conclude action, withRow func(*typed.Builder)) action {
+	if !s.Inlines() || t != setsFoundToo {
+		return a
+	}
+	return c.does(a, func(b *typed.Builder) {
+		var none, end typed.Label
+		s.Emit(b, &none)
+		b.Found(c.found, c.rowCount)
+		withRow(b)
+		b.Jump(&end)
+		b.Place(&none)
+		b.Act(conclude)
+		b.Place(&end)
+	})
+}
+
+// isPlain reports whether setting the variable only writes its slot.
+func (v *variable) isPlain() bool { return v.check == nil && !v.notNull }
+
+// storing is storer.store, with a row.
+func (c *compiler) storing(st *storer) func(*typed.Builder) {
+	return func(b *typed.Builder) {
+		for _, v := range st.targets {
+			if st.record != nil || !v.isPlain() {
+				b.Act(func(f *exec.Frame) signal {
+					st.store(f, true)
+					return proceed
+				})
+				return
+			}
+		}
+		for i, v := range st.targets {
+			c.typedValue(st.values[i]).Emit(b, v.slot)
+		}
+		if st.record != nil { // It has no fields.
+			b.Move(st.record.slot, b.Constant(st.shape))
+		}
+	}
+}
+
+// returnValue compiles RETURN with one value.
+func (c *compiler) returnValue() action {
+	result, whole := len(c.def.Args), c.triggersNewRow()
+	value := c.valueUntil(c.def.Results[0].Type, ";")
+	yield := c.yield([]exec.Expr{value})
+	return c.does(func(f *exec.Frame) signal {
+		yield(f)
+		return returned
+	}, func(b *typed.Builder) {
+		if whole != nil {
+			b.Move(result, typed.Operand(whole.slot)) // See plan.TriggerRows.
+		} else {
+			c.typedValue(value).Emit(b, result)
+		}
+		b.HasRow()
+		b.Return(returned)
+	})
+}
+
+// triggersNewRow returns the variable NEW of a trigger, if the text ahead is just that.
+func (c *compiler) triggersNewRow() *variable {
+	ahead := c.scanner
+	if v, _ := c.find([]string{"new"}); v != nil && v.ofTrigger && v.slot == c.unit.Trigger.New && ahead.accept("new") && ahead.at(";") {
+		return v
+	}
+	return nil
+}

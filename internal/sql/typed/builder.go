@@ -1,0 +1,179 @@
+package typed
+
+import (
+	"slices"
+
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/types"
+)
+
+const (
+	// instructionWork is what the ordinary code counts for a node of an expression.
+	instructionWork = 8
+	// reportEvery bounds the work that a program does between two reports of it.
+	reportEvery = 1024
+)
+
+// Builder assembles a Program. The zero value is empty.
+type Builder struct {
+	p Program
+	// owed is work for the next instruction to count, and unreported that of those since the last opReport.
+	owed, unreported int
+}
+
+// Label is a later place in the program. The zero value is ready.
+type Label struct{ jumps []int }
+
+func (b *Builder) add(in instruction) {
+	if b.unreported > reportEvery {
+		b.p.code, b.unreported = append(b.p.code, instruction{op: opReport}), 0
+	}
+	in.work, b.owed = uint16(instructionWork+b.owed), 0
+	b.p.code, b.unreported = append(b.p.code, in), b.unreported+int(in.work)
+}
+
+func (b *Builder) jump(to *Label, in instruction) {
+	b.add(in)
+	to.jumps = append(to.jumps, len(b.p.code)-1)
+}
+
+func keep[T any](list *[]T, member T) int32 {
+	*list = append(*list, member)
+	return int32(len(*list) - 1)
+}
+
+// Place puts a label before the next instruction. It must follow all the jumps to that label.
+func (b *Builder) Place(l *Label) {
+	for _, at := range l.jumps {
+		b.p.code[at].to = int32(len(b.p.code))
+	}
+}
+
+// Program returns the result, which gives the signal 0 at its end.
+func (b *Builder) Program() *Program {
+	b.Return(0)
+	p := b.p
+	p.code = slices.Clone(p.code)
+	return &p
+}
+
+// Spend counts a little work.
+func (b *Builder) Spend(work int) {
+	if b.owed += work; b.owed > reportEvery {
+		b.add(instruction{op: opReport})
+	}
+}
+
+// Constant returns an operand with a value.
+func (b *Builder) Constant(v types.Value) Operand { return ^Operand(keep(&b.p.constants, v)) }
+
+// Move sets a slot.
+func (b *Builder) Move(to int, from Operand) {
+	if Operand(to) != from {
+		b.add(instruction{op: opMove, to: int32(to), a: from})
+	}
+}
+
+// Copy sets a run of slots.
+func (b *Builder) Copy(to, from, count int) {
+	b.add(instruction{op: opCopy, to: int32(to), a: Operand(from), index: int32(count)})
+}
+
+// Unary calls a strict function that has no Work.
+func (b *Builder) Unary(to int, fn *builtin.Func, x Operand) {
+	b.add(instruction{op: opUnary, to: int32(to), a: x, index: keep(&b.p.funcs, fn)})
+}
+
+// Binary calls a strict function. Its Work, if it has any, must be small for values that hold no memory.
+func (b *Builder) Binary(to int, fn *builtin.Func, x, y Operand) {
+	in := instruction{op: opBinary, to: int32(to), a: x, b: y, index: keep(&b.p.funcs, fn)}
+	if fn.Result.IsInteger() && fn.Args[0].IsInteger() && fn.Args[1].IsInteger() {
+		switch in.detail = uint8(64 - 8*fn.Result.Len()); fn.Name {
+		case "+":
+			in.op = opAdd
+		case "-":
+			in.op = opSubtract
+		}
+	}
+	b.add(in)
+}
+
+// Cast converts a value, unless it is NULL.
+func (b *Builder) Cast(to int, cast Cast, x Operand) {
+	b.add(instruction{op: opCast, to: int32(to), a: x, index: keep(&b.p.casts, cast)})
+}
+
+// Compare gives whether the outcome is among the verdicts, or NULL if it is Unknown.
+func (b *Builder) Compare(to int, verdicts Verdicts, x, y Operand) {
+	b.add(instruction{op: opCompare, detail: uint8(verdicts), to: int32(to), a: x, b: y})
+}
+
+// Eval has ordinary code compute a value.
+func (b *Builder) Eval(to int, e exec.Expr) {
+	b.add(instruction{op: opEval, to: int32(to), index: keep(&b.p.exprs, e)})
+}
+
+// Jump goes to a label.
+func (b *Builder) Jump(to *Label) { b.jump(to, instruction{op: opJump}) }
+
+// Truth is one of the three values of a condition. Any value that is not NULL is other than Null.
+type Truth uint8
+
+// The values.
+const (
+	True Truth = iota
+	False
+	Null
+)
+
+// JumpOn jumps if whether x has the truth is as given.
+func (b *Builder) JumpOn(to *Label, x Operand, truth Truth, has bool) {
+	op := opJumpIf + 2*opcode(truth)
+	if !has {
+		op++
+	}
+	b.jump(to, instruction{op: op, a: x})
+}
+
+// JumpOnCompare jumps if the outcome is among the verdicts.
+func (b *Builder) JumpOnCompare(to *Label, verdicts Verdicts, x, y Operand) {
+	b.jump(to, instruction{op: opJumpOnCompare, detail: uint8(verdicts), a: x, b: y})
+}
+
+// Step runs ordinary code, and jumps if that returns false.
+func (b *Builder) Step(step exec.Step, otherwise *Label) {
+	b.jump(otherwise, instruction{op: opStep, index: keep(&b.p.steps, step)})
+}
+
+// Act runs an ordinary statement, and ends the program with any signal but 0.
+func (b *Builder) Act(a Action) { b.add(instruction{op: opAct, index: keep(&b.p.actions, a)}) }
+
+// Start begins a statement.
+func (b *Builder) Start(s *exec.Start) { b.add(instruction{op: opStart, index: keep(&b.p.starts, s)}) }
+
+// Read reads a row, and jumps if there is none.
+func (b *Builder) Read(p *exec.Point, absent *Label) {
+	b.jump(absent, instruction{op: opRead, index: keep(&b.p.points, p)})
+}
+
+// Patch updates the row that has been read, or jumps with nothing written.
+func (b *Builder) Patch(p *exec.Patch, gaveUp *Label) {
+	b.jump(gaveUp, instruction{op: opPatch, index: keep(&b.p.patches, p)})
+}
+
+// Insert writes a row that has been validated.
+func (b *Builder) Insert(w *exec.Writer) {
+	b.add(instruction{op: opInsert, index: keep(&b.p.writers, w)})
+}
+
+// Found sets the slots of a function's FOUND and ROW_COUNT to say that there was one row.
+func (b *Builder) Found(found, rowCount int) {
+	b.add(instruction{op: opFound, to: int32(found), a: Operand(rowCount)})
+}
+
+// HasRow sets Frame.HasRow.
+func (b *Builder) HasRow() { b.add(instruction{op: opHasRow}) }
+
+// Return ends the program.
+func (b *Builder) Return(s Signal) { b.add(instruction{op: opReturn, index: int32(s)}) }
