@@ -65,7 +65,7 @@ func TestNodeKeepsItsStoreWhileSyncsFail(t *testing.T) {
 	options := loneNode(t)
 	dir := filepath.Join(options.DataDir, "store")
 	open := func() store.Engine {
-		engine, err := store.OpenPebble(vfs.Default, dir, 1<<20, options.Logger)
+		engine, err := store.OpenEngine(vfs.Default, dir, 1<<20, options.Logger)
 		if err != nil {
 			t.Fatal(err)
 		}

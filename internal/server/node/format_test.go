@@ -51,7 +51,7 @@ func assembleOn(t *testing.T, fs vfs.FS, dir string) (*Cores, *cluster.Board, er
 		Settings: settings, Board: board, Clock: source, FS: fs, Dir: dir, NewParker: txn.NewParker,
 		Env: func(actor.Part) actor.Env { return actortest.NewEnv(t) },
 		OpenEngine: func() (store.Engine, error) {
-			return store.OpenPebble(fs, filepath.Join(dir, "store"), 1<<20, slog.New(slog.DiscardHandler))
+			return store.OpenEngine(fs, filepath.Join(dir, "store"), 1<<20, slog.New(slog.DiscardHandler))
 		},
 	})
 	return cores, board, err

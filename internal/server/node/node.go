@@ -160,7 +160,7 @@ func (n *node) storeDir() string { return n.fs.PathJoin(n.DataDir, "store") }
 
 // openEngine fails with a crash, so that the node tries again until its disk is well.
 func (n *node) openEngine() (store.Engine, error) {
-	engine, err := store.OpenPebble(n.fs, n.storeDir(), int64(n.Cluster.CacheMiB)<<20, n.Logger)
+	engine, err := store.OpenEngine(n.fs, n.storeDir(), int64(n.Cluster.CacheMiB)<<20, n.Logger)
 	if err != nil {
 		return nil, crash{err}
 	}

@@ -145,12 +145,12 @@ func load(t testing.TB, sql *session.Engine, schema string, cards int) *store.St
 			})
 		})
 	}
-	pebble, err := store.OpenPebble(vfs.NewMem(), "", 1<<20, slog.New(slog.DiscardHandler))
+	engine, err := store.OpenEngine(vfs.NewMem(), "", 1<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { pebble.Close() })
-	s, err := store.Open(actortest.NewEnv(t), pebble, time.Hour)
+	t.Cleanup(func() { engine.Close() })
+	s, err := store.Open(actortest.NewEnv(t), engine, time.Hour)
 	if err != nil {
 		t.Fatal(err)
 	}

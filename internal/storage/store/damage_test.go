@@ -7,14 +7,12 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	chunks "github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -43,12 +41,10 @@ func (r *rig) harm(change func(data []byte) []byte) {
 	}
 }
 
-// quietRig waits until the Bloom filter is loaded. A load that began late would read the files that the test is about to
-// damage, and the sound blocks would stay in the cache.
+// quietRig does not complain of damage.
 func quietRig(t *testing.T) *rig {
 	r := newRig(t)
 	r.damaged = true
-	<-r.writer.engine.(*pebbleEngine).allKeys.ended
 	return r
 }
 
@@ -212,7 +208,7 @@ func TestDamageThatOnlyACompactionMeets(t *testing.T) {
 		if round < 20 {
 			batch := engine.NewBatch()
 			batch.Set(checkpointKey, r.written.encode())
-			batch.Set(fmt.Append(nil, "\xff\xff", round), nil)
+			batch.Set(partitionKey(0, testTable+1, fmt.Append(nil, round)), make([]byte, 10_000)) // Old rows are merged once as many are new.
 			if err := errors.Join(batch.Commit(), engine.Flush()); err != nil {
 				t.Fatal(err)
 			}
@@ -223,7 +219,6 @@ func TestDamageThatOnlyACompactionMeets(t *testing.T) {
 	r.expectReplaced()
 }
 
-// Pebble's own check of this block would take a minute, so the test asks whose check it was.
 func TestDamageToALargeBlockIsFoundAtOnce(t *testing.T) {
 	r, wide := quietRig(t), bytes.Repeat([]byte("wide"), 1<<20)
 	for n := range 2 {
@@ -277,7 +272,7 @@ func TestStoreOpensWithoutItsFirstBlock(t *testing.T) {
 		data[20] ^= 1
 		return data
 	})
-	engine, err := OpenPebble(r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: r.random}), "store", 1<<20, slog.New(slog.DiscardHandler))
+	engine, err := OpenEngine(r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: r.random}), "store", 1<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -292,21 +287,19 @@ func TestStoreOpensWithoutItsFirstBlock(t *testing.T) {
 	}
 }
 
-// The rows are in Pebble's cache, so no read would meet the damage.
+// The rows are in the cache, so no read would meet the damage.
 func TestScrubberFindsWhatNobodyReads(t *testing.T) {
 	r := filledRig(t)
 	r.expectAllRows()
-	engine := r.writer.engine.(*pebbleEngine)
-	for _, name := range liveTables(engine.db) {
-		if err := checkTable(checkingFS{r.fs}, "store/"+name); err != nil {
-			t.Fatalf("a sound table: %v", err)
-		}
+	engine := r.writer.engine.(*diskEngine)
+	if err := engine.db.Scrub(func(time.Duration) bool { return true }); err != nil {
+		t.Fatalf("a sound table: %v", err)
 	}
 	r.harm(func(data []byte) []byte {
 		data[len(data)/2] ^= 1
 		return data
 	})
-	<-startScrubber(engine.db, checkingFS{r.fs}, "store", time.Millisecond, engine.backgroundError).ended
+	engine.scrub(t.Context(), time.Millisecond)
 	r.expectReplaced()
 }
 
@@ -330,9 +323,8 @@ func rewrite(t *testing.T, fs vfs.FS, prefix string, change func([]byte)) {
 	}
 }
 
-// Pebble takes a bad record of its manifest for a torn end, and deletes the tables that the later ones name.
 func TestBadByteInPebblesOwnFilesCostsNoRow(t *testing.T) {
-	for _, prefix := range []string{"MANIFEST", "SPARE", "OPTIONS"} {
+	for _, prefix := range []string{"MANIFEST", "SPARE"} {
 		for place := range 20 {
 			fs := diskWithStore(t, vfs.NewMem(), true)
 			rewrite(t, fs, prefix, func(data []byte) { data[(len(data)-1)*place/19] ^= 0xff })
@@ -341,7 +333,6 @@ func TestBadByteInPebblesOwnFilesCostsNoRow(t *testing.T) {
 	}
 }
 
-// A store from before there were spares has only the one manifest.
 func TestStoreWhoseManifestIsLostKeepsItsTables(t *testing.T) {
 	remove := func(fs vfs.FS, prefix string) {
 		names, _ := fs.List("store")
@@ -352,8 +343,8 @@ func TestStoreWhoseManifestIsLostKeepsItsTables(t *testing.T) {
 		}
 	}
 	for name, harm := range map[string]func(vfs.FS){
-		"a bad byte": func(fs vfs.FS) { rewrite(t, fs, "MANIFEST", func(data []byte) { data[60] ^= 0xff }) },
-		"no marker":  func(fs vfs.FS) { remove(fs, "marker.manifest") },
+		"a bad byte":  func(fs vfs.FS) { rewrite(t, fs, "MANIFEST", func(data []byte) { data[len(data)/2] ^= 0xff }) },
+		"no manifest": func(fs vfs.FS) { remove(fs, "MANIFEST") },
 	} {
 		fs := vfs.NewMem()
 		engine := openTestEngine(t, fs, 1<<20)
@@ -365,49 +356,12 @@ func TestStoreWhoseManifestIsLostKeepsItsTables(t *testing.T) {
 		engine.Close()
 		remove(fs, "SPARE")
 		harm(fs)
-		engine, err := OpenPebble(fs, "store", 1<<20, slog.New(slog.DiscardHandler))
+		engine, err := OpenEngine(fs, "store", 1<<20, slog.New(slog.DiscardHandler))
 		if err == nil {
 			engine.Close()
 		}
 		if names, _ := fs.List("store"); !errors.Is(err, ErrDamaged) || !slices.ContainsFunc(names, isTable) {
 			t.Errorf("with %s, opening gave %v and left %q", name, err, names)
 		}
-	}
-}
-
-// The manifest's format is read here as well as by Pebble, and the two must agree, also across its blocks.
-func TestLongManifestIsWhole(t *testing.T) {
-	var data bytes.Buffer
-	w, random := chunks.NewWriter(&data), rand.New(rand.NewPCG(1, 2))
-	for data.Len() < 100*chunkBlock {
-		if _, err := w.WriteRecord(make([]byte, 1+random.IntN(60)+random.IntN(2000)/1999*50_000)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if err := w.Close(); err != nil || wholeChunks(data.Bytes()) != data.Len() {
-		t.Errorf("%d bytes of %d are whole (%v)", wholeChunks(data.Bytes()), data.Len(), err)
-	}
-}
-
-// Each start moves the marker that names the manifest. The old one's removal may be all of that to outlast a power loss.
-func TestPowerLossAsAStoreOpensLeavesAMarker(t *testing.T) {
-	mem, moves := vfs.NewCrashableMem(), 0
-	fs := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if old := mem.PathBase(op.Path); op.Kind == errorfs.OpRemove && strings.HasPrefix(old, markerPrefix) {
-			moves++
-			names, _ := mem.CrashClone(vfs.CrashCloneCfg{}).List(mem.PathDir(op.Path))
-			if !slices.ContainsFunc(names, func(name string) bool { return name != old && strings.HasPrefix(name, markerPrefix) }) {
-				t.Errorf("%s is removed, and the disk has only %v", old, names)
-			}
-		}
-		return nil
-	}))
-	for range 2 {
-		if err := openTestEngine(t, fs, 1<<20).Close(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if moves == 0 {
-		t.Error("no marker was moved")
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	// discardWork is what may follow one layer. A seek or the deletion of a row counts as one.
 	discardWork = 1 << 17
-	// A table that has more than fewRows in a bucket is deleted as a range, which slows every read until the next flush.
+	// A table that has more than fewRows in a bucket is deleted as a range, which cuts each run in two.
 	fewRows = 16
 	// discardGroup is how many tables are looked for in one pass over the buckets.
 	discardGroup = 128

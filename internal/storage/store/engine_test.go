@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -112,50 +111,8 @@ func TestCachedRowsAreThoseOfTheSnapshot(t *testing.T) {
 	}
 }
 
-func TestBloomFilterFindsTheKeysFromBeforeARestart(t *testing.T) {
-	const keyCount = 2*keysPerStep + 1
-	fs := vfs.NewMem()
-	key := func(i int) []byte { return fmt.Appendf(nil, "%06d", i) }
-	engine := openTestEngine(t, fs, 1<<20)
-	batch := engine.NewBatch()
-	for i := range keyCount {
-		batch.Set(key(i), key(i))
-	}
-	if err := errors.Join(batch.Commit(), engine.Flush(), engine.Close()); err != nil {
-		t.Fatal(err)
-	}
-
-	engine = openTestEngine(t, fs, 1<<20)
-	defer engine.Close()
-	snapshot := engine.Snapshot()
-	defer snapshot.Close()
-	batch = engine.NewBatch()
-	batch.DeleteRange(key(0), key(keyCount))
-	if err := batch.Commit(); err != nil {
-		t.Fatal(err)
-	}
-	allKeys := engine.(*pebbleEngine).allKeys
-	for _, when := range []string{"during", "after"} {
-		for i := keyCount - 1; i >= 0; i-- {
-			if got, err := snapshot.Get(key(i)); err != nil || !bytes.Equal(got, key(i)) {
-				t.Fatalf("%s the loading of the filter, key %d has %q (%v)", when, i, got, err)
-			}
-		}
-		<-allKeys.ended
-	}
-	spared := 0
-	for i := range 1000 {
-		if allKeys.lacks(hashOf(key(keyCount + i))) {
-			spared++
-		}
-	}
-	if spared < 900 {
-		t.Errorf("the filter knows only %d of 1000 absent keys to be absent", spared)
-	}
-}
-
 func openTestEngine(t *testing.T, fs vfs.FS, cacheBytes int64) Engine {
-	engine, err := OpenPebble(fs, "store", cacheBytes, slog.New(slog.DiscardHandler))
+	engine, err := OpenEngine(fs, "store", cacheBytes, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

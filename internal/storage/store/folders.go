@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/storage/lsm"
 )
 
 // Beside a store's folder there may be others, whose names end in these.
@@ -28,13 +31,10 @@ func rename(fs vfs.FS, from, to string) error {
 	return syncFolderOf(fs, to)
 }
 
-func syncFolderOf(fs vfs.FS, path string) error {
-	parent, err := fs.OpenDir(fs.PathDir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
-}
+func syncFolderOf(fs vfs.FS, path string) error { return lsm.SyncDir(fs, fs.PathDir(path)) }
+
+// isTable is also true of the tables that Pebble wrote.
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
 // installReplacement puts a finished replacement in the store's place, and removes an unfinished one.
 // It can be cut short anywhere, and run again.

@@ -20,7 +20,7 @@ import (
 )
 
 // pair is a store that has every bucket, and one whose buckets come and go and are copied from it. Both
-// are on Pebble, with its row cache, filters and allKeys, which the simulator replaces.
+// are on the real Engine, with its cache, filters and merges, which the simulator replaces.
 type pair struct {
 	source, subject *rig
 	copier          *Copier
@@ -89,7 +89,7 @@ func (p *pair) step() {
 	s, random := p.subject, p.subject.random
 	var writes []keys.Write
 	for range 1 + random.IntN(20) {
-		value := [][]byte{nil, {}, fmt.Append(nil, len(p.log)), bytes.Repeat([]byte{byte(len(p.log))}, random.IntN(2*maxCached))}[random.IntN(4)]
+		value := [][]byte{nil, {}, fmt.Append(nil, len(p.log)), bytes.Repeat([]byte{byte(len(p.log))}, random.IntN(4<<10))}[random.IntN(4)]
 		w := keys.Write{Key: modelKey(p.table, random.IntN(modelKeys)), Value: value}
 		if !slices.ContainsFunc(writes, func(other keys.Write) bool { return bytes.Equal(other.Key, w.Key) }) {
 			writes = append(writes, w)

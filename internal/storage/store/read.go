@@ -58,7 +58,6 @@ func (s *Store) find(at clock.Timestamp, buckets keys.Set) ([]*layer, Refusal) {
 func (s *Store) Get(key keys.Key, at clock.Timestamp) (recent.Row, Refusal) {
 	var bucket keys.Set
 	bucket.Add(key.Bucket())
-	hash := key.Hash()
 	s.mu.RLock()
 	layers, refusal := s.find(at, bucket)
 	if refusal != Answered {
@@ -66,7 +65,7 @@ func (s *Store) Get(key keys.Key, at clock.Timestamp) (recent.Row, Refusal) {
 		return recent.Row{}, refusal
 	}
 	for _, l := range slices.Backward(layers) {
-		if row, ok := l.writes.Get(key, hash, at); ok {
+		if row, ok := l.writes.get(key, at); ok {
 			s.mu.RUnlock()
 			return row, Answered
 		}
@@ -264,12 +263,10 @@ func (s *Store) scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 	}
 	var newer []recent.Row
 	for bucket := range q.Buckets.Each() {
-		var one keys.Set
-		one.Add(bucket)
 		// One bucket at a time, so that a wide scan does not keep commits waiting for the lock.
 		s.mu.RLock()
 		for _, l := range layers {
-			newer = slices.AppendSeq(newer, l.writes.InSpan(span, one, 0, at))
+			newer = l.writes.appendSpan(newer, span, bucket, at)
 		}
 		s.mu.RUnlock()
 	}

@@ -1,17 +1,16 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/lsm"
+	"tidewater/internal/storage/oldstore"
 )
 
 // remnantTables bounds the files of a store that a start looks into. Each flush has a checkpoint, so the last is in one of the newest.
@@ -30,47 +29,16 @@ func ReadRemnant(fs vfs.FS, dir string) (furthest cluster.Remnant) {
 		names = slices.DeleteFunc(names, func(name string) bool { return !isTable(name) })
 		slices.SortFunc(names, func(a, b string) int { return cmp.Or(len(b)-len(a), strings.Compare(b, a)) })
 		for _, name := range names[:min(len(names), remnantTables)] {
-			if r := remnantInTable(fs, fs.PathJoin(aside, name)); r.Frontier > furthest.Frontier {
+			read := oldstore.ReadTable
+			if lsm.IsTable(name) {
+				read = lsm.ReadTable
+			}
+			if r := FindRemnant(func(key []byte) []byte { return read(fs, aside, name, key) }); r.Frontier > furthest.Frontier {
 				furthest = r
 			}
 		}
 	}
 	return furthest
-}
-
-func remnantInTable(fs vfs.FS, path string) cluster.Remnant {
-	defer func() { _ = recover() }() // The file is suspect, and must not keep the node from starting.
-	f, err := fs.Open(path)
-	if err != nil {
-		return cluster.Remnant{}
-	}
-	readable, err := sstable.NewSimpleReadable(f)
-	if err != nil {
-		f.Close()
-		return cluster.Remnant{}
-	}
-	r, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
-	if err != nil {
-		readable.Close()
-		return cluster.Remnant{}
-	}
-	defer r.Close()
-	return FindRemnant(func(key []byte) []byte { return readFromTable(r, key) })
-}
-
-// readFromTable returns a key's last value, or nil.
-func readFromTable(r *sstable.Reader, key []byte) []byte {
-	it, err := r.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return nil
-	}
-	defer it.Close()
-	if kv := it.SeekGE(key, 0); kv != nil && bytes.Equal(kv.K.UserKey, key) {
-		if value, _, err := kv.Value(nil); err == nil {
-			return bytes.Clone(value)
-		}
-	}
-	return nil
 }
 
 // FindRemnant returns what either checkpoint of a damaged store says. get returns nil for a key that it cannot read.

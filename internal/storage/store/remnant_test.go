@@ -21,7 +21,7 @@ func TestStoreThatWasSetAsideTellsHowFarItGot(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	engine, err := OpenPebble(fs, dir, 1<<20, logger)
+	engine, err := OpenEngine(fs, dir, 1<<20, logger)
 	must(err)
 	for _, at := range []clock.Timestamp{10, 20} {
 		p, batch := checkpoint{at: at, owner: cluster.Owner{Cluster: 7, Generation: 2}}, engine.NewBatch()
@@ -40,7 +40,7 @@ func TestStoreThatWasSetAsideTellsHowFarItGot(t *testing.T) {
 			must(fs.Remove(fs.PathJoin(dir, name)))
 		}
 	}
-	if _, err := OpenPebble(fs, dir, 1<<20, logger); !errors.Is(err, ErrDamaged) {
+	if _, err := OpenEngine(fs, dir, 1<<20, logger); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("it opens with %v", err)
 	}
 	must(SetAside(fs, dir))

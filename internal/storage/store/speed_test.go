@@ -31,7 +31,7 @@ func timedKey(buf []byte, n int) keys.Key {
 }
 
 func newTimedStore(b *testing.B) *timedStore {
-	engine, err := OpenPebble(vfs.Default, b.TempDir(), 256<<20, slog.New(slog.DiscardHandler))
+	engine, err := OpenEngine(vfs.Default, b.TempDir(), 512<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -18,7 +18,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
 )
 
 const (
@@ -46,7 +45,7 @@ type layer struct {
 	start, end clock.Timestamp
 	// held is the buckets whose writes it has.
 	held   keys.Set
-	writes *recent.Writes
+	writes *memtable
 	// base is nil until the layer before has been written, which then serves in its place.
 	base *base
 	// dropped is the tables that were dropped in it.
@@ -140,7 +139,7 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 		copied:   map[keys.Bucket]clock.Timestamp{},
 		written:  p, flushed: p, flushedAt: now,
 	}
-	s.layers = []*layer{{start: p.at, end: p.at, held: p.complete, writes: recent.New(nil), base: s.newBase(snapshot, p), opened: now}}
+	s.layers = []*layer{{start: p.at, end: p.at, held: p.complete, writes: newMemtable(), base: s.newBase(snapshot, p), opened: now}}
 	return s, nil
 }
 
@@ -198,10 +197,9 @@ func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.T
 	l := s.open()
 	s.mu.Lock()
 	commits(func(ts clock.Timestamp, writes []keys.Write) {
-		l.writes.Expect(writes)
 		for _, w := range writes {
 			if l.held.Has(w.Key.Bucket()) {
-				l.writes.Add(w.Key, w.Key.Hash(), ts, w.Value)
+				l.writes.add(w.Key, ts, w.Value)
 			}
 			if table, ok := w.Key.DroppedTable(); ok {
 				l.dropped = append(l.dropped, table)
@@ -247,7 +245,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 		}
 	}
 	s.complete, s.salvage = s.complete.Intersect(held), s.salvage.Intersect(held)
-	next := &layer{start: start, end: start, held: held, writes: recent.New(old.writes), opened: now}
+	next := &layer{start: start, end: start, held: held, writes: old.writes.successor(), opened: now}
 	s.mu.Lock()
 	s.layers = append(s.layers, next)
 	s.mu.Unlock()

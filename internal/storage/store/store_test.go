@@ -21,7 +21,7 @@ import (
 
 const testTable = keys.FirstUserTable
 
-// rig is a Store on real Pebble, and a record of what it should hold at each timestamp.
+// rig is a Store on the real Engine, and a record of what it should hold at each timestamp.
 type rig struct {
 	*Store
 	t      *testing.T
@@ -43,7 +43,7 @@ func (r *rig) boot(fs *vfs.MemFS) { r.bootOn(fs, fs) }
 
 // bootOn opens the store through a wrapper of the disk.
 func (r *rig) bootOn(fs *vfs.MemFS, wrapper vfs.FS) {
-	engine, err := OpenPebble(wrapper, "store", 1<<20, slog.New(slog.DiscardHandler))
+	engine, err := OpenEngine(wrapper, "store", 1<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		r.t.Fatal(err)
 	}

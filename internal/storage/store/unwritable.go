@@ -13,7 +13,7 @@ import (
 // may strike every site at once, so the store must be kept.
 var errWriteFailed = errors.New("the store's disk has failed a write or a sync; check this disk")
 
-// watchingFS notes the first write that fails. Pebble's errors do not say whether it was reading or writing.
+// watchingFS notes the first write that fails. The error of a merge does not say whether it was reading or writing.
 type watchingFS struct {
 	vfs.FS
 	failure *atomic.Pointer[error]
@@ -58,16 +58,6 @@ func (fs watchingFS) MkdirAll(dir string, perm os.FileMode) error {
 func (fs watchingFS) Lock(name string) (io.Closer, error) {
 	lock, err := fs.FS.Lock(name)
 	return lock, fs.note(err)
-}
-
-// GetDiskUsage fails only in the way that Pebble ignores. Pebble would report any other error as it does a failed
-// compaction, though it goes on with the last figure.
-func (fs watchingFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	usage, err := fs.FS.GetDiskUsage(path)
-	if err != nil {
-		err = vfs.ErrUnsupported
-	}
-	return usage, err
 }
 
 type watchedFile struct {

@@ -40,7 +40,7 @@ func diskWithStore(t *testing.T, fs vfs.FS, filled bool) vfs.FS {
 
 func expectRow(t *testing.T, fs vfs.FS, dir string) {
 	t.Helper()
-	engine, err := OpenPebble(fs, dir, 1<<20, slog.New(slog.DiscardHandler))
+	engine, err := OpenEngine(fs, dir, 1<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,12 +63,12 @@ func TestFailedWriteAtOpeningIsNotDamage(t *testing.T) {
 		fs := diskWithStore(t, vfs.NewMem(), true)
 		var seen atomic.Int32
 		failing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if slices.Contains(writes, op.Kind) && bytes.Contains(debug.Stack(), []byte("OpenPebble")) && seen.Add(1) == doomed {
+			if slices.Contains(writes, op.Kind) && bytes.Contains(debug.Stack(), []byte("OpenEngine")) && seen.Add(1) == doomed {
 				return syscall.EIO
 			}
 			return nil
 		}))
-		engine, err := OpenPebble(failing, "store", 1<<20, slog.New(slog.DiscardHandler))
+		engine, err := OpenEngine(failing, "store", 1<<20, slog.New(slog.DiscardHandler))
 		if err == nil {
 			engine.Close()
 		} else if refused++; errors.Is(err, ErrDamaged) {
@@ -100,7 +100,7 @@ func TestFailedFlushEndsTheProcessAndKeepsTheStore(t *testing.T) {
 		}
 		return nil
 	}))
-	engine, err := OpenPebble(failing, "store", 1<<20, slog.New(slog.DiscardHandler))
+	engine, err := OpenEngine(failing, "store", 1<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -171,7 +171,7 @@ func TestSecondDamageKeepsTheFirstStore(t *testing.T) {
 func TestFlushThatKeepsFailingIsReported(t *testing.T) {
 	for _, failure := range []error{syscall.EIO, syscall.EROFS, syscall.ESTALE} {
 		var failing atomic.Bool
-		engine, err := OpenPebble(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		engine, err := OpenEngine(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpCreate && failing.Load() {
 				return failure
 			}
@@ -204,7 +204,7 @@ func TestTableThatMayNotBeReadIsNotDamage(t *testing.T) {
 		}
 		return nil
 	}))
-	engine, err := OpenPebble(fs, "store", 1<<20, slog.New(slog.DiscardHandler))
+	engine, err := OpenEngine(fs, "store", 1<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -62,7 +62,7 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot,
 	if w.damage.Load() == nil {
 		w.noteDamage(w.expire(batch, l.end, p.running))
 	}
-	for row := range l.writes.Latest() {
+	for row := range l.writes.latest() {
 		w.set(batch, row, p.running)
 	}
 	for _, table := range l.dropped {

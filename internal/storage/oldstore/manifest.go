@@ -1,14 +1,18 @@
-package store
+package oldstore
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"math/bits"
 	"os"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/lsm"
 )
 
 // Pebble's manifest lists the tables. Pebble takes a bad record in it for a torn end, and then deletes the
@@ -44,7 +48,7 @@ func (fs sparingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 	// Pebble syncs the folder only after it has created the marker, whose name a power loss could then keep without this one.
 	both := sparedFile{f, spare}
-	if err := syncFolderOf(fs.FS, name); err != nil {
+	if err := lsm.SyncDir(fs.FS, fs.PathDir(name)); err != nil {
 		return nil, errors.Join(err, both.Close())
 	}
 	return both, nil
@@ -53,7 +57,7 @@ func (fs sparingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 func (fs sparingFS) Remove(name string) error {
 	// Pebble removes the old marker before the new one is durable, and a power loss could then leave neither.
 	if strings.HasPrefix(fs.PathBase(name), markerPrefix) {
-		if err := syncFolderOf(fs.FS, name); err != nil {
+		if err := lsm.SyncDir(fs.FS, fs.PathDir(name)); err != nil {
 			return err
 		}
 	}
@@ -70,8 +74,8 @@ func (fs sparingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) 
 	if !ok {
 		return fs.FS.Open(name, opts...)
 	}
-	data, err := readFile(fs.FS, name)
-	if other, otherErr := readFile(fs.FS, spare); otherErr == nil && (err != nil || wholeChunks(other) > wholeChunks(data)) {
+	data, err := lsm.ReadFile(fs.FS, name)
+	if other, otherErr := lsm.ReadFile(fs.FS, spare); otherErr == nil && (err != nil || wholeChunks(other) > wholeChunks(data)) {
 		name, data, err = spare, other, nil
 	}
 	if err != nil {
@@ -83,15 +87,6 @@ func (fs sparingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) 
 		}
 	}
 	return fs.FS.Open(name, opts...)
-}
-
-func readFile(fs vfs.FS, name string) ([]byte, error) {
-	f, err := fs.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return io.ReadAll(f)
 }
 
 // A manifest is in LevelDB's log format: chunks that do not cross the end of a block, each with a checksum,
@@ -122,11 +117,17 @@ func chunkSize(data []byte) int {
 	if len(data) < chunkHeader || data[chunkHeader-1] == 0 || data[chunkHeader-1] > lastType {
 		return 0
 	}
-	size := chunkHeader + int(le.Uint16(data[4:]))
-	if size > len(data) || maskedChecksum(data[chunkHeader-1:size]) != le.Uint32(data) {
+	size := chunkHeader + int(binary.LittleEndian.Uint16(data[4:]))
+	if size > len(data) || maskedChecksum(data[chunkHeader-1:size]) != binary.LittleEndian.Uint32(data) {
 		return 0
 	}
 	return size
+}
+
+// maskedChecksum returns a CRC-32C, masked as LevelDB's formats have it.
+func maskedChecksum(data []byte) uint32 {
+	const mask = 0xa282ead8
+	return bits.RotateLeft32(wire.Checksum(data), 17) + mask
 }
 
 type sparedFile struct {

@@ -1,18 +1,19 @@
-package store
+package oldstore
 
 import (
-	"log/slog"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewater/internal/storage/lsm"
 )
 
 // A loss of power may keep any of the names in a folder that were not synced. So the marker's may outlast the manifest's.
 func TestManifestIsDurableBeforeItsMarkerExists(t *testing.T) {
 	disk, markers := vfs.NewCrashableMem(), 0
-	if err := disk.MkdirAll("store", 0o700); err != nil || syncFolderOf(disk, "store") != nil {
+	if err := disk.MkdirAll("store", 0o700); err != nil || lsm.SyncDir(disk, "") != nil {
 		t.Fatal(err)
 	}
 	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -25,7 +26,7 @@ func TestManifestIsDurableBeforeItsMarkerExists(t *testing.T) {
 		return nil
 	}))
 	for range 2 {
-		engine, err := OpenPebble(watched, "store", 1<<20, slog.New(slog.DiscardHandler))
+		engine, err := open(watched, "store", quiet)
 		if err != nil || engine.Close() != nil {
 			t.Fatal(err)
 		}

@@ -1,0 +1,176 @@
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Batch is a set of changes, of which the later override the earlier. It copies its arguments. It is cheapest
+// if most keys come in order.
+type Batch struct {
+	db   *DB
+	data []byte
+	// rising are changes whose keys came in order, and strays the rest.
+	rising, strays []change
+	ranges         []deletedRange
+	writer         *tableWriter
+}
+
+// change is a key and its value in Batch.data, where later ones lie further on. A deletion's valueLen is -1.
+type change struct {
+	at               int
+	keyLen, valueLen int32
+}
+
+type deletedRange struct {
+	span
+	// at is where the next change begins.
+	at int
+}
+
+// maxReused bounds the data of a batch whose memory serves the next.
+const maxReused = 32 << 20
+
+// NewBatch returns an empty batch.
+func (db *DB) NewBatch() *Batch {
+	if b := db.spareBatch.Swap(nil); b != nil {
+		return b
+	}
+	return &Batch{db: db, writer: db.newTableWriter(vfs.WriteCategoryUnspecified)}
+}
+
+// Set gives a key, which is not empty, a value.
+func (b *Batch) Set(key, value []byte) { b.add(key, value, len(value)) }
+
+// Delete removes a key.
+func (b *Batch) Delete(key []byte) { b.add(key, nil, -1) }
+
+// DeleteRange removes the keys in [start, end). That costs later reads nothing.
+func (b *Batch) DeleteRange(start, end []byte) {
+	if bytes.Compare(start, end) < 0 {
+		b.ranges = append(b.ranges, deletedRange{span{append([]byte{}, start...), bytes.Clone(end)}, len(b.data)})
+	}
+}
+
+func (b *Batch) key(c change) []byte { return b.data[c.at : c.at+int(c.keyLen)] }
+
+func (b *Batch) add(key, value []byte, valueLen int) {
+	c := change{len(b.data), int32(len(key)), int32(valueLen)}
+	b.data = append(append(b.data, key...), value...)
+	if last := len(b.rising) - 1; last < 0 || bytes.Compare(b.key(b.rising[last]), key) < 0 {
+		b.rising = append(b.rising, c)
+	} else {
+		// Either may be the one that is out of place. Taking both keeps one high key from making strays of all that follow.
+		b.rising, b.strays = b.rising[:last], append(b.strays, b.rising[last], c)
+	}
+}
+
+// sorted returns each key's last change, in order, unless a later range has deleted it.
+func (b *Batch) sorted() []change {
+	compare := func(x, y change) int {
+		if order := bytes.Compare(b.key(x), b.key(y)); order != 0 {
+			return order
+		}
+		return cmp.Compare(y.at, x.at)
+	}
+	slices.SortFunc(b.strays, compare)
+	// The strays are merged in from the end, where of two changes to a key the later takes the earlier's place.
+	i, j := len(b.rising)-1, len(b.strays)-1
+	b.rising = append(b.rising, b.strays...)
+	all, first := b.rising, len(b.rising)
+	for nearStray := false; i >= 0 || j >= 0; {
+		var c change
+		isStray := i < 0 || j >= 0 && compare(b.strays[j], all[i]) > 0
+		if isStray {
+			c, j = b.strays[j], j-1
+		} else {
+			c, i = all[i], i-1
+		}
+		if first == len(all) || !isStray && !nearStray || !bytes.Equal(b.key(c), b.key(all[first])) {
+			first--
+		}
+		all[first], nearStray = c, isStray
+	}
+	return b.withoutRanges(all[first:])
+}
+
+func (b *Batch) withoutRanges(changes []change) []change {
+	if len(b.ranges) == 0 {
+		return changes
+	}
+	const gone = -2
+	for _, r := range b.ranges {
+		i := sort.Search(len(changes), func(i int) bool { return bytes.Compare(b.key(changes[i]), r.start) >= 0 })
+		for ; i < len(changes) && bytes.Compare(b.key(changes[i]), r.end) < 0; i++ {
+			if changes[i].at < r.at {
+				changes[i].valueLen = gone
+			}
+		}
+	}
+	return slices.DeleteFunc(changes, func(c change) bool { return c.valueLen == gone })
+}
+
+// spans returns the union of the deleted ranges.
+func (b *Batch) spans() (spans []span) {
+	slices.SortFunc(b.ranges, func(x, y deletedRange) int { return bytes.Compare(x.start, y.start) })
+	for _, r := range b.ranges {
+		switch last := len(spans) - 1; {
+		case last < 0 || bytes.Compare(spans[last].end, r.start) < 0:
+			spans = append(spans, r.span)
+		case bytes.Compare(spans[last].end, r.end) < 0:
+			spans[last].end = r.end
+		}
+	}
+	return spans
+}
+
+// write returns the slices of the batch's run.
+func (b *Batch) write() (written []slice, _ error) {
+	w, changes := b.writer, b.sorted()
+	var prefix []byte
+	for i, c := range changes {
+		e := entry{key: b.key(c)}
+		if c.valueLen >= 0 {
+			e.value = b.data[c.at+int(c.keyLen):][:c.valueLen]
+		}
+		if len(prefix) == 0 || !bytes.HasPrefix(e.key, prefix) {
+			prefix = e.key[:b.db.Prefix(e.key)]
+		}
+		e.prefix = uint8(len(prefix))
+		if w.add(&e); !w.full() && i < len(changes)-1 {
+			continue
+		}
+		s, err := w.finish()
+		if err != nil {
+			return nil, err // The next Open removes the tables.
+		}
+		written = append(written, s)
+	}
+	return written, nil
+}
+
+// Commit makes the batch the newest run. It is on disk after the next Flush. The batch must not be used again.
+func (b *Batch) Commit() error {
+	written, err := b.write()
+	if err != nil {
+		b.db.Report(err)
+		return err
+	}
+	spans := b.spans()
+	b.db.edit(func(runs []*run) []*run {
+		for i := 0; len(spans) > 0 && i < len(runs); i++ {
+			runs[i] = runs[i].without(spans)
+		}
+		return slices.Insert(runs, 0, newRun(written, new(standing)))
+	}, spans)
+	b.db.afterCommit()
+	if cap(b.data) <= maxReused {
+		b.data, b.rising, b.strays, b.ranges = b.data[:0], b.rising[:0], b.strays[:0], nil
+		b.db.spareBatch.Store(b)
+	}
+	return nil
+}

@@ -1,0 +1,243 @@
+package lsm
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+)
+
+const (
+	// Merges leave one part in lastRoomPart of the disk, up to maxLastRoom, to the logs and to batches: journal/disk-room.md.
+	lastRoomPart, maxLastRoom = 32, 256 << 20
+	// A merge may take one part in spareRoomPart of what is free for rows that snapshots still hold in its inputs.
+	spareRoomPart = 8
+	// roomPause is how long a merge waits for room before it looks again.
+	roomPause = 250 * time.Millisecond
+	// A merge rests for restFactor times as long as it has worked, each time that it has worked for workSpell. Nodes that have the
+	// same load merge at the same time, and would otherwise all be short of a processor together.
+	workSpell  = 2 * time.Millisecond
+	restFactor = 2
+)
+
+var (
+	errNoRoom  = errors.New("the disk has no room for a merge")
+	errStopped = errors.New("the merge was stopped")
+)
+
+// merge turns neighbouring runs into one, a table at a time. Each step moves some keys from the inputs to the output, which lies
+// just behind them. So it needs little room, and a crash costs one step.
+type merge struct {
+	db     *DB
+	ctx    context.Context
+	inputs []*standing
+	output *standing
+	// final says that no older run is left, in which a deletion could hide anything.
+	final  bool
+	writer *tableWriter
+	// deleted are the spans of the batches since the step began, which its table must lose too. DB.mu guards it.
+	deleted [][]span
+
+	// consumed are tables that it has finished with, and which may still take room.
+	consumed []*table
+	rested   time.Time
+}
+
+// beginMerge needs mu to be held.
+func (db *DB) beginMerge(first, end int) *merge {
+	m := &merge{db: db, ctx: context.Background(), output: &standing{merging: true}, final: end == len(db.current.runs), writer: db.newTableWriter(MergeWrites)}
+	var size int64
+	for _, r := range db.current.runs[first:end] {
+		r.merging, m.inputs, size = true, append(m.inputs, r.standing), size+r.size
+	}
+	m.writer.beforeWrite, m.writer.eager = m.beforeWrite, size > db.TableBytes/2
+	db.merges = append(db.merges, m)
+	return m
+}
+
+// Compact merges all runs into one, and flushes. The room of what was deleted or overwritten is free once older snapshots are closed.
+// It must have returned before Close.
+func (db *DB) Compact(ctx context.Context) error {
+	for ctx.Err() == nil {
+		db.mu.Lock()
+		runs := db.current.runs
+		if !slices.ContainsFunc(runs, func(r *run) bool { return r.merging }) {
+			m := db.beginMerge(0, len(runs))
+			db.mu.Unlock()
+			m.ctx = ctx
+			return errors.Join(m.complete(), db.Flush())
+		}
+		db.mu.Unlock()
+		db.sleep(roomPause / 10)
+	}
+	return ctx.Err()
+}
+
+// complete takes all steps.
+func (m *merge) complete() (err error) {
+	for done := false; !done && err == nil; {
+		if err = m.awaitRoom(); err == nil {
+			done, err = m.step()
+		}
+		if errors.Is(err, errNoRoom) {
+			err = m.wait(roomPause)
+		}
+	}
+	m.end(err)
+	return err
+}
+
+func (db *DB) stepInline() {
+	for _, m := range slices.Clone(db.merges) {
+		if done, err := m.step(); done || err != nil && !errors.Is(err, errNoRoom) {
+			m.end(err)
+		}
+	}
+}
+
+// end lets other merges have the runs. After a failure they stay marked, since another would fail too.
+func (m *merge) end(err error) {
+	db, failed := m.db, err != nil && !errors.Is(err, errStopped)
+	if failed {
+		db.Report(err)
+	}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for _, s := range append(m.inputs, m.output) {
+		s.merging = failed
+	}
+	db.merges = slices.DeleteFunc(db.merges, func(other *merge) bool { return other == m })
+	db.startMerges()
+}
+
+func (m *merge) reads(r *run) bool { return slices.Contains(m.inputs, r.standing) }
+
+// step writes the next table, and takes its keys out of the inputs.
+func (m *merge) step() (done bool, err error) {
+	db := m.db
+	db.mu.Lock()
+	v := db.current
+	v.refs.Add(1)
+	m.deleted = nil
+	db.mu.Unlock()
+	defer v.release()
+
+	inputs := slices.DeleteFunc(slices.Clone(v.runs), func(r *run) bool { return !m.reads(r) })
+	written, next, err := m.write(inputs)
+	if err != nil {
+		return false, err
+	}
+	db.edit(func(runs []*run) []*run { return m.install(runs, written, next) }, nil)
+	for _, r := range inputs {
+		for _, s := range r.slices {
+			if (next == nil || bytes.Compare(s.end, next) <= 0) && !slices.Contains(m.consumed, s.table) {
+				m.consumed = append(m.consumed, s.table)
+			}
+		}
+	}
+	return next == nil, nil
+}
+
+// write returns a table of the first entries, if any are left, and the key that follows them, or nil.
+func (m *merge) write(inputs []*run) (written []slice, next []byte, err error) {
+	it, w := Iterator{deletions: !m.final}, m.writer
+	it.open(inputs, m.db.Prefix)
+	for i := range it.cursors {
+		it.cursors[i].sequential = true
+	}
+	m.rested = time.Now()
+	more := it.First()
+	for ; more && !w.full(); more = it.Next() {
+		w.add(&it.order[0].rows.entry)
+	}
+	if w.table == nil {
+		return nil, nil, it.err
+	}
+	if more {
+		next = bytes.Clone(it.Key())
+	}
+	w.err = errors.Join(w.err, it.err)
+	s, err := w.finish()
+	return []slice{s}, next, err
+}
+
+// install returns the runs after a step. The caller holds editing.
+func (m *merge) install(runs []*run, written []slice, next []byte) (after []*run) {
+	// The version holds the new table meanwhile, and discards it if a range has deleted all of it.
+	added := newVersion([]*run{newRun(written, m.output)})
+	for _, spans := range m.deleted {
+		before := added
+		added = newVersion([]*run{before.runs[0].without(spans)})
+		before.release()
+	}
+	defer added.release()
+
+	var output []slice
+	place := 0
+	for _, r := range runs {
+		switch {
+		case r.standing == m.output:
+			output = r.slices
+		case !m.reads(r):
+			after = append(after, r)
+			continue
+		case next != nil:
+			after = append(after, r.without([]span{{[]byte{}, next}}))
+		}
+		place = len(after)
+	}
+	return slices.Insert(after, place, newRun(slices.Concat(output, added.runs[0].slices), m.output))
+}
+
+// awaitRoom waits while the manifest or snapshots hold much of what the merge has replaced. A snapshot that stays open
+// for an hour would otherwise cost the whole store's room again.
+func (m *merge) awaitRoom() error {
+	for flushed := false; ; flushed = true {
+		m.consumed = slices.DeleteFunc(m.consumed, func(t *table) bool { return t.removed.Load() })
+		var held int64
+		for _, t := range m.consumed {
+			held += t.size
+		}
+		if held <= int64(len(m.inputs)+fanIn)*m.db.TableBytes {
+			return nil
+		}
+		if !flushed {
+			if err := m.db.Flush(); err != nil {
+				return err
+			}
+		}
+		if usage, err := m.db.FS.GetDiskUsage(m.db.Dir); err != nil || uint64(held) <= usage.AvailBytes/spareRoomPart {
+			return nil
+		}
+		if err := m.wait(roomPause); err != nil {
+			return err
+		}
+	}
+}
+
+// beforeWrite gives up a table that is about to fill the disk. If it waited for room, as other writes do, it would
+// keep the very room that it waits for.
+func (m *merge) beforeWrite(bytes int) error {
+	usage, err := m.db.FS.GetDiskUsage(m.db.Dir)
+	if err == nil && usage.AvailBytes < uint64(bytes)+min(usage.TotalBytes/lastRoomPart, maxLastRoom) {
+		return errNoRoom
+	}
+	worked := time.Since(m.rested)
+	if worked < workSpell || m.db.Inline {
+		return nil
+	}
+	if len(m.db.Sizes()) > manyRuns {
+		worked = 0
+	}
+	// A spell that took long has mostly waited, for the disk or for a processor.
+	err, m.rested = m.wait(restFactor*min(worked, 2*workSpell)), time.Now()
+	return err
+}
+
+func (m *merge) wait(d time.Duration) error {
+	if m.db.isClosing() || m.ctx.Err() != nil || !m.db.sleep(d) {
+		return errStopped
+	}
+	return nil
+}

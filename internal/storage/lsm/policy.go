@@ -1,0 +1,76 @@
+package lsm
+
+import "time"
+
+const (
+	// fanIn is how many runs of a size are merged at once. A row is rewritten each time that the data grows by this factor.
+	fanIn = 8
+	// maxMerges bounds those that run side by side. Small ones must not wait for a large one.
+	maxMerges = 4
+	// With more than manyRuns, merges no longer rest. With more than tooManyRuns, each Commit waits stallStep for each run over.
+	manyRuns, tooManyRuns = 48, 96
+	stallStep, maxStall   = 5 * time.Millisecond, time.Second
+	// maxHoles is how many deleted ranges a run may have for each table, before it is rewritten.
+	maxHoles = 1024
+)
+
+// pick returns the runs from first to before end, which should be merged, or an empty stretch. It only schedules:
+// any neighbours may be merged at any time.
+func pick(runs []*run) (first, end int) {
+	var newer int64
+	from := 0
+	for i, r := range runs {
+		switch {
+		case r.merging && end > 0:
+			return first, end
+		case r.merging:
+			from, newer = i+1, 0
+			continue
+		case i > from && worthMerging(runs[i-1], r, newer, i == len(runs)-1):
+			first, end = from, i+1
+		case end == 0 && (r.size < r.fileSize/2 || len(r.slices) > maxHoles*r.tables):
+			first, end = i, i+1
+		}
+		newer += r.size
+	}
+	return first, end
+}
+
+// worthMerging reports whether r should be merged with the runs before it, which take newer bytes and end with above.
+func worthMerging(above, r *run, newer int64, oldest bool) bool {
+	switch {
+	case oldest && newer >= r.size:
+		return true // So rows that have been overwritten take about half of the room at most.
+	case newer >= (fanIn-1)*r.size:
+		return true
+	}
+	// Reads have already paid as much for having two runs to look in as the merge will cost.
+	return min(above.readCost.Load(), r.readCost.Load()) >= newer+r.size
+}
+
+// afterCommit starts the merges that are due, and slows a writer that outruns them. It never stops one: a damaged DB may be
+// unable to merge, and must take writes until it has been replaced.
+func (db *DB) afterCommit() {
+	db.mu.Lock()
+	db.startMerges()
+	over := len(db.current.runs) - tooManyRuns
+	db.mu.Unlock()
+	if db.Inline {
+		db.stepInline()
+	} else if over > 0 {
+		db.sleep(min(time.Duration(over)*stallStep, maxStall))
+	}
+}
+
+// startMerges needs mu to be held.
+func (db *DB) startMerges() {
+	for len(db.merges) < maxMerges && !db.isClosing() {
+		first, end := pick(db.current.runs)
+		if first == end {
+			return
+		}
+		if m := db.beginMerge(first, end); !db.Inline {
+			db.workers.Go(func() { _ = m.complete() }) // It has reported any error.
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package lsm
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/wire"
+)
+
+// A table's file is groups, a summary that lists them, and the summary's size. A group is up to groupBlocks blocks of rows,
+// a filter of their keys and prefixes, and an index. The index is a block that has each block's last key and its place.
+// Each of these parts ends in a checksum.
+const (
+	blockBytes   = 4 << 10
+	groupBlocks  = 64
+	checksumSize = 4
+	footerSize   = 4
+)
+
+// ErrCorrupt reports a file whose content is not what was written.
+var ErrCorrupt = errors.New("a file of the store is corrupt")
+
+// place is where a part of a table lies, with its checksum.
+type place struct{ offset, size int64 }
+
+func (p place) end() int64 { return p.offset + p.size }
+
+// checksum also covers where a part belongs, so that a disk which returns another sound part is found out.
+func checksum(part []byte, table uint64, offset int64) uint32 {
+	const odd = 0x9e3779b97f4a7c15
+	return wire.Checksum(part) + uint32((table*odd+uint64(offset))*odd>>32)
+}
+
+type group struct {
+	last          []byte
+	filter, index part
+}
+
+// part is one that the cache may have.
+type part struct {
+	cached slot
+	place
+}
+
+type summary struct{ groups []group }
+
+func (s *summary) Fields(c *wire.Codec) {
+	wire.Each(c, &s.groups, func(c *wire.Codec, g *group) {
+		wire.Bytes(c, &g.last)
+		for _, n := range []*int64{&g.filter.offset, &g.filter.size, &g.index.offset, &g.index.size} {
+			wire.Int(c, n)
+		}
+	})
+}
+
+// find returns the first group that has a key from this one on, or their count.
+func (s *summary) find(key []byte) int {
+	return sort.Search(len(s.groups), func(i int) bool { return bytes.Compare(s.groups[i].last, key) >= 0 })
+}
+
+// table is entries in order, which never change.
+type table struct {
+	files  *files
+	number uint64
+	size   int64
+	// summary is nil until it has been read. It takes about 1/3,000 of the table's size.
+	summary atomic.Pointer[summary]
+	// refs counts the slices of runs that are in use. removed says that the last has gone, and the room is free.
+	refs    atomic.Int32
+	removed atomic.Bool
+	// synced belongs to Flush.
+	synced bool
+
+	// mu is held for reading while content or file is in use.
+	mu sync.RWMutex
+	// content is all of a small table that has no file yet. Most are merged before a Flush needs one.
+	content []byte
+	file    vfs.File
+}
+
+func tableName(number uint64) string { return fmt.Sprintf("t%06d.sst", number) }
+
+func tableNumber(name string) (uint64, bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(name, "t"), ".sst"), 10, 64)
+	return number, err == nil && name == tableName(number)
+}
+
+// IsTable reports whether a file's name is that of a table.
+func IsTable(name string) bool {
+	_, ok := tableNumber(name)
+	return ok
+}
+
+func (t *table) path() string { return t.files.fs.PathJoin(t.files.dir, tableName(t.number)) }
+
+func (t *table) release() {
+	if t.refs.Add(-1) == 0 {
+		t.files.discard(t)
+	}
+}
+
+// read returns a part without its checksum. It lies in buf, which grows if need be.
+func (t *table) read(p place, buf *[]byte) ([]byte, error) {
+	if err := t.readRaw(p, buf); err != nil {
+		return nil, err
+	}
+	return t.verify(*buf, p)
+}
+
+func (t *table) readRaw(p place, buf *[]byte) error {
+	if p.offset < 0 || p.size < checksumSize || p.end() > t.size {
+		return t.corrupt(p)
+	}
+	if int64(cap(*buf)) < p.size {
+		*buf = make([]byte, p.size)
+	}
+	*buf = (*buf)[:p.size]
+	return t.readAt(*buf, p.offset)
+}
+
+func (t *table) verify(raw []byte, p place) ([]byte, error) {
+	end := len(raw) - checksumSize
+	if checksum(raw[:end], t.number, p.offset) != le.Uint32(raw[end:]) {
+		return nil, t.corrupt(p)
+	}
+	return raw[:end], nil
+}
+
+func (t *table) corrupt(p place) error {
+	err := fmt.Errorf("%w: the %d bytes at %d of %s fail their checksum", ErrCorrupt, p.size, p.offset, t.path())
+	t.files.report(err)
+	return err
+}
+
+func (t *table) loadSummary() (*summary, error) {
+	if s := t.summary.Load(); s != nil {
+		return s, nil
+	}
+	var buf []byte
+	if err := t.readRaw(place{t.size - footerSize, footerSize}, &buf); err != nil {
+		return nil, err
+	}
+	s, err := t.readSummary(int64(le.Uint32(buf)))
+	if err != nil {
+		return nil, err
+	}
+	t.summary.CompareAndSwap(nil, s)
+	return t.summary.Load(), nil
+}
+
+func (t *table) readSummary(size int64) (*summary, error) {
+	p, s := place{t.size - footerSize - size, size}, new(summary)
+	data, err := t.read(p, new([]byte))
+	if err == nil && (wire.Decode(data, s) != nil || len(s.groups) == 0) {
+		err = t.corrupt(p)
+	}
+	return s, err
+}
+
+// check reads all of the table from its file, since the cache may have its parts as they once were.
+func (t *table) check() error {
+	var buf, indexBuf []byte
+	if err := t.readRaw(place{t.size - footerSize, footerSize}, &buf); err != nil {
+		return err
+	}
+	s, err := t.readSummary(int64(le.Uint32(buf)))
+	for i := 0; err == nil && i < len(s.groups); i++ {
+		var data []byte
+		if data, err = t.read(s.groups[i].index.place, &indexBuf); err != nil {
+			break
+		}
+		var index blockCursor
+		index.open(data)
+		for _, err = t.read(s.groups[i].filter.place, &buf); err == nil && index.forward(); {
+			_, err = t.read(blockPlace(index.value), &buf)
+		}
+	}
+	return err
+}
+
+// An index's value is the block's number in its group, its offset and its size.
+func appendBlockPlace(buf []byte, number int, p place) []byte {
+	return le.AppendUint32(le.AppendUint32(append(buf, byte(number)), uint32(p.offset)), uint32(p.size))
+}
+
+func blockPlace(value []byte) place {
+	return place{int64(le.Uint32(value[1:])), int64(le.Uint32(value[5:]))}
+}
+
+// ReadTable returns a key's value in one file, or nil if that cannot be had. It needs no manifest.
+func ReadTable(fs vfs.FS, dir, name string, key []byte) []byte {
+	number, _ := tableNumber(name)
+	t := &table{files: newFiles(fs, dir, 0, func(error) {}), number: number}
+	defer t.files.close()
+	info, err := fs.Stat(t.path())
+	if err != nil {
+		return nil
+	}
+	t.size = info.Size()
+	value, _, _ := new(tableCursor).get(t, key, hashOf(key))
+	return value
+}

@@ -1,0 +1,165 @@
+// Package oldstore reads the stores of formats 4 to 8, which Pebble wrote, in order to convert them.
+package oldstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/storage/lsm"
+)
+
+// progressKey is among the store's own keys. Its value is the first key that has yet to be converted, or empty once all have been.
+var progressKey = []byte("\x00\x00\x00\x00\x00converted")
+
+// With less than leastSteps steps' worth of free room, Pebble gives up each part as soon as the new store has that on disk.
+const leastSteps = 64
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") && !lsm.IsTable(name) }
+
+func isPebbles(name string) bool {
+	begins := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+	return isTable(name) || strings.HasSuffix(name, ".log") ||
+		slices.ContainsFunc([]string{manifestPrefix, sparePrefix, "marker.", "OPTIONS-", "LOCK", "temporary."}, begins)
+}
+
+// Convert moves the rows of the Pebble store in db's folder, if there is one, into db. It can be cut short anywhere, and run again.
+func Convert(db *lsm.DB, logger *slog.Logger) error {
+	names, err := db.FS.List(db.Dir)
+	if err != nil || !slices.ContainsFunc(names, isPebbles) {
+		return err
+	}
+	snapshot := db.Snapshot()
+	from, err := snapshot.Get(progressKey)
+	if err = errors.Join(err, snapshot.Close()); err != nil {
+		return err
+	}
+	if from == nil || len(from) > 0 {
+		logger.Info("converting the store's files to format 9")
+		began := time.Now()
+		if err := copyRows(db, from, logger); err != nil {
+			return fmt.Errorf("converting the store: %w", err)
+		}
+		logger.Info("the store has been converted", "took", time.Since(began).Round(time.Millisecond))
+	}
+	if names, err = db.FS.List(db.Dir); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if isPebbles(name) {
+			err = errors.Join(err, db.FS.Remove(db.FS.PathJoin(db.Dir, name)))
+		}
+	}
+	return err
+}
+
+func open(fs vfs.FS, dir string, logger *slog.Logger) (_ *pebble.DB, err error) {
+	// Pebble panics at some manifests that it cannot make sense of.
+	defer func() {
+		if failure := recover(); failure != nil {
+			err = fmt.Errorf("%v", failure)
+		}
+	}()
+	if err := inspect(fs, dir); err != nil {
+		return nil, err
+	}
+	return pebble.Open(dir, &pebble.Options{
+		FS: sparingFS{fs}, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{logger},
+		DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true,
+		// The read that meets damage returns it. By default Pebble would end the process.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	})
+}
+
+func copyRows(db *lsm.DB, from []byte, logger *slog.Logger) (err error) {
+	old, err := open(db.FS, db.Dir, logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, old.Close()) }()
+	for {
+		if from, err = copyStep(db, old, from); err != nil {
+			return err
+		} else if len(from) == 0 {
+			return db.Flush()
+		}
+		if usage, err := db.FS.GetDiskUsage(db.Dir); err != nil || usage.AvailBytes >= uint64(leastSteps*db.TableBytes) {
+			continue
+		}
+		if err := db.Flush(); err != nil {
+			return err
+		}
+		if err := old.Excise(context.Background(), pebble.KeyRange{Start: []byte{0}, End: from}); err != nil {
+			return err
+		}
+	}
+}
+
+// copyStep converts about a table's worth of rows, and returns the next key, which is empty after the last.
+func copyStep(db *lsm.DB, old *pebble.DB, from []byte) (next []byte, _ error) {
+	it, err := old.NewIter(&pebble.IterOptions{LowerBound: from})
+	if err != nil {
+		return nil, err
+	}
+	batch, more := db.NewBatch(), it.First()
+	for size := 0; more && int64(size) < db.TableBytes; more = it.Next() {
+		batch.Set(it.Key(), it.Value())
+		size += len(it.Key()) + len(it.Value())
+	}
+	if more {
+		next = bytes.Clone(it.Key())
+	}
+	if err := it.Close(); err != nil {
+		return nil, err
+	}
+	batch.Set(progressKey, next)
+	return next, batch.Commit()
+}
+
+// ReadTable returns a key's last value in one of Pebble's tables, or nil if that cannot be had.
+func ReadTable(fs vfs.FS, dir, name string, key []byte) []byte {
+	defer func() { _ = recover() }() // The file is suspect, and must not keep the node from starting.
+	f, err := fs.Open(fs.PathJoin(dir, name))
+	if err != nil {
+		return nil
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		f.Close()
+		return nil
+	}
+	r, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
+	if err != nil {
+		readable.Close()
+		return nil
+	}
+	defer r.Close()
+	it, err := r.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return nil
+	}
+	defer it.Close()
+	if kv := it.SeekGE(key, 0); kv != nil && bytes.Equal(kv.K.UserKey, key) {
+		if value, _, err := kv.Value(nil); err == nil {
+			return bytes.Clone(value)
+		}
+	}
+	return nil
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any) { l.logger.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.logger.Error(fmt.Sprintf(format, args...))
+}
+func (l pebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"encoding/binary"
+	"flag"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+)
+
+var peakCards = flag.Int("cards", 1_000_000, "how many cards BenchmarkPeak loads. It then applies one and a half times as many fares")
+
+// fares makes the writes of Ferrolink's fares, in the sizes that they have.
+type fares struct {
+	*timedStore
+	writes []keys.Write
+	keys   []byte
+	room   [9]byte
+}
+
+func (f *fares) key(table keys.Table, columns ...int) keys.Key {
+	start := len(f.keys)
+	for i, column := range columns {
+		if i == 0 {
+			f.keys = keys.Append(f.keys, table, binary.BigEndian.AppendUint32(f.room[:1], uint32(column)))
+		} else {
+			f.keys = append(f.keys, binary.BigEndian.AppendUint64(f.room[:1], uint64(column))...)
+		}
+	}
+	return f.keys[start:len(f.keys):len(f.keys)]
+}
+
+var peakValue [32]byte
+
+func (f *fares) write(size int, table keys.Table, columns ...int) {
+	f.writes = append(f.writes, keys.Write{Key: f.key(table, columns...), Value: peakValue[:size]})
+	if len(f.writes) < 900 {
+		return
+	}
+	f.env.Time += 3 * time.Millisecond
+	from := f.Frontier()
+	f.Advance(from.Add(3*time.Millisecond), func(apply func(clock.Timestamp, []keys.Write)) {
+		for i := 0; i < len(f.writes); i += 3 {
+			apply(from+clock.Timestamp(i+1), f.writes[i:i+3])
+		}
+	})
+	f.Tend(&cluster.View{})
+	f.env.Settle()
+	f.writes, f.keys = f.writes[:0], f.keys[:0]
+}
+
+// BenchmarkPeak gives one store 100,000 fares for each second of its clock. Its figures are the whole process's CPU, with
+// all merges. A node has two thirds of the rows, so -cards 40000000 is its share of ten minutes at peak.
+func BenchmarkPeak(b *testing.B) {
+	const cards, entries, accounts = testTable + 1, testTable + 2, testTable + 3
+	f := fares{timedStore: newTimedStore(b)}
+	measure := func(unit string, count int, do func(n int)) {
+		before := processTime()
+		for n := range count {
+			do(n)
+		}
+		for last := before; processTime()-last > 20*time.Millisecond; time.Sleep(time.Second) {
+			last = processTime()
+		}
+		b.ReportMetric(float64(processTime()-before)/float64(count), unit)
+	}
+	measure("ns/card", *peakCards, func(n int) { f.write(12, cards, n) })
+	measure("ns/fare", *peakCards*3/2, func(n int) {
+		card := f.random.IntN(*peakCards)
+		f.write(12, cards, card)
+		f.write(26, entries, card, n)
+		f.write(12, accounts, f.random.IntN(2000))
+	})
+	get := func(present bool, table keys.Table, columns ...int) {
+		f.keys = f.keys[:0]
+		if row, refusal := f.Get(f.key(table, columns...), f.Frontier()); refusal != Answered || (row.Value != nil) != present {
+			b.Fatalf("%v is %v (refusal %d)", columns, row, refusal)
+		}
+	}
+	const reads = 300_000
+	measure("ns/get", reads, func(int) { get(true, cards, f.random.IntN(*peakCards)) })
+	measure("ns/absent", reads, func(n int) { get(false, entries, f.random.IntN(*peakCards), -n-1) })
+	measure("ns/scan", reads, func(int) {
+		f.keys = f.keys[:0]
+		card := f.key(entries, f.random.IntN(*peakCards))
+		span := keys.Span{Table: entries, Start: card.Columns(), End: keys.PrefixEnd(card.Columns()), Narrow: true, Bucket: card.Bucket()}
+		if _, refusal := f.Scan(&Scan{Span: span, Buckets: span.Buckets(), Limit: 128}, f.Frontier()); refusal != Answered {
+			b.Fatalf("a scan got refusal %d", refusal)
+		}
+	})
+}
+
+func processTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for a bad argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
