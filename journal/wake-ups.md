@@ -79,7 +79,7 @@ Over 5 minutes, which include compactions, 3fefd4c took 207 µs on a busy host a
 | Change | Commit | Effect |
 | --- | --- | --- |
 | A busy gateway [polls](../internal/transport/nowait/poller_linux.go) its clients once a round | 8adcf65 | alone, in turn: 290, 246, 263 became 228, 220, 235 |
-| A [filter](../internal/storage/store/allkeys.go) of all keys, a [cache](../internal/storage/store/cache.go) of rows, and fewer compactions | 9099691 | in profiles, the stores' Get fell from 28 to 21-23 |
+| A filter of all keys, a cache of rows, and fewer compactions | 9099691 | in profiles, the stores' Get fell from 28 to 21-23 |
 | The gateway's timers wait for a round | f63684f | 217, 199 became 204, 201: within the noise |
 | [One round](../internal/server/node/pacer.go) of 6 ms reads and submits, while reads are quick | 5fd8c00 | with 285bae7, the scheduler fell from 40 to 31-34 |
 | The row cache keeps writes until it is half full | c72bb15 | not measured alone; it helps only where the rows fit |

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestOnlyADamagedBlockFailsARead` in `internal/storage/store`
+- **Test:** `TestEveryByteOfATableIsChecked` in `internal/storage/lsm`
 - **Found by:** an outside review of 099e3b7
 
 **How it showed.** In a unit test only. Today's Pebble reads one block at a time, but does not promise to, so an upgrade could have condemned every store at once.

@@ -128,7 +128,7 @@ func (m *machine) start() {
 	p.cores, err = node.Assemble(node.Parts{
 		Settings: settings, Board: p.board, Clock: p, FS: m.disk, Dir: "data", SegmentBytes: m.segmentBytes,
 		Env:        func(part actor.Part) actor.Env { return &p.loops[part] },
-		OpenEngine: func() (store.Engine, error) { return &m.disk.engine, nil },
+		OpenEngine: func() (store.Engine, error) { return m.openEngine(p.board.Self.Boot) },
 		Remnant:    m.disk.engine.remnant,
 		Reruns:     p.reruns(),
 		RowLimits:  p.rowLimits(),

@@ -39,10 +39,17 @@ type slot struct{ atomic.Pointer[page] }
 
 func (s *slot) hit() *page {
 	p := s.Load()
-	if p != nil && !p.used.Load() {
-		p.used.Store(true)
+	if p != nil {
+		p.use()
 	}
 	return p
+}
+
+// use writes seldom, since all readers share the page.
+func (p *page) use() {
+	if !p.used.Load() {
+		p.used.Store(true)
+	}
 }
 
 // cache bounds the pages, and evicts by the CLOCK algorithm. A reader may go on with a page that has been evicted.

@@ -31,8 +31,8 @@ func makeFilter(buf []byte, hashes []uint64) []byte {
 	return filter
 }
 
-func filterLacks(filter []byte, hash uint64) bool {
-	line, all := lineOf(filter, hash), byte(1)
+func lineLacks(line *[lineBytes]byte, hash uint64) bool {
+	all := byte(1)
 	for range probes {
 		all &= line[hash>>3%lineBytes] >> (hash % 8)
 		hash >>= 9

@@ -19,6 +19,7 @@ type Iterator struct {
 	deletions bool
 	err       error
 
+	runs    []*run
 	cursors []runCursor
 	// order has the cursors that stand at an entry. The one whose entry comes first is first, and of those with one key the
 	// newest. It is a sorted list and no heap, since runs are few and mostly the same one stays first.
@@ -52,7 +53,7 @@ func (s *Snapshot) Iterate(start, end []byte) *Iterator {
 }
 
 func (it *Iterator) open(runs []*run, prefixOf func([]byte) int) {
-	it.prefixOf, it.cursors = prefixOf, slices.Grow(it.cursors[:0], len(runs))[:len(runs)]
+	it.runs, it.prefixOf, it.cursors = runs, prefixOf, slices.Grow(it.cursors[:0], len(runs))[:len(runs)]
 	for i, r := range runs {
 		it.cursors[i].run, it.cursors[i].age = r, i
 	}
@@ -83,9 +84,16 @@ func (it *Iterator) Last() bool { return it.begin(true) }
 
 func (it *Iterator) begin(reverse bool) bool {
 	it.reverse, it.order = reverse, it.order[:0]
+	var spared runSet
+	if it.narrow {
+		spared = screen(it.runs, it.bounds, it.prefixHash)
+	}
 	for i := 0; i < len(it.cursors) && it.err == nil; i++ {
 		c := &it.cursors[i]
 		switch {
+		case spared.has(i):
+			c.cost += probeCost
+			continue
 		case !reverse:
 			c.slice = c.run.find(it.bounds.start)
 		case it.bounds.end == nil:

@@ -50,6 +50,15 @@ func (r *run) find(key []byte) int {
 	return sort.Search(len(r.slices), func(i int) bool { return bytes.Compare(r.slices[i].end, key) > 0 })
 }
 
+// around returns the slice that has the start of a span, and reaches its end, or nil.
+func (r *run) around(keys span) *slice {
+	i := r.find(keys.start)
+	if i == len(r.slices) || bytes.Compare(keys.start, r.slices[i].start) < 0 || bytes.Compare(keys.end, r.slices[i].end) > 0 {
+		return nil
+	}
+	return &r.slices[i]
+}
+
 // span is the keys in [start, end). A nil end is no bound, so the start of one that is deleted is never nil.
 type span struct{ start, end []byte }
 

@@ -1,14 +1,11 @@
 package lsm
 
-import (
-	"bytes"
-	"sync"
-)
+import "sync"
 
 // What reads cost, in bytes that a merge gets through in the same time.
 const (
-	probeCost    = 32
-	seekCost     = 512
+	probeCost    = 64
+	seekCost     = 1024
 	deletionCost = 16
 	// Only one Get in costSample is counted, since all readers share the counters.
 	costSample = 64
@@ -38,20 +35,68 @@ var tableCursors = sync.Pool{New: func() any { return new(tableCursor) }}
 // Get returns a copy of a key's value, or nil.
 func (s *Snapshot) Get(key []byte) (value []byte, err error) {
 	c, hash := tableCursors.Get().(*tableCursor), hashOf(key)
-	for _, r := range s.version.runs {
-		i := r.find(key)
-		if i == len(r.slices) || bytes.Compare(key, r.slices[i].start) < 0 {
-			continue
-		}
+	spared := screen(s.version.runs, span{key, key}, hash)
+	for i, found := 0, false; i < len(s.version.runs) && !found && err == nil; i++ {
+		r := s.version.runs[i]
 		if hash%costSample == 0 {
 			r.readCost.Add(costSample * probeCost)
 		}
-		var found bool
-		if value, found, err = c.get(r.slices[i].table, key, hash); found || err != nil {
-			break
+		if spared.has(i) {
+			continue
+		}
+		if slice := r.around(span{key, key}); slice != nil {
+			value, found, err = c.get(slice.table, key, hash)
 		}
 	}
 	c.reset()
 	tableCursors.Put(c)
 	return value, err
+}
+
+// runSet is some of the first maxScreened runs of a version.
+type runSet uint32
+
+const maxScreened = 32
+
+func (s runSet) has(run int) bool { return s>>run&1 != 0 }
+
+// screen returns the runs whose cached filters show that they have nothing in a span, all of whose keys have one hash or one
+// prefix's. Each filter costs a miss in the processor's cache. Finding all their lines first lets it wait for them at once.
+func screen(runs []*run, keys span, hash uint64) (spared runSet) {
+	var filters [maxScreened]*page
+	runs = runs[:min(len(runs), maxScreened)]
+	for i, r := range runs {
+		if s := r.around(keys); s != nil {
+			filters[i] = s.table.cachedFilter(keys.start)
+		}
+	}
+	var lines [maxScreened]*[lineBytes]byte
+	for i := range runs {
+		if p := filters[i]; p != nil {
+			p.use()
+			lines[i] = lineOf(p.data, hash)
+		}
+	}
+	var copies [maxScreened][lineBytes]byte
+	for i := range runs {
+		if lines[i] != nil {
+			copies[i] = *lines[i]
+		}
+	}
+	for i := range runs {
+		if lines[i] != nil && lineLacks(&copies[i], hash) {
+			spared |= 1 << i
+		}
+	}
+	return spared
+}
+
+// cachedFilter returns that of a key's group, or nil.
+func (t *table) cachedFilter(key []byte) *page {
+	if s := t.summary.Load(); s != nil {
+		if i := s.find(key); i < len(s.groups) {
+			return s.groups[i].filter.cached.Load()
+		}
+	}
+	return nil
 }

@@ -42,7 +42,7 @@ func (c *tableCursor) enter(t *table, key []byte) bool {
 func (c *tableCursor) lacks(hash uint64) bool {
 	part := &c.summary.groups[c.group].filter
 	filter, _, err := c.table.files.guides.load(c.table, part.place, &part.cached, false, &c.indexBuf)
-	return err == nil && filterLacks(filter, hash)
+	return err == nil && lineLacks(lineOf(filter, hash), hash)
 }
 
 func (c *tableCursor) loadIndex() bool {

@@ -323,7 +323,7 @@ func rewrite(t *testing.T, fs vfs.FS, prefix string, change func([]byte)) {
 	}
 }
 
-func TestBadByteInPebblesOwnFilesCostsNoRow(t *testing.T) {
+func TestBadByteInAManifestCostsNoRow(t *testing.T) {
 	for _, prefix := range []string{"MANIFEST", "SPARE"} {
 		for place := range 20 {
 			fs := diskWithStore(t, vfs.NewMem(), true)

@@ -27,7 +27,7 @@ const (
 	scrubPause = time.Hour
 	scrubRest  = 50
 
-	// maxPrefix bounds how much of a key's columns prefixOf looks at.
+	// maxPrefix bounds how much of a key's columns PrefixOf looks at.
 	maxPrefix = 48
 )
 
@@ -69,7 +69,7 @@ func OpenEngine(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger) (E
 
 func (e *diskEngine) open() error {
 	db, err := lsm.Open(lsm.Options{
-		FS: watchingFS{e.fs, &e.failedWrite}, Dir: e.dir, TableBytes: tableSize(e.fs, e.dir), Prefix: prefixOf, Report: e.report,
+		FS: watchingFS{e.fs, &e.failedWrite}, Dir: e.dir, TableBytes: tableSize(e.fs, e.dir), Prefix: PrefixOf, Report: e.report,
 		// The cache is on the heap, where the collector lets as much garbage gather again.
 		CacheBytes: min(e.cacheBytes/2, debug.SetMemoryLimit(-1)/4),
 	})
@@ -94,10 +94,10 @@ func tableSize(fs vfs.FS, dir string) int64 {
 	return int64(min(max(usage.TotalBytes/tablesPerDisk, minTable), maxTable))
 }
 
-// prefixOf returns the length of a key up to the end of its first column, which is what a lookup by an index fixes. A key does not
+// PrefixOf returns the length of a key up to the end of its first column, which is what a lookup by an index fixes. A key does not
 // say where that ends, but its bucket is that column's hash. A shorter part that happens to have the same hash is shared by
 // more keys, which only makes the filter pass more scans.
-func prefixOf(key []byte) int {
+func PrefixOf(key []byte) int {
 	for end := keys.HeaderLen + 1; end <= len(key); end++ {
 		if end == keys.HeaderLen+maxPrefix || keys.BucketOf(key[keys.HeaderLen:end]) == keys.Key(key).Bucket() {
 			return end

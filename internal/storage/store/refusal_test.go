@@ -47,9 +47,13 @@ func TestErrorOfTheMachineIsNotDamage(t *testing.T) {
 			}
 			defer s.Close()
 			failing.Store(true)
-			putRow(t, engine)
-			if err := engine.Flush(); err != nil {
+			batch := engine.NewBatch()
+			batch.Set([]byte("key"), make([]byte, 1<<20))
+			if err := errors.Join(batch.Commit(), engine.Flush()); err != nil {
 				t.Fatal(err)
+			}
+			if c.op == errorfs.OpGetDiskUsage && engine.(*diskEngine).db.Compact(t.Context()) != nil {
+				t.Fatal("the merge has failed")
 			}
 			s.fail(readAll(engine))
 			if damages := s.Mend(); !failed.Load() || damages != c.damages || (env.crash != nil) != c.crashes {

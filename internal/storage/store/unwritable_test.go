@@ -1,10 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"log/slog"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -54,8 +52,7 @@ func expectRow(t *testing.T, fs vfs.FS, dir string) {
 	}
 }
 
-// Each write and sync that opening takes is failed in turn, alone. Those of Pebble's own goroutines
-// are spared, since it ends the whole program if one of them cannot write the manifest.
+// Each write and sync that opening takes is failed in turn, alone.
 func TestFailedWriteAtOpeningIsNotDamage(t *testing.T) {
 	writes := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo}
 	refused := 0
@@ -63,7 +60,7 @@ func TestFailedWriteAtOpeningIsNotDamage(t *testing.T) {
 		fs := diskWithStore(t, vfs.NewMem(), true)
 		var seen atomic.Int32
 		failing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if slices.Contains(writes, op.Kind) && bytes.Contains(debug.Stack(), []byte("OpenEngine")) && seen.Add(1) == doomed {
+			if slices.Contains(writes, op.Kind) && seen.Add(1) == doomed {
 				return syscall.EIO
 			}
 			return nil
@@ -110,8 +107,11 @@ func TestFailedFlushEndsTheProcessAndKeepsTheStore(t *testing.T) {
 		t.Fatal(err)
 	}
 	putRow(t, engine)
-	if err := engine.Flush(); err != nil || !failed.Load() {
-		t.Fatalf("the flush should have failed once, and then succeeded: %v", err)
+	// The kernel may have dropped the pages, so a sync that succeeds later proves nothing.
+	for range 2 {
+		if err := engine.Flush(); !errors.Is(err, errWriteFailed) {
+			t.Fatalf("after a sync has failed, a flush gives %v", err)
+		}
 	}
 	if givenUp := s.Mend(); givenUp || env.crash == nil || errors.Is(env.crash, ErrDamaged) {
 		t.Errorf("the store was given up: %v; the process ended with %v", givenUp, env.crash)
@@ -167,7 +167,7 @@ func TestSecondDamageKeepsTheFirstStore(t *testing.T) {
 	}
 }
 
-// Whatever the error, and however often Pebble tries again, a flush that keeps failing ends, and is not damage.
+// Whatever the error, a flush that keeps failing ends, and is not damage.
 func TestFlushThatKeepsFailingIsReported(t *testing.T) {
 	for _, failure := range []error{syscall.EIO, syscall.EROFS, syscall.ESTALE} {
 		var failing atomic.Bool
@@ -189,7 +189,7 @@ func TestFlushThatKeepsFailingIsReported(t *testing.T) {
 	}
 }
 
-// Pebble opens a table only when it is first read, which is for the checkpoint.
+// A table is opened only when it is first read, which is for the checkpoint.
 func TestTableThatMayNotBeReadIsNotDamage(t *testing.T) {
 	mem := vfs.NewMem()
 	engine := openTestEngine(t, mem, 1<<20)

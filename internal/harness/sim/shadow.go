@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/storage/lsm"
+	"tidewater/internal/storage/store"
+)
+
+// One process in shadowEvery has its engine shadowed.
+const shadowEvery = 4
+
+// shadowed is an engine whose batches also go to the real sorted runs, with tables so small that merges take many steps. Each read
+// is made in both, and must agree. Faults strike the engine alone, which knows exactly which rows they may cost.
+type shadowed struct {
+	*engine
+	db *lsm.DB
+	// rows is the engine's version that db has.
+	rows table
+}
+
+// openEngine returns the engine for a new process.
+func (m *machine) openEngine(boot cluster.Boot) (store.Engine, error) {
+	if boot>>8%shadowEvery != 0 {
+		return &m.disk.engine, nil
+	}
+	return &shadowed{engine: &m.disk.engine}, nil
+}
+
+func mustSucceed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// follow fills the runs anew if the engine has other rows, as after a start or a replacement.
+func (s *shadowed) follow() {
+	rows := s.newest()
+	if s.db != nil && len(rows) == len(s.rows) && (len(rows) == 0 || &rows[0] == &s.rows[0]) {
+		return
+	}
+	db, err := lsm.Open(lsm.Options{FS: vfs.NewMem(), Dir: "store", TableBytes: 1 << 10, Prefix: store.PrefixOf, Report: mustSucceed, Inline: true})
+	mustSucceed(err)
+	b := db.NewBatch()
+	for _, row := range rows {
+		b.Set(row.key, row.value)
+	}
+	mustSucceed(b.Commit())
+	s.db, s.rows = db, rows
+}
+
+func (s *shadowed) NewBatch() store.Batch {
+	s.follow()
+	return shadowedBatch{s, [...]store.Batch{s.engine.NewBatch(), s.db.NewBatch()}}
+}
+
+func (s *shadowed) Snapshot() store.Snapshot {
+	s.follow()
+	return shadowedSnapshot{s.engine.Snapshot(), s.db.Snapshot()}
+}
+
+type shadowedBatch struct {
+	engine *shadowed
+	both   [2]store.Batch
+}
+
+func (b shadowedBatch) Set(key, value []byte) {
+	for _, each := range b.both {
+		each.Set(key, value)
+	}
+}
+
+func (b shadowedBatch) Delete(key []byte) {
+	for _, each := range b.both {
+		each.Delete(key)
+	}
+}
+
+func (b shadowedBatch) DeleteRange(start, end []byte) {
+	for _, each := range b.both {
+		each.DeleteRange(start, end)
+	}
+}
+
+func (b shadowedBatch) Commit() error {
+	for _, each := range b.both {
+		mustSucceed(each.Commit())
+	}
+	b.engine.rows = b.engine.newest()
+	return nil
+}
+
+type shadowedSnapshot struct {
+	store.Snapshot
+	shadow *lsm.Snapshot
+}
+
+func (s shadowedSnapshot) Close() error { return s.shadow.Close() }
+
+func (s shadowedSnapshot) Get(key []byte) ([]byte, error) {
+	want, err := s.Snapshot.Get(key)
+	if got, shadowErr := s.shadow.Get(key); shadowErr != nil || err == nil && !bytes.Equal(got, want) {
+		panic(fmt.Sprintf("the sorted runs have %x for %x (%v), and not %x", got, key, shadowErr, want))
+	}
+	return want, err
+}
+
+func (s shadowedSnapshot) Iterate(start, end []byte) (store.Iterator, error) {
+	it, err := s.Snapshot.Iterate(start, end)
+	if err != nil {
+		return nil, err
+	}
+	return shadowedIterator{it, s.shadow.Iterate(start, end)}, nil
+}
+
+type shadowedIterator struct {
+	store.Iterator
+	shadow *lsm.Iterator
+}
+
+func (it shadowedIterator) agree(want, got bool) bool {
+	if it.Error() == nil && (want != got || want && !(bytes.Equal(it.Key(), it.shadow.Key()) && bytes.Equal(it.Value(), it.shadow.Value()))) {
+		panic(fmt.Sprintf("a scan of the sorted runs has other rows than it should (%v)", it.shadow.Error()))
+	}
+	return want
+}
+
+func (it shadowedIterator) First() bool { return it.agree(it.Iterator.First(), it.shadow.First()) }
+func (it shadowedIterator) Last() bool  { return it.agree(it.Iterator.Last(), it.shadow.Last()) }
+func (it shadowedIterator) Next() bool  { return it.agree(it.Iterator.Next(), it.shadow.Next()) }
+func (it shadowedIterator) Prev() bool  { return it.agree(it.Iterator.Prev(), it.shadow.Prev()) }
+
+func (it shadowedIterator) SetBounds(start, end []byte) {
+	it.Iterator.SetBounds(start, end)
+	it.shadow.SetBounds(start, end)
+}
+
+func (it shadowedIterator) Close() error {
+	mustSucceed(it.shadow.Close())
+	return it.Iterator.Close()
+}
