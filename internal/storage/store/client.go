@@ -155,13 +155,18 @@ func (c *Client) routeKey(view *cluster.View, p piece) {
 		c.stall(p)
 		return
 	}
+	c.join(peer.Node, p)
+}
+
+// join adds a piece to the batch that goes to a store at the next Flush.
+func (c *Client) join(node cluster.NodeID, p piece) {
 	for _, batch := range slices.Backward(c.filling) {
-		if batch.to == peer.Node && len(batch.pieces) < maxBatch && p.goesWith(&batch.pieces[0]) {
+		if batch.to == node && len(batch.pieces) < maxBatch && p.goesWith(&batch.pieces[0]) {
 			batch.pieces = append(batch.pieces, p)
 			return
 		}
 	}
-	c.filling = append(c.filling, &request{to: peer.Node, pieces: append(make([]piece, 0, 8), p)})
+	c.filling = append(c.filling, &request{to: node, pieces: append(make([]piece, 0, 8), p)})
 }
 
 func (p *piece) goesWith(other *piece) bool { return p.read == other.read || !p.apart && !other.apart }
@@ -188,9 +193,14 @@ func (c *Client) routeScan(view *cluster.View, p piece) {
 			c.stall(p)
 			continue
 		}
+		near := view.Peer(node).Site == view.Self().Site
+		if near && p.read.Scan.short() && !p.apart {
+			c.join(node, p)
+			continue
+		}
 		m := &scanRequest{id: c.track(&request{to: node, pieces: []piece{p}}), reply: c.part, at: p.read.At, scan: *p.read.Scan}
 		m.scan.Buckets = p.buckets
-		if view.Peer(node).Site != view.Self().Site {
+		if !near {
 			m.filter = p.read.Filter
 		}
 		c.env.Send(node, actor.Frontier, m)
@@ -253,9 +263,27 @@ func (c *Client) retryScan(p piece, node cluster.NodeID, refusal Refusal) {
 	c.route(view, p)
 }
 
+func (p *piece) takePage(page Page) {
+	page.Buckets = p.buckets
+	p.read.Pages, p.read.bytes = append(p.read.Pages, page), p.read.bytes+page.Size()
+	p.read.finishPiece()
+}
+
+// asGet returns what a piece asks for in a batch.
+func (p *piece) asGet() get {
+	if p.read.Scan == nil {
+		return get{key: p.read.Rows[p.row].Key, at: p.read.At}
+	}
+	return get{scan: new(*p.read.Scan), at: p.read.At}
+}
+
 func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
 	switch read := p.read; result.refusal {
 	case Answered:
+		if read.Scan != nil {
+			p.takePage(*result.page)
+			return
+		}
 		row := &read.Rows[p.row]
 		row.Version, row.Value, read.bytes = result.version, result.value, read.bytes+len(result.value)
 		read.finishPiece()
@@ -285,10 +313,7 @@ func (c *Client) Handle(from cluster.Process, message any) bool {
 		if r := c.take(m.id, 1); r != nil && m.refusal != Answered {
 			c.retryScan(r.pieces[0], r.to, m.refusal)
 		} else if r != nil {
-			read := r.pieces[0].read
-			m.page.Buckets = r.pieces[0].buckets
-			read.Pages, read.bytes = append(read.Pages, m.page), read.bytes+m.page.Size()
-			read.finishPiece()
+			r.pieces[0].takePage(m.page)
 		}
 	case *pageNotice:
 		if i := slices.IndexFunc(c.sent, func(r *request) bool { return r.id == m.id }); i >= 0 {
@@ -329,7 +354,7 @@ func (c *Client) Flush(now time.Duration) time.Duration {
 	for _, batch := range c.filling {
 		m := &getRequest{id: c.track(batch), reply: c.part, gets: make([]get, len(batch.pieces))}
 		for i, p := range batch.pieces {
-			m.gets[i], m.at = get{p.read.Rows[p.row].Key, p.read.At}, max(m.at, p.read.At)
+			m.gets[i], m.at = p.asGet(), max(m.at, p.read.At)
 			if batch.to == c.board.Self.Node {
 				m.gets[i].key = slices.Clone(m.gets[i].key) // It is not encoded, and may outlive the Read.
 			}

@@ -4,17 +4,8 @@ import (
 	"bytes"
 	"container/heap"
 	"errors"
-	"sync"
 
-	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
-)
-
-const (
-	// A run of deleted rows is noted from minGraves on, and counts as a row at maxGraves, so that a
-	// page takes a bounded time.
-	minGraves, maxGraves = 128, 64 << 10
-	maxGraveyards        = 1024
 )
 
 // scanBase merges the buckets of a snapshot. It includes tombstones if the scan is for changes.
@@ -77,6 +68,8 @@ type cursors struct {
 	open   []cursor
 	it     Iterator
 	copies recent.Arena
+	// lastGrave is the key of the last deleted row that was passed.
+	lastGrave []byte
 }
 
 // fill reads a cursor's next rows. It leaves none if there are no more.
@@ -100,18 +93,21 @@ func (h *cursors) fill(c *cursor) (err error) {
 	graves, full := 0, h.copies.Size()+maxPageBytes/q.Buckets.Len()
 	for ok := first(); ok; ok = next() {
 		if q.Since == 0 && graves < maxGraves && parseRow(nil, h.it.Value()).Value == nil {
-			graves++
+			graves, h.lastGrave = graves+1, append(h.lastGrave[:0], h.it.Key()...)
 			continue
 		}
 		row := parseRow(h.copies.Copy(h.it.Key()), h.copies.Copy(h.it.Value()))
 		if len(c.rows) == 0 && graves >= minGraves {
-			h.base.graveyards.add(from, q, row.Key)
+			h.base.graveyards.add(from, q, row.Key, graves)
 		}
 		if c.rows = append(c.rows, row); len(c.rows) == c.next || h.copies.Size() > full || graves == maxGraves {
 			c.next *= 2
 			c.passBeyond(row.Key, q)
 			return h.it.Error()
 		}
+	}
+	if len(c.rows) == 0 && graves >= minGraves {
+		h.base.graveyards.add(from, q, h.lastGrave, graves)
 	}
 	c.start = c.end
 	return h.it.Error()
@@ -152,36 +148,4 @@ func (h *cursors) Less(i, j int) bool {
 func (h *cursors) Pop() any {
 	h.open = h.open[:len(h.open)-1]
 	return nil
-}
-
-// graveyards notes where scans of a snapshot have met a long run of deleted rows, and the key that
-// ends it. Tombstones are kept for minutes, and every taker from a queue would walk over all of them.
-type graveyards struct {
-	mu   sync.RWMutex
-	ends map[graveyard]keys.Key
-}
-
-type graveyard struct {
-	from    string
-	reverse bool
-}
-
-func (g *graveyards) find(from []byte, q *Scan) keys.Key {
-	if q.Since != 0 {
-		return nil
-	}
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	return g.ends[graveyard{string(from), q.Reverse}]
-}
-
-func (g *graveyards) add(from []byte, q *Scan, end keys.Key) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.ends == nil {
-		g.ends = map[graveyard]keys.Key{}
-	}
-	if len(g.ends) < maxGraveyards {
-		g.ends[graveyard{string(from), q.Reverse}] = bytes.Clone(end)
-	}
 }

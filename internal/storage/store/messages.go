@@ -31,9 +31,11 @@ type getRequest struct {
 	gets []get
 }
 
+// get is of a key, or else a short scan.
 type get struct {
-	key keys.Key
-	at  clock.Timestamp
+	key  keys.Key
+	scan *Scan
+	at   clock.Timestamp
 }
 
 type getReply struct {
@@ -47,6 +49,8 @@ type result struct {
 	refusal Refusal
 	version clock.Timestamp
 	value   []byte
+	// page is the answer to a scan.
+	page *Page
 }
 
 type scanRequest struct {
@@ -88,6 +92,23 @@ type copyReply struct {
 	more    bool
 }
 
+// optional codes a value that may be nil, and reports whether it is there.
+func optional[T any, P interface {
+	*T
+	wire.Value
+}](c *wire.Codec, v *P) bool {
+	present := *v != nil
+	if wire.Bool(c, &present); c.Decoding() {
+		if *v = nil; present {
+			*v = new(T)
+		}
+	}
+	if present {
+		(*v).Fields(c)
+	}
+	return present
+}
+
 func (m *getRequest) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.id)
 	wire.Int(c, &m.reply)
@@ -95,7 +116,9 @@ func (m *getRequest) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.at)
 	wire.Len(c, &m.gets)
 	for i := range m.gets {
-		m.gets[i].key.Fields(c)
+		if g := &m.gets[i]; !optional(c, &g.scan) {
+			g.key.Fields(c)
+		}
 		wire.Fixed(c, &m.gets[i].at)
 	}
 }
@@ -108,6 +131,7 @@ func (m *getReply) Fields(c *wire.Codec) {
 		wire.Int(c, &m.results[i].refusal)
 		wire.Fixed(c, &m.results[i].version)
 		wire.Bytes(c, &m.results[i].value)
+		optional(c, &m.results[i].page)
 	}
 }
 

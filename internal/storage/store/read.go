@@ -104,6 +104,11 @@ type Scan struct {
 // Long reports whether the scan has gone far already, or is going to. Its pages give way to other reads.
 func (q *Scan) Long() bool { return q.Limit > 1024 }
 
+// short reports whether the scan costs about as little as a get, like most lookups by an index. It then travels among gets.
+func (q *Scan) short() bool {
+	return q.Span.Narrow && q.Limit <= 128 && q.Buckets.Len() == 1 && len(q.Then) == 0
+}
+
 // Page is the answer to a Scan.
 type Page struct {
 	// Rows are in the order of the scan.

@@ -9,41 +9,52 @@ import (
 	"tidewater/internal/storage/lsm"
 )
 
-// reclaimEvery is how often the reclaimer looks for work. After a pass it also rests for as long as that took.
-const reclaimEvery = 500 * time.Millisecond
+const (
+	// reclaimEvery is how often the reclaimer looks for work. After a pass it also rests for as long as that took.
+	reclaimEvery = 500 * time.Millisecond
+	// The first of an operator's deletions may end a shortage. The rest get their room back too, for aftermath.
+	aftermath = 10 * time.Minute
+)
 
 // reclaimer gives back the room of deleted and overwritten rows while the disk is short of it. Runs are otherwise merged
 // when new writes outgrow them, and those are then being refused.
 type reclaimer struct {
-	// short says that the disk is short of room, and changed that users' rows have changed since the last pass began.
-	short, changed atomic.Bool
+	// short says that the disk is short of room.
+	short atomic.Bool
+	// These say what has happened to users' rows since the last pass began.
+	changed, deleted atomic.Bool
 }
 
 func (r *reclaimer) run(ctx context.Context, db *lsm.DB) {
 	r.changed.Store(true) // What an earlier process has left is not known.
-	// One pass follows the end of a shortage, for the rest of the deletions that ended it.
-	wasShort := false
+	var lastShort time.Time
 	for pause := reclaimEvery; sleep(ctx, pause); {
 		short := r.short.Load()
-		if pause = reclaimEvery; (short || wasShort) && r.changed.Swap(false) {
+		if short {
+			lastShort = time.Now()
+		}
+		if pause = reclaimEvery; short && r.changed.Load() || time.Since(lastShort) < aftermath && r.deleted.Load() {
+			r.changed.Store(false)
+			r.deleted.Store(false)
 			began := time.Now()
 			_ = db.Compact(ctx) // It has reported any error.
 			// Layers hold what it has replaced for minKept, and another pass before then would take as much room again.
 			pause += max(time.Since(began), minKept)
 		}
-		wasShort = short
 	}
 }
 
 // diskBatch tells the reclaimer of changes.
 type diskBatch struct {
 	*lsm.Batch
-	engine  *diskEngine
-	changes bool
+	engine           *diskEngine
+	changes, deletes bool
 }
 
 func (b *diskBatch) Set(key, value []byte) {
-	b.changes = b.changes || isUserRow(key)
+	if isUserRow(key) {
+		b.changes, b.deletes = true, b.deletes || len(value) == headerLen && parseRow(nil, value).Value == nil
+	}
 	b.Batch.Set(key, value)
 }
 
@@ -53,7 +64,7 @@ func (b *diskBatch) Delete(key []byte) {
 }
 
 func (b *diskBatch) DeleteRange(start, end []byte) {
-	b.changes = true
+	b.changes, b.deletes = true, true
 	b.Batch.DeleteRange(start, end)
 }
 
@@ -61,6 +72,9 @@ func (b *diskBatch) Commit() error {
 	err := b.Batch.Commit()
 	if b.changes {
 		b.engine.reclaimer.changed.Store(true)
+	}
+	if b.deletes {
+		b.engine.reclaimer.deleted.Store(true)
 	}
 	return b.engine.blame(err)
 }

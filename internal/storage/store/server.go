@@ -56,8 +56,13 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 					reply.results[i].refusal = noRoom
 					continue
 				}
+				if g.scan != nil {
+					page, refusal := s.store.Scan(g.scan, g.at)
+					reply.results[i], size = result{refusal: refusal, page: &page}, size+page.keptSize()
+					continue
+				}
 				row, refusal := s.store.Get(g.key, g.at)
-				reply.results[i], size = result{refusal, row.Version, row.Value}, size+len(row.Value)
+				reply.results[i], size = result{refusal: refusal, version: row.Version, value: row.Value}, size+len(row.Value)
 			}
 			s.env.Send(from.Node, m.reply, reply)
 		})

@@ -262,9 +262,11 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 		}
 		return err
 	}, func() {
+		b := s.newBase(snapshot, p)
+		b.inherit(old)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		next.base, s.written = s.newBase(snapshot, p), p
+		next.base, s.written = b, p
 	})
 }
 
