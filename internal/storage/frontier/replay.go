@@ -18,8 +18,8 @@ const (
 
 	// A replay gets through up to maxReplaySpeed seconds of the logs in a second. At the least share that is still four.
 	maxReplaySpeed = 32
-	// It is not held back below leastReplayRate writes a second, which delays nobody.
-	leastReplayRate = 200_000
+	// A log that has few writes goes faster, at up to maxReplayRate of them a second.
+	maxReplayRate = 400_000
 	// It may make up for replayCredit in which it had nothing to apply.
 	replayCredit = 100 * time.Millisecond
 )
@@ -49,7 +49,7 @@ func (p *punctuality) note(lag time.Duration, epoch cluster.EpochNumber, now tim
 type replayPace struct {
 	replaying bool
 	throttle  store.Throttle
-	speed     float64
+	share     float64
 	// What has been applied is paid for at paidAt.
 	paidAt time.Duration
 }
@@ -63,13 +63,22 @@ func (r *replayPace) tend(view *cluster.View, frontier clock.Timestamp, now time
 		*r = replayPace{}
 		return
 	}
-	r.replaying, r.speed = true, maxReplaySpeed*r.throttle.Share(view, now)
+	r.replaying, r.share = true, r.throttle.Share(view, now)
 }
 
 // charge takes the time that a step of the frontier has covered, and its writes.
 func (r *replayPace) charge(covered time.Duration, writes int, now time.Duration) {
 	if r.replaying {
-		price := min(time.Duration(float64(covered)/r.speed), time.Duration(writes)*time.Second/leastReplayRate)
-		r.paidAt = max(r.paidAt, now-replayCredit) + min(price, time.Second)
+		price := min(covered/maxReplaySpeed, time.Duration(writes)*time.Second/maxReplayRate)
+		r.paidAt = max(r.paidAt, now-replayCredit) + min(time.Duration(float64(price)/r.share), time.Second)
 	}
+}
+
+// spareHolder returns the place among the ranked holders of an untried one in this site through which commits need not pass, or -1.
+func (s *source) spareHolder(view *cluster.View, ranked []cluster.NodeID) int {
+	return slices.IndexFunc(ranked, func(node cluster.NodeID) bool {
+		peer := view.Peer(node)
+		well := peer.Status.Ready && !peer.Quiet && !peer.Status.SlowDisk
+		return well && peer.Site == view.Self().Site && !slices.Contains(s.laneEnds, node) && !slices.Contains(s.tried, node)
+	})
 }

@@ -57,7 +57,7 @@ func (f *Follower) challenge(s *source, view *cluster.View, now time.Duration) t
 		return tendEvery
 	}
 	due := s.advanced + max(leastSilence, s.pace*5/2)<<s.rival.count
-	if now < due && (s.rival.count > 0 || now < s.raced+raceEvery) {
+	if now < due && (s.rival.count > 0 || now < s.raced+raceEvery || f.replay.replaying) { // In a replay each race costs a whole window.
 		return due - now
 	}
 	s.raced = now

@@ -263,6 +263,9 @@ func (f *Follower) subscribe(s *source, view *cluster.View, now time.Duration) {
 		}
 		return
 	}
+	if spare := s.spareHolder(view, alive); spare >= 0 && f.replay.replaying {
+		i = spare
+	}
 	f.dropRival(s)
 	s.adopt(f.open(s, alive[i]), alive[i], now)
 }
