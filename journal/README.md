@@ -22,6 +22,7 @@ Start with the first three.
 | [voters](voters.md) | How can a voter be lost, or replaced, without a pause? |
 | [standby](standby.md) | How can the adjudicator be lost within a gate's 300 ms? |
 | [late-stores](late-stores.md) | What does a gateway do about a store that is dead, or only slow? |
+| [returning-nodes](returning-nodes.md) | What does it cost a node to have been away, and how fast may it catch up? |
 | [doubt](doubt.md) | When must two good sites wait, and what may an operator do about it? |
 | [seal](seal.md) | What one rule says where an epoch is cut, whatever has happened to the disks? |
 | [timestamps](timestamps.md) | How are commits stamped, when clocks may be wrong? |

@@ -19,7 +19,8 @@ const (
 	// An idle core is woken seldom, and may make up for copyCredit of that.
 	copyCredit = 100 * time.Millisecond
 
-	minChunkBytes, maxChunkBytes = 64 << 10, 8 << 20
+	// The transport compresses no message of over 4 MiB between sites: journal/returning-nodes.md.
+	minChunkBytes, maxChunkBytes = 64 << 10, 2 << 20
 	// nearChunkTime is about how long a chunk may keep a store of the same site busy.
 	nearChunkTime = 16 * time.Millisecond
 	// A chunk that takes longer than slowChunk shows a narrow link or a slow disk, on which larger ones would only queue.

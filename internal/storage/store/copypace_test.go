@@ -15,7 +15,8 @@ func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
 	for name, c := range map[string]struct {
 		buckets int
 		rtt     time.Duration
-	}{"one bucket": {1, 0}, "many": {40, 0}, "one from another site": {1, 70 * time.Millisecond}} {
+		least   int
+	}{"one bucket": {1, 0, 50}, "many": {40, 0, 50}, "one from another site": {1, 70 * time.Millisecond, 20}} {
 		r := newRig(t)
 		var wanted keys.Set
 		for bucket := range c.buckets {
@@ -55,10 +56,10 @@ func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
 				t.Errorf("%s, %s: %d MB a second, want %d to %d", name, when, got, least, most)
 			}
 		}
-		expect("on time", 4*time.Second, 50, 76)
+		expect("on time", 4*time.Second, c.least, 76)
 		peers[1].Status.Store.Late = true
 		expect("late", time.Second, 7, 10)
 		peers[1].Status.Store.Late = false
-		expect("on time again", 4*time.Second, 50, 76)
+		expect("on time again", 4*time.Second, c.least, 76)
 	}
 }
