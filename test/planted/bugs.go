@@ -26,6 +26,13 @@ var bugs = []bug{
 	{"decline-from-a-stale-snapshot", []edit{
 		{"txn/isolation.go", "case !f.writes && f.fresh:", "case !f.writes:"},
 	}, "--faults none"},
+	{name: "call-is-carried-over-as-new", edits: []edit{
+		{"txn/standby.go", "&g.streams[0].Out, true)", "&g.streams[0].Out, false)"},
+	}},
+	{name: "session-repeats-the-call-of-a-shortcut", edits: []edit{
+		{"sql/session/shortcut.go", "l.resumes = start != txn.NotStarted", "l.resumes = false"},
+		{"sql/session/shortcut.go", "if !ok || !isPlainAnswer(answer) {", "if !ok || len(answer)%4 == 0 || !isPlainAnswer(answer) {"},
+	}},
 	{"hold-times-out", []edit{
 		{"adjudicator/intenttable.go", "type intent struct {", "type intent struct { sweeps int;"},
 		{"adjudicator/adjudicator.go", "t.sweepWaiting(now)", "t.sweepWaiting(now); for _, c := range t.foreignIntents { if c.state == granted { if c.sweeps++; c.sweeps > 10 { t.dropIntent(c.coordinator, c.id) } } }"},

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/transport/nowait"
 )
 
-// A connection is not lent after maxMisses requests in a row that had no route, since each such waits for a round in vain.
+// A connection is not lent after maxMisses requests in a row that its loop could not start, since each such waits for a round in vain.
 const maxMisses = 4
 
 // holder says who may touch a connection, its buffers and its session.

@@ -123,16 +123,12 @@ func (l *loop) serveNext(c *conn) {
 		c.in, c.taken = append(c.in[:0], input...), 0
 	}
 	r, size := l.match(c.loan.routes, input)
-	if r == nil {
+	if r == nil || !c.session.StartCall(l.batch, &r.Shortcut, &l.arguments) {
 		c.loan.misses++
 		c.loan.giveBack(theLoop)
 		return
 	}
-	if c.loan.misses = 0; !c.session.StartCall(l.batch, &r.Shortcut, &l.arguments) {
-		c.loan.giveBack(theLoop)
-		return
-	}
-	c.loan.pattern, c.loan.requestBytes = r.pattern, size
+	c.loan.pattern, c.loan.requestBytes, c.loan.misses = r.pattern, size, 0
 	c.phase.Add(1)
 }
 
