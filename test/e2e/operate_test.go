@@ -96,7 +96,7 @@ func TestMembersChangeUnderLoad(t *testing.T) {
 
 		t.Log("a node with an empty disk joins")
 		check(t, errors.Join(l.Kill(central.Name), os.RemoveAll(central.Data), l.Start(central.Name)))
-		says(t, l, true, "serves, and stores 128 buckets", "member add central-1 --cluster cluster.toml"+url)
+		says(t, l, true, "serves, and stores 256 buckets", "member add central-1 --cluster cluster.toml"+url)
 
 		t.Log("it takes over all of its site, and a dead node is removed")
 		says(t, l, true, "is drained", "member drain central-2"+url)
