@@ -24,16 +24,16 @@ var exact = &apd.Context{MaxExponent: apd.MaxExponent, MinExponent: apd.MinExpon
 
 var one = apd.New(1, 0)
 
-func numericOf(n int64) value { return types.NewNumeric(apd.New(n, 0)) }
+func numericOf(n int64) value { return types.NumericOf(n) }
 
 func finite(d *apd.Decimal) bool { return d.Form == apd.Finite }
 
 func notANumber() value { return types.NewNumeric(&apd.Decimal{Form: apd.NaN}) }
 
 var (
-	addNumerics      = exactly(exact.Add)
-	subtractNumerics = exactly(exact.Sub)
-	multiplyNumerics = exactly(exact.Mul)
+	addNumerics      = exactly(types.AddSmall, exact.Add)
+	subtractNumerics = exactly(types.SubtractSmall, exact.Sub)
+	multiplyNumerics = exactly(types.MultiplySmall, exact.Mul)
 )
 
 func init() {
@@ -53,7 +53,12 @@ func init() {
 
 	abs := func(_ Env, a value) (value, error) { return types.MakeNumeric(new(apd.Decimal).Abs(a.Numeric())) }
 	operators.add("+", t, identity, t)
-	operators.add("-", t, func(_ Env, a value) (value, error) { return types.MakeNumeric(new(apd.Decimal).Neg(a.Numeric())) }, t)
+	operators.add("-", t, func(_ Env, a value) (value, error) {
+		if v, ok := types.SubtractSmall(numericOf(0), a); ok {
+			return v, nil
+		}
+		return types.MakeNumeric(new(apd.Decimal).Neg(a.Numeric()))
+	}, t)
 	operators.add("@", t, abs, t)
 	functions.add("abs", t, abs, t)
 	functions.add("sign", t, func(a value) value {
@@ -90,8 +95,11 @@ func init() {
 	operators.add("^", t, numericPower, t, t)
 }
 
-func exactly(op func(result, a, b *apd.Decimal) (apd.Condition, error)) binaryCode {
+func exactly(ifSmall func(a, b value) (value, bool), op func(result, a, b *apd.Decimal) (apd.Condition, error)) binaryCode {
 	return func(_ Env, a, b value) (value, error) {
+		if v, ok := ifSmall(a, b); ok {
+			return v, nil
+		}
 		result := new(apd.Decimal)
 		if _, err := op(result, a.Numeric(), b.Numeric()); err != nil {
 			return null, types.NumericOverflow()
@@ -118,10 +126,13 @@ func factorial(_ Env, n value) (value, error) {
 
 func rounder(rounding apd.Rounder) naryCode {
 	return func(_ Env, args []value) (value, error) {
+		scale := min(max(argOr(args, 1, newInt(0)).Int(), -apd.MaxExponent-1), maxScale)
+		if v, ok := types.RoundSmall(args[0], int32(scale)); ok && rounding == apd.RoundHalfUp {
+			return v, nil
+		}
 		if !finite(args[0].Numeric()) {
 			return args[0], nil
 		}
-		scale := min(max(argOr(args, 1, newInt(0)).Int(), -apd.MaxExponent-1), maxScale)
 		return types.MakeNumeric(types.Rescale(args[0].Numeric(), int32(scale), rounding))
 	}
 }

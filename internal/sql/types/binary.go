@@ -32,7 +32,7 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 		}
 		return network.AppendUint64(dst, uint64(v.n))
 	case KindNumeric:
-		return appendNumericBinary(dst, v.Numeric())
+		return appendNumericBinary(dst, v)
 	case KindInterval:
 		return v.Interval().appendBinary(dst)
 	case KindJSON:

@@ -21,6 +21,9 @@ func Compare(a, b Value) int {
 	case KindFloat:
 		return cmp.Compare(orderedBits(a.Float()), orderedBits(b.Float()))
 	case KindNumeric:
+		if order, ok := compareSmall(a, b); ok {
+			return order
+		}
 		return compareNumerics(a.Numeric(), b.Numeric())
 	case KindInterval:
 		aDays, aMicros := a.Interval().span()

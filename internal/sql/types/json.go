@@ -3,7 +3,6 @@ package types
 import (
 	"cmp"
 	"encoding/json"
-	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -75,11 +74,19 @@ func ArrayDocument(elems []*Document) *Document {
 
 // ObjectDocument returns an object.
 func ObjectDocument(fields map[string]*Document) *Document {
-	keys := slices.SortedFunc(maps.Keys(fields), compareKeys)
+	keys := make([]string, 0, len(fields))
+	for key := range fields {
+		keys = append(keys, key)
+	}
+	slices.SortFunc(keys, compareKeys)
 	elems := make([]*Document, len(keys))
 	for i, key := range keys {
 		elems[i] = fields[key]
 	}
+	return sortedObject(keys, elems)
+}
+
+func sortedObject(keys []string, elems []*Document) *Document {
 	d := ArrayDocument(elems)
 	d.Shape, d.Keys = JSONObject, keys
 	for _, key := range keys {
@@ -146,6 +153,9 @@ var jsonEscape = regexp.MustCompile(`(?i)\\(?:ud[89ab]..\\ud[c-f]..|(u0000)|(ud[
 
 // parseDocument reads a jsonb.
 func parseDocument(s string) (*Document, error) {
+	if d := readPlainDocument(s); d != nil {
+		return d, nil
+	}
 	if countParts(s)*new(Document).size() > MaxSize {
 		return nil, ErrTooLarge
 	}
@@ -261,7 +271,7 @@ func ToDocument(t Type, v Value, zone *time.Location) (d *Document, err error) {
 		return ArrayDocument(elems), nil
 	}
 	if t.IsInteger() {
-		return scalarDocument(NewNumeric(apd.New(v.n, 0))), nil
+		return scalarDocument(NumericOf(v.n)), nil
 	}
 	text := Format(t, v, zone)
 	if t == JSON {
@@ -285,7 +295,7 @@ func (d *Document) appendText(dst []byte) []byte {
 	case JSONString:
 		return AppendJSONString(dst, d.Scalar.Text())
 	case JSONNumber:
-		return d.Scalar.Numeric().Append(dst, 'f')
+		return appendNumericText(dst, d.Scalar)
 	case JSONBoolean:
 		return append(dst, [...]string{"false", "true"}[d.Scalar.n]...)
 	}
@@ -310,12 +320,12 @@ func (d *Document) appendText(dst []byte) []byte {
 func AppendJSONString(dst []byte, s string) []byte {
 	dst = append(dst, '"')
 	for _, c := range []byte(s) {
-		if i := strings.IndexByte("\"\\\b\f\n\r\t", c); i >= 0 {
-			dst = append(dst, '\\', `"\bfnrt`[i])
-		} else if c < ' ' {
-			dst = append(dst, '\\', 'u', '0', '0', '0'+c>>4, "0123456789abcdef"[c&15])
-		} else {
+		if c >= ' ' && c != '"' && c != '\\' {
 			dst = append(dst, c)
+		} else if i := strings.IndexByte("\"\\\b\f\n\r\t", c); i >= 0 {
+			dst = append(dst, '\\', `"\bfnrt`[i])
+		} else {
+			dst = append(dst, '\\', 'u', '0', '0', '0'+c>>4, "0123456789abcdef"[c&15])
 		}
 	}
 	return append(dst, '"')

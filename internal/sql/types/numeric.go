@@ -1,6 +1,8 @@
 package types
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -73,8 +75,14 @@ func DivideCoefficients(result *apd.Decimal, a, b *apd.BigInt, rounding apd.Roun
 }
 
 func conformNumeric(t Type, v Value) (Value, error) {
-	d := v.Numeric()
 	precision, scale := t.PrecisionAndScale()
+	if rounded, ok := RoundSmall(v, scale); ok {
+		if s, _ := rounded.small(); s.magnitude() < uint64(tens[min(precision, smallDigits)]) {
+			return rounded, nil
+		}
+	}
+	given := v.Numeric()
+	d := given
 	switch d.Form {
 	case apd.NaN:
 		return v, nil
@@ -84,7 +92,7 @@ func conformNumeric(t Type, v Value) (Value, error) {
 		}
 		switch {
 		case d.NumDigits() > int64(precision):
-		case d == v.Numeric():
+		case d == given:
 			return v, nil
 		default:
 			return MakeNumeric(d)
@@ -98,6 +106,9 @@ func conformNumeric(t Type, v Value) (Value, error) {
 var numericSyntax = regexp.MustCompile(`^([+-]?)(\d*)(?:\.(\d*))?(?:e([+-]?\d+))?$`)
 
 func parseNumeric(s string) (Value, error) {
+	if v, ok := parseSmall(s); ok {
+		return v, nil
+	}
 	word := strings.ToLower(strings.Trim(s, spaces))
 	switch word {
 	case "nan":
@@ -127,22 +138,31 @@ const (
 	signMinusInfinity = 0xf000
 )
 
-func appendNumericBinary(dst []byte, d *apd.Decimal) []byte {
-	sign := [...]uint16{signMinusInfinity, signMinus, signPlus, signPlus, signInfinity, signNaN}[numericClass(d)+2]
-	scale := int(-d.Exponent)
-	var groups []uint16
-	weight := 0
-	if d.Form == apd.Finite && !d.IsZero() {
-		digits := d.Coeff.String() + "000"[:-scale&3]
-		digits = "000"[:-len(digits)&3] + digits
-		weight = len(digits)/4 - (scale+3)/4 - 1
-		for ; strings.TrimLeft(digits, "0") != ""; digits = digits[4:] {
-			group, _ := strconv.Atoi(digits[:4])
-			groups = append(groups, uint16(group))
-		}
+func appendNumericBinary(dst []byte, v Value) []byte {
+	var text [32]byte
+	digits, class, scale := append(text[:0], "000"...), 0, 0
+	if s, ok := v.small(); ok {
+		digits, class, scale = strconv.AppendUint(digits, s.magnitude(), 10), cmp.Compare(s.digits, 0), int(s.scale)
+	} else {
+		d := v.Numeric()
+		digits, class, scale = append(digits, d.Coeff.String()...), numericClass(d), int(-d.Exponent)
 	}
-	for _, word := range append([]uint16{uint16(len(groups)), uint16(weight), sign, uint16(scale)}, groups...) {
+	sign := [...]uint16{signMinusInfinity, signMinus, signPlus, signPlus, signInfinity, signNaN}[class+2]
+	groups, weight := 0, 0
+	if class == 1 || class == -1 {
+		digits = append(digits, "000"[:-scale&3]...)
+		digits = digits[len(digits)%4:]
+		groups, weight = (len(bytes.TrimRight(digits, "0"))+3)/4, len(digits)/4-(scale+3)/4-1
+	}
+	for _, word := range [...]uint16{uint16(groups), uint16(weight), sign, uint16(scale)} {
 		dst = network.AppendUint16(dst, word)
+	}
+	for ; groups > 0; groups, digits = groups-1, digits[4:] {
+		var group uint16
+		for _, digit := range digits[:4] {
+			group = 10*group + uint16(digit-'0')
+		}
+		dst = network.AppendUint16(dst, group)
 	}
 	return dst
 }
@@ -163,7 +183,11 @@ func parseNumericBinary(b []byte) (Value, error) {
 	case sign != signPlus && sign != signMinus:
 		return Null, badBinary(Numeric)
 	}
-	d := &apd.Decimal{Negative: sign == signMinus, Exponent: 4 * (weight + 1 - count)}
+	exponent := 4 * (weight + 1 - count)
+	if v, ok := smallOfGroups(b[8:], sign == signMinus, exponent+scale, scale); ok {
+		return v, nil
+	}
+	d := &apd.Decimal{Negative: sign == signMinus, Exponent: exponent}
 	base := apd.NewBigInt(10000)
 	for b = b[8:]; len(b) > 0; b = b[2:] {
 		group := apd.NewBigInt(int64(network.Uint16(b)))

@@ -248,8 +248,11 @@ func appendField(dst []byte, v Value) []byte {
 	case KindText, KindBytes, KindUUID:
 		return append(binary.AppendUvarint(dst, uint64(v.n)), v.Text()...)
 	case KindNumeric:
+		if s, ok := v.small(); ok {
+			return s.appendField(dst)
+		}
 		d := v.Numeric()
-		header := uint64(-d.Exponent)<<3 | uint64(d.Form)<<1 | uint64(NewBool(d.Negative).n)
+		header := numericHeader(-d.Exponent, d.Form, d.Negative)
 		size := (d.Coeff.BitLen() + 7) / 8
 		dst = append(appendHeaded(dst, header, size), make([]byte, size)...)
 		d.Coeff.FillBytes(dst[len(dst)-size:])
@@ -267,6 +270,10 @@ func appendField(dst []byte, v Value) []byte {
 		}
 	}
 	return append(binary.AppendUvarint(dst, uint64(len(body))), body...)
+}
+
+func numericHeader(scale int32, form apd.Form, negative bool) uint64 {
+	return uint64(scale)<<3 | uint64(form)<<1 | uint64(NewBool(negative).n)
 }
 
 // appendHeaded begins counted bytes that are a varint and size bytes more.
@@ -323,6 +330,9 @@ func (s *Slab) decodeBody(body []byte, kind Kind) Value {
 		header, n := binary.Uvarint(body)
 		if n <= 0 || header>>3 > maxScale {
 			return Null
+		}
+		if v, ok := decodeSmall(header, body[n:]); ok {
+			return v
 		}
 		d := &apd.Decimal{Exponent: -int32(header >> 3), Form: apd.Form(header >> 1 & 3), Negative: header&1 == 1}
 		d.Coeff.SetBytes(body[n:])

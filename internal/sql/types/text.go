@@ -42,7 +42,7 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 	case KindFloat:
 		return appendFloat(dst, v.Float(), 8*int(t.Len()))
 	case KindNumeric:
-		return v.Numeric().Append(dst, 'f')
+		return appendNumericText(dst, v)
 	case KindBytes:
 		if t.isInet() {
 			return appendInet(dst, t, v.Inet())

@@ -108,10 +108,23 @@ func (v Value) Text() string {
 
 // NewNumeric returns a numeric. d must not change afterwards, and its exponent, which is minus the
 // scale that PostgreSQL shows, must not be positive: see MakeNumeric.
-func NewNumeric(d *apd.Decimal) Value { return Value{kind: KindNumeric, p: unsafe.Pointer(d)} }
+func NewNumeric(d *apd.Decimal) Value {
+	if d.Form == apd.Finite && d.Coeff.IsUint64() {
+		if v, ok := smallValue(d.Coeff.Uint64(), d.Negative, -d.Exponent); ok {
+			return v
+		}
+	}
+	return Value{kind: KindNumeric, p: unsafe.Pointer(d)}
+}
 
 // Numeric returns a numeric, which the caller must not change.
-func (v Value) Numeric() *apd.Decimal { return (*apd.Decimal)(v.pointer(KindNumeric)) }
+func (v Value) Numeric() *apd.Decimal {
+	if d := (*apd.Decimal)(v.pointer(KindNumeric)); d != nil {
+		return d
+	}
+	s, _ := v.small()
+	return apd.New(s.digits, -s.scale)
+}
 
 // Duration is an interval. Months and days are apart because their lengths vary.
 type Duration struct {
@@ -176,6 +189,9 @@ func (v Value) Size() int {
 	switch v.kind {
 	case KindNumeric:
 		// Its zeros count too, so that no value's text is more than a few times its size.
+		if s, ok := v.small(); ok {
+			return size + int(unsafe.Sizeof(apd.Decimal{})) + int(s.scale)
+		}
 		return size + int(v.Numeric().Size()) - min(int(v.Numeric().Exponent), 0)
 	case KindInterval:
 		return size + int(unsafe.Sizeof(Duration{}))
