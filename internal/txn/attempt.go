@@ -92,7 +92,7 @@ type attempt struct {
 type row struct {
 	// Row has the snapshot's version and value, if fetched.
 	recent.Row
-	hash uint64
+	tag uint32
 	// sameHash is 1 plus the index of an earlier row with this hash, or 0.
 	sameHash int32
 	fetched  bool
@@ -147,7 +147,7 @@ func (a *attempt) reset(b backing) {
 // untracked reports whether a read of the key is to be left out of rows. To count all of the schema as read instead
 // would make the attempt conflict with every change of it, and with its own table locks.
 func (a *attempt) untracked(key keys.Key) bool {
-	return a.readsAreFull() && key.Table() != keys.SchemaTable && a.find(key, key.Hash()) < 0
+	return a.readsAreFull() && key.Table() != keys.SchemaTable && a.find(key) < 0
 }
 
 // readUntracked counts a read as one of its whole table, and a lock likewise.
@@ -289,7 +289,7 @@ func (a *attempt) mayWrite(key keys.Key) bool {
 	if a.writes < maxUsualWrites {
 		return true
 	}
-	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].op != 0 {
+	if i := a.find(key); i >= 0 && a.rows[i].op != 0 {
 		return true
 	}
 	return a.writes < MaxWrites && (a.loadsInBulk() || a.writtenRows+countsAsRow(key) <= maxIndexedRows)

@@ -79,16 +79,22 @@ type undo struct {
 
 const noRow = -1
 
-func (b *Buffer) find(key keys.Key, hash uint64) int {
+// tagOf tells most keys apart for far less than a hash costs: by the bucket, the table, the last byte and the length.
+func tagOf(key keys.Key) uint32 {
+	return uint32(key[0]) | uint32(key[keys.HeaderLen-1])<<8 | uint32(key[len(key)-1])<<16 | uint32(len(key))<<24
+}
+
+func (b *Buffer) find(key keys.Key) int {
 	if b.byHash == nil {
+		tag := tagOf(key)
 		for i := range b.rows {
-			if r := &b.rows[i]; r.hash == hash && bytes.Equal(r.Key, key) {
+			if r := &b.rows[i]; r.tag == tag && bytes.Equal(r.Key, key) {
 				return i
 			}
 		}
 		return -1
 	}
-	i := int(b.byHash[hash]) - 1
+	i := int(b.byHash[key.Hash()]) - 1
 	for i >= 0 && !bytes.Equal(b.rows[i].Key, key) {
 		i = int(b.rows[i].sameHash) - 1
 	}
@@ -97,14 +103,15 @@ func (b *Buffer) find(key keys.Key, hash uint64) int {
 
 // touch returns the index of the key's row, which it adds if need be.
 func (b *Buffer) touch(key keys.Key) int {
-	hash := key.Hash()
-	if i := b.find(key, hash); i >= 0 {
+	if i := b.find(key); i >= 0 {
 		return i
 	}
 	if len(b.rows) == cap(b.rows) && len(b.rows) >= rowsPerCopy {
 		b.rows = enlarged(b.rows)
 	}
-	b.rows = append(b.rows, row{Row: recent.Row{Key: b.arena.Copy(key)}, hash: hash})
+	b.rows = append(b.rows, row{})
+	added := &b.rows[len(b.rows)-1]
+	added.Key, added.tag = b.arena.Copy(key), tagOf(key)
 	b.keyBytes += len(key)
 	indexed := len(b.rows) - 1
 	if b.byHash == nil && len(b.rows) > smallAttempt {
@@ -114,7 +121,8 @@ func (b *Buffer) touch(key keys.Key) int {
 	}
 	for ; b.byHash != nil && indexed < len(b.rows); indexed++ {
 		r := &b.rows[indexed]
-		r.sameHash, b.byHash[r.hash] = b.byHash[r.hash], int32(indexed+1)
+		hash := r.Key.Hash()
+		r.sameHash, b.byHash[hash] = b.byHash[hash], int32(indexed+1)
 	}
 	return len(b.rows) - 1
 }
@@ -295,7 +303,7 @@ func (b *Buffer) WritesIn(span keys.Span, asOf Command) (found []recent.Row) {
 
 // Own returns the key's value as of a command, if a write of the buffer decides that.
 func (b *Buffer) Own(key keys.Key, asOf Command) (value []byte, own bool) {
-	if i := b.find(key, key.Hash()); i >= 0 {
+	if i := b.find(key); i >= 0 {
 		return b.valueAsOf(&b.rows[i], asOf)
 	}
 	return nil, false

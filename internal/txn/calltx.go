@@ -64,3 +64,9 @@ func (c *CallTx) Result(answer []byte, err error) *adjudicator.Result {
 	c.accepted.conclude(&c.result, answer, err)
 	return &c.result
 }
+
+// Rely implements Tx. A call has the newest definitions.
+func (*CallTx) Rely([]keys.Definition) {}
+
+// Prefetches implements Tx.
+func (*CallTx) Prefetches() bool { return false }

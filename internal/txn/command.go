@@ -114,6 +114,6 @@ func (h *history) valueAsOf(r *row, asOf Command) (value []byte, own bool) {
 
 // WrittenSince implements Tx.
 func (b *Buffer) WrittenSince(key keys.Key, command Command) bool {
-	i := b.find(key, key.Hash())
+	i := b.find(key)
 	return i >= 0 && !command.sees(b.rows[i].command)
 }

@@ -172,7 +172,7 @@ func (s *session) endStatement() {
 func (s *session) unlockSurplus() {
 	for _, held := range s.locks.unsettled {
 		// The row stays read, and is checked. But the commit must not wait for whoever locks it next.
-		if i := s.find(held.key, held.key.Hash()); i >= 0 {
+		if i := s.find(held.key); i >= 0 {
 			r := &s.rows[i]
 			r.lock, r.tried = min(r.lock, held.used), r.tried && held.used != unlocked
 		}

@@ -29,7 +29,7 @@ type Skims struct {
 // TryLock implements Tx.
 func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool, error) {
 	a.locksRows, a.triesLocks = true, true
-	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].op == keys.Insert && !a.locksNewRow(i) {
+	if i := a.find(key); i >= 0 && a.rows[i].op == keys.Insert && !a.locksNewRow(i) {
 		return true, nil
 	}
 	free, err := a.lockRow(key, mode.strength(), policy, nil)
@@ -47,10 +47,10 @@ func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool,
 
 // Skim implements Tx.
 func (a *attempt) Skim(by *Skims, key keys.Key, use *Use, asOf Command) ([]byte, error) {
-	i := a.find(key, key.Hash())
+	i := a.find(key)
 	readByOthers := i >= 0 && a.rows[i].read && a.rows[i].skimmedBy != by
 	value, err := a.GetColumns(key, Plain, use, asOf)
-	if i = a.find(key, key.Hash()); err != nil || readByOthers || i < 0 {
+	if i = a.find(key); err != nil || readByOthers || i < 0 {
 		return value, err
 	}
 	a.rows[i].skimmedBy = by
@@ -65,7 +65,7 @@ func (a *attempt) Skim(by *Skims, key keys.Key, use *Use, asOf Command) ([]byte,
 
 // unread takes back a Skim, unless something else has read the row too.
 func (a *attempt) unread(by *Skims, key keys.Key) {
-	if i := a.find(key, key.Hash()); i >= 0 && a.rows[i].skimmedBy == by {
+	if i := a.find(key); i >= 0 && a.rows[i].skimmedBy == by {
 		a.rows[i].read, a.rows[i].skimmedBy = false, nil
 	}
 }

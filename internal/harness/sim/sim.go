@@ -67,7 +67,11 @@ func RunLasting(seed uint64, trace Trace) Result {
 
 func run(seed uint64, trace Trace, draw func(*rand.Rand) shape, story func(*world)) Result {
 	random := rand.New(rand.NewPCG(seed, 0x7469646577617465))
-	w := newWorld(draw(random), random)
+	s := draw(random)
+	if s.sqlShape != nil {
+		s.onlyClosures = seed%4 == 3
+	}
+	w := newWorld(s, random)
 	w.trace, w.verbose = trace.To, trace.Messages
 	w.tracef("seed %d: %v", seed, w.shape)
 	w.play(func() { story(w) })

@@ -235,6 +235,8 @@ type sqlShape struct {
 	// schemaChanges is the share of such transactions.
 	schemaChanges float64
 	attempts      attempts
+	// onlyClosures leaves out typed programs.
+	onlyClosures bool
 }
 
 // drawSQLShape is drawShape for clients that speak SQL.

@@ -41,6 +41,9 @@ func (p *process) reruns() adjudicator.Reruns {
 	sched.PinWeak()
 	p.sql = session.NewEngineIn(scheduler{p})
 	p.sql.NameNode(string(p.id))
+	if p.onlyClosures {
+		p.sql.UseOnlyClosures()
+	}
 	r := adjudicator.Reruns{Run: txn.NewRunner(p.sql.NewRerun()), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
 	r.Open = txn.Routines(p.sql.OpenRoutine)
 	switch p.attempts {

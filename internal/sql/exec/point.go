@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
@@ -32,6 +33,8 @@ func (s *Start) Run(f *Frame) {
 // Point is an Access of one row, whose equalities have been evaluated.
 type Point struct {
 	*Access
+	// First is the ID of the Access.
+	First keys.Table
 	// Key has the slots of their values.
 	Key []int
 	// Decoded is what is needed of Want.
@@ -47,7 +50,7 @@ func (p *Point) Read(f *Frame) bool {
 	if f.snapshot.pinned && f.snapshot.catalog != f.Catalog {
 		p.requireInSnapshot(f)
 	}
-	key := beginKey(f.key[:0], p.ID())
+	key := beginKey(f.key[:0], p.First)
 	for i, slot := range p.Key {
 		if f.Slots[slot].IsNull() {
 			return false

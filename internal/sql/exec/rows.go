@@ -186,7 +186,13 @@ type buffer struct {
 	bytes  int
 }
 
+// A buffer begins with room for a few rows, since most never have more.
+const firstRows, maxFirstValues = 4, 32
+
 func (b *buffer) add(f *Frame) {
+	if b.values == nil {
+		b.values = make([]types.Value, 0, min(firstRows*len(b.slots), maxFirstValues))
+	}
 	size := 1
 	for _, slot := range b.slots {
 		b.values = append(b.values, f.Slots[slot])
@@ -276,8 +282,9 @@ func PrefetchedUnless(singly func() bool, layout *Layout, input Source, slots []
 				return next(f)
 			}
 			b := f.State[state].(*batch)
-			b.add(f)
-			b.keys = keysOf(f, b.keys)
+			if b.add(f); f.Tx.Prefetches() {
+				b.keys = keysOf(f, b.keys)
+			}
 			return b.rows < b.size && b.bytes < batchBytes || flush(f, b)
 		})
 		return func(f *Frame) bool {

@@ -37,7 +37,7 @@ type Passage struct {
 // AdmitWriter comes before a statement computes anything that it will write to a table. It heeds LOCK TABLE.
 func (r *Run) AdmitWriter(t *catalog.Table) {
 	if !t.Temporary() {
-		fail.If(r.Env.AdmitWriter(advisory.Name{Database: r.Env.Scope().Database, Space: advisory.Relation, ID: int64(t.OID)}))
+		fail.If(r.Env.AdmitWriter(advisory.Name{Database: t.Database, Space: advisory.Relation, ID: int64(t.OID)}))
 	}
 }
 

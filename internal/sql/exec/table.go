@@ -96,6 +96,10 @@ func (r *Run) newHiddenKey(table keys.Table) types.Value {
 
 // appendKey appends the key, or the start of the keys, with these leading columns.
 func appendKey(dst []byte, table keys.Table, orders []types.Order, values []types.Value) keys.Key {
+	const usualKey = 32
+	if dst == nil {
+		dst = make([]byte, 0, usualKey)
+	}
 	start := len(dst)
 	dst = beginKey(dst, table)
 	for i, v := range values {

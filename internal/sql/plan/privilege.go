@@ -26,6 +26,8 @@ type guard struct {
 	refusal error
 	// passed has the roles' names. It is replaced, not changed, and a name that a race loses passes again.
 	passed atomic.Pointer[map[string]bool]
+	// latest is the role that passed last, which spares most checks the map.
+	latest atomic.Pointer[catalog.Role]
 	// schemas are those through which names have been found. Only a newer catalog can refuse their use.
 	schemas []catalog.Object
 	cleared atomic.Pointer[clearance]
@@ -60,6 +62,14 @@ type need struct {
 }
 
 func (g *guard) check(f *exec.Frame) {
+	if g.refusal != nil || f.Vet != nil || f.Origin != nil || f.Roles != nil || f.Newer != nil {
+		g.checkFully(f)
+	} else if f.Role != nil && len(g.needs) > 0 {
+		g.checkRole(f.Role)
+	}
+}
+
+func (g *guard) checkFully(f *exec.Frame) {
 	fail.If(g.refusal)
 	if f.Vet != nil {
 		g.vet(f.Vet)
@@ -168,6 +178,9 @@ func (g *guard) checkNewer(f *exec.Frame) {
 }
 
 func (g *guard) checkRole(role *catalog.Role) {
+	if g.latest.Load() == role {
+		return
+	}
 	before := g.passed.Load()
 	if before != nil && (*before)[role.Name] {
 		return
@@ -182,6 +195,7 @@ func (g *guard) checkRole(role *catalog.Role) {
 		maps.Copy(passed, *before)
 	}
 	g.passed.Store(&passed)
+	g.latest.Store(role)
 }
 
 // Need notes that the statement that is being compiled needs a privilege on an object.

@@ -84,7 +84,7 @@ func stepping(step exec.Step) emitRow {
 // readingPoint is the Rows of an access of one row, whose equalities have these values.
 func readingPoint(it *item, a *exec.Access, values []*expr) emitRow {
 	return func(m emitter, none *typed.Label) {
-		p := &exec.Point{Access: a, Decoded: a.Want, Keeps: it.patched != nil}
+		p := &exec.Point{Access: a, First: a.ID(), Decoded: a.Want, Keeps: it.patched != nil}
 		if p.Keeps {
 			p.Decoded = it.patched
 		}

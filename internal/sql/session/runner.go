@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/pgerr"
@@ -72,6 +71,7 @@ type runner struct {
 	formats Formats
 	copy    *copyio.Format
 	params  []types.Value
+	slab    types.Slab
 	rows    int
 	guesses guesses
 	// comparison is used by replays.
@@ -454,7 +454,7 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 		if header := in.uvarint(); header != 0 {
 			data := in.take(header>>1 - 1)
 			if n := len(r.params); n < len(plan.Params) {
-				v = fail.Must(parseParam(plan.Params[n], data, header&1 != 0, asBound{r}.Zone()))
+				v = fail.Must(r.slab.Parse(plan.Params[n], data, header&1 != 0, asBound{r}.Zone()))
 				r.x.Parsed(v)
 			}
 		}
@@ -468,13 +468,6 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 	}
 	r.params, err = plan.CastLiterals(r.x, asBound{r}, r.params)
 	return err
-}
-
-func parseParam(t types.Type, data []byte, isBinary bool, zone *time.Location) (types.Value, error) {
-	if isBinary {
-		return types.ParseBinary(t, data)
-	}
-	return types.ParseText(t, string(data), zone)
 }
 
 // rowSink keeps the only row of a query.

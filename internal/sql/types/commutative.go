@@ -166,6 +166,14 @@ func (r *fieldReader) next(i int, kind Kind) []byte {
 		return nil
 	}
 	field := r.rest
+	if kind.isVarint() {
+		for end, b := range field[:min(len(field), binary.MaxVarintLen64-1)] {
+			if b < 0x80 {
+				r.rest = field[end+1:]
+				return field[:end+1]
+			}
+		}
+	}
 	_, r.rest = readField(field, kind, false)
 	return field[:len(field)-len(r.rest)]
 }

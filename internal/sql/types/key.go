@@ -34,6 +34,7 @@ const (
 	keyPresent     = 0x01
 	keyEnd         = 0x00
 	keyEndFromZero = 0xfe
+	uuidKeyLen     = 1 + 16
 )
 
 // Order is the direction of one column of an index. The zero Order is PostgreSQL's default, and a
@@ -94,6 +95,8 @@ func nestedKey(v Value) []byte {
 // AppendKey appends v so that keys sort in this order.
 func (o Order) AppendKey(dst []byte, v Value) []byte {
 	switch {
+	case v.kind.isVarint() && !o.Descending:
+		return appendKeyInt(dst, v.n)
 	case v.IsNull() && o.NullsFirst:
 		return append(dst, KeyNullFirst)
 	case v.IsNull() || !o.Descending:
@@ -123,8 +126,12 @@ func appendKeyInt(dst []byte, n int64) []byte {
 		size = (bits.Len64(uint64(n)) + 7) / 8
 		dst = append(dst, byte(intZero+maxSmallInt+size))
 	}
+	return appendLowBytes(dst, uint64(n), size)
+}
+
+func appendLowBytes(dst []byte, n uint64, size int) []byte {
 	for shift := 8 * (size - 1); shift >= 0; shift -= 8 {
-		dst = append(dst, byte(n>>shift))
+		dst = append(dst, byte(n>>(shift&63)))
 	}
 	return dst
 }

@@ -86,6 +86,8 @@ func (c *RowCodec) AppendPadded(dst []byte, row []Value) (_ []byte, spaces int) 
 	for i := range c.fields {
 		if v := row[c.fields[i].ordinal]; v.IsNull() {
 			dst[nulls+i/8] |= 1 << (i % 8)
+		} else if v.kind.isVarint() {
+			dst = binary.AppendVarint(dst, v.n)
 		} else {
 			requireRoom(dst)
 			start := len(dst)
@@ -129,6 +131,12 @@ func (c *RowCodec) DecodeFields(row []Value, want []bool, value []byte, slab *Sl
 		case i >= count:
 			v = f.Missing
 		case nulls[uint(i)/8]&(1<<(uint(i)%8)) != 0:
+		case f.kind.isVarint():
+			n, size := binary.Varint(src)
+			if size <= 0 {
+				return 0, corrupt("row")
+			}
+			v, src = Value{kind: f.kind, n: n}, src[size:]
 		case wanted && f.kind.mayBePadded() && padding.add(src, f.kind) != nil:
 			return 0, errRowTooLarge
 		default:
@@ -180,6 +188,10 @@ func (c *RowCodec) DecodeKey(row []Value, want []bool, key keys.Key) error {
 	src := key.Columns()
 	for i := range c.keyReads {
 		f := &c.key[i]
+		if f.kind == KindUUID && want != nil && !want[f.ordinal] && len(src) >= uuidKeyLen {
+			src = src[uuidKeyLen:]
+			continue
+		}
 		var v Value
 		if v, src = readKey(src, f.Type, f.kind); src == nil {
 			return corrupt("key")
@@ -229,6 +241,11 @@ func DecodeValue(src []byte) (v Value, rest []byte, err error) {
 		return Null, nil, corrupt("value")
 	}
 	return v, rest, nil
+}
+
+// isVarint reports whether a field of the kind is one varint, and its key that of an integer.
+func (k Kind) isVarint() bool {
+	return 1<<k&(1<<KindInt|1<<KindBool|1<<KindDate|1<<KindTimestamp) != uint32(0)
 }
 
 // fromZero comes before the elements of an array that begins at 0. No element begins with it.

@@ -2,7 +2,6 @@ package types
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math/bits"
 	"strconv"
 	"strings"
@@ -163,7 +162,7 @@ func appendNumericText(dst []byte, v Value) []byte {
 func (s small) appendField(dst []byte) []byte {
 	size := (bits.Len64(s.magnitude()) + 7) / 8
 	dst = appendHeaded(dst, numericHeader(s.scale, apd.Finite, s.digits < 0), size)
-	return binary.BigEndian.AppendUint64(dst, s.magnitude()<<(64-8*size))[:len(dst)+size]
+	return appendLowBytes(dst, s.magnitude(), size)
 }
 
 // decodeSmall reads what follows the length in a numeric's field.
