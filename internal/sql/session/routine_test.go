@@ -1,0 +1,120 @@
+package session
+
+import (
+	"bytes"
+	"testing"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
+)
+
+// newestRows is a routine's source, which counts the reads of the schema.
+type newestRows struct {
+	adjudicator.Source
+	tx          txn.Tx
+	schemaReads int
+	// A cold one has no row in memory.
+	cold, missed bool
+}
+
+func (s *newestRows) Missed() bool { return s.missed }
+
+func (s *newestRows) Get(key keys.Key) []byte {
+	if key.Table() == keys.SchemaTable {
+		s.schemaReads++
+	}
+	if s.missed = s.cold; s.cold {
+		return nil
+	}
+	return fail.Must(s.tx.Get(key, txn.Plain))
+}
+
+// caller makes one call again and again, and commits none.
+type caller struct {
+	t         *testing.T
+	db        *txntest.Database
+	owner     *Session
+	routine   adjudicator.Routine
+	arguments []byte
+	schema    uint64
+	rows      newestRows
+}
+
+func newCaller(t *testing.T, query string) *caller {
+	e := NewEngine()
+	var program []byte
+	rerun := e.NewRerun()
+	c := &caller{t: t, db: txntest.New(txntest.Options{Rerun: func(tx txn.Tx, encoded, buf []byte) ([]byte, bool, error) {
+		program = bytes.Clone(encoded)
+		return rerun(tx, encoded, buf)
+	}})}
+	c.owner, _ = join(t, c.db)
+	c.change(`CREATE TABLE t (id int PRIMARY KEY, n int CHECK (n < 10)); INSERT INTO t VALUES (1, 0); CREATE ROLE clerk; GRANT ALL ON t TO clerk;
+		CREATE FUNCTION bump(k int) RETURNS void LANGUAGE plpgsql AS 'BEGIN UPDATE t SET n = n + 1 WHERE id = k; END'`)
+	clerk, _ := join(t, c.db)
+	clerk.Query([]byte("SET ROLE clerk"))
+	clerk.Query([]byte(query))
+	decoder, r := programDecoder{engine: e.sql, statements: &e.rerunStatements}, reader{data: program}
+	if !decoder.readTemplate(&r) {
+		t.Fatal("the query made no template")
+	}
+	c.routine, c.arguments = NewEngine().OpenRoutine(program[:len(program)-len(r.data)]), r.data
+	return c
+}
+
+func (c *caller) change(sql string) {
+	c.owner.Query([]byte(sql))
+	c.schema++
+}
+
+// writes returns how many the call makes, or -1 if the routine gives it up.
+func (c *caller) writes(cold bool) int {
+	for {
+		c.rows = newestRows{tx: fail.Must(c.db.NewSession().Begin(c.t.Context(), txn.Options{})), cold: cold}
+		switch r := c.routine.Run(&c.rows, c.schema, c.arguments); {
+		case r == nil || c.rows.missed:
+			return -1
+		case r.Ending == adjudicator.Unprepared:
+			r.Prepare()
+		default:
+			return len(r.Writes)
+		}
+	}
+}
+
+func TestRoutineFollowsTheSchema(t *testing.T) {
+	c := newCaller(t, "SELECT bump(1)")
+	for _, step := range []struct {
+		change string
+		writes int
+	}{
+		{"SELECT", 1},
+		{"CREATE INDEX ON t (n)", 3},
+		{"REVOKE UPDATE ON t FROM clerk", -1},
+		{"GRANT UPDATE ON t TO clerk", 3},
+		{"BEGIN; LOCK TABLE t", -1},
+		{"COMMIT", 3},
+		{"UPDATE t SET n = 9", -1},
+		{"ALTER TABLE t DROP CONSTRAINT t_n_check, ADD more int", 3},
+		{"DROP OWNED BY clerk; DROP ROLE clerk", -1},
+	} {
+		c.change(step.change)
+		c.writes(true) // What it finds absent for want of memory, it must not remember.
+		if first, second := c.writes(false), c.writes(false); first != step.writes || second != first || c.rows.schemaReads > 0 {
+			t.Errorf("after %s it made %d and %d writes, want %d, and read the schema %d times again", step.change, first, second, step.writes, c.rows.schemaReads)
+		}
+	}
+}
+
+func TestRoutineLeavesWhatNeedsAWatchdog(t *testing.T) {
+	for _, body := range []string{"LOOP END LOOP", "PERFORM bump(k)", "PERFORM k::text ~ ''(a*)*b''", "PERFORM repeat(''a'', k)"} {
+		c := newCaller(t, "SELECT bump(1)")
+		c.change("CREATE OR REPLACE FUNCTION bump(k int) RETURNS void LANGUAGE plpgsql AS 'BEGIN " + body + "; END'")
+		if n := c.writes(false); n != -1 {
+			t.Errorf("%s was run to its end, with %d writes", body, n)
+		}
+	}
+}
