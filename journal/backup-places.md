@@ -31,4 +31,11 @@ The package `place` knows nothing of what a file holds, so backups and archives 
 | | rows | seconds | rows a second | 60 million |
 | --- | --- | --- | --- | --- |
 | backup, at the new default `--rate` of 400,000 | 3,012,322 | 8.2 and 8.0 | 372,000 | 161 s |
-| restore | 3,513,977 | 17.7 | 199,000 | 302 s |
+| the same, encrypted | 12,012,322 | 31.1 | 386,000 | 155 s |
+| restore, rolled forward | 3,513,977 | 17.7 | 199,000 | 302 s |
+| restore, encrypted and from a pipe | 12,012,322 | 85.5 | 140,000 | 427 s or more |
+
+So here a restore misses five minutes, and slows as the stores grow. It had used up the 4 cores: in a profile no node had more than 0.62 of one, most of it for the stores and the cores' loops.
+With a machine for each node the limit should be the 16 batches that are under way. That was not measured.
+
+One table of 2 million rows came back in 44 s beside 1,000 fares a second, while its node restarted and a site was killed. A backup that was taken in the middle of that, rolled forward, had all of it.

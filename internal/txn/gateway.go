@@ -27,7 +27,7 @@ import (
 const (
 	sweepEvery = 20 * time.Millisecond
 	pinEvery   = 500 * time.Millisecond
-	// maxPinned is when the stores stop keeping a snapshot for a transaction that only reads.
+	// maxPinned is when the stores stop keeping a snapshot for a client that only reads.
 	maxPinned = time.Hour
 	// A node whose frontier is this old counts as catching up.
 	maxLag = 6 * time.Second

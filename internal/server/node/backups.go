@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,23 +49,39 @@ func (n *node) copying(page backupPage) http.HandlerFunc {
 	})
 }
 
-// reachWait bounds what a store in trouble adds to a scrape.
+// reachWait bounds what a store in trouble, or a core that is stuck, adds to a scrape.
 const reachWait = 250 * time.Millisecond
 
 // reachCollector gives the last figures that the node could read, and none before the first.
 type reachCollector struct {
 	collector
 	last atomic.Pointer[backup.Reach]
+	// reading keeps reads that hang from piling up.
+	reading sync.Mutex
+}
+
+func (c *reachCollector) refresh() {
+	if !c.reading.TryLock() {
+		return
+	}
+	defer c.reading.Unlock()
+	if p := c.current.Load(); p != nil && p.copies.TryRLock() {
+		defer p.copies.RUnlock()
+		if reach, err := backup.ReadReach(p.alive, p.Gateway); err == nil {
+			c.last.Store(&reach)
+		}
+	}
 }
 
 func (c *reachCollector) Collect(metrics chan<- prometheus.Metric) {
-	if p := c.current.Load(); p != nil && p.copies.TryRLock() {
-		defer p.copies.RUnlock()
-		ctx, cancel := context.WithTimeout(p.alive, reachWait)
-		defer cancel()
-		if reach, err := backup.ReadReach(ctx, p.Gateway); err == nil {
-			c.last.Store(&reach)
-		}
+	refreshed := make(chan struct{})
+	go func() {
+		c.refresh()
+		close(refreshed)
+	}()
+	select {
+	case <-refreshed:
+	case <-time.After(reachWait):
 	}
 	if reach, s := c.last.Load(), scrape(metrics); reach != nil {
 		s.gauge("backup_timestamp_seconds", "The time as of which the newest whole backup was taken, or 0.", float64(reach.Backup.UnixMilli())/1e3)
