@@ -50,17 +50,11 @@ func answer(w http.ResponseWriter, err error) {
 
 // Restore carries out one step of a restore. The request's path has the values id and step.
 func (s Server) Restore(w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxFrame))
-	if err != nil {
-		answer(w, err)
+	step, ok := readStep(w, r, parseStep)
+	if !ok {
 		return
 	}
-	step, err := parseStep(r.PathValue("step"), r.PathValue("id"), body)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	_, err = s.transact(r.Context(), txn.Options{Bulk: true}, func(tx txn.Tx) ([]byte, error) {
+	_, err := s.transact(r.Context(), txn.Options{Bulk: true}, func(tx txn.Tx) ([]byte, error) {
 		version, err := tx.Get(keys.SchemaVersion, txn.Guard)
 		if err != nil {
 			return nil, err
@@ -68,6 +62,17 @@ func (s Server) Restore(w http.ResponseWriter, r *http.Request) {
 		return nil, step(tx, string(version))
 	})
 	answer(w, err)
+}
+
+// readStep parses a request, and answers it if that fails.
+func readStep[Step any](w http.ResponseWriter, r *http.Request, parse func(name, id string, body []byte) (Step, error)) (step Step, ok bool) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxFrame))
+	if err != nil {
+		answer(w, err)
+	} else if step, err = parse(r.PathValue("step"), r.PathValue("id"), body); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	}
+	return step, err == nil
 }
 
 // transact commits what work writes, unless it fails. A refusal is the transaction's answer, and so rests on a fresh snapshot.

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -37,14 +36,8 @@ const (
 
 // RestoreTable carries out one step. The request's path has the values id, which is 0 for the first, and step.
 func (s Server) RestoreTable(w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxFrame))
-	if err != nil {
-		answer(w, err)
-		return
-	}
-	step, err := parseTableStep(r.PathValue("step"), r.PathValue("id"), body)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
+	step, ok := readStep(w, r, parseTableStep)
+	if !ok {
 		return
 	}
 	result, err := s.transact(r.Context(), txn.Options{Bulk: true}, func(tx txn.Tx) ([]byte, error) {
