@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/fail"
+	stores "tidewater/internal/storage/store"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
@@ -22,6 +23,8 @@ type newestRows struct {
 
 func (s *newestRows) Missed() bool { return s.missed }
 
+func (s *newestRows) Peek(key keys.Key) []byte { return s.Get(key) }
+
 func (s *newestRows) Get(key keys.Key) []byte {
 	if key.Table() == keys.SchemaTable {
 		s.schemaReads++
@@ -30,6 +33,10 @@ func (s *newestRows) Get(key keys.Key) []byte {
 		return nil
 	}
 	return fail.Must(s.tx.Get(key, txn.Plain))
+}
+
+func (s *newestRows) Scan(q *stores.Scan, filter []byte) stores.Page {
+	return (&recording{tx: s.tx}).Scan(q, filter)
 }
 
 // caller makes one call again and again, and commits none.
