@@ -120,6 +120,15 @@ func (w *world) ambush(m *machine) {
 	}
 }
 
+// ambushOffer mostly strikes the proposer, or a site, in the round trip for which its offer is neither decided nor void.
+func (w *world) ambushOffer(proposer *machine) {
+	for w.nemesis.faults != nil && w.nemesis.ambush > 0 && w.chance(0.6) {
+		w.after(w.between(0, 100*ms), func() {
+			w.strike(oneOf(w.rand, []*machine{proposer}, w.site(proposer.site), w.site(w.rand.IntN(len(siteNames)))))
+		})
+	}
+}
+
 // tempt may take a machine at its word, as it first serves after losing data, and empty another site.
 func (w *world) tempt(m *machine) {
 	if slices.Contains(w.nemesis.damaged, m) && w.chance(0.5) {

@@ -121,6 +121,9 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 			}
 		}
 	}
+	if r.Message == "the next epoch is offered" {
+		t.ambushOffer(t.machine)
+	}
 	if t.trace != nil {
 		line := r.Message
 		r.Attrs(func(a slog.Attr) bool { line += " " + a.String(); return true })
