@@ -197,7 +197,7 @@ func (g *inventor) statement(variables []named, insert bool) (sql string, gives 
 	case n == 9 && other.name != t.name:
 		return "SELECT " + list(append(scope, other.columns...)) + " FROM " + t.name + g.maybe(2, " LEFT") + " JOIN " + other.name + " ON " + g.byKey(other, scope) + where, gives
 	}
-	return "SELECT " + list(scope) + " FROM " + t.name + where + pick(g, "", "", " LIMIT 1", " FOR UPDATE", " FOR KEY SHARE", " FOR UPDATE NOWAIT"), gives
+	return "SELECT " + list(scope) + " FROM " + t.name + where + pick(g, "", "", " LIMIT 1", " LIMIT "+g.value(integers, variables, 0)+" OFFSET "+g.value(integers, variables, 0), " FOR UPDATE", " FOR KEY SHARE", " FOR UPDATE NOWAIT"), gives
 }
 
 // variables has one of each family, and more of integers. The first three are a function's parameters.

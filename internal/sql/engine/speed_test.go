@@ -134,3 +134,18 @@ func ferrolink(t testing.TB) string {
 	}
 	return string(schema)
 }
+
+// Statements of many rows have no typed programs, but share their code for values.
+func BenchmarkManyRows(b *testing.B) {
+	db := newDatabase(b, `CREATE TABLE t (id int PRIMARY KEY, n numeric(12, 2), doc jsonb);
+		INSERT INTO t SELECT g, g % 100 / 7.0, jsonb_build_object('a', g, 'colour', 'green') FROM generate_series(1, 1000) g`)
+	for _, sql := range []string{"SELECT sum(n * 2) FROM t", "SELECT max(n / 3), min(n::int) FROM t", "SELECT n FROM t GROUP BY n", "UPDATE t SET n = n + 1"} {
+		b.Run(sql, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := db.runIn(db.begin(txn.Serializable), sql); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -154,20 +154,29 @@ func (l *Limit) Apply(input Source) Source {
 			return state[2].Bool() && state[1].Int() > 0
 		})
 		return func(f *Frame) bool {
-			state := f.Slots[l.slot:]
-			state[0], state[1], state[2] = evalCount(f, l.Offset, 0), evalCount(f, l.Count, math.MaxInt64), types.NewBool(true)
-			switch {
-			case state[0].Int() < 0:
-				fail.With("2201X", "OFFSET must not be negative")
-			case state[1].Int() < 0:
-				fail.With("2201W", "LIMIT must not be negative")
-			case state[1].Int() > 0:
+			if l.Begin(f) {
 				run(f)
 			}
-			return state[2].Bool()
+			return f.Slots[l.slot+2].Bool()
 		}
 	}
 }
+
+// Begin evaluates the limit, and reports whether any row is wanted.
+func (l *Limit) Begin(f *Frame) bool {
+	state := f.Slots[l.slot:]
+	state[0], state[1], state[2] = evalCount(f, l.Offset, 0), evalCount(f, l.Count, math.MaxInt64), types.NewBool(true)
+	switch {
+	case state[0].Int() < 0:
+		fail.With("2201X", "OFFSET must not be negative")
+	case state[1].Int() < 0:
+		fail.With("2201W", "LIMIT must not be negative")
+	}
+	return state[1].Int() > 0
+}
+
+// PassesFirst follows Begin, and reports whether there is no row to skip.
+func (l *Limit) PassesFirst(f *Frame) bool { return f.Slots[l.slot].Int() == 0 }
 
 func evalCount(f *Frame, e Expr, absent int64) types.Value {
 	if e != nil {

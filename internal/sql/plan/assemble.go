@@ -69,7 +69,7 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	}
 	r = u.withoutRewritten(r, b)
 	if b.limit != nil {
-		r = r.then("Limit", b.limit.Apply(r.source))
+		r = r.limited(b.limit)
 		r.rows = min(r.rows, 100)
 	}
 	if !locksFirst && !got.locked {

@@ -67,6 +67,19 @@ func (u *Unit) orNulls(r rel, slots []int) rel {
 	})
 }
 
+// limited is Limit.Apply.
+func (r rel) limited(l *exec.Limit) rel {
+	isTyped, emit := r.isTyped() && r.form.target == nil, r.form.emit
+	if r = r.then("Limit", l.Apply(r.source)); !isTyped {
+		return r
+	}
+	return r.does(func(m emitter, none *typed.Label) {
+		m.Step(l.Begin, none)
+		emit(m, none)
+		m.Step(l.PassesFirst, none)
+	})
+}
+
 // assigning is exec.Assign.
 func assigning(first int, values []*expr) emitRow {
 	return func(m emitter, _ *typed.Label) {

@@ -17,9 +17,7 @@ func (w *write) isPlain() bool {
 
 // validate jumps if the new row fails a constraint.
 func (w *write) validate(m emitter, invalid *typed.Label) {
-	for _, i := range w.NotNull {
-		m.JumpOn(invalid, typed.Operand(w.New+i), typed.Null, true)
-	}
+	m.JumpIfAnyNull(invalid, w.Writer)
 	for _, check := range w.checks {
 		m.branch(invalid, check, typed.False, true)
 	}

@@ -454,6 +454,9 @@ func (r *runner) bind(plan *engine.Plan) (err error) {
 		if header := in.uvarint(); header != 0 {
 			data := in.take(header>>1 - 1)
 			if n := len(r.params); n < len(plan.Params) {
+				if r.x.Unwatched && types.Expands(plan.Params[n], data, header&1 != 0) {
+					return r.sendBack() // The watchdog's runner has it next.
+				}
 				v = fail.Must(r.slab.Parse(plan.Params[n], data, header&1 != 0, asBound{r}.Zone()))
 				r.x.Parsed(v)
 			}

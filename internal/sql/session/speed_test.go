@@ -179,6 +179,10 @@ func BenchmarkRerun(b *testing.B) {
 	for _, q := range requests {
 		rerun, call, _ := q.beside(b, NewEngine())
 		b.Run(q.name+"-rerun", func(b *testing.B) { timeBest(b, rerun) })
+		closures := NewEngine()
+		closures.UseOnlyClosures()
+		untyped, _, _ := q.beside(b, closures)
+		b.Run(q.name+"-closures", func(b *testing.B) { timeBest(b, untyped) })
 		if call != nil {
 			b.Run(q.name+"-call", func(b *testing.B) { timeBest(b, call) })
 		}

@@ -141,6 +141,11 @@ func (b *Builder) JumpOnCompare(to *Label, verdicts Verdicts, x, y Operand) {
 	b.jump(to, instruction{op: opJumpOnCompare, detail: uint8(verdicts), a: x, b: y})
 }
 
+// JumpIfAnyNull jumps if the new row fails a NOT NULL.
+func (b *Builder) JumpIfAnyNull(to *Label, w *exec.Writer) {
+	b.jump(to, instruction{op: opJumpIfAnyNull, a: Operand(w.New), index: keep(&b.p.writers, w)})
+}
+
 // Step runs ordinary code, and jumps if that returns false.
 func (b *Builder) Step(step exec.Step, otherwise *Label) {
 	b.jump(otherwise, instruction{op: opStep, index: keep(&b.p.steps, step)})

@@ -16,9 +16,9 @@ func (p *Program) at(slots []types.Value, o Operand) *types.Value {
 
 // Run runs the program in a frame of the unit that it was compiled in.
 func (p *Program) Run(f *exec.Frame) Signal {
-	s, work := f.Slots, 0
+	code, s, work := p.code, f.Slots, 0
 	for next := int32(0); ; {
-		in, jump := &p.code[next], false
+		in, jump := &code[next], false
 		next, work = next+1, work+int(in.work)
 		switch in.op {
 		case opMove:
@@ -50,6 +50,10 @@ func (p *Program) Run(f *exec.Frame) Signal {
 			jump = p.at(s, in.a).Bool() == (in.op == opJumpIf)
 		case opJumpIfFalse, opJumpUnlessFalse:
 			jump = isFalse(p.at(s, in.a)) == (in.op == opJumpIfFalse)
+		case opJumpIfAnyNull:
+			for _, column := range p.writers[in.index].NotNull {
+				jump = jump || s[int(in.a)+column].IsNull()
+			}
 		case opJumpIfNull, opJumpUnlessNull:
 			jump = p.at(s, in.a).IsNull() == (in.op == opJumpIfNull)
 		case opJumpOnCompare:

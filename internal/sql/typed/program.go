@@ -75,6 +75,7 @@ const (
 	opJumpIfNull
 	opJumpUnlessNull
 	opJumpOnCompare
+	opJumpIfAnyNull
 	opStep
 	opAct
 	opStart

@@ -79,3 +79,23 @@ func TestPlainDocumentsAreReadLikeAnyOther(t *testing.T) {
 		t.Errorf("only %d texts were plain", plain)
 	}
 }
+
+func TestParametersThatExpandAreKnownUnread(t *testing.T) {
+	numerics, _ := ArrayOf(Numeric)
+	for _, c := range []struct {
+		typ     Type
+		text    string
+		expands bool
+	}{
+		{Numeric, "12.5e2", false}, {Numeric, "0.0001", false}, {Numeric, "1E+9999", true}, {Numeric, "1e-9999", true}, {Text, "1e9999", false},
+		{numerics, "{1.5,NULL,0}", false}, {numerics, `{1.5,NULL,"1e\9\9\9\9"}`, true},
+	} {
+		v, err := ParseText(c.typ, c.text, nil)
+		if err != nil || Expands(c.typ, []byte(c.text), false) != c.expands || Expands(c.typ, AppendBinary(nil, c.typ, v), true) != c.expands {
+			t.Errorf("%s is misjudged, or gave %v", c.text, err)
+		}
+	}
+	if Expands(JSONB, []byte(`{"id": "\"4e1234"}`), false) || !Expands(JSONB, []byte("\x01"+`["\\", 1e9999]`), true) {
+		t.Error("a jsonb is misjudged")
+	}
+}
