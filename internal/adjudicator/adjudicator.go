@@ -171,7 +171,8 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 				t.peers[other] = transport.NewStream(a.env, epoch, actor.Adjudicator, epoch.Logs[other].Adjudicator(), actor.Adjudicator)
 			}
 		}
-		t.calls, t.room = calling{callers: map[*transport.Stream]*templates{}, schema: 1}, t.newRoomMeter(a.env.Now())
+		t.calls = calling{callers: map[*transport.Stream]*templates{}, schema: 1}
+		t.beginRoomPeriod(RoomForAll, a.env.Now())
 		a.term = t
 		t.reservePassedOn()
 	}
@@ -179,6 +180,9 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 
 // Handle implements actor.Core.
 func (a *Adjudicator) Handle(from cluster.Process, message any) {
+	if a.term != nil {
+		defer a.term.noteBusy(a.env.Now())
+	}
 	switch m := message.(type) {
 	case *cluster.Epoch:
 		if m.Number > a.number {
@@ -362,6 +366,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	if t == nil {
 		return a.follow(a.env.Now())
 	}
+	defer t.noteBusy(a.env.Now())
 	t.runCalls()
 	t.decideBatch()
 	now := a.env.Now()
@@ -371,7 +376,6 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.reviewContention(now)
 		t.rangeCache.dropIdle(now)
 		t.history.Age(now, a.board.Store.Load().Frontier)
-		t.reviewRoom(now)
 		t.sendSample(a.board.View.Load().Epoch, now)
 		t.countRows()
 	}

@@ -91,7 +91,6 @@ func (t *term) allowance(x *txn) Allowance {
 // to wait, and reports true.
 func (t *term) suspends(x *txn, allowed Allowance, result *Result) bool {
 	t.budget.spent += max(result.Work-cheapWork, 0)
-	t.room.work += result.Work + rerunWork
 	switch result.Ending {
 	case OutOfWork:
 		if allowed.Full() {

@@ -73,20 +73,18 @@ func (e *CallEncoder) Append(out *wire.Codec, m *Call) {
 	m.fields(out, &number)
 }
 
-// Room says which calls an adjudicator would like. It tells each gateway at that one's first message, and then of every change.
-// This only schedules: a call that comes all the same is run, or SentBack.
-type Room uint8
+// Room is the share of clients from which an adjudicator would like calls. It tells each gateway at that one's first message,
+// and then of every change. This only schedules: a call that comes all the same is run, or SentBack.
+type Room uint16
 
-// Each includes the ones before.
-const (
-	// RoomForNone is also that of an adjudicator which is one of several.
-	RoomForNone Room = iota
-	// RoomForTyped is for calls that write and have a typed program. Those cost it less than their requests would.
-	RoomForTyped
-	// RoomForWrites is for all calls that write.
-	RoomForWrites
-	RoomForAll
-)
+// RoomForNone is also that of an adjudicator which is one of several.
+const RoomForNone, RoomForAll Room = 0, 128
+
+// Includes reports whether there is room for a client's calls. The same clients stay in, which keeps their connections on one path.
+func (r Room) Includes(ticket uint64) bool {
+	const spread = 79 // It is odd, so successive tickets take all values, and far apart.
+	return Room(ticket*spread%uint64(RoomForAll)) < r
+}
 
 // Fields implements wire.Value.
 func (r *Room) Fields(c *wire.Codec) { wire.Int(c, r) }

@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/adjudicator/lock"
@@ -52,6 +53,8 @@ type calling struct {
 	aside int
 	// schema is as in a Routine's Run.
 	schema uint64
+	// cold says that a call of this batch has missed. The others' listed keys are then looked up first, which costs less than a run in vain.
+	cold bool
 	// gathering is the fetch that the calls which miss will wait for, or nil.
 	gathering *callFetch
 
@@ -106,6 +109,10 @@ func (t *term) receiveCall(gateway *transport.Stream, known *templates, in *wire
 
 // runCalls runs those that are due, a batch at a time.
 func (t *term) runCalls() {
+	if len(t.calls.due) == 0 {
+		return
+	}
+	defer t.chargeCalls(t.env.Now())
 	for rest := t.calls.due; len(rest) > 0; {
 		batch := rest[:min(len(rest), maxBatch)]
 		rest = rest[t.runBatch(batch):]
@@ -114,11 +121,14 @@ func (t *term) runCalls() {
 	t.calls.due = t.calls.due[:0]
 }
 
+func (t *term) chargeCalls(since time.Duration) { t.room.onCalls += t.env.Now() - since }
+
 // runBatch returns how many of the calls it has dealt with. That is fewer than all if a routine has panicked.
 func (t *term) runBatch(batch []call) (done int) {
 	defer t.surviveRoutine()
 	t.warmCalls(batch)
 	listed := 0
+	t.calls.cold = false
 	for ; done < len(batch); done++ {
 		c := &batch[done]
 		t.runCall(c, t.calls.listed.keys[listed:c.listed])
@@ -167,6 +177,9 @@ func (t *term) runCall(c *call, listed []keys.Key) {
 	case r.state == preparing:
 		t.setAside(c, &r.waiting)
 		return
+	case t.calls.cold && c.fetches == 0 && slices.ContainsFunc(listed, t.canFetch):
+		t.awaitRows(c, nil, listed)
+		return
 	}
 	s := t.calls.callSource.begin(t)
 	t.calls.routines.running = r
@@ -180,6 +193,7 @@ func (t *term) runCall(c *call, listed []keys.Key) {
 		r.rests, r.nextRest = r.nextRest, min(2*r.nextRest+1, longestRest)
 		t.takeOrdinaryWay(c)
 	case s.Missed():
+		t.calls.cold = true
 		t.awaitRows(c, s.missing, listed)
 	case result != nil && result.Ending == Unprepared:
 		t.prepare(r, result.Prepare)
@@ -274,10 +288,16 @@ func (t *term) awaitRows(c *call, missing, listed []keys.Key) {
 		f.want(key)
 	}
 	for _, key := range listed {
-		if _, known := t.rows.Peek(key); !known {
+		if t.canFetch(key) {
 			f.want(key)
 		}
 	}
+}
+
+// canFetch reports whether the table of rows lacks a key, and would keep it.
+func (t *term) canFetch(key keys.Key) bool {
+	_, known := t.rows.Peek(key)
+	return !known && t.rows.Keeps(key)
 }
 
 func (f *callFetch) want(key keys.Key) {
@@ -298,6 +318,7 @@ func (t *term) fetchForCalls(now time.Duration) {
 		if t.term != t {
 			return
 		}
+		defer t.chargeCalls(t.env.Now())
 		if f.Err == nil {
 			t.keepFetched(f.Rows, f.At)
 		}

@@ -19,7 +19,7 @@ const (
 	// A miss pays for rowsPerMiss, which cost the stores about four times what it did.
 	rowsPerMiss = 256
 	// A page is long enough to give way to the stores' other reads.
-	pageRows = 2048
+	pageRows, pagesAtOnce = 2048, 4
 	// Each row of a page puts the next off by timePerRow. That makes half a million a second, and a tenth of this thread.
 	timePerRow = 2 * time.Microsecond
 	// maxCredit bounds what misses can pay ahead, in rows.
@@ -40,8 +40,12 @@ type pass struct {
 	purpose
 	// credit is how many rows misses have paid for, less those that have been read.
 	credit int
-	// next is nil until the pass has begun, and again when it is over.
-	next      *store.Scan
+	// queued says that it is among the paid.
+	queued bool
+	// left are the buckets that have yet to be ended, of which there are none before the pass begins. from has where each goes on,
+	// and is nil until the table is known to be too large for one page.
+	left      keys.Set
+	from      map[keys.Bucket][]byte
 	notBefore time.Duration
 }
 
@@ -50,8 +54,8 @@ type loader struct {
 	passes map[purpose]*pass
 	// paid are those that have the credit for a page. They take turns.
 	paid []*pass
-	// reading says that a page is on its way. The next is not asked for before nextPageAt.
-	reading    bool
+	// reading counts the pages that are on their way. The next are not asked for before nextPageAt.
+	reading    int
 	nextPageAt time.Duration
 }
 
@@ -68,10 +72,8 @@ func (a *Adjudicator) noteMisses(rows []recent.Row, weight int) {
 		if p == nil || now < p.notBefore {
 			continue
 		}
-		before := p.credit
-		if p.credit = min(p.credit+weight*rowsPerMiss, maxCredit); before < pageRows && p.credit >= pageRows {
-			l.paid = append(l.paid, p)
-		}
+		p.credit = min(p.credit+weight*rowsPerMiss, maxCredit)
+		l.queueIfPaid(p)
 	}
 }
 
@@ -116,76 +118,94 @@ func (t *term) loadRows(now time.Duration) time.Duration {
 // load asks for the next page, if one is due. It returns how long it can go without being called again.
 func (a *Adjudicator) load(now time.Duration) time.Duration {
 	r := a.rows
-	if r == nil || r.reading || len(r.paid) == 0 {
+	if r == nil || r.reading > 0 || len(r.paid) == 0 {
 		return time.Second
 	}
 	if now < r.nextPageAt {
 		return r.nextPageAt - now
 	}
 	p := r.paid[0]
-	if p.next == nil {
-		// Most tables are small, and one page of all buckets then spares 256 requests.
-		p.next = &store.Scan{Span: keys.Span{Table: p.table}, Buckets: keys.All, Limit: a.RowLimits.PageRows}
-		if p.forFilter {
+	if p.left.Empty() {
+		if p.left, p.from = keys.All, nil; p.forFilter {
 			r.BeginFilter(p.table)
 		}
 	}
 	switch since, filtered := r.FilterSince(p.table); {
 	case p.forFilter && !filtered, !p.forFilter && !r.HasRoom():
-		r.endTurn(p, nil, now)
+		p.left = keys.Set{}
+		r.endTurn(p, now)
 		return 0
 	case p.forFilter && min(a.board.Store.Load().Frontier, r.Through()) < since:
 		return sweepEvery // The stores lack writes from before the filter was begun.
 	}
-	read := &store.Read{Scan: p.next}
-	r.reading = true
-	a.readForRows(read, func() { a.takePage(p, read) })
+	scans := p.nextScans(a.RowLimits.PageRows, p.forFilter && a.term != nil)
+	r.reading, r.nextPageAt = len(scans), now
+	for i := range scans {
+		read := &store.Read{Scan: &scans[i]}
+		a.readForRows(read, func() {
+			a.takePage(p, read)
+			if r.reading--; r.reading == 0 {
+				r.endTurn(p, a.env.Now())
+			}
+		})
+	}
 	return time.Second
 }
 
+// nextScans returns those of the pass's next turn. Every insert misses until a filter is complete, so an adjudicator's pass for one
+// is urgent: its pages are too short to give way to other reads, and more of them go at once.
+func (p *pass) nextScans(limit int, urgent bool) (scans []store.Scan) {
+	count := pagesAtOnce
+	if urgent {
+		count, limit = 4*count, max(limit/4, 1)
+	}
+	if p.from == nil { // Most tables are small, and one page of all buckets then spares 256 requests.
+		return []store.Scan{{Span: keys.Span{Table: p.table}, Buckets: keys.All, Limit: limit}}
+	}
+	for bucket := range p.left.Each() {
+		span := keys.Span{Table: p.table, Narrow: true, Bucket: bucket, Start: p.from[bucket]}
+		if scans = append(scans, store.Scan{Span: span, Buckets: span.Buckets(), Limit: limit}); len(scans) == count {
+			break
+		}
+	}
+	return scans
+}
+
 func (a *Adjudicator) takePage(p *pass, read *store.Read) {
-	r, now := a.rows, a.env.Now()
-	if r.reading = false; read.Err != nil {
-		r.nextPageAt = now + retryPageAfter
-		r.endTurn(p, p.next, now)
+	r, q := a.rows, read.Scan
+	if read.Err != nil {
+		r.nextPageAt = a.env.Now() + retryPageAfter
 		return
 	}
-	page := read.Scan.Merge(read.Pages)
-	next, ended := scanAfter(read.Scan, page)
-	if page.More && !read.Scan.Span.Narrow {
-		page.Rows = nil // They will come again, bucket by bucket.
+	page, ended := q.Merge(read.Pages), keys.Set{}
+	switch {
+	case !page.More:
+		ended, p.left = q.Buckets, p.left.Without(q.Buckets)
+	case q.Span.Narrow:
+		p.from[q.Span.Bucket] = bytes.Clone(page.Edge)
+	default:
+		p.from, page.Rows = map[keys.Bucket][]byte{}, nil // They will come again, bucket by bucket.
 	}
 	if p.forFilter && !r.ShowKeys(p.table, page.Rows, read.At, ended) || !p.forFilter && !r.Preload(page.Rows, read.At) {
-		next = nil
+		p.left = keys.Set{}
 	}
 	a.Counters.Rows.Scanned.Add(uint64(len(page.Rows)))
 	// A wide row costs more to read, to send and to copy.
 	cost := len(page.Rows) + page.Size()/128
-	r.nextPageAt, p.credit = now+time.Duration(cost)*timePerRow, p.credit-cost
-	r.endTurn(p, next, now)
+	r.nextPageAt, p.credit = r.nextPageAt+time.Duration(cost)*timePerRow, p.credit-cost
 }
 
-// scanAfter returns the scan that follows a page, or nil at the table's end, and the buckets that the page has ended.
-func scanAfter(q *store.Scan, page store.Page) (next *store.Scan, ended keys.Set) {
-	span := keys.Span{Table: q.Span.Table, Narrow: true}
-	switch {
-	case page.More && q.Span.Narrow:
-		span.Bucket, span.Start = q.Span.Bucket, bytes.Clone(page.Edge)
-	case page.More:
-	case !q.Span.Narrow || q.Span.Bucket == keys.Buckets-1:
-		return nil, q.Buckets
-	default:
-		span.Bucket, ended = q.Span.Bucket+1, q.Buckets
+// endTurn ends the turn of the first paid pass.
+func (l *loader) endTurn(p *pass, now time.Duration) {
+	if p.left.Empty() {
+		p.credit, p.from, p.notBefore = 0, nil, now+rescanAfter
 	}
-	return &store.Scan{Span: span, Buckets: span.Buckets(), Limit: q.Limit}, ended
+	l.paid, p.queued = slices.Delete(l.paid, 0, 1), false
+	l.queueIfPaid(p)
 }
 
-// endTurn ends the turn of the first paid pass, which is to go on with next, or else is over.
-func (l *loader) endTurn(p *pass, next *store.Scan, now time.Duration) {
-	if p.next = next; next == nil {
-		p.credit, p.notBefore = 0, now+rescanAfter
-	}
-	if l.paid = slices.Delete(l.paid, 0, 1); p.credit >= pageRows {
-		l.paid = append(l.paid, p)
+func (l *loader) queueIfPaid(p *pass) {
+	if !p.queued && p.credit >= pageRows {
+		l.paid, p.queued = append(l.paid, p), true
 	}
 }

@@ -1,75 +1,83 @@
 package adjudicator
 
-import (
-	"time"
+import "time"
 
-	"tidewater/internal/base/actor"
-)
-
-// Gateways scale with machines, and this thread does not. So it tells them which calls it has room for, by the work that it has
-// counted. A typed call costs it less than the request would, and stays welcome unless the stores fall behind with the misses.
+// Gateways scale with machines, and this thread does not. So when it is nearly full, it has gateways make the attempts of
+// some of their clients. That helps only if a request costs it less than a call, as one does whose deltas can be applied. One
+// that must be run again costs it more. So it times both kinds, and moves toward the cheaper. This only schedules.
 
 const (
-	roomEvery = 100 * time.Millisecond
-	// commitWork and rerunWork are about what a commit and a rerun take beside the work that a Runner counts, and missWork a row's fetch.
-	commitWork, rerunWork, missWork = 2 * time.Microsecond, 5 * time.Microsecond, 2 * time.Microsecond
-	// Above busyShare of its time, in percent, it offers one step less. It offers one more after calmFor below calmShare.
-	busyShare, calmShare = 60, 30
-	calmFor              = 2 * time.Second
-	// With maxAside calls waiting it wants no more, until they are down to a quarter of that.
-	maxAside = maxUndecided / 2
+	roomEvery = 50 * time.Millisecond
+	// The thread is full above fullPercent of its time, and has time to spare below sparePercent.
+	fullPercent, sparePercent = 88, 78
+	// Room falls by roomStep at a time, and rises by a quarter of that.
+	roomStep = RoomForAll / 16
+	// With maxAside calls waiting for the stores, it wants fewer, however idle it is.
+	maxAside = maxUndecided / 4
 )
 
 // roomMeter is what a term knows of its own load.
 type roomMeter struct {
 	offered Room
-	// work is that of the reruns since began, when the counters stood at commits and misses.
-	work, began     time.Duration
-	commits, misses uint64
-	calmSince       time.Duration
-	due             actor.Every
+	// The period began when the counters stood at commits, typed and ordinary.
+	began                    time.Duration
+	commits, typed, ordinary uint64
+	threadLoad
 }
 
-func (t *term) newRoomMeter(now time.Duration) roomMeter {
-	m := roomMeter{began: now, calmSince: now, commits: t.Counters.Commits.Load(), misses: t.Counters.Rows.Misses.Load()}
-	if m.due.Due(now, roomEvery); len(t.peers) == 1 && t.reruns.Open != nil {
-		m.offered = RoomForAll
-	}
-	return m
+// threadLoad is what the thread has done in a period.
+type threadLoad struct {
+	// busy is the time that it has worked, and onCalls the part of that for routines and their rows.
+	length, busy, onCalls time.Duration
+	// requests includes the ordinaryCalls, which were made requests. aside is how many calls wait at the period's end.
+	calls, ordinaryCalls, requests, aside int
 }
 
-func (t *term) reviewRoom(now time.Duration) {
-	m := &t.room
-	if len(t.peers) > 1 || t.reruns.Open == nil || !m.due.Due(now, roomEvery) {
+func (t *term) takesCalls() bool { return len(t.peers) == 1 && t.reruns.Open != nil }
+
+// beginRoomPeriod tells the gateways if the room has changed.
+func (t *term) beginRoomPeriod(room Room, now time.Duration) {
+	if !t.takesCalls() {
 		return
 	}
-	commits, misses := t.Counters.Commits.Load(), t.Counters.Rows.Misses.Load()
-	work := m.work + time.Duration(commits-m.commits)*commitWork + time.Duration(misses-m.misses)*missWork
-	room := m.next(int(100*work/(now-m.began)), t.calls.aside, now)
-	m.work, m.began, m.commits, m.misses = 0, now, commits, misses
-	if room != m.offered {
-		m.offered, m.calmSince = room, now
-		for _, gateway := range t.gateways {
-			write(gateway, roomRecord, &m.offered)
-		}
+	for i := 0; i < len(t.gateways) && room != t.room.offered; i++ {
+		write(t.gateways[i], roomRecord, &room)
 	}
-	t.Counters.Room.Store(int64(room))
+	c := &t.Counters
+	t.room = roomMeter{offered: room, began: now, commits: c.Commits.Load(), typed: c.TypedCalls.Load(), ordinary: c.OrdinaryCalls.Load()}
+	c.Room.Store(int64(room))
 }
 
-// next returns what to offer, given the share of its time that the thread was busy, and how many calls are set aside.
-func (m *roomMeter) next(share, aside int, now time.Duration) Room {
-	if share > calmShare {
-		m.calmSince = now
+// noteBusy counts the time since the thread took up some work, and ends the period if that is due.
+func (t *term) noteBusy(since time.Duration) {
+	m, c, now := &t.room, &t.Counters, t.env.Now()
+	if m.busy, m.length = m.busy+now-since, now-m.began; m.length < roomEvery || !t.takesCalls() || t.term != t {
+		return
 	}
-	switch {
-	case aside >= maxAside, m.offered == RoomForNone && aside > maxAside/4:
-		return RoomForNone
-	case m.offered == RoomForNone:
-		return RoomForTyped
-	case share > busyShare:
-		return max(m.offered-1, RoomForTyped)
-	case now >= m.calmSince+calmFor:
-		return min(m.offered+1, RoomForAll)
-	}
-	return m.offered
+	m.calls, m.ordinaryCalls, m.aside = int(c.TypedCalls.Load()-m.typed), int(c.OrdinaryCalls.Load()-m.ordinary), t.calls.aside
+	m.requests = int(c.Commits.Load()-m.commits) - m.calls
+	t.beginRoomPeriod(m.nextRoom(m.offered), now)
 }
+
+// nextRoom returns what to offer after a period in which so much was offered.
+func (l threadLoad) nextRoom(offered Room) Room {
+	less, more := offered-min(roomStep, offered), min(offered+roomStep/4, RoomForAll)
+	switch percent := 100 * l.busy / l.length; {
+	case l.aside >= maxAside:
+		return less
+	case percent < sparePercent:
+		return more
+	case percent < fullPercent:
+		return offered
+	case offered > RoomForAll-roomStep: // There are too few requests to tell what those cost.
+		return less
+	case l.ordinaryCalls > l.calls: // A request costs no more than such a call.
+		return less
+	case l.onCalls*time.Duration(l.requests) > (l.busy-l.onCalls)*time.Duration(l.calls):
+		return less
+	}
+	return more
+}
+
+// RoomShare returns the room that is offered, from 0 to 1.
+func (c *Counters) RoomShare() float64 { return float64(c.Room.Load()) / float64(RoomForAll) }

@@ -138,7 +138,7 @@ func (s *session) Template() *Template { return s.template }
 func (s *session) StartCall(in Batch, c *Call) Start {
 	g, t, now := s.g, c.Template, s.g.env.Now()
 	// A client that has conflicted has a place in line to keep or to lose.
-	if s.place.tries > 0 || s.aside.tries > 0 || !g.takesCalls(t) || g.trouble(true) != "" {
+	if s.place.tries > 0 || s.aside.tries > 0 || !s.mayCall(t) || g.trouble(true) != "" {
 		return NotStarted
 	}
 	if !t.choosesCall(g.Placement, now) {

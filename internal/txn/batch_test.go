@@ -38,7 +38,7 @@ func newCaller(t *testing.T) *caller {
 	c.g = NewGateway(c, board, nil, nil, NewParker)
 	c.Post(actor.Gateway, epoch)
 	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
-	c.g.receiveRoom(adjudicator.RoomForWrites)
+	c.g.receiveRoom(adjudicator.RoomForAll)
 	c.batch = c.g.NewBatch(func() {})
 	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
 	for range placingScore {
@@ -122,9 +122,12 @@ func TestCallBeyondTheBoundOnRequestsIsRefused(t *testing.T) {
 func TestNoCallIsStartedWithoutRoom(t *testing.T) {
 	for name, hinder := range map[string]func(*caller){
 		"no room":     func(c *caller) { c.g.receiveRoom(adjudicator.RoomForNone) },
-		"only typed":  func(c *caller) { c.g.receiveRoom(adjudicator.RoomForTyped) },
 		"short disks": func(c *caller) { c.g.shortage.Store(new(diskShortage)) },
 		"forgotten":   func(c *caller) { c.g.templates.forgetIdle(c.Now() + 2*templateLife) },
+		"heavy, with half the room": func(c *caller) {
+			c.call.Template.steps.Store(lightSteps + 1)
+			c.g.receiveRoom(adjudicator.RoomForAll / 2)
+		},
 		"sent back": func(c *caller) {
 			for range maxSentBack / sentBackWeight {
 				c.call.Template.NoteSentBack()
@@ -139,6 +142,19 @@ func TestNoCallIsStartedWithoutRoom(t *testing.T) {
 		if hinder(c); before != Started || c.starts() != NotStarted {
 			t.Errorf("%s: the start was %d before, and is %d", name, before, c.starts())
 		}
+	}
+}
+
+func TestRoomIsForAShareOfTheSessions(t *testing.T) {
+	c, calling := newCaller(t), 0
+	c.g.receiveRoom(adjudicator.RoomForAll / 4)
+	for range 256 {
+		if c.g.newSession().mayCall(c.call.Template) {
+			calling++
+		}
+	}
+	if calling != 64 {
+		t.Errorf("%d of 256 sessions may call, with room for a quarter", calling)
 	}
 }
 

@@ -142,7 +142,7 @@ func (r *runner) needsOnlyNewPlan() bool {
 
 // try waits for the transaction's turn, if it needs one, and makes an attempt.
 func (r *runner) try() outcome {
-	if r.callsLeft > 0 && len(r.place.touched) == 0 && r.g.takesCalls(r.template) {
+	if r.callsLeft > 0 && len(r.place.touched) == 0 && r.mayCall(r.template) {
 		return r.prepareCall()
 	}
 	r.callsLeft = 0

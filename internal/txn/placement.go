@@ -38,7 +38,7 @@ const (
 	barredFor                   = 10 * time.Second
 	// maxCallSteps keeps at the gateways the transactions of which a few thousand a second would fill the adjudicator's thread.
 	maxCallSteps = int(250 * time.Microsecond / StepWork)
-	// A call of up to lightSteps costs the adjudicator no more than its request would, and so is sent even when that is short of time.
+	// When the adjudicator is short of time, calls of over lightSteps leave it twice as fast as the others.
 	lightSteps = int64(20 * time.Microsecond / StepWork)
 
 	// A template is forgotten after templateLife without an attempt. Each counts as its bytes and templateCharge.
@@ -157,11 +157,14 @@ func (ts *templates) forgetIdle(now time.Duration) {
 	})
 }
 
-// takesCalls reports whether the cluster wants a template's calls just now. Writes that the gateway never sees cannot be
+// mayCall reports whether the cluster wants the session's calls of a template just now. Writes that the gateway never sees cannot be
 // counted against a share of the disks.
-func (g *Gateway) takesCalls(t *Template) bool {
-	room := adjudicator.Room(g.room.Load())
-	return (room >= adjudicator.RoomForWrites || room == adjudicator.RoomForTyped && t.steps.Load() <= lightSteps) && g.shortage.Load() == nil
+func (s *session) mayCall(t *Template) bool {
+	room := adjudicator.Room(s.g.room.Load())
+	if t.steps.Load() > lightSteps {
+		room -= min(adjudicator.RoomForAll-room, room)
+	}
+	return room.Includes(s.id) && s.g.shortage.Load() == nil
 }
 
 // callable reports whether the transaction's program could be sent as a call.

@@ -193,6 +193,20 @@ func TestDeposedAdjudicatorForgetsItsVoidWrites(t *testing.T) {
 	}, fourNodes)
 }
 
+// The standby has an entry on its disk that no other site has.
+func TestHeirTakesInNothingThatMayBecomeVoid(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		home, standby := s.site(1), s.machine(s.record.epoch().Standby.Node)
+		s.dropAll(home, s.others(home), replication)
+		s.awaitStamp(s.submit(standby, request{steps: []step{credit(1)}}))
+		s.runFor(150 * ms)
+		row, _, _ := standby.process.cores.Adjudicator.Believes(rowKey(cardTable, 1))
+		s.expect(row.Value == nil, "the standby's table lacks the write")
+		s.network.hindrances = nil
+	}, fourNodes)
+}
+
 func TestCallThatWasSentAheadCommitsOnce(t *testing.T) {
 	t.Parallel()
 	for _, wait := range []time.Duration{0, time.Second} { // The standby's tail has its commit, or does not reach back to it.

@@ -88,7 +88,7 @@ func (s scrape) process(p *process) {
 	s.counter("typed_calls", "Calls that a typed program ran and committed at this node's adjudicator.", &adjudicator.TypedCalls)
 	s.counter("ordinary_calls", "Calls that the adjudicator left to the ordinary engine.", &adjudicator.OrdinaryCalls)
 	s.counter("unrun_calls", "Calls that this node's adjudicator sent back without running them.", &adjudicator.CallsSentBack)
-	s.gauge("room_for_calls", "Which calls the adjudicator wants: 0 none, 1 typed writes, 2 all writes, 3 reads too.", float64(adjudicator.Room.Load()))
+	s.gauge("room_for_calls", "Share of the clients from which this node's adjudicator has the time for calls.", adjudicator.RoomShare())
 	s.counter("row_table_hits", "Keys that calls and reruns found in the adjudicator's table of rows.", &adjudicator.Rows.Hits)
 	s.counter("row_table_misses", "Keys that were fetched from stores for the table of rows.", &adjudicator.Rows.Misses)
 	s.counter("row_table_evictions", "Rows that left the table of rows to make room.", &adjudicator.Rows.Evicted)

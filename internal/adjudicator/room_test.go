@@ -1,0 +1,33 @@
+package adjudicator
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRoomSettlesWhereTheThreadDoesBest(t *testing.T) {
+	const µs, perPeriod = time.Microsecond, 5000
+	for name, c := range map[string]struct {
+		call, request time.Duration
+		aside         int
+		least, most   Room
+	}{
+		"time to spare":              {call: 7 * µs, request: 3 * µs, least: RoomForAll, most: RoomForAll},
+		"requests are cheaper":       {call: 14 * µs, request: 3 * µs, least: RoomForAll * 3 / 8, most: RoomForAll * 9 / 16},
+		"calls are cheaper":          {call: 10 * µs, request: 14 * µs, least: RoomForAll * 7 / 8, most: RoomForAll},
+		"the stores do not keep up":  {call: µs, request: µs, aside: maxAside},
+		"even requests are too many": {call: 20 * µs, request: 12 * µs, most: roomStep},
+	} {
+		for _, room := range []Room{RoomForNone, RoomForAll} {
+			for range 200 {
+				l := threadLoad{length: roomEvery, calls: perPeriod * int(room) / int(RoomForAll), aside: c.aside}
+				l.requests, l.onCalls = perPeriod-l.calls, time.Duration(l.calls)*c.call
+				l.busy = l.onCalls + time.Duration(l.requests)*c.request
+				room = l.nextRoom(room)
+			}
+			if room < c.least || room > c.most {
+				t.Errorf("%s: the room settles at %d, and not between %d and %d", name, room, c.least, c.most)
+			}
+		}
+	}
+}
