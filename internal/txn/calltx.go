@@ -70,3 +70,18 @@ func (*CallTx) Rely([]keys.Definition) {}
 
 // Prefetches implements Tx.
 func (*CallTx) Prefetches() bool { return false }
+
+// GetColumns implements Tx. Nothing will check a call's reads, so only those that lock are recorded.
+func (c *CallTx) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error) {
+	if mode.Locks() {
+		return c.attempt.GetColumns(key, mode, use, asOf)
+	}
+	if i := c.find(key); i >= 0 {
+		if value, own := c.valueAsOf(&c.rows[i], asOf); own {
+			return value, nil
+		} else if c.rows[i].fetched {
+			return c.rows[i].Value, nil
+		}
+	}
+	return c.accepted.source.Get(key), c.accepted.spend(stepsPerGet)
+}

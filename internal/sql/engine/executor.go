@@ -84,6 +84,9 @@ func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	return nil
 }
 
+// Repeat is that of an exec.Run. The schema and the privileges stay as the last attempt had them.
+func (x *Executor) Repeat(tx txn.Tx) { x.run.Repeat(tx) }
+
 // forgetChanges comes before a statement. But a portal's query is compiled before its first fetch, and keeps what Follow has found.
 func (x *Executor) forgetChanges() {
 	if x.host.altered, x.run.Outdated = false, false; x.Origin == nil {

@@ -198,6 +198,10 @@ type Run struct {
 	Host     any
 	Triggers int
 
+	// admitted are the OIDs of tables whose barriers have been found open since Start, by attempts that repeat.
+	admitted []uint32
+	repeats  bool
+
 	frames []*Frame
 	depth  int
 	// deepestWrite is the depth of the deepest frame that has written: see Tolerate.
@@ -226,15 +230,20 @@ type Run struct {
 
 // Start binds the Run to an attempt.
 func (r *Run) Start(tx txn.Tx, env Env) {
-	r.Tx, r.Env, r.Builtin, r.TxErr, r.lastRowTime = tx, env, env, nil, 0
-	r.unreported = 0
-	r.Scout = nil
+	r.Env, r.Builtin, r.Scout, r.admitted = env, env, nil, r.admitted[:0]
+	r.Repeat(tx)
+	r.repeats = false
 	if !tx.Prefetches() {
 		r.Scout, _ = tx.(txn.Scout)
 	}
 	if r.Spender == nil {
 		r.Spender = r.Spend
 	}
+}
+
+// Repeat is Start for another attempt of the same Scout and Env, while no key of keys.SchemaTable has been written.
+func (r *Run) Repeat(tx txn.Tx) {
+	r.Tx, r.TxErr, r.lastRowTime, r.unreported, r.repeats = tx, nil, 0, 0, true
 }
 
 // RefuseInRebuild is called for an act that would outlast a rebuild, and then meet the builder's privileges.

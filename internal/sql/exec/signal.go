@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
@@ -36,8 +38,12 @@ type Passage struct {
 
 // AdmitWriter comes before a statement computes anything that it will write to a table. It heeds LOCK TABLE.
 func (r *Run) AdmitWriter(t *catalog.Table) {
-	if !t.Temporary() {
-		fail.If(r.Env.AdmitWriter(advisory.Name{Database: t.Database, Space: advisory.Relation, ID: int64(t.OID)}))
+	if slices.Contains(r.admitted, t.OID) || t.Temporary() {
+		return
+	}
+	fail.If(r.Env.AdmitWriter(advisory.Name{Database: t.Database, Space: advisory.Relation, ID: int64(t.OID)}))
+	if r.repeats && r.Scout != nil && !r.Scout.Missed() {
+		r.admitted = append(r.admitted, t.OID)
 	}
 }
 

@@ -25,6 +25,8 @@ type routine struct {
 	tx     txn.CallTx
 	// plans has the plan that each op had when it last ran, or nil.
 	plans []*engine.Plan
+	// schema is the number that the last call was given.
+	schema uint64
 	// rests counts the calls that it is still to give up untried.
 	rests int
 
@@ -55,7 +57,7 @@ func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	if t.tx.Begin(source, schema, arguments) != nil {
 		return nil
 	}
-	commit, err := t.attempt(arguments)
+	commit, err := t.attempt(schema, arguments)
 	switch result := t.tx.Result(t.answer, err); {
 	case result.Ending == adjudicator.OutOfWork:
 		t.rests = restAfterOverrun
@@ -65,7 +67,7 @@ func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	return nil
 }
 
-func (t *routine) attempt(arguments []byte) (commit bool, err error) {
+func (t *routine) attempt(schema uint64, arguments []byte) (commit bool, err error) {
 	p := &t.decoder.program
 	if t.runner == nil {
 		if err := t.decode(); err != nil {
@@ -75,8 +77,13 @@ func (t *routine) attempt(arguments []byte) (commit bool, err error) {
 	if p.decodePreamble(nil); !p.decodeArguments(arguments) {
 		return false, errNeedsGateway
 	}
-	t.answer, commit, err = t.runner.attempt(&t.tx, p, poison.Reuse(t.answer))
-	t.runner.x.Finish()
+	r := t.runner
+	r.repeats, t.schema = r.repeats && schema == t.schema, schema
+	if t.answer, commit, err = r.attempt(&t.tx, p, poison.Reuse(t.answer)); !commit {
+		r.x.Finish()
+	} else if !r.repeats {
+		r.repeats = !t.tx.Missed()
+	}
 	return commit, err
 }
 

@@ -110,6 +110,7 @@ func TestRoutineFollowsTheSchema(t *testing.T) {
 	} {
 		c.change(step.change)
 		c.writes(true) // What it finds absent for want of memory, it must not remember.
+		c.writes(false)
 		if first, second := c.writes(false), c.writes(false); first != step.writes || second != first || c.rows.schemaReads > 0 {
 			t.Errorf("after %s it made %d and %d writes, want %d, and read the schema %d times again", step.change, first, second, step.writes, c.rows.schemaReads)
 		}

@@ -52,6 +52,8 @@ type runner struct {
 	suspend func() bool
 	// present is set on it too, and is the identity of the latest fetch. That of op is the one that the query began with.
 	present *identity
+	// repeats says that a routine has run the whole program since the schema's keys last changed, so that its role and plans still hold.
+	repeats bool
 	// dryRun is set while that runs only to learn its locks.
 	dryRun *dryRun
 
@@ -105,8 +107,11 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	if len(p.ops) > 0 {
 		r.op = &p.ops[0]
 	}
-	r.marks, r.assumed, r.seeded, r.needsGateway = r.marks[:0], r.identity(), false, false
-	if r.assumed.role != "" { // A role that is refused must fail its statement, and not the whole transaction.
+	if r.marks, r.seeded, r.needsGateway = r.marks[:0], false, false; r.repeats {
+		r.x.Repeat(tx)
+		return nil
+	}
+	if r.assumed = r.identity(); r.assumed.role != "" { // A role that is refused must fail its statement, and not the whole transaction.
 		r.assumed = nobody
 	}
 	r.x.Newer, r.freshSince = nil, 0
@@ -299,7 +304,9 @@ func (r *runner) run(o *op) (err error) {
 	if r.inParts(o) {
 		return r.runInParts(o)
 	}
-	fail.If(r.assume())
+	if fail.If(r.assume()); r.repeats && o.kind == opExecute {
+		return r.execute(*o.planned)
+	}
 	plan, err := r.plan()
 	if err != nil {
 		return err

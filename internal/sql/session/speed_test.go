@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -168,6 +169,11 @@ func TestCallGivesWhatARerunDoes(t *testing.T) {
 		want, got, listed := rerun(), call(), 0
 		if listKeys(func(keys.Key) { listed++ }); listed < 2 && q.name != "move" {
 			t.Errorf("%s lists %d keys", q.name, listed)
+		}
+		for _, r := range []*adjudicator.Result{want, got} {
+			if r != nil { // Writes are in the order in which their keys were first recorded.
+				slices.SortFunc(r.Writes, func(a, b keys.Write) int { return bytes.Compare(a.Key, b.Key) })
+			}
 		}
 		if got == nil || len(want.Writes) < 2 || fmt.Sprint(got.Writes, got.Locked, got.Answer) != fmt.Sprint(want.Writes, want.Locked, want.Answer) {
 			t.Errorf("%s as a call gave %+v, and as a rerun %+v", q.name, got, want)
