@@ -75,7 +75,8 @@ func (db *database) traced(e *Engine, sql string, draws uint64, commit bool) (st
 	t.log.Reset() // One engine may have had to read the catalog.
 	p, err := x.Plan(db.query(sql))
 	if err == nil {
-		sink, tag := textSink{columns: p.Columns}, Tag{}
+		var tag Tag
+		sink := textSink{columns: p.Columns}
 		tag, err = x.Run(p, nil, &sink)
 		t.note(sink.rows, tag)
 	}

@@ -1,0 +1,16 @@
+package main
+
+// These lie in typed programs, and in the routines that run calls. Only seeds of SQL meet them.
+func init() {
+	bugs = append(bugs, []bug{
+		{name: "routine-keeps-its-plans", edits: []edit{
+			{"sql/session/routine.go", "r.repeats && schema == t.schema, schema", "r.repeats, schema"},
+		}},
+		{name: "routine-keeps-the-schemas-keys", edits: []edit{
+			{"txn/calltx.go", "c.schema, c.schemaRows = schema, nil", "c.schema = schema"},
+		}},
+		{name: "patch-hides-its-columns", edits: []edit{
+			{"sql/exec/point.go", "p.replace(f, f.found.key, changed)", "p.replace(f, f.found.key, changed&keys.NoColumns)"},
+		}},
+	}...)
+}
