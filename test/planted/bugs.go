@@ -193,6 +193,12 @@ var bugs = []bug{
 	{name: "site-without-rows-waits-for-repair-after", edits: []edit{
 		{"control/shares.go", "p.coverAbsentRows(holders, seconds)", ""},
 	}},
+	{name: "merge-forgets-a-deletion", edits: []edit{
+		{"storage/lsm/merge.go", "Iterator{deletions: !m.final}", "Iterator{}"},
+	}},
+	{name: "older-run-wins", edits: []edit{
+		{"storage/lsm/iterator.go", "c.age < next.age", "c.age > next.age"},
+	}},
 	{name: "old-chunk-brings-a-row-back", edits: []edit{
 		{"storage/store/copy.go", "if m.at < horizon(c.store.Frontier()) {", "if false {"},
 	}},

@@ -54,8 +54,7 @@ type Follower struct {
 	latest    *cluster.Epoch
 	following cluster.Past
 	sources   []*source
-	// flushedFor lies just above the last checkpoint for which the store was flushed.
-	flushedFor clock.Timestamp
+	flushes   flushSchedule
 	// flushedAt is the frontier at which it was last flushed for another store's sake.
 	flushedAt clock.Timestamp
 	tending   actor.Every
@@ -171,6 +170,9 @@ func (f *Follower) Flush() time.Duration {
 		f.repair(view, now)
 		f.replay.tend(view, f.store.Frontier(), now)
 		f.flushForPredecessors(view)
+		if f.following.Cut == cluster.Never && f.flushes.due(view, f.latest, f.store.Frontier()) {
+			f.store.FlushSoon()
+		}
 		f.store.Tend(view)
 		f.publish()
 	}
@@ -224,10 +226,6 @@ func (f *Follower) advance() {
 	f.env.Post(actor.Gateway, news)
 	if frontier == f.following.Cut {
 		f.follow()
-	} else if f.following.Cut == cluster.Never && f.flushedFor <= f.latest.Checkpoint && f.latest.Checkpoint <= frontier {
-		// Voters often change because a disk was lost, and with it a copy of the logs.
-		f.flushedFor = f.latest.Checkpoint + 1
-		f.store.FlushSoon()
 	}
 }
 

@@ -34,8 +34,8 @@ const (
 	plentyBytes   = 32 << 20
 	maxPinnedSize = 512 << 20
 
-	// flushEvery bounds the log that a restart has to replay.
-	flushEvery = 30 * time.Second
+	// FlushEvery bounds the log that a restart has to replay.
+	FlushEvery = 30 * time.Second
 	// The logs keep whatever has not been flushed, so a disk that is short of room is flushed more often.
 	shortFlushEvery = 3 * time.Second
 )
@@ -310,7 +310,7 @@ func (s *Store) Tend(view *cluster.View) {
 	if l.base != nil && (busy || awaited || l.end > l.start && now > l.opened+idleLayerAge) {
 		s.cut(l.end, l.held)
 	}
-	short, every := shortOfRoom(view), flushEvery
+	short, every := shortOfRoom(view), FlushEvery
 	if short {
 		every = shortFlushEvery
 	}

@@ -1,0 +1,39 @@
+package frontier
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
+)
+
+func TestStoresFlushInTurnAlsoAfterACheckpoint(t *testing.T) {
+	const start, step = clock.Timestamp(time.Hour), 10 * time.Millisecond
+	epoch := &cluster.Epoch{}
+	for n := range 9 {
+		epoch.Members = append(epoch.Members, cluster.Member{ID: cluster.NodeID(fmt.Sprint(n)), Site: cluster.Site(fmt.Sprint(n / 3))})
+	}
+	for round, checkpoint := range map[time.Duration]clock.Timestamp{usualRound: 0, shortRound: start} {
+		epoch.Checkpoint = checkpoint
+		var waits []time.Duration
+		for _, m := range epoch.Members {
+			view := &cluster.View{HasServed: true, Peers: []cluster.Peer{{Process: cluster.Process{Node: m.ID}, Site: m.Site}}}
+			s, wait := flushSchedule{last: start}, step
+			for wait <= round && !s.due(view, epoch, start.Add(wait)) {
+				wait += step
+			}
+			if waits = append(waits, wait); wait > round || s.due(view, epoch, start.Add(wait+step)) {
+				t.Errorf("node %s does not flush just once in a round of %v", m.ID, round)
+			}
+		}
+		slices.Sort(waits)
+		for i := range waits[1:] {
+			if waits[i+1]-waits[i] < round/9-step {
+				t.Errorf("in a round of %v the stores flush after %v", round, waits)
+			}
+		}
+	}
+}
