@@ -8,6 +8,8 @@
 | logs | etcd's Raft, on our own segment files | hashicorp/raft; entries in Pebble | it does no I/O, so it runs in the simulator; a log that is only appended and trimmed needs no compaction |
 | clients | PostgreSQL's protocol and parser | an API of our own | stock drivers, and a second opinion on every answer |
 
+Pebble has since given way to [sorted runs of our own](sorted-runs.md). The layers below have stayed.
+
 ## The problem: old versions
 
 A transaction may read a snapshot that is five minutes old, and each site takes 450,000 row writes a second.

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"maps"
 	"math/bits"
 	"slices"
 
@@ -308,33 +307,6 @@ func (w *Writes) Partitions() iter.Seq2[Partition, clock.Timestamp] {
 	}
 }
 
-// Latest yields the newest version of every key, in the order of whole keys.
-func (w *Writes) Latest() iter.Seq[Row] {
-	// Sorting partition by partition keeps each sort small enough for the processor's cache.
-	var byBucket [keys.Buckets][]uint32
-	for _, id := range slices.Sorted(maps.Keys(w.tables)) {
-		table := w.tables[id]
-		for bucket := range byBucket {
-			if at := table.head(keys.Bucket(bucket)).at; at != 0 {
-				byBucket[bucket] = append(byBucket[bucket], at)
-			}
-		}
-	}
-	heads := slices.Concat(byBucket[:]...)
-	return func(yield func(Row) bool) {
-		var rows []Row
-		for _, at := range heads {
-			for rows = rows[:0]; at != 0; at = le.Uint32(w.arena[at+atNextInPartition:]) {
-				rows = append(rows, w.row(at))
-			}
-			for _, row := range Newest(rows) {
-				if !yield(row) {
-					return
-				}
-			}
-		}
-	}
-}
 
 // Newest sorts rows of one table by their columns, and keeps each key's highest version, with what
 // all its versions changed.

@@ -53,9 +53,6 @@ func TestWritesAgreeWithAList(t *testing.T) {
 			t.Fatalf("%+v in (%d, %d] has %v, want %v", span, after, upTo, got, want)
 		}
 	}
-	if got, want := slices.Collect(w.Latest()), where(func(r Row) bool { return r.Version == newest[string(r.Key)] }); !reflect.DeepEqual(got, want) {
-		t.Errorf("the latest rows are %v, want %v", got, want)
-	}
 	partitions := map[Partition]clock.Timestamp{}
 	for _, r := range list {
 		partition := PartitionOf(r.Key.Bucket(), r.Key.Table())

@@ -20,13 +20,24 @@ const (
 
 // flushSchedule says when this node's store flushes. It only schedules: whoever needs a flush waits until it is reported.
 type flushSchedule struct {
-	// last is the frontier at the last turn that was taken.
+	// last lies just above the frontier at the last turn that was taken.
 	last clock.Timestamp
+}
+
+func (f *Follower) flushInTurn(view *cluster.View) {
+	if f.following.Cut == cluster.Never && f.flushes.due(view, f.latest, f.store.Frontier()) {
+		f.store.FlushSoon()
+	}
+}
+
+// owes reports whether the store has reached the epoch's checkpoint, and has not flushed since.
+func (s *flushSchedule) owes(epoch *cluster.Epoch, frontier clock.Timestamp) bool {
+	return s.last <= epoch.Checkpoint && epoch.Checkpoint <= frontier
 }
 
 // due reports whether the store should flush now.
 func (s *flushSchedule) due(view *cluster.View, epoch *cluster.Epoch, frontier clock.Timestamp) bool {
-	owed := s.last <= epoch.Checkpoint && epoch.Checkpoint < frontier
+	owed := s.owes(epoch, frontier)
 	switch {
 	case owed && !view.HasServed: // It serves no client until then.
 	case owed && lastTurn(epoch, view.Self(), shortRound, frontier) > epoch.Checkpoint:
@@ -34,7 +45,7 @@ func (s *flushSchedule) due(view *cluster.View, epoch *cluster.Epoch, frontier c
 	default:
 		return false
 	}
-	s.last = frontier
+	s.last = frontier + 1
 	return true
 }
 

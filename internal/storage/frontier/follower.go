@@ -170,9 +170,7 @@ func (f *Follower) Flush() time.Duration {
 		f.repair(view, now)
 		f.replay.tend(view, f.store.Frontier(), now)
 		f.flushForPredecessors(view)
-		if f.following.Cut == cluster.Never && f.flushes.due(view, f.latest, f.store.Frontier()) {
-			f.store.FlushSoon()
-		}
+		f.flushInTurn(view)
 		f.store.Tend(view)
 		f.publish()
 	}
@@ -226,6 +224,8 @@ func (f *Follower) advance() {
 	f.env.Post(actor.Gateway, news)
 	if frontier == f.following.Cut {
 		f.follow()
+	} else if f.flushes.owes(f.latest, frontier) {
+		f.flushInTurn(f.board.View.Load())
 	}
 }
 

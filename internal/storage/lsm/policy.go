@@ -5,8 +5,8 @@ import "time"
 const (
 	// fanIn is how many runs of a size are merged at once. A row is rewritten each time that the data grows by this factor.
 	fanIn = 8
-	// maxMerges bounds those that run side by side. Small ones must not wait for a large one.
-	maxMerges = 4
+	// maxMerges bounds those that run side by side. It allows one for each tier, since small ones must not wait for large ones that wait for room.
+	maxMerges = 8
 	// With more than manyRuns, merges no longer rest. With more than tooManyRuns, each Commit waits stallStep for each run over.
 	manyRuns, tooManyRuns = 48, 96
 	stallStep, maxStall   = 5 * time.Millisecond, time.Second
