@@ -16,36 +16,32 @@ const (
 	usualRound = store.FlushEvery * 9 / 10
 	// Voters often change because a disk was lost, and with it a copy of the logs. So a short round follows a checkpoint.
 	shortRound = time.Second
+	// A store that has fewer bytes to flush holds up nobody. It waits for no turn, and otherwise goes by its own timer.
+	leastForATurn = 1 << 20
 )
 
 // flushSchedule says when this node's store flushes. It only schedules: whoever needs a flush waits until it is reported.
 type flushSchedule struct {
-	// last lies just above the frontier at the last turn that was taken.
-	last clock.Timestamp
+	// last is the frontier of the last flush that was due. flushedFor lies just above the last checkpoint for which one was.
+	last, flushedFor clock.Timestamp
 }
 
-func (f *Follower) flushInTurn(view *cluster.View) {
-	if f.following.Cut == cluster.Never && f.flushes.due(view, f.latest, f.store.Frontier()) {
-		f.store.FlushSoon()
-	}
-}
 
-// owes reports whether the store has reached the epoch's checkpoint, and has not flushed since.
-func (s *flushSchedule) owes(epoch *cluster.Epoch, frontier clock.Timestamp) bool {
-	return s.last <= epoch.Checkpoint && epoch.Checkpoint <= frontier
-}
 
-// due reports whether the store should flush now.
-func (s *flushSchedule) due(view *cluster.View, epoch *cluster.Epoch, frontier clock.Timestamp) bool {
-	owed := s.owes(epoch, frontier)
+// due reports whether the store should flush now. It is asked only when the frontier has moved: a flush names the process,
+// and one that the cluster refuses must not make an old store pass for its own.
+func (s *flushSchedule) due(view *cluster.View, epoch *cluster.Epoch, frontier clock.Timestamp, unflushed int) bool {
+	owed, busy := s.flushedFor <= epoch.Checkpoint && epoch.Checkpoint <= frontier, unflushed >= leastForATurn
 	switch {
-	case owed && !view.HasServed: // It serves no client until then.
+	case owed && (!busy || !view.HasServed): // A node that has just started serves no client until then.
 	case owed && lastTurn(epoch, view.Self(), shortRound, frontier) > epoch.Checkpoint:
-	case lastTurn(epoch, view.Self(), usualRound, frontier) > s.last:
+	case busy && lastTurn(epoch, view.Self(), usualRound, frontier) > s.last:
 	default:
 		return false
 	}
-	s.last = frontier + 1
+	if s.last = frontier; owed {
+		s.flushedFor = epoch.Checkpoint + 1
+	}
 	return true
 }
 

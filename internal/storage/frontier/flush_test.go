@@ -22,10 +22,10 @@ func TestStoresFlushInTurnAlsoAfterACheckpoint(t *testing.T) {
 		for _, m := range epoch.Members {
 			view := &cluster.View{HasServed: true, Peers: []cluster.Peer{{Process: cluster.Process{Node: m.ID}, Site: m.Site}}}
 			s, wait := flushSchedule{last: start}, step
-			for wait <= round && !s.due(view, epoch, start.Add(wait)) {
+			for wait <= round && !s.due(view, epoch, start.Add(wait), leastForATurn) {
 				wait += step
 			}
-			if waits = append(waits, wait); wait > round || s.due(view, epoch, start.Add(wait+step)) {
+			if waits = append(waits, wait); wait > round || s.due(view, epoch, start.Add(wait+step), leastForATurn) {
 				t.Errorf("node %s does not flush just once in a round of %v", m.ID, round)
 			}
 		}

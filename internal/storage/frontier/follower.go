@@ -170,7 +170,6 @@ func (f *Follower) Flush() time.Duration {
 		f.repair(view, now)
 		f.replay.tend(view, f.store.Frontier(), now)
 		f.flushForPredecessors(view)
-		f.flushInTurn(view)
 		f.store.Tend(view)
 		f.publish()
 	}
@@ -224,8 +223,8 @@ func (f *Follower) advance() {
 	f.env.Post(actor.Gateway, news)
 	if frontier == f.following.Cut {
 		f.follow()
-	} else if f.flushes.owes(f.latest, frontier) {
-		f.flushInTurn(f.board.View.Load())
+	} else if f.following.Cut == cluster.Never && f.flushes.due(f.board.View.Load(), f.latest, frontier, f.store.Unflushed()) {
+		f.store.FlushSoon()
 	}
 }
 

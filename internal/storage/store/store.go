@@ -110,6 +110,8 @@ type Store struct {
 	flushThrough clock.Timestamp
 	flushing     bool
 	flushedAt    time.Duration
+	// unflushed is the size of the layers that have ended since the last flush began.
+	unflushed int
 
 	// replacement is nil unless the store is damaged. It belongs to the lane that writes.
 	replacement *writer
@@ -222,6 +224,9 @@ func (s *Store) Restart(at clock.Timestamp) {
 	s.cut(at, keys.Set{})
 }
 
+// Unflushed returns about how many bytes a flush would put on disk.
+func (s *Store) Unflushed() int { return s.unflushed }
+
 // FlushSoon has everything up to the frontier put on disk, without waiting for the usual time.
 func (s *Store) FlushSoon() {
 	if s.flushThrough = s.Frontier(); s.Steady() {
@@ -235,7 +240,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 		panic("a layer is cut while the store changes its Engine")
 	}
 	old, now := s.open(), s.env.Now()
-	old.closed = now
+	old.closed, s.unflushed = now, s.unflushed+old.writes.Size()
 	for bucket, from := range s.copied {
 		if from <= old.end {
 			s.complete.Add(bucket)
@@ -322,7 +327,7 @@ func (s *Store) Tend(view *cluster.View) {
 	// A damaged Engine may be unable to merge the files that flushes make, and nobody counts on it.
 	due := now > s.flushedAt+every && s.condition == sound
 	if p := s.written; !s.flushing && p != s.flushed && (wanted || due) {
-		s.flushing = true
+		s.flushing, s.unflushed = true, 0
 		s.background(actor.StoreFlushes, s.writer.engine.Flush, func() { s.flushing, s.flushed, s.flushedAt = false, p, s.env.Now() })
 	}
 }
