@@ -37,7 +37,18 @@ With cheap merges a layer can stay a second long. So pins, copies, expiry, disca
 | sorted runs, under the hash table that layers had | 0.88 | 3.4 |
 | partitions in place of that table | 0.64 | 2.0 |
 
-RESULTS
+Against Pebble, with `-cards 4000000`, twice each in turn:
+
+| µs | Pebble | sorted runs |
+| --- | --- | --- |
+| a fare, for one copy | 9.7, 9.4 | **1.7, 2.2** |
+| loading a card | 2.6, 3.2 | 0.7, 0.6 |
+| getting any card | 8.0, 7.2 | 6.5, 9.1 |
+| getting an absent entry | **0.4, 0.4** | 5.0, 5.6 |
+| scanning a card's entries | 35, 38 | 16, 14 |
+
+So six copies take 10 to 13 µs on that machine, and the aim is missed there. The full size has not been run. An absent key is dearer than it was: one filter of all keys used to answer, until it filled up
+at about 30 million of them, and now each run's is asked. Probing those side by side, and searching without branches, gained no more than the noise (4.6 µs).
 
 ## Short scans
 

@@ -307,7 +307,6 @@ func (w *Writes) Partitions() iter.Seq2[Partition, clock.Timestamp] {
 	}
 }
 
-
 // Newest sorts rows of one table by their columns, and keeps each key's highest version, with what
 // all its versions changed.
 func Newest(rows []Row) []Row {

@@ -26,8 +26,6 @@ type flushSchedule struct {
 	last, flushedFor clock.Timestamp
 }
 
-
-
 // due reports whether the store should flush now. It is asked only when the frontier has moved: a flush names the process,
 // and one that the cluster refuses must not make an old store pass for its own.
 func (s *flushSchedule) due(view *cluster.View, epoch *cluster.Epoch, frontier clock.Timestamp, unflushed int) bool {

@@ -21,7 +21,7 @@ func TestStoresFlushInTurnAlsoAfterACheckpoint(t *testing.T) {
 		var waits []time.Duration
 		for _, m := range epoch.Members {
 			view := &cluster.View{HasServed: true, Peers: []cluster.Peer{{Process: cluster.Process{Node: m.ID}, Site: m.Site}}}
-			s, wait := flushSchedule{last: start}, step
+			s, wait := flushSchedule{last: start, flushedFor: 1}, step
 			for wait <= round && !s.due(view, epoch, start.Add(wait), leastForATurn) {
 				wait += step
 			}

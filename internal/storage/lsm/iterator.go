@@ -2,7 +2,6 @@ package lsm
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"sync"
 )
@@ -30,8 +29,7 @@ type Iterator struct {
 
 // runCursor is a place in a run.
 type runCursor struct {
-	// head is the first bytes of the key, which decide most comparisons.
-	head [2]uint64
+	head head
 	// age is the run's place in its version.
 	age int
 	// shadowed says that the cursor before it in the order has the same key.
@@ -156,7 +154,7 @@ func (it *Iterator) advance(place int) {
 func (it *Iterator) sink(place int) {
 	order, c := it.order, it.order[place]
 	c.shadowed = false
-	if c.setHead(); place+1 == len(order) {
+	if c.head = headOf(c.rows.key); place+1 == len(order) {
 		return
 	}
 	for ; place+1 < len(order); place++ {
@@ -174,27 +172,11 @@ func (it *Iterator) sink(place int) {
 	order[place] = c
 }
 
-func (c *runCursor) setHead() {
-	key := c.rows.key
-	if len(key) < 16 {
-		var padded [16]byte
-		copy(padded[:], key)
-		key = padded[:]
-	}
-	c.head = [2]uint64{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
-}
-
 func (c *runCursor) compare(other *runCursor) int {
-	a, b := c.head[0], other.head[0]
-	if a == b {
-		if a, b = c.head[1], other.head[1]; a == b {
-			return bytes.Compare(c.rows.key, other.rows.key)
-		}
+	if c.head == other.head {
+		return bytes.Compare(c.rows.key, other.rows.key)
 	}
-	if a < b {
-		return -1
-	}
-	return 1
+	return 1 - 2*c.head.below(other.head)
 }
 
 // pass moves beyond the first cursor's key, in all runs.

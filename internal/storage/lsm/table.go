@@ -2,8 +2,10 @@ package lsm
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"sort"
 	"strconv"
 	"strings"
@@ -50,7 +52,30 @@ type part struct {
 	place
 }
 
-type summary struct{ groups []group }
+type summary struct {
+	groups []group
+	// heads has the first bytes of each group's last key. Every read searches them for every run, so they lie close together.
+	heads []head
+}
+
+// head is the first 16 bytes of a key, which decide most comparisons.
+type head struct{ high, low uint64 }
+
+func headOf(key []byte) head {
+	if len(key) < 16 {
+		var padded [16]byte
+		copy(padded[:], key)
+		key = padded[:]
+	}
+	return head{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
+}
+
+// below returns 1 if h is, and otherwise 0. It has no branch, which a search would mispredict half of the time.
+func (h head) below(other head) int {
+	_, borrow := bits.Sub64(h.low, other.low, 0)
+	_, borrow = bits.Sub64(h.high, other.high, borrow)
+	return int(borrow)
+}
 
 func (s *summary) Fields(c *wire.Codec) {
 	wire.Each(c, &s.groups, func(c *wire.Codec, g *group) {
@@ -63,7 +88,14 @@ func (s *summary) Fields(c *wire.Codec) {
 
 // find returns the first group that has a key from this one on, or their count.
 func (s *summary) find(key []byte) int {
-	return sort.Search(len(s.groups), func(i int) bool { return bytes.Compare(s.groups[i].last, key) >= 0 })
+	wanted, first := headOf(key), 0
+	for left := len(s.heads); left > 1; left -= left / 2 {
+		first += left / 2 * s.heads[first+left/2-1].below(wanted)
+	}
+	if first += s.heads[first].below(wanted); first == len(s.heads) || s.heads[first] != wanted {
+		return first
+	}
+	return first + sort.Search(len(s.groups)-first, func(i int) bool { return bytes.Compare(s.groups[first+i].last, key) >= 0 })
 }
 
 // table is entries in order, which never change.
@@ -71,7 +103,7 @@ type table struct {
 	files  *files
 	number uint64
 	size   int64
-	// summary is nil until it has been read. It takes about 1/3,000 of the table's size.
+	// summary is nil until it has been read. It takes about 1/2,000 of the table's size.
 	summary atomic.Pointer[summary]
 	// refs counts the slices of runs that are in use. removed says that the last has gone, and the room is free.
 	refs    atomic.Int32
@@ -161,6 +193,9 @@ func (t *table) readSummary(size int64) (*summary, error) {
 	data, err := t.read(p, new([]byte))
 	if err == nil && (wire.Decode(data, s) != nil || len(s.groups) == 0) {
 		err = t.corrupt(p)
+	}
+	for i := range s.groups {
+		s.heads = append(s.heads, headOf(s.groups[i].last))
 	}
 	return s, err
 }

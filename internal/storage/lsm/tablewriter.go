@@ -113,7 +113,7 @@ func (w *tableWriter) write() {
 func (w *tableWriter) finish() (slice, error) {
 	w.endBlock()
 	w.endGroup()
-	t, p := w.table, w.put(wire.Append(nil, &summary{w.groups}))
+	t, p := w.table, w.put(wire.Append(nil, &summary{groups: w.groups}))
 	w.out, t.size = le.AppendUint32(w.out, uint32(p.size)), t.size+footerSize
 	if w.file == nil {
 		t.content = bytes.Clone(w.out)
