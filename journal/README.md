@@ -50,6 +50,7 @@ Start with the first three.
 | [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |
 | [calls-and-ranges](calls-and-ranges.md) | How will calls, typed programs and cached rows divide among ranges? |
 | [wake-ups](wake-ups.md) | Where does a commit's CPU go? |
+| [clients-loop](clients-loop.md) | Which transactions skip their gateway, and how does one loop serve their clients? |
 | [one-thread](one-thread.md) | What does the commit path cost whatever the load, and which threads run it? |
 | [overload](overload.md) | How does a node know when to refuse? |
 | [admission](admission.md) | Whom should it refuse, and which of its rules does it need? |
