@@ -49,6 +49,7 @@ Start with the first three.
 | [one-adjudicator](one-adjudicator.md) | How much can one thread decide? |
 | [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |
 | [calls-and-ranges](calls-and-ranges.md) | How will calls, typed programs and cached rows divide among ranges? |
+| [table-of-rows](table-of-rows.md) | How does an adjudicator keep the rows for its calls, through misses and fail-overs? |
 | [wake-ups](wake-ups.md) | Where does a commit's CPU go? |
 | [clients-loop](clients-loop.md) | Which transactions skip their gateway, and how does one loop serve their clients? |
 | [one-thread](one-thread.md) | What does the commit path cost whatever the load, and which threads run it? |

@@ -3,7 +3,7 @@
 //
 // A transaction goes whole into the log of one adjudicator, its coordinator, which first has the other
 // owners of its keys check and hold them. It knows keys and timestamps, and no SQL. It keeps nothing
-// on disk, and starts each epoch empty.
+// on disk, and only its table of rows outlasts an epoch.
 //
 // Start with advance, in decide.go. It takes a request through four steps.
 //
@@ -17,7 +17,11 @@
 //     (rerun.go), or just has its additions redone (commutative.go).
 //
 // With one adjudicator and only one-message transactions, steps 2 and 3 find nothing to wait for.
-// negativecache.go, rangecache.go and readahead.go spare reruns their reads of stores, and batch.go spares
+//
+// A call has had no attempt, and skips all but step 4 (calls.go, routines.go). It reads the table of rows (package rowtable, resident.go),
+// which loader.go fills, and which heir.go keeps warm at the likely successors. room.go says how many calls are wanted.
+//
+// That table, negativecache.go, rangecache.go and readahead.go spare reruns their reads of stores, and batch.go spares
 // checks their cache misses. budget.go and pacing.go keep costly reruns from taking all the time.
 // contention.go and hot.go only report, and invariants.go is for the simulator.
 package adjudicator

@@ -15,7 +15,8 @@ import (
 // When a counter's value keys the rows that a transaction inserts, each rerun must know that keys
 // which it has never seen are free. Asking a store each time would cost a second rerun, and keep a hot
 // counter for a local round trip. But such keys rise into an empty part of their table, so one look at
-// how far that reaches answers for all that follow.
+// how far that reaches answers for all that follow. This serves where the table of rows has no filter: with several
+// adjudicators, and for a table that is too large for one.
 
 const (
 	// An empty range is used for emptyRangeLife, which is well within what other owners remember.

@@ -7,7 +7,7 @@ import (
 )
 
 // sharedSettings returns the part of a cluster file on which nodes must agree. Of the rest, nodes of different names do not
-// talk, cache_mib is each node's own, and the list of nodes counts only at the founding.
+// talk, cache_mib and row_memory_mib are each node's own, and the list of nodes counts only at the founding.
 func sharedSettings(file config.Cluster) cluster.Settings {
 	return cluster.Settings{
 		Spread: file.Placement == "spread", Adjudicators: file.Adjudicators, SecondCopies: file.SecondCopies,
