@@ -60,7 +60,8 @@ at about 30 million of them, and now each run's is asked. Probing those side by 
 | a queue's workers ask with different limits, so no page was used twice: wide scans were 22% of all CPU under `batches` | a kept page serves any smaller limit |
 | each second, one scan walked over ten minutes of a queue's tombstones | a layer hands its graveyards on |
 
-These five were not measured one by one.
+These five were not measured one by one. In profiles of 15 s, one each, the nine stores' scans took 1.90 s before and 0.22 s after under `ledger` at 1,500 a second, and 13.2 and 3.9 s under `batches`
+at 2,000. Four cores held `batches` neither before nor after, and the later build had other changes too.
 
 ## What it costs
 
