@@ -119,3 +119,62 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Roles keep moving, and each move is a pause. The console's events give the reasons.
+
+      # docs/monitoring.md says what to do about the rest.
+      - alert: TidewaterDiskFillsUp
+        expr: tidewater_disk_free_bytes < 0.2 * tidewater_disk_capacity_bytes or predict_linear(tidewater_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} is four fifths full, or will be full in six hours.'
+
+      - alert: TidewaterDiskFull
+        expr: tidewater_disk_free_bytes < 0.02 * tidewater_disk_capacity_bytes
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} has {{ $value | humanize1024 }}B left.'
+
+      # Not by the count of 53100, which any role can RAISE.
+      - alert: TidewaterRefusesRows
+        expr: max(tidewater_short_of_space) == 1
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: Disks are down to their reserve, and new rows get 53100.
+
+      - alert: TidewaterSyncsAreSlow
+        expr: histogram_quantile(0.99, rate(tidewater_sync_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: 'One in a hundred syncs at {{ $labels.instance }} takes over {{ $value | humanizeDuration }}. See "A bad disk".'
+
+      # These are no fault of the application's. TidewaterOverloaded has 53000.
+      - alert: TidewaterRequestsFail
+        expr: sum by (sqlstate) (rate(tidewater_errors_total{sqlstate=~"40003|53[1-4]00|57P03|58...|XX..."}[2m])) > 0.1
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: 'Clients keep getting the error {{ $labels.sqlstate }}.'
+
+      # Zero means never. A cluster that has no backup needs one, but an archive is a choice.
+      - alert: TidewaterBackupIsOld
+        expr: time() - max(tidewater_backup_timestamp_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup has been taken for over a day. Run `tidewater backup`.
+
+      - alert: TidewaterArchiveLags
+        expr: time() - max(tidewater_archive_timestamp_seconds > 0) > 300
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: 'The archive is {{ $value | humanizeDuration }} behind. Restart `tidewater archive` before the logs are trimmed.'
+
+      - alert: TidewaterAuditHasGaps
+        expr: increase(tidewater_audit_left_out_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ $labels.instance }} has left events out of audit/{{ $labels.file }}.log.'

@@ -84,3 +84,41 @@ tests:
           - {labels: '{alertname="TidewaterOverloaded"}', value: 1}
           - {labels: '{alertname="TidewaterCertificateExpires"}', value: 1}
           - {labels: '{alertname="TidewaterEpochsFlap"}', value: 1}
+
+  - name: Disks, errors and copies that are in order
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_available{instance="a"}', values: 1x40}
+      - {series: 'tidewater_disk_free_bytes{instance="a"}', values: 500x40}
+      - {series: 'tidewater_disk_capacity_bytes{instance="a"}', values: 1000x40}
+      - {series: 'tidewater_short_of_space{instance="a"}', values: 0+0x40}
+      - {series: 'tidewater_errors_total{instance="a",sqlstate="40001"}', values: 0+1000x40}
+      - {series: 'tidewater_archive_timestamp_seconds{instance="a"}', values: 0+0x40}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 40m, exp_samples: []}
+
+  - name: Disks, errors and copies that are not
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_available{instance="a"}', values: 1x1700}
+      - {series: 'tidewater_disk_free_bytes{instance="a"}', values: 10x1700}
+      - {series: 'tidewater_disk_capacity_bytes{instance="a"}', values: 1000x1700}
+      - {series: 'tidewater_short_of_space{instance="a"}', values: 1x1700}
+      - {series: 'tidewater_sync_seconds_bucket{instance="a",le="0.512"}', values: 0+100x1700}
+      - {series: 'tidewater_sync_seconds_bucket{instance="a",le="+Inf"}', values: 0+100x1700}
+      - {series: 'tidewater_errors_total{instance="a",sqlstate="53100"}', values: 0+60x1700}
+      - {series: 'tidewater_backup_timestamp_seconds{instance="a"}', values: 0+0x1700}
+      - {series: 'tidewater_archive_timestamp_seconds{instance="a"}', values: 60x1700}
+      - {series: 'tidewater_audit_left_out_total{instance="a",file="refusals"}', values: 0+1x1700}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 28h
+        exp_samples:
+          - {labels: '{alertname="TidewaterDiskFillsUp"}', value: 1}
+          - {labels: '{alertname="TidewaterDiskFull"}', value: 1}
+          - {labels: '{alertname="TidewaterRefusesRows"}', value: 1}
+          - {labels: '{alertname="TidewaterSyncsAreSlow"}', value: 1}
+          - {labels: '{alertname="TidewaterRequestsFail"}', value: 1}
+          - {labels: '{alertname="TidewaterBackupIsOld"}', value: 1}
+          - {labels: '{alertname="TidewaterArchiveLags"}', value: 1}
+          - {labels: '{alertname="TidewaterAuditHasGaps"}', value: 1}

@@ -81,6 +81,8 @@ Start with the first three.
 | [simulator](simulator.md) | How are rare races found, and which were? |
 | [simulated-sql](simulated-sql.md) | How does a seed run real SQL, and what judges it? |
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
+| [monitoring](monitoring.md) | How does one node tell what the clients of all are doing, and what does that cost? |
+| [audit-log](audit-log.md) | How is a change recorded once, and only if it commits? |
 | [options](options.md) | How do we know that no option is accepted and then ignored? |
 | [lab](lab.md) | How are faults made without root, and what is not modelled? |
 | [load-generator](load-generator.md) | How is a load sent and audited without bending its figures? |

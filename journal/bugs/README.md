@@ -326,6 +326,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [`set_config` with a NULL left the last value, so a pooled connection went on as its last user](set-config-ignores-null.md) |
 | security | [A query of 24 KB took seconds of a processor, outside any slot](short-literals-take-seconds.md) |
 | security | [The reader of a generated column became its owner, and its owner the reader](stale-column-lends-an-owners-rights.md) |
+| security | [A role whose statements were logged could fill the disk](statement-log-has-no-bound.md) |
 | security | [A role that could create a function became a superuser through others' views, checks, defaults and indexes](stored-expression-hijack.md) |
 | security | [One role's long stored texts kept other roles' defaults and checks from being parsed](stored-texts-keep-the-parser.md) |
 | security | [Suspended queries kept gigabytes of stack that no budget counted](suspended-queries-keep-their-stacks.md) |

@@ -31,6 +31,7 @@ func TestSecureLab(t *testing.T) {
 	admin.must("CREATE ROLE gate LOGIN PASSWORD 'gate-secret'; CREATE ROLE watch LOGIN PASSWORD 'watch-secret'")
 	admin.must("GRANT EXECUTE ON FUNCTION tidewater.status TO watch")
 
+	t.Run("MetricsAreDocumented", func(t *testing.T) { testMetricsAreDocumented(t, l) })
 	t.Run("AlertsHaveTheirMetrics", func(t *testing.T) { testAlertsHaveTheirMetrics(t, l) })
 
 	t.Run("SQL", func(t *testing.T) {

@@ -13,6 +13,7 @@ var unsimulated = []string{
 	"sql/engine/query.go",  // EXPLAIN ANALYZE
 	"sql/exec/sample.go",   // the memory of large values
 	"sql/system/system.go", // pg_sleep
+	"sql/monitor/",         // It times every statement, but only its views tell of that.
 	"txn/txntest/", "txn/watchdog.go",
 }
 

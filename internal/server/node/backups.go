@@ -44,7 +44,9 @@ func (n *node) copying(page backupPage) http.HandlerFunc {
 		}
 		// guard has checked the password.
 		if user, _, _ := r.BasicAuth(); n.Security.Password == "" || user == catalog.Founder || server.Admit(ctx, w, user) {
-			n.lasting(func(w http.ResponseWriter, r *http.Request) { page(server, w, r) })(w, r.WithContext(ctx))
+			n.lasting(n.auditCopy(func(w http.ResponseWriter, r *http.Request) { page(server, w, r) }))(w, r.WithContext(ctx))
+		} else {
+			n.auditRefusal(r, insufficientPrivilege)
 		}
 	})
 }

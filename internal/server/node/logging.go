@@ -15,6 +15,8 @@ const (
 	// different ones, the rest share one allowance.
 	logBurst, logRate = 128 << 10, 128
 	maxLogMessages    = 1 << 10
+	// What a superuser has asked to see of a role gets more. Each role has its own allowance, so that none can hide another's lines.
+	askedBurst, askedRate = 32 << 20, 256 << 10
 )
 
 // NewLogger returns a logger that no flood of one message, such as a client can cause, makes fill a disk. The
@@ -58,10 +60,14 @@ func (h limitedHandler) Handle(ctx context.Context, r slog.Record) error {
 	l := h.limit
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	a := l.allowanceOf(r.Message)
-	a.spent, a.at = max(0, a.spent-logRate*max(0, r.Time.Sub(a.at).Seconds())), r.Time
-	// An operator who has asked for debugging, or for a role's statements, wants every line.
-	if a.spent > logBurst && !h.Enabled(ctx, slog.LevelDebug) && !session.AskedToLog(ctx) {
+	name, burst, rate := r.Message, float64(logBurst), float64(logRate)
+	if role, asked := session.AskedToLog(ctx); asked {
+		name, burst, rate = "\x00"+role, askedBurst, askedRate
+	}
+	a := l.allowanceOf(name)
+	a.spent, a.at = max(0, a.spent-rate*max(0, r.Time.Sub(a.at).Seconds())), r.Time
+	// An operator who has asked for debugging wants every line.
+	if a.spent > burst && !h.Enabled(ctx, slog.LevelDebug) {
 		a.leftOut++
 		return nil
 	}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/sql/session"
 )
 
 func TestOneMessageCannotFillTheLog(t *testing.T) {
@@ -21,5 +23,25 @@ func TestOneMessageCannotFillTheLog(t *testing.T) {
 	_ = logger.Handler().Handle(t.Context(), slog.NewRecord(time.Now().Add(time.Hour), slog.LevelWarn, "a flood", 0))
 	if !strings.Contains(out.String(), "left_out=9") {
 		t.Errorf("an hour later it logs %q", &out)
+	}
+}
+
+func TestOneRolesStatementsCannotFillTheLog(t *testing.T) {
+	var out strings.Builder
+	handler, now := NewLogger(&out, slog.LevelInfo).Handler().(limitedHandler), time.Now()
+	handler.limit.out = &out
+	log := func(role, statement string) {
+		r := slog.NewRecord(now, slog.LevelInfo, "statement", 0)
+		r.Add("statement", statement)
+		_ = handler.Handle(session.AskToLog(role), r)
+	}
+	for range 1000 {
+		log("flood", strings.Repeat("x", askedBurst/500))
+	}
+	log("clerk", "DROP TABLE")
+	now = now.Add(time.Minute)
+	log("flood", "later")
+	if end := out.String()[out.Len()-300:]; out.Len() > askedBurst*11/10 || !strings.Contains(end, "DROP TABLE") || !strings.Contains(end, "left_out=500") {
+		t.Errorf("the log has %d bytes, and ends with %q", out.Len(), end)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/uring"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/transport"
 	"tidewater/internal/transport/reactor"
 )
@@ -29,6 +30,7 @@ type machinery struct {
 	crash   func(error)
 	mesh    *transport.Mesh
 	cancels *cancelRelay
+	monitor *monitor.Monitor
 	// reactor may be nil. inRound says that it has yet to look for the turns that are due.
 	reactor *reactor.Reactor
 	inRound atomic.Bool
@@ -65,7 +67,7 @@ func (m *machinery) run(ctx context.Context, cores [actor.Parts]actor.Core) {
 }
 
 func (m *machinery) deliver(from cluster.Process, part actor.Part, message any) {
-	if !m.cancels.take(from.Node, message) {
+	if !m.cancels.take(from.Node, message) && !m.monitor.Handle(from.Node, message) {
 		m.loops[part].push(mail{from, message}, maxInbox)
 	}
 }

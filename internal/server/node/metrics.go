@@ -20,7 +20,7 @@ var waitBounds = []time.Duration{5, 10, 20, 40, 60, 70, 80, 90, 100, 110, 120, 1
 // metrics are worked out when they are scraped, from counters that the cores keep anyway.
 func (n *node) metrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{n})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{n}, syncTimes)
 	return registry
 }
 
@@ -35,11 +35,14 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	s.flag("ready", "Whether /readyz succeeds.", c.unready() == "")
 	s.waits("commit_wait_seconds", "Time from the arrival of a request that tried to commit until its answer, errors included.", &c.commitWaits)
 	s.waits("other_wait_seconds", "The same for all other requests: reads, statements within a transaction, and refusals.", &c.otherWaits)
+	s.errors(c.errors)
+	s.auditLog(c.audit)
 	if keyring := c.tls.keyring; keyring != nil {
 		s.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate runs out.", float64(keyring.Expiry().Unix()))
 	}
 	if p := c.current.Load(); p != nil {
 		s.process(p)
+		s.space(c.node, p.board.View.Load())
 		s.droppedDatagrams(p.mesh)
 		s.report(status.New(c.Cluster.Name, p.board.View.Load()))
 	}
@@ -59,6 +62,10 @@ func (s scrape) flag(name, help string, set bool, label ...string) {
 
 func (s scrape) counter(name, help string, count *atomic.Uint64) {
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name+"_total", help, nil, nil), prometheus.CounterValue, float64(count.Load()))
+}
+
+func (s scrape) labelledCounter(name, help string, count uint64, label, value string) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name+"_total", help, []string{label}, nil), prometheus.CounterValue, float64(count), value)
 }
 
 func (s scrape) waits(name, help string, w *waits) {
@@ -151,9 +158,8 @@ func (s scrape) direction(d *status.Direction) {
 }
 
 func (s scrape) droppedDatagrams(mesh *transport.Mesh) {
-	desc := prometheus.NewDesc("tidewater_datagrams_dropped_total", "Datagrams that arrived and were ignored.", []string{"reason"}, nil)
 	for _, reason := range datagram.Drops {
-		s <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(mesh.Dropped(reason)), reason.String())
+		s.labelledCounter("datagrams_dropped", "Datagrams that arrived and were ignored.", mesh.Dropped(reason), "reason", reason.String())
 	}
 }
 

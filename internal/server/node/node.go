@@ -18,6 +18,7 @@ import (
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/audit"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
 	"tidewater/internal/base/governor"
@@ -59,6 +60,10 @@ type node struct {
 	// commitWaits are those of the requests that tried to commit, and otherWaits of all the rest.
 	commitWaits, otherWaits waits
 	diary                   status.Diary
+	audit                   *audit.Log
+	errors                  *errorCounts
+	// diskUsage is nil until it has been measured.
+	diskUsage atomic.Pointer[vfs.DiskUsage]
 }
 
 // process is one run of a node, under one cluster.Boot.
@@ -103,6 +108,8 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 
+	n.audit, n.errors = audit.Open(filepath.Join(n.DataDir, "audit"), n.Name, n.Logger), newErrorCounts()
+	defer n.audit.Close()
 	web, err := n.serveHTTP()
 	if err != nil {
 		return err
@@ -212,6 +219,8 @@ func (n *node) runProcess(ctx context.Context) error {
 	} else if err := p.startRing(); err != nil {
 		n.Logger.Info("this node syncs its commit log without io_uring, which takes more CPU", "error", err)
 	}
+	p.monitor = p.newMonitor()
+	sql.SetMonitor(p.monitor)
 	port, err := nowait.ListenUDP(n.self.Peer)
 	if err != nil {
 		n.Logger.Warn("this node takes no datagrams, and reaches other sites over TCP; free its peer port for UDP too", "error", err)
@@ -224,7 +233,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.clients = pgwire.NewServer(pgwire.Options{
 		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller, MaxConnections: n.files.sessions, SpareLogins: n.files.strangers,
 		OnAnswer: n.noteAnswer, Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Password: n.Security.Password,
-		Node: n.Name, ForwardCancel: p.cancels.forward,
+		Node: n.Name, ForwardCancel: p.cancels.forward, OnError: n.errors.count, Audit: n.audit,
 	})
 	p.cancels.clients.Store(p.clients)
 

@@ -31,7 +31,7 @@ type Options struct {
 // so has no way to inject a fault. The lab passes its own.
 type Machine struct {
 	Clock clock.Source
-	// FS carries every access to DataDir.
+	// FS carries every access to DataDir, but for the audit log, on which nothing rests.
 	FS vfs.FS
 	// Dial connects to another node. After a handshake the other end writes only acknowledgements, so a
 	// node's messages go through the few connections that it dialed, or as datagrams.

@@ -101,8 +101,33 @@ func (f patientFile) WriteAt(p []byte, offset int64) (written int, err error) {
 	return written, err
 }
 
-// BeginDirect implements actor.DirectFile. It goes around no file system but the real one, unless that allows it.
-func (f patientFile) BeginDirect(pieces []actor.Piece) (fd uintptr, end func(synced bool) error) {
+func (f patientFile) Sync() error {
+	defer observeSync(time.Now())
+	return f.File.Sync()
+}
+
+func (f patientFile) SyncData() error {
+	defer observeSync(time.Now())
+	return f.File.SyncData()
+}
+
+// BeginDirect implements actor.DirectFile.
+func (f patientFile) BeginDirect(pieces []actor.Piece) (uintptr, func(synced bool) error) {
+	began := time.Now()
+	fd, end := f.beginDirect(pieces)
+	if end == nil {
+		return 0, nil
+	}
+	return fd, func(synced bool) error {
+		if synced {
+			defer observeSync(began)
+		}
+		return end(synced)
+	}
+}
+
+// beginDirect goes around no file system but the real one, unless that allows it.
+func (f patientFile) beginDirect(pieces []actor.Piece) (fd uintptr, end func(synced bool) error) {
 	if inner, allows := f.File.(actor.DirectFile); allows {
 		return inner.BeginDirect(pieces)
 	} else if f.fs.FS != vfs.Default {

@@ -97,9 +97,11 @@ func (n *node) guard(pages http.Handler) http.Handler {
 			return
 		}
 		status := http.StatusServiceUnavailable
-		if refusal, ok := errors.AsType[*pgerr.Error](err); ok && refusal.Code == "42501" {
+		if refusal, ok := errors.AsType[*pgerr.Error](err); ok && refusal.Code == insufficientPrivilege {
+			n.auditRefusal(r, refusal.Code)
 			status = http.StatusForbidden
 		} else if ok && strings.HasPrefix(string(refusal.Code), "28") {
+			n.auditRefusal(r, refusal.Code)
 			status = http.StatusUnauthorized
 			w.Header().Set("WWW-Authenticate", `Basic realm="Tidewater", charset="UTF-8"`)
 		}

@@ -24,6 +24,7 @@ func (n *node) watchSpace(ctx context.Context, board *cluster.Board) {
 		}
 		// After a failure the last figure stands. To report room would let rows into a disk that has none.
 		if usage, err := n.fs.GetDiskUsage(n.DataDir); err == nil {
+			n.diskUsage.Store(&usage)
 			total, free, history := int64(usage.TotalBytes), int64(usage.AvailBytes), int64(board.View.Load().Settings().HistoryMiB)<<20
 			board.Space.Store(new(cluster.MeasureSpace(total, free, stored, history)))
 			board.Room.Store(new(cluster.MeasureRoom(total, free, stored, history)))

@@ -78,7 +78,7 @@ func (s *Server) Authorize(ctx context.Context, user, secret string) error {
 	case account.Refusal != nil:
 		return account.Refusal
 	case !account.Monitor:
-		return pgerr.New("42501", "permission denied: role %q needs GRANT EXECUTE ON FUNCTION tidewater.status", user)
+		return pgerr.New(insufficientPrivilege, "permission denied: role %q needs GRANT EXECUTE ON FUNCTION tidewater.status", user)
 	}
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/audit"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/poison"
@@ -53,8 +54,6 @@ type conn struct {
 	// seenPhase is what the server's slowConns last saw of it.
 	phase     atomic.Uint32
 	seenPhase uint32
-	// status is that of the last ReadyForQuery.
-	status atomic.Uint32
 	// running is session, for other goroutines.
 	running atomic.Pointer[session.Session]
 	session *session.Session
@@ -127,12 +126,14 @@ func (c *conn) serve() {
 		c.buffer.Close()
 	}()
 	c.buffer = c.server.opts.Engine.Buffer()
-	err := c.logIn()
-	if err == nil {
+	var claimed audit.Client
+	err := c.logIn(&claimed)
+	if c.auditLogin(claimed, err); err == nil {
 		defer c.session.Close()
 		err = c.loop()
 	}
 	if e, ok := errors.AsType[*pgerr.Error](err); ok {
+		c.noteError(e)
 		c.report('E', "FATAL", e)
 		c.flush()
 	}

@@ -299,7 +299,7 @@ func TestLentConnectionEndsAsAnyOther(t *testing.T) {
 		"closing":  {func(n *node, _ *client) { n.Close() }, ""},
 		"terminated": {func(n *node, c *client) {
 			connect(c.t, n.url).must(fmt.Sprintf("SELECT pg_terminate_backend(%d)", c.cancel.ProcessID))
-		}, ""},
+		}, "FATAL 57P01"},
 		"hanging up": {func(_ *node, c *client) { c.conn.(*net.TCPConn).CloseWrite() }, ""},
 		"idling": {func(n *node, c *client) {
 			c.must("SET idle_session_timeout = '1s'")

@@ -62,6 +62,7 @@ func (c *conn) Error(err *pgerr.Error) {
 	if err.Code == pgerr.Overloaded {
 		nowait.Unhurried(c.socket)
 	}
+	c.noteError(err)
 	c.report('E', "ERROR", err)
 }
 
@@ -159,10 +160,6 @@ func (c *conn) Notification(n *notify.Notification) {
 }
 
 func (c *conn) Ready(status byte) {
-	if c.status.Load() != uint32(status) {
-		c.status.Store(uint32(status))
-	}
-
 	c.out = append(c.out, 'Z', 0, 0, 0, 5, status)
 	c.flush()
 	if c.noteAnswer(); c.loan.loop != nil {

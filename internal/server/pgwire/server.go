@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/audit"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/quota"
 	"tidewater/internal/sql/session"
@@ -42,6 +43,10 @@ type Options struct {
 	// OnAnswer, if set, is told of each request how long it took, from when its last bytes were read until
 	// its answer was written, and whether it tried to commit.
 	OnAnswer func(wait time.Duration, commit bool)
+	// OnError, if set, is told of each error that a client is sent.
+	OnError func(pgerr.Code)
+	// Audit, if set, gets logins, refusals and schema changes.
+	Audit *audit.Log
 	// Node is the node's name. ForwardCancel, if set, takes a cancel request for no connection of this node to the right one.
 	Node          string
 	ForwardCancel func(context.Context, CancelKey)

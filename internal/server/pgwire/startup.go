@@ -3,11 +3,15 @@ package pgwire
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"net/netip"
 	"strings"
 	"time"
 
+	"tidewater/internal/base/audit"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/transport/nowait"
@@ -29,8 +33,8 @@ const (
 )
 
 // logIn takes a connection as far as its first ReadyForQuery. Until then it reads exactly what it
-// needs, so that nothing that was sent in the clear can pass for part of a TLS stream.
-func (c *conn) logIn() error {
+// needs, so that nothing that was sent in the clear can pass for part of a TLS stream. It fills in claimed for the audit log.
+func (c *conn) logIn(claimed *audit.Client) error {
 	opts := &c.server.opts
 	if err := c.socket.SetDeadline(time.Now().Add(opts.LoginTimeout)); err != nil {
 		return err
@@ -56,6 +60,9 @@ func (c *conn) logIn() error {
 		return err
 	}
 	login, err := c.authenticate(user, cmp.Or(parameters["database"], user))
+	if login.UserOID != 0 || user == catalog.Founder { // Any other name may be a password, typed in the wrong place.
+		claimed.User, claimed.Database = user, cmp.Or(parameters["database"], user)
+	}
 	if err == nil {
 		err = c.server.countSession(c, user)
 	}
@@ -90,9 +97,10 @@ func (c *conn) startSession(login session.Login, parameters map[string]string) e
 		}
 	}
 	opts := &c.server.opts
+	address, _ := netip.ParseAddrPort(fmt.Sprint(c.socket.RemoteAddr())) // It stays invalid for any other kind of address.
 	c.session, err = opts.Engine.NewSession(session.Options{
 		Database: opts.Database, Output: c, Login: login, Parameters: settings, Status: opts.Status, MaxConnections: opts.MaxConnections,
-		ProcessID: c.id, Neighbours: c.server, Wake: c.wake, Logger: opts.Logger,
+		ProcessID: c.id, Address: address, Kill: c.kill, Wake: c.wake, Logger: opts.Logger, Audit: opts.Audit,
 		SetKeepalive: func(k nowait.Keepalive) error { return nowait.SetKeepalive(c.socket, k) },
 	})
 	if err != nil {

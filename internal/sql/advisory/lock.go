@@ -59,6 +59,9 @@ var conflicts = [...]string{
 	AccessExclusive:      "xxxxxxxx",
 }
 
+// Excludes reports whether two connections cannot hold a lock in the two modes at once.
+func (m Mode) Excludes(other Mode) bool { return conflicts[m][other-1] == 'x' }
+
 // Claim is a lock in a mode.
 type Claim struct {
 	Name
@@ -77,7 +80,7 @@ type entry struct {
 }
 
 func (e entry) excludes(other entry) bool {
-	return e.holder != other.holder && conflicts[e.mode][other.mode-1] == 'x'
+	return e.holder != other.holder && e.mode.Excludes(other.mode)
 }
 
 // queue is the row of a lock. There is none for a lock that is free.

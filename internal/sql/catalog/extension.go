@@ -27,6 +27,8 @@ type KnownExtension struct {
 // Each has all of PostgreSQL's functions, so that one which Tidewater lacks says so.
 var KnownExtensions = map[string]KnownExtension{
 	"plpgsql": {"1.0", "PL/pgSQL procedural language", nil},
+	// Its views and its function are always in pg_catalog.
+	"pg_stat_statements": {"1.10", "track planning and execution statistics of all SQL statements executed", nil},
 	"uuid-ossp": {"1.1", "generate universally unique identifiers (UUIDs)", []string{
 		"uuid_generate_v1() RETURNS uuid RETURN pg_catalog.pg_uuid_of_time()",
 		"uuid_generate_v1mc() RETURNS uuid RETURN pg_catalog.pg_uuid_of_time()",

@@ -34,7 +34,7 @@ type Scope = exec.Scope
 // Setting describes a run-time parameter.
 type Setting = exec.Setting
 
-// Backend is a client connection, and Backends tells of a node's.
+// Backend is a client connection, and Backends finds one.
 type (
 	Backend  = exec.Backend
 	Backends = exec.Backends

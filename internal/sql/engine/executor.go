@@ -276,6 +276,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 				fail.Raise(ErrLarge)
 			}
 		})
+		x.run.NoteStatement(tag.Command, p.changeText)
 		return tag, nil
 	}
 	if len(p.unit.Lookups) > 1 && x.run.Tx.Prefetches() {

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -30,7 +31,7 @@ func (testEnv) UserOID() uint32                { return 0 }
 func (testEnv) Scope() Scope                   { return DefaultScope }
 func (testEnv) Expect(*parse.Statement)        {}
 func (testEnv) ISOIntervals() bool             { return false }
-func (testEnv) Backends() []Backend            { return nil }
+func (testEnv) Cluster() *monitor.Reader       { return nil }
 func (testEnv) Backend(uint32) (Backend, bool) { return Backend{}, false }
 func (testEnv) Role() string                   { return "" }
 func (testEnv) Trusted() bool                  { return true }

@@ -92,6 +92,7 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 	mark := x.run.Mark()
 	x.edit(caller.SearchPath(), func(c *ddl.Change) { tag = ddl.Compile(source)(c) })
 	x.run.Unwind(mark)
+	x.run.NoteStatement(tag, source.Text)
 	after := h.current(caller.SearchPath())
 	if !before.agreesGlobally(after) {
 		x.run.Roles = h.catalog

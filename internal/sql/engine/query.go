@@ -67,8 +67,10 @@ type Plan struct {
 	definitions []keys.Definition
 	// A plan either changes the schema, or is a body to run in a frame of its unit.
 	change ddl.Statement
-	unit   *plan.Unit
-	body   func(f *exec.Frame)
+	// changeText is its source.
+	changeText string
+	unit       *plan.Unit
+	body       func(f *exec.Frame)
 	// needless, if set, reports whether a TRUNCATE can do without its change. Only the change relies on the whole catalog.
 	needless func(*exec.Run) bool
 	// authorize is the part of a query's body that checks privileges.
@@ -259,7 +261,7 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 	case n.GetVacuumStmt() != nil:
 		p.compileVacuum(n.GetVacuumStmt())
 	default:
-		if p.change = ddl.Compile(source); p.change == nil {
+		if p.change, p.changeText = ddl.Compile(source), source.Text; p.change == nil {
 			p.output(p.unit.Compile(source))
 		}
 		p.needless = p.unit.NeedlessTruncate(n.GetTruncateStmt())

@@ -1,22 +1,16 @@
 package exec
 
-import (
-	"net/netip"
-	"time"
-)
-
-// Backend is one of a node's client connections, as pg_stat_activity shows it.
+// Backend is a client's connection to any node, which a statement may signal.
 type Backend struct {
-	ID, Database             uint32
-	User, Application, State string
-	Client                   netip.AddrPort
-	Started                  time.Time
+	ID   uint32
+	User string
+	// UserOID tells apart the roles that have had that name. It is 0 if the client was let in without one.
+	UserOID uint32
 	// Cancel ends the request that it is running, and Terminate the connection.
 	Cancel, Terminate func()
 }
 
-// Backends tells of a node's connections. Only Local plans ask.
+// Backends finds connections. Only Local plans ask.
 type Backends interface {
-	Backends() []Backend
 	Backend(id uint32) (Backend, bool)
 }

@@ -132,6 +132,8 @@ type Pending struct {
 	// Surveys has the latest first. Copied says that it has run Copy.
 	Surveys *List[Survey]
 	Copied  bool
+	// Changes has the latest first.
+	Changes *List[SchemaChange]
 	// bytes estimates the memory of all that has ever been added.
 	bytes int
 }

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/sql/types"
@@ -56,6 +57,8 @@ type Source func(next Step) Step
 type Env interface {
 	builtin.Env
 	Backends
+	// Cluster tells of the clients of all nodes. Only Local plans ask.
+	Cluster() *monitor.Reader
 	// User is the role that logged in.
 	User() string
 	// UserOID is the OID that the role had then, or 0 if it is not in the catalog.

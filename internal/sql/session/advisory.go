@@ -206,7 +206,9 @@ func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (c
 	}
 	s.task.Pause()
 	l.stirred = true
+	s.monitored.Want(c)
 	ok, at, err := l.holder.Acquire(ctx, c, wait)
+	s.monitored.EndWant(ok && err == nil)
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return 0, context.Cause(ctx)
@@ -273,7 +275,9 @@ func (s *Session) releaseLocks() {
 		}
 	}
 	s.task.Pause()
-	l.holder.Keep(func(c advisory.Claim) bool { return l.counts[c] > 0 || wanted[c] })
+	keep := func(c advisory.Claim) bool { return l.counts[c] > 0 || wanted[c] }
+	s.monitored.Keep(keep)
+	l.holder.Keep(keep)
 	l.stirred = false
 }
 

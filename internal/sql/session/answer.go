@@ -44,6 +44,8 @@ const (
 	recordDrawn
 	// recordRefusal is the error of a constraint or a trigger that was deferred until the commit.
 	recordRefusal
+	// recordChanges has the schema changes of an attempt that commits.
+	recordChanges
 )
 
 func (k recordKind) ends() bool { return k >= recordTag }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
 )
 
@@ -23,8 +25,10 @@ func (s *Session) buildOnline() {
 	ctx, opts, began, failed := s.ctx, txn.Options{Role: role, Bulk: role == catalog.Founder}, s.engine.env.Now(), false
 	builder, end := s.engine.janitor.beginBuild()
 	defer end()
-	steps := 0
-	tag, err := s.program.ops[0].statement.query.RunOnline(builder, func(step func(*engine.Executor) error) error {
+	o, steps := &s.program.ops[0], 0
+	change := exec.NewSchemaChange(cmp.Or(o.identity.role, role), "", o.statement.Text)
+	s.submitChanges([]exec.SchemaChange{change})
+	tag, err := o.statement.query.RunOnline(builder, func(step func(*engine.Executor) error) error {
 		if steps++; steps == 2 && !failed {
 			letWritersReplan(ctx, s.engine.env, sched.Since(s.engine.env, began))
 		}
@@ -51,6 +55,10 @@ func (s *Session) buildOnline() {
 		}
 		return err
 	})
+	if change.Command = tag.Command; err == nil {
+		s.auditChanges([]exec.SchemaChange{change})
+	}
+	s.endSubmission(err)
 	if err != nil {
 		s.refuse(err)
 		return

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/txn"
 )
 
@@ -112,7 +113,7 @@ func (s *Session) hasSavepoints() bool {
 // by that snapshot's catalog the program may write after all.
 func (s *Session) read() bool {
 	for rereads := 0; ; rereads++ {
-		tx, err := s.txn.Begin(s.ctx, s.options(true))
+		tx, err := s.takeSnapshot(s.options(true))
 		if err != nil {
 			s.refuse(err)
 			return true
@@ -160,6 +161,7 @@ func asLostSnapshot(r *runner, err error) error {
 
 // run has the program decided by the adjudicators.
 func (s *Session) run() {
+	defer s.endSubmission(nil)
 	encoded := s.program.encode(s.encoded[:0])
 	s.unseeded = encoded != nil && encoded[0]&programHasSeed == 0
 	s.drawSpares()
@@ -169,10 +171,13 @@ func (s *Session) run() {
 		opts := s.options(false)
 		opts.TemplateBytes, opts.Resumes, s.loan.resumes = templateBytes, s.loan.resumes, false
 		opts.Digest, opts.Since = s.program.digest(encoded), since
+		s.monitored.Await(monitor.CommitWait)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
+		s.monitored.Await(monitor.NoWait)
 		if s.noteOutcome(err); err != nil {
 			s.locks.rewind(0)
 			s.draws.hideUncommitted()
+			s.endSubmission(err)
 		}
 		if retry, ok := err.(*txn.RetryAfter); ok {
 			var floor clock.Timestamp
@@ -222,6 +227,7 @@ func (s *Session) run() {
 				return
 			}
 		default:
+			s.monitored.Rerun(max(s.last.Attempts-1, 0))
 			s.noteCall(encoded, answer)
 			if s.conclude(s.deliver(answer)); !s.skipping {
 				s.forgetPending()
@@ -242,6 +248,8 @@ func (s *Session) conclude(records []byte) {
 		switch records = rest; kind {
 		case recordDrawn:
 			s.draws.readLatest(body)
+		case recordChanges:
+			s.auditChanges(decodeChanges(body))
 		case recordNotice:
 			s.sendRecord(&reply{state: s.state}, kind, body)
 		case recordRefusal:
@@ -277,6 +285,9 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 	}
 	if s.attempts == 1 && err == nil && (s.unseeded && r.seeded || s.program.unlifted && len(s.draws.counters) > 0) {
 		err = errEncodeAgain
+	}
+	if commit && err == nil {
+		s.submitChanges(changesOf(tx))
 	}
 	r.release(&s.engine.runners)
 	s.encodePreamble()

@@ -24,6 +24,7 @@ import (
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/sequence"
@@ -47,6 +48,7 @@ type Engine struct {
 	locks                       *advisory.Manager
 	hub                         *notify.Hub
 	janitor                     janitor
+	monitor                     *monitor.Monitor
 }
 
 // NewEngine returns the SQL engine of a node.
@@ -57,6 +59,7 @@ func NewEngineIn(env sched.Env) *Engine {
 	e := &Engine{env: env, started: env.Now(), sql: engine.New(), bare: engine.New(), hub: notify.NewHub(), locks: advisory.NewManager()}
 	e.sql.Random = env.Random
 	e.NameNode("")
+	e.SetMonitor(monitor.New(monitor.Options{}))
 	e.buffered = governor.NewBudget(maxBuffered, "unfinished requests")
 	e.kept = governor.NewBudget(maxKeptByAll, "prepared statements, portals and savepoints")
 	e.runners.New = func() any { return newRunner(e.sql, e.env) }

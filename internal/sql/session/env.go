@@ -176,18 +176,10 @@ func (r *runner) Last() txn.Summary {
 	return r.session.last
 }
 
-// Backends implements engine.Env.
-func (r *runner) Backends() []engine.Backend {
-	if r.needsGateway = r.needsGateway || r.session == nil; r.needsGateway || r.session.neighbours == nil {
-		return nil
-	}
-	return r.session.neighbours.Backends()
-}
-
 // Backend implements engine.Env.
 func (r *runner) Backend(id uint32) (engine.Backend, bool) {
 	r.confirmBeforeActing()
-	if r.needsGateway = r.needsGateway || r.session == nil; r.needsGateway || r.session.neighbours == nil {
+	if r.needsGateway = r.needsGateway || r.session == nil; r.needsGateway {
 		return engine.Backend{}, false
 	}
 	b, found := r.session.neighbours.Backend(id)

@@ -16,10 +16,11 @@ func logIn(t *testing.T, db txn.Database, user string, neighbours engine.Backend
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, err := e.NewSession(Options{Database: db, Output: out, Login: account.Login, Neighbours: neighbours})
+	s, err := e.NewSession(Options{Database: db, Output: out, Login: account.Login})
 	if err != nil {
 		t.Fatal(err)
 	}
+	s.neighbours = neighbours
 	t.Cleanup(s.Close)
 	return s, out
 }
@@ -27,10 +28,8 @@ func logIn(t *testing.T, db txn.Database, user string, neighbours engine.Backend
 // victim is a superuser's connection.
 type victim struct{ cancelled bool }
 
-func (v *victim) Backend(uint32) (engine.Backend, bool) { return v.Backends()[0], true }
-
-func (v *victim) Backends() []engine.Backend {
-	return []engine.Backend{{ID: 7, User: "tidewater", Cancel: func() { v.cancelled = true }}}
+func (v *victim) Backend(uint32) (engine.Backend, bool) {
+	return engine.Backend{ID: 7, User: "tidewater", Cancel: func() { v.cancelled = true }}, true
 }
 
 func TestQueryThatIsAnsweredLocallyHasNoPrivileges(t *testing.T) {

@@ -69,12 +69,23 @@ func (l *logSettings) asked() bool {
 	return l.minMessage < levelLog || l.minMessage == levelLog && (l.statements != classNone || l.slow >= 0 || l.durations)
 }
 
+// coversQuickRequests reports whether one that succeeds at once, with no notice, may have to be logged.
+func (l *logSettings) coversQuickRequests() bool {
+	return l.asked() && (l.statements != classNone || l.slow == 0 || l.durations)
+}
+
 type askedKey struct{}
 
-var askedContext = context.WithValue(context.Background(), askedKey{}, true)
+// AskToLog returns the context of a line that a superuser has asked for, about a role.
+func AskToLog(role string) context.Context {
+	return context.WithValue(context.Background(), askedKey{}, role)
+}
 
-// AskedToLog reports whether a line of the log is one that a superuser has asked for. An audit may rest on such lines, so none may be left out.
-func AskedToLog(ctx context.Context) bool { return ctx.Value(askedKey{}) != nil }
+// AskedToLog reports whether a line of the log is one that a superuser has asked for, and about which role.
+func AskedToLog(ctx context.Context) (role string, asked bool) {
+	role, asked = ctx.Value(askedKey{}).(string)
+	return role, asked
+}
 
 // logStatement comes before a portal is run. As in PostgreSQL, a statement is logged even if an error then keeps it from running.
 func (s *Session) logStatement(p *portal) {
@@ -82,7 +93,7 @@ func (s *Session) logStatement(p *portal) {
 	if !l.asked() || p.stage != portalBound || st.empty() {
 		return
 	}
-	text := withoutPassword(st.Node, cmp.Or(p.written, st.Text))
+	text := parse.WithoutPasswords(cmp.Or(p.written, st.Text))
 	if len(s.requestText) > 0 {
 		s.requestText = appendClipped(s.requestText, "; ")
 	}
@@ -91,19 +102,19 @@ func (s *Session) logStatement(p *portal) {
 		return
 	}
 	attrs := []slog.Attr{slog.String("statement", string(appendClipped(nil, text)))}
-	if _, params := p.args.split(); !st.Lifted && len(params.data) > 0 && l.maxParameter != 0 {
+	if _, params := p.args.split(); !st.Lifted && len(params.data) > 0 && l.maxParameter != 0 && !parse.MentionsPassword(st.Text) {
 		attrs = append(attrs, slog.String("parameters", describeParameters(params, l.maxParameter)))
 	}
-	s.writeLog(askedContext, "statement", attrs...)
+	s.writeLog(AskToLog(s.User()), "statement", attrs...)
 }
 
 // logRequest ends a request. Its statements have one duration, since they run and commit together.
 func (s *Session) logRequest() {
 	l, took := &s.settings.log, s.requestAge()
 	if l.slow >= 0 && took >= l.slow {
-		s.writeLog(askedContext, "duration", slog.Duration("took", took), slog.String("statement", string(s.requestText)))
+		s.writeLog(AskToLog(s.User()), "duration", slog.Duration("took", took), slog.String("statement", string(s.requestText)))
 	} else if l.durations {
-		s.writeLog(askedContext, "duration", slog.Duration("took", took))
+		s.writeLog(AskToLog(s.User()), "duration", slog.Duration("took", took))
 	}
 	s.requestText = nil
 }
@@ -120,7 +131,7 @@ func (s *Session) logReport(in *settings, severity string, report *pgerr.Error) 
 	}
 	ctx := context.Background() // Any role can RAISE LOG.
 	if in.log.minMessage < levelLog {
-		ctx = askedContext
+		ctx = AskToLog(s.User())
 	}
 	s.writeLog(ctx, "report", attrs...)
 }
@@ -166,26 +177,6 @@ func describeParameters(params reader, maxEach int) string {
 		text = appendClipped(text, fmt.Sprintf(", $%d = %s", n, value))
 	}
 	return string(text[len(", "):])
-}
-
-// withoutPassword leaves out the string that follows PASSWORD in a statement about a role.
-func withoutPassword(n *pg.Node, text string) string {
-	if n.GetCreateRoleStmt() == nil && n.GetAlterRoleStmt() == nil {
-		return text
-	}
-	var words []string
-	lexer, hiding := parse.Lexer{Text: text}, false
-	for t := lexer.Next(); t.Kind != parse.End; t = lexer.Next() {
-		switch {
-		case t.Kind != parse.String:
-			words, hiding = append(words, t.Text), hiding || t.Is("password")
-		case hiding:
-			words = append(words, "'...'")
-		default:
-			words = append(words, t.Text)
-		}
-	}
-	return strings.Join(words, " ")
 }
 
 // classOf returns the least value of log_statement under which a statement is logged.

@@ -73,6 +73,7 @@ func (s *Session) continueQuery() {
 			o.args, o.lifted = p.args, p
 		}
 		s.send(reply{kind: replyColumnsIfAny, prepared: p.prepared})
+		s.beginCall(p)
 		s.execute(p, 0)
 	}
 	if s.copying == nil {
@@ -175,6 +176,7 @@ func (s *Session) Execute(name []byte, limit int) {
 		if p := s.findPortal(name); p != nil && s.allows(p.prepared.statement) {
 			s.noteArrival()
 			s.trail.noteExecute(p.prepared.statement)
+			s.beginCall(p)
 			s.execute(p, max(limit, 0))
 		}
 	}
@@ -207,6 +209,7 @@ func (s *Session) Flush() {
 	if !s.skipping {
 		s.force()
 		s.stopTimer()
+		s.monitored.Pause()
 	}
 }
 

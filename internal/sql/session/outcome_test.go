@@ -10,8 +10,6 @@ import (
 // bystander is another connection, which notes that it was looked for.
 type bystander struct{ sought bool }
 
-func (*bystander) Backends() []engine.Backend { return nil }
-
 func (b *bystander) Backend(uint32) (engine.Backend, bool) {
 	b.sought = true
 	return engine.Backend{}, false

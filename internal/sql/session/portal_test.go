@@ -314,8 +314,6 @@ func TestCursorThatMayLockActsOnlyForTheRowsThatAreFetched(t *testing.T) {
 // victims lists the connections that have been ended.
 type victims []uint32
 
-func (*victims) Backends() []engine.Backend { return nil }
-
 func (v *victims) Backend(id uint32) (engine.Backend, bool) {
 	return engine.Backend{ID: id, Terminate: func() { *v = append(*v, id) }}, true
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
@@ -103,6 +104,8 @@ const (
 
 // op is one step of a program.
 type op struct {
+	// call is what its time is charged to.
+	call monitor.CallNumber
 	kind opKind
 	// readOnly says that the transaction is READ ONLY, and guarded that it has a savepoint.
 	readOnly, guarded bool

@@ -107,7 +107,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 		err = r.settleAndFinish()
 	}
 	// The gateway does not hear what a replay beside an adjudicator has drawn, and currval must stay true.
-	if err == nil && (digestOfAll(r.out) != p.settled || r.session == nil && !slices.EqualFunc(drawnBefore, p.draws.runs, usedAlike)) {
+	if err == nil && (digestOfAll(appendChanges(r.out, tx)) != p.settled || r.session == nil && !slices.EqualFunc(drawnBefore, p.draws.runs, usedAlike)) {
 		err = errDiffers
 	}
 	if err == nil {

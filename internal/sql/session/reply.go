@@ -95,7 +95,7 @@ func (s *Session) warn(code pgerr.Code, message string) {
 
 func (s *Session) newOp(kind opKind, st *statement) op {
 	return op{
-		kind: kind, statement: st, readOnly: s.readOnly, guarded: s.savepoints != nil,
+		kind: kind, statement: st, readOnly: s.readOnly, guarded: s.savepoints != nil, call: s.monitored.Latest(),
 		identity: s.identityFor(st), settings: s.settings, received: s.received, inBlock: s.block != noBlock || s.simple && s.several,
 	}
 }

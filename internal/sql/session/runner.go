@@ -183,7 +183,9 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	case r.needsGateway:
 		return r.giveBack(buf), false, nil
 	case err == nil:
-		commit = p.commit
+		if commit = p.commit; commit {
+			answer = appendChanges(answer, tx)
+		}
 	case ran:
 		answer = appendReport(answer, recordRefusal, "", pgerr.From(err))
 	case r.op.guarded:
@@ -284,6 +286,9 @@ var errChangedShape = &pgerr.Error{Code: pgerr.NotSupported, Message: ChangedSha
 
 func (r *runner) run(o *op) (err error) {
 	defer fail.Catch(&err)
+	if s := r.session; s != nil && r.suspend == nil {
+		defer s.monitored.Executed(s.monitored.Execute(o.call))
+	}
 	r.op = o
 	if o.shown != nil {
 		r.seeded = false

@@ -3,11 +3,13 @@ package session
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/audit"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/poison"
@@ -15,6 +17,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/notify"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/transport/nowait"
@@ -64,8 +67,10 @@ type Options struct {
 	Parameters map[string]string
 	// MaxConnections is the node's limit, which is only shown.
 	MaxConnections int
-	// Neighbours, if set, has the node's connections.
-	Neighbours engine.Backends
+	// Address is the client's, if it came over IP.
+	Address netip.AddrPort
+	// Kill, if not nil, closes the connection from any goroutine.
+	Kill func()
 	// Status returns the JSON that tidewater.status() shows.
 	Status func() []byte
 	// ProcessID is what the client has been told to cancel requests with.
@@ -74,18 +79,19 @@ type Options struct {
 	Wake func()
 	// Logger, if not nil, gets what log_statement and its kin ask for.
 	Logger *slog.Logger
+	// Audit, if not nil, gets the schema changes that commit.
+	Audit *audit.Log
 	// SetKeepalive, if not nil, changes the client's socket.
 	SetKeepalive func(nowait.Keepalive) error
 }
 
-// Session serves one client. Only Cancel, Abandon and Backend may be called from a second goroutine.
+// Session serves one client. Only Cancel and Abandon may be called from a second goroutine.
 type Session struct {
 	engine     *Engine
 	db         txn.Database
 	txn        txn.Session
 	out        Output
 	neighbours engine.Backends
-	began      time.Time
 	// received is when the latest Query or Execute came, or 0 if that began its transaction.
 	received int64
 	// status is nil if the user may not see it.
@@ -94,8 +100,6 @@ type Session struct {
 	state
 	// defaults are the settings that RESET returns to, and reported those that the client has been told.
 	defaults, reported *settings
-	// published is reported, for other goroutines.
-	published atomic.Pointer[settings]
 	// notInEffect says why some settings could not be applied, until the client has been warned.
 	notInEffect  []error
 	setKeepalive func(nowait.Keepalive) error
@@ -103,6 +107,9 @@ type Session struct {
 	idleUntil    time.Time
 	logger       *slog.Logger
 	databaseName string
+	address      netip.AddrPort
+	audit        *audit.Log
+	submitted    submission
 	// requestText has the request's statements, if the settings may log them later.
 	requestText []byte
 	// acted is what the latest statement under SET ROLE found its role to be.
@@ -137,6 +144,11 @@ type Session struct {
 
 	trail trail
 	loan  loan
+
+	monitored monitored
+	// cluster is nil unless the request has looked at other connections, which it signals as sender.
+	cluster *monitor.Reader
+	sender  monitor.Sender
 
 	// What is waiting to run, and the replies that wait for it.
 	program  program
@@ -228,10 +240,10 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	defaults.values["max_connections"] = strconv.Itoa(opts.MaxConnections)
 	s := &Session{
 		engine: e, db: opts.Database, txn: opts.Database.NewSession(), out: opts.Output, status: opts.Status,
-		neighbours: opts.Neighbours, began: e.env.Now(), defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
+		defaults: defaults, prepared: map[string]*prepared{}, buffered: e.Buffer(), kept: e.kept.Account(),
 	}
 	s.logger, s.databaseName, s.setKeepalive, s.notInEffect = opts.Logger, opts.Login.DatabaseName, opts.SetKeepalive, leftOut
-	s.published.Store(defaults)
+	s.address, s.audit = opts.Address, opts.Audit
 	if s.process, s.wake = opts.ProcessID, opts.Wake; s.wake == nil {
 		s.wake = func() {}
 	}
@@ -242,12 +254,14 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	s.task.SetRole(s.User())
 	s.resetState(defaults)
 	s.renewContext()
+	s.startMonitoring(opts)
 	return s, nil
 }
 
 // Close rolls back whatever has not been committed.
 func (s *Session) Close() {
 	defer s.giveBack()
+	defer s.monitored.Close()
 	s.stopTimer()
 	s.copying = nil
 	s.forgetPending()
@@ -265,13 +279,6 @@ func (s *Session) giveBack() {
 	for name := range s.prepared {
 		s.replacePrepared(name, nil)
 	}
-}
-
-// Backend describes the connection, and says how to cancel its request.
-func (s *Session) Backend() engine.Backend {
-	id := s.defaults.identity
-	application, _ := s.published.Load().get("application_name")
-	return engine.Backend{ID: s.process, Database: id.scope.Database, User: id.user, Application: application, Started: s.began, Cancel: s.Cancel}
 }
 
 // Busy reports whether a request has begun, and not ended.

@@ -181,5 +181,4 @@ func (s *Session) report() {
 		s.out.Notice("WARNING", pgerr.New(why.Code, "a setting of this connection is not in effect: %s", why.Message))
 	}
 	s.reported, s.notInEffect = s.settings, nil
-	s.published.Store(s.settings)
 }

@@ -1,12 +1,15 @@
 package session
 
 import (
+	"math/bits"
+	"slices"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/txn"
 )
 
@@ -27,6 +30,8 @@ type Shortcut struct {
 	digest   uint64
 	// runs has a bit for each of the request's Executes, which is clear for BEGIN and COMMIT.
 	runs uint64
+	// forms has the statement of each.
+	forms []*monitor.Form
 	// unnamed is the statement that the request's last Parse made, if it had any.
 	unnamed *prepared
 	seeded  bool
@@ -60,6 +65,8 @@ type loan struct {
 	call  txn.Call
 	taken Shortcut
 	began time.Duration
+	// slow is log_min_duration_statement. The settings themselves are not in the processor's cache.
+	slow time.Duration
 	// resumes says that the session's next request is that call's.
 	resumes bool
 	// unnamed, if not nil, is what the shortcuts have left as the unnamed statement.
@@ -67,7 +74,7 @@ type loan struct {
 }
 
 func (s *Session) beginTrail() {
-	if s.trail = (trail{}); s.isPlain() {
+	if s.trail = (trail{Shortcut: Shortcut{forms: emptied(s.trail.forms)}}); s.isPlain() {
 		s.trail.stage = beforeCall
 	}
 }
@@ -81,7 +88,7 @@ func (s *Session) isPlain() bool {
 	case s.locks.holder != nil, s.listening.listener != nil, s.temporary.schema != "", len(s.portals) > 0:
 		return false
 	}
-	return !s.settings.log.asked()
+	return !s.settings.log.coversQuickRequests()
 }
 
 // noteParse follows a Parse that has succeeded.
@@ -104,6 +111,9 @@ func (t *trail) noteExecute(st *statement) {
 	case command.GetKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT && !command.Chain && t.runs != 0:
 	default:
 		t.stage = offTrail
+	}
+	if t.stage != offTrail {
+		t.forms = append(t.forms, &st.form)
 	}
 	t.executes++
 }
@@ -136,7 +146,12 @@ func isPlainAnswer(answer []byte) bool {
 // Shortcut returns that of the request which is just ending, if it has one. The caller must see to it that the request had only
 // unnamed portals, each run at once and whole, and that it parsed the unnamed statement before it used that.
 func (s *Session) Shortcut() (Shortcut, bool) {
-	return s.trail.Shortcut, s.trail.stage == afterCall && s.trail.runs != 0
+	sc := s.trail.Shortcut
+	if s.trail.stage != afterCall || sc.runs == 0 {
+		return Shortcut{}, false
+	}
+	sc.forms = slices.Clone(sc.forms)
+	return sc, true
 }
 
 // ShortcutVersion returns a number that changes when the session's shortcuts so far are no longer valid.
@@ -157,6 +172,7 @@ func (s *Session) Lend(done func()) bool {
 	if s.ctx.Err() != nil {
 		s.renewContext()
 	}
+	s.loan.slow = s.settings.log.slow
 	s.loan.call = txn.Call{Context: s.ctx, LockTimeout: s.settings.lockTimeout, StatementTimeout: s.settings.statementTimeout, Done: done}
 	return s.ctx.Err() == nil
 }
@@ -193,7 +209,9 @@ func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
 	l.taken, l.began = *sc, sched.Since(s.engine.env, s.engine.started)
 	l.call.Template, l.call.Arguments, l.call.Digest = sc.template, a.encoded, sc.digest^digestOfArguments(a.encoded)
 	start := s.txn.StartCall(in, &l.call)
-	l.resumes = start != txn.NotStarted
+	if l.resumes = start != txn.NotStarted; l.resumes {
+		s.monitored.Announce(sc.forms[bits.TrailingZeros64(sc.runs)])
+	}
 	return start == txn.Started
 }
 
@@ -203,6 +221,16 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 	answer, ok := s.txn.CallAnswer()
 	if !ok || !isPlainAnswer(answer) {
 		return false
+	}
+	if s.callWasSlow() {
+		return false
+	}
+	l := &s.loan
+	for i, form := range l.taken.forms {
+		s.monitored.Add(form, l.taken.Runs(i))
+	}
+	if !l.taken.Runs(0) {
+		s.monitored.Answer(0) // BEGIN
 	}
 	var to reply
 	for begun := false; len(answer) > 0; {
@@ -220,15 +248,21 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 			s.sendRecord(&to, kind, body)
 		}
 	}
-	l := &s.loan
 	s.txn.EndCall()
 	s.last, l.resumes = s.txn.Last(), false
+	s.monitored.Finish(max(s.last.Attempts-1, 0))
 	if l.taken.unnamed != nil {
 		l.unnamed = l.taken.unnamed
 	}
 	s.noteAnswered(l.taken.template)
 	s.startIdling()
 	return true
+}
+
+// callWasSlow reports whether the call is to be logged, which is left to the session's ordinary way.
+func (s *Session) callWasSlow() bool {
+	slow := s.loan.slow
+	return slow >= 0 && sched.Since(s.engine.env, s.engine.started)-s.loan.began >= slow
 }
 
 // resumeStatement is startStatement for the request of a call that has been made already.

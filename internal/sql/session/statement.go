@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
@@ -43,6 +44,7 @@ type statement struct {
 	shortages atomic.Pointer[[]shortage]
 
 	retention retention
+	form      monitor.Form
 }
 
 func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) *statement {

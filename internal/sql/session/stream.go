@@ -81,7 +81,7 @@ func (s *Session) openTransaction() error {
 	if opts.Since, err = s.claimAhead(&opts); err != nil {
 		return err
 	}
-	open, err := s.txn.Begin(s.ctx, opts)
+	open, err := s.takeSnapshot(opts)
 	s.draws.forgetAttempt() // Begin may have run the first statement.
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/txn"
 )
 
@@ -129,6 +130,8 @@ func (s *Session) commitOpen(commit bool) {
 	err := s.settleOpen()
 	if err == nil {
 		s.giveBackUnused()
+		defer s.monitored.Await(s.monitored.Await(monitor.CommitWait))
+		s.submitChanges(changesOf(s.open))
 		// A deferred trigger may just have ended the transcript.
 		if s.replaysAtCommit() {
 			err = s.commitOrReplay()
@@ -136,6 +139,7 @@ func (s *Session) commitOpen(commit bool) {
 			err = s.commitAsRun()
 		}
 		s.noteOutcome(err)
+		s.settleSubmission(err)
 	}
 	if err != nil {
 		s.block = noBlock
@@ -180,7 +184,7 @@ func (s *Session) settleOpen() error {
 		err = r.passFence()
 	}
 	if s.transcript != nil {
-		s.transcript.settled = digestOfAll(r.out)
+		s.transcript.settled = digestOfAll(appendChanges(r.out, s.open)) // A replay must make the changes that will be recorded.
 	}
 	s.conclude(r.out)
 	return err

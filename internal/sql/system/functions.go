@@ -129,16 +129,8 @@ func describingFunctions() []plan.Native {
 	for _, kind := range []string{"collation", "conversion", "operator", "opclass", "opfamily", "statistics_obj", "ts_config", "ts_dict", "ts_parser", "ts_template"} {
 		all = append(all, lookup("pg_"+kind+"_is_visible", flag, always(true), oid))
 	}
-	// No node knows how large a table is without reading it, so sizes are NULL.
-	for _, name := range []string{"pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_indexes_size"} {
-		all = append(all, lookup(name, types.Int8, always(nil), types.Regclass))
-	}
-	for _, name := range []string{"pg_stat_get_live_tuples", "pg_stat_get_dead_tuples"} {
-		all = append(all, lookup(name, types.Int8, always(nil), oid))
-	}
-	for _, name := range []string{"pg_database_size", "pg_tablespace_size"} {
-		all = append(all, lookup(name, types.Int8, always(nil), oid), lookup(name, types.Int8, always(nil), types.Name))
-	}
+	all = append(all, lookup("pg_stat_get_dead_tuples", types.Int8, always(nil), oid),
+		lookup("pg_tablespace_size", types.Int8, always(nil), oid), lookup("pg_tablespace_size", types.Int8, always(nil), types.Name))
 	for _, name := range []string{"pg_partition_ancestors", "pg_partition_tree"} {
 		all = append(all, rowsOf(name, func(reader, arguments) {}, []types.Type{types.Regclass}, param("relid", types.Regclass)))
 	}

@@ -26,7 +26,7 @@ func pgViews() map[string]viewRows {
 		}),
 		"pg_sequences": perRelation(sequenceKind, sequenceRow),
 		"pg_roles":     roleRows, "pg_user": userRows, "pg_group": groupRows,
-		"pg_cursors":       cursorRows,
+		"pg_cursors": cursorRows, "pg_locks": lockRows, "pg_stat_statements": statementRows, "pg_stat_statements_info": statementInfoRows,
 		"pg_stat_activity": activityRows, "pg_settings": parameterRows, "pg_available_extensions": availableRows,
 	}
 	// Nothing is counted, so the counters are NULL. Tools also use these views to go from a name to an OID.

@@ -1,0 +1,24 @@
+package exec
+
+import (
+	"tidewater/internal/base/audit"
+	"tidewater/internal/sql/parse"
+)
+
+// maxChangeText bounds a statement in the audit log.
+const maxChangeText = 2 << 10
+
+// SchemaChange is a statement about the schema, roles or privileges, as the audit log has it.
+type SchemaChange struct{ Role, Command, Statement string }
+
+// NewSchemaChange leaves out the statement's passwords.
+func NewSchemaChange(role, command, statement string) SchemaChange {
+	return SchemaChange{role, command, audit.Clip(parse.Condensed(statement), maxChangeText)}
+}
+
+// NoteStatement follows a schema change. The note is taken back with the change itself, be it by a savepoint, a handler or a rerun.
+func (r *Run) NoteStatement(command, statement string) {
+	p, change := r.Pending(), NewSchemaChange(r.User, command, statement)
+	p.Changes = &List[SchemaChange]{change, p.Changes}
+	r.SetPending(p, len(change.Statement))
+}
