@@ -38,7 +38,7 @@ Each row leaves out one thing. A miss here reads a store's memory on the same th
 | requests that must be run again (`guarded`) | 9.5, 8.4 |
 
 **The aim of 2 µs is missed.** Of 6.1 µs in a calmer minute, SQL's routine took 3.5, listing the keys and taking their cache misses 0.9, the look-ups 0.5, and the commit 1.0.
-Requests pay for keeping the table: 3.8 µs against 3.5 before it, in one run each. Each heir pays about as much again, which was not measured.
+Requests pay for keeping the table: 3.8 µs against 3.5 before it, in one run each. What the heirs pay was not measured.
 
 By itself (`BenchmarkFare`, ten million rows) the table took 0.76 µs for two look-ups and two writes, and 1.08 without batches. With small pages for the index and
 the filters, and with each page first touched by the adjudicator, that was 1.19 and 1.54. A first touch cost 16 µs in this virtual machine, so pages are now asked for ahead, on another thread.
@@ -55,6 +55,7 @@ On 32 cores, at 150,000 a second with 3 million cards, a call took about 12 µs 
 
 No run was held. Three things changed for that. Room is now a share of the clients, which follows the thread's measured time, and falls only while requests are the cheaper.
 Once a call of a batch has missed, the others look for their keys before they run, since a run in vain cost as much as a real one. And a filter's scan reads sixteen buckets a turn: at one a turn it had taken 12 to over 28 s in a backlog.
+Those changes have not been run at that rate. At 7 to 12 µs a call, one thread cannot take all of peak as calls.
 
 ## What is left
 
