@@ -129,3 +129,11 @@ func TestExplainTellsWhatIsTyped(t *testing.T) {
 		}
 	}
 }
+
+// A NULL settles the branch, but not the AND or the OR, whose other terms may act.
+func TestConditionGoesOnAfterANull(t *testing.T) {
+	db := newDatabase(t, `CREATE TABLE calls (n int);
+		CREATE FUNCTION counted() RETURNS boolean LANGUAGE sql AS 'INSERT INTO calls VALUES (1) RETURNING true';
+		DO 'DECLARE unknown boolean; BEGIN IF unknown AND counted() THEN RETURN; ELSIF NOT (unknown OR counted()) THEN RETURN; END IF; END'`)
+	db.expect("SELECT count(*) FROM calls", "2")
+}
