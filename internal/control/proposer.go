@@ -91,7 +91,7 @@ func (c *Control) mayGovern(view *cluster.View, now time.Duration) bool {
 	if view.Trouble == cluster.CutOff || !view.Self().Alive {
 		return false
 	}
-	return now >= c.detector.inTouchSince+holdOff || c.epoch.Number == 0
+	return now >= c.detector.inTouchSince+holdOff || c.epoch.Number == 0 || allRestarted(view)
 }
 
 // wanted returns the change that is called for. It has no reason if there is none.
@@ -273,10 +273,8 @@ func (c *common) commitsAreSlow(view *cluster.View) bool {
 // mayFound reports false in epoch 0 until every node of the cluster file is in touch. A node with an
 // empty disk cannot tell a new cluster from one that it has forgotten, but any of the others can.
 func (c *Control) mayFound(view *cluster.View) bool {
-	return c.epoch.Number > 0 || !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool {
-		return !p.Alive || p.Status.Epoch > 0 || p.Status.Store.Frontier > 0 ||
-			len(p.Status.Links) < len(view.Peers)-1 || slices.ContainsFunc(p.Status.Links, func(l cluster.Link) bool { return l.RTT == 0 })
-	})
+	hasPast := func(p cluster.Peer) bool { return p.Status.Epoch > 0 || p.Status.Store.Frontier > 0 }
+	return c.epoch.Number > 0 || allInTouch(view) && !slices.ContainsFunc(view.Peers, hasPast)
 }
 
 // turn returns how long this member waits for those before it, and its round trip to a majority.

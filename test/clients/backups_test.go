@@ -5,7 +5,6 @@
 package clients
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,10 +13,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -83,30 +80,10 @@ func TestBackupRunbook(t *testing.T) {
 
 // followBackupRunbook runs the page's commands in one shell.
 func followBackupRunbook(t *testing.T, variables ...string) {
-	page, err := os.ReadFile("../../docs/backups.md")
-	must(t, err)
-	script := ""
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
-		script += string(block[1])
-	}
-	old, fresh, dir := labtest.Up(t, labtest.Options(1)).Nodes, labtest.Up(t, labtest.Options(1)).Nodes[0], t.TempDir()
-	must(t, os.Symlink(labtest.Binary, filepath.Join(dir, "tidewater")))
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
-	shell.Dir, shell.SysProcAttr, shell.WaitDelay = dir, &syscall.SysProcAttr{Setpgid: true}, time.Second
-	shell.Env = append(variables, "PATH="+dir+":"+os.Getenv("PATH"), "TMPDIR="+dir,
-		"NODE=--url "+old[0].HTTP, "SPARE=--url "+old[2].HTTP, "SQL="+old[0].SQL, "NEW=--url "+fresh.HTTP, "NEW_SQL="+fresh.SQL)
-	out, err := shell.CombinedOutput()
-	if err != nil {
-		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // The archiver may be left.
-		t.Fatalf("%v:\n%s", err, out)
-	}
-	for _, promise := range regexp.MustCompile(`# prints: (.*)`).FindAllStringSubmatch(script, -1) {
-		if strings.Count(string(out), promise[1]) < strings.Count(script, promise[0]) {
-			t.Errorf("a command does not print %q:\n%s", promise[1], out)
-		}
-	}
+	old, fresh := labtest.Up(t, labtest.Options(1)).Nodes, labtest.Up(t, labtest.Options(1)).Nodes[0]
+	shell := labtest.Shell{Dir: t.TempDir(), Env: append(variables,
+		"NODE=--url "+old[0].HTTP, "SPARE=--url "+old[2].HTTP, "SQL="+old[0].SQL, "NEW=--url "+fresh.HTTP, "NEW_SQL="+fresh.SQL)}
+	shell.Run(t, strings.Join(labtest.ReadPage(t, "../../docs/backups.md").Blocks(), ""))
 }
 
 func testObjects(t *testing.T, s3 place.S3) {

@@ -1,0 +1,21 @@
+package control
+
+import (
+	"slices"
+
+	"tidewater/internal/base/cluster"
+)
+
+// allRestarted reports whether the whole cluster is back after all that had a role have ended. To hold off would then
+// only prolong the outage: nothing commits, and no node is left to be mistaken for dead.
+func allRestarted(view *cluster.View) bool {
+	differs := func(p cluster.Peer) bool { return p.Status.Revision != view.Epoch.Revision }
+	return allInTouch(view) && !view.Epoch.Names(view.Running) && !slices.ContainsFunc(view.Peers, differs)
+}
+
+// allInTouch reports whether every member has measured its round trip to every other.
+func allInTouch(view *cluster.View) bool {
+	return !slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool {
+		return !p.Alive || len(p.Status.Links) < len(view.Peers)-1 || slices.ContainsFunc(p.Status.Links, func(l cluster.Link) bool { return l.RTT == 0 })
+	})
+}
