@@ -12,6 +12,9 @@ import (
 // release is the one that this source leads up to.
 const release = "0.1.0-dev"
 
+// stampedCommit is set by deploy/package.
+var stampedCommit string
+
 func init() {
 	root.AddCommand(&cobra.Command{
 		Use:   "version",
@@ -25,6 +28,9 @@ func init() {
 
 // commit returns what the Go tool recorded of the checkout. It records nothing under `go run`, or outside a repository.
 func commit() string {
+	if stampedCommit != "" {
+		return stampedCommit
+	}
 	revision, changes := "unknown", ""
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, s := range info.Settings {
