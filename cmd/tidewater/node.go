@@ -48,6 +48,7 @@ func newNode() *cobra.Command {
 	f.StringVar(&clusterFile, "cluster", "", "the cluster `file`, which is the same on every node")
 	f.StringVar(&options.Name, "name", "", "this node's name in the cluster file")
 	f.StringVar(&options.DataDir, "data", "", "the `folder` for all of this node's durable state")
+	f.StringVar(&options.Listen, "listen", "", "bind this `address` in place of the cluster file's: a host for all three ports, or host:port for the peer port alone")
 	// These three are off by default. node.Security says what each gains and costs, and when to turn it on.
 	f.StringVar(&options.Security.Certs, "certs", "", "the `folder` with ca.crt and this node's certificate and key; turns on TLS on every port")
 	f.StringVar(&passwordFile, "password-file", "", "a `file` with the password of the superuser tidewater, the same on every node; makes every client log in")

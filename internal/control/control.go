@@ -277,6 +277,8 @@ func (c *Control) Handle(from cluster.Process, message any) {
 		c.placement.takeChange(from, m)
 	case *Finalize:
 		c.placement.takeFinalize(from, m)
+	case *SiteChange:
+		c.placement.takeSiteChange(from, m)
 	}
 }
 

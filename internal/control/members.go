@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
@@ -20,8 +19,7 @@ type pendingChange struct {
 	until time.Duration
 }
 
-// takeChange keeps a change for a while, in place of any other about that node. One that was made here
-// is passed on to all, since any of them may be in a council before it is granted.
+// takeChange keeps a change for a while, in place of any other about that node.
 func (p *placement) takeChange(from cluster.Process, m *MembershipChange) {
 	if m.Kind == Abandon && stranded(p.board.View.Load(), append(p.abandoning(), m.Member.ID)) > 0 {
 		return
@@ -31,11 +29,7 @@ func (p *placement) takeChange(from cluster.Process, m *MembershipChange) {
 	}
 	p.changes = slices.DeleteFunc(p.changes, func(w pendingChange) bool { return w.Member.ID == m.Member.ID })
 	p.changes = append(p.changes, pendingChange{*m, p.env.Now() + changeLife})
-	for i := 0; from == p.board.Self && i < len(p.epoch.Members); i++ {
-		if id := p.epoch.Members[i].ID; id != from.Node {
-			p.env.Send(id, actor.Control, m)
-		}
-	}
+	p.passOn(from, m)
 }
 
 // dropSettledChanges forgets the requests that have been granted, or have lapsed.

@@ -22,6 +22,7 @@ func init() {
 	transport.Register[beat](57, transport.Urgent)
 	transport.Register[suspicion](58, transport.Urgent)
 	transport.Register[Finalize](59, transport.Urgent)
+	transport.Register[SiteChange](68, transport.Urgent)
 }
 
 // ping goes from every node to every other, over the direct link.

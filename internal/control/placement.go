@@ -14,9 +14,10 @@ type placement struct {
 	epochWatch
 	congestionWatch
 	// busyUntil is until when the cluster counts as busy.
-	busyUntil  time.Duration
-	changes    []pendingChange
-	finalizing finalizing
+	busyUntil    time.Duration
+	changes      []pendingChange
+	finalizing   finalizing
+	pendingSites pendingSites
 	// crampedUntil is when each site may try again to keep second copies.
 	crampedUntil map[cluster.Site]time.Duration
 }

@@ -96,6 +96,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 		p.because("the cluster was founded")
 	}
 	p.grantChanges()
+	p.grantSiteChange()
 	for _, site := range p.next.Sites() {
 		if len(p.nodes(site, impaired)) > 0 {
 			p.sites, p.voting = append(p.sites, site), append(p.voting, site)
@@ -273,6 +274,8 @@ func (p *planner) adjudicators(ending bool) []cluster.Process {
 		fit, count = p.fit(p.home(fit, ending), healthy), max(p.wants.Adjudicators, 1)
 	} else if p.retreats() {
 		fit, count = p.fit(p.home(p.refuges(fit), ending), healthy), 1
+	} else {
+		fit = p.undrained(fit)
 	}
 	if p.needsSlowDisks() {
 		count = 1 // Each log costs its voters syncs, and a commit waits for all of them.
@@ -357,6 +360,9 @@ func (p *planner) home(fit []cluster.Process, ending bool) cluster.Site {
 		p.better = bestSettled
 		return current
 	}
+	if p.handicap(bestSettled) < p.handicap(current) {
+		p.because("an operator wants the adjudicators away from %s", current)
+	}
 	p.because("commits are faster with the adjudicators at %s", bestSettled)
 	return bestSettled
 }
@@ -370,7 +376,7 @@ func (p *planner) cost(home cluster.Site) (total time.Duration) {
 			total, nearest = total+rtt, min(nearest, rtt)
 		}
 	}
-	return total + nearest
+	return total + nearest + p.handicap(home)
 }
 
 // roundTrip returns the least that any node has measured between two sites. If their link is cut,

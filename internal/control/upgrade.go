@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/wire"
 )
@@ -33,11 +32,7 @@ func (p *placement) takeFinalize(from cluster.Process, m *Finalize) {
 		return
 	}
 	p.finalizing = finalizing{m.To, p.env.Now() + finalizeLife}
-	for _, member := range p.epoch.Members {
-		if from == p.board.Self && member.ID != from.Node {
-			p.env.Send(member.ID, actor.Control, m)
-		}
-	}
+	p.passOn(from, m)
 }
 
 // Lacking returns the members that are not known to speak a format. One that is out of reach might be unable to come back.

@@ -87,6 +87,7 @@ type Epoch struct {
 	Past []Past
 	// Agreement has the members' settings.
 	Agreement Agreement
+	SitePlan  SitePlan
 }
 
 // ActiveFormat returns the format in which nodes store and send things under the revision.
@@ -308,6 +309,7 @@ func (e *Epoch) Fields(c *wire.Codec) {
 	wire.Slice(c, &e.Past)
 	if c.Since(wire.Format9) {
 		e.Agreement.Fields(c)
+		e.SitePlan.Fields(c)
 	}
 	if founded {
 		wire.Fixed(c, &e.Founder)

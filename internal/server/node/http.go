@@ -45,6 +45,11 @@ func (n *node) handler() http.Handler {
 			p.loops[actor.Control].Post(actor.Control, change)
 		}
 	}))
+	operator("POST /sites", n.running(func(p *process, w http.ResponseWriter, r *http.Request) {
+		if change := admin.ReadSiteChange(w, r, p.board.View.Load()); change != nil {
+			p.loops[actor.Control].Post(actor.Control, change)
+		}
+	}))
 	operator("POST /upgrade/finalize", n.running(func(p *process, w http.ResponseWriter, r *http.Request) {
 		if request := admin.ReadFinalize(w, r, p.board.View.Load()); request != nil {
 			p.loops[actor.Control].Post(actor.Control, request)
@@ -106,6 +111,8 @@ func (n *node) unready() string {
 		return "slow: the other nodes of its site get late answers from it"
 	case view.Epoch.Member(p.board.Self.Node).Leaving:
 		return "draining: an operator is taking it out of the cluster"
+	case view.Epoch.SitePlan.Drained == view.Self().Site:
+		return "draining: an operator has drained its site"
 	case !view.Self().Status.Ready && !p.sharesPause(view) || p.Gateway.Lags():
 		return "catching up: its newest snapshot is old"
 	}

@@ -49,10 +49,12 @@ const (
 // node outlasts the processes that it starts one after another, and serves HTTP meanwhile.
 type node struct {
 	Options
-	self  config.Node
-	fs    vfs.FS
-	tls   tlsConfigs
-	files fileBudget
+	// self has the addresses that it binds, and dialedAt is the one that its peers are told.
+	self     config.Node
+	dialedAt string
+	fs       vfs.FS
+	tls      tlsConfigs
+	files    fileBudget
 	// operators counts the requests for lasting pages.
 	operators atomic.Int32
 	// current is nil while no process runs.
@@ -86,13 +88,17 @@ func (c crash) Unwrap() error { return c.error }
 // Run runs a node until ctx ends, and then drains it. If its disk fails a write, it starts over as
 // a new process would, and gets from the other sites whatever it has lost.
 func Run(ctx context.Context, options Options) error {
-	self, err := options.Cluster.Node(options.Name)
+	entry, err := options.Cluster.Node(options.Name)
+	if err != nil {
+		return err
+	}
+	self, err := bind(entry, options.Listen)
 	if err != nil {
 		return err
 	}
 	options.Logger = options.Logger.With("node", self.Name)
 	defer ignoreTerminal(options.Logger)()
-	n := &node{Options: options, self: self, fs: patientFS{options.Machine.FS, ctx}, files: budgetFiles()}
+	n := &node{Options: options, self: self, dialedAt: entry.Peer, fs: patientFS{options.Machine.FS, ctx}, files: budgetFiles()}
 	if n.tls, err = options.secure(self); err != nil {
 		return err
 	}
@@ -158,7 +164,7 @@ func makeFolder(fs vfs.FS, dir string) error {
 func (n *node) listen(what, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("node %s cannot listen for %s on %s; free the port, or change it in the cluster file: %w", n.Name, what, address, err)
+		return nil, fmt.Errorf("node %s cannot listen for %s on %s; free the port, change it in the cluster file, or give --listen if the address is not this machine's: %w", n.Name, what, address, err)
 	}
 	return listener, nil
 }
@@ -226,7 +232,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		n.Logger.Warn("this node takes no datagrams, and reaches other sites over TCP; free its peer port for UDP too", "error", err)
 	}
 	p.mesh = transport.NewMesh(transport.Options{
-		Port: port, Address: n.self.Peer, Path: n.Machine.Path,
+		Port: port, Address: n.dialedAt, Path: n.Machine.Path,
 		Cluster: n.Cluster.Name, Board: board, Dial: n.Machine.Dial, Deliver: p.deliver, Reactor: p.reactor, TLS: n.tls.peers, Logger: n.Logger,
 	}, listen.Guarded(peers, n.files.strangers))
 	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight, stepOf: txn.StepOf}

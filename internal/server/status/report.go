@@ -31,7 +31,8 @@ type Report struct {
 	// Revision rises with each epoch, and with each change of roles within one.
 	Revision cluster.Revision `json:"revision"`
 	// Format is the one in which the cluster stores and sends things.
-	Format wire.Format `json:"format"`
+	Format   wire.Format      `json:"format"`
+	SitePlan cluster.SitePlan `json:"site_plan"`
 	// ClockBound is how far apart two healthy clocks can be.
 	ClockBound Millis   `json:"clock_bound_ms"`
 	Sites      []Site   `json:"sites"`
@@ -175,6 +176,8 @@ func New(name string, view *cluster.View) *Report {
 	slices.SortStableFunc(r.HotKeys, func(a, b HotKey) int { return b.Writes - a.Writes })
 	r.HotKeys = r.HotKeys[:min(len(r.HotKeys), MaxHotKeys)]
 	r.Verdict, r.Notes = r.judge(view), settingNotes(view)
+	r.SitePlan = view.Epoch.SitePlan
+	r.Notes = append(r.Notes, r.siteNotes()...)
 	return r
 }
 

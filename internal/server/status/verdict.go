@@ -20,6 +20,8 @@ type Verdict struct {
 	// These say that commits would go on after the loss of any one site, or of any one node.
 	SurvivesSite bool `json:"survives_any_site"`
 	SurvivesNode bool `json:"survives_any_node"`
+	// SurvivesSites lists each site after whose loss they would.
+	SurvivesSites []cluster.Site `json:"survives_sites,omitempty"`
 	// Awaits is set while the cluster cannot safely go on without some nodes.
 	Awaits *Awaits `json:"awaits,omitempty"`
 }
@@ -153,6 +155,8 @@ func (v *Verdict) foresee(view *cluster.View) {
 	for _, site := range view.Epoch.Sites() {
 		if !survives(view, func(p *cluster.Peer) bool { return p.Site == site }) {
 			sites = append(sites, string(site))
+		} else {
+			v.SurvivesSites = append(v.SurvivesSites, site)
 		}
 	}
 	for _, member := range view.Epoch.Members {
