@@ -18,7 +18,7 @@ func init() {
 }
 
 func newNode() *cobra.Command {
-	var clusterFile, passwordFile string
+	var clusterFile string
 	var level slog.Level
 	options := node.Options{Machine: node.RealMachine()}
 	cmd := &cobra.Command{
@@ -35,11 +35,6 @@ func newNode() *cobra.Command {
 			if _, err := options.Cluster.Node(options.Name); err != nil {
 				return err
 			}
-			if passwordFile != "" {
-				if options.Security.Password, err = node.ReadPassword(passwordFile); err != nil {
-					return err
-				}
-			}
 			options.Logger = newLogger(level)
 			return node.Run(cmd.Context(), options)
 		},
@@ -51,7 +46,7 @@ func newNode() *cobra.Command {
 	f.StringVar(&options.Listen, "listen", "", "bind this `address` in place of the cluster file's: a host for all three ports, or host:port for the peer port alone")
 	// These three are off by default. node.Security says what each gains and costs, and when to turn it on.
 	f.StringVar(&options.Security.Certs, "certs", "", "the `folder` with ca.crt and this node's certificate and key; turns on TLS on every port")
-	f.StringVar(&passwordFile, "password-file", "", "a `file` with the password of the superuser tidewater, the same on every node; makes every client log in")
+	f.StringVar(&options.Security.PasswordFile, "password-file", "", "a `file` with the password of the superuser tidewater, the same on every node; makes every client log in")
 	f.BoolVar(&options.Security.Insecure, "insecure", false, "listen beyond loopback even without --certs and --password-file")
 	// "debug" shows more, and leaves out no repeated message. It is off because the log then has no bound. Turn it on while
 	// looking for a fault. Its cost was not measured, and it has no journal entry; see docs/neighbours.md.

@@ -33,11 +33,13 @@ func loginFlags(cmd *cobra.Command) func(url string) (*admin.Client, error) {
 	f.StringVar(&target.Authority, "ca", "", "the `file` of the certificate authority to trust")
 	passwordFile := f.String("password-file", "", "a `file` with the password of the URL's user, who is by default tidewater")
 	cobra.CheckErr(cmd.MarkFlagRequired("url"))
-	return func(url string) (_ *admin.Client, err error) {
+	return func(url string) (*admin.Client, error) {
 		if target.URL = url; *passwordFile != "" && target.Password == "" {
-			if target.Password, err = node.ReadPassword(*passwordFile); err != nil {
+			passwords, err := node.ReadPasswords(*passwordFile)
+			if err != nil {
 				return nil, err
 			}
+			target.Password = passwords[0] // Of two, it is the old one that all nodes are sure to take.
 		}
 		return admin.NewClient(target)
 	}

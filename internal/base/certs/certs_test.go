@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -119,4 +120,28 @@ func TestAuthoritysKeyIsNeverReplaced(t *testing.T) {
 	if after, _ := os.ReadFile(keyPath(dir, authority)); string(after) != string(before) {
 		t.Error("the authority's key has been replaced")
 	}
+}
+
+func TestAuthorityIsReplacedOnlyInOrder(t *testing.T) {
+	dir := t.TempDir()
+	expect := func(count int, outdated bool) {
+		t.Helper()
+		k, err := Open(dir, "fares", "a", quiet)
+		if check(t, err); k.Trust().Count != count || k.Trust().Outdated != outdated {
+			t.Errorf("got %+v", k.Trust())
+		}
+	}
+	check(t, Issue(dir, "fares", "a", nil, time.Hour))
+	check(t, AddAuthority(dir, "fares"))
+	if kept, _ := filepath.Glob(keyPath(dir, authority) + ".*"); len(kept) != 1 {
+		t.Errorf("the old key is in %q", kept)
+	}
+	if AddAuthority(dir, "fares") == nil || RetireAuthority(dir, []string{"a"}) == nil {
+		t.Error("a step was taken twice, or too early")
+	}
+	expect(2, true)
+	check(t, Issue(dir, "fares", "a", nil, time.Hour))
+	expect(2, false)
+	check(t, RetireAuthority(dir, []string{"a"}))
+	expect(1, false)
 }

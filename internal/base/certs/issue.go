@@ -55,13 +55,7 @@ func Issue(dir, cluster, node string, hosts []string, life time.Duration) error 
 		return err
 	}
 	if isMissing(AuthorityPath(dir)) && isMissing(keyPath(dir, authority)) {
-		err := write(dir, authority, nil, &x509.Certificate{
-			Subject:  pkix.Name{CommonName: "Tidewater cluster " + cluster},
-			NotAfter: time.Now().Add(authorityLife),
-			KeyUsage: x509.KeyUsageCertSign,
-			IsCA:     true, MaxPathLenZero: true,
-		})
-		if err != nil {
+		if err := makeAuthority(dir, cluster, nil); err != nil {
 			return err
 		}
 	}
@@ -91,8 +85,8 @@ func isMissing(path string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// write gives cert a new key, signs it, by that key if signer is nil, and saves both.
-func write(dir, name string, signer *tls.Certificate, cert *x509.Certificate) error {
+// write gives cert a new key, signs it, by that key if signer is nil, and saves both. More follow it in its file.
+func write(dir, name string, signer *tls.Certificate, cert *x509.Certificate, more ...*x509.Certificate) error {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return err
@@ -110,15 +104,19 @@ func write(dir, name string, signer *tls.Certificate, cert *x509.Certificate) er
 	if err != nil {
 		return err
 	}
-	if err := replace(keyPath(dir, name), "PRIVATE KEY", keyDER, 0o600); err != nil {
+	if err := replace(keyPath(dir, name), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
 		return err
 	}
-	return replace(certPath(dir, name), "CERTIFICATE", certDER, 0o644)
+	list := [][]byte{certDER}
+	for _, other := range more {
+		list = append(list, other.Raw)
+	}
+	return replace(certPath(dir, name), encodeCertificates(list...), 0o644)
 }
 
 // replace never lets a running node see half of a file.
-func replace(path, kind string, der []byte, mode fs.FileMode) error {
-	if err := os.WriteFile(path+".new", pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}), mode); err != nil {
+func replace(path string, text []byte, mode fs.FileMode) error {
+	if err := os.WriteFile(path+".new", text, mode); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)

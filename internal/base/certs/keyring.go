@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"net/url"
 	"os"
@@ -33,7 +34,20 @@ const rereadAfter = time.Second
 type credentials struct {
 	own         tls.Certificate
 	authorities *x509.CertPool
+	trust       Trust
 }
+
+// Trust lets nodes compare their authorities.
+type Trust struct {
+	// Digest is of all that a node trusts, in any order. It is never 0.
+	Digest uint32
+	Count  int
+	// Outdated says that the node's own certificate is of one of them other than the first, which is the newest.
+	Outdated bool
+}
+
+// Trust returns that of the files as they are now.
+func (k *Keyring) Trust() Trust { return k.credentials().trust }
 
 // Open reads a node's files from dir, and checks that other nodes would accept them.
 func Open(dir, cluster, node string, logger *slog.Logger) (*Keyring, error) {
@@ -63,7 +77,12 @@ func (k *Keyring) reload() error {
 		return err
 	}
 	c := &credentials{own: own, authorities: x509.NewCertPool()}
-	if !c.authorities.AppendCertsFromPEM(trusted) {
+	authorities := parseAuthorities(trusted)
+	for _, a := range authorities {
+		c.authorities.AddCert(a)
+		c.trust.Digest += crc32.ChecksumIEEE(a.Raw)
+	}
+	if len(authorities) == 0 {
 		return fmt.Errorf("%s holds no certificate", AuthorityPath(k.dir))
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(own.Certificate...))
@@ -73,6 +92,8 @@ func (k *Keyring) reload() error {
 	if err := c.verify(chain, k.cluster); err != nil {
 		return err
 	}
+	c.trust.Digest, c.trust.Count = c.trust.Digest|1, len(authorities)
+	c.trust.Outdated = slices.ContainsFunc(authorities[1:], func(old *x509.Certificate) bool { return own.Leaf.CheckSignatureFrom(old) == nil })
 	k.current = c
 	k.logger.Info("loaded certificates", "dir", k.dir, "expires", own.Leaf.NotAfter)
 	return nil

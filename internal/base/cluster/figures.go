@@ -16,18 +16,18 @@ type Figures struct {
 	// Lag is how far the frontier trails the cluster's time.
 	Lag time.Duration
 	// Hot is empty unless the node adjudicates.
-	Hot   []HotKey
-	Login Login
+	Hot     []HotKey
+	Secrets Secrets
 }
 
-// Login says what a node asks of a client. It is 0 until the node has said.
-type Login uint8
-
-// The ways to log in.
-const (
-	Trusted Login = iota + 1
-	ByPassword
-)
+// Secrets lets nodes compare whom they let in. The digests go to peers alone, never into a report.
+type Secrets struct {
+	// Passwords is a digest of the superuser's, and is 0 only until the node has said. Authorities is one of those that it trusts.
+	Passwords, Authorities        uint32
+	PasswordCount, AuthorityCount int
+	// OldCertificate says that the node's own is not from the newest authority.
+	OldCertificate bool
+}
 
 // HotKey is a row that is written often, as a person would name it.
 type HotKey struct {
@@ -45,7 +45,16 @@ func (f *Figures) Fields(c *wire.Codec) {
 	wire.Int(c, &f.Connections)
 	wire.Int(c, &f.Lag)
 	wire.Slice(c, &f.Hot)
-	wire.Int(c, &f.Login)
+	f.Secrets.Fields(c)
+}
+
+// Fields implements wire.Value.
+func (s *Secrets) Fields(c *wire.Codec) {
+	wire.Int(c, &s.Passwords)
+	wire.Int(c, &s.Authorities)
+	wire.Int(c, &s.PasswordCount)
+	wire.Int(c, &s.AuthorityCount)
+	wire.Bool(c, &s.OldCertificate)
 }
 
 // Fields implements wire.Value.

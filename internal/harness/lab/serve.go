@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -50,7 +51,10 @@ func (l *Lab) NodeOptions(name string, logger *slog.Logger) (node.Options, error
 	}
 	var security node.Security
 	if l.Password != "" {
-		security = node.Security{Certs: l.path(certsDir), Password: l.Password}
+		security = node.Security{Certs: l.path(certsDir), PasswordFile: filepath.Join(l.path(certsDir), name+".password")}
+		if err := os.WriteFile(security.PasswordFile, []byte(l.Password), 0o600); err != nil {
+			return node.Options{}, err
+		}
 	}
 	return node.Options{
 		Security: security,

@@ -114,7 +114,7 @@ func TestSeedsWithSiteChanges(t *testing.T) {
 				w.after(w.between(ms, 4*time.Second), ask)
 			}
 			ask()
-			w.STORY()
+			w.randomStory()
 			granted += w.record.epoch().SitePlan.Version
 		})
 		if result.Violation != nil {

@@ -43,7 +43,7 @@ func (n *node) copying(page backupPage) http.HandlerFunc {
 			History: func() backup.History { return backup.HistoryOf(p.board.View.Load().Epoch) },
 		}
 		// guard has checked the password.
-		if user, _, _ := r.BasicAuth(); n.Security.Password == "" || user == catalog.Founder || server.Admit(ctx, w, user) {
+		if user, _, _ := r.BasicAuth(); n.Security.PasswordFile == "" || user == catalog.Founder || server.Admit(ctx, w, user) {
 			n.lasting(n.auditCopy(func(w http.ResponseWriter, r *http.Request) { page(server, w, r) }))(w, r.WithContext(ctx))
 		} else {
 			n.auditRefusal(r, insufficientPrivilege)

@@ -45,7 +45,9 @@ func (n *node) keepDiary(ctx context.Context, p *process) {
 		n.diary.Note(time.Now(), r)
 		if tick%notesPerSample == 0 {
 			n.diary.Sample(time.Now(), r)
-			p.board.Figures.Store(m.read(ctx))
+			figures := m.read(ctx)
+			figures.Secrets = n.secrets()
+			p.board.Figures.Store(figures)
 		}
 		select {
 		case <-ticker.C:
@@ -76,10 +78,7 @@ func (m *meter) read(ctx context.Context) *cluster.Figures {
 	f := &cluster.Figures{
 		Commits: rate(float64(m.commits - last.commits)), Refused: rate(float64(m.refused - last.refused)),
 		Median: m.tally.quantile(last.tally, 0.5), P99: m.tally.quantile(last.tally, 0.99),
-		Connections: m.clients.Connections(), Lag: m.frontierLag(), Login: cluster.Trusted,
-	}
-	if m.clients.NeedsPassword() {
-		f.Login = cluster.ByPassword
+		Connections: m.clients.Connections(), Lag: m.frontierLag(),
 	}
 	for i, hot := range m.Adjudicator.Hot.Top(status.MaxHotKeys) {
 		writes := rate(hot.Share * float64(m.adjudicated-last.adjudicated))

@@ -66,7 +66,7 @@ func (n *node) handler() http.Handler {
 // operatorOnly is for pages that guard's check is not enough for.
 func (n *node) operatorOnly(page http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if user, _, _ := r.BasicAuth(); n.Security.Password != "" && user != catalog.Founder {
+		if user, _, _ := r.BasicAuth(); n.Security.PasswordFile != "" && user != catalog.Founder {
 			n.auditRefusal(r, insufficientPrivilege)
 			http.Error(w, "permission denied: only the user "+catalog.Founder+" may do this", http.StatusForbidden)
 		} else {

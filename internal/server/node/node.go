@@ -55,6 +55,8 @@ type node struct {
 	fs       vfs.FS
 	tls      tlsConfigs
 	files    fileBudget
+	// passwords is never nil.
+	passwords atomic.Pointer[passwords]
 	// operators counts the requests for lasting pages.
 	operators atomic.Int32
 	// current is nil while no process runs.
@@ -100,6 +102,9 @@ func Run(ctx context.Context, options Options) error {
 	defer ignoreTerminal(options.Logger)()
 	n := &node{Options: options, self: self, dialedAt: entry.Peer, fs: patientFS{options.Machine.FS, ctx}, files: budgetFiles()}
 	if n.tls, err = options.secure(self); err != nil {
+		return err
+	}
+	if _, err := n.loadPasswords(); err != nil {
 		return err
 	}
 	if err := makeFolder(n.fs, filepath.Clean(n.DataDir)); err != nil {
@@ -238,7 +243,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight, stepOf: txn.StepOf}
 	p.clients = pgwire.NewServer(pgwire.Options{
 		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller, MaxConnections: n.files.sessions, SpareLogins: n.files.strangers,
-		OnAnswer: n.noteAnswer, Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Password: n.Security.Password,
+		OnAnswer: n.noteAnswer, Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Passwords: n.passwords.Load().list,
 		Node: n.Name, ForwardCancel: p.cancels.forward, OnError: n.errors.count, Audit: n.audit,
 	})
 	p.cancels.clients.Store(p.clients)
@@ -250,6 +255,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.workers.Go(func() { p.watchCores(running) })
 	p.workers.Go(func() { p.connectAll(running) })
 	p.workers.Go(func() { n.keepDiary(running, p) })
+	p.workers.Go(func() { n.watchPasswords(running, p) })
 	go p.migrate(running, sql, n.Logger)
 	go p.tidy(running, sql)         // It is a client of the cores, so they cannot wait for it.
 	go n.watchSpace(running, board) // A bad disk may keep it for ever.

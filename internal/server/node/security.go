@@ -1,14 +1,11 @@
 package node
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"os"
 	"strings"
 
 	"tidewater/internal/base/certs"
@@ -18,39 +15,26 @@ import (
 	"tidewater/internal/transport/listen"
 )
 
-// Security says how a node keeps strangers out. With neither Certs nor Password, it lets everyone in.
+// Security says how a node keeps strangers out. With neither Certs nor PasswordFile, it lets everyone in.
 type Security struct {
 	// Certs is a folder made by package certs. With it, every port speaks only TLS.
 	//
 	// That keeps strangers from reading traffic, or from joining as a node. It is off because the operator must first make the
-	// certificates. Turn it on for any node that listens beyond loopback. With Password, a commit took 258 and 239 µs in place of
+	// certificates. Turn it on for any node that listens beyond loopback. With PasswordFile, a commit took 258 and 239 µs in place of
 	// 229 and 227 (fac0a9d, journal/runs/lab.md), and later 183 to 191 (c72bb15, journal/wake-ups.md). The switch has no journal entry
 	// of its own; see docs/runbook.md.
 	Certs string
-	// Password is the superuser's. With it, every client must log in.
+	// PasswordFile has the superuser's password, and is read again every second. With it, every client must log in.
 	//
 	// Without it anybody can be the superuser, so roles protect nothing. It is off because no default could be a secret. Set it
 	// whenever Certs is set. Its cost was not measured apart from theirs, and it has no journal entry; see docs/roles.md.
-	Password string
+	PasswordFile string
 	// Insecure lets a node that lacks either listen beyond loopback.
 	//
 	// That saves making certificates and a password, and the CPU that is given at Certs. It is off so that no node is left open by
 	// mistake. Turn it on only for a trial on a network where everyone is trusted, as in journal/runs/machines.md. It has no journal
 	// entry.
 	Insecure bool
-}
-
-// ReadPassword reads a password from a file. One on the command line would show to every user of the machine.
-func ReadPassword(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return "", fmt.Errorf("cannot read the password: %w", err)
-	}
-	password := strings.TrimRight(string(text), "\r\n")
-	if password == "" || strings.Contains(password, "\n") {
-		return "", fmt.Errorf("%s must hold the password of the user tidewater, on one line", path)
-	}
-	return password, nil
 }
 
 // tlsConfigs are nil if the node has no certificates.
@@ -62,7 +46,7 @@ type tlsConfigs struct {
 // secure loads the node's certificates, and refuses to leave it open to a network by mistake.
 func (o Options) secure(self config.Node) (tlsConfigs, error) {
 	s := o.Security
-	if (s.Certs == "" || s.Password == "") && !s.Insecure {
+	if (s.Certs == "" || s.PasswordFile == "") && !s.Insecure {
 		for _, address := range []string{self.SQL, self.Peer, self.HTTP} {
 			if resolved, err := net.ResolveTCPAddr("tcp", address); err != nil || !resolved.IP.IsLoopback() {
 				return tlsConfigs{}, errors.Join(err, fmt.Errorf(
@@ -84,7 +68,7 @@ func (o Options) secure(self config.Node) (tlsConfigs, error) {
 
 // guard asks for a password, if the node has one, on all pages but the health checks.
 func (n *node) guard(pages http.Handler) http.Handler {
-	if n.Security.Password == "" {
+	if n.Security.PasswordFile == "" {
 		return pages
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -116,8 +100,7 @@ func (n *node) authorize(r *http.Request) error {
 	if !ok {
 		return pgerr.New("28000", "log in as a user who may execute tidewater.status()")
 	}
-	given, want := sha256.Sum256([]byte(password)), sha256.Sum256([]byte(n.Security.Password))
-	if user == catalog.Founder && subtle.ConstantTimeCompare(given[:], want[:]) == 1 {
+	if user == catalog.Founder && n.passwords.Load().accept(password) {
 		return nil
 	}
 	p := n.current.Load()

@@ -18,7 +18,7 @@ func ignoreTerminal(logger *slog.Logger) (stop func()) {
 		for {
 			select {
 			case <-hangUps:
-				logger.Warn("SIGHUP is ignored: a node reads its files only as it starts; to apply a change, send SIGTERM and start it again")
+				logger.Warn("SIGHUP is ignored: a node takes up new passwords and certificates by itself; to apply any other change, send SIGTERM and start it again")
 			case <-stopped:
 				return
 			}

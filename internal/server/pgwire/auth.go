@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/pgerr"
@@ -24,22 +25,22 @@ const (
 // longestHash is more than a password takes to check, unless the node is kept from its processor meanwhile.
 const longestHash = 10 * time.Millisecond
 
-// founder is what a server keeps of Options.Password, which is that of the superuser catalog.Founder.
+// founder is what a server keeps of Options.Passwords, which are those of the superuser catalog.Founder.
 type founder struct {
 	verifier password.Verifier
 	// decoySecret is the same on every node, so that all give one salt for a user who does not exist.
 	decoySecret [sha256.Size]byte
 }
 
-func newFounder(secret string) *founder {
-	if secret == "" {
-		return nil
+// SetPasswords replaces Options.Passwords for later logins. It cannot take them all away.
+func (s *Server) SetPasswords(list []string) {
+	if len(list) > 0 {
+		s.founder.Store(&founder{verifier: password.New(list[0], list[1:]...), decoySecret: password.Stretch(slices.Min(list))})
 	}
-	return &founder{verifier: password.New(secret), decoySecret: password.Stretch(secret)}
 }
 
 // NeedsPassword reports whether clients must give one.
-func (s *Server) NeedsPassword() bool { return s.founder != nil }
+func (s *Server) NeedsPassword() bool { return s.founder.Load() != nil }
 
 // account returns a user, and the verifier that its password must match. An unknown user is given
 // one that nothing matches, and so fails in the same way and at the same step as a wrong password.
@@ -47,16 +48,17 @@ func (s *Server) account(ctx context.Context, user, database string, fresh bool)
 	ctx, cancel := context.WithTimeout(ctx, s.opts.LoginTimeout)
 	defer cancel()
 	account, err := s.opts.Engine.Account(ctx, s.opts.Database, user, database, fresh)
-	if err != nil || s.founder == nil {
+	founder := s.founder.Load()
+	if err != nil || founder == nil {
 		return account, password.Verifier{}, err
 	}
 	if user == catalog.Founder {
-		return account, s.founder.verifier, nil
+		return account, founder.verifier, nil
 	}
 	if verifier, ok := password.Decode(account.Verifier); ok {
 		return account, verifier, nil
 	}
-	return account, password.Decoy(s.founder.decoySecret[:], user), nil
+	return account, password.Decoy(founder.decoySecret[:], user), nil
 }
 
 func errWrongPassword(user string) error {
@@ -64,10 +66,10 @@ func errWrongPassword(user string) error {
 }
 
 // Authorize is for a node's HTTP pages. It returns nil if the password is the user's, and the user has
-// the privilege to execute tidewater.status(), or if the server has no Password. Otherwise its error
+// the privilege to execute tidewater.status(), or if the server has no Passwords. Otherwise its error
 // is a *pgerr.Error: 28P01 or 28000 for a bad login, 42501 for a lack of privilege, or 57P03.
 func (s *Server) Authorize(ctx context.Context, user, secret string) error {
-	if s.founder == nil {
+	if !s.NeedsPassword() {
 		return nil
 	}
 	switch account, verifier, err := s.account(ctx, user, catalog.DefaultDatabase, false); {

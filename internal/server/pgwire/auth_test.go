@@ -26,7 +26,7 @@ func testTLS() *tls.Config {
 func TestPasswordsAndTLS(t *testing.T) {
 	var log bytes.Buffer
 	n := start(t, true, func(o *pgwire.Options) {
-		o.TLS, o.Password, o.Logger = testTLS(), "founder-secret", slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+		o.TLS, o.Passwords, o.Logger = testTLS(), []string{"earlier-secret", "founder-secret"}, slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	})
 	as := func(login string) string {
 		return "postgres://" + login + "@" + n.address + "/tidewater?sslmode=require"
@@ -119,7 +119,7 @@ func TestClearTextBeforeTLSIsNotBelieved(t *testing.T) {
 }
 
 func TestStatusAndChangesNeedPrivileges(t *testing.T) {
-	n := start(t, false, func(o *pgwire.Options) { o.Password = "secret" })
+	n := start(t, false, func(o *pgwire.Options) { o.Passwords = []string{"secret"} })
 	as := func(user string) *client { return connect(t, "postgres://"+user+":secret@"+n.address+"/tidewater") }
 	founder := as("tidewater")
 	founder.must("CREATE USER gate PASSWORD 'secret'; CREATE USER monitor PASSWORD 'secret'; GRANT EXECUTE ON FUNCTION tidewater.status TO monitor")

@@ -52,9 +52,9 @@ type Options struct {
 	ForwardCancel func(context.Context, CancelKey)
 	// TLS, if set, is required of every client.
 	TLS *tls.Config
-	// Password is that of the superuser tidewater. If it is set, every client needs a password. If not,
+	// Passwords are those of the superuser tidewater. If there is any, every client needs a password. If not,
 	// none does, and any user who is not a role is a superuser.
-	Password string
+	Passwords []string
 	// MaxConnections bounds the clients that have logged in. SpareLogins more may be logging in, since a
 	// full node must still take cancel requests, and tell a new client why it is refused.
 	MaxConnections, SpareLogins int
@@ -68,7 +68,7 @@ type Server struct {
 	opts    Options
 	started time.Time
 	// founder is nil if clients need no password.
-	founder  *founder
+	founder  atomic.Pointer[founder]
 	draining atomic.Bool
 	// warnedAt is the second in which a wrong password was last logged, so that a flood cannot fill the log.
 	warnedAt atomic.Int64
@@ -103,8 +103,9 @@ func NewServer(opts Options) *Server {
 	if opts.WriteTimeout == 0 {
 		opts.WriteTimeout = time.Minute
 	}
-	s := &Server{lastSerial: rand.Uint32(), opts: opts, started: time.Now(), founder: newFounder(opts.Password), conns: map[uint32]*conn{}}
-	s.opts.Password, s.opts.TLS = "", withALPN(opts.TLS)
+	s := &Server{lastSerial: rand.Uint32(), opts: opts, started: time.Now(), conns: map[uint32]*conn{}}
+	s.SetPasswords(opts.Passwords)
+	s.opts.Passwords, s.opts.TLS = nil, withALPN(opts.TLS)
 	s.sessions, s.hashing = quota.NewPool(opts.MaxConnections), make(chan struct{}, 1)
 	s.strangers = listen.NewGuard(func() int { return min(opts.MaxConnections-s.Connections(), maxLogins) + opts.SpareLogins })
 	s.startLoops()

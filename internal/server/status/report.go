@@ -33,6 +33,8 @@ type Report struct {
 	// Format is the one in which the cluster stores and sends things.
 	Format   wire.Format      `json:"format"`
 	SitePlan cluster.SitePlan `json:"site_plan"`
+	// Secrets says how many passwords and authorities the nodes have. It is empty unless all are within reach, and agree.
+	Secrets string `json:"secrets"`
 	// ClockBound is how far apart two healthy clocks can be.
 	ClockBound Millis   `json:"clock_bound_ms"`
 	Sites      []Site   `json:"sites"`
@@ -176,7 +178,7 @@ func New(name string, view *cluster.View) *Report {
 	slices.SortStableFunc(r.HotKeys, func(a, b HotKey) int { return b.Writes - a.Writes })
 	r.HotKeys = r.HotKeys[:min(len(r.HotKeys), MaxHotKeys)]
 	r.Verdict, r.Notes = r.judge(view), settingNotes(view)
-	r.SitePlan = view.Epoch.SitePlan
+	r.SitePlan, r.Secrets = view.Epoch.SitePlan, describeSecrets(view)
 	r.Notes = append(r.Notes, r.siteNotes()...)
 	return r
 }

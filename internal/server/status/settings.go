@@ -42,7 +42,7 @@ func settingNotes(view *cluster.View) []string {
 		notes = append(notes, fmt.Sprintf("name_age has been lengthened. tidewater.outcome does not know the transactions from before %s, and may say false of them.",
 			time.Unix(0, int64(since)).UTC().Format(time.RFC3339)))
 	}
-	return append(notes, passwordNotes(view)...)
+	return append(append(notes, passwordNotes(view)...), compareSecrets(view)...)
 }
 
 // passwordNotes is about the one flag on which nodes can differ and still talk. A secret cannot be agreed on.
@@ -50,9 +50,9 @@ func passwordNotes(view *cluster.View) []string {
 	var open []string
 	var guarded bool
 	for _, peer := range view.Peers {
-		if login := peer.Status.Figures.Login; peer.Alive && login == cluster.Trusted {
+		if secrets := peer.Status.Figures.Secrets; peer.Alive && secrets.Passwords != 0 && secrets.PasswordCount == 0 {
 			open = append(open, string(peer.Node))
-		} else if peer.Alive && login == cluster.ByPassword {
+		} else if peer.Alive && secrets.PasswordCount > 0 {
 			guarded = true
 		}
 	}

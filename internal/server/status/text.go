@@ -20,6 +20,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(w, "  - %s\n", problem)
 	}
 	fmt.Fprintf(w, "\nCluster %s in epoch %d, as %s sees it. It has format %d.\n%s", r.Cluster, r.Epoch, r.Node, r.Format, r.upgrade())
+	if r.Secrets != "" {
+		fmt.Fprintln(w, r.Secrets)
+	}
 
 	fmt.Fprintln(w, "\nNODE\tSITE\tSTATE\tCLOCK OFFSET\tFRONTIER LAG\tROLES\tSTORES BUCKETS")
 	for _, n := range r.Nodes {

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,13 +26,22 @@ const (
 )
 
 // Verifier is what a server keeps of a password.
-type Verifier struct{ credentials scram.StoredCredentials }
+type Verifier struct {
+	credentials scram.StoredCredentials
+	// others are of further passwords that it takes. They share the salt, since a client is told that before it shows which it has.
+	others []scram.StoredCredentials
+}
 
-// New returns a verifier of the password, with a new salt.
-func New(password string) Verifier {
+// New returns a verifier of the password, with a new salt. It takes the others too, but not once it has been encoded.
+func New(password string, others ...string) Verifier {
 	salt := make([]byte, saltLen)
 	rand.Read(salt)
-	return derive(password, scram.KeyFactors{Salt: string(salt), Iters: iterations})
+	factors := scram.KeyFactors{Salt: string(salt), Iters: iterations}
+	v := derive(password, factors)
+	for _, other := range others {
+		v.others = append(v.others, derive(other, factors).credentials)
+	}
+	return v
 }
 
 func derive(password string, factors scram.KeyFactors) Verifier {
@@ -40,7 +50,7 @@ func derive(password string, factors scram.KeyFactors) Verifier {
 	if err != nil {
 		return Decoy(nil, "")
 	}
-	return Verifier{credentials}
+	return Verifier{credentials: credentials}
 }
 
 // Stretch derives a key from a password, as slowly as a verifier, so that it gives a guesser no short cut.
@@ -55,7 +65,7 @@ func Decoy(secret []byte, user string) Verifier {
 	mac.Write([]byte(user))
 	keys := make([]byte, sha256.Size)
 	rand.Read(keys)
-	return Verifier{scram.StoredCredentials{
+	return Verifier{credentials: scram.StoredCredentials{
 		KeyFactors: scram.KeyFactors{Salt: string(mac.Sum(nil)[:saltLen]), Iters: iterations},
 		StoredKey:  keys, ServerKey: keys,
 	}}
@@ -87,11 +97,37 @@ func Decode(text string) (v Verifier, ok bool) {
 
 // Matches checks a password that has been given in the clear.
 func (v Verifier) Matches(password string) bool {
-	return hmac.Equal(derive(password, v.credentials.KeyFactors).credentials.StoredKey, v.credentials.StoredKey)
+	given := derive(password, v.credentials.KeyFactors).credentials
+	return slices.ContainsFunc(v.all(), func(c scram.StoredCredentials) bool { return hmac.Equal(given.StoredKey, c.StoredKey) })
 }
 
-// Challenge starts the server's side of a SCRAM exchange.
-func (v Verifier) Challenge() *scram.ServerConversation {
-	server, _ := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return v.credentials, nil }) // it cannot fail
-	return server.NewConversation()
+func (v Verifier) all() []scram.StoredCredentials {
+	return append([]scram.StoredCredentials{v.credentials}, v.others...)
 }
+
+// Exchange is the server's side of a SCRAM exchange. It has a conversation for each password, which say the
+// same until the client's proof tells them apart.
+type Exchange []*scram.ServerConversation
+
+// Challenge starts an Exchange.
+func (v Verifier) Challenge() (exchange Exchange) {
+	nonce := rand.Text()
+	for _, c := range v.all() {
+		server, _ := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return c, nil }) // it cannot fail
+		exchange = append(exchange, server.WithNonceGenerator(func() string { return nonce }).NewConversation())
+	}
+	return exchange
+}
+
+// Step answers the client's next message.
+func (e Exchange) Step(message string) (reply string, err error) {
+	for i, conversation := range e {
+		if its, failure := conversation.Step(message); i == 0 || failure == nil {
+			reply, err = its, failure
+		}
+	}
+	return reply, err
+}
+
+// Valid reports whether the client has proved a password.
+func (e Exchange) Valid() bool { return slices.ContainsFunc(e, (*scram.ServerConversation).Valid) }
