@@ -2,9 +2,18 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/base/cluster"
 )
+
+// sawColdStart reports whether allRestarted has held since the node was last out of touch.
+func (c *Control) sawColdStart(view *cluster.View, now time.Duration) bool {
+	if allRestarted(view) {
+		c.coldStart = now
+	}
+	return c.coldStart > c.detector.inTouchSince
+}
 
 // allRestarted reports whether the whole cluster is back after all that had a role have ended. To hold off would then
 // only prolong the outage: nothing commits, and no node is left to be mistaken for dead.

@@ -62,6 +62,8 @@ type Control struct {
 	early actor.Early
 	look  actor.Every
 	saves saveQueue
+	// coldStart is when the node last saw that the whole cluster had restarted, or 0.
+	coldStart time.Duration
 	// unsaved is as in commitlog.Unsaved.
 	unsaved cluster.EpochNumber
 	// joined says that the node has caught up since it was last out of touch, and everJoined since it started.

@@ -91,7 +91,7 @@ func (c *Control) mayGovern(view *cluster.View, now time.Duration) bool {
 	if view.Trouble == cluster.CutOff || !view.Self().Alive {
 		return false
 	}
-	return now >= c.detector.inTouchSince+holdOff || c.epoch.Number == 0 || allRestarted(view)
+	return now >= c.detector.inTouchSince+holdOff || c.epoch.Number == 0 || c.sawColdStart(view, now)
 }
 
 // wanted returns the change that is called for. It has no reason if there is none.
