@@ -197,6 +197,9 @@ func (c *conn) receive(row func(values [][]byte)) (int64, error) {
 			c.addRow(m.Values, row)
 		case *pgproto3.ErrorResponse:
 			c.failure = pgconn.ErrorResponseToPgError(m)
+			if m.Code == shuttingDown {
+				c.node.draining.Store(true)
+			}
 			if m.Severity == "FATAL" {
 				c.close()
 				return 0, c.failure

@@ -37,6 +37,8 @@ type node struct {
 
 	// lost says that its clients have left it, and away that it was down or cut off when they last did.
 	lost, away atomic.Bool
+	// draining says that it has sent 57P01 since it was last back. It then answers what it has begun, and ends each connection itself.
+	draining atomic.Bool
 	// unready says that its readiness check has lately failed.
 	unready atomic.Bool
 	// newestAnswered is about when the youngest request that it has answered was sent.
@@ -210,7 +212,7 @@ func (r *roster) connect(site, i int, g *greeting) (*conn, error) {
 	return c, nil
 }
 
-// lose sends a node's clients elsewhere. Their requests in flight are left in doubt.
+// lose sends a node's clients elsewhere. Their requests in flight are left in doubt, unless the node is draining.
 func (r *roster) lose(n *node, why error) {
 	if r.ctx.Err() != nil || n.lost.Swap(true) {
 		return
@@ -226,10 +228,13 @@ func (r *roster) lose(n *node, why error) {
 	}
 	n.mu.Unlock()
 	go func() {
-		n.disconnect()
+		if !n.draining.Load() {
+			n.disconnect()
+		}
 		r.wake()
 		for sleep(r.ctx, probeInterval) {
 			if r.serves(n) {
+				n.draining.Store(false)
 				r.serving[n.site].Add(1)
 				n.mu.Lock()
 				n.lostFor += r.clock.now() - n.lostAt
