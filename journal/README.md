@@ -91,6 +91,9 @@ Start with the first three.
 | [upgrades](upgrades.md) | How does a format change while the cluster runs, with a way back? |
 | [archive](archive.md) | How is a mistaken `DELETE` undone? |
 | [backup-places](backup-places.md) | How do backups reach S3 or a pipe, encrypted, and how long do they take? |
+| [changing-secrets](changing-secrets.md) | How do the superuser's password and the authority change while clients log in? |
+| [site-plan](site-plan.md) | What does it mean to drain a site, or to prefer one? |
+| [dev](dev.md) | How is a database of three sites ready in a second? |
 | [operations](operations.md) | What do restarts, backups and metrics cost? |
 
 ## Words that have changed

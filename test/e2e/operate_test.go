@@ -36,6 +36,14 @@ func says(t *testing.T, l *lab.Lab, succeeds bool, want, command string) string 
 
 // underLoad runs work while Ferrolink's traffic does, all of which must succeed and pass the audit.
 func underLoad(t *testing.T, l *lab.Lab, targets workload.Targets, work func()) {
+	underTraffic(t, workload.RTTOf(l.RTT), func() workload.Targets { return targets }, work)
+}
+
+// toldToMove is what a client may meet at a node that stops in order. It means that nothing was committed.
+var toldToMove = []string{"57P01"}
+
+// underTraffic is underLoad, but a request may meet the retried errors before it succeeds, and the work may change the targets.
+func underTraffic(t *testing.T, rtt workload.RTT, targets func() workload.Targets, work func(), retried ...string) {
 	interrupt, started, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	var record *workload.Record
 	go func() {
@@ -43,7 +51,7 @@ func underLoad(t *testing.T, l *lab.Lab, targets workload.Targets, work func()) 
 		defer stop()
 		var err error
 		record, err = workload.Run(ctx, workload.RunOptions{
-			Plan: workload.Plan{Workload: workload.Peak, Rate: 200, RTT: workload.RTTOf(l.RTT)}, Targets: targets,
+			Plan: workload.Plan{Workload: workload.Peak, Rate: 200, RTT: rtt}, Targets: targets(),
 			OnSecond: func(s workload.Second) {
 				if s.At == 2 {
 					close(started)
@@ -65,10 +73,13 @@ func underLoad(t *testing.T, l *lab.Lab, targets workload.Targets, work func()) 
 	work()
 	close(interrupt)
 	check(t, <-ended)
-	_, err := workload.Audit(t.Context(), workload.AuditOptions{Targets: targets, Records: []*workload.Record{record}})
+	_, err := workload.Audit(t.Context(), workload.AuditOptions{Targets: targets(), Records: []*workload.Record{record}})
 	check(t, err)
 	result, err := workload.Summarize(record)
 	check(t, err)
+	for _, code := range retried {
+		delete(result.Errors, code)
+	}
 	if result.Success < 1 || len(result.Errors) > 0 {
 		t.Fatalf("%v of the requests succeeded; errors: %v", result.Success, result.Errors)
 	}
