@@ -4,7 +4,7 @@
 
 At `fe842b5` a fare woke its connection's goroutine three times: for its request, for its rows and for its answer. In between it made a first attempt,
 which nearly always lost on the gate's account, and sent all that it had read. A profile put about 80 of 213 µs there, on cold caches. The kernel's
-share, one read and one write of a socket, is about 8.
+share, one read and one write of a socket, was about 8 in a small program.
 
 ## What we built
 
@@ -31,8 +31,20 @@ on the branch `trials/clients-loop`. The runs are short and follow the load at o
 | the same with no pacer | 233, 222, 214 | 14, 14, 13 | 23, 20, 20 |
 | every request a call, reads too | 179, 162, 167 | 15, 13, 14 | 21, 21, 20 |
 
-So calls gain 40 to 70 µs, and the loop 10 to 30 more, and 2 to 4 ms. We aimed at 10 µs for a fare in the loop, and have not shown that. On four overloaded cores it took about 30,
-nearly three fifths of it in system calls, and most of the rest in first touches of a connection's memory. There is no profile from a quiet machine yet.
+So calls gain 40 to 70 µs, and the loop 10 to 30 more, and 2 to 4 ms. **We aimed at 10 µs for a fare in the loop, and missed that.**
+
+Three more such runs of 6 s, with `--profile`, took 261, 218 and 216 µs at `547c05c`. In the last two, a commit cost:
+
+| | µs |
+| --- | --- |
+| the clients' loop | 34 |
+| of that: writing the socket, reading it, and the gateway's turn with its sending | 10, 9 and 4 |
+| sessions, for the requests that are no calls | 23 |
+| the reactor, with the cores' turns that it takes | 66 |
+| Go's scheduler | 22 |
+| not seen by the profiler | 34 |
+
+The two system calls alone are over twice what we had reckoned. On a busy machine, the loop's own code had no hot spot: it was mostly first touches of a connection's memory.
 
 ## What lost, or was left
 
