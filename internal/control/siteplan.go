@@ -50,7 +50,7 @@ func (p *planner) grantSiteChange() {
 // it keeps the adjudicators, since their hand-off can wait.
 func (p *planner) undrained(nodes []cluster.Process) []cluster.Process {
 	others := slices.DeleteFunc(slices.Clone(nodes), func(node cluster.Process) bool {
-		return p.next.SiteOf(node.Node) == p.next.SitePlan.Drained && (p.free || !slices.Contains(leaders(p.epoch), node))
+		return p.next.SitePlan.Drains(p.next.SiteOf(node.Node)) && (p.free || !slices.Contains(leaders(p.epoch), node))
 	})
 	if len(others) == 0 {
 		return nodes

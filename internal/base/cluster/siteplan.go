@@ -12,6 +12,9 @@ type SitePlan struct {
 	Preferred Site `json:"preferred"`
 }
 
+// Drains reports whether a site is the drained one.
+func (p *SitePlan) Drains(site Site) bool { return site != "" && site == p.Drained }
+
 // Fields implements wire.Value.
 func (p *SitePlan) Fields(c *wire.Codec) {
 	wire.Int(c, &p.Version)

@@ -111,7 +111,7 @@ func (n *node) unready() string {
 		return "slow: the other nodes of its site get late answers from it"
 	case view.Epoch.Member(p.board.Self.Node).Leaving:
 		return "draining: an operator is taking it out of the cluster"
-	case view.Epoch.SitePlan.Drained == view.Self().Site:
+	case view.Epoch.SitePlan.Drains(view.Self().Site):
 		return "draining: an operator has drained its site"
 	case !view.Self().Status.Ready && !p.sharesPause(view) || p.Gateway.Lags():
 		return "catching up: its newest snapshot is old"
