@@ -21,6 +21,8 @@ Start with the first three.
 | [hand-off](hand-off.md) | How does the cluster go on without a node, when disks may be old? |
 | [voters](voters.md) | How can a voter be lost, or replaced, without a pause? |
 | [standby](standby.md) | How can the adjudicator be lost within a gate's 300 ms? |
+| [offered-cut](offered-cut.md) | How can a hand-off take one round trip, and still decide no cut that could be lost? |
+| [noticing](noticing.md) | How soon may a silent or slow node be given up, without false alarms? |
 | [late-stores](late-stores.md) | What does a gateway do about a store that is dead, or only slow? |
 | [returning-nodes](returning-nodes.md) | What does it cost a node to have been away, and how fast may it catch up? |
 | [doubt](doubt.md) | When must two good sites wait, and what may an operator do about it? |

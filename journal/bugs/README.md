@@ -406,6 +406,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [One very wide row made scans of other rows slow, or fail](wide-row-slows-other-scans.md) |
 | hang | [Behind a narrow link, a wiped site never got past a large commit](wiped-site-never-passes-a-large-commit.md) |
 | hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
+| promise | [When all disks were slow, the adjudicator kept moving](adjudicator-runs-from-slow-disk-to-slow-disk.md) |
 | promise | [One-message transactions that had been let into a line got 53000 after 6 to 8 s, beside a slow retry or many writers](admitted-line-is-held-up.md) |
 | promise | [A request that had waited for an advisory lock was answered only after 14 s when the cluster stalled](advisory-lock-answers-late-in-a-stall.md) |
 | promise | [A request that had lost most of its time to a stall was answered after more than 10 s](answer-comes-late-after-a-stall.md) |
