@@ -68,10 +68,10 @@ at 2,000. Four cores held `batches` neither before nor after, and the later buil
 - About 2,400 lines that a library used to keep for us. Pebble stays, to convert old stores and for its file system interface.
 - Up to twice the disk. A snapshot holds whole files, so a merge waits once snapshots hold an eighth of the free room in what it has replaced.
 - There is no cache of single rows any more. It cost each write a cache miss, and the adjudicator now has its own.
-- A damaged store of Pebble's is not converted, but set aside and copied anew.
 
 ## What we guessed wrong
 
+- That a damaged store of Pebble's could be set aside unconverted. [Every site may have one](bugs/upgrade-sets-every-store-aside.md).
 - That a fixed length of prefix would do. Integers in keys have one to nine bytes.
 - That one pass after a shortage of room would reclaim the rest. The first deletions end the shortage, so passes now follow deletions for ten minutes.
 - That every store should take turns. Quiet stores that flush at different times count each other as superseded, and one then gave up its rows where it used to wait.

@@ -84,6 +84,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [Two sites that came back on their own disks went on without the commits that the third had made meanwhile](two-returned-sites-outvote-the-epoch.md) |
 | lost data | [Two sites lost the file `control`, and the cluster went on without commits that both still had in their logs](two-sites-lose-control-files.md) |
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
+| lost data | [One bad byte at each site, in different rows, made an upgrade set all stores aside](upgrade-sets-every-store-aside.md) |
 | lost data | [After two sites were spoiled, an epoch was ended a second time, although a watermark told of its successor](watermark-of-a-forgotten-epoch.md) |
 | lost data | [With 62 logs or more, a power loss could tear the watermark](watermark-outgrows-its-sector.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
@@ -436,6 +437,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
 | promise | [A migration of empty tables took gigabytes](empty-schema-takes-gigabytes.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
+| promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |

@@ -17,6 +17,7 @@ type Batch struct {
 	// rising are changes whose keys came in order, and strays the rest.
 	rising, strays []change
 	ranges         []deletedRange
+	lost           []span
 	writer         *tableWriter
 }
 
@@ -54,6 +55,26 @@ func (b *Batch) DeleteRange(start, end []byte) {
 	if bytes.Compare(start, end) < 0 {
 		b.ranges = append(b.ranges, deletedRange{span{append([]byte{}, start...), bytes.Clone(end)}, len(b.data)})
 	}
+}
+
+// Lose records that nobody knows what [start, end) holds, so that a read which reaches it fails as at a bad block.
+// Such spans must come in order, and the batch must have no key in them.
+func (b *Batch) Lose(start, end []byte) {
+	if bytes.Compare(start, end) < 0 {
+		b.lost = append(b.lost, span{append([]byte{}, start...), bytes.Clone(end)})
+	}
+}
+
+// lostBefore reports whether a lost span that has no slice yet lies before a key.
+func (b *Batch) lostBefore(key []byte) bool {
+	return len(b.lost) > 0 && bytes.Compare(b.lost[0].start, key) < 0
+}
+
+// takeLost returns the slice for the first lost span.
+func (b *Batch) takeLost() slice {
+	s := slice{table: &table{files: b.db.files, number: b.db.lastTable.Add(1), content: []byte{}}, start: b.lost[0].start, end: b.lost[0].end}
+	b.lost = b.lost[1:]
+	return s
 }
 
 func (b *Batch) key(c change) []byte { return b.data[c.at : c.at+int(c.keyLen)] }
@@ -134,6 +155,9 @@ func (b *Batch) write() (written []slice, _ error) {
 	var prefix []byte
 	for i, c := range changes {
 		e := entry{key: b.key(c)}
+		for b.lostBefore(e.key) {
+			written = append(written, b.takeLost())
+		}
 		if c.valueLen >= 0 {
 			e.value = b.data[c.at+int(c.keyLen):][:c.valueLen]
 		}
@@ -141,7 +165,7 @@ func (b *Batch) write() (written []slice, _ error) {
 			prefix = e.key[:b.db.Prefix(e.key)]
 		}
 		e.prefix = uint8(len(prefix))
-		if w.add(&e); !w.full() && i < len(changes)-1 {
+		if w.add(&e); !w.full() && i < len(changes)-1 && !b.lostBefore(b.key(changes[i+1])) {
 			continue
 		}
 		s, err := w.finish()
@@ -149,6 +173,9 @@ func (b *Batch) write() (written []slice, _ error) {
 			return nil, err // The next Open removes the tables.
 		}
 		written = append(written, s)
+	}
+	for len(b.lost) > 0 {
+		written = append(written, b.takeLost())
 	}
 	return written, nil
 }

@@ -160,6 +160,16 @@ func (db *DB) Scrub(rest func(took time.Duration) bool) error {
 	}
 }
 
+// Loss returns an error if any span is left that a batch has lost.
+func (db *DB) Loss() error {
+	v := db.acquire()
+	defer v.release()
+	if slices.ContainsFunc(v.tables(), func(t *table) bool { return t.size == 0 }) {
+		return errLost
+	}
+	return nil
+}
+
 // Sizes returns the bytes of each run, newest first.
 func (db *DB) Sizes() (sizes []int64) {
 	v := db.acquire()

@@ -30,6 +30,8 @@ const (
 // ErrCorrupt reports a file whose content is not what was written.
 var ErrCorrupt = errors.New("a file of the store is corrupt")
 
+var errLost = fmt.Errorf("%w: some rows could not be read when the store was converted", ErrCorrupt)
+
 // place is where a part of a table lies, with its checksum.
 type place struct{ offset, size int64 }
 
@@ -102,7 +104,8 @@ func (s *summary) find(key []byte) int {
 type table struct {
 	files  *files
 	number uint64
-	size   int64
+	// size is 0 for one that stands for a lost span, and fails every read.
+	size int64
 	// summary is nil until it has been read. It takes about 1/2,000 of the table's size.
 	summary atomic.Pointer[summary]
 	// refs counts the slices of runs that are in use. removed says that the last has gone, and the room is free.
@@ -168,6 +171,9 @@ func (t *table) verify(raw []byte, p place) ([]byte, error) {
 
 func (t *table) corrupt(p place) error {
 	err := fmt.Errorf("%w: the %d bytes at %d of %s fail their checksum", ErrCorrupt, p.size, p.offset, t.path())
+	if t.size == 0 {
+		err = errLost
+	}
 	t.files.report(err)
 	return err
 }

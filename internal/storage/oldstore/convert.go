@@ -33,7 +33,8 @@ func isPebbles(name string) bool {
 }
 
 // Convert moves the rows of the Pebble store in db's folder, if there is one, into db. It can be cut short anywhere, and run again.
-func Convert(db *lsm.DB, logger *slog.Logger) error {
+// What cannot be read becomes a lost span of db, unless isRefusal says that the machine is to blame.
+func Convert(db *lsm.DB, isRefusal func(error) bool, logger *slog.Logger) error {
 	names, err := db.FS.List(db.Dir)
 	if err != nil || !slices.ContainsFunc(names, isPebbles) {
 		return err
@@ -46,10 +47,14 @@ func Convert(db *lsm.DB, logger *slog.Logger) error {
 	if from == nil || len(from) > 0 {
 		logger.Info("converting the store's files to format 9")
 		began := time.Now()
-		if err := copyRows(db, from, logger); err != nil {
+		if err := copyRows(db, from, isRefusal, logger); err != nil {
 			return fmt.Errorf("converting the store: %w", err)
 		}
 		logger.Info("the store has been converted", "took", time.Since(began).Round(time.Millisecond))
+	}
+	// What could not be read may yet be dug out by hand. It is set aside with the rest of the folder.
+	if db.Loss() != nil && hasRoomForAReplacement(db) {
+		return nil
 	}
 	if names, err = db.FS.List(db.Dir); err != nil {
 		return err
@@ -60,6 +65,15 @@ func Convert(db *lsm.DB, logger *slog.Logger) error {
 		}
 	}
 	return err
+}
+
+func hasRoomForAReplacement(db *lsm.DB) bool {
+	var size int64
+	for _, run := range db.Sizes() {
+		size += run
+	}
+	usage, err := db.FS.GetDiskUsage(db.Dir)
+	return err != nil || usage.AvailBytes >= uint64(2*size+leastSteps*db.TableBytes)
 }
 
 func open(fs vfs.FS, dir string, logger *slog.Logger) (_ *pebble.DB, err error) {
@@ -73,21 +87,25 @@ func open(fs vfs.FS, dir string, logger *slog.Logger) (_ *pebble.DB, err error) 
 		return nil, err
 	}
 	return pebble.Open(dir, &pebble.Options{
-		FS: sparingFS{fs}, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{logger},
+		FS: sparingFS{checkingFS{fs}}, FormatMajorVersion: pebble.FormatTableFormatV6, Logger: pebbleLogger{logger},
 		DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true,
 		// The read that meets damage returns it. By default Pebble would end the process.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
 }
 
-func copyRows(db *lsm.DB, from []byte, logger *slog.Logger) (err error) {
+func copyRows(db *lsm.DB, from []byte, isRefusal func(error) bool, logger *slog.Logger) (err error) {
 	old, err := open(db.FS, db.Dir, logger)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, old.Close()) }()
+	r, err := newReader(old, isRefusal)
+	if err != nil {
+		return err
+	}
 	for {
-		if from, err = copyStep(db, old, from); err != nil {
+		if from, err = copyStep(db, r, from, logger); err != nil {
 			return err
 		} else if len(from) == 0 {
 			return db.Flush()
@@ -105,21 +123,34 @@ func copyRows(db *lsm.DB, from []byte, logger *slog.Logger) (err error) {
 }
 
 // copyStep converts about a table's worth of rows, and returns the next key, which is empty after the last.
-func copyStep(db *lsm.DB, old *pebble.DB, from []byte) (next []byte, _ error) {
-	it, err := old.NewIter(&pebble.IterOptions{LowerBound: from})
-	if err != nil {
-		return nil, err
+func copyStep(db *lsm.DB, r *reader, from []byte, logger *slog.Logger) (next []byte, _ error) {
+	batch, size := db.NewBatch(), 0
+	// A step ends only before a row. A run that began with a lost span would fail the scans of the rows before it too.
+	take := func(key, value []byte) bool {
+		if int64(size) >= db.TableBytes {
+			next = bytes.Clone(key)
+			return false
+		}
+		batch.Set(key, value)
+		size += len(key) + len(value)
+		return true
 	}
-	batch, more := db.NewBatch(), it.First()
-	for size := 0; more && int64(size) < db.TableBytes; more = it.Next() {
-		batch.Set(it.Key(), it.Value())
-		size += len(it.Key()) + len(it.Value())
-	}
-	if more {
-		next = bytes.Clone(it.Key())
-	}
-	if err := it.Close(); err != nil {
-		return nil, err
+	for {
+		start, damage := r.scan(from, take)
+		if damage == nil {
+			break
+		}
+		end, err := r.beyond(start, damage)
+		if err != nil {
+			return nil, err
+		}
+		logger.Error("a part of the store cannot be read, and will be copied from other nodes; check this disk", "error", damage.Error())
+		if bytes.Compare(start, progressKey) <= 0 && bytes.Compare(progressKey, end) < 0 {
+			batch.Lose(start, progressKey)
+			start = append(slices.Clip(progressKey), 0)
+		}
+		batch.Lose(start, end)
+		from = end
 	}
 	batch.Set(progressKey, next)
 	return next, batch.Commit()
@@ -128,18 +159,12 @@ func copyStep(db *lsm.DB, old *pebble.DB, from []byte) (next []byte, _ error) {
 // ReadTable returns a key's last value in one of Pebble's tables, or nil if that cannot be had.
 func ReadTable(fs vfs.FS, dir, name string, key []byte) []byte {
 	defer func() { _ = recover() }() // The file is suspect, and must not keep the node from starting.
-	f, err := fs.Open(fs.PathJoin(dir, name))
+	f, err := checkingFS{fs}.Open(fs.PathJoin(dir, name))
 	if err != nil {
 		return nil
 	}
-	readable, err := sstable.NewSimpleReadable(f)
+	r, err := readTable(f)
 	if err != nil {
-		f.Close()
-		return nil
-	}
-	r, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
-	if err != nil {
-		readable.Close()
 		return nil
 	}
 	defer r.Close()

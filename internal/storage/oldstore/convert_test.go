@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,16 +41,27 @@ func oldDisk(t *testing.T) *vfs.MemFS {
 	return fs
 }
 
+func isRefusal(err error) bool { return errors.Is(err, syscall.ENOMEM) }
+
+// converted returns the open store.
+func converted(fs vfs.FS) (*lsm.DB, error) {
+	db, err := lsm.Open(lsm.Options{FS: fs, Dir: "store", TableBytes: rows * rowSize / 2, Prefix: func([]byte) int { return 0 }, Report: func(error) {}, Inline: true})
+	if err != nil {
+		return nil, err
+	}
+	if err := Convert(db, isRefusal, quiet); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
 // convert fails unless the store then has exactly the rows, and no file of Pebble's.
 func convert(fs vfs.FS) error {
-	db, err := lsm.Open(lsm.Options{FS: fs, Dir: "store", TableBytes: rows * rowSize / 2, Prefix: func([]byte) int { return 0 }, Report: func(error) {}, Inline: true})
+	db, err := converted(fs)
 	if err != nil {
 		return err
 	}
 	defer db.Close()
-	if err := Convert(db, quiet); err != nil {
-		return err
-	}
 	snapshot := db.Snapshot()
 	defer snapshot.Close()
 	it, n := snapshot.Iterate([]byte{1}, nil), 0
@@ -129,7 +141,7 @@ func TestBadByteInPebblesOwnFilesCostsNoRow(t *testing.T) {
 }
 
 // A store from before there were spares has only the one manifest.
-func TestDamagedStoreIsNotConvertedAndKeepsItsTables(t *testing.T) {
+func TestDamagedStoreKeepsItsTables(t *testing.T) {
 	for prefix, change := range map[string]func([]byte){
 		manifestPrefix: func(data []byte) { data[60] ^= 0xff },
 		"0":            func(data []byte) { data[len(data)/2] ^= 0xff },

@@ -76,8 +76,11 @@ func (e *diskEngine) open() error {
 	if err != nil {
 		return err
 	}
-	if err := oldstore.Convert(db, e.logger); err != nil {
+	if err := oldstore.Convert(db, isRefusal, e.logger); err != nil {
 		return errors.Join(err, db.Close())
+	}
+	if err := db.Loss(); err != nil {
+		e.report(err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	e.db, e.endChores = db, cancel

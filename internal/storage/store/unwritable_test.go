@@ -88,7 +88,14 @@ type crashingEnv struct {
 
 func (e *crashingEnv) Crash(err error) { e.crash = err }
 
+// A small table is written by the flush. A large one has been, and is opened again to be synced.
 func TestFailedFlushEndsTheProcessAndKeepsTheStore(t *testing.T) {
+	for _, rowSize := range []int{1, 1 << 20} {
+		failFlush(t, rowSize)
+	}
+}
+
+func failFlush(t *testing.T, rowSize int) {
 	fs := diskWithStore(t, vfs.NewMem(), true)
 	var failed atomic.Bool
 	failing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -106,7 +113,11 @@ func TestFailedFlushEndsTheProcessAndKeepsTheStore(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	putRow(t, engine)
+	batch := engine.NewBatch()
+	batch.Set([]byte("other"), make([]byte, rowSize))
+	if err := batch.Commit(); err != nil {
+		t.Fatal(err)
+	}
 	// The kernel may have dropped the pages, so a sync that succeeds later proves nothing.
 	for range 2 {
 		if err := engine.Flush(); !errors.Is(err, errWriteFailed) {

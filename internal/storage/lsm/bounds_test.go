@@ -1,0 +1,33 @@
+package lsm
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestFiltersSpareAbsentKeysAfterARestart(t *testing.T) {
+	const rows = 20_000
+	fs := &meteredFS{FS: vfs.NewMem()}
+	o := testOptions(t, fs)
+	o.CacheBytes = 256 << 10
+	db := mustOpen(t, o)
+	put(t, db, make([]byte, 200), rows, func(n int) int { return 2 * n })
+	must(t, db.Flush(), db.Close())
+	db = mustOpen(t, o)
+	s, passed := db.Snapshot(), 0
+	for _, n := range rand.New(rand.NewPCG(1, 2)).Perm(2 * rows) {
+		before := fs.read.Load()
+		value, err := s.Get(numbered(n))
+		if must(t, err); (value == nil) != (n%2 == 1) {
+			t.Fatalf("key %d has %d bytes", n, len(value))
+		}
+		if value == nil && fs.read.Load() > before {
+			passed++
+		}
+	}
+	if must(t, s.Close(), db.Close()); passed > rows/40 {
+		t.Errorf("%d gets of %d absent keys have read the disk", passed, rows)
+	}
+}
