@@ -72,3 +72,12 @@ Sorted runs know a range's room to the byte. So a store now counts the first 256
 
 A call that the loop serves is shown when it starts, and counted when it is answered. If it goes back to its session, that counts it instead.
 `log_min_duration_statement` used to keep a connection out of the loop altogether. Now only a call that has turned out slow goes back, and the session logs it.
+
+`bench/line --nodes-per-site 1 --rate 20000 --cards 100000 --warmup 8s --duration 12s --profile DIR`, in turn, on four cores of a busy machine:
+
+| | µs a commit | share of the profiles in the hooks |
+| --- | --- | --- |
+| dbfea3d7, without | 113, 110, 107 | |
+| 3fd269fc, with all views, the audit log and the timing of syncs | 107, 117, 114 | 0.9%, 1.2%, 1.0% |
+
+The means differ by 2.4%, which is less than the runs of either do. The profiles say 0.8 to 1.2 µs a commit, with the reads that come on top, and nearly all of it is misses in the processor's cache.

@@ -93,6 +93,9 @@ func testActivity(t *testing.T, l *lab.Lab) {
 	other := connect(t, l, "west")
 	other.must("ALTER ROLE bob PASSWORD 'secret'")
 	admin.expect("ALTER ROLE bob PASSWORD '...'", "SELECT query FROM pg_stat_activity WHERE pid = %d", other.conn.PgConn().PID())
+	other.must("PREPARE renew(text) AS SELECT $1 AS password")
+	other.must("EXECUTE renew('secret')")
+	admin.expect("0", "SELECT count(*) FROM pg_stat_activity WHERE query ~ 's[e]cret'")
 }
 
 // Every error but 40003 means that nothing was committed. The signal nearly always comes while a commit is under way.

@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"strings"
+
 	"tidewater/internal/base/audit"
 	"tidewater/internal/sql/parse"
 )
@@ -13,6 +15,9 @@ type SchemaChange struct{ Role, Command, Statement string }
 
 // NewSchemaChange leaves out the statement's passwords.
 func NewSchemaChange(role, command, statement string) SchemaChange {
+	if strings.HasPrefix(command, "SELECT") { // which is the tag that its client gets
+		command = "CREATE TABLE AS"
+	}
 	return SchemaChange{role, command, audit.Clip(parse.Condensed(statement), maxChangeText)}
 }
 

@@ -14,6 +14,8 @@ type Call struct {
 	Form *Form
 	// Text is what the Form is of. Written is what the client sent, if that was anything else.
 	Text, Written string
+	// Lifted says that Text has parameters in place of the constants that were written.
+	Lifted bool
 	// Waits says that the statement may have to wait for the cluster, as BEGIN or SET never does.
 	Waits bool
 	// Resumed says that it fetches more rows of an earlier call.
@@ -80,7 +82,7 @@ func (c *Connection) Begin(started Call) {
 		c.Await(NoWait)
 	}
 	form := started.Form
-	form.learn(started.Text)
+	form.learn(started.Text, started.Lifted)
 	// What the connection works on is the first statement that waits, and not the COMMIT behind it.
 	if !c.pending && !c.announced {
 		c.show(started.shown(), form.id, at)

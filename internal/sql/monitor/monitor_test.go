@@ -13,17 +13,21 @@ import (
 
 func TestNormalize(t *testing.T) {
 	for written, want := range map[string]string{
-		"SELECT 1, 'a''b', E'\\'', $x$secret$x$":            "SELECT $1, $2, $3, $4",
-		"UPDATE t /* secret */ SET v = v+1\n\tWHERE k = $2": "UPDATE t SET v = v+$3 WHERE k = $2",
-		"ALTER ROLE ann PASSWORD 'secret' -- secret":        "ALTER ROLE ann PASSWORD $1",
-		`SELECT "a 1".t1 FROM "a 1"`:                        `SELECT "a 1".t1 FROM "a 1"`,
+		"SELECT 1, 'a''b', E'\\'', $x$secret$x$":                       "SELECT $1, $2, $3, $4",
+		"UPDATE t /* secret */ SET v = v+1\n\tWHERE k = $2":            "UPDATE t SET v = v+$3 WHERE k = $2",
+		"ALTER ROLE ann PASSWORD 'secret' -- secret":                   "ALTER ROLE ann PASSWORD $1",
+		"SELECT -1.5e-3, .5, a-1, (a) - 1, a=-1 ORDER BY 1, 2 LIMIT 3": "SELECT $1, $2, a-$3, (a) - $4, a=$5 ORDER BY 1, 2 LIMIT $6",
+		`SELECT "a 1".t1 FROM "a 1"`:                                   `SELECT "a 1".t1 FROM "a 1"`,
 	} {
-		if _, got := Normalize(written); got != want {
+		if _, got := normalize(written, false); got != want {
 			t.Errorf("%s became %s, want %s", written, got, want)
 		}
 	}
+	if _, got := normalize("SELECT $1 WHERE 1 = -$2", true); got != "SELECT $1 WHERE $2 = $3" {
+		t.Errorf("a template became %s", got)
+	}
 	id := func(statement string) int64 {
-		id, _ := Normalize(statement)
+		id, _ := normalize(statement, false)
 		return id
 	}
 	if id("select v from t where k = 7") != id("SELECT v\nFROM t WHERE k=$1") || id("SELECT a b") == id("SELECT ab") || id(`SELECT "A"`) == id(`SELECT "a"`) {
@@ -64,7 +68,7 @@ func TestAFloodEvictsOnlyItsOwnRareStatements(t *testing.T) {
 	m := New(Options{})
 	quiet, flood := connect(m, Client{ID: 1, User: "quiet"}), connect(m, Client{ID: 2, User: "flood"})
 	request(quiet, "SELECT rare")
-	for i := range 5 * maxStatements {
+	for i := range 5 * MaxStatements {
 		request(flood, fmt.Sprintf("SELECT c%d", i))
 		request(flood, "SELECT hot")
 	}
@@ -73,7 +77,7 @@ func TestAFloodEvictsOnlyItsOwnRareStatements(t *testing.T) {
 	for _, s := range all.List {
 		calls[s.Text] = s.Calls
 	}
-	if len(all.List) > maxStatements || calls["SELECT rare"] != 1 || calls["SELECT hot"] != 5*maxStatements {
+	if len(all.List) > MaxStatements || calls["SELECT rare"] != 1 || calls["SELECT hot"] != 5*MaxStatements {
 		t.Errorf("%d statements, with %d rare calls and %d hot ones", len(all.List), calls["SELECT rare"], calls["SELECT hot"])
 	}
 }

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,9 +30,9 @@ type Form struct {
 	latest atomic.Pointer[entry]
 }
 
-func (f *Form) learn(statement string) {
+func (f *Form) learn(statement string, lifted bool) {
 	f.once.Do(func() {
-		f.id, f.text = Normalize(statement)
+		f.id, f.text = normalize(statement, lifted)
 		f.written = shorten(parse.WithoutPasswords(statement), maxText)
 	})
 }
@@ -41,33 +42,49 @@ func shorten(text string, limit int) string {
 	return strings.ToValidUTF8(strings.Clone(text[:min(len(text), limit)]), "")
 }
 
-// Normalize returns a statement without its comments, and with a parameter in place of each constant. The id is
+// normalize returns a statement without its comments, and with a parameter in place of each constant. The id is
 // the same at every node, whatever the spacing, the case of the keywords, and which values came as parameters.
-func Normalize(statement string) (id int64, text string) {
+// lifted says that the statement's parameters stand for constants too.
+func normalize(statement string, lifted bool) (id int64, text string) {
 	statement = statement[:min(len(statement), maxNormalized)]
 	var hashed, shown []byte
-	parameters, end := highestParameter(statement), 0
+	var parameters, end int
+	if !lifted {
+		parameters = highestParameter(statement)
+	}
+	// operand says that the last token may end one, and ordinals that only numbers and commas have followed a BY.
+	var operand, ordinals bool
 	lexer := parse.Lexer{Text: statement}
 	for t := lexer.Next(); t.Kind != parse.End; t = lexer.Next() {
+		if t.Pos < end {
+			continue // It is the rest of a number.
+		}
 		if t.Pos > end && len(shown) > 0 {
 			shown = append(shown, ' ')
 		}
+		if t.Kind == parse.Number || t.Is("$") || t.Is(".") || t.Is("-") && !operand {
+			if whole := numberOrParameter.FindString(statement[t.Pos:]); whole != "" {
+				t.Kind, t.Text = parse.Number, whole
+			}
+		}
 		word, meaning := t.Text, t.Text
 		switch {
-		case t.Is("$"):
-			word, meaning = word+lexer.Next().Text, "$"
-			t.Text = word
-		case t.Kind == parse.Number, t.Kind == parse.String:
+		case t.Kind == parse.Number && strings.Contains(word, "$") && !lifted:
+			meaning = "$"
+		case t.Kind == parse.Number && !ordinals, t.Kind == parse.String:
 			parameters++
 			word, meaning = "$"+strconv.Itoa(parameters), "$"
 		case t.Kind == parse.Word:
 			meaning = strings.ToLower(word)
 		}
-		end = t.Pos + len(t.Text)
+		end, operand = t.Pos+len(t.Text), t.Kind != parse.Symbol && !t.Is("select") || t.Is(")") || t.Is("]")
+		ordinals = t.Is("by") || ordinals && (t.Kind == parse.Number || t.Is(","))
 		shown, hashed = append(shown, word...), append(append(hashed, meaning...), 0)
 	}
 	return int64(xxhash.Sum64(hashed)), shorten(string(shown), maxText)
 }
+
+var numberOrParameter = regexp.MustCompile(`^-?(\$\d+|(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?)`)
 
 func highestParameter(statement string) (highest int) {
 	lexer := parse.Lexer{Text: statement}

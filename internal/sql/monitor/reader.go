@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
@@ -29,8 +30,10 @@ type Reader struct {
 	monitor     *Monitor
 	ctx         context.Context
 	connections *Connections
-	statements  *Statements
-	sizes       map[keys.Table]Size
+	// answered is when connections came.
+	answered   time.Duration
+	statements *Statements
+	sizes      map[keys.Table]Size
 
 	// Signals go out side by side, since a query may send one to each of a thousand connections.
 	signals sync.WaitGroup
@@ -70,7 +73,8 @@ func (r *Reader) Forget() {
 
 // Connections is Monitor.Connections.
 func (r *Reader) Connections() (_ *Connections, err error) {
-	if r.connections == nil {
+	if r.connections == nil || now()-r.answered > pictureLife {
+		defer func() { r.answered = now() }()
 		if r.connections, err = r.monitor.Connections(r.ctx); err == nil {
 			r.miss(r.connections.Missing...)
 		}

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// maxStatements bounds a node's table, to about 5 MB. When it is full, the least used evictedAtOnce go.
-	maxStatements = 2000
-	evictedAtOnce = maxStatements / 10
+	// MaxStatements bounds a node's table, to about 5 MB. When it is full, the least used evictedAtOnce go.
+	MaxStatements = 2000
+	evictedAtOnce = MaxStatements / 10
 )
 
 // Key is what statistics are kept for. In a filter, a field that is zero matches all.
@@ -170,7 +170,7 @@ func (t *statementTable) entryOf(form *Form, of unique.Handle[owner]) *entry {
 	defer t.mu.Unlock()
 	e := t.entries[key]
 	if e == nil {
-		if len(t.entries) >= maxStatements {
+		if len(t.entries) >= MaxStatements {
 			t.evict()
 		}
 		e = &entry{owner: of, Statement: Statement{Key: key, Text: form.text}}

@@ -16,6 +16,8 @@ const (
 	// restPerMeasuring keeps the measuring of tables to a third of one processor.
 	restPerMeasuring = 2
 
+	// pictureLife is how long a request goes by one list of connections, so that a loop which waits for a lock to show ends.
+	pictureLife = time.Second
 	// coreTimeout is how long a node waits for its adjudicator, before it answers without the row locks.
 	coreTimeout = answerTimeout / 4
 	// leastRest follows every survey of several nodes, since each takes some of the adjudicator's time.

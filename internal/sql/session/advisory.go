@@ -208,7 +208,9 @@ func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (c
 	l.stirred = true
 	s.monitored.Want(c)
 	ok, at, err := l.holder.Acquire(ctx, c, wait)
-	s.monitored.EndWant(ok && err == nil)
+	if s.monitored.EndWant(ok && err == nil); s.cluster != nil {
+		s.cluster.Forget()
+	}
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return 0, context.Cause(ctx)

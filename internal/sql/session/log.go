@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -93,7 +92,7 @@ func (s *Session) logStatement(p *portal) {
 	if !l.asked() || p.stage != portalBound || st.empty() {
 		return
 	}
-	text := parse.WithoutPasswords(cmp.Or(p.written, st.Text))
+	text := parse.WithoutPasswords(shownText(p))
 	if len(s.requestText) > 0 {
 		s.requestText = appendClipped(s.requestText, "; ")
 	}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/monitor"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/txn"
 )
 
@@ -66,7 +68,7 @@ func (s *Session) beginCall(p *portal) {
 	switch node := st.Node.Node.(type) {
 	case *pg.Node_ExecuteStmt:
 		if target := p.prepared.target; target != nil {
-			call.Written, st = st.Text, target.statement
+			call.Written, st = shownText(p), target.statement
 		}
 	case *pg.Node_TransactionStmt:
 		// Until a transaction is interactive, its statements wait for its commit.
@@ -75,10 +77,18 @@ func (s *Session) beginCall(p *portal) {
 		call.Waits = true
 	}
 	if st.Lifted {
-		call.Written = p.written
+		call.Written, call.Lifted = p.written, true
 	}
 	call.Form, call.Text, call.Waits = &st.form, st.Text, call.Waits || st.query != nil && st.local == nil
 	s.monitored.Begin(call)
+}
+
+// shownText is a portal's statement as it was written. But the arguments of an EXECUTE may be passwords, which only its target can tell.
+func shownText(p *portal) string {
+	if target := p.prepared.target; target != nil && p.prepared.executes() && parse.MentionsPassword(target.statement.Text) {
+		return target.statement.Text
+	}
+	return cmp.Or(p.written, p.prepared.statement.Text)
 }
 
 // Cluster implements engine.Env.
@@ -129,8 +139,8 @@ func (o *monitoredOutput) Signal(signal Signal) {
 }
 
 func (o *monitoredOutput) CommandComplete(tag []byte) {
-	if count := tag[bytes.LastIndexByte(tag, ' ')+1:]; o.rows == 0 && len(count) > 0 && count[0] <= '9' {
-		o.rows, _ = strconv.ParseInt(string(count), 10, 64) // What else a tag ends with is a word.
+	if o.rows == 0 && len(tag) > 0 && tag[len(tag)-1] <= '9' { // What else a tag ends with is a word.
+		o.rows, _ = strconv.ParseInt(string(tag[bytes.LastIndexByte(tag, ' ')+1:]), 10, 64)
 	}
 	o.answer()
 	o.Output.CommandComplete(tag)

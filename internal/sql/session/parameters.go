@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/txn"
@@ -95,6 +96,7 @@ var definitions = index(inertDefinitions(), []definition{
 	{"max_identifier_length", "63", option.String, 0, nil},
 	{"max_index_keys", "32", option.String, 0, nil},
 	{"max_prepared_transactions", "0", option.String, 0, nil},
+	{"pg_stat_statements.max", strconv.Itoa(monitor.MaxStatements), option.String, 0, nil},
 	{"role", "none", option.String, 0, setRole},
 	{"search_path", engine.DefaultScope.SearchPath, option.String, 0, setSearchPath},
 	{"server_encoding", "UTF8", option.String, reported, nil},
@@ -102,6 +104,7 @@ var definitions = index(inertDefinitions(), []definition{
 	{"server_version_num", "150000", option.String, 0, nil},
 	{"session_authorization", "", option.String, reported, nil},
 	{"session_replication_role", "origin", option.Enum("origin", "replica", "local"), 0, only("origin", "local")},
+	{"shared_preload_libraries", "pg_stat_statements", option.String, 0, nil},
 	{"standard_conforming_strings", "on", option.Bool, reported, only("on")},
 	// statement_timeout ends a statement that takes too long, with 57014. It is off as in PostgreSQL, since no one limit suits
 	// both a fare and a report. Set it where a late answer is of no use. No gain was measured, and it has no journal entry; see

@@ -44,8 +44,12 @@ func sizeFunctions() []plan.Native {
 	all := []plan.Native{
 		lookup("pg_table_size", types.Int8, ofRelation(own), types.Regclass),
 		optional(lookup("pg_relation_size", types.Int8, ofRelation(func(r reader, rel *relation, args arguments) any {
-			if args[1].Text() != "main" {
+			switch args[1].Text() {
+			case "main":
+			case "fsm", "vm", "init":
 				return 0
+			default:
+				fail.With("22023", "invalid fork name; use main, fsm, vm or init")
 			}
 			return own(r, rel, nil)
 		}), types.Regclass, types.Text), "'main'"),
