@@ -50,6 +50,10 @@ failed. The slowest, in ms:
 The noise is as large as the gains. We kept both, since the second won each pair, and the first then won two of three.
 A wider margin needs a hand-off of one round trip instead of two.
 
+With connections on the epoll loop, nine nodes on four cores were restarted in turn under `peak` at 6,000 a second. None of 315,000 requests failed, the only error was
+57P01, and the worst second of the restarts had a p99 of 379 ms. Before that, `TestRunbook` had met a closed connection. We suspected the node, but the generator closed all
+its connections to a node that refused a new one, with requests in flight. It now leaves those of a node that has said 57P01.
+
 ## Backups are keys and values, not SQL
 
 A dump in SQL needs a writer for every kind of definition, and is silently incomplete whenever one is added.

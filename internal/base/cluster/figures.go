@@ -18,6 +18,8 @@ type Figures struct {
 	// Hot is empty unless the node adjudicates.
 	Hot     []HotKey
 	Secrets Secrets
+	// Release names the node's program.
+	Release string
 }
 
 // Secrets lets nodes compare whom they let in. The digests go to peers alone, never into a report.
@@ -46,6 +48,7 @@ func (f *Figures) Fields(c *wire.Codec) {
 	wire.Int(c, &f.Lag)
 	wire.Slice(c, &f.Hot)
 	f.Secrets.Fields(c)
+	wire.String(c, &f.Release)
 }
 
 // Fields implements wire.Value.

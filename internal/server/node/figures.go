@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/base/build"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/server/status"
@@ -46,7 +47,7 @@ func (n *node) keepDiary(ctx context.Context, p *process) {
 		if tick%notesPerSample == 0 {
 			n.diary.Sample(time.Now(), r)
 			figures := m.read(ctx)
-			figures.Secrets = n.secrets()
+			figures.Secrets, figures.Release = n.secrets(), build.Short()
 			p.board.Figures.Store(figures)
 		}
 		select {

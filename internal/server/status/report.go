@@ -84,6 +84,8 @@ type Node struct {
 	HTTP  string         `json:"http"`
 	Up    bool           `json:"up"`
 	State State          `json:"state"`
+	// Release names its program, from a second after its start.
+	Release string `json:"release"`
 	// OldestFormat and NewestFormat are those that its release speaks.
 	OldestFormat wire.Format `json:"oldest_format"`
 	NewestFormat wire.Format `json:"newest_format"`
@@ -179,7 +181,7 @@ func New(name string, view *cluster.View) *Report {
 	r.HotKeys = r.HotKeys[:min(len(r.HotKeys), MaxHotKeys)]
 	r.Verdict, r.Notes = r.judge(view), settingNotes(view)
 	r.SitePlan, r.Secrets = view.Epoch.SitePlan, describeSecrets(view)
-	r.Notes = append(r.Notes, r.siteNotes()...)
+	r.Notes = slices.Concat(r.Notes, r.siteNotes(), r.releaseNotes())
 	return r
 }
 
@@ -247,6 +249,7 @@ func describeNode(view *cluster.View, member *cluster.Member, middle time.Durati
 		n.State = Serving
 	}
 	n.OldestFormat, n.NewestFormat = peer.Status.Formats.Oldest, peer.Status.Formats.Newest
+	n.Release = peer.Status.Figures.Release
 	f := &peer.Status.Figures
 	onDisk := peer.Status.Store.Durable
 	if !peer.Status.Ready {
