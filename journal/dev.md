@@ -8,7 +8,8 @@ To try SQL took a lab, `jq` to find its ports, and 70 ms for each commit. `tidew
 | a lab with no delays | ready in 0.5 s, but in 2.0 s at a second start, and a `kill -9` leaves its nodes for a while |
 | **three nodes in one process** | ready in 0.41 s. With 200,000 rows: 0.48 and 0.51 s after SIGINT, and 0.8 s after `kill -9` |
 
-These are single runs on four cores. A `kill -9` straight after an `UPDATE` of all 200,000 rows took 1.2 s, since three stores replay it. Idle, it takes about
+These are single runs on four cores. With little data, 56 starts after a `kill -9`, half of which had struck during a start, took 0.41 to 0.91 s.
+A `kill -9` straight after an `UPDATE` of all 200,000 rows took 1.2 s, since three stores replay it. Idle, it takes about
 a sixth of a core and 180 MB, and its data is on disk three times.
 
 Of the 2.0 s, 1.2 were control's hold-off, in which a node that has just started leaves the epoch alone, lest it take the unheard for dead. If every member

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -32,6 +33,9 @@ func TestUnsafeDrainsAreRefused(t *testing.T) {
 	await(status.Degraded)
 	says(t, l, true, "Site west is not drained", "site undrain west"+url)
 	says(t, l, false, "Site west is out of reach", "site drain central"+url)
-	check(t, l.Start("west"))
-	check(t, l.Wait(t.Context(), lab.All))
+
+	t.Log("a site that is down may be drained, and stays so through a restart of all")
+	says(t, l, true, "Site west is drained", "site drain west"+url)
+	check(t, errors.Join(l.Kill(lab.All), l.Start(lab.All), l.Wait(t.Context(), lab.All)))
+	says(t, l, true, "Site west is drained", "status"+url)
 }

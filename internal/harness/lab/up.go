@@ -125,7 +125,8 @@ func (l *Lab) waitForNode(ctx context.Context, i int) error {
 func (n Node) commit(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	if _, err := n.Get(ctx, "/readyz"); err != nil {
+	// A node that an operator has drained commits, and would never be ready.
+	if _, err := n.Get(ctx, "/readyz"); err != nil && !strings.Contains(err.Error(), "draining: an operator") {
 		return err
 	}
 	conn, err := pgconn.Connect(ctx, n.SQL)
