@@ -57,6 +57,8 @@ type Caller interface {
 	StartCall(Batch, *Call) Start
 	// CallAnswer returns the answer of a call that is done. It reports false if the log has brought none.
 	CallAnswer() (answer []byte, ok bool)
+	// CallInDoubt reports whether a call that is done has no answer, and may have committed all the same.
+	CallInDoubt() bool
 	// EndCall ends a call that is done or not admitted, unless a Run has resumed it. Last then describes it, if it had an answer.
 	EndCall()
 }
@@ -85,6 +87,10 @@ type batchedCall struct {
 	batch   *batch
 	done    func()
 	verdict gateVerdict
+}
+
+func (c *batchedCall) submitted() bool {
+	return c.batch != nil && c.verdict.decision == admission.Admit
 }
 
 // NewBatch implements Database.
@@ -175,10 +181,15 @@ func (s *session) StartCall(in Batch, c *Call) Start {
 
 // CallAnswer implements Caller.
 func (s *session) CallAnswer() ([]byte, bool) {
-	if s.batched.batch == nil || s.batched.verdict.decision != admission.Admit || s.submitting.commit == nil {
+	if !s.batched.submitted() || s.submitting.commit == nil {
 		return nil, false
 	}
 	return s.submitting.commit.Answer, true
+}
+
+// CallInDoubt implements Caller.
+func (s *session) CallInDoubt() bool {
+	return s.batched.submitted() && s.submitting.err != nil && s.submitting.sent
 }
 
 // EndCall implements Caller.

@@ -220,6 +220,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Under replay, `FOR UPDATE` could show a row as it no longer was](replay-shows-an-outdated-locked-row.md) |
 | wrong answer | [A rerun could read a clock_timestamp() that lay above its own commit](rerun-reads-a-clock-above-its-commit.md) |
 | wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
+| wrong answer | [A resumed call's rows were described with another session's column types](resumed-call-is-described-by-another-shape.md) |
+| wrong answer | [A resumed call taught a shortcut that did not fit its template](resumed-call-teaches-a-misfit-shortcut.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
 | wrong answer | [After ALTER COLUMN TYPE a check let in rows that it had refused, and an index held other values](retyping-changes-what-a-check-means.md) |
 | wrong answer | [`ALTER COLUMN TYPE … USING` changed the rows of a table that another had locked](rewrite-ignores-lock-table.md) |
@@ -260,6 +262,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A setting such as `app.user` was unknown, and not empty, once it had been taken back](undone-setting-is-unknown.md) |
 | wrong answer | [A PL/pgSQL cursor for `DELETE … RETURNING` deleted its rows, although it was never fetched](unfetched-cursor-changes-rows.md) |
 | wrong answer | [A `WITH` query that nothing reads wrote before the rest of its statement](unread-with-query-runs-first.md) |
+| wrong answer | [A call that had committed, or might have, was reported as rolled back](unresumed-call-is-reported-as-rolled-back.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
 | wrong answer | [An UPDATE changed the row that its `BEFORE` statement trigger had inserted](update-sees-rows-of-its-statement-trigger.md) |
 | wrong answer | [After an upgrade, an index on a function with `COLLATE "C"` missed its rows and took duplicates](upgrade-changes-a-collating-function.md) |

@@ -132,7 +132,7 @@ func (s *Session) describeLater(p *prepared) {
 	if s.block != noBlock {
 		s.start()
 	}
-	o, guess := s.newOp(opDescribe, p.statement), p.statement.latest.Load()
+	o, guess := s.newOp(opDescribe, p.statement), s.guessShape(p.statement)
 	if guess != nil {
 		o.expect = guess.wholeHash
 	}

@@ -325,7 +325,9 @@ func (s *Session) rewind(r *reply) {
 
 // giveUp fails a request because its program cannot be run, or run any further.
 func (s *Session) giveUp(err error) {
-	err = s.dropUnresumedCall(err)
+	if s.dropUnresumedCall() {
+		err = errCallNotResumed
+	}
 	s.lost = err
 	if s.sent < len(s.replies) {
 		s.failAt(&s.replies[s.sent], err)
@@ -337,7 +339,10 @@ func (s *Session) giveUp(err error) {
 // fail reports an error that the session found by itself. The statements before it still have to
 // be answered, and if one of them fails too, that is the error that counts.
 func (s *Session) fail(err error) {
-	err = s.dropUnresumedCall(err)
+	if s.dropUnresumedCall() { // The earlier statements must not run again, and meet their own writes.
+		s.giveUp(errCallNotResumed)
+		return
+	}
 	if s.block == noBlock && s.open == nil && s.executes > 0 {
 		s.decide(false)
 	} else {

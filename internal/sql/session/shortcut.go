@@ -32,6 +32,8 @@ type Shortcut struct {
 	runs uint64
 	// forms has the statement of each.
 	forms []*monitor.Form
+	// guesses has the shape that the template expects of each statement that the request parses.
+	guesses []*shape
 	// unnamed is the statement that the request's last Parse made, if it had any.
 	unnamed *prepared
 	seeded  bool
@@ -74,9 +76,23 @@ type loan struct {
 }
 
 func (s *Session) beginTrail() {
-	if s.trail = (trail{Shortcut: Shortcut{forms: emptied(s.trail.forms)}}); s.isPlain() {
+	s.trail = trail{Shortcut: Shortcut{forms: emptied(s.trail.forms), guesses: emptied(s.trail.guesses)}}
+	// A resumed call has an older template, which the request's program may no longer fit.
+	if s.isPlain() && !s.loan.resumes {
 		s.trail.stage = beforeCall
 	}
+}
+
+// guessShape returns the shape for which an empty recordShape is to stand, or nil. A call that has been made already was sent
+// with its shortcut's, whatever other sessions have made of the statement since.
+func (s *Session) guessShape(st *statement) *shape {
+	guess := st.latest.Load()
+	if taken := &s.loan.taken; s.loan.resumes {
+		guess, taken.guesses = taken.guesses[0], taken.guesses[1:]
+	} else if s.trail.stage == beforeCall {
+		s.trail.guesses = append(s.trail.guesses, guess)
+	}
+	return guess
 }
 
 // isPlain reports whether a transaction that began now would depend on nothing but the settings and the statements, and
@@ -150,7 +166,7 @@ func (s *Session) Shortcut() (Shortcut, bool) {
 	if s.trail.stage != afterCall || sc.runs == 0 {
 		return Shortcut{}, false
 	}
-	sc.forms = slices.Clone(sc.forms)
+	sc.forms, sc.guesses = slices.Clone(sc.forms), slices.Clone(sc.guesses)
 	return sc, true
 }
 
@@ -281,13 +297,14 @@ var errCallNotResumed = &pgerr.Error{
 	Hint:    "Repeat it if it is idempotent.",
 }
 
-// dropUnresumedCall returns what to tell a client whose request fails. If that is before its call has been resumed, the cause is a bad
-// parameter, of which the call has failed too. Should the call have succeeded, the client must not take it for rolled back.
-func (s *Session) dropUnresumedCall(err error) error {
+// dropUnresumedCall comes before a request fails. It reports whether the request has a call that was not resumed, and may have
+// committed: the client must not take that one for rolled back. The usual cause is a bad parameter, of which the call has failed too.
+func (s *Session) dropUnresumedCall() (mayHaveCommitted bool) {
 	if !s.loan.resumes {
-		return err
+		return false
 	}
 	answer, answered := s.txn.CallAnswer()
+	inDoubt := s.txn.CallInDoubt()
 	s.loan.resumes = false
 	s.txn.EndCall()
 	for answered && len(answer) > 0 {
@@ -295,8 +312,5 @@ func (s *Session) dropUnresumedCall(err error) error {
 		kind, _, answer = nextRecord(answer)
 		answered = kind != recordError && kind != recordRefusal && !kind.repeats()
 	}
-	if answered {
-		return errCallNotResumed
-	}
-	return err
+	return answered || inDoubt
 }

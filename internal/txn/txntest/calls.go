@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -101,3 +102,7 @@ func (s *session) StartCall(in txn.Batch, c *txn.Call) txn.Start {
 
 func (s *session) CallAnswer() ([]byte, bool) { return s.fate.answer, s.fate.err == nil }
 func (s *session) EndCall()                   { s.fate = fate{} }
+
+func (s *session) CallInDoubt() bool {
+	return s.fate.err != nil && pgerr.From(s.fate.err).Code == pgerr.CompletionUnknown
+}
