@@ -144,8 +144,9 @@ func (g *inventor) table(name string) (sql string) {
 		}
 		sql += fmt.Sprintf(`CREATE FUNCTION on_%[1]s() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '%% %%', OLD, NEW;
 			%s := %s; IF %s THEN RETURN %s; END IF; RETURN NEW; END $$;
-			CREATE TRIGGER g %s INSERT OR UPDATE OR DELETE ON %[1]s FOR EACH ROW EXECUTE FUNCTION on_%[1]s();`,
-			name, row[4].name, g.value(row[4].family, row, 2), g.condition(row, 1), pick(g, "NULL", "OLD", "NEW"), pick(g, "BEFORE", "AFTER"))
+			CREATE TRIGGER g %s INSERT OR UPDATE%s OR DELETE ON %[1]s FOR EACH ROW EXECUTE FUNCTION on_%[1]s();`,
+			name, row[4].name, g.value(row[4].family, row, 2), g.condition(row, 1), pick(g, "NULL", "OLD", "NEW"), pick(g, "BEFORE", "AFTER"),
+			g.maybe(2, " OF "+pick(g, t.columns...).name))
 	}
 	g.tables = append(g.tables, t)
 	return sql

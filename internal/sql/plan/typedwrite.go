@@ -62,7 +62,7 @@ func (c *change) planPatch(w *write, returning []binding) {
 			w.reads = w.reads.union(slots{w.New + i})
 		}
 		// An index's old entry has the old values of the columns that are set.
-		c.target.patched = append(c.target.patched, c.used[w.Old+i] || w.reads.has(w.New+i) && (!w.sets(i) || len(w.Indexes)+len(w.After) > 0))
+		c.target.patched = append(c.target.patched, c.used[w.Old+i] || w.reads.has(w.New+i) && (!w.changes(i) || len(w.Indexes)+len(w.After) > 0))
 	}
 }
 
@@ -73,7 +73,7 @@ func (w *write) makingNewRow(target *item, list []assignment) emitRow {
 			m.Copy(w.New, w.Old, w.Table.Width())
 		}
 		for i := range target.patched {
-			if w.reads.has(w.New+i) && !w.sets(i) {
+			if w.reads.has(w.New+i) && !w.changes(i) {
 				m.Move(w.New+i, typed.Operand(w.Old+i))
 			}
 		}
@@ -91,7 +91,7 @@ func (w *write) patching(target *item, ordinary exec.Step) emitRow {
 	return func(m emitter, none *typed.Label) {
 		patch := &exec.Patch{Writer: w.Writer}
 		for i := range w.Table.Columns {
-			patch.Set = append(patch.Set, w.sets(i))
+			patch.Set = append(patch.Set, w.changes(i))
 		}
 		var gaveUp typed.Label
 		w.validate(m, &gaveUp)
