@@ -54,6 +54,7 @@ a decimal. Planning a statement takes 8% longer.
   through the same general code for keys, rows and writes as any statement. To reach 1 µs that code would have to be bypassed, which is option 1.
 - We thought that a typed program needs no watchdog, as it has no loop. But one that calls closures has. So a routine takes only plans whose built-in functions are on
   a short list (`plan/watched.go`), has an eighth of a rerun's work, and refuses a parameter such as `1e99999` unread. One that overruns rests for 1,024 calls.
+- We then thought that this list was enough. [Constants and a char's spaces](bugs/call-stalled-the-adjudicator.md) got past it, so now the clock ends a call too.
 
 ## What is left
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"time"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/keys"
@@ -10,12 +11,19 @@ import (
 const (
 	// maxUnwatchedSteps is far below a rerun's allowance, because no watchdog stands behind the count.
 	maxUnwatchedSteps = maxRerunSteps / 8
+	// maxUnwatchedTime ends a call whose count is far too low.
+	maxUnwatchedTime = adjudicator.MaxWork
 	// These bound what a CallTx remembers of keys.SchemaTable: the catalog's version, and some barriers.
 	maxSchemaRows, maxSchemaRowBytes = 32, 64
 )
 
-// CallTx is the Tx of a routine's calls, one after another. The zero value is ready.
+// CallTx is the Tx of a routine's calls, one after another.
 type CallTx struct {
+	// Elapsed gives the time since any fixed moment.
+	Elapsed func() time.Duration
+	// due is when the call must end, or 0 before its first Step. So one that is too short to report its work never reads the clock.
+	due time.Duration
+
 	attempt
 	accepted accepted
 	result   adjudicator.Result
@@ -27,11 +35,21 @@ type CallTx struct {
 
 // Begin starts an attempt, with the arguments of adjudicator.Routine.Run.
 func (c *CallTx) Begin(source adjudicator.Source, schema uint64, arguments []byte) error {
-	c.accepted = accepted{source: source, attempt: &c.attempt, allowed: maxUnwatchedSteps}
+	c.accepted, c.due = accepted{source: source, attempt: &c.attempt, allowed: maxUnwatchedSteps}, 0
 	if c.reset(&c.accepted); schema != c.schema {
 		c.schema, c.schemaRows = schema, nil
 	}
 	return c.accepted.spend(len(arguments) / bytesPerStep)
+}
+
+// Step implements Tx.
+func (c *CallTx) Step(n int) error {
+	if now := c.Elapsed(); c.due == 0 {
+		c.due = now + maxUnwatchedTime
+	} else if now > c.due {
+		n += maxUnwatchedSteps + 1
+	}
+	return c.attempt.Step(n)
 }
 
 // Get implements Tx. A call is decided on the spot, so its reads of the schema need not be recorded.

@@ -70,6 +70,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [A node that started on a failing disk denied commits that it had, or vouched for some that it had not](log-is-misread-at-start.md) |
 | lost data | [Committed rows vanished, and strangers' rows appeared in new tables, after a schema change inside another](nested-ddl-erases-table.md) |
 | lost data | [In an upgraded cluster, an old disk beside a damaged log lost an acknowledged commit](old-copy-of-upgraded-disk-is-trusted.md) |
+| lost data | [An update by key set generated columns to NULL](patch-emptied-generated-columns.md) |
 | lost data | [A query that was fetched in parts lost writes, saw later ones, and leaked](portal-undoes-committed-writes.md) |
 | lost data | [A power loss just as a node started left its store unusable](power-loss-at-a-start-loses-the-marker.md) |
 | lost data | [Orderly removals, or sites emptied in turn, destroyed the history of `tidewater.changes` while status said healthy](removal-loses-history.md) |
@@ -347,6 +348,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
 | hang | [A backup took a round trip for each table in each bucket of a node that was down](backup-crawls-while-a-node-is-down.md) |
 | hang | [On a busy machine, copies and large reads of the change feed crawled for minutes](busy-machine-slows-copies-for-minutes.md) |
+| hang | [A call could stall the adjudicator, and so every commit](call-stalled-the-adjudicator.md) |
 | hang | [After a split vote, every member of the council waited for another](candidates-wait-for-each-other.md) |
 | hang | [Compaction filled every disk, after new rows had been refused](compaction-fills-the-disks.md) |
 | hang | [The cluster waited for good if one log was damaged just as a new node of another site died](damaged-tail-beside-a-new-voter.md) |

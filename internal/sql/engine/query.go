@@ -322,6 +322,9 @@ func (p *Plan) CastLiterals(x *Executor, env builtin.Env, params []types.Value) 
 		}
 	}
 	for _, c := range p.unit.Conversions {
+		if x.Unwatched && types.Expands(p.unit.Params[len(params)].Type, []byte(params[c.From].Text()), false) {
+			x.run.Check(errNeedsWatchdog)
+		}
 		v, err := c.Convert(env, params[c.From])
 		if err != nil {
 			return params, err

@@ -287,7 +287,7 @@ func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 			}
 		}
 	}
-	u.noteBuiltin(fn.Name)
+	u.noteBuiltin(fn)
 	return compose(fn.Name, fn.Result, u.caller(fn, evalsOf(args)), args...).mark(fn.Volatility).does(formOfCall(fn))
 }
 
@@ -368,7 +368,7 @@ func (u *Unit) callRows(c *call) *query {
 		q.source = exec.Project(exec.OneRow, q.first, []exec.Expr{u.callValue(c).eval})
 		return q
 	}
-	u.noteBuiltin(c.builtin.Name)
+	u.noteBuiltin(c.builtin)
 	evaluate := u.evaluator(c.builtin, evalsOf(c.args))
 	q.source = func(next exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {

@@ -90,6 +90,9 @@ func (u *Unit) Ranker(t types.Type) func(types.Value) (types.Value, error) {
 // Cast is builtin.Cast for the catalog's types too.
 func (u *Unit) Cast(from, to types.Type, context builtin.Context) (builtin.Conversion, bool) {
 	conversion, ok := builtin.Cast(from, to, context)
+	if to.Mod != 0 {
+		u.notePadding(to)
+	}
 	if read := conversion.Convert; ok && read != nil && to.HasEnum() {
 		rank := u.Ranker(to)
 		conversion.Convert = func(env builtin.Env, v types.Value) (types.Value, error) {

@@ -203,6 +203,7 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 		e := literal(n.AConst)
 		if e.typ == types.Numeric {
 			u.Grow(e.value.Size()) // which may be far more than its text
+			u.noteConstant(e.value)
 		}
 		u.nodes += e.value.Size() / nodeBytes
 		return e

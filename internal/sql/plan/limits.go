@@ -87,6 +87,7 @@ func (u *Unit) requireOrderable(set *joinSet) {
 // folded returns a constant that was computed while compiling, which may be far larger than its text.
 func (u *Unit) folded(v types.Value, t types.Type) *expr {
 	u.Grow(v.Size())
+	u.noteConstant(v)
 	return constantExpr(v, t)
 }
 

@@ -81,7 +81,7 @@ func (u *Unit) binary(op string, left, right *expr, location int32) *expr {
 	args := u.arguments(fn.Args, []*expr{left, right})
 	a, b := args[0].eval, args[1].eval
 	if fn.Args[0].Len() < 0 {
-		a = handled(a)
+		a, b = handled(a), handled(b)
 	}
 	e := compose(op, types.Bool, func(f *exec.Frame) types.Value {
 		x, y := a(f), b(f)

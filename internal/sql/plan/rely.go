@@ -82,19 +82,19 @@ func (u *Unit) Locate(name *pg.RangeVar) (catalog.Namespace, bool) {
 func (u *Unit) tableByOID(oid uint32) *exec.Table {
 	def := u.schema.Catalog.TableByOID(oid)
 	u.relyOnRelation(def.Namespace, def.Name)
-	return u.schema.tables[qualified{def.Namespace, def.Name}]
+	return u.noteColumns(u.schema.tables[qualified{def.Namespace, def.Name}])
 }
 
 // Find is Schema.Find.
 func (u *Unit) Find(name *pg.RangeVar) *exec.Table {
 	in, _ := u.Locate(name)
-	return u.schema.tables[qualified{in, name.Relname}]
+	return u.noteColumns(u.schema.tables[qualified{in, name.Relname}])
 }
 
 // Table is Schema.Table.
 func (u *Unit) Table(name *pg.RangeVar) *exec.Table {
 	in, found := u.Locate(name)
-	t := u.schema.tables[qualified{in, name.Relname}]
+	t := u.noteColumns(u.schema.tables[qualified{in, name.Relname}])
 	switch {
 	case t != nil:
 	case found && catalog.IsSystemSchema(in.Schema):

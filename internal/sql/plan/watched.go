@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/types"
 )
 
 // A call of a built-in function cannot be stopped, and what it is charged is an estimate. Where no watchdog stands behind
@@ -14,13 +18,41 @@ var predictable = strings.Fields(`+ - * / % = <> < <= > >= || & | # << >> -> ->>
 	btrim concat concat_ws md5 cardinality array_length array_upper array_append array_cat unnest generate_series
 	to_jsonb jsonb_build_object jsonb_build_array jsonb_set jsonb_typeof jsonb_array_length jsonb_array_elements`)
 
-func (u *Unit) noteBuiltin(name string) {
-	if u.unpredictable == "" && !slices.Contains(predictable, name) {
-		u.unpredictable = name
+func (u *Unit) noteBuiltin(fn *builtin.Func) {
+	// The numbers in a json are written out when it becomes a jsonb.
+	expands := fn.Result == types.JSONB && slices.ContainsFunc(fn.Args, func(t types.Type) bool { return t == types.JSON || t.IsArray() && t.Elem() == types.JSON })
+	if u.unpredictable == "" && (expands || !slices.Contains(predictable, fn.Name)) {
+		u.unpredictable = fn.Name
 	}
 }
 
-// Unpredictable names a function or an operator for which the unit needs a watchdog, or is "". Like AllEffects, it must not be
+// maxUnwatched bounds the bytes of a value that a short text can stand for, as 1e99999 and char(10000000) do.
+const maxUnwatched = 2 << 10
+
+// noteConstant is needed because no run pays for making a constant. A text is no longer than its statement, and is quick to go through.
+func (u *Unit) noteConstant(v types.Value) {
+	if v.Kind() != types.KindText && v.Size() > maxUnwatched {
+		u.unpredictable = cmp.Or(u.unpredictable, "a large constant")
+	}
+}
+
+// notePadding is needed because the spaces of a char are made before they are paid for.
+func (u *Unit) notePadding(t types.Type) {
+	isArray := t.IsArray() && t.Elem().Kind() == types.KindPadded
+	if isArray || t.Kind() == types.KindPadded && (t.Mod == 0 || t.MaxChars() > maxUnwatched) {
+		u.unpredictable = cmp.Or(u.unpredictable, "the spaces of a char")
+	}
+}
+
+// noteColumns returns the table, which may be nil.
+func (u *Unit) noteColumns(t *exec.Table) *exec.Table {
+	for i := 0; t != nil && i < len(t.Columns); i++ {
+		u.notePadding(t.Columns[i].Type)
+	}
+	return t
+}
+
+// Unpredictable names a function, an operator or a kind of value for which the unit needs a watchdog, or is "". Like AllEffects, it must not be
 // used while a function is being compiled.
 func (u *Unit) Unpredictable() string {
 	name := u.unpredictable

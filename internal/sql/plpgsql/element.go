@@ -47,8 +47,8 @@ func withElement(f *exec.Frame, array, index, element types.Value) types.Value {
 	case i*bytes > types.MaxLen:
 		fail.With(pgerr.LimitExceeded, "an array may take %d MiB", types.MaxLen>>20)
 	}
+	f.Handle(max(i, len(elems)) * bytes)
 	elems = append(slices.Clone(elems), make([]types.Value, max(0, i-len(elems)))...)
 	elems[i-1] = element
-	f.Handle(len(elems) * bytes)
 	return f.Made(types.NewArray(elems).NumberedLike(array))
 }

@@ -1,9 +1,12 @@
 package session
 
 import (
+	"time"
+
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/poison"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -37,7 +40,9 @@ type routine struct {
 
 // OpenRoutine returns what runs the calls of a template beside an adjudicator.
 func (e *Engine) OpenRoutine(template []byte) adjudicator.Routine {
-	return &routine{engine: e, template: template, decoder: programDecoder{engine: e.sql, statements: &e.rerunStatements}}
+	t := &routine{engine: e, template: template, decoder: programDecoder{engine: e.sql, statements: &e.rerunStatements}}
+	t.tx.Elapsed = func() time.Duration { return sched.Since(e.env, e.started) }
+	return t
 }
 
 // UseOnlyClosures is that of an engine.Engine.

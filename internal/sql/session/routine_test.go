@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/keys"
@@ -69,6 +70,7 @@ func newCaller(t *testing.T, query string) *caller {
 		t.Fatal("the query made no template")
 	}
 	c.routine, c.arguments = NewEngine().OpenRoutine(program[:len(program)-len(r.data)]), r.data
+	c.routine.(*routine).tx.Elapsed = func() time.Duration { return 0 }
 	return c
 }
 
@@ -110,7 +112,9 @@ func TestRoutineFollowsTheSchema(t *testing.T) {
 	} {
 		c.change(step.change)
 		c.writes(true) // What it finds absent for want of memory, it must not remember.
-		c.writes(false)
+		if n := c.writes(false); n != step.writes {
+			t.Errorf("the first call after %s made %d writes, want %d", step.change, n, step.writes)
+		}
 		if first, second := c.writes(false), c.writes(false); first != step.writes || second != first || c.rows.schemaReads > 0 {
 			t.Errorf("after %s it made %d and %d writes, want %d, and read the schema %d times again", step.change, first, second, step.writes, c.rows.schemaReads)
 		}
@@ -118,11 +122,51 @@ func TestRoutineFollowsTheSchema(t *testing.T) {
 }
 
 func TestRoutineLeavesWhatNeedsAWatchdog(t *testing.T) {
-	for _, body := range []string{"LOOP END LOOP", "PERFORM bump(k)", "PERFORM k::text ~ ''(a*)*b''", "PERFORM repeat(''a'', k)"} {
+	for _, body := range []string{"LOOP END LOOP", "PERFORM bump(k)", "PERFORM k::text ~ '(a*)*b'", "PERFORM repeat('a', k)"} {
 		c := newCaller(t, "SELECT bump(1)")
-		c.change("CREATE OR REPLACE FUNCTION bump(k int) RETURNS void LANGUAGE plpgsql AS 'BEGIN " + body + "; END'")
+		c.replaceBump(body)
 		if n := c.writes(false); n != -1 {
 			t.Errorf("%s was run to its end, with %d writes", body, n)
 		}
+	}
+}
+
+func (c *caller) replaceBump(body string) {
+	c.change("CREATE OR REPLACE FUNCTION bump(k int) RETURNS void LANGUAGE plpgsql AS $$BEGIN " + body + "; END$$")
+}
+
+func TestRoutineMakesNoHugeValue(t *testing.T) {
+	for body, want := range map[string]int{
+		"PERFORM k::char = ANY('{a,b}'::char(100000)[])": -1,
+		"PERFORM k::char(100000)":                        -1,
+		"PERFORM k::char(100)":                           0,
+		"PERFORM to_jsonb(k) < '[1e99999]'":              -1,
+		"PERFORM to_jsonb(k) < '[1e9]'":                  0,
+		"RAISE NOTICE '%', 1e99999":                      -1,
+		"PERFORM to_jsonb((k || 'e99999')::json)":        -1,
+		"PERFORM c FROM wide WHERE id = k":               -1,
+	} {
+		c := newCaller(t, "SELECT bump(1)")
+		c.change("CREATE TABLE wide (id int PRIMARY KEY, c char(100000)); INSERT INTO wide VALUES (1, 'a'); GRANT ALL ON wide TO clerk")
+		c.replaceBump(body)
+		if n := c.writes(false); n != want {
+			t.Errorf("%s made %d writes, want %d", body, n, want)
+		}
+	}
+	for literal, want := range map[string]int{"{1e2999}": -1, "{1e2}": 1} {
+		if n := newCaller(t, "UPDATE t SET n = cardinality(ARRAY[n::numeric] || '"+literal+"') WHERE id = 1").writes(false); n != want {
+			t.Errorf("with the literal %s it made %d writes, want %d", literal, n, want)
+		}
+	}
+}
+
+func TestRoutineIsStoppedByTheClock(t *testing.T) {
+	c := newCaller(t, "SELECT bump(1)")
+	c.replaceBump("FOR i IN 1..300 LOOP PERFORM i; END LOOP")
+	inTime := c.writes(false)
+	var now time.Duration
+	c.routine.(*routine).tx.Elapsed = func() time.Duration { now += time.Second; return now }
+	if late := c.writes(false); inTime != 0 || late != -1 || now > 2*time.Second {
+		t.Errorf("it made %d writes in time and %d when late, and went on for %v", inTime, late, now)
 	}
 }

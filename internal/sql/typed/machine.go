@@ -118,6 +118,7 @@ func compare(f *exec.Frame, x, y *types.Value) Verdicts {
 		return Unknown
 	case x.Kind() != types.KindInt || y.Kind() != types.KindInt:
 		f.Handle(x.Size())
+		f.Handle(y.Size())
 		return Less << (1 + max(-1, min(1, types.Compare(*x, *y))))
 	case x.Int() < y.Int():
 		return Less
