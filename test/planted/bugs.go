@@ -199,6 +199,9 @@ var bugs = []bug{
 	{name: "older-run-wins", edits: []edit{
 		{"storage/lsm/iterator.go", "c.age < next.age", "c.age > next.age"},
 	}},
+	{name: "store-skips-the-sync", edits: []edit{
+		{"storage/lsm/files.go", "err = file.Sync()", "_ = file"},
+	}},
 	{name: "old-chunk-brings-a-row-back", edits: []edit{
 		{"storage/store/copy.go", "if m.at < horizon(c.store.Frontier()) {", "if false {"},
 	}},

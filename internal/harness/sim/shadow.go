@@ -15,10 +15,12 @@ import (
 const shadowEvery = 4
 
 // shadowed is an engine whose batches also go to the real sorted runs, with tables so small that merges take many steps. Each read
-// is made in both, and must agree. Faults strike the engine alone, which knows exactly which rows they may cost.
+// is made in both, and must agree. Faults strike the engine alone, which knows exactly which rows they may cost. But the runs
+// lose power after each flush, which may cost none.
 type shadowed struct {
 	*engine
-	db *lsm.DB
+	db   *lsm.DB
+	disk *vfs.MemFS
 	// rows is the engine's version that db has.
 	rows table
 }
@@ -43,14 +45,26 @@ func (s *shadowed) follow() {
 	if s.db != nil && len(rows) == len(s.rows) && (len(rows) == 0 || &rows[0] == &s.rows[0]) {
 		return
 	}
-	db, err := lsm.Open(lsm.Options{FS: vfs.NewMem(), Dir: "store", TableBytes: 1 << 10, Prefix: store.PrefixOf, Report: mustSucceed, Inline: true})
-	mustSucceed(err)
-	b := db.NewBatch()
+	s.open(vfs.NewCrashableMem())
+	b := s.db.NewBatch()
 	for _, row := range rows {
 		b.Set(row.key, row.value)
 	}
 	mustSucceed(b.Commit())
-	s.db, s.rows = db, rows
+	s.rows = rows
+}
+
+func (s *shadowed) open(disk *vfs.MemFS) {
+	db, err := lsm.Open(lsm.Options{FS: disk, Dir: "store", CacheBytes: 64 << 10, TableBytes: 1 << 10, Prefix: store.PrefixOf, Report: mustSucceed, Inline: true})
+	mustSucceed(err)
+	s.db, s.disk = db, disk
+}
+
+func (s *shadowed) Flush() error {
+	s.follow()
+	mustSucceed(s.db.Flush())
+	s.open(s.disk.CrashClone(vfs.CrashCloneCfg{}))
+	return s.engine.Flush()
 }
 
 func (s *shadowed) NewBatch() store.Batch {
