@@ -31,3 +31,34 @@ func TestFiltersSpareAbsentKeysAfterARestart(t *testing.T) {
 		t.Errorf("%d gets of %d absent keys have read the disk", passed, rows)
 	}
 }
+
+// partsFS counts the parts in which files are handed to the disk before they are synced.
+type partsFS struct {
+	vfs.FS
+	parts int
+}
+
+type partsFile struct {
+	vfs.File
+	fs *partsFS
+}
+
+func (fs *partsFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.OpenReadWrite(name, category, opts...)
+	return partsFile{f, fs}, err
+}
+
+func (f partsFile) SyncTo(int64) (bool, error) {
+	f.fs.parts++
+	return false, nil
+}
+
+func TestFlushGivesTheDiskSmallParts(t *testing.T) {
+	const parts = 8
+	fs := &partsFS{FS: vfs.NewMem()}
+	db := mustOpen(t, testOptions(t, fs))
+	put(t, db, make([]byte, parts*eagerBytes), 1, same)
+	if must(t, db.Flush(), db.Close()); fs.parts != parts {
+		t.Errorf("the disk got %d parts, want %d", fs.parts, parts)
+	}
+}

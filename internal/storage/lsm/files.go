@@ -109,7 +109,11 @@ func (t *table) sync() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	// The disk gets it in small parts, since the commit log's syncs wait behind whatever it has been given.
+	for done, whole := int64(eagerBytes), false; done < t.size && !whole && err == nil; done += eagerBytes {
+		whole, err = file.SyncTo(done)
+	}
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // writeFile leaves only the name to be synced.
