@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/transport"
 )
 
@@ -207,26 +208,45 @@ func TestRowThatIsBadEverywhereCostsNoOther(t *testing.T) {
 	}, shortHistory)
 }
 
+// returnWithoutLogs cuts the power of all but central's other node, and returns the machines that hold no log, which then have run alone.
+func (s *stage) returnWithoutLogs() []*machine {
+	s.creditAll()
+	var voters []*machine
+	for _, node := range s.record.epoch().Logs[0].Nodes() {
+		voters = append(voters, s.machine(node))
+	}
+	for _, m := range s.machines {
+		s.drop(m, s.machines, "copyReply")
+		if m.site != s.central.site || slices.Contains(voters, m) {
+			m.losePower()
+		}
+	}
+	for _, m := range s.others(voters) {
+		m.start()
+	}
+	s.runFor(40 * time.Second)
+	return s.others(voters)
+}
+
+// Busy stores flush at different times, so some are superseded and give up their rows. Those of two sites must not.
+func TestStoresThatFlushInTurnKeepTwoCopiesWhileTheLogsAreAway(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < store.FlushEvery; delay += 5 * time.Second {
+		script(t, func(s *stage) {
+			s.runFor(delay)
+			s.returnWithoutLogs()
+			s.network.hindrances = nil
+			s.wipe(s.site(s.central.site)...)
+			s.startAll()
+		}, twoNodes, secondCopiesAtHome, shortHistory, func(s *shape) { s.busyStores = true })
+	}
+}
+
 // The nodes that hold no log come back first, and find the rows up to date in one site only. That is then destroyed.
 func TestStoresKeepTheirRowsWhileTheLogsAreAway(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
-		s.creditAll()
-		var voters []*machine
-		for _, node := range s.record.epoch().Logs[0].Nodes() {
-			voters = append(voters, s.machine(node))
-		}
-		for _, m := range s.machines {
-			s.drop(m, s.machines, "copyReply")
-			if m.site != s.central.site || slices.Contains(voters, m) {
-				m.losePower()
-			}
-		}
-		for _, m := range s.others(voters) {
-			m.start()
-		}
-		s.runFor(40 * time.Second)
-		for _, m := range s.others(voters) {
+		for _, m := range s.returnWithoutLogs() {
 			store := m.process.board.Store.Load()
 			s.expect(!store.Durable.Empty() && store.Stranded, "%s keeps its rows, and says that it waits", m)
 		}

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/server/node"
 	"tidewater/internal/sql/session"
+	"tidewater/internal/storage/frontier"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/txn"
 )
@@ -141,6 +142,9 @@ func (m *machine) start() {
 		return
 	}
 	p.cores.Gateway.Placement = p.placement()
+	if m.busyStores {
+		p.cores.All[actor.Frontier].(*frontier.Follower).AlwaysFlushInTurn()
+	}
 	m.process, p.frontier = p, p.board.Store.Load().Frontier
 	for part := range p.loops {
 		p.loops[part].core = p.cores.All[part]

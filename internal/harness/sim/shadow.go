@@ -23,6 +23,8 @@ type shadowed struct {
 	disk *vfs.MemFS
 	// rows is the engine's version that db has.
 	rows table
+	// flushing stays set after a panic. Flushes are run once more as the machines are stopped, and a second panic would end all seeds.
+	flushing bool
 }
 
 // openEngine returns the engine for a new process.
@@ -61,9 +63,13 @@ func (s *shadowed) open(disk *vfs.MemFS) {
 }
 
 func (s *shadowed) Flush() error {
-	s.follow()
-	mustSucceed(s.db.Flush())
-	s.open(s.disk.CrashClone(vfs.CrashCloneCfg{}))
+	if !s.flushing {
+		s.flushing = true
+		s.follow()
+		mustSucceed(s.db.Flush())
+		s.open(s.disk.CrashClone(vfs.CrashCloneCfg{}))
+		s.flushing = false
+	}
 	return s.engine.Flush()
 }
 

@@ -51,6 +51,8 @@ type shape struct {
 	calm bool
 	// busy has the nodes report the commits of a busy application, which a run could not afford to make.
 	busy bool
+	// busyStores has them flush in turn, as they do under such an application.
+	busyStores bool
 	// rows are the limits of each table of rows. If they are zero, each process draws its own.
 	rows adjudicator.RowLimits
 	// sqlShape is nil unless the clients speak SQL.
@@ -118,6 +120,7 @@ func drawShape(random *rand.Rand) shape {
 	s.repeatable = oneOf(random, 0, 0.3, 0.8)
 
 	s.length = time.Duration(3000+random.IntN(5000)) * ms
+	s.busyStores = s.length/ms%2 == 0
 	s.gap = oneOf(random, 400*ms, time.Second, 2*time.Second)
 	if percent(6) {
 		s.length, s.gap, s.think = 6*s.length, 3*s.gap, 500*ms

@@ -24,12 +24,17 @@ const (
 type flushSchedule struct {
 	// last is the frontier of the last flush that was due. flushedFor lies just above the last checkpoint for which one was.
 	last, flushedFor clock.Timestamp
+	// anyIsBusy has a store with any writes at all wait for its turn.
+	anyIsBusy bool
 }
+
+// AlwaysFlushInTurn is for the simulator, whose stores are too small ever to be busy.
+func (f *Follower) AlwaysFlushInTurn() { f.flushes.anyIsBusy = true }
 
 // due reports whether the store should flush now. It is asked only when the frontier has moved: a flush names the process,
 // and one that the cluster refuses must not make an old store pass for its own.
 func (s *flushSchedule) due(view *cluster.View, epoch *cluster.Epoch, frontier clock.Timestamp, unflushed int) bool {
-	owed, busy := s.flushedFor <= epoch.Checkpoint && epoch.Checkpoint <= frontier, unflushed >= leastForATurn
+	owed, busy := s.flushedFor <= epoch.Checkpoint && epoch.Checkpoint <= frontier, unflushed >= leastForATurn || s.anyIsBusy && unflushed > 0
 	switch {
 	case owed && (!busy || !view.HasServed): // A node that has just started serves no client until then.
 	case owed && lastTurn(epoch, view.Self(), shortRound, frontier) > epoch.Checkpoint:
