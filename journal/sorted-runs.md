@@ -50,6 +50,12 @@ Against Pebble, with `-cards 4000000`, twice each in turn:
 So six copies take 10 to 13 µs on that machine, and the aim is missed there. The full size has not been run. An absent key is dearer than it was: one filter of all keys used to answer, until it filled up
 at about 30 million of them, and now each run's is asked. Probing those side by side, and searching without branches, gained no more than the noise (4.6 µs).
 
+An absent key costs 0.15 to 0.3 µs for each run: 1.6 to 2.7 µs with 12 runs of 31 million keys. Nearly a third of that is the search for the group, and about as much
+the blocks that filters let through. With 80 million rows and `cache_mib = 512` the heap had 194 MiB. Only the tables' summaries lie outside the cache.
+
+A flush hands each table to the disk a MiB at a time. With four files of 30 MiB, four times each in turn, a neighbour's longest sync took 5 to 7 ms
+in place of 15 to 18, and the flush 100 to 120 ms in place of 60 to 75.
+
 ## Short scans
 
 | cause | what was done |

@@ -351,6 +351,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A call could stall the adjudicator, and so every commit](call-stalled-the-adjudicator.md) |
 | hang | [After a split vote, every member of the council waited for another](candidates-wait-for-each-other.md) |
 | hang | [Compaction filled every disk, after new rows had been refused](compaction-fills-the-disks.md) |
+| hang | [On a nearly full disk, converting a store crawled](conversion-crawls-on-a-full-disk.md) |
 | hang | [The cluster waited for good if one log was damaged just as a new node of another site died](damaged-tail-beside-a-new-voter.md) |
 | hang | [One bad byte in entries that only home had stopped the cluster until that node was restarted](decayed-tail-stops-the-seal.md) |
 | hang | [Commits stopped if one site's disks filled just as another site died, although that one came back](disks-fill-as-another-site-dies.md) |

@@ -180,6 +180,22 @@ func (b *Batch) write() (written []slice, _ error) {
 	return written, nil
 }
 
+// Append is Commit for a DB that is being loaded in order: it has had no Commit, and the batch has no key below its End.
+// All such batches make one run, so nothing is merged.
+func (b *Batch) Append() error {
+	written, err := b.write()
+	if err != nil {
+		return err
+	}
+	b.db.edit(func(runs []*run) []*run {
+		if len(runs) > 0 {
+			written = slices.Concat(runs[0].slices, written)
+		}
+		return slices.Replace(runs, 0, min(len(runs), 1), newRun(written, new(standing)))
+	}, nil)
+	return nil
+}
+
 // Commit makes the batch the newest run. It is on disk after the next Flush. The batch must not be used again.
 func (b *Batch) Commit() error {
 	written, err := b.write()

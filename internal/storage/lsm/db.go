@@ -7,6 +7,7 @@
 package lsm
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -160,12 +161,24 @@ func (db *DB) Scrub(rest func(took time.Duration) bool) error {
 	}
 }
 
+// End returns the least key above all entries and lost spans, or nil if there are none.
+func (db *DB) End() (end []byte) {
+	v := db.acquire()
+	defer v.release()
+	for _, r := range v.runs {
+		if last := len(r.slices) - 1; last >= 0 && bytes.Compare(r.slices[last].end, end) > 0 {
+			end = r.slices[last].end
+		}
+	}
+	return end
+}
+
 // Loss returns an error if any span is left that a batch has lost.
 func (db *DB) Loss() error {
 	v := db.acquire()
 	defer v.release()
 	if slices.ContainsFunc(v.tables(), func(t *table) bool { return t.size == 0 }) {
-		return errLost
+		return ErrLost
 	}
 	return nil
 }

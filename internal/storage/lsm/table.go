@@ -30,7 +30,8 @@ const (
 // ErrCorrupt reports a file whose content is not what was written.
 var ErrCorrupt = errors.New("a file of the store is corrupt")
 
-var errLost = fmt.Errorf("%w: some rows could not be read when the store was converted", ErrCorrupt)
+// ErrLost is the ErrCorrupt of a read that reaches a lost span.
+var ErrLost = fmt.Errorf("%w: some rows could not be read when the store was converted", ErrCorrupt)
 
 // place is where a part of a table lies, with its checksum.
 type place struct{ offset, size int64 }
@@ -172,7 +173,7 @@ func (t *table) verify(raw []byte, p place) ([]byte, error) {
 func (t *table) corrupt(p place) error {
 	err := fmt.Errorf("%w: the %d bytes at %d of %s fail their checksum", ErrCorrupt, p.size, p.offset, t.path())
 	if t.size == 0 {
-		err = errLost
+		err = ErrLost
 	}
 	t.files.report(err)
 	return err

@@ -18,8 +18,8 @@ import (
 	"tidewater/internal/storage/lsm"
 )
 
-// progressKey is among the store's own keys. Its value is the first key that has yet to be converted, or empty once all have been.
-var progressKey = []byte("\x00\x00\x00\x00\x00converted")
+// convertedKey is among the store's own keys. It is there once all rows have been converted. Until then the store's End says how far that has got.
+var convertedKey = []byte("\x00\x00\x00\x00\x00converted")
 
 // With less than leastSteps steps' worth of free room, Pebble gives up each part as soon as the new store has that on disk.
 const leastSteps = 64
@@ -40,14 +40,14 @@ func Convert(db *lsm.DB, isRefusal func(error) bool, logger *slog.Logger) error 
 		return err
 	}
 	snapshot := db.Snapshot()
-	from, err := snapshot.Get(progressKey)
-	if err = errors.Join(err, snapshot.Close()); err != nil {
+	converted, err := snapshot.Get(convertedKey)
+	if err = errors.Join(err, snapshot.Close()); err != nil && !errors.Is(err, lsm.ErrLost) {
 		return err
 	}
-	if from == nil || len(from) > 0 {
+	if converted == nil {
 		logger.Info("converting the store's files to format 9")
 		began := time.Now()
-		if err := copyRows(db, from, isRefusal, logger); err != nil {
+		if err := copyRows(db, isRefusal, logger); err != nil {
 			return fmt.Errorf("converting the store: %w", err)
 		}
 		logger.Info("the store has been converted", "took", time.Since(began).Round(time.Millisecond))
@@ -94,7 +94,7 @@ func open(fs vfs.FS, dir string, logger *slog.Logger) (_ *pebble.DB, err error) 
 	})
 }
 
-func copyRows(db *lsm.DB, from []byte, isRefusal func(error) bool, logger *slog.Logger) (err error) {
+func copyRows(db *lsm.DB, isRefusal func(error) bool, logger *slog.Logger) (err error) {
 	old, err := open(db.FS, db.Dir, logger)
 	if err != nil {
 		return err
@@ -105,55 +105,51 @@ func copyRows(db *lsm.DB, from []byte, isRefusal func(error) bool, logger *slog.
 		return err
 	}
 	for {
-		if from, err = copyStep(db, r, from, logger); err != nil {
+		more, err := copyStep(db, r, logger)
+		if err != nil {
 			return err
-		} else if len(from) == 0 {
-			return db.Flush()
+		} else if !more {
+			break
 		}
 		if usage, err := db.FS.GetDiskUsage(db.Dir); err != nil || usage.AvailBytes >= uint64(leastSteps*db.TableBytes) {
 			continue
 		}
-		if err := db.Flush(); err != nil {
-			return err
-		}
-		if err := old.Excise(context.Background(), pebble.KeyRange{Start: []byte{0}, End: from}); err != nil {
+		// Damage may keep Pebble from that, which only costs room.
+		if err := old.Excise(context.Background(), pebble.KeyRange{Start: []byte{0}, End: db.End()}); isRefusal(err) {
 			return err
 		}
 	}
+	batch := db.NewBatch()
+	batch.Set(convertedKey, nil)
+	if err := batch.Commit(); err != nil {
+		return err
+	}
+	return db.Flush()
 }
 
-// copyStep converts about a table's worth of rows, and returns the next key, which is empty after the last.
-func copyStep(db *lsm.DB, r *reader, from []byte, logger *slog.Logger) (next []byte, _ error) {
+// copyStep puts about a table's worth of rows on disk, and reports whether any are left.
+func copyStep(db *lsm.DB, r *reader, logger *slog.Logger) (more bool, _ error) {
 	batch, size := db.NewBatch(), 0
-	// A step ends only before a row. A run that began with a lost span would fail the scans of the rows before it too.
 	take := func(key, value []byte) bool {
-		if int64(size) >= db.TableBytes {
-			next = bytes.Clone(key)
-			return false
+		if more = int64(size) >= db.TableBytes; !more {
+			batch.Set(key, value)
+			size += len(key) + len(value)
 		}
-		batch.Set(key, value)
-		size += len(key) + len(value)
-		return true
+		return !more
 	}
-	for {
-		start, damage := r.scan(from, take)
-		if damage == nil {
-			break
-		}
+	for start, damage := r.scan(db.End(), take); damage != nil; {
 		end, err := r.beyond(start, damage)
 		if err != nil {
-			return nil, err
+			return false, err
 		}
 		logger.Error("a part of the store cannot be read, and will be copied from other nodes; check this disk", "error", damage.Error())
-		if bytes.Compare(start, progressKey) <= 0 && bytes.Compare(progressKey, end) < 0 {
-			batch.Lose(start, progressKey)
-			start = append(slices.Clip(progressKey), 0)
-		}
 		batch.Lose(start, end)
-		from = end
+		start, damage = r.scan(end, take)
 	}
-	batch.Set(progressKey, next)
-	return next, batch.Commit()
+	if err := batch.Append(); err != nil {
+		return false, err
+	}
+	return more, db.Flush()
 }
 
 // ReadTable returns a key's last value in one of Pebble's tables, or nil if that cannot be had.

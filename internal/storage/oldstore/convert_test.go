@@ -107,6 +107,19 @@ func TestConversionOutlastsACrashAtEveryWrite(t *testing.T) {
 	}
 }
 
+// On a nearly full disk no merge can go on, and each further run would slow the next step.
+func TestConversionWritesEachRowOnce(t *testing.T) {
+	disk := oldDisk(t)
+	if err := convert(errorfs.Wrap(fullFS{disk}, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && lsm.IsTable(disk.PathBase(op.Path)) {
+			t.Errorf("%s has been merged away", op.Path)
+		}
+		return nil
+	}))); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // harm changes or, given nil, removes the files that begin with a prefix.
 func harm(t *testing.T, fs vfs.FS, prefix string, change func([]byte)) {
 	names, err := fs.List("store")

@@ -28,6 +28,21 @@ func legible(t *testing.T, fs vfs.FS) (can [rows]bool) {
 	return can
 }
 
+// interrupt converts until the machine refuses a renaming of the new manifests.
+func interrupt(t *testing.T, fs vfs.FS, renames int) {
+	_, err := converted(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, ".new") {
+			if renames--; renames < 0 {
+				return syscall.ENOMEM
+			}
+		}
+		return nil
+	})))
+	if !isRefusal(err) {
+		t.Fatalf("converting has ended with %v", err)
+	}
+}
+
 func TestConversionKeepsEveryRowThatCanBeRead(t *testing.T) {
 	const places = 24
 	for place := range places {
@@ -39,6 +54,9 @@ func TestConversionKeepsEveryRowThatCanBeRead(t *testing.T) {
 			harm(t, fs, name, func(data []byte) { data[(len(data)-1)*place/(places-1)] ^= 0xff })
 		}
 		can := legible(t, fs)
+		if place%4 < 2 {
+			interrupt(t, fullFS{fs}, 3+2*(place/4%4))
+		}
 		for start := range 2 {
 			db, err := converted(fs)
 			if err != nil || db.Loss() == nil {
