@@ -129,7 +129,7 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 			}
 		}()
 		up := []string{"up", "--placement", options.Placement, "--nodes-per-site", strconv.Itoa(options.NodesPerSite),
-			"--seed", strconv.FormatUint(options.Seed, 10)}
+			"--seed", strconv.FormatUint(options.Seed, 10), "--repair-after", repairAfter.String()}
 		if len(attacks) > 0 {
 			up, l.files = append(up, "--secure"), hostileFiles
 		}

@@ -14,8 +14,8 @@ const (
 	sitePauseLimit = 3 * time.Second
 )
 
-// longAbsence has a site copy the rows that it lacks. In a lab with --repair-after 30s, a lost node's whole share is taken over.
-const longAbsence = 35 * time.Second
+// longAbsence outlasts the repairAfter of the check's own lab, so that a lost node's whole share is taken over.
+const repairAfter, longAbsence = 30 * time.Second, 35 * time.Second
 
 // faultKind is one kind of episode. Whatever its script leaves in force is undone afterwards.
 type faultKind struct {
