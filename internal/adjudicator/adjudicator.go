@@ -128,9 +128,7 @@ type term struct {
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec
 	appended, activeTill time.Duration
-	// awaited says that some read waits for the next entry.
-	awaited         bool
-	announce, sweep actor.Every
+	announce, sweep      actor.Every
 
 	// These are reused from one transaction to the next.
 	request     Request
@@ -402,7 +400,7 @@ func (a *Adjudicator) Flush() time.Duration {
 // nextEntry returns when the next log entry is due.
 func (t *term) nextEntry(now time.Duration) time.Duration {
 	switch {
-	case t.awaited || len(commitlog.Entry(t.entry.Buffer()).Commits()) > 0:
+	case len(commitlog.Entry(t.entry.Buffer()).Commits()) > 0:
 		return t.appended + entryEvery
 	case now < t.activeTill:
 		return t.appended + min(entryEvery*time.Duration(len(t.peers)-1), slowestClose)
@@ -418,7 +416,7 @@ func (t *term) appendIfDue(now time.Duration) {
 
 func (t *term) appendEntry(now time.Duration) {
 	entry := commitlog.Entry(t.entry.Buffer())
-	t.last, t.appended, t.awaited = max(t.last, t.board.Clock.Now()), now, false
+	t.last, t.appended = max(t.last, t.board.Clock.Now()), now
 	entry.Close(t.last)
 	t.env.Post(actor.CommitLog, &commitlog.Append{Name: commitlog.Name{Epoch: t.number, Log: t.log}, Entry: entry})
 	size := len(entry.Commits())
