@@ -15,6 +15,8 @@ import (
 const (
 	// defaultLockTimeout is how long a statement may wait for rows if it has no lock_timeout. It is the contract's.
 	defaultLockTimeout = 10 * time.Second
+	// The client counts that time by its own clock, on which the node's may gain clockGain meanwhile.
+	clockGain = defaultLockTimeout / 1000
 	// Even a request that waits for nobody takes a round trip, which a lock_timeout is not meant to count.
 	lockTrip = 300 * time.Millisecond
 	// maxLocked bounds the locks of one transaction, where a span that stands for many rows counts as one.
@@ -65,7 +67,7 @@ func lockLimit(lockTimeout, worked time.Duration) time.Duration {
 	if lockTimeout > 0 {
 		return lockTimeout + lockTrip
 	}
-	return defaultLockTimeout - worked
+	return defaultLockTimeout + clockGain - worked
 }
 
 // timeInLine returns how much of a limit on its waits the statement has left.
