@@ -25,5 +25,6 @@ On four shared cores, nine real nodes changed no role in 200 s beside other work
 ## What we guessed wrong
 
 - That a large factor was free, since the timeout has a bound. With six times the lateness, a lab at 40,000 a second noticed a loss after 74 to 152 ms, where the old rule took 68 to 75.
+  It also failed `TestStandbyDoesNotActOnItsOwnWord` for 8 of 50 seeds: one late beat took the timeout beyond the pings' period, so the standby never asked. No role moved. With three times, 200 seeds pass.
 - That one threshold could say both who stalls and who is calm. In seed 2670 all machines were just at it, and one crossed it five times by chance. A calm node must now stay well under it.
 - That the scripts had room for a change of timing. Two did not, and each showed a real wait. A candidate sat out 600 ms after a refusal from a site that had been cut off, and revoked locks waited for an idle log's next entry.

@@ -10,7 +10,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [If disks in two sites are spoiled, two kinds of sign that a commit is missing do not stop the seal](signs-of-a-lost-commit-are-passed-over.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
+| promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
+| promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
@@ -442,6 +444,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
 | promise | [A migration of empty tables took gigabytes](empty-schema-takes-gigabytes.md) |
+| promise | [A node lost its roles for being slow, although its neighbours were nearly as slow](equally-busy-node-is-taken-for-a-straggler.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
@@ -466,6 +469,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A statement whose wait in line ended late was answered after 10.26 s](late-grant-gets-a-whole-grace.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
 | promise | [Under a short `lock_timeout`, `SKIP LOCKED` and `NOWAIT` got 57P03 from a node that was well](lock-timeout-refuses-skip-locked.md) |
+| promise | [55P03 came just under 10 s on a node whose clock runs fast](lock-wait-ends-early-on-a-fast-clock.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
 | promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [Very slow retries had the writers of a whole table refused, and those of one row three times in four](long-lease-refuses-writers.md) |

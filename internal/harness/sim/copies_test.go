@@ -88,7 +88,9 @@ func TestNodeThatReturnsReplaysAndCopiesNothing(t *testing.T) {
 		s.within(20*time.Second, "it serves", away.serving)
 		s.gets(s.audit(away), "")
 		s.expect(s.reached[rebuiltStore] == 0 && s.reached[copiedBucket] == copies, "nothing is copied")
-		s.within(time.Minute, "the logs are trimmed", func() bool { return s.west.logBytes() < kept/2 })
+		caughtUp := away.stored().Frontier
+		s.within(40*time.Second, "it has flushed what it replayed", func() bool { return away.stored().Flushed >= caughtUp })
+		s.within(5*time.Second, "the logs are trimmed", func() bool { return s.west.logBytes() < kept/2 })
 	}, fourAtEast, shortHistory, disksOf(1<<30))
 }
 

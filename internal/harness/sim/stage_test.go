@@ -32,12 +32,17 @@ func script(t *testing.T, story func(*stage), changes ...func(*shape)) {
 
 // perform returns the first promise that a story breaks, if any, and the trace of its run.
 func perform(t *testing.T, story func(*stage), changes ...func(*shape)) (*Violation, string) {
+	return performSeed(t, 1, story, changes...)
+}
+
+// performSeed is perform, for a story that draws its details from the stage's randomness.
+func performSeed(t *testing.T, seed uint64, story func(*stage), changes ...func(*shape)) (*Violation, string) {
 	shape := plainShape()
 	shape.cards, shape.tick = 32, 5*ms
 	for _, change := range changes {
 		change(&shape)
 	}
-	w := newWorld(shape, rand.New(rand.NewPCG(1, 2)))
+	w := newWorld(shape, rand.New(rand.NewPCG(seed, 2)))
 	var trace strings.Builder
 	w.trace = &trace
 	s := &stage{w, t, w.site(0)[0], w.site(1)[0], w.site(2)[0]}

@@ -45,6 +45,7 @@ func TestReplayGivesWayAndStillGains(t *testing.T) {
 		"on time":              {true, false, 30_000, 25, 33},
 		"a neighbour is late":  {true, true, 30_000, 3, 5},
 		"the log is near idle": {true, true, 10, 450, 550},
+		"near idle, on time":   {true, false, 10, 1000, 3000},
 		"nobody serves":        {false, true, 30_000, 1000, 3000},
 	} {
 		neighbour := &cluster.Status{Ready: c.serves, Store: cluster.StoreStatus{Frontier: clock.Timestamp(100 * time.Hour), Late: c.late}}

@@ -2,21 +2,24 @@ package store
 
 import (
 	"encoding/binary"
+	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/recent"
 )
 
 // The source has endless buckets, and time is made up. A chunk takes a round trip, and its bytes at 200 MB a second.
 func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
+	const target = 50
 	for name, c := range map[string]struct {
 		buckets int
 		rtt     time.Duration
 		least   int
-	}{"one bucket": {1, 0, 50}, "many": {40, 0, 50}, "one from another site": {1, 70 * time.Millisecond, 20}} {
+	}{"one bucket": {1, 0, target}, "many": {40, 0, target}, "one from another site": {1, 70 * time.Millisecond, 20}} {
 		r := newRig(t)
 		var wanted keys.Set
 		for bucket := range c.buckets {
@@ -57,6 +60,13 @@ func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
 			}
 		}
 		expect("on time", 4*time.Second, c.least, 76)
+		if c.least < target {
+			var missed error
+			if got := megabytesIn(time.Second); got < target {
+				missed = fmt.Errorf("%s: %d MB a second, want %d", name, got, target)
+			}
+			knownbug.Always(t, "copies-between-sites-are-slow", missed)
+		}
 		peers[1].Status.Store.Late = true
 		expect("late", time.Second, 7, 10)
 		peers[1].Status.Store.Late = false

@@ -1,0 +1,14 @@
+# Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn
+
+- **Kind:** promise
+- **State:** open
+- **Test:** `TestSiteThatLacksRowsAnswersManyReadsInTime` in `internal/harness/sim`
+- **Found by:** a review of the change before its release
+
+**How it showed.** Seed 1259 at 612bc961 had no fault, and a pipeline of four calls was not answered within 10 s. Its machines were so busy that each node kept finding its partner's store late, and read from another site.
+In a run that we traced, the first attempt spent 6.7 s on such reads, and the whole 17.6 s, of which 2.8 were waits. The test has a node down, and 250 reads take 14 s.
+
+**Cause.** Such a transaction used to be finished beside the adjudicator. That was [given up for second copies](../late-stores.md). A site still lacks rows if both of their nodes are away, or one where `second_copies` or its disks allow only one copy.
+Short reads count as progress, so the statement is not given up either. The contract allows that, but the seeds of SQL do not.
+
+**Fix.** None yet. Keep `second_copies` at `everywhere`.

@@ -1,0 +1,14 @@
+# Rows are copied between sites at a few MB a second
+
+- **Kind:** promise
+- **State:** open
+- **Test:** `TestCopiesShareABudgetThatGivesWay` in `internal/storage/store`
+- **Found by:** a review of the change before its release
+
+**How it showed.** The aim is 50 MB a second. A lab of three nodes had 500,000 rows with 128 MB of hexadecimal text, and west's disk was emptied. West served again after 19 s, which is 7 MB a second.
+Before copies were [paced by bytes](../returning-nodes.md) it took 27 s. Each ran once, side by side on three cores. Large chunks of one bucket have gone at 2 MB a second.
+A node serves only once its site has all rows. So at that pace an emptied site misses the 60 s of recovery if it has over about 400 MB. The other two sites serve meanwhile.
+
+**Cause.** All of a node's copies together have 2 MiB on their way, which allows 19 MB a second over 110 ms. And the transport's rate for copies begins low and creeps, so that commits do not wait. The test shows only the first.
+
+**Fix.** None yet. Left to try: more chunks at once, also of one bucket.
