@@ -24,10 +24,9 @@ import (
 //  3. finish gives it its name.
 //
 // So the name never shows a part of the rows. The staging table is an ordinary one, so a backup that is taken meanwhile
-// has its rows, and what an interrupted restore leaves can be dropped.
+// has its rows, and what an interrupted restore leaves can be dropped. But SQL refuses to write to it.
 
 const (
-	stagingPrefix = "restoring_"
 	// maxName is the longest name that SQL can spell.
 	maxName = 63
 
@@ -83,7 +82,7 @@ func (p *tableCopy) begin(tx txn.Tx, c *catalog.Catalog) ([]byte, error) {
 		return fmt.Append(nil, uint32(t.ID)), nil
 	}
 	t := &catalog.Table{ID: c.NewID(), OID: c.NewOID(), Namespace: in, Name: p.Staging, Owner: catalog.Founder, Columns: slices.Clone(p.Columns), Key: p.Key}
-	t.Comment = stagingComment(t.ID)
+	t.Comment = t.StagingComment()
 	if len(t.Key) > 0 {
 		t.KeyName, t.KeyOID = freeKeyName(c, t), c.NewOID()
 	}
@@ -94,11 +93,6 @@ func (p *tableCopy) begin(tx txn.Tx, c *catalog.Catalog) ([]byte, error) {
 	}
 	c.Tables = append(c.Tables, t)
 	return fmt.Append(nil, uint32(t.ID)), publish(tx, c, t)
-}
-
-// stagingComment has the table's first id, and so tells whether it has been emptied or rewritten since.
-func stagingComment(id keys.Table) string {
-	return fmt.Sprintf("part of a table that `tidewater restore` is bringing back (%d)", id)
 }
 
 func (p *tableCopy) checkName(c *catalog.Catalog, in catalog.Namespace) error {
@@ -142,7 +136,7 @@ func tableByID(c *catalog.Catalog, id keys.Table) *catalog.Table {
 
 // isStaging reports whether rows may be put into a table as they are. They would bypass an index or a constraint.
 func isStaging(t *catalog.Table) bool {
-	if t == nil || !strings.HasPrefix(t.Name, stagingPrefix) || t.Comment != stagingComment(t.ID) {
+	if t == nil || !t.Staging() {
 		return false
 	}
 	return len(t.Indexes)+len(t.Checks)+len(t.ForeignKeys) == 0 && t.Successor == nil

@@ -75,7 +75,7 @@ func describeTable(m image, selection Selection) (*tableCopy, keys.Table, error)
 	to, err := from.with(cmp.Or(selection.As, selection.Table))
 	// Only the same restore finds what an interrupted one has left.
 	sum := sha256.Sum256(fmt.Append(nil, m.id, t.ID, to))
-	copied := &tableCopy{To: to, Staging: fmt.Sprintf("%s%x", stagingPrefix, sum[:8]), Key: t.Key, RowFormat: c.RowFormat}
+	copied := &tableCopy{To: to, Staging: fmt.Sprintf("%s%x", catalog.StagingPrefix, sum[:8]), Key: t.Key, RowFormat: c.RowFormat}
 	for _, column := range t.Columns {
 		copied.Columns = append(copied.Columns, catalog.Column{
 			Name: column.Name, Type: column.Type, Collation: column.Collation, NotNull: column.NotNull, Missing: column.Missing,

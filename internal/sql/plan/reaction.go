@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
 
@@ -24,6 +25,9 @@ func (w *write) changes(ordinal int) bool { return w.changed.has(w.New + ordinal
 // write compiles the writing of one row, with all that comes before it and follows from it.
 func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *write {
 	t := c.target.table
+	if t.Staging() {
+		fail.With("55006", "cannot write to table %q, since a restore is filling it; let the restore finish, or drop the table", t.Name)
+	}
 	w := &write{upkeep: upkeep{Writer: &exec.Writer{Table: t, Old: oldRow, New: newRow}}, event: event, set: set, changed: set}
 	c.setGenerated(w)
 	before := c.beforeTriggers(w)
