@@ -95,6 +95,9 @@ func TestResumedCallIsNeitherSentNorAttemptedAgain(t *testing.T) {
 	c.batch.Submit()
 	c.Post(actor.Gateway, &frontier.Advance{Outcomes: []*commitlog.Commit{{Reruns: 1, Answer: []byte("paid")}}, Skipped: true})
 	c.batch.Deliver()
+	if committed.CallInDoubt() || !inDoubt.CallInDoubt() {
+		t.Error("the call whose fate was missed is not the only one in doubt")
+	}
 	if answer, err := c.resume(t, committed); string(answer) != "paid" || !committed.Last().Called {
 		t.Errorf("the call that committed gave %q and %v", answer, err)
 	}
