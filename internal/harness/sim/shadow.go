@@ -22,9 +22,8 @@ type shadowed struct {
 	db   *lsm.DB
 	disk *vfs.MemFS
 	// rows is the engine's version that db has.
-	rows table
-	// flushing stays set after a panic. Flushes are run once more as the machines are stopped, and a second panic would end all seeds.
-	flushing bool
+	rows    table
+	machine *machine
 }
 
 // openEngine returns the engine for a new process.
@@ -32,7 +31,7 @@ func (m *machine) openEngine(boot cluster.Boot) (store.Engine, error) {
 	if boot>>8%shadowEvery != 0 {
 		return &m.disk.engine, nil
 	}
-	return &shadowed{engine: &m.disk.engine}, nil
+	return &shadowed{engine: &m.disk.engine, machine: m}, nil
 }
 
 func mustSucceed(err error) {
@@ -47,7 +46,7 @@ func (s *shadowed) follow() {
 	if s.db != nil && len(rows) == len(s.rows) && (len(rows) == 0 || &rows[0] == &s.rows[0]) {
 		return
 	}
-	s.open(vfs.NewCrashableMem())
+	mustSucceed(s.open(vfs.NewCrashableMem()))
 	b := s.db.NewBatch()
 	for _, row := range rows {
 		b.Set(row.key, row.value)
@@ -56,19 +55,19 @@ func (s *shadowed) follow() {
 	s.rows = rows
 }
 
-func (s *shadowed) open(disk *vfs.MemFS) {
+func (s *shadowed) open(disk *vfs.MemFS) error {
 	db, err := lsm.Open(lsm.Options{FS: disk, Dir: "store", CacheBytes: 64 << 10, TableBytes: 1 << 10, Prefix: store.PrefixOf, Report: mustSucceed, Inline: true})
-	mustSucceed(err)
-	s.db, s.disk = db, disk
+	if err == nil {
+		s.db, s.disk = db, disk
+	}
+	return err
 }
 
 func (s *shadowed) Flush() error {
-	if !s.flushing {
-		s.flushing = true
-		s.follow()
-		mustSucceed(s.db.Flush())
-		s.open(s.disk.CrashClone(vfs.CrashCloneCfg{}))
-		s.flushing = false
+	s.follow()
+	mustSucceed(s.db.Flush())
+	if err := s.open(s.disk.CrashClone(vfs.CrashCloneCfg{})); err != nil {
+		s.machine.fail("durability", "the sorted runs of %s do not outlast a power loss: %v", s.machine.id, err)
 	}
 	return s.engine.Flush()
 }
