@@ -9,9 +9,16 @@ import (
 	"tidewater/internal/sql/session"
 )
 
+// handlerInto writes straight to out. A logOutput stops waiting after logTimeout, and may still be writing when a test reads.
+func handlerInto(out *strings.Builder) slog.Handler {
+	handler := NewLogger(out, slog.LevelInfo).Handler().(limitedHandler)
+	handler.limit.out = out
+	return handler
+}
+
 func TestOneMessageCannotFillTheLog(t *testing.T) {
 	var out strings.Builder
-	logger := NewLogger(&out, slog.LevelInfo)
+	logger := slog.New(handlerInto(&out))
 	for range 10_000 {
 		logger.With("node", "east-1").Warn("a flood", "detail", strings.Repeat("x", 1000))
 	}
@@ -28,8 +35,7 @@ func TestOneMessageCannotFillTheLog(t *testing.T) {
 
 func TestOneRolesStatementsCannotFillTheLog(t *testing.T) {
 	var out strings.Builder
-	handler, now := NewLogger(&out, slog.LevelInfo).Handler().(limitedHandler), time.Now()
-	handler.limit.out = &out
+	handler, now := handlerInto(&out), time.Now()
 	log := func(role, statement string) {
 		r := slog.NewRecord(now, slog.LevelInfo, "statement", 0)
 		r.Add("statement", statement)
