@@ -43,7 +43,9 @@ func testBadInput(t *testing.T, l *lab.Lab) {
 		"a huge length":     "Q\x7f\xff\xff\xff",
 		"an unended string": "Q\x00\x00\x00\x06ab",
 	} {
-		hijacked, err := connect(t, l, "east").conn.PgConn().Hijack()
+		conn := connect(t, l, "east").conn.PgConn()
+		check(t, conn.SyncConn(t.Context())) // After a slow write pgconn has a read of its own pending.
+		hijacked, err := conn.Hijack()
 		check(t, err)
 		check(t, hijacked.Conn.SetDeadline(time.Now().Add(patience)))
 		_, err = io.WriteString(hijacked.Conn, message)

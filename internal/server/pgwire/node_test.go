@@ -1,10 +1,12 @@
 package pgwire_test
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -75,6 +77,15 @@ func connect(t testing.TB, url string) *client {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return hijack(t, conn)
+}
+
+func hijack(t testing.TB, conn *pgconn.PgConn) *client {
+	t.Helper()
+	// After a slow write pgconn has a read of its own pending, which would take the next answer.
+	if err := conn.SyncConn(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	raw, err := conn.Hijack()
 	if err == nil {
 		err = raw.Conn.SetDeadline(time.Now().Add(patience))
@@ -87,6 +98,33 @@ func connect(t testing.TB, url string) *client {
 		Frontend: pgproto3.NewFrontend(raw.Conn, raw.Conn), t: t, conn: raw.Conn,
 		cancel: pgproto3.CancelRequest{ProcessID: raw.PID, SecretKey: raw.SecretKey},
 	}
+}
+
+// slowStart is a connection whose writer loses its processor just after the first write.
+type slowStart struct {
+	net.Conn
+	once sync.Once
+}
+
+func (c *slowStart) Write(p []byte) (int, error) {
+	defer c.once.Do(func() { time.Sleep(100 * time.Millisecond) })
+	return c.Conn.Write(p)
+}
+
+func TestClientGetsItsRepliesAfterASlowLogin(t *testing.T) {
+	n := start(t, true, nil)
+	config, err := pgconn.ParseConfig(strings.Replace(n.url, "prefer", "disable", 1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.DialFunc = func(context.Context, string, string) (net.Conn, error) {
+		return &slowStart{Conn: dial(t, n).conn}, nil
+	}
+	conn, err := pgconn.ConnectConfig(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hijack(t, conn).expect("42", "SELECT 6 * 7")
 }
 
 func (c *client) must(lines ...string) string {
