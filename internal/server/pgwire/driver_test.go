@@ -118,10 +118,12 @@ func TestRequestsAreTimedFromArrivalToAnswer(t *testing.T) {
 		wait   time.Duration
 		commit bool
 	}
-	answers := make(chan answer, 1)
+	answers := make(chan answer, 16) // with room for the pings that connect may send
 	c := connect(t, start(t, false, func(o *pgwire.Options) {
 		o.OnAnswer = func(wait time.Duration, commit bool) { answers <- answer{wait, commit} }
 	}).url)
+	c.must("CREATE TABLE after_the_pings (id int)")
+	eventually(t, "the pings have been counted", func() bool { return len(answers) > 0 && (<-answers).commit })
 	const nap = 50 * time.Millisecond
 	for _, step := range []struct {
 		sql   string
