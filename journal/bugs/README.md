@@ -14,6 +14,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
 | promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
+| promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [A large commit that waits for a lock holds up other large commits](large-waiter-keeps-its-quota.md) |
