@@ -27,5 +27,5 @@ These are three runs of `f9058aae` on a quiet machine of 32 cores (AMD Zen 3), w
 | applying, writing and merging six copies | 14, 11, 11 |
 | Go's scheduler | 9, 12, 12 |
 | the collector, stacks, control and the rest | 14, 12, 14 |
-| not seen by Go's profiler, such as io_uring's workers | 15, 15, 13 |
+| not seen by Go's profiler, such as io_uring's workers | 15, 13, 13 |
 | **all** | **201, 191, 196** |
