@@ -116,6 +116,7 @@ func encodeRequests(t testing.TB, text string) (data []byte, due int) {
 func (c *client) raw(requests string) []byte {
 	c.t.Helper()
 	data, due := encodeRequests(c.t, requests)
+	_ = c.conn.SetDeadline(time.Now().Add(patience)) // It fails only if closed.
 	c.write(data)
 	return c.rawReplies(due)
 }

@@ -19,6 +19,9 @@ import (
 	"tidewater/internal/txn/txntest"
 )
 
+// patience is how long a statement may take before it counts as hung.
+var patience = time.Minute
+
 // client is a connection to either database.
 type client struct {
 	t       testing.TB
@@ -91,7 +94,7 @@ func serveAs(t testing.TB, opts pgwire.Options) (url string) {
 // run sends a simple query, and returns all that a program could depend on: each result's columns,
 // rows and tag, and then any SQLSTATE.
 func (c *client) run(sql string) []string {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	if statement, ok := strings.CutPrefix(sql, "DESCRIBE "); ok {
 		return c.describe(ctx, statement)
