@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 )
 
@@ -25,4 +26,15 @@ func TestFastClockDoesNotShortenALockWait(t *testing.T) {
 		}
 		release()
 	}, func(s *shape) { s.tick = ms })
+}
+
+func TestClockRisesBetweenCommitsThatAreMicrosecondsApart(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	if violation := Run(80000071, Trace{}).Violation; violation != nil && violation.Check == "drawn" {
+		evidence = violation
+	} else if violation != nil {
+		t.Fatal(violation)
+	}
+	knownbug.Sometimes(t, "clock-of-a-rerun-is-not-above-the-last", evidence)
 }
