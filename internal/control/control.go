@@ -176,11 +176,23 @@ func (c *Control) isNews(next *cluster.Epoch) bool {
 // other sites are in that history, this node's files are what is left of the other, and only an operator discards those.
 func (c *Control) hear(next *cluster.Epoch) {
 	switch twin := next.Generation == c.epoch.Generation && next.HasTwin(c.epoch.Number, c.epoch.Founder); {
+	case !twin && c.isNews(next) && cutsBelowCheckpoint(next, c.epoch):
+		c.env.Crash(frontier.ErrPastCut)
 	case !twin && c.isNews(next):
 		c.adopt(next)
 	case twin && c.otherSitesAgree(func(s *cluster.Status) bool { return s.Epoch == next.Number && s.Founder == next.Founder }):
 		c.env.Crash(frontier.ErrPastCut)
 	}
+}
+
+// cutsBelowCheckpoint reports whether a revision makes void what an earlier one names as durable, without an operator's word.
+// That takes old or empty disks in two sites. The earlier revision may then be the last sign of the lost commits.
+func cutsBelowCheckpoint(next, earlier *cluster.Epoch) bool {
+	if earlier.Checkpoint == 0 || next.Generation != earlier.Generation {
+		return false
+	}
+	epoch, known := next.After(earlier.Checkpoint - 1)
+	return known && epoch.Number > earlier.Number
 }
 
 // otherSitesAgree reports whether both other sites are within reach, and something holds of all their nodes that are.

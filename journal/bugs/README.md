@@ -78,6 +78,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [A query that was fetched in parts lost writes, saw later ones, and leaked](portal-undoes-committed-writes.md) |
 | lost data | [A power loss just as a node started left its store unusable](power-loss-at-a-start-loses-the-marker.md) |
 | lost data | [Orderly removals, or sites emptied in turn, destroyed the history of `tidewater.changes` while status said healthy](removal-loses-history.md) |
+| lost data | [A disk that came back adopted an epoch that was cut below its checkpoint](returning-disk-adopts-a-cut-below-its-checkpoint.md) |
 | lost data | [A confirmed INSERT was lost, or an UPDATE undid a trigger's writes, when its function ran SET CONSTRAINTS](set-constraints-loses-an-insert.md) |
 | lost data | [After two sites were spoiled, the cluster went on without commits that a node with a slow disk had](slow-forgotten-voter-is-passed-over.md) |
 | lost data | [A snapshot of the adjudicator's disk, put back beside a damaged log, lost an acknowledged commit](snapshot-at-home-disproves-damaged-entries.md) |

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestStoreBeyondTheCutServesNothing` in `internal/harness/sim`
+- **Test:** `TestDiskBeyondTheCutStopsOrAgrees` in `internal/harness/sim`
 - **Found by:** a tester of a fix
 
 **How it showed.** Central and west alone had a commit, and central's store had flushed it. Central was emptied and west put back from a snapshot, so the cluster

@@ -17,7 +17,15 @@ var bugs = []bug{
 	}, "--placement spread --faults kill-node,cut-site"},
 	{"skip-the-sync", []edit{
 		{"base/actor/durable.go", "return w.File.SyncData()", "if len(w.Pieces) > 1 { return nil }; return w.File.SyncData()"},
+		// Under io_uring, this is how the lab's disk learns of a sync. TestDirectWrite shows that the kernel is asked for one.
+		{"server/node/direct.go", "end(err == nil)", "end(err == nil && len(w.Pieces) == 1)"},
 	}, "--faults power-loss"},
+	{"serve-from-beyond-the-cut", []edit{
+		{"storage/frontier/follower.go", "known && epoch.Number > number ||", "known && epoch.Number > number && false ||"},
+	}, ""},
+	{"adopt-a-cut-below-the-checkpoint", []edit{
+		{"control/control.go", "&& cutsBelowCheckpoint(next, c.epoch)", "&& false"},
+	}, ""},
 	{"cut-at-the-greatest", []edit{
 		{"control/seal/seal.go", "min(v.Cut, end)", "max(v.Cut%cluster.Never, end)"},
 		{"control/seal/seal.go", "copies := f.copies(v.Reports[id], v.Cut)", "own, _ := f.end(id, v.Reports[id]); copies := f.copies(v.Reports[id], own)"},

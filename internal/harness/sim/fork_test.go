@@ -517,7 +517,7 @@ func TestStoreBeyondTheCutServesNothing(t *testing.T) {
 			for range handOffs {
 				s.handOff()
 			}
-			for range 2 { // It has saved the cluster's revision by the second start.
+			for range 2 {
 				s.startOffRecord(s.central, own)
 				s.within(10*time.Second, "central stops", func() bool { return s.central.process == nil })
 				own = s.central.disk
