@@ -9,6 +9,38 @@ and `aimed` the 13 that strike the adjudicator, the standby, slow links and the 
 
 ## Latest
 
+### After the commit path, the hand-off, the copies and the stores were rebuilt
+
+Up to four labs shared twelve cores of a busy machine with 32, so the pauses say little. *Machine* is its load average during the run. Fixes were landing meanwhile, so **none is of the last commit**.
+
+| run | commit | command | machine | verdict |
+| --- | --- | --- | --- | --- |
+| R45 | be1c63f | `referee -faults every -load 1000 -duration 13m -seed 101` | 29 to 67 | passed: 130,897 succeeded, through 65 faults of all 48 kinds. One allowed wait of 14 s. **An emptied node served only after 22 s, of 30 allowed** |
+| R46 | f9058aa | `referee -faults aimed -load 1000 -duration 7m -seed 5644407` | 40 to 220 | passed: 61,991 succeeded, through 32 faults |
+| R47 | d9b0bf6 | `referee -faults node-away,node-then-site,site-then-node,member,chaos,power-all -load 1000 -duration 4m -seed 108 -lab '--repair-after 10s'` | 141 to 197 | passed: 31,806 succeeded, through 12 faults |
+| R48 | 4d833ee | `referee -faults every -load 1000 -duration 6m -seed 107 -nodes-per-site 4` | 73 to 188 | passed: 63,432 succeeded, through 27 faults |
+| R49 | 4d833ee | `referee -faults every -load 1000 -duration 4m -seed 108 -lab '--placement spread'` | 73 to 188 | passed: 38,372 succeeded, through 13 faults |
+| C30 | f9058aa | `tidewater check --aimed --faults aimed,torn-file,corrupt-file,old-disk-alone,second-fault,stutter-node,no-datagrams --trials 1 --seed 201` | up to 220 | passed: 88,253 transactions, through 13 faults |
+| B12 | be1c63f | `run BINARY`, all 104 | 29 to 67 | 101 pass. The three of `waits`, which are documented limits, show as before |
+| B13 | be1c63f | `cases BINARY` | 29 to 67 | 8 of 21 agree, as in B11 |
+| B14 | 4d833ee | `run BINARY`, with three scripts on bad disks and one on restores | 73 to 188 | all 4 pass |
+| B15 | 4d833ee | the three scripts that read around a lost node, with `--second-copies nowhere` | 65 to 69 | all 3 pass. The scan of 100 MB took 16 s, against 1 s with two copies |
+
+**An emptied node returns more slowly.** While the logs reach back to the start it replays them all, and [a replay is now paced](../returning-nodes.md#pace). At 32 s of log a second, the 610 s of R45 take 19 s.
+Two labs then ran side by side for seven minutes at 1,500 fares a second, and three nodes of each were emptied in turn. They were ready after 5.5, 6.2 and 6.1 s at f9058aa, and after 3.4, 2.8 and 2.8 s before the rebuild.
+The pace was not switched off to prove the cause. At its least share, a node that was away for ten minutes at peak would need 150 s, where 60 are promised. No run measured that.
+
+**What no longer tests what it did.**
+
+- The referee's `node-away` lasts 33 s, and `repair_after` is now ten minutes. Only R47 had a lost node's rows taken over for that.
+- With two copies in every site, one lost node makes nobody read from another site. So the scripts `scan-fails-while-a-node-is-down`, `backup-crawls-while-a-node-is-down` and `hand-over-empties-index-scan` miss their paths. B15 ran them with one copy.
+- `truncates-end-every-node` aims at Pebble's range deletions, and the seeds of `simulator-seeds-fail` now mean other runs. `bad-blocks-erase-every-copy` and `failed-flush-freezes-node` still meet their faults.
+
+**What these runs left out.** No node of the referee logged a void offer, or rebuilt its store because the logs were trimmed. No fault struck at peak, with stores of over a few hundred MB, with a full table of rows,
+or without io_uring. Nothing here ran `--hostile`, or converted an old store under faults.
+
+### Before that
+
 These had cores of their own. After R44 the database changed only in a rerun's reading of the clock, and B10 and B11 have that change.
 
 | run | commit | command | verdict |
