@@ -12,7 +12,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
-| promise | [`clock_timestamp()` was not above that of a commit just before it](clock-of-a-rerun-is-not-above-the-last.md) |
+| promise | [`clock_timestamp()` runs back after a slow link has led a gateway's time ahead](clock-of-a-rerun-is-not-above-the-last.md) |
 | promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |

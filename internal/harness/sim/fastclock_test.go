@@ -28,7 +28,7 @@ func TestFastClockDoesNotShortenALockWait(t *testing.T) {
 	}, func(s *shape) { s.tick = ms })
 }
 
-func TestClockRisesBetweenCommitsThatAreMicrosecondsApart(t *testing.T) {
+func TestClockRisesAfterALinkThatWasSlowOneWay(t *testing.T) {
 	t.Parallel()
 	var evidence error
 	if violation := Run(80000071, Trace{}).Violation; violation != nil && violation.Check == "drawn" {
