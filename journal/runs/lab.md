@@ -24,6 +24,15 @@ and command numbers, and no work on the servers' speed. Waits are east's, above 
 All were on target, but for 099e3b7's first run in each of the last two rows. The CPU is the same within the noise. **The median wait is 1 to 2 ms longer** in those two rows. They
 have [the new generator](../load-generator.md), which naps between its turns, and also the last of the changes to locks. We did not find which of them it is.
 
+The same command, with calls, typed programs, sorted runs, one thread, and six copies for four:
+
+| commit | µs a commit | p50 | p99 | 099e3b7: µs | p50 | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9c05255 | 209, 217, 223 | 16, 18, 19 | 27, 30, 34 | 299, 279, 280 | 35, 21, 23 | 142, 45, 60 |
+
+This flatters the gain. The machine's cores waited for the host for 27 to 131 s in the runs of 099e3b7, and for 2 to 16 s in ours. Against the calmer runs above it is about a tenth,
+and [at 100,000 a second there is none](../whole-commit.md).
+
 ## Targets
 
 Runs are at `9a31090`, or at `072a07d` where they say so. [Two rows were run again](#at-64c85ad) on later code. The first column is the
