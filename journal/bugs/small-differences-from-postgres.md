@@ -40,6 +40,8 @@ A review also saw these, which have no test yet:
 - `SELECT writer(), f()`, where `f` returns a set by `FOR UPDATE LIMIT`, gives a row that PostgreSQL skips.
 - Under replay, `current_setting('tidewater.next_name')` can give a later statement's value.
 - A cursor's name may be used again where PostgreSQL gives 42P03.
+- An upsert does not fire an `AFTER UPDATE OF` trigger that names only a generated column.
+- A constant that overflows raises no error if no row matches.
 
 **Cause.** There is no one cause. Rows that are kept are kept as text, in which only a whole column is known to be a label. An adjudicator is sent a statement's text, and not what its labels meant.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.
