@@ -165,13 +165,14 @@ var cases = []sealCase{
 
 // notAboutTheVerdict has the entries that speak of a seal, and in which no verdict was wrong or could have helped.
 var notAboutTheVerdict = map[string]string{
-	"foreign-node-answers-at-first":            "the transport drops another cluster's messages",
-	"pauses-exceed-their-limits":               "it is about how long a hand-off takes",
-	"twin-epochs-are-not-told-apart":           "it is about a disk that comes back after the cut",
-	"planned-move-outruns-requests-sent-ahead": "it is about requests in flight",
-	"removal-loses-history":                    "it is about who holds a log after its seal",
-	"spread-stalls-on-slow-disks":              "it is about how soon voters sync",
-	"site-lost-node-by-node-loses-its-vote":    "it is about the choice of voters",
+	"foreign-node-answers-at-first":                    "the transport drops another cluster's messages",
+	"pauses-exceed-their-limits":                       "it is about how long a hand-off takes",
+	"twin-epochs-are-not-told-apart":                   "it is about a disk that comes back after the cut",
+	"planned-move-outruns-requests-sent-ahead":         "it is about requests in flight",
+	"removal-loses-history":                            "it is about who holds a log after its seal",
+	"spread-stalls-on-slow-disks":                      "it is about how soon voters sync",
+	"site-lost-node-by-node-loses-its-vote":            "it is about the choice of voters",
+	"returning-disk-adopts-a-cut-below-its-checkpoint": "it is about a disk that comes back after the cut",
 }
 
 func TestCases(t *testing.T) {
