@@ -3,11 +3,14 @@ package control
 import (
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater/internal/base/actor"
 )
 
 const (
-	probeFile = "probe"
+	probeFile                 = "probe"
+	probeBytes, probesInAFile = 4 << 10, 25
 
 	// Probes are probeEvery apart, and doubtEvery after one that was slow on a disk that counts as well.
 	probeEvery, doubtEvery = 200 * time.Millisecond, 100 * time.Millisecond
@@ -30,7 +33,40 @@ type diskProbe struct {
 	against int
 	// wasted is how long the last probes have taken, since one that was quick.
 	wasted time.Duration
+
+	// file and blocks, its size, belong to the lane.
+	file   vfs.File
+	blocks int
 }
+
+// write adds a block to the file, which takes room on the disk. To make the file anew costs several times as
+// much, so that is done only every probesInAFile, and after a failure.
+func (p *diskProbe) write() (err error) {
+	if p.file == nil {
+		file, err := p.fs.Create(p.fs.PathJoin(p.dir, probeFile), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		p.file, p.blocks = file, 0
+	}
+	if _, err = p.file.Write(make([]byte, probeBytes)); err == nil {
+		err = p.file.SyncData()
+	}
+	if p.blocks++; err != nil || p.blocks == probesInAFile {
+		p.close()
+	}
+	return err
+}
+
+func (p *diskProbe) close() {
+	if p.file != nil {
+		p.file.Close() // Nobody reads it.
+		p.file = nil
+	}
+}
+
+// Close releases the files. Background work must have ended.
+func (c *Control) Close() { c.probe.close() }
 
 // inDoubt reports whether the last probe was slow, or is overdue, although the disk still counts as well.
 func (p *diskProbe) inDoubt(now time.Duration) bool {
@@ -53,7 +89,7 @@ func (p *diskProbe) tend(now time.Duration) {
 	var slow bool
 	p.env.Background(actor.DiskProbes, func() {
 		start := p.env.Now()
-		slow = writeFile(p.fs, p.fs.PathJoin(p.dir, probeFile), []byte("probe\n")) != nil || p.env.Now() > start+slowSync
+		slow = p.write() != nil || p.env.Now() > start+slowSync
 	}, func() {
 		p.wasted += p.env.Now() - p.since
 		if !slow {

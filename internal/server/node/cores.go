@@ -53,9 +53,10 @@ type Cores struct {
 	Adjudicator *adjudicator.Adjudicator
 	Gateway     *txn.Gateway
 
-	logs   *commitlog.Logs
-	store  *store.Store
-	engine store.Engine
+	control *control.Control
+	logs    *commitlog.Logs
+	store   *store.Store
+	engine  store.Engine
 }
 
 // Assemble reads a node's disk, and returns its cores, which have yet to be run.
@@ -68,7 +69,7 @@ func Assemble(p Parts) (*Cores, error) {
 	if err := migrate.Files(p.FS, p.Dir, ctl.Format()); err != nil {
 		return nil, err
 	}
-	c := new(Cores)
+	c := &Cores{control: ctl}
 	retention := commitlog.Retention{Age: p.Settings.HistoryAge, Bytes: int64(p.Settings.HistoryMiB) << 20}
 	disk := commitlog.Disk{FS: p.FS, Dir: p.FS.PathJoin(p.Dir, commitlog.Folder), SegmentBytes: p.SegmentBytes}
 	if disk.SegmentBytes == 0 {
@@ -123,6 +124,7 @@ func (c *Cores) withAdjudicator(measure func() admission.Node) func() admission.
 
 // close releases the files. The cores, their background work and all sessions must have stopped.
 func (c *Cores) close() error {
+	c.control.Close()
 	c.logs.Close()
 	c.store.Close()
 	return c.engine.Close()
