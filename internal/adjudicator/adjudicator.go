@@ -394,6 +394,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	if len(t.runnable)+len(t.budget.queue)+len(t.calls.due) > 0 {
 		return 0
 	}
+	t.room.turns++
 	return min(t.nextEntry(now)-now, sweepEvery, nextPage)
 }
 

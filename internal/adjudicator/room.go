@@ -10,6 +10,10 @@ const (
 	roomEvery = 50 * time.Millisecond
 	// The thread is full above fullPercent of its time, and has time to spare below sparePercent.
 	fullPercent, sparePercent = 88, 78
+	// But short turns are the dearer, so a thread looks full long before it is. A turn takes all the mail that has come, so turns grow
+	// only when the thread falls behind. However busy, it has time to spare while they average under spareTurn, and is not full under fullTurn.
+	// See journal/whole-commit.md.
+	fullTurn, spareTurn = 8 * time.Millisecond, 4 * time.Millisecond
 	// Room falls by roomStep at a time, and rises by a quarter of that.
 	roomStep = RoomForAll / 16
 	// With maxAside calls waiting for the stores, it wants fewer, however idle it is.
@@ -31,6 +35,8 @@ type threadLoad struct {
 	length, busy, onCalls time.Duration
 	// requests includes the ordinaryCalls, which were made requests. aside is how many calls wait at the period's end.
 	calls, ordinaryCalls, requests, aside int
+	// turns counts those that left no work over. Any other is part of the next.
+	turns int
 }
 
 func (t *term) takesCalls() bool { return len(t.peers) == 1 && t.reruns.Open != nil }
@@ -62,12 +68,12 @@ func (t *term) noteBusy(since time.Duration) {
 // nextRoom returns what to offer after a period in which so much was offered.
 func (l threadLoad) nextRoom(offered Room) Room {
 	less, more := offered-min(roomStep, offered), min(offered+roomStep/4, RoomForAll)
-	switch percent := 100 * l.busy / l.length; {
+	switch percent, meanTurn := 100*l.busy/l.length, l.busy/time.Duration(max(l.turns, 1)); {
 	case l.aside >= maxAside:
 		return less
-	case percent < sparePercent:
+	case percent < sparePercent || meanTurn < spareTurn:
 		return more
-	case percent < fullPercent:
+	case percent < fullPercent || meanTurn < fullTurn:
 		return offered
 	case offered > RoomForAll-roomStep: // There are too few requests to tell what those cost.
 		return less

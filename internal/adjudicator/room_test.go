@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
@@ -28,6 +29,17 @@ func TestRoomSettlesWhereTheThreadDoesBest(t *testing.T) {
 			if room < c.least || room > c.most {
 				t.Errorf("%s: the room settles at %d, and not between %d and %d", name, room, c.least, c.most)
 			}
+		}
+	}
+}
+
+func TestBusyThreadKeepsItsRoomUntilItFallsBehind(t *testing.T) {
+	const offered = RoomForAll / 2
+	for turn, want := range map[time.Duration]int{spareTurn / 2: +1, (spareTurn + fullTurn) / 2: 0, 2 * fullTurn: -1, 2 * roomEvery: -1} {
+		// The thread never rests, and a call costs it twice as much as a request.
+		l := threadLoad{length: roomEvery, busy: roomEvery, onCalls: roomEvery * 2 / 3, calls: 3000, requests: 3000, turns: int(roomEvery / turn)}
+		if room := l.nextRoom(offered); cmp.Compare(room, offered) != want {
+			t.Errorf("with turns of %v, the room goes from %d to %d", turn, offered, room)
 		}
 	}
 }
