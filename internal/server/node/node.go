@@ -127,6 +127,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer web.Close()
 	governor.LimitHeap()
+	preferHugeHeap()
 	go paceCollector(ctx)
 
 	for {
