@@ -1,6 +1,9 @@
 package lsm
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
 
 // What reads cost, in bytes that a merge gets through in the same time.
 const (
@@ -77,14 +80,16 @@ func screen(runs []*run, keys span, hash uint64) (spared runSet) {
 			lines[i] = lineOf(p.data, hash)
 		}
 	}
-	var copies [maxScreened][lineBytes]byte
+	// Copies of the lines would double the stack of each session that reads.
+	var touched byte
 	for i := range runs {
 		if lines[i] != nil {
-			copies[i] = *lines[i]
+			touched += lines[i][0] + lines[i][lineBytes-1]
 		}
 	}
+	runtime.KeepAlive(touched)
 	for i := range runs {
-		if lines[i] != nil && lineLacks(&copies[i], hash) {
+		if lines[i] != nil && lineLacks(lines[i], hash) {
 			spared |= 1 << i
 		}
 	}
