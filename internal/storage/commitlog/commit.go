@@ -12,6 +12,7 @@ package commitlog
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
@@ -106,10 +107,14 @@ func totalSize(entries []Entry) (bytes int) {
 	return bytes
 }
 
+// smallCommit is about the size of one with a short row or two.
+const smallCommit = 80
+
 // DecodeCommits appends the commits in data, which they point into.
 func DecodeCommits(commits []Commit, data []byte) ([]Commit, error) {
 	// The commits' writes share one allocation, or a few.
 	room := make([]keys.Write, min(len(data)/32+4, 4096))
+	commits = slices.Grow(commits, min(len(data)/smallCommit, 4096))
 	c := wire.Decoder(data)
 	for c.More() {
 		if len(room) < 4 {
