@@ -173,6 +173,27 @@ groups:
         annotations:
           summary: 'The archive is {{ $value | humanizeDuration }} behind. Restart `tidewater archive` before the logs are trimmed.'
 
+      # The second half is for a difference that was found before the node's first scrape.
+      - alert: TidewaterCopiesDiffered
+        expr: increase(tidewater_verify_differences_total[1h]) > 0 or (tidewater_verify_differences_total > 0 unless tidewater_verify_differences_total offset 1h)
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} has found copies of a row to differ. See "Copies that differ".'
+
+      - alert: TidewaterCopiesDisputed
+        expr: max(tidewater_verify_disputed_rows) > 0
+        labels: {severity: page}
+        annotations:
+          summary: 'Copies of {{ $value }} rows differ with no clear majority, so none is rebuilt. Run `tidewater verify`.'
+
+      # Allow more than a week if the database has over a terabyte.
+      - alert: TidewaterCopiesNotCompared
+        expr: max(changes(tidewater_verify_timestamp_seconds[1d])) == 0
+        for: 6d
+        labels: {severity: ticket}
+        annotations:
+          summary: No comparison has reached every copy for a week. Run `tidewater verify`.
+
       - alert: TidewaterAuditHasGaps
         expr: increase(tidewater_audit_left_out_total[10m]) > 0
         labels: {severity: ticket}

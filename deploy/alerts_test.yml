@@ -122,3 +122,22 @@ tests:
           - {labels: '{alertname="TidewaterBackupIsOld"}', value: 1}
           - {labels: '{alertname="TidewaterArchiveLags"}', value: 1}
           - {labels: '{alertname="TidewaterAuditHasGaps"}', value: 1}
+
+  - name: Copies that differ
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_available{instance="a"}', values: 1x8700}
+      - {series: 'tidewater_verify_differences_total{instance="a"}', values: 1x8700}
+      - {series: 'tidewater_verify_disputed_rows{instance="a"}', values: 1x20 0x8680}
+      - {series: 'tidewater_verify_timestamp_seconds{instance="a"}', values: 60x8700}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TidewaterCopiesDiffered"}', value: 1}
+          - {labels: '{alertname="TidewaterCopiesDisputed"}', value: 1}
+      - {expr: *firing, eval_time: 2h, exp_samples: []}
+      - expr: *firing
+        eval_time: 145h
+        exp_samples:
+          - {labels: '{alertname="TidewaterCopiesNotCompared"}', value: 1}

@@ -94,6 +94,7 @@ Start with the first three.
 | [hedging](hedging.md) | How are a lost node's own clients answered, and how is a fault measured? |
 | [upgrades](upgrades.md) | How does a format change while the cluster runs, with a way back? |
 | [archive](archive.md) | How is a mistaken `DELETE` undone? |
+| [comparing-copies](comparing-copies.md) | How is a wrong row with valid checksums found, and who is believed? |
 | [backup-places](backup-places.md) | How do backups reach S3 or a pipe, encrypted, and how long do they take? |
 | [changing-secrets](changing-secrets.md) | How do the superuser's password and the authority change while clients log in? |
 | [site-plan](site-plan.md) | What does it mean to drain a site, or to prefer one? |

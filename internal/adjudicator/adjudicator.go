@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/verify"
 	"tidewater/internal/transport"
 )
 
@@ -76,6 +77,9 @@ type Adjudicator struct {
 	// rows is nil unless this process is a lone adjudicator or one of its heirs, or lately was.
 	rows *resident
 	heir
+	// distrust says that the table of rows has been outvoted.
+	distrust    bool
+	quarantines cluster.QuarantineWatch
 
 	// RowLimits may be set before the core is run.
 	RowLimits RowLimits
@@ -204,6 +208,10 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 		a.takeSample(m)
 	case *Walk:
 		a.walk(m)
+	case *verify.CheckMemory:
+		a.checkMemory(from.Node, m)
+	case *verify.Outvoted:
+		a.takeOutvoted(m)
 	case *transport.Preload:
 		a.preloads.Keep(m, a.env.Now())
 	case *Ahead:
@@ -369,6 +377,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	t.decideBatch()
 	now := a.env.Now()
 	if t.sweep.Due(now, sweepEvery) {
+		t.forgetDoubtfulRows()
 		t.sweepWaiting(now)
 		t.sweepLocks(now)
 		t.reviewContention(now)

@@ -81,6 +81,7 @@ type heir struct {
 
 // follow keeps up the table of a process that has no term. It returns how long it can go without being called again.
 func (a *Adjudicator) follow(now time.Duration) time.Duration {
+	a.forgetDoubtfulRows()
 	epoch, frontier := a.board.View.Load().Epoch, a.board.Store.Load().Frontier
 	if standby, elsewhere := epoch.Heirs(); standby == a.board.Self || elsewhere == a.board.Self {
 		a.keepRowsUntil = now + keepRowsFor

@@ -44,6 +44,8 @@ type resident struct {
 	// epoch is the one in which the table's timestamp lies, in a generation.
 	epoch      cluster.EpochNumber
 	generation uint64
+	// began is the timestamp at which it was empty.
+	began clock.Timestamp
 	// readAt is the highest timestamp at which stores were read for it.
 	readAt clock.Timestamp
 	loader
@@ -57,7 +59,7 @@ type resident struct {
 
 func (a *Adjudicator) beginRows(epoch cluster.EpochNumber, generation uint64, at clock.Timestamp) {
 	a.dropRows()
-	a.rows = &resident{Table: rowtable.New(at, a.RowLimits.Bytes), epoch: epoch, generation: generation}
+	a.rows = &resident{Table: rowtable.New(at, a.RowLimits.Bytes), epoch: epoch, generation: generation, began: at}
 }
 
 func (a *Adjudicator) dropRows() {

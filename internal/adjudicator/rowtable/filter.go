@@ -32,9 +32,10 @@ type filters struct {
 
 // filter knows keys that have no row. Invariant: it has every key that has a row in a bucket that is complete.
 type filter struct {
-	since    clock.Timestamp
-	complete keys.Set
-	layers   []layer
+	// since is when it was begun, and scannedAt the latest timestamp of any page that it was shown.
+	since, scannedAt clock.Timestamp
+	complete         keys.Set
+	layers           []layer
 	// next is nil, or an empty layer that is to follow those.
 	next layer
 	// inLast is how many keys the last layer has. The filter's size is next looked at when that is reviewAt.
@@ -196,6 +197,24 @@ func (t *Table) ShowKeys(table keys.Table, rows []recent.Row, at clock.Timestamp
 	f := t.filters.of(table)
 	if f != nil {
 		f.complete = f.complete.Union(ended)
+		f.scannedAt = max(f.scannedAt, at)
 	}
 	return f != nil
+}
+
+// NextFiltered returns the first table from one on that has a filter, if there is any.
+func (t *Table) NextFiltered(from keys.Table) (next keys.Table, found bool) {
+	for table := range t.filters.byTable {
+		if table >= from && (!found || table < next) {
+			next, found = table, true
+		}
+	}
+	return next, found
+}
+
+// Denies reports whether a filter says that a key had no row at a timestamp. It cannot say so of a time before its
+// last page was scanned, since it was never shown the keys that had been deleted by then.
+func (t *Table) Denies(key keys.Key, at clock.Timestamp) bool {
+	f := t.filters.of(key.Table())
+	return f != nil && f.scannedAt <= at && at <= t.through && t.filters.lack(key)
 }

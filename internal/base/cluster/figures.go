@@ -20,6 +20,8 @@ type Figures struct {
 	Secrets Secrets
 	// Release names the node's program.
 	Release string
+	// Disputed is that of its Comparison.
+	Disputed int
 }
 
 // Secrets lets nodes compare whom they let in. The digests go to peers alone, never into a report.
@@ -49,6 +51,7 @@ func (f *Figures) Fields(c *wire.Codec) {
 	wire.Slice(c, &f.Hot)
 	f.Secrets.Fields(c)
 	wire.String(c, &f.Release)
+	wire.Int(c, &f.Disputed)
 }
 
 // Fields implements wire.Value.

@@ -100,6 +100,8 @@ type StoreStatus struct {
 	Stranded bool
 	// Late says that Frontier has lately trailed the clock by more than is usual.
 	Late bool
+	// Quarantines counts the times that this process has withheld rows, because other copies outvoted them.
+	Quarantines int
 }
 
 // Kept returns the buckets of which the store's disk may have the last copy.
@@ -300,8 +302,9 @@ type Board struct {
 	// View is posted by control, and so is Cluster, which is as in Status.
 	View    atomic.Pointer[View]
 	Cluster atomic.Uint64
-	// Store is posted by the frontier.
-	Store atomic.Pointer[StoreStatus]
+	// Store and Comparison are posted by the frontier.
+	Comparison atomic.Pointer[Comparison]
+	Store      atomic.Pointer[StoreStatus]
 	// Pins and Accuses are posted by the gateway.
 	Accuses atomic.Pointer[NodeID]
 	Pins    atomic.Pointer[Pins]
@@ -347,6 +350,7 @@ func (b *Board) Format() wire.Format {
 func NewBoard(self Process, source clock.Source) *Board {
 	b := &Board{Self: self, Clock: clock.NewSteady(source), Formats: wire.Spoken}
 	b.Store.Store(&StoreStatus{})
+	b.Comparison.Store(&Comparison{})
 	b.Logged.Store(new([]Stretch))
 	b.Unreceived.Store(new([]Stretch))
 	b.Pins.Store(&Pins{})
@@ -390,6 +394,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	if s.Store.Damaged {
 		s.Store.Salvage.Fields(c)
 	}
+	wire.Int(c, &s.Store.Quarantines)
 	wire.Fixed(c, &s.Secured)
 	wire.Fixed(c, &s.EverSecured)
 	wire.Int(c, &s.History)

@@ -83,6 +83,10 @@ func (p *process) count() {
 	p.reached["a row was scanned for the table of rows"] += int(a.Rows.Scanned.Load())
 	p.reached["a table had a filter for absent keys"] += int(a.Rows.Filters.Load())
 	p.reached["an adjudicator began with a warm table of rows"] += int(a.Rows.Inherited.Load())
+	p.reached["the copies of a row were compared"] += int(p.cores.Verifier.Counters.Rows.Load())
+	if p.board.Comparison.Load().Whole != 0 {
+		p.reach("a node knew of a comparison that reached every copy")
+	}
 	p.reached["reruns shared a cached range"] += int(a.CachedRanges.Load())
 	p.reached["keys were reserved for a client"] += int(a.Reservations.Load())
 	p.reached["a commit waited for a reservation"] += int(a.Delayed.Load())
@@ -120,6 +124,9 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 				t.reach(l.path)
 			}
 		}
+	}
+	if strings.HasPrefix(r.Message, "copies of a row differ") && !t.tampered {
+		t.fail("copies", "%s has found copies to differ, though nobody has changed one", t.id)
 	}
 	if r.Message == "the next epoch is offered" {
 		t.ambushOffer(t.machine)

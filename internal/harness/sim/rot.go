@@ -3,11 +3,15 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/verify"
 	"tidewater/internal/transport"
 )
 
@@ -25,6 +29,9 @@ func badBlocks(w *world, target []*machine, lasts time.Duration) func() {
 	for _, m := range target {
 		m.rot(oneOf(w.rand, 0.1, 1))
 		m.after(w.between(0, lasts), func() { m.disk.engine.scrubbed = m.hasBadBlocks() })
+		if w.verifies {
+			m.after(oneOf(w.rand, 0, w.between(0, lasts)), m.outvote)
+		}
 	}
 	return nil
 }
@@ -37,6 +44,21 @@ func (m *machine) rot(share float64) {
 			m.disk.engine.rot(key)
 		}
 	}
+}
+
+// outvote tells a process that its table of rows is wrong, and so are its unreadable rows. Those are the ones that it may lose.
+func (m *machine) outvote() {
+	p := m.process
+	if p == nil {
+		return
+	}
+	verdict := &verify.Outvoted{Boot: p.board.Self.Boot, At: p.board.Store.Load().Frontier}
+	for _, key := range slices.Sorted(maps.Keys(m.disk.engine.bad)) {
+		verdict.Ranges = append(verdict.Ranges, store.RangeOfKey(keys.Key(key)))
+		m.reach("a store was told that a row was outvoted")
+	}
+	p.loops[actor.Control].Post(actor.Frontier, verdict)
+	p.loops[actor.Control].Post(actor.Adjudicator, verdict)
 }
 
 func (m *machine) hasBadBlocks() bool { return len(m.disk.engine.bad) > 0 }

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/storage/verify"
 )
 
 // rowLimits returns those of a process's table of rows. In a drawn run most are so small that they evict, and that their filters fill up.
@@ -21,6 +22,16 @@ func (p *process) rowLimits() adjudicator.RowLimits {
 		Bytes:    oneOf(random, rowtable.MinBytes, rowtable.MinBytes, 4*rowtable.MinBytes, 64<<10),
 		PageRows: oneOf(random, 2, 64, 64, 64, 2048, 2048), SampleOneIn: oneOf(random, 1, 3, 17),
 	}
+}
+
+// verifyPace has pages of a few rows, and passes that are short enough to meet a run's faults.
+func (p *process) verifyPace() verify.Pace {
+	random := rand.New(rand.NewPCG(uint64(p.board.Self.Boot), 1))
+	pace := verify.Pace{PageBytes: oneOf(random, 256, 2048, 1<<20, 1<<20), Rest: 100 * ms, Patience: oneOf(random, 0, 1000*ms), ShareEvery: 300 * ms}
+	if p.verifies {
+		pace.Pause = 10 * ms
+	}
+	return pace
 }
 
 // logged has every write that an adjudicator has accepted, by key.

@@ -27,8 +27,8 @@ func (n *node) handleBackups(mux *http.ServeMux) {
 
 type backupPage func(backup.Server, http.ResponseWriter, *http.Request)
 
-// copying serves such a page to any superuser, who could do as much in SQL. Its transactions must have ended before the store is closed.
-func (n *node) copying(page backupPage) http.HandlerFunc {
+// transacting is for pages that run transactions, which must have ended before the store is closed.
+func (n *node) transacting(page func(*process, http.ResponseWriter, *http.Request)) http.HandlerFunc {
 	return n.running(func(p *process, w http.ResponseWriter, r *http.Request) {
 		if !p.copies.TryRLock() {
 			http.Error(w, fmt.Sprintf("node %s is stopping", n.Name), http.StatusServiceUnavailable)
@@ -38,13 +38,20 @@ func (n *node) copying(page backupPage) http.HandlerFunc {
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
 		defer context.AfterFunc(p.alive, cancel)()
+		page(p, w, r.WithContext(ctx))
+	})
+}
+
+// copying serves a backupPage to any superuser, who could do as much in SQL.
+func (n *node) copying(page backupPage) http.HandlerFunc {
+	return n.transacting(func(p *process, w http.ResponseWriter, r *http.Request) {
 		server := backup.Server{
 			Database: p.Gateway, Cluster: n.Cluster.Name, Log: p.Gateway.Log, Unready: n.unready,
 			History: func() backup.History { return backup.HistoryOf(p.board.View.Load().Epoch) },
 		}
 		// guard has checked the password.
-		if user, _, _ := r.BasicAuth(); n.Security.PasswordFile == "" || user == catalog.Founder || server.Admit(ctx, w, user) {
-			n.lasting(n.auditCopy(func(w http.ResponseWriter, r *http.Request) { page(server, w, r) }))(w, r.WithContext(ctx))
+		if user, _, _ := r.BasicAuth(); n.Security.PasswordFile == "" || user == catalog.Founder || server.Admit(r.Context(), w, user) {
+			n.lasting(n.auditCopy(func(w http.ResponseWriter, r *http.Request) { page(server, w, r) }))(w, r)
 		} else {
 			n.auditRefusal(r, insufficientPrivilege)
 		}

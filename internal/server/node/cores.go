@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/verify"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/admission"
 )
@@ -44,6 +45,7 @@ type Parts struct {
 	// SegmentBytes is the size of a log's files, or 0 for a sixteenth of the history.
 	SegmentBytes int64
 	RowLimits    adjudicator.RowLimits
+	VerifyPace   verify.Pace
 }
 
 // Cores are the state machines of one process.
@@ -52,6 +54,7 @@ type Cores struct {
 	All         [actor.Parts]actor.Core
 	Adjudicator *adjudicator.Adjudicator
 	Gateway     *txn.Gateway
+	Verifier    *verify.Verifier
 
 	control *control.Control
 	logs    *commitlog.Logs
@@ -100,6 +103,8 @@ func Assemble(p Parts) (*Cores, error) {
 		return nil, errors.Join(err, c.close())
 	}
 	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile)
+	c.Verifier = follower.Verifier()
+	c.Verifier.SetPace(p.VerifyPace)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
 	c.Adjudicator.RowLimits = p.RowLimits
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)

@@ -28,6 +28,9 @@ const (
 func (n *node) report(p *process) *status.Report {
 	r := status.New(n.Cluster.Name, p.board.View.Load())
 	r.Events = n.diary.Events()
+	if whole := p.board.Comparison.Load().Whole; whole != 0 {
+		r.Verified = time.Unix(0, int64(whole)).UTC()
+	}
 	return r
 }
 
@@ -79,7 +82,7 @@ func (m *meter) read(ctx context.Context) *cluster.Figures {
 	f := &cluster.Figures{
 		Commits: rate(float64(m.commits - last.commits)), Refused: rate(float64(m.refused - last.refused)),
 		Median: m.tally.quantile(last.tally, 0.5), P99: m.tally.quantile(last.tally, 0.99),
-		Connections: m.clients.Connections(), Lag: m.frontierLag(),
+		Connections: m.clients.Connections(), Lag: m.frontierLag(), Disputed: m.board.Comparison.Load().Disputed,
 	}
 	for i, hot := range m.Adjudicator.Hot.Top(status.MaxHotKeys) {
 		writes := rate(hot.Share * float64(m.adjudicated-last.adjudicated))
@@ -89,7 +92,7 @@ func (m *meter) read(ctx context.Context) *cluster.Figures {
 		if i == 0 {
 			m.readCatalog(ctx)
 		}
-		table, key := nameKey(m.catalog, hot.Key)
+		table, key := nameKey(m.catalog, hot.Key, maxKeyText)
 		f.Hot = append(f.Hot, cluster.HotKey{Table: table, Key: key, Writes: writes})
 	}
 	return f
@@ -124,8 +127,8 @@ func (m *meter) readCatalog(ctx context.Context) {
 	})
 }
 
-// nameKey returns the table or index of a key, and for a row with a primary key its columns.
-func nameKey(c *catalog.Catalog, key keys.Key) (table, columns string) {
+// nameKey returns the table or index of a key, and for a row with a primary key its columns, in about limit bytes at most.
+func nameKey(c *catalog.Catalog, key keys.Key, limit int) (table, columns string) {
 	for _, t := range c.Tables {
 		for _, index := range t.Indexes {
 			if index.ID == key.Table() || index.ByRow == key.Table() {
@@ -143,8 +146,8 @@ func nameKey(c *catalog.Catalog, key keys.Key) (table, columns string) {
 		for _, i := range t.Key {
 			parts = append(parts, t.Columns[i].Name+" = "+types.Format(t.Columns[i].Type, row[i], time.UTC))
 		}
-		if columns = strings.Join(parts, ", "); len(columns) > maxKeyText {
-			columns = strings.ToValidUTF8(columns[:maxKeyText], "") + "…"
+		if columns = strings.Join(parts, ", "); len(columns) > limit {
+			columns = strings.ToValidUTF8(columns[:limit], "") + "…"
 		}
 		return t.Name, columns
 	}

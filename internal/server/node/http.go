@@ -55,6 +55,7 @@ func (n *node) handler() http.Handler {
 			p.loops[actor.Control].Post(actor.Control, request)
 		}
 	}))
+	operator("POST /verify", n.transacting(n.verify))
 	n.handleBackups(mux)
 	operator("GET /debug/pprof/", pprof.Index)
 	operator("GET /debug/pprof/profile", pprof.Profile)

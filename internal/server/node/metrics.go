@@ -42,6 +42,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	if p := c.current.Load(); p != nil {
 		s.process(p)
+		s.comparison(p)
 		s.space(c.node, p.board.View.Load())
 		s.droppedDatagrams(p.mesh)
 		s.report(status.New(c.Cluster.Name, p.board.View.Load()))

@@ -31,6 +31,7 @@ import (
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/verify"
 	"tidewater/internal/transport"
 	"tidewater/internal/transport/listen"
 	"tidewater/internal/transport/nowait"
@@ -80,6 +81,8 @@ type process struct {
 	// alive ends when the process begins to stop. Backups and restores hold copies for reading.
 	alive  context.Context
 	copies sync.RWMutex
+	// verifying is held by `tidewater verify`.
+	verifying sync.Mutex
 }
 
 // crash is why a process stopped itself.
@@ -217,6 +220,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		Remnant:    store.ReadRemnant(n.fs, n.storeDir()),
 		Reruns:     rerunner,
 		RowLimits:  adjudicator.RowLimitsFor(rowMemory(n.Cluster)),
+		VerifyPace: verify.Usual,
 		NewParker:  txn.NewParker,
 		Sched:      sched.Real{},
 		Measure:    p.measure,

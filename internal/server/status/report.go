@@ -35,6 +35,8 @@ type Report struct {
 	SitePlan cluster.SitePlan `json:"site_plan"`
 	// Secrets says how many passwords and authorities the nodes have. It is empty unless all are within reach, and agree.
 	Secrets string `json:"secrets"`
+	// Verified is when the last comparison that reached every copy began, if there has been one.
+	Verified time.Time `json:"verified,omitzero"`
 	// ClockBound is how far apart two healthy clocks can be.
 	ClockBound Millis   `json:"clock_bound_ms"`
 	Sites      []Site   `json:"sites"`

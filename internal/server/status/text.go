@@ -20,6 +20,9 @@ func (r *Report) String() string {
 		fmt.Fprintf(w, "  - %s\n", problem)
 	}
 	fmt.Fprintf(w, "\nCluster %s in epoch %d, as %s sees it. It has format %d.\n%s", r.Cluster, r.Epoch, r.Node, r.Format, r.upgrade())
+	if !r.Verified.IsZero() {
+		fmt.Fprintf(w, "Every copy has been compared since %s.\n", r.Verified.Format(time.RFC3339))
+	}
 	if r.Secrets != "" {
 		fmt.Fprintln(w, r.Secrets)
 	}

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/verify"
 	"tidewater/internal/transport"
 )
 
@@ -44,10 +45,11 @@ type Follower struct {
 	env   actor.Env
 	board *cluster.Board
 
-	store   *store.Store
-	server  *store.Server
-	copier  *store.Copier
-	written *Written
+	store    *store.Store
+	server   *store.Server
+	copier   *store.Copier
+	written  *Written
+	verifier *verify.Verifier
 
 	// latest is the newest epoch known, and following the one that the frontier is in. sources has
 	// one element for each of its logs, or none if that epoch has been forgotten.
@@ -61,6 +63,7 @@ type Follower struct {
 
 	punctuality punctuality
 	replay      replayPace
+	quarantines cluster.QuarantineWatch
 }
 
 // NewFollower returns a follower that goes on from where the store is.
@@ -70,6 +73,7 @@ func NewFollower(env actor.Env, board *cluster.Board, s *store.Store, compile st
 		server: store.NewServer(env, s), copier: store.NewCopier(env, board, s),
 	}
 	f.server.Compile = compile
+	f.verifier = verify.New(env, board, s, f.server)
 	f.written.noteAll(s.Frontier())
 	f.publish()
 	return f
@@ -77,6 +81,9 @@ func NewFollower(env actor.Env, board *cluster.Board, s *store.Store, compile st
 
 // Written returns the follower's record of when tables were written.
 func (f *Follower) Written() *Written { return f.written }
+
+// Verifier returns the part that compares copies.
+func (f *Follower) Verifier() *verify.Verifier { return f.verifier }
 
 // Handle implements actor.Core.
 func (f *Follower) Handle(from cluster.Process, message any) {
@@ -107,7 +114,7 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 			s.noteTrickle(m, f.board.View.Load(), f.env.Now())
 		}
 	default:
-		_ = f.server.Handle(from, message) || f.copier.Handle(message)
+		_ = f.server.Handle(from, message) || f.copier.Handle(message) || f.verifier.Handle(from, message)
 	}
 }
 
@@ -167,6 +174,9 @@ func (f *Follower) Flush() time.Duration {
 	}
 	if f.tending.Due(now, tendEvery) && f.latest.Number > 0 {
 		f.store.KeepNames(view.NameAge())
+		if f.quarantines.Fired(view) {
+			f.written.noteAll(f.store.Frontier() + 1) // The gateway may have kept wrong rows from that store.
+		}
 		f.repair(view, now)
 		f.replay.tend(view, f.store.Frontier(), now)
 		f.flushForPredecessors(view)
@@ -178,6 +188,7 @@ func (f *Follower) Flush() time.Duration {
 		f.tend(s, view, now)
 		wait = min(wait, f.challenge(s, view, now))
 	}
+	f.verifier.Flush(view, now)
 	f.server.Flush()
 	if now < f.replay.paidAt {
 		wait = min(wait, f.replay.paidAt-now)

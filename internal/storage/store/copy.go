@@ -263,6 +263,7 @@ func (s *Store) sendChunk(c askedChunk) {
 		if s.fail(err); err != nil && len(reply.rows) == 0 {
 			reply.refusal = NotHere
 		}
+		s.quarantine.trim(reply, c.bucket, c.from)
 		reply.id = c.id
 		s.env.Send(c.by, actor.Frontier, reply)
 		return nil

@@ -92,6 +92,7 @@ func (s *Store) beginReplacement() {
 	s.condition, s.salvage, s.complete = damaged, s.complete, keys.Set{}
 	clear(s.copied)
 	s.fillings++
+	s.quarantine.mending = len(s.quarantine.all())
 	s.background(actor.StoreWrites, func() error {
 		engine, err := s.writer.engine.BeginReplacement()
 		if err == nil {
@@ -150,6 +151,8 @@ func (s *Store) exchange() {
 		s.mu.Unlock()
 		s.condition, s.salvage, s.written, s.flushed, s.flushedAt = sound, keys.Set{}, p, p, s.env.Now()
 		s.env.Logger().Info("the damaged store has been replaced, and is set aside")
+		s.quarantine.replacedAt = s.Frontier()
+		s.withhold(s.quarantine.all()[s.quarantine.mending:])
 	})
 }
 

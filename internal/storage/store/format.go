@@ -20,6 +20,9 @@ var checkpointKey = []byte("\x00\x00\x00\x00\x00checkpoint")
 // spareCheckpointKey has the same value, at the other end of the files. Without a checkpoint no row is of any use.
 var spareCheckpointKey = []byte("\xff\xff\xff\xff\xffcheckpoint")
 
+// quarantineKey has the ranges that are withheld, and progressKey how far copies have been compared. Either may be missing.
+var quarantineKey, progressKey = []byte("\x00\x00\x00\x00\x00quarantine"), []byte("\x00\x00\x00\x00\x00progress")
+
 const (
 	// These begin the entries of the two expiry queues.
 	tombstonePrefix = "\x00\x00\x00\x00\x00expiry"

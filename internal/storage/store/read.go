@@ -56,6 +56,9 @@ func (s *Store) find(at clock.Timestamp, buckets keys.Set) ([]*layer, Refusal) {
 // Get returns a key's row as of a timestamp. A key of which nothing is known may have been deleted
 // as late as the horizon, so that is its version.
 func (s *Store) Get(key keys.Key, at clock.Timestamp) (recent.Row, Refusal) {
+	if s.quarantine.has(key) {
+		return recent.Row{}, NotHere
+	}
 	var bucket keys.Set
 	bucket.Add(key.Bucket())
 	s.mu.RLock()
@@ -265,6 +268,9 @@ func (s *Store) scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 	span := q.Span
 	if page.More {
 		span, _ = q.Split(page.Edge)
+	}
+	if s.quarantine.meets(span, q.Buckets) {
+		return Page{}, NotHere
 	}
 	var newer []recent.Row
 	for bucket := range q.Buckets.Each() {

@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/lsm"
 	"tidewater/internal/storage/oldstore"
 )
@@ -45,7 +44,7 @@ func ReadRemnant(fs vfs.FS, dir string) (furthest cluster.Remnant) {
 func FindRemnant(get func(key []byte) []byte) cluster.Remnant {
 	for _, key := range [][]byte{checkpointKey, spareCheckpointKey} {
 		var p checkpoint
-		if value := get(key); len(value) > 0 && wire.Spoken.CheckFile("the store", wire.Format(value[0])) == nil && wire.Format(value[0]).Decode(value[1:], &p) == nil {
+		if decodeStamped(get(key), &p) {
 			return cluster.Remnant{Frontier: p.at, Cluster: p.owner.Cluster, Generation: p.owner.Generation}
 		}
 	}

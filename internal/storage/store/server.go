@@ -48,7 +48,7 @@ func NewServer(env actor.Env, store *Store) *Server { return &Server{env: env, s
 func (s *Server) Handle(from cluster.Process, message any) bool {
 	switch m := message.(type) {
 	case *getRequest:
-		s.serveAt(m.at, actor.Reads, func(behind time.Duration) {
+		s.ServeAt(m.at, actor.Reads, func(behind time.Duration) {
 			reply := &getReply{id: m.id, behind: behind, results: make([]result, len(m.gets))}
 			size := 0
 			for i, g := range m.gets {
@@ -71,7 +71,7 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		if m.scan.Long() {
 			lane = actor.Scans
 		}
-		s.serveAt(m.at, lane, func(time.Duration) {
+		s.ServeAt(m.at, lane, func(time.Duration) {
 			page, refusal := s.store.Scan(&m.scan, m.at)
 			page.Rows = s.matching(page.Rows, m.filter)
 			if size := page.Size(); size >= LeastRate {
@@ -99,7 +99,8 @@ func (s *Server) matching(rows []recent.Row, filter []byte) []recent.Row {
 	})
 }
 
-func (s *Server) serveAt(at clock.Timestamp, lane actor.Lane, serve func(behind time.Duration)) {
+// ServeAt runs a read in a lane once the frontier has reached a timestamp, or has been waited for long enough.
+func (s *Server) ServeAt(at clock.Timestamp, lane actor.Lane, serve func(behind time.Duration)) {
 	if at > s.store.Frontier() && len(s.parked) < maxParkedReads {
 		s.parked = append(s.parked, parkedRead{at, s.env.Now(), lane, serve})
 	} else {

@@ -119,6 +119,8 @@ type Store struct {
 	users     atomic.Int32
 	broken    atomic.Bool
 	condition condition
+
+	quarantine quarantine
 }
 
 // Open returns the store in engine. nameAge is how long the rows of keys.NameTable live.
@@ -142,6 +144,7 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 		written:  p, flushed: p, flushedAt: now,
 	}
 	s.layers = []*layer{{start: p.at, end: p.at, held: p.complete, writes: newMemtable(), base: s.newBase(snapshot, p), opened: now}}
+	s.resumeQuarantine()
 	return s, nil
 }
 
@@ -173,11 +176,12 @@ func (s *Store) Held() keys.Set { return s.open().held }
 // Status returns what the store can tell its peers.
 func (s *Store) Status() cluster.StoreStatus {
 	if s.condition != sound {
-		return cluster.StoreStatus{Damaged: true, Salvage: s.written.complete.Intersect(s.salvage), Frontier: s.Frontier(), Flushed: s.flushed.at}
+		return cluster.StoreStatus{Damaged: true, Salvage: s.written.complete.Intersect(s.salvage), Frontier: s.Frontier(), Flushed: s.flushed.at, Quarantines: s.quarantine.count}
 	}
 	return cluster.StoreStatus{
 		Complete: s.written.complete.Intersect(s.complete), Frontier: s.Frontier(),
 		Durable: s.flushed.complete.Intersect(s.complete), Flushed: s.flushed.at,
+		Quarantines: s.quarantine.count,
 	}
 }
 

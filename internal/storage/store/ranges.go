@@ -1,0 +1,158 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/base/wire"
+)
+
+// Range is the whole keys in [From, To). Unlike a keys.Span it may cross tables and buckets. Both ends have a key's header.
+type Range struct{ From, To keys.Key }
+
+// RangeOfBuckets returns the range of all rows from one bucket through another.
+func RangeOfBuckets(first, last keys.Bucket) (r Range) {
+	r.From, _ = bucketBounds(first)
+	_, r.To = bucketBounds(last)
+	return r
+}
+
+// RangeOfKey returns the range that has one key alone.
+func RangeOfKey(key keys.Key) Range { return Range{bytes.Clone(key), successor(key)} }
+
+// RangeOfSpan returns the range of a span's keys in one bucket.
+func RangeOfSpan(bucket keys.Bucket, span keys.Span) Range {
+	if len(span.End) == 0 {
+		return Range{partitionKey(bucket, span.Table, span.Start), partitionKey(bucket, span.Table+1, nil)}
+	}
+	return Range{partitionKey(bucket, span.Table, span.Start), partitionKey(bucket, span.Table, span.End)}
+}
+
+// Empty reports whether no key is in the range.
+func (r Range) Empty() bool { return bytes.Compare(r.From, r.To) >= 0 }
+
+// Contains reports whether a key is in the range.
+func (r Range) Contains(key keys.Key) bool {
+	return bytes.Compare(r.From, key) <= 0 && bytes.Compare(key, r.To) < 0
+}
+
+func (r Range) overlaps(other Range) bool {
+	return bytes.Compare(r.From, other.To) < 0 && bytes.Compare(other.From, r.To) < 0
+}
+
+func (r Range) buckets() (set keys.Set) {
+	for b := int(r.From.Bucket()); b <= int(r.To.Bucket()); b++ {
+		set.Add(keys.Bucket(b))
+	}
+	return set
+}
+
+// Fields implements wire.Value.
+func (r *Range) Fields(c *wire.Codec) {
+	r.From.Fields(c)
+	r.To.Fields(c)
+}
+
+const (
+	// Visit scans visitRows at a time. A row takes rowCost of its budget beyond its bytes, and a scan takes at least
+	// one for each row that it may have looked at, so that tombstones count too.
+	visitRows, rowCost = 2048, 16
+	// seekCost is the least that a table in a bucket takes.
+	seekCost = 64
+)
+
+// Visit shows the rows that a range had at a timestamp, in order, until about budget bytes have been read. It returns how
+// far it has got, which is beyond the range's start. It reads as a transaction would, so it sees what one would be told.
+func (s *Store) Visit(r Range, at clock.Timestamp, budget int, visit func(recent.Row)) (keys.Key, Refusal) {
+	s.mu.RLock()
+	layers, refusal := s.find(at, r.buckets())
+	if refusal != Answered {
+		s.mu.RUnlock()
+		return r.From, refusal
+	}
+	b := layers[0].base
+	b.refs.Add(1)
+	defer b.release()
+	var written []recent.Partition
+	for _, l := range layers {
+		for id := range l.writes.partitions {
+			written = append(written, id)
+		}
+	}
+	s.mu.RUnlock()
+
+	starts := partitionStarts(written, r)
+	for budget > 0 && !r.Empty() {
+		q := Scan{Span: keys.Span{Table: r.From.Table(), Start: r.From.Columns()}, Limit: min(visitRows, budget/rowCost+1)}
+		if q.Buckets.Add(r.From.Bucket()); bytes.HasPrefix(r.To, r.From[:keys.HeaderLen]) {
+			q.Span.End = r.To.Columns()
+		}
+		page, refusal := s.scan(&q, at)
+		if refusal != Answered {
+			return r.From, refusal
+		}
+		for _, row := range page.Rows {
+			visit(row)
+			if budget -= rowCost + len(row.Key) + len(row.Value); budget <= 0 {
+				return successor(row.Key), Answered
+			}
+		}
+		if page.More {
+			budget -= max(q.Limit-len(page.Rows), 0)
+			r.From = partitionKey(r.From.Bucket(), q.Span.Table, page.Edge)
+			continue
+		}
+		budget -= seekCost
+		r.From = partitionKey(r.From.Bucket(), q.Span.Table+1, nil)
+		next, err := b.nextPartition(r)
+		if err != nil {
+			s.fail(err)
+			return r.From, NotHere
+		}
+		if i, _ := slices.BinarySearchFunc(starts, []byte(r.From), bytes.Compare); i < len(starts) && bytes.Compare(starts[i], next) < 0 {
+			next = starts[i]
+		}
+		r.From = next
+	}
+	if r.Empty() {
+		return r.To, Answered
+	}
+	return r.From, Answered
+}
+
+// partitionStarts returns, in order, the first keys of those partitions that begin in a range.
+func partitionStarts(ids []recent.Partition, r Range) (starts [][]byte) {
+	buckets := r.buckets()
+	for _, id := range ids {
+		if bucket := keys.Bucket(id); buckets.Has(bucket) {
+			if start := partitionKey(bucket, keys.Table(id>>8), nil); r.Contains(start) {
+				starts = append(starts, start)
+			}
+		}
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	return starts
+}
+
+// nextPartition returns the start of the first partition that has a stored row in a range, or else the range's end.
+func (b *base) nextPartition(r Range) (keys.Key, error) {
+	if r.Empty() {
+		return r.To, nil
+	}
+	it, err := b.Iterate(r.From, r.To)
+	if err != nil {
+		return nil, err
+	}
+	next := r.To
+	for ok := it.First(); ok; ok = it.Next() {
+		// A key may be as wrong as a value. One that is in no table is never read.
+		if key := keys.Key(it.Key()); len(key) >= keys.HeaderLen && key.Table() != 0 && key.Table() != noTable {
+			next = bytes.Clone(key[:keys.HeaderLen])
+			break
+		}
+	}
+	return next, it.Close()
+}

@@ -1,0 +1,22 @@
+package main
+
+// These are bugs in the comparison of copies [R13].
+func init() {
+	bugs = append(bugs, []bug{
+		{name: "half-of-the-copies-outvote-the-others", edits: []edit{
+			{"storage/verify/vote.go", "2*len(most) > copies", "2*len(most) >= copies"},
+		}},
+		{name: "outvoted-row-is-served", edits: []edit{
+			{"storage/store/read.go", "if s.quarantine.has(key) {", "if false {"},
+		}},
+		{name: "outvoted-row-is-copied", edits: []edit{
+			{"storage/store/copy.go", "s.quarantine.trim(reply, c.bucket, c.from)", ""},
+		}},
+		{name: "restart-ends-a-quarantine", edits: []edit{
+			{"storage/store/store.go", "s.resumeQuarantine()", ""},
+		}},
+		{name: "dropped-table-is-compared", edits: []edit{
+			{"storage/verify/pass.go", " && firstKey(r.listings()) == nil", ""},
+		}},
+	}...)
+}
