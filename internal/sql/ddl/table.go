@@ -45,6 +45,7 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 	}
 	setOnCommit(t, n.Oncommit)
 	var constraints []*pg.Constraint
+	var likes []likeness
 	for element := range paced(c, n.TableElts) {
 		switch {
 		case element.GetColumnDef() != nil:
@@ -52,13 +53,13 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 		case element.GetConstraint() != nil:
 			constraints = append(constraints, element.GetConstraint())
 		default:
-			fail.Unsupported("CREATE TABLE (LIKE ...)")
+			likes = append(likes, c.addColumnsLike(t, element.GetTableLikeClause()))
 		}
 	}
 	for element := range paced(c, n.TableElts) {
 		c.addDefault(t, element.GetColumnDef())
 	}
-	c.addConstraints(t, constraints)
+	c.addConstraints(t, constraints, likes...)
 	for i := range t.Checks { // There are no older rows.
 		t.Checks[i].NotValid = false
 	}
@@ -190,14 +191,19 @@ func (c *Change) addDefault(t *catalog.Table, def *pg.ColumnDef) {
 }
 
 // addConstraints adds the foreign keys last, since one may lead to a key of the table itself.
-func (c *Change) addConstraints(t *catalog.Table, constraints []*pg.Constraint) {
-	for _, foreign := range []bool{false, true} {
+func (c *Change) addConstraints(t *catalog.Table, constraints []*pg.Constraint, likes ...likeness) {
+	add := func(foreign bool) {
 		for k := range paced(c, constraints) {
 			if (k.Contype == pg.ConstrType_CONSTR_FOREIGN) == foreign {
 				c.addConstraint(t, k)
 			}
 		}
 	}
+	add(false)
+	for _, like := range likes {
+		c.finishLike(t, like)
+	}
+	add(true)
 }
 
 func hasConstraint(t *catalog.Table, name string) bool {
@@ -325,9 +331,8 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 			column.Ordinal = plan.ColumnOf(t, name)
 		} else if i := bareColumn(t, elem.Expr); i >= 0 {
 			column.Expr, column.Ordinal, name = "", i, t.Columns[i].Name
-		} else if name = "expr"; elem.Expr.GetFuncCall() != nil {
-			parts := parse.Names(elem.Expr.GetFuncCall().Funcname)
-			name = parts[len(parts)-1]
+		} else {
+			name = indexedName(elem.Expr)
 		}
 		if len(elem.Opclass)+len(elem.Collation) > 0 {
 			indexed := plan.NewUnit(c.before).IndexType(exec.NewTable(t), &catalog.Index{Columns: []catalog.IndexColumn{column}}, 0)
@@ -349,6 +354,14 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		c.reconcile(old, t, rowWork{})
 	}
 	return "CREATE INDEX"
+}
+
+// indexedName returns what an expression gives to the name of its index.
+func indexedName(expr *pg.Node) string {
+	if parts := parse.Names(expr.GetFuncCall().GetFuncname()); len(parts) > 0 {
+		return parts[len(parts)-1]
+	}
+	return "expr"
 }
 
 // bareColumn returns the ordinal of the column that a valid expression merely names, or -1.

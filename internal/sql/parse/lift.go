@@ -55,14 +55,14 @@ func (l *Lifter) Reset(query string) {
 func (l *Lifter) Refused() bool { return l.refused }
 
 var (
-	liftedCommands = []string{"select", "update", "insert", "delete", "with", "call"}
+	liftedCommands = []string{"select", "update", "insert", "delete", "merge", "with", "call"}
 	// plainCommands keep their literals. Any other command might hold a semicolon of its own.
 	plainCommands = []string{"begin", "commit", "set", "rollback", "start", "end", "savepoint", "release", "show"}
 	// beforeValue has the words that an expression may follow. After any other, as in date '2027-01-04',
 	// a literal is part of the syntax.
 	beforeValue = []string{"and", "or", "select", "when", "then", "else", "between", "limit", "offset"}
 	// beforeSyntax has the words after which brackets hold modifiers, positions, an index's expressions or a sequence's name.
-	beforeSyntax = []string{"numeric", "decimal", "varchar", "char", "character", "varying", "timestamp", "timestamptz", "interval", "float", "on", "conflict", "nextval", "currval"}
+	beforeSyntax = []string{"numeric", "decimal", "varchar", "char", "character", "varying", "timestamp", "timestamptz", "interval", "float", "bit", "on", "conflict", "nextval", "currval"}
 	// afterOrder has the words that end a GROUP BY or an ORDER BY.
 	afterOrder = []string{"limit", "offset", "having", "union"}
 )

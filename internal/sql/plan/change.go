@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/sql/parse"
 )
 
-// change compiles an INSERT, UPDATE or DELETE as a query with a row for each row that it changes.
+// change compiles an INSERT, UPDATE, DELETE or MERGE as a query with a row for each row that it changes.
 func (u *Unit) change(node *pg.Node, parent *scope) (command string, q *query) {
 	c := &change{Unit: u, scope: &scope{parent: parent}}
 	switch n := node.Node.(type) {
@@ -23,6 +23,8 @@ func (u *Unit) change(node *pg.Node, parent *scope) (command string, q *query) {
 		return "UPDATE", c.update(n.UpdateStmt)
 	case *pg.Node_DeleteStmt:
 		return "DELETE", c.delete(n.DeleteStmt)
+	case *pg.Node_MergeStmt:
+		return "MERGE", c.merge(n.MergeStmt)
 	}
 	if u.Variables != nil {
 		fail.Unsupported("%s in a function", feature(node))
@@ -50,6 +52,8 @@ type change struct {
 	others names
 	// override is an INSERT's OVERRIDING clause.
 	override pg.OverridingKind
+	// updated is set for an INSERT. It is true if ON CONFLICT has updated the row, and otherwise NULL.
+	updated *expr
 	// subqueryRow has the values of the latest SET (a, b) = (SELECT …), which the parser repeats for each column.
 	subqueryRow []*expr
 }
@@ -93,14 +97,19 @@ func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, 
 	return set
 }
 
-// rows plans the reading of the target's whole rows, each once.
-func (c *change) rows(set *joinSet) rel {
+// readWholeTarget follows the statement's expressions, which need SELECT if they read the target.
+func (c *change) readWholeTarget() {
 	if len(c.usedOf(c.target.slots)) > 0 {
 		c.need("SELECT", c.target.table)
 	}
 	for _, slot := range c.target.slots {
 		c.used[slot] = true
 	}
+}
+
+// rows plans the reading of the target's whole rows, each once.
+func (c *change) rows(set *joinSet) rel {
+	c.readWholeTarget()
 	r, _ := c.join(set, request{})
 	if len(set.items) > 1 && !r.one {
 		r.source = exec.Distinct(&c.Layout, r.source, c.target.keySlots())
@@ -122,11 +131,7 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	set := c.find(n.Relation, "UPDATE", n.WithClause, n.FromClause, n.WhereClause)
 	t := c.target.table
 	newRow := c.NewSlots(t.Width())
-	lockedBefore := len(c.lockedTables)
-	c.assigning = true
-	list := c.assignments(n.TargetList)
-	c.assigning = false
-	c.locksOwnRows = c.locksOwnRows || slices.Contains(c.lockedTables[lockedBefore:], t)
+	list := c.updates(n.TargetList)
 	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
 	c.target.stale = c.usedOf(c.target.stale) // The writer takes the rest as they are stored.
@@ -167,14 +172,29 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 	}
 	t := c.target.table
 	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).in(t.Schema, name.Alias).and(c.others), "RETURNING"
+	guarded := everyColumn(t, row)
+	if c.updated != nil {
+		own := &c.scope.relations[0]
+		own.hidden, guarded = append(own.hidden, xmaxOf(c.updated)), guarded.union(c.updated.refs)
+	}
 	targets, _ := c.targets(list, c.scope, queryOptions{})
 	if len(targets) == 0 {
 		fail.With(parse.SyntaxError, "RETURNING must have at least one column")
 	}
-	if refsOf(valuesOf(targets)).meets(everyColumn(t, row)) {
+	if refsOf(valuesOf(targets)).meets(guarded) {
 		c.need("SELECT", t)
 	}
 	return targets
+}
+
+// updates is assignments for a list that may lock rows of the target between two of its writes.
+func (c *change) updates(targets []*pg.Node) []assignment {
+	lockedBefore := len(c.lockedTables)
+	c.assigning = true
+	list := c.assignments(targets)
+	c.assigning = false
+	c.locksOwnRows = c.locksOwnRows || slices.Contains(c.lockedTables[lockedBefore:], c.target.table)
+	return list
 }
 
 // assignments compiles a SET list.

@@ -23,16 +23,11 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	c.target, visible = c.tableItem(t, n.Relation.Alias)
 	c.writing = t
 	newRow := c.NewSlots(t.Width())
-	var listed []int
-	for _, col := range n.Cols {
-		listed = append(listed, c.targetColumn(col.GetResTarget()))
-	}
-	c.override = n.Override
-	r := c.newRows(n.SelectStmt.GetSelectStmt(), listed, newRow)
-	c.override = pg.OverridingKind_OVERRIDING_NOT_SET
+	r := c.insertedRows(n.SelectStmt.GetSelectStmt(), n.Cols, n.Override, newRow)
 	insertion := c.write(catalog.OnInsert, c.target.row, newRow, everyColumn(t, newRow))
 	w, write := insertion.Writer, plainInsert(insertion.Writer)
 	emit := insertion.inserting(write)
+	c.updated = slotExpr(column, c.NewSlots(1), types.Bool)
 	if n.OnConflictClause != nil {
 		c.scope.names = visible
 		write = c.onConflict(n.OnConflictClause, w)
@@ -40,6 +35,18 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	}
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
 	return c.finish("Insert", c.batched(r, c.rereadsTarget(), w, everyColumn(t, newRow)), returning, write, emit)
+}
+
+// insertedRows is newRows for a list of columns and an OVERRIDING clause as they are written.
+func (c *change) insertedRows(stmt *pg.SelectStmt, columns []*pg.Node, override pg.OverridingKind, row int) rel {
+	var listed []int
+	for _, col := range columns {
+		listed = append(listed, c.targetColumn(col.GetResTarget()))
+	}
+	c.override = override
+	r := c.newRows(stmt, listed, row)
+	c.override = pg.OverridingKind_OVERRIDING_NOT_SET
+	return r
 }
 
 func plainInsert(w *exec.Writer) exec.Step {
@@ -261,11 +268,14 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer) exec.Step {
 		wanted = func(f *exec.Frame) bool { return refresh(f) && condition(f) }
 	}
 	update := c.updating(c.write(catalog.OnUpdate, w.Old, w.New, changed))
+	updated := c.updated.slot
 	return func(f *exec.Frame) bool {
 		if !exec.All(f, w.Before) {
 			return false
 		}
+		f.Slots[updated] = types.Null
 		if conflicts(f) {
+			f.Slots[updated] = types.NewBool(true)
 			if w.Rewritten(f) {
 				fail.With("21000", "ON CONFLICT DO UPDATE command cannot affect row a second time")
 			}
@@ -279,6 +289,18 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer) exec.Step {
 		}
 		return true
 	}
+}
+
+// xmaxOf returns the system column by which clients tell what an upsert did. It is 0 for a row that was inserted. In PostgreSQL
+// an updated row has its transaction's id, of the type xid. There are neither here, so it has the least of those ids, as an oid.
+func xmaxOf(updated *expr) binding {
+	const firstTransactionID = 3
+	return binding{"xmax", compose("xmax", types.OID, func(f *exec.Frame) types.Value {
+		if updated.eval(f).Bool() {
+			return types.NewInt(firstTransactionID)
+		}
+		return types.NewInt(0)
+	}, updated)}
 }
 
 // arbiters returns the unique indexes in which a conflict is looked for. nil is the primary key.

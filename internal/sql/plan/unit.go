@@ -376,11 +376,17 @@ func (u *Unit) Convert(slot int, from, to types.Type, context builtin.Context) e
 
 // table resolves a table that the statement reads or writes.
 func (u *Unit) table(name *pg.RangeVar, privilege string) *exec.Table {
+	t := u.mention(name)
+	u.need(privilege, t)
+	return t
+}
+
+// mention is table for a caller that will say which privileges it needs.
+func (u *Unit) mention(name *pg.RangeVar) *exec.Table {
 	var t *exec.Table
 	u.at(name.Location, func() { t = u.Table(name) })
 	u.mentions[t]++
 	u.UsesTables = true
-	u.need(privilege, t)
 	return t
 }
 

@@ -24,8 +24,12 @@ func (c *compiler) sqlStatement() action {
 	for !c.at(";") {
 		text += c.textUntil(";", "insert", "into")
 		switch {
+		case endsInMerge(text) && c.accept("into"):
+			text += " INTO "
 		case c.accept("insert", "into"):
 			text += " INSERT INTO "
+		case c.accept("insert"): // an action of a MERGE
+			text += " INSERT "
 		case c.accept("into") && targets == nil:
 			strict = c.accept("strict")
 			targets = c.targets()
@@ -37,6 +41,15 @@ func (c *compiler) sqlStatement() action {
 		return c.discard(c.parseSQL(text), false)
 	}
 	return c.query(c.parseSQL(text), targets, strict)
+}
+
+// endsInMerge reports whether a text ends in the command MERGE, which stands first or after a WITH query.
+func endsInMerge(text string) (ends bool) {
+	lexer, mayBegin := parse.Lexer{Text: text}, true
+	for t := lexer.Next(); t.Kind != parse.End; t = lexer.Next() {
+		ends, mayBegin = mayBegin && t.Is("merge"), t.Is(")")
+	}
+	return ends
 }
 
 // tally says what a statement tells its function of the rows that it has met.

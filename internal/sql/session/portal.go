@@ -288,6 +288,8 @@ func tagOfNoRows(st *statement) string {
 		return "UPDATE 0"
 	case *pg.Node_DeleteStmt:
 		return "DELETE 0"
+	case *pg.Node_MergeStmt:
+		return "MERGE 0"
 	case *pg.Node_FetchStmt:
 		return "FETCH 0"
 	case *pg.Node_VariableShowStmt:

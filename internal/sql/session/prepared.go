@@ -73,7 +73,7 @@ func (p *prepared) otherZone(now *identity) *time.Location {
 		return nil
 	}
 	switch p.statement.Node.GetNode().(type) {
-	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_ExplainStmt, *pg.Node_CallStmt:
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_ExplainStmt, *pg.Node_CallStmt:
 	default:
 		return nil
 	}

@@ -17,7 +17,7 @@ func (r *runner) refuseInReadOnly(st *statement) error {
 	switch st.Node.GetNode().(type) {
 	case *pg.Node_SelectStmt, *pg.Node_ExplainStmt, *pg.Node_DoStmt, *pg.Node_CallStmt, *pg.Node_LockStmt:
 		return nil
-	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_CopyStmt:
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_CopyStmt:
 		if r.mayWriteTemporary() {
 			return nil
 		}

@@ -66,7 +66,7 @@ func newStatement(parsed *parse.Statement, declared []types.Type, offset int32) 
 	case *pg.Node_VariableShowStmt:
 		st.fixed = &shape{params: declared, columns: showColumns(node.VariableShowStmt.Name), returnsRows: true}
 		return st
-	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt,
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt,
 		*pg.Node_ExplainStmt, *pg.Node_CopyStmt, *pg.Node_CallStmt:
 	default:
 		st.fixed = &shape{params: declared}
