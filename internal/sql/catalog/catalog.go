@@ -93,6 +93,11 @@ type Table struct {
 	ForeignKeys []*ForeignKey `json:",omitempty"`
 	// Triggers are in the order of their names.
 	Triggers []*Trigger `json:",omitempty"`
+	// Partitioning is set on a partitioned table, and Bound on a partition: see partition.go.
+	Partitioning *Partitioning `json:",omitempty"`
+	Bound        *Bound        `json:",omitempty"`
+	// KeyInherits is Index.Inherits, for the primary key.
+	KeyInherits uint32 `json:",omitempty"`
 	// TriggersOff is set by DISABLE TRIGGER ALL. The table's writers then ignore the foreign keys that there were.
 	TriggersOff bool     `json:",omitempty"`
 	OnCommit    OnCommit `json:",omitempty"`
@@ -166,6 +171,8 @@ type Index struct {
 	Include []int `json:",omitempty"`
 	// Constraint says that the index was declared as a UNIQUE constraint.
 	Constraint bool `json:",omitempty"`
+	// Inherits is set on a partition's copy of an index of its table, and is the OID of that index.
+	Inherits uint32 `json:",omitempty"`
 	// Deferral is set on a deferrable UNIQUE constraint. Such an index is not Unique, since it must hold duplicates for a time.
 	Deferral Deferral `json:",omitempty"`
 	// Sparse says that rows in which its one column is NULL have no entry. An index that is added with

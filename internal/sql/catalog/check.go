@@ -31,6 +31,7 @@ func (c *Catalog) Flaws() []Flaw {
 	k.checkObjects()
 	for _, t := range c.Tables {
 		k.checkTable(t)
+		k.checkPartitions(t)
 	}
 	for _, v := range c.Views {
 		k.checkView(v)
@@ -269,6 +270,7 @@ func (t *Table) SuccessorFollows() bool {
 			index.ID, index.ByRow, index.Stale = 0, 0, false // The successor fills it anew.
 		}
 		version.Key, version.KeyName, version.KeyOID, version.Renamings, version.Builder = nil, "", 0, 0, ""
+		version.KeyInherits = 0
 		version.ID, version.LastIndex, version.Successor, version.Predecessor, version.Progress = 0, 0, nil, 0, 0
 	}
 	return bytes.Equal(Encode(now), Encode(next))

@@ -45,6 +45,8 @@ type ForeignKey struct {
 	NotValid bool `json:",omitempty"`
 	// OnInChild and OnInParent say that the key is younger than that table's TriggersOff, and so is not ignored there.
 	OnInChild, OnInParent bool `json:",omitempty"`
+	// Inherits is as for an Index.
+	Inherits uint32 `json:",omitempty"`
 }
 
 // References yields the foreign keys whose parent is t, each with its own table.
@@ -98,6 +100,8 @@ type Trigger struct {
 	// Constraint is set by CREATE CONSTRAINT TRIGGER, and only such a one has a Deferral.
 	Constraint bool     `json:",omitempty"`
 	Deferral   Deferral `json:",omitempty"`
+	// Inherits is as for an Index.
+	Inherits uint32 `json:",omitempty"`
 }
 
 // Trigger returns the table's trigger of that name, or nil.

@@ -32,6 +32,11 @@ func RelationDefinition(database uint32, name string) keys.Definition {
 	return definitionIn(database, "relation", name)
 }
 
+// PartitionsDefinition is that of all a table's partitions. So a request names one definition, however many they are.
+func PartitionsDefinition(table uint32) keys.Definition {
+	return definitionIn(0, "partitions", strconv.FormatUint(uint64(table), 10))
+}
+
 // FunctionDefinition is that of all a user's functions of one name.
 //
 // A call of a built-in function relies on there being no such function that fits better. That is

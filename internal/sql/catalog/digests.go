@@ -68,11 +68,20 @@ func relationPart(in Namespace, name string, content []byte) part {
 	return part{in, RelationDefinition(in.Database, name), hash(content)}
 }
 
+// tableParts says something under a table's name, and for a partition to those who use its whole table too.
+func tableParts(t *Table, content []byte) []part {
+	own := relationPart(t.Namespace, t.Name, content)
+	if t.Bound == nil {
+		return []part{own}
+	}
+	return []part{own, {t.Namespace, PartitionsDefinition(t.Bound.Of), own.digest}}
+}
+
 // partsOf returns those of an element of one of the catalog's lists, given its JSON. It has none if commonParts covers it.
 func partsOf(object any, encoded []byte) []part {
 	switch o := object.(type) {
 	case *Table:
-		parts := []part{relationPart(o.Namespace, o.Name, encoded)}
+		parts := tableParts(o, encoded)
 		if o.KeyName != "" {
 			parts = append(parts, relationPart(o.Namespace, o.KeyName, []byte(o.KeyName)))
 		}
@@ -188,7 +197,7 @@ func (c *Catalog) referenceParts() (parts []part) {
 	for _, t := range c.Tables {
 		for _, key := range t.ForeignKeys {
 			if parent := byOID[key.Parent]; parent != nil { // A damaged catalog must stay usable.
-				parts = append(parts, relationPart(parent.Namespace, parent.Name, marshal(key)))
+				parts = append(parts, tableParts(parent, marshal(key))...)
 			}
 		}
 	}

@@ -87,7 +87,7 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 }
 
 func (t *Table) eachOID(visit func(...*uint32)) {
-	visit(&t.OID, &t.KeyOID)
+	visit(&t.OID, &t.KeyOID, &t.KeyInherits)
 	for i := range t.Columns {
 		visit(&t.Columns[i].Type.OID)
 	}
@@ -95,13 +95,16 @@ func (t *Table) eachOID(visit func(...*uint32)) {
 		visit(&t.Checks[i].OID)
 	}
 	for _, index := range t.Indexes {
-		visit(&index.OID)
+		visit(&index.OID, &index.Inherits)
 	}
 	for _, key := range t.ForeignKeys {
-		visit(&key.OID, &key.Parent, &key.ParentIndex)
+		visit(&key.OID, &key.Parent, &key.ParentIndex, &key.Inherits)
 	}
 	for _, g := range t.Triggers {
-		visit(&g.OID, &g.Function)
+		visit(&g.OID, &g.Function, &g.Inherits)
+	}
+	if t.Bound != nil {
+		visit(&t.Bound.Of)
 	}
 	comments := map[uint32]string{}
 	for _, oid := range slices.Sorted(maps.Keys(t.Comments)) {

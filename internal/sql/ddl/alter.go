@@ -32,10 +32,11 @@ func (c *Change) alterTable(n *pg.AlterTableStmt) string {
 	}
 	o, found := c.ownRelation(n.Relation, kind, n.MissingOk)
 	switch {
+	case found && o.Kind == "table" && c.alterPartitions(n.Relation, n.Cmds[0].GetAlterTableCmd()):
 	case found && o.Kind == "table":
 		t := c.table(n.Relation)
 		c.requireNotInUse(t, "ALTER TABLE")
-		c.alterInPasses(t, n.Cmds)
+		c.alterInPasses(t, c.reachOf(t, n), n.Cmds)
 	case found:
 		for cmd := range paced(c, n.Cmds) {
 			c.alterRelation(o, cmd.GetAlterTableCmd())
@@ -90,7 +91,7 @@ func passOf(cmd *pg.AlterTableCmd, using string) pass {
 	return lastPass
 }
 
-func (c *Change) alterInPasses(t *catalog.Table, list []*pg.Node) {
+func (c *Change) alterInPasses(t *catalog.Table, partitions []*catalog.Table, list []*pg.Node) {
 	var using strings.Builder
 	for n := range paced(c, list) {
 		if cmd := n.GetAlterTableCmd(); cmd.Subtype == pg.AlterTableType_AT_AlterColumnType {
@@ -103,21 +104,25 @@ func (c *Change) alterInPasses(t *catalog.Table, list []*pg.Node) {
 		p := passOf(n.GetAlterTableCmd(), using.String())
 		passes[p] = append(passes[p], n.GetAlterTableCmd())
 	}
+	for p := range paced(c, partitions) {
+		c.detachGenerated(p, passes[dropPass], slices.Clip(passes[lateDropPass]), using.String())
+	}
 	passes[lateDropPass] = c.detachGenerated(t, passes[dropPass], passes[lateDropPass], using.String())
 	for p := range passes {
 		cmds := passes[p]
 		if pass(p) == addColumnPass {
-			passes[addOtherPass] = append(c.addColumns(t, cmds, len(passes[addKeyPass]) > 0), passes[addOtherPass]...)
+			passes[addOtherPass] = append(c.addColumns(t, partitions, cmds, len(passes[addKeyPass]) > 0), passes[addOtherPass]...)
 			continue
 		}
 		if pass(p) == retypePass && cmds != nil {
-			c.releaseColumns(t, passes[lateDropPass])
-			c.retypeColumns(t, cmds)
+			for t := range paced(c, append(slices.Clip(partitions), t)) {
+				c.releaseColumns(t, passes[lateDropPass])
+				c.retypeColumns(t, cmds)
+			}
 			continue
 		}
 		for cmd := range paced(c, cmds) {
-			old := catalog.Clone(t)
-			c.reconcile(old, t, c.alter(t, cmd))
+			c.alterWith(t, partitions, cmd)
 			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
 		}
 	}
@@ -154,7 +159,7 @@ func (c *Change) detachGenerated(t *catalog.Table, early, late []*pg.AlterTableC
 
 // addColumns returns the commands that add those of the columns' constraints which may need a later column, or a key
 // that the statement has yet to add. The others come with their columns, which can spare them a scan.
-func (c *Change) addColumns(t *catalog.Table, cmds []*pg.AlterTableCmd, addsKeys bool) (postponed []*pg.AlterTableCmd) {
+func (c *Change) addColumns(t *catalog.Table, partitions []*catalog.Table, cmds []*pg.AlterTableCmd, addsKeys bool) (postponed []*pg.AlterTableCmd) {
 	for i, cmd := range cmds {
 		later := cmds[i+1:]
 		postpone := func(k *pg.Constraint) (waits bool) {
@@ -172,8 +177,12 @@ func (c *Change) addColumns(t *catalog.Table, cmds []*pg.AlterTableCmd, addsKeys
 			return waits
 		}
 		c.payForSearch()
-		old := catalog.Clone(t)
-		c.reconcile(old, t, c.alterAddColumn(t, cmd, postpone))
+		old, added := catalog.Clone(t), heritage{Change: c, parent: t, since: c.Catalog.NextOID, vouched: true}
+		work := c.alterAddColumn(t, cmd, postpone)
+		c.reconcile(old, t, work)
+		for p := range paced(c, partitions) {
+			added.giveColumn(p, work)
+		}
 	}
 	return postponed
 }
@@ -274,8 +283,8 @@ func (c *Change) adoptIndex(t *catalog.Table, k *pg.Constraint) {
 	_, index := c.Catalog.Index(t.Namespace, k.Indexname)
 	plain := func(column catalog.IndexColumn) bool { return column.Expr == "" && column.Order == types.Order{} }
 	switch {
-	case k.Contype == pg.ConstrType_CONSTR_PRIMARY || k.Deferrable || k.Initdeferred:
-		fail.Unsupported("USING INDEX for a primary key or a deferrable constraint")
+	case k.Contype == pg.ConstrType_CONSTR_PRIMARY || k.Deferrable || k.Initdeferred || t.Partitioning != nil:
+		fail.Unsupported("USING INDEX for a primary key, a deferrable constraint or a partitioned table")
 	case index == nil && k.Indexname != t.KeyName || index != nil && index.Progress != 0:
 		fail.With("42704", "index %q does not exist", k.Indexname)
 	case !slices.Contains(t.Indexes, index) || index.Constraint:
@@ -300,7 +309,7 @@ func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	case !hasConstraint(t, cmd.Name):
 		fail.With("42704", "constraint %q of relation %q does not exist", cmd.Name, t.Name)
 	case t.KeyName == cmd.Name:
-		t.Key, t.KeyName, t.KeyOID, c.gone = nil, "", 0, append(c.gone, cmd.Name)
+		t.Key, t.KeyName, t.KeyOID, t.KeyInherits, c.gone = nil, "", 0, 0, append(c.gone, cmd.Name)
 	case t.ForeignKey(cmd.Name) != nil:
 		c.requireNotInUse(c.Catalog.TableByOID(t.ForeignKey(cmd.Name).Parent), "ALTER TABLE")
 		c.dropForeignKey(t, t.ForeignKey(cmd.Name))

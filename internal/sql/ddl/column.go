@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -28,11 +29,7 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd, postpon
 		c.addDefault(t, def)
 		c.addConstraints(t, slices.DeleteFunc(constraints, postpone))
 	})
-	validateKeys := func() {
-		for _, key := range t.ForeignKeys[oldKeys:] {
-			c.validateForeignKey(t, key)
-		}
-	}
+	validateKeys := func() { c.validateForeignKeys(t, oldKeys) }
 	u, column := plan.NewUnit(c.forRows()), &t.Columns[len(t.Columns)-1]
 	value, volatile := u.ColumnDefault(t, len(t.Columns)-1)
 	if volatile || column.Generated != "" {
@@ -95,6 +92,10 @@ func (c *Change) dropColumn(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 // dropColumnsAlone drops columns as part of a cascade. The rows must wait for its end, until which the table's
 // other expressions may name what is gone.
 func (c *Change) dropColumnsAlone(t *catalog.Table, names ...string) {
+	if root := cmp.Or(c.Catalog.Partitioned(t), t); slices.ContainsFunc(names, func(name string) bool { return isInPartitionKey(root, name) }) {
+		c.dropTable(root)
+		return
+	}
 	c.cancelSuccessor(t)
 	if !slices.ContainsFunc(c.narrowed, func(old *catalog.Table) bool { return old.OID == t.OID }) {
 		c.narrowed = append(c.narrowed, catalog.Clone(t))
@@ -161,7 +162,7 @@ func (c *Change) releaseColumn(t *catalog.Table, name string, behavior pg.DropBe
 	}
 	t.ForeignKeys = slices.DeleteFunc(t.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(k.Columns, gone) })
 	if slices.Contains(t.Key, gone) {
-		t.Key, t.KeyName, t.KeyOID = nil, "", 0
+		t.Key, t.KeyName, t.KeyOID, t.KeyInherits = nil, "", 0, 0
 	}
 	c.gone = append(c.gone, name)
 }
@@ -209,6 +210,9 @@ func (c *Change) ordinalsOf(t *catalog.Table) (places []*int) {
 		}
 	}
 	add(t.Key)
+	if t.Partitioning != nil {
+		add(t.Partitioning.Columns)
+	}
 	for _, index := range t.Indexes {
 		for i := range index.Columns {
 			places = append(places, &index.Columns[i].Ordinal)

@@ -154,8 +154,9 @@ func (c *Change) skip(code pgerr.Code, format string, args ...any) {
 
 // table returns a table that is about to be changed. A change cancels the building of a successor,
 // which could not follow it.
-func (c *Change) table(name *pg.RangeVar) *catalog.Table {
-	t := c.editable(name)
+func (c *Change) table(name *pg.RangeVar) *catalog.Table { return c.owned(c.editable(name)) }
+
+func (c *Change) owned(t *catalog.Table) *catalog.Table {
 	c.requireOwner("table", t.Name, t.Owner)
 	// The change could not commit, but an index's function or a constraint would have seen the rows by then.
 	if c.run.Revoked(catalog.Select, t.Object()) {
@@ -250,7 +251,7 @@ func (c *Change) retire(t *catalog.Table) {
 
 // announceEmptying tells the change feed that all of a table's rows go.
 func (c *Change) announceEmptying(t *catalog.Table) {
-	if !t.Temporary() {
+	if !t.Temporary() && t.Partitioning == nil {
 		c.run.Write(keys.Delete, keys.Emptied(t.ID), nil)
 	}
 }
@@ -340,6 +341,12 @@ func (c *Change) drop(n *pg.DropStmt) string {
 }
 
 func (c *Change) dropTable(t *catalog.Table) {
+	if c.discarded[t.ID] { // It has gone with its partitioned table.
+		return
+	}
+	for p := range paced(c, c.Catalog.PartitionsOf(t)) {
+		c.dropTable(p)
+	}
 	c.requireNotInUse(t, "DROP TABLE")
 	c.cancelSuccessor(t)
 	c.retire(t)
@@ -365,6 +372,7 @@ func text(expr *pg.Node) string {
 
 // verify compiles every expression of a table's definition, and raises what is wrong with one.
 func (c *Change) verify(schema *plan.Schema, t *catalog.Table) {
+	requirePartitionKey(t)
 	u := plan.NewUnit(schema)
 	u.Interruptibly(c.run.Interrupt, func() {
 		for i, column := range t.Columns {

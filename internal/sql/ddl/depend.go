@@ -134,7 +134,9 @@ func (c *Change) dropDependents(what string, behavior pg.DropBehavior) {
 		c.cascade(what, behavior, *d)
 	}
 	for old := range paced(c, c.narrowed) {
-		c.rewriteIncidentally(old, c.Catalog.TableByOID(old.OID))
+		if t := c.Catalog.TableByOID(old.OID); t != nil {
+			c.rewriteIncidentally(old, t)
+		}
 	}
 	c.gone, c.narrowed = nil, nil
 }
@@ -154,6 +156,7 @@ func (c *Change) dangling() *dependent {
 	if len(c.gone) == 0 {
 		return nil
 	}
+	c.dropOrphans()
 	exists := map[uint32]bool{}
 	for o := range c.Catalog.Objects() {
 		exists[o.OID] = true
@@ -171,7 +174,7 @@ func (c *Change) dangling() *dependent {
 	}
 	for _, t := range c.Catalog.Tables {
 		for _, key := range t.ForeignKeys {
-			if !exists[key.ParentIndex] {
+			if !exists[key.ParentIndex] || c.hasLostPartition(key.Parent, exists) {
 				return &dependent{"constraint " + key.Name + " on table " + t.Name, func() { c.dropForeignKey(t, key) }}
 			}
 		}

@@ -117,6 +117,7 @@ func (c *Change) renameLabel(e *catalog.Enum, i int, name string) {
 	requireShortLabel(name)
 	old := e.Labels[i].Name
 	e.Labels[i].Name = name
+	c.relabelBounds(e, e.Labels[i])
 	c.followRenaming(old)
 	// The functions of an index are compiled in the stored catalog, and must give the new label.
 	c.outside(func() {})

@@ -60,6 +60,9 @@ func (c *Change) addForeignKey(t *catalog.Table, k *pg.Constraint) {
 		OnInChild: t.TriggersOff, OnInParent: parent.TriggersOff,
 	}
 	key.ParentIndex, key.ParentColumns = referencedKey(parent, foreignKeyColumns(parent, k.PkAttrs))
+	if !c.Catalog.IsValid(parent, key.ParentIndex) {
+		fail.With(invalidForeignKey, "the unique constraint of referenced table %q is not valid, since some partition has none attached", parent.Name)
+	}
 	if len(key.Columns) != len(key.ParentColumns) {
 		fail.With(invalidForeignKey, "number of referencing and referenced columns for foreign key disagree")
 	}
@@ -203,4 +206,7 @@ func (c *Change) alterConstraint(t *catalog.Table, k *pg.Constraint) {
 		fail.With(wrongKind, "constraint %q of relation %q is not a foreign key constraint", k.Conname, t.Name)
 	}
 	key.Deferral = deferralOf(k.Deferrable, k.Initdeferred)
+	for _, p := range c.partitionsOf(t) {
+		catalog.Find(p.ForeignKeys, func(heir *catalog.ForeignKey) bool { return heir.Inherits == key.OID }).Deferral = key.Deferral
+	}
 }

@@ -151,7 +151,7 @@ func (c *Change) copyIndex(t *catalog.Table, l likeness, index *catalog.Index) {
 	if index.Constraint {
 		suffix = "key"
 	}
-	index.Name, index.Where, index.Sparse, index.Stale = "", c.copiedExpr(l, index.Where), false, false
+	index.Name, index.Where, index.Sparse, index.Stale, index.Inherits = "", c.copiedExpr(l, index.Where), false, false, 0
 	c.addIndex(t, index, suffix, names)
 	c.copyComment(t, index.OID, l, original)
 }

@@ -35,6 +35,16 @@ type Build struct {
 	progress keys.Table
 	// Contested says that its batches conflict with writers as a matter of course: see exec.Build.
 	Contested bool
+	// partitions has the builds of a partitioned table's partitions, which are all published with it.
+	partitions []*Build
+}
+
+// Parts returns the builds that must be filled before b is published.
+func (b *Build) Parts() []*Build {
+	if b.partitions != nil {
+		return b.partitions
+	}
+	return []*Build{b}
 }
 
 // Staging says whether the filling of an index or a table is left to the caller, as a Build.
@@ -93,6 +103,9 @@ func (b *Build) mustFind(run *exec.Run, c *catalog.Catalog) (*catalog.Table, *ca
 // Fill does the batch after last, of up to limit rows, and returns nil if that ends the filling. Its
 // transaction should be RepeatableRead, so that it conflicts only where it must.
 func (b *Build) Fill(run *exec.Run, schema *plan.Schema, last *exec.Batch, limit int) *exec.Batch {
+	if schema.Catalog.TableByOID(b.table) == nil { // A partition may be dropped meanwhile. Publish sees to any other table.
+		return nil
+	}
 	t, index := b.mustFind(run, schema.Catalog)
 	exec.RequireUnspoiled(run, b.progress, txn.Plain)
 	if index != nil {
@@ -114,6 +127,7 @@ func (b *Build) Publish(c *Change) {
 		c.cancelSuccessor(t) // It would lack the index.
 		index.Progress, index.Builder = 0, ""
 		c.dropBuilds(t, index.Name)
+		c.publishCopies(t, index)
 		return
 	}
 	if !t.SuccessorFollows() {
@@ -124,6 +138,27 @@ func (b *Build) Publish(c *Change) {
 	c.requireFree(t.Namespace, next.KeyName)
 	c.retire(t)
 	*t = *next
+	for p := range paced(c, c.Catalog.PartitionsOf(t)) {
+		if next := p.Successor; next != nil && next.KeyInherits == t.KeyOID {
+			(&Build{table: p.OID, progress: next.Progress}).Publish(c)
+		} else if !adoptKey(p, t) {
+			fail.Raise(ErrOvertaken)
+		}
+	}
+}
+
+// publishCopies follows the publishing of a partitioned table's index. Only now does a partition's own index become a copy,
+// which would go if the build failed.
+func (c *Change) publishCopies(t *catalog.Table, original *catalog.Index) {
+	for p := range paced(c, c.Catalog.PartitionsOf(t)) {
+		if heir := p.IndexByOID(p.Heir(original.OID)); heir != nil {
+			(&Build{table: p.OID, progress: heir.Progress}).Publish(c)
+		} else if spare := spareIndex(p, original); spare != nil {
+			spare.Inherits = original.OID
+		} else {
+			fail.Raise(ErrOvertaken)
+		}
+	}
 }
 
 func (c *Change) requireFree(in catalog.Namespace, name string) {

@@ -61,6 +61,8 @@ func (c *Change) alterRelation(o catalog.Object, cmd *pg.AlterTableCmd) {
 		} else if _, index := c.Catalog.Index(*o.In, o.Name); cmd.Subtype == pg.AlterTableType_AT_SetRelOptions {
 			checkIndexStorage(index != nil && index.Hash, "", cmd.Def.GetList().Items)
 		}
+	case pg.AlterTableType_AT_AttachPartition:
+		c.attachIndex(o, cmd.Def.GetPartitionCmd().Name)
 	case pg.AlterTableType_AT_SetTableSpace:
 		checkTablespace(cmd.Name)
 	case pg.AlterTableType_AT_SetLogged, pg.AlterTableType_AT_SetUnLogged, pg.AlterTableType_AT_SetStatistics:
@@ -113,8 +115,13 @@ func (c *Change) renameColumn(n *pg.RenameStmt) string {
 	if !found {
 		return tag
 	}
+	var partitions []*catalog.Table
 	if t := c.Catalog.TableByOID(o.OID); t != nil {
+		if t.Bound != nil {
+			fail.With(invalidTable, "cannot rename inherited column %q", t.Columns[plan.ColumnOf(t, n.Subname)].Name)
+		}
 		c.cancelSuccessor(t)
+		partitions = c.renamedWith(t, n.Relation)
 	}
 	columns := &catalog.Table{Name: o.Name, Columns: c.Catalog.ColumnsOf(o.OID)}
 	i := plan.ColumnOf(columns, n.Subname)
@@ -122,6 +129,9 @@ func (c *Change) renameColumn(n *pg.RenameStmt) string {
 		fail.With("42701", "column %q of relation %q already exists", n.Newname, o.Name)
 	}
 	c.followColumns(o, func() { columns.Columns[i].Name = n.Newname }, n.Subname)
+	for p := range paced(c, partitions) {
+		c.followColumns(p.Object(), func() { p.Columns[i].Name = n.Newname }, n.Subname)
+	}
 	return tag
 }
 
@@ -133,9 +143,14 @@ func (c *Change) renameConstraint(n *pg.RenameStmt) string {
 	requireConstraint(t, n.Subname)
 	c.constraintName(t, n.Newname, "")
 	switch check := slices.IndexFunc(t.Checks, func(k catalog.Check) bool { return k.Name == n.Subname }); {
+	case check >= 0 && c.isInherited(t, n.Subname):
+		fail.With(invalidTable, "cannot rename inherited constraint %q", n.Subname)
 	case check >= 0:
-		t.Checks[check].Name = n.Newname
-		sortChecks(t)
+		for _, t := range append(c.renamedWith(t, n.Relation), t) {
+			requireNoConstraint(t, n.Newname)
+			checkNamed(t, n.Subname).Name = n.Newname
+			sortChecks(t)
+		}
 	case t.ForeignKey(n.Subname) != nil:
 		t.ForeignKey(n.Subname).Name = n.Newname
 	case t.Trigger(n.Subname) != nil:
@@ -221,6 +236,9 @@ func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 		t, index := c.Catalog.Index(in, name)
 		if index == nil || index.Constraint {
 			fail.With("2BP01", "cannot drop index %s because constraint %s on table %s requires it", name, name, t.Name)
+		}
+		if index.Inherits != 0 {
+			fail.With("2BP01", "cannot drop index %s because an index of its partitioned table requires it", name)
 		}
 		c.dropIndex(t, index)
 	}

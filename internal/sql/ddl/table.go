@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
 )
 
 // PostgreSQL's own limits.
@@ -35,8 +36,8 @@ func (c *Change) newTable(name *pg.RangeVar, ifNotExists bool) *catalog.Table {
 }
 
 func (c *Change) createTable(n *pg.CreateStmt) string {
-	if len(n.InhRelations) > 0 || n.Partspec != nil || n.OfTypename != nil {
-		fail.Unsupported("table inheritance, partitioning or a typed table")
+	if len(n.InhRelations) > 0 && n.Partbound == nil || n.OfTypename != nil {
+		fail.Unsupported("table inheritance or a typed table")
 	}
 	checkTableStorage(n.AccessMethod, n.Tablespacename, n.Options)
 	t := c.newTable(n.Relation, n.IfNotExists)
@@ -44,6 +45,9 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 		return "CREATE TABLE"
 	}
 	setOnCommit(t, n.Oncommit)
+	if n.Partbound != nil {
+		c.makePartition(t, n)
+	}
 	var constraints []*pg.Constraint
 	var likes []likeness
 	for element := range paced(c, n.TableElts) {
@@ -60,6 +64,10 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 		c.addDefault(t, element.GetColumnDef())
 	}
 	c.addConstraints(t, constraints, likes...)
+	partitionBy(t, n.Partspec)
+	for _, k := range constraints {
+		requireInheritable(t, k, false)
+	}
 	for i := range t.Checks { // There are no older rows.
 		t.Checks[i].NotValid = false
 	}
@@ -133,12 +141,15 @@ func appendColumn(t *catalog.Table, column catalog.Column) {
 // So must its default, which is left to addDefault.
 func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*pg.Constraint) {
 	checkColumnStorage(def)
-	typ, serial := serialType(def.TypeName)
-	if !serial {
-		typ = c.typeOf(def.TypeName)
+	var serial bool
+	if def.TypeName != nil { // Otherwise it only adds to a column that a partition has inherited.
+		var typ types.Type
+		if typ, serial = serialType(def.TypeName); !serial {
+			typ = c.typeOf(def.TypeName)
+		}
+		appendColumn(t, catalog.Column{Name: def.Colname, Type: typ, Collation: plan.CollationNamed(def.CollClause.GetCollname(), typ), NotNull: serial})
 	}
-	appendColumn(t, catalog.Column{Name: def.Colname, Type: typ, Collation: plan.CollationNamed(def.CollClause.GetCollname(), typ), NotNull: serial})
-	i := len(t.Columns) - 1
+	i := plan.ColumnOf(t, def.Colname)
 	column, nullable, sources := &t.Columns[i], false, 0
 	if serial {
 		c.makeSerial(t, i)
@@ -350,8 +361,14 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 		index.Include, names = append(index.Include, plan.ColumnOf(t, name)), append(names, name)
 	}
 	if n.Idxname == "" || c.claim(t.Namespace, n.Idxname, n.IfNotExists) {
-		c.addIndex(t, index, "idx", names)
-		c.reconcile(old, t, rowWork{})
+		var partitions []*catalog.Table
+		if n.Relation.Inh {
+			partitions = c.partitionsOf(t)
+		}
+		c.passingOn(t, partitions, func() {
+			c.addIndex(t, index, "idx", names)
+			c.reconcile(old, t, rowWork{})
+		})
 	}
 	return "CREATE INDEX"
 }

@@ -28,9 +28,7 @@ func (c *Change) createTrigger(n *pg.CreateTrigStmt) string {
 		Name: n.Trigname, Args: parse.Names(n.Args), Events: catalog.Events(n.Events), Before: n.Timing == timingBefore,
 		ForEachRow: n.Row, Constraint: n.Isconstraint, Deferral: deferralOf(n.Deferrable, n.Initdeferred),
 	}
-	switch {
-	case !c.Catalog.AllowsOn(c.run.Role, catalog.Triggers, t.Object()):
-		fail.With(plan.InsufficientPrivilege, "permission denied for table %s", t.Name)
+	switch c.requireTriggers(t); {
 	case n.Timing == timingInstead:
 		fail.With(wrongKind, "%q is a table, which cannot have INSTEAD OF triggers", t.Name)
 	case len(n.TransitionRels) > 0:
@@ -52,7 +50,7 @@ func (c *Change) createTrigger(n *pg.CreateTrigStmt) string {
 	g.Function = c.triggerFunction(n.Funcname).OID
 
 	switch old := t.Trigger(g.Name); {
-	case old != nil && (!n.Replace || old.Constraint), g.Constraint && hasConstraint(t, g.Name):
+	case old != nil && (!n.Replace || old.Constraint || old.Inherits != 0), g.Constraint && hasConstraint(t, g.Name):
 		fail.With(duplicateObject, "trigger %q for relation %q already exists", g.Name, t.Name)
 	case old != nil:
 		g.OID, t.Triggers = old.OID, without(t.Triggers, old)
@@ -61,7 +59,14 @@ func (c *Change) createTrigger(n *pg.CreateTrigStmt) string {
 	}
 	t.Triggers = append(t.Triggers, g)
 	sortTriggers(t)
+	c.passOnTrigger(t, g)
 	return "CREATE TRIGGER"
+}
+
+func (c *Change) requireTriggers(t *catalog.Table) {
+	if !c.Catalog.AllowsOn(c.run.Role, catalog.Triggers, t.Object()) {
+		fail.With(plan.InsufficientPrivilege, "permission denied for table %s", t.Name)
+	}
 }
 
 // sortTriggers puts them in the order in which they fire.
@@ -112,11 +117,18 @@ func triggerOf(t *catalog.Table, name string) *catalog.Trigger {
 func (c *Change) renameTrigger(n *pg.RenameStmt) string {
 	t := c.table(n.Relation)
 	g := triggerOf(t, n.Subname)
-	if other := t.Trigger(n.Newname); other != nil && other != g {
-		fail.With(duplicateObject, "trigger %q for relation %q already exists", n.Newname, t.Name)
+	if g.Inherits != 0 {
+		fail.Unsupported("renaming an inherited trigger apart from that of its partitioned table")
 	}
-	g.Name = n.Newname
-	sortTriggers(t)
+	for _, t := range append(c.partitionsOf(t), t) {
+		if own := t.Trigger(n.Subname); own == g || own != nil && own.Inherits == g.OID {
+			if other := t.Trigger(n.Newname); other != nil && other != own {
+				fail.With(duplicateObject, "trigger %q for relation %q already exists", n.Newname, t.Name)
+			}
+			own.Name = n.Newname
+			sortTriggers(t)
+		}
+	}
 	return "ALTER TRIGGER"
 }
 
@@ -160,6 +172,9 @@ func (c *Change) dropTriggerNamed(parts []string) *pgerr.Error {
 	t := c.editable(table)
 	if t.Trigger(name) == nil {
 		return errNoTrigger(t, name)
+	}
+	if t.Trigger(name).Inherits != 0 {
+		fail.With("2BP01", "cannot drop trigger %s on table %s because that of its partitioned table requires it", name, t.Name)
 	}
 	c.dropTrigger(c.table(table), t.Trigger(name))
 	return nil

@@ -15,19 +15,25 @@ import (
 func (c *Change) truncate(n *pg.TruncateStmt) string {
 	var tables []*catalog.Table
 	add := func(t *catalog.Table) {
+		if slices.Contains(tables, t) {
+			return
+		}
 		if !c.Catalog.AllowsOn(c.run.Role, catalog.Truncate, t.Object()) {
 			fail.With(plan.InsufficientPrivilege, "permission denied for table %s", t.Name)
 		}
-		if !slices.Contains(tables, t) {
-			tables = append(tables, t)
-		}
+		partitions := slices.DeleteFunc(c.Catalog.PartitionsOf(t), func(p *catalog.Table) bool { return slices.Contains(tables, p) })
+		tables = append(append(tables, t), partitions...)
 	}
 	for name := range paced(c, n.Relations) {
-		add(c.editable(name.GetRangeVar()))
+		t := c.editable(name.GetRangeVar())
+		if t.Partitioning != nil && !name.GetRangeVar().Inh {
+			fail.With(wrongKind, "cannot truncate only a partitioned table")
+		}
+		add(t)
 	}
 	for i := 0; i < len(tables); i++ {
 		c.payForSearch()
-		for child := range c.Catalog.References(tables[i]) {
+		for _, child := range c.childrenOf(tables[i]) {
 			if !slices.Contains(tables, child) && n.Behavior != pg.DropBehavior_DROP_CASCADE {
 				err := pgerr.New(pgerr.NotSupported, "cannot truncate a table referenced in a foreign key constraint")
 				err.Detail = fmt.Sprintf("Table %q references %q.", child.Name, tables[i].Name)
@@ -49,6 +55,18 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 	}
 	c.fireOnTruncate(tables, false)
 	return "TRUNCATE TABLE"
+}
+
+// childrenOf returns the tables whose foreign keys lead to rows of t. A partitioned one stands for its partitions.
+func (c *Change) childrenOf(t *catalog.Table) (children []*catalog.Table) {
+	for ; t != nil; t = c.Catalog.Partitioned(t) {
+		for child, key := range c.Catalog.References(t) {
+			if key.Inherits == 0 {
+				children = append(children, child)
+			}
+		}
+	}
+	return children
 }
 
 func (c *Change) fireOnTruncate(tables []*catalog.Table, before bool) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/plan"
 )
 
 // validate tests a table's rows against those of its NOT NULL and CHECK constraints which old does not vouch for.
@@ -45,15 +46,33 @@ func (c *Change) asCommitted(t *catalog.Table) *catalog.Table {
 	return committed
 }
 
+// settled returns the schema for a survey, which keeps its definitions until the commit while this change goes on editing its own.
+func (c *Change) settled() *plan.Schema { return c.before.With(catalog.Clone(c.Catalog)) }
+
+// validateForeignKeys validates all but the first few of a table's.
+func (c *Change) validateForeignKeys(t *catalog.Table, older int) {
+	for _, key := range t.ForeignKeys[older:] {
+		c.validateForeignKey(t, key)
+	}
+}
+
 func (c *Change) validateForeignKey(t *catalog.Table, key *catalog.ForeignKey) {
-	parent := c.Catalog.TableByOID(key.Parent)
 	key.NotValid = false
-	// The survey keeps its definitions until the commit, and this change goes on editing its own.
-	settled := c.before.With(catalog.Clone(c.Catalog))
+	c.surveyForeignKey(t, key, c.isEnforced(t, c.Catalog.TableByOID(key.Parent), key))
+}
+
+func (c *Change) surveyForeignKey(t *catalog.Table, key *catalog.ForeignKey, enforced bool) {
+	if t.Partitioning != nil { // Its partitions have keys of their own.
+		return
+	}
+	parent, settled := c.Catalog.TableByOID(key.Parent), c.settled()
 	child := settled.Catalog.TableByOID(t.OID)
-	settled.ValidateForeignKey(c.run, child, child.ForeignKey(key.Name), c.isEnforced(t, parent, key))
+	settled.ValidateForeignKey(c.run, child, child.ForeignKey(key.Name), enforced)
 	// A function that is called later would check its writes against the tables as the statement found them.
 	c.run.Altered[t.ID], c.run.Altered[parent.ID] = true, true
+	for _, p := range c.Catalog.PartitionsOf(parent) {
+		c.run.Altered[p.ID] = true
+	}
 }
 
 // isEnforced reports whether other transactions are held to a foreign key already, on both its sides.

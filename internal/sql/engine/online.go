@@ -63,13 +63,18 @@ func (q *Query) build(builder string, transact Transact) (tag Tag, err error) {
 	if err != nil || build == nil {
 		return tag, err
 	}
-	unrepaired, err := transact.fill(build)
-	if err == nil {
+	for parts := build.Parts(); len(parts) > 0 && err == nil; parts = parts[1:] {
+		var unrepaired *exec.Batch
+		if unrepaired, err = transact.fill(parts[0]); err != nil || unrepaired == nil && len(parts) > 1 {
+			continue
+		}
 		err = transact.do(func(x *Executor) {
 			if unrepaired != nil {
-				build.Fill(x.run, x.schema.Schema, unrepaired, 0)
+				parts[0].Fill(x.run, x.schema.Schema, unrepaired, 0)
 			}
-			x.change(build.Publish)
+			if len(parts) == 1 {
+				x.change(build.Publish)
+			}
 		})
 	}
 	if err != nil {

@@ -373,6 +373,8 @@ func (p *Plan) compileCopy(source *parse.Statement, n *pg.CopyStmt) {
 		if !p.ReturnsRows {
 			fail.Unsupported("COPY of a statement without RETURNING")
 		}
+	case p.unit.Table(n.Relation).Partitioning != nil:
+		fail.With("42809", "cannot copy from partitioned table %q; use COPY (SELECT ...) TO", n.Relation.Relname)
 	default:
 		p.output(p.unit.CompileNode(source, selectColumns(n.Relation, p.unit.Table(n.Relation).Table, n.Attlist)))
 	}
@@ -400,12 +402,12 @@ func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analy
 	}
 	analyze = options["analyze"] == "on"
 	s := p.unit.CompileNode(source, n.Query)
-	lines, run := s.Explain(), s.Bind(func(*exec.Frame) bool { return true })
+	run := s.Bind(func(*exec.Frame) bool { return true })
 	p.Columns, p.ReturnsRows, p.tag = []Column{{Name: "QUERY PLAN", Type: types.Text}}, true, Tag{Command: "EXPLAIN"}
 	p.body = func(f *exec.Frame) {
 		s.Authorize(f)
 		line := func(text string) { send(f, []types.Value{types.NewText(text)}) }
-		for _, text := range lines {
+		for _, text := range s.Explain(f) {
 			line(text)
 		}
 		if options["verbose"] == "on" {

@@ -36,6 +36,8 @@ type Access struct {
 
 	// Sieve, if set, lets a scan pass over rows that the next step would drop.
 	Sieve *Sieve
+	// Split is set if the table is partitioned.
+	Split *Split
 
 	Reverse bool
 	Mode    txn.ReadMode
@@ -57,7 +59,7 @@ type Bound struct {
 
 // Point reports whether the equalities name one row.
 func (a *Access) Point() bool {
-	return len(a.Equal) > 0 && len(a.Equal)-len(a.Nulls) == len(a.Orders) && (a.Index == nil || a.Index.Unique)
+	return len(a.Equal) > 0 && len(a.Equal)-len(a.Nulls) == len(a.Orders) && (a.Index == nil || a.Index.Unique) && (a.Split == nil || a.Split.Router != nil)
 }
 
 // ID returns the table or the index that is read first.
@@ -79,29 +81,41 @@ func (a *Access) Rows(next Step) Step {
 			if values == nil {
 				return true
 			}
-			f.key = appendKey(f.key[:0], a.ID(), a.Orders, values)
-			return !a.readPoint(f, f.key) || next(f)
+			f.key = a.keyOf(f.key[:0], values)
+			return f.key == nil || !a.readPoint(f, f.key) || next(f)
 		}
 	}
 	return func(f *Frame) bool {
 		values := a.evaluate(f)
-		return values == nil || a.readRange(f, appendKey(nil, a.ID(), a.Orders, values), next)
+		if values == nil {
+			return true
+		}
+		prefix := a.keyOf(nil, values)
+		return prefix == nil || a.readRange(f, prefix, next)
 	}
 }
 
 // Keys appends the key that a Point access is about to read.
 func (a *Access) Keys(f *Frame, list []keys.Key) []keys.Key {
 	if values := a.evaluate(f); values != nil {
-		list = append(list, appendKey(nil, a.ID(), a.Orders, values))
+		list = AppendIfAny(list, a.keyOf(nil, values))
 	}
 	return list
+}
+
+// AppendIfAny appends a key, unless it is nil because no partition would have it.
+func AppendIfAny(list []keys.Key, key keys.Key) []keys.Key {
+	if key == nil {
+		return list
+	}
+	return append(list, key)
 }
 
 // RowKeys appends the key of the row to which a Point access of an index is about to lead.
 func (a *Access) RowKeys(f *Frame, list []keys.Key) []keys.Key {
 	for _, entry := range a.Keys(f, nil) {
 		if row := a.get(f, entry, txn.Plain, nil); row != nil {
-			list = append(list, a.Table.own(row))
+			list = append(list, a.partOf(row).Table.own(row))
 		}
 	}
 	return list
@@ -141,11 +155,12 @@ func (a *Access) readPoint(f *Frame, key keys.Key) bool {
 }
 
 func (a *Access) readRow(f *Frame, key keys.Key) bool {
-	value := a.get(f, a.Table.own(key), a.Mode, a.Use)
+	part := a.partOf(key)
+	value := a.get(f, part.Table.own(key), a.Mode, part.Use)
 	if value == nil {
 		return false
 	}
-	a.Table.decode(f, a.Row, a.Want, key, value)
+	part.Table.decode(f, a.Row, a.Want, key, value)
 	return true
 }
 
@@ -184,28 +199,22 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 	if a.Skips != nil {
 		opts.Skims = a.Skips.skims(f)
 	}
-	if a.Sieve != nil {
-		a.Sieve.apply(f, &opts)
-	}
 	if a.Index == nil {
-		opts.Mode, opts.Use = a.Mode, a.Use
-		return f.readSpan(span, opts, func(key keys.Key, value []byte) bool {
-			a.Table.decode(f, a.Row, a.Want, key, value)
+		opts.Mode = a.Mode
+		return a.scan(f, prefix, span, opts, func(key keys.Key, value []byte) bool {
+			a.partOf(key).Table.decode(f, a.Row, a.Want, key, value)
 			return next(f)
 		})
 	}
 	if a.Skips != nil {
 		// A batch would read on past the last row that is locked, and so conflict with what joins the queue there.
 		opts.Leads = true
-		return f.readSpan(span, opts, func(_ keys.Key, row []byte) bool { return !a.readRow(f, row) || next(f) })
+		return a.scan(f, prefix, span, opts, func(_ keys.Key, row []byte) bool { return !a.readRow(f, row) || next(f) })
 	}
 	var batch []keys.Key
-	size := firstBatch
-	if opts.Expect > 0 {
-		size = min(opts.Expect, maxBatch)
-	}
-	return f.readSpan(span, opts, func(_ keys.Key, row []byte) bool {
-		if batch = append(batch, a.Table.own(row)); len(batch) < size {
+	size := firstBatchOf(opts)
+	return a.scan(f, prefix, span, opts, func(_ keys.Key, row []byte) bool {
+		if batch = append(batch, a.partOf(row).Table.own(row)); len(batch) < size {
 			return true
 		}
 		full := batch

@@ -37,8 +37,8 @@ type window struct {
 	rising, patience int
 }
 
-// ReadAhead tells a lookup by primary key that it is made again and again in one statement.
-func (a *Access) ReadAhead(layout *Layout) { a.repeated, a.window = true, layout.NewState() }
+// ReadAhead tells a lookup by primary key that it is made again and again in one statement. A partitioned table is not read ahead.
+func (a *Access) ReadAhead(layout *Layout) { a.repeated, a.window = a.Split == nil, layout.NewState() }
 
 // readAhead produces a span's rows, if ok says that the window has them.
 func (a *Access) readAhead(f *Frame, span keys.Span, next Step) (more, ok bool) {

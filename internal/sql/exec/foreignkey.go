@@ -13,26 +13,27 @@ import (
 // Parent finds the row to which a foreign key leads, by a primary key or a unique index.
 type Parent struct {
 	ID     keys.Table
+	Router *Router
 	Orders []types.Order
 	// Columns has, for each column of that key or index, its place among the foreign key's values.
 	Columns []int
 }
 
-// AppendKey appends the key that a parent with these values has.
+// AppendKey appends the key that a parent with these values has. It returns nil if no partition would have that.
 func (p *Parent) AppendKey(dst []byte, values []types.Value) keys.Key {
 	var few [4]types.Value
 	ordered := few[:0]
 	for _, i := range p.Columns {
 		ordered = append(ordered, values[i])
 	}
-	return appendKey(dst, p.ID, p.Orders, ordered)
+	return p.Router.appendKey(dst, p.ID, p.Orders, ordered)
 }
 
 // Exists reports whether there is a parent with these values.
 func (p *Parent) Exists(f *Frame, values []types.Value) bool {
 	f.key = p.AppendKey(f.key[:0], values)
 	f.Handle(len(f.key))
-	return f.Exists(f.key)
+	return f.key != nil && f.Exists(f.key)
 }
 
 // Guarding runs a step with all its reads checked at both levels of isolation.

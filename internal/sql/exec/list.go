@@ -17,6 +17,7 @@ type entry []types.Value
 // combiner walks through the combinations of an access's lists.
 type combiner struct {
 	*Access
+	frame *Frame
 	// values are those of the equalities, with the present combination in place of the lists.
 	values []types.Value
 	// entries has those of each list that agree with the combination so far.
@@ -30,7 +31,7 @@ func (a *Access) eachPrefix(f *Frame, visit func(prefix keys.Key) bool) bool {
 	if values == nil {
 		return true
 	}
-	c := combiner{Access: a, values: slices.Clone(values), visit: visit}
+	c := combiner{Access: a, frame: f, values: slices.Clone(values), visit: visit}
 	for _, columns := range a.Lists {
 		entries := a.sortedEntries(f, columns, values)
 		if len(entries) == 0 {
@@ -72,7 +73,9 @@ func (a *Access) sortedEntries(f *Frame, columns []int, values []types.Value) []
 // from visits the combinations of the columns from this one on.
 func (c *combiner) from(column int) bool {
 	if column == len(c.values) {
-		return c.visit(appendKey(nil, c.ID(), c.Orders, c.values))
+		c.frame.Spend(len(c.values))
+		prefix := c.keyOf(nil, c.values)
+		return prefix == nil || c.visit(prefix)
 	}
 	list := slices.IndexFunc(c.Lists, func(columns []int) bool { return slices.Contains(columns, column) })
 	if list < 0 {

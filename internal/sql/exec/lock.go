@@ -1,7 +1,9 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
@@ -74,7 +76,13 @@ func (l Lock) Sorted(layout *Layout, input Source, order *txn.Use, sieve *Sieve)
 			if f.State[state] = nil; sieve != nil && len(rows) > 0 {
 				sieve.apply(f, &opts)
 			}
-			f.Tx.Sorted(rows, opts)
+			// The rows of a partitioned table are those of several.
+			slices.SortStableFunc(rows, func(a, b keys.Key) int { return cmp.Compare(a.Table(), b.Table()) })
+			for len(rows) > 0 {
+				n := sort.Search(len(rows), func(i int) bool { return rows[i].Table() != rows[0].Table() })
+				f.Tx.Sorted(rows[:n], opts)
+				rows = rows[n:]
+			}
 			return more
 		}
 	}

@@ -9,6 +9,7 @@ import (
 // Lookup is a key that a statement is going to read, and that can be computed before it starts.
 type Lookup struct {
 	Table  keys.Table
+	Router *Router
 	Orders []types.Order
 	// Columns have no effects and read no table. They are evaluated into the slots from Scratch on.
 	Columns []Expr
@@ -22,8 +23,9 @@ func (f *Frame) Anticipate(l *Lookup) {
 	err := fail.Try(func() { evaluate(f, l.Columns, values) })
 	if err == nil && !hasNull(values) {
 		start := len(f.anticipatedBytes)
-		f.anticipatedBytes = appendKey(f.anticipatedBytes, l.Table, l.Orders, values)
-		f.anticipated = append(f.anticipated, f.anticipatedBytes[start:])
+		if all := l.Router.appendKey(f.anticipatedBytes, l.Table, l.Orders, values); all != nil {
+			f.anticipatedBytes, f.anticipated = all, append(f.anticipated, all[start:])
+		}
 	}
 }
 
@@ -39,6 +41,7 @@ func (r *Run) FetchAnticipated() {
 // ParamKey is a key that follows from a statement's parameters with no computing.
 type ParamKey struct {
 	Table   keys.Table
+	Router  *Router
 	Orders  []types.Order
 	Columns []ParamColumn
 }
@@ -49,7 +52,7 @@ type ParamColumn struct {
 	Constant types.Value
 }
 
-// Append appends the key, unless one of its columns is NULL.
+// Append appends the key, unless one of its columns is NULL, or no partition would have it.
 func (k *ParamKey) Append(dst []byte, params []types.Value) keys.Key {
 	var few [4]types.Value
 	values := few[:0]
@@ -62,5 +65,8 @@ func (k *ParamKey) Append(dst []byte, params []types.Value) keys.Key {
 			return dst
 		}
 	}
-	return appendKey(dst, k.Table, k.Orders, values)
+	if key := k.Router.appendKey(dst, k.Table, k.Orders, values); key != nil {
+		return key
+	}
+	return dst
 }

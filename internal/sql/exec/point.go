@@ -43,10 +43,17 @@ type Point struct {
 	Known []int
 	// Keeps says that a Patch follows.
 	Keeps bool
+	// Parts has the Point of each partition, if the Access has a Split. Routed has the slots of the partition key.
+	Parts  []*Point
+	Routed []int
 }
 
 // Read puts the row in its slots, and reports whether there is one.
 func (p *Point) Read(f *Frame) bool {
+	if p.Routed != nil {
+		place := p.Split.find(f.Slots, p.Routed)
+		return place != NoPartition && p.Parts[place].Read(f)
+	}
 	if f.snapshot.pinned && f.snapshot.catalog != f.Catalog {
 		p.requireInSnapshot(f)
 	}

@@ -64,9 +64,12 @@ func (f *Frame) rewritten(key keys.Key) bool { return f.Tx.WrittenSince(key, f.s
 // requireInSnapshot refuses to read an older table by an index or a copy that has been built since the frame's snapshot, to which
 // that would seem empty. Only a function that is bound late, and is not volatile, can come to try.
 func (a *Access) requireInSnapshot(f *Frame) {
+	for i := 0; a.Split != nil && i < len(a.Split.Parts); i++ {
+		a.Split.Parts[i].requireInSnapshot(f)
+	}
 	then := f.snapshot.catalog
 	f.Spend(len(then.Tables))
-	if old := then.TableByOID(a.Table.OID); old != nil && !slices.Contains(old.IDs(), a.ID()) {
+	if old := then.TableByOID(a.Table.OID); old != nil && a.Split == nil && !slices.Contains(old.IDs(), a.ID()) {
 		fail.With("55006", "a function that is not volatile cannot read table %q, which has been indexed, emptied or rewritten since its caller's statement began", old.Name)
 	}
 }

@@ -20,13 +20,15 @@ const MaxKeyBytes = 8 << 10
 type Table struct {
 	*catalog.Table
 	Codec *types.RowCodec
+	// partitions is set by WithPartitions.
+	partitions func() *Partitions
 }
 
 // NewTable prepares a definition.
-func NewTable(def *catalog.Table) *Table { return &Table{def, fail.Must(def.Codec())} }
+func NewTable(def *catalog.Table) *Table { return &Table{Table: def, Codec: fail.Must(def.Codec())} }
 
-// Keyless reports whether the table's rows have hidden keys.
-func (t *Table) Keyless() bool { return len(t.Key) == 0 }
+// Keyless reports whether the table's rows have hidden keys. Those of a partitioned table are the keys that they have in their partitions.
+func (t *Table) Keyless() bool { return len(t.Key) == 0 || t.partitions != nil }
 
 // Width returns the number of slots that a row takes.
 func (t *Table) Width() int {
@@ -48,7 +50,7 @@ func (t *Table) appendKey(dst []byte, row []types.Value) keys.Key {
 // they have beyond those that are stored.
 func (t *Table) Decode(row []types.Value, want []bool, key keys.Key, value []byte) int {
 	padding := fail.Must(t.Codec.Decode(row, want, key, value))
-	if n := len(t.Columns); t.Keyless() && (want == nil || want[n]) {
+	if n := len(t.Columns); want == nil && t.Keyless() || len(want) > n && want[n] {
 		row[n] = types.NewBytes(string(key))
 	}
 	return padding

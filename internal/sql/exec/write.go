@@ -33,6 +33,8 @@ type Writer struct {
 	Before, After []Step
 	// Parents append the keys of the new row's parents.
 	Parents []func(*Frame, []keys.Key) []keys.Key
+	// Parts has the writers of a partitioned table's partitions, which do all its writing.
+	Parts []*Writer
 }
 
 // All runs steps until one returns false, and reports whether none did.
@@ -45,7 +47,10 @@ func All(f *Frame, steps []Step) bool {
 	return true
 }
 
-// Check is a CHECK constraint on the new row.
+// CheckViolation is the SQLSTATE for a row that fails a Check.
+const CheckViolation pgerr.Code = "23514"
+
+// Check is a CHECK constraint on the new row, or a partition's bound if it has no name.
 type Check struct {
 	Name string
 	Expr Expr
@@ -64,7 +69,10 @@ func (w *Writer) Validate(f *Frame) {
 	for i := range w.Checks {
 		if v := w.Checks[i].Expr(f); !v.Bool() && !v.IsNull() {
 			name := w.Checks[i].Name
-			err := w.rejected(f, "23514", "new row for relation %q violates check constraint %q", w.Table.Name, name)
+			if name == "" {
+				fail.Raise(w.rejected(f, CheckViolation, "new row for relation %q violates partition constraint", w.Table.Name))
+			}
+			err := w.rejected(f, CheckViolation, "new row for relation %q violates check constraint %q", w.Table.Name, name)
 			err.Constraint = name
 			fail.Raise(err)
 		}
@@ -105,6 +113,14 @@ func (f *Frame) Show(t types.Type, v types.Value) string {
 	return text
 }
 
+// showColumns shows some columns of the row that starts at a slot.
+func (f *Frame) showColumns(t *Table, row int, ordinals []int) (names, values []string) {
+	for _, i := range ordinals {
+		names, values = append(names, t.Columns[i].Name), append(values, f.Show(t.Columns[i].Type, f.Slots[row+i]))
+	}
+	return names, values
+}
+
 func (f *Frame) duplicate(t *Table, constraint string, names, values []string) {
 	err := pgerr.New(pgerr.UniqueViolation, "duplicate key value violates unique constraint %q", constraint)
 	if f.MayRead(t) {
@@ -127,6 +143,9 @@ func probe(progress keys.Table) txn.ReadMode {
 // Insert writes the new row, which has been validated.
 func (w *Writer) Insert(f *Frame) {
 	if w.Table.Keyless() {
+		if w.Table.Partitioning != nil {
+			fail.With(pgerr.Internal, "a row of table %q has not been routed to a partition", w.Table.Name)
+		}
 		f.Slots[w.New+len(w.Table.Columns)] = f.newHiddenKey(w.Table.ID)
 	}
 	w.insertRow(f)
@@ -141,10 +160,7 @@ func (w *Writer) insertRow(f *Frame) {
 		checkKeyValue(row[i], t.KeyName)
 	}
 	if !t.Keyless() && f.GetColumns(f.key, probe(t.Progress), txn.Existence) != nil {
-		var names, values []string
-		for _, i := range t.Key {
-			names, values = append(names, t.Columns[i].Name), append(values, f.Show(t.Columns[i].Type, row[i]))
-		}
+		names, values := f.showColumns(t, w.New, t.Key)
 		f.duplicate(t, t.KeyName, names, values)
 	}
 	f.encodeNew(t, row)
@@ -230,6 +246,12 @@ func (w *Writer) Conflict(f *Frame, index *IndexWriter, load bool) bool {
 
 // Keys appends the keys that writing the new row is going to read.
 func (w *Writer) Keys(f *Frame, list []keys.Key) []keys.Key {
+	if p := w.Table.Partitions(); p != nil {
+		if place := p.Of(f.Slots[w.New:]); place != NoPartition && w.Parts[place].Reads() {
+			return w.Parts[place].Keys(f, list)
+		}
+		return list
+	}
 	if !w.Table.Keyless() && w.KeyChanges {
 		list = append(list, w.Table.appendKey(nil, f.Slots[w.New:]))
 	}
@@ -246,6 +268,9 @@ func (w *Writer) Keys(f *Frame, list []keys.Key) []keys.Key {
 
 // Reads reports whether Keys can return any.
 func (w *Writer) Reads() bool {
+	if w.Table.Partitioning != nil {
+		return slices.ContainsFunc(w.Parts, (*Writer).Reads)
+	}
 	if len(w.Before) > 0 { // The row is not yet what will be written.
 		return false
 	}

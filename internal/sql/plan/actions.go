@@ -43,7 +43,7 @@ func (a *actions) ChangesRows() bool { return len(a.written) > 0 }
 
 // writesTwice reports whether several parts of the statement write a table.
 func (a *actions) writesTwice(t *exec.Table) bool {
-	return slices.Contains(a.written[slices.Index(a.written, t)+1:], t)
+	return slices.ContainsFunc(a.written[slices.IndexFunc(a.written, t.MayShareRows)+1:], t.MayShareRows)
 }
 
 func (a *actions) writesAnyTwice() bool { return slices.ContainsFunc(a.written, a.writesTwice) }

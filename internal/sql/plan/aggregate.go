@@ -152,7 +152,7 @@ func newGrouping(keys []*expr, from *joinSet) *grouping {
 	g := &grouping{keys: keys, ungrouped: from.slots().without(grouped)}
 	g.varying = g.ungrouped
 	from.eachTable(func(it *item) {
-		if !it.table.Keyless() && !slices.ContainsFunc(it.table.Key, func(i int) bool { return !grouped.has(it.row + i) }) {
+		if len(it.table.Key) > 0 && !slices.ContainsFunc(it.table.Key, func(i int) bool { return !grouped.has(it.row + i) }) {
 			g.varying = g.varying.without(it.slots)
 			g.determined = append(g.determined, determined{it.table.KeyOID, it.slots.without(grouped)})
 		}

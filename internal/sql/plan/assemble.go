@@ -90,7 +90,11 @@ func (u *Unit) noteSorted(r rel, b *block) rel {
 		if it.access.Index == nil && len(b.from.items) == 1 { // In a join its operands change from row to row.
 			sieve = it.access.Sieve
 		}
-		r.source = it.lock.Sorted(&u.Layout, r.source, it.useOf(b.orderingSlots(it)), sieve)
+		order := it.useOf(b.orderingSlots(it))
+		if it.access.Split != nil { // Its partitions may lay their rows out in different ways, so all columns count.
+			order = nil
+		}
+		r.source = it.lock.Sorted(&u.Layout, r.source, order, sieve)
 	}
 	return r
 }

@@ -86,7 +86,7 @@ func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, from []*pg.Node, where *pg.Node) *joinSet {
 	c.with(with, c.scope)
 	var visible names
-	c.target, visible = c.tableItem(c.table(name, privilege), name.Alias)
+	c.target, visible = c.tableItem(asNamed(c.table(name, privilege), name), name.Alias)
 	c.target.isTarget, c.writing = true, c.target.table
 	set := &joinSet{items: []*item{c.target}}
 	set.add(c.from(from, c.scope))
@@ -136,7 +136,11 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
 	c.target.stale = c.usedOf(c.target.stale) // The writer takes the rest as they are stored.
 	w := c.write(catalog.OnUpdate, c.target.row, newRow, changed)
-	w.Delta = c.delta(set, list, returning, w.Writer)
+	for _, target := range w.targets() {
+		if target.stays == nil {
+			target.Delta = delta(set, list, returning, target.Writer)
+		}
+	}
 	c.planPatch(w, returning)
 	r := c.rows(set)
 	r = r.followedBy(exec.Filter(r.source, assign), w.makingNewRow(c.target, list))
@@ -171,7 +175,7 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 		return nil
 	}
 	t := c.target.table
-	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).in(t.Schema, name.Alias).and(c.others), "RETURNING"
+	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).in(t.Schema, name.Alias).withTableOID(t, row, nil).and(c.others), "RETURNING"
 	guarded := everyColumn(t, row)
 	if c.updated != nil {
 		own := &c.scope.relations[0]

@@ -22,11 +22,11 @@ type assignment struct {
 
 // delta returns the delta of an UPDATE's writes, or nil if there can be none. RETURNING reads
 // the new row, from the slots of w.
-func (c *change) delta(set *joinSet, list []assignment, returning []binding, w *exec.Writer) []byte {
+func delta(set *joinSet, list []assignment, returning []binding, w *exec.Writer) []byte {
 	if len(set.items) > 1 || w.KeyChanges || len(w.Checks)+len(w.Indexes)+len(w.Builds)+len(w.Before)+len(w.After) > 0 {
 		return nil
 	}
-	t, returned := c.target.table, refsOf(valuesOf(returning))
+	t, returned := w.Table, refsOf(valuesOf(returning))
 	changes, seen := make([]types.Change, len(t.Columns)), refsOf(set.where)
 	for _, a := range list {
 		if by := a.addend(w.Old + a.column); by != nil {

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -152,6 +153,9 @@ func (u *Unit) deferrablesNamed(name *pg.RangeVar, toDefer bool) (oids []uint32)
 			}
 			if found = true; deferral != catalog.NotDeferrable {
 				oids = append(oids, oid)
+				for _, partition := range u.schema.Catalog.PartitionsOf(t) {
+					oids = append(oids, cmp.Or(partition.Heir(oid), oid))
+				}
 			} else if toDefer {
 				fail.With("42809", "constraint %q is not deferrable", name.Relname)
 			}

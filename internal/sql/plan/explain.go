@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
@@ -16,6 +17,8 @@ type node struct {
 	label    string
 	notes    []note
 	children []*node
+	// partitions, if set, gives the first children, which may depend on parameters.
+	partitions func(*exec.Frame) []*node
 }
 
 type note struct {
@@ -29,11 +32,11 @@ func (n *node) note(title string, conditions []*expr) *node {
 	if len(conditions) == 0 {
 		return n
 	}
-	return &node{n.label, append(slices.Clip(n.notes), note{title: title, conditions: conditions}), n.children}
+	return &node{n.label, append(slices.Clip(n.notes), note{title: title, conditions: conditions}), n.children, n.partitions}
 }
 
 func (n *node) with(children ...*node) *node {
-	return &node{n.label, n.notes, slices.Concat(n.children, children)}
+	return &node{n.label, n.notes, slices.Concat(n.children, children), n.partitions}
 }
 
 // describe shows a condition as it was written only if the path enforces all of it. Of any other it
@@ -95,9 +98,9 @@ func (f fact) describe(name string) string {
 }
 
 // Explain returns the lines that describe the statement's plan.
-func (s *Statement) Explain() []string { return s.rel.explain.lines(nil, "", "  ") }
+func (s *Statement) Explain(f *exec.Frame) []string { return s.rel.explain.lines(f, nil, "", "  ") }
 
-func (n *node) lines(all []string, lead, indent string) []string {
+func (n *node) lines(f *exec.Frame, all []string, lead, indent string) []string {
 	all = append(all, lead+n.label)
 	for _, note := range n.notes {
 		var written []*pg.Node
@@ -116,8 +119,12 @@ func (n *node) lines(all []string, lead, indent string) []string {
 			all = append(all, indent+note.title+": "+strings.Join(texts, " AND "))
 		}
 	}
-	for _, child := range n.children {
-		all = child.lines(all, indent+"->  ", indent+"      ")
+	children := n.children
+	if n.partitions != nil {
+		children = append(n.partitions(f), children...)
+	}
+	for _, child := range children {
+		all = child.lines(f, all, indent+"->  ", indent+"      ")
 	}
 	return all
 }

@@ -48,6 +48,7 @@ func (u *Unit) foreignKey(child *catalog.Table, def *catalog.ForeignKey) *foreig
 	for _, ordinal := range ordinals {
 		k.lookup.Columns = append(k.lookup.Columns, slices.Index(def.ParentColumns, ordinal))
 	}
+	k.routeToParents(ordinals)
 	k.anyChild = k.routine(u, "find", func() *pg.Node { return k.selectChildren(k.condition()) })
 	if k.MatchFull {
 		k.anyMixed = k.routine(u, "find mixed", func() *pg.Node { return k.selectChildren(k.mixedCondition()) })
@@ -164,7 +165,7 @@ func (c *change) watchParents(w *write) {
 		})
 		w.Parents = append(w.Parents, func(f *exec.Frame, list []keys.Key) []keys.Key {
 			if values := valuesOf(f); values != nil {
-				list = append(list, k.lookup.AppendKey(nil, values))
+				list = exec.AppendIfAny(list, k.lookup.AppendKey(nil, values))
 			}
 			return list
 		})
@@ -180,7 +181,7 @@ func (u *Unit) noteParents(t *exec.Table, row []*expr) {
 		for i, place := range k.lookup.Columns {
 			ordered[i] = values[place]
 		}
-		u.noteLookup(k.lookup.ID, k.lookup.Orders, ordered)
+		u.noteLookup(k.lookup.ID, k.lookup.Router, k.lookup.Orders, ordered)
 	}
 }
 
@@ -190,7 +191,8 @@ func (c *change) watchChildren(w *write) {
 		return
 	}
 	for child, def := range c.schema.Catalog.References(w.Table.Table) {
-		if off := w.Table.TriggersOff && !def.OnInParent; off || !slices.ContainsFunc(def.ParentColumns, w.changes) {
+		// The key of a partitioned table sees to the children in all its partitions.
+		if off := w.Table.TriggersOff && !def.OnInParent; off || def.Inherits != 0 || !slices.ContainsFunc(def.ParentColumns, w.changes) {
 			continue
 		}
 		react, n := c.foreignKey(child, def).action(c.Unit, w.event), len(def.ParentColumns)
@@ -333,7 +335,7 @@ func (u *Unit) asChildsOwner() (restore func()) {
 }
 
 func (k *foreignKey) childName() *pg.RangeVar {
-	return &pg.RangeVar{Schemaname: k.child.Schema, Relname: k.child.Name}
+	return &pg.RangeVar{Schemaname: k.child.Schema, Relname: k.child.Name, Inh: true}
 }
 
 // condition finds the children of some values. It must compare them as childValues does, or it would miss some.

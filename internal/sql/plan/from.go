@@ -214,7 +214,7 @@ func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
 		return queryItem(q), namesOf(n.Relname, n.Alias, q.columns, q.first)
 	}
 	t := u.table(n, "SELECT")
-	it, visible := u.tableItem(t, n.Alias)
+	it, visible := u.tableItem(asNamed(t, n), n.Alias)
 	u.followEntry(t.Object(), n, visible)
 	return it, visible
 }
@@ -250,7 +250,7 @@ func (u *Unit) tableItem(t *exec.Table, alias *pg.Alias) (*item, names) {
 	} else {
 		it.witness = it.column(t.Key[0])
 	}
-	return it, visible
+	return it, visible.withTableOID(t, row, it.witness)
 }
 
 func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {

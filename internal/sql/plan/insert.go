@@ -30,7 +30,7 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	c.updated = slotExpr(column, c.NewSlots(1), types.Bool)
 	if n.OnConflictClause != nil {
 		c.scope.names = visible
-		write = c.onConflict(n.OnConflictClause, w)
+		write = c.onConflict(n.OnConflictClause, insertion)
 		emit = stepping(write)
 	}
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
@@ -50,6 +50,13 @@ func (c *change) insertedRows(stmt *pg.SelectStmt, columns []*pg.Node, override 
 }
 
 func plainInsert(w *exec.Writer) exec.Step {
+	if w.Table.Partitioning != nil {
+		steps := make([]exec.Step, len(w.Parts))
+		for place, part := range w.Parts {
+			steps[place] = plainInsert(part)
+		}
+		return w.Routing(w.New, steps)
+	}
 	return func(f *exec.Frame) bool {
 		if !exec.All(f, w.Before) {
 			return false
@@ -116,7 +123,7 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 		}
 	}
 	if len(rows) == 1 {
-		c.noteInsert(c.target.table, written)
+		c.noteInsert(c.target, written)
 		c.noteParents(c.target.table, written)
 		for i, e := range written {
 			defaults[i] = cmp.Or(e, defaults[i])
@@ -239,10 +246,13 @@ func CopyColumns(t *catalog.Table, listed []*pg.Node) []int {
 	return ordinals
 }
 
-// onConflict compiles the writing of one row of an INSERT ... ON CONFLICT.
-func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer) exec.Step {
-	arbiters := c.arbiters(n, w)
-	conflicts := func(f *exec.Frame) bool {
+// conflicting returns the step that inserts a row into one target, unless it reports a conflict. named has the arbiters of the statement's table.
+func (c *change) conflicting(n *pg.OnConflictClause, w *write, named []*exec.IndexWriter) exec.Step {
+	arbiters := named
+	if w.through != nil {
+		arbiters = c.inheritedArbiters(n, w, named)
+	}
+	return func(f *exec.Frame) bool {
 		w.Validate(f)
 		for _, index := range arbiters {
 			if w.Conflict(f, index, n.Action != pg.OnConflictAction_ONCONFLICT_NOTHING) {
@@ -253,8 +263,16 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer) exec.Step {
 		exec.All(f, w.After)
 		return false
 	}
+}
+
+// onConflict compiles the writing of one row of an INSERT ... ON CONFLICT.
+func (c *change) onConflict(n *pg.OnConflictClause, w *write) exec.Step {
+	arbiters := c.arbiters(n, w.Writer)
 	if n.Action == pg.OnConflictAction_ONCONFLICT_NOTHING {
-		return func(f *exec.Frame) bool { return exec.All(f, w.Before) && !conflicts(f) }
+		return w.routing(w.New, func(w *write) exec.Step {
+			conflicts := c.conflicting(n, w, arbiters)
+			return func(f *exec.Frame) bool { return exec.All(f, w.Before) && !conflicts(f) }
+		})
 	}
 	t := w.Table
 	c.need("UPDATE", t)
@@ -267,28 +285,31 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *exec.Writer) exec.Step {
 		condition := wanted
 		wanted = func(f *exec.Frame) bool { return refresh(f) && condition(f) }
 	}
-	update := c.updating(c.write(catalog.OnUpdate, w.Old, w.New, changed))
+	updates := c.write(catalog.OnUpdate, w.Old, w.New, changed).targets()
 	updated := c.updated.slot
-	return func(f *exec.Frame) bool {
-		if !exec.All(f, w.Before) {
-			return false
-		}
-		f.Slots[updated] = types.Null
-		if conflicts(f) {
-			f.Slots[updated] = types.NewBool(true)
-			if w.Rewritten(f) {
-				fail.With("21000", "ON CONFLICT DO UPDATE command cannot affect row a second time")
-			}
-			copy(f.Slots[excluded:][:len(t.Columns)], f.Slots[w.New:])
-			if !wanted(f) {
+	return w.routing(w.New, func(w *write) exec.Step {
+		conflicts, update := c.conflicting(n, w, arbiters), c.updatingIn(updates[w.place], refuseToMove)
+		return func(f *exec.Frame) bool {
+			if !exec.All(f, w.Before) {
 				return false
 			}
-			if assign(f); !update(f) {
-				return false
+			f.Slots[updated] = types.Null
+			if conflicts(f) {
+				f.Slots[updated] = types.NewBool(true)
+				if w.Rewritten(f) {
+					fail.With("21000", "ON CONFLICT DO UPDATE command cannot affect row a second time")
+				}
+				copy(f.Slots[excluded:][:len(t.Columns)], f.Slots[w.New:])
+				if !wanted(f) {
+					return false
+				}
+				if assign(f); !update(f) {
+					return false
+				}
 			}
+			return true
 		}
-		return true
-	}
+	})
 }
 
 // xmaxOf returns the system column by which clients tell what an upsert did. It is 0 for a row that was inserted. In PostgreSQL
@@ -339,7 +360,7 @@ func (c *change) arbiters(n *pg.OnConflictClause, w *exec.Writer) (found []*exec
 	for _, i := range w.Table.Key {
 		primary.Columns = append(primary.Columns, catalog.IndexColumn{Ordinal: i})
 	}
-	if !w.Table.Keyless() && fits(primary) {
+	if len(w.Table.Key) > 0 && fits(primary) {
 		found = append(found, nil)
 	}
 	for _, x := range w.Indexes {
@@ -354,7 +375,11 @@ func (c *change) arbiters(n *pg.OnConflictClause, w *exec.Writer) (found []*exec
 	case n.Infer.Conname != "":
 		fail.With("42704", "constraint %q for table %q does not exist", n.Infer.Conname, w.Table.Name)
 	default:
-		fail.With("42P10", "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+		refuseArbiter()
 	}
 	return found
+}
+
+func refuseArbiter() {
+	fail.With("42P10", "there is no unique or exclusion constraint matching the ON CONFLICT specification")
 }

@@ -284,7 +284,7 @@ func tune(a *exec.Access, s *joinStep, want request, alone bool) (locks bool) {
 	if exact && len(want.group) == 0 {
 		a.Expect = want.expect
 	}
-	if !alone || len(want.locked) == 0 || s.item.lock.Policy != txn.Wait {
+	if !alone || len(want.locked) == 0 || s.item.lock.Policy != txn.Wait || a.Split.MayMerge() {
 		return false
 	}
 	if locks = exact || s.path.one(); locks {

@@ -17,6 +17,8 @@ type lockTarget struct {
 	catalog.Object
 	// owner is that of the view, if it is the owner's privileges that count.
 	owner exec.Actor
+	// only says that a partitioned table is locked without its partitions, and implied that this is one of those, which needs no privilege.
+	only, implied bool
 }
 
 // lockTables compiles LOCK. Its locks exclude writers and other LOCK statements. ACCESS SHARE, which is what any query
@@ -40,7 +42,7 @@ func (u *Unit) lockTables(n *pg.LockStmt) exec.Step {
 		if !found || u.findSequence(name) != nil {
 			u.Table(name) // which says what is wrong
 		}
-		tables = u.appendLockTargets(tables, lockTarget{Object: o})
+		tables = u.appendLockTargets(tables, lockTarget{Object: o, only: !name.Inh})
 	}
 	if mode != advisory.AccessShare {
 		u.Writes, u.Locks, u.Local = true, true, true
@@ -59,11 +61,18 @@ func (u *Unit) lockTables(n *pg.LockStmt) exec.Step {
 
 // appendLockTargets appends a relation, and all that it reads if it is a view.
 func (u *Unit) appendLockTargets(list []lockTarget, t lockTarget) []lockTarget {
-	if slices.ContainsFunc(list, func(had lockTarget) bool { return had.OID == t.OID && had.owner.User == t.owner.User }) {
+	if slices.ContainsFunc(list, func(had lockTarget) bool {
+		return had.OID == t.OID && had.owner.User == t.owner.User && had.only == t.only && !had.implied
+	}) {
 		return list
 	}
 	u.relyOnRelation(*t.In, t.Name)
 	list = append(list, t)
+	if table := u.noteTable(u.schema.tables[qualified{*t.In, t.Name}]); table != nil && !t.only {
+		for _, partition := range u.schema.Catalog.PartitionsOf(table.Table) {
+			list = append(list, lockTarget{Object: partition.Object(), implied: true})
+		}
+	}
 	v := u.schema.Catalog.View(*t.In, t.Name)
 	if v == nil {
 		return list
@@ -74,15 +83,18 @@ func (u *Unit) appendLockTargets(list []lockTarget, t lockTarget) []lockTarget {
 	}
 	for _, used := range v.Uses {
 		if table := u.schema.Catalog.TableByOID(used.OID); table != nil {
-			list = u.appendLockTargets(list, lockTarget{table.Object(), owner})
+			list = u.appendLockTargets(list, lockTarget{Object: table.Object(), owner: owner})
 		} else if view := catalog.Find(u.schema.Catalog.Views, func(v *catalog.View) bool { return v.OID == used.OID }); view != nil {
-			list = u.appendLockTargets(list, lockTarget{view.Object(), owner})
+			list = u.appendLockTargets(list, lockTarget{Object: view.Object(), owner: owner})
 		}
 	}
 	return list
 }
 
 func (t lockTarget) authorize(f *exec.Frame, anyOf []catalog.Privileges) {
+	if t.implied {
+		return
+	}
 	if t.owner.User == "" {
 		f.RequireAny(t.Object, anyOf...)
 		return

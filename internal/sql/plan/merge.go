@@ -53,6 +53,9 @@ func (c *change) merge(n *pg.MergeStmt) *query {
 	requireReachable(n.MergeWhenClauses)
 	c.with(n.WithClause, c.scope)
 	t := c.mention(n.Relation)
+	if t.Partitioning != nil && !n.Relation.Inh {
+		fail.Unsupported("MERGE INTO ONLY a partitioned table")
+	}
 	var visible names
 	c.target, visible = c.tableItem(t, n.Relation.Alias)
 	c.target.isTarget, c.writing = true, t

@@ -15,7 +15,7 @@ func (u *Unit) ParamKeys() (found []exec.ParamKey) {
 	params := u.Params[:len(u.Params)-len(u.Conversions)]
 	add := func(lookups []*Lookup, outer func(*expr) *expr) {
 		for _, l := range lookups {
-			k := exec.ParamKey{Table: l.Table, Orders: l.Orders}
+			k := exec.ParamKey{Table: l.Table, Router: l.Router, Orders: l.Orders}
 			for _, e := range l.values {
 				if e = outer(unwidened(e)); e == nil || !e.typ.KeyKeepsValue() || e.typ.IsEnum() {
 					break

@@ -35,6 +35,8 @@ type path struct {
 	// nulls has the members of equal that are IS NULL.
 	nulls     []int
 	low, high *fact
+	// pruner is set for a partitioned table.
+	pruner *path
 
 	rows, cost float64
 	outcome
@@ -67,11 +69,11 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 		facts, want.order, want.group = slices.DeleteFunc(facts, func(f fact) bool { return f.subject.refs.meets(it.stale) }), nil, nil
 	}
 	best := &path{item: it}
-	for _, i := range it.table.Key {
+	for _, i := range it.paths().Key {
 		best.columns = append(best.columns, sortKey{value: it.column(i)})
 	}
 	best.fit(facts, want)
-	for _, index := range it.table.Indexes {
+	for _, index := range it.paths().Indexes {
 		if !index.Exists() || index.Stale {
 			continue
 		}
@@ -94,6 +96,9 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 			best = p
 		}
 	}
+	if it.table.Partitioning != nil {
+		best.pruner = it.pruner(facts)
+	}
 	return best
 }
 
@@ -110,7 +115,7 @@ func (e *expr) impliedBy(condition *expr) bool {
 }
 
 func (p *path) point() bool {
-	return len(p.equal) > 0 && len(p.equal)-len(p.nulls) == len(p.columns) && (p.index == nil || p.index.Unique)
+	return len(p.equal) > 0 && len(p.equal)-len(p.nulls) == len(p.columns) && (p.index == nil || p.index.Unique) && !p.scattered()
 }
 
 func (p *path) one() bool { return p.point() && p.lists == nil }
@@ -149,6 +154,9 @@ func (p *path) fit(facts []fact, want request) {
 	p.estimate()
 	p.ordered = len(want.order) > 0 && p.provides(want.order)
 	p.clustered = len(want.group) > 0 && p.clusters(want.group)
+	if p.item.skipsLocked() && p.split().MayMerge() { // What is read ahead would conflict with those who take the next rows.
+		p.ordered, p.clustered = false, false
+	}
 	if p.ordered && want.expect != nil {
 		p.rows = min(p.rows, p.rows/1000+prefixRows-1)
 	}
@@ -218,8 +226,9 @@ func (p *path) varying() (fixed []*expr, rest []sortKey) {
 			rest = append(rest, c)
 		}
 	}
-	if p.index != nil {
-		for _, i := range p.item.table.Key {
+	// A unique index's entries lack the row's key, by which those of several partitions would have to be merged.
+	if p.index != nil && !(p.index.Unique && p.scattered()) {
+		for _, i := range p.item.paths().Key {
 			if c := p.item.column(i); !slices.ContainsFunc(fixed, c.same) {
 				rest = append(rest, sortKey{value: c})
 			}
@@ -281,30 +290,38 @@ func (p *path) residual(conditions []*expr) []*expr {
 	return slices.DeleteFunc(slices.Clone(conditions), func(c *expr) bool { return enforces(used, c) })
 }
 
-// access compiles the path. Every expression that reads the table must have been compiled.
-func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
-	it := p.item
-	if p.index != nil {
-		u.needToCall(p.answered)
+// values returns those of the equalities.
+func (p *path) values() (all []*expr) {
+	for _, f := range p.equal {
+		all = append(all, f.value)
 	}
+	return all
+}
+
+// bareAccess compiles which keys the path reads.
+func (u *Unit) bareAccess(p *path) *exec.Access {
+	it := p.item
 	a := &exec.Access{Table: it.table, Index: p.index, Row: it.row, Lists: p.lists, Nulls: p.nulls, Reverse: p.reverse, Scratch: u.NewSlots(len(p.equal))}
 	for _, c := range p.columns {
 		a.Orders = append(a.Orders, c.Order)
 	}
-	var values []*expr
-	for _, f := range p.equal {
-		values = append(values, f.value)
-	}
-	a.Equal = evalsOf(values)
-	if p.one() {
-		u.noteLookup(a.ID(), a.Orders, values)
-	}
+	a.Equal = evalsOf(p.values())
 	if p.low != nil {
 		a.Low = exec.Bound{Value: p.low.value.eval, Inclusive: p.low.op == ">="}
 	}
 	if p.high != nil {
 		a.High = exec.Bound{Value: p.high.value.eval, Inclusive: p.high.op == "<="}
 	}
+	return a
+}
+
+// access compiles the path. Every expression that reads the table must have been compiled.
+func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
+	it := p.item
+	if p.index != nil {
+		u.needToCall(p.answered)
+	}
+	a, values := u.bareAccess(p), p.values()
 	rows := a.Rows
 	refresh := u.refreshing(it.table, it.row, u.usedOf(it.stale), it.isTarget)
 	if refresh != nil {
@@ -317,10 +334,16 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	if it.access = a; it.skipsLocked() {
 		a.Skips = &it.lock
 	}
-	if !p.point() {
+	r := rel{source: rows, rows: p.rows, one: p.one()}
+	if p.pruner != nil {
+		u.splitAccess(a, p, residual)
+		r.explain = p.describeSplit(a.Split, residual)
+	} else if r.explain = p.describe(residual); !p.point() {
 		a.Sieve = u.sieveOf(p, residual)
 	}
-	r := rel{source: rows, rows: p.rows, one: p.one(), explain: p.describe(residual)}
+	if p.one() {
+		u.noteLookup(a.ID(), a.Router(), a.Orders, values)
+	}
 	if p.one() && len(p.nulls) == 0 && refresh == nil && a.Skips == nil {
 		r = r.does(readingPoint(it, a, values))
 	}

@@ -17,6 +17,17 @@ type write struct {
 	// set has the slots of the new row that the statement sets, and changed all those that may differ
 	// from the old row's.
 	set, changed slots
+
+	// parts has the writes to a partitioned table's partitions. Each is at a place among the parts of through.
+	parts   []*write
+	through *write
+	place   int
+	// stays is set on a part whose updates may move the row, and tells whether one does not.
+	stays exec.Expr
+}
+
+func newWrite(t *exec.Table, event catalog.Events, oldRow, newRow int, set slots) *write {
+	return &write{upkeep: upkeep{Writer: &exec.Writer{Table: t, Old: oldRow, New: newRow}}, event: event, set: set, changed: set}
 }
 
 func (w *write) sets(ordinal int) bool    { return w.set.has(w.New + ordinal) }
@@ -24,11 +35,21 @@ func (w *write) changes(ordinal int) bool { return w.changed.has(w.New + ordinal
 
 // write compiles the writing of one row, with all that comes before it and follows from it.
 func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *write {
-	t := c.target.table
+	w := newWrite(c.target.table, event, oldRow, newRow, set)
+	if w.Table.Partitioning != nil {
+		c.writeThrough(w)
+	} else {
+		c.writeTable(w)
+	}
+	return w
+}
+
+// writeTable completes the write to a table that has rows of its own.
+func (c *change) writeTable(w *write) {
+	t, event, oldRow, newRow := w.Table, w.event, w.Old, w.New
 	if t.Staging() {
 		fail.With("55006", "cannot write to table %q, since a restore is filling it; let the restore finish, or drop the table", t.Name)
 	}
-	w := &write{upkeep: upkeep{Writer: &exec.Writer{Table: t, Old: oldRow, New: newRow}}, event: event, set: set, changed: set}
 	c.setGenerated(w)
 	before := c.beforeTriggers(w)
 	if len(before) > 0 {
@@ -40,15 +61,16 @@ func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *wri
 	}
 	w.upkeep = c.upkeep(t, oldRow, newRow, w.changed)
 	w.Before = before
+	c.keepInBounds(w)
 
 	early, late := c.afterTriggers(w)
 	w.After = early
 	c.watchChildren(w)
+	c.watchRootsChildren(w)
 	c.watchParents(w)
 	c.watchUniqueness(w)
 	w.After = append(w.After, late...)
 	c.reacts = c.reacts || len(w.After) > 0
-	return w
 }
 
 // setGenerated counts generated columns as set, for the triggers of UPDATE OF. As in PostgreSQL, those are the ones whose sources

@@ -56,7 +56,7 @@ func (u *Unit) KeptDefinitions() (own, ofReaders []keys.Definition) {
 // Mentions reports whether the unit's last statement refers to a table, which is not so of one that only its functions use.
 func (u *Unit) Mentions(table uint32) bool {
 	for t := range u.mentions {
-		if t.OID == table {
+		if t.OID == table || slices.ContainsFunc(holders(t), func(partition *exec.Table) bool { return partition.OID == table }) {
 			return true
 		}
 	}
@@ -81,20 +81,32 @@ func (u *Unit) Locate(name *pg.RangeVar) (catalog.Namespace, bool) {
 // tableByOID returns a table that a definition refers to.
 func (u *Unit) tableByOID(oid uint32) *exec.Table {
 	def := u.schema.Catalog.TableByOID(oid)
-	u.relyOnRelation(def.Namespace, def.Name)
-	return u.noteColumns(u.schema.tables[qualified{def.Namespace, def.Name}])
+	if def.Bound != nil {
+		u.relyOn(catalog.PartitionsDefinition(def.Bound.Of))
+	} else {
+		u.relyOnRelation(def.Namespace, def.Name)
+	}
+	return u.noteTable(u.schema.tables[qualified{def.Namespace, def.Name}])
+}
+
+// noteTable follows the lookup of a table, which may have found none.
+func (u *Unit) noteTable(t *exec.Table) *exec.Table {
+	if t != nil && t.Partitioning != nil {
+		u.relyOn(catalog.PartitionsDefinition(t.OID))
+	}
+	return u.noteColumns(t)
 }
 
 // Find is Schema.Find.
 func (u *Unit) Find(name *pg.RangeVar) *exec.Table {
 	in, _ := u.Locate(name)
-	return u.noteColumns(u.schema.tables[qualified{in, name.Relname}])
+	return u.noteTable(u.schema.tables[qualified{in, name.Relname}])
 }
 
 // Table is Schema.Table.
 func (u *Unit) Table(name *pg.RangeVar) *exec.Table {
 	in, found := u.Locate(name)
-	t := u.noteColumns(u.schema.tables[qualified{in, name.Relname}])
+	t := u.noteTable(u.schema.tables[qualified{in, name.Relname}])
 	switch {
 	case t != nil:
 	case found && catalog.IsSystemSchema(in.Schema):

@@ -19,7 +19,7 @@ type ownRows struct {
 }
 
 func (u *Unit) ownRowsOf(t *exec.Table) *ownRows {
-	i := slices.IndexFunc(u.ownRows, func(own *ownRows) bool { return own.table == t })
+	i := slices.IndexFunc(u.ownRows, func(own *ownRows) bool { return own.table.MayShareRows(t) })
 	if i < 0 {
 		i, u.ownRows = len(u.ownRows), append(u.ownRows, &ownRows{table: t})
 	}
@@ -37,7 +37,7 @@ func (u *Unit) settleOwnRows() {
 
 // prepare comes before a row is updated or deleted, and reports whether it is to be.
 func (own *ownRows) prepare(f *exec.Frame, w *write) bool {
-	if own.touched != nil && own.touched.Has(f, own.table, w.Old) {
+	if own.touched != nil && own.touched.Has(f, w.Table, w.Old) {
 		return false
 	}
 	if w.requireUnchanged(f); len(w.Before) == 0 {
@@ -52,7 +52,7 @@ func (own *ownRows) prepare(f *exec.Frame, w *write) bool {
 
 func (own *ownRows) note(f *exec.Frame, w *write) {
 	if own.touched != nil {
-		own.touched.Add(f, own.table, w.Old)
+		own.touched.Add(f, w.Table, w.Old)
 	}
 }
 
@@ -65,10 +65,19 @@ func (w *write) requireUnchanged(f *exec.Frame) {
 
 // updating returns the step that replaces the old row with the new, and reports whether it did.
 func (c *change) updating(w *write) exec.Step {
+	move := c.moving(w)
+	return w.routing(w.Old, func(target *write) exec.Step { return c.updatingIn(target, move) })
+}
+
+// updatingIn is updating for one target. It leaves to move a row that is to be another partition's.
+func (c *change) updatingIn(w *write, move exec.Step) exec.Step {
 	own := c.ownRowsOf(w.Table)
 	return func(f *exec.Frame) bool {
 		if !own.prepare(f, w) {
 			return false
+		}
+		if w.stays != nil && !w.stays(f).Bool() {
+			return move(f)
 		}
 		w.Validate(f)
 		if len(w.Checks) > 0 { // A check may call a function too.
@@ -81,7 +90,9 @@ func (c *change) updating(w *write) exec.Step {
 }
 
 // deleting returns the step that removes the old row, and reports whether it did.
-func (c *change) deleting(w *write) exec.Step {
+func (c *change) deleting(w *write) exec.Step { return w.routing(w.Old, c.deletingIn) }
+
+func (c *change) deletingIn(w *write) exec.Step {
 	own := c.ownRowsOf(w.Table)
 	return func(f *exec.Frame) bool {
 		if !own.prepare(f, w) {

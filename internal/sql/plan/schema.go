@@ -131,6 +131,7 @@ func newSchema(c *catalog.Catalog, library *Library, known map[qualified]*exec.T
 			v.tables[name] = exec.NewTable(def)
 		}
 	}
+	v.linkPartitions()
 	for _, def := range c.Functions {
 		name := qualified{def.Namespace, def.Name}
 		v.functions[name] = append(v.functions[name], def)

@@ -166,7 +166,7 @@ func (u *Unit) TriggerColumns(t *exec.Table, def *catalog.Trigger) (ofOld, ofNew
 // condition holds. It returns the steps for each row, and adds those for the statement to perStatement.
 func (u *Unit) triggers(w *write, chosen func(*catalog.Trigger) bool, perStatement *[]exec.Step, do func(g *trigger, f *exec.Frame) bool) (perRow []exec.Step) {
 	for _, def := range w.Table.Triggers {
-		if !chosen(def) || !def.Fires(w.event, w.sets) {
+		if !chosen(def) || !w.fires(def) {
 			continue
 		}
 		g, wanted := u.trigger(w.Table, def), u.triggerCondition(w.Table, def, w.Old, w.New).eval
@@ -250,7 +250,7 @@ func (s *Schema) FireOnTruncate(run *exec.Run, tables []*catalog.Table, before b
 
 func (s *Schema) fireOnTruncate(run *exec.Run, table uint32, def *catalog.Trigger) {
 	u := NewUnit(s)
-	w := &write{upkeep: upkeep{Writer: &exec.Writer{Table: u.tableByOID(table)}}, event: catalog.OnTruncate}
+	w := newWrite(u.tableByOID(table), catalog.OnTruncate, 0, 0, nil)
 	g, wanted := u.trigger(w.Table, def), u.triggerCondition(w.Table, def, w.Old, w.New).eval
 	f := run.Push(&u.Layout)
 	defer HostOf(f).Enter(u)()

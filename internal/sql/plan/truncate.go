@@ -25,11 +25,13 @@ func (u *Unit) NeedlessTruncate(n *pg.TruncateStmt) func(*exec.Run) bool {
 	var t *exec.Table
 	fail.IfTransient(fail.Try(func() { t = u.Find(n.Relations[0].GetRangeVar()) }))
 	fires := func(g *catalog.Trigger) bool { return g.Fires(catalog.OnTruncate, nil) }
-	if t == nil || t.Temporary() || slices.ContainsFunc(t.Triggers, fires) {
+	if t == nil || t.Temporary() || t.Partitioning != nil || slices.ContainsFunc(t.Triggers, fires) {
 		return nil
 	}
-	for range u.schema.Catalog.References(t.Table) {
-		return nil
+	for _, referenced := range []*exec.Table{t, u.rootOf(t)} {
+		for range u.schema.Catalog.References(referenced.Table) {
+			return nil
+		}
 	}
 	return func(run *exec.Run) bool {
 		allowed := run.Catalog.AllowsOn(run.Role, catalog.Truncate, t.Object()) && !run.Revoked(catalog.Truncate, t.Object())

@@ -111,7 +111,11 @@ func readingPoint(it *item, a *exec.Access, values []*expr) emitRow {
 				m.JumpOn(none, typed.Operand(slot), typed.Null, true)
 			}
 		}
-		p.Known = knownColumns(p, values)
+		if a.Split != nil {
+			splitPoint(p, values)
+		} else {
+			p.Known = knownColumns(p, values)
+		}
 		m.Read(p, none)
 	}
 }
@@ -130,7 +134,7 @@ func knownColumns(p *exec.Point, values []*expr) []int {
 			known = append(known, column)
 		}
 	}
-	if p.Table.Keyless() {
+	if n := len(p.Table.Columns); p.Table.Keyless() || len(p.Decoded) > n && p.Decoded[n] {
 		return nil
 	}
 	return known

@@ -12,7 +12,7 @@ var nullExpr = constantExpr(types.Null, types.Unknown)
 
 // isPlain reports whether nothing comes before the write but checks, which may be made twice.
 func (w *write) isPlain() bool {
-	return len(w.Before) == 0 && !slices.ContainsFunc(w.checks, func(e *expr) bool { return !e.effectless() })
+	return w.Table.Partitioning == nil && len(w.Before) == 0 && !slices.ContainsFunc(w.checks, func(e *expr) bool { return !e.effectless() })
 }
 
 // validate jumps if the new row fails a constraint.

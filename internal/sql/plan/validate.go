@@ -65,7 +65,7 @@ func (s *Schema) ValidateForeignKey(run *exec.Run, child *catalog.Table, def *ca
 	children := &exec.RowTest{Layout: &u.Layout, Table: k.child, Row: row, Columns: slices.Clone(k.Columns)}
 	children.Keys = func(f *exec.Frame, list []keys.Key) []keys.Key {
 		if values := valuesOf(f); values != nil {
-			list = append(list, k.lookup.AppendKey(nil, values))
+			list = exec.AppendIfAny(list, k.lookup.AppendKey(nil, values))
 		}
 		return list
 	}
@@ -77,19 +77,26 @@ func (s *Schema) ValidateForeignKey(run *exec.Run, child *catalog.Table, def *ca
 		}
 	}
 	survey := exec.Survey{Table: child.ID, Reads: append(child.IDs(), k.lookup.ID)}
-	if !enforced {
-		former := k.formerParents(u)
+	survey.Watches = []exec.Watch{children.Watch()}
+	for _, parent := range holders(k.parent) {
+		if parent != k.parent {
+			survey.Reads = append(survey.Reads, parent.IDs()...)
+		}
+		former := k.formerParents(u, parent)
 		parents := former.Watch()
 		parents.Removed, parents.Added = former.Rows, nil
-		survey.Watches = []exec.Watch{children.Watch(), parents}
+		survey.Watches = append(survey.Watches, parents)
+	}
+	if enforced {
+		survey.Watches = nil
 	}
 	run.Survey(survey, func() { children.All(run) })
 }
 
-// formerParents tests rows that the parent's table used to have: their values must still be there, or have no children.
-func (k *foreignKey) formerParents(u *Unit) *exec.RowTest {
-	row, scratch := u.NewSlots(k.parent.Width()), u.NewSlots(len(k.Columns))
-	return &exec.RowTest{Layout: &u.Layout, Table: k.parent, Row: row, Columns: slices.Clone(k.ParentColumns), Test: func(f *exec.Frame) {
+// formerParents tests rows that the parent's table, or one of its partitions, used to have: their values must still be there, or have no children.
+func (k *foreignKey) formerParents(u *Unit, parent *exec.Table) *exec.RowTest {
+	row, scratch := u.NewSlots(parent.Width()), u.NewSlots(len(k.Columns))
+	return &exec.RowTest{Layout: &u.Layout, Table: parent, Row: row, Columns: slices.Clone(k.ParentColumns), Test: func(f *exec.Frame) {
 		values := f.Slots[scratch:][:len(k.Columns)]
 		for i, ordinal := range k.ParentColumns {
 			if values[i] = f.Slots[row+ordinal]; values[i].IsNull() {

@@ -16,6 +16,7 @@ func catalogs() map[string]catalogRows {
 	return map[string]catalogRows{
 		"pg_class": classRows, "pg_attribute": attributeRows, "pg_attrdef": defaultRows, "pg_index": indexRows,
 		"pg_constraint": constraintRows, "pg_trigger": triggerRows, "pg_sequence": sequenceRows, "pg_rewrite": rewriteRows,
+		"pg_inherits": inheritanceRows, "pg_partitioned_table": partitionedRows,
 		"pg_type": typeRows, "pg_enum": enumRows, "pg_opclass": classOfOperatorsRows, "pg_proc": functionRows,
 		"pg_namespace": namespaceRows, "pg_database": databaseRows, "pg_auth_members": memberRows, "pg_db_role_setting": settingRows,
 		"pg_extension": extensionRows, "pg_default_acl": defaultGrantRows, "pg_init_privs": initialGrantRows,
@@ -55,11 +56,13 @@ type nodeTree struct {
 	Expr string
 	// Type is what a default is assigned to.
 	Type types.Type `json:",omitzero"`
+	// BoundOf is the OID of a partition, whose bound takes the place of an expression.
+	BoundOf uint32 `json:",omitempty"`
 }
 
 // treeOf leaves out empty expressions, and returns NULL if all are.
 func treeOf(list ...nodeTree) any {
-	if list = slices.DeleteFunc(list, func(n nodeTree) bool { return n.Expr == "" }); len(list) == 0 {
+	if list = slices.DeleteFunc(list, func(n nodeTree) bool { return n.Expr == "" && n.BoundOf == 0 }); len(list) == 0 {
 		return nil
 	}
 	return string(fail.Must(json.Marshal(list)))
@@ -85,7 +88,7 @@ func classRows(db *inventory, emit func(row)) {
 		case r.view != nil:
 			class.with(row{"reltype": r.oid, "relhasrules": true, "reloptions": viewOptions(r.view)})
 		}
-		emit(class)
+		emit(class.with(db.partitionClass(r)))
 	}
 }
 
@@ -102,12 +105,13 @@ func viewOptions(v *catalog.View) (options []string) {
 func attributeRows(db *inventory, emit func(row)) {
 	for _, r := range db.all {
 		for i, column := range r.columns {
-			t := column.Type
+			t, inherited := column.Type, r.kind == tableKind && db.inherits[r.oid] != 0
 			emit(row{
 				"attrelid": r.oid, "attname": column.Name, "atttypid": t.OID, "attstattarget": -1, "attlen": int(t.Len()), "attnum": i + 1,
 				"attndims": choose(t.IsArray(), 1, 0), "attcacheoff": -1, "atttypmod": int(t.Typmod()), "attbyval": byValue(t), "attalign": alignment(t),
 				"attstorage": storage(t), "attcompression": "", "attnotnull": column.NotNull, "atthasdef": column.Default+column.Generated != "",
-				"attidentity": string(column.Identity), "attgenerated": choose(column.Generated == "", "", "s"), "attislocal": true, "attcollation": cmp.Or(catalog.Collations[column.Collation], collationOf(t)),
+				"attidentity": string(column.Identity), "attgenerated": choose(column.Generated == "", "", "s"), "attislocal": !inherited, "attinhcount": choose(inherited, 1, 0),
+				"attcollation": cmp.Or(catalog.Collations[column.Collation], collationOf(t)),
 			})
 		}
 	}
@@ -134,7 +138,7 @@ func (db *inventory) defaults() (all []columnDefault) {
 
 func defaultRows(db *inventory, emit func(row)) {
 	for _, d := range db.defaults() {
-		emit(row{"oid": d.oid, "adrelid": d.of.oid, "adnum": d.ordinal + 1, "adbin": treeOf(nodeTree{d.expr, d.of.columns[d.ordinal].Type})})
+		emit(row{"oid": d.oid, "adrelid": d.of.oid, "adnum": d.ordinal + 1, "adbin": treeOf(nodeTree{Expr: d.expr, Type: d.of.columns[d.ordinal].Type})})
 	}
 }
 
@@ -151,7 +155,7 @@ func indexRows(db *inventory, emit func(row)) {
 		emit(row{
 			"indexrelid": r.oid, "indrelid": r.table.OID, "indnatts": len(r.columns), "indnkeyatts": len(x.Columns), "indisunique": x.Unique || x.Constraint,
 			"indnullsnotdistinct": x.NullsEqual,
-			"indisprimary":        r.primary, "indimmediate": x.Deferral == catalog.NotDeferrable, "indisvalid": true, "indisready": true, "indislive": true,
+			"indisprimary":        r.primary, "indimmediate": x.Deferral == catalog.NotDeferrable, "indisvalid": db.catalog.IsValid(r.table, r.oid), "indisready": true, "indislive": true,
 			// A stale index is part of the schema, and pg_dump would leave out one that is not valid.
 			"indcheckxmin": x.Stale,
 			"indkey":       append(key, numbers(x.Include)...), "indcollation": collations, "indclass": classes, "indoption": options,
@@ -168,6 +172,11 @@ func constraintRows(db *inventory, emit func(row)) {
 			"condeferrable": k.deferral != catalog.NotDeferrable, "condeferred": k.deferral == catalog.InitiallyDeferred, "convalidated": !k.notValid,
 			"confupdtype": " ", "confdeltype": " ", "confmatchtype": " ", "conislocal": true, "connoinherit": k.kind != checkKind,
 			"conkey": numbers(k.columns), "conbin": treeOf(nodeTree{Expr: k.check}),
+		}
+		if original := db.inherits[k.oid]; db.constraint[original] != nil {
+			r.with(row{"conislocal": false, "coninhcount": 1, "connoinherit": false, "conparentid": choose(k.kind == checkKind, 0, original)})
+		} else if k.table.Partitioning != nil && k.kind == foreignKind {
+			r["connoinherit"] = false
 		}
 		if k.index != nil {
 			r["conindid"] = k.index.oid
@@ -187,7 +196,7 @@ func triggerRows(db *inventory, emit func(row)) {
 	for _, r := range db.ofKind(tableKind) {
 		for _, g := range r.table.Triggers {
 			emit(row{
-				"oid": g.OID, "tgrelid": r.oid, "tgname": g.Name, "tgfoid": g.Function, "tgenabled": choose(g.Disabled, "D", "O"),
+				"oid": g.OID, "tgrelid": r.oid, "tgparentid": db.inherits[g.OID], "tgname": g.Name, "tgfoid": g.Function, "tgenabled": choose(g.Disabled, "D", "O"),
 				"tgtype": int(g.Events) + choose(g.ForEachRow, forEachRow, 0) + choose(g.Before, before, 0), "tgconstraint": choose(g.Constraint, g.OID, 0),
 				"tgdeferrable": g.Deferral != catalog.NotDeferrable, "tginitdeferred": g.Deferral == catalog.InitiallyDeferred,
 				"tgnargs": len(g.Args), "tgattr": append([]int{}, numbers(g.Columns)...), "tgqual": treeOf(nodeTree{Expr: g.When}),

@@ -27,6 +27,9 @@ func (r reader) expression(t *catalog.Table, text string, to types.Type, pretty 
 func (r reader) treeText(encoded string, of *relation, pretty bool) string {
 	var tree []nodeTree
 	fail.If(json.Unmarshal([]byte(encoded), &tree))
+	if partition := tree[0].BoundOf; partition != 0 {
+		return r.boundText(r.relation[partition])
+	}
 	var t *catalog.Table
 	if of != nil {
 		t = of.table
@@ -84,7 +87,8 @@ func (r reader) indexDefinition(x *relation, pretty bool) string {
 		}
 		columns = append(columns, text)
 	}
-	text := "CREATE " + choose(x.index.Unique || x.index.Constraint, "UNIQUE ", "") + "INDEX " + builtin.QuoteIdentifier(x.name) + " ON " + r.tableName(x.table, pretty) +
+	text := "CREATE " + choose(x.index.Unique || x.index.Constraint, "UNIQUE ", "") + "INDEX " + builtin.QuoteIdentifier(x.name) + " ON " +
+		choose(x.table.Partitioning == nil, "", "ONLY ") + r.tableName(x.table, pretty) +
 		" USING " + choose(x.index.Hash, "hash", "btree") + " (" + strings.Join(columns, ", ") + ")" + includeClause(x) + choose(x.index.NullsEqual, " NULLS NOT DISTINCT", "")
 	if x.index.Where != "" {
 		text += " WHERE " + r.expression(x.table, x.index.Where, types.Bool, pretty)

@@ -117,6 +117,9 @@ func (d dependencies) ofRelation(r *relation) {
 		d.add(address{pgRewrite, r.oid, 0}, self, internal)
 		d.onUses(address{pgRewrite, r.oid, 0}, r.view.Uses)
 	case tableKind:
+		if b := r.table.Bound; b != nil {
+			d.add(self, address{pgClass, b.Of, 0}, automatic)
+		}
 		for _, g := range r.table.Triggers {
 			d.add(address{pgTrigger, g.OID, 0}, self, automatic)
 			d.add(address{pgTrigger, g.OID, 0}, address{pgProc, g.Function, 0}, normal)

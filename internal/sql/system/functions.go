@@ -123,7 +123,7 @@ func describingFunctions() []plan.Native {
 		optionsToTable(),
 	}
 	// These describe kinds of things of which there are none.
-	for _, name := range []string{"pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns", "pg_get_partkeydef", "pg_get_ruledef"} {
+	for _, name := range []string{"pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns", "pg_get_ruledef"} {
 		all = append(all, optional(lookup(name, text, always(nil), oid, flag), "false"))
 	}
 	for _, kind := range []string{"collation", "conversion", "operator", "opclass", "opfamily", "statistics_obj", "ts_config", "ts_dict", "ts_parser", "ts_template"} {
@@ -131,9 +131,7 @@ func describingFunctions() []plan.Native {
 	}
 	all = append(all, lookup("pg_stat_get_dead_tuples", types.Int8, always(nil), oid),
 		lookup("pg_tablespace_size", types.Int8, always(nil), oid), lookup("pg_tablespace_size", types.Int8, always(nil), types.Name))
-	for _, name := range []string{"pg_partition_ancestors", "pg_partition_tree"} {
-		all = append(all, rowsOf(name, func(reader, arguments) {}, []types.Type{types.Regclass}, param("relid", types.Regclass)))
-	}
+	all = append(all, partitionFunctions()...)
 	return append(all, standardFunctions()...)
 }
 

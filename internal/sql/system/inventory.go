@@ -49,6 +49,8 @@ type inventory struct {
 	function   map[uint32]*catalog.Function
 	// referenced has the tables to which foreign keys lead.
 	referenced map[uint32]bool
+	// inherits has the original of each partition, and of each part of one that is a copy.
+	inherits map[uint32]uint32
 }
 
 // The values of pg_class.relkind.
@@ -95,7 +97,7 @@ func inventoryOf(s *plan.Schema) *inventory {
 		db := &inventory{
 			catalog: s.Catalog, database: s.Database, neutral: s.In(exec.Scope{Database: s.Database.OID}, catalog.Founder),
 			relation: map[uint32]*relation{}, constraint: map[uint32]*constraint{}, function: map[uint32]*catalog.Function{},
-			referenced: map[uint32]bool{},
+			referenced: map[uint32]bool{}, inherits: map[uint32]uint32{},
 		}
 		db.collect()
 		db.all = slices.Clone(db.relations)
@@ -136,6 +138,7 @@ func (db *inventory) collect() {
 		db.add(t.Object(), &relation{kind: tableKind, columns: t.Columns, comment: t.Comment, table: t})
 		db.collectIndexes(t)
 		db.collectConstraints(t)
+		db.collectInheritance(t)
 	}
 	for _, s := range local(db, db.catalog.Sequences) {
 		db.add(s.Object(), &relation{kind: sequenceKind, columns: sequenceColumns, comment: s.Comment, sequence: s})

@@ -57,7 +57,7 @@ func functionRows(db *inventory, emit func(row)) {
 	}
 	for _, f := range db.functions {
 		params := parameters(f)
-		defaults := each(f.Args, func(p catalog.Param) nodeTree { return nodeTree{p.Default, p.Type} })
+		defaults := each(f.Args, func(p catalog.Param) nodeTree { return nodeTree{Expr: p.Default, Type: p.Type} })
 		defaults = slices.DeleteFunc(defaults, func(n nodeTree) bool { return n.Expr == "" })
 		r := row{
 			"oid": f.OID, "proname": f.Name, "pronamespace": db.schemaOID(f.Namespace), "proowner": db.roleOID(f.Owner),

@@ -133,12 +133,17 @@ func enumRows(db *inventory, emit func(row)) {
 	}
 }
 
-func (r *relation) operatorClass(column int) (found catalog.OperatorClass) {
+func (r *relation) operatorClass(column int) catalog.OperatorClass {
+	return operatorClass(r.index.Columns[column].Class, r.columns[column].Type)
+}
+
+// operatorClass returns the class of a name, or else the default for a type.
+func operatorClass(name string, t types.Type) (found catalog.OperatorClass) {
 	for _, class := range catalog.OperatorClasses() {
-		if class.Name == r.index.Columns[column].Class {
+		if class.Name == name {
 			return class
 		}
-		if class.Default && class.Input == catalog.IndexedAs(r.columns[column].Type).OID {
+		if class.Default && class.Input == catalog.IndexedAs(t).OID {
 			found = class
 		}
 	}
