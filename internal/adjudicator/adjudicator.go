@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/store"
@@ -56,6 +56,10 @@ type Counters struct {
 	BehindLocks atomic.Int64
 	// TypedCalls counts the calls that their routines committed, and OrdinaryCalls those that became requests.
 	TypedCalls, OrdinaryCalls, CallsSentBack atomic.Uint64
+	// InStretches counts the commits that were decided on several threads at once, and Spoiled the attempts that those made in vain.
+	InStretches, Spoiled atomic.Uint64
+	// Ranges has the load of a lone adjudicator's, or is nil.
+	Ranges atomic.Pointer[[]cluster.RangeLoad]
 	// Room is a gauge of what it offers to calls.
 	Room atomic.Int64
 	Rows RowCounters
@@ -66,9 +70,11 @@ type Adjudicator struct {
 	env    actor.Env
 	board  *cluster.Board
 	reruns Reruns
-	stores *store.Client
-	early  actor.Early
-	number cluster.EpochNumber
+	// runners has each thread's, or nil. They outlast terms.
+	runners []Runner
+	stores  *store.Client
+	early   actor.Early
+	number  cluster.EpochNumber
 	// term is nil unless this process adjudicates in the epoch.
 	term *term
 	standby
@@ -81,8 +87,9 @@ type Adjudicator struct {
 	distrust    bool
 	quarantines cluster.QuarantineWatch
 
-	// RowLimits may be set before the core is run.
+	// RowLimits and Threads may be set before the core is run.
 	RowLimits RowLimits
+	Threads   Threads
 
 	Counters Counters
 	Hot      HotKeys
@@ -123,11 +130,12 @@ type term struct {
 	contention                  contention
 	calls                       calling
 	room                        roomMeter
-	sample                      sample
+	sampling                    actor.Every
+	threads                     []*thread
+	ranges                      ranges
+	stretch                     stretch
 	// readingAhead says that fetchFollowing has a read under way.
 	readingAhead bool
-	// rowCopies has the rows that reruns took from the table lately. Its memory is never used again.
-	rowCopies recent.Arena
 
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec
@@ -135,14 +143,11 @@ type term struct {
 	announce, sweep      actor.Every
 
 	// These are reused from one transaction to the next.
-	request     Request
-	spare       []*txn
-	batch       []*txn
-	hashes      []uint64
-	source      source
-	deltaValues []byte
-	share       intent
-	release     release
+	request Request
+	spare   []*txn
+	batch   batch
+	share   intent
+	release release
 }
 
 // New returns an adjudicator, which waits for an epoch that names it.
@@ -156,6 +161,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.Counters.Queued.Store(0)
 	a.Counters.BehindLocks.Store(0)
 	a.Counters.Room.Store(0)
+	a.Counters.Ranges.Store(nil)
 	id := slices.IndexFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self })
 	if id >= 0 {
 		a.board.Clock.Observe(epoch.Start)
@@ -174,6 +180,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 			}
 		}
 		t.calls = calling{callers: map[*transport.Stream]*templates{}, schema: 1}
+		t.startThreads()
 		t.beginRoomPeriod(RoomForAll, a.env.Now())
 		a.term = t
 		t.reservePassedOn()
@@ -354,12 +361,18 @@ func (t *term) schedule(h *intent) {
 	}
 }
 
-// stamp returns the next commit timestamp above floor, and the moment just before it. The log's
-// number is in its low bits, so no two logs give the same one.
-func (t *term) stamp(floor clock.Timestamp) (before, ts clock.Timestamp) {
-	before = max(t.last, floor, t.board.Clock.Now())
-	t.last = (before | (1<<logBits - 1)) + 1 + clock.Timestamp(t.log)
-	return before, t.last
+// stamp gives a commit the next timestamp above floor.
+func (t *term) stamp(c *commitlog.Commit, floor clock.Timestamp) {
+	t.last = stampCommit(c, max(t.last, floor, t.board.Clock.Now()), t.log)
+}
+
+// stampCommit gives a commit a timestamp just above a moment, and returns it. The log's number is in its low bits, so no two logs give the same one.
+//
+// All the commit's keys are checked and held up to that moment, so its reads are also a snapshot then. That is its start, unless
+// it has brought one, and is above every version that it read or overwrote [R1].
+func stampCommit(c *commitlog.Commit, before clock.Timestamp, log cluster.LogID) clock.Timestamp {
+	c.Start, c.Timestamp = cmp.Or(c.Start, before), (before|(1<<logBits-1))+1+clock.Timestamp(log)
+	return c.Timestamp
 }
 
 // Flush implements actor.Core.
@@ -425,16 +438,22 @@ func (t *term) appendIfDue(now time.Duration) {
 }
 
 func (t *term) appendEntry(now time.Duration) {
+	t.last = max(t.last, t.board.Clock.Now())
+	t.closeEntry(t.last, now)
+}
+
+// closeEntry appends the entry, closed at a timestamp that no later commit may reach.
+func (t *term) closeEntry(closed clock.Timestamp, now time.Duration) {
 	entry := commitlog.Entry(t.entry.Buffer())
-	t.last, t.appended = max(t.last, t.board.Clock.Now()), now
-	entry.Close(t.last)
+	t.appended = now
+	entry.Close(closed)
 	t.env.Post(actor.CommitLog, &commitlog.Append{Name: commitlog.Name{Epoch: t.number, Log: t.log}, Entry: entry})
 	size := len(entry.Commits())
 	t.entry = wire.Encoder(commitlog.NewEntry(min(size+size/4, entryBytes)))
 	if size > 0 && t.announce.Due(now, stampedEvery) {
 		for _, peer := range t.peers {
 			if peer != nil {
-				t.env.Send(peer.Peer().Node, actor.Adjudicator, &stamped{t.number, t.last})
+				t.env.Send(peer.Peer().Node, actor.Adjudicator, &stamped{t.number, closed})
 			}
 		}
 	}

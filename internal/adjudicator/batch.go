@@ -1,6 +1,11 @@
 package adjudicator
 
-import "tidewater/internal/base/cluster"
+import (
+	"slices"
+
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+)
 
 // Checking and remembering a key each begin with a cache miss. So requests that nothing is likely to
 // stop are gathered in a batch, whose misses are all taken at once, and are then decided one by one.
@@ -8,12 +13,19 @@ import "tidewater/internal/base/cluster"
 // maxBatch keeps a batch's transactions within the processor's nearest caches.
 const maxBatch = 64
 
+// batch has the requests that are to be decided next, and their weight.
+type batch struct {
+	txns   []*txn
+	weight int
+}
+
 // joinBatch reports whether the transaction will be decided with the next batch.
 func (t *term) joinBatch(x *txn) bool {
-	if len(t.peers) > 1 || !x.rerunnable || len(x.spans) > 0 {
+	if len(t.peers) > 1 || !x.rerunnable || len(x.spans) > 0 && !t.shares() {
 		return false
 	}
-	if t.batch = append(t.batch, x); len(t.batch) == maxBatch {
+	b := &t.batch
+	if b.txns, b.weight = append(b.txns, x), b.weight+x.weight(); t.isFull(len(b.txns), b.weight) {
 		t.decideBatch()
 		// A backlog puts off Flush for long. Its commits should leave as they are made, not in one burst.
 		t.appendIfDue(t.env.Now())
@@ -22,31 +34,67 @@ func (t *term) joinBatch(x *txn) bool {
 }
 
 func (t *term) decideBatch() {
-	if len(t.batch) == 0 {
+	b := &t.batch
+	if len(b.txns) == 0 {
 		return
 	}
-	t.warm()
-	for _, x := range t.batch {
-		t.advance(x)
-		t.keep(x)
-		t.advanceAll()
-	}
-	clear(t.batch)
-	t.batch = t.batch[:0]
-}
-
-// warm takes the cache misses of the batch's written keys.
-func (t *term) warm() {
-	hashes, oldest := t.hashes[:0], cluster.Never
-	for _, x := range t.batch {
-		oldest = min(oldest, x.checked)
-		for i := range x.items {
-			if item := &x.items[i]; item.exclusive {
-				hashes = append(hashes, item.hash)
+	if threads := t.threadsFor(len(b.txns), b.weight); threads > 1 {
+		for _, x := range b.txns {
+			if x.suitsAnyThread() {
+				t.stretch.add(job{txn: x}, x.weight(), x.bucket())
 			}
 		}
+		b.txns = slices.DeleteFunc(b.txns, (*txn).suitsAnyThread)
+		t.runStretch(threads)
 	}
-	t.history.Warm(hashes, oldest)
-	t.rows.Warm(hashes)
-	t.hashes = hashes
+	t.warm(b.txns)
+	for _, x := range b.txns {
+		t.ranges.note(x.bucket(), x.weight())
+		t.decide(x)
+	}
+	clear(b.txns)
+	*b = batch{txns: b.txns[:0]}
+}
+
+// decide gives a transaction of a batch its first chance on the core's own thread.
+func (t *term) decide(x *txn) {
+	t.advance(x)
+	t.keep(x)
+	t.advanceAll()
+}
+
+// suitsAnyThread reports whether the transaction can be decided with no look at the wait queue before its commit.
+func (x *txn) suitsAnyThread() bool {
+	return !x.altersSchema() && !x.reserved && !x.drewUnderLocks && len(x.tried) == 0
+}
+
+func (x *txn) weight() int { return max(len(x.items)+leastWeight*len(x.spans), leastWeight) }
+
+// bucket returns that in which the transaction is taken to begin.
+func (x *txn) bucket() keys.Bucket {
+	if len(x.writes) == 0 {
+		return keys.Bucket(x.id * spread)
+	}
+	return x.writes[0].Key.Bucket()
+}
+
+// warm takes the cache misses of some transactions' written keys.
+func (t *term) warm(txns []*txn) {
+	th, oldest := t.threads[0], cluster.Never
+	th.hashes = th.hashes[:0]
+	for _, x := range txns {
+		th.hashes, oldest = x.appendWritten(th.hashes), min(oldest, x.checked)
+	}
+	t.history.Warm(th.hashes, oldest)
+	t.rows.Warm(th.hashes)
+}
+
+// appendWritten appends the hashes of the keys that the transaction writes.
+func (x *txn) appendWritten(hashes []uint64) []uint64 {
+	for i := range x.items {
+		if item := &x.items[i]; item.exclusive {
+			hashes = append(hashes, item.hash)
+		}
+	}
+	return hashes
 }

@@ -69,12 +69,24 @@ func (s rerunState) before(other rerunState) bool {
 }
 
 // hasRoom reports whether costly work may be done at once, with no wait in the queue.
-func (b *budget) hasRoom() bool { return b.spent < turnWork && len(b.queue) == 0 }
+func (th *thread) hasRoom() bool { return th.withinBudget() && len(th.t.budget.queue) == 0 }
+
+// withinBudget reports whether any of the turn's is left. In a stretch each thread has all that was left, since they work side by side.
+func (th *thread) withinBudget() bool { return th.t.budget.spent+th.spent < turnWork }
+
+// charge counts the work of one attempt or check.
+func (th *thread) charge(work time.Duration) {
+	if th.inStretch {
+		th.spent += max(work-cheapWork, 0)
+	} else {
+		th.t.budget.spent += max(work-cheapWork, 0)
+	}
+}
 
 func (t *term) allowance(x *txn) Allowance {
 	a := Allowance{Work: cheapWork, Time: maxTime}
 	wouldPass := len(t.budget.queue) > 0 && x.cost.place == 0
-	if t.budget.spent < turnWork && !wouldPass {
+	if x.thread.withinBudget() && !wouldPass {
 		a.Work = MaxWork
 	}
 	if x.altersSchema() {
@@ -87,10 +99,8 @@ func (t *term) allowance(x *txn) Allowance {
 	return a
 }
 
-// suspends charges for a rerun. If that could not finish but a later one may, it sets the transaction
-// to wait, and reports true.
+// suspends reports whether a rerun could not finish but a later one may. It then sets the transaction to wait.
 func (t *term) suspends(x *txn, allowed Allowance, result *Result) bool {
-	t.budget.spent += max(result.Work-cheapWork, 0)
 	switch result.Ending {
 	case OutOfWork:
 		if allowed.Full() {

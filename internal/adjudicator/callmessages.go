@@ -80,16 +80,18 @@ type Room uint16
 // RoomForNone is also that of an adjudicator which is one of several.
 const RoomForNone, RoomForAll Room = 0, 128
 
+// spread is odd, so its multiples take all values below a power of two, and those of successive numbers lie far apart.
+const spread = 79
+
 // Includes reports whether there is room for a client's calls. The same clients stay in, which keeps their connections on one path.
 func (r Room) Includes(ticket uint64) bool {
-	const spread = 79 // It is odd, so successive tickets take all values, and far apart.
 	return Room(ticket*spread%uint64(RoomForAll)) < r
 }
 
 // Fields implements wire.Value.
 func (r *Room) Fields(c *wire.Codec) { wire.Int(c, r) }
 
-// Routine runs the calls of one template. An adjudicator opens one when it first meets the template, which must be quick,
+// Routine runs the calls of one template. Each of an adjudicator's threads opens one when it first meets the template, which must be quick,
 // and calls it from one goroutine at a time. No watchdog stops a routine, so it must bound its own work.
 type Routine interface {
 	// Keys calls want with each key that follows from the arguments alone. It need not know any. A key lasts only for that call.

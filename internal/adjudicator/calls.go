@@ -40,8 +40,15 @@ type call struct {
 	Call
 	gateway *transport.Stream
 	routine *routine
-	// fetches counts the times that it has been set aside. listed is where its keys end among those of its batch.
-	fetches, listed int
+	// fetches counts the times that it has been set aside.
+	fetches int
+	// listed are the keys that follow from its arguments, and hashes theirs. They last as long as its batch.
+	listed []keys.Key
+	hashes []uint64
+}
+
+func (c *call) client() reservation.Client {
+	return reservation.Client{Gateway: c.gateway.Peer().Boot, Ticket: c.Ticket}
 }
 
 // calling is a term's part in calls.
@@ -51,16 +58,12 @@ type calling struct {
 	// due are the calls to be run next, and aside counts those that wait for a store or for their routine.
 	due   []call
 	aside int
+	// weight is that of the calls that are due.
+	weight int
 	// schema is as in a Routine's Run.
 	schema uint64
-	// cold says that a call of this batch has missed. The others' listed keys are then looked up first, which costs less than a run in vain.
-	cold bool
 	// gathering is the fetch that the calls which miss will wait for, or nil.
 	gathering *callFetch
-
-	// These are reused from one batch to the next.
-	listed     keyList
-	callSource callSource
 }
 
 // callFetch is one read of the stores, and the calls that wait for it.
@@ -87,6 +90,14 @@ func (l *keyList) add(key keys.Key) {
 	}
 }
 
+func (l *keyList) reset() {
+	if l.want == nil {
+		l.want = l.add
+	}
+	l.keys, l.hashes = l.keys[:0], l.hashes[:0]
+	l.arena.Reuse()
+}
+
 // receiveCall reads a call that has come from a gateway, among some templates.
 func (t *term) receiveCall(gateway *transport.Stream, known *templates, in *wire.Codec, ahead bool) {
 	c, number := call{gateway: gateway}, 0
@@ -101,11 +112,13 @@ func (t *term) receiveCall(gateway *transport.Stream, known *templates, in *wire
 		t.sendBack(&c)
 		return
 	}
-	if t.calls.due = append(t.calls.due, c); len(t.calls.due) >= maxBatch {
+	if t.calls.add(c); t.isFull(len(t.calls.due), t.calls.weight) {
 		t.runCalls()
 		t.appendIfDue(t.env.Now()) // A backlog puts off Flush for long.
 	}
 }
+
+func (s *calling) add(c call) { s.due, s.weight = append(s.due, c), s.weight+c.routine.weight }
 
 // runCalls runs those that are due, a batch at a time.
 func (t *term) runCalls() {
@@ -114,107 +127,166 @@ func (t *term) runCalls() {
 	}
 	defer t.chargeCalls(t.env.Now())
 	for rest := t.calls.due; len(rest) > 0; {
-		batch := rest[:min(len(rest), maxBatch)]
-		rest = rest[t.runBatch(batch):]
+		count, weight := 0, 0
+		for ; count < len(rest) && !t.isFull(count, weight); count++ {
+			weight += rest[count].routine.weight
+		}
+		if threads := t.threadsFor(count, weight); threads > 1 {
+			t.shareCalls(rest[:count], threads)
+		} else {
+			for batch := range slices.Chunk(rest[:count], maxBatch) {
+				t.runBatch(batch)
+			}
+		}
+		rest = rest[count:]
 	}
 	clear(t.calls.due)
-	t.calls.due = t.calls.due[:0]
+	t.calls.due, t.calls.weight = t.calls.due[:0], 0
 }
 
 func (t *term) chargeCalls(since time.Duration) { t.room.onCalls += t.env.Now() - since }
 
-// runBatch returns how many of the calls it has dealt with. That is fewer than all if a routine has panicked.
-func (t *term) runBatch(batch []call) (done int) {
-	defer t.surviveRoutine()
-	t.warmCalls(batch)
-	listed := 0
-	t.calls.cold = false
-	for ; done < len(batch); done++ {
-		c := &batch[done]
-		t.runCall(c, t.calls.listed.keys[listed:c.listed])
-		listed = c.listed
+// shareCalls runs a batch as a stretch.
+func (t *term) shareCalls(batch []call, threads int) {
+	var unfit []*call
+	for i := range batch {
+		if c := &batch[i]; c.isFit() {
+			t.stretch.add(job{call: c}, c.routine.weight, 0)
+		} else {
+			unfit = append(unfit, c)
+		}
 	}
-	return done
+	t.runStretch(threads)
+	for _, c := range unfit {
+		c.listed = nil
+		t.runCall(c)
+	}
 }
 
-// warmCalls lists the keys that follow from the calls' arguments, and takes their cache misses together.
-func (t *term) warmCalls(batch []call) {
-	l := &t.calls.listed
-	if l.want == nil {
-		l.want = l.add
-	}
-	l.keys, l.hashes = l.keys[:0], l.hashes[:0]
-	l.arena.Reuse()
+// runBatch runs one on the core's own thread. It first takes the cache misses of all the keys that follow from the arguments.
+func (t *term) runBatch(batch []call) {
+	th := t.threads[0]
+	th.listed.reset()
 	for i := range batch {
-		c := &batch[i]
-		if l.room = maxListed; c.routine.state == runs {
-			t.calls.routines.running = c.routine
-			c.routine.Keys(c.Arguments, l.want)
-			t.calls.routines.running = nil
-		}
-		c.listed = len(l.keys)
+		t.ranges.note(th.list(&batch[i]), batch[i].routine.weight)
 	}
-	t.rows.Warm(l.hashes)
-	for _, key := range l.keys {
+	t.rows.Warm(th.listed.hashes)
+	t.warmFilters(th.listed.keys)
+	t.history.Warm(th.listed.hashes, t.last)
+	th.cold = false
+	for i := range batch {
+		t.runCall(&batch[i])
+	}
+}
+
+func (t *term) warmFilters(listed []keys.Key) {
+	for _, key := range listed {
 		t.rows.WarmFilter(key)
 	}
-	t.history.Warm(l.hashes, t.last)
 }
 
-func (t *term) runCall(c *call, listed []keys.Key) {
-	r := c.routine
-	switch {
+// list finds the keys that follow from a call's arguments, and returns the bucket in which the call is taken to begin.
+func (th *thread) list(c *call) keys.Bucket {
+	l, first := &th.listed, len(th.listed.keys)
+	if l.room = maxListed; !c.routine.preparing {
+		th.instance(c.routine).keys(c.Arguments, l.want)
+	}
+	if c.listed, c.hashes = l.keys[first:], l.hashes[first:]; len(c.listed) == 0 {
+		return keys.Bucket(c.ID * spread)
+	}
+	return c.listed[0].Bucket()
+}
+
+// isFit reports whether the call's routine is to be tried.
+func (c *call) isFit() bool {
+	return c.Timeout >= 0 && c.fetches <= maxCallFetches && c.routine.rests == 0 && !c.routine.preparing
+}
+
+// runCall takes a call as far as it can go, on the core's own thread.
+func (t *term) runCall(c *call) {
+	switch r, th := c.routine, t.threads[0]; {
+	case c.isFit():
+		s := th.callSource.begin(th, c)
+		if result, outcome := th.tryCall(c, s); outcome == callFinished && !t.mustYield(c.client(), result.Writes, result.Locked) {
+			t.commitCall(c, result, s.floor)
+		} else {
+			t.divert(c, s, outcome)
+		}
 	case c.Timeout < 0:
 		t.sendBack(c)
-		return
-	case c.fetches > maxCallFetches, r.state == broken, r.costly && !t.budget.hasRoom():
+	case c.fetches > maxCallFetches:
 		t.takeOrdinaryWay(c)
-		return
 	case r.rests > 0:
 		r.rests--
 		t.takeOrdinaryWay(c)
-		return
-	case r.state == preparing:
-		t.setAside(c, &r.waiting)
-		return
-	case t.calls.cold && c.fetches == 0 && slices.ContainsFunc(listed, t.canFetch):
-		t.awaitRows(c, nil, listed)
-		return
-	}
-	s := t.calls.callSource.begin(t)
-	t.calls.routines.running = r
-	result := r.Run(s, t.calls.schema, c.Arguments)
-	t.calls.routines.running = nil
-	if result != nil {
-		t.budget.spent, r.costly = t.budget.spent+max(result.Work-cheapWork, 0), result.Work > cheapWork
-	}
-	switch {
-	case s.needsMore:
-		r.rests, r.nextRest = r.nextRest, min(2*r.nextRest+1, longestRest)
-		t.takeOrdinaryWay(c)
-	case s.Missed():
-		t.calls.cold = true
-		t.awaitRows(c, s.missing, listed)
-	case result != nil && result.Ending == Unprepared:
-		t.prepare(r, result.Prepare)
-		t.setAside(c, &r.waiting)
-	case result == nil || result.Ending != Finished || t.mustYield(c, result):
-		t.takeOrdinaryWay(c)
 	default:
-		r.nextRest = 0
-		t.commitCall(c, result, s.floor)
+		t.setAside(c, &r.waiting)
 	}
 }
 
-// mustYield reports whether a call's writes or locks meet another's lock or reservation, or the keys that a request retains.
+// callOutcome is what has come of trying a call's routine.
+type callOutcome uint8
+
+const (
+	callFinished callOutcome = iota
+	callMissed
+	callUnprepared
+	callGivenUp
+)
+
+// tryCall runs a call's routine on a source, which is the thread's callSource or lies over that. It changes nothing but the thread.
+func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
+	t, s, r := th.t, th.callSource, th.instance(c.routine)
+	if r.broken || r.costly && !th.hasRoom() {
+		return nil, callGivenUp
+	}
+	if th.cold && c.fetches == 0 && slices.ContainsFunc(c.listed, t.canFetch) {
+		return nil, callMissed
+	}
+	result := r.run(source, t.calls.schema, c.Arguments)
+	if result != nil {
+		th.charge(result.Work)
+		r.costly = result.Work > cheapWork
+	}
+	switch {
+	case s.needsMore:
+	case s.Missed():
+		th.cold = true
+		return nil, callMissed
+	case result == nil:
+	case result.Ending == Unprepared:
+		s.prepare = result.Prepare
+		return nil, callUnprepared
+	case result.Ending == Finished:
+		return result, callFinished
+	}
+	return nil, callGivenUp
+}
+
+// divert goes on with a call that has been tried on a source, and cannot commit now.
+func (t *term) divert(c *call, s *callSource, outcome callOutcome) {
+	switch r := c.routine; {
+	case s.needsMore:
+		r.rests, r.nextRest = r.nextRest, min(2*r.nextRest+1, longestRest)
+		t.takeOrdinaryWay(c)
+	case outcome == callMissed:
+		t.awaitRows(c, s.missing, c.listed)
+	case outcome == callUnprepared:
+		t.prepare(r, s.prepare)
+		t.setAside(c, &r.waiting)
+	default:
+		t.takeOrdinaryWay(c)
+	}
+}
+
+// mustYield reports whether a client's writes or locks meet another's lock or reservation, or the keys that a request retains.
 // What it only reads spoils none of those.
-func (t *term) mustYield(c *call, result *Result) bool {
-	client := reservation.Client{Gateway: c.gateway.Peer().Boot, Ticket: c.Ticket}
-	if _, found := t.queue.Obstacle(client, result.Writes, result.Locked); found {
+func (t *term) mustYield(client reservation.Client, writes []keys.Write, locked []lock.Lock) bool {
+	if _, found := t.queue.Obstacle(client, writes, locked); found {
 		return true
 	}
-	for i := 0; i < len(result.Writes) && t.intents.index.Len() > 0; i++ {
-		l := lock.ForWrite(result.Writes[i])
+	for i := 0; i < len(writes) && t.intents.index.Len() > 0; i++ {
+		l := lock.ForWrite(writes[i])
 		if t.intents.index.Find(&l, lock.Last, func(*lock.Entry[*intent]) bool { return true }) != nil {
 			return true
 		}
@@ -222,23 +294,30 @@ func (t *term) mustYield(c *call, result *Result) bool {
 	return false
 }
 
+// commit returns that of a result, which has yet to be stamped.
+func (c *call) commit(result *Result) commitlog.Commit {
+	return commitlog.Commit{Origin: c.gateway.Peer().Boot, Request: c.ID, Reruns: 1, Answer: result.Answer, Writes: result.Writes}
+}
+
 func (t *term) commitCall(c *call, result *Result, floor clock.Timestamp) {
-	if t.Hot.picks(len(result.Writes)) {
-		t.Hot.note(t.rewritten(result.Writes, c.Sent))
-	}
-	commit := commitlog.Commit{Origin: c.gateway.Peer().Boot, Request: c.ID, Reruns: 1, Answer: result.Answer, Writes: result.Writes}
-	commit.Start, commit.Timestamp = t.stamp(floor)
-	t.record(&commit)
-	t.noteLocks(result.Locked, commit.Timestamp, commit.Wrote)
+	t.sampleCall(c, result.Writes)
+	commit := c.commit(result)
+	t.record(&commit, result.Locked, floor)
+	c.routine.noteCommit(&commit)
 	t.Counters.TypedCalls.Add(1)
+}
+
+// sampleCall comes before the history has a call's writes.
+func (t *term) sampleCall(c *call, writes []keys.Write) {
+	if t.Hot.picks(len(writes)) {
+		t.Hot.note(t.rewritten(writes, c.Sent))
+	}
 }
 
 // takeOrdinaryWay makes a call a request that has read nothing so far, and is to be run again.
 func (t *term) takeOrdinaryWay(c *call) {
 	t.Counters.OrdinaryCalls.Add(1)
-	t.calls.routines.running = c.routine
-	program := t.calls.routines.program(c.routine, c.Arguments)
-	t.calls.routines.running = nil
+	program := t.calls.routines.program(t.threads[0].instance(c.routine), c.Arguments)
 	if program == nil {
 		t.sendBack(c)
 		return
@@ -266,7 +345,10 @@ func (t *term) setAside(c *call, among *[]call) bool {
 
 // resumeCalls has calls that were set aside run at the end of the turn.
 func (t *term) resumeCalls(calls []call) {
-	t.calls.aside, t.calls.due = t.calls.aside-len(calls), append(t.calls.due, calls...)
+	t.calls.aside -= len(calls)
+	for _, c := range calls {
+		t.calls.add(c)
+	}
 }
 
 // awaitRows sets a call aside until the rows that it has missed are fetched, and those that it has listed and not come to.
@@ -335,7 +417,8 @@ func (t *term) fetchForCalls(now time.Duration) {
 
 // callSource implements Source for one run of a routine.
 type callSource struct {
-	t *term
+	t  *term
+	th *thread
 	// copies has the values that were given out, since the routine's writes may point into them while those change the table.
 	copies  recent.Arena
 	missing []keys.Key
@@ -343,16 +426,18 @@ type callSource struct {
 	needsMore bool
 	// floor is what the commit must be stamped above, or 0 if the clock has not been read.
 	floor clock.Timestamp
+	// prepare is what the routine has asked for, if it was Unprepared.
+	prepare func()
 }
 
-func (s *callSource) begin(t *term) *callSource {
-	s.t, s.missing, s.needsMore, s.floor = t, s.missing[:0], false, 0
+func (s *callSource) begin(th *thread, c *call) *callSource {
+	s.t, s.th, s.missing, s.needsMore, s.floor = th.t, th, s.missing[:0], false, 0
 	s.copies.Reuse()
 	return s
 }
 
 func (s *callSource) Get(key keys.Key) []byte {
-	value, known := s.t.lookUp(key)
+	value, known := s.th.lookUp(key)
 	if !known {
 		s.missing = append(s.missing, s.copies.Copy(key))
 	}
@@ -376,4 +461,4 @@ func (s *callSource) Taken(lock.Lock) bool {
 	return false
 }
 
-func (s *callSource) Clock(began int64) int64 { return s.t.readClock(&s.floor, s.floor == 0, began) }
+func (s *callSource) Clock(began int64) int64 { return s.th.readClock(&s.floor, s.floor == 0, began) }

@@ -24,13 +24,14 @@ func (t *term) floorOf(r *Request) clock.Timestamp {
 func (s *source) Clock(began int64) int64 {
 	first := !s.readClock
 	s.readClock = true
-	return s.t.readClock(&s.x.floor, first, began)
+	return s.x.thread.readClock(&s.x.floor, first, began)
 }
 
 // readClock is Clock for an attempt that is stamped above floor, which it raises. It may be the attempt's first reading.
-func (t *term) readClock(floor *clock.Timestamp, first bool, began int64) int64 {
+func (th *thread) readClock(floor *clock.Timestamp, first bool, began int64) int64 {
+	t := th.t
 	if first {
-		*floor = max(*floor, t.last).Add(time.Microsecond) // SQL tells no finer times apart.
+		*floor = max(*floor, th.last()).Add(time.Microsecond) // SQL tells no finer times apart.
 	}
 	now := t.board.Clock.Now()
 	*floor = max(*floor, now)

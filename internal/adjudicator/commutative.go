@@ -53,26 +53,28 @@ func (x *txn) growth() (bytes int) {
 	return bytes
 }
 
-// applyDeltas commits a transaction that commutes, with its writes brought up to date. If it cannot, it
-// reports false and the attempt is aborted.
-func (t *term) applyDeltas(x *txn) bool {
+// withDeltas returns the writes of a transaction that commutes, brought up to date. They last until its thread's next.
+// If it cannot make them, the attempt is aborted.
+func (t *term) withDeltas(x *txn) []keys.Write {
 	if x.growth() > maxGrowth {
 		x.attempt = aborted
-		return false
+		return nil
 	}
-	t.deltaValues = poison.Reuse(t.deltaValues)
+	th := x.thread
+	th.deltaValues, th.deltaWrites = poison.Reuse(th.deltaValues), append(th.deltaWrites[:0], x.writes...)
+	writes := th.deltaWrites
+	if len(writes) > smallTxn {
+		th.deltaWrites = nil
+	}
 	for _, a := range x.deltas {
-		if item, write := &x.items[a.item], &x.writes[a.write]; item.version > item.asOf {
-			values, changed, ok := t.reruns.ApplyDelta(t.deltaValues, a.delta, a.was, write.Value, item.value)
+		if item, write := &x.items[a.item], &writes[a.write]; item.version > item.asOf {
+			values, changed, ok := t.reruns.ApplyDelta(th.deltaValues, a.delta, a.was, write.Value, item.value)
 			if !ok {
 				x.attempt = aborted
-				return false
+				return nil
 			}
-			write.Value, write.Changed, t.deltaValues = values[len(t.deltaValues):], changed, values
+			write.Value, write.Changed, th.deltaValues = values[len(th.deltaValues):], changed, values
 		}
 	}
-	x.reruns++
-	t.Counters.Commuted.Add(1)
-	t.commit(x, x.writes, x.locked, nil)
-	return true
+	return writes
 }

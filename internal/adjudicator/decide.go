@@ -26,6 +26,8 @@ const (
 // txn is a transaction that this adjudicator decides.
 type txn struct {
 	intent
+	// thread is the one that works on it. Outside a stretch that is the core's own.
+	thread *thread
 	// These are as in its Request.
 	gateway  *transport.Stream
 	client   reservation.Client
@@ -62,7 +64,6 @@ type txn struct {
 	tooOld  bool
 	// changed says that something that it has read has been written since its last rerun.
 	changed bool
-	reruns  int
 
 	// retains says that it keeps this adjudicator's keys while it waits for other owners or for a store.
 	// Normally it does not, so that a hot key is never held across a network hop.
@@ -114,8 +115,8 @@ func (t *term) admitWith(gateway *transport.Stream, r *Request, writes []keys.Wr
 	t.nextID++
 	count := len(r.Accesses) + len(writes)
 	*x = txn{
-		intent:  intent{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
-		gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
+		intent: intent{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
+		thread: t.threads[0], gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, timeout: r.Timeout, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: t.floorOf(r),
 		writes: slices.Grow(x.writes[:0], len(r.Accesses)), deltas: x.deltas[:0],
@@ -154,6 +155,7 @@ func (t *term) admitWith(gateway *transport.Stream, r *Request, writes []keys.Wr
 	case t.joinBatch(x):
 		return
 	default:
+		t.ranges.note(x.bucket(), x.weight())
 		t.advance(x)
 	}
 	t.keep(x)
@@ -176,7 +178,7 @@ func (t *term) keep(x *txn) {
 	if x.state != ended {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
 		x.deadline = t.env.Now() + x.timeout
-	} else if !x.scheduled && x.delayed == nil && cap(x.items) <= smallTxn && len(t.spare) < maxBatch {
+	} else if !x.scheduled && x.delayed == nil && cap(x.items) <= smallTxn && len(t.spare) < stretchWeight/leastWeight {
 		if poison.On() {
 			x.spoil()
 		}
@@ -258,7 +260,8 @@ func (t *term) advance(x *txn) {
 			t.commit(x, x.writes, x.locked, nil)
 			return
 		case x.attempt == commutes:
-			if t.applyDeltas(x) {
+			if writes := t.withDeltas(x); x.attempt == commutes {
+				t.commit(x, writes, x.locked, nil)
 				return
 			}
 		case x.altersSchema() && t.pace(x), !t.rerun(x):
@@ -316,7 +319,7 @@ func (t *term) checkSpans(x *txn) bool {
 		x.filters.allowed = maxFilterWork
 	}
 	defer func() {
-		t.budget.spent += max(x.filters.spent-cheapWork, 0)
+		x.thread.charge(x.filters.spent)
 		x.filters.allowed = 0
 	}()
 	var many []conflict.SpanRead
@@ -360,51 +363,81 @@ func (x *txn) noteSpan(verdict conflict.Verdict) {
 // stopReruns leaves any further attempt to the transaction's gateway.
 func (x *txn) stopReruns() { x.program, x.rerunnable = nil, false }
 
+// commit returns that of the transaction's present attempt, which has yet to be stamped.
+func (x *txn) commit(writes []keys.Write, answer []byte) commitlog.Commit {
+	c := commitlog.Commit{Origin: x.client.Gateway, Request: x.request, Commuted: x.attempt == commutes, Answer: answer, Writes: writes}
+	if x.attempt == intact {
+		c.Start = x.start
+	} else {
+		c.Reruns = 1
+	}
+	return c
+}
+
 // commit stamps the transaction, and puts it in the log.
 func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
-	c := commitlog.Commit{
-		Origin: x.client.Gateway, Request: x.request,
-		Reruns: x.reruns, Commuted: x.attempt == commutes, Answer: answer, Writes: writes,
+	c := x.commit(writes, answer)
+	t.record(&c, locked, x.floor)
+	t.committed(x, &c)
+}
+
+// committed ends a transaction whose commit has been recorded.
+func (t *term) committed(x *txn, c *commitlog.Commit) {
+	if c.Commuted {
+		t.Counters.Commuted.Add(1)
 	}
-	// All its keys are checked and held up to this moment, so its reads are also a snapshot at this
-	// moment. That start is above every version that it read or overwrote [R1].
-	c.Start, c.Timestamp = t.stamp(x.floor)
-	if x.start != 0 && x.reruns == 0 {
-		c.Start = x.start
-	}
-	t.record(&c)
 	if t.Hot.picks(len(x.items)) {
 		t.Hot.note(x.rewritten)
 	}
-	t.noteHolder(x, locked, c.Timestamp, c.Wrote)
-	t.end(x, c.Timestamp, writes)
+	t.noteHolder(x, c.Timestamp, c.Wrote)
+	t.end(x, c.Timestamp, c.Writes)
 	t.leaveQueue(x, 0)
 }
 
-// record puts a commit that has just been stamped in the log, and in all that must see every write.
-func (t *term) record(c *commitlog.Commit) {
-	writes, size := c.Writes, 0
+// record stamps a commit above floor, and puts it in the log and in all that must see every write. It had some rows locked without asking.
+// A stretch does the last three steps side by side, so they must share nothing that any of them changes.
+func (t *term) record(c *commitlog.Commit, locked []lock.Lock, floor clock.Timestamp) {
+	t.label(c)
+	t.stamp(c, floor)
+	t.logCommit(c, locked)
+	t.remember(c)
+	t.applyToRows(c)
+}
+
+// label fills in what follows from a commit's writes.
+func (t *term) label(c *commitlog.Commit) {
 	c.Format = t.epoch.ActiveFormat()
-	c.Wrote, c.OnlyName = summarize(writes)
-	for i := range writes {
-		size += writes[i].EncodedSize()
+	c.Wrote, c.OnlyName = summarize(c.Writes)
+}
+
+func (t *term) logCommit(c *commitlog.Commit, locked []lock.Lock) {
+	size := 0
+	for i := range c.Writes {
+		size += c.Writes[i].EncodedSize()
 	}
 	t.entry.Grow(size)
 	// A full entry leaves at once. The voters then have it while its writes are being remembered.
 	if c.Fields(&t.entry); len(t.entry.Buffer()) > entryBytes {
-		t.appendEntry(t.env.Now())
+		t.closeEntry(c.Timestamp, t.env.Now())
 	}
-	t.history.Expect(writes)
-	for _, w := range writes {
+	t.noteLocks(locked, c.Timestamp, c.Wrote)
+	t.Counters.Commits.Add(1)
+}
+
+func (t *term) remember(c *commitlog.Commit) {
+	t.history.Expect(c.Writes)
+	for _, w := range c.Writes {
 		t.history.Add(w, c.Timestamp)
 		if t.rangeCache.apply(w); w.Key.Table() == keys.SchemaTable {
 			t.calls.schema++ // [R9]
 		}
 	}
+}
+
+func (t *term) applyToRows(c *commitlog.Commit) {
 	if t.rows != nil {
-		t.rows.Apply(writes, c.Timestamp)
+		t.rows.Apply(c.Writes, c.Timestamp)
 	}
-	t.Counters.Commits.Add(1)
 }
 
 // summarize reports whether a transaction has written anything of its own, and whether that is only its name.

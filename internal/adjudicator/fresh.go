@@ -52,7 +52,7 @@ func (a *Adjudicator) answerFloor(from cluster.Process, m *AskFloor) {
 	case m.Epoch < a.number || t == nil:
 	case m.Urgent:
 		answer := commitlog.Commit{Format: t.epoch.ActiveFormat(), Origin: from.Boot, Request: m.Round | roundMark}
-		answer.Start, answer.Timestamp = t.stamp(0)
+		t.stamp(&answer, 0)
 		answer.Fields(&t.entry)
 	default:
 		t.last++

@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/base/actor"
@@ -40,7 +41,6 @@ func (m *lookedUp) Fields(c *wire.Codec) { wire.Bytes(c, &m.keys) }
 type sample struct {
 	skip int
 	out  wire.Codec
-	due  actor.Every
 }
 
 func (s *sample) note(key keys.Key, oneIn int) {
@@ -57,11 +57,13 @@ func (s *sample) add(key keys.Key) {
 }
 
 func (t *term) sendSample(epoch *cluster.Epoch, now time.Duration) {
-	if len(t.sample.out.Buffer()) == 0 || !t.sample.due.Due(now, sampleEvery) {
+	if !slices.ContainsFunc(t.threads, func(th *thread) bool { return len(th.sample.out.Buffer()) > 0 }) || !t.sampling.Due(now, sampleEvery) {
 		return
 	}
-	m := &lookedUp{t.sample.out.Buffer()}
-	t.sample.out = wire.Codec{}
+	m := new(lookedUp)
+	for _, th := range t.threads {
+		m.keys, th.sample.out = append(m.keys, th.sample.out.Buffer()...), wire.Codec{}
+	}
 	standby, elsewhere := epoch.Heirs()
 	if standby.Node != "" {
 		t.env.Send(standby.Node, actor.Adjudicator, m)

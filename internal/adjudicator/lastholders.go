@@ -71,9 +71,8 @@ func (h *lastHolders) lastRivalOfAny(locks []lock.Lock, after clock.Timestamp) c
 	return at
 }
 
-// noteHolder follows the commit of a transaction, which has taken the given locks without asking.
-func (t *term) noteHolder(x *txn, locked []lock.Lock, at clock.Timestamp, wrote bool) {
-	t.noteLocks(locked, at, wrote)
+// noteHolder follows the commit of a transaction, for the locks that it has tried or asked for.
+func (t *term) noteHolder(x *txn, at clock.Timestamp, wrote bool) {
 	t.noteLocks(x.tried, at, wrote)
 	if !x.reserved {
 		return

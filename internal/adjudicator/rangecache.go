@@ -153,6 +153,15 @@ func (c *rangeCache) find(q *store.Scan, filter []byte) (best *cachedRange) {
 	return best
 }
 
+// useRange is find, for an attempt that is going to read the range.
+func (th *thread) useRange(q *store.Scan, filter []byte) *cachedRange {
+	w := th.t.rangeCache.find(q, filter)
+	if w != nil {
+		th.change(func() { w.used, w.upkeep = th.t.env.Now(), 0 })
+	}
+	return w
+}
+
 func (t *term) hasRoomForRange(span keys.Span) bool {
 	return len(t.peers) == 1 && t.rangeCache.count < maxRanges && len(t.rangeCache.byScope[scopeOf(span)]) < maxPerScope
 }
@@ -170,6 +179,9 @@ func knownPart(q *store.Scan, known keys.Span) keys.Span {
 // cacheSpan caches a hot span that is up to date, from where a scan begins in it. If a request
 // brought the span, it is read again from the stores. No one waits for that.
 func (t *term) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
+	if t.rangeCache.find(q, filter) != nil {
+		return // Another attempt of the same stretch has asked too.
+	}
 	if hot.fetched {
 		t.addRange(hot, q, filter)
 		return

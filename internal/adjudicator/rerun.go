@@ -89,6 +89,9 @@ const (
 type source struct {
 	t *term
 	x *txn
+	// allowed is the rerun's, and changed is what the transaction had before it.
+	allowed Allowance
+	changed bool
 	// grew says that the transaction has got an item that its intents may not cover.
 	grew bool
 	// unsure says that it has read what has yet to be checked, and lost what cannot be had here.
@@ -102,17 +105,37 @@ type source struct {
 	missingScans           []store.Scan
 }
 
+func (s *source) begin(x *txn) *source {
+	t := x.thread.t
+	*s, x.changed = source{t: t, x: x, allowed: t.allowance(x), changed: x.changed}, false
+	return s
+}
+
+// rerun runs the transaction for which the thread's source has been begun. It reads that source, or what lies over it.
+func (th *thread) rerun(reads Source) Result {
+	run := &th.t.runners[th.number]
+	if *run == nil {
+		*run = th.t.Threads.NewRunner()
+	}
+	th.t.Counters.Reruns.Add(1)
+	result := (*run)(reads, th.source.x.program, th.source.allowed)
+	th.charge(result.Work)
+	return result
+}
+
 // rerun makes another attempt at a transaction that has all its intents. It reports whether the
 // transaction should be advanced again at once.
 func (t *term) rerun(x *txn) bool {
-	s := &t.source
-	*s = source{t: t, x: x}
-	keepsChanging, changed := x.changed && x.extensions > 0, x.changed
-	x.changed = false
-	t.Counters.Reruns.Add(1)
-	allowed := t.allowance(x)
-	result := t.reruns.Run(s, x.program, allowed)
-	if t.suspends(x, allowed, &result) {
+	s := x.thread.source.begin(x)
+	result := x.thread.rerun(s)
+	return t.concludeRerun(s, &result)
+}
+
+// concludeRerun is the rest of rerun.
+func (t *term) concludeRerun(s *source, result *Result) bool {
+	x, changed := s.x, s.changed
+	keepsChanging := changed && x.extensions > 0
+	if t.suspends(x, s.allowed, result) {
 		x.changed = changed
 		return true
 	}
@@ -143,7 +166,6 @@ func (t *term) rerun(x *txn) bool {
 	// New keys need new intents [R1], but this adjudicator's own are to be had on the spot.
 	if complete && !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
 		if !t.yields(x, writes, result.Locked) {
-			x.reruns++
 			t.commit(x, writes, result.Locked, answer)
 		}
 		return false
@@ -176,7 +198,7 @@ func (s *source) Peek(key keys.Key) []byte {
 // Taken implements Source.
 func (s *source) Taken(l lock.Lock) bool {
 	s.triedLock = true
-	return s.t.queue.Taken(s.x.client, &l)
+	return s.x.thread.taken(s.x.client, &l)
 }
 
 // Missed implements Source.
@@ -207,7 +229,7 @@ func (s *source) Get(key keys.Key) []byte {
 	if value, shown := s.t.rangeCache.get(key); shown {
 		return value
 	}
-	if value, known := s.t.lookUp(key); known {
+	if value, known := s.x.thread.lookUp(key); known {
 		return s.keep(item, key, value)
 	}
 	vacantAt, knownAbsent := s.t.knownAbsent(key)
@@ -235,10 +257,10 @@ func (s *source) Get(key keys.Key) []byte {
 // keep gives the transaction a row of the table, for which it may have an item already. If it has to wait, the row is checked from now.
 func (s *source) keep(item *item, key keys.Key, value []byte) []byte {
 	if item == nil {
-		item, s.grew = s.t.addItem(s.x, s.t.rowCopies.Copy(key), s.t.last), true
+		item, s.grew = s.t.addItem(s.x, s.x.thread.rowCopies.Copy(key), s.t.last), true
 	}
 	if item.known, item.value = true, nil; value != nil {
-		item.value = s.t.rowCopies.Copy(value)
+		item.value = s.x.thread.rowCopies.Copy(value)
 	}
 	return item.value
 }
@@ -246,8 +268,8 @@ func (s *source) keep(item *item, key keys.Key, value []byte) []byte {
 // Scan implements Source. It answers from the cached range, or else the transaction's own span, that covers
 // the most of q's beginning.
 func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
-	if w := s.t.rangeCache.find(q, filter); w != nil {
-		w.used, w.upkeep, s.lastRange = s.t.env.Now(), 0, w
+	if w := s.x.thread.useRange(q, filter); w != nil {
+		s.lastRange = w
 		return pageOf(w.rows, w.span, q)
 	}
 	var best *spanItem
@@ -281,7 +303,9 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 		return store.Page{}
 	}
 	if newer >= hotWrites || s.x.extensions > 0 && len(best.Matched) > fetchRows {
-		s.t.cacheSpan(best, q, filter)
+		t, hot, scan, filter := s.t, *best, *q, bytes.Clone(filter)
+		scan.Span.Start, scan.Span.End = bytes.Clone(q.Span.Start), bytes.Clone(q.Span.End)
+		s.x.thread.change(func() { t.cacheSpan(&hot, &scan, filter) })
 	}
 	return pageOf(best.rows, best.Span, q)
 }

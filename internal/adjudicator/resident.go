@@ -49,8 +49,8 @@ type resident struct {
 	// readAt is the highest timestamp at which stores were read for it.
 	readAt clock.Timestamp
 	loader
-	// hits has yet to be added to the counters, and evicted has been.
-	hits, evicted uint64
+	// evicted has been added to the counters.
+	evicted uint64
 
 	// These are reused from one entry of the log to the next.
 	commits [maxBatch]commitlog.Commit
@@ -158,13 +158,14 @@ func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
 }
 
 // lookUp returns a key's newest value, if that is in memory. It lasts until the table is next changed.
-func (t *term) lookUp(key keys.Key) (value []byte, known bool) {
+func (th *thread) lookUp(key keys.Key) (value []byte, known bool) {
+	t := th.t
 	if t.rows == nil {
 		return nil, false
 	}
-	t.sample.note(key, t.RowLimits.SampleOneIn)
+	th.sample.note(key, t.RowLimits.SampleOneIn)
 	if value, known = t.rows.Get(key, key.Hash()); known {
-		t.rows.hits++
+		th.hits++
 	}
 	return value, known
 }
@@ -192,9 +193,14 @@ func (a *Adjudicator) countRows() {
 	c := &a.Counters.Rows
 	if r := a.rows; r != nil {
 		usage = r.Usage()
-		c.Hits.Add(r.hits)
 		c.Evicted.Add(usage.Evicted - r.evicted)
-		r.hits, r.evicted = 0, usage.Evicted
+		r.evicted = usage.Evicted
+	}
+	if a.term != nil {
+		for _, th := range a.term.threads {
+			c.Hits.Add(th.hits)
+			th.hits = 0
+		}
 	}
 	c.Rows.Store(int64(usage.Rows))
 	c.Bytes.Store(int64(usage.Bytes))

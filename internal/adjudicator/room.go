@@ -60,6 +60,7 @@ func (t *term) noteBusy(since time.Duration) {
 	if m.busy, m.length = m.busy+now-since, now-m.began; m.length < roomEvery || !t.takesCalls() || t.term != t {
 		return
 	}
+	t.reviewRanges(now, m.length, m.busy)
 	m.calls, m.ordinaryCalls, m.aside = int(c.TypedCalls.Load()-m.typed), int(c.OrdinaryCalls.Load()-m.ordinary), t.calls.aside
 	m.requests = int(c.Commits.Load()-m.commits) - m.calls
 	t.beginRoomPeriod(m.nextRoom(m.offered), now)

@@ -2,42 +2,85 @@ package adjudicator
 
 import (
 	"bytes"
+	"log/slog"
 	"runtime/debug"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
 
-// routine is a Routine, and what the adjudicator knows of it.
+// routine is what the adjudicator knows of a template.
 type routine struct {
-	Routine
-	state routineState
-	// costly says that its last run took more than cheapWork.
-	costly bool
+	template []byte
+	// instances has each thread's, or nil.
+	instances []*instance
+	// preparing says that slow work is being done for it on another goroutine. Meanwhile only its Program is called.
+	preparing bool
+	// weight is that of its last call.
+	weight int
 	// rests counts the calls that are to take the ordinary way untried. nextRest is how many follow the next run that needs more than keys.
 	rests, nextRest int
 	// waiting are the calls that have been set aside while it is being prepared.
 	waiting []call
 }
 
-type routineState uint8
+func (r *routine) noteCommit(c *commitlog.Commit) {
+	r.nextRest, r.weight = 0, max(2*len(c.Writes)-2, leastWeight)
+}
 
-const (
-	runs routineState = iota
-	// While it is preparing, on another goroutine, only its Program is called.
-	preparing
-	// A routine that has panicked is broken, and its calls take the ordinary way. If that panics too, it loses its Routine.
-	broken
-)
+// instance is one thread's Routine for a template.
+type instance struct {
+	Routine
+	logger *slog.Logger
+	// One that has panicked is broken, and its calls take the ordinary way. If that panics too, it loses its Routine.
+	broken bool
+	// costly says that its last run took more than cheapWork.
+	costly bool
+	_      cacheLine
+}
+
+func (th *thread) instance(r *routine) *instance {
+	own := &r.instances[th.number]
+	if *own == nil {
+		opened := th.t.reruns.Open(r.template)
+		*own = &instance{Routine: opened, logger: th.t.env.Logger(), broken: opened == nil}
+	}
+	return *own
+}
+
+func (r *instance) keys(arguments []byte, want func(keys.Key)) {
+	if !r.broken {
+		defer r.survive()
+		r.Keys(arguments, want)
+	}
+}
+
+func (r *instance) run(source Source, schema uint64, arguments []byte) *Result {
+	defer r.survive()
+	return r.Run(source, schema, arguments)
+}
+
+// survive is deferred, and keeps a bug in a routine from ending the node. The adjudicator's own state may be torn by any other panic.
+func (r *instance) survive() {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	r.logger.Error("a call met a bug", "panic", cause, "stack", string(debug.Stack()))
+	if r.broken {
+		r.Routine = nil
+	}
+	r.broken = true
+}
 
 // routines has those of the templates that gateways have sent. Gateways that send the same share one.
 type routines struct {
 	byTemplate map[string]*routine
 	bytes      int
-	// running is the one that is being called, or nil.
-	running *routine
 	// programs has the memory of those that were made lately, which is never used again.
 	programs recent.Arena
 	scratch  []byte
@@ -68,55 +111,45 @@ func (t *term) receiveTemplate(known *templates, in *wire.Codec) {
 	known.bytes += len(template)
 	in.Require(number == len(known.routines) && number < maxTemplates)
 	if in.Require(len(template) <= MaxTemplateBytes && known.bytes <= streamTemplateBytes); in.Err() == nil {
-		known.routines = append(known.routines, t.calls.routines.open(t.reruns.Open, template))
+		known.routines = append(known.routines, t.openRoutine(template))
 	}
 }
 
-func (s *routines) open(open func([]byte) Routine, template []byte) *routine {
-	if r, known := s.byTemplate[string(template)]; known || open == nil {
+func (t *term) openRoutine(template []byte) *routine {
+	s := &t.calls.routines
+	if r, known := s.byTemplate[string(template)]; known || t.reruns.Open == nil {
 		return r
 	}
 	if s.bytes += len(template); s.byTemplate == nil || len(s.byTemplate) == maxTemplates || s.bytes > streamTemplateBytes {
 		s.byTemplate, s.bytes = map[string]*routine{}, len(template)
 	}
-	var r *routine
-	if opened := open(bytes.Clone(template)); opened != nil {
-		r = &routine{Routine: opened}
+	r := &routine{template: bytes.Clone(template), instances: make([]*instance, len(t.threads)), weight: leastWeight}
+	if t.threads[0].instance(r).broken {
+		r = nil
 	}
 	s.byTemplate[string(template)] = r
 	return r
 }
 
 // program returns a call as a Runner needs it, or nil.
-func (s *routines) program(r *routine, arguments []byte) []byte {
+func (s *routines) program(r *instance, arguments []byte) []byte {
 	if r.Routine == nil {
 		return nil
 	}
+	defer r.survive()
 	s.scratch = r.Program(s.scratch[:0], arguments)
 	return s.programs.Copy(s.scratch)
 }
 
 // prepare does a routine's slow work in the background. Its calls wait, since the ordinary way would cost them more.
 func (t *term) prepare(r *routine, work func()) {
-	r.state = preparing
+	if r.preparing {
+		return // Another thread has asked too.
+	}
+	r.preparing = true
 	t.env.Background(actor.Compiles, work, func() {
-		if r.state == preparing {
-			r.state = runs
-		}
+		r.preparing = false
 		t.resumeCalls(r.waiting)
 		r.waiting = nil
 	})
-}
-
-// surviveRoutine is deferred, and keeps a bug in a routine from ending the node. The adjudicator's own state may be torn by any other panic.
-func (t *term) surviveRoutine() {
-	r := t.calls.routines.running
-	if r == nil {
-		return
-	}
-	t.env.Logger().Error("a call met a bug", "panic", recover(), "stack", string(debug.Stack()))
-	if r.state == broken {
-		r.Routine = nil
-	}
-	r.state, t.calls.routines.running = broken, nil
 }

@@ -50,7 +50,15 @@ func (r record) keyEnd() int           { return headerLen + int(le.Uint16(r[atKe
 func (r record) key() keys.Key         { return keys.Key(r[headerLen:r.keyEnd():r.keyEnd()]) }
 func (r record) kind() kind            { return kind(r[atKind]) }
 func (r record) uses() uint8           { return r[atUses] }
-func (r record) use()                  { r[atUses] = min(r[atUses]+1, maxUses) }
+
+// use counts one. Two readers at once may count as one, which does no harm. A row that all read is soon no longer written, and stays in all their caches.
+//
+//go:norace
+func (r record) use() {
+	if uses := r[atUses]; uses < maxUses {
+		r[atUses] = uses + 1
+	}
+}
 
 func (r record) value() []byte {
 	if r.kind() != present {

@@ -5,7 +5,7 @@
 //
 // Rows lie in segments outside Go's heap, where the collector neither walks them nor doubles its goal for them. Segments
 // form three queues, by which rows that are only written never push out those that are read (queues.go).
-// A Table knows nothing of buckets, so ranges can each have their own. It is not safe for concurrent use.
+// Several threads may look up and warm keys at once, while nothing changes the Table.
 package rowtable
 
 import (
@@ -43,7 +43,7 @@ type Table struct {
 
 	evicted uint64
 	hashes  []uint64
-	// warmed keeps the compiler from dropping Warm's reads.
+	// warmed keeps the compiler from dropping recycle's reads ahead.
 	warmed uint64
 }
 
@@ -120,11 +120,11 @@ func (t *Table) Warm(hashes []uint64) {
 		place := t.index.likelyPlace(hash)
 		sum += uint64(t.arena[place]) + uint64(t.arena[min(place+2*headerLen, len(t.arena)-1)])
 	}
-	t.warmed = sum
+	runtime.KeepAlive(sum) // The compiler would otherwise drop the reads.
 }
 
 // WarmFilter is Warm for the filter of a key's table, if that has one.
-func (t *Table) WarmFilter(key keys.Key) { t.warmed += t.filters.warm(key) }
+func (t *Table) WarmFilter(key keys.Key) { runtime.KeepAlive(t.filters.warm(key)) }
 
 // Apply shows the table the next commit.
 func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"time"
 
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
 )
 
@@ -16,7 +17,9 @@ type Figures struct {
 	// Lag is how far the frontier trails the cluster's time.
 	Lag time.Duration
 	// Hot is empty unless the node adjudicates.
-	Hot     []HotKey
+	Hot []HotKey
+	// Ranges is empty unless it is the only one that does.
+	Ranges  []RangeLoad
 	Secrets Secrets
 	// Release names the node's program.
 	Release string
@@ -40,6 +43,13 @@ type HotKey struct {
 	Writes int
 }
 
+// RangeLoad is that of the buckets from First to Last, which one of an adjudicator's threads has.
+type RangeLoad struct {
+	First, Last keys.Bucket
+	// PerSecond counts the transactions that began there. BusyPercent is the thread's, which may have worked for other ranges too.
+	PerSecond, BusyPercent int
+}
+
 // Fields implements wire.Value.
 func (f *Figures) Fields(c *wire.Codec) {
 	wire.Int(c, &f.Commits)
@@ -49,6 +59,7 @@ func (f *Figures) Fields(c *wire.Codec) {
 	wire.Int(c, &f.Connections)
 	wire.Int(c, &f.Lag)
 	wire.Slice(c, &f.Hot)
+	wire.Slice(c, &f.Ranges)
 	f.Secrets.Fields(c)
 	wire.String(c, &f.Release)
 	wire.Int(c, &f.Disputed)
@@ -68,4 +79,12 @@ func (h *HotKey) Fields(c *wire.Codec) {
 	wire.String(c, &h.Table)
 	wire.String(c, &h.Key)
 	wire.Int(c, &h.Writes)
+}
+
+// Fields implements wire.Value.
+func (r *RangeLoad) Fields(c *wire.Codec) {
+	wire.Int(c, &r.First)
+	wire.Int(c, &r.Last)
+	wire.Int(c, &r.PerSecond)
+	wire.Int(c, &r.BusyPercent)
 }

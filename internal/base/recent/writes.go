@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"runtime"
 	"slices"
 
 	"tidewater/internal/base/clock"
@@ -39,6 +40,9 @@ func PartitionOf(bucket keys.Bucket, table keys.Table) Partition {
 	return Partition(table)<<8 | Partition(bucket)
 }
 
+// Table returns the partition's.
+func (p Partition) Table() keys.Table { return keys.Table(p >> 8) }
+
 // Writes is an append-only set of row versions. It is dropped as a whole, never trimmed.
 //
 // It holds no pointers, so the collector does not walk it: millions of linked rows would cost 100 ms
@@ -54,8 +58,6 @@ type Writes struct {
 	slots  []slot
 	used   int
 	tables map[keys.Table]*partitions
-	// warmed keeps the compiler from dropping Warm's reads.
-	warmed uint32
 }
 
 type slot struct{ tag, at uint32 }
@@ -145,7 +147,7 @@ func (w *Writes) Warm(hashes []uint64) {
 		}
 		sum += uint32(w.arena[s.at]) + uint32(w.arena[min(int(s.at)+atKey+keys.HeaderLen, len(w.arena)-1)])
 	}
-	w.warmed = sum
+	runtime.KeepAlive(sum) // The compiler would otherwise drop the reads.
 }
 
 // Expect makes room for a large commit. All later ones would otherwise wait while it is copied several times.

@@ -133,6 +133,7 @@ func (m *machine) start() {
 		Remnant:    m.disk.engine.remnant,
 		Reruns:     p.reruns(),
 		RowLimits:  p.rowLimits(),
+		Threads:    p.adjudicatorThreads(),
 		VerifyPace: p.verifyPace(),
 		NewParker:  func() txn.Parker { return &parker{client: m.current} },
 		Sched:      scheduler{p},

@@ -76,6 +76,8 @@ func (p *process) count() {
 	p.reached["a rerun knew from the negative cache that a key was free"] += int(a.KnownAbsent.Load())
 	p.reached["rows were read ahead for reruns"] += int(a.RowsReadAhead.Load())
 	p.reached["a call was committed by its routine"] += int(a.TypedCalls.Load())
+	p.reached["several ranges decided at once"] += int(a.InStretches.Load())
+	p.reached["one range spoiled the attempt of another"] += int(a.Spoiled.Load())
 	p.reached["a call took the ordinary way"] += int(a.OrdinaryCalls.Load())
 	p.reached["a call was sent back"] += int(a.CallsSentBack.Load())
 	p.reached["the table of rows knew a key"] += int(a.Rows.Hits.Load())

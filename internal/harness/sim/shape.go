@@ -57,6 +57,8 @@ type shape struct {
 	verifies, tampered bool
 	// rows are the limits of each table of rows. If they are zero, each process draws its own.
 	rows adjudicator.RowLimits
+	// ranges is how many threads an adjudicator has, or 0 if each process draws that.
+	ranges int
 	// sqlShape is nil unless the clients speak SQL.
 	*sqlShape
 }
@@ -66,13 +68,13 @@ func plainShape() shape {
 	return shape{
 		nodes: [...]int{1, 1, 1}, settings: config.Defaults(), segmentBytes: 1 << 20,
 		trips: [...]time.Duration{70 * ms, 110 * ms, 150 * ms},
-		tick:  ms, lag: ms / 10, syncTime: ms, cards: 8, rows: adjudicator.RowLimitsFor(1 << 20),
+		tick:  ms, lag: ms / 10, syncTime: ms, cards: 8, rows: adjudicator.RowLimitsFor(1 << 20), ranges: 1,
 	}
 }
 
 func drawShape(random *rand.Rand) shape {
 	s := plainShape()
-	s.rows = adjudicator.RowLimits{}
+	s.rows, s.ranges = adjudicator.RowLimits{}, 0
 	percent := func(n int) bool { return random.IntN(100) < n }
 	switch size := random.IntN(100); {
 	case size < 45:

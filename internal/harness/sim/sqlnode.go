@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/sched"
@@ -36,7 +38,7 @@ func (p *process) placement() txn.Placement {
 // There is no watchdog, which goes by the clock: reruns are bounded by their count of work alone.
 func (p *process) reruns() adjudicator.Reruns {
 	if p.sqlShape == nil {
-		return adjudicator.Reruns{Run: txn.NewRunner(rerun), Open: txn.Routines(openRoutine), ApplyDelta: applyDelta, Compile: compileCounted}
+		return adjudicator.Reruns{Run: p.newRunner(), Open: txn.Routines(openRoutine), ApplyDelta: applyDelta, Compile: compileCounted}
 	}
 	sched.PinWeak()
 	p.sql = session.NewEngineIn(scheduler{p})
@@ -44,15 +46,28 @@ func (p *process) reruns() adjudicator.Reruns {
 	if p.onlyClosures {
 		p.sql.UseOnlyClosures()
 	}
-	r := adjudicator.Reruns{Run: txn.NewRunner(p.sql.NewRerun()), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
+	r := adjudicator.Reruns{Run: p.newRunner(), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
 	r.Open = txn.Routines(p.sql.OpenRoutine)
-	switch p.attempts {
-	case withoutDeltas:
+	if p.attempts == withoutDeltas {
 		r.ApplyDelta = func(_, _, _, _, _ []byte) ([]byte, keys.ColumnMask, bool) { return nil, keys.Whole, false }
-	case onlyAtGateways:
-		r.Run = func(adjudicator.Source, []byte, adjudicator.Allowance) adjudicator.Result {
+	}
+	return r
+}
+
+func (p *process) newRunner() adjudicator.Runner {
+	switch {
+	case p.sqlShape == nil:
+		return txn.NewRunner(rerun)
+	case p.attempts == onlyAtGateways:
+		return func(adjudicator.Source, []byte, adjudicator.Allowance) adjudicator.Result {
 			return adjudicator.Result{Ending: adjudicator.NeedsGateway}
 		}
 	}
-	return r
+	return txn.NewRunner(p.sql.NewRerun())
+}
+
+// adjudicatorThreads has the core take the threads' steps itself, in a seeded order. In a drawn run each process has a number of its own.
+func (p *process) adjudicatorThreads() adjudicator.Threads {
+	random := rand.New(rand.NewPCG(uint64(p.board.Self.Boot), 2))
+	return adjudicator.Threads{Count: cmp.Or(p.ranges, oneOf(random, 1, 2, 3, 8)), NewRunner: p.newRunner, Always: true}
 }

@@ -24,10 +24,13 @@ var guardAccounts = strings.NewReplacer(
 	"balance - p_amount WHERE id = p_account AND balance - p_amount >= -100000000000000;",
 )
 
+// GuardedSchema returns Schema with those guards.
+func GuardedSchema() string { return guardAccounts.Replace(Schema) }
+
 // script returns the SQL that creates Ferrolink's tables and functions.
 func (d Dataset) script() string {
 	if d.Guarded {
-		return guardAccounts.Replace(Schema)
+		return GuardedSchema()
 	}
 	return Schema
 }

@@ -45,6 +45,7 @@ type Parts struct {
 	// SegmentBytes is the size of a log's files, or 0 for a sixteenth of the history.
 	SegmentBytes int64
 	RowLimits    adjudicator.RowLimits
+	Threads      adjudicator.Threads
 	VerifyPace   verify.Pace
 }
 
@@ -106,7 +107,7 @@ func Assemble(p Parts) (*Cores, error) {
 	c.Verifier = follower.Verifier()
 	c.Verifier.SetPace(p.VerifyPace)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
-	c.Adjudicator.RowLimits = p.RowLimits
+	c.Adjudicator.RowLimits, c.Adjudicator.Threads = p.RowLimits, p.Threads
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
 	c.Gateway.Measure, c.Gateway.Sched = c.withAdjudicator(p.Measure), p.Sched
 	c.All = [...]actor.Core{

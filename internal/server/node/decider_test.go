@@ -37,10 +37,15 @@ func (r *traffic) newDecider(t testing.TB, reruns adjudicator.Reruns) *decider {
 
 // reruns are a node's, but never wait, so that requests are decided in the order of their coming.
 func (r *traffic) reruns(t testing.TB) adjudicator.Reruns {
-	reruns, stop := newReruns(r.sql, slog.Default())
-	t.Cleanup(stop)
-	run := reruns.Run
-	reruns.Run = func(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
+	d := &deciding{sql: r.sql, logger: slog.Default()}
+	t.Cleanup(d.stop)
+	reruns := d.reruns()
+	reruns.Run = neverWaiting(reruns.Run)
+	return reruns
+}
+
+func neverWaiting(run adjudicator.Runner) adjudicator.Runner {
+	return func(source adjudicator.Source, program []byte, allowed adjudicator.Allowance) adjudicator.Result {
 		allowed.Time = time.Hour
 		result := run(source, program, allowed)
 		for ; result.Ending == adjudicator.Unprepared; result = run(source, program, allowed) {
@@ -48,7 +53,6 @@ func (r *traffic) reruns(t testing.TB) adjudicator.Reruns {
 		}
 		return result
 	}
-	return reruns
 }
 
 func (d *decider) Post(_ actor.Part, event any) {
@@ -105,7 +109,6 @@ func BenchmarkAdjudicatorsMachine(b *testing.B) {
 			b.Run(fmt.Sprintf("log/nodes=%d", nodes), func(b *testing.B) { r.timeLogging(b, nodes) })
 		}
 	})
-	b.Run("calls", func(b *testing.B) { timeCalls(b, workload.Schema, 1_000_000) })
 	b.Run("guarded", func(b *testing.B) {
 		r := record(b, guardedSchema, 1_000_000, 400_000, 1500*time.Millisecond)
 		b.Run("decide", r.timeDeciding)

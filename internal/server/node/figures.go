@@ -84,6 +84,9 @@ func (m *meter) read(ctx context.Context) *cluster.Figures {
 		Median: m.tally.quantile(last.tally, 0.5), P99: m.tally.quantile(last.tally, 0.99),
 		Connections: m.clients.Connections(), Lag: m.frontierLag(), Disputed: m.board.Comparison.Load().Disputed,
 	}
+	if ranges := m.Adjudicator.Counters.Ranges.Load(); ranges != nil {
+		f.Ranges = *ranges
+	}
 	for i, hot := range m.Adjudicator.Hot.Top(status.MaxHotKeys) {
 		writes := rate(hot.Share * float64(m.adjudicated-last.adjudicated))
 		if writes == 0 {

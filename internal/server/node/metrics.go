@@ -96,6 +96,8 @@ func (s scrape) process(p *process) {
 	s.counter("typed_calls", "Calls that a typed program ran and committed at this node's adjudicator.", &adjudicator.TypedCalls)
 	s.counter("ordinary_calls", "Calls that the adjudicator left to the ordinary engine.", &adjudicator.OrdinaryCalls)
 	s.counter("unrun_calls", "Calls that this node's adjudicator sent back without running them.", &adjudicator.CallsSentBack)
+	s.counter("adjudicated_in_parallel", "Requests that this node's adjudicator stamped while several of its threads were at work.", &adjudicator.InStretches)
+	s.counter("attempts_spoiled", "Attempts of one of those threads that were in vain, since another had committed first.", &adjudicator.Spoiled)
 	s.gauge("room_for_calls", "Share of the clients from which this node's adjudicator has the time for calls.", adjudicator.RoomShare())
 	s.counter("row_table_hits", "Keys that calls and reruns found in the adjudicator's table of rows.", &adjudicator.Rows.Hits)
 	s.counter("row_table_misses", "Keys that were fetched from stores for the table of rows.", &adjudicator.Rows.Misses)

@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,9 +25,7 @@ import (
 	"tidewater/internal/base/sched"
 	"tidewater/internal/server/pgwire"
 	"tidewater/internal/server/status"
-	"tidewater/internal/sql/filter"
 	"tidewater/internal/sql/session"
-	"tidewater/internal/sql/types"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/storage/store"
@@ -212,13 +210,14 @@ func (n *node) runProcess(ctx context.Context) error {
 	p := &process{alive: alive, machinery: newMachinery(board, n.Machine.Clock, n.Logger, func(err error) { die(crash{err}) })}
 	sql := session.NewEngine()
 	sql.NameNode(n.Name)
-	rerunner, stopReruns := newReruns(sql, n.Logger)
+	deciding := &deciding{sql: sql, logger: n.Logger}
 	p.Cores, err = Assemble(Parts{
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir,
 		Env:        func(part actor.Part) actor.Env { return p.loops[part] },
 		OpenEngine: n.openEngine,
 		Remnant:    store.ReadRemnant(n.fs, n.storeDir()),
-		Reruns:     rerunner,
+		Reruns:     deciding.reruns(),
+		Threads:    deciding.threads(adjudicator.ThreadsFor(runtime.GOMAXPROCS(0))),
 		RowLimits:  adjudicator.RowLimitsFor(rowMemory(n.Cluster)),
 		VerifyPace: verify.Usual,
 		NewParker:  txn.NewParker,
@@ -226,7 +225,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		Measure:    p.measure,
 	})
 	if err != nil {
-		stopReruns()
+		deciding.stop()
 		poller.Close()
 		return err
 	}
@@ -284,7 +283,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		stop()
 		p.mesh.Close()
 		p.stop()
-		stopReruns()
+		deciding.stop()
 		if ctx.Err() != nil && p.store.Steady() {
 			p.engine.Flush() // Only so that the next start has less to replay.
 		}
@@ -318,11 +317,6 @@ func awaitClosing(ctx context.Context, limit time.Duration, closeAll func()) boo
 	case <-time.After(closeLimit):
 		return false
 	}
-}
-
-func newReruns(sql *session.Engine, logger *slog.Logger) (_ adjudicator.Reruns, stop func()) {
-	run, stop := txn.Watched(logger, func() adjudicator.Runner { return txn.NewRunner(sql.NewRerun()) })
-	return adjudicator.Reruns{Run: run, Open: txn.Routines(sql.OpenRoutine), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}, stop
 }
 
 // tidy has the temporary tables and the builds of lost nodes removed.

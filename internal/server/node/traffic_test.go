@@ -115,7 +115,11 @@ func (strict) ParameterStatus(string, string)                  {}
 func (strict) Ready(byte)                                      {}
 
 func connect(t testing.TB, sql *session.Engine, db txn.Database) *session.Session {
-	s, err := sql.NewSession(session.Options{Database: db, Output: strict{TB: t}, Login: session.Login{User: "tidewater", Trusted: true}})
+	return connectTo(t, sql, db, strict{TB: t})
+}
+
+func connectTo(t testing.TB, sql *session.Engine, db txn.Database, client session.Output) *session.Session {
+	s, err := sql.NewSession(session.Options{Database: db, Output: client, Login: session.Login{User: "tidewater", Trusted: true}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -136,8 +140,15 @@ func load(t testing.TB, sql *session.Engine, schema string, cards int) *store.St
 		INSERT INTO accounts SELECT i, 0 FROM generate_series(1, 3300) i;
 		INSERT INTO fares SELECT i, 100 + 20 * i FROM generate_series(1, 12) i;
 		INSERT INTO gates SELECT i, i %% 12 + 1, (i - 1) %% 3000 + 1 FROM generate_series(1, 9000) i`, 2000+cards))
+	return storeOf(t, db)
+}
+
+// storeOf returns a store that has a database's rows at the dawn.
+func storeOf(t testing.TB, db *txntest.Database) *store.Store {
+	const families, indexes = 4 * keys.FirstUserTable, 3
 	var rows []keys.Write
-	for table := range 4 * keys.FirstUserTable {
+	for i := range families * (1 + indexes) {
+		table := i%families + i/families*(keys.LastFamily+1)
 		_ = db.Peek(t.Context(), func(tx txn.Tx) error {
 			return tx.Scan(keys.Span{Table: table}, txn.ScanOptions{}, func(key keys.Key, value []byte) (bool, error) {
 				rows = append(rows, keys.Write{Key: key, Value: value})
@@ -145,17 +156,20 @@ func load(t testing.TB, sql *session.Engine, schema string, cards int) *store.St
 			})
 		})
 	}
-	engine, err := store.OpenEngine(vfs.NewMem(), "", 1<<20, slog.New(slog.DiscardHandler))
+	engine, err := store.OpenEngine(vfs.NewMem(), "", 256<<20, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { engine.Close() })
-	s, err := store.Open(actortest.NewEnv(t), engine, time.Hour)
+	env := actortest.NewEnv(t)
+	s, err := store.Open(env, engine, time.Hour)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.Close)
 	s.Advance(dawn, func(apply func(clock.Timestamp, []keys.Write)) { apply(dawn.Add(-time.Hour), rows) })
+	s.FlushSoon()
+	env.Settle()
 	return s
 }
 
@@ -203,11 +217,17 @@ func newTraffic(sql *session.Engine) *traffic {
 
 // newCaller returns gateway number i, whose client has prepared peak's statements.
 func (r *traffic) newCaller(t testing.TB, i int, rows *store.Store, written *frontier.Written) *caller {
+	c := r.newGateway(t, i, rows, written)
+	c.connect(t, r.sql, c.gateway)
+	return c
+}
+
+// newGateway is newCaller without the client.
+func (r *traffic) newGateway(t testing.TB, i int, rows *store.Store, written *frontier.Written) *caller {
 	c := &caller{bench: newBench(t, gatewayProcess(i), r.epoch)}
 	c.gateway = txn.NewGateway(c, c.board, rows, written, func() txn.Parker { return c })
 	c.Post(actor.Gateway, r.epoch)
 	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
-	c.connect(t, r.sql, c.gateway)
 	return c
 }
 

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"log/slog"
+	"sync"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/crew"
+	"tidewater/internal/sql/filter"
+	"tidewater/internal/sql/session"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+// deciding gives an adjudicator its SQL and its threads, and owns their goroutines.
+type deciding struct {
+	sql    *session.Engine
+	logger *slog.Logger
+	crew   crew.Crew
+
+	mu          sync.Mutex
+	stopRunners []func()
+}
+
+func (d *deciding) reruns() adjudicator.Reruns {
+	return adjudicator.Reruns{Run: d.newRunner(), Open: txn.Routines(d.sql.OpenRoutine), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
+}
+
+func (d *deciding) threads(count int) adjudicator.Threads {
+	return adjudicator.Threads{Count: count, NewRunner: d.newRunner, Run: d.crew.Run}
+}
+
+func (d *deciding) newRunner() adjudicator.Runner {
+	run, stop := txn.Watched(d.logger, func() adjudicator.Runner { return txn.NewRunner(d.sql.NewRerun()) })
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.stopRunners = append(d.stopRunners, stop)
+	return run
+}
+
+// stop is for when the adjudicator will not be run again.
+func (d *deciding) stop() {
+	d.crew.Stop()
+	for _, stop := range d.stopRunners {
+		stop()
+	}
+}
