@@ -70,7 +70,7 @@ type Adjudicator struct {
 	env    actor.Env
 	board  *cluster.Board
 	reruns Reruns
-	// runners has each thread's, or nil. They outlast terms.
+	// runners has each thread's but the first, or nil. They outlast terms.
 	runners []Runner
 	stores  *store.Client
 	early   actor.Early

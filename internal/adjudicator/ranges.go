@@ -73,7 +73,6 @@ func (t *term) startThreads() {
 	t.ranges.moveBounds()
 	if len(t.runners) < count {
 		t.runners = make([]Runner, count)
-		t.runners[0] = t.reruns.Run
 	}
 	t.reportRanges(now)
 }

@@ -114,7 +114,9 @@ func (s *source) begin(x *txn) *source {
 // rerun runs the transaction for which the thread's source has been begun. It reads that source, or what lies over it.
 func (th *thread) rerun(reads Source) Result {
 	run := &th.t.runners[th.number]
-	if *run == nil {
+	if th.number == 0 {
+		run = &th.t.reruns.Run
+	} else if *run == nil {
 		*run = th.t.Threads.NewRunner()
 	}
 	th.t.Counters.Reruns.Add(1)

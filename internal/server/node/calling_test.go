@@ -12,7 +12,7 @@ import (
 // callRecorder is a txn.Database that also writes each transaction which a caller submits to a stream, as a call.
 type callRecorder struct {
 	txn.Database
-	caller *caller
+	caller    *caller
 	stream    *transport.Stream
 	encoder   adjudicator.CallEncoder
 	templates map[string]*adjudicator.Template

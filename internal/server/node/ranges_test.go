@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -14,7 +15,6 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/actor/actortest"
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/harness/workload"
 	"tidewater/internal/harness/workload/app"
@@ -54,14 +54,12 @@ func ferrolinkSite(t testing.TB, schema string, cards int) *site {
 		// Money only moves, and the cards have gained what the entries say.
 		_ = c.Scan(t.Context(), `SELECT ((SELECT sum(balance) FROM cards) + (SELECT sum(balance) FROM accounts))::text || ' ' ||
 			((SELECT sum(balance) FROM cards) - (SELECT coalesce(sum(amount), 0) FROM entries WHERE kind <> 'transfer'))::text`, nil, func(r app.Row) {
-			if opening == "" {
-				opening = r.Text(0)
-			} else if r.Text(0) != opening {
+			if opening = cmp.Or(opening, r.Text(0)); r.Null(0) || r.Text(0) != opening {
 				t.Errorf("the sums were %s, and are %s", opening, r.Text(0))
 			}
 		})
 	}
-	s.audit(s.newCaller(t, s.nextTraffic()))
+	s.audit(s.newReader(t))
 	return s
 }
 
@@ -173,8 +171,11 @@ func (s *site) newCaller(t testing.TB, r *traffic) *appCaller {
 	c := r.newGateway(t, s.terms, s.rows, s.written)
 	c.board.Clock.Set(r.epoch.Start.Add(snapshotLag))
 	c.board.Store.Store(&cluster.StoreStatus{Frontier: s.rows.Frontier()})
+	c.server = c.newServer(s.rows)
 	return &appCaller{c, s.connect(t, c, c.gateway)}
 }
+
+func (s *site) newReader(t testing.TB) *appCaller { return s.newCaller(t, s.nextTraffic()) }
 
 func (s *site) connect(t testing.TB, c *caller, db txn.Database) *appClient {
 	client := newAppClient(t, s.sql, db)
@@ -210,12 +211,15 @@ func (s *site) start(t testing.TB, ranges int, calls bool) *loopback {
 	d.Threads, d.RowLimits = threads.threads(ranges), adjudicator.RowLimitsFor(1<<30)
 	d.Threads.Always, d.Threads.NewRunner = true, func() adjudicator.Runner { return neverWaiting(threads.newRunner()) }
 	d.Handle(d.board.Self, r.epoch)
-	self := &d.board.View.Load().Peers[0]
-	self.Alive, self.Status.Store.Complete = true, keys.All
 
-	l := &loopback{site: s, decider: d, t: t, caller: s.newCaller(t, r), server: store.NewServer(d.Env, s.rows)}
+	l := &loopback{site: s, decider: d, t: t, caller: s.newCaller(t, r), server: d.newServer(s.rows)}
 	c := l.caller.caller
-	requests := func() []any { c.gateway.Flush(); return c.Take() }
+	requests := func() []any {
+		c.gateway.Flush()
+		sent := append(c.streamed, c.Take()...)
+		c.streamed = nil
+		return sent
+	}
 	if l.packets = requests; calls {
 		env := actortest.NewEnv(t)
 		recorder := &callRecorder{
@@ -242,17 +246,8 @@ func (l *loopback) turn(count int, length time.Duration) {
 			inbox = append(inbox, mail{c.board.Self, message})
 		}
 	}
-	for more := true; more; {
-		more, inbox = l.decide(inbox), nil
-		for sent := l.Take(); len(sent) > 0; sent = l.Take() {
-			for _, message := range sent {
-				if _, toGateway := message.(*transport.Packet); !toGateway && !l.server.Handle(l.board.Self, message) {
-					more, inbox = true, append(inbox, mail{l.board.Self, message})
-				}
-			}
-			l.Settle()
-		}
-		l.Settle()
+	for more := true; more || len(inbox) > 0; inbox = l.serve(l.server) {
+		more = l.decide(inbox)
 	}
 	for len(l.entries) > 0 && l.entries[0].Closed().Add(snapshotLag) <= l.board.Clock.Now() {
 		applyEntry(l.t, l.entries[0], l.rows, l.written)
@@ -323,7 +318,7 @@ func TestRangesOnRealThreadsPassTheAudits(t *testing.T) {
 				l := s.start(t, 4, calls)
 				l.play(load.count / divisor)
 				l.play(load.count / divisor)
-				s.audit(s.newCaller(t, s.nextTraffic()))
+				s.audit(s.newReader(t))
 				if all, shared := l.Counters.Commits.Load(), l.Counters.InStretches.Load(); all < l.caller.caller.submitted*9/10 || shared < all/10 {
 					t.Errorf("of %d %s, %d committed, and %d of those in stretches", l.caller.caller.submitted, wayName(calls), all, shared)
 				}
@@ -343,7 +338,7 @@ func BenchmarkRanges(b *testing.B) {
 					b.Run(fmt.Sprintf("%s/ranges=%d", wayName(calls), ranges), func(b *testing.B) { s.start(b, ranges, calls).time(b, load.count) })
 				}
 			}
-			s.audit(s.newCaller(b, s.nextTraffic()))
+			s.audit(s.newReader(b))
 		})
 	}
 }

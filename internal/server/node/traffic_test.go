@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -54,6 +55,8 @@ type traffic struct {
 type bench struct {
 	*actortest.Env
 	board *cluster.Board
+	// streamed has the packets that serve has met.
+	streamed []any
 }
 
 func newBench(t testing.TB, self cluster.Process, epoch *cluster.Epoch) *bench {
@@ -63,6 +66,31 @@ func newBench(t testing.TB, self cluster.Process, epoch *cluster.Epoch) *bench {
 	b.board.Store.Store(&cluster.StoreStatus{Frontier: dawn})
 	b.board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{{Process: self, Status: &cluster.Status{}}}})
 	return b
+}
+
+// newServer gives the core's node all rows.
+func (b *bench) newServer(rows *store.Store) *store.Server {
+	self := &b.board.View.Load().Peers[0]
+	self.Alive, self.Status.Store.Complete = true, keys.All
+	return store.NewServer(b.Env, rows)
+}
+
+// serve does the core's background work, and returns the replies to the reads that it has sent.
+func (b *bench) serve(server *store.Server) (replies []mail) {
+	for {
+		b.Settle()
+		sent := b.Take()
+		if len(sent) == 0 {
+			return replies
+		}
+		for _, message := range sent {
+			if _, ok := message.(*transport.Packet); ok {
+				b.streamed = append(b.streamed, message)
+			} else if !server.Handle(b.board.Self, message) {
+				replies = append(replies, mail{b.board.Self, message})
+			}
+		}
+	}
 }
 
 func (b *bench) Mono() time.Duration   { return b.Time }
@@ -78,14 +106,33 @@ type caller struct {
 	gateway   *txn.Gateway
 	client    *session.Session
 	submitted uint64
+	// server, if set, answers the reads that are not of one bucket. awaited is the type of what the client has last posted.
+	server  *store.Server
+	awaited string
 }
 
-func (c *caller) Post(_ actor.Part, event any) { c.gateway.Handle(c.board.Self, event) }
-func (c *caller) Unpark()                      {}
+func (c *caller) Post(_ actor.Part, event any) {
+	c.awaited = reflect.TypeOf(event).Elem().Name()
+	c.gateway.Handle(c.board.Self, event)
+}
+
+func (c *caller) Unpark() {}
 
 func (c *caller) Park(context.Context) bool {
-	c.Post(actor.Gateway, &frontier.Advance{Outcomes: []*commitlog.Commit{{Request: c.submitted}}})
-	c.submitted++
+	switch c.awaited {
+	case "readCall":
+		for more := true; more; {
+			c.gateway.Flush()
+			replies := c.serve(c.server)
+			for _, m := range replies {
+				c.gateway.Handle(m.from, m.message)
+			}
+			more = len(replies) > 0
+		}
+	case "submitCall":
+		c.Post(actor.Gateway, &frontier.Advance{Outcomes: []*commitlog.Commit{{Request: c.submitted}}})
+		c.submitted++
+	}
 	return true
 }
 

@@ -138,6 +138,8 @@ type Range struct {
 	Buckets     string           `json:"buckets"`
 	Adjudicator cluster.NodeID   `json:"adjudicator"`
 	Voters      []cluster.NodeID `json:"voters"`
+	// Threads divide the buckets of a lone adjudicator. There are none while it has not reported.
+	Threads []Thread `json:"threads"`
 }
 
 // HotKey is a row that is written often.
@@ -172,7 +174,7 @@ func New(name string, view *cluster.View) *Report {
 	}
 	for i := range view.Epoch.Logs {
 		log := &view.Epoch.Logs[i]
-		r.Ranges = append(r.Ranges, Range{spell(log.Buckets), log.Adjudicator().Node, log.Nodes()})
+		r.Ranges = append(r.Ranges, Range{spell(log.Buckets), log.Adjudicator().Node, log.Nodes(), describeThreads(view.Peer(log.Adjudicator().Node))})
 		if peer := view.Peer(log.Adjudicator().Node); peer.Alive {
 			for _, hot := range peer.Status.Figures.Hot {
 				r.HotKeys = append(r.HotKeys, HotKey(hot))

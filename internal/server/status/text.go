@@ -41,6 +41,13 @@ func (r *Report) String() string {
 		fmt.Fprintf(w, "%s\t%s\t%s\n", owned.Buckets, owned.Adjudicator, strings.Trim(fmt.Sprint(owned.Voters), "[]"))
 	}
 
+	if len(r.Ranges) == 1 && len(r.Ranges[0].Threads) > 0 {
+		fmt.Fprintln(w, "\nTHREAD\tITS RANGE\tTRANSACTIONS/S\tBUSY")
+		for i, thread := range r.Ranges[0].Threads {
+			fmt.Fprintf(w, "%d\t%s\t%d\t%d%%\n", i+1, thread.Buckets, thread.PerSecond, thread.BusyPercent)
+		}
+	}
+
 	fmt.Fprintln(w, "\nSITE\tNODES UP\tCOMMITS/S\tFLOOR\tMEDIAN WAIT\tP99 WAIT")
 	known := func(m Millis) string {
 		if m == 0 {

@@ -162,6 +162,15 @@ function drawNodes(report) {
   }));
 }
 
+function drawRanges({ ranges }) {
+  const name = (range, buckets) => html("td", {}, html("span", { class: "dim" }, `${range.adjudicator} `), buckets);
+  fill("ranges", ranges.flatMap((range) => !range.threads?.length ? html("tr", {}, name(range, range.buckets)) : range.threads.map((thread) =>
+    html("tr", {},
+      name(range, thread.buckets),
+      html("td", {}, bar(110, "good", thread.busy_percent / 100)),
+      html("td", { class: "number" }, count(thread.transactions_per_second))))));
+}
+
 function drawHotKeys({ hot_keys: keys }) {
   fill("hot", keys.length === 0 ? html("tr", {}, html("td", { class: "dim" }, "No key is contended.")) : keys.map((hot) =>
     html("tr", {},
@@ -190,7 +199,7 @@ async function poll() {
   try {
     const [report, samples] = await Promise.all([get("status"), get("traffic")]);
     last = { report, at: Date.now() };
-    for (const draw of [drawVerdict, drawMap, drawLinks, drawTraffic, drawNodes, drawHotKeys, drawEvents]) draw(report, samples);
+    for (const draw of [drawVerdict, drawMap, drawLinks, drawTraffic, drawNodes, drawRanges, drawHotKeys, drawEvents]) draw(report, samples);
     silence.hidden = true;
   } catch (error) {
     const others = last?.report.nodes.filter((node) => node.name !== last.report.node) ?? [];
