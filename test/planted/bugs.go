@@ -72,7 +72,8 @@ var bugs = []bug{
 		{"txn/order.go", "return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage)", "return true"},
 	}},
 	{name: "last-holders-are-forgotten", edits: []edit{
-		{"adjudicator/decide.go", "t.noteHolder(x, locked, c.Timestamp, c.Wrote)", ""},
+		{"adjudicator/decide.go", "t.noteHolder(x, c.Timestamp, c.Wrote)", ""},
+		{"adjudicator/decide.go", "t.noteLocks(locked, c.Timestamp, c.Wrote)", ""},
 	}},
 	{name: "holder-keeps-its-old-snapshot", edits: []edit{
 		{"txn/forupdate.go", "follows := call.reply.LastHolder > s.at &&", "follows := false &&"},
@@ -345,7 +346,7 @@ var bugs = []bug{
 		{"txn/recheck.go", "return columns != keys.NoColumns && columns.Meets(changed(was, is))", "return false"},
 	}},
 	{name: "replay-keeps-its-start", edits: []edit{
-		{"adjudicator/decide.go", "x.start != 0 && x.reruns == 0", "x.start != 0"},
+		{"adjudicator/decide.go", "c.Reruns = 1", "c.Reruns, c.Start = 1, x.start"},
 	}},
 	{name: "replay-amends-unchecked-reads", edits: []edit{
 		{"txn/replay.go", "request.Accesses[i].Delta = nil", "_ = i"},

@@ -4,10 +4,10 @@ package main
 func init() {
 	bugs = append(bugs, []bug{
 		{name: "call-ignores-locks", edits: []edit{
-			{"adjudicator/calls.go", "result.Writes, result.Locked); found {", "result.Writes, result.Locked); found && false {"},
+			{"adjudicator/calls.go", "writes, locked); found {", "writes, locked); found && false {"},
 		}},
 		{name: "call-locks-what-is-locked", edits: []edit{
-			{"adjudicator/calls.go", "client, result.Writes, result.Locked)", "client, result.Writes, nil)"},
+			{"adjudicator/calls.go", "client, writes, locked)", "client, writes, nil)"},
 		}},
 		{name: "call-commits-with-rows-missing", edits: []edit{
 			{"adjudicator/calls.go", "	case s.Missed():", "	case s.Missed() && c.fetches == 0:"},
@@ -20,7 +20,7 @@ func init() {
 		}},
 		{name: "calls-stay-out-of-the-history", edits: []edit{
 			{"adjudicator/decide.go", "		t.history.Add(w, c.Timestamp)", "		if c.Request != t.calls.last { t.history.Add(w, c.Timestamp) }"},
-			{"adjudicator/calls.go", "	t.record(&commit)", "	t.calls.last = c.ID; t.record(&commit); t.calls.last = 1 << 60"},
+			{"adjudicator/calls.go", "	t.record(&commit, result.Locked, floor)", "	t.calls.last = c.ID; t.record(&commit, result.Locked, floor); t.calls.last = 1 << 60"},
 			{"adjudicator/calls.go", "type calling struct {", "type calling struct { last uint64;"},
 			{"adjudicator/adjudicator.go", "schema: 1}", "schema: 1, last: 1 << 60}"},
 		}},
