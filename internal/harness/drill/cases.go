@@ -25,12 +25,13 @@ const (
 
 // The rows of the table.
 var (
-	nodeLost        = &Row{Number: 1, Throughout: true, Own: ownLimit}
-	adjudicatorLost = &Row{Number: 2, Longest: gate, Again: 2 * time.Second, Own: ownLimit}
-	nodeSlow        = &Row{Number: 3, Longest: 450 * time.Millisecond, Again: 3 * time.Second, Own: ownLimit}
+	nodeLost        = &Row{Number: 1, Throughout: true, Own: ownLimit, Everyone: true}
+	adjudicatorLost = &Row{Number: 2, Longest: gate, Again: 2 * time.Second, Own: ownLimit, Everyone: true}
+	nodeSlow        = &Row{Number: 3, Longest: 450 * time.Millisecond, Again: 3 * time.Second, Own: ownLimit, Everyone: true}
 	orderlyChange   = &Row{Number: 4, Longest: gate}
+	nodeReturns     = &Row{Number: 4, Longest: gate, Everyone: true}
 	remoteSiteLost  = &Row{Number: 5, Longest: gate}
-	homeLost        = &Row{Number: 6, Longest: time.Second, Again: 3 * time.Second}
+	homeLost        = &Row{Number: 6, Longest: 800 * time.Millisecond, Again: 3 * time.Second, Own: 2 * time.Second}
 	twoFaults       = &Row{Number: 7, Longest: 3 * time.Second}
 	noFault         = &Row{Number: 8, Steady: true}
 )
@@ -79,8 +80,8 @@ func allScenarios() (all []scenario) {
 }
 
 // comeBack ends a fault. What that does to the others belongs to another row.
-func (t *trial) comeBack(name string, targets ...string) {
-	t.watch(orderlyChange, "after "+name, targets...)
+func (t *trial) comeBack(row *Row, name string, targets ...string) {
+	t.watch(row, "after "+name, targets...)
 	t.lift()
 }
 
@@ -90,7 +91,7 @@ func loseNode(row *Row, r role, l loss) func(*trial, string) {
 		t.watch(row, name, target)
 		l.lose(t, target)
 		t.wait(lossLasts)
-		t.comeBack(name, target)
+		t.comeBack(nodeReturns, name, target)
 	}
 }
 
@@ -100,7 +101,7 @@ func loseSite(row *Row, choose func(*trial) string, l loss) func(*trial, string)
 		t.watch(row, name, site)
 		l.lose(t, site)
 		t.wait(row.Again + lossLasts)
-		t.comeBack(name, site)
+		t.comeBack(orderlyChange, name, site)
 	}
 }
 
@@ -110,7 +111,7 @@ func slowNode(r role, kind workload.TroubleKind) func(*trial, string) {
 		t.watch(nodeSlow, name, target)
 		t.inflict(workload.Trouble{Kind: kind, Target: target})
 		t.wait(slownessLasts)
-		t.comeBack(name, target)
+		t.comeBack(nodeReturns, name, target)
 	}
 }
 

@@ -25,6 +25,8 @@ const longestTrial = 2 * time.Minute
 type drill struct {
 	lab *lab.Lab
 	rtt workload.RTT
+	// rate is in requests a second.
+	rate float64
 	// start is when the load's warm-up began.
 	start time.Time
 	// lifted is when a fault last ended.
@@ -75,7 +77,7 @@ func (d *drill) forget() {
 
 // beside runs the traffic, and disturb beside it. A plan with no duration lasts as long as disturb does.
 func beside(ctx context.Context, l *lab.Lab, o workload.RunOptions, disturb func(context.Context, *drill, workload.Plan) error) ([]*workload.Record, error) {
-	d := &drill{lab: l, rtt: o.RTT, settled: make([]workload.Settled, 0, int(o.Rate*longestTrial.Seconds()))}
+	d := &drill{lab: l, rtt: o.RTT, rate: o.Rate, settled: make([]workload.Settled, 0, int(o.Rate*longestTrial.Seconds()))}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var plan workload.Plan

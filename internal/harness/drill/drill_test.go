@@ -43,10 +43,47 @@ func TestAPartIsJudgedByTheOtherNodesClients(t *testing.T) {
 				}
 			}
 		}
-		p := &Part{Row: adjudicatorLost, Begin: time.Second, End: 5 * time.Second}
+		row := *adjudicatorLost
+		row.Everyone = false // That is the next test's.
+		p := &Part{Row: &row, Begin: time.Second, End: 5 * time.Second}
 		p.fill(requests, struck, rtt)
-		if p.judge(); !slices.Equal(p.Misses, c.misses) {
+		if p.judge(400); !slices.Equal(p.Misses, c.misses) {
 			t.Errorf("%s: missed %q, want %q: %v", c.name, p.Misses, c.misses, p)
+		}
+	}
+}
+
+func TestAPartIsJudgedByAllClientsToo(t *testing.T) {
+	const ms = time.Millisecond
+	struck, rtt := []bool{false, false, false, true}, workload.RTT{70 * ms, 110 * ms, 150 * ms}
+	for _, c := range []struct {
+		name string
+		// The requests that end at the struck node within lasts of the fault wait so long.
+		lasts, wait time.Duration
+		fail        bool
+		misses      []string
+	}{
+		{"a quarter of a second's requests are late", time.Second, 990 * ms, false, nil},
+		{"one more is", time.Second + 10*ms, 310 * ms, false, []string{"all: late"}},
+		{"one waits too long", 10 * ms, 1010 * ms, false, []string{"all: longest"}},
+		{"one fails", 10 * ms, 80 * ms, true, []string{"all: failed", "all: longest"}},
+		{"they are slow for five seconds", 5 * time.Second, 111 * ms, false, nil},
+		{"or for six", 6 * time.Second, 111 * ms, false, []string{"all: on target again"}},
+	} {
+		var requests []workload.Settled
+		for end := time.Duration(0); end < 9*time.Second; end += 10 * ms {
+			for node := range struck {
+				wait, site, hit := rtt.Floor(node%3)+5*ms, uint8(node%3), struck[node] && end >= time.Second && end < time.Second+c.lasts
+				if hit {
+					wait = c.wait
+				}
+				requests = append(requests, workload.Settled{Due: end - wait, End: end, Succeeded: !hit || !c.fail, Origin: site, Site: site, Node: int16(node)})
+			}
+		}
+		p := &Part{Row: nodeReturns, Begin: time.Second, End: 9 * time.Second}
+		p.fill(requests, struck, rtt)
+		if p.judge(400); !slices.Equal(p.Misses, c.misses) {
+			t.Errorf("%s: missed %q, want %q: %+v", c.name, p.Misses, c.misses, p.Everyone)
 		}
 	}
 }

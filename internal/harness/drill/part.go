@@ -24,6 +24,8 @@ type Row struct {
 	Throughout bool          `json:"throughout,omitempty"`
 	// Own limits the wait of the struck node's own clients.
 	Own time.Duration `json:"own_ns,omitempty"`
+	// Everyone also holds all clients together to the limits of everyone.go.
+	Everyone bool `json:"everyone,omitempty"`
 	// Steady allows no change of site, and one of roles.
 	Steady bool `json:"steady,omitempty"`
 }
@@ -51,6 +53,8 @@ type Part struct {
 	Before    time.Duration `json:"before_ns"`
 	// Again is the end of the last second in which they were not on target, or never if that was the part's last.
 	Again time.Duration `json:"again_ns"`
+	// Everyone counts the targets' own clients too.
+	Everyone Everyone `json:"everyone"`
 
 	// Epochs counts the hand-offs, and Revisions those and all other changes of roles.
 	Epochs    int `json:"epochs"`
@@ -73,7 +77,7 @@ type waitsBySite [len(workload.Sites)][]time.Duration
 
 func (p *Part) measure(d *drill) {
 	p.fill(d.requests(), d.nodesOf(p.Targets), d.rtt)
-	p.judge()
+	p.judge(d.rate)
 }
 
 // fill works out the figures. A request counts in the second in which it ended, and seconds count from the part's
@@ -83,15 +87,19 @@ func (p *Part) fill(requests []workload.Settled, struck []bool, rtt workload.RTT
 	for site, name := range lab.Sites {
 		lost[site] = slices.Contains(p.Targets, name)
 	}
-	seconds := make([]waitsBySite, 1+(p.End-p.Begin)/time.Second) // the first is that before
+	others := make([]waitsBySite, 1+(p.End-p.Begin)/time.Second) // the first is that before
+	all := make([]waitsBySite, len(others))
 	for _, r := range requests {
 		own := lost[r.Origin] || r.Node >= 0 && struck[r.Node]
 		wait := r.End - r.Due
 		if !r.Succeeded {
 			wait = never
 		}
-		if second := int((r.End - p.Begin + time.Second) / time.Second); !own && r.End >= p.Begin-time.Second && second < len(seconds) {
-			seconds[second][r.Site] = append(seconds[second][r.Site], wait)
+		if second := int((r.End - p.Begin + time.Second) / time.Second); r.End >= p.Begin-time.Second && second < len(all) {
+			all[second][r.Site] = append(all[second][r.Site], wait)
+			if !own {
+				others[second][r.Site] = append(others[second][r.Site], wait)
+			}
 		}
 		if r.End < p.Begin || r.Due >= p.End {
 			continue
@@ -101,8 +109,20 @@ func (p *Part) fill(requests []workload.Settled, struck []bool, rtt workload.RTT
 		} else {
 			p.Longest = max(p.Longest, wait)
 		}
+		p.Everyone.count(wait, r.Succeeded)
 	}
 
+	for site, waits := range others[0] {
+		if slices.Sort(waits); !lost[site] {
+			p.Before = max(p.Before, permille(waits, 990)-rtt.Floor(site))
+		}
+	}
+	p.Worst, p.WorstSite, p.Again = reviewSeconds(others[1:], rtt, lost)
+	_, _, p.Everyone.Again = reviewSeconds(all[1:], rtt, lost)
+}
+
+// reviewSeconds returns a Part's Worst, WorstSite and Again.
+func reviewSeconds(seconds []waitsBySite, rtt workload.RTT, lost [len(workload.Sites)]bool) (worst time.Duration, worstSite string, again time.Duration) {
 	for i, second := range seconds {
 		for site, waits := range second {
 			if lost[site] {
@@ -110,21 +130,18 @@ func (p *Part) fill(requests []workload.Settled, struck []bool, rtt workload.RTT
 			}
 			slices.Sort(waits)
 			above := permille(waits, 990) - floor(rtt, site, lost)
-			if i == 0 {
-				p.Before = max(p.Before, permille(waits, 990)-rtt.Floor(site))
-				continue
-			}
-			if above > p.Worst {
-				p.Worst, p.WorstSite = above, lab.Sites[site]
+			if above > worst {
+				worst, worstSite = above, lab.Sites[site]
 			}
 			if above > workload.TargetMargin || permille(waits, 999) >= workload.GateTime {
-				p.Again = time.Duration(i) * time.Second
+				again = time.Duration(i+1) * time.Second
 			}
 		}
 	}
-	if last := len(seconds) - 1; last > 0 && p.Again == time.Duration(last)*time.Second {
-		p.Again = never
+	if again > 0 && again == time.Duration(len(seconds))*time.Second {
+		again = never
 	}
+	return worst, worstSite, again
 }
 
 func permille(sorted []time.Duration, rank int) time.Duration {
@@ -146,7 +163,8 @@ func floor(rtt workload.RTT, site int, lost [len(workload.Sites)]bool) time.Dura
 	return rtt.Floor(site)
 }
 
-func (p *Part) judge() {
+// judge holds the part to its row, under a load of rate requests a second.
+func (p *Part) judge(rate float64) {
 	row := cmp.Or(p.Row, new(Row))
 	miss := func(missed bool, what string) {
 		if missed {
@@ -158,6 +176,9 @@ func (p *Part) judge() {
 	miss(row.Again > 0 && p.Again > row.Again, "on target again")
 	miss(row.Own > 0 && p.Own > row.Own, "own clients")
 	miss(row.Steady && (p.Moved || p.Revisions > 1), "changes")
+	if row.Everyone {
+		p.Misses = append(p.Misses, p.Everyone.misses(rate)...)
+	}
 }
 
 func ms(d time.Duration) string {
@@ -167,17 +188,17 @@ func ms(d time.Duration) string {
 	return fmt.Sprint(d.Round(time.Millisecond).Milliseconds())
 }
 
-func (p *Part) again() string {
-	if p.Again == never {
+func seconds(d time.Duration) string {
+	if d == never {
 		return "never"
 	}
-	return fmt.Sprint(p.Again.Seconds())
+	return fmt.Sprint(d.Seconds())
 }
 
 func (p *Part) String() string {
 	return fmt.Sprintf("at %.0f s, %s: other nodes' clients waited at most %s ms, their worst p99 was %s ms above the floor (%s), "+
 		"and their last second off target ended at: %s; its own waited at most %s ms; %d epochs, %d revisions",
-		p.Begin.Seconds(), p.What, ms(p.Longest), ms(p.Worst), p.WorstSite, p.again(), ms(p.Own), p.Epochs, p.Revisions)
+		p.Begin.Seconds(), p.What, ms(p.Longest), ms(p.Worst), p.WorstSite, seconds(p.Again), ms(p.Own), p.Epochs, p.Revisions)
 }
 
 func (p *Part) target() string {

@@ -67,7 +67,7 @@ func (o *Options) Validate() error {
 	return err
 }
 
-const tableRow = "%3v %-30v %5v %-26v %7v %7v %6v %-7v %5v %6v %6v %9v  %v\n"
+const tableRow = "%3v %-30v %5v %-26v %7v %7v %6v %-7v %5v %6v %7v %5v %6v %9v  %v\n"
 
 // Table runs trials under the traffic, and prints each as it ends. It returns the records of the traffic, and
 // the parts that were judged.
@@ -89,7 +89,7 @@ func Table(ctx context.Context, l *lab.Lab, traffic workload.RunOptions, o Optio
 	}
 	records, err := beside(ctx, l, traffic, func(ctx context.Context, d *drill, plan workload.Plan) error {
 		fmt.Fprintf(out, "%v\nWaits are in ms. A second's p99 is given above its floor. Again is in seconds.\n", plan)
-		fmt.Fprintf(out, tableRow, "row", "case", "trial", "target", "longest", "before", "worst", "second", "again", "own", "epochs", "revisions", "verdict")
+		fmt.Fprintf(out, tableRow, "row", "case", "trial", "target", "longest", "before", "worst", "second", "again", "own", "late", "all", "epochs", "revisions", "verdict")
 		t := d.newTrial(ctx, 0)
 		t.wait(plan.Warmup)
 		t.awaitCalm()
@@ -115,7 +115,7 @@ func (o *Options) print(t *trial, out io.Writer) error {
 			row, verdict = strconv.Itoa(p.Row.Number), p.verdict()
 		}
 		fmt.Fprintf(out, tableRow, row, p.What, p.Trial, p.target(), ms(p.Longest), ms(p.Before), ms(p.Worst), p.WorstSite,
-			p.again(), ms(p.Own), p.Epochs, p.Revisions, verdict)
+			seconds(p.Again), ms(p.Own), p.Everyone.Late, seconds(p.Everyone.Again), p.Epochs, p.Revisions, verdict)
 		if o.Explain && len(p.Misses) > 0 {
 			t.explain(p, out)
 		}
