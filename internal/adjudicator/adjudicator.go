@@ -48,6 +48,9 @@ type Counters struct {
 	Postponed, Stopped atomic.Uint64
 	// Carried counts the requests that were taken over from the last epoch.
 	Carried atomic.Uint64
+	// Backlogged counts the gateways' packets that waited for a later turn. Delay is a gauge of how long the oldest has.
+	Backlogged atomic.Uint64
+	Delay      atomic.Int64
 	// Delayed counts the times that a commit has waited for a reservation.
 	Delayed, Deadlocks atomic.Uint64
 	// Waiting and Queued are gauges: of the commit requests that wait for anything, and the lock requests in line.
@@ -87,9 +90,10 @@ type Adjudicator struct {
 	distrust    bool
 	quarantines cluster.QuarantineWatch
 
-	// RowLimits and Threads may be set before the core is run.
-	RowLimits RowLimits
-	Threads   Threads
+	// These may be set before the core is run. TurnRecords is how many of the gateways' records a turn reads.
+	RowLimits   RowLimits
+	Threads     Threads
+	TurnRecords int
 
 	Counters Counters
 	Hot      HotKeys
@@ -104,6 +108,7 @@ type term struct {
 
 	// peers has the stream to each other log's adjudicator, and gateways one to each that has called.
 	peers, gateways []*transport.Stream
+	backlog         backlog
 
 	// last is at or above every timestamp that this adjudicator has stamped, closed or been told of
 	// in a release. It starts at the cut [R7].
@@ -152,11 +157,12 @@ type term struct {
 
 // New returns an adjudicator, which waits for an epoch that names it.
 func New(env actor.Env, board *cluster.Board, reruns Reruns) *Adjudicator {
-	return &Adjudicator{env: env, board: board, reruns: reruns, stores: store.NewClient(env, board, actor.Adjudicator), RowLimits: RowLimitsFor(defaultRowBytes)}
+	return &Adjudicator{env: env, board: board, reruns: reruns, stores: store.NewClient(env, board, actor.Adjudicator), RowLimits: RowLimitsFor(defaultRowBytes), TurnRecords: defaultTurnRecords}
 }
 
 func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.number, a.term = epoch.Number, nil
+	a.Counters.Delay.Store(0)
 	a.Counters.Waiting.Store(0)
 	a.Counters.Queued.Store(0)
 	a.Counters.BehindLocks.Store(0)
@@ -249,11 +255,7 @@ func (t *term) receive(from cluster.Process, p *transport.Packet) {
 		}
 		return
 	}
-	gateway := t.gateway(from)
-	if data := gateway.Receive(p); len(data) > 0 {
-		t.readRecords(data, func(kind record, c *wire.Codec) { t.fromGateway(gateway, kind, c) })
-		t.noteReasserted(from)
-	}
+	t.takePacket(t.gateway(from), p)
 }
 
 // gateway returns the stream to a gateway, which may be new.
@@ -386,6 +388,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		return a.follow(a.env.Now())
 	}
 	defer t.noteBusy(a.env.Now())
+	t.readBacklog()
 	t.runCalls()
 	t.decideBatch()
 	now := a.env.Now()
@@ -413,7 +416,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		}
 	}
 	t.appendIfDue(now)
-	if len(t.runnable)+len(t.budget.queue)+len(t.calls.due) > 0 {
+	if len(t.runnable)+len(t.budget.queue)+len(t.calls.due)+t.backlog.len() > 0 {
 		return 0
 	}
 	t.room.turns++

@@ -114,7 +114,7 @@ func (t *term) receiveCall(gateway *transport.Stream, known *templates, in *wire
 	}
 	if t.calls.add(c); t.isFull(len(t.calls.due), t.calls.weight) {
 		t.runCalls()
-		t.appendIfDue(t.env.Now()) // A backlog puts off Flush for long.
+		t.appendIfDue(t.env.Now()) // A turn may last for longer than an entry should wait.
 	}
 }
 
@@ -138,7 +138,9 @@ func (t *term) runCalls() {
 				t.runBatch(batch)
 			}
 		}
-		rest = rest[count:]
+		if rest = rest[count:]; len(rest) > 0 {
+			t.appendIfDue(t.env.Now()) // Many are resumed at once.
+		}
 	}
 	clear(t.calls.due)
 	t.calls.due, t.calls.weight = t.calls.due[:0], 0

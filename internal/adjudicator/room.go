@@ -37,6 +37,9 @@ type threadLoad struct {
 	calls, ordinaryCalls, requests, aside int
 	// turns counts those that left no work over. Any other is part of the next.
 	turns int
+	// delay is that of the backlog at the period's start. draining says that the backlog has shrunk since, or is a predecessor's.
+	delay    time.Duration
+	draining bool
 }
 
 func (t *term) takesCalls() bool { return len(t.peers) == 1 && t.reruns.Open != nil }
@@ -51,6 +54,7 @@ func (t *term) beginRoomPeriod(room Room, now time.Duration) {
 	}
 	c := &t.Counters
 	t.room = roomMeter{offered: room, began: now, commits: c.Commits.Load(), typed: c.TypedCalls.Load(), ordinary: c.OrdinaryCalls.Load()}
+	t.room.delay = t.backlog.delay(now)
 	c.Room.Store(int64(room))
 }
 
@@ -63,6 +67,7 @@ func (t *term) noteBusy(since time.Duration) {
 	t.reviewRanges(now, m.length, m.busy)
 	m.calls, m.ordinaryCalls, m.aside = int(c.TypedCalls.Load()-m.typed), int(c.OrdinaryCalls.Load()-m.ordinary), t.calls.aside
 	m.requests = int(c.Commits.Load()-m.commits) - m.calls
+	m.draining = t.backlog.delay(now) < m.delay || len(t.backlog.ahead) > 0
 	t.beginRoomPeriod(m.nextRoom(m.offered), now)
 }
 
@@ -75,6 +80,8 @@ func (l threadLoad) nextRoom(offered Room) Room {
 	case percent < sparePercent || meanTurn < spareTurn:
 		return more
 	case percent < fullPercent || meanTurn < fullTurn:
+		return offered
+	case l.draining: // The thread takes more than is sent. Gateways have their own part of a backlog, and no time for attempts.
 		return offered
 	case offered > RoomForAll-roomStep: // There are too few requests to tell what those cost.
 		return less

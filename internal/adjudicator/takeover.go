@@ -2,6 +2,7 @@ package adjudicator
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/adjudicator/conflict"
 	"tidewater/internal/base/clock"
@@ -32,7 +33,12 @@ type Ahead struct {
 	Round    uint64
 	// Calls are written by a CallEncoder of their own. They count as Carried.
 	Calls []byte
+	// Sent is where the gateway's frontier was when it submitted the first. A frontier trails by the time that answers take to get
+	// there. So of all gateways' requests, those with the lowest would keep their clients waiting longest, and they go first.
+	Sent clock.Timestamp
 }
+
+func (m *Ahead) size() int { return len(m.Requests) + len(m.Calls) }
 
 // Fields implements wire.Value.
 func (m *Ahead) Fields(c *wire.Codec) {
@@ -42,6 +48,7 @@ func (m *Ahead) Fields(c *wire.Codec) {
 	wire.Bytes(c, &m.Requests)
 	wire.Int(c, &m.Round)
 	wire.Bytes(c, &m.Calls)
+	wire.Fixed(c, &m.Sent)
 }
 
 // Carry writes a request of the last epoch to the stream to this one's adjudicator.
@@ -50,8 +57,8 @@ func Carry(s *transport.Stream, r *Request) { write(s, carriedRecord, r) }
 // standby is what is kept for a term that has yet to begin.
 type standby struct {
 	// next is an epoch that names this process, and waits for its commitlog.Tail. That may also come first.
-	next *cluster.Epoch
-	tail *commitlog.Tail
+	next   *cluster.Epoch
+	legacy *legacy
 	// ahead are oldest first, and aheadBytes is their size.
 	ahead      []sentAhead
 	aheadBytes int
@@ -60,6 +67,20 @@ type standby struct {
 type sentAhead struct {
 	from cluster.Process
 	*Ahead
+}
+
+// legacy is the end of a log, and what a term makes of it. That takes a tenth of the time in which the log was written. So it is
+// done as soon as a cut is proposed, while the council agrees.
+type legacy struct {
+	*commitlog.Tail
+	// history is nil if the entries are malformed.
+	history *conflict.History
+	known   map[requestID]struct{}
+}
+
+// precedes reports whether it is that of an epoch. The council may have decided on another cut than this node proposed. l may be nil.
+func (l *legacy) precedes(number cluster.EpochNumber, cut clock.Timestamp) bool {
+	return l != nil && l.Epoch == number && l.Cut == cut
 }
 
 // inheritance is what a term knows of the requests of the last epoch.
@@ -78,19 +99,19 @@ type requestID struct {
 // learn begins a new epoch, as soon as all that its term begins with is there.
 func (a *Adjudicator) learn(epoch *cluster.Epoch) {
 	a.next = epoch
-	if epoch.Succeeds(a.board.Self) && (a.tail == nil || a.tail.Epoch != epoch.Number) {
+	if epoch.Succeeds(a.board.Self) && !a.legacy.precedes(epoch.Number, epoch.Start) {
 		a.term = nil
 		return
 	}
-	tail, ahead := a.tail, a.ahead
-	if tail != nil && tail.Epoch <= epoch.Number {
-		a.tail = nil
+	legacy, ahead := a.legacy, a.ahead
+	if legacy != nil && legacy.Epoch <= epoch.Number {
+		a.legacy = nil
 	}
 	a.next, a.ahead, a.aheadBytes = nil, nil, 0
 	a.enter(epoch)
 	if epoch.Succeeds(a.board.Self) {
-		a.term.inherit(tail)
-		a.term.takeOverRows(tail)
+		a.term.inherit(legacy)
+		a.term.takeOverRows(legacy.Tail)
 	} else if a.term != nil {
 		a.term.takeOverRows(nil)
 	}
@@ -101,23 +122,32 @@ func (a *Adjudicator) learn(epoch *cluster.Epoch) {
 }
 
 func (a *Adjudicator) takeTail(tail *commitlog.Tail) {
-	if a.tail = tail; a.next != nil {
+	if tail.Epoch <= a.number || a.legacy.precedes(tail.Epoch, tail.Cut) {
+		return
+	}
+	if a.legacy = readTail(tail, a.env.Now()); a.next != nil {
 		a.learn(a.next)
 	}
 }
 
 // inherit begins the term's history with the end of the last log.
-func (t *term) inherit(tail *commitlog.Tail) {
-	history, known := conflict.NewHistory(tail.After, t.env.Now()), map[requestID]struct{}{}
+func (t *term) inherit(l *legacy) {
+	if l.history != nil {
+		t.history, t.inherited = l.history, inheritance{l.After, l.known}
+	}
+}
+
+func readTail(tail *commitlog.Tail, now time.Duration) *legacy {
+	history, known := conflict.NewHistory(tail.After, now), map[requestID]struct{}{}
 	var commits []commitlog.Commit
 	for _, entry := range tail.Entries {
 		var err error
 		if commits, err = commitlog.DecodeCommits(commits[:0], entry.Commits()); err != nil {
-			return
+			return &legacy{Tail: tail}
 		}
 		for i := range commits {
 			c := &commits[i]
-			if c.Timestamp > t.epoch.Start {
+			if c.Timestamp > tail.Cut {
 				break
 			}
 			known[requestID{c.Origin, c.Request}] = struct{}{}
@@ -126,7 +156,7 @@ func (t *term) inherit(tail *commitlog.Tail) {
 			}
 		}
 	}
-	t.history, t.inherited = history, inheritance{tail.After, known}
+	return &legacy{tail, history, known}
 }
 
 func (a *Adjudicator) takeAhead(from cluster.Process, m *Ahead) {
@@ -138,14 +168,22 @@ func (a *Adjudicator) takeAhead(from cluster.Process, m *Ahead) {
 	if t == nil || m.Epoch+1 != a.number || !t.epoch.Succeeds(a.board.Self) || t.epoch.Start > m.Until {
 		return
 	}
-	gateway := t.gateway(from)
+	if t.backlog.addAhead(sentAhead{from, m}); m.Round != 0 {
+		a.answerFloor(from, &AskFloor{Epoch: a.number, Round: m.Round, Urgent: true})
+	}
+}
+
+func (t *term) readSentAhead(m sentAhead) {
+	gateway := t.gateway(m.from)
 	for c := m.Format.Decoder(m.Requests); c.More(); t.advanceAll() {
+		t.backlog.read++
 		if t.request.Fields(&c); c.Err() == nil {
 			t.admitCarried(gateway, &t.request)
 		}
 	}
 	var known templates
 	t.readRecords(m.Calls, func(kind record, c *wire.Codec) {
+		t.backlog.read++
 		c.Use(m.Format)
 		if c.Require(kind == callRecord || kind == templateRecord); kind == callRecord {
 			t.receiveCall(gateway, &known, c, true)
@@ -153,9 +191,6 @@ func (a *Adjudicator) takeAhead(from cluster.Process, m *Ahead) {
 			t.receiveTemplate(&known, c)
 		}
 	})
-	if m.Round != 0 {
-		a.answerFloor(from, &AskFloor{Epoch: a.number, Round: m.Round, Urgent: true})
-	}
 }
 
 // keepAhead keeps a message for the next epoch, and drops those of alarms that have proved false.
@@ -163,12 +198,12 @@ func (a *Adjudicator) keepAhead(from cluster.Process, m *Ahead) {
 	frontier := a.board.Store.Load().Frontier
 	a.ahead = slices.DeleteFunc(a.ahead, func(old sentAhead) bool {
 		if old.Until < frontier {
-			a.aheadBytes -= len(old.Requests)
+			a.aheadBytes -= old.size()
 		}
 		return old.Until < frontier
 	})
-	if a.aheadBytes+len(m.Requests) <= maxAheadBytes {
-		a.ahead, a.aheadBytes = append(a.ahead, sentAhead{from, m}), a.aheadBytes+len(m.Requests)
+	if a.aheadBytes+m.size() <= maxAheadBytes {
+		a.ahead, a.aheadBytes = append(a.ahead, sentAhead{from, m}), a.aheadBytes+m.size()
 	}
 }
 

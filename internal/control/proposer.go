@@ -4,9 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/control/seal"
+	"tidewater/internal/storage/commitlog"
 )
 
 // maxPast bounds the epochs that are remembered only for the change feed, or for a store that is behind.
@@ -180,10 +182,15 @@ func (c *Control) endEpoch(change change, view *cluster.View, now time.Duration)
 	say := func(news string) {
 		c.env.Logger().Info(news, "epoch", c.epoch.Number, "after", (now - c.proposer.sealing.began).Round(time.Millisecond))
 	}
+	successor := func() *cluster.Epoch {
+		next := c.succeed(change, past, view)
+		c.env.Post(actor.CommitLog, &commitlog.Proposed{Epoch: next})
+		return next
+	}
 	switch {
 	case verdict.Offer == seal.MayOffer && s.mayOffer(change.next):
 		say("the next epoch is offered")
-		s.offer(c.succeed(change, past, view))
+		s.offer(successor())
 	case verdict.Offer == seal.Certain && s.offerAgreed:
 		say("the offer is agreed, and its cut is durable")
 		c.announce(offer)
@@ -193,10 +200,10 @@ func (c *Control) endEpoch(change change, view *cluster.View, now time.Duration)
 		s.propose(offer)
 	case offer != nil:
 		say("the logs are sealed below the offered cut")
-		s.propose(c.succeed(change, past, view))
+		s.propose(successor())
 	default:
 		say("the logs are sealed")
-		s.propose(c.succeed(change, past, view))
+		s.propose(successor())
 	}
 }
 

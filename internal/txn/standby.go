@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 	aheadFor = 90 * time.Millisecond
 	// Larger requests wait for the cut.
 	maxCarried = 64 << 10
+	// A message has aheadAtOnce at most, so that the heir can take the oldest of all gateways first.
+	aheadAtOnce = 128
 )
 
 // hedging is the part of the gateway's core that sends requests ahead.
@@ -90,26 +93,38 @@ func (g *Gateway) sendAhead(heir cluster.Process, sent *sentAhead) {
 	if heir.Node == "" || g.following != g.epoch.Number {
 		return
 	}
-	m := &adjudicator.Ahead{Epoch: g.epoch.Number, Until: g.frontier().Add(aheadFor), Format: g.epoch.ActiveFormat()}
-	out := m.Format.Encoder(nil)
-	calls, encoder := out, adjudicator.CallEncoder{}
+	var calls []*submitCall
 	for _, call := range g.pending[max(sent.request, g.firstID)-g.firstID:] {
 		if call != nil && call.carriable() && call.coordinator.epoch == g.epoch.Number && call.verdict.Ruling == 0 {
-			if call.isCall() {
-				call.appendCall(&encoder, &calls, true)
-			} else {
-				call.Request.Fields(&out)
-			}
-			call.aheadUntil = m.Until
+			calls = append(calls, call)
 		}
 	}
-	sent.request, m.Requests, m.Calls = g.firstID+uint64(len(g.pending)), out.Buffer(), calls.Buffer()
-	if g.lastRound > sent.round && g.readsWait() {
-		m.Round, sent.round = g.lastRound, g.lastRound
+	var round uint64
+	if sent.request = g.firstID + uint64(len(g.pending)); g.lastRound > sent.round && g.readsWait() {
+		round, sent.round = g.lastRound, g.lastRound
 	}
-	if len(m.Requests)+len(m.Calls) > 0 || m.Round != 0 {
-		g.env.Send(heir.Node, actor.Adjudicator, m)
+	for ; len(calls) > 0 || round != 0; round = 0 {
+		count := min(len(calls), aheadAtOnce)
+		g.env.Send(heir.Node, actor.Adjudicator, g.copyAhead(calls[:count], round))
+		calls = calls[count:]
 	}
+}
+
+// copyAhead returns the message for some requests, and notes in each that it has a copy.
+func (g *Gateway) copyAhead(pending []*submitCall, round uint64) *adjudicator.Ahead {
+	m := &adjudicator.Ahead{Epoch: g.epoch.Number, Until: g.frontier().Add(aheadFor), Format: g.epoch.ActiveFormat(), Round: round}
+	out := m.Format.Encoder(nil)
+	calls, encoder := out, adjudicator.CallEncoder{}
+	for _, call := range pending {
+		if call.isCall() {
+			call.appendCall(&encoder, &calls, true)
+		} else {
+			call.Request.Fields(&out)
+		}
+		call.aheadUntil, m.Sent = m.Until, cmp.Or(m.Sent, call.Checked)
+	}
+	m.Requests, m.Calls = out.Buffer(), calls.Buffer()
+	return m
 }
 
 // carryOver submits the pending requests of the former epoch to this one, where that can tell which have committed.

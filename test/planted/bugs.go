@@ -250,6 +250,9 @@ var bugs = []bug{
 	{name: "standby-forgets-what-has-committed", edits: []edit{
 		{"adjudicator/takeover.go", "known[requestID{c.Origin, c.Request}] = struct{}{}", ""},
 	}},
+	{name: "standby-inherits-the-tail-of-any-cut", edits: []edit{
+		{"adjudicator/takeover.go", "l.Epoch == number && l.Cut == cut", "l.Epoch == number"},
+	}},
 	{name: "standby-takes-what-is-older-than-its-tail", edits: []edit{
 		{"adjudicator/takeover.go", "if above < t.inherited.after {", "if false {"},
 		{"adjudicator/takeover.go", "if t.carries(gateway, r.ID, r.Checked) {", "if r.Checked = max(r.Checked, t.history.Horizon()); t.carries(gateway, r.ID, r.Checked) {"},

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
@@ -144,6 +145,9 @@ func (m *machine) start() {
 		return
 	}
 	p.cores.Gateway.Placement = p.placement()
+	if p.rows == (adjudicator.RowLimits{}) && p.board.Self.Boot%2 == 0 {
+		p.cores.Adjudicator.TurnRecords = 1 // A drawn run has too few clients to fill a real turn.
+	}
 	if m.busyStores {
 		p.cores.All[actor.Frontier].(*frontier.Follower).AlwaysFlushInTurn()
 	}

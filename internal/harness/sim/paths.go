@@ -94,6 +94,7 @@ func (p *process) count() {
 	p.reached["a commit waited for a reservation"] += int(a.Delayed.Load())
 	p.reached["two clients waited for each other"] += int(a.Deadlocks.Load())
 	p.reached["a request was carried over to the next adjudicator"] += int(a.Carried.Load())
+	p.reached["a packet waited for a later turn of the adjudicator"] += int(a.Backlogged.Load())
 	p.reached["a transaction let go for an older one"] += int(a.Wounds.Load())
 	p.reached["a request was submitted again in a later epoch"] += int(g.Resubmitted.Load())
 	p.reached["a transaction was sent as a call"] += int(g.Calls.Load())

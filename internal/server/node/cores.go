@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -124,6 +125,7 @@ func (c *Cores) withAdjudicator(measure func() admission.Node) func() admission.
 		decided := counters.Commits.Load()
 		n.Decided, before = int64(decided-before), decided
 		n.Parked = counters.Waiting.Load() + counters.Queued.Load() - counters.BehindLocks.Load()
+		n.CoreDelay = max(n.CoreDelay, time.Duration(counters.Delay.Load()))
 		return n
 	}
 }

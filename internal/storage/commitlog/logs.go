@@ -43,6 +43,8 @@ type Logs struct {
 	// secured is what securedFile says, or will once the savingSecured writes in progress have ended.
 	secured       secured
 	savingSecured int
+	// proposedTail is the one that was posted for an epoch that has yet to begin, or nil.
+	proposedTail *Tail
 }
 
 // Open reads the logs on disk. This process votes in none of them, until a revision names it.
@@ -201,6 +203,8 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		l.enter(m)
 	case *Unsaved:
 		l.takeUnsaved(m)
+	case *Proposed:
+		l.takeProposed(m)
 	case *Append:
 		if r := l.replica(m.Name); r != nil && r.voter != nil {
 			r.add(m.Entry)

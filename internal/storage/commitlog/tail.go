@@ -14,24 +14,45 @@ const (
 	tailBytes = 32 << 20
 )
 
-// Tail is posted to a lone adjudicator as its epoch begins. It has every commit of the last epoch above
-// After, among others, unless After is the cut.
+// Tail is posted to a lone adjudicator as its epoch begins, or is proposed. It has every commit of the last epoch from above
+// After up to Cut, among others.
 type Tail struct {
-	Epoch   cluster.EpochNumber
-	After   clock.Timestamp
-	Entries []Entry
+	Epoch      cluster.EpochNumber
+	After, Cut clock.Timestamp
+	Entries    []Entry
 }
+
+// Proposed is posted by control as it puts the next epoch to the council.
+type Proposed struct{ Epoch *cluster.Epoch }
 
 // postTail gives this node's adjudicator as much of the last log's end as is here, if it awaits that.
 func (l *Logs) postTail(epoch *cluster.Epoch) {
-	if !epoch.Succeeds(l.board.Self) {
+	if epoch.Succeeds(l.board.Self) {
+		l.env.Post(actor.Adjudicator, l.tailBefore(epoch))
+	}
+	l.proposedTail = nil
+}
+
+// takeProposed posts the tail early, unless the log's end has yet to get here.
+func (l *Logs) takeProposed(m *Proposed) {
+	if m.Epoch.Number != l.epoch.Number+1 || !m.Epoch.Succeeds(l.board.Self) {
 		return
 	}
-	tail := &Tail{Epoch: epoch.Number, After: epoch.Start}
+	if tail := l.tailBefore(m.Epoch); len(tail.Entries) > 0 {
+		l.proposedTail = tail
+		l.env.Post(actor.Adjudicator, tail)
+	}
+}
+
+func (l *Logs) tailBefore(epoch *cluster.Epoch) *Tail {
+	if read := l.proposedTail; read != nil && read.Epoch == epoch.Number && read.Cut == epoch.Start {
+		return read
+	}
+	tail := &Tail{Epoch: epoch.Number, After: epoch.Start, Cut: epoch.Start}
 	if r := l.replica(Name{Epoch: epoch.Number - 1}); r != nil && r.head().after < epoch.Start && epoch.Start <= r.synced() {
 		tail.fill(r.head(), epoch.Start)
 	}
-	l.env.Post(actor.Adjudicator, tail)
+	return tail
 }
 
 func (t *Tail) fill(from *run, cut clock.Timestamp) {
