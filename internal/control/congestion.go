@@ -1,9 +1,12 @@
 package control
 
 import (
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
 )
 
@@ -16,7 +19,9 @@ import (
 
 // congestionWatch is what this node has seen of the links between sites.
 type congestionWatch struct {
-	// faltered says when each link was last seen to lose or hold up packets.
+	heard    map[siteLink]linkPairs
+	surveyed actor.Every
+	// faltered says when each link was last seen to lose or hold up packets, if that was within falterMemory.
 	faltered map[siteLink]time.Duration
 	// congested is the site that has looked congested since congestedSince, or "".
 	congested      cluster.Site
@@ -32,21 +37,29 @@ func linkOf(a, b cluster.Site) siteLink { return siteLink{min(a, b), max(a, b)} 
 
 // findCongested marks the nodes of a site whose two links falter, while the third link is heard to work.
 func (p *placement) findCongested(view *cluster.View, now time.Duration) {
-	heard := pairsByLink(view)
-	for link, pairs := range heard {
-		if pairs.falter() {
-			p.faltered[link] = now
+	maps.DeleteFunc(p.faltered, func(_ siteLink, at time.Duration) bool { return now >= at+falterMemory })
+	if len(p.faltered) == 0 && !anyPairFalters(view) {
+		p.congested = ""
+		return
+	}
+	// A node without a role only has to remember, in case it is given one.
+	if p.detector.hasRole() || p.surveyed.Due(now, congestedAfter) {
+		p.heard = pairsByLink(view)
+		for link, pairs := range p.heard {
+			if pairs.falter() {
+				p.faltered[link] = now
+			}
 		}
 	}
 	falters := func(a, b cluster.Site) bool {
-		at, ever := p.faltered[linkOf(a, b)]
-		return ever && now < at+falterMemory
+		_, lately := p.faltered[linkOf(a, b)]
+		return lately
 	}
 	var congested cluster.Site
 	sites := p.epoch.Sites()
 	for i, site := range sites {
 		a, b := sites[(i+1)%len(sites)], sites[(i+2)%len(sites)]
-		if _, thirdWorks := heard[linkOf(a, b)]; thirdWorks && falters(site, a) && falters(site, b) && !falters(a, b) {
+		if _, thirdWorks := p.heard[linkOf(a, b)]; thirdWorks && falters(site, a) && falters(site, b) && !falters(a, b) {
 			congested = site
 		}
 	}
@@ -80,38 +93,56 @@ func (l linkPairs) falter() bool {
 	return len(l.faltering) > 0 && !slices.ContainsFunc(l.faltering[0][:], explains)
 }
 
-// pairsByLink counts a pair as faltering if it is congested, takes seconds, or misses pings. A link that is far too narrow delivers
+// pairFalters reports whether a pair is congested, takes seconds, or misses pings. A link that is far too narrow delivers
 // so little that its senders take seconds to learn of it.
-func pairsByLink(view *cluster.View) map[siteLink]linkPairs {
-	byLink := map[siteLink]linkPairs{}
-	for _, peer := range view.Peers {
-		for _, l := range peer.Status.Links {
-			link := linkOf(peer.Site, view.Epoch.SiteOf(l.Node))
-			if !peer.Alive || link[0] == link[1] || !l.Direct && missedAtItsSite(view, l.Node) {
-				continue
+func pairFalters(l *cluster.Link) bool { return l.Congested() || l.RTT >= farRoundTrip || !l.Direct }
+
+// tellingLinks yields the links of live nodes that carry enough pings to be judged.
+func tellingLinks(view *cluster.View) iter.Seq2[*cluster.Peer, *cluster.Link] {
+	return func(yield func(*cluster.Peer, *cluster.Link) bool) {
+		for i := range view.Peers {
+			peer := &view.Peers[i]
+			for j := range peer.Status.Links {
+				if l := &peer.Status.Links[j]; peer.Alive && !l.Sparse && !yield(peer, l) {
+					return
+				}
 			}
-			pairs, pair := byLink[link], nodePair{peer.Node, l.Node}
-			if l.Congested() || l.RTT >= farRoundTrip || !l.Direct {
-				pairs.faltering = append(pairs.faltering, pair)
-			} else {
-				pairs.well = append(pairs.well, pair)
-			}
-			byLink[link] = pairs
 		}
 	}
-	return byLink
 }
 
-// missedAtItsSite reports whether a node's pings do not reach a neighbour either, which no link between sites can explain.
-func missedAtItsSite(view *cluster.View, node cluster.NodeID) bool {
-	site := view.Epoch.SiteOf(node)
-	return slices.ContainsFunc(view.Peers, func(peer cluster.Peer) bool {
-		if !peer.Alive || peer.Site != site {
-			return false
+func anyPairFalters(view *cluster.View) bool {
+	for _, l := range tellingLinks(view) {
+		if pairFalters(l) {
+			return true
 		}
-		link, known := peer.Status.Link(node)
-		return known && !link.Direct
-	})
+	}
+	return false
+}
+
+func pairsByLink(view *cluster.View) map[siteLink]linkPairs {
+	byLink, siteOf, missed := map[siteLink]linkPairs{}, view.Epoch.SitesByNode(), map[cluster.NodeID]bool{}
+	for peer, l := range tellingLinks(view) {
+		// If a node's pings do not reach a neighbour either, no link between sites is to blame.
+		if !l.Direct && siteOf[l.Node] == peer.Site {
+			missed[l.Node] = true
+		}
+	}
+	for peer, l := range tellingLinks(view) {
+		site := siteOf[l.Node]
+		if site == peer.Site || !l.Direct && missed[l.Node] {
+			continue
+		}
+		link := linkOf(peer.Site, site)
+		pairs, pair := byLink[link], nodePair{peer.Node, l.Node}
+		if pairFalters(l) {
+			pairs.faltering = append(pairs.faltering, pair)
+		} else {
+			pairs.well = append(pairs.well, pair)
+		}
+		byLink[link] = pairs
+	}
+	return byLink
 }
 
 func hasNarrowLink(view *cluster.View, site cluster.Site) bool {

@@ -324,6 +324,9 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 	if c.epoch.Member(from.Node) == nil || c.identity.foreign(from.Node, m.status.Cluster) {
 		return
 	}
+	if m.partial && c.detector.peer(from.Node).boot != from.Boot {
+		return // It was meant for a process that had its other links. Our next ping will show that we do not.
+	}
 	now := c.env.Now()
 	p := c.detector.hear(from, m, direct, now)
 	if direct && c.council != nil {

@@ -38,7 +38,13 @@ const (
 type failureDetector struct {
 	*common
 	peers map[cluster.NodeID]*peer
-	ping  actor.Every
+	pings pingSchedule
+	// nearestSite is the least round trip to a peer at another site.
+	nearestSite time.Duration
+	// hearsay has the nodes that any peer hears. It is nil until the making of a view has needed it.
+	hearsay map[cluster.NodeID]bool
+	// described saves describe an allocation.
+	described []cluster.Peer
 	// looked is when the view was last made, and ran when the core last ran.
 	looked, ran time.Duration
 	// inTouchSince is since when the node has been running, and hearing another site.
@@ -61,8 +67,11 @@ type peer struct {
 	boot cluster.Boot
 	// last is its newest ping, by any route.
 	last ping
-	// heard is when a ping last arrived by any route, and direct over the direct link.
-	heard, direct time.Duration
+	// heard is when a ping last arrived by any route.
+	heard time.Duration
+	// Its silence counts from silent, and that of the direct link from direct. Each is when the last ping came that way, or later if that announced a rest.
+	silent, direct time.Duration
+	pace           pace
 	// accusedSince is since when its neighbours have found it late, and clearSince since when they have not. One is 0.
 	accusedSince, clearSince time.Duration
 	sluggish                 bool
@@ -102,18 +111,21 @@ func (d *failureDetector) peer(id cluster.NodeID) *peer {
 func (d *failureDetector) hear(from cluster.Process, m *ping, direct bool, now time.Duration) *peer {
 	p := d.peer(from.Node)
 	if p.boot != from.Boot {
-		*p = peer{boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now}
+		*p = peer{boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now, pace: pace{sparse: p.pace.sparse}}
 	}
 	p.heard = now
 	d.hearBeat(from, now)
-	if m.mono >= p.last.mono {
-		p.last = *m
+	rest := p.hearPace(m, direct, d.board.Self.Boot, now)
+	if p.silent = max(p.silent, now); m.mono >= p.last.mono {
+		whole := m.wholeStatus(p.last.status)
+		p.last, p.silent, p.direct = *m, now+rest, min(p.direct, now+rest)
+		p.last.status = whole
 	}
 	if us, known := m.status.Link(d.board.Self.Node); known && !us.Direct && !direct {
 		p.missedUs = now
 	}
 	if direct {
-		p.direct, p.echo, p.echoAt = now, m.mono, now
+		p.direct, p.echo, p.echoAt = now+rest, m.mono, now
 		if m.echoBoot == d.board.Self.Boot {
 			p.echoed = max(p.echoed, m.echo)
 		}
@@ -123,23 +135,6 @@ func (d *failureDetector) hear(from cluster.Process, m *ping, direct bool, now t
 		}
 	}
 	return p
-}
-
-func (d *failureDetector) sendPings(view *cluster.View, clocks clock.Source, now time.Duration) {
-	if !d.ping.Due(now, pingEvery-lookEvery/4) {
-		return
-	}
-	base := ping{mono: now, wall: clocks.Wall(), steady: d.board.Clock.Now(), status: view.Self().Status}
-	for _, other := range view.Peers[1:] {
-		p, m := d.peer(other.Node), base
-		if p.echoAt != 0 {
-			m.echo, m.held, m.echoBoot = p.echo, now-p.echoAt, p.boot
-		}
-		d.env.Send(other.Node, actor.Control, &m)
-		if other.Via != "" {
-			d.env.Send(other.Node, actor.Control, &relayedPing{base})
-		}
-	}
 }
 
 // noticePause reports whether the core has not run for long, and keeps that time from counting against any peer.
@@ -167,10 +162,10 @@ func (d *failureDetector) excuse(gap time.Duration) {
 	for _, p := range d.peers {
 		now := d.env.Now()
 		if p.heard != 0 {
-			p.heard = min(p.heard+gap, now)
+			p.heard, p.silent = min(p.heard+gap, now), max(p.silent, min(p.silent+gap, now))
 		}
 		if p.direct != 0 {
-			p.direct = min(p.direct+gap, now)
+			p.direct = max(p.direct, min(p.direct+gap, now))
 		}
 		if p.echoed != 0 {
 			p.echoed = min(p.echoed+gap, now)
@@ -179,7 +174,7 @@ func (d *failureDetector) excuse(gap time.Duration) {
 }
 
 func (p *peer) heardWithin(d, now time.Duration) bool {
-	return p.heard != 0 && now < p.heard+d && !p.gone(now)
+	return p.heard != 0 && now < p.silent+d && !p.gone(now)
 }
 
 // gone reports whether the process that was last heard has surely ended.
@@ -193,11 +188,13 @@ func (d *failureDetector) unheard(id cluster.NodeID, now time.Duration) bool {
 	}
 	confirmed := false
 	for i := range d.epoch.Members {
-		if witness := d.peers[d.epoch.Members[i].ID]; witness != nil && witness.heardWithin(quietAfter, now) {
-			if _, hears := witness.hears(id, now); hears {
+		if witness := d.peers[d.epoch.Members[i].ID]; witness != nil && !witness.pace.sparse && witness.heardWithin(quietAfter, now) {
+			// Word that rests on sparse pings may be most of a second old.
+			if link, hears := witness.hears(id, now); hears && !link.Sparse {
 				return false
+			} else if !hears {
+				confirmed = true
 			}
-			confirmed = true
 		}
 	}
 	return confirmed
@@ -212,17 +209,18 @@ func (p *peer) hears(id cluster.NodeID, now time.Duration) (cluster.Link, bool) 
 // missesUs reports whether our direct pings are being lost, or lately were. On a link that loses nearly all, what the peer
 // says is no guide: one stray ping says for quietAfter that it hears us, and may itself have been nearly as long in coming.
 func (p *peer) missesUs(now time.Duration) bool {
-	overdue := p.echoed != 0 && now > p.echoed+max(p.rtt, p.latest[0])+quietAfter
+	overdue := p.echoed != 0 && now > max(p.echoed, p.pace.echoDue)+max(p.rtt, p.latest[0])+quietAfter
 	return overdue || p.missedUs != 0 && now < p.missedUs+steadyAfter
 }
 
 // links returns how this node hears the others.
 func (d *failureDetector) links(now time.Duration) []cluster.Link {
+	d.surveyPeers(now)
 	links := make([]cluster.Link, 0, len(d.epoch.Members))
 	for i := range d.epoch.Members {
 		id := d.epoch.Members[i].ID
 		if p := d.peers[id]; p != nil && p.heardWithin(deadAfter, now) {
-			link := cluster.Link{Node: id, Direct: p.direct != 0 && now < p.direct+quietAfter, Delivery: d.delivery(id)}
+			link := cluster.Link{Node: id, Direct: p.direct != 0 && now < p.direct+quietAfter, Delivery: d.delivery(id), Sparse: p.pace.sparse}
 			if estimate, ok := p.clock.Estimate(now); ok {
 				p.rtt, link.RTT = estimate.RTT, estimate.RTT
 			}
@@ -243,7 +241,7 @@ func (d *failureDetector) delivery(to cluster.NodeID) cluster.Delivery {
 // describe returns this node's beliefs about the others, nearest first, after an empty place for itself.
 func (d *failureDetector) describe(wall clock.Timestamp, now time.Duration) []cluster.Peer {
 	self := d.board.Self.Node
-	peers := make([]cluster.Peer, 1, len(d.epoch.Members)+1)
+	d.described = d.described[:0]
 	for i := range d.epoch.Members {
 		member := &d.epoch.Members[i]
 		if member.ID == self {
@@ -274,114 +272,24 @@ func (d *failureDetector) describe(wall clock.Timestamp, now time.Duration) []cl
 			d.env.Logger().Info(news, "peer", member.ID)
 		}
 		described.Alive, described.Since = p.alive, p.since
-		peers = append(peers, described)
+		d.described = append(d.described, described)
 	}
 	site := d.epoch.SiteOf(self)
-	distance := func(p cluster.Peer) time.Duration {
+	distance := func(p *cluster.Peer) time.Duration {
 		if p.Site == site && p.Via == "" {
 			return 0
 		}
 		return cmp.Or(p.RTT, time.Hour)
 	}
-	slices.SortStableFunc(peers[1:], func(a, b cluster.Peer) int { return cmp.Compare(distance(a), distance(b)) })
+	// A Peer is too large to be swapped many times.
+	order := make([]*cluster.Peer, len(d.described))
+	for i := range order {
+		order[i] = &d.described[i]
+	}
+	slices.SortStableFunc(order, func(a, b *cluster.Peer) int { return cmp.Compare(distance(a), distance(b)) })
+	peers := make([]cluster.Peer, 1+len(order))
+	for i, peer := range order {
+		peers[1+i] = *peer
+	}
 	return peers
-}
-
-// bypass is relay for a peer that the direct link does not reach. It prefers the third site, unless that is slow. A neighbour
-// of either end is nearer, but may be behind the same bad link, and only have had a stray ping.
-func (d *failureDetector) bypass(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	if d.isFar(to) {
-		if via, rtt := d.relay(to, true, now); via != "" && rtt < farRoundTrip || d.delivery(to).Lossy {
-			return via, rtt
-		}
-	}
-	if via, rtt = d.relay(to, false, now); via == "" && d.isFar(to) {
-		return d.unmeasuredRelay(to, now)
-	}
-	return via, rtt
-}
-
-// unmeasuredRelay is the last resort. A link that is down one way has no round trip, but still carries messages the other way.
-func (d *failureDetector) unmeasuredRelay(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	target := d.peer(to)
-	if target.rtt == 0 || !target.alive && now < target.since+deadAfter {
-		return "", target.rtt // Its links may only be new.
-	}
-	for i := range d.epoch.Members {
-		id := d.epoch.Members[i].ID
-		if p := d.peers[id]; p != nil && d.avoidsLink(id, to) {
-			_, first := p.hears(d.board.Self.Node, now)
-			_, second := target.hears(id, now)
-			switch {
-			case first && second:
-				return id, p.rtt + target.rtt
-			case second && via == "" && !p.heardWithin(quietAfter, now):
-				// We cannot tell whether it hears us. In a ring of cuts it could say so only by a relay, for which it has as little to go by.
-				via, rtt = id, p.rtt
-			}
-		}
-	}
-	return via, rtt + target.rtt
-}
-
-func (d *failureDetector) isFar(node cluster.NodeID) bool {
-	return d.epoch.SiteOf(node) != d.epoch.SiteOf(d.board.Self.Node)
-}
-
-// detour is relay for a peer that the direct link reaches. It returns a relay only if that link is lossy, or far slower.
-func (d *failureDetector) detour(to cluster.NodeID, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	p := d.peer(to)
-	direct, lossy := p.rtt, d.delivery(to).Lossy
-	if !lossy && d.isFar(to) && p.missesUs(now) {
-		// It may be only its answers that are lost, so a slow way round is not worth it.
-		if via, rtt := d.relay(to, true, now); via != "" && rtt < farRoundTrip {
-			return via, rtt
-		}
-	}
-	if latest := min(p.latest[0], p.latest[1]); latest > direct+4*detourGain {
-		direct = latest // No queue that pings meet is so long.
-	}
-	if lossy || direct > detourGain {
-		if via, rtt := d.relay(to, true, now); lossy || rtt < direct-detourGain {
-			return via, rtt
-		}
-	}
-	return "", p.rtt
-}
-
-// relay returns the best node through which to reach one that does not hear us well, and the round
-// trip by that way. If there is none, it returns the direct link's. aroundLink says that the trouble
-// is the link between the two sites.
-func (d *failureDetector) relay(to cluster.NodeID, aroundLink bool, now time.Duration) (via cluster.NodeID, rtt time.Duration) {
-	target := d.peer(to)
-	for i := range d.epoch.Members {
-		id := d.epoch.Members[i].ID
-		p := d.peers[id]
-		if p == nil || id == to || aroundLink && !d.avoidsLink(id, to) {
-			continue
-		}
-		_, first := p.hears(d.board.Self.Node, now)
-		link, second := target.hears(id, now)
-		if !target.heardWithin(quietAfter, now) {
-			link, second = p.hears(to, now) // We cannot tell whom it hears, so guess that links work both ways.
-		}
-		// Among relays that are about as good, keep to the first, since a change reorders messages.
-		if total := p.rtt + link.RTT; first && second && p.rtt != 0 && link.RTT != 0 && (via == "" || total < rtt-10*time.Millisecond) {
-			via, rtt = id, total
-		}
-	}
-	if via == "" {
-		return "", target.rtt
-	}
-	return via, rtt
-}
-
-// avoidsLink reports whether a relay leads around a bad link. One at either end's site would use that same link.
-func (d *failureDetector) avoidsLink(via, to cluster.NodeID) bool {
-	site := d.epoch.SiteOf(via)
-	if site == d.epoch.SiteOf(d.board.Self.Node) || site == d.epoch.SiteOf(to) {
-		return false
-	}
-	onward, _ := d.peer(via).last.status.Link(to)
-	return !d.delivery(via).Lossy && !onward.Lossy
 }

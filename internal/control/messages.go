@@ -33,7 +33,9 @@ type ping struct {
 	// echo is the mono of the last ping from the receiver, which arrived held ago.
 	echo, held time.Duration
 	echoBoot   cluster.Boot
-	status     *cluster.Status
+	// rests says that the next ping may take up to sparsePingEvery. partial says that the status has only the links that have changed.
+	rests, partial bool
+	status         *cluster.Status
 }
 
 // relayedPing goes through a third node, while the direct link is cut. Its times are not measured.
@@ -100,6 +102,7 @@ func (p *ping) Fields(c *wire.Codec) {
 	wire.Fixed(c, &p.echo)
 	wire.Int(c, &p.held)
 	wire.Fixed(c, &p.echoBoot)
+	wire.Flags(c, &p.rests, &p.partial)
 	if c.Decoding() {
 		p.status = new(cluster.Status)
 	}

@@ -55,13 +55,14 @@ func (d *failureDetector) findSluggish(view *cluster.View, busy bool, now time.D
 	if d.settings.Placement == "spread" && busy {
 		timeout /= 2 // Most commits wait for its grants, and a false alarm costs only a retreat.
 	}
+	accused := map[cluster.NodeID]int{}
 	for i := range view.Peers {
-		suspect, accusers := &view.Peers[i], 0
-		for j := range view.Peers {
-			if other := &view.Peers[j]; other.Alive && other.Status.Accuses == suspect.Node {
-				accusers++
-			}
+		if other := &view.Peers[i]; other.Alive && other.Status.Accuses != "" {
+			accused[other.Status.Accuses]++
 		}
+	}
+	for i := range view.Peers {
+		suspect, accusers := &view.Peers[i], accused[view.Peers[i].Node]
 		p := d.peer(suspect.Node)
 		if straggles(view, suspect) {
 			p.accusedSince, p.clearSince, p.sluggish = cmp.Or(p.accusedSince, now), 0, true

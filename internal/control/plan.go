@@ -74,6 +74,7 @@ type planner struct {
 	wants cluster.Settings
 	// sites are those with a node alive, and voting also those that were lost only lately.
 	sites, voting []cluster.Site
+	siteOf        map[cluster.NodeID]cluster.Site
 	// trips caches directTrip.
 	trips map[[2]cluster.Site]time.Duration
 	// free says that a hand-off need not be urgent: the epoch ends in any case, or has had its leastLife.
@@ -96,6 +97,7 @@ func (c *Control) plan(view *cluster.View, now time.Duration, scope scope) chang
 		p.because("the cluster was founded")
 	}
 	p.grantChanges()
+	p.siteOf = p.next.SitesByNode()
 	p.grantSiteChange()
 	for _, site := range p.next.Sites() {
 		if len(p.nodes(site, impaired)) > 0 {
@@ -193,15 +195,28 @@ func (p *planner) ailment(process cluster.Process) string {
 // nodes returns a site's nodes of at least a grade, best first, and among equals those with fewer
 // clients by a factor. So a node that is given no clients gets the roles. The site "" is all of them.
 func (p *planner) nodes(site cluster.Site, least grade) []cluster.Process {
-	var nodes []cluster.Process
+	type candidate struct {
+		process cluster.Process
+		grade   grade
+		clients int
+	}
+	candidates := make([]candidate, 0, 16)
 	for i := range p.next.Members {
-		if m := &p.next.Members[i]; (m.Site == site || site == "") && p.grade(m.ID) >= least {
-			nodes = append(nodes, p.view.Peer(m.ID).Process)
+		m := &p.next.Members[i]
+		if m.Site != site && site != "" {
+			continue
+		}
+		if grade, process := p.grade(m.ID), p.view.Peer(m.ID).Process; grade >= least {
+			candidates = append(candidates, candidate{process, grade, p.clients(process)})
 		}
 	}
-	slices.SortStableFunc(nodes, func(a, b cluster.Process) int {
-		return cmp.Or(cmp.Compare(p.grade(b.Node), p.grade(a.Node)), cmp.Compare(p.clients(a), p.clients(b)))
+	slices.SortStableFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.grade, a.grade), cmp.Compare(a.clients, b.clients))
 	})
+	nodes := make([]cluster.Process, len(candidates))
+	for i, c := range candidates {
+		nodes[i] = c.process
+	}
 	return nodes
 }
 
@@ -400,12 +415,9 @@ func (p *planner) directTrip(a, b cluster.Site) time.Duration {
 		return rtt
 	}
 	least := unlinked
-	for _, peer := range p.view.Peers {
-		for _, link := range peer.Status.Links {
-			if peer.Alive && link.Usable() && link.RTT < least &&
-				(peer.Site == a && p.next.SiteOf(link.Node) == b || peer.Site == b && p.next.SiteOf(link.Node) == a) {
-				least = link.RTT
-			}
+	for peer, link := range tellingLinks(p.view) {
+		if link.Usable() && link.RTT < least && (peer.Site == a && p.siteOf[link.Node] == b || peer.Site == b && p.siteOf[link.Node] == a) {
+			least = link.RTT
 		}
 	}
 	p.trips[pair] = least

@@ -63,25 +63,20 @@ func (p *planner) placeSecondCopies(holders []*cluster.Member, former map[cluste
 	for _, m := range holders {
 		twice, once = twice.Union(once.Intersect(former[m.ID])), once.Union(former[m.ID])
 	}
-	has := func(m *cluster.Member) keys.Set { return p.view.Peer(m.ID).Status.Store.Complete }
-	choices := [...]func(*cluster.Member) keys.Set{
-		func(m *cluster.Member) keys.Set {
-			if former[m.ID].Empty() {
-				return has(m)
-			}
-			return keys.Set{}
-		},
-		func(m *cluster.Member) keys.Set { return former[m.ID].Intersect(has(m)) },
-		has,
-		func(m *cluster.Member) keys.Set { return former[m.ID] },
-		func(*cluster.Member) keys.Set { return keys.All },
+	// choices has for each holder the buckets that it would take, from the most to the least gladly.
+	choices := make([][5]keys.Set, len(holders))
+	for i, m := range holders {
+		had, has := former[m.ID], p.view.Peer(m.ID).Status.Store.Complete
+		if choices[i] = [...]keys.Set{{}, had.Intersect(has), has, had, keys.All}; had.Empty() {
+			choices[i][0] = has
+		}
 	}
 	for _, first := range holders {
 		free, share := first.Stores, (first.Stores.Len()+len(holders)-2)/(len(holders)-1)
-		for _, choice := range choices {
-			for _, m := range holders {
-				if m != first {
-					gained := pick(free.Intersect(choice(m)), once.Without(twice), share-m.Second.Intersect(first.Stores).Len())
+		for choice := range choices[0] {
+			for i, m := range holders {
+				if wanted := free.Intersect(choices[i][choice]); m != first && !wanted.Empty() {
+					gained := pick(wanted, once.Without(twice), share-m.Second.Intersect(first.Stores).Len())
 					m.Second, free = m.Second.Union(gained), free.Without(gained)
 				}
 			}

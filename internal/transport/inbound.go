@@ -12,6 +12,9 @@ import (
 	"tidewater/internal/base/cluster"
 )
 
+// firstBuffer is all that most connections ever need, since they carry only pings, or nothing.
+const firstBuffer = 8 << 10
+
 // A lender has ready called whenever a connection has input, until reclaim. Meanwhile a read that would wait
 // fails with os.ErrDeadlineExceeded. It returns nil if it cannot do that.
 type lender func(ready func()) (reclaim func())
@@ -33,7 +36,7 @@ type inbound struct {
 
 // dispatch serves a connection from a peer, until that fails.
 func (m *Mesh) dispatch(from io.Reader, lend lender, peer cluster.NodeID) error {
-	in := &inbound{mesh: m, buffer: bufio.NewReaderSize(from, quickBytes), returned: make(chan error, 1)}
+	in := &inbound{mesh: m, buffer: bufio.NewReaderSize(from, firstBuffer), returned: make(chan error, 1)}
 	in.frames = frameReader{from: in.buffer, trickling: func() {
 		for _, part := range []actor.Part{actor.CommitLog, actor.Frontier, actor.Gateway} {
 			m.opts.Deliver(m.opts.Board.Self, part, &Trickling{peer})
@@ -126,6 +129,10 @@ func (in *inbound) peekFrame() error {
 		return err
 	}
 	size := int(binary.LittleEndian.Uint32(header) &^ packedBit)
+	if in.buffer.Size() == firstBuffer && max(frameHeader+size, in.buffer.Buffered()) >= firstBuffer {
+		in.buffer = bufio.NewReaderSize(in.buffer, quickBytes) // Once the first is empty, reads pass it by.
+		in.frames.from = in.buffer
+	}
 	if size > in.buffer.Size()-frameHeader {
 		return bufio.ErrBufferFull
 	}

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/poison"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/transport/nowait"
 )
@@ -23,7 +24,9 @@ const (
 	maxPieces   = maxPreloadBytes / PieceBytes
 	keptBuffer  = 1 << 20
 	redialPause = 50 * time.Millisecond
-	dialTimeout = time.Second
+	// A peer that keeps refusing connections is dialed at growing intervals, up to maxRedialPause. When it starts, it dials first.
+	maxRedialPause = time.Second
+	dialTimeout    = time.Second
 	// A connection that has not got through for this long is replaced. TCP would go on trying, but
 	// at ever longer intervals, and so would find out late that a cut has healed.
 	giveUpAfter = 5 * time.Second
@@ -37,10 +40,12 @@ const (
 // While that goroutine has nothing to do, senders write for themselves up to quickBytes,
 // since waking it costs more than the write.
 type link struct {
-	mesh  *Mesh
-	peer  cluster.NodeID
-	wake  chan struct{}
-	class Class
+	mesh *Mesh
+	peer cluster.NodeID
+	wake chan struct{}
+	// called tells that the peer has connected to this node.
+	called chan struct{}
+	class  Class
 	// far is the last stream that was opened, if the peer is at another site.
 	far atomic.Pointer[farStream]
 	// unanswered counts the last connections that were never heard, while pings needed no relay.
@@ -126,10 +131,20 @@ func (l *link) discard() {
 }
 
 func (l *link) run() {
-	for l.mesh.ctx.Err() == nil {
-		l.mesh.complain(string(l.peer), l.serve())
+	for pause := redialPause; l.mesh.ctx.Err() == nil; {
+		err := l.serve()
+		l.mesh.complain(string(l.peer), err)
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			pause = redialPause
+		}
 		l.discard()
-		l.mesh.sleep(redialPause)
+		select {
+		case <-time.After(pause):
+			pause = min(pause+pause/2, maxRedialPause)
+		case <-l.called:
+			pause = redialPause
+		case <-l.mesh.ctx.Done():
+		}
 		if l.mesh.opts.Board.View.Load().Epoch.Member(l.peer) == nil {
 			l.mesh.forget(l)
 			return
@@ -285,15 +300,14 @@ func (l *link) await(ctx context.Context, hangUp func(), trips time.Duration, do
 
 // watch hangs up once the peer has not heard us directly for giveUpAfter.
 func (l *link) watch(ctx context.Context, hangUp func()) {
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
 	for unheard := time.Duration(0); unheard < giveUpAfter; {
+		wait := sched.UntilTick(time.Second)
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(wait):
 		}
-		unheard += time.Second
+		unheard += wait
 		peer := l.mesh.opts.Board.View.Load().Peer(l.peer)
 		if us, _ := peer.Status.Link(l.mesh.opts.Board.Self.Node); peer.Alive && us.Direct {
 			unheard = 0

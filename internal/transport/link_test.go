@@ -8,10 +8,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/wire"
@@ -175,6 +178,29 @@ func TestStreamThatIsNeverHeardIsReplaced(t *testing.T) {
 				t.Errorf("it ended after %v with %v, want that after %v", time.Since(began), err, want)
 			}
 			m.workers.Wait()
+		}
+	})
+}
+
+func TestRefusingPeerIsSeldomDialedUntilItCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		board := cluster.NewBoard(cluster.Process{Node: "a"}, clock.System())
+		board.View.Store(&cluster.View{Epoch: &cluster.Epoch{Members: []cluster.Member{{ID: "b"}}}})
+		var dials atomic.Int64
+		m := &Mesh{ctx: t.Context(), links: map[linkID]*link{}, opts: Options{
+			Board: board, Deliver: func(cluster.Process, actor.Part, any) {},
+			Dial: func(context.Context, string, string) (net.Conn, error) {
+				dials.Add(1)
+				return nil, syscall.ECONNREFUSED
+			},
+		}}
+		m.link("b", Urgent)
+		if time.Sleep(time.Minute); dials.Swap(0) > 70 {
+			t.Error("it was dialed more than about once a second")
+		}
+		m.redial("b")
+		if synctest.Wait(); dials.Load() != 1 {
+			t.Error("it was not dialed as soon as it had called")
 		}
 	})
 }

@@ -143,13 +143,27 @@ func (m *Mesh) link(peer cluster.NodeID, class Class) *link {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if l = m.links[id]; l == nil {
-		l = &link{mesh: m, peer: peer, class: class, wake: make(chan struct{}, 1)}
+		l = &link{mesh: m, peer: peer, class: class, wake: make(chan struct{}, 1), called: make(chan struct{}, 1)}
 		m.links[id] = l
 		if m.ctx.Err() == nil {
 			m.workers.Go(l.run)
 		}
 	}
 	return l
+}
+
+// redial ends the pauses of the links to a peer that has shown itself to be up.
+func (m *Mesh) redial(peer cluster.NodeID) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for class := range Probe {
+		if l := m.links[linkID{peer, class}]; l != nil {
+			select {
+			case l.called <- struct{}{}:
+			default:
+			}
+		}
+	}
 }
 
 // forget drops a link whose peer is not a member. The next message to it makes a new one.
@@ -194,6 +208,7 @@ func (m *Mesh) receive(conn net.Conn) {
 	}
 	if err == nil {
 		listen.Trust(raw)
+		m.redial(theirs.from)
 	}
 	var terms offer
 	if err == nil {

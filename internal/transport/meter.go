@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/transport/datagram"
 )
 
@@ -113,7 +114,7 @@ func (m *meter) sum(from, to int) (total tally) {
 func (m *Mesh) measure() {
 	meters := map[cluster.NodeID]*meter{}
 	for m.ctx.Err() == nil {
-		m.sleep(time.Second / samplesPerSecond)
+		m.sleep(sched.UntilTick(time.Second / samplesPerSecond))
 		samples, deliveries := m.sampleLinks(), map[cluster.NodeID]cluster.Delivery{}
 		maps.DeleteFunc(meters, func(peer cluster.NodeID, _ *meter) bool { return samples[peer] == nil })
 		for peer, s := range samples {

@@ -31,16 +31,23 @@ func canWait(view *cluster.View, peer cluster.NodeID, class Class) bool {
 
 // pressureBySite returns how this site's commits are faring on their way to each other site.
 func pressureBySite(view *cluster.View) map[cluster.Site]datagram.Pressure {
-	bySite := map[cluster.Site]datagram.Pressure{}
+	sites, siteOf := view.Epoch.Sites(), view.Epoch.SitesByNode()
 	// lead is by how many the full links outnumber the others. One slow machine must not slow its whole site.
-	lead := map[cluster.Site]int{}
+	sums, lead := make([]datagram.Pressure, len(sites)), make([]int, len(sites))
 	for _, peer := range view.Peers {
 		if peer.Site != view.Self().Site || !peer.Alive {
 			continue
 		}
-		for _, link := range peer.Status.Links {
-			site := view.Epoch.SiteOf(link.Node)
-			sum := bySite[site]
+		for i := range peer.Status.Links {
+			link := &peer.Status.Links[i]
+			if link.Sparse && link.CommitRate == 0 && !link.Full {
+				continue // It sends too little to find a link full.
+			}
+			site := slices.Index(sites, siteOf[link.Node])
+			if site < 0 {
+				continue
+			}
+			sum := &sums[site]
 			sum.Queueing, sum.Slowed = sum.Queueing || link.Queue > crowdedAt, sum.Slowed || link.Narrow
 			sum.Rate += link.CommitRate
 			if link.Full {
@@ -49,8 +56,11 @@ func pressureBySite(view *cluster.View) map[cluster.Site]datagram.Pressure {
 				lead[site]--
 			}
 			sum.Full = lead[site] > 0
-			bySite[site] = sum
 		}
+	}
+	bySite := map[cluster.Site]datagram.Pressure{}
+	for i, site := range sites {
+		bySite[site] = sums[i]
 	}
 	return bySite
 }

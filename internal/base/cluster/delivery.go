@@ -27,9 +27,6 @@ type Delivery struct {
 	Hauling bool
 }
 
-// Congested reports whether the link carries less than it is given. One that loses much may deliver too little to tell why.
-func (d *Delivery) Congested() bool { return d.Narrow || d.Full || 10*d.Lost > d.Packets }
-
 // Carrier is how packets travel between sites.
 type Carrier uint8
 

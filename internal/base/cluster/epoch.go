@@ -209,8 +209,10 @@ func (l *Log) Nodes() []NodeID {
 
 // Member returns the member with that name, or nil.
 func (e *Epoch) Member(id NodeID) *Member {
-	if i := slices.IndexFunc(e.Members, func(m Member) bool { return m.ID == id }); i >= 0 {
-		return &e.Members[i]
+	for i := range e.Members {
+		if e.Members[i].ID == id {
+			return &e.Members[i]
+		}
 	}
 	return nil
 }
@@ -221,6 +223,15 @@ func (e *Epoch) SiteOf(id NodeID) Site {
 		return m.Site
 	}
 	return ""
+}
+
+// SitesByNode is SiteOf as a map, for those who go through the links of all members.
+func (e *Epoch) SitesByNode() map[NodeID]Site {
+	sites := make(map[NodeID]Site, len(e.Members))
+	for i := range e.Members {
+		sites[e.Members[i].ID] = e.Members[i].Site
+	}
+	return sites
 }
 
 // Sites returns the sites, in the order of their first members.

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// Status is the heartbeat that a node sends all others, ten times a second. Most of it only steers routing and placement.
+// Status is the heartbeat that a node sends all others, up to ten times a second. Most of it only steers routing and placement.
 //
 // These parts bear on safety, and a field that is added to them must be true of the disk before it is sent:
 //   - Evidence, with Epoch, Revision and the store's Frontier, can hold a seal back;
@@ -73,7 +73,7 @@ type Status struct {
 	Formats wire.Range
 	// Wants is what its cluster file says.
 	Wants Settings
-	// Links has an element for each node that it hears.
+	// Links has an element for each node that it hears. Unless both ends have roles, small changes may be told seconds late.
 	Links   []Link
 	Figures Figures
 }
@@ -147,15 +147,23 @@ type Link struct {
 	Delivery
 	// Detour says that it sends through a third site, since the link is Lossy, or far slower than that way.
 	Detour bool
+	// Sparse says that the two are in different sites and that neither has a role, so that they seldom ping each other.
+	Sparse bool
 }
+
+// Congested reports whether the link carries less than it is given. One that loses much may deliver too little to tell why.
+// But among the few packets of a Sparse one, light loss often looks heavy.
+func (l *Link) Congested() bool { return l.Narrow || l.Full || !l.Sparse && 10*l.Lost > l.Packets }
 
 // Usable reports whether commits can cross the link itself, and take its RTT.
 func (l *Link) Usable() bool { return l.Direct && l.RTT != 0 && !l.Lossy }
 
 // Link returns how the node hears another, if it does.
 func (s *Status) Link(id NodeID) (Link, bool) {
-	if i := slices.IndexFunc(s.Links, func(l Link) bool { return l.Node == id }); i >= 0 {
-		return s.Links[i], true
+	for i := range s.Links {
+		if s.Links[i].Node == id {
+			return s.Links[i], true
+		}
 	}
 	return Link{}, false
 }
@@ -409,7 +417,7 @@ func (s *Status) Fields(c *wire.Codec) {
 // Fields implements wire.Value.
 func (l *Link) Fields(c *wire.Codec) {
 	wire.String(c, &l.Node)
-	wire.Flags(c, &l.Direct, &l.Detour)
+	wire.Flags(c, &l.Direct, &l.Detour, &l.Sparse)
 	wire.Int(c, &l.RTT)
 	l.Delivery.Fields(c)
 }

@@ -116,7 +116,7 @@ func (l *Lab) waitForNode(ctx context.Context, i int) error {
 		case time.Since(began) > upTimeout:
 			return fmt.Errorf("node %s commits nothing after %v: %w; its log is %s", n.Name, upTimeout, err, n.Log)
 		}
-		time.Sleep(50 * time.Millisecond)
+		time.Sleep(max(50*time.Millisecond, time.Duration(len(l.Nodes))*5*time.Millisecond)) // The questions must not starve the nodes.
 	}
 }
 

@@ -13,15 +13,16 @@ import (
 )
 
 const (
-	maxMachines = 12
-	localTrip   = ms / 2
+	// A random run grows to maxMachines at most, and a script may have mostMachines.
+	maxMachines, mostMachines = 12, 99
+	localTrip                 = ms / 2
 )
 
 // network carries encoded messages. A sound link keeps each class in order, as a connection does.
 type network struct {
 	hindrances []*hindrance
 	// clear is when the last message of each class on each link arrives.
-	clear   [maxMachines][maxMachines][transport.Probe]time.Duration
+	clear   [mostMachines][mostMachines][transport.Probe]time.Duration
 	scratch []byte
 	// late are the messages that were delayed by over a second, in the order of their sending.
 	late []*lateMessage

@@ -45,7 +45,7 @@ func (n *node) keepDiary(ctx context.Context, p *process) {
 	defer ticker.Stop()
 	m := meter{process: p, waits: &n.commitWaits, at: time.Now(), tally: n.commitWaits.tally(), catalog: catalog.Empty()}
 	for tick := 1; ctx.Err() == nil; tick++ {
-		r := status.New(n.Cluster.Name, p.board.View.Load())
+		r := status.Sketch(p.board.View.Load())
 		n.diary.Note(time.Now(), r)
 		if tick%notesPerSample == 0 {
 			n.diary.Sample(time.Now(), r)

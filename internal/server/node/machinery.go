@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/uring"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/monitor"
 	"tidewater/internal/transport"
 	"tidewater/internal/transport/reactor"
@@ -67,7 +68,9 @@ func (m *machinery) run(ctx context.Context, cores [actor.Parts]actor.Core) {
 }
 
 func (m *machinery) deliver(from cluster.Process, part actor.Part, message any) {
-	if !m.cancels.take(from.Node, message) && !m.monitor.Handle(from.Node, message) {
+	if sent, ok := message.(wire.Value); ok && part == actor.Control && transport.ClassOf(sent) == transport.Probe {
+		m.loops[part].serve(mail{from, message}, maxInbox) // A ping is less work than to wake the core's goroutine.
+	} else if !m.cancels.take(from.Node, message) && !m.monitor.Handle(from.Node, message) {
 		m.loops[part].push(mail{from, message}, maxInbox)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/sched"
 )
 
 const (
@@ -30,11 +31,9 @@ type watchdog struct {
 }
 
 func (m *machinery) watchCores(ctx context.Context) {
-	ticker := time.NewTicker(watchEvery)
-	defer ticker.Stop()
 	for w := (watchdog{machinery: m}); ; {
 		select {
-		case <-ticker.C:
+		case <-time.After(sched.UntilTick(watchEvery)):
 			w.look()
 		case <-ctx.Done():
 			return

@@ -3,7 +3,6 @@ package status
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -51,31 +50,68 @@ const (
 	NoDatagrams Carrier = "TCP (datagrams are blocked)"
 )
 
-func describeLink(view *cluster.View, a, b cluster.Site) Link {
+// linkSum sums up the links that the nodes of one site which are within reach have to those of another.
+type linkSum struct {
+	cluster.Delivery
+	detour bool
+	// prompt says that some of the nodes are not quiet. rtt is the least that those have measured over a direct link, or 0.
+	prompt bool
+	rtt    time.Duration
+}
+
+// linkSums has one for each site, toward each site.
+type linkSums map[[2]cluster.Site]linkSum
+
+func sumLinks(view *cluster.View) linkSums {
+	sums, sites, siteOf := linkSums{}, view.Epoch.Sites(), view.Epoch.SitesByNode()
+	for _, from := range sites {
+		toward, prompt := make([]linkSum, len(sites)), false
+		for i := range view.Peers {
+			peer := &view.Peers[i]
+			if peer.Site != from || !up(view, peer) {
+				continue
+			}
+			prompt = prompt || !peer.Quiet
+			for j := range peer.Status.Links {
+				l := &peer.Status.Links[j]
+				if to := slices.Index(sites, siteOf[l.Node]); to >= 0 {
+					toward[to].add(l, peer)
+				}
+			}
+		}
+		for to, sum := range toward {
+			sum.prompt = prompt
+			sums[[2]cluster.Site{from, sites[to]}] = sum
+		}
+	}
+	return sums
+}
+
+func (s *linkSum) add(l *cluster.Link, from *cluster.Peer) {
+	s.Packets, s.Lost, s.Rate = s.Packets+l.Packets, s.Lost+l.Lost, s.Rate+l.Rate
+	s.Carrier, s.Narrow, s.detour = max(s.Carrier, l.Carrier), s.Narrow || l.Narrow, s.detour || l.Detour
+	if l.Direct && l.RTT != 0 && !from.Quiet {
+		s.rtt = min(cmp.Or(s.rtt, l.RTT), l.RTT)
+	}
+}
+
+func describeLink(view *cluster.View, sums linkSums, a, b cluster.Site) Link {
 	link := Link{Sites: [2]cluster.Site{a, b}}
-	link.State, link.RTT = linkState(view, a, b)
-	link.Directions = [2]Direction{describeDirection(view, a, b, link.State), describeDirection(view, b, a, link.State)}
+	there, back := sums[link.Sites], sums[[2]cluster.Site{b, a}]
+	link.State, link.RTT = linkState(there, back)
+	link.Directions = [2]Direction{describeDirection(view, there, a, b, link.State), describeDirection(view, back, b, a, link.State)}
 	return link
 }
 
 // linkState takes a link to be up if each end that is within reach hears the other directly.
-func linkState(view *cluster.View, a, b cluster.Site) (state string, rtt Millis) {
-	rtts := map[cluster.Site]time.Duration{}
-	for i := range view.Peers {
-		peer := &view.Peers[i]
-		other := map[cluster.Site]cluster.Site{a: b, b: a}[peer.Site]
-		if other == "" || !up(view, peer) || peer.Quiet {
-			continue
+func linkState(sums ...linkSum) (state string, rtt Millis) {
+	var ends []time.Duration
+	for _, sum := range sums {
+		if sum.prompt {
+			ends = append(ends, sum.rtt)
 		}
-		least := rtts[peer.Site]
-		for _, l := range peer.Status.Links {
-			if l.Direct && l.RTT != 0 && view.Epoch.SiteOf(l.Node) == other {
-				least = min(cmp.Or(least, l.RTT), l.RTT)
-			}
-		}
-		rtts[peer.Site] = least
 	}
-	switch ends := slices.Collect(maps.Values(rtts)); {
+	switch {
 	case len(ends) == 0:
 		return "unknown", 0
 	case slices.Min(ends) != 0:
@@ -86,23 +122,11 @@ func linkState(view *cluster.View, a, b cluster.Site) (state string, rtt Millis)
 	return "down", 0
 }
 
-func describeDirection(view *cluster.View, from, to cluster.Site, state string) Direction {
-	d := Direction{From: from, To: to}
-	worst, lost, detour := cluster.Datagrams, 0, state == "relayed"
-	for i := range view.Peers {
-		peer := &view.Peers[i]
-		if peer.Site != from || !up(view, peer) {
-			continue
-		}
-		for _, l := range peer.Status.Links {
-			if view.Epoch.SiteOf(l.Node) == to {
-				d.packets, lost, d.Rate = d.packets+l.Packets, lost+l.Lost, d.Rate+l.Rate
-				worst, d.Narrow, detour = max(worst, l.Carrier), d.Narrow || l.Narrow, detour || l.Detour
-			}
-		}
-	}
-	d.Carrier = [...]Carrier{Datagrams, TooLarge, NoDatagrams}[worst]
-	d.Loss = math.Round(1e5*float64(lost)/float64(max(d.packets, 1))) / 1e3
+func describeDirection(view *cluster.View, sum linkSum, from, to cluster.Site, state string) Direction {
+	d := Direction{From: from, To: to, Rate: sum.Rate, Narrow: sum.Narrow, packets: sum.Packets}
+	detour := sum.detour || state == "relayed"
+	d.Carrier = [...]Carrier{Datagrams, TooLarge, NoDatagrams}[sum.Carrier]
+	d.Loss = math.Round(1e5*float64(sum.Lost)/float64(max(d.packets, 1))) / 1e3
 	if state == "up" {
 		d.Route = "direct"
 	}

@@ -152,13 +152,13 @@ type HotKey struct {
 // MaxHotKeys is how many hot keys a report lists.
 const MaxHotKeys = 6
 
-// New describes a view of the cluster that has the name. It leaves Events empty.
-func New(name string, view *cluster.View) *Report {
+// Sketch describes only the epoch, sites, nodes and links of a view. That is all that a Diary needs, and far less work than a verdict.
+func Sketch(view *cluster.View) *Report {
 	r := &Report{
-		Cluster: name, Node: view.Self().Node, Epoch: view.Epoch.Number, EpochReason: view.Epoch.Reason, ClockBound: millis(control.ClockBound),
+		Node: view.Self().Node, Epoch: view.Epoch.Number, EpochReason: view.Epoch.Reason, ClockBound: millis(control.ClockBound),
 		Revision: view.Epoch.Revision, Format: view.Epoch.ActiveFormat(), Ranges: []Range{}, HotKeys: []HotKey{}, Events: []Event{},
 	}
-	sites, middle := view.Epoch.Sites(), medianOffset(view)
+	sites, middle, sent := view.Epoch.Sites(), medianOffset(view), sumLinks(view)
 	for i, site := range sites {
 		for j := range view.Epoch.Members {
 			if member := &view.Epoch.Members[j]; member.Site == site {
@@ -166,12 +166,19 @@ func New(name string, view *cluster.View) *Report {
 			}
 		}
 		for _, other := range sites[i+1:] {
-			r.Links = append(r.Links, describeLink(view, site, other))
+			r.Links = append(r.Links, describeLink(view, sent, site, other))
 		}
 	}
 	for _, site := range sites {
 		r.Sites = append(r.Sites, r.describeSite(view, site))
 	}
+	return r
+}
+
+// New describes a view of the cluster that has the name. It leaves Events empty.
+func New(name string, view *cluster.View) *Report {
+	r := Sketch(view)
+	r.Cluster = name
 	for i := range view.Epoch.Logs {
 		log := &view.Epoch.Logs[i]
 		r.Ranges = append(r.Ranges, Range{spell(log.Buckets), log.Adjudicator().Node, log.Nodes(), describeThreads(view.Peer(log.Adjudicator().Node))})

@@ -152,15 +152,16 @@ func neededDisks(view *cluster.View) (nodes []string) {
 // foresee tries the loss of each site and of each node.
 func (v *Verdict) foresee(view *cluster.View) {
 	var sites, nodes []string
+	links := newLinkGraph(view)
 	for _, site := range view.Epoch.Sites() {
-		if !survives(view, func(p *cluster.Peer) bool { return p.Site == site }) {
+		if !survives(view, links, func(p *cluster.Peer) bool { return p.Site == site }) {
 			sites = append(sites, string(site))
 		} else {
 			v.SurvivesSites = append(v.SurvivesSites, site)
 		}
 	}
 	for _, member := range view.Epoch.Members {
-		if !survives(view, func(p *cluster.Peer) bool { return p.Node == member.ID }) {
+		if !survives(view, links, func(p *cluster.Peer) bool { return p.Node == member.ID }) {
 			nodes = append(nodes, string(member.ID))
 		}
 	}
@@ -179,45 +180,19 @@ func (v *Verdict) foresee(view *cluster.View) {
 
 // survives is outlasts for a loss that has yet to happen. The lost nodes may be the relays by which the others
 // hear each other, and a disk that is slow may be full, and never save another vote or entry.
-func survives(view *cluster.View, lost func(*cluster.Peer) bool) bool {
-	var left []*cluster.Peer
+func survives(view *cluster.View, links linkGraph, lost func(*cluster.Peer) bool) bool {
+	var left []int
 	for i := range view.Peers {
 		if peer := &view.Peers[i]; peer.Alive && !lost(peer) {
-			left = append(left, peer)
+			left = append(left, i)
 		}
 	}
-	group := inTouch(left)
-	apart := func(p *cluster.Peer) bool { return !slices.Contains(group, p) }
+	group := make(map[*cluster.Peer]bool, len(left))
+	for _, i := range links.inTouch(left) {
+		group[&view.Peers[i]] = true
+	}
+	apart := func(p *cluster.Peer) bool { return !group[p] }
 	return outlasts(view, apart) && canWrite(view, func(p *cluster.Peer) bool { return !apart(p) && !p.Status.SlowDisk })
-}
-
-// inTouch returns nodes of which each reaches each other, directly or through one of the given nodes. It drops
-// the worst connected until that holds, so it may find fewer than there are.
-func inTouch(nodes []*cluster.Peer) []*cluster.Peer {
-	hears := func(a, b *cluster.Peer) bool {
-		link, _ := a.Status.Link(b.Node)
-		return a == b || link.Direct
-	}
-	linked := func(a, b *cluster.Peer) bool { return hears(a, b) && hears(b, a) }
-	group := slices.Clone(nodes)
-	for {
-		worst, most := 0, 0
-		for i, a := range group {
-			missed := 0
-			for _, b := range group {
-				if !slices.ContainsFunc(nodes, func(via *cluster.Peer) bool { return linked(a, via) && linked(via, b) }) {
-					missed++
-				}
-			}
-			if missed > most {
-				worst, most = i, missed
-			}
-		}
-		if most == 0 {
-			return group
-		}
-		group = slices.Delete(group, worst, worst+1)
-	}
 }
 
 // canWrite reports whether the nodes that write to their disks are a majority of the council. That spans two

@@ -41,6 +41,8 @@ type subscription struct {
 	out  wire.Codec
 	// last is the size of the last feed, by which the next is guessed.
 	last int
+	// wanted are the places of its writes in the commit that is being fed.
+	wanted []int32
 }
 
 func (s *subscription) hasRoom() bool { return s.sent-s.consumed < FeedWindow }
@@ -157,18 +159,20 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 		s.out = wire.Encoder(make([]byte, 0, min(s.last+s.last/4, feedStep)))
 	}
 	var tables tableList
+	audience := audience{group: group}
 	through, _ = r.each(group[0].After, through, func(c *Commit) bool {
 		for i := range c.Writes {
 			tables.note(&c.Writes[i])
 		}
-		for _, s := range group {
-			s.add(c)
-		}
+		audience.add(c)
 		return true
 	})
 	for _, s := range group {
 		s.next = &Feed{ID: s.ID, After: s.After, Through: through, Commits: s.out.Buffer(), Tables: tables.list}
 		s.last, s.out = len(s.next.Commits), wire.Codec{}
+		if cap(s.wanted) > keys.Buckets {
+			s.wanted = nil
+		}
 	}
 }
 
@@ -193,33 +197,64 @@ func (l *tableList) note(w *keys.Write) {
 	}
 }
 
-func (s *subscription) wants(w *keys.Write) bool {
-	return s.Buckets.Has(w.Key.Bucket()) || w.Key.Table() == keys.DroppedTable
+// audience finds the subscribers that have a share of a commit, in a time that hardly grows with those that have none.
+type audience struct {
+	group []*subscription
+	// holders has a run for each bucket that has been met, which runs gives.
+	holders []*subscription
+	runs    [keys.Buckets]struct{ from, to int32 }
+	met     keys.Set
 }
 
-// add encodes the subscriber's share of a commit, if it has one. All later commits wait for that, so it makes no list of the writes.
-func (s *subscription) add(c *Commit) {
-	count, size := 0, 0
+func (a *audience) of(key keys.Key) []*subscription {
+	if key.Table() == keys.DroppedTable {
+		return a.group
+	}
+	bucket := key.Bucket()
+	run := &a.runs[bucket]
+	if !a.met.Has(bucket) {
+		a.met.Add(bucket)
+		run.from = int32(len(a.holders))
+		for _, s := range a.group {
+			if s.Buckets.Has(bucket) {
+				a.holders = append(a.holders, s)
+			}
+		}
+		run.to = int32(len(a.holders))
+	}
+	return a.holders[run.from:run.to]
+}
+
+func (a *audience) add(c *Commit) {
 	for i := range c.Writes {
-		if w := &c.Writes[i]; s.wants(w) {
-			count, size = count+1, size+w.EncodedSize()
+		for _, s := range a.of(c.Writes[i].Key) {
+			s.wanted = append(s.wanted, int32(i))
 		}
 	}
-	switch {
-	case c.Origin == s.subscriber.Boot:
+	for _, s := range a.group {
+		if len(s.wanted) > 0 || c.Origin == s.subscriber.Boot {
+			s.add(c)
+		}
+	}
+}
+
+// add encodes the subscriber's share of a commit.
+func (s *subscription) add(c *Commit) {
+	if c.Origin == s.subscriber.Boot {
 		c.header(&s.out)
-	case count > 0:
+	} else {
 		(&Commit{Format: c.Format, Timestamp: c.Timestamp, Start: c.Timestamp}).header(&s.out)
-	default:
-		return
+	}
+	count, size := len(s.wanted), 0
+	for _, i := range s.wanted {
+		size += c.Writes[i].EncodedSize()
 	}
 	wire.Int(&s.out, &count)
 	s.out.Grow(size)
-	for i := range c.Writes {
-		if w := &c.Writes[i]; s.wants(w) {
-			w.Fields(&s.out)
-		}
+	for _, i := range s.wanted {
+		c.Writes[i].Fields(&s.out)
 	}
+	s.wanted = s.wanted[:0]
 }
 
 // shows returns what the answer is to have of a commit's writes.

@@ -10,8 +10,9 @@ import (
 )
 
 // Pings take a third of a second to show that a node is silent, and never show that it is merely slow. A gate
-// cannot wait for that. So a Client whose read is overdue probes every store of its site, and avoids the one that
-// lags far behind all the others, until it has been prompt again for a while.
+// cannot wait for that. So a Client whose read is overdue probes that store and a few others of its site, and avoids the one that
+// lags far behind the rest, until it has been prompt again for a while. Those few are the next ones by name, and are probed all
+// the time. So each store is watched by as many nodes, and a site's probes grow only with its size.
 //
 // Stores are only ever compared with each other. When all are slow, the site is overloaded or this node is, and
 // reading elsewhere would only spread that.
@@ -21,6 +22,8 @@ const (
 	overdueAfter = 6 * time.Millisecond
 	// Probes are probeEvery apart while there is cause, and patrolEvery otherwise.
 	probeEvery, patrolEvery = 20 * time.Millisecond, 110 * time.Millisecond
+	// patrolled is one more than the accusers that it takes to find a node sluggish.
+	patrolled = 3
 	// A probe is late once it has taken overdueAfter more than slowFactor times what the other stores usually take.
 	slowFactor = 3
 	// One prompt answer clears a store, unless it was cleared within relapseWithin. Then it takes relapseProbes in a row.
@@ -39,8 +42,9 @@ const (
 type prober struct {
 	// late is the store that is avoided, or nil. Any goroutine may read it.
 	late atomic.Pointer[cluster.NodeID]
-	// stores are those of this site's other nodes that answer pings, and have caught up.
-	stores []*probedStore
+	// neighbours are this site's other nodes that answer pings, and have caught up. stores are those of them that are being probed.
+	neighbours []cluster.NodeID
+	stores     []*probedStore
 	// probed is when the last probes were sent.
 	probed time.Duration
 }
@@ -138,27 +142,51 @@ func (c *Client) nextProbes() time.Duration {
 		return c.probed + probeEvery
 	}
 	due := c.probed + patrolEvery
-	near := func(r *request) bool { return c.probedStore(r.to) != nil }
+	near := func(r *request) bool { return slices.Contains(c.neighbours, r.to) }
 	if i := slices.IndexFunc(c.sent, near); i >= 0 {
 		due = min(due, max(c.sent[i].sent+overdueAfter, c.probed+probeEvery))
 	}
 	return due
 }
 
+// findNeighbours lists them by name, beginning with the one after this node.
+func (c *Client) findNeighbours(view *cluster.View) {
+	c.neighbours = c.neighbours[:0]
+	for i := 1; i < len(view.Peers); i++ {
+		if peer := &view.Peers[i]; peer.Site == view.Self().Site && peer.Alive && !peer.Quiet && peer.Status.Ready {
+			c.neighbours = append(c.neighbours, peer.Node)
+		}
+	}
+	if len(c.neighbours) > patrolled {
+		slices.Sort(c.neighbours)
+		next, _ := slices.BinarySearch(c.neighbours, view.Self().Node)
+		c.neighbours = slices.Concat(c.neighbours[next:], c.neighbours[:next])
+	}
+}
+
+// suspects reports whether there is cause to probe a store that is not patrolled.
+func (c *Client) suspects(node cluster.NodeID, now time.Duration) bool {
+	if s := c.probedStore(node); s != nil && (s.owed > 0 || s.answered == 0 || s.cleared != 0 && now < s.cleared+relapseWithin) {
+		return true
+	}
+	return slices.ContainsFunc(c.sent, func(r *request) bool { return r.to == node && now >= r.sent+overdueAfter })
+}
+
 // sendProbes asks each store for nothing, as of this node's frontier. So a store that is behind is late too, as its reads are.
 func (c *Client) sendProbes(view *cluster.View, now time.Duration) {
 	var stores []*probedStore
-	for _, peer := range view.Peers[1:] {
-		if peer.Site != view.Self().Site || !peer.Alive || peer.Quiet || !peer.Status.Ready {
+	c.findNeighbours(view)
+	for i, node := range c.neighbours {
+		if i >= patrolled && !c.suspects(node, now) {
 			continue
 		}
-		s := c.probedStore(peer.Node)
+		s := c.probedStore(node)
 		if s == nil {
-			s = &probedStore{node: peer.Node}
+			s = &probedStore{node: node}
 		}
 		c.nextID++
 		s.unanswered, stores = append(s.unanswered, probe{id: c.nextID, sent: now}), append(stores, s)
-		c.env.Send(peer.Node, actor.Frontier, &getRequest{id: c.nextID, reply: c.part, at: c.board.Store.Load().Frontier})
+		c.env.Send(node, actor.Frontier, &getRequest{id: c.nextID, reply: c.part, at: c.board.Store.Load().Frontier})
 	}
 	c.stores, c.probed = stores, now
 	if c.probedStore(c.Late()) == nil {
