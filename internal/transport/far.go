@@ -113,8 +113,11 @@ func (f *farStream) sample() sample {
 	totals := f.Totals()
 	datagrams := tally{packets: totals.Datagrams, lost: totals.Lost, bytes: totals.Bytes}
 	connection := f.connection
-	if packets, lost, ok := nowait.Retransmissions(f.socket); ok {
-		connection = tally{packets: packets, lost: lost}
+	// Most streams of a large cluster are idle, and are not worth a system call.
+	if totals.Carrier != cluster.Datagrams || datagrams != f.datagrams {
+		if packets, lost, ok := nowait.Retransmissions(f.socket); ok {
+			connection = tally{packets: packets, lost: lost}
+		}
 	}
 	s := sample{
 		carrier: totals.Carrier, connecting: !totals.Answered, delayed: totals.Delayed, full: totals.Full, narrow: totals.Narrow, queue: totals.Queue,

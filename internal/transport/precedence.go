@@ -40,7 +40,7 @@ func pressureBySite(view *cluster.View) map[cluster.Site]datagram.Pressure {
 		}
 		for i := range peer.Status.Links {
 			link := &peer.Status.Links[i]
-			if link.Sparse && link.CommitRate == 0 && !link.Full {
+			if link.Delivery == (cluster.Delivery{}) || link.Sparse && link.CommitRate == 0 && !link.Full {
 				continue // It sends too little to find a link full.
 			}
 			site := slices.Index(sites, siteOf[link.Node])
