@@ -27,13 +27,6 @@ func init() {
 		from, to, err := substringBounds(args)
 		return types.NewBytes(s[min(from, len(s)):min(to, len(s))]), err
 	}, 2, bytea, n, n)
-	functions.addOptional("overlay", typ{}, nil, 3, bytea, bytea, n, n)
-	functions.add("get_byte", n, func(_ Env, s, i value) (value, error) {
-		if i.Int() < 0 || i.Int() >= int64(len(s.Text())) {
-			return null, pgerr.New("2202E", "index %d out of valid range, 0..%d", i.Int(), len(s.Text())-1)
-		}
-		return newInt(int(s.Text()[i.Int()])), nil
-	}, bytea, n)
 
 	for _, t := range []typ{text, bytea} {
 		functions.add("md5", text, func(s value) value { return types.NewText(hex.EncodeToString(digest(md5.New, s))) }, t)

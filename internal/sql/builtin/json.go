@@ -1,6 +1,8 @@
 package builtin
 
 import (
+	"strings"
+
 	"tidewater/internal/sql/types"
 )
 
@@ -35,7 +37,7 @@ func jsonText(argTypes []typ, opening, closing string, separators ...string) nar
 				text = append(text, separators[(i-1)%2]...)
 			}
 			piece := appendJSON(nil, argTypes[i%len(argTypes)], arg, env)
-			if isKey := opening == "{" && i%2 == 0; isKey && piece[0] != '"' {
+			if isKey := strings.HasPrefix(opening, "{") && i%2 == 0; isKey && piece[0] != '"' {
 				piece = types.AppendJSONString(nil, string(piece))
 			}
 			text = append(text, piece...)

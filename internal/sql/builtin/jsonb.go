@@ -51,6 +51,10 @@ func init() {
 			return types.NewBool(found == sought)
 		}, jsonb, texts)
 	}
+	// JDBC's users call these, since it takes a question mark for a parameter.
+	for name, operator := range map[string]string{"jsonb_exists": "?", "jsonb_exists_any": "?|", "jsonb_exists_all": "?&", "jsonb_contains": "@>", "jsonb_contained": "<@"} {
+		nameLatest(operator, name)
+	}
 
 	functions.add("jsonb_typeof", text, func(d value) value { return types.NewText(d.JSON().Shape.String()) }, jsonb)
 	functions.add("jsonb_array_length", types.Int4, func(_ Env, d value) (value, error) {

@@ -25,6 +25,7 @@ func init() {
 	functions.add("jsonb_object_agg", jsonb, func(args []typ) any { return collecting(buildObject(args)) }, anyType, anyType).stable().lax()
 
 	operators.add("||", jsonb, mergeDocuments, jsonb, jsonb)
+	nameLatest("||", "jsonb_concat")
 	operators.add("-", jsonb, func(_ Env, d, key value) (value, error) { return withoutKeys(d.JSON(), []value{key}) }, jsonb, text)
 	operators.add("-", jsonb, func(_ Env, d, keys value) (value, error) { return withoutKeys(d.JSON(), keys.Array()) }, jsonb, texts)
 	operators.add("-", jsonb, func(_ Env, d, i value) (value, error) {

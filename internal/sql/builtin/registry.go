@@ -72,6 +72,11 @@ func (c catalog) addOptional(names string, result typ, code any, required int, a
 	}
 }
 
+// nameLatest makes an operator's latest overload a function too.
+func nameLatest(operator, function string) {
+	functions[function] = append(functions[function], operators[operator][len(operators[operator])-1])
+}
+
 // addAbsent declares an overload that PostgreSQL has and Tidewater lacks, so that a call is refused
 // instead of being cast to fit another.
 func (c catalog) addAbsent(names string, args ...typ) { c.add(names, typ{}, nil, args...) }

@@ -364,8 +364,6 @@ func (p *Plan) compileCopy(source *parse.Statement, n *pg.CopyStmt) {
 	switch {
 	case n.Filename != "":
 		fail.Unsupported(`COPY with a file or a program on the server (use STDIN, STDOUT or psql's \copy)`)
-	case n.WhereClause != nil:
-		fail.Unsupported("COPY ... WHERE")
 	case n.IsFrom:
 		p.output(p.unit.CopyIn(source, n))
 	case n.Query != nil:

@@ -17,22 +17,25 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-// call is a function resolved for its arguments: either one of package builtin, or a routine.
+// call is a function resolved for its arguments: one of package builtin, a routine, or one that makes records of JSON.
 type call struct {
 	collation collated
 	name      string
 	args      []*expr
 	builtin   *builtin.Func
 	routine   *Routine
+	record    *jsonRecord
 }
 
 func (c *call) returnsSet() bool {
-	return c.routine != nil && c.routine.Def.Set || c.builtin != nil && c.builtin.Rows != nil
+	return c.routine != nil && c.routine.Def.Set || c.builtin != nil && c.builtin.Rows != nil || c.record != nil && c.record.set
 }
 
 // returnsRow reports whether the call gives a row, which may be a table's of one column.
 func (c *call) returnsRow() bool {
 	switch {
+	case c.record != nil:
+		return true
 	case c.builtin != nil:
 		return len(c.builtin.Fields) > 1
 	case c.routine.native != nil:
@@ -43,6 +46,9 @@ func (c *call) returnsRow() bool {
 
 // op tells the function from any other that takes the same types.
 func (c *call) op() string {
+	if c.record != nil {
+		return fmt.Sprintf("%s %#v", c.name, c.record.columns)
+	}
 	if c.routine == nil {
 		return c.builtin.Name
 	}
@@ -172,6 +178,9 @@ func (u *Unit) withoutPlaceholders(n *pg.FuncCall) *pg.FuncCall {
 
 // resolve finds the function that a call means, and casts its arguments.
 func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
+	if c := u.jsonRecordCall(n, nil, s); c != nil {
+		return c
+	}
 	n = u.withoutPlaceholders(n)
 	u.rebindCall(n, s)
 	c, argNames := u.callOf(n, s)
@@ -233,6 +242,9 @@ func inBuiltinOrder(c *call, argNames []string) []*expr {
 
 // callValue compiles a call that gives one value.
 func (u *Unit) callValue(c *call) *expr {
+	if c.record != nil {
+		return u.recordOf(c, c.args[len(c.args)-1])
+	}
 	if c.builtin != nil && !builtin.Exists(c.name) && c.args[0].typ.IsAlias() { // a cast, as in text(oid::regclass)
 		return u.coerce(c.args[0], c.builtin.Result, builtin.Explicit, "")
 	}
@@ -344,6 +356,9 @@ var errEnough = errors.New("no more rows are wanted")
 
 // callRows compiles any call as a table.
 func (u *Unit) callRows(c *call) *query {
+	if c.record != nil {
+		return u.recordRows(c)
+	}
 	q := &query{outer: refsOf(c.args)}
 	q.rel = rel{rows: 100, one: !c.returnsSet(), explain: &node{label: "Function Scan on " + c.name}}
 	if q.one {

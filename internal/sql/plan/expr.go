@@ -315,6 +315,9 @@ func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
 		}
 		return arrayOf(to, elems)
 	}
+	if number := u.throughBits(c.Arg.GetTypeCast(), to, s); number != nil {
+		return number
+	}
 	if bound := u.boundAlias(c, to); bound != nil {
 		return bound
 	}

@@ -254,20 +254,23 @@ func (u *Unit) tableItem(t *exec.Table, alias *pg.Alias) (*item, names) {
 }
 
 func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
-	if len(n.Functions) != 1 || len(n.Coldeflist) > 0 {
-		fail.Unsupported("ROWS FROM or a column definition list")
+	if len(n.Functions) != 1 {
+		fail.Unsupported("ROWS FROM")
 	}
 	written := n.Functions[0].GetList().Items[0]
 	name, _ := columnName(written)
 	var q *query
 	var rowType uint32
+	var ofJSON bool
 	s.clause = "functions in FROM"
 	switch fn := written.GetFuncCall(); {
+	case len(n.Coldeflist) > 0:
+		q, ofJSON = u.declaredRows(fn, n.Coldeflist, s), true
 	case name == "unnest" && len(fn.GetArgs()) > 1 && u.meansBuiltin(fn, s):
 		q = u.unnestAll(fn, s)
 	case fn != nil && fn.Over == nil && !(builtin.IsAggregate(name) && u.meansBuiltin(fn, s)) && !isAggregateSyntax(fn):
 		c := u.resolve(fn, s)
-		q, rowType = u.callRows(c), u.rowTypeOf(c.routine)
+		q, rowType, ofJSON = u.callRows(c), u.rowTypeOf(c.routine), c.record != nil
 	default:
 		e := u.known(u.expr(written, s))
 		q = u.project(oneRow(), []binding{{value: e}})
@@ -284,7 +287,7 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 		q = u.numbered(q)
 	}
 	visible := namesOf(name, n.Alias, q.columns, q.first)
-	visible.relations[0].scalar = len(q.columns) == 1
+	visible.relations[0].scalar = len(q.columns) == 1 && !ofJSON
 	u.followFunctionEntry(n, visible.of(rowType).relations[0])
 	return queryItem(q), visible
 }

@@ -214,12 +214,23 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 		}
 		values[i] = u.ranked(e)
 	}
-	r := c.batched(c.completed(input.rel, listed, values, row), false, w, everyColumn(t, row))
+	r := c.batched(c.completed(input.rel, listed, values, row).filter(u.copyConditions(n.WhereClause, t, row)), false, w, everyColumn(t, row))
 	s.Command, s.Columns, s.Changes, s.rel = "COPY", input.columns, true, c.finish("Copy", r, nil, plainInsert(w), stepping(plainInsert(w))).rel
 	if s.rel.source = u.whole(s.rel.source); !t.Temporary() {
 		s.rel.source = before(func(f *exec.Frame) { f.RefuseInReadOnly("COPY FROM") }, s.rel.source)
 	}
 	return s
+}
+
+// copyConditions compiles the WHERE of a COPY, which sees a row after its defaults and before its triggers.
+func (u *Unit) copyConditions(where *pg.Node, t *exec.Table, row int) []*expr {
+	conditions := u.clause(where, &scope{names: tableNames(t, t.Name, row), noSubqueries: true}, "COPY FROM WHERE conditions")
+	for _, slot := range refsOf(conditions) {
+		if t.Columns[slot-row].Generated != "" {
+			fail.With("42P10", "generated columns are not supported in COPY FROM WHERE conditions")
+		}
+	}
+	return conditions
 }
 
 func copiesBinary(n *pg.CopyStmt) bool {

@@ -15,7 +15,7 @@ import (
 var predictable = strings.Fields(`+ - * / % = <> < <= > >= || & | # << >> -> ->> #> #>> ?
 	abs sign mod round trunc floor ceil ceiling now transaction_timestamp statement_timestamp clock_timestamp date_trunc date_part extract
 	timezone to_timestamp make_interval random gen_random_uuid uuid_generate_v4 length char_length octet_length lower upper left right substr
-	btrim concat concat_ws md5 cardinality array_length array_upper array_append array_cat unnest generate_series
+	btrim concat concat_ws md5 hashtext hashtextextended cardinality array_length array_upper array_append array_cat unnest generate_series
 	to_jsonb jsonb_build_object jsonb_build_array jsonb_set jsonb_typeof jsonb_array_length jsonb_array_elements`)
 
 func (u *Unit) noteBuiltin(fn *builtin.Func) {

@@ -42,3 +42,14 @@ func TestLinesOfACopyEndAsTheFirstDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyLeavesOutTheRowsThatFailItsCondition(t *testing.T) {
+	c := tidewater(t)
+	c.must("CREATE TABLE stage (code text PRIMARY KEY, value int, least_value int DEFAULT 1)")
+	tag, err := c.conn.CopyFrom(t.Context(), strings.NewReader("a,1\na,0\nb,\nc,3\n"), "COPY stage (code, value) FROM STDIN (FORMAT csv) WHERE value >= least_value")
+	if err != nil || tag.RowsAffected() != 2 {
+		t.Errorf("the COPY gave %q and %v, want 2 rows", tag, err)
+	}
+	c.gives("COPY stage FROM STDIN WHERE value IN (SELECT 1)", "ERROR 0A000")
+	c.gives("COPY stage FROM STDIN WHERE missing", "ERROR 42703")
+}

@@ -148,6 +148,9 @@ func appendNumericBinary(dst []byte, v Value) []byte {
 		digits, class, scale = append(digits, d.Coeff.String()...), numericClass(d), int(-d.Exponent)
 	}
 	sign := [...]uint16{signMinusInfinity, signMinus, signPlus, signPlus, signInfinity, signNaN}[class+2]
+	if sign == signInfinity || sign == signMinusInfinity {
+		scale = 32 // which no reader heeds, but numeric_send shows
+	}
 	groups, weight := 0, 0
 	if class == 1 || class == -1 {
 		digits = append(digits, "000"[:-scale&3]...)
