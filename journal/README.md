@@ -88,6 +88,7 @@ Start with the first three.
 | [monitoring](monitoring.md) | How does one node tell what the clients of all are doing, and what does that cost? |
 | [audit-log](audit-log.md) | How is a change recorded once, and only if it commits? |
 | [options](options.md) | How do we know that no option is accepted and then ignored? |
+| [back-office-statements](back-office-statements.md) | How can a function change a setting if it may be run twice, and how is `MERGE` made of the other writes? |
 | [lab](lab.md) | How are faults made without root, and what is not modelled? |
 | [load-generator](load-generator.md) | How is a load sent and audited without bending its figures? |
 | [loads](loads.md) | How do other applications run beside Ferrolink, and what is a pause? |

@@ -252,7 +252,9 @@ type Function struct {
 	SecurityDefiner bool `json:",omitempty"`
 	// SearchPath is nil if the body goes by its caller's.
 	SearchPath *string `json:",omitempty"`
-	Comment    string  `json:",omitempty"`
+	// Settings are its other SET clauses.
+	Settings []FunctionSetting `json:",omitempty"`
+	Comment  string            `json:",omitempty"`
 	// Extension is the OID of the one that it is a member of, or 0.
 	Extension uint32 `json:",omitempty"`
 }

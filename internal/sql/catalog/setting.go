@@ -23,3 +23,6 @@ func (c *Catalog) SettingsFor(database uint32, role string) []Setting {
 	})
 	return list
 }
+
+// FunctionSetting is a SET clause of a function. Value is as it was written, and Shown as SHOW gives it.
+type FunctionSetting struct{ Name, Value, Shown string }

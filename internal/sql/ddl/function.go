@@ -30,7 +30,8 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 	if n.SqlBody != nil {
 		def.Language, def.Body = "sql", standardBody(n.SqlBody)
 	}
-	ApplyOptions(def, n.Options, c.before)
+	ApplyOptions(def, n.Options)
+	c.setForFunction(def, n.Options)
 	c.parameters(def, n.Parameters)
 	if len(def.Args) > maxArguments {
 		fail.With("54023", "functions cannot have more than %d arguments", maxArguments)
@@ -97,7 +98,7 @@ var plannerHints = option.Set{"parallel": option.Enum("safe", "restricted", "uns
 	Add(option.Real(math.SmallestNonzeroFloat32, math.MaxFloat32), "cost", "rows")
 
 // ApplyOptions sets what the options of CREATE FUNCTION or DO say.
-func ApplyOptions(def *catalog.Function, options []*pg.Node, schema *plan.Schema) {
+func ApplyOptions(def *catalog.Function, options []*pg.Node) {
 	given := map[string]bool{"as": def.Body != ""}
 	for _, n := range options {
 		if name := n.GetDefElem().Defname; given[name] {
@@ -125,8 +126,7 @@ func ApplyOptions(def *catalog.Function, options []*pg.Node, schema *plan.Schema
 			def.SecurityDefiner = option.Arg.GetBoolean().GetBoolval()
 		case "cost", "rows", "parallel", "leakproof":
 			plannerHints.Read([]*pg.Node{n}, invalidValue)
-		case "set":
-			def.SearchPath = searchPathOption(option.Arg.GetVariableSetStmt(), schema)
+		case "set": // which is left to setForFunction
 		default:
 			fail.Unsupported("the function option %s", strings.ToUpper(option.Defname))
 		}
@@ -144,12 +144,9 @@ func ApplyOptions(def *catalog.Function, options []*pg.Node, schema *plan.Schema
 }
 
 func searchPathOption(n *pg.VariableSetStmt, schema *plan.Schema) *string {
-	if n.Kind != pg.VariableSetKind_VAR_RESET_ALL && n.Name != "search_path" {
-		fail.Unsupported("the function option SET %s", n.Name)
-	}
 	switch n.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:
-		return new(SettingText(n.Name, n.Args))
+		return new(plan.SettingText("search_path", n.Args))
 	case pg.VariableSetKind_VAR_SET_CURRENT:
 		return new(schema.Scope().SearchPath)
 	}

@@ -282,7 +282,8 @@ func (c *Change) alterOwner(n *pg.AlterOwnerStmt) string {
 
 func (c *Change) alterFunction(n *pg.AlterFunctionStmt) string {
 	def := c.ownFunction(n.Objtype, n.Func)
-	ApplyOptions(def, n.Actions, c.before)
+	ApplyOptions(def, n.Actions)
+	c.setForFunction(def, n.Actions)
 	c.requireIntact("2BP01", "alter function "+def.Name)
 	return "ALTER " + objectName(n.Objtype)
 }

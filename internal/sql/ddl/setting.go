@@ -2,46 +2,16 @@ package ddl
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
 )
-
-// SettingText joins the values that follow SET.
-func SettingText(name string, args []*pg.Node) string {
-	parts := make([]string, len(args))
-	for i, arg := range args {
-		constant := arg.GetAConst()
-		if cast := arg.GetTypeCast(); cast != nil { // SET TIME ZONE INTERVAL '+02:00', whose sign is not POSIX's
-			return posixOffset(cast.Arg.GetAConst().GetSval().GetSval())
-		}
-		switch value := constant.GetVal().(type) {
-		case *pg.A_Const_Ival:
-			parts[i] = strconv.Itoa(int(value.Ival.Ival))
-		case *pg.A_Const_Fval:
-			parts[i] = value.Fval.Fval
-		case *pg.A_Const_Sval:
-			if parts[i] = value.Sval.Sval; name == "search_path" {
-				parts[i] = builtin.QuoteIdentifier(parts[i])
-			}
-		}
-	}
-	return strings.Join(parts, ", ")
-}
-
-func posixOffset(east string) string {
-	if hours, west := strings.CutPrefix(east, "-"); west {
-		return "<-" + hours + ">+" + hours
-	}
-	hours := strings.TrimPrefix(east, "+")
-	return "<+" + hours + ">-" + hours
-}
 
 // maxSettingsBytes bounds what is set for one role in one database. Any role may set its own.
 const maxSettingsBytes = 8 << 10
@@ -80,17 +50,11 @@ func (c *Change) set(s catalog.Setting, n *pg.VariableSetStmt) {
 		}
 		return sameTarget(other) && strings.EqualFold(other.Name, n.Name)
 	})
-	switch n.Kind {
-	case pg.VariableSetKind_VAR_SET_VALUE:
-		s.Value = SettingText(strings.ToLower(n.Name), n.Args)
-	case pg.VariableSetKind_VAR_SET_CURRENT:
-		s.Value, _ = c.run.Env.Setting(n.Name)
-	case pg.VariableSetKind_VAR_SET_MULTI:
-		fail.Unsupported("SET %s for a role or a database", n.Name)
-	default:
+	var given bool
+	if s.Value, given = c.settingValue(n); !given {
 		return
 	}
-	s.Name = fail.Must(c.run.Env.CheckSetting(n.Name, s.Value))
+	s.Name = fail.Must(c.run.Env.CheckSetting(n.Name, s.Value)).Name
 	c.Catalog.Settings = append(c.Catalog.Settings, s)
 	size := 0
 	for _, other := range c.Catalog.Settings {
@@ -105,4 +69,53 @@ func (c *Change) set(s catalog.Setting, n *pg.VariableSetStmt) {
 
 func (c *Change) forgetSettings(match func(catalog.Setting) bool) {
 	c.Catalog.Settings = slices.DeleteFunc(c.Catalog.Settings, match)
+}
+
+// setForFunction applies the SET and RESET clauses among a function's options.
+func (c *Change) setForFunction(def *catalog.Function, options []*pg.Node) {
+	for option := range paced(c, options) {
+		switch n := option.GetDefElem().Arg.GetVariableSetStmt(); {
+		case n == nil:
+		case n.Kind == pg.VariableSetKind_VAR_RESET_ALL:
+			def.SearchPath, def.Settings = nil, nil
+		case strings.EqualFold(n.Name, "search_path"):
+			def.SearchPath = searchPathOption(n, c.before)
+		default:
+			c.setClause(def, n)
+		}
+	}
+}
+
+// maxClauses bounds the SET clauses of a function, each of which takes time in every call.
+const maxClauses = 32
+
+func (c *Change) setClause(def *catalog.Function, n *pg.VariableSetStmt) {
+	i := slices.IndexFunc(def.Settings, func(s catalog.FunctionSetting) bool { return strings.EqualFold(s.Name, n.Name) })
+	if i < 0 {
+		i = len(def.Settings)
+	} else {
+		def.Settings = slices.Delete(def.Settings, i, i+1)
+	}
+	if value, given := c.settingValue(n); given {
+		exec.RequireOverridable(c.run.Env, n.Name)
+		checked := fail.Must(c.run.Env.CheckSetting(n.Name, value))
+		def.Settings = slices.Insert(def.Settings, i, catalog.FunctionSetting{Name: checked.Name, Value: value, Shown: checked.Value})
+	}
+	if len(def.Settings) > maxClauses {
+		fail.With(pgerr.LimitExceeded, "a function may have %d SET clauses", maxClauses)
+	}
+}
+
+// settingValue returns the value of a SET that is to be stored. A RESET has none.
+func (c *Change) settingValue(n *pg.VariableSetStmt) (value string, given bool) {
+	switch n.Kind {
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		return plan.SettingText(strings.ToLower(n.Name), n.Args), true
+	case pg.VariableSetKind_VAR_SET_CURRENT:
+		value, _ = c.run.Env.Setting(n.Name)
+		return value, true
+	case pg.VariableSetKind_VAR_SET_MULTI:
+		fail.Unsupported("SET %s for a role, a database or a function", n.Name)
+	}
+	return "", false
 }

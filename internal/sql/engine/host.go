@@ -49,7 +49,15 @@ func (h *host) current(searchPath string) *Schema {
 	return h.x.schema.In(scope, h.x.run.User)
 }
 
-func (h *host) Latest(caller *plan.Unit) *plan.Schema { return h.current(caller.SearchPath()).Schema }
+// pathOf returns a unit's search path. That of a DO block, which is the outermost, follows the block's own SET.
+func (h *host) pathOf(caller *plan.Unit) string {
+	if path, set := h.x.run.Overridden("search_path"); set && len(h.running) > 0 && h.running[0] == caller {
+		return path
+	}
+	return caller.SearchPath()
+}
+
+func (h *host) Latest(caller *plan.Unit) *plan.Schema { return h.current(h.pathOf(caller)).Schema }
 
 func (h *host) Current(caller *plan.Unit) *plan.Schema {
 	h.requireMayCompile()
@@ -88,12 +96,12 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 	h.requireMayCompile()
 	h.x.run.Env.Expect(source)
 	h.adopt(h.x.schema)
-	x, before := h.x, h.current(caller.SearchPath())
+	x, before := h.x, h.current(h.pathOf(caller))
 	mark := x.run.Mark()
-	x.edit(caller.SearchPath(), func(c *ddl.Change) { tag = ddl.Compile(source)(c) })
+	x.edit(h.pathOf(caller), func(c *ddl.Change) { tag = ddl.Compile(source)(c) })
 	x.run.Unwind(mark)
 	x.run.NoteStatement(tag, source.Text)
-	after := h.current(caller.SearchPath())
+	after := h.current(h.pathOf(caller))
 	if !before.agreesGlobally(after) {
 		x.run.Roles = h.catalog
 	}

@@ -255,7 +255,7 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 		analyzed = p.compileExplain(source, n.GetExplainStmt())
 	case n.GetDoStmt() != nil:
 		def := &catalog.Function{Language: "plpgsql", Volatility: "volatile", Owner: source.Author, Results: []catalog.Param{{Type: types.Void}}}
-		ddl.ApplyOptions(def, n.GetDoStmt().Args, p.schema.Schema)
+		ddl.ApplyOptions(def, n.GetDoStmt().Args)
 		p.unit, p.body = p.schema.Verify(def, interrupt)
 		p.tag.Command = "DO"
 	case n.GetVacuumStmt() != nil:

@@ -86,8 +86,8 @@ type Env interface {
 	Setting(name string) (value string, ok bool)
 	// Settings lists those that SHOW ALL would.
 	Settings() []Setting
-	// CheckSetting returns a parameter's proper name, if SET would take the value.
-	CheckSetting(name, value string) (string, error)
+	// CheckSetting returns a parameter's proper Name, and the Value that SHOW would give, if SET would take the value.
+	CheckSetting(name, value string) (Setting, error)
 	// PrivilegedSetting reports whether only a superuser may change a parameter.
 	PrivilegedSetting(name string) bool
 	// Configure changes a run-time parameter, as SET would, or RESET if the value is NULL. It returns the new one.

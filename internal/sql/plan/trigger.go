@@ -57,7 +57,7 @@ func (u *Unit) trigger(t *exec.Table, def *catalog.Trigger) *trigger {
 	g := &trigger{Trigger: def, table: t, viewpoint: u.schema.Viewpoint}
 	g.function = u.internalRoutine(internalKey{oid: def.OID}, fn, func(u *Unit) func(*exec.Frame) {
 		u.Trigger = rows
-		return u.schema.library.Compile(u, fn)
+		return u.compileBody(fn)
 	})
 
 	when, level, argv := "AFTER", "STATEMENT", types.Null

@@ -189,6 +189,8 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 		s.Command, q = "SET CONSTRAINTS", u.utility(u.setConstraints(n.GetConstraintsSetStmt()))
 	case n.GetLockStmt() != nil:
 		s.Command, q = "LOCK TABLE", u.utility(u.lockTables(n.GetLockStmt()))
+	case n.GetVariableSetStmt() != nil && u.Variables != nil:
+		s.Command, q, u.Local = "SET", u.utility(SetInFunction(n.GetVariableSetStmt())), true
 	case n.GetNotifyStmt() != nil:
 		s.Command, q = "NOTIFY", u.utility(u.notify(n.GetNotifyStmt()))
 	default:

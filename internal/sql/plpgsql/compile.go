@@ -220,7 +220,7 @@ func (c *compiler) statementIn(u *plan.Unit, source *parse.Statement, hints ...t
 	}
 	s := u.Compile(source, hints...)
 	u.CountStatement(s)
-	if (s.Changes || s.ChangesInWith || settles) && c.def.Volatility != "volatile" {
+	if (s.Changes || s.ChangesInWith || settles || s.Command == "SET") && c.def.Volatility != "volatile" {
 		fail.With(pgerr.NotSupported, "%s is not allowed in a non-volatile function", strings.Fields(s.Command)[0])
 	}
 	return s

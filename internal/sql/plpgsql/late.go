@@ -284,6 +284,13 @@ func (c *compiler) lateStatement(source *parse.Statement) producer {
 			return &result{count: count}
 		}
 	}
+	if n := source.Node.GetVariableSetStmt(); n != nil && c.def.Volatility == "volatile" {
+		set := deferred(func() func(*exec.Frame) bool { return plan.SetInFunction(n) })
+		return func(f *exec.Frame, _ int) *result {
+			set(f) // in the function's own frame, whose depth tells a DO block
+			return new(result)
+		}
+	}
 	s := c.site(func(l *lateUnit) {
 		l.Late = true
 		l.collect(l.names.statementIn(l.Unit, source))

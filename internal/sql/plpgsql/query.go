@@ -1,6 +1,8 @@
 package plpgsql
 
 import (
+	"strings"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/builtin"
@@ -98,6 +100,9 @@ func (c *compiler) counted(t tally, run exec.Step) action {
 }
 
 func (c *compiler) discard(source *parse.Statement, perform bool) action {
+	if strings.EqualFold(source.Node.GetVariableSetStmt().GetName(), "search_path") {
+		c.requireLate() // The names that follow are looked up in the new path.
+	}
 	if c.late {
 		return c.lateInto(c.lateStatement(source), nil, intoRules{tally: tallyOf(source), discards: perform})
 	}

@@ -224,7 +224,7 @@ func (c *compiler) handlers(body action) action {
 		handlers = append(handlers, h)
 	}
 	return func(f *exec.Frame) (s signal) {
-		savepoint, mark, cursors := f.Tx.Savepoint(), f.Mark(), f.QueriesOpened()
+		savepoint, mark, cursors, env := f.Tx.Savepoint(), f.Mark(), f.QueriesOpened(), f.Env
 		err := fail.Try(func() { s = body(f) })
 		if err == nil {
 			return s
@@ -238,6 +238,7 @@ func (c *compiler) handlers(body action) action {
 		fail.If(f.TxErr)
 		f.Tx.RollbackTo(savepoint)
 		f.Unwind(mark)
+		f.RestoreEnv(env)
 		f.Spend(raiseWork)
 		for j, part := range partsOf(e) {
 			f.Slots[b.caught+j] = types.NewText(*part)

@@ -85,7 +85,7 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 			return false, err
 		}
 	}
-	ok, err := r.obtain(c, wait, r.op.settings.lockTimeout)
+	ok, err := r.obtain(c, wait, r.lockTimeout())
 	if ok && lifetime == exec.ForSession {
 		l.step(c, 1)
 	}

@@ -121,7 +121,7 @@ func (r *runner) passBarrier(table advisory.Name, mode txn.ReadMode) (b advisory
 	if s == nil {
 		return 0, false, r.sendBack()
 	}
-	if _, err = r.obtain(table.Writing(), true, cmp.Or(r.op.settings.lockTimeout, writerWait)); err == nil {
+	if _, err = r.obtain(table.Writing(), true, cmp.Or(r.lockTimeout(), writerWait)); err == nil {
 		s.locks.noteTable(table, writing)
 	}
 	return 0, true, err
@@ -137,7 +137,7 @@ func (r *runner) beforeBarring(table advisory.Name, wait bool) (ok bool, err err
 		s.locks.noteTable(table, barring)
 		return true, nil
 	}
-	if ok, err = r.obtain(table.Writing(), wait, r.op.settings.lockTimeout); !ok {
+	if ok, err = r.obtain(table.Writing(), wait, r.lockTimeout()); !ok {
 		return false, err
 	}
 	s.task.Pause()

@@ -131,7 +131,10 @@ func (r *runner) Settings() (list []engine.Setting) {
 		} else if d.apply == nil && d.name != "" {
 			s.Context = "internal"
 		}
-		value, _ := r.Setting(name)
+		value, set := r.x.Overridden(name)
+		if !set {
+			value, _ = r.Setting(name)
+		}
 		reset, _ := r.session.defaults.get(name)
 		s.Value, s.Initial, s.Reset = d.typ.WithoutUnit(value), d.typ.WithoutUnit(d.initial), d.typ.WithoutUnit(reset)
 		list = append(list, s)
@@ -140,10 +143,13 @@ func (r *runner) Settings() (list []engine.Setting) {
 }
 
 // CheckSetting implements engine.Env.
-func (r *runner) CheckSetting(name, value string) (string, error) {
+func (r *runner) CheckSetting(name, value string) (engine.Setting, error) {
 	name = strings.ToLower(name)
-	_, err := (&settings{values: map[string]string{}, identity: r.op.identity}).with(name, value)
-	return cmp.Or(definitions[name].name, name), err
+	changed, err := (&settings{values: map[string]string{}, identity: r.op.identity}).with(name, value)
+	if err != nil {
+		return engine.Setting{}, err
+	}
+	return engine.Setting{Name: cmp.Or(definitions[name].name, name), Value: changed.values[name]}, nil
 }
 
 // PrivilegedSetting implements engine.Env.
@@ -153,10 +159,10 @@ func (*runner) PrivilegedSetting(name string) bool {
 
 // Configure implements engine.Env. Only a query that is answered locally runs exactly once, and in its turn.
 func (r *runner) Configure(name string, value types.Value, local bool) (shown string, err error) {
-	if r.op.statement.local == nil {
-		return "", pgerr.New(pgerr.NotSupported, "set_config is not supported in a function, or in a statement that uses tables; call it by itself")
+	if name = strings.ToLower(name); r.op.statement == nil || r.op.statement.local == nil {
+		return r.override(name, value, local)
 	}
-	if name = strings.ToLower(name); value.IsNull() {
+	if value.IsNull() {
 		err = r.session.reset(name, local)
 	} else {
 		err = r.session.assign(name, value.Text(), local)

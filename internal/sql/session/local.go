@@ -73,6 +73,7 @@ func namesOnlyLocalFunctions(text string) (found bool) {
 
 // runLocal answers a query that admit has recognised.
 func (s *Session) runLocal(p *portal, limit int) {
+	s.noteSettingsUsed()
 	r := s.engine.bareRunners.Get().(*runner)
 	r.serve(s)
 	local := program{now: s.db.TimeOfDay(), ops: []op{s.newOp(opExecute, p.prepared.statement)}}

@@ -139,6 +139,8 @@ type op struct {
 	// The rest stays with the gateway.
 	settings *settings
 	inBlock  bool
+	// precedesSettings says that the session has used its settings after it: see noteSettingsUsed.
+	precedesSettings bool
 	// received is when the op's message came.
 	received int64
 	// parts is set if other ops may go on with the same query, and part counts this one among them, from 1.

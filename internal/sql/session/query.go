@@ -225,6 +225,7 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 	own.program, own.out, own.spill, own.startsOver = r.program, r.out, r.spill, r.startsOver
 	own.random, own.seeded, own.freshSince = r.random, r.seeded, r.freshSince
 	own.formats, own.rows = formats, 0
+	own.overrides, q.op.precedesSettings = r.overrides, o.precedesSettings
 	if !r.program.replays {
 		r.session.startOp(o)
 	}
@@ -234,9 +235,13 @@ func (r *runner) fetch(q *query, o *op) (suspended bool, err error) {
 		open.SetLockTimeout(o.settings.lockTimeout)
 		open.LockingOneByOne(func() { suspended = q.run() })
 	}
+	if suspended {
+		q.err = own.keepOverrides(q.err)
+	}
+	r.overrides, own.overrides = own.overrides, nil
 	r.out, r.random, r.seeded, r.needsGateway = own.out, own.random, own.seeded, r.needsGateway || own.needsGateway
 	own.out, own.spill = nil, nil
-	if stack := own.x.StackNeeded(); suspended && stack > q.stack {
+	if stack := own.x.StackNeeded(); suspended && stack > q.stack && q.err == nil {
 		q.stack = stack
 		q.err = r.queries.account()
 	}

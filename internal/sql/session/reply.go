@@ -158,6 +158,10 @@ func (s *Session) deliver(records []byte) []byte {
 			continue
 		}
 		kind, body, rest := nextRecord(records)
+		if s.adoptOverride(kind, body) {
+			records = rest
+			continue
+		}
 		if kind.ends() || kind == recordShape {
 			s.sent++
 		}

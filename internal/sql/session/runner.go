@@ -42,6 +42,8 @@ type runner struct {
 	tx      txn.Tx
 	program *program
 	marks   []txn.Savepoint
+	// overrides are the settings that the functions of the ops so far have left.
+	overrides []override
 	// assumed is the identity whose role and scope x has.
 	assumed *identity
 	// interactive says that tx is the session's open transaction, which outlasts the program.
@@ -103,7 +105,7 @@ func newRunner(e *engine.Engine, env sched.Env) *runner {
 }
 
 func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
-	r.tx, r.program, r.out, r.op = tx, p, out, &idleOp
+	r.tx, r.program, r.out, r.op, r.overrides = tx, p, out, &idleOp, nil
 	if len(p.ops) > 0 {
 		r.op = &p.ops[0]
 	}
@@ -208,13 +210,19 @@ func (r *runner) settle() error {
 	} else if s == nil && r.program.endsOtherwise && exec.PendingOf(r.tx).Checks != nil {
 		return r.sendBack()
 	}
+	if len(r.overrides) > 0 {
+		r.op = new(*r.op)
+		if err := fail.Try(func() { r.applyOverrides(r.op) }); err != nil {
+			return err
+		}
+	}
 	if r.assumed != r.op.identity {
 		r.assumed = r.op.identity
 		if err := r.x.Begin(r.tx, r); err != nil {
 			return err
 		}
 	}
-	return r.x.Settle()
+	return r.endOverrides(r.x.Settle())
 }
 
 // settleAndFinish is settle, and then finishes the surveys.
@@ -304,6 +312,9 @@ func (r *runner) run(o *op) (err error) {
 	case opDiscardSequences:
 		r.draws().discard()
 		return nil
+	}
+	if len(r.overrides) > 0 && r.suspend == nil {
+		defer r.applyOverrides(o)()
 	}
 	r.x.Spend(opWork + argumentWork*(len(o.args)+len(o.copyData)))
 	if r.inParts(o) {
@@ -408,6 +419,7 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 		r.x.AsPrepared = asPrepared{r}
 		defer func() { r.x.AsPrepared = nil }()
 	}
+	r.forgetOwnOverrides()
 	var tag engine.Tag
 	r.columns, r.copy, r.rows = plan.Columns, nil, 0
 	if plan.Copy != nil {
@@ -415,7 +427,7 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	} else {
 		tag, err = r.x.Run(plan, r.params, r)
 	}
-	if err == nil {
+	if err = r.keepOverrides(err); err == nil {
 		r.endResult(tag)
 	}
 	return err

@@ -7,9 +7,9 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/option"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -77,6 +77,7 @@ func showColumns(name string) []engine.Column {
 }
 
 func (s *Session) show(name string, p *portal, limit int) error {
+	s.noteSettingsUsed()
 	if role := s.settings.identity.role; role != "" && role != s.acted.User && (name == "all" || strings.EqualFold(name, "is_superuser")) {
 		s.force() // SET ROLE may have yet to look the role up.
 	}
@@ -97,6 +98,7 @@ func (s *Session) show(name string, p *portal, limit int) error {
 }
 
 func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
+	s.noteSettingsUsed()
 	name := strings.ToLower(node.Name)
 	if (node.IsLocal || name == "transaction") && s.block == noBlock && !s.several {
 		command := "SET LOCAL"
@@ -110,7 +112,7 @@ func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
 	}
 	switch node.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:
-		if err = s.assign(name, ddl.SettingText(name, node.Args), node.IsLocal); err == nil && name == "role" {
+		if err = s.assign(name, plan.SettingText(name, node.Args), node.IsLocal); err == nil && name == "role" {
 			err = s.checkRole()
 		}
 		return "SET", err
@@ -151,7 +153,7 @@ func (s *Session) checkRole() error {
 func (s *Session) setTransaction(modes []*pg.Node, prefix string) error {
 	for _, mode := range modes {
 		def := mode.GetDefElem()
-		if err := s.assign(prefix+def.GetDefname(), ddl.SettingText("", []*pg.Node{def.GetArg()}), false); err != nil {
+		if err := s.assign(prefix+def.GetDefname(), plan.SettingText("", []*pg.Node{def.GetArg()}), false); err != nil {
 			return err
 		}
 	}

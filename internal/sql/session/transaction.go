@@ -377,6 +377,7 @@ func (s *Session) savepoint(name string) error {
 
 // postponeSilentOp adds an op that has no reply, so that it does not call for a snapshot by itself.
 func (s *Session) postponeSilentOp(kind opKind, index int) {
+	s.noteSettingsUsed() // A savepoint keeps them.
 	o := s.newOp(kind, nil)
 	o.index = index
 	s.program.ops = append(s.program.ops, o)

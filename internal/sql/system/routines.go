@@ -77,8 +77,12 @@ func functionRows(db *inventory, emit func(row)) {
 		if f.Bound {
 			r["prosqlbody"] = treeOf(nodeTree{Expr: f.Body})
 		}
+		config := each(f.Settings, func(s catalog.FunctionSetting) string { return s.Name + "=" + s.Value })
 		if f.SearchPath != nil {
-			r["proconfig"] = []string{"search_path=" + *f.SearchPath}
+			config = append([]string{"search_path=" + *f.SearchPath}, config...)
+		}
+		if len(config) > 0 {
+			r["proconfig"] = config
 		}
 		emit(r)
 	}
@@ -128,6 +132,9 @@ func (r reader) functionDefinition(f *catalog.Function) string {
 	if f.SearchPath != nil {
 		schemas, _ := parse.SplitNames(*f.SearchPath, ',')
 		lines = append(lines, " SET search_path TO "+cmp.Or(strings.Join(each(schemas, quoteLiteral), ", "), "''"))
+	}
+	for _, s := range f.Settings {
+		lines = append(lines, " SET "+builtin.QuoteIdentifier(s.Name)+" TO "+quoteLiteral(s.Value))
 	}
 	if f.Bound {
 		return strings.Join(append(lines, standardBody(f)), "\n") + "\n"

@@ -84,3 +84,6 @@ INSERT INTO billing.invoices (year, person, total) VALUES (2020, 1, 10.50), (202
 INSERT INTO "Odd Name"."Line Items" ("Year", "order", note) VALUES (2020, 100, E'two\nlines');
 
 CREATE TABLE public.mandates (ref text COLLATE "C" PRIMARY KEY, codes varchar(8)[] COLLATE "POSIX", shown text CHECK (upper(shown COLLATE "C") <> shown));
+CREATE TABLE public.former_people (LIKE public.people INCLUDING ALL, bucket int GENERATED ALWAYS AS (hashtext(name) & 7) STORED);
+CREATE FUNCTION public.day_in_tokyo(t timestamptz) RETURNS date LANGUAGE sql SET timezone = 'Asia/Tokyo' SET app.who = 'it''s me' AS 'SELECT t::date';
+CREATE VIEW public.postings AS SELECT * FROM jsonb_to_recordset('[{"n": 1}]') AS leg(n numeric(8, 2), feeling public.mood);

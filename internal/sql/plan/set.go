@@ -1,0 +1,71 @@
+package plan
+
+import (
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+)
+
+// SetInFunction compiles a SET or a RESET that stands in a function. Whatever calls the step must be Local.
+func SetInFunction(n *pg.VariableSetStmt) exec.Step {
+	name, local, value := strings.ToLower(n.Name), n.IsLocal, types.Null
+	switch n.Kind {
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		value = types.NewText(SettingText(name, n.Args))
+	case pg.VariableSetKind_VAR_SET_MULTI, pg.VariableSetKind_VAR_RESET_ALL, pg.VariableSetKind_VAR_SET_CURRENT:
+		fail.Unsupported("SET TRANSACTION, SET FROM CURRENT or RESET ALL in a function's body")
+	}
+	return func(f *exec.Frame) bool {
+		fail.Must(f.Env.Configure(name, value, local))
+		return true
+	}
+}
+
+// withSettings runs a function's body under its SET clauses.
+func withSettings(def *catalog.Function, body func(*exec.Frame)) func(*exec.Frame) {
+	if len(def.Settings) == 0 {
+		return body
+	}
+	var clauses []exec.Override
+	for _, s := range def.Settings {
+		clauses = append(clauses, exec.NewOverride(s.Name, s.Shown, exec.ForCall))
+	}
+	return exec.WithOverrides(clauses, body)
+}
+
+// SettingText joins the values that follow SET.
+func SettingText(name string, args []*pg.Node) string {
+	parts := make([]string, len(args))
+	for i, arg := range args {
+		constant := arg.GetAConst()
+		if cast := arg.GetTypeCast(); cast != nil { // SET TIME ZONE INTERVAL '+02:00', whose sign is not POSIX's
+			return posixOffset(cast.Arg.GetAConst().GetSval().GetSval())
+		}
+		switch value := constant.GetVal().(type) {
+		case *pg.A_Const_Ival:
+			parts[i] = strconv.Itoa(int(value.Ival.Ival))
+		case *pg.A_Const_Fval:
+			parts[i] = value.Fval.Fval
+		case *pg.A_Const_Sval:
+			if parts[i] = value.Sval.Sval; name == "search_path" {
+				parts[i] = builtin.QuoteIdentifier(parts[i])
+			}
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+func posixOffset(east string) string {
+	if hours, west := strings.CutPrefix(east, "-"); west {
+		return "<-" + hours + ">+" + hours
+	}
+	hours := strings.TrimPrefix(east, "+")
+	return "<+" + hours + ">-" + hours
+}
