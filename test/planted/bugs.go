@@ -52,6 +52,9 @@ var bugs = []bug{
 	{"parent-unchecked-at-snapshot-isolation", []edit{
 		{"sql/exec/run.go", "r.GetColumns(key, txn.Guard, txn.Existence)", "r.GetColumns(key, txn.Plain, txn.Existence)"},
 	}, "--faults none --duration 3m"},
+	{name: "replay-keeps-a-functions-setting", edits: []edit{
+		{"sql/session/override.go", "s.dropTranscript()", ""},
+	}},
 	{"blocks-overlap", []edit{
 		{"sql/sequence/claim.go", "	taken.Generation = ", "	if q.Want > scarce && q.Need == 0 { c.firstLap.value.Last -= 5 }; taken.Generation = "},
 	}, "--faults none --duration 90s"},

@@ -3,6 +3,7 @@ package session
 import (
 	"testing"
 
+	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
 
@@ -22,20 +23,21 @@ func TestRerunOfTheBackOfficesStatements(t *testing.T) {
 		{"SELECT keep(); INSERT INTO seen VALUES (2, current_setting('app.n'))", "other none1 none1", false},
 		{"DO $$ BEGIN IF NOT EXISTS (SELECT FROM seen) THEN SET app.n = 'lost'; END IF; INSERT INTO seen VALUES (2, 'do'); END $$", "other do none", false},
 	} {
-		memory := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
+		rerun, committedByRerun := NewEngine().NewRerun(), false
+		memory := txntest.New(txntest.Options{Rerun: func(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err error) {
+			answer, committedByRerun, err = rerun(tx, program, buf)
+			return answer, committedByRerun, err
+		}})
 		db := meddler{Database: memory, between: new(func())}
 		s, out := start(t, db)
 		other, _ := join(t, memory)
 		s.Query([]byte(schema))
-		s.Query([]byte(c.message)) // Only now is it known whether the statement needs a seed.
-		s.Query([]byte("DELETE FROM seen; SET app.n = 'none'"))
-		var before int64
 		*db.between = func() {
 			other.Query([]byte("INSERT INTO seen VALUES (1, 'other')"))
-			before = memory.RoundTrips()
+			committedByRerun = false
 		}
-		if s.Query([]byte(c.message)); c.rerun && memory.RoundTrips() != before {
-			t.Errorf("%s took %d more round trips: %s", c.message, memory.RoundTrips()-before, out.take())
+		if s.Query([]byte(c.message)); committedByRerun != c.rerun {
+			t.Errorf("%s was committed by a rerun: %t, want %t: %s", c.message, committedByRerun, c.rerun, out.take())
 		}
 		out.take()
 		expectRow(t, s, out, "SELECT FROM seen HAVING string_agg(v, ' ' ORDER BY k) || ' ' || current_setting('app.n') = '"+c.want+"'", "I")
