@@ -124,24 +124,32 @@ func (m *merge) step() (done bool, err error) {
 	defer v.release()
 
 	inputs := slices.DeleteFunc(slices.Clone(v.runs), func(r *run) bool { return !m.reads(r) })
-	written, next, err := m.write(inputs)
+	if m.sweeps() {
+		return m.sweep(inputs[0])
+	}
+	written, next, err := m.write(inputs, span{})
 	if err != nil {
 		return false, err
 	}
 	db.edit(func(runs []*run) []*run { return m.install(runs, written, next) }, nil)
 	for _, r := range inputs {
-		for _, s := range r.slices {
-			if (next == nil || bytes.Compare(s.end, next) <= 0) && !slices.Contains(m.consumed, s.table) {
-				m.consumed = append(m.consumed, s.table)
-			}
-		}
+		m.consume(r, span{nil, next})
 	}
 	return next == nil, nil
 }
 
-// write returns a table of the first entries, if any are left, and the key that follows them, or nil.
-func (m *merge) write(inputs []*run) (written []slice, next []byte, err error) {
-	it, w := Iterator{deletions: !m.final}, m.writer
+// consume notes the tables of the slices that end within a span.
+func (m *merge) consume(r *run, done span) {
+	for _, s := range r.slices[r.find(done.start):] {
+		if (done.end == nil || bytes.Compare(s.end, done.end) <= 0) && !slices.Contains(m.consumed, s.table) {
+			m.consumed = append(m.consumed, s.table)
+		}
+	}
+}
+
+// write returns a table of the first entries in a span, if any are left, and the key that follows them, or nil.
+func (m *merge) write(inputs []*run, within span) (written []slice, next []byte, err error) {
+	it, w := Iterator{bounds: within, deletions: !m.final}, m.writer
 	it.open(inputs, m.db.Prefix)
 	for i := range it.cursors {
 		it.cursors[i].sequential = true
@@ -162,15 +170,21 @@ func (m *merge) write(inputs []*run) (written []slice, next []byte, err error) {
 	return []slice{s}, next, err
 }
 
-// install returns the runs after a step. The caller holds editing.
-func (m *merge) install(runs []*run, written []slice, next []byte) (after []*run) {
-	// The version holds the new table meanwhile, and discards it if a range has deleted all of it.
+// surviving returns a version whose one run has what is left of a step's table. Releasing it discards the table, if no
+// other run has it by then. The caller holds editing.
+func (m *merge) surviving(written []slice) *version {
 	added := newVersion([]*run{newRun(written, m.output)})
 	for _, spans := range m.deleted {
 		before := added
 		added = newVersion([]*run{before.runs[0].without(spans)})
 		before.release()
 	}
+	return added
+}
+
+// install returns the runs after a step. The caller holds editing.
+func (m *merge) install(runs []*run, written []slice, next []byte) (after []*run) {
+	added := m.surviving(written)
 	defer added.release()
 
 	var output []slice

@@ -28,7 +28,7 @@ func pick(runs []*run) (first, end int) {
 			continue
 		case i > from && worthMerging(runs[i-1], r, newer, i == len(runs)-1):
 			first, end = from, i+1
-		case end == 0 && (r.size < r.fileSize/2 || len(r.slices) > maxHoles*r.tables):
+		case end == 0 && len(r.slices) > maxHoles*r.tables:
 			first, end = i, i+1
 		}
 		newer += r.size
@@ -67,10 +67,15 @@ func (db *DB) startMerges() {
 	for len(db.merges) < maxMerges && !db.isClosing() {
 		first, end := pick(db.current.runs)
 		if first == end {
-			return
+			break
 		}
-		if m := db.beginMerge(first, end); !db.Inline {
-			db.workers.Go(func() { _ = m.complete() }) // It has reported any error.
-		}
+		db.launch(db.beginMerge(first, end))
+	}
+	db.startSweep()
+}
+
+func (db *DB) launch(m *merge) {
+	if !db.Inline {
+		db.workers.Go(func() { _ = m.complete() }) // It has reported any error.
 	}
 }

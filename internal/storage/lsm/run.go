@@ -20,6 +20,8 @@ type run struct {
 	// size is that of the slices. They are cut from so many tables, which take fileSize.
 	size, fileSize int64
 	tables         int
+	// waste is where a sweep would begin.
+	waste span
 	// refs counts the versions that have it.
 	refs atomic.Int32
 	*standing
@@ -35,7 +37,7 @@ type standing struct {
 
 // newRun returns a run that must be put in a version.
 func newRun(slices []slice, s *standing) *run {
-	r := &run{slices: slices, standing: s}
+	r := &run{slices: slices, standing: s, waste: firstWaste(slices)}
 	for i, s := range slices {
 		s.table.refs.Add(1)
 		if r.size += s.size; i == 0 || s.table != slices[i-1].table {
