@@ -84,16 +84,21 @@ type mixFlags struct {
 	workload     string
 	beside       []string
 	troubleEvery time.Duration
+	aging        workload.Aging
 }
 
-// defineRough adds the flags of the commands that can run rough.
+// defineRough adds the flags of the commands that can run rough and aged. It follows define.
 func (m *mixFlags) defineRough(f *pflag.FlagSet, p *workload.Plan) {
 	f.DurationVar(&m.troubleEvery, "trouble-every", workload.DefaultTroubleEvery, "how often rough brings a trouble; its default duration is 13 of these")
 	f.DurationVar(&p.Hedge, "hedge", 0, hedgeHelp+" (default 200ms for rough)")
+	f.DurationVar(&m.aging.Every, "partition-every", m.aging.Every, "how often aged adds a partition, and exports and drops one")
+	f.IntVar(&m.aging.Keep, "keep-partitions", m.aging.Keep, "how many of its 30 partitions aged keeps behind the present one")
+	f.StringVar(&m.aging.Exports, "exports", m.aging.Exports, "the `folder` for what aged exports, which audits read; bench and demo make it in their lab's")
 }
 
 func (m *mixFlags) define(f *pflag.FlagSet) {
-	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, guarded, storm, rough, hotrow (which changes one row from all sites), or a load")
+	m.aging = workload.DefaultAging
+	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, guarded, aged, storm, rough, hotrow (which changes one row from all sites), or a load")
 	f.StringArrayVar(&m.beside, "beside", nil, "a `load` to run beside the workload; repeat it for more")
 }
 
@@ -104,6 +109,8 @@ func (m *mixFlags) apply(p *workload.Plan, given func(flag string) bool) error {
 		p.Workload = kind
 	case workload.GuardedName:
 		p.Workload, p.Guarded = workload.Peak, true
+	case workload.AgedName:
+		p.Workload, p.Aging = workload.Peak, m.aging
 	case "rough":
 		p.Workload, p.TroubleEvery = workload.Peak, cmp.Or(m.troubleEvery, workload.DefaultTroubleEvery)
 		if !given("duration") {
@@ -112,7 +119,7 @@ func (m *mixFlags) apply(p *workload.Plan, given func(flag string) bool) error {
 	default:
 		l, err := workload.ParseLoad(m.workload)
 		if err != nil {
-			return fmt.Errorf("the workload is none of peak, uniform, guarded, storm, rough and hotrow, and %w", err)
+			return fmt.Errorf("the workload is none of peak, uniform, guarded, aged, storm, rough and hotrow, and %w", err)
 		}
 		if given("rate") {
 			l.Rate = p.Rate
@@ -137,7 +144,7 @@ func newWorkloadInit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Create the schema and load the cards",
-		Long:  "Create the tables that a run with the same --workload and --beside needs, and fill them.\nOf Ferrolink's workloads, only uniform and guarded have tables of their own.\n\n" + workload.LoadsHelp,
+		Long:  "Create the tables that a run with the same --workload and --beside needs, and fill them.\nOf Ferrolink's workloads, only uniform, guarded and aged have tables of their own.\n\n" + workload.LoadsHelp,
 		Example: `  tidewater workload init --lab /tmp/lab --cards 6000000
   tidewater workload init --url postgres://localhost/ferrolink --workload uniform --drop
   tidewater workload init --lab /tmp/lab --workload tpcc,warehouses=50`,
@@ -152,7 +159,7 @@ func newWorkloadInit() *cobra.Command {
 				return err
 			}
 			began := time.Now()
-			o.Workload, o.Guarded, o.Loads = plan.Workload, plan.Guarded, plan.Loads
+			o.Workload, o.Guarded, o.Aged, o.Loads = plan.Workload, plan.Guarded, plan.Aged(), plan.Loads
 			o.Targets, o.Progress = nodes.Targets, workload.ProgressBar(os.Stderr, term.IsTerminal(int(os.Stderr.Fd())))
 			if err := workload.Init(cmd.Context(), o); err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/term"
 
@@ -67,7 +68,9 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 	if s.traffic, err = drill.Traffic(l); err != nil {
 		return err
 	}
-	o.Plan.RTT = s.traffic.RTT
+	if o.Plan.RTT = s.traffic.RTT; o.Plan.Aged() && !filepath.IsAbs(o.Plan.Aging.Exports) {
+		o.Plan.Aging.Exports = filepath.Join(dir, o.Plan.Aging.Exports)
+	}
 	s.traffic.Plan, s.traffic.Generators = o.Plan, o.Generators
 	if s.traffic.Command, err = drill.Generator(l); err != nil {
 		return err
@@ -77,7 +80,7 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 	}
 	fmt.Fprintln(out, "loading the tables")
 	err = workload.Init(ctx, workload.InitOptions{
-		Targets: s.traffic.Targets, Workload: o.Plan.Workload, Guarded: o.Plan.Guarded, Cards: o.Cards, Loads: o.Plan.Loads,
+		Targets: s.traffic.Targets, Workload: o.Plan.Workload, Guarded: o.Plan.Guarded, Aged: o.Plan.Aged(), Cards: o.Cards, Loads: o.Plan.Loads,
 		Progress: workload.ProgressBar(out, isTerminal(out)),
 	})
 	if err != nil {

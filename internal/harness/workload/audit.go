@@ -47,6 +47,8 @@ type AuditReport struct {
 	Cards   int64 `json:"cards"`
 	Entries int64 `json:"entries"`
 	Answers int64 `json:"answers"`
+	// Exported are the Entries that were read from the files of dropped partitions.
+	Exported int64 `json:"exported,omitempty"`
 	// Loads says what was checked of each load.
 	Loads    []string `json:"loads,omitempty"`
 	Recorded bool     `json:"recorded"`
@@ -65,6 +67,9 @@ func (r *AuditReport) String() string {
 	var checked []string
 	if r.Cards > 0 {
 		checked = append(checked, fmt.Sprintf("%d cards, %d entries", r.Cards, r.Entries))
+		if r.Exported > 0 {
+			checked[0] += fmt.Sprintf(" (%d of them exported)", r.Exported)
+		}
 		if r.Recorded {
 			checked[0] += fmt.Sprintf(", %d answers", r.Answers)
 		}
@@ -109,7 +114,7 @@ func Audit(ctx context.Context, o AuditOptions) (*AuditReport, error) {
 	}
 
 	first := audits[0]
-	report := &AuditReport{Cards: want.data.Cards, Entries: first.entries.Count, Answers: first.answers, Loads: first.summaries, Recorded: want.recorded()}
+	report := &AuditReport{Cards: want.data.Cards, Entries: first.entries.Count, Exported: first.exported.Load(), Answers: first.answers, Loads: first.summaries, Recorded: want.recorded()}
 	for _, a := range audits {
 		if a.entries != first.entries || a.inspections != first.inspections {
 			a.add(clauseSites, "its %d entries and %d inspections are not the %d and %d of %s",
@@ -145,6 +150,15 @@ type expectation struct {
 	doubts    map[int64]entry
 	ran       map[int64]interval
 	sightings map[int64][]observation
+	listings  map[int64][]timedListing
+}
+
+// timeless returns the id under which ran knows a request. A move does not say in which period of an aged run it was due.
+func (e *expectation) timeless(request int64) int64 {
+	if !e.data.Aged || !e.tags[tagOf(request)] {
+		return request
+	}
+	return periodOf(tagOf(request)).firstID() - request // which is negative, and so no earlier run's
 }
 
 func (e *expectation) recorded() bool { return len(e.records) > 0 }
@@ -175,7 +189,7 @@ func expectRecords(records []*Record) (*expectation, error) {
 	e := &expectation{
 		data: records[0].Dataset, spans: records[0].Dataset.spans(), records: records, sample: records[0].Plan.Sample,
 		loads: recordedLoads(records), tags: map[uint32]bool{}, openings: map[int]opening{},
-		doubts: map[int64]entry{}, ran: map[int64]interval{}, sightings: map[int64][]observation{},
+		doubts: map[int64]entry{}, ran: map[int64]interval{}, sightings: map[int64][]observation{}, listings: map[int64][]timedListing{},
 	}
 	e.sums = make([]spanSums, e.spans.count())
 	if len(records) > 1 && records[0].SharedClock {
@@ -188,7 +202,12 @@ func expectRecords(records []*Record) (*expectation, error) {
 			start := r.Start.UnixMilli() + int64(s.Start)
 			return interval{start, start + int64(s.Length)}
 		}
-		e.tags[r.Tag] = true
+		for tag := r.Tag; tag <= max(r.Tag, r.LastTag); tag += 1 << processBits {
+			e.tags[tag] = true
+		}
+		for _, l := range r.Ledger.Listings {
+			e.listings[int64(l.Card)] = append(e.listings[int64(l.Card)], timedListing{l, during(l.Ran)})
+		}
 		for span, o := range r.Openings {
 			e.openings[span] = o
 		}
@@ -196,11 +215,11 @@ func expectRecords(records []*Record) (*expectation, error) {
 			e.sums[span].add(s)
 		}
 		for _, m := range r.Ledger.Moves {
-			e.ran[requestID(r.Tag, m.Seq)] = during(m.Ran)
+			e.ran[e.timeless(requestID(r.Tag, m.Seq))] = during(m.Ran)
 		}
 		for _, d := range r.Ledger.Doubts {
 			e.doubts[d.Terms.Request] = d.Terms
-			e.ran[d.Terms.Request] = interval{during(stretch{Start: d.Start}).start, math.MaxInt64 / 2}
+			e.ran[e.timeless(d.Terms.Request)] = interval{during(stretch{Start: d.Start}).start, math.MaxInt64 / 2}
 		}
 		for _, s := range r.Ledger.Sightings {
 			e.sightings[int64(s.Card)] = append(e.sightings[int64(s.Card)], observation{during(s.Ran), s.Claim, s.Value})

@@ -41,6 +41,11 @@ func (a *siteAudit) read(ctx context.Context, urls []string, scans int) error {
 	if a.data == (Dataset{}) {
 		return nil
 	}
+	if a.data.Aged {
+		if err := a.findShed(ctx, urls); err != nil {
+			return err
+		}
+	}
 	return a.readFerrolink(ctx, urls, scans)
 }
 
@@ -129,12 +134,27 @@ func (a *siteAudit) readSpan(ctx context.Context, s *session, span int) error {
 	if err != nil {
 		return err
 	}
-	sql = "SELECT card_id, request_id, kind, amount, counterparty, balance_after FROM entries WHERE " + a.spans.where("card_id", span)
-	entries, err := collect(ctx, s, sql, func(row [][]byte) entry {
-		return entry{integer(row[0]), integer(row[1]), opOfKind(row[2]), integer(row[3]), integer(row[4]), integer(row[5])}
-	})
-	if err == nil {
-		a.addSpan(span, cards, entries)
+	var entries []entry
+	for _, table := range append([]string{"entries"}, a.detached...) {
+		more, err := collect(ctx, s, "SELECT "+entryColumns+" FROM "+table+" WHERE "+a.spans.where("card_id", span), entryOfRow)
+		if err != nil {
+			return err
+		}
+		entries = append(more, entries...)
 	}
-	return err
+	kept := len(entries)
+	for _, file := range a.exports {
+		if entries, err = appendExported(entries, file, a.spans, span); err != nil {
+			return err
+		}
+	}
+	a.exported.Add(int64(len(entries) - kept))
+	a.addSpan(span, cards, entries)
+	return nil
+}
+
+const entryColumns = "card_id, request_id, kind, amount, counterparty, balance_after"
+
+func entryOfRow(row [][]byte) entry {
+	return entry{integer(row[0]), integer(row[1]), opOfKind(row[2]), integer(row[3]), integer(row[4]), integer(row[5])}
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/harness/workload/payout"
 )
@@ -10,6 +11,9 @@ import (
 type siteAudit struct {
 	*expectation
 	findings
+	// detached are the tables and exports the files that have an aged run's other entries. exported counts those of the files.
+	detached, exports []string
+	exported          atomic.Int64
 
 	mu sync.Mutex
 	// cardGaps and accountGaps hold each balance, less its opening and its entries. All must end at 0.
@@ -115,6 +119,9 @@ func (a *siteAudit) addSpan(span int, cards []cardRow, entries []entry) {
 			a.add(clauseBalances, "card %d has %d rows", first+int64(i), n.rows)
 		}
 	}
+	if len(a.listings) > 0 {
+		a.checkListings(first, end, sound)
+	}
 	if a.recorded() {
 		a.compareSpan(span, acknowledged, inspections)
 	}
@@ -200,7 +207,7 @@ func (a *siteAudit) postToCard(span int, card, amount int64, e entry) {
 	if e.Op == opTap {
 		c.rides, c.halfPrice = 1, -amount != fullPrice(e.Counterparty)
 	}
-	if ran, known := a.ran[e.Request]; known {
+	if ran, known := a.ran[a.timeless(e.Request)]; known {
 		c.interval = ran
 		h.changes = append(h.changes, c)
 	} else {

@@ -131,7 +131,7 @@ func (c *client) mayHedge() bool { return c.Hedge != 0 && !c.request.hedged }
 
 func (c *client) bindRequest() *pgproto3.Bind {
 	r := &c.request
-	id, card, other := requestID(c.tag, r.seq), int64(r.card), int64(r.other)
+	id, card, other := requestID(c.Aging.tagAt(c.tag, r.due), r.seq), int64(r.card), int64(r.other)
 	switch r.op {
 	case opTap:
 		return c.conn.bindCall(r.op, id, card, other)
@@ -142,7 +142,7 @@ func (c *client) bindRequest() *pgproto3.Bind {
 	case opDraw:
 		return c.conn.bindCall(r.op, 1)
 	}
-	return c.conn.bindCall(opRead, card)
+	return c.conn.bindCall(r.op, card)
 }
 
 // land ends the request's flight. If it succeeded, land settles it and reports true.
@@ -153,6 +153,9 @@ func (c *client) land(answer int64, err error) bool {
 	}
 	if r.op == opDraw {
 		c.tank.add(answer, err, c.latestDraw)
+	}
+	if r.op == opRecent && err == nil {
+		c.noteListing()
 	}
 	n.inFlight.Add(-1)
 	if err == nil || sqlState(err) != "" {
@@ -209,7 +212,7 @@ func (c *client) mayRetry(err error, dropRefused bool) bool {
 // sampleAttempts counts the attempts of a few of the requests that succeed. It reports whether the server must be
 // asked for its own first, with the answer going to addAttempts.
 func (c *client) sampleAttempts() (ask bool) {
-	if r := &c.request; r.op == opRead || r.hedged || r.seq%attemptsSample != 0 || r.due < c.Warmup {
+	if r := &c.request; r.op.reads() || r.hedged || r.seq%attemptsSample != 0 || r.due < c.Warmup {
 		return false
 	}
 	if !c.tellsAttempts {

@@ -25,6 +25,7 @@ var statements = [opCount]pgproto3.Parse{
 	opTransfer:   {Name: "transfer", Query: "SELECT transfer($1, $2, $3, $4)", ParameterOIDs: []uint32{int8OID, int8OID, int8OID, int8OID}},
 	opInspect:    {Name: "inspect", Query: "SELECT inspect($1, $2)", ParameterOIDs: []uint32{int8OID, int4OID}},
 	opRead:       {Name: "read", Query: "SELECT balance FROM cards WHERE id = $1", ParameterOIDs: []uint32{int8OID}},
+	opRecent:     {Name: "recent", Query: recentQuery, ParameterOIDs: []uint32{int8OID}},
 	opDraw:       {Name: "draw", Query: "SELECT draw($1)", ParameterOIDs: []uint32{int4OID}},
 	opAttempts:   {Name: "attempts", Query: "SELECT attempts FROM tidewater.last_transaction()"},
 	opBegin:      {Name: "begin", Query: "BEGIN"},
@@ -56,6 +57,8 @@ type conn struct {
 	// answer and failure are what has come so far for the statement in flight.
 	answer  int64
 	failure error
+	// answers has the number of each row, of which answer is the last.
+	answers []int64
 
 	bind   pgproto3.Bind
 	params [4][]byte
@@ -212,7 +215,7 @@ func (c *conn) receive(row func(values [][]byte)) (int64, error) {
 }
 
 func (c *conn) begin() {
-	c.answer, c.failure = 0, nil
+	c.answer, c.answers, c.failure = 0, c.answers[:0], nil
 	c.calls.Add(1)
 }
 
@@ -221,6 +224,7 @@ func (c *conn) addRow(values [][]byte, row func(values [][]byte)) {
 		row(values)
 	} else {
 		c.answer = integer(values[0])
+		c.answers = append(c.answers, c.answer)
 	}
 }
 

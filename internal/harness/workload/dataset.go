@@ -30,6 +30,8 @@ type Dataset struct {
 	ClearingAccounts int64 `json:"clearing_accounts"`
 	// Guarded is as in a Plan.
 	Guarded bool `json:"guarded,omitempty"`
+	// Aged says that the entries are partitioned.
+	Aged bool `json:"aged,omitempty"`
 }
 
 func datasetFor(kind Kind, cards int64) Dataset {
@@ -117,7 +119,12 @@ func findDataset(ctx context.Context, s *session) (Dataset, error) {
 	if err != nil {
 		return Dataset{}, err
 	}
+	periods, err := findPeriods(ctx, s)
+	if err != nil {
+		return Dataset{}, err
+	}
 	data := datasetFor(kind, cards)
+	data.Aged = len(periods) > 0
 	data.Guarded, err = accountsAreGuarded(ctx, s)
 	return data, err
 }

@@ -32,6 +32,9 @@ func (d Dataset) script() string {
 	if d.Guarded {
 		return GuardedSchema()
 	}
+	if d.Aged {
+		return partitionEntries(Schema)
+	}
 	return Schema
 }
 
@@ -45,6 +48,9 @@ func accountsAreGuarded(ctx context.Context, s *session) (guarded bool, err erro
 func (p *Plan) name() string {
 	if p.Guarded {
 		return GuardedName
+	}
+	if p.Aged() {
+		return AgedName
 	}
 	return string(p.Workload)
 }

@@ -22,7 +22,9 @@ type InitOptions struct {
 	Workload Kind
 	// Guarded is as in a Plan.
 	Guarded bool
-	Cards   int64
+	// Aged partitions the entries, for a plan with an Aging.
+	Aged  bool
+	Cards int64
 	// Loads names more applications to load.
 	Loads []Load
 	// Drop removes an earlier load first.
@@ -41,7 +43,7 @@ DROP FUNCTION IF EXISTS top_up(bigint, bigint, bigint, bigint);
 DROP FUNCTION IF EXISTS transfer(bigint, bigint, bigint, bigint);
 DROP FUNCTION IF EXISTS inspect(bigint, int);
 DROP FUNCTION IF EXISTS draw(int);
-DROP TABLE IF EXISTS cards, accounts, fares, gates, entries, tanks`
+DROP TABLE IF EXISTS cards, accounts, fares, gates, entries, exports, tanks;` + dropDetached
 
 // A table is rows 1 to rows, each of an id and up to two more numbers.
 type table struct {
@@ -100,7 +102,7 @@ func Init(ctx context.Context, o InitOptions) error {
 				o.Cards, fleetCards+1, maxCards, fleetCards)
 		}
 		data := datasetFor(o.Workload, o.Cards)
-		data.Guarded = o.Guarded
+		data.Guarded, data.Aged = o.Guarded, o.Aged
 		schemas = append(schemas, data.schema())
 	}
 	for _, l := range o.Loads {

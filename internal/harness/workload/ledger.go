@@ -113,6 +113,7 @@ type ledger struct {
 	Moves     []move
 	Sightings []sighting
 	Doubts    []doubt
+	Listings  []listing
 }
 
 func (l *ledger) merge(other *ledger) {
@@ -125,11 +126,13 @@ func (l *ledger) merge(other *ledger) {
 	l.Moves = append(l.Moves, other.Moves...)
 	l.Sightings = append(l.Sightings, other.Sightings...)
 	l.Doubts = append(l.Doubts, other.Doubts...)
+	l.Listings = append(l.Listings, other.Listings...)
 }
 
 // A bookkeeper writes a ledger.
 type bookkeeper struct {
 	ledger
+	aging  Aging
 	data   Dataset
 	spans  spans
 	tag    uint32
@@ -137,7 +140,7 @@ type bookkeeper struct {
 }
 
 func newBookkeeper(p *Plan, data Dataset, tag uint32, share float64) *bookkeeper {
-	b := &bookkeeper{data: data, spans: data.spans(), tag: tag, sample: p.Sample}
+	b := &bookkeeper{aging: p.Aging, data: data, spans: data.spans(), tag: tag, sample: p.Sample}
 	b.Spans = make([]spanSums, b.spans.count())
 	// Growing a large slice would hold up the site's clients.
 	expected := int(p.requests() * share / float64(p.Sample))
@@ -149,8 +152,7 @@ func (b *bookkeeper) sampled(card uint32) bool { return int64(card)%b.sample == 
 
 // add books a settled request.
 func (b *bookkeeper) add(r *request, answer int64, succeeded bool, now time.Duration) {
-	ran := stretch{Start: int32(r.sent.Milliseconds())}
-	ran.Length = int32(now.Milliseconds()) - ran.Start
+	ran := stretchOf(r.sent, now)
 	sight := func(c claim, value int64) {
 		if succeeded && b.sampled(r.card) {
 			b.Sightings = append(b.Sightings, sighting{r.card, c, value, ran})
@@ -195,7 +197,7 @@ func (b *bookkeeper) add(r *request, answer int64, succeeded bool, now time.Dura
 
 func (b *bookkeeper) entryOf(r *request, balance int64) entry {
 	e := entry{
-		Card: int64(r.card), Request: requestID(b.tag, r.seq), Op: r.op,
+		Card: int64(r.card), Request: requestID(b.aging.tagAt(b.tag, r.due), r.seq), Op: r.op,
 		Amount: int64(r.amount), Counterparty: int64(r.other), BalanceAfter: balance,
 	}
 	switch r.op {

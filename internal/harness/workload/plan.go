@@ -15,7 +15,8 @@ import (
 type Plan struct {
 	Workload Kind `json:"workload"`
 	// Guarded has Peak run on accounts that are numeric, with a CHECK and a guard.
-	Guarded bool `json:"guarded,omitempty"`
+	Guarded bool  `json:"guarded,omitempty"`
+	Aging   Aging `json:"aging,omitzero"`
 	// Rate is in requests a second. Peak and Uniform send a tenth as many reads on top.
 	Rate float64 `json:"rate"`
 	// SurgeRate takes the place of Rate for the first SurgeFor of the measured time.
@@ -222,7 +223,7 @@ func (o *RunOptions) validate() error {
 	case o.Split() && (o.Seed == 0 || o.StartAt.IsZero() && o.agreeOnStart == nil):
 		return errors.New("the processes of a split run need the same --seed and --start-at")
 	}
-	return o.Workload.validate()
+	return cmp.Or(o.Aging.validate(o.Parts), o.Workload.validate())
 }
 
 // end is when the last request is due, since the run's start.

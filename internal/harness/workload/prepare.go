@@ -95,8 +95,13 @@ func (r *run) survey() (err error) {
 		return fmt.Errorf("the database has %d gates, which %s does not run on; load it with `tidewater workload init --drop --workload %[2]s`",
 			r.data.Gates, r.Workload)
 	}
-	if r.Workload == Peak && r.data.Guarded != r.Guarded {
-		return fmt.Errorf("peak and guarded have different accounts; load them with `tidewater workload init --drop --workload %s`", r.name())
+	if r.Workload == Peak && r.data.Guarded != r.Guarded || r.data.Aged != r.Aged() {
+		return fmt.Errorf("peak, guarded and aged have different tables; load them with `tidewater workload init --drop --workload %s`", r.name())
+	}
+	if r.Aged() {
+		if err := r.chooseAgedTag(s); err != nil {
+			return err
+		}
 	}
 	r.tellsAttempts = s.query(r.ctx, statements[opAttempts].Query, nil, func([][]byte) {}) == nil
 	if r.tank.Before, _, err = readTank(r.ctx, s); r.Workload != HotRow && sqlState(err) == undefinedTable {
@@ -111,6 +116,9 @@ func (r *run) clients() (clients []*client) {
 	ops := []op{opTap, opTopUp, opTransfer, opInspect, opRead}
 	if r.Workload == HotRow {
 		ops = []op{opDraw}
+	}
+	if r.Aged() {
+		ops = append(ops, opRecent)
 	}
 	if r.tellsAttempts {
 		ops = append(ops, opAttempts)

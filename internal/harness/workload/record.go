@@ -28,10 +28,12 @@ type Record struct {
 	// Measured is the time after the warm-up for which requests were sent.
 	Measured time.Duration
 
-	Tag      uint32
-	Openings map[int]opening
-	Ledger   ledger
-	Draws    Draws
+	// The tag of an aged run rises with each period, up to LastTag.
+	Tag, LastTag uint32
+	Shedding     *Shedding
+	Openings     map[int]opening
+	Ledger       ledger
+	Draws        Draws
 	// Loads goes by the plan's.
 	Loads []LoadRecord
 
@@ -41,7 +43,7 @@ type Record struct {
 	GeneratorCPU time.Duration
 }
 
-const recordFormat = "tidewater workload record 2"
+const recordFormat = "tidewater workload record 3"
 
 // Save writes the record to a file.
 func (r *Record) Save(path string) error {

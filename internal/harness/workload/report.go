@@ -154,6 +154,9 @@ func (r *Result) describeTraffic(line lineWriter) {
 		line("seconds", "of the measured time: held %v; on target %v", r.HeldFrom, r.OnTargetFrom)
 		r.describeRecoveries(line)
 	}
+	if s := r.Shedding; s != nil {
+		line("shed", "%d partitions with %d entries; the longest export took %v ms, and the longest schema change %v", s.Partitions, s.Entries, s.LongestExport, s.LongestChange)
+	}
 	if s := r.Storm; s != nil {
 		line("storm", "%.1f commits a second; %.2f attempts each, at most %d; the unluckiest client committed %d",
 			s.CommitsPerSecond, s.Attempts.Mean(), s.Attempts.Max, s.FewestCommits)

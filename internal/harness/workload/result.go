@@ -43,11 +43,12 @@ type Result struct {
 	// Attempts is from a sample of the commits. It counts the server's, if that tells them.
 	Attempts Attempts `json:"attempts"`
 
-	Sites  [siteCount]SiteResult `json:"sites"`
-	Storm  *StormResult          `json:"storm,omitempty"`
-	Loads  []LoadResult          `json:"loads,omitempty"`
-	Nodes  []NodeResult          `json:"nodes"`
-	Errors map[string]ErrorCount `json:"errors,omitempty"`
+	Sites    [siteCount]SiteResult `json:"sites"`
+	Storm    *StormResult          `json:"storm,omitempty"`
+	Shedding *Shedding             `json:"shedding,omitempty"`
+	Loads    []LoadResult          `json:"loads,omitempty"`
+	Nodes    []NodeResult          `json:"nodes"`
+	Errors   map[string]ErrorCount `json:"errors,omitempty"`
 
 	Servers []ServerUsage `json:"servers,omitempty"`
 	// CPUPerCommit is in microseconds, summed over the Servers.
@@ -68,6 +69,8 @@ type SiteResult struct {
 	Fleet    Waits `json:"fleet"`
 	Chasing  Waits `json:"chasing"`
 	Reads    Waits `json:"reads"`
+	// Recent is the part of an aged run's Reads that ask for a card's last entries.
+	Recent Waits `json:"recent,omitzero"`
 	// Queued is the part of the waits that passed in the generator, for want of a connection or a core.
 	Queued   Waits `json:"queued"`
 	Declined int64 `json:"declined"`
@@ -174,6 +177,7 @@ func Summarize(records ...*Record) (*Result, error) {
 		r.Seconds = max(r.Seconds, record.Measured.Seconds())
 		r.GeneratorCores += ratio(record.GeneratorCPU.Seconds(), record.Measured.Seconds())
 		r.addNodes(record)
+		r.Shedding = cmp.Or(r.Shedding, record.Shedding)
 		for site, f := range record.Figures {
 			figures[site].merge(f)
 			mergeErrors(r.Errors, f.Errors)
@@ -239,6 +243,7 @@ func (r *Result) addSites(figures *[siteCount]siteFigures) (commits int64) {
 			Site: Sites[site], Floor: millis(r.Plan.RTT.Floor(site)), Declined: f.Declined, Moved: f.Moved, Hedged: f.Hedged,
 			Requests: f.Waits[classRequests].waits(), Fleet: f.Waits[classFleet].waits(),
 			Chasing: f.Waits[classChasing].waits(), Reads: f.Waits[classReads].waits(), Queued: f.Waits[classQueued].waits(),
+			Recent: f.Waits[classRecent].waits(),
 		}
 		r.Sites[site] = s
 		r.Attempts.merge(f.Attempts)
@@ -315,6 +320,9 @@ func (r *Result) judge() {
 			r.Misses = append(r.Misses, fmt.Sprintf(format, args...))
 		}
 	}
+	if r.Shedding != nil {
+		miss(r.Shedding.Error != "", "partitions are no longer added and dropped: %s", r.Shedding.Error)
+	}
 	limit := millis(GateTime)
 	miss(r.Success < leastSuccess, "%.3f%% of requests succeeded, under %.2f%%", 100*r.Success, 100*leastSuccess)
 	for _, s := range r.Sites {
@@ -340,5 +348,5 @@ type namedWaits struct {
 
 // rows returns the sets of requests that are judged apart.
 func (s SiteResult) rows() []namedWaits {
-	return []namedWaits{{"requests", s.Requests}, {"fleet cards", s.Fleet}, {"chasing taps", s.Chasing}, {"reads", s.Reads}}
+	return []namedWaits{{"requests", s.Requests}, {"fleet cards", s.Fleet}, {"chasing taps", s.Chasing}, {"reads", s.Reads}, {"last entries", s.Recent}}
 }

@@ -70,6 +70,8 @@ type run struct {
 	hedges   hedges
 	tank     tank
 	loads    []*loadRun
+	// keeper is nil unless this process looks after an aged run's partitions.
+	keeper *keeper
 	// unsettled counts the open-loop requests that are queued or with a client, and the clients of closed
 	// loops that are still at work.
 	unsettled atomic.Int64
@@ -122,6 +124,10 @@ func Run(ctx context.Context, o RunOptions) (*Record, error) {
 	watching.Go(r.watch)
 	watching.Go(r.roster.closeStuck)
 	watching.Go(r.countSeconds)
+	if r.keeper != nil {
+		record.Shedding = &r.keeper.Shedding
+		watching.Go(r.keeper.keep)
+	}
 	if o.Hedge > 0 {
 		watching.Go(r.hedgeLate)
 		for site, urls := range o.Ready {
@@ -324,7 +330,7 @@ func (r *run) drain(ctx context.Context, stop func()) {
 
 // fill completes the record, once all else has stopped.
 func (r *run) fill(record *Record) {
-	record.Draws = r.tank.Draws
+	record.Draws, record.LastTag = r.tank.Draws, r.Aging.tagAt(r.tag, r.clock.now())
 	for site := range r.tallies {
 		t := &r.tallies[site]
 		t.endSecond()

@@ -18,6 +18,7 @@ const (
 	opTransfer
 	opInspect
 	opRead
+	opRecent
 	opDraw
 	// Statements that are not requests in themselves.
 	opAttempts
@@ -31,6 +32,8 @@ const (
 )
 
 func (o op) movesMoney() bool { return o <= opTransfer }
+
+func (o op) reads() bool { return o == opRead || o == opRecent }
 
 // A request holds no pointers, so that a long queue of them costs the collector nothing.
 type request struct {
@@ -139,6 +142,10 @@ func (s *schedule) arrive() request {
 	switch r.op {
 	case opTap, opInspect:
 		r.other = s.gate(r.site)
+	case opRead:
+		if s.plan.Aged() && s.rand.Float64() < recentShare {
+			r.op = opRecent
+		}
 	case opTopUp:
 		r.other = uint32(s.data.FareAccounts + 1 + s.rand.Int64N(s.data.ClearingAccounts))
 		r.amount = topUpAmount(s.rand)

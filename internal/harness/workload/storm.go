@@ -77,6 +77,6 @@ func (c *client) stage(r *request) (int64, error) {
 	if _, err := c.conn.call(opSetBalance, card, balance); err != nil {
 		return 0, err
 	}
-	_, err = c.conn.call(opAddEntry, card, requestID(c.tag, r.seq), amount, balance)
+	_, err = c.conn.call(opAddEntry, card, requestID(c.Aging.tagAt(c.tag, r.due), r.seq), amount, balance)
 	return balance, err
 }

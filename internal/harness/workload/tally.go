@@ -14,6 +14,7 @@ const (
 	classFleet
 	classChasing
 	classReads
+	classRecent
 	classStorm
 	// classQueued is not of whole waits, but of the part before a request was first sent.
 	classQueued
@@ -120,12 +121,12 @@ func (t *tally) addHedged(r *request, answer int64, succeeded bool, now time.Dur
 
 func (t *tally) measure(r *request, answer int64, succeeded bool, now time.Duration) {
 	wait, f := now-r.due, &t.figures
-	if r.op != opRead {
+	if !r.op.reads() {
 		t.second.Requests.add(wait, succeeded)
 	} else if succeeded {
 		t.second.Reads++
 	}
-	if succeeded && r.op != opRead && t.measured.holds(now) {
+	if succeeded && !r.op.reads() && t.measured.holds(now) {
 		f.Commits++
 	}
 	if r.due < t.plan.Warmup {
@@ -140,7 +141,10 @@ func (t *tally) measure(r *request, answer int64, succeeded bool, now time.Durat
 	if r.moved {
 		f.Moved++
 	}
-	if r.op == opRead {
+	if r.op == opRecent {
+		f.Waits[classRecent].add(wait, succeeded)
+	}
+	if r.op.reads() {
 		f.Waits[classReads].add(wait, succeeded)
 		return
 	}
