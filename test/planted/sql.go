@@ -12,6 +12,12 @@ func init() {
 		{name: "plan-outlives-its-definitions", edits: []edit{
 			{"sql/engine/executor.go", "x.run.Tx.Rely(p.definitions)", ""},
 		}},
+		{name: "row-is-routed-by-old-bounds", edits: []edit{
+			{"sql/plan/rely.go", "u.relyOn(catalog.PartitionsDefinition(t.OID))", ""},
+		}},
+		{name: "new-bound-misses-later-rows", edits: []edit{
+			{"sql/plan/partitionwrite.go", "exec.Survey{Table: t.ID, Watches: []exec.Watch{test.Watch()}}", "exec.Survey{Table: t.ID}"},
+		}},
 		{name: "update-hides-its-last-column", edits: []edit{
 			{"sql/types/mask.go", "!Identical(was[ordinal], is[ordinal]) {", "i < len(c.fields)-1 && !Identical(was[ordinal], is[ordinal]) {"},
 		}},

@@ -251,7 +251,7 @@ func drawSQLShape(random *rand.Rand) shape {
 	// A transaction of SQL costs ten times one of the simulator's own.
 	s.think = max(s.think, time.Duration(s.clientsPerNode*(s.nodes[0]+s.nodes[1]+s.nodes[2]))*s.length/400)
 	s.sqlShape = &sqlShape{
-		applications:  oneOf(random, []*application{ferrolink}, []*application{ledger}, []*application{ferrolink}, []*application{ledger}, []*application{ferrolink, ledger}),
+		applications:  oneOf(random, []*application{ferrolink}, []*application{ledger}, []*application{ferrolink}, []*application{ledger}, []*application{ferrolink, ledger}, []*application{visits}),
 		protocols:     oneOf(random, []protocol{simple}, []protocol{prepared}, []protocol{simple, unnamed, prepared}),
 		schemaChanges: oneOf(random, 0, 0.02, 0.08),
 		attempts:      oneOf(random, allAttempts...),
