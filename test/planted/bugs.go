@@ -206,7 +206,7 @@ var bugs = []bug{
 		{"control/shares.go", "p.coverAbsentRows(holders, seconds)", ""},
 	}},
 	{name: "merge-forgets-a-deletion", edits: []edit{
-		{"storage/lsm/merge.go", "Iterator{deletions: !m.final}", "Iterator{}"},
+		{"storage/lsm/merge.go", "deletions: !m.final}", "deletions: false}"},
 	}},
 	{name: "older-run-wins", edits: []edit{
 		{"storage/lsm/iterator.go", "c.age < next.age", "c.age > next.age"},
