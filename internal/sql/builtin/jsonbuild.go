@@ -1,7 +1,6 @@
 package builtin
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 
@@ -106,9 +105,7 @@ func mergeDocuments(_ Env, left, right value) (value, error) {
 	if a.Shape != types.JSONObject || b.Shape != types.JSONObject {
 		return built(types.ArrayDocument(slices.Concat(asElements(a), asElements(b))), nil)
 	}
-	fields := a.Fields()
-	maps.Copy(fields, b.Fields())
-	return built(types.ObjectDocument(fields), nil)
+	return built(a.Merged(b), nil)
 }
 
 func withoutKeys(d *document, keys []value) (value, error) {
@@ -156,12 +153,7 @@ func edit(d *document, path []value, replacement *document, create bool) (*docum
 			return d, nil
 		}
 		child, err := edit(d.Field(step), path[1:], replacement, create)
-		fields := d.Fields()
-		fields[step] = child
-		if child == nil {
-			delete(fields, step)
-		}
-		return types.ObjectDocument(fields), err
+		return d.With(step, child), err
 	}
 
 	subscript, err := strconv.ParseInt(step, 10, 32)

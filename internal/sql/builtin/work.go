@@ -23,6 +23,9 @@ func workOf(f *Func) func(args []value) int {
 		// Each step of a path reads all that is left of the text.
 		return func(args []value) int { return 64 * args[0].Size() * (1 + totalSize(args[1:])/null.Size()) }
 	}
+	if work := documentWork(f); work != nil {
+		return work
+	}
 	switch f.Name {
 	case "array_fill":
 		return func(args []value) int { return args[0].Size() * int(max(0, argOr(elementsOf(args[1]), 0, null).Int())) }
@@ -54,7 +57,7 @@ func workOf(f *Func) func(args []value) int {
 		return func(args []value) int { return 2 * totalWeight(args) }
 	case "regexp_replace":
 		return func(args []value) int { return totalWeight(args) + len(args[0].Text())*len(args[2].Text())/16 }
-	case "to_jsonb", "jsonb_build_array", "jsonb_build_object", "string_to_array", "string_to_table", "split_part", "reverse", "initcap", "translate",
+	case "to_jsonb", "string_to_array", "string_to_table", "split_part", "reverse", "initcap", "translate",
 		"decode", "like_escape", "similar_to_escape", "extract", "date_part":
 		return func(args []value) int { return 15*totalSize(args) + totalWeight(args) }
 	case "to_char", "timezone", "date_trunc":
@@ -85,6 +88,47 @@ func workOf(f *Func) func(args []value) int {
 		return pairwise(256)
 	}
 	return totalWeight
+}
+
+// documentWork is workOf for the functions that share the parts of a jsonb, and so do not go through them. It is nil for any other.
+func documentWork(f *Func) func(args []value) int {
+	shallow := func(args []value, perOtherByte int) (work int) {
+		for _, arg := range args {
+			if arg.Kind() == types.KindJSON {
+				work += arg.Size() / 2
+			} else {
+				work += perOtherByte*arg.Size() + weight(arg)
+			}
+		}
+		return work
+	}
+	switch onDocument := f.Args[0] == types.JSONB; {
+	case f.Name == "jsonb_build_array" || f.Name == "jsonb_build_object":
+		return func(args []value) int { return shallow(args, 15) }
+	case onDocument && (f.Name == "jsonb_set" || f.Name == "||" || f.Name == "#-"):
+		return func(args []value) int { return shallow(args, 0) }
+	case onDocument && (f.Name == "->>" || f.Name == "#>>"):
+		// Only the part that is found is written out.
+		return func(args []value) int {
+			var part *document
+			switch d, step := args[0].JSON(), args[1]; {
+			case d == nil:
+			case step.Kind() == types.KindInt:
+				part = elementAt(d, step.Int())
+			case step.Kind() == types.KindArray:
+				part = follow(d, step.Array())
+			default:
+				part = d.Field(step.Text())
+			}
+			if part == nil || part.Shape == types.JSONString {
+				return weight(args[1])
+			} else if isScalar(part) {
+				return weight(args[1]) + 16*weight(part.Scalar)
+			}
+			return weight(args[1]) + weight(types.NewJSON(part))
+		}
+	}
+	return nil
 }
 
 func totalSize(args []value) (size int) {

@@ -50,17 +50,18 @@ type Document struct {
 }
 
 // scalarDocument returns the document of NULL, a text, a finite numeric or a boolean.
-func scalarDocument(v Value) *Document {
-	d := &Document{Scalar: v}
-	switch v.kind {
+func scalarDocument(v Value) *Document { return &Document{Shape: shapeOf(v), Scalar: v} }
+
+func shapeOf(scalar Value) Shape {
+	switch scalar.kind {
 	case KindText:
-		d.Shape = JSONString
+		return JSONString
 	case KindNumeric:
-		d.Shape = JSONNumber
+		return JSONNumber
 	case KindBool:
-		d.Shape = JSONBoolean
+		return JSONBoolean
 	}
-	return d
+	return JSONNull
 }
 
 // ArrayDocument returns an array, which keeps elems.
@@ -112,6 +113,36 @@ func (d *Document) Field(key string) *Document {
 		return d.Elems[i]
 	}
 	return nil
+}
+
+// With returns an object that differs in one field, or lacks it if that is nil.
+func (d *Document) With(key string, field *Document) *Document {
+	i, found := slices.BinarySearchFunc(d.Keys, key, compareKeys)
+	switch {
+	case found && field != nil:
+		elems := slices.Clone(d.Elems)
+		elems[i] = field
+		return sortedObject(d.Keys, elems)
+	case found:
+		return sortedObject(slices.Concat(d.Keys[:i], d.Keys[i+1:]), slices.Concat(d.Elems[:i], d.Elems[i+1:]))
+	case field != nil:
+		return sortedObject(slices.Concat(d.Keys[:i], []string{key}, d.Keys[i:]), slices.Concat(d.Elems[:i], []*Document{field}, d.Elems[i:]))
+	}
+	return d
+}
+
+// Merged returns an object with the fields of two. Where both have a key, over's field wins.
+func (d *Document) Merged(over *Document) *Document {
+	count := len(d.Keys) + len(over.Keys)
+	keys, elems, next := make([]string, 0, count), make([]*Document, 0, count), 0
+	for i, key := range over.Keys {
+		before, found := slices.BinarySearchFunc(d.Keys[next:], key, compareKeys)
+		keys, elems = append(append(keys, d.Keys[next:][:before]...), key), append(append(elems, d.Elems[next:][:before]...), over.Elems[i])
+		if next += before; found {
+			next++
+		}
+	}
+	return sortedObject(append(keys, d.Keys[next:]...), append(elems, d.Elems[next:]...))
 }
 
 func (d *Document) size() int { return int(unsafe.Sizeof(*d)) + d.Scalar.Size() + d.bytes }
@@ -318,8 +349,9 @@ func (d *Document) appendText(dst []byte) []byte {
 
 // AppendJSONString quotes s with PostgreSQL's escapes, which are fewer than encoding/json's.
 func AppendJSONString(dst []byte, s string) []byte {
-	dst = append(dst, '"')
-	for _, c := range []byte(s) {
+	plain := plainLen(s)
+	dst = append(append(dst, '"'), s[:plain]...)
+	for _, c := range []byte(s[plain:]) {
 		if c >= ' ' && c != '"' && c != '\\' {
 			dst = append(dst, c)
 		} else if i := strings.IndexByte("\"\\\b\f\n\r\t", c); i >= 0 {

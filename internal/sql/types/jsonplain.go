@@ -7,7 +7,11 @@ import (
 )
 
 // maxPlainJSON is far below every limit on a document.
-const maxPlainJSON, maxPlainDepth = 1 << 10, 16
+const maxPlainJSON, maxPlainDepth = 16 << 10, 16
+
+// A part that outlives its document keeps unseen what it shares memory with. So the keys lie in the text only if that has at most
+// maxSharedText bytes, and no more than scalarsAtOnce are made together.
+const maxSharedText, scalarsAtOnce = 512, 4
 
 // readPlainDocument reads a short jsonb as AppendText has written it, with no escapes and only small numbers, several times faster
 // than encoding/json does. It returns nil for any other text.
@@ -15,14 +19,34 @@ func readPlainDocument(text string) *Document {
 	if len(text) > maxPlainJSON || !utf8.ValidString(text) {
 		return nil
 	}
-	r := plainReader{text}
+	r := plainReader{rest: text, sharesKeys: len(text) <= maxSharedText}
 	if d := r.document(maxPlainDepth); r.rest == "" {
 		return d
 	}
 	return nil
 }
 
-type plainReader struct{ rest string }
+type plainReader struct {
+	rest       string
+	sharesKeys bool
+	scalars    []Document
+}
+
+// plainLen returns how many bytes a text begins with that need no escape.
+func plainLen(s string) (n int) {
+	for n < len(s) && s[n] >= ' ' && s[n] != '"' && s[n] != '\\' {
+		n++
+	}
+	return n
+}
+
+func (r *plainReader) acceptByte(c byte) bool {
+	found := r.rest != "" && r.rest[0] == c
+	if found {
+		r.rest = r.rest[1:]
+	}
+	return found
+}
 
 func (r *plainReader) accept(word string) (found bool) {
 	r.rest, found = strings.CutPrefix(r.rest, word)
@@ -32,12 +56,12 @@ func (r *plainReader) accept(word string) (found bool) {
 func (r *plainReader) document(depth int) *Document {
 	v, ok := Null, true
 	switch {
-	case r.accept("{"):
-		return r.members(JSONObject, "}", depth)
-	case r.accept("["):
-		return r.members(JSONArray, "]", depth)
+	case r.acceptByte('{'):
+		return r.members(JSONObject, '}', depth)
+	case r.acceptByte('['):
+		return r.members(JSONArray, ']', depth)
 	case strings.HasPrefix(r.rest, `"`):
-		v, ok = r.text()
+		v, ok = r.text(false)
 	case r.accept("true"):
 		v = NewBool(true)
 	case r.accept("false"):
@@ -48,20 +72,23 @@ func (r *plainReader) document(depth int) *Document {
 	if !ok {
 		return nil
 	}
-	return scalarDocument(v)
+	if len(r.scalars) == 0 {
+		r.scalars = make([]Document, min(scalarsAtOnce, 1+len(r.rest)/3))
+	}
+	d := &r.scalars[0]
+	d.Shape, d.Scalar, r.scalars = shapeOf(v), v, r.scalars[1:]
+	return d
 }
 
-func (r *plainReader) text() (Value, bool) {
-	if !r.accept(`"`) {
+func (r *plainReader) text(shared bool) (Value, bool) {
+	if !r.acceptByte('"') {
 		return Null, false
 	}
-	for i := 0; i < len(r.rest) && r.rest[i] >= ' ' && r.rest[i] != '\\'; i++ {
-		if text := r.rest[:i]; r.rest[i] == '"' {
-			r.rest = r.rest[i+1:]
-			return NewText(strings.Clone(text)), true
-		}
+	text := r.rest[:plainLen(r.rest)]
+	if r.rest = r.rest[len(text):]; !shared {
+		text = strings.Clone(text)
 	}
-	return Null, false
+	return NewText(text), r.acceptByte('"')
 }
 
 func (r *plainReader) number() (Value, bool) {
@@ -76,15 +103,15 @@ func (r *plainReader) number() (Value, bool) {
 	return v, ok
 }
 
-func (r *plainReader) members(shape Shape, end string, depth int) *Document {
+func (r *plainReader) members(shape Shape, end byte, depth int) *Document {
 	keys, elems := make([]string, 0, 8), make([]*Document, 0, 8)
-	for !r.accept(end) {
-		if depth == 0 || len(elems) > 0 && !r.accept(", ") {
+	for !r.acceptByte(end) {
+		if depth == 0 || len(elems) > 0 && !(r.acceptByte(',') && r.acceptByte(' ')) {
 			return nil
 		}
 		if shape == JSONObject {
-			key, ok := r.text()
-			if !ok || !r.accept(": ") || len(keys) > 0 && compareKeys(keys[len(keys)-1], key.Text()) >= 0 {
+			key, ok := r.text(r.sharesKeys)
+			if !ok || !r.acceptByte(':') || !r.acceptByte(' ') || len(keys) > 0 && compareKeys(keys[len(keys)-1], key.Text()) >= 0 {
 				return nil
 			}
 			keys = append(keys, key.Text())

@@ -277,7 +277,13 @@ func appendField(dst []byte, v Value) []byte {
 	case KindInterval:
 		body = v.Interval().appendBinary(make([]byte, 0, 16))
 	case KindJSON:
-		body = v.JSON().AppendText(nil)
+		if v.Size() > maxPlainJSON {
+			body = v.JSON().AppendText(nil)
+			break
+		}
+		var length [binary.MaxVarintLen64]byte
+		whole := v.JSON().appendText(dst)
+		return slices.Insert(whole, len(dst), binary.AppendUvarint(length[:0], uint64(len(whole)-len(dst)))...)
 	case KindArray:
 		if v.FirstSubscript() == 0 {
 			body = append(body, fromZero)
