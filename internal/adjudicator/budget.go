@@ -20,17 +20,18 @@ import (
 const (
 	// cheapWork is several times what a call that touches a dozen rows takes.
 	cheapWork = 128 * time.Microsecond
-	// MaxWork is the most that a rerun may take. What needs more goes back to its gateway.
-	MaxWork = 2 * time.Millisecond
+	// MaxWork is the most that a rerun may take. What needs more goes back to its gateway, and then keeps its hot rows from
+	// everybody for a round trip between sites. So this is enough to change a few hundred wide rows.
+	MaxWork = 8 * time.Millisecond
 	// maxFilterWork is the most that one check's filters may take. To need more is a conflict.
-	maxFilterWork = 2 * MaxWork
+	maxFilterWork = MaxWork / 2
 	// maxLockWork is for the filters of all reservations and intents in one turn. Beyond it they keep out every write to their spans.
-	maxLockWork = 8 * MaxWork
+	maxLockWork = 2 * MaxWork
 	// turnWork is the budget of a turn, for work beyond cheapWork.
 	turnWork = time.Millisecond
 
 	// maxTime is when a rerun is stopped, whatever work it admits to.
-	maxTime = 2 * MaxWork
+	maxTime = MaxWork * 5 / 4
 	// A rerun can also be stopped because its thread was not run. So it is sent back only at its maxStops.
 	maxStops = 3
 )

@@ -104,7 +104,7 @@ func (b *bench) filtering(each time.Duration) (total *time.Duration) {
 
 func TestCostlyFiltersDelayOthersByOneTurnAtMost(t *testing.T) {
 	const crowd, writes = 50, 100
-	for each, want := range map[time.Duration]uint64{MaxWork / writes: crowd, 2 * maxFilterWork / writes: 0} {
+	for each, want := range map[time.Duration]uint64{maxFilterWork / 2 / writes: crowd, 2 * maxFilterWork / writes: 0} {
 		b := newBench(t)
 		total, before := b.filtering(each), b.term.last
 		for n := range writes {
@@ -131,7 +131,7 @@ func TestCachedRangeThatCostsMuchToKeepIsDropped(t *testing.T) {
 	for n := range 10_000 {
 		b.term.rangeCache.apply(keys.Write{Key: numbered(n), Value: []byte{1}})
 	}
-	if cache := &b.term.rangeCache; *total > MaxWork+each || cache.find(q, []byte{1}) != nil || cache.count != 0 {
+	if cache := &b.term.rangeCache; *total > maxFilterWork/2+each || cache.find(q, []byte{1}) != nil || cache.count != 0 {
 		t.Errorf("its filter took %v of one commit, and %d ranges are cached", *total, cache.count)
 	}
 }

@@ -66,9 +66,10 @@ type calling struct {
 	gathering *callFetch
 }
 
-// callFetch is one read of the stores, and the calls that wait for it.
+// callFetch is one read of keys and some scans, and the calls that wait for them all.
 type callFetch struct {
 	store.Read
+	scans  []store.Scan
 	calls  []call
 	wanted map[uint64]struct{}
 	keys   recent.Arena
@@ -268,11 +269,11 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 // divert goes on with a call that has been tried on a source, and cannot commit now.
 func (t *term) divert(c *call, s *callSource, outcome callOutcome) {
 	switch r := c.routine; {
-	case s.needsMore:
+	case s.needsMore, len(s.missingScans) > 0 && c.fetches == maxCallFetches:
 		r.rests, r.nextRest = r.nextRest, min(2*r.nextRest+1, longestRest)
 		t.takeOrdinaryWay(c)
 	case outcome == callMissed:
-		t.awaitRows(c, s.missing, c.listed)
+		t.awaitRows(c, s.missing, s.missingScans, c.listed)
 	case outcome == callUnprepared:
 		t.prepare(r, s.prepare)
 		t.setAside(c, &r.waiting)
@@ -354,7 +355,7 @@ func (t *term) resumeCalls(calls []call) {
 }
 
 // awaitRows sets a call aside until the rows that it has missed are fetched, and those that it has listed and not come to.
-func (t *term) awaitRows(c *call, missing, listed []keys.Key) {
+func (t *term) awaitRows(c *call, missing []keys.Key, scans []store.Scan, listed []keys.Key) {
 	for _, key := range missing {
 		if !t.rows.Keeps(key) {
 			t.takeOrdinaryWay(c) // A request keeps its rows itself.
@@ -370,6 +371,9 @@ func (t *term) awaitRows(c *call, missing, listed []keys.Key) {
 	}
 	for _, key := range missing {
 		f.want(key)
+	}
+	for _, q := range scans {
+		f.wantScan(q)
 	}
 	for _, key := range listed {
 		if t.canFetch(key) {
@@ -397,24 +401,40 @@ func (t *term) fetchForCalls(now time.Duration) {
 	if f == nil {
 		return
 	}
-	t.calls.gathering, f.At, f.Deadline = nil, t.fetchAt(), now+callFetchTimeout
-	f.Done = func() {
-		if t.term != t {
-			return
-		}
-		defer t.chargeCalls(t.env.Now())
-		if f.Err == nil {
-			t.keepFetched(f.Rows, f.At)
-		}
-		for i, waited := 0, t.env.Now()-now; i < len(f.calls); i++ {
-			if f.calls[i].Timeout -= waited; f.Err != nil {
-				f.calls[i].Timeout = -1
+	t.calls.gathering = nil
+	pending, failed := 1+len(f.scans), false
+	start := func(read *store.Read) {
+		read.At, read.Deadline = t.fetchAt(), now+callFetchTimeout
+		read.Done = func() {
+			if t.term != t {
+				return
 			}
+			defer t.chargeCalls(t.env.Now())
+			switch {
+			case read.Err != nil:
+				failed = true
+			case read.Scan != nil:
+				t.keepScanned(read)
+			default:
+				t.keepFetched(read.Rows, read.At)
+			}
+			if pending--; pending > 0 {
+				return
+			}
+			for i, waited := 0, t.env.Now()-now; i < len(f.calls); i++ {
+				if f.calls[i].Timeout -= waited; failed {
+					f.calls[i].Timeout = -1
+				}
+			}
+			t.resumeCalls(f.calls)
 		}
-		t.resumeCalls(f.calls)
+		t.stores.Start(read)
 	}
 	t.Counters.Fetches.Add(1)
-	t.stores.Start(&f.Read)
+	start(&f.Read)
+	for i := range f.scans {
+		start(&store.Read{Scan: &f.scans[i]})
+	}
 }
 
 // callSource implements Source for one run of a routine.
@@ -422,8 +442,10 @@ type callSource struct {
 	t  *term
 	th *thread
 	// copies has the values that were given out, since the routine's writes may point into them while those change the table.
-	copies  recent.Arena
-	missing []keys.Key
+	copies       recent.Arena
+	missing      []keys.Key
+	missingScans []store.Scan
+	client       reservation.Client
 	// needsMore says that the routine has asked for what only a request can have.
 	needsMore bool
 	// floor is what the commit must be stamped above, or 0 if the clock has not been read.
@@ -434,6 +456,7 @@ type callSource struct {
 
 func (s *callSource) begin(th *thread, c *call) *callSource {
 	s.t, s.th, s.missing, s.needsMore, s.floor = th.t, th, s.missing[:0], false, 0
+	s.client, s.missingScans = c.client(), s.missingScans[:0]
 	s.copies.Reuse()
 	return s
 }
@@ -450,17 +473,7 @@ func (s *callSource) Get(key keys.Key) []byte {
 }
 
 func (s *callSource) Peek(key keys.Key) []byte { return s.Get(key) }
-func (s *callSource) Missed() bool             { return len(s.missing) > 0 }
+func (s *callSource) Missed() bool             { return len(s.missing)+len(s.missingScans) > 0 }
 func (s *callSource) Rely(keys.Definition)     {}
-
-func (s *callSource) Scan(*store.Scan, []byte) store.Page {
-	s.needsMore = true
-	return store.Page{}
-}
-
-func (s *callSource) Taken(lock.Lock) bool {
-	s.needsMore = true
-	return false
-}
 
 func (s *callSource) Clock(began int64) int64 { return s.th.readClock(&s.floor, s.floor == 0, began) }

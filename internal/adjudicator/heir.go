@@ -1,9 +1,11 @@
 package adjudicator
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"tidewater/internal/adjudicator/rowtable"
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
@@ -27,26 +29,45 @@ const (
 	maxFollowLag, keepRowsFor = 10 * time.Second, time.Minute
 
 	// One key in sampleOneIn is sent, every sampleEvery. The number is a prime, so that it favours no key of a call.
-	sampleOneIn    = 509
-	sampleEvery    = 200 * time.Millisecond
-	maxSampleBytes = 32 << 10
+	sampleOneIn       = 509
+	sampleEvery       = 200 * time.Millisecond
+	maxSampleBytes    = 32 << 10
+	maxSampledFilters = 256
 )
 
 // lookedUp has a sample of the keys that an adjudicator has looked up, encoded one after another.
-type lookedUp struct{ keys []byte }
+type lookedUp struct {
+	keys []byte
+	// filters has one for each sampled scan that a filter answered.
+	filters []rowtable.FilterID
+}
 
-func (m *lookedUp) Fields(c *wire.Codec) { wire.Bytes(c, &m.keys) }
+func (m *lookedUp) Fields(c *wire.Codec) {
+	wire.Bytes(c, &m.keys)
+	wire.Each(c, &m.filters, func(c *wire.Codec, id *rowtable.FilterID) {
+		wire.Int(c, &id.Table)
+		wire.Int(c, &id.Prefix)
+		c.Require(0 < id.Prefix && id.Prefix <= math.MaxUint16)
+	})
+}
 
 // sample gathers the next lookedUp.
 type sample struct {
-	skip int
-	out  wire.Codec
+	skip, skipFilters int
+	filters           []rowtable.FilterID
+	out               wire.Codec
 }
 
 func (s *sample) note(key keys.Key, oneIn int) {
 	if s.skip--; s.skip < 0 {
 		s.skip = oneIn - 1
 		s.add(key)
+	}
+}
+
+func (s *sample) noteFilter(id rowtable.FilterID, oneIn int) {
+	if s.skipFilters--; s.skipFilters < 0 && len(s.filters) < maxSampledFilters {
+		s.skipFilters, s.filters = oneIn-1, append(s.filters, id)
 	}
 }
 
@@ -63,6 +84,7 @@ func (t *term) sendSample(epoch *cluster.Epoch, now time.Duration) {
 	m := new(lookedUp)
 	for _, th := range t.threads {
 		m.keys, th.sample.out = append(m.keys, th.sample.out.Buffer()...), wire.Codec{}
+		m.filters, th.sample.filters = append(m.filters, th.sample.filters...), nil
 	}
 	standby, elsewhere := epoch.Heirs()
 	if standby.Node != "" {
@@ -128,6 +150,11 @@ func (a *Adjudicator) takeSample(m *lookedUp) {
 	r := a.rows
 	if a.term != nil || r == nil {
 		return
+	}
+	for _, id := range m.filters {
+		if !r.FilterIsComplete(id) {
+			a.payForPass(purpose{id, true}, a.RowLimits.SampleOneIn)
+		}
 	}
 	read := new(store.Read)
 	for in := wire.Decoder(m.keys); in.More(); {

@@ -20,6 +20,9 @@ type intent struct {
 	round int
 	items []item
 	spans []spanItem
+	// itemByHash is nil, or has for each hash among the first indexed items the earliest that has it.
+	itemByHash map[uint64]int
+	indexed    int
 	// rerunnable says that the transaction can be run again by its coordinator.
 	rerunnable bool
 	// keepsStart says that it commits with the start that it came with, unless it is run again.
@@ -105,13 +108,31 @@ type item struct {
 
 // item returns the intent's item for a key, or nil.
 func (c *intent) item(key keys.Key) *item {
-	hash := key.Hash()
-	for i := range c.items {
+	hash, first := key.Hash(), 0
+	if len(c.items) > smallTxn {
+		var found bool
+		if first, found = c.indexItems()[hash]; !found {
+			return nil
+		}
+	}
+	for i := first; i < len(c.items); i++ {
 		if item := &c.items[i]; item.hash == hash && bytes.Equal(item.key, key) {
 			return item
 		}
 	}
 	return nil
+}
+
+func (c *intent) indexItems() map[uint64]int {
+	if c.itemByHash == nil {
+		c.itemByHash = make(map[uint64]int, len(c.items))
+	}
+	for ; c.indexed < len(c.items); c.indexed++ {
+		if _, found := c.itemByHash[c.items[c.indexed].hash]; !found {
+			c.itemByHash[c.items[c.indexed].hash] = c.indexed
+		}
+	}
+	return c.itemByHash
 }
 
 func (i *item) lock() lock.Lock {

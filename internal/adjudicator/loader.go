@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/adjudicator/rowtable"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/storage/store"
@@ -31,7 +32,7 @@ const (
 
 // purpose is what a table is scanned for.
 type purpose struct {
-	table     keys.Table
+	rowtable.FilterID
 	forFilter bool
 }
 
@@ -61,17 +62,20 @@ type loader struct {
 
 // noteMisses follows a read of keys that the table of rows lacked. Each stands for so many misses.
 func (a *Adjudicator) noteMisses(rows []recent.Row, weight int) {
-	l, now := &a.rows.loader, a.env.Now()
 	a.Counters.Rows.Misses.Add(uint64(len(rows)))
 	for _, row := range rows {
 		table := row.Key.Table()
 		if table < keys.FirstUserTable && (table != keys.NameTable || row.Value != nil) {
 			continue
 		}
-		p := l.pass(purpose{table, row.Value == nil})
-		if p == nil || now < p.notBefore {
-			continue
-		}
+		a.payForPass(purpose{rowtable.FilterID{Table: table}, row.Value == nil}, weight)
+	}
+}
+
+// payForPass counts so many misses toward a pass.
+func (a *Adjudicator) payForPass(wanted purpose, weight int) {
+	l := &a.rows.loader
+	if p := l.pass(wanted); p != nil && a.env.Now() >= p.notBefore {
 		p.credit = min(p.credit+weight*rowsPerMiss, maxCredit)
 		l.queueIfPaid(p)
 	}
@@ -127,10 +131,10 @@ func (a *Adjudicator) load(now time.Duration) time.Duration {
 	p := r.paid[0]
 	if p.left.Empty() {
 		if p.left, p.from = keys.All, nil; p.forFilter {
-			r.BeginFilter(p.table)
+			r.BeginFilter(p.FilterID)
 		}
 	}
-	switch since, filtered := r.FilterSince(p.table); {
+	switch since, filtered := r.FilterSince(p.FilterID); {
 	case p.forFilter && !filtered, !p.forFilter && !r.HasRoom():
 		p.left = keys.Set{}
 		r.endTurn(p, now)
@@ -160,10 +164,10 @@ func (p *pass) nextScans(limit int, urgent bool) (scans []store.Scan) {
 		count, limit = 4*count, max(limit/4, 1)
 	}
 	if p.from == nil { // Most tables are small, and one page of all buckets then spares 256 requests.
-		return []store.Scan{{Span: keys.Span{Table: p.table}, Buckets: keys.All, Limit: limit}}
+		return []store.Scan{{Span: keys.Span{Table: p.Table}, Buckets: keys.All, Limit: limit}}
 	}
 	for bucket := range p.left.Each() {
-		span := keys.Span{Table: p.table, Narrow: true, Bucket: bucket, Start: p.from[bucket]}
+		span := keys.Span{Table: p.Table, Narrow: true, Bucket: bucket, Start: p.from[bucket]}
 		if scans = append(scans, store.Scan{Span: span, Buckets: span.Buckets(), Limit: limit}); len(scans) == count {
 			break
 		}
@@ -186,7 +190,7 @@ func (a *Adjudicator) takePage(p *pass, read *store.Read) {
 	default:
 		p.from, page.Rows = map[keys.Bucket][]byte{}, nil // They will come again, bucket by bucket.
 	}
-	if p.forFilter && !r.ShowKeys(p.table, page.Rows, read.At, ended) || !p.forFilter && !r.Preload(page.Rows, read.At) {
+	if p.forFilter && !r.ShowKeys(p.FilterID, page.Rows, read.At, ended) || !p.forFilter && !r.Preload(page.Rows, read.At) {
 		p.left = keys.Set{}
 	}
 	a.Counters.Rows.Scanned.Add(uint64(len(page.Rows)))

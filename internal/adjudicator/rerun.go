@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/adjudicator/rowtable"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
@@ -78,7 +79,7 @@ const (
 const (
 	// A transaction that still needs more after this many extensions goes back to its gateway.
 	maxExtensions = 16
-	maxItems      = 2048
+	maxItems      = 4096
 	// A scan fetches fetchRows, or manyRows where that is evidently too few. One that expects a row or two
 	// fetches fewestRows, since the stores may still have some that have been taken meanwhile.
 	fewestRows, fetchRows, manyRows = 16, 64, 1024
@@ -273,6 +274,9 @@ func (s *source) Scan(q *store.Scan, filter []byte) store.Page {
 	if w := s.x.thread.useRange(q, filter); w != nil {
 		s.lastRange = w
 		return pageOf(w.rows, w.span, q)
+	}
+	if page, knowledge := s.x.thread.scanRows(q, &s.x.thread.rowCopies); knowledge >= rowtable.Vacant {
+		return page
 	}
 	var best *spanItem
 	refiltered, long := false, s.lastRange != nil || s.x.extensions > 0

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/adjudicator/reservation"
+	"tidewater/internal/adjudicator/rowtable"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
@@ -24,6 +25,7 @@ type thread struct {
 	busy   time.Duration
 	hits   uint64
 	sample sample
+	cursor rowtable.Cursor
 	// cold says that a call of its batch has missed. The others' listed keys are then looked up first, which costs less than a run in vain.
 	cold bool
 	// rowCopies has the rows that reruns took from the table lately. Its memory is never used again.

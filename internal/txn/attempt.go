@@ -130,7 +130,7 @@ func (a *attempt) reset(b backing) {
 	clear(rows)
 	var spareIndex map[uint64]int32
 	// Every connection has an attempt, but an adjudicator only one, which may keep room for any rerun.
-	if _, beside := b.(*accepted); beside && cap(rows) <= 2*maxBrought {
+	if _, beside := b.(*accepted); beside && cap(rows) <= 2*maxRerunKeys {
 		if spareIndex = a.spareIndex; a.byHash != nil {
 			clear(a.byHash)
 			spareIndex = a.byHash

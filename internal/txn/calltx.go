@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// maxUnwatchedSteps is far below a rerun's allowance, because no watchdog stands behind the count.
-	maxUnwatchedSteps = maxRerunSteps / 8
+	// A call has a rerun's allowance. But no watchdog stands behind the count, and the clock is read only between
+	// two Steps. So none of those may be for more than maxUnwatchedSteps.
+	maxUnwatchedSteps = int(250 * time.Microsecond / StepWork)
 	// maxUnwatchedTime ends a call whose count is far too low.
-	maxUnwatchedTime = adjudicator.MaxWork
+	maxUnwatchedTime = adjudicator.MaxWork / 2
 	// These bound what a CallTx remembers of keys.SchemaTable: the catalog's version, and some barriers.
 	maxSchemaRows, maxSchemaRowBytes = 32, 64
 )
@@ -35,7 +36,7 @@ type CallTx struct {
 
 // Begin starts an attempt, with the arguments of adjudicator.Routine.Run.
 func (c *CallTx) Begin(source adjudicator.Source, schema uint64, arguments []byte) error {
-	c.accepted, c.due = accepted{source: source, attempt: &c.attempt, allowed: maxUnwatchedSteps}, 0
+	c.accepted, c.due = accepted{source: source, attempt: &c.attempt, allowed: maxRerunSteps}, 0
 	if c.reset(&c.accepted); schema != c.schema {
 		c.schema, c.schemaRows = schema, nil
 	}
@@ -44,10 +45,12 @@ func (c *CallTx) Begin(source adjudicator.Source, schema uint64, arguments []byt
 
 // Step implements Tx.
 func (c *CallTx) Step(n int) error {
-	if now := c.Elapsed(); c.due == 0 {
+	now := c.Elapsed()
+	if c.due == 0 {
 		c.due = now + maxUnwatchedTime
-	} else if now > c.due {
-		n += maxUnwatchedSteps + 1
+	}
+	if now > c.due || n > maxUnwatchedSteps {
+		n += maxRerunSteps + 1
 	}
 	return c.attempt.Step(n)
 }

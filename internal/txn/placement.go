@@ -2,6 +2,7 @@ package txn
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +37,8 @@ const (
 	// to maxSentBack, the template stays at the gateway for barredFor.
 	sentBackWeight, maxSentBack = 32, 8 * 32
 	barredFor                   = 10 * time.Second
-	// maxCallSteps keeps at the gateways the transactions of which a few thousand a second would fill the adjudicator's thread.
+	// maxCallSteps keeps at the gateways the transactions of which a few thousand a second would fill the adjudicator's thread,
+	// unless they are run again there anyway.
 	maxCallSteps = int(250 * time.Microsecond / StepWork)
 	// When the adjudicator is short of time, calls of over lightSteps leave it twice as fast as the others.
 	lightSteps = int64(20 * time.Microsecond / StepWork)
@@ -217,12 +219,18 @@ func (r *runner) learnPlacement(o outcome) {
 	}
 	t.rows.Store(int64(r.rowsUsed()))
 	t.steps.Store(int64(r.steps))
-	t.noteAttempt(conflicted && r.suitsAdjudicator(), now)
+	t.noteAttempt(conflicted && r.suitsAdjudicator(o.commit != nil && o.commit.Reruns > 0 && !o.commit.Commuted), now)
 }
 
-// suitsAdjudicator reports whether the last attempt would have been quick as a call. One that scans brings its rows
-// along, where the adjudicator would have to fetch them.
-func (r *runner) suitsAdjudicator() bool {
-	return r.rerunnable(r.program, r.answer) && len(r.spans) == 0 && len(r.rows) <= smallAttempt && r.steps <= maxCallSteps &&
-		!r.triesLocks && r.bareNotifications() == 0
+// suitsAdjudicator reports whether the last attempt would have done well as a call. One that was run again there costs
+// that thread no more as a call, however long it is.
+func (r *runner) suitsAdjudicator(wasRerun bool) bool {
+	return r.rerunnable(r.program, r.answer) && r.bareNotifications() == 0 && (wasRerun && r.writes > 0 || r.steps <= maxCallSteps) &&
+		!slices.ContainsFunc(r.spans, func(read spanRead) bool { return !read.suitsCall() })
+}
+
+// suitsCall reports whether an adjudicator is likely to have the rows of such a scan: a few under one prefix, or the head of a queue.
+// Any others it would have to fetch for each call, where a request brings them along.
+func (read *spanRead) suitsCall() bool {
+	return read.span.Narrow && read.examined < adjudicator.MaxCallScan || read.skims != nil && (read.stopped || read.examined <= maxBrought)
 }

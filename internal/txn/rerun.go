@@ -23,8 +23,10 @@ const StepWork = 128 * time.Nanosecond
 // What does not fit in these is tried again at its gateway, and takes turns like an interactive transaction.
 const (
 	maxRerunSteps = int(adjudicator.MaxWork / StepWork)
-	maxRerunBytes = 512 << 10
+	maxRerunBytes = 960 << 10
 	maxScanned    = 4096
+	// maxRerunKeys is enough for a statement that changes 200 rows, and moves four entries of indexes for each.
+	maxRerunKeys = 2048
 )
 
 // programFormat is the one in which programs last changed their layout or meaning. One of another goes back to its gateway.
@@ -190,10 +192,10 @@ func clientOf(program []byte) uint16 {
 
 // rerunnable reports whether the attempt was small enough to be run again beside an adjudicator.
 func (a *attempt) rerunnable(program, answer []byte) bool {
-	if program == nil || a.needsGateway || a.steps > maxRerunSteps/2 || a.brought > maxScanned || len(a.rows)+len(a.spans) > maxBrought {
+	if program == nil || a.needsGateway || a.steps > maxRerunSteps*3/4 || a.brought > maxScanned || len(a.rows) > maxRerunKeys || len(a.spans) > maxBrought {
 		return false
 	}
-	return len(program)+len(answer)+a.requestBytes()+a.valueBytes <= maxRerunBytes/2
+	return len(program)+len(answer)+a.requestBytes()+a.valueBytes <= maxRerunBytes*3/4
 }
 
 // Missed implements Scout.

@@ -30,6 +30,9 @@ type spanRead struct {
 	kept kept
 	// covered is about how many rows a reservation of the read would keep writers from.
 	covered int
+	// examined counts the rows that it went through, matching or not, and stopped says that a visit ended it.
+	examined int
+	stopped  bool
 }
 
 // checked reports whether a level checks the read.
@@ -60,7 +63,7 @@ func newSpanRead(span keys.Span, opts ScanOptions) spanRead {
 // Scan implements Tx.
 func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
-	whole := store.Scan{Span: span, Buckets: span.Buckets(), Reverse: opts.Reverse, Limit: firstPage}
+	whole := store.Scan{Span: span, Buckets: span.Buckets(), Reverse: opts.Reverse, Limit: firstPage, Fixed: opts.Fixed}
 	if !opts.Buckets.Empty() {
 		whole.Buckets = opts.Buckets
 	}
@@ -82,7 +85,7 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		a.readSpan(read, opts.Reverse)
 	}()
 	var found foundRows
-	if err := a.visitPages(whole, opts, &read.span, &found, visit); err != nil {
+	if err := a.visitPages(whole, opts, &read, &found, visit); err != nil {
 		return err
 	}
 	if read.covered = found.count; !found.tooMany {
@@ -93,8 +96,8 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 	return nil
 }
 
-// visitPages does the work of Scan. If a visit ends it, it narrows visited to the part of the span that it went through.
-func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, visited *keys.Span, found *foundRows, visit func(keys.Key, []byte) (bool, error)) error {
+// visitPages does the work of Scan. If a visit ends it, it narrows the read to the part of the span that it went through.
+func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, read *spanRead, found *foundRows, visit func(keys.Key, []byte) (bool, error)) error {
 	own := whole.Sort(a.WritesIn(whole.Span, opts.AsOf))
 	for i := 0; opts.Match != nil && i < len(own); i++ {
 		if r := &own[i]; r.Value != nil && !opts.Match(r.Key, r.Value) {
@@ -111,6 +114,7 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, visited *keys.S
 			ownHere = q.Before(own, page.Edge)
 		}
 		own = own[len(ownHere):]
+		all := page.Rows
 		if opts.Match != nil {
 			page.Rows = matching(page.Rows, opts.Match)
 		}
@@ -124,12 +128,14 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, visited *keys.S
 			more, err := a.visitRow(r, opts.Mode, opts.Use, visit)
 			if !more || err != nil {
 				edge := q.EdgeAfter(r.Key)
-				*visited, _ = whole.Split(edge)
+				read.span, _ = whole.Split(edge)
+				read.examined, read.stopped = read.examined+len(q.Before(all, edge)), true
 				a.bring(found, q.Before(page.Rows, edge))
 				return err
 			}
 		}
 		a.bring(found, page.Rows)
+		read.examined += len(all)
 		if !page.More {
 			return nil
 		}

@@ -140,7 +140,7 @@ func (v *surveyor) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, [
 	defer func(brought int) { a.brought = brought }(a.brought)
 	a.brought, opts.Mode, opts.Leads = maxBrought, Plain, false
 	count := 0
-	err := a.visitPages(whole, opts, &span, new(foundRows), func(key keys.Key, value []byte) (bool, error) {
+	err := a.visitPages(whole, opts, new(spanRead), new(foundRows), func(key keys.Key, value []byte) (bool, error) {
 		count++
 		return visit(key, value)
 	})

@@ -213,6 +213,8 @@ type ScanOptions struct {
 	AsOf Command
 	// Expect is how many rows the caller will probably visit, or 0 if it cannot tell.
 	Expect int
+	// Fixed is as in a store.Scan.
+	Fixed int
 	// Buckets, if not empty, has the bucket of every key that the span could hold.
 	Buckets keys.Set
 	// Leads says that the values are keys, which visit is going to Get one by one.

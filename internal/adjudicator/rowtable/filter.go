@@ -3,6 +3,7 @@ package rowtable
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
@@ -20,18 +21,28 @@ const (
 	// A filter that cannot grow fills its last layer up to overfill times, at which a third of absent keys get through. Then it is dropped.
 	overfill   = 4
 	maxFilters = 1024
+	// A table that has maxPerTable filters gets no more of prefixes, since each insert pays for all.
+	maxPerTable = 8
 )
 
+// FilterID names a filter. It has a table's whole keys, or if Prefix is not 0 the first so many bytes of their columns.
+// One of prefixes answers the commonest scan, that for the children of a row which has just been inserted.
+type FilterID struct {
+	Table  keys.Table
+	Prefix int
+}
+
 type filters struct {
-	memory       *memory
-	byTable      map[keys.Table]*filter
-	bytes, limit int
+	memory              *memory
+	byTable             map[keys.Table][]*filter
+	count, bytes, limit int
 	// some counts the filters by the low bits of their tables' ids, which spares most other keys the map.
 	some [256]uint16
 }
 
 // filter knows keys that have no row. Invariant: it has every key that has a row in a bucket that is complete.
 type filter struct {
+	FilterID
 	// since is when it was begun, and scannedAt the latest timestamp of any page that it was shown.
 	since, scannedAt clock.Timestamp
 	complete         keys.Set
@@ -72,22 +83,46 @@ func (f *filter) has(hash uint64) bool {
 	return false
 }
 
-func (s *filters) of(table keys.Table) *filter {
+// of returns the filters of a table.
+func (s *filters) of(table keys.Table) []*filter {
 	if s.some[uint8(table)] == 0 {
 		return nil
 	}
 	return s.byTable[table]
 }
 
+func (s *filters) find(id FilterID) *filter {
+	for _, f := range s.of(id.Table) {
+		if f.Prefix == id.Prefix {
+			return f
+		}
+	}
+	return nil
+}
+
+func (f *filter) hashOf(key keys.Key) uint64 {
+	if f.Prefix > 0 {
+		key = key[:min(keys.HeaderLen+f.Prefix, len(key))]
+	}
+	return key.StableHash()
+}
+
+// denies reports whether a filter, which may be nil, shows that a key has no row.
+func (f *filter) denies(key keys.Key) bool {
+	return f != nil && f.complete.Has(key.Bucket()) && !f.has(f.hashOf(key))
+}
+
 // lack reports whether a key is known to have no row.
-func (s *filters) lack(key keys.Key) bool {
-	f := s.of(key.Table())
-	return f != nil && f.complete.Has(key.Bucket()) && !f.has(key.StableHash())
+func (s *filters) lack(key keys.Key) bool { return s.find(FilterID{Table: key.Table()}).denies(key) }
+
+// lackPrefix reports whether it is known that no row's key begins with some bytes.
+func (s *filters) lackPrefix(prefix keys.Key) bool {
+	return s.find(FilterID{prefix.Table(), len(prefix.Columns())}).denies(prefix)
 }
 
 func (s *filters) warm(key keys.Key) (sum uint64) {
-	if f := s.of(key.Table()); f != nil {
-		hash := key.StableHash()
+	for _, f := range s.of(key.Table()) {
+		hash := f.hashOf(key)
 		for _, l := range f.layers {
 			sum += l.block(hash)[0]
 		}
@@ -95,25 +130,29 @@ func (s *filters) warm(key keys.Key) (sum uint64) {
 	return sum
 }
 
-// add puts a key in its table's filter, if that has one. A key that is likely to be new is not looked for first.
+// add puts a key in its table's filters. A whole key that is likely to be new is not looked for first.
 func (s *filters) add(key keys.Key, likelyNew bool) {
-	f := s.of(key.Table())
-	if f == nil {
-		return
+	for _, f := range s.of(key.Table()) {
+		s.addTo(f, key, likelyNew)
 	}
-	hash := key.StableHash()
-	if !likelyNew && f.has(hash) {
-		return
+}
+
+// addTo reports false if the filter was full, and has been dropped.
+func (s *filters) addTo(f *filter, key keys.Key, likelyNew bool) bool {
+	hash := f.hashOf(key)
+	if (!likelyNew || f.Prefix > 0) && f.has(hash) {
+		return true
 	}
 	if f.inLast >= f.reviewAt && !s.review(f) {
-		s.drop(key.Table())
-		return
+		s.drop(f)
+		return false
 	}
 	b := f.layers[len(f.layers)-1].block(hash)
 	for i, word := range pattern(hash) {
 		b[i] |= word
 	}
 	f.inLast++
+	return true
 }
 
 // review readies a filter's next layer when the last is nearly full, and goes on to it when that is full. It reports false if the filter is of no more use.
@@ -148,11 +187,14 @@ func (s *filters) newLayer(last int) layer {
 	return l
 }
 
-func (s *filters) drop(table keys.Table) {
-	f := s.of(table)
-	if f == nil {
-		return
+func (s *filters) dropAll(table keys.Table) {
+	for _, f := range s.of(table) {
+		s.drop(f)
 	}
+}
+
+// drop leaves the table's list as it is, since a caller may be going through that.
+func (s *filters) drop(f *filter) {
 	if f.next != nil {
 		f.add(f.next)
 	}
@@ -160,46 +202,60 @@ func (s *filters) drop(table keys.Table) {
 		s.bytes -= len(l) * blockBytes
 		release(s.memory, l)
 	}
-	delete(s.byTable, table)
-	s.some[uint8(table)]--
+	others := slices.DeleteFunc(slices.Clone(s.byTable[f.Table]), func(other *filter) bool { return other == f })
+	if s.byTable[f.Table] = others; len(others) == 0 {
+		delete(s.byTable, f.Table)
+	}
+	s.some[uint8(f.Table)]--
+	s.count--
 }
 
-// BeginFilter gives a table a filter, unless it has one or there is no room. That tells nothing until it is shown the table's keys.
-func (t *Table) BeginFilter(table keys.Table) {
+// BeginFilter makes a filter, unless it exists or there is no room. That tells nothing until it is shown its table's keys.
+func (t *Table) BeginFilter(id FilterID) {
 	s, f := &t.filters, &filter{since: t.through}
-	if s.of(table) != nil || len(s.byTable) == maxFilters {
+	if f.FilterID = id; s.find(id) != nil || s.count == maxFilters || id.Prefix > 0 && len(s.of(id.Table)) >= maxPerTable {
 		return
 	}
 	if first := s.newLayer(0); first != nil {
 		f.add(first)
-		s.byTable[table] = f
-		s.some[uint8(table)]++
+		s.byTable[id.Table] = append(s.byTable[id.Table], f)
+		s.some[uint8(id.Table)]++
+		s.count++
 	}
 }
 
-// FilterSince returns the least timestamp at which a table may be scanned for its filter, or false if it has none.
-func (t *Table) FilterSince(table keys.Table) (clock.Timestamp, bool) {
-	if f := t.filters.of(table); f != nil {
+// FilterSince returns the least timestamp at which a table may be scanned for a filter, or false if that does not exist.
+func (t *Table) FilterSince(id FilterID) (clock.Timestamp, bool) {
+	if f := t.filters.find(id); f != nil {
 		return f.since, true
 	}
 	return 0, false
 }
 
-// ShowKeys adds the next page of a scan to a table's filter. With that page, it has been shown all of the buckets that have ended.
+// FilterIsComplete reports whether a filter exists, and has been shown all of its table.
+func (t *Table) FilterIsComplete(id FilterID) bool {
+	f := t.filters.find(id)
+	return f != nil && f.complete == keys.All
+}
+
+// ShowKeys adds the next page of a scan to a filter. With that page, it has been shown all of the buckets that have ended.
 // Each page may have a timestamp of its own. It reports false if the filter is gone, and the scan in vain.
-func (t *Table) ShowKeys(table keys.Table, rows []recent.Row, at clock.Timestamp, ended keys.Set) bool {
-	if since, ok := t.FilterSince(table); ok && (at < since || at > t.through) {
-		t.filters.drop(table) // The page may lack a key that no write has added.
+func (t *Table) ShowKeys(id FilterID, rows []recent.Row, at clock.Timestamp, ended keys.Set) bool {
+	f := t.filters.find(id)
+	if f == nil {
+		return false
+	}
+	if at < f.since || at > t.through {
+		t.filters.drop(f) // The page may lack a key that no write has added.
+		return false
 	}
 	for i := range rows {
-		t.filters.add(rows[i].Key, true)
+		if !t.filters.addTo(f, rows[i].Key, true) {
+			return false
+		}
 	}
-	f := t.filters.of(table)
-	if f != nil {
-		f.complete = f.complete.Union(ended)
-		f.scannedAt = max(f.scannedAt, at)
-	}
-	return f != nil
+	f.complete, f.scannedAt = f.complete.Union(ended), max(f.scannedAt, at)
+	return true
 }
 
 // NextFiltered returns the first table from one on that has a filter, if there is any.
@@ -215,6 +271,5 @@ func (t *Table) NextFiltered(from keys.Table) (next keys.Table, found bool) {
 // Denies reports whether a filter says that a key had no row at a timestamp. It cannot say so of a time before its
 // last page was scanned, since it was never shown the keys that had been deleted by then.
 func (t *Table) Denies(key keys.Key, at clock.Timestamp) bool {
-	f := t.filters.of(key.Table())
-	return f != nil && f.scannedAt <= at && at <= t.through && t.filters.lack(key)
+	return at <= t.through && slices.ContainsFunc(t.filters.of(key.Table()), func(f *filter) bool { return f.scannedAt <= at && f.denies(key) })
 }

@@ -1,7 +1,8 @@
 // Package rowtable keeps the newest values of rows in memory, for an adjudicator and its heirs.
 //
 // A Table is shown every write in order, so a row that it has once had stays exact at no cost. It is a cache all the same: it
-// evicts, and for a key that it knows nothing of it says so. Bloom filters let it tell that most new keys have no row (filter.go).
+// evicts, and for a key that it knows nothing of it says so. Bloom filters let it tell that most new keys have no row (filter.go),
+// and directories let it answer short scans (spans.go).
 //
 // Rows lie in segments outside Go's heap, where the collector neither walks them nor doubles its goal for them. Segments
 // form three queues, by which rows that are only written never push out those that are read (queues.go).
@@ -39,7 +40,8 @@ type Table struct {
 
 	index index
 	segments
-	filters filters
+	filters     filters
+	directories directories
 
 	evicted uint64
 	hashes  []uint64
@@ -59,7 +61,7 @@ func New(through clock.Timestamp, limit int) *Table {
 		return New(through, limit/2) // The system has no address space for that much.
 	}
 	t.segments, t.index = newSegments(t.memory, arena), newIndex(t.memory, indexBytes)
-	t.filters = filters{memory: t.memory, limit: limit / 8, byTable: map[keys.Table]*filter{}}
+	t.filters = filters{memory: t.memory, limit: limit / 8, byTable: map[keys.Table][]*filter{}}
 	return t
 }
 
@@ -154,7 +156,13 @@ func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) {
 
 func (t *Table) apply(w *keys.Write, hash uint64, to queueID) {
 	if table, dropped := w.Key.DroppedTable(); dropped {
-		t.filters.drop(table) // Its rows are left to be evicted, since its id is never used again.
+		t.directories.drop(table)
+		t.filters.dropAll(table) // Its rows are left to be evicted, since its id is never used again.
+	}
+	if t.directories.of(w.Key.Table()) != nil {
+		if old, _ := t.find(w.Key, hash); old == nil || (old.kind() == absent) != (w.Value == nil) {
+			t.relist(w.Key, w.Value != nil)
+		}
 	}
 	old, place := t.find(w.Key, hash)
 	existed := old != nil && old.kind() == present
@@ -258,6 +266,7 @@ func (t *Table) Rewind(to clock.Timestamp, void iter.Seq[keys.Key]) {
 		if r, place := t.find(key, hash); r != nil {
 			t.remove(hash, place)
 		}
+		t.eachDirectory(key, func(_ record, hash uint64, place int, _ []byte) { t.remove(hash, place) })
 	}
 	t.through, t.horizon = to, to
 }
@@ -270,7 +279,7 @@ func (t *Table) Pages() int { return len(t.all) }
 func (t *Table) Page(page int, at clock.Timestamp) iter.Seq[recent.Row] {
 	return func(yield func(recent.Row) bool) {
 		for _, r := range records(t.content(page)) {
-			known := r.kind() != opaque && r.asOf() <= at && at <= t.through
+			known := r.kind() != opaque && r.key().Table() != directoryTable && r.asOf() <= at && at <= t.through
 			if known && !yield(recent.Row{Key: r.key(), Version: r.asOf(), Value: r.value()}) {
 				return
 			}
@@ -286,5 +295,5 @@ type Usage struct {
 
 // Usage returns what the table holds.
 func (t *Table) Usage() Usage {
-	return Usage{t.index.count, len(t.all)*t.segmentBytes + t.index.bytes + t.filters.bytes, len(t.filters.byTable), t.evicted}
+	return Usage{t.index.count, len(t.all)*t.segmentBytes + t.index.bytes + t.filters.bytes, t.filters.count, t.evicted}
 }

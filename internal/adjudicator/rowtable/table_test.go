@@ -85,7 +85,7 @@ func TestTableNeverContradictsTheDatabase(t *testing.T) {
 				at := lately()
 				table.Fill(key, snapshots[at][string(key)], at)
 			case n < 58:
-				table.BeginFilter(key.Table())
+				table.BeginFilter(FilterID{Table: key.Table()})
 			case n < 63:
 				at, rows := lately(), []recent.Row(nil)
 				for _, k := range slices.Sorted(maps.Keys(snapshots[at])) {
@@ -93,7 +93,7 @@ func TestTableNeverContradictsTheDatabase(t *testing.T) {
 						rows = append(rows, recent.Row{Key: keys.Key(k), Value: value})
 					}
 				}
-				table.ShowKeys(key.Table(), rows, at, keys.All)
+				table.ShowKeys(FilterID{Table: key.Table()}, rows, at, keys.All)
 				table.Preload(rows, at)
 			case n < 64:
 				cut := max(table.Through()-clock.Timestamp(random.IntN(5)), readAt)
@@ -152,8 +152,8 @@ func TestMemoryStaysLevelUnderChurn(t *testing.T) {
 
 func TestFilterKnowsMostNewKeysUntilItIsFull(t *testing.T) {
 	table, value := New(0, 4<<20), []byte{1}
-	table.BeginFilter(entries)
-	table.ShowKeys(entries, nil, 0, keys.All)
+	table.BeginFilter(FilterID{Table: entries})
+	table.ShowKeys(FilterID{Table: entries}, nil, 0, keys.All)
 	missed := func(from, to int) (count int) {
 		for n := from; n < to; n++ {
 			if _, known := table.get(keyOf(entries, n)); !known {
@@ -173,7 +173,7 @@ func TestFilterKnowsMostNewKeysUntilItIsFull(t *testing.T) {
 
 func TestDroppingATableFreesItsFilter(t *testing.T) {
 	table := New(0, 1<<20)
-	table.BeginFilter(entries)
+	table.BeginFilter(FilterID{Table: entries})
 	if table.write(keys.Insert, keys.Dropped(entries), []byte{}); table.Usage().Filters != 0 || table.filters.bytes != 0 {
 		t.Errorf("the table has %+v", table.Usage())
 	}
@@ -186,8 +186,8 @@ func TestNamesAreLeftToTheStores(t *testing.T) {
 	if _, known := table.get(name); known || table.Keeps(name) {
 		t.Error("the table vouches for a name")
 	}
-	table.BeginFilter(keys.NameTable)
-	table.ShowKeys(keys.NameTable, nil, table.Through(), keys.All)
+	table.BeginFilter(FilterID{Table: keys.NameTable})
+	table.ShowKeys(FilterID{Table: keys.NameTable}, nil, table.Through(), keys.All)
 	if table.write(keys.Insert, name, []byte{1}); table.filters.lack(name) {
 		t.Error("the filter lacks a name that was used again")
 	}
@@ -223,8 +223,8 @@ func BenchmarkFare(b *testing.B) {
 		table.Apply(load, table.Through()+1)
 	}
 	loaded := table.Usage().Bytes
-	table.BeginFilter(entries)
-	table.ShowKeys(entries, nil, table.Through(), keys.All)
+	table.BeginFilter(FilterID{Table: entries})
+	table.ShowKeys(FilterID{Table: entries}, nil, table.Through(), keys.All)
 	var writes [2 * batch]keys.Write
 	var hashes [2 * batch]uint64
 	next := 0

@@ -198,6 +198,15 @@ func PrefixEnd(prefix []byte) []byte {
 	return nil
 }
 
+// IsPrefixEnd reports whether end is a bound, and the PrefixEnd of prefix.
+func IsPrefixEnd(end, prefix []byte) bool {
+	last := len(prefix) - 1
+	for last >= 0 && prefix[last] == 0xff {
+		last--
+	}
+	return last >= 0 && len(end) == last+1 && end[last] == prefix[last]+1 && bytes.Equal(end[:last], prefix[:last])
+}
+
 // In returns the key with the same columns in another table.
 func (k Key) In(table Table) Key {
 	other := slices.Clone(k)

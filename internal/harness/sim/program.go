@@ -218,7 +218,7 @@ func (x *execution) do(s step) {
 			x.deleted, x.signed, x.err = true, false, x.tx.Write(keys.Delete, rowKey(claimTable, s.row), nil)
 		}
 	case history:
-		x.scan(keys.Span{Table: entryTable, Start: []byte{s.row}, End: []byte{s.row + 1}, Narrow: true, Bucket: card.Bucket()}, s.arg)
+		x.scanWith(keys.Span{Table: entryTable, Start: []byte{s.row}, End: []byte{s.row + 1}, Narrow: true, Bucket: card.Bucket()}, s.arg, txn.ScanOptions{Fixed: 1})
 	case survey:
 		x.scan(keys.Span{Table: cardTable + 2*keys.Table(s.row%2), Start: []byte{s.row / 2}}, s.arg)
 	case sift:

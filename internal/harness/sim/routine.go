@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"slices"
 
 	"tidewater/internal/adjudicator"
@@ -35,8 +34,6 @@ type routine struct {
 }
 
 func openRoutine(template []byte) adjudicator.Routine { return &routine{template: template} }
-
-var errNotTyped = errors.New("a routine cannot scan")
 
 func (r *routine) Program(dst, arguments []byte) []byte {
 	return append(append(dst, r.template...), arguments...)
@@ -106,8 +103,21 @@ func (r *routine) GetColumns(key keys.Key, mode txn.ReadMode, _ *txn.Use, _ txn.
 	return r.Get(key, mode)
 }
 
-func (r *routine) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error {
-	return errNotTyped
+// Scan goes through a real call's Tx, which is given the writes so far.
+func (r *routine) Scan(span keys.Span, options txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
+	var tx txn.CallTx
+	if err := tx.Begin(r.source, r.schema, nil); err != nil {
+		return err
+	}
+	for _, w := range r.log {
+		tx.Put(max(w.Op, keys.Update), w.Key, w.Value)
+	}
+	return tx.Scan(span, options, func(key keys.Key, value []byte) (bool, error) {
+		if options.Mode == txn.ForUpdate {
+			r.locked = append(r.locked, locks.Lock{Mode: locks.Exclusive, Key: key})
+		}
+		return visit(key, value)
+	})
 }
 
 func (r *routine) Write(op keys.Op, key keys.Key, value []byte) error {

@@ -189,7 +189,7 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 	if a.Point() {
 		return !a.readPoint(f, prefix) || next(f)
 	}
-	opts := txn.ScanOptions{Reverse: a.Reverse}
+	opts := txn.ScanOptions{Reverse: a.Reverse, Fixed: len(prefix.Columns())}
 	if len(a.Equal) == 0 {
 		opts.Buckets = a.bucketsBetween(from, to)
 	}

@@ -185,7 +185,7 @@ func (x *IndexWriter) Refuse(f *Frame, values []types.Value) {
 func (x *IndexWriter) Duplicated(f *Frame, values []types.Value) bool {
 	prefix, entries := appendKey(nil, x.Index.ID, x.Orders, values), 0
 	span := keys.Span{Table: x.Index.ID, Start: prefix.Columns(), End: keys.PrefixEnd(prefix.Columns()), Narrow: true, Bucket: prefix.Bucket()}
-	return !f.Scan(span, txn.ScanOptions{Mode: txn.Guard, Expect: 2}, func(keys.Key, []byte) bool {
+	return !f.Scan(span, txn.ScanOptions{Mode: txn.Guard, Expect: 2, Fixed: len(span.Start)}, func(keys.Key, []byte) bool {
 		entries++
 		return entries < 2
 	})

@@ -11,12 +11,14 @@ import (
 )
 
 // A call of a built-in function cannot be stopped, and what it is charged is an estimate. Where no watchdog stands behind
-// that estimate, a statement may use only these, whose time goes by the sizes of their arguments and results.
+// that estimate, a statement may use only these, whose time goes by the sizes of their arguments and results, or which pay as they go.
 var predictable = strings.Fields(`+ - * / % = <> < <= > >= || & | # << >> -> ->> #> #>> ?
 	abs sign mod round trunc floor ceil ceiling now transaction_timestamp statement_timestamp clock_timestamp date_trunc date_part extract
 	timezone to_timestamp make_interval random gen_random_uuid uuid_generate_v4 length char_length octet_length lower upper left right substr
 	btrim concat concat_ws md5 hashtext hashtextextended cardinality array_length array_upper array_append array_cat unnest generate_series
-	to_jsonb jsonb_build_object jsonb_build_array jsonb_set jsonb_typeof jsonb_array_length jsonb_array_elements`)
+	to_jsonb jsonb_build_object jsonb_build_array jsonb_set jsonb_typeof jsonb_array_length jsonb_array_elements
+	jsonb_array_elements_text jsonb_extract_path jsonb_extract_path_text jsonb_each jsonb_each_text jsonb_strip_nulls #-
+	~~ !~~ starts_with ltrim rtrim array_lower array_prepend generate_subscripts`)
 
 func (u *Unit) noteBuiltin(fn *builtin.Func) {
 	// The numbers in a json are written out when it becomes a jsonb.
@@ -66,5 +68,5 @@ func (u *Unit) Unpredictable() string {
 
 // Predictable reports whether the function takes a short time, whatever its arguments.
 func (n *Native) Predictable() bool {
-	return slices.Contains([]string{"current_user", "session_user", "pg_notify", "pg_trigger_depth"}, strings.TrimPrefix(n.Name, "pg_catalog."))
+	return slices.Contains([]string{"current_user", "session_user", "nextval", "pg_notify", "pg_trigger_depth"}, strings.TrimPrefix(n.Name, "pg_catalog."))
 }

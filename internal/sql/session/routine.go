@@ -12,7 +12,8 @@ import (
 	"tidewater/internal/txn"
 )
 
-// restAfterOverrun is how many calls a routine leaves to the watchdog's runner, once one has used up its work.
+// restAfterOverrun is how many calls a routine leaves to the watchdog's runner, once two in quick succession have used up their work.
+// One alone is mostly a thread that was not run.
 const restAfterOverrun = 1024
 
 // maxKeyArgument bounds the parameters that Keys reads, since nothing counts its work.
@@ -30,8 +31,8 @@ type routine struct {
 	plans []*engine.Plan
 	// schema is the number that the last call was given.
 	schema uint64
-	// rests counts the calls that it is still to give up untried.
-	rests int
+	// rests counts the calls that it is still to give up untried, and probation those among which another overrun makes it rest.
+	rests, probation int
 
 	answer []byte
 	key    keys.Key
@@ -62,10 +63,14 @@ func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	if t.tx.Begin(source, schema, arguments) != nil {
 		return nil
 	}
+	t.probation = max(t.probation-1, 0)
 	commit, err := t.attempt(schema, arguments)
 	switch result := t.tx.Result(t.answer, err); {
 	case result.Ending == adjudicator.OutOfWork:
-		t.rests = restAfterOverrun
+		if t.probation > 0 {
+			t.rests = restAfterOverrun
+		}
+		t.probation = restAfterOverrun / 16
 	case result.Ending == adjudicator.Unprepared, result.Ending == adjudicator.Finished && commit:
 		return result
 	}

@@ -87,9 +87,9 @@ func (s *Session) beginTrail() {
 // with its shortcut's, whatever other sessions have made of the statement since.
 func (s *Session) guessShape(st *statement) *shape {
 	guess := st.latest.Load()
-	if taken := &s.loan.taken; s.loan.resumes {
+	if taken := &s.loan.taken; s.loan.resumes && len(taken.guesses) > 0 {
 		guess, taken.guesses = taken.guesses[0], taken.guesses[1:]
-	} else if s.trail.stage == beforeCall {
+	} else if !s.loan.resumes && s.trail.stage == beforeCall {
 		s.trail.guesses = append(s.trail.guesses, guess)
 	}
 	return guess

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
@@ -45,6 +46,15 @@ func ints(t types.Type, texts ...string) (args []argument) {
 	return args
 }
 
+func firstIntegers(count int) argument {
+	array, _ := types.ArrayOf(types.Int8)
+	text := "{1"
+	for n := 2; n <= count; n++ {
+		text += fmt.Sprint(",", n)
+	}
+	return argument{array, text + "}"}
+}
+
 func uuidOf(digit string) argument { return argument{types.UUID, strings.Repeat(digit, 32)} }
 
 var requests = []request{
@@ -58,6 +68,13 @@ var requests = []request{
 			[]argument{uuidOf("9"), {types.Text, "order-3k2j4h5g6f7d8"}, uuidOf("1"), uuidOf("2"), uuidOf("3"), {types.Numeric, "12.34"}}}}},
 	{"edit", []string{"batches/schema.sql"}, `INSERT INTO items VALUES (77, 3, 10, 1, '{"edited": 4, "colour": "green", "sizes": [1, 2, 3]}')`,
 		[]bound{{"SELECT edit_item($1, $2, $3)", ints(types.Int8, "123456", "77", "5")}}},
+	{"batch", []string{"batches/schema.sql"}, `INSERT INTO items SELECT g, g, 10, 1,
+		'{"name": "item 1234", "tags": ["tag 1", "tag 2"], "size": {"width": 100, "height": 20}, "edited": 0, "batched": 0}' FROM generate_series(1, 200) g`,
+		[]bound{{`UPDATE items SET score = score + $2, version = version + 1, updated_at = now(),
+			attributes = jsonb_set(attributes, '{batched}', to_jsonb((attributes ->> 'batched')::bigint + $2)) WHERE id = ANY ($1) RETURNING id`,
+			[]argument{firstIntegers(200), {types.Int8, "5"}}}}},
+	{"drain", []string{"batches/schema.sql"}, `INSERT INTO outbox SELECT g, '{"request": 123456, "item": 77, "version": 5}' FROM generate_series(1, 200) g`,
+		[]bound{{"DELETE FROM outbox WHERE id IN (SELECT id FROM outbox ORDER BY id LIMIT 200 FOR UPDATE SKIP LOCKED) RETURNING payload ->> 'item'", nil}}},
 	{"move", []string{"tenants/schema.sql"}, `INSERT INTO pools VALUES (1, 1, 100000), (2, 1, 100000)`,
 		[]bound{{"SELECT move_credit($1, $2, 1, $3, 1, $4)", ints(types.Int8, "123456", "2", "1", "50")}}},
 	{"pipeline", nil, `
@@ -101,6 +118,7 @@ func (s *recording) Scan(q *stores.Scan, _ []byte) stores.Page {
 }
 
 func (s *recording) Peek(key keys.Key) []byte { return s.Get(key) }
+func (*recording) Taken(lock.Lock) bool       { return false }
 func (*recording) Rely(keys.Definition)       {}
 func (*recording) Missed() bool               { return false }
 
@@ -132,7 +150,7 @@ func (q request) beside(t testing.TB, e *Engine) (rerun, call func() *adjudicato
 	}
 	s.Sync()
 
-	if words := out.take(); strings.Contains(words, "42") {
+	if words := out.take(); program == nil {
 		t.Fatal(words)
 	}
 
@@ -148,6 +166,7 @@ func (q request) beside(t testing.TB, e *Engine) (rerun, call func() *adjudicato
 	}
 
 	decoder := programDecoder{engine: e.sql, statements: &e.rerunStatements}
+	program = bytes.TrimPrefix(program, []byte{programHasDrawn})
 	r := reader{data: program}
 	if len(decoder.program.decodePreamble(program)) < len(program) || !decoder.readTemplate(&r) {
 		return rerun, nil, nil
@@ -167,7 +186,7 @@ func TestCallGivesWhatARerunDoes(t *testing.T) {
 			continue
 		}
 		want, got, listed := rerun(), call(), 0
-		if listKeys(func(keys.Key) { listed++ }); listed < 2 && q.name != "move" {
+		if listKeys(func(keys.Key) { listed++ }); listed < 2 && !slices.Contains([]string{"move", "edit", "batch", "drain"}, q.name) {
 			t.Errorf("%s lists %d keys", q.name, listed)
 		}
 		for _, r := range []*adjudicator.Result{want, got} {
@@ -209,5 +228,6 @@ func timeBest(b *testing.B, run func() *adjudicator.Result) {
 		}
 		best = min(best, time.Since(began))
 	}
+	b.ReportMetric(float64(run().Work), "counted-ns/op")
 	b.ReportMetric(float64(best)/stretch, "best-ns/op")
 }

@@ -278,6 +278,9 @@ func (p *piece) asGet() get {
 }
 
 func (c *Client) takeResult(p piece, from cluster.NodeID, result result) {
+	if p.read.Scan != nil && result.refusal == Answered && result.page == nil {
+		result.refusal = NotHere // The reply is malformed, and another store may do better.
+	}
 	switch read := p.read; result.refusal {
 	case Answered:
 		if read.Scan != nil {

@@ -100,6 +100,8 @@ type Scan struct {
 	// Then are tables that follow the span, whole, while the page has room. They need a single bucket, and a forward scan.
 	Then []keys.Table
 
+	// Fixed, if not 0, says that equalities give the first so many bytes of the columns of all the span's keys. It is not sent.
+	Fixed int
 	// ahead is the caller's, and is not sent.
 	ahead readAhead
 }
