@@ -99,7 +99,7 @@ func (c *rangeCache) apply(w keys.Write) {
 	}
 }
 
-func (w *cachedRange) costly() bool { return w.upkeep > MaxWork }
+func (w *cachedRange) costly() bool { return w.upkeep > maxFilterWork/2 }
 
 func (w *cachedRange) set(key keys.Key, value []byte) {
 	at, found := recent.Search(w.rows, key.Columns())

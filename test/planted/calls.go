@@ -46,6 +46,18 @@ func init() {
 		{name: "filter-is-believed-before-its-scan-ends", edits: []edit{
 			{"adjudicator/rowtable/filter.go", "f.complete.Has(key.Bucket()) && ", ""},
 		}},
+		{name: "directory-misses-inserts", edits: []edit{
+			{"adjudicator/rowtable/spans.go", "case listed == exists ||", "case exists || !listed ||"},
+		}},
+		{name: "directory-keeps-void-writes", edits: []edit{
+			{"adjudicator/rowtable/table.go", "_ []byte) { t.remove(hash, place) })", "_ []byte) {})"},
+		}},
+		{name: "fetched-span-ignores-later-writes", edits: []edit{
+			{"adjudicator/callscans.go", "_, ok := t.catchUp(&fetched); ok && ", ""},
+		}},
+		{name: "call-commits-with-a-span-missing", edits: []edit{
+			{"adjudicator/callscans.go", "s.missingScans = append(s.missingScans, widened(q, knowledge))", ""},
+		}},
 		{name: "filter-misses-new-keys", edits: []edit{
 			{"adjudicator/rowtable/table.go", "if w.Value != nil && !existed {", "if w.Value != nil && old == nil {"},
 		}},

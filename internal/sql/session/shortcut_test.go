@@ -140,3 +140,11 @@ func TestCallThatMayHaveCommittedIsNeverReportedAsRolledBack(t *testing.T) {
 		})
 	}
 }
+
+func TestResumedCallWithMoreDescriptionsThanGuesses(t *testing.T) {
+	c := startShortcuts(t, "SELECT 1")
+	if c.loan.resumes = true; c.guessShape(new(statement)) != nil {
+		t.Error("a shape was guessed from nothing")
+	}
+	c.loan.resumes = false
+}

@@ -54,3 +54,19 @@ func TestBorrowedPageHasOnlyTheRowsThatMatch(t *testing.T) {
 		}
 	}
 }
+
+func TestScanReplyWithNoPageIsNoAnswer(t *testing.T) {
+	r, self := newRig(t), cluster.Process{Node: "east-1"}
+	at := r.commit(time.Second, &cluster.View{})
+	r.env.Settle()
+	board := cluster.NewBoard(self, clock.System())
+	board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}, Peers: []cluster.Peer{{Process: self, Site: "east", Alive: true, Status: &cluster.Status{Store: r.Status()}}}})
+	board.Store.Store(new(r.Status()))
+	client, span := NewClient(r.env, board, actor.Gateway), keys.Span{Table: testKey(0).Table(), Narrow: true}
+	client.Start(&Read{At: at, Deadline: r.env.Time + time.Minute, Scan: &Scan{Span: span, Buckets: span.Buckets(), Limit: 1}, Done: func() { t.Error("the read has ended") }})
+	client.Flush(r.env.Time)
+	client.Handle(self, &getReply{id: r.env.Take()[0].(*getRequest).id, results: make([]result, 1)})
+	if len(client.stalled) != 1 {
+		t.Error("the scan does not wait to be tried again")
+	}
+}
