@@ -41,6 +41,7 @@ Start with the first three.
 | [skip-locked](skip-locked.md) | How does a statement lock rows that it has yet to find, in one round trip? |
 | [grips](grips.md) | Why did TPC-C collapse, twice? |
 | [stores](stores.md) | How are old versions of rows kept? |
+| [pieces](pieces.md) | How does a transaction of 10 million rows commit at once, and delay nobody? |
 | [sorted-runs](sorted-runs.md) | Why do the stores keep files of their own, and what makes a short scan cheap? |
 | [disk-room](disk-room.md) | Who may take the last room of a disk? |
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |

@@ -28,8 +28,8 @@ const (
 	// Another log counts as in use for activeFor after its adjudicator has said so.
 	activeFor    = time.Second
 	stampedEvery = activeFor / 4
-	// An entry that passes entryBytes is appended at once. So a commit that has a preload ends its entry.
-	entryBytes = transport.PreloadAbove
+	// An entry that passes entryBytes is appended at once.
+	entryBytes = 1 << 20
 
 	sweepEvery = 20 * time.Millisecond
 	// logBits is how many low bits of a number tell the logs apart.
@@ -82,7 +82,6 @@ type Adjudicator struct {
 	term *term
 	standby
 	lockHandOff lockHandOff
-	preloads    transport.Preloads
 	// rows is nil unless this process is a lone adjudicator or one of its heirs, or lately was.
 	rows *resident
 	heir
@@ -118,6 +117,7 @@ type term struct {
 	rangeCache    rangeCache
 	negativeCache negativeCache
 	pacing        pacing
+	stages        stages
 	budget        budget
 	intents       intentTable
 	// runnable are the intents to advance, in order.
@@ -225,8 +225,6 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 		a.checkMemory(from.Node, m)
 	case *verify.Outvoted:
 		a.takeOutvoted(m)
-	case *transport.Preload:
-		a.preloads.Keep(m, a.env.Now())
 	case *Ahead:
 		a.takeAhead(from, m)
 	case *AskFloor:
@@ -295,12 +293,6 @@ func (t *term) fromGateway(gateway *transport.Stream, kind record, c *wire.Codec
 	case carriedRecord:
 		if t.request.Fields(c); c.Err() == nil {
 			t.admitCarried(gateway, &t.request)
-		}
-	case preloadedRecord:
-		var id transport.PreloadID
-		t.request.Fields(c)
-		if id.Fields(c); c.Err() == nil {
-			t.admitPreloaded(gateway, &t.request, id)
 		}
 	case lockRecord:
 		var m LockRequest
@@ -379,7 +371,6 @@ func stampCommit(c *commitlog.Commit, before clock.Timestamp, log cluster.LogID)
 
 // Flush implements actor.Core.
 func (a *Adjudicator) Flush() time.Duration {
-	a.preloads.Expire(a.env.Now())
 	if a.lockHandOff.awaitUntil != 0 && a.awaitPassedOn() {
 		return entryEvery
 	}
@@ -396,6 +387,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.forgetDoubtfulRows()
 		t.sweepWaiting(now)
 		t.sweepLocks(now)
+		t.sweepStages(now)
 		t.reviewContention(now)
 		t.rangeCache.dropIdle(now)
 		t.history.Age(now, a.board.Store.Load().Frontier)

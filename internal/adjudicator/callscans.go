@@ -93,7 +93,7 @@ func (f *callFetch) wantScan(q store.Scan) {
 // keepScanned is keepFetched for a page of a scan.
 func (t *term) keepScanned(read *store.Read) {
 	r, span := t.rows, tableSpan(read.Scan)
-	if r == nil || read.At > t.last || !span.Listable() || !t.history.Covers(span.Bucket, span.Table, read.At) {
+	if r == nil || read.At > t.last || !span.Listable() || !t.history.CoversSpan(span.Span, read.At) {
 		return
 	}
 	fetched := t.fetchedSpan(read)

@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/poison"
+	"tidewater/internal/base/staged"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
@@ -102,10 +104,7 @@ const (
 )
 
 // admit takes in a request, and decides it at once or with its batch if nothing is in its way.
-func (t *term) admit(gateway *transport.Stream, r *Request) { t.admitWith(gateway, r, nil) }
-
-// admitWith is admit for a request whose writes may be given apart. Its accesses then only read.
-func (t *term) admitWith(gateway *transport.Stream, r *Request, writes []keys.Write) {
+func (t *term) admit(gateway *transport.Stream, r *Request) {
 	var x *txn
 	if n := len(t.spare); n > 0 {
 		x, t.spare = t.spare[n-1], t.spare[:n-1]
@@ -113,7 +112,7 @@ func (t *term) admitWith(gateway *transport.Stream, r *Request, writes []keys.Wr
 		x = new(txn)
 	}
 	t.nextID++
-	count := len(r.Accesses) + len(writes)
+	count := len(r.Accesses)
 	*x = txn{
 		intent: intent{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
 		thread: t.threads[0], gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
@@ -136,12 +135,6 @@ func (t *term) admitWith(gateway *transport.Stream, r *Request, writes []keys.Wr
 		if a.Op != 0 {
 			x.writes = append(x.writes, a.write())
 		}
-	}
-	for _, w := range writes {
-		t.addAccess(x, &Access{Key: w.Key, Used: keys.Whole, Op: w.Op, New: w.Value})
-	}
-	if writes != nil {
-		x.writes = writes
 	}
 	for _, s := range r.Spans {
 		t.addSpan(x, s)
@@ -244,12 +237,12 @@ func (t *term) advance(x *txn) {
 		if x.attempt != intact {
 			t.noteConflict(x)
 		}
-		if ruling := x.hopeless(); ruling != 0 {
+		if ruling := cmp.Or(x.hopeless(), t.checkStaged(x)); ruling != 0 {
 			t.refuse(x, ruling)
 			return
 		}
 		// What a rerun will write is not known yet, so it looks for reservations itself.
-		if x.attempt != aborted && t.yields(x, x.writes, x.locked) {
+		if x.attempt != aborted && t.yields(x, t.writesInTheWay(x), x.locked) {
 			return
 		}
 		if !t.acquire(x) {
@@ -329,7 +322,7 @@ func (t *term) checkSpans(x *txn) bool {
 		switch {
 		case x.attempt == aborted && !span.scanned:
 			// Once the first attempt is lost, a span matters only if a rerun reads it, which brings it up to date.
-			x.tooOld = x.tooOld || !t.history.CoversAll(span.Span.Buckets(), span.Span.Table, span.asOf)
+			x.tooOld = x.tooOld || !t.history.CoversSpan(span.Span, span.asOf)
 		case len(x.spans) <= conflict.FewSpans:
 			verdict := t.history.CheckSpan(&span.Predicate, span.asOf)
 			if x.filters.needsMore() {
@@ -400,8 +393,15 @@ func (t *term) record(c *commitlog.Commit, locked []lock.Lock, floor clock.Times
 	t.label(c)
 	t.stamp(c, floor)
 	t.logCommit(c, locked)
+	role := staged.RoleOf(c.Writes)
+	if role == staged.Stages {
+		t.recordPieces(c)
+		return
+	}
 	t.remember(c)
-	t.applyToRows(c)
+	if t.applyToRows(c); role != staged.Ordinary {
+		t.endStage(c)
+	}
 }
 
 // label fills in what follows from a commit's writes.
@@ -425,6 +425,7 @@ func (t *term) logCommit(c *commitlog.Commit, locked []lock.Lock) {
 }
 
 func (t *term) remember(c *commitlog.Commit) {
+	t.stages.spoil(c.Writes)
 	t.history.Expect(c.Writes)
 	for _, w := range c.Writes {
 		t.history.Add(w, c.Timestamp)
@@ -460,7 +461,7 @@ func (t *term) refuse(x *txn, ruling Ruling) {
 	}
 	verdict := Verdict{ID: x.request, Ruling: ruling, Floor: max(t.last, x.floor)}
 	if ruling == TooOld {
-		verdict.Floor = x.floor + 1
+		verdict.Floor = max(x.floor+1, t.history.LastLink())
 	}
 	write(x.gateway, verdictRecord, &verdict)
 	t.Counters.Conflicts.Add(1)

@@ -85,6 +85,7 @@ func (t *term) noteHolder(x *txn, at clock.Timestamp, wrote bool) {
 }
 
 func (t *term) noteLocks(locks []lock.Lock, at clock.Timestamp, wrote bool) {
+	t.stages.noteLocks(locks, at)
 	if t.lastHolders.note(locks, at); wrote {
 		t.writingHolders.note(locks, at)
 	}

@@ -160,7 +160,7 @@ func (t *term) changedAt(l *lock.Lock, snapshot clock.Timestamp) clock.Timestamp
 	}
 	newest, verdict := t.history.CheckKey(l.Key, l.Key.Hash(), snapshot, keys.Whole)
 	if verdict == conflict.TooOld {
-		return t.history.Horizon()
+		return t.history.CoveredFrom()
 	}
 	return newest.Version
 }

@@ -32,7 +32,6 @@ const (
 	copiedRecord
 	endCopyRecord
 	carriedRecord
-	preloadedRecord
 	extensionRecord
 	renewalRecord
 	withdrawalRecord

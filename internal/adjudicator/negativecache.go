@@ -52,7 +52,7 @@ func (t *term) knownAbsent(key keys.Key) (clock.Timestamp, bool) {
 	now := t.env.Now()
 	for _, around := range scopesOf(key) {
 		for _, g := range slices.Backward(t.negativeCache.known[around]) {
-			if now < g.until && g.span.Contains(key) && t.history.Covers(key.Bucket(), key.Table(), g.at) {
+			if now < g.until && g.span.Contains(key) && t.history.CoversKey(key, g.at) {
 				return g.at, true
 			}
 		}

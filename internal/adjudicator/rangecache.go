@@ -197,7 +197,7 @@ func (t *term) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
 		if read.Err != nil || t.term != t || t.rangeCache.find(again, filter) != nil {
 			return
 		}
-		if !t.history.CoversAll(span.Buckets(), span.Table, read.At) {
+		if !t.history.CoversSpan(span, read.At) {
 			return // [R4]
 		}
 		fetched := t.fetchedSpan(read)

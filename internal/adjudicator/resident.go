@@ -49,6 +49,8 @@ type resident struct {
 	// readAt is the highest timestamp at which stores were read for it.
 	readAt clock.Timestamp
 	loader
+	// stages are those of the log that it follows. A term has its own.
+	stages stages
 	// evicted has been added to the counters.
 	evicted uint64
 
@@ -96,7 +98,7 @@ func (t *term) takeOverRows(tail *commitlog.Tail) {
 	case len(t.epoch.Logs) > 1:
 		t.dropRows()
 	case r != nil && r.belongsTo(t.epoch) && r.reaches(t.epoch.Start, tail):
-		r.epoch = t.number
+		r.epoch, r.stages = t.number, stages{}
 		t.Counters.Rows.Inherited.Add(1)
 	default:
 		t.beginRows(t.number, t.epoch.Generation, t.epoch.Start)
@@ -111,7 +113,7 @@ func (r *resident) reaches(cut clock.Timestamp, tail *commitlog.Tail) bool {
 	return tail != nil && tail.After <= r.Through() && r.applyEntries(tail.Entries, cut)
 }
 
-// applyEntries shows the table the commits of some entries that it lacks, up to a timestamp. It reports false if they are malformed.
+// applyEntries shows the table the commits of some entries that it lacks, up to a timestamp. It reports false if the table must be dropped.
 func (r *resident) applyEntries(entries []commitlog.Entry, through clock.Timestamp) bool {
 	for _, entry := range entries {
 		if entry.Closed() <= r.Through() {
@@ -123,8 +125,8 @@ func (r *resident) applyEntries(entries []commitlog.Entry, through clock.Timesta
 				return false
 			}
 			for i := range commits {
-				if c := &commits[i]; r.Through() < c.Timestamp && c.Timestamp <= through {
-					r.Apply(c.Writes, c.Timestamp)
+				if c := &commits[i]; r.Through() < c.Timestamp && c.Timestamp <= through && !r.follow(c) {
+					return false
 				}
 			}
 		}
@@ -181,7 +183,7 @@ func (t *term) keepFetched(rows []recent.Row, at clock.Timestamp) {
 	for _, row := range rows {
 		if newer, written := t.history.Newer(row.Key, row.Key.Hash(), at); written {
 			r.Fill(row.Key, newer.Value, t.last)
-		} else if t.history.Covers(row.Key.Bucket(), row.Key.Table(), at) {
+		} else if t.history.CoversKey(row.Key, at) {
 			r.Fill(row.Key, row.Value, t.last)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/adjudicator/conflict"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/staged"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
@@ -153,6 +154,9 @@ func readTail(tail *commitlog.Tail, now time.Duration) *legacy {
 			known[requestID{c.Origin, c.Request}] = struct{}{}
 			for _, w := range c.Writes {
 				history.Add(w, c.Timestamp)
+			}
+			if staged.RoleOf(c.Writes) == staged.Links {
+				history = conflict.NewHistory(c.Timestamp, now) // The tail may lack its pieces.
 			}
 		}
 	}

@@ -21,7 +21,6 @@ import (
 const (
 	// maxQueued bounds what waits for one connection. One more message of any size may pass it.
 	maxQueued   = 32 << 20
-	maxPieces   = maxPreloadBytes / PieceBytes
 	keptBuffer  = 1 << 20
 	redialPause = 50 * time.Millisecond
 	// A peer that keeps refusing connections is dialed at growing intervals, up to maxRedialPause. When it starts, it dials first.
@@ -55,8 +54,6 @@ type link struct {
 	// floor is the earliest format that the last handshake allowed.
 	floor  wire.Format
 	queued []byte
-	// pieces are those of preloads. One goes with each write, so no other message waits for more than that.
-	pieces []*Envelope
 	// idle is the connection while senders may write to it.
 	idle *outlet
 }
@@ -71,11 +68,7 @@ func (l *link) add(e *Envelope) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e.Format = max(e.Format, l.floor)
-	_, piece := e.Message.(*PreloadPiece)
-	switch {
-	case piece && len(l.pieces) < maxPieces:
-		l.pieces = append(l.pieces, e)
-	case !piece && len(l.queued) < maxQueued:
+	if len(l.queued) < maxQueued {
 		l.queued = appendFrame(l.queued, e)
 	}
 }
@@ -84,7 +77,7 @@ func (l *link) add(e *Envelope) {
 func (l *link) flush() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.idle != nil && len(l.pieces) == 0 && len(l.queued) <= quickBytes {
+	if l.idle != nil && len(l.queued) <= quickBytes {
 		gone := l.idle.writeNow(l.queued)
 		if l.queued = poison.Reuse(l.queued); gone {
 			return
@@ -106,10 +99,6 @@ func (l *link) take(spare []byte, out *outlet) (queued []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	queued = l.queued
-	if len(l.pieces) > 0 {
-		queued = appendFrame(queued, l.pieces[0])
-		l.pieces[0], l.pieces = nil, l.pieces[1:]
-	}
 	if l.queued = poison.Reuse(spare); len(queued) == 0 {
 		l.idle = out
 	}
@@ -127,7 +116,7 @@ func (l *link) reclaim() {
 func (l *link) discard() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.queued, l.pieces, l.idle = nil, nil, nil
+	l.queued, l.idle = nil, nil
 }
 
 func (l *link) run() {

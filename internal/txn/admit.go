@@ -108,7 +108,7 @@ func (s *session) obey(v gateVerdict) error {
 
 func (s *session) noteCommit(began time.Duration) { s.g.gate.NoteCommit(s.g.env.Now() - began) }
 
-func (a *attempt) rowsUsed() int { return len(a.rows) + a.brought + a.writes }
+func (a *attempt) rowsUsed() int { return len(a.rows) + a.brought + a.writes + a.spilled }
 
 // discharge tells admission control what the transaction took, in so many attempts like its last.
 func (s *session) discharge(attempts int) {

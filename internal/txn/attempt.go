@@ -64,6 +64,7 @@ type attempt struct {
 	backing
 
 	Buffer
+	overflow
 
 	spans  []spanRead
 	relies []keys.Definition
@@ -85,6 +86,8 @@ type attempt struct {
 	// brought counts the rows that scans have read, of which maxBrought are kept.
 	brought int
 	steps   int
+	// ahead has the untracked rows of the last Prefetch.
+	ahead map[string][]byte
 	// few is where a few rows are read without allocating.
 	few [4]recent.Row
 }
@@ -109,6 +112,10 @@ type row struct {
 	peeked bool
 	// inPartition says that it is in byPartition.
 	inPartition bool
+	// overflowed says that the key has been written to the attempt's log, and so is checked with the pieces.
+	overflowed bool
+	// beforeCopy says that it was there when a copy's query began.
+	beforeCopy bool
 	// op is the net write, or 0, and written its value, which differs from the snapshot's in wrote at most.
 	op      keys.Op
 	written []byte
@@ -125,6 +132,9 @@ type row struct {
 func (a *attempt) reset(b backing) {
 	if a.reserved > 0 {
 		a.release(a.reserved)
+	}
+	if a.log != nil {
+		a.log.Close()
 	}
 	rows := a.rows
 	clear(rows)
@@ -167,9 +177,19 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 // GetColumns implements Tx.
 func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error) {
 	a.locked = a.locked || mode.Locks()
+	if a.log != nil {
+		if w, found, err := a.overflowed(key, asOf); err != nil {
+			return nil, err
+		} else if found {
+			return a.getOverflowed(&w, mode, use)
+		}
+	}
 	if a.untracked(key) {
 		if err := a.readUntracked(key.Table(), mode); err != nil {
 			return nil, err
+		}
+		if value, fetched := a.ahead[string(key)]; fetched {
+			return value, nil
 		}
 		a.few[0] = recent.Row{Key: bytes.Clone(key)}
 		err := a.fill(a.few[:1])
@@ -231,12 +251,12 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 	if len(wanted) == 0 || !a.Prefetches() || a.prefetchedTooMuch {
 		return nil
 	}
+	a.thinIfDue()
 	rows, places := a.few[:0], make([]int, 0, len(a.few))
 	for _, key := range a.extendPrefetch(wanted) {
 		if a.untracked(key) {
-			break
-		}
-		if i := a.touch(key); !a.rows[i].fetched && a.rows[i].op == 0 {
+			rows, places = append(rows, recent.Row{Key: bytes.Clone(key)}), append(places, noRow)
+		} else if i := a.touch(key); !a.rows[i].fetched && a.rows[i].op == 0 {
 			rows, places = append(rows, recent.Row{Key: a.rows[i].Key}), append(places, i)
 		}
 	}
@@ -248,7 +268,14 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 		return err
 	}
 	size := 0
+	if slices.Contains(places, noRow) {
+		a.ahead = make(map[string][]byte, len(places))
+	}
 	for j, i := range places {
+		if i == noRow {
+			a.ahead[string(rows[j].Key)] = rows[j].Value
+			continue
+		}
 		r := &a.rows[i]
 		r.Version, r.Value, r.fetched = rows[j].Version, rows[j].Value, true
 		size += len(r.Value)
@@ -268,11 +295,17 @@ func (a *attempt) fetchedKeys() (fetched []keys.Key) {
 
 // Write implements Tx.
 func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
-	if a.writeBytes += len(key) + len(value); !a.mayWrite(key) || a.writeBytes > MaxWriteBytes {
-		return pgerr.New(pgerr.LimitExceeded, "a transaction may write %d MiB, and %d rows and index entries, or %d rows and index entries "+
-			"if no more than %d of them are rows; split it into several", MaxWriteBytes>>20, maxUsualWrites, MaxWrites, maxIndexedRows)
+	a.writeBytes += len(key) + len(value)
+	if !a.overflows(key) {
+		a.Put(op, key, value)
+	} else if err := a.spill(op, key, value); err != nil {
+		return err
+	} else {
+		a.thinIfDue()
 	}
-	a.Put(op, key, value)
+	if err := a.checkLimits(); err != nil {
+		return err
+	}
 	return a.account()
 }
 
@@ -284,19 +317,12 @@ func (a *attempt) Padded(bytes int) error {
 	return nil
 }
 
-// mayWrite reports whether a key has been written before, or there is room for one more.
-func (a *attempt) mayWrite(key keys.Key) bool {
-	if a.writes < maxUsualWrites {
-		return true
-	}
-	if i := a.find(key); i >= 0 && a.rows[i].op != 0 {
-		return true
-	}
-	return a.writes < MaxWrites && (a.loadsInBulk() || a.writtenRows+countsAsRow(key) <= maxIndexedRows)
-}
-
 // Commutative implements Tx.
-func (a *attempt) Commutative(key keys.Key, delta []byte) { a.rows[a.touch(key)].delta = delta }
+func (a *attempt) Commutative(key keys.Key, delta []byte) {
+	if i := a.find(key); i >= 0 {
+		a.rows[i].delta = delta
+	}
+}
 
 // commutative reports whether the row was got once and then updated, by a delta, and used no more.
 func (a *attempt) commutative(r *row) bool {
@@ -306,12 +332,14 @@ func (a *attempt) commutative(r *row) bool {
 
 // RollbackTo implements Tx.
 func (a *attempt) RollbackTo(point Savepoint) {
+	a.undoOverflow(point)
 	a.Buffer.RollbackTo(point)
 	a.unlockSince(point)
 }
 
 // discardWrites turns the attempt into one that failed: its answer still rests on its reads.
 func (a *attempt) discardWrites() {
+	a.discardOverflow()
 	for i := range a.rows {
 		if !a.counted || !a.rows[i].Key.Table().Counts() {
 			a.set(i, 0, nil)
@@ -327,5 +355,5 @@ func (a *attempt) Step(n int) error {
 
 // idle reports whether the attempt has written nothing and read no table, and so was no try at anything.
 func (a *attempt) idle() bool {
-	return a.writes == 0 && len(a.spans) == 0 && !slices.ContainsFunc(a.rows, func(r row) bool { return r.Key.Table() >= keys.FirstUserTable })
+	return a.writes == 0 && a.log == nil && len(a.spans) == 0 && !slices.ContainsFunc(a.rows, func(r row) bool { return r.Key.Table() >= keys.FirstUserTable })
 }

@@ -136,13 +136,13 @@ func TestOneWriteTooManyNamesTheLimit(t *testing.T) {
 	a := beginUniform(newTestGateway(t), "", nil)
 	index, _ := keys.FirstUserTable.Sibling()
 	key := append(testKey(0).In(index), 0, 0, 0, 0)
-	for n := range uint32(MaxWrites + 1) {
+	for n := range uint32(maxWholeWrites + 1) {
 		binary.BigEndian.PutUint32(key[len(key)-4:], n)
 		err := a.Write(keys.Insert, key, []byte{1})
-		if n < MaxWrites && err != nil {
+		if n < maxWholeWrites && err != nil {
 			t.Fatalf("write %d: %v", n+1, err)
 		}
-		if n == MaxWrites && (err == nil || pgerr.From(err).Code != pgerr.LimitExceeded || !strings.Contains(err.Error(), "1500000 rows")) {
+		if n == maxWholeWrites && (err == nil || pgerr.From(err).Code != pgerr.LimitExceeded || !strings.Contains(err.Error(), "1500000 rows")) {
 			t.Errorf("write %d gave %v", n+1, err)
 		}
 	}

@@ -18,8 +18,8 @@ import (
 const (
 	maxReadKeys     = 1 << 18
 	maxReadKeyBytes = 4 << 20
-	// maxReadValueBytes has room for the old values of the largest update.
-	maxReadValueBytes = MaxWriteBytes * 4 / 3
+	// maxReadValueBytes has room for the old values of the largest update that is committed whole.
+	maxReadValueBytes = MaxWholeBytes * 4 / 3
 	// A span over all buckets costs an adjudicator far more than one within a bucket, and so counts as wideSpan.
 	maxSpans, wideSpan = 1 << 16, 64
 	maxSpanBytes       = 4 << 20
@@ -32,7 +32,8 @@ const (
 	nodeMemory = 4 << 30
 	freeMemory = 64 << 10
 
-	// Large requests travel in one stream with all others, and one thread decides them all. So only
+	// A request is large if it has many reads or notifications, or if there are several adjudicators, which take no pieces.
+	// Such requests travel in one stream with all others, and one thread decides them all. So only
 	// bulkInFlight of them are under way at a time, and the rest wait here, where they delay nobody.
 	bulkInFlight = 160 << 20
 	// A request weighs its bytes, and keyWeight for each key and span, so that one of 100,000 rows goes
@@ -96,6 +97,9 @@ func (a *attempt) account() error {
 	const rowBytes = int(unsafe.Sizeof(row{})) + 32 // and its place in byHash
 	used := len(a.rows)*rowBytes + len(a.undo)*int(unsafe.Sizeof(undo{})) + len(a.spans)*int(unsafe.Sizeof(spanRead{})) +
 		len(a.versions)*int(unsafe.Sizeof(version{})) + a.arena.Size() + a.valueBytes + a.spanBytes
+	if a.log != nil {
+		used += a.log.Memory() + a.arenaBytes
+	}
 	if used <= a.reserved+freeMemory {
 		return nil
 	}
@@ -104,6 +108,21 @@ func (a *attempt) account() error {
 		return err
 	}
 	a.reserved += more
+	return nil
+}
+
+// checkLimits fails if the attempt has written more than a transaction may.
+func (a *attempt) checkLimits() error {
+	switch {
+	case a.writes+a.spilled <= maxUsualWrites && a.writeBytes <= MaxWholeBytes:
+	case a.writes > maxWholeWrites, a.log == nil && a.writeBytes > MaxWholeBytes,
+		a.writes > maxUsualWrites && a.writtenRows > maxIndexedRows && !a.loadsInBulk():
+		return pgerr.New(pgerr.LimitExceeded, "a transaction that cannot be committed in pieces, as with several adjudicators, may write %d MiB, and %d rows and index entries, "+
+			"or %d rows and index entries if no more than %d of them are rows; split it into several", MaxWholeBytes>>20, maxUsualWrites, maxWholeWrites, maxIndexedRows)
+	case max(a.storedRows, a.deletedRows) > MaxRows, a.spilled > MaxWrites, a.writeBytes > MaxWriteBytes:
+		return pgerr.New(pgerr.LimitExceeded, "a transaction may write %d rows, with %d rows and index entries in all, and %d GiB; split it into several",
+			MaxRows, MaxWrites, MaxWriteBytes>>30)
+	}
 	return nil
 }
 
@@ -144,7 +163,11 @@ func (s *session) makeWay() (weight int, err error) {
 	if err := s.payForNotifications(); err != nil {
 		return 0, err
 	}
-	if weight = s.weight(); weight <= bulkWeight {
+	weight = s.weight()
+	if call := s.submitting; call != nil && call.stagesSince != 0 {
+		weight = min(s.sizeOf(call)+keyWeight*(len(call.Accesses)+s.spanCount), maxWeight)
+	}
+	if weight <= bulkWeight {
 		return 0, nil
 	}
 	for s.mustRest(weight) || s.g.bulk.Take(s.opts.Role, weight) != quota.Granted {
@@ -201,6 +224,9 @@ func (g *Gateway) servesOthersThan(role string) bool {
 
 // writesTables reports whether the attempt writes any row or index entry of a user's.
 func (a *attempt) writesTables() bool {
+	if a.spilled > 0 {
+		return true
+	}
 	for i := range a.rows {
 		if r := &a.rows[i]; r.op != 0 && r.Key.Table() >= keys.FirstUserTable {
 			return true

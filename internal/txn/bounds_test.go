@@ -3,7 +3,6 @@ package txn
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
@@ -292,9 +290,9 @@ func fill(s *session, rows, indexes int) (int, error) {
 }
 
 func TestOnlyIndexesTakeACommitBeyondTheUsualLimit(t *testing.T) {
-	for _, c := range []struct{ indexes, want int }{{0, maxUsualWrites}, {2, maxIndexedRows}, {14, MaxWrites / 15}} {
+	for _, c := range []struct{ indexes, want int }{{0, maxUsualWrites}, {2, maxIndexedRows}, {14, maxWholeWrites / 15}} {
 		s := beginUniform(newTestGateway(t), "loader", nil)
-		wrote, err := fill(s, MaxWrites, c.indexes)
+		wrote, err := fill(s, maxWholeWrites, c.indexes)
 		if wrote != c.want || err == nil || pgerr.From(err).Code != pgerr.LimitExceeded {
 			t.Errorf("with %d indexes it wrote %d rows, and got %v", c.indexes, wrote, err)
 		}
@@ -320,18 +318,6 @@ func TestKeysThatAreWrittenAgainNeedNoRoom(t *testing.T) {
 			t.Error(err)
 		}
 	}
-}
-
-func TestNoCommitIsMuchLargerThanItsRows(t *testing.T) {
-	s := beginUniform(newTestGateway(t), "loader", nil)
-	if _, err := fill(s, 100_000, 4); err != nil {
-		t.Fatal(err)
-	}
-	var evidence error
-	if count := len(s.request(Serializable, nil).Accesses); count > maxUsualWrites {
-		evidence = fmt.Errorf("%d keys are decided and logged in one piece", count)
-	}
-	knownbug.Always(t, "indexed-commit-delays-others", evidence)
 }
 
 func TestPaddingOfACommitIsBounded(t *testing.T) {

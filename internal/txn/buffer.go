@@ -25,6 +25,8 @@ type Buffer struct {
 	// undo has what each write replaced, from the first savepoint on.
 	undo     []undo
 	undoable bool
+	// overflowIsMarked says that undo has an overflowRow after the last savepoint.
+	overflowIsMarked bool
 	// savepoints counts those that have been made.
 	savepoints int
 	pending    any
@@ -50,21 +52,29 @@ func (b *Buffer) Put(op keys.Op, key keys.Key, value []byte) {
 	if op == keys.Delete {
 		value = nil
 	}
-	switch {
-	case r.op == keys.Insert && op == keys.Delete:
+	if op = netOp(r.op, op); op == 0 {
 		// Nothing is left to write, but the attempt has relied on the key being free.
-		op, r.fetched = 0, true
+		r.fetched = true
 		r.noteRead(Guard, nil)
-	case r.op == keys.Insert:
-		op = keys.Insert
-	case r.op != 0 && op == keys.Insert:
-		op = keys.Update
 	}
 	b.noteWrite(i)
 	b.set(i, op, value)
 	if b.byPartition != nil && !r.inPartition {
 		b.shelve(firstWrite{int32(i), r.command})
 	}
+}
+
+// netOp returns the effect of two writes of a key, of which the first may be none.
+func netOp(first, second keys.Op) keys.Op {
+	switch {
+	case first == keys.Insert && second == keys.Delete:
+		return 0
+	case first == keys.Insert:
+		return keys.Insert
+	case first != 0 && second == keys.Insert:
+		return keys.Update
+	}
+	return second
 }
 
 // undo has what a write replaced, or what SetPending did if row is noRow.
@@ -119,12 +129,34 @@ func (b *Buffer) touch(key keys.Key) int {
 			b.byHash = make(map[uint64]int32, 4*smallAttempt)
 		}
 	}
-	for ; b.byHash != nil && indexed < len(b.rows); indexed++ {
-		r := &b.rows[indexed]
-		hash := r.Key.Hash()
-		r.sameHash, b.byHash[hash] = b.byHash[hash], int32(indexed+1)
-	}
+	b.indexFrom(indexed)
 	return len(b.rows) - 1
+}
+
+func (b *Buffer) indexFrom(first int) {
+	for i := first; b.byHash != nil && i < len(b.rows); i++ {
+		r := &b.rows[i]
+		hash := r.Key.Hash()
+		r.sameHash, b.byHash[hash] = b.byHash[hash], int32(i+1)
+	}
+}
+
+// reindex follows the removal of some rows. moved has the new places of the written ones that came after those.
+func (b *Buffer) reindex(moved map[int32]int32) {
+	clear(b.byHash)
+	if b.indexFrom(0); len(moved) == 0 {
+		return
+	}
+	b.undo = slices.Clone(b.undo) // A clone of the attempt may share it.
+	for i := range b.undo {
+		if to, has := moved[b.undo[i].row]; has {
+			b.undo[i].row = to
+		}
+	}
+	b.byPartition = nil
+	for i := range b.rows {
+		b.rows[i].inPartition = false
+	}
 }
 
 // rowsPerCopy take well under a millisecond to copy.
@@ -203,7 +235,7 @@ func (b *Buffer) shelvedBefore(partition recent.Partition, asOf Command) []first
 
 // Savepoint implements Tx.
 func (b *Buffer) Savepoint() Savepoint {
-	b.undoable = true
+	b.undoable, b.overflowIsMarked = true, false
 	b.savepoints++
 	return Savepoint(len(b.undo))
 }
@@ -213,6 +245,8 @@ func (b *Buffer) RollbackTo(point Savepoint) {
 	for _, u := range slices.Backward(b.undo[point:]) {
 		if u.row == noRow {
 			b.pending = u.pending
+		}
+		if u.row < 0 {
 			continue
 		}
 		b.set(int(u.row), u.op, u.written)
@@ -224,7 +258,7 @@ func (b *Buffer) RollbackTo(point Savepoint) {
 			r.Key = r.Key[:keys.HeaderLen]
 		}
 	}
-	b.undo = b.undo[:point]
+	b.undo, b.overflowIsMarked = b.undo[:point], false
 }
 
 // markUndo returns the last savepoint that comes before the present, and makes later ones differ from it. It is -1 if there is none.

@@ -1,8 +1,10 @@
 package txn
 
 import (
+	"cmp"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -68,7 +70,7 @@ func (s *session) changedUpToFrontier(r *adjudicator.Request, c *catchUp) (bool,
 		s.at = s.g.frontier() // The logs have been trimmed.
 		s.checkPin.Store(int64(s.at))
 		defer s.checkPin.Store(0)
-		changed, err = s.changedSince(r.Checked, s.submitting.checkedAt, why)
+		changed, err = s.changedSinceUntil(r.Checked, s.submitting.checkedAt, why, math.MaxInt64)
 	}
 	// The old snapshot has stayed pinned meanwhile, since what a scan read is not all kept.
 	c.pinned = s.at
@@ -91,26 +93,32 @@ func (s *session) loggedSince(since, pinned clock.Timestamp) (bool, error) {
 	for _, table := range slices.Sorted(maps.Keys(byTable)) {
 		reads := byTable[table]
 		holding := conflict.Holding(reads.spans)
-		for after := since; after < s.at; {
-			commits, through, err := s.writesOf(table, after)
-			if err != nil {
-				return true, err
+		var doubts []doubt
+		resolve := func() error {
+			changed, err := s.anyMatched(doubts, pinned)
+			if doubts = doubts[:0]; changed {
+				return cmp.Or(err, errChanged)
 			}
-			var doubts []doubt
-			for i := range commits {
-				for _, w := range commits[i].Writes {
-					if err := s.proceed(0); err != nil {
-						return true, err
-					}
-					if reads.changedBy(w, holding(w.Key), &doubts) {
-						return true, nil
-					}
+			return nil
+		}
+		err := s.eachWriteOf(table, since, func(writes []keys.Write) error {
+			for _, w := range writes {
+				if err := s.proceed(0); err != nil || reads.changedBy(w, holding(w.Key), &doubts) {
+					return cmp.Or(err, errChanged)
 				}
 			}
-			if changed, err := s.anyMatched(doubts, pinned); changed || err != nil {
-				return true, err
+			if len(doubts) < recheckBatch {
+				return nil
 			}
-			after = through
+			return resolve()
+		})
+		if err == nil {
+			err = resolve()
+		}
+		if err == errChanged {
+			return true, nil
+		} else if err != nil {
+			return true, err
 		}
 	}
 	return false, nil

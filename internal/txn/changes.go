@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/recent"
+	"tidewater/internal/base/staged"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
@@ -133,7 +134,7 @@ func (s *session) writesOf(table keys.Table, after clock.Timestamp) (commits []C
 func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]Commit, error) {
 	var commits []Commit
 	for at, size := max(after, 0), 0; at < s.at && len(commits) < limit && size < maxChangeBytes; {
-		answers, err := s.askLogs(at, limit-len(commits), only)
+		answers, err := s.askLogs(commitlog.AskHistory{After: at, Limit: limit - len(commits), Only: only})
 		if err != nil {
 			return nil, err
 		}
@@ -147,18 +148,23 @@ func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]
 		}
 		slices.SortFunc(found, func(a, b commitlog.Commit) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		for i := 0; i < len(found) && found[i].Timestamp <= at && len(commits) < limit; i++ {
-			commit := shown(&found[i], only)
+			commit := s.shown(&found[i], only)
 			commits, size = append(commits, commit), size+commit.Size()
 		}
 	}
 	return commits, nil
 }
 
-func shown(c *commitlog.Commit, only keys.Table) Commit {
-	if only == commitlog.AllTables {
-		return Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: c.Writes}
+func (s *session) shown(c *commitlog.Commit, only keys.Table) Commit {
+	commit := Commit{Start: c.Start, Timestamp: c.Timestamp}
+	if link := staged.LinkIn(c.Writes); link != nil {
+		commit.Staged, c.Writes = s.stagedBy(link, c.Timestamp, only), c.Writes[:len(c.Writes)-1]
 	}
-	commit := Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: c.Writes[:0]}
+	commit.Writes = c.Writes
+	if only == commitlog.AllTables {
+		return commit
+	}
+	commit.Writes = c.Writes[:0]
 	for _, w := range c.Writes {
 		if table := w.Key.Table(); table.InChangeFeed() || table == only {
 			commit.Writes = append(commit.Writes, w)
@@ -179,14 +185,13 @@ func (c *Commit) Size() int {
 }
 
 // askLogs returns each log's first commits after a timestamp, in the epoch that has them.
-func (s *session) askLogs(after clock.Timestamp, limit int, only keys.Table) ([]question, error) {
+func (s *session) askLogs(ask commitlog.AskHistory) ([]question, error) {
 	// Control posts a view before it tells the frontier of an epoch, so this one covers s.at.
-	epoch, known := s.g.board.View.Load().Epoch.After(after)
+	epoch, known := s.g.board.View.Load().Epoch.After(ask.After)
 	call := &historyCall{parker: s.parker, role: s.opts.Role, deadline: s.deadline(), trimmed: !known}
 	for log, holders := range epoch.Holders {
-		call.questions = append(call.questions, question{holders: holders, AskHistory: commitlog.AskHistory{
-			Name: commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(log)}, After: after, Through: min(s.at, epoch.Cut), Limit: limit, Only: only,
-		}})
+		ask.Name, ask.Through = commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(log)}, min(s.at, epoch.Cut)
+		call.questions = append(call.questions, question{holders: holders, AskHistory: ask})
 	}
 	waited := s.waited
 	if known {

@@ -25,13 +25,16 @@ func (t Tables) isOlder(id keys.Table) bool {
 
 func (v *surveyor) Copying(query func()) {
 	a := &v.s.attempt
-	spans, rows := len(a.spans), len(a.rows)
+	spans := len(a.spans)
+	for i := range a.rows {
+		a.rows[i].beforeCopy = true
+	}
 	query()
 	for i := spans; i < len(a.spans); i++ {
 		a.spans[i].copied = !a.spans[i].guarded
 	}
-	for i := rows; i < len(a.rows); i++ {
-		if r := &a.rows[i]; r.read && !r.guarded && r.op == 0 {
+	for i := range a.rows {
+		if r := &a.rows[i]; !r.beforeCopy && !r.overflowed && r.read && !r.guarded && r.op == 0 {
 			r.copiedAtUse = r.uses
 		}
 	}
@@ -84,5 +87,5 @@ func (a *attempt) changesOlder(sources map[keys.Table]bool, tables Tables) bool 
 			return true
 		}
 	}
-	return slices.ContainsFunc(a.rows, func(r row) bool { return r.op != 0 && tables.isOlder(r.Key.Table()) })
+	return slices.ContainsFunc(a.overflowedTables(), tables.isOlder) || slices.ContainsFunc(a.rows, func(r row) bool { return r.op != 0 && tables.isOlder(r.Key.Table()) })
 }

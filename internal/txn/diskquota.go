@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"sync"
 
 	"tidewater/internal/base/cluster"
@@ -98,7 +99,7 @@ type diskShortage struct {
 // storedBytes returns the room that the attempt's new rows and versions take in a store, whatever they replace, and its name
 // with them. The database's own keys have bounds of their own.
 func (a *attempt) storedBytes() int64 {
-	var rows, name int64
+	rows, name := a.spilledBytes, int64(0)
 	for i := range a.rows {
 		switch r := &a.rows[i]; {
 		case r.op == 0 || r.op == keys.Delete:
@@ -193,7 +194,7 @@ func (s *session) payForTombstones(shortage *diskShortage) error {
 	if shortage.Level < cluster.SpaceCritical {
 		return nil
 	}
-	var bytes int64
+	bytes := s.tombstoneBytes
 	for i := range s.rows {
 		if r := &s.rows[i]; r.op == keys.Delete && r.Key.Table() >= keys.FirstUserTable {
 			bytes += 2 * storedSize(r.Key, nil)
@@ -221,19 +222,42 @@ func (a *attempt) frees(bytes int64) (bool, error) {
 			unknown = append(unknown, recent.Row{Key: r.Key})
 		}
 	}
-	for bytes > 0 && len(unknown) > 0 {
-		batch := unknown[:min(len(unknown), oldRowsAtOnce)]
-		switch err := a.fillWithin(batch, int(bytes)); {
-		case err == errTooMuch:
-			return true, nil
-		case err != nil:
-			return false, err
+	fetch := func() error {
+		for batch := range slices.Chunk(unknown, oldRowsAtOnce) {
+			if bytes <= 0 {
+				return errTooMuch
+			}
+			if err := a.fillWithin(batch, int(bytes)); err != nil {
+				return err
+			}
+			for _, old := range batch {
+				bytes -= freedSize(old)
+			}
+			clear(batch)
 		}
-		for _, old := range batch {
-			bytes -= freedSize(old)
-		}
-		clear(batch)
-		unknown = unknown[len(batch):]
+		unknown = unknown[:0]
+		return nil
 	}
-	return bytes <= 0, nil
+	var err error
+	for _, table := range a.overflowedTables() {
+		if err != nil || a.tables[table].replaced == 0 {
+			continue
+		}
+		err = a.eachOverflowed(table, func(w keys.Write) error {
+			if w.Op == keys.Update || w.Op == keys.Delete {
+				unknown = append(unknown, recent.Row{Key: w.Key})
+			}
+			if len(unknown) < oldRowsAtOnce {
+				return nil
+			}
+			return fetch()
+		})
+	}
+	if err == nil {
+		err = fetch()
+	}
+	if err == errTooMuch {
+		return true, nil
+	}
+	return bytes <= 0 && err == nil, err
 }

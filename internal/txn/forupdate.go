@@ -464,6 +464,7 @@ func (a *attempt) clone() attempt {
 
 // revert takes the attempt back to a clone. The arena goes on, since what it has handed out may still be in use.
 func (a *attempt) revert(to *attempt) {
+	a.revertOverflow(&to.overflow)
 	arena, reserved := a.arena, a.reserved
 	*a = to.clone()
 	a.arena, a.reserved = arena, reserved

@@ -22,6 +22,7 @@ import (
 	"tidewater/internal/storage/store"
 	"tidewater/internal/transport"
 	"tidewater/internal/txn/admission"
+	"tidewater/internal/txn/spill"
 )
 
 const (
@@ -106,6 +107,7 @@ type Gateway struct {
 	// room is the adjudicator.Room that was told last.
 	room      atomic.Uint32
 	templates templates
+	lastStage atomic.Uint64
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session
@@ -116,8 +118,10 @@ type Gateway struct {
 	Measure func() admission.Node
 	// Sched is what Env returns. It may be replaced before the first session.
 	Sched sched.Env
-	// Placement may be set before the first session.
+	// These may be set before the first session.
 	Placement Placement
+	Sizes     Sizes
+	Scratch   func() (spill.File, error)
 
 	// The rest belongs to the core. epoch is the newest known, and following the frontier's.
 	epoch     *cluster.Epoch
@@ -128,8 +132,7 @@ type Gateway struct {
 	awaits
 	histories        []*historyCall
 	changeReads      readQuotas
-	preloading       []*preloadCall
-	lastPreload      uint64
+	window           pieceWindow
 	sleepers         []*sleepCall
 	sweep, pin, tick actor.Every
 	// tickedAt is the frontier at admission control's last tick.
@@ -149,6 +152,7 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 	g.notifications.roles, g.changeReads = map[string]quota.Bucket{}, readQuotas{}
 	g.templates.byKey = map[templateKey]*Template{}
 	g.rests.until = map[string]time.Duration{}
+	g.Sizes, g.Scratch = UsualSizes, spill.InMemory
 	return g
 }
 
@@ -282,12 +286,14 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.gated = append(g.gated, m)
 	case *historyCall:
 		g.startHistory(m)
-	case *preloadCall:
-		g.startPreload(m)
-	case dropPreload:
-		g.preloading = slices.DeleteFunc(g.preloading, func(call *preloadCall) bool { return call == m.call })
-	case *transport.Preloaded:
-		g.receivePreloaded(from, m)
+	case *pieceCall:
+		g.queuePiece(m)
+	case endStage:
+		g.abandon(m.stage)
+	case *adjudicator.Extension:
+		if len(g.streams) > 0 {
+			adjudicator.Extend(g.home(), m)
+		}
 	case *sleepCall:
 		g.sleepers = append(g.sleepers, m)
 	case *queueCall:
@@ -348,7 +354,6 @@ func (g *Gateway) Flush() time.Duration {
 		g.sweepLocks(view, now)
 		g.reviewHistories(view, now)
 		g.wakeSleepers(now)
-		g.reviewPreloads(view, now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
 		if slow := g.stores.Slow(); slow != *g.board.Accuses.Load() {
 			g.board.Accuses.Store(&slow)
@@ -366,6 +371,7 @@ func (g *Gateway) Flush() time.Duration {
 	}
 	g.flushLease(view, now)
 	g.flushLocks(now)
+	g.flushPieces(view, now)
 	wait := min(g.stores.Flush(now), sweepEvery)
 	for _, s := range g.streams {
 		s.Flush(view, now)

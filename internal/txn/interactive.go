@@ -112,8 +112,8 @@ func (t *interactive) mayCommit() (err error) {
 
 // onlyReads reports whether the transaction has no write and no lock left, so that its snapshot alone makes it serializable.
 func (t *interactive) onlyReads() bool {
-	if t.writes > 0 || !t.locked {
-		return t.writes == 0
+	if t.hasWrites() || !t.locked {
+		return !t.hasWrites()
 	}
 	return t.locksRows && len(t.locks.rows) == 0 && !slices.ContainsFunc(t.rows, func(r row) bool { return r.lock != unlocked })
 }

@@ -77,6 +77,9 @@ func (a *attempt) tablesOnlyRead() map[keys.Table]bool {
 		scanned[a.spans[i].span.Table] += a.spans[i].covered
 	}
 	changed := map[keys.Table]int{}
+	for id, t := range a.tables {
+		changed[id] = t.replaced
+	}
 	for i := range a.rows {
 		if r := &a.rows[i]; r.op != 0 && r.op != keys.Insert || r.lock >= noKeyUpdate {
 			changed[r.Key.Table()]++

@@ -266,8 +266,8 @@ func (g *Gateway) reassertLocks() {
 			committing[call.Ticket] = true
 		}
 	}
-	for _, call := range g.preloading {
-		committing[call.ticket] = true
+	for ticket := range g.window.tickets() {
+		committing[ticket] = true
 	}
 	for _, ticket := range slices.Sorted(maps.Keys(g.clients)) {
 		client := g.clients[ticket]

@@ -297,7 +297,7 @@ func (s *session) NeedLocks() error {
 func (s *session) unaskedLocks() (tried, locked []lock.Lock) {
 	for i := 0; s.locksRows && i < len(s.rows); i++ {
 		switch r := &s.rows[i]; {
-		case r.lock == unlocked || !r.tried && r.op != 0 || s.locks.has(r.Key, r.lock):
+		case r.lock == unlocked || !r.tried && (r.op != 0 || r.overflowed) || s.locks.has(r.Key, r.lock):
 		case r.tried:
 			tried = append(tried, r.lock.on(r.Key))
 		default:

@@ -191,7 +191,7 @@ func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 		return outcome{}, err
 	case !commit:
 		r.discardWrites()
-	case r.writes == 0 && r.opts.Name != "" && !r.rerunnable(program, r.answer):
+	case !r.hasWrites() && r.opts.Name != "" && !r.rerunnable(program, r.answer):
 		return r.commitName()
 	default:
 		if err := r.claimName(r.opts.Name); err != nil {
@@ -204,7 +204,7 @@ func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 // prepare fills in the request, if any, that makes the attempt's answer count.
 func (r *runner) prepare(program []byte) outcome {
 	facts := attemptFacts{
-		isolation: r.opts.Isolation, fresh: r.fresh, writes: r.writes > 0, scans: len(r.spans) > 0,
+		isolation: r.opts.Isolation, fresh: r.fresh, writes: r.hasWrites(), scans: len(r.spans) > 0,
 		rerunnable: r.rerunnable(program, r.answer), lostBefore: r.place.tries > 0,
 	}
 	switch facts.rule() {
@@ -229,7 +229,7 @@ func (r *runner) mustLockHere(program []byte, commit bool) bool {
 		return true
 	}
 	notRunAgain := !r.rerunnable(program, r.answer) || r.place.tries > 0
-	if r.writes == 0 || !commit {
+	if !r.hasWrites() || !commit {
 		return r.fresh || notRunAgain
 	}
 	return notRunAgain && (r.triesLocks || r.mustDrawUnderLocks())

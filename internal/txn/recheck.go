@@ -60,10 +60,13 @@ func (s *session) busyTime() time.Duration { return s.g.env.Now() - s.waited }
 // changedSince reports whether the stores, as of s.at, show a write above since to anything of the
 // attempt that a level checks. The snapshot at since must still be pinned.
 func (s *session) changedSince(since clock.Timestamp, isolation Isolation, why purpose) (bool, error) {
+	if written, err := s.overflowWrittenSince(since); written {
+		return true, err
+	}
 	return s.changedSinceUntil(since, isolation, why, math.MaxInt64)
 }
 
-// changedSinceUntil is changedSince, but gives up with errSlowCheck at a busyTime.
+// changedSinceUntil is changedSince for all but the keys that have overflowed, which a commit leaves to its stage. It gives up with errSlowCheck at a busyTime.
 func (s *session) changedSinceUntil(since clock.Timestamp, isolation Isolation, why purpose, until time.Duration) (bool, error) {
 	c := &recheck{s, since, why, maxVersions, maxVersionTime, until}
 	changed, err := c.rowsChanged(isolation)
@@ -88,7 +91,7 @@ func (s *session) rowsToCheck(since clock.Timestamp, isolation Isolation) []*row
 		checked = append(checked, &definitions[i])
 	}
 	for i := range s.rows {
-		if s.rows[i].checked(isolation) {
+		if s.rows[i].checked(isolation) && !s.rows[i].overflowed {
 			checked = append(checked, &s.rows[i])
 		}
 	}
@@ -245,6 +248,7 @@ func (s *session) writtenSince(since clock.Timestamp, wanted []keys.Key) (bool, 
 // rows that it prefetched, and the columns of rows that it did not use.
 func (s *session) refresh() error {
 	var stale []keys.Key
+	s.ahead = nil
 	for i := range s.rows {
 		r := &s.rows[i]
 		if r.op != 0 || r.read && r.used == keys.Whole {

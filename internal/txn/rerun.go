@@ -192,7 +192,7 @@ func clientOf(program []byte) uint16 {
 
 // rerunnable reports whether the attempt was small enough to be run again beside an adjudicator.
 func (a *attempt) rerunnable(program, answer []byte) bool {
-	if program == nil || a.needsGateway || a.steps > maxRerunSteps*3/4 || a.brought > maxScanned || len(a.rows) > maxRerunKeys || len(a.spans) > maxBrought {
+	if program == nil || a.log != nil || a.needsGateway || a.steps > maxRerunSteps*3/4 || a.brought > maxScanned || len(a.rows) > maxRerunKeys || len(a.spans) > maxBrought {
 		return false
 	}
 	return len(program)+len(answer)+a.requestBytes()+a.valueBytes <= maxRerunBytes*3/4

@@ -213,6 +213,7 @@ func (s *session) addTouched(set *lock.Set) (leftOut bool) {
 			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Columns: r.checkedColumns(isolation)})
 		}
 	}
+	s.addOverflowed(set)
 	var onlyRead map[keys.Table]bool
 	if large {
 		onlyRead = s.tablesOnlyRead()

@@ -104,8 +104,9 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, read *spanRead,
 			r.Value = nil
 		}
 	}
+	overflowed := a.scanOverflowed(&whole, opts.AsOf)
 	for q := whole; ; q.Limit = min(4*q.Limit, lastPage) {
-		page, err := a.scan(&q, opts.Filter)
+		page, spilled, err := a.nextPage(overflowed, &q, &opts)
 		if err != nil {
 			return err
 		}
@@ -118,7 +119,7 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, read *spanRead,
 		if opts.Match != nil {
 			page.Rows = matching(page.Rows, opts.Match)
 		}
-		rows, provided := q.Overlay(page.Rows, ownHere), 0
+		rows, provided := q.Overlay(q.Overlay(page.Rows, spilled), ownHere), 0
 		for i, r := range rows {
 			if opts.Leads && a.Prefetches() {
 				if provided, err = a.prefetchAhead(rows, i, provided); err != nil {

@@ -148,7 +148,7 @@ func (s *session) proceed(int) error {
 	if s.ctx.Err() != nil {
 		return cancelled(s.ctx)
 	}
-	if s.attempt.writes > 0 || s.oneMessage {
+	if s.hasWrites() || s.oneMessage {
 		return s.checkAge()
 	}
 	return nil

@@ -66,7 +66,6 @@ type submitCall struct {
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
 
-	preloaded preloaded
 	submission
 	lockedCommit
 	// aheadUntil, if not 0, is that of the last copy that was sent ahead.
@@ -115,9 +114,6 @@ func (g *Gateway) submit(call *submitCall) {
 	case call.isCall():
 		g.Counters.Calls.Add(1)
 		call.appendCall(&g.calls, &stream.Out, false)
-	case call.preloaded.uses < preloadUses && slices.Contains(call.preloaded.holders, stream.Peer()):
-		call.preloaded.uses++
-		adjudicator.SubmitPreloaded(stream, &call.Request, call.preloaded.id)
 	default:
 		adjudicator.Submit(stream, &call.Request)
 	}

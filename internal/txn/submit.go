@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
@@ -43,6 +44,9 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	s.deltaBytes = 0
 	for i := range s.rows {
 		r := &s.rows[i]
+		if r.overflowed {
+			continue
+		}
 		if !r.checked(isolation) {
 			if r.peeked && program != nil {
 				call.Accesses = append(call.Accesses, adjudicator.Access{Key: r.Key, Seen: true, Old: r.Value, Unchecked: true})
@@ -105,8 +109,9 @@ type submission struct {
 	// checkedAt is the level at which it is checked.
 	checkedAt Isolation
 	checks    catchUp
-	// began is when the session took it up, and sentAt when its preload, if any, had left.
+	// began is when the session took it up, and sentAt when its pieces, if any, had committed.
 	began, sentAt time.Duration
+	staging
 	// paid and weight are what it counts for against its role's shares of the disks and of large commits.
 	paid   int64
 	weight int
@@ -124,6 +129,9 @@ func (s *session) submit(o outcome) outcome {
 	if err == nil {
 		err = cmp.Or(s.proceed(0), s.checkAge())
 	}
+	if err == nil && call.stagesSince != 0 {
+		err = s.stageIfDue(call)
+	}
 	if err == nil && o.floor != 0 {
 		err = s.checkAgain(&call.Request, &call.checks)
 	}
@@ -135,9 +143,9 @@ func (s *session) submit(o outcome) outcome {
 	case s.locks.waited > 0 && s.oneMessage && s.deadline()-s.g.env.Now() < leastStep:
 		return s.tooLateToSubmit()
 	}
-	call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.requestBytes()+len(call.arguments), s.opts.MaxLag
+	call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.sizeOf(call), s.opts.MaxLag
 	call.deadline = s.deadline() + time.Duration(call.size)*time.Second/slowestRate
-	if call.due = s.due(); s.weight() > bulkWeight {
+	if call.due = s.due(); call.weight > 0 {
 		call.due = call.deadline // It may hold up the frontier itself, which is no stall.
 	}
 	if s.reading != nil {
@@ -147,17 +155,17 @@ func (s *session) submit(o outcome) outcome {
 	return s.afterFate(call)
 }
 
-// beginSubmission waits until there is room for the request, and sends its writes ahead if they are many.
+// beginSubmission waits until there is room for the request.
 func (s *session) beginSubmission(call *submitCall) (err error) {
 	call.began, call.checks = s.g.env.Now(), catchUp{pinned: call.Checked}
 	if call.paid, err = s.payForDisk(call.Program != nil); err != nil {
 		call.paid = 0
 		return err
 	}
-	if call.weight, err = s.makeWay(); err != nil {
+	if err := s.setAsideForStage(call); err != nil {
 		return err
 	}
-	err = s.preload(call)
+	call.weight, err = s.makeWay()
 	call.sentAt = s.g.env.Now()
 	return err
 }
@@ -167,6 +175,9 @@ func (s *session) endSubmission(o outcome) {
 	call := s.submitting
 	if call.weight > 0 {
 		s.giveWay(call.weight, call.sentAt)
+	}
+	if call.link != nil && o.kind != decided {
+		s.g.env.Post(actor.Gateway, endStage{call.link.ID})
 	}
 	inDoubt := o.kind == failed && pgerr.From(o.err).Code == pgerr.CompletionUnknown
 	if call.paid > 0 && o.kind != decided && !inDoubt {

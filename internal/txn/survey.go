@@ -101,6 +101,9 @@ func (v *surveyor) Get(key keys.Key, asOf Command) ([]byte, error) {
 	if value, ok := v.s.Own(key, asOf); ok {
 		return value, nil
 	}
+	if w, found, err := v.s.overflowedQuietly(key, asOf); found || err != nil {
+		return w.Value, err
+	}
 	if value, ok := v.prefetched[string(key)]; ok {
 		return value, nil
 	}
@@ -226,7 +229,7 @@ func (v *surveyor) approach(watches []Watch) (moved bool, err error) {
 
 // commitSize returns the size of the attempt's writes, in units of maxReservedWrites or maxReservedBytes, rounded up.
 func (a *attempt) commitSize() int {
-	return 1 + max((a.writes-1)/maxReservedWrites, (a.writeBytes-1)/maxReservedBytes)
+	return 1 + max((a.writes+a.spilled-1)/maxReservedWrites, (a.writeBytes-1)/maxReservedBytes)
 }
 
 func (s *session) surveyReservation(watches []Watch) adjudicator.LockRequest {
@@ -252,6 +255,9 @@ func (s *session) withoutUsedFills(watches []Watch) []Watch {
 		if r := &s.rows[i]; r.read || r.uses > 1 {
 			read[r.Key.Table()] = true
 		}
+	}
+	for id, t := range s.tables {
+		read[id] = read[id] || t.reused
 	}
 	watches, refuse := slices.Clone(watches), func([]recent.Row) error { return errCannotFollow }
 	for i := range watches {
@@ -297,24 +303,22 @@ func (v *surveyor) move(watches []Watch) (moved bool, err error) {
 // changedKeys returns, in order, the keys of the rows in which commits above since have changed what a watch has used.
 func (s *session) changedKeys(w Watch, since clock.Timestamp) ([]recent.Row, error) {
 	changed := map[string]bool{}
-	for after := since; w.Derived == nil && after < s.at && s.g.written.Last(w.Table) > after; {
-		commits, through, err := s.writesOf(w.Table, after)
-		if err == nil {
-			err = s.proceed(0)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for i := range commits {
-			for _, write := range commits[i].Writes {
-				if write.Key.Table() == w.Table && w.Use.columns().Meets(write.Changed) {
-					changed[string(write.Key)] = true
-				}
+	if w.Derived != nil {
+		return nil, nil
+	}
+	err := s.eachWriteOf(w.Table, since, func(writes []keys.Write) error {
+		for _, write := range writes {
+			if write.Key.Table() == w.Table && w.Use.columns().Meets(write.Changed) {
+				changed[string(write.Key)] = true
 			}
 		}
-		if after = through; len(changed) > maxFollowed {
-			return nil, errCannotFollow
+		if len(changed) > maxFollowed {
+			return errCannotFollow
 		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	rows := make([]recent.Row, 0, len(changed))
 	for _, key := range slices.Sorted(maps.Keys(changed)) {

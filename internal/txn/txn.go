@@ -11,16 +11,20 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
+	"tidewater/internal/txn/spill"
 )
 
-// The limits on one transaction. Passing one is error 54000. A commit is one log entry, and one of
-// 250 MB or three million rows kept its adjudicator so busy that it was taken for dead.
+// The limits on one transaction. Passing one is error 54000.
 const (
-	MaxWrites     = 1_500_000
-	MaxWriteBytes = 96 << 20
+	// It may store MaxRows and delete as many, and have MaxWrites with their index entries.
+	MaxRows, MaxWrites = 10_000_000, 50_000_000
+	MaxWriteBytes      = 4 << 30
+	// Several adjudicators take no pieces. A commit is then one log entry, and one of 250 MB or three million rows kept its
+	// adjudicator so busy that it was taken for dead.
+	maxWholeWrites, MaxWholeBytes = 1_500_000, 96 << 20
 	// MaxPadding has room for 100,000 rows of char(10000).
 	MaxPadding = 1 << 30
-	// All commits wait behind a large one, for a time that goes by its keys. So it may have more than maxUsualWrites only
+	// All commits wait behind such an entry, for a time that goes by its keys. So it may have more than maxUsualWrites only
 	// for the indexes of up to maxIndexedRows, which is as many as an update of 100,000 primary keys writes.
 	maxUsualWrites, maxIndexedRows = 400_000, 200_000
 
@@ -241,8 +245,9 @@ type Savepoint int
 type Commit struct {
 	Start, Timestamp clock.Timestamp
 	Name             string
-	// Writes are those to user tables and their indexes, in the order first made.
+	// Writes are those to user tables and their indexes, in the order first made. A large commit has more, if Staged is not nil: see Parts.
 	Writes []keys.Write
+	Staged *Staged
 }
 
 // Options are the settings of one transaction.
@@ -252,7 +257,7 @@ type Options struct {
 	Name string
 	// Role is who logged in. What it takes of the node's memory and of the stores counts against its share.
 	Role string
-	// Bulk lets it have MaxWrites, whatever they are, and more than a role's share of the disks. It is for the operator, who loads dumps and rewrites tables.
+	// Bulk lets it commit maxWholeWrites whole, whatever they are, and more than a role's share of the disks. It is for the operator, who loads dumps and rewrites tables.
 	Bulk bool
 	// ReadOnly says that the transaction cannot write, and so is no retry of one that conflicted.
 	ReadOnly bool
@@ -392,6 +397,8 @@ type Database interface {
 	NewSession() Session
 	// NewBatch returns a Batch. wake is called on any goroutine when it has something to Deliver, and must not block.
 	NewBatch(wake func()) Batch
+	// OpenScratch returns a file for what is too large for memory.
+	OpenScratch() (spill.File, error)
 	// Env is where sessions get their timers, goroutines and randomness.
 	Env() sched.Env
 	// Now is the cluster's time, which does not follow this machine's clock when that is wrong.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestCancelledPreloadIsDropped` in `internal/harness/sim`
+- **Test:** `TestCancelledCommitSendsNoMoreAndLeavesNothing` in `internal/harness/sim`
 - **Found by:** a developer who read the code
 
 **How it showed.** Read from the code, and then in the simulator. Over a narrow link, a client with a short `statement_timeout` could leave

@@ -1,8 +1,8 @@
 # A commit of 100,000 rows with many indexes delays all others by seconds
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestNoCommitIsMuchLargerThanItsRows` in `internal/txn`
+- **State:** mended
+- **Test:** `TestNoCommitIsMuchLargerThanItsRows` in `internal/harness/sim`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A table with fourteen indexes makes 1.5 million keys of 100,000 rows. With one node a site, a commit of so many keys
@@ -18,5 +18,7 @@ limit cannot be raised either, though 100,000 rows pass it if they have over fou
 indexes repeat all of their 32 MiB. What is left is work that each later commit may depend on. To take it off their path, the adjudicator,
 the logs and the stores would all have to take a commit in fragments that are not yet visible, with a last one that commits them. Trimming,
 a takeover, a store's restart and the change feed all count on one entry, and a mistake there would show half a commit.
+
+**Later.** Such a commit now [goes in pieces](../pieces.md).
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestSmallEntryDoesNotWaitForALargeOne` in `internal/storage/commitlog`; also `TestLargeCommitCrossesLinksOnlyInPieces`
+- **Test:** `TestLargeCommitCrossesLinksOnlyInPieces` in `internal/harness/sim`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** One commit of 30 MiB from east, over links of 100 Mbit/s, paused all commits for 26 s. Once it was no longer [waited for

@@ -1,7 +1,7 @@
 # A large commit that waits for a lock holds up other large commits
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestLargeCommitThatWaitsForALockDelaysNoOther` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 
@@ -11,5 +11,7 @@
 
 **Fix.** None has been tried. To give the share back would let any number of large requests gather at the adjudicator, and stall everybody as the lock ends.
 Better, its gateway would withdraw it, wait for the lock with a small request, and then send it again.
+
+**Later.** Its writes now go ahead [as pieces](../pieces.md), so the request that waits is small, and takes no share.
 
 **Cost.** None.

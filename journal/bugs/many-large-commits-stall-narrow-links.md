@@ -1,7 +1,7 @@
 # Many large commits that fill a link stall all commits, or leave a site behind
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestManyLargeCommitsLeaveNoSiteBehind` in `internal/harness/sim`; also `TestManyLargeCommitsOutlastAHiccup`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
@@ -29,5 +29,7 @@ A restore that sent pieces of 128 KiB did not give up, but had not finished afte
 Left to try: have a feed name the preload as a push does; give up no preload while its link is hauling; one window for all of a gateway's
 preloads to a site; have `makeWay` count all that is preloaded; and slow large commits down while a site that is alive falls behind. A lane
 that goes back also sends whole entries (`abridgedAt`), which has not been looked into.
+
+**Later.** Preloads are gone. [Pieces](../pieces.md) are commits, and each gateway has one window for them, which shrinks when they are late or a site falls behind.
 
 **Cost.** None.

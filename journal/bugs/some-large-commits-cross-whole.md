@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestSmallEntryDoesNotWaitForOneThatHasNoPreload` in `internal/storage/commitlog`
+- **Test:** `TestSmallEntryDoesNotWaitForOneThatIsWhole` in `internal/storage/commitlog`
 - **Found by:** a developer who read the code
 
 **How it showed.** Read from the code, when [large commits were sent ahead](large-commit-pauses-narrow-links.md). One that crosses whole
@@ -16,5 +16,7 @@ that site alone.
 **Fix.** None yet. Those bytes are made by an adjudicator, after the commit has its place in the order or while it holds keys, so to send
 them ahead would keep others waiting all the same. Left to try: have holds name the preload, at the price of sending it to the voters of
 every log, and give up amendments for requests of over 1 MiB, which would then conflict.
+
+**Later.** With one adjudicator, the rows of a large commit now [go in pieces](../pieces.md). Several adjudicators take none. Nor are the catalog, notifications or the rows that have deltas staged.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestStalledPreloadDoesNotWaitForOthers` in `internal/harness/sim`
+- **Test:** `TestLostPiecesAreSentAgain` in `internal/harness/sim`
 - **Found by:** a developer, with the simulator
 
 **How it showed.** In the simulator, when pieces of its [preload](large-commit-pauses-narrow-links.md) were lost, as they are with a

@@ -85,9 +85,11 @@ func testLargestTransactions(t *testing.T, l *lab.Lab) {
 	east.expect("UPDATE 32", "BEGIN; UPDATE wide SET body = upper(body)")
 	east.expect("COMMIT", "COMMIT")
 
-	west.refused("54000", "96 MiB", mebibytes, 101, 200)
-	west.must("BEGIN; "+mebibytes, 101, 150)
-	west.refused("54000", "96 MiB", mebibytes, 151, 200)
+	const rows = "INSERT INTO narrow SELECT generate_series(%d, %d)"
+	west.must("CREATE TABLE narrow (n int)")
+	west.must("BEGIN; "+mebibytes, 101, 200)
+	west.must(rows, 1, 5_000_000)
+	west.refused("54000", "10000000 rows", rows, 5_000_001, 11_000_000)
 	west.expect("ROLLBACK", "COMMIT")
 	west.expect("32|32", "SELECT count(*), count(*) FILTER (WHERE body = upper(repeat(md5(id::text), 32768))) FROM wide")
 }

@@ -75,9 +75,6 @@ func sample(kind int, format wire.Format) []byte {
 		for length := 2; length > 0; length-- {
 			message := newMessage(kind)
 			filler{format, number, length}.fill(reflect.ValueOf(message).Elem(), 0)
-			if piece, ok := message.(*transport.PreloadPiece); ok {
-				piece.Offset, piece.Size = 0, len(piece.Data)
-			}
 			if data := format.Append(nil, message); format.Decode(data, newMessage(kind)) == nil {
 				return data
 			}

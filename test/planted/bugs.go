@@ -438,6 +438,27 @@ var bugs = []bug{
 	{"used-index-follows-its-table", []edit{
 		{"txn/survey.go", "v.follow(s.withoutUsedFills(watches))", "v.follow(watches)"},
 	}, ""},
+	{"half-a-large-commit-shows", []edit{
+		{"storage/store/store.go", "withLinks(snapshot, p.staging)", "withLinks(snapshot, nil)"},
+	}, ""},
+	{"read-passes-an-unwritten-link", []edit{
+		{"storage/store/links.go", "l != nil && l.Writes(first, last)", "l != nil && false"},
+	}, ""},
+	{"moved-piece-overwrites-a-later-row", []edit{
+		{"storage/store/links.go", "m.rows.Value()).Version < m.at", "m.rows.Value()).Version != m.at"},
+	}, ""},
+	{"write-spoils-no-stage", []edit{
+		{"adjudicator/stages.go", "s.spoiled || s.Has(writes[i].Key)", "s.spoiled && true"},
+	}, ""},
+	{"link-spoils-no-rival", []edit{
+		{"adjudicator/stages.go", "other.spoiled || slices.Contains(s.rivals, other.id)", "other.spoiled && true"},
+	}, ""},
+	{"history-misses-a-link", []edit{
+		{"adjudicator/stages.go", "t.history.Link(link, &s.Keys, c.Timestamp)", ""},
+	}, ""},
+	{"table-of-rows-misses-a-link", []edit{
+		{"adjudicator/stages.go", "t.rows.Link(link, &s.Keys, s.first)", ""},
+	}, ""},
 	{"used-copy-goes-unchecked", []edit{
 		{"txn/copies.go", "r.op != 0 && tables.isOlder(r.Key.Table()) }", "false }"},
 	}, ""},

@@ -103,7 +103,7 @@ func (h *History) CheckKey(key keys.Key, hash uint64, asOf clock.Timestamp, used
 		return newest, Conflict
 	}
 	switch {
-	case !h.Covers(key.Bucket(), key.Table(), asOf):
+	case !h.CoversKey(key, asOf):
 		return recent.Row{}, TooOld
 	case !written:
 		return recent.Row{}, Commit
@@ -114,7 +114,7 @@ func (h *History) CheckKey(key keys.Key, hash uint64, asOf clock.Timestamp, used
 // CheckSpan checks a scan that was made as of a timestamp.
 func (h *History) CheckSpan(p *Predicate, asOf clock.Timestamp) Verdict {
 	buckets := p.Span.Buckets()
-	if !h.CoversAll(buckets, p.Span.Table, asOf) {
+	if !h.CoversSpan(p.Span, asOf) {
 		return TooOld
 	}
 	return p.Check(h.NewerIn(p.Span, buckets, asOf))

@@ -36,6 +36,8 @@ type History struct {
 	// written is when each table was last written, which spares most reads their look-up. Tables may
 	// share an element.
 	written [8][256]clock.Timestamp
+	// linked are the large commits above the horizon, oldest first.
+	linked []linked
 }
 
 type generation struct {
@@ -78,7 +80,7 @@ func (h *History) Newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent
 	}
 	for i := len(h.generations) - 1; i >= 0 && h.generations[i].newest > asOf; i-- {
 		if row, ok := h.generations[i].writes.Get(key, hash, cluster.Never); ok {
-			return row, row.Version > asOf
+			return row, row.Version > asOf && !h.keyLinkedAbove(key, row.Version)
 		}
 	}
 	return recent.Row{}, false
@@ -178,4 +180,5 @@ func (h *History) Age(now time.Duration, frontier clock.Timestamp) {
 		h.horizon, size = oldest.newest, size-oldest.writes.Size()
 		h.generations = slices.Delete(h.generations, 0, 1)
 	}
+	h.forgetLinks()
 }

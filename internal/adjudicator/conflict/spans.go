@@ -31,7 +31,7 @@ type SpanRead struct {
 // a thousand scans of a busy table would keep an adjudicator for seconds. This walks each table once.
 func (h *History) CheckSpans(reads []SpanRead) Verdict {
 	for _, r := range reads {
-		if !h.CoversAll(r.Span.Buckets(), r.Span.Table, r.AsOf) {
+		if !h.CoversSpan(r.Span, r.AsOf) {
 			return TooOld
 		}
 	}

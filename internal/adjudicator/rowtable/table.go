@@ -42,6 +42,8 @@ type Table struct {
 	segments
 	filters     filters
 	directories directories
+	// voided are oldest first. The invariants hold of the records that are not void.
+	voided []voided
 
 	evicted uint64
 	hashes  []uint64
@@ -79,7 +81,7 @@ func (t *Table) find(key keys.Key, hash uint64) (record, int) {
 	slots, tag := t.index.part(hash).slots, tagOf(hash)
 	for i, mask := tag, uint64(len(slots)-1); slots[i&mask] != 0; i++ {
 		if s := slots[i&mask]; s.tag() == tag {
-			if r := t.record(s.place()); bytes.Equal(r.key(), key) {
+			if r := t.record(s.place()); bytes.Equal(r.key(), key) && (len(t.voided) == 0 || !t.isVoid(r)) {
 				return r, s.place()
 			}
 		}
@@ -163,6 +165,9 @@ func (t *Table) apply(w *keys.Write, hash uint64, to queueID) {
 		if old, _ := t.find(w.Key, hash); old == nil || (old.kind() == absent) != (w.Value == nil) {
 			t.relist(w.Key, w.Value != nil)
 		}
+	}
+	if w.Key.Table() == keys.EndingTable {
+		return // No store keeps it.
 	}
 	old, place := t.find(w.Key, hash)
 	existed := old != nil && old.kind() == present
@@ -279,7 +284,7 @@ func (t *Table) Pages() int { return len(t.all) }
 func (t *Table) Page(page int, at clock.Timestamp) iter.Seq[recent.Row] {
 	return func(yield func(recent.Row) bool) {
 		for _, r := range records(t.content(page)) {
-			known := r.kind() != opaque && r.key().Table() != directoryTable && r.asOf() <= at && at <= t.through
+			known := r.kind() != opaque && r.key().Table() != directoryTable && r.asOf() <= at && at <= t.through && !t.isVoid(r)
 			if known && !yield(recent.Row{Key: r.key(), Version: r.asOf(), Value: r.value()}) {
 				return
 			}

@@ -342,6 +342,8 @@ type Board struct {
 	Room  atomic.Pointer[Room]
 	// KeptAfter is posted by the commit log. It keeps what follows that timestamp for stores that are behind.
 	KeptAfter atomic.Int64
+	// StagedAfter is posted by the frontier, and is 0 until then. Readers of the logs may yet need the pieces that follow that timestamp.
+	StagedAfter atomic.Int64
 	// Deliveries is posted by the transport, for the peers at other sites.
 	Deliveries atomic.Pointer[map[NodeID]Delivery]
 }

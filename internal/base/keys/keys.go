@@ -72,6 +72,9 @@ const (
 	FenceTable Table = 9
 	// Table 10 may have rows of format 8, which nothing reads.
 
+	// PieceTable holds the writes of large transactions until they are in place. EndingTable has no rows: see package staged.
+	PieceTable  Table = 11
+	EndingTable Table = 12
 	// GenerationTable counts the calls of setval on each sequence. It too is seldom written.
 	GenerationTable Table = 13
 	// BackupTable says how far the last backup and the archive reach.

@@ -29,6 +29,7 @@ func (a *archiver) follow() {
 	}
 	m.process.spawn(func(c *client) {
 		commits, through, err := c.cores.Gateway.Log(context.Background(), after)
+		commits, err = withStaged(commits, err)
 		// Another node may have been quicker. And an abandonment ends an archive.
 		if err == nil && through > after && a.through == after && c.board.View.Load().Epoch.Generation == 0 {
 			a.commits, a.through = append(a.commits, commits...), through

@@ -118,7 +118,7 @@ func (p *parker) Park(ctx context.Context) bool {
 	}
 	c.wait(func() bool { return p.unparks > 0 || ctx.Err() != nil })
 	if c.watched = nil; c.busy != nil && c.reading && c.now-since <= time.Second {
-		c.busy.asked += c.now - since // A read that is answered soon is progress.
+		c.busy.asked += c.now - since // A read or a piece that is answered soon is progress.
 	}
 	if p.unparks == 0 {
 		return false
@@ -320,7 +320,7 @@ func (c *client) followChanges() *operation {
 func readChanges(tx txn.Tx, after clock.Timestamp, limit int) (all []txn.Commit, _ error) {
 	const stopsEarly = 4 << 20
 	for {
-		commits, err := tx.Changes(after, limit-len(all))
+		commits, err := withStaged(tx.Changes(after, limit-len(all)))
 		size := 0
 		for i := range commits {
 			size, after = size+commits[i].Size(), commits[i].Timestamp

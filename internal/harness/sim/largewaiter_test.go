@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tidewater/internal/base/knownbug"
 )
 
 // A batch waits for a locked seat. Another batch, of the same role and node, has no row in common with it.
@@ -31,5 +29,7 @@ func TestLargeCommitThatWaitsForALockDelaysNoOther(t *testing.T) {
 		waiter.gets("")
 		s.within(10*time.Second, "the other is answered", func() bool { return !other.waiting() })
 	}, withSQL)
-	knownbug.Always(t, "large-waiter-keeps-its-quota", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }

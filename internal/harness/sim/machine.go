@@ -148,6 +148,9 @@ func (m *machine) start() {
 	if p.rows == (adjudicator.RowLimits{}) && p.board.Self.Boot%2 == 0 {
 		p.cores.Adjudicator.TurnRecords = 1 // A drawn run has too few clients to fill a real turn.
 	}
+	if m.tinyPieces && !m.calm {
+		p.useTinyPieces()
+	}
 	if m.busyStores {
 		p.cores.All[actor.Frontier].(*frontier.Follower).AlwaysFlushInTurn()
 	}

@@ -27,6 +27,7 @@ type record struct {
 	accepted          []accepted
 	logged            logged
 	acks              []ack
+	staged            stagedWrites
 	// epochs has the first revision of each epoch at its number less one, and revisions all of them likewise.
 	epochs, revisions []*cluster.Epoch
 	// frontiers has the highest that any node reached in each epoch.
@@ -155,7 +156,7 @@ func (p *process) witness(part actor.Part, event any) {
 	}
 	r := &p.record
 	if c := p.current; c != nil {
-		c.reading = nameOf(event) == "readCall" || nameOf(event) == "historyCall"
+		c.reading = nameOf(event) == "readCall" || nameOf(event) == "historyCall" || nameOf(event) == "pieceCall"
 	}
 	switch e := event.(type) {
 	case *commitlog.Append:
@@ -164,7 +165,8 @@ func (p *process) witness(part actor.Part, event any) {
 			p.fail("order", "%s logged an entry that cannot be decoded", p.id)
 		}
 		for _, c := range commits {
-			if _, answersRead := adjudicator.FloorIn(&c, e.Name.Epoch); !answersRead {
+			_, answersRead := adjudicator.FloorIn(&c, e.Name.Epoch)
+			if c, counts := p.assemble(c); counts && !answersRead {
 				r.accepted = append(r.accepted, accepted{c, e.Name.Epoch, p.now})
 			}
 		}

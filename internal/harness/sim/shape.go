@@ -53,6 +53,8 @@ type shape struct {
 	busy bool
 	// busyStores has them flush in turn, as they do under such an application.
 	busyStores bool
+	// tinyPieces has most transactions committed in pieces, unless the run is calm.
+	tinyPieces bool
 	// verifies has copies compared in the background. tampered says that a script makes some differ.
 	verifies, tampered bool
 	// rows are the limits of each table of rows. If they are zero, each process draws its own.
@@ -125,6 +127,7 @@ func drawShape(random *rand.Rand) shape {
 
 	s.length = time.Duration(3000+random.IntN(5000)) * ms
 	s.busyStores = s.length/ms%2 == 0
+	s.tinyPieces = s.length/ms%7 < 3
 	s.verifies = s.length/ms%3 != 0
 	s.gap = oneOf(random, 400*ms, time.Second, 2*time.Second)
 	if percent(6) {

@@ -27,15 +27,15 @@ func (d *disk) ageStore(format wire.Format, by int) *disk {
 	rows := slices.Clone(d.engine.versions[0])
 	for i, row := range rows {
 		if bytes.HasSuffix(row.key, []byte("checkpoint")) {
-			rows[i].value = append([]byte{byte(format)}, row.value[1:len(row.value)-epochSize-by]...)
+			rows[i].value = append([]byte{byte(format)}, row.value[1:len(row.value)-stagingSize-epochSize-by]...)
 		}
 	}
 	d.engine.versions[0] = rows
 	return d
 }
 
-// epochSize is that of a small number and a founder.
-const bootSize, epochSize = 8, 1 + 8
+// epochSize is that of a small number and a founder, and stagingSize that of no pieces.
+const bootSize, epochSize, stagingSize = 8, 1 + 8, 3
 
 // expectRefusedForGood starts a machine several times, since a process that is refused must not make the files pass for its own.
 func (s *stage) expectRefusedForGood(m *machine, d *disk) {

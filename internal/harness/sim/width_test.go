@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/transport"
@@ -22,10 +21,10 @@ type bottleneck struct {
 	turns []*narrowStream
 }
 
-// narrowStream is one link's. As on a real one, other messages overtake the pieces of preloads.
+// narrowStream is one link's.
 type narrowStream struct {
-	from, to       *machine
-	pieces, others []*transport.Envelope
+	from, to *machine
+	queued   []*transport.Envelope
 	// crossing is the rest of one write, and unsent is what is left of its first message.
 	crossing []*transport.Envelope
 	unsent   int
@@ -35,14 +34,10 @@ type narrowStream struct {
 func (b *bottleneck) add(from, to *machine) {
 	n := &narrowStream{from: from, to: to}
 	b.hinder(hindrance{from: only(from), to: only(to), loss: 1, only: func(e *transport.Envelope) bool {
-		switch {
-		case transport.ClassOf(e.Message) != transport.Normal:
+		if transport.ClassOf(e.Message) != transport.Normal {
 			return false
-		case isPiece(e):
-			n.pieces = append(n.pieces, e)
-		default:
-			n.others = append(n.others, e)
 		}
+		n.queued = append(n.queued, e)
 		if !slices.Contains(b.turns, n) {
 			b.enqueue(n)
 			if len(b.turns) == 1 {
@@ -55,10 +50,7 @@ func (b *bottleneck) add(from, to *machine) {
 
 // enqueue has a stream begin its next write, if it has anything to send.
 func (b *bottleneck) enqueue(n *narrowStream) {
-	n.crossing, n.others = n.others, nil
-	if len(n.pieces) > 0 {
-		n.crossing, n.pieces = append(n.crossing, n.pieces[0]), n.pieces[1:]
-	}
+	n.crossing, n.queued = n.queued, nil
 	if len(n.crossing) > 0 {
 		n.unsent, b.turns = len(wire.Append(nil, n.crossing[0])), append(b.turns, n)
 	}
@@ -113,7 +105,7 @@ func (s *stage) keepLoading() (failure error) {
 	end, running := s.now+15*time.Second, 0
 	keepSending := func(m *machine, pause time.Duration, steps ...step) {
 		running++
-		m.process.stalled = end + time.Minute // A preload that gets on may take over 10 s, so only errors count.
+		m.process.stalled = end + time.Minute // A commit whose pieces get on may take over 10 s, so only errors count.
 		m.process.spawn(func(c *client) {
 			for s.now < end && failure == nil {
 				op := c.send(request{steps: steps})
@@ -156,7 +148,9 @@ func TestManyLargeCommitsOutlastAHiccup(t *testing.T) {
 		evidence = s.keepLoading()
 		b.bytesPerSecond = wideRate
 	}, coarse)
-	knownbug.Always(t, "many-large-commits-stall-narrow-links", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }
 
 // East and central commit faster than west's links can carry.
@@ -169,5 +163,7 @@ func TestManyLargeCommitsLeaveNoSiteBehind(t *testing.T) {
 		evidence = s.keepLoading()
 		wide.bytesPerSecond, narrow.bytesPerSecond = wideRate, wideRate
 	}, coarse)
-	knownbug.Always(t, "many-large-commits-stall-narrow-links", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }

@@ -60,7 +60,7 @@ type segmentHeader struct {
 	after   clock.Timestamp
 }
 
-// chunk is all commits from the last chunk up to through, in order.
+// chunk is all commits from the last chunk up to through, in order. The last of them may go on in the file's next chunk.
 type chunk struct {
 	through clock.Timestamp
 	// lead is how far timestamps were ahead of the time of day when it was archived.
@@ -97,6 +97,7 @@ func (m *commit) Fields(c *wire.Codec) {
 // readSegment hands a file's chunks to visit, each for that call only. It returns what the file covers, if it is whole.
 func readSegment(r io.Reader, visit func(*chunk) error) (s segment, err error) {
 	var k chunk
+	var last clock.Timestamp
 	err = readFrames(r, archiveFile, func(_ int, fields []byte) error {
 		var h segmentHeader
 		err := wire.Decode(fields, &h)
@@ -107,10 +108,10 @@ func readSegment(r io.Reader, visit func(*chunk) error) (s segment, err error) {
 			return err
 		}
 		for _, c := range k.commits {
-			if c.timestamp <= s.through {
+			if c.timestamp < s.through || c.timestamp == s.through && c.timestamp != last {
 				return errors.New("it is damaged: its commits are out of order")
 			}
-			s.through = c.timestamp
+			s.through, last = c.timestamp, c.timestamp
 		}
 		if k.through < s.through {
 			return errors.New("it is damaged: a commit lies beyond its end")
@@ -209,6 +210,15 @@ func CheckArchive(ctx context.Context, folder *place.Folder, log io.Writer) erro
 	whole, commits := interval{slices.MinFunc(a.segments, byStart).after, a.last().through}, 0
 	_, gap := a.covering(a.last().history, whole)
 	faults := []error{gap}
+	var last clock.Timestamp
+	count := func(k *chunk) error {
+		for _, c := range k.commits {
+			if c.timestamp != last {
+				commits, last = commits+1, c.timestamp
+			}
+		}
+		return nil
+	}
 	for _, s := range a.segments {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -216,7 +226,7 @@ func CheckArchive(ctx context.Context, folder *place.Folder, log io.Writer) erro
 		if s.history != a.last().history {
 			faults = append(faults, fmt.Errorf("%s: it is of %s", s.name(), otherHistory))
 		}
-		faults = append(faults, a.read(ctx, s, func(k *chunk) error { commits += len(k.commits); return nil }))
+		faults = append(faults, a.read(ctx, s, count))
 	}
 	if err := errors.Join(faults...); err != nil {
 		return fmt.Errorf("the archive in %s is not whole: %w", folder, err)

@@ -71,7 +71,7 @@ func Archive(ctx context.Context, nodes []*admin.Client, folder *place.Folder, e
 }
 
 func (a *archiver) enqueue(ctx context.Context, file fetched) error {
-	if err := a.room.Acquire(ctx, int64(len(file.content))); err != nil {
+	if err := a.room.Acquire(ctx, min(int64(len(file.content)), maxWaitingBytes)); err != nil {
 		return err
 	}
 	select {
@@ -93,7 +93,7 @@ func (a *archiver) storeAll(ctx context.Context) error {
 			a.log.say(a.folder.String(), err.Error())
 			time.Sleep(time.Second)
 		}
-		a.room.Release(int64(len(file.content)))
+		a.room.Release(min(int64(len(file.content)), maxWaitingBytes))
 		if first = false; file.beginsArchive {
 			a.log.say(a.folder.String(), fmt.Sprintf("The archive has begun. A backup as of %s or later can be rolled forward.", moment(file.after)))
 		}

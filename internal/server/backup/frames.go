@@ -36,7 +36,7 @@ const (
 )
 
 // maxFrame has room for the largest commit that can be written, after a body that was nearly full.
-const maxFrame = 2 * txn.MaxWriteBytes
+const maxFrame = 2 * txn.MaxWholeBytes
 
 // trailer has the SHA-256 of all frames before it.
 type trailer struct{ sum []byte }

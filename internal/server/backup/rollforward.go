@@ -77,11 +77,14 @@ func awaitArchive(ctx context.Context, folder *place.Folder, through clock.Times
 func (a *archive) fold(ctx context.Context, segments []segment, wanted interval, written *overlay, log io.Writer) (lead time.Duration, err error) {
 	count, reached, began, said := 0, wanted.after, time.Now(), time.Now()
 	for i, s := range segments {
+		after, last := reached, reached
 		err := a.read(ctx, s, func(k *chunk) error {
 			for _, c := range k.commits {
-				if reached < c.timestamp && c.timestamp <= wanted.through {
-					written.put(c.writes)
-					count++
+				if c.timestamp <= after || c.timestamp > wanted.through {
+					continue
+				}
+				if written.put(c.writes); c.timestamp != last {
+					count, last = count+1, c.timestamp
 				}
 			}
 			if reached < wanted.through {

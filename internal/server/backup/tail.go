@@ -162,20 +162,27 @@ func (t *tail) follow(ctx context.Context, out *writer) error {
 	return nil
 }
 
-// write never splits a commit, and puts none behind a large one.
+// write puts no commit behind a large one. One that was staged takes several chunks, each of which has a part of its writes.
 func (t *tail) write(out *writer) (size int, err error) {
 	k, flushed := chunk{lead: t.lead(), commits: make([]commit, 0, len(t.commits))}, 0
 	for i := range t.commits {
 		c := &t.commits[i]
-		if c.Writes = slices.DeleteFunc(c.Writes, isTransient); len(c.Writes) > 0 {
-			k.commits, size = append(k.commits, commit{c.Timestamp, c.Writes}), size+c.Size()
-		}
-		if size-flushed >= batchBytes {
-			k.through = c.Timestamp
-			if err := out.write(bodyFrame, &k); err != nil {
-				return 0, err
+		err := c.Parts(func(writes []keys.Write) error {
+			if part := (txn.Commit{Writes: slices.DeleteFunc(writes, isTransient)}); len(part.Writes) > 0 {
+				k.commits, size = append(k.commits, commit{c.Timestamp, part.Writes}), size+part.Size()
+			} else {
+				return nil
 			}
+			if size-flushed < batchBytes && c.Staged == nil {
+				return nil
+			}
+			k.through = c.Timestamp
+			err := out.write(bodyFrame, &k)
 			k.commits, flushed = k.commits[:0], size
+			return err
+		})
+		if err != nil {
+			return 0, err
 		}
 	}
 	k.through = t.through

@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/storage/verify"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/admission"
+	"tidewater/internal/txn/spill"
 )
 
 // Parts is what the cores of one process are made from. The simulator brings its own.
@@ -35,6 +36,8 @@ type Parts struct {
 	// Env returns the world of one core.
 	Env        func(actor.Part) actor.Env
 	OpenEngine func() (store.Engine, error)
+	// OpenScratch, if not nil, takes the place of memory for what large transactions keep.
+	OpenScratch func() (spill.File, error)
 	// Remnant is what the stores that were set aside tell.
 	Remnant   cluster.Remnant
 	Reruns    adjudicator.Reruns
@@ -111,6 +114,9 @@ func Assemble(p Parts) (*Cores, error) {
 	c.Adjudicator.RowLimits, c.Adjudicator.Threads = p.RowLimits, p.Threads
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
 	c.Gateway.Measure, c.Gateway.Sched = c.withAdjudicator(p.Measure), p.Sched
+	if p.OpenScratch != nil {
+		c.Gateway.Scratch = p.OpenScratch
+	}
 	c.All = [...]actor.Core{
 		actor.Control: ctl, actor.CommitLog: c.logs, actor.Adjudicator: c.Adjudicator, actor.Frontier: follower, actor.Gateway: c.Gateway,
 	}

@@ -22,7 +22,10 @@ type Reader struct {
 	// Grown, if set, is told the size of the row so far after each of its values.
 	Grown func(size int)
 
+	// data is the next of the input, and left how many more bytes rest has.
 	data []byte
+	rest io.Reader
+	left int64
 	zone *time.Location
 	line int
 	// ending is that of the first line.
@@ -35,6 +38,31 @@ type Reader struct {
 // NewReader returns a reader of data, which it does not change.
 func (f *Format) NewReader(data []byte, zone *time.Location) *Reader {
 	return &Reader{Format: f, data: data, zone: zone, row: make([]types.Value, len(f.columns))}
+}
+
+// Continue says that the input goes on after the data, for so many bytes.
+func (r *Reader) Continue(rest io.Reader, size int64) { r.rest, r.left = rest, size }
+
+const (
+	readAtOnce = 1 << 20
+	maxLine    = 512 << 20
+)
+
+// fill makes data have at least n bytes, or all of the input that is left. What was taken from it stays valid.
+func (r *Reader) fill(n int) error {
+	if n <= len(r.data) || r.left == 0 {
+		return nil
+	}
+	if n > maxLine {
+		return pgerr.New(pgerr.LimitExceeded, "a row of COPY's data may have %d MiB", maxLine>>20)
+	}
+	more := min(int64(max(n, readAtOnce)), r.left)
+	data := make([]byte, int64(len(r.data))+more)
+	if _, err := io.ReadFull(r.rest, data[copy(data, r.data):]); err != nil {
+		return pgerr.New("58030", "the node cannot read COPY's data back from its scratch file: %v; check its disk, or connect to another node", err)
+	}
+	r.data, r.left = data, r.left-more
+	return nil
 }
 
 // Next returns a row that is valid until the next call, or io.EOF.
@@ -128,7 +156,14 @@ func (r *Reader) readLine(fields int, visit func(i int, null bool) error) error 
 // cutLine takes the next line, and returns it without its ending.
 func (r *Reader) cutLine() ([]byte, error) {
 	data, quoted := r.data, false
-	for i := 0; i < len(data); i++ {
+	for i := 0; i < len(data) || r.left > 0; i++ {
+		const lookAhead = len("\\.\r\n")
+		if i+lookAhead > len(data) {
+			if err := r.fill(i + lookAhead); err != nil {
+				return nil, err
+			}
+			data = r.data
+		}
 		switch c, more := data[i], i+1 < len(data); {
 		case quoted && c == r.escape && more && (data[i+1] == r.quote || data[i+1] == r.escape):
 			i++
@@ -229,8 +264,11 @@ func unescape(data []byte) (c byte, n int) {
 var errShort = pgerr.New(badFormat, "unexpected EOF in COPY data")
 
 func (r *Reader) take(n int) ([]byte, error) {
-	if n < 0 || n > len(r.data) {
+	if n < 0 || int64(n) > int64(len(r.data))+r.left {
 		return nil, errShort
+	}
+	if err := r.fill(n); err != nil {
+		return nil, err
 	}
 	taken := r.data[:n]
 	r.data = r.data[n:]
@@ -254,6 +292,9 @@ func (r *Reader) nextBinary() error {
 		if err := r.readBinaryHeader(); err != nil {
 			return err
 		}
+	}
+	if err := r.fill(len(r.Trailer()) + 1); err != nil {
+		return err
 	}
 	if len(r.data) == 0 || string(r.data) == r.Trailer() {
 		return io.EOF

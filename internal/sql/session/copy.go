@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"io"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/copyio"
@@ -10,10 +11,12 @@ import (
 )
 
 // copyIn is a COPY FROM whose data is arriving. The data is kept whole, so that it can be loaded
-// again after a conflict. It takes no more room than the writes that it becomes.
+// again after a conflict.
 type copyIn struct {
 	portal *portal
 	data   []byte
+	// file, if not nil, has the rest.
+	file *copyFile
 }
 
 // Copying reports whether the session waits for CopyData, CopyDone or Fail.
@@ -48,16 +51,24 @@ func (s *Session) startCopy(p *portal) {
 
 // CopyData takes a piece of a COPY FROM's input.
 func (s *Session) CopyData(data []byte) {
-	s.copying.data = append(s.copying.data, data...)
-	s.hold(len(data))
+	if len(s.copying.data) < copyInMemory {
+		s.copying.data = append(s.copying.data, data...)
+		s.hold(len(data))
+	} else if err := s.spillCopy(data); err != nil {
+		s.giveUp(err)
+	}
 	s.afterCopy()
 }
 
 // CopyDone ends a COPY FROM's input.
 func (s *Session) CopyDone() {
 	c := s.copying
-	s.copying = nil
-	s.executeLater(c.portal, 0, c.data)
+	if err := c.file.finish(); err != nil {
+		s.giveUp(err)
+	} else {
+		s.copying = nil
+		s.executeLater(c.portal, 0, c)
+	}
 	s.afterCopy()
 }
 
@@ -83,6 +94,9 @@ func (r *runner) runCopy(plan *engine.Plan) (engine.Tag, error) {
 	}
 	if plan.Copy.In {
 		reader := format.NewReader(r.op.copyData, r.Zone())
+		if f := r.op.copyFile; f != nil {
+			reader.Continue(io.NewSectionReader(f, 0, f.size), f.size)
+		}
 		reader.Grown = func(size int) {
 			if size > largeRow {
 				r.x.Passing(size)

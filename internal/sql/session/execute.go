@@ -79,7 +79,7 @@ func (s *Session) resume(p *portal, limit int) {
 }
 
 // executeLater adds a statement to the program.
-func (s *Session) executeLater(p *portal, limit int, copyData []byte) {
+func (s *Session) executeLater(p *portal, limit int, copied *copyIn) {
 	undo := len(s.undo)
 	s.freezeOthers(p)
 	o, ok := s.startPortal(p)
@@ -87,7 +87,10 @@ func (s *Session) executeLater(p *portal, limit int, copyData []byte) {
 		return
 	}
 	s.absorbBind(p)
-	if o.copyData = copyData; limit > 0 && o.statement.inParts() {
+	if copied != nil {
+		o.copyData, o.copyFile = copied.data, copied.file
+	}
+	if limit > 0 && o.statement.inParts() {
 		p.parts = new(parts)
 		o.join(p.parts)
 		o.limit, limit = limit, 0

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -104,7 +103,7 @@ func (r *runner) claimMore(source sequence.Source) error {
 	const singles, growth = 2, 3
 	d, s := r.draws(), r.session
 	q, drawn := sequence.Claim{Source: source, Unused: d.surrender(source.Series), Need: 1}, d.used(source.Series)
-	expected := max(d.expected.of(source.Series), int64(bytes.Count(r.op.copyData, []byte{'\n'})))
+	expected := max(d.expected.of(source.Series), r.op.copyLines())
 	switch {
 	case len(d.runs) >= maxRuns:
 		return errTooManyClaims

@@ -126,8 +126,9 @@ type op struct {
 	argsBy   *statement
 	identity *identity
 
-	// copyData is the input of a COPY FROM.
+	// copyData is the input of a COPY FROM, which goes on in copyFile unless that is nil.
 	copyData []byte
+	copyFile *copyFile
 	// shown is set on the statements of a transaction that has a transcript.
 	shown *shown
 	// limit, if not 0, is the number of rows after which a SELECT stops.

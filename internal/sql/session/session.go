@@ -194,6 +194,9 @@ type Session struct {
 	requested int
 	rest      []piece
 	copying   *copyIn
+	// copyFiles are those of the transaction's COPYs.
+	copyFiles     []*copyFile
+	copyFileBytes int64
 	// transcript is set if the open transaction may be replayed.
 	transcript *transcript
 
@@ -260,6 +263,7 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 
 // Close rolls back whatever has not been committed.
 func (s *Session) Close() {
+	defer s.closeCopyFiles()
 	defer s.giveBack()
 	defer s.monitored.Close()
 	s.stopTimer()
@@ -406,6 +410,9 @@ func (s *Session) ready() {
 		s.logRequest()
 	}
 	s.startIdling()
+	if s.block == noBlock && s.copyFiles != nil {
+		s.closeCopyFiles()
+	}
 	s.out.Ready("ITE"[s.block])
 }
 

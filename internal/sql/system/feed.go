@@ -3,6 +3,7 @@ package system
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -66,7 +67,7 @@ func (d *feed) run(yield func([]types.Value) bool) {
 // showAll reports whether the call may go on after these commits.
 func (d *feed) showAll(commits []txn.Commit) bool {
 	for _, commit := range commits {
-		if slices.ContainsFunc(commit.Writes, d.tooNew) || !d.show(commit) {
+		if slices.ContainsFunc(commit.Writes, d.tooNew) || slices.ContainsFunc(stagedTables(commit), d.unknown) || !d.show(commit) {
 			return false
 		}
 		d.after = commit.Timestamp
@@ -113,12 +114,23 @@ func (d *feed) renamedAt(t *feedTable, n int) clock.Timestamp {
 
 // tooNew reports whether a write needs a later schema than this transaction's snapshot has.
 func (d *feed) tooNew(w keys.Write) bool {
-	if tableOf(w).Family() >= d.catalog.NextID {
+	if d.unknown(tableOf(w)) {
 		return true
 	}
 	t := d.table(tableOf(w))
 	return t != nil && w.Value != nil && t.Codec.Lacks(w.Value) < 0
 }
+
+func (d *feed) unknown(table keys.Table) bool { return table.Family() >= d.catalog.NextID }
+
+func stagedTables(commit txn.Commit) []keys.Table {
+	if commit.Staged == nil {
+		return nil
+	}
+	return commit.Staged.Tables
+}
+
+var errEnough = errors.New("the reader wants no more rows")
 
 func tableOf(w keys.Write) keys.Table {
 	if emptied, ok := w.Key.EmptiedTable(); ok {
@@ -129,33 +141,46 @@ func tableOf(w keys.Write) keys.Table {
 
 // show yields the rows that a commit wrote, and reports whether the reader wants more.
 func (d *feed) show(commit txn.Commit) bool {
-	written := map[keys.Table]bool{}
+	written, emptied := map[keys.Table]bool{}, map[keys.Table]bool{}
+	for _, table := range stagedTables(commit) {
+		written[table] = true
+	}
 	for _, w := range commit.Writes {
 		written[w.Key.Table()] = true
+		// The rows of a large commit follow its emptyings, so those that an emptying has removed are left out.
+		if table, ok := w.Key.EmptiedTable(); ok && commit.Staged != nil {
+			emptied[table] = true
+		}
 	}
 	name := types.Null
 	if commit.Name != "" {
 		name = types.NewText(commit.Name)
 	}
-	writes := commit.Writes
 	if written[keys.EmptiedTable] {
-		writes = d.aroundEmptyings(writes)
+		commit.Writes = d.aroundEmptyings(commit.Writes)
 	}
 	var row []types.Value
-	for _, w := range writes {
-		d.Tick()
-		t := d.table(tableOf(w))
-		if t == nil || t.Database != d.database || t.Temporary() || written[t.Predecessor] || written[t.Progress] {
-			continue
+	err := commit.Parts(func(writes []keys.Write) error {
+		for _, w := range writes {
+			d.Tick()
+			t := d.table(tableOf(w))
+			if t == nil || t.Database != d.database || t.Temporary() || written[t.Predecessor] || written[t.Progress] || emptied[w.Key.Table()] {
+				continue
+			}
+			t = d.named(t, commit.Timestamp)
+			key, newRow := t.objects(w)
+			d.Spend(newRow.Size())
+			row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(t.shownName), types.NewText(w.Op.String()), key, newRow)
+			if !d.yield(row) {
+				return errEnough
+			}
 		}
-		t = d.named(t, commit.Timestamp)
-		key, newRow := t.objects(w)
-		d.Spend(newRow.Size())
-		row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(t.shownName), types.NewText(w.Op.String()), key, newRow)
-		if !d.yield(row) {
-			return false
-		}
+		return nil
+	})
+	if err == errEnough {
+		return false
 	}
+	d.Check(err)
 	// A commit that only filled an index shows no rows and does not count, or a reader could never pass it.
 	if row != nil {
 		d.wanted--

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/staged"
 	"tidewater/internal/base/wire"
 )
 
@@ -207,7 +208,7 @@ type audience struct {
 }
 
 func (a *audience) of(key keys.Key) []*subscription {
-	if key.Table() == keys.DroppedTable {
+	if key.Table() == keys.DroppedTable || key.Table() == keys.EndingTable {
 		return a.group
 	}
 	bucket := key.Bucket()
@@ -259,7 +260,12 @@ func (s *subscription) add(c *Commit) {
 
 // shows returns what the answer is to have of a commit's writes.
 func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
-	if m.Only == AllTables {
+	switch role := staged.RoleOf(writes); {
+	case role == staged.Stages && m.Only == keys.PieceTable && staged.IDOf(writes[0].Key) == m.Stage:
+		return writes
+	case role == staged.Stages, role == staged.Abandons:
+		return nil
+	case m.Only == AllTables, m.Only == 0 && role == staged.Links:
 		return writes
 	}
 	for _, w := range writes {
@@ -268,6 +274,9 @@ func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
 		} else if table == m.Only {
 			shown = append(shown, w)
 		}
+	}
+	if link := staged.LinkIn(writes); link != nil && link.Writes(m.Only, m.Only) {
+		shown = append(shown, writes[len(writes)-1])
 	}
 	return shown
 }

@@ -24,8 +24,6 @@ type lane struct {
 	// unsynced are the messages that the receiver has yet to report on its disk, and bytes their size.
 	unsynced []sent
 	bytes    int
-	// abridgedAt is the last entry that it has tried to send without its preload. If it goes back, that is sent whole.
-	abridgedAt uint64
 	// resume is when the next entries may leave, and beat when a message must.
 	resume, beat time.Duration
 }
@@ -138,19 +136,15 @@ func (v *voter) push(l *lane, view *cluster.View, now time.Duration) time.Durati
 		l.next, l.skips = first, true
 	}
 	for l.next < limit && l.bytes < windowBytes && now >= l.resume {
-		if entry, omitted := v.abridged(l); entry != nil {
-			v.send(l, []Entry{entry}, omitted, limit, now)
-			continue
-		}
 		if !v.mayShip(l.next, l.to.Process, !l.spare, view) {
 			limit = l.next // The lane goes on once the receiver says that it has the entry.
 			break
 		}
-		v.send(l, v.read(l.next, limit, messageBytes), omission{}, limit, now)
+		v.send(l, v.read(l.next, limit, messageBytes), limit, now)
 	}
 	if now >= l.beat {
 		// Nothing else would show the receiver that the last entries were lost.
-		v.send(l, nil, omission{}, l.next, now)
+		v.send(l, nil, l.next, now)
 	}
 	if l.next < limit && l.bytes < windowBytes {
 		return l.resume - now
@@ -167,13 +161,13 @@ func (v *voter) givesWay(l *lane, view *cluster.View) bool {
 	return v.hasPrimary(view.Peer(l.to.Node).Site, view)
 }
 
-func (v *voter) send(l *lane, entries []Entry, omitted omission, limit uint64, now time.Duration) {
+func (v *voter) send(l *lane, entries []Entry, limit uint64, now time.Duration) {
 	if len(entries) == 0 && l.next < limit {
 		// The file is damaged. If the receiver's mates cannot help, it will have a gap as after a trim.
 		l.next, l.skips, l.resume = max(l.next+1, min(v.head().indexAfter(v.durable), limit)), true, now+heartbeatEvery
 		return
 	}
-	m := &push{progress: v.progress(now), pass: l.pass, omitted: omitted, stretch: stretch{first: l.next, after: v.closedBefore(l.next), skips: l.skips, entries: entries}}
+	m := &push{progress: v.progress(now), pass: l.pass, stretch: stretch{first: l.next, after: v.closedBefore(l.next), skips: l.skips, entries: entries}}
 	v.env.Send(l.to.Node, actor.CommitLog, m)
 	l.to.told, l.to.toldAt, l.beat = m.progress, now, now+heartbeatEvery
 	if len(entries) == 0 {
@@ -191,7 +185,7 @@ func (v *voter) send(l *lane, entries []Entry, omitted omission, limit uint64, n
 // receive takes what a lane has brought.
 func (v *voter) receive(from *peer, m *push, now time.Duration) {
 	from.sends = true // It may have opened a bridge.
-	if whole := v.whole(m); whole == nil || !v.takeSafely(whole) {
+	if !v.takeSafely(&m.stretch) {
 		v.env.Send(from.Node, actor.CommitLog, &gap{progress: v.progress(now), pass: m.pass, wanted: v.next()})
 	}
 }

@@ -30,7 +30,6 @@ type Logs struct {
 	subscriptions     []*subscription
 	trim              actor.Every
 	restoring         restoring
-	preloads          transport.Preloads
 	// boots and used are what their files say.
 	boots     boots
 	used      bool
@@ -239,8 +238,6 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		l.takeMissing(m)
 	case *transport.Trickling:
 		l.restoring.postpone(l.env.Now())
-	case *transport.PreloadPiece:
-		l.takePiece(m)
 	case *Subscribe:
 		l.subscribe(from, m)
 	case *Consumed:
@@ -310,7 +307,6 @@ func (l *Logs) Flush() time.Duration {
 	}
 	l.restore(view, now)
 	if l.trim.Due(now, trimEvery) {
-		l.preloads.Expire(now)
 		l.trimHistory()
 		l.postLogged(view)
 		l.postUnreceived()

@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/staged"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/transport"
 )
@@ -77,8 +78,6 @@ type push struct {
 	progress
 	pass uint64
 	stretch
-	// omitted, if set, is of its one entry.
-	omitted omission
 }
 
 // gap answers a push that did not join up.
@@ -185,6 +184,8 @@ type AskHistory struct {
 	Limit          int
 	// Only, if not 0, asks instead for the commits that wrote this table, with those writes alone.
 	Only keys.Table
+	// Stage says whose pieces are wanted, if Only is keys.PieceTable. No other answer has any: a large commit shows its link.
+	Stage staged.ID
 }
 
 // AllTables, as Only, asks for every write, also those to the database's own tables. No table has this id.
@@ -233,8 +234,6 @@ func (m *push) Fields(c *wire.Codec) {
 	m.progress.Fields(c)
 	wire.Int(c, &m.pass)
 	m.stretch.Fields(c)
-	m.omitted.Fields(c)
-	c.Require(m.omitted == omission{} || len(m.entries) == 1)
 }
 
 func (m *gap) Fields(c *wire.Codec) {
@@ -320,6 +319,7 @@ func (m *AskHistory) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.Through)
 	wire.Int(c, &m.Limit)
 	wire.Int(c, &m.Only)
+	m.Stage.Fields(c)
 }
 
 // Fields implements wire.Value.

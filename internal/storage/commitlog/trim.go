@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,7 +34,8 @@ func (l *Logs) keptForReplay(size int64) (after clock.Timestamp, bytes int64) {
 	if bytes = l.board.Room.Load().ForReplay(size); bytes == 0 {
 		return cluster.Never, 0
 	}
-	return l.board.View.Load().NeededAfter(l.restoring.trimmed), bytes
+	pieces := cmp.Or(clock.Timestamp(l.board.StagedAfter.Load()), cluster.Never)
+	return min(l.board.View.Load().NeededAfter(l.restoring.trimmed), pieces), bytes
 }
 
 // trimHistory removes the oldest segments, while they are beyond the retention, stores in two

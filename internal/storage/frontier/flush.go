@@ -31,6 +31,9 @@ type flushSchedule struct {
 // AlwaysFlushInTurn is for the simulator, whose stores are too small ever to be busy.
 func (f *Follower) AlwaysFlushInTurn() { f.flushes.anyIsBusy = true }
 
+// MoveSlowly is that of the store.
+func (f *Follower) MoveSlowly() { f.store.MoveSlowly() }
+
 // due reports whether the store should flush now. It is asked only when the frontier has moved: a flush names the process,
 // and one that the cluster refuses must not make an old store pass for its own.
 func (s *flushSchedule) due(view *cluster.View, epoch *cluster.Epoch, frontier clock.Timestamp, unflushed int) bool {

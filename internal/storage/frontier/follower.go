@@ -169,8 +169,8 @@ func (f *Follower) Flush() time.Duration {
 		f.publish()
 	}
 	f.punctuality.note(f.board.Clock.Now().Sub(f.store.Frontier()), f.following.Number, now)
-	if !f.store.Backlogged() && now >= f.replay.paidAt {
-		f.advance()
+	for more := true; more && !f.store.Backlogged() && now >= f.replay.paidAt; {
+		more = f.advance()
 	}
 	if f.tending.Due(now, tendEvery) && f.latest.Number > 0 {
 		f.store.KeepNames(view.NameAge())
@@ -181,6 +181,7 @@ func (f *Follower) Flush() time.Duration {
 		f.replay.tend(view, f.store.Frontier(), now)
 		f.flushForPredecessors(view)
 		f.store.Tend(view)
+		f.board.StagedAfter.Store(int64(f.store.StagedAfter()))
 		f.publish()
 	}
 	wait := tendEvery
@@ -196,14 +197,22 @@ func (f *Follower) Flush() time.Duration {
 	return min(wait, f.copier.Flush())
 }
 
-// advance applies, in timestamp order, the commits that every log has now passed.
-func (f *Follower) advance() {
+// advance applies, in timestamp order, the commits that every log has now passed. It stops after one that links a stage, and reports that.
+func (f *Follower) advance() (linked bool) {
 	frontier := f.following.Cut
 	for _, s := range f.sources {
 		frontier = min(frontier, s.closed)
 	}
+	for _, s := range f.sources {
+		if len(s.links) > 0 && s.links[0] <= frontier {
+			if !f.store.Steady() {
+				return false
+			}
+			frontier, s.links, linked = s.links[0], s.links[1:], true // Only an epoch with one log has any.
+		}
+	}
 	if len(f.sources) == 0 || frontier <= f.store.Frontier() {
-		return
+		return false
 	}
 	news := &Advance{Epoch: f.following.Number, Frontier: frontier}
 	f.store.SetEpoch(f.following.Number, f.following.Founder)
@@ -237,6 +246,7 @@ func (f *Follower) advance() {
 	} else if f.following.Cut == cluster.Never && f.flushes.due(f.board.View.Load(), f.latest, frontier, f.store.Unflushed()) {
 		f.store.FlushSoon()
 	}
+	return linked
 }
 
 func (f *Follower) publish() {

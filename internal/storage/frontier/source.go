@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/staged"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
@@ -40,6 +41,8 @@ type source struct {
 	closed clock.Timestamp
 	// pending are the feeds whose commits are not all applied, oldest first.
 	pending []pendingFeed
+	// links are the timestamps of those of their commits that link a stage.
+	links []clock.Timestamp
 
 	// id is the subscription's, or 0 if there is none.
 	id     uint64
@@ -108,6 +111,9 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	for len(commits) > 0 && commits[0].Timestamp <= s.closed {
 		commits = commits[1:]
 	}
+	if slices.ContainsFunc(m.Tables, func(t commitlog.TableWrites) bool { return t.Table == keys.EndingTable }) {
+		f.noteLinks(s, commits)
+	}
 	if len(commits) > 0 {
 		s.pending = append(s.pending, pendingFeed{m.ID, int64(len(m.Commits)), commits})
 	} else if current {
@@ -119,6 +125,18 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	}
 	if current {
 		s.tried, s.timeouts = nil, 0
+	}
+}
+
+// noteLinks finds the large commits among those that have arrived.
+func (f *Follower) noteLinks(s *source, commits []commitlog.Commit) {
+	for i := range commits {
+		if link := staged.LinkIn(commits[i].Writes); link != nil {
+			s.links = append(s.links, commits[i].Timestamp)
+			for _, table := range link.Tables {
+				f.written.Note(table.ID, table.Changed, commits[i].Timestamp)
+			}
+		}
 	}
 }
 

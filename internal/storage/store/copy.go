@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
+	"tidewater/internal/base/staged"
 )
 
 const (
@@ -167,12 +168,30 @@ func (c *Copier) Handle(message any) bool {
 		b.request.atLeast = c.store.Frontier()
 		return true
 	}
+	// A large commit is copied either as its pieces, which come first in a bucket, or as its rows. So no chunk may be older than the last.
+	b.request.atLeast = max(b.request.atLeast, m.at)
+	if slices.ContainsFunc(m.rows, c.store.hasEnded) {
+		c.passEnded(b, m)
+		return true
+	}
 	b.tried, b.newest, b.due, b.ended = nil, max(b.newest, m.at), now, !m.more
 	if m.more {
 		b.request.from = successor(m.rows[len(m.rows)-1].Key)
 	}
 	c.write(b, m)
 	return true
+}
+
+// passEnded takes a chunk that was read before this store linked or discarded some of its pieces. It is too late for those,
+// so the rows that follow them are asked for again, as of a timestamp at which they include the pieces' writes.
+func (c *Copier) passEnded(b *bucketCopy, m *copyReply) {
+	rows := slices.Clone(m.rows)
+	for !isPiece(rows[len(rows)-1].Key) {
+		rows = rows[:len(rows)-1]
+	}
+	b.tried, b.newest, b.due = nil, max(b.newest, m.at), 0
+	b.request.from, b.request.atLeast = successor(rows[len(rows)-1].Key), max(m.at, c.store.Frontier())
+	c.write(b, &copyReply{rows: slices.DeleteFunc(rows, c.store.hasEnded), more: true})
 }
 
 // write has a chunk written. Writes end in order, so the end of the last chunk's is that of the copy. If one
@@ -288,6 +307,11 @@ func readChunk(b *base, bucket keys.Bucket, from []byte, size int) (*copyReply, 
 				reply.more = it.First()
 				continue
 			}
+		}
+		if key := keys.Key(it.Key()); isPiece(key) && b.staging.hasLinked(staged.IDOf(key)) {
+			it.SetBounds(keys.PrefixEnd(staged.IDOf(key).Prefix(bucket)), end) // The chunks have their writes instead.
+			reply.more = it.First()
+			continue
 		}
 		row := parseRow(copies.Copy(it.Key()), copies.Copy(it.Value()))
 		if it.Error() != nil {

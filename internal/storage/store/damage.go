@@ -116,7 +116,7 @@ func (s *Store) writeReplacement(l *layer, cleared keys.Set, p checkpoint) error
 	if w == nil {
 		return nil
 	}
-	snapshot, err := w.writeLayer(l, cleared, p)
+	snapshot, err := w.writeLayer(l, cleared, &p)
 	if err != nil {
 		return err
 	}
@@ -141,6 +141,7 @@ func (s *Store) exchange() {
 		if p, err = readCheckpoint(snapshot); err != nil {
 			return errors.Join(err, snapshot.Close())
 		}
+		s.writer.staging = copyOf(p.staging)
 		return nil
 	}, func() {
 		if p.at != s.open().start || !s.salvage.Without(p.complete).Empty() {

@@ -80,6 +80,16 @@ type checkpoint struct {
 	// epoch and founder are as in Store.Epoch.
 	epoch   cluster.EpochNumber
 	founder cluster.Boot
+	// staging is nil if the Engine has no pieces. It never changes.
+	staging *staging
+}
+
+// links returns how many large commits have yet to be moved.
+func (p *checkpoint) links() int {
+	if p.staging == nil {
+		return 0
+	}
+	return len(p.staging.links)
 }
 
 func (p *checkpoint) Fields(c *wire.Codec) {
@@ -95,6 +105,12 @@ func (p *checkpoint) Fields(c *wire.Codec) {
 	if c.Since(wire.Format8) {
 		wire.Int(c, &p.epoch)
 		wire.Fixed(c, &p.founder)
+	}
+	if c.Since(wire.Format9) {
+		g := copyOf(p.staging)
+		if g.Fields(c); c.Decoding() {
+			p.staging = g.frozen()
+		}
 	}
 }
 

@@ -66,6 +66,9 @@ func (g *graveyards) add(from []byte, q *Scan, end keys.Key, graves int) {
 // inherit gives a base that nobody reads yet the graveyards of the layer that led to it, as far as that has put no row in them.
 // Rows that are copied in are in no layer, but their bucket is not complete until they all are.
 func (b *base) inherit(l *layer) {
+	if l.link != nil {
+		return // Its rows are in no layer either.
+	}
 	before := &l.base.graveyards
 	before.mu.Lock()
 	defer before.mu.Unlock()

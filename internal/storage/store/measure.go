@@ -64,7 +64,7 @@ func (s *Store) onDisk(start, end []byte) int64 {
 	}
 	s.mu.RUnlock()
 	if newest != nil {
-		if disk, ok := newest.Snapshot.(diskSnapshot); ok {
+		if disk, ok := newest.stored.(diskSnapshot); ok {
 			return disk.Size(start, end)
 		}
 	}

@@ -68,7 +68,7 @@ const (
 // far it has got, which is beyond the range's start. It reads as a transaction would, so it sees what one would be told.
 func (s *Store) Visit(r Range, at clock.Timestamp, budget int, visit func(recent.Row)) (keys.Key, Refusal) {
 	s.mu.RLock()
-	layers, refusal := s.find(at, r.buckets())
+	layers, refusal := s.findFor(at, r.buckets(), 0, noTable)
 	if refusal != Answered {
 		s.mu.RUnlock()
 		return r.From, refusal
@@ -84,8 +84,19 @@ func (s *Store) Visit(r Range, at clock.Timestamp, budget int, visit func(recent
 	}
 	s.mu.RUnlock()
 
+	for _, l := range copyOf(b.staging).links {
+		for _, table := range l.Tables {
+			for bucket := range r.buckets().Each() {
+				written = append(written, recent.PartitionOf(bucket, table.ID))
+			}
+		}
+	}
 	starts := partitionStarts(written, r)
 	for budget > 0 && !r.Empty() {
+		if r.From.Table() == keys.PieceTable { // No transaction reads those, and each store moves them in its own time.
+			r.From = partitionKey(r.From.Bucket(), keys.PieceTable+1, nil)
+			continue
+		}
 		q := Scan{Span: keys.Span{Table: r.From.Table(), Start: r.From.Columns()}, Limit: min(visitRows, budget/rowCost+1)}
 		if q.Buckets.Add(r.From.Bucket()); bytes.HasPrefix(r.To, r.From[:keys.HeaderLen]) {
 			q.Span.End = r.To.Columns()
@@ -142,7 +153,7 @@ func (b *base) nextPartition(r Range) (keys.Key, error) {
 	if r.Empty() {
 		return r.To, nil
 	}
-	it, err := b.Iterate(r.From, r.To)
+	it, err := b.stored.Iterate(r.From, r.To)
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,7 @@ func (s *Store) Get(key keys.Key, at clock.Timestamp) (recent.Row, Refusal) {
 	var bucket keys.Set
 	bucket.Add(key.Bucket())
 	s.mu.RLock()
-	layers, refusal := s.find(at, bucket)
+	layers, refusal := s.findFor(at, bucket, key.Table(), key.Table())
 	if refusal != Answered {
 		s.mu.RUnlock()
 		return recent.Row{}, refusal
@@ -252,7 +252,7 @@ func (p *Page) Size() (size int) {
 
 func (s *Store) scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 	s.mu.RLock()
-	layers, refusal := s.find(at, q.Buckets)
+	layers, refusal := s.findFor(at, q.Buckets, q.Span.Table, q.Span.Table)
 	if refusal != Answered {
 		s.mu.RUnlock()
 		return Page{}, refusal

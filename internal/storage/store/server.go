@@ -35,10 +35,10 @@ type Server struct {
 }
 
 type parkedRead struct {
-	at    clock.Timestamp
-	since time.Duration
-	lane  actor.Lane
-	serve func(behind time.Duration)
+	behind func() bool
+	since  time.Duration
+	lane   actor.Lane
+	serve  func(behind time.Duration)
 }
 
 // NewServer returns a server for the store.
@@ -48,7 +48,7 @@ func NewServer(env actor.Env, store *Store) *Server { return &Server{env: env, s
 func (s *Server) Handle(from cluster.Process, message any) bool {
 	switch m := message.(type) {
 	case *getRequest:
-		s.ServeAt(m.at, actor.Reads, func(behind time.Duration) {
+		s.serveUnless(func() bool { return s.store.isBehindFor(m) }, actor.Reads, func(behind time.Duration) {
 			reply := &getReply{id: m.id, behind: behind, results: make([]result, len(m.gets))}
 			size := 0
 			for i, g := range m.gets {
@@ -101,8 +101,12 @@ func (s *Server) matching(rows []recent.Row, filter []byte) []recent.Row {
 
 // ServeAt runs a read in a lane once the frontier has reached a timestamp, or has been waited for long enough.
 func (s *Server) ServeAt(at clock.Timestamp, lane actor.Lane, serve func(behind time.Duration)) {
-	if at > s.store.Frontier() && len(s.parked) < maxParkedReads {
-		s.parked = append(s.parked, parkedRead{at, s.env.Now(), lane, serve})
+	s.serveUnless(func() bool { return s.store.isBehind(at, 0, noTable) }, lane, serve)
+}
+
+func (s *Server) serveUnless(behind func() bool, lane actor.Lane, serve func(behind time.Duration)) {
+	if behind() && len(s.parked) < maxParkedReads {
+		s.parked = append(s.parked, parkedRead{behind, s.env.Now(), lane, serve})
 	} else {
 		s.env.Background(lane, func() { serve(0) }, nil)
 	}
@@ -112,7 +116,7 @@ func (s *Server) ServeAt(at clock.Timestamp, lane actor.Lane, serve func(behind 
 func (s *Server) Flush() {
 	now := s.env.Now()
 	s.parked = slices.DeleteFunc(s.parked, func(r parkedRead) bool {
-		due := r.at <= s.store.Frontier() || now > r.since+maxParked
+		due := !r.behind() || now > r.since+maxParked
 		if due {
 			s.env.Background(r.lane, func() { r.serve(now - r.since) }, nil)
 		}

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/staged"
 )
 
 const (
@@ -49,14 +50,19 @@ type layer struct {
 	// base is nil until the layer before has been written, which then serves in its place.
 	base *base
 	// dropped is the tables that were dropped in it.
-	dropped        []keys.Table
+	dropped []keys.Table
+	// abandoned is the stages that were. link, if not nil, is the large commit that comes just after its end.
+	abandoned      []staged.ID
+	link           *link
 	opened, closed time.Duration
 }
 
 // base is a snapshot of the Engine, closed when its layer and its last reader have let go. The
 // zero value has no buckets, and needs no closing.
 type base struct {
+	// Snapshot shows the writes of large commits in their places, where stored may still have pieces.
 	Snapshot
+	stored Snapshot
 	checkpoint
 	refs       atomic.Int32
 	users      *atomic.Int32
@@ -65,7 +71,7 @@ type base struct {
 }
 
 func (s *Store) newBase(snapshot Snapshot, p checkpoint) *base {
-	b := &base{Snapshot: snapshot, checkpoint: p, users: &s.users}
+	b := &base{Snapshot: withLinks(snapshot, p.staging), stored: snapshot, checkpoint: p, users: &s.users}
 	b.refs.Store(1)
 	s.users.Add(1)
 	return b
@@ -121,6 +127,7 @@ type Store struct {
 	condition condition
 
 	quarantine quarantine
+	stages     stageWatch
 }
 
 // Open returns the store in engine. nameAge is how long the rows of keys.NameTable live.
@@ -144,6 +151,8 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 		written:  p, flushed: p, flushedAt: now,
 	}
 	s.layers = []*layer{{start: p.at, end: p.at, held: p.complete, writes: newMemtable(), base: s.newBase(snapshot, p), opened: now}}
+	s.writer.staging = copyOf(p.staging)
+	s.stages = stageWatch{recent: map[staged.ID]stageEnd{}, after: cluster.Never, idle: p.links() == 0, movedAtOnce: movedAtOnce}
 	s.resumeQuarantine()
 	return s, nil
 }
@@ -194,15 +203,20 @@ func (s *Store) Backlogged() bool {
 	for i := len(s.layers) - 1; s.layers[i].base == nil; i-- {
 		size += s.layers[i-1].writes.Size()
 	}
-	return size > maxUnwritten
+	return size > maxUnwritten || s.written.links() >= maxLinks && s.condition == sound
 }
 
 // Advance moves the frontier to through. It calls commits, which must pass apply every write up to
-// there, in timestamp order.
+// there, in timestamp order. A commit that links a stage must be at through, and needs a store that is Steady.
 func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.Timestamp, []keys.Write))) {
 	l := s.open()
 	s.mu.Lock()
 	commits(func(ts clock.Timestamp, writes []keys.Write) {
+		if role := staged.RoleOf(writes); role != staged.Ordinary {
+			if s.noteStage(ts, writes); role != staged.Stages {
+				writes = writes[:len(writes)-1]
+			}
+		}
 		for _, w := range writes {
 			if l.held.Has(w.Key.Bucket()) {
 				l.writes.add(w.Key, ts, w.Value)
@@ -214,7 +228,7 @@ func (s *Store) Advance(through clock.Timestamp, commits func(apply func(clock.T
 	})
 	l.end = through
 	s.mu.Unlock()
-	if l.writes.Size() > layerBytes && s.Steady() {
+	if l.link != nil || l.writes.Size() > layerBytes && s.Steady() {
 		s.cut(through, l.held)
 	}
 }
@@ -256,7 +270,9 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	s.complete, s.salvage = s.complete.Intersect(held), s.salvage.Intersect(held)
 	next := &layer{start: start, end: start, held: held, writes: old.writes.successor(), opened: now}
 	s.mu.Lock()
-	s.layers = append(s.layers, next)
+	if s.layers = append(s.layers, next); old.link != nil {
+		old.end, s.stages.idle = start-1, false // It cannot show the link's writes.
+	}
 	s.mu.Unlock()
 
 	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner, boot: s.boot, epoch: s.epoch, founder: s.founder}
@@ -267,7 +283,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	s.background(actor.StoreWrites, func() (err error) {
 		s.filling().discards.setCopying(replaced.complete != held)
 		if err = s.writeReplacement(old, cleared, replaced); err == nil {
-			snapshot, err = s.writer.writeLayer(old, cleared, p)
+			snapshot, err = s.writer.writeLayer(old, cleared, &p)
 		}
 		return err
 	}, func() {
@@ -313,7 +329,9 @@ func (s *Store) Tend(view *cluster.View) {
 		return
 	}
 	l, now := s.open(), s.env.Now()
-	busy := l.writes.Size() > 0 && now > l.opened+layerAge || len(s.copied) > 0 && now > l.opened+copyPace
+	s.tendStages(now)
+	changed := l.writes.Size() > 0 || len(l.abandoned) > 0 || s.written.links() > 0
+	busy := changed && now > l.opened+layerAge || len(s.copied) > 0 && now > l.opened+copyPace
 	// FlushSoon could not cut a layer if it came during an exchange of Engines.
 	awaited := l.start < s.flushThrough
 	if l.base != nil && (busy || awaited || l.end > l.start && now > l.opened+idleLayerAge) {

@@ -22,6 +22,7 @@ type writer struct {
 	// were stored, so that a change of nameAge reaches those that are there already.
 	tombstones, names expiryQueue
 	discards          discardQueue
+	staging           staging
 	value             []byte
 	// damage is the first error that a read of the Engine has given. Any goroutine may note one.
 	damage atomic.Pointer[error]
@@ -55,8 +56,8 @@ func (w *writer) doubt() error {
 	return nil
 }
 
-// writeLayer writes a layer, empties the cleared buckets, and returns a snapshot of the result.
-func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot, error) {
+// writeLayer writes a layer, empties the cleared buckets, and returns a snapshot of the result. It adds its staging to the checkpoint.
+func (w *writer) writeLayer(l *layer, cleared keys.Set, p *checkpoint) (Snapshot, error) {
 	batch := w.engine.NewBatch()
 	// Only the tidying reads, and a damaged Engine can do without that.
 	if w.damage.Load() == nil {
@@ -68,6 +69,8 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p checkpoint) (Snapshot,
 	for _, table := range l.dropped {
 		w.discards.add(batch, table)
 	}
+	w.staging.follow(batch, l, p.epoch)
+	p.staging = w.staging.frozen()
 	for bucket := range cleared.Each() {
 		batch.DeleteRange(bucketBounds(bucket))
 	}
@@ -86,6 +89,8 @@ func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
 	switch {
 	case row.Value == nil:
 		w.tombstones.add(batch, int64(row.Version.Add(tombstoneAge)), row.Key, w.value[:headerLen])
+	case row.Key.Table() == keys.PieceTable:
+		w.staging.notePiece(row.Key)
 	case row.Key.Table() == keys.NameTable:
 		w.names.add(batch, int64(running), row.Key, w.value[:headerLen])
 	}
@@ -95,6 +100,9 @@ func (w *writer) set(batch Batch, row recent.Row, running time.Duration) {
 func (w *writer) expire(batch Batch, frontier clock.Timestamp, running time.Duration) error {
 	snapshot := w.engine.Snapshot()
 	defer snapshot.Close()
+	if links := w.staging.links; len(links) > 0 {
+		frontier = min(frontier, links[0].at.Add(tombstoneAge)) // A later deletion must outlast the pieces that it overrides.
+	}
 	life := nameLife(time.Duration(w.nameAge.Load()))
 	return errors.Join(w.tombstones.sweep(snapshot, batch, int64(frontier)), w.names.sweep(snapshot, batch, int64(running-life)))
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
+	"tidewater/internal/txn/spill"
 )
 
 // calls is what a Database keeps under Options.Calls.
@@ -106,3 +107,6 @@ func (s *session) EndCall()                   { s.fate = fate{} }
 func (s *session) CallInDoubt() bool {
 	return s.fate.err != nil && pgerr.From(s.fate.err).Code == pgerr.CompletionUnknown
 }
+
+// OpenScratch implements txn.Database.
+func (db *Database) OpenScratch() (spill.File, error) { return spill.InMemory() }

@@ -1,0 +1,420 @@
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"tidewater/internal/adjudicator/conflict"
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/txn/spill"
+)
+
+// A row of the buffer takes over 200 bytes. So once an attempt has many writes, its further writes to users' tables overflow
+// into a spill.Log. A key that has a write among the rows stays there, so each key's writes are all in one place. The rows
+// go on recording reads, and are rid now and then of those that a write has made needless.
+
+// Sizes say when a transaction counts as large, and into what it is cut. The simulator makes them all tiny.
+type Sizes struct {
+	// A transaction that has written more than WholeWrites keys or WholeBytes overflows, and is committed in pieces.
+	WholeWrites, WholeBytes int
+	// RunBytes of what has overflowed are kept in memory.
+	RunBytes int
+	// A request has about RequestBytes of pieces. A piece has about PieceBytes, which a store reads whole to find one row in it.
+	RequestBytes, PieceBytes int
+	// A value of more than FragmentBytes is cut into fragments of that size.
+	FragmentBytes int
+	// RequestsAhead is how many of a session's requests may wait for the gateway's window, or be in it.
+	RequestsAhead int
+}
+
+// UsualSizes are a node's.
+var UsualSizes = Sizes{
+	WholeWrites: 32 << 10, WholeBytes: 1 << 20, RunBytes: 8 << 20,
+	RequestBytes: 64 << 10, PieceBytes: 8 << 10, FragmentBytes: 64 << 10, RequestsAhead: 192,
+}
+
+// overflow is the part of an attempt that has to do with its log. A copy of it is a point to which the attempt can revert.
+type overflow struct {
+	// log is nil until the attempt overflows, and tables with it.
+	log    *spill.Log
+	tables map[keys.Table]*overflowedTable
+	overflowCount
+	// marks has what each undo of an overflowRow goes back to.
+	marks []overflowCount
+	// No row before firstLoose ever moves. The others are next thinned out when there are thinAt rows, or when about
+	// half have become needless. A wide one counts as several.
+	firstLoose, thinAt, needless int
+	// arenaBytes is what earlier arenas have given to the rows before firstLoose.
+	arenaBytes int
+	// firstSpilled is the least stamp in the log.
+	firstSpilled Command
+}
+
+type overflowCount struct {
+	// records is the log's count. spilled is how many keys have a net write, of which so many are rows that are stored or deleted.
+	records, spilled, storedRows, deletedRows int
+	// spilledBytes is about the room that the writes take in a store, and tombstoneBytes that of the deletions.
+	spilledBytes, tombstoneBytes int64
+}
+
+// overflowedTable sums up all of a table's writes that have been in the log, undone or not.
+type overflowedTable struct {
+	// replaced counts the updates and deletions.
+	replaced int
+	// least and greatest are the bounds of the keys' columns.
+	least, greatest []byte
+	// reused says that some key was read, or written twice.
+	reused bool
+}
+
+// overflowRow marks the undo of all writes that have overflowed since.
+const overflowRow = -2
+
+// hasWrites reports whether the attempt has any net write.
+func (a *attempt) hasWrites() bool { return a.writes+a.spilled > 0 }
+
+// isLarge reports whether the attempt is beyond some sizes.
+func (a *attempt) isLarge(sizes *Sizes) bool {
+	return a.writes > sizes.WholeWrites || a.writeBytes > sizes.WholeBytes
+}
+
+// overflows reports whether a write of a key goes to the log, which it begins if it is time.
+func (a *attempt) overflows(key keys.Key) bool {
+	if a.log == nil {
+		s, atGateway := a.backing.(*session)
+		if !atGateway || !a.isLarge(&s.g.Sizes) || !s.g.hasOneAdjudicator() {
+			return false
+		}
+		s.beginOverflow()
+	}
+	if key.Table() < keys.FirstUserTable {
+		return false
+	}
+	i := a.find(key)
+	if i >= 0 && a.rows[i].command == Present {
+		a.rows[i].overflowed, a.needless = true, a.needless+1+len(a.rows[i].Value)/1024
+	}
+	return i < 0 || a.rows[i].overflowed
+}
+
+func (s *session) beginOverflow() {
+	s.overflow = overflow{
+		log: spill.New(s.g.OpenScratch, s.g.Sizes.RunBytes), tables: map[keys.Table]*overflowedTable{},
+		firstLoose: len(s.rows), thinAt: len(s.rows) + s.g.Sizes.WholeWrites, arenaBytes: s.arena.Size(), firstSpilled: firstCommand + s.finished,
+	}
+	s.arena = recent.Arena{}
+}
+
+// spill is Put for a key that overflows.
+func (a *attempt) spill(op keys.Op, key keys.Key, value []byte) error {
+	was, found, err := a.overflowed(key, Present)
+	if err != nil {
+		return err
+	}
+	if a.undoable && !a.overflowIsMarked {
+		a.undo, a.marks, a.overflowIsMarked = append(a.undo, undo{row: overflowRow}), append(a.marks, a.overflowCount), true
+	}
+	if a.lastWrite = (lastWrite{overflowRow, was.Changed}); was.Op == 0 {
+		a.lastWrite.before = keys.NoColumns
+	}
+	if op == keys.Delete {
+		value = nil
+	}
+	if found {
+		a.count(&was, -1)
+	}
+	a.used = true
+	return a.addToLog(keys.Write{Op: netOp(was.Op, op), Key: key, Value: value})
+}
+
+func (a *attempt) addToLog(w keys.Write) error {
+	t, columns := a.tables[w.Key.Table()], w.Key.Columns()
+	switch {
+	case t == nil:
+		t = &overflowedTable{least: bytes.Clone(columns), greatest: bytes.Clone(columns)}
+		a.tables[w.Key.Table()] = t
+	case bytes.Compare(columns, t.greatest) > 0:
+		t.greatest = append(t.greatest[:0], columns...)
+	case bytes.Compare(columns, t.least) < 0:
+		t.least = append(t.least[:0], columns...)
+	}
+	if w.Op != keys.Insert {
+		t.replaced++
+	}
+	a.count(&w, 1)
+	err := a.log.Add(w, uint32(firstCommand+a.finished))
+	a.records = a.log.Count()
+	return ScratchError(err)
+}
+
+func (c *overflowCount) count(w *keys.Write, sign int) {
+	switch w.Op {
+	case 0:
+		return
+	case keys.Delete:
+		c.deletedRows, c.tombstoneBytes = c.deletedRows+sign*countsAsRow(w.Key), c.tombstoneBytes+int64(sign)*2*storedSize(w.Key, nil)
+	default:
+		c.storedRows, c.spilledBytes = c.storedRows+sign*countsAsRow(w.Key), c.spilledBytes+int64(sign)*storedSize(w.Key, w.Value)
+	}
+	c.spilled += sign
+}
+
+// Updated implements Tx.
+func (a *attempt) Updated(changed keys.ColumnMask) {
+	if a.lastWrite.row == overflowRow {
+		a.log.SetChanged(a.lastWrite.before.Union(changed))
+	} else {
+		a.Buffer.Updated(changed)
+	}
+}
+
+// OpenScratch implements Database.
+func (g *Gateway) OpenScratch() (spill.File, error) { return g.Scratch() }
+
+// ScratchError returns what a client is to be told of a scratch file's error, which may be nil.
+func ScratchError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return pgerr.New(pgerr.Overloaded, "a large transaction needs a scratch file in the node's data folder, and that has failed: %v; "+
+		"check the disk and its free room, or connect to another node", err)
+}
+
+// below returns the bound of the stamps that a read as of the command sees.
+func (c Command) below() uint32 {
+	if c == Present {
+		return math.MaxUint32
+	}
+	return uint32(c)
+}
+
+// overflowed returns what a command sees of a key, if a write in the log decides that.
+func (a *attempt) overflowed(key keys.Key, asOf Command) (_ keys.Write, found bool, _ error) {
+	w, found, err := a.overflowedQuietly(key, asOf)
+	if found {
+		a.tables[key.Table()].reused = true
+	}
+	return w, found, err
+}
+
+// overflowedQuietly is overflowed for a survey, whose reads are no use of the key.
+func (a *attempt) overflowedQuietly(key keys.Key, asOf Command) (_ keys.Write, found bool, _ error) {
+	t := a.tables[key.Table()]
+	if t == nil || bytes.Compare(key.Columns(), t.greatest) > 0 {
+		return keys.Write{}, false, nil
+	}
+	r, found, err := a.log.Get(key, asOf.below())
+	return r.Write, found, ScratchError(err)
+}
+
+// getOverflowed is GetColumns for such a key.
+func (a *attempt) getOverflowed(w *keys.Write, mode ReadMode, use *Use) (value []byte, err error) {
+	if mode.Locks() && w.Op != keys.Insert {
+		a.locksRows = true
+		_, err = a.lockRow(w.Key, mode.strength(), Wait, use)
+	}
+	return w.Value, err
+}
+
+// WrittenSince implements Tx. If the log cannot be read, the commit will fail for that.
+func (a *attempt) WrittenSince(key keys.Key, command Command) bool {
+	if a.tables[key.Table()] != nil {
+		if r, found, _ := a.log.Get(key, Present.below()); found {
+			return !command.sees(Command(r.Command))
+		}
+	}
+	return a.Buffer.WrittenSince(key, command)
+}
+
+// undoOverflow comes before the buffer returns to a savepoint.
+func (a *attempt) undoOverflow(point Savepoint) {
+	left := len(a.marks)
+	for i := int(point); i < len(a.undo) && left > 0; i++ {
+		if a.undo[i].row == overflowRow {
+			left--
+		}
+	}
+	if left < len(a.marks) {
+		a.log.Undo(a.marks[left].records)
+		a.overflowCount, a.marks = a.marks[left], a.marks[:left]
+		a.records = a.log.Count()
+	}
+}
+
+// revertOverflow comes before the attempt goes back to a clone.
+func (a *attempt) revertOverflow(to *overflow) {
+	if to.log != nil {
+		a.log.Forget(to.records)
+	} else if a.log != nil {
+		a.log.Close()
+	}
+}
+
+// thinIfDue drops the loose rows whose keys have overflowed, and the older of those that were only fetched ahead.
+// Nobody may hold a row's index across it.
+func (a *attempt) thinIfDue() {
+	if a.log == nil || len(a.rows) < a.thinAt && a.needless < len(a.rows)/2+smallAttempt {
+		return
+	}
+	window := a.backing.(*session).g.Sizes.WholeWrites
+	kept, lately, moved := a.rows[:a.firstLoose], len(a.rows)-window/2, map[int32]int32{}
+	a.arena = recent.Arena{}
+	for i := a.firstLoose; i < len(a.rows); i++ {
+		r := &a.rows[i]
+		if t := a.tables[r.Key.Table()]; r.overflowed && !r.tried {
+			t.reused = t.reused || r.read
+		} else if r.read || r.peeked || r.tried || r.Key.Table() < keys.FirstUserTable || i >= lately {
+			if r.Key = a.arena.Copy(r.Key); r.command != Present && i != len(kept) {
+				moved[int32(i)] = int32(len(kept))
+			}
+			kept = append(kept, *r)
+			continue
+		}
+		a.keyBytes, a.valueBytes = a.keyBytes-len(r.Key), a.valueBytes-len(r.Value)
+	}
+	clear(a.rows[len(kept):])
+	a.rows, a.thinAt, a.needless = kept, 2*len(kept)+window, 0
+	a.reindex(moved)
+}
+
+// overflowedScan adds the log's writes to the pages of a scan.
+type overflowedScan struct {
+	cursor *spill.Cursor
+	// next has no key at the end. rest, if not nil, is what is left of the stores' last page.
+	next recent.Row
+	rest *store.Page
+}
+
+// scanOverflowed returns nil if the log has nothing in the table.
+func (a *attempt) scanOverflowed(q *store.Scan, asOf Command) *overflowedScan {
+	if a.tables[q.Span.Table] == nil || asOf != Present && asOf <= a.firstSpilled {
+		return nil
+	}
+	o := &overflowedScan{cursor: a.log.Scan(q.Span, q.Reverse, asOf.below())}
+	o.advance()
+	return o
+}
+
+func (o *overflowedScan) advance() {
+	w, seen := o.cursor.Next()
+	for w.Key != nil && !seen {
+		w, seen = o.cursor.Next()
+	}
+	o.next = recent.Row{Key: w.Key, Version: ownVersion, Value: w.Value}
+}
+
+// nextPage returns a scan's next page of the snapshot, and the log's rows in what that covers. It ends the page early if those are many.
+func (a *attempt) nextPage(o *overflowedScan, q *store.Scan, opts *ScanOptions) (page store.Page, own []recent.Row, err error) {
+	if o != nil && o.rest != nil {
+		page, o.rest, err = *o.rest, nil, a.proceed(a.steps)
+	} else {
+		page, err = a.scan(q, opts.Filter)
+	}
+	if o == nil || err != nil {
+		return page, nil, err
+	}
+	for size := 0; o.next.Key != nil && (!page.More || len(q.Before([]recent.Row{o.next}, page.Edge)) > 0); o.advance() {
+		if len(own) == q.Limit || size > maxPrefetchBytes {
+			edge := q.EdgeAfter(own[len(own)-1].Key)
+			before := q.Before(page.Rows, edge)
+			o.rest = &store.Page{Rows: page.Rows[len(before):], More: page.More, Edge: page.Edge}
+			return store.Page{Rows: before, More: true, Edge: edge}, own, nil
+		}
+		r := o.next
+		if size += len(r.Value); r.Value != nil && opts.Match != nil && !opts.Match(r.Key, r.Value) {
+			r.Value = nil
+		}
+		own = append(own, r)
+	}
+	return page, own, ScratchError(o.cursor.Err())
+}
+
+// overflowedTables returns, in order, those that have been in the log.
+func (a *attempt) overflowedTables() []keys.Table {
+	if a.log == nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(a.tables))
+}
+
+// eachOverflowed visits the net write of each key of a table in the log, bucket by bucket and in order. One with no Op is only to be checked.
+func (a *attempt) eachOverflowed(table keys.Table, visit func(keys.Write) error) error {
+	for bucket := range a.log.Buckets().Each() {
+		c := a.log.Scan(keys.Span{Table: table, Narrow: true, Bucket: bucket}, false, Present.below())
+		for w, _ := c.Next(); w.Key != nil; w, _ = c.Next() {
+			if err := visit(w); err != nil {
+				return err
+			}
+		}
+		if c.Err() != nil {
+			return ScratchError(c.Err())
+		}
+	}
+	return nil
+}
+
+// hull returns a span that has all of a table's keys in the log.
+func (a *attempt) hull(table keys.Table) keys.Span {
+	t := a.tables[table]
+	return keys.Span{Table: table, Start: bytes.Clone(t.least), End: append(bytes.Clone(t.greatest), 0)}
+}
+
+// discardOverflow drops the log. The keys in it may have been read, so their hulls count as read instead.
+func (a *attempt) discardOverflow() {
+	if a.log == nil {
+		return
+	}
+	for _, table := range a.overflowedTables() {
+		a.spans = append(a.spans, spanRead{span: a.hull(table), guarded: true, covered: a.records})
+	}
+	for i := range a.rows {
+		a.rows[i].overflowed = false
+	}
+	a.log.Close()
+	a.overflow, a.needsGateway = overflow{}, true
+}
+
+// overflowWrittenSince reports whether a key in the log has been written above since. It goes by the commit logs, so it costs by what others have written.
+func (s *session) overflowWrittenSince(since clock.Timestamp) (bool, error) {
+	for _, table := range s.overflowedTables() {
+		hull := s.hull(table)
+		err := s.eachWriteOf(table, since, func(writes []keys.Write) error {
+			for _, w := range writes {
+				if !hull.Contains(w.Key) {
+					continue
+				}
+				if touched, err := s.log.Has(w.Key); touched || err != nil {
+					return cmp.Or(ScratchError(err), errChanged)
+				}
+			}
+			return nil
+		})
+		if err == errChanged || err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
+			return true, nil
+		} else if err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// addOverflowed adds locks for the keys in the log. If those are many, a Set would merge them into their hulls anyway.
+func (a *attempt) addOverflowed(set *lock.Set) {
+	for _, table := range a.overflowedTables() {
+		add := func(w keys.Write) error {
+			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(w.Key)})
+			return nil
+		}
+		if a.records > lock.MaxExact || a.eachOverflowed(table, add) != nil {
+			set.Add(lock.Lock{Mode: lock.Exclusive, Span: &conflict.Predicate{Span: a.hull(table)}})
+		}
+	}
+}
