@@ -67,6 +67,15 @@ func (d *failureDetector) hearBeat(from cluster.Process, now time.Duration) {
 	b.of, b.adjudicator, b.heard, b.looked, b.silence = of, d.home[0], now, now, 0
 }
 
+// hearRefusal notes that a node's machine has refused a connection. A process that has ended is not merely late, so its beats are
+// overdue at once. The third voter must still agree.
+func (d *failureDetector) hearRefusal(node cluster.NodeID, now time.Duration) {
+	d.peer(node).refused = now
+	if b := &d.beats; b.of == theAdjudicator && b.adjudicator.Node == node && !b.overdue(b.of) {
+		b.timeout = b.silence + 1
+	}
+}
+
 // watches returns whose beats this node should get in the revision.
 func (d *failureDetector) watches() watched {
 	switch self := d.board.Self; {

@@ -258,7 +258,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	case *relayedPing:
 		c.receivePing(from, &m.ping, false)
 	case *transport.Refused:
-		c.detector.peer(m.Node).refused = c.env.Now()
+		c.detector.hearRefusal(m.Node, c.env.Now())
 	case *announcement:
 		if !c.identity.foreign(from.Node, m.epoch.Cluster) && c.speaks(m.epoch) && c.identity.mayAdopt(m.epoch) {
 			c.hear(m.epoch)

@@ -121,17 +121,21 @@ func (l *link) discard() {
 
 func (l *link) run() {
 	for pause := redialPause; l.mesh.ctx.Err() == nil; {
+		began := time.Now()
 		err := l.serve()
 		l.mesh.complain(string(l.peer), err)
-		if !errors.Is(err, syscall.ECONNREFUSED) {
-			pause = redialPause
+		if time.Since(began) > maxRedialPause {
+			// The peer's process may have ended, which a refusal would show at once. Its listener can outlast the connection by a moment.
+			pause = time.Millisecond
+		} else if !errors.Is(err, syscall.ECONNREFUSED) {
+			pause = min(pause, redialPause)
 		}
 		l.discard()
 		select {
 		case <-time.After(pause):
 			pause = min(pause+pause/2, maxRedialPause)
 		case <-l.called:
-			pause = redialPause
+			pause = min(pause, redialPause)
 		case <-l.mesh.ctx.Done():
 		}
 		if l.mesh.opts.Board.View.Load().Epoch.Member(l.peer) == nil {

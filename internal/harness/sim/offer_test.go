@@ -4,6 +4,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/transport"
 )
 
 // The next epoch is offered to the council while its cut is on its way to a second site.
@@ -36,6 +39,22 @@ func TestFailOverTakesOneRoundTrip(t *testing.T) {
 		s.adjudicator().kill()
 		s.nextEpoch(30*ms + 70*ms + 20*ms)
 		s.expect(s.reached[wasAgreed] == 1 && len(s.stamps(s.gets(op, ""))) == 1, "the offer stands, with the last commit")
+		s.startAll()
+	}, fourNodes)
+}
+
+func TestEndedAdjudicatorIsGivenUpWithoutATimeout(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		op, lost := s.justStamped(), s.adjudicator()
+		lost.kill()
+		for _, m := range s.machines {
+			if m != lost && m.site == lost.site {
+				m.process.loops[actor.Control].Post(actor.Control, &transport.Refused{Node: lost.id})
+			}
+		}
+		s.within(10*ms, "the next epoch is offered", func() bool { return s.reached[wasOffered] > 0 })
+		s.expect(len(s.stamps(s.gets(op, ""))) == 1, "the last commit stands")
 		s.startAll()
 	}, fourNodes)
 }
