@@ -16,6 +16,8 @@ const (
 	threshold  = 85 * time.Millisecond
 	// slowTrip is longer than a round trip between healthy sites.
 	slowTrip = 400 * time.Millisecond
+	// jitterDoubt is more than a healthy link casts on an offset.
+	jitterDoubt = 5 * time.Millisecond
 	// When all clocks are stepped together, each disagrees with the others' last pings for a moment.
 	fenceAfter = 500 * time.Millisecond
 	// A node that starts takes no commits until the other sites' clocks have agreed with its own for
@@ -66,6 +68,9 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 	self, members := k.epoch.SiteOf(k.board.Self.Node), len(k.epoch.Members)
 	offsets, sites := []time.Duration{0}, []cluster.Site{self}
 	var clusterTimes []clock.Timestamp
+	// These are the wall clocks and the cluster's times by which this node's time is steered.
+	own := k.board.Clock.Now()
+	wallPulls, steadyPulls := []clock.Timestamp{k.wall}, []clock.Timestamp{own}
 	// against has the offsets of the peers that are too far from our wall clock, and witnesses their sites.
 	var against []time.Duration
 	var witnesses []cluster.Site
@@ -83,8 +88,10 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 		offsets, sites = append(offsets, offset), appendNew(sites, member.Site)
 		estimate, _ := p.clock.Estimate(now)
 		longestTrip = max(longestTrip, estimate.RTT)
+		wallPulls = append(wallPulls, pull(own, k.wall.Add(offset), estimate.LastingDoubt))
 		if p.last.steady != 0 && !p.last.status.GuessesTime {
-			clusterTimes = append(clusterTimes, k.wall.Add(offset)+p.last.steady-p.last.wall)
+			steady := k.wall.Add(offset) + p.last.steady - p.last.wall
+			clusterTimes, steadyPulls = append(clusterTimes, steady), append(steadyPulls, pull(own, steady, estimate.LastingDoubt))
 		}
 		if member.Site != self && offset.Abs() > threshold {
 			k.doubted = now
@@ -104,7 +111,7 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 	case len(sites) < 2:
 		k.awaitingClocksSince, k.doubted = now, now
 	case k.board.Clock.Now() != 0 && !k.guessesTime:
-		k.board.Clock.Slew(target, median(append(clusterTimes, k.board.Clock.Now())), elapsed)
+		k.board.Clock.Slew(median(wallPulls), median(steadyPulls), elapsed)
 	case len(clusterTimes) > 0:
 		k.board.Clock.Set(median(clusterTimes))
 		k.guessesTime = false
@@ -116,6 +123,15 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 	k.board.Clock.Observe(max(k.epoch.Start, k.board.Store.Load().Frontier))
 
 	k.judgeClock(against, len(witnesses), now)
+}
+
+// pull returns the time nearest to our own that a reading allows. So a link that has become slow one way leads no node's time astray.
+// The doubt that jitter casts is ignored, since nodes should agree more closely than that.
+func pull(own, reading clock.Timestamp, doubt time.Duration) clock.Timestamp {
+	if doubt < jitterDoubt {
+		return reading
+	}
+	return min(max(own, reading.Add(-doubt)), reading.Add(doubt))
 }
 
 // tendTimeOfDay goes by the last clocks that were too many to be all wrong. An offset is wrong by up to half
