@@ -56,6 +56,7 @@ Start with the first three.
 | [wake-ups](wake-ups.md) | Where does a commit's CPU go? |
 | [clients-loop](clients-loop.md) | Which transactions skip their gateway, and how does one loop serve their clients? |
 | [one-thread](one-thread.md) | What does the commit path cost whatever the load, and which threads run it? |
+| [many-nodes](many-nodes.md) | What keeps a cluster from growing to sixty nodes? |
 | [whole-commit](whole-commit.md) | Where does a commit's CPU go, with all of the fast path in place? |
 | [overload](overload.md) | How does a node know when to refuse? |
 | [admission](admission.md) | Whom should it refuse, and which of its rules does it need? |

@@ -20,6 +20,25 @@ func (t *term) floorOf(r *Request) clock.Timestamp {
 	return max(r.Checked, min(r.ClockRead, t.board.Clock.Now().Add(maxClockLead)))
 }
 
+// earlyReading returns a request's reading of the clock if no commit may yet be stamped above it, and otherwise 0.
+func (t *term) earlyReading(r *Request) clock.Timestamp {
+	if r.ClockRead == 0 || r.ClockRead <= t.floorOf(r) {
+		return 0
+	}
+	return r.ClockRead
+}
+
+// awaitsClock reports whether a transaction must wait for this node's clock to near its reading. It then looks
+// again soon, and is refused at its deadline like any other that waits.
+func (t *term) awaitsClock(x *txn) bool {
+	if x.earlyReading > max(t.board.Clock.Now(), x.checked).Add(maxClockLead) {
+		x.resumeAt = t.env.Now()
+		return true
+	}
+	x.floor, x.earlyReading = max(x.floor, x.earlyReading), 0
+	return false
+}
+
 // Clock implements Source.
 func (s *source) Clock(began int64) int64 {
 	first := !s.readClock

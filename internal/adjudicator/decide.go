@@ -61,6 +61,8 @@ type txn struct {
 	awaiting int
 	// floor is the highest timestamp that its reads rest on, or that an owner has reported.
 	floor clock.Timestamp
+	// earlyReading is a reading of the clock that floor is yet to be raised to, or 0.
+	earlyReading clock.Timestamp
 	// Invariant: attempt never falls, and tooOld, which says that the history does not reach back to it, is never cleared.
 	attempt attemptState
 	tooOld  bool
@@ -117,7 +119,7 @@ func (t *term) admit(gateway *transport.Stream, r *Request) {
 		intent: intent{rank: rank{r.Checked, t.log, t.nextID}, items: slices.Grow(x.items[:0], count+min(count/2, len(r.Relies)+smallTxn)), txn: x},
 		thread: t.threads[0], gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, timeout: r.Timeout, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
-		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), floor: t.floorOf(r),
+		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), earlyReading: t.earlyReading(r), floor: t.floorOf(r),
 		writes: slices.Grow(x.writes[:0], len(r.Accesses)), deltas: x.deltas[:0],
 	}
 	if r.Aborted {
@@ -145,7 +147,7 @@ func (t *term) admit(gateway *transport.Stream, r *Request) {
 	switch {
 	case len(t.undecided) >= maxUndecided:
 		t.refuse(x, Busy)
-	case t.joinBatch(x):
+	case x.earlyReading == 0 && t.joinBatch(x):
 		return
 	default:
 		t.ranges.note(x.bucket(), x.weight())
@@ -222,7 +224,7 @@ func (t *term) addItem(x *txn, key keys.Key, asOf clock.Timestamp) *item {
 // advance takes a transaction as far as it can go. It is called again whenever what it waits for
 // may have come.
 func (t *term) advance(x *txn) {
-	if t.stillWaits(x) {
+	if t.stillWaits(x) || x.earlyReading != 0 && t.awaitsClock(x) {
 		return
 	}
 	if len(x.tried) > 0 && t.awaitsLocks(x) {

@@ -12,7 +12,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
-| promise | [`clock_timestamp()` runs back after a slow link has led a gateway's time ahead](clock-of-a-rerun-is-not-above-the-last.md) |
+| promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
 | promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
@@ -511,6 +511,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
 | promise | [A row that nobody wanted kept its writers waiting for 2.5 s](slow-lease-goes-to-another-transaction.md) |
+| promise | [`clock_timestamp()` ran back after a slow link had led a gateway's time ahead](slow-link-leads-time-ahead.md) |
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
 | promise | [A node that was cut from one site went round through a site that was seconds away](slow-third-site-as-relay.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |

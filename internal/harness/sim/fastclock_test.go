@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
@@ -30,11 +32,31 @@ func TestFastClockDoesNotShortenALockWait(t *testing.T) {
 
 func TestClockRisesAfterALinkThatWasSlowOneWay(t *testing.T) {
 	t.Parallel()
+	if violation := Run(80000071, Trace{}).Violation; violation != nil {
+		t.Fatal(violation)
+	}
+}
+
+func TestCommitWaitsUntilItCanBeAboveAClockThatIsFarAhead(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		_, central, west := s.atEachSite()
+		ahead := s.west.process.board.Clock
+		ahead.Observe(ahead.Now().Add(400 * ms))
+		first := west.send(heat + "; " + readClock).integer()
+		second := central.send(heat + "; " + readClock).integer()
+		s.expect(first < second, "the later commit has the later time, and not %d after %d", second, first)
+		s.runFor(6 * time.Second)
+	}, withSQL)
+}
+
+func TestCommitIsAboveAClockFarAheadThatOnlyItsRerunReads(t *testing.T) {
+	t.Parallel()
 	var evidence error
-	if violation := Run(80000071, Trace{}).Violation; violation != nil && violation.Check == "drawn" {
+	if violation, _ := perform(t, onlyRerunReadsClock(400*ms), withSQL); violation != nil && strings.Contains(violation.Detail, "is above its reading") {
 		evidence = violation
 	} else if violation != nil {
 		t.Fatal(violation)
 	}
-	knownbug.Sometimes(t, "clock-of-a-rerun-is-not-above-the-last", evidence)
+	knownbug.Always(t, "clock-of-a-rerun-is-not-above-the-last", evidence)
 }

@@ -137,20 +137,24 @@ func TestClockOfACallThatIsRunAgainIsLater(t *testing.T) {
 // Only the rerun reads the clock, which may not be before now(), and that came from a gateway whose clock is ahead.
 func TestCommitIsAboveAClockThatOnlyItsRerunReads(t *testing.T) {
 	t.Parallel()
+	script(t, onlyRerunReadsClock(78*ms), withSQL)
+}
+
+func onlyRerunReadsClock(lead time.Duration) func(*stage) {
 	const readsIfSecond = heat + " RETURNING CASE WHEN n = 2 THEN (extract(epoch FROM clock_timestamp()) * 1000000)::bigint ELSE 0 END AS drawn_at"
-	script(t, func(s *stage) {
+	return func(s *stage) {
 		_, central, west := s.atEachSite()
 		central.run("UPDATE hot SET n = 10")
 		warm([]*terminal{central, west}, readsIfSecond)
 		central.run("UPDATE hot SET n = 0")
 		s.runFor(time.Second)
 		ahead := s.west.process.board.Clock
-		ahead.Observe(ahead.Now().Add(78 * ms))
+		ahead.Observe(ahead.Now().Add(lead))
 		west.send(readsIfSecond)
 		central.send(readsIfSecond).integer()
 		read := west.integer()
 		s.expect(read > 0 && read*1000 <= int64(west.conn.busy.Commit), "the commit at %d is above its reading, %d µs", west.conn.busy.Commit, read)
-	}, withSQL)
+	}
 }
 
 func TestLargeInsertsBesideSmallOnesNeitherFailNorWait(t *testing.T) {
