@@ -58,19 +58,20 @@ type tableCopy struct {
 	RowFormat wire.Format
 }
 
-func describeTable(m image, selection Selection) (*tableCopy, keys.Table, error) {
+// describeTable also returns the ids under which the image has the table's rows.
+func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]bool, error) {
 	c, err := migrate.DecodeCatalog(m.catalog)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	from, err := tableName{Database: catalog.DefaultDatabase, Schema: catalog.PublicSchema}.with(selection.Table)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	in, _ := from.namespace(c)
 	t := c.Table(in, from.Name)
 	if t == nil {
-		return nil, 0, fmt.Errorf("there was no table %s as of %s", from, moment(m.taken))
+		return nil, nil, fmt.Errorf("there was no table %s as of %s", from, moment(m.taken))
 	}
 	to, err := from.with(cmp.Or(selection.As, selection.Table))
 	// Only the same restore finds what an interrupted one has left.
@@ -84,12 +85,30 @@ func describeTable(m image, selection Selection) (*tableCopy, keys.Table, error)
 			copied.Enums = append(copied.Enums, e)
 		}
 	}
-	return copied, t.ID, err
+	ids := map[keys.Table]bool{t.ID: true}
+	for _, p := range c.PartitionsOf(t) {
+		if ids[p.ID] = true; !copied.takesRowsOf(p) {
+			return nil, nil, fmt.Errorf("the partition %s keeps its rows otherwise than the rest of %s; restore the partitions one at a time", p.Name, from)
+		}
+	}
+	return copied, ids, err
+}
+
+// takesRowsOf reports whether a partition's rows can be read as the copy's. Some may lack a column that was added later.
+func (p *tableCopy) takesRowsOf(partition *catalog.Table) bool {
+	for i, column := range partition.Columns {
+		if own := &p.Columns[i]; own.Missing == nil {
+			own.Missing = column.Missing
+		} else if column.Missing != nil && !slices.Equal(own.Missing, column.Missing) {
+			return false
+		}
+	}
+	return slices.Equal(p.Key, partition.Key)
 }
 
 // restoreTable loads one table of an image into a cluster that is in use.
 func restoreTable(ctx context.Context, client *admin.Client, m image, selection Selection, log io.Writer) error {
-	copied, oldID, err := describeTable(m, selection)
+	copied, oldIDs, err := describeTable(m, selection)
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -109,7 +128,7 @@ func restoreTable(ctx context.Context, client *admin.Client, m image, selection 
 		out := batcher{visit: visit}
 		err := m.each(func(b *batch) (err error) {
 			for _, r := range b.rows {
-				if err == nil && r.key.Table() == oldID {
+				if err == nil && oldIDs[r.key.Table()] {
 					err = out.add(r.key.In(keys.Table(newID)), r.value)
 				}
 			}
@@ -123,6 +142,6 @@ func restoreTable(ctx context.Context, client *admin.Client, m image, selection 
 	if err := table.load(ctx, client, fmt.Sprintf("/restore/table/%d/", newID), tableBatchesAtOnce, description, log); err != nil {
 		return fmt.Errorf("%w; to give it up, drop the table %s", err, copied.Staging)
 	}
-	fmt.Fprintf(log, "%s has the rows, the columns and the primary key. It has no other indexes or constraints, and no defaults, triggers or grants.\n", copied.To)
+	fmt.Fprintf(log, "%s has the rows, the columns and the primary key. It has no other indexes or constraints, and no partitions, defaults, triggers or grants.\n", copied.To)
 	return nil
 }

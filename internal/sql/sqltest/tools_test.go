@@ -136,3 +136,24 @@ func TestPsqlDescribesAlike(t *testing.T) {
 	ours, theirs := zoos(t)
 	sameLines(t, "what psql shows", ours.psql(ours.database("zoo_shown", readZoo(t)), script), theirs.psql(theirs.database("zoo_shown", readZoo(t)), script))
 }
+
+// These are apart from the zoo, since pg_restore --clean fails for a partition's key in PostgreSQL too.
+func TestPartitionsAreDumpedAndDescribedAlike(t *testing.T) {
+	script, err := os.ReadFile("testdata/partitioned.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	shown := strings.Join([]string{
+		`\d`, `\d feedings`, `\d+ feedings*`, `\d keepers`, `\d+ pens*`, `\di`, `\dP`, `\dPin`,
+		"INSERT INTO feedings (day) VALUES ('2024-02-02') ON CONFLICT (id, day) DO NOTHING RETURNING tableoid::regclass, *;",
+	}, "\n")
+	ours, theirs := zoos(t)
+	made, source := ours.database("parts", string(script)), theirs.database("parts", string(script))
+	original := theirs.dump(source)
+	want := theirs.psql(source, shown)
+	ours.psql(made, "CREATE DATABASE parts_copy TEMPLATE parts;")
+	for _, database := range []string{made, ours.database("parts_moved", original), ours.at("parts_copy")} {
+		sameLines(t, "the dump of "+database, ours.dump(database), original)
+		sameLines(t, "what psql shows of "+database, ours.psql(database, shown), want)
+	}
+}

@@ -18,7 +18,7 @@ type address struct {
 
 // The values of pg_depend.deptype.
 const (
-	normal, automatic, internal, ofExtension = "n", "a", "i", "e"
+	normal, automatic, internal, ofExtension, onOriginal = "n", "a", "i", "e", "P"
 )
 
 // dependencies writes pg_depend, by which a dump finds its order, and a tool a column's sequence.
@@ -37,6 +37,13 @@ func (d dependencies) add(from, to address, kind string) {
 func (d dependencies) onColumns(from address, relation uint32, ordinals []int, kind string) {
 	for _, number := range choose(len(ordinals) == 0, []int{0}, numbers(ordinals)) {
 		d.add(from, address{pgClass, relation, number}, kind)
+	}
+}
+
+// asCopy adds the dependency of a partition's index, constraint or trigger on that of its table, if it is a copy.
+func (d dependencies) asCopy(self address) {
+	if original := d.inherits[self.oid]; original != 0 {
+		d.add(self, address{self.class, original, 0}, onOriginal)
 	}
 }
 
@@ -82,7 +89,9 @@ func dependencyRows(db *inventory, emit func(row)) {
 		d.onText(self, plan.Stored{Table: def.of.oid, Type: def.of.columns[def.ordinal].Type}, def.expr)
 	}
 	for _, k := range db.constraints {
-		d.ofConstraint(k)
+		if d.ofConstraint(k); k.kind != checkKind && db.constraint[db.inherits[k.oid]] != nil {
+			d.asCopy(address{pgConstraint, k.oid, 0})
+		}
 	}
 	for _, e := range db.enums {
 		d.onSchema(address{pgType, e.OID, 0}, e.Namespace)
@@ -101,6 +110,7 @@ func (d dependencies) ofRelation(r *relation) {
 	self := address{pgClass, r.oid, 0}
 	if r.index != nil {
 		d.ofIndex(self, r)
+		d.asCopy(self)
 		return
 	}
 	d.onSchema(self, r.Namespace)
@@ -122,6 +132,7 @@ func (d dependencies) ofRelation(r *relation) {
 		}
 		for _, g := range r.table.Triggers {
 			d.add(address{pgTrigger, g.OID, 0}, self, automatic)
+			d.asCopy(address{pgTrigger, g.OID, 0})
 			d.add(address{pgTrigger, g.OID, 0}, address{pgProc, g.Function, 0}, normal)
 			d.onText(address{pgTrigger, g.OID, 0}, plan.Stored{Table: r.oid, OldAndNew: true}, g.When)
 		}

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tidewater/internal/harness/lab/labtest"
+)
+
+func TestPartitionsAreLockedShownAndRestored(t *testing.T) {
+	l := labtest.Up(t, labtest.Options(1))
+	node, east, west := l.Nodes[0], connect(t, l, "east"), connect(t, l, "west")
+	east.must(`CREATE TABLE trips (id int, day int, filler text, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+		CREATE TABLE old PARTITION OF trips FOR VALUES FROM (0) TO (1); CREATE TABLE young PARTITION OF trips FOR VALUES FROM (1) TO (5)`)
+
+	t.Log("a lock keeps out the writers of the partitions that it covers, by whichever name they come")
+	west.must("SET lock_timeout = '200ms'")
+	east.must("BEGIN; LOCK old")
+	west.expect("ERROR 55P03", "INSERT INTO trips VALUES (-1, 0)")
+	west.must("INSERT INTO trips VALUES (-1, 1)")
+	east.must("COMMIT; BEGIN; LOCK trips")
+	west.expect("ERROR 55P03", "INSERT INTO young VALUES (-2, 1)")
+	east.must("COMMIT")
+
+	t.Log("the change feed names partitions")
+	east.must("INSERT INTO trips VALUES (-2, 1)")
+	_, since := east.lastCommit()
+	east.must("UPDATE trips SET day = 0 WHERE id = -1")
+	east.must("TRUNCATE trips")
+	west.expect("young|delete\nold|insert\nold|delete\nyoung|delete", "SELECT table_name, op FROM tidewater.changes(%d, 10)", since)
+
+	t.Log("a partition that was dropped by mistake comes back")
+	dir, backup := filepath.Join(t.TempDir(), "commits"), filepath.Join(t.TempDir(), "backup")
+	east.must("INSERT INTO trips SELECT i, mod(i, 5) FROM generate_series(1, 2000) i")
+	stop := startArchiver(t, dir, node)
+	says(t, l, true, "100%", "backup "+backup+" --url "+node.HTTP)
+	east.must("ALTER TABLE trips ADD fare int DEFAULT 7; CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1, 9, '', 8)")
+	east.must("DROP TABLE old")
+	_, dropped := east.lastCommit()
+	awaitReach(t, l, node, "archive", time.Now())
+	check(t, stop(os.Interrupt))
+
+	restore := fmt.Sprintf("restore %s --archive %s --before %d --url ", backup, dir, dropped)
+	says(t, l, true, "loaded 400 rows", restore+node.HTTP+" --table old")
+	says(t, l, true, "loaded 2001 rows", restore+node.HTTP+" --table trips --as whole")
+	west.must("ALTER TABLE trips ATTACH PARTITION old FOR VALUES FROM (0) TO (1)")
+	west.expect("14008|14008", "SELECT sum(fare), (SELECT sum(fare) FROM whole) FROM trips")
+	check(t, l.Down())
+
+	l = labtest.Up(t, labtest.Options(1))
+	says(t, l, true, "loaded", restore+l.Nodes[0].HTTP)
+	connect(t, l, "central").expect("old|400\nrest|1\nyoung|1600", "SELECT tableoid::regclass::text, count(*) FROM trips GROUP BY 1 ORDER BY 1")
+}
