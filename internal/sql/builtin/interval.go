@@ -25,15 +25,6 @@ func init() {
 	functions.addOptional("make_interval", t, buildInterval, 0, n, n, n, n, n, n, types.Float8)
 }
 
-// ParameterNames returns the names by which a function's arguments may be given, if it has any. An
-// argument that is left out is 0.
-func ParameterNames(function string) []string {
-	if function == "make_interval" {
-		return []string{"years", "months", "weeks", "days", "hours", "mins", "secs"}
-	}
-	return nil
-}
-
 func fieldsOf(v value) (months, days, micros int64) {
 	d := v.Interval()
 	return int64(d.Months), int64(d.Days), d.Micros

@@ -11,6 +11,9 @@ import (
 func init() {
 	for name, t := range map[string]typ{"to_json": anyElement, "row_to_json": types.Record, "array_to_json": anyArray} {
 		functions.add(name, types.JSON, func(args []typ) any { return jsonText(args, "", "", "", "") }, t).stable()
+		if t != anyElement {
+			functions.add(name, types.JSON, jsonInLines, t, types.Bool).stable()
+		}
 	}
 	for name, bind := range map[string]func([]typ) any{
 		"json_build_array":  func(args []typ) any { return jsonText(args, "[", "]", ", ", ", ") },
@@ -36,7 +39,7 @@ func jsonText(argTypes []typ, opening, closing string, separators ...string) nar
 			if i > 0 {
 				text = append(text, separators[(i-1)%2]...)
 			}
-			piece := appendJSON(nil, argTypes[i%len(argTypes)], arg, env)
+			piece := appendJSON(nil, argTypes[i%len(argTypes)], arg, env, ",")
 			if isKey := strings.HasPrefix(opening, "{") && i%2 == 0; isKey && piece[0] != '"' {
 				piece = types.AppendJSONString(nil, string(piece))
 			}
@@ -49,7 +52,20 @@ func jsonText(argTypes []typ, opening, closing string, separators ...string) nar
 	}
 }
 
-func appendJSON(dst []byte, t typ, v value, env Env) []byte {
+// jsonInLines gives each member of an array or a row a line of its own, if the second argument is true.
+func jsonInLines(args []typ) any {
+	return func(env Env, v, pretty value) (value, error) {
+		separator := ","
+		if pretty.Bool() {
+			separator = ",\n "
+		}
+		text := appendJSON(nil, args[0], v, env, separator)
+		return types.NewText(string(text)), checkLen(len(text))
+	}
+}
+
+// appendJSON puts the separator between the outermost members.
+func appendJSON(dst []byte, t typ, v value, env Env, separator string) []byte {
 	switch {
 	case v.IsNull():
 		return append(dst, "null"...)
@@ -57,9 +73,9 @@ func appendJSON(dst []byte, t typ, v value, env Env) []byte {
 		dst = append(dst, '[')
 		for i, elem := range v.Array() {
 			if i > 0 {
-				dst = append(dst, ',')
+				dst = append(dst, separator...)
 			}
-			if dst = appendJSON(dst, t.Elem(), elem, env); checkLen(len(dst)) != nil {
+			if dst = appendJSON(dst, t.Elem(), elem, env, ","); checkLen(len(dst)) != nil {
 				break // The caller refuses it.
 			}
 		}
@@ -68,9 +84,9 @@ func appendJSON(dst []byte, t typ, v value, env Env) []byte {
 		dst = append(dst, '{')
 		for i, field := range v.Row().Fields {
 			if i > 0 {
-				dst = append(dst, ',')
+				dst = append(dst, separator...)
 			}
-			dst = appendJSON(append(types.AppendJSONString(dst, field.Name), ':'), field.Type, v.Row().Values[i], env)
+			dst = appendJSON(append(types.AppendJSONString(dst, field.Name), ':'), field.Type, v.Row().Values[i], env, ",")
 		}
 		return append(dst, '}')
 	case t == types.JSON:

@@ -26,6 +26,7 @@ func init() {
 	operators.add("||", jsonb, mergeDocuments, jsonb, jsonb)
 	nameLatest("||", "jsonb_concat")
 	operators.add("-", jsonb, func(_ Env, d, key value) (value, error) { return withoutKeys(d.JSON(), []value{key}) }, jsonb, text)
+	nameLatest("-", "jsonb_delete")
 	operators.add("-", jsonb, func(_ Env, d, keys value) (value, error) { return withoutKeys(d.JSON(), keys.Array()) }, jsonb, texts)
 	operators.add("-", jsonb, func(_ Env, d, i value) (value, error) {
 		if err := needShape(d, types.JSONArray, "delete by position from"); err != nil {
@@ -33,7 +34,9 @@ func init() {
 		}
 		return editAtTop(d, []value{types.NewText(strconv.FormatInt(i.Int(), 10))}, nil, false)
 	}, jsonb, types.Int4)
+	nameLatest("-", "jsonb_delete")
 	operators.add("#-", jsonb, func(_ Env, d, path value) (value, error) { return editAtTop(d, path.Array(), nil, false) }, jsonb, texts)
+	nameLatest("#-", "jsonb_delete_path")
 	functions.addOptional("jsonb_set", jsonb, func(_ Env, args []value) (value, error) {
 		return editAtTop(args[0], args[1].Array(), args[2].JSON(), argOr(args, 3, types.NewBool(true)).Bool())
 	}, 3, jsonb, texts, jsonb, types.Bool)

@@ -172,3 +172,21 @@ func (o *overload) sample() *Func {
 	}
 	return &f
 }
+
+var parameterNames = map[string][]string{
+	"make_interval": {"years", "months", "weeks", "days", "hours", "mins", "secs"},
+	"jsonb_set":     {"jsonb_in", "path", "replacement", "create_if_missing"},
+	"jsonb_set_lax": {"jsonb_in", "path", "replacement", "create_if_missing", "null_value_treatment"},
+	"jsonb_insert":  {"jsonb_in", "path", "replacement", "insert_after"},
+}
+
+// ParameterNames returns the names by which a function's arguments may be given, if it has any.
+func ParameterNames(function string) []string { return parameterNames[function] }
+
+// ParameterDefault returns the text of the value that a named parameter has if it is left out, or "" if it cannot be.
+func ParameterDefault(function, parameter string) string {
+	if function == "make_interval" {
+		return "0"
+	}
+	return map[string]string{"create_if_missing": "true", "insert_after": "false", "null_value_treatment": "use_json_null"}[parameter]
+}

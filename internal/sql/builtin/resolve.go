@@ -50,9 +50,6 @@ func Function(name string, args []types.Type) (*Func, error) {
 			return nil, pgerr.New(pgerr.NotSupported, "function %s is not supported", name)
 		}
 	}
-	if (name == "row_to_json" || name == "array_to_json") && len(args) == 2 {
-		return nil, pgerr.New(pgerr.NotSupported, "%s with line feeds is not supported", name)
-	}
 	overloads, signatures := functions.fitting(name, len(args))
 	i, err := Choose(name, signatures, args)
 	if err != nil {

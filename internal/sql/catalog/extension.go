@@ -42,6 +42,8 @@ var KnownExtensions = map[string]KnownExtension{
 		"uuid_ns_x500() RETURNS uuid IMMUTABLE RETURN '6ba7b814-9dad-11d1-80b4-00c04fd430c8'::uuid",
 	}},
 	"pgcrypto": {"1.3", "cryptographic functions", append([]string{
+		"armor(bytea) RETURNS text IMMUTABLE STRICT RETURN pg_catalog.pg_armor($1)",
+		"dearmor(text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_dearmor($1)",
 		"crypt(text, text) RETURNS text IMMUTABLE STRICT RETURN pg_catalog.pg_crypt($1, $2)",
 		"decrypt(bytea, bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_decrypt($1, $2, '', $3)",
 		"decrypt_iv(bytea, bytea, bytea, text) RETURNS bytea IMMUTABLE STRICT RETURN pg_catalog.pg_decrypt($1, $2, $3, $4)",
@@ -64,7 +66,7 @@ var KnownExtensions = map[string]KnownExtension{
 		"pgp_sym_encrypt_bytea(bytea, text) RETURNS bytea STRICT RETURN pg_catalog.pg_pgp_seal($1, $2, '', false)",
 		"pgp_sym_encrypt_bytea(bytea, text, text) RETURNS bytea STRICT RETURN pg_catalog.pg_pgp_seal($1, $2, $3, false)",
 	}, refusing(
-		"armor(bytea) RETURNS text", "armor(bytea, text[], text[]) RETURNS text", "dearmor(text) RETURNS bytea",
+		"armor(bytea, text[], text[]) RETURNS text",
 		"pgp_armor_headers(text, OUT key text, OUT value text) RETURNS SETOF record", "pgp_key_id(bytea) RETURNS text",
 		"pgp_pub_decrypt(bytea, bytea, text = '', text = '') RETURNS text", "pgp_pub_decrypt_bytea(bytea, bytea, text = '', text = '') RETURNS bytea",
 		"pgp_pub_encrypt(text, bytea, text = '') RETURNS bytea", "pgp_pub_encrypt_bytea(bytea, bytea, text = '') RETURNS bytea",

@@ -100,6 +100,8 @@ func (c *Change) setClause(def *catalog.Function, n *pg.VariableSetStmt) {
 		exec.RequireOverridable(c.run.Env, n.Name)
 		checked := fail.Must(c.run.Env.CheckSetting(n.Name, value))
 		def.Settings = slices.Insert(def.Settings, i, catalog.FunctionSetting{Name: checked.Name, Value: value, Shown: checked.Value})
+	} else if _, known := c.run.Env.Setting(n.Name); !known && !strings.Contains(n.Name, ".") {
+		fail.With(undefinedObject, "unrecognized configuration parameter %q", n.Name)
 	}
 	if len(def.Settings) > maxClauses {
 		fail.With(pgerr.LimitExceeded, "a function may have %d SET clauses", maxClauses)
@@ -112,7 +114,9 @@ func (c *Change) settingValue(n *pg.VariableSetStmt) (value string, given bool) 
 	case pg.VariableSetKind_VAR_SET_VALUE:
 		return plan.SettingText(strings.ToLower(n.Name), n.Args), true
 	case pg.VariableSetKind_VAR_SET_CURRENT:
-		value, _ = c.run.Env.Setting(n.Name)
+		if value, given = c.run.Env.Setting(n.Name); !given {
+			fail.With(undefinedObject, "unrecognized configuration parameter %q", n.Name)
+		}
 		return value, true
 	case pg.VariableSetKind_VAR_SET_MULTI:
 		fail.Unsupported("SET %s for a role, a database or a function", n.Name)

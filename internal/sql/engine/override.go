@@ -10,3 +10,6 @@ func (x *Executor) Overridden(name string) (string, bool) { return x.run.Overrid
 
 // TakeOverrides follows Run or Settle, and returns what functions have left set.
 func (x *Executor) TakeOverrides() []exec.Override { return x.run.TakeOverrides() }
+
+// Env returns that of the running statement, with what its functions have set.
+func (x *Executor) Env() Env { return x.run.Env }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -223,19 +224,26 @@ func (u *Unit) resolveBuiltin(n *pg.FuncCall, c *call, argNames []string) *call 
 }
 
 func inBuiltinOrder(c *call, argNames []string) []*expr {
-	names, zero := builtin.ParameterNames(c.name), constantExpr(types.NewInt(0), types.Int4)
+	names := builtin.ParameterNames(c.name)
 	if names == nil {
 		fail.Unsupported("naming the arguments of %s", c.name)
 	}
-	args := slices.Repeat([]*expr{zero}, len(names))
+	args := make([]*expr, len(names))
 	for i, arg := range c.args {
 		if argNames[i] != "" {
 			i = slices.Index(names, argNames[i])
 		}
-		if i < 0 || i >= len(args) || args[i] != zero {
+		if i < 0 || i >= len(args) || args[i] != nil {
 			fail.With("42883", "function %s takes each of %s at most once", c.name, strings.Join(names, ", "))
 		}
 		args[i] = arg
+	}
+	for i, name := range names {
+		text := builtin.ParameterDefault(c.name, name)
+		if args[i] == nil && text == "" {
+			fail.With("42883", "function %s needs the argument %s", c.name, name)
+		}
+		args[i] = cmp.Or(args[i], constantExpr(types.NewText(text), types.Unknown))
 	}
 	return args
 }

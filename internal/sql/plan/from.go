@@ -258,14 +258,15 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 		fail.Unsupported("ROWS FROM")
 	}
 	written := n.Functions[0].GetList().Items[0]
+	declared := slices.Concat(n.Coldeflist, n.Functions[0].GetList().Items[1].GetList().GetItems()) // the latter within ROWS FROM
 	name, _ := columnName(written)
 	var q *query
 	var rowType uint32
 	var ofJSON bool
 	s.clause = "functions in FROM"
 	switch fn := written.GetFuncCall(); {
-	case len(n.Coldeflist) > 0:
-		q, ofJSON = u.declaredRows(fn, n.Coldeflist, s), true
+	case len(declared) > 0:
+		q, ofJSON = u.declaredRows(fn, declared, s), true
 	case name == "unnest" && len(fn.GetArgs()) > 1 && u.meansBuiltin(fn, s):
 		q = u.unnestAll(fn, s)
 	case fn != nil && fn.Over == nil && !(builtin.IsAggregate(name) && u.meansBuiltin(fn, s)) && !isAggregateSyntax(fn):

@@ -418,6 +418,9 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	if r.op.preparedIn != nil {
 		r.x.AsPrepared = asPrepared{r}
 		defer func() { r.x.AsPrepared = nil }()
+	} else if plan.Local && r.op.statement.Node.GetDoStmt() == nil { // Its literals must not heed a zone that its functions set.
+		r.x.AsPrepared = asBound{r}
+		defer func() { r.x.AsPrepared = nil }()
 	}
 	r.forgetOwnOverrides()
 	var tag engine.Tag
@@ -558,7 +561,7 @@ func (r *runner) Row(values []types.Value) error {
 }
 
 func (r *runner) appendRow(values []types.Value) error {
-	if r.ISOIntervals() {
+	if r.x.Env().ISOIntervals() {
 		values = r.restyled(values)
 	}
 	size := 0
@@ -571,7 +574,7 @@ func (r *runner) appendRow(values []types.Value) error {
 	r.x.Spend(valueWork*len(values) + resultWork*size)
 	if r.copy != nil {
 		out, start := openRecord(r.out, recordCopyData)
-		r.out = closeSized(r.copy.AppendRow(out, values, r.Zone()), start, 0)
+		r.out = closeSized(r.copy.AppendRow(out, values, r.x.Env().Zone()), start, 0)
 		return r.drain()
 	}
 	out, start := openRecord(r.out, recordRow)
@@ -590,7 +593,7 @@ func (r *runner) appendValue(dst []byte, column int, v types.Value) []byte {
 	if r.formats.Binary(column) {
 		return types.AppendBinary(dst, r.columns[column].Type, v)
 	}
-	return types.AppendText(dst, r.columns[column].Type, v, r.Zone())
+	return types.AppendText(dst, r.columns[column].Type, v, r.x.Env().Zone())
 }
 
 // restyled returns a row with the intervals that are sent as text in the session's style.

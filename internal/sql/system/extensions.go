@@ -61,6 +61,8 @@ func extensionFunctions() []plan.Native {
 			h.Write(c.bytes(0))
 			return h.Sum(nil)
 		}, bytea, bytea, text),
+		cryptoFunction("pg_armor", immutable, text, func(c cryptoCall) []byte { return pgcrypto.Armor(c.bytes(0)) }, bytea),
+		cryptoFunction("pg_dearmor", immutable, bytea, func(c cryptoCall) []byte { return pgcrypto.Dearmor(c.text(0)) }, text),
 		cryptoFunction("pg_random_bytes", volatile, bytea, randomBytes, types.Int4),
 		cryptoFunction("pg_salt", volatile, text, func(c cryptoCall) []byte { return []byte(pgcrypto.Salt(c, c.text(0), int(c.Slots[1].Int()))) }, text, types.Int4),
 		cryptoFunction("pg_crypt", immutable, text, func(c cryptoCall) []byte { return []byte(pgcrypto.Crypt(c, c.text(0), c.text(1))) }, text, text),
