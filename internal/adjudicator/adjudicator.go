@@ -395,7 +395,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.countRows()
 	}
 	t.advanceAll()
-	t.runPostponed()
+	t.renewBudget(now)
 	t.fetchForCalls(now)
 	nextPage := t.loadRows(now)
 	a.stores.Flush(now)

@@ -96,12 +96,12 @@ func (r *Room) Fields(c *wire.Codec) { wire.Int(c, r) }
 type Routine interface {
 	// Keys calls want with each key that follows from the arguments alone. It need not know any. A key lasts only for that call.
 	Keys(arguments []byte, want func(keys.Key))
-	// Run is a Runner for a typed program, and returns nil if it gives the call up. An Ending is Finished or Unprepared.
+	// Run is a Runner that is allowed so much work. It gives the call up with any Ending but Finished and Unprepared, or with nil if it has done no work.
 	//
 	// All that source gives is the newest, the schema too, so nothing need be given to Rely. While schema stays the same, no key of
 	// keys.SchemaTable has been written: the checks of the catalog's version, of privileges and of barriers still hold [R9].
 	// It is never 0. A check during which source has Missed is void.
-	Run(source Source, schema uint64, arguments []byte) *Result
+	Run(source Source, schema uint64, arguments []byte, allowed time.Duration) *Result
 	// Program appends what a Runner needs to run the same call.
 	Program(dst, arguments []byte) []byte
 }

@@ -20,6 +20,7 @@ import (
 //
 //   - Its routine finds all its rows in memory and nothing is in its way: it commits.
 //   - It misses rows. It is set aside, holding nothing, until the misses of its whole batch have been fetched, and then starts over.
+//   - It is costly, and waits for a turn that has the budget (costlycalls.go).
 //   - Its routine gives it up, or it meets a lock, a reservation or an intent. It then takes the ordinary way: it becomes
 //     a request whose attempt has been aborted, and is run again, waits and is budgeted like one.
 //   - The stores do not answer, or too many wait: it is SentBack.
@@ -42,6 +43,8 @@ type call struct {
 	routine *routine
 	// fetches counts the times that it has been set aside.
 	fetches int
+	// postponedAt is when it last began to wait for a budget, or 0.
+	postponedAt time.Duration
 	// listed are the keys that follow from its arguments, and hashes theirs. They last as long as its batch.
 	listed []keys.Key
 	hashes []uint64
@@ -64,6 +67,7 @@ type calling struct {
 	schema uint64
 	// gathering is the fetch that the calls which miss will wait for, or nil.
 	gathering *callFetch
+	postponed postponedCalls
 }
 
 // callFetch is one read of keys and some scans, and the calls that wait for them all.
@@ -234,22 +238,27 @@ const (
 	callFinished callOutcome = iota
 	callMissed
 	callUnprepared
+	callPostponed
 	callGivenUp
 )
 
 // tryCall runs a call's routine on a source, which is the thread's callSource or lies over that. It changes nothing but the thread.
 func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	t, s, r := th.t, th.callSource, th.instance(c.routine)
-	if r.broken || r.costly && !th.hasRoom() {
+	allowed := th.callAllowance(c)
+	if r.broken {
 		return nil, callGivenUp
+	}
+	if r.costly && allowed < MaxWork {
+		return nil, callPostponed
 	}
 	if th.cold && c.fetches == 0 && slices.ContainsFunc(c.listed, t.canFetch) {
 		return nil, callMissed
 	}
-	result := r.run(source, t.calls.schema, c.Arguments)
+	result := r.run(source, t.calls.schema, c.Arguments, allowed)
 	if result != nil {
 		th.charge(result.Work)
-		r.costly = result.Work > cheapWork
+		r.costly = result.Work >= cheapWork
 	}
 	switch {
 	case s.needsMore:
@@ -257,6 +266,8 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 		th.cold = true
 		return nil, callMissed
 	case result == nil:
+	case result.Ending == OutOfWork && allowed < MaxWork:
+		return nil, callPostponed
 	case result.Ending == Unprepared:
 		s.prepare = result.Prepare
 		return nil, callUnprepared
@@ -274,6 +285,8 @@ func (t *term) divert(c *call, s *callSource, outcome callOutcome) {
 		t.takeOrdinaryWay(c)
 	case outcome == callMissed:
 		t.awaitRows(c, s.missing, s.missingScans, c.listed)
+	case outcome == callPostponed:
+		t.postponeCall(c)
 	case outcome == callUnprepared:
 		t.prepare(r, s.prepare)
 		t.setAside(c, &r.waiting)

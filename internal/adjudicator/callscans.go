@@ -11,7 +11,8 @@ import (
 )
 
 // A call's scan is answered by a cached range, or else by the table of rows if it fixes the leading columns of its keys.
-// Both have every write the moment that it is stamped, so neither needs a check [R12]. What the table lacks is fetched like a missing row.
+// Both have every write the moment that it is stamped, so neither needs a check [R12]. What they lack is fetched like a missing row:
+// into the table if that can take it, and otherwise into a cached range.
 
 const (
 	// MaxCallScan is how many rows a call's scan can go through, unless its span is a cached range.
@@ -45,17 +46,26 @@ func (th *thread) scanRows(q *store.Scan, copies *recent.Arena) (page store.Page
 
 // Scan implements Source.
 func (s *callSource) Scan(q *store.Scan, filter []byte) store.Page {
-	if w := s.th.useRange(q, filter); w != nil {
+	w := s.th.useRange(q, filter)
+	if w == nil && filter != nil {
+		w = s.th.useRange(q, nil)
+	}
+	if w != nil {
 		return pageOf(w.rows, w.span, q)
 	}
 	page, knowledge := s.th.scanRows(q, &s.copies)
 	switch {
 	case knowledge >= rowtable.Vacant:
 		return page
-	case knowledge == rowtable.Unfit || len(s.missingScans) == maxMissedScans:
+	case len(s.missingScans) == maxMissedScans:
 		s.needsMore = true
-	default:
+	case knowledge != rowtable.Unfit:
 		s.missingScans = append(s.missingScans, widened(q, knowledge))
+	case s.t.hasRoomForRange(q.Span) || s.t.rangeCache.before(q, nil) != nil:
+		span := knownPart(q, q.Span)
+		s.missingScans = append(s.missingScans, store.Scan{Span: span, Buckets: span.Buckets(), Reverse: q.Reverse, Limit: manyRows})
+	default:
+		s.needsMore = true
 	}
 	return store.Page{}
 }
@@ -82,9 +92,12 @@ func (s *callSource) Taken(l lock.Lock) bool {
 	return s.th.taken(s.client, &l)
 }
 
-// wantScan adds a scan to the fetch, unless that has one for the same prefix.
+// wantScan adds a scan to the fetch, unless that has one for the same prefix, or else from the same place.
 func (f *callFetch) wantScan(q store.Scan) {
 	hash := ^keys.Key(q.Span.Start[:q.Fixed]).Hash() + uint64(q.Span.Table)
+	if q.Fixed == 0 {
+		hash += keys.Key(farEdge(q.Span, !q.Reverse)).Hash()
+	}
 	if _, wanted := f.wanted[hash]; !wanted {
 		f.wanted[hash], f.scans = struct{}{}, append(f.scans, q)
 	}
@@ -93,11 +106,19 @@ func (f *callFetch) wantScan(q store.Scan) {
 // keepScanned is keepFetched for a page of a scan.
 func (t *term) keepScanned(read *store.Read) {
 	r, span := t.rows, tableSpan(read.Scan)
-	if r == nil || read.At > t.last || !span.Listable() || !t.history.CoversSpan(span.Span, read.At) {
+	if r == nil || read.At > t.last || !t.history.CoversSpan(span.Span, read.At) {
 		return
 	}
 	fetched := t.fetchedSpan(read)
-	t.Counters.Rows.Misses.Add(1)
+	if t.Counters.Rows.Misses.Add(1); !span.Listable() {
+		if t.rangeCache.find(read.Scan, nil) != nil {
+			return
+		}
+		if _, ok := t.catchUp(&fetched); ok {
+			t.addRange(&fetched, read.Scan, nil)
+		}
+		return
+	}
 	if len(fetched.rows) == 0 && max(len(fetched.Span.Start), len(fetched.Span.End)) == span.Fixed {
 		t.payForPass(purpose{rowtable.FilterID{Table: span.Table, Prefix: span.Fixed}, true}, 1)
 	}

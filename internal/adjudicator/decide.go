@@ -203,7 +203,7 @@ func (t *term) sweepWaiting(now time.Duration) {
 	for _, x := range due {
 		t.schedule(&x.intent)
 	}
-	t.Counters.Waiting.Store(int64(len(t.waiting)))
+	t.Counters.Waiting.Store(int64(len(t.waiting) + t.calls.postponed.count))
 }
 
 // onlyGatewayRetries reports whether a conflict would be hidden from its client, but not made up for here.

@@ -105,11 +105,19 @@ func (w *cachedRange) set(key keys.Key, value []byte) {
 	at, found := recent.Search(w.rows, key.Columns())
 	if found {
 		w.bytes -= len(key) + len(w.rows[at].Value)
-		w.rows = slices.Delete(w.rows, at, at+1)
 	}
-	if value != nil && (w.match == nil || w.match(key, value)) {
-		w.bytes += len(key) + len(value)
-		w.rows = slices.Insert(w.rows, at, recent.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+	switch stays := value != nil && (w.match == nil || w.match(key, value)); {
+	case stays:
+		if !found {
+			w.rows = slices.Insert(w.rows, at, recent.Row{})
+		}
+		own := slices.Concat(key, value)
+		w.rows[at], w.bytes = recent.Row{Key: own[:len(key):len(key)], Value: slices.Clip(own[len(key):])}, w.bytes+len(own)
+	case found && at < len(w.rows)/2: // A queue is taken from its front.
+		copy(w.rows[1:], w.rows[:at])
+		takeFirst(&w.rows)
+	case found:
+		w.rows = slices.Delete(w.rows, at, at+1)
 	}
 }
 
@@ -160,6 +168,18 @@ func (th *thread) useRange(q *store.Scan, filter []byte) *cachedRange {
 		th.change(func() { w.used, w.upkeep = th.t.env.Now(), 0 })
 	}
 	return w
+}
+
+// before returns a cached range that ends just where a scan begins, and has room to grow, or nil.
+func (c *rangeCache) before(q *store.Scan, filter []byte) *cachedRange {
+	from := farEdge(q.Span, !q.Reverse)
+	for _, w := range c.byScope[scopeOf(q.Span)] {
+		hasRoom := len(w.rows) < maxRangeRows/2 && w.bytes < maxRangeBytes/2
+		if hasRoom && len(from) > 0 && w.reverse == q.Reverse && bytes.Equal(farEdge(w.span, w.reverse), from) && bytes.Equal(w.filter, filter) {
+			return w
+		}
+	}
+	return nil
 }
 
 func (t *term) hasRoomForRange(span keys.Span) bool {
@@ -213,13 +233,23 @@ func (t *term) addRange(known *spanItem, q *store.Scan, filter []byte) {
 	if !known.fetched || !known.current {
 		panic("adjudicator: a cached range must be made of the stores' rows and all newer writes")
 	}
-	if !t.hasRoomForRange(q.Span) {
-		return
-	}
 	c, span := &t.rangeCache, knownPart(q, known.Span)
-	w := &cachedRange{span: span, filter: bytes.Clone(filter), reverse: q.Reverse, used: t.env.Now()}
-	if filter != nil {
-		w.match = t.reruns.Compile(w.filter, &w.upkeep)
+	// Each scan of a queue passes through all the ranges that have been emptied, so those would never fall idle, and soon fill the scope.
+	w := c.before(q, filter)
+	switch {
+	case w != nil && w.reverse:
+		w.span.Start = span.Start
+	case w != nil:
+		w.span.End = span.End
+	case !t.hasRoomForRange(q.Span):
+		return
+	default:
+		w = &cachedRange{span: span, filter: bytes.Clone(filter), reverse: q.Reverse, used: t.env.Now()}
+		if filter != nil {
+			w.match = t.reruns.Compile(w.filter, &w.upkeep)
+		}
+		c.byScope[scopeOf(span)] = append(c.byScope[scopeOf(span)], w)
+		c.count++
 	}
 	for _, row := range known.rows {
 		if span.Contains(row.Key) {
@@ -228,8 +258,6 @@ func (t *term) addRange(known *spanItem, q *store.Scan, filter []byte) {
 	}
 	w.trim()
 	t.budget.spent, w.upkeep = t.budget.spent+w.upkeep, 0
-	c.byScope[scopeOf(span)] = append(c.byScope[scopeOf(span)], w)
-	c.count++
 	t.Counters.CachedRanges.Add(1)
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"runtime/debug"
+	"time"
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/keys"
@@ -24,8 +25,8 @@ type routine struct {
 	weight int
 	// rests counts the calls that are to take the ordinary way untried. nextRest is how many follow the next run that needs more than keys.
 	rests, nextRest int
-	// waiting are the calls that have been set aside while it is being prepared.
-	waiting []call
+	// waiting are the calls that have been set aside while it is being prepared, and postponed those that wait for a budget.
+	waiting, postponed []call
 }
 
 func (r *routine) noteCommit(c *commitlog.Commit) {
@@ -59,9 +60,9 @@ func (r *instance) keys(arguments []byte, want func(keys.Key)) {
 	}
 }
 
-func (r *instance) run(source Source, schema uint64, arguments []byte) *Result {
+func (r *instance) run(source Source, schema uint64, arguments []byte, allowed time.Duration) *Result {
 	defer r.survive()
-	return r.Run(source, schema, arguments)
+	return r.Run(source, schema, arguments, allowed)
 }
 
 // survive is deferred, and keeps a bug in a routine from ending the node. The adjudicator's own state may be torn by any other panic.

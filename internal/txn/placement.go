@@ -229,8 +229,9 @@ func (r *runner) suitsAdjudicator(wasRerun bool) bool {
 		!slices.ContainsFunc(r.spans, func(read spanRead) bool { return !read.suitsCall() })
 }
 
-// suitsCall reports whether an adjudicator is likely to have the rows of such a scan: a few under one prefix, or the head of a queue.
+// suitsCall reports whether an adjudicator is likely to have the rows of such a scan: a few under one prefix, or those that
+// every transaction goes through, such as the head of a queue or all of a small table.
 // Any others it would have to fetch for each call, where a request brings them along.
 func (read *spanRead) suitsCall() bool {
-	return read.span.Narrow && read.examined < adjudicator.MaxCallScan || read.skims != nil && (read.stopped || read.examined <= maxBrought)
+	return read.span.Narrow && read.examined < adjudicator.MaxCallScan || (read.skims != nil || read.fromEnd) && read.examined <= maxBrought
 }

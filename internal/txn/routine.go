@@ -81,12 +81,12 @@ func (r *routine) Keys(arguments []byte, want func(keys.Key)) {
 }
 
 // Run implements adjudicator.Routine.
-func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte) *adjudicator.Result {
+func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte, allowed time.Duration) *adjudicator.Result {
 	name, rest, ok := r.split(arguments)
 	if !ok || name != nil && len(source.Get(name)) > 0 {
 		return nil
 	}
-	result := r.sql.Run(source, schema, rest)
+	result := r.sql.Run(source, schema, rest, allowed)
 	if result == nil || result.Ending != adjudicator.Finished {
 		return result
 	}
@@ -95,7 +95,8 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 		size += len(result.Writes[i].Key) + len(result.Writes[i].Value)
 	}
 	if size > maxRerunBytes || len(result.Writes) > 0 && isRead(r.header) {
-		return nil
+		result.Ending = adjudicator.NeedsGateway
+		return result
 	}
 	if name != nil {
 		r.writes = append(append(r.writes[:0], result.Writes...), keys.Write{Op: keys.Insert, Key: name, Value: committedFate})

@@ -30,9 +30,9 @@ type spanRead struct {
 	kept kept
 	// covered is about how many rows a reservation of the read would keep writers from.
 	covered int
-	// examined counts the rows that it went through, matching or not, and stopped says that a visit ended it.
+	// examined counts the rows that it went through, matching or not, and fromEnd says that it began at one end of its table.
 	examined int
-	stopped  bool
+	fromEnd  bool
 }
 
 // checked reports whether a level checks the read.
@@ -56,7 +56,8 @@ const (
 func newSpanRead(span keys.Span, opts ScanOptions) spanRead {
 	return spanRead{
 		span: span, guarded: opts.Mode == Guard, skims: opts.Skims,
-		filter: bytes.Clone(opts.Filter), match: opts.Match, filtered: opts.Filtered, use: opts.Use,
+		fromEnd: opts.Reverse && len(span.End) == 0 || !opts.Reverse && len(span.Start) == 0,
+		filter:  bytes.Clone(opts.Filter), match: opts.Match, filtered: opts.Filtered, use: opts.Use,
 	}
 }
 
@@ -130,7 +131,7 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, read *spanRead,
 			if !more || err != nil {
 				edge := q.EdgeAfter(r.Key)
 				read.span, _ = whole.Split(edge)
-				read.examined, read.stopped = read.examined+len(q.Before(all, edge)), true
+				read.examined += len(q.Before(all, edge))
 				a.bring(found, q.Before(page.Rows, edge))
 				return err
 			}

@@ -1,6 +1,7 @@
 package rowtable
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -18,7 +19,7 @@ const (
 	blockBytes, keysPerBlock = 32, 16
 	// Nobody knows how large a table will be, so a filter grows by layers. Each is four times the last, or sixteen times up to smallLayer blocks.
 	firstLayer, smallLayer = 4, 4096
-	// A filter that cannot grow fills its last layer up to overfill times, at which a third of absent keys get through. Then it is dropped.
+	// A filter that cannot grow fills its last layer up to overfill times, at which a third of absent keys get through. Then it gives up its layers.
 	overfill   = 4
 	maxFilters = 1024
 	// A table that has maxPerTable filters gets no more of prefixes, since each insert pays for all.
@@ -47,6 +48,9 @@ type filter struct {
 	since, scannedAt clock.Timestamp
 	complete         keys.Set
 	layers           []layer
+	// highest is the greatest columns that it has been given. It answers for the next value of a sequence with no false alarm,
+	// each of which would stop all who draw from that sequence for a read of the stores.
+	highest []byte
 	// next is nil, or an empty layer that is to follow those.
 	next layer
 	// inLast is how many keys the last layer has. The filter's size is next looked at when that is reviewAt.
@@ -107,9 +111,11 @@ func (f *filter) hashOf(key keys.Key) uint64 {
 	return key.StableHash()
 }
 
+func (f *filter) isBelow(key keys.Key) bool { return bytes.Compare(f.highest, key.Columns()) < 0 }
+
 // denies reports whether a filter, which may be nil, shows that a key has no row.
 func (f *filter) denies(key keys.Key) bool {
-	return f != nil && f.complete.Has(key.Bucket()) && !f.has(f.hashOf(key))
+	return f != nil && f.complete.Has(key.Bucket()) && (f.isBelow(key) || f.layers != nil && !f.has(f.hashOf(key)))
 }
 
 // lack reports whether a key is known to have no row.
@@ -139,11 +145,18 @@ func (s *filters) add(key keys.Key, likelyNew bool) {
 
 // addTo reports false if the filter was full, and has been dropped.
 func (s *filters) addTo(f *filter, key keys.Key, likelyNew bool) bool {
+	if f.isBelow(key) {
+		f.highest = append(f.highest[:0], key.Columns()...)
+	}
 	hash := f.hashOf(key)
-	if (!likelyNew || f.Prefix > 0) && f.has(hash) {
+	if f.layers == nil || (!likelyNew || f.Prefix > 0) && f.has(hash) {
 		return true
 	}
 	if f.inLast >= f.reviewAt && !s.review(f) {
+		if f.complete == keys.All {
+			s.releaseLayers(f) // A queue fills any filter in the end, and needs only the highest key.
+			return true
+		}
 		s.drop(f)
 		return false
 	}
@@ -193,8 +206,7 @@ func (s *filters) dropAll(table keys.Table) {
 	}
 }
 
-// drop leaves the table's list as it is, since a caller may be going through that.
-func (s *filters) drop(f *filter) {
+func (s *filters) releaseLayers(f *filter) {
 	if f.next != nil {
 		f.add(f.next)
 	}
@@ -202,6 +214,12 @@ func (s *filters) drop(f *filter) {
 		s.bytes -= len(l) * blockBytes
 		release(s.memory, l)
 	}
+	f.layers = nil
+}
+
+// drop leaves the table's list as it is, since a caller may be going through that.
+func (s *filters) drop(f *filter) {
+	s.releaseLayers(f)
 	others := slices.DeleteFunc(slices.Clone(s.byTable[f.Table]), func(other *filter) bool { return other == f })
 	if s.byTable[f.Table] = others; len(others) == 0 {
 		delete(s.byTable, f.Table)
@@ -213,6 +231,9 @@ func (s *filters) drop(f *filter) {
 // BeginFilter makes a filter, unless it exists or there is no room. That tells nothing until it is shown its table's keys.
 func (t *Table) BeginFilter(id FilterID) {
 	s, f := &t.filters, &filter{since: t.through}
+	if old := s.find(id); old != nil && old.layers == nil {
+		s.drop(old)
+	}
 	if f.FilterID = id; s.find(id) != nil || s.count == maxFilters || id.Prefix > 0 && len(s.of(id.Table)) >= maxPerTable {
 		return
 	}

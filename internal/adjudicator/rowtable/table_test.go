@@ -154,6 +154,7 @@ func TestFilterKnowsMostNewKeysUntilItIsFull(t *testing.T) {
 	table, value := New(0, 4<<20), []byte{1}
 	table.BeginFilter(FilterID{Table: entries})
 	table.ShowKeys(FilterID{Table: entries}, nil, 0, keys.All)
+	table.write(keys.Insert, keyOf(entries, 1<<40), value)
 	missed := func(from, to int) (count int) {
 		for n := from; n < to; n++ {
 			if _, known := table.get(keyOf(entries, n)); !known {
@@ -166,8 +167,11 @@ func TestFilterKnowsMostNewKeysUntilItIsFull(t *testing.T) {
 	if count := missed(0, 200_000); count > 2000 {
 		t.Errorf("%d of 200,000 new keys missed", count)
 	}
-	if missed(200_000, 1_000_000); missed(1_000_000, 1_000_100) != 100 || table.Usage().Filters != 0 {
+	if missed(200_000, 1_000_000); missed(1_000_000, 1_000_100) != 100 || table.filters.bytes != 0 {
 		t.Error("a filter that is full is still believed")
+	}
+	if count := missed(1<<41, 1<<41+1000); count > 0 {
+		t.Errorf("%d keys above all others missed", count)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"tidewater/internal/adjudicator"
 	locks "tidewater/internal/adjudicator/lock"
@@ -33,6 +34,9 @@ type routine struct {
 	locked []locks.Lock
 }
 
+// workPerStep makes all but the shortest programs costly, so that two of them use up a turn.
+const workPerStep = 100 * time.Microsecond
+
 func openRoutine(template []byte) adjudicator.Routine { return &routine{template: template} }
 
 func (r *routine) Program(dst, arguments []byte) []byte {
@@ -51,11 +55,14 @@ func (r *routine) Keys(arguments []byte, want func(keys.Key)) {
 	}
 }
 
-func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte) *adjudicator.Result {
+func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte, allowed time.Duration) *adjudicator.Result {
 	p, ok := r.decode(arguments)
+	work := time.Duration(len(p.steps)*len(p.steps)) * workPerStep
 	switch {
 	case !ok:
 		return nil
+	case work > allowed && allowed < adjudicator.MaxWork:
+		return &adjudicator.Result{Ending: adjudicator.OutOfWork, Work: allowed}
 	case !r.prepared:
 		return &adjudicator.Result{Ending: adjudicator.Unprepared, Prepare: func() { r.prepared = true }}
 	case schema != r.schema:
@@ -68,7 +75,7 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	if err != nil || !commit {
 		return nil
 	}
-	result := &adjudicator.Result{Answer: answer, Locked: r.locked}
+	result := &adjudicator.Result{Answer: answer, Locked: r.locked, Work: work}
 	for i, w := range r.log {
 		existed := source.Get(w.Key) != nil
 		switch {
@@ -106,7 +113,7 @@ func (r *routine) GetColumns(key keys.Key, mode txn.ReadMode, _ *txn.Use, _ txn.
 // Scan goes through a real call's Tx, which is given the writes so far.
 func (r *routine) Scan(span keys.Span, options txn.ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
 	var tx txn.CallTx
-	if err := tx.Begin(r.source, r.schema, nil); err != nil {
+	if err := tx.Begin(r.source, r.schema, nil, adjudicator.MaxWork); err != nil {
 		return err
 	}
 	for _, w := range r.log {

@@ -12,9 +12,9 @@ import (
 	"tidewater/internal/txn"
 )
 
-// restAfterOverrun is how many calls a routine leaves to the watchdog's runner, once two in quick succession have used up their work.
-// One alone is mostly a thread that was not run.
-const restAfterOverrun = 1024
+// A call that overruns is run again by the watchdog's runner. A few such are only threads that the system did not run. But if more than
+// one in overrunWeight is, so that they add up to maxOverruns, a routine leaves that runner the next restAfterOverruns untried.
+const overrunWeight, maxOverruns, restAfterOverruns = 4, 16, 256
 
 // maxKeyArgument bounds the parameters that Keys reads, since nothing counts its work.
 const maxKeyArgument = 256
@@ -31,8 +31,8 @@ type routine struct {
 	plans []*engine.Plan
 	// schema is the number that the last call was given.
 	schema uint64
-	// rests counts the calls that it is still to give up untried, and probation those among which another overrun makes it rest.
-	rests, probation int
+	// rests counts the calls that it is still to give up untried.
+	rests, overruns int
 
 	answer []byte
 	key    keys.Key
@@ -55,26 +55,26 @@ func (t *routine) Program(dst, arguments []byte) []byte {
 }
 
 // Run implements adjudicator.Routine.
-func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte) *adjudicator.Result {
+func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte, allowed time.Duration) *adjudicator.Result {
 	if t.rests > 0 {
 		t.rests--
 		return nil
 	}
-	if t.tx.Begin(source, schema, arguments) != nil {
-		return nil
+	if err := t.tx.Begin(source, schema, arguments, allowed); err != nil {
+		return t.tx.Result(nil, err)
 	}
-	t.probation = max(t.probation-1, 0)
+	t.overruns = max(t.overruns-1, 0)
 	commit, err := t.attempt(schema, arguments)
-	switch result := t.tx.Result(t.answer, err); {
-	case result.Ending == adjudicator.OutOfWork:
-		if t.probation > 0 {
-			t.rests = restAfterOverrun
+	result := t.tx.Result(t.answer, err)
+	switch {
+	case result.Ending == adjudicator.OutOfWork && allowed >= adjudicator.MaxWork:
+		if t.overruns = min(t.overruns+overrunWeight, maxOverruns); t.overruns == maxOverruns {
+			t.rests = restAfterOverruns
 		}
-		t.probation = restAfterOverrun / 16
-	case result.Ending == adjudicator.Unprepared, result.Ending == adjudicator.Finished && commit:
-		return result
+	case result.Ending == adjudicator.Finished && !commit:
+		result.Ending = adjudicator.NeedsGateway
 	}
-	return nil
+	return result
 }
 
 func (t *routine) attempt(schema uint64, arguments []byte) (commit bool, err error) {

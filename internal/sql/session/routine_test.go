@@ -83,11 +83,13 @@ func (c *caller) change(sql string) {
 func (c *caller) writes(cold bool) int {
 	for {
 		c.rows = newestRows{tx: fail.Must(c.db.NewSession().Begin(c.t.Context(), txn.Options{})), cold: cold}
-		switch r := c.routine.Run(&c.rows, c.schema, c.arguments); {
+		switch r := c.routine.Run(&c.rows, c.schema, c.arguments, adjudicator.MaxWork); {
 		case r == nil || c.rows.missed:
 			return -1
 		case r.Ending == adjudicator.Unprepared:
 			r.Prepare()
+		case r.Ending != adjudicator.Finished:
+			return -1
 		default:
 			return len(r.Writes)
 		}

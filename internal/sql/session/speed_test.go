@@ -171,12 +171,13 @@ func (q request) beside(t testing.TB, e *Engine) (rerun, call func() *adjudicato
 	if len(decoder.program.decodePreamble(program)) < len(program) || !decoder.readTemplate(&r) {
 		return rerun, nil, nil
 	}
-	routine, rows := e.OpenRoutine(program[:len(program)-len(r.data)]), &recording{tx: source.tx}
-	routine.Run(&recording{tx: source.tx}, 1, r.data)
+	opened, rows := e.OpenRoutine(program[:len(program)-len(r.data)]), &recording{tx: source.tx}
+	opened.(*routine).tx.Elapsed = func() time.Duration { return 0 }
+	opened.Run(&recording{tx: source.tx}, 1, r.data, adjudicator.MaxWork)
 	return rerun, func() *adjudicator.Result {
 		rows.nextValue, rows.nextPage = 0, 0
-		return routine.Run(rows, 1, r.data)
-	}, func(want func(keys.Key)) { routine.Keys(r.data, want) }
+		return opened.Run(rows, 1, r.data, adjudicator.MaxWork)
+	}, func(want func(keys.Key)) { opened.Keys(r.data, want) }
 }
 
 func TestCallGivesWhatARerunDoes(t *testing.T) {
