@@ -13,7 +13,7 @@ const (
 	// two Steps. So none of those may be for more than maxUnwatchedSteps.
 	maxUnwatchedSteps = int(250 * time.Microsecond / StepWork)
 	// maxUnwatchedTime ends a call whose count is far too low.
-	maxUnwatchedTime = adjudicator.MaxWork / 2
+	maxUnwatchedTime = adjudicator.MaxWork
 	// These bound what a CallTx remembers of keys.SchemaTable: the catalog's version, and some barriers.
 	maxSchemaRows, maxSchemaRowBytes = 32, 64
 )

@@ -43,6 +43,10 @@ const (
 	// When the adjudicator is short of time, calls of over lightSteps leave it twice as fast as the others.
 	lightSteps = int64(20 * time.Microsecond / StepWork)
 
+	// An attempt counts once more for each stepsPerWeight, up to maxAttemptWeight times. So a heavy template is placed after a few attempts,
+	// and is probed that much more seldom.
+	stepsPerWeight, maxAttemptWeight = int(32 * time.Microsecond / StepWork), 8
+
 	// A template is forgotten after templateLife without an attempt. Each counts as its bytes and templateCharge.
 	templateLife                      = 30 * time.Second
 	maxTemplateMemory, templateCharge = 8 << 20, 1 << 10
@@ -58,6 +62,8 @@ type Template struct {
 	// attemptedAt is when one was last chosen to be attempted here.
 	attemptedAt atomic.Int64
 	sentBack    atomic.Int64
+	// extraWeight is that of the last attempt. reruns counts its conflicts that no delta made up for, less the others, up to maxScore.
+	extraWeight, reruns atomic.Int64
 	// rows and steps are those of the last attempt, and stand for a call's in admission control.
 	rows, steps atomic.Int64
 
@@ -65,6 +71,8 @@ type Template struct {
 	score       int
 	barredUntil time.Duration
 }
+
+func (t *Template) weight() int { return 1 + int(t.extraWeight.Load()) }
 
 // NoteAnswered follows a transaction that was answered by a call, or could have been.
 func (t *Template) NoteAnswered() {
@@ -90,9 +98,9 @@ func (t *Template) noteAttempt(conflicted bool, now time.Duration) {
 		t.score, t.barredUntil = 0, now+barredFor
 	case now < t.barredUntil:
 	case conflicted:
-		t.score = min(t.score+1, maxScore)
+		t.score = min(t.score+t.weight(), maxScore)
 	default:
-		t.score = max(t.score-1, 0)
+		t.score = max(t.score-t.weight(), 0)
 	}
 	t.placed.Store(t.score >= placingScore || t.score > 0 && t.placed.Load())
 }
@@ -106,7 +114,7 @@ func (t *Template) choosesCall(p Placement, now time.Duration) bool {
 	switch {
 	case !t.placed.Load():
 		return false
-	case now < time.Duration(last)+probePeriod:
+	case now < time.Duration(last)+probePeriod*time.Duration(t.weight()):
 		return true
 	}
 	return !t.attemptedAt.CompareAndSwap(last, int64(now))
@@ -163,7 +171,9 @@ func (ts *templates) forgetIdle(now time.Duration) {
 // counted against a share of the disks.
 func (s *session) mayCall(t *Template) bool {
 	room := adjudicator.Room(s.g.room.Load())
-	if t.steps.Load() > lightSteps {
+	if room > 0 && t.reruns.Load() >= placingScore {
+		room = adjudicator.RoomForAll // As a request it would cost the adjudicator more.
+	} else if t.steps.Load() > lightSteps {
 		room -= min(adjudicator.RoomForAll-room, room)
 	}
 	return room.Includes(s.id) && s.g.shortage.Load() == nil
@@ -219,13 +229,29 @@ func (r *runner) learnPlacement(o outcome) {
 	}
 	t.rows.Store(int64(r.rowsUsed()))
 	t.steps.Store(int64(r.steps))
-	t.noteAttempt(conflicted && r.suitsAdjudicator(o.commit != nil && o.commit.Reruns > 0 && !o.commit.Commuted), now)
+	needsRerun := conflicted && o.commit != nil && !o.commit.Commuted
+	t.noteCost(&r.attempt, needsRerun)
+	t.noteAttempt(conflicted && r.suitsAdjudicator(needsRerun), now)
 }
 
-// suitsAdjudicator reports whether the last attempt would have done well as a call. One that was run again there costs
+// noteCost comes before noteAttempt. A scan of all buckets is heavy for the stores, however few rows it finds.
+func (t *Template) noteCost(a *attempt, needsRerun bool) {
+	extra := min(a.steps/stepsPerWeight, maxAttemptWeight-1)
+	if slices.ContainsFunc(a.spans, func(read spanRead) bool { return !read.span.Narrow }) {
+		extra = maxAttemptWeight - 1
+	}
+	t.extraWeight.Store(int64(extra))
+	change := int64(t.weight())
+	if !needsRerun {
+		change = -change
+	}
+	t.reruns.Store(min(max(t.reruns.Load()+change, 0), maxScore))
+}
+
+// suitsAdjudicator reports whether the last attempt would have done well as a call. One that must be run again there costs
 // that thread no more as a call, however long it is.
-func (r *runner) suitsAdjudicator(wasRerun bool) bool {
-	return r.rerunnable(r.program, r.answer) && r.bareNotifications() == 0 && (wasRerun && r.writes > 0 || r.steps <= maxCallSteps) &&
+func (r *runner) suitsAdjudicator(needsRerun bool) bool {
+	return r.rerunnable(r.program, r.answer) && r.bareNotifications() == 0 && (needsRerun && r.writes > 0 || r.steps <= maxCallSteps) &&
 		!slices.ContainsFunc(r.spans, func(read spanRead) bool { return !read.suitsCall() })
 }
 

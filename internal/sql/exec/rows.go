@@ -2,6 +2,7 @@ package exec
 
 import (
 	"math"
+	"slices"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/builtin"
@@ -195,12 +196,15 @@ type buffer struct {
 	bytes  int
 }
 
-// A buffer begins with room for a few rows, since most never have more.
-const firstRows, maxFirstValues = 4, 32
+// A buffer begins with room for a few rows, since most never have more. It doubles until it has maxDoubled values.
+const firstRows, maxFirstValues, maxDoubled = 4, 32, 16 << 10
 
 func (b *buffer) add(f *Frame) {
 	if b.values == nil {
 		b.values = make([]types.Value, 0, min(firstRows*len(b.slots), maxFirstValues))
+	}
+	if cap(b.values)-len(b.values) < len(b.slots) && len(b.values) < maxDoubled {
+		b.values = slices.Grow(b.values, len(b.values)+len(b.slots)) // append would copy them five times over.
 	}
 	size := 1
 	for _, slot := range b.slots {
