@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/recent"
 )
 
@@ -126,14 +127,13 @@ func (s *filters) lackPrefix(prefix keys.Key) bool {
 	return s.find(FilterID{prefix.Table(), len(prefix.Columns())}).denies(prefix)
 }
 
-func (s *filters) warm(key keys.Key) (sum uint64) {
+func (s *filters) warm(key keys.Key) {
 	for _, f := range s.of(key.Table()) {
 		hash := f.hashOf(key)
 		for _, l := range f.layers {
-			sum += l.block(hash)[0]
+			prefetch.Line(l.block(hash))
 		}
 	}
-	return sum
 }
 
 // add puts a key in its table's filters. A whole key that is likely to be new is not looked for first.

@@ -17,6 +17,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/recent"
 )
 
@@ -122,13 +123,14 @@ func (t *Table) Warm(hashes []uint64) {
 	}
 	for _, hash := range hashes {
 		place := t.index.likelyPlace(hash)
-		sum += uint64(t.arena[place]) + uint64(t.arena[min(place+2*headerLen, len(t.arena)-1)])
+		prefetch.Line(&t.arena[place])
+		prefetch.Line(&t.arena[min(place+3*headerLen, len(t.arena)-1)])
 	}
 	runtime.KeepAlive(sum) // The compiler would otherwise drop the reads.
 }
 
 // WarmFilter is Warm for the filter of a key's table, if that has one.
-func (t *Table) WarmFilter(key keys.Key) { runtime.KeepAlive(t.filters.warm(key)) }
+func (t *Table) WarmFilter(key keys.Key) { t.filters.warm(key) }
 
 // Apply shows the table the next commit.
 func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) {

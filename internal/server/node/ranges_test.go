@@ -330,6 +330,7 @@ func TestRangesOnRealThreadsPassTheAudits(t *testing.T) {
 // BenchmarkRanges times an adjudicator that is never short of work, once it has warmed itself. Its figures are for one commit.
 // core-ns is the time that the core is taken, and so its inverse the ceiling. Use it with -benchtime 1x.
 func BenchmarkRanges(b *testing.B) {
+	preferHugeHeap()
 	for _, load := range rangeLoads {
 		b.Run(load.name, func(b *testing.B) {
 			s := load.site(b, 1)

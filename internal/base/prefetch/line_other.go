@@ -1,0 +1,8 @@
+//go:build !amd64
+
+package prefetch
+
+import "runtime"
+
+//go:norace
+func line(first *byte) { runtime.KeepAlive(*first) }

@@ -1,0 +1,10 @@
+// Package prefetch asks the processor for memory before it is needed.
+//
+// A plain read would do that too, but it cannot retire until the memory has come. So the processor gets only
+// a few hundred instructions past it, and has few such reads under way if there is other work between them.
+package prefetch
+
+import "unsafe"
+
+// Line asks for the cache line in which a value begins.
+func Line[T any](value *T) { line((*byte)(unsafe.Pointer(value))) }
