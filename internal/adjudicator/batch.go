@@ -63,9 +63,12 @@ func (t *term) decide(x *txn) {
 	t.advanceAll()
 }
 
-// suitsAnyThread reports whether the transaction can be decided with no look at the wait queue before its commit.
+// suitsAnyThread reports whether the transaction stands in no line, and can be decided with no look at the wait queue before its commit.
 func (x *txn) suitsAnyThread() bool {
-	return !x.altersSchema() && !x.reserved && !x.drewUnderLocks && len(x.tried) == 0
+	if x.state != idle || x.scheduled || x.delayed != nil {
+		return false
+	}
+	return x.rerunnable && !x.altersSchema() && !x.reserved && !x.drewUnderLocks && len(x.tried) == 0
 }
 
 func (x *txn) weight() int { return max(len(x.items)+leastWeight*len(x.spans), leastWeight) }

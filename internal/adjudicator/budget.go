@@ -72,8 +72,9 @@ func (s rerunState) before(other rerunState) bool {
 // hasRoom reports whether costly work may be done at once, with no wait in the queue.
 func (th *thread) hasRoom() bool { return th.withinBudget() && len(th.t.budget.queue) == 0 }
 
-// withinBudget reports whether any of the turn's is left. In a stretch each thread has all that was left, since they work side by side.
-func (th *thread) withinBudget() bool { return th.t.budget.spent+th.spent < turnWork }
+// withinBudget reports whether any of the turn's is left. In a stretch each thread has as much again, since they work side by side,
+// and a turn has many stretches only if each is far longer than that.
+func (th *thread) withinBudget() bool { return max(th.t.budget.spent, th.spent) < turnWork }
 
 // charge counts the work of one attempt or check.
 func (th *thread) charge(work time.Duration) {
@@ -184,9 +185,22 @@ func (t *term) resume(x *txn) {
 func (t *term) runPostponed() {
 	b := &t.budget
 	for len(b.queue) > 0 && b.spent < turnWork {
-		x := b.queue[0]
-		b.queue[0], b.queue, b.front = nil, b.queue[1:], max(b.front, x.cost.place)
-		t.resume(x)
+		count := 1
+		if t.shares() {
+			count = min(len(b.queue), len(t.threads))
+		}
+		for _, x := range b.queue[:count] {
+			if b.front = max(b.front, x.cost.place); count > 1 && x.fetching == 1 && x.suitsAnyThread() {
+				x.fetching = 0
+				t.stretch.add(job{txn: x}, max(x.weight(), maxGroupWeight), x.bucket())
+			} else {
+				t.resume(x)
+			}
+		}
+		clear(b.queue[:count])
+		b.queue = b.queue[count:]
+		spent := t.runStretch(count)
+		b.spent += spent
 		t.advanceAll()
 	}
 	b.spent, b.onLocks = 0, 0

@@ -170,6 +170,9 @@ func (t *term) addAccess(x *txn, a *Access) *item {
 
 // keep puts a transaction that has had its first chance among those that wait, or else reuses it.
 func (t *term) keep(x *txn) {
+	if x.deadline != 0 {
+		return // It has had an earlier one.
+	}
 	if x.state != ended {
 		t.undecided[x.id], t.waiting = x, append(t.waiting, x)
 		x.deadline = t.env.Now() + x.timeout

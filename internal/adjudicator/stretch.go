@@ -22,7 +22,7 @@ import (
 const (
 	leastWeight = 4
 	// A thread is woken only for threadWeight. A stretch ends at stretchWeight, which keeps the next entry of the log on time.
-	threadWeight, stretchWeight = 24 * leastWeight, 512 * leastWeight
+	threadWeight, stretchWeight = 24 * leastWeight, 1024 * leastWeight
 	// A group has whole buckets until it has groupWeight. Only a bucket of more than maxGroupWeight is divided.
 	groupWeight, maxGroupWeight = 8 * leastWeight, 48 * leastWeight
 	// listAtOnce is how many calls a thread takes at a time in the first phase.
@@ -67,11 +67,11 @@ func (s *stretch) add(j job, weight int, bucket keys.Bucket) {
 	s.jobs, s.weights, s.buckets = append(s.jobs, j), append(s.weights, weight), append(s.buckets, bucket)
 }
 
-// runStretch decides the jobs that have been added, on so many threads.
-func (t *term) runStretch(threads int) {
+// runStretch decides the jobs that have been added, on so many threads. It returns the most that one of those has spent, as in a budget.
+func (t *term) runStretch(threads int) (spent time.Duration) {
 	s, crew := &t.stretch, t.threads[:threads]
 	if len(s.jobs) == 0 {
-		return
+		return 0
 	}
 	s.order.last = t.last
 	for _, th := range crew {
@@ -90,12 +90,10 @@ func (t *term) runStretch(threads int) {
 	t.together(threads, (*thread).step)
 	t.ranges.noteStretch(crew, crew[0].busy-busy, t.env.Now()-began)
 	var left []func()
-	spent := time.Duration(0)
 	for _, th := range crew {
 		left, spent = append(left, th.left...), max(spent, th.spent)
 		th.endStretch()
 	}
-	t.budget.spent += spent // It is the time for which the others have been kept waiting.
 
 	t.last, s.taken = s.order.last, [len(s.taken)]atomic.Bool{}
 	t.together(min(threads, len(s.taken)), (*thread).rememberSome)
@@ -114,6 +112,7 @@ func (t *term) runStretch(threads int) {
 	for _, goOn := range left { // Calls may become requests here, and those begin the next stretch.
 		goOn()
 	}
+	return spent
 }
 
 // together has each of some threads take steps until it has no more. Any but the first may take none at all.

@@ -67,14 +67,14 @@ type share struct {
 }
 
 func (th *thread) beginStretch() {
-	th.inStretch, th.cold, th.spent, th.attempted, th.done = true, false, 0, 0, 0
+	th.inStretch, th.cold, th.attempted, th.done = true, false, 0, 0
 	th.commits, th.writes = th.commits[:0], th.writes[:0]
 	th.copies.Reuse()
 	th.overlay.reset(th.t.last)
 }
 
 func (th *thread) endStretch() {
-	th.inStretch = false
+	th.inStretch, th.spent = false, 0
 	for _, change := range th.deferred {
 		change()
 	}

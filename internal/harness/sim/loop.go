@@ -57,6 +57,9 @@ func (l *loop) deliver(from cluster.Process, message any) {
 func (l *loop) wake() {
 	if !l.waking {
 		l.waking = true
+		if l == &l.loops[actor.Adjudicator] && len(l.inbox) > 0 {
+			l.busyUntil = max(l.busyUntil, l.now+l.gathering)
+		}
 		l.after(max(l.between(0, l.lag), l.busyUntil-l.now), l.onWake)
 	}
 }

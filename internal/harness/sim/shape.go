@@ -61,6 +61,8 @@ type shape struct {
 	rows adjudicator.RowLimits
 	// ranges is how many threads an adjudicator has, or 0 if each process draws that.
 	ranges int
+	// gathering is for how long an adjudicator leaves its mail, so that its batches are as long as a busy one's.
+	gathering time.Duration
 	// sqlShape is nil unless the clients speak SQL.
 	*sqlShape
 }
