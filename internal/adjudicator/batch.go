@@ -2,6 +2,7 @@ package adjudicator
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
@@ -19,13 +20,15 @@ type batch struct {
 	weight int
 }
 
+func (b *batch) add(x *txn) { b.txns, b.weight = append(b.txns, x), b.weight+x.weight() }
+
 // joinBatch reports whether the transaction will be decided with the next batch.
 func (t *term) joinBatch(x *txn) bool {
 	if len(t.peers) > 1 || !x.rerunnable || len(x.spans) > 0 && !t.shares() {
 		return false
 	}
 	b := &t.batch
-	if b.txns, b.weight = append(b.txns, x), b.weight+x.weight(); t.isFull(len(b.txns), b.weight) {
+	if b.add(x); t.isFull(len(b.txns), b.weight) {
 		t.decideBatch()
 		// A backlog puts off Flush for long. Its commits should leave as they are made, not in one burst.
 		t.appendIfDue(t.env.Now())
@@ -33,30 +36,35 @@ func (t *term) joinBatch(x *txn) bool {
 	return true
 }
 
-func (t *term) decideBatch() {
+// decideBatch returns what a stretch has spent, which is not in the turn's budget.
+func (t *term) decideBatch() (spent time.Duration) {
 	b := &t.batch
 	if len(b.txns) == 0 {
-		return
+		return 0
 	}
 	if threads := t.threadsFor(len(b.txns), b.weight); threads > 1 {
 		for _, x := range b.txns {
 			if x.suitsAnyThread() {
+				x.fetching = 0
 				t.stretch.add(job{txn: x}, x.weight(), x.bucket())
 			}
 		}
 		b.txns = slices.DeleteFunc(b.txns, (*txn).suitsAnyThread)
-		t.runStretch(threads)
+		spent = t.runStretch(threads)
 	}
 	t.warm(b.txns)
 	for _, x := range b.txns {
-		t.ranges.note(x.bucket(), x.weight())
-		t.decide(x)
+		if x.fetching = 0; x.state != ended {
+			t.ranges.note(x.bucket(), x.weight())
+			t.decide(x)
+		}
 	}
 	clear(b.txns)
 	*b = batch{txns: b.txns[:0]}
+	return spent
 }
 
-// decide gives a transaction of a batch its first chance on the core's own thread.
+// decide gives a transaction of a batch its chance on the core's own thread.
 func (t *term) decide(x *txn) {
 	t.advance(x)
 	t.keep(x)
@@ -65,13 +73,15 @@ func (t *term) decide(x *txn) {
 
 // suitsAnyThread reports whether the transaction stands in no line, and can be decided with no look at the wait queue before its commit.
 func (x *txn) suitsAnyThread() bool {
-	if x.state != idle || x.scheduled || x.delayed != nil {
+	if x.state == waiting || x.state == ended || x.scheduled || x.delayed != nil {
 		return false
 	}
 	return x.rerunnable && !x.altersSchema() && !x.reserved && !x.drewUnderLocks && len(x.tried) == 0
 }
 
-func (x *txn) weight() int { return max(len(x.items)+leastWeight*len(x.spans), leastWeight) }
+func (x *txn) weight() int {
+	return max(len(x.items)+leastWeight*len(x.spans), int(x.cost.work/workPerWeight), leastWeight)
+}
 
 // bucket returns that in which the transaction is taken to begin.
 func (x *txn) bucket() keys.Bucket {

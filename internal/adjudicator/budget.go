@@ -62,6 +62,8 @@ type budget struct {
 type rerunState struct {
 	// place is 0 until it has had to queue.
 	place, stops int
+	// work is that of its last rerun.
+	work time.Duration
 }
 
 // before puts those that have been stopped last, since they will most likely be stopped again.
@@ -175,10 +177,17 @@ func (t *term) postpone(x *txn, client uint16) {
 	b.queue = slices.Insert(b.queue, after, x)
 }
 
+// resume ends one of a transaction's waits for a store, for the budget or for a compiler.
 func (t *term) resume(x *txn) {
-	if x.fetching--; x.state != ended && t.term == t {
+	switch {
+	case x.state == ended || t.term != t:
+	case x.fetching == 1 && !x.tooOld && t.shares() && x.suitsAnyThread():
+		t.batch.add(x) // It counts as waiting until then.
+		return
+	default:
 		t.schedule(&x.intent)
 	}
+	x.fetching--
 }
 
 // runPostponed ends a turn: it gives what is left of the budget to the queue, and starts a new budget.
@@ -190,16 +199,12 @@ func (t *term) runPostponed() {
 			count = min(len(b.queue), len(t.threads))
 		}
 		for _, x := range b.queue[:count] {
-			if b.front = max(b.front, x.cost.place); count > 1 && x.fetching == 1 && x.suitsAnyThread() {
-				x.fetching = 0
-				t.stretch.add(job{txn: x}, max(x.weight(), maxGroupWeight), x.bucket())
-			} else {
-				t.resume(x)
-			}
+			b.front = max(b.front, x.cost.place)
+			t.resume(x)
 		}
 		clear(b.queue[:count])
 		b.queue = b.queue[count:]
-		spent := t.runStretch(count)
+		spent := t.decideBatch()
 		b.spent += spent
 		t.advanceAll()
 	}

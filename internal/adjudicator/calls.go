@@ -214,7 +214,7 @@ func (t *term) runCall(c *call) {
 	switch r, th := c.routine, t.threads[0]; {
 	case c.isFit():
 		s := th.callSource.begin(th, c)
-		if result, outcome := th.tryCall(c, s); outcome == callFinished && !t.mustYield(c.client(), result.Writes, result.Locked) {
+		if result, outcome := th.tryCall(c, s); outcome == callFinished && !t.mustYield(job{call: c}, result.Writes, result.Locked) {
 			t.commitCall(c, result, s.floor)
 		} else {
 			t.divert(c, s, outcome)
@@ -295,11 +295,15 @@ func (t *term) divert(c *call, s *callSource, outcome callOutcome) {
 	}
 }
 
-// mustYield reports whether a client's writes or locks meet another's lock or reservation, or the keys that a request retains.
+// mustYield reports whether a job's writes or locks meet another's lock or reservation, or the keys that a request retains.
 // What it only reads spoils none of those.
-func (t *term) mustYield(client reservation.Client, writes []keys.Write, locked []lock.Lock) bool {
+func (t *term) mustYield(j job, writes []keys.Write, locked []lock.Lock) bool {
+	client := j.client()
 	if _, found := t.queue.Obstacle(client, writes, locked); found {
 		return true
+	}
+	if j.txn != nil && j.txn.state == granted {
+		return false // It retains keys itself, and so waits for no other's, as in obstacle.
 	}
 	for i := 0; i < len(writes) && t.intents.index.Len() > 0; i++ {
 		l := lock.ForWrite(writes[i])

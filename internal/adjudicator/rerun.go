@@ -123,6 +123,7 @@ func (th *thread) rerun(reads Source) Result {
 	th.t.Counters.Reruns.Add(1)
 	result := (*run)(reads, th.source.x.program, th.source.allowed)
 	th.charge(result.Work)
+	th.source.x.cost.work = result.Work
 	return result
 }
 
@@ -345,7 +346,7 @@ func (t *term) fetch(x *txn, s *source) {
 	start := func(read *store.Read, learn func()) {
 		read.At, read.Deadline = at, t.env.Now()+fetchTimeout
 		read.Done = func() {
-			x.fetching--
+			defer t.resume(x)
 			if x.state == ended || t.term != t {
 				return
 			}
@@ -354,7 +355,6 @@ func (t *term) fetch(x *txn, s *source) {
 				learn()
 			}
 			x.floor, x.current = max(x.floor, at), false
-			t.schedule(&x.intent)
 		}
 		x.fetching++
 		t.Counters.Fetches.Add(1)

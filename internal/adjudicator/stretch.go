@@ -21,6 +21,8 @@ import (
 // Work is weighed in keys, roughly. A fare weighs leastWeight, and takes 5 to 10 µs.
 const (
 	leastWeight = 4
+	// workPerWeight is for a transaction whose work a rerun has counted.
+	workPerWeight = 500 * time.Nanosecond
 	// A thread is woken only for threadWeight. A stretch ends at stretchWeight, which keeps the next entry of the log on time.
 	threadWeight, stretchWeight = 24 * leastWeight, 1024 * leastWeight
 	// A group has whole buckets until it has groupWeight. Only a bucket of more than maxGroupWeight is divided.

@@ -291,10 +291,9 @@ func (th *thread) propose(j job, c commitlog.Commit, locked []lock.Lock, floor c
 // commit puts the attempt that is ready in the order, if it still holds and nothing is in its way.
 func (th *thread) commit() {
 	t, o, v, d := th.t, &th.t.stretch.order, &th.overlay, th.ready
-	client := d.client()
 	o.lock()
 	spoiled := v.reads.spoiledBy(o.effects[len(v.seen):])
-	yields := !spoiled && t.mustYield(client, d.Writes, d.locked)
+	yields := !spoiled && t.mustYield(d.job, d.Writes, d.locked)
 	if !spoiled && !yields {
 		o.last = stampCommit(&d.Commit, max(o.last, th.floor), t.log)
 		o.commits, o.effects = append(o.commits, d), append(o.effects, th.effects...)
