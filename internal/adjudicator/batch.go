@@ -71,12 +71,12 @@ func (t *term) decide(x *txn) {
 	t.advanceAll()
 }
 
-// suitsAnyThread reports whether the transaction stands in no line, and can be decided with no look at the wait queue before its commit.
+// suitsAnyThread reports whether the transaction stands in no line, and has no place in the wait queue that its commit would end.
 func (x *txn) suitsAnyThread() bool {
 	if x.state == waiting || x.state == ended || x.scheduled || x.delayed != nil {
 		return false
 	}
-	return x.rerunnable && !x.altersSchema() && !x.reserved && !x.drewUnderLocks && len(x.tried) == 0
+	return x.rerunnable && !x.altersSchema() && !x.reserved && !x.drewUnderLocks && (len(x.tried) == 0 || x.thread.t.locksKnown)
 }
 
 func (x *txn) weight() int {

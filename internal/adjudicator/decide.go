@@ -300,7 +300,7 @@ func (t *term) check(x *txn) bool {
 		}
 	}
 	for i := range x.tried {
-		if t.queue.Taken(x.client, &x.tried[i]) {
+		if x.thread.taken(x.client, &x.tried[i]) {
 			x.attempt = aborted
 		}
 	}
@@ -376,6 +376,7 @@ func (x *txn) commit(writes []keys.Write, answer []byte) commitlog.Commit {
 func (t *term) commit(x *txn, writes []keys.Write, locked []lock.Lock, answer []byte) {
 	c := x.commit(writes, answer)
 	t.record(&c, locked, x.floor)
+	t.noteHolder(x, c.Timestamp, c.Wrote)
 	t.committed(x, &c)
 }
 
@@ -387,7 +388,6 @@ func (t *term) committed(x *txn, c *commitlog.Commit) {
 	if t.Hot.picks(len(x.items)) {
 		t.Hot.note(x.rewritten)
 	}
-	t.noteHolder(x, c.Timestamp, c.Wrote)
 	t.end(x, c.Timestamp, c.Writes)
 	t.leaveQueue(x, 0)
 }

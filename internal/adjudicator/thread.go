@@ -215,7 +215,7 @@ func (th *thread) attemptRequest(x *txn) {
 	s := th.source.begin(x)
 	result := th.rerun(th.overlay.begin(s))
 	switch s.unsure = t.expand(x) || s.unsure; {
-	case s.triedLock:
+	case s.triedLock && !t.locksKnown:
 		th.leave(j)
 	case result.Ending != Finished || s.lost || s.Missed():
 		kept, ended := *s, Result{Ending: result.Ending, Client: result.Client, Prepare: result.Prepare}
@@ -275,7 +275,9 @@ func (th *thread) propose(j job, c commitlog.Commit, locked []lock.Lock, floor c
 	if c.Writes = th.writes[first:]; c.Answer != nil {
 		c.Answer = th.copies.Copy(c.Answer)
 	}
-	locked = slices.Clone(locked)
+	if locked = slices.Clone(locked); j.txn != nil {
+		locked = append(locked, j.txn.tried...)
+	}
 	for i := range locked {
 		locked[i].Key = bytes.Clone(locked[i].Key)
 	}
