@@ -180,8 +180,8 @@ func (t *term) postpone(x *txn, client uint16) {
 // resume ends one of a transaction's waits for a store, for the budget or for a compiler.
 func (t *term) resume(x *txn) {
 	switch {
-	case x.state == ended || t.term != t:
-	case x.fetching == 1 && !x.tooOld && t.shares() && x.suitsAnyThread():
+	case x.state == ended || t.term != t || x.fetching > 1:
+	case !x.tooOld && t.shares() && x.suitsAnyThread():
 		t.batch.add(x) // It counts as waiting until then.
 		return
 	default:

@@ -281,7 +281,9 @@ func (th *thread) propose(j job, c commitlog.Commit, locked []lock.Lock, floor c
 	for i := range locked {
 		locked[i].Key = bytes.Clone(locked[i].Key)
 	}
-	th.t.label(&c)
+	if th.t.label(&c); th.overlay.reads.clock && c.Reruns > 0 && !c.Commuted {
+		c.Start = th.overlay.last // Commits that it has not seen may have read a later time.
+	}
 	th.commits = append(th.commits, decided{c, locked, j})
 	th.ready, th.floor = &th.commits[len(th.commits)-1], max(floor, th.t.board.Clock.Now())
 	th.effects = appendEffects(th.effects[:0], th.ready)

@@ -24,5 +24,8 @@ func init() {
 		{name: "thread-reads-the-clock-before-an-earlier-holder", edits: []edit{
 			{"adjudicator/overlay.go", "if s.clock && (", "if false && ("},
 		}},
+		{name: "thread-starts-above-a-later-clock", edits: []edit{
+			{"adjudicator/thread.go", "c.Start = th.overlay.last", ""},
+		}},
 	}...)
 }
