@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/staged"
 )
 
 // Checking and remembering a key each begin with a cache miss. So requests that nothing is likely to
@@ -71,12 +72,17 @@ func (t *term) decide(x *txn) {
 	t.advanceAll()
 }
 
-// suitsAnyThread reports whether the transaction stands in no line, and has no place in the wait queue that its commit would end.
+// suitsAnyThread reports whether a stretch can decide the transaction, which does only the usual steps of advance.
 func (x *txn) suitsAnyThread() bool {
-	if x.state == waiting || x.state == ended || x.scheduled || x.delayed != nil {
+	switch {
+	case x.state == waiting || x.state == ended || x.scheduled || x.delayed != nil:
+		return false // It has a place in a line.
+	case x.reserved || x.drewUnderLocks:
+		return false // Its commit changes the wait queue.
+	case len(x.tried) > 0 && !x.thread.t.locksKnown:
 		return false
 	}
-	return x.rerunnable && !x.altersSchema() && !x.reserved && !x.drewUnderLocks && (len(x.tried) == 0 || x.thread.t.locksKnown)
+	return x.rerunnable && !x.altersSchema() && staged.RoleOf(x.writes) == staged.Ordinary
 }
 
 func (x *txn) weight() int {

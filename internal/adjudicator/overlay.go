@@ -14,7 +14,7 @@ import (
 	"tidewater/internal/storage/store"
 )
 
-// This file has all that the safety of several threads rests on [R14]. An attempt in a stretch reads the state from before the
+// This file has all that the safety of several threads rests on [R15]. An attempt in a stretch reads the state from before the
 // stretch, overlaid with the commits that its thread has seen of it. Those are always the first so many of the order. The attempt
 // joins the order only if no later one has written what it read. So it has read what it would have read had it run alone at that place.
 
