@@ -1,7 +1,7 @@
 # How calls, typed programs and rows divide among ranges
 
-Calls and [the table of rows](table-of-rows.md) are built, for one thread: one shard, with no latch. **Ranges as threads are not.** A table knows nothing of buckets, so each shard can have its own.
-The history is still a structure of its own, and a routine keeps its registers, so each thread will open its own. The figures below are those of throw-away trials on 099e3b7, and of ff22a13.
+This was the plan. Calls and [the table of rows](table-of-rows.md) followed it, but [ranges](ranges.md) were built with no shards and no latches.
+The figures below are those of throw-away trials on 099e3b7, and of ff22a13.
 
 ## The problem
 
