@@ -38,3 +38,14 @@ where PostgreSQL raises 21000. So it is one join, a step that chooses the arm, a
 
 A table made `LIKE` another could not refer to its own copied key. `RETURNING xmax` asked for no `SELECT`. And PostgreSQL sends an infinite `numeric` with a scale of 32,
 which nobody could see before `numeric_send`.
+
+A function that set `TimeZone` changed how its caller's literals were read, and not how the row was shown. PostgreSQL does the reverse, and now so do we.
+
+## What still stops public schemas
+
+| schema | needs |
+| --- | --- |
+| pgledger | composite types and arrays of them, and a table's row as a parameter |
+| Formance's ledger | composite types, users' aggregates, polymorphic functions, GIN, `COMMIT` in a `DO` block, a primary key `USING INDEX` |
+| Lago | GIN, a materialized view, an exclusion constraint, five extensions |
+| Kill Bill | domains, an event trigger |
