@@ -33,6 +33,9 @@ At a6986c59, 36 idle nodes filled four cores, and sixty did not start on six. Pr
 **Quick pings for a second after any change of a pair.** That was the first design. On full cores every pair changes all the time, so all pinged quickly and listed all links, which kept
 the cores full. Sixty nodes took 82 s to start on four cores. With one ping for each change, and the smaller buffers, they took 35 s.
 
+**Believing every rest.** A plain node of a site that was cut off still counted its resting peers as alive, and so kept its clients waiting. In a drill on fifteen nodes their longest waits were
+1.5 to 2.4 s, against 1.3 s. Rests now end when all of their site's voters fall silent.
+
 **One thread for each node** (`GOMAXPROCS=1`) did not make sixty fit either.
 
 We guessed that the powers were the whole cost. Once they were gone, 36 nodes still took 3.0 cores, a third of it in Go's scheduler. An idle node's threads are woken

@@ -75,6 +75,8 @@ func (d *failureDetector) surveyPeers(now time.Duration) {
 	}
 	d.nearestSite, d.hearsay = maxTrip, nil
 	site, hasRole := d.epoch.SiteOf(self), d.hasRole()
+	// heard is when each other site was last heard, in a pair that is not sparse.
+	heard := map[cluster.Site]time.Duration{}
 	for i := range d.epoch.Members {
 		m := &d.epoch.Members[i]
 		if m.Site == site {
@@ -87,11 +89,24 @@ func (d *failureDetector) surveyPeers(now time.Duration) {
 		if p.pace.sparse = !hasRole && !s.roles[m.ID]; !p.pace.sparse {
 			// A rest ends when the peer learns of the role. The time-outs leave time for that, unless its link is very slow.
 			woken := now + max(p.rtt-(quietAfter-2*pingEvery), 0)
-			p.silent, p.direct = min(p.silent, woken), min(p.direct, woken)
-			p.pace.echoDue = min(p.pace.echoDue, woken+pingEvery)
+			p.endRest(woken)
+			p.pace.echoDue, heard[m.Site] = min(p.pace.echoDue, woken+pingEvery), max(heard[m.Site], p.heard)
+		}
+	}
+	// If all who ping often have fallen silent in a site, it may be lost, or this node cut off. The rests that had begun there
+	// then excuse nothing. A peer that lives is told that it is missed, and answers at once.
+	for i := range d.epoch.Members {
+		m := &d.epoch.Members[i]
+		if last := heard[m.Site]; last != 0 && now >= last+quietAfter {
+			if p := d.peer(m.ID); p.pace.sparse && p.heard <= last+pingEvery+lookEvery {
+				p.endRest(max(last, p.heard))
+			}
 		}
 	}
 }
+
+// endRest has the peer's silence count from a time, at the latest.
+func (p *peer) endRest(at time.Duration) { p.silent, p.direct = min(p.silent, at), min(p.direct, at) }
 
 func (d *failureDetector) hasRole() bool { return d.pings.roles[d.board.Self.Node] }
 

@@ -161,3 +161,17 @@ func TestNobodyIsFencedWhenManyClocksAreSetTogether(t *testing.T) {
 		}
 	}, nodesPerSite(10))
 }
+
+// Its clients are better off at another site, and must not wait for the rests of its far peers to end.
+func TestNodeWithoutARoleKnowsSoonThatItIsCutOff(t *testing.T) {
+	t.Parallel()
+	for phase := range 4 {
+		script(t, func(s *stage) {
+			s.runFor(time.Duration(phase) * 200 * ms)
+			defer s.isolate(s.site(2)...)()
+			s.within((550+75+60)*ms, "all of its site know", func() bool {
+				return !slices.ContainsFunc(s.site(2), func(m *machine) bool { return m.process.board.View.Load().Trouble != cluster.CutOff })
+			})
+		}, nodesPerSite(5))
+	}
+}

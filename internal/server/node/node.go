@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	options.Logger = options.Logger.With("node", self.Name)
 	defer ignoreTerminal(options.Logger)()
-	n := &node{Options: options, self: self, dialedAt: entry.Peer, fs: patientFS{options.Machine.FS, ctx}, files: budgetFiles()}
+	n := &node{Options: options, self: self, dialedAt: entry.Peer, fs: patientFS{options.Machine.FS, ctx}, files: budgetFiles(len(options.Cluster.Nodes) - 1)}
 	if n.tls, err = options.secure(self); err != nil {
 		return err
 	}

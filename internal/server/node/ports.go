@@ -15,6 +15,8 @@ import (
 const (
 	// ownFiles are kept for the store, the logs, and the connections between nodes.
 	ownFiles = 1024
+	// They allow for includedPeers, each of which takes filesPerPeer.
+	includedPeers, filesPerPeer = 20, 6
 	// maxOperators bounds the HTTP requests that may last: backups, restores and profiles.
 	maxOperators = 64
 )
@@ -27,12 +29,13 @@ type fileBudget struct {
 	sessions int
 }
 
-func budgetFiles() fileBudget {
+func budgetFiles(peers int) fileBudget {
 	limit := syscall.Rlimit{Cur: 1 << 16}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // the guess above will do
 	files := int(min(limit.Cur, 1<<17))
 	strangers := min(max(files/16, 16), 512)
-	return fileBudget{strangers, max(files-ownFiles-maxOperators-3*strangers, files/8)}
+	own := ownFiles + filesPerPeer*max(peers-includedPeers, 0)
+	return fileBudget{strangers, max(files-own-maxOperators-3*strangers, files/8)}
 }
 
 type connKey struct{}
