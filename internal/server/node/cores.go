@@ -112,6 +112,7 @@ func Assemble(p Parts) (*Cores, error) {
 	c.Verifier.SetPace(p.VerifyPace)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
 	c.Adjudicator.RowLimits, c.Adjudicator.Threads = p.RowLimits, p.Threads
+	c.logs.HasLine = c.hasLine
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
 	c.Gateway.Measure, c.Gateway.Sched = c.withAdjudicator(p.Measure), p.Sched
 	if p.OpenScratch != nil {
@@ -121,6 +122,10 @@ func Assemble(p Parts) (*Cores, error) {
 		actor.Control: ctl, actor.CommitLog: c.logs, actor.Adjudicator: c.Adjudicator, actor.Frontier: follower, actor.Gateway: c.Gateway,
 	}
 	return c, nil
+}
+
+func (c *Cores) hasLine() bool {
+	return c.Adjudicator.Counters.Queued.Load()+c.Adjudicator.Counters.BehindLocks.Load() > 0
 }
 
 // withAdjudicator adds the adjudicator's load and queue to what measure returns.

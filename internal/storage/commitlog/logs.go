@@ -22,6 +22,9 @@ type Logs struct {
 	board     *cluster.Board
 	disk      Disk
 	retention Retention
+	// HasLine, if set before the core runs, reports whether clients wait in line for rows at this node's adjudicator.
+	// Each of their turns lasts until a commit is durable.
+	HasLine func() bool
 
 	epoch *cluster.Epoch
 	early actor.Early
@@ -30,6 +33,7 @@ type Logs struct {
 	subscriptions     []*subscription
 	trim              actor.Every
 	restoring         restoring
+	group             groupCommit
 	// boots and used are what their files say.
 	boots     boots
 	used      bool
@@ -199,15 +203,14 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 	}
 	switch m := message.(type) {
 	case *cluster.Epoch:
+		l.releaseGroup()
 		l.enter(m)
 	case *Unsaved:
 		l.takeUnsaved(m)
 	case *Proposed:
 		l.takeProposed(m)
 	case *Append:
-		if r := l.replica(m.Name); r != nil && r.voter != nil {
-			r.add(m.Entry)
-		}
+		l.takeAppend(m)
 	case *progress:
 		l.hear(from, m)
 	case *push:
@@ -228,6 +231,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		}
 	case *Seal:
 		if m.Revision == l.epoch.Revision && int(m.Name.Log) < len(l.epoch.Logs) {
+			l.releaseGroup()
 			l.board.Sealed.Store(uint64(m.Revision))
 			l.ensure(m.Name.Log).takeSeal(m)
 		}
@@ -282,7 +286,8 @@ func (l *Logs) hear(from cluster.Process, m *progress) (*voter, *peer) {
 
 // Flush implements actor.Core.
 func (l *Logs) Flush() time.Duration {
-	now, view, wait := l.env.Now(), l.board.View.Load(), idleWait
+	now, view := l.env.Now(), l.board.View.Load()
+	wait := l.tendGroup(now)
 	var stuck, shipping bool
 	l.mend(view, now)
 	l.raiseWatermark(now)
