@@ -110,15 +110,51 @@ func totalSize(entries []Entry) (bytes int) {
 // smallCommit is about the size of one with a short row or two.
 const smallCommit = 80
 
+// maxReused bounds the commits, and the writes, for which room is made at once or kept.
+const maxReused = 8 << 10
+
 // DecodeCommits appends the commits in data, which they point into.
 func DecodeCommits(commits []Commit, data []byte) ([]Commit, error) {
-	// The commits' writes share one allocation, or a few.
-	room := make([]keys.Write, min(len(data)/32+4, 4096))
-	commits = slices.Grow(commits, min(len(data)/smallCommit, 4096))
+	return decodeCommits(commits, nil, data)
+}
+
+// Decoder is DecodeCommits into memory that is used again.
+type Decoder struct {
+	commits []Commit
+	writes  []keys.Write
+}
+
+// Decode returns the commits in data. They, and their lists of writes, last until the next call.
+func (d *Decoder) Decode(data []byte) ([]Commit, error) {
+	if len(d.writes) < likelyWrites(data) {
+		d.writes = make([]keys.Write, min(2*likelyWrites(data), maxReused))
+	}
+	commits, err := decodeCommits(d.commits[:0], d.writes, data)
+	d.commits = commits
+	return commits, err
+}
+
+// Release lets go of the data that the last commits point into.
+func (d *Decoder) Release() {
+	writes := 0
+	for i := range d.commits {
+		writes += len(d.commits[i].Writes)
+	}
+	clear(d.writes[:min(writes, len(d.writes))])
+	if clear(d.commits); cap(d.commits) > maxReused {
+		d.commits = nil
+	}
+}
+
+func likelyWrites(data []byte) int { return min(len(data)/32+4, maxReused) }
+
+// decodeCommits puts the commits' writes in room while that lasts, and then in a few allocations.
+func decodeCommits(commits []Commit, room []keys.Write, data []byte) ([]Commit, error) {
+	commits = slices.Grow(commits, min(len(data)/smallCommit, maxReused))
 	c := wire.Decoder(data)
 	for c.More() {
 		if len(room) < 4 {
-			room = make([]keys.Write, min(len(c.Buffer())/32+4, 4096))
+			room = make([]keys.Write, likelyWrites(c.Buffer()))
 		}
 		commits = append(commits, Commit{Writes: room})
 		commit := &commits[len(commits)-1]

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// feedStep bounds the log that is read for a subscriber at a time, so that one who is catching
 	// up does not keep commits waiting.
 	feedStep = 256 << 10
+	// A raw feed of rawFeedStep is, with its headers, a frame that its reader's reactor takes in passing.
+	rawFeedStep = feedStep - 4<<10
 	// A subscription ends after subscriptionLife without a Consumed.
 	subscriptionLife = 10 * time.Second
 	// historyBytes bounds the log that is read for one AskHistory.
@@ -132,6 +135,9 @@ func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool
 			return true, false
 		}
 		if readable > s.After {
+			if s.next == nil && l.takesRaw(s) {
+				s.next = r.rawFeed(s, readable)
+			}
 			if s.next == nil {
 				r.fill(s.abreast(unserved), readable)
 			}
@@ -145,6 +151,39 @@ func (l *Logs) feed(s *subscription, unserved []*subscription) (alive, more bool
 	s.After, s.sent = m.Through, s.sent+int64(len(m.Commits))
 	l.env.Send(s.subscriber.Node, actor.Frontier, m)
 	return !m.Missing, more && !m.Missing
+}
+
+// takesRaw reports whether it is less work for a subscriber to pass over the others' writes than for this node to leave them out.
+func (l *Logs) takesRaw(s *subscription) bool {
+	if s.subscriber.Node == l.board.Self.Node {
+		return true
+	}
+	return 2*s.Buckets.Len() >= keys.Buckets && l.epoch.SiteOf(s.subscriber.Node) == l.epoch.SiteOf(l.board.Self.Node)
+}
+
+// rawFeed returns the next entries as they are, or nil if the feed would have to begin or end inside of one.
+func (r *replica) rawFeed(s *subscription, through clock.Timestamp) *Feed {
+	run := r.runAfter(s.After)
+	if run == nil {
+		return nil
+	}
+	first := run.indexAfter(s.After)
+	if run.closedBefore(first) != s.After {
+		return nil
+	}
+	entries := run.read(first, run.indexAfter(through), rawFeedStep)
+	if len(entries) == 0 {
+		return nil
+	}
+	m := &Feed{ID: s.ID, After: s.After, Through: run.closedBefore(first + uint64(len(entries))), Commits: entries[0].Commits(), Raw: true}
+	if len(entries) > 1 {
+		parts := make([][]byte, len(entries))
+		for i, entry := range entries {
+			parts[i] = entry.Commits()
+		}
+		m.Commits = bytes.Join(parts, nil)
+	}
+	return m
 }
 
 // abreast returns those that wait for the same commits as s. All of a site's nodes mostly do.
@@ -162,9 +201,7 @@ func (r *replica) fill(group []*subscription, through clock.Timestamp) {
 	var tables tableList
 	audience := audience{group: group}
 	through, _ = r.each(group[0].After, through, func(c *Commit) bool {
-		for i := range c.Writes {
-			tables.note(&c.Writes[i])
-		}
+		tables.note(c.Writes)
 		audience.add(c)
 		return true
 	})
@@ -183,19 +220,42 @@ type tableList struct {
 	places map[keys.Table]int
 }
 
-func (l *tableList) note(w *keys.Write) {
-	table := w.Key.Table()
-	i, known := l.places[table]
-	if !known {
-		if l.places == nil {
-			l.places = map[keys.Table]int{}
+// TablesWritten returns what Feed.Tables would say of the commits of a raw feed.
+func TablesWritten(commits []Commit) []TableWrites {
+	var tables tableList
+	for i := range commits {
+		tables.note(commits[i].Writes)
+	}
+	return tables.list
+}
+
+func (l *tableList) note(writes []keys.Write) {
+	for i := range writes {
+		w := &writes[i]
+		if t := l.entry(w.Key.Table()); w.Op != keys.Insert {
+			t.Changed = t.Changed.Union(w.Changed)
 		}
-		i, l.list = len(l.list), append(l.list, TableWrites{table, keys.NoColumns})
-		l.places[table] = i
 	}
-	if w.Op != keys.Insert {
-		l.list[i].Changed = l.list[i].Changed.Union(w.Changed)
+}
+
+func (l *tableList) entry(table keys.Table) *TableWrites {
+	const searched = 12 // Most feeds have no more tables, and never need the map.
+	for i := range l.list[:min(len(l.list), searched)] {
+		if l.list[i].Table == table {
+			return &l.list[i]
+		}
 	}
+	if i, known := l.places[table]; known {
+		return &l.list[i]
+	}
+	if len(l.list) == searched {
+		l.places = map[keys.Table]int{}
+	}
+	if l.places != nil {
+		l.places[table] = len(l.list)
+	}
+	l.list = append(l.list, TableWrites{table, keys.NoColumns})
+	return &l.list[len(l.list)-1]
 }
 
 // audience finds the subscribers that have a share of a commit, in a time that hardly grows with those that have none.

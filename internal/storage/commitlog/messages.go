@@ -133,7 +133,8 @@ type Feed struct {
 	Missing, Gone  bool
 	After, Through clock.Timestamp
 	Commits        []byte
-	// Tables are all that the commits wrote, in any bucket.
+	// Raw says that Commits are the entries' own, with every bucket's writes. Otherwise Tables are all that the commits wrote, in any bucket.
+	Raw    bool
 	Tables []TableWrites
 }
 
@@ -283,7 +284,7 @@ func (m *Subscribe) Fields(c *wire.Codec) {
 func (m *Feed) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.ID)
 	wire.Bool(c, &m.Missing)
-	wire.Bool(c, &m.Gone)
+	wire.Flags(c, &m.Gone, &m.Raw)
 	wire.Fixed(c, &m.After)
 	wire.Fixed(c, &m.Through)
 	wire.Bytes(c, &m.Commits)

@@ -34,7 +34,7 @@ type Advance struct {
 	// so a request that was submitted in one of those, and has had no outcome, is void [R6].
 	Epoch    cluster.EpochNumber
 	Frontier clock.Timestamp
-	// Outcomes are the commits of this gateway's own requests.
+	// Outcomes are the commits of this gateway's own requests, without their writes.
 	Outcomes []*commitlog.Commit
 	// Skipped says that the frontier has leapt over commits, whose outcomes are lost.
 	Skipped bool
@@ -232,7 +232,9 @@ func (f *Follower) advance() (linked bool) {
 			apply(c.Timestamp, c.Writes)
 			writes += len(c.Writes)
 			if c.Origin == f.board.Self.Boot {
-				news.Outcomes = append(news.Outcomes, c)
+				outcome := *c
+				outcome.Writes = nil // The next feed takes their memory.
+				news.Outcomes = append(news.Outcomes, &outcome)
 			}
 			first.pop()
 		}

@@ -43,6 +43,8 @@ type source struct {
 	pending []pendingFeed
 	// links are the timestamps of those of their commits that link a stage.
 	links []clock.Timestamp
+	// spare, if not nil, is the decoder of a feed that has been applied.
+	spare *commitlog.Decoder
 
 	// id is the subscription's, or 0 if there is none.
 	id     uint64
@@ -73,6 +75,8 @@ type pendingFeed struct {
 	id      uint64
 	size    int64
 	commits []commitlog.Commit
+	// decoder has their memory.
+	decoder *commitlog.Decoder
 }
 
 // receive takes a feed of the current subscription or a former one. On a narrow link a subscription is
@@ -92,7 +96,10 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 		}
 		return
 	}
-	commits, err := commitlog.DecodeCommits(nil, m.Commits)
+	if s.spare == nil {
+		s.spare = new(commitlog.Decoder)
+	}
+	commits, err := s.spare.Decode(m.Commits)
 	if err != nil || m.After > s.closed || m.Through < m.After {
 		if current {
 			f.unsubscribe(s) // A feed was lost. Ask again from where we are.
@@ -102,7 +109,11 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	if from == s.holder || m.Through > s.closed {
 		s.heard = f.env.Now()
 	}
-	for _, t := range m.Tables {
+	tables := m.Tables
+	if m.Raw {
+		tables = commitlog.TablesWritten(commits)
+	}
+	for _, t := range tables {
 		f.written.Note(t.Table, t.Changed, m.Through)
 		if t.Table == keys.DroppedTable {
 			f.written.noteDrops(commits)
@@ -115,7 +126,7 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 		f.noteLinks(s, commits)
 	}
 	if len(commits) > 0 {
-		s.pending = append(s.pending, pendingFeed{m.ID, int64(len(m.Commits)), commits})
+		s.pending, s.spare = append(s.pending, pendingFeed{m.ID, int64(len(m.Commits)), commits, s.spare}), nil
 	} else if current {
 		s.consumed += int64(len(m.Commits))
 	}
@@ -156,7 +167,8 @@ func (s *source) pop() {
 	if feed.id == s.id {
 		s.consumed += feed.size
 	}
-	s.pending[0] = pendingFeed{}
+	feed.decoder.Release()
+	s.spare, s.pending[0] = feed.decoder, pendingFeed{}
 	s.pending = s.pending[1:]
 }
 
