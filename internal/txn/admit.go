@@ -66,6 +66,9 @@ func (s *session) admit() error {
 	if s.opts.Upkeep {
 		return nil
 	}
+	if s.opts.Resumes {
+		return s.obey(s.takeBatched())
+	}
 	request := admission.Request{Class: s.class(), Digest: s.opts.Digest, Interactive: !s.oneMessage, Retry: s.place.tries > 0}
 	return s.obey(s.askGate(request, s.g.env.Now()))
 }

@@ -8,18 +8,19 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/poison"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/txn/admission"
 )
 
-// Run keeps a goroutine waiting for each transaction. One goroutine can instead start the calls of many sessions, and take
-// their answers, without ever waiting. It does only what nearly every call needs. Whatever else comes of one is left to a Run
-// that Resumes it, on the session's own goroutine.
+// Run keeps a goroutine waiting for each transaction. One goroutine can instead start the calls of many sessions, or make
+// their simple attempts (batchattempt.go), and take their answers, without ever waiting. It does only what nearly every one needs.
+// Whatever else comes of one is left to a Run or a Begin that Resumes it, on the session's own goroutine.
 
 // Batch carries such calls to the core and back. It belongs to one goroutine.
 type Batch interface {
 	// Submit sends the calls that have been started since the last time.
 	Submit()
-	// Deliver calls Done for each call whose fate has come. It returns how many are still on their way.
+	// Deliver calls Done for each call whose fate has come, and may leave more to Submit. It returns how many are still on their way.
 	Deliver() (pending int)
 }
 
@@ -35,6 +36,10 @@ type Call struct {
 	Context          context.Context
 	StatementTimeout time.Duration
 	Done             func()
+	// OnlyReads makes it a transaction of Begin, on a fresh snapshot, whose answer needs no adjudicator.
+	OnlyReads bool
+	// OpenAttempter, if not nil, lets the batch make the first attempt. It is given SQL's part of the template.
+	OpenAttempter func(template []byte) Attempter
 }
 
 // Start says what StartCall has done.
@@ -53,7 +58,9 @@ const (
 type Caller interface {
 	// Template returns that of the last Run, if the node keeps one.
 	Template() *Template
-	// StartCall begins a transaction, if its template is placed at the adjudicator.
+	// NoteRead follows a ReadOnly transaction that was Simple. It returns the Template for others like it, or nil if a batch is not to make them.
+	NoteRead(template []byte) *Template
+	// StartCall begins a transaction, if its template is placed at the adjudicator, or is simple.
 	StartCall(Batch, *Call) Start
 	// CallAnswer returns the answer of a call that is done. It reports false if the log has brought none.
 	CallAnswer() (answer []byte, ok bool)
@@ -71,33 +78,72 @@ type batch struct {
 	started    *startedCalls
 	pending    int
 	delivering []*batchedCall
+	// work is that of the attempts which have been started since the last Submit.
+	work         time.Duration
+	attempters   map[*Template]Attempter
+	spareFetches []*fetch
 
 	mu      sync.Mutex
 	settled []*batchedCall
 }
 
 // startedCalls is the event that brings a round's calls to the core.
-type startedCalls struct{ calls []*submitCall }
+type startedCalls struct {
+	calls  []*submitCall
+	reads  []*store.Read
+	awaits []*awaitCall
+}
 
 var startedPool = sync.Pool{New: func() any { return new(startedCalls) }}
 
 // batchedCall is what a session keeps of a call from StartCall on. It is that call's Parker.
 type batchedCall struct {
+	session *session
 	// batch is nil if there is no such call.
 	batch   *batch
 	done    func()
 	verdict gateVerdict
+	stage   batchStage
+	// timeoutAt is 0 unless the statement has a timeout.
+	timeoutAt time.Duration
+
+	// These are of an attempt. arguments are the end of the session's program.
+	attempter         Attempter
+	fetch             *fetch
+	arguments, answer []byte
 }
 
+type batchStage uint8
+
+const (
+	notAdmitted batchStage = iota
+	// sentAsCall and requested have been submitted, without an attempt and with one.
+	sentAsCall
+	requested
+	// A read is awaitingSnapshot, then fetching, and lastly answered. Any other attempt is fetching until it is requested.
+	awaitingSnapshot
+	fetching
+	answered
+	// leftToRun says that the batch has given up, and has submitted nothing.
+	leftToRun
+)
+
 func (c *batchedCall) submitted() bool {
-	return c.batch != nil && c.verdict.decision == admission.Admit
+	return c.batch != nil && (c.stage == sentAsCall || c.stage == requested)
 }
 
 // NewBatch implements Database.
 func (g *Gateway) NewBatch(wake func()) Batch { return &batch{g: g, wake: wake} }
 
+func (b *batch) starting() *startedCalls {
+	if b.started == nil {
+		b.started = startedPool.Get().(*startedCalls)
+	}
+	return b.started
+}
+
 func (b *batch) Submit() {
-	if b.started != nil {
+	if b.work = 0; b.started != nil {
 		b.g.env.Post(actor.Gateway, b.started)
 		b.started = nil
 	}
@@ -107,8 +153,14 @@ func (g *Gateway) submitStarted(m *startedCalls) {
 	for _, call := range m.calls {
 		g.submit(call)
 	}
+	for _, read := range m.reads {
+		g.stores.Start(read)
+	}
+	g.gated = append(g.gated, m.awaits...)
 	clear(m.calls)
-	m.calls = m.calls[:0]
+	clear(m.reads)
+	clear(m.awaits)
+	*m = startedCalls{m.calls[:0], m.reads[:0], m.awaits[:0]}
 	startedPool.Put(m)
 }
 
@@ -116,9 +168,11 @@ func (b *batch) Deliver() int {
 	b.mu.Lock()
 	b.delivering, b.settled = b.settled, b.delivering[:0]
 	b.mu.Unlock()
-	b.pending -= len(b.delivering)
 	for _, c := range b.delivering {
-		c.done()
+		if c.session.advanceBatched() {
+			b.pending--
+			c.done()
+		}
 	}
 	clear(b.delivering)
 	return b.pending
@@ -140,51 +194,79 @@ func (c *batchedCall) Unpark() {
 // Template implements Caller.
 func (s *session) Template() *Template { return s.template }
 
+// NoteRead implements Caller.
+func (s *session) NoteRead(template []byte) *Template {
+	now := s.g.env.Now()
+	t := s.g.templates.find(s.opts.Role, template)
+	if t == nil {
+		t = s.g.templates.add(s.class(), template, maxSimpleMemory, now)
+	}
+	if t == nil || !t.noteSimple(true, now) {
+		return nil
+	}
+	return t
+}
+
 // StartCall implements Caller.
 func (s *session) StartCall(in Batch, c *Call) Start {
-	g, t, now := s.g, c.Template, s.g.env.Now()
+	b, g, t, now := in.(*batch), s.g, c.Template, s.g.env.Now()
 	// A client that has conflicted has a place in line to keep or to lose.
-	if s.place.tries > 0 || s.aside.tries > 0 || !s.mayCall(t) || g.trouble(true) != "" {
+	if s.place.tries > 0 || s.aside.tries > 0 || g.trouble(!c.OnlyReads) != "" {
 		return NotStarted
 	}
-	if !t.choosesCall(g.Placement, now) {
-		s.toAttempt = t
+	mayCall := !c.OnlyReads && s.mayCall(t)
+	calls := mayCall && t.choosesCall(g.Placement, now)
+	if !calls && !b.mayAttempt(c, now) {
+		if mayCall {
+			s.toAttempt = t
+		}
 		return NotStarted
 	}
-	b, verdict := in.(*batch), s.askGate(admission.Request{Class: t.class, Digest: c.Digest}, now)
-	s.template, s.arrived, s.batched = t, now, batchedCall{batch: b, done: c.Done, verdict: verdict}
+	verdict := s.askGate(admission.Request{Class: t.class, Digest: c.Digest, Interactive: c.OnlyReads}, now)
+	s.template, s.arrived = t, now
+	s.batched = batchedCall{session: s, batch: b, done: c.Done, verdict: verdict, answer: s.batched.answer}
 	if verdict.decision != admission.Admit {
 		return NotAdmitted
+	}
+	if b.pending++; c.StatementTimeout > 0 {
+		s.batched.timeoutAt = now + c.StatementTimeout
+	}
+	if !calls {
+		s.startAttempt(c)
+		return Started
 	}
 	verdict.ticket.Block()
 	if s.submitting == nil {
 		s.submitting = new(submitCall)
 	}
 	s.programBuffer = append(BeginArguments(poison.Reuse(s.programBuffer), ""), c.Arguments...)
-	call := s.submitting
-	*call = submitCall{
-		Request:  adjudicator.Request{Ticket: s.id, Checked: g.frontier(), Accesses: call.Accesses[:0]},
+	*s.submitting = submitCall{
+		Request:  adjudicator.Request{Ticket: s.id, Checked: g.frontier(), Accesses: s.submitting.Accesses[:0]},
 		template: t.wire, arguments: s.programBuffer, size: len(s.programBuffer),
-		parker: &s.batched, deadline: now + waitTimeout, due: now + waitTimeout,
-		lockedCommit: lockedCommit{ctx: c.Context, ticket: verdict.ticket, lockDeadline: now + lockLimit(c.LockTimeout, 0)},
 	}
-	if c.StatementTimeout > 0 {
-		call.timeoutAt = now + c.StatementTimeout
-	}
-	if b.started == nil {
-		b.started = startedPool.Get().(*startedCalls)
-	}
-	b.started.calls = append(b.started.calls, call)
-	b.pending++
+	s.batched.stage = sentAsCall
+	s.submitBatched(c.Context, c.LockTimeout)
 	return Started
+}
+
+// submitBatched has the session's request leave with the batch's next Submit.
+func (s *session) submitBatched(ctx context.Context, lockTimeout time.Duration) {
+	c, call := &s.batched, s.submitting
+	call.parker, call.deadline, call.due = c, s.arrived+waitTimeout, s.arrived+waitTimeout
+	call.lockedCommit = lockedCommit{ctx: ctx, ticket: c.verdict.ticket, lockDeadline: s.arrived + lockLimit(lockTimeout, 0), timeoutAt: c.timeoutAt}
+	started := c.batch.starting()
+	started.calls = append(started.calls, call)
 }
 
 // CallAnswer implements Caller.
 func (s *session) CallAnswer() ([]byte, bool) {
-	if !s.batched.submitted() || s.submitting.commit == nil {
+	switch c := &s.batched; {
+	case c.batch != nil && c.stage == answered:
+		return c.answer, true
+	case !c.submitted() || s.submitting.commit == nil:
 		return nil, false
 	}
-	return s.submitting.commit.Answer, true
+	return answerOf(s.submitting.commit, s.batched.answer), true
 }
 
 // CallInDoubt implements Caller.
@@ -198,7 +280,11 @@ func (s *session) EndCall() {
 	if c.batch == nil {
 		return
 	}
-	if c.batch = nil; c.verdict.decision != admission.Admit {
+	if c.batch = nil; c.stage == notAdmitted {
+		return
+	}
+	if c.stage != sentAsCall {
+		s.endAttempt()
 		return
 	}
 	call, now := s.submitting, s.g.env.Now()
@@ -222,12 +308,19 @@ func (s *session) takeBatched() gateVerdict {
 // resume takes up a call of a batch, as if its own submit had just waited for the fate.
 func (r *runner) resume() outcome {
 	call := r.submitting
-	r.called, r.callsLeft, r.summary.Start = true, maxCalls-1, call.Checked
-	// The program has been encoded anew, and its flags may have changed.
-	if !r.callable() || r.g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes]) != r.template {
-		r.callsLeft = 0
+	switch r.batched.stage {
+	case leftToRun:
+		r.ticket.Unblock() // Run has counted it too.
+		return r.try()
+	case requested:
+		r.summary.Attempts, r.answer, r.batched.answer = 1, r.batched.answer, nil
+	default:
+		// The program has been encoded anew, and its flags may have changed.
+		if r.called = true; r.callable() && r.g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes]) == r.template {
+			r.callsLeft = maxCalls - 1
+		}
 	}
-	if call.metLock {
+	if r.summary.Start = call.Checked; call.metLock {
 		r.excuseWait(r.waited)
 	} else {
 		call.ticket.Unblock() // Run has counted it too.

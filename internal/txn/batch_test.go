@@ -40,7 +40,7 @@ func newCaller(t *testing.T) *caller {
 	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
 	c.g.receiveRoom(adjudicator.RoomForAll)
 	c.batch = c.g.NewBatch(func() {})
-	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
+	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), maxTemplateMemory, c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
 	for range placingScore {
 		c.call.Template.noteAttempt(true, c.Now())
 	}
@@ -164,7 +164,7 @@ func TestRoomIsForAShareOfTheSessions(t *testing.T) {
 func TestTemplatesAreBounded(t *testing.T) {
 	g := newTestGateway(t)
 	for i := range 10 * maxTemplateMemory / templateCharge {
-		g.templates.add(admission.ClassID{}, fmt.Append(nil, i), 0)
+		g.templates.add(admission.ClassID{}, fmt.Append(nil, i), maxTemplateMemory, 0)
 	}
 	if len(g.templates.byKey) > maxTemplateMemory/templateCharge {
 		t.Fatalf("%d templates are kept", len(g.templates.byKey))

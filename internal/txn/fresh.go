@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -44,7 +45,9 @@ type awaits struct {
 }
 
 type awaitCall struct {
-	parker                Parker
+	parker Parker
+	// ctx is nil if the parker heeds it by itself.
+	ctx                   context.Context
 	deadline, due, maxLag time.Duration
 	floor                 clock.Timestamp
 	ask, toCommit         bool
@@ -161,7 +164,7 @@ func (g *Gateway) expireAwaits(view *cluster.View, now time.Duration) {
 func (g *Gateway) refuseAwait(call *awaitCall, view *cluster.View, now time.Duration) bool {
 	switch trouble := g.trouble(call.toCommit); {
 	case now > call.deadline, g.overdue(call.due, now):
-	case g.stopped, g.lagsBeyond(call.maxLag):
+	case g.stopped, g.lagsBeyond(call.maxLag), call.ctx != nil && call.ctx.Err() != nil:
 	case trouble == "":
 		return false
 	case trouble == view.Trouble && now < view.TroubleSince+grace[trouble]:

@@ -33,10 +33,10 @@ var errConflict = &pgerr.Error{
 func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	s.open.Rollback()
 	s.takePlace(!opts.ReadOnly)
-	if s.ctx = ctx; !opts.Continues {
+	if s.ctx = ctx; !opts.Continues && !opts.Resumes {
 		s.startWatch()
 	}
-	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0
+	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0 || opts.Resumes && s.batched.stage != notAdmitted && s.fresh
 	if at, ok := s.g.recent(opts.MaxStaleness); ok {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
@@ -85,7 +85,7 @@ func (t *interactive) Commit() error {
 	if err := t.mayCommit(); err != nil {
 		return err
 	}
-	summary := Summary{Start: t.at, Attempts: t.place.tries + 1}
+	summary := Summary{Start: t.at, Attempts: t.place.tries + 1, Simple: t.opts.ReadOnly && !t.MayBeStale() && t.isSimple()}
 	o := t.decide(t.prepare(), t.giveUp)
 	if o.commit != nil && o.commit.Wrote {
 		summary.Commit, summary.OnlyName = o.commit.Timestamp, o.commit.OnlyName

@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/txn/admission"
 )
 
 // maxAttempts ends a transaction that keeps finding new rows to conflict on. One that is too slow for
@@ -56,17 +55,11 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	r := &s.runner
 	*r = runner{session: s, program: program, body: attempt, wantsFresh: program == nil && opts.Isolation == RepeatableRead}
 	defer func() { *r = runner{} }()
-	var err error
 	first := (*runner).firstTry
-	if opts.Resumes {
-		verdict := s.takeBatched()
-		if err = s.obey(verdict); verdict.decision == admission.Admit {
-			first = (*runner).resume
-		}
-	} else {
-		err = s.admit()
+	if opts.Resumes && s.batched.stage != notAdmitted {
+		first = (*runner).resume
 	}
-	if err != nil {
+	if err := s.admit(); err != nil {
 		s.last = Summary{Start: s.g.frontier()}
 		return nil, err
 	}
@@ -76,7 +69,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	defer func() { s.finish(r.summary, false) }()
 	o := s.decide(first(r), r.again)
 	defer r.learnPlacement(o)
-	return r.answerOf(o)
+	return r.conclude(o)
 }
 
 func (r *runner) firstTry() outcome {
@@ -85,18 +78,15 @@ func (r *runner) firstTry() outcome {
 	return r.try()
 }
 
-// answerOf returns the answer that counts: the last attempt's, or a rerun's.
-func (r *runner) answerOf(o outcome) ([]byte, error) {
+func (r *runner) conclude(o outcome) ([]byte, error) {
 	if o.kind != decided {
 		if r.called {
 			r.summary.Attempts = max(r.summary.Attempts, 1)
 		}
 		return nil, o.err
 	}
-	if r.summary.note(o.commit); o.commit != nil && o.commit.Reruns > 0 && !o.commit.Commuted {
-		return o.commit.Answer, nil
-	}
-	return r.answer, nil
+	r.summary.note(o.commit)
+	return answerOf(o.commit, r.answer), nil
 }
 
 // again follows an attempt that was not decided.

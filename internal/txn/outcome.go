@@ -70,6 +70,14 @@ func (s *session) decide(o outcome, again func(outcome) outcome) outcome {
 	}
 }
 
+// answerOf returns the answer that counts: a rerun's, or that of the last attempt which was made here.
+func answerOf(commit *commitlog.Commit, attempted []byte) []byte {
+	if commit != nil && commit.Reruns > 0 && !commit.Commuted {
+		return commit.Answer
+	}
+	return attempted
+}
+
 // note adds a commit, if there was one, to the summary of its transaction.
 func (summary *Summary) note(commit *commitlog.Commit) {
 	if commit == nil {

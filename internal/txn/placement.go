@@ -50,12 +50,19 @@ const (
 	// A template is forgotten after templateLife without an attempt. Each counts as its bytes and templateCharge.
 	templateLife                      = 30 * time.Second
 	maxTemplateMemory, templateCharge = 8 << 20, 1 << 10
+	// Templates that have never conflicted get no more than maxSimpleMemory, and so cannot crowd out those that have.
+	maxSimpleMemory = maxTemplateMemory / 2
+
+	// An attempt that a batch gives up is wasted. If more than one in leftWeight is, so that they add up to maxLeft, batches make none for barredFor.
+	leftWeight, maxLeft = 3, 3 * 32
 )
 
 // Template is what a node knows of the transactions that differ only in their arguments. It is safe for concurrent use.
 type Template struct {
 	wire  *adjudicator.Template
 	class admission.ClassID
+	// sql is SQL's part of wire.
+	sql []byte
 
 	// placed says that its transactions are calls.
 	placed atomic.Bool
@@ -66,6 +73,9 @@ type Template struct {
 	extraWeight, reruns atomic.Int64
 	// rows and steps are those of the last attempt, and stand for a call's in admission control.
 	rows, steps atomic.Int64
+	// simple is as the last attempt that a session made was. left and unbatchedUntil are of the attempts that batches have given up.
+	simple               atomic.Bool
+	left, unbatchedUntil atomic.Int64
 
 	mu          sync.Mutex
 	score       int
@@ -105,6 +115,40 @@ func (t *Template) noteAttempt(conflicted bool, now time.Duration) {
 	t.placed.Store(t.score >= placingScore || t.score > 0 && t.placed.Load())
 }
 
+// learn follows a transaction that was decided after an attempt here.
+func (t *Template) learn(a *attempt, conflicted, needsRerun bool, now time.Duration) {
+	if !t.placed.Load() {
+		t.attemptedAt.Store(int64(now))
+	}
+	t.rows.Store(int64(a.rowsUsed()))
+	t.steps.Store(int64(a.steps))
+	t.noteCost(a, needsRerun)
+	t.noteAttempt(conflicted, now)
+}
+
+// noteSimple follows an attempt that a session has made, and returns suitsBatch.
+func (t *Template) noteSimple(simple bool, now time.Duration) bool {
+	t.simple.Store(simple)
+	return t.suitsBatch(now)
+}
+
+func (t *Template) suitsBatch(now time.Duration) bool {
+	return t.simple.Load() && now >= time.Duration(t.unbatchedUntil.Load())
+}
+
+func (t *Template) noteBatched() {
+	if t.left.Load() > 0 {
+		t.left.Add(-1)
+	}
+}
+
+func (t *Template) noteLeftToRun(now time.Duration) {
+	if t.left.Add(leftWeight) >= maxLeft {
+		t.left.Store(0)
+		t.unbatchedUntil.Store(int64(now + barredFor))
+	}
+}
+
 // choosesCall reports whether the template's next transaction is to be a call.
 func (t *Template) choosesCall(p Placement, now time.Duration) bool {
 	if p != Learnt {
@@ -124,7 +168,7 @@ func (t *Template) usage() admission.Usage {
 	return admission.Usage{Statements: 1, Rows: int(t.rows.Load()), Computing: time.Duration(t.steps.Load()) * StepWork}
 }
 
-// templates has those of which some attempt has lately conflicted. It is safe for concurrent use.
+// templates has those of which some attempt has lately conflicted, or been simple. It is safe for concurrent use.
 type templates struct {
 	mu     sync.RWMutex
 	byKey  map[templateKey]*Template
@@ -139,15 +183,16 @@ func (ts *templates) find(role string, bytes []byte) *Template {
 	return ts.byKey[templateKey{role, string(bytes)}]
 }
 
-// add returns the template, or nil if there is no room for it.
-func (ts *templates) add(class admission.ClassID, bytes []byte, now time.Duration) *Template {
+// add returns the template, or nil if all together have reached the limit.
+func (ts *templates) add(class admission.ClassID, bytes []byte, limit int, now time.Duration) *Template {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	key := templateKey{class.Role, string(bytes)}
-	if t := ts.byKey[key]; t != nil || ts.memory >= maxTemplateMemory {
+	if t := ts.byKey[key]; t != nil || ts.memory >= limit {
 		return t
 	}
 	t := &Template{wire: NewTemplate(class.Role, false, bytes), class: class}
+	t.sql = t.wire.Bytes[len(t.wire.Bytes)-len(bytes):]
 	t.attemptedAt.Store(int64(now))
 	ts.byKey[key] = t
 	ts.memory += len(bytes) + templateCharge
@@ -161,6 +206,7 @@ func (ts *templates) forgetIdle(now time.Duration) {
 		idle := now > time.Duration(t.attemptedAt.Load())+templateLife
 		if idle {
 			t.placed.Store(false) // Connections may still have it.
+			t.simple.Store(false)
 			ts.memory -= len(key.bytes) + templateCharge
 		}
 		return idle
@@ -183,12 +229,12 @@ func (s *session) mayCall(t *Template) bool {
 func (r *runner) callable() bool {
 	const headers = 16
 	size := r.opts.TemplateBytes
-	return size > 0 && r.program != nil && r.g.Placement != AtGateway && len(r.opts.Name) <= maxNameLen &&
+	return size > 0 && r.program != nil && len(r.opts.Name) <= maxNameLen &&
 		size+headers <= adjudicator.MaxTemplateBytes && len(r.program)-size+len(r.opts.Name)+headers <= adjudicator.MaxArgumentBytes
 }
 
-func (r *runner) addTemplate() {
-	r.template = r.g.templates.add(r.class(), r.program[:r.opts.TemplateBytes], r.g.env.Now())
+func (r *runner) addTemplate(limit int) {
+	r.template = r.g.templates.add(r.class(), r.program[:r.opts.TemplateBytes], limit, r.g.env.Now())
 }
 
 // choosePlacement comes before the transaction's first attempt.
@@ -198,7 +244,7 @@ func (r *runner) choosePlacement() {
 	}
 	g := r.g
 	if r.template = g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes]); r.template == nil && g.Placement == AtAdjudicator {
-		r.addTemplate()
+		r.addTemplate(maxTemplateMemory)
 	}
 	chosen := r.toAttempt
 	if r.toAttempt = nil; r.template == nil || r.template == chosen || !r.template.choosesCall(g.Placement, g.env.Now()) {
@@ -217,21 +263,18 @@ func (r *runner) learnPlacement(o outcome) {
 	}
 	conflicted := r.summary.Attempts > 1
 	if r.template == nil && conflicted && r.g.hasOneAdjudicator() {
-		r.addTemplate()
+		r.addTemplate(maxTemplateMemory)
+	} else if r.template == nil && r.opts.Repeats && r.isSimple() {
+		r.addTemplate(maxSimpleMemory)
 	}
 	t := r.template
 	if t == nil {
 		return
 	}
 	now := r.g.env.Now()
-	if !t.placed.Load() {
-		t.attemptedAt.Store(int64(now))
-	}
-	t.rows.Store(int64(r.rowsUsed()))
-	t.steps.Store(int64(r.steps))
 	needsRerun := conflicted && o.commit != nil && !o.commit.Commuted
-	t.noteCost(&r.attempt, needsRerun)
-	t.noteAttempt(conflicted && r.suitsAdjudicator(needsRerun), now)
+	t.learn(&r.attempt, conflicted && r.suitsAdjudicator(needsRerun), needsRerun, now)
+	r.summary.Simple = t.noteSimple(r.isSimple(), now)
 }
 
 // noteCost comes before noteAttempt. A scan of all buckets is heavy for the stores, however few rows it finds.

@@ -200,8 +200,13 @@ func (a *attempt) rerunnable(program, answer []byte) bool {
 
 // Missed implements Scout.
 func (a *attempt) Missed() bool {
-	b, beside := a.backing.(*accepted)
-	return beside && b.source.Missed()
+	switch b := a.backing.(type) {
+	case *accepted:
+		return b.source.Missed()
+	case *fetch:
+		return b.missed()
+	}
+	return false
 }
 
 func (b *accepted) fill(rows []recent.Row) error {

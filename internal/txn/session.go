@@ -51,6 +51,8 @@ type session struct {
 	// reading and submitting are used again, unless a call is abandoned.
 	reading    *readCall
 	submitting *submitCall
+	// awaiting is for the reads of a batch.
+	awaiting *awaitCall
 	// programBuffer is for wrapped, and for a call's arguments.
 	programBuffer []byte
 	// template is that of the last one-message transaction, or nil.

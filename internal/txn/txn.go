@@ -286,7 +286,9 @@ type Options struct {
 	// TemplateBytes, if not 0, is how much of Run's program is its template. It says that the program can do with no
 	// attempt here and no Preamble, and so lets Run send it as a call.
 	TemplateBytes int
-	// Resumes says that StartCall has begun this very transaction, and that Run is to go on from there.
+	// Repeats says that its client's next transactions of that template could come by StartCall.
+	Repeats bool
+	// Resumes says that StartCall has begun this very transaction, and that Run, or for a read Begin, is to go on from there.
 	Resumes bool
 	// Continues says that the session's last transaction was run for the same statement, whose one deadline they share.
 	Continues bool
@@ -369,6 +371,8 @@ type Summary struct {
 	Attempts int
 	// Called says that its answer is that of a call.
 	Called bool
+	// Simple says that a Batch could have made its attempt.
+	Simple bool
 }
 
 // Session is one client connection. It runs one transaction at a time, and keeps the client's place

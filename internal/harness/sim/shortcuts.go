@@ -60,9 +60,10 @@ func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 	if !s.StartCall(l.batch, &r.Shortcut, &l.arguments) {
 		return false
 	}
-	l.batch.Submit()
-	l.parker.Park(context.Background())
-	l.batch.Deliver()
+	for pending := 1; pending > 0; pending = l.batch.Deliver() {
+		l.batch.Submit()
+		l.parker.Park(context.Background())
+	}
 	repeatFixed := func() {
 		for len(d.results) < len(r.results) && !r.Runs(len(d.results)) {
 			d.results = append(d.results, r.results[len(d.results)])

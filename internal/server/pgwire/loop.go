@@ -11,8 +11,9 @@ import (
 
 const (
 	// With busyLoop calls on their way, a loop gets more than one request in a round, and stops waking for each.
-	busyLoop = 48
-	round    = 2 * time.Millisecond
+	// A round costs a message to the adjudicator and a trip to each store, however few share them. So with crowdedLoop it lasts twice as long.
+	busyLoop, crowdedLoop = 48, 256
+	round                 = 2 * time.Millisecond
 	// One loop can serve about as much as the rest of a node does with processorsPerLoop.
 	processorsPerLoop = 8
 )
@@ -63,25 +64,30 @@ func (l *loop) ring() {
 	}
 }
 
-// run makes a round whenever answers come. An idle loop also makes one for each input, and a busy one only if it is a round since the last.
+// run takes up answers and rows whenever they come. An idle loop does so with input too, and a busy one only once in a round.
 func (l *loop) run() {
 	timer := time.NewTimer(round)
 	defer timer.Stop()
-	for !l.server.loopsStopped.Load() {
-		more := l.set.Poll()
+	for due := true; !l.server.loopsStopped.Load(); {
+		more := due && l.set.Poll()
 		l.batch.Submit()
 		pending := l.batch.Deliver()
-		l.batch.Submit() // An answer may have had a request waiting behind it.
+		l.batch.Submit() // Rows have led to requests, and an answer may have had one waiting behind it.
 		switch {
 		case more:
 		case pending < busyLoop:
 			l.set.Listen()
 			<-l.bell
+			due = true
 		default:
-			timer.Reset(round)
+			if due {
+				timer.Reset(round << min(pending/crowdedLoop, 1))
+			}
 			select {
 			case <-l.bell:
+				due = false
 			case <-timer.C:
+				due = true
 			}
 		}
 	}

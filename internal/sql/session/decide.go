@@ -41,6 +41,8 @@ func (s *Session) decide(commit bool) {
 	v := mayWrite
 	if s.name == "" && !s.loan.resumes { // a name is a key that the transaction writes
 		v = s.judge()
+	} else if s.loan.resumes && s.loan.taken.onlyReads {
+		v = readsOnly
 	}
 	if v == readsOnly && !s.hasSavepoints() && s.read() {
 		return
@@ -113,7 +115,9 @@ func (s *Session) hasSavepoints() bool {
 // by that snapshot's catalog the program may write after all.
 func (s *Session) read() bool {
 	for rereads := 0; ; rereads++ {
-		tx, err := s.takeSnapshot(s.options(true))
+		opts := s.options(true)
+		opts.Resumes, s.loan.resumes = s.loan.resumes, false
+		tx, err := s.takeSnapshot(opts)
 		if err != nil {
 			s.refuse(err)
 			return true
@@ -133,7 +137,9 @@ func (s *Session) read() bool {
 		tx.Rollback()
 		again := !s.spilled && rereads < maxRereads && isConflict(err) && r.fromTx(err)
 		if v == readsOnly && !again {
-			s.last, s.summed = s.txn.Last(), true
+			if s.last, s.summed = s.txn.Last(), true; err == nil && !s.spilled {
+				s.noteRead(r.out)
+			}
 			s.deliverAll(r, asLostSnapshot(r, err))
 			return true
 		}
@@ -170,7 +176,7 @@ func (s *Session) run() {
 	for shortages, templateBytes := 0, s.callableBytes(); ; templateBytes = 0 {
 		opts := s.options(false)
 		opts.TemplateBytes, opts.Resumes, s.loan.resumes = templateBytes, s.loan.resumes, false
-		opts.Digest, opts.Since = s.program.digest(encoded), since
+		opts.Digest, opts.Since, opts.Repeats = s.program.digest(encoded), since, s.trail.stage == beforeCall
 		s.monitored.Await(monitor.CommitWait)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.monitored.Await(monitor.NoWait)

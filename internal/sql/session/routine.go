@@ -40,7 +40,9 @@ type routine struct {
 }
 
 // OpenRoutine returns what runs the calls of a template beside an adjudicator.
-func (e *Engine) OpenRoutine(template []byte) adjudicator.Routine {
+func (e *Engine) OpenRoutine(template []byte) adjudicator.Routine { return e.openRoutine(template) }
+
+func (e *Engine) openRoutine(template []byte) *routine {
 	t := &routine{engine: e, template: template, decoder: programDecoder{engine: e.sql, statements: &e.rerunStatements}}
 	t.tx.Elapsed = func() time.Duration { return sched.Since(e.env, e.started) }
 	return t
@@ -78,16 +80,10 @@ func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 }
 
 func (t *routine) attempt(schema uint64, arguments []byte) (commit bool, err error) {
-	p := &t.decoder.program
-	if t.runner == nil {
-		if err := t.decode(); err != nil {
-			return false, err
-		}
+	if err := t.load(arguments); err != nil {
+		return false, err
 	}
-	if p.decodePreamble(nil); !p.decodeArguments(arguments) {
-		return false, errNeedsGateway
-	}
-	r := t.runner
+	r, p := t.runner, &t.decoder.program
 	r.repeats, t.schema = r.repeats && schema == t.schema, schema
 	if t.answer, commit, err = r.attempt(&t.tx, p, poison.Reuse(t.answer)); !commit {
 		r.x.Finish()
@@ -95,6 +91,20 @@ func (t *routine) attempt(schema uint64, arguments []byte) (commit bool, err err
 		r.repeats = !t.tx.Missed()
 	}
 	return commit, err
+}
+
+// load completes the program with a call's arguments.
+func (t *routine) load(arguments []byte) error {
+	if t.runner == nil {
+		if err := t.decode(); err != nil {
+			return err
+		}
+	}
+	p := &t.decoder.program
+	if p.decodePreamble(nil); !p.decodeArguments(arguments) {
+		return errNeedsGateway
+	}
+	return nil
 }
 
 func (t *routine) decode() error {

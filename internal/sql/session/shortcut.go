@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/txn"
 )
 
-// A client mostly sends the same few requests again and again, with other parameters. If such a request was one call, and left
+// A client mostly sends the same few requests again and again, with other parameters. If such a request was one call or one simple attempt, and left
 // the session as it found it, then the next of its kind needs none of the session's work: its call can be made straight from the
 // parameters, and its replies straight from the answer. That is a shortcut.
 //
@@ -24,7 +24,7 @@ import (
 // maxShortcutStatements is the width of Shortcut.runs.
 const maxShortcutStatements = 64
 
-// Shortcut stands for a request that has been one call.
+// Shortcut stands for a request that has been one call, or one simple attempt.
 type Shortcut struct {
 	template *txn.Template
 	digest   uint64
@@ -35,8 +35,8 @@ type Shortcut struct {
 	// guesses has the shape that the template expects of each statement that the request parses.
 	guesses []*shape
 	// unnamed is the statement that the request's last Parse made, if it had any.
-	unnamed *prepared
-	seeded  bool
+	unnamed           *prepared
+	seeded, onlyReads bool
 }
 
 // Runs reports whether the answer has the result of an Execute, given its place among those of the request.
@@ -136,8 +136,31 @@ func (t *trail) noteExecute(st *statement) {
 
 // noteCall follows a transaction that has been answered, of which encoded was the program.
 func (s *Session) noteCall(encoded, answer []byte) {
-	if t := &s.trail; t.stage == beforeCall && s.last.Called && s.program.commit && isPlainAnswer(answer) {
-		t.stage, t.template = afterCall, s.txn.Template()
+	if encoded != nil && s.endsTrail(answer) {
+		s.endTrail(s.txn.Template(), encoded)
+	}
+}
+
+// noteRead follows a read that has succeeded, and has sent none of its answer yet.
+func (s *Session) noteRead(answer []byte) {
+	if !s.endsTrail(answer) {
+		return
+	}
+	encoded := s.program.encode(s.encoded[:0])
+	if size := s.callableBytes(); size > 0 {
+		s.endTrail(s.txn.NoteRead(encoded[:size]), encoded)
+		s.trail.onlyReads = true
+	}
+	s.encoded = reuse(encoded)
+}
+
+func (s *Session) endsTrail(answer []byte) bool {
+	return s.trail.stage == beforeCall && (s.last.Called || s.last.Simple) && s.program.commit && isPlainAnswer(answer)
+}
+
+func (s *Session) endTrail(template *txn.Template, encoded []byte) {
+	if t := &s.trail; template != nil {
+		t.stage, t.template = afterCall, template
 		t.digest, t.seeded = digestOfTemplate(encoded[:s.program.templateBytes]), encoded[0]&programHasSeed != 0
 	}
 }
@@ -189,7 +212,9 @@ func (s *Session) Lend(done func()) bool {
 		s.renewContext()
 	}
 	s.loan.slow = s.settings.log.slow
-	s.loan.call = txn.Call{Context: s.ctx, LockTimeout: s.settings.lockTimeout, StatementTimeout: s.settings.statementTimeout, Done: done}
+	s.loan.call = txn.Call{
+		Context: s.ctx, LockTimeout: s.settings.lockTimeout, StatementTimeout: s.settings.statementTimeout, Done: done, OpenAttempter: s.engine.openAttempter,
+	}
 	return s.ctx.Err() == nil
 }
 
@@ -223,10 +248,16 @@ func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
 	}
 	l := &s.loan
 	l.taken, l.began = *sc, sched.Since(s.engine.env, s.engine.started)
-	l.call.Template, l.call.Arguments, l.call.Digest = sc.template, a.encoded, sc.digest^digestOfArguments(a.encoded)
+	l.call.Template, l.call.Arguments, l.call.OnlyReads, l.call.Digest = sc.template, a.encoded, sc.onlyReads, 0
+	if !sc.onlyReads {
+		l.call.Digest = sc.digest ^ digestOfArguments(a.encoded)
+	}
 	start := s.txn.StartCall(in, &l.call)
 	if l.resumes = start != txn.NotStarted; l.resumes {
 		s.monitored.Announce(sc.forms[bits.TrailingZeros64(sc.runs)])
+		if sc.onlyReads {
+			s.monitored.Await(monitor.SnapshotWait)
+		}
 	}
 	return start == txn.Started
 }
@@ -270,7 +301,9 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 	if l.taken.unnamed != nil {
 		l.unnamed = l.taken.unnamed
 	}
-	s.noteAnswered(l.taken.template)
+	if !l.taken.onlyReads {
+		s.noteAnswered(l.taken.template)
+	}
 	s.startIdling()
 	return true
 }
@@ -312,5 +345,5 @@ func (s *Session) dropUnresumedCall() (mayHaveCommitted bool) {
 		kind, _, answer = nextRecord(answer)
 		answered = kind != recordError && kind != recordRefusal && !kind.repeats()
 	}
-	return answered || inDoubt
+	return (answered || inDoubt) && !s.loan.taken.onlyReads
 }

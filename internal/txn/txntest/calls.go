@@ -86,6 +86,8 @@ func (b *batch) Deliver() int {
 
 func (s *session) Template() *txn.Template { return s.template }
 
+func (*session) NoteRead([]byte) *txn.Template { return nil }
+
 func (s *session) StartCall(in txn.Batch, c *txn.Call) txn.Start {
 	b, program, ctx, done := in.(*batch), s.db.calls.program(c), c.Context, c.Done
 	s.template = c.Template
