@@ -240,6 +240,7 @@ func (s *session) endAttempt() {
 		conflicted := summary.Attempts > 1
 		s.template.learn(&s.attempt, conflicted, conflicted && !commit.Commuted, now)
 		s.template.noteBatched()
+		s.g.Counters.Batched.Add(1)
 	}
 	if cap(c.answer) > keptAnswer {
 		c.answer = nil

@@ -77,6 +77,8 @@ type Counters struct {
 	Commits, Resubmitted, Unknown, Refused, FreshReads atomic.Uint64
 	// Calls counts the requests that had no attempt here, and CallsSentBack those of them that were not decided.
 	Calls, CallsSentBack atomic.Uint64
+	// Batched counts the transactions whose attempt a Batch has made, and seen through.
+	Batched atomic.Uint64
 }
 
 // Gateway is the core that carries sessions' calls to stores, logs and adjudicators, in batches. It

@@ -76,6 +76,10 @@ func TestStatementThatNeedsItsGatewayStaysThere(t *testing.T) {
 
 func TestCallOfAShortcutWaitsForALock(t *testing.T) {
 	t.Parallel()
+	waitForALockByShortcut(t, func(_ *stage, waiter *terminal) { waiter.withShortcut(inspectCard, 2) }, withSQL, withCalls)
+}
+
+func waitForALockByShortcut(t *testing.T, learn func(*stage, *terminal), shapes ...func(*shape)) {
 	for name, test := range map[string]struct {
 		setting string
 		end     func(holder, waiter *terminal)
@@ -93,7 +97,7 @@ func TestCallOfAShortcutWaitsForALock(t *testing.T) {
 				if test.setting != "" {
 					waiter.aside("SET " + test.setting)
 				}
-				waiter.withShortcut(inspectCard, 2)
+				learn(s, waiter)
 				holder.run("BEGIN; SELECT 1 FROM cards WHERE id = 1 FOR UPDATE")
 				waiter.conn.next.timeout = 1000 * ms
 				waiter.call(inspectCard, 1)
@@ -110,20 +114,24 @@ func TestCallOfAShortcutWaitsForALock(t *testing.T) {
 				got := waiter.run("SELECT inspections FROM cards WHERE id = 1")
 				s.expect(got == want, "the card has %s inspections, not %s", want, got)
 				waiter.call(inspectCard, 1).gets("")
-			}, withSQL, withCalls)
+			}, shapes...)
 		})
 	}
 }
 
 func TestCallsCommitOnceThroughTheLossOfTheAdjudicator(t *testing.T) {
 	t.Parallel()
+	commitOnceThroughLoss(t, func(s *stage) *terminal { return s.connect(s.east).withShortcut(inspectCard, 2) }, withSQL, withCalls, fourNodes)
+}
+
+func commitOnceThroughLoss(t *testing.T, connect func(*stage) *terminal, shapes ...func(*shape)) {
 	for _, wholeSite := range []bool{false, true} {
 		t.Run(fmt.Sprint("whole site: ", wholeSite), func(t *testing.T) {
 			t.Parallel()
 			script(t, func(s *stage) {
 				var clients []*terminal
 				for range 12 {
-					clients = append(clients, s.connect(s.east).withShortcut(inspectCard, 2))
+					clients = append(clients, connect(s))
 				}
 				lost := only(s.adjudicator())
 				if wholeSite {
@@ -145,7 +153,7 @@ func TestCallsCommitOnceThroughTheLossOfTheAdjudicator(t *testing.T) {
 				for _, m := range lost {
 					m.start()
 				}
-			}, withSQL, withCalls, fourNodes)
+			}, shapes...)
 		})
 	}
 }

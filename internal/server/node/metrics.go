@@ -85,6 +85,7 @@ func (s scrape) process(p *process) {
 	s.counter("resubmitted", "Requests that the end of an epoch made void.", &gateway.Resubmitted)
 	s.counter("unknown_outcomes", "Requests answered with 40003.", &gateway.Unknown)
 	s.counter("calls", "Requests of this node's clients that went to the adjudicator with no attempt here.", &gateway.Calls)
+	s.counter("loop_attempts", "Transactions, reads included, whose attempt the clients' loop has made with no session woken.", &gateway.Batched)
 	s.counter("calls_sent_back", "Those of them that the adjudicator did not decide.", &gateway.CallsSentBack)
 	s.counter("fresh_reads", "Snapshots that were shown to be fresh by asking another site.", &gateway.FreshReads)
 	s.counter("adjudicated", "Requests stamped by this node's adjudicator.", &adjudicator.Commits)

@@ -1,0 +1,114 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/pgerr"
+)
+
+const readInspections = "SELECT inspections FROM cards WHERE id = $1"
+
+// inLoop repeats a statement at east until a batch makes its attempt.
+func (s *stage) inLoop(t *terminal, text string, args ...any) *terminal {
+	for before, tries := countersOf(s.east).Batched.Load(), 0; countersOf(s.east).Batched.Load() == before; tries++ {
+		s.expect(tries < 10, "a batch makes the attempt of %s", text)
+		t.call(text, args...).gets("")
+	}
+	return t
+}
+
+func TestLoopSeesWhatWasAcknowledgedElsewhere(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		reader, writer := s.inLoop(s.connect(s.east), readInspections, 2), s.inLoop(s.connect(s.east), inspectCard, 2)
+		central, before := s.connect(s.central), countersOf(s.east).Batched.Load()
+		for i := 1; i < 15; i += 3 {
+			central.call(inspectCard, 1).gets("")
+			got := reader.call(readInspections, 1).gets("").value()
+			s.expect(got == fmt.Sprint(i), "a read gives %d, not %s", i, got)
+			central.call(inspectCard, 1)
+			s.runFor(10 * ms)
+			got = writer.call(inspectCard, 1).gets("").value()
+			s.expect(got == fmt.Sprint(i+2), "an attempt that has lost gives its rerun's %d, not %s", i+2, got)
+			central.gets("")
+		}
+		s.expect(countersOf(s.east).Batched.Load() == before+10, "no session was needed")
+	}, withSQL)
+}
+
+func TestLoopLeavesTheUnusualToTheSession(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		const divide, spend = "SELECT 10 / (id - 1) FROM cards WHERE id = $1", "UPDATE cards SET inspections = 10 / (id - 1) WHERE id = $1"
+		east, west := s.inLoop(s.inLoop(s.connect(s.east), divide, 2), spend, 2), s.connect(s.west)
+		east.call(divide, 1)
+		s.within(110*ms, "a read that fails asks for no second snapshot", func() bool { return !east.waiting() })
+		east.gets("22012")
+		east.call(spend, 1).gets("22012")
+
+		west.run("CREATE FUNCTION look(p bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT id FROM cards WHERE id = p); END $$")
+		s.inLoop(east, "SELECT look($1)", 2)
+		west.run("CREATE OR REPLACE FUNCTION look(p bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN " +
+			"UPDATE cards SET inspections = inspections + 1 WHERE id = p; RETURN 7; END $$")
+		for range 5 {
+			got := east.call("SELECT look($1)", 1).gets("").value()
+			s.expect(got == "7", "the new function answers, and not %s", got)
+		}
+		got := west.run("SELECT inspections FROM cards WHERE id = 1")
+		s.expect(got == "5", "a read that has come to write commits once each time, but the sum is %s", got)
+	}, withSQL)
+}
+
+func TestReadOfALoopEndsInTime(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		setting string
+		cancels bool
+		within  time.Duration
+		want    pgerr.Code
+	}{
+		"cancel":            {cancels: true, within: 30 * ms, want: pgerr.QueryCanceled},
+		"statement_timeout": {setting: "statement_timeout = '200ms'", within: 130 * ms, want: pgerr.QueryCanceled},
+		"no other site":     {within: 9500 * ms, want: pgerr.CannotServe},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			script(t, func(s *stage) {
+				reader := s.connect(s.east)
+				if test.setting != "" {
+					reader.aside("SET " + test.setting)
+				}
+				s.inLoop(reader, readInspections, 1)
+				lost := append(s.site(1), s.site(2)...)
+				for _, m := range lost {
+					m.kill()
+				}
+				if test.want == pgerr.QueryCanceled {
+					reader.conn.next.timeout = 200 * ms
+				}
+				reader.call(readInspections, 1)
+				s.runFor(100 * ms)
+				if s.expect(reader.waiting(), "the read waits for its snapshot"); test.cancels {
+					reader.conn.driver.session.Cancel()
+				}
+				s.within(test.within, "the wait ends", func() bool { return !reader.waiting() })
+				reader.gets(test.want)
+				for _, m := range lost {
+					m.start()
+				}
+			}, withSQL)
+		})
+	}
+}
+
+func TestAttemptsOfALoopCommitOnceThroughTheLossOfTheAdjudicator(t *testing.T) {
+	t.Parallel()
+	commitOnceThroughLoss(t, func(s *stage) *terminal { return s.inLoop(s.connect(s.east), inspectCard, 2) }, withSQL, fourNodes)
+}
+
+func TestAttemptOfALoopWaitsForALock(t *testing.T) {
+	t.Parallel()
+	waitForALockByShortcut(t, func(s *stage, waiter *terminal) { s.inLoop(waiter, inspectCard, 2) }, withSQL)
+}
