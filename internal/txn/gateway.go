@@ -375,6 +375,9 @@ func (g *Gateway) Flush() time.Duration {
 	g.flushLocks(now)
 	g.flushPieces(view, now)
 	wait := min(g.stores.Flush(now), sweepEvery)
+	if g.readsWait() {
+		wait = min(wait, g.sweep.Wait(now)) // Only the sweep sees that a read of a batch has been cancelled.
+	}
 	for _, s := range g.streams {
 		s.Flush(view, now)
 	}
