@@ -47,7 +47,7 @@ func (a *attempt) isSimple() bool {
 	switch {
 	case len(a.spans) > 0, len(a.rows) > maxSimpleRows, a.steps > maxCallSteps, a.writeBytes+a.valueBytes > maxSimpleBytes:
 		return false
-	case a.needsGateway, a.triesLocks, a.counted, a.drew():
+	case a.log != nil, a.needsGateway, a.triesLocks, a.counted, a.drew():
 		return false
 	}
 	return a.bareNotifications() == 0

@@ -122,7 +122,7 @@ func (f *Follower) receive(s *source, from cluster.NodeID, m *commitlog.Feed) {
 	for len(commits) > 0 && commits[0].Timestamp <= s.closed {
 		commits = commits[1:]
 	}
-	if slices.ContainsFunc(m.Tables, func(t commitlog.TableWrites) bool { return t.Table == keys.EndingTable }) {
+	if slices.ContainsFunc(tables, func(t commitlog.TableWrites) bool { return t.Table == keys.EndingTable }) {
 		f.noteLinks(s, commits)
 	}
 	if len(commits) > 0 {
