@@ -19,9 +19,9 @@ One rule (R12) makes the table safe: it is believed only while it has had exactl
 | what to scan | each miss pays for 256 rows of a scan, at most half a million a second | a threshold would scan a billion rows for a few misses |
 | what an heir scans | the adjudicator sends it one look-up in 509, and its misses among those pay likewise | a list of tables would have it scan what it has from the log already |
 | names | only their absence is kept | stores forget a name with no write, so the table would contradict them |
-| locks, scans, costly calls | the call becomes an aborted request, so waiting and budgets exist once | |
+| locks | the call becomes an aborted request, so waiting and budgets exist once | |
 
-The read-ahead now fills the table, and its own cache is gone. The negative cache stays, for several adjudicators and for tables too large for a filter. So does the range cache, since the table answers no scans.
+The read-ahead now fills the table, and its own cache is gone. The negative cache stays, for several adjudicators and for tables too large for a filter. So does the range cache, since the table answers [only short scans](ordinary-applications.md).
 
 ## What each step gains
 
@@ -61,4 +61,3 @@ Those changes have not been run at that rate. At 7 to 12 µs a call, one thread 
 
 - A successor is cold if it was no heir, or if the log's tail does not reach its table, as after a commit of over 32 MiB.
 - A filter that has overflowed is dropped, and its table is scanned again an hour later, perhaps in vain. By default that is after two to three hours of peak on a machine of 128 GB, by estimate. Every fare then misses once.
-- A call cannot scan. A filter of key prefixes could answer the commonest scan, that for the children of a row which has just been inserted.

@@ -58,7 +58,6 @@ a decimal. Planning a statement takes 8% longer.
 
 ## What is left
 
-- A payment scans the postings that it has just inserted. The table of rows answers no scan, so in a cluster a payment is never a call. A filter of keys' prefixes could say that no stored row is there.
 - Statements of several rows have no programs, and so an update of many rows decodes and encodes all their columns.
 - Profile-guided optimization suits a profile of so many small calls, and was not tried here.
 

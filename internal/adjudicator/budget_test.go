@@ -152,3 +152,17 @@ func TestFiltersOfReservationsShareABoundInEachTurn(t *testing.T) {
 		t.Error("in the next turn, a reservation keeps out a row that it does not match")
 	}
 }
+
+func TestQueueThatIsFarBehindStaysOneCachedRange(t *testing.T) {
+	b, whole := newBench(t), keys.Span{Table: keys.FirstUserTable}
+	q := &store.Scan{Span: whole}
+	for page := range 2 * maxPerScope {
+		edge := []byte{byte(page + 1)}
+		known, rest := q.Split(edge)
+		b.term.addRange(&spanItem{Predicate: conflict.Predicate{Span: known}, fetched: true, current: true}, q, nil)
+		if w := b.term.rangeCache.find(&store.Scan{Span: whole}, nil); !slices.Equal(w.span.End, edge) || b.term.rangeCache.count != 1 {
+			t.Fatalf("after page %d there are %d ranges, and the first ends at %x", page, b.term.rangeCache.count, w.span.End)
+		}
+		q.Span = rest
+	}
+}

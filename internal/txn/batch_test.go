@@ -173,3 +173,22 @@ func TestTemplatesAreBounded(t *testing.T) {
 		t.Fatalf("%d bytes are still counted", g.templates.memory)
 	}
 }
+
+func TestHeavyTemplateIsPlacedSoonAndStaysWhileItWouldBeRerun(t *testing.T) {
+	var template Template
+	heavy, s := &attempt{steps: maxRerunSteps / 2}, &session{g: new(Gateway)}
+	s.g.room.Store(1)
+	learn := func(needsRerun bool) {
+		for range 3 {
+			template.noteCost(heavy, needsRerun)
+			template.noteAttempt(true, 0)
+		}
+	}
+	template.steps.Store(int64(heavy.steps))
+	if learn(true); !template.choosesCall(Learnt, 2*probePeriod) || !s.mayCall(&template) {
+		t.Error("it is attempted at its gateway")
+	}
+	if learn(false); s.mayCall(&template) {
+		t.Error("it stays with a busy adjudicator, though its deltas could be applied")
+	}
+}

@@ -36,7 +36,7 @@ type CallTx struct {
 
 // Begin starts an attempt, with the arguments of adjudicator.Routine.Run.
 func (c *CallTx) Begin(source adjudicator.Source, schema uint64, arguments []byte, allowed time.Duration) error {
-	c.accepted, c.due = accepted{source: source, attempt: &c.attempt, allowed: int(allowed / StepWork)}, 0
+	c.accepted, c.due = accepted{source: source, attempt: &c.attempt, allowed: int(allowed / StepWork), isCall: true}, 0
 	if c.reset(&c.accepted); schema != c.schema {
 		c.schema, c.schemaRows = schema, nil
 	}

@@ -53,6 +53,7 @@ type accepted struct {
 	attempt *attempt
 	// allowed is in steps, and ownSteps are those that the attempt does not count itself.
 	allowed, ownSteps int
+	isCall            bool
 }
 
 // NewRunner returns the function with which an adjudicator runs requests again. It goes by work alone,

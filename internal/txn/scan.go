@@ -78,6 +78,9 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		whole.Limit = min(whole.Limit+a.expectSkips(), lastPage)
 	}
 	a.locked = a.locked || opts.Mode.Locks()
+	if b, beside := a.backing.(*accepted); beside && b.isCall {
+		return a.visitPages(whole, opts, new(spanRead), &foundRows{tooMany: true}, visit) // Nothing will check a call's reads.
+	}
 	read := newSpanRead(span, opts)
 	// A scan that fails has seen the rows so far as well, and its error may be the answer.
 	a.pinned++
@@ -198,7 +201,7 @@ type foundRows struct {
 // bring keeps rows that a scan has read, to send along for a rerun.
 func (a *attempt) bring(found *foundRows, rows []recent.Row) {
 	found.count += len(rows)
-	if a.brought += len(rows); a.brought <= maxBrought && a.valueBytes < maxReadValueBytes {
+	if a.brought += len(rows); !found.tooMany && a.brought <= maxBrought && a.valueBytes < maxReadValueBytes {
 		found.rows = append(found.rows, rows...)
 		for i := range rows {
 			a.valueBytes += len(rows[i].Key) + len(rows[i].Value)

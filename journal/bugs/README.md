@@ -348,6 +348,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A site that had been abandoned and emptied was shunned again by a node that had slept through that](abandonment-is-granted-twice.md) |
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
 | hang | [A backup took a round trip for each table in each bucket of a node that was down](backup-crawls-while-a-node-is-down.md) |
+| hang | [Statements that changed a few dozen hot rows waited for seconds, and so did everybody else](batches-starved-on-hot-rows.md) |
 | hang | [On a busy machine, copies and large reads of the change feed crawled for minutes](busy-machine-slows-copies-for-minutes.md) |
 | hang | [A call could stall the adjudicator, and so every commit](call-stalled-the-adjudicator.md) |
 | hang | [After a split vote, every member of the council waited for another](candidates-wait-for-each-other.md) |
@@ -388,6 +389,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [Over narrow links, `tidewater restore` stalled the new cluster and gave up](restore-stalls-narrow-links.md) |
 | hang | [With each link down one way, all nodes could stay cut off for good](ring-of-cuts-closes-before-a-relay.md) |
 | hang | [Commits stopped while each of the three links was down one way](ring-of-cuts-stops-commits.md) |
+| hang | [A store's reply that lacked its page would end the node that had asked](scan-reply-without-a-page.md) |
 | hang | [With home seconds away and other nodes restarted, nothing committed for as long as the links stayed slow](seal-is-given-up-before-a-slow-site-answers.md) |
 | hang | [After a restart just behind `member abandon`, the cluster waited for the abandoned site again, and the command could not help](seal-waits-for-an-abandoned-voter.md) |
 | hang | [The last site could not go on, if it had lost power just as an epoch began](segment-outruns-its-epoch.md) |

@@ -60,3 +60,15 @@ func TestEmptySpansAreLearntByTheAdjudicatorAndItsHeirs(t *testing.T) {
 		s.startAll()
 	}, fourNodes, smallPages)
 }
+
+func TestCallsTakeFromTheHeadOfAQueue(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		m, next := s.caller(s.east), step{kind: take, arg: 2}
+		s.commit(m, next)
+		for range 8 {
+			s.typedCall(m, next)
+		}
+		s.expect(s.adjudicator().counters().CachedRanges.Load() == 1, "the head is fetched once")
+	}, smallPages)
+}

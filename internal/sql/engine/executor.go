@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"errors"
 	"strconv"
 
 	"tidewater/internal/base/governor"
@@ -73,6 +72,7 @@ func (e *Engine) NewExecutor() *Executor {
 // Begin binds the executor to an attempt, and finds its schema. Call it again after Tx.RollbackTo.
 func (x *Executor) Begin(tx txn.Tx, env Env) (err error) {
 	defer fail.Catch(&err)
+	x.run.Unwatched = x.Unwatched
 	x.run.Start(tx, env)
 	x.relied = nil
 	x.forgetChanges()
@@ -179,13 +179,11 @@ func (x *Executor) Plan(q *Query) (p *Plan, err error) {
 		return nil, err
 	}
 	if x.Unwatched && (p.Unpredictable != "" || p.definitions == nil) {
-		x.run.Check(errNeedsWatchdog)
+		x.run.Check(exec.ErrNeedsWatchdog)
 	}
 	x.relyOn(p)
 	return p, nil
 }
-
-var errNeedsWatchdog = errors.New("the statement can run only under a watchdog")
 
 func (x *Executor) compiled(q *Query) (*Plan, error) {
 	schema := x.schema

@@ -323,7 +323,7 @@ func (p *Plan) CastLiterals(x *Executor, env builtin.Env, params []types.Value) 
 	}
 	for _, c := range p.unit.Conversions {
 		if x.Unwatched && types.Expands(p.unit.Params[len(params)].Type, []byte(params[c.From].Text()), false) {
-			x.run.Check(errNeedsWatchdog)
+			x.run.Check(exec.ErrNeedsWatchdog)
 		}
 		v, err := c.Convert(env, params[c.From])
 		if err != nil {

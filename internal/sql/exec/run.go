@@ -186,6 +186,8 @@ type Run struct {
 	Newer *catalog.Catalog
 	// Scout is Tx, if that may say of a row that it lacks that there is none.
 	Scout txn.Scout
+	// Unwatched says that no watchdog can stop the attempt.
+	Unwatched bool
 	// Builtin is Env, converted once.
 	Builtin builtin.Env
 	// Spender is the method Spend, bound once.

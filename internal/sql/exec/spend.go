@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"errors"
 	"strings"
 	"time"
 
@@ -101,6 +102,19 @@ func (r *Run) Call(fn *builtin.Func, args []types.Value) types.Value {
 		v = types.NewText(strings.Clone(v.Text()))
 	}
 	return r.Made(v)
+}
+
+// ErrNeedsWatchdog ends an attempt that is Unwatched.
+var ErrNeedsWatchdog = errors.New("the statement can run only under a watchdog")
+
+// OnlyWatched is for an expression whose time cannot be told from its count of work.
+func OnlyWatched(e Expr) Expr {
+	return func(f *Frame) types.Value {
+		if f.Unwatched {
+			f.Check(ErrNeedsWatchdog)
+		}
+		return e(f)
+	}
 }
 
 // Prepay comes before a call of a function that has an estimate of its Work, and returns that.

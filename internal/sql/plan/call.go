@@ -307,8 +307,12 @@ func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 			}
 		}
 	}
-	u.noteBuiltin(fn)
-	return compose(fn.Name, fn.Result, u.caller(fn, evalsOf(args)), args...).mark(fn.Volatility).does(formOfCall(fn))
+	call := u.caller(fn, evalsOf(args))
+	if !isPredictable(fn) {
+		u.watchedCall = fn.Name
+		return compose(fn.Name, fn.Result, exec.OnlyWatched(call), args...).mark(fn.Volatility)
+	}
+	return compose(fn.Name, fn.Result, call, args...).mark(fn.Volatility).does(formOfCall(fn))
 }
 
 func (u *Unit) caller(fn *builtin.Func, args []exec.Expr) exec.Expr {
@@ -391,7 +395,7 @@ func (u *Unit) callRows(c *call) *query {
 		q.source = exec.Project(exec.OneRow, q.first, []exec.Expr{u.callValue(c).eval})
 		return q
 	}
-	u.noteBuiltin(c.builtin)
+	u.noteSetFunction(c.builtin)
 	evaluate := u.evaluator(c.builtin, evalsOf(c.args))
 	q.source = func(next exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {

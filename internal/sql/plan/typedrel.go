@@ -205,7 +205,7 @@ func (s *Statement) ExplainTyped() []string {
 			lines = append(lines, fmt.Sprintf("Typed in %s: %d of %d statements", r.Def.Name, counts.typed, counts.all))
 		}
 	}
-	if name := s.unit.Unpredictable(); name != "" {
+	if name := s.unit.watchedFor(); name != "" {
 		lines = append(lines, "Needs a watchdog beside the adjudicator, for: "+name)
 	}
 	return lines

@@ -48,8 +48,8 @@ type Unit struct {
 	volatiles int
 	// clientsCalls are the calls of users' functions in a client's statement.
 	clientsCalls []*call
-	// unpredictable is for Unpredictable.
-	unpredictable string
+	// unpredictable is for Unpredictable, and watchedCall names a function that needs a watchdog only if it is reached.
+	unpredictable, watchedCall string
 	// endOfTemporaries is the slot after an emitter's, or 0. lastValue is for TypedValueOf.
 	endOfTemporaries int
 	lastValue        *expr

@@ -11,19 +11,25 @@ import (
 )
 
 // A call of a built-in function cannot be stopped, and what it is charged is an estimate. Where no watchdog stands behind
-// that estimate, a statement may use only these, whose time goes by the sizes of their arguments and results, or which pay as they go.
+// that estimate, a statement may use only these, whose time goes by the sizes of their arguments and results, or which pay as they go. It is given up when it
+// comes to any other, so one that only makes the message of an error does no harm.
 var predictable = strings.Fields(`+ - * / % = <> < <= > >= || & | # << >> -> ->> #> #>> ?
 	abs sign mod round trunc floor ceil ceiling now transaction_timestamp statement_timestamp clock_timestamp date_trunc date_part extract
 	timezone to_timestamp make_interval random gen_random_uuid uuid_generate_v4 length char_length octet_length lower upper left right substr
 	btrim concat concat_ws md5 hashtext hashtextextended cardinality array_length array_upper array_append array_cat unnest generate_series
 	to_jsonb jsonb_build_object jsonb_build_array jsonb_set jsonb_typeof jsonb_array_length jsonb_array_elements
 	jsonb_array_elements_text jsonb_extract_path jsonb_extract_path_text jsonb_each jsonb_each_text jsonb_strip_nulls #-
-	~~ !~~ starts_with ltrim rtrim array_lower array_prepend generate_subscripts`)
+	~~ !~~ starts_with ltrim rtrim array_lower array_prepend generate_subscripts
+	@> <@ && ?| ?& array_position array_remove string_to_array split_part strpos position lpad rpad to_char encode sha256 div`)
 
-func (u *Unit) noteBuiltin(fn *builtin.Func) {
+func isPredictable(fn *builtin.Func) bool {
 	// The numbers in a json are written out when it becomes a jsonb.
 	expands := fn.Result == types.JSONB && slices.ContainsFunc(fn.Args, func(t types.Type) bool { return t == types.JSON || t.IsArray() && t.Elem() == types.JSON })
-	if u.unpredictable == "" && (expands || !slices.Contains(predictable, fn.Name)) {
+	return !expands && slices.Contains(predictable, fn.Name)
+}
+
+func (u *Unit) noteSetFunction(fn *builtin.Func) {
+	if u.unpredictable == "" && !isPredictable(fn) {
 		u.unpredictable = fn.Name
 	}
 }
@@ -62,6 +68,15 @@ func (u *Unit) Unpredictable() string {
 		if name = cmp.Or(name, r.unit.unpredictable); r.native != nil && !r.native.Predictable() {
 			name = cmp.Or(name, r.Def.Name)
 		}
+	}
+	return name
+}
+
+// watchedFor is Unpredictable, but also names what only some runs may come to.
+func (u *Unit) watchedFor() string {
+	name := cmp.Or(u.Unpredictable(), u.watchedCall)
+	for _, r := range reachable(u.calls) {
+		name = cmp.Or(name, r.unit.watchedCall)
 	}
 	return name
 }

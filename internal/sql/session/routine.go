@@ -8,11 +8,12 @@ import (
 	"tidewater/internal/base/poison"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
 
-// A call that overruns is run again by the watchdog's runner. A few such are only threads that the system did not run. But if more than
+// A call that overruns, or comes to what needs a watchdog, is run again by the watchdog's runner. A few such are only threads that the system did not run. But if more than
 // one in overrunWeight is, so that they add up to maxOverruns, a routine leaves that runner the next restAfterOverruns untried.
 const overrunWeight, maxOverruns, restAfterOverruns = 4, 16, 256
 
@@ -69,7 +70,7 @@ func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	commit, err := t.attempt(schema, arguments)
 	result := t.tx.Result(t.answer, err)
 	switch {
-	case result.Ending == adjudicator.OutOfWork && allowed >= adjudicator.MaxWork:
+	case result.Ending == adjudicator.OutOfWork && allowed >= adjudicator.MaxWork, err == exec.ErrNeedsWatchdog:
 		if t.overruns = min(t.overruns+overrunWeight, maxOverruns); t.overruns == maxOverruns {
 			t.rests = restAfterOverruns
 		}

@@ -133,6 +133,30 @@ func TestRoutineLeavesWhatNeedsAWatchdog(t *testing.T) {
 	}
 }
 
+func TestRoutineTakesWhatApplicationsWrite(t *testing.T) {
+	for body, want := range map[string]int{
+		"IF k < 0 THEN RAISE EXCEPTION '%', format('%s is bad', k); END IF; DELETE FROM lines WHERE id = k":                          2,
+		"UPDATE t SET n = (SELECT sum(amount) FROM lines WHERE id = k) WHERE id = k":                                                 1,
+		"INSERT INTO lines SELECT id, line + 1, amount FROM lines WHERE id = k ORDER BY line DESC LIMIT 1":                           1,
+		"INSERT INTO lines SELECT 2, o, a FROM unnest(ARRAY[k, 2]) WITH ORDINALITY u(a, o)":                                          2,
+		"FOR k IN SELECT line FROM lines JOIN t USING (id) WHERE t.id = 1 LOOP INSERT INTO t VALUES (k + 1); END LOOP":               2,
+		"INSERT INTO t VALUES (k, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + excluded.n":                                            1,
+		"BEGIN INSERT INTO t VALUES (k); EXCEPTION WHEN unique_violation THEN UPDATE t SET n = 1 WHERE id = k; END":                  1,
+		"WITH moved AS (DELETE FROM lines WHERE id = k RETURNING amount) UPDATE t SET n = (SELECT count(*) FROM moved) WHERE id = k": 3,
+		"UPDATE lines l SET more = to_jsonb(l) || jsonb_build_object('on', to_char(now(), 'YYYY')) WHERE id = k AND more @> '{}'":    2,
+		"PERFORM FROM t WHERE id IN (k, 2) ORDER BY id FOR UPDATE; INSERT INTO t VALUES (nextval('s'))":                              2,
+		"BEGIN PERFORM repeat('a', k); EXCEPTION WHEN OTHERS THEN NULL; END":                                                         -1,
+	} {
+		c := newCaller(t, "SELECT bump(1)")
+		c.change(`CREATE TABLE lines (id int, line int, amount numeric, more jsonb DEFAULT '{}', PRIMARY KEY (id, line)); CREATE SEQUENCE s START 5;
+			INSERT INTO lines VALUES (1, 1, 2), (1, 2, 3); GRANT ALL ON lines TO clerk; GRANT ALL ON SEQUENCE s TO clerk`)
+		c.replaceBump(body)
+		if n := c.writes(false); n != want {
+			t.Errorf("%s made %d writes, want %d", body, n, want)
+		}
+	}
+}
+
 func (c *caller) replaceBump(body string) {
 	c.change("CREATE OR REPLACE FUNCTION bump(k int) RETURNS void LANGUAGE plpgsql AS $$BEGIN " + body + "; END$$")
 }

@@ -145,6 +145,11 @@ func (d *Document) Merged(over *Document) *Document {
 	return sortedObject(append(keys, d.Keys[next:]...), append(elems, d.Elems[next:]...))
 }
 
+func (d *Document) identical(other *Document) bool {
+	return d == other || d.Shape == other.Shape && Identical(d.Scalar, other.Scalar) &&
+		slices.Equal(d.Keys, other.Keys) && slices.EqualFunc(d.Elems, other.Elems, (*Document).identical)
+}
+
 func (d *Document) size() int { return int(unsafe.Sizeof(*d)) + d.Scalar.Size() + d.bytes }
 
 // CheckLimits refuses a document that is too deep or too large to be a value.

@@ -13,7 +13,7 @@ const maxPlainJSON, maxPlainDepth = 16 << 10, 16
 // maxSharedText bytes, and no more than scalarsAtOnce are made together.
 const maxSharedText, scalarsAtOnce = 512, 4
 
-// readPlainDocument reads a short jsonb as AppendText has written it, with no escapes and only small numbers, several times faster
+// readPlainDocument reads a short jsonb as AppendText has written it, with no escapes and only short numbers, several times faster
 // than encoding/json does. It returns nil for any other text.
 func readPlainDocument(text string) *Document {
 	if len(text) > maxPlainJSON || !utf8.ValidString(text) {
@@ -96,8 +96,13 @@ func (r *plainReader) number() (Value, bool) {
 	for end < len(r.rest) && r.rest[end] >= '-' && r.rest[end] <= '9' {
 		end++
 	}
-	v, ok := parseSmall(r.rest[:end])
 	var shown [2 * smallDigits]byte
+	v, ok := parseSmall(r.rest[:end])
+	if !ok && smallDigits <= end && end <= len(shown) { // It may be an id of 64 bits.
+		var err error
+		v, err = parseNumeric(r.rest[:end])
+		ok = err == nil
+	}
 	ok = ok && string(appendNumericText(shown[:0], v)) == r.rest[:end] // JSON's syntax is stricter than SQL's.
 	r.rest = r.rest[end:]
 	return v, ok

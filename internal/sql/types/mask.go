@@ -38,6 +38,10 @@ func Identical(a, b Value) bool {
 		return false
 	case a.p == b.p:
 		return true
+	case a.kind == KindJSON:
+		return a.JSON().identical(b.JSON())
+	case a.kind == KindText:
+		return a.Text() == b.Text()
 	}
 	var x, y [32]byte
 	return bytes.Equal(appendField(x[:0], a), appendField(y[:0], b))

@@ -59,7 +59,7 @@ func TestSmallNumericsAreLikeAnyDecimal(t *testing.T) {
 func TestPlainDocumentsAreReadLikeAnyOther(t *testing.T) {
 	random, plain := rand.New(rand.NewPCG(3, 4)), 0
 	for range 50_000 {
-		text := []byte(`{"a": [10, -0.50, null, true, {}], "b": {"c": "é x", "dd": []}, "cc": false}`)
+		text := []byte(`{"a": [10, -0.50, 9223372036854775807, null, true, {}], "b": {"c": "é x", "dd": []}, "cc": false}`)
 		for range random.IntN(3) {
 			const bytes = "{}[]\", :-.0159eab\\\n\xff"
 			if at := random.IntN(len(text)); random.IntN(2) == 0 {
