@@ -127,6 +127,10 @@ func (s *directories) of(table keys.Table) *listedTable {
 	return s.byTable[table]
 }
 
+func (l *listedTable) admits(length int) bool {
+	return len(l.lengths) < maxLengths || slices.Contains(l.lengths, length)
+}
+
 // admit returns the table, which now has prefixes of a length, or nil if there is no room for that.
 func (s *directories) admit(table keys.Table, length int) *listedTable {
 	l := s.of(table)
@@ -139,10 +143,10 @@ func (s *directories) admit(table keys.Table, length int) *listedTable {
 		s.byTable[table] = l
 		s.some[uint8(table)]++
 	}
+	if !l.admits(length) {
+		return nil
+	}
 	if !slices.Contains(l.lengths, length) {
-		if len(l.lengths) == maxLengths {
-			return nil
-		}
 		l.lengths = append(l.lengths, length)
 	}
 	return l
@@ -281,7 +285,9 @@ func (t *Table) Scan(s *Cursor, span *Span, limit int, take func(keys.Key, []byt
 		key := s.keyOf(l, span.Bucket, span.prefix())
 		r, _ = t.find(key, key.Hash())
 	}
-	if r == nil {
+	if r == nil && l != nil && !l.admits(span.Fixed) {
+		return Unfit
+	} else if r == nil {
 		return Unlisted
 	}
 	r.use()
