@@ -18,7 +18,9 @@ func (t *term) expand(x *txn) bool {
 		return false
 	}
 	for _, d := range x.relies[x.expanded:] {
-		t.addItem(x, d.Key(), x.checked)
+		if !d.IsProvisional() {
+			t.addItem(x, d.Key(), x.checked)
+		}
 	}
 	x.expanded = len(x.relies)
 	return true

@@ -13,7 +13,13 @@ func init() {
 			{"sql/engine/executor.go", "x.run.Tx.Rely(p.definitions)", ""},
 		}},
 		{name: "row-is-routed-by-old-bounds", edits: []edit{
-			{"sql/plan/rely.go", "u.relyOn(catalog.PartitionsDefinition(t.OID))", ""},
+			{"sql/exec/partitions.go", "r.Tx.Rely(p.definitions[place:][:1])", ""},
+		}},
+		{name: "default-partition-keeps-a-new-ones-rows", edits: []edit{
+			{"sql/exec/partitions.go", "r.Tx.Rely(p.definitions[len(p.Tables):])", ""},
+		}},
+		{name: "scan-misses-an-attached-partition", edits: []edit{
+			{"sql/plan/partitionread.go", "u.relyOn(catalog.PartitionsDefinition(p.item.table.OID))", ""},
 		}},
 		{name: "new-bound-misses-later-rows", edits: []edit{
 			{"sql/plan/partitionwrite.go", "exec.Survey{Table: t.ID, Watches: []exec.Watch{test.Watch()}}", "exec.Survey{Table: t.ID}"},

@@ -16,8 +16,17 @@ type Definition uint64
 // the hash is one with which nobody can make a name to match another's.
 func DefinitionOf(name string) Definition {
 	sum := sha256.Sum256([]byte(name))
-	return Definition(binary.BigEndian.Uint64(sum[:]))
+	return Definition(binary.BigEndian.Uint64(sum[:])) &^ provisional
 }
+
+const provisional Definition = 1 << 63
+
+// Provisional returns a twin that is checked whenever a snapshot moves, but not by an adjudicator. It is for code that was
+// compiled with all of d, and that names the parts which it relies on as it runs.
+func (d Definition) Provisional() Definition { return d | provisional }
+
+// IsProvisional reports whether d is such a twin.
+func (d Definition) IsProvisional() bool { return d&provisional != 0 }
 
 // Key returns the key that a change of the definition deletes.
 func (d Definition) Key() Key {

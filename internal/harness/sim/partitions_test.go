@@ -103,3 +103,25 @@ func TestNoMomentPutsARowInTheWrongPartition(t *testing.T) {
 		}
 	})
 }
+
+func TestScanDoesNotCommitPastANewPartition(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		_, reader, changer := s.withDays(3)
+		reader.run("BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO claims SELECT count(*), 0 FROM trips WHERE day BETWEEN 1 AND 2")
+		changer.run(attachDay)
+		reader.send("COMMIT").gets(pgerr.SerializationFailure)
+	}, withSQL)
+}
+
+func TestWritesAreNotSentBackWhenOtherPartitionsComeAndGo(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		writer, _, changer := s.withDays(3)
+		writer.run("BEGIN; INSERT INTO trips VALUES (1, 0); DELETE FROM trips WHERE day = 1 AND id = 1")
+		for _, change := range []string{createDay, attachDay, "ALTER TABLE trips DETACH PARTITION day2", "DROP TABLE day3"} {
+			changer.run("%s", change)
+		}
+		writer.run("COMMIT")
+	}, withSQL)
+}

@@ -74,7 +74,8 @@ func tableParts(t *Table, content []byte) []part {
 	if t.Bound == nil {
 		return []part{own}
 	}
-	return []part{own, {t.Namespace, PartitionsDefinition(t.Bound.Of), own.digest}}
+	all := PartitionsDefinition(t.Bound.Of)
+	return []part{own, {t.Namespace, all, own.digest}, {t.Namespace, all.Provisional(), own.digest}}
 }
 
 // partsOf returns those of an element of one of the catalog's lists, given its JSON. It has none if commonParts covers it.

@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"tidewater/internal/base/keys"
@@ -42,8 +44,8 @@ type lastValue struct{ types.Value }
 func (s *lastValue) Row(values []types.Value) error { s.Value = values[0]; return nil }
 
 // tap returns one whole attempt at charging a fare, as an adjudicator makes it or a gateway.
-func tap(t testing.TB, gateway bool) func() {
-	db := newDatabase(t, ferrolink(t)+`
+func tap(t testing.TB, gateway bool, partitions int) func() {
+	db := newDatabase(t, partitionedFerrolink(t, partitions)+`
 		INSERT INTO cards VALUES (7, 500); INSERT INTO accounts VALUES (3);
 		INSERT INTO fares VALUES (2, 120); INSERT INTO gates VALUES (40, 2, 3)`)
 	tx, x, q := &replayTx{Tx: db.begin(txn.Serializable), gateway: gateway}, db.engine.NewExecutor(), db.query("SELECT tap($1, $2, $3)")
@@ -68,21 +70,25 @@ func tap(t testing.TB, gateway bool) func() {
 
 func TestFunctionOfPointStatementsDoesNotAllocate(t *testing.T) {
 	for _, gateway := range []bool{false, true} {
-		if n := testing.AllocsPerRun(100, tap(t, gateway)); n != 0 {
-			t.Errorf("an attempt makes %v allocations", n)
+		for _, partitions := range []int{0, 30} {
+			if n := testing.AllocsPerRun(100, tap(t, gateway, partitions)); n != 0 {
+				t.Errorf("an attempt on %d partitions makes %v allocations", partitions, n)
+			}
 		}
 	}
 }
 
 func BenchmarkTap(b *testing.B) {
 	for _, where := range []string{"adjudicator", "gateway"} {
-		b.Run(where, func(b *testing.B) {
-			attempt := tap(b, where == "gateway")
-			b.ReportAllocs()
-			for b.Loop() {
-				attempt()
-			}
-		})
+		for _, partitions := range []int{0, 30, 1000} {
+			b.Run(fmt.Sprintf("%s/partitions=%d", where, partitions), func(b *testing.B) {
+				attempt := tap(b, where == "gateway", partitions)
+				b.ReportAllocs()
+				for b.Loop() {
+					attempt()
+				}
+			})
+		}
 	}
 }
 
@@ -100,11 +106,17 @@ func BenchmarkParseAndPlan(b *testing.B) {
 
 // What a node spends on its first fare after a schema change, beside reading the catalog's row.
 func BenchmarkSchemaChange(b *testing.B) {
-	for name, change := range map[string]string{"elsewhere": "CREATE TABLE other (id int)", "underfoot": "ALTER TABLE cards ADD other int"} {
+	for name, c := range map[string]struct {
+		change     string
+		partitions int
+	}{
+		"elsewhere": {"CREATE TABLE other (id int)", 0}, "underfoot": {"ALTER TABLE cards ADD other int", 0},
+		"partitions=30": {"DROP TABLE entries0", 30}, "partitions=1000": {"DROP TABLE entries0", 1000},
+	} {
 		b.Run(name, func(b *testing.B) {
-			db := newDatabase(b, ferrolink(b))
+			db := newDatabase(b, partitionedFerrolink(b, c.partitions))
 			before, q := db.begin(txn.Serializable), db.query("SELECT tap($1, $2, $3)")
-			db.must(change)
+			db.must(c.change)
 			after := db.begin(txn.Serializable)
 			plan := func(e *Engine, tx txn.Tx) {
 				x := e.NewExecutor()
@@ -133,6 +145,19 @@ func ferrolink(t testing.TB) string {
 		t.Fatal(err)
 	}
 	return string(schema)
+}
+
+// partitionedFerrolink is ferrolink with so many partitions of the entries, if any.
+func partitionedFerrolink(t testing.TB, partitions int) string {
+	if partitions == 0 {
+		return ferrolink(t)
+	}
+	const end = "PRIMARY KEY (card_id, request_id)\n)"
+	schema := strings.Replace(ferrolink(t), end, end+" PARTITION BY RANGE (request_id)", 1)
+	for i := range int64(partitions) {
+		schema += fmt.Sprintf("CREATE TABLE entries%d PARTITION OF entries FOR VALUES FROM (%d) TO (%d);", i, i<<36, (i+1)<<36)
+	}
+	return schema
 }
 
 // Statements of many rows have no typed programs, but share their code for values.

@@ -81,7 +81,7 @@ func (a *Access) Rows(next Step) Step {
 			if values == nil {
 				return true
 			}
-			f.key = a.keyOf(f.key[:0], values)
+			f.key = a.keyOf(f.Run, f.key[:0], values)
 			return f.key == nil || !a.readPoint(f, f.key) || next(f)
 		}
 	}
@@ -90,7 +90,7 @@ func (a *Access) Rows(next Step) Step {
 		if values == nil {
 			return true
 		}
-		prefix := a.keyOf(nil, values)
+		prefix := a.keyOf(f.Run, nil, values)
 		return prefix == nil || a.readRange(f, prefix, next)
 	}
 }
@@ -98,7 +98,7 @@ func (a *Access) Rows(next Step) Step {
 // Keys appends the key that a Point access is about to read.
 func (a *Access) Keys(f *Frame, list []keys.Key) []keys.Key {
 	if values := a.evaluate(f); values != nil {
-		list = AppendIfAny(list, a.keyOf(nil, values))
+		list = AppendIfAny(list, a.keyOf(f.Run, nil, values))
 	}
 	return list
 }

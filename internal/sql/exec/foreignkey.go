@@ -20,18 +20,18 @@ type Parent struct {
 }
 
 // AppendKey appends the key that a parent with these values has. It returns nil if no partition would have that.
-func (p *Parent) AppendKey(dst []byte, values []types.Value) keys.Key {
+func (p *Parent) AppendKey(r *Run, dst []byte, values []types.Value) keys.Key {
 	var few [4]types.Value
 	ordered := few[:0]
 	for _, i := range p.Columns {
 		ordered = append(ordered, values[i])
 	}
-	return p.Router.appendKey(dst, p.ID, p.Orders, ordered)
+	return p.Router.appendKey(r, dst, p.ID, p.Orders, ordered)
 }
 
 // Exists reports whether there is a parent with these values.
 func (p *Parent) Exists(f *Frame, values []types.Value) bool {
-	f.key = p.AppendKey(f.key[:0], values)
+	f.key = p.AppendKey(f.Run, f.key[:0], values)
 	f.Handle(len(f.key))
 	return f.key != nil && f.Exists(f.key)
 }

@@ -74,7 +74,7 @@ func (a *Access) sortedEntries(f *Frame, columns []int, values []types.Value) []
 func (c *combiner) from(column int) bool {
 	if column == len(c.values) {
 		c.frame.Spend(len(c.values))
-		prefix := c.keyOf(nil, c.values)
+		prefix := c.keyOf(c.frame.Run, nil, c.values)
 		return prefix == nil || c.visit(prefix)
 	}
 	list := slices.IndexFunc(c.Lists, func(columns []int) bool { return slices.Contains(columns, column) })

@@ -23,7 +23,7 @@ func (f *Frame) Anticipate(l *Lookup) {
 	err := fail.Try(func() { evaluate(f, l.Columns, values) })
 	if err == nil && !hasNull(values) {
 		start := len(f.anticipatedBytes)
-		if all := l.Router.appendKey(f.anticipatedBytes, l.Table, l.Orders, values); all != nil {
+		if all := l.Router.appendKey(nil, f.anticipatedBytes, l.Table, l.Orders, values); all != nil {
 			f.anticipatedBytes, f.anticipated = all, append(f.anticipated, all[start:])
 		}
 	}
@@ -65,7 +65,7 @@ func (k *ParamKey) Append(dst []byte, params []types.Value) keys.Key {
 			return dst
 		}
 	}
-	if key := k.Router.appendKey(dst, k.Table, k.Orders, values); key != nil {
+	if key := k.Router.appendKey(nil, dst, k.Table, k.Orders, values); key != nil {
 		return key
 	}
 	return dst

@@ -31,6 +31,8 @@ type Partitions struct {
 	owners []int
 	// places has the ids of the partitions and of their indexes.
 	places map[keys.Table]int
+	// definitions has that of each partition, and then that of them all.
+	definitions []keys.Definition
 	// alike has, for each index of Shared, that of each partition.
 	alike map[*catalog.Index][]*catalog.Index
 }
@@ -80,6 +82,10 @@ func newPartitions(parent *catalog.Table, tables []*Table) *Partitions {
 	if def := catalog.Find(defs, func(def *catalog.Table) bool { return def.Bound.IsDefault() }); def != nil {
 		p.Default = place(def)
 	}
+	for _, t := range p.Tables {
+		p.definitions = append(p.definitions, catalog.RelationDefinition(t.Database, t.Name))
+	}
+	p.definitions = append(p.definitions, catalog.PartitionsDefinition(parent.OID))
 	p.findShared()
 	return p
 }
@@ -113,10 +119,28 @@ func (p *Partitions) IndexIn(place int, shared *catalog.Index) *catalog.Index {
 }
 
 // Of returns the place of the row that starts at row[0].
-func (p *Partitions) Of(row []types.Value) int { return p.find(row, p.Columns) }
+func (p *Partitions) Of(r *Run, row []types.Value) int { return p.find(r, row, p.Columns) }
 
-// find returns the place for a partition key, whose columns are at some positions among values.
-func (p *Partitions) find(values []types.Value, positions []int) int {
+// maxRoutes bounds the partitions that an attempt relies on one by one.
+const maxRoutes = 64
+
+// find returns the place for a partition key, whose columns are at some positions among values. The Run is nil for a mere prefetch.
+//
+// A key stays in a partition with a bound until that partition changes, so other partitions may come and go meanwhile [R9].
+func (p *Partitions) find(r *Run, values []types.Value, positions []int) int {
+	place := p.search(values, positions)
+	switch {
+	case r == nil:
+	case place == p.Default || r.routes >= maxRoutes:
+		r.Tx.Rely(p.definitions[len(p.Tables):])
+	default:
+		r.routes++
+		r.Tx.Rely(p.definitions[place:][:1])
+	}
+	return place
+}
+
+func (p *Partitions) search(values []types.Value, positions []int) int {
 	var room [48]byte
 	key := room[:0]
 	for _, i := range positions {
@@ -177,9 +201,9 @@ func (p *Partitions) Router(shared *catalog.Index, ordinals []int) *Router {
 
 // appendKey is the function appendKey, in the partition that the values name. It returns nil if there is none.
 // A nil Router is that of a table that is not partitioned, and leaves its id as it is.
-func (r *Router) appendKey(dst []byte, id keys.Table, orders []types.Order, values []types.Value) keys.Key {
+func (r *Router) appendKey(run *Run, dst []byte, id keys.Table, orders []types.Order, values []types.Value) keys.Key {
 	if r != nil {
-		switch place := r.partitions.find(values, r.Positions); {
+		switch place := r.partitions.find(run, values, r.Positions); {
 		case place == NoPartition:
 			return nil
 		case r.indexes != nil:
@@ -195,7 +219,7 @@ func (r *Router) appendKey(dst []byte, id keys.Table, orders []types.Order, valu
 func (w *Writer) Routing(row int, steps []Step) Step {
 	p := w.Table.Partitions()
 	return func(f *Frame) bool {
-		place := p.Of(f.Slots[row:])
+		place := p.Of(f.Run, f.Slots[row:])
 		if place == NoPartition {
 			w.refuseHomeless(f, row)
 		}

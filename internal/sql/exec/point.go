@@ -51,7 +51,7 @@ type Point struct {
 // Read puts the row in its slots, and reports whether there is one.
 func (p *Point) Read(f *Frame) bool {
 	if p.Routed != nil {
-		place := p.Split.find(f.Slots, p.Routed)
+		place := p.Split.find(f.Run, f.Slots, p.Routed)
 		return place != NoPartition && p.Parts[place].Read(f)
 	}
 	if f.snapshot.pinned && f.snapshot.catalog != f.Catalog {

@@ -206,6 +206,8 @@ type Run struct {
 	// admitted are the OIDs of tables whose barriers have been found open since Start, by attempts that repeat.
 	admitted []uint32
 	repeats  bool
+	// routes counts the keys that have been routed to a partition, up to maxRoutes.
+	routes int
 
 	frames []*Frame
 	depth  int
@@ -248,7 +250,7 @@ func (r *Run) Start(tx txn.Tx, env Env) {
 
 // Repeat is Start for another attempt of the same Scout and Env, while no key of keys.SchemaTable has been written.
 func (r *Run) Repeat(tx txn.Tx) {
-	r.Tx, r.TxErr, r.lastRowTime, r.unreported, r.repeats = tx, nil, 0, 0, true
+	r.Tx, r.TxErr, r.lastRowTime, r.unreported, r.routes, r.repeats = tx, nil, 0, 0, 0, true
 }
 
 // RefuseInRebuild is called for an act that would outlast a rebuild, and then meet the builder's privileges.

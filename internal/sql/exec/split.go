@@ -32,8 +32,8 @@ func (s *Split) MayMerge() bool {
 }
 
 // keyOf returns the key, or the start of the keys, for the values of the equalities. It is nil if no partition takes those.
-func (a *Access) keyOf(dst []byte, values []types.Value) keys.Key {
-	return a.Router().appendKey(dst, a.ID(), a.Orders, values)
+func (a *Access) keyOf(r *Run, dst []byte, values []types.Value) keys.Key {
+	return a.Router().appendKey(r, dst, a.ID(), a.Orders, values)
 }
 
 // Router returns that of the Split, if there is one.

@@ -247,7 +247,7 @@ func (w *Writer) Conflict(f *Frame, index *IndexWriter, load bool) bool {
 // Keys appends the keys that writing the new row is going to read.
 func (w *Writer) Keys(f *Frame, list []keys.Key) []keys.Key {
 	if p := w.Table.Partitions(); p != nil {
-		if place := p.Of(f.Slots[w.New:]); place != NoPartition && w.Parts[place].Reads() {
+		if place := p.Of(f.Run, f.Slots[w.New:]); place != NoPartition && w.Parts[place].Reads() {
 			return w.Parts[place].Keys(f, list)
 		}
 		return list

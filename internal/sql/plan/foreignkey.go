@@ -165,7 +165,7 @@ func (c *change) watchParents(w *write) {
 		})
 		w.Parents = append(w.Parents, func(f *exec.Frame, list []keys.Key) []keys.Key {
 			if values := valuesOf(f); values != nil {
-				list = exec.AppendIfAny(list, k.lookup.AppendKey(nil, values))
+				list = exec.AppendIfAny(list, k.lookup.AppendKey(nil, nil, values))
 			}
 			return list
 		})

@@ -91,7 +91,7 @@ func (n names) withTableOID(t *exec.Table, row int, witness *expr) names {
 		case witness != nil && witness.eval(f).IsNull():
 			return types.Null
 		case partitions != nil:
-			return types.NewInt(int64(partitions.Tables[partitions.Of(f.Slots[row:])].OID))
+			return types.NewInt(int64(partitions.Tables[partitions.Of(f.Run, f.Slots[row:])].OID))
 		}
 		return types.NewInt(int64(t.OID))
 	}, args...)})
@@ -158,6 +158,9 @@ func (p *path) in(place int) *path {
 // splitAccess completes the access of a partitioned table.
 func (u *Unit) splitAccess(a *exec.Access, p *path, residual []*expr) {
 	s := p.split()
+	if s.Router == nil {
+		u.relyOn(catalog.PartitionsDefinition(p.item.table.OID))
+	}
 	s.Pruner = u.bareAccess(p.pruner)
 	u.eachPartition(p.item.table, func(place int, partition *exec.Table) {
 		own, part := p.in(place), *a

@@ -69,7 +69,7 @@ func (u *Unit) belongs(partition *exec.Table, row int) *expr {
 	root, oid := u.rootOf(partition), partition.OID
 	all := root.Partitions()
 	return compose("partition", types.Bool, func(f *exec.Frame) types.Value {
-		place := all.Of(f.Slots[row:])
+		place := all.Of(f.Run, f.Slots[row:])
 		return types.NewBool(place != exec.NoPartition && all.Tables[place].OID == oid)
 	}, partitionKey(root, row)...)
 }

@@ -92,7 +92,7 @@ func (u *Unit) tableByOID(oid uint32) *exec.Table {
 // noteTable follows the lookup of a table, which may have found none.
 func (u *Unit) noteTable(t *exec.Table) *exec.Table {
 	if t != nil && t.Partitioning != nil {
-		u.relyOn(catalog.PartitionsDefinition(t.OID))
+		u.relyOn(catalog.PartitionsDefinition(t.OID).Provisional()) // exec.Partitions names those that are used.
 	}
 	return u.noteColumns(t)
 }

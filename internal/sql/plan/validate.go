@@ -65,7 +65,7 @@ func (s *Schema) ValidateForeignKey(run *exec.Run, child *catalog.Table, def *ca
 	children := &exec.RowTest{Layout: &u.Layout, Table: k.child, Row: row, Columns: slices.Clone(k.Columns)}
 	children.Keys = func(f *exec.Frame, list []keys.Key) []keys.Key {
 		if values := valuesOf(f); values != nil {
-			list = exec.AppendIfAny(list, k.lookup.AppendKey(nil, values))
+			list = exec.AppendIfAny(list, k.lookup.AppendKey(nil, nil, values))
 		}
 		return list
 	}
