@@ -53,11 +53,13 @@ func (t *term) decideBatch() (spent time.Duration) {
 		b.txns = slices.DeleteFunc(b.txns, (*txn).suitsAnyThread)
 		spent = t.runStretch(threads)
 	}
-	t.warm(b.txns)
-	for _, x := range b.txns {
-		if x.fetching = 0; x.state != ended {
-			t.ranges.note(x.bucket(), x.weight())
-			t.decide(x)
+	for txns := range slices.Chunk(b.txns, maxBatch) {
+		t.warm(txns)
+		for _, x := range txns {
+			if x.fetching = 0; x.state != ended {
+				t.ranges.note(x.bucket(), x.weight())
+				t.decide(x)
+			}
 		}
 	}
 	clear(b.txns)

@@ -56,6 +56,8 @@ type sharing struct {
 	wanted bool
 	// took is the time of the period's stretches, and alone what the core would have needed for them.
 	took, alone time.Duration
+	// attempted and done are as in a share, for all threads.
+	attempted, done int
 	// poor counts periods in a row. pause is how many the threads are still to rest, and lastPause the length of the last rest.
 	poor, pause, lastPause int
 }
@@ -111,8 +113,9 @@ func (r *ranges) note(bucket keys.Bucket, weight int) {
 func (s *sharing) noteStretch(crew []*thread, worked, took time.Duration) {
 	done := 0
 	for _, th := range crew {
-		done += th.done
+		done, s.attempted = done+th.done, s.attempted+th.attempted
 	}
+	s.done += done
 	if attempted := crew[0].attempted; attempted > 0 {
 		s.took, s.alone = s.took+took, s.alone+worked*time.Duration(done)/time.Duration(attempted)
 	}
@@ -126,13 +129,16 @@ func (s *sharing) review(percent int) {
 	case s.took == 0:
 	case float64(s.alone) >= leastGain*float64(s.took):
 		s.poor, s.lastPause = 0, s.lastPause/2
+	case 2*s.attempted > 3*s.done && s.took > roomEvery/4: // The traffic is to blame, and that changes more slowly than the machine's load.
+		s.pause = longestPause
 	case s.poor+1 < poorPeriods:
 		s.poor++
 	default:
 		s.lastPause = min(max(2*s.lastPause, 1), longestPause)
 		s.pause = s.lastPause
 	}
-	s.wanted, s.took, s.alone = s.pause == 0 && percent >= sharePercent, 0, 0
+	s.wanted = s.pause == 0 && percent >= sharePercent
+	s.took, s.alone, s.attempted, s.done = 0, 0, 0, 0
 }
 
 // reviewRanges ends a period of some length, for part of which the core has been busy.

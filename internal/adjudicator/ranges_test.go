@@ -59,9 +59,13 @@ func TestThreadsAreWokenOnlyWhileTheyHelp(t *testing.T) {
 		t.Errorf("one poor period cost %d", 10-n)
 	}
 	if n := shared(1000, 100, 1); n > 30 {
-		t.Errorf("one hot row was shared for %d periods of 1000", n)
+		t.Errorf("with no idle core, work was shared for %d periods of 1000", n)
 	}
 	if n := shared(longestPause+100, 100, 2); n < 100 {
-		t.Errorf("after the hot row had cooled, only %d periods were shared", n)
+		t.Errorf("once cores were idle again, only %d periods were shared", n)
+	}
+	s.took, s.alone, s.attempted, s.done = roomEvery, roomEvery, 3, 1
+	if s.review(100); shared(longestPause, 100, 1) > 0 {
+		t.Error("one hot row was soon shared again")
 	}
 }

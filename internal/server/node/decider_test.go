@@ -26,6 +26,15 @@ type decider struct {
 	*bench
 	*adjudicator.Adjudicator
 	entries []commitlog.Entry
+	// ticking, if set, is since when real time has been passing for it.
+	ticking time.Time
+}
+
+func (d *decider) Now() time.Duration {
+	if d.ticking.IsZero() {
+		return d.Time
+	}
+	return d.Time + time.Since(d.ticking)
 }
 
 func (r *traffic) newDecider(t testing.TB, reruns adjudicator.Reruns) *decider {

@@ -178,6 +178,10 @@ var guardedSchema = workload.Schema + "ALTER TABLE accounts ADD CHECK (balance <
 
 // load returns a store that has Ferrolink's tables at the dawn.
 func load(t testing.TB, sql *session.Engine, schema string, cards int) *store.Store {
+	return storeOf(t, actortest.NewEnv(t), loadDatabase(t, sql, schema, cards))
+}
+
+func loadDatabase(t testing.TB, sql *session.Engine, schema string, cards int) *txntest.Database {
 	db := txntest.New(txntest.Options{})
 	client := connect(t, sql, db)
 	client.Query([]byte(schema))
@@ -187,11 +191,11 @@ func load(t testing.TB, sql *session.Engine, schema string, cards int) *store.St
 		INSERT INTO accounts SELECT i, 0 FROM generate_series(1, 3300) i;
 		INSERT INTO fares SELECT i, 100 + 20 * i FROM generate_series(1, 12) i;
 		INSERT INTO gates SELECT i, i %% 12 + 1, (i - 1) %% 3000 + 1 FROM generate_series(1, 9000) i`, 2000+cards))
-	return storeOf(t, db)
+	return db
 }
 
 // storeOf returns a store that has a database's rows at the dawn.
-func storeOf(t testing.TB, db *txntest.Database) *store.Store {
+func storeOf(t testing.TB, env *actortest.Env, db *txntest.Database) *store.Store {
 	const families, indexes = 4 * keys.FirstUserTable, 3
 	var rows []keys.Write
 	for i := range families * (1 + indexes) {
@@ -208,7 +212,6 @@ func storeOf(t testing.TB, db *txntest.Database) *store.Store {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { engine.Close() })
-	env := actortest.NewEnv(t)
 	s, err := store.Open(env, engine, time.Hour)
 	if err != nil {
 		t.Fatal(err)
