@@ -149,7 +149,8 @@ func (g *Gateway) completeRounds(frontier clock.Timestamp) {
 }
 
 func (g *Gateway) expireAwaits(view *cluster.View, now time.Duration) {
-	refuse := func(call *awaitCall) bool { return g.refuseAwait(call, view, now) }
+	well := g.trouble(true) == "" && !g.stopped
+	refuse := func(call *awaitCall) bool { return !(well && call.isPatient(now)) && g.refuseAwait(call, view, now) }
 	g.unasked, g.answered = slices.DeleteFunc(g.unasked, refuse), slices.DeleteFunc(g.answered, refuse)
 	for _, r := range g.rounds {
 		r.calls = slices.DeleteFunc(r.calls, refuse)
@@ -160,11 +161,18 @@ func (g *Gateway) expireAwaits(view *cluster.View, now time.Duration) {
 	}
 }
 
+func (call *awaitCall) cancelled() bool { return call.ctx != nil && call.ctx.Err() != nil }
+
+// isPatient reports whether only the node's trouble could end the call now.
+func (call *awaitCall) isPatient(now time.Duration) bool {
+	return now <= min(call.deadline, call.due) && call.maxLag == 0 && !call.cancelled()
+}
+
 // refuseAwait ends a call that has waited enough, or that the node's trouble makes hopeless.
 func (g *Gateway) refuseAwait(call *awaitCall, view *cluster.View, now time.Duration) bool {
 	switch trouble := g.trouble(call.toCommit); {
 	case now > call.deadline, g.overdue(call.due, now):
-	case g.stopped, g.lagsBeyond(call.maxLag), call.ctx != nil && call.ctx.Err() != nil:
+	case g.stopped, g.lagsBeyond(call.maxLag), call.cancelled():
 	case trouble == "":
 		return false
 	case trouble == view.Trouble && now < view.TroubleSince+grace[trouble]:

@@ -28,6 +28,8 @@ type submissions struct {
 	// pending[i] is request firstID+i, or nil once that is settled.
 	pending []*submitCall
 	firstID uint64
+	// Before reviewAt no pending request can be due for anything, so the sweep need not touch each.
+	reviewAt time.Duration
 	// voided are settled requests whose sessions have yet to be woken, oldest first.
 	voided []voidedCall
 	hedging
@@ -97,7 +99,7 @@ func (g *Gateway) submit(call *submitCall) {
 	call.ID, call.submitted = g.firstID+uint64(len(g.pending)), g.env.Now()
 	call.aheadUntil = 0
 	call.verdict, call.sent = adjudicator.Verdict{}, g.following == g.epoch.Number && len(g.streams) > 0
-	g.pending = append(g.pending, call)
+	g.pending, g.reviewAt = append(g.pending, call), min(g.reviewAt, call.reviewAt())
 	g.inFlight.Add(1)
 	g.inFlightBytes.Add(int64(call.size))
 	if !call.sent {
@@ -180,6 +182,7 @@ func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
 	}
 	if verdict.Ruling == adjudicator.Waiting {
 		call.noteWaiting()
+		g.reviewAt = 0
 		return
 	}
 	if call.verdict = *verdict; g.isFinal(call) {
@@ -243,13 +246,25 @@ func (g *Gateway) wakeVoided(now time.Duration) time.Duration {
 	return sweepEvery
 }
 
+// reviewAt returns when the sweep may first have to withdraw the request or give it up, unless the node is in trouble.
+func (call *submitCall) reviewAt() time.Duration {
+	if call.metLock || call.maxLag != 0 {
+		return 0
+	}
+	return min(call.deadline, call.due)
+}
+
 func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
-	g.settleEach(func(call *submitCall) bool {
-		g.withdrawIfDue(call, now)
-		late := now > call.deadline || g.overdue(call.due, now)
-		return (hopeless || late || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
-	})
+	if hopeless || now >= g.reviewAt {
+		g.reviewAt = now + waitTimeout
+		g.settleEach(func(call *submitCall) bool {
+			g.withdrawIfDue(call, now)
+			g.reviewAt = min(g.reviewAt, call.reviewAt())
+			late := now > call.deadline || g.overdue(call.due, now)
+			return (hopeless || late || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
+		})
+	}
 	settled := slices.IndexFunc(g.pending, func(call *submitCall) bool { return call != nil })
 	if settled < 0 {
 		settled = len(g.pending)
