@@ -17,9 +17,19 @@ func prepareUDP(fd int) (buffer int) {
 	// PROBE forbids fragments, and ignores ICMP about sizes, which anybody could forge.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1)
 	doubled, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	return doubled / 2
 }
+
+// The kernel's work is mostly by the packet. So datagrams of one size go through it as one message, a train, which it
+// or the network card cuts up, and it may hand over several that have arrived as one too. On the wire nothing differs.
+const (
+	// These keep a train below the kernel's limits of 64 segments and 64 KiB.
+	maxTrain, maxTrainBytes = 40, 64 << 10
+	// maxSent bounds the datagrams of one sendmmsg.
+	maxSent = 4 * maxTrain
+)
 
 // messages are the arguments of sendmmsg and recvmmsg.
 type messages struct {
@@ -27,14 +37,23 @@ type messages struct {
 		unix.Msghdr
 		length uint32
 	}
-	vectors [udpBatch]unix.Iovec
+	// Each of controls has the size of a train's datagrams, in 16 bits for sending and 32 for receiving.
+	controls [udpBatch]struct {
+		unix.Cmsghdr
+		size [8]byte
+	}
+	vectors [maxSent]unix.Iovec
 }
 
-func (m *messages) set(i int, data []byte) {
-	m.vectors[i].Base = unsafe.SliceData(data)
-	m.vectors[i].SetLen(len(data))
-	m.headers[i].Iov = &m.vectors[i]
-	m.headers[i].SetIovlen(1)
+// set makes message i of some buffers, with the vectors from first on.
+func (m *messages) set(i, first int, buffers ...[]byte) {
+	for j, data := range buffers {
+		m.vectors[first+j].Base = unsafe.SliceData(data)
+		m.vectors[first+j].SetLen(len(data))
+	}
+	m.headers[i].Iov, m.headers[i].Control = &m.vectors[first], (*byte)(unsafe.Pointer(&m.controls[i]))
+	m.headers[i].SetIovlen(len(buffers))
+	m.headers[i].SetControllen(0)
 }
 
 func (m *messages) call(trap, fd uintptr, count int) (int, unix.Errno) {
@@ -42,50 +61,91 @@ func (m *messages) call(trap, fd uintptr, count int) (int, unix.Errno) {
 	return int(n), errno
 }
 
-// newUDPReader returns a function that passes on up to udpBatch datagrams without waiting, and returns how many.
+// newUDPReader returns a function that passes on the datagrams of up to udpBatch messages without waiting, and returns how many messages.
 func newUDPReader(handle func([][]byte)) func(fd uintptr) int {
-	m, buffers, batch := new(messages), new([udpBatch][maxUDP]byte), make([][]byte, udpBatch)
+	m, buffers, used := new(messages), new([udpBatch][maxTrainBytes]byte), udpBatch
+	var batch [][]byte
 	for i := range buffers {
-		m.set(i, buffers[i][:])
+		m.set(i, i, buffers[i][:])
 	}
 	return func(fd uintptr) int {
+		for i := range used {
+			m.headers[i].SetControllen(unix.CmsgSpace(4))
+		}
 		n, errno := m.call(unix.SYS_RECVMMSG, fd, udpBatch)
-		if errno != 0 {
+		if used, batch = max(n, 0), batch[:0]; errno != 0 {
 			return 0
 		}
 		for i := range n {
-			batch[i] = buffers[i][:m.headers[i].length]
+			data, size := buffers[i][:m.headers[i].length], maxTrainBytes
+			if c := &m.controls[i]; m.headers[i].Controllen > 0 && c.Level == unix.SOL_UDP && c.Type == unix.UDP_GRO {
+				size = max(int(binary.NativeEndian.Uint32(c.size[:])), 1)
+			}
+			for first := true; first || len(data) > 0; first = false {
+				batch = append(batch, data[:min(len(data), size, maxUDP)])
+				data = data[min(len(data), size):]
+			}
 		}
-		handle(batch[:n])
+		handle(batch)
 		return n
 	}
 }
 
+// udpSender sends to one address.
+type udpSender struct {
+	messages
+	// longest is maxTrain, or 1 once the kernel has refused a train, as it does for a card that makes no checksums.
+	longest int
+	rest    [][]byte
+}
+
 func senderOn(conn *net.UDPConn, to netip.AddrPort) func([][]byte) {
-	m := new(messages)
+	s := &udpSender{longest: maxTrain}
 	name, size := socketAddress(to)
-	for i := range m.headers {
-		m.headers[i].Name, m.headers[i].Namelen = (*byte)(name), size
-	}
-	var rest [][]byte
-	send := func(fd uintptr) {
-		for len(rest) > 0 {
-			count := min(len(rest), udpBatch)
-			for i, datagram := range rest[:count] {
-				m.set(i, datagram)
-			}
-			n, errno := m.call(unix.SYS_SENDMMSG, fd, count)
-			if errno != 0 {
-				n = 1 // The first is refused, perhaps for its size. The others may still go.
-			}
-			rest = rest[n:]
-		}
+	for i := range s.headers {
+		s.headers[i].Name, s.headers[i].Namelen = (*byte)(name), size
 	}
 	raw, _ := conn.SyscallConn() // It fails only for a nil conn.
+	send := s.send
 	return func(datagrams [][]byte) {
-		rest = datagrams
+		s.rest = datagrams
 		_ = raw.Control(send) // It fails only once the port is closed.
 	}
+}
+
+func (s *udpSender) send(fd uintptr) {
+	for len(s.rest) > 0 {
+		n, errno := s.call(unix.SYS_SENDMMSG, fd, s.fill())
+		if errno != 0 && errno != unix.EAGAIN && errno != unix.ENOBUFS && s.headers[0].Iovlen > 1 {
+			s.longest = 1
+			continue
+		} else if errno != 0 {
+			n = 1 // The first is refused, perhaps for its size. The others may still go.
+		}
+		for i := range n {
+			s.rest = s.rest[s.headers[i].Iovlen:]
+		}
+	}
+}
+
+// fill makes messages of the next datagrams, and returns how many.
+func (s *udpSender) fill() (count int) {
+	next := s.rest[:min(len(s.rest), maxSent)]
+	for first := 0; first < len(next) && count < udpBatch; count++ {
+		size, end := len(next[first]), first+1
+		for 0 < size && size <= maxUDP && end < min(len(next), first+s.longest) && len(next[end]) == size {
+			end++
+		}
+		if s.set(count, first, next[first:end]...); end > first+1 {
+			c := &s.controls[count]
+			c.Level, c.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+			c.SetLen(unix.CmsgLen(2))
+			binary.NativeEndian.PutUint16(c.size[:], uint16(size))
+			s.headers[count].SetControllen(unix.CmsgSpace(2))
+		}
+		first = end
+	}
+	return count
 }
 
 func socketAddress(a netip.AddrPort) (unsafe.Pointer, uint32) {
