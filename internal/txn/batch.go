@@ -4,10 +4,12 @@ import (
 	"context"
 	"sync"
 	"time"
+	"unsafe"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/poison"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/txn/admission"
 )
@@ -60,6 +62,8 @@ type Caller interface {
 	Template() *Template
 	// NoteRead follows a ReadOnly transaction that was Simple. It returns the Template for others like it, or nil if a batch is not to make them.
 	NoteRead(template []byte) *Template
+	// PrefetchCall asks the processor for the memory that a call is about to need.
+	PrefetchCall()
 	// StartCall begins a transaction, if its template is placed at the adjudicator, or is simple.
 	StartCall(Batch, *Call) Start
 	// CallAnswer returns the answer of a call that is done. It reports false if the log has brought none.
@@ -205,6 +209,19 @@ func (s *session) NoteRead(template []byte) *Template {
 		return nil
 	}
 	return t
+}
+
+// PrefetchCall implements Caller.
+func (s *session) PrefetchCall() {
+	prefetch.Line(s)
+	prefetch.Line(&s.arrived)
+	prefetch.Whole(&s.admitted)
+	prefetch.Line(&s.last)
+	prefetch.Line(&s.place.tries)
+	prefetch.Line(&s.aside.tries)
+	prefetch.Whole(&s.batched)
+	prefetch.Whole(s.submitting)
+	prefetch.Whole(unsafe.SliceData(s.programBuffer))
 }
 
 // StartCall implements Caller.

@@ -39,8 +39,9 @@ type loan struct {
 	pattern      *pattern
 	requestBytes int
 	// returned gets one signal for each loan.
-	returned        chan struct{}
-	onInput, onDone func()
+	returned chan struct{}
+	// enlist is called when it has input, and when its call is done.
+	enlist func()
 }
 
 func (l *loan) pass(from, to holder) bool { return l.holder.CompareAndSwap(uint32(from), uint32(to)) }
@@ -71,7 +72,7 @@ func (c *conn) joinLoop() {
 	if socket, ok := c.socket.(nowait.Lendable); ok && len(loops) > 0 {
 		l := loops[int(c.id)%len(loops)]
 		c.loan.loop, c.loan.socket, c.loan.returned = l, socket, make(chan struct{}, 1)
-		c.loan.onInput, c.loan.onDone = func() { l.takeInput(c) }, func() { l.answer(c) }
+		c.loan.enlist = func() { l.due = append(l.due, c) }
 	}
 }
 
@@ -94,7 +95,7 @@ func (c *conn) lend() bool {
 	if l.recalled.Swap(false) {
 		return true
 	}
-	if !c.session.Lend(l.onDone) || !l.socket.Lend(l.loop.set, l.onInput) {
+	if !c.session.Lend(l.enlist) || !l.socket.Lend(l.loop.set, l.enlist) {
 		return false
 	}
 	// The loop hears only of input that is yet to come, and TLS may have some in its own buffer.

@@ -3,8 +3,11 @@ package pgwire
 import (
 	"errors"
 	"runtime"
+	"slices"
 	"time"
+	"unsafe"
 
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/transport/nowait"
 	"tidewater/internal/txn"
 )
@@ -25,6 +28,8 @@ type loop struct {
 	set    *nowait.Set
 	batch  txn.Batch
 	bell   chan struct{}
+	// due are the connections that a Poll or a Deliver has just named.
+	due []*conn
 	matcher
 	// in and out stand in for each connection's buffers, which are not in the processor's cache.
 	in  [maxLoopBytes]byte
@@ -68,37 +73,71 @@ func (l *loop) ring() {
 func (l *loop) run() {
 	timer := time.NewTimer(round)
 	defer timer.Stop()
-	for due := true; !l.server.loopsStopped.Load(); {
-		more := due && l.set.Poll()
+	for polls := true; !l.server.loopsStopped.Load(); {
+		more := polls && l.set.Poll()
+		l.takeInputs()
 		l.batch.Submit()
 		pending := l.batch.Deliver()
+		l.visit((*loop).answer)
 		l.batch.Submit() // Rows have led to requests, and an answer may have had one waiting behind it.
 		switch {
 		case more:
 		case pending < busyLoop:
 			l.set.Listen()
 			<-l.bell
-			due = true
+			polls = true
 		default:
-			if due {
+			if polls {
 				timer.Reset(round << min(pending/crowdedLoop, 1))
 			}
 			select {
 			case <-l.bell:
-				due = false
+				polls = false
 			case <-timer.C:
-				due = true
+				polls = true
 			}
 		}
 	}
 }
 
-// takeInput is called when a lent connection has input. If the loop has the connection already, the input waits for the answer.
-func (l *loop) takeInput(c *conn) {
-	if c.loan.pass(nobody, theLoop) {
-		defer l.survive(c)
-		l.serveNext(c)
+// takeInputs serves the lent connections that have input. If the loop has one already, its input waits for the answer.
+func (l *loop) takeInputs() {
+	for _, c := range l.due {
+		prefetch.Line(&c.loan.holder)
 	}
+	l.due = slices.DeleteFunc(l.due, func(c *conn) bool { return !c.loan.pass(nobody, theLoop) })
+	l.visit((*loop).takeInput)
+}
+
+func (l *loop) takeInput(c *conn) {
+	defer l.survive(c)
+	l.serveNext(c)
+}
+
+// visit attends to the connections that are due. None of their memory is in the processor's cache, and each part leads to the
+// next. So it asks for one part of several connections at a time.
+func (l *loop) visit(attend func(*loop, *conn)) {
+	const together = 8
+	for conns := range slices.Chunk(l.due, together) {
+		for _, c := range conns {
+			prefetch.Whole(c)
+		}
+		for _, c := range conns {
+			prefetch.Whole(c.session)
+			prefetch.Whole(unsafe.SliceData(c.in))
+			for i := range c.loan.routes[:min(len(c.loan.routes), 4)] {
+				prefetch.Whole(&c.loan.routes[i])
+			}
+		}
+		for _, c := range conns {
+			c.session.PrefetchCall()
+		}
+		for _, c := range conns {
+			attend(l, c)
+		}
+	}
+	clear(l.due)
+	l.due = l.due[:0]
 }
 
 // survive keeps a bug that one connection meets from ending the others.

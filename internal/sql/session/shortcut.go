@@ -240,6 +240,9 @@ func (a *Arguments) Add(params []Param, results Formats) {
 	a.encoded = closeSized(appendArguments(append(a.encoded, 0), params, results), start, 0)
 }
 
+// PrefetchCall is that of a txn.Caller.
+func (s *Session) PrefetchCall() { s.txn.PrefetchCall() }
+
 // StartCall takes a shortcut. If it reports false, the session must be reclaimed and given the request.
 func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
 	appendTime(a.encoded[:0], s.db.TimeOfDay())

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater/internal/base/prefetch"
 )
 
 // Set is an epoll set for lent connections. It belongs to one goroutine.
@@ -62,6 +64,7 @@ func (s *Set) Poll() (more bool) {
 	s.poller.mu.Lock()
 	for i := range events {
 		s.sockets[i] = s.poller.sockets[events[i].Fd]
+		prefetch.Whole(s.sockets[i])
 	}
 	s.poller.mu.Unlock()
 	for i, socket := range s.sockets[:len(events)] {
