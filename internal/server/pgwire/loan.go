@@ -66,11 +66,12 @@ func (l *loan) release() {
 	}
 }
 
-// joinLoop chooses the loop to which the connection will be lent, if any.
+// joinLoop chooses the loop to which the connection will be lent, if any. The caller holds the server's lock.
 func (c *conn) joinLoop() {
 	loops := c.server.loops
 	if socket, ok := c.socket.(nowait.Lendable); ok && len(loops) > 0 {
-		l := loops[int(c.id)%len(loops)]
+		l := chooseLoop(loops)
+		l.members++
 		c.loan.loop, c.loan.socket, c.loan.returned = l, socket, make(chan struct{}, 1)
 		c.loan.enlist = func() { l.due = append(l.due, c) }
 	}

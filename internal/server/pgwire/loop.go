@@ -17,8 +17,10 @@ const (
 	// A round costs a message to the adjudicator and a trip to each store, however few share them. So with crowdedLoop it lasts twice as long.
 	busyLoop, crowdedLoop = 48, 256
 	round                 = 2 * time.Millisecond
-	// One loop can serve about as much as the rest of a node does with processorsPerLoop.
-	processorsPerLoop = 8
+	// Each loop in use has rounds of its own to pay for. So a node spreads its connections over one for each processorsPerLoop, and takes
+	// on more only when those have fullLoop each: with a distant site to wait for, so many can keep a loop half busy.
+	processorsPerLoop, leastProcessorsPerLoop = 8, 2
+	fullLoop                                  = 2000
 )
 
 // loop serves, on one goroutine, the requests that have routes on the connections that are lent to it. It never waits for any of
@@ -28,6 +30,8 @@ type loop struct {
 	set    *nowait.Set
 	batch  txn.Batch
 	bell   chan struct{}
+	// members counts its connections. The server's lock guards it.
+	members int
 	// due are the connections that a Poll or a Deliver has just named.
 	due []*conn
 	matcher
@@ -38,7 +42,7 @@ type loop struct {
 
 // startLoops starts those that the server is to have. It does without if it must.
 func (s *Server) startLoops() {
-	for s.opts.Poller != nil && len(s.loops)*processorsPerLoop < runtime.GOMAXPROCS(0) {
+	for s.opts.Poller != nil && len(s.loops)*leastProcessorsPerLoop < runtime.GOMAXPROCS(0) {
 		l := &loop{server: s, bell: make(chan struct{}, 1)}
 		var err error
 		if l.set, err = s.opts.Poller.NewSet(l.ring); err != nil {
@@ -51,6 +55,18 @@ func (s *Server) startLoops() {
 		s.loops = append(s.loops, l)
 		s.looping.Go(l.run)
 	}
+}
+
+// chooseLoop returns the one for a new connection.
+func chooseLoop(loops []*loop) *loop {
+	best := loops[0]
+	for i, l := range loops {
+		spare := l.members == 0 && i*processorsPerLoop >= len(loops)*leastProcessorsPerLoop
+		if l.members < best.members && (!spare || best.members >= fullLoop) {
+			best = l
+		}
+	}
+	return best
 }
 
 // stopLoops follows the end of the last connection.

@@ -171,7 +171,9 @@ func (s *Server) admit(nc net.Conn) {
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		delete(s.conns, c.id)
+		if delete(s.conns, c.id); c.loan.loop != nil {
+			c.loan.loop.members--
+		}
 	})
 }
 
