@@ -162,15 +162,15 @@ func (l *Lab) spawn(n Node) (<-chan int, error) {
 	return exited, os.Rename(pidFile.Name(), n.PIDFile)
 }
 
-// threadsPerNode is a node's share of the cores, rounded up. If each took the whole
-// machine for its own, their schedulers and collectors would spend it looking for work.
+// threadsPerNode is half as many again as a node's share of the cores, since the adjudicator's node needs more than its
+// share. If each took the whole machine for its own, their schedulers and collectors would spend it looking for work.
 // GOMAXPROCS in the environment overrides this.
 func (l *Lab) threadsPerNode() int {
 	cores := runtime.NumCPU()
 	if l.Cores > 0 {
 		cores = min(cores, l.Cores)
 	}
-	return max(2, (cores+len(l.Nodes)-1)/len(l.Nodes))
+	return max(2, (cores*3/2+len(l.Nodes)-1)/len(l.Nodes))
 }
 
 func (n Node) awaitListening(exited <-chan int) error {

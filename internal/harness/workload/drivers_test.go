@@ -126,11 +126,11 @@ func TestGeneratorsNeeded(t *testing.T) {
 		plan Plan
 		want int
 	}{
-		{Plan{Rate: 50_000, Connections: 10_060}, 1},
-		{Plan{Rate: 50_000, Connections: files}, 2},
-		{Plan{Rate: 150_000, Connections: 48_000}, 3},
-		{Plan{Rate: 350_000, Connections: 1000}, 4},
-		{Plan{Rate: 150_000, Connections: 1000, StockPgx: true}, 3},
+		{Plan{Rate: 40_000, Connections: 8_060}, 1},
+		{Plan{Rate: 40_000, Connections: files}, 2},
+		{Plan{Rate: 150_000, Connections: 88_000}, 5},
+		{Plan{Rate: 350_000, Connections: 1000}, 8},
+		{Plan{Rate: 150_000, Connections: 1000, StockPgx: true}, 4},
 		{Plan{Loads: []Load{{Rate: 1000, Connections: 30_000}}}, 2},
 	} {
 		if got := c.plan.generatorsNeeded(files); got != c.want && canPoll {

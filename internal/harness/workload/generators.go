@@ -20,8 +20,8 @@ import (
 
 const (
 	// generatorRate is the most statements a second that one process is given by default. It leaves the busiest
-	// site's loop half idle.
-	generatorRate = 100_000
+	// site's loop idle for a third of its time, even where a statement takes it 32 µs.
+	generatorRate = 45_000
 	// startLead gives every generator time to hear when the run starts.
 	startLead = 100 * time.Millisecond
 )
@@ -31,9 +31,6 @@ func (p *Plan) generatorsNeeded(connectionsEach int) int {
 	connections, rate := p.Connections+p.StormClients, p.statementRate()
 	for _, l := range p.Loads {
 		connections += l.Connections + l.Clients
-	}
-	if p.driver(true) != byLoop {
-		rate *= 2
 	}
 	// Shares are rounded, so a process may get a few connections more than its own.
 	each := max(1, connectionsEach-siteCount*(2+len(p.Loads)))
