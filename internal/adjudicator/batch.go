@@ -17,11 +17,16 @@ const maxBatch = 64
 
 // batch has the requests that are to be decided next, and their weight.
 type batch struct {
-	txns   []*txn
-	weight int
+	txns []*txn
+	// slight is the part of the weight that is not worth sharing.
+	weight, slight int
 }
 
-func (b *batch) add(x *txn) { b.txns, b.weight = append(b.txns, x), b.weight+x.weight() }
+func (b *batch) add(x *txn) {
+	if b.txns, b.weight = append(b.txns, x), b.weight+x.weight(); x.isSlight() {
+		b.slight += x.weight()
+	}
+}
 
 // joinBatch reports whether the transaction will be decided with the next batch.
 func (t *term) joinBatch(x *txn) bool {
@@ -43,14 +48,15 @@ func (t *term) decideBatch() (spent time.Duration) {
 	if len(b.txns) == 0 {
 		return 0
 	}
-	if threads := t.threadsFor(len(b.txns), b.weight); threads > 1 {
-		for _, x := range b.txns {
-			if x.suitsAnyThread() {
-				x.fetching = 0
-				t.stretch.add(job{txn: x}, x.weight(), x.bucket())
+	if threads := t.threadsFor(len(b.txns), b.weight-b.slight); threads > 1 {
+		b.txns = slices.DeleteFunc(b.txns, func(x *txn) bool {
+			if !x.suitsAnyThread() || x.isSlight() {
+				return false
 			}
-		}
-		b.txns = slices.DeleteFunc(b.txns, (*txn).suitsAnyThread)
+			x.fetching = 0
+			t.stretch.add(job{txn: x}, x.weight(), x.bucket())
+			return true
+		})
 		spent = t.runStretch(threads)
 	}
 	for txns := range slices.Chunk(b.txns, maxBatch) {
@@ -85,6 +91,11 @@ func (x *txn) suitsAnyThread() bool {
 		return false
 	}
 	return x.rerunnable && !x.altersSchema() && staged.RoleOf(x.writes) == staged.Ordinary
+}
+
+// isSlight reports whether the transaction will most likely need only a few deltas, which cost less than to pass it to another processor.
+func (x *txn) isSlight() bool {
+	return len(x.deltas) > 0 && x.attempt != aborted && x.weight() <= 4*leastWeight && !x.thread.t.Threads.Always
 }
 
 func (x *txn) weight() int {
