@@ -43,6 +43,8 @@ type call struct {
 	routine *routine
 	// fetches counts the times that it has been set aside.
 	fetches int
+	// work is that of its last run.
+	work time.Duration
 	// postponedAt is when it last began to wait for a budget, or 0.
 	postponedAt time.Duration
 	// listed are the keys that follow from its arguments, and hashes theirs. They last as long as its batch.
@@ -258,6 +260,7 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	result := r.run(source, t.calls.schema, c.Arguments, allowed)
 	if result != nil {
 		th.charge(result.Work)
+		c.work = result.Work
 		r.costly = result.Work >= cheapWork
 	}
 	switch {
@@ -323,7 +326,7 @@ func (t *term) commitCall(c *call, result *Result, floor clock.Timestamp) {
 	t.sampleCall(c, result.Writes)
 	commit := c.commit(result)
 	t.record(&commit, result.Locked, floor)
-	c.routine.noteCommit(&commit)
+	c.noteCommit(&commit)
 	t.Counters.TypedCalls.Add(1)
 }
 

@@ -21,7 +21,7 @@ type routine struct {
 	instances []*instance
 	// preparing says that slow work is being done for it on another goroutine. Meanwhile only its Program is called.
 	preparing bool
-	// weight is that of its last call.
+	// weight is that of its heavier recent calls. Until one has committed it is high, so that no stretch turns out far too long.
 	weight int
 	// rests counts the calls that are to take the ordinary way untried. nextRest is how many follow the next run that needs more than keys.
 	rests, nextRest int
@@ -29,8 +29,10 @@ type routine struct {
 	waiting, postponed []call
 }
 
-func (r *routine) noteCommit(c *commitlog.Commit) {
-	r.nextRest, r.weight = 0, max(2*len(c.Writes)-2, leastWeight)
+// noteCommit tells a call's routine of its commit.
+func (c *call) noteCommit(commit *commitlog.Commit) {
+	r := c.routine
+	r.nextRest, r.weight = 0, max(2*len(commit.Writes)-2, int(c.work/workPerWeight), r.weight*3/4, leastWeight)
 }
 
 // instance is one thread's Routine for a template.
@@ -124,7 +126,7 @@ func (t *term) openRoutine(template []byte) *routine {
 	if s.bytes += len(template); s.byTemplate == nil || len(s.byTemplate) == maxTemplates || s.bytes > streamTemplateBytes {
 		s.byTemplate, s.bytes = map[string]*routine{}, len(template)
 	}
-	r := &routine{template: bytes.Clone(template), instances: make([]*instance, len(t.threads)), weight: leastWeight}
+	r := &routine{template: bytes.Clone(template), instances: make([]*instance, len(t.threads)), weight: stretchWeight / maxBatch}
 	if t.threads[0].instance(r).broken {
 		r = nil
 	}

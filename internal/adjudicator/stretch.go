@@ -232,7 +232,7 @@ func (t *term) rememberStretch() {
 func (t *term) logStretch() {
 	for _, d := range t.stretch.order.commits {
 		if t.logCommit(&d.Commit, d.locked); d.call != nil {
-			d.call.routine.noteCommit(&d.Commit)
+			d.call.noteCommit(&d.Commit)
 		}
 	}
 }
