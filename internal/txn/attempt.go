@@ -88,6 +88,8 @@ type attempt struct {
 	steps   int
 	// ahead has the untracked rows of the last Prefetch.
 	ahead map[string][]byte
+	// lastKeys has, for some tables, the columns above which the snapshot has no key.
+	lastKeys map[keys.Table][]byte
 	// few is where a few rows are read without allocating.
 	few [4]recent.Row
 }
@@ -260,7 +262,7 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 			rows, places = append(rows, recent.Row{Key: a.rows[i].Key}), append(places, i)
 		}
 	}
-	switch err := a.fillWithin(rows, maxPrefetchBytes); {
+	switch err := a.fetchAhead(rows); {
 	case err == errTooMuch:
 		a.prefetchedTooMuch = true
 		return nil

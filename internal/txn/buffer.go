@@ -20,6 +20,10 @@ type Buffer struct {
 	// made by the first scan that needs it.
 	byHash      map[uint64]int32
 	byPartition map[recent.Partition][]firstWrite
+	// fixedByHash, if not nil, takes the place of byHash for the rows that never move. It never changes.
+	fixedByHash map[uint64]int32
+	// lastFound is where find last succeeded. Rows are mostly used in the order in which they were fetched.
+	lastFound int
 	// spareIndex is an empty map for byHash, or nil.
 	spareIndex map[uint64]int32
 	// undo has what each write replaced, from the first savepoint on.
@@ -104,11 +108,22 @@ func (b *Buffer) find(key keys.Key) int {
 		}
 		return -1
 	}
-	i := int(b.byHash[key.Hash()]) - 1
-	for i >= 0 && !bytes.Equal(b.rows[i].Key, key) {
-		i = int(b.rows[i].sameHash) - 1
+	for i, tag := b.lastFound, tagOf(key); i < min(b.lastFound+2, len(b.rows)); i++ {
+		if r := &b.rows[i]; r.tag == tag && bytes.Equal(r.Key, key) {
+			b.lastFound = i
+			return i
+		}
 	}
-	return i
+	hash := key.Hash()
+	for _, index := range [...]map[uint64]int32{b.byHash, b.fixedByHash} {
+		for i := int(index[hash]) - 1; i >= 0; i = int(b.rows[i].sameHash) - 1 {
+			if bytes.Equal(b.rows[i].Key, key) {
+				b.lastFound = i
+				return i
+			}
+		}
+	}
+	return -1
 }
 
 // touch returns the index of the key's row, which it adds if need be.
@@ -141,10 +156,16 @@ func (b *Buffer) indexFrom(first int) {
 	}
 }
 
-// reindex follows the removal of some rows. moved has the new places of the written ones that came after those.
-func (b *Buffer) reindex(moved map[int32]int32) {
+// reindex follows the removal of some rows, of which none is among the first fixed. moved has the new places of the written ones.
+func (b *Buffer) reindex(fixed int, moved map[int32]int32) {
+	if b.byHash != nil && b.fixedByHash == nil {
+		all := b.rows
+		b.rows, b.byHash = all[:fixed], make(map[uint64]int32, fixed)
+		b.indexFrom(0)
+		b.rows, b.fixedByHash, b.byHash = all, b.byHash, map[uint64]int32{}
+	}
 	clear(b.byHash)
-	if b.indexFrom(0); len(moved) == 0 {
+	if b.indexFrom(fixed); len(moved) == 0 {
 		return
 	}
 	b.undo = slices.Clone(b.undo) // A clone of the attempt may share it.

@@ -455,6 +455,7 @@ func (s *session) startLocking(st *statement, p *pass) error {
 func (a *attempt) clone() attempt {
 	c := *a
 	c.rows, c.byHash, c.byPartition = slices.Clone(a.rows), maps.Clone(a.byHash), nil
+	c.ahead, c.lastKeys = nil, nil
 	c.spans, c.relies = slices.Clone(a.spans), slices.Clone(a.relies)
 	for i := range c.rows {
 		c.rows[i].inPartition = false

@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/recent"
-	"tidewater/internal/storage/store"
 	"tidewater/internal/txn/spill"
 )
 
@@ -49,8 +48,8 @@ type overflow struct {
 	overflowCount
 	// marks has what each undo of an overflowRow goes back to.
 	marks []overflowCount
-	// No row before firstLoose ever moves. The others are next thinned out when there are thinAt rows, or when about
-	// half have become needless. A wide one counts as several.
+	// No row before firstLoose ever moves. The others are next thinned out when there are thinAt rows, where a wide one
+	// that has become needless counts as several.
 	firstLoose, thinAt, needless int
 	// arenaBytes is what earlier arenas have given to the rows before firstLoose.
 	arenaBytes int
@@ -67,13 +66,16 @@ type overflowCount struct {
 
 // overflowedTable sums up all of a table's writes that have been in the log, undone or not.
 type overflowedTable struct {
-	// replaced counts the updates and deletions.
-	replaced int
+	// replaced counts the updates and deletions, and inserted the rest.
+	replaced, inserted int
 	// least and greatest are the bounds of the keys' columns.
 	least, greatest []byte
 	// reused says that some key was read, or written twice.
 	reused bool
 }
+
+// looseRows are gathered between two thinnings. They fit in the processor's cache, and are several times what is fetched ahead.
+const looseRows = 8 << 10
 
 // overflowRow marks the undo of all writes that have overflowed since.
 const overflowRow = -2
@@ -108,16 +110,20 @@ func (a *attempt) overflows(key keys.Key) bool {
 func (s *session) beginOverflow() {
 	s.overflow = overflow{
 		log: spill.New(s.g.OpenScratch, s.g.Sizes.RunBytes), tables: map[keys.Table]*overflowedTable{},
-		firstLoose: len(s.rows), thinAt: len(s.rows) + s.g.Sizes.WholeWrites, arenaBytes: s.arena.Size(), firstSpilled: firstCommand + s.finished,
+		firstLoose: len(s.rows), thinAt: len(s.rows), arenaBytes: s.arena.Size(), firstSpilled: firstCommand + s.finished,
 	}
 	s.arena = recent.Arena{}
 }
 
 // spill is Put for a key that overflows.
 func (a *attempt) spill(op keys.Op, key keys.Key, value []byte) error {
-	was, found, err := a.overflowed(key, Present)
-	if err != nil {
-		return err
+	var was keys.Write
+	// The key of an insertion is absent, so it can be in the log only if something has been deleted.
+	if t := a.tables[key.Table()]; op != keys.Insert || t != nil && t.replaced > 0 {
+		var err error
+		if was, _, err = a.overflowed(key, Present); err != nil {
+			return err
+		}
 	}
 	if a.undoable && !a.overflowIsMarked {
 		a.undo, a.marks, a.overflowIsMarked = append(a.undo, undo{row: overflowRow}), append(a.marks, a.overflowCount), true
@@ -128,9 +134,7 @@ func (a *attempt) spill(op keys.Op, key keys.Key, value []byte) error {
 	if op == keys.Delete {
 		value = nil
 	}
-	if found {
-		a.count(&was, -1)
-	}
+	a.count(&was, -1)
 	a.used = true
 	return a.addToLog(keys.Write{Op: netOp(was.Op, op), Key: key, Value: value})
 }
@@ -148,6 +152,8 @@ func (a *attempt) addToLog(w keys.Write) error {
 	}
 	if w.Op != keys.Insert {
 		t.replaced++
+	} else {
+		t.inserted++
 	}
 	a.count(&w, 1)
 	err := a.log.Add(w, uint32(firstCommand+a.finished))
@@ -258,13 +264,15 @@ func (a *attempt) revertOverflow(to *overflow) {
 	}
 }
 
+func (a *attempt) window() int { return min(a.backing.(*session).g.Sizes.WholeWrites, looseRows) }
+
 // thinIfDue drops the loose rows whose keys have overflowed, and the older of those that were only fetched ahead.
 // Nobody may hold a row's index across it.
 func (a *attempt) thinIfDue() {
-	if a.log == nil || len(a.rows) < a.thinAt && a.needless < len(a.rows)/2+smallAttempt {
+	if a.log == nil || len(a.rows) < a.thinAt && a.needless < a.thinAt-a.firstLoose {
 		return
 	}
-	window := a.backing.(*session).g.Sizes.WholeWrites
+	window := a.window()
 	kept, lately, moved := a.rows[:a.firstLoose], len(a.rows)-window/2, map[int32]int32{}
 	a.arena = recent.Arena{}
 	for i := a.firstLoose; i < len(a.rows); i++ {
@@ -281,60 +289,8 @@ func (a *attempt) thinIfDue() {
 		a.keyBytes, a.valueBytes = a.keyBytes-len(r.Key), a.valueBytes-len(r.Value)
 	}
 	clear(a.rows[len(kept):])
-	a.rows, a.thinAt, a.needless = kept, 2*len(kept)+window, 0
-	a.reindex(moved)
-}
-
-// overflowedScan adds the log's writes to the pages of a scan.
-type overflowedScan struct {
-	cursor *spill.Cursor
-	// next has no key at the end. rest, if not nil, is what is left of the stores' last page.
-	next recent.Row
-	rest *store.Page
-}
-
-// scanOverflowed returns nil if the log has nothing in the table.
-func (a *attempt) scanOverflowed(q *store.Scan, asOf Command) *overflowedScan {
-	if a.tables[q.Span.Table] == nil || asOf != Present && asOf <= a.firstSpilled {
-		return nil
-	}
-	o := &overflowedScan{cursor: a.log.Scan(q.Span, q.Reverse, asOf.below())}
-	o.advance()
-	return o
-}
-
-func (o *overflowedScan) advance() {
-	w, seen := o.cursor.Next()
-	for w.Key != nil && !seen {
-		w, seen = o.cursor.Next()
-	}
-	o.next = recent.Row{Key: w.Key, Version: ownVersion, Value: w.Value}
-}
-
-// nextPage returns a scan's next page of the snapshot, and the log's rows in what that covers. It ends the page early if those are many.
-func (a *attempt) nextPage(o *overflowedScan, q *store.Scan, opts *ScanOptions) (page store.Page, own []recent.Row, err error) {
-	if o != nil && o.rest != nil {
-		page, o.rest, err = *o.rest, nil, a.proceed(a.steps)
-	} else {
-		page, err = a.scan(q, opts.Filter)
-	}
-	if o == nil || err != nil {
-		return page, nil, err
-	}
-	for size := 0; o.next.Key != nil && (!page.More || len(q.Before([]recent.Row{o.next}, page.Edge)) > 0); o.advance() {
-		if len(own) == q.Limit || size > maxPrefetchBytes {
-			edge := q.EdgeAfter(own[len(own)-1].Key)
-			before := q.Before(page.Rows, edge)
-			o.rest = &store.Page{Rows: page.Rows[len(before):], More: page.More, Edge: page.Edge}
-			return store.Page{Rows: before, More: true, Edge: edge}, own, nil
-		}
-		r := o.next
-		if size += len(r.Value); r.Value != nil && opts.Match != nil && !opts.Match(r.Key, r.Value) {
-			r.Value = nil
-		}
-		own = append(own, r)
-	}
-	return page, own, ScratchError(o.cursor.Err())
+	a.rows, a.thinAt, a.needless = kept, 2*len(kept)-a.firstLoose+window, 0
+	a.reindex(a.firstLoose, moved)
 }
 
 // overflowedTables returns, in order, those that have been in the log.

@@ -248,7 +248,7 @@ func (s *session) writtenSince(since clock.Timestamp, wanted []keys.Key) (bool, 
 // rows that it prefetched, and the columns of rows that it did not use.
 func (s *session) refresh() error {
 	var stale []keys.Key
-	s.ahead = nil
+	s.ahead, s.lastKeys = nil, nil
 	for i := range s.rows {
 		r := &s.rows[i]
 		if r.op != 0 || r.read && r.used == keys.Whole {

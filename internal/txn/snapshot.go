@@ -25,18 +25,20 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 	call := s.readCall()
 	call.Rows, call.places = call.Rows[:0], call.places[:0]
 	call.MaxBytes = maxBytes
-	size := 0
+	// The rows of a large transaction would only push out those that the others need.
+	size, cached := 0, s.log == nil || len(rows) == 1
 	for i := range rows {
 		if size > maxBytes {
 			return errTooMuch
 		}
-		if s.g.cache.get(&rows[i], s.at) {
+		if cached && s.g.cache.get(&rows[i], s.at) {
 			continue
 		}
 		if found, refusal := s.g.store.Get(rows[i].Key, s.at); refusal == store.Answered {
 			rows[i].Version, rows[i].Value = found.Version, found.Value
-			s.g.cache.put(found, s.at)
-			size += len(found.Value)
+			if size += len(found.Value); cached {
+				s.g.cache.put(found, s.at)
+			}
 		} else {
 			call.Rows, call.places = append(call.Rows, rows[i]), append(call.places, i)
 		}
@@ -50,8 +52,9 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 		return err
 	}
 	for j, i := range call.places {
-		rows[i] = call.Rows[j]
-		s.g.cache.put(rows[i], s.at)
+		if rows[i] = call.Rows[j]; cached {
+			s.g.cache.put(rows[i], s.at)
+		}
 	}
 	clear(call.Rows)
 	if cap(call.Rows) > smallAttempt {

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -31,9 +30,8 @@ type stage struct {
 	since, drewAt clock.Timestamp
 	// sent are the requests whose fates have yet to be looked at, oldest first.
 	sent []*submitCall
-	// piece is being filled, and ends in last. pieces are to go in the next request, and have size bytes.
-	piece  staged.Piece
-	last   keys.Key
+	// piece is being filled. pieces are to go in the next request, and have size bytes.
+	piece  staged.Builder
 	pieces []adjudicator.Access
 	size   int
 }
@@ -126,14 +124,14 @@ func (s *session) sendStage(call *submitCall, epoch cluster.EpochNumber) error {
 func (st *stage) add(w keys.Write) error {
 	sizes := &st.g.Sizes
 	large := len(w.Value) > sizes.FragmentBytes
-	if large || len(st.piece) >= sizes.PieceBytes || len(st.piece) > 0 && !bytes.Equal(st.last[:keys.HeaderLen], w.Key[:keys.HeaderLen]) {
+	if large || st.piece.Len() >= sizes.PieceBytes || !st.piece.Takes(w.Key) {
 		st.endPiece()
 	}
 	if table := &st.link.Tables[len(st.link.Tables)-1]; w.Op == keys.Update || w.Op == keys.Delete {
 		table.Changed = table.Changed.Union(w.Changed)
 	}
-	if st.last = w.Key; !large {
-		st.piece = st.piece.Append(w)
+	if !large {
+		st.piece.Add(w)
 		return st.sendIfFull()
 	}
 	first := st.link.Pieces
@@ -143,15 +141,14 @@ func (st *stage) add(w keys.Write) error {
 			return err
 		}
 	}
-	st.piece = st.piece.AppendFragmented(w, first, st.link.Pieces)
+	st.piece.AddFragmented(w, first, st.link.Pieces)
 	st.endPiece()
 	return nil
 }
 
 func (st *stage) endPiece() {
-	if len(st.piece) > 0 {
-		st.addRow(st.link.ID.PieceKey(st.last), bytes.Clone(st.piece))
-		st.piece = st.piece[:0]
+	if st.piece.Len() > 0 {
+		st.addRow(st.piece.Finish(st.link.ID))
 	}
 }
 

@@ -45,9 +45,17 @@ type pieceWindow struct {
 	// size is the window, and bytes what is in it. cautious says that it has had to shrink, and so no longer doubles.
 	size, bytes int
 	cautious    bool
-	// promptest is the least time that a piece has taken in an epoch. One last committed at advanced, and the window last shrank at shrunk.
-	promptest, advanced, shrunk time.Duration
-	epoch                       cluster.EpochNumber
+	// promptest is the least time that a piece has taken in an epoch. One last committed at advanced.
+	promptest, advanced time.Duration
+	round               pieceRound
+	epoch               cluster.EpochNumber
+}
+
+// pieceRound sums up the pieces that have committed since the window last changed. full says that others have had to wait for it.
+type pieceRound struct {
+	began, took time.Duration
+	count       int
+	full        bool
 }
 
 func (g *Gateway) queuePiece(call *pieceCall) {
@@ -113,6 +121,7 @@ func (g *Gateway) flushPieces(view *cluster.View, now time.Duration) {
 		}
 		g.submitPiece(call, now)
 	}
+	w.round.full = w.round.full || len(w.queued) > 0
 }
 
 func (g *Gateway) submitPiece(call *pieceCall, now time.Duration) {
@@ -131,21 +140,29 @@ func (g *Gateway) submitPiece(call *pieceCall, now time.Duration) {
 	call.parker.Unpark()
 }
 
-// adapt follows the commit of a piece.
+// adapt follows the commit of a piece. The window changes once in a round, which ends with the first piece that was sent in it.
+// It goes by the round's mean, since one slow sync says nothing of queues.
 func (w *pieceWindow) adapt(call *pieceCall, siteIsBehind bool, now time.Duration) {
-	took := now - call.submitted
+	took, r := now-call.submitted, &w.round
 	w.promptest, w.advanced = min(w.promptest, took), now
-	switch late := siteIsBehind || took > w.promptest+maxQueueing; {
-	case late && w.size <= call.size:
-		w.promptest += (took - w.promptest) / 8 // It was alone, so it is mostly the commits that have become slower.
-	case late && call.submitted >= w.shrunk:
-		w.size, w.shrunk, w.cautious = w.size*3/4, now, true
-	case late, len(w.queued) == 0:
-	case w.cautious:
-		w.size = min(w.size+call.size/4, maxWindow)
-	default:
-		w.size = min(w.size+call.size, maxWindow)
+	if r.took, r.count = r.took+took, r.count+1; call.submitted < r.began {
+		return
 	}
+	queueing := r.took/time.Duration(r.count) - w.promptest
+	switch late := siteIsBehind || queueing > maxQueueing; {
+	case late && w.size <= call.size:
+		w.promptest += queueing / 8 // It was alone, so it is mostly the commits that have become slower.
+	case late && queueing > 3*maxQueueing:
+		w.size, w.cautious = w.size/2, true
+	case late:
+		w.size, w.cautious = w.size*7/8, true
+	case !r.full:
+	case w.cautious:
+		w.size = min(w.size+w.size/8+call.size/2, maxWindow)
+	default:
+		w.size = min(2*w.size, maxWindow)
+	}
+	*r = pieceRound{began: now}
 }
 
 // siteIsBehind reports whether some site serves, and none of its nodes that do is near a frontier.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
@@ -23,40 +24,79 @@ const (
 	fragmented
 )
 
-// Append adds a write.
-func (p Piece) Append(w keys.Write) Piece {
+// An entry begins with its kind and its Op in one byte, and has only what its key does not share with the one before.
+const opBits = 2
+
+// Builder makes pieces. The zero value is ready.
+type Builder struct {
+	piece Piece
+	last  keys.Key
+}
+
+// Len returns the size of the piece so far.
+func (b *Builder) Len() int { return len(b.piece) }
+
+// Takes reports whether a key is in the table and the bucket of the piece so far, if there is one.
+func (b *Builder) Takes(key keys.Key) bool {
+	return len(b.piece) == 0 || bytes.Equal(b.last[:keys.HeaderLen], key[:keys.HeaderLen])
+}
+
+// Add adds a write, whose key must not change until the next.
+func (b *Builder) Add(w keys.Write) {
 	if w.Op == 0 {
-		return p.append(onlyChecked, w)
-	}
-	return p.append(whole, w)
-}
-
-// AppendFragmented adds a write whose value is in the fragments from first up to end.
-func (p Piece) AppendFragmented(w keys.Write, first, end int) Piece {
-	w.Value = binary.AppendUvarint(binary.AppendUvarint(nil, uint64(first)), uint64(end))
-	return p.append(fragmented, w)
-}
-
-func (p Piece) append(kind entryKind, w keys.Write) Piece {
-	c := wire.Encoder(p)
-	entryFields(&c, &kind, &w)
-	return c.Buffer()
-}
-
-func entryFields(c *wire.Codec, kind *entryKind, w *keys.Write) {
-	if wire.Int(c, kind); *kind == onlyChecked {
-		w.Key.Fields(c)
+		b.add(onlyChecked, w)
 	} else {
-		w.Fields(c)
+		b.add(whole, w)
 	}
-	c.Require(*kind <= fragmented)
 }
 
-// AppendAll appends the piece's writes, which point into it, and its keys that are only checked. Their values are not to be used.
+// AddFragmented adds a write whose value is in the fragments from first up to end.
+func (b *Builder) AddFragmented(w keys.Write, first, end int) {
+	w.Value = binary.AppendUvarint(binary.AppendUvarint(nil, uint64(first)), uint64(end))
+	b.add(fragmented, w)
+}
+
+func (b *Builder) add(kind entryKind, w keys.Write) {
+	shared := 0
+	for shared < min(len(b.last), len(w.Key)) && b.last[shared] == w.Key[shared] {
+		shared++
+	}
+	c := wire.Encoder(b.piece)
+	b.last, w.Key = w.Key, w.Key[shared:]
+	entryFields(&c, &kind, &shared, &w)
+	b.piece = c.Buffer()
+}
+
+// Finish returns the piece's row, and begins the next piece.
+func (b *Builder) Finish(id ID) (keys.Key, Piece) {
+	key, piece := id.PieceKey(b.last), bytes.Clone(b.piece)
+	b.piece, b.last = b.piece[:0], nil
+	return key, piece
+}
+
+func entryFields(c *wire.Codec, kind *entryKind, shared *int, w *keys.Write) {
+	head := uint8(*kind)<<opBits | uint8(w.Op)
+	wire.Int(c, &head)
+	*kind, w.Op = entryKind(head>>opBits), keys.Op(head&(1<<opBits-1))
+	wire.Int(c, shared)
+	if wire.Bytes(c, &w.Key); w.Op == keys.Update {
+		wire.Int(c, &w.Changed)
+	}
+	if w.Op == keys.Insert || w.Op == keys.Update {
+		wire.Bytes(c, &w.Value)
+		c.Require(w.Value != nil)
+	}
+	c.Require(*kind <= fragmented && (*kind == onlyChecked) == (w.Op == 0))
+}
+
+// AppendAll appends the piece's writes, and its keys that are only checked. Their values are not to be used.
 func (p Piece) AppendAll(writes []keys.Write) ([]keys.Write, error) { return p.decode(writes, nil) }
 
 // Fragments returns the content of one of a stage's fragments, or nil if there is none.
 type Fragments func(bucket keys.Bucket, number int) ([]byte, error)
+
+// ErrNotNeeded is an error of Fragments by which the write is left out.
+var ErrNotNeeded = errors.New("the write is not needed")
 
 // AppendWrites appends the piece's writes, with their values.
 func (p Piece) AppendWrites(writes []keys.Write, fragments Fragments) ([]keys.Write, error) {
@@ -64,17 +104,30 @@ func (p Piece) AppendWrites(writes []keys.Write, fragments Fragments) ([]keys.Wr
 }
 
 func (p Piece) decode(writes []keys.Write, fragments Fragments) (_ []keys.Write, err error) {
+	var last, room keys.Key
 	for c := wire.Decoder(p); c.More(); {
 		var kind entryKind
+		var shared int
 		writes = append(writes, keys.Write{})
 		w := &writes[len(writes)-1]
-		entryFields(&c, &kind, w)
-		switch err = c.Err(); {
-		case err != nil || fragments == nil:
+		entryFields(&c, &kind, &shared, w)
+		size := shared + len(w.Key)
+		if c.Err() != nil || uint(shared) > uint(len(last)) || size < keys.HeaderLen {
+			return nil, wire.ErrMalformed
+		}
+		if size > len(room) {
+			room = make([]byte, size+min(len(c.Buffer()), 4<<10))
+		}
+		copy(room[copy(room, last[:shared]):], w.Key)
+		w.Key, last, room = room[:size:size], room[:size], room[size:]
+		switch {
+		case fragments == nil:
 		case kind == onlyChecked:
 			writes = writes[:len(writes)-1]
 		case kind == fragmented:
-			w.Value, err = join(w, fragments)
+			if w.Value, err = join(w, fragments); err == ErrNotNeeded {
+				writes, err = writes[:len(writes)-1], nil
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -42,8 +42,9 @@ type bucketCopy struct {
 	// the id, since another store's answer may only be late. awaited says that the last one asked has yet to reply.
 	request copyRequest
 	awaited bool
-	newest  clock.Timestamp
-	tried   []cluster.NodeID
+	// began is the frontier from which the store has had the bucket's writes, and newest the timestamp of the newest chunk.
+	began, newest clock.Timestamp
+	tried         []cluster.NodeID
 	// due is when to ask, or to ask another.
 	asked, due time.Duration
 	// writing counts the chunks that are being written. The next is fetched beside one, but not beside two.
@@ -99,7 +100,7 @@ func (c *Copier) begin() {
 				return
 			}
 			start, _ := bucketBounds(bucket)
-			c.active = append(c.active, &bucketCopy{request: copyRequest{bucket: bucket, from: start, atLeast: c.store.Frontier()}})
+			c.active = append(c.active, &bucketCopy{began: c.store.Frontier(), request: copyRequest{bucket: bucket, from: start, atLeast: c.store.Frontier()}})
 		}
 	}
 }
@@ -170,7 +171,8 @@ func (c *Copier) Handle(message any) bool {
 	}
 	// A large commit is copied either as its pieces, which come first in a bucket, or as its rows. So no chunk may be older than the last.
 	b.request.atLeast = max(b.request.atLeast, m.at)
-	if slices.ContainsFunc(m.rows, c.store.hasEnded) {
+	missed := func(row recent.Row) bool { return c.store.hasEnded(row) && staged.IDOf(row.Key).After() < b.began }
+	if slices.ContainsFunc(m.rows, missed) {
 		c.passEnded(b, m)
 		return true
 	}
@@ -182,25 +184,28 @@ func (c *Copier) Handle(message any) bool {
 	return true
 }
 
-// passEnded takes a chunk that was read before this store linked or discarded some of its pieces. It is too late for those,
+// passEnded takes a chunk that was read before this store linked or discarded some pieces which it lacked. It is too late for those,
 // so the rows that follow them are asked for again, as of a timestamp at which they include the pieces' writes.
 func (c *Copier) passEnded(b *bucketCopy, m *copyReply) {
-	rows := slices.Clone(m.rows)
+	rows := m.rows
 	for !isPiece(rows[len(rows)-1].Key) {
 		rows = rows[:len(rows)-1]
 	}
 	b.tried, b.newest, b.due = nil, max(b.newest, m.at), 0
 	b.request.from, b.request.atLeast = successor(rows[len(rows)-1].Key), max(m.at, c.store.Frontier())
-	c.write(b, &copyReply{rows: slices.DeleteFunc(rows, c.store.hasEnded), more: true})
+	c.write(b, &copyReply{rows: rows, more: true})
 }
 
 // write has a chunk written. Writes end in order, so the end of the last chunk's is that of the copy. If one
 // fails, later chunks have been asked for already, and the bucket is begun again.
 func (c *Copier) write(b *bucketCopy, m *copyReply) {
 	b.writing++
-	running, written := c.store.running(), false
+	rows, running, written := m.rows, c.store.running(), false
+	if slices.ContainsFunc(rows, c.store.hasEnded) {
+		rows = slices.DeleteFunc(slices.Clone(rows), c.store.hasEnded)
+	}
 	c.store.background(actor.StoreWrites, func() (err error) {
-		written, err = c.store.filling().writeCopy(m.rows, running)
+		written, err = c.store.filling().writeCopy(rows, running)
 		return err
 	}, func() {
 		b.writing--

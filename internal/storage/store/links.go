@@ -32,6 +32,8 @@ const (
 type link struct {
 	staged.Link
 	at clock.Timestamp
+	// complete is the buckets that the store had then. Of the others it may have only some pieces, and their copies bring the rest as rows.
+	complete keys.Set
 	// next is the first bucket that this process has yet to move.
 	next int
 }
@@ -39,6 +41,9 @@ type link struct {
 func (l *link) fragmentsIn(stored Snapshot) staged.Fragments {
 	return func(bucket keys.Bucket, number int) ([]byte, error) {
 		value, err := stored.Get(l.ID.FragmentKey(bucket, number))
+		if value == nil && err == nil && !l.complete.Has(bucket) {
+			return nil, staged.ErrNotNeeded
+		}
 		return parseRow(nil, value).Value, err
 	}
 }
@@ -58,6 +63,7 @@ func (g *staging) Fields(c *wire.Codec) {
 	wire.Each(c, &g.links, func(c *wire.Codec, l *link) {
 		l.Link.Fields(c)
 		wire.Fixed(c, &l.at)
+		l.complete.Fields(c)
 	})
 	wire.Int(c, &g.oldest)
 	wire.Int(c, &g.newest)
@@ -89,9 +95,9 @@ func (g *staging) notePiece(key keys.Key) {
 }
 
 // follow adds to a layer's batch what its links, its abandoned stages and the end of an epoch call for.
-func (g *staging) follow(batch Batch, l *layer, epoch cluster.EpochNumber) {
+func (g *staging) follow(batch Batch, l *layer, p *checkpoint) {
 	if l.link != nil {
-		g.links = append(g.links, *l.link)
+		g.links = append(g.links, link{Link: l.link.Link, at: l.link.at, complete: p.complete})
 	}
 	// The rows of a dropped table are discarded only once, so none may be moved there afterwards.
 	for i := 0; i < len(g.links) && len(l.dropped) > 0; i++ {
@@ -102,6 +108,7 @@ func (g *staging) follow(batch Batch, l *layer, epoch cluster.EpochNumber) {
 			batch.DeleteRange(id.Prefix(bucket), keys.PrefixEnd(id.Prefix(bucket)))
 		}
 	}
+	epoch := p.epoch
 	if len(g.links) > 0 {
 		epoch = min(epoch, g.links[0].ID.Epoch())
 	}
@@ -125,8 +132,7 @@ type stageWatch struct {
 	sweep actor.Every
 	// moving says that a step is under way. idle says that the last one found nothing left to move.
 	moving, idle bool
-	// movedAtOnce is the constant of that name, unless MoveSlowly was called.
-	movedAtOnce int
+	slowly       bool
 }
 
 // stageEnd is zero for a stage that is open.
@@ -136,7 +142,7 @@ type stageEnd struct {
 }
 
 // MoveSlowly is for the simulator, whose large commits are so small that no read would meet one that is half moved.
-func (s *Store) MoveSlowly() { s.stages.movedAtOnce = 1 }
+func (s *Store) MoveSlowly() { s.stages.slowly = true }
 
 // noteStage follows a commit that is not staged.Ordinary, in the open layer.
 func (s *Store) noteStage(ts clock.Timestamp, writes []keys.Write) {
@@ -193,7 +199,10 @@ func (s *Store) moveLinks() {
 		return
 	}
 	w.moving, w.idle = true, true
-	running, limit, more := s.running(), w.movedAtOnce, false
+	running, limit, more := s.running(), movedAtOnce, false
+	if w.slowly && s.written.links() < maxLinks/16 {
+		limit = 1
+	}
 	s.background(actor.StoreWrites, func() (err error) {
 		more, err = s.filling().move(limit, running)
 		return err
@@ -231,22 +240,28 @@ func (s *Store) isBehindFor(m *getRequest) bool {
 	})
 }
 
-// move moves about so many bytes of the oldest link's pieces, and reports whether there is more to do.
-func (w *writer) move(limit int, running time.Duration) (more bool, _ error) {
-	if len(w.staging.links) == 0 || w.damage.Load() != nil {
-		return false, nil
+// move moves about so many bytes of pieces, oldest first, and reports whether there is more to do.
+func (w *writer) move(limit int, running time.Duration) (more bool, err error) {
+	for ; len(w.staging.links) > 0 && w.damage.Load() == nil && err == nil; limit, err = w.moveOldest(limit, running) {
+		if limit <= 0 {
+			return true, nil
+		}
 	}
+	return false, err
+}
+
+func (w *writer) moveOldest(limit int, running time.Duration) (left int, _ error) {
 	snapshot := w.engine.Snapshot()
 	defer snapshot.Close()
 	m := mover{writer: w, link: w.staging.links[0], batch: w.engine.NewBatch(), left: limit, running: running}
 	if err := m.step(snapshot); err != nil {
 		w.noteDamage(err)
-		return false, nil
+		return 0, nil
 	}
 	if w.staging.links[0] = m.link; m.next == keys.Buckets {
 		w.staging.links = slices.Delete(w.staging.links, 0, 1)
 	}
-	return len(w.staging.links) > 0, m.batch.Commit()
+	return m.left, m.batch.Commit()
 }
 
 // mover is one step of moving a link. Its batch deletes the pieces whose writes it has, so no snapshot has both or neither.

@@ -152,7 +152,7 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 	}
 	s.layers = []*layer{{start: p.at, end: p.at, held: p.complete, writes: newMemtable(), base: s.newBase(snapshot, p), opened: now}}
 	s.writer.staging = copyOf(p.staging)
-	s.stages = stageWatch{recent: map[staged.ID]stageEnd{}, after: cluster.Never, idle: p.links() == 0, movedAtOnce: movedAtOnce}
+	s.stages = stageWatch{recent: map[staged.ID]stageEnd{}, after: cluster.Never, idle: p.links() == 0}
 	s.resumeQuarantine()
 	return s, nil
 }

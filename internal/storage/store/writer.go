@@ -69,7 +69,7 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p *checkpoint) (Snapshot
 	for _, table := range l.dropped {
 		w.discards.add(batch, table)
 	}
-	w.staging.follow(batch, l, p.epoch)
+	w.staging.follow(batch, l, p)
 	p.staging = w.staging.frozen()
 	for bucket := range cleared.Each() {
 		batch.DeleteRange(bucketBounds(bucket))

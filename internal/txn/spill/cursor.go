@@ -66,9 +66,9 @@ func (l *Log) Scan(span keys.Span, reverse bool, below uint32) *Cursor {
 
 func (c *Cursor) inMemory(bucket keys.Bucket) *source {
 	s := &source{data: c.log.newest}
-	for _, offset := range c.log.buckets[bucket].offsets {
-		if c.span.Contains(keyAt(s.data[offset:])) {
-			s.offsets = append(s.offsets, offset)
+	for _, m := range c.log.buckets[bucket].marks {
+		if keys.Table(m.high>>32) == c.span.Table && c.span.Contains(keyAt(s.data[m.offset:])) {
+			s.offsets = append(s.offsets, m.offset)
 		}
 	}
 	slices.SortFunc(s.offsets, func(x, y uint32) int { return bytes.Compare(keyAt(s.data[x:]), keyAt(s.data[y:])) })

@@ -39,7 +39,8 @@ type Log struct {
 	blocks  []block
 	runEnds []int
 	// kept is the memory of the runs' indexes and blocks.
-	kept int
+	kept    int
+	indexed bool
 
 	// last is the offset of the last of count records, and used has their buckets.
 	count, last int
@@ -51,8 +52,8 @@ type Log struct {
 }
 
 type bucket struct {
-	// offsets are those of its records in Log.newest. inMemory finds each key's last, and inRuns the blocks that have a key.
-	offsets          []uint32
+	// marks are those of its records in Log.newest. inMemory finds each key's last, and inRuns the blocks that have a key.
+	marks            []mark
 	inMemory, inRuns index
 }
 
@@ -95,19 +96,54 @@ func (l *Log) Add(w keys.Write, command uint32) error {
 	if l.err != nil {
 		return l.err
 	}
-	b, hash, offset, earlier := &l.buckets[w.Key.Bucket()], w.Key.Hash(), len(l.newest)+4, 0
-	for slot, place := range b.inMemory.each(hash) {
-		if bytes.Equal(keyAt(l.newest[place:]), w.Key) {
-			earlier, *slot = place+1, *slot+uint64(offset-place)
-		}
+	b, offset := &l.buckets[w.Key.Bucket()], len(l.newest)+4
+	l.newest = appendRecord(append(l.newest, 0, 0, 0, 0), &Record{w, command, l.count})
+	if b.marks = append(b.marks, markOf(w.Key, uint32(offset))); l.indexed {
+		l.index(offset)
 	}
-	if b.offsets = append(b.offsets, uint32(offset)); earlier == 0 {
-		b.inMemory.add(hash, offset)
-	}
-	l.newest = appendRecord(binary.LittleEndian.AppendUint32(l.newest, uint32(earlier)), &Record{w, command, l.count})
+	b.marks[len(b.marks)-1].size = uint32(len(l.newest) - offset)
 	l.count, l.last = l.count+1, offset
 	l.used.Add(w.Key.Bucket())
 	return nil
+}
+
+// index makes a record in memory its key's last.
+func (l *Log) index(offset int) {
+	key := keyAt(l.newest[offset:])
+	x, hash := &l.buckets[key.Bucket()].inMemory, key.Hash()
+	for slot, place := range x.each(hash) {
+		if bytes.Equal(keyAt(l.newest[place:]), key) {
+			binary.LittleEndian.PutUint32(l.newest[offset-4:], uint32(place+1))
+			*slot += uint64(offset - place)
+			return
+		}
+	}
+	x.add(hash, offset)
+}
+
+func (l *Log) indexBlock(data []byte, place int) {
+	x := &l.buckets[keyAt(data).Bucket()].inRuns
+	l.kept -= 8 * len(x.slots)
+	for r := (Record{}); len(data) > 0; {
+		data = r.parse(data)
+		x.add(r.Key.Hash(), place)
+	}
+	l.kept += 8 * len(x.slots)
+}
+
+// indexAll comes before the first look-up. A load of rising keys never makes one.
+func (l *Log) indexAll() {
+	l.indexed = true
+	for place := range l.blocks {
+		if data, err := l.read(place); err == nil {
+			l.indexBlock(data, place)
+		}
+	}
+	for i := range l.buckets {
+		for _, m := range l.buckets[i].marks {
+			l.index(int(m.offset))
+		}
+	}
 }
 
 // SetChanged sets the Changed of the write that has just been added, before anything has read it.
@@ -117,6 +153,8 @@ func (l *Log) SetChanged(changed keys.ColumnMask) {
 	_, rest = number(l.newest[at:])
 	var room [binary.MaxVarintLen64]byte
 	l.newest = slices.Replace(l.newest, at, len(l.newest)-len(rest), binary.AppendUvarint(room[:0], uint64(changed))...)
+	marks := l.buckets[keyAt(l.newest[l.last:]).Bucket()].marks
+	marks[len(marks)-1].size = uint32(len(l.newest) - l.last)
 }
 
 // Buckets returns those in which the log has keys.
@@ -134,6 +172,9 @@ func (l *Log) Has(key keys.Key) (bool, error) {
 }
 
 func (l *Log) find(key keys.Key, below uint32, except numbers) (found Record, ok bool, _ error) {
+	if !l.indexed {
+		l.indexAll()
+	}
 	b, hash := &l.buckets[key.Bucket()], key.Hash()
 	var r Record
 	for _, place := range b.inMemory.each(hash) {
@@ -183,34 +224,40 @@ func (l *Log) read(place int) ([]byte, error) {
 	return data[:b.size], nil
 }
 
-// mark is 16 bytes of a record's key after the bucket, which decide most comparisons, and the record's offset.
+// mark is 16 bytes of a record's key after the bucket, which decide most comparisons, and where the record lies.
 type mark struct {
-	high, low uint64
-	offset    uint32
+	high, low    uint64
+	offset, size uint32
 }
 
 func markOf(key keys.Key, offset uint32) mark {
 	var head [16]byte
 	copy(head[:], key[1:])
-	return mark{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), offset}
+	return mark{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), offset, 0}
 }
 
 // sorted returns the marks of a bucket's records in memory, by key and then by number.
 func (l *Log) sorted(b *bucket, marks []mark) []mark {
 	// Each table's keys often come in order, so the tables are first taken apart, unless there are many.
 	const apart = 8
-	rest := b.offsets
+	rest := b.marks
 	for pass := 0; len(rest) > 0; pass++ {
-		table, others := keyAt(l.newest[rest[0]:]).Table(), rest[:0]
-		for _, offset := range rest {
-			if key := keyAt(l.newest[offset:]); key.Table() == table || pass == apart {
-				marks = append(marks, markOf(key, offset))
+		table := slices.MinFunc(rest, func(x, y mark) int { return cmp.Compare(x.high, y.high) }).high >> 32
+		others, first := rest[:0], len(marks)
+		for _, m := range rest {
+			if m.high>>32 == table || pass == apart {
+				marks = append(marks, m)
 			} else {
-				others = append(others, offset)
+				others = append(others, m)
 			}
 		}
+		l.sort(marks[first:])
 		rest = others
 	}
+	return marks
+}
+
+func (l *Log) sort(marks []mark) {
 	slices.SortFunc(marks, func(x, y mark) int {
 		switch {
 		case x.high != y.high:
@@ -220,7 +267,6 @@ func (l *Log) sorted(b *bucket, marks []mark) []mark {
 		}
 		return cmp.Or(bytes.Compare(keyAt(l.newest[x.offset:]), keyAt(l.newest[y.offset:])), cmp.Compare(x.offset, y.offset))
 	})
-	return marks
 }
 
 func (l *Log) writeRun() (err error) {
@@ -234,7 +280,7 @@ func (l *Log) writeRun() (err error) {
 	for i := range l.buckets {
 		b := &l.buckets[i]
 		marks = l.sorted(b, marks[:0])
-		out, b.offsets = l.appendBlocks(out, b, marks), b.offsets[:0]
+		out, b.marks = l.appendBlocks(out, marks), b.marks[:0]
 		if b.inMemory.reset(); len(out) < writtenAtOnce && i < keys.Buckets-1 {
 			continue
 		}
@@ -248,18 +294,20 @@ func (l *Log) writeRun() (err error) {
 }
 
 // appendBlocks appends a bucket's records to what is about to be written.
-func (l *Log) appendBlocks(out []byte, b *bucket, marks []mark) []byte {
-	start, slots := len(out), len(b.inRuns.slots)
-	var r Record
+func (l *Log) appendBlocks(out []byte, marks []mark) []byte {
+	start := len(out)
 	for i, m := range marks {
-		record := l.newest[m.offset:]
-		out = append(out, record[:len(record)-len(r.parse(record))]...)
-		if b.inRuns.add(r.Key.Hash(), len(l.blocks)); len(out)-start >= blockBytes || i == len(marks)-1 {
-			l.blocks, l.kept = append(l.blocks, block{l.size + int64(start), len(out) - start, bytes.Clone(r.Key)}), l.kept+blockOverhead+len(r.Key)
-			out = binary.LittleEndian.AppendUint32(out, wire.Checksum(out[start:]))
-			start = len(out)
+		record := l.newest[m.offset:][:m.size]
+		if out = append(out, record...); len(out)-start < blockBytes && i < len(marks)-1 {
+			continue
 		}
+		if l.indexed {
+			l.indexBlock(out[start:], len(l.blocks))
+		}
+		last := bytes.Clone(keyAt(record))
+		l.blocks, l.kept = append(l.blocks, block{l.size + int64(start), len(out) - start, last}), l.kept+blockOverhead+len(last)
+		out = binary.LittleEndian.AppendUint32(out, wire.Checksum(out[start:]))
+		start = len(out)
 	}
-	l.kept += 8 * (len(b.inRuns.slots) - slots)
 	return out
 }
