@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/harness/workload"
 	"tidewater/internal/harness/workload/app"
+	"tidewater/internal/harness/workload/payments"
 	"tidewater/internal/harness/workload/tenants"
 	"tidewater/internal/harness/workload/tpcc"
 	"tidewater/internal/sql/session"
@@ -85,7 +86,10 @@ func appSite(t testing.TB, a app.App, rate int) *site {
 	random, id := rand.New(rand.NewPCG(1, 2)), int64(0)
 	s.rows, s.send = storeOf(t, s.disk, db), func(c *appCaller) {
 		id++
-		_ = a.Draw(random, id, random.IntN(1<<20)).Try(c, new(app.Facts)) // Its answer is only that of the gateway's attempt.
+		// An answer is only that of the gateway's attempt, so a repetition would race the request that it is meant to follow.
+		if drawn := a.Draw(random, id, random.IntN(1<<20)); a.Mix().Kinds[drawn.Kind] != "repeated" {
+			_ = drawn.Try(c, new(app.Facts))
+		}
 	}
 	s.audit = func(c *appCaller) {
 		if _, err := a.Audit(t.Context(), c, nil, func(clause, format string, args ...any) { t.Errorf(clause+": "+format, args...) }); err != nil {
@@ -322,6 +326,9 @@ var rangeLoads = []struct {
 	}},
 	{"tpcc", 10_000, func(t testing.TB, divisor int) *site {
 		return appSite(t, &tpcc.App{Warehouses: int64(max(10/divisor, 2)), Shrink: int64(min(10*divisor, 100))}, 20_000)
+	}},
+	{"ledger", 30_000, func(t testing.TB, divisor int) *site {
+		return appSite(t, &payments.App{Wallets: int64(100_000 / divisor)}, 60_000)
 	}},
 }
 
