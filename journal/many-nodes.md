@@ -46,3 +46,13 @@ We guessed that the powers were the whole cost. Once they were gone, 36 nodes st
 **Sixty idle nodes do not fit three cores.** On four they start and commit, but give each other up now and then. Of the 290 pings that a plain node sends each second, 190 stay in its
 site and 60 go to far voters. Both kinds could rest if the site's voters spoke for their nodes. But reads are routed, and snapshots pinned, by what neighbours say, and the adjudicator
 times a gateway's leases by its pings. We did not try that.
+
+**Sixty nodes have not held 50,000 fares a second on 32 cores.** There was one run of each kind at bea10f41, on a host that was itself overloaded:
+
+| run | result | the virtual processors ran / waited |
+| --- | --- | --- |
+| `bench/idle --nodes-per-site 20` | up in 3 s, 10.2 cores, 136 MiB a node, nobody given up | 220 / 143 s |
+| `bench/line --nodes-per-site 20 --rate 50000 --cards 1000000`, for 12 s | 29,495 a second, p99 of 5 to 14 s, 587 µs a commit, 76,184 refusals | 724 / 255 s |
+| the same load in a drill that kills the home site | no result within 90 s | 2,105 / 415 s |
+
+None was profiled. Our guess is that batches thin out: twenty gateways times twenty stores in a site leave about one read to a message, and each entry wakes sixty nodes.
