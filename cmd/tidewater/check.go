@@ -73,6 +73,7 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 	// With this the check caught past bugs that were put back, each in one run of 45 s (docs/testing.md, which names no commit).
 	// It is off since it also replaces the usual faults. Give it in a second run, after a change to locks, portals or schema
 	// changes. It has no journal entry.
+	flags.BoolVar(&options.Large, "large", false, "add clients whose commits go in pieces, and others that must never see a part of one")
 	flags.BoolVar(&options.Aimed, "aimed", false, "add clients that use queues, portals, named pipelines and nested schema changes; the faults are then aimed, unless given")
 	// Off, since the check makes its own faults; for real machines, where it cannot. It has no journal entry; see
 	// docs/promises.md.

@@ -68,8 +68,8 @@ type attempt struct {
 
 	spans  []spanRead
 	relies []keys.Definition
-	// writeBytes counts all bytes ever written.
-	writeBytes int
+	// writeBytes counts all bytes ever written, and ownBytes those of the database's own tables, which are never staged.
+	writeBytes, ownBytes int
 	footprint
 	order
 	// locked says that something was read for update, locksRows that this was a user's row, and triesLocks that it has used NOWAIT or SKIP LOCKED.
@@ -297,7 +297,11 @@ func (a *attempt) fetchedKeys() (fetched []keys.Key) {
 
 // Write implements Tx.
 func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
-	a.writeBytes += len(key) + len(value)
+	if a.writeBytes += len(key) + len(value); key.Table() < keys.FirstUserTable {
+		a.ownBytes += len(key) + len(value)
+	} else if len(value) > MaxWholeBytes {
+		return pgerr.New(pgerr.LimitExceeded, "a row may have %d MiB", MaxWholeBytes>>20)
+	}
 	if !a.overflows(key) {
 		a.Put(op, key, value)
 	} else if err := a.spill(op, key, value); err != nil {

@@ -115,7 +115,7 @@ func (a *attempt) account() error {
 func (a *attempt) checkLimits() error {
 	switch {
 	case a.writes+a.spilled <= maxUsualWrites && a.writeBytes <= MaxWholeBytes:
-	case a.writes > maxWholeWrites, a.log == nil && a.writeBytes > MaxWholeBytes,
+	case a.writes > maxWholeWrites, a.ownBytes > MaxWholeBytes, a.log == nil && a.writeBytes > MaxWholeBytes,
 		a.writes > maxUsualWrites && a.writtenRows > maxIndexedRows && !a.loadsInBulk():
 		return pgerr.New(pgerr.LimitExceeded, "a transaction that cannot be committed in pieces, as with several adjudicators, may write %d MiB, and %d rows and index entries, "+
 			"or %d rows and index entries if no more than %d of them are rows; split it into several", MaxWholeBytes>>20, maxUsualWrites, maxWholeWrites, maxIndexedRows)

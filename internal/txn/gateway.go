@@ -107,9 +107,10 @@ type Gateway struct {
 	// shortage is nil while the disks have room.
 	shortage atomic.Pointer[diskShortage]
 	// room is the adjudicator.Room that was told last.
-	room      atomic.Uint32
-	templates templates
-	lastStage atomic.Uint64
+	room         atomic.Uint32
+	templates    templates
+	lastStage    atomic.Uint64
+	scratchBytes atomic.Int64
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session

@@ -55,6 +55,8 @@ type overflow struct {
 	arenaBytes int
 	// firstSpilled is the least stamp in the log.
 	firstSpilled Command
+	// stagedSince is the snapshot at its first submission. Later checks move the snapshot, and leave the log's keys out.
+	stagedSince clock.Timestamp
 }
 
 type overflowCount struct {
@@ -180,18 +182,6 @@ func (a *attempt) Updated(changed keys.ColumnMask) {
 	} else {
 		a.Buffer.Updated(changed)
 	}
-}
-
-// OpenScratch implements Database.
-func (g *Gateway) OpenScratch() (spill.File, error) { return g.Scratch() }
-
-// ScratchError returns what a client is to be told of a scratch file's error, which may be nil.
-func ScratchError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return pgerr.New(pgerr.Overloaded, "a large transaction needs a scratch file in the node's data folder, and that has failed: %v; "+
-		"check the disk and its free room, or connect to another node", err)
 }
 
 // below returns the bound of the stamps that a read as of the command sees.

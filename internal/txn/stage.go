@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -63,7 +64,8 @@ func (s *session) setAsideForStage(call *submitCall) error {
 	}
 	if len(s.tables) > 0 {
 		call.Accesses = slices.DeleteFunc(call.Accesses, func(a adjudicator.Access) bool { return !staysWhole(&a) })
-		call.stagesSince = call.Checked
+		s.stagedSince = cmp.Or(s.stagedSince, call.Checked)
+		call.stagesSince = s.stagedSince
 	}
 	return nil
 }
@@ -167,6 +169,11 @@ func (st *stage) sendIfFull() error {
 func (st *stage) sendPieces() error {
 	if len(st.pieces) == 0 {
 		return nil
+	}
+	// It was let in while the disks had room.
+	if shortage := st.g.shortage.Load(); shortage != nil && shortage.Spare == 0 && st.spilledBytes > MaxWholeBytes {
+		return pgerr.New(pgerr.Overloaded, "the disk of node %s has become full but for its reserve, so this large transaction has been given up; "+
+			"delete rows, drop tables or add disk space", shortage.Node)
 	}
 	pieces, size := st.pieces, st.size
 	st.pieces, st.size = nil, 0

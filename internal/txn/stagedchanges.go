@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/staged"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 )
 
@@ -64,6 +65,9 @@ func (s *session) eachPiece(link *staged.Link, only keys.Table, visit func([]key
 		}
 		if only != 0 && only != commitlog.AllTables {
 			writes = slices.DeleteFunc(writes, func(w keys.Write) bool { return w.Key.Table() != only })
+		}
+		if err == nil && left <= 0 && !assembler.Done() {
+			err = wire.ErrMalformed
 		}
 		if err == nil {
 			err = visit(writes)

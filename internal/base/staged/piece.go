@@ -152,28 +152,47 @@ func join(w *keys.Write, fragments Fragments) ([]byte, error) {
 	return bytes.Join(parts, nil), c.End()
 }
 
-// Assembler turns the commits of one stage's pieces, in the order of the log, into the stage's writes.
+// Assembler turns one stage's pieces, in any order, into the stage's writes.
 type Assembler struct {
-	// fragments are those whose piece has yet to come.
+	// fragments are those whose piece has yet to come, and waiting the pieces that have overtaken a fragment.
 	fragments map[string][]byte
+	waiting   []keys.Write
 }
 
-// Append appends the writes of some pieces.
+// Append appends the writes that some more pieces complete.
 func (a *Assembler) Append(writes, pieces []keys.Write) (_ []keys.Write, err error) {
 	if a.fragments == nil {
 		a.fragments = map[string][]byte{}
 	}
-	for i := 0; i < len(pieces) && err == nil; i++ {
-		piece := &pieces[i]
+	for _, piece := range pieces {
 		if IsFragment(piece.Key) {
 			a.fragments[string(piece.Key)] = piece.Value
-			continue
+		} else {
+			a.waiting = append(a.waiting, piece)
 		}
-		writes, err = Piece(piece.Value).AppendWrites(writes, func(bucket keys.Bucket, number int) ([]byte, error) {
-			key := string(IDOf(piece.Key).FragmentKey(bucket, number))
-			defer delete(a.fragments, key)
-			return a.fragments[key], nil
-		})
+	}
+	pieces, a.waiting = a.waiting, nil
+	for i := 0; i < len(pieces) && err == nil; i++ {
+		writes, err = a.appendPiece(writes, pieces[i])
 	}
 	return writes, err
 }
+
+func (a *Assembler) appendPiece(writes []keys.Write, piece keys.Write) ([]keys.Write, error) {
+	var used []string
+	writes, err := Piece(piece.Value).AppendWrites(writes, func(bucket keys.Bucket, number int) ([]byte, error) {
+		key := string(IDOf(piece.Key).FragmentKey(bucket, number))
+		if used = append(used, key); a.fragments[key] == nil {
+			used, a.waiting = nil, append(a.waiting, piece)
+			return nil, ErrNotNeeded
+		}
+		return a.fragments[key], nil
+	})
+	for _, key := range used {
+		delete(a.fragments, key)
+	}
+	return writes, err
+}
+
+// Done reports whether all that it was given has become writes.
+func (a *Assembler) Done() bool { return len(a.fragments)+len(a.waiting) == 0 }

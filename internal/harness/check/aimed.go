@@ -17,11 +17,17 @@ import (
 var aimedSQL string
 
 // aimedRoles returns the clients of one site.
-func (r *run) aimedRoles() []func(context.Context, *client) {
-	return []func(context.Context, *client){
-		r.addTasks, r.addTasks, r.peekAtTasks, r.countTasks,
-		r.withPartner(r.takeJob), r.withPartner(r.copyInParts), r.withPartner(r.skewThroughPortal), r.withPartner(r.nameInBatch),
+func (r *run) aimedRoles() (roles []func(context.Context, *client)) {
+	if r.options.Aimed {
+		roles = []func(context.Context, *client){
+			r.addTasks, r.addTasks, r.peekAtTasks, r.countTasks,
+			r.withPartner(r.takeJob), r.withPartner(r.copyInParts), r.withPartner(r.skewThroughPortal), r.withPartner(r.nameInBatch),
+		}
 	}
+	if r.options.Large {
+		roles = append(roles, r.withPartner(r.loadInSteps))
+	}
+	return roles
 }
 
 // withPartner repeats a round that needs a second connection, at another site. Each round has an id of its own, so what

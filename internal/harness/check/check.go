@@ -64,6 +64,8 @@ type Options struct {
 	Hostile []string
 	// Aimed adds the clients of aimed.go.
 	Aimed bool
+	// Large adds those of large.go.
+	Large bool
 	// NoFeed leaves tidewater.changes unread. Beside a heavy load, no one client could keep up with it.
 	NoFeed bool
 
@@ -217,7 +219,7 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 		}
 	}
 	start(r.lab.nodes[0], r.changeSchema)
-	if r.options.Aimed {
+	if r.options.Aimed || r.options.Large {
 		for _, site := range r.lab.sites {
 			for _, role := range r.aimedRoles() {
 				start(oneOf(r.rng, r.lab.within(site)...), role)
@@ -263,6 +265,9 @@ func (r *run) createTables() (origin int64, err error) {
 	c := r.newClient(r.lab.nodes[0])
 	defer c.close()
 	scripts := []string{schemaSQL, objectsSQL}
+	if r.options.Large {
+		scripts = append(scripts, largeSQL)
+	}
 	if r.options.Aimed {
 		scripts = append(scripts, aimedSQL)
 	}

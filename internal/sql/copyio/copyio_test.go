@@ -1,6 +1,7 @@
 package copyio
 
 import (
+	"bytes"
 	"io"
 	"strings"
 	"testing"
@@ -41,14 +42,18 @@ func roundTrip(t *testing.T, options string, row []types.Value) {
 		t.Fatal(err)
 	}
 	data := append(format.AppendRow([]byte(format.Header()), row, nil), format.Trailer()...)
-	reader := format.NewReader(data, nil)
-	got, err := reader.Next()
-	for i := 0; err == nil && i < len(row); i++ {
-		if got[i].IsNull() != row[i].IsNull() || got[i].Text() != row[i].Text() {
-			t.Errorf("with %s, %q gave %q in column %d, want %q", options, data, got[i].Text(), i, row[i].Text())
+	// The part that is in memory may end anywhere.
+	for split := range len(data) + 1 {
+		reader := format.NewReader(data[:split], nil)
+		reader.Continue(bytes.NewReader(data[split:]), int64(len(data)-split))
+		got, err := reader.Next()
+		for i := 0; err == nil && i < len(row); i++ {
+			if got[i].IsNull() != row[i].IsNull() || got[i].Text() != row[i].Text() {
+				t.Errorf("with %s, %q gave %q in column %d, want %q", options, data, got[i].Text(), i, row[i].Text())
+			}
 		}
-	}
-	if _, end := reader.Next(); err != nil || end != io.EOF {
-		t.Errorf("with %s, %q gave %v and then %v", options, data, err, end)
+		if _, end := reader.Next(); err != nil || end != io.EOF {
+			t.Errorf("with %s, %q gave %v and then %v", options, data, err, end)
+		}
 	}
 }

@@ -1,0 +1,51 @@
+package txn
+
+import (
+	"fmt"
+
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/txn/spill"
+)
+
+// freeScratch is what a node's scratch files may take however short its disk is, so that rows can still be deleted in bulk.
+const freeScratch = 64 << 20
+
+// scratchFile counts against the room that a shortage leaves.
+type scratchFile struct {
+	spill.File
+	g    *Gateway
+	size int64
+}
+
+// OpenScratch implements Database.
+func (g *Gateway) OpenScratch() (spill.File, error) {
+	f, err := g.Scratch()
+	if err != nil {
+		return nil, err
+	}
+	return &scratchFile{File: f, g: g}, nil
+}
+
+func (f *scratchFile) Write(data []byte) (int, error) {
+	f.size += int64(len(data))
+	all := f.g.scratchBytes.Add(int64(len(data)))
+	if shortage := f.g.shortage.Load(); shortage != nil && all > freeScratch+shortage.Spare {
+		return 0, fmt.Errorf("the disk of node %s is nearly full", shortage.Node)
+	}
+	return f.File.Write(data)
+}
+
+func (f *scratchFile) Close() error {
+	f.g.scratchBytes.Add(-f.size)
+	f.size = 0
+	return f.File.Close()
+}
+
+// ScratchError returns what a client is to be told of a scratch file's error, which may be nil.
+func ScratchError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return pgerr.New(pgerr.Overloaded, "a large transaction needs a scratch file in the node's data folder, and that has failed: %v; "+
+		"check the disk and its free room, or connect to another node", err)
+}
