@@ -63,7 +63,7 @@ func (d *failureDetector) hearBeat(from cluster.Process, now time.Duration) {
 	}
 	// If this node keeps stalling for as long itself, the role would be no better off here.
 	most = max(most, min(2*d.ownGaps.recurring(), quietAfter))
-	b.timeout = min(least+lateFactor*b.late[of].expected(), most)
+	b.timeout = min(max(gapFactor*(every+b.late[of].expected()), least), most)
 	b.of, b.adjudicator, b.heard, b.looked, b.silence = of, d.home[0], now, now, 0
 }
 

@@ -6,9 +6,9 @@ import "time"
 const (
 	// Beats go to the other voters at home every beatEvery, and to those of the other sites every farBeatEvery.
 	beatEvery, farBeatEvery = 10 * time.Millisecond, 40 * time.Millisecond
-	// The adjudicator is taken for lost after leastSilence, plus lateFactor times as long as its beats are expected to be late.
+	// The adjudicator is taken for lost after gapFactor times the longest gap that is expected between its beats, and leastSilence at least.
 	// A false alarm costs about a round trip, so to wait for longer than mostSilence cannot pay.
-	leastSilence, mostSilence, lateFactor = 3 * beatEvery, 12 * beatEvery, 3
+	leastSilence, mostSilence, gapFactor = 3 * beatEvery, 12 * beatEvery, 2
 	// A home of several machines is taken for lost likewise, once none of them has been heard for a time within these bounds.
 	leastSiteSilence, siteSilence = 3 * farBeatEvery, 2*pingEvery + pingEvery/2
 	// A delay is expected again for freshPeriods, or for as long as recurringPeriods of the last delayPeriods have had one like it.
