@@ -101,12 +101,16 @@ func (s *session) obey(v gateVerdict) error {
 	if g.trouble(true) != "" {
 		return g.unavailable("serve")
 	}
-	g.Counters.Refused.Add(1)
-	s.refused, s.refusedAt = s.opts.Fingerprint, g.env.Now()+delay
-	if delay > 0 {
+	if s.noteRefusal(s.opts.Fingerprint, delay); delay > 0 {
 		return cmp.Or(s.sleep(delay), error(ErrRefused))
 	}
 	return ErrRefused
+}
+
+// noteRefusal counts one that the client gets after a delay.
+func (s *session) noteRefusal(fingerprint uint64, delay time.Duration) {
+	s.g.Counters.Refused.Add(1)
+	s.refused, s.refusedAt = fingerprint, s.g.env.Now()+delay
 }
 
 func (s *session) noteCommit(began time.Duration) { s.g.gate.NoteCommit(s.g.env.Now() - began) }

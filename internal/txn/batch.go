@@ -52,7 +52,7 @@ const (
 	NotStarted Start = iota
 	// Started is followed by Call.Done.
 	Started
-	// NotAdmitted must be resumed, to be refused or to wait its turn.
+	// NotAdmitted must be resumed, to wait its turn at the gate.
 	NotAdmitted
 )
 
@@ -68,6 +68,8 @@ type Caller interface {
 	StartCall(Batch, *Call) Start
 	// CallAnswer returns the answer of a call that is done. It reports false if the log has brought none.
 	CallAnswer() (answer []byte, ok bool)
+	// CallRefused reports whether a call that is done has ended with ErrRefused.
+	CallRefused() bool
 	// CallInDoubt reports whether a call that is done has no answer, and may have committed all the same.
 	CallInDoubt() bool
 	// EndCall ends a call that is done or not admitted, unless a Run has resumed it. Last then describes it, if it had an answer.
@@ -96,6 +98,8 @@ type startedCalls struct {
 	calls  []*submitCall
 	reads  []*store.Read
 	awaits []*awaitCall
+	// refusals are those that are held back.
+	refusals []*sleepCall
 }
 
 var startedPool = sync.Pool{New: func() any { return new(startedCalls) }}
@@ -161,10 +165,12 @@ func (g *Gateway) submitStarted(m *startedCalls) {
 		g.stores.Start(read)
 	}
 	g.gated = append(g.gated, m.awaits...)
+	g.sleepers = append(g.sleepers, m.refusals...)
+	clear(m.refusals)
 	clear(m.calls)
 	clear(m.reads)
 	clear(m.awaits)
-	*m = startedCalls{m.calls[:0], m.reads[:0], m.awaits[:0]}
+	*m = startedCalls{m.calls[:0], m.reads[:0], m.awaits[:0], m.refusals[:0]}
 	startedPool.Put(m)
 }
 
@@ -242,8 +248,12 @@ func (s *session) StartCall(in Batch, c *Call) Start {
 	verdict := s.askGate(admission.Request{Class: t.class, Digest: c.Digest, Interactive: c.OnlyReads}, now)
 	s.template, s.arrived = t, now
 	s.batched = batchedCall{session: s, batch: b, done: c.Done, verdict: verdict, answer: s.batched.answer}
-	if verdict.decision != admission.Admit {
+	switch verdict.decision {
+	case admission.Queue:
 		return NotAdmitted
+	case admission.Refuse:
+		b.refuse(&s.batched, now)
+		return Started
 	}
 	if b.pending++; c.StatementTimeout > 0 {
 		s.batched.timeoutAt = now + c.StatementTimeout
@@ -264,6 +274,22 @@ func (s *session) StartCall(in Batch, c *Call) Start {
 	s.batched.stage = sentAsCall
 	s.submitBatched(c.Context, c.LockTimeout)
 	return Started
+}
+
+// refuse has a call be done as soon as its refusal is due. Under overload most calls end so, and each must cost less than a commit.
+func (b *batch) refuse(c *batchedCall, now time.Duration) {
+	b.pending++
+	if c.verdict.delay == 0 {
+		c.Unpark()
+		return
+	}
+	started := b.starting()
+	started.refusals, c.verdict.delay = append(started.refusals, &sleepCall{c, now + c.verdict.delay}), 0
+}
+
+// CallRefused implements Caller.
+func (s *session) CallRefused() bool {
+	return s.batched.batch != nil && s.batched.verdict.decision == admission.Refuse
 }
 
 // submitBatched has the session's request leave with the batch's next Submit.
@@ -298,6 +324,10 @@ func (s *session) EndCall() {
 		return
 	}
 	if c.batch = nil; c.stage == notAdmitted {
+		if c.verdict.decision == admission.Refuse {
+			s.noteRefusal(s.template.class.Statement, 0)
+			s.last = Summary{Start: s.g.frontier()}
+		}
 		return
 	}
 	if c.stage != sentAsCall {

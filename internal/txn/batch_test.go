@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
@@ -112,13 +113,30 @@ func TestResumedCallIsNeitherSentNorAttemptedAgain(t *testing.T) {
 func TestCallBeyondTheBoundOnRequestsIsRefused(t *testing.T) {
 	c := newCaller(t)
 	c.g.inFlight.Store(maxInFlight)
-	s := c.g.newSession()
-	if start := s.StartCall(c.batch, &c.call); start != NotAdmitted {
-		t.Fatalf("the call's start is %d", start)
-	}
+	resumed, ended := c.g.newSession(), c.g.newSession()
+	resumed.StartCall(c.batch, &c.call)
+	ended.StartCall(c.batch, &c.call)
 	c.g.inFlight.Store(0)
-	if _, err := c.resume(t, s); !errors.Is(err, ErrRefused) || c.g.Counters.Refused.Load() != 1 {
+	if c.batch.Submit(); c.batch.Deliver() != 0 || !resumed.CallRefused() || !ended.CallRefused() || c.g.Counters.Calls.Load() != 0 {
+		t.Fatal("the calls are not done, as refused and unsent")
+	}
+	ended.EndCall()
+	if _, err := c.resume(t, resumed); !errors.Is(err, ErrRefused) || c.g.Counters.Refused.Load() != 2 {
 		t.Fatalf("it ends with %v, and %d refusals are counted", err, c.g.Counters.Refused.Load())
+	}
+}
+
+func TestBatchHoldsBackARefusal(t *testing.T) {
+	c := newCaller(t)
+	s, b := c.g.newSession(), c.batch.(*batch)
+	s.batched = batchedCall{session: s, batch: b, done: c.call.Done, verdict: gateVerdict{decision: admission.Refuse, delay: time.Second}}
+	b.refuse(&s.batched, c.Now())
+	b.Submit()
+	if c.g.wakeSleepers(c.Now() + time.Second/2); b.Deliver() != 1 {
+		t.Fatal("the refusal has come early")
+	}
+	if c.g.wakeSleepers(c.Now() + time.Second); c.batch.Deliver() != 0 || !s.CallRefused() {
+		t.Fatal("the refusal has not come after a second")
 	}
 }
 

@@ -72,6 +72,9 @@ func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 			d.next.columns = r.results[len(d.results)].columns
 		}
 	}
+	if s.FinishRefusal(repeatFixed) {
+		return true
+	}
 	if !s.FinishCall(repeatFixed) {
 		l.parker.client.reach("a session resumed the call of a shortcut")
 		return false

@@ -199,12 +199,18 @@ func (l *loop) answer(c *conn) {
 	c.phase.Add(1)
 	replies, own := c.loan.pattern.replies, c.out
 	c.out = l.out[:0]
-	plain := c.session.FinishCall(func() { c.out, replies = append(c.out, replies[0]...), replies[1:] })
-	if plain {
+	answered, beforeResult := true, func() { c.out, replies = append(c.out, replies[0]...), replies[1:] }
+	switch {
+	case c.session.FinishCall(beforeResult):
 		c.out = append(c.out, replies[0]...)
 		c.flush()
+	case c.session.FinishRefusal(beforeResult):
+		c.out = appendReady(c.out, 'I')
+		c.flush()
+	default:
+		answered = false
 	}
-	if c.out, l.out = own, c.out; !plain {
+	if c.out, l.out = own, c.out; !answered {
 		c.loan.giveBack(theLoop)
 		return
 	}

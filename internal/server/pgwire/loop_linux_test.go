@@ -167,10 +167,11 @@ func drawRequest(random *rand.Rand, from []string) string {
 }
 
 func TestLoopRepliesAsTheSessionDoes(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			n := startCalling(t, []func(*pgwire.Options){nil, withTLS}[seed%2])
-			looped, attempted := connectPrepared(t, n), connectPrepared(t, start(t, true, withoutLoop))
+			plain := start(t, true, withoutLoop)
+			looped, attempted := connectPrepared(t, n), connectPrepared(t, plain)
 			random := rand.New(rand.NewPCG(seed, 0))
 			repeated := slices.Clone(repeatedRequests)
 			var history []string
@@ -187,6 +188,10 @@ func TestLoopRepliesAsTheSessionDoes(t *testing.T) {
 					}
 				}
 				text := strings.Join(requests, "|")
+				// A loop refuses a request before anybody has found its parameters bad.
+				refusing := seed >= 6 && random.IntN(4) == 0 && !strings.Contains(text, "junk")
+				n.db.Overload(refusing)
+				plain.db.Overload(refusing)
 				history = append(history[max(len(history)-10, 0):], text)
 				if got, want := looped.raw(text), attempted.raw(text); !bytes.Equal(got, want) {
 					t.Fatalf("%s\ngave %q\nwant %q", strings.Join(history, "\n"), got, want)

@@ -159,8 +159,10 @@ func (c *conn) Notification(n *notify.Notification) {
 	c.finish(start)
 }
 
+func appendReady(out []byte, status byte) []byte { return append(out, 'Z', 0, 0, 0, 5, status) }
+
 func (c *conn) Ready(status byte) {
-	c.out = append(c.out, 'Z', 0, 0, 0, 5, status)
+	c.out = appendReady(c.out, status)
 	c.flush()
 	if c.noteAnswer(); c.loan.loop != nil {
 		c.learnRoute()

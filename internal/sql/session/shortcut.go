@@ -19,7 +19,7 @@ import (
 //
 // An idle session is lent to a goroutine that takes the shortcuts of many. If a call's answer is anything but plain results, the
 // session is given back, and gets the request's messages in the ordinary way. Its transaction then resumes the call that was made.
-// So errors, notices, refusals and second attempts have no code here.
+// So errors, notices and second attempts have no code here. Only refusals do, since they come in floods.
 
 // maxShortcutStatements is the width of Shortcut.runs.
 const maxShortcutStatements = 64
@@ -276,12 +276,7 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 		return false
 	}
 	l := &s.loan
-	for i, form := range l.taken.forms {
-		s.monitored.Add(form, l.taken.Runs(i))
-	}
-	if !l.taken.Runs(0) {
-		s.monitored.Answer(0) // BEGIN
-	}
+	s.monitorCall()
 	var to reply
 	for begun := false; len(answer) > 0; {
 		kind, body, rest := nextRecord(answer)
@@ -307,6 +302,34 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 	if !l.taken.onlyReads {
 		s.noteAnswered(l.taken.template)
 	}
+	s.startIdling()
+	return true
+}
+
+// monitorCall tells the monitor of the statements whose results are about to be sent.
+func (s *Session) monitorCall() {
+	l := &s.loan
+	for i, form := range l.taken.forms {
+		s.monitored.Add(form, l.taken.Runs(i))
+	}
+	if !l.taken.Runs(0) {
+		s.monitored.Answer(0) // BEGIN
+	}
+}
+
+// FinishRefusal is FinishCall for a call that admission control has refused. The error takes the place of the first result, and only Ready may follow.
+func (s *Session) FinishRefusal(beforeResult func()) bool {
+	l := &s.loan
+	// The failure of a Parse changes the session, and a line for the log needs the request's text.
+	if !s.txn.CallRefused() || l.taken.unnamed != nil || s.settings.log.asked() {
+		return false
+	}
+	s.monitorCall()
+	beforeResult()
+	s.out.Error(txn.ErrRefused)
+	s.monitored.Ready(monitor.Idle)
+	s.txn.EndCall()
+	s.last, l.resumes = s.txn.Last(), false
 	s.startIdling()
 	return true
 }

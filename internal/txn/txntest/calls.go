@@ -37,6 +37,9 @@ func (c *calls) program(call *txn.Call) []byte {
 	return slices.Concat(c.bytes[call.Template], call.Arguments)
 }
 
+// Overload has every one-message transaction refused, or no longer.
+func (db *Database) Overload(refusing bool) { db.refusing.Store(refusing) }
+
 // StartedCalls counts those of StartCall.
 func (db *Database) StartedCalls() int64 { return db.startedCalls.Load() }
 
@@ -105,6 +108,7 @@ func (s *session) StartCall(in txn.Batch, c *txn.Call) txn.Start {
 }
 
 func (s *session) CallAnswer() ([]byte, bool) { return s.fate.answer, s.fate.err == nil }
+func (s *session) CallRefused() bool          { return s.fate.err == txn.ErrRefused }
 func (s *session) EndCall()                   { s.fate = fate{} }
 
 func (s *session) CallInDoubt() bool {

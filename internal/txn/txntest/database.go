@@ -40,6 +40,7 @@ type Database struct {
 	opts                    Options
 	roundTrips, replaysHere atomic.Int64
 	startedCalls            atomic.Int64
+	refusing                atomic.Bool
 	calls                   calls
 	// turn gives Rerun one caller at a time. No other attempt holds it, since one may wait for another Run.
 	turn sync.Mutex
@@ -222,6 +223,10 @@ func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, att
 }
 
 func (s *session) run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	if s.db.refusing.Load() {
+		s.last = txn.Summary{}
+		return nil, txn.ErrRefused
+	}
 	s.db.roundTrips.Add(1)
 	rerun, run := s.db.opts.Rerun != nil && program != nil, attempt
 	for attempts := 1; ; attempts++ {
