@@ -217,6 +217,10 @@ func (l *loop) finish(s *seat, answer int64, err error) {
 	case s.state == awaitingAttempts:
 		s.addAttempts(answer, err)
 	case !s.land(answer, err):
+		if s.DropRefused && sqlState(err) == overloaded {
+			s.retryOrFail(err) // It does not pause, and a goroutine for each of a flood would take the servers' processors.
+			break
+		}
 		l.sendAway(s, func() {
 			s.retryOrFail(err)
 			s.goHome()
