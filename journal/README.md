@@ -82,6 +82,7 @@ Start with the first three.
 | [notifications](notifications.md) | How does a notification reach every site, in commit order? |
 | [advisory-locks](advisory-locks.md) | How is a lock exclusive when its holder may be frozen? |
 | [surveys](surveys.md) | How is a constraint validated, or a table copied, beside its writers? |
+| [partitions](partitions.md) | How does a table shed its old rows while fares run? |
 | [online-indexes](online-indexes.md) | How is an index built while traffic runs? |
 | [other-applications](other-applications.md) | What did schemas other than Ferrolink's show? |
 | [tpcc](tpcc.md) | What did TPC-C need of the planner, and of reruns? |

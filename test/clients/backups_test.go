@@ -117,3 +117,12 @@ func testObjects(t *testing.T, s3 place.S3) {
 		t.Errorf("a wrong secret gave %v", err)
 	}
 }
+
+func TestRetentionRecipe(t *testing.T) {
+	shell := labtest.Shell{Dir: t.TempDir(), Env: []string{"SQL=" + labtest.Up(t, labtest.Options(1)).Nodes[0].SQL}}
+	shell.Run(t, strings.Join(labtest.ReadPage(t, "../../docs/capacity.md").Blocks(), "")+`
+		psql $SQL -c "INSERT INTO journeys VALUES (1, $((WEEK - 8 << 48)), 0), (1, $((WEEK + 2 << 48)), 0)"
+		psql $SQL -c "INSERT INTO journeys VALUES (1, $((WEEK - 9 << 48)), 0)" || true
+		# prints: no partition of relation
+`)
+}

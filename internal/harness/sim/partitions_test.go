@@ -125,3 +125,24 @@ func TestWritesAreNotSentBackWhenOtherPartitionsComeAndGo(t *testing.T) {
 		writer.run("COMMIT")
 	}, withSQL)
 }
+
+// The wait moves the snapshot past the change before any row has been routed.
+func TestStatementThatWaitedForALockIsNotRoutedByOldBounds(t *testing.T) {
+	t.Parallel()
+	const write = "INSERT INTO trips SELECT day, id FROM (SELECT * FROM claims WHERE id = 0 AND day = 1 FOR UPDATE) c"
+	for _, begin := range []string{"SELECT 1", "BEGIN"} {
+		script(t, func(s *stage) {
+			holder, writer, changer := s.withDays(3)
+			holder.run("INSERT INTO claims VALUES (0, 1)")
+			holder.run("BEGIN; SELECT 1 FROM claims WHERE id = 0 AND day = 1 FOR UPDATE")
+			writer.run("%s", begin)
+			writer.send(write + "; COMMIT")
+			s.runFor(300 * time.Millisecond)
+			changer.run(detachDay)
+			s.expect(writer.waiting(), "the writer waits for the lock")
+			holder.run("COMMIT")
+			writer.await()
+			s.expect(holder.run("SELECT count(*) FROM day1 WHERE id = 0") == "0", "the detached table has got no row")
+		}, withSQL)
+	}
+}
