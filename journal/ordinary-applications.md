@@ -48,6 +48,9 @@ By `BenchmarkRerun`, in µs, the best stretch of one run each:
   The batches fell 275,000 events behind, and that run's audit failed. Its sites differed by just one drain, so we take it that requests which their clients had given up were still committing. The audit reads in many transactions.
 - **That a busy adjudicator should send its heavy calls away first.** A drain at its gateway seeks in all buckets, brings 200 rows along, and is then run again anyway. That took a third of all CPU, and kept the overload going.
 - **That a false alarm of a filter costs one call a fetch.** If the key is from a sequence, every later call draws the same value, and waits too.
+- **That a cold table only costs each call a fetch.** Until a filter was complete, all new orders of a district missed the same next number, and then the one after it. One run in three at 1,500 a second
+  then tried each five times, and fell behind. Calls now use the negative cache too. In the next run a new order missed 0.8 times in the first four seconds, and 0.05 after.
+- **That taking a commit's cache misses together would pay on one thread.** Recording is a quarter of a payment. `BenchmarkRanges` gave 44 and 37 µs with that, and 47 and 36 without, so it was not kept.
 - **That an overrun is rare.** On busy cores a thread is often not run for 4 ms. Each time a routine then rested for 1,024 calls, which for batches is eight seconds.
 
 ## What it costs

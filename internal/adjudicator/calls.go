@@ -45,6 +45,8 @@ type call struct {
 	fetches int
 	// work is that of its last run.
 	work time.Duration
+	// missedIn has where it missed keys the last time, for the first few tables.
+	missedIn []recent.Partition
 	// postponedAt is when it last began to wait for a budget, or 0.
 	postponedAt time.Duration
 	// listed are the keys that follow from its arguments, and hashes theirs. They last as long as its batch.
@@ -386,7 +388,7 @@ func (t *term) awaitRows(c *call, missing []keys.Key, scans []store.Scan, listed
 		t.calls.gathering = &callFetch{wanted: map[uint64]struct{}{}}
 	}
 	f := t.calls.gathering
-	if !t.setAside(c, &f.calls) {
+	if t.probeMoving(c, f, missing); !t.setAside(c, &f.calls) {
 		return
 	}
 	for _, key := range missing {
@@ -483,6 +485,9 @@ func (s *callSource) begin(th *thread, c *call) *callSource {
 
 func (s *callSource) Get(key keys.Key) []byte {
 	value, known := s.th.lookUp(key)
+	if !known {
+		value, known = s.t.valueInEmptyRange(key)
+	}
 	if !known {
 		s.missing = append(s.missing, s.copies.Copy(key))
 	}

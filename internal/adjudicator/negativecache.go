@@ -16,7 +16,7 @@ import (
 // which it has never seen are free. Asking a store each time would cost a second rerun, and keep a hot
 // counter for a local round trip. But such keys rise into an empty part of their table, so one look at
 // how far that reaches answers for all that follow. This serves where the table of rows has no filter: with several
-// adjudicators, and for a table that is too large for one.
+// adjudicators, while one is being made, and for a table that is too large for one.
 
 const (
 	// An empty range is used for emptyRangeLife, which is well within what other owners remember.
@@ -25,6 +25,8 @@ const (
 	wideProbeEvery, narrowProbeEvery = 5 * time.Millisecond, 250 * time.Microsecond
 	// maxEmptyRanges bounds those that one key is tried against.
 	maxEmptyRanges = 256
+	// maxProbedTables bounds those for one call.
+	maxProbedTables = 8
 )
 
 // emptyRange is a span that had no rows at a timestamp. What has been written there since is in its owners'
@@ -79,6 +81,40 @@ func (t *term) probeAbsent(x *txn, fetched []recent.Row, at clock.Timestamp) {
 		}
 		if span.Narrow && t.negativeCache.allowNarrow(t.env.Now()) || x.retains && t.negativeCache.wide.Due(t.env.Now(), wideProbeEvery) {
 			t.probe(span, at)
+		}
+	}
+}
+
+// valueInEmptyRange returns the newest value of a key that the negative cache has. Only a lone adjudicator can know that.
+func (t *term) valueInEmptyRange(key keys.Key) (value []byte, known bool) {
+	at, known := t.knownAbsent(key)
+	if !known || key.Table() < keys.FirstUserTable {
+		return nil, false
+	}
+	if newer, written := t.history.Newer(key, key.Hash(), at); written {
+		return newer.Value, true
+	}
+	return nil, true
+}
+
+// probeMoving is probeAbsent for a call that is about to wait for a fetch. If it misses in the same table as the last time, another call
+// has probably taken the key that it had fetched. All that wait would otherwise be run in vain for each one that commits.
+func (t *term) probeMoving(c *call, f *callFetch, missing []keys.Key) {
+	before, now := c.missedIn, t.env.Now()
+	c.missedIn = nil
+	for _, key := range missing {
+		inTable := func(p recent.Partition) bool { return p.Table() == key.Table() }
+		if key.Table() < keys.FirstUserTable || len(c.missedIn) == maxProbedTables || slices.ContainsFunc(c.missedIn, inTable) {
+			continue
+		}
+		partition := recent.PartitionOf(key.Bucket(), key.Table())
+		c.missedIn = append(c.missedIn, partition)
+		if _, wanted := f.wanted[key.Hash()]; wanted || !slices.ContainsFunc(before, inTable) {
+			continue
+		}
+		span := keys.Span{Table: key.Table(), Start: bytes.Clone(key.Columns()), Narrow: slices.Contains(before, partition), Bucket: key.Bucket()}
+		if span.Narrow && t.negativeCache.allowNarrow(now) || !span.Narrow && t.negativeCache.wide.Due(now, wideProbeEvery) {
+			t.probe(span, t.fetchAt())
 		}
 	}
 }

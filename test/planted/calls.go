@@ -46,6 +46,9 @@ func init() {
 		{name: "filter-is-believed-before-its-scan-ends", edits: []edit{
 			{"adjudicator/rowtable/filter.go", "f.complete.Has(key.Bucket()) && ", ""},
 		}},
+		{name: "call-believes-an-old-empty-range", edits: []edit{
+			{"adjudicator/negativecache.go", "key.Hash(), at); written {", "key.Hash(), at); written && false {"},
+		}},
 		{name: "directory-misses-inserts", edits: []edit{
 			{"adjudicator/rowtable/spans.go", "case listed == exists ||", "case exists || !listed ||"},
 		}},

@@ -72,3 +72,28 @@ func TestCallsTakeFromTheHeadOfAQueue(t *testing.T) {
 		s.expect(s.adjudicator().counters().CachedRanges.Load() == 1, "the head is fetched once")
 	}, smallPages)
 }
+
+// Each post inserts the entry that its card's number names, and raises that number.
+func TestCallsWhoseKeysRiseDoNotEachWaitForAFetch(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		m, home := s.caller(s.west), s.adjudicator()
+		card := s.cardAwayFrom(home)
+		s.holdBack(s.machines, only(home), "getReply", 200*ms)
+		var ops []*operation
+		for range entriesPerCard {
+			ops = append(ops, s.submitCall(m, postTo(card)))
+		}
+		for _, op := range ops {
+			s.gets(op, "")
+		}
+		fetches := home.counters().Fetches.Load()
+		s.expect(fetches == entriesPerCard+1, "each takes a fetch, and all but the first share one more, which is not %d", fetches)
+		for range 30 {
+			s.commit(m, step{kind: blind})
+		}
+		for range entriesPerCard {
+			s.gets(s.submitCall(m, postTo(card)), "") // Their entries have been evicted.
+		}
+	}, fourNodes, leastRows)
+}
