@@ -82,7 +82,7 @@ func (p *tableCopy) begin(tx txn.Tx, c *catalog.Catalog) ([]byte, error) {
 		return fmt.Append(nil, uint32(t.ID)), nil
 	}
 	t := &catalog.Table{ID: c.NewID(), OID: c.NewOID(), Namespace: in, Name: p.Staging, Owner: catalog.Founder, Columns: slices.Clone(p.Columns), Key: p.Key}
-	t.Comment = t.StagingComment()
+	t.Dropped, t.Comment = p.Dropped, t.StagingComment()
 	if len(t.Key) > 0 {
 		t.KeyName, t.KeyOID = freeKeyName(c, t), c.NewOID()
 	}

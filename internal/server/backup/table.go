@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/migrate"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/types"
 )
 
 // tableBatchesAtOnce is low, since the cluster has clients, whose commits wait behind each batch.
@@ -53,6 +54,7 @@ type tableCopy struct {
 	// Staging is the table's name until it has all its rows.
 	Staging   string
 	Columns   []catalog.Column
+	Dropped   []types.DroppedColumn
 	Key       []int
 	Enums     []*catalog.Enum
 	RowFormat wire.Format
@@ -76,7 +78,7 @@ func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]boo
 	to, err := from.with(cmp.Or(selection.As, selection.Table))
 	// Only the same restore finds what an interrupted one has left.
 	sum := sha256.Sum256(fmt.Append(nil, m.id, t.ID, to))
-	copied := &tableCopy{To: to, Staging: fmt.Sprintf("%s%x", catalog.StagingPrefix, sum[:8]), Key: t.Key, RowFormat: c.RowFormat}
+	copied := &tableCopy{To: to, Staging: fmt.Sprintf("%s%x", catalog.StagingPrefix, sum[:8]), Dropped: t.Dropped, Key: t.Key, RowFormat: c.RowFormat}
 	for _, column := range t.Columns {
 		copied.Columns = append(copied.Columns, catalog.Column{
 			Name: column.Name, Type: column.Type, Collation: column.Collation, NotNull: column.NotNull, Missing: column.Missing,
@@ -103,7 +105,7 @@ func (p *tableCopy) takesRowsOf(partition *catalog.Table) bool {
 			return false
 		}
 	}
-	return slices.Equal(p.Key, partition.Key)
+	return slices.Equal(p.Key, partition.Key) && slices.Equal(p.Dropped, partition.Dropped)
 }
 
 // restoreTable loads one table of an image into a cluster that is in use.

@@ -84,6 +84,8 @@ type Table struct {
 	Owner   string
 	Grants  Grants `json:",omitempty"`
 	Columns []Column
+	// Dropped has, in order, the former columns whose values may still lie in rows.
+	Dropped []types.DroppedColumn `json:",omitempty"`
 	// Key lists the primary key's columns. A table without one gives each row a hidden key.
 	Key         []int         `json:",omitempty"`
 	KeyName     string        `json:",omitempty"`
@@ -463,7 +465,17 @@ func (t *Table) Codec() (*types.RowCodec, error) {
 			}
 		}
 	}
-	return types.NewRowCodec(columns, t.Key), nil
+	return types.NewRowCodec(columns, t.Key, t.Dropped...), nil
+}
+
+// DropColumn takes a column out, in such a way that the rows can stay as they are.
+func (t *Table) DropColumn(ordinal int) {
+	place := len(t.Dropped)
+	for ; place > 0 && t.Dropped[place-1].Before > ordinal; place-- {
+		t.Dropped[place-1].Before--
+	}
+	t.Dropped = slices.Insert(t.Dropped, place, types.DroppedColumn{Before: ordinal, Kind: t.Columns[ordinal].Type.Kind()})
+	t.Columns = slices.Delete(t.Columns, ordinal, ordinal+1)
 }
 
 // ArgTypes returns the types that, with its name, identify the function.

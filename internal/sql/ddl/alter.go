@@ -329,7 +329,7 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	c.verify(schema, t)
 	c.run.Altered[old.ID] = true
 	added := t.Indexes[min(len(old.Indexes), len(t.Indexes)):]
-	rekeyed := !slices.Equal(old.Key, t.Key)
+	rekeyed := !slices.EqualFunc(old.Key, t.Key, func(was, is int) bool { return old.Columns[was].Name == t.Columns[is].Name })
 	switch {
 	case rekeyed && c.stages(old):
 		c.startSuccessor(old, t)

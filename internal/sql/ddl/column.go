@@ -86,7 +86,16 @@ func (c *Change) dropColumn(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 		return rowWork{}
 	}
 	c.removeColumn(t, cmd.Name, cmd.Behavior)
-	return rowWork{rewrite: true}
+	return c.afterDroppingColumns(t)
+}
+
+// afterDroppingColumns leaves the rows alone, until the bits that they keep for dropped columns are too many.
+func (c *Change) afterDroppingColumns(t *catalog.Table) rowWork {
+	if len(t.Dropped) > maxColumns {
+		t.Dropped = nil
+		return rowWork{rewrite: true}
+	}
+	return rowWork{stale: c.wholeRowIndexes(t)}
 }
 
 // dropColumnsAlone drops columns as part of a cascade. The rows must wait for its end, until which the table's
@@ -178,7 +187,7 @@ func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBeh
 		}
 	}
 	c.followColumns(t.Object(), func() {
-		t.Columns = slices.Delete(t.Columns, gone, gone+1)
+		t.DropColumn(gone)
 		for _, ordinal := range c.ordinalsOf(t) {
 			if *ordinal > gone {
 				*ordinal--

@@ -89,6 +89,7 @@ func (c *Change) makePartition(t *catalog.Table, n *pg.CreateStmt) {
 		column.Missing = nil
 		inheritColumn(t, column)
 	}
+	t.Dropped = slices.Clone(parent.Dropped) // So all partitions can be restored as one table.
 	c.place(parent, t, n.Partbound)
 	heritage{Change: c, parent: parent, vouched: true}.giveTo(t)
 }

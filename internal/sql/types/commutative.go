@@ -40,12 +40,15 @@ const (
 // Delta returns what ApplyDelta needs to know of an UPDATE, given its change to each column.
 // It is nil if the UPDATE has seen them all.
 func (c *RowCodec) Delta(changes []Change) []byte {
-	if !slices.ContainsFunc(c.fields, func(f field) bool { return changes[f.ordinal] != Seen }) {
+	if !slices.ContainsFunc(c.fields, func(f field) bool { return !f.dropped() && changes[f.ordinal] != Seen }) {
 		return nil
 	}
 	delta, last := make([]byte, len(c.fields)), -1
 	for i, f := range c.fields {
-		change, detail := changes[f.ordinal], byte(f.kind)
+		change, detail := Kept, byte(f.kind)
+		if !f.dropped() {
+			change = changes[f.ordinal]
+		}
 		if change == Increased && f.kind == KindNumeric {
 			change = increasedNumeric
 		} else if change == Increased {

@@ -13,7 +13,7 @@ import (
 func (c *RowCodec) Mask(want []bool) keys.ColumnMask {
 	mask := keys.NoColumns
 	for i := range c.fields {
-		if want[c.fields[i].ordinal] {
+		if f := &c.fields[i]; !f.dropped() && want[f.ordinal] {
 			mask = mask.Union(keys.Column(i))
 		}
 	}
@@ -24,7 +24,7 @@ func (c *RowCodec) Mask(want []bool) keys.ColumnMask {
 func (c *RowCodec) Changed(was, is []Value) keys.ColumnMask {
 	mask := keys.NoColumns
 	for i := range c.fields {
-		if ordinal := c.fields[i].ordinal; !Identical(was[ordinal], is[ordinal]) {
+		if f := &c.fields[i]; !Identical(f.in(was), f.in(is)) {
 			mask = mask.Union(keys.Column(i))
 		}
 	}

@@ -22,10 +22,10 @@ func (c *RowCodec) AppendPatched(dst, old []byte, row []Value, set []bool) (valu
 	for i := range c.fields {
 		f := &c.fields[i]
 		field := was.next(i, f.kind)
-		if was.rest == nil {
+		if was.rest == nil || f.dropped() && len(field) > 0 {
 			return nil, 0, 0
 		}
-		if set[f.ordinal] {
+		if !f.dropped() && set[f.ordinal] {
 			dst, kept = append(dst, kept[:len(kept)-len(was.rest)-len(field)]...), was.rest
 			start, bit := len(dst), byte(1)<<(i%8)
 			if dst[nulls+i/8] |= bit; !row[f.ordinal].IsNull() {

@@ -23,7 +23,7 @@ type Column struct {
 //
 // A value is the number of fields, a bitmap of those that are NULL, and the others as varints or
 // counted bytes. The fields are the columns in order, but for those that the key already holds. So
-// a column can be added at the end without rewriting a row.
+// a column can be added at the end without rewriting a row. One that is dropped keeps its field, which is NULL in later rows.
 type RowCodec struct {
 	key    []field
 	fields []field
@@ -39,9 +39,29 @@ type field struct {
 	inKey bool
 }
 
+// DroppedColumn is a field that rows may still have, and that is only passed over.
+type DroppedColumn struct {
+	// Before is the ordinal of the next column that is left, or their count.
+	Before int
+	Kind   Kind
+}
+
+// noColumn is the ordinal of a DroppedColumn's field.
+const noColumn = -1
+
+func (f *field) dropped() bool { return f.ordinal < 0 }
+
+// in returns the field's value in a row.
+func (f *field) in(row []Value) Value {
+	if f.dropped() {
+		return Null
+	}
+	return row[f.ordinal]
+}
+
 // NewRowCodec returns the codec of a table whose primary key is these ordinals of columns. A table
 // that makes its own keys may pass none.
-func NewRowCodec(columns []Column, key []int) *RowCodec {
+func NewRowCodec(columns []Column, key []int, dropped ...DroppedColumn) *RowCodec {
 	c := &RowCodec{}
 	for i, ordinal := range key {
 		t := columns[ordinal].Type
@@ -51,11 +71,18 @@ func NewRowCodec(columns []Column, key []int) *RowCodec {
 			c.keyReads = i + 1
 		}
 	}
+	passDropped := func(before int) {
+		for ; len(dropped) > 0 && dropped[0].Before <= before; dropped = dropped[1:] {
+			c.fields = append(c.fields, field{kind: dropped[0].Kind, ordinal: noColumn})
+		}
+	}
 	for ordinal, column := range columns {
+		passDropped(ordinal)
 		if i := slices.Index(key, ordinal); i < 0 || !c.key[i].inKey {
 			c.fields = append(c.fields, field{Column: column, kind: column.Type.Kind(), ordinal: ordinal})
 		}
 	}
+	passDropped(len(columns))
 	return c
 }
 
@@ -84,7 +111,7 @@ func (c *RowCodec) AppendPadded(dst []byte, row []Value) (_ []byte, spaces int) 
 	}
 	var padding rowPadding
 	for i := range c.fields {
-		if v := row[c.fields[i].ordinal]; v.IsNull() {
+		if v := c.fields[i].in(row); v.IsNull() {
 			dst[nulls+i/8] |= 1 << (i % 8)
 		} else if v.kind.isVarint() {
 			dst = binary.AppendVarint(dst, v.n)
@@ -125,7 +152,7 @@ func (c *RowCodec) DecodeFields(row []Value, want []bool, value []byte, slab *Sl
 	var padding rowPadding
 	for i := 0; i < len(c.fields) && src != nil; i++ {
 		f := &c.fields[i]
-		wanted := want == nil || want[f.ordinal]
+		wanted := !f.dropped() && (want == nil || want[f.ordinal])
 		var v Value
 		switch {
 		case i >= count:
@@ -163,9 +190,11 @@ func (c *RowCodec) EachField(value []byte, visit func(ordinal int, v Value)) err
 			if err := padding.add(src, c.fields[i].kind); err != nil {
 				return err
 			}
-			v, src = readField(src, c.fields[i].kind, true)
+			v, src = readField(src, c.fields[i].kind, !c.fields[i].dropped())
 		}
-		visit(c.fields[i].ordinal, v)
+		if !c.fields[i].dropped() {
+			visit(c.fields[i].ordinal, v)
+		}
 	}
 	if src == nil {
 		return corrupt("row")
@@ -216,7 +245,13 @@ func (c *RowCodec) DecodeWholeKey(row []Value, key keys.Key) (err error) {
 // columns that the codec does not know.
 func (c *RowCodec) Lacks(value []byte) int {
 	count, _ := binary.Uvarint(value)
-	return len(c.fields) - int(count)
+	lacks := len(c.fields) - int(count)
+	for i := count; i < uint64(len(c.fields)); i++ {
+		if c.fields[i].dropped() {
+			lacks--
+		}
+	}
+	return lacks
 }
 
 // AppendValue appends v in a form that says its own kind and loses nothing, for parameters that
