@@ -57,6 +57,8 @@ type overflow struct {
 	firstSpilled Command
 	// stagedSince is the snapshot at its first submission. Later checks move the snapshot, and leave the log's keys out.
 	stagedSince clock.Timestamp
+	// overwrites is as for Surveyor.UsePieces.
+	overwrites bool
 }
 
 type overflowCount struct {
@@ -330,6 +332,9 @@ func (a *attempt) discardOverflow() {
 
 // overflowWrittenSince reports whether a key in the log has been written above since. It goes by the commit logs, so it costs by what others have written.
 func (s *session) overflowWrittenSince(since clock.Timestamp) (bool, error) {
+	if s.overwrites {
+		return false, nil
+	}
 	for _, table := range s.overflowedTables() {
 		hull := s.hull(table)
 		err := s.eachWriteOf(table, since, func(writes []keys.Write) error {

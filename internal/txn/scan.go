@@ -130,6 +130,9 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, read *spanRead,
 					return err
 				}
 			}
+			if opts.Version != nil {
+				*opts.Version = r.Version
+			}
 			more, err := a.visitRow(r, opts.Mode, opts.Use, visit)
 			if !more || err != nil {
 				edge := q.EdgeAfter(r.Key)

@@ -187,7 +187,7 @@ func (st *stage) sendPieces() error {
 func (st *stage) send(pieces []adjudicator.Access, size int) error {
 	checked := max(st.g.frontier(), st.since)
 	var doubtful []keys.Write
-	for i := range pieces {
+	for i := 0; i < len(pieces) && !st.overwrites; i++ {
 		if table := staged.TableOf(pieces[i].Key); !staged.IsFragment(pieces[i].Key) && st.g.written.Last(table) > st.since {
 			doubtful, _ = staged.Piece(pieces[i].New).AppendAll(doubtful)
 		}

@@ -50,6 +50,13 @@ type Surveyor interface {
 	// CatchUp comes last before the commit, and is given the watches of all the surveys, in order. It returns their errors too.
 	CatchUp(watches []Watch) error
 
+	// TakesPieces reports whether the cluster takes large commits in pieces just now, and WholeWrites how many writes make one large.
+	TakesPieces() bool
+	WholeWrites() int
+	// UsePieces has the attempt's writes go in pieces if they can, however few they are. So they yield to others' commits.
+	// overwrites says that they may replace what others have written since the snapshot, which spares reading each key.
+	UsePieces(overwrites bool)
+
 	// Copying runs a query whose rows go into a new table, and nowhere else.
 	Copying(query func())
 	// ExemptCopies comes before the commit of a transaction that has altered no definition. It spares those queries' reads the
@@ -91,6 +98,17 @@ type surveyor struct {
 }
 
 func (v *surveyor) StartsOver() bool { return v.s.oneMessage }
+
+func (v *surveyor) TakesPieces() bool { return v.s.g.hasOneAdjudicator() }
+
+func (v *surveyor) WholeWrites() int { return v.s.g.Sizes.WholeWrites }
+
+func (v *surveyor) UsePieces(overwrites bool) {
+	if v.s.log == nil && v.TakesPieces() {
+		v.s.beginOverflow()
+		v.s.overwrites = overwrites
+	}
+}
 
 func (v *surveyor) Begin() {
 	a := &v.s.attempt

@@ -221,6 +221,8 @@ type ScanOptions struct {
 	Fixed int
 	// Buckets, if not empty, has the bucket of every key that the span could hold.
 	Buckets keys.Set
+	// Version, if not nil, is set before each visit to the timestamp of the row's last commit, or to a later one. A Tx may leave it as it is.
+	Version *clock.Timestamp
 	// Leads says that the values are keys, which visit is going to Get one by one.
 	Leads bool
 	// Match, if not nil, picks the rows to visit, and only those count as read, with any that come to

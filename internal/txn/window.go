@@ -23,6 +23,8 @@ const (
 	maxQueueing = 50 * time.Millisecond
 	// A site is behind if its last known frontier trails this node's by maxSiteLag. In health that news is a ping and a round trip old.
 	maxSiteLag = 600 * time.Millisecond
+	// A store is behind if it has over maxUnmoved large commits to move. Each slows its reads, and with many more it would stop taking commits.
+	maxUnmoved = 24
 	// A window that has not been used for windowLife begins anew.
 	windowLife = 5 * time.Second
 )
@@ -103,7 +105,7 @@ func (g *Gateway) flushPieces(view *cluster.View, now time.Duration) {
 	if len(w.flying) == 0 && now > w.advanced+windowLife || w.epoch != g.epoch.Number {
 		w.size, w.cautious, w.promptest, w.epoch = firstWindow, false, waitTimeout, g.epoch.Number
 	}
-	behind := siteIsBehind(view, g.frontier())
+	behind := siteIsBehind(view, g.frontier()) || storeIsBehind(view)
 	w.flying = slices.DeleteFunc(w.flying, func(call *pieceCall) bool {
 		if g.find(call.ID) != nil {
 			return false
@@ -163,6 +165,15 @@ func (w *pieceWindow) adapt(call *pieceCall, siteIsBehind bool, now time.Duratio
 		w.size = min(2*w.size, maxWindow)
 	}
 	*r = pieceRound{began: now}
+}
+
+func storeIsBehind(view *cluster.View) bool {
+	for i := range view.Peers {
+		if p := &view.Peers[i]; p.Alive && p.Status.Ready && p.Status.Store.Unmoved > maxUnmoved {
+			return true
+		}
+	}
+	return false
 }
 
 // siteIsBehind reports whether some site serves, and none of its nodes that do is near a frontier.

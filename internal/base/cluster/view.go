@@ -102,6 +102,8 @@ type StoreStatus struct {
 	Late bool
 	// Quarantines counts the times that this process has withheld rows, because other copies outvoted them.
 	Quarantines int
+	// Unmoved counts the large commits whose rows it has yet to move into place.
+	Unmoved int
 }
 
 // Kept returns the buckets of which the store's disk may have the last copy.
@@ -405,6 +407,7 @@ func (s *Status) Fields(c *wire.Codec) {
 		s.Store.Salvage.Fields(c)
 	}
 	wire.Int(c, &s.Store.Quarantines)
+	wire.Int(c, &s.Store.Unmoved)
 	wire.Fixed(c, &s.Secured)
 	wire.Fixed(c, &s.EverSecured)
 	wire.Int(c, &s.History)

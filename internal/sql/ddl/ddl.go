@@ -69,6 +69,8 @@ func workOf(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.createTableAs(source, n.CreateTableAsStmt) }
 	case *pg.Node_IndexStmt:
 		return func(c *Change) string { return c.createIndex(n.IndexStmt) }
+	case *pg.Node_ReindexStmt:
+		return func(c *Change) string { return c.reindex(n.ReindexStmt) }
 	case *pg.Node_AlterTableStmt:
 		return func(c *Change) string { return c.alterTable(n.AlterTableStmt) }
 	case *pg.Node_RenameStmt:

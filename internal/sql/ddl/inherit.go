@@ -43,7 +43,7 @@ func (c *Change) passingOn(t *catalog.Table, partitions []*catalog.Table, change
 		case whole == nil:
 			whole = c.Build // which tells a caller that has asked for UnlessSmall to ask for Always
 		case c.Build != nil:
-			whole.partitions = append(whole.partitions, c.Build)
+			whole.parts = append(whole.parts, c.Build)
 		}
 	}
 	c.Build = whole

@@ -20,7 +20,7 @@ func CanBeOnline(n *pg.Node) bool {
 		k := cmds[0].GetAlterTableCmd().GetDef().GetConstraint()
 		return k.GetContype() == pg.ConstrType_CONSTR_PRIMARY || k.GetContype() == pg.ConstrType_CONSTR_UNIQUE && !k.Deferrable && k.Indexname == ""
 	}
-	return n.GetIndexStmt() != nil
+	return n.GetIndexStmt() != nil || n.GetReindexStmt() != nil
 }
 
 // Build is an index, or a copy of a table under a new primary key, that is filled while traffic runs.
@@ -35,14 +35,16 @@ type Build struct {
 	progress keys.Table
 	// Contested says that its batches conflict with writers as a matter of course: see exec.Build.
 	Contested bool
-	// partitions has the builds of a partitioned table's partitions, which are all published with it.
-	partitions []*Build
+	// parts are all published with it. They are the builds of a partitioned table's partitions, or all those of a REINDEX.
+	parts []*Build
+	// replaces is set for a REINDEX, and is the OID of the index that is to have the new entries.
+	replaces uint32
 }
 
 // Parts returns the builds that must be filled before b is published.
 func (b *Build) Parts() []*Build {
-	if b.partitions != nil {
-		return b.partitions
+	if b.parts != nil {
+		return b.parts
 	}
 	return []*Build{b}
 }
@@ -100,22 +102,40 @@ func (b *Build) mustFind(run *exec.Run, c *catalog.Catalog) (*catalog.Table, *ca
 	return t, index
 }
 
-// Fill does the batch after last, of up to limit rows, and returns nil if that ends the filling. Its
-// transaction should be RepeatableRead, so that it conflicts only where it must.
-func (b *Build) Fill(run *exec.Run, schema *plan.Schema, last *exec.Batch, limit int) *exec.Batch {
+// Filled is what a batch has done.
+type Filled struct {
+	Rest exec.Pass
+	Rows int
+	// Detachable says that other sessions than the statement's could do such batches.
+	Detachable bool
+}
+
+// Fill does a batch. Its transaction should be RepeatableRead, so that it conflicts only where it must.
+func (b *Build) Fill(run *exec.Run, schema *plan.Schema, batch exec.Batch) Filled {
 	if schema.Catalog.TableByOID(b.table) == nil { // A partition may be dropped meanwhile. Publish sees to any other table.
-		return nil
+		return Filled{Rest: exec.Pass{Done: true}}
 	}
 	t, index := b.mustFind(run, schema.Catalog)
 	exec.RequireUnspoiled(run, b.progress, txn.Plain)
+	var fill *plan.Backfill
 	if index != nil {
-		return schema.BackfillIndex(t, index).Run(run, last, limit)
+		fill = schema.BackfillIndex(t, index)
+	} else {
+		fill = schema.BackfillTable(t, t.Successor, nil)
 	}
-	return schema.BackfillTable(t, t.Successor, nil).Run(run, last, limit)
+	rest, rows := fill.Run(run, batch)
+	return Filled{rest, rows, !fill.NeedsConnection()}
 }
+
+// Table returns the OID of the build's table.
+func (b *Build) Table() uint32 { return b.table }
 
 // Publish puts what has been filled into use.
 func (b *Build) Publish(c *Change) {
+	if b.replaces != 0 {
+		c.publishRebuilt(b.parts)
+		return
+	}
 	t, index := b.mustFind(c.run, c.Catalog)
 	exec.RequireUnspoiled(c.run, b.progress, txn.Guard)
 	c.discard(b.progress)
@@ -181,6 +201,9 @@ func (c *Change) dropBuilds(t *catalog.Table, name string) {
 
 // Abandon removes what is left of a build that has failed.
 func (b *Build) Abandon(c *Change) {
+	for i := 0; i < len(b.parts) && b.replaces != 0; i++ { // The builds of partitions go with their table's.
+		b.parts[i].Abandon(c)
+	}
 	if t, index := b.find(c.Catalog); index != nil {
 		c.dropIndex(t, index)
 	} else if t != nil {

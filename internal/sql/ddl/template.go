@@ -131,7 +131,7 @@ func (c *Change) refillCopy(d *catalog.Database) {
 					fail.Unsupported("a template with a regclass or its kin under an index that would run %s as another role (%s)", o, index.Name)
 				}
 			}
-			fill.Run(c.run, nil, 0)
+			fill.RunAll(c.run)
 		}
 	}
 }

@@ -17,7 +17,7 @@ func setBatches(t *testing.T, first, largest int) {
 // many attempts of the nth batch are thrown away, as if they had met a conflict.
 func (db *database) batchSizes(sql string, losses map[int]int) (sizes []int) {
 	batch, entries := -1, 0 // The first transaction only declares the build.
-	_, err := db.query(sql).RunOnline("", func(step func(*Executor) error) error {
+	_, err := db.query(sql).RunOnline("", nil, func(step func(*Executor) error) error {
 		for lost := 0; ; lost++ {
 			tx, err := db.attemptStep(step)
 			if err != nil {

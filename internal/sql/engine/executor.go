@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -215,6 +216,9 @@ func (x *Executor) Govern(task *governor.Task) {
 	x.run.Task.Pause()
 	x.run.Task = task
 }
+
+// ShowProgress has the statements show their bulk work on a meter, or on none.
+func (x *Executor) ShowProgress(meter *monitor.Meter) { x.run.Meter = meter }
 
 // Finish gives back what Spend or Anticipate has taken, when no statement follows them.
 func (x *Executor) Finish() { x.run.Finish() }

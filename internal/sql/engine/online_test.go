@@ -17,7 +17,7 @@ func init() { largestBatch = firstContestedBatch }
 // online runs a statement by RunOnline. meanwhile is called inside each attempt, between its work
 // and its commit, and is told how many attempts have failed in a row.
 func (db *database) online(sql string, meanwhile func(failed int)) (conflicts int, err error) {
-	_, err = db.query(sql).RunOnline("", func(step func(*Executor) error) error {
+	_, err = db.query(sql).RunOnline("", nil, func(step func(*Executor) error) error {
 		for failed := 0; ; failed++ {
 			tx, err := db.attemptStep(step)
 			if err != nil {

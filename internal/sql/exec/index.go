@@ -168,7 +168,7 @@ func (r *Run) MayCatch(code pgerr.Code) bool {
 func (x *IndexWriter) refuseIfStale() {
 	if x.Index.Stale {
 		fail.With("55000", "unique index %q was computed by an earlier release, which may have given other values; "+
-			"create it again under another name, and drop this one", x.Index.Name)
+			"rebuild it with REINDEX", x.Index.Name)
 	}
 }
 

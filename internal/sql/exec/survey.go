@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/recent"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/txn"
 )
 
@@ -266,9 +267,11 @@ func (t *RowTest) Watch() Watch {
 func (t *RowTest) All(r *Run) {
 	var rows []recent.Row
 	size := 0
+	r.Meter.Begin(monitor.Progress{Phase: monitor.Validating, Table: t.Table.OID})
 	r.Scan(keys.Span{Table: t.Table.ID}, txn.ScanOptions{Mode: txn.Guard, Use: t.Table.UseOfColumns(t.Columns)}, func(key keys.Key, value []byte) bool {
 		if rows, size = append(rows, recent.Row{Key: key, Value: value}), size+len(value); len(rows) == maxBatch || size > batchBytes {
 			t.Rows(r, rows)
+			r.Meter.Add(monitor.Counts{Rows: len(rows)})
 			rows, size = rows[:0], 0
 		}
 		return true
@@ -297,7 +300,7 @@ func (b *Backfill) Remove(f *Frame, rows []recent.Row) {
 	for _, row := range rows {
 		made, known := b.Made[string(row.Key)]
 		if !known {
-			b.load(f, storedRow{row.Key, row.Value})
+			b.load(f, row)
 		}
 		// A successor's row is read back, since some of it may have been drawn at random.
 		if w := b.Successor; w != nil {
@@ -310,13 +313,4 @@ func (b *Backfill) Remove(f *Frame, rows []recent.Row) {
 		}
 		b.reflect(f, true, false)
 	}
-}
-
-// Add puts some rows into a build in one transaction.
-func (b *Backfill) Add(f *Frame, rows []recent.Row) {
-	stored := make([]storedRow, len(rows))
-	for i, row := range rows {
-		stored[i] = storedRow{row.Key, row.Value}
-	}
-	b.fill(f, stored, nil)
 }

@@ -80,6 +80,7 @@ type Activity struct {
 	// Claims are its advisory and table locks. RowLocks are added from the adjudicator's answer.
 	Claims   []Claim
 	RowLocks []reservation.RowLock
+	Progress Progress
 }
 
 // Fields implements wire.Value. The Node and the Query are the answer's business.
@@ -100,6 +101,7 @@ func (a *Activity) Fields(c *wire.Codec) {
 	wire.Int(c, &a.Wait)
 	c.Require(a.State < states && a.Wait < waits)
 	wire.Int(c, &a.QueryID)
+	a.Progress.Fields(c)
 	for _, age := range [...]*time.Duration{&a.ConnectionAge, &a.TransactionAge, &a.QueryAge, &a.StateAge} {
 		wire.Int(c, age)
 	}
@@ -120,7 +122,8 @@ const (
 // That is most of what counting costs. So a Connection is part of its session's own memory, and a usual request
 // follows no pointer out of it but to the Form and the entry, which all connections share.
 type Connection struct {
-	wait atomic.Uint32
+	wait  atomic.Uint32
+	Meter Meter
 
 	// mu is for other goroutines to read the fields up to the ledger, the application and the locks. The client's own reads them without.
 	mu      sync.Mutex
@@ -180,6 +183,7 @@ func (c *Connection) show(text string, id int64, at time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.query, c.queryID, c.queryBegan = text, id, at
+	c.Meter.end()
 	if c.state == Idle {
 		c.transactionBegan = at
 	}
@@ -192,6 +196,7 @@ func (c *Connection) rest(state State, at time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state, c.stateChanged = state, at
+	c.Meter.end()
 	if state == Idle {
 		c.transactionBegan = 0
 	}
@@ -246,6 +251,7 @@ func (c *Connection) describe() Activity {
 	if c.state == Active {
 		a.Wait = Wait(c.wait.Load())
 	}
+	c.Meter.with(func(p *Progress) { a.Progress = *p })
 	c.describeClaims(&a, at)
 	return a
 }

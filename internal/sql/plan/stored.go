@@ -265,18 +265,30 @@ func (b *Backfill) Acts() bool { return b.Effects().Writes || b.unit.ActsInFunct
 // CallsFunctions reports whether they call a function that a user has written.
 func (b *Backfill) CallsFunctions() bool { return b.unit.CallsFunctions() }
 
-// Run does the batch that follows last, or the first if that is nil. It fills in up to limit rows, or
-// all if limit is 0, and returns nil if no other batch is needed.
-func (b *Backfill) Run(run *exec.Run, last *exec.Batch, limit int) *exec.Batch {
+// NeedsConnection reports whether they may use anything of their session beside its role and its time zone.
+func (b *Backfill) NeedsConnection() bool {
+	e := b.Effects()
+	return e.Local || e.ReadsSettings || e.UsesTables || b.Acts() || b.CallsFunctions()
+}
+
+// Run does a batch, and returns what is left and how many rows it has been through.
+func (b *Backfill) Run(run *exec.Run, batch exec.Batch) (rest exec.Pass, rows int) {
+	b.inFrame(run, func(f *exec.Frame) { rest, rows = b.Backfill.Run(f, batch) })
+	return rest, rows
+}
+
+// RunAll does all the filling, with a scan that is checked like any other.
+func (b *Backfill) RunAll(run *exec.Run) { b.inFrame(run, b.All) }
+
+func (b *Backfill) inFrame(run *exec.Run, work func(*exec.Frame)) {
 	b.unit.relyOn(catalog.RelationDefinition(b.From.Database, b.From.Name))
 	if b.unit.AllEffects().ReadsCatalog {
 		run.RelyOnCatalog()
 	}
 	run.Tx.Rely(b.unit.Definitions())
 	defer b.unit.schema.ActAs(run, b.From.Owner)()
-	batch := b.Backfill.Run(run.Push(&b.unit.Layout), last, limit)
+	work(run.Push(&b.unit.Layout))
 	run.Pop()
-	return batch
 }
 
 // Validator compiles a check of all a table's rows against its NOT NULL and CHECK constraints.

@@ -125,7 +125,7 @@ func (s *Schema) ValidateUnique(run *exec.Run, def *catalog.Table, index *catalo
 
 // RunWhole does all the filling in the present transaction.
 func (b *Backfill) RunWhole(run *exec.Run) {
-	work := func() { b.Run(run, nil, 0) }
+	work := func() { b.RunAll(run) }
 	if b.Successor != nil && b.Effects().UsesTables {
 		work() // A new row may depend on more than its old one.
 		return

@@ -28,15 +28,18 @@ func (s *Session) buildOnline() {
 	o, steps := &s.program.ops[0], 0
 	change := exec.NewSchemaChange(cmp.Or(o.identity.role, role), "", o.statement.Text)
 	s.submitChanges([]exec.SchemaChange{change})
-	tag, err := o.statement.query.RunOnline(builder, func(step func(*engine.Executor) error) error {
+	tag, err := o.statement.query.RunOnline(builder, &crew{s, &opts, began}, func(step func(*engine.Executor) error) error {
 		if steps++; steps == 2 && !failed {
 			letWritersReplan(ctx, s.engine.env, sched.Since(s.engine.env, began))
 		}
-		opts.MaxLag = 0
-		if failed || sched.Since(s.engine.env, began) < youngBuild {
+		if opts.MaxLag = maxLagOfBuild(s.engine.env, began); failed {
 			opts.MaxLag = longestFailOver
 		}
-		answer, err := s.runStep(ctx, opts, step)
+		answer, err := runStep(ctx, s.engine.env, opts, func() ([]byte, error) {
+			answer, err := s.txn.Run(ctx, opts, nil, func(tx txn.Tx) ([]byte, bool, error) { return s.attemptStep(tx, step) })
+			s.noteOutcome(err)
+			return answer, err
+		})
 		if s.last, s.summed = s.txn.Last(), true; s.last.Commit != 0 {
 			opts.Isolation, opts.Since = txn.RepeatableRead, s.last.Commit
 		}
@@ -67,6 +70,13 @@ func (s *Session) buildOnline() {
 	s.forgetPending()
 }
 
+func maxLagOfBuild(env sched.Env, began time.Time) time.Duration {
+	if sched.Since(env, began) < youngBuild {
+		return longestFailOver
+	}
+	return 0
+}
+
 // letWritersReplan follows the announcement of a build, which took about a round trip. That has sent the table's writers back to
 // be planned anew. A small table's build would be published before those from afar have come again, and cost them two more trips.
 func letWritersReplan(ctx context.Context, env sched.Env, roundTrip time.Duration) {
@@ -76,14 +86,13 @@ func letWritersReplan(ctx context.Context, env sched.Env, roundTrip time.Duratio
 
 // runStep runs one transaction of a build. Once a build is under way it waits out an overload, since
 // to give up would waste all its work.
-func (s *Session) runStep(ctx context.Context, opts txn.Options, step func(*engine.Executor) error) ([]byte, error) {
+func runStep(ctx context.Context, env sched.Env, opts txn.Options, transact func() ([]byte, error)) ([]byte, error) {
 	const pause, tries = 100 * time.Millisecond, 100
 	for try := 1; ; try++ {
-		answer, err := s.txn.Run(ctx, opts, nil, func(tx txn.Tx) ([]byte, bool, error) { return s.attemptStep(tx, step) })
-		if s.noteOutcome(err); err == nil || opts.Since == 0 || try == tries || ctx.Err() != nil || pgerr.From(err).Code != pgerr.Overloaded {
+		if answer, err := transact(); err == nil || opts.Since == 0 || try == tries || ctx.Err() != nil || pgerr.From(err).Code != pgerr.Overloaded {
 			return answer, err
 		}
-		sched.Sleep(ctx, s.engine.env, pause)
+		sched.Sleep(ctx, env, pause)
 	}
 }
 

@@ -19,6 +19,7 @@ func (s *Session) takeRunner() *runner {
 func (r *runner) serve(s *Session) {
 	r.session = s
 	r.x.Govern(&s.task)
+	r.x.ShowProgress(&s.monitored.Meter)
 }
 
 // release returns a runner to its pool, with its buffer if that was in use and is of a usual size.
@@ -28,6 +29,7 @@ func (r *runner) release(pool *sync.Pool) {
 	}
 	r.endQueries()
 	r.x.Govern(nil)
+	r.x.ShowProgress(nil)
 	r.x.Finish()
 	r.startsOver, r.interactive, r.queries, r.suspend = false, false, nil, nil
 	r.present, r.x.Origin = nil, nil

@@ -380,6 +380,6 @@ func TestCopyOfATemplateKnowsItsRowsEntries(t *testing.T) {
 func TestStaleIndexThatIsFilledAgainKnowsItsRowsEntries(t *testing.T) {
 	c := withOldRegexps(t, `CREATE FUNCTION live(n int) RETURNS bool IMMUTABLE RETURN true;
 		CREATE TABLE t (n int, other int); CREATE UNIQUE INDEX ON t (n) WHERE live(n); INSERT INTO t VALUES (1)`)
-	c.must("ALTER TABLE t DROP other", "CREATE OR REPLACE FUNCTION live(n int) RETURNS bool IMMUTABLE RETURN false", "DELETE FROM t",
+	c.must("ALTER TABLE t ALTER other TYPE text", "CREATE OR REPLACE FUNCTION live(n int) RETURNS bool IMMUTABLE RETURN false", "DELETE FROM t",
 		"CREATE OR REPLACE FUNCTION live(n int) RETURNS bool IMMUTABLE RETURN true", "INSERT INTO t VALUES (1)")
 }

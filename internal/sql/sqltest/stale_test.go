@@ -176,7 +176,7 @@ func TestStaleIndexIsDumpedAndCanBeFilledAgain(t *testing.T) {
 	c := withOldRegexps(t, "CREATE TABLE u (s text, n int); INSERT INTO u VALUES ('zoé'); CREATE UNIQUE INDEX stems ON u (substring(s FROM '[a-z_]+'))")
 	// This is how pg_dump chooses indexes.
 	c.gives("SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'u'::regclass AND indisvalid AND indisready", "| stems |")
-	c.must("ALTER TABLE u DROP n", "INSERT INTO u VALUES ('zo')")
+	c.must("REINDEX INDEX stems", "INSERT INTO u VALUES ('zo')")
 	c.gives("INSERT INTO u VALUES ('zoé')", "ERROR 23505")
 }
 

@@ -28,6 +28,7 @@ func pgViews() map[string]viewRows {
 		"pg_roles":     roleRows, "pg_user": userRows, "pg_group": groupRows,
 		"pg_cursors": cursorRows, "pg_locks": lockRows, "pg_stat_statements": statementRows, "pg_stat_statements_info": statementInfoRows,
 		"pg_stat_activity": activityRows, "pg_settings": parameterRows, "pg_available_extensions": availableRows,
+		"pg_stat_progress_copy": copyProgressRows, "pg_stat_progress_create_index": indexProgressRows, "pg_stat_progress_alter_table": alterProgressRows,
 	}
 	// Nothing is counted, so the counters are NULL. Tools also use these views to go from a name to an OID.
 	for _, prefix := range []string{"pg_stat_all", "pg_stat_user", "pg_statio_all", "pg_statio_user"} {

@@ -85,6 +85,13 @@ func (g *staging) frozen() *staging {
 	return new(copyOf(g))
 }
 
+func (g *staging) unmoved() int {
+	if g == nil {
+		return 0
+	}
+	return len(g.links)
+}
+
 func (g *staging) hasLinked(id staged.ID) bool {
 	return g != nil && slices.ContainsFunc(g.links, func(l link) bool { return l.ID == id })
 }
@@ -328,7 +335,8 @@ func (m *mover) movePiece(piece staged.Piece) (err error) {
 	ok := m.rows.First()
 	for _, w := range m.writes {
 		m.left -= w.EncodedSize() / 2 // The piece may not have the value itself.
-		for steps := 0; ok && bytes.Compare(m.rows.Key(), w.Key) < 0; steps++ {
+		suspect := m.overwrites.suspects(w.Key, m.at)
+		for steps := 0; suspect && ok && bytes.Compare(m.rows.Key(), w.Key) < 0; steps++ {
 			if steps < seekAfter || m.rows.Error() != nil {
 				ok = m.rows.Next()
 			} else {
@@ -336,7 +344,7 @@ func (m *mover) movePiece(piece staged.Piece) (err error) {
 				ok = m.rows.First()
 			}
 		}
-		if !ok || !bytes.Equal(m.rows.Key(), w.Key) || parseRow(nil, m.rows.Value()).Version < m.at {
+		if !suspect || !ok || !bytes.Equal(m.rows.Key(), w.Key) || parseRow(nil, m.rows.Value()).Version < m.at {
 			m.set(m.batch, recent.Row{Key: w.Key, Version: m.at, Value: w.Value}, m.running)
 		}
 	}

@@ -23,6 +23,7 @@ type writer struct {
 	tombstones, names expiryQueue
 	discards          discardQueue
 	staging           staging
+	overwrites        overwrites
 	value             []byte
 	// damage is the first error that a read of the Engine has given. Any goroutine may note one.
 	damage atomic.Pointer[error]
@@ -38,7 +39,7 @@ func newWriter(engine Engine, nameAge time.Duration) *writer {
 // reset forgets all that it knew of the Engine's content.
 func (w *writer) reset() {
 	w.tombstones, w.names = expiryQueue{prefix: tombstonePrefix}, expiryQueue{prefix: namePrefix}
-	w.discards = discardQueue{}
+	w.discards, w.overwrites = discardQueue{}, overwrites{}
 	w.damage.Store(nil)
 }
 
@@ -65,6 +66,13 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p *checkpoint) (Snapshot
 	}
 	for row := range l.writes.latest() {
 		w.set(batch, row, p.running)
+		w.overwrites.note(row.Key)
+	}
+	if len(w.staging.links) == 0 {
+		w.overwrites.forget()
+	}
+	if l.link != nil {
+		w.overwrites.watch(l.link, l.held.Without(p.complete).Empty())
 	}
 	for _, table := range l.dropped {
 		w.discards.add(batch, table)
@@ -122,6 +130,7 @@ func (w *writer) writeCopy(rows []recent.Row, running time.Duration) (written bo
 	}
 	batch, ok := w.engine.NewBatch(), it.First()
 	for _, row := range rows {
+		w.overwrites.noteCopied(row.Version)
 		for ok && bytes.Compare(it.Key(), row.Key) < 0 {
 			ok = it.Next()
 		}
