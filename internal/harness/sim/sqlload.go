@@ -105,6 +105,9 @@ var ferrolink = &application{
 		func(c *connection) string {
 			return "DROP INDEX IF EXISTS " + oneOf(c.rand, "by_party", "by_balance", "by_blocked")
 		},
+		func(c *connection) string {
+			return fmt.Sprintf(oneOf(c.rand, "REINDEX TABLE %s", "ALTER TABLE %s DROP COLUMN IF EXISTS extra0"), oneOf(c.rand, "cards", "accounts", "entries"))
+		},
 	},
 	audit: func(rows int) string {
 		return fmt.Sprintf(`

@@ -40,7 +40,7 @@ var constraintRaces = []constraintRace{
 	{"new column", "ADD least int DEFAULT 0 CHECK (visits >= least)", "UPDATE stops SET visits = -1 WHERE id = 5", "SELECT count(*) FROM stops WHERE visits < 0", "23514"},
 	{"child", addParent, "UPDATE stops SET line = 99 WHERE id = 5", orphans, "23503"},
 	{"parent", addParent, "DELETE FROM lines WHERE id = 3", orphans, "23503"},
-	{"rewritten parent", "DROP note; ALTER TABLE lines DROP name; ALTER TABLE stops " + addParent, "DELETE FROM lines WHERE id = 3", orphans, "23503"},
+	{"rewritten parent", "ALTER note TYPE varchar(9); ALTER TABLE lines ALTER name TYPE varchar(9); ALTER TABLE stops " + addParent, "DELETE FROM lines WHERE id = 3", orphans, "23503"},
 	{"unique", "ADD UNIQUE (code)", "UPDATE stops SET code = 6 WHERE id = 5", duplicateCodes, "23505"},
 	{"deferrable", "ADD UNIQUE (code) DEFERRABLE", "UPDATE stops SET code = 6 WHERE id = 5", duplicateCodes, "23505"},
 	{"primary key", "DROP CONSTRAINT stops_pkey, ADD PRIMARY KEY (code)", "UPDATE stops SET code = 6 WHERE id = 5", duplicateCodes, "23505"},
@@ -148,7 +148,8 @@ func TestSchemaChangesSucceedBesideWritersAndHoldNoneUp(t *testing.T) {
 		"ALTER TABLE stops DROP CONSTRAINT stops_pkey, ADD PRIMARY KEY (code)",
 		"ALTER TABLE stops ADD twice int GENERATED ALWAYS AS (2 * code) STORED UNIQUE",
 		"ALTER TABLE stops DROP note",
-		"ALTER TABLE stops ALTER code TYPE numeric, DROP note; ALTER TABLE lines DROP name; CREATE INDEX ON stops (line); ALTER TABLE stops " + addParent,
+		"ALTER TABLE stops ALTER note TYPE varchar(9)",
+		"ALTER TABLE stops ALTER code TYPE numeric, DROP note; ALTER TABLE lines ALTER name TYPE varchar(9); CREATE INDEX ON stops (line); ALTER TABLE stops " + addParent,
 		"ALTER TABLE stops ALTER visits TYPE numeric",
 		"ALTER TABLE stops ADD drawn_odds float8 DEFAULT random()",
 		"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; CREATE TABLE copy AS SELECT * FROM stops; CREATE INDEX ON copy (code)",
@@ -230,7 +231,7 @@ func TestTransactionThatUsesWhatItHasBuiltConflictsWithWriters(t *testing.T) {
 	t.Parallel()
 	for _, work := range []string{
 		"CREATE INDEX ON stops (visits); UPDATE stops SET note = 'busy' WHERE visits = 7",
-		"ALTER TABLE stops DROP note; UPDATE stops SET visits = visits + 1 WHERE id = 5",
+		"ALTER TABLE stops ALTER note TYPE varchar(9); UPDATE stops SET visits = visits + 1 WHERE id = 5",
 		"CREATE TABLE copy AS SELECT * FROM stops; INSERT INTO migrations SELECT sum(visits) FROM copy",
 		"CREATE TABLE copy AS SELECT * FROM stops; DELETE FROM stops WHERE id = 6",
 		"CREATE TABLE copy AS SELECT * FROM stops; DROP TABLE stops",
@@ -299,7 +300,7 @@ func TestCopyThatClosesItsSourceMissesNoRow(t *testing.T) {
 func TestSmallMigrationWinsLikeAnyOtherTransaction(t *testing.T) {
 	t.Parallel()
 	for _, work := range []string{
-		"ALTER TABLE stops DROP note; UPDATE stops SET visits = visits WHERE id = 5",
+		"ALTER TABLE stops ALTER note TYPE varchar(9); UPDATE stops SET visits = visits WHERE id = 5",
 		"CREATE INDEX ON stops (visits); UPDATE stops SET note = 'busy' WHERE visits = 7",
 		"CREATE TABLE copy AS TABLE stops; ALTER TABLE stops ADD CHECK (visits >= 0), " + addParent,
 	} {

@@ -52,6 +52,8 @@ type Executor struct {
 	acting exec.Actor
 	// AsPrepared, if set, is the environment of the statement's literals.
 	AsPrepared builtin.Env
+	// Procedure, if set, is for a plan that MayPause.
+	Procedure *Procedure
 
 	engine *Engine
 	// schema is as viewer sees it, which seldom changes from one attempt to the next.
@@ -293,7 +295,11 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	if f.Origin, f.AsPrepared = x.Origin, x.AsPrepared; x.Origin != nil {
 		f.Pin(x.Origin.Snapshot)
 	}
-	p.body(f)
+	if x.Procedure != nil {
+		x.runProcedure(p, f)
+	} else {
+		p.body(f)
+	}
 	x.host.refresh()
 	tag = p.tag
 	tag.Rows = f.Count

@@ -349,7 +349,7 @@ var ErrEnough = errors.New("no more rows are wanted")
 
 // send reports whether more rows are wanted.
 func send(f *exec.Frame, row []types.Value) bool {
-	if f.Sink == nil {
+	if f.Sink == nil || f.Termination.Pause != nil {
 		return true
 	}
 	err := f.Sink.Row(row)

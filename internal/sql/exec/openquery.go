@@ -56,6 +56,9 @@ func (q *OpenQuery) Retain(bytes int) {
 	q.owner.Retain(bytes)
 }
 
+// Retained returns those bytes.
+func (q *OpenQuery) Retained() int { return q.retained }
+
 // Resume runs the query until it suspends itself again, or ends.
 func (q *OpenQuery) Resume() {
 	if q.resume == nil {

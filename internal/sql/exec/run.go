@@ -200,7 +200,8 @@ type Run struct {
 	// Task makes a long statement give way to others. It is nil beside an adjudicator.
 	Task *governor.Task
 	// Meter shows how far bulk work has come. It may be nil.
-	Meter *monitor.Meter
+	Meter       *monitor.Meter
+	Termination Termination
 	// Host is the plan.Host, and Triggers counts the triggers that are running.
 	Host     any
 	Triggers int

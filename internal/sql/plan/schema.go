@@ -7,6 +7,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -366,4 +367,15 @@ func (s *Schema) Verify(def *catalog.Function, interrupt Interrupt) (u *Unit, bo
 	u.NewSlots(len(def.Args) + len(def.Results))
 	u.Interruptibly(interrupt, func() { body = u.compileBody(def) })
 	return u, body
+}
+
+// BodiesOfProcedures returns those of all that have a name, in any case and any schema.
+func (u *Unit) BodiesOfProcedures(name string) (bodies []string) {
+	u.CheckInterrupt()
+	for _, f := range u.schema.Catalog.Functions {
+		if f.Procedure && strings.EqualFold(f.Name, name) {
+			bodies = append(bodies, f.Body)
+		}
+	}
+	return bodies
 }

@@ -37,6 +37,7 @@ type signal = typed.Signal
 const (
 	proceed signal = iota
 	returned
+	paused
 )
 
 type action = typed.Action
@@ -60,6 +61,8 @@ type compiler struct {
 	// running is set for the command of an EXECUTE, and at a site. All connections share the unit by then, so it must not change.
 	running bool
 	forms   forms
+	// rest is set if it is late.
+	rest continuation
 }
 
 // anyEffects are those of code that is not known until it runs.
@@ -72,8 +75,8 @@ func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 	if err := fail.Try(func() { run = first.function() }); errors.Is(err, errBindLate) {
 		*u = blank
 		u.Effects = anyEffects
-		late := &compiler{unit: u, def: def, late: true}
-		return late.relabeling(closingCursors(late.function()))
+		late := &compiler{unit: u, def: def, late: true, rest: continuation(u.NewState())}
+		return late.function()
 	} else if err != nil {
 		fail.Raise(err)
 	}
@@ -86,12 +89,14 @@ func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 
 func (c *compiler) function() func(f *exec.Frame) {
 	u, def := c.unit, c.def
-	c.scanner, c.signals = newScanner(def.Body), returned
+	c.scanner, c.signals = newScanner(def.Body), paused
 	defer c.noteForms()()
 	c.declareParameters()
 	u.Variables = c
 	if def.Language == "sql" {
-		c.conflict = plan.UseColumn
+		if c.conflict = plan.UseColumn; c.late {
+			return c.relabeling(closingCursors(c.sqlBody()))
+		}
 		return c.sqlBody()
 	}
 	if c.accept("#", "variable_conflict") {
@@ -114,13 +119,20 @@ func (c *compiler) function() func(f *exec.Frame) {
 		finish = c.yieldOutputs()
 	}
 	found, rowCount := c.found, c.rowCount
-	return func(f *exec.Frame) {
+	begin := func(f *exec.Frame) signal {
 		f.Slots[found], f.Slots[rowCount] = types.NewBool(false), types.NewInt(0)
-		if body(f) != returned && mustReturn {
+		return body(f)
+	}
+	end := func(f *exec.Frame, s signal) {
+		if s != returned && mustReturn {
 			fail.With("2F005", "control reached end of function without RETURN")
 		}
 		finish(f)
 	}
+	if c.late {
+		return c.activation(begin, end)
+	}
+	return func(f *exec.Frame) { end(f, begin(f)) }
 }
 
 // deferred compiles by compile, and puts off any error until the result is run.

@@ -75,7 +75,7 @@ func (c *compiler) anyStatement() action {
 		c.requireLate()
 		a = c.discard(c.parseSQL(c.textUntil(";")), false)
 	case c.at("commit", "rollback"):
-		fail.Unsupported("ending a transaction inside a function")
+		a = c.endTransaction(c.next().Is("commit"))
 	default:
 		a = c.sqlStatement()
 	}
@@ -114,13 +114,7 @@ func (c *compiler) blockStatement(label string) action {
 	if label == "" {
 		return run
 	}
-	run = c.program(run)
-	return func(f *exec.Frame) signal {
-		if s := run(f); s != b.exit {
-			return s
-		}
-		return proceed
-	}
+	return c.rest.block(c.program(run), b.exit)
 }
 
 type branch struct {
@@ -233,12 +227,18 @@ type loop struct {
 	ahead  []*plan.Lookup
 	// takesTurns says that its query locks rows or calls a volatile function, and so must not run far ahead of the body.
 	takesTurns bool
+	// late, rest and found are its compiler's.
+	late  bool
+	rest  continuation
+	found int
 }
 
 // turn runs the body once. If the loop is over, it says with what signal.
-func (l *loop) turn(f *exec.Frame) (s signal, over bool) {
+func (l *loop) turn(f *exec.Frame) (s signal, over bool) { return l.turnOf(f, l.body) }
+
+func (l *loop) turnOf(f *exec.Frame, body action) (s signal, over bool) {
 	f.Tick()
-	switch s := l.body(f); s {
+	switch s := body(f); s {
 	case proceed, l.again:
 		return proceed, false
 	case l.exit:
@@ -249,7 +249,7 @@ func (l *loop) turn(f *exec.Frame) (s signal, over bool) {
 }
 
 func (c *compiler) loopStatement(label string) (a action) {
-	l := &loop{block: c.enter(label)}
+	l := &loop{block: c.enter(label), late: c.late, rest: c.rest, found: c.found}
 	defer c.leave()
 	c.signals++
 	l.again = c.signals
@@ -263,12 +263,8 @@ func (c *compiler) loopStatement(label string) (a action) {
 		if c.accept("while") {
 			test = c.valueUntil(types.Bool, "loop")
 		}
-		a = func(f *exec.Frame) (s signal) {
-			for over := false; !over && test(f).Bool(); {
-				s, over = l.turn(f)
-			}
-			return s
-		}
+		while := &course{loop: l, next: func(f *exec.Frame, _ int) bool { return test(f).Bool() }}
+		a = func(f *exec.Frame) signal { return while.from(f, 0, nil) }
 	}
 	c.expect("loop")
 	if l.takesTurns {
@@ -307,7 +303,7 @@ func (c *compiler) forLoop(l *loop) action {
 	if c.accept("by") {
 		by = c.valueUntil(types.Int4, "loop")
 	}
-	counter, found := c.declare(name, types.Int4), c.found
+	counter := c.declare(name, types.Int4)
 	l.counts = true
 	return func(f *exec.Frame) (s signal) {
 		from, to, step := first(f), last(f), by(f)
@@ -321,9 +317,10 @@ func (c *compiler) forLoop(l *loop) action {
 		if distance := sign * (to.Int() - from.Int()); distance >= 0 {
 			turns = distance/step.Int() + 1
 		}
-		s = l.count(f, counter, turns, func(i int64) types.Value { return types.NewInt(from.Int() + i*stride) })
-		f.Slots[found] = types.NewBool(turns > 0)
-		return s
+		if l.late {
+			return l.countLate(f, counter, turns, func(i int64) types.Value { return types.NewInt(from.Int() + i*stride) })
+		}
+		return l.count(f, counter, turns, func(i int64) types.Value { return types.NewInt(from.Int() + i*stride) })
 	}
 }
 
@@ -363,7 +360,7 @@ func (c *compiler) queryLoop(l *loop) action {
 }
 
 func (c *compiler) arrayLoop(l *loop) action {
-	v, found := c.target(), c.found
+	v := c.target()
 	if c.at("slice") {
 		fail.Unsupported("FOREACH with SLICE")
 	}
@@ -375,8 +372,9 @@ func (c *compiler) arrayLoop(l *loop) action {
 		if list.IsNull() {
 			fail.With("22004", "FOREACH expression must not be null")
 		}
-		s = l.count(f, v, int64(len(list.Array())), func(i int64) types.Value { return list.Array()[i] })
-		f.Slots[found] = types.NewBool(len(list.Array()) > 0)
-		return s
+		if l.late {
+			return l.countLate(f, v, int64(len(list.Array())), func(i int64) types.Value { return list.Array()[i] })
+		}
+		return l.count(f, v, int64(len(list.Array())), func(i int64) types.Value { return list.Array()[i] })
 	}
 }

@@ -2,6 +2,7 @@ package plpgsql
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -494,22 +495,37 @@ func (c *compiler) lateLoop(l *loop, targets []*variable, produce producer, batc
 		if r.reach(fetch.first); len(r.rows) == 0 {
 			storeLate(f, unit, targets, r.fields, nil)
 		}
-		has := func(i int) bool {
+		c := &course{loop: l, hold: r.hold}
+		c.next = func(f *exec.Frame, i int) bool {
 			if i == len(r.rows) {
 				r.reach(i + fetch.next)
 			}
-			return r.reach(i + 1)
+			if r.reach(i + 1) {
+				storeLate(f, unit, targets, r.fields, r.rows[i])
+			}
+			return i < len(r.rows)
 		}
-		for i, over := 0, false; !over && has(i); i++ {
-			storeLate(f, unit, targets, r.fields, r.rows[i])
-			s, over = l.turn(f)
+		c.end = func(f *exec.Frame) {
+			if r.query != nil {
+				r.query.Close()
+			}
+			f.Slots[found] = types.NewBool(len(r.rows) > 0)
 		}
-		if r.query != nil {
-			r.query.Close()
-		}
-		f.Slots[found] = types.NewBool(len(r.rows) > 0)
-		return s
+		return c.from(f, 0, nil)
 	}
+}
+
+// hold makes the rest of a loop's rows, before the transaction of its query ends.
+func (r *result) hold(f *exec.Frame) {
+	if r.whole || r.changes {
+		fail.With("55000", "cannot perform transaction commands inside a cursor loop that is not read-only")
+	}
+	if r.reach(math.MaxInt); r.query != nil {
+		r.bytes += r.query.Retained()
+		r.query.Close()
+		r.query = nil
+	}
+	f.Termination.Held += r.bytes
 }
 
 // lateYield makes a statement's rows the function's result, or more rows of it.

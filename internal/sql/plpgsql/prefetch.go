@@ -110,7 +110,20 @@ func (l *loop) count(f *exec.Frame, v *variable, turns int64, value func(turn in
 			s, over = l.turn(f)
 		}
 	}
+	f.Slots[l.found] = types.NewBool(turns > 0)
 	return s
+}
+
+// countLate is count for a loop that may pause. It is apart, since its value must be on the heap.
+func (l *loop) countLate(f *exec.Frame, v *variable, turns int64, value func(turn int64) types.Value) signal {
+	c := &course{loop: l, end: func(f *exec.Frame) { f.Slots[l.found] = types.NewBool(turns > 0) }}
+	c.next = func(f *exec.Frame, turn int) bool {
+		if int64(turn) < turns {
+			v.set(f, value(int64(turn)))
+		}
+		return int64(turn) < turns
+	}
+	return c.from(f, 0, nil)
 }
 
 // scout is turn for a Tx that may lack rows. An error that follows from that, such as STRICT's, would hide

@@ -103,8 +103,16 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 	if strings.EqualFold(source.Node.GetVariableSetStmt().GetName(), "search_path") {
 		c.requireLate() // The names that follow are looked up in the new path.
 	}
+	calls := source.Node.GetCallStmt() != nil && c.mayPause()
+	if calls && !c.late && c.mayEndTransactions(source.Text, map[string]bool{}) {
+		c.requireLate()
+	}
 	if c.late {
-		return c.lateInto(c.lateStatement(source), nil, intoRules{tally: tallyOf(source), discards: perform})
+		run := c.lateInto(c.lateStatement(source), nil, intoRules{tally: tallyOf(source), discards: perform})
+		if calls {
+			return c.rest.call(2, run) // The statement has a frame of its own.
+		}
+		return run
 	}
 	return deferred(func() func(*exec.Frame) signal {
 		s := c.statement(source)

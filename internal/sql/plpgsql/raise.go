@@ -223,6 +223,12 @@ func (c *compiler) handlers(body action) action {
 		h.body = c.program(c.statements())
 		handlers = append(handlers, h)
 	}
+	if guarded := body; c.late {
+		body = func(f *exec.Frame) (s signal) {
+			f.WithoutPauses(func() { s = guarded(f) })
+			return s
+		}
+	}
 	return func(f *exec.Frame) (s signal) {
 		savepoint, mark, cursors, env := f.Tx.Savepoint(), f.Mark(), f.QueriesOpened(), f.Env
 		err := fail.Try(func() { s = body(f) })

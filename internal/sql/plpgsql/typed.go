@@ -68,6 +68,8 @@ func (c *compiler) program(a action) action {
 func (c *compiler) sequence(actions []action) action {
 	if len(actions) == 1 {
 		return actions[0]
+	} else if c.late {
+		return c.rest.sequence(actions)
 	}
 	return c.does(sequence(actions), func(b *typed.Builder) {
 		for _, a := range actions {

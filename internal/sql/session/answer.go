@@ -46,6 +46,8 @@ const (
 	recordRefusal
 	// recordChanges has the schema changes of an attempt that commits.
 	recordChanges
+	// recordPaused takes the place of the last tag, if a DO or a CALL has ended the transaction. It has a number among procedure.ends.
+	recordPaused
 )
 
 func (k recordKind) ends() bool { return k >= recordTag }

@@ -28,12 +28,13 @@ func (c *crew) Run(n int, work func(i int, transact engine.Transact) error) erro
 	workers, failures := make([]worker, n), make(chan error, n)
 	for i := range workers {
 		w := &workers[i]
-		*w = worker{crew: c, txn: s.db.NewSession(), opts: *c.opts, ended: make(chan struct{})}
+		*w = worker{crew: c, opts: *c.opts, ended: make(chan struct{})}
 		w.program = program{ops: slices.Clone(s.program.ops), now: s.program.now}
 		w.task.SetRole(c.opts.Role)
 		w.ctx = w.task.Attach(ctx)
 		env.Go(func() {
 			defer close(w.ended)
+			w.txn = s.db.NewSession()
 			defer w.txn.Close()
 			if err := work(i, w.transact); err != nil {
 				failures <- err

@@ -49,7 +49,7 @@ func (s *Session) decide(commit bool) {
 	}
 	s.program.mayBuildOnline = v == buildsOnline && commit && s.block == noBlock
 	s.run()
-	s.program.mayBuildOnline = false
+	s.program.mayBuildOnline, s.procedure = false, nil
 }
 
 // judge goes by the latest catalog that the node has seen, which is only a hint.
@@ -232,6 +232,10 @@ func (s *Session) run() {
 			if s.answer = nil; s.failInteractively() {
 				return
 			}
+		case s.passPause(answer):
+			if encoded, s.encoded, s.answer, since = nil, nil, nil, max(since, s.last.Commit); s.skipping {
+				return
+			}
 		default:
 			s.monitored.Rerun(max(s.last.Attempts-1, 0))
 			s.noteCall(encoded, answer)
@@ -289,7 +293,7 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 		s.noteWait()
 		answer, commit, err = r.attempt(tx, &s.program, nil)
 	}
-	if s.attempts == 1 && err == nil && (s.unseeded && r.seeded || s.program.unlifted && len(s.draws.counters) > 0) {
+	if s.attempts == 1 && err == nil && !s.procedure.resumes() && (s.unseeded && r.seeded || s.program.unlifted && len(s.draws.counters) > 0) {
 		err = errEncodeAgain
 	}
 	if commit && err == nil {
@@ -303,6 +307,9 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 // refuse reports that a one-message transaction got no answer. The transaction is over, as after a
 // COMMIT that fails, even if it had a BEGIN of its own.
 func (s *Session) refuse(err error) {
+	if s.procedure.resumes() {
+		err = afterEarlierCommits(err)
+	}
 	s.giveUp(err)
 	s.block = noBlock
 }

@@ -89,6 +89,8 @@ type runner struct {
 	startsOver bool
 	// lacks is set if that was a value of a sequence.
 	lacks sequence.Source
+	// rollsBack says that the last op has paused at a ROLLBACK.
+	rollsBack bool
 	// freshSince, if not 0, is a fresh snapshot that was taken while the program ran.
 	freshSince clock.Timestamp
 }
@@ -155,7 +157,7 @@ var idleOp = op{identity: nobody}
 
 // attempt is a txn.Attempt, which appends its answer to buf.
 func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, commit bool, err error) {
-	err = r.begin(tx, p, buf)
+	r.rollsBack, err = false, r.begin(tx, p, buf)
 	drawn := r.draws()
 	drawn.beginAttempt(tx.MayCount())
 	defer drawn.endCounting()
@@ -166,14 +168,14 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 		err = r.run(&p.ops[i])
 	}
 	r.endQueries()
-	ran := err == nil
-	if ran && p.commit && tx.Pending() != nil {
+	ran, commits := err == nil, p.commit && !r.rollsBack
+	if ran && commits && tx.Pending() != nil {
 		err = r.settleAndFinish()
 	}
-	if err == nil && p.commit {
+	if err == nil && commits {
 		err = r.passFence()
 	}
-	if err == nil && p.commit && r.op.identity.tidies {
+	if err == nil && commits && r.op.identity.tidies {
 		err = r.tidy()
 	}
 	answer, r.out = r.out, nil
@@ -185,7 +187,7 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	case r.needsGateway:
 		return r.giveBack(buf), false, nil
 	case err == nil:
-		if commit = p.commit; commit {
+		if commit = commits; commit {
 			answer = appendChanges(answer, tx)
 		}
 	case ran:
@@ -383,6 +385,8 @@ func (r *runner) execute(plan *engine.Plan) error {
 	switch {
 	case r.session == nil && plan.Local:
 		return r.sendBack()
+	case r.session != nil && r.session.procedure.resumes(): // Its statement_timeout goes on too.
+		plan = r.session.procedure.from.Plan
 	case r.session != nil && !r.program.replays: // A replay is a part of its COMMIT.
 		r.session.startOp(r.op)
 	}
@@ -425,7 +429,9 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	r.forgetOwnOverrides()
 	var tag engine.Tag
 	r.columns, r.copy, r.rows = plan.Columns, nil, 0
-	if plan.Copy != nil {
+	if plan.MayPause() {
+		return r.runProcedure(plan)
+	} else if plan.Copy != nil {
 		tag, err = r.runCopy(plan)
 	} else {
 		tag, err = r.x.Run(plan, r.params, r)

@@ -146,6 +146,8 @@ type Session struct {
 	loan  loan
 
 	monitored monitored
+	// procedure is nil unless the running statement has come to a COMMIT or a ROLLBACK.
+	procedure *procedure
 	// cluster is nil unless the request has looked at other connections, which it signals as sender.
 	cluster *monitor.Reader
 	sender  monitor.Sender

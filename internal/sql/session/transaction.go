@@ -221,6 +221,20 @@ func (s *Session) endTransaction(committed bool) {
 		s.last = txn.Summary{Start: s.db.Now(), Attempts: 1}
 	}
 	s.counts, s.summed = false, false
+	s.settleTransaction(committed)
+	s.forgetPending()
+	s.dropPortals(0)
+	s.holdCursors(committed)
+	s.program.now, s.marks, s.savepointsMade, s.lost, s.expired = 0, nil, 0, nil, false
+	if committed {
+		s.resetState(s.ifCommit.after(s.settings))
+	} else {
+		s.resetState(s.ifRollback.after(s.settings))
+	}
+}
+
+// settleTransaction ends what the connection has beside the database for as long as a transaction lasts.
+func (s *Session) settleTransaction(committed bool) {
 	s.endDraws(committed)
 	if s.locks.holder != nil {
 		s.endLocks()
@@ -230,15 +244,6 @@ func (s *Session) endTransaction(committed bool) {
 	}
 	if s.discarded.schema != "" {
 		s.settleTemporary(committed)
-	}
-	s.forgetPending()
-	s.dropPortals(0)
-	s.holdCursors(committed)
-	s.program.now, s.marks, s.savepointsMade, s.lost, s.expired = 0, nil, 0, nil, false
-	if committed {
-		s.resetState(s.ifCommit.after(s.settings))
-	} else {
-		s.resetState(s.ifRollback.after(s.settings))
 	}
 }
 

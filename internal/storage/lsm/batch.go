@@ -19,6 +19,8 @@ type Batch struct {
 	ranges         []deletedRange
 	lost           []span
 	writer         *tableWriter
+	// removals counts the changes of which removes is true.
+	removals int
 }
 
 // change is a key and its value in Batch.data, where later ones lie further on. A deletion's valueLen is -1.
@@ -82,6 +84,9 @@ func (b *Batch) key(c change) []byte { return b.data[c.at : c.at+int(c.keyLen)] 
 func (b *Batch) add(key, value []byte, valueLen int) {
 	c := change{len(b.data), int32(len(key)), int32(valueLen)}
 	b.data = append(append(b.data, key...), value...)
+	if b.removes(c) {
+		b.removals++
+	}
 	if last := len(b.rising) - 1; last < 0 || bytes.Compare(b.key(b.rising[last]), key) < 0 {
 		b.rising = append(b.rising, c)
 	} else {
@@ -150,8 +155,8 @@ func (b *Batch) spans() (spans []span) {
 }
 
 // write returns the slices of the batch's run.
-func (b *Batch) write() (written []slice, _ error) {
-	w, changes := b.writer, b.sorted()
+func (b *Batch) write(changes []change) (written []slice, _ error) {
+	w := b.writer
 	var prefix []byte
 	for i, c := range changes {
 		e := entry{key: b.key(c)}
@@ -183,7 +188,7 @@ func (b *Batch) write() (written []slice, _ error) {
 // Append is Commit for a DB that is being loaded in order: it has had no Commit, and the batch has no key below its End.
 // All such batches make one run, so nothing is merged.
 func (b *Batch) Append() error {
-	written, err := b.write()
+	written, err := b.write(b.sorted())
 	if err != nil {
 		return err
 	}
@@ -198,21 +203,22 @@ func (b *Batch) Append() error {
 
 // Commit makes the batch the newest run. It is on disk after the next Flush. The batch must not be used again.
 func (b *Batch) Commit() error {
-	written, err := b.write()
+	changes := b.sorted()
+	written, err := b.write(changes)
 	if err != nil {
 		b.db.Report(err)
 		return err
 	}
-	spans := b.spans()
+	spans, garbage := b.spans(), b.garbage(changes)
 	b.db.edit(func(runs []*run) []*run {
 		for i := 0; len(spans) > 0 && i < len(runs); i++ {
 			runs[i] = runs[i].without(spans)
 		}
-		return slices.Insert(runs, 0, newRun(written, new(standing)))
+		return slices.Insert(runs, 0, newRun(written, &standing{garbage: garbage}))
 	}, spans)
-	b.db.afterCommit()
+	b.db.afterCommit(garbage)
 	if cap(b.data) <= maxReused {
-		b.data, b.rising, b.strays, b.ranges = b.data[:0], b.rising[:0], b.strays[:0], nil
+		b.data, b.rising, b.strays, b.ranges, b.removals = b.data[:0], b.rising[:0], b.strays[:0], nil, 0
 		b.db.spareBatch.Store(b)
 	}
 	return nil

@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Options are those of a DB. All but Inline must be set.
+// Options are those of a DB. All but TombstoneBytes and Inline must be set.
 type Options struct {
 	FS  vfs.FS
 	Dir string
@@ -31,6 +31,8 @@ type Options struct {
 	// Prefix returns the length of the part of a key that short ranges fix, up to 255, or 0. It must give the same for all keys
 	// that begin with that part, and is part of the format.
 	Prefix func(key []byte) int
+	// TombstoneBytes is the length of the values by which the caller records a deletion. It only schedules.
+	TombstoneBytes int
 	// Report is told of corruption that anyone meets, and of each error in writing or merging.
 	Report func(error)
 	// Inline has each Commit take one step of merging, and no goroutine any. That is slower, and for tests that must be replayed.
@@ -55,6 +57,8 @@ type DB struct {
 	mu      sync.Mutex
 	current *version
 	merges  []*merge
+	// settledBatches counts those since the last that made much garbage.
+	settledBatches int
 
 	// flushing guards the rest.
 	flushing sync.Mutex

@@ -21,7 +21,12 @@ const unfinishedSuffix = ".new"
 
 type manifest struct {
 	sequence, lastTable uint64
-	runs                [][]listedSlice
+	runs                []listedRun
+}
+
+type listedRun struct {
+	garbage int64
+	slices  []listedSlice
 }
 
 type listedSlice struct {
@@ -33,8 +38,9 @@ type listedSlice struct {
 func (m *manifest) Fields(c *wire.Codec) {
 	wire.Int(c, &m.sequence)
 	wire.Int(c, &m.lastTable)
-	wire.Each(c, &m.runs, func(c *wire.Codec, run *[]listedSlice) {
-		wire.Each(c, run, func(c *wire.Codec, s *listedSlice) {
+	wire.Each(c, &m.runs, func(c *wire.Codec, run *listedRun) {
+		wire.Int(c, &run.garbage)
+		wire.Each(c, &run.slices, func(c *wire.Codec, s *listedSlice) {
 			wire.Int(c, &s.number)
 			wire.Int(c, &s.tableSize)
 			wire.Bytes(c, &s.start)
@@ -63,7 +69,9 @@ func (db *DB) save(v *version) error {
 			listed = append(listed, listedSlice{s.table.number, s.table.size, s})
 		}
 		if len(listed) > 0 {
-			m.runs = append(m.runs, listed)
+			db.mu.Lock()
+			m.runs = append(m.runs, listedRun{r.garbage, listed})
+			db.mu.Unlock()
 		}
 	}
 	data := wire.Format9.Append([]byte{checksumSize: byte(wire.Format9)}, &m)
@@ -159,13 +167,13 @@ func (db *DB) recover() error {
 	var runs []*run
 	for _, listed := range m.runs {
 		var slices []slice
-		for _, s := range listed {
+		for _, s := range listed.slices {
 			if s.table = tables[s.number]; s.table == nil {
 				s.table = &table{files: db.files, number: s.number, size: s.tableSize, synced: true}
 			}
 			tables[s.number], slices = s.table, append(slices, s.slice)
 		}
-		runs = append(runs, newRun(slices, new(standing)))
+		runs = append(runs, newRun(slices, &standing{garbage: listed.garbage}))
 	}
 	var orphans []string
 	present := 0

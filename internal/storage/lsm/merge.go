@@ -29,10 +29,11 @@ var (
 // merge turns neighbouring runs into one, a table at a time. Each step moves some keys from the inputs to the output, which lies
 // just behind them. So it needs little room, and a crash costs one step.
 type merge struct {
-	db     *DB
-	ctx    context.Context
-	inputs []*standing
-	output *standing
+	db        *DB
+	ctx       context.Context
+	inputs    []*standing
+	output    *standing
+	inputSize int64
 	// final says that no older run is left, in which a deletion could hide anything.
 	final  bool
 	writer *tableWriter
@@ -47,11 +48,10 @@ type merge struct {
 // beginMerge needs mu to be held.
 func (db *DB) beginMerge(first, end int) *merge {
 	m := &merge{db: db, ctx: context.Background(), output: &standing{merging: true}, final: end == len(db.current.runs), writer: db.newTableWriter(MergeWrites)}
-	var size int64
 	for _, r := range db.current.runs[first:end] {
-		r.merging, m.inputs, size = true, append(m.inputs, r.standing), size+r.size
+		r.merging, m.inputs, m.inputSize = true, append(m.inputs, r.standing), m.inputSize+r.size
 	}
-	m.writer.beforeWrite, m.writer.eager = m.beforeWrite, size > db.TableBytes/2
+	m.writer.beforeWrite, m.writer.eager = m.beforeWrite, m.inputSize > db.TableBytes/2
 	db.merges = append(db.merges, m)
 	return m
 }
@@ -106,6 +106,9 @@ func (m *merge) end(err error) {
 	defer db.mu.Unlock()
 	for _, s := range append(m.inputs, m.output) {
 		s.merging = failed
+	}
+	if err == nil && !m.sweeps() {
+		m.passGarbageOn()
 	}
 	db.merges = slices.DeleteFunc(db.merges, func(other *merge) bool { return other == m })
 	db.startMerges()

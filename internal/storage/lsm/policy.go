@@ -16,22 +16,24 @@ const (
 
 // pick returns the runs from first to before end, which should be merged, or an empty stretch. It only schedules:
 // any neighbours may be merged at any time.
-func pick(runs []*run) (first, end int) {
-	var newer int64
+func pick(runs []*run, garbagePart int64) (first, end int) {
+	var newer, garbage int64
 	from := 0
 	for i, r := range runs {
 		switch {
 		case r.merging && end > 0:
 			return first, end
 		case r.merging:
-			from, newer = i+1, 0
+			from, newer, garbage = i+1, 0, 0
 			continue
 		case i > from && worthMerging(runs[i-1], r, newer, i == len(runs)-1):
+			first, end = from, i+1
+		case i == len(runs)-1 && garbage >= max((newer+r.size)/garbagePart, leastGarbage):
 			first, end = from, i+1
 		case end == 0 && len(r.slices) > maxHoles*r.tables:
 			first, end = i, i+1
 		}
-		newer += r.size
+		newer, garbage = newer+r.size, garbage+r.garbage
 	}
 	return first, end
 }
@@ -50,8 +52,9 @@ func worthMerging(above, r *run, newer int64, oldest bool) bool {
 
 // afterCommit starts the merges that are due, and slows a writer that outruns them. It never stops one: a damaged DB may be
 // unable to merge, and must take writes until it has been replaced.
-func (db *DB) afterCommit() {
+func (db *DB) afterCommit(garbage int64) {
 	db.mu.Lock()
+	db.noteGarbage(garbage)
 	db.startMerges()
 	over := len(db.current.runs) - tooManyRuns
 	db.mu.Unlock()
@@ -65,7 +68,7 @@ func (db *DB) afterCommit() {
 // startMerges needs mu to be held.
 func (db *DB) startMerges() {
 	for len(db.merges) < maxMerges && !db.isClosing() {
-		first, end := pick(db.current.runs)
+		first, end := pick(db.current.runs, db.garbagePart())
 		if first == end {
 			break
 		}

@@ -31,6 +31,8 @@ type run struct {
 type standing struct {
 	// merging says that a merge reads or writes it. DB.mu guards it.
 	merging bool
+	// garbage is what its removals hide in older runs: see garbage.go. DB.mu guards it.
+	garbage int64
 	// readCost is what reads have spent on it, in bytes that could have been merged instead.
 	readCost atomic.Int64
 }

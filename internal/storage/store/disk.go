@@ -69,7 +69,7 @@ func OpenEngine(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger) (E
 
 func (e *diskEngine) open() error {
 	db, err := lsm.Open(lsm.Options{
-		FS: watchingFS{e.fs, &e.failedWrite}, Dir: e.dir, TableBytes: tableSize(e.fs, e.dir), Prefix: PrefixOf, Report: e.report,
+		FS: watchingFS{e.fs, &e.failedWrite}, Dir: e.dir, TableBytes: tableSize(e.fs, e.dir), Prefix: PrefixOf, TombstoneBytes: headerLen, Report: e.report,
 		// The cache is on the heap, where the collector lets as much garbage gather again.
 		CacheBytes: min(e.cacheBytes/2, debug.SetMemoryLimit(-1)/4),
 	})

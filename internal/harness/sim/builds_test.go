@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/pgerr"
+)
+
+// withWorkers is withLines, on a cluster for which so few rows make a large table.
+func (s *stage) withWorkers() (east, central, west *terminal) {
+	east, central, west = s.withLines()
+	for _, m := range s.machines {
+		m.process.cores.Gateway.Sizes.WholeWrites = 16
+	}
+	return east, central, west
+}
+
+// An entry that is missing or stale changes one of the sums.
+const entriesOfCodesAreRight = "SELECT (SELECT count(*) || ' ' || sum(code) FROM stops WHERE code > -1000000) = (SELECT count(*) || ' ' || sum(code) FROM stops WHERE code + 0 > -1000000)"
+
+func TestWorkersBuildBesideWritersAndHandOffs(t *testing.T) {
+	t.Parallel()
+	for i, build := range []string{"CREATE INDEX ON stops (code)", "CREATE UNIQUE INDEX ON stops (code)", "REINDEX TABLE stops"} {
+		for step := range 5 {
+			t.Run(fmt.Sprint(build, " ", step), func(t *testing.T) {
+				script(t, func(s *stage) {
+					east, central, west := s.withWorkers()
+					if i == 2 {
+						east.run("CREATE INDEX ON stops (code); CREATE INDEX ON stops (line)")
+					}
+					_, stop := s.keepWriting(central, west)
+					before := s.piecesAccepted()
+					if east.send(build); step > 0 {
+						s.runFor(time.Duration(250+step*110+i*30) * ms)
+						s.handOff()
+					}
+					east.gets("")
+					stop()
+					s.expect(s.piecesAccepted() > before, "the batches go in pieces")
+					s.expect(east.run(entriesOfCodesAreRight) == "t", "the index has each row's entry, and no other")
+				}, withSQL)
+			})
+		}
+	}
+}
+
+func TestNoMomentLetsADuplicatePastTheWorkers(t *testing.T) {
+	t.Parallel()
+	for step := range 10 {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			script(t, func(s *stage) {
+				east, central, _ := s.withWorkers()
+				east.send("CREATE UNIQUE INDEX ON stops (code)")
+				s.runFor(time.Duration(step*130) * ms)
+				central.send(fmt.Sprintf("UPDATE stops SET code = %d WHERE id = %d", 40+step, 60+step*20))
+				built, broken := east.await().last.err == nil, central.await().last.err == nil
+				s.expect(built != broken, "one of the two commits, not %v and %v", east.last, central.last)
+			}, withSQL)
+		})
+	}
+}
+
+func TestWorkersFindADuplicateBetweenTheirShares(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, _, _ := s.withWorkers()
+		for id := 30; id < 300; id += 53 {
+			east.run("UPDATE stops SET code = id + (id = %d)::int", id)
+			east.send("CREATE UNIQUE INDEX ON stops (code)").gets(pgerr.UniqueViolation)
+		}
+	}, withSQL)
+}
+
+func TestEachTransactionOfAProcedureCountsOnce(t *testing.T) {
+	t.Parallel()
+	const batches = `DO $$ DECLARE r record; done int := 0; BEGIN
+		FOR r IN SELECT id FROM lines LOOP
+			UPDATE stops SET visits = visits + 1, code = visits WHERE id = 1; done := done + 1;
+			IF r.id % 4 = 0 THEN COMMIT; END IF;
+		END LOOP;
+		INSERT INTO migrations VALUES (done);
+	END $$`
+	script(t, func(s *stage) {
+		east, central, west := s.withLines()
+		all := []*terminal{east.send(batches), central.send(batches), west.send(batches)}
+		s.runFor(300 * ms)
+		s.handOff()
+		for _, t := range all {
+			t.gets("")
+		}
+		got := east.run("SELECT visits || ' ' || (SELECT string_agg(version::text, ' ') FROM migrations) FROM stops WHERE id = 1")
+		s.expect(got == "30 10 10 10", "each turn counts once, and not as in %s", got)
+	}, withSQL)
+}
