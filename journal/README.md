@@ -83,6 +83,7 @@ Start with the first three.
 | [advisory-locks](advisory-locks.md) | How is a lock exclusive when its holder may be frozen? |
 | [surveys](surveys.md) | How is a constraint validated, or a table copied, beside its writers? |
 | [partitions](partitions.md) | How does a table shed its old rows while fares run? |
+| [procedures](procedures.md) | How can a procedure commit, and each of its transactions still be run again? |
 | [online-indexes](online-indexes.md) | How is an index built while traffic runs? |
 | [other-applications](other-applications.md) | What did schemas other than Ferrolink's show? |
 | [tpcc](tpcc.md) | What did TPC-C need of the planner, and of reruns? |

@@ -69,6 +69,12 @@ in place of 15 to 18, and the flush 100 to 120 ms in place of 60 to 75.
 These five were not measured one by one. In profiles of 15 s, one each, the nine stores' scans took 1.90 s before and 0.22 s after under `ledger` at 1,500 a second, and 13.2 and 3.9 s under `batches`
 at 2,000. Four cores held `batches` neither before nor after, and the later build had other changes too.
 
+## Deleted rows
+
+A deletion is a few bytes, so by sizes alone the row that it hides kept its room until as much again had been written. Each batch now looks up 16 of its removals, and its run
+keeps that estimate of the garbage. All runs are merged when a quarter is garbage, or a thirty-second once deleting has stopped for a minute. Steady deleting thus rewrites at most four bytes for each that it frees.
+To count deletions and multiply by the mean row would need no reads, but a table of wide rows among many index entries would never count. A row's key takes ten minutes longer than its value, since its tombstone must stay that long.
+
 ## What it costs
 
 - About 2,400 lines that a library used to keep for us. Pebble stays, to convert old stores and for its file system interface.

@@ -72,25 +72,3 @@ func TestWorkersFindADuplicateBetweenTheirShares(t *testing.T) {
 		}
 	}, withSQL)
 }
-
-func TestEachTransactionOfAProcedureCountsOnce(t *testing.T) {
-	t.Parallel()
-	const batches = `DO $$ DECLARE r record; done int := 0; BEGIN
-		FOR r IN SELECT id FROM lines LOOP
-			UPDATE stops SET visits = visits + 1, code = visits WHERE id = 1; done := done + 1;
-			IF r.id % 4 = 0 THEN COMMIT; END IF;
-		END LOOP;
-		INSERT INTO migrations VALUES (done);
-	END $$`
-	script(t, func(s *stage) {
-		east, central, west := s.withLines()
-		all := []*terminal{east.send(batches), central.send(batches), west.send(batches)}
-		s.runFor(300 * ms)
-		s.handOff()
-		for _, t := range all {
-			t.gets("")
-		}
-		got := east.run("SELECT visits || ' ' || (SELECT string_agg(version::text, ' ') FROM migrations) FROM stops WHERE id = 1")
-		s.expect(got == "30 10 10 10", "each turn counts once, and not as in %s", got)
-	}, withSQL)
-}

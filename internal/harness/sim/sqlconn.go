@@ -258,7 +258,7 @@ func (c *client) connect() *connection {
 }
 
 var (
-	schemaChange = regexp.MustCompile(`(?im)(^|;) *(CREATE|ALTER|DROP|TRUNCATE|GRANT|REVOKE|SELECT \S+ INTO) `)
+	schemaChange = regexp.MustCompile(`(?im)(^|;) *(CREATE|REINDEX|ALTER|DROP|TRUNCATE|GRANT|REVOKE|SELECT \S+ INTO) `)
 	repeatable   = regexp.MustCompile(`(?i)REPEATABLE READ`)
 )
 

@@ -68,6 +68,9 @@ func (c *conn) Error(err *pgerr.Error) {
 
 func (c *conn) Notice(severity string, notice *pgerr.Error) { c.report('N', severity, notice) }
 
+// Send writes the replies so far, in the middle of a statement.
+func (c *conn) Send() { c.flush() }
+
 func (c *conn) ParameterDescription(params []types.Type) {
 	start := c.open('t')
 	c.int16(len(params))

@@ -32,6 +32,8 @@ type Column = plan.Column
 type Copy struct {
 	In      bool
 	Options []*pg.Node
+	// Table is an OID, or 0 for a query.
+	Table uint32
 }
 
 // Plan is a statement compiled for one Schema, and good for all that agree with it on its definitions.
@@ -377,6 +379,9 @@ func (p *Plan) compileCopy(source *parse.Statement, n *pg.CopyStmt) {
 		p.output(p.unit.CompileNode(source, selectColumns(n.Relation, p.unit.Table(n.Relation).Table, n.Attlist)))
 	}
 	p.Copy, p.ReturnsRows, p.tag.Command = &Copy{In: n.IsFrom, Options: n.Options}, false, "COPY"
+	if n.Relation != nil {
+		p.Copy.Table = p.unit.Table(n.Relation).OID
+	}
 }
 
 func selectColumns(name *pg.RangeVar, t *catalog.Table, listed []*pg.Node) *pg.Node {

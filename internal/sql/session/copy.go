@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/monitor"
 )
 
 // copyIn is a COPY FROM whose data is arriving. The data is kept whole, so that it can be loaded
@@ -46,11 +47,13 @@ func (s *Session) startCopy(p *portal) {
 	}
 	s.stopTimer()
 	s.copying = &copyIn{portal: p, data: []byte{}}
+	s.monitored.Meter.Begin(monitor.Progress{Phase: monitor.Receiving})
 	s.out.CopyResponse(true, format.Binary, len(p.prepared.shape.columns))
 }
 
 // CopyData takes a piece of a COPY FROM's input.
 func (s *Session) CopyData(data []byte) {
+	s.monitored.Meter.Add(monitor.Counts{Bytes: len(data)})
 	if len(s.copying.data) < copyInMemory {
 		s.copying.data = append(s.copying.data, data...)
 		s.hold(len(data))
@@ -102,7 +105,7 @@ func (r *runner) runCopy(plan *engine.Plan) (engine.Tag, error) {
 				r.x.Passing(size)
 			}
 		}
-		return r.x.CopyIn(plan, reader.Next)
+		return r.x.CopyIn(plan, r.metered(plan, reader.Next))
 	}
 	response := binary.AppendUvarint([]byte{byteOf(format.Binary)}, uint64(len(plan.Columns)))
 	r.out = appendRecord(r.out, recordCopyOut, string(response))
@@ -110,6 +113,7 @@ func (r *runner) runCopy(plan *engine.Plan) (engine.Tag, error) {
 		r.out = appendRecord(r.out, recordCopyData, header)
 	}
 	r.copy = format
+	r.meter().Begin(monitor.Progress{Phase: monitor.Sending, Table: plan.Copy.Table})
 	tag, err := r.x.Run(plan, r.params, r)
 	if err != nil {
 		return tag, err

@@ -78,6 +78,9 @@ func (s *Session) passPause(answer []byte) bool {
 		pause := s.procedure.ends[(&reader{data: body}).uvarint()]
 		s.procedure, s.trail.stage = &procedure{from: pause}, offTrail
 		s.deliver(answer[:len(answer)-len(rest)])
+		if out, buffers := s.out.(interface{ Send() }); buffers {
+			out.Send() // Its notices tell how far it has come.
+		}
 		if s.conclude(after); !s.skipping {
 			s.beginNextTransaction(pause.Commits)
 		}

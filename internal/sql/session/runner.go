@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/sql/types"
@@ -581,6 +582,7 @@ func (r *runner) appendRow(values []types.Value) error {
 	if r.copy != nil {
 		out, start := openRecord(r.out, recordCopyData)
 		r.out = closeSized(r.copy.AppendRow(out, values, r.x.Env().Zone()), start, 0)
+		r.meter().Add(monitor.Counts{Rows: 1, Bytes: len(r.out) - start})
 		return r.drain()
 	}
 	out, start := openRecord(r.out, recordRow)
