@@ -271,7 +271,7 @@ func (c *Change) keepFormerNames() {
 			continue
 		}
 		kept := t.Columns[:min(len(old.Columns), len(t.Columns))]
-		if t.Name != old.Name || t.Schema != old.Schema || !slices.EqualFunc(old.Columns, kept, sameName) {
+		if t.Name != old.Name || t.Schema != old.Schema || len(t.Dropped) != len(old.Dropped) || !slices.EqualFunc(old.Columns, kept, sameName) {
 			c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(old))
 			t.Renamings++
 		}

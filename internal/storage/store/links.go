@@ -34,6 +34,8 @@ type link struct {
 	at clock.Timestamp
 	// complete is the buckets that the store had then. Of the others it may have only some pieces, and their copies bring the rest as rows.
 	complete keys.Set
+	// filter is kept only in memory.
+	filter linkFilter
 	// next is the first bucket that this process has yet to move.
 	next int
 }
@@ -85,13 +87,6 @@ func (g *staging) frozen() *staging {
 	return new(copyOf(g))
 }
 
-func (g *staging) unmoved() int {
-	if g == nil {
-		return 0
-	}
-	return len(g.links)
-}
-
 func (g *staging) hasLinked(id staged.ID) bool {
 	return g != nil && slices.ContainsFunc(g.links, func(l link) bool { return l.ID == id })
 }
@@ -102,9 +97,9 @@ func (g *staging) notePiece(key keys.Key) {
 }
 
 // follow adds to a layer's batch what its links, its abandoned stages and the end of an epoch call for.
-func (g *staging) follow(batch Batch, l *layer, p *checkpoint) {
+func (g *staging) follow(batch Batch, l *layer, p *checkpoint, filter linkFilter) {
 	if l.link != nil {
-		g.links = append(g.links, link{Link: l.link.Link, at: l.link.at, complete: p.complete})
+		g.links = append(g.links, link{Link: l.link.Link, at: l.link.at, complete: p.complete, filter: filter})
 	}
 	// The rows of a dropped table are discarded only once, so none may be moved there afterwards.
 	for i := 0; i < len(g.links) && len(l.dropped) > 0; i++ {

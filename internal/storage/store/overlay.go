@@ -30,7 +30,7 @@ func withLinks(stored Snapshot, g *staging) Snapshot {
 
 func (o *overlay) Get(key []byte) ([]byte, error) {
 	value, err := o.Snapshot.Get(key)
-	if table := keys.Key(key).Table(); err != nil || !o.Writes(table, table) || parseRow(nil, value).Version >= o.at {
+	if table := keys.Key(key).Table(); err != nil || !o.Writes(table, table) || parseRow(nil, value).Version >= o.at || !o.filter.mayHave(key) {
 		return value, err
 	}
 	c := pieceCursor{overlay: o, start: key, end: successor(key)}

@@ -190,7 +190,7 @@ func (s *Store) Status() cluster.StoreStatus {
 	return cluster.StoreStatus{
 		Complete: s.written.complete.Intersect(s.complete), Frontier: s.Frontier(),
 		Durable: s.flushed.complete.Intersect(s.complete), Flushed: s.flushed.at,
-		Quarantines: s.quarantine.count, Unmoved: s.written.staging.unmoved(),
+		Quarantines: s.quarantine.count, Unmoved: s.written.links(),
 	}
 }
 

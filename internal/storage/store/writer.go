@@ -24,6 +24,7 @@ type writer struct {
 	discards          discardQueue
 	staging           staging
 	overwrites        overwrites
+	hashes            stageHashes
 	value             []byte
 	// damage is the first error that a read of the Engine has given. Any goroutine may note one.
 	damage atomic.Pointer[error]
@@ -39,7 +40,7 @@ func newWriter(engine Engine, nameAge time.Duration) *writer {
 // reset forgets all that it knew of the Engine's content.
 func (w *writer) reset() {
 	w.tombstones, w.names = expiryQueue{prefix: tombstonePrefix}, expiryQueue{prefix: namePrefix}
-	w.discards, w.overwrites = discardQueue{}, overwrites{}
+	w.discards, w.overwrites, w.hashes = discardQueue{}, overwrites{}, stageHashes{}
 	w.damage.Store(nil)
 }
 
@@ -67,6 +68,7 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p *checkpoint) (Snapshot
 	for row := range l.writes.latest() {
 		w.set(batch, row, p.running)
 		w.overwrites.note(row.Key)
+		w.hashes.note(row)
 	}
 	if len(w.staging.links) == 0 {
 		w.overwrites.forget()
@@ -77,7 +79,7 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p *checkpoint) (Snapshot
 	for _, table := range l.dropped {
 		w.discards.add(batch, table)
 	}
-	w.staging.follow(batch, l, p)
+	w.staging.follow(batch, l, p, w.hashes.endLayer(l, p))
 	p.staging = w.staging.frozen()
 	for bucket := range cleared.Each() {
 		batch.DeleteRange(bucketBounds(bucket))
@@ -128,6 +130,7 @@ func (w *writer) writeCopy(rows []recent.Row, running time.Duration) (written bo
 		w.noteDamage(err)
 		return false, nil
 	}
+	w.hashes = stageHashes{}
 	batch, ok := w.engine.NewBatch(), it.First()
 	for _, row := range rows {
 		w.overwrites.noteCopied(row.Version)

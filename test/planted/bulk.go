@@ -1,0 +1,16 @@
+package main
+
+// These lie in index builds, and in the stores' shortcuts for large commits.
+func init() {
+	bugs = append(bugs, []bug{
+		{name: "writer-lists-no-suspect", edits: []edit{
+			{"sql/exec/build.go", "len(f.oldEntry) <= MaxKeyBytes", "false"},
+		}},
+		{name: "move-misses-a-later-write", edits: []edit{
+			{"storage/store/overwrites.go", "return written", "return written && false"},
+		}},
+		{name: "filter-lacks-earlier-pieces", edits: []edit{
+			{"storage/store/linkfilter.go", "id.After() < h.since", "false"},
+		}},
+	}...)
+}
