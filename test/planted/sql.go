@@ -25,7 +25,7 @@ func init() {
 			{"sql/plan/partitionwrite.go", "exec.Survey{Table: t.ID, Watches: []exec.Watch{test.Watch()}}", "exec.Survey{Table: t.ID}"},
 		}},
 		{name: "update-hides-its-last-column", edits: []edit{
-			{"sql/types/mask.go", "!Identical(was[ordinal], is[ordinal]) {", "i < len(c.fields)-1 && !Identical(was[ordinal], is[ordinal]) {"},
+			{"sql/types/mask.go", "!Identical(f.in(was), f.in(is)) {", "i < len(c.fields)-1 && !Identical(f.in(was), f.in(is)) {"},
 		}},
 		{name: "replay-compares-no-results", edits: []edit{
 			{"sql/session/replay.go", "digestOf(c.hash) != o.shown.digest || ", ""},

@@ -32,6 +32,7 @@ func (x *Executor) runProcedure(p *Plan, f *exec.Frame) {
 	switch {
 	case from != nil:
 		x.host.altered = from.altered || !x.schema.SameVersion(p.schema) // Its variables may have outdated labels of enums.
+		run.Interrupt()                                                  // Each of its transactions may be too short to look for itself.
 		run.Pop()
 		run.Keeping(from.held, func() { f = run.Resume(from.Pause) })
 		if p.ReturnsRows {
