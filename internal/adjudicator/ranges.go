@@ -17,7 +17,7 @@ type Threads struct {
 	// NewRunner is called for each but the first, when that first needs one. Several may call it at once.
 	NewRunner func() Runner
 	// Run is that of a crew.Crew. If it is nil, the core takes the threads' steps itself, in an order drawn from its Env, however short the batch.
-	Run func(threads int, work func(thread int))
+	Run func(threads int, hurry bool, work func(thread int))
 	// Always says to use them even while one would keep up, or would be as fast.
 	Always bool
 }

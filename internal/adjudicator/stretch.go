@@ -25,6 +25,8 @@ const (
 	workPerWeight = 500 * time.Nanosecond
 	// A thread is woken only for threadWeight. A stretch ends at stretchWeight, which keeps the next entry of the log on time.
 	threadWeight, stretchWeight = 24 * leastWeight, 1024 * leastWeight
+	// So much gathers only when the core is falling behind. The threads then stay awake for the next stretch.
+	hurryWeight = stretchWeight / 2
 	// A group has whole buckets until it has groupWeight. Only a bucket of more than maxGroupWeight is divided.
 	groupWeight, maxGroupWeight = 8 * leastWeight, 48 * leastWeight
 	// listAtOnce is how many calls a thread takes at a time in the first phase.
@@ -44,6 +46,8 @@ type stretch struct {
 	weights []int
 	buckets []keys.Bucket
 	sorted  []int32
+	// weight is that of all.
+	weight int
 	// listed counts the jobs that the first phase has taken.
 	listed atomic.Int32
 	// queues has one for each range.
@@ -67,6 +71,7 @@ type groupQueue struct {
 
 func (s *stretch) add(j job, weight int, bucket keys.Bucket) {
 	s.jobs, s.weights, s.buckets = append(s.jobs, j), append(s.weights, weight), append(s.buckets, bucket)
+	s.weight += weight
 }
 
 // runStretch decides the jobs that have been added, on so many threads. It returns the most that one of those has spent, as in a budget.
@@ -109,7 +114,7 @@ func (t *term) runStretch(threads int) (spent time.Duration) {
 	}
 	t.Counters.InStretches.Add(uint64(len(s.order.commits)))
 	clear(s.jobs)
-	s.jobs, s.weights, s.buckets = s.jobs[:0], s.weights[:0], s.buckets[:0]
+	s.jobs, s.weights, s.buckets, s.weight = s.jobs[:0], s.weights[:0], s.buckets[:0], 0
 	s.order.commits, s.order.effects = s.order.commits[:0], s.order.effects[:0]
 	for _, goOn := range left { // Calls may become requests here, and those begin the next stretch.
 		goOn()
@@ -120,7 +125,7 @@ func (t *term) runStretch(threads int) (spent time.Duration) {
 // together has each of some threads take steps until it has no more. Any but the first may take none at all.
 func (t *term) together(threads int, step func(*thread) bool) {
 	if t.Threads.Run != nil {
-		t.Threads.Run(threads, func(i int) {
+		t.Threads.Run(threads, t.stretch.weight >= hurryWeight, func(i int) {
 			th, began := t.threads[i], t.env.Now()
 			for step(th) {
 			}

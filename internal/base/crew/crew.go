@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-// To wake a thread takes about as long as spinFor. So a helper looks that long for more work before it sleeps, and the caller for the helpers' end.
-const spinFor = 60 * time.Microsecond
+// To wake a thread takes about as long as shortSpin at best, so that is how long everybody looks for what they await before they sleep.
+// But Go wakes threads one after another, and in a virtual machine the seventh may come after 2 ms. So in a hurry helpers look for longSpin.
+const shortSpin, longSpin = 60 * time.Microsecond, 2 * time.Millisecond
 
 // Crew is some helpers. One goroutine at a time may use it.
 type Crew struct {
@@ -24,6 +25,7 @@ type helper struct {
 
 type task struct {
 	work func(thread int)
+	spin time.Duration
 	// state counts the helpers that are at work, and has the bit closed once no more may begin.
 	state atomic.Int32
 }
@@ -32,8 +34,12 @@ const closed = 1 << 30
 
 // Run calls work(0), and beside it work(1) to work(threads-1). It leaves out those that have not begun when work(0) returns,
 // so a machine with no idle core does not keep it waiting. It returns when all that began have ended.
-func (c *Crew) Run(threads int, work func(thread int)) {
-	t := &task{work: work}
+// hurry says that more work is about to follow, and is worth some idle time of the helpers.
+func (c *Crew) Run(threads int, hurry bool, work func(thread int)) {
+	t := &task{work: work, spin: shortSpin}
+	if hurry {
+		t.spin = longSpin
+	}
 	for i := range threads - 1 {
 		h := c.helper(i)
 		h.next.Store(t)
@@ -44,7 +50,7 @@ func (c *Crew) Run(threads int, work func(thread int)) {
 	}
 	work(0)
 	if t.state.Or(closed) != 0 {
-		spin(func() bool { return t.state.Load() == closed && len(c.ended) > 0 })
+		spin(min(t.spin, 4*shortSpin), func() bool { return t.state.Load() == closed && len(c.ended) > 0 })
 		<-c.ended
 	}
 }
@@ -78,7 +84,7 @@ func (h *helper) serve(thread int, ended chan<- struct{}) {
 					ended <- struct{}{}
 				}
 			}
-			spin(func() bool { return h.next.Load() != nil })
+			spin(t.spin, func() bool { return h.next.Load() != nil })
 		}
 	}
 }
@@ -94,8 +100,8 @@ func (t *task) join() bool {
 	}
 }
 
-// spin returns when something is ready, or after spinFor.
-func spin(ready func() bool) {
-	for began := time.Now(); !ready() && time.Since(began) < spinFor; {
+// spin returns when something is ready, or after a time.
+func spin(most time.Duration, ready func() bool) {
+	for began := time.Now(); !ready() && time.Since(began) < most; {
 	}
 }

@@ -13,7 +13,7 @@ func TestRunOutlastsAllWhoBegan(t *testing.T) {
 		const pieces = 64
 		var taken atomic.Int32
 		threads, done := 1+round%5, make([]int, 5)
-		c.Run(threads, func(thread int) {
+		c.Run(threads, round%100 == 0, func(thread int) {
 			for taken.Add(1) <= pieces {
 				done[thread]++
 			}
@@ -34,7 +34,7 @@ func TestEveryHelperComesIfItIsWaitedFor(t *testing.T) {
 	for range 200 {
 		var all sync.WaitGroup
 		all.Add(4)
-		c.Run(4, func(int) {
+		c.Run(4, false, func(int) {
 			all.Done()
 			all.Wait()
 		})

@@ -292,9 +292,9 @@ func (l *loopback) play(count int) {
 	l.idle(2 * snapshotLag)
 }
 
-// offer makes so many transactions at the site's rate, in the turns of an adjudicator that is full.
+// offer makes so many transactions at the site's rate, some stretches at a time.
 func (l *loopback) offer(count int) {
-	const fullTurn = 5 * time.Millisecond
+	const fullTurn = 20 * time.Millisecond
 	for each := int(fullTurn.Seconds() * float64(l.rate)); count > 0; count -= each {
 		l.turn(min(each, count), fullTurn)
 	}
