@@ -425,6 +425,7 @@ func (t *term) fetchForCalls(now time.Duration) {
 	}
 	t.calls.gathering = nil
 	pending, failed := 1+len(f.scans), false
+	var scanned []*store.Read
 	start := func(read *store.Read) {
 		read.At, read.Deadline = t.fetchAt(), now+callFetchTimeout
 		read.Done = func() {
@@ -436,13 +437,14 @@ func (t *term) fetchForCalls(now time.Duration) {
 			case read.Err != nil:
 				failed = true
 			case read.Scan != nil:
-				t.keepScanned(read)
+				scanned = append(scanned, read)
 			default:
 				t.keepFetched(read.Rows, read.At)
 			}
 			if pending--; pending > 0 {
 				return
 			}
+			t.keepScans(scanned)
 			for i, waited := 0, t.env.Now()-now; i < len(f.calls); i++ {
 				if f.calls[i].Timeout -= waited; failed {
 					f.calls[i].Timeout = -1

@@ -2,6 +2,7 @@ package adjudicator
 
 import (
 	"bytes"
+	"slices"
 
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/adjudicator/rowtable"
@@ -103,13 +104,23 @@ func (f *callFetch) wantScan(q store.Scan) {
 	}
 }
 
-// keepScanned is keepFetched for a page of a scan.
-func (t *term) keepScanned(read *store.Read) {
-	r, span := t.rows, tableSpan(read.Scan)
-	if r == nil || read.At > t.last || !t.history.CoversSpan(span.Span, read.At) {
-		return
+// keepScans is keepFetched for pages of scans.
+func (t *term) keepScans(reads []*store.Read) {
+	reads = slices.DeleteFunc(reads, func(read *store.Read) bool {
+		return t.rows == nil || read.At > t.last || !t.history.CoversSpan(read.Scan.Span, read.At)
+	})
+	spans := make([]spanItem, len(reads))
+	for i, read := range reads {
+		spans[i] = t.fetchedSpan(read)
 	}
-	fetched := t.fetchedSpan(read)
+	t.catchUpAll(spans)
+	for i, read := range reads {
+		t.keepScanned(read, spans[i])
+	}
+}
+
+func (t *term) keepScanned(read *store.Read, fetched spanItem) {
+	r, span := t.rows, tableSpan(read.Scan)
 	if t.Counters.Rows.Misses.Add(1); !span.Listable() {
 		if t.rangeCache.find(read.Scan, nil) != nil {
 			return

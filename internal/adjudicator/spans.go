@@ -104,6 +104,29 @@ func (t *term) catchUp(s *spanItem) (int, bool) {
 	return len(newer), true
 }
 
+// catchUpAll is catchUp for many spans of a lone adjudicator. The history is not in key order, so each by itself would
+// walk all newer writes of its partitions. This walks those once.
+func (t *term) catchUpAll(spans []spanItem) {
+	byTable, newer := map[keys.Table][]conflict.SpanRead{}, map[*conflict.Predicate][]recent.Row{}
+	for i := range spans {
+		s := &spans[i]
+		byTable[s.Span.Table] = append(byTable[s.Span.Table], conflict.SpanRead{Predicate: &s.Predicate, AsOf: s.asOf})
+	}
+	for _, reads := range byTable {
+		for p, row := range t.history.NewerInEach(reads) {
+			if len(newer[p]) <= maxCatchUp {
+				newer[p] = append(newer[p], row)
+			}
+		}
+	}
+	for i := range spans {
+		if s := &spans[i]; len(newer[&s.Predicate]) <= maxCatchUp {
+			s.take(newer[&s.Predicate])
+			s.current, s.asOf = true, max(s.asOf, t.last)
+		}
+	}
+}
+
 // valueInSpan returns the value of a key in the span, unless the filter has left it out.
 func (t *term) valueInSpan(s *spanItem, key keys.Key) (value []byte, known bool) {
 	row, found := recent.Find(s.rows, key)

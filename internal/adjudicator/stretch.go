@@ -22,7 +22,7 @@ import (
 const (
 	leastWeight = 4
 	// workPerWeight is for a transaction whose work a rerun has counted.
-	workPerWeight = 500 * time.Nanosecond
+	workPerWeight = 1500 * time.Nanosecond
 	// A thread is woken only for threadWeight. A stretch ends at stretchWeight, which keeps the next entry of the log on time.
 	threadWeight, stretchWeight = 24 * leastWeight, 1024 * leastWeight
 	// So much gathers only when the core is falling behind. The threads then stay awake for the next stretch.

@@ -57,6 +57,7 @@ func init() {
 		}},
 		{name: "fetched-span-ignores-later-writes", edits: []edit{
 			{"adjudicator/callscans.go", "_, ok := t.catchUp(&fetched); ok && ", ""},
+			{"adjudicator/callscans.go", "t.catchUpAll(spans)", ""},
 		}},
 		{name: "call-commits-with-a-span-missing", edits: []edit{
 			{"adjudicator/callscans.go", "s.missingScans = append(s.missingScans, widened(q, knowledge))", ""},

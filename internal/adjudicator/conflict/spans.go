@@ -62,6 +62,22 @@ func (h *History) NewerInAny(reads []SpanRead, among keys.Set) iter.Seq[recent.R
 	}
 }
 
+// NewerInEach is NewerIn for some scans of one table, in one walk. It yields each version with its scan, and changes the order of the scans.
+func (h *History) NewerInEach(reads []SpanRead) iter.Seq2[*Predicate, recent.Row] {
+	return func(yield func(*Predicate, recent.Row) bool) {
+		var x spanIndex
+		slices.SortFunc(reads, byStart)
+		buckets, oldest := x.build(reads)
+		for row := range h.NewerIn(keys.Span{Table: reads[0].Span.Table}, buckets, oldest) {
+			for r := range x.holding(row.Key) {
+				if row.Version > r.AsOf && !yield(r.Predicate, row) {
+					return
+				}
+			}
+		}
+	}
+}
+
 func byStart(a, b SpanRead) int {
 	return cmp.Or(cmp.Compare(a.Span.Table, b.Span.Table), bytes.Compare(a.Span.Start, b.Span.Start))
 }
@@ -74,11 +90,21 @@ func Holding(reads []SpanRead) func(keys.Key) iter.Seq[*Predicate] {
 	}
 	return func(key keys.Key) iter.Seq[*Predicate] {
 		return func(yield func(*Predicate) bool) {
-			columns := key.Columns()
-			for i := x.begun(columns) - 1; i >= 0 && endsAfter(x.reach[i], columns); i-- {
-				if r := &x.reads[i]; r.Span.Contains(key) && !yield(r.Predicate) {
+			for r := range x.holding(key) {
+				if !yield(r.Predicate) {
 					return
 				}
+			}
+		}
+	}
+}
+
+func (x *spanIndex) holding(key keys.Key) iter.Seq[*SpanRead] {
+	return func(yield func(*SpanRead) bool) {
+		columns := key.Columns()
+		for i := x.begun(columns) - 1; i >= 0 && endsAfter(x.reach[i], columns); i-- {
+			if r := &x.reads[i]; r.Span.Contains(key) && !yield(r) {
+				return
 			}
 		}
 	}
