@@ -14,6 +14,9 @@ const (
 	firstCommand
 )
 
+// Outset is the command before all of a transaction's writes.
+const Outset = firstCommand
+
 // sees reports whether a read as of c sees a write with a stamp.
 func (c Command) sees(stamp Command) bool { return c == Present || stamp < c }
 

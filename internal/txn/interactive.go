@@ -46,6 +46,8 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 		s.discharge(1)
 		s.pin.Store(0)
 		return nil, err
+	} else if opts.At != 0 {
+		s.readAt(min(opts.At, s.at))
 	} else if opts.Since != 0 {
 		s.rewindTo(opts.Since)
 	}

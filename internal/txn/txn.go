@@ -31,6 +31,8 @@ const (
 	MaxAge = 5 * time.Minute
 	// AgeGrace is added to MaxAge, so that a client that times itself can use all of that.
 	AgeGrace = 30 * time.Second
+	// MaxReadAge is how long the stores keep the snapshot of a client that only reads.
+	MaxReadAge = maxPinned
 )
 
 // Isolation says which of a transaction's reads are checked at commit.
@@ -269,6 +271,8 @@ type Options struct {
 	// Since, if not 0, is a commit that was made after the client's request arrived. Every snapshot that
 	// has it is fresh, so none need be asked for. Begin takes that very snapshot, if it can.
 	Since clock.Timestamp
+	// At, if not 0, is an earlier snapshot for Begin to take, which another transaction keeps in the stores. It needs ReadOnly.
+	At clock.Timestamp
 	// MaxLag, if not 0, makes Run give up once the node's frontier is that old, or a read has taken that
 	// long. It is for one of several transactions that make up a statement.
 	MaxLag time.Duration

@@ -77,7 +77,7 @@ const (
 	EndingTable Table = 12
 	// GenerationTable counts the calls of setval on each sequence. It too is seldom written.
 	GenerationTable Table = 13
-	// BackupTable says how far the last backup and the archive reach.
+	// BackupTable says how far the last backup, the archive and each replication slot reach.
 	BackupTable Table = 14
 	// EmptiedTable has no rows: see Emptied.
 	EmptiedTable Table = 15

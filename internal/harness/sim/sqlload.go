@@ -95,6 +95,7 @@ var ferrolink = &application{
 		},
 	},
 	changes: []func(*connection) string{
+		replicaIdentityOf("cards", "accounts"),
 		func(c *connection) string {
 			return fmt.Sprintf("ALTER TABLE %s ADD COLUMN IF NOT EXISTS extra%d int DEFAULT 7", oneOf(c.rand, "cards", "accounts", "entries"), c.rand.IntN(2))
 		},
@@ -199,6 +200,7 @@ var ledger = &application{
 		func(c *connection) string {
 			return fmt.Sprintf("CREATE OR REPLACE FUNCTION surcharge() RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RETURN 0.%02d; END $$", c.rand.IntN(100))
 		},
+		replicaIdentityOf("wallets", "payments", "turnover"),
 		func(c *connection) string {
 			return fmt.Sprintf("ALTER TABLE %s ADD COLUMN IF NOT EXISTS memo text DEFAULT 'none'", oneOf(c.rand, "wallets", "payments", "postings", "turnover"))
 		},
@@ -437,4 +439,11 @@ func (c *connection) commitAndRead() bool {
 func (c *connection) commitBallast() bool {
 	c.awaitSchema()
 	return c.say(sql("INSERT INTO ballast VALUES ($1, 0, repeat('x', $2))", maxMachines+c.requestID(), ballastBytes)).err == nil
+}
+
+// replicaIdentityOf is the change by which tables begin or cease to log their old rows. The model must write the same ones.
+func replicaIdentityOf(tables ...string) func(*connection) string {
+	return func(c *connection) string {
+		return "ALTER TABLE " + oneOf(c.rand, tables...) + " REPLICA IDENTITY " + oneOf(c.rand, "FULL", "FULL", "DEFAULT")
+	}
 }

@@ -169,6 +169,7 @@ func (p *tableCopy) finish(tx txn.Tx, c *catalog.Catalog, id keys.Table) error {
 	if t.Name, t.Comment, t.Renamings = p.To.Name, "", t.Renamings+1; len(t.Key) > 0 {
 		t.KeyName = freeKeyName(c, t)
 	}
+	c.SetOutlets()
 	return publish(tx, c, &staging, t)
 }
 

@@ -197,5 +197,5 @@ func (s Server) lead() time.Duration {
 
 // isTransient reports whether a write is of no use to a restore, such as that of an advisory lock.
 func isTransient(w keys.Write) bool {
-	return w.Key.Table() != keys.CatalogTable && !isBackedUp(w.Key.Table())
+	return w.Key.Table() == keys.OldRowTable || w.Key.Table() != keys.CatalogTable && !isBackedUp(w.Key.Table())
 }

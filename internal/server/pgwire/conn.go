@@ -189,7 +189,7 @@ func (c *conn) pump() error {
 		if c.flush(); c.killed.Load() || c.writeErr != nil {
 			return io.EOF
 		}
-		if c.server.draining.Load() && c.session.Idle() {
+		if c.server.draining.Load() && (c.session.Idle() || c.session.Streaming()) {
 			return errShutdown
 		}
 		if c.lend() {

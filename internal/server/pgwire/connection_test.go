@@ -32,7 +32,7 @@ func TestLateCancelSparesTheNextStatement(t *testing.T) {
 
 func TestReplicationMayBeTurnedOff(t *testing.T) {
 	n := start(t, false, nil)
-	for value, want := range map[string]string{"false": "", "0": "", "off": "", "NO": "", "true": "0A000", "database": "0A000", "maybe": "22023"} {
+	for value, want := range map[string]string{"false": "", "0": "", "off": "", "NO": "", "true": "0A000", "database": "", "maybe": "22023"} {
 		conn, err := pgconn.Connect(t.Context(), n.url+"&replication="+value)
 		if err == nil {
 			conn.Close(t.Context())

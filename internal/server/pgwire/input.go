@@ -44,6 +44,9 @@ var errMalformed = pgerr.New(protocolViolation, "invalid message format")
 // handle passes one message to the session. An error ends the connection.
 func (c *conn) handle(kind byte, body []byte) error {
 	s, m := c.session, message{rest: body}
+	if s.Streaming() {
+		return c.handleInStream(kind, body)
+	}
 	if s.Copying() {
 		return c.handleInCopy(kind, body)
 	}

@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/session"
-	"tidewater/internal/sql/types"
 	"tidewater/internal/transport/nowait"
 )
 
@@ -56,9 +55,6 @@ func (c *conn) logIn(claimed *audit.Client) error {
 	case user == "":
 		return pgerr.New(invalidAuthorization, "no user name was given in the startup message")
 	}
-	if err := refuseReplication(parameters); err != nil {
-		return err
-	}
 	login, err := c.authenticate(user, cmp.Or(parameters["database"], user))
 	if login.UserOID != 0 || user == catalog.Founder { // Any other name may be a password, typed in the wrong place.
 		claimed.User, claimed.Database = user, cmp.Or(parameters["database"], user)
@@ -72,20 +68,6 @@ func (c *conn) logIn(claimed *audit.Client) error {
 	return c.startSession(login, parameters)
 }
 
-func refuseReplication(parameters map[string]string) error {
-	value, given := parameters["replication"]
-	if !given {
-		return nil
-	}
-	switch on, err := types.ParseText(types.Bool, value, nil); {
-	case err != nil && value != "database":
-		return pgerr.New("22023", `invalid value for parameter "replication": %q; give false, or leave it out`, value)
-	case err != nil || on.Bool():
-		return pgerr.New(pgerr.NotSupported, "replication connections are not supported; see tidewater.changes")
-	}
-	return nil
-}
-
 func (c *conn) startSession(login session.Login, parameters map[string]string) error {
 	settings, err := parseOptions(parameters["options"])
 	if err != nil {
@@ -96,11 +78,15 @@ func (c *conn) startSession(login session.Login, parameters map[string]string) e
 			settings[strings.ToLower(name)] = value
 		}
 	}
+	copyBoth, err := c.replication(parameters)
+	if err != nil {
+		return err
+	}
 	opts := &c.server.opts
 	address, _ := netip.ParseAddrPort(fmt.Sprint(c.socket.RemoteAddr())) // It stays invalid for any other kind of address.
 	c.session, err = opts.Engine.NewSession(session.Options{
 		Database: opts.Database, Output: c, Login: login, Parameters: settings, Status: opts.Status, MaxConnections: opts.MaxConnections,
-		ProcessID: c.id, Address: address, Kill: c.kill, Wake: c.wake, Logger: opts.Logger, Audit: opts.Audit,
+		ProcessID: c.id, Address: address, Kill: c.kill, Wake: c.wake, Logger: opts.Logger, Audit: opts.Audit, CopyBoth: copyBoth,
 		SetKeepalive: func(k nowait.Keepalive) error { return nowait.SetKeepalive(c.socket, k) },
 	})
 	if err != nil {

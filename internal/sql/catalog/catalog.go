@@ -52,6 +52,8 @@ type Catalog struct {
 	Defaults   []*DefaultGrants `json:",omitempty"`
 	Roles      []*Role          `json:",omitempty"`
 	Settings   []Setting        `json:",omitempty"`
+	// Publications are those of all databases.
+	Publications []*Publication `json:",omitempty"`
 	// System has the grants on the cluster's own objects.
 	System map[string]Grants `json:",omitempty"`
 	// Naming says how the texts name things.
@@ -106,7 +108,12 @@ type Table struct {
 	Comment     string   `json:",omitempty"`
 	// Comments has those on its indexes, constraints and triggers, by their OIDs.
 	Comments map[uint32]string `json:",omitempty"`
-	// Renamings counts the changes of its own or its columns' names under this ID: see FormerKey.
+	// Replication says how its changes go out.
+	Replication Replication `json:",omitzero"`
+	// RewrittenFrom is the ID from which ALTER TABLE last copied all its rows. The definition that was then retired has the new one as RewrittenTo.
+	RewrittenFrom keys.Table `json:",omitempty"`
+	RewrittenTo   keys.Table `json:",omitempty"`
+	// Renamings counts the changes of its own or its columns' names under this ID, and of how it is published: see FormerKey.
 	Renamings int `json:",omitempty"`
 	// LastIndex is the id last given to an index under this ID, or 0.
 	LastIndex keys.Table `json:",omitempty"`

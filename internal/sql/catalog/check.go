@@ -75,7 +75,7 @@ func (k *checker) checkObjects() {
 		}
 	}
 	all := slices.Concat(objectsOf(k.Tables), objectsOf(k.Views), objectsOf(k.Sequences), objectsOf(k.Functions),
-		objectsOf(k.Enums), objectsOf(k.Extensions), objectsOf(k.Defaults))
+		objectsOf(k.Enums), objectsOf(k.Extensions), objectsOf(k.Defaults), objectsOf(k.Publications))
 	for i, o := range all {
 		if _, taken := k.objects[o.OID]; taken || o.OID >= k.NextOID {
 			k.report(o, "has the OID %d, which is or will be another's", o.OID)

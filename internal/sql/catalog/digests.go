@@ -175,6 +175,7 @@ func (c *Catalog) commonParts() sums {
 	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
 	rest.Settings, rest.Sequences, rest.Views, rest.Enums = nil, nil, nil, nil
 	rest.Extensions, rest.Defaults, rest.Roles, rest.Taken = nil, nil, nil, nil
+	rest.Publications = nil
 	for _, role := range c.Roles {
 		withoutPassword := *role
 		withoutPassword.Verifier = ""
@@ -182,7 +183,7 @@ func (c *Catalog) commonParts() sums {
 		add(passwords, []string{role.Name, role.Verifier})
 	}
 	add(Global, &rest)
-	add(definitionIn(0, "settings", ""), []any{c.Settings, c.Extensions, c.Defaults}) // which only logins and schema changes read
+	add(definitionIn(0, "settings", ""), []any{c.Settings, c.Extensions, c.Defaults, c.Publications}) // which only logins and schema changes read
 	for _, d := range c.Databases {
 		add(definitionIn(d.OID, "database", ""), d) // on which only those rely who read the whole catalog
 	}

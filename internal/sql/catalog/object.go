@@ -74,6 +74,7 @@ func (c *Catalog) Objects() iter.Seq[Object] {
 		for _, e := range c.Extensions {
 			all = append(all, e.Object())
 		}
+		all = append(all, objectsOf(c.Publications)...)
 		for _, d := range c.Defaults {
 			all = append(all, d.Object())
 		}

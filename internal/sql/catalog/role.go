@@ -21,6 +21,8 @@ type Role struct {
 	Login     bool   `json:",omitempty"`
 	Superuser bool   `json:",omitempty"`
 	CreateDB  bool   `json:",omitempty"`
+	// Replication lets it use slots, and so read every published change.
+	Replication bool `json:",omitempty"`
 	// MemberOf lists the roles whose privileges this one has too. There are no cycles.
 	MemberOf []string `json:",omitempty"`
 	Comment  string   `json:",omitempty"`

@@ -30,6 +30,7 @@ func (c *Catalog) SizesByOwner() map[string]int {
 	addSizes(sizes, c.Enums)
 	addSizes(sizes, c.Extensions)
 	addSizes(sizes, c.Defaults)
+	addSizes(sizes, c.Publications)
 	for _, d := range c.Databases {
 		sizes[d.Owner] += Weight([]any{d.Name, d.Grants, d.FeedGrants, d.Comment})
 		for _, s := range d.Schemas {

@@ -245,7 +245,10 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 		if t.Columns[i].Identity != "" {
 			fail.With(parse.SyntaxError, "column %q of relation %q is an identity column", cmd.Name, t.Name)
 		}
+		requireNotInIdentityIndex(t, i)
 		t.Columns[i].NotNull = false
+	case pg.AlterTableType_AT_ReplicaIdentity:
+		c.setReplicaIdentity(t, cmd.Def.GetReplicaIdentityStmt())
 	default:
 		if alterStorage(t, cmd) {
 			break
@@ -339,6 +342,7 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	case rekeyed || work.rewrite:
 		c.announceEmptying(old)
 		c.renew(t)
+		t.RewrittenFrom, old.RewrittenTo = old.ID, t.ID
 		schema.BackfillTable(old, t, work.using).RunWhole(c.run)
 		c.retire(old)
 	default:
@@ -395,6 +399,8 @@ func (c *Change) rename(n *pg.RenameStmt) string {
 		return c.renameConstraint(n)
 	case "TRIGGER":
 		return c.renameTrigger(n)
+	case "PUBLICATION":
+		return c.renamePublication(n)
 	case "TYPE":
 		e := c.ownEnum(n.Object.GetList().Items)
 		return c.moveEnum(e, e.Namespace, n.Newname)

@@ -180,6 +180,7 @@ func (c *Change) releaseColumn(t *catalog.Table, name string, behavior pg.DropBe
 func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBehavior) {
 	c.releaseColumn(t, name, behavior)
 	gone := t.Column(name)
+	c.unpublishColumn(t, gone, behavior)
 	for _, s := range c.sequencesOf(t) {
 		if s.OwnedBy.Ordinal == gone {
 			c.releaseSequence(t, s, behavior)

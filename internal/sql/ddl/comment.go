@@ -40,6 +40,8 @@ func (c *Change) comment(n *pg.CommentStmt) string {
 	case "role":
 		c.requireSuperuser("comment on a role")
 		c.role(name).Comment = n.Comment
+	case catalog.PublicationKind:
+		c.ownPublication(name).Comment = n.Comment
 	case "extension":
 		c.commentOnExtension(name, n.Comment)
 	default:

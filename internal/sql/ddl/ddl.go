@@ -131,6 +131,10 @@ func workOf(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.alterEnum(n.AlterEnumStmt) }
 	case *pg.Node_CreateTrigStmt:
 		return func(c *Change) string { return c.createTrigger(n.CreateTrigStmt) }
+	case *pg.Node_CreatePublicationStmt:
+		return func(c *Change) string { return c.createPublication(n.CreatePublicationStmt) }
+	case *pg.Node_AlterPublicationStmt:
+		return func(c *Change) string { return c.alterPublication(n.AlterPublicationStmt) }
 	case *pg.Node_DropStmt:
 		return func(c *Change) string { return c.drop(n.DropStmt) }
 	}
@@ -253,12 +257,12 @@ func (c *Change) retire(t *catalog.Table) {
 
 // announceEmptying tells the change feed that all of a table's rows go.
 func (c *Change) announceEmptying(t *catalog.Table) {
-	if !t.Temporary() && t.Partitioning == nil {
+	if !t.Temporary() && (t.Partitioning == nil || t.Published()) {
 		c.run.Write(keys.Delete, keys.Emptied(t.ID), nil)
 	}
 }
 
-// keepFormerNames lets the change feed show old commits under the names that they used.
+// keepFormerNames lets the change feed show old commits under the names that they used, and in the publications that they were in.
 func (c *Change) keepFormerNames() {
 	before := map[keys.Table]*catalog.Table{}
 	for _, t := range c.before.Catalog.Tables {
@@ -271,7 +275,7 @@ func (c *Change) keepFormerNames() {
 			continue
 		}
 		kept := t.Columns[:min(len(old.Columns), len(t.Columns))]
-		if t.Name != old.Name || t.Schema != old.Schema || len(t.Dropped) != len(old.Dropped) || !slices.EqualFunc(old.Columns, kept, sameName) {
+		if !t.PublishedLike(old) || t.Name != old.Name || t.Schema != old.Schema || len(t.Dropped) != len(old.Dropped) || !slices.EqualFunc(old.Columns, kept, sameName) {
 			c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(old))
 			t.Renamings++
 		}
@@ -325,6 +329,8 @@ func (c *Change) drop(n *pg.DropStmt) string {
 			err = c.dropFunction(n.RemoveType, object.GetObjectWithArgs())
 		case "EXTENSION":
 			err = c.dropExtensionNamed(object.GetString_().GetSval())
+		case "PUBLICATION":
+			err = c.dropPublicationNamed(object.GetString_().GetSval())
 		case "SCHEMA":
 			err = c.dropSchema(object.GetString_().GetSval(), n.Behavior)
 		default:

@@ -136,6 +136,7 @@ func (c *Change) dropAll(match func(catalog.Object) bool) {
 	dropMatching(c, c.Catalog.Enums, match, c.dropEnum)
 	dropMatching(c, c.Catalog.Extensions, match, c.dropExtension)
 	dropMatching(c, c.Catalog.Defaults, match, c.dropDefaults)
+	dropMatching(c, c.Catalog.Publications, match, c.dropPublication)
 }
 
 func dropMatching[T interface{ Object() catalog.Object }](c *Change, list []T, match func(catalog.Object) bool, drop func(T)) {

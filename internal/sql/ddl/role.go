@@ -86,6 +86,8 @@ func (c *Change) applyRoleOption(role *catalog.Role, option *pg.DefElem) {
 		role.Superuser = on
 	case name == "createdb":
 		role.CreateDB = on
+	case name == "isreplication":
+		role.Replication = on
 	case name == "canlogin":
 		role.Login = on
 	case name == "addroleto":
@@ -98,7 +100,7 @@ func (c *Change) applyRoleOption(role *catalog.Role, option *pg.DefElem) {
 		}
 	// The options that only restate how all roles are.
 	case name == "inherit" && on:
-	case slices.Contains([]string{"createrole", "isreplication", "bypassrls"}, name) && !on:
+	case slices.Contains([]string{"createrole", "bypassrls"}, name) && !on:
 	case name == "connectionlimit" && option.Arg.GetInteger().GetIval() == -1:
 	case name == "validUntil" && option.Arg.GetString_().GetSval() == "infinity":
 	default:
@@ -233,6 +235,8 @@ func (c *Change) reassignOwned(n *pg.ReassignOwnedStmt) string {
 			switch {
 			case *o.Owner != name:
 			case o.Kind == catalog.DefaultsKind: // They would open all that the heir makes later to whom the old owner chose.
+			case o.Kind == catalog.PublicationKind:
+				c.givePublication(c.ownPublication(o.Name), heir)
 			case o.In != nil && o.Kind != "schema":
 				inSchemas = append(inSchemas, o)
 			case o.Kind == "schema":
@@ -272,6 +276,8 @@ func (c *Change) alterOwner(n *pg.AlterOwnerStmt) string {
 		}
 	case pg.ObjectType_OBJECT_TYPE:
 		c.giveAway(c.ownEnum(n.Object.GetList().Items).Object(), n.Newowner)
+	case pg.ObjectType_OBJECT_PUBLICATION:
+		c.givePublication(c.ownPublication(name), c.newOwner(n.Newowner))
 	case pg.ObjectType_OBJECT_DATABASE:
 		c.giveDatabase(c.ownDatabase(name), c.newOwner(n.Newowner))
 	default:

@@ -33,6 +33,8 @@ type Writer struct {
 	Before, After []Step
 	// Parents append the keys of the new row's parents.
 	Parents []func(*Frame, []keys.Key) []keys.Key
+	// Publishing is nil unless the table's subscribers need something of the writes.
+	Publishing *Publishing
 	// Parts has the writers of a partitioned table's partitions, which do all its writing.
 	Parts []*Writer
 }
@@ -148,6 +150,7 @@ func (w *Writer) Insert(f *Frame) {
 		}
 		f.Slots[w.New+len(w.Table.Columns)] = f.newHiddenKey(w.Table.ID)
 	}
+	w.publish(f, nil)
 	w.insertRow(f)
 	w.maintain(f, false, true)
 }
@@ -184,6 +187,7 @@ func (w *Writer) Update(f *Frame) {
 
 // replace writes f.value over a row.
 func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
+	w.publish(f, key)
 	f.Write(keys.Update, key, f.value)
 	f.Tx.Updated(changed)
 	if w.Delta != nil {
@@ -195,6 +199,7 @@ func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
 // Delete removes the old row.
 func (w *Writer) Delete(f *Frame) {
 	f.oldKey = w.Table.appendKey(f.oldKey[:0], f.Slots[w.Old:])
+	w.publish(f, f.oldKey)
 	f.Write(keys.Delete, f.oldKey, nil)
 	w.maintain(f, true, false)
 }

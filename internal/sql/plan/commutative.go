@@ -23,7 +23,7 @@ type assignment struct {
 // delta returns the delta of an UPDATE's writes, or nil if there can be none. RETURNING reads
 // the new row, from the slots of w.
 func delta(set *joinSet, list []assignment, returning []binding, w *exec.Writer) []byte {
-	if len(set.items) > 1 || w.KeyChanges || len(w.Checks)+len(w.Indexes)+len(w.Builds)+len(w.Before)+len(w.After) > 0 {
+	if len(set.items) > 1 || w.KeyChanges || w.Table.LogsOldRows() || len(w.Checks)+len(w.Indexes)+len(w.Builds)+len(w.Before)+len(w.After) > 0 {
 		return nil
 	}
 	t, returned := w.Table, refsOf(valuesOf(returning))

@@ -143,9 +143,13 @@ func (row Row) Values() iter.Seq[[]byte] {
 func appendTextRow(dst []byte, values ...string) []byte {
 	dst, start := openRecord(dst, recordRow)
 	for _, v := range values {
-		dst = append(binary.AppendUvarint(dst, uint64(len(v))+1), v...)
+		dst = appendTextValue(dst, v)
 	}
 	return closeSized(dst, start, 0)
+}
+
+func appendTextValue(row []byte, v string) []byte {
+	return append(binary.AppendUvarint(row, uint64(len(v))+1), v...)
 }
 
 func appendString[S string | []byte](dst []byte, s S) []byte {

@@ -26,7 +26,12 @@ func (s *Session) startIdling() {
 
 // Deadline returns when Expire is due, if the client stays silent from now on, or the zero time.
 func (s *Session) Deadline() (due time.Time) {
-	if s.open != nil {
+	if s.Streaming() {
+		return s.walsender.deadline()
+	}
+	if s.open != nil && s.slotSnapshot != nil {
+		due = s.openedAt.Add(txn.MaxReadAge)
+	} else if s.open != nil {
 		due = s.openedAt.Add(txn.MaxAge + txn.AgeGrace)
 	} else if s.buffered.Counted() {
 		due = s.engine.env.Now().Add(txn.MaxAge + txn.AgeGrace)
@@ -39,6 +44,9 @@ func (s *Session) Deadline() (due time.Time) {
 
 // Expire frees what an abandoned session or transaction holds. If it returns an error the connection must end.
 func (s *Session) Expire() error {
+	if s.Streaming() {
+		return s.walsender.turn()
+	}
 	switch idle := !s.idleUntil.IsZero() && !s.engine.env.Now().Before(s.idleUntil); {
 	case s.busy:
 		return errTooOld

@@ -22,8 +22,9 @@ type Login struct {
 	// CharacterType is the database's LC_CTYPE, if that is known.
 	DatabaseName, CharacterType string
 	// Trusted makes the user a superuser for as long as no role has its name.
-	Trusted   bool
-	Superuser bool
+	Trusted     bool
+	Superuser   bool
+	Replication bool
 	// Monitor is the privilege to see a node's status, which is settled at login, since a node must be
 	// able to show its status when it cannot read the catalog.
 	Monitor bool
@@ -120,7 +121,7 @@ func accountOf(c *catalog.Catalog, user, database string) Account {
 	account := Account{Login: Login{User: user, Trusted: true, Superuser: true, Monitor: true}}
 	role, d := c.Role(user), c.DatabaseNamed(database)
 	if role != nil {
-		account.Login = Login{User: user, UserOID: role.OID, Superuser: role.Superuser, Monitor: c.AllowsStatus(role)}
+		account.Login = Login{User: user, UserOID: role.OID, Superuser: role.Superuser, Replication: role.Replication, Monitor: c.AllowsStatus(role)}
 		account.Verifier = role.Verifier
 	}
 	switch {

@@ -11,7 +11,7 @@ import (
 
 // Query runs a simple query.
 func (s *Session) Query(text []byte) {
-	if !s.enterOwnRequest() {
+	if !s.enterOwnRequest() || s.walsender.serves(text) {
 		return
 	}
 	s.simple = true

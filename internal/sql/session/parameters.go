@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/replication"
 	"tidewater/internal/txn"
 )
 
@@ -46,6 +47,7 @@ var definitions = index(inertDefinitions(), []definition{
 	{"check_function_bodies", "on", option.Bool, 0, remember},
 	{"client_encoding", "UTF8", option.String, reported, setEncoding},
 	{"client_min_messages", "notice", option.Enum(severities...), 0, threshold(func(in *settings, v string) { in.minSeverity = slices.Index(severities, v) })},
+	{"data_directory_mode", "0700", option.String, 0, nil},
 	{"DateStyle", "ISO, MDY", option.String, reported, setDateStyle},
 	{"default_tablespace", "", option.String, 0, only("", "pg_default")},
 	// "repeatable read" is snapshot isolation, whose plain reads are not checked at the commit, and so cause no 40001. It is not
@@ -96,6 +98,8 @@ var definitions = index(inertDefinitions(), []definition{
 	{"max_identifier_length", "63", option.String, 0, nil},
 	{"max_index_keys", "32", option.String, 0, nil},
 	{"max_prepared_transactions", "0", option.String, 0, nil},
+	{"max_replication_slots", strconv.Itoa(replication.MaxSlots), option.String, 0, nil},
+	{"max_wal_senders", strconv.Itoa(replication.MaxSlots), option.String, 0, nil},
 	{"pg_stat_statements.max", strconv.Itoa(monitor.MaxStatements), option.String, 0, nil},
 	{"role", "none", option.String, 0, setRole},
 	{"search_path", engine.DefaultScope.SearchPath, option.String, 0, setSearchPath},
@@ -128,6 +132,8 @@ var definitions = index(inertDefinitions(), []definition{
 	// statements until COMMIT. Turn it on where clients change a hot row without reading it first. See journal/replay.md.
 	{"tidewater.replay", "off", option.Bool, 0, store(func(in *settings, v string) { in.replay = v == "on" })},
 	{"TimeZone", "UTC", option.String, reported, setZone},
+	{"wal_level", "logical", option.String, 0, nil},
+	{"wal_sender_timeout", "1min", option.Millis, 0, remember},
 })
 
 var definitionNames = slices.Sorted(maps.Keys(definitions))

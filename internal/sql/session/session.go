@@ -81,6 +81,8 @@ type Options struct {
 	Logger *slog.Logger
 	// Audit, if not nil, gets the schema changes that commit.
 	Audit *audit.Log
+	// CopyBoth is set for a replication connection, and tells its client that a stream begins.
+	CopyBoth func()
 	// SetKeepalive, if not nil, changes the client's socket.
 	SetKeepalive func(nowait.Keepalive) error
 }
@@ -144,6 +146,10 @@ type Session struct {
 
 	trail trail
 	loan  loan
+
+	// walsender is nil but for a replication connection, and slotSnapshot but in a transaction that has one.
+	walsender    *walsender
+	slotSnapshot *slotSnapshot
 
 	monitored monitored
 	// procedure is nil unless the running statement has come to a COMMIT or a ROLLBACK.
@@ -239,6 +245,9 @@ type Session struct {
 // NewSession starts a session. Nothing is sent to the client before the first Sync.
 func (e *Engine) NewSession(opts Options) (*Session, error) {
 	defaults, leftOut, err := startupSettings(opts.Login, opts.Parameters)
+	if err == nil {
+		err = admitWalsender(&opts)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -260,6 +269,7 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	s.resetState(defaults)
 	s.renewContext()
 	s.startMonitoring(opts)
+	s.becomeWalsender(&opts)
 	return s, nil
 }
 
@@ -268,6 +278,7 @@ func (s *Session) Close() {
 	defer s.closeCopyFiles()
 	defer s.giveBack()
 	defer s.monitored.Close()
+	s.walsender.close()
 	s.stopTimer()
 	s.copying = nil
 	s.forgetPending()

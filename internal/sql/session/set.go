@@ -134,6 +134,8 @@ func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
 	switch name {
 	case "transaction":
 		return "SET", s.setTransaction(node.Args, "")
+	case "transaction snapshot":
+		return "SET", s.importSnapshot(plan.SettingText("", node.Args))
 	case "session characteristics":
 		return "SET", s.setTransaction(node.Args, "default_")
 	}

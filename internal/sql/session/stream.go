@@ -78,6 +78,7 @@ func (s *Session) openTransaction() error {
 	s.startTranscript()
 	next := s.newOp(opExecute, nil)
 	opts := s.options(s.readOnly && !s.wasWritable() && !next.mayWriteTemporary())
+	s.slotSnapshot.adjust(&opts)
 	opts.FirstLocks = s.firstLocks()
 	var err error
 	if opts.Since, err = s.claimAhead(&opts); err != nil {

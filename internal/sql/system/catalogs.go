@@ -21,6 +21,7 @@ func catalogs() map[string]catalogRows {
 		"pg_namespace": namespaceRows, "pg_database": databaseRows, "pg_auth_members": memberRows, "pg_db_role_setting": settingRows,
 		"pg_extension": extensionRows, "pg_default_acl": defaultGrantRows, "pg_init_privs": initialGrantRows,
 		"pg_depend": dependencyRows, "pg_description": commentRows, "pg_shdescription": sharedCommentRows,
+		"pg_publication": publicationRows, "pg_publication_rel": publishedRelationRows, "pg_publication_namespace": publishedSchemaRows,
 		"pg_am": fixedRows(
 			row{"oid": heapOID, "amname": "heap", "amtype": "t"}, row{"oid": btreeOID, "amname": "btree", "amtype": "i"}, row{"oid": hashOID, "amname": "hash", "amtype": "i"}),
 		"pg_language": fixedRows(
@@ -84,7 +85,8 @@ func classRows(db *inventory, emit func(row)) {
 		case r.index != nil:
 			class["relam"] = choose(r.index.Hash, hashOID, btreeOID)
 		case t != nil:
-			class.with(row{"relam": heapOID, "reltype": r.oid, "relreplident": "d", "relhasindex": indexed[r.oid], "relchecks": len(t.Checks), "relhastriggers": db.hasTriggers(t)})
+			class.with(row{"relam": heapOID, "reltype": r.oid, "relhasindex": indexed[r.oid], "relchecks": len(t.Checks), "relhastriggers": db.hasTriggers(t)})
+			class["relreplident"] = string(t.Replication.Identity.Letter())
 		case r.view != nil:
 			class.with(row{"reltype": r.oid, "relhasrules": true, "reloptions": viewOptions(r.view)})
 		}
@@ -154,8 +156,8 @@ func indexRows(db *inventory, emit func(row)) {
 		}
 		emit(row{
 			"indexrelid": r.oid, "indrelid": r.table.OID, "indnatts": len(r.columns), "indnkeyatts": len(x.Columns), "indisunique": x.Unique || x.Constraint,
-			"indnullsnotdistinct": x.NullsEqual,
-			"indisprimary":        r.primary, "indimmediate": x.Deferral == catalog.NotDeferrable, "indisvalid": db.catalog.IsValid(r.table, r.oid), "indisready": true, "indislive": true,
+			"indnullsnotdistinct": x.NullsEqual, "indisreplident": r.table.Replication.IdentityIndex == r.oid,
+			"indisprimary": r.primary, "indimmediate": x.Deferral == catalog.NotDeferrable, "indisvalid": db.catalog.IsValid(r.table, r.oid), "indisready": true, "indislive": true,
 			// A stale index is part of the schema, and pg_dump would leave out one that is not valid.
 			"indcheckxmin": x.Stale,
 			"indkey":       append(key, numbers(x.Include)...), "indcollation": collations, "indclass": classes, "indoption": options,

@@ -109,7 +109,6 @@ func describingFunctions() []plan.Native {
 		lookup("pg_column_is_updatable", flag, ofRelation(func(_ reader, rel *relation, _ arguments) any { return rel.updatable() }), types.Regclass, types.Int2, flag),
 		lookup("pg_index_column_has_property", flag, ofRelation(indexProperty), types.Regclass, types.Int4, text),
 		availableExtensions(),
-		lookup("pg_relation_is_publishable", flag, always(false), types.Regclass),
 		lookup("pg_tablespace_location", text, always(""), oid),
 		lookup("pg_encoding_to_char", types.Name, func(_ reader, args arguments) any { return choose(args[0].Int() == utf8Encoding, "UTF8", "") }, types.Int4),
 		lookup("pg_char_to_encoding", types.Int4, func(_ reader, args arguments) any {

@@ -18,7 +18,7 @@ import (
 // Functions returns the functions.
 func Functions() []plan.Native {
 	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), activityFunctions(), aliasFunctions(), privilegeFunctions(),
-		sequenceFunctions(), signalFunctions(), extensionFunctions(), sizeFunctions())
+		sequenceFunctions(), signalFunctions(), extensionFunctions(), sizeFunctions(), publicationFunctions(), slotFunctions())
 }
 
 func param(name string, t types.Type) catalog.Param { return catalog.Param{Name: name, Type: t} }

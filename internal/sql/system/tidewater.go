@@ -18,7 +18,7 @@ func tidewaterFunctions() []plan.Native {
 	status.Set = false
 	changeFeed := define("changes", changes, []catalog.Param{param("after_ts", types.Int8), param("max_commits", types.Int8)},
 		param("commit_ts", types.Int8), param("start_ts", types.Int8), param("name", types.Text), param("table_name", types.Text),
-		param("op", types.Text), param("key", types.JSONB), param("new_row", types.JSONB))
+		param("op", types.Text), param("key", types.JSONB), param("new_row", types.JSONB), param("old_row", types.JSONB))
 	changeFeed.ReadsCatalog = true
 	unfinished := define("builds", builds, nil, param("table_name", types.Text), param("index_name", types.Text))
 	unfinished.ReadsCatalog = true

@@ -56,7 +56,7 @@ func collationOf(t types.Type) uint32 {
 func ioFunction(t types.Type, direction string) string {
 	underscored := []types.Type{
 		types.Numeric, types.UUID, types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval, types.JSON, types.JSONB,
-		types.Inet, types.Cidr, types.Record, types.Void, types.NodeTree,
+		types.Inet, types.Cidr, types.LSN, types.Record, types.Void, types.NodeTree,
 	}
 	switch {
 	case t.IsArray() && !t.IsVector():

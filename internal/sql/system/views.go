@@ -26,6 +26,7 @@ func pgViews() map[string]viewRows {
 		}),
 		"pg_sequences": perRelation(sequenceKind, sequenceRow),
 		"pg_roles":     roleRows, "pg_user": userRows, "pg_group": groupRows,
+		"pg_publication_tables": publishedTableRows, "pg_replication_slots": slotRows,
 		"pg_cursors": cursorRows, "pg_locks": lockRows, "pg_stat_statements": statementRows, "pg_stat_statements_info": statementInfoRows,
 		"pg_stat_activity": activityRows, "pg_settings": parameterRows, "pg_available_extensions": availableRows,
 		"pg_stat_progress_copy": copyProgressRows, "pg_stat_progress_create_index": indexProgressRows, "pg_stat_progress_alter_table": alterProgressRows,
@@ -72,7 +73,7 @@ func roleRows(r reader, emit func(row)) {
 		founder := role.OID == founderOID
 		emit(row{
 			"oid": role.OID, "rolname": role.Name, "rolsuper": role.Superuser, "rolinherit": true, "rolcreaterole": founder, "rolcreatedb": role.CreateDB,
-			"rolcanlogin": role.Login, "rolreplication": false, "rolconnlimit": -1, "rolpassword": hiddenPassword, "rolbypassrls": false,
+			"rolcanlogin": role.Login, "rolreplication": role.Replication, "rolconnlimit": -1, "rolpassword": hiddenPassword, "rolbypassrls": false,
 			"rolconfig": r.settingsOf(0, role.Name),
 		})
 	}
@@ -82,7 +83,7 @@ func userRows(r reader, emit func(row)) {
 	for _, role := range r.roles() {
 		if role.Login {
 			emit(row{
-				"usename": role.Name, "usesysid": role.OID, "usecreatedb": role.CreateDB, "usesuper": role.Superuser, "userepl": false,
+				"usename": role.Name, "usesysid": role.OID, "usecreatedb": role.CreateDB, "usesuper": role.Superuser, "userepl": role.Replication,
 				"usebypassrls": false, "passwd": hiddenPassword, "useconfig": r.settingsOf(0, role.Name),
 			})
 		}

@@ -14,7 +14,7 @@ const modifierBias = 4 + 1
 // absentTypes are PostgreSQL's other types: unsupported, rather than misspelt.
 var absentTypes = strings.Fields(`timetz money macaddr macaddr8 bit varbit xml point line
 	lseg box path polygon circle tsvector tsquery int4range int8range numrange tsrange tstzrange daterange
-	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath pg_lsn
+	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath
 	xid xid8 tid cid refcursor trigger event_trigger anyelement anyarray anycompatible
 	regconfig regcollation regdictionary cstring`)
 

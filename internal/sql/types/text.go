@@ -47,6 +47,9 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 		if t.isInet() {
 			return appendInet(dst, t, v.Inet())
 		}
+		if t == LSN {
+			return appendLSN(dst, v.LSN())
+		}
 		return hex.AppendEncode(append(dst, `\x`...), []byte(v.Text()))
 	case KindUUID:
 		u := []byte(v.Text())
@@ -143,6 +146,9 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	case KindBytes:
 		if t.isInet() {
 			return parseInet(t, s)
+		}
+		if t == LSN {
+			return parseLSN(s)
 		}
 		return parseBytes(s)
 	case KindUUID:

@@ -54,6 +54,7 @@ var (
 	Regoper      = define(2203, 2208, "regoper", "regoper", KindInt, 'N', 4)
 	Regoperator  = define(2204, 2209, "regoperator", "regoperator", KindInt, 'N', 4)
 	Regrole      = define(4096, 4097, "regrole", "regrole", KindInt, 'N', 4)
+	LSN          = define(3220, 3221, "pg_lsn", "pg_lsn", KindBytes, 'U', 8)
 	// ACLItem is a grant, and NodeTree a stored expression, as the system catalogs show them.
 	ACLItem  = define(pgtype.ACLItemOID, pgtype.ACLItemArrayOID, "aclitem", "aclitem", KindText, 'U', 12)
 	NodeTree = define(194, 0, "pg_node_tree", "pg_node_tree", KindText, 'Z', -1)

@@ -47,6 +47,8 @@ func Samples(t types.Type) []string {
 			"2023-03-11 12:00|1969-07-20 20:17:40Z|0044-03-15 12:00 BC|290000-01-01|infinity|-infinity"
 	case types.Time:
 		list = "00:00|24:00|12:30:45.5|23:59:59.999999|1:02:03 pm|04:05:06+02|2024-01-31 06:00|040506"
+	case types.LSN:
+		list = "0/0|0/1|16/b374D848|FFFFFFFF/FFFFFFFF"
 	case types.Inet:
 		list = "10.0.0.1|10.0.0.1/8|10.1.2.3/16|10/8|0.0.0.0/0|255.255.255.255|::1|2001:db8::1/32|::ffff:1.2.3.4"
 	case types.Cidr:

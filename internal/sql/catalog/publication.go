@@ -1,0 +1,189 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Publication names a set of tables whose changes a slot can send.
+type Publication struct {
+	OID uint32
+	// Its Namespace has no Schema.
+	Namespace
+	Name    string
+	Owner   string
+	Actions Events
+	// AllTables and Schemas, by their OIDs, add to the tables that have a Membership.
+	AllTables bool     `json:",omitempty"`
+	Schemas   []uint32 `json:",omitempty"`
+	// ViaRoot sends the changes of a partition as those of its table.
+	ViaRoot bool   `json:",omitempty"`
+	Comment string `json:",omitempty"`
+}
+
+// PublicationKind is the Kind of a publication's Object.
+const PublicationKind = "publication"
+
+// Object returns the publication as one. Nothing can be granted on it.
+func (p *Publication) Object() Object {
+	return Object{PublicationKind, p.Name, p.OID, &p.Namespace, &p.Owner, new(Grants)}
+}
+
+// Publication returns a database's publication of that name, or nil.
+func (c *Catalog) Publication(database uint32, name string) *Publication {
+	return Find(c.Publications, func(p *Publication) bool { return p.Name == name && p.Database == database })
+}
+
+// Replication is the part of a table's definition that says how its changes go out.
+type Replication struct {
+	Identity ReplicaIdentity `json:",omitempty"`
+	// IdentityIndex is the OID of the index for ByIndex, which may have been dropped since.
+	IdentityIndex uint32       `json:",omitempty"`
+	Memberships   []Membership `json:",omitempty"`
+	// Outlets follow from the rest of the catalog: see SetOutlets.
+	Outlets []Outlet `json:",omitempty"`
+}
+
+// ReplicaIdentity says by which columns a subscriber finds a row.
+type ReplicaIdentity string
+
+// The identities, as in pg_class.relreplident but for the first.
+const (
+	ByPrimaryKey ReplicaIdentity = ""
+	ByWholeRow   ReplicaIdentity = "f"
+	ByIndex      ReplicaIdentity = "i"
+	ByNothing    ReplicaIdentity = "n"
+)
+
+// Letter returns the identity as PostgreSQL names it.
+func (r ReplicaIdentity) Letter() byte { return (r + "d")[0] }
+
+// Membership says that a table has been added to a publication by name.
+type Membership struct {
+	Publication uint32
+	// Columns are ordinals, in order, or none for all.
+	Columns []int `json:",omitempty"`
+}
+
+// Outlet is what one publication sends of a table, for whatever reason it has that table.
+type Outlet struct {
+	Publication string
+	Actions     Events
+	Columns     []int `json:",omitempty"`
+	// Root is set if the changes go out as those of a partitioned table.
+	Root *Root `json:",omitempty"`
+}
+
+// Root names a partitioned table.
+type Root struct {
+	OID          uint32
+	Schema, Name string
+}
+
+// SetOutlets must end every schema change. With its Outlets a table's definition says all that its writers and
+// readers need. So the former definitions, which the change feed keeps, tell what was published at each commit.
+func (c *Catalog) SetOutlets() {
+	for _, t := range c.Tables {
+		r := &t.Replication
+		if r.Outlets = nil; len(c.Publications) == 0 || t.Temporary() || t.Staging() {
+			r.Memberships = nil
+			continue
+		}
+		r.Memberships = slices.DeleteFunc(r.Memberships, func(m Membership) bool {
+			return Find(c.Publications, func(p *Publication) bool { return p.OID == m.Publication && p.Database == t.Database }) == nil
+		})
+		parent := c.Partitioned(t)
+		for _, p := range c.Publications {
+			if o, has := c.outlet(p, t, parent); has {
+				r.Outlets = append(r.Outlets, o)
+			}
+		}
+	}
+}
+
+func (c *Catalog) outlet(p *Publication, t, parent *Table) (_ Outlet, has bool) {
+	o := Outlet{Publication: p.Name, Actions: p.Actions}
+	o.Columns, has = c.includes(p, t)
+	if parent == nil {
+		return o, has && (t.Partitioning == nil || p.ViaRoot)
+	}
+	columns, hasParent := c.includes(p, parent)
+	if hasParent && p.ViaRoot {
+		// To empty one partition is not to empty the table.
+		o.Columns, o.Actions, o.Root = columns, p.Actions&^OnTruncate, &Root{parent.OID, parent.Schema, parent.Name}
+	}
+	return o, has || hasParent
+}
+
+// includes reports whether a publication has a table by itself, and not as a partition.
+func (c *Catalog) includes(p *Publication, t *Table) (columns []int, has bool) {
+	if p.Database != t.Database {
+		return nil, false
+	}
+	if m := t.Membership(p); m != nil {
+		return slices.Clone(m.Columns), true
+	}
+	schema := c.Database(t.Database).Schema(t.Schema)
+	return nil, p.AllTables || schema != nil && slices.Contains(p.Schemas, schema.OID)
+}
+
+// Membership returns nil unless the table has been added to the publication by name.
+func (t *Table) Membership(p *Publication) *Membership {
+	all := t.Replication.Memberships
+	if i := slices.IndexFunc(all, func(m Membership) bool { return m.Publication == p.OID }); i >= 0 {
+		return &all[i]
+	}
+	return nil
+}
+
+// Published reports whether any publication sends the table's changes.
+func (t *Table) Published() bool { return len(t.Replication.Outlets) > 0 }
+
+// LogsOldRows reports whether an update or a deletion must leave the old row in the commit log.
+func (t *Table) LogsOldRows() bool {
+	return (t.Replication.Identity == ByWholeRow || t.Replication.Identity == ByIndex && t.Replication.IdentityIndex != t.KeyOID) && !t.Temporary()
+}
+
+// IdentityIndex returns the OID of the primary key or the index that is the replica identity, or 0.
+func (t *Table) IdentityIndex() uint32 {
+	switch {
+	case t.Replication.Identity == ByPrimaryKey:
+		return t.KeyOID
+	case t.Replication.Identity == ByIndex && t.IdentityColumns() != nil:
+		return t.Replication.IdentityIndex
+	}
+	return 0
+}
+
+// IdentityColumns returns the ordinals of the replica identity's columns, or none.
+func (t *Table) IdentityColumns() (ordinals []int) {
+	switch r := &t.Replication; {
+	case r.Identity == ByPrimaryKey, r.Identity == ByIndex && r.IdentityIndex == t.KeyOID:
+		return t.Key
+	case r.Identity == ByWholeRow:
+		for i := range t.Columns {
+			ordinals = append(ordinals, i)
+		}
+	case r.Identity == ByIndex:
+		if index := Find(t.Indexes, func(x *Index) bool { return x.OID == r.IdentityIndex }); index != nil {
+			for _, column := range index.Columns {
+				ordinals = append(ordinals, column.Ordinal)
+			}
+		}
+	}
+	return ordinals
+}
+
+// PublishedLike reports whether subscribers would be told the same of the table's changes under another of its definitions.
+func (t *Table) PublishedLike(other *Table) bool {
+	if !t.Published() && !other.Published() {
+		return true
+	}
+	told := func(t *Table) []byte {
+		return marshal([]any{t.Replication.Outlets, t.Replication.Identity, t.IdentityColumns()})
+	}
+	alike := func(a, b Column) bool {
+		return a.Name == b.Name && a.Type == b.Type && (a.Generated == "") == (b.Generated == "")
+	}
+	return slices.EqualFunc(t.Columns, other.Columns, alike) && bytes.Equal(told(t), told(other))
+}

@@ -1,0 +1,176 @@
+package changefeed
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/txn"
+)
+
+// Change is a commit's net effect on one row, or its emptying of a table.
+type Change struct {
+	// Table is the definition as of the commit. It is the same pointer for as long as that holds.
+	Table *exec.Table
+	keys.Write
+	// Old is the row's value before the commit, if the table logs that.
+	Old []byte
+}
+
+// Empties reports whether the change removes all of its table's rows.
+func (c *Change) Empties() bool { return c.Key.Table() == keys.EmptiedTable }
+
+// walk is one pass over a commit.
+type walk struct {
+	*Reader
+	commit *txn.Commit
+	visit  func(Change) bool
+	// hidden has the ids whose rows are no changes, or is nil.
+	hidden map[keys.Table]bool
+	old    oldRows
+}
+
+// Each visits a commit's changes, until visit returns false, and reports whether it never did. A change lasts only
+// for its visit, and a commit of any size takes little memory.
+func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
+	k := walk{Reader: r, commit: commit, visit: visit}
+	writes, plain, ordered := commit.Writes, commit.Staged == nil, true
+	for i, lastOp := 0, keys.Delete; i < len(writes); i++ {
+		w := &writes[i]
+		switch id := w.Key.Table(); id {
+		case keys.OldRowTable:
+			k.old.add(w.Key)
+		case keys.EmptiedTable:
+			plain, ordered = false, false
+		default:
+			t := r.table(id)
+			if plain = plain && (t == nil || t.Predecessor == 0 && t.Progress == 0); t != nil && t.byOp {
+				ordered, lastOp = ordered && w.Op <= lastOp, w.Op
+			}
+		}
+	}
+	if !plain {
+		k.hidden = r.hiddenIn(commit)
+	}
+	if !ordered {
+		writes = r.inOrder(writes)
+	}
+	return k.each(writes, 0) && (commit.Staged == nil || k.eachStaged())
+}
+
+// each visits the changes among some writes. If turn is not 0, a table that is byOp shows only that kind, and any other shows all in the first turn.
+func (k *walk) each(writes []keys.Write, turn keys.Op) bool {
+	for i := range writes {
+		k.Run.Tick()
+		c := Change{Write: writes[i]}
+		t := k.table(tableOf(c.Write))
+		switch {
+		case t == nil || t.Database != k.database || t.Temporary() || k.hidden[c.Key.Table()]:
+			continue
+		case turn != 0 && (t.byOp && c.Op != turn || !t.byOp && turn != keys.Delete):
+			continue
+		case c.Empties():
+			if k.skipsEmptying(t) {
+				continue
+			}
+		}
+		if c.Table = k.asOf(t, k.commit.Timestamp); c.Op != keys.Insert && !c.Empties() && c.Table.LogsOldRows() {
+			c.Old = k.old.of(k.Run, k.commit, c.Key)
+		}
+		if !k.visit(c) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Reader) skipsEmptying(t *table) bool {
+	if r.audience == Subscribers {
+		return t.RewrittenTo != 0
+	}
+	return t.Partitioning != nil // Each partition has its own.
+}
+
+var errEnough = errors.New("the reader wants no more rows")
+
+// eachStaged reads a large commit's pieces, and does so three times if their order will not do.
+func (k walk) eachStaged() bool {
+	defer k.old.close()
+	turns := []keys.Op{0}
+	if slices.ContainsFunc(k.commit.Staged.Tables, func(id keys.Table) bool { return k.table(id) != nil && k.table(id).byOp }) {
+		turns = []keys.Op{keys.Delete, keys.Update, keys.Insert}
+	}
+	for _, turn := range turns {
+		err := (&txn.Commit{Staged: k.commit.Staged}).Parts(func(writes []keys.Write) error {
+			if !k.each(writes, turn) {
+				return errEnough
+			}
+			return nil
+		})
+		if err == errEnough {
+			return false
+		}
+		k.Run.Check(err)
+	}
+	return true
+}
+
+// hiddenIn returns the ids under which a commit has only copied rows, or has written rows that it then removed.
+func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
+	ids, hidden := slices.Clone(stagedTables(commit)), map[keys.Table]bool{}
+	for _, w := range commit.Writes {
+		ids = append(ids, w.Key.Table())
+		id, empties := w.Key.EmptiedTable()
+		switch {
+		case !empties:
+		case r.audience == Subscribers && r.table(id) != nil && r.table(id).RewrittenTo != 0:
+			hidden[r.table(id).RewrittenTo] = true
+		case commit.Staged != nil: // The rows of a large commit follow its emptyings.
+			hidden[id] = true
+		}
+	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	written := func(id keys.Table) bool {
+		_, found := slices.BinarySearch(ids, id)
+		return found
+	}
+	for _, id := range ids {
+		if t := r.table(id); t != nil && (written(t.Predecessor) || written(t.Progress)) {
+			hidden[id] = true
+		}
+	}
+	return hidden
+}
+
+// inOrder returns a commit's writes with each emptying after the rows that it removes, and before those that it does not.
+//
+// A commit has its keys in the order in which they were first touched, if only by what was then rolled back. But a table gets
+// a higher id each time that it is emptied. So its writes are sorted by that, and then byOp, among the places that they have.
+func (r *Reader) inOrder(writes []keys.Write) []keys.Write {
+	places := map[uint32][]int{}
+	for i, w := range writes {
+		r.Run.Tick()
+		if t := r.table(tableOf(w)); t != nil {
+			places[t.OID] = append(places[t.OID], i)
+		}
+	}
+	rank := func(i int) uint64 {
+		id, step := tableOf(writes[i]), keys.Op(0)
+		if writes[i].Key.Table() == keys.EmptiedTable {
+			step = keys.Delete
+		} else if r.table(id).byOp {
+			step = keys.Delete - writes[i].Op
+		}
+		return uint64(id)<<8 | uint64(step)
+	}
+	sorted := slices.Clone(writes)
+	for _, own := range places {
+		for to, from := range slices.SortedStableFunc(slices.Values(own), func(a, b int) int { return cmp.Compare(rank(a), rank(b)) }) {
+			sorted[own[to]] = writes[from]
+		}
+	}
+	return sorted
+}

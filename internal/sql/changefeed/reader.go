@@ -1,0 +1,125 @@
+// Package changefeed turns the writes of commits into the changes of tables' rows, for tidewater.changes and
+// for logical replication. Errors are raised through package fail.
+package changefeed
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/txn"
+)
+
+// Audience is whom a Reader serves.
+type Audience uint8
+
+const (
+	// Observers see each row's write in the order of its commit, and a rewrite as an emptying and insertions.
+	Observers Audience = iota
+	// Subscribers apply the changes to tables like the original ones. They see no rewrite, which they make
+	// by themselves, and are given the writes in an order that unique indexes allow.
+	Subscribers
+)
+
+// Reader knows one database's tables as they were at each commit, up to the snapshot of one catalog.
+type Reader struct {
+	// Run may be replaced by another whose snapshot has the same catalog.
+	Run *exec.Run
+
+	catalog  *catalog.Catalog
+	database uint32
+	audience Audience
+	// tables is nil for an id that is no table's, such as an index's.
+	tables map[keys.Table]*table
+}
+
+// table is the last definition under one id.
+type table struct {
+	*exec.Table
+	// former is the definition for the latest commit that was read, and for all before formerUntil.
+	former      *exec.Table
+	formerUntil clock.Timestamp
+	// byOp says that deletions must come first, and insertions last, so that a unique value is free before it is taken.
+	byOp bool
+}
+
+// NewReader returns a reader. c is the catalog of the run's snapshot.
+func NewReader(run *exec.Run, c *catalog.Catalog, database uint32, audience Audience) *Reader {
+	return &Reader{Run: run, catalog: c, database: database, audience: audience, tables: map[keys.Table]*table{keys.OldRowTable: nil}}
+}
+
+func (r *Reader) table(id keys.Table) *table {
+	t, known := r.tables[id]
+	if known {
+		return t
+	}
+	def := catalog.Find(r.catalog.Tables, func(t *catalog.Table) bool { return t.ID == id })
+	if def == nil {
+		if retired := r.Run.Get(catalog.RetiredKey(id), txn.Plain); retired != nil {
+			def = fail.Must(catalog.Decode[catalog.Table](retired))
+		}
+	}
+	if def != nil {
+		unique := slices.ContainsFunc(def.Indexes, func(x *catalog.Index) bool { return x.Unique })
+		t = &table{Table: exec.NewTable(def), byOp: unique && r.audience == Subscribers}
+	}
+	r.tables[id] = t
+	return t
+}
+
+// asOf returns a table as it was defined when a commit was made. Commits come in order.
+func (r *Reader) asOf(t *table, at clock.Timestamp) *exec.Table {
+	if t.Renamings == 0 {
+		return t.Table
+	}
+	if t.former == nil || at >= t.formerUntil {
+		n := sort.Search(t.Renamings, func(n int) bool { return r.renamedAt(t, n) > at })
+		t.former, t.formerUntil = t.Table, math.MaxInt64
+		if n < t.Renamings {
+			def := fail.Must(catalog.Decode[catalog.Table](r.Run.Get(catalog.FormerKey(t.ID, n), txn.Plain)))
+			t.former, t.formerUntil = exec.NewTable(def), r.renamedAt(t, n)
+		}
+	}
+	return t.former
+}
+
+// renamedAt returns 0 for a renaming from before the cluster was restored.
+func (r *Reader) renamedAt(t *table, n int) clock.Timestamp {
+	key := catalog.FormerKey(t.ID, n)
+	at, err := r.Run.Tx.Version(key)
+	if r.Run.Check(err); at == 0 && r.Run.Get(key, txn.Plain) != nil {
+		return math.MaxInt64 // It is the reader's own, and has yet to commit.
+	}
+	return at
+}
+
+// TooNew reports whether a commit needs a later schema than the reader has.
+func (r *Reader) TooNew(commit *txn.Commit) bool {
+	unknown := func(id keys.Table) bool { return id.Family() >= r.catalog.NextID }
+	return slices.ContainsFunc(stagedTables(commit), unknown) || slices.ContainsFunc(commit.Writes, func(w keys.Write) bool {
+		if unknown(tableOf(w)) {
+			return true
+		}
+		t := r.table(tableOf(w))
+		return t != nil && w.Value != nil && t.Codec.Lacks(w.Value) < 0
+	})
+}
+
+func stagedTables(commit *txn.Commit) []keys.Table {
+	if commit.Staged == nil {
+		return nil
+	}
+	return commit.Staged.Tables
+}
+
+func tableOf(w keys.Write) keys.Table {
+	if emptied, ok := w.Key.EmptiedTable(); ok {
+		return emptied
+	}
+	return w.Key.Table()
+}

@@ -1,0 +1,306 @@
+package ddl
+
+import (
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/option"
+	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/plan"
+)
+
+const invalidArgument pgerr.Code = "22023"
+
+var publishedActions = map[string]catalog.Events{
+	"insert": catalog.OnInsert, "update": catalog.OnUpdate, "delete": catalog.OnDelete, "truncate": catalog.OnTruncate,
+}
+
+func (c *Change) createPublication(n *pg.CreatePublicationStmt) string {
+	c.requireCreateInDatabase()
+	if n.ForAllTables {
+		c.requireSuperuser("create FOR ALL TABLES publication")
+	}
+	c.claimPublication(n.Pubname)
+	p := &catalog.Publication{
+		OID: c.Catalog.NewOID(), Namespace: c.before.Namespace(""), Name: n.Pubname, Owner: c.run.User, AllTables: n.ForAllTables,
+		Actions: catalog.OnInsert | catalog.OnUpdate | catalog.OnDelete | catalog.OnTruncate,
+	}
+	c.Catalog.Publications = append(c.Catalog.Publications, p)
+	c.setPublicationOptions(p, n.Options)
+	c.addToPublication(p, n.Pubobjects)
+	return "CREATE PUBLICATION"
+}
+
+func (c *Change) claimPublication(name string) {
+	if c.Catalog.Publication(c.before.Database.OID, name) != nil {
+		fail.With(duplicateObject, "publication %q already exists", name)
+	}
+}
+
+func errNoPublication(name string) *pgerr.Error {
+	return pgerr.New(undefinedObject, "publication %q does not exist", name)
+}
+
+func (c *Change) ownPublication(name string) *catalog.Publication {
+	p := c.Catalog.Publication(c.before.Database.OID, name)
+	if p == nil {
+		fail.Raise(errNoPublication(name))
+	}
+	c.requireOwner(catalog.PublicationKind, name, p.Owner)
+	return p
+}
+
+func (c *Change) alterPublication(n *pg.AlterPublicationStmt) string {
+	p := c.ownPublication(n.Pubname)
+	if len(n.Pubobjects) > 0 && p.AllTables {
+		fail.With("55000", "publication %q is defined as FOR ALL TABLES", p.Name)
+	}
+	c.setPublicationOptions(p, n.Options)
+	switch {
+	case n.Action == pg.AlterPublicationAction_AP_DropObjects:
+		c.dropFromPublication(p, n.Pubobjects)
+	case n.Action == pg.AlterPublicationAction_AP_SetObjects && len(n.Pubobjects) > 0:
+		p.Schemas = nil
+		for _, t := range c.Catalog.Tables {
+			leave(t, p)
+		}
+		fallthrough
+	default:
+		c.addToPublication(p, n.Pubobjects)
+	}
+	return "ALTER PUBLICATION"
+}
+
+func leave(t *catalog.Table, p *catalog.Publication) {
+	t.Replication.Memberships = slices.DeleteFunc(t.Replication.Memberships, func(m catalog.Membership) bool { return m.Publication == p.OID })
+}
+
+func (c *Change) setPublicationOptions(p *catalog.Publication, options []*pg.Node) {
+	requireDistinct(options)
+	for n := range paced(c, options) {
+		def, value := n.GetDefElem(), "true"
+		switch arg := def.Arg; {
+		case arg.GetInteger() != nil:
+			value = strconv.Itoa(int(arg.GetInteger().Ival))
+		case arg.GetTypeName() != nil:
+			value = parse.Names(arg.GetTypeName().Names)[0]
+		case arg != nil:
+			value = arg.GetString_().GetSval()
+		}
+		switch def.Defname {
+		case "publish":
+			p.Actions = actionsNamed(value)
+		case "publish_via_partition_root":
+			var err error
+			if p.ViaRoot, err = option.ParseBool(value); err != nil {
+				fail.With(parse.SyntaxError, "%s requires a Boolean value", def.Defname)
+			}
+		default:
+			fail.With(parse.SyntaxError, "unrecognized publication parameter: %q", def.Defname)
+		}
+	}
+}
+
+func actionsNamed(list string) (actions catalog.Events) {
+	names, ok := parse.SplitNames(list, ',')
+	if !ok {
+		fail.With(parse.SyntaxError, `invalid list syntax in parameter "publish"`)
+	}
+	for _, name := range names {
+		if publishedActions[name] == 0 {
+			fail.With(parse.SyntaxError, `unrecognized value for publication option "publish": %q`, name)
+		}
+		actions |= publishedActions[name]
+	}
+	return actions
+}
+
+// addToPublication also checks the publication as a whole.
+func (c *Change) addToPublication(p *catalog.Publication, objects []*pg.Node) {
+	// One statement may name a table or a schema twice.
+	added := map[uint32]bool{}
+	for n := range paced(c, objects) {
+		c.payForSearch()
+		spec := n.GetPublicationObjSpec()
+		if spec.Pubtable == nil {
+			c.requireSuperuser("add or set schemas")
+			if s := c.publishedSchema(spec); !slices.Contains(p.Schemas, s.OID) {
+				p.Schemas, added[s.OID] = append(p.Schemas, s.OID), true
+			} else if !added[s.OID] {
+				fail.With(duplicateObject, "schema %q is already member of publication %q", s.Name, p.Name)
+			}
+			continue
+		}
+		t := c.publishedTable(spec.Pubtable)
+		c.requireOwner("table", t.Name, t.Owner)
+		columns := c.publishedColumns(t, spec.Pubtable.Columns)
+		if m := t.Membership(p); m == nil {
+			t.Replication.Memberships, added[t.OID] = append(t.Replication.Memberships, catalog.Membership{Publication: p.OID, Columns: columns}), true
+		} else if !added[t.OID] || len(columns)+len(m.Columns) > 0 {
+			fail.With(duplicateObject, "relation %q is already member of publication %q", t.Name, p.Name)
+		}
+	}
+	for _, t := range c.Catalog.Tables {
+		if m := t.Membership(p); m != nil && len(m.Columns) > 0 && (len(p.Schemas) > 0 || t.Partitioning != nil && !p.ViaRoot) {
+			e := pgerr.New(invalidArgument, "cannot use column list for relation \"%s.%s\" in publication %q", t.Schema, t.Name, p.Name)
+			e.Detail = "A publication with column lists can have no whole schemas, and needs publish_via_partition_root for a partitioned table."
+			fail.Raise(e)
+		}
+	}
+}
+
+func (c *Change) dropFromPublication(p *catalog.Publication, objects []*pg.Node) {
+	for n := range paced(c, objects) {
+		c.payForSearch()
+		spec := n.GetPublicationObjSpec()
+		if spec.Pubtable == nil {
+			s := c.publishedSchema(spec)
+			if !slices.Contains(p.Schemas, s.OID) {
+				fail.With(undefinedObject, "tables from schema %q are not part of the publication", s.Name)
+			}
+			p.Schemas = slices.DeleteFunc(p.Schemas, func(oid uint32) bool { return oid == s.OID })
+			continue
+		}
+		t := c.publishedTable(spec.Pubtable)
+		if len(spec.Pubtable.Columns) > 0 {
+			fail.With(parse.SyntaxError, "column list must not be specified in ALTER PUBLICATION ... DROP")
+		} else if t.Membership(p) == nil {
+			fail.With(undefinedObject, "relation %q is not part of the publication", t.Name)
+		}
+		leave(t, p)
+	}
+}
+
+func (c *Change) publishedSchema(spec *pg.PublicationObjSpec) *catalog.Schema {
+	name := spec.Name
+	if path := c.before.ShownPath(false); name == "" && len(path) > 0 {
+		name = path[0]
+	}
+	s := c.database().Schema(name)
+	if catalog.IsSystemSchema(name) || c.before.Namespace(name).Temporary() {
+		fail.With(invalidArgument, "cannot add schema %q to publication", name)
+	} else if s == nil {
+		fail.With(undefinedSchema, "schema %q does not exist", name)
+	}
+	return s
+}
+
+func (c *Change) publishedTable(n *pg.PublicationTable) *catalog.Table {
+	if n.WhereClause != nil {
+		fail.Unsupported("a row filter in a publication")
+	}
+	t := c.editable(n.Relation)
+	if t.Temporary() {
+		fail.With(invalidArgument, "cannot add relation %q to publication", t.Name)
+	}
+	return t
+}
+
+func (c *Change) publishedColumns(t *catalog.Table, names []*pg.Node) (ordinals []int) {
+	for name := range paced(c, parse.Names(names)) {
+		i := plan.ColumnOf(t, name)
+		if t.Columns[i].Generated != "" {
+			fail.With("42P10", "cannot use generated column %q in publication column list", name)
+		} else if slices.Contains(ordinals, i) {
+			fail.With(duplicateObject, "duplicate column %q in publication column list", name)
+		}
+		ordinals = append(ordinals, i)
+	}
+	slices.Sort(ordinals)
+	return ordinals
+}
+
+// unpublishColumn comes before a column is dropped. A cascade takes the table out of the publications that list the column.
+func (c *Change) unpublishColumn(t *catalog.Table, gone int, behavior pg.DropBehavior) {
+	for _, p := range c.Catalog.Publications {
+		switch m := t.Membership(p); {
+		case m == nil:
+		case slices.Contains(m.Columns, gone):
+			member := dependent{"publication of table " + t.Name + " in publication " + p.Name, func() { leave(t, p) }}
+			c.cascade("column "+t.Columns[gone].Name+" of table "+t.Name, behavior, member)
+		default:
+			for i, ordinal := range m.Columns {
+				if ordinal > gone {
+					m.Columns[i]--
+				}
+			}
+		}
+	}
+}
+
+func (c *Change) dropPublicationNamed(name string) *pgerr.Error {
+	if c.Catalog.Publication(c.before.Database.OID, name) == nil {
+		return errNoPublication(name)
+	}
+	c.dropPublication(c.ownPublication(name))
+	return nil
+}
+
+func (c *Change) dropPublication(p *catalog.Publication) {
+	c.Catalog.Publications = without(c.Catalog.Publications, p)
+}
+
+func (c *Change) renamePublication(n *pg.RenameStmt) string {
+	p := c.ownPublication(n.Object.GetString_().GetSval())
+	c.requireCreateInDatabase()
+	c.claimPublication(n.Newname)
+	p.Name = n.Newname
+	return "ALTER PUBLICATION"
+}
+
+func (c *Change) givePublication(p *catalog.Publication, heir string) {
+	if role := c.Catalog.Role(heir); c.run.Role != nil && heir != p.Owner {
+		if !c.Catalog.AllowsOn(role, catalog.Create, c.database().Object()) {
+			fail.With(plan.InsufficientPrivilege, "permission denied for database %s", c.database().Name)
+		}
+		if (p.AllTables || len(p.Schemas) > 0) && !c.Catalog.Owns(role, catalog.Founder) {
+			fail.With(plan.InsufficientPrivilege, "permission denied to change owner of publication %q", p.Name)
+		}
+	}
+	p.Owner = heir
+}
+
+func (c *Change) setReplicaIdentity(t *catalog.Table, n *pg.ReplicaIdentityStmt) {
+	r := &t.Replication
+	if r.Identity, r.IdentityIndex = catalog.ReplicaIdentity(n.IdentityType), 0; n.IdentityType == "d" {
+		r.Identity = catalog.ByPrimaryKey
+	}
+	if r.Identity != catalog.ByIndex {
+		return
+	}
+	of, index := c.Catalog.Index(t.Namespace, n.Name)
+	switch {
+	case of == nil:
+		fail.With(undefinedObject, "index %q for table %q does not exist", n.Name, t.Name)
+	case of != t:
+		fail.With(wrongKind, "%q is not an index for table %q", n.Name, t.Name)
+	case index == nil:
+		r.IdentityIndex = t.KeyOID
+		return
+	case index.Deferral != catalog.NotDeferrable:
+		fail.With(pgerr.NotSupported, "cannot use non-immediate index %q as replica identity", n.Name)
+	case !index.Unique:
+		fail.With(wrongKind, "cannot use non-unique index %q as replica identity", n.Name)
+	case index.Where != "":
+		fail.With(pgerr.NotSupported, "cannot use partial index %q as replica identity", n.Name)
+	}
+	for _, column := range index.Columns {
+		if column.Expr != "" {
+			fail.With(pgerr.NotSupported, "cannot use expression index %q as replica identity", n.Name)
+		} else if own := t.Columns[column.Ordinal]; !own.NotNull {
+			fail.With(wrongKind, "index %q cannot be used as replica identity because column %q is nullable", n.Name, own.Name)
+		}
+	}
+	r.IdentityIndex = index.OID
+}
+
+func requireNotInIdentityIndex(t *catalog.Table, ordinal int) {
+	if t.Replication.Identity == catalog.ByIndex && slices.Contains(t.IdentityColumns(), ordinal) {
+		fail.With(invalidTable, "column %q is in index used as replica identity", t.Columns[ordinal].Name)
+	}
+}

@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"time"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/changefeed"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+)
+
+// batchCommits bounds one read of the logs, which their holder answers on the thread that replicates commits.
+const batchCommits = 2048
+
+// Decoder makes the messages for a slot's reader.
+type Decoder struct {
+	// Position follows the last commit that has been sent whole, or passed over.
+	Position LSN
+
+	slot    *Slot
+	reader  *changefeed.Reader
+	encoder encoder
+}
+
+// NewDecoder returns one that begins where the slot is. Times are written in the zone.
+func NewDecoder(slot *Slot, options Options, zone *time.Location, emit func(Message)) *Decoder {
+	return &Decoder{Position: slot.Confirmed, slot: slot, encoder: encoder{Options: options, zone: zone, emit: emit, described: map[uint32]string{}}}
+}
+
+// Step sends some of the commits up to the run's snapshot, whose catalog is c. It asks wanted before each, and reports
+// whether there may be more to send.
+func (d *Decoder) Step(run *exec.Run, c *catalog.Catalog, wanted func(commit LSN) bool) (more bool) {
+	d.follow(run, c)
+	commits, err := run.Tx.Changes(d.Position.passed(), batchCommits)
+	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
+		lost := pgerr.New(wrongState, "can no longer get changes from replication slot %q", d.slot.Name)
+		lost.Detail = "The commit logs no longer have the changes after " + d.Position.String() + "."
+		lost.Hint = "Drop the slot, and copy the tables anew with another. history_age and history_mib in the cluster file set how much is kept."
+		fail.Raise(lost)
+	}
+	if run.Check(err); len(commits) == 0 {
+		d.Position = max(d.Position, After(run.Tx.Snapshot()))
+		return false
+	}
+	e := &d.encoder
+	defer func() { e.commit = nil }()
+	change := e.change
+	for i := range commits {
+		if e.commit = &commits[i]; !wanted(LSN(e.commit.Timestamp)) {
+			return false
+		}
+		d.reader.Each(e.commit, change)
+		e.end()
+		d.Position = After(e.commit.Timestamp)
+	}
+	return true
+}
+
+func (d *Decoder) follow(run *exec.Run, c *catalog.Catalog) {
+	if e := &d.encoder; e.catalog != c {
+		for _, name := range e.Publications {
+			if c.Publication(d.slot.Database, name) == nil {
+				fail.With(undefinedObject, "publication %q does not exist", name)
+			}
+		}
+		if len(e.described) > 2*len(c.Tables) { // Most have been dropped.
+			clear(e.described)
+		}
+		e.catalog, e.relations = c, map[keys.Table]*relation{}
+		d.reader = changefeed.NewReader(run, c, d.slot.Database, changefeed.Subscribers)
+	}
+	d.reader.Run = run
+}

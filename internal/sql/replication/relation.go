@@ -1,0 +1,90 @@
+package replication
+
+import (
+	"slices"
+
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+)
+
+// relation is one definition of a table, as a reader's publications show it.
+type relation struct {
+	table *exec.Table
+	// shown is the table itself, or the one whose partition it is.
+	shown   catalog.Root
+	actions catalog.Events
+	columns []column
+	// row and oldRow are room for a change's values.
+	row, oldRow []types.Value
+	// description is the Relation message, or empty until it is needed.
+	description string
+}
+
+type column struct {
+	ordinal    int
+	typ        types.Type
+	inIdentity bool
+}
+
+func newRelation(t *exec.Table, publications []string) *relation {
+	r := &relation{table: t, shown: catalog.Root{OID: t.OID, Schema: t.Schema, Name: t.Name}}
+	outlets := slices.DeleteFunc(slices.Clone(t.Replication.Outlets), func(o catalog.Outlet) bool { return !slices.Contains(publications, o.Publication) })
+	for _, o := range outlets {
+		if r.actions |= o.Actions; o.Root != nil {
+			r.shown = *o.Root
+		}
+	}
+	if r.shown.OID != t.OID {
+		r.actions &^= catalog.OnTruncate
+		outlets = slices.DeleteFunc(outlets, func(o catalog.Outlet) bool { return o.Root == nil })
+	}
+	for i, o := range outlets {
+		columns := columnsOf(t, o)
+		if i > 0 && !slices.Equal(columns, r.columns) {
+			fail.With(pgerr.NotSupported, "cannot use different column lists for table \"%s.%s\" in different publications", t.Schema, t.Name)
+		}
+		r.columns, r.row, r.oldRow = columns, make([]types.Value, t.Width()), make([]types.Value, t.Width())
+	}
+	return r
+}
+
+func columnsOf(t *exec.Table, o catalog.Outlet) (columns []column) {
+	identity := t.IdentityColumns()
+	for i, c := range t.Columns {
+		if c.Generated == "" && (len(o.Columns) == 0 || slices.Contains(o.Columns, i)) {
+			columns = append(columns, column{i, c.Type, slices.Contains(identity, i)})
+		}
+	}
+	return columns
+}
+
+func appendName(dst []byte, name string) []byte { return append(append(dst, name...), 0) }
+
+func (r *relation) describe() string {
+	if r.description != "" {
+		return r.description
+	}
+	m := network.AppendUint32([]byte{'R'}, r.shown.OID)
+	m = appendName(appendName(m, r.shown.Schema), r.shown.Name)
+	m = network.AppendUint16(append(m, r.table.Replication.Identity.Letter()), uint16(len(r.columns)))
+	for _, c := range r.columns {
+		flags := byte(0)
+		if c.inIdentity {
+			flags = 1
+		}
+		m = appendName(append(m, flags), r.table.Columns[c.ordinal].Name)
+		m = network.AppendUint32(network.AppendUint32(m, c.typ.OID), uint32(c.typ.Typmod()))
+	}
+	r.description = string(m)
+	return r.description
+}
+
+// identityChanged compares oldRow with row.
+func (r *relation) identityChanged() bool {
+	return slices.ContainsFunc(r.columns, func(c column) bool {
+		return c.inIdentity && types.Compare(r.oldRow[c.ordinal], r.row[c.ordinal]) != 0
+	})
+}

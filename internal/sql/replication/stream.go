@@ -1,0 +1,104 @@
+package replication
+
+import (
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/txn"
+)
+
+const (
+	// gatherTime is how long a stream lets commits gather, once it has sent all that there are.
+	gatherTime = 20 * time.Millisecond
+	// A stream that is behind stops after each turnTime, and listens to its reader for listenTime.
+	turnTime, listenTime = 100 * time.Millisecond, time.Millisecond
+	// keepaliveEvery is how often a reader hears how far the stream has come. A subscriber's first copy of a table waits for that.
+	keepaliveEvery = 500 * time.Millisecond
+)
+
+// Stream is a START_REPLICATION in progress. Its connection alternates between Turn and waiting for the reader's messages.
+type Stream struct {
+	lease   *Lease
+	decoder *Decoder
+	send    func([]byte)
+	buf     []byte
+	// now is the time of day of the present turn.
+	now       int64
+	keptAlive time.Time
+	// silence is how long the reader has been listened to in vain. That ends the stream at timeout, unless that is 0.
+	silence, timeout time.Duration
+	paused           time.Time
+}
+
+// NewStream begins to serve a command. send takes the content of each CopyData.
+func NewStream(lease *Lease, c *Command, zone *time.Location, timeout time.Duration, send func([]byte)) *Stream {
+	s := &Stream{lease: lease, send: send, timeout: timeout, paused: time.Now()}
+	s.decoder = NewDecoder(&lease.Slot, c.Options, zone, s.sendData)
+	s.decoder.Position = max(c.Start, lease.Confirmed())
+	return s
+}
+
+func (s *Stream) sendData(m Message) {
+	s.buf = network.AppendUint64(network.AppendUint64(append(s.buf[:0], 'w'), uint64(m.LSN)), uint64(m.LSN))
+	s.buf = append(appendTime(s.buf, s.now), m.Data...)
+	if s.send(s.buf); cap(s.buf) > keptBytes {
+		s.buf = nil
+	}
+}
+
+func (s *Stream) sendKeepalive() {
+	wantsReply := byte(0)
+	if s.timeout > 0 && s.silence > s.timeout/2 {
+		wantsReply = 1
+	}
+	s.buf = append(appendTime(network.AppendUint64(append(s.buf[:0], 'k'), uint64(s.decoder.Position)), s.now), wantsReply)
+	s.send(s.buf)
+	s.keptAlive = time.Now()
+}
+
+// ErrSilent ends a connection whose reader no longer answers.
+var ErrSilent = pgerr.New("57P05", "terminating walsender process due to replication timeout")
+
+// Turn sends commits up to a snapshot, whose catalog is c. It returns how long to wait for the next turn.
+func (s *Stream) Turn(tx txn.Tx, c *catalog.Catalog) (wait time.Duration, err error) {
+	defer fail.Catch(&err)
+	fail.If(s.lease.Err())
+	began, db, run := time.Now(), s.lease.client.DB, &exec.Run{Tx: tx}
+	// A node that has been paused has not been listening.
+	if s.silence += min(began.Sub(s.paused), turnTime); s.timeout > 0 && s.silence > s.timeout {
+		return 0, ErrSilent
+	}
+	s.now = db.TimeOfDay()
+	// Only wrong clocks make a lead that counts. A smaller one is the time between two readings, and must not show in commits' times.
+	s.decoder.encoder.lead = max(db.Now().Sub(clock.Timestamp(s.now)), 0).Truncate(time.Second)
+	for wait = gatherTime; s.decoder.Step(run, c, func(LSN) bool { return true }); {
+		if time.Since(began) > turnTime {
+			wait = listenTime
+			break
+		}
+	}
+	if time.Since(s.keptAlive) >= keepaliveEvery {
+		s.sendKeepalive()
+	}
+	s.paused = time.Now()
+	return wait, nil
+}
+
+// Receive takes the content of a CopyData from the reader.
+func (s *Stream) Receive(data []byte) error {
+	const statusLen = 1 + 4*8 + 1
+	switch s.silence = 0; {
+	case len(data) > 0 && data[0] == 'h': // A standby's feedback holds nothing back here.
+	case len(data) != statusLen || data[0] != 'r':
+		return pgerr.New("08P01", "invalid standby message")
+	default:
+		if s.lease.Confirm(min(LSN(network.Uint64(data[1+8:])), s.decoder.Position)); data[statusLen-1] != 0 {
+			s.sendKeepalive()
+		}
+	}
+	return nil
+}

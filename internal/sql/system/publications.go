@@ -1,0 +1,89 @@
+package system
+
+import (
+	"slices"
+
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/types"
+)
+
+func publicationRows(db *inventory, emit func(row)) {
+	for _, p := range local(db, db.catalog.Publications) {
+		emit(row{
+			"oid": p.OID, "pubname": p.Name, "pubowner": db.roleOID(p.Owner), "puballtables": p.AllTables, "pubviaroot": p.ViaRoot,
+			"pubinsert": p.Actions&catalog.OnInsert != 0, "pubupdate": p.Actions&catalog.OnUpdate != 0,
+			"pubdelete": p.Actions&catalog.OnDelete != 0, "pubtruncate": p.Actions&catalog.OnTruncate != 0,
+		})
+	}
+}
+
+// The rows of the next two catalogs are numbered as they come, since pg_dump only needs to tell them apart.
+
+func publishedRelationRows(db *inventory, emit func(row)) {
+	oid := uint32(types.FirstUserOID)
+	for _, t := range local(db, db.catalog.Tables) {
+		for _, m := range t.Replication.Memberships {
+			emit(row{"oid": oid, "prpubid": m.Publication, "prrelid": t.OID, "prattrs": numbers(m.Columns)})
+			oid++
+		}
+	}
+}
+
+func publishedSchemaRows(db *inventory, emit func(row)) {
+	oid := uint32(types.FirstUserOID)
+	for _, p := range local(db, db.catalog.Publications) {
+		for _, s := range db.catalog.Database(p.Database).Schemas {
+			if slices.Contains(p.Schemas, s.OID) {
+				emit(row{"oid": oid, "pnpubid": p.OID, "pnnspid": s.OID})
+				oid++
+			}
+		}
+	}
+}
+
+// eachPublished visits the tables under whose names a publication sends changes, with their column lists.
+func (db *inventory) eachPublished(p *catalog.Publication, visit func(t *catalog.Table, columns []int)) {
+	for _, t := range local(db, db.catalog.Tables) {
+		for _, o := range t.Replication.Outlets {
+			if o.Publication == p.Name && o.Root == nil {
+				visit(t, o.Columns)
+			}
+		}
+	}
+}
+
+func publishedTableRows(r reader, emit func(row)) {
+	for _, p := range local(r.inventory, r.catalog.Publications) {
+		r.eachPublished(p, func(t *catalog.Table, columns []int) {
+			names := each(choose(len(columns) == 0, exec.Span(0, len(t.Columns)), columns), func(i int) string { return t.Columns[i].Name })
+			emit(row{"pubname": p.Name, "schemaname": t.Schema, "tablename": t.Name, "attnames": names})
+		})
+	}
+}
+
+func publicationFunctions() []plan.Native {
+	isUsersTable := func(rel *relation) bool { return rel.kind == tableKind && rel.table != nil }
+	return []plan.Native{
+		lookup("pg_relation_is_publishable", types.Bool, ofRelation(func(_ reader, rel *relation, _ arguments) any {
+			return isUsersTable(rel) && !rel.Temporary()
+		}), types.Regclass),
+		lookup("pg_get_replica_identity_index", types.Regclass, ofRelation(func(_ reader, rel *relation, _ arguments) any {
+			if !isUsersTable(rel) || rel.table.IdentityIndex() == 0 {
+				return nil
+			}
+			return rel.table.IdentityIndex()
+		}), types.Regclass),
+		rowsOf("pg_get_publication_tables", func(r reader, args arguments) {
+			p := r.catalog.Publication(r.schema.Database.OID, args[0].Text())
+			if p == nil {
+				fail.With("42704", "publication %q does not exist", args[0].Text())
+			}
+			r.eachPublished(p, func(t *catalog.Table, columns []int) {
+				r.frame.Return(valueOf(t.OID), valueOf(numbers(columns)), types.Null)
+			})
+		}, []types.Type{types.Text}, param("relid", types.OID), param("attrs", types.Int2Vector), param("qual", types.NodeTree)),
+	}
+}

@@ -1,0 +1,145 @@
+package system
+
+import (
+	"math"
+	"slices"
+
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/replication"
+	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
+)
+
+// withSlots gives work the statement's transaction, and sees that its errors end the attempt.
+func withSlots(f *exec.Frame, work func(tx txn.Tx)) {
+	tx := &replication.Watched{Tx: f.Tx}
+	if err := fail.Try(func() { work(tx) }); err == tx.Err {
+		f.Check(err)
+	} else {
+		fail.If(err)
+	}
+}
+
+func slotRows(r reader, emit func(row)) {
+	withSlots(r.frame, func(tx txn.Tx) {
+		for _, s := range replication.Slots(tx) {
+			active := s.Active(tx.Snapshot())
+			described := row{
+				"slot_name": s.Name, "plugin": replication.Plugin, "slot_type": "logical", "datoid": s.Database, "temporary": s.Temporary,
+				"active": active, "active_pid": choose[any](active, int(int32(s.Process)), nil), "two_phase": false,
+				"restart_lsn": s.Confirmed.Value(), "confirmed_flush_lsn": s.Confirmed.Value(), "wal_status": "reserved",
+			}
+			if d := r.catalog.Database(s.Database); d != nil {
+				described["database"] = d.Name
+			}
+			if s.Lost(tx) {
+				described.with(row{"restart_lsn": nil, "wal_status": "lost"})
+			}
+			emit(described)
+		}
+	})
+}
+
+func slotFunctions() (all []plan.Native) {
+	name, lsn, flag := types.Name, types.LSN, types.Bool
+	for _, which := range []string{"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn"} {
+		current := scalar(which, lsn, func(f *exec.Frame) types.Value {
+			position, err := replication.Current(f.Tx)
+			f.Check(err)
+			return position.Value()
+		})
+		current.Volatility, current.Local = "volatile", true
+		all = append(all, current)
+	}
+	for _, ofStandby := range []string{"pg_last_wal_receive_lsn", "pg_last_wal_replay_lsn"} {
+		all = append(all, scalar(ofStandby, lsn, func(*exec.Frame) types.Value { return types.Null }))
+	}
+	drop := onSlot("pg_drop_replication_slot", func(r reader, tx txn.Tx, args arguments) {
+		replication.FindIdle(tx, args[0].Text()).Drop(tx)
+		r.frame.Slots[1] = void
+	}, []types.Type{name}, param("", types.Void))
+	drop.Set = false
+	all = append(all, drop,
+		optional(onSlot("pg_create_logical_replication_slot", createSlot, []types.Type{name, name, flag, flag}, param("slot_name", name), param("lsn", lsn)), "false", "false"),
+		onSlot("pg_replication_slot_advance", advanceSlot, []types.Type{name, lsn}, param("slot_name", name), param("end_lsn", lsn)))
+
+	// In PostgreSQL the options are variadic. pgoutput needs two, and has six.
+	for options := 2; options <= 6; options++ {
+		args := append([]types.Type{name, lsn, types.Int4}, slices.Repeat([]types.Type{types.Text}, 2*options)...)
+		for _, verb := range []string{"get", "peek"} {
+			n := onSlot("pg_logical_slot_"+verb+"_binary_changes", func(r reader, tx txn.Tx, given arguments) {
+				slotChanges(r, tx, given[:len(args)], verb == "get")
+			}, args, param("lsn", lsn), param("xid", types.OID), param("data", types.Bytea))
+			n.Strict, n.Writes = false, verb == "get"
+			all = append(all, n)
+		}
+	}
+	return all
+}
+
+func onSlot(name string, work func(reader, txn.Tx, arguments), args []types.Type, columns ...catalog.Param) plan.Native {
+	n := rowsOf(name, func(r reader, args arguments) {
+		fail.If(replication.Authorize(r.frame.Role))
+		withSlots(r.frame, func(tx txn.Tx) {
+			fail.Must(replication.Current(tx))
+			work(r, tx, args)
+		})
+	}, args, columns...)
+	n.Volatility, n.Writes = "volatile", true
+	return n
+}
+
+func createSlot(r reader, tx txn.Tx, args arguments) {
+	if replication.RefuseTwoPhase(args[3].Bool()); args[2].Bool() {
+		fail.With(pgerr.NotSupported, "a temporary slot can be made only on a replication connection, by CREATE_REPLICATION_SLOT")
+	}
+	s := replication.Slot{Name: args[0].Text(), Database: r.schema.Database.OID}
+	s.Create(tx, args[1].Text())
+	r.frame.Return(args[0], s.Origin.Value())
+}
+
+func (r reader) ownSlot(tx txn.Tx, name types.Value) *replication.Slot {
+	s := replication.FindIdle(tx, name.Text())
+	s.RequireIn(r.schema.Database.OID)
+	return s
+}
+
+func advanceSlot(r reader, tx txn.Tx, args arguments) {
+	s, to := r.ownSlot(tx, args[0]), replication.LSN(args[1].LSN())
+	if to < s.Confirmed {
+		fail.With("55000", "cannot advance replication slot to %s, minimum is %s", to, s.Confirmed)
+	}
+	s.Advance(tx, to)
+	r.frame.Return(args[0], s.Confirmed.Value())
+}
+
+func slotChanges(r reader, tx txn.Tx, args arguments, consume bool) {
+	if args[0].IsNull() || slices.ContainsFunc(args[3:], types.Value.IsNull) {
+		fail.With("22004", "the slot's name and the options must not be null")
+	}
+	var options []replication.Option
+	for pair := range slices.Chunk(args[3:], 2) {
+		options = append(options, replication.Option{Name: pair[0].Text(), Value: pair[1].Text()})
+	}
+	s, end, rowsLeft := r.ownSlot(tx, args[0]), replication.LSN(math.MaxUint64), int64(math.MaxInt64)
+	if !args[1].IsNull() && args[1].LSN() != 0 {
+		end = replication.LSN(args[1].LSN())
+	}
+	if !args[2].IsNull() && args[2].Int() != 0 {
+		rowsLeft = args[2].Int()
+	}
+	d := replication.NewDecoder(s, replication.OptionsOf(options), r.frame.Env.Zone(), func(m replication.Message) {
+		r.frame.Return(m.LSN.Value(), valueOf(m.XID), types.NewBytes(string(m.Data)))
+		rowsLeft--
+	})
+	for more := true; more; {
+		more = d.Step(r.frame.Run, r.catalog, func(commit replication.LSN) bool { return commit < end && rowsLeft > 0 })
+	}
+	if consume {
+		s.Advance(tx, min(d.Position, end))
+	}
+}
