@@ -187,3 +187,25 @@ func (t *Table) PublishedLike(other *Table) bool {
 	}
 	return slices.EqualFunc(t.Columns, other.Columns, alike) && bytes.Equal(told(t), told(other))
 }
+
+// eachPublishedOID is the part of eachOID for publications.
+func (c *Catalog) eachPublishedOID(visit func(...*uint32)) {
+	for _, p := range c.Publications {
+		visit(&p.OID)
+		for i := range p.Schemas {
+			visit(&p.Schemas[i])
+		}
+	}
+	for _, t := range c.Tables {
+		r := &t.Replication
+		visit(&r.IdentityIndex)
+		for i := range r.Memberships {
+			visit(&r.Memberships[i].Publication)
+		}
+		for _, o := range r.Outlets {
+			if o.Root != nil {
+				visit(&o.Root.OID)
+			}
+		}
+	}
+}

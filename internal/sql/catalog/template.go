@@ -19,6 +19,7 @@ func (c *Catalog) CopyOf(from, to uint32) (copied *Catalog, originals map[*Seque
 	copied.Tables, copied.Functions, copied.Sequences = moved(copied.Tables, from, to), moved(copied.Functions, from, to), moved(copied.Sequences, from, to)
 	copied.Views, copied.Enums = moved(copied.Views, from, to), moved(copied.Enums, from, to)
 	copied.Extensions, copied.Defaults = moved(copied.Extensions, from, to), moved(copied.Defaults, from, to)
+	copied.Publications = moved(copied.Publications, from, to)
 
 	renumbered = map[uint32]uint32{}
 	for _, e := range copied.Enums {
@@ -78,6 +79,7 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 			visit(&e.Labels[i].OID)
 		}
 	}
+	c.eachPublishedOID(visit)
 	for _, e := range c.Extensions {
 		visit(&e.OID)
 	}

@@ -194,11 +194,12 @@ func (c *Change) publishedTable(n *pg.PublicationTable) *catalog.Table {
 	if n.WhereClause != nil {
 		fail.Unsupported("a row filter in a publication")
 	}
-	t := c.editable(n.Relation)
-	if t.Temporary() {
-		fail.With(invalidArgument, "cannot add relation %q to publication", t.Name)
+	var t *catalog.Table
+	err := fail.Try(func() { t = c.editable(n.Relation) })
+	if err == nil && t.Temporary() || err != nil && pgerr.From(err).Code == wrongKind {
+		fail.With(invalidArgument, "cannot add relation %q to publication, since it is no lasting table", n.Relation.Relname)
 	}
-	return t
+	return fail.Must(t, err)
 }
 
 func (c *Change) publishedColumns(t *catalog.Table, names []*pg.Node) (ordinals []int) {

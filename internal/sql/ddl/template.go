@@ -49,6 +49,7 @@ func (c *Change) copyDatabase(template, d *catalog.Database) {
 	all.Tables, all.Functions = append(all.Tables, copied.Tables...), append(all.Functions, copied.Functions...)
 	all.Sequences, all.Views, all.Enums = append(all.Sequences, copied.Sequences...), append(all.Views, copied.Views...), append(all.Enums, copied.Enums...)
 	all.Extensions, all.Defaults = append(all.Extensions, copied.Extensions...), append(all.Defaults, copied.Defaults...)
+	all.Publications = append(all.Publications, copied.Publications...)
 }
 
 // namesObjects reports whether a column is a regclass or one of its kin, or an array of them.

@@ -278,6 +278,9 @@ func (db *inventory) comments() (all commentList) {
 	for _, e := range db.extensions() {
 		all.add(pgExtension, e.OID, 0, e.Comment)
 	}
+	for _, p := range local(db, db.catalog.Publications) {
+		all.add(pgPublication, p.OID, 0, p.Comment)
+	}
 	return all
 }
 

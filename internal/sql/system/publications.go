@@ -10,6 +10,8 @@ import (
 	"tidewater/internal/sql/types"
 )
 
+const pgPublication = 6104
+
 func publicationRows(db *inventory, emit func(row)) {
 	for _, p := range local(db, db.catalog.Publications) {
 		emit(row{
