@@ -270,10 +270,12 @@ func TestReaderThatIsTooFarBehindIsTold(t *testing.T) {
 	c := connect(t, l, "east")
 	c.must("CREATE TABLE filler (body text); CREATE PUBLICATION filler FOR TABLE filler")
 	c.must("SELECT pg_create_logical_replication_slot('behind', 'pgoutput')")
-	eventually(t, "the slot is lost", func() bool {
-		c.must("INSERT INTO filler SELECT repeat(md5(i::text), 1 << 15) FROM generate_series(1, 8) i")
-		return c.must("SELECT wal_status FROM pg_replication_slots") == "lost"
-	})
+	for range 3 {
+		c.must("INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 1000)")
+	}
+	// Logs are kept until the stores have flushed them, which a new epoch brings about.
+	check(t, errors.Join(l.Drain("central"), l.Start("central"), l.Wait(t.Context(), lab.All)))
+	eventually(t, "the slot is lost", func() bool { return c.must("SELECT wal_status FROM pg_replication_slots") == "lost" })
 	s := subscribe(t, l, "west")
 	check(t, s.start("behind", 0, "filler"))
 	_, _, err := s.transaction()
