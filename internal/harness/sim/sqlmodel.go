@@ -235,6 +235,9 @@ func (s *sqlJudge) compareWrites(c *accepted, wants []keys.Write) (difference st
 		}
 		kept = append(kept, values...)
 	}
+	if writesTable(c, keys.OldRowTable) && c.Reruns > 0 {
+		s.reach("a rerun logged the model's old rows")
+	}
 	s.kept[c] = kept
 	return ""
 }
