@@ -113,7 +113,8 @@ type SpanRead struct {
 	Rows   []recent.Row
 	// Bare says that Rows are not the span's content: they were too many, or the scan broke off. A rerun fetches them.
 	Bare bool
-	// Skipping is as in a conflict.Predicate.
+	// These are as in a conflict.Predicate.
+	Presence bool
 	Skipping *conflict.Skipping
 }
 
@@ -270,7 +271,7 @@ func (s *SpanRead) fields(c *wire.Codec) {
 	wire.Bytes(c, &s.Filter)
 	wire.Slice(c, &s.Rows)
 	skips := s.Skipping != nil
-	if wire.Flags(c, &s.Bare, &skips); !skips {
+	if wire.Flags(c, &s.Bare, &skips, &s.Presence); !skips {
 		return
 	}
 	if c.Decoding() {

@@ -47,7 +47,7 @@ type spanItem struct {
 
 func (t *term) newSpan(read SpanRead, asOf clock.Timestamp) spanItem {
 	return spanItem{
-		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skipping: read.Skipping},
+		Predicate: conflict.Predicate{Span: read.Span, Used: read.Used, Matched: read.Rows, Skipping: read.Skipping, Presence: read.Presence},
 		asOf:      asOf, own: t.owners.Share(t.log, read.Span), rows: read.Rows, filter: read.Filter, bare: read.Bare,
 	}
 }

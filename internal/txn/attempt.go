@@ -171,6 +171,21 @@ func (a *attempt) readUntracked(table keys.Table, mode ReadMode) (err error) {
 	return err
 }
 
+func (a *attempt) getUntracked(key keys.Key, mode ReadMode, use *Use) ([]byte, error) {
+	value, fetched := a.ahead[string(key)]
+	if !fetched {
+		a.few[0] = recent.Row{Key: bytes.Clone(key)}
+		if err := a.fill(a.few[:1]); err != nil {
+			return nil, err
+		}
+		value = a.few[0].Value
+	}
+	if a.findsParent(mode, use) && value != nil && a.noteParent(key.Table()) {
+		return value, nil
+	}
+	return value, a.readUntracked(key.Table(), mode)
+}
+
 // Get implements Tx.
 func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 	return a.GetColumns(key, mode, nil, Present)
@@ -187,15 +202,7 @@ func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command
 		}
 	}
 	if a.untracked(key) {
-		if err := a.readUntracked(key.Table(), mode); err != nil {
-			return nil, err
-		}
-		if value, fetched := a.ahead[string(key)]; fetched {
-			return value, nil
-		}
-		a.few[0] = recent.Row{Key: bytes.Clone(key)}
-		err := a.fill(a.few[:1])
-		return a.few[0].Value, err
+		return a.getUntracked(key, mode, use)
 	}
 	i := a.touch(key)
 	r := &a.rows[i]
@@ -224,7 +231,7 @@ func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command
 			return nil, err
 		}
 	}
-	if mode != Unchecked {
+	if mode != Unchecked && !(a.findsParent(mode, use) && r.Value != nil && a.noteParent(key.Table())) {
 		r.noteRead(mode, use)
 	}
 	return r.Value, nil

@@ -146,7 +146,7 @@ func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads
 			continue
 		}
 		reads := of(read.span.Table)
-		p := &conflict.Predicate{Span: read.span, Used: read.use.columns(), Match: read.match, Skipping: read.skipping()}
+		p := &conflict.Predicate{Span: read.span, Used: read.use.columns(), Match: read.match, Skipping: read.skipping(), Presence: read.presence}
 		if read.kept != keptNothing {
 			p.Matched = read.rows
 		} else if p.Match != nil && p.Skipping == nil {

@@ -24,6 +24,8 @@ import (
 type Sizes struct {
 	// A transaction that has written more than WholeWrites keys or WholeBytes overflows, and is committed in pieces.
 	WholeWrites, WholeBytes int
+	// TrackedParents is how many rows it may have read before it stops tracking the parents of foreign keys one by one.
+	TrackedParents int
 	// RunBytes of what has overflowed are kept in memory.
 	RunBytes int
 	// A request has about RequestBytes of pieces. A piece has about PieceBytes, which a store reads whole to find one row in it.
@@ -36,7 +38,7 @@ type Sizes struct {
 
 // UsualSizes are a node's.
 var UsualSizes = Sizes{
-	WholeWrites: 32 << 10, WholeBytes: 1 << 20, RunBytes: 8 << 20,
+	WholeWrites: 32 << 10, WholeBytes: 1 << 20, TrackedParents: maxReadKeys / 2, RunBytes: 8 << 20,
 	RequestBytes: 64 << 10, PieceBytes: 8 << 10, FragmentBytes: 64 << 10, RequestsAhead: 192,
 }
 
@@ -53,6 +55,8 @@ type overflow struct {
 	firstLoose, thinAt, needless int
 	// arenaBytes is what earlier arenas have given to the rows before firstLoose.
 	arenaBytes int
+	// parentTables are those of which it relies on no row being deleted.
+	parentTables []keys.Table
 	// firstSpilled is the least stamp in the log.
 	firstSpilled Command
 	// stagedSince is the snapshot at its first submission. Later checks move the snapshot, and leave the log's keys out.

@@ -170,6 +170,9 @@ func differs(columns keys.ColumnMask, changed func(was, is []byte) keys.ColumnMa
 
 // spanChanged reports whether any write in a scan's span matters to it.
 func (c *recheck) spanChanged(read *spanRead) (bool, error) {
+	if read.presence && c.g.written.LastChange(read.span.Table, keys.NoColumns) <= c.since {
+		return false, nil
+	}
 	q := store.Scan{Span: read.span, Buckets: read.span.Buckets(), Limit: lastPage, Since: c.since}
 	for more := c.g.written.Last(read.span.Table) > c.since; more; {
 		if c.busyTime() >= c.until {
@@ -224,6 +227,9 @@ func (read *spanRead) wants(key keys.Key, value []byte) bool {
 
 // changedBy reports whether a scan's answer may change as a row goes from one value to another.
 func (read *spanRead) changedBy(key keys.Key, was, is []byte) bool {
+	if read.presence {
+		return was != nil && is == nil
+	}
 	if !read.wants(key, was) && !read.wants(key, is) {
 		return read.match == nil // Without a filter, a row that is absent at both ends has come and gone.
 	}

@@ -18,6 +18,8 @@ type spanRead struct {
 	guarded bool
 	// copied says that it was made by a copy's query.
 	copied bool
+	// presence is as in a conflict.Predicate.
+	presence bool
 	// skims is set if it was for SKIP LOCKED. ofSorted says that it is no scan, but stands for the rows that were sorted.
 	skims    *Skims
 	ofSorted bool
@@ -232,7 +234,7 @@ const wholeTable = 1 << 30
 func (a *attempt) readTable(table keys.Table, guarded bool) {
 	a.needsGateway = true
 	for i := len(a.spans) - 1; i >= 0; i-- {
-		if s := &a.spans[i]; s.span.Table == table && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
+		if s := &a.spans[i]; s.span.Table == table && !s.presence && !s.span.Narrow && len(s.span.Start)+len(s.span.End) == 0 {
 			*s = spanRead{span: s.span, guarded: s.guarded || guarded, covered: wholeTable}
 			return
 		}

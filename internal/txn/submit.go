@@ -86,7 +86,7 @@ func (a *attempt) smallEnoughForDeltas() bool {
 
 // request returns what an adjudicator needs to check a read, and if rerun to make it again.
 func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
-	request := adjudicator.SpanRead{Span: read.span, Used: read.use.columns()}
+	request := adjudicator.SpanRead{Span: read.span, Used: read.use.columns(), Presence: read.presence}
 	if read.skims != nil {
 		request.Skipping, request.Filter = read.skipping(), read.filter
 	}

@@ -454,6 +454,9 @@ var bugs = []bug{
 	{"moved-piece-overwrites-a-later-row", []edit{
 		{"storage/store/links.go", "m.rows.Value()).Version < m.at", "m.rows.Value()).Version != m.at"},
 	}, ""},
+	{"load-misses-a-deleted-parent", []edit{
+		{"adjudicator/conflict/conflict.go", " && *h.deleted.of(p.Span.Table) <= asOf", ""},
+	}, ""},
 	{"write-spoils-no-stage", []edit{
 		{"adjudicator/stages.go", "s.spoiled || s.Has(writes[i].Key)", "s.spoiled && true"},
 	}, ""},

@@ -43,6 +43,8 @@ type Predicate struct {
 	Matched []recent.Row
 	// Skipping is nil unless the scan was for SKIP LOCKED.
 	Skipping *Skipping
+	// Presence says that it is no scan, but stands for very many rows that were found to be there. Only a deletion changes that.
+	Presence bool
 }
 
 // Skipping narrows the check of a scan for SKIP LOCKED. The rows that it locked are checked as keys, and it would not
@@ -63,6 +65,9 @@ func (s *Skipping) Watches(key keys.Key) bool {
 func (p *Predicate) ChangedBy(key keys.Key, value []byte, changed keys.ColumnMask) bool {
 	if !p.Used.Meets(changed) {
 		return false
+	}
+	if p.Presence {
+		return value == nil
 	}
 	if p.Skipping != nil {
 		return p.Skipping.Watches(key) && value != nil && (p.Match == nil || p.Match(key, value))
@@ -113,9 +118,17 @@ func (h *History) CheckKey(key keys.Key, hash uint64, asOf clock.Timestamp, used
 
 // CheckSpan checks a scan that was made as of a timestamp.
 func (h *History) CheckSpan(p *Predicate, asOf clock.Timestamp) Verdict {
+	if h.stillPresent(p, asOf) {
+		return Commit
+	}
 	buckets := p.Span.Buckets()
 	if !h.CoversSpan(p.Span, asOf) {
 		return TooOld
 	}
 	return p.Check(h.NewerIn(p.Span, buckets, asOf))
+}
+
+// stillPresent reports whether a predicate is of Presence, in a table that is known to have no deletion above asOf.
+func (h *History) stillPresent(p *Predicate, asOf clock.Timestamp) bool {
+	return p.Presence && asOf >= h.start && *h.deleted.of(p.Span.Table) <= asOf
 }

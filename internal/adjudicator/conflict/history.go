@@ -35,7 +35,9 @@ type History struct {
 	forgotten map[recent.Partition]clock.Timestamp
 	// written is when each table was last written, which spares most reads their look-up. Tables may
 	// share an element.
-	written [8][256]clock.Timestamp
+	written tableStamps
+	// deleted is the same for deletions.
+	deleted tableStamps
 	// linked are the large commits above the horizon, oldest first.
 	linked []linked
 }
@@ -55,10 +57,14 @@ func NewHistory(start clock.Timestamp, now time.Duration) *History {
 	}
 }
 
-// lastWrite keeps a table apart from its indexes, which are mostly read far more than written.
-func (h *History) lastWrite(table keys.Table) *clock.Timestamp {
-	return &h.written[table.Place()%len(h.written)][uint8(table)]
+type tableStamps [8][256]clock.Timestamp
+
+// of keeps a table apart from its indexes, which are mostly read far more than written.
+func (s *tableStamps) of(table keys.Table) *clock.Timestamp {
+	return &s[table.Place()%len(s)][uint8(table)]
 }
+
+func (h *History) lastWrite(table keys.Table) *clock.Timestamp { return h.written.of(table) }
 
 // Expect makes room for the writes of a commit.
 func (h *History) Expect(writes []keys.Write) {
@@ -71,6 +77,9 @@ func (h *History) Add(w keys.Write, ts clock.Timestamp) {
 	g.writes.AddChange(w.Key, w.Key.Hash(), ts, w.Value, w.Changed)
 	written := h.lastWrite(w.Key.Table())
 	g.newest, *written = max(g.newest, ts), max(*written, ts)
+	if w.Value == nil {
+		*h.deleted.of(w.Key.Table()) = *written
+	}
 }
 
 // Newer returns the key's newest version, if that is above asOf.

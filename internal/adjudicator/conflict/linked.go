@@ -21,7 +21,9 @@ type linked struct {
 func (h *History) Link(link *staged.Link, written *staged.Keys, ts clock.Timestamp) {
 	h.linked = append(h.linked, linked{written, ts})
 	for _, table := range link.Tables {
-		*h.lastWrite(table.ID) = ts
+		if *h.lastWrite(table.ID) = ts; table.Changed == keys.Whole {
+			*h.deleted.of(table.ID) = ts
+		}
 	}
 }
 

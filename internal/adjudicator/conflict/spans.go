@@ -30,6 +30,7 @@ type SpanRead struct {
 // The history is not in key order, so each check walks all of a table's newer writes. Checked one by one,
 // a thousand scans of a busy table would keep an adjudicator for seconds. This walks each table once.
 func (h *History) CheckSpans(reads []SpanRead) Verdict {
+	reads = slices.DeleteFunc(reads, func(r SpanRead) bool { return h.stillPresent(r.Predicate, r.AsOf) })
 	for _, r := range reads {
 		if !h.CoversSpan(r.Span, r.AsOf) {
 			return TooOld

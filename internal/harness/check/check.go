@@ -219,12 +219,12 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 		}
 	}
 	start(r.lab.nodes[0], r.changeSchema)
-	if r.options.Aimed || r.options.Large {
-		for _, site := range r.lab.sites {
-			for _, role := range r.aimedRoles() {
-				start(oneOf(r.rng, r.lab.within(site)...), role)
-			}
+	for _, site := range r.lab.sites {
+		for _, role := range r.aimedRoles() {
+			start(oneOf(r.rng, r.lab.within(site)...), role)
 		}
+	}
+	if r.options.Aimed {
 		start(r.lab.nodes[0], r.nestSchemaChanges)
 	}
 

@@ -18,6 +18,7 @@ func (p *process) useTinyPieces() {
 	sizes := &p.cores.Gateway.Sizes
 	sizes.WholeWrites, sizes.RunBytes = oneOf(random, 0, 0, 1, 3), oneOf(random, 1, 100, 4096)
 	sizes.RequestBytes, sizes.PieceBytes, sizes.RequestsAhead = oneOf(random, 1, 200, 4096), oneOf(random, 1, 4096), oneOf(random, 0, 4, 192)
+	sizes.TrackedParents = int(p.board.Self.Boot % 7)
 	if p.sqlShape != nil {
 		sizes.FragmentBytes = oneOf(random, 12, 4096) // The record finds other runs' values by their bytes.
 	}

@@ -211,3 +211,35 @@ func TestNoCommitIsMuchLargerThanItsRows(t *testing.T) {
 		s.expect(*large == 0 && s.piecesAccepted() > 0, "%d large messages have crossed a link", *large)
 	}, withSQL)
 }
+
+// The load has too many parents to track. It is checked by the adjudicator, or after a hand-off by the stores.
+func TestLoadConflictsOnlyWithDeletionsOfParents(t *testing.T) {
+	t.Parallel()
+	for _, handsOff := range []bool{false, true} {
+		for _, c := range []struct {
+			rival string
+			want  pgerr.Code
+		}{
+			{"UPDATE parents SET n = 1; INSERT INTO parents VALUES (0, 0)", ""},
+			{"DELETE FROM parents WHERE id = 1", pgerr.SerializationFailure},
+			{"DELETE FROM parents WHERE id > 30", pgerr.SerializationFailure},
+		} {
+			script(t, func(s *stage) {
+				sizes := &s.west.process.cores.Gateway.Sizes
+				sizes.WholeWrites, sizes.TrackedParents = 4, 8
+				loader, rival := s.connect(s.west), s.connect(s.west)
+				rival.run("CREATE TABLE parents (id int PRIMARY KEY, n int); CREATE TABLE children (id int PRIMARY KEY, parent int REFERENCES parents)")
+				rival.run("INSERT INTO parents SELECT generate_series(1, 50), 0")
+				loader.run("BEGIN; INSERT INTO children SELECT i, i FROM generate_series(1, 50) i")
+				if rival.run("%s", c.rival); handsOff {
+					leader := s.machine(s.record.epoch().Logs[0].Adjudicator().Node)
+					leader.kill()
+					leader.start()
+					s.within(20*time.Second, "all serve", s.allServe)
+				}
+				loader.send("COMMIT")
+				loader.gets(c.want)
+			}, withSQL)
+		}
+	}
+}

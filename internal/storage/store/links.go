@@ -232,11 +232,16 @@ func (s *Store) isBehind(at clock.Timestamp, first, last keys.Table) bool {
 	return refusal == Behind
 }
 
+func (s *Store) isBehindForScan(q *Scan, at clock.Timestamp) bool {
+	behind := func(table keys.Table) bool { return s.isBehind(at, table, table) }
+	return behind(q.Span.Table) || slices.ContainsFunc(q.Then, behind)
+}
+
 // isBehindFor is isBehind for a batch of gets.
 func (s *Store) isBehindFor(m *getRequest) bool {
 	return m.at > s.Frontier() || s.open().base == nil && s.isBehind(m.at, 0, noTable) && slices.ContainsFunc(m.gets, func(g get) bool {
 		if g.scan != nil {
-			return s.isBehind(g.at, g.scan.Span.Table, g.scan.Span.Table)
+			return s.isBehindForScan(g.scan, g.at)
 		}
 		return s.isBehind(g.at, g.key.Table(), g.key.Table())
 	})

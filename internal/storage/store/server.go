@@ -71,7 +71,7 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		if m.scan.Long() {
 			lane = actor.Scans
 		}
-		s.ServeAt(m.at, lane, func(time.Duration) {
+		s.serveUnless(func() bool { return s.store.isBehindForScan(&m.scan, m.at) }, lane, func(time.Duration) {
 			page, refusal := s.store.Scan(&m.scan, m.at)
 			page.Rows = s.matching(page.Rows, m.filter)
 			if size := page.Size(); size >= LeastRate {
