@@ -167,7 +167,7 @@ func (h heritage) giveIndex(t *catalog.Table, index *catalog.Index) {
 	}
 	h.edit(t, rowWork{}, func() {
 		unfinished := h.vouched && !index.Exists()
-		index.Name, index.Inherits, index.Progress = h.nameFor(t, suffix, names...), index.OID, 0
+		index.Name, index.Inherits, index.Progress = h.nameFor(t, suffix, numberRepeats(names)...), index.OID, 0
 		if h.addIndex(t, index, suffix, names); unfinished {
 			index.Progress = h.Catalog.NewIndexID(t) // Its writers fill it, and it is published with the original.
 		} else {

@@ -313,12 +313,26 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 	if len(index.Columns) > maxIndexColumns {
 		fail.With("54011", "cannot use more than %d columns in an index", maxIndexColumns)
 	}
-	index.Name = c.indexName(t, index.Name, index.Constraint, suffix, columns...)
+	index.Name = c.indexName(t, index.Name, index.Constraint, suffix, numberRepeats(columns)...)
 	index.ID, index.OID, index.ByRow = c.Catalog.NewIndexID(t), c.Catalog.NewOID(), 0
 	if c.before.IndexCallsFunctions(t, index) {
 		index.ByRow = c.Catalog.NewIndexID(t)
 	}
 	t.Indexes = append(t.Indexes, index)
+}
+
+// numberRepeats makes the names of an index's columns distinct, as PostgreSQL does: a, a1, a2.
+func numberRepeats(names []string) (distinct []string) {
+	taken, repeats := map[string]bool{}, map[string]int{}
+	for _, name := range names {
+		free := name
+		for taken[free] {
+			repeats[name]++
+			free = name + strconv.Itoa(repeats[name])
+		}
+		taken[free], distinct = true, append(distinct, free)
+	}
+	return distinct
 }
 
 // createIndex only notes INCLUDE and operator classes, and makes a hash index an ordered one: none of
