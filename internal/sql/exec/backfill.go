@@ -38,15 +38,17 @@ type Batch struct {
 
 // All does all the filling.
 func (b *Backfill) All(f *Frame) {
-	work := monitor.Progress{Phase: monitor.Indexing, Table: b.From.OID}
-	if b.Successor != nil {
-		work.Phase = monitor.Rewriting
-	}
-	f.Meter.Begin(work)
-	new(Pass).advance(f.Run, b.From.ID, txn.Guard, 0, func(rows []recent.Row) {
+	opts, take := txn.ScanOptions{Mode: txn.Guard}, func(rows []recent.Row) {
 		b.Add(f, rows)
 		f.Meter.Add(monitor.Counts{Rows: len(rows)})
-	})
+	}
+	if b.Successor == nil {
+		f.Meter.Begin(monitor.Progress{Phase: monitor.Indexing, Table: b.From.OID})
+		f.inAnyOrder(b.From.ID, opts, take)
+		return
+	}
+	f.Meter.Begin(monitor.Progress{Phase: monitor.Rewriting, Table: b.From.OID})
+	new(Pass).advance(f.Run, b.From.ID, opts, 0, take) // New serial numbers and hidden keys follow the order of the rows.
 }
 
 // Add puts some rows into a build in one transaction.
@@ -57,9 +59,9 @@ func (b *Backfill) Run(f *Frame, batch Batch) (rest Pass, rows int) {
 	rest = batch.From
 	work := func() {
 		if !batch.Repairs {
-			rows = rest.advance(f.Run, b.From.ID, txn.Plain, batch.Limit, func(rows []recent.Row) { b.fill(f, rows, batch.Unannounced) })
+			rows = rest.advance(f.Run, b.From.ID, txn.ScanOptions{Expect: batch.Limit}, batch.Limit, func(rows []recent.Row) { b.fill(f, rows, batch.Unannounced) })
 		} else if rest.Done = rest.Done || !b.repairs(); !rest.Done {
-			rows = rest.advance(f.Run, b.Progress, txn.Plain, batch.Limit, func(suspects []recent.Row) { b.repair(f, suspects) })
+			rows = rest.advance(f.Run, b.Progress, txn.ScanOptions{Expect: batch.Limit}, batch.Limit, func(suspects []recent.Row) { b.repair(f, suspects) })
 		}
 	}
 	v := f.Tx.Surveyor()

@@ -36,7 +36,7 @@ func (p Pass) BucketsLeft() int {
 }
 
 // advance gives take up to limit rows, or all if that is 0, a few at a time. It returns how many there were.
-func (p *Pass) advance(r *Run, table keys.Table, mode txn.ReadMode, limit int, take func([]recent.Row)) (count int) {
+func (p *Pass) advance(r *Run, table keys.Table, opts txn.ScanOptions, limit int, take func([]recent.Row)) (count int) {
 	const usualRow = 256
 	var rows []recent.Row
 	size, taken, version := 0, 0, cluster.Never
@@ -54,7 +54,7 @@ func (p *Pass) advance(r *Run, table keys.Table, mode txn.ReadMode, limit int, t
 	}
 	for !p.Done {
 		span := keys.Span{Table: table, Start: p.start, Narrow: p.end > 0, Bucket: keys.Bucket(p.bucket)}
-		if !r.Scan(span, txn.ScanOptions{Mode: mode, Expect: max(limit-count, 0), Version: &version}, visit) {
+		if opts.Expect, opts.Version = min(opts.Expect, max(limit-count, 0)), &version; !r.Scan(span, opts, visit) {
 			break
 		}
 		p.bucket, p.start = min(p.bucket+1, p.end), p.floor
@@ -62,4 +62,17 @@ func (p *Pass) advance(r *Run, table keys.Table, mode txn.ReadMode, limit int, t
 	}
 	take(rows)
 	return count
+}
+
+// inAnyOrder gives take all of a table's rows, in one transaction. To merge the buckets costs several times as much as to read
+// them, so that is done only until the table has turned out to be large.
+func (r *Run) inAnyOrder(table keys.Table, opts txn.ScanOptions, take func([]recent.Row)) {
+	const large = 128 << 10
+	var p Pass
+	for count := 0; count < large && !p.Done; {
+		count += p.advance(r, table, opts, large, take)
+	}
+	if !p.Done {
+		p.Split(1)[0].advance(r, table, opts, 0, take)
+	}
 }

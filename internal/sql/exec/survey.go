@@ -265,18 +265,11 @@ func (t *RowTest) Watch() Watch {
 
 // All tests all the table's rows.
 func (t *RowTest) All(r *Run) {
-	var rows []recent.Row
-	size := 0
 	r.Meter.Begin(monitor.Progress{Phase: monitor.Validating, Table: t.Table.OID})
-	r.Scan(keys.Span{Table: t.Table.ID}, txn.ScanOptions{Mode: txn.Guard, Use: t.Table.UseOfColumns(t.Columns)}, func(key keys.Key, value []byte) bool {
-		if rows, size = append(rows, recent.Row{Key: key, Value: value}), size+len(value); len(rows) == maxBatch || size > batchBytes {
-			t.Rows(r, rows)
-			r.Meter.Add(monitor.Counts{Rows: len(rows)})
-			rows, size = rows[:0], 0
-		}
-		return true
+	r.inAnyOrder(t.Table.ID, txn.ScanOptions{Mode: txn.Guard, Use: t.Table.UseOfColumns(t.Columns)}, func(rows []recent.Row) {
+		t.Rows(r, rows)
+		r.Meter.Add(monitor.Counts{Rows: len(rows)})
 	})
-	t.Rows(r, rows)
 }
 
 // Rows tests some rows.
