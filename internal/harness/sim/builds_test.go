@@ -72,3 +72,30 @@ func TestWorkersFindADuplicateBetweenTheirShares(t *testing.T) {
 		}
 	}, withSQL)
 }
+
+func TestCancelledWorkersLeaveNoBuild(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, _, _ := s.withWorkers()
+		for timeout := 350; timeout < 700; timeout += 70 {
+			east.aside(fmt.Sprint("SET statement_timeout = ", timeout))
+			east.aside("CREATE UNIQUE INDEX ON stops (code)")
+			east.aside("RESET statement_timeout")
+			s.expect(east.aside("SELECT count(*) FROM tidewater.builds()").value() == "0", "nothing is left after %d ms", timeout)
+		}
+	}, withSQL)
+}
+
+func TestBuildShowsItsProgressAtAnotherSite(t *testing.T) {
+	t.Parallel()
+	const shown = "SELECT count(*) FROM pg_stat_progress_create_index WHERE relid = 'stops'::regclass AND tuples_done > 16 AND blocks_done BETWEEN 1 AND blocks_total"
+	script(t, func(s *stage) {
+		east, central, _ := s.withWorkers()
+		east.send("CREATE INDEX ON stops (code)")
+		for looks := 0; central.aside(shown).value() != "1"; looks++ {
+			s.expect(looks < 20, "the build is shown")
+		}
+		east.gets("")
+		s.expect(central.aside(shown).value() == "0", "it is no longer shown")
+	}, withSQL)
+}

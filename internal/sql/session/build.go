@@ -28,7 +28,9 @@ func (s *Session) buildOnline() {
 	o, steps := &s.program.ops[0], 0
 	change := exec.NewSchemaChange(cmp.Or(o.identity.role, role), "", o.statement.Text)
 	s.submitChanges([]exec.SchemaChange{change})
-	tag, err := o.statement.query.RunOnline(builder, &crew{s, &opts, began}, func(step func(*engine.Executor) error) error {
+	// The steps that follow a failure clean up, and must not be cancelled too, nor wait out the same stall.
+	fail := func() { ctx, failed = context.WithoutCancel(ctx), true }
+	tag, err := o.statement.query.RunOnline(builder, &crew{s, &opts, began, fail}, func(step func(*engine.Executor) error) error {
 		if steps++; steps == 2 && !failed {
 			letWritersReplan(ctx, s.engine.env, sched.Since(s.engine.env, began))
 		}
@@ -53,8 +55,7 @@ func (s *Session) buildOnline() {
 			answer = rest
 		}
 		if err != nil {
-			// The steps that follow a failure clean up, and must not be cancelled too, nor wait out the same stall.
-			ctx, failed = context.WithoutCancel(ctx), true
+			fail()
 		}
 		return err
 	})

@@ -16,6 +16,8 @@ type crew struct {
 	session *Session
 	opts    *txn.Options
 	began   time.Time
+	// failed is called once the workers have ended, if one has failed.
+	failed func()
 }
 
 func (c *crew) Now() time.Time { return c.session.engine.env.Now() }
@@ -46,7 +48,9 @@ func (c *crew) Run(n int, work func(i int, transact engine.Transact) error) erro
 		env.Wait(context.Background(), workers[i].ended)
 		c.opts.Since = max(c.opts.Since, workers[i].opts.Since)
 	}
-	close(failures)
+	if close(failures); len(failures) > 0 {
+		c.failed()
+	}
 	return <-failures
 }
 

@@ -216,7 +216,7 @@ func (b *Batch) Commit() error {
 		}
 		return slices.Insert(runs, 0, newRun(written, &standing{garbage: garbage}))
 	}, spans)
-	b.db.afterCommit(garbage)
+	b.db.afterCommit(garbage, len(spans) > 0)
 	if cap(b.data) <= maxReused {
 		b.data, b.rising, b.strays, b.ranges, b.removals = b.data[:0], b.rising[:0], b.strays[:0], nil, 0
 		b.db.spareBatch.Store(b)

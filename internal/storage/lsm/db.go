@@ -57,8 +57,8 @@ type DB struct {
 	mu      sync.Mutex
 	current *version
 	merges  []*merge
-	// settledBatches counts those since the last that made much garbage.
-	settledBatches int
+	// settledBatches counts those since the last that made much garbage, and sinceRange those since the last that deleted a range.
+	settledBatches, sinceRange int
 
 	// flushing guards the rest.
 	flushing sync.Mutex

@@ -53,11 +53,7 @@ func (db *DB) garbagePart() int64 {
 
 // noteGarbage follows each batch, and needs mu to be held. One adds little if it would take an hour of them to make a merge worth while.
 func (db *DB) noteGarbage(added int64) {
-	var size int64
-	for _, r := range db.current.runs {
-		size += r.size
-	}
-	if db.settledBatches++; added*settledAfter*settledAfter > max(size/garbagePart, leastGarbage) {
+	if db.settledBatches++; added*settledAfter*settledAfter > max(db.current.size()/garbagePart, leastGarbage) {
 		db.settledBatches = 0
 	}
 }

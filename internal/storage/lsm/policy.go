@@ -52,8 +52,11 @@ func worthMerging(above, r *run, newer int64, oldest bool) bool {
 
 // afterCommit starts the merges that are due, and slows a writer that outruns them. It never stops one: a damaged DB may be
 // unable to merge, and must take writes until it has been replaced.
-func (db *DB) afterCommit(garbage int64) {
+func (db *DB) afterCommit(garbage int64, deletedRange bool) {
 	db.mu.Lock()
+	if db.sinceRange++; deletedRange {
+		db.sinceRange = 0
+	}
 	db.noteGarbage(garbage)
 	db.startMerges()
 	over := len(db.current.runs) - tooManyRuns

@@ -155,6 +155,13 @@ func (v *version) release() {
 	}
 }
 
+func (v *version) size() (bytes int64) {
+	for _, r := range v.runs {
+		bytes += r.size
+	}
+	return bytes
+}
+
 // tables returns each table once.
 func (v *version) tables() (tables []*table) {
 	for _, r := range v.runs {

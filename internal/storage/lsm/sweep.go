@@ -11,6 +11,9 @@ const (
 	// it leaves out the filter and the index that follow its last row.
 	wastedPart = 64
 	leastWaste = groupBlocks * blockBytes / 4
+	// A run with less than one part in fanIn of all bytes waits until so many batches have deleted no range. The pieces of a large
+	// commit lie in such runs, and go a few at a time: a sweep would rewrite those that are about to go too.
+	quietBatches = 8
 )
 
 // firstWaste returns the span of the first neighbouring tables that should be swept. Its end is nil if there are none.
@@ -39,7 +42,11 @@ func (db *DB) startSweep() {
 		return
 	}
 	best, most := -1, int64(0)
+	small := db.current.size() / fanIn
 	for i, r := range db.current.runs {
+		if r.fileSize < small && db.sinceRange < quietBatches {
+			continue
+		}
 		if !r.merging && r.waste.end != nil && r.fileSize-r.size > most {
 			best, most = i, r.fileSize-r.size
 		}
