@@ -58,6 +58,7 @@ func (s *session) exportPages(q *store.Scan) ([]store.Page, error) {
 func (s *session) exportBucket(q *store.Scan, page store.Page, visit func(keys.Key, []byte) error) error {
 	for {
 		for _, r := range page.Rows {
+			s.yield()
 			if err := visit(r.Key, r.Value); err != nil {
 				return err
 			}

@@ -31,6 +31,7 @@ type session struct {
 	attempt
 	admitted
 	prefetcher prefetcher
+	pacer      readPacer
 	opts       Options
 	// oneMessage says which of runner and open has the transaction.
 	oneMessage bool

@@ -163,6 +163,7 @@ func (v *surveyor) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, [
 	count := 0
 	err := a.visitPages(whole, opts, new(spanRead), new(foundRows), func(key keys.Key, value []byte) (bool, error) {
 		count++
+		v.s.yield()
 		return visit(key, value)
 	})
 	if a.surveyed == nil {

@@ -105,7 +105,7 @@ func (g *Gateway) flushPieces(view *cluster.View, now time.Duration) {
 	if len(w.flying) == 0 && now > w.advanced+windowLife || w.epoch != g.epoch.Number {
 		w.size, w.cautious, w.promptest, w.epoch = firstWindow, false, waitTimeout, g.epoch.Number
 	}
-	behind := siteIsBehind(view, g.frontier()) || storeIsBehind(view)
+	behind := anyIsBehind(view, g.frontier())
 	w.flying = slices.DeleteFunc(w.flying, func(call *pieceCall) bool {
 		if g.find(call.ID) != nil {
 			return false
@@ -165,6 +165,10 @@ func (w *pieceWindow) adapt(call *pieceCall, siteIsBehind bool, now time.Duratio
 		w.size = min(2*w.size, maxWindow)
 	}
 	*r = pieceRound{began: now}
+}
+
+func anyIsBehind(view *cluster.View, frontier clock.Timestamp) bool {
+	return siteIsBehind(view, frontier) || storeIsBehind(view)
 }
 
 func storeIsBehind(view *cluster.View) bool {

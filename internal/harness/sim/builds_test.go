@@ -85,17 +85,3 @@ func TestCancelledWorkersLeaveNoBuild(t *testing.T) {
 		}
 	}, withSQL)
 }
-
-func TestBuildShowsItsProgressAtAnotherSite(t *testing.T) {
-	t.Parallel()
-	const shown = "SELECT count(*) FROM pg_stat_progress_create_index WHERE relid = 'stops'::regclass AND tuples_done > 16 AND blocks_done BETWEEN 1 AND blocks_total"
-	script(t, func(s *stage) {
-		east, central, _ := s.withWorkers()
-		east.send("CREATE INDEX ON stops (code)")
-		for looks := 0; central.aside(shown).value() != "1"; looks++ {
-			s.expect(looks < 20, "the build is shown")
-		}
-		east.gets("")
-		s.expect(central.aside(shown).value() == "0", "it is no longer shown")
-	}, withSQL)
-}

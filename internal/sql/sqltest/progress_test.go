@@ -19,3 +19,16 @@ func TestBulkWorkShowsItsProgress(t *testing.T) {
 	c.must("ALTER TABLE t ADD during text DEFAULT phase()", "ALTER TABLE t ADD CHECK (phase() = 'validating constraint')")
 	c.gives("SELECT seen, during, phase(), copied() IS NULL FROM t", "| COPY FROM t 4 t | rewriting table | none | t |")
 }
+
+func TestBuildShowsItsProgress(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.must(`CREATE TABLE t AS SELECT generate_series(1, 2100) AS n;
+		CREATE FUNCTION looks(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+			IF n = 2100 AND EXISTS (SELECT FROM pg_stat_progress_create_index WHERE relid = 't'::regclass AND phase = 'building index' AND tuples_done = 2000) THEN
+				RAISE 'shown';
+			END IF;
+			RETURN n;
+		END $$`)
+	c.gives("CREATE INDEX ON t (looks(n))", "ERROR P0001")
+	c.gives("SELECT count(*) FROM pg_stat_progress_create_index", "| 0 |")
+}
