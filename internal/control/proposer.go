@@ -41,6 +41,9 @@ type proposer struct {
 	since time.Duration
 	// sealing is nil until it has begun to end the epoch.
 	sealing *sealing
+	// askedBy is the last member to have asked whether this node hears the adjudicator. askedAt is when, or 0.
+	askedBy cluster.NodeID
+	askedAt time.Duration
 }
 
 // govern takes the next step towards another revision, if one is called for and this node's to bring about.

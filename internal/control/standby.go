@@ -21,6 +21,9 @@ func (c *Control) tendBeats(now time.Duration) time.Duration {
 	if alarm || c.proposer.phase == suspecting && c.detector.beats.overdue(theAdjudicator) && now >= c.detector.looked+beatEvery {
 		c.look = actor.Every{}
 	}
+	if asked := c.proposer.askedAt; alarm && asked != 0 && now < asked+2*beatEvery {
+		c.confirmSuspicion(now) // The next question may be a beat away.
+	}
 	return min(wait, c.detector.sendBeats(now))
 }
 
@@ -62,11 +65,17 @@ func (c *Control) voiceSuspicion(view *cluster.View, now time.Duration) {
 	}
 }
 
-// weighSuspicion seals the log here if this node shares the suspicion. The report of that is its answer.
+// weighSuspicion takes another voter's question whether this one hears the adjudicator.
 func (c *Control) weighSuspicion(from cluster.Process, now time.Duration) {
 	c.tendBeats(now)
+	c.proposer.askedBy, c.proposer.askedAt = from.Node, now
+	c.confirmSuspicion(now)
+}
+
+// confirmSuspicion seals the log here if this node shares the suspicion. The report of that is its answer.
+func (c *Control) confirmSuspicion(now time.Duration) {
 	if now >= c.detector.inTouchSince+holdOff && c.detector.suspects(c.board.View.Load(), now) {
-		c.env.Post(actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number}, Revision: c.epoch.Revision, Proposer: from.Node})
+		c.env.Post(actor.CommitLog, &commitlog.Seal{Name: commitlog.Name{Epoch: c.epoch.Number}, Revision: c.epoch.Revision, Proposer: c.proposer.askedBy})
 	}
 }
 

@@ -51,9 +51,10 @@ func TestEndedAdjudicatorIsGivenUpWithoutATimeout(t *testing.T) {
 		for _, m := range s.machines {
 			if m != lost && m.site == lost.site {
 				m.process.loops[actor.Control].Post(actor.Control, &transport.Refused{Node: lost.id})
+				s.runFor(ms) // The standby asks before the third voter knows.
 			}
 		}
-		s.within(10*ms, "the next epoch is offered", func() bool { return s.reached[wasOffered] > 0 })
+		s.within(6*ms, "the next epoch is offered", func() bool { return s.reached[wasOffered] > 0 })
 		s.expect(len(s.stamps(s.gets(op, ""))) == 1, "the last commit stands")
 		s.startAll()
 	}, fourNodes)
