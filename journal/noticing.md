@@ -15,6 +15,8 @@ A slow or stuttering node kept its roles for 1.3 to 1.75 s. And when all disks w
 | a slow or stuttering node | each node counts the tenths of a second in which it did not run for 45 ms, or was 25 ms from all its neighbours. Five in ten make it a straggler, if half of its neighbours are calm | under a second. An adjudicator goes at its first gap, in about 110 ms |
 | a slow disk | four slow probes 100 ms apart, or two that take half a second. The adjudicator leaves it only for a disk that has not been slow for 5 s, nor in doubt for half a second | under a second, and no move when all are slow |
 
+The timeouts have [since been shortened](backlog.md).
+
 The heir that `Epoch.Heirs` names is now chosen whatever its clients, unless another site is clearly better. It has the requests, and is warm.
 
 We did not take ff22a13's judgement of stragglers from the stores' probes. A node's own count needs no message, and does not depend on how much work its role gives its store.

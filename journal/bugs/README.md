@@ -427,6 +427,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [JDBC's `{? = call f(?)}` got 42883 for every function](callable-statement-finds-no-function.md) |
+| promise | [Calls that were sent ahead did not count against the standby's bound](calls-sent-ahead-have-no-bound.md) |
 | promise | [A cancel request that reached another node was dropped](cancel-at-another-node-is-lost.md) |
 | promise | [The writes of a cancelled large commit stayed in memory, and went on crossing the links](cancelled-preload-goes-on.md) |
 | promise | [`tidewater certs` replaced the authority's only key](certs-overwrites-the-authoritys-key.md) |

@@ -4,6 +4,21 @@
 
 Every trial is in [data/faults](../../bench/data/faults). Waits are in ms.
 
+## With calls and ranges
+
+**No fault has been measured at peak.** These runs go with [the work on the backlog](../backlog.md). Each has the branch `trials/fault-trace` laid over its commit. Every audit that was reached passed.
+
+| run | commit | result |
+| --- | --- | --- |
+| [each role once](../../bench/data/faults/each-role-once-at-3000.txt), at 3,000, twelve nodes on four busy cores | 3c229fab | **2 of 31 lines met**, mostly since p99 was off target before the fault too. Longest waits: the adjudicator killed 309, paused 376, slow 256 to 426; a store or a voter lost 147 to 163, and 207 to 314 for its own clients; home 743, and 1,416 for its own; going home 342. While a store stuttered, disks in all sites, which were one shared disk, were found slow, and **waits reached 5,107** |
+| no fault for 10 minutes, at 500, nine nodes on four cores that were also compiling | just before 3c229fab | **8 missed**: seven changes of role within 3 s, which followed slow syncs of the shared disk. None for late beats |
+| three cases once, at 2,000, nine nodes | 77455aef, then 855ea232 | the adjudicator paused 344, then 390; killed 425, then 325; home 773, then 694. The timeouts, of 75 to 120, made most of the difference |
+| the same at 6,000, twelve nodes | about a6986c59 | 470, 441 and 1,025 |
+| six drills at 60,000 and 100,000, on 32 cores | 77455aef, and about 9e81924c | The host was overrun: its processors waited for 470 to 980 s in each run. Five ended no trial in 70 s. The sixth was off target before its first fault, and **never recovered**: waits rose to 11 s |
+| four drills at 40,000 to 80,000, on 32 cores | about a6986c59 | A bug in our script lost the figures of three. The other, at 80,000, **collapsed before its first fault** |
+
+## Earlier
+
 **At full rate most rows are missed.** [One run](../../bench/data/faults/at-20000-and-rough-at-30000.txt) at 3d4d88c had three trials of each of twelve cases at 20,000 a second, on 16 cores, with p99
 22 to 122 above the floor before the fault. Row 1: 2 of 12. Row 2: 0 of 9, with waits of 383 to 604. Row 3, at the adjudicator: 3 of 9, up to 861. Row 4: 32 of 36 returns, up to 571.
 Row 5: 3 of 3. Row 6: 0 of 3, 997 to 1,138. In 7 of 30 trials of the first three rows the struck node's own clients waited over 600, and up to 2,194. Beside it, seven minutes of `rough` at 30,000

@@ -17,6 +17,18 @@ of a machine that had twice as much work as cores, with one node a site. [raw.tx
 `caps` is limited by processors, and a refused spend costs nearly as much as one that commits. Since `59016d1` a node pushes such a flood back on its clients, whose backlog then outlasts the surge.
 [The journal](../admission.md#when-refusals-are-the-load) has the trade-off.
 
+## `peak` with calls
+
+Surges of 12 s, whose clients drop what is refused, once each. The small labs had three nodes on two busy cores.
+
+| lab | commit | rate, and surge | commits a second in the surge | refusals ended after it |
+| --- | --- | --- | --- | --- |
+| twelve nodes, quiet | about `a6986c59` | 70,000, 150,000 | 131,800 | 1 s |
+| the same | the same | 70,000, 300,000 | 106,300 | **not in 8 s** |
+| small | about `734e07ef` | 12,000, 60,000 | 23,500 | 5 s |
+| the same | with [refusals in the loop](../backlog.md) | the same | 28,800 | **7 s** |
+| the same | `3c229fab` | 15,000, 45,000 | 23,400 | 1 s |
+
 ## `peak` alone
 
 140,000 a second on 12 cores, for 13 to 20 s. Each line is one quiet machine. The first of each pair has the earlier admission control, but on the last line.
