@@ -38,3 +38,21 @@ and no snapshot moves past a change under code that has yet to name its partitio
 
 A store's rows are sorted by bucket first, so a dropped partition is 256 slices. The files that they cover went at once, but those that they only cut were kept until half of their run was dead.
 Now a *sweep* rewrites each file of which a sixty-fourth is dead, in its place, one sweep at a time. In an idle lab, a partition of 5 million rows was dropped in 75 ms, and its 209 MiB were back after 35 s.
+
+## Runs
+
+All were in a lab on four cores of a busy machine, whose disk others shared, and all passed their audits. None was at Ferrolink's rate.
+
+`bench/line --cards 100000 --duration 15s` at `0c541d40`, in turn. `aged` had a period of 5 s, so its figures include an export in each, and the reads of last entries.
+
+| | µs a commit, `peak` | `aged` | east's p99 above the floor in ms, `peak` | `aged` |
+| --- | --- | --- | --- | --- |
+| 3 nodes, 10,000 a second | 134, 132, 139 | 144, 136, 142 | 35, 33, 37 | **106**, 25, 28 |
+| 9 nodes, 4,000 a second | 656, 698 | 726, 684 | 44, 39 | 60, 38 |
+
+We did not find the cause of that 106. In the engine alone a fare takes 1.35 µs, and 1.7 µs on 30 or 1,000 partitions (`BenchmarkTap`).
+
+| run | result |
+| --- | --- |
+| 340 s at 10,000 a second on 3 nodes, with periods of 30 s, of which two were kept | **Not held**: from second 294 all nodes found their disk slow, and requests waited for up to 8 s. After the first two minutes a store went up and down between 54 and 102 MiB. A node's memory still rose, from 674 to 764 MiB |
+| 120 s at 2,500 a second on 6 nodes, with periods of 2 s, while a node, a site and then all nodes were killed, a site was cut off, and a node was paused | no request failed, 60 partitions were shed, and all copies agreed. Not held, since p99 was up to 4.6 s |
