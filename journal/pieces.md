@@ -17,9 +17,33 @@ was limited to 400,000 keys, and a plain `pg_dump | psql` of a million rows fail
 | the table of rows | staged keys go into the filters at once, and their records are void from the link on | dropping the table's rows would leave calls cold after each load of 40,000 cards |
 | a new epoch | the gateway sends all pieces again | handing stages over needs all of them in the successor's tail |
 | flow control | one window for each gateway, by the delay of the pieces' own commits | a fixed window is either seconds of a narrow link, or a few MB a second on a wide one |
+| parents of foreign keys | beyond 131,072, the load relies only on their table having no deletion | a read of the whole table, as for any other reads that are too many. 600,000 rows beside fares got 54000 after 58 s |
 | several adjudicators | the commit goes whole, with the old limits | intents on a stage would be a second protocol, for a placement that is not the default |
 
 None of the losers was built.
+
+## What each step gained
+
+A `COPY` of rows of about 40 bytes, with a primary key and one index. Three nodes and the client shared four cores of a busy machine, and each figure is one run.
+
+| step | rows | µs a row to run it | to stage it | rows a second |
+| --- | --- | --- | --- | --- |
+| the first that worked | 10 million | not measured | not measured | 129,000 |
+| no hash index until the first look-up, one look at the table's end, and no use of the gateway's cache; not measured apart | 5 million | 2.2 | 3.8 | 163,000 |
+| a window that goes by each round's mean delay, and not by each piece's | 5 million | 1.7 | 3.0 | 208,000 |
+
+The second step did not touch the running, so its 2.2 against 1.7 shows the noise. Keys in a piece have since come to share their beginnings, which was not measured.
+**The aim of 300,000 has not been shown.** The window stayed at 1 to 5 MB, because the full cores delayed all commits by about 50 ms, which is what it yields to. No free machine was tried.
+In the first run the gateway's process reached 780 MB and the adjudicator's 1.4 GB, each with 512 MiB of cache.
+
+Beside fares at 3,000 a second on the same four cores, 1.5 million rows went into the fares' own table in 8.2 s. Of every third second, the worst had a p99 of 420 ms, against 90 to 130 ms without the load.
+
+## What we guessed wrong
+
+- That a copy could pass over the pieces of a stage that had ended, and ask again. Under steady loads each chunk had newer ones, and the copy never got beyond them.
+- That a piece's fragments are always there. A store that gains a bucket between two of them has only the later ones, and took that for damage.
+- That fragments reach the log in order. One that is sent again is overtaken by its piece.
+- That any scan may as well wait for a link to be written. Beside one full disk, a contended request then took 5.3 s, and 0.5 s once only scans of the link's tables waited.
 
 ## What it costs
 
@@ -27,3 +51,6 @@ None of the losers was built.
 - Each store writes its rows twice. Reads of its tables wait until the layer that ends in the link has been written.
 - The change feed shows its rows by table, bucket and key, and not in the order in which they were written.
 - Under `spread` a large commit has lost its preload, so its bytes delay others on one more hop.
+- For a minute or so, a node's disk holds about five times the commit: in the log, as pieces and as rows, and while those are merged.
+- A store needs a piece to read any row near that piece's. If different pieces of one bucket rot in all three sites before they are moved, no store can give those rows, although each piece survives somewhere.
+- Reads are not staged. A transaction's own request may still have 262,144 keys that it has only read.
