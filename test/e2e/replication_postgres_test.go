@@ -59,7 +59,7 @@ func TestPublishesAsPostgreSQLDoes(t *testing.T) {
 			t.Errorf("%sgot  %q\nwant %q", line, got, want)
 		}
 	}
-	for _, asked := range []string{"'everything'", "'everything', 'binary', 'true'", "'few'", "'inserts'", "'roots'", "'roots,leaves'", "'leaves'", "'office'"} {
+	for _, asked := range []string{"'everything'", "'everything', 'binary', 'true'", "'few'", "'inserts'", "'roots'", "'roots,leaves'", "'leaves'", "'office'", "'north'", "'odd'", "'north,odd'", "'odd,everything'"} {
 		got, want := peekedCommits(ours, asked), peekedCommits(theirs, asked)
 		if len(got) != len(want) || len(want) == 0 {
 			t.Errorf("%s sends %d commits, want %d", asked, len(got), len(want))

@@ -61,15 +61,21 @@ func (r ReplicaIdentity) Letter() byte { return (r + "d")[0] }
 // Membership says that a table has been added to a publication by name.
 type Membership struct {
 	Publication uint32
-	// Columns are ordinals, in order, or none for all.
-	Columns []int `json:",omitempty"`
+	Selection
+}
+
+// Selection is the part of a table that a publication has. The zero value is all of it.
+type Selection struct {
+	// Columns are ordinals, in order.
+	Columns []int  `json:",omitempty"`
+	Filter  string `json:",omitempty"`
 }
 
 // Outlet is what one publication sends of a table, for whatever reason it has that table.
 type Outlet struct {
 	Publication string
 	Actions     Events
-	Columns     []int `json:",omitempty"`
+	Selection
 	// Root is set if the changes go out as those of a partitioned table.
 	Root *Root `json:",omitempty"`
 }
@@ -103,28 +109,30 @@ func (c *Catalog) SetOutlets() {
 
 func (c *Catalog) outlet(p *Publication, t, parent *Table) (_ Outlet, has bool) {
 	o := Outlet{Publication: p.Name, Actions: p.Actions}
-	o.Columns, has = c.includes(p, t)
+	o.Selection, has = c.includes(p, t)
 	if parent == nil {
 		return o, has && (t.Partitioning == nil || p.ViaRoot)
 	}
-	columns, hasParent := c.includes(p, parent)
+	ofParent, hasParent := c.includes(p, parent)
 	if hasParent && p.ViaRoot {
 		// To empty one partition is not to empty the table.
-		o.Columns, o.Actions, o.Root = columns, p.Actions&^OnTruncate, &Root{parent.OID, parent.Schema, parent.Name}
+		o.Selection, o.Actions, o.Root = ofParent, p.Actions&^OnTruncate, &Root{parent.OID, parent.Schema, parent.Name}
 	}
 	return o, has || hasParent
 }
 
 // includes reports whether a publication has a table by itself, and not as a partition.
-func (c *Catalog) includes(p *Publication, t *Table) (columns []int, has bool) {
+func (c *Catalog) includes(p *Publication, t *Table) (whole Selection, has bool) {
 	if p.Database != t.Database {
-		return nil, false
+		return whole, false
+	}
+	if schema := c.Database(t.Database).Schema(t.Schema); p.AllTables || schema != nil && slices.Contains(p.Schemas, schema.OID) {
+		return whole, true
 	}
 	if m := t.Membership(p); m != nil {
-		return slices.Clone(m.Columns), true
+		return Selection{slices.Clone(m.Columns), m.Filter}, true
 	}
-	schema := c.Database(t.Database).Schema(t.Schema)
-	return nil, p.AllTables || schema != nil && slices.Contains(p.Schemas, schema.OID)
+	return whole, false
 }
 
 // Membership returns nil unless the table has been added to the publication by name.

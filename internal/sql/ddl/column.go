@@ -119,6 +119,7 @@ func (c *Change) dropColumnsAlone(t *catalog.Table, names ...string) {
 // dependentsOf returns what keeps a column from being dropped or retyped.
 func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 	c.payForTable(t)
+	all = c.filtersOf(t, ordinal)
 	u, table := plan.NewUnit(c.before), exec.NewTable(t)
 	for _, v := range c.viewsOf(t, ordinal) {
 		all = append(all, dependent{"view " + v.Name, func() { c.dropView(v) }})
@@ -180,7 +181,7 @@ func (c *Change) releaseColumn(t *catalog.Table, name string, behavior pg.DropBe
 func (c *Change) removeColumn(t *catalog.Table, name string, behavior pg.DropBehavior) {
 	c.releaseColumn(t, name, behavior)
 	gone := t.Column(name)
-	c.unpublishColumn(t, gone, behavior)
+	c.unlistColumn(t, gone, behavior)
 	for _, s := range c.sequencesOf(t) {
 		if s.OwnedBy.Ordinal == gone {
 			c.releaseSequence(t, s, behavior)
@@ -240,6 +241,9 @@ func (c *Change) ordinalsOf(t *catalog.Table) (places []*int) {
 	}
 	for _, g := range t.Triggers {
 		add(g.Columns)
+	}
+	for _, m := range t.Replication.Memberships {
+		add(m.Columns)
 	}
 	for _, s := range c.sequencesOf(t) {
 		places = append(places, &s.OwnedBy.Ordinal)

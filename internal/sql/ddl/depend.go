@@ -121,6 +121,9 @@ func (c *Change) textsOf(t *catalog.Table) (all []storedText) {
 			add(&index.Columns[i].Expr, row, index.OID, "index "+index.Name, drop)
 		}
 	}
+	for i, m := range t.Replication.Memberships {
+		add(&t.Replication.Memberships[i].Filter, row, 0, "publication"+of, func() { leave(t, m.Publication) })
+	}
 	for _, g := range t.Triggers {
 		add(&g.When, plan.Stored{Table: t.OID, OldAndNew: true}, 0, "trigger "+g.Name+of, func() { c.dropTrigger(t, g) })
 	}

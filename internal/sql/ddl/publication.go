@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
@@ -67,7 +68,7 @@ func (c *Change) alterPublication(n *pg.AlterPublicationStmt) string {
 	case n.Action == pg.AlterPublicationAction_AP_SetObjects && len(n.Pubobjects) > 0:
 		p.Schemas = nil
 		for _, t := range c.Catalog.Tables {
-			leave(t, p)
+			leave(t, p.OID)
 		}
 		fallthrough
 	default:
@@ -76,8 +77,8 @@ func (c *Change) alterPublication(n *pg.AlterPublicationStmt) string {
 	return "ALTER PUBLICATION"
 }
 
-func leave(t *catalog.Table, p *catalog.Publication) {
-	t.Replication.Memberships = slices.DeleteFunc(t.Replication.Memberships, func(m catalog.Membership) bool { return m.Publication == p.OID })
+func leave(t *catalog.Table, publication uint32) {
+	t.Replication.Memberships = slices.DeleteFunc(t.Replication.Memberships, func(m catalog.Membership) bool { return m.Publication == publication })
 }
 
 func (c *Change) setPublicationOptions(p *catalog.Publication, options []*pg.Node) {
@@ -138,10 +139,13 @@ func (c *Change) addToPublication(p *catalog.Publication, objects []*pg.Node) {
 		}
 		t := c.publishedTable(spec.Pubtable)
 		c.requireOwner("table", t.Name, t.Owner)
-		columns := c.publishedColumns(t, spec.Pubtable.Columns)
+		part := catalog.Selection{Columns: c.publishedColumns(t, spec.Pubtable.Columns), Filter: c.bind(t, spec.Pubtable.WhereClause)}
+		if part.Filter != "" {
+			c.before.RowFilter(exec.NewTable(t), part.Filter)
+		}
 		if m := t.Membership(p); m == nil {
-			t.Replication.Memberships, added[t.OID] = append(t.Replication.Memberships, catalog.Membership{Publication: p.OID, Columns: columns}), true
-		} else if !added[t.OID] || len(columns)+len(m.Columns) > 0 {
+			t.Replication.Memberships, added[t.OID] = append(t.Replication.Memberships, catalog.Membership{Publication: p.OID, Selection: part}), true
+		} else if !added[t.OID] || len(part.Columns)+len(m.Columns) > 0 || part.Filter+m.Filter != "" {
 			fail.With(duplicateObject, "relation %q is already member of publication %q", t.Name, p.Name)
 		}
 	}
@@ -150,6 +154,8 @@ func (c *Change) addToPublication(p *catalog.Publication, objects []*pg.Node) {
 			e := pgerr.New(invalidArgument, "cannot use column list for relation \"%s.%s\" in publication %q", t.Schema, t.Name, p.Name)
 			e.Detail = "A publication with column lists can have no whole schemas, and needs publish_via_partition_root for a partitioned table."
 			fail.Raise(e)
+		} else if m != nil && m.Filter != "" && t.Partitioning != nil && !p.ViaRoot {
+			fail.With(invalidArgument, "cannot use publication WHERE clause for relation %q, which is partitioned, without publish_via_partition_root", t.Name)
 		}
 	}
 }
@@ -167,12 +173,12 @@ func (c *Change) dropFromPublication(p *catalog.Publication, objects []*pg.Node)
 			continue
 		}
 		t := c.publishedTable(spec.Pubtable)
-		if len(spec.Pubtable.Columns) > 0 {
-			fail.With(parse.SyntaxError, "column list must not be specified in ALTER PUBLICATION ... DROP")
+		if len(spec.Pubtable.Columns) > 0 || spec.Pubtable.WhereClause != nil {
+			fail.With(parse.SyntaxError, "a column list or a WHERE clause must not be specified in ALTER PUBLICATION ... DROP")
 		} else if t.Membership(p) == nil {
 			fail.With(undefinedObject, "relation %q is not part of the publication", t.Name)
 		}
-		leave(t, p)
+		leave(t, p.OID)
 	}
 }
 
@@ -191,9 +197,6 @@ func (c *Change) publishedSchema(spec *pg.PublicationObjSpec) *catalog.Schema {
 }
 
 func (c *Change) publishedTable(n *pg.PublicationTable) *catalog.Table {
-	if n.WhereClause != nil {
-		fail.Unsupported("a row filter in a publication")
-	}
 	var t *catalog.Table
 	err := fail.Try(func() { t = c.editable(n.Relation) })
 	if err == nil && t.Temporary() || err != nil && pgerr.From(err).Code == wrongKind {
@@ -216,21 +219,25 @@ func (c *Change) publishedColumns(t *catalog.Table, names []*pg.Node) (ordinals 
 	return ordinals
 }
 
-// unpublishColumn comes before a column is dropped. A cascade takes the table out of the publications that list the column.
-func (c *Change) unpublishColumn(t *catalog.Table, gone int, behavior pg.DropBehavior) {
+func (c *Change) publishersOf(t *catalog.Table, names func(catalog.Membership) bool) (all []dependent) {
 	for _, p := range c.Catalog.Publications {
-		switch m := t.Membership(p); {
-		case m == nil:
-		case slices.Contains(m.Columns, gone):
-			member := dependent{"publication of table " + t.Name + " in publication " + p.Name, func() { leave(t, p) }}
-			c.cascade("column "+t.Columns[gone].Name+" of table "+t.Name, behavior, member)
-		default:
-			for i, ordinal := range m.Columns {
-				if ordinal > gone {
-					m.Columns[i]--
-				}
-			}
+		if m := t.Membership(p); m != nil && names(*m) {
+			all = append(all, dependent{"publication of table " + t.Name + " in publication " + p.Name, func() { leave(t, p.OID) }})
 		}
+	}
+	return all
+}
+
+func (c *Change) filtersOf(t *catalog.Table, ordinal int) []dependent {
+	return c.publishersOf(t, func(m catalog.Membership) bool {
+		return c.namesColumn(plan.Stored{Table: t.OID}, m.Filter, t.Columns[ordinal].Name)
+	})
+}
+
+// unlistColumn comes before a column is dropped. A cascade takes the table out of the publications that list the column.
+func (c *Change) unlistColumn(t *catalog.Table, gone int, behavior pg.DropBehavior) {
+	for _, d := range c.publishersOf(t, func(m catalog.Membership) bool { return slices.Contains(m.Columns, gone) }) {
+		c.cascade("column "+t.Columns[gone].Name+" of table "+t.Name, behavior, d)
 	}
 }
 

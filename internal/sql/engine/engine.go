@@ -123,6 +123,13 @@ func New() *Engine {
 	return e
 }
 
+// NewRun returns a run for work outside any statement. It must be finished.
+func (e *Engine) NewRun(tx txn.Tx, env Env) *exec.Run {
+	run := exec.NewRun(e.memory)
+	run.Tx, run.Env = tx, env
+	return run
+}
+
 // UseOnlyClosures sets plan.Library.OnlyClosures. It must come before the engine is used.
 func (e *Engine) UseOnlyClosures() { e.library.OnlyClosures = true }
 

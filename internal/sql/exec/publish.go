@@ -5,7 +5,6 @@ import (
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
@@ -19,8 +18,8 @@ type Publishing struct {
 }
 
 // PublishingOf returns nil if there is nothing to do, as for most tables that are published.
-func PublishingOf(t *Table, event catalog.Events) *Publishing {
-	p := Publishing{refusal: lackOfIdentity(t, event)}
+func PublishingOf(t *Table, refusal *pgerr.Error) *Publishing {
+	p := Publishing{refusal: refusal}
 	if t.Published() && t.RewrittenFrom != 0 {
 		p.rewrite = keys.Emptied(t.RewrittenFrom)
 	}
@@ -28,28 +27,6 @@ func PublishingOf(t *Table, event catalog.Events) *Publishing {
 		return nil
 	}
 	return &p
-}
-
-func lackOfIdentity(t *Table, event catalog.Events) *pgerr.Error {
-	verb, noun := "update", "updates"
-	if event == catalog.OnDelete {
-		verb, noun = "delete from", "deletes"
-	}
-	for _, o := range t.Replication.Outlets {
-		unlisted := func(ordinal int) bool { return !slices.Contains(o.Columns, ordinal) }
-		switch identity := t.IdentityColumns(); {
-		case o.Actions&event&(catalog.OnUpdate|catalog.OnDelete) == 0:
-		case len(identity) == 0:
-			e := pgerr.New("55000", "cannot %s table %q because it does not have a replica identity and publishes %s", verb, t.Name, noun)
-			e.Hint = "Give it a primary key, or set REPLICA IDENTITY using ALTER TABLE."
-			return e
-		case len(o.Columns) > 0 && (t.Replication.Identity == catalog.ByWholeRow || slices.ContainsFunc(identity, unlisted)):
-			e := pgerr.New("42P10", "cannot %s table %q", verb, t.Name)
-			e.Detail = "Column list used by the publication does not cover the replica identity."
-			return e
-		}
-	}
-	return nil
 }
 
 // publish comes before the write of a row. key is that of the old row, or nil if there is none.

@@ -60,7 +60,7 @@ func (c *change) writeTable(w *write) {
 		before = append(before, c.guardStaleKeys(w)...)
 	}
 	w.upkeep = c.upkeep(t, oldRow, newRow, w.changed)
-	w.Before, w.Publishing = before, exec.PublishingOf(t, event)
+	w.Before, w.Publishing = before, exec.PublishingOf(t, c.lackOfIdentity(t, event))
 	c.keepInBounds(w)
 
 	early, late := c.afterTriggers(w)

@@ -5,10 +5,10 @@ import (
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/changefeed"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
 )
 
 // batchCommits bounds one read of the logs, which their holder answers on the thread that replicates commits.
@@ -29,10 +29,10 @@ func NewDecoder(slot *Slot, options Options, zone *time.Location, emit func(Mess
 	return &Decoder{Position: slot.Confirmed, slot: slot, encoder: encoder{Options: options, zone: zone, emit: emit, described: map[uint32]string{}}}
 }
 
-// Step sends some of the commits up to the run's snapshot, whose catalog is c. It asks wanted before each, and reports
+// Step sends some of the commits up to the run's snapshot, whose schema is s. It asks wanted before each, and reports
 // whether there may be more to send.
-func (d *Decoder) Step(run *exec.Run, c *catalog.Catalog, wanted func(commit LSN) bool) (more bool) {
-	d.follow(run, c)
+func (d *Decoder) Step(run *exec.Run, s *plan.Schema, wanted func(commit LSN) bool) (more bool) {
+	d.follow(run, s)
 	commits, err := run.Tx.Changes(d.Position.passed(), batchCommits)
 	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
 		lost := pgerr.New(wrongState, "can no longer get changes from replication slot %q", d.slot.Name)
@@ -58,8 +58,8 @@ func (d *Decoder) Step(run *exec.Run, c *catalog.Catalog, wanted func(commit LSN
 	return true
 }
 
-func (d *Decoder) follow(run *exec.Run, c *catalog.Catalog) {
-	if e := &d.encoder; e.catalog != c {
+func (d *Decoder) follow(run *exec.Run, s *plan.Schema) {
+	if e, c := &d.encoder, s.Catalog; e.schema == nil || e.schema.Catalog != c {
 		for _, name := range e.Publications {
 			if c.Publication(d.slot.Database, name) == nil {
 				fail.With(undefinedObject, "publication %q does not exist", name)
@@ -68,8 +68,8 @@ func (d *Decoder) follow(run *exec.Run, c *catalog.Catalog) {
 		if len(e.described) > 2*len(c.Tables) { // Most have been dropped.
 			clear(e.described)
 		}
-		e.catalog, e.relations = c, map[keys.Table]*relation{}
+		e.schema, e.relations = s, map[keys.Table]*relation{}
 		d.reader = changefeed.NewReader(run, c, d.slot.Database, changefeed.Subscribers)
 	}
-	d.reader.Run = run
+	d.reader.Run, d.encoder.run = run, run
 }

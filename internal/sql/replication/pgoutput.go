@@ -8,7 +8,8 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/changefeed"
-	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -30,7 +31,8 @@ type encoder struct {
 	// lead is how far timestamps are ahead of the time of day.
 	lead time.Duration
 
-	catalog   *catalog.Catalog
+	run       *exec.Run
+	schema    *plan.Schema
 	relations map[keys.Table]*relation
 	// described has the last Relation message for each OID.
 	described map[uint32]string
@@ -93,7 +95,7 @@ var actions = [...]catalog.Events{keys.Insert: catalog.OnInsert, keys.Update: ca
 func (e *encoder) change(c changefeed.Change) bool {
 	r, action := e.relations[c.Table.ID], actions[c.Op]
 	if r == nil || r.table != c.Table {
-		r = newRelation(c.Table, e.Publications)
+		r = newRelation(e.schema, c.Table, e.Publications)
 		e.relations[c.Table.ID] = r
 	}
 	if c.Empties() {
@@ -101,6 +103,11 @@ func (e *encoder) change(c changefeed.Change) bool {
 	}
 	if r.actions&action == 0 {
 		return true
+	}
+	if action != catalog.OnTruncate {
+		if c.Op = r.load(e.run, &c); c.Op == 0 {
+			return true
+		}
 	}
 	if e.next == 0 {
 		e.begin()
@@ -126,7 +133,7 @@ func (e *encoder) sendRelation(r *relation) {
 			continue
 		}
 		schema, name := "", "text" // A type that has been dropped since goes as its labels.
-		if enum := catalog.Find(e.catalog.Enums, func(enum *catalog.Enum) bool { return enum.OID == c.typ.OID&^1 }); enum != nil {
+		if enum := catalog.Find(e.schema.Catalog.Enums, func(enum *catalog.Enum) bool { return enum.OID == c.typ.OID&^1 }); enum != nil {
 			schema, name = enum.Schema, enum.Name
 		}
 		if c.typ.IsArray() {
@@ -152,23 +159,14 @@ func (e *encoder) sendTruncate() {
 
 func (e *encoder) appendChange(m []byte, r *relation, c *changefeed.Change) []byte {
 	m = network.AppendUint32(append(m, " IUD"[c.Op]), r.shown.OID)
-	if c.Value != nil {
-		fail.Must(r.table.Codec.Decode(r.row, nil, c.Key, c.Value))
-	}
 	switch {
-	case c.Old != nil:
-		fail.Must(r.table.Codec.Decode(r.oldRow, nil, c.Key, c.Old))
-		if r.table.Replication.Identity == catalog.ByWholeRow {
-			m = e.appendTuple(m, oldTuple, r, r.oldRow)
-		} else if c.Op == keys.Delete || r.identityChanged() {
-			m = e.appendTuple(m, keyTuple, r, r.oldRow)
-		}
-	case c.Op == keys.Delete:
-		clear(r.oldRow)
-		fail.If(r.table.Codec.DecodeWholeKey(r.oldRow, c.Key))
+	case c.Op == keys.Insert:
+	case c.Old != nil && r.table.Replication.Identity == catalog.ByWholeRow:
+		m = e.appendTuple(m, oldTuple, r, r.oldRow)
+	case c.Op == keys.Delete || c.Old != nil && r.identityChanged():
 		m = e.appendTuple(m, keyTuple, r, r.oldRow)
 	}
-	if c.Value != nil {
+	if c.Op != keys.Delete {
 		m = e.appendTuple(m, newTuple, r, r.row)
 	}
 	return m

@@ -3,10 +3,13 @@ package replication
 import (
 	"slices"
 
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/changefeed"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
 )
 
@@ -17,6 +20,8 @@ type relation struct {
 	shown   catalog.Root
 	actions catalog.Events
 	columns []column
+	// filters has, for each kind of write, those of which a row must pass one. With none, every row is sent.
+	filters [keys.Delete + 1][]plan.RowFilter
 	// row and oldRow are room for a change's values.
 	row, oldRow []types.Value
 	// description is the Relation message, or empty until it is needed.
@@ -29,7 +34,7 @@ type column struct {
 	inIdentity bool
 }
 
-func newRelation(t *exec.Table, publications []string) *relation {
+func newRelation(s *plan.Schema, t *exec.Table, publications []string) *relation {
 	r := &relation{table: t, shown: catalog.Root{OID: t.OID, Schema: t.Schema, Name: t.Name}}
 	outlets := slices.DeleteFunc(slices.Clone(t.Replication.Outlets), func(o catalog.Outlet) bool { return !slices.Contains(publications, o.Publication) })
 	for _, o := range outlets {
@@ -48,7 +53,57 @@ func newRelation(t *exec.Table, publications []string) *relation {
 		}
 		r.columns, r.row, r.oldRow = columns, make([]types.Value, t.Width()), make([]types.Value, t.Width())
 	}
+	for op, action := range actions {
+		r.filters[op] = filtersOf(s, t, outlets, action)
+	}
 	return r
+}
+
+func filtersOf(s *plan.Schema, t *exec.Table, outlets []catalog.Outlet, action catalog.Events) (filters []plan.RowFilter) {
+	for _, o := range outlets {
+		if o.Actions&action == 0 {
+			continue
+		} else if o.Filter == "" {
+			return nil
+		}
+		filters = append(filters, s.RowFilter(t, o.Filter))
+	}
+	return filters
+}
+
+// load decodes a change into row and oldRow, and returns what it is to a reader that sees only the rows which pass
+// the filters, or 0 if it is nothing. An update may move a row into those, or out of them.
+func (r *relation) load(run *exec.Run, c *changefeed.Change) keys.Op {
+	if c.Value != nil {
+		fail.Must(r.table.Codec.Decode(r.row, nil, c.Key, c.Value))
+	}
+	if c.Old != nil {
+		fail.Must(r.table.Codec.Decode(r.oldRow, nil, c.Key, c.Old))
+	} else if c.Op == keys.Delete {
+		clear(r.oldRow)
+		fail.If(r.table.Codec.DecodeWholeKey(r.oldRow, c.Key))
+	}
+	filters := r.filters[c.Op]
+	if filters == nil {
+		return c.Op
+	}
+	passes := func(row []types.Value) bool {
+		return slices.ContainsFunc(filters, func(f plan.RowFilter) bool { return f(run, row) })
+	}
+	is := c.Value != nil && passes(r.row)
+	was := is && c.Op == keys.Update // Without an old row the filter reads only the key, which stays.
+	if c.Old != nil || c.Op == keys.Delete {
+		was = passes(r.oldRow)
+	}
+	switch {
+	case was && is:
+		return keys.Update
+	case was:
+		return keys.Delete
+	case is:
+		return keys.Insert
+	}
+	return 0
 }
 
 func columnsOf(t *exec.Table, o catalog.Outlet) (columns []column) {

@@ -5,10 +5,9 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
-	"tidewater/internal/txn"
+	"tidewater/internal/sql/plan"
 )
 
 const (
@@ -63,11 +62,11 @@ func (s *Stream) sendKeepalive() {
 // ErrSilent ends a connection whose reader no longer answers.
 var ErrSilent = pgerr.New("57P05", "terminating walsender process due to replication timeout")
 
-// Turn sends commits up to a snapshot, whose catalog is c. It returns how long to wait for the next turn.
-func (s *Stream) Turn(tx txn.Tx, c *catalog.Catalog) (wait time.Duration, err error) {
+// Turn sends commits up to the run's snapshot, given its schema. It returns how long to wait for the next turn.
+func (s *Stream) Turn(run *exec.Run, schema *plan.Schema) (wait time.Duration, err error) {
 	defer fail.Catch(&err)
 	fail.If(s.lease.Err())
-	began, db, run := time.Now(), s.lease.client.DB, &exec.Run{Tx: tx}
+	began, db := time.Now(), s.lease.client.DB
 	// A node that has been paused has not been listening.
 	if s.silence += min(began.Sub(s.paused), turnTime); s.timeout > 0 && s.silence > s.timeout {
 		return 0, ErrSilent
@@ -75,7 +74,7 @@ func (s *Stream) Turn(tx txn.Tx, c *catalog.Catalog) (wait time.Duration, err er
 	s.now = db.TimeOfDay()
 	// Only wrong clocks make a lead that counts. A smaller one is the time between two readings, and must not show in commits' times.
 	s.decoder.encoder.lead = max(db.Now().Sub(clock.Timestamp(s.now)), 0).Truncate(time.Second)
-	for wait = gatherTime; s.decoder.Step(run, c, func(LSN) bool { return true }); {
+	for wait = gatherTime; s.decoder.Step(run, schema, func(LSN) bool { return true }); {
 		if time.Since(began) > turnTime {
 			wait = listenTime
 			break

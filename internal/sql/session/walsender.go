@@ -83,7 +83,7 @@ func (w *walsender) serves(text []byte) bool {
 		err = errInFailedBlock
 	}
 	if err == nil {
-		err = w.inSnapshot(0, func(tx txn.Tx, _ *catalog.Catalog) error { return w.run(c, replication.After(tx.Snapshot())) })
+		err = w.inSnapshot(0, func(tx txn.Tx, _ *engine.Schema) error { return w.run(c, replication.After(tx.Snapshot())) })
 	}
 	switch {
 	case err != nil:
@@ -98,7 +98,7 @@ func (w *walsender) serves(text []byte) bool {
 }
 
 // inSnapshot checks that the role may still replicate, and then does some work beside the client's transaction.
-func (w *walsender) inSnapshot(staleness time.Duration, work func(txn.Tx, *catalog.Catalog) error) error {
+func (w *walsender) inSnapshot(staleness time.Duration, work func(txn.Tx, *engine.Schema) error) error {
 	id, aside := w.defaults.identity, w.db.NewSession()
 	defer aside.Close()
 	defer w.task.End()
@@ -117,7 +117,7 @@ func (w *walsender) inSnapshot(staleness time.Duration, work func(txn.Tx, *catal
 	if err := replication.Authorize(role); err != nil {
 		return err
 	}
-	return work(tx, schema.Catalog)
+	return work(tx, schema)
 }
 
 func (w *walsender) run(c *replication.Command, current replication.LSN) error {
@@ -236,9 +236,11 @@ func (w *walsender) deadline() time.Time {
 // turn sends the next changes. If it returns an error the connection must end.
 func (w *walsender) turn() error {
 	w.due = time.Time{}
-	err := w.inSnapshot(streamStaleness, func(tx txn.Tx, c *catalog.Catalog) (err error) {
+	err := w.inSnapshot(streamStaleness, func(tx txn.Tx, schema *engine.Schema) (err error) {
+		run := w.engine.sql.NewRun(tx, filterEnv{user: w.User()})
+		defer run.Finish()
 		if err = tx.Step(0); err == nil {
-			w.wait, err = w.stream.Turn(tx, c)
+			w.wait, err = w.stream.Turn(run, schema.Schema)
 		}
 		return err
 	})
@@ -274,3 +276,13 @@ func (w *walsender) close() {
 		w.release(name)
 	}
 }
+
+// filterEnv is enough for row filters, which are immutable.
+type filterEnv struct {
+	engine.Env
+	user string
+}
+
+func (e filterEnv) User() string       { return e.user }
+func (filterEnv) Zone() *time.Location { return nil }
+func (filterEnv) ISOIntervals() bool   { return false }

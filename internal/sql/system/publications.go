@@ -28,7 +28,7 @@ func publishedRelationRows(db *inventory, emit func(row)) {
 	oid := uint32(types.FirstUserOID)
 	for _, t := range local(db, db.catalog.Tables) {
 		for _, m := range t.Replication.Memberships {
-			emit(row{"oid": oid, "prpubid": m.Publication, "prrelid": t.OID, "prattrs": numbers(m.Columns)})
+			emit(row{"oid": oid, "prpubid": m.Publication, "prrelid": t.OID, "prattrs": numbers(m.Columns), "prqual": treeOf(nodeTree{Expr: m.Filter})})
 			oid++
 		}
 	}
@@ -46,12 +46,12 @@ func publishedSchemaRows(db *inventory, emit func(row)) {
 	}
 }
 
-// eachPublished visits the tables under whose names a publication sends changes, with their column lists.
-func (db *inventory) eachPublished(p *catalog.Publication, visit func(t *catalog.Table, columns []int)) {
+// eachPublished visits the tables under whose names a publication sends changes.
+func (db *inventory) eachPublished(p *catalog.Publication, visit func(t *catalog.Table, part catalog.Selection)) {
 	for _, t := range local(db, db.catalog.Tables) {
 		for _, o := range t.Replication.Outlets {
 			if o.Publication == p.Name && o.Root == nil {
-				visit(t, o.Columns)
+				visit(t, o.Selection)
 			}
 		}
 	}
@@ -59,9 +59,13 @@ func (db *inventory) eachPublished(p *catalog.Publication, visit func(t *catalog
 
 func publishedTableRows(r reader, emit func(row)) {
 	for _, p := range local(r.inventory, r.catalog.Publications) {
-		r.eachPublished(p, func(t *catalog.Table, columns []int) {
-			names := each(choose(len(columns) == 0, exec.Span(0, len(t.Columns)), columns), func(i int) string { return t.Columns[i].Name })
-			emit(row{"pubname": p.Name, "schemaname": t.Schema, "tablename": t.Name, "attnames": names})
+		r.eachPublished(p, func(t *catalog.Table, part catalog.Selection) {
+			names := each(choose(len(part.Columns) == 0, exec.Span(0, len(t.Columns)), part.Columns), func(i int) string { return t.Columns[i].Name })
+			described := row{"pubname": p.Name, "schemaname": t.Schema, "tablename": t.Name, "attnames": names}
+			if part.Filter != "" {
+				described["rowfilter"] = r.expression(t, part.Filter, types.Type{}, false)
+			}
+			emit(described)
 		})
 	}
 }
@@ -83,8 +87,8 @@ func publicationFunctions() []plan.Native {
 			if p == nil {
 				fail.With("42704", "publication %q does not exist", args[0].Text())
 			}
-			r.eachPublished(p, func(t *catalog.Table, columns []int) {
-				r.frame.Return(valueOf(t.OID), valueOf(numbers(columns)), types.Null)
+			r.eachPublished(p, func(t *catalog.Table, part catalog.Selection) {
+				r.frame.Return(valueOf(t.OID), valueOf(numbers(part.Columns)), valueOf(treeOf(nodeTree{Expr: part.Filter})))
 			})
 		}, []types.Type{types.Text}, param("relid", types.OID), param("attrs", types.Int2Vector), param("qual", types.NodeTree)),
 	}

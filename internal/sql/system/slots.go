@@ -63,7 +63,7 @@ func slotFunctions() (all []plan.Native) {
 		r.frame.Slots[1] = void
 	}, []types.Type{name}, param("", types.Void))
 	drop.Set = false
-	all = append(all, drop,
+	all = append(all, drop, scalar("txid_current", types.Int8, readersID),
 		optional(onSlot("pg_create_logical_replication_slot", createSlot, []types.Type{name, name, flag, flag}, param("slot_name", name), param("lsn", lsn)), "false", "false"),
 		onSlot("pg_replication_slot_advance", advanceSlot, []types.Type{name, lsn}, param("slot_name", name), param("end_lsn", lsn)))
 
@@ -79,6 +79,14 @@ func slotFunctions() (all []plan.Native) {
 		}
 	}
 	return all
+}
+
+// readersID is for the tools that label their first copy of the tables with it. It may not be unique, and so must never be stored.
+func readersID(f *exec.Frame) types.Value {
+	if !f.Env.ReadOnly() {
+		fail.With(pgerr.NotSupported, "txid_current() is supported only in a READ ONLY transaction; see tidewater.next_name and tidewater.last_transaction()")
+	}
+	return types.NewInt(f.Env.TransactionTime())
 }
 
 func onSlot(name string, work func(reader, txn.Tx, arguments), args []types.Type, columns ...catalog.Param) plan.Native {
@@ -137,7 +145,7 @@ func slotChanges(r reader, tx txn.Tx, args arguments, consume bool) {
 		rowsLeft--
 	})
 	for more := true; more; {
-		more = d.Step(r.frame.Run, r.catalog, func(commit replication.LSN) bool { return commit < end && rowsLeft > 0 })
+		more = d.Step(r.frame.Run, r.schema, func(commit replication.LSN) bool { return commit < end && rowsLeft > 0 })
 	}
 	if consume {
 		s.Advance(tx, min(d.Position, end))

@@ -80,6 +80,28 @@ TRUNCATE keyless, coded
 ALTER TABLE keyless SET SCHEMA office
 INSERT INTO office.keyless VALUES (4)
 DROP TABLE office.notes
+CREATE TABLE sales (id int PRIMARY KEY, region text, amount numeric, m mood) PARTITION BY RANGE (id); CREATE TABLE all_sales PARTITION OF sales DEFAULT
+CREATE FUNCTION mine(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 0'
+CREATE PUBLICATION bad FOR TABLE all_sales WHERE (mine(id))
+CREATE PUBLICATION bad FOR TABLE all_sales WHERE (random() < 0.5)
+CREATE PUBLICATION bad FOR TABLE all_sales WHERE (region = current_user)
+CREATE PUBLICATION bad FOR TABLE all_sales WHERE (region = now()::text)
+CREATE PUBLICATION bad FOR TABLE all_sales WHERE (m = 'calm')
+CREATE PUBLICATION bad FOR TABLE all_sales WHERE (id IN (SELECT 1))
+CREATE PUBLICATION bad FOR TABLE all_sales WHERE (id)
+CREATE PUBLICATION bad FOR TABLE all_sales WHERE (nope > 1)
+CREATE PUBLICATION bad FOR TABLE sales WHERE (id > 1)
+CREATE PUBLICATION north FOR TABLE sales WHERE (lower(sales.region) ~ '^no' AND amount > 10 AND length(repeat(region, 100000)) > 0) WITH (publish_via_partition_root)
+CREATE PUBLICATION odd FOR TABLE all_sales WHERE (id % 2 = 1)
+INSERT INTO sales VALUES (1, 'North', 20), (2, 'North', 5), (3, 'South', 20), (4, NULL, 20), (6, 'North', 30)
+UPDATE sales SET amount = 21 WHERE id = 1
+ALTER TABLE all_sales REPLICA IDENTITY FULL
+UPDATE sales SET amount = 26 - amount WHERE id < 6
+ALTER TABLE sales DROP region
+ALTER TABLE sales ALTER amount TYPE int
+ALTER TABLE sales RENAME region TO area; ALTER TABLE sales RENAME TO takings
+UPDATE takings SET amount = amount + 1
+DELETE FROM takings
 SELECT pubname, schemaname, tablename, attnames, rowfilter FROM pg_publication_tables ORDER BY 1, 2, 3
 SELECT pubname, puballtables, pubinsert, pubupdate, pubdelete, pubtruncate, pubviaroot FROM pg_publication ORDER BY 1
 SELECT relname, relreplident, pg_get_replica_identity_index(oid), pg_relation_is_publishable(oid) FROM pg_class WHERE relname IN ('sorts', 'coded', 'early') ORDER BY 1
