@@ -102,6 +102,7 @@ Start with the first three.
 | [hedging](hedging.md) | How are a lost node's own clients answered, and how is a fault measured? |
 | [upgrades](upgrades.md) | How does a format change while the cluster runs, with a way back? |
 | [archive](archive.md) | How is a mistaken `DELETE` undone? |
+| [replication](replication.md) | How does a PostgreSQL follow all three sites, and go on at another after a fault? |
 | [comparing-copies](comparing-copies.md) | How is a wrong row with valid checksums found, and who is believed? |
 | [backup-places](backup-places.md) | How do backups reach S3 or a pipe, encrypted, and how long do they take? |
 | [changing-secrets](changing-secrets.md) | How do the superuser's password and the authority change while clients log in? |

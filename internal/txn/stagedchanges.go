@@ -16,7 +16,9 @@ import (
 // Staged is the writes of a large commit that lie in its pieces. They are read from the logs only as they are visited.
 type Staged struct {
 	Tables []keys.Table
-	each   func(visit func([]keys.Write) error) error
+	// MostWrites bounds their number.
+	MostWrites int
+	each       func(visit func([]keys.Write) error) error
 }
 
 // Parts visits all of a commit's writes, a bounded number at a time, until visit fails. Each list lasts only for its visit.
@@ -37,6 +39,7 @@ func (s *session) stagedBy(link *staged.Link, at clock.Timestamp, only keys.Tabl
 		reader.ctx, reader.at, reader.opts.Role = ctx, at, role
 		return reader.eachPiece(link, only, visit)
 	}}
+	found.MostWrites = min(link.Pieces*g.Sizes.PieceBytes/2, MaxWrites)
 	for _, table := range link.Tables {
 		found.Tables = append(found.Tables, table.ID)
 	}

@@ -40,6 +40,7 @@ type encoder struct {
 	commit *txn.Commit
 	// next is the position of the commit's next change, or 0 until its Begin has been sent.
 	next LSN
+	sent int
 	// emptied are the tables of a Truncate that has yet to be sent. Those that refer to each other must be in one.
 	emptied []uint32
 	buf     []byte
@@ -64,14 +65,14 @@ func (e *encoder) send(data []byte) {
 
 // begin is put off until a commit's first change, since most may have none that is published.
 func (e *encoder) begin() {
-	// As in PostgreSQL, each change has a position of its own before its commit's. Some readers resume by those.
-	room := len(e.commit.Writes)
-	if e.commit.Staged != nil {
-		room += txn.MaxWrites
-	}
-	e.next = LSN(e.commit.Timestamp) - LSN(room)
+	e.sent, e.next = 0, positionOf(e.commit, 0)
 	m := network.AppendUint64(append(e.buf, 'B'), uint64(e.commit.Timestamp))
 	e.send(network.AppendUint32(appendTime(m, e.commitTime()), e.xid()))
+}
+
+func (e *encoder) advance() {
+	e.sent++
+	e.next = positionOf(e.commit, e.sent)
 }
 
 func (e *encoder) end() {
@@ -120,7 +121,7 @@ func (e *encoder) change(c changefeed.Change) bool {
 	}
 	if action != catalog.OnTruncate {
 		e.send(e.appendChange(e.buf, r, &c))
-		e.next++
+		e.advance()
 	} else if !slices.Contains(e.emptied, r.shown.OID) {
 		e.emptied = append(e.emptied, r.shown.OID)
 	}
@@ -154,7 +155,8 @@ func (e *encoder) sendTruncate() {
 		m = network.AppendUint32(m, oid)
 	}
 	e.send(m)
-	e.emptied, e.next = nil, e.next+1
+	e.emptied = nil
+	e.advance()
 }
 
 func (e *encoder) appendChange(m []byte, r *relation, c *changefeed.Change) []byte {

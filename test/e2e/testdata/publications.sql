@@ -9,6 +9,7 @@ CREATE PUBLICATION inserts FOR TABLE keyless, coded WITH (publish = 'insert')
 CREATE PUBLICATION roots FOR TABLE trips WITH (publish_via_partition_root = true)
 CREATE PUBLICATION leaves FOR TABLE trips
 CREATE PUBLICATION office FOR TABLES IN SCHEMA office
+CREATE PUBLICATION north WITH (publish_via_partition_root); CREATE PUBLICATION odd
 COMMENT ON PUBLICATION few IS 'for the auditors'
 CREATE PUBLICATION few
 CREATE PUBLICATION bad FOR TABLE missing
@@ -91,8 +92,8 @@ CREATE PUBLICATION bad FOR TABLE all_sales WHERE (id IN (SELECT 1))
 CREATE PUBLICATION bad FOR TABLE all_sales WHERE (id)
 CREATE PUBLICATION bad FOR TABLE all_sales WHERE (nope > 1)
 CREATE PUBLICATION bad FOR TABLE sales WHERE (id > 1)
-CREATE PUBLICATION north FOR TABLE sales WHERE (lower(sales.region) ~ '^no' AND amount > 10 AND length(repeat(region, 100000)) > 0) WITH (publish_via_partition_root)
-CREATE PUBLICATION odd FOR TABLE all_sales WHERE (id % 2 = 1)
+ALTER PUBLICATION north ADD TABLE sales WHERE (lower(sales.region) ~ '^no' AND amount > 10 AND length(repeat(region, 100000)) > 0)
+ALTER PUBLICATION odd ADD TABLE all_sales WHERE (id % 2 = 1)
 INSERT INTO sales VALUES (1, 'North', 20), (2, 'North', 5), (3, 'South', 20), (4, NULL, 20), (6, 'North', 30)
 UPDATE sales SET amount = 21 WHERE id = 1
 ALTER TABLE all_sales REPLICA IDENTITY FULL
