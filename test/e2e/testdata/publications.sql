@@ -96,7 +96,7 @@ ALTER PUBLICATION north ADD TABLE sales WHERE (lower(sales.region) ~ '^no' AND a
 ALTER PUBLICATION odd ADD TABLE all_sales WHERE (id % 2 = 1)
 INSERT INTO sales VALUES (1, 'North', 20), (2, 'North', 5), (3, 'South', 20), (4, NULL, 20), (6, 'North', 30)
 UPDATE sales SET amount = 21 WHERE id = 1
-ALTER TABLE all_sales REPLICA IDENTITY FULL
+ALTER TABLE all_sales REPLICA IDENTITY FULL; ALTER TABLE sales REPLICA IDENTITY FULL
 UPDATE sales SET amount = 26 - amount WHERE id < 6
 ALTER TABLE sales DROP region
 ALTER TABLE sales ALTER amount TYPE int
