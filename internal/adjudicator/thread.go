@@ -173,8 +173,9 @@ func (th *thread) leave(j job) {
 }
 
 // lose follows an attempt in vain, after which the thread makes another, or gives the job up.
+// A costly call is given up at once: the cheap ones that have spoiled it would do so again.
 func (th *thread) lose(j job) {
-	if th.losses++; th.losses == maxLosses {
+	if th.losses++; th.losses == maxLosses || j.call != nil && j.call.work >= cheapWork {
 		th.leave(j)
 	}
 }
