@@ -42,15 +42,33 @@ By `BenchmarkRerun`, in µs, the best stretch of one run each:
 | as a rerun, with edits that need no maps | 15.4 | 5.7 | 1,158 |
 | as a call that records no scan, and compares documents by their parts | 11.6 | 4.8 | 816 |
 
+## On 32 cores
+
+**Every aim is missed.** These are single runs on a quiet machine, of 8 s after 7, with profiles taken and audits passed. `099e3b7` has no ledger or batches among its loads; a like ledger took 1.6 to 2.0 ms there, and was not held at 12,000.
+Each is `bench/line --workload LOAD --warmup 7s --duration 8s --profile DIR`, and the p99 is the worst site's.
+
+| load | `099e3b7` | `352b1048` | the aim |
+| --- | --- | --- | --- |
+| `ledger,rate=40000` | | 34,900 a second, 319 µs, p99 6.8 s | on target |
+| `batches,rate=20000` | | 19,900 a second, 328 µs, p99 279 ms for edits and 5.8 s for batches, with 6,923 refusals | 300 ms for all |
+| `tpcc,rate=5000` | 2,213 µs, p99 2.7 s | 4,890 a second, 1,621 µs, p99 0.5 s | half the CPU |
+| `uniform --rate 50000 --cards 1000000` | 273 µs | 234 µs | half |
+| `caps,rate=10000` | 904 µs | 815 µs | three quarters |
+
+The last two gain nothing from this entry. In the first three, the runs begin with a cold table of rows, and with the stores still merging what was loaded: that was 4.9 s of TPC-C's samples, beside 6.3 for its routines.
+We did not find out by which of its rules admission control refused the batches.
+
 ## Wrong guesses
 
 - **That scans were all that was missing.** With only the second row above, and one thread, 32 cores held none of the three: the ledger committed 17,600 of 40,000 a second, and TPC-C 3,500 of 5,000.
-  The batches fell 275,000 events behind, and that run's audit failed. Its sites differed by just one drain, so we take it that requests which their clients had given up were still committing. The audit reads in many transactions.
+  The batches fell 275,000 events behind, and that run's audit failed. Its sites differed by just one drain, so we take it that requests which their clients had given up were still committing. The audit reads in many transactions, and `bench` did not wait for those, as it now does. A worse overload passed under `workload run`, which always did.
 - **That a busy adjudicator should send its heavy calls away first.** A drain at its gateway seeks in all buckets, brings 200 rows along, and is then run again anyway. That took a third of all CPU, and kept the overload going.
 - **That a false alarm of a filter costs one call a fetch.** If the key is from a sequence, every later call draws the same value, and waits too.
 - **That a cold table only costs each call a fetch.** Until a filter was complete, all new orders of a district missed the same next number, and then the one after it. One run in three at 1,500 a second
   then tried each five times, and fell behind. Calls now use the negative cache too. In the next run a new order missed 0.8 times in the first four seconds, and 0.05 after.
 - **That taking a commit's cache misses together would pay on one thread.** Recording is a quarter of a payment. `BenchmarkRanges` gave 44 and 37 µs with that, and 47 and 36 without, so it was not kept.
+- **That threads would help the batches.** All edits move one counter, and a batch meets most of them. The adjudicator by itself took 30 to 42 µs a commit, with one thread or four. Giving up a spoiled costly call at once took 37 and 31, against 42 and 36, and was kept.
+  Keeping all calls that draw out of stretches took 33, 41 and 30, against 37, 32 and 26. That is on `trials/drawing-calls`.
 - **That an overrun is rare.** On busy cores a thread is often not run for 4 ms. Each time a routine then rested for 1,024 calls, which for batches is eight seconds.
 
 ## What it costs
