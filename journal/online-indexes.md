@@ -34,7 +34,7 @@ another round trip. It costs time on an idle cluster: `pgbench -i -s 10` adds it
 against 19 to 21 s with batches of 64,000.
 
 Adding a column with a constant default reads no rows, also with `CHECK` on itself, or with `UNIQUE` and no default.
-A volatile default, a new `CHECK` on old columns, and dropping or retyping a column still take one transaction
+A volatile default, a new `CHECK` on old columns, and retyping a column still take one transaction
 over the whole table. Under traffic that relies on the turn that any transaction gets after a conflict.
 
 ## A build must not be seen
@@ -88,3 +88,43 @@ We built the last (273b04b). With central paused and a node at west killed, 1.5 
 12.1, 10.7 and 10.6 s before, and after 6.1 s in five tries of five. Our first version left reads out, and still took 12.1 s once in three. A review then
 found that the step which abandons a build could wait out the same stall, once the build was no longer young; it now never does. So a stalled build stays behind, unseen.
 A build that is making progress may take any time, and one that stalls is answered within 10 s of the stall, not of its start.
+
+## Workers and pieces
+
+An index on 9 million rows took 240 s at 099e3b7. Each 12,000 rows paid a round trip, with nothing else under way. Each row was scanned twice in a merge of 256 buckets, and its entry was looked for first.
+
+**The roofline.** An entry is about 45 bytes. Its gateway must read the row, compute the entry and sort it, which is about 0.5 µs. Six stores must each write it and merge it twice, about 0.5 µs each,
+and nine voters log it, about 0.1 µs each. That is 4 to 5 µs in all, so a million a second needs five cores, and 45 MB a second to each site. No step may be serial for more than 1 µs.
+
+| step | what it spares |
+| --- | --- |
+| after the first batch, eight workers take 32 buckets each, one by one | the wait for round trips, and the merge, which was 1.1 µs a row against 0.3 |
+| their batches have up to 262,144 rows, and go in [pieces](pieces.md) | the adjudicator's history. The gateway's window paces them |
+| a row that is older than the announcement has no entry and no mark | a read for each row |
+| a writer that finds its old entry absent lists it as a suspect | the second scan. A plain index's pieces may then overwrite unchecked, which spares another read |
+| a store notes the keys that were written since a link | a seek in every run for each entry that it moves |
+| a link has a Bloom filter until it is moved | a unique index decoded 8 KiB for each read and each link: 3 million rows took over 50 s, and then 24 |
+| reads rest while the frontier is old, or a site or a store is behind | bursts of scanning, which no window saw. Fares were not held before, and were after, but the disk was quieter too |
+
+Only the first and the last two were timed by themselves. These are single runs of `bench/bulk`, on 3 million rows and three nodes, which shared four cores and a busy disk:
+
+| | rows a second | µs of CPU a row, on all nodes |
+| --- | --- | --- |
+| a plain index, alone | 264,000 and 322,000 | 8.4 |
+| beside `peak` at 3,000, whose CPU is included | 201,000 and 278,000 | 11.2 and 8.9 |
+| a unique index, alone | 126,000 | not measured |
+| a check, through all buckets at once | 447,000 and 687,000 | 2.8 |
+| a check, bucket by bucket, beside `peak` | 1,328,000 and 1,842,000 | 1.6 and 1.1 |
+
+In the second run beside `peak`, east's p99 rose from 90 ms to between 176 and 246: held, but not on target. The window allows 50 ms of queueing, and the target only 40.
+While other programs stalled the disk for seconds, 5 million rows took 34 s, and 101 s beside a unique build that had no filters yet.
+
+**Wrong guesses.** We expected pieces to speed up a restore too (`trials/restore-in-pieces`). 9 million rows took 36 s and 54 s of CPU, against 19 and 39 s in whole commits of 4,096, since stores write staged rows twice.
+Nine nodes on four cores restored them whole in 25 s, so we left it. We also overlooked that sweeps rewrote pieces which were about to be moved, for two fifths of all merging.
+
+**What is left.** A unique index reads each entry twice and writes a mark. On a column that writers keep changing its batches shrink as before: 14,000 rows a second on `balance`. A validation has one thread and five minutes.
+
+## Dropping a column
+
+A drop rewrote the table in one transaction, and so failed on a large one. PostgreSQL keeps the column and hides it, which every loop over columns must then know. Here only the row's codec knows:
+the table lists where the dropped fields lie and how to pass them, and new rows have NULL there. Ordinals close up as they did before, so partitions with different pasts still agree on them.

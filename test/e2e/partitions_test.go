@@ -34,10 +34,10 @@ func TestPartitionsAreLockedShownAndRestored(t *testing.T) {
 
 	t.Log("a partition that was dropped by mistake comes back")
 	dir, backup := filepath.Join(t.TempDir(), "commits"), filepath.Join(t.TempDir(), "backup")
-	east.must("INSERT INTO trips SELECT i, mod(i, 5) FROM generate_series(1, 2000) i")
+	east.must("INSERT INTO trips SELECT i, mod(i, 5), 'filler' FROM generate_series(1, 2000) i")
 	stop := startArchiver(t, dir, node)
 	says(t, l, true, "100%", "backup "+backup+" --url "+node.HTTP)
-	east.must("ALTER TABLE trips ADD fare int DEFAULT 7; CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1, 9, '', 8)")
+	east.must("ALTER TABLE trips DROP filler, ADD fare int DEFAULT 7; CREATE TABLE rest PARTITION OF trips DEFAULT; INSERT INTO trips VALUES (1, 9, 8)")
 	east.must("DROP TABLE old")
 	_, dropped := east.lastCommit()
 	awaitReach(t, l, node, "archive", time.Now())

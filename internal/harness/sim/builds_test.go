@@ -31,13 +31,19 @@ func TestWorkersBuildBesideWritersAndHandOffs(t *testing.T) {
 						east.run("CREATE INDEX ON stops (code); CREATE INDEX ON stops (line)")
 					}
 					_, stop := s.keepWriting(central, west)
-					before := s.piecesAccepted()
+					before, sweeper := s.piecesAccepted(), s.connect(s.central)
+					sweeper.start(func() { // It changes rows of every batch, which then has stale entries.
+						for n := range 25 {
+							sweeper.conn.say(sql(fmt.Sprintf("UPDATE stops SET code = -id WHERE id IN (%d, %[1]d + 25, %[1]d + 50, %[1]d + 75)", 201+n)))
+						}
+					})
 					if east.send(build); step > 0 {
 						s.runFor(time.Duration(250+step*110+i*30) * ms)
 						s.handOff()
 					}
 					east.gets("")
 					stop()
+					sweeper.await()
 					s.expect(s.piecesAccepted() > before, "the batches go in pieces")
 					s.expect(east.run(entriesOfCodesAreRight) == "t", "the index has each row's entry, and no other")
 				}, withSQL)
