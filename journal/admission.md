@@ -49,6 +49,18 @@ refusing took over half of the processors, and the controller answered by refusi
 - **Holding refusals back** until the clients run out of connections (`59016d1`) keeps the throughput and spares the bystanders. It leaves the backlog with those clients, who are
   not normal for long after the surge. We chose that, since a fare matters more. Where processors are the limit we see no way to have all three.
 
+## When clients retry
+
+After a burst, clients that retry kept three nodes on two cores at 20,000 to 27,000 commits a second, where they could do 34,000. The rest went into refusing the same requests again. Only the backlog of a stall was excused.
+Now such clients queue in the node, as far as their pools let them, if there are no bystanders. With 17,000 a second and 50,000 for 3 s, twice each in turn on a busy machine:
+
+| | the backlog was gone after | worst p99 above the floor | refusals |
+| --- | --- | --- | --- |
+| `b8d9b98c` | 14 s, 8 s | 10.6 s, 6.1 s | 269,000, 131,000 |
+| with that rule | 4 s, 5 s | 2.6 s, 3.3 s | 24,000, 24,000 |
+
+Our first try gained little, since a node found bystanders among `peak`'s own classes. We think that reads, whose refusals are not held back, swell more by retries than fares do. Only bystanders from before the refusals count now.
+
 ## Which rules the benchmark needs
 
 *Quiet*, at `72f966e` or near it: `peak` offered 75,000 a second on 6 cores, three labs at a time. `bench/overload/without` builds the variants. The rounds differ more than most rules do, and the code

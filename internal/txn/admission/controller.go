@@ -66,6 +66,8 @@ type controller struct {
 	epoch cluster.EpochNumber
 	// lastPressure is that of the last tick.
 	lastPressure float64
+	// hadBystanders says whether there were any when hardly anything was last being refused.
+	hadBystanders bool
 
 	// burst is for how long Normal has borne pressure, and stall for how long nothing has committed.
 	burst, stall time.Duration
@@ -85,6 +87,9 @@ func (c *controller) tick(s sample) (now, published float64) {
 	c.observe(s)
 	c.backlog = max(c.backlog-s.interval, 0)
 	pressure := max(c.pressure(s.delayElsewhere, c.leniency(s)), s.onSteady)
+	if c.onlyRetriers(s) {
+		pressure = min(pressure, c.pressureOnRetriers(s))
+	}
 	newEpoch := s.Epoch != c.epoch
 	c.epoch, c.lastPressure = s.Epoch, pressure
 
@@ -102,6 +107,15 @@ func (c *controller) tick(s sample) (now, published float64) {
 		return 1, 1
 	}
 	return c.shed(pressure, s)
+}
+
+// onlyRetriers reports whether clients send again what is refused, and there is nobody else to spare. Retries swell some classes more
+// than others, which makes the rest look like bystanders. So only those count that were seen before the refusals.
+func (c *controller) onlyRetriers(s sample) bool {
+	if c.refused < retryShare*c.requests {
+		c.hadBystanders = s.bystanders || s.queueing
+	}
+	return c.retrying() && !s.queueing && !(s.bystanders && c.hadBystanders)
 }
 
 // troubled reports whether the node is overloaded, or may be about to be.

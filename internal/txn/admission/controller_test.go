@@ -209,6 +209,26 @@ func TestLetsABacklogDrainThatOutlastsTheRecovery(t *testing.T) {
 	}
 }
 
+// The same backlog can come of a burst, with no stall to excuse it.
+func TestLetsTheBacklogOfABurstDrainIfClientsRetry(t *testing.T) {
+	for _, connections := range []float64{3000, 6000} {
+		withEachLag(t, func(t *testing.T, p *plant) {
+			p.refusalCost = 0.25
+			clients := retriers{connections: connections}
+			for range 5 * time.Second / TickEvery {
+				clients.send(p)
+			}
+			clients.unsent += 20_000
+			// With no admission control it would take 20 s.
+			for took := time.Duration(0); clients.send(p) > 100; took += TickEvery {
+				if took > 25*time.Second {
+					t.Fatalf("on %.0f connections, %.0f requests were left after %v", connections, clients.send(p), took)
+				}
+			}
+		})
+	}
+}
+
 func TestRefusesABacklogThatIsNotSentAgain(t *testing.T) {
 	withEachLag(t, func(t *testing.T, p *plant) {
 		p.offer(8000, 5*time.Second)

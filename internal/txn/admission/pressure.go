@@ -22,6 +22,8 @@ const (
 	leastLoad, leastOffered = 1000, 100
 	// With more than retryShare of the refused requests being repeats, clients count as retrying.
 	retryShare = 0.03
+	// Such clients may have retriersQueue of work waiting here. A core's queue must stay well within the lease of a lock.
+	retriersQueue, retriersDelay = 2 * time.Second, 10 * targetDelay
 )
 
 // A sample is what a node saw between two ticks.
@@ -96,4 +98,11 @@ func (g *gauges) pressure(elsewhere time.Duration, leniency float64) float64 {
 	}
 	late := float64(g.excess/max(g.commits, 1)) / float64(targetExcess)
 	return max(pressure, min(late/leniency, float64(g.scheduling)/float64(busyDelay)))
+}
+
+// pressureOnRetriers is pressure where all clients send again what is refused. Refusing them sheds no load, and takes the time that
+// would work off their backlog. So they wait here, as far as their pools let them, and only a queue that does harm counts.
+func (g *gauges) pressureOnRetriers(s sample) float64 {
+	queue := s.waiting / max(float64(g.commits), 1) / retriersQueue.Seconds()
+	return max(queue, float64(max(g.standingDelay(), s.delayElsewhere))/float64(retriersDelay))
 }
