@@ -120,3 +120,18 @@ func (b *Buffer) WrittenSince(key keys.Key, command Command) bool {
 	i := b.find(key)
 	return i >= 0 && !command.sees(b.rows[i].command)
 }
+
+// HasWritten implements Tx.
+func (b *Buffer) HasWritten(table keys.Table) bool {
+	for i := range b.rows {
+		if r := &b.rows[i]; r.op != 0 && r.Key.Table() == table {
+			return true
+		}
+	}
+	return false
+}
+
+// HasWritten implements Tx.
+func (a *attempt) HasWritten(table keys.Table) bool {
+	return a.tables[table] != nil || a.Buffer.HasWritten(table)
+}

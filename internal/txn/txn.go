@@ -126,6 +126,8 @@ type Tx interface {
 	Command() Command
 	// WrittenSince reports whether the key has a write that a command does not see, and that has not been rolled back. That is no read of the key.
 	WrittenSince(key keys.Key, command Command) bool
+	// HasWritten reports whether the attempt may have a write to a table.
+	HasWritten(table keys.Table) bool
 	// Padded comes before a Write whose value stands for so many bytes more, which every reader of the change feed must go through.
 	Padded(bytes int) error
 	// Updated says of the Write just before it, an Update, that it changed only some columns.

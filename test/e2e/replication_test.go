@@ -26,6 +26,7 @@ func TestReplication(t *testing.T) {
 			t.Run("Slots", func(t *testing.T) { testSlots(t, l) })
 			t.Run("Privileges", func(t *testing.T) { testReplicationPrivileges(t, l) })
 			t.Run("LateReader", func(t *testing.T) { testLateReaderSeesEachCommitsSchema(t, l) })
+			t.Run("Template", func(t *testing.T) { testTemplateHasItsPublications(t, l) })
 			t.Run("LargeCommit", func(t *testing.T) { testOldRowsOfALargeCommit(t, l) })
 		})
 	}
@@ -75,6 +76,7 @@ func testSlots(t *testing.T, l *lab.Lab) {
 	c.expect("t|t", "SELECT active, temporary FROM pg_replication_slots")
 	check(t, second.conn.Close(t.Context()))
 	eventually(t, "the temporary slot is gone", func() bool { return c.must("SELECT count(*) FROM pg_replication_slots") == "0" })
+	c.expect("ERROR 53400", "SELECT count(pg_create_logical_replication_slot('s' || i, 'pgoutput')) FROM generate_series(1, 65) i")
 }
 
 func testReplicationPrivileges(t *testing.T, l *lab.Lab) {
@@ -105,12 +107,23 @@ func testLateReaderSeesEachCommitsSchema(t *testing.T, l *lab.Lab) {
 		c.must("%s", step)
 	}
 	c.expect("ERROR 0A000", "ALTER TABLE rides ALTER n TYPE int USING 1; INSERT INTO rides VALUES (13, 1)")
+	c.expect("ERROR 0A000", "INSERT INTO rides VALUES (13, 1); ALTER TABLE rides DETACH PARTITION late")
+	c.expect("ERROR 0A000", "ALTER PUBLICATION trips DROP TABLE rides; INSERT INTO rides VALUES (13, 1); ALTER PUBLICATION trips ADD TABLE rides")
 	c.must("DROP TABLE rides")
 	check(t, s.start("trips", 0, "trips"))
 	s.expectChanges("I trips N(1|1)", "I trips N(11|1)")
 	s.expectChanges("U rides N(11|x|7)")
 	s.expectChanges("I rides N(12|y)")
 	s.expectChanges("T rides")
+}
+
+func testTemplateHasItsPublications(t *testing.T, l *lab.Lab) {
+	c := connect(t, l, "east")
+	c.must("CREATE DATABASE original")
+	original := connectTo(t, l, "east", "original")
+	original.must("CREATE SCHEMA s; CREATE TABLE s.t (a int); CREATE PUBLICATION few FOR TABLE s.t WHERE (a > 1); CREATE PUBLICATION whole FOR TABLES IN SCHEMA s")
+	c.must("CREATE DATABASE copied TEMPLATE original")
+	connectTo(t, l, "west", "copied").expect("few|s|t|{a}|(a > 1)\nwhole|s|t|{a}|", "TABLE pg_publication_tables")
 }
 
 func testOldRowsOfALargeCommit(t *testing.T, l *lab.Lab) {

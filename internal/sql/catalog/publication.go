@@ -13,13 +13,19 @@ type Publication struct {
 	Name    string
 	Owner   string
 	Actions Events
-	// AllTables and Schemas, by their OIDs, add to the tables that have a Membership.
-	AllTables bool     `json:",omitempty"`
-	Schemas   []uint32 `json:",omitempty"`
+	// AllTables and Schemas add to the tables that have a Membership.
+	AllTables bool        `json:",omitempty"`
+	Schemas   []SchemaOID `json:",omitempty"`
 	// ViaRoot sends the changes of a partition as those of its table.
 	ViaRoot bool   `json:",omitempty"`
 	Comment string `json:",omitempty"`
 }
+
+// SchemaOID is a schema's OID. Unlike any other, it stays the same in a copy of its database.
+type SchemaOID uint32
+
+// HasSchema reports whether the publication has all the tables of a schema.
+func (p *Publication) HasSchema(s *Schema) bool { return slices.Contains(p.Schemas, SchemaOID(s.OID)) }
 
 // PublicationKind is the Kind of a publication's Object.
 const PublicationKind = "publication"
@@ -126,7 +132,7 @@ func (c *Catalog) includes(p *Publication, t *Table) (whole Selection, has bool)
 	if p.Database != t.Database {
 		return whole, false
 	}
-	if schema := c.Database(t.Database).Schema(t.Schema); p.AllTables || schema != nil && slices.Contains(p.Schemas, schema.OID) {
+	if schema := c.Database(t.Database).Schema(t.Schema); p.AllTables || schema != nil && p.HasSchema(schema) {
 		return whole, true
 	}
 	if m := t.Membership(p); m != nil {
@@ -196,13 +202,19 @@ func (t *Table) PublishedLike(other *Table) bool {
 	return slices.EqualFunc(t.Columns, other.Columns, alike) && bytes.Equal(told(t), told(other))
 }
 
+// RoutedLike reports whether the same changes go to the same publications, with the same identity, under another of the table's definitions.
+func (t *Table) RoutedLike(other *Table) bool {
+	alike := func(a, b Outlet) bool {
+		return a.Publication == b.Publication && a.Actions == b.Actions && (a.Root == nil) == (b.Root == nil)
+	}
+	a, b := &t.Replication, &other.Replication
+	return a.Identity == b.Identity && t.IdentityIndex() == other.IdentityIndex() && slices.EqualFunc(a.Outlets, b.Outlets, alike)
+}
+
 // eachPublishedOID is the part of eachOID for publications.
 func (c *Catalog) eachPublishedOID(visit func(...*uint32)) {
 	for _, p := range c.Publications {
 		visit(&p.OID)
-		for i := range p.Schemas {
-			visit(&p.Schemas[i])
-		}
 	}
 	for _, t := range c.Tables {
 		r := &t.Replication

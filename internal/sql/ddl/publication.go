@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -130,8 +131,8 @@ func (c *Change) addToPublication(p *catalog.Publication, objects []*pg.Node) {
 		spec := n.GetPublicationObjSpec()
 		if spec.Pubtable == nil {
 			c.requireSuperuser("add or set schemas")
-			if s := c.publishedSchema(spec); !slices.Contains(p.Schemas, s.OID) {
-				p.Schemas, added[s.OID] = append(p.Schemas, s.OID), true
+			if s := c.publishedSchema(spec); !p.HasSchema(s) {
+				p.Schemas, added[s.OID] = append(p.Schemas, catalog.SchemaOID(s.OID)), true
 			} else if !added[s.OID] {
 				fail.With(duplicateObject, "schema %q is already member of publication %q", s.Name, p.Name)
 			}
@@ -166,10 +167,10 @@ func (c *Change) dropFromPublication(p *catalog.Publication, objects []*pg.Node)
 		spec := n.GetPublicationObjSpec()
 		if spec.Pubtable == nil {
 			s := c.publishedSchema(spec)
-			if !slices.Contains(p.Schemas, s.OID) {
+			if !p.HasSchema(s) {
 				fail.With(undefinedObject, "tables from schema %q are not part of the publication", s.Name)
 			}
-			p.Schemas = slices.DeleteFunc(p.Schemas, func(oid uint32) bool { return oid == s.OID })
+			p.Schemas = slices.DeleteFunc(p.Schemas, func(oid catalog.SchemaOID) bool { return uint32(oid) == s.OID })
 			continue
 		}
 		t := c.publishedTable(spec.Pubtable)
@@ -310,5 +311,27 @@ func (c *Change) setReplicaIdentity(t *catalog.Table, n *pg.ReplicaIdentityStmt)
 func requireNotInIdentityIndex(t *catalog.Table, ordinal int) {
 	if t.Replication.Identity == catalog.ByIndex && slices.Contains(t.IdentityColumns(), ordinal) {
 		fail.With(invalidTable, "column %q is in index used as replica identity", t.Columns[ordinal].Name)
+	}
+}
+
+// setOutlets refuses to change where a published table's changes go, once the transaction has made some. A commit is sent
+// by the definitions that it leaves, so those changes would go the new way.
+func (c *Change) setOutlets() {
+	c.Catalog.SetOutlets()
+	committed := c.run.Pending().Committed
+	if len(committed.Publications) == 0 {
+		return
+	}
+	wasPublished, before := map[uint32]bool{}, map[keys.Table]*catalog.Table{}
+	for _, t := range committed.Tables {
+		wasPublished[t.OID] = t.Published()
+	}
+	for _, t := range c.before.Catalog.Tables {
+		before[t.ID] = t
+	}
+	for _, t := range c.Catalog.Tables {
+		if old := before[t.ID]; old != nil && wasPublished[t.OID] && !t.RoutedLike(old) && c.run.Tx.HasWritten(t.ID) {
+			fail.With(pgerr.NotSupported, "cannot change how table %q is published in a transaction that has written to it; commit the writes first", t.Name)
+		}
 	}
 }

@@ -45,7 +45,7 @@ func (c *Change) begin() {
 func (c *Change) store() {
 	fail.If(c.run.TxErr) // A text whose compiling was interrupted may have passed for a broken one.
 	c.dropOrphans()
-	c.Catalog.SetOutlets()
+	c.setOutlets()
 	for _, t := range c.Catalog.Tables {
 		if t.Successor != nil && !t.SuccessorFollows() {
 			c.cancelSuccessor(t)

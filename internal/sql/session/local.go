@@ -130,6 +130,7 @@ func (noDatabase) Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool,
 
 func (noDatabase) Command() txn.Command                    { return txn.Present }
 func (noDatabase) WrittenSince(keys.Key, txn.Command) bool { return false }
+func (noDatabase) HasWritten(keys.Table) bool              { return false }
 
 func (noDatabase) WriteCounter(keys.Op, keys.Key, []byte) error { return errNoDatabase }
 func (noDatabase) MayCount() bool                               { return false }

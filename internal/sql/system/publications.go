@@ -1,8 +1,6 @@
 package system
 
 import (
-	"slices"
-
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -38,7 +36,7 @@ func publishedSchemaRows(db *inventory, emit func(row)) {
 	oid := uint32(types.FirstUserOID)
 	for _, p := range local(db, db.catalog.Publications) {
 		for _, s := range db.catalog.Database(p.Database).Schemas {
-			if slices.Contains(p.Schemas, s.OID) {
+			if p.HasSchema(s) {
 				emit(row{"oid": oid, "pnpubid": p.OID, "pnnspid": s.OID})
 				oid++
 			}

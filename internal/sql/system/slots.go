@@ -62,7 +62,6 @@ func slotFunctions() (all []plan.Native) {
 		replication.FindIdle(tx, args[0].Text()).Drop(tx)
 		r.frame.Slots[1] = void
 	}, []types.Type{name}, param("", types.Void))
-	drop.Set = false
 	all = append(all, drop, scalar("txid_current", types.Int8, readersID),
 		optional(onSlot("pg_create_logical_replication_slot", createSlot, []types.Type{name, name, flag, flag}, param("slot_name", name), param("lsn", lsn)), "false", "false"),
 		onSlot("pg_replication_slot_advance", advanceSlot, []types.Type{name, lsn}, param("slot_name", name), param("end_lsn", lsn)))
@@ -74,7 +73,7 @@ func slotFunctions() (all []plan.Native) {
 			n := onSlot("pg_logical_slot_"+verb+"_binary_changes", func(r reader, tx txn.Tx, given arguments) {
 				slotChanges(r, tx, given[:len(args)], verb == "get")
 			}, args, param("lsn", lsn), param("xid", types.OID), param("data", types.Bytea))
-			n.Strict, n.Writes = false, verb == "get"
+			n.Strict, n.Writes, n.Set = false, verb == "get", true
 			all = append(all, n)
 		}
 	}
@@ -97,7 +96,7 @@ func onSlot(name string, work func(reader, txn.Tx, arguments), args []types.Type
 			work(r, tx, args)
 		})
 	}, args, columns...)
-	n.Volatility, n.Writes = "volatile", true
+	n.Volatility, n.Writes, n.Set = "volatile", true, false
 	return n
 }
 
@@ -107,7 +106,7 @@ func createSlot(r reader, tx txn.Tx, args arguments) {
 	}
 	s := replication.Slot{Name: args[0].Text(), Database: r.schema.Database.OID}
 	s.Create(tx, args[1].Text())
-	r.frame.Return(args[0], s.Origin.Value())
+	r.frame.Slots[4], r.frame.Slots[5] = args[0], s.Origin.Value()
 }
 
 func (r reader) ownSlot(tx txn.Tx, name types.Value) *replication.Slot {
@@ -122,7 +121,7 @@ func advanceSlot(r reader, tx txn.Tx, args arguments) {
 		fail.With("55000", "cannot advance replication slot to %s, minimum is %s", to, s.Confirmed)
 	}
 	s.Advance(tx, to)
-	r.frame.Return(args[0], s.Confirmed.Value())
+	r.frame.Slots[2], r.frame.Slots[3] = args[0], s.Confirmed.Value()
 }
 
 func slotChanges(r reader, tx txn.Tx, args arguments, consume bool) {
