@@ -38,6 +38,12 @@ In the first run the gateway's process reached 780 MB and the adjudicator's 1.4 
 
 Beside fares at 3,000 a second on the same four cores, 1.5 million rows went into the fares' own table in 8.2 s. Of every third second, the worst had a p99 of 420 ms, against 90 to 130 ms without the load.
 
+A plain dump of 10 million rows went back in through `psql` in 263 s, of which the `COPY` took 50 and the online build of the primary key 213.
+
+`tidewater check --large` ran three times on nine nodes and those four cores, and saw no wrong answer of the database. The first run had a slip in the check itself, and the 5.3 s below. The second passed.
+The third (seed 317235320, `--faults kill-node,kill-site,cut-site`) failed on a request of 7.1 s. That was the check's reader of the change feed, at a node that had just restarted,
+and had eight seconds of large commits to fetch. It had begun before the fault that was blamed. Why it took so long was not found out.
+
 ## What we guessed wrong
 
 - That a copy could pass over the pieces of a stage that had ended, and ask again. Under steady loads each chunk had newer ones, and the copy never got beyond them.
