@@ -8,15 +8,15 @@ import (
 )
 
 // Making entries durable costs two syncs at every voter and some thirty messages, however many entries share them. So the
-// leader of a busy log keeps each entry for the next one or two, and writes and sends them together. This only schedules: to
+// leader of a busy log keeps each entry for the next, and writes and sends them together. This only schedules: to
 // all others, an entry that is kept is one that its adjudicator has yet to make. See journal/group-commit.md.
 
 const (
 	// The load is measured over loadPeriod, in bytes a second. A small commit has 100 to 150.
-	loadPeriod          = 100 * time.Millisecond
-	busyLoad, heavyLoad = 100 << 10, 10 << 20
-	// These are the least times between groups. An adjudicator appends every 4 ms, so they end with its second and third entry.
-	busyGap, heavyGap = 7 * time.Millisecond, 11 * time.Millisecond
+	loadPeriod = 100 * time.Millisecond
+	busyLoad   = 100 << 10
+	// busyGap is the least time between groups. An adjudicator appends every 4 ms, so a group ends with its second entry.
+	busyGap = 7 * time.Millisecond
 	// If no entry comes to end a group, the group leaves lastEntryWait after its gap.
 	lastEntryWait = 2 * time.Millisecond
 	// The gap is at most this share of the round trip that every commit takes anyway.
@@ -41,10 +41,7 @@ type groupCommit struct {
 
 // gapFor returns the least time between the groups of a log that takes so many bytes a second.
 func gapFor(load int, roundTrip time.Duration) time.Duration {
-	switch {
-	case load >= heavyLoad && roundTrip >= gapsInRoundTrip*heavyGap:
-		return heavyGap
-	case load >= busyLoad && roundTrip >= gapsInRoundTrip*busyGap:
+	if load >= busyLoad && roundTrip >= gapsInRoundTrip*busyGap {
 		return busyGap
 	}
 	return 0

@@ -57,7 +57,7 @@ func TestGroupsFollowTheLoad(t *testing.T) {
 	}{
 		"quiet":           {150, 70 * ms, false, 300, 0},
 		"busy":            {1500, 70 * ms, false, 150, 4 * ms},
-		"heavy":           {60_000, 70 * ms, false, 100, 8 * ms},
+		"heavy":           {60_000, 70 * ms, false, 150, 4 * ms},
 		"large commits":   {maxGroupBytes, 70 * ms, false, 300, 0},
 		"short links":     {60_000, 20 * ms, false, 300, 0},
 		"a line for rows": {60_000, 70 * ms, true, 300, 0},
@@ -74,7 +74,7 @@ func TestGroupsFollowTheLoad(t *testing.T) {
 
 func TestNoEntryIsLeftBehind(t *testing.T) {
 	for name, end := range map[string]func(*leader){
-		"the load ends": func(l *leader) { l.run(heavyGap, 0) },
+		"the load ends": func(l *leader) { l.run(busyGap, 0) },
 		"a seal":        func(l *leader) { l.Handle(l.board.Self, &Seal{Name: Name{Epoch: 3}, Revision: 1}) },
 		"a revision":    func(l *leader) { l.Handle(l.board.Self, l.epoch) },
 	} {
