@@ -26,6 +26,10 @@ type Batch interface {
 	Deliver() (pending int)
 }
 
+// A goroutine whose Deliver has returned BusyBatch or more must call that again within a few milliseconds, woken or not.
+// It is then woken for rows only when all have come, so that their requests leave in one message.
+const BusyBatch = 48
+
 // Call is an unnamed one-message transaction for Caller.StartCall.
 type Call struct {
 	// Arguments are the rest of the program. They last only for StartCall.
@@ -91,6 +95,12 @@ type batch struct {
 
 	mu      sync.Mutex
 	settled []*batchedCall
+	// trips counts those to the stores that are on their way. woken says that wake has been called since the last Deliver, and busy
+	// that this returned BusyBatch or more.
+	trips       int
+	woken, busy bool
+	// answered says that something other than rows is among the settled.
+	answered bool
 }
 
 // startedCalls is the event that brings a round's calls to the core.
@@ -152,6 +162,9 @@ func (b *batch) starting() *startedCalls {
 
 func (b *batch) Submit() {
 	if b.work = 0; b.started != nil {
+		b.mu.Lock()
+		b.trips += len(b.started.reads)
+		b.mu.Unlock()
 		b.g.env.Post(actor.Gateway, b.started)
 		b.started = nil
 	}
@@ -176,7 +189,7 @@ func (g *Gateway) submitStarted(m *startedCalls) {
 
 func (b *batch) Deliver() int {
 	b.mu.Lock()
-	b.delivering, b.settled = b.settled, b.delivering[:0]
+	b.delivering, b.settled, b.woken, b.answered = b.settled, b.delivering[:0], false, false
 	b.mu.Unlock()
 	for _, c := range b.delivering {
 		if c.session.advanceBatched() {
@@ -185,6 +198,9 @@ func (b *batch) Deliver() int {
 		}
 	}
 	clear(b.delivering)
+	b.mu.Lock()
+	b.busy = b.pending >= BusyBatch
+	b.unlockAndWake()
 	return b.pending
 }
 
@@ -193,10 +209,18 @@ func (*batchedCall) Park(context.Context) bool { panic("nobody waits for a call 
 func (c *batchedCall) Unpark() {
 	b := c.batch
 	b.mu.Lock()
-	b.settled = append(b.settled, c)
-	first := len(b.settled) == 1
+	if b.settled = append(b.settled, c); c.stage == fetching {
+		b.trips--
+	}
+	b.answered = b.answered || c.stage != fetching
+	b.unlockAndWake()
+}
+
+func (b *batch) unlockAndWake() {
+	due := !b.woken && len(b.settled) > 0 && (b.answered || b.trips == 0 || !b.busy)
+	b.woken = b.woken || due
 	b.mu.Unlock()
-	if first {
+	if due {
 		b.wake()
 	}
 }

@@ -210,3 +210,19 @@ func TestHeavyTemplateIsPlacedSoonAndStaysWhileItWouldBeRerun(t *testing.T) {
 		t.Error("it stays with a busy adjudicator, though its deltas could be applied")
 	}
 }
+
+func TestBusyBatchIsWokenOnceForAllRows(t *testing.T) {
+	wakes := 0
+	b := newCaller(t).g.NewBatch(func() { wakes++ }).(*batch)
+	for _, step := range []struct {
+		pending, trips int
+		stage          batchStage
+		wakes          int
+	}{{BusyBatch, 2, fetching, 0}, {BusyBatch, 1, fetching, 1}, {BusyBatch - 1, 2, fetching, 1}, {BusyBatch, 2, requested, 1}} {
+		b.settled, b.pending, b.trips, wakes = nil, step.pending, step.trips, 0
+		b.Deliver()
+		if (&batchedCall{batch: b, stage: step.stage}).Unpark(); wakes != step.wakes {
+			t.Errorf("%+v woke it %d times", step, wakes)
+		}
+	}
+}

@@ -38,6 +38,24 @@ func TestLoopSeesWhatWasAcknowledgedElsewhere(t *testing.T) {
 	}, withSQL)
 }
 
+// Only a question to the adjudicator shows that a site's frontier is not behind.
+func TestReadOfALoopAsksForAFreshSnapshot(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		central, west := s.connect(s.central), s.connect(s.west)
+		for i := 1; i <= 8; i++ {
+			for central.call(inspectCard, 1); central.waiting(); {
+				s.runFor(ms)
+			}
+			began := s.now
+			got := west.call(readInspections, 1).gets("").value()
+			s.expect(got == fmt.Sprint(i), "a read gives %d, not %s", i, got)
+			s.expect(s.now-began >= 110*ms, "it asks the adjudicator first")
+		}
+		s.expect(countersOf(s.west).Batched.Load() >= 4, "a batch makes the reads")
+	}, withSQL)
+}
+
 func TestLoopLeavesTheUnusualToTheSession(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {

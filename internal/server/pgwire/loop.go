@@ -15,7 +15,7 @@ import (
 const (
 	// With busyLoop calls on their way, a loop gets more than one request in a round, and stops waking for each.
 	// A round costs a message to the adjudicator and a trip to each store, however few share them. So with crowdedLoop it lasts twice as long.
-	busyLoop, crowdedLoop = 48, 256
+	busyLoop, crowdedLoop = txn.BusyBatch, 256
 	round                 = 2 * time.Millisecond
 	// Each loop in use has rounds of its own to pay for. So a node spreads its connections over one for each processorsPerLoop, and takes
 	// on more only when those have fullLoop each: with a distant site to wait for, so many can keep a loop half busy.
