@@ -60,6 +60,7 @@ They took 157 to 161 µs, and 6,000 to 102,000 tries were refused.
 
 ## What is left
 
+[Groups of entries](group-commit.md) and [attempts in the loop](attempts-in-the-loop.md) took up this list.
 This is the last run of series 2 with the new rule, in which 88% were calls.
 
 | stage | µs | what might mend it |

@@ -49,7 +49,7 @@ func connectionLimit() int {
 
 func checkFileLimit(connections int) error {
 	if limit := connectionLimit(); connections > limit {
-		return fmt.Errorf("this process needs %d connections but has files for %d; split the run with --part or --generators, or lower --connections",
+		return fmt.Errorf("this process needs %d connections but has files for %d; split the run with --part, or under bench with --generators, or lower --connections",
 			connections, limit)
 	}
 	return nil
