@@ -15,11 +15,8 @@ func init() {
 	addCast(clock, interval, Implicit, Immutable, func(v value) value { return types.NewInterval(types.Duration{Micros: v.Int()}) })
 	addCast(interval, clock, Assignment, Immutable, func(v value) value { return onTheClock(v.Interval().Micros) })
 
-	later := func(_ Env, t, by value) (value, error) {
-		return onTheClock(t.Int() + by.Interval().Micros%types.Day), nil
-	}
-	operators.add("+", clock, later, clock, interval)
-	operators.add("+", clock, swapped(later), interval, clock)
+	operators.add("+", clock, laterOnTheClock, clock, interval)
+	operators.add("+", clock, swapped(laterOnTheClock), interval, clock)
 	operators.add("-", clock, func(t, by value) value { return onTheClock(t.Int() - by.Interval().Micros%types.Day) }, clock, interval)
 	operators.add("-", interval, func(a, b value) value { return types.NewInterval(types.Duration{Micros: a.Int() - b.Int()}) }, clock, clock)
 	operators.add("+", local, atTime, date, clock)
@@ -41,6 +38,10 @@ func init() {
 func onTheClock(micros int64) value {
 	_, micros = types.SplitDays(micros)
 	return types.NewTimestamp(micros)
+}
+
+func laterOnTheClock(_ Env, t, by value) (value, error) {
+	return onTheClock(t.Int() + by.Interval().Micros%types.Day), nil
 }
 
 func timeOfDay(_ Env, v value) (value, error) {

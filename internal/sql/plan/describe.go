@@ -417,6 +417,8 @@ func (d describer) call(n *pg.FuncCall) phrase {
 		return atom("TRIM(", trimmed, " FROM ", arg(0), ")")
 	case trimmed != "":
 		return atom("TRIM(", trimmed, " ", arg(1), " FROM ", arg(0), ")")
+	case c.name == "overlaps":
+		return atom("((", arg(0), ", ", arg(1), ") OVERLAPS (", arg(2), ", ", arg(3), "))")
 	case c.name == "position":
 		return atom("POSITION((", arg(1), ") IN (", arg(0), "))")
 	}
