@@ -203,6 +203,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A pool's ping took the name that was meant for a payment](ping-takes-the-name.md) |
 | wrong answer | [A pipeline committed an INSERT that followed an error](pipeline-commits-after-error.md) |
 | wrong answer | [A prepared statement's literals followed a later time zone](prepared-literal-follows-the-zone.md) |
+| wrong answer | [After `COMMIT`, a procedure went by the settings with which it had been sent](procedure-kept-its-first-settings.md) |
 | wrong answer | [`gen_random_uuid()` gave the same value again and again](random-values-repeat-in-transaction.md) |
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
 | wrong answer | [In a `READ ONLY` transaction, a write in a function passed if it met no row, and no handler caught it otherwise](read-only-refuses-by-the-row.md) |
@@ -491,6 +492,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [After an upgrade, a table with `COLLATE` on a number in a check or an index took no writes](old-collate-of-a-number.md) |
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
+| promise | [`ALTER TABLE ONLY` could not drop a partitioned table's primary key](only-left-a-partitions-primary-key.md) |
 | promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |
 | promise | [`pg_restore --jobs` got 40001 for most tables, and left them empty](parallel-restore-leaves-tables-empty.md) |
 | promise | [Some passwords were accepted, and then could not log in](password-cannot-log-in.md) |

@@ -141,6 +141,9 @@ func (c *Change) alterWith(t *catalog.Table, partitions []*catalog.Table, cmd *p
 		old := catalog.Clone(t)
 		c.reconcile(old, t, c.alter(t, cmd))
 	}
+	if cmd.Subtype == pg.AlterTableType_AT_DropConstraint && cmd.Name == t.KeyName {
+		partitions = c.partitionsOf(t) // The copies of a primary key go with it in spite of ONLY.
+	}
 	for p := range paced(c, partitions) {
 		if own := commandFor(t, p, cmd); own != nil {
 			alter(p, own)

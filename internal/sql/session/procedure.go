@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
@@ -24,6 +25,8 @@ var (
 		"invalid transaction termination: tidewater.next_name names one transaction, and this statement would make several; send it without a name")
 	errProcedureNotLast = pgerr.New(pgerr.NotSupported,
 		"COMMIT or ROLLBACK in a DO or a CALL is not supported in a READ ONLY transaction, nor unless Sync directly follows its Execute")
+	errProcedureInLocalPath = pgerr.New(pgerr.NotSupported,
+		"COMMIT or ROLLBACK in a DO or a CALL is not supported after an earlier statement has set search_path for the transaction alone; set it for the session")
 )
 
 // whyNoPause returns nil if the running op may end its transaction.
@@ -35,8 +38,15 @@ func (r *runner) whyNoPause() error {
 		return errNamedProcedure
 	case r.openTx() != nil || !p.commit || p.replays || r.session.block != noBlock || r.op != &p.ops[len(p.ops)-1] || r.op.precedesSettings:
 		return errProcedureNotLast
+	case r.pathEndsWithTransaction(): // The statement would go on with the names that it has found in that path.
+		return errProcedureInLocalPath
 	}
 	return nil
+}
+
+func (r *runner) pathEndsWithTransaction() bool {
+	local := func(o override) bool { return o.Name == "search_path" && o.Extent == exec.UntilCommit }
+	return r.session.settings.identity.scope.SearchPath != r.session.ifCommit.identity.scope.SearchPath || slices.ContainsFunc(r.overrides, local)
 }
 
 // runProcedure runs a plan that MayPause, and ends the op's records.
@@ -100,6 +110,7 @@ func (s *Session) beginNextTransaction(committed bool) {
 	p := &s.program
 	p.ops = append(p.ops[:0], p.ops[len(p.ops)-1])
 	p.ops[0].expect, p.ops[0].index = 0, 0
+	p.ops[0].settings, p.ops[0].identity = s.settings, s.identityFor(nil)
 	p.now, s.continues = max(s.db.TimeOfDay(), p.now+1), false
 	p.drawSeed(s.engine.env)
 	s.chooseCounting(false)

@@ -1,8 +1,11 @@
 package sqltest
 
 import (
+	"strings"
 	"sync"
 	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 func TestEachTransactionOfAProcedureCountsOnce(t *testing.T) {
@@ -52,4 +55,28 @@ func TestPreparedCallEndsTransactions(t *testing.T) {
 		}
 	}
 	c.gives("SELECT count(*) FROM t", "| 9 |")
+}
+
+func TestProcedureEndsTheSettingsOfItsPipelineWithTheirTransaction(t *testing.T) {
+	s := newServer(t)
+	for _, k := range []struct{ before, ending, want string }{
+		{"SELECT set_config('timezone', 'Asia/Tokyo', true)", "COMMIT", "UTC 0"},
+		{"SET timezone = 'Asia/Tokyo'", "ROLLBACK", "UTC 0"},
+		{"SET timezone = 'Asia/Tokyo'", "COMMIT", "Asia/Tokyo 9"},
+		{"DO $$ BEGIN SET timezone = 'Asia/Tokyo'; END $$", "COMMIT", "Asia/Tokyo 9"},
+		{"DO $$ BEGIN SET LOCAL timezone = 'Asia/Tokyo'; END $$", "COMMIT", "UTC 0"},
+		{"SET search_path = public", "COMMIT", "UTC 0"},
+		{"SELECT set_config('search_path', 'public', true)", "COMMIT", "0A000"},
+		{"DO $$ BEGIN SET LOCAL search_path = public; END $$", "COMMIT", "0A000"},
+	} {
+		c, pipeline := s.connect("tidewater", "tidewater"), new(pgconn.Batch)
+		c.must("DROP TABLE IF EXISTS seen; CREATE TABLE seen (s text)")
+		pipeline.ExecParams(k.before, nil, nil, nil, nil)
+		pipeline.ExecParams("DO $$ BEGIN "+k.ending+"; INSERT INTO seen VALUES (current_setting('timezone') || ' ' || extract(hour FROM to_timestamp(0))); END $$", nil, nil, nil, nil)
+		if _, err := c.conn.ExecBatch(t.Context(), pipeline).ReadAll(); err == nil {
+			c.gives("SELECT s FROM seen -- after "+k.before, "| "+k.want+" |")
+		} else if !strings.Contains(err.Error(), k.want) {
+			t.Errorf("after %s: got %v, want %s", k.before, err, k.want)
+		}
+	}
 }
