@@ -29,6 +29,7 @@ On four cores of a busy machine, which three nodes, the load and the reader shar
 | --- | --- |
 | encoding a commit of three rows (`BenchmarkPayment`) | 1.15, 1.18 and 1.49 µs |
 | one reader catching up on 494,689 commits of `peak`, of 336 bytes each on the wire, with no other load | 439,000, 542,000 and 580,000 commits a second |
+| two commits of a million rows, one with old rows, 512 MB on the wire | 2.9 s; the node grew from 412 to 721 MB |
 | beside 15,000 commits a second, from a commit's timestamp to a reader at east, by clocks that differ by up to 40 ms | p50 70 ms, p99 93 ms, at most 148 ms |
 
 That run held its rate. One of its targets was missed, reads at central by 1.1 ms, and it was not repeated without the reader. No reader has run beside 150,000 commits a second.
@@ -38,3 +39,4 @@ That run held its rate. One of its targets was missed, reads at central by 1.1 m
 - Each change first had the position of its commit, less the changes still to come. Debezium resumes after the first change that has the position which it stored, so a large commit
   that reached back over a small one could have lost its first rows. Hence the stripes in `sql/replication/positions.go`. Two large commits can still overlap. That was found by reading: Debezium itself has not been run.
 - A test of a lost slot wrote far more than `history_mib` and waited for a minute in vain. Logs are also kept until the stores have flushed them, so the retention is a lower bound.
+- A planted bug that gave the tables that log old rows their deltas back passed 243 seeds, and a script. It is no bug: whoever overwrites the row first logs the same old value, and so writes the same key, which is a conflict.

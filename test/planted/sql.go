@@ -24,9 +24,6 @@ func init() {
 		{name: "new-bound-misses-later-rows", edits: []edit{
 			{"sql/plan/partitionwrite.go", "exec.Survey{Table: t.ID, Watches: []exec.Watch{test.Watch()}}", "exec.Survey{Table: t.ID}"},
 		}},
-		{name: "old-row-is-from-before-a-delta", edits: []edit{
-			{"sql/plan/commutative.go", " || w.Table.LogsOldRows()", ""},
-		}},
 		{name: "update-hides-its-last-column", edits: []edit{
 			{"sql/types/mask.go", "!Identical(f.in(was), f.in(is)) {", "i < len(c.fields)-1 && !Identical(f.in(was), f.in(is)) {"},
 		}},
