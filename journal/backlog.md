@@ -6,7 +6,7 @@ At 40,000 a second, losing the adjudicator cost 410 to 500 ms, where the simulat
 
 ## Where the time goes
 
-Nine or twelve real nodes on four busy cores, at 2,000 to 6,000 a second, before these changes. [The runs](runs/faults.md) at higher rates gave no timeline.
+Nine or twelve real nodes on four busy cores, at 2,000 to 6,000 a second, before these changes. [Our runs of that code](runs/faults.md) at higher rates gave no timeline.
 
 | stretch | ms | |
 | --- | --- | --- |
@@ -32,6 +32,9 @@ So a gate's 300 ms leave about 50 for noticing, and nothing for a backlog. From 
 | a turn reads 1,024 of the gateways' records, copies go oldest first, and other mail passes the rest | **not measured** |
 | room stays while the backlog shrinks | **not measured** |
 | the clients' loop sends refusals itself | under a surge, 28,800 commits a second against 23,500, once each. Most of a refusal is now its socket |
+
+All together, at 40,000 a second on 32 cores, once each: a killed or paused adjudicator was given up after 43 ms, the epoch began at 129 and 143, and the longest waits were **358 and 352**. Room stayed whole, and no turn took over 46 ms.
+So 210 to 230 ms still follow the epoch's start, against 150 to 160 at low rates. We take the difference for the 8,000 requests that were carried over, and their 700 misses. That is where to go on.
 
 With the new timeout, ten minutes on four cores that were also compiling had no false alarm. Once both voters were overdue within 40 ms of each other, so there is little to spare.
 

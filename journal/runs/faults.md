@@ -10,6 +10,8 @@ Every trial is in [data/faults](../../bench/data/faults). Waits are in ms.
 
 | run | commit | result |
 | --- | --- | --- |
+| three cases once, at 40,000, twelve nodes on 32 cores | ceff13a8 | The host was somewhat busy, and p99 was 28 to 119 above the floor before each part. **2 missed**: the adjudicator killed 358, paused 352. All clients' limits were met: 681 and 1,721 waited over 300, none over 477, and p99 was on target after 1 s. Home: 719, and 1,421 for its own, but all clients were on target only after **5 s**. Going home 284 |
+| four cases at 80,000, on the same | ceff13a8 | The host was overrun, and no trial had ended after 55 s |
 | [each role once](../../bench/data/faults/each-role-once-at-3000.txt), at 3,000, twelve nodes on four busy cores | 3c229fab | **2 of 31 lines met**, mostly since p99 was off target before the fault too. Longest waits: the adjudicator killed 309, paused 376, slow 256 to 426; a store or a voter lost 147 to 163, and 207 to 314 for its own clients; home 743, and 1,416 for its own; going home 342. While a store stuttered, disks in all sites, which were one shared disk, were found slow, and **waits reached 5,107** |
 | no fault for 10 minutes, at 500, nine nodes on four cores that were also compiling | just before 3c229fab | **8 missed**: seven changes of role within 3 s, which followed slow syncs of the shared disk. None for late beats |
 | three cases once, at 2,000, nine nodes | 77455aef, then 855ea232 | the adjudicator paused 344, then 390; killed 425, then 325; home 773, then 694. The timeouts, of 75 to 120, made most of the difference |

@@ -25,6 +25,7 @@ Surges of 12 s, whose clients drop what is refused, once each. The small labs ha
 | --- | --- | --- | --- | --- |
 | twelve nodes, quiet | about `a6986c59` | 70,000, 150,000 | 131,800 | 1 s |
 | the same | the same | 70,000, 300,000 | 106,300 | **not in 8 s** |
+| the same, on a busier host | `ceff13a8` | 70,000, 300,000 | **91,500** | **not in 8 s** |
 | small | about `734e07ef` | 12,000, 60,000 | 23,500 | 5 s |
 | the same | with [refusals in the loop](../backlog.md) | the same | 28,800 | **7 s** |
 | the same | `3c229fab` | 15,000, 45,000 | 23,400 | 1 s |
