@@ -111,7 +111,6 @@ func (s *session) sendStage(call *submitCall, epoch cluster.EpochNumber) error {
 		s.began, s.took, call.sentAt = s.began+took, s.took+took, began+took
 	}(s.g.env.Now())
 	for _, table := range s.overflowedTables() {
-		st.link.Tables = append(st.link.Tables, staged.Table{ID: table, Changed: keys.NoColumns})
 		if err := s.eachOverflowed(table, st.add); err != nil {
 			return err
 		}
@@ -129,9 +128,7 @@ func (st *stage) add(w keys.Write) error {
 	if large || st.piece.Len() >= sizes.PieceBytes || !st.piece.Takes(w.Key) {
 		st.endPiece()
 	}
-	if table := &st.link.Tables[len(st.link.Tables)-1]; w.Op == keys.Update || w.Op == keys.Delete {
-		table.Changed = table.Changed.Union(w.Changed)
-	}
+	st.noteTable(&w)
 	if !large {
 		st.piece.Add(w)
 		return st.sendIfFull()
@@ -146,6 +143,19 @@ func (st *stage) add(w keys.Write) error {
 	st.piece.AddFragmented(w, first, st.link.Pieces)
 	st.endPiece()
 	return nil
+}
+
+// noteTable lists a write's table in the link. One whose writes have all been taken back is left out.
+func (st *stage) noteTable(w *keys.Write) {
+	if w.Op == 0 {
+		return
+	}
+	if n := len(st.link.Tables); n == 0 || st.link.Tables[n-1].ID != w.Key.Table() {
+		st.link.Tables = append(st.link.Tables, staged.Table{ID: w.Key.Table(), Changed: keys.NoColumns})
+	}
+	if table := &st.link.Tables[len(st.link.Tables)-1]; w.Op != keys.Insert {
+		table.Changed = table.Changed.Union(w.Changed)
+	}
 }
 
 func (st *stage) endPiece() {

@@ -243,3 +243,26 @@ func TestLoadConflictsOnlyWithDeletionsOfParents(t *testing.T) {
 		}
 	}
 }
+
+func TestFeedLeavesOutACommitWhosePiecesWriteNothing(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		c := s.connect(s.east)
+		c.run("CREATE TABLE batch (id int PRIMARY KEY)")
+		s.east.process.cores.Gateway.Sizes.WholeWrites = 0
+		after := s.east.process.frontier // The script's own tables were filled before this.
+		c.run("BEGIN; NOTIFY news; INSERT INTO batch VALUES (1); DELETE FROM batch WHERE id = 1; COMMIT")
+		shown := -1
+		s.east.process.spawn(func(c *client) {
+			c.ask(func(_ *operation, tx txn.Tx) error {
+				commits, err := tx.Changes(after, 10)
+				if err == nil {
+					shown = len(commits)
+				}
+				return err
+			})
+		})
+		s.within(5*time.Second, "the feed is read", func() bool { return shown >= 0 })
+		s.expect(s.piecesAccepted() > 0 && shown == 0, "the feed shows %d commits, after %d pieces", shown, s.piecesAccepted())
+	}, withSQL)
+}

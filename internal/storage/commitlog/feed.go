@@ -320,12 +320,13 @@ func (s *subscription) add(c *Commit) {
 
 // shows returns what the answer is to have of a commit's writes.
 func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
+	link := staged.LinkIn(writes)
 	switch role := staged.RoleOf(writes); {
 	case role == staged.Stages && m.Only == keys.PieceTable && staged.IDOf(writes[0].Key) == m.Stage:
 		return writes
 	case role == staged.Stages, role == staged.Abandons:
 		return nil
-	case m.Only == AllTables, m.Only == 0 && role == staged.Links:
+	case m.Only == AllTables, m.Only == 0 && link != nil && len(link.Tables) > 0:
 		return writes
 	}
 	for _, w := range writes {
@@ -335,7 +336,7 @@ func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
 			shown = append(shown, w)
 		}
 	}
-	if link := staged.LinkIn(writes); link != nil && link.Writes(m.Only, m.Only) {
+	if link != nil && link.Writes(m.Only, m.Only) {
 		shown = append(shown, writes[len(writes)-1])
 	}
 	return shown
