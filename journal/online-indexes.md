@@ -119,6 +119,9 @@ Only the first and the last two were timed by themselves. These are single runs 
 In the second run beside `peak`, east's p99 rose from 90 ms to between 176 and 246: held, but not on target. The window allows 50 ms of queueing, and the target only 40.
 While other programs stalled the disk for seconds, 5 million rows took 34 s, and 101 s beside a unique build that had no filters yet.
 
+**The target of a million a second was missed.** On 32 cores, with nine nodes and `peak` at 50,000, an index on 18 million rows had not finished when each of three runs was cut off, about 40 s into it.
+So it did under 450,000 a second, and we know neither its rate nor the fares' waits. The host was short of processors. Loading those rows with no fares took 14 to 15 µs each, at 500,000 to 583,000 a second.
+
 **Wrong guesses.** We expected pieces to speed up a restore too (`trials/restore-in-pieces`). 9 million rows took 36 s and 54 s of CPU, against 19 and 39 s in whole commits of 4,096, since stores write staged rows twice.
 Nine nodes on four cores restored them whole in 25 s, so we left it. We also overlooked that sweeps rewrote pieces which were about to be moved, for two fifths of all merging.
 
