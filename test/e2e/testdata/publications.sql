@@ -46,6 +46,8 @@ SELECT pg_drop_replication_slot('missing')
 SELECT slot_name FROM pg_replication_slot_advance('s', '0/1')
 SELECT slot_name, plugin, slot_type, temporary, active, wal_status, pg_wal_lsn_diff(pg_current_wal_lsn(), confirmed_flush_lsn) >= 0 FROM pg_replication_slots
 SELECT '16/b374d848'::pg_lsn, '1/0'::pg_lsn - '2/1'::pg_lsn, 'F/0'::pg_lsn < '10/0', pg_last_wal_receive_lsn(), current_setting('wal_level')
+SELECT '0/10'::pg_lsn + 1.5, 1e3 + '0/1'::pg_lsn, '1/0'::pg_lsn - 0.5, '0/0'::pg_lsn - 0.2
+SELECT '0/1'::pg_lsn - 2
 SELECT '1/'::pg_lsn
 INSERT INTO kinds VALUES (1, 2.5, 'tëxt', 'ab', '\x00ff', '{"a": 1}', '{1,NULL}', '2024-02-29', '2024-02-29 01:02:03+05', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', 0.1, 'cross')
 INSERT INTO kinds (id) VALUES (2); INSERT INTO keyless VALUES (1, 'a'); INSERT INTO coded VALUES (1, 10, 'hush', NULL); INSERT INTO office.notes VALUES (1)
