@@ -38,20 +38,21 @@ All are on one machine of 32 virtual cores (Zen 3), with the generator. *Waited*
 | 50,000 | 1 million | 595, with the run below | 50,015 | 159 | held; p50 20 and p99 51 |
 | 150,000 | 6 million | 595, 864, 266 | 56,966, timed out, 73,996 | 245, 202 | not held. Refusals still woke the sessions |
 | 150,000, with refusals in the loop | 6 million | 1 | 147,221 | 119 | **not held**: 90,000 tries a second were refused |
+| 150,000 at `c3cf61fb`, which does not refuse clients that retry | 6 million | 6 | 147,092 | 122 | **not held**: p50 48 and p99 475. It worked off the cold start, ran for 15 s with a whole p99 of 121 to 205 ms, and then slipped |
 | 100,000, then 150,000 for 30 s, then 100,000 | 60 million | 42 | 120,316 of 124,960 | 138 | **not held**; 2,342 requests failed. The audit passed |
 
 An earlier series met a host that gave half of the time asked for. It held nothing, not even 50,000 a second, and took 131 µs at 100,000.
 
 At full size, loading takes 104 s, the audit 37 s, a node at most 5.2 GB, and all disks 26 GB. In the ten seconds at 100,000 a second, east's p99 was 42 to 93 ms above the floor from the third on.
 
-**A cold start tips it over.** Each connection's first request of each kind goes through its session, so the first six seconds commit 101,000 to 124,000. Admission control then sheds, the clients send all that is refused again,
+**Before `c3cf61fb`, a cold start tipped it over.** Each connection's first request of each kind goes through its session, so the first six seconds commit 101,000 to 124,000. Admission control then sheds, the clients send all that is refused again,
 and the backlog never drains, with nine cores idle. Nor did it drain in 30 s at 100,000.
 
 ## What is left
 
 At 100,000 a second, on a busy host, in µs: clients' sockets 22, the loop 18, messages and the courier 24, the adjudicator and its heirs 14, the scheduler 11, six copies 10, reads of stores 5, syncs and voters 8, and the rest 19. The aim of 45 is far off.
 
-- Share what a connection has learnt with the node's others, and stop shedding when all who are refused come back.
+- Share what a connection has learnt with the node's others.
 - Send simple transactions as calls while the adjudicator has room. That spares their reads and trips, but moves them to the one node that does not grow with the cluster.
 - Scans of one bucket, and sequences, could be served in the loop too.
 - The filter of absent keys is dropped when it can grow no more, and every fare then misses. No run was long enough to meet that.
