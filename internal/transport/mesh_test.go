@@ -26,8 +26,8 @@ func testTLS() *tls.Config {
 	return &tls.Config{Certificates: server.TLS.Certificates, InsecureSkipVerify: true, MinVersion: tls.VersionTLS13}
 }
 
-// startMesh adds a member to the epoch, which must not be in use yet.
-func startMesh(t *testing.T, epoch *cluster.Epoch, self cluster.Member, opts Options) *Mesh {
+// addMember adds a member to the epoch. A running mesh reads its epoch, so start the meshes only after the last member is added.
+func addMember(t *testing.T, epoch *cluster.Epoch, self cluster.Member, opts Options) (start func() *Mesh) {
 	var listener net.Listener
 	for err := error(nil); opts.Port == nil; {
 		if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
@@ -50,9 +50,11 @@ func startMesh(t *testing.T, epoch *cluster.Epoch, self cluster.Member, opts Opt
 	}
 	own := cluster.Peer{Process: opts.Board.Self, Status: new(cluster.Status)}
 	opts.Board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{own}})
-	m := NewMesh(opts, listen.Guarded(listener, 10))
-	t.Cleanup(m.Close)
-	return m
+	return func() *Mesh {
+		m := NewMesh(opts, listen.Guarded(listener, 10))
+		t.Cleanup(m.Close)
+		return m
+	}
 }
 
 // Large frames move a connection from the reactor to its goroutine and back, and from the senders to theirs.
@@ -72,8 +74,10 @@ func TestMeshDeliversAllSizesInOrder(t *testing.T) {
 						opts.Reactor, _ = reactor.New(func() {}, func() {})
 						t.Cleanup(opts.Reactor.Close)
 					}
-					startMesh(t, epoch, cluster.Member{ID: receiver, Site: site}, opts)
-					from := startMesh(t, epoch, cluster.Member{ID: sender, Site: "east"}, opts)
+					startReceiver := addMember(t, epoch, cluster.Member{ID: receiver, Site: site}, opts)
+					startSender := addMember(t, epoch, cluster.Member{ID: sender, Site: "east"}, opts)
+					startReceiver()
+					from := startSender()
 					var batch Batch
 					for sent, next := uint64(0), uint64(0); sent < count; {
 						batch.Add(from, receiver, actor.Gateway, &Packet{Seq: sent, Data: payload(sent)})
