@@ -397,6 +397,8 @@ func (r *runner) resume() outcome {
 		call.ticket.Unblock() // Run has counted it too.
 	}
 	o := r.afterFate(call)
-	r.endSubmission(o)
+	if o.kind != due { // That one is to be sent again.
+		r.endSubmission(o)
+	}
 	return o
 }

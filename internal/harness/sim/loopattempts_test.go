@@ -130,3 +130,22 @@ func TestAttemptOfALoopWaitsForALock(t *testing.T) {
 	t.Parallel()
 	waitForALockByShortcut(t, func(s *stage, waiter *terminal) { s.inLoop(waiter, inspectCard, 2) }, withSQL)
 }
+
+// An adjudicator that is not home sends back a request that meets a lock. The session must send home all that the loop had sent.
+func TestAttemptOfALoopIsSentHomeWhole(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		holder, waiter := s.connect(s.west), s.connect(s.east)
+		for card := range 4 {
+			s.inLoop(waiter, inspectCard, 7)
+			holder.run("BEGIN; SELECT 1 FROM cards WHERE id = %d FOR UPDATE", card)
+			s.runFor(300 * ms)
+			waiter.call(inspectCard, card)
+			s.runFor(500 * ms)
+			holder.run("COMMIT")
+			waiter.gets("")
+			got := holder.run("SELECT inspections FROM cards WHERE id = %d", card)
+			s.expect(got == "1", "card %d has been inspected once, and not %s times", card, got)
+		}
+	}, withSQL, spread)
+}
