@@ -58,5 +58,6 @@ and had eight seconds of large commits to fetch. It had begun before the fault t
 - The change feed shows its rows by table, bucket and key, and not in the order in which they were written.
 - Under `spread` a large commit has lost its preload, so its bytes delay others on one more hop.
 - For a minute or so, a node's disk holds about five times the commit: in the log, as pieces and as rows, and while those are merged.
-- A store needs a piece to read any row near that piece's. If different pieces of one bucket rot in all three sites before they are moved, no store can give those rows, although each piece survives somewhere.
+- A store needs a piece to read any row near that piece's. So it [fetches a bad piece](bugs/bad-pieces-block-repair.md) from another store. To merge chunks that each lack one link was thought of,
+  and would bring back a row whose tombstone has expired at one of their stores.
 - Reads are not staged. A transaction's own request may still have 262,144 keys that it has only read.

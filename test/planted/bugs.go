@@ -446,7 +446,10 @@ var bugs = []bug{
 		{"txn/survey.go", "v.follow(s.withoutUsedFills(watches))", "v.follow(watches)"},
 	}, ""},
 	{"half-a-large-commit-shows", []edit{
-		{"storage/store/store.go", "withLinks(snapshot, p.staging)", "withLinks(snapshot, nil)"},
+		{"storage/store/store.go", "withLinks(snapshot, p.staging,", "withLinks(snapshot, nil,"},
+	}, ""},
+	{"bad-piece-gets-no-patch", []edit{
+		{"storage/store/overlay.go", "ps, l.complete}", "ps, keys.Set{}}"},
 	}, ""},
 	{"read-passes-an-unwritten-link", []edit{
 		{"storage/store/links.go", "l != nil && l.Writes(first, last)", "l != nil && false"},

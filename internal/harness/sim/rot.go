@@ -40,18 +40,10 @@ func badBlocks(w *world, target []*machine, lasts time.Duration) func() {
 func (m *machine) rot(share float64) {
 	for _, row := range m.disk.engine.newest() {
 		key := keys.Key(row.key)
-		if key.Table() != 0 && key.Table() != ^keys.Table(0) && siteThatMayLose(key) == m.site && m.chance(share) {
+		if key.Table() != 0 && key.Table() != ^keys.Table(0) && int(wire.Checksum(key))%len(siteNames) == m.site && m.chance(share) {
 			m.disk.engine.rot(key)
 		}
 	}
-}
-
-// siteThatMayLose leaves each row readable in some site. A store needs a piece to read any row near that piece's, so all pieces rot in the same site.
-func siteThatMayLose(key keys.Key) int {
-	if key.Table() == keys.PieceTable {
-		return 0
-	}
-	return int(wire.Checksum(key)) % len(siteNames)
 }
 
 // outvote tells a process that its table of rows is wrong, and so are its unreadable rows. Those are the ones that it may lose.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -61,6 +62,7 @@ func NewCopier(env actor.Env, board *cluster.Board, store *Store) *Copier {
 // Flush starts copies and asks for chunks. It must be called after every change of the held buckets.
 // It returns how long it can go without being called again.
 func (c *Copier) Flush() time.Duration {
+	c.askForPatches()
 	if c.begin(); len(c.active) == 0 {
 		c.budget = copyBudget{}
 		return copyPace
@@ -270,13 +272,17 @@ func (s *Store) prepareChunks() {
 	})
 }
 
-// sendChunk answers from the newest layer that has been written.
-func (s *Store) sendChunk(c askedChunk) {
+// newestBase has all layers that have been written.
+func (s *Store) newestBase() *base {
 	newest := len(s.layers) - 1
 	for s.layers[newest].base == nil {
 		newest--
 	}
-	b := s.layers[newest].base
+	return s.layers[newest].base
+}
+
+func (s *Store) sendChunk(c askedChunk) {
+	b := s.newestBase()
 	if !b.complete.Has(c.bucket) || b.at < c.atLeast {
 		s.refuseChunk(c, NotHere)
 		return
@@ -295,7 +301,7 @@ func (s *Store) sendChunk(c askedChunk) {
 }
 
 // readChunk returns the rows before any damage that it meets. Those may be bad in every other store.
-// It leaves out dropped tables, since the store that gets them would not know to delete them.
+// It leaves out dropped tables, since the store that gets them would not know to delete them. It has the writes of linked pieces in place of those.
 func readChunk(b *base, bucket keys.Bucket, from []byte, size int) (*copyReply, error) {
 	reply := &copyReply{at: b.at}
 	_, end := bucketBounds(bucket)
@@ -303,26 +309,35 @@ func readChunk(b *base, bucket keys.Bucket, from []byte, size int) (*copyReply, 
 	if err != nil {
 		return reply, err
 	}
-	var copies recent.Arena
-	var live keys.Table
-	for reply.more = it.First(); reply.more && copies.Size() < size; {
-		if key := keys.Key(it.Key()); len(key) >= keys.HeaderLen && key.Table() != live {
-			if live = key.Table(); isQueued(b, live) {
-				it.SetBounds(partitionKey(bucket, live+1, nil), end)
-				reply.more = it.First()
+	parts := b.staging.withoutPieces(bucket, Range{from, end})
+	seek := func(from keys.Key) bool {
+		for ; len(parts) > 0 && it.Error() == nil; parts = parts[1:] {
+			if bytes.Compare(parts[0].From, from) < 0 {
+				parts[0].From = from
+			}
+			if parts[0].Empty() {
 				continue
 			}
+			if it.SetBounds(parts[0].From, parts[0].To); it.First() {
+				return true
+			}
 		}
-		if key := keys.Key(it.Key()); isPiece(key) && b.staging.hasLinked(staged.IDOf(key)) {
-			it.SetBounds(keys.PrefixEnd(staged.IDOf(key).Prefix(bucket)), end) // The chunks have their writes instead.
-			reply.more = it.First()
-			continue
+		return false
+	}
+	var copies recent.Arena
+	var live keys.Table
+	for reply.more = seek(from); reply.more && copies.Size() < size; {
+		if key := keys.Key(it.Key()); len(key) >= keys.HeaderLen && key.Table() != live {
+			if live = key.Table(); isQueued(b, live) {
+				reply.more = seek(partitionKey(bucket, live+1, nil))
+				continue
+			}
 		}
 		row := parseRow(copies.Copy(it.Key()), copies.Copy(it.Value()))
 		if it.Error() != nil {
 			break
 		}
-		reply.rows, reply.more = append(reply.rows, row), it.Next()
+		reply.rows, reply.more = append(reply.rows, row), it.Next() || seek(parts[0].To)
 	}
 	if err = it.Close(); err != nil {
 		reply.more = len(reply.rows) > 0

@@ -137,6 +137,7 @@ func (s *Store) exchange() {
 		}
 		s.replacement = nil
 		s.writer.reset()
+		s.patches.forget()
 		snapshot = s.writer.engine.Snapshot()
 		if p, err = readCheckpoint(snapshot); err != nil {
 			return errors.Join(err, snapshot.Close())

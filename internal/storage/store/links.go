@@ -32,12 +32,13 @@ const (
 type link struct {
 	staged.Link
 	at clock.Timestamp
-	// complete is the buckets that the store had then. Of the others it may have only some pieces, and their copies bring the rest as rows.
+	// complete is the buckets that the store has had since then. Of the others it may have only some pieces, and their copies bring the rest as rows.
 	complete keys.Set
 	// filter is kept only in memory.
 	filter linkFilter
-	// next is the first bucket that this process has yet to move.
-	next int
+	// next is the first bucket that this process has yet to move. resume, if not nil, is the key from which pieces of it are left.
+	next   int
+	resume []byte
 }
 
 func (l *link) fragmentsIn(stored Snapshot) staged.Fragments {
@@ -87,8 +88,17 @@ func (g *staging) frozen() *staging {
 	return new(copyOf(g))
 }
 
-func (g *staging) hasLinked(id staged.ID) bool {
-	return g != nil && slices.ContainsFunc(g.links, func(l link) bool { return l.ID == id })
+// withoutPieces returns, in order, the parts of a range in one bucket that lie around the pieces of links.
+func (g *staging) withoutPieces(bucket keys.Bucket, r Range) (parts []Range) {
+	links := copyOf(g).links
+	slices.SortFunc(links, func(a, b link) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	for _, l := range links {
+		prefix := l.ID.Prefix(bucket)
+		if end := keys.PrefixEnd(prefix); bytes.Compare(r.From, end) < 0 {
+			parts, r.From = append(parts, Range{r.From, prefix}), end
+		}
+	}
+	return append(parts, r)
 }
 
 func (g *staging) notePiece(key keys.Key) {
@@ -100,6 +110,9 @@ func (g *staging) notePiece(key keys.Key) {
 func (g *staging) follow(batch Batch, l *layer, p *checkpoint, filter linkFilter) {
 	if l.link != nil {
 		g.links = append(g.links, link{Link: l.link.Link, at: l.link.at, complete: p.complete, filter: filter})
+	}
+	for i := range g.links {
+		g.links[i].complete = g.links[i].complete.Intersect(p.complete)
 	}
 	// The rows of a dropped table are discarded only once, so none may be moved there afterwards.
 	for i := 0; i < len(g.links) && len(l.dropped) > 0; i++ {
@@ -271,7 +284,7 @@ func (w *writer) moveOldest(limit int, running time.Duration) (left int, _ error
 	return m.left, m.batch.Commit()
 }
 
-// mover is one step of moving a link. Its batch deletes the pieces whose writes it has, so no snapshot has both or neither.
+// mover is one step of moving a link. A bucket's pieces are all deleted with the move of the last, so a store that has one can give any as a patch.
 type mover struct {
 	*writer
 	link
@@ -302,20 +315,22 @@ func (m *mover) step(snapshot Snapshot) (err error) {
 func (m *mover) moveBucket(bucket keys.Bucket) error {
 	first, _ := bucketBounds(bucket)
 	prefix, start := m.ID.Prefix(bucket), m.ID.PieceKey(first)
+	if m.resume != nil {
+		start = m.resume
+	}
 	m.pieces.SetBounds(start, keys.PrefixEnd(prefix))
-	var end []byte
 	ok := m.pieces.First()
 	for ; ok && m.left > 0; ok = m.pieces.Next() {
 		if err := m.movePiece(pieceAt(m.pieces)); err != nil {
 			return err
 		}
-		end = successor(m.pieces.Key())
+		m.resume = successor(m.pieces.Key())
+	}
+	if !ok && m.resume != nil {
+		m.batch.DeleteRange(prefix, m.resume)
 	}
 	if !ok {
-		start, m.next = prefix, m.next+1 // The fragments go with the last piece.
-	}
-	if end != nil {
-		m.batch.DeleteRange(start, end)
+		m.next, m.resume = m.next+1, nil
 	}
 	return m.pieces.Error()
 }

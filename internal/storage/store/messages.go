@@ -19,6 +19,8 @@ func init() {
 	transport.Register[copyRequest](14, transport.Bulk)
 	transport.Register[copyReply](15, transport.Bulk)
 	transport.Register[pageNotice](16, transport.Normal)
+	transport.Register[patchRequest](17, transport.Bulk)
+	transport.Register[patch](18, transport.Bulk)
 }
 
 // getRequest asks for the keys that a Client's many transactions want from one store just now. IDs

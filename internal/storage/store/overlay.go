@@ -13,17 +13,17 @@ import (
 // overlay is a Snapshot in which the writes of a link's pieces lie under their own keys, as they will once they have been moved.
 // Where a key has a row too, the newer version wins. Its iterators stay within one bucket.
 type overlay struct {
-	// Snapshot has the rows, and the overlays of older links. stored is the Engine's own.
+	// Snapshot has the rows, and the overlays of older links. stored has the pieces.
 	Snapshot
 	stored Snapshot
 	link
 }
 
 // withLinks returns a snapshot of the Engine as its readers are to see it.
-func withLinks(stored Snapshot, g *staging) Snapshot {
+func withLinks(stored Snapshot, g *staging, ps *patches) Snapshot {
 	snapshot := stored
 	for _, l := range copyOf(g).links {
-		snapshot = &overlay{snapshot, stored, l}
+		snapshot = &overlay{snapshot, &patched{stored, ps, l.complete}, l}
 	}
 	return snapshot
 }

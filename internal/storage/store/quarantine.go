@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
 )
 
@@ -65,7 +66,9 @@ func (q *quarantine) trim(chunk *copyReply, bucket keys.Bucket, from keys.Key) {
 		if chunk.more {
 			covered.To = successor(chunk.rows[len(chunk.rows)-1].Key)
 		}
-		if !r.overlaps(covered) {
+		// A chunk lacks the pieces that have been linked or discarded, so there may be no row at which another store could take over.
+		onlyPieces := isPiece(r.From) && bytes.HasPrefix(r.To, r.From[:keys.HeaderLen])
+		if !r.overlaps(covered) || onlyPieces && !slices.ContainsFunc(chunk.rows, func(row recent.Row) bool { return r.Contains(row.Key) }) {
 			continue
 		}
 		for len(chunk.rows) > 0 && bytes.Compare(chunk.rows[len(chunk.rows)-1].Key, r.From) >= 0 {

@@ -79,6 +79,10 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 			}
 			s.env.Send(from.Node, m.reply, &scanReply{id: m.id, refusal: refusal, page: page})
 		})
+	case *patchRequest:
+		s.store.servePatch(from.Node, m.from)
+	case *patch:
+		s.store.patches.add(m)
 	case *copyRequest:
 		s.store.serveCopy(from.Node, m)
 	default:

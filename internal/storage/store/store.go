@@ -71,7 +71,7 @@ type base struct {
 }
 
 func (s *Store) newBase(snapshot Snapshot, p checkpoint) *base {
-	b := &base{Snapshot: withLinks(snapshot, p.staging), stored: snapshot, checkpoint: p, users: &s.users}
+	b := &base{Snapshot: withLinks(snapshot, p.staging, &s.patches), stored: snapshot, checkpoint: p, users: &s.users}
 	b.refs.Store(1)
 	s.users.Add(1)
 	return b
@@ -128,6 +128,7 @@ type Store struct {
 
 	quarantine quarantine
 	stages     stageWatch
+	patches    patches
 }
 
 // Open returns the store in engine. nameAge is how long the rows of keys.NameTable live.

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+)
+
+// Three large commits have yet to be moved. Each of their pieces and fragments can be read in one site alone, so no site can read a row.
+func TestBadPiecesInEverySiteLoseNoRow(t *testing.T) {
+	t.Parallel()
+	for _, readsMeanwhile := range []bool{false, true} {
+		script(t, func(s *stage) {
+			c := s.connect(s.east)
+			s.runFor(2 * time.Second)
+			others := slices.DeleteFunc(slices.Clone(s.east.disk.engine.newest()), func(row pair) bool { return keys.Key(row.key).Table()+1 <= keys.FirstUserTable })
+			c.run("CREATE TABLE batch (lot int, id int, note text, PRIMARY KEY (lot, id))")
+			sizes := &s.east.process.cores.Gateway.Sizes
+			sizes.WholeWrites, sizes.PieceBytes, sizes.FragmentBytes = 0, 1, 20
+			c.run("INSERT INTO batch SELECT 1, generate_series(1, 12), 'first'")
+			s.within(time.Minute, "it has been moved", s.noStoreHasPieces)
+			// A damaged store moves nothing, and stays damaged while it gets no copies.
+			heal := s.dropAll(s.machines, s.machines, "copyReply")
+			for _, m := range s.machines {
+				m.disk.engine.rot(others[m.site].key)
+				m.disk.engine.scrubbed = true
+			}
+			c.run("UPDATE batch SET note = 'second'")
+			c.run("DELETE FROM batch WHERE id IN (2, 7, 12)")
+			c.run("UPDATE batch SET note = repeat('third', 12) WHERE id > 5")
+			s.runFor(2 * time.Second)
+			for _, m := range s.machines {
+				for _, row := range m.disk.engine.newest() {
+					if keys.Key(row.key).Table() == keys.PieceTable && int(wire.Checksum(row.key))%len(siteNames) != m.site {
+						m.disk.engine.rot(row.key)
+					}
+				}
+				s.expect(len(m.disk.engine.bad) > 10, "%s has bad pieces", m.id)
+			}
+			const want = "11:60 10:60 9:60 8:60 6:60 5:6 4:6 3:6 1:6"
+			const check = "DO $$ BEGIN IF (SELECT string_agg(id || ':' || length(note), ' ') FROM (SELECT * FROM batch WHERE lot = 1 ORDER BY id DESC LIMIT 20) b) " +
+				"IS DISTINCT FROM '" + want + "' THEN RAISE 'wrong rows'; END IF; END $$"
+			if readsMeanwhile {
+				c.run(check)
+			}
+			heal()
+			s.within(time.Minute, "all stores are sound", func() bool { return !slices.ContainsFunc(s.machines, (*machine).hasBadBlocks) })
+			for _, m := range s.machines {
+				s.connect(m).run(check)
+			}
+		}, withSQL)
+	}
+}
