@@ -28,7 +28,7 @@ func (s *stage) watchLinks() (large *int) {
 				continue
 			}
 			s.hinder(hindrance{from: []*machine{from}, to: []*machine{to}, only: func(e *transport.Envelope) bool {
-				if transport.ClassOf(e.Message) == transport.Normal && len(wire.Append(nil, e)) > 2*txn.UsualSizes.WholeBytes {
+				if transport.ClassOf(e.Message) == transport.Normal && len(wire.Append(nil, e)) > txn.UsualSizes.WholeBytes {
 					*large++
 				}
 				return false
