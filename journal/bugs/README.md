@@ -45,6 +45,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | lost data | [`member abandon` said that nothing is lost, and a third of the rows was then gone](abandon-says-nothing-is-lost.md) |
 | lost data | [ADD PRIMARY KEY undid schema changes that had committed while it ran](add-primary-key-undoes-other-changes.md) |
+| lost data | [An attempt of the clients' loop was sent again without its writes](attempt-of-a-loop-is-sent-again-empty.md) |
 | lost data | [A backup that passed its check restored to a broken schema](backup-keeps-dangling-temp-references.md) |
 | lost data | [One bad byte at each site, in different rows, made all three empty their stores](bad-blocks-erase-every-copy.md) |
 | lost data | [An acknowledged commit vanished after a power loss, because two sites each had a bad byte in an older entry](bad-byte-in-log-drops-later-commits.md) |
@@ -349,6 +350,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A site that had been abandoned and emptied was shunned again by a node that had slept through that](abandonment-is-granted-twice.md) |
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
 | hang | [A backup took a round trip for each table in each bucket of a node that was down](backup-crawls-while-a-node-is-down.md) |
+| hang | [Different bad pieces in each site kept every store from being repaired](bad-pieces-block-repair.md) |
 | hang | [Statements that changed a few dozen hot rows waited for seconds, and so did everybody else](batches-starved-on-hot-rows.md) |
 | hang | [On a busy machine, copies and large reads of the change feed crawled for minutes](busy-machine-slows-copies-for-minutes.md) |
 | hang | [A call could stall the adjudicator, and so every commit](call-stalled-the-adjudicator.md) |
