@@ -200,6 +200,11 @@ func site(i int) string { return lab.Sites[i%len(lab.Sites)] }
 
 func eventually(t *testing.T, what string, holds func() bool) {
 	t.Helper()
+	eventuallyWithin(t, patience, what, holds)
+}
+
+func eventuallyWithin(t *testing.T, patience time.Duration, what string, holds func() bool) {
+	t.Helper()
 	for began := time.Now(); !holds(); time.Sleep(20 * time.Millisecond) {
 		if time.Since(began) > patience {
 			t.Fatalf("waited %v in vain until %s", patience, what)

@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"tidewater/internal/harness/lab/labtest"
+	"tidewater/internal/storage/store"
 )
 
 func TestPartitionsAreLockedShownAndRestored(t *testing.T) {
@@ -53,4 +55,39 @@ func TestPartitionsAreLockedShownAndRestored(t *testing.T) {
 	l = labtest.Up(t, labtest.Options(1))
 	says(t, l, true, "loaded", restore+l.Nodes[0].HTTP)
 	connect(t, l, "central").expect("old|400\nrest|1\nyoung|1600", "SELECT tableoid::regclass::text, count(*) FROM trips GROUP BY 1 ORDER BY 1")
+}
+
+// The two partitions' rows share the stores' files. Nothing is written after the drop, and a node is killed just then.
+func TestDroppedPartitionGivesItsRoomBack(t *testing.T) {
+	const batches, rowsEach, fillerBytes = 100, 400, 2000
+	const written = batches * rowsEach * fillerBytes
+	l := labtest.Up(t, labtest.Options(1))
+	east := connect(t, l, "east")
+	east.must(`CREATE TABLE trips (id int, day int, filler text, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
+		CREATE TABLE old PARTITION OF trips FOR VALUES IN (0); CREATE TABLE young PARTITION OF trips DEFAULT`)
+	for n := range batches {
+		east.must("INSERT INTO trips SELECT %d + i, mod(i, 4), repeat('x', %d) FROM generate_series(1, %d) i", n*rowsEach, fillerBytes, rowsEach)
+	}
+	for _, node := range l.Nodes {
+		eventually(t, "the rows are in files", func() bool { return storeBytes(node.Data) >= written })
+	}
+	east.must("DROP TABLE old")
+	check(t, l.Kill("west"))
+	check(t, l.Start("west"))
+	for _, node := range l.Nodes {
+		// A file stays until a flush has replaced it, and the snapshots from before that have expired.
+		eventuallyWithin(t, 2*store.FlushEvery+patience, "the files have little but the other rows", func() bool { return storeBytes(node.Data) < written*3/4*106/100 })
+	}
+	connect(t, l, "west").expect(fmt.Sprint(written*3/4), "SELECT sum(length(filler)) FROM trips")
+}
+
+// storeBytes leaves out the files that go while it counts.
+func storeBytes(data string) (bytes int64) {
+	_ = filepath.Walk(filepath.Join(data, "store"), func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			bytes += info.Size()
+		}
+		return nil
+	})
+	return bytes
 }
