@@ -210,15 +210,19 @@ func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 	}
 	in, existed := c.before.Locate(plan.RelationName(parts))
 	o, found := c.Catalog.Relation(in, name)
+	dropped := !found && existed && !catalog.IsSystemSchema(in.Schema) // by this very statement
+	if dropped {
+		o, found = c.before.Catalog.Relation(in, name)
+	}
 	switch {
-	case !found && existed && !catalog.IsSystemSchema(in.Schema): // This statement has dropped it.
-		return nil
 	case !found && kind == "index":
 		return pgerr.New(undefinedObject, "index %q does not exist", name)
 	case !found:
 		return pgerr.New("42P01", "%s %q does not exist", kind, name)
 	case kind != o.Kind:
 		fail.With(wrongKind, "%q is no %s; use DROP %s", name, kind, strings.ToUpper(o.Kind))
+	case dropped:
+		return nil
 	}
 	c.requireDrop(o)
 	switch kind {

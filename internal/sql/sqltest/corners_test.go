@@ -70,3 +70,10 @@ func (c *client) roundsNoRecursiveRow() {
 }
 
 func TestRecursiveQueryRoundsNoRow(t *testing.T) { tidewater(t).roundsNoRecursiveRow() }
+
+func TestDropChecksTheKindOfWhatItHasDroppedItself(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.must("CREATE TABLE t (id int PRIMARY KEY)")
+	c.gives("DROP TABLE t, t_pkey", "ERROR 42809")
+	c.must("DROP TABLE t, t")
+}
