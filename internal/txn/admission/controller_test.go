@@ -289,3 +289,40 @@ func steady(requests float64, excess time.Duration, n Node) sample {
 		commits: requests, excess: time.Duration(requests) * excess,
 	}
 }
+
+// Locks are renewed through a core's queue. Here that is longer than their lease, and holds well under retriersQueue of work.
+func TestRetriersAreRefusedForALongQueueAtOneCore(t *testing.T) {
+	var adjudicator, gateway controller
+	var there, here float64
+	for range 5 * time.Second / TickEvery {
+		s := sample{interval: TickEvery, requests: 1000, offered: 1000, served: 500, commits: 500, waiting: 7000, refused: 500, repeated: 250}
+		s.CoreDelay = 700 * time.Millisecond
+		there, _ = adjudicator.tick(s)
+		s.CoreDelay, s.delayElsewhere = 0, adjudicator.standingDelay()
+		here, _ = gateway.tick(s)
+	}
+	if there >= 0.5 || here >= 0.5 {
+		t.Errorf("half can be served, and that node admits %.2f, and one that needs it %.2f", there, here)
+	}
+}
+
+func TestAFewRetriersDoNotMakeAllClientsQueue(t *testing.T) {
+	// longestWait returns that of an overload's second half minute, in seconds.
+	longestWait := func(p plant, retrying float64) (longest float64) {
+		const fresh = 25_000 * float64(TickEvery) / float64(time.Second)
+		var again float64
+		for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += TickEvery {
+			refused := (fresh + again) * (1 - p.shares[0])
+			p.look(fresh+again, again, 30_000)
+			if again = retrying * refused; elapsed > 30*time.Second {
+				longest = max(longest, p.backlog/p.capacity)
+			}
+		}
+		return longest
+	}
+	withEachLag(t, func(t *testing.T, p *plant) {
+		if without, with := longestWait(*p, 0), longestWait(*p, 0.1); with > without+targetExcess.Seconds() {
+			t.Errorf("if a tenth of the refusals are sent again, all clients wait for up to %.2f s, and not %.2f", with, without)
+		}
+	})
+}

@@ -20,8 +20,9 @@ const (
 	// A node that handles fewer requests a second than leastLoad is not slow on their account, and one whose own
 	// clients send fewer than leastOffered would not help another by refusing them.
 	leastLoad, leastOffered = 1000, 100
-	// With more than retryShare of the refused requests being repeats, clients count as retrying.
-	retryShare = 0.03
+	// Clients count as retrying if over retryShare of the refused requests are repeats, and futileShare of the refusals are seen to
+	// come back. That share is low, since a pool sends some of its retries to other nodes.
+	retryShare, futileShare = 0.03, 0.25
 	// Such clients may have retriersQueue of work waiting here. A core's queue must stay well within the lease of a lock.
 	retriersQueue, retriersDelay = 2 * time.Second, 10 * targetDelay
 )
@@ -50,14 +51,19 @@ type sample struct {
 // gauges smooths the samples.
 type gauges struct {
 	scheduling, coreDelay, excess, commits average
+	// lastDelay is the last sample's CoreDelay. The average of those is capped, so that it soon forgets a stall.
+	lastDelay time.Duration
 	// These are by the second. usual is served over a longer time.
 	requests, load, offered, served, usual, refused, repeated average
+	// repeatable is what repeated would be if all that is refused were sent again.
+	repeatable average
 }
 
 func (g *gauges) observe(s sample) {
 	const ms = time.Millisecond
 	g.scheduling.add(float64(s.Scheduling), s.interval, 400*ms)
 	g.coreDelay.add(float64(min(s.CoreDelay, 3*targetDelay)), s.interval, 150*ms)
+	g.lastDelay = s.CoreDelay
 	g.excess.addRate(float64(s.excess), s.interval, 100*ms)
 	g.commits.addRate(s.commits, s.interval, 100*ms)
 	g.requests.addRate(s.requests, s.interval, 200*ms)
@@ -69,6 +75,7 @@ func (g *gauges) observe(s sample) {
 	g.load.addRate(s.requests+float64(s.Decided), s.interval, 400*ms)
 	g.refused.addRate(s.refused, s.interval, time.Second)
 	g.repeated.addRate(s.repeated, s.interval, time.Second)
+	g.repeatable.addRate(s.refused*s.refused/max(s.requests, s.refused, 1), s.interval, time.Second)
 	// A stall says nothing of what the node can do.
 	if s.served > 0 || !s.Stalled {
 		g.served.addRate(s.served, s.interval, 400*ms)
@@ -76,15 +83,21 @@ func (g *gauges) observe(s sample) {
 	}
 }
 
-// retrying reports whether clients are sending again what has been refused.
-func (g *gauges) retrying() bool { return g.repeated > retryShare*max(g.refused, leastOffered) }
+// retrying reports whether clients are sending again so much of what has been refused that refusing sheds little load.
+func (g *gauges) retrying() bool {
+	return g.repeated > max(retryShare*max(g.refused, leastOffered), futileShare*g.repeatable)
+}
 
 // standingDelay returns the wait for this node's busiest core, if the load is to blame for it.
 func (g *gauges) standingDelay() time.Duration {
 	if g.load < leastLoad {
 		return 0
 	}
-	return time.Duration(g.coreDelay)
+	delay := time.Duration(g.coreDelay)
+	if delay > severePressure*targetDelay {
+		return max(delay, g.lastDelay)
+	}
+	return delay
 }
 
 // pressure returns the worst of the waits over its target. Clients' own waits may be leniency times theirs.
