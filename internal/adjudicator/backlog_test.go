@@ -5,10 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/adjudicator/reservation"
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/transport"
 )
 
 func TestBacklogIsReadInShortTurnsAndInOrder(t *testing.T) {
@@ -98,5 +103,30 @@ func TestRoomStaysWhileABacklogDrains(t *testing.T) {
 	l := threadLoad{length: roomEvery, busy: roomEvery, onCalls: roomEvery, calls: 5000, draining: true}
 	if room := l.nextRoom(RoomForAll); room != RoomForAll {
 		t.Errorf("the room falls to %d", room)
+	}
+}
+
+// The gateway's word has come in time, but behind more requests than can be read before its lease has run out.
+func TestLockThatIsReassertedBehindABacklogIsKept(t *testing.T) {
+	const sent = 100
+	b := newBench(t)
+	b.TurnRecords, b.term.epoch.Members = 1, []cluster.Member{{ID: b.gateway.Node}, {ID: "c"}}
+	for n := range sent {
+		b.send(ownRow(n))
+	}
+	holder, stream := cluster.Process{Node: "c", Boot: 3}, transport.Stream{Out: wire.Encoder(nil)}
+	view := b.board.View.Load()
+	view.Peers = append(view.Peers, cluster.Peer{Process: holder, Alive: true, Status: &cluster.Status{}})
+	Lock(&stream, &LockRequest{ID: 1, Ticket: 1, Kind: Reassert, Explicit: true, Locks: []lock.Lock{lock.ForWrite(keys.Write{Op: keys.Delete, Key: keys.Append(nil, keys.FirstUserTable+1, []byte{1})})}})
+	b.Handle(holder, &transport.Packet{Epoch: 1, From: actor.Gateway, To: b.board.Self.Boot, Data: stream.Out.Buffer()})
+	for b.term.backlog.len() > 0 {
+		b.env.Time += 2 * LockLease / sent
+		b.Flush()
+	}
+	if !slices.ContainsFunc(b.term.queue.Of(reservation.Client{Gateway: holder.Boot, Ticket: 1}), isGrantedLock) {
+		t.Error("the client has lost its lock")
+	}
+	if !b.term.locksKnown {
+		t.Error("all nodes have been heard, and requests for locks are still held back")
 	}
 }

@@ -145,7 +145,8 @@ func (t *term) mayReassert(r *lockRequest) bool {
 // grantIfLocksAreKnown takes up the requests that were held back, once no node can still have locks that it has not reasserted.
 func (t *term) grantIfLocksAreKnown(now time.Duration) {
 	unheard := func(m cluster.Member) bool { return !t.heardFrom[m.ID] }
-	if t.locksKnown || now < t.knownBy && slices.ContainsFunc(t.epoch.Members, unheard) {
+	// A node's word may have come in time, and still be in the backlog.
+	if t.locksKnown || now-t.backlog.delay(now) < t.knownBy && slices.ContainsFunc(t.epoch.Members, unheard) {
 		return
 	}
 	held := t.heldBack
