@@ -206,10 +206,12 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A pipeline committed an INSERT that followed an error](pipeline-commits-after-error.md) |
 | wrong answer | [A prepared statement's literals followed a later time zone](prepared-literal-follows-the-zone.md) |
 | wrong answer | [After `COMMIT`, a procedure went by the settings with which it had been sent](procedure-kept-its-first-settings.md) |
+| wrong answer | [A store went on serving outvoted rows beyond its 256th range](quarantine-forgets-outvoted-rows.md) |
 | wrong answer | [`gen_random_uuid()` gave the same value again and again](random-values-repeat-in-transaction.md) |
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
 | wrong answer | [In a `READ ONLY` transaction, a write in a function passed if it met no row, and no handler caught it otherwise](read-only-refuses-by-the-row.md) |
 | wrong answer | [A `WITH` query that writes, and has several readers, ran whole before them](read-with-query-runs-first.md) |
+| wrong answer | [A rebuilt store copied another's wrong row, and the right copy was then outvoted](rebuilt-store-copies-a-wrong-row.md) |
 | wrong answer | [A recursive query rounded its rows to the precision of its first term](recursive-query-rounds.md) |
 | wrong answer | [A query of `WITH RECURSIVE` read a table, where it named a later query](recursive-with-reads-a-table-of-the-same-name.md) |
 | wrong answer | [A disk that was refused still fed abandoned commits to another node's store](refused-disk-answers-for-a-moment.md) |
@@ -424,6 +426,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [One-message transactions that had been let into a line got 53000 after 6 to 8 s, beside a slow retry or many writers](admitted-line-is-held-up.md) |
 | promise | [A request that had waited for an advisory lock was answered only after 14 s when the cluster stalled](advisory-lock-answers-late-in-a-stall.md) |
 | promise | [A request that had lost most of its time to a stall was answered after more than 10 s](answer-comes-late-after-a-stall.md) |
+| promise | [A hand-off's backlog cost clients their locks](backlog-takes-reasserted-locks.md) |
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
 | promise | [A parameter that its type could not read was refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
@@ -454,6 +457,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
+| promise | [A few clients that retry made all others wait for seconds](few-retriers-make-all-queue.md) |
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
@@ -513,6 +517,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
 | promise | [A table that was written to during its restore was given out as whole](restored-table-lacked-deleted-rows.md) |
+| promise | [Clients that retry were never refused for a long queue at one core](retriers-pass-the-bound-on-a-queue.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/verify"
 	"tidewater/internal/transport"
 )
@@ -293,4 +294,49 @@ func TestDroppedTableIsNoDifference(t *testing.T) {
 			}
 		}
 	}, withSQL, verifying, roomyRows)
+}
+
+// madeUp returns keys that have no row, and none between them.
+func madeUp(count int) (made []keys.Key) {
+	for n := range count {
+		made = append(made, append(rowKey(cardTable, 1), byte(n)+1))
+	}
+	return made
+}
+
+func (m *machine) withhold(key keys.Key) {
+	p := m.process
+	p.loops[actor.Control].Post(actor.Frontier, &verify.Outvoted{Boot: p.board.Self.Boot, At: p.board.Store.Load().Frontier, Ranges: []store.Range{store.RangeOfKey(key)}})
+}
+
+// The comparison has yet to reach east's wrong row. If west copied it, those two would outvote central.
+func TestRebuiltStoreTakesOnlyItsOutvotedRowsFromOthers(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.storeCards()
+		made, value := madeUp(2), s.east.onDisk(rowKey(cardTable, 1))
+		s.west.tamper(made[0], value)
+		s.east.tamper(made[1], value)
+		s.runFor(nextLayer)
+		s.west.withhold(made[0])
+		s.awaitMended(s.west, made[0], nil)
+		r := s.verify(s.east)
+		s.expect(r.Differing == 1 && slices.Equal(r.Named[0].Odd(), []cluster.NodeID{s.east.id}), "east is named in %+v", r)
+		s.awaitMended(s.east, made[1], nil)
+		s.expectAgreement()
+	}, tampered)
+}
+
+func TestStoresThatWithholdNeighbouringKeysMendEachOther(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.storeCards()
+		made := madeUp(len(s.machines))
+		for i, m := range s.machines {
+			m.withhold(made[i])
+		}
+		s.runFor(time.Second)
+		s.awaitMended(s.east, made[0], nil)
+		s.expectAgreement()
+	}, tampered)
 }

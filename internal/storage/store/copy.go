@@ -127,6 +127,10 @@ func (c *Copier) ask(b *bucketCopy, now time.Duration) {
 		b.tried, b.due = nil, now+copyPace
 		return
 	}
+	if b.request.id == 0 {
+		// Other stores are asked for the outvoted rows alone. They may have wrong ones too, and each copy of one is a vote for it [R13].
+		b.request.to = c.store.quarantine.nextEdge(b.request.from)
+	}
 	// A chunk that is asked for again keeps its id, since the first answer may only be late.
 	b.request.id, b.tried = cmp.Or(b.request.id, c.env.Rand().Uint64()|1), append(b.tried, peer.Node)
 	b.asked, b.due, b.awaited = now, now+copyTimeout, true
@@ -154,7 +158,9 @@ func (c *Copier) Handle(message any) bool {
 	b := c.active[i]
 	b.awaited, b.due = false, b.asked+copyPace
 	if m.refusal != Answered {
-		if slices.Equal(b.tried, []cluster.NodeID{c.board.Self.Node}) {
+		if ownAlone := slices.Equal(b.tried, []cluster.NodeID{c.board.Self.Node}); ownAlone && m.refusal == Behind {
+			b.tried = nil // The copy cannot end before this store has caught up.
+		} else if ownAlone {
 			b.due = 0 // That has cost the others nothing.
 		}
 		return true
@@ -178,11 +184,13 @@ func (c *Copier) Handle(message any) bool {
 		c.passEnded(b, m)
 		return true
 	}
-	b.tried, b.newest, b.due, b.ended = nil, max(b.newest, m.at), now, !m.more
+	b.tried, b.newest, b.due, b.ended = nil, max(b.newest, m.at), now, !m.more && b.request.to == nil
 	if m.more {
 		b.request.from = successor(m.rows[len(m.rows)-1].Key)
+	} else if !b.ended {
+		b.request.from = b.request.to
 	}
-	c.write(b, m)
+	c.write(b, &copyReply{rows: m.rows, more: !b.ended})
 	return true
 }
 
@@ -289,11 +297,11 @@ func (s *Store) sendChunk(c askedChunk) {
 	}
 	b.refs.Add(1)
 	s.background(actor.Reads, func() error {
-		reply, err := readChunk(b, c.bucket, c.from, min(max(c.size, minChunkBytes), maxChunkBytes))
+		reply, err := readChunk(b, c.bucket, c.rows(), min(max(c.size, minChunkBytes), maxChunkBytes))
 		if s.fail(err); err != nil && len(reply.rows) == 0 {
 			reply.refusal = NotHere
 		}
-		s.quarantine.trim(reply, c.bucket, c.from)
+		s.quarantine.trim(reply, c.rows())
 		reply.id = c.id
 		s.env.Send(c.by, actor.Frontier, reply)
 		return nil
@@ -302,14 +310,13 @@ func (s *Store) sendChunk(c askedChunk) {
 
 // readChunk returns the rows before any damage that it meets. Those may be bad in every other store.
 // It leaves out dropped tables, since the store that gets them would not know to delete them. It has the writes of linked pieces in place of those.
-func readChunk(b *base, bucket keys.Bucket, from []byte, size int) (*copyReply, error) {
+func readChunk(b *base, bucket keys.Bucket, asked Range, size int) (*copyReply, error) {
 	reply := &copyReply{at: b.at}
-	_, end := bucketBounds(bucket)
-	it, err := b.Iterate(from, end)
+	it, err := b.Iterate(asked.From, asked.To)
 	if err != nil {
 		return reply, err
 	}
-	parts := b.staging.withoutPieces(bucket, Range{from, end})
+	parts := b.staging.withoutPieces(bucket, asked)
 	seek := func(from keys.Key) bool {
 		for ; len(parts) > 0 && it.Error() == nil; parts = parts[1:] {
 			if bytes.Compare(parts[0].From, from) < 0 {
@@ -326,7 +333,7 @@ func readChunk(b *base, bucket keys.Bucket, from []byte, size int) (*copyReply, 
 	}
 	var copies recent.Arena
 	var live keys.Table
-	for reply.more = seek(from); reply.more && copies.Size() < size; {
+	for reply.more = seek(asked.From); reply.more && copies.Size() < size; {
 		if key := keys.Key(it.Key()); len(key) >= keys.HeaderLen && key.Table() != live {
 			if live = key.Table(); isQueued(b, live) {
 				reply.more = seek(partitionKey(bucket, live+1, nil))

@@ -68,6 +68,7 @@ func (s *Store) Mend() bool {
 	} else if err != nil {
 		s.fail(err)
 	}
+	s.noteQuarantine()
 	switch {
 	case s.condition == sound && s.failed() && isRefusal(*s.writer.damage.Load()):
 		s.env.Crash(fmt.Errorf("the machine refused a read of the store: %w", *s.writer.damage.Load()))
@@ -92,7 +93,7 @@ func (s *Store) beginReplacement() {
 	s.condition, s.salvage, s.complete = damaged, s.complete, keys.Set{}
 	clear(s.copied)
 	s.fillings++
-	s.quarantine.mending = len(s.quarantine.all())
+	s.quarantine.late = nil
 	s.background(actor.StoreWrites, func() error {
 		engine, err := s.writer.engine.BeginReplacement()
 		if err == nil {
@@ -154,7 +155,7 @@ func (s *Store) exchange() {
 		s.condition, s.salvage, s.written, s.flushed, s.flushedAt = sound, keys.Set{}, p, p, s.env.Now()
 		s.env.Logger().Info("the damaged store has been replaced, and is set aside")
 		s.quarantine.replacedAt = s.Frontier()
-		s.withhold(s.quarantine.all()[s.quarantine.mending:])
+		s.withhold(s.quarantine.late)
 	})
 }
 

@@ -84,6 +84,15 @@ type copyRequest struct {
 	atLeast clock.Timestamp
 	// size is about how many bytes of them.
 	size int
+	// to, if not nil, stands for the bucket's end.
+	to []byte
+}
+
+func (m *copyRequest) rows() Range {
+	if m.to != nil {
+		return Range{m.from, m.to}
+	}
+	return Range{m.from, RangeOfBuckets(m.bucket, m.bucket).To}
 }
 
 type copyReply struct {
@@ -163,6 +172,7 @@ func (m *copyRequest) Fields(c *wire.Codec) {
 	wire.Bytes(c, &m.from)
 	wire.Fixed(c, &m.atLeast)
 	wire.Int(c, &m.size)
+	wire.Bytes(c, &m.to)
 }
 
 func (m *copyReply) Fields(c *wire.Codec) {

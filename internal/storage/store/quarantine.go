@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
@@ -19,18 +20,20 @@ import (
 
 var errOutvoted = errors.New("some of its rows differ from those on which most copies agree")
 
-// maxQuarantined bounds what each read must look through. Further ranges wait for the comparison after the replacement.
-const maxQuarantined = 256
-
-type ranges []Range
-
-func (r *ranges) Fields(c *wire.Codec) { wire.Slice(c, (*[]Range)(r)) }
+const (
+	// maxQuarantined bounds the note on disk, which is written every noteEvery at most. Further ranges wait for the comparison after the replacement.
+	maxQuarantined = 1 << 14
+	noteEvery      = 250 * time.Millisecond
+)
 
 type quarantine struct {
 	// ranges is nil if there are none. Any goroutine may read it.
 	ranges atomic.Pointer[ranges]
-	// mending is how many of them were known when the replacement was begun. It may have been given the others' rows.
-	mending int
+	// late are those that have been found since the replacement was begun. It may have been given their rows.
+	late ranges
+	// unnoted says that the note on disk lacks some.
+	unnoted bool
+	noting  actor.Every
 	// replacedAt is the frontier at the last replacement. What was read up to there was read from another Engine.
 	replacedAt clock.Timestamp
 	// count is how often ranges have been added.
@@ -45,13 +48,14 @@ func (q *quarantine) all() ranges {
 }
 
 func (q *quarantine) has(key keys.Key) bool {
-	return slices.ContainsFunc(q.all(), func(r Range) bool { return r.Contains(key) })
+	rest := q.all().from(key)
+	return len(rest) > 0 && rest[0].Contains(key)
 }
 
 func (q *quarantine) meets(span keys.Span, buckets keys.Set) bool {
 	if all := q.all(); len(all) > 0 {
 		for bucket := range buckets.Each() {
-			if slices.ContainsFunc(all, RangeOfSpan(bucket, span).overlaps) {
+			if all.overlaps(RangeOfSpan(bucket, span)) {
 				return true
 			}
 		}
@@ -59,48 +63,70 @@ func (q *quarantine) meets(span keys.Span, buckets keys.Set) bool {
 	return false
 }
 
-// trim ends a chunk, which was read from a key on, before the first range that it meets.
-func (q *quarantine) trim(chunk *copyReply, bucket keys.Bucket, from keys.Key) {
-	for _, r := range q.all() {
-		covered := Range{from, RangeOfBuckets(bucket, bucket).To}
-		if chunk.more {
-			covered.To = successor(chunk.rows[len(chunk.rows)-1].Key)
-		}
+// nextEdge returns the first key after this one at which a range begins or ends, or nil if its bucket has none.
+func (q *quarantine) nextEdge(key keys.Key) (edge keys.Key) {
+	rest := q.all().from(key)
+	if len(rest) == 0 {
+		return nil
+	}
+	if edge = rest[0].From; rest[0].Contains(key) {
+		edge = rest[0].To
+	}
+	if edge.Bucket() != key.Bucket() {
+		return nil
+	}
+	return edge
+}
+
+// trim ends a chunk before the first range that it meets.
+func (q *quarantine) trim(chunk *copyReply, asked Range) {
+	if chunk.more {
+		asked.To = successor(chunk.rows[len(chunk.rows)-1].Key)
+	}
+	for rest := q.all().from(asked.From); len(rest) > 0 && rest[0].overlaps(asked); rest = rest[1:] {
+		r := rest[0]
+		before, _ := slices.BinarySearchFunc(chunk.rows, r.From, func(row recent.Row, key keys.Key) int { return bytes.Compare(row.Key, key) })
 		// A chunk lacks the pieces that have been linked or discarded, so there may be no row at which another store could take over.
 		onlyPieces := isPiece(r.From) && bytes.HasPrefix(r.To, r.From[:keys.HeaderLen])
-		if !r.overlaps(covered) || onlyPieces && !slices.ContainsFunc(chunk.rows, func(row recent.Row) bool { return r.Contains(row.Key) }) {
+		if onlyPieces && (before == len(chunk.rows) || !r.Contains(chunk.rows[before].Key)) {
 			continue
 		}
-		for len(chunk.rows) > 0 && bytes.Compare(chunk.rows[len(chunk.rows)-1].Key, r.From) >= 0 {
-			chunk.rows = chunk.rows[:len(chunk.rows)-1]
-		}
-		if chunk.more = len(chunk.rows) > 0; !chunk.more {
+		if chunk.rows, chunk.more = chunk.rows[:before], before > 0; !chunk.more {
 			chunk.refusal = NotHere
 		}
+		return
 	}
 }
 
 // Quarantine withholds ranges that were found wrong as of a timestamp, until the store has been replaced.
 func (s *Store) Quarantine(wrong []Range, at clock.Timestamp) {
 	q := &s.quarantine
-	all := slices.Clone(q.all())
+	var added []Range
 	for _, r := range wrong {
-		known := slices.ContainsFunc(all, func(k Range) bool { return k.Contains(r.From) && bytes.Compare(r.To, k.To) <= 0 })
-		if !known && at > q.replacedAt && len(all) < maxQuarantined {
-			all = append(all, Range{bytes.Clone(r.From), bytes.Clone(r.To)})
+		if !q.all().covers(r) && at > q.replacedAt && max(len(q.all()), len(q.late))+len(added) < maxQuarantined {
+			added = append(added, Range{bytes.Clone(r.From), bytes.Clone(r.To)})
 		}
 	}
-	if len(all) > len(q.all()) {
+	if len(added) > 0 {
 		q.count++
-		s.withhold(all)
+		q.late = q.late.with(added)
+		s.withhold(q.all().with(added))
 	}
 }
 
 // withhold makes these the ranges in quarantine. While the Engine is being exchanged, the end of that notes them on disk.
 func (s *Store) withhold(all ranges) {
-	if s.quarantine.ranges.Store(&all); len(all) > 0 && s.Steady() {
+	s.quarantine.ranges.Store(&all)
+	if s.quarantine.unnoted = len(all) > 0; len(all) > 0 && s.Steady() {
 		s.fail(errOutvoted)
-		s.writeNote(quarantineKey, &all)
+	}
+}
+
+// noteQuarantine keeps the ranges for the next process.
+func (s *Store) noteQuarantine() {
+	if q := &s.quarantine; q.unnoted && s.Steady() && q.noting.Due(s.env.Now(), noteEvery) {
+		q.unnoted = false
+		s.writeNote(quarantineKey, q.ranges.Load())
 		s.FlushSoon()
 	}
 }

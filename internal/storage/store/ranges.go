@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
@@ -54,6 +55,40 @@ func (r Range) buckets() (set keys.Set) {
 func (r *Range) Fields(c *wire.Codec) {
 	r.From.Fields(c)
 	r.To.Fields(c)
+}
+
+// ranges are in order, and no two touch. They are never changed in place.
+type ranges []Range
+
+func (set *ranges) Fields(c *wire.Codec) { wire.Slice(c, (*[]Range)(set)) }
+
+// from returns those that end after a key.
+func (set ranges) from(key keys.Key) ranges {
+	return set[sort.Search(len(set), func(i int) bool { return bytes.Compare(key, set[i].To) < 0 }):]
+}
+
+func (set ranges) overlaps(r Range) bool {
+	rest := set.from(r.From)
+	return len(rest) > 0 && rest[0].overlaps(r)
+}
+
+func (set ranges) covers(r Range) bool {
+	rest := set.from(r.From)
+	return len(rest) > 0 && rest[0].Contains(r.From) && bytes.Compare(r.To, rest[0].To) <= 0
+}
+
+func (set ranges) with(more []Range) ranges {
+	all := slices.Concat(set, more)
+	slices.SortFunc(all, func(a, b Range) int { return bytes.Compare(a.From, b.From) })
+	joined := all[:0]
+	for _, r := range all {
+		if last := len(joined) - 1; last < 0 || bytes.Compare(joined[last].To, r.From) < 0 {
+			joined = append(joined, r)
+		} else if bytes.Compare(joined[last].To, r.To) < 0 {
+			joined[last].To = r.To
+		}
+	}
+	return joined
 }
 
 const (
