@@ -24,4 +24,4 @@ Reservations, sequences, deferred checks, notifications and the audit log needed
 
 - Such a procedure, and each that calls it, is bound late and runs only at its gateway. So a conflict costs a round trip, and not a rerun.
 - A name cannot say how far a statement has come, so a named one may not commit. To give the name to its first transaction would report a part as the whole.
-- The simulator's model takes a request for one transaction, so it runs no such procedure. Scripts compare them with PostgreSQL, and one test races three.
+- The simulator's model takes a request for one transaction, so its seeds draw no such procedure. One script gives it each part as a transaction of unknown fate, through hand-offs, kills and cuts. Others compare them with PostgreSQL, and one test races three.

@@ -1,6 +1,6 @@
 package main
 
-// These lie in index builds, and in the stores' shortcuts for large commits.
+// These lie in index builds, in procedures that commit, and in the stores' shortcuts for large commits.
 func init() {
 	bugs = append(bugs, []bug{
 		{name: "writer-lists-no-suspect", edits: []edit{
@@ -11,6 +11,9 @@ func init() {
 		}},
 		{name: "filter-lacks-earlier-pieces", edits: []edit{
 			{"storage/store/linkfilter.go", "id.After() < h.since", "false"},
+		}},
+		{name: "refusal-hides-a-procedures-commits", edits: []edit{
+			{"sql/session/procedure.go", "s.procedure.wrote || s.last.Commit != 0", "false"},
 		}},
 	}...)
 }

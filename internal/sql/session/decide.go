@@ -307,9 +307,6 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 // refuse reports that a one-message transaction got no answer. The transaction is over, as after a
 // COMMIT that fails, even if it had a BEGIN of its own.
 func (s *Session) refuse(err error) {
-	if s.procedure.resumes() {
-		err = afterEarlierCommits(err)
-	}
 	s.giveUp(err)
 	s.block = noBlock
 }

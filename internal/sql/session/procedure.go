@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -15,6 +16,8 @@ type procedure struct {
 	from *engine.Pause
 	// ends has the pauses of its attempts. The answer that counts says which one does.
 	ends []*engine.Pause
+	// wrote says that an earlier transaction has committed writes.
+	wrote bool
 }
 
 // resumes may be called on nil.
@@ -86,7 +89,7 @@ func (s *Session) passPause(answer []byte) bool {
 			continue
 		}
 		pause := s.procedure.ends[(&reader{data: body}).uvarint()]
-		s.procedure, s.trail.stage = &procedure{from: pause}, offTrail
+		s.procedure, s.trail.stage = &procedure{from: pause, wrote: s.procedure.wrote || s.last.Commit != 0}, offTrail
 		s.deliver(answer[:len(answer)-len(rest)])
 		if out, buffers := s.out.(interface{ Send() }); buffers {
 			out.Send() // Its notices tell how far it has come.
@@ -116,9 +119,16 @@ func (s *Session) beginNextTransaction(committed bool) {
 	s.chooseCounting(false)
 }
 
-// afterEarlierCommits is for the error of a transaction that got no answer, on which a client would otherwise send all of the statement again.
-func afterEarlierCommits(err error) error {
-	e := *pgerr.From(err)
-	e.Hint = "What the statement had committed before this stays committed."
+// report returns the error that the statement's client is to get. It may be called on nil. Clients send a request again
+// when a node has refused it, which would repeat what has been committed. PostgreSQL never refuses halfway.
+func (p *procedure) report(err *pgerr.Error) *pgerr.Error {
+	if p == nil || !p.wrote {
+		return err
+	}
+	e := *err
+	if e.Code == pgerr.CannotServe || e.Code == pgerr.Overloaded {
+		e = pgerr.Error{Code: pgerr.CompletionUnknown, Message: "the statement has committed some of its transactions, and cannot go on", Detail: e.Message}
+	}
+	e.Hint = cmp.Or(e.Hint, "What the statement had committed before this stays committed, and would be repeated if you sent it again.")
 	return &e
 }
