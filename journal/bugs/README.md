@@ -220,6 +220,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`(m|ms)(.*)` gave its first group `m` of `ms`](regexp-groups-take-the-first-alternative.md) |
 | wrong answer | [`(?:a?(ab)?)(b*)` gave `b` of `ab` to its last group](regexp-plain-group-is-merged.md) |
 | wrong answer | [`regexp_replace('abc', 'b*', '-', 'g')` left out a match](regexp-skips-empty-matches.md) |
+| wrong answer | [`REINDEX` failed on a constraint that had been dropped](reindex-outlives-its-index.md) |
 | wrong answer | [A delete still left its index entry behind, in a table whose key had been added in batches](rekeyed-table-skips-the-entry-check.md) |
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
 | wrong answer | [After `ADD COLUMN`, JDBC committed a named statement without its name, and its outcome was false](repeated-statement-loses-its-name.md) |
@@ -507,6 +508,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
 | promise | [In a planned move of the adjudicator, the third site's requests sometimes waited for one more round trip](planned-move-outruns-requests-sent-ahead.md) |
 | promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |
+| promise | [A procedure that had committed was told that it could be sent again](procedure-refused-halfway.md) |
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [A `READ ONLY` transaction could not write a temporary table](read-only-refuses-temporary-tables.md) |
 | promise | [A third of many clients got 53000 from `nextval`, while a sequence still had recalled values](recalled-values-are-refused-to-a-crowd.md) |

@@ -1,7 +1,7 @@
 # A procedure that had committed was told that it could be sent again
 
 - **Kind:** promise
-- **State:** fixed
+- **State:** mended
 - **Test:** `TestNoFaultRepeatsOrSkipsAPartOfAProcedure` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 

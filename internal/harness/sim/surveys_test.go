@@ -40,6 +40,8 @@ var constraintRaces = []constraintRace{
 	{"new column", "ADD least int DEFAULT 0 CHECK (visits >= least)", "UPDATE stops SET visits = -1 WHERE id = 5", "SELECT count(*) FROM stops WHERE visits < 0", "23514"},
 	{"child", addParent, "UPDATE stops SET line = 99 WHERE id = 5", orphans, "23503"},
 	{"parent", addParent, "DELETE FROM lines WHERE id = 3", orphans, "23503"},
+	{"narrowed parent", "DROP note; ALTER TABLE lines DROP name; ALTER TABLE stops " + addParent, "DELETE FROM lines WHERE id = 3", orphans, "23503"},
+	{"narrowed afterwards", "ADD UNIQUE (code); ALTER TABLE stops DROP line", "UPDATE stops SET code = 6 WHERE id = 5", duplicateCodes, "23505"},
 	{"rewritten parent", "ALTER note TYPE varchar(9); ALTER TABLE lines ALTER name TYPE varchar(9); ALTER TABLE stops " + addParent, "DELETE FROM lines WHERE id = 3", orphans, "23503"},
 	{"unique", "ADD UNIQUE (code)", "UPDATE stops SET code = 6 WHERE id = 5", duplicateCodes, "23505"},
 	{"deferrable", "ADD UNIQUE (code) DEFERRABLE", "UPDATE stops SET code = 6 WHERE id = 5", duplicateCodes, "23505"},
@@ -300,6 +302,7 @@ func TestCopyThatClosesItsSourceMissesNoRow(t *testing.T) {
 func TestSmallMigrationWinsLikeAnyOtherTransaction(t *testing.T) {
 	t.Parallel()
 	for _, work := range []string{
+		"ALTER TABLE stops DROP note; UPDATE stops SET visits = visits WHERE id = 5",
 		"ALTER TABLE stops ALTER note TYPE varchar(9); UPDATE stops SET visits = visits WHERE id = 5",
 		"CREATE INDEX ON stops (visits); UPDATE stops SET note = 'busy' WHERE visits = 7",
 		"CREATE TABLE copy AS TABLE stops; ALTER TABLE stops ADD CHECK (visits >= 0), " + addParent,

@@ -95,7 +95,7 @@ var ErrOvertaken = pgerr.New("55006", "other statements changed the table while 
 
 func (b *Build) mustFind(run *exec.Run, c *catalog.Catalog) (*catalog.Table, *catalog.Index) {
 	t, index := b.find(c)
-	if t == nil {
+	if t == nil || b.replaces != 0 && t.IndexByOID(b.replaces) == nil {
 		run.RelyOnCatalog()
 		fail.Raise(ErrOvertaken)
 	}

@@ -104,9 +104,6 @@ func (c *Change) publishRebuilt(parts []*Build) {
 		}
 		t, twin := b.mustFind(c.run, c.Catalog)
 		index := t.IndexByOID(b.replaces)
-		if index == nil {
-			fail.Raise(ErrOvertaken)
-		}
 		exec.RequireUnspoiled(c.run, b.progress, txn.Guard)
 		index.ID, twin.ID, index.ByRow, twin.ByRow, index.Stale = twin.ID, index.ID, twin.ByRow, index.ByRow, false
 		c.dropIndex(t, twin)

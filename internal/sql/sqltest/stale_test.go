@@ -173,11 +173,13 @@ func TestKeyThatAnEarlierRegexpGeneratedIsRightOrRefused(t *testing.T) {
 }
 
 func TestStaleIndexIsDumpedAndCanBeFilledAgain(t *testing.T) {
-	c := withOldRegexps(t, "CREATE TABLE u (s text, n int); INSERT INTO u VALUES ('zoé'); CREATE UNIQUE INDEX stems ON u (substring(s FROM '[a-z_]+'))")
-	// This is how pg_dump chooses indexes.
-	c.gives("SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'u'::regclass AND indisvalid AND indisready", "| stems |")
-	c.must("REINDEX INDEX stems", "INSERT INTO u VALUES ('zo')")
-	c.gives("INSERT INTO u VALUES ('zoé')", "ERROR 23505")
+	for _, refill := range []string{"REINDEX INDEX stems", "ALTER TABLE u ALTER n TYPE text"} {
+		c := withOldRegexps(t, "CREATE TABLE u (s text, n int); INSERT INTO u VALUES ('zoé'); CREATE UNIQUE INDEX stems ON u (substring(s FROM '[a-z_]+'))")
+		// This is how pg_dump chooses indexes.
+		c.gives("SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'u'::regclass AND indisvalid AND indisready", "| stems |")
+		c.must(refill, "INSERT INTO u VALUES ('zo')")
+		c.gives("INSERT INTO u VALUES ('zoé')", "ERROR 23505")
+	}
 }
 
 func TestCopyOfATemplateDoesNotTrustItsStaleIndexes(t *testing.T) {
