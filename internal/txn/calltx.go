@@ -55,6 +55,9 @@ func (c *CallTx) Step(n int) error {
 	return c.attempt.Step(n)
 }
 
+// Overran reports whether the attempt has passed its time. Its last work may have, with no Step left to end it.
+func (c *CallTx) Overran() bool { return c.due != 0 && c.Elapsed() > c.due }
+
 // Get implements Tx. A call is decided on the spot, so its reads of the schema need not be recorded.
 func (c *CallTx) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 	if key.Table() != keys.SchemaTable {

@@ -7,7 +7,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"hash"
 	"strings"
 
@@ -21,7 +20,7 @@ func init() {
 	functions.add("length octet_length", n, byteLength, bytea)
 	functions.addAbsent("length", bytea, types.Name)
 	functions.add("bit_length", n, bitLength, bytea)
-	functions.add("position", n, func(s, part value) value { return newInt(strings.Index(s.Text(), part.Text()) + 1) }, bytea, bytea)
+	functions.add("position", n, func(s, part value) value { return newInt(indexOf(s.Text(), part.Text()) + 1) }, bytea, bytea)
 	functions.addOptional("substring substr", bytea, func(_ Env, args []value) (value, error) {
 		s := args[0].Text()
 		from, to, err := substringBounds(args)
@@ -91,7 +90,7 @@ func encode(_ Env, data, encoding value) (value, error) {
 		for _, c := range b {
 			switch {
 			case c == 0 || c >= 0x80:
-				out = fmt.Appendf(out, `\%03o`, c)
+				out = append(out, '\\', '0'+c>>6, '0'+c>>3&7, '0'+c&7)
 			case c == '\\':
 				out = append(out, c, c)
 			default:

@@ -58,7 +58,7 @@ func init() {
 		return types.NewText(s.Text()[len(firstChars(s.Text(), -count.Int())):])
 	}, text, n)
 	functions.add("position strpos", n, func(s, part value) value {
-		i := strings.Index(s.Text(), part.Text())
+		i := indexOf(s.Text(), part.Text())
 		if i < 0 {
 			return newInt(0)
 		}
@@ -192,10 +192,20 @@ func replace(_ Env, args []value) (value, error) {
 	if from == "" {
 		return args[0], nil
 	}
-	if err := checkLen(len(s) + strings.Count(s, from)*(len(to)-len(from))); err != nil {
-		return null, err
+	count := countOf(s, from)
+	length := len(s) + count*(len(to)-len(from))
+	if err := checkLen(length); err != nil || count == 0 {
+		return args[0], err
 	}
-	return types.NewText(strings.ReplaceAll(s, from, to)), nil
+	var out strings.Builder
+	out.Grow(length)
+	for piece := range separated(s, from) {
+		if out.WriteString(piece); count > 0 {
+			out.WriteString(to)
+			count--
+		}
+	}
+	return types.NewText(out.String()), nil
 }
 
 func translate(_ Env, args []value) (value, error) {
@@ -220,10 +230,11 @@ func split(s, separator string) ([]string, error) {
 	if separator == "" {
 		return []string{s}, nil
 	}
-	if err := checkLen(strings.Count(s, separator) * null.Size()); err != nil {
+	count := countOf(s, separator)
+	if err := checkLen(count * null.Size()); err != nil {
 		return nil, err
 	}
-	return strings.Split(s, separator), nil
+	return slices.AppendSeq(make([]string, 0, count+1), separated(s, separator)), nil
 }
 
 func splitPart(_ Env, args []value) (value, error) {

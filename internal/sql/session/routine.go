@@ -69,12 +69,12 @@ func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	t.overruns = max(t.overruns-1, 0)
 	commit, err := t.attempt(schema, arguments)
 	result := t.tx.Result(t.answer, err)
-	switch {
-	case result.Ending == adjudicator.OutOfWork && allowed >= adjudicator.MaxWork, err == exec.ErrNeedsWatchdog:
+	if exhausted := result.Ending == adjudicator.OutOfWork && allowed >= adjudicator.MaxWork; exhausted || err == exec.ErrNeedsWatchdog || t.tx.Overran() {
 		if t.overruns = min(t.overruns+overrunWeight, maxOverruns); t.overruns == maxOverruns {
 			t.rests = restAfterOverruns
 		}
-	case result.Ending == adjudicator.Finished && !commit:
+	}
+	if result.Ending == adjudicator.Finished && !commit {
 		result.Ending = adjudicator.NeedsGateway
 	}
 	return result

@@ -196,3 +196,20 @@ func TestRoutineIsStoppedByTheClock(t *testing.T) {
 		t.Errorf("it made %d writes in time and %d when late, and went on for %v", inTime, late, now)
 	}
 }
+
+// The clock is read before each long call of a function, and so never after the last.
+func TestRoutineWhoseLastStepOverrunsRests(t *testing.T) {
+	c := newCaller(t, "SELECT bump(1)")
+	c.replaceBump("PERFORM hashtext(rpad('', 3000 * k))")
+	var now time.Duration
+	c.routine.(*routine).tx.Elapsed = func() time.Duration { now += time.Second; return now }
+	finished := 0
+	for range restAfterOverruns {
+		if c.writes(false) == 0 {
+			finished++
+		}
+	}
+	if finished == 0 || finished > maxOverruns {
+		t.Errorf("%d calls of a second each were run to their end", finished)
+	}
+}
