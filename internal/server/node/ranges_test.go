@@ -349,7 +349,7 @@ func TestRangesOnRealThreadsPassTheAudits(t *testing.T) {
 				l.play(load.count / divisor)
 				l.play(load.count / divisor)
 				s.audit(s.newReader(t))
-				if all, shared := l.Counters.Commits.Load(), l.Counters.InStretches.Load(); all < l.caller.caller.submitted*9/10 || shared == 0 {
+				if all, shared := l.Counters.Commits.Load(), l.Counters.InStretches.Load(); all < l.caller.caller.submitted*9/10 || shared < all/10 {
 					t.Errorf("of %d %s, %d committed, and %d of those in stretches", l.caller.caller.submitted, wayName(calls), all, shared)
 				}
 			}
