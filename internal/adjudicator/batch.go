@@ -83,7 +83,7 @@ func (t *term) decide(x *txn) {
 // suitsAnyThread reports whether a stretch can decide the transaction, which does only the usual steps of advance.
 func (x *txn) suitsAnyThread() bool {
 	switch {
-	case x.state == waiting || x.state == ended || x.scheduled || x.delayed != nil:
+	case x.state == waiting || x.state == ended || x.scheduled || x.delayed != nil || x.retains:
 		return false // It has a place in a line.
 	case x.reserved || x.drewUnderLocks:
 		return false // Its commit changes the wait queue.

@@ -307,9 +307,6 @@ func (t *term) mustYield(j job, writes []keys.Write, locked []lock.Lock) bool {
 	if _, found := t.queue.Obstacle(client, writes, locked); found {
 		return true
 	}
-	if j.txn != nil && j.txn.state == granted {
-		return false // It retains keys itself, and so waits for no other's, as in obstacle.
-	}
 	for i := 0; i < len(writes) && t.intents.index.Len() > 0; i++ {
 		l := lock.ForWrite(writes[i])
 		if t.intents.index.Find(&l, lock.Last, func(*lock.Entry[*intent]) bool { return true }) != nil {

@@ -120,6 +120,7 @@ func (v *overlay) read(key keys.Key) *keys.Write {
 	hash := key.Hash()
 	v.reads.add(hash)
 	for e := range v.versions(key, hash) {
+		v.reads.overlaid = true
 		return e.write
 	}
 	return nil
@@ -219,10 +220,12 @@ type readSet struct {
 	edges recent.Arena
 	// clock says that the attempt has read the clock. It must then have seen all earlier holders of its locks, as lastholders.go explains.
 	clock bool
+	// overlaid says that it has read a row which the stretch has written, and of which its own source thus knows nothing.
+	overlaid bool
 }
 
 func (s *readSet) reset() {
-	s.hashes, s.some, s.spans, s.clock = s.hashes[:0], [8]uint64{}, s.spans[:0], false
+	s.hashes, s.some, s.spans, s.clock, s.overlaid = s.hashes[:0], [8]uint64{}, s.spans[:0], false, false
 	s.edges.Reuse()
 }
 

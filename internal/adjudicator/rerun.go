@@ -138,7 +138,7 @@ func (t *term) rerun(x *txn) bool {
 // concludeRerun is the rest of rerun.
 func (t *term) concludeRerun(s *source, result *Result) bool {
 	x, changed := s.x, s.changed
-	keepsChanging := changed && x.extensions > 0
+	keepsChanging := x.keepsChanging(changed)
 	if t.suspends(x, s.allowed, result) {
 		x.changed = changed
 		return true
@@ -179,12 +179,21 @@ func (t *term) concludeRerun(s *source, result *Result) bool {
 		return true
 	}
 	// If its keys depend on a value that keeps changing, it gets nowhere unless it keeps that value.
+	for i := 0; i < len(writes) && keepsChanging; i++ {
+		if item := x.item(writes[i].Key); item != nil && item.contended {
+			s.wantExclusive(item.key, writes[i].Value) // A former call has brought no writes, and would share the value with its rivals.
+		}
+	}
 	if x.retains = x.retains || alters || keepsChanging; x.retains && !t.blocked(x) {
 		t.retainKeys(x)
 	}
 	t.fetch(x, s)
 	return true
 }
+
+// keepsChanging reports whether a transaction's keys may depend on a hot value, given whether what it reads has been written since
+// its last rerun. It may then have to retain that value, or wait for one that does, and only the core can see to either.
+func (x *txn) keepsChanging(changed bool) bool { return changed && x.extensions > 0 }
 
 func (t *term) blocked(x *txn) bool {
 	_, blocked := t.obstacle(x)

@@ -197,7 +197,7 @@ func (th *thread) attemptRequest(x *txn) {
 	t, j := th.t, job{txn: x}
 	x.thread = th
 	defer func() { x.thread = t.threads[0] }()
-	if t.expand(x); !t.check(x) || x.hopeless() != 0 {
+	if t.expand(x); !t.check(x) || x.hopeless() != 0 || x.keepsChanging(x.changed) {
 		th.leave(j)
 		return
 	}
@@ -216,7 +216,7 @@ func (th *thread) attemptRequest(x *txn) {
 	s := th.source.begin(x)
 	result := th.rerun(th.overlay.begin(s))
 	switch s.unsure = t.expand(x) || s.unsure; {
-	case s.triedLock && !t.locksKnown:
+	case s.triedLock && !t.locksKnown, s.Missed() && x.keepsChanging(th.overlay.reads.overlaid):
 		th.leave(j)
 	case result.Ending != Finished || s.lost || s.Missed():
 		kept, ended := *s, Result{Ending: result.Ending, Client: result.Client, Prepare: result.Prepare}

@@ -524,6 +524,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
+| promise | [One `strpos` in a call kept the adjudicator for 125 ms, as often as it was sent](search-in-a-call-stops-the-adjudicator.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
 | promise | [A row that nobody wanted kept its writers waiting for 2.5 s](slow-lease-goes-to-another-transaction.md) |
 | promise | [`clock_timestamp()` ran back after a slow link had led a gateway's time ahead](slow-link-leads-time-ahead.md) |
@@ -540,6 +541,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
+| promise | [Transactions whose keys follow from a hot row waited for seconds, once threads decided them](threads-starve-keys-that-follow-a-hot-row.md) |
 | promise | [A call that no row reached was not refused without `EXECUTE`](unreached-call-needs-no-execute.md) |
 | promise | [A sound store was set aside because the node was not permitted to read one of its files](unreadable-table-sets-the-store-aside.md) |
 | promise | [A query got 42501 for a function in a view's column that it did not use](unused-view-column-needs-execute.md) |
