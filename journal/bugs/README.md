@@ -441,6 +441,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`tidewater certs` replaced the authority's only key](certs-overwrites-the-authoritys-key.md) |
 | promise | [In a line of nearly a minute, a retry that began with another statement could need a sixth try](changed-retry-needs-a-sixth-try.md) |
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |
+| promise | [The comparison of copies read through the cache](comparison-fills-the-cache.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
 | promise | [The dump of a table whose columns are all generated did not load](copy-into-generated-columns-alone.md) |
 | promise | [The rows of a dropped table could stay on disk for good after a repair](copy-keeps-dropped-tables.md) |

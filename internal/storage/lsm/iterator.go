@@ -46,6 +46,9 @@ var iterators = sync.Pool{New: func() any { return new(Iterator) }}
 func (s *Snapshot) Iterate(start, end []byte) *Iterator {
 	it := iterators.Get().(*Iterator)
 	it.open(s.version.runs, s.db.Prefix)
+	for i := range it.cursors {
+		it.cursors[i].uncached = s.uncached
+	}
 	it.SetBounds(start, end)
 	return it
 }

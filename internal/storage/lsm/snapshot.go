@@ -18,12 +18,20 @@ const (
 type Snapshot struct {
 	db      *DB
 	version *version
+	// uncached is for its iterators' cursors.
+	uncached bool
 }
 
 // Snapshot returns the content as it is now.
 func (db *DB) Snapshot() *Snapshot {
 	db.snapshots.Add(1)
-	return &Snapshot{db, db.acquire()}
+	return &Snapshot{db: db, version: db.acquire()}
+}
+
+// Uncached returns a view whose iterators read rows from the files, and leave the cache of rows as it is. It lasts as long
+// as the snapshot, and is not closed.
+func (s *Snapshot) Uncached() *Snapshot {
+	return &Snapshot{db: s.db, version: s.version, uncached: true}
 }
 
 // Close lets go of the snapshot, whose iterators must be closed.

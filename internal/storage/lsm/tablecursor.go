@@ -23,6 +23,8 @@ type tableCursor struct {
 
 	// sequential says that all of the table is wanted, once. Blocks are then read ahead, and not cached.
 	sequential bool
+	// uncached says that blocks are neither taken from the cache nor put there.
+	uncached bool
 	// ahead is where the content of rowsBuf lies, if it was read ahead.
 	ahead             place
 	rowsBuf, indexBuf []byte
@@ -65,7 +67,7 @@ func (c *tableCursor) loadRows() bool {
 	switch at := blockPlace(c.index.value); {
 	case c.sequential:
 		data, c.err = c.readAhead(at)
-	case c.indexPage == nil:
+	case c.indexPage == nil || c.uncached:
 		data, c.err = c.table.read(at, &c.rowsBuf)
 	default:
 		data, _, c.err = c.table.files.rows.load(c.table, at, &c.indexPage.blocks[c.index.value[0]], false, &c.rowsBuf)

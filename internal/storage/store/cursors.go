@@ -13,7 +13,10 @@ func scanBase(b *base, q *Scan) (page Page, err error) {
 	if len(q.Span.End) > 0 && bytes.Compare(q.Span.Start, q.Span.End) >= 0 {
 		return Page{}, nil
 	}
-	h := cursors{base: b, scan: q}
+	h := cursors{base: b, rows: b.Snapshot, scan: q}
+	if q.uncached {
+		h.rows = b.uncached
+	}
 	defer func() {
 		if h.it != nil {
 			err = errors.Join(err, h.it.Close())
@@ -64,6 +67,7 @@ type cursor struct {
 // iterator, since opening one for each bucket made a scan of ten rows cost milliseconds.
 type cursors struct {
 	base   *base
+	rows   Snapshot
 	scan   *Scan
 	open   []cursor
 	it     Iterator
@@ -83,7 +87,7 @@ func (h *cursors) fill(c *cursor) (err error) {
 	}
 	if h.it != nil {
 		h.it.SetBounds(c.start, c.end)
-	} else if h.it, err = h.base.Iterate(c.start, c.end); err != nil {
+	} else if h.it, err = h.rows.Iterate(c.start, c.end); err != nil {
 		return err
 	}
 	first, next := h.it.First, h.it.Next

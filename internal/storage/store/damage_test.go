@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
 )
 
 // harm changes the content of the store's table files under it.
@@ -301,6 +302,31 @@ func TestScrubberFindsWhatNobodyReads(t *testing.T) {
 	})
 	engine.scrub(t.Context(), time.Millisecond)
 	r.expectReplaced()
+}
+
+func TestVisitReadsTheFilesAndCachesNothing(t *testing.T) {
+	visit := func(r *rig) Refusal {
+		_, refusal := r.Visit(RangeOfBuckets(0, keys.Buckets-1), r.Frontier(), 1<<30, func(recent.Row) {})
+		return refusal
+	}
+	spoilRow := func(data []byte) []byte {
+		return bytes.Replace(data, bytes.Repeat([]byte{7}, 3000), make([]byte, 3000), 1)
+	}
+
+	r := filledRig(t)
+	r.expectAllRows()
+	if r.harm(spoilRow); visit(r) == Answered {
+		t.Error("a visit missed the damage to a row that the cache has")
+	}
+
+	r = filledRig(t)
+	if refusal := visit(r); refusal != Answered {
+		t.Fatalf("a visit to a sound store: %v", refusal)
+	}
+	r.harm(spoilRow)
+	if _, refusal := r.Get(testKey(7), r.Frontier()); refusal == Answered {
+		t.Error("a visit left a row in the cache")
+	}
 }
 
 // rewrite changes those of the store's files that begin with the prefix.

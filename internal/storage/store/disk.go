@@ -203,6 +203,14 @@ func (e *diskEngine) Close() error {
 
 type diskSnapshot struct{ *lsm.Snapshot }
 
+// uncachedView returns a view of a snapshot whose iterators pass by the cache, if its Engine has one. It is not closed.
+func uncachedView(s Snapshot) Snapshot {
+	if disk, ok := s.(diskSnapshot); ok {
+		return diskSnapshot{disk.Uncached()}
+	}
+	return s
+}
+
 func (s diskSnapshot) Iterate(start, end []byte) (Iterator, error) {
 	return s.Snapshot.Iterate(start, end), nil
 }

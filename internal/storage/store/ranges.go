@@ -100,7 +100,8 @@ const (
 )
 
 // Visit shows the rows that a range had at a timestamp, in order, until about budget bytes have been read. It returns how
-// far it has got, which is beyond the range's start. It reads as a transaction would, so it sees what one would be told.
+// far it has got, which is beyond the range's start. It reads as a transaction would on a cold node. So it sees what the
+// files hold, and does not fill the cache with rows that nobody wants.
 func (s *Store) Visit(r Range, at clock.Timestamp, budget int, visit func(recent.Row)) (keys.Key, Refusal) {
 	s.mu.RLock()
 	layers, refusal := s.findFor(at, r.buckets(), 0, noTable)
@@ -132,7 +133,7 @@ func (s *Store) Visit(r Range, at clock.Timestamp, budget int, visit func(recent
 			r.From = partitionKey(r.From.Bucket(), keys.PieceTable+1, nil)
 			continue
 		}
-		q := Scan{Span: keys.Span{Table: r.From.Table(), Start: r.From.Columns()}, Limit: min(visitRows, budget/rowCost+1)}
+		q := Scan{Span: keys.Span{Table: r.From.Table(), Start: r.From.Columns()}, Limit: min(visitRows, budget/rowCost+1), uncached: true}
 		if q.Buckets.Add(r.From.Bucket()); bytes.HasPrefix(r.To, r.From[:keys.HeaderLen]) {
 			q.Span.End = r.To.Columns()
 		}
@@ -188,7 +189,7 @@ func (b *base) nextPartition(r Range) (keys.Key, error) {
 	if r.Empty() {
 		return r.To, nil
 	}
-	it, err := b.stored.Iterate(r.From, r.To)
+	it, err := uncachedView(b.stored).Iterate(r.From, r.To)
 	if err != nil {
 		return nil, err
 	}

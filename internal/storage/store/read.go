@@ -104,6 +104,8 @@ type Scan struct {
 	Fixed int
 	// ahead is the caller's, and is not sent.
 	ahead readAhead
+	// uncached is set by Visit, and is not sent.
+	uncached bool
 }
 
 // Long reports whether the scan has gone far already, or is going to. Its pages give way to other reads.

@@ -63,6 +63,8 @@ type base struct {
 	// Snapshot shows the writes of large commits in their places, where stored may still have pieces.
 	Snapshot
 	stored Snapshot
+	// uncached is like Snapshot, but its iterators read the files.
+	uncached Snapshot
 	checkpoint
 	refs       atomic.Int32
 	users      *atomic.Int32
@@ -72,6 +74,7 @@ type base struct {
 
 func (s *Store) newBase(snapshot Snapshot, p checkpoint) *base {
 	b := &base{Snapshot: withLinks(snapshot, p.staging, &s.patches), stored: snapshot, checkpoint: p, users: &s.users}
+	b.uncached = withLinks(uncachedView(snapshot), p.staging, &s.patches)
 	b.refs.Store(1)
 	s.users.Add(1)
 	return b
