@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
@@ -30,13 +31,14 @@ type walk struct {
 	// hidden has the ids whose rows are no changes, or is nil.
 	hidden map[keys.Table]bool
 	old    oldRows
+	heirs  heirs
 }
 
 // Each visits a commit's changes, until visit returns false, and reports whether it never did. A change lasts only
 // for its visit, and a commit of any size takes little memory.
 func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
 	k := walk{Reader: r, commit: commit, visit: visit}
-	writes, plain, ordered := commit.Writes, commit.Staged == nil, true
+	writes, plain, ordered, updates := commit.Writes, commit.Staged == nil, true, 0
 	for i, lastOp := 0, keys.Delete; i < len(writes); i++ {
 		w := &writes[i]
 		switch id := w.Key.Table(); id {
@@ -48,14 +50,23 @@ func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
 			t := r.table(id)
 			if plain = plain && (t == nil || t.Predecessor == 0 && t.Progress == 0); t != nil && t.byOp {
 				ordered, lastOp = ordered && w.Op <= lastOp, w.Op
+				if w.Op == keys.Update {
+					updates++
+				}
 			}
 		}
 	}
 	if !plain {
 		k.hidden = r.hiddenIn(commit)
 	}
-	if !ordered {
-		writes = r.inOrder(writes)
+	if updates > 1 {
+		k.noteHeirs(writes)
+	}
+	if !ordered || k.heirs != nil {
+		writes = r.inOrder(k.splitHeirs(writes, true))
+	}
+	if !plain && r.audience == Subscribers {
+		writes = r.inRounds(writes, commit.Timestamp)
 	}
 	return k.each(writes, 0) && (commit.Staged == nil || k.eachStaged())
 }
@@ -95,16 +106,20 @@ func (r *Reader) skipsEmptying(t *table) bool {
 
 var errEnough = errors.New("the reader wants no more rows")
 
-// eachStaged reads a large commit's pieces, and does so three times if their order will not do.
+// eachStaged reads a large commit's pieces, and does so four times if their order will not do.
 func (k walk) eachStaged() bool {
 	defer k.old.close()
-	turns := []keys.Op{0}
+	pieces, turns := txn.Commit{Staged: k.commit.Staged}, []keys.Op{0}
 	if slices.ContainsFunc(k.commit.Staged.Tables, func(id keys.Table) bool { return k.table(id) != nil && k.table(id).byOp }) {
 		turns = []keys.Op{keys.Delete, keys.Update, keys.Insert}
+		k.Run.Check(pieces.Parts(func(writes []keys.Write) error {
+			k.noteHeirs(writes)
+			return nil
+		}))
 	}
 	for _, turn := range turns {
-		err := (&txn.Commit{Staged: k.commit.Staged}).Parts(func(writes []keys.Write) error {
-			if !k.each(writes, turn) {
+		err := pieces.Parts(func(writes []keys.Write) error {
+			if !k.each(k.splitHeirs(writes, false), turn) {
 				return errEnough
 			}
 			return nil
@@ -172,5 +187,36 @@ func (r *Reader) inOrder(writes []keys.Write) []keys.Write {
 			sorted[own[to]] = writes[from]
 		}
 	}
+	return sorted
+}
+
+// inRounds brings together the emptyings among writes that are inOrder, since a subscriber must empty a table at once with
+// those that refer to it. Each table's last emptying is in the last round, the one before in the round before, and so on.
+func (r *Reader) inRounds(writes []keys.Write, at clock.Timestamp) []keys.Write {
+	var steps [][]keys.Write // They count back from the end. The odd ones have emptyings.
+	emptied := map[uint32]int{}
+	for _, w := range slices.Backward(writes) {
+		t := r.table(tableOf(w))
+		if r.Run.Tick(); t == nil {
+			continue
+		}
+		step := 2 * emptied[t.OID]
+		if w.Key.Table() == keys.EmptiedTable && !r.skipsEmptying(t) {
+			emptied[t.OID]++
+			step++
+		} else if step == 0 { // A partition may have been dropped before its table was emptied.
+			for _, o := range r.asOf(t, at).Replication.Outlets {
+				if o.Root != nil {
+					step = 2 * emptied[o.Root.OID]
+				}
+			}
+		}
+		for len(steps) <= step {
+			steps = append(steps, nil)
+		}
+		steps[step] = append(steps[step], w)
+	}
+	sorted := slices.Concat(steps...)
+	slices.Reverse(sorted)
 	return sorted
 }

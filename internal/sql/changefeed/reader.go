@@ -30,6 +30,8 @@ const (
 type Reader struct {
 	// Run may be replaced by another whose snapshot has the same catalog.
 	Run *exec.Run
+	// MaySplit is for Subscribers. It reports whether an update of a table can go as a deletion and an insertion.
+	MaySplit func(*exec.Table) bool
 
 	catalog  *catalog.Catalog
 	database uint32

@@ -37,7 +37,7 @@ func (d *Decoder) Step(run *exec.Run, s *plan.Schema, wanted func(commit LSN) bo
 	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
 		lost := pgerr.New(wrongState, "can no longer get changes from replication slot %q", d.slot.Name)
 		lost.Detail = "The commit logs no longer have the changes after " + d.Position.String() + "."
-		lost.Hint = "Drop the slot, and copy the tables anew with another. history_age and history_mib in the cluster file set how much is kept."
+		lost.Hint = "Drop the slot, and copy the tables anew with another. Logs are kept for a slot up to a tenth of a disk that has room, and 12 times history_age."
 		fail.Raise(lost)
 	}
 	if run.Check(err); len(commits) == 0 {
@@ -70,6 +70,7 @@ func (d *Decoder) follow(run *exec.Run, s *plan.Schema) {
 		}
 		e.schema, e.relations = s, map[keys.Table]*relation{}
 		d.reader = changefeed.NewReader(run, c, d.slot.Database, changefeed.Subscribers)
+		d.reader.MaySplit = e.sendsAllWrites
 	}
 	d.reader.Run, d.encoder.run = run, run
 }

@@ -93,12 +93,22 @@ const keptBytes = 1 << 20
 
 var actions = [...]catalog.Events{keys.Insert: catalog.OnInsert, keys.Update: catalog.OnUpdate, keys.Delete: catalog.OnDelete}
 
-func (e *encoder) change(c changefeed.Change) bool {
-	r, action := e.relations[c.Table.ID], actions[c.Op]
-	if r == nil || r.table != c.Table {
-		r = newRelation(e.schema, c.Table, e.Publications)
-		e.relations[c.Table.ID] = r
+func (e *encoder) relationOf(t *exec.Table) *relation {
+	r := e.relations[t.ID]
+	if r == nil || r.table != t {
+		r = newRelation(e.schema, t, e.Publications)
+		e.relations[t.ID] = r
 	}
+	return r
+}
+
+func (e *encoder) sendsAllWrites(t *exec.Table) bool {
+	const all = catalog.OnInsert | catalog.OnUpdate | catalog.OnDelete
+	return e.relationOf(t).actions&all == all
+}
+
+func (e *encoder) change(c changefeed.Change) bool {
+	r, action := e.relationOf(c.Table), actions[c.Op]
 	if c.Empties() {
 		action = catalog.OnTruncate
 	}

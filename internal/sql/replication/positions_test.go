@@ -1,10 +1,12 @@
 package replication
 
 import (
+	"fmt"
 	"testing"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/txn"
 )
 
@@ -25,4 +27,20 @@ func TestChangesOfCloseCommitsHavePositionsOfTheirOwn(t *testing.T) {
 		}
 		taken[After(commit.Timestamp)] = true
 	}
+}
+
+func TestChangesOfCloseLargeCommitsHavePositionsOfTheirOwn(t *testing.T) {
+	var evidence error
+	taken := map[LSN]bool{}
+	for i := range 2 {
+		commit := &txn.Commit{Timestamp: clock.Timestamp(1<<60 + i*blockSize), Writes: make([]keys.Write, 1000)}
+		for n := range commit.Writes {
+			at := positionOf(commit, n)
+			if taken[at] {
+				evidence = fmt.Errorf("both commits have a change at %s", at)
+			}
+			taken[at] = true
+		}
+	}
+	knownbug.Always(t, "changes-share-a-position", evidence)
 }
