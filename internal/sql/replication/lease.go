@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -71,10 +72,14 @@ func (c *Client) Create(ctx context.Context, wanted Slot, plugin string) (made S
 
 // Hold takes a slot.
 func (c *Client) Hold(ctx context.Context, name string) (*Lease, error) {
+	return c.take(ctx, name, false, func(s *Slot) { s.RequireIn(c.Database) })
+}
+
+func (c *Client) take(ctx context.Context, name string, patient bool, prepare func(*Slot)) (*Lease, error) {
 	var held Slot
 	holder := c.newHolder()
-	err := c.whenIdle(ctx, name, false, func(tx txn.Tx, s *Slot) {
-		s.RequireIn(c.Database)
+	err := c.whenIdle(ctx, name, patient, func(tx txn.Tx, s *Slot) {
+		prepare(s)
 		s.Holder, s.Process, s.Renewed = holder, c.Process, tx.Snapshot()
 		s.Advance(tx, 0)
 		held = *s
@@ -88,6 +93,17 @@ func (c *Client) Hold(ctx context.Context, name string) (*Lease, error) {
 // Drop removes a slot. If wait is set, it does so when the slot's holder has done.
 func (c *Client) Drop(ctx context.Context, name string, wait bool) error {
 	return c.whenIdle(ctx, name, wait, func(tx txn.Tx, s *Slot) { s.Drop(tx) })
+}
+
+// syncSlot matches the name of the slot with which a PostgreSQL subscriber first copies a table.
+var syncSlot = regexp.MustCompile(`^pg_\d+_sync_\d+_\d+$`)
+
+// DroppedLate reports whether a slot must outlast the answer to its drop. If PostgreSQL 15 does not get that answer, it asks for the slot for ever.
+func DroppedLate(name string) bool { return syncSlot.MatchString(name) }
+
+// Doom is a Drop that only makes the slot temporary. It goes with the lease, or lapses if this node fails.
+func (c *Client) Doom(ctx context.Context, name string, wait bool) (*Lease, error) {
+	return c.take(ctx, name, wait, func(s *Slot) { s.Temporary = true })
 }
 
 // whenIdle changes a slot that nobody holds. Unless it is patient, it gives up when a holder has shown that it is alive.

@@ -20,6 +20,8 @@ type walsender struct {
 	copyBoth func()
 	// leases has the connection's temporary slots, and the one that it streams.
 	leases map[string]*replication.Lease
+	// doomed names one that has been answered as dropped. It goes when the client has shown that it has that answer.
+	doomed string
 	// exported keeps the snapshot of the slot that the last command made.
 	exported txn.Session
 
@@ -74,7 +76,10 @@ func (w *walsender) serves(text []byte) bool {
 	if w == nil {
 		return false
 	}
-	w.endExport()
+	if w.endExport(); w.doomed != "" {
+		w.release(w.doomed)
+		w.doomed = ""
+	}
 	c, err := replication.Parse(text)
 	if c == nil && err == nil {
 		return false
@@ -130,16 +135,30 @@ func (w *walsender) run(c *replication.Command, current replication.LSN) error {
 	case replication.CreateSlot:
 		return w.createSlot(c)
 	case replication.DropSlot:
-		if w.leases[c.Slot] == nil {
-			return w.client.Drop(w.ctx, c.Slot, c.Wait)
-		}
-		w.release(c.Slot)
-		return nil
+		return w.dropSlot(c)
 	}
 	if c.Start > current {
 		return pgerr.New("55000", "requested starting point %s is ahead of this cluster's position, %s", c.Start, current)
 	}
 	return w.startStream(c)
+}
+
+func (w *walsender) dropSlot(c *replication.Command) error {
+	switch held, late := w.leases[c.Slot] != nil, replication.DroppedLate(c.Slot); {
+	case !late && !held:
+		return w.client.Drop(w.ctx, c.Slot, c.Wait)
+	case !late:
+		w.release(c.Slot)
+		return nil
+	case !held:
+		lease, err := w.client.Doom(w.ctx, c.Slot, c.Wait)
+		if err != nil {
+			return err
+		}
+		w.leases[c.Slot] = lease
+	}
+	w.doomed = c.Slot
+	return nil
 }
 
 func textColumns(names ...string) (columns []engine.Column) {
