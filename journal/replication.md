@@ -11,7 +11,8 @@ fits the stream, old rows, and a place that is remembered for it.
 | --- | --- | --- |
 | a position | the commit's timestamp | an offset in a log. Each epoch has other logs, and an epoch may have several |
 | a slot | a row, with a lease of 4 s. Its reader costs one to ten small commits a second | a record in the council, which is for rare changes |
-| what a slot holds back | nothing. The logs' retention is its bound | trimming by slots. A forgotten one would fill the disks of all three sites, so it needs a bound anyway, and `history_mib` is one |
+| what a slot holds back | the logs, within the tenth of a disk that an absent node may take, and for 12 times `history_age`. Each node reads the slots and the archive's mark once a second | nothing, which was built first: [a reboot lost the slot](bugs/reader-is-lost-in-a-minute.md). No bound on age: an archive's mark cannot be dropped |
+| unique values that pass between rows | [a deletion and an insertion](bugs/swap-stops-a-subscriber.md), but for one row of each table | sorting the updates, which needs old rows, and fails for a swap |
 | what was published at a commit | each table's definition lists its outlets, and the feed's former definitions keep them | the present catalog: a reader that is behind would miss the rows of a partition that has been detached since. A copy of the catalog in each slot: megabytes for each confirmation after a schema change |
 | old rows | the deletion of keys that never were, and that hold the old value in parts of 4 KiB. Savepoints, reruns, spills and pieces need no rule for them | a field of each write, which touches all of those. A shadow table, in which deleted rows would stay for ever. Reading the stores, which keep old versions for seconds |
 | old rows of commutative updates | such a table has no deltas, and is run again | having the adjudicator log the value that it adds to: it knows no tables |
@@ -19,7 +20,7 @@ fits the stream, old rows, and a place that is remembered for it.
 | a rewrite | not sent, and its transaction may not write the table afterwards | a truncation and insertions, as in `tidewater.changes`. A subscriber refuses to truncate a table that a foreign key leads to |
 | the connection | the session's own goroutine sends in turns, and reads between them | a second goroutine, which would share the socket, the draining and the cancelling |
 
-None of the losers was built.
+No other loser was built.
 
 ## Measured
 

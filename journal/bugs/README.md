@@ -11,6 +11,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
+| promise | [Changes of two commits can have the same LSN](changes-share-a-position.md) |
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
 | promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
 | promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
@@ -368,6 +369,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A transaction that was rolled back for its age kept its table and advisory locks](expired-transaction-keeps-its-locks.md) |
 | hang | [One fail-over had a serving cluster take up the other history of a disk that had come back](fail-over-adopts-another-history.md) |
 | hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |
+| hang | [A table's first copy never ended if its node failed while it dropped the copy's slot](first-copy-never-ends.md) |
 | hang | [A cluster that served went back an epoch, and stopped for good, when an emptied site's own disks returned](forgotten-revision-undoes-an-epoch.md) |
 | hang | [Whole entries after a gap were never used, if an empty run began where they do](fragment-finds-no-place-in-an-empty-run.md) |
 | hang | [A damaged log's last good entry was never used, and the cluster waited for good](fragment-is-not-placed-after-two-runs.md) |
@@ -512,6 +514,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A procedure that had committed was told that it could be sent again](procedure-refused-halfway.md) |
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [A `READ ONLY` transaction could not write a temporary table](read-only-refuses-temporary-tables.md) |
+| promise | [A subscriber or an archiver that was away for a minute at peak had to begin anew](reader-is-lost-in-a-minute.md) |
 | promise | [A third of many clients got 53000 from `nextval`, while a sequence still had recalled values](recalled-values-are-refused-to-a-crowd.md) |
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
 | promise | [A large commit on a lossy link can be refused only after 15 s](refusal-after-a-preload-comes-late.md) |
@@ -541,8 +544,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
+| promise | [A commit that passed a unique value from one row to another stopped a subscriber for good](swap-stops-a-subscriber.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
 | promise | [Transactions whose keys follow from a hot row waited for seconds, once threads decided them](threads-starve-keys-that-follow-a-hot-row.md) |
+| promise | [One TRUNCATE could go out as two, which stopped a subscriber for good](truncation-goes-out-in-two.md) |
 | promise | [A call that no row reached was not refused without `EXECUTE`](unreached-call-needs-no-execute.md) |
 | promise | [A sound store was set aside because the node was not permitted to read one of its files](unreadable-table-sets-the-store-aside.md) |
 | promise | [A query got 42501 for a function in a view's column that it did not use](unused-view-column-needs-execute.md) |

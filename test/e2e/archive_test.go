@@ -160,7 +160,7 @@ func TestRestoreUndoesAMistakenDelete(t *testing.T) {
 // An archiver that has been away for longer than the logs reach must not go on as if nothing were missing.
 func TestArchiverRefusesToLeaveAGap(t *testing.T) {
 	o := labtest.Options(1)
-	o.Cluster.HistoryMiB = 1
+	o.Cluster.HistoryMiB, o.Cluster.HistoryAge = 1, time.Second // The logs wait for a reader for 12 s.
 	l := labtest.Up(t, o)
 	dir, east := filepath.Join(t.TempDir(), "commits"), l.Nodes[0]
 	stop := startArchiver(t, dir, east)

@@ -278,7 +278,7 @@ func TestStreamGoesOnAtAnotherSite(t *testing.T) {
 
 func TestReaderThatIsTooFarBehindIsTold(t *testing.T) {
 	o := labtest.Options(1)
-	o.Cluster.HistoryMiB = 1
+	o.Cluster.HistoryMiB, o.Cluster.HistoryAge = 1, time.Second // The logs wait for a reader for 12 s.
 	l := labtest.Up(t, o)
 	c := connect(t, l, "east")
 	c.must("CREATE TABLE filler (body text); CREATE PUBLICATION filler FOR TABLE filler")

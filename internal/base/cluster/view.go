@@ -342,10 +342,12 @@ type Board struct {
 	// Space and Room are posted by the node, for its Status.
 	Space atomic.Pointer[Space]
 	Room  atomic.Pointer[Room]
-	// KeptAfter is posted by the commit log. It keeps what follows that timestamp for stores that are behind.
+	// KeptAfter is posted by the commit log. It keeps what follows that timestamp for stores and readers that are behind.
 	KeptAfter atomic.Int64
 	// StagedAfter is posted by the frontier, and is 0 until then. Readers of the logs may yet need the pieces that follow that timestamp.
 	StagedAfter atomic.Int64
+	// Readers is posted by the node.
+	Readers atomic.Pointer[Readers]
 	// Deliveries is posted by the transport, for the peers at other sites.
 	Deliveries atomic.Pointer[map[NodeID]Delivery]
 }
@@ -373,6 +375,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b.Load.Store(&Load{})
 	b.Space.Store(&Space{})
 	b.Room.Store(&Room{})
+	b.Readers.Store(&Readers{})
 	return b
 }
 

@@ -110,7 +110,7 @@ func (a *archiver) storeAll(ctx context.Context) error {
 func markArchived(ctx context.Context, file fetched) {
 	ctx, cancel := context.WithTimeout(ctx, tailStall)
 	defer cancel()
-	_ = file.from.Post(ctx, markPage(archiveMark, file.history, file.through), nil) // It is only for the metrics, and the next file's will do.
+	_ = file.from.Post(ctx, markPage(archiveMark, file.history, file.through), nil) // The next file's will do. Until then the logs keep more.
 }
 
 func (a *archiver) store(ctx context.Context, file fetched) error {

@@ -77,6 +77,12 @@ func readMark(tx txn.Tx, kind markKind) (m mark, err error) {
 	return m, err
 }
 
+// Archived returns the timestamp up to which commits have been archived, or 0.
+func Archived(tx txn.Tx) (clock.Timestamp, error) {
+	m, err := readMark(tx, archiveMark)
+	return m.timestamp, err
+}
+
 // Reach has the time of the newest whole backup's snapshot, and that up to which commits are archived. Never is the start of 1970.
 type Reach struct{ Backup, Archive time.Time }
 

@@ -18,7 +18,7 @@ const (
 	// tailPause is how long a node lets commits gather, once it has sent an archiver all that there are.
 	tailPause = 50 * time.Millisecond
 	// tailStall is the archiver's silenceLimit, and how long a node's frontier may stand before it is left for another.
-	// It is short, since under load the logs may keep only a minute.
+	// It is short, since under load a disk without room may keep only a minute of logs.
 	tailStall = 2 * time.Second
 	// segmentBytes, as txn.Commit counts them, ends a file early. The archiver holds one in memory, compressed to about a tenth.
 	segmentBytes = 512 << 20
@@ -53,7 +53,7 @@ type tail struct {
 }
 
 // Archive answers with the next file of an archive. It reads the commit logs as the change feed does, so an
-// archiver that is slow or away holds nothing up.
+// archiver that is slow or away delays no commit.
 func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
 	t := &tail{Server: s}
 	if _, err := fmt.Sscanf(r.URL.RawQuery, tailQuery, &t.history, &t.after, &t.length); err != nil {
@@ -63,7 +63,7 @@ func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
 	err := t.begin(r.Context())
 	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
 		err = refusal(fmt.Sprintf("the cluster no longer has the commits after %s, so the archive would have a gap; "+
-			"start an archive in a new place, then take a backup, and raise history_mib or history_age", moment(t.after)))
+			"start an archive in a new place, and then take a backup", moment(t.after)))
 	}
 	if why := s.Unready(); err != nil && why != "" {
 		err = errors.New(why) // What such a node knows of the cluster may be old, so its refusal must not stop the archiver.

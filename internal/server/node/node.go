@@ -254,6 +254,7 @@ func (n *node) runProcess(ctx context.Context) error {
 
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
+	board.Readers.Store(&cluster.Readers{Unknown: true})
 	p.run(running, p.All)
 	p.workers.Go(func() { p.watchScheduling(running) })
 	p.workers.Go(func() { p.watchCores(running) })
@@ -263,6 +264,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	go p.migrate(running, sql, n.Logger)
 	go p.tidy(running, sql)         // It is a client of the cores, so they cannot wait for it.
 	go n.watchSpace(running, board) // A bad disk may keep it for ever.
+	go p.watchReaders(running)
 	go p.clients.Serve(clients)
 	n.current.Store(p)
 	defer n.current.Store(nil)

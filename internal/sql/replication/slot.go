@@ -112,6 +112,15 @@ func Slots(tx txn.Tx) []*Slot {
 	return slices.DeleteFunc(stored(tx), func(s *Slot) bool { return s.orphaned(tx.Snapshot()) })
 }
 
+// Passed returns, for each slot, the timestamp up to which its reader needs no commit.
+func Passed(tx txn.Tx) (passed []clock.Timestamp, err error) {
+	defer fail.Catch(&err)
+	for _, s := range Slots(tx) {
+		passed = append(passed, s.Confirmed.passed())
+	}
+	return passed, nil
+}
+
 func stored(tx txn.Tx) (all []*Slot) {
 	start := slotPrefix.Columns()
 	span := keys.Span{Table: keys.BackupTable, Start: start, End: keys.PrefixEnd(start), Narrow: true, Bucket: slotPrefix.Bucket()}

@@ -18,10 +18,11 @@ type Retention struct {
 
 // Logs is the core that runs all of a node's replicas.
 type Logs struct {
-	env       actor.Env
-	board     *cluster.Board
-	disk      Disk
-	retention Retention
+	env        actor.Env
+	board      *cluster.Board
+	disk       Disk
+	retention  Retention
+	pieceFloor pieceFloor
 	// HasLine, if set before the core runs, reports whether clients wait in line for rows at this node's adjudicator.
 	// Each of their turns lasts until a commit is durable.
 	HasLine func() bool

@@ -28,14 +28,18 @@ func (l *Logs) retained() Retention {
 // maxBytes returns how large the logs may be. That is less than the retention on a small disk that is down to its reserve.
 func (l *Logs) maxBytes() int64 { return l.board.Space.Load().RoomForLogs(l.retained().Bytes) }
 
-// keptForReplay returns the timestamp after which logs of some size are kept for stores that are behind, and up to how many
-// bytes. A replay takes a fraction of the time that a store was away, and a copy of its rows may take hours.
+// keptForReplay returns the timestamp after which logs of some size are kept for stores and readers that are behind, and up to how
+// many bytes. A replay takes a fraction of the time that a store was away, and a copy of its rows may take hours.
 func (l *Logs) keptForReplay(size int64) (after clock.Timestamp, bytes int64) {
-	if bytes = l.board.Room.Load().ForReplay(size); bytes == 0 {
+	room := l.board.Room.Load()
+	if room.Total == 0 && l.board.Readers.Load().Unknown { // The node has just started, and must not drop what it had kept.
+		return 0, size
+	}
+	if bytes = room.ForReplay(size); bytes == 0 {
 		return cluster.Never, 0
 	}
 	pieces := cmp.Or(clock.Timestamp(l.board.StagedAfter.Load()), cluster.Never)
-	return min(l.board.View.Load().NeededAfter(l.restoring.trimmed), pieces), bytes
+	return min(l.board.View.Load().NeededAfter(l.restoring.trimmed), pieces, l.keptForReaders(pieces)), bytes
 }
 
 // trimHistory removes the oldest segments, while they are beyond the retention, stores in two
