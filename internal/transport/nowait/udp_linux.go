@@ -94,7 +94,7 @@ func newUDPReader(handle func([][]byte)) func(fd uintptr) int {
 // udpSender sends to one address.
 type udpSender struct {
 	messages
-	// longest is maxTrain, or 1 once the kernel has refused a train, as it does for a card that makes no checksums.
+	// longest is maxTrain, or 1 for a kernel that knows no trains, and would send each as one datagram.
 	longest int
 	rest    [][]byte
 }
@@ -106,6 +106,11 @@ func senderOn(conn *net.UDPConn, to netip.AddrPort) func([][]byte) {
 		s.headers[i].Name, s.headers[i].Namelen = (*byte)(name), size
 	}
 	raw, _ := conn.SyscallConn() // It fails only for a nil conn.
+	_ = raw.Control(func(fd uintptr) {
+		if _, err := unix.GetsockoptInt(int(fd), unix.SOL_UDP, unix.UDP_SEGMENT); err != nil {
+			s.longest = 1
+		}
+	})
 	send := s.send
 	return func(datagrams [][]byte) {
 		s.rest = datagrams
@@ -114,10 +119,10 @@ func senderOn(conn *net.UDPConn, to netip.AddrPort) func([][]byte) {
 }
 
 func (s *udpSender) send(fd uintptr) {
-	for len(s.rest) > 0 {
-		n, errno := s.call(unix.SYS_SENDMMSG, fd, s.fill())
+	for longest := s.longest; len(s.rest) > 0; {
+		n, errno := s.call(unix.SYS_SENDMMSG, fd, s.fill(longest))
 		if errno != 0 && errno != unix.EAGAIN && errno != unix.ENOBUFS && s.headers[0].Iovlen > 1 {
-			s.longest = 1
+			longest = 1 // The card may make no checksums. But the route may only be gone for a moment, so the next send tries again.
 			continue
 		} else if errno != 0 {
 			n = 1 // The first is refused, perhaps for its size. The others may still go.
@@ -129,11 +134,11 @@ func (s *udpSender) send(fd uintptr) {
 }
 
 // fill makes messages of the next datagrams, and returns how many.
-func (s *udpSender) fill() (count int) {
+func (s *udpSender) fill(longest int) (count int) {
 	next := s.rest[:min(len(s.rest), maxSent)]
 	for first := 0; first < len(next) && count < udpBatch; count++ {
 		size, end := len(next[first]), first+1
-		for 0 < size && size <= maxUDP && end < min(len(next), first+s.longest) && len(next[end]) == size {
+		for 0 < size && size <= maxUDP && end < min(len(next), first+longest) && len(next[end]) == size {
 			end++
 		}
 		if s.set(count, first, next[first:end]...); end > first+1 {
