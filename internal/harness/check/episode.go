@@ -129,7 +129,7 @@ func (e *episode) isolate(target string, flags ...string) {
 
 // spoilClock takes target's clocks out of bounds, and later brings each back to somewhere within them.
 func (e *episode) spoilClock(target, flag string) {
-	e.fault.BadClocks = true
+	e.fault.BadClocks, e.fault.AllClocksBad = true, target == "all"
 	e.excuse(target)
 	e.do("clock", target, flag)
 	for _, name := range e.lab.names(target) {

@@ -25,6 +25,16 @@ type ledger struct {
 	mu sync.Mutex
 	// highest is the greatest id whose commit has been acknowledged.
 	highest int64
+	// postedSince has, for each wallet, when the latest of its acknowledged posts began. Its last entry is no older than that.
+	postedSince [walletsInUse]history.Time
+}
+
+// notePost takes the beginning of a post that has been acknowledged, and returns the latest so far.
+func (l *ledger) notePost(wallet int, began history.Time) history.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.postedSince[wallet] = max(l.postedSince[wallet], began)
+	return l.postedSince[wallet]
 }
 
 // acknowledge returns the greatest id so far.
@@ -49,7 +59,7 @@ func (r *run) keepLedger(ctx context.Context, c *client) {
 			fmt.Sprintf("WITH many AS (INSERT INTO checked_entries SELECT FROM generate_series(1, %d) RETURNING id) SELECT id FROM many", manyEntries))
 		end := oneOf(c.rng, "COMMIT", "COMMIT", "COMMIT", "ROLLBACK")
 
-		floor := r.ledger.acknowledge(0)
+		floor, since, began := r.ledger.acknowledge(0), r.ledger.notePost(wallet, 0), r.rec.now()
 		var rows [][][]byte
 		var ended bool
 		if c.rng.IntN(2) == 0 {
@@ -57,10 +67,18 @@ func (r *run) keepLedger(ctx context.Context, c *client) {
 		} else if rows, ended = c.ask(sql, "40001", "55P03"); ended {
 			_, ended = c.ask(end, "40001")
 		}
+		committed := ended && end == "COMMIT"
 		for _, row := range rows {
-			if problem := r.ledger.judge(row, wallet, floor, ended && end == "COMMIT"); problem != nil {
+			if problem := r.ledger.judge(row, wallet, floor, committed); problem != nil {
 				r.rec.notice(problem.Promise, "at %s, %s %s", history.Format(r.rec.now()), c.node.Name, problem.Detail)
 				return
+			}
+			if isPost := len(row) > 1; !isPost || !committed {
+				continue
+			}
+			if r.ledger.notePost(wallet, began); string(row[2]) != "t" {
+				fall := history.ClockFall{Node: c.node.Name, Entry: number(row[0]), Begin: since, End: r.rec.now()}
+				r.rec.update(func(h *history.History) { h.ClockFalls = append(h.ClockFalls, fall) })
 			}
 		}
 	}
@@ -81,8 +99,6 @@ func (l *ledger) judge(row [][]byte, wallet int, floor int64, committed bool) *h
 		return nil
 	case isPost && !l.posted[wallet].add(number(row[1])):
 		return broken(history.SequenceOrder, "posted entry %s of wallet %d again, so the highest id was not the latest", row[1], wallet)
-	case isPost && string(row[2]) != "t":
-		return broken(history.SequenceOrder, "gave entry %d a clock_timestamp() that is not later than that of the entry before it", id)
 	}
 	l.acknowledge(id)
 	return nil

@@ -28,7 +28,7 @@ func (r *run) outsideFault(ctx context.Context, text string) (begin time.Time, k
 	return begin, faultKind{name: "outside-" + what, script: func(e *episode) {
 		e.fault.Commands = []string{text}
 		e.excuse(target)
-		e.fault.BadClocks = what == "clock"
+		e.fault.BadClocks, e.fault.AllClocksBad = what == "clock", what == "clock" && target == "all"
 		if what == "lost" {
 			// A machine without power is as silent as one that is frozen.
 			e.fault.Frozen = r.lab.names(target)

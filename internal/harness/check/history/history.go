@@ -37,6 +37,16 @@ type History struct {
 	Final []State
 	// Noticed holds answers that were wrong on their face, such as a row that does not parse.
 	Noticed []Violation
+	// ClockFalls are wrong only if all clocks were within their bound.
+	ClockFalls []ClockFall `json:",omitempty"`
+}
+
+// ClockFall is an entry of a ledger whose clock_timestamp() is not later than that of the entry before it.
+type ClockFall struct {
+	Node  string
+	Entry int64
+	// Both entries read the clock between Begin and End.
+	Begin, End Time
 }
 
 // TxnID is what a transaction appends. Zero is no transaction.
@@ -267,6 +277,8 @@ type Fault struct {
 	Fenced   []string // nodes whose clocks were provably out of bounds
 	// BadClocks is set when some clock was out of bounds, which leaves staleness undefined.
 	BadClocks bool
+	// AllClocksBad is set when every clock was, so that the time of day went with them.
+	AllClocksBad bool `json:",omitempty"`
 	// PauseLimit is the longest that a client of a node that is not excused may wait, or 0 for any.
 	PauseLimit time.Duration
 }

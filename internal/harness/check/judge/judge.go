@@ -37,6 +37,7 @@ func Judge(h *history.History) *Verdict {
 	j.checkAnswers()
 	j.checkRefusals()
 	j.checkDrag()
+	j.checkClockFalls()
 	j.checkPauses()
 	j.checkProgress()
 	j.checkHarm()

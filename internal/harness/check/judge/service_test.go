@@ -107,7 +107,21 @@ func TestLiveness(t *testing.T) {
 		{name: "one form never committed", tell: nothing, broken: history.Progress, says: "no interactive",
 			spoil: func(h *history.History) { h.Txns[0].Form = history.Script }},
 		{name: "no final rows", tell: nothing, broken: history.Recovery, spoil: func(h *history.History) { h.Final = nil }},
+		{name: "the time runs back", tell: nothing, spoil: clockFalls(900, 1100), broken: history.SequenceOrder},
+		{name: "or does so as wrong clocks are set right", tell: nothing, spoil: clockFalls(900, 1100, wrongClocks)},
+		{name: "or between two entries after that", tell: nothing, spoil: clockFalls(1001, 1100, wrongClocks), broken: history.SequenceOrder},
+		{name: "or while only some clocks are wrong", tell: nothing, broken: history.SequenceOrder,
+			spoil: clockFalls(900, 1100, history.Fault{BadClocks: true, Recovered: time.Second})},
 		{name: "what a client noticed by itself", tell: nothing, broken: history.SchemaChanges,
 			spoil: func(h *history.History) { h.Noticed = []history.Violation{{Promise: history.SchemaChanges}} }},
 	})
+}
+
+var wrongClocks = history.Fault{BadClocks: true, AllClocksBad: true, Recovered: time.Second}
+
+// clockFalls takes its times in milliseconds.
+func clockFalls(begin, end history.Time, faults ...history.Fault) func(*history.History) {
+	return func(h *history.History) {
+		h.Faults, h.ClockFalls = faults, []history.ClockFall{{Begin: begin * time.Millisecond, End: end * time.Millisecond}}
+	}
 }
