@@ -139,7 +139,7 @@ func (s *session) beginFetching() {
 	c := &s.batched
 	s.readAt(s.g.frontier())
 	f := c.batch.takeFetch(s)
-	c.fetch = f
+	c.fetch, f.trip.Context = f, s.ctx
 	s.survive(func() { c.attempter.Keys(c.arguments, f.want) })
 	for _, key := range s.extendPrefetch(f.wanted) {
 		if len(f.known) < maxSimpleRows && s.g.cache.find(key, s.at) == nil && f.indexOf(key) < 0 {

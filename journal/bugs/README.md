@@ -439,6 +439,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [JDBC's `{? = call f(?)}` got 42883 for every function](callable-statement-finds-no-function.md) |
 | promise | [Calls that were sent ahead did not count against the standby's bound](calls-sent-ahead-have-no-bound.md) |
 | promise | [A cancel request that reached another node was dropped](cancel-at-another-node-is-lost.md) |
+| promise | [A cancel waited for the rows that the clients' loop had sent for](cancel-waits-for-the-loops-rows.md) |
 | promise | [The writes of a cancelled large commit stayed in memory, and went on crossing the links](cancelled-preload-goes-on.md) |
 | promise | [`tidewater certs` replaced the authority's only key](certs-overwrites-the-authoritys-key.md) |
 | promise | [In a line of nearly a minute, a retry that began with another statement could need a sixth try](changed-retry-needs-a-sixth-try.md) |
@@ -529,6 +530,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
 | promise | [One `strpos` in a call kept the adjudicator for 125 ms, as often as it was sent](search-in-a-call-stops-the-adjudicator.md) |
+| promise | [One client's short `statement_timeout` sent its neighbours' reads to a further store](short-timeout-reroutes-others-reads.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
 | promise | [A row that nobody wanted kept its writers waiting for 2.5 s](slow-lease-goes-to-another-transaction.md) |
 | promise | [`clock_timestamp()` ran back after a slow link had led a gateway's time ahead](slow-link-leads-time-ahead.md) |
@@ -563,6 +565,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
 | promise | [Writers of hot rows waited half a second more than others after a hand-off](writer-waits-for-a-reservation-that-has-ended.md) |
 | promise | [After a power loss, a few wrong clocks that started first put the whole cluster's time off](wrong-clocks-that-start-first-set-the-time.md) |
+| test | [The check blamed `clock_timestamp()` for following clocks that were set right](check-blames-clocks-that-are-set-right.md) |
 | test | [`tidewater check` did not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
 | test | [A run that fell behind still printed its offered rate as commits a second](commits-a-second-was-the-offered-rate.md) |
 | test | [The drill failed now and then, with "it is reading its disk"](drill-asks-a-starting-node.md) |

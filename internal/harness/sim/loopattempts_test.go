@@ -121,6 +121,21 @@ func TestReadOfALoopEndsInTime(t *testing.T) {
 	}
 }
 
+func TestCancelEndsALoopsWaitForRows(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		writer := s.inLoop(s.connect(s.east), inspectCard, 2)
+		heal := s.drop(s.east, s.machines, "getRequest")
+		writer.conn.next.timeout = time.Second
+		writer.call(inspectCard, int(s.cardAwayFrom(s.east)))
+		s.runFor(10 * ms)
+		writer.conn.driver.session.Cancel()
+		s.within(100*ms, "the wait ends", func() bool { return !writer.waiting() })
+		writer.gets(pgerr.QueryCanceled)
+		heal()
+	}, withSQL, fourNodes)
+}
+
 func TestAttemptsOfALoopCommitOnceThroughTheLossOfTheAdjudicator(t *testing.T) {
 	t.Parallel()
 	commitOnceThroughLoss(t, func(s *stage) *terminal { return s.inLoop(s.connect(s.east), inspectCard, 2) }, withSQL, fourNodes)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -50,6 +51,8 @@ type Read struct {
 	MaxBytes int
 	// Deadline is when to give up, by the monotonic clock. It is put off while a large page is arriving.
 	Deadline time.Duration
+	// Context, if not nil, ends it as Deadline does. It is for a caller that has no goroutine to stop waiting.
+	Context context.Context
 	// Done is called as part of the Client's core, with Err set, when it is finished with the Read.
 	Done func()
 	Err  error
@@ -64,6 +67,8 @@ type piece struct {
 	read    *Read
 	row     int
 	buckets keys.Set
+	// place is where it stood in its request when that was sent.
+	place int
 	// tried are the stores that have refused or not answered.
 	tried  []cluster.NodeID
 	tooOld bool
@@ -78,7 +83,9 @@ type request struct {
 	to cluster.NodeID
 	// heard is when it was sent, or when its reply was last seen to be held up by a narrow link.
 	sent, heard time.Duration
-	pieces      []piece
+	// pieces are those that still wait, of so many that were asked for.
+	pieces []piece
+	asked  int
 }
 
 // Client routes reads to stores: in this site if it has the bucket, and otherwise in the nearest
@@ -129,6 +136,10 @@ func (c *Client) Start(r *Read) {
 // Received returns how many bytes of rows a Read that is done has brought.
 func (r *Read) Received() int { return r.bytes }
 
+func (r *Read) isGivenUp(now time.Duration) bool {
+	return now > r.Deadline || r.Context != nil && r.Context.Err() != nil
+}
+
 func (r *Read) finishPiece() {
 	if r.pending--; r.pending == 0 {
 		r.Done()
@@ -139,7 +150,7 @@ func (c *Client) route(view *cluster.View, p piece) {
 	switch {
 	case p.read.Err != nil:
 		p.read.finishPiece()
-	case c.env.Now() > p.read.Deadline:
+	case p.read.isGivenUp(c.env.Now()):
 		p.read.Err = ErrUnavailable
 		p.read.finishPiece()
 	case p.read.Scan != nil:
@@ -221,13 +232,16 @@ func (c *Client) stall(p piece) {
 func (c *Client) track(r *request) uint64 {
 	c.nextID++
 	r.id, r.sent, r.heard = c.nextID, c.env.Now(), c.env.Now()
-	c.sent = append(c.sent, r)
+	for i := range r.pieces {
+		r.pieces[i].place = i
+	}
+	r.asked, c.sent = len(r.pieces), append(c.sent, r)
 	return r.id
 }
 
 // take removes and returns the request that a reply with so many results answers, or nil.
 func (c *Client) take(id uint64, results int) *request {
-	i := slices.IndexFunc(c.sent, func(r *request) bool { return r.id == id && len(r.pieces) == results })
+	i := slices.IndexFunc(c.sent, func(r *request) bool { return r.id == id && r.asked == results })
 	if i < 0 {
 		return nil
 	}
@@ -310,7 +324,7 @@ func (c *Client) Handle(from cluster.Process, message any) bool {
 		}
 		r := c.take(m.id, len(m.results))
 		for i := 0; r != nil && i < len(r.pieces); i++ {
-			c.takeResult(r.pieces[i], r.to, m.results[i])
+			c.takeResult(r.pieces[i], r.to, m.results[r.pieces[i].place])
 		}
 	case *scanReply:
 		if r := c.take(m.id, 1); r != nil && m.refusal != Answered {
@@ -379,8 +393,15 @@ func (c *Client) reviewRequests(now time.Duration) {
 			timeout = reviewEvery
 		}
 		wasAway := !peer.Alive || peer.Since > r.sent && r.to != c.board.Self.Node
-		gone := wasAway || now > r.heard+timeout+2*peer.RTT ||
-			slices.ContainsFunc(r.pieces, func(p piece) bool { return now > p.read.Deadline })
+		// One client's short timeout is no reason to send the others' keys to a store that is further away.
+		r.pieces = slices.DeleteFunc(r.pieces, func(p piece) bool {
+			givenUp := p.read.isGivenUp(now)
+			if givenUp {
+				c.stalled = append(c.stalled, p) // Routing it ends it.
+			}
+			return givenUp
+		})
+		gone := wasAway || now > r.heard+timeout+2*peer.RTT || len(r.pieces) == 0
 		if gone {
 			lost = append(lost, r)
 		}
