@@ -94,7 +94,7 @@ func (g *staging) withoutPieces(bucket keys.Bucket, r Range) (parts []Range) {
 	slices.SortFunc(links, func(a, b link) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	for _, l := range links {
 		prefix := l.ID.Prefix(bucket)
-		if end := keys.PrefixEnd(prefix); bytes.Compare(r.From, end) < 0 {
+		if end := keys.PrefixEnd(prefix); r.overlaps(Range{prefix, end}) {
 			parts, r.From = append(parts, Range{r.From, prefix}), end
 		}
 	}
