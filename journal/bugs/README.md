@@ -212,6 +212,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
 | wrong answer | [In a `READ ONLY` transaction, a write in a function passed if it met no row, and no handler caught it otherwise](read-only-refuses-by-the-row.md) |
 | wrong answer | [A `WITH` query that writes, and has several readers, ran whole before them](read-with-query-runs-first.md) |
+| wrong answer | [A store was rebuilt before most of its wrong rows had been found](rebuild-cuts-a-comparison-short.md) |
 | wrong answer | [A rebuilt store copied another's wrong row, and the right copy was then outvoted](rebuilt-store-copies-a-wrong-row.md) |
 | wrong answer | [A recursive query rounded its rows to the precision of its first term](recursive-query-rounds.md) |
 | wrong answer | [A query of `WITH RECURSIVE` read a table, where it named a later query](recursive-with-reads-a-table-of-the-same-name.md) |

@@ -340,3 +340,24 @@ func TestStoresThatWithholdNeighbouringKeysMendEachOther(t *testing.T) {
 		s.expectAgreement()
 	}, tampered)
 }
+
+// A small store is copied in less time than its wrong rows are found.
+func TestOneComparisonFindsWrongRowsInAllBuckets(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.storeCards()
+		const count = 200
+		for n := range uint8(count) {
+			s.west.tamper(rowKey(cardTable, 40+n), s.west.onDisk(rowKey(cardTable, 1)))
+		}
+		s.runFor(nextLayer)
+		// The command's transaction pins its timestamp likewise.
+		s.submit(s.east, request{steps: []step{{get, 1, 0}}, interactive: true, pause: 30 * time.Second})
+		s.runFor(time.Second)
+		r := s.verify(s.east)
+		s.expect(r.Differing == count && r.Unreached == nil, "all are found, and not %d, without %v", r.Differing, r.Unreached)
+		s.runFor(time.Second)
+		s.awaitMended(s.west, rowKey(cardTable, 40), nil)
+		s.expectAgreement()
+	}, tampered)
+}

@@ -75,7 +75,7 @@ func (s *Store) Mend() bool {
 	case s.condition == sound && s.failed():
 		s.beginReplacement()
 		return true
-	case s.condition == damaged && s.salvage.Without(s.complete).Empty():
+	case s.condition == damaged && s.salvage.Without(s.complete).Empty() && s.env.Now() >= s.quarantine.expectsMoreUntil:
 		s.cut(s.Frontier(), s.Held())
 		s.condition = finishing
 	case s.condition == finishing && s.open().base != nil:

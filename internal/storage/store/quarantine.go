@@ -24,6 +24,8 @@ const (
 	// maxQuarantined bounds the note on disk, which is written every noteEvery at most. Further ranges wait for the comparison after the replacement.
 	maxQuarantined = 1 << 14
 	noteEvery      = 250 * time.Millisecond
+	// A comparison that is among wrong rows brings its next verdict within verdictGap, also if one is lost.
+	verdictGap = 3 * time.Second
 )
 
 type quarantine struct {
@@ -34,6 +36,9 @@ type quarantine struct {
 	// unnoted says that the note on disk lacks some.
 	unnoted bool
 	noting  actor.Every
+	// expectsMoreUntil puts off the end of a replacement. The new Engine cannot be read as of the comparison's timestamp,
+	// so the other wrong rows would stay in it.
+	expectsMoreUntil time.Duration
 	// replacedAt is the frontier at the last replacement. What was read up to there was read from another Engine.
 	replacedAt clock.Timestamp
 	// count is how often ranges have been added.
@@ -109,7 +114,7 @@ func (s *Store) Quarantine(wrong []Range, at clock.Timestamp) {
 	}
 	if len(added) > 0 {
 		q.count++
-		q.late = q.late.with(added)
+		q.late, q.expectsMoreUntil = q.late.with(added), s.env.Now()+verdictGap
 		s.withhold(q.all().with(added))
 	}
 }
