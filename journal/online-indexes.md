@@ -127,6 +127,10 @@ Nine nodes on four cores restored them whole in 25 s, so we left it. We also ove
 
 **What is left.** A unique index reads each entry twice and writes a mark. On a column that writers keep changing its batches shrink as before: 14,000 rows a second on `balance`. A validation has one thread and five minutes.
 
+**What it costs large writers.** Beside a plain build on 300,000 rows, a client that kept updating the column in 24,000 rows got 54000 once and 53000 up to four times, in each of six runs.
+It got neither in one run with no build, nor in two with the earlier build. We think that the order is the cause. A writer guards the old entries that it finds absent. Batches in key order met its range once or twice, and
+batches by bucket all meet it. Two scripts in the simulator, whose builds are short, did not show it, so no test does.
+
 ## Dropping a column
 
 A drop rewrote the table in one transaction, and so failed on a large one. PostgreSQL keeps the column and hides it, which every loop over columns must then know. Here only the row's codec knows:
