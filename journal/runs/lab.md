@@ -256,6 +256,18 @@ The last is a share of CPU profiles. It leaves out the collection of the garbage
 
 With `--secure`, `c72bb15` took 183, 185 and 191 µs, in turn with `fe591f3`, which took 249, 248 and 245.
 
+## The rebuilt commit path
+
+`bench/line --rate RATE --cards 1000000 --warmup 6s --duration 14s`, in turn, on a quiet host: its cores waited for under 1.5 s in each run. Every audit passed.
+
+| rate | commit | µs a commit | east's p50 above the floor | the worst site's p99 | |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 | `099e3b7` | 215, 216, 225 | 15, 15, 16 | 27, 26, 26 | on target |
+| 50,000 | `d07bbec7` | 134, 134, 149 | 17, 17, 18 | 26, 26, 29 | on target |
+| 100,000 | `d07bbec7` | 114, 108, 118 | 23, 22, 23 | 52, 34, 39 | held; the second on target. The third's reads were at 44 |
+
+`099e3b7` did not run at 100,000, since its one generator needed more than 20,000 files.
+
 ## Trade-offs
 
 - [Hot keys](../hot-keys.md): at the origin or beside the adjudicator, and traffic unlike Ferrolink.
