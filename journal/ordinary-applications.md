@@ -61,7 +61,7 @@ We did not find out by which of its rules admission control refused the batches.
 ## Wrong guesses
 
 - **That scans were all that was missing.** With only the second row above, and one thread, 32 cores held none of the three: the ledger committed 17,600 of 40,000 a second, and TPC-C 3,500 of 5,000.
-  The batches fell 275,000 events behind, and that run's audit failed. Its sites differed by just one drain, so we take it that requests which their clients had given up were still committing. The audit reads in many transactions, and `bench` did not wait for those, as it now does. A worse overload passed under `workload run`, which always did.
+  The batches fell 275,000 events behind, and that run's audit failed. [The audit was at fault](bugs/audit-meets-late-commits.md).
 - **That a busy adjudicator should send its heavy calls away first.** A drain at its gateway seeks in all buckets, brings 200 rows along, and is then run again anyway. That took a third of all CPU, and kept the overload going.
 - **That a false alarm of a filter costs one call a fetch.** If the key is from a sequence, every later call draws the same value, and waits too.
 - **That a cold table only costs each call a fetch.** Until a filter was complete, all new orders of a district missed the same next number, and then the one after it. One run in three at 1,500 a second

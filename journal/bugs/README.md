@@ -566,6 +566,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
 | promise | [Writers of hot rows waited half a second more than others after a hand-off](writer-waits-for-a-reservation-that-has-ended.md) |
 | promise | [After a power loss, a few wrong clocks that started first put the whole cluster's time off](wrong-clocks-that-start-first-set-the-time.md) |
+| test | [After an overload the audit of `batches` failed, though the data was right](audit-meets-late-commits.md) |
 | test | [The check blamed `clock_timestamp()` for following clocks that were set right](check-blames-clocks-that-are-set-right.md) |
 | test | [`tidewater check` did not judge row locks for 30 s after any fault](check-excuses-locks-after-a-fault.md) |
 | test | [A run that fell behind still printed its offered rate as commits a second](commits-a-second-was-the-offered-rate.md) |

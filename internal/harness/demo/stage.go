@@ -75,7 +75,7 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 	if s.traffic.Command, err = drill.Generator(l); err != nil {
 		return err
 	}
-	if o.Plan.Hedge > 0 || o.Plan.TroubleEvery > 0 || len(o.Plan.Loads) > 0 { // A load never repeats a try that was left in doubt.
+	if o.Plan.Hedge > 0 || o.Plan.TroubleEvery > 0 {
 		s.traffic.Quiesce = workload.LongestWork
 	}
 	fmt.Fprintln(out, "loading the tables")

@@ -115,8 +115,8 @@ func appendExported(entries []entry, path string, spans spans, span int) ([]entr
 }
 
 // findShed tells the audit where the entries are that the table no longer has.
-func (a *siteAudit) findShed(ctx context.Context, urls []string) (err error) {
-	s, text := &session{urls: urls}, func(row [][]byte) string { return string(row[0]) }
+func (a *siteAudit) findShed(ctx context.Context, from source) (err error) {
+	s, text := from.session(), func(row [][]byte) string { return string(row[0]) }
 	defer s.close()
 	if a.exports, err = collect(ctx, s, "SELECT file FROM exports", text); err != nil {
 		return err

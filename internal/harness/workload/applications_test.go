@@ -1,8 +1,12 @@
 package workload
 
 import (
+	"context"
+	"errors"
+	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -106,5 +110,46 @@ func (l loadedLab) testApplications(t *testing.T) {
 	}
 	if report, err := Audit(t.Context(), AuditOptions{Targets: l.targets}); err != nil || len(report.Loads) != 3 {
 		t.Errorf("an audit with no record: %v, %v", report, err)
+	}
+	t.Run("an audit beside commits", func(t *testing.T) { l.testAuditBesideCommits(t, o) })
+}
+
+// The run stands for tries that their clients have given up, and that commit between any two of the audit's reads.
+func (l loadedLab) testAuditBesideCommits(t *testing.T, o RunOptions) {
+	ctx, stop := context.WithCancel(t.Context())
+	committing, ended := make(chan struct{}), make(chan error, 1)
+	once := sync.OnceFunc(func() { close(committing) })
+	o.Duration, o.OnSettled = time.Hour, func(Settled) { once() }
+	go func() {
+		defer once()
+		_, err := Run(ctx, o)
+		ended <- err
+	}()
+	<-committing
+	report, err := Audit(t.Context(), AuditOptions{Targets: l.targets})
+	stop()
+	must(t, errors.Join(err, <-ended))
+	if report.NoSnapshot != "" {
+		t.Errorf("the reads shared no snapshot: %s", report.NoSnapshot)
+	}
+}
+
+func TestAuditByARoleThatCannotExportASnapshot(t *testing.T) {
+	l := loadLab(t)
+	s := &session{urls: l.targets[0]}
+	must(t, s.connect(t.Context()))
+	defer s.close()
+	must(t, s.conn.Exec(t.Context(), "CREATE USER clerk; GRANT SELECT ON ALL TABLES IN SCHEMA public TO clerk").Close())
+	address, err := url.Parse(l.targets[0][0])
+	must(t, err)
+	address.User = url.User("clerk")
+	o := AuditOptions{Targets: Targets{{address.String()}}}
+
+	if report, err := Audit(t.Context(), o); err != nil || report.NoSnapshot == "" {
+		t.Errorf("right tables: %v, %v", report, err)
+	}
+	must(t, s.conn.Exec(t.Context(), "UPDATE cards SET balance = balance + 1 WHERE id = 7").Close())
+	if _, err := Audit(t.Context(), o); !errors.Is(err, ErrAuditFailed) || !strings.Contains(err.Error(), "shared no snapshot") {
+		t.Errorf("a wrong balance: %v", err)
 	}
 }

@@ -53,6 +53,8 @@ type AuditReport struct {
 	Loads    []string `json:"loads,omitempty"`
 	Recorded bool     `json:"recorded"`
 	Seconds  float64  `json:"seconds"`
+	// NoSnapshot says why the reads shared none, if so.
+	NoSnapshot string `json:"no_snapshot,omitempty"`
 	// Findings holds the first few of each clause at each site.
 	Findings []string `json:"findings,omitempty"`
 }
@@ -77,15 +79,41 @@ func (r *AuditReport) String() string {
 	if checked = append(checked, r.Loads...); !r.Recorded {
 		checked = append(checked, "no record of requests")
 	}
+	if r.NoSnapshot != "" {
+		checked = append(checked, "no shared snapshot")
+	}
 	return fmt.Sprintf("passed at %s: %s (%.1f s)", strings.Join(r.Sites, ", "), strings.Join(checked, "; "), r.Seconds)
 }
 
-// Audit reads all the data at each site, and checks it by the fifth rule of measurement. Nothing may
-// write meanwhile. If the data is wrong, it returns both the report and an error that lists the
-// findings.
+// Audit reads all the data at each site, and checks it by the fifth rule of measurement. If the data is wrong,
+// it returns both the report and an error that lists the findings.
+//
+// A try that its client has given up may commit at any moment of the audit. So all reads, at all sites, share one snapshot,
+// which has such a commit whole or not at all. Only if there is none to be had must the tables stand still.
 //
 // Rows are checked here and not by aggregates in SQL, so that the database does not mark its own work.
 func Audit(ctx context.Context, o AuditOptions) (*AuditReport, error) {
+	holder := &session{urls: o.Targets.all()}
+	defer holder.close()
+	snapshot, lack := exportSnapshot(ctx, holder)
+	if lack == nil {
+		report, err := auditAt(ctx, o, snapshot)
+		if !lostSnapshot(err) {
+			return report, err
+		}
+		lack = err
+	}
+	report, err := auditAt(ctx, o, "")
+	if report != nil {
+		report.NoSnapshot = lack.Error()
+	}
+	if errors.Is(err, ErrAuditFailed) {
+		err = fmt.Errorf("%w\nits reads shared no snapshot, so a commit between them may be to blame: %s", err, report.NoSnapshot)
+	}
+	return report, err
+}
+
+func auditAt(ctx context.Context, o AuditOptions, snapshot string) (*AuditReport, error) {
 	began := time.Now()
 	want, err := expect(ctx, o)
 	if err != nil {
@@ -100,7 +128,7 @@ func Audit(ctx context.Context, o AuditOptions) (*AuditReport, error) {
 		a := newSiteAudit(Sites[site], want)
 		audits = append(audits, a)
 		group.Go(func() error {
-			if err := a.read(ctx, urls, max(1, cmp.Or(o.Scans, DefaultScans))); err != nil {
+			if err := a.read(ctx, source{urls, snapshot}, max(1, cmp.Or(o.Scans, DefaultScans))); err != nil {
 				return fmt.Errorf("auditing %s: %w", a.site, err)
 			}
 			return nil

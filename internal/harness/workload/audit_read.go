@@ -30,9 +30,9 @@ func collect[T any](ctx context.Context, s *session, sql string, decode func(row
 }
 
 // read audits each load, and then Ferrolink.
-func (a *siteAudit) read(ctx context.Context, urls []string, scans int) error {
+func (a *siteAudit) read(ctx context.Context, from source, scans int) error {
 	for _, load := range a.loads {
-		summary, err := load.read(ctx, urls, scans, &a.findings)
+		summary, err := load.read(ctx, from, scans, &a.findings)
 		if err != nil {
 			return err
 		}
@@ -42,26 +42,26 @@ func (a *siteAudit) read(ctx context.Context, urls []string, scans int) error {
 		return nil
 	}
 	if a.data.Aged {
-		if err := a.findShed(ctx, urls); err != nil {
+		if err := a.findShed(ctx, from); err != nil {
 			return err
 		}
 	}
-	return a.readFerrolink(ctx, urls, scans)
+	return a.readFerrolink(ctx, from, scans)
 }
 
 // readFerrolink feeds the audit all of a site's rows, a range of keys at a time, and finishes it.
-func (a *siteAudit) readFerrolink(ctx context.Context, urls []string, scans int) error {
+func (a *siteAudit) readFerrolink(ctx context.Context, from source, scans int) error {
 	accounts := spans{1, 2}
 	for id := int64(accountsPerScan); id < a.data.accounts(); id += accountsPerScan {
 		accounts = append(accounts, id)
 	}
 	accounts = append(accounts, a.data.accounts()+1)
 
-	before, err := digestAccounts(ctx, urls)
+	before, err := digestAccounts(ctx, from)
 	if err != nil {
 		return err
 	}
-	err = inParallel(ctx, urls, scans, 1+accounts.count()+a.spans.count(), func(ctx context.Context, s *session, job int) error {
+	err = inParallel(ctx, from, scans, 1+accounts.count()+a.spans.count(), func(ctx context.Context, s *session, job int) error {
 		switch {
 		case job == 0:
 			return errors.Join(a.readHotRow(ctx, s), a.readPayouts(ctx, s))
@@ -73,12 +73,12 @@ func (a *siteAudit) readFerrolink(ctx context.Context, urls []string, scans int)
 	if err != nil {
 		return err
 	}
-	after, err := digestAccounts(ctx, urls)
+	after, err := digestAccounts(ctx, from)
 	if err != nil {
 		return err
 	}
 	if after != before {
-		// The reads have snapshots of their own, so one late commit would look just like a lost update.
+		// If the reads share no snapshot, one late commit would look just like a lost update.
 		a.add(clauseSites, "its accounts were written during the audit, so its other findings may be false")
 	}
 	a.finish()
@@ -86,8 +86,8 @@ func (a *siteAudit) readFerrolink(ctx context.Context, urls []string, scans int)
 }
 
 // digestAccounts returns a sum that changes with any account's balance.
-func digestAccounts(ctx context.Context, urls []string) (digest sum, err error) {
-	s := &session{urls: urls}
+func digestAccounts(ctx context.Context, from source) (digest sum, err error) {
+	s := from.session()
 	defer s.close()
 	parts, err := collect(ctx, s, "SELECT id, balance::bigint FROM accounts", func(row [][]byte) sum {
 		return perCard(integer(row[0]), integer(row[1]))

@@ -129,7 +129,7 @@ func initSchema(ctx context.Context, o InitOptions, schema app.Schema) error {
 	var progress sync.Mutex
 	var loaded int64
 	streams := max(1, cmp.Or(o.Streams, max(8, 4*len(urls))))
-	return inParallel(ctx, urls, streams, len(schema.Batches), func(ctx context.Context, s *session, i int) error {
+	return inParallel(ctx, source{urls: urls}, streams, len(schema.Batches), func(ctx context.Context, s *session, i int) error {
 		copies := schema.Batches[i]()
 		err := s.once(ctx, uniqueViolation, func(ctx context.Context, c *pgconn.PgConn) error { return copyIn(ctx, c, copies) })
 		if err != nil {

@@ -224,7 +224,7 @@ func readOpenings(ctx context.Context, o *RunOptions, spans spans) (map[int]open
 		}
 	}
 	found := make([]opening, len(mine))
-	err := inParallel(ctx, o.ownURLs(), DefaultScans, len(mine), func(ctx context.Context, s *session, i int) error {
+	err := inParallel(ctx, source{urls: o.ownURLs()}, DefaultScans, len(mine), func(ctx context.Context, s *session, i int) error {
 		// Cards that are as they were loaded add nothing to the sums.
 		sql := fmt.Sprintf("SELECT id, balance, inspections FROM cards WHERE %s"+
 			" AND (id <= %d OR inspections <> 0 OR balance <> 100 + id * 7919 %% 5000)", spans.where("id", mine[i]), fleetCards)

@@ -16,7 +16,7 @@ type database struct {
 	scans int
 }
 
-func newDatabase(urls []string, scans int) database { return database{&session{urls: urls}, scans} }
+func newDatabase(from source, scans int) database { return database{from.session(), scans} }
 
 // Scan implements app.DB.
 func (db database) Scan(ctx context.Context, sql string, reset func(), row func(app.Row)) error {
@@ -25,7 +25,7 @@ func (db database) Scan(ctx context.Context, sql string, reset func(), row func(
 
 // Each implements app.DB.
 func (db database) Each(ctx context.Context, n int, do func(context.Context, app.DB, int) error) error {
-	return inParallel(ctx, db.urls, db.scans, n, func(ctx context.Context, s *session, job int) error {
+	return inParallel(ctx, source{db.urls, db.snapshot}, db.scans, n, func(ctx context.Context, s *session, job int) error {
 		return do(ctx, database{s, 1}, job)
 	})
 }
@@ -86,12 +86,12 @@ func findLoads(ctx context.Context, s *session) (audits []loadAudit, err error) 
 }
 
 // read audits the load at one site, and says what it checked.
-func (a loadAudit) read(ctx context.Context, urls []string, scans int, f *findings) (string, error) {
+func (a loadAudit) read(ctx context.Context, from source, scans int, f *findings) (string, error) {
 	report := func(clause, format string, args ...any) { f.add(a.Name+": "+clause, format, args...) }
 	for _, wrong := range a.wrongAnswers {
 		report(clauseAnswers, "%s", wrong)
 	}
-	db := newDatabase(urls, scans)
+	db := newDatabase(from, scans)
 	defer db.close()
 	summary, err := a.app().Audit(ctx, db, a.history, report)
 	return fmt.Sprintf("%s: %s", a.Name, summary), err

@@ -61,7 +61,7 @@ type arrival struct {
 func (r *run) newLoadRun(index int) (*loadRun, error) {
 	l := &loadRun{Load: r.Loads[index], run: r, index: index, app: r.Loads[index].app()}
 	schema, mix := l.app.Schema(), l.app.Mix()
-	db := newDatabase(r.ownURLs(), DefaultScans)
+	db := newDatabase(source{urls: r.ownURLs()}, DefaultScans)
 	defer db.close()
 	loaded, err := db.holds(r.ctx, schema)
 	if err == nil && !loaded {

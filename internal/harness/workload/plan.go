@@ -114,7 +114,7 @@ type RunOptions struct {
 	// OnSecond, if set, is called as each second ends. It does not hold up the traffic.
 	OnSecond func(Second)
 	// Quiesce is how long after the last try that was left in doubt Run returns at the earliest. Such
-	// a try may still commit, and the audit needs tables that stand still.
+	// a try may still commit, and only an audit that begins after that would see it commit twice.
 	Quiesce time.Duration
 
 	// Generate sets these two. agreeOnStart returns the start, once all processes are ready for it.

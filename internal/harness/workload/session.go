@@ -14,6 +14,7 @@ import (
 
 // The SQLSTATEs that the workload tells apart.
 const (
+	invalidValue    = "22023"
 	uniqueViolation = "23505"
 	conflict        = "40001"
 	fateUnknown     = "40003"
@@ -24,6 +25,7 @@ const (
 	lockTimeout     = "55P03"
 	shuttingDown    = "57P01"
 	cannotServe     = "57P03"
+	snapshotTooOld  = "72000"
 )
 
 // sqlState returns the server's code for err, or "" if the server did not answer.
@@ -76,8 +78,12 @@ const (
 // when one fails.
 type session struct {
 	urls []string
-	next int
-	conn *pgconn.PgConn
+	// snapshot, if set, names the one in which all its queries read.
+	snapshot string
+	// replication says that its connections take the commands for slots.
+	replication bool
+	next        int
+	conn        *pgconn.PgConn
 }
 
 var errNoURL = errors.New("no URL was given; name the nodes with --url or --lab")
@@ -87,7 +93,7 @@ func (s *session) connect(ctx context.Context) error {
 	err := errNoURL
 	for range s.urls {
 		attempt, cancel := context.WithTimeout(ctx, connectTimeout)
-		s.conn, err = pgconn.Connect(attempt, s.urls[s.next%len(s.urls)])
+		s.conn, err = s.dial(attempt, s.urls[s.next%len(s.urls)])
 		cancel()
 		s.next++
 		if err == nil {
@@ -95,6 +101,17 @@ func (s *session) connect(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+func (s *session) dial(ctx context.Context, url string) (*pgconn.PgConn, error) {
+	config, err := pgconn.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	if s.replication {
+		config.RuntimeParams["replication"] = "database"
+	}
+	return pgconn.ConnectConfig(ctx, config)
 }
 
 func (s *session) close() {
@@ -140,6 +157,9 @@ func (s *session) tryOnce(ctx context.Context, try func(context.Context, *pgconn
 	}
 	ctx, cancel := context.WithTimeout(ctx, statementTimeout)
 	defer cancel()
+	if err := s.enterSnapshot(ctx); err != nil {
+		return err
+	}
 	return try(ctx, s.conn)
 }
 
@@ -166,13 +186,14 @@ func (s *session) queryAs(ctx context.Context, format []int16, sql string, reset
 	return nil
 }
 
-// inParallel does jobs 0 to n-1 on a number of sessions, which it spreads over urls.
-func inParallel(ctx context.Context, urls []string, sessions, n int, do func(context.Context, *session, int) error) error {
+// inParallel does jobs 0 to n-1 on a number of sessions, which it spreads over the source's nodes.
+func inParallel(ctx context.Context, from source, sessions, n int, do func(context.Context, *session, int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var taken atomic.Int64
 	for i := range min(sessions, n) {
 		group.Go(func() error {
-			s := &session{urls: urls, next: i}
+			s := from.session()
+			s.next = i
 			defer s.close()
 			for job := int(taken.Add(1)) - 1; job < n; job = int(taken.Add(1)) - 1 {
 				if err := do(ctx, s, job); err != nil {
