@@ -75,6 +75,9 @@ We did not find out by which of its rules admission control refused the batches.
 
 A rerun may now count 8 ms, and is stopped after 10, where those were 2 and 4. So a client that wants to can delay each turn of the adjudicator by that much. [The attacks](rerun-budget.md#figures) were not measured again.
 
+A later run had 100 connections send calls of about 2 ms each, on 25 rows, with three nodes on four cores. It committed 6,152 of them in 9 s, against 1,746 at `099e3b7`.
+Four neighbours on a hot row of their own waited 88 ms at the median and 221 at p99, against 76 and 84. Each was run once.
+
 ## What is left
 
 - Statements of several rows are still closures, inside a call. [The machine](typed-programs.md) gains only 10 to 20% where it runs, so we spent the time on what kept whole transactions from being calls.

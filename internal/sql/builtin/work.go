@@ -62,10 +62,14 @@ func workOf(f *Func) func(args []value) int {
 		return func(args []value) int { return 15*totalSize(args) + totalWeight(args) }
 	case "to_char", "timezone", "date_trunc":
 		// They try patterns on each character of a format or of a zone's name. Size would count small ones too high.
+		perByte := 256
+		if f.Name == "to_char" && f.Args[0].Category() == 'D' {
+			perByte = patternWork
+		}
 		return func(args []value) int {
 			work := 4 * totalWeight(args)
 			for _, arg := range args {
-				work += 256 * len(arg.Text())
+				work += perByte * len(arg.Text())
 			}
 			if f.Name == "timezone" || len(args) == 3 {
 				work += zoneWork
@@ -137,6 +141,9 @@ func totalSize(args []value) (size int) {
 	}
 	return size
 }
+
+// patternWork is that of one pattern in the format of a time, which may be a single letter.
+const patternWork = 2 << 10
 
 // zoneWork is that of looking for a zone among the files.
 const zoneWork = 16 << 10

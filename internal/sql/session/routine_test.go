@@ -213,3 +213,13 @@ func TestRoutineWhoseLastStepOverrunsRests(t *testing.T) {
 		t.Errorf("%d calls of a second each were run to their end", finished)
 	}
 }
+
+func TestManyPatternsOfATimeAreNoCheapCall(t *testing.T) {
+	for format, want := range map[string]int{"'YYYY-MM-DD HH24:MI:SS.US'": 0, "rpad('', 400 * k, 'J')": -1} {
+		c := newCaller(t, "SELECT bump(1)")
+		c.replaceBump("PERFORM to_char(now(), " + format + ")")
+		if n := c.writes(false); n != want {
+			t.Errorf("with the format %s it made %d writes, want %d", format, n, want)
+		}
+	}
+}
