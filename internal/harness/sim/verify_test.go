@@ -361,3 +361,23 @@ func TestOneComparisonFindsWrongRowsInAllBuckets(t *testing.T) {
 		s.expectAgreement()
 	}, tampered)
 }
+
+// Names that some stores have forgotten are then young enough to be compared.
+func TestLongerLifeOfNamesIsNoDifference(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.work(2 * shortNameAge)
+		for _, m := range only(s.west, s.east) {
+			m.kill()
+			m.disk = newDisk()
+			m.start()
+			s.within(time.Minute, "it has its rows again", func() bool { return s.allServe() && s.incomplete() == "" })
+		}
+		s.work(shortNameAge / 2)
+		s.restartWith(s.west, nameAge(time.Hour))
+		for range 3 {
+			s.work(shortNameAge / 2)
+			s.expectAgreement()
+		}
+	}, shortNames, verifying, roomyRows)
+}
