@@ -9,6 +9,10 @@
 Before copies were [paced by bytes](../returning-nodes.md) it took 27 s. Each ran once, side by side on three cores. Large chunks of one bucket have gone at 2 MB a second.
 A node serves only once its site has all rows. So at that pace an emptied site misses the 60 s of recovery if it has over about 400 MB. The other two sites serve meanwhile.
 
+`tidewater check --large --seed 1392154666 --hold 6s --trials 1 --faults kill-node,pause-node,cut-site,packet-loss,no-datagrams,power-loss,empty-disk,node-away,kill-site` failed in all of four runs on four busy cores.
+Once the emptied site served again, some of its scans got 57P03 after 9 s, and large commits and reads of the change feed took over 10 s. No answer was wrong. The link to that site was shown as full at 9 Mbit/s while it fetched the history.
+Borrowed pages share that stream, which is the likely cause, but that was not proved. One of the runs had no groups, raw feeds, trains of datagrams or attempts in the loop.
+
 **Cause.** All of a node's copies together have 2 MiB on their way, which allows 19 MB a second over 110 ms. And the transport's rate for copies begins low and creeps, so that commits do not wait. The test shows only the first.
 
 **Fix.** None yet. Left to try: more chunks at once, also of one bucket.
