@@ -3,6 +3,8 @@ package txn
 import (
 	"testing"
 	"time"
+
+	"tidewater/internal/base/pgerr"
 )
 
 func TestWaitsInLineAndElsewhereShareTheDeadline(t *testing.T) {
@@ -33,5 +35,11 @@ func TestWaitsInLineAndElsewhereShareTheDeadline(t *testing.T) {
 		if left := s.deadline() - now; left != c.want {
 			t.Errorf("%s leaves %v, and not %v", name, left, c.want)
 		}
+	}
+}
+
+func TestLockTimeoutThatIsNotCaughtKeepsItsCode(t *testing.T) {
+	if code := pgerr.From(&LockTimeout{pgerr.New(pgerr.LockNotAvailable, "too late")}).Code; code != pgerr.LockNotAvailable {
+		t.Errorf("its code is %s", code)
 	}
 }

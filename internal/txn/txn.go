@@ -318,6 +318,7 @@ func (*RetryAfter) Error() string { return "the statement must wait, and be run 
 type LockTimeout struct{ Cause *pgerr.Error }
 
 func (t *LockTimeout) Error() string { return t.Cause.Error() }
+func (t *LockTimeout) Unwrap() error { return t.Cause }
 
 // Open is a transaction that shows its results before it commits.
 type Open interface {

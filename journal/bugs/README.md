@@ -486,6 +486,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A cancel request that came after a Flush failed the next statement](late-cancel-hits-the-next-statement.md) |
 | promise | [A statement whose wait in line ended late was answered after 10.26 s](late-grant-gets-a-whole-grace.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
+| promise | [A lock's timeout reached a simulated client as an internal error](lock-timeout-loses-its-code.md) |
 | promise | [Under a short `lock_timeout`, `SKIP LOCKED` and `NOWAIT` got 57P03 from a node that was well](lock-timeout-refuses-skip-locked.md) |
 | promise | [55P03 came just under 10 s on a node whose clock runs fast](lock-wait-ends-early-on-a-fast-clock.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
