@@ -69,6 +69,14 @@ type announcement struct {
 
 func (q *question) wasAskedAs(id uint64) bool { return q.ID == id || slices.Contains(q.overdue, id) }
 
+// work returns what its answer counts for against a role's share. Pieces are part of a large commit, however few come at a time.
+func (q *question) work() int {
+	if q.Only == keys.PieceTable {
+		return max(q.answer.Work, ordinaryRead+len(q.answer.Commits))
+	}
+	return q.answer.Work
+}
+
 // Changes implements Tx.
 func (s *session) Changes(after clock.Timestamp, limit int) ([]Commit, error) {
 	if s.oneMessage && !s.fresh {
@@ -235,7 +243,7 @@ func (g *Gateway) receiveHistory(m *commitlog.History) {
 				q.answer = m
 				call.open--
 				if q.Only != keys.NotificationTable { // A node reads notifications once for all its clients.
-					g.changeReads.charge(call.role, m.Work, g.env.Now())
+					g.changeReads.charge(call.role, q.work(), g.env.Now())
 				}
 			case q.ID != m.ID:
 			case m.Trimmed:

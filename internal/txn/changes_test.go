@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/actor/actortest"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
@@ -129,6 +130,23 @@ func TestReadersOfALargeCommitTakeTurns(t *testing.T) {
 	}
 	if most := maxReadsOfRole + (readPace.Burst+10*readPace.PerSecond)/work; answered <= maxReadsOfRole || answered > most || len(g.histories) > 0 {
 		t.Errorf("%d were answered in 10 s, and %d still wait", answered, len(g.histories))
+	}
+}
+
+func TestReadersOfPiecesArePaced(t *testing.T) {
+	g, env, _ := askedHolder(t)
+	env.Take()
+	pieces := make([]byte, ordinaryRead)
+	for read := 0; ; read += len(pieces) {
+		call := readChanges(g, "reader")
+		if call.queued {
+			return
+		}
+		if read > readPace.Burst+len(pieces) {
+			t.Fatalf("a role has read %d bytes of pieces in no time", read)
+		}
+		call.questions[0].Only = keys.PieceTable
+		g.Handle(cluster.Process{}, &commitlog.History{ID: env.Take()[0].(*commitlog.AskHistory).ID, Work: len(pieces), Commits: pieces})
 	}
 }
 

@@ -512,6 +512,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Some passwords were accepted, and then could not log in](password-cannot-log-in.md) |
 | promise | [After a fail-over of just over a second, pools left good connections idle](pause-makes-every-node-unready.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
+| promise | [Reading a large commit's pieces was not charged to the role](pieces-escape-the-readers-share.md) |
 | promise | [In a planned move of the adjudicator, the third site's requests sometimes waited for one more round trip](planned-move-outruns-requests-sent-ahead.md) |
 | promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |
 | promise | [A procedure that had committed was told that it could be sent again](procedure-refused-halfway.md) |
