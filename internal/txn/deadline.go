@@ -32,6 +32,9 @@ func (s *session) startWatch() { s.arrived, s.waited, s.locks.waited = s.g.env.N
 func wasProgress(call any, done bool, took time.Duration) bool {
 	switch c := call.(type) {
 	case *readCall:
+		if done && c.Parts != nil {
+			took -= longestRound
+		}
 		return took <= ordinaryWait || done && took <= ordinaryWait+time.Duration(c.Received())*time.Second/store.LeastRate
 	case *historyCall:
 		return took <= ordinaryWait

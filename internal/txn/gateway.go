@@ -111,6 +111,9 @@ type Gateway struct {
 	templates    templates
 	lastStage    atomic.Uint64
 	scratchBytes atomic.Int64
+	// summaries counts the scans that the stores are reducing, which share the ScanSlots that a store is taken to have.
+	summaries atomic.Int64
+	ScanSlots int
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session

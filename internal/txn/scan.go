@@ -112,6 +112,15 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, read *spanRead,
 	}
 	overflowed := a.scanOverflowed(&whole, opts.AsOf)
 	for q := whole; ; q.Limit = min(4*q.Limit, lastPage) {
+		if opts.Summarizer != nil && len(own) == 0 && overflowed == nil {
+			if s, ok := a.maySummarize(&q, &opts, found); ok {
+				if program := opts.Summarizer.Program(); program != nil {
+					found.tooMany, found.count, read.examined = true, wholeTable, wholeTable
+					return s.summarize(q, program, &opts, visit)
+				}
+				opts.Summarizer = nil
+			}
+		}
 		page, spilled, err := a.nextPage(overflowed, &q, &opts)
 		if err != nil {
 			return err

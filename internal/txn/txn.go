@@ -239,6 +239,8 @@ type ScanOptions struct {
 	Filtered keys.ColumnMask
 	// Skims is set if SKIP LOCKED chooses among the rows. The Mode is then Plain.
 	Skims *Skims
+	// Summarizer, if not nil, is only a hint.
+	Summarizer Summarizer
 }
 
 // Match reports whether a scan wants a row.

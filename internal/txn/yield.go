@@ -45,9 +45,12 @@ func (p *readPacer) rest(now, age time.Duration, behind bool) time.Duration {
 
 // yield comes before each row of a bulk read.
 func (s *session) yield() {
-	if s.pacer.rows++; s.pacer.rows%yieldRows != 0 {
-		return
+	if s.pacer.rows++; s.pacer.rows%yieldRows == 0 {
+		s.restIfLate()
 	}
+}
+
+func (s *session) restIfLate() {
 	frontier := s.g.frontier()
 	if rest := s.pacer.rest(s.g.env.Now(), s.g.Now().Sub(frontier), anyIsBehind(s.g.board.View.Load(), frontier)); rest > 0 {
 		governor.Pause(s.ctx)

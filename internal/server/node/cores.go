@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/base/sched"
 	"tidewater/internal/control"
 	"tidewater/internal/sql/migrate"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/storage/store"
@@ -51,6 +52,8 @@ type Parts struct {
 	RowLimits    adjudicator.RowLimits
 	Threads      adjudicator.Threads
 	VerifyPace   verify.Pace
+	// ScanSlots is the width of the lane actor.Scans.
+	ScanSlots int
 }
 
 // Cores are the state machines of one process.
@@ -107,7 +110,7 @@ func Assemble(p Parts) (*Cores, error) {
 	if err := c.logs.Begin(); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
-	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile)
+	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile, plan.Summarize)
 	c.Verifier = follower.Verifier()
 	c.Verifier.SetPace(p.VerifyPace)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
@@ -115,6 +118,7 @@ func Assemble(p Parts) (*Cores, error) {
 	c.logs.HasLine = c.hasLine
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
 	c.Gateway.Measure, c.Gateway.Sched = c.withAdjudicator(p.Measure), p.Sched
+	c.Gateway.ScanSlots = p.ScanSlots
 	if p.OpenScratch != nil {
 		c.Gateway.Scratch = p.OpenScratch
 	}

@@ -212,7 +212,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	sql.NameNode(n.Name)
 	deciding := &deciding{sql: sql, logger: n.Logger}
 	p.Cores, err = Assemble(Parts{
-		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir, OpenScratch: n.openScratch,
+		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir, OpenScratch: n.openScratch, ScanSlots: governor.Slots,
 		Env:        func(part actor.Part) actor.Env { return p.loops[part] },
 		OpenEngine: n.openEngine,
 		Remnant:    store.ReadRemnant(n.fs, n.storeDir()),

@@ -36,6 +36,8 @@ type Access struct {
 
 	// Sieve, if set, lets a scan pass over rows that the next step would drop.
 	Sieve *Sieve
+	// Summary, if set, lets the stores reduce the rows.
+	Summary *Summary
 	// Split is set if the table is partitioned.
 	Split *Split
 

@@ -25,6 +25,8 @@ type Aggregate struct {
 	Distinct bool
 	// Collects says that the state grows with each input, as that of string_agg does.
 	Collects bool
+	// Merged says that the Group's Summary has a state for it.
+	Merged bool
 	// Result is the slot of the result.
 	Result int
 }
@@ -40,6 +42,8 @@ type Group struct {
 	Aggregates []*Aggregate
 	// Sorted says that the rows of a group arrive together, so that only one need be kept.
 	Sorted bool
+	// Summary is set if a row of the input may stand for many.
+	Summary *Summary
 }
 
 type accumulator struct {
@@ -72,8 +76,8 @@ func (g *Group) Apply(layout *Layout, input Source) Source {
 			s := f.State[state].(*groups)
 			n, more := g.find(f, s, next)
 			f.Spend(aggregateWork * len(g.Aggregates))
-			for i := 0; more && i < len(g.Aggregates); i++ {
-				g.Aggregates[i].add(f, s, &s.accumulators[n*len(g.Aggregates)+i])
+			if more {
+				g.add(f, s, s.accumulators[n*len(g.Aggregates):])
 			}
 			return more
 		})

@@ -115,6 +115,9 @@ func (a *Access) scanOne(f *Frame, span keys.Span, opts txn.ScanOptions, visit f
 	if a.Sieve != nil {
 		a.Sieve.apply(f, &opts)
 	}
+	if a.Summary != nil {
+		f.Slots[a.Summary.States], opts.Summarizer = types.Null, &summarizing{a.Summary, f, a.Table}
+	}
 	return f.readSpan(span, opts, visit)
 }
 

@@ -184,7 +184,7 @@ func (g *grouping) check(u *Unit, e *expr) {
 // group adds the grouping of a query, if it has any, to its joined rows.
 func (u *Unit) group(r rel, b *block, sorted bool) rel {
 	r, pinned := u.pin(r, b.groupBy, b.later())
-	g := &exec.Group{Keys: pinned, Sorted: sorted}
+	g := &exec.Group{Keys: pinned, Sorted: sorted, Summary: b.summary}
 	var needed []*expr
 	for _, e := range b.later() {
 		needed = append(needed, *e)

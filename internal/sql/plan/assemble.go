@@ -205,6 +205,9 @@ func (u *Unit) extremes(r rel, b *block, want request) rel {
 func (u *Unit) requestOf(b *block, opts queryOptions) request {
 	one := func(*exec.Frame) int { return 1 }
 	want := request{order: b.orderBy, group: b.groupBy, locked: b.locked}
+	if b.grouped {
+		want.summarized = b
+	}
 	for _, it := range b.locked {
 		for _, slot := range it.keySlots() {
 			u.used[slot] = true

@@ -381,6 +381,11 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 			return settled
 		}
 	}
+	return converted(e, to, conversion)
+}
+
+// converted compiles a cast that changes values.
+func converted(e *expr, to types.Type, conversion builtin.Conversion) *expr {
 	arg, convert, work := e.eval, conversion.Convert, builtin.CastWork(e.typ, to)
 	isLiteral := e.kind == constant && e.typ == types.Unknown
 	apply := func(f *exec.Frame, v types.Value) types.Value {

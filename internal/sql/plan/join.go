@@ -208,6 +208,11 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 	var stale []*exec.Hash
 	computed := false
 	for i, s := range steps {
+		if i == 0 && s.path != nil {
+			if s.path.summary = u.summaryOf(want.summarized, s); s.path.summary != nil {
+				filled = slots{s.path.summary.States}
+			}
+		}
 		inner, access := u.read(s)
 		if i == 0 && s.path != nil && !s.hashed {
 			got = s.path.outcome

@@ -237,8 +237,22 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 		results[0] = u.expr(n.Defresult, s)
 	}
 	results = u.unify("CASE", results)
+	e := caseOf(fill, written, tests, results)
+	if held != nil {
+		e.folds = written[0].mayFold()
+	} else {
+		e.folds = slices.ContainsFunc(tests, (*expr).mayFold)
+	}
+	if e.folds {
+		doubt(uses())
+	}
+	return u.oneOf(e, results)
+}
+
+// caseOf compiles a CASE, whose results begin with that of ELSE. fill, if not nil, comes before the tests.
+func caseOf(fill exec.Expr, written, tests, results []*expr) *expr {
 	whens, thens := evalsOf(tests), evalsOf(results)
-	e := compose("case", results[0].typ, func(f *exec.Frame) types.Value {
+	return compose("case", results[0].typ, func(f *exec.Frame) types.Value {
 		if fill != nil {
 			fill(f)
 		}
@@ -249,15 +263,6 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 		}
 		return thens[0](f)
 	}, slices.Concat(written, results)...).hiding(tests...)
-	if held != nil {
-		e.folds = written[0].mayFold()
-	} else {
-		e.folds = slices.ContainsFunc(tests, (*expr).mayFold)
-	}
-	if e.folds {
-		doubt(uses())
-	}
-	return u.oneOf(e, results)
 }
 
 // forbidSets follows a construct that skips some of its parts, given the count of sets before it.

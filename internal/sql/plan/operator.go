@@ -74,13 +74,16 @@ func (u *Unit) resolveOperator(op string, left, right types.Type, location int32
 
 func (u *Unit) binary(op string, left, right *expr, location int32) *expr {
 	fn := u.resolveOperator(op, left.typ, right.typ, location)
-	verdict, compares := verdicts[op]
-	if !compares || !ordersAlike(fn.Args[0], fn.Args[1]) {
+	if _, compares := verdicts[op]; !compares || !ordersAlike(fn.Args[0], fn.Args[1]) {
 		return u.apply(u.inCollation(fn, commonCollation(left, right)), left, right)
 	}
-	args := u.arguments(fn.Args, []*expr{left, right})
-	a, b := args[0].eval, args[1].eval
-	if fn.Args[0].Len() < 0 {
+	return compared(op, u.arguments(fn.Args, []*expr{left, right}))
+}
+
+// compared compiles a comparison of two values whose types order alike.
+func compared(op string, args []*expr) *expr {
+	a, b, verdict := args[0].eval, args[1].eval, verdicts[op]
+	if args[0].typ.Len() < 0 {
 		a, b = handled(a), handled(b)
 	}
 	e := compose(op, types.Bool, func(f *exec.Frame) types.Value {

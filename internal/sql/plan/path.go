@@ -37,6 +37,8 @@ type path struct {
 	low, high *fact
 	// pruner is set for a partitioned table.
 	pruner *path
+	// summary is set if the stores may reduce the rows.
+	summary *exec.Summary
 
 	rows, cost float64
 	outcome
@@ -51,6 +53,8 @@ type request struct {
 	// expect is set if the query will stop early.
 	expect func(*exec.Frame) int
 	locked []*item
+	// summarized is the block, if all of its join's rows go straight into one exec.Group.
+	summarized *block
 }
 
 // outcome says which parts of a request were met.
@@ -330,7 +334,7 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	for _, slot := range it.slots {
 		a.Want = append(a.Want, u.used[slot])
 	}
-	a.Use = it.table.UseOf(a.Want)
+	a.Use, a.Summary = it.table.UseOf(a.Want), p.summary
 	if it.access = a; it.skipsLocked() {
 		a.Skips = &it.lock
 	}

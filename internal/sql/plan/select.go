@@ -102,6 +102,8 @@ type block struct {
 	limit      *exec.Limit
 	locked     []*item
 	grouped    bool
+	// summary is set if the stores may reduce the rows of the first table.
+	summary *exec.Summary
 	// demands has that of each target, if the query is lazy.
 	demands []*demand
 	// distinct is DISTINCT without ON, for which distinctOn is the whole select list.

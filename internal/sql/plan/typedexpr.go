@@ -48,14 +48,22 @@ func (e *expr) operation() operation {
 	return e.form.operation
 }
 
-// formOfCall describes the calls that have an instruction.
+// called returns the built-in function that the expression calls with its args, or nil.
+func (e *expr) called() *builtin.Func {
+	if e.form.of != typed.IDOf(e.eval) {
+		return nil
+	}
+	return e.form.fn
+}
+
+// formOfCall gives an operation to the calls that have an instruction.
 func formOfCall(fn *builtin.Func) exprForm {
 	exact := fn.Result == types.Numeric && len(fn.Args) == 2 && slices.Contains([]string{"+", "-", "*"}, fn.Name)
 	direct := len(fn.Args) == 1 && fn.Unary != nil || len(fn.Args) == 2 && fn.Binary != nil
 	if fn.Strict && direct && (fn.Work == nil || exact) {
 		return exprForm{operation: callsBuiltin, fn: fn}
 	}
-	return exprForm{}
+	return exprForm{fn: fn}
 }
 
 // neverFails reports whether nobody could tell if the expression were left out.

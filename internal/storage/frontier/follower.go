@@ -67,12 +67,12 @@ type Follower struct {
 }
 
 // NewFollower returns a follower that goes on from where the store is.
-func NewFollower(env actor.Env, board *cluster.Board, s *store.Store, compile store.Compile) *Follower {
+func NewFollower(env actor.Env, board *cluster.Board, s *store.Store, compile store.Compile, summarize store.Summarize) *Follower {
 	f := &Follower{
 		env: env, board: board, store: s, written: new(Written), latest: &cluster.Epoch{},
 		server: store.NewServer(env, s), copier: store.NewCopier(env, board, s),
 	}
-	f.server.Compile = compile
+	f.server.Compile, f.server.Summarize = compile, summarize
 	f.verifier = verify.New(env, board, s, f.server)
 	f.written.noteAll(s.Frontier())
 	f.publish()

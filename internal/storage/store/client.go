@@ -39,9 +39,12 @@ type Read struct {
 	// Rows name the keys, and get their versions and values.
 	Rows []recent.Row
 	Scan *Scan
-	// Filter lets a store at another site leave out of its page the rows that do not match. Pages cross between
-	// sites no faster than copies do, so a table's worth of them would take seconds.
+	// Filter lets a store leave out of its page the rows that do not match, if the scan is long or the store is at another
+	// site. Pages cross between sites no faster than copies do, so a table's worth of them would take seconds.
 	Filter []byte
+	// Parts, if not nil, take the place of the Scan's buckets. Each page then has the rows of a Summary of Program.
+	Parts   []Part
+	Program []byte
 	// Pages get a page from each store that took part in Scan.
 	Pages []Page
 	// ByBucket asks for a page of each bucket instead.
@@ -67,6 +70,8 @@ type piece struct {
 	read    *Read
 	row     int
 	buckets keys.Set
+	// from is that of its Part.
+	from keys.Key
 	// place is where it stood in its request when that was sent.
 	place int
 	// tried are the stores that have refused or not answered.
@@ -118,6 +123,11 @@ func (c *Client) Start(r *Read) {
 		r.pending += len(r.Rows)
 		for i := range r.Rows {
 			c.routeKey(view, piece{read: r, row: i})
+		}
+	case r.Parts != nil:
+		r.pending += len(r.Parts)
+		for _, part := range r.Parts {
+			c.routeScan(view, piece{read: r, buckets: part.Buckets, from: part.From})
 		}
 	case r.ByBucket:
 		for bucket := range r.Scan.Buckets.Each() {
@@ -210,8 +220,8 @@ func (c *Client) routeScan(view *cluster.View, p piece) {
 			continue
 		}
 		m := &scanRequest{id: c.track(&request{to: node, pieces: []piece{p}}), reply: c.part, at: p.read.At, scan: *p.read.Scan}
-		m.scan.Buckets = p.buckets
-		if !near {
+		m.scan.Buckets, m.program, m.from = p.buckets, p.read.Program, p.from
+		if !near || m.scan.Long() {
 			m.filter = p.read.Filter
 		}
 		c.env.Send(node, actor.Frontier, m)

@@ -24,10 +24,8 @@ func scanBase(b *base, q *Scan) (page Page, err error) {
 	}()
 	share := q.Limit/max(q.Buckets.Len(), 1) + 1
 	for bucket := range q.Buckets.Each() {
-		c := cursor{start: partitionKey(bucket, q.Span.Table, q.Span.Start), end: partitionKey(bucket, q.Span.Table, q.Span.End), next: share}
-		if len(q.Span.End) == 0 {
-			c.end = partitionKey(bucket, q.Span.Table+1, nil)
-		}
+		c := cursor{next: share}
+		c.start, c.end = boundsIn(bucket, q.Span)
 		if err := h.fill(&c); err != nil {
 			return Page{}, err
 		} else if len(c.rows) > 0 {

@@ -62,6 +62,9 @@ type scanRequest struct {
 	scan  Scan
 	// filter is that of a Read, or nil.
 	filter []byte
+	// program, if not nil, asks for a summary of the Part that has the scan's buckets, and from.
+	program []byte
+	from    keys.Key
 }
 
 type scanReply struct {
@@ -153,6 +156,8 @@ func (m *scanRequest) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.at)
 	m.scan.Fields(c)
 	wire.Bytes(c, &m.filter)
+	wire.Bytes(c, &m.program)
+	wire.Bytes(c, &m.from)
 }
 
 func (m *scanReply) Fields(c *wire.Codec) {

@@ -124,7 +124,7 @@ type Page struct {
 	// covered, or its Start in a reverse scan.
 	More bool
 	Edge []byte
-	// Passed is how many of Then the page has reached. Edge lies in the last of them.
+	// Passed is how many of Then the page has reached. Edge lies in the last of them. A summary's page counts buckets instead.
 	Passed int
 	// Buckets are those that the page is for. The Client sets them.
 	Buckets keys.Set

@@ -29,6 +29,8 @@ type Server struct {
 	store *Store
 	// Compile may be nil, and filters are then ignored.
 	Compile Compile
+	// Summarize may be nil, and summaries are then refused.
+	Summarize Summarize
 	// parked are reads ahead of the frontier. Stores of one site differ by a fraction of a
 	// millisecond, so that is common, and brief.
 	parked []parkedRead
@@ -72,8 +74,7 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 			lane = actor.Scans
 		}
 		s.serveUnless(func() bool { return s.store.isBehindForScan(&m.scan, m.at) }, lane, func(time.Duration) {
-			page, refusal := s.store.Scan(&m.scan, m.at)
-			page.Rows = s.matching(page.Rows, m.filter)
+			page, refusal := s.page(m)
 			if size := page.Size(); size >= LeastRate {
 				s.env.Send(from.Node, m.reply, &pageNotice{m.id, size})
 			}
@@ -89,6 +90,18 @@ func (s *Server) Handle(from cluster.Process, message any) bool {
 		return false
 	}
 	return true
+}
+
+func (s *Server) page(m *scanRequest) (Page, Refusal) {
+	if len(m.program) == 0 {
+		page, refusal := s.store.Scan(&m.scan, m.at)
+		page.Rows = s.matching(page.Rows, m.filter)
+		return page, refusal
+	}
+	if s.Summarize == nil {
+		return Page{}, NotHere
+	}
+	return s.store.summarize(m.scan.Span, Part{m.scan.Buckets, m.from}, m.at, s.Summarize(m.program))
 }
 
 // matching leaves out rows that do not match a filter.

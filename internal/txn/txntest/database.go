@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/txn"
 )
 
@@ -33,6 +34,9 @@ type Options struct {
 	Rerun txn.Rerun
 	// Calls, with Rerun, leaves out the first attempt wherever a cluster might. Set it in a test of calls or of shortcuts.
 	Calls bool
+	// Summarize, if set, has a few rows at a time reduced wherever a cluster might with thousands. Set it in a test of reports. It is
+	// off since groups then come in another order. journal/reports.md has the design.
+	Summarize store.Summarize
 }
 
 // Database implements txn.Database.

@@ -160,7 +160,11 @@ func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []b
 	if opts.Reverse {
 		slices.Reverse(rows)
 	}
-	for _, r := range rows {
+	rows, packed := t.summarized(rows, opts)
+	for i, r := range rows {
+		if i >= len(rows)-packed {
+			r.Value = opts.Summarizer.Unpack(r.Value)
+		}
 		if opts.Match != nil && !opts.Match(r.Key, r.Value) || !opts.Buckets.Empty() && !opts.Buckets.Has(r.Key.Bucket()) {
 			continue
 		}

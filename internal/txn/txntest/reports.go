@@ -1,0 +1,28 @@
+package txntest
+
+import (
+	"slices"
+
+	"tidewater/internal/base/recent"
+	"tidewater/internal/txn"
+)
+
+// summarized leaves the first row as it is, and puts so many packed ones in the place of the others.
+func (t *tx) summarized(rows []recent.Row, opts txn.ScanOptions) (all []recent.Row, packed int) {
+	const rowsPerStore = 13
+	if t.db.opts.Summarize == nil || opts.Summarizer == nil || len(rows) == 0 {
+		return rows, 0
+	}
+	program := opts.Summarizer.Program()
+	if program == nil {
+		return rows, 0
+	}
+	for part := range slices.Chunk(rows[1:], rowsPerStore) {
+		summary := t.db.opts.Summarize(program)
+		for _, r := range part {
+			summary.Add(r.Key, r.Value)
+		}
+		all = append(summary.Rows(), all...)
+	}
+	return slices.Insert(all, 0, rows[0]), len(all)
+}
