@@ -114,6 +114,7 @@ type Gateway struct {
 	// summaries counts the scans that the stores are reducing, which share the ScanSlots that a store is taken to have.
 	summaries atomic.Int64
 	ScanSlots int
+	samples   samples
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session

@@ -183,6 +183,8 @@ type Tx interface {
 
 	// Surveyor returns a new one, or nil beside an adjudicator.
 	Surveyor() Surveyor
+	// Resources returns those of the gateway, or nil where a statement has to be brief.
+	Resources() Resources
 
 	// Changes returns up to limit commits that wrote user tables, in order, with timestamps above
 	// after and not above a fresh snapshot. It stops early after a few megabytes, but returns none only

@@ -283,6 +283,9 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 		x.run.NoteStatement(tag.Command, p.changeText)
 		return tag, nil
 	}
+	if p.query != nil && !x.CompiledOnly {
+		p = x.customPlan(p, params)
+	}
 	if len(p.unit.Lookups) > 1 && x.run.Tx.Prefetches() {
 		x.Anticipate(p, params)
 		x.run.FetchAnticipated()

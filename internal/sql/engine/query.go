@@ -79,6 +79,12 @@ type Plan struct {
 	authorize func(f *exec.Frame)
 	tag       Tag
 	enums     []enumParam
+
+	// query is set if a run may need a custom plan. analysis is that of an EXPLAIN ANALYZE, which always does.
+	query    *Query
+	analysis plan.Analysis
+	// genericSince is the time of the last transaction in which statistics made no difference.
+	genericSince atomic.Int64
 }
 
 // enumParam is a parameter whose value comes with only its label.
@@ -165,6 +171,9 @@ func (s *Schema) plan(q *Query, interrupt plan.Interrupt) (*Plan, error) {
 	p := &Plan{Serial: serials.Add(1), schema: s, unit: plan.NewUnit(s.Schema)}
 	if err := fail.Try(func() { p.unit.Interruptibly(interrupt, func() { p.compile(q, interrupt) }) }); err != nil {
 		return nil, err
+	}
+	if p.authorize != nil && (p.analysis != 0 || p.ReadOnly && p.unit.WantsStatistics) {
+		p.query = q
 	}
 	q.keep(s, p)
 	return p, nil
@@ -393,7 +402,7 @@ func selectColumns(name *pg.RangeVar, t *catalog.Table, listed []*pg.Node) *pg.N
 	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: stmt}}
 }
 
-// Beside analyze and format, these add figures to PostgreSQL's plans, which Tidewater's do not have.
+// Of these, costs, settings, buffers and wal add figures to PostgreSQL's plans which Tidewater's do not have.
 var explainOptions = option.Set{"format": option.Enum("text", "xml", "json", "yaml")}.
 	Add(option.Bool, "analyze", "verbose", "costs", "settings", "buffers", "wal", "timing", "summary")
 
@@ -403,13 +412,24 @@ func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analy
 	if format := options["format"]; format != "" && format != "text" {
 		fail.Unsupported("EXPLAIN (FORMAT %s)", format)
 	}
-	analyze = options["analyze"] == "on"
+	if analyze = options["analyze"] == "on"; analyze {
+		// Its figures need a custom plan, which only a gateway may compile.
+		if p.analysis, p.unit.Local = plan.AnalyzeTimes, true; options["timing"] == "off" {
+			p.analysis = plan.AnalyzeRows
+		}
+	}
 	s := p.unit.CompileNode(source, n.Query)
+	p.authorize = s.Authorize
 	run := s.Bind(func(*exec.Frame) bool { return true })
 	p.Columns, p.ReturnsRows, p.tag = []Column{{Name: "QUERY PLAN", Type: types.Text}}, true, Tag{Command: "EXPLAIN"}
 	p.body = func(f *exec.Frame) {
 		s.Authorize(f)
 		line := func(text string) { send(f, []types.Value{types.NewText(text)}) }
+		start := time.Now()
+		if analyze {
+			run(f)
+		}
+		took := time.Since(start)
 		for _, text := range s.Explain(f) {
 			line(text)
 		}
@@ -418,10 +438,9 @@ func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analy
 				line(text)
 			}
 		}
-		if start := time.Now(); analyze {
-			run(f)
+		if analyze && options["summary"] != "off" {
 			line(fmt.Sprint("Rows: ", f.Count))
-			line(fmt.Sprintf("Execution Time: %.3f ms", time.Since(start).Seconds()*1000))
+			line(fmt.Sprintf("Execution Time: %.3f ms", took.Seconds()*1000))
 		}
 	}
 	return analyze
@@ -433,7 +452,7 @@ var (
 			Add(option.Bool, "verbose", "skip_locked", "analyze", "freeze", "full", "disable_page_skipping", "process_toast", "truncate")
 )
 
-// compileVacuum accepts VACUUM and ANALYZE, which have nothing to do here. The stores drop old versions unasked, and there are no statistics.
+// compileVacuum accepts VACUUM and ANALYZE, which have nothing to do here. The stores drop old versions unasked, and samples are drawn as they are needed.
 func (p *Plan) compileVacuum(n *pg.VacuumStmt) {
 	known := analyzeOptions
 	if p.body, p.tag.Command = func(*exec.Frame) {}, "ANALYZE"; n.IsVacuumcmd {

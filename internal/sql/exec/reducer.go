@@ -33,6 +33,8 @@ type Reducer struct {
 	Where      Step
 	Keys       []Expr
 	Aggregates []*Aggregate
+	// Ungrouped sends each row that is picked by itself.
+	Ungrouped bool
 
 	frame   *Frame
 	meter   reducerMeter
@@ -98,16 +100,13 @@ func (r *Reducer) Column(place types.Place, t types.Type) Expr {
 
 // Begin follows the compiling of the expressions.
 func (r *Reducer) Begin(layout *Layout, zone *time.Location) {
-	run := NewRun(governor.NewBudget(StatementMemory, "a summary"))
-	run.Tx, run.Env, run.Builtin, run.Spender = &r.meter, nobody{}, zoneOnly{zone}, run.Spend
+	run := meteredRun(&r.meter, nobody{}, zoneOnly{zone})
 	r.frame, r.numbers, r.inputs = run.Push(layout), map[string]int{}, make([]types.Value, len(r.Aggregates))
 }
 
 // Add implements store.Summary.
 func (r *Reducer) Add(key keys.Key, value []byte) bool {
-	r.meter.work += reducedRowWork + len(value)/4
-	r.Key, r.Value, r.meter.beforeRow = key, value, r.meter.work
-	if wanted, err := r.evaluate(); err != nil {
+	if wanted, err := r.evaluate(key, value); err != nil || wanted && r.Ungrouped {
 		r.singles = append(r.singles, r.keep())
 	} else if wanted {
 		group := r.group()
@@ -121,8 +120,29 @@ func (r *Reducer) Add(key keys.Key, value []byte) bool {
 	return r.bytes < reducedBytes && r.meter.work < reducerWork+groupWork*len(r.groups)
 }
 
+// Classify returns the encoded Keys of a row that is picked. They last until the next call.
+func (r *Reducer) Classify(key keys.Key, value []byte) (encoded []byte, picked bool) {
+	picked, _ = r.evaluate(key, value)
+	return r.key, picked
+}
+
+// TrialFrame returns a frame apart from the statement's, whose expressions may do as much work in all as a Reducer's for one row.
+func (r *Run) TrialFrame(layout *Layout) *Frame {
+	trial := meteredRun(&reducerMeter{Tx: r.Tx}, r.Env, r.Builtin)
+	trial.Actor, trial.Catalog = r.Actor, r.Catalog
+	return trial.Push(layout)
+}
+
+func meteredRun(meter *reducerMeter, env Env, functions builtin.Env) *Run {
+	run := NewRun(governor.NewBudget(StatementMemory, "expressions outside a statement"))
+	run.Tx, run.Env, run.Builtin, run.Spender = meter, env, functions, run.Spend
+	return run
+}
+
 // evaluate sets key and inputs, if the row is wanted.
-func (r *Reducer) evaluate() (wanted bool, err error) {
+func (r *Reducer) evaluate(key keys.Key, value []byte) (wanted bool, err error) {
+	r.meter.work += reducedRowWork + len(value)/4
+	r.Key, r.Value, r.meter.beforeRow = key, value, r.meter.work
 	if r.Where == nil {
 		return false, errLeftToGateway
 	}

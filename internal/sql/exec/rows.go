@@ -91,6 +91,24 @@ func Either(test func() bool, a, b Source) Source {
 	}
 }
 
+// AtFirst produces the rows of a the first so many times that they are wanted in a statement, and then those of b.
+func AtFirst(layout *Layout, times *float64, a, b Source) Source {
+	state := layout.NewState()
+	return func(next Step) Step {
+		first, later := a(next), b(next)
+		return func(f *Frame) bool {
+			if f.State[state] == nil {
+				f.State[state] = new(*times)
+			}
+			if left := f.State[state].(*float64); *left > 0 {
+				*left--
+				return first(f)
+			}
+			return later(f)
+		}
+	}
+}
+
 // Nest produces the rows of inner for each row of outer.
 func Nest(outer, inner Source) Source {
 	return func(next Step) Step { return outer(inner(next)) }

@@ -224,7 +224,7 @@ func (u *Unit) requestOf(b *block, opts queryOptions) request {
 	case b.limit != nil:
 		want.expect = b.limit.Wanted
 	case opts.existence:
-		want.expect = one
+		want.expect, want.existence = one, true
 	}
 	return want
 }

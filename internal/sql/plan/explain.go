@@ -19,6 +19,7 @@ type node struct {
 	children []*node
 	// partitions, if set, gives the first children, which may depend on parameters.
 	partitions func(*exec.Frame) []*node
+	measures
 }
 
 type note struct {
@@ -32,11 +33,11 @@ func (n *node) note(title string, conditions []*expr) *node {
 	if len(conditions) == 0 {
 		return n
 	}
-	return &node{n.label, append(slices.Clip(n.notes), note{title: title, conditions: conditions}), n.children, n.partitions}
+	return &node{n.label, append(slices.Clip(n.notes), note{title: title, conditions: conditions}), n.children, n.partitions, n.measures}
 }
 
 func (n *node) with(children ...*node) *node {
-	return &node{n.label, n.notes, slices.Concat(n.children, children), n.partitions}
+	return &node{n.label, n.notes, slices.Concat(n.children, children), n.partitions, n.measures}
 }
 
 // describe shows a condition as it was written only if the path enforces all of it. Of any other it
@@ -101,7 +102,7 @@ func (f fact) describe(name string) string {
 func (s *Statement) Explain(f *exec.Frame) []string { return s.rel.explain.lines(f, nil, "", "  ") }
 
 func (n *node) lines(f *exec.Frame, all []string, lead, indent string) []string {
-	all = append(all, lead+n.label)
+	all = append(all, lead+n.label+n.actual())
 	for _, note := range n.notes {
 		var written []*pg.Node
 		var texts []string
@@ -119,6 +120,7 @@ func (n *node) lines(f *exec.Frame, all []string, lead, indent string) []string 
 			all = append(all, indent+note.title+": "+strings.Join(texts, " AND "))
 		}
 	}
+	all = n.appendRemoved(all, indent)
 	children := n.children
 	if n.partitions != nil {
 		children = append(n.partitions(f), children...)

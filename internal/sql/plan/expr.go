@@ -76,6 +76,8 @@ type expr struct {
 	// written is set on a quoted literal, and subquery on what is opaque.
 	written  *pg.String
 	subquery *pg.SelectStmt
+	// rows is set on what is opaque in a unit that has statistics, and is the guess for its query.
+	rows float64
 	// sharing is set on what is volatile, in a query with GROUP BY.
 	sharing *sharing
 	// liftedIn is set on a lifted literal, and on what is computed from such and from constants alone.

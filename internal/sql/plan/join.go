@@ -28,6 +28,8 @@ type joinStep struct {
 	// A hashed input is read once. Its rows are found by build = probe, and then tested by joining.
 	hashed                       bool
 	build, probe, keyed, joining []*expr
+	// eager says that many rows are sure to look in the hash.
+	eager bool
 	// after are tested once an outer join has added its NULLs.
 	after []*expr
 	// fanout is rows for each row before it, at a cost of once + each for each of those.
@@ -37,7 +39,7 @@ type joinStep struct {
 // join plans a left-deep join. The order is greedy, and the cheapest over all first inputs.
 func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 	if len(set.items) == 0 {
-		return oneRow().filter(set.where), outcome{}
+		return u.measured(oneRow()).filter(set.where), outcome{}
 	}
 	// A condition on none of the inputs, such as 1 = 0, is tested once, before anything is read.
 	inputs := set.slots()
@@ -53,10 +55,19 @@ func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 		set.spreadValues()
 	}
 	u.requireOrderable(set)
-	var best []*joinStep
+	best := u.revised(u.cheapestOrder(set, want, nil), set, want)
+	r, got := u.buildJoin(best, want)
+	if choice := u.hashInPlaceOf(best, set, want); choice != nil {
+		r = u.switching(r, choice)
+	}
+	return r, got
+}
+
+// cheapestOrder goes by guesses, unless it is given a costing.
+func (u *Unit) cheapestOrder(set *joinSet, want request, by *costing) (best []*joinStep) {
 	least := math.Inf(1)
 	for _, first := range set.firstInputs() {
-		if steps, cost := u.orderFrom(first, set, want); steps != nil && (best == nil || cost < least) {
+		if steps, cost := u.orderFrom(first, set, want, by); steps != nil && (best == nil || cost < least) {
 			best, least = steps, cost
 			if len(set.items) > exhaustiveJoin {
 				break
@@ -66,7 +77,7 @@ func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 	if best == nil {
 		fail.With("42P10", "invalid lateral reference: the entries of FROM depend on each other")
 	}
-	return u.buildJoin(best, want)
+	return best
 }
 
 // firstInputs returns those that are tried as the first. Any other input may be read to its end before the join gives
@@ -85,23 +96,24 @@ func (it *item) ready(pending slots) bool {
 	return !it.outer.meets(others) && !refsOf(it.on).meets(others)
 }
 
-func (u *Unit) orderFrom(first *item, set *joinSet, want request) (steps []*joinStep, cost float64) {
+func (u *Unit) orderFrom(first *item, set *joinSet, want request, by *costing) (steps []*joinStep, cost float64) {
 	all := set.slots()
 	pending, left, where, rows := all, slices.Clone(set.items), slices.Clone(set.where), 1.0
 	for len(left) > 0 {
 		var best *joinStep
-		price := func(s *joinStep) float64 { return s.once + rows*(s.each+s.fanout) }
 		for _, it := range left {
 			if (steps != nil || it == first && !it.optional) && it.ready(pending) {
 				u.paceComparing(len(where) + len(it.on))
 				unknown := pending.without(it.slots)
 				// A volatile condition is tested for each row of the whole join.
 				usable := slices.DeleteFunc(slices.Clone(where), func(c *expr) bool { return c.refs.meets(unknown) || c.volatile && len(left) > 1 })
-				step := u.planStep(it, usable, steps == nil, it.outer.meets(all), want)
-				if step.path != nil && step.path.awaitsKeys(left, where) {
+				var step *joinStep
+				if by != nil && it.table != nil {
+					step = by.step(it, usable, steps, rows, want)
+				} else if step = u.planStep(it, usable, steps == nil, it.outer.meets(all), want); step.path != nil && step.path.awaitsKeys(left, where) {
 					step.once += rangeRows * hashCost
 				}
-				if best == nil || price(step) < price(best) {
+				if best == nil || step.price(rows) < best.price(rows) {
 					best = step
 				}
 			}
@@ -109,7 +121,7 @@ func (u *Unit) orderFrom(first *item, set *joinSet, want request) (steps []*join
 		if best == nil {
 			return nil, 0
 		}
-		steps, cost, rows = append(steps, best), cost+price(best), max(1, rows*best.fanout)
+		steps, cost, rows = append(steps, best), cost+best.price(rows), max(1, rows*best.fanout)
 		pending = pending.without(best.item.slots)
 		left = slices.DeleteFunc(left, func(it *item) bool { return it == best.item })
 		where = slices.DeleteFunc(where, func(c *expr) bool { return !c.refs.meets(pending) && !c.volatile })
@@ -141,15 +153,24 @@ func (p *path) awaitsKeys(left []*item, where []*expr) bool {
 	return false
 }
 
-// planStep chooses between looking an input up for each row before it, and hashing it.
-func (u *Unit) planStep(it *item, conditions []*expr, first, lateral bool, want request) *joinStep {
+// price returns what the step costs after so many rows.
+func (s *joinStep) price(rows float64) float64 { return s.once + rows*(s.each+s.fanout) }
+
+// stepsFor returns the step that looks an input up for each row before it, and the one that hashes it.
+func stepsFor(it *item, conditions []*expr) (direct, hashed *joinStep) {
 	var after []*expr
 	if it.optional {
 		conditions, after = it.on, conditions
 	}
-	direct := &joinStep{item: it, inner: conditions, after: after}
-	hashed := &joinStep{item: it, hashed: true, after: after}
+	direct = &joinStep{item: it, inner: conditions, after: after}
+	hashed = &joinStep{item: it, hashed: true, after: after}
 	hashed.split(conditions)
+	return direct, hashed
+}
+
+// planStep chooses between those.
+func (u *Unit) planStep(it *item, conditions []*expr, first, lateral bool, want request) *joinStep {
+	direct, hashed := stepsFor(it, conditions)
 	u.estimate(direct, want)
 	if lateral || first && (len(hashed.build) == 0 || len(it.outer) > 0) {
 		return direct
@@ -213,14 +234,17 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 				filled = slots{s.path.summary.States}
 			}
 		}
+		if s.path != nil && s.path.summary == nil {
+			s.path.summary = u.filterOf(s)
+		}
 		inner, access := u.read(s)
-		if i == 0 && s.path != nil && !s.hashed {
+		if i == 0 && access != nil && !s.hashed {
 			got = s.path.outcome
 			got.locked = tune(access, s, want, len(steps) == 1)
 		}
 		label := "Nested Loop"
 		if s.hashed {
-			h := &exec.Hash{Input: inner.source, Slots: u.usedOf(s.item.slots), Build: evalsOf(s.build), Probe: evalsOf(s.probe), Lazy: s.path != nil}
+			h := &exec.Hash{Input: inner.source, Slots: u.usedOf(s.item.slots), Build: evalsOf(s.build), Probe: evalsOf(s.probe), Lazy: s.path != nil && !s.eager}
 			if len(s.item.outer) > 0 || s.item.query != nil && s.item.query.shrinks {
 				stale = append(stale, h)
 			}
@@ -253,6 +277,7 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 		if i > 0 {
 			both := r.nest(inner)
 			inner = rel{both.source, r.rows * inner.rows, r.one && inner.one, &node{label: label, children: []*node{r.explain, inner.explain}}, both.form}
+			inner = u.measured(inner)
 		}
 		r, filled = inner.filter(s.after), filled.union(u.usedOf(s.item.slots))
 		computed = computed || s.item.table == nil
@@ -270,13 +295,15 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 // read compiles one input by itself.
 func (u *Unit) read(s *joinStep) (rel, *exec.Access) {
 	switch {
+	case s.path != nil && s.path.arms != nil:
+		return u.unionOf(s.path, s.inner), nil
 	case s.path != nil:
 		a, r := u.access(s.path, s.path.residual(s.inner))
 		return r, a
 	case s.item.query != nil:
-		return s.item.query.filter(s.inner), nil
+		return u.measured(s.item.query.rel).filter(s.inner), nil
 	case s.item.full != nil:
-		return u.readFull(s.item.full).filter(s.inner), nil
+		return u.measured(u.readFull(s.item.full)).filter(s.inner), nil
 	}
 	r, _ := u.join(s.item.nested, request{})
 	return r.filter(s.inner), nil

@@ -39,6 +39,10 @@ type path struct {
 	pruner *path
 	// summary is set if the stores may reduce the rows.
 	summary *exec.Summary
+	// unordered says that few of the rows will pass, and that they may come in any order.
+	unordered bool
+	// arms are set on the path for an OR, which has no columns of its own.
+	arms []*path
 
 	rows, cost float64
 	outcome
@@ -55,28 +59,46 @@ type request struct {
 	locked []*item
 	// summarized is the block, if all of its join's rows go straight into one exec.Group.
 	summarized *block
+	// existence says that only whether there is a row matters.
+	existence bool
 }
 
 // outcome says which parts of a request were met.
 type outcome struct{ ordered, clustered, locked bool }
 
 // bestPath picks the key or index that fits the conditions best.
-func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
-	var facts []fact
+func (u *Unit) bestPath(it *item, conditions []*expr, want request) (best *path) {
+	for _, p := range u.paths(it, conditions, want) {
+		// Without statistics, ranges may be most of the table, and a union keeps the keys of all its rows.
+		if best == nil || p.beats(best) && !slices.ContainsFunc(p.arms, func(arm *path) bool { return len(arm.equal) == len(arm.nulls) }) {
+			best = p
+		}
+	}
+	return best
+}
+
+// factsOf returns what conditions say of the item's columns.
+func (it *item) factsOf(conditions []*expr) (facts []fact) {
 	for _, derive := range []func(*expr) []fact{factsOf, impliedFacts} {
 		for _, c := range conditions {
 			facts = append(facts, slices.DeleteFunc(derive(c), func(f fact) bool { return f.value.refs.meets(it.slots) })...)
 		}
 	}
-	facts = append(facts, it.inherited...)
+	return append(facts, it.inherited...)
+}
+
+// paths returns the ways to read a table, beginning with its primary key.
+func (u *Unit) paths(it *item, conditions []*expr, want request) []*path {
+	facts := it.factsOf(conditions)
 	if len(it.stale) > 0 { // Keys and indexes have the stored values.
 		facts, want.order, want.group = slices.DeleteFunc(facts, func(f fact) bool { return f.subject.refs.meets(it.stale) }), nil, nil
 	}
-	best := &path{item: it}
+	primary := &path{item: it}
 	for _, i := range it.paths().Key {
-		best.columns = append(best.columns, sortKey{value: it.column(i)})
+		primary.columns = append(primary.columns, sortKey{value: it.column(i)})
 	}
-	best.fit(facts, want)
+	primary.fit(facts, want)
+	all := []*path{primary}
 	for _, index := range it.paths().Indexes {
 		if !index.Exists() || index.Stale {
 			continue
@@ -96,14 +118,22 @@ func (u *Unit) bestPath(it *item, conditions []*expr, want request) *path {
 		if where != nil {
 			p.cost /= 2 * indexPenalty
 		}
-		if p.beats(best) && (!index.Sparse || len(p.facts()) > 0) {
-			best = p
+		if !index.Sparse || len(p.facts()) > 0 {
+			all = append(all, p)
 		}
 	}
 	if it.table.Partitioning != nil {
-		best.pruner = it.pruner(facts)
+		pruner := it.pruner(facts)
+		for _, p := range all {
+			p.pruner = pruner
+		}
 	}
-	return best
+	for _, c := range conditions {
+		if union := u.unionPath(it, c, conditions); union != nil {
+			return append(all, union)
+		}
+	}
+	return all
 }
 
 // asksFor reports whether a query tests, orders or groups by a value.
@@ -121,6 +151,9 @@ func (e *expr) impliedBy(condition *expr) bool {
 func (p *path) point() bool {
 	return len(p.equal) > 0 && len(p.equal)-len(p.nulls) == len(p.columns) && (p.index == nil || p.index.Unique) && !p.scattered()
 }
+
+// isScan reports whether the path goes through a range of the table's own rows.
+func (p *path) isScan() bool { return p.index == nil && p.arms == nil && !p.point() }
 
 func (p *path) one() bool { return p.point() && p.lists == nil }
 
@@ -351,5 +384,8 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	if p.one() && len(p.nulls) == 0 && refresh == nil && a.Skips == nil {
 		r = r.does(readingPoint(it, a, values))
 	}
-	return a, r.filter(residual)
+	if p.summary != nil && u.Statistics != nil && u.Statistics.Matter {
+		r.explain.label = "Parallel " + r.explain.label
+	}
+	return a, u.measured(r).filter(residual)
 }

@@ -39,7 +39,9 @@ var constructs = map[string]func(args []*expr) *expr{
 	"is null":     func(args []*expr) *expr { return isNull(args[0], true) },
 	"is not null": func(args []*expr) *expr { return isNull(args[0], false) },
 	"coalesce":    coalesceOf,
-	"case":        func(args []*expr) *expr { return caseOf(nil, args[:len(args)/2], args[:len(args)/2], args[len(args)/2:]) },
+	"case": func(args []*expr) *expr {
+		return caseOf(nil, args[:len(args)/2], args[:len(args)/2], args[len(args)/2:])
+	},
 }
 
 type portable struct {

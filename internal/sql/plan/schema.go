@@ -1,8 +1,8 @@
 // Package plan resolves the names and types of a statement, chooses how to read each table, and
 // compiles the result to the closures of package exec.
 //
-// There are no statistics. A plan follows from the keys and indexes that fit, so it is the same at
-// every node and on every day. Errors are raised through package fail.
+// A plan that is kept follows from the keys and indexes that fit, so it is the same at every node and on every day.
+// Only one that is made for a single run has Statistics. Errors are raised through package fail.
 package plan
 
 import (

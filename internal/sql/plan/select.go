@@ -27,7 +27,7 @@ type rel struct {
 // then puts an operator on top.
 func (r rel) then(label string, source exec.Source) rel {
 	r.source, r.explain = source, &node{label: label, children: []*node{r.explain}}
-	return r
+	return r.measuredBy(r.explain.analysis())
 }
 
 func (r rel) filter(conditions []*expr) rel {
@@ -39,6 +39,7 @@ func (r rel) filter(conditions []*expr) rel {
 			}
 		})
 		r.explain = r.explain.note("Filter", conditions)
+		r = r.measuredBy(r.explain.analysis())
 	}
 	return r
 }

@@ -160,7 +160,9 @@ func (u *Unit) inSet(left, member *expr, q *query) *expr {
 	set := exec.NewSet(&u.Layout, q.source, member.eval)
 	e := compose("= any", types.Bool, func(f *exec.Frame) types.Value { return set.Contains(f, left.eval(f)) },
 		left, q.opaqueExpr(types.Type{}, set.Array))
-	e.kind = membership
+	if e.kind = membership; u.Statistics != nil {
+		e.args[1].rows = q.rows
+	}
 	return e
 }
 

@@ -20,7 +20,9 @@ type reduction struct {
 	where, keys []portable
 	// Each of the aggregates is a call, with its FILTER as one more argument.
 	aggregates []portable
-	zone       portableZone
+	// ungrouped says that it only filters.
+	ungrouped bool
+	zone      portableZone
 }
 
 // Fields implements wire.Value.
@@ -29,7 +31,7 @@ func (r *reduction) Fields(c *wire.Codec) {
 	wire.Slice(c, &r.keys)
 	wire.Slice(c, &r.aggregates)
 	wire.String(c, &r.zone.name)
-	wire.Bool(c, &r.zone.fixed)
+	wire.Flags(c, &r.ungrouped, &r.zone.fixed)
 	wire.Fixed(c, &r.zone.offset)
 }
 
@@ -65,25 +67,59 @@ func (z portableZone) load() *time.Location {
 
 // Summarize compiles a program at a store. If it cannot, the rows are sent as they are.
 func Summarize(program []byte) store.Summary {
-	r, u := new(exec.Reducer), new(Unit)
-	if fail.Try(func() {
-		var decoded reduction
-		fail.If(wire.Decode(program, &decoded))
-		r.Where, r.Keys = allTrue(u.recompile(r, decoded.where)), evalsOf(u.recompile(r, decoded.keys))
-		for _, call := range decoded.aggregates {
-			fn, inputs := fail.Must(builtin.Function(call.op, call.signature)), evalsOf(u.recompile(r, call.args))
-			requirePortable(fn.Merges())
-			a := &exec.Aggregate{Func: fn, Inputs: inputs[:len(fn.Args)]}
-			if len(inputs) > len(fn.Args) {
-				a.Filter = inputs[len(fn.Args)]
-			}
-			r.Aggregates = append(r.Aggregates, a)
-		}
-		r.Begin(&u.Layout, decoded.zone.load())
-	}) != nil {
-		return new(exec.Reducer)
+	var decoded reduction
+	reducer := new(exec.Reducer)
+	if wire.Decode(program, &decoded) == nil {
+		_ = fail.Try(func() { reducer = decoded.compile() })
 	}
-	return r
+	return reducer
+}
+
+func (r *reduction) compile() *exec.Reducer {
+	reducer, u := &exec.Reducer{Ungrouped: r.ungrouped}, new(Unit)
+	reducer.Where, reducer.Keys = allTrue(u.recompile(reducer, r.where)), evalsOf(u.recompile(reducer, r.keys))
+	for _, call := range r.aggregates {
+		fn, inputs := fail.Must(builtin.Function(call.op, call.signature)), evalsOf(u.recompile(reducer, call.args))
+		requirePortable(fn.Merges())
+		a := &exec.Aggregate{Func: fn, Inputs: inputs[:len(fn.Args)]}
+		if len(inputs) > len(fn.Args) {
+			a.Filter = inputs[len(fn.Args)]
+		}
+		reducer.Aggregates = append(reducer.Aggregates, a)
+	}
+	reducer.Begin(&u.Layout, r.zone.load())
+	return reducer
+}
+
+// boundTo returns the reduction as it is now, for a table's rows.
+func (r reduction) boundTo(f *exec.Frame, t *exec.Table) *reduction {
+	r.where, r.keys, r.aggregates, r.zone = boundTo(f, t, r.where), boundTo(f, t, r.keys), boundTo(f, t, r.aggregates), portZone(f.Builtin.Zone())
+	return &r
+}
+
+func (u *Unit) newSummary(r reduction) *exec.Summary {
+	return &exec.Summary{States: u.NewSlots(1), Program: func(f *exec.Frame, t *exec.Table) []byte {
+		program := wire.Append(nil, r.boundTo(f, t))
+		requirePortable(len(program) <= maxProgram)
+		return program
+	}}
+}
+
+// filterOf returns the Summary that only filters, if the step's rows may come in any order.
+func (u *Unit) filterOf(step *joinStep) *exec.Summary {
+	if !step.path.unordered || len(step.item.stale) > 0 {
+		return nil
+	}
+	r := reduction{ungrouped: true}
+	for _, c := range step.path.residual(step.inner) {
+		if ported, ok := (porter{step.item, step.item.slots}).port(c); ok {
+			r.where = append(r.where, ported)
+		}
+	}
+	if r.where == nil {
+		return nil
+	}
+	return u.newSummary(r)
 }
 
 // summarizer finds the reduction for the first table of a grouped block.
@@ -92,7 +128,9 @@ type summarizer struct {
 	reduction
 	// columns are keys, because something that is not portable reads them.
 	columns slots
-	merged  []*aggregate
+	// keyed has the expression of each key.
+	keyed  []*expr
+	merged []*aggregate
 }
 
 // summaryOf returns nil if the rest of the block needs every row of the table that a step reads.
@@ -104,18 +142,13 @@ func (u *Unit) summaryOf(b *block, step *joinStep) *exec.Summary {
 	for _, a := range s.merged {
 		a.Merged = true
 	}
-	r := s.reduction
-	b.summary = &exec.Summary{States: u.NewSlots(1), Program: func(f *exec.Frame, t *exec.Table) []byte {
-		program := wire.Append(nil, &reduction{boundTo(f, t, r.where), boundTo(f, t, r.keys), boundTo(f, t, r.aggregates), portZone(f.Builtin.Zone())})
-		requirePortable(len(program) <= maxProgram)
-		return program
-	}}
+	b.summary = u.newSummary(s.reduction)
 	return b.summary
 }
 
 func summarizerOf(b *block, step *joinStep) *summarizer {
 	it, p := step.item, step.path
-	if b == nil || p == nil || step.hashed || p.index != nil || p.point() || p.ordered || p.clustered || len(it.stale) > 0 {
+	if b == nil || p == nil || step.hashed || !p.isScan() || p.ordered || p.clustered || len(it.stale) > 0 {
 		return nil
 	}
 	s := &summarizer{porter: porter{it, b.from.slots()}}
@@ -171,7 +204,7 @@ func (s *summarizer) tellApart(list []*expr) bool {
 			continue
 		}
 		if ported, ok := s.port(e); ok && e.kind != column {
-			s.keys = append(s.keys, ported)
+			s.keys, s.keyed = append(s.keys, ported), append(s.keyed, e)
 		} else if e.operation() == isComparison {
 			s.tellApart(e.args)
 		} else {
@@ -190,8 +223,9 @@ func (s *summarizer) reduces() bool {
 		return false
 	}
 	for _, slot := range s.columns {
-		ported, _ := s.port(it.column(slot - it.row))
-		s.keys = append(s.keys, ported)
+		e := it.column(slot - it.row)
+		ported, _ := s.port(e)
+		s.keys, s.keyed = append(s.keys, ported), append(s.keyed, e)
 	}
 	return true
 }

@@ -42,6 +42,10 @@ type Unit struct {
 	NotesValues bool
 	// Collation is that of the arguments of the function, if the unit is one's body.
 	Collation catalog.Collation
+	// Statistics may be set on a unit that is run once. WantsStatistics says that they could change its plan.
+	Statistics      *Statistics
+	WantsStatistics bool
+	Analysis        Analysis
 
 	schema *Schema
 	// volatiles counts the volatile calls compiled so far.

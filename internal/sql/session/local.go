@@ -112,6 +112,7 @@ func (noDatabase) Padded(int) error                                   { return n
 func (noDatabase) Commutative(keys.Key, []byte)                       {}
 func (noDatabase) Updated(keys.ColumnMask)                            {}
 func (noDatabase) Surveyor() txn.Surveyor                             { return nil }
+func (noDatabase) Resources() txn.Resources                           { return nil }
 func (noDatabase) Pending() any                                       { return nil }
 func (noDatabase) SetPending(any)                                     {}
 func (noDatabase) Savepoint() txn.Savepoint                           { return 0 }

@@ -29,8 +29,10 @@ type pair struct {
 	known        *knownMutants
 }
 
-func newPair(t *testing.T) *pair {
-	p := &pair{T: t, ours: tidewater(t), theirs: postgres(t), outcomes: map[string]int{}}
+func newPair(t *testing.T) *pair { return pairWith(t, tidewater(t)) }
+
+func pairWith(t *testing.T, ours *client) *pair {
+	p := &pair{T: t, ours: ours, theirs: postgres(t), outcomes: map[string]int{}}
 	t.Cleanup(func() { t.Logf("statements by PostgreSQL's SQLSTATE: %v", p.outcomes) })
 	return p
 }
@@ -70,9 +72,14 @@ func (p *pair) agree(sql string) bool {
 }
 
 func TestRandomStatements(t *testing.T) {
-	p, g := newPair(t), &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
-	p.agree(randomSchema)
-	for i := range *statements {
+	newPair(t).agreeAtRandom(randomSchema, *statements, (*generator).read)
+}
+
+// agreeAtRandom mixes queries with writes and transactions.
+func (p *pair) agreeAtRandom(schema string, count int, read func(*generator) string) {
+	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
+	p.agree(schema)
+	for i := range count {
 		// Inside a transaction, reads must merge its own writes with the snapshot.
 		switch i % 200 {
 		case 100:
@@ -86,15 +93,15 @@ func TestRandomStatements(t *testing.T) {
 			p.attempt(g.readWhileWriting())
 			continue
 		case g.oneIn(3):
-			p.attempt(prepared(g.read()))
+			p.attempt(prepared(read(g)))
 			continue
 		default:
-			p.attempt(g.read())
+			p.attempt(read(g))
 			continue
 		}
 		changed := pick(g, tables)
 		if !p.attempt(g.write(changed)) || !p.agree(fmt.Sprintf("SELECT * FROM %s ORDER BY 1, 2, 3, 4", changed.name)) {
-			t.Fatalf("the databases differ after statement %d", i)
+			p.Fatalf("the databases differ after statement %d", i)
 		}
 		if changed.key == "" && g.oneIn(10) {
 			p.agree("DELETE FROM " + changed.name + " WHERE i % 3 = " + fmt.Sprint(g.IntN(3)) + " OR i IS NULL OR i < 0")

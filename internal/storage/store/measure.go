@@ -1,6 +1,9 @@
 package store
 
-import "tidewater/internal/base/keys"
+import (
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
+)
 
 const (
 	// A bucket is counted measuredPage rows at a time, until there is enough to scale, or for measuredPages.
@@ -22,13 +25,10 @@ func (s *Store) Measure(table keys.Table, buckets keys.Set) (rows, bytes int64, 
 
 // measureBucket counts the first rows, and scales that by their share of the bucket's room on disk.
 func (s *Store) measureBucket(table keys.Table, bucket keys.Bucket) (rows, bytes int64, ok bool) {
-	s.mu.RLock()
-	if len(s.layers) == 0 {
-		s.mu.RUnlock()
+	at, ok := s.newest()
+	if !ok {
 		return 0, 0, false
 	}
-	at := s.open().end
-	s.mu.RUnlock()
 	q := Scan{Span: keys.Span{Table: table}, Limit: measuredPage}
 	q.Buckets.Add(bucket)
 	for range measuredPages {
@@ -52,8 +52,24 @@ func (s *Store) measureBucket(table keys.Table, bucket keys.Bucket) (rows, bytes
 	return rows, bytes, true
 }
 
+// newest returns the latest timestamp that can be read, unless the store is closed.
+func (s *Store) newest() (clock.Timestamp, bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if len(s.layers) == 0 {
+		return 0, false
+	}
+	return s.open().end, true
+}
+
 // onDisk returns the room that some keys take in the newest base, or 0 if its Engine cannot tell.
-func (s *Store) onDisk(start, end []byte) int64 {
+func (s *Store) onDisk(start, end []byte) (size int64) {
+	s.withDisk(func(disk diskSnapshot) { size = disk.Size(start, end) })
+	return size
+}
+
+// withDisk shows the newest base, if that is on disk.
+func (s *Store) withDisk(use func(diskSnapshot)) {
 	var newest *base
 	s.mu.RLock()
 	for i := len(s.layers) - 1; i >= 0 && newest == nil; i-- {
@@ -65,8 +81,7 @@ func (s *Store) onDisk(start, end []byte) int64 {
 	s.mu.RUnlock()
 	if newest != nil {
 		if disk, ok := newest.stored.(diskSnapshot); ok {
-			return disk.Size(start, end)
+			use(disk)
 		}
 	}
-	return 0
 }

@@ -37,6 +37,8 @@ type Options struct {
 	// Summarize, if set, has a few rows at a time reduced wherever a cluster might with thousands. Set it in a test of reports. It is
 	// off since groups then come in another order. journal/reports.md has the design.
 	Summarize store.Summarize
+	// Scale, if set, gives each table a sample, by which it seems so many times as large. It is off for the same reason.
+	Scale func(keys.Table) float64
 }
 
 // Database implements txn.Database.

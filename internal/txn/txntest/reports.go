@@ -3,9 +3,27 @@ package txntest
 import (
 	"slices"
 
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 	"tidewater/internal/txn"
 )
+
+// resources are those of a tx.
+type resources struct {
+	*Database
+	tx *tx
+}
+
+func (t *tx) Resources() txn.Resources { return resources{t.db, t} }
+
+func (r resources) Sample(table keys.Table) *store.Sample {
+	if r.opts.Scale == nil {
+		return nil
+	}
+	rows := r.tx.visible(keys.Span{Table: table}, txn.Present)
+	return &store.Sample{Rows: rows, Total: float64(len(rows)) * r.opts.Scale(table)}
+}
 
 // summarized leaves the first row as it is, and puts so many packed ones in the place of the others.
 func (t *tx) summarized(rows []recent.Row, opts txn.ScanOptions) (all []recent.Row, packed int) {

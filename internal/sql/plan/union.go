@@ -1,0 +1,51 @@
+package plan
+
+import (
+	"slices"
+
+	"tidewater/internal/sql/exec"
+)
+
+// maxArms bounds the terms of an OR that are looked up one by one.
+const maxArms = 16
+
+// unionPath returns the path that reads the rows for each term of an OR by the key or the index that fits it. It is nil
+// unless every term has one.
+func (u *Unit) unionPath(it *item, either *expr, conditions []*expr) *path {
+	terms := either.terms("or")
+	if len(terms) < 2 || len(terms) > maxArms || !either.effectless() || !either.refs.meets(it.slots) || it.lock.Mode.Locks() {
+		return nil
+	}
+	u.paceComparing(len(terms) * len(conditions))
+	others := slices.DeleteFunc(slices.Clone(conditions), func(c *expr) bool { return len(c.terms("or")) > 1 })
+	union := &path{item: it}
+	for _, term := range terms {
+		own := term.terms("and")
+		arm := u.bestPath(it, slices.Concat(own, others), request{})
+		// The value of a later term must not fail where an earlier term would have spared it.
+		used := slices.DeleteFunc(arm.facts(), func(f fact) bool { return !slices.Contains(own, f.source) })
+		if len(used) == 0 || slices.ContainsFunc(used, func(f fact) bool { return !cannotFailByRow(f.value) }) {
+			return nil
+		}
+		union.arms, union.rows, union.cost = append(union.arms, arm), union.rows+arm.rows, union.cost+arm.cost+scanCost
+	}
+	return union
+}
+
+// unionOf compiles such a path. A row that several arms find is given once, and all the conditions are tested on it.
+func (u *Unit) unionOf(p *path, conditions []*expr) rel {
+	key := p.item.keySlots()
+	for _, slot := range key {
+		u.used[slot] = true
+	}
+	all := rel{rows: p.rows, explain: &node{label: "Index Union"}}
+	for i, arm := range p.arms {
+		_, r := u.access(arm, nil)
+		if all.explain.children = append(all.explain.children, r.explain); i > 0 {
+			r.source = exec.Concat(all.source, r.source)
+		}
+		all.source = r.source
+	}
+	all.source = exec.Distinct(&u.Layout, all.source, key)
+	return u.measured(all).filter(conditions)
+}

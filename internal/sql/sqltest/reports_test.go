@@ -1,0 +1,98 @@
+package sqltest
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/session"
+	"tidewater/internal/txn/txntest"
+)
+
+// seeminglyLarge connects to an empty database that summarizes its scans, and whose tables seem larger than they are.
+func seeminglyLarge(t testing.TB, scale func(keys.Table) float64) *client {
+	config, err := pgconn.ParseConfig(serveWith(t, session.NewEngine(), txntest.New(txntest.Options{Summarize: plan.Summarize, Scale: scale})))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dial(t, config)
+}
+
+const reportSchema = `
+CREATE TABLE cards (id int PRIMARY KEY, blocked bool);
+CREATE TABLE gates (id int PRIMARY KEY, account int);
+CREATE TABLE entries (card int, n int, at timestamptz, gate int, kind text, amount bigint, PRIMARY KEY (card, n));
+CREATE INDEX by_time ON entries (at);
+CREATE INDEX by_gate ON entries (gate, at);
+CREATE INDEX by_kind ON entries (kind);
+INSERT INTO cards SELECT i, false FROM generate_series(1, 1000) i;
+INSERT INTO gates SELECT i, i FROM generate_series(1, 900) i;
+INSERT INTO entries SELECT 1 + i % 990, i, timestamptz '2026-01-01' + i * interval '1 hour', 1 + i * 7 % 900, 'tap', 9223372036854775807 - i % 9
+	FROM generate_series(1, 1000) i`
+
+func TestStatisticsChangePlansButNoAnswer(t *testing.T) {
+	large, small := seeminglyLarge(t, func(keys.Table) float64 { return 1000 }), tidewater(t)
+	for _, c := range []*client{large, small} {
+		if sqlstate(c.run(reportSchema+"; SET timezone = 'Asia/Kolkata'")) != "" {
+			t.Fatal(c.message)
+		}
+	}
+	for query, step := range map[string]string{
+		"SELECT at::date, count(*), sum(amount), avg(-amount) FROM entries WHERE at > '2026-02-01' GROUP BY 1 ORDER BY 1":            "Parallel Seq Scan on entries",
+		"SELECT count(*) FROM entries WHERE card > 5 AND at > '2026-02-11 20:00'":                                                    "using by_time",
+		"SELECT n FROM entries WHERE kind = 'tap' AND at > '2026-02-11 20:00' ORDER BY 1":                                            "using by_time",
+		"SELECT sum(amount) FROM gates g JOIN entries ON gate = g.id WHERE account = 8 AND at >= '2026-01-01' AND at < '2026-02-01'": "using by_gate",
+		"SELECT count(*) FROM cards JOIN entries ON card = id WHERE blocked AND at >= '2026-01-01' AND at < '2026-02-01'":            "using entries_pkey",
+		"SELECT count(*) FROM cards WHERE NOT EXISTS (SELECT FROM entries WHERE card = id AND at > '2026-02-08')":                    "Hash Semi Join",
+	} {
+		if plan := strings.Join(large.run("EXPLAIN "+query), "\n"); !strings.Contains(plan, step) {
+			t.Errorf("%s\nlacks %q:\n%s", query, step, plan)
+		}
+		if plan := strings.Join(small.run("EXPLAIN "+query), "\n"); strings.Contains(plan, step) {
+			t.Errorf("%s\nhas %q without statistics", query, step)
+		}
+		if got, want := large.run(query), small.run(query); sqlstate(want) != "" || !slices.Equal(got, want) {
+			t.Errorf("%s\ngot  %q\nwant %q", query, got, want)
+		}
+	}
+	const write = "EXPLAIN UPDATE entries SET amount = 0 WHERE at > '2026-02-01'"
+	if got, want := large.run(write), small.run(write); !slices.Equal(got, want) {
+		t.Errorf("statistics have changed the plan of a write: %q", got)
+	}
+}
+
+func TestStoresLeaveErrorsToTheGateway(t *testing.T) {
+	c := seeminglyLarge(t, nil)
+	c.run(reportSchema)
+	for query, want := range map[string]string{
+		"SELECT sum(1 / (n - 500)) FROM entries":                                                               "22012",
+		"SELECT count(*) FROM entries WHERE amount + n / 999 * 9 > 0":                                          "22003",
+		"SELECT sum(1 / (n - 500)) FILTER (WHERE n <> 500) FROM entries":                                       "",
+		"SELECT sum(1 / (n - 500)) FROM entries WHERE n IS DISTINCT FROM 500":                                  "",
+		"SELECT sum(1 / (gate - 8)) FROM entries LEFT JOIN gates ON id = gate WHERE coalesce(account, 0) <> 8": "",
+	} {
+		if got := sqlstate(c.run(query)); got != want {
+			t.Errorf("%s: got %q, want %q", query, got, want)
+		}
+	}
+}
+
+func TestExplainAnalyzeCountsEachStep(t *testing.T) {
+	c := tidewater(t)
+	c.run(reportSchema)
+	for range 2 { // The figures of one run do not stay for the next.
+		plan := strings.Join(c.run("EXPLAIN (ANALYZE, TIMING off) SELECT count(*) FROM entries JOIN gates ON id = gate WHERE (card = 2 OR gate = 8) AND n % 100 = 1"), "\n")
+		for _, want := range []string{
+			"Aggregate (actual rows=1 loops=1)", "Nested Loop (actual rows=2 loops=1)", "Index Union (actual rows=2 loops=1)",
+			"Rows Removed by Filter: 1", "by_gate on entries (actual rows=2 loops=1)", "on gates (actual rows=1 loops=2)",
+		} {
+			if !strings.Contains(plan, want) {
+				t.Fatalf("the plan lacks %q:\n%s", want, plan)
+			}
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package txn
+
+import (
+	"sync"
+	"time"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/txn/spill"
+)
+
+// Resources is what only a gateway has for a large query. None of it is part of any transaction.
+type Resources interface {
+	// Sample returns recent rows of a table, or nil. They are only for choosing a plan.
+	Sample(table keys.Table) *store.Sample
+	OpenScratch() (spill.File, error)
+}
+
+// Resources implements Tx.
+func (a *attempt) Resources() Resources {
+	if s, atGateway := a.backing.(*session); atGateway {
+		return s.g
+	}
+	return nil
+}
+
+const (
+	// A sample is good for about as long as it would take to double its table, within these bounds.
+	leastSampleLife, longestSampleLife = time.Second, time.Minute
+	sampleLifePerRow                   = 20 * time.Microsecond
+	// maxSamples of up to a megabyte each are kept.
+	maxSamples = 128
+)
+
+// samples are a node's statistics. The first query that finds one too old draws another, and the others use the old one meanwhile.
+type samples struct {
+	mu   sync.Mutex
+	kept map[keys.Table]keptSample
+}
+
+type keptSample struct {
+	sample  *store.Sample
+	expires time.Duration
+}
+
+// Sample implements Resources.
+func (g *Gateway) Sample(table keys.Table) *store.Sample {
+	sample, isDue := g.samples.claim(table, g.env.Now())
+	if isDue {
+		sample = g.store.Sample(table)
+		life := min(max(time.Duration(sample.Total)*sampleLifePerRow, leastSampleLife), longestSampleLife)
+		g.samples.keep(table, keptSample{sample, g.env.Now() + life})
+	}
+	return sample
+}
+
+// claim returns the sample that is kept, and whether the caller is to draw the next.
+func (s *samples) claim(table keys.Table, now time.Duration) (_ *store.Sample, isDue bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old, known := s.kept[table]
+	if known && now < old.expires {
+		return old.sample, false
+	}
+	if s.kept == nil || !known && len(s.kept) >= maxSamples {
+		s.kept = map[keys.Table]keptSample{}
+	}
+	s.kept[table] = keptSample{old.sample, now + longestSampleLife}
+	return old.sample, true
+}
+
+func (s *samples) keep(table keys.Table, drawn keptSample) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.kept[table] = drawn
+}
