@@ -70,6 +70,7 @@ Start with the first three.
 | [sessions](sessions.md) | How is a one-message transaction told from an interactive one? |
 | [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |
 | [typed-programs](typed-programs.md) | What does compiling a plan to instructions gain, and what did cheaper values? |
+| [reports](reports.md) | How does a report use all of a site's nodes, and statistics, and leave fares alone? |
 | [command-numbers](command-numbers.md) | Which of its transaction's writes does a statement see? |
 | [literals](literals.md) | How do queries with values in their text share a plan? |
 | [parser-processes](parser-processes.md) | How does a node survive whatever text its C parser is given? |

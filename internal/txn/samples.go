@@ -13,8 +13,13 @@ import (
 type Resources interface {
 	// Sample returns recent rows of a table, or nil. They are only for choosing a plan.
 	Sample(table keys.Table) *store.Sample
+	// WorkMemory is how many bytes a sort or a grouping may have before it uses a scratch file.
+	WorkMemory() int
 	OpenScratch() (spill.File, error)
 }
+
+// WorkMemory implements Resources.
+func (*Gateway) WorkMemory() int { return 64 << 20 }
 
 // Resources implements Tx.
 func (a *attempt) Resources() Resources {

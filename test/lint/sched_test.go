@@ -10,7 +10,7 @@ import (
 var unsimulated = []string{
 	"sql/advisory/", "sql/notify/", "sql/password/", "sql/replication/", "sql/parse/child/", "sql/sequence/recall.go", "sql/engine/migrate.go",
 	"sql/session/advisory.go", "sql/session/janitor.go", "sql/session/login.go", "sql/session/temporary.go",
-	"sql/engine/query.go",  // EXPLAIN ANALYZE
+	"sql/engine/query.go", "sql/exec/figures.go", // EXPLAIN ANALYZE
 	"sql/exec/sample.go",   // the memory of large values
 	"sql/system/system.go", // pg_sleep
 	"sql/monitor/",         // It times every statement, but only its views tell of that.

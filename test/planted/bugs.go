@@ -478,6 +478,12 @@ var bugs = []bug{
 	{"copy-beside-a-new-trigger-goes-unchecked", []edit{
 		{"sql/exec/survey.go", "p.Copied && !present.Alters(p.Committed)", "p.Copied"},
 	}, ""},
+	{name: "summary-misses-the-last-writes", edits: []edit{
+		{"storage/store/summary.go", "recent.Newest(newer)", "newer[:0]"},
+	}},
+	{name: "summary-misses-its-own-writes", edits: []edit{
+		{"txn/scan.go", "opts.Summarizer != nil && len(own) == 0", "opts.Summarizer != nil"},
+	}},
 	{"bad-byte-ends-the-log", []edit{
 		{"storage/commitlog/run.go", "findFragments(s, places, data),", "[]*fragment(nil),"},
 	}, "--faults corrupt-logs"},

@@ -22,6 +22,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/harness/workload"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
@@ -72,7 +73,9 @@ func newBench(t testing.TB, self cluster.Process, epoch *cluster.Epoch) *bench {
 func (b *bench) newServer(rows *store.Store) *store.Server {
 	self := &b.board.View.Load().Peers[0]
 	self.Alive, self.Status.Store.Complete = true, keys.All
-	return store.NewServer(b.Env, rows)
+	server := store.NewServer(b.Env, rows)
+	server.Summarize = plan.Summarize
+	return server
 }
 
 // serve does the core's background work, and returns the replies to the reads that it has sent.

@@ -44,6 +44,8 @@ type Group struct {
 	Sorted bool
 	// Summary is set if a row of the input may stand for many.
 	Summary *Summary
+	// Reads has all the slots of a row that it or any later step reads. Without those it cannot spill.
+	Reads []int
 }
 
 type accumulator struct {
@@ -66,35 +68,41 @@ type groups struct {
 	numbers      map[string]int
 	key          []byte
 	accumulators []accumulator
+	// rest has the rows of the groups for which there was no room.
+	rest    *sorter
+	allowed allowance
 }
 
 // Apply groups input.
 func (g *Group) Apply(layout *Layout, input Source) Source {
 	state := layout.NewState()
 	return func(next Step) Step {
-		fill := input(func(f *Frame) bool {
-			s := f.State[state].(*groups)
-			n, more := g.find(f, s, next)
-			f.Spend(aggregateWork * len(g.Aggregates))
-			if more {
-				g.add(f, s, s.accumulators[n*len(g.Aggregates):])
-			}
-			return more
-		})
+		fill := input(func(f *Frame) bool { return g.take(f, f.State[state].(*groups), next) })
 		return func(f *Frame) bool {
 			s := &groups{buffer: buffer{slots: g.Carry}}
+			defer s.close(f)
 			f.State[state] = s
 			if len(g.Keys) == 0 {
 				g.open(f, s)
 			}
-			more := fill(f) && g.emit(f, s, next)
+			more := fill(f) && g.emit(f, s, next) && g.emitRest(f, s, next)
 			f.State[state] = nil
 			return more
 		}
 	}
 }
 
-// find returns the number of the current row's group.
+// take adds the current row to its group.
+func (g *Group) take(f *Frame, s *groups, next Step) bool {
+	n, more := g.find(f, s, next)
+	f.Spend(aggregateWork * len(g.Aggregates))
+	if more && n >= 0 {
+		g.add(f, s, s.accumulators[n*len(g.Aggregates):])
+	}
+	return more
+}
+
+// find returns the number of the current row's group, or -1 if it has set the row aside.
 func (g *Group) find(f *Frame, s *groups, next Step) (n int, more bool) {
 	if len(g.Keys) == 0 {
 		return 0, true
@@ -118,6 +126,9 @@ func (g *Group) find(f *Frame, s *groups, next Step) (n int, more bool) {
 	}
 	n, ok := s.numbers[string(key)]
 	if !ok {
+		if g.setAside(f, s) {
+			return -1, true
+		}
 		if s.numbers == nil {
 			s.numbers = map[string]int{}
 		}

@@ -37,6 +37,8 @@ type usage struct {
 	account governor.Account
 	// charged is what operators keep, and measured what the frames had when they were last measured.
 	charged, measured int
+	// spilled is what they have in scratch files.
+	spilled int64
 	// passing is for the call or the row that is being made.
 	passing int
 	// sinceMeasured and sinceHeap count the bytes of values that it has handled.

@@ -242,9 +242,11 @@ func (b *buffer) charge(f *Frame, bytes int) {
 func (b *buffer) row(i int) []types.Value { return b.values[i*len(b.slots):][:len(b.slots)] }
 
 // load puts a row back in its slots.
-func (b *buffer) load(f *Frame, i int) {
+func (b *buffer) load(f *Frame, i int) { b.put(f, b.row(i)) }
+
+func (b *buffer) put(f *Frame, row []types.Value) {
 	f.Spend(2 * len(b.slots))
-	for j, v := range b.row(i) {
+	for j, v := range row {
 		f.Slots[b.slots[j]] = v
 	}
 }

@@ -66,7 +66,7 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 	state := layout.NewState()
 	return func(next Step) Step {
 		fill := input(func(f *Frame) bool {
-			b := f.State[state].(*buffer)
+			b := f.State[state].(*sorter)
 			b.add(f)
 			if limit != nil && !limit.maySkip(f) {
 				if n := limit.Wanted(f); n > 0 && b.rows > 2*n+256 {
@@ -76,19 +76,12 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 			return true
 		})
 		return func(f *Frame) bool {
-			b := &buffer{slots: slots}
+			b := newSorter(slots, by)
+			defer b.close(f)
 			f.State[state] = b
 			fill(f)
 			f.State[state] = nil
-			defer b.reset(f)
-			for _, i := range b.sorted(f, by) {
-				f.Tick()
-				b.load(f, int(i))
-				if !next(f) {
-					return false
-				}
-			}
-			return true
+			return b.replay(f, next)
 		}
 	}
 }

@@ -67,15 +67,19 @@ func (w *Window) Apply(layout *Layout, input Source) Source {
 	state, by := layout.NewState(), slices.Concat(w.Partition, w.Order)
 	return func(next Step) Step {
 		fill := input(func(f *Frame) bool {
-			f.State[state].(*buffer).add(f)
+			f.State[state].(*sorter).add(f)
 			return true
 		})
 		return func(f *Frame) bool {
-			b := &buffer{slots: w.Carry}
-			f.State[state] = b
+			rows := newSorter(w.Carry, by)
+			defer rows.close(f)
+			f.State[state] = rows
 			fill(f)
 			f.State[state] = nil
-			defer b.reset(f)
+			if rows.file != nil {
+				return w.emitSpilled(f, rows, next)
+			}
+			b := &rows.buffer
 			for rest := (partition{rows: b, order: b.sorted(f, by)}); len(rest.order) > 0; {
 				n := rest.run(0, w.Partition)
 				if !w.emit(f, &partition{rows: b, order: rest.order[:n]}, next) {

@@ -181,6 +181,19 @@ func (g *grouping) check(u *Unit, e *expr) {
 	}
 }
 
+// readAfter returns the slots of a joined row that its group needs.
+func (b *block) readAfter(g *exec.Group) slots {
+	read := slices.Concat(g.Carry, g.Keys)
+	for _, a := range b.scope.aggregates {
+		read = append(read, refsOf(a.result.args)...)
+	}
+	if g.Summary != nil {
+		read = append(read, g.Summary.States)
+	}
+	slices.Sort(read)
+	return slices.Compact(read)
+}
+
 // group adds the grouping of a query, if it has any, to its joined rows.
 func (u *Unit) group(r rel, b *block, sorted bool) rel {
 	r, pinned := u.pin(r, b.groupBy, b.later())
@@ -204,6 +217,7 @@ func (u *Unit) group(r rel, b *block, sorted bool) rel {
 		}
 		g.Aggregates = append(g.Aggregates, &computed)
 	}
+	g.Reads = b.readAfter(g)
 	label := "HashAggregate"
 	if sorted {
 		label = "GroupAggregate"

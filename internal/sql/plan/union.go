@@ -20,7 +20,11 @@ func (u *Unit) unionPath(it *item, either *expr, conditions []*expr) *path {
 	others := slices.DeleteFunc(slices.Clone(conditions), func(c *expr) bool { return len(c.terms("or")) > 1 })
 	union := &path{item: it}
 	for _, term := range terms {
-		own := term.terms("and")
+		var own []*expr
+		for _, c := range term.terms("and") {
+			unwritten := *c // EXPLAIN is to show only what the arm uses.
+			unwritten.syntax, own = nil, append(own, &unwritten)
+		}
 		arm := u.bestPath(it, slices.Concat(own, others), request{})
 		// The value of a later term must not fail where an earlier term would have spared it.
 		used := slices.DeleteFunc(arm.facts(), func(f fact) bool { return !slices.Contains(own, f.source) })
@@ -28,6 +32,9 @@ func (u *Unit) unionPath(it *item, either *expr, conditions []*expr) *path {
 			return nil
 		}
 		union.arms, union.rows, union.cost = append(union.arms, arm), union.rows+arm.rows, union.cost+arm.cost+scanCost
+	}
+	if alternatives(either) != nil && !slices.ContainsFunc(union.arms, func(arm *path) bool { return arm.index != union.arms[0].index }) {
+		return nil // A list of values does the same, and in order.
 	}
 	return union
 }

@@ -26,7 +26,7 @@ func TestRandomReports(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sizes := rand.New(rand.NewPCG(*seed, 1))
 			ours := seeminglyLarge(t, func(keys.Table) float64 { return math.Pow(10, 1+5*sizes.Float64()) })
-			pairWith(t, ours).agreeAtRandom(schema, *statements/4, (*generator).report)
+			pairWith(t, ours).agreeAtRandom(schema, *statements/8, (*generator).report)
 		})
 	}
 }

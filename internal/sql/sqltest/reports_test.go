@@ -13,9 +13,9 @@ import (
 	"tidewater/internal/txn/txntest"
 )
 
-// seeminglyLarge connects to an empty database that summarizes its scans, and whose tables seem larger than they are.
+// seeminglyLarge connects to an empty database that summarizes its scans and spills a few rows, and whose tables seem larger than they are.
 func seeminglyLarge(t testing.TB, scale func(keys.Table) float64) *client {
-	config, err := pgconn.ParseConfig(serveWith(t, session.NewEngine(), txntest.New(txntest.Options{Summarize: plan.Summarize, Scale: scale})))
+	config, err := pgconn.ParseConfig(serveWith(t, session.NewEngine(), txntest.New(txntest.Options{Summarize: plan.Summarize, Scale: scale, WorkMemory: 400})))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,6 +62,26 @@ func TestStatisticsChangePlansButNoAnswer(t *testing.T) {
 	const write = "EXPLAIN UPDATE entries SET amount = 0 WHERE at > '2026-02-01'"
 	if got, want := large.run(write), small.run(write); !slices.Equal(got, want) {
 		t.Errorf("statistics have changed the plan of a write: %q", got)
+	}
+}
+
+func TestSpillingChangesNoAnswer(t *testing.T) {
+	spills, keeps := seeminglyLarge(t, nil), tidewater(t)
+	for _, query := range []string{
+		reportSchema,
+		"CREATE TYPE mood AS ENUM ('z', 'a')",
+		`SELECT * FROM (SELECT n, n % 7 k, at, n / 8.0 r, 1e3 * n e, (-n)::float8 * 0 f, ROW(n, kind) w, ARRAY[n, NULL] a, ARRAY[ROW(n)] aw, jsonb_build_object('k', 1.50 * n) j,
+			kind::char(9) c, n * interval '25 hours' v, (ARRAY['z', 'a'])[n % 3]::mood m, '{}'::int[] z FROM entries) x ORDER BY m, k DESC`,
+		"SELECT length(t) FROM (SELECT repeat('x', 20000 * n) t FROM entries WHERE n < 7 ORDER BY 1 DESC) x",
+		"SELECT n FROM entries ORDER BY n % 10 LIMIT 5 OFFSET 98",
+		"SELECT gate % 70, array_agg(n), count(DISTINCT amount), sum(n) FILTER (WHERE card > 9) FROM entries GROUP BY 1 HAVING min(card) > 2 ORDER BY 1",
+		"SELECT nullif(gate % 9, 3), avg(amount), count(*) FROM entries GROUP BY 1 ORDER BY 1",
+		"SELECT count(*) FROM (SELECT gate FROM entries GROUP BY 1 LIMIT 50) x",
+		"SELECT n, sum(n) OVER (PARTITION BY gate % 50 ORDER BY at), rank() OVER (ORDER BY amount) FROM entries",
+	} {
+		if got, want := spills.run(query), keeps.run(query); sqlstate(want) != "" || !slices.Equal(got, want) {
+			t.Errorf("%s\ngot  %.400s %s\nwant %.400s %s", query, strings.Join(got, " "), spills.message, strings.Join(want, " "), keeps.message)
+		}
 	}
 }
 

@@ -39,6 +39,8 @@ type Options struct {
 	Summarize store.Summarize
 	// Scale, if set, gives each table a sample, by which it seems so many times as large. It is off for the same reason.
 	Scale func(keys.Table) float64
+	// WorkMemory, if not 0, is that of txn.Resources. It is off since the scratch files are in memory too.
+	WorkMemory int
 }
 
 // Database implements txn.Database.

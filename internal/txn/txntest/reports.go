@@ -1,6 +1,8 @@
 package txntest
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"tidewater/internal/base/keys"
@@ -16,6 +18,8 @@ type resources struct {
 }
 
 func (t *tx) Resources() txn.Resources { return resources{t.db, t} }
+
+func (r resources) WorkMemory() int { return cmp.Or(r.opts.WorkMemory, math.MaxInt) }
 
 func (r resources) Sample(table keys.Table) *store.Sample {
 	if r.opts.Scale == nil {
