@@ -17,6 +17,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
+| promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [On very slow disks, a call that has an exception handler and waits for a lock can be answered after 16 s](lock-timeout-with-a-handler-starts-the-time-anew.md) |

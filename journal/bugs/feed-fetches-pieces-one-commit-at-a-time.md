@@ -1,0 +1,17 @@
+# After a restart, a read of many large commits from the change feed takes over 10 s
+
+- **Kind:** promise
+- **State:** open
+- **Test:** `TestFeedReadsPiecesFromAnotherSiteInTime` in `internal/harness/sim`
+- **Found by:** a review of the change before its release
+
+**How it showed.** `tidewater check --large --duration 70s --seed 1485792977` failed twice, on four busy cores. At nodes that had been away for 10 to 20 s,
+one read of `tidewater.changes` took 11.8 s, and one was given up after 15. No answer was wrong.
+
+**Cause.** Probably this, which the test shows but those runs were not traced for: such a node reads the log of another site, and asks for each commit's pieces
+only when it has shown the last commit. So each takes a round trip, on a link that also brings the node's missing log. Whole commits were no quicker:
+in one run each, 30 of 1.3 MB took 6.2 s in 099e3b7, and 2.6 s in pieces.
+
+**Fix.** None yet. Left to try: ask for the next commits' pieces ahead.
+
+**Cost.** None.
