@@ -28,6 +28,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [A call's `start_ts` can follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
+| promise | [On disks with uneven syncs, a commit of a megabyte takes seconds](uneven-syncs-close-the-window-of-pieces.md) |
 
 ## Limit
 

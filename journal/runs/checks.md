@@ -9,6 +9,33 @@ and `aimed` the 13 that strike the adjudicator, the standby, slow links and the 
 
 ## Latest
 
+### After ranges, pieces, partitions and streams
+
+Up to five labs shared four cores of a busy machine, so the pauses say little. Fixes were landing meanwhile, so **none is of the last commit**. No run lost a commit or gave a wrong answer.
+
+The referee has new loads, for [P77 to P85](../../docs/promise-list.md#ranges-bulk-work-partitions-and-streams). *Newer* stands for calls that scan, commits in pieces, partitions that come and go, index builds, and two streams.
+The *crowd* is 450 connections whose calls wake the adjudicator's threads. `tidewater verify` follows each such run.
+
+| run | commit | command | verdict |
+| --- | --- | --- | --- |
+| R50 | d1aeb45 | `referee -faults every -load 1000 -duration 13m -seed 101` | passed: 123,247 succeeded, through 58 faults of all 48 kinds. One allowed wait of 14 s |
+| R51 | d1aeb45 | `referee -faults aimed -load 1000 -duration 4m -seed 3161628432` | passed: 42,622 succeeded, through 20 faults |
+| R52 | c33154f | `referee -faults aimed -duration 4m -seed 301`, newer | passed, through 14 faults: 27,031 calls, 51 commits in pieces, 108 partitions dropped, 18 indexes compared, 79,663 commits in each stream |
+| R53 | c33154f | seven faults that end the adjudicator, seed 302; the crowd, and newer but for builds and streams | passed: 30,764 requests were stamped in parallel, 18,558 of them during faults |
+| R54 | c33154f | eleven faults, mostly of disks and power, seed 303, newer | **failed**: one `hang`. [A commit of 1.2 MB had no answer after 12 s](../bugs/uneven-syncs-close-the-window-of-pieces.md). The rest passed |
+| R55 | 5512b61 | `referee -faults every -duration 3m -seed 304`, newer | passed, through 8 faults |
+| B16 | d1aeb45 | `run BINARY`, all 104 | **failed**: 99 pass. The three of `waits` show as before. So do two that judge a time: see below |
+
+**The new checks can fail.** Each fails on a history made by hand. A build with five of [the planted bugs](../../test/planted) gave `phantom`, `ride-cycle`, `torn-commit`, `stale-read`, `dirty-read`, `partition-row`, `partition-stale`, `index-wrong` and `copies-differ` within 25 s.
+One with `thread-ignores-later-writes-to-its-spans` gave 105 phantoms under the crowd. No bug was planted in the streams.
+
+**A lab of nine nodes has one range unless it has 13 cores,** since it gives each node only its share of them. The crowd therefore sets `GOMAXPROCS=4`. Of these runs only R53 decided on several threads.
+
+`large-commit-stalls-cluster` saw pauses of 2.2 s for its commit and 9.6 s for its 60 readers, of 2 s allowed, beside four other labs. Its `INSERT` used to be refused, and now commits.
+Beside one other lab it saw 0.6 and 1.6 s, and its control with 1,000 rows 0.4 and 1.4 s. So it mostly timed 60 logins on full cores.
+
+**What these runs left out.** Commits of over 2 MB under faults, list and default partitions, procedures that commit, a stream that falls behind, `spread`, `--hostile`, `tidewater check`, many nodes, and faults at peak.
+
 ### After the commit path, the hand-off, the copies and the stores were rebuilt
 
 Up to four labs shared twelve cores of a busy machine with 32, so the pauses say little. *Machine* is its load average during the run. Fixes were landing meanwhile, so **none is of the last commit**.
