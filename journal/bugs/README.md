@@ -526,8 +526,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A large commit on a lossy link can be refused only after 15 s](refusal-after-a-preload-comes-late.md) |
 | promise | [Every commit that a long lease had had refused stayed in the adjudicator's memory until that ended](refused-commits-stay-in-memory.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
+| promise | [Replacing disks one by one lost a slot that the logs were waiting for](replaced-disks-lose-a-slot.md) |
 | promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
+| promise | [A node that was slow to measure its disk dropped the logs that it had kept for a slot](restart-loses-a-slot.md) |
 | promise | [A table that was written to during its restore was given out as whole](restored-table-lacked-deleted-rows.md) |
 | promise | [Clients that retry were never refused for a long queue at one core](retriers-pass-the-bound-on-a-queue.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |

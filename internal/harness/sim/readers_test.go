@@ -25,3 +25,52 @@ func TestLogsWaitForAReaderWithinBounds(t *testing.T) {
 		}, shortHistory, disksOf(1<<30), func(s *shape) { s.settings.HistoryAge = 5 * time.Second })
 	}
 }
+
+// The reader's commits are in an epoch that ended over history_age ago. The operator empties each disk as soon as the status allows.
+func TestLogsOfAReaderOutlastTheirHolders(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		first := s.commit(s.east, credit(1))
+		s.central.kill()
+		s.central.start()
+		showReader(first, s.machines...)
+		s.runFor(35 * time.Second)
+		s.expectHistoryFrom(s.west, first)
+		for _, m := range s.machines {
+			s.wipe(m)
+			showReader(first, m)
+			s.within(20*time.Second, "it serves", m.serving)
+			s.awaitHealth(m)
+		}
+		s.expectHistoryFrom(s.west, first)
+	}, coarse, disksOf(1<<30), func(s *shape) { s.settings.HistoryAge = 20 * time.Second })
+}
+
+// A node with a large store may have read the readers' positions before it has measured its disk.
+func TestLogsOfAReaderOutlastASlowMeasureOfTheDisk(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		first := s.commit(s.east, credit(1))
+		s.central.kill()
+		s.central.start()
+		showReader(first, s.machines...)
+		s.runFor(35 * time.Second)
+		s.expectHistoryFrom(s.west, first)
+		s.showRoom(cluster.Room{})
+		for _, m := range s.machines {
+			m.kill()
+			m.start()
+			showReader(first, m)
+		}
+		s.within(20*time.Second, "it serves", s.west.serving)
+		s.awaitHealth(s.west)
+		s.expectHistoryFrom(s.west, first)
+	}, coarse, disksOf(1<<30), func(s *shape) { s.settings.HistoryAge = 20 * time.Second })
+}
+
+// showReader tells some machines of a reader that has yet to get a commit.
+func showReader(needs *operation, machines ...*machine) {
+	for _, m := range machines {
+		m.process.board.Readers.Store(&cluster.Readers{Passed: []clock.Timestamp{needs.Commit - 1}})
+	}
+}

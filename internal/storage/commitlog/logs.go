@@ -23,6 +23,10 @@ type Logs struct {
 	disk       Disk
 	retention  Retention
 	pieceFloor pieceFloor
+	// readersAfter is the timestamp after which logs are kept, and fetched if they are lacking, for slots and the archive.
+	readersAfter clock.Timestamp
+	// foundBytes is the size of the logs at the start, if the disk had not been measured by then.
+	foundBytes int64
 	// HasLine, if set before the core runs, reports whether clients wait in line for rows at this node's adjudicator.
 	// Each of their turns lasts until a commit is durable.
 	HasLine func() bool

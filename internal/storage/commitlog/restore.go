@@ -229,7 +229,7 @@ func (l *Logs) lacking(view *cluster.View) (wants []want) {
 	return wants
 }
 
-// holesIn returns a request for each of a log's holes that is within the retention, the last first.
+// holesIn returns a request for each of a log's holes that is within the retention or that a reader needs, the last first.
 func (l *Logs) holesIn(past cluster.Past, name Name) (asks []askPast) {
 	var runs []*run
 	if r := l.replica(name); r != nil {
@@ -245,7 +245,7 @@ func (l *Logs) holesIn(past cluster.Past, name Name) (asks []askPast) {
 			ask.hole.end, until = runs[i].first, runs[i].after
 		}
 		// The end of a log that is still written comes by itself.
-		if until != cluster.Never && max(from, ask.after) < until && l.age(until) <= l.retained().Age {
+		if until != cluster.Never && max(from, ask.after) < until && (l.age(until) <= l.retained().Age || until > l.readersAfter) {
 			asks = append(asks, ask)
 		}
 	}

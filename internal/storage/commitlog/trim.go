@@ -31,15 +31,17 @@ func (l *Logs) maxBytes() int64 { return l.board.Space.Load().RoomForLogs(l.reta
 // keptForReplay returns the timestamp after which logs of some size are kept for stores and readers that are behind, and up to how
 // many bytes. A replay takes a fraction of the time that a store was away, and a copy of its rows may take hours.
 func (l *Logs) keptForReplay(size int64) (after clock.Timestamp, bytes int64) {
-	room := l.board.Room.Load()
-	if room.Total == 0 && l.board.Readers.Load().Unknown { // The node has just started, and must not drop what it had kept.
-		return 0, size
+	room, pieces := l.board.Room.Load(), cmp.Or(clock.Timestamp(l.board.StagedAfter.Load()), cluster.Never)
+	l.readersAfter = l.keptForReaders(pieces)
+	if room.Total == 0 { // The node has yet to measure its disk, and must not drop what it had kept.
+		l.foundBytes = cmp.Or(l.foundBytes, size)
+		return l.readersAfter, l.foundBytes + l.maxBytes()
 	}
 	if bytes = room.ForReplay(size); bytes == 0 {
+		l.readersAfter = cluster.Never
 		return cluster.Never, 0
 	}
-	pieces := cmp.Or(clock.Timestamp(l.board.StagedAfter.Load()), cluster.Never)
-	return min(l.board.View.Load().NeededAfter(l.restoring.trimmed), pieces, l.keptForReaders(pieces)), bytes
+	return min(l.board.View.Load().NeededAfter(l.restoring.trimmed), pieces, l.readersAfter), bytes
 }
 
 // trimHistory removes the oldest segments, while they are beyond the retention, stores in two
