@@ -12,6 +12,7 @@ func TestLogsWaitForAReaderWithinBounds(t *testing.T) {
 	t.Parallel()
 	for _, passBound := range []func(*stage){
 		func(s *stage) { s.showRoom(cluster.Room{Total: 1 << 30}) },
+		func(s *stage) { s.showRoom(cluster.Room{Total: 5 * int64(s.west.logBytes()), Free: 1 << 30}) }, // A tenth is half of the logs.
 		func(s *stage) { s.runFor(5 * time.Second) },
 	} {
 		script(t, func(s *stage) {
