@@ -5,7 +5,7 @@
 - **Test:** `TestLogsOfAReaderOutlastTheirHolders` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 
-**How it showed.** A reader was away for twice `history_age`. Each holder's disk was emptied in turn, once the cluster was healthy again. The reader's commits were then gone.
+**How it showed.** A reader was away for twice `history_age`. Each holder's disk was emptied in turn, once the cluster was healthy again. In a lab, as in the simulator, the slot was then `lost`.
 
 **Cause.** The logs were kept for readers, but an emptied node fetched only those of epochs that had ended within `history_age`, and then called its history whole.
 
