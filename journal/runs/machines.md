@@ -1,5 +1,13 @@
 # Full size, on separate machines
 
+## With calls and ranges
+
+One machine of 32 cores [nearly holds peak](../attempts-in-the-loop.md#peak-is-not-held), so no fault has been measured at peak since the commit path was rebuilt. That leaves questions for more machines:
+
+1. Is the limit that one machine's cores, or a single thread?
+2. With 60 million cards, TLS, default settings, clients on every node and wrong clocks, is peak on target on twelve servers? On how few cores a node? The aim is three, and it took eight before.
+3. What does the loss of the adjudicator, of a store or of home cost at peak, against [the aims](../../docs/failures.md)?
+
 ## With three voters a site
 
 These runs are of `peak` at 150,000 a second with 60 million cards, which loaded in under a minute. Twelve servers of 8 cores (4 / 4 / 4), default settings, no TLS, and clients on
