@@ -8,6 +8,62 @@ One machine of 32 cores [nearly holds peak](../attempts-in-the-loop.md#peak-is-n
 2. With 60 million cards, TLS, default settings, clients on every node and wrong clocks, is peak on target on twelve servers? On how few cores a node? The aim is three, and it took eight before.
 3. What does the loss of the adjudicator, of a store or of home cost at peak, against [the aims](../../docs/failures.md)?
 
+**The limit is the adjudicator's first thread. Peak was held on three cores a node while that thread's host was quiet, and not on eight while it was busy. No run was on target.**
+
+All runs are of 17749985, on twelve servers of 8 cores (4 / 4 / 4, Zen 4) and eight generators of 5, with no delay to any site. None was chosen or replaced. Clocks were set up to 35 ms off either way.
+The tunnels took about 1.5 cores of each server, outside any confinement and any figure here, and a machine lost up to 4 cores to its neighbours. The cards loaded in 50 to 78 s.
+Waits are in ms, as east / central / west; the targets for p99 are 110 / 110 / 150. Each run was made once, and each that began passed its audit. They are numbered in order.
+
+### With no fault
+
+| run | a second | cores a node | seconds | p50 | p99 | µs of CPU | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 150,000 | 8 | 100, then stopped | 11,141 / 12,452 / 4,817 | never | 146 | **not held**: 121,000 a second, and 17% failed |
+| 2 | 100,000 | 8 | 40 | 107 / 108 / 146 | 142 / 151 / 270 | 139 | held |
+| 3 | 150,000, no clients at the adjudicator | 8 | | | | | never began: a generator was late |
+| 4 | 100,000, hedged | 8 | 30, then stopped | 1,327 / 664 / 1,172 | 3,932 / 1,942 / 9,437 | 159 | **not held** |
+| 9 | 180,000, `trials/adjudicator-knobs` | 8 | 120 | 119 / 121 / 149 | 885 / 200 / 196 | 113 | all committed, but **not held**: east-2 lost 3.3 cores for 14 s |
+| 10 | 330,000, the same, given up after 1 s | 8 | 60 | | never | 125 | 230,000 a second, which is about all that its 48,000 connections allow |
+| 11 | 150,000 | **3** | 40 | 106 / 106 / 139 | 142 / 145 / 173 | 95 | held |
+| 12 | 150,000 | 4, with the two ranges of run 11 | 40 | 102 / 102 / 136 | 128 / 126 / 158 | 101 | held |
+
+### With faults
+
+These have 48,000 connections and `--hedge 200ms`. The longest wait is of all clients.
+
+| run | a second | fault | longest wait in the first two seconds | afterwards |
+| --- | --- | --- | --- | --- |
+| 5 | 80,000 | a store at east is silent for 10 s | 354 | as before from the next second |
+| 5 | 80,000 | the adjudicator is silent; its heir has a full table of rows | 725 | **never held again** in 70 s, with a median near 600 |
+| 6 | 80,000 | the adjudicator loses power | 885 | a second, needless hand-off after 470 ms, to a node with no rows. **Never held again** in 23 s, and waits of 12 s |
+| 7 | 80,000 | home is cut off | | not judged: that cold adjudicator had **collapsed before the fault**. East worked off the backlog |
+| 8 | 80,000, hedging only a node that is behind | silence, power loss, then home | 762, 673, not judged | **not held** by heirs with 57% and 21% of a full table. Waits reached 30 s, and **one request failed**. Held at east, and **lost again on going home** |
+
+### What stops peak, in order
+
+1. **The adjudicator's first thread, whose speed follows its host.** In run 1 it was 99% busy, its five helpers 10 to 32%, and no other node used over 1.8 cores. It decided 87,000 to 146,000 a second in runs 1 and 4, and the same
+   machine 180,000 or more in runs 9 and 10. A typed program took 4.7 µs a call in run 1, and 2.9 in run 9. Of its time in run 1, attempts took 24%, remembering 15, misses 9, and requests 9.
+   For 24% it was on no processor. A trace shows it waiting for helpers for 8%, and for a processor for 4%. Those spent 1.3 cores on spinning.
+2. **The adjudicator does not give up calls when it is full.** Its room stayed at 0.84 to 1 through the overloads of runs 1 to 7. `nextRoom` charges all the thread's overhead to the few requests, so they look dearer than calls.
+   With the room forced to 0, the thread took 2.6 µs a commit, and was 46% busy at 180,000. That costs the cluster about 28 µs more for each commit, and east's median 15 ms or more.
+3. **The table of rows is too small for 60 million cards** on a machine of 32 GiB. Its index is a power of two, and stops at 47 million rows with a quarter of its memory unused. So over a fifth of calls miss and wait for a store, and each new row evicts one.
+4. **The median is 26 to 36 ms above the floor**, which leaves no room for a p99 within 40. At 864979d it was 17 to 22, with no TLS. At 80,000 it is still 22 to 34, so it is not only queueing.
+   In run 2 the nodes saw 24 of it. We suspect the rounds of 4 ms each way, the groups of two entries, and the misses. None was timed apart.
+
+In run 9, three ranges or a short spin did as well as six with a long one. One range was 10 to 60 ms slower.
+
+### What makes a fault long, in order
+
+The hand-off does not: from its start to a durable cut it took 77 to 81 ms, and 187 from home to east.
+
+1. **Hedging keeps a backlog alive.** In a backlog some requests overtake others at every node, so [the recipe](../hedging.md) copies them all. Run 5 copied 5.7 million requests, about all that followed its fault,
+   and the adjudicator decided 96,000 to 123,000 a second for 80,000 offered. Copying only for a node that is behind still added a quarter (run 8).
+2. **A cold heir is slow, and for minutes.** With under a quarter of its rows it decided 57,000 to 93,000 a second, and still offered nine tenths of its room. It gains 200,000 to 300,000 rows a second, so it is full after about three minutes.
+3. **Heirs are often cold.** The standby is simply the first healthy voter. One that was judged slow for 1.4 s lost the role for good, and with it over 10 million rows. And the adjudicator goes home 13 to 15 s after home is back, however cold that is.
+4. **A new adjudicator was taken for silent** while it worked off its backlog, once in four hand-offs within a site. A plain datagram between it and its standby took 53 ms in that second, and the timeout can be 30.
+5. **Admission control refuses in the midst of recovery.** It began 8 s after the hand-off of run 5, and went back to recovering 2 s later. Meanwhile p99 rose from 750 to 1,800, and no more was committed.
+   In run 4 it held west to about a third of its load, after central had stopped refusing.
+
 ## With three voters a site
 
 These runs are of `peak` at 150,000 a second with 60 million cards, which loaded in under a minute. Twelve servers of 8 cores (4 / 4 / 4), default settings, no TLS, and clients on
