@@ -2,6 +2,7 @@ package types
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 )
@@ -96,16 +97,21 @@ func (r *plainReader) number() (Value, bool) {
 	for end < len(r.rest) && r.rest[end] >= '-' && r.rest[end] <= '9' {
 		end++
 	}
-	var shown [2 * smallDigits]byte
-	v, ok := parseSmall(r.rest[:end])
-	if !ok && smallDigits <= end && end <= len(shown) { // It may be an id of 64 bits.
-		var err error
-		v, err = parseNumeric(r.rest[:end])
-		ok = err == nil
-	}
-	ok = ok && string(appendNumericText(shown[:0], v)) == r.rest[:end] // JSON's syntax is stricter than SQL's.
+	text := r.rest[:end]
 	r.rest = r.rest[end:]
-	return v, ok
+	// JSON's syntax is stricter than SQL's.
+	digits := strings.TrimPrefix(text, "-")
+	if digits == "" || digits[0] == '.' || text[end-1] == '.' || len(digits) > 1 && digits[0] == '0' && digits[1] != '.' {
+		return Null, false
+	}
+	if v, ok := parseSmall(text); ok || end < smallDigits || end > 2*smallDigits {
+		return v, ok
+	}
+	if id, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return NumericOf(id), true
+	}
+	v, err := parseNumeric(text)
+	return v, err == nil
 }
 
 func (r *plainReader) members(shape Shape, end byte, depth int) *Document {
