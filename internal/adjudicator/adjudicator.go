@@ -57,6 +57,8 @@ type Counters struct {
 	Waiting, Queued atomic.Int64
 	// BehindLocks counts those of both that wait for explicit locks, which is no sign of overload.
 	BehindLocks atomic.Int64
+	// BrieflyPostponed counts those that wait for a budget in a class with no long delay, which is no such sign either.
+	BrieflyPostponed atomic.Int64
 	// TypedCalls counts the calls that their routines committed, and OrdinaryCalls those that became requests.
 	TypedCalls, OrdinaryCalls, CallsSentBack atomic.Uint64
 	// InStretches counts the commits that were decided on several threads at once, and Spoiled the attempts that those made in vain.
@@ -66,6 +68,11 @@ type Counters struct {
 	// Room is a gauge of what it offers to calls.
 	Room atomic.Int64
 	Rows RowCounters
+}
+
+// Parked returns how many requests wait in a way that is a sign of overload.
+func (c *Counters) Parked() int64 {
+	return c.Waiting.Load() + c.Queued.Load() - c.BehindLocks.Load() - c.BrieflyPostponed.Load()
 }
 
 // Adjudicator is the core. On a node that owns no ranges it does nothing.
@@ -166,6 +173,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.Counters.Waiting.Store(0)
 	a.Counters.Queued.Store(0)
 	a.Counters.BehindLocks.Store(0)
+	a.Counters.BrieflyPostponed.Store(0)
 	a.Counters.Room.Store(0)
 	a.Counters.Ranges.Store(nil)
 	id := slices.IndexFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self })
@@ -187,7 +195,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		}
 		t.calls = calling{callers: map[*transport.Stream]*templates{}, schema: 1}
 		t.startThreads()
-		t.beginRoomPeriod(RoomForAll, a.env.Now())
+		t.beginRoomPeriod(Rooms{RoomForAll, RoomForAll}, a.env.Now())
 		a.term = t
 		t.reservePassedOn()
 	}
@@ -395,7 +403,6 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.countRows()
 	}
 	t.advanceAll()
-	t.renewBudget(now)
 	t.fetchForCalls(now)
 	nextPage := t.loadRows(now)
 	a.stores.Flush(now)
@@ -408,7 +415,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		}
 	}
 	t.appendIfDue(now)
-	if len(t.runnable)+len(t.budget.queue)+len(t.calls.due)+t.backlog.len() > 0 {
+	if t.runPostponed() || len(t.runnable)+len(t.calls.due)+t.backlog.len() > 0 {
 		return 0
 	}
 	t.room.turns++

@@ -1,21 +1,20 @@
 package adjudicator
 
 import (
-	"cmp"
-	"slices"
-	"sort"
 	"time"
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/keys"
 )
 
-// Every other transaction waits while one is run again. So each rerun has an allowance, and the costly
-// ones share a budget for each turn of the core. When that is spent, cheap reruns still go at once, and the
-// others queue for later turns. The core then asks for its next turn at once, so they get all the time
+// Every other transaction waits while one is run here, as a call or a rerun. So each run has an allowance, and the costly
+// ones share a budget for each turn of the core. When that is spent, cheap runs still go at once, and the
+// others queue for later turns (postponed.go). The core then asks for its next turn at once, so they get all the time
 // that nobody else wants, and no number of them delays the rest by more than a turn.
 //
-// Work is counted by the Runner, and not timed, so a simulation repeats. All of this only schedules.
+// Work is counted by the Runner. But a count can be far too low, and a thousand runs that each stay just under cheapWork add up.
+// So runs are timed too, and all those of a class that is slow by the clock are costly. A simulated turn takes no time, so
+// a simulation repeats. All of this only schedules.
 
 const (
 	// cheapWork is several times what a call that touches a dozen rows takes.
@@ -27,8 +26,13 @@ const (
 	maxFilterWork = MaxWork / 2
 	// maxLockWork is for the filters of all reservations and intents in one turn. Beyond it they keep out every write to their spans.
 	maxLockWork = 2 * MaxWork
-	// turnWork is the budget of a turn, for work beyond cheapWork.
+	// turnWork is the budget of a turn, for costly runs.
 	turnWork = time.Millisecond
+
+	// A class is slow if about its last runsAveraged runs have taken over slowRun on average. None of those counts for more than
+	// slowestRun, so a thread that the system now and then does not run makes no class slow.
+	slowRun, runsAveraged = cheapWork * 5 / 8, 32
+	slowestRun            = 4 * slowRun
 
 	// maxTime is when a rerun is stopped, whatever work it admits to.
 	maxTime = MaxWork * 5 / 4
@@ -46,53 +50,85 @@ type Allowance struct {
 // Full reports whether no rerun is allowed more work.
 func (a Allowance) Full() bool { return a.Work >= MaxWork }
 
-// budget is the account of reruns' work.
+// budget is the account of costly runs.
 type budget struct {
 	spent time.Duration
 	// onLocks is the work of the filters of locks in this turn.
 	onLocks time.Duration
-	// queue has the transactions that wait for a full allowance, by their place. Each client's places
-	// follow one another from the front, so one with many waiting does not keep another's one behind them all.
-	queue     []*txn
-	front     int
-	lastPlace map[uint16]int
+	// queue has the jobs that wait for a full allowance. queueStood says that it had some when the last turn ended.
+	queue      fairQueue
+	queueStood bool
 }
 
 // rerunState is what a budget knows of a transaction.
 type rerunState struct {
-	// place is 0 until it has had to queue.
-	place, stops int
+	class     uint16
+	stops     int
+	postponed postponement
 	// work is that of its last rerun.
 	work time.Duration
 }
 
-// before puts those that have been stopped last, since they will most likely be stopped again.
-func (s rerunState) before(other rerunState) bool {
-	return cmp.Or(cmp.Compare(s.stops, other.stops), cmp.Compare(s.place, other.place)) < 0
+// A costMeter follows the runs of one class on one thread.
+type costMeter struct {
+	meanTime time.Duration
+	// client is that of the last.
+	client uint16
 }
 
-// hasRoom reports whether costly work may be done at once, with no wait in the queue.
-func (th *thread) hasRoom() bool { return th.withinBudget() && len(th.t.budget.queue) == 0 }
+func (m *costMeter) slow() bool { return m.meanTime > slowRun }
+
+// meter returns that of a class of requests.
+func (th *thread) meter(class uint16) *costMeter {
+	m := th.meters[class]
+	if m == nil {
+		m = new(costMeter)
+		th.meters[class] = m
+	}
+	return m
+}
 
 // withinBudget reports whether any of the turn's is left. In a stretch each thread has as much again, since they work side by side,
 // and a turn has many stretches only if each is far longer than that.
 func (th *thread) withinBudget() bool { return max(th.t.budget.spent, th.spent) < turnWork }
 
-// charge counts the work of one attempt or check.
-func (th *thread) charge(work time.Duration) {
-	if th.inStretch {
-		th.spent += max(work-cheapWork, 0)
-	} else {
-		th.t.budget.spent += max(work-cheapWork, 0)
+// noteRun meters a job's run, which began at some time, and charges it if it was costly.
+func (th *thread) noteRun(j job, m *costMeter, began time.Duration, result *Result) {
+	took := th.t.env.Now() - began
+	m.meanTime, m.client = m.meanTime+(min(took, slowestRun)-m.meanTime)/runsAveraged, result.Client
+	if result.Work > cheapWork || m.slow() {
+		th.charge(j, min(max(took, result.Work), maxTime))
 	}
 }
 
-func (t *term) allowance(x *txn) Allowance {
-	a := Allowance{Work: cheapWork, Time: maxTime}
-	wouldPass := len(t.budget.queue) > 0 && x.cost.place == 0
-	if x.thread.withinBudget() && !wouldPass {
-		a.Work = MaxWork
+// charge takes the cost of a job's run or check from the budget, and from the share of its flow.
+func (th *thread) charge(j job, cost time.Duration) {
+	j.postponement().flow.charge(cost)
+	if th.inStretch {
+		th.spent += cost
+	} else {
+		th.t.budget.spent += cost
 	}
+}
+
+// hasRoom reports whether a job may do costly work now. One that has yet to queue may not pass those that have.
+func (th *thread) hasRoom(j job) bool {
+	return th.withinBudget() && (j.postponement().flow != nil || th.t.budget.queue.jobs == 0)
+}
+
+// allowedWork returns how much a job of some class may do now. With 0 it is not to be tried.
+func (th *thread) allowedWork(j job, m *costMeter) time.Duration {
+	switch {
+	case th.hasRoom(j):
+		return MaxWork
+	case m.slow() && !th.withinBudget():
+		return 0
+	}
+	return cheapWork
+}
+
+func (x *txn) allowance(m *costMeter) Allowance {
+	a := Allowance{Work: x.thread.allowedWork(job{txn: x}, m), Time: maxTime}
 	if x.altersSchema() {
 		// It encodes the whole catalog. Pacing has charged for that, and it must not be stopped for it.
 		for i := range x.items {
@@ -154,62 +190,5 @@ func (t *term) compile(filter []byte, meter *filterMeter) Match {
 		matches := *spent > allowed || match(key, value)
 		*spent, work = *spent+work, 0
 		return matches
-	}
-}
-
-// checkingClient is the one client of the queue to which all costly checks count, since a request without a program names none.
-const checkingClient = 0
-
-// postpone queues a transaction. It waits as it would for a store, but holds nothing meanwhile.
-func (t *term) postpone(x *txn, client uint16) {
-	b := &t.budget
-	t.Counters.Postponed.Add(1)
-	t.letGo(x)
-	x.fetching++
-	if x.cost.place == 0 {
-		if b.lastPlace == nil {
-			b.lastPlace = map[uint16]int{}
-		}
-		x.cost.place = max(b.front, b.lastPlace[client]) + 1
-		b.lastPlace[client] = x.cost.place
-	}
-	after := sort.Search(len(b.queue), func(i int) bool { return x.cost.before(b.queue[i].cost) })
-	b.queue = slices.Insert(b.queue, after, x)
-}
-
-// resume ends one of a transaction's waits for a store, for the budget or for a compiler.
-func (t *term) resume(x *txn) {
-	switch {
-	case x.state == ended || t.term != t || x.fetching > 1:
-	case !x.tooOld && t.shares() && x.suitsAnyThread():
-		t.batch.add(x) // It counts as waiting until then.
-		return
-	default:
-		t.schedule(&x.intent)
-	}
-	x.fetching--
-}
-
-// runPostponed ends a turn: it gives what is left of the budget to the queue, and starts a new budget.
-func (t *term) runPostponed() {
-	b := &t.budget
-	for len(b.queue) > 0 && b.spent < turnWork {
-		count := 1
-		if t.shares() {
-			count = min(len(b.queue), len(t.threads))
-		}
-		for _, x := range b.queue[:count] {
-			b.front = max(b.front, x.cost.place)
-			t.resume(x)
-		}
-		clear(b.queue[:count])
-		b.queue = b.queue[count:]
-		spent := t.decideBatch()
-		b.spent += spent
-		t.advanceAll()
-	}
-	b.spent, b.onLocks = 0, 0
-	if len(b.queue) == 0 {
-		clear(b.lastPlace)
 	}
 }

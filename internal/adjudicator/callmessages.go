@@ -88,8 +88,15 @@ func (r Room) Includes(ticket uint64) bool {
 	return Room(ticket*spread%uint64(RoomForAll)) < r
 }
 
+// Rooms has that for light calls and that for heavy ones. Postponed work gets only the time that light calls leave, so
+// however much of it waits, it takes none of their room.
+type Rooms struct{ Light, Heavy Room }
+
 // Fields implements wire.Value.
-func (r *Room) Fields(c *wire.Codec) { wire.Int(c, r) }
+func (r *Rooms) Fields(c *wire.Codec) {
+	wire.Int(c, &r.Light)
+	wire.Int(c, &r.Heavy)
+}
 
 // Routine runs the calls of one template. Each of an adjudicator's threads opens one when it first meets the template, which must be quick,
 // and calls it from one goroutine at a time. No watchdog stops a routine, so it must bound its own work.

@@ -20,7 +20,7 @@ import (
 //
 //   - Its routine finds all its rows in memory and nothing is in its way: it commits.
 //   - It misses rows. It is set aside, holding nothing, until the misses of its whole batch have been fetched, and then starts over.
-//   - It is costly, and waits for a turn that has the budget (costlycalls.go).
+//   - It is costly, and waits for a turn that has the budget (postponed.go).
 //   - Its routine gives it up, or it meets a lock, a reservation or an intent. It then takes the ordinary way: it becomes
 //     a request whose attempt has been aborted, and is run again, waits and is budgeted like one.
 //   - The stores do not answer, or too many wait: it is SentBack.
@@ -46,9 +46,8 @@ type call struct {
 	// work is that of its last run.
 	work time.Duration
 	// missedIn has where it missed keys the last time, for the first few tables.
-	missedIn []recent.Partition
-	// postponedAt is when it last began to wait for a budget, or 0.
-	postponedAt time.Duration
+	missedIn  []recent.Partition
+	postponed postponement
 	// listed are the keys that follow from its arguments, and hashes theirs. They last as long as its batch.
 	listed []keys.Key
 	hashes []uint64
@@ -71,7 +70,6 @@ type calling struct {
 	schema uint64
 	// gathering is the fetch that the calls which miss will wait for, or nil.
 	gathering *callFetch
-	postponed postponedCalls
 }
 
 // callFetch is one read of keys and some scans, and the calls that wait for them all.
@@ -129,10 +127,10 @@ func (t *term) receiveCall(gateway *transport.Stream, known *templates, in *wire
 
 func (s *calling) add(c call) { s.due, s.weight = append(s.due, c), s.weight+c.routine.weight }
 
-// runCalls runs those that are due, a batch at a time.
-func (t *term) runCalls() {
+// runCalls runs those that are due, a batch at a time. It returns what stretches have spent, which is not in the turn's budget.
+func (t *term) runCalls() (spent time.Duration) {
 	if len(t.calls.due) == 0 {
-		return
+		return 0
 	}
 	defer t.chargeCalls(t.env.Now())
 	for rest := t.calls.due; len(rest) > 0; {
@@ -141,7 +139,7 @@ func (t *term) runCalls() {
 			weight += rest[count].routine.weight
 		}
 		if threads := t.threadsFor(count, weight); threads > 1 {
-			t.shareCalls(rest[:count], threads)
+			spent += t.shareCalls(rest[:count], threads)
 		} else {
 			for batch := range slices.Chunk(rest[:count], maxBatch) {
 				t.runBatch(batch)
@@ -153,12 +151,13 @@ func (t *term) runCalls() {
 	}
 	clear(t.calls.due)
 	t.calls.due, t.calls.weight = t.calls.due[:0], 0
+	return spent
 }
 
 func (t *term) chargeCalls(since time.Duration) { t.room.onCalls += t.env.Now() - since }
 
 // shareCalls runs a batch as a stretch.
-func (t *term) shareCalls(batch []call, threads int) {
+func (t *term) shareCalls(batch []call, threads int) (spent time.Duration) {
 	var unfit []*call
 	for i := range batch {
 		if c := &batch[i]; c.isFit() {
@@ -167,11 +166,12 @@ func (t *term) shareCalls(batch []call, threads int) {
 			unfit = append(unfit, c)
 		}
 	}
-	t.runStretch(threads)
+	spent = t.runStretch(threads)
 	for _, c := range unfit {
 		c.listed = nil
 		t.runCall(c)
 	}
+	return spent
 }
 
 // runBatch runs one on the core's own thread. It first takes the cache misses of all the keys that follow from the arguments.
@@ -249,19 +249,20 @@ const (
 // tryCall runs a call's routine on a source, which is the thread's callSource or lies over that. It changes nothing but the thread.
 func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	t, s, r := th.t, th.callSource, th.instance(c.routine)
-	allowed := th.callAllowance(c)
+	allowed := th.allowedWork(job{call: c}, &r.meter)
 	if r.broken {
 		return nil, callGivenUp
 	}
-	if r.costly && allowed < MaxWork {
+	if allowed == 0 || r.costly && allowed < MaxWork {
 		return nil, callPostponed
 	}
 	if th.cold && c.fetches == 0 && slices.ContainsFunc(c.listed, t.canFetch) {
 		return nil, callMissed
 	}
+	began := t.env.Now()
 	result := r.run(source, t.calls.schema, c.Arguments, allowed)
 	if result != nil {
-		th.charge(result.Work)
+		th.noteRun(job{call: c}, &r.meter, began, result)
 		c.work = result.Work
 		r.costly = result.Work >= cheapWork
 	}
@@ -291,7 +292,7 @@ func (t *term) divert(c *call, s *callSource, outcome callOutcome) {
 	case outcome == callMissed:
 		t.awaitRows(c, s.missing, s.missingScans, c.listed)
 	case outcome == callPostponed:
-		t.postponeCall(c)
+		t.postponeCall(c, s.th.instance(r).meter.client)
 	case outcome == callUnprepared:
 		t.prepare(r, s.prepare)
 		t.setAside(c, &r.waiting)
@@ -344,7 +345,7 @@ func (t *term) takeOrdinaryWay(c *call) {
 		t.sendBack(c)
 		return
 	}
-	t.admit(c.gateway, &Request{ID: c.ID, Ticket: c.Ticket, Age: max(c.Sent, schemaAge+1), Timeout: c.Timeout, Checked: t.last, Aborted: true, Program: program})
+	t.admit(c.gateway, &Request{ID: c.ID, Ticket: c.Ticket, Age: max(c.Sent, schemaAge+1), Timeout: c.Timeout, Checked: t.last, Aborted: true, Program: program, Class: c.routine.class})
 	t.advanceAll()
 }
 

@@ -120,7 +120,7 @@ func (t *term) admit(gateway *transport.Stream, r *Request) {
 		thread: t.threads[0], gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, timeout: r.Timeout, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), earlyReading: t.earlyReading(r), floor: t.floorOf(r),
-		writes: slices.Grow(x.writes[:0], len(r.Accesses)), deltas: x.deltas[:0],
+		writes: slices.Grow(x.writes[:0], len(r.Accesses)), deltas: x.deltas[:0], cost: rerunState{class: r.Class},
 	}
 	if r.Aborted {
 		x.attempt = aborted
@@ -206,7 +206,8 @@ func (t *term) sweepWaiting(now time.Duration) {
 	for _, x := range due {
 		t.schedule(&x.intent)
 	}
-	t.Counters.Waiting.Store(int64(len(t.waiting) + t.calls.postponed.count))
+	t.Counters.Waiting.Store(int64(len(t.waiting) + t.budget.queue.calls))
+	t.Counters.BrieflyPostponed.Store(int64(t.budget.queue.prompt(now - briefWait)))
 }
 
 // onlyGatewayRetries reports whether a conflict would be hidden from its client, but not made up for here.
@@ -313,11 +314,13 @@ func (t *term) check(x *txn) bool {
 // checkSpans is check for the spans. It charges for their filters as for a rerun.
 func (t *term) checkSpans(x *txn) bool {
 	x.filters = filterMeter{allowed: cheapWork}
-	if t.allowance(x).Full() {
+	if x.thread.hasRoom(job{txn: x}) {
 		x.filters.allowed = maxFilterWork
 	}
 	defer func() {
-		x.thread.charge(x.filters.spent)
+		if x.filters.spent > cheapWork {
+			x.thread.charge(job{txn: x}, x.filters.spent)
+		}
 		x.filters.allowed = 0
 	}()
 	var many []conflict.SpanRead

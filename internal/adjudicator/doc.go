@@ -25,6 +25,6 @@
 // overlay.go keeps their commits in one order.
 //
 // That table, negativecache.go, rangecache.go and readahead.go spare reruns their reads of stores, and batch.go spares
-// checks their cache misses. budget.go and pacing.go keep costly reruns from taking all the time.
+// checks their cache misses. budget.go, postponed.go and pacing.go keep costly runs from taking all the time.
 // contention.go and hot.go only report, and invariants.go is for the simulator.
 package adjudicator

@@ -80,6 +80,8 @@ type Request struct {
 	Locked []lock.Lock
 	// Program, if not nil, lets the adjudicator run the transaction again.
 	Program []byte
+	// Class is a hash of the Program's role and first statement. It only schedules.
+	Class uint16
 }
 
 // Access is a key that a transaction read, wrote, or both.
@@ -122,7 +124,7 @@ type SpanRead struct {
 func Submit(s *transport.Stream, r *Request) { write(s, requestRecord, r) }
 
 // ReadReplies calls one of four functions for each reply in what a gateway has received.
-func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal), onRoom func(Room)) {
+func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal), onRoom func(Rooms)) {
 	for c := format.Decoder(data); c.More(); {
 		var kind record
 		switch wire.Int(&c, &kind); kind {
@@ -142,7 +144,7 @@ func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLo
 				onRenewal(&m)
 			}
 		case roomRecord:
-			var m Room
+			var m Rooms
 			if m.Fields(&c); c.Err() == nil {
 				onRoom(m)
 			}
@@ -260,6 +262,7 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Slice(c, &r.Tried)
 	wire.Slice(c, &r.Locked)
 	wire.Bytes(c, &r.Program)
+	wire.Int(c, &r.Class)
 }
 
 func (s *SpanRead) fields(c *wire.Codec) {

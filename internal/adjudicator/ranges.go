@@ -68,7 +68,7 @@ func (t *term) startThreads() {
 		count = 1
 	}
 	for number := range count {
-		t.threads = append(t.threads, &thread{t: t, number: number, callSource: new(callSource)})
+		t.threads = append(t.threads, &thread{t: t, number: number, callSource: new(callSource), meters: map[uint16]*costMeter{}})
 	}
 	t.stretch.queues = make([]groupQueue, count)
 	t.ranges = ranges{ends: make([]int, count), busy: make([]time.Duration, count), movedAt: now, reported: now}

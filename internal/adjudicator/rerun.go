@@ -88,8 +88,9 @@ const (
 
 // source implements Source, for one rerun.
 type source struct {
-	t *term
-	x *txn
+	t     *term
+	x     *txn
+	meter *costMeter
 	// allowed is the rerun's, and changed is what the transaction had before it.
 	allowed Allowance
 	changed bool
@@ -107,8 +108,8 @@ type source struct {
 }
 
 func (s *source) begin(x *txn) *source {
-	t := x.thread.t
-	*s, x.changed = source{t: t, x: x, allowed: t.allowance(x), changed: x.changed}, false
+	m := x.thread.meter(x.cost.class)
+	*s, x.changed = source{t: x.thread.t, x: x, meter: m, allowed: x.allowance(m), changed: x.changed}, false
 	return s
 }
 
@@ -120,10 +121,15 @@ func (th *thread) rerun(reads Source) Result {
 	} else if *run == nil {
 		*run = th.t.Threads.NewRunner()
 	}
-	th.t.Counters.Reruns.Add(1)
-	result := (*run)(reads, th.source.x.program, th.source.allowed)
-	th.charge(result.Work)
-	th.source.x.cost.work = result.Work
+	s := &th.source
+	x, result := s.x, Result{Ending: OutOfWork, Client: s.meter.client}
+	if s.allowed.Work > 0 {
+		th.t.Counters.Reruns.Add(1)
+		began := th.t.env.Now()
+		result = (*run)(reads, x.program, s.allowed)
+		th.noteRun(job{txn: x}, s.meter, began, &result)
+	}
+	x.cost.work = result.Work
 	return result
 }
 

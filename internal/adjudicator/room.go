@@ -22,11 +22,14 @@ const (
 
 // roomMeter is what a term knows of its own load.
 type roomMeter struct {
-	offered Room
+	offered Rooms
 	// The period began when the counters stood at commits, typed and ordinary.
 	began                    time.Duration
 	commits, typed, ordinary uint64
 	threadLoad
+	// These are the parts of busy and onCalls that went into postponed work, and the turns that left only such work over.
+	onPostponed, onPostponedCalls time.Duration
+	lightTurns                    int
 }
 
 // threadLoad is what the thread has done in a period.
@@ -45,7 +48,7 @@ type threadLoad struct {
 func (t *term) takesCalls() bool { return len(t.peers) == 1 && t.reruns.Open != nil }
 
 // beginRoomPeriod tells the gateways if the room has changed.
-func (t *term) beginRoomPeriod(room Room, now time.Duration) {
+func (t *term) beginRoomPeriod(room Rooms, now time.Duration) {
 	if !t.takesCalls() {
 		return
 	}
@@ -55,7 +58,7 @@ func (t *term) beginRoomPeriod(room Room, now time.Duration) {
 	c := &t.Counters
 	t.room = roomMeter{offered: room, began: now, commits: c.Commits.Load(), typed: c.TypedCalls.Load(), ordinary: c.OrdinaryCalls.Load()}
 	t.room.delay = t.backlog.delay(now)
-	c.Room.Store(int64(room))
+	c.Room.Store(int64(room.Light))
 }
 
 // noteBusy counts the time since the thread took up some work, and ends the period if that is due.
@@ -68,7 +71,18 @@ func (t *term) noteBusy(since time.Duration) {
 	m.calls, m.ordinaryCalls, m.aside = int(c.TypedCalls.Load()-m.typed), int(c.OrdinaryCalls.Load()-m.ordinary), t.calls.aside
 	m.requests = int(c.Commits.Load()-m.commits) - m.calls
 	m.draining = t.backlog.delay(now) < m.delay || len(t.backlog.ahead) > 0
-	t.beginRoomPeriod(m.nextRoom(m.offered), now)
+	light := m.threadLoad
+	light.busy, light.onCalls, light.turns = m.busy-m.onPostponed, m.onCalls-m.onPostponedCalls, m.turns+m.lightTurns
+	t.beginRoomPeriod(Rooms{Light: light.nextRoom(m.offered.Light), Heavy: m.nextRoom(m.offered.Heavy)}, now)
+}
+
+// notePostponedWork follows some, given when it began and what onCalls was then.
+func (t *term) notePostponedWork(since, onCalls time.Duration) {
+	m := &t.room
+	m.onPostponed, m.onPostponedCalls = m.onPostponed+t.env.Now()-since, m.onPostponedCalls+m.onCalls-onCalls
+	if t.backlog.len() == 0 {
+		m.lightTurns++
+	}
 }
 
 // nextRoom returns what to offer after a period in which so much was offered.

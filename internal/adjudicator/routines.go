@@ -17,6 +17,8 @@ import (
 // routine is what the adjudicator knows of a template.
 type routine struct {
 	template []byte
+	// class is as in a Request.
+	class uint16
 	// instances has each thread's, or nil.
 	instances []*instance
 	// preparing says that slow work is being done for it on another goroutine. Meanwhile only its Program is called.
@@ -25,8 +27,8 @@ type routine struct {
 	weight int
 	// rests counts the calls that are to take the ordinary way untried. nextRest is how many follow the next run that needs more than keys.
 	rests, nextRest int
-	// waiting are the calls that have been set aside while it is being prepared, and postponed those that wait for a budget.
-	waiting, postponed []call
+	// waiting are the calls that have been set aside while it is being prepared.
+	waiting []call
 }
 
 // noteCommit tells a call's routine of its commit.
@@ -43,6 +45,7 @@ type instance struct {
 	broken bool
 	// costly says that its last run took more than cheapWork.
 	costly bool
+	meter  costMeter
 	_      cacheLine
 }
 
@@ -126,7 +129,7 @@ func (t *term) openRoutine(template []byte) *routine {
 	if s.bytes += len(template); s.byTemplate == nil || len(s.byTemplate) == maxTemplates || s.bytes > streamTemplateBytes {
 		s.byTemplate, s.bytes = map[string]*routine{}, len(template)
 	}
-	r := &routine{template: bytes.Clone(template), instances: make([]*instance, len(t.threads)), weight: stretchWeight / maxBatch}
+	r := &routine{template: bytes.Clone(template), class: uint16(keys.Key(template).Hash()), instances: make([]*instance, len(t.threads)), weight: stretchWeight / maxBatch}
 	if t.threads[0].instance(r).broken {
 		r = nil
 	}

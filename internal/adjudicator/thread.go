@@ -26,6 +26,8 @@ type thread struct {
 	hits   uint64
 	sample sample
 	cursor rowtable.Cursor
+	// meters has one for each class of requests that it has run again.
+	meters map[uint16]*costMeter
 	// cold says that a call of its batch has missed. The others' listed keys are then looked up first, which costs less than a run in vain.
 	cold bool
 	// rowCopies has the rows that reruns took from the table lately. Its memory is never used again.

@@ -39,7 +39,7 @@ func newCaller(t *testing.T) *caller {
 	c.g = NewGateway(c, board, nil, nil, NewParker)
 	c.Post(actor.Gateway, epoch)
 	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
-	c.g.receiveRoom(adjudicator.RoomForAll)
+	c.g.receiveRoom(roomsOf(adjudicator.RoomForAll))
 	c.batch = c.g.NewBatch(func() {})
 	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), maxTemplateMemory, c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
 	for range placingScore {
@@ -140,14 +140,27 @@ func TestBatchHoldsBackARefusal(t *testing.T) {
 	}
 }
 
+func roomsOf(room adjudicator.Room) adjudicator.Rooms {
+	return adjudicator.Rooms{Light: room, Heavy: room}
+}
+
+func TestLightCallsNeedNoRoomForHeavyOnes(t *testing.T) {
+	c := newCaller(t)
+	c.g.receiveRoom(adjudicator.Rooms{Light: adjudicator.RoomForAll})
+	light := c.starts()
+	if c.call.Template.steps.Store(lightSteps + 1); light != Started || c.starts() != NotStarted {
+		t.Errorf("the start of a light call is %d, and that of a heavy one %d", light, c.starts())
+	}
+}
+
 func TestNoCallIsStartedWithoutRoom(t *testing.T) {
 	for name, hinder := range map[string]func(*caller){
-		"no room":     func(c *caller) { c.g.receiveRoom(adjudicator.RoomForNone) },
+		"no room":     func(c *caller) { c.g.receiveRoom(roomsOf(adjudicator.RoomForNone)) },
 		"short disks": func(c *caller) { c.g.shortage.Store(new(diskShortage)) },
 		"forgotten":   func(c *caller) { c.g.templates.forgetIdle(c.Now() + 2*templateLife) },
 		"heavy, with half the room": func(c *caller) {
 			c.call.Template.steps.Store(lightSteps + 1)
-			c.g.receiveRoom(adjudicator.RoomForAll / 2)
+			c.g.receiveRoom(roomsOf(adjudicator.RoomForAll / 2))
 		},
 		"sent back": func(c *caller) {
 			for range maxSentBack / sentBackWeight {
@@ -168,7 +181,7 @@ func TestNoCallIsStartedWithoutRoom(t *testing.T) {
 
 func TestRoomIsForAShareOfTheSessions(t *testing.T) {
 	c, calling := newCaller(t), 0
-	c.g.receiveRoom(adjudicator.RoomForAll / 4)
+	c.g.receiveRoom(roomsOf(adjudicator.RoomForAll / 4))
 	for range 256 {
 		if c.g.newSession().mayCall(c.call.Template) {
 			calling++
@@ -195,7 +208,7 @@ func TestTemplatesAreBounded(t *testing.T) {
 func TestHeavyTemplateIsPlacedSoonAndStaysWhileItWouldBeRerun(t *testing.T) {
 	var template Template
 	heavy, s := &attempt{steps: maxRerunSteps / 2}, &session{g: new(Gateway)}
-	s.g.room.Store(1)
+	s.g.room.Store(new(roomsOf(1)))
 	learn := func(needsRerun bool) {
 		for range 3 {
 			template.noteCost(heavy, needsRerun)

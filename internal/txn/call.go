@@ -65,8 +65,8 @@ func (call *submitCall) appendCall(e *adjudicator.CallEncoder, out *wire.Codec, 
 	})
 }
 
-func (g *Gateway) receiveRoom(room adjudicator.Room) {
+func (g *Gateway) receiveRoom(room adjudicator.Rooms) {
 	if len(g.streams) == 1 {
-		g.room.Store(uint32(room))
+		g.room.Store(&room)
 	}
 }

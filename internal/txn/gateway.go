@@ -106,8 +106,8 @@ type Gateway struct {
 	renewReplaced                               actor.Every
 	// shortage is nil while the disks have room.
 	shortage atomic.Pointer[diskShortage]
-	// room is the adjudicator.Room that was told last.
-	room         atomic.Uint32
+	// room is what the adjudicator told last, or nil.
+	room         atomic.Pointer[adjudicator.Rooms]
 	templates    templates
 	lastStage    atomic.Uint64
 	scratchBytes atomic.Int64
@@ -342,7 +342,7 @@ func (g *Gateway) enter(epoch *cluster.Epoch) {
 	former := g.epoch
 	if g.epoch = epoch; epoch.Number > former.Number {
 		if g.connect(); len(g.streams) != 1 {
-			g.room.Store(uint32(adjudicator.RoomForNone))
+			g.room.Store(nil)
 		}
 		g.reassertLocks()
 		g.carryOver(former)

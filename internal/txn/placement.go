@@ -216,11 +216,15 @@ func (ts *templates) forgetIdle(now time.Duration) {
 // mayCall reports whether the cluster wants the session's calls of a template just now. Writes that the gateway never sees cannot be
 // counted against a share of the disks.
 func (s *session) mayCall(t *Template) bool {
-	room := adjudicator.Room(s.g.room.Load())
+	rooms := s.g.room.Load()
+	if rooms == nil {
+		return false
+	}
+	room := rooms.Light
 	if room > 0 && t.reruns.Load() >= placingScore {
 		room = adjudicator.RoomForAll // As a request it would cost the adjudicator more.
 	} else if t.steps.Load() > lightSteps {
-		room -= min(adjudicator.RoomForAll-room, room)
+		room = rooms.Heavy - min(adjudicator.RoomForAll-rooms.Heavy, rooms.Heavy)
 	}
 	return room.Includes(s.id) && s.g.shortage.Load() == nil
 }

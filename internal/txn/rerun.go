@@ -191,6 +191,14 @@ func clientOf(program []byte) uint16 {
 	return binary.LittleEndian.Uint16(program) &^ (onlyReads | storesLittle)
 }
 
+// classOf returns the Class of a request with the program.
+func (s *session) classOf(program []byte) uint16 {
+	if program == nil {
+		return 0
+	}
+	return clientOf(program) ^ uint16(s.opts.Fingerprint)
+}
+
 // rerunnable reports whether the attempt was small enough to be run again beside an adjudicator.
 func (a *attempt) rerunnable(program, answer []byte) bool {
 	if program == nil || a.log != nil || a.needsGateway || a.steps > maxRerunSteps*3/4 || a.brought > maxScanned || len(a.rows) > maxRerunKeys || len(a.spans) > maxBrought {

@@ -87,7 +87,10 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 		return nil
 	}
 	result := r.sql.Run(source, schema, rest, allowed)
-	if result == nil || result.Ending != adjudicator.Finished {
+	if result == nil {
+		return nil
+	}
+	if result.Client = clientOf(r.header); result.Ending != adjudicator.Finished {
 		return result
 	}
 	size := len(result.Answer)
@@ -102,7 +105,7 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 		r.writes = append(append(r.writes[:0], result.Writes...), keys.Write{Op: keys.Insert, Key: name, Value: committedFate})
 		result.Writes = r.writes
 	}
-	result.Client, result.Work = clientOf(r.header), result.Work+time.Duration(size/bytesPerStep)*StepWork
+	result.Work += time.Duration(size/bytesPerStep) * StepWork
 	return result
 }
 

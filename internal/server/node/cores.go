@@ -139,7 +139,7 @@ func (c *Cores) withAdjudicator(measure func() admission.Node) func() admission.
 		n, counters := measure(), &c.Adjudicator.Counters
 		decided := counters.Commits.Load()
 		n.Decided, before = int64(decided-before), decided
-		n.Parked = counters.Waiting.Load() + counters.Queued.Load() - counters.BehindLocks.Load()
+		n.Parked = counters.Parked()
 		n.CoreDelay = max(n.CoreDelay, time.Duration(counters.Delay.Load()))
 		return n
 	}
