@@ -74,6 +74,7 @@ Start with the first three.
 | [command-numbers](command-numbers.md) | Which of its transaction's writes does a statement see? |
 | [literals](literals.md) | How do queries with values in their text share a plan? |
 | [parser-processes](parser-processes.md) | How does a node survive whatever text its C parser is given? |
+| [fair-turns](fair-turns.md) | How do light and heavy transactions share the adjudicator? |
 | [rerun-budget](rerun-budget.md) | How is a rerun kept from stalling the adjudicator? |
 | [statement-memory](statement-memory.md) | How is a statement's memory bounded, in a language that does not say who holds what? |
 | [long-statements](long-statements.md) | How do scans give way to small transactions? |

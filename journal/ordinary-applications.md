@@ -56,7 +56,7 @@ Each is `bench/line --workload LOAD --warmup 7s --duration 8s --profile DIR`, an
 | `caps,rate=10000` | 904 µs | 815 µs | three quarters |
 
 The last two gain nothing from this entry. In the first three, the runs begin with a cold table of rows, and with the stores still merging what was loaded: that was 4.9 s of TPC-C's samples, beside 6.3 for its routines.
-We did not find out by which of its rules admission control refused the batches.
+[We found out later](fair-turns.md) why admission control refused the batches.
 
 ## Wrong guesses
 

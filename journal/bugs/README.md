@@ -474,6 +474,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A hand-off made a row's writers wait for an idle client twice](hand-off-renews-an-idle-lease.md) |
 | promise | [A flood of TLS handshakes from many addresses kept most new clients out](handshake-flood-keeps-clients-out.md) |
 | promise | [SIGHUP ended a node, and so did a closed log](hang-up-kills-a-node.md) |
+| promise | [A queue of heavy transactions sent all light calls back to the gateways](heavy-queue-sends-light-calls-away.md) |
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [A hostile client's large commits took the others' p99 past 300 ms](hostile-client-delays-others.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |

@@ -2,10 +2,10 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestNoFareWaitsLongAsASurgeBegins` in `internal/harness/sim`
+- **Test:** `TestNoFareWaitsLongBesideAnOverloadFromTheStart` in `internal/harness/sim`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
-**How it showed.** In four ways. The first is mended, and the test shows the second.
+**How it showed.** In four ways. The first two are mended, and the test shows the third.
 
 - A surge just after a fail-over was not refused, for up to two minutes.
 - As a surge begins, a fare can take just over the 300 ms that `TestASurgeIsRefusedForABusyAdjudicator` allows: 307 ms with one of five seeds.
@@ -20,16 +20,16 @@ With 10 warehouses nearly every new order is run again by the adjudicator's one 
 A fare beside a surge of seven times the capacity still takes 0.8 s there. [What else was tried](../admission.md) came before these were found, and `caps`
 has not been run since.
 
-The fare's 307 ms come when the slow start overshoots, 2.7 s into the surge. Three gentler ones were tried in the simulator, with eight seeds:
+The fare's 307 ms came when the slow start overshot, 2.7 s into the surge. Three gentler ones were tried in the simulator, with eight seeds:
 
 | slow start | a fare's longest wait | commits of the surge | a surge that the cluster has room for |
 | --- | --- | --- | --- |
-| as it is | 225 to 309 ms | 11,300 to 12,000 | waits up to 1.0 s |
+| as it was | 225 to 309 ms | 11,300 to 12,000 | waits up to 1.0 s |
 | grows half as fast | 180 to 216 ms | 7,800 to 9,000 | 751 are refused |
 | grows to 1.4 times what finishes | 189 to 246 ms | 10,100 to 11,400 | waits up to 1.4 s, of the 1.5 s after which it is refused |
 | is halved under pressure | 213 to 240 ms | 8,100 to 8,600 | waits up to 1.0 s |
 
 None was kept. Each gains under 0.1 s, for a third of the throughput or for refusals with no overload, and none concerns an overload that was there from the start,
-as TPC-C's is. Left to try: to refuse by the reruns that a class has cost.
+as TPC-C's is. [A bound on what is in flight](../fair-turns.md#the-slow-starts-overshoot) then ended the overshoot at no cost (`TestNoFareWaitsLongAsASurgeBegins`). Left to try: to refuse by the reruns that a class has cost.
 
 **Cost.** None.

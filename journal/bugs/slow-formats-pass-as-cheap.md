@@ -10,7 +10,6 @@
 **Cause.** Each took 1.5 ms and was charged 0.1. Cheap work has no budget, so one turn of the adjudicator ran them all.
 
 **Fix.** A byte of a time's format is charged eight times as much. On four full cores the neighbour's median then fell from 457 ms to 88, and its p99 to 398, which is still over the limit of 300.
-A turn is still bounded only by counted work, so another estimate that is as low would do the same.
-To charge by the clock would make a whole batch of fares costly whenever the system stopped the thread for a moment.
+A turn was then still bounded only by counted work. [It now goes by the clock too](../fair-turns.md).
 
 **Cost.** A call with a format of over 120 bytes takes the ordinary way, and a format may have 4 MiB where it could have 32.

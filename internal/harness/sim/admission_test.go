@@ -64,19 +64,20 @@ func TestAQueueForOneRowIsRefusedAndOthersAreNot(t *testing.T) {
 	})
 }
 
+func creditsOf(class uint64) func(int) request {
+	return func(n int) request {
+		return request{Options: txn.Options{Fingerprint: class}, steps: []step{credit(uint8(n % 32))}}
+	}
+}
+
 // The adjudicator's core is short of time, and east learns of that only from its status.
 func TestASurgeIsRefusedForABusyAdjudicator(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
-		credits := func(class uint64) func(int) request {
-			return func(n int) request {
-				return request{Options: txn.Options{Fingerprint: class}, steps: []step{credit(uint8(n % 32))}}
-			}
-		}
 		s.central.process.loops[actor.Adjudicator].costPerByte = 2 * time.Microsecond
-		fares := s.openLoop(s.east, 5*ms, credits(1))
+		fares := s.openLoop(s.east, 5*ms, creditsOf(1))
 		s.runFor(4 * time.Second)
-		surge := s.openLoop(s.east, ms/8, credits(2))
+		surge := s.openLoop(s.east, ms/8, creditsOf(2))
 		s.runFor(4 * time.Second)
 		surge.ended, fares.ended = true, true
 		s.expect(fares.longest < 300*ms, "no fare waits long, but one took %v", fares.longest)
@@ -84,6 +85,28 @@ func TestASurgeIsRefusedForABusyAdjudicator(t *testing.T) {
 		s.expect(surge.count("") > 8000, "the adjudicator is kept busy, but %d committed", surge.count(""))
 		s.expect(fares.count("") == len(fares.sent), "every fare commits, but %d of %d did", fares.count(""), len(fares.sent))
 	})
+}
+
+// This is TestASurgeIsRefusedForABusyAdjudicator with other luck, and with an adjudicator that is slower still.
+func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		draws              int
+		costPerByte, every time.Duration
+	}{{4, 2 * time.Microsecond, ms / 8}, {1, 8 * time.Microsecond, ms / 4}} {
+		script(t, func(s *stage) {
+			for range c.draws {
+				s.rand.Uint64()
+			}
+			s.central.process.loops[actor.Adjudicator].costPerByte = c.costPerByte
+			fares := s.openLoop(s.east, 5*ms, creditsOf(1))
+			s.runFor(4 * time.Second)
+			surge := s.openLoop(s.east, c.every, creditsOf(2))
+			s.runFor(4 * time.Second)
+			surge.ended, fares.ended = true, true
+			s.expect(fares.longest < 300*ms, "no fare waits long, but one took %v", fares.longest)
+		})
+	}
 }
 
 // West's requests are long in flight, and at first none has been answered. That is no queue, whoever else is parked.

@@ -12,31 +12,24 @@ import (
 
 // The scripts of this file show bugs that are still open, or that no design can mend. Each has its page in journal/bugs.
 
-func creditsOf(class uint64) func(int) request {
-	return func(n int) request {
-		return request{Options: txn.Options{Fingerprint: class}, steps: []step{credit(uint8(n % 32))}}
-	}
-}
-
-// This is TestASurgeIsRefusedForABusyAdjudicator with other luck.
-func TestNoFareWaitsLongAsASurgeBegins(t *testing.T) {
+// Nothing has been steady yet, so the heavy class gets no slow start.
+func TestNoFareWaitsLongBesideAnOverloadFromTheStart(t *testing.T) {
 	t.Parallel()
 	var evidence error
 	script(t, func(s *stage) {
-		for range 4 {
-			s.rand.Uint64()
-		}
-		s.central.process.loops[actor.Adjudicator].costPerByte = 2 * time.Microsecond
+		s.central.process.loops[actor.Adjudicator].costPerByte = 8 * time.Microsecond
 		fares := s.openLoop(s.east, 5*ms, creditsOf(1))
-		s.runFor(4 * time.Second)
-		surge := s.openLoop(s.east, ms/8, creditsOf(2))
-		s.runFor(4 * time.Second)
-		surge.ended, fares.ended = true, true
+		heavy := s.openLoop(s.east, ms, func(n int) request {
+			card := uint8(n % 29)
+			return request{Options: txn.Options{Fingerprint: 2}, steps: []step{credit(card), credit(card + 1), credit(card + 2), credit(card + 3)}}
+		})
+		s.runFor(2 * time.Second)
+		heavy.ended, fares.ended = true, true
 		if fares.longest >= 300*ms {
 			evidence = fmt.Errorf("a fare took %v", fares.longest)
 		}
 	})
-	knownbug.Sometimes(t, "overload-reaches-bystanders", evidence)
+	knownbug.Always(t, "overload-reaches-bystanders", evidence)
 }
 
 // breach returns how a story fails one check, or nil. Any other failure is the test's.

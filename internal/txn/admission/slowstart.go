@@ -20,6 +20,8 @@ const (
 	slowStartStrictness = 0.6
 	// The rate changes by rampStep in a tick.
 	rampStep = 1.1
+	// But near a rate at which the others have had to wait, up to nearCeiling times that, it grows by only carefulStep.
+	carefulStep, nearCeiling = 1.02, 1.3
 	// A refusal must be prompt, so no request queues for longer than this.
 	longestQueueing = 1500 * time.Millisecond
 )
@@ -41,8 +43,14 @@ type slowStart struct {
 	// rate is in requests a second, or 0 if they need not queue. credit is how many may go in now.
 	rate, credit float64
 	// paused says that none may, until the others have caught up.
-	paused  bool
-	waiters []waiter
+	paused bool
+	// bestServed is the most that has finished in a second, and ceiling what that was at the last pause.
+	bestServed, ceiling float64
+	// window is how many were in flight when there was last room to spare. While there is none, windowed keeps them to that.
+	// The rate has overshot by then, and a window follows what is served with no delay.
+	window   int64
+	windowed bool
+	waiters  []waiter
 }
 
 type waiter struct {
@@ -73,6 +81,7 @@ func (g *Gate) noteSurges() {
 			g.controller.endRecovery()
 		}
 		c.rate, c.ramped, c.steadyFor = c.leastRate(), true, 0
+		c.bestServed, c.ceiling, c.window = 0, 0, c.blocked.Load()
 	}
 }
 
@@ -87,15 +96,23 @@ func (c *class) ramp(state State, pressure, steadyRate float64) {
 	case caughtUp, state != Normal, c.queue == queueLimited, steadyRate < leastOffered:
 		c.rate = 0
 	case pressure < slightPressure && c.queue == queueFree:
-		c.rate *= rampStep
+		c.rate, c.window = c.rate*c.growth(), c.blocked.Load()
 	case pressure > 1:
-		c.rate = max(c.rate/rampStep, c.leastRate())
+		c.rate, c.ceiling = max(c.rate/rampStep, c.leastRate()), c.bestServed
 	}
+	c.bestServed, c.windowed = max(c.bestServed, float64(c.lately)), pressure >= slightPressure && c.rate > c.leastRate()
 	if c.crest = max(c.crest, c.recent); !c.ramped || c.recent < steadyGrowth*c.usual && state != Shedding {
 		c.crest = 0
 	}
 	c.paused = pressure > 1
 	c.queueing.Store(c.rate > 0)
+}
+
+func (c *class) growth() float64 {
+	if c.rate*rampStep > c.ceiling && c.rate < nearCeiling*c.ceiling {
+		return carefulStep
+	}
+	return rampStep
 }
 
 // Enqueue takes a request that was told to Queue. It is for the goroutine that ticks.
@@ -124,7 +141,9 @@ func (g *Gate) Release(now time.Duration) {
 		} else if c.rate > 0 {
 			c.credit += c.rate * elapsed.Seconds()
 			due = min(due, int(c.credit))
-			c.credit -= math.Floor(c.credit)
+			if c.credit -= math.Floor(c.credit); c.windowed {
+				due = min(due, int(max(c.window+1-c.blocked.Load(), 0)))
+			}
 		}
 		if c.wake(due, true); len(c.waiters) > 0 {
 			queues = append(queues, c)
