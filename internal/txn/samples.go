@@ -18,21 +18,26 @@ type Resources interface {
 	OpenScratch() (spill.File, error)
 }
 
-// WorkMemory implements Resources.
-func (*Gateway) WorkMemory() int { return 64 << 20 }
+type resources struct{ *Gateway }
+
+// Queries are refused once a node's scratch files have maxQueryScratch in all.
+const workMemory, maxQueryScratch = 64 << 20, 16 << 30
+
+func (resources) WorkMemory() int                    { return workMemory }
+func (g resources) OpenScratch() (spill.File, error) { return g.openScratch(maxQueryScratch) }
 
 // Resources implements Tx.
 func (a *attempt) Resources() Resources {
 	if s, atGateway := a.backing.(*session); atGateway {
-		return s.g
+		return resources{s.g}
 	}
 	return nil
 }
 
 const (
-	// A sample is good for about as long as it would take to double its table, within these bounds.
+	// A sample lasts some thousand times as long as it takes to draw, within these bounds.
 	leastSampleLife, longestSampleLife = time.Second, time.Minute
-	sampleLifePerRow                   = 20 * time.Microsecond
+	sampleLifePerRow                   = time.Millisecond
 	// maxSamples of up to a megabyte each are kept.
 	maxSamples = 128
 )
@@ -48,8 +53,7 @@ type keptSample struct {
 	expires time.Duration
 }
 
-// Sample implements Resources.
-func (g *Gateway) Sample(table keys.Table) *store.Sample {
+func (g resources) Sample(table keys.Table) *store.Sample {
 	sample, isDue := g.samples.claim(table, g.env.Now())
 	if isDue {
 		sample = g.store.Sample(table)

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"math"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn/spill"
@@ -15,15 +16,19 @@ type scratchFile struct {
 	spill.File
 	g    *Gateway
 	size int64
+	// limit is for all of the node's files, while this one is written.
+	limit int64
 }
 
 // OpenScratch implements Database.
-func (g *Gateway) OpenScratch() (spill.File, error) {
+func (g *Gateway) OpenScratch() (spill.File, error) { return g.openScratch(math.MaxInt64) }
+
+func (g *Gateway) openScratch(limit int64) (spill.File, error) {
 	f, err := g.Scratch()
 	if err != nil {
 		return nil, err
 	}
-	return &scratchFile{File: f, g: g}, nil
+	return &scratchFile{File: f, g: g, limit: limit}, nil
 }
 
 func (f *scratchFile) Write(data []byte) (int, error) {
@@ -31,6 +36,9 @@ func (f *scratchFile) Write(data []byte) (int, error) {
 	all := f.g.scratchBytes.Add(int64(len(data)))
 	if shortage := f.g.shortage.Load(); shortage != nil && all > freeScratch+shortage.Spare {
 		return 0, fmt.Errorf("the disk of node %s is nearly full", shortage.Node)
+	}
+	if all > f.limit {
+		return 0, fmt.Errorf("the node's scratch files have reached %d GiB", f.limit>>30)
 	}
 	return f.File.Write(data)
 }
@@ -46,6 +54,6 @@ func ScratchError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return pgerr.New(pgerr.Overloaded, "a large transaction needs a scratch file in the node's data folder, and that has failed: %v; "+
+	return pgerr.New(pgerr.Overloaded, "a large transaction or query needs a scratch file in the node's data folder, and that has failed: %v; "+
 		"check the disk and its free room, or connect to another node", err)
 }

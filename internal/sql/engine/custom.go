@@ -38,10 +38,13 @@ func (x *Executor) customPlan(kept *Plan, params []types.Value) *Plan {
 	defer q.planning.Unlock()
 	err := fail.Try(func() { unit.Interruptibly(x.run.Interrupt, func() { custom.compile(q, x.run.Interrupt) }) })
 	fail.If(x.run.TxErr)
-	if unit.Statistics != nil && !unit.Statistics.Matter {
-		if kept.genericSince.Store(x.run.Env.TransactionTime()); unit.Analysis == 0 {
-			return kept
-		}
+	if s := unit.Statistics; s != nil && s.Matter {
+		kept.genericSince.Store(0)
+	} else if s != nil {
+		kept.genericSince.Store(x.run.Env.TransactionTime())
+	}
+	if unit.Analysis == 0 && !unit.Statistics.Used {
+		return kept
 	}
 	if err != nil || len(unit.Params) != len(kept.unit.Params) || custom.NeedsValues {
 		return kept
@@ -50,6 +53,8 @@ func (x *Executor) customPlan(kept *Plan, params []types.Value) *Plan {
 	return custom
 }
 
+// staysGeneric lets only one run look whether the statistics have come to matter.
 func (p *Plan) staysGeneric(now int64) bool {
-	return time.Duration(now-p.genericSince.Load()).Abs() < genericFor
+	since := p.genericSince.Load()
+	return since != 0 && (time.Duration(now-since).Abs() < genericFor || !p.genericSince.CompareAndSwap(since, now))
 }

@@ -58,3 +58,30 @@ func (w *Window) emitSpilled(f *Frame, rows *sorter, next Step) bool {
 		return true
 	}) && flush()
 }
+
+// InOrder is Apply for an input that gives each partition's rows together, so that only those need be kept.
+func (w *Window) InOrder(layout *Layout, input Source) Source {
+	type rows struct{ partition, latest buffer }
+	state := layout.NewState()
+	return func(next Step) Step {
+		flush := func(f *Frame, b *buffer) bool {
+			defer b.reset(f)
+			return w.emit(f, &partition{rows: b, order: b.sorted(f, w.Order)}, next)
+		}
+		fill := input(func(f *Frame) bool {
+			s, more := f.State[state].(*rows), true
+			if s.latest.add(f); s.partition.rows > 0 && compareRows(s.partition.row(0), s.latest.row(0), w.Partition) != 0 {
+				more = flush(f, &s.partition)
+				s.latest.load(f, 0)
+			}
+			s.partition.add(f)
+			s.latest.reset(f)
+			return more
+		})
+		return func(f *Frame) bool {
+			s := &rows{buffer{slots: w.Carry}, buffer{slots: w.Carry}}
+			f.State[state] = s
+			return fill(f) && flush(f, &s.partition)
+		}
+	}
+}

@@ -26,7 +26,7 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 		r = u.group(r, b, got.clustered)
 		got.ordered = got.ordered && got.clustered
 	}
-	r = u.windowed(r, b)
+	r = u.windowed(r, b, got.clustered && !b.grouped)
 	setsLast := b.expandsSetsLast()
 	if !setsLast {
 		r = u.expandSets(r, b)
@@ -215,7 +215,9 @@ func (u *Unit) requestOf(b *block, opts queryOptions) request {
 	}
 	switch {
 	case len(b.scope.windows) > 0:
-		want.order = nil
+		if want.order = nil; !b.grouped && u.Statistics != nil && u.volatiles == b.volatiles {
+			want.group = keyValues(b.scope.windows[0].partition)
+		}
 	case b.grouped && len(b.groupBy) == 0:
 		if want.order = extremeOrder(b.scope.aggregates); want.order != nil {
 			want.expect = one

@@ -16,9 +16,11 @@ const (
 	// A join does not spill, so it had better not hash more than maxHashed values.
 	maxHashed, overflowPenalty = 4e6, 1000
 
-	// A join keeps the plan from its keys and indexes if its tables have fewer than largeTable rows, or if that
-	// plan only looks up values that fewer than commonValue rows have.
-	largeTable, commonValue = 10_000, 1000
+	// A join keeps the plan from its keys and indexes unless that reads largeRead rows. A faster plan may read more of them,
+	// and so conflict more. But a transaction that reads so many cannot count on winning anyway.
+	largeRead = 10_000
+	// Lookups of values that fewer than commonValue rows have are not even estimated for each run.
+	commonValue = 1000
 	// Rows may as well come in any order if no more than sparse of those that are read pass.
 	sparse = 0.2
 )
@@ -47,14 +49,36 @@ func (u *Unit) revised(guessed []*joinStep, set *joinSet, want request) []*joinS
 		if t == nil {
 			return guessed
 		}
-		matter = matter || t.mayReadMany(s.path) || t.rows >= largeTable && !guessed[0].isLookup()
+		matter = matter || t.mayReadMany(s.path) || t.rows >= largeRead && !guessed[0].isLookup()
 	}
-	if u.Statistics.Matter = u.Statistics.Matter || matter; !matter {
+	if u.Statistics.Matter = u.Statistics.Matter || matter; !matter || u.Statistics.leastRead(guessed) < largeRead {
 		return guessed
 	}
+	u.Statistics.Used = true
 	steps := u.cheapestOrder(set, want, &costing{unit: u})
 	u.Statistics.expectLookups(steps)
 	return steps
+}
+
+// leastRead returns about how many rows the samples show that some steps would read.
+func (s *Statistics) leastRead(steps []*joinStep) (read float64) {
+	rows := 1.0
+	for _, step := range steps {
+		t := s.tables[step.item]
+		if t == nil {
+			continue
+		}
+		t.hopeful = true
+		each := t.rowsRead(step.path)
+		if step.hashed {
+			read += each
+		} else {
+			passing := t.estimate().withConditions(step.path.residual(step.inner)).likely() / t.rows
+			read, rows = read+rows*each, max(1, rows*each*passing)
+		}
+		t.hopeful = false
+	}
+	return read
 }
 
 func (s *joinStep) isLookup() bool { return s.path != nil && len(s.path.equal) > 0 && !s.hashed }
@@ -81,7 +105,7 @@ func mayRevise(steps []*joinStep, set *joinSet, want request) bool {
 
 // mayReadMany reports whether one use of a path could, with any values.
 func (t *tableStatistics) mayReadMany(p *path) bool {
-	if t.rows < largeTable || p.point() {
+	if t.rows < largeRead || p.point() {
 		return false
 	}
 	if len(p.equal) == 0 {

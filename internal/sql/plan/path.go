@@ -41,8 +41,9 @@ type path struct {
 	summary *exec.Summary
 	// unordered says that few of the rows will pass, and that they may come in any order.
 	unordered bool
-	// arms are set on the path for an OR, which has no columns of its own.
-	arms []*path
+	// arms are set on the path for an OR, which has no columns of its own. There is one for each of its terms.
+	arms  []*path
+	terms []*expr
 
 	rows, cost float64
 	outcome
@@ -69,7 +70,7 @@ type outcome struct{ ordered, clustered, locked bool }
 // bestPath picks the key or index that fits the conditions best.
 func (u *Unit) bestPath(it *item, conditions []*expr, want request) (best *path) {
 	for _, p := range u.paths(it, conditions, want) {
-		// Without statistics, ranges may be most of the table, and a union keeps the keys of all its rows.
+		// Without statistics, ranges may be most of the table.
 		if best == nil || p.beats(best) && !slices.ContainsFunc(p.arms, func(arm *path) bool { return len(arm.equal) == len(arm.nulls) }) {
 			best = p
 		}
@@ -384,7 +385,7 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	if p.one() && len(p.nulls) == 0 && refresh == nil && a.Skips == nil {
 		r = r.does(readingPoint(it, a, values))
 	}
-	if p.summary != nil && u.Statistics != nil && u.Statistics.Matter {
+	if p.summary != nil && u.Statistics != nil && u.Statistics.Used {
 		r.explain.label = "Parallel " + r.explain.label
 	}
 	return a, u.measured(r).filter(residual)

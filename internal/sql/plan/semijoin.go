@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"tidewater/internal/sql/exec"
@@ -10,8 +11,8 @@ import (
 // of each outer row, until that has cost as much as to hash the table once. From then on it is a hash semi- or anti-join.
 type lookupsOrHash struct {
 	hashed *joinStep
-	// lookups is how many come first. The outer join makes it 0 if it expects more rows than that.
-	lookups float64
+	// A hash costs as much as worth lookups. lookups is how many come first, which the outer join settles if it is a large one.
+	worth, lookups float64
 }
 
 // hashInPlaceOf returns nil unless a hash could take the place of a subquery's lookups.
@@ -45,7 +46,7 @@ func (u *Unit) hashInPlaceOf(steps []*joinStep, set *joinSet, want request) *loo
 	if direct.path.followsOuterRow() {
 		each = aheadCost + t.rowsRead(direct.path)*rowCost
 	}
-	choice := &lookupsOrHash{hashed, max((whole.each+passing*buildCost)/each, 1)}
+	choice := &lookupsOrHash{hashed, max((whole.each+passing*buildCost)/each, 1), math.Inf(1)}
 	u.Statistics.switches = append(u.Statistics.switches, choice)
 	return choice
 }
@@ -64,7 +65,8 @@ func (s *Statistics) expectLookups(steps []*joinStep) {
 		return
 	}
 	for _, choice := range s.switches {
-		if refsOf(choice.hashed.probe).within(first.item.slots) && s.tables[first.item].estimate().withConditions(first.inner).atMost() > choice.lookups {
+		choice.lookups = min(choice.lookups, choice.worth)
+		if refsOf(choice.hashed.probe).within(first.item.slots) && s.tables[first.item].estimate().withConditions(first.inner).atMost() > choice.worth {
 			choice.lookups = 0
 		}
 	}

@@ -19,8 +19,8 @@ type Statistics struct {
 	Run    *exec.Run
 	Params []types.Value
 	From   txn.Resources
-	// Matter is set if another run might read many rows by the plan that is kept.
-	Matter bool
+	// Matter is set if some run might read many rows by the plan that is kept, and Used if this one would.
+	Matter, Used bool
 
 	tables map[*item]*tableStatistics
 	// switches are those of the correlated subqueries so far.
@@ -38,6 +38,8 @@ type tableStatistics struct {
 	rows, partitions float64
 	parts            []sampledPart
 	sampled          int
+	// hopeful is set while what is too rare for the sample is taken to be one row.
+	hopeful bool
 
 	passing map[test]*big.Int
 	spreads map[string]spread
@@ -237,7 +239,9 @@ func (e *estimate) atMost() float64 {
 	for _, set := range e.common {
 		share, isRare = min(share, max(countOf(set), 1)/float64(max(e.sampled, 1))), isRare || countOf(set) < trustedHits
 	}
-	if isRare {
+	if isRare && e.hopeful {
+		return 1
+	} else if isRare {
 		share = min(share, e.apart)
 	}
 	return e.rows * share
@@ -277,7 +281,8 @@ func (t *tableStatistics) spreadOf(values []*expr) spread {
 		return s
 	}
 	s, counts := spread{distinct: max(t.rows/prefixRows, 1)}, map[string]float64{}
-	if keys, ok := t.portAll(values); ok && t.classify(reduction{keys: keys}, func(_ int, key []byte) { counts[string(key)]++ }) && len(counts) > 0 {
+	isHidden := t.item.views != nil && slices.ContainsFunc(values, func(e *expr) bool { return e.kind != column })
+	if keys, ok := t.portAll(values); ok && !isHidden && t.classify(reduction{keys: keys}, func(_ int, key []byte) { counts[string(key)]++ }) && len(counts) > 0 {
 		var drawn, once, most float64
 		for _, count := range counts {
 			if drawn, most = drawn+count, max(most, count); count == 1 {

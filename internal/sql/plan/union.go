@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/types"
 )
 
 // maxArms bounds the terms of an OR that are looked up one by one.
@@ -18,7 +19,7 @@ func (u *Unit) unionPath(it *item, either *expr, conditions []*expr) *path {
 	}
 	u.paceComparing(len(terms) * len(conditions))
 	others := slices.DeleteFunc(slices.Clone(conditions), func(c *expr) bool { return len(c.terms("or")) > 1 })
-	union := &path{item: it}
+	union := &path{item: it, terms: terms}
 	for _, term := range terms {
 		var own []*expr
 		for _, c := range term.terms("and") {
@@ -39,20 +40,21 @@ func (u *Unit) unionPath(it *item, either *expr, conditions []*expr) *path {
 	return union
 }
 
-// unionOf compiles such a path. A row that several arms find is given once, and all the conditions are tested on it.
+// unionOf compiles such a path. A row that several arms find is given by the first whose term it meets.
 func (u *Unit) unionOf(p *path, conditions []*expr) rel {
-	key := p.item.keySlots()
-	for _, slot := range key {
-		u.used[slot] = true
-	}
-	all := rel{rows: p.rows, explain: &node{label: "Index Union"}}
+	all, current := rel{rows: p.rows, explain: &node{label: "Index Union"}}, u.NewSlots(1)
 	for i, arm := range p.arms {
 		_, r := u.access(arm, nil)
+		r.source = before(func(f *exec.Frame) { f.Slots[current] = types.NewInt(int64(i)) }, r.source)
 		if all.explain.children = append(all.explain.children, r.explain); i > 0 {
 			r.source = exec.Concat(all.source, r.source)
 		}
 		all.source = r.source
 	}
-	all.source = exec.Distinct(&u.Layout, all.source, key)
-	return u.measured(all).filter(conditions)
+	terms := evalsOf(p.terms)
+	isNew := compose("first arm", types.Bool, func(f *exec.Frame) types.Value {
+		first := slices.IndexFunc(terms, func(term exec.Expr) bool { return term(f).Bool() })
+		return types.NewBool(int64(first) == f.Slots[current].Int())
+	})
+	return u.measured(all).filter(append(slices.Clip(conditions), isNew))
 }

@@ -187,7 +187,7 @@ func (s *scope) windowResults() (results slots) {
 }
 
 // windowed adds a block's windows to its rows, after any grouping.
-func (u *Unit) windowed(r rel, b *block) rel {
+func (u *Unit) windowed(r rel, b *block, clustered bool) rel {
 	var needed []*expr
 	for _, e := range b.later() {
 		needed = append(needed, *e)
@@ -211,7 +211,11 @@ func (u *Unit) windowed(r rel, b *block) rel {
 				call.Inputs = append(call.Inputs, keep(e))
 			}
 		}
-		r = r.then("WindowAgg", op.Apply(&u.Layout, r.source))
+		apply := op.Apply
+		if clustered && w == b.scope.windows[0] {
+			apply = op.InOrder
+		}
+		r = r.then("WindowAgg", apply(&u.Layout, r.source))
 	}
 	return r
 }

@@ -59,14 +59,19 @@ func TestStatisticsChangePlansButNoAnswer(t *testing.T) {
 			t.Errorf("%s\ngot  %q\nwant %q", query, got, want)
 		}
 	}
-	const write = "EXPLAIN UPDATE entries SET amount = 0 WHERE at > '2026-02-01'"
-	if got, want := large.run(write), small.run(write); !slices.Equal(got, want) {
-		t.Errorf("statistics have changed the plan of a write: %q", got)
+	// To read more rows, though faster, would make a small transaction conflict more.
+	medium := seeminglyLarge(t, func(keys.Table) float64 { return 20 })
+	medium.run(reportSchema)
+	for statement, c := range map[string]*client{"UPDATE entries SET amount = 0": large, "SELECT sum(amount) FROM entries": medium} {
+		explain := "EXPLAIN " + statement + " WHERE at > '2026-02-01'"
+		if got, want := c.run(explain), small.run(explain); !slices.Equal(got, want) {
+			t.Errorf("statistics have changed the plan of %s: %q", statement, got)
+		}
 	}
 }
 
 func TestSpillingChangesNoAnswer(t *testing.T) {
-	spills, keeps := seeminglyLarge(t, nil), tidewater(t)
+	spills, keeps := seeminglyLarge(t, func(keys.Table) float64 { return 1000 }), tidewater(t)
 	for _, query := range []string{
 		reportSchema,
 		"CREATE TYPE mood AS ENUM ('z', 'a')",
@@ -77,6 +82,7 @@ func TestSpillingChangesNoAnswer(t *testing.T) {
 		"SELECT gate % 70, array_agg(n), count(DISTINCT amount), sum(n) FILTER (WHERE card > 9) FROM entries GROUP BY 1 HAVING min(card) > 2 ORDER BY 1",
 		"SELECT nullif(gate % 9, 3), avg(amount), count(*) FROM entries GROUP BY 1 ORDER BY 1",
 		"SELECT count(*) FROM (SELECT gate FROM entries GROUP BY 1 LIMIT 50) x",
+		"SELECT n, sum(gate) OVER (PARTITION BY card ORDER BY at DESC), count(*) OVER () FROM entries",
 		"SELECT n, sum(n) OVER (PARTITION BY gate % 50 ORDER BY at), rank() OVER (ORDER BY amount) FROM entries",
 	} {
 		if got, want := spills.run(query), keeps.run(query); sqlstate(want) != "" || !slices.Equal(got, want) {
@@ -108,7 +114,7 @@ func TestExplainAnalyzeCountsEachStep(t *testing.T) {
 		plan := strings.Join(c.run("EXPLAIN (ANALYZE, TIMING off) SELECT count(*) FROM entries JOIN gates ON id = gate WHERE (card = 2 OR gate = 8) AND n % 100 = 1"), "\n")
 		for _, want := range []string{
 			"Aggregate (actual rows=1 loops=1)", "Nested Loop (actual rows=2 loops=1)", "Index Union (actual rows=2 loops=1)",
-			"Rows Removed by Filter: 1", "by_gate on entries (actual rows=2 loops=1)", "on gates (actual rows=1 loops=2)",
+			"Rows Removed by Filter: 2", "by_gate on entries (actual rows=2 loops=1)", "on gates (actual rows=1 loops=2)",
 		} {
 			if !strings.Contains(plan, want) {
 				t.Fatalf("the plan lacks %q:\n%s", want, plan)
