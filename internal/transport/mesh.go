@@ -68,6 +68,9 @@ type linkID struct {
 // NewMesh returns a Mesh that accepts its peers on listener.
 func NewMesh(opts Options, listener net.Listener) *Mesh {
 	m := &Mesh{opts: opts, links: map[linkID]*link{}, endpoint: datagram.Endpoint{Reactor: opts.Reactor}}
+	if opts.Port != nil {
+		m.endpoint.Buffer = opts.Port.Buffer()
+	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	context.AfterFunc(m.ctx, func() { listener.Close() })
 	m.workers.Go(func() {

@@ -16,6 +16,8 @@ import (
 type Endpoint struct {
 	// Reactor, which may be nil, has the streams' timers.
 	Reactor *reactor.Reactor
+	// Buffer is how many bytes each of the node's sockets holds, or 0 if that is not known.
+	Buffer int
 
 	mu    sync.RWMutex
 	flows map[flowID]flow

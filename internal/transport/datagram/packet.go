@@ -86,6 +86,8 @@ type ack struct {
 	bytes int
 	// Of the first numbered datagrams, arrived have.
 	numbered, arrived int
+	// buffer is how many bytes the receiver's socket holds.
+	buffer int
 }
 
 // Fields implements wire.Value.
@@ -98,6 +100,7 @@ func (a *ack) Fields(c *wire.Codec) {
 	wire.Int(c, &a.bytes)
 	wire.Int(c, &a.numbered)
 	wire.Int(c, &a.arrived)
+	wire.Int(c, &a.buffer)
 	c.Require(len(a.beyond) <= maxReported/8)
 	c.Require(0 <= a.arrived && a.arrived <= a.numbered)
 }

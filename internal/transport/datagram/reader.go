@@ -173,7 +173,7 @@ func (r *Reader) answer(now time.Duration) {
 	}
 	r.alarm.set(never, now)
 	a := r.receiver.acknowledge(now)
-	a.numbered, a.arrived = r.packets.numbered, r.packets.arrived
+	a.numbered, a.arrived, a.buffer = r.packets.numbered, r.packets.arrived, r.endpoint.Buffer
 	if r.owesDatagram {
 		r.send([][]byte{r.sealer.seal(nil, wire.Append(nil, &a))})
 	}

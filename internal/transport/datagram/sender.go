@@ -11,8 +11,8 @@ import (
 const (
 	// A segment that is sent again is followed by up to maxCopies more.
 	maxCopies = 3
-	// maxBurst fits the smallest buffer that Linux gives a socket.
-	maxBurst = 128 << 10
+	// safeBurst fits the smallest buffer that Linux gives a socket. Of a larger one, a burst takes at most one part in burstsInBuffer.
+	safeBurst, burstsInBuffer = 128 << 10, 4
 )
 
 // outlet takes a sender's packets, and returns their size on the wire.
@@ -63,6 +63,8 @@ type sender struct {
 	// allowance is how many bytes might be sent at allowed. Parity does not wait for it, and may leave a debt.
 	allowance float64
 	allowed   time.Duration
+	// buffer is that of a socket at this end, and peerBuffer that of one at the other.
+	buffer, peerBuffer int
 
 	// rtt rises quickly and falls slowly. awaited is since when the stream has been waiting to get on, and padded
 	// is when the last large probe to arrive was sent.
@@ -175,7 +177,12 @@ func (s *sender) onlySmallPass() bool {
 	return s.overtaken != 0 && s.progress.sent > s.overtaken+s.rtt+sizeProof && s.sizeInDoubt() && !s.linkFull(s.allowed)
 }
 
-func (s *sender) burst() float64 { return min(max(s.control.rate/125, 2*maxDatagram), maxBurst) }
+// burst returns the most that one flush may send. A busy node may come to flush only every 10 ms, so a fixed size
+// would cap the stream, whatever its rate. See journal/holding-peak.md.
+func (s *sender) burst() float64 {
+	most := max(min(s.buffer, s.peerBuffer)/burstsInBuffer, safeBurst)
+	return min(max(s.control.rate/125, 2*maxDatagram), float64(most))
+}
 
 // overRate leaves a connection to TCP's own control, unless the stream is to give way to others.
 func (s *sender) overRate() bool { return s.allowance <= 0 && (s.byDatagram() || s.control.yields) }
@@ -321,6 +328,7 @@ func (s *sender) acknowledge(a *ack, asDatagram bool, now time.Duration) (ok boo
 		return false
 	}
 	s.count(a)
+	s.peerBuffer = a.buffer
 	if asDatagram {
 		s.hear(a, now)
 	} else {

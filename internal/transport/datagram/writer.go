@@ -46,6 +46,7 @@ func (e *Endpoint) NewWriter(conn io.ReadWriteCloser, terms Terms, policy Policy
 	w := &Writer{endpoint: e, conn: conn, send: terms.Send, sealer: sealer{keys: terms.packetKeys()}, acks: opener{keys: terms.ackKeys()}}
 	w.drained.L, w.loaded.L = &w.mu, &w.mu
 	w.sender, w.alarm = newSender(w, policy, clock()), e.newAlarm(w.ring)
+	w.sender.buffer = e.Buffer
 	return w, e.register(w.acks.id, w)
 }
 

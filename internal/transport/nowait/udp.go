@@ -24,8 +24,9 @@ const (
 
 // UDP is a port for datagrams, which are never fragmented.
 type UDP struct {
-	conns []*net.UDPConn
-	turn  atomic.Uint32
+	conns  []*net.UDPConn
+	turn   atomic.Uint32
+	buffer int
 }
 
 // ListenUDP opens a port.
@@ -40,7 +41,10 @@ func ListenUDP(address string) (*UDP, error) {
 
 	u, granted := new(UDP), 0
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { granted += prepareUDP(int(fd)) })
+		return raw.Control(func(fd uintptr) {
+			in, out := prepareUDP(int(fd))
+			granted, u.buffer = granted+in, min(in, out)
+		})
 	}}
 	for granted < wantedBuffer && len(u.conns) < maxSockets {
 		conn, err := config.ListenPacket(context.Background(), "udp", address)
@@ -51,6 +55,9 @@ func ListenUDP(address string) (*UDP, error) {
 	}
 	return u, nil
 }
+
+// Buffer returns how many bytes each of the port's sockets holds, both coming in and going out.
+func (u *UDP) Buffer() int { return u.buffer }
 
 // Serve passes on all that arrives until ctx ends, and then closes the port. It calls handle from the reactor, or
 // without one from several goroutines. handle must not keep the datagrams.

@@ -10,9 +10,9 @@ import (
 )
 
 // prepareUDP reports the buffer as granted, since only Linux spreads senders over several sockets.
-func prepareUDP(fd int) (buffer int) {
+func prepareUDP(fd int) (in, out int) {
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, wantedBuffer) // It works with less.
-	return wantedBuffer
+	return wantedBuffer, 0
 }
 
 // newUDPReader returns a function that passes on a datagram without waiting, and returns how many there were.
