@@ -31,8 +31,8 @@ type loan struct {
 	// loop and socket are nil if it cannot be lent.
 	loop   *loop
 	socket nowait.Lendable
-	// routes are oldest first, and valid for the session's version.
-	routes  []route
+	// routes are valid for the session's version.
+	routes  routes
 	version uint64
 	misses  int
 	// pattern and requestBytes are of the request whose call is on its way, with which the connection's unhandled input begins.

@@ -168,7 +168,7 @@ func (c *conn) Ready(status byte) {
 	c.out = appendReady(c.out, status)
 	c.flush()
 	if c.noteAnswer(); c.loan.loop != nil {
-		c.learnRoute()
+		c.learnRoutes()
 	}
 	c.recording.reset(status)
 	c.flushWanted = false

@@ -16,20 +16,19 @@ import (
 
 const (
 	// maxLoopBytes bounds a request that a loop serves, and the replies from which its pattern is learnt.
-	maxLoopBytes = 8 << 10
-	// A connection has at most maxRoutes, with patterns of maxRouteBytes in all.
-	maxRoutes, maxRouteBytes = 32, 32 << 10
-	maxSharedPatterns        = 1024
+	maxLoopBytes      = 8 << 10
+	maxSharedPatterns = 1024
 )
 
 // recording has the present request and its replies so far.
 type recording struct {
 	request, replies []byte
-	// abandoned says that they will make no pattern.
-	abandoned bool
+	// abandoned says that they will make no pattern, and prepares that the request parses a named statement.
+	abandoned, prepares bool
 }
 
 func (r *recording) addMessage(message []byte) {
+	r.prepares = r.prepares || message[0] == msgParse && len(message) > headerLen && message[headerLen] != 0
 	switch message[0] {
 	case msgParse, msgBind, msgDescribe, msgExecute, msgFlush, msgSync:
 		r.request = r.extended(r.request, message)
@@ -66,7 +65,9 @@ type pattern struct {
 	end []byte
 	// replies has what comes before each result, and lastly what comes after them.
 	replies [][]byte
-	size    int
+	// statements are the names of those that it binds or describes.
+	statements []string
+	size       int
 }
 
 // bindPattern is a Bind, and the messages between it and the one before.
@@ -76,12 +77,6 @@ type bindPattern struct {
 	names   []byte
 	params  int
 	results session.Formats
-}
-
-// route is what a connection needs to serve one kind of request in a loop.
-type route struct {
-	*pattern
-	session.Shortcut
 }
 
 // nextMessage returns nil unless data begins with a whole message.
@@ -112,8 +107,10 @@ func (p *pattern) learnRequest(request []byte) bool {
 			}
 			bound = false
 		case msgDescribe:
-			if object, name := m.take(1), m.string(); object[0] == 'S' && len(name) == 0 && !parsed {
-				return false
+			if object, name := m.take(1), m.string(); object[0] == 'S' {
+				if p.statements = append(p.statements, string(name)); len(name) == 0 && !parsed {
+					return false
+				}
 			}
 		case msgBind:
 			b := m.bind(nil, nil)
@@ -121,7 +118,7 @@ func (p *pattern) learnRequest(request []byte) bool {
 				return false
 			}
 			p.binds = append(p.binds, bindPattern{p.end, slices.Concat([]byte{0}, b.statement, []byte{0}), len(b.params), b.results})
-			p.end, bound = nil, true
+			p.statements, p.end, bound = append(p.statements, string(b.statement)), nil, true
 			continue
 		}
 		p.end = append(p.end, whole...)
@@ -179,36 +176,6 @@ func (p *pattern) appendRequest(dst []byte) []byte {
 		dst = append(binary.BigEndian.AppendUint32(dst, uint32(b.params<<16|len(b.results))), b.results...)
 	}
 	return append(dst, p.end...)
-}
-
-// learnRoute follows a request's last reply.
-func (c *conn) learnRoute() {
-	sc, ok := c.session.Shortcut()
-	if !ok || c.recording.abandoned {
-		return
-	}
-	p := new(pattern)
-	if !p.learnRequest(c.recording.request) || !p.learnReplies(c.recording.replies, &sc) {
-		return
-	}
-	p = c.server.patterns.share(p)
-	c.dropLapsedRoutes()
-	request, size := p.appendRequest(nil), p.size
-	routes := slices.DeleteFunc(c.loan.routes, func(r route) bool { return bytes.Equal(r.appendRequest(nil), request) })
-	for _, r := range routes {
-		size += r.size
-	}
-	for len(routes) >= maxRoutes || len(routes) > 0 && size > maxRouteBytes {
-		size -= routes[0].size
-		routes = slices.Delete(routes, 0, 1)
-	}
-	c.loan.routes, c.loan.misses = append(routes, route{p, sc}), 0
-}
-
-func (c *conn) dropLapsedRoutes() {
-	if version := c.session.ShortcutVersion(); version != c.loan.version {
-		c.loan.routes, c.loan.version = nil, version
-	}
 }
 
 // matcher fits requests to patterns. It keeps its buffers from one to the next.

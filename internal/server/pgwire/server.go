@@ -84,6 +84,7 @@ type Server struct {
 	looping      sync.WaitGroup
 	loopsStopped atomic.Bool
 	patterns     patterns
+	routes       sharedRoutes
 
 	mu         sync.Mutex
 	listeners  []net.Listener

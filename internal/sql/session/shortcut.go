@@ -63,6 +63,9 @@ type loan struct {
 	// version changes whenever they lapse, which is with the named statements and with settings.
 	version  uint64
 	settings *settings
+	// basis is that of basisOf.
+	basis   Basis
+	basisOf *settings
 	// call is the one that was begun last, by taken at began, which is a time since the engine started.
 	call  txn.Call
 	taken Shortcut
