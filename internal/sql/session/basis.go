@@ -37,7 +37,7 @@ func (s *Session) StatementsBasis(names []string) (Basis, bool) {
 		case p.shape == nil, p.labels != nil, p.executes(), p.target != nil, p.under == nil, p.under.encoded != s.settings.identity.encoded:
 			return Basis{}, false
 		}
-		data = append(appendString(data, p.statement.key), byteOf(p.pinned))
+		data = appendString(data, p.appendPinnedKey(nil))
 		data = binary.LittleEndian.AppendUint64(data, uint64(p.shape.hash)<<32|uint64(p.shape.wholeHash))
 	}
 	return sha256.Sum256(data), true

@@ -147,7 +147,7 @@ func (s *Session) describeLater(p *prepared) {
 // its values by them, whatever becomes of the tables.
 func (s *Session) pin(p *prepared) error {
 	if len(p.shape.params) > 0 {
-		s.scratch = appendKey(s.scratch[:0], p.shape.params, p.statement.Source)
+		s.scratch = p.appendPinnedKey(s.scratch[:0])
 		st, err := single(s.parse(s.scratch))
 		if err != nil {
 			return err
@@ -156,6 +156,10 @@ func (s *Session) pin(p *prepared) error {
 	}
 	p.pinned = true
 	return nil
+}
+
+func (p *prepared) appendPinnedKey(dst []byte) []byte {
+	return appendKey(dst, p.shape.params, p.statement.Source)
 }
 
 func (s *Session) findPrepared(name []byte) *prepared {
