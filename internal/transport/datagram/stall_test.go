@@ -35,3 +35,19 @@ func TestPauseIsNotTakenForTheRoundTrip(t *testing.T) {
 	w.run(90 * time.Second)
 	atMost(t, "the wait for a last segment that was lost", f.late(1), 2*time.Second)
 }
+
+// A node whose processors are all busy looks at its timers about every 10 ms.
+func TestSenderThatIsSeldomRunKeepsUp(t *testing.T) {
+	t.Parallel()
+	for _, buffers := range [][2]int{{4 << 20, 4 << 20}, {4 << 20, 208 << 10}, {208 << 10, 4 << 20}} {
+		w := newWorld(t)
+		f := w.add(Prompt, 160_000, 8*ms)
+		f.sender.buffer, f.buffer, f.runsEvery = buffers[0], buffers[1], 10*ms
+		w.run(1500 * ms)
+		if w.run(time.Second); buffers[0] == buffers[1] {
+			atMost(t, "the longest wait", f.late(1), 15*ms)
+		} else {
+			atMost(t, "the bytes of a burst beside a small buffer", float64(w.carried)/100, 1.02*safeBurst)
+		}
+	}
+}

@@ -48,6 +48,9 @@ type simFlow struct {
 	size     int
 	every    time.Duration
 	due      time.Duration
+	// runsEvery is how often the sender can flush, and buffer is that of the receiver's socket.
+	runsEvery time.Duration
+	buffer    int
 
 	numbered, highest, arrived   int
 	owesDatagram, owesConnection bool
@@ -66,7 +69,7 @@ type simWrite struct {
 }
 
 func (w *world) add(policy Policy, size int, every time.Duration) *simFlow {
-	f := &simFlow{world: w, receiver: newReceiver(), size: size, every: every}
+	f := &simFlow{world: w, receiver: newReceiver(), size: size, every: every, runsEvery: tick}
 	f.sender = newSender(f, policy, w.now)
 	w.flows = append(w.flows, f)
 	return f
@@ -105,7 +108,7 @@ func (f *simFlow) step() {
 		f.sender.write(data)
 		f.due = f.now
 	}
-	if f.now >= f.due || !f.sender.byDatagram() {
+	if (f.now >= f.due || !f.sender.byDatagram()) && f.now%f.runsEvery == 0 {
 		f.due = f.sender.flush(f.now)
 	}
 	if f.now >= f.receiver.ackDue {
@@ -190,7 +193,7 @@ func (f *simFlow) receive(data []byte, size int) {
 
 func (f *simFlow) answer() {
 	a := f.receiver.acknowledge(f.now)
-	a.numbered, a.arrived = f.highest, f.arrived
+	a.numbered, a.arrived, a.buffer = f.highest, f.arrived, f.buffer
 	arrive := func(asDatagram bool) func() {
 		return func() {
 			if f.due = f.now; !f.sender.acknowledge(&a, asDatagram, f.now) {
