@@ -2,6 +2,7 @@
 package crew
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 )
@@ -28,6 +29,8 @@ type task struct {
 	spin time.Duration
 	// state counts the helpers that are at work, and has the bit closed once no more may begin.
 	state atomic.Int32
+	// asleep says that the caller has stopped looking for their end.
+	asleep atomic.Bool
 }
 
 const closed = 1 << 30
@@ -51,6 +54,7 @@ func (c *Crew) Run(threads int, hurry bool, work func(thread int)) {
 	work(0)
 	if t.state.Or(closed) != 0 {
 		spin(min(t.spin, 4*shortSpin), func() bool { return t.state.Load() == closed && len(c.ended) > 0 })
+		t.asleep.Store(len(c.ended) == 0)
 		<-c.ended
 	}
 }
@@ -81,11 +85,19 @@ func (h *helper) serve(thread int, ended chan<- struct{}) {
 		for t := h.next.Swap(nil); t != nil; t = h.next.Swap(nil) {
 			if t.join() {
 				if t.work(thread); t.state.Add(-1) == closed {
-					ended <- struct{}{}
+					t.tell(ended)
 				}
 			}
-			spin(t.spin, func() bool { return h.next.Load() != nil })
+			// The kernel may have put this thread on the very core of the one that it waits for.
+			spin(t.spin, func() bool { yieldCore(); return h.next.Load() != nil })
 		}
+	}
+}
+
+// tell lets the caller go on. If that has gone to sleep, Go queues it behind this goroutine, where it would sit out the spin.
+func (t *task) tell(ended chan<- struct{}) {
+	if ended <- struct{}{}; t.asleep.Load() {
+		runtime.Gosched()
 	}
 }
 
