@@ -26,7 +26,8 @@ type Threads struct {
 const maxThreads = 8
 
 // ThreadsFor returns the number for a node that has so many cores. It leaves a quarter of them, and at least one, to the log, the store and the clients.
-func ThreadsFor(cores int) int { return min(max(cores*3/4, 1), maxThreads) }
+// Threads beyond the fourth gain little, so for those it leaves half.
+func ThreadsFor(cores int) int { return min(max(cores*3/4, 1), max(cores/2, 4), maxThreads) }
 
 const (
 	// The other threads are woken while all work together takes more than sharePercent of one's time.
