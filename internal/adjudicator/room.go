@@ -1,6 +1,9 @@
 package adjudicator
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Gateways scale with machines, and this thread does not. So when it is nearly full, it has gateways make the attempts of
 // some of their clients. That helps only if a request costs it less than a call, as one does whose deltas can be applied. One
@@ -30,6 +33,8 @@ type roomMeter struct {
 	// These are the parts of busy and onCalls that went into postponed work, and the turns that left only such work over.
 	onPostponed, onPostponedCalls time.Duration
 	lightTurns                    int
+	// usualLightCall outlasts the period.
+	usualLightCall time.Duration
 }
 
 // threadLoad is what the thread has done in a period.
@@ -43,6 +48,9 @@ type threadLoad struct {
 	// delay is that of the backlog at the period's start. draining says that the backlog has shrunk since, or is a predecessor's.
 	delay    time.Duration
 	draining bool
+	// usualCall is what a call has lately taken while there was room for most, or 0. A few calls are dearer each, since they share
+	// no batches and no threads. To go by their cost would keep the room shut, once a stall has shut it.
+	usualCall time.Duration
 }
 
 func (t *term) takesCalls() bool { return len(t.peers) == 1 && t.reruns.Open != nil }
@@ -73,7 +81,10 @@ func (t *term) noteBusy(since time.Duration) {
 	m.draining = t.backlog.delay(now) < m.delay || len(t.backlog.ahead) > 0
 	light := m.threadLoad
 	light.busy, light.onCalls, light.turns = m.busy-m.onPostponed, m.onCalls-m.onPostponedCalls, m.turns+m.lightTurns
+	light.usualCall = m.usualLightCall
+	usual := light.nextUsualCall(m.offered.Light)
 	t.beginRoomPeriod(Rooms{Light: light.nextRoom(m.offered.Light), Heavy: m.nextRoom(m.offered.Heavy)}, now)
+	m.usualLightCall = usual
 }
 
 // notePostponedWork follows some, given when it began and what onCalls was then.
@@ -101,10 +112,23 @@ func (l threadLoad) nextRoom(offered Room) Room {
 		return less
 	case l.ordinaryCalls > l.calls: // A request costs no more than such a call.
 		return less
+	case l.usualCall != 0 && l.usualCall*time.Duration(l.requests) < l.busy-l.onCalls:
+		return more
 	case l.onCalls*time.Duration(l.requests) > (l.busy-l.onCalls)*time.Duration(l.calls):
 		return less
 	}
 	return more
+}
+
+// nextUsualCall follows a period in which so much was offered.
+func (l threadLoad) nextUsualCall(offered Room) time.Duration {
+	const periodsAveraged = 8
+	if offered < RoomForAll-4*roomStep || l.calls == 0 {
+		return l.usualCall
+	}
+	took := l.onCalls / time.Duration(l.calls)
+	before := cmp.Or(l.usualCall, took)
+	return before + (took-before)/periodsAveraged
 }
 
 // RoomShare returns the room that is offered, from 0 to 1.

@@ -43,3 +43,21 @@ func TestBusyThreadKeepsItsRoomUntilItFallsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestRoomOpensAgainAlthoughFewCallsAreDear(t *testing.T) {
+	const µs, perPeriod = time.Microsecond, 7500
+	room, usual := RoomForAll, time.Duration(0)
+	for period := range 400 {
+		l := threadLoad{length: roomEvery, calls: perPeriod * int(room) / int(RoomForAll), usualCall: usual}
+		if l.requests = perPeriod - l.calls; l.calls > 0 {
+			l.onCalls = 8*time.Millisecond + time.Duration(l.calls)*3*µs
+		}
+		if l.busy = l.onCalls + time.Duration(l.requests)*10*µs; period/20 == 5 {
+			l.aside = maxAside // The stores stall for a second.
+		}
+		room, usual = l.nextRoom(room), l.nextUsualCall(room)
+	}
+	if room < RoomForAll*7/8 {
+		t.Errorf("the room stays at %d of %d", room, RoomForAll)
+	}
+}
