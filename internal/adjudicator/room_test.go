@@ -50,7 +50,7 @@ func TestRoomOpensAgainAlthoughFewCallsAreDear(t *testing.T) {
 	for period := range 400 {
 		l := threadLoad{length: roomEvery, calls: perPeriod * int(room) / int(RoomForAll), usualCall: usual}
 		if l.requests = perPeriod - l.calls; l.calls > 0 {
-			l.onCalls = 8*time.Millisecond + time.Duration(l.calls)*3*µs
+			l.onCalls = 8*time.Millisecond + time.Duration(l.calls)*5*µs
 		}
 		if l.busy = l.onCalls + time.Duration(l.requests)*10*µs; period/20 == 5 {
 			l.aside = maxAside // The stores stall for a second.
