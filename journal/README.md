@@ -62,6 +62,7 @@ Start with the first three.
 | [many-nodes](many-nodes.md) | What keeps a cluster from growing to sixty nodes? |
 | [whole-commit](whole-commit.md) | Where does a commit's CPU go, with all of the fast path in place? |
 | [group-commit](group-commit.md) | How many entries should share a sync, and who decodes them? |
+| [holding-peak](holding-peak.md) | What is full at 150,000 fares a second, while cores are idle? |
 | [attempts-in-the-loop](attempts-in-the-loop.md) | How are the requests that are no calls served without a goroutine each? |
 | [overload](overload.md) | How does a node know when to refuse? |
 | [admission](admission.md) | Whom should it refuse, and which of its rules does it need? |

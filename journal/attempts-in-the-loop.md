@@ -52,7 +52,7 @@ and the backlog never drains, with nine cores idle. Nor did it drain in 30 s at 
 
 At 100,000 a second, on a busy host, in µs: clients' sockets 22, the loop 18, messages and the courier 24, the adjudicator and its heirs 14, the scheduler 11, six copies 10, reads of stores 5, syncs and voters 8, and the rest 19. The aim of 45 is far off.
 
-- Share what a connection has learnt with the node's others.
+- Share what a connection has learnt with the node's others. [That is done](holding-peak.md).
 - Send simple transactions as calls while the adjudicator has room. That spares their reads and trips, but moves them to the one node that does not grow with the cluster.
 - Scans of one bucket, and sequences, could be served in the loop too.
 - The filter of absent keys is dropped when it can grow no more, and every fare then misses. No run was long enough to meet that.

@@ -37,6 +37,12 @@ var bugs = []bug{
 	{name: "call-is-carried-over-as-new", edits: []edit{
 		{"txn/standby.go", "&g.streams[0].Out, true)", "&g.streams[0].Out, false)"},
 	}},
+	{name: "route-is-shared-across-roles", edits: []edit{
+		{"sql/session/basis.go", "= sha256.Sum256(data), s.settings", "= sha256.Sum256(data[:0]), s.settings"},
+	}},
+	{name: "route-is-shared-by-its-names-alone", edits: []edit{
+		{"server/pgwire/routes.go", "ok && basis == *r.basis", "ok || basis == *r.basis"},
+	}},
 	{name: "session-repeats-the-call-of-a-shortcut", edits: []edit{
 		{"sql/session/shortcut.go", "l.resumes = start != txn.NotStarted", "l.resumes = false"},
 		{"sql/session/shortcut.go", "if !ok || !isPlainAnswer(answer) {", "if !ok || len(answer)%4 == 0 || !isPlainAnswer(answer) {"},
