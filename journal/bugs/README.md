@@ -21,6 +21,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [On very slow disks, a call that has an exception handler and waits for a lock can be answered after 16 s](lock-timeout-with-a-handler-starts-the-time-anew.md) |
+| promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
