@@ -153,6 +153,11 @@ func (e *episode) wait(d time.Duration) {
 func (e *episode) keep() {
 	e.fault.Applied = e.rec.now()
 	e.wait(e.between(e.hold/3, e.hold))
+	if e.fault.AllClocksBad && e.err == nil {
+		// A small step or a slow drift may have left them all within their bound.
+		table, err := e.lab.output("clock", "all")
+		e.fault.AllClocksBad, e.err = showsWrongClock(table), err
+	}
 	e.fault.Lifted = e.rec.now()
 }
 

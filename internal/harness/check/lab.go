@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -47,6 +48,12 @@ type lab struct {
 // command runs `tidewater lab` with args. It is not interrupted with the check, so that it never
 // leaves a fault half made or half undone.
 func (l *lab) command(args ...string) error {
+	_, err := l.output(args...)
+	return err
+}
+
+// output is command, and returns what that has printed.
+func (l *lab) output(args ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), commandLimit)
 	defer cancel()
 	line := slices.Concat([]string{l.executable, "lab"}, args, []string{"--dir", l.dir})
@@ -56,10 +63,26 @@ func (l *lab) command(args ...string) error {
 	}
 	cmd := exec.CommandContext(ctx, line[0], line[1:]...)
 	cmd.WaitDelay = time.Second
-	if output, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("tidewater lab %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(output))
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		return nil, fmt.Errorf("tidewater lab %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(output))
 	}
-	return nil
+	return output, nil
+}
+
+// clockBound is how far the contract lets a clock be from true time.
+const clockBound = 40 * time.Millisecond
+
+// showsWrongClock reports whether a table of `tidewater lab clock` has a clock that is out of its bound.
+func showsWrongClock(table []byte) bool {
+	for line := range strings.Lines(string(table)) {
+		var name string
+		var offset float64
+		if _, err := fmt.Sscanf(line, "%s %f ms", &name, &offset); err == nil && math.Abs(offset) > float64(clockBound.Milliseconds()) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *lab) load() error {
