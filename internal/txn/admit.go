@@ -69,7 +69,7 @@ func (s *session) admit() error {
 	if s.opts.Resumes {
 		return s.obey(s.takeBatched())
 	}
-	request := admission.Request{Class: s.class(), Digest: s.opts.Digest, Interactive: !s.oneMessage, Retry: s.place.tries > 0}
+	request := admission.Request{Class: s.class(), Digest: s.opts.Digest, Interactive: !s.oneMessage, Retry: s.place.tries > 0 || s.opts.Waited}
 	return s.obey(s.askGate(request, s.g.env.Now()))
 }
 

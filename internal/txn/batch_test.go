@@ -126,6 +126,16 @@ func TestCallBeyondTheBoundOnRequestsIsRefused(t *testing.T) {
 	}
 }
 
+func TestTransactionThatHasWaitedIsAdmittedWhateverTheLoad(t *testing.T) {
+	g := newCaller(t).g
+	g.inFlight.Store(maxInFlight)
+	s := g.newSession()
+	s.opts.Waited = true
+	if err := s.admit(); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestBatchHoldsBackARefusal(t *testing.T) {
 	c := newCaller(t)
 	s, b := c.g.newSession(), c.batch.(*batch)

@@ -65,6 +65,34 @@ func (m meddler) Run(ctx context.Context, opts txn.Options, program []byte, atte
 	})
 }
 
+// overloading is a database that is overloaded while a statement waits outside its transaction, and until it has been run again.
+type overloading struct {
+	*txntest.Database
+	txn.Session
+	waited *bool
+}
+
+func (o overloading) NewSession() txn.Session {
+	o.Session, o.waited = o.Database.NewSession(), new(bool)
+	return o
+}
+
+func (o overloading) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	o.Overload(*o.waited && opts.Fingerprint != 0)
+	defer o.Overload(false)
+	answer, err := o.Session.Run(ctx, opts, program, attempt)
+	if _, waits := err.(*txn.RetryAfter); waits {
+		*o.waited = true
+	}
+	return answer, err
+}
+
+func TestStatementThatHasWaitedForALockIsNotRefused(t *testing.T) {
+	s, out := start(t, overloading{Database: txntest.New(txntest.Options{})})
+	s.Query([]byte("SELECT WHERE pg_advisory_lock(1) IS NOT NULL"))
+	out.expect(t, "SELECT 1, I")
+}
+
 func TestRerunHeedsTheFence(t *testing.T) {
 	db := meddler{Database: txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()}), between: new(func())}
 	holder, out := start(t, db)

@@ -173,10 +173,12 @@ func (s *Session) run() {
 	s.drawSpares()
 	s.chooseCounting(encoded != nil)
 	var since clock.Timestamp
+	waited := false
 	for shortages, templateBytes := 0, s.callableBytes(); ; templateBytes = 0 {
 		opts := s.options(false)
 		opts.TemplateBytes, opts.Resumes, s.loan.resumes = templateBytes, s.loan.resumes, false
 		opts.Digest, opts.Since, opts.Repeats = s.program.digest(encoded), since, s.trail.stage == beforeCall
+		opts.Waited = waited
 		s.monitored.Await(monitor.CommitWait)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.monitored.Await(monitor.NoWait)
@@ -189,7 +191,7 @@ func (s *Session) run() {
 			var floor clock.Timestamp
 			if floor, err = retry.Wait(); err == nil {
 				// It keeps its program, since writers that have waited for a table together may all want one row.
-				since, s.attempts = max(since, floor), 0
+				since, s.attempts, waited = max(since, floor), 0, true
 				s.continues = false // Each lock is progress, and a statement may take thousands.
 				continue
 			}

@@ -231,7 +231,7 @@ func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, att
 }
 
 func (s *session) run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
-	if s.db.refusing.Load() {
+	if s.db.refusing.Load() && !opts.Waited {
 		s.last = txn.Summary{}
 		return nil, txn.ErrRefused
 	}
