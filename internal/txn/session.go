@@ -31,8 +31,10 @@ type session struct {
 	attempt
 	admitted
 	prefetcher prefetcher
-	pacer      readPacer
-	opts       Options
+	// borrowed is nil until the transaction has had a row from another site.
+	borrowed *borrowed
+	pacer    readPacer
+	opts     Options
 	// oneMessage says which of runner and open has the transaction.
 	oneMessage bool
 	runner     runner
@@ -138,7 +140,7 @@ func (s *session) finish(summary Summary, staysInLine bool) {
 	if s.releaseLocks(); !staysInLine {
 		s.place = place{}
 	}
-	s.last = summary
+	s.last, s.borrowed = summary, nil
 	s.discharge(summary.Attempts)
 	s.pin.Store(0)
 	s.attempt.reset(s)

@@ -39,6 +39,8 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 			if size += len(found.Value); cached {
 				s.g.cache.put(found, s.at)
 			}
+		} else if s.borrowed.get(&rows[i], s.at) {
+			size += len(rows[i].Value)
 		} else {
 			call.Rows, call.places = append(call.Rows, rows[i]), append(call.places, i)
 		}
@@ -56,9 +58,14 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 			s.g.cache.put(rows[i], s.at)
 		}
 	}
+	first := call.Rows[0].Key
+	few := len(call.Rows) <= smallAttempt
 	clear(call.Rows)
 	if cap(call.Rows) > smallAttempt {
 		call.Rows, call.places = nil, nil
+	}
+	if few && s.borrows() {
+		return s.borrowNeighbours(first)
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/knownbug"
 )
 
 // Faults that strike while a node is away, or while its rows are being copied.
@@ -94,5 +93,7 @@ func TestSiteThatLacksRowsAnswersManyReadsInTime(t *testing.T) {
 		}
 		s.startAll()
 	}, twoNodes, secondCopiesAtHome, func(s *shape) { s.cards = 250 })
-	knownbug.Always(t, "borrowed-rows-cost-a-round-trip-each", late)
+	if late != nil {
+		t.Error(late)
+	}
 }
