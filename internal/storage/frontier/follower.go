@@ -169,7 +169,7 @@ func (f *Follower) Flush() time.Duration {
 		f.publish()
 	}
 	f.punctuality.note(f.board.Clock.Now().Sub(f.store.Frontier()), f.following.Number, now)
-	for more := true; more && !f.store.Backlogged() && now >= f.replay.paidAt; {
+	for more := true; more && f.mayAdvance(view, now); {
 		more = f.advance()
 	}
 	if f.tending.Due(now, tendEvery) && f.latest.Number > 0 {
@@ -195,6 +195,10 @@ func (f *Follower) Flush() time.Duration {
 		wait = min(wait, f.replay.paidAt-now)
 	}
 	return min(wait, f.copier.Flush())
+}
+
+func (f *Follower) mayAdvance(view *cluster.View, now time.Duration) bool {
+	return !f.store.Backlogged() && now >= f.replay.paidAt && (view.HasServed || !f.store.HasManyLinks())
 }
 
 // advance applies, in timestamp order, the commits that every log has now passed. It stops after one that links a stage, and reports that.

@@ -26,6 +26,8 @@ const (
 	movedAtOnce = 4 << 20
 	// A store that has maxLinks to move takes no more commits, since each of them makes reads slower.
 	maxLinks = 256
+	// A replay waits at maxReplayedLinks, which is a little more than gateways let a store that serves have.
+	maxReplayedLinks = 32
 )
 
 // link is a large commit that may still have pieces.
@@ -205,6 +207,21 @@ func (s *Store) tendStages(now time.Duration) {
 		}
 	}
 	s.moveLinks()
+}
+
+// HasManyLinks reports whether a replay should wait for links to be moved. It gets through them much faster than they are
+// moved, and the node would begin to serve with reads that take seconds.
+func (s *Store) HasManyLinks() bool {
+	if !s.Steady() || s.condition != sound {
+		return false
+	}
+	links := s.written.links()
+	for i := len(s.layers) - 1; s.layers[i].base == nil; i-- {
+		if s.layers[i-1].link != nil {
+			links++
+		}
+	}
+	return links >= maxReplayedLinks
 }
 
 // moveLinks has the next step taken, and then the one after it. Layers are written in between.

@@ -161,6 +161,9 @@ type overlayIterator struct {
 	// write is the present entry, or nil if that is the row.
 	write *keys.Write
 	value []byte
+	// ended says that the walk is over, with err. Each overlay would otherwise ask all those under it, at the end of every bucket.
+	ended bool
+	err   error
 }
 
 func (it *overlayIterator) First() bool {
@@ -189,13 +192,16 @@ func (it *overlayIterator) Next() bool {
 // choose picks the side whose key comes first. If both have it, the older is passed. An error on either side ends the walk,
 // since the other side's entries might be outdated.
 func (it *overlayIterator) choose() bool {
-	it.write = nil
+	it.write, it.err = nil, nil
 	writes := it.staged.writes
-	if (!it.hasRow || len(writes) == 0) && it.Error() != nil {
-		return false
+	if !it.hasRow {
+		it.err = it.rows.Error()
 	}
-	if len(writes) == 0 {
-		return it.hasRow
+	if len(writes) == 0 && it.err == nil {
+		it.err = it.staged.error()
+	}
+	if it.ended = it.err != nil || len(writes) == 0 && !it.hasRow; it.ended || len(writes) == 0 {
+		return !it.ended
 	}
 	w := &writes[0]
 	if it.reverse {
@@ -236,5 +242,11 @@ func (it *overlayIterator) SetBounds(start, end []byte) {
 	it.staged.start, it.staged.end = start, end
 }
 
-func (it *overlayIterator) Error() error { return cmp.Or(it.rows.Error(), it.staged.error()) }
+func (it *overlayIterator) Error() error {
+	if it.ended {
+		return it.err
+	}
+	return cmp.Or(it.rows.Error(), it.staged.error())
+}
+
 func (it *overlayIterator) Close() error { return errors.Join(it.rows.Close(), it.staged.close()) }
