@@ -17,9 +17,9 @@ const (
 	usualDrift = time.Millisecond / 2
 
 	// A replay gets through up to maxReplaySpeed seconds of the logs in a second. At the least share that is still four.
-	maxReplaySpeed = 32
+	maxReplaySpeed = 256
 	// A log that has few writes goes faster, at up to maxReplayRate of them a second.
-	maxReplayRate = 400_000
+	maxReplayRate = 3_200_000
 	// It may make up for replayCredit in which it had nothing to apply.
 	replayCredit = 100 * time.Millisecond
 )
@@ -63,7 +63,9 @@ func (r *replayPace) tend(view *cluster.View, frontier clock.Timestamp, now time
 		*r = replayPace{}
 		return
 	}
-	r.replaying, r.share = true, r.throttle.Share(view, now)
+	// The square spans more: from what full cores can spare, to more than a store can apply.
+	share := r.throttle.Share(view, now)
+	r.replaying, r.share = true, share*share
 }
 
 // charge takes the time that a step of the frontier has covered, and its writes.

@@ -42,7 +42,7 @@ func TestReplayGivesWayAndStillGains(t *testing.T) {
 		// writes are those of 100 ms of the log, and the speeds in its seconds a second.
 		writes, least, most int
 	}{
-		"on time":              {true, false, 30_000, 25, 33},
+		"on time":              {true, false, 30_000, 200, 260},
 		"a neighbour is late":  {true, true, 30_000, 3, 5},
 		"the log is near idle": {true, true, 10, 450, 550},
 		"near idle, on time":   {true, false, 10, 1000, 3000},
