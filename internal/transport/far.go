@@ -15,7 +15,7 @@ import (
 )
 
 // policies say how each class shares a link between sites.
-var policies = [Probe]datagram.Policy{Urgent: datagram.Vital, Normal: datagram.Prompt, Bulk: datagram.Yielding}
+var policies = [Probe]datagram.Policy{Urgent: datagram.Vital, Normal: datagram.Prompt, Pages: datagram.Awaited, Bulk: datagram.Yielding}
 
 const nonceSize = 32
 

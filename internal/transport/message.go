@@ -18,6 +18,9 @@ type Class uint8
 const (
 	Urgent Class = iota
 	Normal
+	// Pages are large answers that a client waits for. They give way to commits, but never queue behind a copy.
+	Pages
+	// Bulk is what no client waits for.
 	Bulk
 	// Probe messages test the direct link, and so are never relayed.
 	Probe

@@ -13,11 +13,15 @@ import (
 // their site how long their commits queue, and above crowdedAt all that can wait gives way.
 const crowdedAt = 25 * time.Millisecond
 
+// A fair router starves no machine that sends under leastStarved bytes a second, unless every copy meets a queue of its own too.
+// What delays so light a stream is a stall of its machine.
+const leastStarved = 32 << 10
+
 // canWait reports whether no commit depends on what is sent to a peer in that class. A node that is
 // catching up can wait too, while its site has a voter that is not.
 func canWait(view *cluster.View, peer cluster.NodeID, class Class) bool {
 	if class != Normal {
-		return class == Bulk
+		return class == Pages || class == Bulk
 	}
 	to := view.Peer(peer)
 	if to.Status.Ready || len(view.Epoch.Logs) == 0 {
@@ -48,7 +52,9 @@ func pressureBySite(view *cluster.View) map[cluster.Site]datagram.Pressure {
 				continue
 			}
 			sum := &sums[site]
-			sum.Queueing, sum.Slowed = sum.Queueing || link.Queue > crowdedAt, sum.Slowed || link.Narrow
+			if link.CommitRate >= leastStarved {
+				sum.Queueing, sum.Slowed = sum.Queueing || link.Queue > crowdedAt, sum.Slowed || link.Narrow
+			}
 			sum.Rate += link.CommitRate
 			if link.Full {
 				lead[site]++
@@ -60,6 +66,7 @@ func pressureBySite(view *cluster.View) map[cluster.Site]datagram.Pressure {
 	}
 	bySite := map[cluster.Site]datagram.Pressure{}
 	for i, site := range sites {
+		sums[i].Queueing = sums[i].Queueing || sums[i].Full // Commits may have been cut to less than leastStarved.
 		bySite[site] = sums[i]
 	}
 	return bySite

@@ -16,7 +16,7 @@ const (
 	// ownFiles are kept for the store, the logs, and the connections between nodes.
 	ownFiles = 1024
 	// They allow for includedPeers, each of which takes filesPerPeer.
-	includedPeers, filesPerPeer = 20, 6
+	includedPeers, filesPerPeer = 15, 8
 	// maxOperators bounds the HTTP requests that may last: backups, restores and profiles.
 	maxOperators = 64
 )

@@ -13,7 +13,7 @@ import (
 // large, and must never delay a commit.
 func init() {
 	transport.Register[question](90, transport.Urgent)
-	transport.Register[answer](91, transport.Bulk)
+	transport.Register[answer](91, transport.Pages)
 }
 
 type topic uint8

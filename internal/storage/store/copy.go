@@ -48,7 +48,9 @@ type bucketCopy struct {
 	tried         []cluster.NodeID
 	// due is when to ask, or to ask another.
 	asked, due time.Duration
-	// writing counts the chunks that are being written. The next is fetched beside one, but not beside two.
+	// received counts the bytes since it asked.
+	received int
+	// writing counts the chunks that are being written. More are asked for beside one, but not beside two.
 	writing int
 	// ended says that the last chunk has come.
 	ended bool
@@ -134,7 +136,7 @@ func (c *Copier) ask(b *bucketCopy, now time.Duration) {
 	// A chunk that is asked for again keeps its id, since the first answer may only be late.
 	b.request.id, b.tried = cmp.Or(b.request.id, c.env.Rand().Uint64()|1), append(b.tried, peer.Node)
 	b.asked, b.due, b.awaited = now, now+copyTimeout, true
-	b.request.size = max(min(b.request.size, c.budget.inFlight(peer.RTT)/len(c.active)), minChunkBytes)
+	b.request.size, b.received = c.budget.requestSize(peer.RTT, len(c.active)), 0
 	request := b.request
 	c.env.Send(peer.Node, actor.Frontier, &request)
 }
@@ -165,13 +167,10 @@ func (c *Copier) Handle(message any) bool {
 		}
 		return true
 	}
-	now := c.env.Now()
-	c.budget.charge((&Page{Rows: m.rows}).Size(), now)
-	if b.request.id = 0; now < b.asked+slowChunk {
-		b.request.size *= 2
-	} else {
-		b.request.size /= 2
-	}
+	now, size := c.env.Now(), (&Page{Rows: m.rows}).Size()
+	b.request.id, b.received = 0, b.received+size
+	c.budget.charge(size, now)
+	c.budget.noteAnswer(b.request.size, b.received, now-b.asked)
 	if m.at < horizon(c.store.Frontier()) {
 		// One of its rows may have been deleted since, and the tombstone that would outdo it is gone.
 		b.request.atLeast = c.store.Frontier()
@@ -187,6 +186,9 @@ func (c *Copier) Handle(message any) bool {
 	b.tried, b.newest, b.due, b.ended = nil, max(b.newest, m.at), now, !m.more && b.request.to == nil
 	if m.more {
 		b.request.from = successor(m.rows[len(m.rows)-1].Key)
+		if m.next != 0 {
+			b.request.id, b.due, b.awaited = m.next, now+copyTimeout, true
+		}
 	} else if !b.ended {
 		b.request.from = b.request.to
 	}
@@ -296,16 +298,28 @@ func (s *Store) sendChunk(c askedChunk) {
 		return
 	}
 	b.refs.Add(1)
+	size, rest := min(max(c.size, minChunkBytes), maxChunkBytes), *c.copyRequest
+	if rest.id, rest.size = 0, min(c.size, maxInFlight)-size; rest.size >= minChunkBytes {
+		rest.id = s.env.Rand().Uint64() | 1
+	}
+	goesOn := false
 	s.background(actor.Reads, func() error {
-		reply, err := readChunk(b, c.bucket, c.rows(), min(max(c.size, minChunkBytes), maxChunkBytes))
+		reply, err := readChunk(b, c.bucket, c.rows(), size)
 		if s.fail(err); err != nil && len(reply.rows) == 0 {
 			reply.refusal = NotHere
 		}
 		s.quarantine.trim(reply, c.rows())
+		if goesOn = rest.id != 0 && err == nil && reply.refusal == Answered && reply.more; goesOn {
+			reply.next, rest.from, rest.atLeast = rest.id, successor(reply.rows[len(reply.rows)-1].Key), reply.at
+		}
 		reply.id = c.id
 		s.env.Send(c.by, actor.Frontier, reply)
 		return nil
-	}, b.release)
+	}, func() {
+		if b.release(); goesOn {
+			s.serveCopy(c.by, &rest)
+		}
+	})
 }
 
 // readChunk returns the rows before any damage that it meets. Those may be bad in every other store.

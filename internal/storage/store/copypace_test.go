@@ -2,13 +2,12 @@ package store
 
 import (
 	"encoding/binary"
-	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/recent"
 )
 
@@ -19,7 +18,8 @@ func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
 		buckets int
 		rtt     time.Duration
 		least   int
-	}{"one bucket": {1, 0, target}, "many": {40, 0, target}, "one from another site": {1, 70 * time.Millisecond, 20}} {
+	}{"one bucket": {1, 0, target}, "many": {40, 0, target}, "one from another site": {1, 70 * time.Millisecond, target},
+		"one from the farthest": {1, 150 * time.Millisecond, target}, "many from there": {40, 150 * time.Millisecond, target}} {
 		r := newRig(t)
 		var wanted keys.Set
 		for bucket := range c.buckets {
@@ -31,7 +31,7 @@ func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
 		peers[1].RTT = c.rtt
 		board := cluster.NewBoard(peers[0].Process, nil)
 		board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: peers})
-		copier, value := NewCopier(r.env, board, r.Store), make([]byte, maxChunkBytes)
+		copier, value := NewCopier(r.env, board, r.Store), make([]byte, maxInFlight)
 		arrivals := map[*copyRequest]time.Duration{}
 		megabytesIn := func(length time.Duration) (bytes int) {
 			for end := r.env.Time + length; r.env.Time < end; r.env.Time += time.Millisecond {
@@ -60,16 +60,60 @@ func TestCopiesShareABudgetThatGivesWay(t *testing.T) {
 			}
 		}
 		expect("on time", 4*time.Second, c.least, 76)
-		if c.least < target {
-			var missed error
-			if got := megabytesIn(time.Second); got < target {
-				missed = fmt.Errorf("%s: %d MB a second, want %d", name, got, target)
-			}
-			knownbug.Always(t, "copies-between-sites-are-slow", missed)
-		}
 		peers[1].Status.Store.Late = true
 		expect("late", time.Second, 7, 10)
 		peers[1].Status.Store.Late = false
 		expect("on time again", 4*time.Second, c.least, 76)
+	}
+}
+
+// The first train is late, so the same is asked for again. A row has gone meanwhile, and the second train's chunks end at other keys.
+func TestTrainsOfChunksThatCrossLeaveNoGap(t *testing.T) {
+	source, r := newRig(t), newRig(t)
+	var wanted keys.Set
+	wanted.Add(0)
+	var writes []keys.Write
+	for n := uint32(0); len(writes) < 24; n++ {
+		if key := keys.Append(nil, testTable, binary.BigEndian.AppendUint32(nil, n)); key.Bucket() == 0 {
+			writes = append(writes, keys.Write{Op: keys.Insert, Key: key, Value: make([]byte, maxChunkBytes/4)})
+		}
+	}
+	source.commit(time.Second, &cluster.View{}, writes...)
+	r.Hold(keys.Set{})
+	r.commit(time.Second, &cluster.View{})
+	r.Hold(wanted)
+	peers := []cluster.Peer{eastern("self", keys.Set{}, keys.Set{}), eastern("source", keys.All, keys.Set{})}
+	peers[1].RTT = time.Second
+	board := cluster.NewBoard(peers[0].Process, nil)
+	board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: peers})
+	copier := NewCopier(r.env, board, r.Store)
+	copier.budget.size = maxInFlight
+	answer := func(request copyRequest) []any {
+		request.atLeast = source.Frontier()
+		source.serveCopy("self", &request)
+		source.env.Settle()
+		return slices.Clone(source.env.Take())
+	}
+
+	copier.Flush()
+	request := *r.env.Take()[0].(*copyRequest)
+	first, deletion := answer(request), keys.Write{Op: keys.Delete, Key: writes[0].Key}
+	source.commit(time.Second, &cluster.View{}, deletion)
+	r.commit(time.Second, &cluster.View{}, deletion)
+	second := answer(request)
+	if len(first) < 6 {
+		t.Fatalf("one request has brought %d chunks", len(first))
+	}
+	for _, chunk := range slices.Concat(first[:1], second, first[1:]) {
+		copier.Handle(chunk)
+	}
+	for range 3 {
+		r.commit(time.Second, &cluster.View{})
+		r.flush()
+	}
+	for _, w := range writes[1:] {
+		if r.expect(w.Key, r.Frontier(), Answered).Value == nil {
+			t.Errorf("row %x is missing", w.Key)
+		}
 	}
 }

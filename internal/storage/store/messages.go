@@ -14,8 +14,8 @@ import (
 func init() {
 	transport.Register[getRequest](10, transport.Normal)
 	transport.Register[getReply](11, transport.Normal)
-	transport.Register[scanRequest](12, transport.Bulk)
-	transport.Register[scanReply](13, transport.Bulk)
+	transport.Register[scanRequest](12, transport.Pages)
+	transport.Register[scanReply](13, transport.Pages)
 	transport.Register[copyRequest](14, transport.Bulk)
 	transport.Register[copyReply](15, transport.Bulk)
 	transport.Register[pageNotice](16, transport.Normal)
@@ -85,7 +85,7 @@ type copyRequest struct {
 	bucket  keys.Bucket
 	from    []byte
 	atLeast clock.Timestamp
-	// size is about how many bytes of them.
+	// size is about how many bytes of them. More than maxChunkBytes come as a train of chunks.
 	size int
 	// to, if not nil, stands for the bucket's end.
 	to []byte
@@ -104,6 +104,9 @@ type copyReply struct {
 	at      clock.Timestamp
 	rows    []recent.Row
 	more    bool
+	// next, if not 0, is the id under which the rows after these follow unasked. The sender draws it, since two
+	// stores that are asked the same end their chunks at different keys.
+	next uint64
 }
 
 // optional codes a value that may be nil, and reports whether it is there.
@@ -186,5 +189,6 @@ func (m *copyReply) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.at)
 	wire.Slice(c, &m.rows)
 	wire.Bool(c, &m.more)
+	wire.Int(c, &m.next)
 	c.Require(len(m.rows) > 0 || !m.more)
 }

@@ -11,6 +11,9 @@ type Policy struct {
 	opening float64
 	// least is the rate below which it is never cut, if that is more than leastRate.
 	least float64
+	// assured is the rate below which only its own queue or loss cuts it, and not the news of other streams.
+	// A machine that is short of processor time makes such news too.
+	assured float64
 	// maxGrowth is the most by which the rate rises in a round, as a share. For narrowFor after the link was
 	// full, the most is narrowGrowth.
 	maxGrowth, narrowGrowth float64
@@ -33,6 +36,11 @@ var (
 	Vital = Policy{
 		opening: 16 << 20, least: 64 << 10, maxGrowth: 1, narrowGrowth: 1.0 / 8, narrowFor: 5 * time.Second,
 		maxQueue: 75 * time.Millisecond, silence: 60 * time.Millisecond,
+	}
+	// Awaited is for pages. In one queue it gives way after copies, and before commits.
+	Awaited = Policy{
+		yields: true, opening: 1 << 20, assured: 256 << 10, maxGrowth: 1.0 / 4, narrowGrowth: 1.0 / 8, narrowFor: 5 * time.Second,
+		maxQueue: 2 * shortQueue, silence: 500 * time.Millisecond,
 	}
 	// Yielding is for copies, and takes what the others leave. Whenever it overshoots, commits wait, so it creeps.
 	Yielding = Policy{

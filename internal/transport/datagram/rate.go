@@ -106,6 +106,8 @@ func (c *controller) observe(p progress, now time.Duration) {
 		c.full = 0
 	}
 	switch {
+	case c.pressure.Queueing && c.assured > 0 && c.full == 0 && !c.overflowed(r, now):
+		c.rate = max(c.rate/2, min(2*c.rate, c.assured))
 	case c.pressure.Queueing:
 		c.cut(r, leastRate)
 		c.noteFull(r, now)
@@ -124,7 +126,7 @@ func (c *controller) observe(p progress, now time.Duration) {
 	}
 	// Any other stream that gives way does so only for the moment, since commits may soon depend on it.
 	if c.yields {
-		c.rate = c.limit(c.rate, r, now)
+		c.rate = max(c.limit(c.rate, r, now), min(c.rate, c.assured))
 	}
 }
 
@@ -204,14 +206,18 @@ func (c *controller) heed(pressure Pressure, now time.Duration) {
 	if now > c.began+roundMemory {
 		c.delivered = 0
 	}
-	c.rate, c.growth = min(c.rate, max(c.delivered, 2*leastRate, c.least)), leastGrowth
+	c.rate, c.growth = min(c.rate, max(c.delivered, 2*leastRate, c.least, c.assured)), leastGrowth
 	c.noteFull(round{}, now)
 }
 
 // reopen is for a stream that has nothing on its way. Only rounds raise its rate, so one that was cut and then gone
 // around would meet the whole load, when the link has long healed, at the rate at which it was left.
 func (c *controller) reopen(now time.Duration) {
-	if now > c.began+c.narrowFor && !c.scarce(now) && !c.yields {
+	switch {
+	case now <= c.began+c.narrowFor || c.scarce(now):
+	case c.yields:
+		c.rate = max(c.rate, c.assured)
+	default:
 		c.rate = max(c.rate, c.opening)
 	}
 }
@@ -271,7 +277,8 @@ func (c *controller) speedUp(r round, now time.Duration) {
 		return
 	}
 	c.rate, c.drained = max(c.rate, c.drained), 0
-	// A rate that is not used says nothing about the link, so it stays near to what is.
-	c.rate = min(c.rate+max(c.rate*c.growth, leastRate), max(c.opening, r.delivered*(1+3*c.maxGrowth)))
+	// A rate that is not used says nothing about the link, so it stays near to what is. A stream that yields sends in fits,
+	// and goes by the best of its last rounds.
+	c.rate = min(c.rate+max(c.rate*c.growth, leastRate), max(c.opening, max(r.delivered, c.peak)*(1+3*c.maxGrowth)))
 	c.growth = min(2*c.growth, maxGrowth)
 }
