@@ -26,6 +26,7 @@ Start with the first three.
 | [backlog](backlog.md) | Where does a fail-over's time go under load, and in what order is its backlog worked off? |
 | [late-stores](late-stores.md) | What does a gateway do about a store that is dead, or only slow? |
 | [returning-nodes](returning-nodes.md) | What does it cost a node to have been away, and how fast may it catch up? |
+| [refilling](refilling.md) | Why was an emptied site slow, and how fast can rows cross between sites? |
 | [doubt](doubt.md) | When must two good sites wait, and what may an operator do about it? |
 | [seal](seal.md) | What one rule says where an epoch is cut, whatever has happened to the disks? |
 | [timestamps](timestamps.md) | How are commits stamped, when clocks may be wrong? |

@@ -25,7 +25,7 @@ six times as much as is lacking, and then move it back. So after 30 s only the l
 
 ## Pace
 
-Each node compares its frontier's worst lag in a quarter of a second with the best such period of late. If any node of the site is 30 ms over, copies and replays halve their speed, down to an eighth. Otherwise they gain a sixteenth.
+Each node compares its frontier's worst lag in a quarter of a second with the best such period of late. If any node of the site is 30 ms over, copies and replays halve their speed, down to an eighth. Otherwise they gain a sixteenth. A replay has since come to go by [the square of that share](refilling.md#the-pace-of-a-replay).
 
 All runs are single ones, in a lab on four cores of a busy machine. The large bucket had a million rows, which compress about fifteen times.
 

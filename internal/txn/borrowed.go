@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -17,6 +18,7 @@ const (
 	neighbourRows = 1024
 	// What has been borrowed is dropped when there is no room for more in maxBorrowedBytes. A row counts as borrowedOverhead more.
 	maxBorrowedBytes, borrowedOverhead = 1 << 20, 128
+	maxBorrowedPages                   = 16
 	// Pages give way to commits, and keys do not. So a guess is given up after neighbourWait.
 	neighbourWait = time.Second
 )
@@ -24,10 +26,12 @@ const (
 // borrowed has rows that the site lacks, and that lie beside those which an attempt has been reading one after another.
 // A wrong guess costs one round trip, and makes the next half as frequent. What is not used is not checked.
 type borrowed struct {
-	at     clock.Timestamp
-	rows   map[string]recent.Row
-	bytes  int
-	tables map[keys.Table]*borrowing
+	at   clock.Timestamp
+	rows map[string]recent.Row
+	// covered are the scans whose rows and deletions are all among those.
+	covered []store.Scan
+	bytes   int
+	tables  map[keys.Table]*borrowing
 }
 
 // borrowing is how an attempt's reads of one table have fared since its neighbours were last fetched.
@@ -45,6 +49,10 @@ func (b *borrowed) get(row *recent.Row, at clock.Timestamp) bool {
 		return false
 	}
 	found, ok := b.rows[string(row.Key)]
+	covers := func(q store.Scan) bool { return q.Buckets.Has(row.Key.Bucket()) && q.Span.Contains(row.Key) }
+	if !ok && slices.ContainsFunc(b.covered, covers) {
+		found, ok = store.Unknown(row.Key, at), true
+	}
 	if ok {
 		row.Version, row.Value = found.Version, found.Value
 		b.tables[row.Key.Table()].hits++
@@ -67,23 +75,31 @@ func (b *borrowed) noteTrip(key keys.Key) *store.Scan {
 		return nil
 	}
 	t.trips, t.hits, t.patience = 0, 0, 2*t.patience
-	q := &store.Scan{Span: keys.Span{Table: key.Table()}, Reverse: falling, Limit: neighbourRows}
+	q := &store.Scan{Span: keys.Span{Table: key.Table()}, Reverse: falling, Limit: neighbourRows, Since: store.Ever}
 	_, q.Span = q.Split(t.last)
 	return q
 }
 
 // keep copies the nearest of a page's rows, which share their memory with the rest.
-func (b *borrowed) keep(page store.Page) {
-	if b.bytes+page.Size()+borrowedOverhead*len(page.Rows) > maxBorrowedBytes {
+func (b *borrowed) keep(q store.Scan, page store.Page) {
+	if b.bytes+page.Size()+borrowedOverhead*len(page.Rows) > maxBorrowedBytes || len(b.covered) == maxBorrowedPages {
 		clear(b.rows)
-		b.bytes = 0
+		b.covered, b.bytes = nil, 0
 	}
-	for _, row := range page.Rows {
-		if b.bytes += len(row.Key) + len(row.Value) + borrowedOverhead; b.bytes > maxBorrowedBytes {
+	for i, row := range page.Rows {
+		if b.bytes += len(row.Key) + len(row.Value) + borrowedOverhead; b.bytes <= maxBorrowedBytes {
+			b.rows[string(row.Key)] = recent.Row{Version: row.Version, Value: bytes.Clone(row.Value)}
+		} else if i == 0 {
 			return
+		} else {
+			page.More, page.Edge = true, q.EdgeAfter(page.Rows[i-1].Key)
+			break
 		}
-		b.rows[string(row.Key)] = recent.Row{Version: row.Version, Value: bytes.Clone(row.Value)}
 	}
+	if page.More {
+		q.Span, _ = q.Split(bytes.Clone(page.Edge))
+	}
+	b.covered = append(b.covered, q)
 }
 
 // borrowNeighbours follows a round trip for a key, while the site lacks rows. It fails only if the statement is cancelled.
@@ -105,7 +121,7 @@ func (s *session) borrowNeighbours(key keys.Key) error {
 		return err
 	}
 	if call.Err == nil {
-		s.borrowed.keep(q.Merge(call.Pages))
+		s.borrowed.keep(*q, q.Merge(call.Pages))
 	}
 	return nil
 }

@@ -14,7 +14,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Changes of two commits can have the same LSN](changes-share-a-position.md) |
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
 | promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
-| promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
 | promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
@@ -450,6 +449,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |
 | promise | [The comparison of copies read through the cache](comparison-fills-the-cache.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
+| promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
 | promise | [The dump of a table whose columns are all generated did not load](copy-into-generated-columns-alone.md) |
 | promise | [The rows of a dropped table could stay on disk for good after a repair](copy-keeps-dropped-tables.md) |
 | promise | [Near the end of a range, one of many callers waited 14 to 17 s for `nextval`](crowd-waits-near-a-sequences-end.md) |
@@ -493,6 +493,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A lock's timeout reached a simulated client as an internal error](lock-timeout-loses-its-code.md) |
 | promise | [Under a short `lock_timeout`, `SKIP LOCKED` and `NOWAIT` got 57P03 from a node that was well](lock-timeout-refuses-skip-locked.md) |
 | promise | [55P03 came just under 10 s on a node whose clock runs fast](lock-wait-ends-early-on-a-fast-clock.md) |
+| promise | [A statement that had waited for an advisory lock was then refused as overload](lock-wait-ends-in-a-refusal.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
 | promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [Very slow retries had the writers of a whole table refused, and those of one row three times in four](long-lease-refuses-writers.md) |
@@ -529,6 +530,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Every commit that a long lease had had refused stayed in the adjudicator's memory until that ended](refused-commits-stay-in-memory.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
 | promise | [Replacing disks one by one lost a slot that the logs were waiting for](replaced-disks-lose-a-slot.md) |
+| promise | [An emptied site began to serve with scans that took seconds](replay-piles-up-links.md) |
 | promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
 | promise | [A node that was slow to measure its disk dropped the logs that it had kept for a slot](restart-loses-a-slot.md) |

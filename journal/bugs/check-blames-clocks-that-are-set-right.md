@@ -14,5 +14,6 @@ It looks like [the loss of order while timestamps are astray](clock-loses-its-or
 Nor has [the new steering](slow-link-leads-time-ahead.md) a part in it: a build from before that gives the same two falls for the same step.
 
 **Fix.** Each fall is recorded, with the span in which both entries read the clock. The judge excuses it only if all clocks were wrong at some time in that span.
+A step or a drift that leaves every clock within its bound excuses nothing.
 
 **Cost.** The order of the time is not checked while all clocks are wrong.

@@ -53,8 +53,7 @@ func (s *Store) find(at clock.Timestamp, buckets keys.Set) ([]*layer, Refusal) {
 	}
 }
 
-// Get returns a key's row as of a timestamp. A key of which nothing is known may have been deleted
-// as late as the horizon, so that is its version.
+// Get returns a key's row as of a timestamp.
 func (s *Store) Get(key keys.Key, at clock.Timestamp) (recent.Row, Refusal) {
 	if s.quarantine.has(key) {
 		return recent.Row{}, NotHere
@@ -83,7 +82,7 @@ func (s *Store) Get(key keys.Key, at clock.Timestamp) (recent.Row, Refusal) {
 		return recent.Row{}, NotHere
 	}
 	if value == nil {
-		return recent.Row{Key: key, Version: horizon(at)}, Answered
+		return Unknown(key, at), Answered
 	}
 	return parseRow(key, value), Answered
 }
@@ -106,6 +105,14 @@ type Scan struct {
 	ahead readAhead
 	// uncached is set by Visit, and is not sent.
 	uncached bool
+}
+
+// Ever is the Since that asks for all that Get would find: every row, and the deletions that are still known.
+const Ever clock.Timestamp = 1
+
+// Unknown returns the row of a key of which nothing is known. It may have been deleted as late as the horizon, so that is its version.
+func Unknown(key keys.Key, at clock.Timestamp) recent.Row {
+	return recent.Row{Key: key, Version: horizon(at)}
 }
 
 // Long reports whether the scan has gone far already, or is going to. Its pages give way to other reads.
@@ -215,7 +222,7 @@ func (q *Scan) compare(a, b []byte) int {
 
 // Scan returns a page of rows as of a timestamp.
 func (s *Store) Scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
-	if q.Since != 0 && q.Since < horizon(at) {
+	if q.Since > Ever && q.Since < horizon(at) {
 		return Page{}, TooOld
 	}
 	if len(q.Then) > 0 {
@@ -287,7 +294,7 @@ func (s *Store) scan(q *Scan, at clock.Timestamp) (Page, Refusal) {
 	}
 	page.Rows = q.Overlay(page.Rows, q.Sort(newer))
 	page.Rows = slices.DeleteFunc(page.Rows, func(row recent.Row) bool {
-		return row.Version <= q.Since || q.Since == 0 && row.Value == nil
+		return row.Version <= q.Since && q.Since != Ever || q.Since == 0 && row.Value == nil
 	})
 	return page, Answered
 }

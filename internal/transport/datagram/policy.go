@@ -39,8 +39,8 @@ var (
 	}
 	// Awaited is for pages. In one queue it gives way after copies, and before commits.
 	Awaited = Policy{
-		yields: true, opening: 1 << 20, assured: 256 << 10, maxGrowth: 1.0 / 4, narrowGrowth: 1.0 / 8, narrowFor: 5 * time.Second,
-		maxQueue: 2 * shortQueue, silence: 500 * time.Millisecond,
+		yields: true, opening: 1 << 20, assured: 256 << 10, maxGrowth: 1.0 / 8, narrowGrowth: 1.0 / 16, narrowFor: 20 * time.Second,
+		maxQueue: shortQueue, silence: 500 * time.Millisecond,
 	}
 	// Yielding is for copies, and takes what the others leave. Whenever it overshoots, commits wait, so it creeps.
 	Yielding = Policy{

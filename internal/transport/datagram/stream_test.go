@@ -395,3 +395,28 @@ func TestCopyIsNotHeldBackForLightCommits(t *testing.T) {
 	w.run(5 * time.Second)
 	atMost(t, "the share of the link that is left unused", 1-float64(f.read-read)/5/w.rate, 0.4)
 }
+
+func TestPagesGetOnWhileTheSiteReportsQueues(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	pages := w.add(Awaited, 64<<10, 10*ms)
+	w.run(time.Second)
+	pages.sender.control.heed(Pressure{Queueing: true, Slowed: true, Full: true}, w.now)
+	w.run(3 * time.Second)
+	read := pages.read
+	w.run(5 * time.Second)
+	rate := float64(pages.read-read) / 5
+	atMost(t, "the rate", rate, Awaited.assured)
+	atMost(t, "the share of the assured rate that is missing", 1-rate/Awaited.assured, 0.2)
+}
+
+func TestPagesGiveWayToCommits(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rate, w.buffer = 1.5*1.12*logRate, 200*ms
+	log := w.add(Prompt, logEntry, logEvery)
+	w.run(2 * time.Second)
+	w.add(Awaited, 64<<10, ms)
+	w.run(20 * time.Second)
+	atMost(t, "the log's p99", log.late(0.99), 60*ms)
+}
