@@ -46,3 +46,4 @@ Nothing can be guessed of keys that lie far apart. Only running the transaction 
 
 An emptied node [returned half as fast](runs/checks.md) as before replays were paced. The highest pace, 400,000 writes a second, would explain that. The least is what full cores can spare, and must stay.
 So the pace now goes by the square of the share, from the same least to eight times the old most. It passes the old most after a second.
+With 2.5 million writes in the logs, an emptied node answered after 3.1, 4.2 and 3.6 s before, and 2.2, 2.6 and 2.4 s now, run in turn. What that costs fares at peak is not measured.
