@@ -19,6 +19,8 @@ const (
 	slowSync   = 60 * time.Millisecond
 	slowProbes = 4
 	stuckAfter = time.Second
+	// The longest sync loses one part in syncMemory with each probe, and is forgotten below noticedSync.
+	syncMemory, noticedSync = 16, 10 * time.Millisecond
 )
 
 // diskProbe times a small write now and then. A node that has no log still has to know that its disk is
@@ -33,6 +35,8 @@ type diskProbe struct {
 	against int
 	// wasted is how long the last probes have taken, since one that was quick.
 	wasted time.Duration
+	// longest is Status.SlowSync.
+	longest time.Duration
 
 	// file and blocks, its size, belong to the lane.
 	file   vfs.File
@@ -86,11 +90,17 @@ func (p *diskProbe) tend(now time.Duration) {
 		return
 	}
 	p.since, p.began = now, now
-	var slow bool
+	var failed bool
+	var took time.Duration
 	p.env.Background(actor.DiskProbes, func() {
 		start := p.env.Now()
-		slow = p.write() != nil || p.env.Now() > start+slowSync
+		failed = p.write() != nil
+		took = p.env.Now() - start
 	}, func() {
+		if p.longest = max(p.longest-p.longest/syncMemory, min(took, stuckAfter)); p.longest < noticedSync {
+			p.longest = 0
+		}
+		slow := failed || took > slowSync
 		p.wasted += p.env.Now() - p.since
 		if !slow {
 			p.wasted = 0

@@ -28,7 +28,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Fenced: c.clocks.fenced != "", SlowDisk: c.probe.slow, Draining: c.board.Draining.Load(), Closing: c.board.Closing.Load(),
 		Stuck: c.board.Stuck.Load(), Blocked: c.board.Blocked.Load(), Shipping: c.board.Shipping.Load(),
 		Secured: clock.Timestamp(c.board.Secured.Load()), EverSecured: clock.Timestamp(c.board.EverSecured.Load()),
-		Starved: now < c.detector.starvedUntil, GuessesTime: c.clocks.guessesTime,
+		Starved: now < c.detector.starvedUntil, GuessesTime: c.clocks.guessesTime, SlowSync: c.probe.longest,
 		Load: *c.board.Load.Load(), Store: *c.board.Store.Load(), Accuses: c.detector.accuses(now), Pins: *c.board.Pins.Load(),
 		Contended: *c.board.Contended.Load(), Figures: *c.board.Figures.Load(), Space: *c.board.Space.Load(), DiskInDoubt: c.probe.inDoubt(now),
 		Formats: c.board.Formats,

@@ -15,12 +15,16 @@ import (
 // Pieces travel in the same streams and logs as all other commits, which wait behind as many of them as are queued anywhere. So a
 // gateway has only a window of pieces under way, for all its sessions together. The window grows while they commit as promptly as
 // the promptest did, and shrinks when they are late or a site falls behind. This only schedules.
+//
+// Slow syncs make pieces late too, and a smaller window would not mend that. So the time that the voters say their syncs take is allowed for.
 
 const (
 	// The window is in bytes. One request may always be under way.
 	firstWindow, maxWindow = 128 << 10, 12 << 20
 	// A piece is late if it has taken maxQueueing longer than the promptest.
 	maxQueueing = 50 * time.Millisecond
+	// A window of over heavyWindow may itself be what slows the syncs, and so gets no such allowance. Any commit may send that much whole.
+	heavyWindow = 1 << 20
 	// A site is behind if its last known frontier trails this node's by maxSiteLag. In health that news is a ping and a round trip old.
 	maxSiteLag = 600 * time.Millisecond
 	// A store is behind if it has over maxUnmoved large commits to move. Each slows its reads, and with many more it would stop taking commits.
@@ -51,6 +55,8 @@ type pieceWindow struct {
 	promptest, advanced time.Duration
 	round               pieceRound
 	epoch               cluster.EpochNumber
+	// syncing is how much of a piece's time slow syncs may account for.
+	syncing time.Duration
 }
 
 // pieceRound sums up the pieces that have committed since the window last changed. full says that others have had to wait for it.
@@ -106,6 +112,7 @@ func (g *Gateway) flushPieces(view *cluster.View, now time.Duration) {
 		w.size, w.cautious, w.promptest, w.epoch = firstWindow, false, waitTimeout, g.epoch.Number
 	}
 	behind := anyIsBehind(view, g.frontier())
+	w.syncing = syncDelay(view)
 	w.flying = slices.DeleteFunc(w.flying, func(call *pieceCall) bool {
 		if g.find(call.ID) != nil {
 			return false
@@ -151,6 +158,9 @@ func (w *pieceWindow) adapt(call *pieceCall, siteIsBehind bool, now time.Duratio
 		return
 	}
 	queueing := r.took/time.Duration(r.count) - w.promptest
+	if w.size <= heavyWindow {
+		queueing = max(queueing-w.syncing, 0)
+	}
 	switch late := siteIsBehind || queueing > maxQueueing; {
 	case late && w.size <= call.size:
 		w.promptest += queueing / 8 // It was alone, so it is mostly the commits that have become slower.
@@ -165,6 +175,18 @@ func (w *pieceWindow) adapt(call *pieceCall, siteIsBehind bool, now time.Duratio
 		w.size = min(2*w.size, maxWindow)
 	}
 	*r = pieceRound{began: now}
+}
+
+// syncDelay returns how long slow disks may hold up a commit, which waits for the sync that is under way and then for its own.
+func syncDelay(view *cluster.View) (delay time.Duration) {
+	for i := range view.Epoch.Logs {
+		for _, voter := range view.Epoch.Logs[i].Voters {
+			if peer := view.Peer(voter.Node); peer.Alive {
+				delay = max(delay, 2*peer.Status.SlowSync)
+			}
+		}
+	}
+	return delay
 }
 
 func anyIsBehind(view *cluster.View, frontier clock.Timestamp) bool {

@@ -1,17 +1,14 @@
 package txn
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"tidewater/internal/base/knownbug"
 )
 
 // roundTripsFor returns how many a window needs for some bytes, if nothing queues and each takes as long as took says.
-func roundTripsFor(bytes int, took func() time.Duration) (trips int) {
-	w, size := pieceWindow{size: firstWindow, promptest: waitTimeout}, UsualSizes.RequestBytes
+func roundTripsFor(bytes int, syncing time.Duration, took func() time.Duration) (trips int) {
+	w, size := pieceWindow{size: firstWindow, promptest: waitTimeout, syncing: syncing}, UsualSizes.RequestBytes
 	for now := time.Duration(0); bytes > 0; trips++ {
 		call := &pieceCall{submitCall: &submitCall{size: size, submitted: now}}
 		now, w.round.full = now+took(), true
@@ -29,12 +26,24 @@ func TestWindowOpensThoughSyncsAreUneven(t *testing.T) {
 	sync := func() time.Duration { return time.Duration(random.Int64N(int64(longestSync))) }
 	var even, uneven int
 	for range 100 {
-		even += roundTripsFor(bytes, func() time.Duration { return floor + longestSync })
-		uneven += roundTripsFor(bytes, func() time.Duration { return floor + sync() + sync() })
+		even += roundTripsFor(bytes, 2*longestSync, func() time.Duration { return floor + longestSync })
+		uneven += roundTripsFor(bytes, 2*longestSync, func() time.Duration { return floor + sync() + sync() })
 	}
-	var crawled error
 	if uneven > 2*even {
-		crawled = fmt.Errorf("%d round trips, and %d with even syncs of the same mean", uneven, even)
+		t.Errorf("%d round trips, and %d with even syncs of the same mean", uneven, even)
 	}
-	knownbug.Always(t, "uneven-syncs-close-the-window-of-pieces", crawled)
+}
+
+// The disks are as slow as the pieces make them.
+func TestWindowGivesWayToSyncsThatItSlows(t *testing.T) {
+	const floor, diskRate = 70 * time.Millisecond, 10 << 20
+	w := pieceWindow{size: firstWindow, promptest: waitTimeout}
+	for now := time.Duration(0); now < time.Minute; {
+		call := &pieceCall{submitCall: &submitCall{size: UsualSizes.RequestBytes, submitted: now}}
+		w.syncing = time.Duration(w.size) * time.Second / diskRate
+		now, w.round.full = now+floor+w.syncing, true
+		if w.adapt(call, false, now); w.size > 2*heavyWindow {
+			t.Fatalf("the window has %d bytes, and syncs take %v", w.size, w.syncing)
+		}
+	}
 }

@@ -43,6 +43,8 @@ type Status struct {
 	Fenced, SlowDisk, Draining, Closing bool
 	// DiskInDoubt says that its last write was late, and that it cannot yet tell whether the disk is slow.
 	DiskInDoubt bool
+	// SlowSync is about the longest that a small write to its disk has lately taken, or 0 if all were quick.
+	SlowSync time.Duration
 	// GuessesTime says that its idea of the cluster's time rests on clocks that may all be wrong, and has not been used.
 	GuessesTime bool
 	// Stuck says that one of its cores has stopped making progress. Blocked says that an adjudicator
@@ -402,6 +404,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Fixed(c, &s.Store.Flushed)
 	short := s.Space.Level != SpaceAmple
 	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime, &s.Store.Late)
+	wire.Int(c, &s.SlowSync)
 	s.Room.Fields(c)
 	if short {
 		s.Space.Fields(c)
