@@ -180,7 +180,7 @@ func (a *attempt) getUntracked(key keys.Key, mode ReadMode, use *Use) ([]byte, e
 		}
 		value = a.few[0].Value
 	}
-	if a.findsParent(mode, use) && value != nil && a.noteParent(key.Table()) {
+	if mode == Unchecked || a.findsParent(mode, use) && value != nil && a.noteParent(key.Table()) {
 		return value, nil
 	}
 	return value, a.readUntracked(key.Table(), mode)

@@ -207,7 +207,7 @@ func (s *session) addTouched(set *lock.Set) (leftOut bool) {
 			set.Add(lock.ForWrite(keys.Write{Key: bytes.Clone(r.Key), Value: bytes.Clone(r.written), Changed: r.wrote}))
 		case r.op != 0:
 			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(r.Key)})
-		case large && table >= keys.FirstUserTable:
+		case large && table >= keys.FirstUserTable && len(r.Key.Columns()) > 0: // A key with no columns is no row, but a build's status.
 			leftOut = true
 		case table != keys.SchemaTable:
 			set.Add(lock.Lock{Key: bytes.Clone(r.Key), Columns: r.checkedColumns(isolation)})

@@ -59,7 +59,7 @@ const (
 	// In a statement that is run by Open.Locking, they wait for their rows, and lock them.
 	ForUpdate
 	// Unchecked reads are never checked. A rerun may see the first attempt's value, or a later one.
-	// They are for the catalog, since Rely says which parts of it matter. Only Get takes this mode.
+	// They are for what is guarded by other means, as the catalog is by Rely. Only Get takes this mode.
 	Unchecked
 	// ForShare is ForUpdate, but its lock does not exclude others of its kind.
 	ForShare

@@ -6,6 +6,12 @@ func init() {
 		{name: "writer-lists-no-suspect", edits: []edit{
 			{"sql/exec/build.go", "len(f.oldEntry) <= MaxKeyBytes", "false"},
 		}},
+		{name: "suspect-comes-after-the-repairs", edits: []edit{
+			{"sql/exec/backfill.go", "b.endFilling(f)", ""},
+		}},
+		{name: "rerun-trusts-an-absent-entry", edits: []edit{
+			{"sql/exec/build.go", "return filled && ", "return filled && false && "},
+		}},
 		{name: "move-misses-a-later-write", edits: []edit{
 			{"storage/store/overwrites.go", "return written", "return written && false"},
 		}},

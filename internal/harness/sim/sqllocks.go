@@ -14,6 +14,8 @@ import (
 type lockSpy struct {
 	txn.Database
 	locked []lockedRow
+	// unseen are the keys that an Unchecked read does not find.
+	unseen map[string]bool
 }
 
 type lockedRow struct {
@@ -49,6 +51,10 @@ type spiedTx struct {
 }
 
 func (t spiedTx) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, asOf txn.Command) ([]byte, error) {
+	if mode == txn.Unchecked && t.spy.unseen[string(key)] {
+		delete(t.spy.unseen, string(key)) // If it is read again, the transaction has written it.
+		return nil, nil
+	}
 	value, err := t.Tx.GetColumns(key, mode, use, asOf)
 	t.spy.note(key, value, mode)
 	return value, err

@@ -32,6 +32,8 @@ type sqlJudge struct {
 	// kept has the drawn values of each commit that has any.
 	kept   map[*accepted][]drawnValue
 	grants []grant
+	// backfilled has, for an entry's columns, the indexes in which a build's batch was the last to write that entry.
+	backfilled map[string][]keys.Table
 }
 
 // trial is a transaction that is to be run on the model, as of a timestamp.
@@ -45,7 +47,7 @@ type trial struct {
 
 func (j *judge) checkSQL() {
 	s := &sqlJudge{judge: j, db: txntest.New(txntest.Options{}), sequences: map[string]bool{}, kept: map[*accepted][]drawnValue{}}
-	s.spy = &lockSpy{Database: s.db}
+	s.spy, s.backfilled = &lockSpy{Database: s.db}, map[string][]keys.Table{}
 	s.driver = newDriver(session.NewEngine(), s.spy)
 	defer s.driver.session.Close()
 	explained := map[*accepted]bool{}
@@ -131,10 +133,37 @@ func (s *sqlJudge) advance(to clock.Timestamp) {
 	for ; s.applied < len(s.order) && s.order[s.applied].Timestamp <= to; s.applied++ {
 		c := &s.order[s.applied]
 		s.db.Apply(slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool { return w.Key.Table().Counts() }))
+		s.noteBackfill(c)
 		if writesTable(c, keys.SeriesTable) || writesTable(c, keys.CatalogTable) {
 			s.moveSequences()
 		}
 	}
+}
+
+func (s *sqlJudge) noteBackfill(c *accepted) {
+	isBatch := !slices.ContainsFunc(c.Writes, isRow)
+	for _, w := range c.Writes {
+		if table, columns := w.Key.Table(), string(w.Key.Columns()); isBatch && w.Op == keys.Insert && table >= keys.FirstUserTable {
+			s.backfilled[columns] = append(s.backfilled[columns], table)
+		} else if indexes := s.backfilled[columns]; indexes != nil {
+			s.backfilled[columns] = slices.DeleteFunc(indexes, func(index keys.Table) bool { return index == table })
+		}
+	}
+}
+
+// unseenBy returns the entries that a commit may have missed: a batch has written each, and the commit lists it as a suspect
+// instead of deleting it. A suspect has its entry's columns. The model must still write all the same bytes.
+func (s *sqlJudge) unseenBy(c *accepted) map[string]bool {
+	unseen := map[string]bool{}
+	for i := 0; c != nil && i < len(c.Writes); i++ {
+		w := &c.Writes[i]
+		for _, index := range s.backfilled[string(w.Key.Columns())] {
+			if progress, _ := index.Sibling(); w.Op == keys.Update && w.Key.Table() == progress { // A build's Progress gets the id after its index's.
+				unseen[string(w.Key.In(index))] = true
+			}
+		}
+	}
+	return unseen
 }
 
 // moveSequences has the model draw values that no row of the cluster has.
@@ -161,6 +190,7 @@ var stumble = sql("SELECT 1/0")
 // try runs a transaction on the model and takes it back. It returns how that differed, and the name of the check.
 func (s *sqlJudge) try(t trial) (check, difference string) {
 	mark := s.db.Mark()
+	s.spy.unseen = s.unseenBy(t.commit)
 	for i, e := range t.op.sql.exchanges {
 		statements, got := e.statements, e.results
 		if t.guess && i == len(t.op.sql.exchanges)-1 {

@@ -134,11 +134,16 @@ func (f filler) fill() error {
 		return nil
 	}
 	shares := f.rest.Split(workers)
-	return f.crew.Run(workers, func(i int, transact Transact) error {
+	err := f.crew.Run(workers, func(i int, transact Transact) error {
 		worker := f
 		worker.transact, worker.rest = transact, shares[i]
 		return worker.work()
 	})
+	if err != nil || f.part.Contested {
+		return err
+	}
+	f.rest.Done = true
+	return f.fillBatch(f.wholeRows) // It has no rows, and tells the writers that the filling is over.
 }
 
 func (f *filler) work() error {

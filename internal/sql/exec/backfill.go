@@ -54,8 +54,16 @@ func (b *Backfill) All(f *Frame) {
 // Add puts some rows into a build in one transaction.
 func (b *Backfill) Add(f *Frame, rows []recent.Row) { b.fill(f, rows, 0) }
 
-// Run does a batch, and returns what is left and how many rows it has been through.
+// Run does a batch, and returns what is left and how many rows it has been through. The filling ends with the batch that
+// leaves nothing of an undivided pass. So shares must be followed by a batch from a Pass that is Done.
 func (b *Backfill) Run(f *Frame, batch Batch) (rest Pass, rows int) {
+	if rest, rows = b.advance(f, batch); !batch.Repairs && rest.Done && rest.end == 0 {
+		b.endFilling(f)
+	}
+	return rest, rows
+}
+
+func (b *Backfill) advance(f *Frame, batch Batch) (rest Pass, rows int) {
 	rest = batch.From
 	work := func() {
 		if !batch.Repairs {
@@ -156,7 +164,7 @@ func (b *Backfill) keys(f *Frame, row recent.Row, touched bool, list []keys.Key)
 
 // repair removes the entries of some suspects, if those are no longer their rows'. A suspect's value is its row's key.
 func (b *Backfill) repair(f *Frame, suspects []recent.Row) {
-	suspects = slices.DeleteFunc(suspects, func(s recent.Row) bool { return len(s.Key.Columns()) == 0 }) // the spoiler
+	suspects = slices.DeleteFunc(suspects, func(s recent.Row) bool { return len(s.Key.Columns()) == 0 }) // the status
 	var reads []keys.Key
 	for i := range suspects {
 		suspects[i].Key = suspects[i].Key.In(b.Index.Index.ID)

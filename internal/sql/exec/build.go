@@ -17,9 +17,10 @@ import (
 // writer may change a row between the backfill's read of it and its commit. There are two answers.
 //
 // A plain index repairs. The backfill may commit a stale entry. But a writer that finds its row's old
-// entry absent has read it with Guard, and lists it in Progress as a suspect. Once all rows have their
-// entries, the suspects that are stale are removed. Writers and the backfill conflict only if a row returns
-// to an earlier value, so an index on the hottest column is built at full speed.
+// entry absent lists it in Progress as a suspect. Once all rows have their entries, the build's status
+// says so, and the suspects that are stale are removed. A writer that lists one guards the status, so none comes
+// too late. It does not guard the entry, or a writer of many rows would lose to every batch. Writers and batches
+// conflict only if a row returns to an earlier value, so an index on the hottest column is built at full speed.
 //
 // A unique index or a primary key cannot have a stale entry even briefly, since it would refuse a
 // good row. These mark. Invariant: a row with a mark in Progress is fully reflected in what is built,
@@ -59,12 +60,13 @@ func (b *Build) claim(f *Frame, row keys.Key) bool {
 	return true
 }
 
-// spoiler returns the key of the error that has spoiled a build. No mark or suspect is so short.
-func spoiler(progress keys.Table) keys.Key { return keys.Append(nil, progress, nil) }
+// status returns the key that has the error which has spoiled a build, or is empty once a build that repairs
+// has been filled. No mark or suspect is so short.
+func status(progress keys.Table) keys.Key { return keys.Append(nil, progress, nil) }
 
 // RequireUnspoiled raises the error that a writer has met in a build, if any has.
 func RequireUnspoiled(r *Run, progress keys.Table, mode txn.ReadMode) {
-	if stored := r.Get(spoiler(progress), mode); stored != nil {
+	if stored := r.Get(status(progress), mode); len(stored) > 0 {
 		err := new(pgerr.Error)
 		fail.If(json.Unmarshal(stored, err))
 		fail.Raise(err)
@@ -74,7 +76,7 @@ func RequireUnspoiled(r *Run, progress keys.Table, mode txn.ReadMode) {
 // apply is a writer's part.
 func (b *Build) apply(f *Frame, w *Writer, hasOld, hasNew bool) {
 	if err := f.Tolerate(func() { b.keepUp(f, w, hasOld, hasNew) }); err != nil {
-		f.Put(spoiler(b.Progress), fail.Must(json.Marshal(pgerr.From(err))))
+		f.Put(status(b.Progress), fail.Must(json.Marshal(pgerr.From(err))))
 	}
 }
 
@@ -86,7 +88,7 @@ func (b *Build) keepUp(f *Frame, w *Writer, hasOld, hasNew bool) {
 		}
 	}
 	if b.repairs() {
-		if len(f.oldEntry) > 0 && f.Get(f.oldEntry, txn.Guard) != nil {
+		if len(f.oldEntry) > 0 && b.hasOldEntry(f) {
 			f.Write(keys.Delete, f.oldEntry, nil)
 		} else if len(f.oldEntry) > 0 && len(f.oldEntry) <= MaxKeyBytes {
 			f.Write(keys.Update, keys.Key(f.oldEntry).In(b.Progress), f.key)
@@ -98,7 +100,7 @@ func (b *Build) keepUp(f *Frame, w *Writer, hasOld, hasNew bool) {
 		}
 		return
 	}
-	if f.Get(spoiler(b.Progress), txn.Guard) != nil {
+	if f.Get(status(b.Progress), txn.Guard) != nil {
 		return // The invariant no longer holds.
 	}
 	row := w.Old
@@ -107,6 +109,23 @@ func (b *Build) keepUp(f *Frame, w *Writer, hasOld, hasNew bool) {
 	}
 	unreflected := b.claim(f, w.Table.appendKey(nil, f.Slots[row:]))
 	b.reflect(f, hasOld && !unreflected, hasNew)
+}
+
+// hasOldEntry reports whether a writer is to delete its row's old entry. If not, the repairs will see to it.
+func (b *Build) hasOldEntry(f *Frame) bool {
+	if f.Get(f.oldEntry, txn.Unchecked) != nil {
+		return true
+	}
+	// A rerun may have been shown what its first attempt saw, before the build was filled.
+	filled := f.Get(status(b.Progress), txn.Guard) != nil
+	return filled && f.Get(f.oldEntry, txn.Guard) != nil
+}
+
+// endFilling aborts the writers that are about to list suspects.
+func (b *Build) endFilling(f *Frame) {
+	if key := status(b.Progress); b.repairs() && f.Get(key, txn.Guard) == nil {
+		f.Write(keys.Insert, key, []byte{})
+	}
 }
 
 func (b *Build) reflect(f *Frame, hasOld, hasNew bool) {
