@@ -127,9 +127,23 @@ Nine nodes on four cores restored them whole in 25 s, so we left it. We also ove
 
 **What is left.** A unique index reads each entry twice and writes a mark. On a column that writers keep changing its batches shrink as before: 14,000 rows a second on `balance`. A validation has one thread and five minutes.
 
-**What it costs large writers.** Beside a plain build on 300,000 rows, a client that kept updating the column in 24,000 rows got 54000 once and 53000 up to four times, in each of six runs.
-It got neither in one run with no build, nor in two with the earlier build. We think that the order is the cause. A writer guards the old entries that it finds absent. Batches in key order met its range once or twice, and
-batches by bucket all meet it. Two scripts in the simulator, whose builds are short, did not show it, so no test does.
+**A primary key had no workers.** Only a batch whose expressions write nothing is left to them, and the copy's own writing counted as theirs. A profile showed all of its work under the client's connection.
+On 1.5 million rows it then took 15.7 s, against 21.9, and 29 s of CPU against 24, since stores write pieces twice. Those are single runs on four shared cores, where an unchanged unique index took 14.9 s against 10.0.
+There the window kept to about 1 MB, for the delays of full cores, so that bounded every build. A unique index spends a third of its gateway's node on reading entries twice. A `COPY` runs on one thread, at about 2 µs a row, before it sends anything.
+
+## Large writers
+
+Beside a plain build on 300,000 rows, a client that kept updating the column in 24,000 rows got 54000 once and 53000 up to four times, in each of six runs.
+A writer guarded the old entries that it found absent. Batches in key order had met its range once or twice, and batches by bucket all met it. But the guard served only to have every suspect listed before the repairs.
+
+| option | |
+| --- | --- |
+| writers read no entry, and list every old one | each past value of a hot row needs a repair, which conflicts if the row returns to it |
+| they list one for each row | no read is unchecked, but about half of all touched rows need a repair, and a flag that toggles conflicts with those |
+| **they read the entry unchecked, and guard the build's status** | one more commit. A writer can lose to the announcement, to the end of the filling, and to the publishing |
+
+Only the last was built. A commit may now list a suspect where, run alone at its timestamp, it would have deleted the entry. The simulator's model allows that for an entry that a batch was the last to write, and for no other.
+The simulator now shows the loss without the change. A lab of three nodes did not: its builds took 3 s, and the writer got no error before or after.
 
 ## Dropping a column
 

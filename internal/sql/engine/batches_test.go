@@ -74,3 +74,14 @@ func TestBuildsRaceWithWritersWhileBatchesGrow(t *testing.T) {
 	setBatches(t, 100, 800)
 	TestBuildsRaceWithWriters(t)
 }
+
+func TestCopyOfATableIsLeftToWorkersUnlessItsExpressionsAct(t *testing.T) {
+	for check, want := range map[string]bool{"id > 0": false, "nextval('s') > 0": true} {
+		db := newDatabase(t, "CREATE SEQUENCE s; CREATE TABLE t (id int); CREATE TABLE keyed (id int PRIMARY KEY CHECK ("+check+"))")
+		db.must("SELECT 1")
+		schema := db.engine.Latest()
+		if got := schema.BackfillTable(schema.Catalog.Table(public, "t"), schema.Catalog.Table(public, "keyed"), nil).NeedsConnection(); got != want {
+			t.Errorf("with %s, NeedsConnection is %v", check, got)
+		}
+	}
+}

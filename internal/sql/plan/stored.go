@@ -174,6 +174,11 @@ type upkeep struct {
 
 func (u *Unit) upkeep(t *exec.Table, oldRow, newRow int, changed slots) upkeep {
 	u.Writes = true
+	return u.bareUpkeep(t, oldRow, newRow, changed)
+}
+
+// bareUpkeep leaves the writing itself out of the unit's effects, which so are those of the expressions alone.
+func (u *Unit) bareUpkeep(t *exec.Table, oldRow, newRow int, changed slots) upkeep {
 	w := upkeep{Writer: &exec.Writer{Table: t, Old: oldRow, New: newRow}}
 	w.KeyChanges = slices.ContainsFunc(t.Key, func(i int) bool { return changed.has(newRow + i) })
 	for i, c := range t.Columns {
@@ -244,7 +249,7 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]s
 		}
 		values[i] = u.coerce(values[i], c.Type, builtin.Assignment, fmt.Sprintf("column %q", c.Name))
 	}
-	w := u.writer(to, newRow, newRow, everyColumn(to, newRow))
+	w := u.bareUpkeep(to, newRow, newRow, everyColumn(to, newRow)).Writer
 	build := exec.Build{Progress: to.Progress, Successor: w}
 	prepare := exec.Assign(newRow, evalsOf(values), proceed)
 	if refresh := u.refreshing(from, row, u.usedOf(u.staleSlots(from, row)), true); refresh != nil {
@@ -268,7 +273,7 @@ func (b *Backfill) CallsFunctions() bool { return b.unit.CallsFunctions() }
 // NeedsConnection reports whether they may use anything of their session beside its role and its time zone.
 func (b *Backfill) NeedsConnection() bool {
 	e := b.Effects()
-	return e.Local || e.ReadsSettings || e.UsesTables || b.Acts() || b.CallsFunctions()
+	return e.Local || e.ReadsSettings || e.UsesTables || b.Acts() || b.unit.actingNatives > 0 || b.CallsFunctions()
 }
 
 // Run does a batch, and returns what is left and how many rows it has been through.
