@@ -51,6 +51,19 @@ and had eight seconds of large commits to fetch. It had begun before the fault t
 - That fragments reach the log in order. One that is sent again is overtaken by its piece.
 - That any scan may as well wait for a link to be written. Beside one full disk, a contended request then took 5.3 s, and 0.5 s once only scans of the link's tables waited.
 
+## Slow syncs and far logs
+
+The window [took uneven syncs for its own queue](bugs/uneven-syncs-close-the-window-of-pieces.md).
+
+| option | |
+| --- | --- |
+| keep room for twice what has just committed together, since a queue lets pieces out one by one | built, and wrong: pieces that are sent together share a packet and a log entry. A site behind a narrow link fell 12 s behind in the simulator |
+| learn the noise from the pieces' own times | other gateways' queues look like noise, so each would allow for the others'. Not built |
+| **allow for the syncs that the voters have timed themselves, up to a window of 1 MiB** | with syncs of 0 to 200 ms, six commits of 1.2 MB took 0.9 to 2.1 s each, against 1.1 s and then 5.0 to 6.3 s. One run of each, on a busy machine |
+
+The feed [was slow at an emptied site](bugs/feed-fetches-pieces-one-commit-at-a-time.md), and its answers got a stream of their own. We tried to make that a quicker one too (`trials/quick-answers`): it opened at 4 MiB a second,
+and gave way at 25 ms of queue. Two of those, on a simulated link that commits filled to two thirds, kept the commits waiting for 2.4 s. So it yields, as copies do.
+
 ## What it costs
 
 - A commit of over 1 MiB or 32,768 keys takes at least two round trips, and a few more while its gateway's window opens. It is never run again at the adjudicator.

@@ -141,6 +141,7 @@ func (s *session) writesOf(table keys.Table, after clock.Timestamp) (commits []C
 // changes reads the logs up to the snapshot. only is as in commitlog.AskHistory.
 func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]Commit, error) {
 	var commits []Commit
+	pieces := &pieceReader{g: s.g, ctx: s.ctx, role: s.opts.Role, only: only}
 	for at, size := max(after, 0), 0; at < s.at && len(commits) < limit && size < maxChangeBytes; {
 		answers, err := s.askLogs(commitlog.AskHistory{After: at, Limit: limit - len(commits), Only: only})
 		if err != nil {
@@ -156,17 +157,17 @@ func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]
 		}
 		slices.SortFunc(found, func(a, b commitlog.Commit) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		for i := 0; i < len(found) && found[i].Timestamp <= at && len(commits) < limit; i++ {
-			commit := s.shown(&found[i], only)
+			commit := shown(&found[i], only, pieces)
 			commits, size = append(commits, commit), size+commit.Size()
 		}
 	}
 	return commits, nil
 }
 
-func (s *session) shown(c *commitlog.Commit, only keys.Table) Commit {
+func shown(c *commitlog.Commit, only keys.Table, pieces *pieceReader) Commit {
 	commit := Commit{Start: c.Start, Timestamp: c.Timestamp}
 	if link := staged.LinkIn(c.Writes); link != nil {
-		commit.Staged, c.Writes = s.stagedBy(link, c.Timestamp, only), c.Writes[:len(c.Writes)-1]
+		commit.Staged, c.Writes = pieces.add(link, c.Timestamp), c.Writes[:len(c.Writes)-1]
 	}
 	commit.Writes = c.Writes
 	if only == commitlog.AllTables {

@@ -2,8 +2,10 @@ package txn
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
@@ -30,42 +32,95 @@ func (c *Commit) Parts(visit func([]keys.Write) error) error {
 	return c.Staged.each(visit)
 }
 
-// stagedBy returns what a commit's link stands for. only is as in commitlog.AskHistory.
-func (s *session) stagedBy(link *staged.Link, at clock.Timestamp, only keys.Table) *Staged {
-	g, ctx, role := s.g, s.ctx, s.opts.Role
-	found := &Staged{each: func(visit func([]keys.Write) error) error {
-		reader := g.newSession()
-		defer reader.Close()
-		reader.ctx, reader.at, reader.opts.Role = ctx, at, role
-		return reader.eachPiece(link, only, visit)
-	}}
-	found.MostWrites = min(link.Pieces*g.Sizes.PieceBytes/2, MaxWrites)
+// stagesAhead bounds the later stages whose pieces are asked for together with one's own.
+const stagesAhead = 64
+
+// pieceReader reads the pieces of the large commits that one read of the logs has found. The log may be at another site, so each
+// answer is filled up with those of the next commits. Once it has all its links, it is safe for concurrent use.
+type pieceReader struct {
+	g    *Gateway
+	ctx  context.Context
+	role string
+	// only is as in commitlog.AskHistory.
+	only  keys.Table
+	links []committedLink
+	last  atomic.Pointer[piecePage]
+}
+
+type committedLink struct {
+	*staged.Link
+	at clock.Timestamp
+}
+
+// piecePage has all commits of some stages' pieces in (after, through].
+type piecePage struct {
+	stages         []staged.ID
+	after, through clock.Timestamp
+	commits        []commitlog.Commit
+}
+
+// add takes the next commit's link, and returns what that stands for.
+func (r *pieceReader) add(link *staged.Link, at clock.Timestamp) *Staged {
+	i := len(r.links)
+	r.links = append(r.links, committedLink{link, at})
+	found := &Staged{each: func(visit func([]keys.Write) error) error { return r.eachPiece(i, visit) }}
+	found.MostWrites = min(link.Pieces*r.g.Sizes.PieceBytes/2, MaxWrites)
 	for _, table := range link.Tables {
 		found.Tables = append(found.Tables, table.ID)
 	}
 	return found
 }
 
-// eachPiece visits the writes of a stage that was linked at the session's snapshot.
-func (s *session) eachPiece(link *staged.Link, only keys.Table, visit func([]keys.Write) error) error {
-	epoch, _ := s.g.board.View.Load().Epoch.After(s.at - 1)
+// page returns one that has the ith link's next pieces above a timestamp.
+func (r *pieceReader) page(i int, after clock.Timestamp) (*piecePage, error) {
+	id := r.links[i].ID
+	if p := r.last.Load(); p != nil && p.after <= after && after < p.through && slices.Contains(p.stages, id) {
+		return p, nil
+	}
+	s := r.g.newSession()
+	defer s.Close()
+	s.ctx, s.opts.Role = r.ctx, r.role
+	ask := commitlog.AskHistory{After: after, Only: keys.PieceTable}
+	for _, link := range r.links[i:min(i+1+stagesAhead, len(r.links))] {
+		// A stage that began earlier will have to be read from there in any case.
+		if link.ID == id || link.ID.Epoch() == id.Epoch() && link.ID.After() >= after {
+			ask.Stages, ask.Limit, s.at = append(ask.Stages, link.ID), ask.Limit+link.Pieces, link.at
+		}
+	}
+	s.startWatch()
+	answers, err := s.askLogs(ask)
+	if err != nil {
+		return nil, err
+	}
+	p := &piecePage{stages: ask.Stages, after: after, through: answers[0].answer.Through}
+	if p.commits, err = commitlog.DecodeCommits(nil, answers[0].answer.Commits); err == nil {
+		r.last.Store(p)
+	}
+	return p, err
+}
+
+// eachPiece visits the writes of the ith link's stage.
+func (r *pieceReader) eachPiece(i int, visit func([]keys.Write) error) error {
+	link, only := r.links[i], r.only
+	epoch, _ := r.g.board.View.Load().Epoch.After(link.at - 1)
 	var writes []keys.Write
 	var assembler staged.Assembler
 	for after, left := max(link.ID.After(), epoch.Start), link.Pieces; left > 0; {
-		if after >= s.at {
-			return pgerr.New(pgerr.Internal, "the commit log lacks %d pieces of the commit at %d", left, s.at)
+		if after >= link.at {
+			return pgerr.New(pgerr.Internal, "the commit log lacks %d pieces of the commit at %d", left, link.at)
 		}
-		s.startWatch()
-		answers, err := s.askLogs(commitlog.AskHistory{After: after, Limit: left, Only: keys.PieceTable, Stage: link.ID})
+		page, err := r.page(i, after)
 		if err != nil {
 			return err
 		}
-		commits, err := commitlog.DecodeCommits(nil, answers[0].answer.Commits)
-		after, writes = answers[0].answer.Through, writes[:0]
-		for i := 0; i < len(commits) && err == nil; i++ {
-			left -= len(commits[i].Writes)
-			writes, err = assembler.Append(writes, commits[i].Writes)
+		writes = writes[:0]
+		for _, c := range page.commits {
+			if err == nil && c.Timestamp > after && staged.IDOf(c.Writes[0].Key) == link.ID {
+				left -= len(c.Writes)
+				writes, err = assembler.Append(writes, c.Writes)
+			}
 		}
+		after = page.through
 		if only != 0 && only != commitlog.AllTables {
 			writes = slices.DeleteFunc(writes, func(w keys.Write) bool { return w.Key.Table() != only })
 		}

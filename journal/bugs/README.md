@@ -16,7 +16,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
-| promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [On very slow disks, a call that has an exception handler and waits for a lock can be answered after 16 s](lock-timeout-with-a-handler-starts-the-time-anew.md) |
@@ -28,7 +27,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [A call's `start_ts` can follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
-| promise | [On disks with uneven syncs, a commit of a megabyte takes seconds](uneven-syncs-close-the-window-of-pieces.md) |
 
 ## Limit
 
@@ -465,6 +463,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node lost its roles for being slow, although its neighbours were nearly as slow](equally-busy-node-is-taken-for-a-straggler.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
+| promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
 | promise | [A few clients that retry made all others wait for seconds](few-retriers-make-all-queue.md) |
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
@@ -487,6 +486,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A client that began with FOR UPDATE, and committed some MiB within a second, got 40001](large-commit-loses-its-turn.md) |
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [A large commit that waits for a lock holds up other large commits](large-waiter-keeps-its-quota.md) |
+| promise | [While an index was built, a large update of its column kept failing](large-writer-loses-to-every-batch.md) |
 | promise | [A cancel request that came after a Flush failed the next statement](late-cancel-hits-the-next-statement.md) |
 | promise | [A statement whose wait in line ended late was answered after 10.26 s](late-grant-gets-a-whole-grace.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
@@ -562,6 +562,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
 | promise | [Transactions whose keys follow from a hot row waited for seconds, once threads decided them](threads-starve-keys-that-follow-a-hot-row.md) |
 | promise | [One TRUNCATE could go out as two, which stopped a subscriber for good](truncation-goes-out-in-two.md) |
+| promise | [On disks with uneven syncs, a commit of a megabyte takes seconds](uneven-syncs-close-the-window-of-pieces.md) |
 | promise | [A call that no row reached was not refused without `EXECUTE`](unreached-call-needs-no-execute.md) |
 | promise | [A sound store was set aside because the node was not permitted to read one of its files](unreadable-table-sets-the-store-aside.md) |
 | promise | [A query got 42501 for a function in a view's column that it did not use](unused-view-column-needs-execute.md) |

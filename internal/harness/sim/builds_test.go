@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/transport"
 )
 
 // withWorkers is withLines, on a cluster for which so few rows make a large table.
@@ -89,5 +92,76 @@ func TestCancelledWorkersLeaveNoBuild(t *testing.T) {
 			east.aside("RESET statement_timeout")
 			s.expect(east.aside("SELECT count(*) FROM tidewater.builds()").value() == "0", "nothing is left after %d ms", timeout)
 		}
+	}, withSQL)
+}
+
+// The writer has rows in the batches of all workers, and several of those commit before it does.
+func TestLargeWriterLosesToNoBatch(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, central, west := s.withLines()
+		east.run("INSERT INTO stops SELECT i, 1, i, 0, 'x' FROM generate_series(301, 4000) i")
+		west.run("SELECT count(*) FROM stops")
+		s.west.process.cores.Gateway.Sizes.WholeWrites, s.central.process.cores.Gateway.Sizes.WholeWrites = 16, 16
+		before := s.piecesAccepted()
+		west.send("CREATE INDEX ON stops (code)")
+		s.within(5*time.Second, "the workers have begun", func() bool { return s.piecesAccepted() > before })
+		central.run("BEGIN; UPDATE stops SET code = -id WHERE id > 1000")
+		s.runFor(150 * ms)
+		central.run("COMMIT")
+		west.gets("")
+		s.expect(east.run(entriesOfCodesAreRight) == "t", "the index has each row's entry, and no other")
+	}, withSQL)
+}
+
+// The writer finds its old entry absent, and commits at any later moment of the build. In one message, it is run again at the adjudicator.
+func TestNoSuspectComesAfterTheRepairs(t *testing.T) {
+	t.Parallel()
+	for step := range 24 {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			script(t, func(s *stage) {
+				east, central, west := s.withWorkers()
+				before := s.piecesAccepted()
+				west.send("CREATE INDEX ON stops (code)")
+				s.within(5*time.Second, "the workers have begun", func() bool { return s.piecesAccepted() > before })
+				const update = "UPDATE stops SET code = -id WHERE id = 250"
+				if delay := time.Duration(step/2*50) * ms; step%2 == 0 {
+					central.run("BEGIN; " + update)
+					s.runFor(delay)
+					central.send("COMMIT").await()
+				} else {
+					s.holdBack(only(s.east), s.machines, "Packet", delay)
+					east.run(update)
+				}
+				west.gets("")
+				s.expect(west.run(entriesOfCodesAreRight) == "t", "the index has each row's entry, and no other")
+			}, withSQL)
+		})
+	}
+}
+
+func TestFeedFetchesNoPiecesOfABuild(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, _, _ := s.withWorkers()
+		after, asked := s.east.process.frontier, 0
+		east.run("CREATE INDEX ON stops (code)")
+		s.west.kill()
+		s.restartSite(s.central.site) // The log of a past epoch is pushed to nobody.
+		s.runFor(45 * time.Second)
+		defer s.dropAll(s.machines, only(s.west), "pastEntries")()
+		s.wipe(s.west)
+		s.within(30*time.Second, "all serve", s.allServe)
+		s.hinder(hindrance{from: only(s.west), to: s.machines, only: func(e *transport.Envelope) bool {
+			if ask, is := e.Message.(*commitlog.AskHistory); is && asked >= 0 {
+				asked++
+				s.expect(ask.Only != keys.PieceTable, "no pieces are asked for")
+			}
+			return false
+		}})
+		west := s.connect(s.west)
+		shown := west.aside(fmt.Sprintf("SELECT count(*) FROM tidewater.changes(%d, 100)", after)).value()
+		s.expect(shown == "0" && asked > 0, "the feed shows %s rows, after %d questions to other sites", shown, asked)
+		asked = -1
 	}, withSQL)
 }

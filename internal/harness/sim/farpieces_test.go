@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/txn"
 )
 
@@ -42,5 +41,7 @@ func TestFeedReadsPiecesFromAnotherSiteInTime(t *testing.T) {
 			evidence = fmt.Errorf("the read took %v", took)
 		}
 	}, withSQL)
-	knownbug.Always(t, "feed-fetches-pieces-one-commit-at-a-time", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }

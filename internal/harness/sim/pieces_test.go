@@ -266,3 +266,47 @@ func TestFeedLeavesOutACommitWhosePiecesWriteNothing(t *testing.T) {
 		s.expect(s.piecesAccepted() > 0 && shown == 0, "the feed shows %d commits, after %d pieces", shown, s.piecesAccepted())
 	}, withSQL)
 }
+
+func TestLargeCommitTakesFewRoundTripsOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	const commits, meanRoundTrip = 6, 200 * ms
+	delays := []time.Duration{0, 0, 200 * ms, 130 * ms, 190 * ms, 60 * ms, 170 * ms}
+	script(t, func(s *stage) {
+		var vary func(turn int)
+		vary = func(turn int) {
+			for _, m := range s.machines {
+				m.slowSync = delays[turn%len(delays)]
+			}
+			if len(delays) > 1 {
+				s.after(200*ms, func() { vary(turn + 1) })
+			}
+		}
+		vary(0)
+		s.runFor(3 * time.Second)
+		began := s.now
+		for range commits {
+			s.commit(s.central, step{kind: ballast, arg: 13}, step{kind: sign})
+		}
+		each := (s.now - began) / commits
+		s.expect(each < 7*meanRoundTrip, "twenty requests of pieces take a few round trips, and not %v", each)
+		delays = delays[:1]
+	}, coarse)
+}
+
+// The old entries that an emptied site fetches stand still on their way, and so does all that is queued behind them.
+func TestFeedDoesNotWaitBehindTheFetchingOfHistory(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		first := s.commit(s.east, step{kind: ballast}, step{kind: sign})
+		s.west.kill()
+		s.restartSite(s.central.site) // The log of a past epoch is pushed to nobody.
+		s.runFor(45 * time.Second)
+		s.wipe(s.west)
+		s.holdBack(s.machines, only(s.west), "pastEntries", 20*time.Second)
+		s.within(8*time.Second, "all serve", s.allServe)
+		s.runFor(2 * time.Second)
+		began := s.now
+		s.expectHistoryFrom(s.west, first)
+		s.expect(s.now < began+2*time.Second, "the feed answers at once, and not after %v", s.now-began)
+	}, coarse)
+}

@@ -78,7 +78,7 @@ func (k *walk) each(writes []keys.Write, turn keys.Op) bool {
 		c := Change{Write: writes[i]}
 		t := k.table(tableOf(c.Write))
 		switch {
-		case t == nil || t.Database != k.database || t.Temporary() || k.hidden[c.Key.Table()]:
+		case !k.shows(t, c.Key.Table()):
 			continue
 		case turn != 0 && (t.byOp && c.Op != turn || !t.byOp && turn != keys.Delete):
 			continue
@@ -97,6 +97,11 @@ func (k *walk) each(writes []keys.Write, turn keys.Op) bool {
 	return true
 }
 
+// shows reports whether the writes under an id are changes of a table, which may be nil.
+func (k *walk) shows(t *table, id keys.Table) bool {
+	return t != nil && t.Database == k.database && !t.Temporary() && !k.hidden[id]
+}
+
 func (r *Reader) skipsEmptying(t *table) bool {
 	if r.audience == Subscribers {
 		return t.RewrittenTo != 0
@@ -109,6 +114,9 @@ var errEnough = errors.New("the reader wants no more rows")
 // eachStaged reads a large commit's pieces, and does so four times if their order will not do.
 func (k walk) eachStaged() bool {
 	defer k.old.close()
+	if !slices.ContainsFunc(k.commit.Staged.Tables, func(id keys.Table) bool { return k.shows(k.table(id), id) }) {
+		return true // It only fills an index or a copy, or is of another database.
+	}
 	pieces, turns := txn.Commit{Staged: k.commit.Staged}, []keys.Op{0}
 	if slices.ContainsFunc(k.commit.Staged.Tables, func(id keys.Table) bool { return k.table(id) != nil && k.table(id).byOp }) {
 		turns = []keys.Op{keys.Delete, keys.Update, keys.Insert}

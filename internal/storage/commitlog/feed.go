@@ -322,7 +322,7 @@ func (s *subscription) add(c *Commit) {
 func (m *AskHistory) shows(writes []keys.Write) (shown []keys.Write) {
 	link := staged.LinkIn(writes)
 	switch role := staged.RoleOf(writes); {
-	case role == staged.Stages && m.Only == keys.PieceTable && staged.IDOf(writes[0].Key) == m.Stage:
+	case role == staged.Stages && m.Only == keys.PieceTable && slices.Contains(m.Stages, staged.IDOf(writes[0].Key)):
 		return writes
 	case role == staged.Stages, role == staged.Abandons:
 		return nil

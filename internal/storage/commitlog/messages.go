@@ -185,8 +185,8 @@ type AskHistory struct {
 	Limit          int
 	// Only, if not 0, asks instead for the commits that wrote this table, with those writes alone.
 	Only keys.Table
-	// Stage says whose pieces are wanted, if Only is keys.PieceTable. No other answer has any: a large commit shows its link.
-	Stage staged.ID
+	// Stages say whose pieces are wanted, if Only is keys.PieceTable. No other answer has any: a large commit shows its link.
+	Stages []staged.ID
 }
 
 // AllTables, as Only, asks for every write, also those to the database's own tables. No table has this id.
@@ -320,7 +320,7 @@ func (m *AskHistory) Fields(c *wire.Codec) {
 	wire.Fixed(c, &m.Through)
 	wire.Int(c, &m.Limit)
 	wire.Int(c, &m.Only)
-	m.Stage.Fields(c)
+	wire.Slice(c, &m.Stages)
 }
 
 // Fields implements wire.Value.
