@@ -17,4 +17,7 @@ A trace of an emptied site showed a second cause. Answers of 200 bytes took 400 
 **Fix.** An answer with one commit's pieces is filled up with those of the next 64. The feed and scans have a connection of their own, apart from copies.
 The pieces of a commit that shows no rows, such as a batch of an index, are not asked for.
 
+`tidewater check --aimed --large --seed 176234835`, with ten kinds of fault, had failed so in two runs of two. With the reading ahead alone, one read still took 10.7 s. With a stream of its own too, none took 10 s in two runs.
+One of those failed on a contended request of 2.6 s, at a node whose damaged store was being replaced. That was not traced.
+
 **Cost.** A reader keeps one answer, of about 2 MiB. The stream gives way to commits, and begins at 1 MiB a second, so many MiB from another site still take seconds.
