@@ -218,3 +218,14 @@ func TestClassIsParkedOnlyByItsOwnDelay(t *testing.T) {
 		t.Errorf("%d of %d count as parked, and about %d have waited long", c.Counters.Parked(), c.Counters.Waiting.Load(), heavy)
 	}
 }
+
+func TestPostponedCallsAreNoGainOfAStretch(t *testing.T) {
+	c := newCrowd(t)
+	c.reruns.Open = func([]byte) Routine { return workingRoutine{millis: 2, finished: new([]byte)} }
+	c.useThreads(4)
+	c.call(heavyCall, 40)
+	r, want := &c.term.ranges, 4*stretchWeight/maxBatch
+	if got := c.Counters.InStretches.Load(); got != 4 || r.done != want || r.attempted != want {
+		t.Errorf("%d calls committed, which weigh %d, but %d counts as done and %d as attempted", got, want, r.done, r.attempted)
+	}
+}

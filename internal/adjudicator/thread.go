@@ -161,6 +161,14 @@ func (th *thread) next(useful bool) {
 	th.group, th.losses = th.group[1:], 0
 }
 
+// nextUnfinished ends the thread's work on a job that must wait. To postpone one takes no time, and is no gain of the stretch.
+func (th *thread) nextUnfinished(postponed bool) {
+	if postponed {
+		th.attempted -= th.t.stretch.weights[th.group[0]]
+	}
+	th.next(!postponed)
+}
+
 // leave has the core begin anew with a job.
 func (th *thread) leave(j job) {
 	t := th.t
@@ -191,7 +199,7 @@ func (th *thread) attemptCall(c *call) {
 	}
 	th.callSource = new(callSource) // The old one has what the call missed.
 	th.left = append(th.left, func() { th.t.divert(c, s, outcome) })
-	th.next(true)
+	th.nextUnfinished(outcome == callPostponed)
 }
 
 // attemptRequest is advance, for a request that nothing has stopped so far.
@@ -226,7 +234,7 @@ func (th *thread) attemptRequest(x *txn) {
 			t.concludeRerun(&kept, &ended)
 			t.decide(x)
 		})
-		th.next(true)
+		th.nextUnfinished(result.Ending == OutOfWork)
 	case s.unsure:
 		th.lose(j)
 	default:
