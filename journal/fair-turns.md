@@ -33,6 +33,26 @@ Heavy clients at west changed 25 rows for 8 s, beside four neighbours at east on
 
 On idler cores the old code had 129 and 163, and the first design 113 and 86.
 
+Each run now reads the clock twice. `BenchmarkRanges` gave 6.3, 5.7 and 6.6 µs for a fare before, and 6.8, 5.7 and 6.5 beside it now.
+
+## On 32 cores
+
+Nine nodes on a quiet machine, for 8 s after 7, in turn. The p99 is the worst site's, whose floor is 110 ms. The new code had its tracing on.
+
+| | `1f02e94a` | with the one queue |
+| --- | --- | --- |
+| `batches,rate=20000`: edits | 241, 164 ms | 150, 200 ms |
+| its batches | **10.4, 6.8 s** | **5.5, 4.8 s** |
+| its refusals | 43,940, 10,121 | 6,684, 6,605 |
+| `tpcc,rate=5000`, once | held, 163 ms, 1,461 µs a commit | held, 149 ms, 1,564 µs |
+| `peak` from 70,000 to 300,000 for 10 s, once | | 119,600 a second, never under 100,400, and **calm after 7 s** |
+
+**The batches still miss their 300 ms.** The trace showed what four cores could not: the adjudicator used its threads all the time, and those spoiled 22,000 attempts a second for 13,000 commits.
+They should have rested. But a postponed batch counted as done by a stretch, with all of its weight and none of its time. That is mended, and **was not measured again**. By that trace, one thread would be about full too.
+
+In the surge, the adjudicator's thread was full, and a core had a queue of 300 ms for the first 4 to 6 s, since shedding cuts by 12% at most. Most of the clients' connections were then waiting, so their backlog grew.
+To cut deeper while such a queue stands is what we would try next.
+
 ## The slow start's overshoot
 
 [Three gentler slow starts](bugs/overload-reaches-bystanders.md) had each cost throughput. A trace showed why none was needed: the rate had reached 6,968 against a capacity of about 4,500 when pressure first showed, and then *stayed* there until the pause,
@@ -51,4 +71,5 @@ Now the first pressure keeps the class to as many in flight as it had before. An
 - **Three times the highest load is not got over in 5 s** where processors are the limit. Three nodes on two cores, offered 90,000 a second for 12 s, committed 27,400 a second, where they reach about 40,000, and were not calm 10 s later.
   They answered about half of what was offered, refusals included, and the rest queued at the clients. [A refusal costs half a commit](backlog.md#wrong-guesses), nearly all in its socket.
 - With batches at 20,000 a second, four cores are short too. Both runs of the old code, and one of two of the first design, fell to about 12,000 commits a second, with 57P03 and lost connections. We did not find out why the old code does.
+- `tidewater check --hostile` still fails. Of four attacks on four shared cores (seed 2016791974), `grants` took the p99 of hot rows to 0.318 s, and `long-calls` to 0.298.
 - The queue gets 1 ms of a turn however long that is. Where light calls fill the thread, heavy ones nearly starve, and are refused.

@@ -520,6 +520,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Reading a large commit's pieces was not charged to the role](pieces-escape-the-readers-share.md) |
 | promise | [In a planned move of the adjudicator, the third site's requests sometimes waited for one more round trip](planned-move-outruns-requests-sent-ahead.md) |
 | promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |
+| promise | [The adjudicator kept threads at work that mostly spoiled each other's attempts](postponed-calls-count-as-a-gain.md) |
 | promise | [A procedure that had committed was told that it could be sent again](procedure-refused-halfway.md) |
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [A `READ ONLY` transaction could not write a temporary table](read-only-refuses-temporary-tables.md) |
