@@ -260,6 +260,7 @@ func readOnceCost(p *path, passing float64) float64 {
 // costAsFirst adds what the rows of a join's first step cost, with what its block then has to do for their order.
 func (s *joinStep) costAsFirst(t *tableStatistics, want request) {
 	p := s.path
+	p.unordered = true
 	if by := summarizerOf(want.summarized, s); by != nil {
 		// Each request sends its groups anew.
 		const rowsPerRequest = 100_000

@@ -39,7 +39,7 @@ type path struct {
 	pruner *path
 	// summary is set if the stores may reduce the rows.
 	summary *exec.Summary
-	// unordered says that few of the rows will pass, and that they may come in any order.
+	// unordered says that the stores are to reduce the rows, which may then come in any order.
 	unordered bool
 	// arms are set on the path for an OR, which has no columns of its own. There is one for each of its terms.
 	arms  []*path

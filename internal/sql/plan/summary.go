@@ -175,7 +175,7 @@ func summarizerOf(b *block, step *joinStep) *summarizer {
 			return nil
 		}
 	}
-	if !s.tellApart(append(others, b.groupBy...)) || !s.reduces() {
+	if !s.tellApart(append(others, b.groupBy...)) || !s.reduces(p) {
 		return nil
 	}
 	return s
@@ -214,12 +214,12 @@ func (s *summarizer) tellApart(list []*expr) bool {
 	return true
 }
 
-// reduces completes the keys, and reports whether rows can agree in them. A join by the table's first column
-// is better off with the rows in their order.
-func (s *summarizer) reduces() bool {
+// reduces completes the keys, and reports whether rows can agree in them. Unless statistics say otherwise, a join by the
+// table's first column is better off with the rows in their order.
+func (s *summarizer) reduces(p *path) bool {
 	it := s.item
 	isJoined := len(s.joined) > len(it.slots)
-	if it.keySlots().within(s.columns) || isJoined && !it.table.Keyless() && s.columns.has(it.row+it.table.Key[0]) {
+	if it.keySlots().within(s.columns) || isJoined && !p.unordered && !it.table.Keyless() && s.columns.has(it.row+it.table.Key[0]) {
 		return false
 	}
 	for _, slot := range s.columns {

@@ -47,6 +47,7 @@ func TestStatisticsChangePlansButNoAnswer(t *testing.T) {
 		"SELECT n FROM entries WHERE kind = 'tap' AND at > '2026-02-11 20:00' ORDER BY 1":                                            "using by_time",
 		"SELECT sum(amount) FROM gates g JOIN entries ON gate = g.id WHERE account = 8 AND at >= '2026-01-01' AND at < '2026-02-01'": "using by_gate",
 		"SELECT count(*) FROM cards JOIN entries ON card = id WHERE blocked AND at >= '2026-01-01' AND at < '2026-02-01'":            "using entries_pkey",
+		"SELECT blocked, sum(amount) FROM cards JOIN entries ON card = id GROUP BY 1":                                                "Parallel Seq Scan on entries",
 		"SELECT count(*) FROM cards WHERE NOT EXISTS (SELECT FROM entries WHERE card = id AND at > '2026-02-08')":                    "Hash Semi Join",
 	} {
 		if plan := strings.Join(large.run("EXPLAIN "+query), "\n"); !strings.Contains(plan, step) {
@@ -66,6 +67,19 @@ func TestStatisticsChangePlansButNoAnswer(t *testing.T) {
 		explain := "EXPLAIN " + statement + " WHERE at > '2026-02-01'"
 		if got, want := c.run(explain), small.run(explain); !slices.Equal(got, want) {
 			t.Errorf("statistics have changed the plan of %s: %q", statement, got)
+		}
+	}
+}
+
+func TestPlanTellsLittleOfRowsThatAViewHides(t *testing.T) {
+	c := seeminglyLarge(t, func(keys.Table) float64 { return 1000 })
+	c.run(reportSchema + "; CREATE VIEW open AS SELECT * FROM gates WHERE id > 10")
+	for from, tells := range map[string]bool{"gates": true, "open": false} {
+		looksUp := func(condition string) bool {
+			return strings.Contains(strings.Join(c.run("EXPLAIN SELECT n FROM "+from+" JOIN entries ON gate = id WHERE "+condition), "\n"), "by_gate")
+		}
+		if got := looksUp("account * id < 2") != looksUp("account * id < 2000000"); got != tells {
+			t.Errorf("whether a computed condition changes the plan for %s is %v", from, got)
 		}
 	}
 }
