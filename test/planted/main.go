@@ -84,7 +84,7 @@ func try(b bug) (caught bool, err error) {
 		caught = caught || len(names) > 0
 	}
 	if !*labOnly {
-		run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/harness/sim", "./internal/storage/commitlog", "./internal/control/...", "./internal/storage/store", "./internal/adjudicator/...")
+		run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/harness/sim", "./internal/storage/commitlog", "./internal/control/...", "./internal/storage/store", "./internal/adjudicator/...", "./internal/server/pgwire")
 		run("simulator", failedSeed, binary, "simulate", "--seeds", *seeds, "--workers", *workers, "--max-failures", "20")
 	}
 	if (*lab || *labOnly) && b.lab != "" {
