@@ -24,8 +24,22 @@ Fifteen of the nodes' threads were then ready to run, beside eight idle cores.
 
 ## The runs
 
-All are `peak` at 150,000 a second with 6 million cards, for 13 or 17 s after 5, on 32 virtual cores, under `perf`. *Waited* is how long those cores waited for the host's.
-Four more runs timed out, having waited for 900 to 1,300 s.
+All are `peak` at 150,000 a second with 6 million cards, on 32 virtual cores. *Waited* is how long those cores waited for the host's.
+These six were made in turn and audited, for 20 s after 5, on a machine of whose memory 40 GiB had been touched first. *Before* is `9efad28f`, and *after* has all five changes.
+
+| | waited, s | commits a second | µs | east's p50 and p99 above the floor, ms | tries refused | |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 21 | 138,759 | 124 | 1,700, 4,911 | 479,952 | not held |
+| after | 11 | 150,048 | 120 | 89, 385 | 91,271 | **not held** |
+| before | 6 | 151,326 | 120 | 372, 1,118 | 250,544 | not held |
+| after | 3 | 149,904 | 115 | 33, 107 | 0 | **held** |
+| before | 16 | 148,900 | 121 | 59, 350 | 99,950 | not held |
+| after | 3 | 150,037 | 114 | 37, 97 | 0 | **held** |
+
+The two that were held also waited least for the host, so some of that gain may be luck. The start's is not: the second second committed 156,000 to 162,000 in place of 128,000 to 133,000,
+and east's whole p99 in the fourth was 117 to 199 ms in place of 1,532 to 1,892.
+
+The runs that led there took 13 or 17 s, under `perf`. Four more runs timed out, having waited for 900 to 1,300 s.
 
 | series | | waited, s | commits a second | µs | east's p50 and p99 above the floor, ms |
 | --- | --- | --- | --- | --- | --- |
@@ -41,15 +55,16 @@ Four more runs timed out, having waited for 900 to 1,300 s.
 
 ## Wrong guesses
 
-- That a node lacks threads. More of them did worse each time.
+- That a node lacks threads. More of them did worse each time, although the host was quiet for none of those runs.
 - That the stream's pacing was the limit. It can be one, but was not in these runs.
 - That a prepared statement is the same before and after its first use. Its parameters' types are pinned then, so the sharing in series 2 never applied.
 
 ## What is left
 
 - **The result follows the host more than the code.** A stretch waits for a helper that has lost its processor, and everybody waits for the first thread.
+- Every run slows at about its eighth second. In the runs under `perf`, the disk's writes doubled then, so we suspect that all stores merge at once.
 - The room has the opposite fault too: while requests are few, they are charged all the thread's overhead. That is not mended.
-- Where peak is held, the median is 24 ms above the floor. That leaves too little for a p99 within 40.
+- Where peak is held, the median is 30 to 37 ms above the floor, and 24 with data in memory files. That leaves too little for a p99 within 40.
 - The filter of absent keys has an eighth of the table of rows, and needs two bytes a key. With 32 GiB that is about 200 million keys, or 22 minutes of peak. It then lets more and more through, and at last gives up,
   after which every fare asks a store. No filter in memory can last for years, so it is that read which must become cheap. We did not build or time this.
 - Reads in the stores, one sync into filled files, messages and the scheduler cost what they did.
