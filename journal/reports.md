@@ -27,6 +27,8 @@ The statistics are 1,024 rows, drawn by byte offset from the node's own files. C
 
 The costs in `sql/plan/cost.go` for rows (0.9, 0.07 and 6 µs) are rounded from the runs below. The others are guesses.
 
+Spilling alone made running-balances slower (1.6–3.1 s before, 2.3–3.2 after). A window whose partitions come in key order now keeps one at a time (1.9 s, once).
+
 Two first drafts were wrong. One revised any query of a large table: a scan of 10,000 rows is faster than 400 lookups, but would have made a small serializable transaction conflict with every writer.
 The other removed the repeats of an `OR` by a set of keys, which would have run out of memory where a plain scan had not.
 
@@ -46,6 +48,9 @@ Seconds, for a million entries. Nine nodes shared four cores of a very busy mach
 | dormant-cards | anti-join, filter | 1.80–2.25 | 0.31–0.54 | 0.12 |
 | settle-day | nothing, and it draws the first samples | 0.15–0.40 | 0.20–0.47 | 0.05 |
 | a card `OR` a gate, once | union of indexes | 0.91 | 0.009 | 0.001 |
+
+Once each with five million entries, ours and PostgreSQL's: `count(*)` and `sum` 0.49 and 0.15, all entries by account 1.31 and 0.51, month-by-day 0.68 and 0.94, running-balances 5.2 and 13.9,
+one-account-month 0.07 and 0.05. Two are still over five times as slow: settle-day, 0.69 and 0.10, and dormant-cards, 1.29 and 0.20.
 
 Updates of one row, 500 a second, had a median of 8–23 ms alone and 21–30 ms beside four endless reports before, and 8–13 and 11–27 ms after. Their p99 was 150–620 ms even alone, so it shows nothing.
 
