@@ -22,6 +22,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
+| promise | [At a site whose disks are all full, reads of a table take seconds after a large commit to it](reads-wait-for-a-link-on-a-full-disk.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try](retry-that-passes-an-early-turn-needs-a-sixth-try.md) |
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
