@@ -13,8 +13,10 @@ Status showed the links to it as full. We blamed slow copies, and pages that que
 | pages have a stream of their own, and copies and replays are faster | 7 | 9 | 13 s |
 | and news of others' queues leaves pages 256 KiB a second | 10 | 3 | 11 s |
 | **and a replay waits for large commits to be moved** | 0 | 0 | 20 s |
+| cb916f55, which broke no promise | 0 | 0 | 26 s |
 
-The first two shared their cores with builds. The last still broke *short pauses*, before the site was emptied, while nodes of all sites found their common disk slow.
+The first three shared their cores with builds. The fourth still broke *short pauses*, before the site was emptied, while nodes of all sites found their common disk slow.
+Seed 176234835 of `--aimed --large`, which had failed twice after an emptied site, also passed at cb916f55.
 
 The site lacked no rows, and the links were not full. A profile showed [its nodes busy with unmoved large commits](bugs/replay-piles-up-links.md). They acknowledged datagrams late, which
 looks like a queue. A trace of the rates showed the rest: scans left the late stores for another site, whose pages that news had cut to 8 KiB a second.
