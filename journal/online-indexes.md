@@ -143,7 +143,7 @@ A writer guarded the old entries that it found absent. Batches in key order had 
 | **they read the entry unchecked, and guard the build's status** | one more commit. A writer can lose to the announcement, to the end of the filling, and to the publishing |
 
 Only the last was built. A commit may now list a suspect where, run alone at its timestamp, it would have deleted the entry. The simulator's model allows that for an entry that a batch was the last to write, and for no other.
-The simulator now shows the loss without the change. A lab of three nodes did not: its builds took 3 s, and the writer got no error before or after.
+The simulator now shows the loss without the change. In a lab of three nodes, 300,000 rows showed no error before or after. With 1.2 million, the writer got 54000 in the one run before, and nothing in two runs after.
 
 ## Dropping a column
 
