@@ -10,6 +10,6 @@ In a lab of three nodes, a sum of 2,000 rows that had just been updated there to
 
 **Cause.** Probably this, which the test shows but that run was not traced for: a store answers no read of a large commit's tables until it has written the link. Each read asks such stores first, and turns to another site only after its timeouts.
 
-**Fix.** None yet. Left to try: a store whose disk is slow refuses such a read at once.
+**Fix.** None yet. A trial in which a store on a slow disk refused such reads at once left the test at 15 s, and a plain scan then took 1.8 s. So a sum in the stores waits for something more.
 
 **Cost.** None.
