@@ -23,8 +23,8 @@ The *crowd* is 450 connections whose calls wake the adjudicator's threads. `tide
 | R52 | c33154f | `referee -faults aimed -duration 4m -seed 301`, newer | passed, through 14 faults: 27,031 calls, 51 commits in pieces, 108 partitions dropped, 18 indexes compared, 79,663 commits in each stream |
 | R53 | c33154f | seven faults that end the adjudicator, seed 302; the crowd, and newer but for builds and streams | passed: 30,764 requests were stamped in parallel, 18,558 of them during faults |
 | R54 | c33154f | eleven faults, mostly of disks and power, seed 303, newer | **failed**: one `hang`. [A commit of 1.2 MB had no answer after 12 s](../bugs/uneven-syncs-close-the-window-of-pieces.md). The rest passed |
-| R55 | 5512b61 | `referee -faults every -duration 3m -seed 304`, newer | passed, through 8 faults |
-| R56 | 5512b61 | as R50 | passed: 104,896 succeeded, through one fault of each kind. The same allowed wait. Its audit [read one snapshot](../bugs/audit-meets-late-commits.md) |
+| R55 | 573c85a | `referee -faults every -duration 3m -seed 304`, newer | passed, through 8 faults |
+| R56 | 573c85a | as R50 | passed: 104,896 succeeded, through one fault of each kind. The same allowed wait. Its audit [read one snapshot](../bugs/audit-meets-late-commits.md) |
 | B16 | d1aeb45 | `run BINARY`, all 104 | **failed**: 99 pass. The three of `waits` show as before. So do two that judge a time: see below |
 
 **The new checks can fail.** Each fails on a history made by hand. A build with five of [the planted bugs](../../test/planted) gave `phantom`, `ride-cycle`, `torn-commit`, `stale-read`, `dirty-read`, `partition-row`, `partition-stale`, `index-wrong` and `copies-differ` within 25 s.
@@ -35,7 +35,7 @@ One with `thread-ignores-later-writes-to-its-spans` gave 105 phantoms under the 
 `large-commit-stalls-cluster` saw pauses of 2.2 s for its commit and 9.6 s for its 60 readers, of 2 s allowed, beside four other labs. Its `INSERT` used to be refused, and now commits.
 Beside one other lab it saw 0.6 and 1.6 s, and its control with 1,000 rows 0.4 and 1.4 s. So it mostly timed 60 logins on full cores.
 
-`report-stops-all-fares` saw a wait of 1.2 s, of 0.8 s allowed. We then ran 5512b61 in turn with a build from before these changes. On full cores they saw 1.0 and 5.9 s, against 2.4 and 2.2 s,
+`report-stops-all-fares` saw a wait of 1.2 s, of 0.8 s allowed. We then ran 573c85a in turn with a build from before these changes. On full cores they saw 1.0 and 5.9 s, against 2.4 and 2.2 s,
 and a traced run waited 1.2 s before its report began. With a quarter of the cores idle they saw 0.5, 0.4 and 0.5 s, against 0.6, 0.7 and 0.6 s.
 
 **Two figures are worse than in R45, which had twelve cores, and we did not find out why.** Ferrolink gave up 1.8 and 1.9% of its requests in R50 and R56, after 30 s in its backlog, against 0.04%.
