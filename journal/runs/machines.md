@@ -8,11 +8,12 @@ One machine of 32 cores [nearly holds peak](../attempts-in-the-loop.md#peak-is-n
 2. With 60 million cards, TLS, default settings, clients on every node and wrong clocks, is peak on target on twelve servers? On how few cores a node? The aim is three, and it took eight before.
 3. What does the loss of the adjudicator, of a store or of home cost at peak, against [the aims](../../docs/failures.md)?
 
-**The limit is the adjudicator's first thread. Peak was held on three cores a node while that thread's host was quiet, and not on eight while it was busy. No run was on target.**
+**The limit is the adjudicator's first thread. Peak was held on three cores a node while that thread's host was quiet, and not on eight while it was busy. No run was on target.
+The load was not held again after any loss of the adjudicator's machine, even at 80,000 a second.**
 
 All runs are of 17749985, on twelve servers of 8 cores (4 / 4 / 4, Zen 4) and eight generators of 5, with no delay to any site. None was chosen or replaced. Clocks were set up to 35 ms off either way.
 The tunnels took about 1.5 cores of each server, outside any confinement and any figure here, and a machine lost up to 4 cores to its neighbours. The cards loaded in 50 to 78 s.
-Waits are in ms, as east / central / west; the targets for p99 are 110 / 110 / 150. Each run was made once, and each that began passed its audit. They are numbered in order.
+Waits are in ms, as east / central / west; the targets for p99 are 110 / 110 / 150. Each run was made once, and each that began passed its audit, [but for the last](#the-audit-that-failed). They are numbered in order.
 
 ### With no fault
 
@@ -26,6 +27,7 @@ Waits are in ms, as east / central / west; the targets for p99 are 110 / 110 / 1
 | 10 | 330,000, the same, given up after 1 s | 8 | 60 | | never | 125 | 230,000 a second, which is about all that its 48,000 connections allow |
 | 11 | 150,000 | **3** | 40 | 106 / 106 / 139 | 142 / 145 / 173 | 95 | held |
 | 12 | 150,000 | 4, with the two ranges of run 11 | 40 | 102 / 102 / 136 | 128 / 126 / 158 | 101 | held |
+| 13 | 150,000, as run 1 | 8 | 230 | 108 / 108 / 140 | 151 / 141 / 169 | 109 | held; p99.9 182 / 160 / 189 |
 
 ### With faults
 
@@ -38,6 +40,15 @@ These have 48,000 connections and `--hedge 200ms`. The longest wait is of all cl
 | 6 | 80,000 | the adjudicator loses power | 885 | a second, needless hand-off after 470 ms, to a node with no rows. **Never held again** in 23 s, and waits of 12 s |
 | 7 | 80,000 | home is cut off | | not judged: that cold adjudicator had **collapsed before the fault**. East worked off the backlog |
 | 8 | 80,000, hedging only a node that is behind | silence, power loss, then home | 762, 673, not judged | **not held** by heirs with 57% and 21% of a full table. Waits reached 30 s, and **one request failed**. Held at east, and **lost again on going home** |
+| 14 | 150,000 | a store at east is silent for 8 s | 552 | held again in 2 s, but the longest wait was **2,135**, which fits the generator's patience |
+| 14 | 150,000 | the adjudicator loses power; its heir is full | 1,360 | **never held again** in 26 s. Waits reached 22 s, 3.2 million requests were copied, and none failed |
+| 15 | 150,000, with a budget for hedging | home is cut off for 30 s; its heir is full | not judged: **not held before the fault**, as central-2 decided only 148,000 | east-1 decided **60,000 to 72,000** a second, and **10% failed**. It lost 0.7 cores to its neighbours, and refused 17,000 tries a second of its own clients |
+
+### The audit that failed
+
+Run 15's audit began as its generators ended. It found money and rides that did not add up, and said that accounts had been written meanwhile. They had: the generators ended by second 69, and central's
+nodes counted 3,477 commits in second 72 and 24 in second 74. Those were most likely requests in doubt, which TCP delivered from connections that had been closed during the cut. A second audit of the same records, at rest, passed.
+This build's audit did not yet read all in one snapshot.
 
 ### What stops peak, in order
 
@@ -46,22 +57,26 @@ These have 48,000 connections and `--hedge 200ms`. The longest wait is of all cl
    For 24% it was on no processor. A trace shows it waiting for helpers for 8%, and for a processor for 4%. Those spent 1.3 cores on spinning.
 2. **The adjudicator does not give up calls when it is full.** Its room stayed at 0.84 to 1 through the overloads of runs 1 to 7. `nextRoom` charges all the thread's overhead to the few requests, so they look dearer than calls.
    With the room forced to 0, the thread took 2.6 µs a commit, and was 46% busy at 180,000. That costs the cluster about 28 µs more for each commit, and east's median 15 ms or more.
+   A rule that goes by the share of reruns is on the branch `pending/machines`. No server has run it.
 3. **The table of rows is too small for 60 million cards** on a machine of 32 GiB. Its index is a power of two, and stops at 47 million rows with a quarter of its memory unused. So over a fifth of calls miss and wait for a store, and each new row evicts one.
-4. **The median is 26 to 36 ms above the floor**, which leaves no room for a p99 within 40. At 864979d it was 17 to 22, with no TLS. At 80,000 it is still 22 to 34, so it is not only queueing.
+4. **The median is 26 to 38 ms above the floor**, which leaves no room for a p99 within 40. At 864979d it was 17 to 22, with no TLS. At 80,000 it is still 22 to 34, so it is not only queueing.
    In run 2 the nodes saw 24 of it. We suspect the rounds of 4 ms each way, the groups of two entries, and the misses. None was timed apart.
 
 In run 9, three ranges or a short spin did as well as six with a long one. One range was 10 to 60 ms slower.
 
 ### What makes a fault long, in order
 
-The hand-off does not: from its start to a durable cut it took 77 to 81 ms, and 187 from home to east.
+The hand-off does not: from its start to a durable cut it took 76 to 81 ms, and 176 and 187 from home to east. What is long is the backlog. To clear 300 ms of it in 5 s, an heir must decide 6% more than is offered,
+and full heirs decided from 60,000 to 179,000 a second. So the first two items above come first here too. Then:
 
 1. **Hedging keeps a backlog alive.** In a backlog some requests overtake others at every node, so [the recipe](../hedging.md) copies them all. Run 5 copied 5.7 million requests, about all that followed its fault,
-   and the adjudicator decided 96,000 to 123,000 a second for 80,000 offered. Copying only for a node that is behind still added a quarter (run 8).
+   and the adjudicator decided 96,000 to 123,000 a second for 80,000 offered. Copying only for a node that is behind still added a quarter (run 8). In run 14 the heir decided 169,000 to 179,000, and copies took all that it had to spare.
+   A budget, also on `pending/machines`, kept copies to 3% in run 15, but that run cannot show whether it suffices.
 2. **A cold heir is slow, and for minutes.** With under a quarter of its rows it decided 57,000 to 93,000 a second, and still offered nine tenths of its room. It gains 200,000 to 300,000 rows a second, so it is full after about three minutes.
 3. **Heirs are often cold.** The standby is simply the first healthy voter. One that was judged slow for 1.4 s lost the role for good, and with it over 10 million rows. And the adjudicator goes home 13 to 15 s after home is back, however cold that is.
-4. **A new adjudicator was taken for silent** while it worked off its backlog, once in four hand-offs within a site. A plain datagram between it and its standby took 53 ms in that second, and the timeout can be 30.
+4. **A new adjudicator was taken for silent** while it worked off its backlog, once in five hand-offs within a site. A plain datagram between it and its standby took 53 ms in that second, and the timeout can be 30.
 5. **Admission control refuses in the midst of recovery.** It began 8 s after the hand-off of run 5, and went back to recovering 2 s later. Meanwhile p99 rose from 750 to 1,800, and no more was committed.
+   In run 14 it did the same after 8 s, and the adjudicator fell from 169,000 a second to about 134,000, where it stayed.
    In run 4 it held west to about a third of its load, after central had stopped refusing.
 
 ## With three voters a site
