@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -111,18 +112,32 @@ func (s *hedges) settle(t *tally, q request, answer int64, succeeded bool, now t
 func (r *run) hedgeLate() {
 	for sleep(r.ctx, hedgeInterval) {
 		for site, nodes := range r.roster.bySite {
-			var newest time.Duration
-			for _, n := range nodes {
-				newest = max(newest, time.Duration(n.newestAnswered.Load()))
+			behind, newest := laggards(nodes)
+			if len(behind) == 0 {
+				continue
 			}
 			sentBy := min(r.clock.now()-r.Hedge, newest-overtaken)
 			for _, c := range r.openLoop[site] {
-				if len(nodes) > 1 && c.flight.sentBy(sentBy) {
-					r.hedge(&c.flight, sentBy)
+				if c.flight.sentBy(sentBy) {
+					r.hedge(&c.flight, sentBy, behind)
 				}
 			}
 		}
 	}
+}
+
+// laggards returns those of a site's nodes that another has overtaken, and when the youngest request that any has answered was sent.
+// In a backlog of the whole cluster some requests overtake others at every node. Copies of those would keep the backlog from draining.
+func laggards(nodes []*node) (behind []*node, newest time.Duration) {
+	for _, n := range nodes {
+		newest = max(newest, time.Duration(n.newestAnswered.Load()))
+	}
+	for _, n := range nodes {
+		if time.Duration(n.newestAnswered.Load()) <= newest-overtaken {
+			behind = append(behind, n)
+		}
+	}
+	return behind, newest
 }
 
 func (f *flight) sentBy(t time.Duration) bool {
@@ -130,10 +145,10 @@ func (f *flight) sentBy(t time.Duration) bool {
 	return since != 0 && since <= t
 }
 
-func (r *run) hedge(f *flight, sentBy time.Duration) {
+func (r *run) hedge(f *flight, sentBy time.Duration, behind []*node) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.sentBy(sentBy) {
+	if !f.sentBy(sentBy) || !slices.ContainsFunc(behind, func(n *node) bool { return n.index == f.request.node }) {
 		return
 	}
 	f.since.Store(0)

@@ -69,3 +69,25 @@ func TestRoughGivesTheAdjudicatorEveryKind(t *testing.T) {
 		t.Error("six minutes were taken for seven kinds")
 	}
 }
+
+func TestOnlyANodeThatIsBehindHasItsRequestsCopied(t *testing.T) {
+	for name, c := range map[string]struct {
+		answeredMillis []int
+		behind         []int
+	}{
+		"a backlog that all share": {[]int{1000, 990, 960}, nil},
+		"a silent node":            {[]int{1000, 700, 995}, []int{1}},
+		"a site of one":            {[]int{1000}, nil},
+	} {
+		var nodes, want []*node
+		for i, ms := range c.answeredMillis {
+			nodes = append(nodes, new(node))
+			if nodes[i].newestAnswered.Store(int64(ms) * int64(time.Millisecond)); slices.Contains(c.behind, i) {
+				want = append(want, nodes[i])
+			}
+		}
+		if got, _ := laggards(nodes); !slices.Equal(got, want) {
+			t.Errorf("%s: %d nodes are behind, want %v", name, len(got), c.behind)
+		}
+	}
+}
