@@ -110,20 +110,40 @@ func (s *hedges) settle(t *tally, q request, answer int64, succeeded bool, now t
 
 // hedgeLate sends a second copy of each request that is late at its node.
 func (r *run) hedgeLate() {
+	budgets := make([]hedgeBudget, len(r.roster.bySite))
 	for sleep(r.ctx, hedgeInterval) {
 		for site, nodes := range r.roster.bySite {
+			budget := &budgets[site]
+			budget.earn(nodes)
 			behind, newest := laggards(nodes)
 			if len(behind) == 0 {
 				continue
 			}
 			sentBy := min(r.clock.now()-r.Hedge, newest-overtaken)
 			for _, c := range r.openLoop[site] {
-				if c.flight.sentBy(sentBy) {
-					r.hedge(&c.flight, sentBy, behind)
+				if budget.owed < len(r.openLoop[site])/len(nodes) && c.flight.sentBy(sentBy) && r.hedge(&c.flight, sentBy, behind) {
+					budget.owed++
 				}
 			}
 		}
 	}
+}
+
+// A hedgeBudget lets a site copy all that one node can have in flight, and then one request for each answersPerCopy.
+type hedgeBudget struct {
+	// owed counts the copies that answers have yet to pay for, and earned all that they could have paid for.
+	owed, earned int
+}
+
+const answersPerCopy = 50
+
+func (b *hedgeBudget) earn(nodes []*node) {
+	answers := 0
+	for _, n := range nodes {
+		answers += int(n.answers.Load())
+	}
+	earned := answers / answersPerCopy
+	b.owed, b.earned = max(b.owed-(earned-b.earned), 0), earned
 }
 
 // laggards returns those of a site's nodes that another has overtaken, and when the youngest request that any has answered was sent.
@@ -145,11 +165,11 @@ func (f *flight) sentBy(t time.Duration) bool {
 	return since != 0 && since <= t
 }
 
-func (r *run) hedge(f *flight, sentBy time.Duration, behind []*node) {
+func (r *run) hedge(f *flight, sentBy time.Duration, behind []*node) (sent bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.sentBy(sentBy) || !slices.ContainsFunc(behind, func(n *node) bool { return n.index == f.request.node }) {
-		return
+		return false
 	}
 	f.since.Store(0)
 	f.request.hedged = true
@@ -158,4 +178,5 @@ func (r *run) hedge(f *flight, sentBy time.Duration, behind []*node) {
 	r.hedges.add(second.seq)
 	r.unsettled.Add(1)
 	r.enqueue(second)
+	return true
 }

@@ -91,3 +91,14 @@ func TestOnlyANodeThatIsBehindHasItsRequestsCopied(t *testing.T) {
 		}
 	}
 }
+
+func TestAnswersPayForCopiesButNotAhead(t *testing.T) {
+	nodes, b := []*node{{}, {}}, hedgeBudget{}
+	nodes[0].answers.Add(1000 * answersPerCopy)
+	b.earn(nodes)
+	b.owed += 10
+	nodes[1].answers.Add(3 * answersPerCopy)
+	if b.earn(nodes); b.owed != 7 {
+		t.Errorf("%d copies are owed, want 7", b.owed)
+	}
+}
