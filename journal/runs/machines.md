@@ -435,3 +435,13 @@ Their data are in [`data/machines/earlier`](../../bench/data/machines/earlier), 
 - The check in the first try with two machines judged nothing, as we had left a node out of its list.
 - Earlier rounds: two runs were stopped before their audits, and in one we erased three nodes by mistake. Several of PostgreSQL's failed theirs or were stopped,
   because we let two overlap, and one failed by 420 cents, most likely as a request that had been given up committed during the audit.
+
+## With headroom and warm heirs
+
+A full adjudicator now gives up calls, and its heirs keep their rows. A lab cannot hold peak with 60 million cards, so it cannot show whether that is enough. The questions, for the same twelve servers:
+
+1. On three cores a node, is peak held again after the adjudicator's machine, or its site, is lost? How soon?
+2. How far above the floor is the median now, and is p99 on target?
+3. Do waits, memory and disk stay level for 30 minutes?
+4. Is peak held beside a backup, an archiver, a stream, a report and a rolling upgrade?
+5. Is it held with 300 million cards, whose rows do not fit in the adjudicator's memory? Are 500,000 a second held on at most 144 cores?
