@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// Release is the one that this source leads up to.
-const Release = "0.1.0-dev"
+// Release is the number that the changelog begins with. Between releases it ends in -dev.
+const Release = "0.1.0"
 
 // stampedCommit is set by deploy/package.
 var stampedCommit string
