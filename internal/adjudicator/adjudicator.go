@@ -401,6 +401,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.history.Age(now, a.board.Store.Load().Frontier)
 		t.sendSample(a.board.View.Load().Epoch, now)
 		t.countRows()
+		t.postWarmth(cluster.TableWarm)
 	}
 	t.advanceAll()
 	t.fetchForCalls(now)

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/adjudicator/rowtable"
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
@@ -25,8 +26,12 @@ func init() { transport.Register[lookedUp](46, transport.Normal) }
 const (
 	// An heir's table must be within the log's tail when it takes over.
 	followEvery = 25 * time.Millisecond
-	// A table is given up if the frontier gets maxFollowLag ahead of it, or if its process has been no heir for keepRowsFor.
-	maxFollowLag, keepRowsFor = 10 * time.Second, time.Minute
+	// A table is behind if the frontier is behindAfter ahead of it. To catch up costs far less than to fill another. So it is given up only
+	// at maxFollowLag, if its process has been no heir for keepRowsFor, or if it is an heir's and has stood still for stuckAfter.
+	behindAfter, stuckAfter   = 500 * time.Millisecond, 10 * time.Second
+	keepRowsFor, maxFollowLag = time.Minute, 2 * keepRowsFor
+	// An heir is warm once the samples have set off no scan for warmAfter.
+	warmAfter = 5 * sampleEvery
 
 	// One key in sampleOneIn is sent, every sampleEvery. The number is a prime, so that it favours no key of a call.
 	sampleOneIn       = 509
@@ -99,6 +104,9 @@ func (t *term) sendSample(epoch *cluster.Epoch, now time.Duration) {
 type heir struct {
 	keepRowsUntil time.Duration
 	following     actor.Every
+	// advanced is when the table last took in some of the log, and filling when it last had rows to load. Both
+	// keep up with the time while the process is no heir, since it may then be sent neither the log nor samples.
+	advanced, filling time.Duration
 	// asking says that the commit log has yet to answer.
 	asking bool
 }
@@ -107,15 +115,16 @@ type heir struct {
 func (a *Adjudicator) follow(now time.Duration) time.Duration {
 	a.forgetDoubtfulRows()
 	epoch, frontier := a.board.View.Load().Epoch, a.board.Store.Load().Frontier
-	if standby, elsewhere := epoch.Heirs(); standby == a.board.Self || elsewhere == a.board.Self {
+	if standby, elsewhere := epoch.Heirs(); standby != a.board.Self && elsewhere != a.board.Self {
+		a.advanced, a.filling = now, now
+	} else {
 		a.keepRowsUntil = now + keepRowsFor
 		if a.rows == nil && frontier >= epoch.Start {
 			a.beginRows(epoch.Number, epoch.Generation, frontier)
+			a.advanced, a.filling = now, now
 		}
 	}
-	if r := a.rows; r != nil && (now > a.keepRowsUntil || r.generation < epoch.Generation || epoch.Age(r.Through(), frontier) > maxFollowLag) {
-		a.dropRows()
-	}
+	a.postWarmth(a.reviewRows(epoch, frontier, now))
 	if a.countRows(); a.rows == nil {
 		return time.Second
 	}
@@ -124,6 +133,40 @@ func (a *Adjudicator) follow(now time.Duration) time.Duration {
 		a.askDurable()
 	}
 	return min(a.following.Wait(now), a.load(now), a.stores.Flush(now))
+}
+
+// reviewRows drops a table that is of no more use, and otherwise returns its state.
+func (a *Adjudicator) reviewRows(epoch *cluster.Epoch, frontier clock.Timestamp, now time.Duration) cluster.TableState {
+	r := a.rows
+	if r == nil {
+		return cluster.TableBehind
+	}
+	lag := epoch.Age(r.Through(), frontier)
+	if len(r.paid) > 0 || lag > behindAfter {
+		a.filling = now
+	}
+	stuck := lag > stuckAfter && now > a.advanced+stuckAfter
+	switch {
+	case stuck, lag > maxFollowLag, now > a.keepRowsUntil, r.generation < epoch.Generation:
+		a.dropRows()
+		return cluster.TableBehind
+	case lag > behindAfter:
+		return cluster.TableBehind
+	case now < a.filling+warmAfter:
+		return cluster.TableFilling
+	}
+	return cluster.TableWarm
+}
+
+// postWarmth tells control of the table.
+func (a *Adjudicator) postWarmth(state cluster.TableState) {
+	var warmth cluster.Warmth
+	if a.rows != nil {
+		warmth = cluster.Warmth{Pages: a.rows.Usage().Rows / a.RowLimits.PageRows, State: state}
+	}
+	if warmth != *a.board.Warmth.Load() {
+		a.board.Warmth.Store(new(warmth))
+	}
 }
 
 func (a *Adjudicator) askDurable() {
@@ -138,6 +181,9 @@ func (a *Adjudicator) takeDurable(m *commitlog.Durable) {
 	r := a.rows
 	if a.term != nil || r == nil || m.Asked != (commitlog.AskDurable{Epoch: r.epoch, Generation: r.generation, After: r.Through()}) {
 		return
+	}
+	if m.Through > r.Through() {
+		a.advanced = a.env.Now()
 	}
 	if r.epoch = m.Epoch; !r.applyEntries(m.Entries, m.Through) {
 		a.dropRows()

@@ -29,8 +29,8 @@ type beats struct {
 	heard, looked time.Duration
 	// silence counts only the time in which this node was running, and could have heard one.
 	silence time.Duration
-	// timeout is the silence after which they are overdue.
-	timeout time.Duration
+	// timeout is the silence after which they are overdue. For the adjudicator's it is least or more.
+	timeout, least time.Duration
 	// late has how late beats have come, for each kind. It outlasts the adjudicator, since it mostly tells how busy the machines are.
 	late [allOfHome + 1]delays
 	// silenced is the last adjudicator whose beats were overdue, and silencedAt when it was heard before that.
@@ -54,7 +54,7 @@ func (d *failureDetector) hearBeat(from cluster.Process, now time.Duration) {
 	if of == nobody || of == theAdjudicator && from != d.home[0] || !d.isAtHome(from.Node) {
 		return
 	}
-	every, least, most := beatEvery, leastSilence, mostSilence
+	every, least, most := beatEvery, b.least, mostSilence
 	if of == allOfHome {
 		every, least, most = farBeatEvery, leastSiteSilence, siteSilence
 	}

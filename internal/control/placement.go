@@ -13,11 +13,11 @@ type placement struct {
 	detector *failureDetector
 	epochWatch
 	congestionWatch
-	// busyUntil is until when the cluster counts as busy.
-	busyUntil    time.Duration
-	changes      []pendingChange
-	finalizing   finalizing
-	pendingSites pendingSites
+	// busyUntil is until when the cluster counts as busy, and loadedUntil as heavily loaded.
+	busyUntil, loadedUntil time.Duration
+	changes                []pendingChange
+	finalizing             finalizing
+	pendingSites           pendingSites
 	// crampedUntil is when each site may try again to keep second copies.
 	crampedUntil map[cluster.Site]time.Duration
 }
@@ -35,11 +35,32 @@ type epochWatch struct {
 	began time.Duration
 	// betterSince is since when another site has been a better home for the adjudicators, or 0.
 	betterSince time.Duration
+	// coldSince is since when the move to that site has waited for it to be warm, or 0.
+	coldSince time.Duration
 	// proven says that the first adjudicator has been well for settleTime of it.
 	proven bool
 	// highest is the highest frontier that any node has reported, and moved when it last rose.
 	highest clock.Timestamp
 	moved   time.Duration
+}
+
+// isLoaded reports whether the load is so heavy that a needless hand-off, or a cold successor, would cost far more than a pause.
+func (p *placement) isLoaded(now time.Duration) bool { return now < p.loadedUntil }
+
+// hasBacklog reports whether the adjudicator is likely to be working off what came during the hand-off.
+func (p *placement) hasBacklog(now time.Duration) bool {
+	return p.isLoaded(now) && p.epoch.Number > 1 && now < p.began+backlogTime
+}
+
+// leastSilence returns for how long the adjudicator's beats must be missed, however punctual they have been.
+func (p *placement) leastSilence(now time.Duration) time.Duration {
+	switch {
+	case p.hasBacklog(now):
+		return mostSilence
+	case p.isLoaded(now):
+		return loadedSilence
+	}
+	return leastSilence
 }
 
 // stalled notes how far the frontiers are, and reports whether none has moved for too long.

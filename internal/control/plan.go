@@ -165,9 +165,12 @@ func (p *planner) grade(id cluster.NodeID) grade {
 
 // sluggish reports whether a node should give up its roles for being slow. An adjudicator that was chosen
 // in place of such a one must first have been well for a time. If it never is, then what slows the machine is
-// the role, and moving it again would only cost another pause.
+// the role, and moving it again would only cost another pause. So it is with any successor that works off a heavy backlog.
 func (p *planner) sluggish(peer *cluster.Peer) bool {
-	return peer.Sluggish && (p.proven || !p.epoch.Fled || !slices.Contains(leaders(p.epoch), peer.Process))
+	if !peer.Sluggish || !slices.Contains(leaders(p.epoch), peer.Process) {
+		return peer.Sluggish
+	}
+	return (p.proven || !p.epoch.Fled) && !p.hasBacklog(p.now)
 }
 
 // ailment says what is wrong with a process that has to give up a role.
@@ -363,14 +366,22 @@ func (p *planner) home(fit []cluster.Process, ending bool) cluster.Site {
 	}
 	// A site that has just come back is waited for, if it will be better still.
 	if bestSettled == "" || p.cost(bestSettled) >= p.cost(current)-moveGain || !ending && p.cost(best) < p.cost(bestSettled)-moveGain {
-		p.betterSince = 0
+		p.betterSince, p.coldSince = 0, 0
 		return current
 	}
-	if p.betterSince = cmp.Or(p.betterSince, p.now); !ending && p.now < p.betterSince+moveAfter/2 {
+	if p.awaitsWarmth(bestSettled) {
+		// The nearest site has an heir in any case, so the standby can stay here. Another is warmed only by having the standby.
+		if p.betterSince = 0; !ending && p.sitesFrom(current)[1] != bestSettled {
+			p.better = bestSettled
+		}
+		return current
+	}
+	hasStandby := p.epoch.SiteOf(p.epoch.Standby.Node) == bestSettled
+	if p.betterSince = cmp.Or(p.betterSince, p.now); !ending && !hasStandby && p.now < p.betterSince+moveAfter/2 {
 		return current
 	}
 	// A standby there will have the requests on their way, and end the epoch a message sooner than one here.
-	prepared := p.now >= p.betterSince+moveAfter || p.epoch.SiteOf(p.epoch.Standby.Node) == bestSettled && p.now >= p.adopted+moveAfter/4
+	prepared := p.now >= p.betterSince+moveAfter || hasStandby && p.now >= p.adopted+moveAfter/4
 	if !ending && !prepared {
 		p.better = bestSettled
 		return current

@@ -24,6 +24,9 @@ func (p *placement) noteCommits(view *cluster.View, now time.Duration) {
 	if commits >= busyCommits {
 		p.busyUntil = now + busyMemory
 	}
+	if commits >= heavyCommits {
+		p.loadedUntil = now + busyMemory
+	}
 }
 
 // retreats reports whether a cluster that wants its adjudicators spread is to have only one for now.

@@ -9,6 +9,9 @@ const (
 	// The adjudicator is taken for lost after gapFactor times the longest gap that is expected between its beats, and leastSilence at least.
 	// A false alarm costs about a round trip, so to wait for longer than mostSilence cannot pay.
 	leastSilence, mostSilence, gapFactor = 3 * beatEvery, 12 * beatEvery, 2
+	// Under a heavy load, busy cores and full queues make gaps of over 50 ms without warning, and a false alarm also leaves a backlog
+	// and a cold standby. So the least is then loadedSilence, and mostSilence for the backlogTime after a hand-off.
+	loadedSilence, backlogTime = 6 * beatEvery, 5 * time.Second
 	// A home of several machines is taken for lost likewise, once none of them has been heard for a time within these bounds.
 	leastSiteSilence, siteSilence = 3 * farBeatEvery, 2*pingEvery + pingEvery/2
 	// A delay is expected again for freshPeriods, or for as long as recurringPeriods of the last delayPeriods have had one like it.
@@ -68,11 +71,15 @@ const (
 	// for moveAfter at most. Halfway through that, a node of the site is made the standby.
 	moveGain  = 15 * time.Millisecond
 	moveAfter = 2 * time.Second
+	// Under a heavy load they first wait until the site is warm, for longestWarming at most. 60 million rows take three minutes.
+	longestWarming = 10 * time.Minute
 	// A hand-off that can wait does so until the epoch is this old, or one client would sit out both pauses.
 	leastLife = 1500 * time.Millisecond
 
 	// A cluster is busy for busyMemory after it has made busyCommits a second. A quieter one needs few connections, however long commits take.
 	busyCommits, busyMemory = 200, 30 * time.Second
+	// Its load is heavy for as long after heavyCommits a second, which is a tenth of what a cold adjudicator has carried on eight cores.
+	heavyCommits = 5000
 
 	// A site that is away loses its votes in the end, so that the other two can get over the restart of a
 	// whole site without it. Until then it keeps them, so that it can stand in for either at once, unless

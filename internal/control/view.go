@@ -34,6 +34,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Formats: c.board.Formats,
 		Wants:   sharedSettings(c.settings),
 		Room:    *c.board.Room.Load(),
+		Warmth:  *c.board.Warmth.Load(),
 	}
 	status.Stalls, status.Hiccups = c.detector.ownStalls(now)
 	if inRevision(&c.board.HistoryWhole) {
@@ -53,6 +54,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	c.detector.noteDisks(view, now)
 	c.placement.findCongested(view, now)
 	c.placement.noteCommits(view, now)
+	c.detector.beats.least = c.placement.leastSilence(now)
 	view.Trouble, view.Detail = c.diagnose(view, now)
 	view.HasServed = c.everJoined
 	status.Ready = c.joined && c.lag(view) == ""

@@ -120,7 +120,7 @@ func (p *planner) placeLogs(adjudicators []cluster.Process) {
 			} else if same < 0 && len(adjudicators) > 1 && slices.Contains(p.sites, site) {
 				old = nil
 			}
-			voters := p.chooseVoters(site, old, site == home, load)
+			voters := p.chooseVoters(site, old, site == home, len(adjudicators) == 1, load)
 			for _, voter := range voters[:min(len(voters), 2)] {
 				load[voter.Node]++
 			}
@@ -138,8 +138,8 @@ func (p *planner) placeLogs(adjudicators []cluster.Process) {
 }
 
 // chooseVoters returns a site's voters, with those that are fit for a lane first. It keeps the old ones
-// where it can. leads says that the first of them is the adjudicator, who stays.
-func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads bool, load map[cluster.NodeID]int) []cluster.Process {
+// where it can. leads says that the first of them is the adjudicator, who stays, and lone that there is no other adjudicator.
+func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads, lone bool, load map[cluster.NodeID]int) []cluster.Process {
 	fit := p.fit(site, sluggish+1)
 	if len(fit) == 0 || len(fit) == 1 && !leads && len(old) == fullSite && p.mayBeGoing(site) {
 		return old
@@ -169,6 +169,11 @@ func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads b
 	})
 	if len(ranked) < fullSite {
 		return ranked[:1]
+	}
+	if lone && leads {
+		p.favourWarmest(ranked, 1)
+	} else if lone {
+		p.favourWarmest(ranked, 0)
 	}
 	return ranked[:fullSite]
 }

@@ -61,6 +61,7 @@ type Status struct {
 	Store    StoreStatus
 	Space    Space
 	Room     Room
+	Warmth   Warmth
 	// Secured is the furthest that it knows stores in two sites to have had every bucket on disk, by what has been heard since
 	// all nodes last started. EverSecured also counts what its disk had noted before.
 	Secured, EverSecured clock.Timestamp
@@ -320,7 +321,8 @@ type Board struct {
 	// Pins and Accuses are posted by the gateway.
 	Accuses atomic.Pointer[NodeID]
 	Pins    atomic.Pointer[Pins]
-	// Contended is posted by the adjudicator.
+	// Contended and Warmth are posted by the adjudicator.
+	Warmth    atomic.Pointer[Warmth]
 	Contended atomic.Pointer[[]keys.Table]
 	// Sealed and Settled are posted by the commit log. Each is the last Revision in which that was so.
 	Sealed, Settled atomic.Uint64
@@ -377,6 +379,7 @@ func NewBoard(self Process, source clock.Source) *Board {
 	b.Load.Store(&Load{})
 	b.Space.Store(&Space{})
 	b.Room.Store(&Room{})
+	b.Warmth.Store(&Warmth{})
 	b.Readers.Store(&Readers{})
 	return b
 }
@@ -406,6 +409,7 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.Flags(c, &s.Store.Damaged, &s.Store.Stranded, &short, &s.DiskInDoubt, &s.Forgot, &s.GuessesTime, &s.Store.Late)
 	wire.Int(c, &s.SlowSync)
 	s.Room.Fields(c)
+	s.Warmth.Fields(c)
 	if short {
 		s.Space.Fields(c)
 	}

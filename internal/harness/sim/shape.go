@@ -129,6 +129,7 @@ func drawShape(random *rand.Rand) shape {
 
 	s.length = time.Duration(3000+random.IntN(5000)) * ms
 	s.busyStores = s.length/ms%2 == 0
+	s.busy = s.length/ms%5 < 2 && s.settings.Placement != "spread"
 	s.tinyPieces = s.length/ms%7 < 3
 	s.verifies = s.length/ms%3 != 0
 	s.gap = oneOf(random, 400*ms, time.Second, 2*time.Second)

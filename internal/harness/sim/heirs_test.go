@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// Roles go where the rows are.
+
+func heavyLoad(s *shape) { s.busy = true }
+
+// claimMany gives the adjudicator and its heirs more rows than a table could soon load.
+func (s *stage) claimMany() {
+	var claims []step
+	for row := range uint8(200) {
+		claims = append(claims, step{kind: claim, row: row})
+	}
+	s.commit(s.east, claims...)
+	s.typedCall(s.caller(s.west), credit(1))
+	s.runFor(time.Second)
+}
+
+func TestStandbyThatWasAwayKeepsItsRowsAndGetsItsPlaceBack(t *testing.T) {
+	t.Parallel()
+	cutOff := func(s *stage, m *machine) func() { return s.isolate(m) }
+	for _, fault := range []func(*stage, *machine) func(){(*stage).slowly, cutOff} {
+		script(t, func(s *stage) {
+			s.claimMany()
+			heir := s.machine(s.record.epoch().Standby.Node)
+			heal, before := fault(s, heir), heir.counters().Rows.Dropped.Load()
+			s.runFor(12 * time.Second)
+			s.expect(!slices.Contains(s.record.epoch().Logs[0].Voters, heir.process.board.Self), "it has lost its vote")
+			s.commit(s.east, credit(1))
+			heal()
+			s.within(10*time.Second, "it is the standby again", func() bool { return s.record.epoch().Standby.Node == heir.id })
+			s.runFor(2 * time.Second)
+			s.adjudicator().kill()
+			s.nextEpoch(time.Second)
+			fetches, dropped := s.probeClaims(s.caller(s.west), 0, 20), heir.counters().Rows.Dropped.Load()-before
+			s.expect(fetches == 0 && dropped == 0, "it succeeds with all its rows, and not with %d fetches after %d drops", fetches, dropped)
+			s.startAll()
+		}, fourNodes, smallPages)
+	}
+}
+
+// homeReturnsCold has home restart, while calls keep asking for rows that its scans cannot get until the result is called.
+func (s *stage) homeReturnsCold() (heal func()) {
+	s.claimMany()
+	for _, m := range s.site(1) {
+		m.kill()
+	}
+	s.nextEpoch(2 * time.Second)
+	s.startAll()
+	s.within(20*time.Second, "all serve", s.allServe)
+	heal = s.dropAll(s.machines, s.site(1), "scanReply")
+	for row := range uint8(60) {
+		s.gets(s.submitCall(s.west, step{kind: probe, row: row, arg: 1}, credit(1)), "")
+		s.runFor(100 * ms)
+	}
+	return heal
+}
+
+func TestAdjudicatorGoesHomeOnceThatIsWarm(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		heal := s.homeReturnsCold()
+		s.expect(s.adjudicator().site == 0 && s.machine(s.record.epoch().Standby.Node).site == 0, "east adjudicates, and has the standby")
+		old := s.adjudicator()
+		old.kill()
+		s.nextEpoch(time.Second)
+		s.expect(s.adjudicator().site == 0, "the warm standby succeeds, and not the cold home")
+		old.start()
+		_, heir := s.record.epoch().Heirs()
+		heal()
+		s.within(15*time.Second, "home's heir adjudicates", func() bool { return s.adjudicator().id == heir.Node })
+		s.expect(s.adjudicator().site == 1 && s.probeClaims(s.caller(s.west), 150, 170) == 0, "it is at home, and knows the rows")
+	}, fourNodes, smallPages, heavyLoad)
+}
+
+func TestLightLoadGoesHomeCold(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		defer s.homeReturnsCold()()
+		s.expect(s.adjudicator().site == 1, "central adjudicates")
+	}, fourNodes, smallPages)
+}
+
+func TestBusyAdjudicatorIsNotTakenForSilent(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		outlasts := func(stall time.Duration) bool {
+			m := s.adjudicator()
+			m.pause()
+			s.after(stall, m.resume)
+			s.runFor(time.Second)
+			return s.adjudicator() == m
+		}
+		s.expect(outlasts(45*ms), "a short stall changes nothing")
+		s.runFor(8 * time.Second)
+		first := s.adjudicator()
+		first.pause()
+		s.nextEpoch(160 * ms)
+		s.runFor(400 * ms)
+		s.expect(outlasts(100*ms), "nor does a longer one, just after a hand-off")
+		first.resume()
+		s.runFor(2 * time.Second)
+		second := s.adjudicator()
+		second.pause()
+		s.nextEpoch(220 * ms)
+		second.resume()
+	}, fourNodes, heavyLoad)
+}
