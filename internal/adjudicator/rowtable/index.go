@@ -7,8 +7,10 @@ import (
 
 const (
 	// An index is in parts of up to about partBytes, which grow one at a time, so that nobody waits long for that.
-	partBytes  = 2 << 20
-	firstLevel = 3
+	partBytes = 2 << 20
+	// A part's size is a power of two, so leastParts waste little. But those of under leastPartBytes would fill unevenly.
+	leastParts, leastPartBytes = 16, 256 << 10
+	firstLevel                 = 3
 
 	slotBytes, tagBits = 8, 28
 )
@@ -36,6 +38,8 @@ type index struct {
 	levels [tagBits + 1]level
 	// Invariant: count <= limit.
 	count, limit, bytes int
+	// lastBytes is the size of the last level. The index needs half as much again as it moves there.
+	lastBytes int
 	// prepared is the highest level whose pages have been asked for.
 	prepared int
 }
@@ -54,9 +58,12 @@ type level struct {
 // noSlots is shared by the parts that have had no record, and stays empty.
 var noSlots = make([]slot, 1)
 
-// newIndex returns one whose last level has so many bytes, a power of two. It needs half as many again as it moves there.
+// newIndex returns one whose last level has at most so many bytes.
 func newIndex(m *memory, bytes int) index {
-	x := index{memory: m, parts: make([]part, max(bytes/partBytes, 1)), limit: nearlyFull(bytes/slotBytes) - 1, prepared: firstLevel}
+	each := 1 << (bits.Len(uint(bytes)) - 1)
+	each = min(each, max(each/leastParts, leastPartBytes), partBytes)
+	bytes -= bytes % each
+	x := index{memory: m, parts: make([]part, bytes/each), limit: nearlyFull(bytes/slotBytes) - 1, lastBytes: bytes, prepared: firstLevel}
 	for i := range x.parts {
 		x.parts[i].slots = noSlots
 	}
@@ -65,6 +72,9 @@ func newIndex(m *memory, bytes int) index {
 
 // nearlyFull returns how many records so many slots have shortly before they must grow, which is at three quarters.
 func nearlyFull(slots int) int { return slots * 7 / 10 }
+
+// hasMoved reports whether there are so many records that every part has outgrown the level before the last.
+func (x *index) hasMoved() bool { return x.count > x.lastBytes/slotBytes*2/5 }
 
 // level returns the memory of a level, or nil if the system has none to give.
 func (x *index) level(n int) []slot {
@@ -76,7 +86,7 @@ func (x *index) level(n int) []slot {
 	return l.slots
 }
 
-func (x *index) partNumber(hash uint64) int { return int(hash>>32) & (len(x.parts) - 1) }
+func (x *index) partNumber(hash uint64) int { return int(hash >> 32 * uint64(len(x.parts)) >> 32) }
 func (x *index) part(hash uint64) *part     { return &x.parts[x.partNumber(hash)] }
 
 // first returns the slot at which a search begins.

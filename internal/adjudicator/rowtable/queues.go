@@ -28,6 +28,8 @@ type segments struct {
 	memory               *memory
 	arena                []byte
 	segmentBytes, maxRow int
+	// lent is how much of the arena stays untouched until the index has made its last move.
+	lent int
 	// all has those that have ever been in a queue, and free the numbers of those that are in none now.
 	all    []segment
 	free   []int
@@ -48,11 +50,11 @@ type queue struct {
 	live    int
 }
 
-func newSegments(m *memory, arena []byte) segments {
-	size := min(len(arena)/leastSegments, maxSegmentBytes) &^ (alignment - 1)
+func newSegments(m *memory, arena []byte, lent int) segments {
+	size := min((len(arena)-lent)/leastSegments, maxSegmentBytes) &^ (alignment - 1)
 	return segments{
 		memory: m, arena: arena, segmentBytes: size, maxRow: min(size/2-headerLen, maxRowBytes),
-		writtenShare: min(len(arena)/8, maxWrittenBytes) / size,
+		writtenShare: min((len(arena)-lent)/8, maxWrittenBytes) / size, lent: lent,
 	}
 }
 
@@ -63,7 +65,9 @@ func (s *segments) content(number int) []byte {
 }
 
 // unused returns how many segments are in no queue.
-func (s *segments) unused() int { return len(s.free) + len(s.arena)/s.segmentBytes - len(s.all) }
+func (s *segments) unused() int {
+	return len(s.free) + (len(s.arena)-s.lent)/s.segmentBytes - len(s.all)
+}
 
 func (s *segments) fits(id queueID, size int) bool {
 	numbers := s.queues[id].numbers
@@ -103,7 +107,8 @@ func (s *segments) sparse(id queueID) bool {
 
 // HasRoom reports whether the table can take more rows, and evict none for them now or soon.
 func (t *Table) HasRoom() bool {
-	return t.unused() > t.writtenShare-len(t.queues[written].numbers) && t.index.count < t.index.limit-t.index.limit/8
+	forWritten := min(t.index.limit/8, maxWrittenBytes/headerLen)
+	return t.unused() > t.writtenShare-len(t.queues[written].numbers) && t.index.count < t.index.limit-forWritten
 }
 
 // makeRoom evicts until a record can be added to a queue. The longer that takes, the more uses a record needs to stay,

@@ -12,7 +12,6 @@ package rowtable
 import (
 	"bytes"
 	"iter"
-	"math/bits"
 	"runtime"
 
 	"tidewater/internal/base/clock"
@@ -24,6 +23,8 @@ import (
 const (
 	// MinBytes and MaxBytes bound the memory that a Table can be given.
 	MinBytes, MaxBytes = 4 << 10, 512 << 30
+	// The memory is divided so that records of smallRecord bytes, such as a number by a number, fill the segments and the index together.
+	smallRecord, indexPerRecord = 40, 11
 	// maxRowBytes is the most that a key and its value may take to be kept.
 	maxRowBytes = 8 << 10
 	// A commit of more than bulkWrites is a load, whose rows are kept while there is memory to spare.
@@ -58,12 +59,13 @@ func New(through clock.Timestamp, limit int) *Table {
 	t.memory = new(memory)
 	runtime.AddCleanup(t, (*memory).releaseAll, t.memory)
 	limit = min(max(limit, MinBytes), MaxBytes)
-	indexBytes := 1 << (bits.Len(uint(limit/4)) - 1)
-	arena := take[byte](t.memory, limit-limit/8-indexBytes*3/2)
+	forRows := limit - limit/8
+	t.index = newIndex(t.memory, forRows/(smallRecord+indexPerRecord)*indexPerRecord)
+	arena := take[byte](t.memory, forRows-t.index.lastBytes)
 	if arena == nil {
 		return New(through, limit/2) // The system has no address space for that much.
 	}
-	t.segments, t.index = newSegments(t.memory, arena), newIndex(t.memory, indexBytes)
+	t.segments = newSegments(t.memory, arena, t.index.lastBytes/2)
 	t.filters = filters{memory: t.memory, limit: limit / 8, byTable: map[keys.Table][]*filter{}}
 	return t
 }
@@ -222,7 +224,9 @@ func (t *Table) insert(to queueID, hash uint64, row recent.Row, uses uint8) {
 	r := t.record(place)
 	r.begin(size, row.Key, uses)
 	r.set(row.Version, kind, value)
-	t.index.add(hash, place)
+	if t.index.add(hash, place); t.index.hasMoved() {
+		t.lent = 0
+	}
 }
 
 func (t *Table) remove(hash uint64, place int) {

@@ -140,6 +140,26 @@ func TestInsertsAndLoadsDoNotPushOutRowsThatAreRead(t *testing.T) {
 	}
 }
 
+// An index whose size was a power of two left up to a third of the memory unused.
+func TestSmallRowsFillTheMemoryWhateverItsSize(t *testing.T) {
+	for _, limit := range []int{63 << 20, 80 << 20, 110 << 20} {
+		table, load := New(0, limit), make([]keys.Write, 1000)
+		value := make([]byte, smallRecord-headerLen-len(keyOf(cards, 0)))
+		for n := 0; table.Usage().Evicted == 0; n += len(load) {
+			for i := range load {
+				load[i] = keys.Write{Op: keys.Insert, Key: keyOf(cards, n+i), Value: value}
+			}
+			if table.Apply(load, table.Through()+1); table.Usage().Bytes > limit-table.filters.limit {
+				t.Fatalf("given %d bytes, with an eighth for filters, the table has %+v", limit, table.Usage())
+			}
+		}
+		if err, usage := table.check(), table.Usage(); err != nil || usage.Rows < limit/72 {
+			t.Errorf("given %d bytes, the table evicts at %+v: %v", limit, usage, err)
+		}
+		table.Close()
+	}
+}
+
 func TestMemoryStaysLevelUnderChurn(t *testing.T) {
 	table := New(0, 1<<30)
 	for n := range 300_000 {

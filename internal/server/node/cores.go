@@ -163,5 +163,5 @@ func rowMemory(settings config.Cluster) int {
 	if machine == math.MaxInt64 {
 		machine = unknownMachine
 	}
-	return int(machine / 10)
+	return int(machine / 8)
 }
