@@ -38,6 +38,8 @@ const (
 	leastRecovery, mostRecovery = 7 * time.Second, 25 * time.Second
 	// Pressure that has lasted for backlogLimit since a stall is no backlog, but more load than the node can take.
 	backlogLimit = 2 * time.Minute
+	// Until then it gets another drainPeriod whenever, in the last, the backlog has shrunk by leastDrain of the usual requests.
+	drainPeriod, leastDrain = 2 * time.Second, 0.01
 )
 
 // How Shedding sets its rate.
@@ -73,6 +75,7 @@ type controller struct {
 	burst, stall time.Duration
 	// recovery is how much longer Recovering lasts, and backlog how much longer the pressure may be put down to a stall.
 	recovery, backlog time.Duration
+	arrears           arrears
 
 	// The rest belongs to Shedding. probe is the rate's part that is due to probing, and calm for how long all has been admitted.
 	probe float64
@@ -85,6 +88,7 @@ type controller struct {
 // tick returns the share that this node should admit now, and the one to tell the others.
 func (c *controller) tick(s sample) (now, published float64) {
 	c.observe(s)
+	c.arrears.observe(s, c.state)
 	c.backlog = max(c.backlog-s.interval, 0)
 	pressure := max(c.pressure(s.delayElsewhere, c.leniency(s)), s.onSteady)
 	if c.onlyRetriers(s) {
@@ -152,14 +156,26 @@ func (c *controller) noteStall(s sample, newEpoch bool) {
 // endRecovery stops putting the pressure down to a stall.
 func (c *controller) endRecovery() { c.state, c.recovery, c.backlog = Normal, 0, 0 }
 
+// spendRecovery lets some time of a recovery pass.
+func (c *controller) spendRecovery(interval time.Duration) {
+	if c.recovery >= drainPeriod {
+		c.arrears.mark()
+	}
+	switch c.recovery = max(c.recovery-interval, 0); {
+	case c.recovery > 0:
+	case c.backlog > 0 && c.arrears.haveShrunk():
+		c.recovery = drainPeriod
+	default:
+		c.state = Normal
+	}
+}
+
 // bear waits out a recovery or a burst, and begins Shedding if the pressure outlasts them.
 func (c *controller) bear(pressure float64, queueing bool, interval time.Duration) {
 	switch {
 	case c.state == Recovering:
-		c.burst, c.recovery = 0, max(c.recovery-interval, 0)
-		if c.recovery == 0 {
-			c.state = Normal
-		}
+		c.burst = 0
+		c.spendRecovery(interval)
 	case queueing: // The pressure is mild only because a surge is being held back.
 		if pressure >= slightPressure {
 			c.burst += interval

@@ -209,6 +209,41 @@ func TestLetsABacklogDrainThatOutlastsTheRecovery(t *testing.T) {
 	}
 }
 
+// With a thirtieth to spare, a hand-off's backlog outlasts leastRecovery. On few connections the node sees none of it shrink.
+func TestRefusesNothingWhileAHandOffsBacklogShrinks(t *testing.T) {
+	for _, connections := range []float64{1500, 15_000} {
+		withEachLag(t, func(t *testing.T, p *plant) {
+			clients := retriers{connections: connections}
+			for range 20 * time.Second / TickEvery {
+				clients.send(p)
+			}
+			for p.capacity = 0; clients.send(p) < 6000; {
+			}
+			p.capacity, p.epoch = 9300, p.epoch+1
+			for took := time.Duration(0); clients.send(p) > 100; took += TickEvery {
+				if p.shares[0] < 1 {
+					t.Fatalf("on %.0f connections, it refuses after %v, with %.0f requests left", connections, took, clients.send(p))
+				}
+			}
+		})
+	}
+}
+
+func TestRefusesWhenAHandOffsBacklogDoesNotShrink(t *testing.T) {
+	withEachLag(t, func(t *testing.T, p *plant) {
+		clients := retriers{connections: 3000}
+		for range 20 * time.Second / TickEvery {
+			clients.send(p)
+		}
+		p.capacity, p.epoch = 7000, p.epoch+1
+		for took := time.Duration(0); p.state != Shedding; took += TickEvery {
+			if clients.send(p); took > leastRecovery+drainPeriod {
+				t.Fatalf("it is %v after %v", p.state, took)
+			}
+		}
+	})
+}
+
 // The same backlog can come of a burst, with no stall to excuse it.
 func TestLetsTheBacklogOfABurstDrainIfClientsRetry(t *testing.T) {
 	for _, connections := range []float64{3000, 6000} {
