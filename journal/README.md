@@ -24,6 +24,7 @@ Start with the first three.
 | [offered-cut](offered-cut.md) | How can a hand-off take one round trip, and still decide no cut that could be lost? |
 | [noticing](noticing.md) | How soon may a silent or slow node be given up, without false alarms? |
 | [backlog](backlog.md) | Where does a fail-over's time go under load, and in what order is its backlog worked off? |
+| [room-for-calls](room-for-calls.md) | When does the adjudicator give up calls, and what does that leave it for a backlog? |
 | [late-stores](late-stores.md) | What does a gateway do about a store that is dead, or only slow? |
 | [returning-nodes](returning-nodes.md) | What does it cost a node to have been away, and how fast may it catch up? |
 | [refilling](refilling.md) | Why was an emptied site slow, and how fast can rows cross between sites? |

@@ -195,7 +195,6 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		}
 		t.calls = calling{callers: map[*transport.Stream]*templates{}, schema: 1}
 		t.startThreads()
-		t.beginRoomPeriod(Rooms{RoomForAll, RoomForAll}, a.env.Now())
 		a.term = t
 		t.reservePassedOn()
 	}

@@ -99,13 +99,6 @@ func TestStandbyKeepsOnlySoManyCalls(t *testing.T) {
 	}
 }
 
-func TestRoomStaysWhileABacklogDrains(t *testing.T) {
-	l := threadLoad{length: roomEvery, busy: roomEvery, onCalls: roomEvery, calls: 5000, draining: true}
-	if room := l.nextRoom(RoomForAll); room != RoomForAll {
-		t.Errorf("the room falls to %d", room)
-	}
-}
-
 // The gateway's word has come in time, but behind more requests than can be read before its lease has run out.
 func TestLockThatIsReassertedBehindABacklogIsKept(t *testing.T) {
 	const sent = 100

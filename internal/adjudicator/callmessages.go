@@ -89,13 +89,14 @@ func (r Room) Includes(ticket uint64) bool {
 }
 
 // Rooms has that for light calls and that for heavy ones. Postponed work gets only the time that light calls leave, so
-// however much of it waits, it takes none of their room.
-type Rooms struct{ Light, Heavy Room }
+// however much of it waits, it takes none of their room. Rerun is for calls of either weight whose requests would often be run again.
+type Rooms struct{ Light, Heavy, Rerun Room }
 
 // Fields implements wire.Value.
 func (r *Rooms) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Light)
 	wire.Int(c, &r.Heavy)
+	wire.Int(c, &r.Rerun)
 }
 
 // Routine runs the calls of one template. Each of an adjudicator's threads opens one when it first meets the template, which must be quick,

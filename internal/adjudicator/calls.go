@@ -132,7 +132,6 @@ func (t *term) runCalls() (spent time.Duration) {
 	if len(t.calls.due) == 0 {
 		return 0
 	}
-	defer t.chargeCalls(t.env.Now())
 	for rest := t.calls.due; len(rest) > 0; {
 		count, weight := 0, 0
 		for ; count < len(rest) && !t.isFull(count, weight); count++ {
@@ -153,8 +152,6 @@ func (t *term) runCalls() (spent time.Duration) {
 	t.calls.due, t.calls.weight = t.calls.due[:0], 0
 	return spent
 }
-
-func (t *term) chargeCalls(since time.Duration) { t.room.onCalls += t.env.Now() - since }
 
 // shareCalls runs a batch as a stretch.
 func (t *term) shareCalls(batch []call, threads int) (spent time.Duration) {
@@ -389,6 +386,7 @@ func (t *term) awaitRows(c *call, missing []keys.Key, scans []store.Scan, listed
 	if t.probeMoving(c, f, missing); !t.setAside(c, &f.calls) {
 		return
 	}
+	t.room.missed++
 	for _, key := range missing {
 		f.want(key)
 	}
@@ -430,7 +428,6 @@ func (t *term) fetchForCalls(now time.Duration) {
 			if t.term != t {
 				return
 			}
-			defer t.chargeCalls(t.env.Now())
 			switch {
 			case read.Err != nil:
 				failed = true

@@ -78,7 +78,7 @@ type crowd struct {
 func newCrowd(t *testing.T) *crowd {
 	c := &crowd{bench: newBench(t), had: map[string]time.Duration{}, templates: map[string]*Template{}}
 	c.reruns.Open = func(template []byte) Routine { return slowRoutine{crowd: c, template: template} }
-	c.term.beginRoomPeriod(Rooms{RoomForAll, RoomForAll}, c.env.Time)
+	c.term.offerFirstRooms()
 	c.runFor(time.Millisecond)
 	return c
 }
@@ -198,7 +198,7 @@ func TestQueueOfHeavyCallsTakesNoRoomFromLightOnes(t *testing.T) {
 	least := c.term.room.offered
 	for range 500 {
 		c.Flush()
-		least = Rooms{min(least.Light, c.term.room.offered.Light), min(least.Heavy, c.term.room.offered.Heavy)}
+		least = Rooms{Light: min(least.Light, c.term.room.offered.Light), Heavy: min(least.Heavy, c.term.room.offered.Heavy)}
 	}
 	if least.Light < RoomForAll || least.Heavy == RoomForAll {
 		t.Errorf("the least room was %+v", least)

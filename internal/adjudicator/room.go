@@ -1,13 +1,11 @@
 package adjudicator
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
-// Gateways scale with machines, and this thread does not. So when it is nearly full, it has gateways make the attempts of
-// some of their clients. That helps only if a request costs it less than a call, as one does whose deltas can be applied. One
-// that must be run again costs it more. So it times both kinds, and moves toward the cheaper. This only schedules.
+// Gateways scale with machines, and this thread does not. A request that can commit as it is, or with its deltas, costs the thread a
+// fraction of a call. So a thread that falls behind has gateways make the attempts, and that is its reserve for a backlog. A request that must
+// be run again costs more than a call. Gateways know which templates those are, and they have a room of their own.
+// This only schedules. See journal/room-for-calls.md.
 
 const (
 	roomEvery = 50 * time.Millisecond
@@ -17,43 +15,48 @@ const (
 	// only when the thread falls behind. However busy, it has time to spare while they average under spareTurn, and is not full under fullTurn.
 	// See journal/whole-commit.md.
 	fullTurn, spareTurn = 8 * time.Millisecond, 4 * time.Millisecond
-	// Room falls by roomStep at a time, and rises by a quarter of that.
-	roomStep = RoomForAll / 16
+	// Room falls by roomStep for each fullTurn that the thread is behind. It rises by only roomCreep, since the effect takes a round trip to show.
+	roomStep, roomCreep = RoomForAll / 16, RoomForAll / 64
+	// A call that waits for a store spares the cluster little. While over one in coldShare does, these take the place of the two percents.
+	coldShare, coldFullPercent, coldSparePercent = 4, 65, 50
 	// With maxAside calls waiting for the stores, it wants fewer, however idle it is.
 	maxAside = maxUndecided / 4
+	// A successor expects a backlog if the end of the last log has as many commits as busyTail turns read.
+	busyTail = 8
 )
 
 // roomMeter is what a term knows of its own load.
 type roomMeter struct {
 	offered Rooms
-	// The period began when the counters stood at commits, typed and ordinary.
-	began                    time.Duration
-	commits, typed, ordinary uint64
+	// The period began when the counters stood at typed and ordinary.
+	began           time.Duration
+	typed, ordinary uint64
 	threadLoad
-	// These are the parts of busy and onCalls that went into postponed work, and the turns that left only such work over.
-	onPostponed, onPostponedCalls time.Duration
-	lightTurns                    int
-	// usualLightCall outlasts the period.
-	usualLightCall time.Duration
+	// onPostponed is the part of busy that went into postponed work, and lightTurns counts the turns that left only such work over.
+	onPostponed time.Duration
+	lightTurns  int
 }
 
 // threadLoad is what the thread has done in a period.
 type threadLoad struct {
-	// busy is the time that it has worked, and onCalls the part of that for routines and their rows.
-	length, busy, onCalls time.Duration
-	// requests includes the ordinaryCalls, which were made requests. aside is how many calls wait at the period's end.
-	calls, ordinaryCalls, requests, aside int
+	// busy is the time that it has worked, and delay that of the backlog at the period's end.
+	length, busy, delay time.Duration
+	// ordinaryCalls were made requests, and missed calls lacked a row. aside is how many wait at the period's end.
+	calls, ordinaryCalls, missed, aside int
 	// turns counts those that left no work over. Any other is part of the next.
 	turns int
-	// delay is that of the backlog at the period's start. draining says that the backlog has shrunk since, or is a predecessor's.
-	delay    time.Duration
-	draining bool
-	// usualCall is what a call has lately taken while there was room for most, or 0. A few calls are dearer each, since they share
-	// no batches and no threads. To go by their cost would keep the room shut, once a stall has shut it.
-	usualCall time.Duration
 }
 
 func (t *term) takesCalls() bool { return len(t.peers) == 1 && t.reruns.Open != nil }
+
+// offerFirstRooms follows the term's inheritance, if it has one.
+func (t *term) offerFirstRooms() {
+	rooms := Rooms{Light: RoomForAll, Heavy: RoomForAll, Rerun: RoomForAll}
+	if len(t.inherited.known) >= busyTail*t.TurnRecords {
+		rooms.Light, rooms.Heavy = RoomForNone, RoomForNone
+	}
+	t.beginRoomPeriod(rooms, t.env.Now())
+}
 
 // beginRoomPeriod tells the gateways if the room has changed.
 func (t *term) beginRoomPeriod(room Rooms, now time.Duration) {
@@ -64,8 +67,7 @@ func (t *term) beginRoomPeriod(room Rooms, now time.Duration) {
 		write(t.gateways[i], roomRecord, &room)
 	}
 	c := &t.Counters
-	t.room = roomMeter{offered: room, began: now, commits: c.Commits.Load(), typed: c.TypedCalls.Load(), ordinary: c.OrdinaryCalls.Load()}
-	t.room.delay = t.backlog.delay(now)
+	t.room = roomMeter{offered: room, began: now, typed: c.TypedCalls.Load(), ordinary: c.OrdinaryCalls.Load()}
 	c.Room.Store(int64(room.Light))
 }
 
@@ -76,60 +78,61 @@ func (t *term) noteBusy(since time.Duration) {
 		return
 	}
 	t.reviewRanges(now, m.length, m.busy)
-	m.calls, m.ordinaryCalls, m.aside = int(c.TypedCalls.Load()-m.typed), int(c.OrdinaryCalls.Load()-m.ordinary), t.calls.aside
-	m.requests = int(c.Commits.Load()-m.commits) - m.calls
-	m.draining = t.backlog.delay(now) < m.delay || len(t.backlog.ahead) > 0
+	m.calls, m.ordinaryCalls = int(c.TypedCalls.Load()-m.typed), int(c.OrdinaryCalls.Load()-m.ordinary)
+	m.aside, m.delay = t.calls.aside, t.backlog.delay(now)
 	light := m.threadLoad
-	light.busy, light.onCalls, light.turns = m.busy-m.onPostponed, m.onCalls-m.onPostponedCalls, m.turns+m.lightTurns
-	light.usualCall = m.usualLightCall
-	usual := light.nextUsualCall(m.offered.Light)
-	t.beginRoomPeriod(Rooms{Light: light.nextRoom(m.offered.Light), Heavy: m.nextRoom(m.offered.Heavy)}, now)
-	m.usualLightCall = usual
+	light.busy, light.turns = m.busy-m.onPostponed, m.turns+m.lightTurns
+	t.beginRoomPeriod(Rooms{Light: light.nextRoom(m.offered.Light), Heavy: m.nextRoom(m.offered.Heavy), Rerun: light.nextRerunRoom(m.offered.Rerun)}, now)
 }
 
-// notePostponedWork follows some, given when it began and what onCalls was then.
-func (t *term) notePostponedWork(since, onCalls time.Duration) {
-	m := &t.room
-	m.onPostponed, m.onPostponedCalls = m.onPostponed+t.env.Now()-since, m.onPostponedCalls+m.onCalls-onCalls
-	if t.backlog.len() == 0 {
-		m.lightTurns++
+// notePostponedWork follows some, given when it began.
+func (t *term) notePostponedWork(since time.Duration) {
+	if t.room.onPostponed += t.env.Now() - since; t.backlog.len() == 0 {
+		t.room.lightTurns++
 	}
+}
+
+func (l threadLoad) percent() int            { return int(100 * l.busy / l.length) }
+func (l threadLoad) meanTurn() time.Duration { return l.busy / time.Duration(max(l.turns, 1)) }
+
+// turnsBehind returns for how many times fullTurn new mail waits, or 0 if the thread keeps up.
+func (l threadLoad) turnsBehind() int {
+	if l.percent() < fullPercent && l.delay < roomEvery {
+		return 0
+	}
+	return int((l.meanTurn() + l.delay) / fullTurn)
 }
 
 // nextRoom returns what to offer after a period in which so much was offered.
 func (l threadLoad) nextRoom(offered Room) Room {
-	less, more := offered-min(roomStep, offered), min(offered+roomStep/4, RoomForAll)
-	switch percent, meanTurn := 100*l.busy/l.length, l.busy/time.Duration(max(l.turns, 1)); {
-	case l.aside >= maxAside:
-		return less
-	case percent < sparePercent || meanTurn < spareTurn:
-		return more
-	case percent < fullPercent || meanTurn < fullTurn:
+	// One step of room is left to a cold table, since misses pay for the scans that fill it.
+	cold := coldShare*l.missed > l.calls && offered >= roomStep
+	switch behind := l.turnsBehind(); {
+	case behind > 0 || l.aside >= maxAside:
+		return offered.less(max(behind, 1))
+	case cold && l.percent() >= coldFullPercent:
+		return max(offered-roomCreep, roomStep)
+	case cold && l.percent() >= coldSparePercent:
 		return offered
-	case l.draining: // The thread takes more than is sent. Gateways have their own part of a backlog, and no time for attempts.
-		return offered
-	case offered > RoomForAll-roomStep: // There are too few requests to tell what those cost.
-		return less
-	case l.ordinaryCalls > l.calls: // A request costs no more than such a call.
-		return less
-	case l.usualCall != 0 && l.usualCall*time.Duration(l.requests) < l.busy-l.onCalls:
-		return more
-	case l.onCalls*time.Duration(l.requests) > (l.busy-l.onCalls)*time.Duration(l.calls):
-		return less
+	case l.percent() < sparePercent || l.meanTurn() < spareTurn:
+		return offered.more()
 	}
-	return more
+	return offered
 }
 
-// nextUsualCall follows a period in which so much was offered.
-func (l threadLoad) nextUsualCall(offered Room) time.Duration {
-	const periodsAveraged = 8
-	if offered < RoomForAll-4*roomStep || l.calls == 0 {
-		return l.usualCall
+// nextRerunRoom is nextRoom for the calls whose requests would be run again. To give those up spares the thread no time.
+func (l threadLoad) nextRerunRoom(offered Room) Room {
+	switch {
+	case l.aside >= maxAside: // A request brings its rows along.
+		return offered.less(1)
+	case l.turnsBehind() > 0 && l.ordinaryCalls > l.calls: // A request costs no more than such a call.
+		return offered.less(1)
 	}
-	took := l.onCalls / time.Duration(l.calls)
-	before := cmp.Or(l.usualCall, took)
-	return before + (took-before)/periodsAveraged
+	return offered.more()
 }
+
+func (r Room) less(steps int) Room { return Room(max(int(r)-steps*int(roomStep), 0)) }
+func (r Room) more() Room          { return min(r+roomCreep, RoomForAll) }
 
 // RoomShare returns the room that is offered, from 0 to 1.
 func (c *Counters) RoomShare() float64 { return float64(c.Room.Load()) / float64(RoomForAll) }

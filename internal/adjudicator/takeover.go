@@ -116,6 +116,9 @@ func (a *Adjudicator) learn(epoch *cluster.Epoch) {
 	} else if a.term != nil {
 		a.term.takeOverRows(nil)
 	}
+	if a.term != nil {
+		a.term.offerFirstRooms()
+	}
 	for _, m := range ahead {
 		a.takeAhead(m.from, m.Ahead)
 	}
@@ -172,6 +175,7 @@ func (a *Adjudicator) takeAhead(from cluster.Process, m *Ahead) {
 	if t == nil || m.Epoch+1 != a.number || !t.epoch.Succeeds(a.board.Self) || t.epoch.Start > m.Until {
 		return
 	}
+	t.gateway(from) // Its gateway must hear of the room before the backlog has been read.
 	if t.backlog.addAhead(sentAhead{from, m}); m.Round != 0 {
 		a.answerFloor(from, &AskFloor{Epoch: a.number, Round: m.Round, Urgent: true})
 	}

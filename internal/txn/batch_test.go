@@ -151,7 +151,7 @@ func TestBatchHoldsBackARefusal(t *testing.T) {
 }
 
 func roomsOf(room adjudicator.Room) adjudicator.Rooms {
-	return adjudicator.Rooms{Light: room, Heavy: room}
+	return adjudicator.Rooms{Light: room, Heavy: room, Rerun: room}
 }
 
 func TestLightCallsNeedNoRoomForHeavyOnes(t *testing.T) {
@@ -218,7 +218,7 @@ func TestTemplatesAreBounded(t *testing.T) {
 func TestHeavyTemplateIsPlacedSoonAndStaysWhileItWouldBeRerun(t *testing.T) {
 	var template Template
 	heavy, s := &attempt{steps: maxRerunSteps / 2}, &session{g: new(Gateway)}
-	s.g.room.Store(new(roomsOf(1)))
+	s.g.room.Store(&adjudicator.Rooms{Rerun: adjudicator.RoomForAll})
 	learn := func(needsRerun bool) {
 		for range 3 {
 			template.noteCost(heavy, needsRerun)

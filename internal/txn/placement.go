@@ -33,6 +33,8 @@ const (
 	// A template's score is its attempts that conflicted less those that did not. It goes to the adjudicator at placingScore,
 	// and comes back at 0, which from maxScore takes about five seconds.
 	placingScore, maxScore = 16, 24
+	// A request that is run again costs the adjudicator about two calls, and any other under half of one. So a rerun outweighs rerunWeight others.
+	rerunWeight = 2
 	// A call that is sent back costs its client a second round trip. If more than one in sentBackWeight is, so that they add up
 	// to maxSentBack, the template stays at the gateway for barredFor.
 	sentBackWeight, maxSentBack = 32, 8 * 32
@@ -69,7 +71,7 @@ type Template struct {
 	// attemptedAt is when one was last chosen to be attempted here.
 	attemptedAt atomic.Int64
 	sentBack    atomic.Int64
-	// extraWeight is that of the last attempt. reruns counts its conflicts that no delta made up for, less the others, up to maxScore.
+	// extraWeight is that of the last attempt. reruns weighs its conflicts that no delta made up for against its other attempts, up to maxScore.
 	extraWeight, reruns atomic.Int64
 	// rows and steps are those of the last attempt, and stand for a call's in admission control.
 	rows, steps atomic.Int64
@@ -221,8 +223,8 @@ func (s *session) mayCall(t *Template) bool {
 		return false
 	}
 	room := rooms.Light
-	if room > 0 && t.reruns.Load() >= placingScore {
-		room = adjudicator.RoomForAll // As a request it would cost the adjudicator more.
+	if t.reruns.Load() >= placingScore {
+		room = rooms.Rerun // As a request it would cost the adjudicator more.
 	} else if t.steps.Load() > lightSteps {
 		room = rooms.Heavy - min(adjudicator.RoomForAll-rooms.Heavy, rooms.Heavy)
 	}
@@ -288,9 +290,9 @@ func (t *Template) noteCost(a *attempt, needsRerun bool) {
 		extra = maxAttemptWeight - 1
 	}
 	t.extraWeight.Store(int64(extra))
-	change := int64(t.weight())
-	if !needsRerun {
-		change = -change
+	change := -int64(t.weight())
+	if needsRerun {
+		change *= -rerunWeight
 	}
 	t.reruns.Store(min(max(t.reruns.Load()+change, 0), maxScore))
 }
