@@ -102,12 +102,11 @@ func (c *client) take(r request) bool {
 	case !c.ready():
 		c.enqueue(r)
 		return false
-	case r.bounces > 0 && r.node == n.index:
-		r.bounces--
-		c.enqueue(r)
-		return false
 	case now-r.due > c.GiveUp || r.hedged && c.hedges.answered(r.seq):
 		c.fail(r)
+		return false
+	case c.roster.shuns(&r, n):
+		c.enqueue(r)
 		return false
 	}
 	if r.tries == 0 {

@@ -15,8 +15,6 @@ const (
 	// overtaken is how much younger a request another node must have answered. In a pause of the whole cluster
 	// none has, and second copies would only add to the backlog.
 	overtaken = 50 * time.Millisecond
-	// mostBounces bounds the search for a connection to another node, of which none may be free.
-	mostBounces = 16
 )
 
 // A flight is the request that a client has sent and not had answered.
@@ -113,20 +111,35 @@ func (r *run) hedgeLate() {
 	budgets := make([]hedgeBudget, len(r.roster.bySite))
 	for sleep(r.ctx, hedgeInterval) {
 		for site, nodes := range r.roster.bySite {
-			budget := &budgets[site]
-			budget.earn(nodes)
-			behind, newest := laggards(nodes)
-			if len(behind) == 0 {
-				continue
-			}
-			sentBy := min(r.clock.now()-r.Hedge, newest-overtaken)
-			for _, c := range r.openLoop[site] {
-				if budget.owed < len(r.openLoop[site])/len(nodes) && c.flight.sentBy(sentBy) && r.hedge(&c.flight, sentBy, behind) {
-					budget.owed++
-				}
-			}
+			r.hedgeSite(nodes, r.openLoop[site], &budgets[site])
 		}
 	}
+}
+
+func (r *run) hedgeSite(nodes []*node, clients []*client, budget *hedgeBudget) {
+	budget.earn(nodes)
+	behind, newest := laggards(nodes)
+	if len(behind) == 0 {
+		return
+	}
+	// A node that is avoided gets nothing new, so its copies are bounded without the budget. They must not wait for it: the node
+	// may never answer, and the backlog that its loss leaves at the others can have used the budget up.
+	avoided := slices.DeleteFunc(slices.Clone(behind), func(n *node) bool { return !r.roster.avoids(n) })
+	sentBy := min(r.clock.now()-r.Hedge, newest-overtaken)
+	for _, c := range clients {
+		if !c.flight.sentBy(sentBy) || r.hedge(&c.flight, sentBy, avoided) {
+			continue
+		}
+		if budget.owed < len(clients)/len(nodes) && r.hedge(&c.flight, sentBy, behind) {
+			budget.owed++
+		}
+	}
+}
+
+// shuns reports whether a request is a second copy that must wait for a connection to another node than n. It
+// is the last copy, so beside the first it would wait until that node is given up.
+func (r *roster) shuns(q *request, n *node) bool {
+	return q.isCopy && q.original == n.index && slices.ContainsFunc(r.bySite[n.site], func(other *node) bool { return other != n && other.usable() })
 }
 
 // A hedgeBudget lets a site copy all that one node can have in flight, and then one request for each answersPerCopy.
@@ -174,7 +187,7 @@ func (r *run) hedge(f *flight, sentBy time.Duration, behind []*node) (sent bool)
 	f.since.Store(0)
 	f.request.hedged = true
 	second := f.request
-	second.doubts, second.bounces = 0, mostBounces
+	second.doubts, second.isCopy, second.original = 0, true, second.node
 	r.hedges.add(second.seq)
 	r.unsettled.Add(1)
 	r.enqueue(second)

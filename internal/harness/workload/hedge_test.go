@@ -102,3 +102,45 @@ func TestAnswersPayForCopiesButNotAhead(t *testing.T) {
 		t.Errorf("%d copies are owed, want 7", b.owed)
 	}
 }
+
+// siteWithASilentNode returns a run of two nodes, and clients of the first that have each waited a second for an answer.
+func siteWithASilentNode(pool int) (r *run, clients []*client) {
+	nodes := []*node{{}, {index: 1}}
+	r = &run{roster: &roster{plan: new(Plan)}}
+	r.clock.start.Store(new(time.Now().Add(-2 * time.Second)))
+	r.Hedge, r.GiveUp, r.roster.bySite[0], r.queues[0] = DefaultHedge, time.Hour, nodes, make(chan request, pool)
+	nodes[1].newestAnswered.Store(int64(2 * time.Second))
+	for seq := range uint32(pool) {
+		c := &client{run: r, conn: &conn{node: nodes[0]}}
+		c.flight.begin(request{seq: seq}, time.Second)
+		clients = append(clients, c)
+	}
+	return r, clients
+}
+
+func TestRequestsOfAnUnreadyNodeNeedNoBudget(t *testing.T) {
+	const pool = 100
+	r, clients := siteWithASilentNode(pool)
+	nodes, spent := r.roster.bySite[0], &hedgeBudget{owed: pool}
+	if r.hedgeSite(nodes, clients, spent); len(r.queues[0]) != 0 {
+		t.Fatalf("%d requests of a node that is ready were copied beyond the budget", len(r.queues[0]))
+	}
+	nodes[0].unready.Store(true)
+	if r.hedgeSite(nodes, clients, spent); len(r.queues[0]) != pool {
+		t.Errorf("%d of %d requests were copied", len(r.queues[0]), pool)
+	}
+}
+
+// A node answers in batches, so its idle connections stand in long runs.
+func TestCopyPassesAnyNumberOfConnectionsToItsFirstNode(t *testing.T) {
+	r, clients := siteWithASilentNode(2)
+	r.hedgeSite(r.roster.bySite[0], clients, new(hedgeBudget))
+	for passed := range 1000 {
+		if clients[1].take(<-r.queues[0]) {
+			t.Fatalf("the copy went to the silent node after passing %d connections", passed)
+		}
+	}
+	if r.roster.bySite[0][1].lost.Store(true); !clients[1].take(<-r.queues[0]) {
+		t.Error("the copy waits for another node, although there is none")
+	}
+}

@@ -58,9 +58,9 @@ type request struct {
 	// moved says that the request left a lost site, which was origin.
 	moved  bool
 	origin uint8
-	// hedged is set in both copies of a request. The second may pass over so many bounces connections to node.
-	hedged  bool
-	bounces uint8
+	// hedged is set in both copies of a request. The second isCopy of the one that went to the node original.
+	hedged, isCopy bool
+	original       uint16
 }
 
 const (
