@@ -76,6 +76,9 @@ func (c *Control) tradesSlowDisks(planned change, view *cluster.View, now time.D
 	if s := peer.Status; s.Fenced || s.Stuck || s.Draining || peer.Sluggish || peer.Congested || isLeaving(planned.next, old.Node) {
 		return false
 	}
+	if s := view.Peer(heir.Node).Status; !s.SlowDisk && !s.DiskInDoubt && now > c.placement.moved+stuckAfter {
+		return false // Commits stand still, so any disk that works now is better.
+	}
 	return now < c.detector.peer(heir.Node).diskTrustedFrom
 }
 

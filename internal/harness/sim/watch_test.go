@@ -90,3 +90,19 @@ func TestHeirSucceedsALostHome(t *testing.T) {
 		heal()
 	}, fourNodes)
 }
+
+func TestHungDiskIsLeftForOneThatHasJustRecovered(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		slow := func() bool { return s.east.process.board.View.Load().Self().Status.SlowDisk }
+		s.east.slowSync, s.west.slowSync = 100*ms, 100*ms
+		s.within(2*time.Second, "east's disk is found slow", slow)
+		s.runFor(time.Second)
+		s.east.slowSync, s.west.slowSync = 0, 0
+		s.within(2*time.Second, "it is well again", func() bool { return !slow() })
+		s.central.slowSync = 8 * time.Second
+		op := s.submit(s.east, request{steps: []step{credit(1)}})
+		s.within(2*time.Second, "a commit is answered", func() bool { return op.over })
+		s.central.slowSync = 0
+	})
+}
