@@ -46,6 +46,7 @@ Start with the first three.
 | [stores](stores.md) | How are old versions of rows kept? |
 | [pieces](pieces.md) | How does a transaction of 10 million rows commit at once, and delay nobody? |
 | [sorted-runs](sorted-runs.md) | Why do the stores keep files of their own, and what makes a short scan cheap? |
+| [years](years.md) | What gets worse as a cluster runs for longer, and how does the adjudicator know new keys among billions? |
 | [disk-room](disk-room.md) | Who may take the last room of a disk? |
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |
 | [slow-site](slow-site.md) | Why did one slow site hold up the other two? |

@@ -60,4 +60,4 @@ Those changes have not been run at that rate. At 7 to 12 µs a call, one thread 
 ## What is left
 
 - A successor is cold if it was no heir, or if the log's tail does not reach its table, as after a commit of over 32 MiB.
-- A filter that has overflowed is dropped, and its table is scanned again an hour later, perhaps in vain. By default that is after two to three hours of peak on a machine of 128 GB, by estimate. Every fare then misses once.
+- A filter of random keys that has overflowed is dropped, and its table is scanned again an hour later, perhaps in vain. Every insert then misses once. [One of rising keys lasts](years.md).

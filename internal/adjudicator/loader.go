@@ -74,6 +74,9 @@ func (a *Adjudicator) noteMisses(rows []recent.Row, weight int) {
 
 // payForPass counts so many misses toward a pass.
 func (a *Adjudicator) payForPass(wanted purpose, weight int) {
+	if wanted.forFilter && a.rows.FilterIsComplete(wanted.FilterID) {
+		return // Every filter lets some absent keys through, and another scan would only fill it.
+	}
 	l := &a.rows.loader
 	if p := l.pass(wanted); p != nil && a.env.Now() >= p.notBefore {
 		p.credit = min(p.credit+weight*rowsPerMiss, maxCredit)

@@ -467,6 +467,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
 | promise | [A few clients that retry made all others wait for seconds](few-retriers-make-all-queue.md) |
+| promise | [A table with a complete filter was scanned again each hour](filter-is-scanned-again-each-hour.md) |
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |

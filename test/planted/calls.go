@@ -65,6 +65,9 @@ func init() {
 		{name: "filter-misses-new-keys", edits: []edit{
 			{"adjudicator/rowtable/table.go", "if w.Value != nil && !existed {", "if w.Value != nil && old == nil {"},
 		}},
+		{name: "retired-layer-leaves-no-outline", edits: []edit{
+			{"adjudicator/rowtable/layers.go", "f.retired.absorb(l.outline, s.maxZones())", ""},
+		}},
 		{name: "filter-is-scanned-from-before-it-began", edits: []edit{
 			{"adjudicator/rowtable/filter.go", "&filter{since: t.through}", "&filter{}"},
 		}},

@@ -2,8 +2,6 @@ package rowtable
 
 import (
 	"bytes"
-	"math"
-	"math/bits"
 	"slices"
 
 	"tidewater/internal/base/clock"
@@ -14,17 +12,15 @@ import (
 
 // Whoever inserts a row must first learn that its key has none, and a cache of rows cannot say that. So a table or an index
 // can be given a Bloom filter. That has the keys of all writes since it was begun, and is shown the older keys by a scan.
+// It grows by layers (layers.go). When memory runs out, the oldest are retired, and only their outline stays (zones.go).
 
 const (
-	// A block has keysPerBlock at 16 bits each, and then lets about one absent key in 700 through.
-	blockBytes, keysPerBlock = 32, 16
-	// Nobody knows how large a table will be, so a filter grows by layers. Each is four times the last, or sixteen times up to smallLayer blocks.
-	firstLayer, smallLayer = 4, 4096
-	// A filter that cannot grow fills its last layer up to overfill times, at which a third of absent keys get through. Then it gives up its layers.
-	overfill   = 4
 	maxFilters = 1024
 	// A table that has maxPerTable filters gets no more of prefixes, since each insert pays for all.
 	maxPerTable = 8
+	// One insert in doubtOneIn is held against the outline. Each that it covers is a doubt, and each other takes back doubtsForgiven.
+	// So a filter reaches maxDoubts, and is given up, only if it fails nine new keys in ten.
+	doubtOneIn, doubtsForgiven, maxDoubts = 64, 9, 1 << 16
 )
 
 // FilterID names a filter. It has a table's whole keys, or if Prefix is not 0 the first so many bytes of their columns.
@@ -38,6 +34,8 @@ type filters struct {
 	memory              *memory
 	byTable             map[keys.Table][]*filter
 	count, bytes, limit int
+	// added counts the keys that all filters have been given, and serves as their clock.
+	added uint64
 	// some counts the filters by the low bits of their tables' ids, which spares most other keys the map.
 	some [256]uint16
 }
@@ -52,40 +50,37 @@ type filter struct {
 	// highest is the greatest columns that it has been given. It answers for the next value of a sequence with no false alarm,
 	// each of which would stop all who draw from that sequence for a read of the stores.
 	highest []byte
-	// next is nil, or an empty layer that is to follow those.
+	// next is empty, or a layer that is to follow those.
 	next layer
+	// retired is nil, or covers the keys of the layers that are gone.
+	retired *outline
+	shapes  shapes
+	doubts  int
+	// addedAt is when it was last given a key, and grownAt when it began its last layer, by filters.added.
+	addedAt, grownAt uint64
 	// inLast is how many keys the last layer has. The filter's size is next looked at when that is reviewAt.
 	inLast, reviewAt int
 }
 
-type (
-	layer []block
-	block [4]uint64
-)
-
-func (l layer) block(hash uint64) *block {
-	i, _ := bits.Mul64(hash, uint64(len(l)))
-	return &l[i]
-}
-
-// pattern returns the bits that stand for a hash in its block, two in each word.
-func pattern(hash uint64) (p block) {
-	high, low := bits.Mul64(hash, 0x9e3779b97f4a7c15)
-	mixed := high ^ low
-	for i := range p {
-		p[i], mixed = 1<<(mixed&63)|1<<(mixed>>6&63), mixed>>12
-	}
-	return p
-}
-
-func (f *filter) has(hash uint64) bool {
+// layerWith returns one that may have a hash, or nil.
+func (f *filter) layerWith(hash uint64) *layer {
 	p := pattern(hash)
-	for _, l := range f.layers {
-		if b := l.block(hash); p[0]&^b[0]|p[1]&^b[1]|p[2]&^b[2]|p[3]&^b[3] == 0 {
-			return true
+	for i := range f.layers {
+		if b := f.layers[i].block(hash); p[0]&^b[0]|p[1]&^b[1]|p[2]&^b[2]|p[3]&^b[3] == 0 {
+			return &f.layers[i]
 		}
 	}
-	return false
+	return nil
+}
+
+func (f *filter) mayHave(key keys.Key) bool {
+	hash := f.hashOf(key)
+	return f.layers == nil || f.retired != nil && f.isIn(f.retired, key, hash) || f.layerWith(hash) != nil
+}
+
+func (f *filter) isIn(o *outline, key keys.Key, hash uint64) bool {
+	columns := f.partOf(key).Columns()
+	return o.covers(columns, f.shapes[shapeOf(columns)].tail(columns, hash))
 }
 
 // of returns the filters of a table.
@@ -105,18 +100,21 @@ func (s *filters) find(id FilterID) *filter {
 	return nil
 }
 
-func (f *filter) hashOf(key keys.Key) uint64 {
+// partOf returns as much of a key as the filter has.
+func (f *filter) partOf(key keys.Key) keys.Key {
 	if f.Prefix > 0 {
-		key = key[:min(keys.HeaderLen+f.Prefix, len(key))]
+		return key[:min(keys.HeaderLen+f.Prefix, len(key))]
 	}
-	return key.StableHash()
+	return key
 }
+
+func (f *filter) hashOf(key keys.Key) uint64 { return f.partOf(key).StableHash() }
 
 func (f *filter) isBelow(key keys.Key) bool { return bytes.Compare(f.highest, key.Columns()) < 0 }
 
 // denies reports whether a filter, which may be nil, shows that a key has no row.
 func (f *filter) denies(key keys.Key) bool {
-	return f != nil && f.complete.Has(key.Bucket()) && (f.isBelow(key) || f.layers != nil && !f.has(f.hashOf(key)))
+	return f != nil && f.complete.Has(key.Bucket()) && (f.isBelow(key) || !f.mayHave(key))
 }
 
 // lack reports whether a key is known to have no row.
@@ -130,8 +128,8 @@ func (s *filters) lackPrefix(prefix keys.Key) bool {
 func (s *filters) warm(key keys.Key) {
 	for _, f := range s.of(key.Table()) {
 		hash := f.hashOf(key)
-		for _, l := range f.layers {
-			prefetch.Line(l.block(hash))
+		for i := range f.layers {
+			prefetch.Line(f.layers[i].block(hash))
 		}
 	}
 }
@@ -139,8 +137,29 @@ func (s *filters) warm(key keys.Key) {
 // add puts a key in its table's filters. A whole key that is likely to be new is not looked for first.
 func (s *filters) add(key keys.Key, likelyNew bool) {
 	for _, f := range s.of(key.Table()) {
-		s.addTo(f, key, likelyNew)
+		if s.addTo(f, key, likelyNew) && likelyNew && f.retired != nil && f.inLast%doubtOneIn == 0 {
+			s.judge(f, key)
+		}
 	}
+}
+
+// judge gives up a filter whose outline covers nearly all new keys. A small one is judged sooner.
+func (s *filters) judge(f *filter, key keys.Key) {
+	if !f.isIn(f.retired, key, f.hashOf(key)) {
+		f.doubts = max(f.doubts-doubtsForgiven, 0)
+	} else if f.doubts++; f.doubts > min(maxDoubts, s.limit/blockBytes/doubtOneIn) {
+		s.giveUp(f)
+	}
+}
+
+// giveUp frees the memory of a filter that is of no more use. It reports false if the filter has been dropped.
+func (s *filters) giveUp(f *filter) bool {
+	if f.complete == keys.All {
+		s.releaseLayers(f) // The highest key still serves, and a later scan may find that few rows are left.
+		return true
+	}
+	s.drop(f)
+	return false
 }
 
 // addTo reports false if the filter was full, and has been dropped.
@@ -148,73 +167,39 @@ func (s *filters) addTo(f *filter, key keys.Key, likelyNew bool) bool {
 	if f.isBelow(key) {
 		f.highest = append(f.highest[:0], key.Columns()...)
 	}
-	hash := f.hashOf(key)
-	if f.layers == nil || (!likelyNew || f.Prefix > 0) && f.has(hash) {
+	if f.layers == nil {
 		return true
 	}
-	if f.inLast >= f.reviewAt && !s.review(f) {
-		if f.complete == keys.All {
-			s.releaseLayers(f) // A queue fills any filter in the end, and needs only the highest key.
-			return true
+	s.added++
+	f.addedAt = s.added
+	hash := f.hashOf(key)
+	var l *layer
+	if !likelyNew || f.Prefix > 0 {
+		l = f.layerWith(hash)
+	}
+	if l == nil {
+		if f.inLast >= f.reviewAt && !s.review(f, key) {
+			return s.giveUp(f)
 		}
-		s.drop(f)
-		return false
+		l = &f.layers[len(f.layers)-1]
+		b := l.block(hash)
+		for i, word := range pattern(hash) {
+			b[i] |= word
+		}
+		f.inLast++
 	}
-	b := f.layers[len(f.layers)-1].block(hash)
-	for i, word := range pattern(hash) {
-		b[i] |= word
+	// A layer that had the hash only by chance answers for the key all the same, so its outline must too.
+	if l.outline != nil {
+		columns := f.partOf(key).Columns()
+		l.outline.add(columns, f.shapes.learn(key.Bucket(), columns, hash), s.maxZones())
 	}
-	f.inLast++
 	return true
-}
-
-// review readies a filter's next layer when the last is nearly full, and goes on to it when that is full. It reports false if the filter is of no more use.
-func (s *filters) review(f *filter) bool {
-	last := len(f.layers[len(f.layers)-1])
-	if f.next == nil {
-		f.next = s.newLayer(last)
-	}
-	if capacity := keysPerBlock * last; f.next == nil || f.inLast < capacity {
-		f.reviewAt += capacity / 8
-		return f.inLast < overfill*capacity
-	}
-	f.add(f.next)
-	return true
-}
-
-func (f *filter) add(l layer) {
-	f.layers, f.next, f.inLast, f.reviewAt = append(f.layers, l), nil, 0, keysPerBlock*len(l)/8*7
-}
-
-// newLayer returns the layer to follow one of so many blocks, or nil if there is no room for at least as large a one.
-func (s *filters) newLayer(last int) layer {
-	blocks := max(4*last, min(16*last, smallLayer), firstLayer)
-	// A quarter of what is left stays for other tables.
-	if blocks = min(blocks, (s.limit-s.bytes)/blockBytes*3/4); blocks < max(last, 1) {
-		return nil
-	}
-	l := take[block](s.memory, blocks)
-	if s.bytes += len(l) * blockBytes; l != nil {
-		prepare(s.memory, l, 0, math.MaxInt)
-	}
-	return l
 }
 
 func (s *filters) dropAll(table keys.Table) {
 	for _, f := range s.of(table) {
 		s.drop(f)
 	}
-}
-
-func (s *filters) releaseLayers(f *filter) {
-	if f.next != nil {
-		f.add(f.next)
-	}
-	for _, l := range f.layers {
-		s.bytes -= len(l) * blockBytes
-		release(s.memory, l)
-	}
-	f.layers = nil
 }
 
 // drop leaves the table's list as it is, since a caller may be going through that.
@@ -237,8 +222,9 @@ func (t *Table) BeginFilter(id FilterID) {
 	if f.FilterID = id; s.find(id) != nil || s.count == maxFilters || id.Prefix > 0 && len(s.of(id.Table)) >= maxPerTable {
 		return
 	}
-	if first := s.newLayer(0); first != nil {
-		f.add(first)
+	if first := s.newLayer(0); first.blocks != nil {
+		f.shapes = shapes{}
+		s.grow(f, first)
 		s.byTable[id.Table] = append(s.byTable[id.Table], f)
 		s.some[uint8(id.Table)]++
 		s.count++
@@ -253,10 +239,10 @@ func (t *Table) FilterSince(id FilterID) (clock.Timestamp, bool) {
 	return 0, false
 }
 
-// FilterIsComplete reports whether a filter exists, and has been shown all of its table.
+// FilterIsComplete reports whether a filter exists, has been shown all of its table, and has not been given up.
 func (t *Table) FilterIsComplete(id FilterID) bool {
 	f := t.filters.find(id)
-	return f != nil && f.complete == keys.All
+	return f != nil && f.complete == keys.All && f.layers != nil
 }
 
 // ShowKeys adds the next page of a scan to a filter. With that page, it has been shown all of the buckets that have ended.

@@ -170,17 +170,21 @@ func TestMemoryStaysLevelUnderChurn(t *testing.T) {
 	}
 }
 
-func TestFilterKnowsMostNewKeysUntilItIsFull(t *testing.T) {
+func TestFilterKnowsMostRandomKeysUntilItIsFull(t *testing.T) {
 	table, value := New(0, 4<<20), []byte{1}
 	table.BeginFilter(FilterID{Table: entries})
 	table.ShowKeys(FilterID{Table: entries}, nil, 0, keys.All)
 	table.write(keys.Insert, keyOf(entries, 1<<40), value)
 	missed := func(from, to int) (count int) {
 		for n := from; n < to; n++ {
-			if _, known := table.get(keyOf(entries, n)); !known {
+			key := keyOf(entries, n)
+			if n < 1<<40 {
+				key = keyOf(entries, int(scatter(uint64(n))>>24))
+			}
+			if _, known := table.get(key); !known {
 				count++
 			}
-			table.write(keys.Insert, keyOf(entries, n), value)
+			table.write(keys.Insert, key, value)
 		}
 		return count
 	}

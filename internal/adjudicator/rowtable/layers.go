@@ -1,0 +1,185 @@
+package rowtable
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"slices"
+
+	"tidewater/internal/base/keys"
+)
+
+const (
+	// A block has keysPerBlock at 16 bits each, and then lets about one absent key in 700 through.
+	blockBytes, keysPerBlock = 32, 16
+	// Nobody knows how large a table will be, so a filter grows by layers. Each is four times the last, or sixteen times up to smallLayer blocks.
+	firstLayer, smallLayer = 4, 4096
+	// A layer takes at most one part in largestPart of all filters' memory, so that most keys stay when one is retired.
+	largestPart = 4
+	// An outline is allowed one part in outlinePart, at zoneBytes for each zone. Smaller layers have none, and are never retired.
+	outlinePart, zoneBytes = 128, 64
+	// To join mostZones takes about a millisecond.
+	leastZones, mostZones = 64, 16 << 10
+	// A filter that cannot grow fills its last layer up to overfill times, at which a third of absent keys get through.
+	overfill = 4
+)
+
+// layer is a blocked Bloom filter. Its outline, if it has one, covers all the keys for which it answers.
+type layer struct {
+	blocks  []block
+	outline *outline
+}
+
+type block [4]uint64
+
+func (l *layer) block(hash uint64) *block {
+	i, _ := bits.Mul64(hash, uint64(len(l.blocks)))
+	return &l.blocks[i]
+}
+
+// capacity is halved for a small layer, which would otherwise let as many absent keys through as a large one, and for good.
+func (l *layer) capacity() int {
+	if l.outline == nil {
+		return keysPerBlock / 2 * len(l.blocks)
+	}
+	return keysPerBlock * len(l.blocks)
+}
+
+// pattern returns the bits that stand for a hash in its block, two in each word.
+func pattern(hash uint64) (p block) {
+	high, low := bits.Mul64(hash, 0x9e3779b97f4a7c15)
+	mixed := high ^ low
+	for i := range p {
+		p[i], mixed = 1<<(mixed&63)|1<<(mixed>>6&63), mixed>>12
+	}
+	return p
+}
+
+func (s *filters) outlineBytes() int { return s.limit / outlinePart }
+
+func (s *filters) maxZones() int {
+	return min(max(s.outlineBytes()/2/zoneBytes, leastZones), mostZones)
+}
+
+// review readies a filter's next layer when the last is nearly full, and goes on to it when that is full. key is the one that
+// is being added. It reports false if the filter is of no more use.
+func (s *filters) review(f *filter, key keys.Key) bool {
+	last := f.layers[len(f.layers)-1]
+	capacity := last.capacity()
+	for f.next.blocks == nil {
+		if f.next = s.newLayer(len(last.blocks)); f.next.blocks == nil && !s.makeRoom(f, key, f.inLast >= overfill*capacity) {
+			break
+		}
+	}
+	if f.next.blocks == nil || f.inLast < capacity {
+		f.reviewAt += capacity / 8
+		return f.inLast < overfill*capacity
+	}
+	s.grow(f, f.next)
+	return true
+}
+
+func (s *filters) grow(f *filter, l layer) {
+	f.layers, f.next, f.grownAt = append(f.layers, l), layer{}, s.added
+	f.inLast, f.reviewAt = 0, l.capacity()/8*7
+}
+
+// newLayer returns the layer to follow one of so many blocks. It is empty if there is no room for one that is worth its cost to each look-up.
+func (s *filters) newLayer(last int) (l layer) {
+	largest := max(s.limit/largestPart/blockBytes, firstLayer)
+	blocks := min(max(4*last, min(16*last, smallLayer), firstLayer), largest)
+	// A quarter of what is left stays for other tables.
+	if blocks = min(blocks, (s.limit-s.bytes-s.outlineBytes())/blockBytes*3/4); blocks < max(min(last, largest/2), 1) {
+		return l
+	}
+	if l.blocks = take[block](s.memory, blocks); l.blocks == nil {
+		return l
+	}
+	prepare(s.memory, l.blocks, 0, math.MaxInt)
+	if s.bytes += blocks * blockBytes; blocks*blockBytes >= s.outlineBytes() {
+		l.outline = new(outline)
+		s.bytes += s.outlineBytes()
+	}
+	return l
+}
+
+// makeRoom frees some memory for a filter that is being given a key, and reports whether it did. It only schedules.
+func (s *filters) makeRoom(f *filter, key keys.Key, overfull bool) bool {
+	oldest, canRetire := f.oldest()
+	// Random keys are better served by a crowded layer than by an outline. Those of a scan are old, and tell nothing of the new ones.
+	if canRetire && (overfull || f.complete != keys.All || !f.isIn(f.layers[oldest].outline, key, f.hashOf(key))) {
+		s.retire(f, oldest)
+		return true
+	}
+	other := s.largestYielding(f)
+	if other == nil || canRetire && other.size() <= f.size() {
+		return false
+	}
+	if oldest, canRetire = other.oldest(); canRetire {
+		s.retire(other, oldest)
+	} else {
+		s.drop(other)
+	}
+	return true
+}
+
+// largestYielding returns the largest other filter that can retire a layer, or that has had no key for all of f's last layer,
+// as that of last week's partition. It may be nil.
+func (s *filters) largestYielding(f *filter) (largest *filter) {
+	for _, list := range s.byTable {
+		for _, other := range list {
+			_, canRetire := other.oldest()
+			idle := other.addedAt < f.grownAt && other.size()*blockBytes >= s.limit/maxFilters
+			if other == f || !canRetire && !idle {
+				continue
+			}
+			if largest == nil || cmp.Or(other.size()-largest.size(), cmp.Compare(largest.Table, other.Table), largest.Prefix-other.Prefix) > 0 {
+				largest = other
+			}
+		}
+	}
+	return largest
+}
+
+// size counts the blocks.
+func (f *filter) size() (blocks int) {
+	for _, l := range f.layers {
+		blocks += len(l.blocks)
+	}
+	return blocks
+}
+
+// oldest returns the first layer that can be retired, which the last cannot.
+func (f *filter) oldest() (int, bool) {
+	i := slices.IndexFunc(f.layers, func(l layer) bool { return l.outline != nil })
+	return i, i >= 0 && i < len(f.layers)-1
+}
+
+// retire keeps only the outline of a layer.
+func (s *filters) retire(f *filter, i int) {
+	l := f.layers[i]
+	if f.retired == nil {
+		f.retired = new(outline)
+		s.bytes += s.outlineBytes()
+	}
+	f.retired.absorb(l.outline, s.maxZones())
+	f.layers = slices.Delete(f.layers, i, i+1)
+	s.releaseLayer(l)
+}
+
+func (s *filters) releaseLayer(l layer) {
+	if l.outline != nil {
+		s.bytes -= s.outlineBytes()
+	}
+	if l.blocks != nil {
+		s.bytes -= len(l.blocks) * blockBytes
+		release(s.memory, l.blocks)
+	}
+}
+
+func (s *filters) releaseLayers(f *filter) {
+	for _, l := range append(f.layers, f.next, layer{outline: f.retired}) {
+		s.releaseLayer(l)
+	}
+	f.layers, f.next, f.retired, f.shapes = nil, layer{}, nil, nil
+}
