@@ -31,6 +31,8 @@ Heavy clients at west changed 25 rows for 8 s, beside four neighbours at east on
 | 100, with loops of about 2 ms | 562, 204 | 146, 95 | 2,478, 3,374 | 3,187, 4,017 |
 | 900, with a `to_char` of 400 patterns | 153, 152 | 100, 105 | 1,892, 2,481 | 2,862, 2,909 |
 
+A review ran the second row again, for 12 s. The neighbours' p99 was 89, 91 and 99 ms. With 200 cancels a second and central killed halfway it was 165, and the rows had exactly what was acknowledged.
+
 On idler cores the old code had 129 and 163, and the first design 113 and 86.
 
 Each run now reads the clock twice. `BenchmarkRanges` gave 6.3, 5.7 and 6.6 µs for a fare before, and 6.8, 5.7 and 6.5 beside it now.

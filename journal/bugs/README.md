@@ -437,6 +437,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |
+| promise | [Large bursts of datagrams overflowed a router's shallow queue](bursts-overflow-a-shallow-queue.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [JDBC's `{? = call f(?)}` got 42883 for every function](callable-statement-finds-no-function.md) |
 | promise | [Calls that were sent ahead did not count against the standby's bound](calls-sent-ahead-have-no-bound.md) |

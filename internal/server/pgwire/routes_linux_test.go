@@ -24,7 +24,19 @@ func TestFirstRequestTakesAnotherConnectionsRoute(t *testing.T) {
 }
 
 // Connections come and go, with other roles and settings, and with other statements under the same names.
-func TestSharedRoutesReplyAsTheSessionDoes(t *testing.T) {
+func TestSharedRoutesReplyAsTheSessionDoes(t *testing.T) { compareSharedRoutes(t, otherRequests) }
+
+func TestSharedRoutesFollowWhatNamesMean(t *testing.T) {
+	compareSharedRoutes(t, []string{
+		"CREATE SCHEMA other; GRANT USAGE ON SCHEMA other TO public; CREATE TABLE other.t (LIKE public.t INCLUDING ALL); INSERT INTO other.t VALUES (1, 500)",
+		"DROP SCHEMA other CASCADE", "SET search_path = other, public", "SET search_path = other, public",
+		"CREATE TEMPORARY TABLE t (LIKE public.t INCLUDING INDEXES); INSERT INTO t VALUES (2, 900)", "DISCARD TEMP", "DISCARD ALL|" + prepareAll,
+		"SET ROLE clerk", "SET ROLE clerk", "REVOKE ALL ON public.t FROM clerk; DROP ROLE clerk", "CREATE ROLE clerk", "GRANT ALL ON public.t TO clerk",
+		"REVOKE EXECUTE ON FUNCTION pay FROM public", "GRANT EXECUTE ON FUNCTION pay TO public", "RESET ALL; RESET ROLE", prepareAll, prepareAll,
+	})
+}
+
+func compareSharedRoutes(t *testing.T, otherRequests []string) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			n, plain := startCalling(t, nil), start(t, true, withoutLoop)

@@ -13,6 +13,8 @@ const (
 	maxCopies = 3
 	// safeBurst fits the smallest buffer that Linux gives a socket. Of a larger one, a burst takes at most one part in burstsInBuffer.
 	safeBurst, burstsInBuffer = 128 << 10, 4
+	// waryFor is how long a loss is blamed on a burst.
+	waryFor = 10 * time.Minute
 )
 
 // outlet takes a sender's packets, and returns their size on the wire.
@@ -65,6 +67,9 @@ type sender struct {
 	allowed   time.Duration
 	// buffer is that of a socket at this end, and peerBuffer that of one at the other.
 	buffer, peerBuffer int
+	// Until waryUntil, only a stream that is behind, since its last flush left work over, may send more than safeBurst at once.
+	waryUntil time.Duration
+	behind    bool
 
 	// rtt rises quickly and falls slowly. awaited is since when the stream has been waiting to get on, and padded
 	// is when the last large probe to arrive was sent.
@@ -119,6 +124,7 @@ func (s *sender) flush(now time.Duration) (due time.Duration) {
 			s.sendNext(now)
 		}
 	}
+	s.behind = s.hasWork()
 	// No write is likely to join a sparse stream's group, so waiting would only cost a wake-up.
 	if len(s.group) > 0 && (sparse || now >= s.groupBegan+groupAge) {
 		s.endGroup(now)
@@ -132,7 +138,7 @@ func (s *sender) flush(now time.Duration) (due time.Duration) {
 func (s *sender) due(now time.Duration) time.Duration {
 	due := never
 	if s.hasWork() {
-		due = now + time.Duration((s.burst()/4-s.allowance)/s.control.rate*float64(time.Second))
+		due = now + time.Duration((min(s.burst(), safeBurst)/4-s.allowance)/s.control.rate*float64(time.Second))
 	}
 	if len(s.group) > 0 {
 		due = min(due, s.groupBegan+groupLimit)
@@ -178,9 +184,12 @@ func (s *sender) onlySmallPass() bool {
 }
 
 // burst returns the most that one flush may send. A busy node may come to flush only every 10 ms, so a fixed size
-// would cap the stream, whatever its rate. See journal/holding-peak.md.
+// would cap the stream, whatever its rate. But a router's queue may hold far less than the sockets do. See journal/holding-peak.md.
 func (s *sender) burst() float64 {
 	most := max(min(s.buffer, s.peerBuffer)/burstsInBuffer, safeBurst)
+	if s.allowed < s.waryUntil && !s.behind {
+		most = safeBurst
+	}
 	return min(max(s.control.rate/125, 2*maxDatagram), float64(most))
 }
 
@@ -373,6 +382,9 @@ func (s *sender) count(a *ack) {
 	if s.byDatagram() {
 		s.progress.datagrams += numbered - s.numbered
 		s.progress.lost += lost - s.lost
+	}
+	if lost > s.lost {
+		s.waryUntil = s.allowed + waryFor
 	}
 	s.numbered, s.lost = numbered, lost
 }

@@ -51,3 +51,15 @@ func TestSenderThatIsSeldomRunKeepsUp(t *testing.T) {
 		}
 	}
 }
+
+// Peak's 20 MB a second cross a link of a gigabit, whose queue holds 150 kB.
+func TestBurstsSpareAShallowQueue(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.rate, w.buffer = 125e6, 1200*time.Microsecond
+	f := w.add(Prompt, 160_000, 8*ms)
+	f.sender.buffer, f.buffer = 4<<20, 4<<20
+	w.run(3 * time.Second)
+	w.run(2 * time.Second)
+	atMost(t, "the p99", f.late(0.99), 5*ms)
+}
