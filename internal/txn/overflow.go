@@ -34,6 +34,9 @@ type Sizes struct {
 	FragmentBytes int
 	// RequestsAhead is how many of a session's requests may wait for the gateway's window, or be in it.
 	RequestsAhead int
+	// SummarizeShort has the stores reduce even a scan that is not long. It gains nothing, and is for the simulator, whose
+	// tables are small: see journal/reports.md.
+	SummarizeShort bool
 }
 
 // UsualSizes are a node's.

@@ -31,7 +31,7 @@ func laneOf(bucket keys.Bucket) int {
 // a scan keeps its rows, only writes that match its filter conflict with it, which is worth more to a writer than speed.
 func (a *attempt) maySummarize(q *store.Scan, opts *ScanOptions, found *foundRows) (*session, bool) {
 	s, atGateway := a.backing.(*session)
-	if !atGateway || !q.Long() || q.Reverse || opts.Mode != Plain || opts.Skims != nil {
+	if !atGateway || !(q.Long() || s.g.Sizes.SummarizeShort) || q.Reverse || opts.Mode != Plain || opts.Skims != nil {
 		return nil, false
 	}
 	return s, found.tooMany || s.opts.ReadOnly || s.opts.Isolation == RepeatableRead && !s.oneMessage

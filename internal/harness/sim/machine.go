@@ -139,6 +139,8 @@ func (m *machine) start() {
 		NewParker:  func() txn.Parker { return &parker{client: m.current} },
 		Sched:      scheduler{p},
 		Measure:    p.measure,
+		ScanSlots:  4 << (p.board.Self.Boot % 3),
+		Summarize:  p.summarize,
 	})
 	if err != nil {
 		m.fail("progress", "%s cannot start: %v", m.id, err)

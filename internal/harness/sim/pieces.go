@@ -20,6 +20,7 @@ func (p *process) useTinyPieces() {
 	sizes.RequestBytes, sizes.PieceBytes, sizes.RequestsAhead = oneOf(random, 1, 200, 4096), oneOf(random, 1, 4096), oneOf(random, 0, 4, 192)
 	sizes.TrackedParents = int(p.board.Self.Boot % 7)
 	if p.sqlShape != nil {
+		sizes.SummarizeShort = true
 		sizes.FragmentBytes = oneOf(random, 12, 4096) // The record finds other runs' values by their bytes.
 	}
 	if random.IntN(2) == 0 {

@@ -17,7 +17,6 @@ import (
 	"tidewater/internal/base/sched"
 	"tidewater/internal/control"
 	"tidewater/internal/sql/migrate"
-	"tidewater/internal/sql/plan"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/storage/store"
@@ -54,6 +53,7 @@ type Parts struct {
 	VerifyPace   verify.Pace
 	// ScanSlots is the width of the lane actor.Scans.
 	ScanSlots int
+	Summarize store.Summarize
 }
 
 // Cores are the state machines of one process.
@@ -110,7 +110,7 @@ func Assemble(p Parts) (*Cores, error) {
 	if err := c.logs.Begin(); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
-	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile, plan.Summarize)
+	follower := frontier.NewFollower(p.Env(actor.Frontier), p.Board, c.store, p.Reruns.Compile, p.Summarize)
 	c.Verifier = follower.Verifier()
 	c.Verifier.SetPace(p.VerifyPace)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)

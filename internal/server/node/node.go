@@ -25,6 +25,7 @@ import (
 	"tidewater/internal/base/sched"
 	"tidewater/internal/server/pgwire"
 	"tidewater/internal/server/status"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
@@ -212,7 +213,9 @@ func (n *node) runProcess(ctx context.Context) error {
 	sql.NameNode(n.Name)
 	deciding := &deciding{sql: sql, logger: n.Logger}
 	p.Cores, err = Assemble(Parts{
-		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir, OpenScratch: n.openScratch, ScanSlots: governor.Slots,
+		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir, OpenScratch: n.openScratch,
+		ScanSlots:  governor.Slots,
+		Summarize:  plan.Summarize,
 		Env:        func(part actor.Part) actor.Env { return p.loops[part] },
 		OpenEngine: n.openEngine,
 		Remnant:    store.ReadRemnant(n.fs, n.storeDir()),

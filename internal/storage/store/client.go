@@ -215,7 +215,7 @@ func (c *Client) routeScan(view *cluster.View, p piece) {
 			continue
 		}
 		near := view.Peer(node).Site == view.Self().Site
-		if near && p.read.Scan.short() && !p.apart {
+		if near && p.read.Scan.short() && !p.apart && p.read.Program == nil {
 			c.join(node, p)
 			continue
 		}
