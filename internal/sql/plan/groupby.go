@@ -1,0 +1,153 @@
+package plan
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+)
+
+func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
+	if stmt.HavingClause != nil {
+		b.having = u.condition(stmt.HavingClause, b.scope, "HAVING").terms("and")
+		u.conditions = append(u.conditions, b.having...)
+	}
+	b.scope.clause = "GROUP BY"
+	for _, n := range stmt.GroupClause {
+		entries := []*pg.Node{n}
+		if row := n.GetRowExpr(); row != nil {
+			entries = row.Args
+		} else if n.GetGroupingSet().GetKind() == pg.GroupingSetKind_GROUPING_SET_EMPTY {
+			entries = nil
+		}
+		for _, entry := range entries {
+			b.groupBy = append(b.groupBy, u.reference(entry, b, "GROUP BY"))
+		}
+	}
+	keyRefs := refsOf(b.groupBy)
+	if slices.ContainsFunc(b.scope.aggregates, func(a *aggregate) bool { return keyRefs.has(a.Result) }) {
+		fail.With("42803", "aggregate functions are not allowed in GROUP BY")
+	}
+	if keyRefs.meets(b.scope.windowResults()) {
+		fail.With(windowingError, "window functions are not allowed in GROUP BY")
+	}
+	if slices.ContainsFunc(b.scope.sets, func(c setCall) bool { return keyRefs.has(c.slot) }) {
+		fail.Unsupported("a set-returning function in GROUP BY")
+	}
+	if b.grouped = len(stmt.GroupClause)+len(b.having)+len(b.scope.aggregates) > 0; b.grouped {
+		g := newGrouping(b.groupBy, b.from)
+		for _, e := range b.later() {
+			g.check(u, *e)
+		}
+		u.shareKeys(b)
+		for _, key := range g.needed {
+			u.uses(key)
+		}
+	}
+}
+
+// grouping checks that what a grouped query computes is constant within each group.
+type grouping struct {
+	keys []*expr
+	// ungrouped has the input's columns that are no keys, and varying those of them that the keys do not determine.
+	ungrouped, varying slots
+	// determined has the other columns of each table whose primary key is among the keys, by that key's OID.
+	// needed has the OIDs of those on which the query has been found to rely.
+	determined []determined
+	needed     []uint32
+}
+
+type determined struct {
+	key     uint32
+	columns slots
+}
+
+func newGrouping(keys []*expr, from *joinSet) *grouping {
+	var grouped slots
+	for _, key := range keys {
+		if key.kind == column {
+			grouped = grouped.union(key.refs)
+		}
+	}
+	g := &grouping{keys: keys, ungrouped: from.slots().without(grouped)}
+	g.varying = g.ungrouped
+	from.eachTable(func(it *item) {
+		if len(it.table.Key) > 0 && !slices.ContainsFunc(it.table.Key, func(i int) bool { return !grouped.has(it.row + i) }) {
+			g.varying = g.varying.without(it.slots)
+			g.determined = append(g.determined, determined{it.table.KeyOID, it.slots.without(grouped)})
+		}
+	})
+	return g
+}
+
+func (g *grouping) check(u *Unit, e *expr) {
+	u.paceComparing(len(g.keys))
+	switch {
+	case !e.refs.meets(g.ungrouped), slices.ContainsFunc(g.keys, e.same):
+	case !e.refs.meets(g.varying) && (e.kind == column || e.kind == opaque):
+		for _, by := range g.determined {
+			if e.refs.meets(by.columns) {
+				g.needed = append(g.needed, by.key)
+			}
+		}
+	case e.kind == column:
+		fail.With("42803", "column %q must appear in the GROUP BY clause or be used in an aggregate function", e.op)
+	case e.kind == opaque:
+		fail.With("42803", "subquery uses ungrouped column from outer query")
+	default:
+		for _, arg := range e.args {
+			g.check(u, arg)
+		}
+	}
+}
+
+// readAfter returns the slots of a joined row that its group needs.
+func (b *block) readAfter(g *exec.Group) slots {
+	read := slices.Concat(g.Carry, g.Keys)
+	for _, a := range b.scope.aggregates {
+		read = append(read, refsOf(a.result.args)...)
+	}
+	if g.Summary != nil {
+		read = append(read, g.Summary.States)
+	}
+	slices.Sort(read)
+	return slices.Compact(read)
+}
+
+// group adds the grouping of a query, if it has any, to its joined rows.
+func (u *Unit) group(r rel, b *block, sorted bool) rel {
+	r, pinned := u.pin(r, b.groupBy, b.later())
+	g := &exec.Group{Keys: pinned, Sorted: sorted, Summary: b.summary}
+	var needed []*expr
+	for _, e := range b.later() {
+		needed = append(needed, *e)
+	}
+	g.Carry = refsOf(needed)
+	if sorted {
+		// The keys are read again when the input goes on after a group.
+		g.Carry = slots(g.Carry).union(slices.Sorted(slices.Values(pinned)))
+	}
+	for _, a := range b.scope.aggregates {
+		computed := a.Aggregate
+		if a.demand.calls {
+			if computed.Filter == nil {
+				computed.Filter = constantExpr(types.NewBool(true), types.Bool).eval
+			}
+			computed.Filter = a.demand.ifWanted(computed.Filter)
+		}
+		g.Aggregates = append(g.Aggregates, &computed)
+	}
+	g.Reads = b.readAfter(g)
+	label := "HashAggregate"
+	if sorted {
+		label = "GroupAggregate"
+	}
+	r.rows = max(1, r.rows/10)
+	if len(pinned) == 0 {
+		label, r.one, r.rows = "Aggregate", true, 1
+	}
+	return r.then(label, g.Apply(&u.Layout, r.source)).filter(b.having)
+}
