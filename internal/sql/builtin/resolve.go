@@ -46,11 +46,18 @@ func Function(name string, args []types.Type) (*Func, error) {
 		if f := castAsFunction(name, args); f != nil {
 			return f, nil
 		}
+		if IsOrderedSet(name) {
+			return nil, lacksWithinGroup(name, args)
+		}
 		if isAbsent(name) {
 			return nil, pgerr.New(pgerr.NotSupported, "function %s is not supported", name)
 		}
 	}
-	overloads, signatures := functions.fitting(name, len(args))
+	return functions.resolve(name, args)
+}
+
+func (c catalog) resolve(name string, args []typ) (*Func, error) {
+	overloads, signatures := c.fitting(name, len(args))
 	i, err := Choose(name, signatures, args)
 	if err != nil {
 		return nil, err

@@ -25,6 +25,9 @@ type Aggregate struct {
 	Distinct bool
 	// Collects says that the state grows with each input, as that of string_agg does.
 	Collects bool
+	// WithinGroup says that Func is a builtin.OrderedSet, with the Direct arguments. Its Inputs are those of Order.
+	WithinGroup bool
+	Direct      []Expr
 	// Merged says that the Group's Summary has a state for it.
 	Merged bool
 	// Result is the slot of the result.
@@ -42,6 +45,8 @@ type Group struct {
 	Aggregates []*Aggregate
 	// Sorted says that the rows of a group arrive together, so that only one need be kept.
 	Sorted bool
+	// Sets is set if it has repeated the input's rows.
+	Sets *GroupingSets
 	// Summary is set if a row of the input may stand for many.
 	Summary *Summary
 	// Reads has all the slots of a row that it or any later step reads. Without those it cannot spill.
@@ -85,7 +90,11 @@ func (g *Group) Apply(layout *Layout, input Source) Source {
 			if len(g.Keys) == 0 {
 				g.open(f, s)
 			}
-			more := fill(f) && g.emit(f, s, next) && g.emitRest(f, s, next)
+			more := fill(f)
+			if g.Sets != nil && s.rows == 0 {
+				g.openTotals(f, s)
+			}
+			more = more && g.emit(f, s, next) && g.emitRest(f, s, next)
 			f.State[state] = nil
 			return more
 		}
@@ -144,7 +153,9 @@ func (g *Group) open(f *Frame, s *groups) {
 	s.charge(f, accumulatorBytes*len(g.Aggregates))
 	for _, a := range g.Aggregates {
 		state := accumulator{Accumulator: a.Func.Aggregate()}
-		if a.Distinct || a.Order != nil {
+		if a.WithinGroup {
+			state.Accumulator = &orderedSet{OrderedSet: state.Accumulator.(builtin.OrderedSet), rows: newSorter(a.Scratch, a.Order)}
+		} else if a.Distinct || a.Order != nil {
 			state.waiting = &waiting{rows: buffer{slots: a.Scratch}}
 		}
 		s.accumulators = append(s.accumulators, state)
@@ -176,6 +187,12 @@ func (a *Aggregate) add(f *Frame, s *groups, state *accumulator) {
 		f.Slots[a.Scratch[i]] = e(f)
 		f.Handle(f.Slots[a.Scratch[i]].Size())
 	}
+	if a.WithinGroup {
+		if !a.Func.Strict || !f.Slots[a.Scratch[0]].IsNull() {
+			state.Accumulator.(*orderedSet).add(f)
+		}
+		return
+	}
 	if n := len(a.Func.Args); n > 0 {
 		args = f.Slots[a.Scratch[0]:][:n]
 	}
@@ -198,7 +215,9 @@ func (a *Aggregate) add(f *Frame, s *groups, state *accumulator) {
 }
 
 func (a *Aggregate) result(f *Frame, state *accumulator) types.Value {
-	if w := state.waiting; w != nil {
+	if a.WithinGroup {
+		state.Accumulator.(*orderedSet).feed(f, a.Direct)
+	} else if w := state.waiting; w != nil {
 		for _, i := range w.rows.sorted(f, a.Order) {
 			f.accumulate(a.Func, state.Accumulator, &state.costliest, w.rows.row(int(i))[:len(a.Func.Args)])
 		}

@@ -37,6 +37,11 @@ func (s *groups) close(f *Frame) {
 	if s.rest != nil {
 		s.rest.close(f)
 	}
+	for i := range s.accumulators {
+		if set, ok := s.accumulators[i].Accumulator.(*orderedSet); ok {
+			set.close(f)
+		}
+	}
 }
 
 // emitSpilled has only one partition in memory at a time.

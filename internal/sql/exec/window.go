@@ -20,24 +20,20 @@ type Window struct {
 type WindowCall struct {
 	Name string
 	// Aggregate is set for an aggregate, whose FILTER follows its arguments in Inputs.
-	Aggregate  *builtin.Func
-	Inputs     []int
-	Start, End FrameEdge
+	Aggregate *builtin.Func
+	Inputs    []int
+	Frame     WindowFrame
 	// Result is the slot of the result.
 	Result int
-}
-
-// FrameEdge is the first or the last row that a call looks at.
-type FrameEdge struct {
-	// Offset counts from the current row, or from its furthest peer if Peers is set.
-	Offset int
-	Peers  bool
 }
 
 // partition is a run of sorted rows, and a place in it.
 type partition struct {
 	rows  *buffer
 	order []int32
+	// by is the order of the window, and bytes what its calls keep.
+	by    []SortKey
+	bytes int
 	// The current row's peers are those from firstPeer up to pastPeers, and peerGroups counts them and those before.
 	current, firstPeer, pastPeers, peerGroups int
 }
@@ -51,15 +47,6 @@ func (p *partition) run(i int, by []SortKey) int {
 		end++
 	}
 	return end
-}
-
-// running is an aggregate of the rows from start up to end.
-type running struct {
-	builtin.Accumulator
-	start, end int
-	result     types.Value
-	// costliest is for Run.accumulate.
-	costliest int
 }
 
 // Apply gives the rows of input in the window's order, each with the calls' results.
@@ -93,7 +80,9 @@ func (w *Window) Apply(layout *Layout, input Source) Source {
 }
 
 func (w *Window) emit(f *Frame, p *partition, next Step) bool {
-	aggregates := make([]running, len(w.Calls))
+	states := make([]framing, len(w.Calls))
+	p.by = w.Order
+	defer func() { f.charge(-p.bytes) }()
 	for ; p.current < len(p.order); p.current++ {
 		f.Tick()
 		if p.current == p.pastPeers {
@@ -101,7 +90,7 @@ func (w *Window) emit(f *Frame, p *partition, next Step) bool {
 		}
 		p.rows.load(f, int(p.order[p.current]))
 		for i, c := range w.Calls {
-			f.Slots[c.Result] = c.value(f, p, &aggregates[i])
+			f.Slots[c.Result] = c.value(f, p, &states[i])
 		}
 		if !next(f) {
 			return false
@@ -110,11 +99,10 @@ func (w *Window) emit(f *Frame, p *partition, next Step) bool {
 	return true
 }
 
-func (c *WindowCall) value(f *Frame, p *partition, state *running) types.Value {
-	start, end := c.frame(p)
+func (c *WindowCall) value(f *Frame, p *partition, state *framing) types.Value {
 	switch {
 	case c.Aggregate != nil:
-		return c.aggregate(f, p, state, start, end)
+		return c.aggregate(f, p, state, c.Frame.rows(f, p, state))
 	case c.Name == "row_number":
 		return types.NewInt(int64(p.current + 1))
 	case c.Name == "rank":
@@ -129,26 +117,29 @@ func (c *WindowCall) value(f *Frame, p *partition, state *running) types.Value {
 		return types.NewFloat(float64(p.pastPeers) / float64(len(p.order)))
 	case c.Name == "ntile":
 		return p.tile(p.row(0)[c.Inputs[0]])
-	case c.Name == "nth_value":
-		return c.nth(p, start, end)
-	case start == end:
-		return types.Null
-	case c.Name == "first_value":
-		return p.row(start)[c.Inputs[0]]
 	}
-	return p.row(end - 1)[c.Inputs[0]]
+	return c.nth(p, c.Frame.rows(f, p, state))
 }
 
-func (c *WindowCall) frame(p *partition) (start, end int) {
-	start, end = p.current+c.Start.Offset, p.current+c.End.Offset+1
-	if c.Start.Peers {
-		start = p.firstPeer
+// nth is nth_value, first_value or last_value.
+func (c *WindowCall) nth(p *partition, frame frameRows) types.Value {
+	n := p.row(p.current)[c.Inputs[1]]
+	switch {
+	case n.IsNull():
+		return types.Null
+	case n.Int() <= 0:
+		fail.With("22016", "argument of nth_value must be greater than zero")
+	case c.Name == "last_value":
+		n = types.NewInt(int64(max(frame.count(), 1)))
 	}
-	if c.End.Peers {
-		end = p.pastPeers
+	skip := int(n.Int()) - 1
+	for _, part := range frame {
+		if skip < part.count() {
+			return p.row(part.start + skip)[c.Inputs[0]]
+		}
+		skip -= part.count()
 	}
-	start = max(0, min(start, len(p.order)))
-	return start, max(start, min(end, len(p.order)))
+	return types.Null
 }
 
 // tile is ntile. The first tiles have a row more, if the rows do not divide evenly.
@@ -166,17 +157,6 @@ func (p *partition) tile(tiles types.Value) types.Value {
 	return types.NewInt(int64((p.current-larger)/size + 1))
 }
 
-func (c *WindowCall) nth(p *partition, start, end int) types.Value {
-	switch n := p.row(p.current)[c.Inputs[1]]; {
-	case n.IsNull():
-	case n.Int() <= 0:
-		fail.With("22016", "argument of nth_value must be greater than zero")
-	case start+int(n.Int()) <= end:
-		return p.row(start + int(n.Int()) - 1)[c.Inputs[0]]
-	}
-	return types.Null
-}
-
 // neighbour is lag or lead, whose inputs are a value, a distance and a default.
 func (c *WindowCall) neighbour(p *partition) types.Value {
 	row := p.row(p.current)
@@ -191,27 +171,4 @@ func (c *WindowCall) neighbour(p *partition) types.Value {
 		return p.row(i)[c.Inputs[0]]
 	}
 	return row[c.Inputs[2]]
-}
-
-// aggregate goes on from the previous row's frame, unless that began elsewhere.
-func (c *WindowCall) aggregate(f *Frame, p *partition, state *running, start, end int) types.Value {
-	if state.Accumulator == nil || state.start != start {
-		*state = running{Accumulator: c.Aggregate.Aggregate(), start: start, end: start}
-	} else if state.end == end {
-		return state.result
-	}
-	args := make([]types.Value, len(c.Aggregate.Args))
-	for ; state.end < end; state.end++ {
-		f.Tick()
-		row := p.row(state.end)
-		for i := range args {
-			args[i] = row[c.Inputs[i]]
-			f.Handle(args[i].Size())
-		}
-		if row[c.Inputs[len(args)]].Bool() && !(c.Aggregate.Strict && hasNull(args)) {
-			f.accumulate(c.Aggregate, state.Accumulator, &state.costliest, args)
-		}
-	}
-	state.result = f.Made(fail.Must(state.Result()))
-	return state.result
 }

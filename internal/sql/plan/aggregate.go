@@ -18,6 +18,8 @@ type aggregate struct {
 	exec.Aggregate
 	result *expr
 	demand *demand
+	// value is the call as an expression. It differs from result only by direct arguments, which belong to the group and not to a row.
+	value *expr
 }
 
 const aggregateArguments = "the arguments of another aggregate"
@@ -41,20 +43,59 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 		a.demand = part
 	}
 	u.dependOn(a.demand)
-	return a.result
+	return a.value
 }
 
 // aggregateOf finds or adds the aggregate of a call.
 func (u *Unit) aggregateOf(n *pg.FuncCall, s *scope) *aggregate {
-	name, forbidden := lastName(n.Funcname), s.clause
+	name, forbidden, sets := lastName(n.Funcname), s.clause, s.groupingSets
 	s.clause = aggregateArguments
-	var args []*expr
-	for _, arg := range n.Args {
-		args = append(args, u.expr(arg, s))
+	var a *aggregate
+	var direct, args []*expr
+	if n.AggWithinGroup {
+		direct = u.exprs(n.Args, s)
 	}
+	// The rest is evaluated for the rows, and not for their group.
+	if s.groupingSets = nil; n.AggWithinGroup {
+		a, direct, args = u.orderedSet(n, direct, s)
+	} else {
+		a, args = u.plainAggregate(n, s)
+	}
+	a.Scratch = exec.Span(u.NewSlots(len(args)), len(args))
+	if n.AggFilter != nil {
+		args = append(args, u.condition(n.AggFilter, s, "FILTER"))
+		a.Filter = args[len(args)-1].eval
+	}
+	s.clause, s.groupingSets = forbidden, sets
+	if refs := refsOf(args); len(refs) > 0 && refs.within(s.outer) {
+		fail.Unsupported("an aggregate of only an outer query's columns")
+	}
+	if forbidden != "" {
+		u.failAt(n.Location, "42803", "aggregate functions are not allowed in %s", forbidden)
+	}
+	a.Result = u.NewSlots(1)
+	a.result = slotExpr(aggregated, a.Result, a.Func.Result)
+	a.result.op, a.result.args = fmt.Sprint(name, a.Distinct, a.Order, a.Filter != nil), args
+	if a.value = a.result; len(direct) > 0 {
+		a.value = compose("within group", a.result.typ, a.result.eval, append(direct, a.result)...)
+	}
+	shared := s.ordering || !slices.ContainsFunc(slices.Concat(direct, args), func(arg *expr) bool { return arg.volatile })
+	for _, earlier := range s.aggregates {
+		if shared && earlier.value.same(a.value) {
+			return earlier
+		}
+	}
+	s.aggregates = append(s.aggregates, a)
+	requireNarrow(len(s.aggregates))
+	return a
+}
+
+// plainAggregate compiles a call without WITHIN GROUP, and returns all that it reads of a row.
+func (u *Unit) plainAggregate(n *pg.FuncCall, s *scope) (a *aggregate, _ []*expr) {
+	name, args := lastName(n.Funcname), u.exprs(n.Args, s)
 	fn := u.resolveAggregate(n, args)
 	args = u.arguments(fn.Args, args)
-	a := &aggregate{Aggregate: exec.Aggregate{Func: fn, Distinct: n.AggDistinct, Collects: strings.HasSuffix(name, "_agg")}}
+	a = &aggregate{Aggregate: exec.Aggregate{Func: fn, Distinct: n.AggDistinct, Collects: strings.HasSuffix(name, "_agg")}}
 	for i := 0; a.Distinct && i < len(args); i++ {
 		requireOrdered(u.known(args[i]).typ)
 	}
@@ -79,30 +120,8 @@ func (u *Unit) aggregateOf(n *pg.FuncCall, s *scope) *aggregate {
 			inputs[i] = u.named(args[i])
 		}
 	}
-	a.Inputs, a.Scratch = evalsOf(inputs), exec.Span(u.NewSlots(len(args)), len(args))
-	if n.AggFilter != nil {
-		args = append(args, u.condition(n.AggFilter, s, "FILTER"))
-		a.Filter = args[len(args)-1].eval
-	}
-	s.clause = forbidden
-	if refs := refsOf(args); len(refs) > 0 && refs.within(s.outer) {
-		fail.Unsupported("an aggregate of only an outer query's columns")
-	}
-	if forbidden != "" {
-		u.failAt(n.Location, "42803", "aggregate functions are not allowed in %s", forbidden)
-	}
-	a.Result = u.NewSlots(1)
-	a.result = slotExpr(aggregated, a.Result, fn.Result)
-	a.result.op, a.result.args = fmt.Sprint(name, a.Distinct, a.Order, a.Filter != nil), args
-	shared := s.ordering || !slices.ContainsFunc(args, func(arg *expr) bool { return arg.volatile })
-	for _, earlier := range s.aggregates {
-		if shared && earlier.result.same(a.result) {
-			return earlier
-		}
-	}
-	s.aggregates = append(s.aggregates, a)
-	requireNarrow(len(s.aggregates))
-	return a
+	a.Inputs = evalsOf(inputs)
+	return a, args
 }
 
 // extremeOrder returns the order in which the first row answers a query for the min or max of one value, or nil.

@@ -19,6 +19,9 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 			r.source = it.lock.Skimming(r.source)
 		}
 	}
+	if b.scope.groupingSets != nil {
+		got = outcome{}
+	}
 	if b.grouped {
 		if got.ordered && len(b.groupBy) == 0 {
 			r = u.extremes(r, b, want)
@@ -214,6 +217,8 @@ func (u *Unit) requestOf(b *block, opts queryOptions) request {
 		}
 	}
 	switch {
+	case b.scope.groupingSets != nil:
+		want.order, want.group = nil, nil
 	case len(b.scope.windows) > 0:
 		if want.order = nil; !b.grouped && u.Statistics != nil && u.volatiles == b.volatiles {
 			want.group = keyValues(b.scope.windows[0].partition)
@@ -238,7 +243,7 @@ func (u *Unit) pin(r rel, values []*expr, places []**expr) (rel, []int) {
 	values = slices.Clone(values)
 	pinned := make([]int, len(values))
 	for i, e := range values {
-		if e.kind == column || e.kind == aggregated {
+		if e.kind == column || e.kind == aggregated || e.kind == groupKey {
 			pinned[i] = e.slot
 			continue
 		}
@@ -252,7 +257,7 @@ func (u *Unit) pin(r rel, values []*expr, places []**expr) (rel, []int) {
 		}
 		r.source = exec.Project(r.source, pinned[i], []exec.Expr{e.eval})
 		for _, place := range places {
-			if *place == e || (*place).same(e) && !slices.Contains(values, *place) {
+			if *place == e || (*place).kind != groupKey && (*place).same(e) && !slices.Contains(values, *place) {
 				*place = slotExpr(column, pinned[i], (*place).typ)
 			}
 		}

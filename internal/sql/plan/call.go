@@ -78,9 +78,7 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 		return u.windowCall(n, s)
 	case isWindowFunction(name) && !n.AggWithinGroup && u.meansBuiltin(n, s):
 		u.failAt(n.Location, "42809", "window function %s requires an OVER clause", name)
-	case n.AggWithinGroup:
-		fail.Unsupported("WITHIN GROUP")
-	case builtin.IsAggregate(name) && u.meansBuiltin(n, s):
+	case (builtin.IsAggregate(name) || isHypothetical(name) || n.AggWithinGroup && builtin.IsOrderedSet(name)) && u.meansBuiltin(n, s):
 		return u.aggregateCall(n, s)
 	case isAggregateSyntax(n):
 		u.resolve(n, s)

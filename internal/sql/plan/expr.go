@@ -32,6 +32,8 @@ const (
 	// A rowMembership has pairs of such arguments, and is true if each is equal at one position of the arrays.
 	rowMembership
 	aggregated
+	// A groupKey is a key of grouping sets, as a group has it.
+	groupKey
 	// An invoked expression is the call of a routine.
 	invoked
 	// Nothing is known of an opaque expression but its refs.
@@ -78,6 +80,8 @@ type expr struct {
 	subquery *pg.SelectStmt
 	// rows is set on what is opaque in a unit that has statistics, and is the guess for its query.
 	rows float64
+	// ofRow is set on a groupKey, and is the expression for which that stands.
+	ofRow *expr
 	// sharing is set on what is volatile, in a query with GROUP BY.
 	sharing *sharing
 	// liftedIn is set on a lifted literal, and on what is computed from such and from constants alone.
@@ -91,7 +95,7 @@ func constantExpr(v types.Value, t types.Type) *expr {
 
 func slotExpr(kind exprKind, slot int, t types.Type) *expr {
 	e := &expr{kind: kind, typ: t, made: t, slot: slot, eval: func(f *exec.Frame) types.Value { return f.Slots[slot] }}
-	if kind == column || kind == aggregated {
+	if kind == column || kind == aggregated || kind == groupKey {
 		e.refs = slots{slot}
 	}
 	return e.does(exprForm{operation: readsSlot})
@@ -168,13 +172,15 @@ func (e *expr) same(other *expr) bool {
 		other.needValue()
 	}
 	switch {
+	case (e.kind == groupKey) != (other.kind == groupKey):
+		return e.ungrouped().same(other.ungrouped())
 	case e.kind != other.kind:
 		return false
 	case e.kind == opaque:
 		return e.op == other.op && e.typ == other.typ && slices.Equal(e.refs, other.refs) && parse.Same(e.subquery, other.subquery)
 	case e.kind == constant:
 		return e.typ.Is(other.typ) && string(types.AppendValue(nil, e.value)) == string(types.AppendValue(nil, other.value))
-	case e.kind == variable || e.kind == column || e.kind == untyped || e.kind == quoted:
+	case e.kind == variable || e.kind == column || e.kind == untyped || e.kind == quoted || e.kind == groupKey:
 		return e.slot == other.slot
 	}
 	sameArgument := func(a, b *expr) bool { return a.typ.Is(b.typ) && a.same(b) }
@@ -193,6 +199,9 @@ func (u *Unit) expr(node *pg.Node, s *scope) *expr {
 	u.descend()
 	e := u.collectedCasts().at(node, u.derive(node, u.anyExpr(node, s)))
 	u.nesting--
+	if len(e.refs) > 0 || e.volatile {
+		e = u.asKey(e, s)
+	}
 	if e.volatile && s != nil && s.hasKeys {
 		return shareable(e)
 	}
@@ -237,6 +246,8 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 		return u.subscript(n.AIndirection, s)
 	case *pg.Node_FuncCall:
 		return u.funcCall(n.FuncCall, s)
+	case *pg.Node_GroupingFunc:
+		return u.groupingCall(n.GroupingFunc, s)
 	case *pg.Node_SqlvalueFunction:
 		return u.valueFunction(n.SqlvalueFunction, s)
 	case *pg.Node_SubLink:

@@ -28,7 +28,7 @@ var featureNames = map[string]string{
 	"CreateTrig": "CREATE TRIGGER", "CreateEventTrig": "CREATE EVENT TRIGGER", "CreateSeq": "CREATE SEQUENCE", "AlterSeq": "ALTER SEQUENCE",
 	"View": "CREATE VIEW", "Rule": "CREATE RULE", "CreateEnum": "CREATE TYPE", "CompositeType": "CREATE TYPE", "Createdb": "CREATE DATABASE",
 	"Dropdb": "DROP DATABASE", "Define": "CREATE TYPE, AGGREGATE, OPERATOR or COLLATION", "Create": "CREATE TABLE", "Index": "CREATE INDEX",
-	"Lock": "LOCK TABLE", "RangeTableSample": "TABLESAMPLE", "GroupingSet": "GROUPING SETS, ROLLUP or CUBE", "GroupingFunc": "GROUPING",
+	"Lock": "LOCK TABLE", "RangeTableSample": "TABLESAMPLE",
 	"RowExpr": "a ROW value", "CurrentOfExpr": "WHERE CURRENT OF", "VariableSet": "SET", "CheckPoint": "CHECKPOINT", "ConstraintsSet": "SET CONSTRAINTS",
 	"Transaction": "transaction control",
 }

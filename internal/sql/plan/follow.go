@@ -161,7 +161,7 @@ func nameNodes(names ...string) (list []*pg.Node) {
 func (d *definer) reference(column *expr, from *scope) func() []*pg.Node {
 	for s := from; s != nil; s = s.parent {
 		for _, r := range s.relations {
-			i := slices.IndexFunc(r.columns, func(b binding) bool { return b.value == column })
+			i := slices.IndexFunc(r.columns, func(b binding) bool { return b.value == column.ungrouped() })
 			if i < 0 || !d.canName(&r, from) {
 				continue
 			}

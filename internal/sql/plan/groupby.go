@@ -16,29 +16,23 @@ func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
 		u.conditions = append(u.conditions, b.having...)
 	}
 	b.scope.clause = "GROUP BY"
-	for _, n := range stmt.GroupClause {
-		entries := []*pg.Node{n}
-		if row := n.GetRowExpr(); row != nil {
-			entries = row.Args
-		} else if n.GetGroupingSet().GetKind() == pg.GroupingSetKind_GROUPING_SET_EMPTY {
-			entries = nil
+	for i := 0; i < len(stmt.GroupClause) && b.scope.groupingSets == nil; i++ {
+		keys := keysIn(stmt.GroupClause[i])
+		if row := stmt.GroupClause[i].GetRowExpr(); row != nil { // Here even ROW(a, b) is two keys.
+			keys = row.Args
 		}
-		for _, entry := range entries {
-			b.groupBy = append(b.groupBy, u.reference(entry, b, "GROUP BY"))
+		for _, key := range keys {
+			b.groupBy = append(b.groupBy, u.reference(key, b, "GROUP BY"))
 		}
 	}
-	keyRefs := refsOf(b.groupBy)
-	if slices.ContainsFunc(b.scope.aggregates, func(a *aggregate) bool { return keyRefs.has(a.Result) }) {
-		fail.With("42803", "aggregate functions are not allowed in GROUP BY")
-	}
-	if keyRefs.meets(b.scope.windowResults()) {
-		fail.With(windowingError, "window functions are not allowed in GROUP BY")
-	}
-	if slices.ContainsFunc(b.scope.sets, func(c setCall) bool { return keyRefs.has(c.slot) }) {
-		fail.Unsupported("a set-returning function in GROUP BY")
+	b.scope.requireOfRows(b.groupBy)
+	requireKeys(b.scope.groupingArgs, b.groupBy)
+	keys := b.groupBy
+	if sets := b.scope.groupingSets; sets != nil {
+		keys = sets.common()
 	}
 	if b.grouped = len(stmt.GroupClause)+len(b.having)+len(b.scope.aggregates) > 0; b.grouped {
-		g := newGrouping(b.groupBy, b.from)
+		g := newGrouping(keys, b.from)
 		for _, e := range b.later() {
 			g.check(u, *e)
 		}
@@ -47,6 +41,38 @@ func (u *Unit) resolveGrouping(stmt *pg.SelectStmt, b *block) {
 			u.uses(key)
 		}
 	}
+}
+
+// keysIn opens the brackets of an entry of GROUP BY.
+func keysIn(n *pg.Node) (keys []*pg.Node) {
+	if n.GetRowExpr().GetRowFormat() != pg.CoercionForm_COERCE_IMPLICIT_CAST && n.GetGroupingSet() == nil {
+		return []*pg.Node{n}
+	}
+	for _, entry := range n.GetRowExpr().GetArgs() {
+		keys = append(keys, keysIn(entry)...)
+	}
+	return keys
+}
+
+// requireOfRows refuses keys that can be had only after grouping.
+func (s *scope) requireOfRows(keys []*expr) {
+	keyRefs := refsOf(keys)
+	if slices.ContainsFunc(s.aggregates, func(a *aggregate) bool { return keyRefs.has(a.Result) }) {
+		fail.With("42803", "aggregate functions are not allowed in GROUP BY")
+	}
+	if keyRefs.meets(s.windowResults()) {
+		fail.With(windowingError, "window functions are not allowed in GROUP BY")
+	}
+	if slices.ContainsFunc(s.sets, func(c setCall) bool { return keyRefs.has(c.slot) }) {
+		fail.Unsupported("a set-returning function in GROUP BY")
+	}
+	if len(s.groupingArgs) > 0 && slices.ContainsFunc(keys, callsGrouping) {
+		fail.With("42803", "grouping operations are not allowed in GROUP BY")
+	}
+}
+
+func callsGrouping(e *expr) bool {
+	return e.kind == computed && e.op == "grouping" || slices.ContainsFunc(e.args, callsGrouping)
 }
 
 // grouping checks that what a grouped query computes is constant within each group.
@@ -106,7 +132,7 @@ func (g *grouping) check(u *Unit, e *expr) {
 
 // readAfter returns the slots of a joined row that its group needs.
 func (b *block) readAfter(g *exec.Group) slots {
-	read := slices.Concat(g.Carry, g.Keys)
+	read := slices.Concat(g.Reads, g.Carry, g.Keys)
 	for _, a := range b.scope.aggregates {
 		read = append(read, refsOf(a.result.args)...)
 	}
@@ -119,7 +145,11 @@ func (b *block) readAfter(g *exec.Group) slots {
 
 // group adds the grouping of a query, if it has any, to its joined rows.
 func (u *Unit) group(r rel, b *block, sorted bool) rel {
-	r, pinned := u.pin(r, b.groupBy, b.later())
+	readers, hasSets := b.later(), b.scope.groupingSets != nil
+	if hasSets {
+		readers = nil // They read the keys' copies.
+	}
+	r, pinned := u.pin(r, b.groupBy, readers)
 	g := &exec.Group{Keys: pinned, Sorted: sorted, Summary: b.summary}
 	var needed []*expr
 	for _, e := range b.later() {
@@ -136,9 +166,15 @@ func (u *Unit) group(r rel, b *block, sorted bool) rel {
 			if computed.Filter == nil {
 				computed.Filter = constantExpr(types.NewBool(true), types.Bool).eval
 			}
-			computed.Filter = a.demand.ifWanted(computed.Filter)
+			computed.Filter, computed.Direct = a.demand.ifWanted(computed.Filter), nil
+			for _, e := range a.Direct {
+				computed.Direct = append(computed.Direct, a.demand.ifWanted(e))
+			}
 		}
 		g.Aggregates = append(g.Aggregates, &computed)
+	}
+	if hasSets {
+		r = u.repeatForSets(r, b, g)
 	}
 	g.Reads = b.readAfter(g)
 	label := "HashAggregate"
@@ -146,7 +182,7 @@ func (u *Unit) group(r rel, b *block, sorted bool) rel {
 		label = "GroupAggregate"
 	}
 	r.rows = max(1, r.rows/10)
-	if len(pinned) == 0 {
+	if len(g.Keys) == 0 {
 		label, r.one, r.rows = "Aggregate", true, 1
 	}
 	return r.then(label, g.Apply(&u.Layout, r.source)).filter(b.having)

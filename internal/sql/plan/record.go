@@ -138,6 +138,10 @@ func (u *Unit) anonymousRow(members []*expr) *expr {
 
 // wholeValue returns a relation's row or a function's record as one value, or nil if there is none of that name.
 func (u *Unit) wholeValue(name []string, s *scope) *expr {
+	if _, owner := u.relationNamed(name, s); owner != nil { // A row is one value, of which grouping sets make no part NULL.
+		defer func(sets *groupingSets) { owner.groupingSets = sets }(owner.groupingSets)
+		owner.groupingSets = nil
+	}
 	row := u.asWhole(func() []binding { return u.wholeRow(name, s) })
 	if row == nil {
 		return nil

@@ -155,6 +155,9 @@ type scope struct {
 	isInserted bool
 	// hasKeys says that the query has GROUP BY.
 	hasKeys bool
+	// groupingSets is set while what is compiled is for their groups. groupingArgs has the arguments of GROUPING so far.
+	groupingSets *groupingSets
+	groupingArgs []*expr
 	// ordering is set in ORDER BY and DISTINCT ON, where even a volatile aggregate is that of the select list.
 	ordering bool
 	// sets collects the set-returning calls, where allowSets says that there may be any.
@@ -164,7 +167,7 @@ type scope struct {
 	noSubqueries bool
 	// windows are those of the calls so far, and namedWindows is the WINDOW clause.
 	windows      []*window
-	namedWindows []*pg.Node
+	namedWindows map[string]*pg.WindowDef
 	windowCalls  int
 }
 
@@ -191,6 +194,7 @@ func (u *Unit) use(e *expr, from, owner *scope) *expr {
 	if e.origin.Table != 0 {
 		u.uses(e.origin.Table, e.origin.Ordinal)
 	}
+	e = u.asKey(e, owner)
 	from.reach(owner, e.refs)
 	return e
 }
@@ -339,7 +343,7 @@ func (u *Unit) wholeRow(name []string, s *scope) []binding {
 		for _, b := range r.columns {
 			u.use(b.value, s, owner)
 		}
-		return append([]binding{}, r.columns...)
+		return u.asKeys(r.columns, owner)
 	}
 	var bindings []binding
 	if u.Variables != nil {
@@ -366,5 +370,5 @@ func (u *Unit) star(ref *pg.ColumnRef, s *scope) []binding {
 	for _, b := range s.columns {
 		u.use(b.value, s, s)
 	}
-	return s.columns
+	return u.asKeys(s.columns, s)
 }

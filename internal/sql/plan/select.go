@@ -150,7 +150,7 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 		fail.Unsupported("FETCH WITH TIES")
 	}
 	u.countQuery(len(stmt.TargetList), len(stmt.GroupClause), len(stmt.SortClause), len(stmt.DistinctClause))
-	b := &block{volatiles: u.volatiles, volatileCalls: len(u.volatileCalls), scope: &scope{parent: parent, namedWindows: stmt.WindowClause, hasKeys: len(stmt.GroupClause) > 0}}
+	b := &block{volatiles: u.volatiles, volatileCalls: len(u.volatileCalls), scope: &scope{parent: parent, namedWindows: u.namedWindows(stmt.WindowClause), hasKeys: len(stmt.GroupClause) > 0}}
 	b.scope.isInserted, b.actingReads = opts.inserted, len(u.actingReads)
 	u.with(stmt.WithClause, b.scope)
 	afterWhere := u.usesFrom()
@@ -164,9 +164,13 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 		b.from.where = append(b.from.where, u.clause(stmt.WhereClause, b.scope, "WHERE")...)
 		b.scope.allowSets, afterWhere = true, u.usesFrom()
 		conditions := len(u.conditions)
+		if hasGroupingSets(stmt) {
+			u.resolveSets(stmt, b, opts)
+		}
 		if !opts.existence || !selectsOnlyStar(stmt) {
 			b.targets, b.demands = u.targets(stmt.TargetList, b.scope, opts)
 			u.followTargets(stmt)
+			u.takeSelectedKeys(b)
 		}
 		if parent == nil && len(u.views) == 0 && len(u.conditions) == conditions {
 			for i := range afterWhere() {
@@ -195,7 +199,7 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 // onlyFindsRows reports whether the block has a row whenever its FROM and WHERE give one. As in PostgreSQL, EXISTS
 // then evaluates no more than those.
 func (b *block) onlyFindsRows(stmt *pg.SelectStmt) bool {
-	if stmt.Larg != nil || stmt.LimitOffset != nil || stmt.HavingClause != nil {
+	if stmt.Larg != nil || stmt.LimitOffset != nil || stmt.HavingClause != nil || b.scope.groupingSets != nil {
 		return false
 	}
 	// GROUP BY () has a group even of no rows.

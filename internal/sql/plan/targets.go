@@ -65,8 +65,8 @@ func (u *Unit) target(target *pg.ResTarget, i int, s *scope, opts queryOptions) 
 	case !opts.open || e.kind != constant && e.kind != untyped:
 		e = u.known(e)
 	}
-	if name == "" && e.kind == opaque {
-		name = e.op
+	if name == "" && e.ungrouped().kind == opaque {
+		name = e.ungrouped().op
 	}
 	if name == "" {
 		name, _ = columnName(target.Val)
@@ -107,6 +107,8 @@ func columnName(node *pg.Node) (name string, firm bool) {
 		return "case", false
 	case *pg.Node_CoalesceExpr:
 		return "coalesce", true
+	case *pg.Node_GroupingFunc:
+		return "grouping", true
 	case *pg.Node_RowExpr:
 		return "row", true
 	case *pg.Node_AArrayExpr:

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -16,22 +15,14 @@ import (
 
 const windowingError pgerr.Code = "42P20"
 
-// The bits of WindowDef.FrameOptions. Each of the END bits is twice its START bit.
-const (
-	frameRows      = 0x4
-	frameGroups    = 0x8
-	startCurrent   = 0x200
-	startPreceding = 0x800
-	startFollowing = 0x2000
-	frameExcludes  = 0x38000
-)
-
 // window is a partitioning and an order, with the calls that use it.
 type window struct {
 	partition, order []sortKey
 	calls            []*exec.WindowCall
 	// inputs has the values that each call reads of a row.
 	inputs [][]*expr
+	// offsets evaluate those of the frames, before any row is read.
+	offsets []func(*exec.Frame)
 }
 
 // windowArity has the least and the most arguments of each function that only a window can have.
@@ -51,38 +42,75 @@ func (u *Unit) windowCall(n *pg.FuncCall, s *scope) *expr {
 		u.failAt(n.Location, "42803", "aggregate function calls cannot contain window function calls")
 	case !s.allowSets || s.clause != "":
 		u.failAt(n.Location, windowingError, "window functions are not allowed here")
+	case n.AggWithinGroup:
+		fail.Unsupported("OVER for an aggregate with WITHIN GROUP")
 	case n.AggDistinct || len(n.AggOrder) > 0:
 		fail.Unsupported("DISTINCT or ORDER BY in the arguments of a window function")
 	}
-	def := u.windowNamed(n.Over, s)
+	def := u.extendWindow(n.Over, s.namedWindows)
+	if def.Name != "" {
+		def = u.windowNamed(def.Name, def.Location, s.namedWindows)
+	}
 	s.allowSets = false
 	call := &exec.WindowCall{Name: lastName(n.Funcname), Result: u.NewSlots(1)}
 	inputs, result := u.windowArguments(n, call, s)
 	w := u.windowOf(def, s)
-	call.Start, call.End = u.frameEdge(def, def.FrameOptions, def.StartOffset, -1), u.frameEdge(def, def.FrameOptions>>1, def.EndOffset, 1)
+	offsets := u.frameOf(def, w, &call.Frame, s)
 	s.allowSets = true
 	s.windowCalls++
 	w.calls, w.inputs = append(w.calls, call), append(w.inputs, inputs)
 	requireNarrow(len(w.calls) * len(s.windows))
 
-	op := fmt.Sprint("window ", call.Name, slices.Index(s.windows, w), call.Start, call.End)
-	e := compose(op, result, slotExpr(column, call.Result, result).eval, slices.Concat(inputs, keyValues(w.partition), keyValues(w.order))...)
+	op := fmt.Sprint("window ", call.Name, slices.Index(s.windows, w), def.FrameOptions&^frameSpelling)
+	e := compose(op, result, slotExpr(column, call.Result, result).eval, slices.Concat(inputs, keyValues(w.partition), keyValues(w.order), offsets)...)
 	e.refs, e.liftedIn = e.refs.union(slots{call.Result}), nil
 	return e
 }
 
-func (u *Unit) windowNamed(over *pg.WindowDef, s *scope) *pg.WindowDef {
-	if over.Name != "" {
-		i := slices.IndexFunc(s.namedWindows, func(n *pg.Node) bool { return n.GetWindowDef().Name == over.Name })
-		if i < 0 {
-			u.failAt(over.Location, "42704", "window %q does not exist", over.Name)
+// namedWindows resolves a WINDOW clause, in which each may extend an earlier one.
+func (u *Unit) namedWindows(clause []*pg.Node) (named map[string]*pg.WindowDef) {
+	if len(clause) > 0 {
+		named = map[string]*pg.WindowDef{}
+	}
+	for _, n := range clause {
+		def := n.GetWindowDef()
+		if named[def.Name] != nil {
+			u.failAt(def.Location, windowingError, "window %q is already defined", def.Name)
 		}
-		over = s.namedWindows[i].GetWindowDef()
+		named[def.Name] = u.extendWindow(def, named)
 	}
-	if over.Refname != "" || over.FrameOptions&(frameGroups|frameExcludes) != 0 {
-		fail.Unsupported("a window that extends another, or has GROUPS or EXCLUDE")
+	return named
+}
+
+func (u *Unit) windowNamed(name string, location int32, named map[string]*pg.WindowDef) *pg.WindowDef {
+	if named[name] == nil {
+		u.failAt(location, "42704", "window %q does not exist", name)
 	}
-	return over
+	return named[name]
+}
+
+// extendWindow returns a window with the keys of the one that it names, if any.
+func (u *Unit) extendWindow(w *pg.WindowDef, named map[string]*pg.WindowDef) *pg.WindowDef {
+	if w.Refname == "" {
+		return w
+	}
+	base := u.windowNamed(w.Refname, w.Location, named)
+	switch {
+	case len(w.PartitionClause) > 0:
+		u.failAt(w.Location, windowingError, "cannot override PARTITION BY clause of window %q", w.Refname)
+	case len(w.OrderClause) > 0 && len(base.OrderClause) > 0:
+		u.failAt(w.Location, windowingError, "cannot override ORDER BY clause of window %q", w.Refname)
+	case base.FrameOptions&frameWritten != 0:
+		u.failAt(w.Location, windowingError, "cannot copy window %q because it has a frame clause", w.Refname)
+	}
+	order := base.OrderClause
+	if len(order) == 0 {
+		order = w.OrderClause
+	}
+	return &pg.WindowDef{
+		PartitionClause: base.PartitionClause, OrderClause: order,
+		FrameOptions: w.FrameOptions, StartOffset: w.StartOffset, EndOffset: w.EndOffset, Location: w.Location,
+	}
 }
 
 // windowArguments returns the call's inputs, with those that were left out, and its result's type.
@@ -138,6 +166,7 @@ func (u *Unit) windowOf(def *pg.WindowDef, s *scope) *window {
 		w.order = append(w.order, key(n.GetSortBy().Node, orderOf(n.GetSortBy())))
 	}
 	same := func(a, b sortKey) bool { return a.Order == b.Order && a.value.same(b.value) }
+	w.order = slices.CompactFunc(w.order, same)
 	for _, earlier := range s.windows {
 		if slices.EqualFunc(w.partition, earlier.partition, same) && slices.EqualFunc(w.order, earlier.order, same) {
 			return earlier
@@ -145,27 +174,6 @@ func (u *Unit) windowOf(def *pg.WindowDef, s *scope) *window {
 	}
 	s.windows = append(s.windows, w)
 	return w
-}
-
-// frameEdge reads the START bits of options. outward is the direction in which the edge is unbounded.
-func (u *Unit) frameEdge(def *pg.WindowDef, options int32, offset *pg.Node, outward int) exec.FrameEdge {
-	rows := def.FrameOptions&frameRows != 0
-	switch {
-	case options&startCurrent != 0:
-		return exec.FrameEdge{Peers: !rows}
-	case options&(startPreceding|startFollowing) == 0:
-		return exec.FrameEdge{Offset: outward * math.MaxInt32}
-	case !rows || offset.GetAConst().GetIval() == nil:
-		fail.Unsupported("a window frame whose offset is not a plain number of ROWS")
-	}
-	n := int(offset.GetAConst().GetIval().Ival)
-	if n < 0 {
-		fail.With("22013", "frame offset must not be negative")
-	}
-	if options&startPreceding != 0 {
-		n = -n
-	}
-	return exec.FrameEdge{Offset: n}
 }
 
 func keyValues(keys []sortKey) []*expr {
@@ -216,6 +224,9 @@ func (u *Unit) windowed(r rel, b *block, clustered bool) rel {
 			apply = op.InOrder
 		}
 		r = r.then("WindowAgg", apply(&u.Layout, r.source))
+		for _, evaluate := range slices.Backward(w.offsets) {
+			r.source = before(evaluate, r.source)
+		}
 	}
 	return r
 }

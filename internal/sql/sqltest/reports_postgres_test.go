@@ -56,16 +56,24 @@ func (g *generator) report() string {
 		keys = append(keys, fmt.Sprint(len(targets)))
 	}
 	if keys != nil {
-		from += " GROUP BY " + strings.Join(keys, ", ")
+		from += " GROUP BY " + fmt.Sprintf(pick(g, []string{"%s", "%s", "%s", "ROLLUP (%s)", "CUBE (%s)", "GROUPING SETS (%s)"}), strings.Join(keys, ", "))
 	}
 	for range 1 + g.IntN(3) {
 		sort := g.sort()
 		targets = append(targets, g.expand(pick(g, aggregates[sort]), scope, sort, 1+g.IntN(3)))
 	}
+	if g.oneIn(6) {
+		targets = append(targets, pick(g, []string{"percentile_disc(0.3)", "mode()", "dense_rank(NULL)"})+" WITHIN GROUP (ORDER BY "+pick(g, scope).name+")")
+	}
 	for i := range targets {
 		order = append(order, fmt.Sprint(i+1))
 	}
-	return "SELECT " + strings.Join(targets, ", ") + from + " ORDER BY " + strings.Join(order, ", ")
+	query := "SELECT " + strings.Join(targets, ", ") + from
+	// PostgreSQL 15 does not sort by the second of two like keys, although grouping sets make them differ.
+	if len(keys) == 2 && targets[0] == targets[1] && strings.HasSuffix(from, ")") {
+		query = "WITH sets AS MATERIALIZED (" + query + ") TABLE sets"
+	}
+	return query + " ORDER BY " + strings.Join(order, ", ")
 }
 
 func (g *generator) equality(scope []column) string {
