@@ -11,11 +11,10 @@ room for 84 to 100% of the calls. With the room forced to 0 the same thread took
 
 ## The rule
 
-Whether a request is dearer than its call depends on whether it is run again. That differs by template, and gateways already count it. So the adjudicator no longer compares costs.
-
-- Room falls by a sixteenth for each 8 ms that the thread is behind, so a backlog takes all of it within 100 ms. It rises by a sixty-fourth, and stays while turns take 4 to 8 ms.
+- Calls and requests are each timed by themselves, and overhead is charged to neither. Calls stay unless they take the thread a quarter longer. A kind that has under a third of a period's transactions can only lower its estimate.
+- Otherwise room falls by a sixteenth for each 8 ms that the thread is behind, so a backlog takes all of it within 100 ms. It rises by a sixty-fourth, and stays while turns take 4 to 8 ms.
 - A template of which over a third of the requests are run again has a room of its own, which a backlog does not touch.
-- The successor of an adjudicator that made over about 20,000 commits a second begins with no other room.
+- A cold successor of an adjudicator that made over about 20,000 commits a second begins with no other room.
 - While over a quarter of the calls miss, they get only as much room as keeps the thread under 65% busy. A sixteenth is left, since misses pay for the scans that fill the table.
 
 Admission control prolongs a recovery while its backlog shrinks. A full pool keeps its backlog at the client, so that part is inferred from the rate before the stall.

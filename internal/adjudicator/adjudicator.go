@@ -289,18 +289,13 @@ func (t *term) readRecords(data []byte, handle func(record, *wire.Codec)) {
 func (t *term) fromGateway(gateway *transport.Stream, kind record, c *wire.Codec) {
 	switch kind {
 	case requestRecord:
-		t.request.Fields(c)
-		if c.Err() == nil {
-			t.admit(gateway, &t.request)
-		}
+		t.readRequest(gateway, c, (*term).admit)
 	case callRecord:
 		t.receiveCall(gateway, t.templatesOf(gateway), c, false)
 	case templateRecord:
 		t.receiveTemplate(t.templatesOf(gateway), c)
 	case carriedRecord:
-		if t.request.Fields(c); c.Err() == nil {
-			t.admitCarried(gateway, &t.request)
-		}
+		t.readRequest(gateway, c, (*term).admitCarried)
 	case lockRecord:
 		var m LockRequest
 		if m.Fields(c); c.Err() == nil {
@@ -328,6 +323,14 @@ func (t *term) fromGateway(gateway *transport.Stream, kind record, c *wire.Codec
 		}
 	default:
 		c.Require(false)
+	}
+}
+
+func (t *term) readRequest(gateway *transport.Stream, c *wire.Codec, admit func(*term, *transport.Stream, *Request)) {
+	defer t.chargeRequests(t.env.Now())
+	if t.request.Fields(c); c.Err() == nil {
+		t.room.requests++
+		admit(t, gateway, &t.request)
 	}
 }
 
@@ -388,7 +391,9 @@ func (a *Adjudicator) Flush() time.Duration {
 	defer t.noteBusy(a.env.Now())
 	t.readBacklog()
 	t.runCalls()
+	began := a.env.Now()
 	t.decideBatch()
+	t.chargeRequests(began)
 	now := a.env.Now()
 	if t.sweep.Due(now, sweepEvery) {
 		t.forgetDoubtfulRows()

@@ -132,6 +132,7 @@ func (t *term) runCalls() (spent time.Duration) {
 	if len(t.calls.due) == 0 {
 		return 0
 	}
+	defer t.chargeCalls(t.env.Now())
 	for rest := t.calls.due; len(rest) > 0; {
 		count, weight := 0, 0
 		for ; count < len(rest) && !t.isFull(count, weight); count++ {
@@ -419,6 +420,7 @@ func (t *term) fetchForCalls(now time.Duration) {
 	if f == nil {
 		return
 	}
+	defer t.chargeCalls(t.env.Now())
 	t.calls.gathering = nil
 	pending, failed := 1+len(f.scans), false
 	var scanned []*store.Read
@@ -428,6 +430,7 @@ func (t *term) fetchForCalls(now time.Duration) {
 			if t.term != t {
 				return
 			}
+			defer t.chargeCalls(t.env.Now())
 			switch {
 			case read.Err != nil:
 				failed = true

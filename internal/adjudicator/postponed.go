@@ -51,7 +51,7 @@ func (t *term) resume(x *txn) {
 func (t *term) runPostponed() (waited bool) {
 	b := &t.budget
 	if waited = b.queue.jobs > 0; waited {
-		defer t.notePostponedWork(t.env.Now())
+		defer t.notePostponedWork(t.env.Now(), t.room.threadLoad)
 	}
 	if b.queueStood {
 		b.spent = 0

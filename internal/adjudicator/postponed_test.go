@@ -78,7 +78,7 @@ type crowd struct {
 func newCrowd(t *testing.T) *crowd {
 	c := &crowd{bench: newBench(t), had: map[string]time.Duration{}, templates: map[string]*Template{}}
 	c.reruns.Open = func(template []byte) Routine { return slowRoutine{crowd: c, template: template} }
-	c.term.offerFirstRooms()
+	c.term.beginRoomPeriod(Rooms{RoomForAll, RoomForAll, RoomForAll}, c.env.Time)
 	c.runFor(time.Millisecond)
 	return c
 }

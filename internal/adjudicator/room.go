@@ -1,11 +1,16 @@
 package adjudicator
 
-import "time"
+import (
+	"cmp"
+	"time"
 
-// Gateways scale with machines, and this thread does not. A request that can commit as it is, or with its deltas, costs the thread a
-// fraction of a call. So a thread that falls behind has gateways make the attempts, and that is its reserve for a backlog. A request that must
-// be run again costs more than a call. Gateways know which templates those are, and they have a room of their own.
-// This only schedules. See journal/room-for-calls.md.
+	"tidewater/internal/base/cluster"
+)
+
+// Gateways scale with machines, and this thread does not. So a thread that falls behind has gateways make the attempts, and that is its
+// reserve for a backlog. But calls that find their rows, and are shared among several threads, may cost this one no more than requests.
+// So it times both kinds. A request that must be run again always costs more than its call. Gateways know which templates those are,
+// and they have a room of their own. This only schedules. See journal/room-for-calls.md.
 
 const (
 	roomEvery = 50 * time.Millisecond
@@ -19,6 +24,8 @@ const (
 	roomStep, roomCreep = RoomForAll / 16, RoomForAll / 64
 	// A call that waits for a store spares the cluster little. While over one in coldShare does, these take the place of the two percents.
 	coldShare, coldFullPercent, coldSparePercent = 4, 65, 50
+	// Calls cost the other nodes less, so they are given up only if they take this thread over dearPercent of a request's time.
+	dearPercent = 125
 	// With maxAside calls waiting for the stores, it wants fewer, however idle it is.
 	maxAside = maxUndecided / 4
 	// A successor expects a backlog if the end of the last log has as many commits as busyTail turns read.
@@ -28,6 +35,8 @@ const (
 // roomMeter is what a term knows of its own load.
 type roomMeter struct {
 	offered Rooms
+	// costs outlast the period.
+	costs costs
 	// The period began when the counters stood at typed and ordinary.
 	began           time.Duration
 	typed, ordinary uint64
@@ -41,18 +50,46 @@ type roomMeter struct {
 type threadLoad struct {
 	// busy is the time that it has worked, and delay that of the backlog at the period's end.
 	length, busy, delay time.Duration
+	// onCalls and onRequests are the parts of busy that belong to one kind, and were not postponed.
+	onCalls, onRequests time.Duration
 	// ordinaryCalls were made requests, and missed calls lacked a row. aside is how many wait at the period's end.
-	calls, ordinaryCalls, missed, aside int
+	requests, calls, ordinaryCalls, missed, aside int
 	// turns counts those that left no work over. Any other is part of the next.
 	turns int
 }
 
+// costs are what a call and a request have lately taken of the thread, or 0 if that is not known.
+type costs struct{ call, request time.Duration }
+
+func (c *costs) note(l threadLoad) {
+	c.call = nextCost(c.call, l.onCalls, l.calls, l.requests)
+	c.request = nextCost(c.request, l.onRequests, l.requests, l.calls)
+}
+
+// nextCost returns the mean cost of one kind, after a period in which count of them took some time, beside others of the other kind.
+func nextCost(mean, took time.Duration, count, others int) time.Duration {
+	const periodsAveraged = 8
+	each := took / time.Duration(max(count, 1))
+	// A few are dearer each, since they share no batches and no threads. To go by their cost would keep them few.
+	if count < maxBatch || 2*count < others && each > mean {
+		return mean
+	}
+	mean = cmp.Or(mean, each)
+	return mean + (min(each, 2*mean)-mean)/periodsAveraged // One stall of the thread must not sway it.
+}
+
+// favourCalls reports whether giving calls up would gain little. A kind whose cost is not known is favoured, so that it gets measured.
+func (c costs) favourCalls() bool { return 100*c.call < dearPercent*c.request }
+
+func (t *term) chargeCalls(since time.Duration)    { t.room.onCalls += t.env.Now() - since }
+func (t *term) chargeRequests(since time.Duration) { t.room.onRequests += t.env.Now() - since }
+
 func (t *term) takesCalls() bool { return len(t.peers) == 1 && t.reruns.Open != nil }
 
-// offerFirstRooms follows the term's inheritance, if it has one.
-func (t *term) offerFirstRooms() {
+// offerFirstRooms follows the term's inheritance, if it has one. table is the state in which its process was as an heir.
+func (t *term) offerFirstRooms(table cluster.TableState) {
 	rooms := Rooms{Light: RoomForAll, Heavy: RoomForAll, Rerun: RoomForAll}
-	if len(t.inherited.known) >= busyTail*t.TurnRecords {
+	if len(t.inherited.known) >= busyTail*t.TurnRecords && table != cluster.TableWarm {
 		rooms.Light, rooms.Heavy = RoomForNone, RoomForNone
 	}
 	t.beginRoomPeriod(rooms, t.env.Now())
@@ -67,7 +104,7 @@ func (t *term) beginRoomPeriod(room Rooms, now time.Duration) {
 		write(t.gateways[i], roomRecord, &room)
 	}
 	c := &t.Counters
-	t.room = roomMeter{offered: room, began: now, typed: c.TypedCalls.Load(), ordinary: c.OrdinaryCalls.Load()}
+	t.room = roomMeter{offered: room, costs: t.room.costs, began: now, typed: c.TypedCalls.Load(), ordinary: c.OrdinaryCalls.Load()}
 	c.Room.Store(int64(room.Light))
 }
 
@@ -82,16 +119,21 @@ func (t *term) noteBusy(since time.Duration) {
 	m.aside, m.delay = t.calls.aside, t.backlog.delay(now)
 	light := m.threadLoad
 	light.busy, light.turns = m.busy-m.onPostponed, m.turns+m.lightTurns
-	t.beginRoomPeriod(Rooms{Light: light.nextRoom(m.offered.Light), Heavy: m.nextRoom(m.offered.Heavy), Rerun: light.nextRerunRoom(m.offered.Rerun)}, now)
+	m.costs.note(light)
+	t.beginRoomPeriod(Rooms{
+		Light: light.nextLightRoom(m.offered.Light, m.costs), Heavy: m.nextRoom(m.offered.Heavy), Rerun: light.nextRerunRoom(m.offered.Rerun),
+	}, now)
 }
 
-// notePostponedWork follows some, given when it began.
-func (t *term) notePostponedWork(since time.Duration) {
+// notePostponedWork follows some, given when it began and what the load was then.
+func (t *term) notePostponedWork(since time.Duration, before threadLoad) {
+	t.room.onCalls, t.room.onRequests = before.onCalls, before.onRequests
 	if t.room.onPostponed += t.env.Now() - since; t.backlog.len() == 0 {
 		t.room.lightTurns++
 	}
 }
 
+func (l threadLoad) isCold() bool            { return coldShare*l.missed > l.calls }
 func (l threadLoad) percent() int            { return int(100 * l.busy / l.length) }
 func (l threadLoad) meanTurn() time.Duration { return l.busy / time.Duration(max(l.turns, 1)) }
 
@@ -106,7 +148,7 @@ func (l threadLoad) turnsBehind() int {
 // nextRoom returns what to offer after a period in which so much was offered.
 func (l threadLoad) nextRoom(offered Room) Room {
 	// One step of room is left to a cold table, since misses pay for the scans that fill it.
-	cold := coldShare*l.missed > l.calls && offered >= roomStep
+	cold := l.isCold() && offered >= roomStep
 	switch behind := l.turnsBehind(); {
 	case behind > 0 || l.aside >= maxAside:
 		return offered.less(max(behind, 1))
@@ -118,6 +160,14 @@ func (l threadLoad) nextRoom(offered Room) Room {
 		return offered.more()
 	}
 	return offered
+}
+
+// nextLightRoom is nextRoom for calls that may be as cheap as their requests.
+func (l threadLoad) nextLightRoom(offered Room, c costs) Room {
+	if !c.favourCalls() || l.isCold() || l.aside >= maxAside || l.ordinaryCalls > l.calls {
+		return l.nextRoom(offered)
+	}
+	return min(offered+roomStep, RoomForAll)
 }
 
 // nextRerunRoom is nextRoom for the calls whose requests would be run again. To give those up spares the thread no time.

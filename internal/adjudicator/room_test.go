@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 )
@@ -13,12 +14,14 @@ const µs = time.Microsecond
 
 // plant is a thread that is sent 150,000 transactions a second, by gateways that act on a room two periods after it is offered.
 type plant struct {
-	call, request time.Duration
+	// forAnyCalls is what a period's calls cost together, however few they are.
+	call, request, forAnyCalls time.Duration
 	// missPercent of the calls lack a row, and aside wait for the stores.
 	missPercent, aside int
 	// rooms are oldest first. owed is the work that waits.
 	rooms [3]Room
 	owed  time.Duration
+	costs costs
 }
 
 // run returns the least and the most room that were offered in some time.
@@ -27,12 +30,17 @@ func (p *plant) run(d time.Duration) (least, most Room) {
 	least = RoomForAll
 	for range d / roomEvery {
 		l := threadLoad{length: roomEvery, calls: perPeriod * int(p.rooms[0]) / int(RoomForAll), aside: p.aside}
-		p.owed += time.Duration(l.calls)*p.call + time.Duration(perPeriod-l.calls)*p.request
+		if l.requests = perPeriod - l.calls; l.calls > 0 {
+			l.onCalls = p.forAnyCalls + time.Duration(l.calls)*p.call
+		}
+		l.onRequests = time.Duration(l.requests) * p.request
+		p.owed += l.onCalls + l.onRequests
 		work := min(p.owed, roomEvery)
 		p.owed -= work
 		l.turns = min(int((roomEvery-work)/perTurn), 15)
 		l.busy, l.delay, l.missed = work+time.Duration(l.turns)*perTurn, p.owed, l.calls*p.missPercent/100
-		room := l.nextRoom(p.rooms[2])
+		p.costs.note(l)
+		room := l.nextLightRoom(p.rooms[2], p.costs)
 		p.rooms, least, most = [...]Room{p.rooms[1], p.rooms[2], room}, min(least, room), max(most, room)
 	}
 	return least, most
@@ -46,6 +54,8 @@ func TestRoomSettlesWhereTheThreadKeepsUp(t *testing.T) {
 		"time to spare":              {plant{call: 5 * µs, request: 2 * µs}, RoomForAll, RoomForAll},
 		"a little too slow":          {plant{call: 7 * µs, request: 3 * µs}, RoomForAll * 5 / 8, RoomForAll * 7 / 8},
 		"far too slow":               {plant{call: 10 * µs, request: 2 * µs}, RoomForAll * 3 / 8, RoomForAll * 9 / 16},
+		"calls are cheaper":          {plant{call: 10 * µs, request: 14 * µs}, RoomForAll, RoomForAll},
+		"calls are hardly dearer":    {plant{call: 8 * µs, request: 7 * µs}, RoomForAll, RoomForAll},
 		"most calls miss":            {plant{call: 12 * µs, request: 2 * µs, missPercent: 90}, roomStep, RoomForAll / 5},
 		"they miss, and it is busy":  {plant{call: 12 * µs, request: 4 * µs, missPercent: 90}, roomStep, roomStep},
 		"they miss, and it is idle":  {plant{call: 2 * µs, request: µs, missPercent: 90}, RoomForAll, RoomForAll},
@@ -76,6 +86,20 @@ func TestBacklogTakesAllRoomUntilItIsGone(t *testing.T) {
 	}
 	if _, most := p.run(4 * time.Second); most != before {
 		t.Errorf("the room was %d, and comes back to %d", before, most)
+	}
+}
+
+func TestRoomOpensAgainAlthoughFewCallsAreDear(t *testing.T) {
+	for _, call := range []time.Duration{3 * µs, 5 * µs} {
+		p := plant{call: call, request: 10 * µs, forAnyCalls: 8 * time.Millisecond}
+		p.run(5 * time.Second)
+		p.aside = maxAside // The stores stall.
+		p.run(time.Second)
+		p.aside = 0
+		p.run(4 * time.Second)
+		if least, _ := p.run(10 * time.Second); least != RoomForAll {
+			t.Errorf("at %v a call, the room stays at %d of %d", call, least, RoomForAll)
+		}
 	}
 }
 
@@ -112,12 +136,13 @@ func TestCallsThatSpareRerunsKeepTheirRoom(t *testing.T) {
 	}
 }
 
-func TestSuccessorOfABusyAdjudicatorBeginsWithNoRoom(t *testing.T) {
+func TestColdSuccessorOfABusyAdjudicatorBeginsWithNoRoom(t *testing.T) {
 	for commits, want := range map[uint64]Rooms{
 		100:                           {RoomForAll, RoomForAll, RoomForAll},
 		busyTail * defaultTurnRecords: {Rerun: RoomForAll},
 	} {
 		c, out := newCrowd(t), wire.Encoder(commitlog.NewEntry(0))
+		c.postWarmth(cluster.TableFilling)
 		for n := range commits {
 			(&commitlog.Commit{Origin: c.gateway.Boot, Request: n, Start: 499, Timestamp: 500}).Fields(&out)
 		}

@@ -104,7 +104,7 @@ func (a *Adjudicator) learn(epoch *cluster.Epoch) {
 		a.term = nil
 		return
 	}
-	legacy, ahead := a.legacy, a.ahead
+	legacy, ahead, table := a.legacy, a.ahead, a.board.Warmth.Load().State
 	if legacy != nil && legacy.Epoch <= epoch.Number {
 		a.legacy = nil
 	}
@@ -117,7 +117,7 @@ func (a *Adjudicator) learn(epoch *cluster.Epoch) {
 		a.term.takeOverRows(nil)
 	}
 	if a.term != nil {
-		a.term.offerFirstRooms()
+		a.term.offerFirstRooms(table)
 	}
 	for _, m := range ahead {
 		a.takeAhead(m.from, m.Ahead)
@@ -185,9 +185,7 @@ func (t *term) readSentAhead(m sentAhead) {
 	gateway := t.gateway(m.from)
 	for c := m.Format.Decoder(m.Requests); c.More(); t.advanceAll() {
 		t.backlog.read++
-		if t.request.Fields(&c); c.Err() == nil {
-			t.admitCarried(gateway, &t.request)
-		}
+		t.readRequest(gateway, &c, (*term).admitCarried)
 	}
 	var known templates
 	t.readRecords(m.Calls, func(kind record, c *wire.Codec) {
