@@ -334,6 +334,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A role that could delete a parent read the child's values, by a type that it had planted](planted-type-shows-child-rows.md) |
 | security | [The owner of an enum set a superuser's sequence through a view that it had planted](planted-view-borrows-an-owners-rights.md) |
 | security | [`REASSIGN OWNED` opened the heir's later tables to whom the old owner had chosen](reassign-owned-moves-default-privileges.md) |
+| security | [A workload's result had the password of each `--metrics` URL](result-shows-the-password-of-metrics.md) |
 | security | [The functions of an open cursor kept privileges that had been revoked](revocation-misses-a-cursor.md) |
 | security | [An open transaction went on reading through a view whose owner had lost the table](revoke-from-view-owner-ignored.md) |
 | security | [The owner of an enum could run its own code as the owner of any table that had the type](rewrite-goes-by-a-strangers-path.md) |

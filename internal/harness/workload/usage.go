@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync"
@@ -53,7 +54,7 @@ func measureUsage(ctx context.Context, warmup time.Duration, client *http.Client
 }
 
 func watchServer(ctx context.Context, client *http.Client, url string) ServerUsage {
-	u := ServerUsage{URL: url}
+	u := ServerUsage{URL: withoutPassword(url)}
 	var previous *reading
 	for first, last := true, false; ; first, last = false, !sleep(ctx, scrapeInterval) {
 		if now, err := scrape(client, url); err == nil {
@@ -111,7 +112,13 @@ func scrape(client *http.Client, url string) (r reading, err error) {
 		}
 	}
 	if lines.Err() == nil && !hasCPU {
-		return r, fmt.Errorf("%s answered %s without process_cpu_seconds_total", url, response.Status)
+		return r, fmt.Errorf("%s answered %s without process_cpu_seconds_total", withoutPassword(url), response.Status)
 	}
 	return r, lines.Err()
+}
+
+// withoutPassword returns an address as a result may show it.
+func withoutPassword(address string) string {
+	parsed, _ := url.Parse(address) // One that is malformed is shown as empty.
+	return parsed.Redacted()
 }
