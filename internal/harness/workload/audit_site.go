@@ -17,8 +17,10 @@ type siteAudit struct {
 
 	mu sync.Mutex
 	// cardGaps and accountGaps hold each balance, less its opening and its entries. All must end at 0.
-	cardGaps, accountGaps []int64
-	accountRows           int64
+	// Cards are too many to list, so those that are at 0 are left out. Only a transfer from another span leaves a gap for a while.
+	cardGaps    map[int64]int64
+	accountGaps []int64
+	accountRows int64
 	// moneyGap is all the money, less what was loaded and what storms added, plus what was paid out.
 	moneyGap int64
 	// earlier holds what the entries of earlier runs did to each span.
@@ -34,7 +36,7 @@ type siteAudit struct {
 func newSiteAudit(site string, e *expectation) *siteAudit {
 	return &siteAudit{
 		expectation: e, findings: findings{site: site},
-		cardGaps: make([]int64, e.data.Cards+1), accountGaps: make([]int64, e.data.accounts()+1),
+		cardGaps: map[int64]int64{}, accountGaps: make([]int64, e.data.accounts()+1),
 		earlier: make([]sum, e.spans.count()), histories: map[int64]*history{},
 	}
 }
@@ -70,7 +72,7 @@ func (a *siteAudit) addPayouts(payouts []payout.Payout) {
 }
 
 // cardCounts is what one card's rows add up to.
-type cardCounts struct{ rows, taps, halfPrice int64 }
+type cardCounts struct{ rows, taps, halfPrice, gap int64 }
 
 // addSpan takes all the cards of a span, and all their entries.
 func (a *siteAudit) addSpan(span int, cards []cardRow, entries []entry) {
@@ -84,6 +86,7 @@ func (a *siteAudit) addSpan(span int, cards []cardRow, entries []entry) {
 			continue
 		}
 		sound = append(sound, e)
+		counts[e.Card-first].gap -= e.Amount
 		if e.Op == opTap {
 			a.countTap(e, &counts[e.Card-first])
 		}
@@ -132,11 +135,22 @@ func (a *siteAudit) addSpan(span int, cards []cardRow, entries []entry) {
 	a.inspections.add(inspections)
 	for _, c := range loaded {
 		gain := c.balance - openingBalance(c.id)
-		a.cardGaps[c.id] += gain
+		counts[c.id-first].gap += gain
 		a.moneyGap += gain
+	}
+	for i, n := range counts {
+		if n.gap != 0 {
+			a.addCardGap(first+int64(i), n.gap)
+		}
 	}
 	for _, e := range sound {
 		a.post(span, e)
+	}
+}
+
+func (a *siteAudit) addCardGap(card, gap int64) {
+	if a.cardGaps[card] += gap; a.cardGaps[card] == 0 {
+		delete(a.cardGaps, card)
 	}
 }
 
@@ -180,11 +194,12 @@ func (a *siteAudit) compareSpan(span int, entries, inspections sum) {
 	}
 }
 
-// post books both sides of an entry.
+// post books both sides of an entry, but for its own card's gap.
 func (a *siteAudit) post(span int, e entry) {
 	a.postToCard(span, e.Card, e.Amount, e)
 	switch {
 	case e.Op == opTransfer:
+		a.addCardGap(e.Counterparty, e.Amount)
 		a.postToCard(a.spans.of(e.Counterparty), e.Counterparty, -e.Amount, e)
 	case e.Counterparty == 0:
 		a.moneyGap -= e.Amount
@@ -194,7 +209,6 @@ func (a *siteAudit) post(span int, e entry) {
 }
 
 func (a *siteAudit) postToCard(span int, card, amount int64, e entry) {
-	a.cardGaps[card] -= amount
 	ours := a.tags[tagOf(e.Request)]
 	if !ours {
 		a.earlier[span].add(perCard(card, amount))
@@ -232,7 +246,11 @@ func (a *siteAudit) finish() {
 	if a.accountRows != a.data.accounts() {
 		a.add(clauseBalances, "there are %d accounts, not %d", a.accountRows, a.data.accounts())
 	}
-	for name, gaps := range map[string][]int64{"card": a.cardGaps, "account": a.accountGaps} {
+	accountGaps := map[int64]int64{}
+	for id, gap := range a.accountGaps {
+		accountGaps[int64(id)] = gap
+	}
+	for name, gaps := range map[string]map[int64]int64{"card": a.cardGaps, "account": accountGaps} {
 		for id, gap := range gaps {
 			if gap != 0 {
 				a.add(clauseBalances, "%s %d is %+d from its opening plus its entries", name, id, gap)
