@@ -48,6 +48,8 @@ type DB struct {
 	snapshots atomic.Int64
 	closing   chan struct{}
 	workers   sync.WaitGroup
+	// compacting counts the calls of Compact, which wait for all merges.
+	compacting atomic.Int32
 	// spareBatch has been committed, and lends its memory to the next.
 	spareBatch atomic.Pointer[Batch]
 
@@ -59,6 +61,8 @@ type DB struct {
 	merges  []*merge
 	// settledBatches counts those since the last that made much garbage, and sinceRange those since the last that deleted a range.
 	settledBatches, sinceRange int
+	// fanOffset is added to fanIn for the next merge.
+	fanOffset int64
 
 	// flushing guards the rest.
 	flushing sync.Mutex
@@ -79,6 +83,7 @@ func Open(o Options) (*DB, error) {
 		return nil, err
 	}
 	db := &DB{Options: o, files: newFiles(o.FS, o.Dir, o.CacheBytes, o.Report), lock: lock, closing: make(chan struct{})}
+	db.drawFan()
 	if err := db.recover(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}

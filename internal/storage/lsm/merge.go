@@ -15,10 +15,8 @@ const (
 	spareRoomPart = 8
 	// roomPause is how long a merge waits for room before it looks again.
 	roomPause = 250 * time.Millisecond
-	// A merge rests for restFactor times as long as it has worked, each time that it has worked for workSpell. Nodes that have the
-	// same load merge at the same time, and would otherwise all be short of a processor together.
-	workSpell  = 2 * time.Millisecond
-	restFactor = 2
+	// A merge rests each time that it has worked for workSpell, so that commits do not go short of a processor.
+	workSpell = time.Millisecond
 )
 
 var (
@@ -59,6 +57,8 @@ func (db *DB) beginMerge(first, end int) *merge {
 // Compact merges all runs into one, and flushes. The room of what was deleted or overwritten is free once older snapshots are closed.
 // It must have returned before Close.
 func (db *DB) Compact(ctx context.Context) error {
+	db.compacting.Add(1)
+	defer db.compacting.Add(-1)
 	for ctx.Err() == nil {
 		db.mu.Lock()
 		runs := db.current.runs
@@ -244,11 +244,9 @@ func (m *merge) beforeWrite(bytes int) error {
 	if worked < workSpell || m.db.Inline {
 		return nil
 	}
-	if len(m.db.Sizes()) > manyRuns {
-		worked = 0
-	}
+	factor := restFactor(len(m.db.Sizes()), m.inputSize > largeMerge && m.db.compacting.Load() == 0)
 	// A spell that took long has mostly waited, for the disk or for a processor.
-	err, m.rested = m.wait(restFactor*min(worked, 2*workSpell)), time.Now()
+	err, m.rested = m.wait(time.Duration(factor)*min(worked, 4*workSpell)), time.Now()
 	return err
 }
 

@@ -1,6 +1,9 @@
 package lsm
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 const (
 	// fanIn is how many runs of a size are merged at once. A row is rewritten each time that the data grows by this factor.
@@ -10,13 +13,27 @@ const (
 	// With more than manyRuns, merges no longer rest. With more than tooManyRuns, each Commit waits stallStep for each run over.
 	manyRuns, tooManyRuns = 48, 96
 	stallStep, maxStall   = 5 * time.Millisecond, time.Second
+	// A merge of more than largeMerge bytes takes a second of a processor.
+	largeMerge = 128 << 20
 	// maxHoles is how many deleted ranges a run may have for each table, before it is rewritten.
 	maxHoles = 1024
 )
 
+// restFactor returns how many times as long as it works a merge rests. A large one lasts for minutes, and those of several tiers
+// can run side by side. So each takes an eighth of a processor, for as long as reads can still screen all runs at once.
+func restFactor(runs int, leisurely bool) int {
+	switch {
+	case runs > manyRuns:
+		return 0
+	case runs > maxScreened || !leisurely:
+		return 2
+	}
+	return 7
+}
+
 // pick returns the runs from first to before end, which should be merged, or an empty stretch. It only schedules:
 // any neighbours may be merged at any time.
-func pick(runs []*run, garbagePart int64) (first, end int) {
+func pick(runs []*run, garbagePart, fan int64) (first, end int) {
 	var newer, garbage int64
 	from := 0
 	for i, r := range runs {
@@ -26,7 +43,7 @@ func pick(runs []*run, garbagePart int64) (first, end int) {
 		case r.merging:
 			from, newer, garbage = i+1, 0, 0
 			continue
-		case i > from && worthMerging(runs[i-1], r, newer, i == len(runs)-1):
+		case i > from && worthMerging(runs[i-1], r, newer, fan, i == len(runs)-1):
 			first, end = from, i+1
 		case i == len(runs)-1 && garbage >= max((newer+r.size)/garbagePart, leastGarbage):
 			first, end = from, i+1
@@ -39,11 +56,11 @@ func pick(runs []*run, garbagePart int64) (first, end int) {
 }
 
 // worthMerging reports whether r should be merged with the runs before it, which take newer bytes and end with above.
-func worthMerging(above, r *run, newer int64, oldest bool) bool {
+func worthMerging(above, r *run, newer, fan int64, oldest bool) bool {
 	switch {
 	case oldest && newer >= r.size:
 		return true // So rows that have been overwritten take about half of the room at most.
-	case newer >= (fanIn-1)*r.size:
+	case newer >= (fan-1)*r.size:
 		return true
 	}
 	// Reads have already paid as much for having two runs to look in as the merge will cost.
@@ -71,13 +88,21 @@ func (db *DB) afterCommit(garbage int64, deletedRange bool) {
 // startMerges needs mu to be held.
 func (db *DB) startMerges() {
 	for len(db.merges) < maxMerges && !db.isClosing() {
-		first, end := pick(db.current.runs, db.garbagePart())
+		first, end := pick(db.current.runs, db.garbagePart(), fanIn+db.fanOffset)
 		if first == end {
 			break
 		}
 		db.launch(db.beginMerge(first, end))
+		db.drawFan()
 	}
 	db.startSweep()
+}
+
+// drawFan varies how many runs the next merge waits for. Stores that have the same load would otherwise all merge at once.
+func (db *DB) drawFan() {
+	if !db.Inline {
+		db.fanOffset = rand.Int64N(5) - 2
+	}
 }
 
 func (db *DB) launch(m *merge) {
