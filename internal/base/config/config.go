@@ -38,7 +38,7 @@ type Cluster struct {
 	HistoryMiB int           `toml:"history_mib"`
 	// NameAge is how long the fate of a named transaction is kept.
 	NameAge time.Duration `toml:"name_age"`
-	// CacheMiB is the size of each node's caches of stored blocks, rows and keys.
+	// CacheMiB is the size of each node's caches of stored blocks, rows and keys. 0 follows the machine's memory.
 	CacheMiB int `toml:"cache_mib"`
 	// RowMemoryMiB bounds the table of rows of a node that adjudicates or stands by for that. 0 is an eighth of the machine's memory.
 	RowMemoryMiB int `toml:"row_memory_mib"`
@@ -66,6 +66,5 @@ func Defaults() Cluster {
 		HistoryAge:   6 * time.Hour,
 		HistoryMiB:   1024,
 		NameAge:      24 * time.Hour,
-		CacheMiB:     512,
 	}
 }

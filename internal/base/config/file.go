@@ -128,7 +128,9 @@ func (c Cluster) Validate() error {
 	checkDuration("history_age", c.HistoryAge)
 	checkCount("history_mib", c.HistoryMiB)
 	checkDuration("name_age", c.NameAge)
-	checkCount("cache_mib", c.CacheMiB)
+	if c.CacheMiB != 0 {
+		checkCount("cache_mib", c.CacheMiB)
+	}
 	if most := 512 << 10; c.RowMemoryMiB < 0 || c.RowMemoryMiB > most {
 		bad("row_memory_mib is %d; give at most %d, or 0 for an eighth of the machine's memory", c.RowMemoryMiB, most)
 	}

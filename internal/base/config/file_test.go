@@ -66,7 +66,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		{`"1m"`, `60`, "repair_after is 60ns"},
 		{`"1m"`, `"soon"`, "repair_after"},
 		{`repair_after = "1m"`, `placement = "west"`, `placement is "west"`},
-		{`repair_after = "1m"`, `cache_mib = 0`, "cache_mib is 0"},
+		{`repair_after = "1m"`, `cache_mib = -1`, "cache_mib is -1"},
 		{`name = "c"`, `name = "e"`, "two nodes are called e"},
 		{`name = "c"`, `name = "../c"`, `is "../c"`},
 		{`name = "c"`, ``, "the name of [[node]] number 2 is missing"},

@@ -34,7 +34,9 @@ type Options struct {
 
 // Defaults returns the options of `tidewater lab up`.
 func Defaults() Options {
-	return Options{NodesPerSite: 3, RTT: []float64{70, 110, 150}, Skew: 40 * time.Millisecond, Cluster: config.Defaults()}
+	cluster := config.Defaults()
+	cluster.CacheMiB = 512 // The nodes share one machine's memory.
+	return Options{NodesPerSite: 3, RTT: []float64{70, 110, 150}, Skew: 40 * time.Millisecond, Cluster: cluster}
 }
 
 func (o Options) validate() error {

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tidewater/internal/base/governor"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/storage/lsm"
 	"tidewater/internal/storage/oldstore"
@@ -49,12 +52,12 @@ type diskEngine struct {
 	endChores context.CancelFunc
 }
 
-// OpenEngine opens the Engine in dir, after converting it if Pebble wrote it.
+// OpenEngine opens the Engine in dir, after converting it if Pebble wrote it. A cache of 0 bytes is one that suits the machine.
 func OpenEngine(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger) (Engine, error) {
 	if err := installReplacement(fs, dir); err != nil {
 		return nil, fmt.Errorf("%w: %w", errWriteFailed, err)
 	}
-	e := &diskEngine{fs: fs, dir: dir, cacheBytes: cacheBytes, logger: logger}
+	e := &diskEngine{fs: fs, dir: dir, cacheBytes: cmp.Or(cacheBytes, cacheFor(governor.MachineMemory())), logger: logger}
 	switch err := e.open(); {
 	case err == nil:
 		return e, nil
@@ -65,6 +68,15 @@ func OpenEngine(fs vfs.FS, dir string, cacheBytes int64, logger *slog.Logger) (E
 	default:
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
+}
+
+// cacheFor returns the cache's size on a machine of so much memory. A read takes several times as long once the filters do not fit.
+func cacheFor(memory int64) int64 {
+	const least, most = 512 << 20, 4 << 30
+	if memory == math.MaxInt64 { // It is unknown.
+		return least
+	}
+	return min(max(memory/16, least), most)
 }
 
 func (e *diskEngine) open() error {
