@@ -169,7 +169,9 @@ func (t *term) reservePassedOn() {
 		}
 		r := &lockRequest{kind: Reassert}
 		r.Client, r.Locks, r.Lease, r.Subject = passed.client, slices.Clone(passed.locks), passedOnLease, r
-		r.Explicit = passed.explicit
+		if r.Explicit = passed.explicit; r.Explicit {
+			t.hadLocks[passed.client.Gateway] = true
+		}
 		t.adopt(r.Locks)
 		t.queue.Seize(&r.Request, t.env.Now())
 	}

@@ -33,7 +33,9 @@ type holders struct {
 	// reasserted has the gateways that have said what their clients have, and heardFrom their nodes.
 	reasserted map[cluster.Boot]bool
 	heardFrom  map[cluster.NodeID]bool
-	// locksKnown says that every lock of the last epoch has been reasserted or lost, which is so at knownBy at the latest.
+	// hadLocks has those whose clients' locks the last home has passed on.
+	hadLocks map[cluster.Boot]bool
+	// locksKnown says that every lock of the last epoch has been reasserted or lost, which is so at knownBy, unless a holder's word is on its way.
 	// Until then, requests for locks are heldBack. Each connection has at most one.
 	locksKnown bool
 	knownBy    time.Duration
@@ -62,7 +64,7 @@ type nodeLease struct {
 func newHolders(now time.Duration) holders {
 	return holders{
 		reasserted: map[cluster.Boot]bool{}, heardFrom: map[cluster.NodeID]bool{}, knownBy: now + LockLease + leaseMargin,
-		leases: map[*transport.Stream]nodeLease{}, swept: now,
+		leases: map[*transport.Stream]nodeLease{}, swept: now, hadLocks: map[cluster.Boot]bool{},
 	}
 }
 
@@ -149,6 +151,9 @@ func (t *term) grantIfLocksAreKnown(now time.Duration) {
 	if t.locksKnown || now-t.backlog.delay(now) < t.knownBy && slices.ContainsFunc(t.epoch.Members, unheard) {
 		return
 	}
+	if now < t.knownBy+abandonAfter && slices.ContainsFunc(t.board.View.Load().Peers, t.owesLocks) {
+		return
+	}
 	held := t.heldBack
 	t.locksKnown, t.heldBack = true, nil
 	slices.SortStableFunc(held, func(a, b heldBackLock) int { return cmp.Compare(a.Age, b.Age) })
@@ -156,6 +161,12 @@ func (t *term) grantIfLocksAreKnown(now time.Duration) {
 		t.admitLock(m.from, m.LockRequest)
 		t.advanceAll()
 	}
+}
+
+// owesLocks reports whether a node is known to have locks, and has yet to reassert them although its pings are prompt.
+// Its word may be behind other traffic, as when this node is copying rows.
+func (t *term) owesLocks(peer cluster.Peer) bool {
+	return t.hadLocks[peer.Boot] && !t.reasserted[peer.Boot] && peer.Alive && !peer.Quiet
 }
 
 // awaitsLocks reports whether a transaction that asks which rows are locked must wait until that is known. It then looks again soon.
