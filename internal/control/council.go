@@ -256,6 +256,9 @@ func (c *Control) anotherActs(view *cluster.View, now time.Duration) bool {
 	// A neighbour is as far from a majority as this member is. After a split vote it stands again, and that must be heard here in time.
 	_, roundTrip := c.turn(view)
 	wait := max(turnLength, 2*s.backOff(electionTime(max(roundTrip, other.RTT))))
+	if stutters(other) && !view.Self().Sluggish {
+		wait = roundTrip + lookEvery // It may have been stopped with its proposal half made.
+	}
 	savesSoon := func(p cluster.Process) bool { return IsSeated(view, p) && !view.Peer(p.Node).Status.SlowDisk }
 	hasSlowDisk := func(p cluster.Process) bool { return IsSeated(view, p) && view.Peer(p.Node).Status.SlowDisk }
 	if other.Status.SlowDisk || slices.ContainsFunc(s.members, hasSlowDisk) && !cluster.Majority(s.members, savesSoon) {

@@ -54,6 +54,8 @@ type failureDetector struct {
 	// ownGaps are the times for which the core has not run, and stalls the periods in which it was held up.
 	ownGaps delays
 	stalls  stalls
+	// starved and served are the periods in which the process lacked processors, and in which it had plenty.
+	starved, served periods
 
 	// home has the voters of a lone adjudicator's site.
 	home  []cluster.Process
@@ -143,7 +145,7 @@ func (d *failureDetector) noticePause(now time.Duration) (paused bool) {
 	if d.ran = now; gap > starvedAfter {
 		d.starvedUntil = now + starveMemory
 	}
-	d.stalls.note(gap > stallGap, gap > hiccupGap, now)
+	d.stalls.noteGap(gap, now)
 	if gap < falseAlarm {
 		d.ownGaps.note(gap, now)
 	}

@@ -301,9 +301,7 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 		trips = append(trips, peer.RTT)
 		prompt := c.detector.isPrompt(member.Node) && peer.RTT < farRoundTrip
 		if uint64(i+1) < s.self && prompt && !c.staysOut(view, peer) && (slowDisk || !peer.Status.SlowDisk) {
-			if wait += turnLength; peer.Status.SlowDisk {
-				wait += turnLength // It saves the revision, and then its term or its proposal, before anybody hears of it.
-			}
+			wait += turnOf(peer)
 		}
 	}
 	slices.Sort(trips)
@@ -314,6 +312,17 @@ func (c *Control) turn(view *cluster.View) (wait, roundTrip time.Duration) {
 		wait += turnLength
 	}
 	return min(wait, maxTurns*turnLength), roundTrip
+}
+
+// turnOf returns how long a member of the council is given to act.
+func turnOf(member *cluster.Peer) time.Duration {
+	switch {
+	case member.Status.SlowDisk:
+		return 2 * turnLength // It saves the revision, and then its term or its proposal, before anybody hears of it.
+	case stutters(member):
+		return lookEvery // It may be stopped again, just when it should give up its own roles.
+	}
+	return turnLength
 }
 
 // staysOut reports whether a member will not act, although it is within reach: it is congested, or has come

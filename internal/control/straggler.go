@@ -5,28 +5,52 @@ import (
 	"time"
 
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/cpuwait"
 )
 
 // A node knows best that it stalls: its core does not run, or its pings take long to all of its neighbours. It cannot know whether
 // another would do better. So each tells the others how often it has stalled, and a node is a straggler only beside calm neighbours.
 
-// stalls has the periods in which this node was held up. A hiccup is less than a stall, so that machines which are all
-// just at the threshold do not count as one straggler and its calm neighbours.
-type stalls struct {
-	// These have a bit for each period. The lowest is for the period newest.
-	stalled, hiccuped uint64
-	newest            int64
+// periods marks some of the last 64 stallPeriods.
+type periods struct {
+	// marks has a bit for each. The lowest is for the period newest.
+	marks  uint64
+	newest int64
 }
 
+// note moves on to the present period, and marks it if so is true.
+func (p *periods) note(so bool, now time.Duration) {
+	passed := max(int64(now/stallPeriod)-p.newest, 0)
+	if p.marks, p.newest = p.marks<<passed, p.newest+passed; so {
+		p.marks |= 1
+	}
+}
+
+func (p *periods) recent() int { return bits.OnesCount64(p.marks & (1<<recentPeriods - 1)) }
+
+// stalls has the periods in which this node was held up. A hiccup is less than a stall, so that machines which are all
+// just at the threshold do not count as one straggler and its calm neighbours.
+type stalls struct{ stalled, hiccuped periods }
+
 func (s *stalls) note(stalled, hiccuped bool, now time.Duration) {
-	passed := max(int64(now/stallPeriod)-s.newest, 0)
-	s.stalled, s.hiccuped, s.newest = s.stalled<<passed, s.hiccuped<<passed, s.newest+passed
-	if stalled {
-		s.stalled |= 1
+	s.stalled.note(stalled, now)
+	s.hiccuped.note(hiccuped, now)
+}
+
+// noteGap notes a time for which the core has not run. A long one counts for each period that it took, but never makes a straggler by itself.
+func (s *stalls) noteGap(gap, now time.Duration) {
+	for earlier := min(gap/stallPeriod, stragglerStalls-2) - 1; earlier > 0; earlier-- {
+		s.stalled.note(true, now-earlier*stallPeriod)
 	}
-	if hiccuped {
-		s.hiccuped |= 1
-	}
+	s.note(gap > stallGap, gap > hiccupGap, now)
+}
+
+// ownSupply returns what this node's status says of its processors.
+func (d *failureDetector) ownSupply(now time.Duration) (starved, served int) {
+	supply := cpuwait.Supply(d.board.Supply.Load())
+	d.starved.note(supply == cpuwait.Starved, now)
+	d.served.note(supply == cpuwait.Ample, now)
+	return d.starved.recent(), d.served.recent()
 }
 
 // ownStalls returns what this node's status says of them.
@@ -42,25 +66,37 @@ func (d *failureDetector) ownStalls(now time.Duration) (stalled, hiccuped int) {
 	if neighbours >= 2 {
 		d.stalls.note(quickest > nearTrip, quickest > nearTrip/2, now)
 	}
-	return bits.OnesCount64(d.stalls.stalled & (1<<recentPeriods - 1)), bits.OnesCount64(d.stalls.hiccuped)
+	return d.stalls.stalled.recent(), bits.OnesCount64(d.stalls.hiccuped.marks)
 }
 
-// straggles reports whether a node keeps stalling, while at least half of its neighbours hardly have.
+// straggles reports whether a node keeps stalling or is starved of processors, while at least half of its neighbours are far from that.
 func straggles(view *cluster.View, suspect *cluster.Peer) bool {
-	if !suspect.Alive || suspect.Status.Stalls < stragglerStalls {
+	steady := func(s *cluster.Status) bool { return s.Stalls <= 1 && s.Hiccups <= calmHiccups }
+	served := func(s *cluster.Status) bool { return s.Plenty >= stragglerStalls && s.Starvation == 0 }
+	switch {
+	case !suspect.Alive:
 		return false
+	case suspect.Status.Starvation >= stragglerStalls && hasCalmNeighbours(view, suspect, served):
+		return true
 	}
+	return suspect.Status.Stalls >= stragglerStalls && hasCalmNeighbours(view, suspect, steady)
+}
+
+func hasCalmNeighbours(view *cluster.View, suspect *cluster.Peer, isCalm func(*cluster.Status) bool) bool {
 	neighbours, calm := 0, 0
 	for i := range view.Peers {
 		if other := &view.Peers[i]; other.Alive && other.Site == suspect.Site && other.Node != suspect.Node {
 			neighbours++
-			if other.Status.Stalls <= 1 && other.Status.Hiccups <= calmHiccups {
+			if isCalm(other.Status) {
 				calm++
 			}
 		}
 	}
 	return calm > 0 && 2*calm >= neighbours
 }
+
+// stutters reports whether a sluggish node has lately been stopped for longer than a decision takes.
+func stutters(peer *cluster.Peer) bool { return peer.Sluggish && peer.Status.Starved }
 
 // tradesSlowDisks reports whether a plan moves a lone adjudicator only for its slow disk, and to a disk that may be as slow.
 // Disks that become slow together, or well together, are found to be so one after another, and the role would run ahead of that news.

@@ -37,6 +37,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Warmth:  *c.board.Warmth.Load(),
 	}
 	status.Stalls, status.Hiccups = c.detector.ownStalls(now)
+	status.Starvation, status.Plenty = c.detector.ownSupply(now)
 	if inRevision(&c.board.HistoryWhole) {
 		status.History = cluster.HistoryWhole
 	} else if c.board.HistoryWhole.Load() == 0 {

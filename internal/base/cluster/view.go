@@ -55,6 +55,8 @@ type Status struct {
 	// Stalls counts the tenths of the last second in which the node did not run for a while, or its link was slow.
 	// Hiccups counts those of the last six seconds in which that was so, or nearly.
 	Stalls, Hiccups int
+	// Starvation counts the tenths of the last second in which others kept it from its processors, and Plenty those in which it surely had them.
+	Starvation, Plenty int
 	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
 	Shipping bool
 	Load     Load
@@ -337,6 +339,8 @@ type Board struct {
 	Secured, EverSecured atomic.Int64
 	// Stuck is posted by the node, and Blocked by the gateway, for its Status.
 	Stuck, Blocked atomic.Bool
+	// Supply is posted by the node, and is a cpuwait.Supply.
+	Supply atomic.Uint32
 	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
 	Draining, Closing atomic.Bool
 	// Load is posted by the gateway, for the node's Status.
@@ -401,6 +405,8 @@ func (s *Status) Fields(c *wire.Codec) {
 	wire.String(c, &s.Accuses)
 	wire.Int(c, &s.Stalls)
 	wire.Int(c, &s.Hiccups)
+	wire.Int(c, &s.Starvation)
+	wire.Int(c, &s.Plenty)
 	s.Store.Complete.Fields(c)
 	wire.Fixed(c, &s.Store.Frontier)
 	s.Store.Durable.Fields(c)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/base/cpuwait"
 )
 
 // Roles go where the rows are.
@@ -110,4 +112,63 @@ func TestBusyAdjudicatorIsNotTakenForSilent(t *testing.T) {
 		s.nextEpoch(220 * ms)
 		second.resume()
 	}, fourNodes, heavyLoad)
+}
+
+func (s *stage) starve(m *machine) (heal func()) {
+	for _, other := range s.machines {
+		other.process.board.Supply.Store(uint32(cpuwait.Ample))
+	}
+	m.process.board.Supply.Store(uint32(cpuwait.Starved))
+	return func() { m.process.board.Supply.Store(uint32(cpuwait.Ample)) }
+}
+
+// stopsOften stops a machine's process for 300 ms in every 350, which pings outlast.
+func (s *stage) stopsOften(m *machine) (heal func()) {
+	for i := range time.Duration(4) {
+		s.after(i*350*ms, m.pause)
+		s.after(i*350*ms+300*ms, m.resume)
+	}
+	return func() { s.runFor(2 * time.Second) }
+}
+
+func TestStarvedOrStutteringNodeLosesItsRolesWithinASecond(t *testing.T) {
+	t.Parallel()
+	for kind, slow := range []func(*stage, *machine) func(){(*stage).starve, (*stage).stopsOften, (*stage).haltingly, (*stage).slowly} {
+		for _, place := range []int{0, 1, 3} {
+			script(t, func(s *stage) {
+				victim := s.machine(s.record.epoch().Logs[0].Voters[place].Node)
+				defer slow(s, victim)()
+				relieved := s.runUntil(time.Second, func() bool { return !s.record.epoch().LeansOn(victim.process.board.Self) })
+				s.expect(relieved, "voter %d, with slowness %d, has no role", place, kind)
+			}, fourNodes, heavyLoad)
+		}
+	}
+}
+
+func TestRolesStayWhenAllNodesAreShortOfProcessors(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		revision := s.record.epoch().Revision
+		for _, m := range s.machines {
+			m.process.board.Supply.Store(uint32(cpuwait.Tight))
+		}
+		s.adjudicator().process.board.Supply.Store(uint32(cpuwait.Starved))
+		s.runFor(3 * time.Second)
+		s.expect(s.record.epoch().Revision == revision, "no role has moved")
+	}, fourNodes, heavyLoad)
+}
+
+// A node that copies its rows has full links, on which the gateways' streams are late, while pings pass.
+func TestLocksOutliveAMoveToANodeThatHearsOfThemLate(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		op := s.submit(s.west, request{steps: []step{{kind: lock, row: 1}, credit(1)}, interactive: true, linger: 4 * time.Second})
+		s.within(time.Second, "the row is locked", func() bool { return op.shown })
+		s.holdBack(only(s.west), only(s.machine(s.record.epoch().Standby.Node)), "Packet", 800*ms)
+		s.adjudicator().process.board.Draining.Store(true)
+		s.nextEpoch(time.Second)
+		s.expect(!s.isFree(s.east, 1), "the row is still locked")
+		s.gets(op, "")
+	}, threeNodes)
 }

@@ -2,21 +2,25 @@ package node
 
 import (
 	"context"
+	"os"
 	"runtime"
 	"time"
 
+	"tidewater/internal/base/cpuwait"
 	"tidewater/internal/txn/admission"
 )
 
-// watchScheduling measures how long a goroutine waits for a processor.
+// watchScheduling measures how long a goroutine waits for a processor, and whether the process gets those that it wants.
 func (p *process) watchScheduling(ctx context.Context) {
 	ticker := time.NewTicker(admission.TickEvery)
 	defer ticker.Stop()
+	meter := cpuwait.Meter{Proc: os.DirFS("/proc")}
 	for {
 		select {
 		case due := <-ticker.C:
 			runtime.Gosched() // To the back of the queue in which clients' goroutines wait.
 			p.scheduling.Store(int64(time.Since(due)))
+			p.board.Supply.Store(uint32(meter.Supply(p.clock.Mono(), runtime.GOMAXPROCS(0))))
 		case <-ctx.Done():
 			return
 		}
