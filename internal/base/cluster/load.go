@@ -17,6 +17,8 @@ type Load struct {
 	Delay time.Duration
 	// Parked counts the requests that wait at its adjudicator, for rows or for a turn to be run again.
 	Parked int64
+	// Busy says that its processors have little time to spare, so that longer batches are worth their wait.
+	Busy bool
 }
 
 // Traffic describes one class of transactions at one node.
@@ -36,4 +38,5 @@ func (l *Load) Fields(c *wire.Codec) {
 	}
 	wire.Int(c, &l.Delay)
 	wire.Int(c, &l.Parked)
+	wire.Bool(c, &l.Busy)
 }

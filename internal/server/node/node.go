@@ -251,7 +251,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.clients = pgwire.NewServer(pgwire.Options{
 		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller, MaxConnections: n.files.sessions, SpareLogins: n.files.strangers,
 		OnAnswer: n.noteAnswer, Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Passwords: n.passwords.Load().list,
-		Node: n.Name, ForwardCancel: p.cancels.forward, OnError: n.errors.count, Audit: n.audit,
+		Node: n.Name, ForwardCancel: p.cancels.forward, OnError: n.errors.count, Audit: n.audit, Busy: board.Busy.Load,
 	})
 	p.cancels.clients.Store(p.clients)
 
@@ -260,6 +260,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	board.Readers.Store(&cluster.Readers{Unknown: true})
 	p.run(running, p.All)
 	p.workers.Go(func() { p.watchScheduling(running) })
+	p.workers.Go(func() { p.watchProcessors(running) })
 	p.workers.Go(func() { p.watchCores(running) })
 	p.workers.Go(func() { p.connectAll(running) })
 	p.workers.Go(func() { n.keepDiary(running, p) })

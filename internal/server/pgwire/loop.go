@@ -14,9 +14,10 @@ import (
 
 const (
 	// With busyLoop calls on their way, a loop gets more than one request in a round, and stops waking for each.
-	// A round costs a message to the adjudicator and a trip to each store, however few share them. So with crowdedLoop it lasts twice as long.
-	busyLoop, crowdedLoop = txn.BusyBatch, 256
-	round                 = 2 * time.Millisecond
+	// A round costs a message to the adjudicator and a trip to each store, however few share them. With crowdedLoop, enough share a short one.
+	// A long one saves a little more, and is for busy processors. See journal/median-wait.md.
+	busyLoop, crowdedLoop        = txn.BusyBatch, 256
+	shortRound, round, longRound = time.Millisecond, 2 * time.Millisecond, 4 * time.Millisecond
 	// Each loop in use has rounds of its own to pay for. So a node spreads its connections over one for each processorsPerLoop, and takes
 	// on more only when those have fullLoop each: with a distant site to wait for, so many can keep a loop half busy.
 	processorsPerLoop, leastProcessorsPerLoop = 8, 2
@@ -104,7 +105,7 @@ func (l *loop) run() {
 			polls = true
 		default:
 			if polls {
-				timer.Reset(round << min(pending/crowdedLoop, 1))
+				timer.Reset(roundFor(pending, l.server.opts.Busy))
 			}
 			select {
 			case <-l.bell:
@@ -114,6 +115,17 @@ func (l *loop) run() {
 			}
 		}
 	}
+}
+
+// roundFor returns how long a busy loop leaves its input to gather.
+func roundFor(pending int, processorsBusy func() bool) time.Duration {
+	switch {
+	case pending < crowdedLoop:
+		return round
+	case processorsBusy != nil && processorsBusy():
+		return longRound
+	}
+	return shortRound
 }
 
 // takeInputs serves the lent connections that have input. If the loop has one already, its input waits for the answer.

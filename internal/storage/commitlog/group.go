@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/cluster"
@@ -15,6 +16,9 @@ const (
 	// The load is measured over loadPeriod, in bytes a second. A small commit has 100 to 150.
 	loadPeriod = 100 * time.Millisecond
 	busyLoad   = 100 << 10
+	// From heavyLoad on, hundreds of commits share each entry. A group then saves a tenth of their CPU at most, and is slower at
+	// every hop for its size. So there is none, unless another node's processors are busy. See journal/median-wait.md.
+	heavyLoad = 10 << 20
 	// busyGap is the least time between groups. An adjudicator appends every 4 ms, so a group ends with its second entry.
 	busyGap = 7 * time.Millisecond
 	// If no entry comes to end a group, the group leaves lastEntryWait after its gap.
@@ -40,17 +44,21 @@ type groupCommit struct {
 }
 
 // gapFor returns the least time between the groups of a log that takes so many bytes a second.
-func gapFor(load int, roundTrip time.Duration) time.Duration {
-	if load >= busyLoad && roundTrip >= gapsInRoundTrip*busyGap {
-		return busyGap
+func gapFor(load int, view *cluster.View) time.Duration {
+	if load < busyLoad || leastRoundTrip(view) < gapsInRoundTrip*busyGap {
+		return 0
 	}
-	return 0
+	isBusy := func(peer cluster.Peer) bool { return peer.Alive && peer.Status.Load.Busy }
+	if load >= heavyLoad && !slices.ContainsFunc(view.Peers[1:], isBusy) { // This node's time goes into deciding, which groups do not ease.
+		return 0
+	}
+	return busyGap
 }
 
 func (l *Logs) takeAppend(m *Append) {
 	g, now := &l.group, l.env.Now()
 	if length := now - g.periodBegan; length >= loadPeriod {
-		g.gap = gapFor(int(float64(g.periodBytes)/length.Seconds()), leastRoundTrip(l.board.View.Load()))
+		g.gap = gapFor(int(float64(g.periodBytes)/length.Seconds()), l.board.View.Load())
 		g.periodBegan, g.periodBytes = now, 0
 	}
 	if l.HasLine != nil && l.HasLine() {

@@ -21,10 +21,10 @@ type leader struct {
 	longestKept time.Duration
 }
 
-func newLeader(t *testing.T, roundTrip time.Duration) *leader {
+func newLeader(t *testing.T, roundTrip time.Duration, busy bool) *leader {
 	p := boot(t, vfs.NewMem(), 1, 3)
 	view := *p.board.View.Load()
-	view.Peers = append(view.Peers, cluster.Peer{Process: cluster.Process{Node: "b"}, Site: "west", Alive: true, RTT: roundTrip, Status: new(cluster.Status)})
+	view.Peers = append(view.Peers, cluster.Peer{Process: cluster.Process{Node: "b"}, Site: "west", Alive: true, RTT: roundTrip, Status: &cluster.Status{Load: cluster.Load{Busy: busy}}})
 	p.board.View.Store(&view)
 	return &leader{process: p}
 }
@@ -49,20 +49,22 @@ func (l *leader) run(length time.Duration, size int) {
 
 func TestGroupsFollowTheLoad(t *testing.T) {
 	for name, want := range map[string]struct {
-		size      int
-		roundTrip time.Duration
-		line      bool
-		groups    int
-		kept      time.Duration
+		size       int
+		roundTrip  time.Duration
+		line, busy bool
+		groups     int
+		kept       time.Duration
 	}{
-		"quiet":           {150, 70 * ms, false, 300, 0},
-		"busy":            {1500, 70 * ms, false, 150, 4 * ms},
-		"heavy":           {60_000, 70 * ms, false, 150, 4 * ms},
-		"large commits":   {maxGroupBytes, 70 * ms, false, 300, 0},
-		"short links":     {60_000, 20 * ms, false, 300, 0},
-		"a line for rows": {60_000, 70 * ms, true, 300, 0},
+		"quiet":                {150, 70 * ms, false, true, 300, 0},
+		"busy":                 {1500, 70 * ms, false, true, 150, 4 * ms},
+		"heavy":                {60_000, 70 * ms, false, true, 150, 4 * ms},
+		"busy, on idle nodes":  {1500, 70 * ms, false, false, 150, 4 * ms},
+		"heavy, on idle nodes": {60_000, 70 * ms, false, false, 300, 0},
+		"large commits":        {maxGroupBytes, 70 * ms, false, true, 300, 0},
+		"short links":          {60_000, 20 * ms, false, true, 300, 0},
+		"a line for rows":      {60_000, 70 * ms, true, true, 300, 0},
 	} {
-		l := newLeader(t, want.roundTrip)
+		l := newLeader(t, want.roundTrip, want.busy)
 		l.HasLine = func() bool { return want.line }
 		l.run(3*loadPeriod, want.size)
 		l.groups, l.longestKept = 0, 0
@@ -78,7 +80,7 @@ func TestNoEntryIsLeftBehind(t *testing.T) {
 		"a seal":        func(l *leader) { l.Handle(l.board.Self, &Seal{Name: Name{Epoch: 3}, Revision: 1}) },
 		"a revision":    func(l *leader) { l.Handle(l.board.Self, l.epoch) },
 	} {
-		l := newLeader(t, 70*ms)
+		l := newLeader(t, 70*ms, true)
 		for l.released() == len(l.appended) {
 			l.run(ms, 60_000)
 		}
