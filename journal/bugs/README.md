@@ -481,6 +481,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A queue of heavy transactions sent all light calls back to the gateways](heavy-queue-sends-light-calls-away.md) |
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [A hostile client's large commits took the others' p99 past 300 ms](hostile-client-delays-others.md) |
+| promise | [A hung disk was not left for one that had just recovered](hung-disk-waits-for-a-trusted-one.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
 | promise | [An index with `WHERE t = 'log'::regclass` was refused](index-refuses-a-regclass-literal.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
@@ -493,6 +494,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [While an index was built, a large update of its column kept failing](large-writer-loses-to-every-batch.md) |
 | promise | [A cancel request that came after a Flush failed the next statement](late-cancel-hits-the-next-statement.md) |
 | promise | [A statement whose wait in line ended late was answered after 10.26 s](late-grant-gets-a-whole-grace.md) |
+| promise | [Row locks were lost in a planned move if their node's word came late](late-word-loses-row-locks.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
 | promise | [A lock's timeout reached a simulated client as an internal error](lock-timeout-loses-its-code.md) |
 | promise | [Under a short `lock_timeout`, `SKIP LOCKED` and `NOWAIT` got 57P03 from a node that was well](lock-timeout-refuses-skip-locked.md) |
@@ -542,6 +544,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A table that was written to during its restore was given out as whole](restored-table-lacked-deleted-rows.md) |
 | promise | [Clients that retry were never refused for a long queue at one core](retriers-pass-the-bound-on-a-queue.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
+| promise | [The adjudicator's role went to nodes without rows](roles-go-to-cold-nodes.md) |
 | promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
@@ -560,6 +563,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under spread, a busy application's waits grew for as long as a fault lasted](spread-backlog-grows-in-a-fault.md) |
 | promise | [After an upgrade, `ADD PRIMARY KEY` always got 55006 on a table with an index that had been set aside](stale-index-blocks-a-primary-key.md) |
 | promise | [FOR UPDATE got 55P03 after 9 s, when the cluster had stalled](stall-in-a-lock-queue-blamed-on-rivals.md) |
+| promise | [A node that was starved of processors, or often stopped for long, kept its roles](starved-node-keeps-its-roles.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
@@ -592,6 +596,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | test | [The check excused a stall of a hot row if an honest retry was stalled with it](harm-hides-behind-a-stalled-rival.md) |
 | test | [After a step of the host's clock, a lab's node that restarted was fenced](host-clock-step-splits-a-lab.md) |
 | test | [Two labs that started together chose the same ports](labs-share-ports.md) |
+| test | [A request's second copy could go to the silent node](second-copy-goes-to-the-silent-node.md) |
 | test | [About one simulator seed in 200 said that the change feed had left out commits](simulated-reader-stops-at-large-commits.md) |
 
 ## Not a bug
