@@ -77,6 +77,7 @@ Start with the first three.
 | [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |
 | [typed-programs](typed-programs.md) | What does compiling a plan to instructions gain, and what did cheaper values? |
 | [reports](reports.md) | How does a report use all of a site's nodes, and statistics, and leave fares alone? |
+| [report-sql](report-sql.md) | How do grouping sets, percentiles, frames and materialized views reuse what is there? |
 | [command-numbers](command-numbers.md) | Which of its transaction's writes does a statement see? |
 | [literals](literals.md) | How do queries with values in their text share a plan? |
 | [parser-processes](parser-processes.md) | How does a node survive whatever text its C parser is given? |

@@ -17,10 +17,12 @@ type Tables struct {
 	FirstNew keys.Table
 	// Dropped has the families of the older tables that it has dropped.
 	Dropped map[keys.Table]bool
+	// Copies has the families of the materialized views. They hold nothing but such copies, and so count as new.
+	Copies map[keys.Table]bool
 }
 
 func (t Tables) isOlder(id keys.Table) bool {
-	return id >= keys.FirstUserTable && id.Family() < t.FirstNew
+	return id >= keys.FirstUserTable && id.Family() < t.FirstNew && !t.Copies[id.Family()]
 }
 
 func (v *surveyor) Copying(query func()) {

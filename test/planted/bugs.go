@@ -484,6 +484,9 @@ var bugs = []bug{
 	{"copy-beside-a-new-trigger-goes-unchecked", []edit{
 		{"sql/exec/survey.go", "p.Copied && !present.Alters(p.Committed)", "p.Copied"},
 	}, ""},
+	{name: "two-refreshes-mix-their-rows", edits: []edit{
+		{"sql/exec/refresh.go", "Mode: txn.Guard", "Mode: txn.Plain"},
+	}},
 	{name: "summary-misses-the-last-writes", edits: []edit{
 		{"storage/store/summary.go", "recent.Newest(newer)", "newer[:0]"},
 	}},

@@ -209,6 +209,8 @@ type dialogue struct {
 	exchanges []exchange
 	// changesSchema says that the model follows its commits, and does not run it.
 	changesSchema bool
+	// refreshes says that it has a REFRESH, which may write rows and no definition.
+	refreshes bool
 }
 
 // exchange is a request and its answer. The last of a client that was killed has no results.
@@ -258,7 +260,7 @@ func (c *client) connect() *connection {
 }
 
 var (
-	schemaChange = regexp.MustCompile(`(?im)(^|;) *(CREATE|REINDEX|ALTER|DROP|TRUNCATE|GRANT|REVOKE|SELECT \S+ INTO) `)
+	schemaChange = regexp.MustCompile(`(?im)(^|;) *(CREATE|REINDEX|REFRESH|ALTER|DROP|TRUNCATE|GRANT|REVOKE|SELECT \S+ INTO) `)
 	repeatable   = regexp.MustCompile(`(?i)REPEATABLE READ`)
 )
 
@@ -271,6 +273,7 @@ func (c *connection) say(statements ...statement) result {
 	op, d := c.op, c.op.sql
 	for _, st := range statements {
 		d.changesSchema = d.changesSchema || schemaChange.MatchString(st.text)
+		d.refreshes = d.refreshes || strings.Contains(st.text, "REFRESH MATERIALIZED")
 		if repeatable.MatchString(st.text) {
 			op.Isolation = txn.RepeatableRead
 		}

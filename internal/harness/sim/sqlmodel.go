@@ -69,7 +69,7 @@ func (j *judge) checkSQL() {
 		}
 	}
 	for i := range j.order {
-		if c := &j.order[i]; !explained[c] && s.needsExplaining(c) {
+		if c := &j.order[i]; !explained[c] && s.needsExplaining(c) && !s.isRefresh(c) {
 			j.fail("once", "no transaction whose fate is unknown explains the commit at %s", stamp(c.Timestamp))
 		}
 	}
@@ -122,6 +122,13 @@ func writesTable(c *accepted, table keys.Table) bool {
 // needsExplaining is false of a schema change, and of a step that only fills an index. The audit reads those.
 func (s *sqlJudge) needsExplaining(c *accepted) bool {
 	return !writesTable(c, keys.CatalogTable) && slices.ContainsFunc(c.Writes, isRow)
+}
+
+// isRefresh reports whether a commit is that of a REFRESH. The model cannot repeat one, since a materialized view has hidden keys.
+func (s *sqlJudge) isRefresh(c *accepted) bool {
+	return slices.ContainsFunc(s.record.operations, func(op *operation) bool {
+		return op.Commit == c.Timestamp && op.sql != nil && op.sql.refreshes
+	})
 }
 
 func isRow(w keys.Write) bool {

@@ -3,11 +3,14 @@ package catalog
 import (
 	"bytes"
 	"reflect"
+	"slices"
 )
 
 // Alters reports whether an object of an earlier catalog is still there and has changed. To add or drop objects alters none.
+// Materialized views do not count, since nobody can take one for the present state of anything.
 func (c *Catalog) Alters(earlier *Catalog) bool {
-	return altered(earlier.Tables, c.Tables, func(t *Table) uint32 { return t.OID }) ||
+	tables := slices.DeleteFunc(slices.Clone(earlier.Tables), func(t *Table) bool { return t.Materialized != nil })
+	return altered(tables, c.Tables, func(t *Table) uint32 { return t.OID }) ||
 		altered(earlier.Functions, c.Functions, func(f *Function) uint32 { return f.OID }) ||
 		altered(earlier.Views, c.Views, func(v *View) uint32 { return v.OID }) ||
 		altered(earlier.Sequences, c.Sequences, func(s *Sequence) uint32 { return s.OID }) ||

@@ -100,6 +100,9 @@ type Table struct {
 	// Partitioning is set on a partitioned table, and Bound on a partition: see partition.go.
 	Partitioning *Partitioning `json:",omitempty"`
 	Bound        *Bound        `json:",omitempty"`
+	// Materialized is set on a materialized view, and has only a Query and its Uses. It is Unpopulated after WITH NO DATA.
+	Materialized *View `json:",omitempty"`
+	Unpopulated  bool  `json:",omitempty"`
 	// KeyInherits is Index.Inherits, for the primary key.
 	KeyInherits uint32 `json:",omitempty"`
 	// TriggersOff is set by DISABLE TRIGGER ALL. The table's writers then ignore the foreign keys that there were.

@@ -33,8 +33,8 @@ func (c *Catalog) Flaws() []Flaw {
 		k.checkTable(t)
 		k.checkPartitions(t)
 	}
-	for _, v := range c.Views {
-		k.checkView(v)
+	for o, v := range c.Queries() {
+		k.checkView(o, v)
 	}
 	for _, f := range c.Functions {
 		k.checkFunction(f)
@@ -83,7 +83,7 @@ func (k *checker) checkObjects() {
 		if !schemas[*o.In] {
 			k.report(o, "is in the schema %s, which does not exist", o.In.Schema)
 		}
-		if o.Kind == "table" || o.Kind == "view" || o.Kind == "sequence" {
+		if o.HasColumns() || o.Kind == "sequence" {
 			k.claimName(o, o.Name)
 		}
 		k.objects[o.OID] = &all[i]
@@ -184,11 +184,11 @@ func (k *checker) checkForeignKey(t *Table, key *ForeignKey) {
 	}
 }
 
-func (k *checker) checkView(v *View) {
+func (k *checker) checkView(o Object, v *View) {
 	for _, use := range v.Uses {
-		k.checkUse(v.Object(), "its query", use.OID)
+		k.checkUse(o, "its query", use.OID)
 		if t := k.tables[use.OID]; t != nil {
-			k.checkOrdinals(v.Object(), t, use.Columns...)
+			k.checkOrdinals(o, t, use.Columns...)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (c *Catalog) DefaultsFor(in Namespace, owner, kind string) *DefaultGrants {
 // GrantDefaults gives a new object the grants with which it begins.
 func (c *Catalog) GrantDefaults(o Object) {
 	kind := o.Kind
-	if kind == "view" {
+	if o.HasColumns() {
 		kind = "table"
 	}
 	grants := InitialGrants(kind)

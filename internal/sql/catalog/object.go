@@ -26,7 +26,11 @@ func (o Object) GiveTo(owner string) {
 
 // Object returns the table as one.
 func (t *Table) Object() Object {
-	return Object{"table", t.Name, t.OID, &t.Namespace, &t.Owner, &t.Grants}
+	kind := "table"
+	if t.Materialized != nil {
+		kind = MaterializedKind
+	}
+	return Object{kind, t.Name, t.OID, &t.Namespace, &t.Owner, &t.Grants}
 }
 
 // Object returns the function as one.

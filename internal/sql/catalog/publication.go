@@ -97,7 +97,7 @@ type Root struct {
 func (c *Catalog) SetOutlets() {
 	for _, t := range c.Tables {
 		r := &t.Replication
-		if r.Outlets = nil; len(c.Publications) == 0 || t.Temporary() || t.Staging() {
+		if r.Outlets = nil; len(c.Publications) == 0 || t.Temporary() || t.Staging() || t.Materialized != nil {
 			r.Memberships = nil
 			continue
 		}

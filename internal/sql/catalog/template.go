@@ -69,6 +69,8 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 		for i := range v.Columns {
 			visit(&v.Columns[i].Type.OID)
 		}
+	}
+	for _, v := range c.Queries() {
 		for i := range v.Uses {
 			visit(&v.Uses[i].OID)
 		}

@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // View is a query with a name.
 type View struct {
@@ -44,4 +47,28 @@ func (v *View) Use(oid uint32) *Dependency {
 		return &v.Uses[i]
 	}
 	return nil
+}
+
+// MaterializedKind is the Kind of a materialized view's Object.
+const MaterializedKind = "materialized view"
+
+// Queries yields those of the views of both kinds, each with the view that has it.
+func (c *Catalog) Queries() iter.Seq2[Object, *View] {
+	return func(yield func(Object, *View) bool) {
+		for _, v := range c.Views {
+			if !yield(v.Object(), v) {
+				return
+			}
+		}
+		for _, t := range c.Tables {
+			if t.Materialized != nil && !yield(t.Object(), t.Materialized) {
+				return
+			}
+		}
+	}
+}
+
+// HasColumns reports whether the object is a table, or a view of either kind. Privileges on tables cover all those.
+func (o Object) HasColumns() bool {
+	return o.Kind == "table" || o.Kind == "view" || o.Kind == MaterializedKind
 }

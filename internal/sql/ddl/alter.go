@@ -27,7 +27,7 @@ type rowWork struct {
 
 func (c *Change) alterTable(n *pg.AlterTableStmt) string {
 	kind := kindName(n.Objtype)
-	if !slices.Contains([]string{"table", "view", "sequence", "index"}, kind) {
+	if !slices.Contains([]string{"table", "view", catalog.MaterializedKind, "sequence", "index"}, kind) {
 		fail.Unsupported("ALTER %s", objectName(n.Objtype))
 	}
 	o, found := c.ownRelation(n.Relation, kind, n.MissingOk)
@@ -391,7 +391,7 @@ func (c *Change) rename(n *pg.RenameStmt) string {
 		return c.renameDatabase(n)
 	case "FUNCTION", "PROCEDURE", "ROUTINE":
 		return c.renameFunction(n)
-	case "TABLE", "VIEW", "SEQUENCE", "INDEX":
+	case "TABLE", "VIEW", "MATERIALIZED VIEW", "SEQUENCE", "INDEX":
 		return c.renameRelation(n)
 	case "COLUMN":
 		return c.renameColumn(n)

@@ -119,11 +119,8 @@ func (c *Change) dropColumnsAlone(t *catalog.Table, names ...string) {
 // dependentsOf returns what keeps a column from being dropped or retyped.
 func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 	c.payForTable(t)
-	all = c.filtersOf(t, ordinal)
+	all = append(c.filtersOf(t, ordinal), c.viewsOf(t, ordinal)...)
 	u, table := plan.NewUnit(c.before), exec.NewTable(t)
-	for _, v := range c.viewsOf(t, ordinal) {
-		all = append(all, dependent{"view " + v.Name, func() { c.dropView(v) }})
-	}
 	for s := range paced(c, c.storedTexts([]string{t.Name})) {
 		namesIt := func(use catalog.Dependency) bool { return use.OID == t.OID && slices.Contains(use.Columns, ordinal) }
 		if s.Body != nil && slices.ContainsFunc(c.after().Uses(s.Stored, *s.text, c.run.Interrupt), namesIt) {
@@ -248,7 +245,7 @@ func (c *Change) ordinalsOf(t *catalog.Table) (places []*int) {
 	for _, s := range c.sequencesOf(t) {
 		places = append(places, &s.OwnedBy.Ordinal)
 	}
-	for _, v := range c.Catalog.Views {
+	for _, v := range c.Catalog.Queries() {
 		if use := v.Use(t.OID); use != nil {
 			add(use.Columns)
 		}

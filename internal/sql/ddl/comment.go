@@ -22,7 +22,7 @@ func (c *Change) comment(n *pg.CommentStmt) string {
 	}
 	name, parts := n.Object.GetString_().GetSval(), parse.Names(n.Object.GetList().GetItems())
 	switch kind := kindName(n.Objtype); kind {
-	case "table", "view", "sequence", "index":
+	case "table", "view", catalog.MaterializedKind, "sequence", "index":
 		c.commentOnRelation(kind, plan.RelationName(parts), n.Comment)
 	case "column", "tabconstraint", "trigger":
 		if len(parts) < 2 {
@@ -55,8 +55,8 @@ func (c *Change) commentOnRelation(kind string, name *pg.RangeVar, text string) 
 	switch {
 	case o.Kind != kind:
 		fail.With(wrongKind, "%q is not a %s", o.Name, kind)
-	case kind == "table":
-		c.table(name).Comment = text
+	case kind == "table" || kind == catalog.MaterializedKind:
+		c.owned(c.indexable(name)).Comment = text
 	case kind == "view":
 		c.Catalog.View(*o.In, o.Name).Comment = text
 	case kind == "sequence":
@@ -69,7 +69,7 @@ func (c *Change) commentOnRelation(kind string, name *pg.RangeVar, text string) 
 
 func (c *Change) commentInRelation(kind string, relation *pg.RangeVar, name, text string) {
 	o, _ := c.ownRelation(relation, anyKind, false)
-	if kind == "column" && o.Kind == "view" {
+	if kind == "column" && (o.Kind == "view" || o.Kind == catalog.MaterializedKind) {
 		columns := c.Catalog.ColumnsOf(o.OID)
 		columns[plan.ColumnOf(&catalog.Table{Name: o.Name, Columns: columns}, name)].Comment = text
 		return

@@ -67,6 +67,10 @@ func workOf(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.createTable(n.CreateStmt) }
 	case *pg.Node_CreateTableAsStmt:
 		return func(c *Change) string { return c.createTableAs(source, n.CreateTableAsStmt) }
+	case *pg.Node_RefreshMatViewStmt:
+		if !n.RefreshMatViewStmt.Concurrent {
+			return func(c *Change) string { return c.refresh(n.RefreshMatViewStmt) }
+		}
 	case *pg.Node_IndexStmt:
 		return func(c *Change) string { return c.createIndex(n.IndexStmt) }
 	case *pg.Node_ReindexStmt:
@@ -163,7 +167,7 @@ func (c *Change) skip(code pgerr.Code, format string, args ...any) {
 func (c *Change) table(name *pg.RangeVar) *catalog.Table { return c.owned(c.editable(name)) }
 
 func (c *Change) owned(t *catalog.Table) *catalog.Table {
-	c.requireOwner("table", t.Name, t.Owner)
+	c.requireOwner(t.Object().Kind, t.Name, t.Owner)
 	// The change could not commit, but an index's function or a constraint would have seen the rows by then.
 	if c.run.Revoked(catalog.Select, t.Object()) {
 		fail.With(plan.InsufficientPrivilege, "must be owner of table %s", t.Name)
@@ -173,7 +177,10 @@ func (c *Change) owned(t *catalog.Table) *catalog.Table {
 }
 
 // editable returns the table that a name means, in the catalog that is edited.
-func (c *Change) editable(name *pg.RangeVar) *catalog.Table {
+func (c *Change) editable(name *pg.RangeVar) *catalog.Table { return requirePlain(c.indexable(name)) }
+
+// indexable is editable for a table or a materialized view.
+func (c *Change) indexable(name *pg.RangeVar) *catalog.Table {
 	t := c.before.Table(name)
 	return c.Catalog.Table(t.Namespace, t.Name)
 }
@@ -311,6 +318,9 @@ func requireDistinct(options []*pg.Node) {
 }
 
 func objectName(kind pg.ObjectType) string {
+	if kind == pg.ObjectType_OBJECT_MATVIEW {
+		return "MATERIALIZED VIEW"
+	}
 	return strings.ReplaceAll(strings.TrimPrefix(kind.String(), "OBJECT_"), "_", " ")
 }
 
@@ -319,7 +329,7 @@ func (c *Change) drop(n *pg.DropStmt) string {
 	for object := range paced(c, n.Objects) {
 		var err *pgerr.Error
 		switch kind {
-		case "TABLE", "INDEX", "VIEW", "SEQUENCE":
+		case "TABLE", "INDEX", "VIEW", "MATERIALIZED VIEW", "SEQUENCE":
 			err = c.dropRelation(kindName(n.RemoveType), parse.Names(object.GetList().Items))
 		case "TYPE":
 			err = c.dropType(object.GetTypeName())

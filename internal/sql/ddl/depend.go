@@ -57,10 +57,9 @@ func (c *Change) textsIn(database uint32) (all []storedText) {
 			all = append(all, c.textsOf(t)...)
 		}
 	}
-	for _, v := range c.Catalog.Views {
-		if v.Database == database {
-			self := dependent{"view " + v.Name, func() { c.dropView(v) }}
-			all = append(all, storedText{dependent: self, Stored: plan.Stored{Query: true}, text: &v.Query, of: v.Object(), view: v})
+	for o, v := range c.Catalog.Queries() {
+		if o.In.Database == database {
+			all = append(all, storedText{dependent: c.asDependent(o, v), Stored: plan.Stored{Query: true}, text: &v.Query, of: o, view: v})
 		}
 	}
 	for _, f := range c.Catalog.Functions {
@@ -170,9 +169,9 @@ func (c *Change) dangling() *dependent {
 			exists[index.OID] = true
 		}
 	}
-	for _, v := range c.Catalog.Views {
+	for o, v := range c.Catalog.Queries() {
 		if slices.ContainsFunc(v.Uses, func(use catalog.Dependency) bool { return !exists[use.OID] }) {
-			return &dependent{"view " + v.Name, func() { c.dropView(v) }}
+			return new(c.asDependent(o, v))
 		}
 	}
 	for _, t := range c.Catalog.Tables {
@@ -260,7 +259,9 @@ func (c *Change) ofLostType(lost func(types.Type) bool) *dependent {
 				names = append(names, column.Name)
 			}
 		}
-		if names != nil {
+		if names != nil && t.Materialized != nil {
+			return new(c.asDependent(t.Object(), t.Materialized))
+		} else if names != nil {
 			return &dependent{"column " + names[0] + " of table " + t.Name, func() { c.dropColumnsAlone(t, names...) }}
 		}
 	}
@@ -313,7 +314,7 @@ func (c *Change) requireSameResults(texts []storedText) {
 		if s.view == nil || c.whyBroken(schema, s) != nil {
 			continue
 		}
-		if !slices.EqualFunc(schema.ResultTypes(s.Stored, *s.text, c.run.Interrupt), s.view.Columns, func(t types.Type, column catalog.Column) bool { return t == column.Type }) {
+		if !slices.EqualFunc(schema.ResultTypes(s.Stored, *s.text, c.run.Interrupt), c.Catalog.ColumnsOf(s.of.OID), func(t types.Type, column catalog.Column) bool { return t == column.Type }) {
 			fail.Unsupported("a change of columns by which those of %s would get other types", s.name)
 		}
 	}

@@ -45,7 +45,7 @@ func applyAttributes(constraints []*pg.Constraint, attributes []pg.ConstrType) {
 
 func (c *Change) addForeignKey(t *catalog.Table, k *pg.Constraint) {
 	found := c.after().Table(k.Pktable)
-	parent := c.Catalog.TableByOID(found.OID)
+	parent := requirePlain(c.Catalog.TableByOID(found.OID))
 	switch {
 	case !c.Catalog.AllowsOn(c.run.Role, catalog.References, parent.Object()):
 		fail.With(plan.InsufficientPrivilege, "permission denied for table %s", parent.Name)

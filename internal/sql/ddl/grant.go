@@ -155,7 +155,7 @@ func (c *Change) allInSchema(kind pg.ObjectType, schema string) (objects []catal
 		return []catalog.Object{c.database().Feed(), c.statusObject()}
 	}
 	in := c.before.Namespace(c.schema(schema).Name)
-	if kinds, ok := map[pg.ObjectType][]string{pg.ObjectType_OBJECT_TABLE: {"table", "view"}, pg.ObjectType_OBJECT_SEQUENCE: {"sequence"}}[kind]; ok {
+	if kinds, ok := map[pg.ObjectType][]string{pg.ObjectType_OBJECT_TABLE: {"table", "view", catalog.MaterializedKind}, pg.ObjectType_OBJECT_SEQUENCE: {"sequence"}}[kind]; ok {
 		return slices.DeleteFunc(c.allObjects(), func(o catalog.Object) bool { return !slices.Contains(kinds, o.Kind) || *o.In != in })
 	}
 	for _, f := range c.Catalog.Functions {

@@ -51,7 +51,7 @@ func (c *Change) modelNamed(name *pg.RangeVar) *catalog.Table {
 	switch {
 	case !found:
 		c.before.Table(name) // which says why not
-	case o.Kind != "table" && o.Kind != "view":
+	case !o.HasColumns():
 		fail.With(wrongKind, "relation %q is invalid in LIKE clause", o.Name)
 	case !before.AllowsOn(c.run.Role, catalog.Select, o) || c.run.Revoked(catalog.Select, o):
 		fail.With(plan.InsufficientPrivilege, "permission denied for %s", o)

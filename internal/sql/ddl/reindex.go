@@ -33,7 +33,7 @@ func (c *Change) reindex(n *pg.ReindexStmt) string {
 		}
 	case pg.ReindexObjectType_REINDEX_OBJECT_TABLE:
 		c.ownRelation(n.Relation, "table", false)
-		c.rebuildWithPartitions(c.editable(n.Relation), (*catalog.Index).Exists)
+		c.rebuildWithPartitions(c.indexable(n.Relation), (*catalog.Index).Exists)
 	case pg.ReindexObjectType_REINDEX_OBJECT_SCHEMA:
 		c.ownSchema(n.Name)
 		c.rebuildTables(func(t *catalog.Table) bool { return t.Schema == n.Name })

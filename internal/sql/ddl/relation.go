@@ -44,6 +44,9 @@ func (c *Change) relation(name *pg.RangeVar, kind string, missingOK bool) (o cat
 
 // alterRelation carries out a command on a relation that is no table.
 func (c *Change) alterRelation(o catalog.Object, cmd *pg.AlterTableCmd) {
+	if o.Kind == catalog.MaterializedKind && alterStorage(c.Catalog.TableByOID(o.OID), cmd) {
+		return
+	}
 	switch cmd.Subtype {
 	case pg.AlterTableType_AT_ChangeOwner:
 		owner := c.newOwner(cmd.Newowner)
@@ -85,7 +88,7 @@ func (c *Change) renameRelation(n *pg.RenameStmt) string {
 	c.requireCreate(*o.In)
 	c.claim(*o.In, n.Newname, false)
 	switch o.Kind {
-	case "table":
+	case "table", catalog.MaterializedKind:
 		t := c.Catalog.TableByOID(o.OID)
 		c.cancelSuccessor(t)
 		t.Name = n.Newname
@@ -175,7 +178,7 @@ func (c *Change) moveRelation(o catalog.Object, to catalog.Namespace) {
 		fail.With(wrongKind, "cannot change schema of index %q", o.Name)
 	case s != nil && s.OwnedBy.Table != 0:
 		fail.Unsupported("moving an owned sequence into another schema")
-	case o.Kind == "table":
+	case o.Kind == "table" || o.Kind == catalog.MaterializedKind:
 		t := c.Catalog.TableByOID(o.OID)
 		c.cancelSuccessor(t)
 		c.claimIndexes(t, to)
@@ -226,7 +229,7 @@ func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 	}
 	c.requireDrop(o)
 	switch kind {
-	case "table":
+	case "table", catalog.MaterializedKind:
 		c.dropTable(c.Catalog.TableByOID(o.OID))
 	case "view":
 		c.dropView(c.Catalog.View(in, name))

@@ -80,8 +80,10 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 }
 
 func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt) string {
-	if n.Objtype != pg.ObjectType_OBJECT_TABLE || n.Query.GetSelectStmt() == nil {
-		fail.Unsupported("a materialized view, or CREATE TABLE AS EXECUTE,")
+	if n.Objtype == pg.ObjectType_OBJECT_MATVIEW {
+		return c.createMaterialized(n)
+	} else if n.Query.GetSelectStmt() == nil {
+		fail.Unsupported("CREATE TABLE AS EXECUTE")
 	}
 	checkTableStorage(n.Into.AccessMethod, n.Into.TableSpaceName, n.Into.Options)
 	var u *plan.Unit
@@ -338,7 +340,7 @@ func numberRepeats(names []string) (distinct []string) {
 // createIndex only notes INCLUDE and operator classes, and makes a hash index an ordered one: none of
 // that changes a result.
 func (c *Change) createIndex(n *pg.IndexStmt) string {
-	t := c.table(n.Relation)
+	t := c.owned(c.indexable(n.Relation))
 	if n.AccessMethod != "btree" && n.AccessMethod != "hash" {
 		fail.Unsupported("an index USING %s", n.AccessMethod)
 	}

@@ -17,25 +17,11 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	if n.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
 		fail.Unsupported("WITH CHECK OPTION")
 	}
-	v := c.before.DefineView(c.run.Env, n.Query, c.run.Interrupt)
+	v := c.defineView(n.Query, n.View.Relname, n.Aliases)
 	v.Namespace, v.Name, v.Owner = c.namespaceFor(n.View), n.View.Relname, c.run.User
-	c.usable(v.Query, v.Uses)
 	applyViewOptions(v, n.Options, true)
-	if len(n.Aliases) > len(v.Columns) {
-		fail.With(parse.SyntaxError, "CREATE VIEW specifies more column names than columns")
-	}
-	for i, name := range parse.Names(n.Aliases) {
-		v.Columns[i].Name = name
-	}
-	distinct := &catalog.Table{Name: v.Name}
-	for _, column := range v.Columns {
-		c.requireUsage(column.Type)
-		appendColumn(distinct, column)
-	}
-	for o := range c.Catalog.Objects() {
-		if o.In != nil && o.In.Temporary() && !v.Temporary() && v.Use(o.OID) != nil {
-			fail.Unsupported("a view of a temporary table, without TEMPORARY,")
-		}
+	if !v.Temporary() && c.usesTemporary(v) {
+		fail.Unsupported("a view of a temporary table, without TEMPORARY,")
 	}
 
 	o, exists := c.Catalog.Relation(v.Namespace, v.Name)
@@ -65,6 +51,33 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	return "CREATE VIEW"
 }
 
+// defineView returns the query and the columns of a view of either kind.
+func (c *Change) defineView(query *pg.Node, name string, aliases []*pg.Node) *catalog.View {
+	v := c.before.DefineView(c.run.Env, query, c.run.Interrupt)
+	c.usable(v.Query, v.Uses)
+	if len(aliases) > len(v.Columns) {
+		fail.With(parse.SyntaxError, "the view specifies more column names than columns")
+	}
+	for i, name := range parse.Names(aliases) {
+		v.Columns[i].Name = name
+	}
+	distinct := &catalog.Table{Name: name}
+	for _, column := range v.Columns {
+		c.requireUsage(column.Type)
+		appendColumn(distinct, column)
+	}
+	return v
+}
+
+func (c *Change) usesTemporary(v *catalog.View) bool {
+	for o := range c.Catalog.Objects() {
+		if o.In != nil && o.In.Temporary() && v.Use(o.OID) != nil {
+			return true
+		}
+	}
+	return false
+}
+
 var viewOptions = option.Set{"security_invoker": option.Bool, "security_barrier": option.Bool, "check_option": option.String}
 
 // applyViewOptions sets some options, or resets them.
@@ -85,10 +98,24 @@ func (c *Change) dropView(v *catalog.View) {
 	c.Catalog.Views, c.gone = without(c.Catalog.Views, v), append(c.gone, v.Name)
 }
 
+// asDependent takes one of the catalog's Queries.
+func (c *Change) asDependent(o catalog.Object, v *catalog.View) dependent {
+	if o.Kind == catalog.MaterializedKind {
+		return dependent{o.String(), func() {
+			if t := c.Catalog.TableByOID(o.OID); t != nil {
+				c.dropTable(t)
+			}
+		}}
+	}
+	return dependent{o.String(), func() { c.dropView(v) }}
+}
+
 // viewsOf returns the views that name a column of a table.
-func (c *Change) viewsOf(t *catalog.Table, ordinal int) []*catalog.View {
-	return slices.DeleteFunc(slices.Clone(c.Catalog.Views), func(v *catalog.View) bool {
-		use := v.Use(t.OID)
-		return use == nil || !slices.Contains(use.Columns, ordinal)
-	})
+func (c *Change) viewsOf(t *catalog.Table, ordinal int) (all []dependent) {
+	for o, v := range c.Catalog.Queries() {
+		if use := v.Use(t.OID); use != nil && slices.Contains(use.Columns, ordinal) {
+			all = append(all, c.asDependent(o, v))
+		}
+	}
+	return all
 }

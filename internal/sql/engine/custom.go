@@ -18,7 +18,7 @@ const genericFor = time.Second
 // customPlan returns the plan for one run of a query, which may be the one that is kept.
 func (x *Executor) customPlan(kept *Plan, params []types.Value) *Plan {
 	q, unit := kept.query, plan.NewUnit(kept.schema.Schema)
-	if unit.Analysis = kept.analysis; kept.ReadOnly && kept.unit.WantsStatistics {
+	if unit.Analysis = kept.analysis; kept.wantsStatistics() {
 		if resources := x.run.Tx.Resources(); resources != nil && !kept.staysGeneric(x.run.Env.TransactionTime()) {
 			unit.Statistics = &plan.Statistics{Run: x.run, Params: params, From: resources}
 		}
@@ -51,6 +51,10 @@ func (x *Executor) customPlan(kept *Plan, params []types.Value) *Plan {
 	}
 	x.relyOn(custom)
 	return custom
+}
+
+func (p *Plan) wantsStatistics() bool {
+	return (p.ReadOnly || p.unit.Refreshes) && p.unit.WantsStatistics
 }
 
 // staysGeneric lets only one run look whether the statistics have come to matter.

@@ -172,7 +172,7 @@ func (s *Schema) plan(q *Query, interrupt plan.Interrupt) (*Plan, error) {
 	if err := fail.Try(func() { p.unit.Interruptibly(interrupt, func() { p.compile(q, interrupt) }) }); err != nil {
 		return nil, err
 	}
-	if p.authorize != nil && (p.analysis != 0 || p.ReadOnly && p.unit.WantsStatistics) {
+	if p.authorize != nil && (p.analysis != 0 || p.wantsStatistics()) {
 		p.query = q
 	}
 	q.keep(s, p)
@@ -292,8 +292,8 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 	p.Unpredictable = p.unit.Unpredictable()
 	effects := p.unit.AllEffects()
 	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local, ddl.CanBeOnline(source.Node)
-	// The query of CREATE TABLE AS is compiled only as it runs.
-	p.Locks = effects.Locks && analyzed || source.Node.GetCreateTableAsStmt() != nil
+	// The query of CREATE TABLE AS, or of a plain REFRESH, is compiled only as it runs.
+	p.Locks = effects.Locks && analyzed || source.Node.GetCreateTableAsStmt() != nil || p.change != nil && source.Node.GetRefreshMatViewStmt() != nil
 	if (p.change == nil || p.needless != nil) && !effects.ReadsCatalog {
 		p.definitions, p.Targets = p.unit.Definitions(), p.unit.Targets()
 	}
@@ -349,7 +349,7 @@ func (p *Plan) CastLiterals(x *Executor, env builtin.Env, params []types.Value) 
 // output makes the plan send a statement's rows to the sink.
 func (p *Plan) output(s *plan.Statement) {
 	s.ShowNames()
-	p.Columns, p.ReturnsRows, p.tag = s.Columns, s.ReturnsRows, Tag{Command: s.Command, Counted: s.Changes || s.Command == "SELECT"}
+	p.Columns, p.ReturnsRows, p.tag = s.Columns, s.ReturnsRows, Tag{Command: s.Command, Counted: s.Changes && !p.unit.Refreshes || s.Command == "SELECT"}
 	first, end, sends := s.First, s.First+len(s.Columns), s.ReturnsRows
 	run := s.Bind(func(f *exec.Frame) bool { return !sends || send(f, f.Slots[first:end]) })
 	p.body, p.authorize = func(f *exec.Frame) { run(f) }, s.Authorize
@@ -382,6 +382,8 @@ func (p *Plan) compileCopy(source *parse.Statement, n *pg.CopyStmt) {
 		if !p.ReturnsRows {
 			fail.Unsupported("COPY of a statement without RETURNING")
 		}
+	case p.unit.Table(n.Relation).Materialized != nil:
+		fail.With("42809", "cannot copy from materialized view %q; use COPY (SELECT ...) TO", n.Relation.Relname)
 	case p.unit.Table(n.Relation).Partitioning != nil:
 		fail.With("42809", "cannot copy from partitioned table %q; use COPY (SELECT ...) TO", n.Relation.Relname)
 	default:
@@ -411,6 +413,8 @@ func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analy
 	options := explainOptions.Read(n.Options, parse.SyntaxError)
 	if format := options["format"]; format != "" && format != "text" {
 		fail.Unsupported("EXPLAIN (FORMAT %s)", format)
+	} else if n.Query.GetRefreshMatViewStmt() != nil {
+		fail.Unsupported("EXPLAIN of REFRESH")
 	}
 	if analyze = options["analyze"] == "on"; analyze {
 		// Its figures need a custom plan, which only a gateway may compile.

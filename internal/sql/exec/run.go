@@ -259,7 +259,7 @@ func (r *Run) Repeat(tx txn.Tx) {
 // RefuseInRebuild is called for an act that would outlast a rebuild, and then meet the builder's privileges.
 func (r *Run) RefuseInRebuild(act string) {
 	if r.Rebuilding {
-		fail.With("42501", "cannot %s while an index is built, or a table is checked or rewritten", act)
+		fail.With("42501", "cannot %s while an index is built, a table is checked or rewritten, or a materialized view is refreshed", act)
 	}
 }
 

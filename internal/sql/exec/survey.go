@@ -120,6 +120,7 @@ func (p Pending) HasSurveys() bool { return p.Surveys != nil || p.Copied }
 // FinishSurveys comes last before the commit, and is given the transaction's catalog.
 func (r *Run) FinishSurveys(present *catalog.Catalog) {
 	p, v := r.Pending(), r.Tx.Surveyor()
+	p.Committed = cmp.Or(p.Committed, present) // A concurrent refresh changes no schema.
 	if p.Copied && !present.Alters(p.Committed) {
 		r.Check(v.ExemptCopies(newTables(p.Committed, present)))
 	}
@@ -159,9 +160,13 @@ func (r *Run) FinishSurveys(present *catalog.Catalog) {
 
 // newTables tells the tables of a transaction that has altered no definition.
 func newTables(committed, present *catalog.Catalog) txn.Tables {
-	tables := txn.Tables{FirstNew: committed.NextID, Dropped: map[keys.Table]bool{}}
+	tables := txn.Tables{FirstNew: committed.NextID, Dropped: map[keys.Table]bool{}, Copies: map[keys.Table]bool{}}
 	for _, t := range committed.Tables {
-		tables.Dropped[t.ID.Family()] = true
+		if tables.Dropped[t.ID.Family()] = true; t.Materialized != nil {
+			for _, id := range t.IDs() {
+				tables.Copies[id.Family()] = true
+			}
+		}
 	}
 	for _, t := range present.Tables {
 		delete(tables.Dropped, t.ID.Family())

@@ -25,6 +25,10 @@ func (u *Unit) change(node *pg.Node, parent *scope) (command string, q *query) {
 		return "DELETE", c.delete(n.DeleteStmt)
 	case *pg.Node_MergeStmt:
 		return "MERGE", c.merge(n.MergeStmt)
+	case *pg.Node_RefreshMatViewStmt:
+		if n.RefreshMatViewStmt.Concurrent || u.populates { // Any other is a schema change.
+			return "REFRESH MATERIALIZED VIEW", c.refresh(n.RefreshMatViewStmt)
+		}
 	}
 	if u.Variables != nil {
 		fail.Unsupported("%s in a function", feature(node))

@@ -41,6 +41,8 @@ func (u *Unit) lockTables(n *pg.LockStmt) exec.Step {
 		o, found := u.schema.Catalog.Relation(in, name.Relname)
 		if !found || u.findSequence(name) != nil {
 			u.Table(name) // which says what is wrong
+		} else if o.Kind == catalog.MaterializedKind {
+			fail.With("42809", "cannot lock %s", o)
 		}
 		tables = u.appendLockTargets(tables, lockTarget{Object: o, only: !name.Inh})
 	}
@@ -82,7 +84,7 @@ func (u *Unit) appendLockTargets(list []lockTarget, t lockTarget) []lockTarget {
 		owner = u.schema.Actor(v.Owner)
 	}
 	for _, used := range v.Uses {
-		if table := u.schema.Catalog.TableByOID(used.OID); table != nil {
+		if table := u.schema.Catalog.TableByOID(used.OID); table != nil && table.Materialized == nil {
 			list = u.appendLockTargets(list, lockTarget{Object: table.Object(), owner: owner})
 		} else if view := catalog.Find(u.schema.Catalog.Views, func(v *catalog.View) bool { return v.OID == used.OID }); view != nil {
 			list = u.appendLockTargets(list, lockTarget{Object: view.Object(), owner: owner})

@@ -53,6 +53,9 @@ func (c *change) merge(n *pg.MergeStmt) *query {
 	requireReachable(n.MergeWhenClauses)
 	c.with(n.WithClause, c.scope)
 	t := c.mention(n.Relation)
+	if t.Materialized != nil {
+		fail.Unsupported("MERGE into a materialized view")
+	}
 	if t.Partitioning != nil && !n.Relation.Inh {
 		fail.Unsupported("MERGE INTO ONLY a partitioned table")
 	}

@@ -207,6 +207,9 @@ func (u *Unit) Need(privilege catalog.Privileges, o catalog.Object) {
 }
 
 func (u *Unit) need(privilege string, t *exec.Table) {
+	if t.Materialized != nil {
+		u.useMaterialized(t, privilege)
+	}
 	u.Need(catalog.PrivilegeNamed(privilege), t.Object())
 }
 

@@ -46,8 +46,12 @@ type Unit struct {
 	Statistics      *Statistics
 	WantsStatistics bool
 	Analysis        Analysis
+	// Refreshes says that it only fills a materialized view, and so may be planned by statistics as a query is.
+	Refreshes bool
 
 	schema *Schema
+	// populates is set by Populate.
+	populates bool
 	// volatiles counts the volatile calls compiled so far.
 	volatiles int
 	// clientsCalls are the calls of users' functions in a client's statement.

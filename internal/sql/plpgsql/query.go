@@ -103,6 +103,9 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 	if strings.EqualFold(source.Node.GetVariableSetStmt().GetName(), "search_path") {
 		c.requireLate() // The names that follow are looked up in the new path.
 	}
+	if refresh := source.Node.GetRefreshMatViewStmt(); refresh != nil && !refresh.Concurrent {
+		c.requireLate() // It changes the schema.
+	}
 	calls := source.Node.GetCallStmt() != nil && c.mayPause()
 	if calls && !c.late && c.mayEndTransactions(source.Text, map[string]bool{}) {
 		c.requireLate()
@@ -266,6 +269,12 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 	}
 	var steps []exec.Step
 	for i, source := range statements {
+		if source.Node.GetRefreshMatViewStmt() != nil && (void || i < len(statements)-1) {
+			c.rowCount = c.unit.NewSlots(1) // which nothing reads
+			refresh := c.discard(source, false)
+			steps = append(steps, func(f *exec.Frame) bool { return refresh(f) == proceed })
+			continue
+		}
 		if void || i < len(statements)-1 {
 			s, step := c.statement(source), func(*exec.Frame) bool { return true }
 			// The result of a function that returns void is NULL, unless its last statement gives one.

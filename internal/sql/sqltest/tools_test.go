@@ -67,7 +67,7 @@ func (z zoo) psql(database, script string) string {
 // The lines of a dump that tell where it came from, and the queries of views, which Tidewater lays out in its own way.
 var (
 	provenance = regexp.MustCompile(`(?m)^(\\(un)?restrict|-- Dumped).*\n`)
-	viewQuery  = regexp.MustCompile(`(?s)(CREATE VIEW \S+ AS)\n.*?;`)
+	viewQuery  = regexp.MustCompile(`(?s)(CREATE (?:MATERIALIZED )?VIEW \S+ AS)\n.*?;`)
 )
 
 func (z zoo) dump(database string) string {

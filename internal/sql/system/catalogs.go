@@ -86,7 +86,7 @@ func classRows(db *inventory, emit func(row)) {
 			class["relam"] = choose(r.index.Hash, hashOID, btreeOID)
 		case t != nil:
 			class.with(row{"relam": heapOID, "reltype": r.oid, "relhasindex": indexed[r.oid], "relchecks": len(t.Checks), "relhastriggers": db.hasTriggers(t)})
-			class["relreplident"] = string(t.Replication.Identity.Letter())
+			class.with(row{"relreplident": string(t.Replication.Identity.Letter()), "relispopulated": !t.Unpopulated, "relhasrules": r.view != nil})
 		case r.view != nil:
 			class.with(row{"reltype": r.oid, "relhasrules": true, "reloptions": viewOptions(r.view)})
 		}
@@ -219,7 +219,7 @@ func sequenceRows(db *inventory, emit func(row)) {
 }
 
 func rewriteRows(db *inventory, emit func(row)) {
-	for _, r := range db.ofKind(viewKind) {
+	for _, r := range db.ofKind(viewKind, materializedKind) {
 		emit(row{"oid": r.oid, "rulename": "_RETURN", "ev_class": r.oid, "ev_type": "1", "ev_enabled": "O", "is_instead": true})
 	}
 }

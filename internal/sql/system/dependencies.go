@@ -123,7 +123,7 @@ func (d dependencies) ofRelation(r *relation) {
 			d.onColumns(self, by.Table, []int{by.Ordinal}, choose(r.sequence.Identity, internal, automatic))
 		}
 		return
-	case viewKind:
+	case viewKind, materializedKind:
 		d.add(address{pgRewrite, r.oid, 0}, self, internal)
 		d.onUses(address{pgRewrite, r.oid, 0}, r.view.Uses)
 	case tableKind:
@@ -187,7 +187,7 @@ func describeObject(r reader, args arguments) any {
 		if rel == nil || column < 0 || column > len(rel.columns) {
 			return nil
 		}
-		text := map[string]string{tableKind: "table ", indexKind: "index ", sequenceKind: "sequence ", viewKind: "view "}[rel.kind] + relationName(r, oid)
+		text := map[string]string{tableKind: "table ", indexKind: "index ", sequenceKind: "sequence ", viewKind: "view ", materializedKind: "materialized view "}[rel.kind] + relationName(r, oid)
 		if column > 0 {
 			text = "column " + rel.columns[column-1].Name + " of " + text
 		}

@@ -55,7 +55,7 @@ type inventory struct {
 
 // The values of pg_class.relkind.
 const (
-	tableKind, indexKind, sequenceKind, viewKind = "r", "i", "S", "v"
+	tableKind, indexKind, sequenceKind, viewKind, materializedKind = "r", "i", "S", "v", "m"
 )
 
 type relation struct {
@@ -135,7 +135,7 @@ var sequenceColumns = []catalog.Column{
 
 func (db *inventory) collect() {
 	for _, t := range local(db, db.catalog.Tables) {
-		db.add(t.Object(), &relation{kind: tableKind, columns: t.Columns, comment: t.Comment, table: t})
+		db.add(t.Object(), &relation{kind: choose(t.Materialized == nil, tableKind, materializedKind), columns: t.Columns, comment: t.Comment, table: t, view: t.Materialized})
 		db.collectIndexes(t)
 		db.collectConstraints(t)
 		db.collectInheritance(t)

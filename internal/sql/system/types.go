@@ -117,7 +117,7 @@ func typeRows(db *inventory, emit func(row)) {
 		emit(typeRow(e.Type()).with(where).with(row{"typname": e.Name, "typtype": "e", "typacl": accessList(onType, e.Owner, e.Grants)}))
 		emit(typeRow(types.Type{OID: e.OID + 1}).with(where).with(row{"typname": "_" + e.Name}))
 	}
-	for _, r := range db.ofKind(tableKind, viewKind) {
+	for _, r := range db.ofKind(tableKind, viewKind, materializedKind) {
 		emit(typeRow(types.Record).with(row{
 			"oid": r.oid, "typname": r.name, "typnamespace": db.schemaOID(r.Namespace), "typowner": db.roleOID(r.owner),
 			"typtype": "c", "typcategory": "C", "typrelid": r.oid, "typarray": 0,

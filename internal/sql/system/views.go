@@ -24,6 +24,12 @@ func pgViews() map[string]viewRows {
 		"pg_views": perRelation(viewKind, func(_ reader, rel *relation) row {
 			return row{"viewname": rel.name, "viewowner": rel.owner, "definition": viewDefinition(rel.view)}
 		}),
+		"pg_matviews": perRelation(materializedKind, func(_ reader, rel *relation) row {
+			return row{
+				"matviewname": rel.name, "matviewowner": rel.owner, "hasindexes": slices.ContainsFunc(rel.table.Indexes, (*catalog.Index).Exists),
+				"ispopulated": !rel.table.Unpopulated, "definition": viewDefinition(rel.view),
+			}
+		}),
 		"pg_sequences": perRelation(sequenceKind, sequenceRow),
 		"pg_roles":     roleRows, "pg_user": userRows, "pg_group": groupRows,
 		"pg_publication_tables": publishedTableRows, "pg_replication_slots": slotRows,
@@ -33,7 +39,11 @@ func pgViews() map[string]viewRows {
 	}
 	// Nothing is counted, so the counters are NULL. Tools also use these views to go from a name to an OID.
 	for _, prefix := range []string{"pg_stat_all", "pg_stat_user", "pg_statio_all", "pg_statio_user"} {
-		views[prefix+"_tables"] = perRelation(tableKind, func(_ reader, rel *relation) row { return row{"relid": rel.oid, "relname": rel.name} })
+		views[prefix+"_tables"] = func(r reader, emit func(row)) {
+			for _, rel := range r.ofKind(tableKind, materializedKind) {
+				emit(row{"relid": rel.oid, "schemaname": rel.Schema, "relname": rel.name})
+			}
+		}
 		views[prefix+"_indexes"] = perRelation(indexKind, func(_ reader, rel *relation) row {
 			return row{"relid": rel.table.OID, "relname": rel.table.Name, "indexrelid": rel.oid, "indexrelname": rel.name}
 		})

@@ -87,3 +87,9 @@ CREATE TABLE public.mandates (ref text COLLATE "C" PRIMARY KEY, codes varchar(8)
 CREATE TABLE public.former_people (LIKE public.people INCLUDING ALL, bucket int GENERATED ALWAYS AS (hashtext(name) & 7) STORED);
 CREATE FUNCTION public.day_in_tokyo(t timestamptz) RETURNS date LANGUAGE sql SET timezone = 'Asia/Tokyo' SET app.who = 'it''s me' AS 'SELECT t::date';
 CREATE VIEW public.postings AS SELECT * FROM jsonb_to_recordset('[{"n": 1}]') AS leg(n numeric(8, 2), feeling public.mood);
+CREATE MATERIALIZED VIEW billing.owing (who) AS SELECT name, sum(owed) AS owed FROM public.debts GROUP BY ROLLUP (name);
+CREATE UNIQUE INDEX owing_who ON billing.owing (who);
+COMMENT ON MATERIALIZED VIEW billing.owing IS 'as of last night';
+CREATE MATERIALIZED VIEW public.middle_debt AS SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY owed) FROM billing.owing;
+CREATE MATERIALIZED VIEW public.no_debts AS SELECT who FROM billing.owing WITH NO DATA;
+GRANT SELECT ON public.middle_debt TO PUBLIC;
