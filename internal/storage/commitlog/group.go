@@ -18,7 +18,7 @@ const (
 	busyLoad   = 100 << 10
 	// From heavyLoad on, hundreds of commits share each entry. A group then saves a tenth of their CPU at most, and is slower at
 	// every hop for its size. So there is none, unless another node's processors are busy. See journal/median-wait.md.
-	heavyLoad = 10 << 20
+	heavyLoad = 6 << 20
 	// busyGap is the least time between groups. An adjudicator appends every 4 ms, so a group ends with its second entry.
 	busyGap = 7 * time.Millisecond
 	// If no entry comes to end a group, the group leaves lastEntryWait after its gap.

@@ -55,14 +55,15 @@ func TestGroupsFollowTheLoad(t *testing.T) {
 		groups     int
 		kept       time.Duration
 	}{
-		"quiet":                {150, 70 * ms, false, true, 300, 0},
-		"busy":                 {1500, 70 * ms, false, true, 150, 4 * ms},
-		"heavy":                {60_000, 70 * ms, false, true, 150, 4 * ms},
-		"busy, on idle nodes":  {1500, 70 * ms, false, false, 150, 4 * ms},
-		"heavy, on idle nodes": {60_000, 70 * ms, false, false, 300, 0},
-		"large commits":        {maxGroupBytes, 70 * ms, false, true, 300, 0},
-		"short links":          {60_000, 20 * ms, false, true, 300, 0},
-		"a line for rows":      {60_000, 70 * ms, true, true, 300, 0},
+		"quiet":                 {150, 70 * ms, false, true, 300, 0},
+		"busy":                  {1500, 70 * ms, false, true, 150, 4 * ms},
+		"heavy":                 {60_000, 70 * ms, false, true, 150, 4 * ms},
+		"busy, on idle nodes":   {1500, 70 * ms, false, false, 150, 4 * ms},
+		"heavy, on idle nodes":  {60_000, 70 * ms, false, false, 300, 0},
+		"80,000 fares a second": {32_000, 70 * ms, false, false, 300, 0},
+		"large commits":         {maxGroupBytes, 70 * ms, false, true, 300, 0},
+		"short links":           {60_000, 20 * ms, false, true, 300, 0},
+		"a line for rows":       {60_000, 70 * ms, true, true, 300, 0},
 	} {
 		l := newLeader(t, want.roundTrip, want.busy)
 		l.HasLine = func() bool { return want.line }
