@@ -41,3 +41,16 @@ It sorts old and new rows together by their bytes, and writes the difference. Th
 A checked read of a busy table never commits, so a refresh is exempt as `CREATE TABLE AS` is. The price is that of PostgreSQL 15, where materialized views take no part in serializable checks.
 
 The first draft let the planner compile a plain `REFRESH` too. A trigger's function then filled the view without emptying it. Only `Unit.Populate` can now ask for that.
+
+## Figures
+
+Seconds, once each, for a million entries, with nine nodes on four cores of a busy machine. They include psql's start.
+
+| statement | here | PostgreSQL 15 |
+| --- | --- | --- |
+| rollup | 0.21 | 0.06 |
+| percentile | 0.13 | 0.06 |
+| materialized-view | 0.26 | 0.09 |
+| velocity-range-frame | 0.16 | 0.07 |
+
+A view of 280,000 rows with one index, of which a quarter had changed, took 12 s to refresh concurrently, and 6 s plainly. The sort is the likely cost; it was not profiled.

@@ -64,13 +64,11 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 	for _, s := range c.Sequences {
 		visit(&s.OID, &s.Type.OID, &s.OwnedBy.Table)
 	}
-	for _, v := range c.Views {
+	for _, v := range c.Queries() {
 		visit(&v.OID)
 		for i := range v.Columns {
 			visit(&v.Columns[i].Type.OID)
 		}
-	}
-	for _, v := range c.Queries() {
 		for i := range v.Uses {
 			visit(&v.Uses[i].OID)
 		}
