@@ -116,9 +116,19 @@ func (t *term) warm(txns []*txn) {
 	th.hashes = th.hashes[:0]
 	for _, x := range txns {
 		th.hashes, oldest = x.appendWritten(th.hashes), min(oldest, x.checked)
+		for i := range x.writes {
+			t.warmInsert(&x.writes[i])
+		}
 	}
 	t.history.Warm(th.hashes, oldest)
 	t.rows.Warm(th.hashes)
+}
+
+// warmInsert takes the cache miss of adding a write's key to its filter. w may be nil.
+func (t *term) warmInsert(w *keys.Write) {
+	if w != nil && w.Op == keys.Insert {
+		t.rows.WarmFilter(w.Key)
+	}
 }
 
 // appendWritten appends the hashes of the keys that the transaction writes.

@@ -34,8 +34,9 @@ const (
 	sharePercent = 60
 	// Stretches are not worth their cost if they go less than leastGain times as fast as the core would alone. That is so for one hot row,
 	// and on a machine with no idle core. After poorPeriods of that in a row the threads rest, each time twice as long, up to longestPause periods.
-	leastGain                 = 1.2
-	poorPeriods, longestPause = 2, 64
+	// But short stretches, in which the threads wake late, say little of what long ones would gain. Those earn briefPause at most.
+	leastGain                             = 1.2
+	poorPeriods, briefPause, longestPause = 2, 4, 64
 	// The bounds are moved every boundsEvery, and the load is reported every reportEvery.
 	boundsEvery, reportEvery = 250 * time.Millisecond, time.Second
 )
@@ -55,8 +56,8 @@ type ranges struct {
 // sharing decides, period by period, whether the core shares its work with the other threads.
 type sharing struct {
 	wanted bool
-	// took is the time of the period's stretches, and alone what the core would have needed for them.
-	took, alone time.Duration
+	// took is the time of the period's stretches, and alone what the core would have needed for them. inShort is the part of took in those of under hurryWeight.
+	took, alone, inShort time.Duration
 	// attempted and done are as in a share, for all threads.
 	attempted, done int
 	// poor counts periods in a row. pause is how many the threads are still to rest, and lastPause the length of the last rest.
@@ -111,7 +112,7 @@ func (r *ranges) note(bucket keys.Bucket, weight int) {
 }
 
 // noteStretch follows the second phase of one, in which the core's own thread has worked for a part of the time.
-func (s *sharing) noteStretch(crew []*thread, worked, took time.Duration) {
+func (s *sharing) noteStretch(crew []*thread, weight int, worked, took time.Duration) {
 	done := 0
 	for _, th := range crew {
 		done, s.attempted = done+th.done, s.attempted+th.attempted
@@ -119,6 +120,9 @@ func (s *sharing) noteStretch(crew []*thread, worked, took time.Duration) {
 	s.done += done
 	if attempted := crew[0].attempted; attempted > 0 {
 		s.took, s.alone = s.took+took, s.alone+worked*time.Duration(done)/time.Duration(attempted)
+		if weight < hurryWeight {
+			s.inShort += took
+		}
 	}
 }
 
@@ -135,11 +139,13 @@ func (s *sharing) review(percent int) {
 	case s.poor+1 < poorPeriods:
 		s.poor++
 	default:
-		s.lastPause = min(max(2*s.lastPause, 1), longestPause)
+		if s.lastPause = min(max(2*s.lastPause, 1), longestPause); 2*s.inShort > s.took {
+			s.lastPause = min(s.lastPause, briefPause)
+		}
 		s.pause = s.lastPause
 	}
 	s.wanted = s.pause == 0 && percent >= sharePercent
-	s.took, s.alone, s.attempted, s.done = 0, 0, 0, 0
+	s.took, s.alone, s.inShort, s.attempted, s.done = 0, 0, 0, 0, 0
 }
 
 // reviewRanges ends a period of some length, for part of which the core has been busy.

@@ -69,3 +69,15 @@ func TestThreadsAreWokenOnlyWhileTheyHelp(t *testing.T) {
 		t.Error("one hot row was soon shared again")
 	}
 }
+
+func TestShortStretchesEarnOnlyABriefRest(t *testing.T) {
+	var s sharing
+	for range 1000 {
+		if s.wanted {
+			s.noteStretch([]*thread{{share: share{attempted: 1, done: 1}}}, hurryWeight-1, time.Millisecond, time.Millisecond)
+		}
+		if s.review(100); s.pause > briefPause {
+			t.Fatalf("the threads are to rest for %d periods", s.pause)
+		}
+	}
+}

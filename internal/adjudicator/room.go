@@ -25,7 +25,8 @@ const (
 	// A call that waits for a store spares the cluster little. While over one in coldShare does, these take the place of the two percents.
 	coldShare, coldFullPercent, coldSparePercent = 4, 65, 50
 	// Calls cost the other nodes less, so they are given up only if they take this thread over dearPercent of a request's time.
-	dearPercent = 125
+	// Once mail waits for longDelay, the thread's time is worth more, and dearInBacklog is enough.
+	dearPercent, dearInBacklog, longDelay = 175, 125, 3 * roomEvery
 	// With maxAside calls waiting for the stores, it wants fewer, however idle it is.
 	maxAside = maxUndecided / 4
 	// A successor expects a backlog if the end of the last log has as many commits as busyTail turns read.
@@ -56,30 +57,46 @@ type threadLoad struct {
 	requests, calls, ordinaryCalls, missed, aside int
 	// turns counts those that left no work over. Any other is part of the next.
 	turns int
+	// othersRested says that the other threads were not to be woken.
+	othersRested bool
 }
 
 // costs are what a call and a request have lately taken of the thread, or 0 if that is not known.
 type costs struct{ call, request time.Duration }
 
+// note follows a period. Calls are dearer each while they are few or the other threads rest, and to go by that cost would keep them few.
+// A few requests are mostly of other templates than the calls, so only a far lower cost tells of a faster machine.
 func (c *costs) note(l threadLoad) {
-	c.call = nextCost(c.call, l.onCalls, l.calls, l.requests)
-	c.request = nextCost(c.request, l.onRequests, l.requests, l.calls)
-}
-
-// nextCost returns the mean cost of one kind, after a period in which count of them took some time, beside others of the other kind.
-func nextCost(mean, took time.Duration, count, others int) time.Duration {
-	const periodsAveraged = 8
-	each := took / time.Duration(max(count, 1))
-	// A few are dearer each, since they share no batches and no threads. To go by their cost would keep them few.
-	if count < maxBatch || 2*count < others && each > mean {
-		return mean
+	if l.calls >= maxBatch {
+		each := l.onCalls / time.Duration(l.calls)
+		if 2*l.calls < l.requests || l.othersRested {
+			each = min(each, c.call)
+		}
+		c.call = averaged(c.call, each)
 	}
-	mean = cmp.Or(mean, each)
-	return mean + (min(each, 2*mean)-mean)/periodsAveraged // One stall of the thread must not sway it.
+	if l.requests >= maxBatch {
+		each := l.onRequests / time.Duration(l.requests)
+		if 2*l.requests < l.calls {
+			each = min(2*each, c.request)
+		}
+		c.request = averaged(c.request, each)
+	}
 }
 
-// favourCalls reports whether giving calls up would gain little. A kind whose cost is not known is favoured, so that it gets measured.
-func (c costs) favourCalls() bool { return 100*c.call < dearPercent*c.request }
+// averaged adds a period's cost to a mean, which one stall of the thread must not sway.
+func averaged(mean, each time.Duration) time.Duration {
+	const periods = 8
+	mean = cmp.Or(mean, each)
+	return mean + (min(each, 2*mean)-mean)/periods
+}
+
+// favourCalls reports whether giving calls up would gain little, while mail waits so long. A kind whose cost is not known is favoured, so that it gets measured.
+func (c costs) favourCalls(delay time.Duration) bool {
+	if delay >= longDelay {
+		return 100*c.call < dearInBacklog*c.request
+	}
+	return 100*c.call < dearPercent*c.request
+}
 
 func (t *term) chargeCalls(since time.Duration)    { t.room.onCalls += t.env.Now() - since }
 func (t *term) chargeRequests(since time.Duration) { t.room.onRequests += t.env.Now() - since }
@@ -114,6 +131,7 @@ func (t *term) noteBusy(since time.Duration) {
 	if m.busy, m.length = m.busy+now-since, now-m.began; m.length < roomEvery || !t.takesCalls() || t.term != t {
 		return
 	}
+	m.othersRested = t.ranges.pause > 0
 	t.reviewRanges(now, m.length, m.busy)
 	m.calls, m.ordinaryCalls = int(c.TypedCalls.Load()-m.typed), int(c.OrdinaryCalls.Load()-m.ordinary)
 	m.aside, m.delay = t.calls.aside, t.backlog.delay(now)
@@ -164,7 +182,7 @@ func (l threadLoad) nextRoom(offered Room) Room {
 
 // nextLightRoom is nextRoom for calls that may be as cheap as their requests.
 func (l threadLoad) nextLightRoom(offered Room, c costs) Room {
-	if !c.favourCalls() || l.isCold() || l.aside >= maxAside || l.ordinaryCalls > l.calls {
+	if !c.favourCalls(l.delay) || l.isCold() || l.aside >= maxAside || l.ordinaryCalls > l.calls {
 		return l.nextRoom(offered)
 	}
 	return min(offered+roomStep, RoomForAll)

@@ -103,6 +103,25 @@ func TestRoomOpensAgainAlthoughFewCallsAreDear(t *testing.T) {
 	}
 }
 
+// On three cores a call costs the thread about a third more than a request, and far more while the other thread rests.
+func TestStallsDoNotTakeTheRoomOfCallsThatAreALittleDearer(t *testing.T) {
+	p := plant{call: 5600 * time.Nanosecond, request: 4 * µs}
+	p.run(10 * time.Second)
+	for range 10 {
+		for range 2 * briefPause {
+			p.costs.note(threadLoad{calls: 5000, onCalls: 5000 * 10 * µs, requests: 500, onRequests: 500 * 2 * µs, othersRested: true})
+		}
+		p.owed = 2 * roomEvery
+		if least, _ := p.run(2 * time.Second); least != RoomForAll {
+			t.Fatalf("the room falls to %d", least)
+		}
+	}
+	p.owed = time.Second
+	if _, most := p.run(time.Second); most != RoomForNone {
+		t.Errorf("with a long backlog, it offers %d", most)
+	}
+}
+
 func TestBusyThreadKeepsItsRoomUntilItFallsBehind(t *testing.T) {
 	const offered = RoomForAll / 2
 	for turn, want := range map[time.Duration]int{spareTurn / 2: +1, (spareTurn + fullTurn) / 2: 0, 2 * fullTurn: -1, 2 * roomEvery: -1} {

@@ -95,7 +95,7 @@ func (t *term) runStretch(threads int) (spent time.Duration) {
 
 	began, busy := t.env.Now(), crew[0].busy
 	t.together(threads, (*thread).step)
-	t.ranges.noteStretch(crew, crew[0].busy-busy, t.env.Now()-began)
+	t.ranges.noteStretch(crew, s.weight, crew[0].busy-busy, t.env.Now()-began)
 	var left []func()
 	for _, th := range crew {
 		left, spent = append(left, th.left...), max(spent, th.spent)
@@ -218,9 +218,7 @@ func (t *term) applyStretch() {
 	t.stretch.order.each(func(hashes []uint64, effects []effect) {
 		t.rows.Warm(hashes)
 		for i := range effects {
-			if w := effects[i].write; w != nil && w.Op == keys.Insert {
-				t.rows.WarmFilter(w.Key)
-			}
+			t.warmInsert(effects[i].write)
 		}
 	}, func(d *decided) { t.applyToRows(&d.Commit) })
 }
