@@ -57,3 +57,6 @@ Only the last is kept, since the filters took 6 to 7% of the thread on the serve
 ## What is left
 
 The thread's profile is flat, and a commit costs it no less than before. On three cores neither kind leaves much to spare at 150,000 a second.
+On one slow host it decided 67,000 to 136,000 a second, and no more in the seconds when most were requests.
+
+On those servers, commits fell from 150,000 a second to between 110,000 and 125,000 whenever shedding began, and west was spared while central starved. The model above does not show that, and we have not found the cause.
