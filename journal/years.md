@@ -22,7 +22,8 @@ A zone is all the keys with one prefix, and has the bounds of their next eight b
 | MiB | 260 | 388 | 376 | 381 | 380 |
 
 In a second run a key took 0.3 to 0.5 µs to look for and add, of which outlines took 0.1. At first 1% missed, since each small layer let as many through as a large one. Those are now filled by half.
-Single batches took 30 to 70 ms in that run, and up to 186 in the first, whose cores were full. We did not prove why.
+Single batches took 30 to 70 ms in that run. We had guessed that to join 16,384 zones takes 1 ms. It took 5, and was done a byte at a time. The width is now found first, and a map has 4,096 zones.
+The longest batch of 25 million keys then took 15 ms. The larger runs on this page were made before that change.
 
 Reading the code showed two more faults. [A complete filter was scanned again each hour](bugs/filter-is-scanned-again-each-hour.md), and the filters of old partitions kept the memory that a new one needed.
 

@@ -18,8 +18,8 @@ const (
 	largestPart = 4
 	// An outline is allowed one part in outlinePart, at zoneBytes for each zone. Smaller layers have none, and are never retired.
 	outlinePart, zoneBytes = 128, 64
-	// To join mostZones takes about a millisecond.
-	leastZones, mostZones = 64, 16 << 10
+	// To join mostZones takes a few milliseconds.
+	leastZones, mostZones = 64, 4 << 10
 	// A filter that cannot grow fills its last layer up to overfill times, at which a third of absent keys get through.
 	overfill = 4
 )
