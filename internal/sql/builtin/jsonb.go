@@ -20,7 +20,7 @@ func init() {
 		convert       func(*document) value
 	}{{">", "", jsonb, documentValue}, {">>", "_text", text, documentText}} {
 		convert := form.convert
-		operators.add("-"+form.arrow, form.result, func(d, key value) value { return convert(d.JSON().Field(key.Text())) }, jsonb, text)
+		operators.add("-"+form.arrow, form.result, func(d, key value) value { return convert(d.JSONField(key.Text())) }, jsonb, text)
 		operators.add("-"+form.arrow, form.result, func(d, i value) value { return convert(elementAt(d.JSON(), i.Int())) }, jsonb, types.Int4)
 		operators.add("#"+form.arrow, form.result, func(d, path value) value { return convert(follow(d.JSON(), path.Array())) }, jsonb, texts)
 		functions.add("jsonb_extract_path"+form.suffix, form.result, func(_ Env, args []value) (value, error) {

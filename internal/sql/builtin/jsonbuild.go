@@ -130,6 +130,11 @@ func withoutKeys(d *document, keys []value) (value, error) {
 }
 
 func editAtTop(d value, path []value, replacement *document, create bool) (value, error) {
+	if len(path) == 1 && !path[0].IsNull() && replacement != nil {
+		if edited, ok := d.ReplaceJSONField(path[0].Text(), replacement); ok {
+			return edited, nil
+		}
+	}
 	switch {
 	case isScalar(d.JSON()):
 		return null, badShape(d.JSON(), "follow a path in")

@@ -76,6 +76,10 @@ func workOf(f *Func) func(args []value) int {
 			}
 			return work
 		}
+	case "format":
+		return formatWork
+	case "to_json", "row_to_json", "json_build_array", "json_build_object":
+		return func(args []value) int { return 4*totalSize(args) + totalWeight(args) }
 	case "replace":
 		return func(args []value) int { return totalWeight(args) + args[0].Size()*len(args[2].Text()) }
 	case "^", "power", "pow", "exp":
@@ -93,6 +97,9 @@ func workOf(f *Func) func(args []value) int {
 	}
 	return totalWeight
 }
+
+// To look into a smallDocument for the sake of an estimate would cost as much as the call.
+const smallDocument = 4 << 10
 
 // documentWork is workOf for the functions that share the parts of a jsonb, and so do not go through them. It is nil for any other.
 func documentWork(f *Func) func(args []value) int {
@@ -114,15 +121,17 @@ func documentWork(f *Func) func(args []value) int {
 	case onDocument && (f.Name == "->>" || f.Name == "#>>"):
 		// Only the part that is found is written out.
 		return func(args []value) int {
+			if size := args[0].Size(); size < smallDocument {
+				return weight(args[1]) + size/2
+			}
 			var part *document
-			switch d, step := args[0].JSON(), args[1]; {
-			case d == nil:
-			case step.Kind() == types.KindInt:
-				part = elementAt(d, step.Int())
-			case step.Kind() == types.KindArray:
-				part = follow(d, step.Array())
+			switch d, step := args[0], args[1]; step.Kind() {
+			case types.KindInt:
+				part = elementAt(d.JSON(), step.Int())
+			case types.KindArray:
+				part = follow(d.JSON(), step.Array())
 			default:
-				part = d.Field(step.Text())
+				part = d.JSONField(step.Text())
 			}
 			if part == nil || part.Shape == types.JSONString {
 				return weight(args[1])
@@ -170,6 +179,22 @@ func totalWeight(args []value) (work int) {
 		work += weight(arg)
 	}
 	return work
+}
+
+// formatWork allows for the widths, and for all specifiers to name the largest argument.
+func formatWork(args []value) int {
+	const specifierWork = 512
+	largest, made := 0, 0
+	for _, arg := range args[1:] {
+		largest = max(largest, arg.Size())
+	}
+	_, rest, found := strings.Cut(args[0].Text(), "%")
+	for ; found; _, rest, found = strings.Cut(rest, "%") {
+		numbers := rest[:len(rest)-len(strings.TrimLeft(rest, "0123456789$-"))]
+		width, _ := strconv.ParseInt("0"+numbers[strings.LastIndexAny(numbers, "$-")+1:], 10, 32) // One that is too large is the largest.
+		made += specifierWork + largest + int(width)
+	}
+	return totalWeight(args) + min(made, maxGuessedWork)
 }
 
 // sharingWork is that of countShared. It makes no more comparisons than a sort of all the elements, and compares no pair twice.

@@ -20,12 +20,17 @@ var predictable = strings.Fields(`+ - * / % = <> < <= > >= || & | # << >> -> ->>
 	to_jsonb jsonb_build_object jsonb_build_array jsonb_set jsonb_typeof jsonb_array_length jsonb_array_elements
 	jsonb_array_elements_text jsonb_extract_path jsonb_extract_path_text jsonb_each jsonb_each_text jsonb_strip_nulls #-
 	~~ !~~ starts_with ltrim rtrim array_lower array_prepend generate_subscripts
-	@> <@ && ?| ?& array_position array_remove string_to_array split_part strpos position lpad rpad to_char encode sha256 div`)
+	@> <@ && ?| ?& array_position array_remove string_to_array split_part strpos position lpad rpad to_char encode sha256 div
+	format replace substring reverse decode to_hex array_to_string to_json row_to_json json_build_object json_build_array`)
 
 func isPredictable(fn *builtin.Func) bool {
 	// The numbers in a json are written out when it becomes a jsonb.
 	expands := fn.Result == types.JSONB && slices.ContainsFunc(fn.Args, func(t types.Type) bool { return t == types.JSON || t.IsArray() && t.Elem() == types.JSON })
-	return !expands && slices.Contains(predictable, fn.Name)
+	if fn.Rows == nil && fn.Result.Len() >= 0 && !slices.ContainsFunc(fn.Args, func(t types.Type) bool { return t.Len() < 0 }) {
+		return true // It computes with a few numbers or times.
+	}
+	takesPattern := fn.Name == "substring" && fn.Args[1] == types.Text
+	return !expands && !takesPattern && slices.Contains(predictable, fn.Name)
 }
 
 func (u *Unit) noteSetFunction(fn *builtin.Func) {

@@ -124,7 +124,10 @@ func TestRoutineFollowsTheSchema(t *testing.T) {
 }
 
 func TestRoutineLeavesWhatNeedsAWatchdog(t *testing.T) {
-	for _, body := range []string{"LOOP END LOOP", "PERFORM bump(k)", "PERFORM k::text ~ '(a*)*b'", "PERFORM repeat('a', k)"} {
+	for _, body := range []string{
+		"LOOP END LOOP", "PERFORM bump(k)", "PERFORM k::text ~ '(a*)*b'", "PERFORM repeat('a', k)",
+		"PERFORM substring(k::text FROM '(a*)*b')", "PERFORM format('%1$-9000000s', k)", "PERFORM exp(k::numeric)",
+	} {
 		c := newCaller(t, "SELECT bump(1)")
 		c.replaceBump(body)
 		if n := c.writes(false); n != -1 {
@@ -145,6 +148,9 @@ func TestRoutineTakesWhatApplicationsWrite(t *testing.T) {
 		"WITH moved AS (DELETE FROM lines WHERE id = k RETURNING amount) UPDATE t SET n = (SELECT count(*) FROM moved) WHERE id = k": 3,
 		"UPDATE lines l SET more = to_jsonb(l) || jsonb_build_object('on', to_char(now(), 'YYYY')) WHERE id = k AND more @> '{}'":    2,
 		"PERFORM FROM t WHERE id IN (k, 2) ORDER BY id FOR UPDATE; INSERT INTO t VALUES (nextval('s'))":                              2,
+		"IF k < 0 THEN RAISE EXCEPTION '%', repeat('a', k); END IF; DELETE FROM lines WHERE id = k":                                  2,
+		"UPDATE t SET n = sqrt(k) + length(replace(substring(format('%3s', k), 2), ' ', '')) WHERE id = k":                           1,
+		"PERFORM json_build_object('row', row_to_json(t), 'age', age(now(), now())) FROM t WHERE id = k; DELETE FROM t WHERE id = k": 1,
 		"BEGIN PERFORM repeat('a', k); EXCEPTION WHEN OTHERS THEN NULL; END":                                                         -1,
 	} {
 		c := newCaller(t, "SELECT bump(1)")

@@ -77,7 +77,10 @@ func malformedArray(s string) error {
 }
 
 func parseArray(elemType Type, s string, zone *time.Location) (Value, error) {
-	bounds := arrayBounds.FindStringSubmatch(s)
+	var bounds []string
+	if !strings.HasPrefix(s, "{") {
+		bounds = arrayBounds.FindStringSubmatch(s)
+	}
 	if bounds == nil {
 		return parseElements(elemType, s, zone)
 	}
@@ -118,7 +121,7 @@ func parseElements(elemType Type, s string, zone *time.Location) (Value, error) 
 	case rest == "}":
 		return NewArray(nil), nil
 	}
-	var texts []Value
+	texts := make([]Value, 0, min(1+strings.Count(rest, ","), 256))
 	var size tally
 	for {
 		text, after, ok := cutElement(rest)
@@ -140,7 +143,7 @@ func parseElements(elemType Type, s string, zone *time.Location) (Value, error) 
 // cutElement reads one element of an array literal, quoted or bare, and the spaces after it.
 func cutElement(s string) (text Value, rest string, ok bool) {
 	s, quoted := strings.CutPrefix(s, `"`)
-	var b []byte
+	b := make([]byte, 0, 64)
 	significant, escaped := 0, false
 	for i := 0; i < len(s); i++ {
 		switch c := s[i]; {

@@ -36,7 +36,7 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 	case KindInterval:
 		return v.Interval().appendBinary(dst)
 	case KindJSON:
-		return v.JSON().AppendText(append(dst, jsonbVersion))
+		return v.appendJSON(append(dst, jsonbVersion))
 	case KindArray:
 		if t.IsAlias() { // from NewNamed
 			return AppendBinary(dst, t, v.Array()[0])

@@ -216,14 +216,11 @@ func parseDocument(s string) (*Document, error) {
 
 // countParts returns about how many values a text has, before memory is spent on them.
 func countParts(s string) (parts int) {
-	inString := false
 	for i := 0; i < len(s); i++ {
-		switch c := s[i]; {
-		case c == '"':
-			inString = !inString
-		case c == '\\':
-			i++
-		case !inString && (c == ',' || c == '[' || c == '{'):
+		switch s[i] {
+		case '"':
+			i = closingQuote(s, i)
+		case ',', '[', '{':
 			parts++
 		}
 	}

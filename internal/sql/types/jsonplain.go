@@ -14,8 +14,8 @@ const maxPlainJSON, maxPlainDepth = 16 << 10, 16
 // maxSharedText bytes, and no more than scalarsAtOnce are made together.
 const maxSharedText, scalarsAtOnce = 512, 4
 
-// readPlainDocument reads a short jsonb as AppendText has written it, with no escapes and only short numbers, several times faster
-// than encoding/json does. It returns nil for any other text.
+// readPlainDocument reads a short jsonb as AppendText or a client's library writes it, with no escapes and only short numbers, several
+// times faster than encoding/json does. It returns nil for any other text.
 func readPlainDocument(text string) *Document {
 	if len(text) > maxPlainJSON || !utf8.ValidString(text) {
 		return nil
@@ -46,6 +46,12 @@ func (r *plainReader) acceptByte(c byte) bool {
 	if found {
 		r.rest = r.rest[1:]
 	}
+	return found
+}
+
+func (r *plainReader) acceptSeparator(c byte) bool {
+	found := r.acceptByte(c)
+	r.acceptByte(' ')
 	return found
 }
 
@@ -115,16 +121,17 @@ func (r *plainReader) number() (Value, bool) {
 }
 
 func (r *plainReader) members(shape Shape, end byte, depth int) *Document {
-	keys, elems := make([]string, 0, 8), make([]*Document, 0, 8)
+	keys, elems, sorted := make([]string, 0, 8), make([]*Document, 0, 8), true
 	for !r.acceptByte(end) {
-		if depth == 0 || len(elems) > 0 && !(r.acceptByte(',') && r.acceptByte(' ')) {
+		if depth == 0 || len(elems) > 0 && !r.acceptSeparator(',') {
 			return nil
 		}
 		if shape == JSONObject {
 			key, ok := r.text(r.sharesKeys)
-			if !ok || !r.acceptByte(':') || !r.acceptByte(' ') || len(keys) > 0 && compareKeys(keys[len(keys)-1], key.Text()) >= 0 {
+			if !ok || !r.acceptSeparator(':') {
 				return nil
 			}
+			sorted = sorted && (len(keys) == 0 || compareKeys(keys[len(keys)-1], key.Text()) < 0)
 			keys = append(keys, key.Text())
 		}
 		elem := r.document(depth - 1)
@@ -134,6 +141,13 @@ func (r *plainReader) members(shape Shape, end byte, depth int) *Document {
 	}
 	if shape == JSONArray {
 		return ArrayDocument(slices.Concat(elems))
+	}
+	if !sorted {
+		fields := map[string]*Document{}
+		for i, key := range keys {
+			fields[key] = elems[i]
+		}
+		return ObjectDocument(fields)
 	}
 	return sortedObject(slices.Concat(keys), slices.Concat(elems))
 }

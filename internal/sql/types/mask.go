@@ -34,12 +34,12 @@ func (c *RowCodec) Changed(was, is []Value) keys.ColumnMask {
 // Identical is stricter than equality: 1.0 and 1.00 are equal, but a client can tell them apart.
 func Identical(a, b Value) bool {
 	switch {
+	case a.kind == KindJSON && b.kind == KindJSON:
+		return identicalJSON(a, b)
 	case a.kind != b.kind || a.n != b.n:
 		return false
 	case a.p == b.p:
 		return true
-	case a.kind == KindJSON:
-		return a.JSON().identical(b.JSON())
 	case a.kind == KindText:
 		return a.Text() == b.Text()
 	}

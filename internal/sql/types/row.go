@@ -166,6 +166,8 @@ func (c *RowCodec) DecodeFields(row []Value, want []bool, value []byte, slab *Sl
 			v, src = Value{kind: f.kind, n: n}, src[size:]
 		case wanted && f.kind.mayBePadded() && padding.add(src, f.kind) != nil:
 			return 0, errRowTooLarge
+		case wanted && f.kind == KindJSON:
+			v, src = readStoredJSON(src)
 		default:
 			v, src = slab.readField(src, f.kind, wanted)
 		}
@@ -313,11 +315,11 @@ func appendField(dst []byte, v Value) []byte {
 		body = v.Interval().appendBinary(make([]byte, 0, 16))
 	case KindJSON:
 		if v.Size() > maxPlainJSON {
-			body = v.JSON().AppendText(nil)
+			body = v.appendJSON(nil)
 			break
 		}
 		var length [binary.MaxVarintLen64]byte
-		whole := v.JSON().appendText(dst)
+		whole := v.appendJSON(dst)
 		return slices.Insert(whole, len(dst), binary.AppendUvarint(length[:0], uint64(len(whole)-len(dst)))...)
 	case KindArray:
 		if v.FirstSubscript() == 0 {
@@ -359,17 +361,22 @@ func (s *Slab) readField(src []byte, kind Kind, wanted bool) (v Value, rest []by
 		}
 		return Value{kind: kind, n: int64(binary.LittleEndian.Uint64(src))}, src[8:]
 	}
-	length, size := binary.Uvarint(src)
-	if size <= 0 || length > uint64(len(src)-size) {
-		return Null, nil
-	}
-	body, rest := src[size:size+int(length)], src[size+int(length):]
-	if wanted {
+	body, rest := cutCounted(src)
+	if wanted && rest != nil {
 		if v = s.decodeBody(body, kind); v.IsNull() {
 			return Null, nil
 		}
 	}
 	return v, rest
+}
+
+// cutCounted passes counted bytes. rest is nil if src is corrupt.
+func cutCounted(src []byte) (body, rest []byte) {
+	length, size := binary.Uvarint(src)
+	if size <= 0 || length > uint64(len(src)-size) {
+		return nil, nil
+	}
+	return src[size : size+int(length)], src[size+int(length):]
 }
 
 // decodeBody decodes counted bytes, and returns NULL if they are corrupt.

@@ -62,7 +62,7 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 	case KindInterval:
 		return v.Interval().appendText(dst)
 	case KindJSON:
-		return v.JSON().AppendText(dst)
+		return v.appendJSON(dst)
 	case KindArray:
 		if t.IsAlias() { // from NewNamed
 			return append(dst, v.Array()[1].Text()...)

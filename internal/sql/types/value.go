@@ -142,7 +142,12 @@ func (v Value) Interval() Duration { return *(*Duration)(v.pointer(KindInterval)
 func NewJSON(doc *Document) Value { return Value{kind: KindJSON, p: unsafe.Pointer(doc)} }
 
 // JSON returns a jsonb, which the caller must not change.
-func (v Value) JSON() *Document { return (*Document)(v.pointer(KindJSON)) }
+func (v Value) JSON() *Document {
+	if s := v.stored(); s != nil {
+		return s.parsed()
+	}
+	return (*Document)(v.pointer(KindJSON))
+}
 
 // NewArray returns a one-dimensional array, whose first subscript is 1. It keeps elems.
 func NewArray(elems []Value) Value {
@@ -196,7 +201,7 @@ func (v Value) Size() int {
 	case KindInterval:
 		return size + int(unsafe.Sizeof(Duration{}))
 	case KindJSON:
-		return size + v.JSON().size()
+		return size + v.jsonSize()
 	case KindRow:
 		return size + v.Row().size
 	case KindArray:
