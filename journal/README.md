@@ -58,6 +58,7 @@ Start with the first three.
 | [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |
 | [ranges](ranges.md) | How do several threads decide at once, and keep one order? |
 | [calls-and-ranges](calls-and-ranges.md) | How will calls, typed programs and cached rows divide among ranges? |
+| [stored-jsonb](stored-jsonb.md) | When does a stored `jsonb` become a document, and which statements of an ordinary schema were no calls? |
 | [ordinary-applications](ordinary-applications.md) | Why did a ledger, batches and TPC-C gain nothing from calls, and what made them? |
 | [table-of-rows](table-of-rows.md) | How does an adjudicator keep the rows for its calls, through misses and fail-overs? |
 | [wake-ups](wake-ups.md) | Where does a commit's CPU go? |

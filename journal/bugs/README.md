@@ -230,6 +230,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`CREATE OR REPLACE FUNCTION` broke a view, or gave it another column](replacing-a-function-renames-its-outputs.md) |
 | wrong answer | [Under replay, `FOR UPDATE` could show a row as it no longer was](replay-shows-an-outdated-locked-row.md) |
 | wrong answer | [A rerun could read a clock_timestamp() that lay above its own commit](rerun-reads-a-clock-above-its-commit.md) |
+| wrong answer | [After a label was renamed, the reruns of a prepared statement failed, or stored another value](rerun-reads-an-old-label.md) |
 | wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
 | wrong answer | [A resumed call's rows were described with another session's column types](resumed-call-is-described-by-another-shape.md) |
 | wrong answer | [A resumed call taught a shortcut that did not fit its template](resumed-call-teaches-a-misfit-shortcut.md) |

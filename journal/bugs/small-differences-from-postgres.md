@@ -12,7 +12,6 @@ These give another value, with no error. A statement that writes can store it, o
 | case | here | PostgreSQL | to avoid it |
 | --- | --- | --- | --- |
 | `RENAME VALUE` while a cursor `WITH HOLD` has the enum inside a row value, or while a portal whose statement has run to its end has rows left | the old label | the new | declare it again |
-| a prepared statement with an enum's literal is run again beside an adjudicator, just as a transaction that swaps two labels commits | follows the label, that once | follows the value | swap labels while no such statement runs |
 
 These fail, where PostgreSQL goes on.
 
@@ -43,10 +42,10 @@ A review also saw these, which have no test yet:
 - An upsert does not fire an `AFTER UPDATE OF` trigger that names only a generated column.
 - A constant that overflows raises no error if no row matches.
 
-**Cause.** There is no one cause. Rows that are kept are kept as text, in which only a whole column is known to be a label. An adjudicator is sent a statement's text, and not what its labels meant.
+**Cause.** There is no one cause. Rows that are kept are kept as text, in which only a whole column is known to be a label.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.
 
-**Fix.** Those two are what [a fix](labels-of-kept-text.md) has left, and the recursive term is what another has left on purpose.
+**Fix.** The old labels are what [a fix](labels-of-kept-text.md) has left, and the recursive term is what another has left on purpose.
 No fix has been tried for the other cases that fail or pass, and none is known to be impossible. These were found with them, and are mended:
 [a prepared statement's zone](prepared-literal-follows-the-zone.md), [old labels in cursors and results](old-label-in-a-result.md),
 [a recursive query's rounding](recursive-query-rounds.md), and [counts of rows](row-count-after-an-expression.md).

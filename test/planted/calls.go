@@ -3,6 +3,9 @@ package main
 // These lie in the adjudicator's side of calls, and in its table of rows.
 func init() {
 	bugs = append(bugs, []bug{
+		{name: "rerun-ignores-what-labels-meant", edits: []edit{
+			{"sql/session/runner.go", "r.session == nil && !o.meanings.holdIn(", "false && !o.meanings.holdIn("},
+		}},
 		{name: "call-ignores-locks", edits: []edit{
 			{"adjudicator/calls.go", "writes, locked); found {", "writes, locked); found && false {"},
 		}},

@@ -26,7 +26,7 @@ func (s *Session) SettingsBasis() Basis {
 }
 
 // StatementsBasis returns that of some named statements. It reports false if any is missing, or keeps more of the time
-// at which it was prepared than its shape.
+// at which it was prepared than its shape and its labels.
 func (s *Session) StatementsBasis(names []string) (Basis, bool) {
 	var data []byte
 	for _, name := range names {
@@ -34,10 +34,14 @@ func (s *Session) StatementsBasis(names []string) (Basis, bool) {
 		switch {
 		case name == "", p == nil, s.walsender != nil:
 			return Basis{}, false
-		case p.shape == nil, p.labels != nil, p.executes(), p.target != nil, p.under == nil, p.under.encoded != s.settings.identity.encoded:
+		case p.shape == nil, p.executes(), p.target != nil, p.under == nil, p.under.encoded != s.settings.identity.encoded:
 			return Basis{}, false
 		}
-		data = appendString(data, p.appendPinnedKey(nil))
+		var labels []byte
+		if p.labels != nil {
+			labels = p.labels.meanings
+		}
+		data = appendString(appendString(data, p.appendPinnedKey(nil)), labels)
 		data = binary.LittleEndian.AppendUint64(data, uint64(p.shape.hash)<<32|uint64(p.shape.wholeHash))
 	}
 	return sha256.Sum256(data), true

@@ -18,14 +18,14 @@ func (s *Session) callableBytes() int {
 	return s.program.templateBytes
 }
 
-// needsNoAttempt is false for a schema change, and for a statement whose shape the node has yet to see, or that may have to follow the labels of enums.
+// needsNoAttempt is false for a schema change, and for a statement whose shape the node has yet to see, or whose labels of enums the session has yet to note.
 // An unnamed statement that has some is found out by noteRun.
 func (o *op) needsNoAttempt() bool {
 	if o.statement != nil && o.statement.fixed != nil || o.kind == opDescribe && o.expect == 0 {
 		return false
 	}
 	p := o.prepared
-	return p == nil || p.labels == nil && (o.kind != opDescribe || p.retained == nil)
+	return p == nil || o.kind != opDescribe || p.labels == nil && p.retained == nil
 }
 
 // noteRun follows a Run that has brought an answer of some kind.

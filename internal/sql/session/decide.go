@@ -274,7 +274,7 @@ func (s *Session) conclude(records []byte) {
 
 // errEncodeAgain ends the first attempt at a statement that turns out to draw random numbers. Without the
 // seed every rerun would want other keys than the last, and could never have its holds. It also ends one that draws
-// from a sequence, and so is likely to be run again, if a template has turned out to be of no use.
+// from a sequence, and so is likely to be run again, if a template has turned out to be of no use. And it ends one that has followed a renamed label.
 var errEncodeAgain = errors.New("the program must be encoded again")
 
 // rewindAttempt takes back what the last attempt did to the connection.
@@ -295,7 +295,7 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 		s.noteWait()
 		answer, commit, err = r.attempt(tx, &s.program, nil)
 	}
-	if s.attempts == 1 && err == nil && !s.procedure.resumes() && (s.unseeded && r.seeded || s.program.unlifted && len(s.draws.counters) > 0) {
+	if s.attempts == 1 && err == nil && !s.procedure.resumes() && (s.unseeded && r.seeded || s.program.unlifted && len(s.draws.counters) > 0 || s.program.isRelabeled()) {
 		err = errEncodeAgain
 	}
 	if commit && err == nil {

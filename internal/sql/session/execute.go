@@ -118,6 +118,9 @@ func (s *Session) startPortal(p *portal) (o op, ok bool) {
 	if prepared.under != nil {
 		o.prepared = prepared
 	}
+	if prepared.labels != nil {
+		o.meanings = prepared.labels.meanings
+	}
 	if p.declared && p.hold != notHeld {
 		o.noting = p
 	}

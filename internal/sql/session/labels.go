@@ -17,12 +17,46 @@ import (
 // A prepared statement and a held cursor keep the values of enums as text, and must follow RENAME VALUE. So each notes the enums
 // that its transaction saw, and the text is translated to those that a later transaction sees. A node's latest catalog
 // would not do for either, since it lacks the transaction's own changes.
+//
+// An adjudicator gets a statement's text with the meanings of its labels, and sends it back if those no longer hold.
 
 // boundLabels are the literals of enums in a statement, as it was prepared.
 type boundLabels struct {
 	statement *statement
 	// literals are in the order of the text.
 	literals []boundLabel
+	meanings meanings
+}
+
+// meanings has the OID of the enum, the label's own OID and its name, for each label that a text may name.
+type meanings []byte
+
+func (m meanings) holdIn(c *catalog.Catalog) bool {
+	for r := (reader{data: m}); len(r.data) > 0; {
+		enum := c.EnumOf(types.Type{OID: uint32(r.uvarint())})
+		oid, name := uint32(r.uvarint()), r.bytes()
+		if r.short || enum == nil || !slices.ContainsFunc(enum.Labels, func(l catalog.Label) bool { return l.OID == oid && l.Name == string(name) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func meaningsOf(literals []boundLabel) (m meanings) {
+	noted := map[catalog.Label]bool{}
+	for _, l := range literals {
+		labels := l.enum.Labels // An array may name any.
+		if i := l.enum.Label(l.text); l.typ.IsEnum() && i >= 0 {
+			labels = labels[i : i+1]
+		}
+		for _, label := range labels {
+			if !noted[label] {
+				noted[label] = true
+				m = appendString(binary.AppendUvarint(binary.AppendUvarint(m, uint64(l.enum.OID)), uint64(label.OID)), label.Name)
+			}
+		}
+	}
+	return m
 }
 
 type boundLabel struct {
@@ -46,7 +80,11 @@ func bindLabels(st *statement, plan *engine.Plan, c *catalog.Catalog) *boundLabe
 			}
 		}
 	})
+	if len(b.literals) == 0 { // The plan's are those of defaults or checks.
+		return nil
+	}
 	slices.SortFunc(b.literals, func(x, y boundLabel) int { return cmp.Compare(x.at, y.at) })
+	b.meanings = meaningsOf(b.literals)
 	return b
 }
 
@@ -70,7 +108,10 @@ func (b *boundLabels) textIn(c *catalog.Catalog) string {
 // followLabels gives an op of a prepared statement the text that means what it did.
 func (r *runner) followLabels(o *op) {
 	b := o.prepared.labels
-	o.statement = o.prepared.statement
+	if o.statement, o.meanings = o.prepared.statement, nil; b.meanings.holdIn(r.x.Schema().Catalog) {
+		o.meanings = b.meanings
+		return
+	}
 	text := b.textIn(r.x.Schema().Catalog)
 	if text == "" {
 		return
@@ -82,9 +123,19 @@ func (r *runner) followLabels(o *op) {
 	// If a column has got another type meanwhile, its literal is no label any longer, and stays as it was written.
 	if plan, err := r.x.Plan(st.query); err == nil {
 		if now := bindLabels(st, plan, r.x.Schema().Catalog); now != nil && len(now.literals) == len(b.literals) {
-			o.statement = st
+			o.statement, o.meanings = st, now.meanings
 		}
 	}
+}
+
+// isRelabeled reports whether an attempt has found other meanings than the program was encoded with.
+func (p *program) isRelabeled() bool {
+	for i := 0; i < len(p.ops) && p.templateBytes > 0; i++ {
+		if o := &p.ops[i]; o.encodedMeanings != nil && !slices.Equal(o.meanings, o.encodedMeanings) {
+			return true
+		}
+	}
+	return false
 }
 
 // enumsOf returns those that some columns have.

@@ -102,6 +102,9 @@ const (
 	programSetting  = sequence.ProgramMark - 5
 )
 
+// The count of a program's ops has these in its lowest bits.
+const countCopies, countHasLabels, countShift = 1 << 0, 1 << 1, 2
+
 // op is one step of a program.
 type op struct {
 	// call is what its time is charged to.
@@ -125,6 +128,8 @@ type op struct {
 	// argsBy is a query whose row is the parameters, for the SQL command EXECUTE.
 	argsBy   *statement
 	identity *identity
+	// meanings are those of the statement's labels, and encodedMeanings what they were when the program was last encoded.
+	meanings, encodedMeanings meanings
 
 	// copyData is the input of a COPY FROM, which goes on in copyFile unless that is nil.
 	copyData []byte
@@ -281,7 +286,9 @@ func (p *program) encodeTemplate(dst []byte) []byte {
 	}
 	id, flags := p.ops[0].identity, p.flags()
 	p.unlifted, p.copies = false, slices.ContainsFunc(p.ops, func(o op) bool { return len(o.copyData) > 0 })
-	dst = binary.AppendUvarint(appendString(append(dst, flags), id.encoded), uint64(len(p.ops))<<1|uint64(byteOf(p.copies)))
+	hasLabels := slices.ContainsFunc(p.ops, func(o op) bool { return o.meanings != nil })
+	count := uint64(len(p.ops))<<countShift | uint64(byteOf(p.copies)*countCopies|byteOf(hasLabels)*countHasLabels)
+	dst = binary.AppendUvarint(appendString(append(dst, flags), id.encoded), count)
 	var previous *statement
 	for i := range p.ops {
 		o := &p.ops[i]
@@ -291,6 +298,9 @@ func (p *program) encodeTemplate(dst []byte) []byte {
 		dst, previous = o.encode(dst, previous), o.statement
 		if flags&programLimits != 0 {
 			dst = binary.AppendUvarint(dst, uint64(o.limit))
+		}
+		if o.encodedMeanings = o.meanings; hasLabels {
+			dst = appendString(dst, []byte(o.meanings))
 		}
 	}
 	return dst
@@ -393,8 +403,8 @@ func (d *programDecoder) readTemplate(r *reader) bool {
 		return false
 	}
 	count := r.uvarint()
-	p.copies = count&1 != 0
-	for n := count >> 1; n > 0 && !r.short; n-- {
+	p.copies = count&countCopies != 0
+	for n := count >> countShift; n > 0 && !r.short; n-- {
 		p.ops = append(p.ops, op{identity: id})
 		if !d.decodeOp(r, p.ops) {
 			return false
@@ -402,6 +412,9 @@ func (d *programDecoder) readTemplate(r *reader) bool {
 		o := &p.ops[len(p.ops)-1]
 		if flags&programLimits != 0 {
 			o.limit = int(r.uvarint())
+		}
+		if count&countHasLabels != 0 {
+			o.meanings = r.bytes()
 		}
 		if p.replays && o.statement != nil {
 			d.shown = append(d.shown, shown{})

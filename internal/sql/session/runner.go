@@ -326,6 +326,9 @@ func (r *runner) run(o *op) (err error) {
 	if fail.If(r.assume()); r.repeats && o.kind == opExecute {
 		return r.execute(*o.planned)
 	}
+	if r.session == nil && !o.meanings.holdIn(r.x.Schema().Catalog) {
+		return r.sendBack()
+	}
 	plan, err := r.plan()
 	if err != nil {
 		return err
