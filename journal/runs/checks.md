@@ -9,6 +9,21 @@ and `aimed` the 13 that strike the adjudicator, the standby, slow links and the 
 
 ## Latest
 
+### Before the release
+
+Each lab had four cores of a busy machine, which it sometimes shared with another lab or with builds.
+
+The source of the *newer* loads and the *crowd* of R52 to R55 had been lost, so they were written again, and are smaller. There is one stream, of small commits. No other writer
+meets a commit in pieces, no row moves between partitions, and a call scans the rows of one card only. The fault `roll` is new. It restarts three nodes in turn with a build that speaks
+one more format, and takes one of them back. Once all have that build, it finalizes.
+
+| run | commit | command | verdict |
+| --- | --- | --- | --- |
+| R57 | 7f70a98 | `referee -faults every -load 1000 -duration 13m -seed 101` | passed: 116,502 succeeded, through 57 faults of all 48 kinds. One allowed wait of 14 s. Ferrolink passed its audit, and 1.4% of its requests did not succeed |
+| R58 | 7f70a98 | `GOMAXPROCS=4 referee -faults none -duration 15s -seed 1`, newer and the crowd | passed: 1,420 requests were stamped in parallel |
+| R59 | 7f70a98 | `referee -faults roll,roll,adjudicator,power -duration 2m -seed 401`, newer | passed, through 12 restarts and 3 faults among mixed releases. It ended before finalizing |
+| B17 | 7f70a98 | `run BINARY`, all 104 | 101 pass. The three of `waits`, which are documented, show as before |
+
 ### After ranges, pieces, partitions and streams
 
 Up to five labs shared four cores of a busy machine, so the pauses say little. Fixes were landing meanwhile, so **none is of the last commit**. No run lost a commit or gave a wrong answer.
