@@ -268,6 +268,21 @@ With `--secure`, `c72bb15` took 183, 185 and 191 µs, in turn with `fe591f3`, wh
 
 `099e3b7` did not run at 100,000, since its one generator needed more than 20,000 files.
 
+## Before the release
+
+Old and new ran in turn, three times each, on a machine of 32 cores that did nothing else. These are all the runs, in order, and every audit passed. Waits are in ms above the floor.
+
+`bench/line --rate RATE --cards 1000000 --warmup 6s --duration 14s`, with `--connections 19000` at 100,000. The cores waited for the host's for 0.9 to 4.4 s in each pair of runs.
+
+| rate | commit | µs a commit | east's p50 | the worst site's p99 | that of reads | |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50,000 | `099e3b7` | 240, 213, 225 | 16, 15, 16 | 31, 25, 28 | 33, 26, 29 | on target |
+| 50,000 | `16c72d4c` | 145, 149, 153 | 15, 15, 16 | 22, 22, 24 | 26, 26, 28 | on target |
+| 100,000 | `099e3b7` | 182, 175, 179 | 28, 22, 24 | 124, 109, 112 | 109, 110, 104 | held |
+| 100,000 | `16c72d4c` | 129, 140, 136 | 15, 16, 15 | 22, 24, 23 | 27, 29, 28 | on target |
+
+By the medians a commit is 1.5 and 1.3 times cheaper, so **the aim of three to four times is missed**. `d07bbec7`, above, took less CPU and had longer waits, but it was not run in turn with these.
+
 ## Trade-offs
 
 - [Hot keys](../hot-keys.md): at the origin or beside the adjudicator, and traffic unlike Ferrolink.
