@@ -41,7 +41,7 @@ Each run now reads the clock twice. `BenchmarkRanges` gave 6.3, 5.7 and 6.6 µs 
 
 Nine nodes on a quiet machine, for 8 s after 7, in turn. The p99 is the worst site's, whose floor is 110 ms. The new code had its tracing on.
 
-| | `1f02e94a` | with the one queue |
+| | `fb205334` | with the one queue |
 | --- | --- | --- |
 | `batches,rate=20000`: edits | 241, 164 ms | 150, 200 ms |
 | its batches | **10.4, 6.8 s** | **5.5, 4.8 s** |

@@ -25,7 +25,7 @@ Fifteen of the nodes' threads were then ready to run, beside eight idle cores.
 ## The runs
 
 All are `peak` at 150,000 a second with 6 million cards, on 32 virtual cores. *Waited* is how long those cores waited for the host's.
-These six were made in turn and audited, for 20 s after 5, on a machine of whose memory 40 GiB had been touched first. *Before* is `9efad28f`, and *after* has all five changes.
+These six were made in turn and audited, for 20 s after 5, on a machine of whose memory 40 GiB had been touched first. *Before* is `ec1361fb`, and *after* has all five changes.
 
 | | waited, s | commits a second | µs | east's p50 and p99 above the floor, ms | tries refused | |
 | --- | --- | --- | --- | --- | --- | --- |

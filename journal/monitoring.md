@@ -11,7 +11,7 @@ The figures are from ff22a13, a first version, except under "In the clients' loo
 | --- | --- |
 | nodes write them to a table | not built. Looking would add commits, and would fail with the cluster, which is when one looks |
 | they ride in the pings, as the console's rates do | not built. A ping is a few hundred bytes, ten times a second to every peer. One node's statements can be 2 MB |
-| **the node that is asked asks the others** (5919e5b) | costs nothing until somebody looks, and a round trip to the farthest site then |
+| **the node that is asked asks the others** (3fd269fc) | costs nothing until somebody looks, and a round trip to the farthest site then |
 
 On nine nodes under `peak`, `pg_stat_activity` took 229 ms at east: 70 for its snapshot and 150 for west. With a node paused a moment before, it
 took 531 ms, since the wait ends when the pings give the node up, and 229 ms again from then on.
@@ -49,9 +49,9 @@ Each of 5,000 connections waits a round trip between its steps, and by then its 
 
 | version | share of the nodes' CPU profiles |
 | --- | --- |
-| a connection, its query's copy, its calls and two wrappers are five objects (5919e5b) | 1.9%, 2.0% |
-| they are part of the session, and a prepared statement's text is not copied (099e4e9) | 1.5% |
-| no wrapper around the transaction, which ran before the session was prefetched (800541e) | **1.0%, 0.7%** |
+| a connection, its query's copy, its calls and two wrappers are five objects | 1.9%, 2.0% |
+| they are part of the session, and a prepared statement's text is not copied | 1.5% |
+| no wrapper around the transaction, which ran before the session was prefetched | **1.0%, 0.7%** |
 
 We also ran the first version against a build without the hooks, alternately on eight cores of their own: 126, 115 and 111 µs a commit without,
 and 124, 124 and 127 with. That is 6% in the means, but the runs without differ by 13%, and in the last two pairs the cores' loops, which have no hook, were 19% dearer

@@ -9,14 +9,14 @@ Status showed the links to it as full. We blamed slow copies, and pages that que
 
 | build | unexpected errors | answers over 10 s | the site served after |
 | --- | --- | --- | --- |
-| 5cc4ef78 | 23 | 8 | 14 s |
+| f70286a2 | 23 | 8 | 14 s |
 | pages have a stream of their own, and copies and replays are faster | 7 | 9 | 13 s |
 | and news of others' queues leaves pages 256 KiB a second | 10 | 3 | 11 s |
 | **and a replay waits for large commits to be moved** | 0 | 0 | 20 s |
-| cb916f55, which broke no promise | 0 | 0 | 26 s |
+| b4d75102, which broke no promise | 0 | 0 | 26 s |
 
 The first three shared their cores with builds. The fourth still broke *short pauses*, before the site was emptied, while nodes of all sites found their common disk slow.
-Seed 176234835 of `--aimed --large`, which had failed twice after an emptied site, also passed at cb916f55.
+Seed 176234835 of `--aimed --large`, which had failed twice after an emptied site, also passed at b4d75102.
 
 The site lacked no rows, and the links were not full. A profile showed [its nodes busy with unmoved large commits](bugs/replay-piles-up-links.md). They acknowledged datagrams late, which
 looks like a queue. A trace of the rates showed the rest: scans left the late stores for another site, whose pages that news had cut to 8 KiB a second.
@@ -34,7 +34,7 @@ Pages first rose by a quarter in each round, and gave way at 40 ms of queue. On 
 
 The buckets also share what they have learnt of a request's size, and a stream keeps the rate of its best recent round through a pause. We did not time the three apart.
 
-One node a site had 500 MB of random hexadecimal text, and west was emptied. It served 17 s after its start. At 5cc4ef78 that took 48 s.
+One node a site had 500 MB of random hexadecimal text, and west was emptied. It served 17 s after its start. At f70286a2 that took 48 s.
 The stream takes about 8 s to reach the budget of 64 MiB a second. A hundred updates a second at east took 76 ms on average before, and at most 80 meanwhile.
 The new store's files came to 1.8 GB as the copy ended, and 1.5 GB before the change.
 
