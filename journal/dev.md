@@ -17,4 +17,4 @@ hears every other, and no process with a role is left, there is nobody to mistak
 
 As first written, the rule held only until the new epoch began, and the nodes then sat out the rest of their hold-off. A simulator script that kills the new adjudicator at once showed it.
 
-The ports between the nodes are chosen anew at each start, since another program may have the old ones. The stored members keep the first ones, and the dialer goes by name.
+The ports between the nodes are chosen anew at each start, [as a lab's are](bugs/dev-lost-its-ports.md), since another program may have the old ones. The stored members keep the first ones, and the dialer goes by name.

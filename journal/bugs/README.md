@@ -458,6 +458,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
 | promise | [On a busy machine, a long and dense statement was refused as too complex](dense-text-is-refused-on-a-busy-machine.md) |
+| promise | [`tidewater dev` could fail to start with "address already in use"](dev-lost-its-ports.md) |
 | promise | [After `DISCARD ALL`, the connection's own next transaction could get 40001](discard-aborts-the-next-transaction.md) |
 | promise | [A one-message transaction with `DISCARD SEQUENCES` after a write could get 40001](discard-sequences-gets-40001.md) |
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |

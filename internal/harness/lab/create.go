@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/config"
+	"tidewater/internal/base/ports"
 	"tidewater/internal/harness/lab/fault"
 )
 
@@ -63,7 +64,7 @@ func create(dir string, o Options) error {
 	}
 	cluster := o.Cluster
 	cluster.Name, cluster.Nodes = fmt.Sprintf("lab-%08x", rand.Uint32()), nil
-	addresses, err := machinePorts().reserve(dir, 3*len(Sites)*o.NodesPerSite)
+	addresses, err := ports.Reserve(dir, 3*len(Sites)*o.NodesPerSite)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/config"
+	"tidewater/internal/base/ports"
 	"tidewater/internal/server/node"
 )
 
@@ -48,7 +49,7 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer log.Close()
-	cluster, err := newCluster(o.Port)
+	cluster, err := newCluster(o.Dir, o.Port)
 	if err != nil {
 		return err
 	}
@@ -102,21 +103,29 @@ func openLog(dir string) (*os.File, error) {
 	return log, nil
 }
 
-// newCluster gives the first node the SQL port, and finds free ones for all else.
-func newCluster(port uint16) (config.Cluster, error) {
+// newCluster gives the first node the SQL port, and reserves ports for all else. Ports that the kernel chose could
+// go to any other socket before a node listens, or while one starts over.
+func newCluster(dir string, port uint16) (config.Cluster, error) {
 	cluster := config.Defaults()
 	cluster.Name, cluster.CacheMiB, cluster.RowMemoryMiB = "dev", cacheMiB, rowMemoryMiB
-	for _, site := range []string{"east", "central", "west"} {
-		n := config.Node{Name: site + "-1", Site: site}
-		for _, address := range []*string{&n.SQL, &n.HTTP, &n.Peer} {
-			listener, err := net.Listen("tcp", net.JoinHostPort(loopback, strconv.Itoa(int(port))))
-			if err != nil {
-				return cluster, fmt.Errorf("cannot listen on port %d; give another with --port, or 0 for any: %w", port, errors.Unwrap(err))
-			}
-			defer listener.Close() // Not before the last is found, or two could be the same.
-			*address, port = listener.Addr().String(), 0
+	sql := net.JoinHostPort(loopback, strconv.Itoa(int(port)))
+	if port != 0 {
+		listener, err := net.Listen("tcp", sql)
+		if err != nil {
+			return cluster, fmt.Errorf("cannot listen on port %d; give another with --port, or 0 for any: %w", port, errors.Unwrap(err))
 		}
-		cluster.Nodes = append(cluster.Nodes, n)
+		defer listener.Close() // Not before the others are found, or one could be the same.
+	}
+	sites := []string{"east", "central", "west"}
+	free, err := ports.Reserve(dir, 3*len(sites))
+	if err != nil {
+		return cluster, err
+	}
+	if port != 0 {
+		free[0] = sql
+	}
+	for i, site := range sites {
+		cluster.Nodes = append(cluster.Nodes, config.Node{Name: site + "-1", Site: site, SQL: free[3*i], HTTP: free[3*i+1], Peer: free[3*i+2]})
 	}
 	return cluster, nil
 }

@@ -1,7 +1,8 @@
-package lab
+package ports
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,13 +10,7 @@ import (
 )
 
 func TestPortsAreReservedWhileTheLabExists(t *testing.T) {
-	newLab := func() string {
-		dir := t.TempDir()
-		if err := os.WriteFile(filepath.Join(dir, lockFile), nil, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		return dir
-	}
+	newLab := t.TempDir
 	// Three blocks of two ports, of which the middle one is ephemeral. No real lab is given them meanwhile.
 	ours, err := machinePorts().reserve(newLab(), 6)
 	if err != nil {
@@ -48,5 +43,18 @@ func TestPortsAreReservedWhileTheLabExists(t *testing.T) {
 	}
 	if got := reserve(newLab()); got != a {
 		t.Errorf("with no block left, a lab has %s, and not the oldest lab's %s", got, a)
+	}
+}
+
+func TestPortsAreFoundWithNowhereToListThem(t *testing.T) {
+	r := machinePorts()
+	ours, err := r.reserve(t.TempDir(), 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first := int(netip.MustParseAddrPort(ours[0]).Port())
+	r.file, r.usable = filepath.Join(t.TempDir(), "missing", "ports"), portRange{first, first + 1}
+	if got, err := r.reserve(t.TempDir(), 2); err != nil || !slices.Equal(got, ours) {
+		t.Errorf("got %v, %v; want %v", got, err, ours)
 	}
 }

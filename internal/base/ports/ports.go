@@ -1,4 +1,5 @@
-package lab
+// Package ports finds ports on loopback for a cluster that runs on one machine.
+package ports
 
 import (
 	"encoding/json"
@@ -14,10 +15,19 @@ import (
 	"syscall"
 )
 
-// A portRegistry gives each lab a block of ports on loopback for as long as its folder exists.
+// Reserve returns count addresses, free for both TCP and UDP, for the cluster whose folder is dir.
+func Reserve(dir string, count int) ([]string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	return machinePorts().reserve(dir, count)
+}
+
+// A portRegistry gives each cluster a block of ports on loopback for as long as its folder exists.
 //
 // A node must find its ports free when it starts again, and while it is down no socket holds them. So
-// blocks lie outside the range from which the kernel numbers other sockets, and labs list theirs in one file.
+// blocks lie outside the range from which the kernel numbers other sockets, and clusters list theirs in one file.
 type portRegistry struct {
 	file              string
 	usable, ephemeral portRange
@@ -30,13 +40,13 @@ func (r portRange) overlaps(other portRange) bool {
 	return r.First <= other.Last && other.First <= r.Last
 }
 
-// A portBlock belongs to the lab in Dir.
+// A portBlock belongs to the cluster in Dir.
 type portBlock struct {
 	portRange
 	Dir string
 }
 
-// machinePorts returns the registry that all of this user's labs share, whatever their TMPDIR.
+// machinePorts returns the registry that all of this user's clusters share, whatever their TMPDIR.
 func machinePorts() portRegistry {
 	r := portRegistry{
 		file:      fmt.Sprintf("/tmp/tidewater-lab-ports-%d.json", os.Getuid()),
@@ -51,11 +61,15 @@ func machinePorts() portRegistry {
 	return r
 }
 
-// reserve returns count addresses for the lab in dir, which has its lock file.
 func (r portRegistry) reserve(dir string, count int) ([]string, error) {
 	file, err := os.OpenFile(r.file, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
-		return nil, fmt.Errorf("open the list of labs' ports: %w", err)
+		// A container may have no /tmp to write in. Then only chance keeps clusters that are down apart.
+		ports, err := r.choose(count, nil)
+		if err != nil {
+			return nil, err
+		}
+		return ports.addresses(), nil
 	}
 	defer file.Close()
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
@@ -68,7 +82,7 @@ func (r portRegistry) reserve(dir string, count int) ([]string, error) {
 	var blocks []portBlock            // oldest first
 	_ = json.Unmarshal(text, &blocks) // a new or torn file lists none
 	blocks = slices.DeleteFunc(blocks, func(b portBlock) bool {
-		_, err := os.Stat(filepath.Join(b.Dir, lockFile))
+		_, err := os.Stat(b.Dir)
 		return b.Dir == dir || errors.Is(err, fs.ErrNotExist)
 	})
 
@@ -87,7 +101,7 @@ func (r portRegistry) reserve(dir string, count int) ([]string, error) {
 }
 
 // choose finds count ports in a row that no socket holds. If none are left that are safe, it takes those of the
-// oldest lab that is down, and last of all ephemeral ones.
+// oldest cluster that is down, and last of all ephemeral ones.
 func (r portRegistry) choose(count int, blocks []portBlock) (portRange, error) {
 	var safe, reserved, ephemeral []portRange
 	for first := r.usable.First; first+count-1 <= r.usable.Last; first += count {
@@ -98,7 +112,7 @@ func (r portRegistry) choose(count int, blocks []portBlock) (portRange, error) {
 			safe = append(safe, ports)
 		}
 	}
-	// Other users' labs are in another list, and would otherwise all want the same block.
+	// Other users' clusters are in another list, and would otherwise all want the same block.
 	rand.Shuffle(len(safe), func(i, j int) { safe[i], safe[j] = safe[j], safe[i] })
 	for _, b := range blocks {
 		reserved = append(reserved, portRange{b.First, b.First + count - 1})
