@@ -538,6 +538,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A large commit on a lossy link can be refused only after 15 s](refusal-after-a-preload-comes-late.md) |
 | promise | [Every commit that a long lease had had refused stayed in the adjudicator's memory until that ended](refused-commits-stay-in-memory.md) |
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
+| promise | [`format` and `array_to_string` were charged far less than they took](repeated-text-is-undercharged.md) |
 | promise | [Replacing disks one by one lost a slot that the logs were waiting for](replaced-disks-lose-a-slot.md) |
 | promise | [An emptied site began to serve with scans that took seconds](replay-piles-up-links.md) |
 | promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |

@@ -5,13 +5,16 @@
 - **Test:** `TestCornersAnswerAsInPostgreSQL` in `internal/sql/sqltest`
 - **Found by:** testers of clients and of fixes
 
-**How it showed.** The test runs each case but the race, and `.ci/postgres` checks the answers that it wants against PostgreSQL 15. These break P41.
+**How it showed.** The test runs each case, and `.ci/postgres` checks the answers that it wants against PostgreSQL 15. These break P41.
 
 These give another value, with no error. A statement that writes can store it, or choose its rows by it.
 
 | case | here | PostgreSQL | to avoid it |
 | --- | --- | --- | --- |
 | `RENAME VALUE` while a cursor `WITH HOLD` has the enum inside a row value, or while a portal whose statement has run to its end has rows left | the old label | the new | declare it again |
+| the order of grantees in `relacl` and its kin, and so of the `GRANT`s in a dump; the privileges are the same | by name | as they were granted | sort them |
+
+A window's frame that ends before it starts, such as `BETWEEN CURRENT ROW AND 1 PRECEDING`, gets 42601 here and 42P20 in PostgreSQL.
 
 These fail, where PostgreSQL goes on.
 

@@ -324,7 +324,7 @@ func (o *overload) instantiate(call, name string, signature, args []typ) (*Func,
 	if o.bind != nil {
 		f.setCode(o.bind(f.Args))
 	}
-	f.Work, f.Meter = workOf(&f), meterOf(&f)
+	f.Work, f.Meter = withRepeats(&f, workOf(&f)), meterOf(&f)
 	f.Revisits = revisits(&f)
 	return &f, nil
 }

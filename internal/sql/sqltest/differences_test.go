@@ -68,6 +68,9 @@ const (
 
 var differences = []difference{
 	{"label in a row of a held cursor", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT t FROM t WHERE n = 1", swapLabels, "FETCH d"), "| (b,1) |"},
+	{"order of grantees", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (); GRANT SELECT ON u TO sqltest_low; GRANT SELECT ON u TO public",
+		"SELECT relacl[3]::text LIKE '=r/%' FROM pg_class WHERE oid = 'u'::regclass"), "| t |"},
+	{"frame that ends before it starts", lastOf("SELECT count(*) OVER (ROWS BETWEEN CURRENT ROW AND 1 PRECEDING)"), "ERROR 42P20"},
 
 	{"timeout", lastOf("SET statement_timeout = 100",
 		"DO $$BEGIN PERFORM pg_sleep(30); EXCEPTION WHEN query_canceled THEN RAISE NOTICE 'raised it'; END$$"), "NOTICE raised it"},
