@@ -2,7 +2,7 @@
 
 - **Kind:** test
 - **State:** mended
-- **Test:** `TestPortsAreReservedWhileTheLabExists` in `internal/harness/lab`
+- **Test:** `TestPortsAreReservedWhileTheLabExists` in `internal/base/ports`
 - **Found by:** the outside review of 0f3ed47
 
 **How it showed.** A node of one lab could not listen, once, while CI ran labs side by side.
