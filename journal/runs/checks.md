@@ -23,6 +23,16 @@ one more format, and takes one of them back. Once all have that build, it finali
 | R58 | 7f70a98 | `GOMAXPROCS=4 referee -faults none -duration 15s -seed 1`, newer and the crowd | passed: 1,420 requests were stamped in parallel |
 | R59 | 7f70a98 | `referee -faults roll,roll,adjudicator,power -duration 2m -seed 401`, newer | passed, through 12 restarts and 3 faults among mixed releases. It ended before finalizing |
 | B17 | 7f70a98 | `run BINARY`, all 104 | 101 pass. The three of `waits`, which are documented, show as before |
+| R60 | 0fa664e | `referee -faults aimed -load 1000 -duration 4m -seed 3161628432` | passed: 42,536 succeeded, through 20 faults |
+| R61 | 0fa664e | as R54, which had failed: disks and power, seed 303, newer | passed, through 17 faults: 23,790 rides, all streamed; 49 commits in pieces; 160 partitions detached |
+
+One more run at 7f70a98, of `aimed` with the newer loads, was stopped before its first fault, to free its cores for the later build.
+
+**The rewritten checks can fail.** A build with four planted bugs gave `phantom`, `ride-cycle`, `index-wrong` and `stream-wrong` in a calm run of 35 s.
+Two of the four were `row-is-routed-by-old-bounds` and `plan-outlives-its-definitions`, and **the load on partitions did not show them**, so its passing says little.
+R58's history, with a few answers falsified, gave `partition-row`, `partition-stale`, `torn-commit`, `stale-read`, `dirty-read`, `stream-order` and `stream-missed`. Nobody else has read these checks.
+
+**Planted bugs.** `go run ./test/planted -seeds 100` caught the eight newest at 16c72d4. At about three minutes each, there was no time for the whole list.
 
 ### After ranges, pieces, partitions and streams
 
