@@ -283,6 +283,19 @@ Old and new ran in turn, three times each, on a machine of 32 cores that did not
 
 By the medians a commit is 1.5 and 1.3 times cheaper, so **the aim of three to four times is missed**. `d07bbec7`, above, took less CPU and had longer waits, but it was not run in turn with these.
 
+`bench/line --rate 150000 --cards 6000000 --warmup 6s --duration 14s`. Unlike in [the earlier runs](../holding-peak.md#the-runs), the machine's memory had not been touched first.
+
+| commit | waited for the host, s | commits a second | µs a commit | east's p50 | the worst site's p99 | tries refused | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `50aa2915` | 60 | 109,657 | 144 | 7,401 | 18,411 | 931,309 | not held |
+| `16c72d4c` | 78 | 127,076 | 130 | 2,846 | 9,498 | 540,068 | **not held** |
+| `50aa2915` | 16 | 126,384 | 133 | 3,289 | 11,202 | 638,807 | not held |
+| `16c72d4c` | 0.6 | 150,172 | 119 | 30 | 93 | 108,043 | held |
+| `50aa2915` | 1.7 | 151,378 | 120 | 57 | 516 | 128,767 | not held |
+| `16c72d4c` | 3.9 | 153,701 | 117 | 38 | 458 | 118,006 | **not held** |
+
+The order of the p99s nearly follows that of the waits for the host, so these runs do not show that either commit is better.
+
 ## Trade-offs
 
 - [Hot keys](../hot-keys.md): at the origin or beside the adjudicator, and traffic unlike Ferrolink.
