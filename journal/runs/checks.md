@@ -25,6 +25,8 @@ one more format, and takes one of them back. Once all have that build, it finali
 | B17 | 7f70a98 | `run BINARY`, all 104 | 101 pass. The three of `waits`, which are documented, show as before |
 | R60 | 0fa664e | `referee -faults aimed -load 1000 -duration 4m -seed 3161628432` | passed: 42,536 succeeded, through 20 faults |
 | R61 | 0fa664e | as R54, which had failed: disks and power, seed 303, newer | passed, through 17 faults: 23,790 rides, all streamed; 49 commits in pieces; 160 partitions detached |
+| R62 | 0fa664e | the faults of R53, seed 302, with `GOMAXPROCS=4` and `--row-memory-mib 4 --cache-mib 8`; the crowd, and newer but for builds and streams | passed, through 11 faults: 235,880 calls, 719,515 rows evicted, 7,426 requests stamped in parallel |
+| R63 | 0fa664e | as R59, for 3 minutes | passed, through 12 faults, and finalized under load |
 
 One more run at 7f70a98, of `aimed` with the newer loads, was stopped before its first fault, to free its cores for the later build.
 
