@@ -445,3 +445,34 @@ A full adjudicator now gives up calls, and its heirs keep their rows. A lab cann
 3. Do waits, memory and disk stay level for 30 minutes?
 4. Is peak held beside a backup, an archiver, a stream, a report and a rolling upgrade?
 5. Is it held with 300 million cards, whose rows do not fit in the adjudicator's memory? Are 500,000 a second held on at most 144 cores?
+
+**No run was held over its whole length.** In most seconds peak is committed with a p99 under 300 ms, but a slow machine or a hand-off starts a backlog of seconds. Unlike before, backlogs mostly drain.
+
+Two or three clusters ran at once, each as above, so they may have been each other's neighbours. In runs 16 to 18 a server lost from 0.1 to 3.9 of its 8 cores to its host; we did not read that for the rest. No machine was chosen or replaced.
+Runs 16 to 18 are of 1e1875a3, and the others of 16c72d4c. Each was made once, at 150,000 a second, with 60 million cards unless it says otherwise. Runs 16, 20 and 21 hedged after 200 ms.
+
+| run | cores a node | what | result | audit |
+| --- | --- | --- | --- | --- |
+| 16 | 3 | 400 s; central-1, which had the adjudicator, loses power at 315 | behind by 6 s before the fault, and 14 s after it; some requests failed | none: our script copied a record before it was whole |
+| 17 | 3 | 60 s | 143,000 a second, at 133 µs; p99 4,456 / 7,504 / 1,172 | passed |
+| 18 | 8, with the two ranges of run 17 | 60 s | 107,000 a second, and 6.5% failed | passed |
+| 19 | 3 | the first 25 minutes of 30 | 149,800 a second, and 0 failed. The median second had a p99 of 175, 201 and 220; in 34% of seconds a site's was over 300 | not yet made when this was written |
+| 20 | 8 | 290 s, with the faults below | east was up to 27 s behind in the first minute, with no fault, and 4,335 requests failed; 123 µs | passed |
+| 21 | 8 | 450 s, with the work below | p99 5,210 / 20,054 / 11,141, and 19,956 failed; 136 µs | passed |
+| 22 | 8 | 300 million cards, loaded in 395 s; 90 s | none failed, at 159 µs; p50 129 / 138 / 153, p99 2,867 / 3,326 / 418 | passed |
+
+A run of faults at 80,000 never began: a node was not serving after our script had emptied the disks. We did not try 500,000 a second, since the adjudicator is full at less than half of that.
+
+| fault in run 20 | longest wait of all clients | afterwards |
+| --- | --- | --- |
+| a store at east is silent for 8 s | 374 ms, from its second second; the first still had the earlier backlog | as before |
+| a node at central loses power. The adjudicator had left it by itself, so **the loss of that role was not measured** | 434 ms | as before in 2 s |
+| west is cut off for 15 s | 2.5 s, for the clients that moved | held by the other two sites |
+| home is cut off for 30 s | 1.1 s at first, and later 15.7 | **not held**: the others fell behind by 3 to 6 s, and caught up only after home was back |
+
+In run 21 an archiver kept all 67 million commits, and one `pg_recvlogical` had confirmed all but the last 0.2 to 5.7 s in the samples from second 144 on. A backup of 66 million rows took 172 s, and a report over 14 million entries 3.5 s.
+Until the upgrade, the worst site's p99 was 169 ms in the median second, and over 300 in 42 of 273. The upgrade was to the same code under another release number. It went well at east. At central it moved the adjudicator twice in 41 s,
+and a heir needs minutes to fill its table, so **the upgrade was not held**. West's turn came as the load ended.
+
+We had guessed that giving up calls would leave the adjudicator's thread half idle. It does not: on these machines a plain request took about 4 µs of it.
+Roles also move far too often here. Each cluster logged 230 to 330 revisions in eleven minutes, many for a node that was judged slow for about two seconds, and the adjudicator moved two or three times with no fault. We do not know which detector fires.
