@@ -456,12 +456,12 @@ Runs 16 to 18 are of 1e1875a3, and the others of 16c72d4c. Each was made once, a
 | 16 | 3 | 400 s; central-1, which had the adjudicator, loses power at 315 | behind by 6 s before the fault, and 14 s after it; some requests failed | none: our script copied a record before it was whole |
 | 17 | 3 | 60 s | 143,000 a second, at 133 µs; p99 4,456 / 7,504 / 1,172 | passed |
 | 18 | 8, with the two ranges of run 17 | 60 s | 107,000 a second, and 6.5% failed | passed |
-| 19 | 3 | the first 25 minutes of 30 | 149,800 a second, and 0 failed. The median second had a p99 of 175, 201 and 220; in 34% of seconds a site's was over 300 | not yet made when this was written |
+| 19 | 3 | 30 minutes | p99 18,219 / 28,443 / 4,588, at 112 µs. **In the last five minutes 821,402 requests failed**, for a cause that we have not found. The first 25 minutes had 149,800 a second, and 0 failed. The median second had a p99 of 175, 201 and 220; in 34% of seconds a site's was over 300 | passed |
 | 20 | 8 | 290 s, with the faults below | east was up to 27 s behind in the first minute, with no fault, and 4,335 requests failed; 123 µs | passed |
 | 21 | 8 | 450 s, with the work below | p99 5,210 / 20,054 / 11,141, and 19,956 failed; 136 µs | passed |
 | 22 | 8 | 300 million cards, loaded in 395 s; 90 s | none failed, at 159 µs; p50 129 / 138 / 153, p99 2,867 / 3,326 / 418 | passed |
 
-A run of faults at 80,000 never began: a node was not serving after our script had emptied the disks. We did not try 500,000 a second, since the adjudicator is full at less than half of that.
+A run of faults at 80,000 never began: our script emptied all disks, but not at the same moment, and the cluster then waited for them. We did not try 500,000 a second, since the adjudicator is full at less than half of that.
 
 | fault in run 20 | longest wait of all clients | afterwards |
 | --- | --- | --- |
