@@ -27,6 +27,11 @@ one more format, and takes one of them back. Once all have that build, it finali
 | R61 | 0fa664e | as R54, which had failed: disks and power, seed 303, newer | passed, through 17 faults: 23,790 rides, all streamed; 49 commits in pieces; 160 partitions detached |
 | R62 | 0fa664e | the faults of R53, seed 302, with `GOMAXPROCS=4` and `--row-memory-mib 4 --cache-mib 8`; the crowd, and newer but for builds and streams | passed, through 11 faults: 235,880 calls, 719,515 rows evicted, 7,426 requests stamped in parallel |
 | R63 | 0fa664e | as R59, for 3 minutes | passed, through 12 faults, and finalized under load |
+| R64 | 0fa664e | as R52 | passed, through 15 faults |
+| R65 | 0fa664e | as R57 | **failed**: one `no-recovery`, at the 51st fault. An emptied node committed only after 30.5 s, where the referee allows 30 and the promise is 60. The rest passed |
+
+In R65 the node's snapshot advanced all along, from the cluster's start, so it seems to have replayed all the logs, as in R45. The same fault took 17 s in R57.
+Builds and tests at the lowest priority shared R65's cores, and the machine's load was about 60. We did not find out whether that or a change of code made the difference.
 
 One more run at 7f70a98, of `aimed` with the newer loads, was stopped before its first fault, to free its cores for the later build.
 
@@ -35,6 +40,7 @@ Two of the four were `row-is-routed-by-old-bounds` and `plan-outlives-its-defini
 R58's history, with a few answers falsified, gave `partition-row`, `partition-stale`, `torn-commit`, `stale-read`, `dirty-read`, `stream-order` and `stream-missed`. Nobody else has read these checks.
 
 **Planted bugs.** `go run ./test/planted -seeds 100` caught the eight newest at 16c72d4. At about three minutes each, there was no time for the whole list.
+Of the older ones tried at 0fa664e, **`R3-answer-with-the-frontier` was caught by no script and by none of 100 seeds**. The tool's default is 1,000 seeds.
 
 ### After ranges, pieces, partitions and streams
 
