@@ -151,15 +151,24 @@ func (x *Executor) admit(schema *Schema) string {
 	if !env.Trusted() && schema.RoleOID(user) != env.UserOID() {
 		x.refuse("28000", "role %q does not exist; it has been dropped since this connection began", user)
 	}
+	if err := CheckRole(schema.Catalog, user, role); err != nil {
+		x.run.RelyOnCatalog()
+		fail.Raise(err)
+	}
+	return cmp.Or(role, user)
+}
+
+// CheckRole is the one rule for which role a user may act as. "" is the user's own. A user that the catalog lacks is a
+// superuser, so the caller must have ruled out one that has been dropped.
+func CheckRole(c *catalog.Catalog, user, role string) error {
 	switch {
 	case role == "" || role == user:
-		return user
-	case role != catalog.Founder && schema.RoleOID(role) == 0:
-		x.refuse("22023", "role %q does not exist", role)
-	case !schema.Catalog.Owns(schema.Actor(user).Role, role):
-		x.refuse(plan.InsufficientPrivilege, "permission denied to set role %q", role)
+	case role != catalog.Founder && c.Role(role) == nil:
+		return pgerr.New("22023", "role %q does not exist", role)
+	case !c.Owns(c.Role(user), role):
+		return pgerr.New(plan.InsufficientPrivilege, "permission denied to set role %q", role)
 	}
-	return role
+	return nil
 }
 
 // refuse raises an error that the catalog's roles have caused.

@@ -290,25 +290,6 @@ func (r *Run) Present(old catalog.Object) catalog.Object {
 	return old
 }
 
-// Revoked reports whether the actor has lost a privilege since the snapshot. A transaction keeps its
-// snapshot's definitions, so it may still read a table that has been dropped.
-func (r *Run) Revoked(privilege catalog.Privileges, old catalog.Object) bool {
-	return r.RevokedFrom(r.User, privilege, old)
-}
-
-// RevokedFrom is Revoked for any role, such as a view's owner. One that has been dropped has lost all, also to a namesake.
-func (r *Run) RevokedFrom(user string, privilege catalog.Privileges, old catalog.Object) bool {
-	if r.Newer == nil {
-		return false
-	}
-	before, role := r.Catalog.Role(user), r.Newer.Role(user)
-	if before != nil && (role == nil || role.OID != before.OID) {
-		return true
-	}
-	o, exists := r.Newer.Find(old)
-	return exists && !r.Newer.AllowsOn(role, privilege, o)
-}
-
 // Layout is the size of a frame. It grows as a statement or a function is compiled.
 type Layout struct {
 	Slots, States int

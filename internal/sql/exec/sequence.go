@@ -87,13 +87,20 @@ func (s *Sequence) Require(r *Run, anyOf ...catalog.Privileges) { r.RequireAny(s
 
 // RequireAny fails unless the role has one of some privileges on an object.
 func (r *Run) RequireAny(o catalog.Object, anyOf ...catalog.Privileges) {
+	if !r.HoldsAny(o, anyOf...) {
+		fail.With("42501", "permission denied for %s", o)
+	}
+}
+
+// HoldsAny reports whether RequireAny would pass.
+func (r *Run) HoldsAny(o catalog.Object, anyOf ...catalog.Privileges) bool {
 	if r.Roles != nil && r.Role != nil {
 		o = r.Present(o)
 	}
 	for _, privilege := range anyOf {
 		if r.Catalog.AllowsOn(r.Role, privilege, o) && !r.Revoked(privilege, o) {
-			return
+			return true
 		}
 	}
-	fail.With("42501", "permission denied for %s", o)
+	return false
 }

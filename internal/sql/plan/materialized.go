@@ -54,7 +54,9 @@ func (c *change) refresh(n *pg.RefreshMatViewStmt) *query {
 	c.Writes = false
 	var q *query
 	view := &catalog.View{Namespace: t.Namespace, OID: t.OID, Name: t.Name, Owner: t.Owner, Query: t.Materialized.Query}
-	c.withinView(view, func(stmt *pg.SelectStmt) { q = c.query(stmt, nil, queryOptions{}) })
+	asOwner := c.compileFor(t.Owner, func() {
+		c.withinView(view, func(stmt *pg.SelectStmt) { q = c.query(stmt, nil, queryOptions{}) })
+	})
 	ofQuery, calls := Effects{Writes: c.Writes}, slices.Clip(c.calls)
 	c.Writes, c.Local, c.UsesTables, c.Refreshes = true, true, true, true
 
@@ -66,7 +68,7 @@ func (c *change) refresh(n *pg.RefreshMatViewStmt) *query {
 	}
 	insert := plainInsert(w)
 	q = c.finish("Refresh", c.batched(r, false, w, everyColumn(t, newRow)), nil, insert, stepping(insert))
-	schema, fill := c.schema, q.source(func(f *exec.Frame) bool {
+	fill := q.source(func(f *exec.Frame) bool {
 		f.Count++
 		return true
 	})
@@ -74,11 +76,13 @@ func (c *change) refresh(n *pg.RefreshMatViewStmt) *query {
 		if !f.Catalog.Owns(f.Role, t.Owner) {
 			fail.With(InsufficientPrivilege, "must be owner of %s", t.Object())
 		}
-		defer schema.ActAs(f.Run, t.Owner)()
-		if withCalls(ofQuery, calls).Writes {
-			return fill(f)
-		}
-		f.Copy(func() { fill(f) })
+		asOwner(f, func() {
+			if withCalls(ofQuery, calls).Writes {
+				fill(f)
+			} else {
+				f.Copy(func() { fill(f) })
+			}
+		})
 		return true
 	})
 }

@@ -262,6 +262,20 @@ func (s *Schema) ActAs(run *exec.Run, owner string) (restore func()) {
 	return func() { run.Actor, run.Rebuilding = actor, rebuilding }
 }
 
+// compileFor compiles a part of the statement as if its owner had sent it: with the owner's schemas, and with the owner as
+// the invoker of its views. The part may run only inside the function that is returned.
+func (u *Unit) compileFor(owner string, compile func()) (asOwner func(f *exec.Frame, part func())) {
+	defer func(schema *Schema, outer, users *guard) { u.schema, u.guard, u.usersGuard = schema, outer, users }(u.schema, u.guard, u.usersGuard)
+	schema, owners := u.schema.seenBy(owner), &guard{catalog: u.schema.Catalog}
+	u.schema, u.guard, u.usersGuard = schema, owners, owners
+	compile()
+	return func(f *exec.Frame, part func()) {
+		defer schema.ActAs(f.Run, owner)()
+		owners.check(f)
+		part()
+	}
+}
+
 // lent is for an expression of a table that runs as its owner, but by the search path of the Borrower, who could plant something
 // there. It may use only what belongs to roles that have the owner's rights already, or whose functions the table's own texts call.
 func (u *Unit) lent(t *exec.Table, value exec.Expr) exec.Expr {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/types"
@@ -105,6 +106,9 @@ func (r *runner) Setting(name string) (string, bool) {
 		return option.OnOff(r.op.readOnly), true
 	}
 	if s := r.session; s != nil {
+		if name == statusSetting && !r.actorMaySeeStatus() {
+			return "", false
+		}
 		s.noteSettingRead(name)
 		return s.setting(r.op.settings, name)
 	}
@@ -115,6 +119,19 @@ func (r *runner) Setting(name string) (string, bool) {
 	}
 	r.needsGateway = true
 	return "", false
+}
+
+// actorMaySeeStatus keeps the privilege that the user had at login from the code of other roles.
+func (r *runner) actorMaySeeStatus() bool {
+	actor := r.x.Actor().User
+	if actor == r.op.identity.user {
+		return true
+	}
+	c := r.session.siteSchema().Catalog
+	if role := c.Role(actor); role != nil {
+		return c.AllowsStatus(role)
+	}
+	return actor == catalog.Founder || r.x.Actor().Role == nil
 }
 
 // Settings implements engine.Env.
@@ -165,7 +182,7 @@ func (r *runner) Configure(name string, value types.Value, local bool) (shown st
 	if value.IsNull() {
 		err = r.session.reset(name, local)
 	} else {
-		err = r.session.assign(name, value.Text(), local)
+		err = r.session.choose(name, value.Text(), local)
 	}
 	r.op.settings, r.op.readOnly, r.present = r.session.settings, r.session.readOnly, r.session.settings.identity
 	r.x.SetUser(cmp.Or(r.present.role, r.present.user))

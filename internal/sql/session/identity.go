@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/types"
 )
@@ -86,6 +87,19 @@ func decodeIdentity(encoded []byte) (*identity, error) {
 // sees returns a schema as the identity's statements see it.
 func (id *identity) sees(schema *engine.Schema) *engine.Schema {
 	return schema.In(id.scope, cmp.Or(id.role, id.user))
+}
+
+// checkRole refuses an identity whose user may not act as its role. Nothing may go by the role before this has passed, or
+// the executor's same check by a statement's own catalog.
+func (id *identity) checkRole(schema *engine.Schema) error {
+	if !id.trusted && schema.RoleOID(id.user) != id.userOID {
+		return id.errDropped()
+	}
+	return engine.CheckRole(schema.Catalog, id.user, id.role)
+}
+
+func (id *identity) errDropped() error {
+	return pgerr.New("28000", "role %q does not exist; it has been dropped since this connection began", id.user)
 }
 
 // change gives settings that are being made another identity.

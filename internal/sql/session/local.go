@@ -84,9 +84,6 @@ func (s *Session) runLocal(p *portal, limit int) {
 		r.x.NoteOrigin(asBound{r}) // Its literals must not heed its own set_config.
 		err = r.run(&local.ops[0])
 	}
-	if err == nil && s.settings.identity.role != local.ops[0].identity.role {
-		err = s.checkRole()
-	}
 	if err != nil {
 		s.fail(err)
 	} else {

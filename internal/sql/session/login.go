@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
+	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
 
@@ -68,13 +69,9 @@ func (e *Engine) Account(ctx context.Context, db txn.Database, user, database st
 	return account, err
 }
 
-// checkLogin refuses a connection whose role has been dropped, for what takes no snapshot. It goes by this site's
-// newest catalog. A node that cannot read that must still show its status, and goes by the last that it saw.
-func (s *Session) checkLogin() error {
-	id := s.defaults.identity
-	if id.trusted || id.user == catalog.Founder {
-		return nil
-	}
+// siteSchema returns this site's newest, for what takes no snapshot. A node that cannot read that must still
+// show its status, and goes by the last that it saw.
+func (s *Session) siteSchema() *engine.Schema {
 	ctx, cancel := context.WithTimeout(context.Background(), freshLoginWait)
 	defer cancel()
 	s.task.Pause()
@@ -86,9 +83,19 @@ func (s *Session) checkLogin() error {
 		}
 		return err
 	})
+	return schema
+}
+
+// checkLogin refuses a connection whose role has been dropped.
+func (s *Session) checkLogin() error {
+	id := s.defaults.identity
+	if id.trusted || id.user == catalog.Founder {
+		return nil
+	}
+	schema := s.siteSchema()
 	// A catalog from before the role was made proves nothing.
 	if schema.RoleOID(id.user) != id.userOID && schema.Catalog.NextOID > id.userOID {
-		return pgerr.New("28000", "role %q does not exist; it has been dropped since this connection began", id.user)
+		return id.errDropped()
 	}
 	return nil
 }
@@ -102,6 +109,27 @@ func (s *Session) stillLoggedIn() bool {
 		}
 	}
 	return !s.skipping
+}
+
+// checkStartupRole refuses a login that asks for a role which its user may not take.
+func (e *Engine) checkStartupRole(db txn.Database, id *identity) error {
+	if id.role == "" {
+		return nil
+	}
+	check := func(tx txn.Tx) error {
+		schema, err := e.sql.SchemaOf(tx)
+		if err != nil {
+			return err
+		}
+		return id.checkRole(schema)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 2*freshLoginWait)
+	defer cancel()
+	// The role may just have been granted at another site.
+	if err := db.Peek(ctx, check); err != nil && readFresh(ctx, db, check) != nil {
+		return err
+	}
+	return nil
 }
 
 func readFresh(ctx context.Context, db txn.Database, read func(txn.Tx) error) error {
@@ -135,14 +163,8 @@ func accountOf(c *catalog.Catalog, user, database string) Account {
 		account.Database, account.DatabaseName, account.CharacterType = d.OID, d.Name, d.CharacterType()
 		account.Settings = slices.DeleteFunc(c.SettingsFor(d.OID, user), func(s catalog.Setting) bool {
 			// Every statement would be refused, even the one that takes the setting back. PostgreSQL ignores it too.
-			return s.Name == "role" && !mayBecome(c, role, s.Value)
+			return s.Name == "role" && s.Value != "none" && engine.CheckRole(c, user, s.Value) != nil
 		})
 	}
 	return account
-}
-
-// mayBecome reports whether a role may SET ROLE to a name.
-func mayBecome(c *catalog.Catalog, role *catalog.Role, name string) bool {
-	exists := name == catalog.Founder || c.Role(name) != nil
-	return name == "none" || exists && c.Owns(role, name)
 }

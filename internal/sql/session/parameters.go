@@ -235,7 +235,7 @@ func setZone(in *settings, value string) (string, error) {
 	return value, in.change(func(t *traits) { t.zoneName = value })
 }
 
-// setRole checks nothing. Each statement does, by its own catalog: see runner.assume.
+// setRole checks nothing. Whatever goes by the role does, by its own catalog: see identity.checkRole.
 func setRole(in *settings, value string) (string, error) {
 	role := value
 	if role == "none" {

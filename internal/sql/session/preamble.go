@@ -39,7 +39,7 @@ func (s *readSetting) Fields(c *wire.Codec) {
 const maxEncodedSettings, maxEncodedSettingBytes = 16, 4 << 10
 
 func (s *Session) noteSettingRead(name string) {
-	if len(s.settingsRead) < maxEncodedSettings && name != "tidewater.status" && !slices.Contains(s.settingsRead, name) {
+	if len(s.settingsRead) < maxEncodedSettings && name != statusSetting && !slices.Contains(s.settingsRead, name) {
 		s.settingsRead = append(s.settingsRead, strings.Clone(name))
 	}
 }

@@ -246,6 +246,9 @@ type Session struct {
 func (e *Engine) NewSession(opts Options) (*Session, error) {
 	defaults, leftOut, err := startupSettings(opts.Login, opts.Parameters)
 	if err == nil {
+		err = e.checkStartupRole(opts.Database, defaults.identity)
+	}
+	if err == nil {
 		err = admitWalsender(&opts)
 	}
 	if err != nil {

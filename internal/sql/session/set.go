@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -8,6 +9,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
@@ -16,6 +18,7 @@ import (
 
 const (
 	nextNameSetting = "tidewater.next_name"
+	statusSetting   = "tidewater.status"
 	maxNameBytes    = 1024
 )
 
@@ -30,7 +33,7 @@ func (s *Session) setting(in *settings, name string) (string, bool) {
 		return option.OnOff(s.readOnly), true
 	case "transaction_deferrable":
 		return "off", true
-	case "tidewater.status":
+	case statusSetting:
 		if s.status == nil {
 			return "", false
 		}
@@ -54,16 +57,14 @@ func (s *Session) isSuperuser(name string) bool {
 	return name == catalog.Founder || role != nil && role.Superuser
 }
 
-// actsAsSuperuser goes by the node's latest catalog, so that a superuser who has been demoted is none.
+// actsAsSuperuser goes by the site's newest catalog, so that a superuser who has been demoted is none.
 func (s *Session) actsAsSuperuser() bool {
-	id := s.settings.identity
-	if id.role != "" {
-		return s.isSuperuser(id.role)
+	id, schema := s.settings.identity, s.siteSchema()
+	if id.checkRole(schema) == nil {
+		return schema.Actor(cmp.Or(id.role, id.user)).Role == nil
 	}
-	if role := s.engine.sql.Latest().Catalog.Role(id.user); role != nil {
-		return role.Superuser
-	}
-	return s.defaults.values["is_superuser"] == "on"
+	// The open transaction may have made the role, and then a statement has checked it.
+	return s.open != nil && s.lost == nil && id.role != "" && s.acted == exec.Actor{User: id.role} && s.openedIn.RoleOID(id.role) == 0 && id.role != catalog.Founder
 }
 
 func showColumns(name string) []engine.Column {
@@ -112,10 +113,7 @@ func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
 	}
 	switch node.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:
-		if err = s.assign(name, plan.SettingText(name, node.Args), node.IsLocal); err == nil && name == "role" {
-			err = s.checkRole()
-		}
-		return "SET", err
+		return "SET", s.choose(name, plan.SettingText(name, node.Args), node.IsLocal)
 	case pg.VariableSetKind_VAR_SET_DEFAULT:
 		return "SET", s.reset(name, node.IsLocal)
 	case pg.VariableSetKind_VAR_RESET:
@@ -142,10 +140,14 @@ func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
 	return "", pgerr.New(pgerr.NotSupported, "SET %s is not supported", node.Name)
 }
 
-// checkRole has an empty query compiled under the new role, so that SET ROLE fails if that is refused.
-func (s *Session) checkRole() error {
+// choose is assign for a value that the client has named. It has an empty query compiled under a new role, so that the
+// statement fails if the transaction's catalog refuses that role, however soon the client leaves it again.
+func (s *Session) choose(name, value string, local bool) error {
+	if err := s.assign(name, value, local); err != nil || name != "role" || s.settings.identity.role == "" {
+		return err
+	}
 	st, err := s.parseWritten("SELECT")
-	if err == nil && s.settings.identity.role != "" {
+	if err == nil {
 		s.describeLater(s.newPrepared(st))
 	}
 	return err

@@ -91,6 +91,7 @@ func readersID(f *exec.Frame) types.Value {
 func onSlot(name string, work func(reader, txn.Tx, arguments), args []types.Type, columns ...catalog.Param) plan.Native {
 	n := rowsOf(name, func(r reader, args arguments) {
 		fail.If(replication.Authorize(r.frame.Role))
+		fail.If(replication.Authorize(r.frame.NewestRole()))
 		withSlots(r.frame, func(tx txn.Tx) {
 			fail.Must(replication.Current(tx))
 			work(r, tx, args)

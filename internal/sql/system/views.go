@@ -70,7 +70,7 @@ func sequenceRow(r reader, rel *relation) row {
 		"sequencename": rel.name, "sequenceowner": rel.owner, "data_type": s.Type.OID, "start_value": s.Start, "min_value": s.Min, "max_value": s.Max,
 		"increment_by": s.Increment, "cycle": s.Cycle, "cache_size": s.Cache,
 	}
-	if r.holds(r.frame.Role, "select, usage", onSequence, rel.target()) {
+	if r.frame.HoldsAny(s.Object(), catalog.Select, catalog.Usage) {
 		described["last_value"] = lastValue(exec.NewSequence(s), r.frame)
 	}
 	return described
