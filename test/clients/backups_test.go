@@ -35,7 +35,8 @@ func must(t *testing.T, err error) {
 // startS3 starts SeaweedFS on loopback, with a bucket called vault.
 func startS3(t *testing.T) place.S3 {
 	dir, s3 := t.TempDir(), place.S3{KeyID: "tester", Secret: "not-a-secret"}
-	config := fmt.Sprintf(`{"identities": [{"name": "tester", "actions": ["Admin"], "credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, s3.KeyID, s3.Secret)
+	config := fmt.Sprintf(`{"identities": [{"name": "tester", "actions": ["Admin"], "credentials": [{"accessKey": %q, "secretKey": %q}]},
+		{"name": "writer", "actions": ["Write"], "credentials": [{"accessKey": "writer", "secretKey": %[2]q}]}]}`, s3.KeyID, s3.Secret)
 	must(t, os.WriteFile(filepath.Join(dir, "s3.json"), []byte(config), 0o600))
 	weed := exec.CommandContext(t.Context(), "weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
 		"-master.volumeSizeLimitMB=256", "-volume.max=30", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock",
@@ -76,6 +77,40 @@ func TestBackupRunbook(t *testing.T) {
 		followBackupRunbook(t, "VAULT=s3://vault/tidewater", "AWS_ENDPOINT_URL="+s3.Endpoint, "AWS_ACCESS_KEY_ID="+s3.KeyID, "AWS_SECRET_ACCESS_KEY="+s3.Secret)
 	})
 	t.Run("an object is whole or absent", func(t *testing.T) { testObjects(t, s3) })
+	writer := s3
+	writer.KeyID = "writer"
+	t.Run("no file is replaced", func(t *testing.T) { testNothingIsReplaced(t, s3, s3, t.TempDir()) })
+	t.Run("no object is replaced", func(t *testing.T) { testNothingIsReplaced(t, s3, s3, "s3://vault/seen") })
+	t.Run("nor by who may only write", func(t *testing.T) { testNothingIsReplaced(t, writer, s3, "s3://vault/unseen") })
+}
+
+// testNothingIsReplaced has a file written while a slower one of its name is under way, whole or in parts, and a third afterwards.
+func testNothingIsReplaced(t *testing.T, writer, reader place.S3, address string) {
+	written, err := place.Access{S3: writer}.Folder(address)
+	must(t, err)
+	read, err := place.Access{S3: reader}.Folder(address)
+	must(t, err)
+	for name, size := range map[string]int{"large": 20 << 20, "small": 100} {
+		file, content := written.File(name), make([]byte, size)
+		slower := file.Stream(t.Context(), func(w io.Writer) error {
+			_, err := w.Write(content)
+			must(t, errors.Join(err, file.Write(t.Context(), []byte("quick"))))
+			return nil
+		})
+		if later := file.Write(t.Context(), content); !errors.Is(slower, fs.ErrExist) || !errors.Is(later, fs.ErrExist) {
+			t.Errorf("%s: the slower writer got %v, and the later one %v", name, slower, later)
+		}
+		must(t, read.File(name).Read(t.Context(), func(r io.Reader) error {
+			kept, err := io.ReadAll(r)
+			if string(kept) != "quick" {
+				t.Errorf("%s was replaced by %d bytes", name, len(kept))
+			}
+			return err
+		}))
+	}
+	if names, err := read.ListAfter(t.Context(), "m"); err != nil || !slices.Equal(names, []string{"small"}) {
+		t.Errorf("the names after m are %q, with %v", names, err)
+	}
 }
 
 // followBackupRunbook runs the page's commands in one shell.

@@ -1,8 +1,10 @@
 package place
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -13,7 +15,7 @@ import (
 // disk is the path of a folder.
 type disk string
 
-func (d disk) create(_ context.Context, name string, content io.Reader, _ int64) error {
+func (d disk) create(_ context.Context, name string, content io.Reader) error {
 	path := filepath.Join(string(d), name)
 	if _, err := os.Lstat(path); err == nil {
 		return fs.ErrExist
@@ -35,12 +37,27 @@ func (d disk) create(_ context.Context, name string, content io.Reader, _ int64)
 	}
 	// Unlike a renaming, a link fails if the name has been taken meanwhile. But not all file systems have links.
 	if err = os.Link(file.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
-		err = os.Rename(file.Name(), path)
+		err = renameIfFree(file.Name(), path)
 	}
 	if err != nil {
 		return err
 	}
 	return syncFolder(string(d))
+}
+
+// renameIfFree takes turns with other writers by a folder, which only one can make on any file system.
+func renameIfFree(from, to string) error {
+	turn := to + ".partial-naming"
+	if err := os.Mkdir(turn, 0o700); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("another writer is taking the name; if none runs, remove %s", turn)
+	} else if err != nil {
+		return err
+	}
+	defer os.Remove(turn)
+	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return os.Rename(from, to)
 }
 
 // makeFolder does not make the folder's parent too, which is more likely a slip or a disk that is not mounted.
@@ -65,13 +82,15 @@ func (d disk) open(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(filepath.Join(string(d), name))
 }
 
-func (d disk) list(context.Context) (names []string, err error) {
+func (d disk) list(_ context.Context, after string) (names []string, err error) {
 	entries, err := os.ReadDir(string(d))
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = os.Stat(filepath.Dir(filepath.Clean(string(d))))
 	}
 	for _, entry := range entries {
-		names = append(names, entry.Name())
+		if entry.Name() > after {
+			names = append(names, entry.Name())
+		}
 	}
 	return names, err
 }
@@ -82,37 +101,47 @@ type pipe struct {
 	out io.Writer
 }
 
-func (p pipe) create(_ context.Context, _ string, content io.Reader, _ int64) error {
+func (p pipe) create(_ context.Context, _ string, content io.Reader) error {
 	_, err := io.Copy(p.out, content)
 	return err
 }
 
 func (p pipe) open(context.Context, string) (io.ReadCloser, error) { return io.NopCloser(p.in), nil }
-func (pipe) list(context.Context) ([]string, error)                { return nil, errors.ErrUnsupported }
+func (pipe) list(context.Context, string) ([]string, error)        { return nil, errors.ErrUnsupported }
 
-// scratchCopy has one file, which can only be read. It has no name on the disk, so a killed process leaves nothing.
+// scratchCopy has one file, which can only be read.
 type scratchCopy struct{ file *os.File }
 
 func newScratchCopy(folder string, content io.Reader) (scratchCopy, error) {
-	file, err := os.CreateTemp(folder, "tidewater-restore-")
+	file, err := newScratchFile(folder)
 	if err != nil {
 		return scratchCopy{}, err
 	}
-	if err = os.Remove(file.Name()); err == nil {
-		_, err = io.Copy(file, content)
-	}
-	if err != nil {
+	if _, err = io.Copy(file, content); err != nil {
 		file.Close()
 	}
 	return scratchCopy{file}, err
+}
+
+// newScratchFile returns one that has no name on the disk, so a killed process leaves nothing.
+func newScratchFile(folder string) (*os.File, error) {
+	file, err := os.CreateTemp(folder, "tidewater-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }
 
 func (s scratchCopy) open(context.Context, string) (io.ReadCloser, error) {
 	return io.NopCloser(io.NewSectionReader(s.file, 0, math.MaxInt64)), nil
 }
 
-func (scratchCopy) list(context.Context) ([]string, error) { return nil, errors.ErrUnsupported }
+func (scratchCopy) list(context.Context, string) ([]string, error) { return nil, errors.ErrUnsupported }
 
-func (scratchCopy) create(context.Context, string, io.Reader, int64) error {
+func (scratchCopy) create(context.Context, string, io.Reader) error {
 	return errors.ErrUnsupported
 }

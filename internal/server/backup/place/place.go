@@ -4,7 +4,6 @@
 package place
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,15 +26,13 @@ type Access struct {
 	Scratch string
 }
 
-// unknownSize is that of a file which is stored while it is being written.
-const unknownSize = -1
-
 // medium holds the files of one folder, as they are stored.
 type medium interface {
 	// create leaves no file unless content ends with io.EOF. Its error is fs.ErrExist if the name is taken.
-	create(ctx context.Context, name string, content io.Reader, size int64) error
+	create(ctx context.Context, name string, content io.Reader) error
 	open(ctx context.Context, name string) (io.ReadCloser, error)
-	list(ctx context.Context) ([]string, error)
+	// list leaves out the names up to after.
+	list(ctx context.Context, after string) ([]string, error)
 }
 
 // Folder is a place that holds files.
@@ -93,8 +90,11 @@ func (f *Folder) Encrypts() bool { return len(f.access.Key.recipients) > 0 }
 func (f *Folder) File(name string) File { return File{f, name} }
 
 // List returns the names of the files, in no order.
-func (f *Folder) List(ctx context.Context) ([]string, error) {
-	names, err := f.medium.list(ctx)
+func (f *Folder) List(ctx context.Context) ([]string, error) { return f.ListAfter(ctx, "") }
+
+// ListAfter is List for the names that sort after one.
+func (f *Folder) ListAfter(ctx context.Context, name string) ([]string, error) {
+	names, err := f.medium.list(ctx, name)
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be listed: %w", f, err)
 	}
@@ -117,7 +117,7 @@ func (f File) Stream(ctx context.Context, write func(io.Writer) error) error {
 	content, feed := io.Pipe()
 	stored := make(chan error, 1)
 	go func() {
-		stored <- f.create(ctx, content, unknownSize)
+		stored <- f.create(ctx, content)
 		content.Close()
 	}()
 	err := f.folder.access.Key.encrypt(feed, write)
@@ -137,19 +137,14 @@ func (f File) Stream(ctx context.Context, write func(io.Writer) error) error {
 
 // Write makes the file from content that is at hand.
 func (f File) Write(ctx context.Context, content []byte) error {
-	var stored bytes.Buffer
-	err := f.folder.access.Key.encrypt(&stored, func(w io.Writer) error {
+	return f.Stream(ctx, func(w io.Writer) error {
 		_, err := w.Write(content)
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return f.create(ctx, bytes.NewReader(stored.Bytes()), int64(stored.Len()))
 }
 
-func (f File) create(ctx context.Context, content io.Reader, size int64) error {
-	err := f.folder.medium.create(ctx, f.name, content, size)
+func (f File) create(ctx context.Context, content io.Reader) error {
+	err := f.folder.medium.create(ctx, f.name, content)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s: %w, and a backup never replaces a file; give another name", f, fs.ErrExist)
 	} else if err != nil {

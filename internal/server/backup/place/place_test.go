@@ -93,3 +93,28 @@ func TestS3HasNoDefaults(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeDraftLeavesMemory(t *testing.T) {
+	folder, err := Access{Scratch: t.TempDir()}.Folder(t.TempDir())
+	must(t, err)
+	content := bytes.Repeat([]byte("0123456"), draftMemory/6)
+	draft, err := folder.Draft(func(w io.Writer) error {
+		_, err := io.Copy(w, io.LimitReader(bytes.NewReader(content), int64(len(content))))
+		return err
+	})
+	must(t, err)
+	defer draft.Discard()
+	must(t, folder.File("large").Store(t.Context(), draft))
+	if got, err := readAll(t.Context(), folder.File("large")); err != nil || !bytes.Equal(got, content) || len(draft.head) > draftMemory {
+		t.Errorf("%d of %d bytes came back, with %v, and %d were in memory", len(got), len(content), err, len(draft.head))
+	}
+}
+
+func TestNoFileIsReplacedOnADiskWithoutLinks(t *testing.T) {
+	from, to := filepath.Join(t.TempDir(), "partial"), filepath.Join(t.TempDir(), "backup")
+	must(t, errors.Join(os.WriteFile(from, []byte("first"), 0o600), renameIfFree(from, to), os.WriteFile(from, []byte("second"), 0o600)))
+	err := renameIfFree(from, to)
+	if kept, _ := os.ReadFile(to); !errors.Is(err, fs.ErrExist) || string(kept) != "first" {
+		t.Errorf("the second got %v, and the file has %q", err, kept)
+	}
+}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"net/http"
 	"net/url"
 	"strings"
 
@@ -15,13 +13,12 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// An upload has at most 10,000 parts, and holds one in memory.
-const partBytes, maxObjectBytes = 64 << 20, 10_000 * 64 << 20
-
 // S3 says how to reach S3-compatible storage. There is no default server, and credentials are looked for nowhere else.
 type S3 struct {
 	Endpoint, Region            string
 	KeyID, Secret, SessionToken string
+	// patience is usualPatience unless it is set.
+	patience patience
 }
 
 // S3FromEnvironment reads the variables that other S3 clients do.
@@ -34,8 +31,9 @@ func S3FromEnvironment(get func(string) string) S3 {
 
 // bucket has the objects whose names begin with a prefix.
 type bucket struct {
-	client       *minio.Client
+	client       *minio.Core
 	name, prefix string
+	patience     patience
 }
 
 // connect sends nothing yet.
@@ -51,53 +49,99 @@ func (s S3) connect(address string) (*bucket, error) {
 	if s.KeyID == "" || s.Secret == "" {
 		return nil, errors.New("s3:// needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment")
 	}
-	client, err := minio.New(server.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(s.KeyID, s.Secret, s.SessionToken), Secure: server.Scheme == "https", Region: s.Region,
+	secure, patience := server.Scheme == "https", cmp.Or(s.patience, usualPatience)
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.NewCore(server.Host, &minio.Options{
+		Creds: credentials.NewStaticV4(s.KeyID, s.Secret, s.SessionToken), Secure: secure, Region: s.Region,
+		Transport: watchful{transport, patience.silence}, MaxRetries: 1,
 	})
-	return &bucket{client, name, prefix}, err
-}
-
-func (b *bucket) create(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
-	if err == nil {
-		return fs.ErrExist
-	}
-	// Credentials that may only write are forbidden to ask.
-	if status := minio.ToErrorResponse(err).StatusCode; status != http.StatusNotFound && status != http.StatusForbidden {
-		return err
-	}
-	if size == unknownSize {
-		content = &bounded{content, maxObjectBytes}
-	}
-	_, err = b.client.PutObject(ctx, b.name, b.prefix+name, content, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true})
-	return err
-}
-
-// bounded fails where the client would complete the upload without the rest.
-type bounded struct {
-	content io.Reader
-	room    int64
-}
-
-func (b *bounded) Read(p []byte) (int, error) {
-	n, err := b.content.Read(p)
-	if b.room -= int64(n); b.room <= 0 {
-		return 0, fmt.Errorf("an object may have %d GiB; back up to standard output, and split that", maxObjectBytes>>30)
-	}
-	return n, err
+	return &bucket{client, name, prefix, patience}, err
 }
 
 func (b *bucket) open(ctx context.Context, name string) (io.ReadCloser, error) {
-	content, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	return content, err
+	d := &download{bucket: b, ctx: ctx, key: b.prefix + name}
+	return d, b.patience.insist(ctx, d.request)
 }
 
-func (b *bucket) list(ctx context.Context) (names []string, err error) {
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix}) {
-		if object.Err != nil {
-			return nil, object.Err
-		}
-		names = append(names, strings.TrimPrefix(object.Key, b.prefix))
+// download reads an object, and goes on where it was if its connection breaks.
+type download struct {
+	*bucket
+	ctx       context.Context
+	key, etag string
+	offset    int64
+	// body is nil between two requests.
+	body io.ReadCloser
+}
+
+func (d *download) request() error {
+	var opts minio.GetObjectOptions
+	if d.offset > 0 {
+		opts.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
 	}
-	return names, ctx.Err()
+	body, object, header, err := d.client.GetObject(d.ctx, d.name, d.key, opts)
+	if err != nil {
+		return err
+	}
+	if d.offset > 0 && (object.ETag != d.etag || !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", d.offset))) {
+		body.Close()
+		return fmt.Errorf("the download stalled or broke off after %d bytes, and the storage did not send the rest", d.offset)
+	}
+	d.body, d.etag = body, object.ETag
+	return nil
+}
+
+func (d *download) Read(p []byte) (n int, err error) {
+	var end error
+	err = d.patience.insist(d.ctx, func() (err error) {
+		if d.body == nil {
+			if err := d.request(); err != nil {
+				return err
+			}
+		}
+		n, err = d.body.Read(p)
+		if d.offset += int64(n); err == nil || err == io.EOF {
+			end = err
+			return nil
+		}
+		if d.Close(); n > 0 {
+			return nil
+		}
+		return err
+	})
+	return n, cmp.Or(err, end)
+}
+
+func (d *download) Close() (err error) {
+	if d.body != nil {
+		err, d.body = d.body.Close(), nil
+	}
+	return err
+}
+
+func (b *bucket) list(ctx context.Context, after string) (names []string, err error) {
+	opts := minio.ListObjectsOptions{Prefix: b.prefix}
+	if after != "" {
+		opts.StartAfter = b.prefix + after
+	}
+	for whole := false; !whole && err == nil; {
+		err = b.patience.insist(ctx, func() error {
+			from := opts
+			for object := range b.client.ListObjectsIter(ctx, b.name, from) {
+				if object.Err != nil && opts.StartAfter > from.StartAfter {
+					return nil // It has made progress, so the rest gets patience of its own.
+				} else if object.Err != nil {
+					return object.Err
+				}
+				if !strings.HasSuffix(object.Key, "/") { // A page has its folders last, out of order.
+					names, opts.StartAfter = append(names, strings.TrimPrefix(object.Key, b.prefix)), object.Key
+				}
+			}
+			whole = true
+			return ctx.Err()
+		})
+	}
+	return names, err
 }

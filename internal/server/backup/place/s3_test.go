@@ -1,0 +1,173 @@
+package place
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// These tests have storage that misbehaves. Those in test/clients have a real server.
+
+// object returns a file whose requests go to serve, or are answered as by an empty bucket if that returns false.
+func object(t *testing.T, p patience, serve func(http.ResponseWriter, *http.Request) bool) File {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", `"0"`)
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		if serve(w, r) {
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		switch {
+		case r.Method == http.MethodHead:
+			w.WriteHeader(http.StatusNotFound)
+		case r.URL.Query().Has("uploads"):
+			fmt.Fprint(w, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+		case r.Method == http.MethodPost:
+			fmt.Fprint(w, "<CompleteMultipartUploadResult><Bucket>vault</Bucket></CompleteMultipartUploadResult>")
+		}
+	}))
+	t.Cleanup(server.Close)
+	file, err := Access{S3: S3{Endpoint: server.URL, Region: "here", KeyID: "id", Secret: "secret", patience: p}}.File("s3://vault/backup")
+	must(t, err)
+	return file
+}
+
+func refuse(w http.ResponseWriter, r *http.Request, status int, code string) bool {
+	_, _ = io.Copy(io.Discard, r.Body)
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+	return true
+}
+
+func readAll(ctx context.Context, file File) (got []byte, err error) {
+	err = file.Read(ctx, func(r io.Reader) error { got, err = io.ReadAll(r); return err })
+	return got, err
+}
+
+func TestStalledStorageEndsATransfer(t *testing.T) {
+	file := object(t, patience{50 * time.Millisecond, 100 * time.Millisecond}, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodGet && r.Header.Get("Range") == "" {
+			w.Header().Set("Content-Length", "1000000")
+			_, _ = w.Write(make([]byte, 100_000))
+		}
+		if r.Method != http.MethodHead {
+			<-t.Context().Done()
+		}
+		return false
+	})
+	_, reading := readAll(t.Context(), file)
+	for _, err := range []error{reading, file.Write(t.Context(), []byte("rows"))} {
+		if !strings.Contains(fmt.Sprint(err), "silent") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+// narrowLink takes a byte a second.
+type narrowLink struct{}
+
+func (narrowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	for r.Context().Err() == nil {
+		if _, err := r.Body.Read(make([]byte, 1)); err != nil {
+			return &http.Response{Body: http.NoBody}, nil
+		}
+		time.Sleep(time.Second)
+	}
+	return nil, context.Cause(r.Context())
+}
+
+func TestSlowUploadHasNoDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer, err := watchful{narrowLink{}, usualPatience.silence}.RoundTrip(httptest.NewRequest(http.MethodPut, "/", bytes.NewReader(make([]byte, 3600))))
+		must(t, err)
+		must(t, answer.Body.Close())
+	})
+}
+
+func TestBrokenDownloadGoesOn(t *testing.T) {
+	content := bytes.Repeat([]byte("0123456"), 50_000)
+	file := object(t, usualPatience, func(w http.ResponseWriter, r *http.Request) bool {
+		from := 0
+		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &from)
+		w.Header().Set("Content-Length", fmt.Sprint(len(content)-from))
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", from, len(content)-1, len(content)))
+		_, _ = w.Write(content[from:min(from+100_000, len(content))])
+		return true
+	})
+	if got, err := readAll(t.Context(), file); err != nil || !bytes.Equal(got, content) {
+		t.Errorf("got %d of %d bytes, and %v", len(got), len(content), err)
+	}
+}
+
+func TestUploadKnowsItsOwnObjectAfterALostAnswer(t *testing.T) {
+	var token atomic.Pointer[string]
+	file := object(t, usualPatience, func(w http.ResponseWriter, r *http.Request) bool {
+		switch stored := token.Load(); {
+		case r.Method == http.MethodPut && stored == nil:
+			token.Store(new(r.Header.Get(tokenHeader)))
+			return refuse(w, r, http.StatusBadGateway, "BadGateway")
+		case r.Method == http.MethodPut:
+			return refuse(w, r, http.StatusPreconditionFailed, "PreconditionFailed")
+		case stored != nil:
+			w.Header().Set(tokenHeader, *stored)
+			return true
+		}
+		return false
+	})
+	must(t, file.Write(t.Context(), []byte("rows")))
+	if err := file.Write(t.Context(), []byte("others")); !errors.Is(err, fs.ErrExist) {
+		t.Errorf("a second upload gave %v", err)
+	}
+}
+
+func TestCancelledUploadRemovesItsParts(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var aborted atomic.Bool
+	file := object(t, usualPatience, func(_ http.ResponseWriter, r *http.Request) bool {
+		switch r.Method {
+		case http.MethodPut:
+			cancel()
+		case http.MethodDelete:
+			aborted.Store(true)
+		}
+		return false
+	})
+	if err := file.Write(ctx, make([]byte, smallPartBytes+1)); err == nil || !aborted.Load() {
+		t.Errorf("it gave %v, and aborted is %v", err, aborted.Load())
+	}
+}
+
+func TestExpiredCredentialsAreNamed(t *testing.T) {
+	file := object(t, usualPatience, func(w http.ResponseWriter, r *http.Request) bool {
+		return refuse(w, r, http.StatusBadRequest, "ExpiredToken")
+	})
+	if err := file.Write(t.Context(), []byte("rows")); !errors.Is(err, ErrExpired) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestUploadThatMayNotLookReplacesNothing(t *testing.T) {
+	file := object(t, usualPatience, func(w http.ResponseWriter, r *http.Request) bool {
+		names := r.Method == http.MethodPut && r.URL.RawQuery == "" || r.Method == http.MethodPost && r.URL.Query().Has("uploadId")
+		if names && r.Header.Get("If-None-Match") == "*" {
+			return refuse(w, r, http.StatusPreconditionFailed, "PreconditionFailed")
+		}
+		return r.Method == http.MethodHead && refuse(w, r, http.StatusForbidden, "AccessDenied")
+	})
+	for _, size := range []int{1, smallPartBytes + 1} {
+		if err := file.Write(t.Context(), make([]byte, size)); !errors.Is(err, fs.ErrExist) {
+			t.Errorf("%d bytes gave %v", size, err)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package place
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"crypto/rand"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+const (
+	// An upload holds one part in memory, and reads nothing while it sends that. A node does not wait long for a backup's
+	// reader, so the first parts are small enough for a narrow link. The others make room for maxObjectBytes.
+	smallParts, smallPartBytes = 256, 8 << 20
+	maxParts, partBytes        = 10_000, 66 << 20
+	maxObjectBytes             = smallParts*smallPartBytes + (maxParts-smallParts)*partBytes
+	// abortLimit bounds the removal of a failed upload's parts.
+	abortLimit = 10 * time.Second
+	// tokenHeader tells an upload whether an object is its own.
+	tokenHeader = "X-Amz-Meta-Tidewater-Upload"
+)
+
+// upload makes one object. It sends the requests itself, since the client's own upload in parts drops If-None-Match from the last one,
+// which is where S3 looks for it.
+type upload struct {
+	*bucket
+	key, token string
+}
+
+func (b *bucket) create(ctx context.Context, name string, content io.Reader) error {
+	u := upload{b, b.prefix + name, rand.Text()}
+	if holder, err := u.holder(ctx); err != nil {
+		return err
+	} else if holder == another {
+		return fs.ErrExist
+	}
+	var part bytes.Buffer
+	if _, err := io.CopyN(&part, content, smallPartBytes); err == nil {
+		return u.inParts(ctx, &part, content)
+	} else if err != io.EOF {
+		return err
+	}
+	return u.finish(ctx, func(opts minio.PutObjectOptions) error {
+		opts.UserMetadata = u.metadata()
+		_, err := u.client.PutObject(ctx, u.name, u.key, bytes.NewReader(part.Bytes()), int64(part.Len()), checksum(part.Bytes()), "", opts)
+		return err
+	})
+}
+
+func (u upload) metadata() map[string]string { return map[string]string{tokenHeader: u.token} }
+
+func checksum(content []byte) string {
+	sum := md5.Sum(content)
+	return base64.StdEncoding.EncodeToString(sum[:])
+}
+
+// inParts is given the first part, and the rest.
+func (u upload) inParts(ctx context.Context, part *bytes.Buffer, rest io.Reader) (err error) {
+	var id string
+	err = u.patience.insist(ctx, func() (err error) {
+		id, err = u.client.NewMultipartUpload(ctx, u.name, u.key, minio.PutObjectOptions{UserMetadata: u.metadata()})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
+			defer cancel()
+			_ = u.client.AbortMultipartUpload(ctx, u.name, u.key, id) // The parts only take room.
+		}
+	}()
+	var sent []minio.CompletePart
+	for size := int64(smallPartBytes); part.Len() > 0; {
+		if len(sent) == maxParts {
+			return fmt.Errorf("an object may have %d GiB; back up to standard output, and split that", maxObjectBytes>>30)
+		}
+		var stored minio.ObjectPart
+		number, opts := len(sent)+1, minio.PutObjectPartOptions{Md5Base64: checksum(part.Bytes())}
+		err := u.patience.insist(ctx, func() (err error) {
+			stored, err = u.client.PutObjectPart(ctx, u.name, u.key, id, number, bytes.NewReader(part.Bytes()), int64(part.Len()), opts)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if sent = append(sent, minio.CompletePart{PartNumber: number, ETag: stored.ETag}); number == smallParts {
+			size = partBytes
+		}
+		part.Reset()
+		if _, err := io.CopyN(part, rest, size); err != nil && err != io.EOF {
+			return err
+		}
+	}
+	return u.finish(ctx, func(opts minio.PutObjectOptions) error {
+		_, err := u.client.CompleteMultipartUpload(ctx, u.name, u.key, id, sent, opts)
+		return err
+	})
+}
+
+// finish sends the request that gives the object its name, on condition that the name is free.
+func (u upload) finish(ctx context.Context, send func(minio.PutObjectOptions) error) error {
+	// Some servers ignore the condition, and some refuse it. There, this look is the only guard.
+	before, err := u.holder(ctx)
+	if err != nil {
+		return err
+	} else if before == another {
+		return fs.ErrExist
+	}
+	var ifFree minio.PutObjectOptions
+	ifFree.SetMatchETagExcept("*")
+	err = u.patience.insist(ctx, func() error { return send(ifFree) })
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+		if before != nobody {
+			return errors.New("the storage does not take If-None-Match, so the credentials must be allowed to see whether the name is taken")
+		}
+		err = u.patience.insist(ctx, func() error { return send(minio.PutObjectOptions{}) })
+	}
+	if err == nil || mayPass(err) {
+		return err
+	}
+	switch after, _ := u.holder(ctx); {
+	case after == thisUpload: // An earlier try succeeded, and its answer was lost.
+		return nil
+	case after == another || minio.ToErrorResponse(err).Code == minio.PreconditionFailed:
+		return fs.ErrExist
+	}
+	return err
+}
+
+// holder says whose object has a name.
+type holder int
+
+const (
+	// unknown is all that credentials can learn which may only write.
+	unknown holder = iota
+	nobody
+	thisUpload
+	another
+)
+
+func (u upload) holder(ctx context.Context) (holder, error) {
+	var object minio.ObjectInfo
+	err := u.patience.insist(ctx, func() (err error) {
+		object, err = u.client.StatObject(ctx, u.name, u.key, minio.StatObjectOptions{})
+		return err
+	})
+	switch status := minio.ToErrorResponse(err).StatusCode; {
+	case err == nil && object.Metadata.Get(tokenHeader) == u.token:
+		return thisUpload, nil
+	case err == nil:
+		return another, nil
+	case status == http.StatusNotFound:
+		return nobody, nil
+	case status == http.StatusForbidden || status == http.StatusBadRequest: // This answer has no body. If writes fail too, theirs will say why.
+		return unknown, nil
+	}
+	return unknown, err
+}
