@@ -116,7 +116,7 @@ func newArchive() *cobra.Command {
 		Short: "Keep a copy of every commit, so that a backup can be restored to any later moment",
 		Long: `Keep a copy of every commit in a folder or in S3, so that a backup can be restored to any later moment. Start it
 before the backup, and leave it running. Give --url for several nodes: it moves on to the next when one fails.
-After a restart it goes on where it was. It stops with an error if the cluster no longer has those commits.` + aboutS3,
+After a restart it goes on where it was. It stops with status 3 if the cluster no longer has those commits.` + aboutS3,
 		Example: "  tidewater archive /var/backups/commits --url http://10.3.0.1:8432 --url http://10.1.0.1:8432",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -148,7 +148,10 @@ After a restart it goes on where it was. It stops with an error if the cluster n
 				return err
 			}
 		}
-		return backup.Archive(cmd.Context(), nodes, folder, *every, cmd.OutOrStdout())
+		if err = backup.Archive(cmd.Context(), nodes, folder, *every, cmd.OutOrStdout()); backup.HasEnded(err) {
+			return lasting{err}
+		}
+		return err
 	}
 	return cmd
 }

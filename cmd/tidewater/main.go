@@ -6,6 +6,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -24,6 +25,11 @@ var root = &cobra.Command{
 	CompletionOptions: cobra.CompletionOptions{HiddenDefaultCmd: true},
 }
 
+// lasting is a failure that no restart mends. Its exit status tells systemd so.
+type lasting struct{ error }
+
+const lastingStatus = 3
+
 // main ends the command's context at the first SIGINT or SIGTERM, so that it can clean up, and
 // leaves the second to end the process.
 func main() {
@@ -34,6 +40,9 @@ func main() {
 	})
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "tidewater:", err)
+		if _, is := errors.AsType[lasting](err); is {
+			os.Exit(lastingStatus)
+		}
 		os.Exit(1)
 	}
 }

@@ -9,5 +9,14 @@ func init() {
 		{name: "archive-reads-beyond-the-frontier", edits: []edit{
 			{"txn/changes.go", "s.at, s.opts.Role = g.frontier(), role", "s.at, s.opts.Role = g.Now(), role"},
 		}},
+		{name: "archive-joins-two-histories", edits: []edit{
+			{"server/backup/history.go", "return id != other && id != 0", "return false && id != other && id != 0"},
+		}},
+		{name: "restore-overlooks-a-later-lead", edits: []edit{
+			{"server/backup/moment.go", "case stretch.through < at-1:", "case stretch.through < at-1 || stretch.after >= at:"},
+		}},
+		{name: "upload-replaces-an-object", edits: []edit{
+			{"server/backup/place/upload.go", `ifFree.SetMatchETagExcept("*")`, ""},
+		}},
 	}...)
 }

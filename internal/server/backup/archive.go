@@ -11,23 +11,13 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/server/backup/place"
 )
 
 // An archive is a folder of files that never change, so any tool may copy them away. Each holds all commits of
-// one interval of timestamps, which its name gives. It knows nothing of epochs or logs, so a fail-over leaves no mark.
-
-// History names one order of commits. Files of two histories are never put together.
-type History uint64
-
-// HistoryOf returns an epoch's. It changes when members are abandoned, since the cluster may then go on without commits that
-// have been archived, and give their timestamps out again.
-func HistoryOf(e *cluster.Epoch) History { return History(e.Cluster + e.Generation) }
-
-const otherHistory = "another cluster, or members were abandoned in between"
+// one interval of timestamps, which its name gives. The name also ties it to the file before.
 
 // interval is the timestamps in (after, through].
 type interval struct{ after, through clock.Timestamp }
@@ -35,35 +25,55 @@ type interval struct{ after, through clock.Timestamp }
 // segment is a file of an archive, as its name describes it. So an archiver can go on with a key that cannot decrypt.
 type segment struct {
 	interval
-	history   History
+	history History
+	tie
+	// lead is that of its chunk whose timestamps were furthest astray, in whole seconds, or 0 if none were.
+	lead      time.Duration
 	encrypted bool
 }
 
-const segmentName, encryptedSuffix = "%019d-%019d-%016x.commits", ".age"
+const (
+	startName, tieName, leadName = "%019d", "-%016x-%016x", ".lead%ds"
+	segmentName                  = startName + "-%019d-%016x"
+	encryptedSuffix              = ".age"
+)
+
+// tied reports whether the file is of a format whose name has its tie and its lead.
+func (s segment) tied() bool { return s.epoch != 0 }
 
 func (s segment) name() string {
 	name := fmt.Sprintf(segmentName, s.after, s.through, s.history)
-	if s.encrypted {
+	if s.tied() {
+		name += fmt.Sprintf(tieName, s.follows, s.epoch)
+	}
+	if s.lead != 0 {
+		name += fmt.Sprintf(leadName, s.lead/time.Second)
+	}
+	if name += ".commits"; s.encrypted {
 		return name + encryptedSuffix
 	}
 	return name
 }
 
 func parseSegment(name string) (s segment, ok bool) {
-	s.encrypted = strings.HasSuffix(name, encryptedSuffix)
-	_, err := fmt.Sscanf(name, segmentName, &s.after, &s.through, &s.history)
-	return s, err == nil && s.name() == name
+	// The later parts may be absent. Whatever else is wrong shows in the comparison.
+	_, _ = fmt.Sscanf(name, segmentName+tieName+leadName, &s.after, &s.through, &s.history, &s.follows, &s.epoch, &s.lead)
+	s.lead, s.encrypted = s.lead*time.Second, strings.HasSuffix(name, encryptedSuffix)
+	return s, s.name() == name
 }
 
 type segmentHeader struct {
+	// format is that of the file, which its first line gives.
+	format  int
 	history History
 	after   clock.Timestamp
+	tie
 }
 
 // chunk is all commits from the last chunk up to through, in order. The last of them may go on in the file's next chunk.
 type chunk struct {
 	through clock.Timestamp
-	// lead is how far timestamps were ahead of the time of day when it was archived.
+	// lead is how far timestamps were ahead of the time of day when it was archived. It is negative if they were behind.
 	lead    time.Duration
 	commits []commit
 }
@@ -76,6 +86,10 @@ type commit struct {
 func (h *segmentHeader) Fields(c *wire.Codec) {
 	wire.Fixed(c, &h.history)
 	wire.Fixed(c, &h.after)
+	if h.format > archiveFile.untied {
+		wire.Fixed(c, &h.follows)
+		wire.Fixed(c, &h.epoch)
+	}
 }
 
 func (k *chunk) Fields(c *wire.Codec) {
@@ -98,10 +112,10 @@ func (m *commit) Fields(c *wire.Codec) {
 func readSegment(r io.Reader, visit func(*chunk) error) (s segment, err error) {
 	var k chunk
 	var last clock.Timestamp
-	err = readFrames(r, archiveFile, func(_ int, fields []byte) error {
-		var h segmentHeader
+	err = readFrames(r, archiveFile, func(format int, fields []byte) error {
+		h := segmentHeader{format: format}
 		err := wire.Decode(fields, &h)
-		s = segment{interval: interval{h.after, h.after}, history: h.history}
+		s = segment{interval: interval{h.after, h.after}, history: h.history, tie: h.tie}
 		return err
 	}, func(fields []byte) error {
 		if err := wire.Decode(fields, &k); err != nil {
@@ -116,7 +130,9 @@ func readSegment(r io.Reader, visit func(*chunk) error) (s segment, err error) {
 		if k.through < s.through {
 			return errors.New("it is damaged: a commit lies beyond its end")
 		}
-		s.through = k.through
+		if s.through = k.through; s.tied() && k.astray().Abs() > s.lead.Abs() {
+			s.lead = k.astray()
+		}
 		return visit(&k)
 	})
 	return s, err
@@ -130,7 +146,23 @@ type archive struct {
 }
 
 func openArchive(ctx context.Context, folder *place.Folder) (*archive, error) {
-	names, err := folder.List(ctx)
+	return openArchiveAfter(ctx, folder, "")
+}
+
+// findEnd returns an archive's last segment, or the zero one. A year has millions of files, so it lists the latest first.
+func findEnd(ctx context.Context, folder *place.Folder) (segment, error) {
+	for _, back := range []time.Duration{time.Hour, 4 * 24 * time.Hour} {
+		a, err := openArchiveAfter(ctx, folder, fmt.Sprintf(startName, time.Now().Add(-back).UnixNano()))
+		if err != nil || len(a.segments) > 0 {
+			return a.last(), err
+		}
+	}
+	a, err := openArchive(ctx, folder)
+	return a.last(), err
+}
+
+func openArchiveAfter(ctx context.Context, folder *place.Folder, name string) (*archive, error) {
+	names, err := folder.ListAfter(ctx, name)
 	a := &archive{folder: folder}
 	for _, name := range names {
 		if s, ok := parseSegment(name); ok {
@@ -153,8 +185,8 @@ func byStart(x, y segment) int { return cmp.Compare(x.after, y.after) }
 
 var errNoArchive = errors.New("it has no files of commits")
 
-// covering returns, in order, segments that hold all of an interval of a history.
-func (a *archive) covering(history History, want interval) ([]segment, error) {
+// covering returns, in order, segments that hold all of an interval of a history. from is the epoch at its start.
+func (a *archive) covering(history History, from epochID, want interval) ([]segment, error) {
 	own := slices.DeleteFunc(slices.Clone(a.segments), func(s segment) bool { return s.history != history })
 	switch {
 	case len(a.segments) == 0:
@@ -169,15 +201,20 @@ func (a *archive) covering(history History, want interval) ([]segment, error) {
 		return nil, fmt.Errorf("it begins at %s, and is needed from %s; bring back the files of that gap, or use a later backup", moment(own[0].after), moment(want.after))
 	}
 	var needed []segment
-	reached := want.after
+	reached := segment{interval: interval{want.after, want.after}, tie: tie{from, from}}
 	for _, s := range own {
 		switch {
-		case reached >= want.through || s.through <= reached:
-		case s.after > reached:
+		case s.through < want.after:
+		case reached.through >= want.through && s.after >= want.through:
+		case s.after > reached.through:
 			return nil, fmt.Errorf("it has a gap from %s to %s; bring back the files between, or choose a moment before the gap or a backup after it",
-				moment(reached), moment(s.after))
-		default:
-			needed, reached = append(needed, s), s.through
+				moment(reached.through), moment(s.after))
+		case s.forksFrom(reached) && needed == nil:
+			return nil, fmt.Errorf("%s does not follow the backup: it is of %s; use the archive that was kept when the backup was taken", s.name(), forked)
+		case s.forksFrom(reached):
+			return nil, fmt.Errorf("%s does not follow %s: it is of %s; move the files of the unwanted history away", s.name(), reached.name(), forked)
+		case s.through > reached.through && reached.through < want.through:
+			needed, reached = append(needed, s), s
 		}
 	}
 	return needed, nil
@@ -208,7 +245,7 @@ func CheckArchive(ctx context.Context, folder *place.Folder, log io.Writer) erro
 		return fmt.Errorf("%s is no archive: %w", folder, errNoArchive)
 	}
 	whole, commits := interval{slices.MinFunc(a.segments, byStart).after, a.last().through}, 0
-	_, gap := a.covering(a.last().history, whole)
+	_, gap := a.covering(a.last().history, 0, whole)
 	faults := []error{gap}
 	var last clock.Timestamp
 	count := func(k *chunk) error {

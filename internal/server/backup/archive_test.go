@@ -37,6 +37,8 @@ type story struct {
 	t       *testing.T
 	folder  *place.Folder
 	commits []commit
+	// tie is that of the next files and backups. Without one they are as the first release wrote them.
+	tie
 }
 
 const storyHistory, storyLength = 7, 60
@@ -59,12 +61,18 @@ func newStory(t *testing.T, seed uint64) *story {
 // archive writes a file, and returns its path.
 func (s *story) archive(history History, after, through clock.Timestamp, lead time.Duration) string {
 	var content bytes.Buffer
-	out, err := newWriter(&content, archiveFile)
+	kind := archiveFile
+	if s.epoch == 0 {
+		kind.newest = kind.untied
+	}
+	out, err := newWriter(&content, kind)
 	must(s.t, err)
 	middle := (after + through) / 2
-	must(s.t, errors.Join(out.write(headerFrame, &segmentHeader{history, after}), out.write(bodyFrame, &chunk{middle, lead, s.commits[after:middle]}),
+	must(s.t, errors.Join(out.write(headerFrame, &segmentHeader{kind.newest, history, after, s.tie}), out.write(bodyFrame, &chunk{middle, lead, s.commits[after:middle]}),
 		out.write(bodyFrame, &chunk{through, lead, s.commits[middle:through]}), out.finish(nil)))
-	file := s.folder.File(segment{interval: interval{after, through}, history: history}.name())
+	written, err := readSegment(bytes.NewReader(content.Bytes()), func(*chunk) error { return nil })
+	must(s.t, err)
+	file := s.folder.File(written.name())
 	must(s.t, file.Write(s.t.Context(), content.Bytes()))
 	return file.String()
 }
@@ -85,7 +93,7 @@ func (s *story) rowsAt(ts clock.Timestamp) map[string]string {
 func (s *story) restore(taken clock.Timestamp, before Moment) (map[string]string, error) {
 	c := catalog.Empty()
 	c.Tables = []*catalog.Table{{ID: c.NewID()}}
-	h := &header{format: backupFile.newest, taken: taken, history: storyHistory, catalog: catalog.Encode(c)}
+	h := &header{format: backupFile.newest, taken: taken, history: storyHistory, epoch: s.epoch, catalog: catalog.Encode(c)}
 	base := image{h, func(visit func(*batch) error) error {
 		out := batcher{visit: visit}
 		for key, value := range s.rowsAt(taken) {
@@ -180,7 +188,7 @@ func TestMomentsOutOfReachAreRefused(t *testing.T) {
 		{51, Moment{}, "it ends at"},
 		{20, Moment{timestamp: 20}, "use an earlier one"},
 		{10, Moment{40, true}, "1h0m0s ahead"},
-		{10, Moment{30, true}, "<nil>"},
+		{10, Moment{30, true}, "1h0m0s ahead"},
 		{10, Moment{timestamp: 51}, "<nil>"},
 	} {
 		if _, err := s.restore(c.taken, c.before); !strings.Contains(fmt.Sprint(err), c.says) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"sync"
 	"time"
 
@@ -19,11 +20,9 @@ const (
 	// DefaultEvery is how much time one file of an archive covers, and so about how much the archive lags.
 	DefaultEvery          = 5 * time.Second
 	leastEvery, mostEvery = 2 * tailPause, time.Minute
-	// uploadLimit is how long one try at storing a file may take.
-	uploadLimit = 2 * time.Minute
 	// partingLimit is how long an archiver that is told to stop may take over its last files.
 	partingLimit = 15 * time.Second
-	// So much may wait in memory while the storage fails. The logs do not wait for it.
+	// So much may wait while the storage fails.
 	maxWaitingBytes, maxWaitingFiles = 1 << 30, 1 << 14
 )
 
@@ -41,11 +40,11 @@ func Archive(ctx context.Context, nodes []*admin.Client, folder *place.Folder, e
 	if every < leastEvery || every > mostEvery {
 		return fmt.Errorf("a file may cover from %v to %v, and not %v", leastEvery, mostEvery, every)
 	}
-	found, err := openArchive(ctx, folder)
+	last, err := findEnd(ctx, folder)
 	if err != nil {
 		return err
 	}
-	if found.last().encrypted && !folder.Encrypts() {
+	if last.encrypted && !folder.Encrypts() {
 		return fmt.Errorf("the archive in %s is encrypted; give --key-file, or another place", folder)
 	}
 	working, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -53,7 +52,7 @@ func Archive(ctx context.Context, nodes []*admin.Client, folder *place.Folder, e
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(partingLimit, stop) })()
 
 	a := &archiver{folder, &newsLog{out: log, said: map[string]string{}}, make(chan fetched, maxWaitingFiles), semaphore.NewWeighted(maxWaitingBytes)}
-	f := &fetcher{nodes: nodes, last: found.last(), log: a.log, deliver: a.enqueue}
+	f := &fetcher{nodes: nodes, folder: folder, last: last, log: a.log, deliver: a.enqueue}
 	fetchErr := make(chan error, 1)
 	go func() {
 		fetchErr <- f.run(working, ctx, every)
@@ -70,8 +69,14 @@ func Archive(ctx context.Context, nodes []*admin.Client, folder *place.Folder, e
 	return nil
 }
 
+// HasEnded reports whether an error of Archive says that the cluster will never continue that archive.
+func HasEnded(err error) bool {
+	refusal, refused := errors.AsType[*admin.Refusal](err)
+	return refused && refusal.Code == http.StatusConflict
+}
+
 func (a *archiver) enqueue(ctx context.Context, file fetched) error {
-	if err := a.room.Acquire(ctx, min(int64(len(file.content)), maxWaitingBytes)); err != nil {
+	if err := a.room.Acquire(ctx, min(file.content.Size(), maxWaitingBytes)); err != nil {
 		return err
 	}
 	select {
@@ -87,13 +92,14 @@ func (a *archiver) storeAll(ctx context.Context) error {
 	first, marked := true, time.Time{}
 	for file := range a.waiting {
 		for err := a.store(ctx, file); err != nil; err = a.store(ctx, file) {
-			if first || ctx.Err() != nil {
+			if first || ctx.Err() != nil || errors.Is(err, place.ErrExpired) {
 				return err
 			}
 			a.log.say(a.folder.String(), err.Error())
 			time.Sleep(time.Second)
 		}
-		a.room.Release(min(int64(len(file.content)), maxWaitingBytes))
+		file.content.Discard()
+		a.room.Release(min(file.content.Size(), maxWaitingBytes))
 		if first = false; file.beginsArchive {
 			a.log.say(a.folder.String(), fmt.Sprintf("The archive has begun. A backup as of %s or later can be rolled forward.", moment(file.after)))
 		}
@@ -114,11 +120,9 @@ func markArchived(ctx context.Context, file fetched) {
 }
 
 func (a *archiver) store(ctx context.Context, file fetched) error {
-	ctx, cancel := context.WithTimeout(ctx, uploadLimit)
-	defer cancel()
 	file.encrypted = a.folder.Encrypts()
-	// A file of that name has the same commits, whoever wrote it.
-	if err := a.folder.File(file.name()).Write(ctx, file.content); !errors.Is(err, fs.ErrExist) {
+	// A file of that name is of the same epoch, and so has the same commits, whoever wrote it.
+	if err := a.folder.File(file.name()).Store(ctx, file.content); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/server/admin"
@@ -21,17 +22,19 @@ import (
 	"tidewater/internal/txn/txntest"
 )
 
+func firstEpoch() *cluster.Epoch { return &cluster.Epoch{Cluster: 1, Number: 1} }
+
 // In the middle of a file, the logs lose what follows, or the cluster goes on with another history.
 func TestArchiverStopsRatherThanMislead(t *testing.T) {
 	for says, trims := range map[string]bool{"would have a gap": true, "members were abandoned": false} {
 		const sound = 2
 		var reads atomic.Int64
 		server := Server{Database: txntest.New(txntest.Options{}), Unready: func() string { return "" }}
-		server.History = func() History {
+		server.Epoch = func() *cluster.Epoch {
 			if !trims && reads.Load() > sound {
-				return 2
+				return &cluster.Epoch{Cluster: 1, Generation: 1, Number: 2}
 			}
-			return 1
+			return firstEpoch()
 		}
 		server.Log = func(_ context.Context, after clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
 			if reads.Add(1) > sound && trims {
@@ -57,7 +60,7 @@ func TestArchiverOutlastsItsStorageAndCatchesUpBeforeItStops(t *testing.T) {
 	db := txntest.New(txntest.Options{})
 	var reads, trimmed atomic.Int64
 	var stopping atomic.Bool
-	server := Server{Database: db, Unready: func() string { return "" }, History: func() History { return 1 }}
+	server := Server{Database: db, Unready: func() string { return "" }, Epoch: firstEpoch}
 	server.Log = func(_ context.Context, after clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
 		if !stopping.Load() && trimmed.Swap(int64(after)) > int64(after) {
 			return nil, 0, pgerr.New(pgerr.SnapshotTooOld, "trimmed")

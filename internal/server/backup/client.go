@@ -39,7 +39,7 @@ func take(ctx context.Context, client *admin.Client, file place.File, rate int, 
 	var h *header
 	copied := newProgress(log, "copied")
 	err := file.Stream(ctx, func(out io.Writer) error {
-		return download(ctx, client, fmt.Sprint("/backup?rate=", rate), silence, func(body io.Reader) (err error) {
+		return download(ctx, client, fmt.Sprint("/backup?rate=", rate, backupFile.query()), silence, func(body io.Reader) (err error) {
 			h, err = read(io.TeeReader(body, out), copied.add)
 			return err
 		})

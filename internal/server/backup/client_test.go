@@ -69,7 +69,7 @@ func TestBackupBeginsAgainWhenItsSnapshotIsLost(t *testing.T) {
 			db := &forgetful{Database: txntest.New(txntest.Options{}), code: c.code}
 			db.losses.Store(int32(c.losses))
 			mux := http.NewServeMux()
-			mux.HandleFunc("/backup", Server{Database: db, History: func() History { return 1 }}.Backup)
+			mux.HandleFunc("/backup", Server{Database: db, Epoch: firstEpoch}.Backup)
 			node := httptest.NewServer(mux)
 			defer node.Close()
 			client, err := admin.NewClient(admin.Target{URL: node.URL})

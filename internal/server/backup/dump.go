@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
@@ -28,8 +29,8 @@ var errSnapshotLost = errors.New("the stores no longer keep its snapshot, since 
 type Server struct {
 	Database txn.Database
 	Cluster  string
-	// History returns the cluster's, as this node knows it just now.
-	History func() History
+	// Epoch returns the cluster's, as this node knows it just now.
+	Epoch func() *cluster.Epoch
 	// Unready returns why clients should go to another node, or "".
 	Unready func() string
 	// Log is txn.Gateway.Log.
@@ -63,7 +64,8 @@ func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
 		answer(w, err)
 		return
 	}
-	h := &header{format: backupFile.newest, id: rand.Uint64(), cluster: s.Cluster, taken: tx.Snapshot(), history: s.History()}
+	kind, epoch := backupFile.askedBy(r), s.Epoch()
+	h := &header{format: kind.newest, id: rand.Uint64(), cluster: s.Cluster, taken: tx.Snapshot(), history: historyOf(epoch), epoch: epochAt(epoch, tx.Snapshot())}
 	c, err := readCatalog(tx, txn.Plain)
 	if err != nil {
 		answer(w, err)
@@ -72,7 +74,7 @@ func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
 	c.DropTemporary()
 	h.catalog = catalog.Encode(c)
 
-	out, err := answerWithFile(w, backupFile)
+	out, err := answerWithFile(w, kind)
 	if err != nil {
 		return
 	}

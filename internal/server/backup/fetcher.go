@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -10,21 +9,23 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/server/admin"
+	"tidewater/internal/server/backup/place"
 )
 
 // fetcher gets the files of an archive from the cluster, one after another.
 type fetcher struct {
 	// nodes are asked in turn: the first for as long as it does well.
 	nodes   []*admin.Client
+	folder  *place.Folder
 	last    segment
 	log     *newsLog
 	deliver func(context.Context, fetched) error
 }
 
-// fetched is a file that has been checked. It is held in memory, since it gets its name only from its end.
+// fetched is a file that has been checked. It is a draft, since it gets its name only from its end.
 type fetched struct {
 	segment
-	content       []byte
+	content       *place.Draft
 	from          *admin.Client
 	beginsArchive bool
 }
@@ -111,15 +112,17 @@ func (f *fetcher) turnToNext() { f.nodes = slices.Concat(f.nodes[1:], f.nodes[:1
 
 func (f *fetcher) fetch(ctx context.Context, node *admin.Client, length time.Duration) (fetched, error) {
 	file := fetched{from: node, beginsArchive: f.last == segment{}}
-	var content bytes.Buffer
-	err := download(ctx, node, tailRequest{f.last.history, f.last.through, length}.page(), tailStall, func(body io.Reader) (err error) {
-		file.segment, err = readSegment(io.TeeReader(body, &content), func(*chunk) error { return nil })
-		return err
+	content, err := f.folder.Draft(func(out io.Writer) error {
+		return download(ctx, node, tailRequest{f.last.history, f.last.through, length, f.last.epoch}.page(), tailStall, func(body io.Reader) (err error) {
+			file.segment, err = readSegment(io.TeeReader(body, out), func(*chunk) error { return nil })
+			if err == nil && !file.beginsArchive && (file.after != f.last.through || file.history != f.last.history || file.forksFrom(f.last)) {
+				return fmt.Errorf("the node sent %s, which does not follow %s", file.name(), f.last.name())
+			}
+			return err
+		})
 	})
-	if file.content = content.Bytes(); err != nil {
+	if file.content = content; err != nil {
 		return file, fmt.Errorf("the next file was not fetched: %w", err)
-	} else if !file.beginsArchive && (file.after != f.last.through || file.history != f.last.history) {
-		return file, fmt.Errorf("the node sent %s, which does not follow %s", file.name(), f.last.name())
 	}
 	return file, nil
 }

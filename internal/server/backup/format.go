@@ -21,8 +21,8 @@ import (
 // A format must rise with any change to its frames, or to how keys, rows or the catalog are stored. An earlier
 // release would silently leave out what it does not know.
 var (
-	backupFile  = fileKind{"backup", 1, 5}
-	archiveFile = fileKind{"archive", 1, 1}
+	backupFile  = fileKind{"backup", 1, 5, 6}
+	archiveFile = fileKind{"archive", 1, 1, 2}
 )
 
 // firstWithHistory is the first format of a backup that can be rolled forward.
@@ -44,6 +44,8 @@ type header struct {
 	// taken is the snapshot's timestamp. Before firstWithHistory it was only near that, and history is 0.
 	taken   clock.Timestamp
 	history History
+	// epoch is that of taken.
+	epoch   epochID
 	catalog []byte
 }
 
@@ -61,6 +63,9 @@ func (h *header) Fields(c *wire.Codec) {
 	wire.Bytes(c, &h.catalog)
 	if h.format >= firstWithHistory {
 		wire.Fixed(c, &h.history)
+	}
+	if h.format > backupFile.untied {
+		wire.Fixed(c, &h.epoch)
 	}
 }
 

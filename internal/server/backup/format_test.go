@@ -63,7 +63,7 @@ func TestRefusalsSayWhy(t *testing.T) {
 	failed, _ := sample(t, errors.New("the node is stopping"))
 	for want, file := range map[string][]byte{
 		"not a Tidewater backup": []byte("-- PostgreSQL database dump\n"),
-		"has format 6":           bytes.Replace(whole, []byte("format 5"), []byte("format 6"), 1),
+		"has format 7":           bytes.Replace(whole, []byte("format 6"), []byte("format 7"), 1),
 		"partial":                whole[:len(whole)/2],
 		"damaged":                append(bytes.Clone(whole), "more"...),
 		"the node is stopping":   failed,
@@ -90,7 +90,7 @@ func TestCheckFindsAFlawInAnOldBackupsSchema(t *testing.T) {
 		}
 		path := filepath.Join(t.TempDir(), "backup")
 		err = errors.Join(w.write(headerFrame, &header{format: 1, catalog: catalog.Encode(c)}), w.finish(nil))
-		if err := errors.Join(err, os.WriteFile(path, bytes.Replace(out.Bytes(), []byte("format 5"), []byte("format 1"), 1), 0o600)); err != nil {
+		if err := errors.Join(err, os.WriteFile(path, bytes.Replace(out.Bytes(), []byte("format 6"), []byte("format 1"), 1), 0o600)); err != nil {
 			t.Fatal(err)
 		}
 		if err := Check(t.Context(), fileAt(t, path), &log); (err != nil) != flawed || strings.Contains(log.String(), "trigger fill") != flawed {

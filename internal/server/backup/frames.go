@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"net/http"
+	"strconv"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -19,10 +21,21 @@ import (
 // A file is one line of text, which gives its kind and format, and then a Zstandard stream of frames: a header,
 // bodies, and a trailer. Each frame is its kind, four bytes of length, and its fields.
 
-// fileKind says what a file is called, and which of its formats this release reads. It writes the newest.
+// fileKind says what a file is called, and which of its formats this release reads.
 type fileKind struct {
-	name           string
-	oldest, newest int
+	name string
+	// untied is the last that names no epoch, and what the commands read that do not say which they want.
+	oldest, untied, newest int
+}
+
+// query ends a request for such a file.
+func (k fileKind) query() string { return fmt.Sprint("&format=", k.newest) }
+
+// askedBy returns the kind with the newest format that the request's sender reads, which may be of the release before.
+func (k fileKind) askedBy(r *http.Request) fileKind {
+	asked, _ := strconv.Atoi(r.FormValue("format"))
+	k.newest = min(max(asked, k.untied), k.newest)
+	return k
 }
 
 func (k fileKind) firstLine() string { return "Tidewater " + k.name + ", format %d\n" }

@@ -15,7 +15,7 @@ import (
 
 // Until its last step a restore shows nothing, may be begun again, and keeps other backups out.
 func TestRestoreSteps(t *testing.T) {
-	s := Server{Database: txntest.New(txntest.Options{}), History: func() History { return 1 }}
+	s := Server{Database: txntest.New(txntest.Options{}), Epoch: firstEpoch}
 	full := &catalog.Catalog{NextID: keys.FirstUserTable + 1, Tables: []*catalog.Table{{ID: keys.FirstUserTable, Name: "t"}}}
 	rows := wire.Append(nil, &batch{[]row{{keys.Append(nil, keys.FirstUserTable, []byte("k")), []byte("v")}}})
 	step := func(id, name string, want, tables int) {
@@ -64,7 +64,7 @@ func TestRestoreSteps(t *testing.T) {
 // A client may have asked the new cluster for an outcome before the restore began, and been told false.
 func TestRestoreNeverChangesTheFateOfAName(t *testing.T) {
 	const refused, committed = 0, 1
-	s, name := Server{Database: txntest.New(txntest.Options{}), History: func() History { return 1 }}, keys.Append(nil, keys.NameTable, []byte("fare"))
+	s, name := Server{Database: txntest.New(txntest.Options{}), Epoch: firstEpoch}, keys.Append(nil, keys.NameTable, []byte("fare"))
 	step := func(name string, body []byte) int {
 		r, w := httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(body)), httptest.NewRecorder()
 		r.SetPathValue("id", "a")

@@ -57,7 +57,7 @@ func (s Server) Mark(w http.ResponseWriter, r *http.Request) {
 		switch old, err := readMark(tx, kind); {
 		case err != nil:
 			return nil, err
-		case history != s.History():
+		case history != historyOf(s.Epoch()):
 			return nil, refusal("the file is of " + otherHistory)
 		case old.timestamp >= m.timestamp:
 			return nil, nil

@@ -18,9 +18,6 @@ import (
 // the archive has been checked before the cluster is touched, a hot row is loaded once, and a batch may still be repeated
 // or overtaken without harm.
 
-// maxLead is how far timestamps may be ahead for a time of day to be taken as one.
-const maxLead = time.Second
-
 // rollForward returns what a backup would hold that was taken just before the selected moment. It keeps the commits in written.
 func rollForward(ctx context.Context, base image, written *overlay, selection Selection, log io.Writer) (image, error) {
 	if base.format < firstWithHistory {
@@ -36,16 +33,17 @@ func rollForward(ctx context.Context, base image, written *overlay, selection Se
 	} else if before != 0 {
 		return image{}, fmt.Errorf("the backup is as of %s, which is not before %s; use an earlier one", moment(base.taken), moment(before))
 	}
-	segments, err := a.covering(base.history, wanted)
+	segments, err := a.covering(base.history, base.epoch, wanted)
 	if err != nil {
 		return image{}, err
 	}
-	lead, err := a.fold(ctx, segments, wanted, written, log)
-	if err != nil {
-		return image{}, err
+	if selection.Before.isTime {
+		if err := a.checkTime(ctx, base.history, selection.Before.timestamp); err != nil {
+			return image{}, fmt.Errorf("%w; give --before a commit timestamp", err)
+		}
 	}
-	if selection.Before.isTime && lead > maxLead {
-		return image{}, fmt.Errorf("wrong clocks had put the cluster's timestamps %v ahead of the time of day; give --before a commit timestamp", lead.Round(time.Second))
+	if err := a.fold(ctx, segments, wanted, written, log); err != nil {
+		return image{}, err
 	}
 	c, err := catalogAfter(base, written)
 	if err != nil {
@@ -73,8 +71,8 @@ func awaitArchive(ctx context.Context, folder *place.Folder, through clock.Times
 	}
 }
 
-// fold puts an interval's writes into an overlay, and returns the lead of the timestamps at its end.
-func (a *archive) fold(ctx context.Context, segments []segment, wanted interval, written *overlay, log io.Writer) (lead time.Duration, err error) {
+// fold puts an interval's writes into an overlay.
+func (a *archive) fold(ctx context.Context, segments []segment, wanted interval, written *overlay, log io.Writer) error {
 	count, reached, began, said := 0, wanted.after, time.Now(), time.Now()
 	for i, s := range segments {
 		after, last := reached, reached
@@ -87,13 +85,11 @@ func (a *archive) fold(ctx context.Context, segments []segment, wanted interval,
 					count, last = count+1, c.timestamp
 				}
 			}
-			if reached < wanted.through {
-				reached, lead = max(reached, k.through), k.lead
-			}
+			reached = max(reached, k.through)
 			return written.failed()
 		})
 		if err != nil {
-			return 0, err
+			return err
 		}
 		if time.Since(said) >= time.Second {
 			said = time.Now()
@@ -101,10 +97,10 @@ func (a *archive) fold(ctx context.Context, segments []segment, wanted interval,
 		}
 	}
 	if err := written.settle(); err != nil {
-		return 0, err
+		return err
 	}
 	fmt.Fprintf(log, "100%%  rolled %d commits forward in %.1f s, as with --before %d\n", count, time.Since(began).Seconds(), wanted.through+1)
-	return lead, nil
+	return nil
 }
 
 func catalogAfter(base image, written *overlay) (*catalog.Catalog, error) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
@@ -20,13 +22,17 @@ const (
 	// tailStall is the archiver's silenceLimit, and how long a node's frontier may stand before it is left for another.
 	// It is short, since under load a disk without room may keep only a minute of logs.
 	tailStall = 2 * time.Second
-	// segmentBytes, as txn.Commit counts them, ends a file early. The archiver holds one in memory, compressed to about a tenth.
+	// segmentBytes, as txn.Commit counts them, ends a file early. It is compressed to about a tenth.
 	segmentBytes = 512 << 20
 	// headStart is how far back a new archive begins, for the sake of a backup that was started together with it.
 	headStart = 10 * time.Second
 )
 
-const errOtherHistory = refusal("the archive is of " + otherHistory + "; start an archive in a new place, and then take a backup")
+const (
+	startAnew       = "; start an archive in a new place, and then take a backup"
+	errOtherHistory = refusal("the archive is of " + otherHistory + startAnew)
+	errForked       = refusal("the archive ends in " + forked + startAnew)
+)
 
 // tailRequest asks for the next file of an archive.
 type tailRequest struct {
@@ -35,12 +41,14 @@ type tailRequest struct {
 	after   clock.Timestamp
 	// length is for how long the node follows the logs.
 	length time.Duration
+	// follows is the epoch of the archive's last file, if that names one.
+	follows epochID
 }
 
 const tailQuery = "history=%d&after=%d&length=%d"
 
 func (t tailRequest) page() string {
-	return "/archive?" + fmt.Sprintf(tailQuery, t.history, t.after, t.length)
+	return "/archive?" + fmt.Sprintf(tailQuery, t.history, t.after, t.length) + fmt.Sprint("&follows=", t.follows) + archiveFile.query()
 }
 
 // tail is a file of an archive in progress.
@@ -50,6 +58,8 @@ type tail struct {
 	// commits have been read and not yet written. They are all that there are up to through.
 	commits []txn.Commit
 	through clock.Timestamp
+	// epoch is the file's, which ends at its cut. It is known once through has passed after.
+	epoch cluster.Past
 }
 
 // Archive answers with the next file of an archive. It reads the commit logs as the change feed does, so an
@@ -60,10 +70,10 @@ func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this is no request of `tidewater archive`", http.StatusBadRequest)
 		return
 	}
+	_, _ = fmt.Sscan(r.FormValue("follows"), &t.follows) // An archiver of the release before names none.
 	err := t.begin(r.Context())
 	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
-		err = refusal(fmt.Sprintf("the cluster no longer has the commits after %s, so the archive would have a gap; "+
-			"start an archive in a new place, and then take a backup", moment(t.after)))
+		err = refusal(fmt.Sprintf("the cluster no longer has the commits after %s, so the archive would have a gap"+startAnew, moment(t.after)))
 	}
 	if why := s.Unready(); err != nil && why != "" {
 		err = errors.New(why) // What such a node knows of the cluster may be old, so its refusal must not stop the archiver.
@@ -72,8 +82,9 @@ func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
 		answer(w, err)
 		return
 	}
-	out, err := answerWithFile(w, archiveFile)
-	if err != nil || out.write(headerFrame, &segmentHeader{t.history, t.after}) != nil {
+	kind := archiveFile.askedBy(r)
+	out, err := answerWithFile(w, kind)
+	if err != nil || out.write(headerFrame, &segmentHeader{kind.newest, t.history, t.after, tie{t.follows, idOf(t.epoch)}}) != nil {
 		return
 	}
 	_ = out.finish(t.follow(r.Context(), out)) // If that fails, the archiver sees a file without an end.
@@ -104,12 +115,18 @@ func (t *tail) begin(ctx context.Context) (err error) {
 		if err := t.readFresh(ctx, func(tx txn.Tx) error { starts, err = firstStarts(tx); return err }); err != nil {
 			return err
 		}
-		t.history = t.History()
+		t.history = historyOf(t.Epoch())
 	}
 	for _, t.after = range starts {
 		if err = t.read(ctx, t.after); err == nil || pgerr.From(err).Code != pgerr.SnapshotTooOld {
 			break
 		}
+	}
+	for began := time.Now(); err == nil && t.through <= t.after; err = t.read(ctx, t.after) {
+		if time.Since(began) >= tailStall || ctx.Err() != nil {
+			return errors.New("its frontier has not passed the archive's end")
+		}
+		time.Sleep(tailPause)
 	}
 	return err
 }
@@ -127,10 +144,25 @@ func firstStarts(tx txn.Tx) ([]clock.Timestamp, error) {
 
 func (t *tail) read(ctx context.Context, after clock.Timestamp) (err error) {
 	// A node learns of an epoch before its frontier enters it, so the history is checked afterwards.
-	if t.commits, t.through, err = t.Log(ctx, after); t.History() != t.history {
+	t.commits, t.through, err = t.Log(ctx, after)
+	epoch := t.Epoch()
+	if historyOf(epoch) != t.history {
 		return errOtherHistory
+	} else if err != nil || t.through <= t.after {
+		return err
 	}
-	return err
+	own, known := epoch.After(t.after)
+	if !known {
+		return pgerr.New(pgerr.SnapshotTooOld, "the epoch has been forgotten")
+	}
+	// If only the epoch before has been forgotten, the archive ends at its very cut, to the nanosecond, and so is of this history.
+	follows := epochAt(epoch, t.after)
+	if follows.contradicts(t.follows) {
+		return errForked
+	}
+	t.follows, t.epoch, t.through = cmp.Or(follows, t.follows), own, min(t.through, own.Cut)
+	t.commits = slices.DeleteFunc(t.commits, func(c txn.Commit) bool { return c.Timestamp > own.Cut })
+	return nil
 }
 
 // follow writes the commits that have been read, and those that come after. Any trouble only ends the file early, so that
@@ -145,7 +177,7 @@ func (t *tail) follow(ctx context.Context, out *writer) error {
 			}
 			reached, size, advanced = t.through, size+written, time.Now()
 		}
-		complete := time.Since(began) >= t.length && reached > t.after
+		complete := time.Since(began) >= t.length || reached == t.epoch.Cut
 		if complete || size >= segmentBytes || time.Since(advanced) >= tailStall || ctx.Err() != nil {
 			break
 		}
@@ -155,9 +187,6 @@ func (t *tail) follow(ctx context.Context, out *writer) error {
 		if t.read(ctx, reached) != nil {
 			break
 		}
-	}
-	if reached == t.after {
-		return errors.New("its frontier has not passed the archive's end")
 	}
 	return nil
 }
@@ -189,10 +218,12 @@ func (t *tail) write(out *writer) (size int, err error) {
 	return size, out.write(bodyFrame, &k)
 }
 
-// lead returns how far timestamps are ahead of the time of day.
+// lead returns how far timestamps are ahead of the time of day, which is negative if they are behind.
 func (s Server) lead() time.Duration {
 	now := s.Database.Now()
-	return max(now.Sub(clock.Timestamp(s.Database.TimeOfDay())), 0)
+	timeOfDay := clock.Timestamp(s.Database.TimeOfDay())
+	// A pause between two of these readings must not pass for a lead.
+	return max(now.Sub(timeOfDay), 0) + min(s.Database.Now().Sub(timeOfDay), 0)
 }
 
 // isTransient reports whether a write is of no use to a restore, such as that of an advisory lock.

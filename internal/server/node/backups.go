@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/server/backup"
 	"tidewater/internal/sql/catalog"
 )
@@ -47,7 +48,7 @@ func (n *node) copying(page backupPage) http.HandlerFunc {
 	return n.transacting(func(p *process, w http.ResponseWriter, r *http.Request) {
 		server := backup.Server{
 			Database: p.Gateway, Cluster: n.Cluster.Name, Log: p.Gateway.Log, Unready: n.unready,
-			History: func() backup.History { return backup.HistoryOf(p.board.View.Load().Epoch) },
+			Epoch: func() *cluster.Epoch { return p.board.View.Load().Epoch },
 		}
 		// guard has checked the password.
 		if user, _, _ := r.BasicAuth(); n.Security.PasswordFile == "" || user == catalog.Founder || server.Admit(r.Context(), w, user) {
