@@ -4,6 +4,7 @@
 #   data.tar.gz   the cluster file and the three data folders, as SIGKILL left them
 #   backup        a backup from just before that
 #   *.answers     what that release answered to *.queries
+#   early-backup, archive   with STREAMS=1, which needs format 9: a backup from halfway, and the commits since
 #
 # With LATER_PROGRAM, the cluster is upgraded to that halfway. With BACKUP_ONLY=1 it uses only what 4d04225 had, and keeps no data folders.
 # `git archive COMMIT | tar -x` and `go build ./cmd/tidewater` make a PROGRAM. These folders were made by:
@@ -12,11 +13,13 @@
 #   make.sh 0f3ed47 tidewater-0f3ed47
 #   make.sh 099e3b7 tidewater-099e3b7
 #   make.sh 0f3ed47-then-099e3b7 tidewater-0f3ed47 tidewater-099e3b7
+#   STREAMS=1 make.sh 8a43593f tidewater-8a43593f
 set -euo pipefail
 program=$(realpath "$2") later=$(realpath "${3:-$2}")
 cd "$(dirname "$0")"
 out=$1 lab=$(mktemp -d) kinds="tables objects"
 [ -z "${BACKUP_ONLY:-}" ] || kinds=tables
+[ -z "${STREAMS:-}" ] || kinds+=" streams"
 trap '"$later" lab kill --dir "$lab" all; rm -rf "$lab"' EXIT
 rm -rf "$out" && mkdir "$out"
 
@@ -29,6 +32,15 @@ for kind in $kinds; do sql 1 -f "$kind.sql" >/dev/null; done
 sleep 32 # The stores flush every 30 s.
 "$program" lab down --dir "$lab"
 "$later" lab up --dir "$lab" >/dev/null
+if [ -n "${STREAMS:-}" ]; then
+  mkdir "$out/archive"
+  "$later" archive "$out/archive" --url "$(url http 1)" >"$lab/archiver.log" 2>&1 &
+  archiver=$!
+  until grep -qs 'has begun' "$lab/archiver.log"; do sleep 0.1; done
+  "$later" backup "$out/early-backup" --url "$(url http 1)"
+  sql 3 -f late-streams.sql
+  record slots
+fi
 sql 2 -f late-tables.sql >/dev/null
 if [ -z "${BACKUP_ONLY:-}" ]; then
   for node in 1 2 3; do sql $node -f late-objects.sql; done
@@ -39,5 +51,6 @@ if [ -z "${BACKUP_ONLY:-}" ]; then
 fi
 for kind in $kinds; do record "$kind"; done
 "$later" backup "$out/backup" --url "$(url http 1)"
+[ -z "${STREAMS:-}" ] || { kill $archiver && wait $archiver; }
 "$later" lab kill --dir "$lab" all
 [ -n "${BACKUP_ONLY:-}" ] || tar -C "$lab" --sort=name --owner=0 --group=0 --numeric-owner -c cluster.toml {east,central,west}-1/data | gzip -9n >"$out/data.tar.gz"
