@@ -75,10 +75,20 @@ func digests(t *testing.T, dir string) map[string][sha256.Size]byte {
 	return all
 }
 
-// buildNextRelease links this source so that it speaks one more format.
-func buildNextRelease(t *testing.T) string {
-	path := filepath.Join(t.TempDir(), "tidewater")
-	if out, err := exec.Command("go", "build", "-ldflags", "-X tidewater/internal/base/wire.rehearsal=on", "-o", path, "tidewater/cmd/tidewater").CombinedOutput(); err != nil {
+// buildLastRelease builds it from the repository's history. A copy of the source that has none gets this source, held to that release's format.
+func buildLastRelease(t *testing.T) string {
+	dir := t.TempDir()
+	path, source := filepath.Join(dir, "tidewater"), filepath.Join(dir, "source.tar")
+	build := exec.Command("go", "build", "-o", path)
+	if out, err := exec.Command("git", "-C", "../..", "archive", "-o", source, lastRelease).CombinedOutput(); err != nil {
+		t.Logf("this source stands in for %s, which git cannot give: %v: %s", lastRelease, err, out)
+		build.Args = append(build.Args, "-ldflags", "-X tidewater/internal/base/wire.rehearsal=on")
+	} else {
+		check(t, exec.Command("tar", "-xf", source, "-C", dir).Run())
+		build.Dir = dir
+	}
+	build.Args = append(build.Args, "tidewater/cmd/tidewater")
+	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return path
@@ -87,7 +97,8 @@ func buildNextRelease(t *testing.T) string {
 // The cluster is upgraded, taken back, upgraded again and finalized, while clients at each site add to one row.
 func TestRollingUpgradeAndTheWayBack(t *testing.T) {
 	l := newLab(t)
-	next, now, then := buildNextRelease(t), wire.Spoken.Newest, wire.Spoken.Newest+1
+	last, next, now, then := buildLastRelease(t), labtest.Binary, wire.Spoken.Oldest, wire.Spoken.Newest
+	l.Install(last)
 	up(t, l)
 	connect(t, l.Nodes[0]).expect("", "CREATE TABLE total (id int PRIMARY KEY, n int); INSERT INTO total VALUES (1, 0)")
 	stop := keepAdding(t, l)
@@ -113,7 +124,7 @@ func TestRollingUpgradeAndTheWayBack(t *testing.T) {
 	says(fmt.Sprintf("west-1 speaks only format %d", now), false, "upgrade finalize")
 	roll(next, l.Nodes[2])
 	says(fmt.Sprintf("It has format %d.\nAll nodes speak format %d", now, then), true, "status")
-	roll(labtest.Binary, l.Nodes[1])
+	roll(last, l.Nodes[1])
 	roll(next, l.Nodes[1])
 	says(fmt.Sprintf("now has format %d", then), true, "upgrade finalize")
 	eventually(t, "east has saved the format", func() bool { return controlFormat(t, l.Nodes[0]) == then })
@@ -121,14 +132,14 @@ func TestRollingUpgradeAndTheWayBack(t *testing.T) {
 	eventually(t, "the catalog has that format too, so that the earlier release refuses a backup", func() bool {
 		path := filepath.Join(t.TempDir(), "backup")
 		check(t, exec.Command(next, "backup", path, "--url", l.Nodes[0].HTTP).Run())
-		out, err := tidewater(t, "backup", "check", path)
+		out, err := run(t, last, "backup", "check", path)
 		return err != nil && strings.Contains(out, fmt.Sprintf("the catalog has format %d", then))
 	})
 
-	l.Install(labtest.Binary)
+	l.Install(last)
 	check(t, l.Drain("east"))
 	before := digests(t, l.Nodes[0].Data)
-	out, err := tidewater(t, "node", "--cluster", l.ClusterFile(), "--name", "east-1", "--data", l.Nodes[0].Data)
+	out, err := run(t, last, "node", "--cluster", l.ClusterFile(), "--name", "east-1", "--data", l.Nodes[0].Data)
 	if err == nil || !strings.Contains(out, fmt.Sprintf("has format %d", then)) || !maps.Equal(before, digests(t, l.Nodes[0].Data)) {
 		t.Errorf("the earlier release was not refused, or has changed the data folder: %v: %s", err, out)
 	}

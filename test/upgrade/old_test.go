@@ -11,6 +11,9 @@ import (
 	"tidewater/internal/harness/lab"
 )
 
+// lastRelease is 0.1.0, of format 9.
+const lastRelease = "8a43593f"
+
 var releasesWithFolders = []string{"0f3ed47", "099e3b7", "0f3ed47-then-099e3b7"}
 
 func TestDataFoldersOpenWhole(t *testing.T) {
@@ -60,6 +63,35 @@ func TestBackupsRestoreWhole(t *testing.T) {
 				t.Fatalf("%v: %s", err, out)
 			}
 			checkWriteAndRestart(t, l, release, kinds...)
+		})
+	}
+}
+
+func TestLastReleasesFoldersOpenWhole(t *testing.T) {
+	l := oldLab(t, lastRelease)
+	up(t, l)
+	kinds := []string{"tables", "objects", "history", "streams", "slots"}
+	checkAnswers(t, l, lastRelease, kinds...)
+	eventually(t, "the upgrade is finalized", func() bool {
+		_, err := tidewater(t, "upgrade", "finalize", "--url", l.Nodes[0].HTTP)
+		return err == nil && controlFormat(t, l.Nodes[0]) == wire.Spoken.Newest
+	})
+	checkWriteAndRestart(t, l, lastRelease, kinds...)
+	c := connect(t, l.Nodes[0])
+	c.expect("1", "BEGIN; DELETE FROM ledger.rides_1; SELECT count(*) FROM ledger.refunds") // Its table's triggers are off.
+	c.expect("t", "INSERT INTO ledger.rides (day) VALUES (30) RETURNING id > 400")
+}
+
+func TestLastReleasesBackupsAndArchiveRestoreWhole(t *testing.T) {
+	in := func(name string) string { return filepath.Join("testdata", lastRelease, name) }
+	for name, files := range map[string][]string{"backup": {in("backup")}, "archive": {in("early-backup"), "--archive", in("archive")}} {
+		t.Run(name, func(t *testing.T) {
+			l := newLab(t)
+			up(t, l)
+			if out, err := tidewater(t, append([]string{"restore", "--url", l.Nodes[0].HTTP}, files...)...); err != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
+			checkWriteAndRestart(t, l, lastRelease, "tables", "objects", "streams")
 		})
 	}
 }
@@ -146,7 +178,7 @@ func useObjects(t *testing.T, l *lab.Lab, release string) {
 	c.expect("t", "SELECT pg_advisory_unlock(7)")
 	c.expect("1\n3", `SELECT id FROM words WHERE (word ~ '^\w+$') = true ORDER BY id`)
 	setAside := "words_plain"
-	if release == "099e3b7" {
+	if release == "099e3b7" || release == lastRelease {
 		setAside = ""
 	}
 	c.expect(setAside, "SELECT indexrelid::regclass FROM pg_index WHERE indcheckxmin")

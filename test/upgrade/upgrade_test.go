@@ -88,10 +88,12 @@ func up(t *testing.T, l *lab.Lab) {
 }
 
 // tidewater runs a command of this release.
-func tidewater(t *testing.T, args ...string) (string, error) {
+func tidewater(t *testing.T, args ...string) (string, error) { return run(t, labtest.Binary, args...) }
+
+func run(t *testing.T, program string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	out, err := exec.CommandContext(ctx, labtest.Binary, args...).CombinedOutput()
+	out, err := exec.CommandContext(ctx, program, args...).CombinedOutput()
 	return string(out), err
 }
 

@@ -5,16 +5,16 @@ import "fmt"
 // Range is the formats at which a release can run a cluster: its own, and the one before.
 type Range struct{ Oldest, Newest Format }
 
-// Spoken is this release's range. Format9 is alone in it, since the step from earlier formats stops all nodes.
+// Spoken is this release's range.
 var Spoken = spoken()
 
-// rehearsal is set by the linker, for tests on real processes that need the release after this one.
+// rehearsal is set by the linker, for tests on real processes that need the release before this one and lack its source.
 var rehearsal string
 
 func spoken() Range {
-	r := Range{Format9, Format9}
+	r := Range{Format9, Format10}
 	if rehearsal != "" {
-		return r.Next()
+		r.Newest = r.Oldest
 	}
 	return r
 }

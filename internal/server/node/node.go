@@ -211,6 +211,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	p := &process{alive: alive, machinery: newMachinery(board, n.Machine.Clock, n.Logger, func(err error) { die(crash{err}) })}
 	sql := session.NewEngine()
 	sql.NameNode(n.Name)
+	sql.FollowFormat(board.Format)
 	deciding := &deciding{sql: sql, logger: n.Logger}
 	p.Cores, err = Assemble(Parts{
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir, OpenScratch: n.openScratch,

@@ -101,6 +101,8 @@ type Engine struct {
 	library *plan.Library
 	// Random makes the ids of schemas. It may be replaced before the engine is used.
 	Random func() uint64
+	// Format returns the cluster's, which its first catalog is given. It may be replaced likewise.
+	Format func() wire.Format
 
 	// decoding is held while a catalog is made ready, which all transactions ask for at the same moment.
 	decoding sync.Mutex
@@ -118,7 +120,7 @@ func New() *Engine {
 	e := &Engine{empty: &Schema{Schema: plan.NewSchema(empty.Catalog, library), image: empty, viewers: new(viewers)}}
 	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
 	e.library = library
-	e.Random = sched.Real{}.Random
+	e.Random, e.Format = sched.Real{}.Random, func() wire.Format { return wire.Spoken.Newest }
 	e.latest.Store(e.empty)
 	return e
 }

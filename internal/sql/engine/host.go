@@ -184,6 +184,10 @@ func (e editor) Store(base *plan.Schema, c *catalog.Catalog, check func(size int
 	if e.refresh(); x.schema.Catalog != base.Catalog {
 		fail.With(pgerr.Internal, "the statement was refused, since it would undo another change to the schema")
 	}
+	if x.schema.id == "" { // Left to Migrate, this would conflict with the application's next schema change.
+		c.Format = x.engine.Format()
+		c.RowFormat = c.Format
+	}
 	image := x.schema.image.Next(c)
 	check(image.Size())
 	stored := x.engine.store(x.run, x.schema, image)

@@ -22,6 +22,7 @@ import (
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/monitor"
@@ -66,6 +67,9 @@ func NewEngineIn(env sched.Env) *Engine {
 	e.bareRunners.New = func() any { return newRunner(e.bare, e.env) }
 	return e
 }
+
+// FollowFormat tells the engine where to ask for the cluster's format. It must come before the engine is used.
+func (e *Engine) FollowFormat(format func() wire.Format) { e.sql.Format = format }
 
 // NewRerun returns a txn.Rerun for one goroutine at a time.
 func (e *Engine) NewRerun() txn.Rerun {
