@@ -27,12 +27,10 @@ type usage struct {
 	changed          func(was, is []byte) keys.ColumnMask
 }
 
-// noteRead records that the attempt has used the snapshot's value of the row.
+// noteRead records that the attempt has used the snapshot's value of the row. A lock only adds to what a Plain read records.
 func (r *row) noteRead(mode ReadMode, use *Use) {
-	if st := mode.strength(); st == keyShare {
-		use, r.lock = Existence, max(r.lock, st)
-	} else if st != unlocked {
-		use, r.lock = nil, max(r.lock, st)
+	if r.lock = max(r.lock, mode.strength()); mode.strength() > keyShare {
+		use = nil
 	}
 	r.skimmedBy = nil
 	if !r.read {
@@ -47,7 +45,9 @@ func (r *row) noteRead(mode ReadMode, use *Use) {
 	if !r.guarded {
 		r.guarded, r.guardedUse = true, keys.NoColumns
 	}
-	r.guardedUse = r.guardedUse.Union(use.columns())
+	if mode != ForKeyShare { // That lock lets others change the columns, so it guards only the row's being there.
+		r.guardedUse = r.guardedUse.Union(use.columns())
+	}
 }
 
 // checked reports whether a level checks the row.

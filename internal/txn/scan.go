@@ -199,7 +199,7 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, use *Use, visit func
 			}
 		}
 		r.Version, r.Value, r.fetched = found.Version, found.Value, true
-		r.noteRead(mode, nil)
+		r.noteRead(mode, use)
 	}
 	return visit(found.Key, found.Value)
 }

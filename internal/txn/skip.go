@@ -40,7 +40,9 @@ func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool,
 		return false, err
 	}
 	r := &a.rows[a.touch(key)]
-	r.noteRead(mode, nil)
+	if r.noteRead(mode, Existence); policy == SkipLocked {
+		r.noteRead(Plain, nil) // The scan or the sort that found the row leaves it to this read.
+	}
 	r.tried, a.locked = true, true
 	return true, nil
 }

@@ -65,7 +65,7 @@ const (
 	ForShare
 	// ForNoKeyUpdate is ForUpdate, but does not exclude ForKeyShare.
 	ForNoKeyUpdate
-	// ForKeyShare reads only that the row is there, and its lock excludes only ForUpdate and the row's deletion.
+	// ForKeyShare is a Plain read of the columns, and a Guard of the row's being there. Its lock excludes only ForUpdate and the row's deletion.
 	ForKeyShare
 )
 

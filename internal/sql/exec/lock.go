@@ -92,7 +92,7 @@ func (l Lock) Sorted(layout *Layout, input Source, order *txn.Use, sieve *Sieve)
 func (l Lock) Take(f *Frame) bool {
 	for _, key := range l.Keys(f, nil) {
 		if l.Policy == txn.Wait {
-			f.Get(key, l.Mode)
+			f.GetColumns(key, l.Mode, l.use())
 			continue
 		}
 		locked, err := f.Tx.TryLock(key, l.Mode, l.Policy)
@@ -102,6 +102,14 @@ func (l Lock) Take(f *Frame) bool {
 		return locked
 	}
 	return true
+}
+
+// use returns what the lock vouches for, beyond the columns that the plain read has recorded.
+func (l Lock) use() *txn.Use {
+	if l.Mode == txn.ForKeyShare {
+		return txn.Existence
+	}
+	return nil
 }
 
 // Rewritten reports whether the row has been written since its statement began.

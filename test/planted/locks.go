@@ -1,0 +1,10 @@
+package main
+
+// These lie in what a lock adds to a read, and in what a run that is thrown away may leave.
+func init() {
+	bugs = append(bugs, []bug{
+		{name: "key-share-drops-the-columns-read", edits: []edit{
+			{"txn/columns.go", "	r.skimmedBy = nil\n", "	if r.skimmedBy = nil; mode == ForKeyShare { use = Existence }\n"},
+		}},
+	}...)
+}
