@@ -85,6 +85,9 @@ func try(b bug) (caught bool, err error) {
 	}
 	if !*labOnly {
 		run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/harness/sim", "./internal/storage/commitlog", "./internal/control/...", "./internal/storage/store", "./internal/adjudicator/...", "./internal/server/pgwire")
+		if strings.HasPrefix(b.edits[0].file, "sql/") {
+			run("SQL", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-short", "./internal/sql/sqltest")
+		}
 		run("simulator", failedSeed, binary, "simulate", "--seeds", *seeds, "--workers", *workers, "--max-failures", "20")
 	}
 	if (*lab || *labOnly) && b.lab != "" {

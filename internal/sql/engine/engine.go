@@ -115,7 +115,7 @@ type Engine struct {
 
 // New returns an engine.
 func New() *Engine {
-	library := &plan.Library{Functions: system.Functions(), Views: system.Views(), Compile: plpgsql.Compile}
+	library := &plan.Library{Functions: system.Functions(), Views: system.Views(), Compile: plpgsql.Compile, Shortcuts: exec.UsualShortcuts()}
 	empty := catalog.NewImage(catalog.Empty())
 	e := &Engine{empty: &Schema{Schema: plan.NewSchema(empty.Catalog, library), image: empty, viewers: new(viewers)}}
 	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
@@ -127,13 +127,19 @@ func New() *Engine {
 
 // NewRun returns a run for work outside any statement. It must be finished.
 func (e *Engine) NewRun(tx txn.Tx, env Env) *exec.Run {
-	run := exec.NewRun(e.memory)
+	run := e.newRun()
 	run.Tx, run.Env = tx, env
 	return run
 }
 
-// UseOnlyClosures sets plan.Library.OnlyClosures. It must come before the engine is used.
-func (e *Engine) UseOnlyClosures() { e.library.OnlyClosures = true }
+func (e *Engine) newRun() *exec.Run {
+	run := exec.NewRun(e.memory)
+	run.Shortcuts = &e.library.Shortcuts
+	return run
+}
+
+// UseShortcuts is for tests that compare the ways to an answer. It must come before the engine is used.
+func (e *Engine) UseShortcuts(s exec.Shortcuts) { e.library.Shortcuts = s }
 
 // Used returns the memory that running statements have been granted.
 func (e *Engine) Used() int { return e.memory.Used() }

@@ -67,7 +67,7 @@ type Executor struct {
 
 // NewExecutor returns an executor.
 func (e *Engine) NewExecutor() *Executor {
-	x := &Executor{engine: e, schema: e.empty, run: exec.NewRun(e.memory)}
+	x := &Executor{engine: e, schema: e.empty, run: e.newRun()}
 	x.host.x, x.run.Host = x, &x.host
 	return x
 }

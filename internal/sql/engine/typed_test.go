@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
 )
@@ -92,7 +93,7 @@ func TestTypedProgramsDoWhatClosuresDo(t *testing.T) {
 	outcomes, wrote := map[pgerr.Code]int{}, 0
 	for seed := range uint64(*typedSeeds) {
 		g, closures := &inventor{Rand: rand.New(rand.NewPCG(seed, 0))}, New()
-		closures.UseOnlyClosures()
+		closures.UseShortcuts(exec.UsualShortcuts().Without(exec.TypedPrograms))
 		schema := g.schema()
 		db := newDatabase(t, schema)
 		for i := range uint64(150) {

@@ -162,8 +162,17 @@ func (a *Access) readRow(f *Frame, key keys.Key) bool {
 	if value == nil {
 		return false
 	}
-	part.Table.decode(f, a.Row, a.Want, key, value)
+	a.give(f, key, value, types.Null)
 	return true
+}
+
+// give makes a stored row the current one. Every way of reading ends here, and it sets every slot that the Access
+// owns, so that none is left from an earlier row. states are NULL unless the row stands for others: see Summary.
+func (a *Access) give(f *Frame, key keys.Key, value []byte, states types.Value) {
+	a.partOf(key).Table.decode(f, a.Row, a.Want, key, value)
+	if a.Summary != nil {
+		f.Slots[a.Summary.States] = states
+	}
 }
 
 // readRows reads rows by their keys, in one round trip.
@@ -202,9 +211,13 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 		opts.Skims = a.Skips.skims(f)
 	}
 	if a.Index == nil {
-		opts.Mode = a.Mode
+		var summary *summarizing
+		if opts.Mode = a.Mode; a.Summary != nil {
+			summary = &summarizing{Summary: a.Summary, frame: f}
+			opts.Summarizer = summary
+		}
 		return a.scan(f, prefix, span, opts, func(key keys.Key, value []byte) bool {
-			a.partOf(key).Table.decode(f, a.Row, a.Want, key, value)
+			a.give(f, key, value, summary.take())
 			return next(f)
 		})
 	}
@@ -214,13 +227,13 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 		return a.scan(f, prefix, span, opts, func(_ keys.Key, row []byte) bool { return !a.readRow(f, row) || next(f) })
 	}
 	var batch []keys.Key
-	size := firstBatchOf(opts)
+	size := f.firstBatchOf(opts)
 	return a.scan(f, prefix, span, opts, func(_ keys.Key, row []byte) bool {
 		if batch = append(batch, a.partOf(row).Table.own(row)); len(batch) < size {
 			return true
 		}
 		full := batch
-		batch, size = batch[:0], min(2*size, maxBatch)
+		batch, size = batch[:0], min(2*size, f.Shortcuts.MaxBatch)
 		return a.readRows(f, full, next)
 	}) && a.readRows(f, batch, next)
 }

@@ -5,13 +5,8 @@ import (
 	"sort"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
-)
-
-const (
-	// risingLookups in a row start the reading ahead, and a window must serve usefulWindow to be worth its cost.
-	risingLookups = 64
-	usefulWindow  = 16
 )
 
 // storedRow is a row as the Tx gave it.
@@ -44,11 +39,11 @@ func (a *Access) ReadAhead(layout *Layout) { a.repeated, a.window = a.Split == n
 func (a *Access) readAhead(f *Frame, span keys.Span, next Step) (more, ok bool) {
 	w, _ := f.State[a.window].(*window)
 	if w == nil {
-		w = &window{patience: risingLookups}
+		w = &window{patience: f.Shortcuts.RisingLookups}
 		f.State[a.window] = w
 	}
 	if !w.covers(span) {
-		if !w.worthFilling(span) {
+		if !w.worthFilling(span, f.Shortcuts.UsefulWindow) {
 			return false, false
 		}
 		w.fill(f, span, a.Use)
@@ -63,7 +58,7 @@ func (a *Access) readAhead(f *Frame, span keys.Span, next Step) (more, ok bool) 
 		if a.Reverse {
 			i = len(rows) - 1 - i
 		}
-		a.Table.decode(f, a.Row, a.Want, rows[i].key, rows[i].value)
+		a.give(f, rows[i].key, rows[i].value, types.Null)
 		if !next(f) {
 			return false, true
 		}
@@ -79,8 +74,8 @@ func (w *window) search(columns []byte) int {
 	return sort.Search(len(w.rows), func(i int) bool { return bytes.Compare(w.rows[i].key.Columns(), columns) >= 0 })
 }
 
-func (w *window) worthFilling(span keys.Span) bool {
-	if w.filled && w.served < usefulWindow {
+func (w *window) worthFilling(span keys.Span, useful int) bool {
+	if w.filled && w.served < useful {
 		w.rising, w.patience = 0, 4*w.patience
 	}
 	w.rising++
@@ -94,8 +89,8 @@ func (w *window) worthFilling(span keys.Span) bool {
 func (w *window) fill(f *Frame, from keys.Span, use *txn.Use) {
 	w.span, w.rows, w.filled, w.served = keys.Span{Table: from.Table, Start: from.Start}, w.rows[:0], true, 0
 	size := 0
-	f.readSpan(w.span, txn.ScanOptions{Expect: maxBatch + 1, Use: use}, func(key keys.Key, value []byte) bool {
-		if len(w.rows) == maxBatch || size > batchBytes {
+	f.readSpan(w.span, txn.ScanOptions{Expect: f.Shortcuts.MaxBatch + 1, Use: use}, func(key keys.Key, value []byte) bool {
+		if len(w.rows) == f.Shortcuts.MaxBatch || size > f.Shortcuts.BatchBytes {
 			w.span.End = key.Columns()
 			return false
 		}

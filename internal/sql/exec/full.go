@@ -46,7 +46,7 @@ func (j *FullJoin) Source(layout *Layout) Source {
 			t := &fullTable{hashTable: hashTable{buffer: buffer{slots: j.RightSlots}, chains: map[string][2]int32{}}}
 			f.State[state] = t
 			defer t.reset(f)
-			fill(f)
+			f.drain(layout, fill)
 			t.met = make([]bool, t.rows)
 			return probe(f) && j.rest(f, t, next)
 		}

@@ -90,7 +90,12 @@ func (g *Group) Apply(layout *Layout, input Source) Source {
 			if len(g.Keys) == 0 {
 				g.open(f, s)
 			}
-			more := fill(f)
+			more := true
+			if g.Sorted {
+				more = fill(f)
+			} else {
+				f.drain(layout, fill)
+			}
 			if g.Sets != nil && s.rows == 0 {
 				g.openTotals(f, s)
 			}

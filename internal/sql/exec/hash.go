@@ -129,6 +129,10 @@ func (h *Hash) Source(layout *Layout) Source {
 			}
 			return true
 		})
+		build := func(f *Frame) bool {
+			f.complete(h.state, run)
+			return true
+		}
 		return func(f *Frame) bool {
 			t, _ := f.State[h.state].(*hashTable)
 			if t == nil {
@@ -142,7 +146,7 @@ func (h *Hash) Source(layout *Layout) Source {
 			}
 			if t.chains == nil {
 				t.chains = map[string][2]int32{}
-				run(f)
+				f.drain(layout, build)
 			}
 			key, ok := keyOf(f, h.Probe)
 			return !ok || t.matches(f, key, next)
@@ -213,7 +217,7 @@ func NewSet(layout *Layout, input Source, value Expr) *Set {
 func (s *Set) members(f *Frame) *members {
 	if f.State[s.state] == nil {
 		f.State[s.state] = &members{}
-		s.fill(f)
+		f.complete(s.state, s.fill)
 	}
 	return f.State[s.state].(*members)
 }
@@ -238,7 +242,7 @@ func (s *Set) Contains(f *Frame, v types.Value) types.Value {
 
 // Once evaluates e at most once in a statement.
 func Once(layout *Layout, e Expr) Expr {
-	state, slot := layout.NewState(), layout.NewSlots(1)
+	state, slot := layout.NewState(), layout.NewLastingSlots(1)
 	return func(f *Frame) types.Value {
 		if f.State[state] == nil {
 			f.Slots[slot] = e(f)

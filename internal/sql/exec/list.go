@@ -105,7 +105,7 @@ func (a *Access) readLists(f *Frame, next Step) bool {
 	}
 	var batch []keys.Key
 	more := a.eachPrefix(f, func(key keys.Key) bool {
-		if batch = append(batch, key); len(batch) < maxBatch {
+		if batch = append(batch, key); len(batch) < f.Shortcuts.MaxBatch {
 			return true
 		}
 		full := batch

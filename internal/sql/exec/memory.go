@@ -50,7 +50,9 @@ type usage struct {
 }
 
 // NewRun returns a Run whose statements share a budget with others'.
-func NewRun(budget *governor.Budget) *Run { return &Run{memory: usage{account: budget.Account()}} }
+func NewRun(budget *governor.Budget) *Run {
+	return &Run{Shortcuts: &usualShortcuts, memory: usage{account: budget.Account()}}
+}
 
 // charge counts bytes that an operator keeps, or gives them back if negative.
 func (r *Run) charge(bytes int) {

@@ -121,9 +121,6 @@ func (p *Partitions) IndexIn(place int, shared *catalog.Index) *catalog.Index {
 // Of returns the place of the row that starts at row[0].
 func (p *Partitions) Of(r *Run, row []types.Value) int { return p.find(r, row, p.Columns) }
 
-// maxRoutes bounds the partitions that an attempt relies on one by one.
-const maxRoutes = 64
-
 // find returns the place for a partition key, whose columns are at some positions among values. The Run is nil for a mere prefetch.
 //
 // A key stays in a partition with a bound until that partition changes, so other partitions may come and go meanwhile [R9].
@@ -131,7 +128,7 @@ func (p *Partitions) find(r *Run, values []types.Value, positions []int) int {
 	place := p.search(values, positions)
 	switch {
 	case r == nil:
-	case place == p.Default || r.routes >= maxRoutes:
+	case place == p.Default || r.routes >= r.Shortcuts.MaxRoutes:
 		r.Tx.Rely(p.definitions[len(p.Tables):])
 	default:
 		r.routes++

@@ -41,12 +41,12 @@ func (p *Pass) advance(r *Run, table keys.Table, opts txn.ScanOptions, limit int
 	var rows []recent.Row
 	size, taken, version := 0, 0, cluster.Never
 	visit := func(key keys.Key, value []byte) bool {
-		if limit > 0 && (count == limit || size > max(batchBytes, limit*usualRow)) {
+		if limit > 0 && (count == limit || size > max(r.Shortcuts.BatchBytes, limit*usualRow)) {
 			p.start = bytes.Clone(key.Columns())
 			return false
 		}
 		count, size = count+1, size+len(key)+len(value)
-		if rows = append(rows, recent.Row{Key: key, Version: version, Value: value}); len(rows) == maxBatch || size-taken > batchBytes {
+		if rows = append(rows, recent.Row{Key: key, Version: version, Value: value}); len(rows) == r.Shortcuts.MaxBatch || size-taken > r.Shortcuts.BatchBytes {
 			take(rows)
 			rows, taken = rows[:0], size
 		}

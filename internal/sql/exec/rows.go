@@ -4,17 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
-)
-
-// Batches start small, so that a query that stops early has read little too much.
-const (
-	firstBatch = 16
-	maxBatch   = 2048
-	batchBytes = 4 << 20
 )
 
 // OneRow is the Source of one row without columns.
@@ -278,52 +270,11 @@ func Materialize(layout *Layout, input Source, slots []int) Source {
 		return func(f *Frame) bool {
 			b := &buffer{slots: slots}
 			f.State[state] = b
-			fill(f)
+			f.drain(layout, fill)
 			more := b.replay(f, next)
 			b.reset(f)
 			f.State[state] = nil
 			return more
-		}
-	}
-}
-
-// Prefetched passes on the rows of input in batches, and first fetches the keys that each batch is
-// going to need. slots must hold all that is read of a row later. A batch's last row is the input's
-// current one, so the input finds its slots as it left them.
-func Prefetched(layout *Layout, input Source, slots []int, keysOf func(*Frame, []keys.Key) []keys.Key) Source {
-	return PrefetchedUnless(func() bool { return false }, layout, input, slots, keysOf)
-}
-
-// PrefetchedUnless is Prefetched, but passes each row on at once if singly holds when the rows are wanted.
-func PrefetchedUnless(singly func() bool, layout *Layout, input Source, slots []int, keysOf func(*Frame, []keys.Key) []keys.Key) Source {
-	type batch struct {
-		buffer
-		keys []keys.Key
-		size int
-	}
-	state := layout.NewState()
-	return func(next Step) Step {
-		flush := func(f *Frame, b *batch) bool {
-			f.Prefetch(b.keys)
-			more := b.replay(f, next)
-			b.reset(f)
-			b.keys, b.size = b.keys[:0], min(4*b.size, maxBatch)
-			return more
-		}
-		fill := input(func(f *Frame) bool {
-			if singly() {
-				return next(f)
-			}
-			b := f.State[state].(*batch)
-			if b.add(f); f.Tx.Prefetches() {
-				b.keys = keysOf(f, b.keys)
-			}
-			return b.rows < b.size && b.bytes < batchBytes || flush(f, b)
-		})
-		return func(f *Frame) bool {
-			b := &batch{buffer: buffer{slots: slots}, size: firstBatch}
-			f.State[state] = b
-			return fill(f) && flush(f, b)
 		}
 	}
 }

@@ -164,6 +164,8 @@ type Actor struct {
 type Run struct {
 	Tx  txn.Tx
 	Env Env
+	// Shortcuts never change.
+	Shortcuts *Shortcuts
 	Actor
 	// Rebuilding is set while a table's expressions run as its owner, for another who rebuilds it.
 	Rebuilding bool
@@ -209,7 +211,7 @@ type Run struct {
 	// admitted are the OIDs of tables whose barriers have been found open since Start, by attempts that repeat.
 	admitted []uint32
 	repeats  bool
-	// routes counts the keys that have been routed to a partition, up to maxRoutes.
+	// routes counts the keys that have been routed to a partition, up to MaxRoutes.
 	routes int
 
 	frames []*Frame
@@ -295,6 +297,8 @@ type Layout struct {
 	Slots, States int
 	// Height estimates how deeply the frame's closures call each other.
 	Height int
+	// lasting is for NewLastingSlots.
+	lasting []int
 }
 
 // NewSlots returns the first of n new slots.

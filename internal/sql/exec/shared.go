@@ -35,7 +35,7 @@ func (s *Shared) Fill(f *Frame) {
 		m.run(f, math.MaxInt)
 	} else if f.State[s.state] == nil {
 		f.State[s.state] = &buffer{slots: s.slots}
-		s.fill(f)
+		f.complete(s.state, s.fill)
 	}
 }
 

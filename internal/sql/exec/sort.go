@@ -68,8 +68,8 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 		fill := input(func(f *Frame) bool {
 			b := f.State[state].(*sorter)
 			b.add(f)
-			if limit != nil && !limit.maySkip(f) {
-				if n := limit.Wanted(f); n > 0 && b.rows > 2*n+256 {
+			if limit != nil && f.Shortcuts.Takes(PartialSorts) && !limit.maySkip(f) {
+				if n := limit.Wanted(f); n > 0 && b.rows > 2*n+f.Shortcuts.SortSlack {
 					b.keepFirst(f, by, n)
 				}
 			}
@@ -79,7 +79,7 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 			b := newSorter(slots, by)
 			defer b.close(f)
 			f.State[state] = b
-			fill(f)
+			f.drain(layout, fill)
 			f.State[state] = nil
 			return b.replay(f, next)
 		}

@@ -20,8 +20,6 @@ const (
 	StatementScratch = 8 << 30
 	// Runs are written and read scratchBuffer at a time. A larger value stays in memory, since a merge has a row of every run.
 	scratchBuffer = 64 << 10
-	// An operator asks for its allowance once it has smallWork.
-	smallWork = 128
 	// keptValue is no types.Kind. It stands for a value that is not in the file.
 	keptValue = 0xff
 )
@@ -30,7 +28,7 @@ const (
 type allowance struct{ bytes int }
 
 func (a *allowance) isPassedBy(f *Frame, bytes int) bool {
-	if a.bytes == 0 && bytes > smallWork {
+	if a.bytes == 0 && bytes > f.Shortcuts.SmallWork {
 		a.bytes = math.MaxInt
 		if resources := f.Tx.Resources(); resources != nil {
 			a.bytes = resources.WorkMemory()

@@ -115,8 +115,8 @@ func (a *Access) scanOne(f *Frame, span keys.Span, opts txn.ScanOptions, visit f
 	if a.Sieve != nil {
 		a.Sieve.apply(f, &opts)
 	}
-	if a.Summary != nil {
-		f.Slots[a.Summary.States], opts.Summarizer = types.Null, &summarizing{a.Summary, f, a.Table}
+	if s, ok := opts.Summarizer.(*summarizing); ok {
+		s.table, s.states = a.Table, types.Null
 	}
 	return f.readSpan(span, opts, visit)
 }
@@ -141,7 +141,7 @@ type mergeRun struct {
 }
 
 func (m *merge) run(f *Frame, runs [][]int, visit func(keys.Key, []byte) bool) bool {
-	m.runBytes = batchBytes / len(runs)
+	m.runBytes = f.Shortcuts.BatchBytes / len(runs)
 	// waiting has the runs that have rows, with the next row's last.
 	var waiting []*mergeRun
 	wait := func(r *mergeRun) {
@@ -151,7 +151,7 @@ func (m *merge) run(f *Frame, runs [][]int, visit func(keys.Key, []byte) bool) b
 		}
 	}
 	for _, places := range runs {
-		wait(&mergeRun{places: places, rest: m.span, batch: firstBatchOf(m.opts)})
+		wait(&mergeRun{places: places, rest: m.span, batch: f.firstBatchOf(m.opts)})
 	}
 	for len(waiting) > 0 {
 		r := waiting[len(waiting)-1]
@@ -186,13 +186,13 @@ func (m *merge) refill(f *Frame, r *mergeRun) {
 		} else {
 			r.rest.Start = append(slices.Clip(last), 0)
 		}
-		r.batch = min(4*len(r.rows), maxBatch)
+		r.batch = min(4*len(r.rows), f.Shortcuts.MaxBatch)
 	}
 }
 
-func firstBatchOf(opts txn.ScanOptions) int {
+func (r *Run) firstBatchOf(opts txn.ScanOptions) int {
 	if opts.Expect > 0 {
-		return min(opts.Expect, maxBatch)
+		return min(opts.Expect, r.Shortcuts.MaxBatch)
 	}
-	return firstBatch
+	return r.Shortcuts.FirstBatch
 }

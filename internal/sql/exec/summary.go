@@ -23,6 +23,16 @@ type summarizing struct {
 	*Summary
 	frame *Frame
 	table *Table
+	// states are those of the row that was unpacked last, until its visit takes them.
+	states types.Value
+}
+
+// take returns the states of the row that is being visited.
+func (s *summarizing) take() (states types.Value) {
+	if s != nil {
+		states, s.states = s.states, types.Null
+	}
+	return states
 }
 
 // Program leaves an error in an operand for the query itself to raise, if a row ever needs that.
@@ -35,12 +45,12 @@ func (s *summarizing) Program() (program []byte) {
 
 func (s *summarizing) Unpack(packed []byte) []byte {
 	size, n := binary.Uvarint(packed)
-	if s.frame.Slots[s.States] = types.Null; n <= 0 || size > uint64(len(packed)-n) {
+	if s.states = types.Null; n <= 0 || size > uint64(len(packed)-n) {
 		return nil // which is refused as a corrupt row
 	}
 	value, states := packed[n:][:size], packed[n:][size:]
 	if len(states) > 0 {
-		s.frame.Slots[s.States] = types.NewBytes(string(states))
+		s.states = types.NewBytes(string(states))
 	}
 	return value
 }

@@ -61,7 +61,7 @@ func (w *Window) Apply(layout *Layout, input Source) Source {
 			rows := newSorter(w.Carry, by)
 			defer rows.close(f)
 			f.State[state] = rows
-			fill(f)
+			f.drain(layout, fill)
 			f.State[state] = nil
 			if rows.file != nil {
 				return w.emitSpilled(f, rows, next)

@@ -9,7 +9,7 @@ import (
 )
 
 // What a statement reads never depends on the order in which its parts run: see exec.Snapshot. But the order of its writes, locks,
-// draws and volatile calls may show. It makes rows ahead, to fetch their keys together, only if it does not.
+// draws and volatile calls may show. See pacing.go.
 
 // actions are what one statement does beside reading.
 type actions struct {
@@ -26,8 +26,8 @@ type actions struct {
 	// acts is for Statement.Acts, and actingNatives counts the calls that have set it.
 	acts          bool
 	actingNatives int
-	// seesDraws says that it calls currval or lastval.
-	seesDraws bool
+	// sites are in the order in which they were compiled.
+	sites []site
 	// changing has the WITH queries that write, and acting those that act. actingReads has one of those for each use.
 	changing, acting, actingReads []*cte
 	// writtenInWith has their tables once all of the statement has been compiled, if it locks rows.
@@ -81,40 +81,4 @@ func (a *actions) MayCallForEachRow() bool {
 func (a *actions) orderShows() bool {
 	// A function that is not volatile may call one that is.
 	return len(a.volatileCalls)+len(a.otherCalls)+len(a.cascades) > 0 || a.hasAfterTrigger || a.acts || a.writesAnyTwice()
-}
-
-// pacing is what the parts of a statement need to know of the whole, and so is filled in once all of it has been compiled.
-type pacing struct {
-	rowByRow, writesInWith bool
-	callsOut               func() bool
-}
-
-func (a *actions) pacingOf() *pacing {
-	if a.pacing == nil {
-		a.pacing = &pacing{callsOut: a.callsOut()}
-	}
-	return a.pacing
-}
-
-// singly returns a test, for run time, of whether each row must go all its way before the next is made.
-func (a *actions) singly() func() bool {
-	whole, callsOut := a.pacingOf(), a.callsOut()
-	return func() bool { return whole.rowByRow || callsOut() }
-}
-
-// writesBetweenRows returns a test, for run time, of whether the statement may write between two rows of one of its queries.
-func (a *actions) writesBetweenRows() func() bool {
-	whole := a.pacingOf()
-	return func() bool { return whole.rowByRow || whole.writesInWith || whole.callsOut() }
-}
-
-// settleBatches follows all of a statement. currval tells whether rows have been made ahead. So does a subquery that
-// locks, which skips the rows written so far, and so do two writes of which one reads the other,
-// by the order of their AFTER triggers or by the keys of a table that they share.
-func (a *actions) settleBatches() {
-	isRead := func(c *cte) bool { return c.references > 0 }
-	shows := a.seesDraws || a.locksOwnRows || len(a.written) > 1 && (a.hasAfterTrigger || a.writesAnyTwice()) && slices.ContainsFunc(a.changing, isRead)
-	if a.pacing != nil {
-		*a.pacing = pacing{rowByRow: shows && len(a.written) > 0, writesInWith: a.changing != nil, callsOut: a.callsOut()}
-	}
 }

@@ -23,7 +23,7 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 		got = outcome{}
 	}
 	if b.grouped {
-		if got.ordered && len(b.groupBy) == 0 {
+		if got.ordered && len(b.groupBy) == 0 && u.takes(exec.Extremes) {
 			r = u.extremes(r, b, want)
 		}
 		r = u.group(r, b, got.clustered)

@@ -60,6 +60,8 @@ type change struct {
 	updated *expr
 	// subqueryRow has the values of the latest SET (a, b) = (SELECT …), which the parser repeats for each column.
 	subqueryRow []*expr
+	// making has the sites that find or make the rows which are then written.
+	making stretch
 }
 
 // rereadsTarget reports whether the statement may begin a scan of its target after a write. The answer would be right, but each
@@ -69,26 +71,26 @@ func (c *change) rereadsTarget() bool {
 }
 
 // batched finds all rows before it writes any if wait is set, and fetches in batches the keys that w
-// will read, unless w is nil. keep has the slots of a row. Neither is done if that would show, as to a volatile function
-// that uses tables: it must see the rows written before it was called.
+// will read, unless w is nil. keep has the slots of a row. Neither is done if that could show.
 func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	if r.one {
 		return r
 	}
-	plain := r.source
+	batches := exec.Batches{Unseen: c.unseen(c.making), Slots: keep}
 	if wait {
-		r.source = exec.Materialize(&c.Layout, r.source, keep)
+		r.source = batches.Apply(&c.Layout, r.source)
 	}
 	if w != nil && w.Reads() {
-		r.source = exec.Prefetched(&c.Layout, r.source, keep, w.Keys)
+		batches.Keys = w.Keys
+		r.source = batches.Apply(&c.Layout, r.source)
 	}
-	r.source = exec.Either(c.singly(), plain, r.source)
 	return r
 }
 
 // find resolves the rows that an UPDATE or a DELETE works on.
 func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, from []*pg.Node, where *pg.Node) *joinSet {
 	c.with(with, c.scope)
+	sites := len(c.sites)
 	var visible names
 	c.target, visible = c.tableItem(asNamed(c.table(name, privilege), name), name.Alias)
 	c.target.isTarget, c.writing = true, c.target.table
@@ -97,7 +99,7 @@ func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, 
 	c.others = c.scope.names
 	c.scope.names = visible.and(c.others)
 	set.where = append(set.where, c.clause(where, c.scope, "WHERE")...)
-	c.scope.clause = privilege
+	c.scope.clause, c.making = privilege, c.since(sites)
 	return set
 }
 
@@ -136,12 +138,13 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	t := c.target.table
 	newRow := c.NewSlots(t.Width())
 	list := c.updates(n.TargetList)
+	c.making = c.since(c.making.from)
 	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
 	c.target.stale = c.usedOf(c.target.stale) // The writer takes the rest as they are stored.
 	w := c.write(catalog.OnUpdate, c.target.row, newRow, changed)
 	for _, target := range w.targets() {
-		if target.stays == nil {
+		if target.stays == nil && c.takes(exec.Deltas) {
 			target.Delta = delta(set, list, returning, target.Writer)
 		}
 	}

@@ -171,6 +171,9 @@ func (u *Unit) group(r rel, b *block, sorted bool) rel {
 				computed.Direct = append(computed.Direct, a.demand.ifWanted(e))
 			}
 		}
+		if (hasSets || len(pinned) > 0) && slices.ContainsFunc(a.result.args, func(e *expr) bool { return !e.effectless() }) {
+			r.source = u.evaluateOnce(r.source, g, &computed)
+		}
 		g.Aggregates = append(g.Aggregates, &computed)
 	}
 	if hasSets {
@@ -186,4 +189,22 @@ func (u *Unit) group(r rel, b *block, sorted bool) rel {
 		label, r.one, r.rows = "Aggregate", true, 1
 	}
 	return r.then(label, g.Apply(&u.Layout, r.source)).filter(b.having)
+}
+
+// evaluateOnce computes an aggregate's inputs as each row arrives. A Group may add a row much later, from a scratch file, or once
+// for each grouping set. Only an effectless expression, which is made of nothing but its refs, is sure to come out the same then.
+func (u *Unit) evaluateOnce(source exec.Source, g *exec.Group, a *exec.Aggregate) exec.Source {
+	filter, inputs, passes := a.Filter, a.Inputs, u.NewSlots(1+len(a.Inputs))
+	a.Filter, a.Inputs, g.Reads = slotExpr(column, passes, types.Bool).eval, nil, append(g.Reads, exec.Span(passes, 1+len(inputs))...)
+	for i := range inputs {
+		a.Inputs = append(a.Inputs, slotExpr(column, passes+1+i, types.Unknown).eval)
+	}
+	return exec.Filter(source, func(f *exec.Frame) bool {
+		if f.Slots[passes] = types.NewBool(filter == nil || filter(f).Bool()); f.Slots[passes].Bool() {
+			for i, e := range inputs {
+				f.Slots[passes+1+i] = e(f)
+			}
+		}
+		return true
+	})
 }

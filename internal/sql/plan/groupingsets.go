@@ -236,28 +236,6 @@ func requireKeys(groupingArgs, keys []*expr) {
 func (u *Unit) repeatForSets(r rel, b *block, g *exec.Group) rel {
 	sets := b.scope.groupingSets.GroupingSets
 	sets.From, g.Keys, g.Sets = g.Keys, append([]int{sets.Number}, sets.Keys...), &sets
-	for i, a := range b.scope.aggregates {
-		if slices.ContainsFunc(a.result.args, func(e *expr) bool { return !e.effectless() }) {
-			r.source = u.evaluateOnce(r.source, g, g.Aggregates[i])
-		}
-	}
 	r.one, r.rows = false, r.rows*float64(len(sets.Sets))
 	return r.then("GroupingSets", sets.Repeat(r.source))
-}
-
-// evaluateOnce has the sets share the values of an aggregate's inputs, which may be volatile or costly.
-func (u *Unit) evaluateOnce(source exec.Source, g *exec.Group, a *exec.Aggregate) exec.Source {
-	filter, inputs, passes := a.Filter, a.Inputs, u.NewSlots(1+len(a.Inputs))
-	a.Filter, a.Inputs, g.Reads = slotExpr(column, passes, types.Bool).eval, nil, append(g.Reads, exec.Span(passes, 1+len(inputs))...)
-	for i := range inputs {
-		a.Inputs = append(a.Inputs, slotExpr(column, passes+1+i, types.Unknown).eval)
-	}
-	return exec.Filter(source, func(f *exec.Frame) bool {
-		if f.Slots[passes] = types.NewBool(filter == nil || filter(f).Bool()); f.Slots[passes].Bool() {
-			for i, e := range inputs {
-				f.Slots[passes+1+i] = e(f)
-			}
-		}
-		return true
-	})
 }

@@ -22,8 +22,9 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	var visible names
 	c.target, visible = c.tableItem(t, n.Relation.Alias)
 	c.writing = t
-	newRow := c.NewSlots(t.Width())
+	newRow, sites := c.NewSlots(t.Width()), len(c.sites)
 	r := c.insertedRows(n.SelectStmt.GetSelectStmt(), n.Cols, n.Override, newRow)
+	c.making = c.since(sites)
 	insertion := c.write(catalog.OnInsert, c.target.row, newRow, everyColumn(t, newRow))
 	w, write := insertion.Writer, plainInsert(insertion.Writer)
 	emit := insertion.inserting(write)
@@ -207,15 +208,18 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 	}}
 	row := u.NewSlots(t.Width())
 	w := c.write(catalog.OnInsert, c.target.row, row, everyColumn(t, row)).Writer
-	values := input.outputs()
+	values, sites := input.outputs(), len(u.sites)
 	for i, e := range values {
 		if to := t.Columns[listed[i]].Type; scalarOf(to).IsAlias() {
 			e = u.coerce(e, to, builtin.Explicit, "")
 		}
 		values[i] = u.ranked(e)
 	}
-	r := c.batched(c.completed(input.rel, listed, values, row).filter(u.copyConditions(n.WhereClause, t, row)), false, w, everyColumn(t, row))
+	r := c.completed(input.rel, listed, values, row).filter(u.copyConditions(n.WhereClause, t, row))
+	c.making = u.since(sites)
+	r = c.batched(r, false, w, everyColumn(t, row))
 	s.Command, s.Columns, s.Changes, s.rel = "COPY", input.columns, true, c.finish("Copy", r, nil, plainInsert(w), stepping(plainInsert(w))).rel
+	u.settlePacing()
 	if s.rel.source = u.whole(s.rel.source); !t.Temporary() {
 		s.rel.source = before(func(f *exec.Frame) { f.RefuseInReadOnly("COPY FROM") }, s.rel.source)
 	}

@@ -227,7 +227,6 @@ func (u *Unit) estimate(s *joinStep, want request) {
 func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 	var filled slots
 	var stale []*exec.Hash
-	computed := false
 	for i, s := range steps {
 		if i == 0 && s.path != nil {
 			if s.path.summary = u.summaryOf(want.summarized, s); s.path.summary != nil {
@@ -256,16 +255,12 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 			inner.explain = inner.explain.note("Hash Cond", s.keyed)
 			inner = inner.filter(s.joining)
 		} else if i > 0 && !r.one && s.path != nil && s.path.one() {
-			// A volatile function of an earlier input must see what has been done with the rows before its own.
-			singly := func() bool { return false }
-			if computed {
-				singly = u.singly()
+			batches := exec.Batches{Unseen: u.joinsUnseen(steps[:i+1]), Slots: filled, Keys: access.Keys}
+			r.source = batches.Apply(&u.Layout, r.source)
+			if batches.Keys = access.RowKeys; access.Index != nil {
+				r.source = batches.Apply(&u.Layout, r.source)
 			}
-			r.source = exec.PrefetchedUnless(singly, &u.Layout, r.source, filled, access.Keys)
-			if access.Index != nil {
-				r.source = exec.PrefetchedUnless(singly, &u.Layout, r.source, filled, access.RowKeys)
-			}
-		} else if s.path != nil && s.path.followsOuterRow() && (i == 0 || !r.one) {
+		} else if s.path != nil && s.path.followsOuterRow() && (i == 0 || !r.one) && u.takes(exec.ReadingAhead) {
 			access.ReadAhead(&u.Layout)
 			inner.form = relForm{} // The same source now reads in another way.
 		}
@@ -280,7 +275,6 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 			inner = u.measured(inner)
 		}
 		r, filled = inner.filter(s.after), filled.union(u.usedOf(s.item.slots))
-		computed = computed || s.item.table == nil
 	}
 	if len(stale) > 0 {
 		r.source = before(func(f *exec.Frame) {
@@ -290,6 +284,23 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 		}, r.source)
 	}
 	return r, got
+}
+
+// joinsUnseen is unseen for the rows that come to the last of some steps. Their reader may stop at any of them, so they must not
+// draw or lock.
+func (u *Unit) joinsUnseen(steps []*joinStep) func() bool {
+	onlyRead := !slices.ContainsFunc(steps, func(s *joinStep) bool { return !s.onlyReads() })
+	if onlyRead || len(u.lockedTables) > 0 {
+		taken := onlyRead && u.takes(exec.RowsAhead)
+		return func() bool { return taken }
+	}
+	return u.unseen(u.since(len(u.sites)))
+}
+
+// onlyReads reports whether the step's rows follow from the snapshot alone, whatever else the statement does.
+func (s *joinStep) onlyReads() bool {
+	varies := func(c *expr) bool { return c.mutable || !c.effectless() }
+	return s.item.table != nil && !slices.ContainsFunc(slices.Concat(s.inner, s.keyed, s.joining, s.after), varies)
 }
 
 // read compiles one input by itself.

@@ -30,7 +30,7 @@ func (u *Unit) noteLookup(table keys.Table, router *exec.Router, orders []types.
 	unknown := func(e *expr) bool {
 		return e == nil || e.mutable || len(e.refs) > 0 || len(u.otherCalls) > 0 && len(e.args) > 0
 	}
-	if len(values) == 0 || slices.ContainsFunc(values, unknown) {
+	if len(values) == 0 || !u.takes(exec.KeysAhead) || slices.ContainsFunc(values, unknown) {
 		return
 	}
 	l := &Lookup{Lookup: exec.Lookup{Table: table, Router: router, Orders: orders, Columns: evalsOf(values), Scratch: u.NewSlots(len(values))}, values: values}

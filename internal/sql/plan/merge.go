@@ -52,7 +52,7 @@ func (c *change) merge(n *pg.MergeStmt) *query {
 	}
 	requireReachable(n.MergeWhenClauses)
 	c.with(n.WithClause, c.scope)
-	t := c.mention(n.Relation)
+	t, sites := c.mention(n.Relation), len(c.sites)
 	if t.Materialized != nil {
 		fail.Unsupported("MERGE into a materialized view")
 	}
@@ -76,7 +76,7 @@ func (c *change) merge(n *pg.MergeStmt) *query {
 		}
 		m.arms = append(m.arms, m.arm(when))
 	}
-	c.target.stale = c.usedOf(c.target.stale)
+	c.target.stale, c.making = c.usedOf(c.target.stale), c.since(sites)
 	c.readWholeTarget()
 	writes, chosen := m.writes(), m.chosen
 	write := func(f *exec.Frame) bool { return writes[f.Slots[chosen].Int()].step(f) }
@@ -85,12 +85,13 @@ func (c *change) merge(n *pg.MergeStmt) *query {
 	if !r.one {
 		keep := c.usedOf(inputs.slots()).union(exec.Span(m.newRow, t.Width())).union(slots{m.chosen})
 		r = c.batched(r, true, nil, keep)
-		r.source = exec.PrefetchedUnless(c.singly(), &c.Layout, r.source, keep, func(f *exec.Frame, list []keys.Key) []keys.Key {
+		keysOf := func(f *exec.Frame, list []keys.Key) []keys.Key {
 			if w := writes[f.Slots[chosen].Int()].reader; w != nil {
 				return w.Keys(f, list)
 			}
 			return list
-		})
+		}
+		r.source = exec.Batches{Unseen: c.unseen(c.making), Slots: keep, Keys: keysOf}.Apply(&c.Layout, r.source)
 		c.ownRowsOf(t).touched = new(exec.NewTouched(&c.Layout))
 	}
 	return c.finish("Merge", r, nil, write, stepping(write))

@@ -313,19 +313,21 @@ func (u *Unit) quantified(op string, left, array *expr, isAny bool, location int
 		return result
 	}, left, array)
 	if test.kind == comparison && op == "=" && isAny {
-		if len(array.args) > shortList {
+		if u.bisects(len(array.args)) {
 			array.needValue()
 		}
 		e.kind = membership
-		if array.kind == constant && !array.value.IsNull() && len(array.value.Array()) > shortList {
+		if array.kind == constant && !array.value.IsNull() && u.bisects(len(array.value.Array())) {
 			e.eval = paying(search(handled(left.eval), array.value.Array()), payEvery*nodeWork)
 		}
 	}
 	return e
 }
 
-// shortList is the longest list that is searched from end to end.
-const shortList = 8
+// bisects reports whether a list is too long to be searched from end to end.
+func (u *Unit) bisects(length int) bool {
+	return u.takes(exec.SortedLists) && length > u.shortcuts().ShortList
+}
 
 // search tests membership of a long constant list by bisection.
 func search(left exec.Expr, list []types.Value) exec.Expr {

@@ -123,6 +123,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 		guard.needs = nil
 	}
 	u.noteCall(guard.needs)
+	u.sites = append(u.sites, site{routine: r})
 	if volatility(r.Def) == builtin.Volatile {
 		u.volatiles++
 	}
@@ -131,7 +132,6 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 		if volatility(r.Def) == builtin.Volatile && !r.Def.Set {
 			u.acts, u.actingNatives = true, u.actingNatives+1
 		}
-		u.seesDraws = u.seesDraws || r.native.SeesDraws
 	case volatility(r.Def) == builtin.Volatile:
 		u.volatileCalls = append(u.volatileCalls, r)
 	default:

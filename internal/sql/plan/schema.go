@@ -29,8 +29,7 @@ type Library struct {
 	// then the results. A set-returning function gives its rows to Frame.Return instead.
 	Compile func(u *Unit, def *catalog.Function) func(f *exec.Frame)
 
-	// OnlyClosures leaves out typed programs. It gains nothing, and is for comparing the two ways: see journal/typed-programs.md.
-	OnlyClosures bool
+	Shortcuts exec.Shortcuts
 
 	memos            memos
 	indexing         sync.Once
@@ -293,6 +292,10 @@ type Effects struct {
 	UsesTables bool
 	// ReadsCatalog is set by the views and functions that may depend on any definition.
 	ReadsCatalog bool
+	// Draws is set by nextval of a sequence that is named.
+	Draws bool
+	// Acts is set by whatever else shows when it is run, or can tell, such as a notice or currval.
+	Acts bool
 }
 
 // AllEffects returns the effects of the unit and of every function that it can reach.
@@ -303,7 +306,7 @@ func withCalls(all Effects, calls []*Routine) Effects {
 		e := r.unit.Effects
 		all = Effects{
 			Writes: all.Writes || e.Writes, Locks: all.Locks || e.Locks, Local: all.Local || e.Local, ReadsSettings: all.ReadsSettings || e.ReadsSettings,
-			UsesTables: all.UsesTables || e.UsesTables, ReadsCatalog: all.ReadsCatalog || e.ReadsCatalog,
+			UsesTables: all.UsesTables || e.UsesTables, ReadsCatalog: all.ReadsCatalog || e.ReadsCatalog, Draws: all.Draws || e.Draws, Acts: all.Acts || e.Acts,
 		}
 	}
 	return all

@@ -76,7 +76,8 @@ func (u *Unit) currvalOfLiteral(args []*pg.Node) *expr {
 	}
 	u.qualifyRegclass(arg)
 	u.noteVolatileNative()
-	u.seesDraws, u.UsesTables = true, true
+	u.note(seesDraws)
+	u.UsesTables = true
 	return compose(fmt.Sprint("currval ", s.OID), types.Int8, func(f *exec.Frame) types.Value {
 		return types.NewInt(s.Current(f.Run))
 	}).mark(builtin.Volatile)
@@ -88,6 +89,7 @@ func (u *Unit) noteVolatileNative() {
 
 func (u *Unit) nextval(s *exec.Sequence, authorize func(f *exec.Frame)) *expr {
 	u.noteVolatileNative()
+	u.note(draws)
 	return compose(fmt.Sprint("nextval ", s.OID), types.Int8, func(f *exec.Frame) types.Value {
 		authorize(f)
 		return types.NewInt(s.Next(f.Run))
@@ -116,6 +118,7 @@ func (u *Unit) defaultOf(t *catalog.Table, ordinal int) *expr {
 func (u *Unit) sequenceRow(s *exec.Sequence) *query {
 	u.Need(catalog.Select, s.Object())
 	u.Local = true
+	u.note(seesDraws)
 	q := &query{rel: oneRow(), first: u.NewSlots(3)}
 	q.columns = []Column{{Name: "last_value", Type: types.Int8}, {Name: "log_cnt", Type: types.Int8}, {Name: "is_called", Type: types.Bool}}
 	q.source = before(func(f *exec.Frame) {

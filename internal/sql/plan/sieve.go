@@ -20,7 +20,7 @@ type sieve struct {
 func (u *Unit) sieveOf(p *path, conditions []*expr) *exec.Sieve {
 	s := &sieve{path: p}
 	term := s.list(conditions, filter.All, true)
-	if term == nil {
+	if term == nil || !u.takes(exec.Sieves) {
 		return nil
 	}
 	compiled := &exec.Sieve{Term: term, Operands: evalsOf(s.operands), Scratch: u.NewSlots(len(s.operands))}

@@ -99,7 +99,7 @@ func (u *Unit) scalar(q *query) *expr {
 
 // countedScalar is scalar for PL/pgSQL, which counts all the rows before it finds them too many. The value is then NULL.
 func (u *Unit) countedScalar(q *query) (e *expr, rows exec.Expr) {
-	t, count := q.onlyColumn(), u.NewSlots(2)
+	t, count := q.onlyColumn(), u.NewLastingSlots(2)
 	value := count + 1
 	run := q.source(func(f *exec.Frame) bool {
 		f.Slots[count], f.Slots[value] = types.NewInt(f.Slots[count].Int()+1), f.Slots[q.first]
@@ -120,7 +120,7 @@ func (u *Unit) countedScalar(q *query) (e *expr, rows exec.Expr) {
 // query, and so must be evaluated before the others.
 func (u *Unit) onlyRow(q *query) []*expr {
 	width := len(q.columns)
-	seen := u.NewSlots(1 + width)
+	seen := u.NewLastingSlots(1 + width)
 	first := seen + 1
 	run := q.source(func(f *exec.Frame) bool {
 		if f.Slots[seen].Bool() {

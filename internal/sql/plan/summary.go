@@ -107,7 +107,7 @@ func (u *Unit) newSummary(r reduction) *exec.Summary {
 
 // filterOf returns the Summary that only filters, if the step's rows may come in any order.
 func (u *Unit) filterOf(step *joinStep) *exec.Summary {
-	if !step.path.unordered || len(step.item.stale) > 0 {
+	if !step.path.unordered || len(step.item.stale) > 0 || !u.takes(exec.Summaries) {
 		return nil
 	}
 	r := reduction{ungrouped: true}
@@ -136,7 +136,7 @@ type summarizer struct {
 // summaryOf returns nil if the rest of the block needs every row of the table that a step reads.
 func (u *Unit) summaryOf(b *block, step *joinStep) *exec.Summary {
 	s := summarizerOf(b, step)
-	if s == nil {
+	if s == nil || !u.takes(exec.Summaries) {
 		return nil
 	}
 	for _, a := range s.merged {

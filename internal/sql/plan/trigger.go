@@ -178,6 +178,7 @@ func (u *Unit) triggers(w *write, chosen func(*catalog.Trigger) bool, perStateme
 		}
 		if def.Before {
 			u.volatileCalls = append(u.volatileCalls, g.function) // It runs before the statement's last read.
+			u.sites = append(u.sites, site{routine: g.function})
 		}
 		u.hasAfterTrigger = u.hasAfterTrigger || !def.Before
 	}

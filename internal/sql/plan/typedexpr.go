@@ -84,7 +84,7 @@ const (
 )
 
 // Typed reports whether the unit's code is compiled to typed programs too. What is compiled as it runs is seldom run twice.
-func (u *Unit) Typed() bool { return !u.Late && !u.schema.library.OnlyClosures }
+func (u *Unit) Typed() bool { return !u.Late && u.takes(exec.TypedPrograms) }
 
 // emitter compiles a unit's expressions to instructions.
 type emitter struct {

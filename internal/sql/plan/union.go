@@ -13,6 +13,9 @@ const maxArms = 16
 // unionPath returns the path that reads the rows for each term of an OR by the key or the index that fits it. It is nil
 // unless every term has one.
 func (u *Unit) unionPath(it *item, either *expr, conditions []*expr) *path {
+	if !u.takes(exec.IndexUnions) {
+		return nil
+	}
 	terms := either.terms("or")
 	if len(terms) < 2 || len(terms) > maxArms || !either.effectless() || !either.refs.meets(it.slots) || it.lock.Mode.Locks() {
 		return nil

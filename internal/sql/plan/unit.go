@@ -207,7 +207,7 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 	}
 	s.Columns, s.First, s.rel = q.columns, q.first, u.withChanging(q)
 	s.ChangesInWith = u.changing != nil
-	u.settleBatches()
+	u.settlePacing()
 	u.settleOwnRows()
 	u.needCalls()
 	s.settleTyped()
@@ -239,6 +239,7 @@ func (u *Unit) writingCommand(tag string) string {
 
 // utility makes a statement of a step that gives no rows.
 func (u *Unit) utility(step exec.Step) *query {
+	u.note(acts)
 	return &query{rel: rel{source: func(exec.Step) exec.Step { return step }, explain: &node{label: "Utility"}}}
 }
 
@@ -302,7 +303,7 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 	} else {
 		e = u.coerce(e, to, builtin.PLAssignment, "a variable")
 	}
-	u.settleBatches()
+	u.settlePacing()
 	if u.queries > 0 { // Otherwise no row stands between the expression and its calls.
 		u.needCalls()
 	}

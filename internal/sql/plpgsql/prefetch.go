@@ -68,9 +68,6 @@ func prefetch(lookups []*plan.Lookup) action {
 	}
 }
 
-// A loop fetches for firstTurns turns at once, and then for twice as many each time, up to maxTurns.
-const firstTurns, maxTurns = 16, 256
-
 // hoist takes from a loop's body the keys that depend on no variable that the body sets.
 func (s *schedule) hoist() (ahead []*plan.Lookup) {
 	if len(s.fetches) == 0 {
@@ -88,7 +85,7 @@ func (s *schedule) hoist() (ahead []*plan.Lookup) {
 
 // count runs a loop whose variable takes known values, and fetches the keys of many turns together.
 func (l *loop) count(f *exec.Frame, v *variable, turns int64, value func(turn int64) types.Value) (s signal) {
-	fetched, batch := turns, int64(firstTurns)
+	fetched, batch := turns, int64(f.Shortcuts.FirstTurns)
 	if len(l.ahead) > 0 && f.Tx.Prefetches() {
 		fetched = 0
 	}
@@ -101,7 +98,7 @@ func (l *loop) count(f *exec.Frame, v *variable, turns int64, value func(turn in
 				}
 			}
 			f.FetchAnticipated()
-			batch = min(2*batch, maxTurns)
+			batch = min(2*batch, int64(f.Shortcuts.MaxTurns))
 		}
 		v.set(f, value(turn))
 		if f.Scout != nil {

@@ -86,6 +86,7 @@ func (c *compiler) raise() action {
 		}
 		parts[i] = c.valueUntil(types.Text, ",", ";")
 	}
+	c.unit.Acts = c.unit.Acts || severity != "EXCEPTION"
 	usual := cmp.Or(map[string]pgerr.Code{"EXCEPTION": "P0001", "WARNING": "01000"}[severity], "00000")
 	return func(f *exec.Frame) signal {
 		e := base

@@ -49,8 +49,11 @@ func (e *Engine) openRoutine(template []byte) *routine {
 	return t
 }
 
-// UseOnlyClosures is that of an engine.Engine.
-func (e *Engine) UseOnlyClosures() { e.sql.UseOnlyClosures() }
+// UseShortcuts is that of an engine.Engine.
+func (e *Engine) UseShortcuts(s exec.Shortcuts) { e.sql.UseShortcuts(s) }
+
+// UseOnlyClosures leaves out typed programs. It gains nothing, and is for comparing the two ways: see journal/typed-programs.md.
+func (e *Engine) UseOnlyClosures() { e.UseShortcuts(exec.UsualShortcuts().Without(exec.TypedPrograms)) }
 
 // Program implements adjudicator.Routine.
 func (t *routine) Program(dst, arguments []byte) []byte {

@@ -53,3 +53,14 @@ func TestCopyLeavesOutTheRowsThatFailItsCondition(t *testing.T) {
 	c.gives("COPY stage FROM STDIN WHERE value IN (SELECT 1)", "ERROR 0A000")
 	c.gives("COPY stage FROM STDIN WHERE missing", "ERROR 42703")
 }
+
+func TestCopyChecksEachRowBeforeItMakesTheNext(t *testing.T) {
+	c := tidewater(t)
+	c.must("CREATE TABLE drawn (id serial PRIMARY KEY, n int); ALTER TABLE drawn ADD CHECK (id = currval('drawn_id_seq'))",
+		"CREATE TABLE noted (n int PRIMARY KEY CHECK (n::text = current_setting('app.n')))")
+	for _, sql := range []string{"COPY drawn (n) FROM STDIN", "COPY noted FROM STDIN WHERE set_config('app.n', n::text, true) IS NOT NULL"} {
+		if tag, err := c.conn.CopyFrom(t.Context(), strings.NewReader("1\n2\n3\n"), sql); err != nil || tag.RowsAffected() != 3 {
+			t.Errorf("%s gave %q and %v, want 3 rows", sql, tag, err)
+		}
+	}
+}

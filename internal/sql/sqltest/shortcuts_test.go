@@ -1,0 +1,96 @@
+package sqltest
+
+import (
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/session"
+	"tidewater/internal/txn/txntest"
+)
+
+// way is one choice of shortcuts and of their thresholds.
+type way struct {
+	name      string
+	shortcuts exec.Shortcuts
+	txntest.Options
+}
+
+// A script's tables have a few rows, and so reach no threshold of a node's.
+var (
+	plainWay  = way{name: "plain", shortcuts: exec.UsualShortcuts().Without(exec.AllShortcuts)}
+	eagerWays = []way{
+		{"batches of one", exec.EagerShortcuts(1), txntest.Options{}},
+		{"spills", exec.EagerShortcuts(3), txntest.Options{WorkMemory: 1}},
+		{"summaries", exec.EagerShortcuts(2), txntest.Options{Summarize: plan.Summarize}},
+		{"seemingly large", exec.EagerShortcuts(2), txntest.Options{Summarize: plan.Summarize, WorkMemory: 1, Scale: func(keys.Table) float64 { return 1e5 }}},
+	}
+)
+
+// detectsRaces is set under the race detector.
+var detectsRaces bool
+
+func isThorough() bool { return !testing.Short() && !detectsRaces }
+
+func allWays() []way {
+	all := append([]way{plainWay}, eagerWays...)
+	for one := exec.Shortcut(1); one < exec.AllShortcuts && isThorough(); one <<= 1 {
+		all = append(all, way{name: fmt.Sprintf("without %#x", one), shortcuts: exec.EagerShortcuts(2).Without(one)})
+	}
+	return all
+}
+
+// connect connects to an empty database.
+func (w way) connect(t testing.TB) *client {
+	engine := session.NewEngine()
+	engine.UseShortcuts(w.shortcuts)
+	config, err := pgconn.ParseConfig(serveWith(t, engine, txntest.New(w.Options)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dial(t, config)
+}
+
+// reorders reports whether rows may come in another order, where their query asks for none.
+func (w way) reorders() bool { return w.Summarize != nil || w.WorkMemory > 0 }
+
+var endsWithOrder = regexp.MustCompile(`(?i)ORDER BY ([^()]|\([^()]*\))*$`)
+
+// sameAnswer lets rows differ in their order if the way may change it, and the query does not end with an ORDER BY.
+func (w way) sameAnswer(sql string, got, want []string) bool {
+	if w.reorders() && !endsWithOrder.MatchString(sql) {
+		got, want = slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))
+	}
+	return slices.Equal(got, want)
+}
+
+func TestShortcutsChangeNoAnswer(t *testing.T) {
+	for _, w := range allWays() {
+		for _, path := range scripts(t) {
+			t.Run(w.name+"/"+filepath.Base(path), func(t *testing.T) {
+				t.Parallel()
+				w.follow(w.connect(t), path)
+			})
+		}
+	}
+}
+
+// follow runs a script.
+func (w way) follow(c *client, path string) {
+	for _, s := range readScript(c.t, path) {
+		if s.unsupported() {
+			s.answer = []string{"ERROR 0A000"}
+		}
+		if got := c.run(s.sql); !w.sameAnswer(s.sql, got, s.answer) {
+			c.t.Errorf("%s:%d: %s\ngot:  %s %s\nwant: %s", path, s.line, s.sql, strings.Join(got, " "), c.message, strings.Join(s.answer, " "))
+		}
+	}
+}
