@@ -83,10 +83,8 @@ func (t *term) leaveRows(later *cluster.Epoch) {
 	cut, known := later.CutOf(t.epoch.Number)
 	switch {
 	case t.rows == nil:
-	case !known || cut < t.history.Horizon() || cut < t.rows.readAt:
+	case !known || cut < t.rows.Through():
 		t.dropRows()
-	case cut < t.rows.Through():
-		t.rows.Rewind(cut, t.history.KeysAbove(cut))
 	default:
 		t.rows.Advance(cut)
 	}
