@@ -23,6 +23,33 @@ One rule (R12) makes the table safe: it is believed only while it has had exactl
 
 The read-ahead now fills the table, and its own cache is gone. The negative cache stays, for several adjudicators and for tables too large for a filter. So does the range cache, since the table answers [only short scans](ordinary-applications.md).
 
+## What outlasts an epoch
+
+After a cut, the timestamps above it are given out again. [Two](bugs/replaced-adjudicator-undoes-a-large-commit.md) [losses](bugs/void-large-commit-makes-adjudicator-lose-small-updates.md)
+came of keeping some. There were three ways to be rid of them:
+
+| option | verdict |
+| --- | --- |
+| drop the table at each cut | Built first, and safe. But every term reaches above its cut, so each planned move would leave a cold standby, and a cold adjudicator cannot carry peak |
+| walk the table at a cut | Not built. It is a second for 60 million rows, in a fail-over. A newest timestamp for each segment does not help, since rows are updated in place |
+| let nothing but a write carry a timestamp above the stores' | Chosen. The history has the written keys, and one number says whether anything else is above the cut |
+
+The table checks its invariants (`rowtable/invariants.go`) in production. After a breach it answers nothing, and is replaced within 20 ms. A panic would not do: calls survive those.
+The simulator also walks each table after a rewind, an heir's too.
+
+| what a node keeps | why it is still true | test |
+| --- | --- | --- |
+| rows, absent keys | as above | `TestTableNeverContradictsTheDatabase`, `TestAdjudicatorThatReturnsServesNoOldRow` |
+| large commits that are being swept | those above the cut are forgotten. A record that one had hidden is right again, since any later write has removed it | the same |
+| filters | void writes only add keys. One that was shown a page above the cut costs the table. One that was begun above it has had no write since the cut, and counts as begun there | the same |
+| directories | they have no timestamp. Each that has a void write's prefix is removed, and a large commit drops all of its tables' | `TestScansNeverContradictTheDatabase` |
+| pieces | a stage's id names its epoch, and no other epoch links it. An heir that has missed a piece drops its table | `TestLargeCommitOutlivesItsEpoch` |
+| answers of stores in flight | a term's end with the term, and are asked again after a doubt. An heir's fill only the table that asked, and a read above the cut costs that table | `TestAnswerFromBeforeADoubtFillsNoTable` |
+| the history, cached ranges, empty ranges, the last holders of locks | they belong to the term. A successor's history is read from the log, up to the cut | `TestCallThatWasSentAheadCommitsOnce`, the seeds |
+| row locks that are passed on | they only make others wait. A holder's commit is checked like any other | `TestLocksOutliveAMoveToANodeThatHearsOfThemLate` |
+| sequences | their counters are rows, and are taken back with the other void writes | `TestDeposedAdjudicatorForgetsItsVoidWrites` for rows; the seeds of SQL |
+| plans | a call's routine belongs to the term. A rerun's plans go by the catalog's version, which is random and is read in each run | `TestCallSeesASchemaChange`; the seeds of SQL |
+
 ## What each step gains
 
 `BenchmarkAdjudicatorsMachine`, with a million cards, on two cores of a busy machine, twice each in turn. The figures are µs of the adjudicator's thread for a fare.

@@ -95,6 +95,8 @@ type Adjudicator struct {
 	// distrust says that the table of rows has been outvoted.
 	distrust    bool
 	quarantines cluster.QuarantineWatch
+	// rowsBreach is the invariant for which a table of rows was last dropped, or nil.
+	rowsBreach error
 
 	// These may be set before the core is run. TurnRecords is how many of the gateways' records a turn reads.
 	RowLimits   RowLimits
@@ -148,6 +150,8 @@ type term struct {
 	stretch                     stretch
 	// readingAhead says that fetchFollowing has a read under way.
 	readingAhead bool
+	// doubts counts the times that the rows in memory have been given up.
+	doubts int
 
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec

@@ -422,14 +422,11 @@ func (t *term) fetchForCalls(now time.Duration) {
 	}
 	defer t.chargeCalls(t.env.Now())
 	t.calls.gathering = nil
-	pending, failed := 1+len(f.scans), false
+	pending, failed, doubts := 1+len(f.scans), false, t.doubts
 	var scanned []*store.Read
 	start := func(read *store.Read) {
 		read.At, read.Deadline = t.fetchAt(), now+callFetchTimeout
-		read.Done = func() {
-			if t.term != t {
-				return
-			}
+		t.readStores(read, func() {
 			defer t.chargeCalls(t.env.Now())
 			switch {
 			case read.Err != nil:
@@ -442,15 +439,16 @@ func (t *term) fetchForCalls(now time.Duration) {
 			if pending--; pending > 0 {
 				return
 			}
-			t.keepScans(scanned)
+			if t.doubts == doubts { // Some of them have waited for the others.
+				t.keepScans(scanned)
+			}
 			for i, waited := 0, t.env.Now()-now; i < len(f.calls); i++ {
 				if f.calls[i].Timeout -= waited; failed {
 					f.calls[i].Timeout = -1
 				}
 			}
 			t.resumeCalls(f.calls)
-		}
-		t.stores.Start(read)
+		})
 	}
 	t.Counters.Fetches.Add(1)
 	start(&f.Read)

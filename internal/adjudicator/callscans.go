@@ -137,6 +137,6 @@ func (t *term) keepScanned(read *store.Read, fetched spanItem) {
 	if _, ok := t.catchUp(&fetched); ok && span.Listable() {
 		r.Advance(t.last)
 		r.readAt = max(r.readAt, read.At)
-		r.FillSpan(span, fetched.rows)
+		r.FillSpan(span, fetched.rows, read.At)
 	}
 }

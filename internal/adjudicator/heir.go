@@ -129,7 +129,7 @@ func (a *Adjudicator) follow(now time.Duration) time.Duration {
 		return time.Second
 	}
 	if a.following.Due(now, followEvery) {
-		a.rows.tidy()
+		a.rows.tidy(a.RowLimits.SweptKeys)
 		a.askDurable()
 	}
 	return min(a.following.Wait(now), a.load(now), a.stores.Flush(now))

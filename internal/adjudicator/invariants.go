@@ -1,6 +1,7 @@
 package adjudicator
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -17,6 +18,9 @@ func (a *Adjudicator) Invariants() func() error { return a.CheckInvariants }
 
 // CheckInvariants returns an error if the adjudicator's state contradicts itself.
 func (a *Adjudicator) CheckInvariants() error {
+	if err := a.checkRows(); err != nil {
+		return fmt.Errorf("in the table of rows, %w", err)
+	}
 	t := a.term
 	if t == nil {
 		return nil
@@ -48,6 +52,21 @@ func (a *Adjudicator) CheckInvariants() error {
 		return fmt.Errorf("the table has %d locks, and the intents have %d", t.intents.index.Len(), entries)
 	}
 	return t.queue.Check(delayed)
+}
+
+// checkRows walks the table only after a rewind. The table checks each other change as it makes it.
+func (a *Adjudicator) checkRows() error {
+	switch r := a.rows; {
+	case r == nil || a.rowsBreach != nil:
+		return a.rowsBreach
+	case max(r.began, r.readAt) > r.Through():
+		return errors.New("the beginning or a read of the stores is above its timestamp")
+	case r.checked:
+		return r.Breach()
+	default:
+		r.checked = true
+		return r.Check()
+	}
 }
 
 func (x *txn) isBlocked() bool { return x.delayed != nil && x.delayed.State() == reservation.Blocked }

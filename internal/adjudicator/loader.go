@@ -48,6 +48,8 @@ type pass struct {
 	left      keys.Set
 	from      map[keys.Bucket][]byte
 	notBefore time.Duration
+	// spoiled says that a large commit has cost it its filter, so that it may begin again at once.
+	spoiled bool
 }
 
 // loader has the passes of one table of rows.
@@ -133,7 +135,7 @@ func (a *Adjudicator) load(now time.Duration) time.Duration {
 	}
 	p := r.paid[0]
 	if p.left.Empty() {
-		if p.left, p.from = keys.All, nil; p.forFilter {
+		if p.left, p.from, p.spoiled = keys.All, nil, false; p.forFilter {
 			r.BeginFilter(p.FilterID)
 		}
 	}
@@ -204,7 +206,7 @@ func (a *Adjudicator) takePage(p *pass, read *store.Read) {
 
 // endTurn ends the turn of the first paid pass.
 func (l *loader) endTurn(p *pass, now time.Duration) {
-	if p.left.Empty() {
+	if p.left.Empty() && !p.spoiled {
 		p.credit, p.from, p.notBefore = 0, nil, now+rescanAfter
 	}
 	l.paid, p.queued = slices.Delete(l.paid, 0, 1), false

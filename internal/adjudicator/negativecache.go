@@ -140,8 +140,8 @@ func (g *negativeCache) allowNarrow(now time.Duration) bool {
 func (t *term) probe(span keys.Span, at clock.Timestamp) {
 	now, q := t.env.Now(), &store.Scan{Span: span, Buckets: span.Buckets(), Limit: 1}
 	read := &store.Read{Scan: q, At: at, Deadline: now + fetchTimeout}
-	read.Done = func() {
-		if read.Err != nil || t.term != t {
+	t.readStores(read, func() {
+		if read.Err != nil {
 			return
 		}
 		if page := q.Merge(read.Pages); len(page.Rows) > 0 {
@@ -150,8 +150,7 @@ func (t *term) probe(span keys.Span, at clock.Timestamp) {
 			span.End = bytes.Clone(page.Edge)
 		}
 		t.negativeCache.add(emptyRange{span, at, now + emptyRangeLife}, now)
-	}
-	t.stores.Start(read)
+	})
 }
 
 func (g *negativeCache) add(found emptyRange, now time.Duration) {

@@ -202,7 +202,7 @@ func (t *term) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
 	if t.rangeCache.find(q, filter) != nil {
 		return // Another attempt of the same stretch has asked too.
 	}
-	if hot.fetched {
+	if hot.fetched && hot.doubts == t.doubts {
 		t.addRange(hot, q, filter)
 		return
 	}
@@ -212,9 +212,10 @@ func (t *term) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
 	span, filter := knownPart(q, hot.Span), bytes.Clone(filter)
 	again := &store.Scan{Span: span, Buckets: span.Buckets(), Reverse: q.Reverse, Limit: manyRows}
 	read := &store.Read{Scan: again, At: t.fetchAt(), Deadline: t.env.Now() + fetchTimeout}
-	read.Done = func() {
+	t.rangeCache.fetching = true
+	t.readStores(read, func() {
 		t.rangeCache.fetching = false
-		if read.Err != nil || t.term != t || t.rangeCache.find(again, filter) != nil {
+		if read.Err != nil || t.rangeCache.find(again, filter) != nil {
 			return
 		}
 		if !t.history.CoversSpan(span, read.At) {
@@ -224,13 +225,11 @@ func (t *term) cacheSpan(hot *spanItem, q *store.Scan, filter []byte) {
 		if _, ok := t.catchUp(&fetched); ok {
 			t.addRange(&fetched, again, filter)
 		}
-	}
-	t.rangeCache.fetching = true
-	t.stores.Start(read)
+	})
 }
 
 func (t *term) addRange(known *spanItem, q *store.Scan, filter []byte) {
-	if !known.fetched || !known.current {
+	if !known.fetched || !known.current || known.doubts != t.doubts {
 		panic("adjudicator: a cached range must be made of the stores' rows and all newer writes")
 	}
 	c, span := &t.rangeCache, knownPart(q, known.Span)

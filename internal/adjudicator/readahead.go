@@ -44,12 +44,11 @@ func (t *term) fetchFollowing(w *cachedRange, missing keys.Key, at clock.Timesta
 		return
 	}
 	read := &store.Read{Rows: w.following(missing), At: at, Deadline: t.env.Now() + fetchTimeout}
-	read.Done = func() {
-		if t.readingAhead = false; read.Err == nil && t.term == t {
+	t.readingAhead = true
+	t.readStores(read, func() {
+		if t.readingAhead = false; read.Err == nil {
 			t.Counters.RowsReadAhead.Add(uint64(len(read.Rows)))
 			t.keepFetched(read.Rows, at)
 		}
-	}
-	t.readingAhead = true
-	t.stores.Start(read)
+	})
 }

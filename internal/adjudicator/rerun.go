@@ -360,9 +360,11 @@ func (t *term) fetch(x *txn, s *source) {
 	at := t.fetchAt()
 	start := func(read *store.Read, learn func()) {
 		read.At, read.Deadline = at, t.env.Now()+fetchTimeout
-		read.Done = func() {
+		x.fetching++
+		t.Counters.Fetches.Add(1)
+		t.readStores(read, func() {
 			defer t.resume(x)
-			if x.state == ended || t.term != t {
+			if x.state == ended {
 				return
 			}
 			x.tooOld = x.tooOld || read.Err != nil
@@ -370,10 +372,7 @@ func (t *term) fetch(x *txn, s *source) {
 				learn()
 			}
 			x.floor, x.current = max(x.floor, at), false
-		}
-		x.fetching++
-		t.Counters.Fetches.Add(1)
-		t.stores.Start(read)
+		})
 	}
 	if rows := s.missingKeys; len(rows) > 0 {
 		if s.missedAfter != nil {

@@ -21,10 +21,12 @@ type RowLimits struct {
 	Bytes int
 	// PageRows is the length of a page of the scans that fill it. Heirs are told of one look-up in SampleOneIn.
 	PageRows, SampleOneIn int
+	// SweptKeys is how many keys of a large commit have their records removed at a time.
+	SweptKeys int
 }
 
 // RowLimitsFor returns the usual ones for a table of at most so many bytes.
-func RowLimitsFor(bytes int) RowLimits { return RowLimits{bytes, pageRows, sampleOneIn} }
+func RowLimitsFor(bytes int) RowLimits { return RowLimits{bytes, pageRows, sampleOneIn, sweptKeys} }
 
 // RowCounters count what the table of rows has done since the node started.
 type RowCounters struct {
@@ -53,6 +55,8 @@ type resident struct {
 	stages stages
 	// evicted has been added to the counters.
 	evicted uint64
+	// checked says that CheckInvariants has seen every record since the last rewind.
+	checked bool
 
 	// These are reused from one entry of the log to the next.
 	commits [maxBatch]commitlog.Commit
@@ -65,11 +69,16 @@ func (a *Adjudicator) beginRows(epoch cluster.EpochNumber, generation uint64, at
 }
 
 func (a *Adjudicator) dropRows() {
-	if a.rows != nil {
-		a.Counters.Rows.Dropped.Add(1)
-		a.rows.Close()
-		a.rows = nil
+	if a.rows == nil {
+		return
 	}
+	if err := a.rows.Breach(); err != nil {
+		a.rowsBreach = err
+		a.env.Logger().Error("the table of rows contradicts itself, so it is begun anew; please report this bug", "error", err)
+	}
+	a.Counters.Rows.Dropped.Add(1)
+	a.rows.Close()
+	a.rows = nil
 }
 
 // belongsTo reports whether all that the table has had is part of an epoch's history.
@@ -83,10 +92,14 @@ func (t *term) leaveRows(later *cluster.Epoch) {
 	cut, known := later.CutOf(t.epoch.Number)
 	switch {
 	case t.rows == nil:
-	case !known || cut < t.rows.Through():
+	case !known || cut < t.history.Horizon() || cut < t.rows.readAt:
 		t.dropRows()
-	default:
+	case cut >= t.rows.Through():
 		t.rows.Advance(cut)
+	case t.rows.Rewind(cut, t.history.KeysAbove(cut)):
+		t.rows.checked = false
+	default:
+		t.dropRows()
 	}
 }
 
@@ -180,9 +193,9 @@ func (t *term) keepFetched(rows []recent.Row, at clock.Timestamp) {
 	r.readAt = max(r.readAt, at)
 	for _, row := range rows {
 		if newer, written := t.history.Newer(row.Key, row.Key.Hash(), at); written {
-			r.Fill(row.Key, newer.Value, t.last)
+			r.FillNewest(row.Key, newer.Value, newer.Version)
 		} else if t.history.CoversKey(row.Key, at) {
-			r.Fill(row.Key, row.Value, t.last)
+			r.FillNewest(row.Key, row.Value, at)
 		}
 	}
 	t.noteMisses(rows, 1)

@@ -37,6 +37,8 @@ type spanItem struct {
 	bare bool
 	// fetched says that this adjudicator read the rows from the stores, and no gateway brought them.
 	fetched bool
+	// doubts is what the term had when they came.
+	doubts int
 	// current says that rows also have what this adjudicator remembers, as of the last check.
 	current bool
 	// scanned says that a rerun has read it.
@@ -68,7 +70,7 @@ func (t *term) fetchedSpan(read *store.Read) spanItem {
 		span, _ = read.Scan.Split(page.Edge)
 	}
 	s := t.newSpan(SpanRead{Span: span, Rows: recent.Newest(page.Rows)}, read.At)
-	s.fetched = true
+	s.fetched, s.doubts = true, t.doubts
 	return s
 }
 

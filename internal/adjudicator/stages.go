@@ -247,13 +247,13 @@ func (t *term) endStage(c *commitlog.Commit) {
 			t.rangeCache.drop(in, func(r *cachedRange) bool { return s.Within(r.span) != nil })
 		}
 	}
-	t.rows.Link(link, &s.Keys, s.first)
+	t.rows.link(link, s)
 }
 
 // sweepStages abandons the stages whose gateways have fallen silent, so that the stores discard their pieces.
 func (t *term) sweepStages(now time.Duration) {
 	if t.rows != nil {
-		t.rows.Sweep(sweptKeys)
+		t.rows.Sweep(t.RowLimits.SweptKeys)
 	}
 	if i := slices.IndexFunc(t.stages.open, func(s *stage) bool { return now > s.heard+stageLife }); i >= 0 {
 		t.record(&commitlog.Commit{Writes: []keys.Write{staged.Abandon(t.stages.open[i].id)}}, nil, 0)
@@ -276,15 +276,24 @@ func (r *resident) follow(c *commitlog.Commit) bool {
 	}
 	r.stages.close(s)
 	if link := staged.LinkIn(c.Writes); link != nil {
-		r.Link(link, &s.Keys, s.first)
+		r.link(link, s)
 		return link.Pieces == s.pieces
 	}
 	return true
 }
 
-// tidy removes some void rows, and forgets the stages that can no longer be linked.
-func (r *resident) tidy() {
-	r.Sweep(sweptKeys)
+// link shows the table a large commit. A filter that this costs is not to blame, so it is made again.
+func (r *resident) link(link *staged.Link, s *stage) {
+	for _, id := range r.Link(link, &s.Keys, s.first) {
+		if p := r.passes[purpose{id, true}]; p != nil {
+			p.notBefore, p.spoiled = 0, true
+		}
+	}
+}
+
+// tidy removes the void rows of so many keys, and forgets the stages that can no longer be linked.
+func (r *resident) tidy(count int) {
+	r.Sweep(count)
 	for len(r.stages.open) > 0 && r.stages.open[0].id.Epoch() < r.epoch {
 		r.stages.close(r.stages.open[0])
 	}

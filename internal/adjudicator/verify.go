@@ -135,19 +135,3 @@ func (a *Adjudicator) takeOutvoted(m *verify.Outvoted) {
 		a.distrust = true
 	}
 }
-
-// forgetDoubtfulRows gives up all rows in memory if some were wrong, or may have come from a store that was [R12].
-func (a *Adjudicator) forgetDoubtfulRows() {
-	if fired := a.quarantines.Fired(a.board.View.Load()); !fired && !a.distrust {
-		return
-	}
-	a.distrust = false
-	a.dropRows()
-	if t := a.term; t != nil {
-		clear(t.negativeCache.known)
-		clear(t.rangeCache.byScope)
-		if t.rangeCache.count = 0; len(t.epoch.Logs) == 1 {
-			t.beginRows(t.number, t.epoch.Generation, t.last)
-		}
-	}
-}

@@ -396,7 +396,7 @@ var bugs = []bug{
 		{"txn/scan.go", "var found foundRows", "var found foundRows; read.kept = keptRows"},
 	}},
 	{name: "window-believes-a-request", edits: []edit{
-		{"adjudicator/rangecache.go", "if hot.fetched {", "if hot.fetched = true; hot.fetched {"},
+		{"adjudicator/rangecache.go", "if hot.fetched && hot.doubts == t.doubts {", "if hot.fetched, hot.doubts = true, t.doubts; hot.fetched {"},
 	}},
 	{name: "change-is-undone-unnoticed", edits: []edit{
 		{"txn/recheck.go", "if c.why == forNewStart ||", "if c.why != forNewStart ||"},
@@ -419,7 +419,7 @@ var bugs = []bug{
 	// These take out fixes of bugs that the check had missed until it had its aimed clients and faults.
 	{"scan-that-broke-off-misleads-others", []edit{
 		{"txn/scan.go", "var found foundRows", "var found foundRows; read.kept = keptRows"},
-		{"adjudicator/rangecache.go", "if hot.fetched {", "if hot.fetched = true; hot.fetched {"},
+		{"adjudicator/rangecache.go", "if hot.fetched && hot.doubts == t.doubts {", "if hot.fetched, hot.doubts = true, t.doubts; hot.fetched {"},
 	}, "--aimed --nodes-per-site 3 --faults late-node,kill-node"},
 	{"sorted-rows-go-unchecked", []edit{
 		{"txn/skip.go", "read.ofSorted = true", "if read.ofSorted = true; len(rows) > 0 { return }"},
@@ -476,7 +476,7 @@ var bugs = []bug{
 		{"adjudicator/stages.go", "t.history.Link(link, &s.Keys, c.Timestamp)", ""},
 	}, ""},
 	{"table-of-rows-misses-a-link", []edit{
-		{"adjudicator/stages.go", "t.rows.Link(link, &s.Keys, s.first)", ""},
+		{"adjudicator/stages.go", "t.rows.link(link, s)", ""},
 	}, ""},
 	{"used-copy-goes-unchecked", []edit{
 		{"txn/copies.go", "r.op != 0 && tables.isOlder(r.Key.Table()) }", "false }"},

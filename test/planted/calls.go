@@ -28,13 +28,23 @@ func init() {
 			{"adjudicator/adjudicator.go", "schema: 1}", "schema: 1, last: 1 << 60}"},
 		}},
 		{name: "fetched-row-ignores-later-writes", edits: []edit{
-			{"adjudicator/resident.go", "r.Fill(row.Key, newer.Value, t.last)", "_ = newer; r.Fill(row.Key, row.Value, t.last)"},
+			{"adjudicator/resident.go", "r.FillNewest(row.Key, newer.Value, newer.Version)", "r.FillNewest(row.Key, row.Value, newer.Version)"},
 		}},
 		{name: "table-forgets-what-it-has-evicted", edits: []edit{
 			{"adjudicator/rowtable/queues.go", "t.horizon = max(t.horizon, r.asOf())", ""},
 		}},
 		{name: "table-keeps-void-writes", edits: []edit{
 			{"adjudicator/resident.go", "t.history.KeysAbove(cut)", "t.history.KeysAbove(t.last)"},
+		}},
+		{name: "fetched-row-outlives-a-cut", edits: []edit{
+			{"adjudicator/resident.go", "r.FillNewest(row.Key, row.Value, at)", "r.FillNewest(row.Key, row.Value, t.last)"},
+			{"adjudicator/rowtable/table.go", "t.filledAt = max(t.filledAt, row.Version)", ""},
+		}},
+		{name: "void-large-commit-outlives-a-cut", edits: []edit{
+			{"adjudicator/rowtable/table.go", "return v.at > to", "return false"},
+		}},
+		{name: "answer-outlives-a-doubt", edits: []edit{
+			{"adjudicator/doubts.go", "t.doubts != doubts", "t.doubts < doubts"},
 		}},
 		{name: "successor-skips-the-tail", edits: []edit{
 			{"adjudicator/resident.go", "r.applyEntries(tail.Entries, cut)", "r.applyEntries(nil, cut)"},

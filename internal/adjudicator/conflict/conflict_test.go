@@ -151,3 +151,25 @@ func TestVerdictsAgreeWithAModel(t *testing.T) {
 		t.Errorf("some verdict was hardly tried: %v of keys, and %v of spans", ofKeys, ofSpans)
 	}
 }
+
+func TestHistoryOfTablesThatComeAndGoStaysBounded(t *testing.T) {
+	const tables = 2 * maxForgotten / 100
+	h := NewHistory(0, 0)
+	keyOf := func(table, row int) keys.Key {
+		return keys.Append(nil, keys.FirstUserTable+keys.Table(table), []byte{byte(row)})
+	}
+	for table := range tables {
+		for row := range 256 {
+			h.Add(keys.Write{Key: keyOf(table, row)}, clock.Timestamp(table+1))
+		}
+		h.Age(time.Duration(table+1)*time.Minute, clock.Timestamp(table+1))
+	}
+	if len(h.forgotten) > maxForgotten {
+		t.Errorf("it tells %d partitions apart", len(h.forgotten))
+	}
+	for table := range int(h.Horizon()) {
+		if h.CoversKey(keyOf(table, 1), clock.Timestamp(table)) {
+			t.Fatalf("it claims to remember the write to table %d", table)
+		}
+	}
+}

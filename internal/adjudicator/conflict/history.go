@@ -17,6 +17,8 @@ const (
 	// Writes are remembered for rememberFor, or for less if they pass rememberBytes.
 	rememberFor   = 8 * time.Second
 	rememberBytes = 256 << 20
+	// maxForgotten bounds the partitions that are told apart. Tables come and go, and each has new ones.
+	maxForgotten = 64 << 10
 )
 
 // History is the writes of the last seconds that an adjudicator owns or has decided.
@@ -33,6 +35,8 @@ type History struct {
 	// Invariant: start <= horizon <= max(start, this node's frontier) [R4].
 	horizon   clock.Timestamp
 	forgotten map[recent.Partition]clock.Timestamp
+	// forgottenTables has, by table, the elements that were taken out of forgotten when that was full.
+	forgottenTables tableStamps
 	// written is when each table was last written, which spares most reads their look-up. Tables may
 	// share an element.
 	written tableStamps
@@ -145,7 +149,7 @@ func (h *History) KeysAbove(asOf clock.Timestamp) iter.Seq[keys.Key] {
 
 // Covers reports whether every write to the partition above asOf is remembered.
 func (h *History) Covers(bucket keys.Bucket, table keys.Table, asOf clock.Timestamp) bool {
-	return asOf >= h.horizon || asOf >= h.start && asOf >= h.forgotten[recent.PartitionOf(bucket, table)]
+	return asOf >= h.horizon || asOf >= max(h.start, h.forgotten[recent.PartitionOf(bucket, table)], *h.forgottenTables.of(table))
 }
 
 // CoversAll is Covers for several buckets of a table.
@@ -189,5 +193,11 @@ func (h *History) Age(now time.Duration, frontier clock.Timestamp) {
 		h.horizon, size = oldest.newest, size-oldest.writes.Size()
 		h.generations = slices.Delete(h.generations, 0, 1)
 	}
-	h.forgetLinks()
+	if h.forgetLinks(); len(h.forgotten) > maxForgotten {
+		for partition, newest := range h.forgotten {
+			stamp := h.forgottenTables.of(partition.Table())
+			*stamp = max(*stamp, newest)
+		}
+		clear(h.forgotten)
+	}
 }

@@ -2,6 +2,7 @@ package rowtable
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"tidewater/internal/base/clock"
@@ -89,6 +90,19 @@ func (s *filters) of(table keys.Table) []*filter {
 		return nil
 	}
 	return s.byTable[table]
+}
+
+// each yields all filters, in no order.
+func (s *filters) each() iter.Seq[*filter] {
+	return func(yield func(*filter) bool) {
+		for _, list := range s.byTable {
+			for _, f := range list {
+				if !yield(f) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func (s *filters) find(id FilterID) *filter {
@@ -262,6 +276,7 @@ func (t *Table) ShowKeys(id FilterID, rows []recent.Row, at clock.Timestamp, end
 		}
 	}
 	f.complete, f.scannedAt = f.complete.Union(ended), max(f.scannedAt, at)
+	t.filledAt = max(t.filledAt, at)
 	return true
 }
 

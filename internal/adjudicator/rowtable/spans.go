@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
 )
@@ -234,16 +235,18 @@ func (t *Table) storeDirectory(old record, hash uint64, place int) {
 }
 
 // FillSpan offers the table all the rows that a Listable span has now, in the order of their keys. Those with no value are ignored.
-func (t *Table) FillSpan(span Span, rows []recent.Row) {
+// They are what the stores had at a timestamp, but for those that have been written since, which have that write's Version.
+func (t *Table) FillSpan(span Span, rows []recent.Row, at clock.Timestamp) {
 	l, d := t.directories.admit(span.Table, span.Fixed), &t.directories.open
 	if l == nil {
 		return
 	}
+	t.filledAt = max(t.filledAt, at)
 	d.reverse, d.listed = span.Reverse, d.listed[:0]
 	d.start, d.end = span.bounds()
 	for _, row := range rows {
 		if row.Value != nil {
-			t.Fill(row.Key, row.Value, t.through)
+			t.FillNewest(row.Key, row.Value, max(at, row.Version))
 			d.listed = append(d.listed, row.Key.Columns()[span.Fixed:])
 		}
 	}
@@ -272,7 +275,7 @@ const (
 // Scan gives the first rows of a span to take, up to a limit. They count only if it returns Whole or Partial. A key lasts until
 // take returns, and a value until the table is next changed.
 func (t *Table) Scan(s *Cursor, span *Span, limit int, take func(keys.Key, []byte)) Knowledge {
-	if !span.Listable() {
+	if !span.Listable() || !t.isSound() {
 		return Unfit
 	}
 	s.rowKey = append(binary.BigEndian.AppendUint32(append(s.rowKey[:0], byte(span.Bucket)), uint32(span.Table)), span.prefix()...)

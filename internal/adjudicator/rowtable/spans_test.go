@@ -3,12 +3,11 @@ package rowtable
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
 )
@@ -37,12 +36,11 @@ func rowsIn(database map[string][]byte, span keys.Span) (rows []recent.Row) {
 // Keys have three columns, and a scan fixes one or two.
 func TestScansNeverContradictTheDatabase(t *testing.T) {
 	answers := map[Knowledge]int{}
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		table, parents, width := New(0, MinBytes<<random.IntN(12)), 1<<random.IntN(8), 1<<random.IntN(9)
-		snapshots, written, readAt := []map[string][]byte{{}}, []keys.Key{nil}, clock.Timestamp(0)
+		table, parents, width := newModel(MinBytes<<random.IntN(12)), 1<<random.IntN(8), 1<<random.IntN(9)
 		for step := range 1500 {
-			parent, now := random.IntN(parents), snapshots[table.Through()]
+			parent, now := random.IntN(parents), table.now()
 			first := append([]byte{1, byte(parent)}, bytes.Repeat([]byte{0xff}, parent%3)...)
 			key := append(keys.Append(nil, entries, first), byte(random.IntN(2)), byte(random.IntN(width)))
 			span := spanOf(slices.Clip(key.Columns()[:len(first)+random.IntN(2)]))
@@ -54,22 +52,30 @@ func TestScansNeverContradictTheDatabase(t *testing.T) {
 			}
 			switch n, id := random.IntN(200), (FilterID{entries, span.Fixed}); {
 			case n < 110:
-				now = maps.Clone(now)
-				if now[string(key)] = nil; random.IntN(5) > 0 {
-					now[string(key)] = bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(8)))
+				w := keys.Write{Op: keys.Op(1 + random.IntN(3)), Key: key}
+				if random.IntN(5) > 0 {
+					w.Value = bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(8)))
 				}
-				snapshots, written = append(snapshots, now), append(written, key)
-				table.write(keys.Op(1+random.IntN(3)), key, now[string(key)])
+				switch {
+				case seed < 40 || n >= 20:
+					table.commit(w)
+				case n >= 10:
+					table.stage(w)
+				case n >= 1:
+					table.Sweep(1)
+				default:
+					table.link()
+				}
 			case n < 115:
-				table.FillSpan(span, rowsIn(now, span.Span))
+				rows := rowsIn(now, span.Span)
+				same := func(then map[string][]byte) bool { return reflect.DeepEqual(rowsIn(then, span.Span), rows) }
+				table.FillSpan(span, rows, table.unchangedFrom(table.lately(random, 0), same))
 			case n < 117:
 				table.BeginFilter(id)
 				table.ShowKeys(id, rowsIn(now, keys.Span{Table: entries}), table.Through(), keys.All)
-				readAt = table.Through()
+				table.readAt = table.Through()
 			case n < 118 && seed%2 == 0:
-				cut := max(table.Through()-clock.Timestamp(random.IntN(5)), readAt)
-				table.Rewind(cut, slices.Values(written[cut+1:]))
-				snapshots, written = snapshots[:cut+1], written[:cut+1]
+				table.cut(t, random.IntN(40))
 			default:
 				limit, want := 1<<random.IntN(10), rowsIn(now, span.Span)
 				got, knowledge := table.scan(span, limit)
@@ -84,7 +90,7 @@ func TestScansNeverContradictTheDatabase(t *testing.T) {
 				}
 			}
 		}
-		if err := table.check(); err != nil {
+		if err := table.Check(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
@@ -96,7 +102,7 @@ func TestScansNeverContradictTheDatabase(t *testing.T) {
 func TestGrowingDirectoryKeepsTheEndThatIsScanned(t *testing.T) {
 	table, span := New(0, 16<<20), spanOf([]byte{7})
 	span.Reverse = true
-	table.FillSpan(span, nil)
+	table.FillSpan(span, nil, 0)
 	for n := range 2000 {
 		key := append(keys.Append(nil, entries, span.Start), byte(n>>8), byte(n))
 		table.write(keys.Insert, key, []byte{1})
@@ -108,12 +114,12 @@ func TestGrowingDirectoryKeepsTheEndThatIsScanned(t *testing.T) {
 
 func TestDirectoriesThatOnlyCostAreGivenUp(t *testing.T) {
 	table, span := New(0, 64<<20), spanOf([]byte{7})
-	table.FillSpan(span, nil)
+	table.FillSpan(span, nil, 0)
 	for n := range maxUpkeep + 1 {
 		table.write(keys.Insert, keyOf(entries, n), []byte{1})
 	}
 	table.write(keys.Insert, append(keys.Append(nil, entries, span.Start), 1), []byte{1})
-	table.FillSpan(spanOf([]byte{8}), nil)
+	table.FillSpan(spanOf([]byte{8}), nil, table.Through())
 	if _, knowledge := table.scan(span, 1); knowledge != Unlisted {
 		t.Errorf("the answer is %d", knowledge)
 	}

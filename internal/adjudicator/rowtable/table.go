@@ -13,6 +13,8 @@ import (
 	"bytes"
 	"iter"
 	"runtime"
+	"slices"
+	"sync/atomic"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
@@ -39,6 +41,10 @@ type Table struct {
 	through clock.Timestamp
 	// Invariant: each key that was written above horizon has a record, unless the key is too long for any.
 	horizon clock.Timestamp
+	// Invariant: each record above filledAt was made by a write. So Rewind finds them all by the keys that were written.
+	filledAt clock.Timestamp
+	// breach is nil while the invariants hold (invariants.go).
+	breach atomic.Pointer[error]
 
 	index index
 	segments
@@ -55,7 +61,7 @@ type Table struct {
 
 // New returns a table that will be shown every write above a timestamp, and takes at most so many bytes. It takes them as it fills.
 func New(through clock.Timestamp, limit int) *Table {
-	t := &Table{through: through, horizon: through}
+	t := &Table{through: through, horizon: through, filledAt: through}
 	t.memory = new(memory)
 	runtime.AddCleanup(t, (*memory).releaseAll, t.memory)
 	limit = min(max(limit, MinBytes), MaxBytes)
@@ -79,12 +85,31 @@ func (t *Table) Through() clock.Timestamp { return t.through }
 // Advance says that the table has been shown every write up to a timestamp.
 func (t *Table) Advance(through clock.Timestamp) { t.through = max(t.through, through) }
 
-// find returns a key's record and its place, or nil.
+// find returns a key's record and its place, or nil if it has none that may be believed.
 func (t *Table) find(key keys.Key, hash uint64) (record, int) {
+	r, place := t.locate(key, hash)
+	if r == nil || !t.require(r.asOf() <= t.through, &errAhead) || !t.isSound() || t.isVoid(key, r.asOf()) {
+		return nil, 0
+	}
+	return r, place
+}
+
+// findToChange is find for the writer. It removes a record that find would pass over, so that the key can be given another.
+func (t *Table) findToChange(key keys.Key, hash uint64) (record, int) {
+	r, place := t.locate(key, hash)
+	if r != nil && (!t.require(r.asOf() <= t.through, &errAhead) || t.isVoid(key, r.asOf())) {
+		t.remove(hash, place)
+		return nil, 0
+	}
+	return r, place
+}
+
+// locate returns a key's record, even if that is void.
+func (t *Table) locate(key keys.Key, hash uint64) (record, int) {
 	slots, tag := t.index.part(hash).slots, tagOf(hash)
 	for i, mask := tag, uint64(len(slots)-1); slots[i&mask] != 0; i++ {
 		if s := slots[i&mask]; s.tag() == tag {
-			if r := t.record(s.place()); bytes.Equal(r.key(), key) && (len(t.voided) == 0 || !t.isVoid(r)) {
+			if r := t.record(s.place()); bytes.Equal(r.key(), key) {
 				return r, s.place()
 			}
 		}
@@ -97,7 +122,7 @@ func (t *Table) find(key keys.Key, hash uint64) (record, int) {
 func (t *Table) Get(key keys.Key, hash uint64) (value []byte, known bool) {
 	r, _ := t.find(key, hash)
 	if r == nil {
-		return nil, t.filters.lack(key)
+		return nil, t.lacks(key)
 	}
 	r.use()
 	return r.value(), r.kind() != opaque
@@ -108,8 +133,10 @@ func (t *Table) Peek(key keys.Key) (value []byte, known bool) {
 	if r, _ := t.find(key, key.Hash()); r != nil {
 		return r.value(), r.kind() != opaque
 	}
-	return nil, t.filters.lack(key)
+	return nil, t.lacks(key)
 }
+
+func (t *Table) lacks(key keys.Key) bool { return t.isSound() && t.filters.lack(key) }
 
 // Keeps reports whether it may help to Fill a key: it is not known to be one whose value the table leaves to the stores.
 func (t *Table) Keeps(key keys.Key) bool {
@@ -136,6 +163,7 @@ func (t *Table) WarmFilter(key keys.Key) { t.filters.warm(key) }
 
 // Apply shows the table the next commit.
 func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) {
+	t.require(ts > t.through, &errTimeFalls)
 	t.through = ts
 	if len(writes) <= bulkWrites {
 		for i := range writes {
@@ -173,7 +201,7 @@ func (t *Table) apply(w *keys.Write, hash uint64, to queueID) {
 	if w.Key.Table() == keys.EndingTable {
 		return // No store keeps it.
 	}
-	old, place := t.find(w.Key, hash)
+	old, place := t.findToChange(w.Key, hash)
 	existed := old != nil && old.kind() == present
 	if w.Value != nil && !existed {
 		t.filters.add(w.Key, w.Op == keys.Insert)
@@ -213,6 +241,9 @@ func (t *Table) insert(to queueID, hash uint64, row recent.Row, uses uint8) {
 	if len(row.Key) > t.maxRow {
 		return
 	}
+	if old, _ := t.locate(row.Key, hash); !t.require(old == nil, &errTwice) || !t.require(!t.isVoid(row.Key, row.Version), &errBornVoid) {
+		return
+	}
 	kind, value := t.kindOf(row.Key, row.Value)
 	size := recordSize(len(row.Key), len(value))
 	t.makeRoom(to, size)
@@ -237,6 +268,13 @@ func (t *Table) remove(hash uint64, place int) {
 // Fill offers the table what a key had at a timestamp, because somebody wants it. The table takes that only
 // if it can tell that the key has not been written since.
 func (t *Table) Fill(key keys.Key, value []byte, at clock.Timestamp) {
+	if at >= t.horizon {
+		t.FillNewest(key, value, at)
+	}
+}
+
+// FillNewest is Fill for a caller who knows that the key has not been written since.
+func (t *Table) FillNewest(key keys.Key, value []byte, at clock.Timestamp) {
 	to := used
 	if value == nil {
 		to = written // Most keys that are found absent are about to be inserted.
@@ -253,7 +291,7 @@ func (t *Table) Preload(rows []recent.Row, at clock.Timestamp) bool {
 			hashes[i] = rows[i].Key.Hash()
 		}
 		t.Warm(hashes)
-		for i := 0; i < len(hashes) && t.HasRoom(); i++ {
+		for i := 0; i < len(hashes) && at >= t.horizon && t.HasRoom(); i++ {
 			t.fill(spare, hashes[i], recent.Row{Key: rows[i].Key, Version: at, Value: rows[i].Value})
 		}
 	}
@@ -261,25 +299,34 @@ func (t *Table) Preload(rows []recent.Row, at clock.Timestamp) bool {
 }
 
 func (t *Table) fill(to queueID, hash uint64, row recent.Row) {
-	if row.Version < t.horizon || row.Version > t.through {
+	if row.Version > t.through {
 		return
 	}
-	if r, _ := t.find(row.Key, hash); r == nil {
+	if r, _ := t.findToChange(row.Key, hash); r == nil {
+		t.filledAt = max(t.filledAt, row.Version)
 		t.insert(to, hash, row, 0)
 	}
 }
 
-// Rewind takes the table back to an earlier timestamp, given the keys that were written above it. No row or key that
-// it was offered may have been read from the stores above that timestamp.
-func (t *Table) Rewind(to clock.Timestamp, void iter.Seq[keys.Key]) {
+// Rewind takes the table back to an earlier timestamp, given the keys that were written above it. It reports false if
+// the table was begun or filled above that timestamp. It cannot find what came that way, and must then be dropped.
+func (t *Table) Rewind(to clock.Timestamp, void iter.Seq[keys.Key]) bool {
+	if to < t.filledAt {
+		return false
+	}
+	t.voided = slices.DeleteFunc(t.voided, func(v voided) bool { return v.at > to })
 	for key := range void {
 		hash := key.Hash()
-		if r, place := t.find(key, hash); r != nil {
+		if r, place := t.locate(key, hash); r != nil {
 			t.remove(hash, place)
 		}
 		t.eachDirectory(key, func(_ record, hash uint64, place int, _ []byte) { t.remove(hash, place) })
 	}
+	for f := range t.filters.each() {
+		f.since = min(f.since, to) // No write is left between the two.
+	}
 	t.through, t.horizon = to, to
+	return t.isSound()
 }
 
 // Pages returns how many pages a walk of the table has.
@@ -290,7 +337,7 @@ func (t *Table) Pages() int { return len(t.all) }
 func (t *Table) Page(page int, at clock.Timestamp) iter.Seq[recent.Row] {
 	return func(yield func(recent.Row) bool) {
 		for _, r := range records(t.content(page)) {
-			known := r.kind() != opaque && r.key().Table() != directoryTable && r.asOf() <= at && at <= t.through && !t.isVoid(r)
+			known := r.kind() != opaque && r.key().Table() != directoryTable && r.asOf() <= at && at <= t.through && !t.isVoid(r.key(), r.asOf())
 			if known && !yield(recent.Row{Key: r.key(), Version: r.asOf(), Value: r.value()}) {
 				return
 			}

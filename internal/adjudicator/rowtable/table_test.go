@@ -1,17 +1,12 @@
 package rowtable
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
 )
 
 const cards, entries = keys.FirstUserTable, keys.FirstUserTable + 1
@@ -24,95 +19,6 @@ func (t *Table) get(key keys.Key) ([]byte, bool) { return t.Get(key, key.Hash())
 
 func (t *Table) write(op keys.Op, key keys.Key, value []byte) {
 	t.Apply([]keys.Write{{Op: op, Key: key, Value: value}}, t.through+1)
-}
-
-// check returns an error if the index, the segments and their counts disagree.
-func (t *Table) check() error {
-	count := 0
-	for id, q := range t.queues {
-		live := 0
-		for _, number := range q.numbers {
-			for offset, r := range records(t.content(number)) {
-				if found, place := t.find(r.key(), r.key().Hash()); found == nil || place != number*t.segmentBytes+offset {
-					return fmt.Errorf("the index does not lead to the record of %x", r.key())
-				}
-				live, count = live+r.size(), count+1
-			}
-		}
-		if live != q.live {
-			return fmt.Errorf("queue %d has %d bytes, and counts %d", id, live, q.live)
-		}
-	}
-	if count != t.index.count || count > t.index.limit {
-		return fmt.Errorf("there are %d records, and the index counts %d of at most %d", count, t.index.count, t.index.limit)
-	}
-	return nil
-}
-
-// The database is a list of snapshots, one for each timestamp. Fetches and scans come late, and cuts make commits void.
-func TestTableNeverContradictsTheDatabase(t *testing.T) {
-	for seed := range uint64(60) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		limit, count := MinBytes<<random.IntN(6), 10+random.IntN(150)
-		table, snapshots, written := New(0, limit), []map[string][]byte{{}}, [][]keys.Key{nil}
-		var readAt clock.Timestamp
-		anyKey := func() keys.Key {
-			n := random.IntN(count)
-			if n%17 == 0 {
-				return append(keyOf(cards, n), make([]byte, 10*n)...)
-			}
-			return keyOf([]keys.Table{cards, entries, keys.NameTable}[n%3], n)
-		}
-		lately := func() clock.Timestamp {
-			at := max(table.Through()-clock.Timestamp(random.IntN(1<<random.IntN(7))), 0)
-			readAt = max(readAt, at)
-			return at
-		}
-		hits := 0
-		for step := range 1500 {
-			key, now := anyKey(), snapshots[table.Through()]
-			switch n := random.IntN(100); {
-			case n < 40:
-				w := keys.Write{Op: keys.Op(1 + random.IntN(3)), Key: key}
-				if w.Op != keys.Delete {
-					w.Value = bytes.Repeat([]byte{byte(step)}, random.IntN(1<<random.IntN(10)))
-				}
-				now = maps.Clone(now)
-				now[string(key)] = w.Value
-				snapshots, written = append(snapshots, now), append(written, []keys.Key{key})
-				table.Apply([]keys.Write{w}, table.Through()+1)
-			case n < 55:
-				at := lately()
-				table.Fill(key, snapshots[at][string(key)], at)
-			case n < 58:
-				table.BeginFilter(FilterID{Table: key.Table()})
-			case n < 63:
-				at, rows := lately(), []recent.Row(nil)
-				for _, k := range slices.Sorted(maps.Keys(snapshots[at])) {
-					if value := snapshots[at][k]; value != nil && keys.Key(k).Table() == key.Table() {
-						rows = append(rows, recent.Row{Key: keys.Key(k), Value: value})
-					}
-				}
-				table.ShowKeys(FilterID{Table: key.Table()}, rows, at, keys.All)
-				table.Preload(rows, at)
-			case n < 64:
-				cut := max(table.Through()-clock.Timestamp(random.IntN(5)), readAt)
-				table.Rewind(cut, slices.Values(slices.Concat(written[cut+1:]...)))
-				snapshots, written = snapshots[:cut+1], written[:cut+1]
-			default:
-				value, known := table.get(key)
-				if want := now[string(key)]; known && (!bytes.Equal(value, want) || (value == nil) != (want == nil)) {
-					t.Fatalf("seed %d, step %d: %x has %x, and the table says %x", seed, step, key, want, value)
-				}
-				if known {
-					hits++
-				}
-			}
-		}
-		if err := table.check(); err != nil || hits == 0 || table.Usage().Bytes > limit {
-			t.Fatalf("seed %d: %v, with %d hits and %d of %d bytes", seed, err, hits, table.Usage().Bytes, limit)
-		}
-	}
 }
 
 func TestInsertsAndLoadsDoNotPushOutRowsThatAreRead(t *testing.T) {
@@ -153,7 +59,7 @@ func TestSmallRowsFillTheMemoryWhateverItsSize(t *testing.T) {
 				t.Fatalf("given %d bytes, with an eighth for filters, the table has %+v", limit, table.Usage())
 			}
 		}
-		if err, usage := table.check(), table.Usage(); err != nil || usage.Rows < limit/72 {
+		if err, usage := table.Check(), table.Usage(); err != nil || usage.Rows < limit/72 {
 			t.Errorf("given %d bytes, the table evicts at %+v: %v", limit, usage, err)
 		}
 		table.Close()

@@ -29,21 +29,25 @@ func (t *Table) Stage(writes []keys.Write) {
 }
 
 // Link follows the Apply of a large commit, all of whose pieces the table has been shown, from a timestamp on.
-func (t *Table) Link(link *staged.Link, written *staged.Keys, firstPiece clock.Timestamp) {
+// It drops the filters that were begun too late to have seen them all, and returns those.
+func (t *Table) Link(link *staged.Link, written *staged.Keys, firstPiece clock.Timestamp) (dropped []FilterID) {
 	t.voided, t.horizon = append(t.voided, voided{Keys: written, at: t.through}), t.through
 	for _, table := range link.Tables {
 		t.directories.drop(table.ID)
 		for _, f := range t.filters.of(table.ID) {
 			if f.since >= firstPiece {
 				t.filters.drop(f)
+				dropped = append(dropped, f.FilterID)
 			}
 		}
 	}
+	return dropped
 }
 
-func (t *Table) isVoid(r record) bool {
-	for i := len(t.voided) - 1; i >= 0 && t.voided[i].at > r.asOf(); i-- {
-		if t.voided[i].Has(r.key()) {
+// isVoid reports whether a large commit has written a key above a timestamp.
+func (t *Table) isVoid(key keys.Key, asOf clock.Timestamp) bool {
+	for i := len(t.voided) - 1; i >= 0 && t.voided[i].at > asOf; i-- {
+		if t.voided[i].Has(key) {
 			return true
 		}
 	}

@@ -122,9 +122,11 @@ func (s *stage) cardAwayFrom(m *machine) (card uint8) {
 	return card
 }
 
-func leastRows(s *shape) { s.rows = adjudicator.RowLimits{Bytes: 1, PageRows: 2, SampleOneIn: 1} }
+func leastRows(s *shape) {
+	s.rows = adjudicator.RowLimits{Bytes: 1, PageRows: 2, SampleOneIn: 1, SweptKeys: 16 << 10}
+}
 func smallPages(s *shape) {
-	s.rows = adjudicator.RowLimits{Bytes: 1 << 20, PageRows: 2, SampleOneIn: 1}
+	s.rows = adjudicator.RowLimits{Bytes: 1 << 20, PageRows: 2, SampleOneIn: 1, SweptKeys: 16 << 10}
 }
 
 // probeClaims asks about each claim in a range by a call of its own, and returns how many reads of stores that took.

@@ -21,6 +21,7 @@ func (p *process) rowLimits() adjudicator.RowLimits {
 	return adjudicator.RowLimits{
 		Bytes:    oneOf(random, rowtable.MinBytes, rowtable.MinBytes, 4*rowtable.MinBytes, 64<<10),
 		PageRows: oneOf(random, 2, 64, 64, 64, 2048, 2048), SampleOneIn: oneOf(random, 1, 3, 17),
+		SweptKeys: oneOf(random, 1, 1, 16<<10),
 	}
 }
 

@@ -278,7 +278,7 @@ func TestFilterThatLacksAKeyIsFound(t *testing.T) {
 }
 
 func roomyRows(s *shape) {
-	s.rows = adjudicator.RowLimits{Bytes: 1 << 20, PageRows: 64, SampleOneIn: 1}
+	s.rows = adjudicator.RowLimits{Bytes: 1 << 20, PageRows: 64, SampleOneIn: 1, SweptKeys: 16 << 10}
 }
 
 func TestDroppedTableIsNoDifference(t *testing.T) {
