@@ -1,6 +1,6 @@
 # Runs of `tidewater check` on earlier versions
 
-This is history. [The later runs](checks.md) found more, and [the README](../../docs/known-issues.md) says what is still open.
+This is history. [The later runs](checks.md) found more, and [the README](../../README.md#known-issues) says what is still open.
 
 **At a497e1a all eight runs passed the check and Ferrolink's audit.** One was overloaded, and in A some of the load's requests failed.
 

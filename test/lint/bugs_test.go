@@ -73,16 +73,19 @@ func TestBugsNameTestsThatExist(t *testing.T) {
 
 func TestOpenBugsAreMarkedAndListed(t *testing.T) {
 	marked := captured(t, `knownbug\.(?:Always|Sometimes)\(t, "([^"]+)"`)
-	pages := map[string]string{"open": readFile(t, root+"/docs/known-issues.md")}
-	_, limits, _ := strings.Cut(readFile(t, root+"/docs/promises.md"), "\n## Limits of the promises\n")
-	pages["limit"], _, _ = strings.Cut(limits, "\n## ")
+	section := func(path, heading string) string {
+		_, text, _ := strings.Cut(readFile(t, root+path), "\n## "+heading+"\n")
+		text, _, _ = strings.Cut(text, "\n## ")
+		return text
+	}
+	pages := map[string]string{"open": section("/README.md", "Known issues"), "limit": section("/docs/promises.md", "Limits of the promises")}
 	for _, b := range readBugs(t) {
 		if hasMark := slices.Contains(marked, b.name); hasMark != (b.state == "open" || b.state == "limit") {
 			t.Errorf("the state of the bug %s is %q; a test is expected to fail for it: %v", b.name, b.state, hasMark)
 		}
 		for state, page := range pages {
 			if listed := strings.Contains(page, "journal/bugs/"+b.name+".md"); listed != (b.state == state) {
-				t.Errorf("the state of the bug %s is %q; docs/ lists it as %q: %v", b.name, b.state, state, listed)
+				t.Errorf("the state of the bug %s is %q; the manual lists it as %q: %v", b.name, b.state, state, listed)
 			}
 		}
 		marked = slices.DeleteFunc(marked, func(name string) bool { return name == b.name })
