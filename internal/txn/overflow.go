@@ -34,6 +34,10 @@ type Sizes struct {
 	FragmentBytes int
 	// RequestsAhead is how many of a session's requests may wait for the gateway's window, or be in it.
 	RequestsAhead int
+	// A scan's pages grow from FirstPage rows to LastPage.
+	FirstPage, LastPage int
+	// WorkMemory is that of Resources.
+	WorkMemory int
 	// SummarizeShort has the stores reduce even a scan that is not long. It gains nothing, and is for the simulator, whose
 	// tables are small: see journal/reports.md.
 	SummarizeShort bool
@@ -43,6 +47,7 @@ type Sizes struct {
 var UsualSizes = Sizes{
 	WholeWrites: 32 << 10, WholeBytes: 1 << 20, TrackedParents: maxReadKeys / 2, RunBytes: 8 << 20,
 	RequestBytes: 64 << 10, PieceBytes: 8 << 10, FragmentBytes: 64 << 10, RequestsAhead: 192,
+	FirstPage: firstPage, LastPage: lastPage, WorkMemory: 64 << 20,
 }
 
 // overflow is the part of an attempt that has to do with its log. A copy of it is a point to which the attempt can revert.

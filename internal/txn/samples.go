@@ -21,9 +21,9 @@ type Resources interface {
 type resources struct{ *Gateway }
 
 // Queries are refused once a node's scratch files have maxQueryScratch in all.
-const workMemory, maxQueryScratch = 64 << 20, 16 << 30
+const maxQueryScratch = 16 << 30
 
-func (resources) WorkMemory() int                    { return workMemory }
+func (g resources) WorkMemory() int                  { return g.Sizes.WorkMemory }
 func (g resources) OpenScratch() (spill.File, error) { return g.openScratch(maxQueryScratch) }
 
 // Resources implements Tx.

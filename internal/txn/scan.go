@@ -9,8 +9,15 @@ import (
 	"tidewater/internal/storage/store"
 )
 
-// A scan's pages grow from firstPage to lastPage.
+// These are the usual Sizes of a scan's pages.
 const firstPage, lastPage = 128, 8192
+
+func (a *attempt) pageSizes() (first, last int) {
+	if s, atGateway := a.backing.(*session); atGateway {
+		return s.g.Sizes.FirstPage, s.g.Sizes.LastPage
+	}
+	return firstPage, lastPage
+}
 
 // spanRead is the part of a span that a scan has visited.
 type spanRead struct {
@@ -66,7 +73,8 @@ func newSpanRead(span keys.Span, opts ScanOptions) spanRead {
 // Scan implements Tx.
 func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
-	whole := store.Scan{Span: span, Buckets: span.Buckets(), Reverse: opts.Reverse, Limit: firstPage, Fixed: opts.Fixed}
+	first, last := a.pageSizes()
+	whole := store.Scan{Span: span, Buckets: span.Buckets(), Reverse: opts.Reverse, Limit: first, Fixed: opts.Fixed}
 	if !opts.Buckets.Empty() {
 		whole.Buckets = opts.Buckets
 	}
@@ -74,10 +82,10 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		return err
 	}
 	if opts.Expect > 0 {
-		whole.Limit = min(opts.Expect+1, lastPage)
+		whole.Limit = min(opts.Expect+1, last)
 	}
 	if opts.Skims != nil && opts.Expect > 0 {
-		whole.Limit = min(whole.Limit+a.expectSkips(), lastPage)
+		whole.Limit = min(whole.Limit+a.expectSkips(), last)
 	}
 	a.locked = a.locked || opts.Mode.Locks()
 	if b, beside := a.backing.(*accepted); beside && b.isCall {
@@ -111,7 +119,8 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, read *spanRead,
 		}
 	}
 	overflowed := a.scanOverflowed(&whole, opts.AsOf)
-	for q := whole; ; q.Limit = min(4*q.Limit, lastPage) {
+	_, last := a.pageSizes()
+	for q := whole; ; q.Limit = min(4*q.Limit, last) {
 		if opts.Summarizer != nil && len(own) == 0 && overflowed == nil {
 			if s, ok := a.maySummarize(&q, &opts, found); ok {
 				if program := opts.Summarizer.Program(); program != nil {
@@ -162,7 +171,7 @@ func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, read *spanRead,
 			found.examined += examinedFor(page, q.Limit)
 		}
 		if _, q.Span = q.Split(page.Edge); len(page.Rows) == 0 && a.borrows() {
-			q.Limit = lastPage // The rows that it wants are far apart.
+			q.Limit = last // The rows that it wants are far apart.
 		}
 	}
 }

@@ -6,7 +6,7 @@ import "math"
 // executor's, so that tests can run the same SQL with each left out, and with each taken as early as it can be.
 //
 // Those that go by the transaction are in package txn: txn.Sizes has the pages of a scan, the start of summaries, the
-// overflow of writes and the pieces of a commit, and txn.Resources the memory after which sorts, groups and windows spill.
+// overflow of writes, the pieces of a commit, and the memory after which sorts, groups and windows spill.
 
 // Shortcut is a set of shortcuts.
 type Shortcut uint16

@@ -91,3 +91,12 @@ func hasWhere(from string) bool {
 	}
 	return false
 }
+
+func TestRandomStatementsEachWay(t *testing.T) {
+	for _, w := range append([]way{plainWay}, eagerWays...) {
+		t.Run(w.name, func(t *testing.T) {
+			t.Parallel()
+			pairWith(t, w.connect(t)).agreeAtRandom(randomSchema, *statements/8, (*generator).report)
+		})
+	}
+}

@@ -52,7 +52,11 @@ func allWays() []way {
 func (w way) connect(t testing.TB) *client {
 	engine := session.NewEngine()
 	engine.UseShortcuts(w.shortcuts)
-	config, err := pgconn.ParseConfig(serveWith(t, engine, txntest.New(w.Options)))
+	return dialURL(t, serveWith(t, engine, txntest.New(w.Options)))
+}
+
+func dialURL(t testing.TB, url string) *client {
+	config, err := pgconn.ParseConfig(url)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,8 +69,8 @@ func (w way) reorders() bool { return w.Summarize != nil || w.WorkMemory > 0 }
 var endsWithOrder = regexp.MustCompile(`(?i)ORDER BY ([^()]|\([^()]*\))*$`)
 
 // sameAnswer lets rows differ in their order if the way may change it, and the query does not end with an ORDER BY.
-func (w way) sameAnswer(sql string, got, want []string) bool {
-	if w.reorders() && !endsWithOrder.MatchString(sql) {
+func sameAnswer(reorders bool, sql string, got, want []string) bool {
+	if reorders && !endsWithOrder.MatchString(sql) {
 		got, want = slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))
 	}
 	return slices.Equal(got, want)
@@ -77,20 +81,20 @@ func TestShortcutsChangeNoAnswer(t *testing.T) {
 		for _, path := range scripts(t) {
 			t.Run(w.name+"/"+filepath.Base(path), func(t *testing.T) {
 				t.Parallel()
-				w.follow(w.connect(t), path)
+				c := w.connect(t)
+				for _, s := range readScript(t, path) {
+					c.judge(path, s, c.run(s.sql), w.reorders())
+				}
 			})
 		}
 	}
 }
 
-// follow runs a script.
-func (w way) follow(c *client, path string) {
-	for _, s := range readScript(c.t, path) {
-		if s.unsupported() {
-			s.answer = []string{"ERROR 0A000"}
-		}
-		if got := c.run(s.sql); !w.sameAnswer(s.sql, got, s.answer) {
-			c.t.Errorf("%s:%d: %s\ngot:  %s %s\nwant: %s", path, s.line, s.sql, strings.Join(got, " "), c.message, strings.Join(s.answer, " "))
-		}
+func (c *client) judge(path string, s step, got []string, reorders bool) {
+	if s.unsupported() {
+		s.answer = []string{"ERROR 0A000"}
+	}
+	if !sameAnswer(reorders, s.sql, got, s.answer) {
+		c.t.Errorf("%s:%d: %s\ngot:  %s %s\nwant: %s", path, s.line, s.sql, strings.Join(got, " "), c.message, strings.Join(s.answer, " "))
 	}
 }
