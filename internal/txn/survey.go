@@ -81,8 +81,8 @@ type Watch struct {
 	Derived func() (was, is []recent.Row)
 }
 
-// errCannotFollow makes a change of a watched row a conflict.
-var errCannotFollow = errors.New("a survey cannot follow a change of its table")
+// ErrCannotFollow, from a watch, makes a change of a watched row a conflict.
+var ErrCannotFollow = errors.New("a survey cannot follow a change of its table")
 
 // Surveyor implements Tx.
 func (a *attempt) Surveyor() Surveyor {
@@ -180,7 +180,7 @@ func (v *surveyor) CatchUp(watches []Watch) error {
 	}
 	err := v.follow(s.withoutUsedFills(watches))
 	s.spans = append(s.spans, s.readsOf(watches)...)
-	if err == errCannotFollow {
+	if err == ErrCannotFollow {
 		s.place.surveyOutrun = true
 		return s.abort(errConflict)
 	}
@@ -278,7 +278,7 @@ func (s *session) withoutUsedFills(watches []Watch) []Watch {
 	for id, t := range s.tables {
 		read[id] = read[id] || t.reused
 	}
-	watches, refuse := slices.Clone(watches), func([]recent.Row) error { return errCannotFollow }
+	watches, refuse := slices.Clone(watches), func([]recent.Row) error { return ErrCannotFollow }
 	for i := range watches {
 		if w := &watches[i]; slices.ContainsFunc(w.Fills, func(id keys.Table) bool { return read[id] }) {
 			w.Removed, w.Added = refuse, refuse
@@ -332,7 +332,7 @@ func (s *session) changedKeys(w Watch, since clock.Timestamp) ([]recent.Row, err
 			}
 		}
 		if len(changed) > maxFollowed {
-			return errCannotFollow
+			return ErrCannotFollow
 		}
 		return nil
 	})

@@ -316,6 +316,11 @@ func (p *Plan) ReadsCatalog() bool { return p.definitions == nil }
 // CallsOnly reports whether the statement can reach no functions but the built-in ones of pure computation, and these.
 func (p *Plan) CallsOnly(names []string) bool { return p.unit.CallsOnly(names) }
 
+// StaysReadOnly reports whether the statement only reads, whatever has become of users' functions since its catalog.
+func (p *Plan) StaysReadOnly() bool {
+	return p.ReadOnly && !p.unit.CallsByName && !p.unit.CallsActingNative()
+}
+
 // EnumLiterals returns the type of each literal that stands for a value of an enum, or for an array of them.
 func (p *Plan) EnumLiterals() map[*pg.String]types.Type { return p.unit.EnumLiterals }
 

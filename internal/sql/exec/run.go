@@ -84,6 +84,8 @@ type Env interface {
 	HasOpenQueryOf(table uint32) bool
 	// Setting returns a run-time parameter, as SHOW would.
 	Setting(name string) (value string, ok bool)
+	// Resumer keeps the role and the settings of the running statement, for work that it leaves for the commit.
+	Resumer() Resumer
 	// Settings lists those that SHOW ALL would.
 	Settings() []Setting
 	// CheckSetting returns a parameter's proper Name, and the Value that SHOW would give, if SET would take the value.
@@ -208,6 +210,8 @@ type Run struct {
 	Host     any
 	Triggers int
 
+	// resumed is set while the commit does the work of an earlier statement.
+	resumed *order
 	// admitted are the OIDs of tables whose barriers have been found open since Start, by attempts that repeat.
 	admitted []uint32
 	repeats  bool

@@ -40,6 +40,7 @@ func (s *Sequence) refuseInReadOnly(r *Run, command string) {
 // Next is nextval.
 func (s *Sequence) Next(r *Run) int64 {
 	r.Tick()
+	s.requireOpen(r)
 	s.refuseInReadOnly(r, "nextval()")
 	v, err := r.Env.Nextval(s.Sequence, s.source(r))
 	switch exhausted := errors.Is(err, sequence.ErrExhausted); {
@@ -54,6 +55,7 @@ func (s *Sequence) Next(r *Run) int64 {
 // Current is currval.
 func (s *Sequence) Current(r *Run) int64 {
 	s.Require(r, catalog.Usage, catalog.Select)
+	s.closeToSurveys(r)
 	drawn, ok := r.Env.Currval(s.ID())
 	if !ok {
 		fail.With("55000", "currval of sequence %q is not yet defined in this session", s.Name)
@@ -64,11 +66,15 @@ func (s *Sequence) Current(r *Run) int64 {
 // Set is setval.
 func (s *Sequence) Set(r *Run, to sequence.Position) {
 	s.refuseInReadOnly(r, "setval()")
+	s.closeToSurveys(r)
 	fail.If(r.Env.Setval(s.Sequence, s.source(r), to))
 }
 
 // Reached returns a position beyond which no value has been given.
-func (s *Sequence) Reached(r *Run) sequence.Progress { return fail.Must(r.Env.Reached(s.source(r))) }
+func (s *Sequence) Reached(r *Run) sequence.Progress {
+	s.closeToSurveys(r)
+	return fail.Must(r.Env.Reached(s.source(r)))
+}
 
 // Create gives a new sequence its first position.
 func (s *Sequence) Create(r *Run, from sequence.Position) { s.start(r, keys.Insert, from) }
@@ -77,11 +83,15 @@ func (s *Sequence) Create(r *Run, from sequence.Position) { s.start(r, keys.Inse
 func (s *Sequence) Restart(r *Run, from sequence.Position) { s.start(r, keys.Update, from) }
 
 func (s *Sequence) start(r *Run, op keys.Op, from sequence.Position) {
+	s.closeToSurveys(r)
 	r.Check(s.handle.Start(r.Tx, op, sequence.Series{ID: r.Env.Random(), From: from}))
 }
 
 // Drop removes the sequence's position.
-func (s *Sequence) Drop(r *Run) { r.Check(s.handle.Drop(r.Tx)) }
+func (s *Sequence) Drop(r *Run) {
+	s.closeToSurveys(r)
+	r.Check(s.handle.Drop(r.Tx))
+}
 
 func (s *Sequence) Require(r *Run, anyOf ...catalog.Privileges) { r.RequireAny(s.Object(), anyOf...) }
 

@@ -25,6 +25,8 @@ type Survey struct {
 	// Rewrites says that the first of those takes the Table's place.
 	Rewrites bool
 	Watches  []Watch
+
+	order *order
 }
 
 // Watch is a txn.Watch, whose functions raise their errors.
@@ -72,6 +74,7 @@ func (r *Run) mayChange(id keys.Table) bool {
 }
 
 // Survey does work, which reads as the survey says with txn.Guard. If those reads can do without the check, it sees to that.
+// The watches will run with the present role and settings.
 func (r *Run) Survey(s Survey, work func()) {
 	v := r.Tx.Surveyor()
 	if v == nil || !r.mayChange(s.Table) {
@@ -90,6 +93,7 @@ func (r *Run) Survey(s Survey, work func()) {
 	r.surveying(v, &s, nil, work)
 	p := r.Pending()
 	s.Watches = slices.DeleteFunc(s.Watches, func(w Watch) bool { return !r.mayChange(w.Table) })
+	s.order = r.order()
 	p.Surveys = &List[Survey]{Head: s, Tail: p.Surveys}
 	r.SetPending(p, 0)
 }
@@ -133,7 +137,9 @@ func (r *Run) FinishSurveys(present *catalog.Catalog) {
 			return nil
 		}
 		return func(rows []recent.Row) error {
-			refusal = fail.Try(func() { r.surveying(v, s, taps, func() { follow(r, rows) }) })
+			refusal = fail.Try(func() {
+				r.asOrdered(s.order, func() { r.surveying(v, s, taps, func() { follow(r, rows) }) })
+			})
 			return cmp.Or(r.TxErr, refusal)
 		}
 	}

@@ -18,6 +18,8 @@ type textKind struct {
 	author builtin.Env
 	// inStoredExpr is set within a default, a check, an index or the like, but not within a view or a body.
 	inStoredExpr bool
+	// sameForAll is set within those whose value must not depend on who computes it: an index, a generated column or a row filter.
+	sameForAll bool
 	// oldEntryOf is set within the index entry of a row that is about to go. PostgreSQL never computes that, so the
 	// user needs no EXECUTE if the table's owner, who chose the calls, has it.
 	oldEntryOf *exec.Table

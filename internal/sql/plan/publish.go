@@ -16,6 +16,7 @@ type RowFilter func(run *exec.Run, row []types.Value) bool
 // RowFilter compiles the WHERE of a publication. It depends on nothing but the row, so any later schema gives it the same meaning.
 func (s *Schema) RowFilter(t *exec.Table, text string) RowFilter {
 	u := unitWithRow(s, t)
+	u.sameForAll = true
 	e := u.storedCondition(t, 0, text, "publication WHERE expressions")
 	if e.mutable || e.volatile || u.CallsFunctions() || hasEnum(e, map[*expr]bool{}) {
 		refusal := pgerr.New(pgerr.NotSupported, "invalid publication WHERE expression")

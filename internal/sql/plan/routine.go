@@ -118,6 +118,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 	if u.Variables == nil && u.source != nil && r.native == nil {
 		u.clientsCalls = append(u.clientsCalls, c)
 	}
+	u.CallsByName = u.CallsByName || r.native == nil && !u.inStoredExpr
 	guard := r.guard()
 	if t := u.oldEntryOf; t != nil && r.native == nil && u.schema.Catalog.AllowsOn(u.schema.Actor(t.Owner).Role, catalog.Execute, r.Def.Object()) {
 		guard.needs = nil

@@ -83,6 +83,9 @@ func (u *Unit) currvalOfLiteral(args []*pg.Node) *expr {
 	}).mark(builtin.Volatile)
 }
 
+// CallsActingNative reports whether the unit itself calls nextval, or another volatile function of the database's own.
+func (u *Unit) CallsActingNative() bool { return u.actingNatives > 0 }
+
 func (u *Unit) noteVolatileNative() {
 	u.volatiles, u.acts, u.actingNatives = u.volatiles+1, true, u.actingNatives+1
 }

@@ -62,10 +62,14 @@ func SettingText(name string, args []*pg.Node) string {
 	return strings.Join(parts, ", ")
 }
 
+// posixOffset leaves what is no interval for SET to refuse.
 func posixOffset(east string) string {
-	if hours, west := strings.CutPrefix(east, "-"); west {
-		return "<-" + hours + ">+" + hours
+	if _, err := strconv.ParseFloat(east, 64); err == nil { // INTERVAL '2' HOUR
+		return east
 	}
-	hours := strings.TrimPrefix(east, "+")
-	return "<+" + hours + ">-" + hours
+	offset, err := types.ParseText(types.Interval, east, nil)
+	if err != nil || offset.Interval().Months != 0 || offset.Interval().Days != 0 {
+		return "INTERVAL '" + east + "'"
+	}
+	return types.OffsetZoneName(offset.Interval().Micros)
 }

@@ -82,7 +82,7 @@ func (u *Unit) shown(e *expr) *expr {
 	if u.hasNames(e.typ) {
 		e = u.named(e)
 	}
-	if !e.typ.MayHoldInterval() || u.inStoredExpr { // An index must not depend on who writes.
+	if !e.typ.MayHoldInterval() || u.sameForAll {
 		return e
 	}
 	value := e.eval

@@ -27,6 +27,13 @@ func (u *Unit) stored(t *exec.Table, row int, clause string, compile func(s *sco
 	u.AsStored(func() { compile(s) })
 }
 
+// forAllSessions keeps the session's styles out of what is compiled, until restore is called.
+func (u *Unit) forAllSessions() (restore func()) {
+	outer := u.sameForAll
+	u.sameForAll = true
+	return func() { u.sameForAll = outer }
+}
+
 func (u *Unit) defaultValue(text string, t types.Type, name string) *expr {
 	e := constantExpr(types.Null, t)
 	if text != "" {
@@ -45,6 +52,7 @@ func (u *Unit) Default(text string, t types.Type, name string) (value exec.Expr,
 
 // generatedValue compiles a generated column of the row that starts at a slot.
 func (u *Unit) generatedValue(t *exec.Table, row, ordinal int) (e *expr) {
+	defer u.forAllSessions()()
 	column := &t.Columns[ordinal]
 	u.stored(t, row, "column generation expressions", func(s *scope) {
 		e = u.coerce(u.expr(u.schema.parse(column.Generated), s), column.Type, builtin.Assignment, fmt.Sprintf("column %q", column.Name))
@@ -99,6 +107,7 @@ func (s *Schema) IndexTakesWholeRow(t *exec.Table, index *catalog.Index) bool {
 
 // indexExprs returns the values that an index holds of a row, and the conditions on which it does.
 func (u *Unit) indexExprs(t *exec.Table, index *catalog.Index, row int) (values, where []*expr) {
+	defer u.forAllSessions()()
 	for _, c := range index.Columns {
 		if c.Expr == "" {
 			values = append(values, slotExpr(column, row+c.Ordinal, t.Columns[c.Ordinal].Type))

@@ -48,6 +48,8 @@ type Unit struct {
 	Analysis        Analysis
 	// Refreshes says that it only fills a materialized view, and so may be planned by statistics as a query is.
 	Refreshes bool
+	// CallsByName says that the text itself, or a view in it, calls a user's function.
+	CallsByName bool
 
 	schema *Schema
 	// populates is set by Populate.

@@ -22,7 +22,7 @@ func (s *Schema) ValidateChecks(run *exec.Run, def *catalog.Table, enforced bool
 	}
 	survey := exec.Survey{Table: def.ID}
 	if !enforced || u.CallsFunctions() { // This transaction may have replaced a function.
-		survey.Watches = []exec.Watch{s.asOwner(def.Owner, test.Watch())}
+		survey.Watches = []exec.Watch{test.Watch()}
 	}
 	defer s.ActAs(run, def.Owner)()
 	run.Survey(survey, func() { test.All(run) })
@@ -39,21 +39,6 @@ func unitWithRow(s *Schema, t *exec.Table) *Unit {
 func settled(def *catalog.Table, index *catalog.Index) (*catalog.Table, *catalog.Index) {
 	clone := catalog.Clone(def)
 	return clone, clone.Indexes[slices.Index(def.Indexes, index)]
-}
-
-// asOwner has a watch do its work as a table's owner.
-func (s *Schema) asOwner(owner string, w exec.Watch) exec.Watch {
-	acting := func(work func(*exec.Run, []recent.Row)) func(*exec.Run, []recent.Row) {
-		if work == nil {
-			return nil
-		}
-		return func(run *exec.Run, rows []recent.Row) {
-			defer s.ActAs(run, owner)()
-			work(run, rows)
-		}
-	}
-	w.Removed, w.Added = acting(w.Removed), acting(w.Added)
-	return w
 }
 
 // ValidateForeignKey fails unless every row of a table has its parent. enforced is as for ValidateChecks.
@@ -142,6 +127,7 @@ func (b *Backfill) RunWhole(run *exec.Run) {
 	} else if survey.Fills = b.Successor.Table.IDs(); !b.keyFollows {
 		b.Made = map[string]keys.Key{}
 	}
-	survey.Watches = []exec.Watch{b.unit.schema.asOwner(b.From.Owner, w)}
+	survey.Watches = []exec.Watch{w}
+	defer b.unit.schema.ActAs(run, b.From.Owner)()
 	run.Survey(survey, work)
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"encoding/binary"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -16,7 +15,7 @@ import (
 )
 
 // A cursor is a portal that SQL can name. One WITH HOLD must outlast its snapshot, so DECLARE runs it to its end and
-// keeps the rows, as text.
+// keeps the rows: see held.go.
 
 // The commands that have ops of their own.
 const declareCommand, fetchCommand, moveCommand = "DECLARE CURSOR", "FETCH", "MOVE"
@@ -167,7 +166,7 @@ func (s *Session) readCursor(p *portal, node *pg.FetchStmt, limit int) error {
 	case s.skipping:
 	case cursor.stage == portalFilled:
 		s.beforeChanging(cursor)
-		records, err := takeRows(cursor, p)
+		records, err := takeRows(cursor, p, s.settings.identity)
 		if err != nil {
 			return err
 		}
@@ -186,7 +185,7 @@ func commandOf(node *pg.FetchStmt) string {
 }
 
 // takeRows moves a cursor that has been filled, and returns the records that answer the FETCH or the MOVE.
-func takeRows(cursor, fetch *portal) (records []byte, err error) {
+func takeRows(cursor, fetch *portal, now *identity) (records []byte, err error) {
 	node := fetch.prepared.statement.Node.GetFetchStmt()
 	tag := engine.Tag{Command: commandOf(node), Counted: true}
 	formats, _ := fetch.args.split()
@@ -203,34 +202,12 @@ func takeRows(cursor, fetch *portal) (records []byte, err error) {
 			if node.Ismove {
 				continue
 			}
-			if records, err = appendInFormats(records, relabeled(body, cursor, fetch), cursor.prepared.shape.columns, formats); err != nil {
+			if records, err = appendFetched(records, relabeled(body, cursor, fetch), cursor, formats, now); err != nil {
 				return nil, err
 			}
 		}
 	}
 	return appendTag(records, tag), nil
-}
-
-// appendInFormats appends a row that was made as text, in the formats that the client now asks for.
-func appendInFormats(dst []byte, row Row, columns []engine.Column, formats Formats) ([]byte, error) {
-	dst, start := openRecord(dst, recordRow)
-	i := 0
-	for text := range row.Values() {
-		switch {
-		case text == nil:
-			dst = append(dst, 0)
-		case formats.Binary(i):
-			v, err := types.ParseText(columns[i].Type, string(text), nil)
-			if err != nil {
-				return nil, err
-			}
-			dst = closeSized(types.AppendBinary(append(dst, 0), columns[i].Type, v), len(dst)+1, 1)
-		default:
-			dst = append(binary.AppendUvarint(dst, uint64(len(text))+1), text...)
-		}
-		i++
-	}
-	return closeSized(dst, start, 0), nil
 }
 
 // Cursors implements engine.Env.

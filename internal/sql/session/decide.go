@@ -32,7 +32,7 @@ func (s *Session) decide(commit bool) {
 	if s.start(); s.loan.resumes {
 		s.resumeStatement()
 	} else {
-		s.startStatement(s.settings)
+		s.startStatement(s.firstSettings())
 	}
 	s.continues = false
 	s.program.commit = commit
@@ -117,7 +117,7 @@ func (s *Session) read() bool {
 	for rereads := 0; ; rereads++ {
 		opts := s.options(true)
 		opts.Resumes, s.loan.resumes = s.loan.resumes, false
-		tx, err := s.takeSnapshot(opts)
+		tx, err := s.beginReading(opts, s.takeSnapshot)
 		if err != nil {
 			s.refuse(err)
 			return true

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -49,6 +50,18 @@ func (b asBound) Zone() *time.Location { return b.op.identity.zone }
 type asPrepared struct{ *runner }
 
 func (p asPrepared) Zone() *time.Location { return p.op.preparedIn }
+
+// Resumer implements engine.Env.
+func (r *runner) Resumer() exec.Resumer {
+	id, in, readOnly, received := r.op.identity, r.op.settings, r.op.readOnly, r.op.received
+	return func(env exec.Env) func() {
+		later := env.(*runner)
+		own, resumed := later.op, *later.op
+		resumed.identity, resumed.settings, resumed.readOnly, resumed.received = id, in, readOnly, received
+		later.op = &resumed
+		return func() { later.op = own }
+	}
+}
 
 // ClockTime implements engine.Env.
 func (r *runner) ClockTime() int64 { return r.tx.Clock(r.program.now) }

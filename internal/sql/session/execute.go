@@ -122,7 +122,7 @@ func (s *Session) startPortal(p *portal) (o op, ok bool) {
 		o.meanings = prepared.labels.meanings
 	}
 	if p.declared && p.hold != notHeld {
-		o.noting = p
+		o.noting, o.holdsWhole, p.holdsWhole = p, true, true
 	}
 	if prepared.statement.fixed != nil {
 		o.openQueries = s.openQueries()

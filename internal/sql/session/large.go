@@ -14,7 +14,7 @@ func (r *runner) largeRow(values []types.Value, size int) error {
 	r.makeRoom(values, size)
 	if r.copy != nil {
 		out := openWide(append(r.out, byte(recordCopyData)))
-		r.out = closeWide(r.copy.AppendRow(out, values, r.Zone()), len(out), 0)
+		r.out = closeWide(r.copy.AppendRow(out, values, r.x.Env().Zone()), len(out), 0)
 		return r.drain()
 	}
 	out := openWide(append(r.out, byte(recordRow)))

@@ -76,7 +76,7 @@ func (s *Session) runLocal(p *portal, limit int) {
 	s.noteSettingsUsed()
 	r := s.engine.bareRunners.Get().(*runner)
 	r.serve(s)
-	local := program{now: s.db.TimeOfDay(), ops: []op{s.newOp(opExecute, p.prepared.statement)}}
+	local := program{now: s.transactionTime(), ops: []op{s.newOp(opExecute, p.prepared.statement)}}
 	local.ops[0].args, local.ops[0].argsBy = p.args, p.argsBy
 	local.ops[0].preparedIn = p.prepared.otherZone(s.settings.identity)
 	err := r.begin(noDatabase{s.ctx, s.db.TimeOfDay}, &local, r.own[:0])

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/replication"
+	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
 
@@ -232,7 +233,7 @@ func setZone(in *settings, value string) (string, error) {
 	if strings.EqualFold(value, "UTC") {
 		value = "UTC"
 	}
-	return value, in.change(func(t *traits) { t.zoneName = value })
+	return types.ZoneName(value), in.change(func(t *traits) { t.zoneName = value })
 }
 
 // setRole checks nothing. Whatever goes by the role does, by its own catalog: see identity.checkRole.

@@ -30,6 +30,8 @@ type portal struct {
 	// declared is set on a cursor.
 	declared bool
 	hold     hold
+	// holdsWhole says that its rows are as held.go describes.
+	holdsWhole bool
 	// written is the statement with its literals, if prepared is its template.
 	written string
 	// savepointsBefore is how many savepoints its transaction had made before it.
@@ -268,6 +270,10 @@ func (s *Session) fetch(to *reply) {
 		switch count := bytes.TrimRight(body, "0123456789"); {
 		case kind == recordSelected:
 			s.sendSelected(to, rows)
+		case kind == recordRow && p.holdsWhole:
+			record, _ := appendFetched(nil, body, p, nil, to.state.settings.identity) // Every value has a text.
+			_, row, _ := nextRecord(record)
+			s.sendRecord(to, kind, row)
 		case kind == recordTag && len(count) < len(body) && p.prepared.results().returnsRows:
 			s.out.CommandComplete(strconv.AppendInt(append(s.tag[:0], count...), int64(rows), 10))
 		default:

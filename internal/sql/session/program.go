@@ -159,6 +159,8 @@ type op struct {
 	// prepared is set if the statement came by Parse or PREPARE. noting is a portal that wants to know the enums. See labels.go.
 	prepared *prepared
 	noting   *portal
+	// holdsWhole says that the rows are for a cursor WITH HOLD: see held.go.
+	holdsWhole bool
 	// lifted is the op's portal, if statement is a template.
 	lifted *portal
 	// binds is set on an opDescribe that also reads the parameters of that portal.

@@ -227,7 +227,7 @@ func (s *Session) sendNow(r *reply) {
 		}
 	case replyLocal, replyCursor:
 		if r.kind == replyCursor {
-			r.records, _ = takeRows(r.cursor, r.portal) // Text needs no conversion.
+			r.records, _ = takeRows(r.cursor, r.portal, r.state.settings.identity) // Every value has a text.
 		}
 		if r.limit != 0 {
 			r.portal.rest = bytes.Clone(r.records)

@@ -571,7 +571,7 @@ func (r *runner) Row(values []types.Value) error {
 }
 
 func (r *runner) appendRow(values []types.Value) error {
-	if r.x.Env().ISOIntervals() {
+	if r.x.Env().ISOIntervals() && !r.op.holdsWhole {
 		values = r.restyled(values)
 	}
 	size := 0
@@ -601,6 +601,9 @@ func (r *runner) appendRow(values []types.Value) error {
 }
 
 func (r *runner) appendValue(dst []byte, column int, v types.Value) []byte {
+	if r.op.holdsWhole && isHeldWhole(r.columns[column].Type) {
+		return appendHeld(dst, v)
+	}
 	if r.formats.Binary(column) {
 		return types.AppendBinary(dst, r.columns[column].Type, v)
 	}

@@ -127,7 +127,7 @@ func (s *Session) wasWritable() bool {
 }
 
 func (s *Session) options(cannotWrite bool) txn.Options {
-	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.settings.identity.user, Preamble: &s.preamble}
+	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.User(), Preamble: &s.preamble}
 	if s.locks.keepsWritersOut {
 		opts.Isolation = txn.Serializable
 	}
@@ -137,7 +137,7 @@ func (s *Session) options(cannotWrite bool) txn.Options {
 	opts.Continues, s.continues = s.continues, true
 	opts.Fingerprint = s.program.fingerprint()
 	if cannotWrite && s.name == "" {
-		opts.ReadOnly, opts.MaxStaleness = true, s.settings.maxStaleness
+		opts.ReadOnly, opts.MaxStaleness = true, s.maxStaleness()
 	}
 	return opts
 }
@@ -221,13 +221,13 @@ func (s *Session) describeOnly() {
 		return
 	}
 	var opts txn.Options
-	if s.settings.maxStaleness > 0 && s.judge() == readsOnly {
-		opts.MaxStaleness = s.settings.maxStaleness
+	if s.firstSettings().maxStaleness > 0 && s.judge() == readsOnly {
+		opts.MaxStaleness = s.maxStaleness()
 	}
 	aside := s.db.NewSession()
 	defer aside.Close()
-	s.startStatement(s.settings)
-	tx, err := aside.Begin(s.ctx, opts)
+	s.startStatement(s.firstSettings())
+	tx, err := s.beginReading(opts, func(opts txn.Options) (txn.Open, error) { return aside.Begin(s.ctx, opts) })
 	if err != nil {
 		s.giveUp(err)
 		return

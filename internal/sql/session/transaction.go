@@ -94,9 +94,15 @@ func (s *Session) spendName() {
 
 func (s *Session) start() {
 	s.counts, s.started = true, true
+	s.transactionTime()
+}
+
+// transactionTime returns now(), which its first call in a transaction fixes.
+func (s *Session) transactionTime() int64 {
 	if s.program.now == 0 {
 		s.program.now = s.db.TimeOfDay()
 	}
+	return s.program.now
 }
 
 // finish runs what is left of the transaction, and ends it. If a statement fails, it leaves the
@@ -315,9 +321,7 @@ func (s *Session) begin(options []*pg.Node) error {
 		s.nameAtBegin = s.nextName
 	}
 	s.block, s.counts = inBlock, true
-	if s.program.now == 0 {
-		s.program.now = s.db.TimeOfDay()
-	}
+	s.transactionTime()
 	return s.setTransaction(options, "")
 }
 

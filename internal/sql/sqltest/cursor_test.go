@@ -1,6 +1,12 @@
 package sqltest
 
-import "testing"
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+)
 
 // shows ends the test unless a line is in the answer.
 func (c *client) shows(t *testing.T, sql, line string) {
@@ -54,4 +60,33 @@ func TestSetConfigRefusesAForbiddenRole(t *testing.T) {
 	c := tidewater(t)
 	c.shows(t, "SELECT set_config('role', 'nobody', false), current_user", "ERROR 22023")
 	c.shows(t, "SELECT current_user", "| tidewater |")
+}
+
+func TestHeldCursorGivesWhatItsQueryWould(t *testing.T) {
+	const query = `SELECT 'pg_class'::regclass, ARRAY['int4'::regtype, NULL], ROW(1.5, NULL, 'a'::mood, 2::real, ROW('{"a": 1}'::jsonb, '::1'::inet, 'b'::char(3))),
+		ARRAY[ROW(interval '1 day')], 'infinity'::timestamptz, to_timestamp(0), '{}'::interval[], NULL::interval`
+	c := tidewater(t)
+	c.must("CREATE TYPE mood AS ENUM ('a')", "DECLARE kept CURSOR WITH HOLD FOR "+query+" FROM generate_series(1, 3)", "SET timezone = 'Asia/Tokyo'")
+	row := func(sql string, format int16) [][]byte {
+		result := c.conn.ExecParams(t.Context(), sql, nil, nil, nil, []int16{format}).Read()
+		if result.Err != nil {
+			t.Fatalf("%s: %v", sql, result.Err)
+		}
+		return result.Rows[0]
+	}
+	for format := range int16(2) {
+		if got, want := row("FETCH kept", format), row(query, format); !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("in format %d, got %q, want %q", format, got, want)
+		}
+	}
+	want, wire := row(query, 0), c.conn.Frontend()
+	wire.Send(&pgproto3.Execute{Portal: "kept"})
+	wire.Send(&pgproto3.Sync{})
+	if err := wire.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	m, err := wire.Receive()
+	if got, isRow := m.(*pgproto3.DataRow); !isRow || !slices.EqualFunc(got.Values, want, bytes.Equal) {
+		t.Errorf("Execute gave %q and %v, want %q", m, err, want)
+	}
 }

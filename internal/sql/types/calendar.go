@@ -142,18 +142,45 @@ var moscowStandard = func() *time.Location {
 	return zone
 }()
 
-var posixZone = regexp.MustCompile(`^(?:([A-Za-z]{3,})|<([^>]+)>)?([+-]?)(\d{1,3})(?::(\d\d))?$`)
+var posixZone = regexp.MustCompile(`^(?:([A-Za-z]{3,})|<([^>]+)>)?([+-]?)(\d{1,3})(?::(\d\d)(?::(\d\d))?)?$`)
 
 // LoadZone returns the zone that a TimeZone setting names. A bare number is hours east of Greenwich.
 func LoadZone(name string) (*time.Location, error) {
-	if hours, err := strconv.ParseFloat(name, 64); err == nil && math.Abs(hours) < 24 {
-		offset := int64(hours * 3600)
+	if offset, isNumber := secondsEast(name); isNumber {
 		return time.FixedZone(string(appendOffset(nil, offset*Second, false)), int(offset)), nil
 	}
 	if zone := namedZone(name); zone != nil {
 		return zone, nil
 	}
 	return nil, pgerr.New(codeBadParameter, `invalid value for parameter "TimeZone": "%s"`, name)
+}
+
+func secondsEast(setting string) (seconds int64, isNumber bool) {
+	hours, err := strconv.ParseFloat(setting, 64)
+	return int64(hours * 3600), err == nil && math.Abs(hours) < 24
+}
+
+// ZoneName returns a TimeZone setting as SHOW gives it. LoadZone and LookupZone agree on that, and not on a bare number.
+func ZoneName(setting string) string {
+	if offset, isNumber := secondsEast(setting); isNumber {
+		return OffsetZoneName(offset * Second)
+	}
+	if posixZone.MatchString(setting) {
+		return strings.ToUpper(setting)
+	}
+	if zone := namedZone(setting); zone != nil {
+		return zone.String()
+	}
+	return setting
+}
+
+// OffsetZoneName returns POSIX's name for the zone that is some microseconds ahead of UTC.
+func OffsetZoneName(east int64) string {
+	size := string(appendOffset(nil, east, false))[1:]
+	if east < 0 {
+		return "<-" + size + ">+" + size
+	}
+	return "<+" + size + ">-" + size
 }
 
 // LookupZone returns the zone that a value or AT TIME ZONE names. There, abbreviations come first.
@@ -178,7 +205,7 @@ var zoneWord = regexp.MustCompile(`[A-Za-z]+`)
 func namedZone(name string) *time.Location {
 	// POSIX counts hours west of Greenwich.
 	if parts := posixZone.FindStringSubmatch(name); parts != nil {
-		offset := 3600*atoi(parts[4]) + 60*atoi(parts[5])
+		offset := 3600*atoi(parts[4]) + 60*atoi(parts[5]) + atoi(parts[6])
 		if offset >= 24*3600 {
 			return nil
 		}
