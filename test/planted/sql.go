@@ -24,6 +24,9 @@ func init() {
 		{name: "new-bound-misses-later-rows", edits: []edit{
 			{"sql/plan/partitionwrite.go", "exec.Survey{Table: t.ID, Watches: []exec.Watch{test.Watch()}}", "exec.Survey{Table: t.ID}"},
 		}},
+		{name: "survey-ends-with-the-settings-of-its-commit", edits: []edit{
+			{"sql/exec/order.go", "defer o.resume(base)()", "_ = base"},
+		}},
 		{name: "update-hides-its-last-column", edits: []edit{
 			{"sql/types/mask.go", "!Identical(f.in(was), f.in(is)) {", "i < len(c.fields)-1 && !Identical(f.in(was), f.in(is)) {"},
 		}},
