@@ -68,6 +68,8 @@ type Control struct {
 	unsaved cluster.EpochNumber
 	// joined says that the node has caught up since it was last out of touch, and everJoined since it started.
 	joined, everJoined bool
+	// lostDisk says that the process has started on an empty disk, or on one that a revision shows to be old.
+	lostDisk bool
 }
 
 func newControl(shared *common, source clock.Source) *Control {
@@ -117,6 +119,7 @@ func (c *Control) Begin(files Files) error {
 	if c.identity.writers = []cluster.Boot{c.board.Self.Boot}; files.Store != "" {
 		c.identity.writers = append(c.identity.writers, files.StoreBoot)
 	}
+	c.lostDisk = c.identity.isBlank()
 	c.publish(c.env.Now())
 	c.tellCores()
 	return nil
@@ -218,7 +221,9 @@ func (c *Control) adopt(next *cluster.Epoch) {
 		c.placement.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
 	}
 	c.placement.reconsiderAbandoning(next)
+	emptied := c.epoch.Number == 0 && next.Revision > 1
 	c.epoch, c.proposer, c.detector.confirmed = next, proposer{adopted: now}, false
+	c.lostDisk = c.lostDisk || emptied || c.identity.isBlank()
 	c.identity.note(next.Owner(c.board.Self.Node))
 	c.forgetStrangers()
 	c.detector.home = c.detector.homeVoters()

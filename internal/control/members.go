@@ -73,8 +73,8 @@ func (p *planner) grantChanges() {
 		p.next.Forks = append(slices.Clip(p.epoch.Forks), cluster.Fork{Generation: p.next.Generation, Shared: p.epoch.Number})
 		p.vouchForDisks()
 	}
-	if _, heir := handOnHistory(p.view, p.next.Members, p.epoch.Past); heir != "" {
-		p.because("%s takes over the history of a node that leaves", heir)
+	if _, heir := placeHistory(p.view, p.next.Members, p.epoch.Past); heir != "" {
+		p.because("%s is to hold history that its site would otherwise lack", heir)
 	}
 }
 
@@ -158,6 +158,16 @@ func Drained(view *cluster.View, id cluster.NodeID) bool {
 	return member != nil && member.Leaving && DrainAwaits(view, member) == ""
 }
 
+// adviceOnAbsent names a member that is away, since a drain waits for history that only such a one may have.
+func adviceOnAbsent(view *cluster.View) string {
+	for _, m := range view.Epoch.Members {
+		if view.MayReturn(m.ID) && !m.Leaving {
+			return fmt.Sprintf(" (if that lasts, bring %s back, or remove it too)", m.ID)
+		}
+	}
+	return ""
+}
+
 // DrainAwaits says what keeps a member that is leaving from being drained, or "" if nothing does. It must have
 // no role, and the nodes that stay in its site must have on disk all rows, and all history that it held.
 func DrainAwaits(view *cluster.View, member *cluster.Member) string {
@@ -183,10 +193,13 @@ func DrainAwaits(view *cluster.View, member *cluster.Member) string {
 	}
 	hasHistory := func(id cluster.NodeID) bool {
 		status := view.Peer(id).Status
+		if _, hears := status.Link(member.ID); leaver.Alive && !hears {
+			return false // It takes the leaver for dead, and has not asked it.
+		}
 		return slices.Contains(heirs, id) && status.Revision == epoch.Revision && status.History == cluster.HistoryWhole
 	}
 	if !handedOn(epoch, member.ID, hasHistory) {
-		return fmt.Sprintf("the rest of %s has yet to fetch the history of changes that it holds", member.Site)
+		return fmt.Sprintf("the rest of %s has yet to fetch the history of changes that it holds", member.Site) + adviceOnAbsent(view)
 	}
 	var lastHeld clock.Timestamp
 	for _, past := range append(slices.Clip(epoch.Past), epoch.Current()) {
@@ -199,55 +212,4 @@ func DrainAwaits(view *cluster.View, member *cluster.Member) string {
 		return "stores in two sites have yet to flush the commits of its logs"
 	}
 	return ""
-}
-
-// SiteLacksHistory reports whether a node is fetching logs, of which no other holder in its site may have all.
-func SiteLacksHistory(view *cluster.View, id cluster.NodeID) bool {
-	lacks := func(peer *cluster.Peer) bool { return peer.Status.History == cluster.HistoryLacking }
-	node := view.Peer(id)
-	return lacks(node) && !handedOn(view.Epoch, id, func(other cluster.NodeID) bool {
-		peer := view.Peer(other)
-		return peer.Alive && peer.Site == node.Site && !lacks(peer)
-	})
-}
-
-// handedOn reports whether each log that a node holds has a holder of which has is true.
-func handedOn(epoch *cluster.Epoch, id cluster.NodeID, has func(cluster.NodeID) bool) bool {
-	for _, past := range epoch.Past {
-		for _, holders := range past.Holders {
-			if slices.Contains(holders, id) && !slices.ContainsFunc(holders, has) {
-				return false
-			}
-		}
-	}
-	// Of a log that is still written, a former voter has only the beginning.
-	return !slices.ContainsFunc(epoch.Logs, func(l cluster.Log) bool {
-		return slices.Contains(l.Holders, id) && !slices.ContainsFunc(l.Nodes(), has)
-	})
-}
-
-// handOnHistory gives each ended log that a leaving member holds another holder in that site, unless it has one. It
-// returns a new list and one of the new holders, or else the same list and "".
-func handOnHistory(view *cluster.View, members []cluster.Member, epochs []cluster.Past) (_ []cluster.Past, heir cluster.NodeID) {
-	for i := range members {
-		leaver := &members[i]
-		if !leaver.Leaving {
-			continue
-		}
-		mates := stayingMates(view, members, leaver)
-		isMate := func(id cluster.NodeID) bool { return slices.Contains(mates, id) }
-		for e := 0; e < len(epochs) && len(mates) > 0; e++ {
-			for log, holders := range epochs[e].Holders {
-				if !slices.Contains(holders, leaver.ID) || slices.ContainsFunc(holders, isMate) {
-					continue
-				}
-				if heir == "" {
-					epochs = slices.Clone(epochs)
-				}
-				heir, epochs[e].Holders = mates[0], slices.Clone(epochs[e].Holders)
-				epochs[e].Holders[log] = append(slices.Clip(holders), heir)
-			}
-		}
-	}
-	return epochs, heir
 }

@@ -11,9 +11,6 @@ import (
 	"tidewater/internal/storage/commitlog"
 )
 
-// maxPast bounds the epochs that are remembered only for the change feed, or for a store that is behind.
-const maxPast = 1000
-
 // phase is where a member of the council stands on the next revision.
 //
 //	watching ──→ waiting ──→ acting ──→ (the council decides, and the next proposer begins by watching)
@@ -340,8 +337,8 @@ func (c *Control) revise(change change, view *cluster.View) *cluster.Epoch {
 	next.Cluster, next.Number, next.Revision, next.Reason = old.Cluster, old.Number, old.Revision+1, change.reason
 	next.Start, next.Checkpoint, next.Resumed, next.Past = old.Start, old.Checkpoint, old.Resumed, old.Past
 	next.Format, next.Founder, next.Fled, next.FailOver = old.Format, old.Founder, old.Fled, old.FailOver
-	next.Past, _ = handOnHistory(view, next.Members, next.Past)
-	if slices.ContainsFunc(next.Members, func(m cluster.Member) bool { return m.Leaving && !isLeaving(old, m.ID) }) {
+	next.Past, _ = placeHistory(view, next.Members, next.Past)
+	if slices.ContainsFunc(next.Members, func(m cluster.Member) bool { return m.Leaving && !old.IsLeaving(m.ID) }) {
 		// Its disk may be deleted once the others have flushed through this.
 		next.Checkpoint = max(next.Checkpoint, c.highestFrontier(view))
 	}
@@ -362,11 +359,6 @@ func (c *Control) revise(change change, view *cluster.View) *cluster.Epoch {
 		}
 	}
 	return next
-}
-
-func isLeaving(epoch *cluster.Epoch, id cluster.NodeID) bool {
-	member := epoch.Member(id)
-	return member != nil && member.Leaving
 }
 
 // settled reports whether a log's voters have taken the place of its former ones.
@@ -406,12 +398,6 @@ func (c *Control) succeed(change change, past cluster.Past, view *cluster.View) 
 	if now.Sub(past.Cut) > leap {
 		next.Resumed = now
 	}
-	needless := func(cut clock.Timestamp) bool {
-		return next.Age(cut, past.Cut) > view.Settings().HistoryAge && cut <= clock.Timestamp(c.board.KeptAfter.Load())
-	}
-	for flushed := view.Flushed(); len(next.Past) > 1 && next.Past[0].Cut <= flushed && (len(next.Past) > maxPast || needless(next.Past[0].Cut)); {
-		next.Past = next.Past[1:]
-	}
-	next.Past, _ = handOnHistory(view, next.Members, next.Past)
+	next.Past, _ = placeHistory(view, next.Members, c.remembered(next.Past, view))
 	return next
 }

@@ -109,7 +109,7 @@ func (c *Control) tradesSlowDisks(planned change, view *cluster.View, now time.D
 	if old == heir || !view.Running(old) || !peer.Status.SlowDisk {
 		return false
 	}
-	if s := peer.Status; s.Fenced || s.Stuck || s.Draining || peer.Sluggish || peer.Congested || isLeaving(planned.next, old.Node) {
+	if s := peer.Status; s.Fenced || s.Stuck || s.Draining || peer.Sluggish || peer.Congested || planned.next.IsLeaving(old.Node) {
 		return false
 	}
 	if s := view.Peer(heir.Node).Status; !s.SlowDisk && !s.DiskInDoubt && now > c.placement.moved+stuckAfter {

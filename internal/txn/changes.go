@@ -37,15 +37,16 @@ type historyCall struct {
 	deadline  time.Duration
 	questions []question
 	// open counts the questions without an answer.
-	open    int
+	open int
+	// trimmed says that no holder within reach has some log. away is then one that may return with it, or "".
 	trimmed bool
+	away    cluster.NodeID
 	// delayed says that some of its time went on a large message, or on waiting for its role to pay for one.
 	delayed bool
 }
 
 type question struct {
 	commitlog.AskHistory
-	holders []cluster.NodeID
 	// tried are the holders asked in this pass, and gone how many of them have trimmed it.
 	tried []cluster.NodeID
 	gone  int
@@ -143,7 +144,7 @@ func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]
 	var commits []Commit
 	pieces := &pieceReader{g: s.g, ctx: s.ctx, role: s.opts.Role, only: only}
 	for at, size := max(after, 0), 0; at < s.at && len(commits) < limit && size < maxChangeBytes; {
-		answers, err := s.askLogs(commitlog.AskHistory{After: at, Limit: limit - len(commits), Only: only})
+		answers, err := s.askLogs(commitlog.AskHistory{After: at, Limit: limit - len(commits), Only: only}, only, at)
 		if err != nil {
 			return nil, err
 		}
@@ -193,27 +194,43 @@ func (c *Commit) Size() int {
 	return size
 }
 
-// askLogs returns each log's first commits after a timestamp, in the epoch that has them.
-func (s *session) askLogs(ask commitlog.AskHistory) ([]question, error) {
+// errTrimmed is final: a slot's reader drops its slot for it, and the archiver gives up its archive.
+func errTrimmed() error {
+	return &pgerr.Error{
+		Code: pgerr.SnapshotTooOld, Message: "the changes after that timestamp have been trimmed",
+		Hint: "Read the tables anew, and go on from that snapshot. history_age and history_mib in the cluster file set how much is kept.",
+	}
+}
+
+// isPromised reports whether a read is for the change feed or the archive, of commits that have not expired.
+// Reads of one table are the node's own, and each has a way to go on without the logs.
+func (g *Gateway) isPromised(only keys.Table, position clock.Timestamp) bool {
+	return (only == 0 || only == commitlog.AllTables) && !g.board.Expired(position)
+}
+
+// askLogs returns each log's first commits after a timestamp, in the epoch that has them. only and position are those
+// of the read that it serves, which are not the question's if that is for pieces.
+func (s *session) askLogs(ask commitlog.AskHistory, only keys.Table, position clock.Timestamp) ([]question, error) {
 	// Control posts a view before it tells the frontier of an epoch, so this one covers s.at.
 	epoch, known := s.g.board.View.Load().Epoch.After(ask.After)
-	call := &historyCall{parker: s.parker, role: s.opts.Role, deadline: s.deadline(), trimmed: !known}
-	for log, holders := range epoch.Holders {
+	if !known {
+		return nil, errTrimmed()
+	}
+	call := &historyCall{parker: s.parker, role: s.opts.Role, deadline: s.deadline()}
+	for log := range epoch.Holders {
 		ask.Name, ask.Through = commitlog.Name{Epoch: epoch.Number, Log: cluster.LogID(log)}, min(s.at, epoch.Cut)
-		call.questions = append(call.questions, question{holders: holders, AskHistory: ask})
+		call.questions = append(call.questions, question{AskHistory: ask})
 	}
 	waited := s.waited
-	if known {
-		if err := s.call(call); err != nil {
-			return nil, err
-		}
+	if err := s.call(call); err != nil {
+		return nil, err
 	}
 	switch {
+	case call.trimmed && call.away != "" && s.g.isPromised(only, position):
+		return nil, pgerr.New(pgerr.CannotServe, "node %s cannot read the changes now, since no node within reach has them, and %s may; "+
+			"try again once that is back, or has been removed", s.g.board.Self.Node, call.away)
 	case call.trimmed:
-		return nil, &pgerr.Error{
-			Code: pgerr.SnapshotTooOld, Message: "the changes after that timestamp have been trimmed",
-			Hint: "Read the tables anew, and go on from that snapshot. history_age and history_mib in the cluster file set how much is kept.",
-		}
+		return nil, errTrimmed()
 	case call.queued:
 		return nil, pgerr.New(pgerr.Overloaded, "role %q has its share of this node's reads of the change feed, which is %d at a time, and %d MiB "+
 			"of large commits a second; try again after a pause, or at another node", s.opts.Role, maxReadsOfRole, readPace.PerSecond>>20)
@@ -296,9 +313,9 @@ func (g *Gateway) reviewHistories(view *cluster.View, now time.Duration) {
 		if call.queued && now+historyTimeout <= call.deadline && g.changeReads.begin(call.role, now) {
 			call.queued = false
 		}
-		for i := 0; i < len(call.questions) && !call.queued; i++ {
+		for i := 0; i < len(call.questions) && !call.queued && !call.trimmed; i++ {
 			if q := &call.questions[i]; q.answer == nil && now >= q.due {
-				call.trimmed = g.askHolder(q, view, now) || call.trimmed
+				call.trimmed, call.away = g.askHolder(q, view, now)
 			}
 		}
 		over := call.open == 0 || call.trimmed || now > call.deadline
@@ -312,26 +329,32 @@ func (g *Gateway) reviewHistories(view *cluster.View, now time.Duration) {
 	})
 }
 
-// askHolder reports whether every holder has trimmed what is asked for.
-func (g *Gateway) askHolder(q *question, view *cluster.View, now time.Duration) (trimmed bool) {
+// askHolder reports whether every holder within reach has trimmed what is asked for, and names one that is away.
+func (g *Gateway) askHolder(q *question, view *cluster.View, now time.Duration) (trimmed bool, away cluster.NodeID) {
 	if q.ID != 0 {
 		q.ID, q.overdue = 0, append(q.overdue, q.ID)
 	}
-	for _, node := range view.Nearest(q.holders) {
+	epoch, known := view.Epoch.After(q.After)
+	if !known || epoch.Number != q.Name.Epoch {
+		return true, ""
+	}
+	holders := epoch.Holders[q.Name.Log] // They may have changed since the call began.
+	for _, node := range view.Nearest(holders) {
 		if !slices.Contains(q.tried, node) {
 			q.ID, q.tried = g.env.Rand().Uint64()|1, append(q.tried, node)
 			q.due = now + historyTimeout + 2*view.Peer(node).RTT
 			ask := q.AskHistory
 			g.env.Send(node, actor.CommitLog, &ask)
-			return false
+			return false, ""
 		}
 	}
-	// A holder that is away may have it still. It is waited for, unless it has been away for long.
-	awaited := slices.ContainsFunc(q.holders, func(node cluster.NodeID) bool {
-		peer := view.Peer(node)
-		return !peer.Alive && view.Epoch.Member(node) != nil && now < peer.Since+waitTimeout
-	})
-	trimmed = q.gone == len(q.tried) && !awaited
+	trimmed = q.gone == len(q.tried)
+	for _, node := range holders {
+		if view.MayReturn(node) {
+			// It is waited for, unless it has been away for long.
+			trimmed, away = trimmed && now >= view.Peer(node).Since+waitTimeout, node
+		}
+	}
 	q.tried, q.gone, q.due = nil, 0, now+repeatEvery
-	return trimmed
+	return trimmed, away
 }

@@ -14,11 +14,11 @@ import (
 // askedHolder returns a gateway that has just asked the one holder of a log for its history.
 func askedHolder(t *testing.T) (*Gateway, *actortest.Env, *historyCall) {
 	env, board := actortest.NewEnv(t), cluster.NewBoard(cluster.Process{Node: "east-1"}, nil)
-	board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}, Peers: []cluster.Peer{
+	board.View.Store(&cluster.View{Epoch: &cluster.Epoch{Logs: []cluster.Log{{Holders: []cluster.NodeID{"west-1"}}}}, Peers: []cluster.Peer{
 		{Process: cluster.Process{Node: "west-1"}, Alive: true, Status: &cluster.Status{}},
 	}})
 	g := NewGateway(env, board, nil, nil, NewParker)
-	call := &historyCall{parker: NewParker(), deadline: env.Time + waitTimeout, questions: []question{{holders: []cluster.NodeID{"west-1"}}}}
+	call := &historyCall{parker: NewParker(), deadline: env.Time + waitTimeout, questions: make([]question, 1)}
 	call.questions[0].Limit = 1
 	g.Handle(cluster.Process{}, call)
 	return g, env, call
@@ -96,7 +96,7 @@ func TestLostQuestionIsNotAwaitedBehindOtherMessages(t *testing.T) {
 // readChanges starts a role's call, as askedHolder does.
 func readChanges(g *Gateway, role string) *historyCall {
 	call := &historyCall{
-		parker: NewParker(), role: role, deadline: g.env.Now() + waitTimeout, questions: []question{{holders: []cluster.NodeID{"west-1"}}},
+		parker: NewParker(), role: role, deadline: g.env.Now() + waitTimeout, questions: make([]question, 1),
 	}
 	g.Handle(cluster.Process{}, call)
 	return call

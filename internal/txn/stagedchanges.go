@@ -88,7 +88,7 @@ func (r *pieceReader) page(i int, after clock.Timestamp) (*piecePage, error) {
 		}
 	}
 	s.startWatch()
-	answers, err := s.askLogs(ask)
+	answers, err := s.askLogs(ask, r.only, r.links[i].at-1)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,10 @@ func (r *pieceReader) page(i int, after clock.Timestamp) (*piecePage, error) {
 // eachPiece visits the writes of the ith link's stage.
 func (r *pieceReader) eachPiece(i int, visit func([]keys.Write) error) error {
 	link, only := r.links[i], r.only
-	epoch, _ := r.g.board.View.Load().Epoch.After(link.at - 1)
+	epoch, known := r.g.board.View.Load().Epoch.After(link.at - 1)
+	if !known {
+		return errTrimmed()
+	}
 	var writes []keys.Write
 	var assembler staged.Assembler
 	for after, left := max(link.ID.After(), epoch.Start), link.Pieces; left > 0; {

@@ -207,7 +207,16 @@ var bugs = []bug{
 		{"storage/commitlog/trim.go", "known && through > keptAfter &&", "false &&"},
 	}},
 	{name: "epochs-forget-an-absent-store", edits: []edit{
-		{"control/proposer.go", " && cut <= clock.Timestamp(c.board.KeptAfter.Load())", ""},
+		{"control/history.go", "cut > replayed &&", "cut > replayed && false &&"},
+	}},
+	{name: "epochs-forget-a-reader", edits: []edit{
+		{"base/cluster/readers.go", " && after < b.AwaitedAfter()", ""},
+	}},
+	{name: "absent-site-gets-no-history", edits: []edit{
+		{"control/history.go", "len(own) == 0 || ", ""},
+	}},
+	{name: "absent-holder-has-trimmed", edits: []edit{
+		{"txn/changes.go", `call.trimmed && call.away != ""`, `false && call.away != ""`},
 	}},
 	{name: "kept-logs-fill-the-disk", edits: []edit{
 		{"base/cluster/room.go", "min(part, logs+r.Free-part)", "part"},

@@ -217,6 +217,12 @@ func (e *Epoch) Member(id NodeID) *Member {
 	return nil
 }
 
+// IsLeaving reports whether a node is a member that is being drained.
+func (e *Epoch) IsLeaving(id NodeID) bool {
+	member := e.Member(id)
+	return member != nil && member.Leaving
+}
+
 // SiteOf returns a member's site, or "" for a stranger.
 func (e *Epoch) SiteOf(id NodeID) Site {
 	if m := e.Member(id); m != nil {

@@ -14,7 +14,7 @@ type HistoryState uint8
 const (
 	// HistoryUnchecked is that of a node which had all under an earlier revision, and has yet to look again.
 	HistoryUnchecked HistoryState = iota
-	// HistoryLacking says that another holder within reach may have entries that this one has not.
+	// HistoryLacking says that another holder may have entries that this one has not.
 	HistoryLacking
 	// HistoryWhole says that none has.
 	HistoryWhole

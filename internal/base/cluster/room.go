@@ -64,14 +64,6 @@ func (v *View) NeededAfter(trimmed clock.Timestamp) clock.Timestamp {
 	return needed
 }
 
-// Readers are those outside the cluster for whom logs are kept, as for a store that is behind: replication slots, and the archive.
-type Readers struct {
-	// Passed has, for each, the timestamp up to which it needs no commit.
-	Passed []clock.Timestamp
-	// Unknown says that the node has yet to read the rows that tell.
-	Unknown bool
-}
-
 // Doubled reports whether each bucket is given to two nodes of a site.
 func (e *Epoch) Doubled(site Site) bool {
 	var second keys.Set

@@ -211,6 +211,8 @@ type View struct {
 	Detail string
 	// HasServed says that the node has caught up at some time since it started.
 	HasServed bool
+	// AwaitsHistory says that it has lost its disk, and has caught up but for the history that it held.
+	AwaitsHistory bool
 }
 
 // Trouble is a reason to refuse clients, in the words of the contract.
@@ -240,6 +242,12 @@ func (v *View) Peer(id NodeID) *Peer {
 func (v *View) Running(p Process) bool {
 	peer := v.Peer(p.Node)
 	return peer.Alive && peer.Boot == p.Boot
+}
+
+// MayReturn reports whether a node is out of reach, and may yet come back with its disk.
+func (v *View) MayReturn(id NodeID) bool {
+	member := v.Epoch.Member(id)
+	return member != nil && !member.Abandoned && !v.Peer(id).Alive
 }
 
 // Nearest returns those of the nodes that are alive, nearest first. Those with a slow disk come
@@ -332,6 +340,8 @@ type Board struct {
 	HistoryWhole atomic.Uint64
 	Logged       atomic.Pointer[[]Stretch]
 	Unreceived   atomic.Pointer[[]Stretch]
+	// HistoryFetched says that the commit log has all the history that holders within reach can give it.
+	HistoryFetched atomic.Bool
 	// LogStuck says that a write to a commit log is long overdue.
 	LogStuck atomic.Bool
 	// LogDamaged, Shipping, Secured and EverSecured are posted by the commit log, for the node's Status.
@@ -351,8 +361,6 @@ type Board struct {
 	// Space and Room are posted by the node, for its Status.
 	Space atomic.Pointer[Space]
 	Room  atomic.Pointer[Room]
-	// KeptAfter is posted by the commit log. It keeps what follows that timestamp for stores and readers that are behind.
-	KeptAfter atomic.Int64
 	// StagedAfter is posted by the frontier, and is 0 until then. Readers of the logs may yet need the pieces that follow that timestamp.
 	StagedAfter atomic.Int64
 	// Readers is posted by the node.

@@ -98,13 +98,30 @@ func (s *Slot) orphaned(at clock.Timestamp) bool {
 	return s.Temporary && at.Sub(s.Renewed) >= orphanTime
 }
 
-// Lost reports whether the commit logs no longer have all that the slot's reader needs.
-func (s *Slot) Lost(tx txn.Tx) bool {
+// Retention says whether the commit logs have what a slot's reader needs next.
+type Retention uint8
+
+const (
+	// Reserved says that they do, and Lost that they never will again.
+	Reserved Retention = iota
+	Lost
+	// OutOfReach says that the nodes which could tell do not answer.
+	OutOfReach
+)
+
+// Retention asks the logs for the slot's next commit.
+func (s *Slot) Retention(tx txn.Tx) Retention {
 	_, err := tx.Changes(s.Confirmed.passed(), 1)
-	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
-		return true
+	if err == nil {
+		return Reserved
 	}
-	return fail.Must(false, err)
+	switch pgerr.From(err).Code {
+	case pgerr.SnapshotTooOld:
+		return Lost
+	case pgerr.CannotServe:
+		return OutOfReach
+	}
+	return fail.Must(OutOfReach, err)
 }
 
 // Slots returns those of all databases, by name.

@@ -36,7 +36,10 @@ func slotRows(r reader, emit func(row)) {
 			if d := r.catalog.Database(s.Database); d != nil {
 				described["database"] = d.Name
 			}
-			if s.Lost(tx) {
+			switch s.Retention(tx) {
+			case replication.OutOfReach:
+				described["wal_status"] = nil
+			case replication.Lost:
 				described.with(row{"restart_lsn": nil, "wal_status": "lost"})
 			}
 			emit(described)

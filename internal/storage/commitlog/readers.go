@@ -5,10 +5,6 @@ import (
 	"tidewater/internal/base/cluster"
 )
 
-// The logs wait for a slot or an archive for readerAges times the retention's age, which by default is a long weekend.
-// So one that has been forgotten does not take its room for ever. See journal/replication.md.
-const readerAges = 12
-
 // pieceFloor follows where the pieces begin of the large commits that readers have yet to pass. Those may lie far before any reader.
 type pieceFloor struct {
 	// after is below the pieces of all those commits. next takes its place once all readers have passed nextFrom.
@@ -25,16 +21,12 @@ func (f *pieceFloor) advance(lastReader, frontier, staged clock.Timestamp) clock
 	return f.after
 }
 
-// keptForReaders returns the timestamp after which slots and the archive need the logs. One that is behind trimmed is past helping.
+// keptForReaders returns the timestamp after which slots and the archive need the logs. That this node has trimmed
+// past a reader does not end its claim: another site may have what lies between.
 func (l *Logs) keptForReaders(staged clock.Timestamp) clock.Timestamp {
-	readers, last := l.board.Readers.Load(), cluster.Never
-	if readers.Unknown {
+	last := l.board.AwaitedAfter()
+	if last == 0 {
 		return 0
-	}
-	for _, passed := range readers.Passed {
-		if passed >= l.restoring.trimmed && l.age(passed)/readerAges <= l.retained().Age {
-			last = min(last, passed)
-		}
 	}
 	if pieces := l.pieceFloor.advance(last, l.board.Store.Load().Frontier, staged); last != cluster.Never {
 		return min(last, pieces)

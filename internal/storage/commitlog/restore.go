@@ -60,16 +60,19 @@ type restoring struct {
 	// into is the run that a piece was last written to, for the fill written. There is one such write at a time, since commits share the disk.
 	into    *run
 	written *fill
-	// trimmed is how far this process has trimmed the logs itself.
-	trimmed clock.Timestamp
-	// exhausted has, for each hole, the holders that have said that they have none of it.
+	// trimmed is how far this process has trimmed the logs and does not want them back. lastTrimmedBytes is the size of the last file that went.
+	trimmed          clock.Timestamp
+	lastTrimmedBytes int64
+	// exhausted has, for each hole, the holders that have said that they have none of it, while the members were the processes in among.
 	exhausted map[hole][]cluster.Process
+	among     []cluster.Process
 }
 
 // restore asks for the next piece of history that this node should have and lacks, and posts whether there is any.
 func (l *Logs) restore(view *cluster.View, now time.Duration) {
 	s := &l.restoring
-	if !view.Self().Status.Ready {
+	if !view.Self().Status.Ready && !view.AwaitsHistory {
+		l.board.HistoryFetched.Store(false)
 		l.board.HistoryWhole.Store(0) // It may have last looked when the other holders were already out of reach.
 		s.due = 0
 		return
@@ -78,17 +81,19 @@ func (l *Logs) restore(view *cluster.View, now time.Duration) {
 		return
 	}
 	s.due = now + restoreTimeout
-	wants := l.lacking(view)
+	s.noteMembers(view)
+	wants, inDoubt := l.lacking(view)
 	l.keepFills(wants)
 	l.writePiece()
 	// Only once a new voter has the log as far as the checkpoint is it known how much it has skipped.
 	joining := slices.ContainsFunc(l.current, func(r *replica) bool { return r.voter != nil && r.synced() < l.epoch.Checkpoint })
-	if len(wants) == 0 && !joining {
+	fetched := len(wants) == 0 && !joining
+	if l.board.HistoryFetched.Store(fetched); fetched && !inDoubt {
 		l.board.HistoryWhole.Store(uint64(l.epoch.Revision))
 		return
 	}
 	l.board.HistoryWhole.Store(0)
-	if len(wants) == 0 {
+	if len(wants) == 0 && joining {
 		s.due = now + restoreEvery
 	}
 	for i, f := range s.fills {
@@ -101,6 +106,17 @@ func (l *Logs) restore(view *cluster.View, now time.Duration) {
 			l.env.Send(s.ask(f, w, view, now), actor.CommitLog, &w.ask)
 		}
 		s.due = min(s.due, max(f.due, s.paced))
+	}
+}
+
+// noteMembers forgets who had nothing, once a process has gone. They may have fetched from it since they said so.
+func (s *restoring) noteMembers(view *cluster.View) {
+	if slices.ContainsFunc(s.among, func(p cluster.Process) bool { return view.Peer(p.Node).Process != p }) {
+		clear(s.exhausted)
+	}
+	s.among = s.among[:0]
+	for _, peer := range view.Peers {
+		s.among = append(s.among, peer.Process)
 	}
 }
 
@@ -199,9 +215,9 @@ type want struct {
 	sources []cluster.NodeID
 }
 
-// lacking returns the newest holes that are worth filling.
-func (l *Logs) lacking(view *cluster.View) (wants []want) {
-	full := l.size() > l.maxBytes()*3/4
+// lacking returns the newest holes that are worth filling. inDoubt says that only holders out of reach could fill some other.
+func (l *Logs) lacking(view *cluster.View) (wants []want, inDoubt bool) {
+	full := nearlyFills(l.size(), l.maxBytes())
 	for _, past := range slices.Backward(append(slices.Clip(l.epoch.Past), l.epoch.Current())) {
 		trimmedEverywhere := false
 		for id, holders := range past.Holders {
@@ -214,23 +230,45 @@ func (l *Logs) lacking(view *cluster.View) (wants []want) {
 					return node == l.board.Self.Node || slices.Contains(exhausted, view.Peer(node).Process)
 				})
 				if len(sources) > 0 {
-					if wants = append(wants, want{ask, sources}); len(wants) == maxFills {
-						return wants
+					if wants = append(wants, want{ask.askPast, sources}); len(wants) == maxFills {
+						return wants, inDoubt
 					}
 					continue
 				}
 				trimmedEverywhere = trimmedEverywhere || ask.first == firstIndex && len(exhausted) >= len(holders)-1
+				hasRoomForIt := !full || ask.until > l.readersAfter
+				inDoubt = inDoubt || hasRoomForIt && awaitsHolder(view, holders, exhausted)
 			}
 		}
 		if full && trimmedEverywhere {
 			break // Logs are trimmed oldest first, and asking for each earlier one could take minutes.
 		}
 	}
-	return wants
+	return wants, inDoubt
+}
+
+// awaitsHolder reports whether a hole that no holder within reach can fill is to wait for one that is away. An operator has given
+// up one that is away and leaving. And a node that takes over from a mate need have no more than the mate has.
+func awaitsHolder(view *cluster.View, holders []cluster.NodeID, exhausted []cluster.Process) (awaits bool) {
+	for _, node := range holders {
+		peer, leaving := view.Peer(node), view.Epoch.IsLeaving(node)
+		answered := slices.Contains(exhausted, peer.Process)
+		if leaving && answered && peer.Site == view.Self().Site {
+			return false
+		}
+		awaits = awaits || view.MayReturn(node) && !leaving && !answered
+	}
+	return awaits
+}
+
+// lack is the request for a hole, and the timestamp at which the hole ends.
+type lack struct {
+	askPast
+	until clock.Timestamp
 }
 
 // holesIn returns a request for each of a log's holes that is within the retention or that a reader needs, the last first.
-func (l *Logs) holesIn(past cluster.Past, name Name) (asks []askPast) {
+func (l *Logs) holesIn(past cluster.Past, name Name) (asks []lack) {
 	var runs []*run
 	if r := l.replica(name); r != nil {
 		runs = r.runs
@@ -246,7 +284,7 @@ func (l *Logs) holesIn(past cluster.Past, name Name) (asks []askPast) {
 		}
 		// The end of a log that is still written comes by itself.
 		if until != cluster.Never && max(from, ask.after) < until && (l.age(until) <= l.retained().Age || until > l.readersAfter) {
-			asks = append(asks, ask)
+			asks = append(asks, lack{ask, until})
 		}
 	}
 	return asks

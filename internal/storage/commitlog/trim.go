@@ -54,7 +54,7 @@ func (l *Logs) trimHistory() {
 	l.board.Secured.Store(int64(l.flushed))
 	l.saveSecured(false)
 	keptAfter, keptBytes := l.keptForReplay(total)
-	l.board.KeptAfter.Store(int64(keptAfter))
+	l.reclaim(total, keptBytes)
 	for {
 		oldest, through := l.oldestSegment()
 		if oldest == nil {
@@ -72,7 +72,8 @@ func (l *Logs) trimHistory() {
 			break
 		}
 		l.saveSecured(true)
-		total -= oldest.segments[0].size
+		l.restoring.lastTrimmedBytes = oldest.segments[0].size
+		total -= l.restoring.lastTrimmedBytes
 		l.setUsed(total > 0)
 		oldest.trimOldest()
 		l.restoring.trimmed = max(l.restoring.trimmed, through)
@@ -83,6 +84,26 @@ func (l *Logs) trimHistory() {
 		return !r.current && len(r.runs) == 1 && head.empty() && len(r.fragments)+len(r.lostEnds) == 0
 	})
 }
+
+// reclaim has the node fetch again what it trimmed for lack of room, once it has room. keptBytes is as from keptForReplay.
+func (l *Logs) reclaim(total, keptBytes int64) {
+	s := &l.restoring
+	wanted, size := s.trimmed, total+s.lastTrimmedBytes
+	if !nearlyFills(size, keptBytes) {
+		wanted = min(wanted, l.readersAfter)
+	}
+	if !nearlyFills(size, l.maxBytes()) {
+		wanted = min(wanted, max(l.board.Store.Load().Frontier.Add(-l.retained().Age), 0))
+	}
+	if wanted < s.trimmed {
+		s.trimmed, s.due = wanted, 0
+		clear(s.exhausted) // They were asked for less.
+	}
+}
+
+// nearlyFills reports whether logs of some size count as being at a bound. The slack keeps a bound that
+// moves with the disk's free room from having the same files fetched and trimmed in turn.
+func nearlyFills(size, bound int64) bool { return size >= bound*3/4 }
 
 // oldestSegment returns the run whose first segment ends earliest, of those that can spare it.
 func (l *Logs) oldestSegment() (oldest *run, through clock.Timestamp) {

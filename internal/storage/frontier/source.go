@@ -282,7 +282,7 @@ func (f *Follower) subscribe(s *source, view *cluster.View, now time.Duration) {
 			away := now - max(peer.Since, view.Self().Since)
 			return !peer.Alive && (away < awaitHolder || away < awaitLastHolder && !redundant(view))
 		})
-		s.stranded = len(s.missing) >= len(alive) && !awaited && s.hasAbsentHolder(view) && !superseded(view)
+		s.stranded = len(s.missing) >= len(alive) && !awaited && slices.ContainsFunc(s.holders, view.MayReturn) && !superseded(view)
 		if len(s.missing) < len(alive) || awaited || s.stranded {
 			s.lackingSince = 0
 		} else if s.lackingSince == 0 {
@@ -298,14 +298,6 @@ func (f *Follower) subscribe(s *source, view *cluster.View, now time.Duration) {
 	}
 	f.dropRival(s)
 	s.adopt(f.open(s, alive[i]), alive[i], now)
-}
-
-// hasAbsentHolder reports whether a holder that is out of reach may yet come back with its disk.
-func (s *source) hasAbsentHolder(view *cluster.View) bool {
-	return slices.ContainsFunc(s.holders, func(node cluster.NodeID) bool {
-		member := view.Epoch.Member(node)
-		return member != nil && !member.Abandoned && !view.Peer(node).Alive
-	})
 }
 
 // open asks a holder for what follows the source's closed timestamp, and returns the subscription's id.
