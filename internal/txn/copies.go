@@ -8,21 +8,19 @@ import (
 
 // CREATE TABLE AS keeps what a query has found in one fresh snapshot. A query that only reads needs no check for that, and on a
 // busy table could pass none. So its reads are not checked either, if the transaction changes nothing that others go by: it
-// might then have happened at its snapshot. Any write of an older row or definition ends that, whether or not it comes from the
-// copy. It may be what tells the source's writers that the copy has been made, as a flag or a trigger does.
+// might then have happened at its snapshot. To write, alter or drop anything older ends that, as does attaching anything to it.
+// That may be what tells the source's writers that the copy has been made, or what shuts them out.
 
-// Tables tells what a transaction that has altered no definition has done to the schema.
+// Tables tells which are the own of a transaction that has only added to the schema.
 type Tables struct {
 	// FirstNew is the least id that a table which it has made can have.
 	FirstNew keys.Table
-	// Dropped has the families of the older tables that it has dropped.
-	Dropped map[keys.Table]bool
-	// Copies has the families of the materialized views. They hold nothing but such copies, and so count as new.
-	Copies map[keys.Table]bool
+	// Refreshed has the ids of the materialized views that it has refreshed, and of their indexes.
+	Refreshed map[keys.Table]bool
 }
 
 func (t Tables) isOlder(id keys.Table) bool {
-	return id >= keys.FirstUserTable && id.Family() < t.FirstNew && !t.Copies[id.Family()]
+	return id >= keys.FirstUserTable && id.Family() < t.FirstNew && !t.Refreshed[id]
 }
 
 func (v *surveyor) Copying(query func()) {
@@ -49,7 +47,7 @@ func (v *surveyor) ExemptCopies(tables Tables) error {
 	s := v.s
 	sources, count := s.copySources(tables)
 	switch {
-	case len(sources) == 0 || s.changesOlder(sources, tables):
+	case len(sources) == 0 || s.changesOlder(tables):
 		return nil
 	case s.oneMessage && count <= maxBrought && s.place.tries == 0:
 		return nil // If it conflicts it is run again, which is quicker than a fresh snapshot.
@@ -82,12 +80,8 @@ func (a *attempt) copySources(tables Tables) (sources map[keys.Table]bool, count
 	return sources, count
 }
 
-// changesOlder reports whether the attempt writes a row of an older table, or drops one that it has copied from.
-func (a *attempt) changesOlder(sources map[keys.Table]bool, tables Tables) bool {
-	for family := range tables.Dropped {
-		if sources[family] {
-			return true
-		}
-	}
-	return slices.ContainsFunc(a.overflowedTables(), tables.isOlder) || slices.ContainsFunc(a.rows, func(r row) bool { return r.op != 0 && tables.isOlder(r.Key.Table()) })
+// changesOlder reports whether the attempt writes a row of an older table, or a replication slot, whose place in the order of commits matters.
+func (a *attempt) changesOlder(tables Tables) bool {
+	matters := func(id keys.Table) bool { return tables.isOlder(id) || id == keys.BackupTable }
+	return slices.ContainsFunc(a.overflowedTables(), matters) || slices.ContainsFunc(a.rows, func(r row) bool { return r.op != 0 && matters(r.Key.Table()) })
 }

@@ -488,10 +488,10 @@ var bugs = []bug{
 		{"adjudicator/stages.go", "t.rows.link(link, s)", ""},
 	}, ""},
 	{"used-copy-goes-unchecked", []edit{
-		{"txn/copies.go", "r.op != 0 && tables.isOlder(r.Key.Table()) }", "false }"},
+		{"txn/copies.go", "r.op != 0 && matters(r.Key.Table()) }", "false }"},
 	}, ""},
 	{"copy-beside-a-new-trigger-goes-unchecked", []edit{
-		{"sql/exec/survey.go", "p.Copied && !present.Alters(p.Committed)", "p.Copied"},
+		{"sql/exec/copies.go", " || !present.OnlyAdds(committed, refreshed)", ""},
 	}, ""},
 	{name: "two-refreshes-mix-their-rows", edits: []edit{
 		{"sql/exec/refresh.go", "Mode: txn.Guard", "Mode: txn.Plain"},

@@ -131,7 +131,7 @@ func TestRollingUpgradeAndTheWayBack(t *testing.T) {
 
 	eventually(t, "the catalog has that format too, so that the earlier release refuses a backup", func() bool {
 		path := filepath.Join(t.TempDir(), "backup")
-		check(t, exec.Command(next, "backup", path, "--url", l.Nodes[0].HTTP).Run())
+		check(t, exec.Command(last, "backup", path, "--url", l.Nodes[0].HTTP).Run())
 		out, err := run(t, last, "backup", "check", path)
 		return err != nil && strings.Contains(out, fmt.Sprintf("the catalog has format %d", then))
 	})

@@ -258,7 +258,9 @@ func TestCopyThatChangesNothingOlderSucceedsBesideWriters(t *testing.T) {
 		"CREATE TABLE copy AS SELECT * FROM stops; CREATE INDEX ON copy (code); DELETE FROM copy WHERE id = 1; GRANT SELECT ON copy TO PUBLIC",
 		"SELECT sum(visits) INTO copy FROM stops JOIN lines ON lines.id = line",
 		"CREATE SCHEMA archive; CREATE TABLE archive.stops AS TABLE stops",
-		"DROP TABLE migrations; CREATE TABLE migrations AS SELECT sum(visits) FROM stops",
+		"CREATE TEMP TABLE copy AS TABLE stops",
+		"CREATE MATERIALIZED VIEW copy AS TABLE stops; REFRESH MATERIALIZED VIEW copy; CREATE VIEW shown AS TABLE copy",
+		"CREATE TABLE copy AS TABLE stops; CREATE TABLE whole (LIKE copy) PARTITION BY RANGE (id); ALTER TABLE whole ATTACH PARTITION copy DEFAULT",
 	} {
 		t.Run(change, func(t *testing.T) {
 			script(t, func(s *stage) {
@@ -278,18 +280,33 @@ func TestCopyThatChangesNothingOlderSucceedsBesideWriters(t *testing.T) {
 func TestCopyThatClosesItsSourceMissesNoRow(t *testing.T) {
 	t.Parallel()
 	for name, closes := range map[string]string{
-		"flag":       "UPDATE lines SET name = 'closed' WHERE id = 1",
-		"list":       "INSERT INTO migrations VALUES (1)",
-		"trigger":    "CREATE TRIGGER mirror AFTER INSERT ON stops FOR EACH ROW EXECUTE FUNCTION mirror()",
-		"constraint": "ALTER TABLE stops ADD CHECK (line <> 1) NOT VALID",
-		"function":   "CREATE OR REPLACE FUNCTION is_open() RETURNS boolean LANGUAGE sql AS 'SELECT false'",
-		"view":       "CREATE OR REPLACE VIEW open_stops AS TABLE copy",
+		"flag":               "UPDATE lines SET name = 'closed' WHERE id = 1",
+		"list":               "INSERT INTO migrations VALUES (1)",
+		"trigger":            "CREATE TRIGGER mirror AFTER INSERT ON stops FOR EACH ROW EXECUTE FUNCTION mirror()",
+		"constraint":         "ALTER TABLE stops ADD CHECK (line <> 1) NOT VALID",
+		"function":           "CREATE OR REPLACE FUNCTION is_open() RETURNS boolean LANGUAGE sql AS 'SELECT false'",
+		"view":               "CREATE OR REPLACE VIEW open_stops AS TABLE copy",
+		"dropped function":   "DROP FUNCTION is_open",
+		"dropped view":       "DROP VIEW open_stops",
+		"dropped schema":     "DROP SCHEMA inbox",
+		"replaced table":     "DROP TABLE migrations; CREATE TABLE migrations AS SELECT sum(visits) FROM stops",
+		"partition":          "ALTER TABLE closed ATTACH PARTITION copy DEFAULT",
+		"new partition":      "CREATE TABLE rest PARTITION OF closed DEFAULT; INSERT INTO closed TABLE copy",
+		"foreign key":        "CREATE TABLE pins (line int REFERENCES lines)",
+		"overload":           "CREATE FUNCTION is_open(int DEFAULT 0) RETURNS boolean LANGUAGE sql AS 'SELECT false'",
+		"hidden table":       "CREATE TABLE inbox.stops AS TABLE copy",
+		"database":           "REVOKE CONNECT ON DATABASE tidewater FROM PUBLIC",
+		"setting":            "ALTER DATABASE tidewater SET default_transaction_read_only = on",
+		"refresh":            "REFRESH MATERIALIZED VIEW closings",
+		"concurrent refresh": "REFRESH MATERIALIZED VIEW CONCURRENTLY closings",
 	} {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *stage) {
 				east, _, west := s.withLines()
 				west.run(`CREATE FUNCTION mirror() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO copy VALUES (NEW.*); RETURN NULL; END $$;
-					CREATE FUNCTION is_open() RETURNS boolean LANGUAGE sql AS 'SELECT true'; CREATE VIEW open_stops AS TABLE stops`)
+					CREATE FUNCTION is_open() RETURNS boolean LANGUAGE sql AS 'SELECT true'; CREATE VIEW open_stops AS TABLE stops;
+					CREATE ROLE inbox; CREATE SCHEMA inbox; CREATE TABLE closed (LIKE open_stops) PARTITION BY RANGE (id);
+					CREATE MATERIALIZED VIEW closings AS SELECT now(); CREATE UNIQUE INDEX ON closings (now)`)
 				east.run("BEGIN; CREATE TABLE copy AS TABLE stops; %s", closes)
 				west.run("INSERT INTO stops SELECT 900, id FROM lines WHERE id = 1 AND name <> 'closed' AND is_open() AND NOT EXISTS (TABLE migrations)")
 				east.send("COMMIT").gets(pgerr.SerializationFailure)
@@ -358,4 +375,20 @@ func TestCopyInOneMessageIsWholeAndFresh(t *testing.T) {
 		west.run("CREATE TABLE copy AS SELECT * FROM stops")
 		s.expect(west.run("SELECT sum(visits) FROM copy") == "600", "the copy has what was acknowledged before it")
 	}, withSQL)
+}
+
+func TestValidationWatchesAPartitionWhoseWritersAreNotHeldToTheKey(t *testing.T) {
+	t.Parallel()
+	const attach = "ALTER TABLE passes ATTACH PARTITION old_cards DEFAULT;"
+	for _, c := range []struct{ before, with string }{{"", attach}, {attach + "ALTER TABLE old_cards DISABLE TRIGGER ALL", "ALTER TABLE old_cards ENABLE TRIGGER ALL;"}} {
+		script(t, func(s *stage) {
+			east, west := s.connect(s.east), s.connect(s.west)
+			east.run(`CREATE TABLE passes (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE old_cards (id int PRIMARY KEY);
+				INSERT INTO old_cards SELECT generate_series(1, 300); CREATE TABLE rides AS TABLE old_cards;
+				ALTER TABLE rides ADD CONSTRAINT k FOREIGN KEY (id) REFERENCES passes NOT VALID; %s`, c.before)
+			east.run("BEGIN; %s ALTER TABLE rides VALIDATE CONSTRAINT k", c.with)
+			west.run("DELETE FROM old_cards WHERE id = 5")
+			east.send("COMMIT").gets("23503")
+		}, withSQL)
+	}
 }

@@ -31,6 +31,11 @@ func FormerKey(id keys.Table, n int) keys.Key {
 	return binary.BigEndian.AppendUint32(RetiredKey(id), uint32(n))
 }
 
+// RefreshKey is the row that each refresh of a materialized view writes, from format 10 on.
+func RefreshKey(oid uint32) keys.Key {
+	return keys.Append(nil, keys.CatalogTable, binary.BigEndian.AppendUint32([]byte("refresh "), oid))
+}
+
 // Catalog is every definition in the database. One that has been published never changes: a schema
 // change edits a Clone. Expressions are kept as SQL text.
 type Catalog struct {

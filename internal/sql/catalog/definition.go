@@ -60,6 +60,9 @@ func (c *Catalog) ForReaders() *Catalog {
 	}
 	for _, t := range c.Tables {
 		t.ForeignKeys, t.Triggers, t.TriggersOff, t.Comment, t.Comments = nil, nil, false, "", nil
+		if t.Bound != nil {
+			t.Bound.Reacts = nil
+		}
 		for i := range t.Columns {
 			t.Columns[i].Comment = ""
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
@@ -35,6 +36,32 @@ type Bound struct {
 	Of       uint32
 	From, To []Datum `json:",omitempty"`
 	In       []Datum `json:",omitempty"`
+	// Reacts has, by their OIDs, the foreign keys for which ReactsTo differs from the partitioned table's. It is of format 10.
+	Reacts map[uint32]bool `json:",omitempty"`
+}
+
+// ReactsTo reports whether a table's writers see to the children of a foreign key. That leads to parent: the table, or the one of which it is a partition.
+func (t *Table) ReactsTo(key *ForeignKey, parent *Table) bool {
+	if t.OID != parent.OID {
+		if reacts, own := t.Bound.Reacts[key.OID]; own {
+			return reacts
+		}
+	}
+	return !parent.TriggersOff || key.OnInParent
+}
+
+// SetReactions says for which of the foreign keys that lead to its table a partition's writers see to the children.
+func (c *Catalog) SetReactions(partition *Table, reacts func(*ForeignKey) bool) {
+	if c.Format < wire.Format10 {
+		return
+	}
+	root, own := c.Partitioned(partition), map[uint32]bool{}
+	for _, key := range c.References(root) {
+		if wanted := reacts(key); wanted != root.ReactsTo(key, root) {
+			own[key.OID] = wanted
+		}
+	}
+	partition.Bound.Reacts = own
 }
 
 // Datum is a value in a Bound, by types.AppendValue, or else MINVALUE or MAXVALUE.

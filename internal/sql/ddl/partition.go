@@ -154,6 +154,7 @@ func (c *Change) place(parent, t *catalog.Table, spec *pg.PartitionBoundSpec) {
 		fail.With(wrongKind, "a partition of %q must be temporary if that is, and only then", parent.Name)
 	}
 	t.Bound = c.boundOf(parent, spec)
+	c.Catalog.SetReactions(t, func(*catalog.ForeignKey) bool { return true })
 	if r := catalog.RangesOf(t); len(r) == 1 && bytes.Compare(r[0].Start, r[0].End) >= 0 {
 		fail.With(invalidObject, "empty range bound specified for partition %q", t.Name)
 	}

@@ -119,7 +119,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 		f := c.run.Push(&u.Layout)
 		defer plan.HostOf(f).Enter(u)()
 		if onlyReads {
-			c.run.Copy(func() { fill(f) })
+			c.run.Copy(t.OID, func() { fill(f) })
 		} else {
 			fill(f)
 		}

@@ -142,8 +142,19 @@ func (c *Change) switchTriggers(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	for _, g := range t.Triggers {
 		g.Disabled = disable
 	}
-	if !strings.HasSuffix(cmd.Subtype.String(), "All") {
-		return
+	if strings.HasSuffix(cmd.Subtype.String(), "All") {
+		c.switchForeignKeys(t, disable)
+	}
+}
+
+// switchForeignKeys turns off, or on, all that one table's writers do for foreign keys. As in PostgreSQL, each partition has switches of its own.
+func (c *Change) switchForeignKeys(t *catalog.Table, disable bool) {
+	for _, p := range c.Catalog.PartitionsOf(t) {
+		was := map[uint32]bool{}
+		for _, key := range c.Catalog.References(t) {
+			was[key.OID] = p.ReactsTo(key, t)
+		}
+		defer c.Catalog.SetReactions(p, func(key *catalog.ForeignKey) bool { return was[key.OID] })
 	}
 	linked := len(t.ForeignKeys) > 0
 	for _, key := range t.ForeignKeys {
@@ -152,10 +163,16 @@ func (c *Change) switchTriggers(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	for _, key := range c.Catalog.References(t) {
 		key.OnInParent, linked = false, true
 	}
+	t.TriggersOff = disable && linked
+	if t.Bound != nil {
+		c.Catalog.SetReactions(t, func(*catalog.ForeignKey) bool {
+			linked = true
+			return !disable
+		})
+	}
 	if linked {
 		c.requireSuperuser("enable or disable the checks of foreign keys")
 	}
-	t.TriggersOff = disable && linked
 }
 
 func (c *Change) dropTrigger(t *catalog.Table, g *catalog.Trigger) {

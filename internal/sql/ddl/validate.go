@@ -75,9 +75,15 @@ func (c *Change) surveyForeignKey(t *catalog.Table, key *catalog.ForeignKey, enf
 	}
 }
 
-// isEnforced reports whether other transactions are held to a foreign key already, on both its sides.
+// isEnforced reports whether other transactions are held to a foreign key already, in every table that has its children or its parents.
 func (c *Change) isEnforced(child, parent *catalog.Table, key *catalog.ForeignKey) bool {
-	child, parent = c.asCommitted(child), c.asCommitted(parent)
-	return child != nil && parent != nil && !child.TriggersOff && !parent.TriggersOff &&
-		slices.ContainsFunc(child.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.OID == key.OID })
+	partitions := c.Catalog.PartitionsOf(parent)
+	if child, parent = c.asCommitted(child), c.asCommitted(parent); child == nil || parent == nil || child.TriggersOff {
+		return false
+	}
+	key = catalog.Find(child.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.OID == key.OID })
+	return key != nil && parent.ReactsTo(key, parent) && !slices.ContainsFunc(partitions, func(p *catalog.Table) bool {
+		p = c.asCommitted(p)
+		return p == nil || p.Bound == nil || p.Bound.Of != parent.OID || !p.ReactsTo(key, parent)
+	})
 }

@@ -129,9 +129,9 @@ type Pending struct {
 	NewTables int64
 	// Committed is the catalog from before its first change of the schema, if it has made one.
 	Committed *catalog.Catalog
-	// Surveys has the latest first. Copied says that it has run Copy.
+	// Surveys has the latest first. Copies has the table of each Copy that it has run.
 	Surveys *List[Survey]
-	Copied  bool
+	Copies  *List[uint32]
 	// Changes has the latest first.
 	Changes *List[SchemaChange]
 	// bytes estimates the memory of all that has ever been added.

@@ -1,10 +1,25 @@
 package exec
 
 import (
+	"encoding/binary"
+
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
+
+// BeginRefresh makes any two refreshes of a view conflict, whatever rows they write. Their reads may go unchecked, so the one
+// with the older snapshot could otherwise commit last.
+func (r *Run) BeginRefresh(view uint32) {
+	if r.Catalog.Format < wire.Format10 {
+		return
+	}
+	key := catalog.RefreshKey(view)
+	count, _ := binary.Uvarint(r.Get(key, txn.Guard))
+	r.Put(key, binary.AppendUvarint(nil, count+1))
+}
 
 // Reconciling deletes the rows of a materialized view that input lacks, and then gives those of input that the view lacks, in
 // the Writer's New slots. Old and new rows are sorted together by their images, so their number is not bound by memory.

@@ -105,28 +105,15 @@ func (r *Run) surveying(v txn.Surveyor, s *Survey, taps []*tap, work func()) {
 	work()
 }
 
-// Copy runs a query that only reads, and whose rows go into a new table.
-func (r *Run) Copy(query func()) {
-	v := r.Tx.Surveyor()
-	if v == nil {
-		query()
-		return
-	}
-	v.Copying(query)
-	p := r.Pending()
-	p.Copied = true
-	r.SetPending(p, 0)
-}
-
 // HasSurveys reports whether FinishSurveys has anything to do.
-func (p Pending) HasSurveys() bool { return p.Surveys != nil || p.Copied }
+func (p Pending) HasSurveys() bool { return p.Surveys != nil || p.Copies != nil }
 
 // FinishSurveys comes last before the commit, and is given the transaction's catalog.
 func (r *Run) FinishSurveys(present *catalog.Catalog) {
 	p, v := r.Pending(), r.Tx.Surveyor()
 	p.Committed = cmp.Or(p.Committed, present) // A concurrent refresh changes no schema.
-	if p.Copied && !present.Alters(p.Committed) {
-		r.Check(v.ExemptCopies(newTables(p.Committed, present)))
+	if p.Copies != nil {
+		r.exemptCopies(p.Copies.Reversed(), p.Committed, present)
 	}
 	var watches []txn.Watch
 	var taps []*tap
@@ -162,22 +149,6 @@ func (r *Run) FinishSurveys(present *catalog.Catalog) {
 	} else {
 		r.Check(err)
 	}
-}
-
-// newTables tells the tables of a transaction that has altered no definition.
-func newTables(committed, present *catalog.Catalog) txn.Tables {
-	tables := txn.Tables{FirstNew: committed.NextID, Dropped: map[keys.Table]bool{}, Copies: map[keys.Table]bool{}}
-	for _, t := range committed.Tables {
-		if tables.Dropped[t.ID.Family()] = true; t.Materialized != nil {
-			for _, id := range t.IDs() {
-				tables.Copies[id.Family()] = true
-			}
-		}
-	}
-	for _, t := range present.Tables {
-		delete(tables.Dropped, t.ID.Family())
-	}
-	return tables
 }
 
 // tap collects what one survey changes in a table, for a later one that watches that table.

@@ -192,11 +192,12 @@ func (c *change) watchChildren(w *write) {
 	}
 	for child, def := range c.schema.Catalog.References(w.Table.Table) {
 		// The key of a partitioned table sees to the children in all its partitions.
-		if off := w.Table.TriggersOff && !def.OnInParent; off || def.Inherits != 0 || !slices.ContainsFunc(def.ParentColumns, w.changes) {
+		reacts := w.Table.ReactsTo(def, w.Table.Table)
+		if !reacts && w.Table.Partitioning == nil || def.Inherits != 0 || !slices.ContainsFunc(def.ParentColumns, w.changes) {
 			continue
 		}
 		react, n := c.foreignKey(child, def).action(c.Unit, w.event), len(def.ParentColumns)
-		w.After = append(w.After, func(f *exec.Frame) bool {
+		step := func(f *exec.Frame) bool {
 			if w.keepsExactly(f, def.ParentColumns) {
 				return true
 			}
@@ -208,8 +209,17 @@ func (c *change) watchChildren(w *write) {
 				f.Queue(react, values)
 			}
 			return true
-		})
+		}
+		if w.toChildren = append(w.toChildren, keyStep{def, step}); reacts {
+			w.After = append(w.After, step)
+		}
 	}
+}
+
+// keyStep is what a parent's writer does for one foreign key.
+type keyStep struct {
+	key *catalog.ForeignKey
+	run exec.Step
 }
 
 func (k *foreignKey) action(u *Unit, event catalog.Events) exec.Reaction {

@@ -76,11 +76,12 @@ func (c *change) refresh(n *pg.RefreshMatViewStmt) *query {
 		if !f.Catalog.Owns(f.Role, t.Owner) {
 			fail.With(InsufficientPrivilege, "must be owner of %s", t.Object())
 		}
+		f.BeginRefresh(t.OID)
 		asOwner(f, func() {
 			if withCalls(ofQuery, calls).Writes {
 				fill(f)
 			} else {
-				f.Copy(func() { fill(f) })
+				f.Copy(t.OID, func() { fill(f) })
 			}
 		})
 		return true

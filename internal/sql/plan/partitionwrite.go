@@ -111,7 +111,14 @@ func (c *change) watchRootsChildren(w *write) {
 	}
 	for _, key := range c.schema.Catalog.References(root.Table.Table) {
 		if slices.ContainsFunc(key.ParentColumns, w.changes) {
-			w.After = append(w.After, func(f *exec.Frame) bool { return exec.All(f, root.After) })
+			w.After = append(w.After, func(f *exec.Frame) bool {
+				for _, step := range root.toChildren {
+					if w.Table.ReactsTo(step.key, root.Table.Table) {
+						step.run(f)
+					}
+				}
+				return true
+			})
 			return
 		}
 	}

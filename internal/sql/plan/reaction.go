@@ -24,6 +24,8 @@ type write struct {
 	place   int
 	// stays is set on a part whose updates may move the row, and tells whether one does not.
 	stays exec.Expr
+	// toChildren has a step for each foreign key that leads to the table. Each partition runs those to which it reacts.
+	toChildren []keyStep
 }
 
 func newWrite(t *exec.Table, event catalog.Events, oldRow, newRow int, set slots) *write {
