@@ -23,6 +23,11 @@ type Staged struct {
 	each       func(visit func([]keys.Write) error) error
 }
 
+// NewStaged returns the writes to some tables that each visits.
+func NewStaged(tables []keys.Table, each func(visit func([]keys.Write) error) error) *Staged {
+	return &Staged{Tables: tables, each: each}
+}
+
 // Parts visits all of a commit's writes, a bounded number at a time, until visit fails. Each list lasts only for its visit.
 // Those that were staged come last, by table, bucket and key.
 func (c *Commit) Parts(visit func([]keys.Write) error) error {
@@ -63,7 +68,7 @@ type piecePage struct {
 func (r *pieceReader) add(link *staged.Link, at clock.Timestamp) *Staged {
 	i := len(r.links)
 	r.links = append(r.links, committedLink{link, at})
-	found := &Staged{each: func(visit func([]keys.Write) error) error { return r.eachPiece(i, visit) }}
+	found := NewStaged(nil, func(visit func([]keys.Write) error) error { return r.eachPiece(i, visit) })
 	found.MostWrites = min(link.Pieces*r.g.Sizes.PieceBytes/2, MaxWrites)
 	for _, table := range link.Tables {
 		found.Tables = append(found.Tables, table.ID)

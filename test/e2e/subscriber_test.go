@@ -29,10 +29,14 @@ func subscribe(t *testing.T, l *lab.Lab, target string) *subscriber {
 }
 
 func subscribeAs(t *testing.T, l *lab.Lab, target, user string) (*subscriber, error) {
+	return subscribeIn(t, l, target, user, "tidewater")
+}
+
+func subscribeIn(t *testing.T, l *lab.Lab, target, user, database string) (*subscriber, error) {
 	s := &subscriber{client: client{t: t, node: l.Select(target)[0]}, pgoutput: pgoutput{}}
 	config, err := pgx.ParseConfig(s.node.SQL)
 	check(t, err)
-	config.User, config.RuntimeParams["replication"] = user, "database"
+	config.User, config.Database, config.RuntimeParams["replication"] = user, database, "database"
 	if s.conn, err = pgx.ConnectConfig(s.context(), config); err == nil {
 		t.Cleanup(func() { s.conn.Close(context.Background()) })
 	}
@@ -141,10 +145,11 @@ func (names pgoutput) show(data []byte) string {
 			shown += fmt.Sprintf(" %d:%s:%d:%d", number(1), name(), min(number(4), 16384), int32(number(4)))
 		}
 	case 'T':
-		count, _ := number(4), number(1)
+		count, options := number(4), number(1)
 		for range count {
 			shown += " " + names[number(4)]
 		}
+		shown += []string{"", " CASCADE", " RESTART", " RESTART CASCADE"}[options]
 	case 'I', 'U', 'D':
 		for shown += " " + names[number(4)]; in.Len() > 0; {
 			kind, values := number(1), make([]string, number(2))

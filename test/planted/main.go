@@ -88,6 +88,12 @@ func try(b bug) (caught bool, err error) {
 		if strings.HasPrefix(b.edits[0].file, "sql/") {
 			run("SQL", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-short", "./internal/sql/sqltest")
 		}
+		if strings.HasPrefix(b.edits[0].file, "server/backup/") {
+			run("backups", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "./internal/server/backup/...")
+		}
+		if strings.HasPrefix(b.name, "stream-") { // That test builds its nodes itself.
+			run("streams", failedTest, "env", "GOFLAGS=-overlay="+overlay, "go", "test", "-vet=off", "-count=1", "-run", "TestStreamGivesATrueCopy", "./test/e2e")
+		}
 		run("simulator", failedSeed, binary, "simulate", "--seeds", *seeds, "--workers", *workers, "--max-failures", "20")
 	}
 	if (*lab || *labOnly) && b.lab != "" {

@@ -23,3 +23,21 @@ func (k Key) OldPart() (row Key, n int, part []byte) {
 	start := end - int(binary.BigEndian.Uint16(k[end:]))
 	return k[HeaderLen : start-4], int(binary.BigEndian.Uint32(k[start-4:])), k[start:end:end]
 }
+
+// A commit has only the net change of each row, and no order of those will do for a subscriber whose rows have swapped unique values.
+// So a published table also logs its steps: each write after which a row has another unique value. A step goes as the old value of
+// a row of OldRowTable itself, which no reader of old rows asks for.
+
+// Step returns the row under which to log a step. A table's steps sort by their order.
+func Step(row Key, order uint32) Key {
+	step := binary.BigEndian.AppendUint32([]byte{byte(row.Table())}, uint32(OldRowTable))
+	return append(binary.BigEndian.AppendUint32(step, order), row...)
+}
+
+// SteppedRow returns the row that Step was given, and false for any other key.
+func (k Key) SteppedRow() (Key, bool) {
+	if k.Table() != OldRowTable {
+		return nil, false
+	}
+	return k[HeaderLen+4:], true
+}

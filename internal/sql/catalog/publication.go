@@ -153,9 +153,21 @@ func (t *Table) Membership(p *Publication) *Membership {
 // Published reports whether any publication sends the table's changes.
 func (t *Table) Published() bool { return len(t.Replication.Outlets) > 0 }
 
-// LogsOldRows reports whether an update or a deletion must leave the old row in the commit log.
+// LogsOldRows reports whether an update or a deletion must leave the old row in the commit log. Subscribers also need it
+// where the stored key does not tell how the row's key was written, as 1.50 or 1.5.
 func (t *Table) LogsOldRows() bool {
+	inexact := func(ordinal int) bool { return !t.Columns[ordinal].Type.KeyKeepsValue() }
+	return t.IdentifiedByOldRow() || t.Published() && slices.ContainsFunc(t.Key, inexact)
+}
+
+// IdentifiedByOldRow reports whether the replica identity has columns beyond the primary key.
+func (t *Table) IdentifiedByOldRow() bool {
 	return (t.Replication.Identity == ByWholeRow || t.Replication.Identity == ByIndex && t.Replication.IdentityIndex != t.KeyOID) && !t.Temporary()
+}
+
+// HasUniqueIndex reports whether the table has one beside its primary key.
+func (t *Table) HasUniqueIndex() bool {
+	return slices.ContainsFunc(t.Indexes, func(x *Index) bool { return x.Unique })
 }
 
 // IdentityIndex returns the OID of the primary key or the index that is the replica identity, or 0.
@@ -188,10 +200,15 @@ func (t *Table) IdentityColumns() (ordinals []int) {
 	return ordinals
 }
 
-// PublishedLike reports whether subscribers would be told the same of the table's changes under another of its definitions.
+// PublishedLike reports whether subscribers would be told the same of the table's changes under an earlier one of its definitions.
 func (t *Table) PublishedLike(other *Table) bool {
 	if !t.Published() && !other.Published() {
 		return true
+	}
+	for _, former := range other.Indexes { // The order of a commit's changes goes by the indexes that it wrote.
+		if !slices.ContainsFunc(t.Indexes, func(x *Index) bool { return x.ID == former.ID && x.Unique == former.Unique }) {
+			return false
+		}
 	}
 	told := func(t *Table) []byte {
 		return marshal([]any{t.Replication.Outlets, t.Replication.Identity, t.IdentityColumns()})

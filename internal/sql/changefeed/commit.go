@@ -1,12 +1,14 @@
 package changefeed
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
 )
@@ -32,6 +34,15 @@ type walk struct {
 	hidden map[keys.Table]bool
 	old    oldRows
 	heirs  heirs
+	steps  steps
+}
+
+// defined returns nil for an id that is no table's.
+func (k *walk) defined(id keys.Table) *definition {
+	if t := k.table(id); t != nil {
+		return k.asOf(t, k.commit.Timestamp)
+	}
+	return nil
 }
 
 // Each visits a commit's changes, until visit returns false, and reports whether it never did. A change lasts only
@@ -48,7 +59,7 @@ func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
 			plain, ordered = false, false
 		default:
 			t := r.table(id)
-			if plain = plain && (t == nil || t.Predecessor == 0 && t.Progress == 0); t != nil && t.byOp {
+			if plain = plain && (t == nil || t.Predecessor == 0 && t.Progress == 0); t != nil && k.defined(id).byOp {
 				ordered, lastOp = ordered && w.Op <= lastOp, w.Op
 				if w.Op == keys.Update {
 					updates++
@@ -62,8 +73,12 @@ func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
 	if updates > 1 {
 		k.noteHeirs(writes)
 	}
+	defer k.close()
+	if k.heirs != nil {
+		writes = k.withSteps(writes)
+	}
 	if !ordered || k.heirs != nil {
-		writes = r.inOrder(k.splitHeirs(writes, true))
+		writes = k.inOrder(writes)
 	}
 	if !plain && r.audience == Subscribers {
 		writes = r.inRounds(writes, commit.Timestamp)
@@ -71,24 +86,29 @@ func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
 	return k.each(writes, 0) && (commit.Staged == nil || k.eachStaged())
 }
 
+func (k *walk) close() {
+	k.old.close()
+	k.steps.sent.close()
+}
+
 // each visits the changes among some writes. If turn is not 0, a table that is byOp shows only that kind, and any other shows all in the first turn.
 func (k *walk) each(writes []keys.Write, turn keys.Op) bool {
 	for i := range writes {
 		k.Run.Tick()
 		c := Change{Write: writes[i]}
-		t := k.table(tableOf(c.Write))
+		t := k.defined(tableOf(c.Write))
 		switch {
 		case !k.shows(t, c.Key.Table()):
 			continue
 		case turn != 0 && (t.byOp && c.Op != turn || !t.byOp && turn != keys.Delete):
 			continue
 		case c.Empties():
-			if k.skipsEmptying(t) {
+			if k.skipsEmptying(k.table(t.ID)) {
 				continue
 			}
 		}
-		if c.Table = k.asOf(t, k.commit.Timestamp); c.Op != keys.Insert && !c.Empties() && c.Table.LogsOldRows() {
-			c.Old = k.old.of(k.Run, k.commit, c.Key)
+		if c.Table = t.Table; c.Op != keys.Insert && !c.Empties() && !k.setOld(&c) {
+			continue
 		}
 		if !k.visit(c) {
 			return false
@@ -97,9 +117,24 @@ func (k *walk) each(writes []keys.Write, turn keys.Op) bool {
 	return true
 }
 
+// setOld gives an update or a deletion its old row, and reports whether it is news after the row's steps.
+func (k *walk) setOld(c *Change) bool {
+	sent := k.steps.exchange(k.Run, c.Write)
+	switch {
+	case sent != nil && bytes.Equal(sent, c.Value):
+		return false
+	case !c.Table.LogsOldRows() || k.audience == Observers && !c.Table.IdentifiedByOldRow():
+	case sent != nil:
+		c.Old = sent
+	default:
+		c.Old = k.old.of(k.Reader, k.commit, c.Key)
+	}
+	return true
+}
+
 // shows reports whether the writes under an id are changes of a table, which may be nil.
-func (k *walk) shows(t *table, id keys.Table) bool {
-	return t != nil && t.Database == k.database && !t.Temporary() && !k.hidden[id]
+func (k *walk) shows(t *definition, id keys.Table) bool {
+	return t != nil && t.Database == k.database && !t.Temporary() && !k.hidden[id] && (k.Wants == nil || k.Wants(t.Table))
 }
 
 func (r *Reader) skipsEmptying(t *table) bool {
@@ -111,47 +146,63 @@ func (r *Reader) skipsEmptying(t *table) bool {
 
 var errEnough = errors.New("the reader wants no more rows")
 
-// eachStaged reads a large commit's pieces, and does so four times if their order will not do.
-func (k walk) eachStaged() bool {
-	defer k.old.close()
-	if !slices.ContainsFunc(k.commit.Staged.Tables, func(id keys.Table) bool { return k.shows(k.table(id), id) }) {
-		return true // It only fills an index or a copy, or is of another database.
-	}
-	pieces, turns := txn.Commit{Staged: k.commit.Staged}, []keys.Op{0}
-	if slices.ContainsFunc(k.commit.Staged.Tables, func(id keys.Table) bool { return k.table(id) != nil && k.table(id).byOp }) {
-		turns = []keys.Op{keys.Delete, keys.Update, keys.Insert}
-		k.Run.Check(pieces.Parts(func(writes []keys.Write) error {
-			k.noteHeirs(writes)
-			return nil
-		}))
-	}
-	for _, turn := range turns {
-		err := pieces.Parts(func(writes []keys.Write) error {
-			if !k.each(k.splitHeirs(writes, false), turn) {
-				return errEnough
-			}
-			return nil
-		})
-		if err == errEnough {
-			return false
+// pieces visits a large commit's staged writes, a few megabytes at a time, and reports whether visit never returned false.
+func (r *Reader) pieces(commit *txn.Commit, visit func([]keys.Write) bool) bool {
+	err := (&txn.Commit{Staged: commit.Staged}).Parts(func(writes []keys.Write) error {
+		if r.Progress != nil {
+			r.Progress()
 		}
-		k.Run.Check(err)
+		if !visit(writes) {
+			return errEnough
+		}
+		return nil
+	})
+	if err == errEnough {
+		return false
 	}
+	r.Run.Check(err)
 	return true
+}
+
+// eachStaged reads a large commit's pieces. It does so four times if their order will not do, and six if it needs their steps.
+func (k walk) eachStaged() bool {
+	k.steps = steps{}
+	defer k.close()
+	shown := slices.DeleteFunc(slices.Clone(k.commit.Staged.Tables), func(id keys.Table) bool { return !k.shows(k.defined(id), id) })
+	if len(shown) == 0 {
+		return true // It only fills an index or a copy, or is of tables that are not wanted.
+	}
+	turn := func(op keys.Op) bool {
+		return k.pieces(k.commit, func(writes []keys.Write) bool { return k.each(k.splitHeirs(writes, false), op) })
+	}
+	if !slices.ContainsFunc(shown, func(id keys.Table) bool { return k.defined(id).byOp }) {
+		return turn(0)
+	}
+	k.pieces(k.commit, func(writes []keys.Write) bool { k.noteHeirs(writes); return true })
+	if k.heirs == nil || !slices.Contains(k.commit.Staged.Tables, keys.OldRowTable) {
+		return turn(keys.Delete) && turn(keys.Update) && turn(keys.Insert)
+	}
+	k.pieces(k.commit, func(writes []keys.Write) bool { k.noteSteps(writes); return true })
+	return turn(keys.Delete) &&
+		k.pieces(k.commit, func(writes []keys.Write) bool { return k.each(k.steps.updates(writes), 0) }) && k.each(k.steps.finish(nil), 0) &&
+		turn(keys.Update) && turn(keys.Insert)
 }
 
 // hiddenIn returns the ids under which a commit has only copied rows, or has written rows that it then removed.
 func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
 	ids, hidden := slices.Clone(stagedTables(commit)), map[keys.Table]bool{}
+	// lastEmptied has the last id that each table had when it was emptied.
+	lastEmptied := map[uint32]keys.Table{}
 	for _, w := range commit.Writes {
 		ids = append(ids, w.Key.Table())
 		id, empties := w.Key.EmptiedTable()
-		switch {
-		case !empties:
-		case r.audience == Subscribers && r.table(id) != nil && r.table(id).RewrittenTo != 0:
-			hidden[r.table(id).RewrittenTo] = true
-		case commit.Staged != nil: // The rows of a large commit follow its emptyings.
-			hidden[id] = true
+		if !empties || r.table(id) == nil {
+			continue
+		}
+		if t := r.table(id); r.audience == Subscribers && t.RewrittenTo != 0 {
+			hidden[t.RewrittenTo] = true
+		} else {
+			lastEmptied[t.OID] = max(lastEmptied[t.OID], id)
 		}
 	}
 	slices.Sort(ids)
@@ -161,22 +212,41 @@ func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
 		return found
 	}
 	for _, id := range ids {
-		if t := r.table(id); t != nil && (written(t.Predecessor) || written(t.Progress)) {
+		switch t := r.table(id); {
+		case t == nil:
+		case written(t.Predecessor) || written(t.Progress):
+			hidden[id] = true
+		case commit.Staged == nil:
+		case id <= lastEmptied[t.OID] || r.wentWithRoot(t, commit, lastEmptied): // The rows of a large commit follow its emptyings.
 			hidden[id] = true
 		}
 	}
 	return hidden
 }
 
+// wentWithRoot reports whether a commit has dropped a partition, and has emptied the table as which that goes out.
+func (r *Reader) wentWithRoot(t *table, commit *txn.Commit, emptied map[uint32]keys.Table) bool {
+	rootEmptied := func(o catalog.Outlet) bool { return o.Root != nil && emptied[o.Root.OID] != 0 }
+	if r.audience != Subscribers || !slices.ContainsFunc(r.asOf(t, commit.Timestamp).Replication.Outlets, rootEmptied) {
+		return false
+	}
+	for ; WrittenAt(r.Run, catalog.RetiredKey(t.ID)) == commit.Timestamp; t = r.table(t.RewrittenTo) {
+		if t.RewrittenTo == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // inOrder returns a commit's writes with each emptying after the rows that it removes, and before those that it does not.
 //
 // A commit has its keys in the order in which they were first touched, if only by what was then rolled back. But a table gets
 // a higher id each time that it is emptied. So its writes are sorted by that, and then byOp, among the places that they have.
-func (r *Reader) inOrder(writes []keys.Write) []keys.Write {
+func (k *walk) inOrder(writes []keys.Write) []keys.Write {
 	places := map[uint32][]int{}
 	for i, w := range writes {
-		r.Run.Tick()
-		if t := r.table(tableOf(w)); t != nil {
+		k.Run.Tick()
+		if t := k.table(tableOf(w)); t != nil {
 			places[t.OID] = append(places[t.OID], i)
 		}
 	}
@@ -184,7 +254,7 @@ func (r *Reader) inOrder(writes []keys.Write) []keys.Write {
 		id, step := tableOf(writes[i]), keys.Op(0)
 		if writes[i].Key.Table() == keys.EmptiedTable {
 			step = keys.Delete
-		} else if r.table(id).byOp {
+		} else if k.defined(id).byOp {
 			step = keys.Delete - writes[i].Op
 		}
 		return uint64(id)<<8 | uint64(step)

@@ -2,11 +2,11 @@ package changefeed
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"slices"
 
 	"tidewater/internal/base/keys"
-	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
 )
 
@@ -16,7 +16,18 @@ type oldRows struct {
 	whole map[string][]byte
 	// staged follows the table whose rows are being visited.
 	staged *oldCursor
+	// passes counts those cursors. Beyond maxPasses they read from kept, in which index finds each table's parts.
+	passes int
+	kept   stash
+	index  map[keys.Table][]extent
 }
+
+const (
+	// The old rows of all tables lie mixed in a commit's pieces. Those are read at most maxPasses times for one table each, which needs no scratch file.
+	maxPasses = 2
+	// maxExtent bounds what is read back from that at once.
+	maxExtent = 1 << 20
+)
 
 func (o *oldRows) add(key keys.Key) {
 	if o.whole == nil {
@@ -31,20 +42,23 @@ func (o *oldRows) add(key keys.Key) {
 }
 
 // of returns a row's old value, or nil. It is quick for staged rows that are asked for in their order.
-func (o *oldRows) of(run *exec.Run, commit *txn.Commit, row keys.Key) []byte {
+func (o *oldRows) of(r *Reader, commit *txn.Commit, row keys.Key) []byte {
 	if !slices.Contains(stagedTables(commit), keys.OldRowTable) {
 		return o.whole[string(row)]
 	}
 	if c := o.staged; c == nil || c.last.Table() != row.Table() || bytes.Compare(c.last, row) >= 0 {
-		o.close()
-		o.staged = newOldCursor(commit.Staged, row.Table())
+		o.stopCursor()
+		o.staged = newOldCursor(o.partsOf(r, commit, row.Table()))
 	}
-	value := o.staged.seek(row)
-	run.Check(o.staged.err)
-	return value
+	return o.staged.seek(row)
 }
 
 func (o *oldRows) close() {
+	o.stopCursor()
+	o.kept.close()
+}
+
+func (o *oldRows) stopCursor() {
 	if o.staged != nil {
 		o.staged.stop()
 	}
@@ -54,27 +68,73 @@ func (o *oldRows) close() {
 type oldCursor struct {
 	next func() (keys.Key, bool)
 	stop func()
-	err  error
 	// at is the first part that has not been passed, or nil at the end. last is the row that was sought last.
 	at, last keys.Key
 	value    []byte
 }
 
-func newOldCursor(staged *txn.Staged, table keys.Table) *oldCursor {
-	c := new(oldCursor)
-	c.next, c.stop = iter.Pull(func(yield func(keys.Key) bool) {
-		c.err = (&txn.Commit{Staged: staged}).Parts(func(writes []keys.Write) error {
+// stagedParts returns the parts of a large commit's old rows, each with its row's table.
+func stagedParts(r *Reader, commit *txn.Commit) iter.Seq2[keys.Table, keys.Key] {
+	return func(yield func(keys.Table, keys.Key) bool) {
+		r.pieces(commit, func(writes []keys.Write) bool {
 			for _, w := range writes {
-				if w.Key.Table() != keys.OldRowTable {
+				if w.Key.Table() != keys.OldRowTable || isStep(w) {
 					continue
 				}
-				if row, _, _ := w.Key.OldPart(); row.Table() == table && !yield(w.Key) {
-					return errEnough
+				if row, _, _ := w.Key.OldPart(); !yield(row.Table(), w.Key) {
+					return false
 				}
 			}
-			return nil
+			return true
 		})
-	})
+	}
+}
+
+// partsOf returns the parts of one table's staged old rows, in order.
+func (o *oldRows) partsOf(r *Reader, commit *txn.Commit, table keys.Table) iter.Seq[keys.Key] {
+	if o.passes++; o.passes <= maxPasses {
+		return func(yield func(keys.Key) bool) {
+			for of, part := range stagedParts(r, commit) {
+				if of == table && !yield(part) {
+					return
+				}
+			}
+		}
+	}
+	if o.index == nil {
+		o.keepAll(r, commit)
+	}
+	kept, extents := o.kept, o.index[table]
+	return func(yield func(keys.Key) bool) {
+		for _, e := range extents {
+			for parts := kept.get(r.Run, e); len(parts) > 0; {
+				end := 4 + binary.BigEndian.Uint32(parts)
+				if !yield(parts[4:end]) {
+					return
+				}
+				parts = parts[end:]
+			}
+		}
+	}
+}
+
+func (o *oldRows) keepAll(r *Reader, commit *txn.Commit) {
+	o.index = map[keys.Table][]extent{}
+	var counted []byte
+	for table, part := range stagedParts(r, commit) {
+		counted = append(binary.BigEndian.AppendUint32(counted[:0], uint32(len(part))), part...)
+		e, own := o.kept.put(r.Run, counted), o.index[table]
+		if last := len(own) - 1; last >= 0 && own[last].end == e.start && e.end-own[last].start <= maxExtent {
+			own[last].end = e.end
+		} else {
+			o.index[table] = append(own, e)
+		}
+	}
+}
+
+func newOldCursor(parts iter.Seq[keys.Key]) *oldCursor {
+	c := new(oldCursor)
+	c.next, c.stop = iter.Pull(parts)
 	c.at, _ = c.next()
 	return c
 }

@@ -32,6 +32,10 @@ type Reader struct {
 	Run *exec.Run
 	// MaySplit is for Subscribers. It reports whether an update of a table can go as a deletion and an insertion.
 	MaySplit func(*exec.Table) bool
+	// Wants, if set, picks the tables whose changes are visited.
+	Wants func(*exec.Table) bool
+	// Progress, if set, is called for each few megabytes of a large commit, whether or not they have any such change.
+	Progress func()
 
 	catalog  *catalog.Catalog
 	database uint32
@@ -44,8 +48,15 @@ type Reader struct {
 type table struct {
 	*exec.Table
 	// former is the definition for the latest commit that was read, and for all before formerUntil.
-	former      *exec.Table
+	former      definition
 	formerUntil clock.Timestamp
+}
+
+// definition is a table as a commit has left it.
+type definition struct {
+	*exec.Table
+	// indexes also has those that the commit itself has dropped or rebuilt.
+	indexes []*catalog.Index
 	// byOp says that deletions must come first, and insertions last, so that a unique value is free before it is taken.
 	byOp bool
 }
@@ -67,34 +78,44 @@ func (r *Reader) table(id keys.Table) *table {
 		}
 	}
 	if def != nil {
-		unique := slices.ContainsFunc(def.Indexes, func(x *catalog.Index) bool { return x.Unique })
-		t = &table{Table: exec.NewTable(def), byOp: unique && r.audience == Subscribers}
+		t = &table{Table: exec.NewTable(def)}
 	}
 	r.tables[id] = t
 	return t
 }
 
 // asOf returns a table as it was defined when a commit was made. Commits come in order.
-func (r *Reader) asOf(t *table, at clock.Timestamp) *exec.Table {
-	if t.Renamings == 0 {
-		return t.Table
+func (r *Reader) asOf(t *table, at clock.Timestamp) *definition {
+	d := &t.former
+	if d.Table != nil && at < t.formerUntil {
+		return d
 	}
-	if t.former == nil || at >= t.formerUntil {
-		n := sort.Search(t.Renamings, func(n int) bool { return r.renamedAt(t, n) > at })
-		t.former, t.formerUntil = t.Table, math.MaxInt64
-		if n < t.Renamings {
-			def := fail.Must(catalog.Decode[catalog.Table](r.Run.Get(catalog.FormerKey(t.ID, n), txn.Plain)))
-			t.former, t.formerUntil = exec.NewTable(def), r.renamedAt(t, n)
-		}
+	n := sort.Search(t.Renamings, func(n int) bool { return r.renamedAt(t, n) > at })
+	d.Table, t.formerUntil = t.Table, math.MaxInt64
+	if n < t.Renamings {
+		d.Table, t.formerUntil = exec.NewTable(r.before(t, n)), r.renamedAt(t, n)
 	}
-	return t.former
+	for d.indexes = d.Indexes; n > 0 && r.audience == Subscribers && r.renamedAt(t, n-1) == at; n-- {
+		d.indexes, t.formerUntil = slices.Concat(d.indexes, r.before(t, n-1).Indexes), at+1
+	}
+	d.byOp = r.audience == Subscribers && slices.ContainsFunc(d.indexes, func(x *catalog.Index) bool { return x.Unique })
+	return d
+}
+
+// before returns a table's definition from before its renaming number n.
+func (r *Reader) before(t *table, n int) *catalog.Table {
+	return fail.Must(catalog.Decode[catalog.Table](r.Run.Get(catalog.FormerKey(t.ID, n), txn.Plain)))
 }
 
 // renamedAt returns 0 for a renaming from before the cluster was restored.
 func (r *Reader) renamedAt(t *table, n int) clock.Timestamp {
-	key := catalog.FormerKey(t.ID, n)
-	at, err := r.Run.Tx.Version(key)
-	if r.Run.Check(err); at == 0 && r.Run.Get(key, txn.Plain) != nil {
+	return WrittenAt(r.Run, catalog.FormerKey(t.ID, n))
+}
+
+// WrittenAt returns the timestamp of the commit that wrote a row, or 0 if there is no such row.
+func WrittenAt(run *exec.Run, key keys.Key) clock.Timestamp {
+	at, err := run.Tx.Version(key)
+	if run.Check(err); at == 0 && run.Get(key, txn.Plain) != nil {
 		return math.MaxInt64 // It is the reader's own, and has yet to commit.
 	}
 	return at

@@ -10,11 +10,13 @@ import (
 )
 
 // A row is an heir if it gets a unique value that some row had before the commit. A subscriber can apply that only after the
-// other row's change. The log does not tell which row that was, and after a swap no order would do. So an heir's update goes
-// as a deletion and an insertion, but for one in each table, which can come after all other updates.
+// other row's change, and after a swap no order of the net changes would do. So a table with heirs is sent by its steps.
+//
+// A commit of 0.1.0 has none. There an heir's update goes as a deletion and an insertion, but for one in each table, which
+// can come after all other updates.
 
-// heirs has the hashes of their keys, which take little room. To mistake another row for one does no harm.
-type heirs map[uint64]struct{}
+// heirs has the hashes of their keys, which take little room.
+type heirs map[keys.Table]map[uint64]struct{}
 
 // noteHeirs goes by the entries of unique indexes. One that has been updated was there before, and has its new row's key.
 func (k *walk) noteHeirs(writes []keys.Write) {
@@ -23,34 +25,57 @@ func (k *walk) noteHeirs(writes []keys.Write) {
 		if k.Run.Tick(); w.Op != keys.Update || len(w.Value) < keys.HeaderLen || k.table(id) != nil {
 			continue
 		}
-		t := k.table(keys.Key(w.Value).Table())
-		if t == nil || !slices.ContainsFunc(t.Indexes, func(x *catalog.Index) bool { return x.ID == id && x.Unique }) {
+		t := k.defined(keys.Key(w.Value).Table())
+		// 0.1.0 kept no definition for an index that it dropped or rebuilt, so one that is unknown counts as unique.
+		if t == nil || !k.shows(t, t.ID) || slices.ContainsFunc(t.indexes, func(x *catalog.Index) bool { return x.ID == id && !x.Unique }) {
 			continue
 		}
 		if k.heirs == nil {
 			k.heirs = heirs{}
 		}
-		k.heirs[xxhash.Sum64(w.Value)] = struct{}{}
+		if k.heirs[t.ID] == nil {
+			k.heirs[t.ID] = map[uint64]struct{}{}
+		}
+		k.heirs[t.ID][xxhash.Sum64(w.Value)] = struct{}{}
 	}
 }
 
-// splitHeirs returns the writes with heirs' updates replaced. If they are a whole commit, each table's first is put last instead.
+// splitHeirs returns the writes with the updates replaced that steps do not put in order: those of rows that were deleted and inserted anew,
+// and of heirs that have no steps. If the writes are a whole commit without steps, each table's first is put last instead.
 func (k *walk) splitHeirs(writes []keys.Write, whole bool) []keys.Write {
 	if k.heirs == nil {
 		return writes
 	}
 	var split, last []keys.Write
 	for _, w := range writes {
-		_, heir := k.heirs[xxhash.Sum64(w.Key)]
-		switch t := k.table(w.Key.Table()); {
-		case !heir || w.Op != keys.Update || t == nil:
+		id := w.Key.Table()
+		switch {
+		case w.Op != keys.Update || k.heirs[id] == nil || k.staysUpdate(w.Key):
 			split = append(split, w)
-		case !k.MaySplit(k.asOf(t, k.commit.Timestamp)),
-			whole && !slices.ContainsFunc(last, func(other keys.Write) bool { return other.Key.Table() == t.ID }):
+		case !k.MaySplit(k.defined(id).Table),
+			whole && !k.steps.tables[id] && !slices.ContainsFunc(last, func(other keys.Write) bool { return other.Key.Table() == id }):
 			last = append(last, w)
 		default:
 			split = append(split, keys.Write{Op: keys.Delete, Key: w.Key}, keys.Write{Op: keys.Insert, Key: w.Key, Value: w.Value})
 		}
 	}
 	return append(split, last...)
+}
+
+// staysUpdate is asked of each row whose net change is an update, before any step is sent. It lets the steps of those that stay so be sent.
+func (k *walk) staysUpdate(key keys.Key) bool {
+	id := idOf(key)
+	row, stepped := k.steps.rows[id]
+	if !stepped {
+		_, heir := k.heirs[key.Table()][xxhash.Sum64(key)]
+		return !heir
+	}
+	if row.state == unsent {
+		// A large commit's old rows can be read only in the order of their keys, which is not that of the steps.
+		if row.state = awaited; k.commit.Staged != nil && k.defined(key.Table()).LogsOldRows() {
+			row.value = k.steps.sent.put(k.Run, k.old.of(k.Reader, k.commit, key))
+		}
+		k.steps.rows[id] = row
+	}
+	return row.state != reborn
 }

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 
@@ -14,6 +15,7 @@ import (
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/txn"
 )
 
 const invalidArgument pgerr.Code = "22023"
@@ -332,6 +334,26 @@ func (c *Change) setOutlets() {
 	for _, t := range c.Catalog.Tables {
 		if old := before[t.ID]; old != nil && wasPublished[t.OID] && !t.RoutedLike(old) && c.run.Tx.HasWritten(t.ID) {
 			fail.With(pgerr.NotSupported, "cannot change how table %q is published in a transaction that has written to it; commit the writes first", t.Name)
+		}
+	}
+}
+
+// keepPublicationNames lets a slot's reader tell which publication had a name at each commit.
+func (c *Change) keepPublicationNames() {
+	same := func(a, b *catalog.Publication) bool { return a.OID == b.OID && a.Name == b.Name }
+	if slices.EqualFunc(c.before.Catalog.Publications, c.Catalog.Publications, same) {
+		return
+	}
+	exists := func(key keys.Key) bool { return c.run.Get(key, txn.Plain) != nil }
+	for d := range paced(c, c.Catalog.Databases) {
+		before, after := c.before.Catalog.PublicationNames(d.OID), c.Catalog.PublicationNames(d.OID)
+		all := maps.Clone(before)
+		maps.Copy(all, after)
+		for _, oid := range slices.Sorted(maps.Keys(all)) {
+			if before[oid] != after[oid] {
+				key := catalog.FormerNameKey(d.OID, catalog.CountFormerNames(d.OID, exists))
+				c.run.Write(keys.Insert, key, catalog.FormerName{Publication: oid, Name: before[oid]}.Encode())
+			}
 		}
 	}
 }

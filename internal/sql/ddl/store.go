@@ -52,6 +52,7 @@ func (c *Change) store() {
 		}
 	}
 	c.keepFormerNames()
+	c.keepPublicationNames()
 	c.requireSound()
 	c.payForNumbers()
 	c.tx.Store(c.before, c.Catalog, c.requireRoom)

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
@@ -51,10 +52,25 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 	for t := range paced(c, tables) {
 		t = c.Catalog.TableByOID(t.OID)
 		c.requireNotInUse(t, "TRUNCATE") // A trigger may have written it.
+		c.publishOptions(t, n)
 		c.empty(t, n.RestartSeqs)
 	}
 	c.fireOnTruncate(tables, false)
 	return "TRUNCATE TABLE"
+}
+
+// publishOptions lets subscribers empty their table in the same way.
+func (c *Change) publishOptions(t *catalog.Table, n *pg.TruncateStmt) {
+	var options catalog.TruncateOptions
+	if n.Behavior == pg.DropBehavior_DROP_CASCADE {
+		options |= catalog.TruncateCascade
+	}
+	if n.RestartSeqs {
+		options |= catalog.TruncateRestartIdentity
+	}
+	if options != 0 && t.Published() {
+		c.run.Write(keys.Insert, catalog.TruncatedKey(t.ID), []byte{byte(options)})
+	}
 }
 
 // childrenOf returns the tables whose foreign keys lead to rows of t. A partitioned one stands for its partitions.

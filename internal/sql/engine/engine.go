@@ -128,7 +128,7 @@ func New() *Engine {
 // NewRun returns a run for work outside any statement. It must be finished.
 func (e *Engine) NewRun(tx txn.Tx, env Env) *exec.Run {
 	run := e.newRun()
-	run.Tx, run.Env = tx, env
+	run.Start(tx, env)
 	return run
 }
 

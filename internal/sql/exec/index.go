@@ -102,14 +102,14 @@ func (x *IndexWriter) prepare(f *Frame, hasOld, hasNew bool) []types.Value {
 	return after
 }
 
-func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
+func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) (changed bool) {
 	if x.Index.Stale && !x.Index.Unique {
-		return
+		return false
 	}
 	x.refuseIfStale()
 	values := x.prepare(f, hasOld, hasNew)
 	if bytes.Equal(f.oldEntry, f.entry) {
-		return
+		return false
 	}
 	if len(f.oldEntry) > 0 {
 		x.requireOldEntry(f)
@@ -117,7 +117,7 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 	}
 	if len(f.entry) == 0 {
 		x.noteEntry(f, keys.Delete, nil)
-		return
+		return true
 	}
 	checkKeySize(f.entry, x.Index.Name)
 	for _, v := range values {
@@ -132,6 +132,7 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) {
 	} else {
 		x.noteEntry(f, keys.Insert, f.entry)
 	}
+	return true
 }
 
 // noteEntry keeps ByRow in step with a row's entry, if the index has that.

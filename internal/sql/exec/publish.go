@@ -15,15 +15,17 @@ type Publishing struct {
 	refusal *pgerr.Error
 	// rewrite is a key that the transaction has written if it has rewritten the table.
 	rewrite keys.Key
+	// logsSteps says that rows may pass unique values to each other: see keys.Step.
+	logsSteps bool
 }
 
 // PublishingOf returns nil if there is nothing to do, as for most tables that are published.
 func PublishingOf(t *Table, refusal *pgerr.Error) *Publishing {
-	p := Publishing{refusal: refusal}
+	p := Publishing{refusal: refusal, logsSteps: t.Published() && t.HasUniqueIndex()}
 	if t.Published() && t.RewrittenFrom != 0 {
 		p.rewrite = keys.Emptied(t.RewrittenFrom)
 	}
-	if p.refusal == nil && p.rewrite == nil && !t.LogsOldRows() {
+	if p.refusal == nil && p.rewrite == nil && !p.logsSteps && !t.LogsOldRows() {
 		return nil
 	}
 	return &p
@@ -51,9 +53,40 @@ func (p *Publishing) before(f *Frame, w *Writer, key keys.Key) {
 	}
 	old, spaces := w.Table.Codec.AppendPadded(nil, f.Slots[w.Old:])
 	f.Check(f.Tx.Padded(spaces))
-	n := 0
-	for part := range slices.Chunk(old, keys.OldPartBytes) {
-		f.Write(keys.Delete, keys.AppendOldPart(make([]byte, 0, 16+len(key)+len(part)), key, n, part), nil)
-		n++
+	f.logValue(key, old)
+}
+
+// logValue leaves a value in the commit log alone. An empty one takes one part.
+func (f *Frame) logValue(row keys.Key, value []byte) {
+	for n := 0; n == 0 || len(value) > 0; n++ {
+		part := value[:min(len(value), keys.OldPartBytes)]
+		f.Write(keys.Delete, keys.AppendOldPart(make([]byte, 0, 16+len(row)+len(part)), row, n, part), nil)
+		value = value[len(part):]
+	}
+}
+
+func (w *Writer) logsSteps() bool { return w.Publishing != nil && w.Publishing.logsSteps }
+
+// logStep writes, so no two steps have one command.
+func (f *Frame) logStep(row keys.Key, value []byte) {
+	f.logValue(keys.Step(row, uint32(f.Tx.Command())), value)
+}
+
+// logRebirth comes before an insertion. If the transaction has deleted a row of that key, a step without a value says so.
+func (w *Writer) logRebirth(f *Frame, key keys.Key) {
+	if w.logsSteps() && f.Tx.WrittenSince(key, txn.Outset) {
+		f.logStep(key, nil)
+	}
+}
+
+// maintainUpdated is maintain for a row that has just been given f.value.
+func (w *Writer) maintainUpdated(f *Frame, key keys.Key) {
+	if !w.logsSteps() || len(w.Indexes) == 0 {
+		w.maintain(f, true, true)
+		return
+	}
+	key, value := slices.Clone(key), slices.Clone(f.value) // The indexes use those buffers.
+	if w.maintain(f, true, true) {
+		f.logStep(key, value)
 	}
 }

@@ -167,6 +167,7 @@ func (w *Writer) insertRow(f *Frame) {
 		f.duplicate(t, t.KeyName, names, values)
 	}
 	f.encodeNew(t, row)
+	w.logRebirth(f, f.key)
 	f.Write(keys.Insert, f.key, f.value)
 }
 
@@ -193,7 +194,7 @@ func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
 	if w.Delta != nil {
 		f.Tx.Commutative(key, w.Delta)
 	}
-	w.maintain(f, true, true)
+	w.maintainUpdated(f, key)
 }
 
 // Delete removes the old row.
@@ -204,14 +205,17 @@ func (w *Writer) Delete(f *Frame) {
 	w.maintain(f, true, false)
 }
 
-// maintain carries a write of one key over to all that is derived from the table.
-func (w *Writer) maintain(f *Frame, hasOld, hasNew bool) {
+// maintain carries a write of one key over to all that is derived from the table. It reports whether that changed a unique index.
+func (w *Writer) maintain(f *Frame, hasOld, hasNew bool) (unique bool) {
 	for _, index := range w.Indexes {
-		index.apply(f, hasOld, hasNew)
+		if index.apply(f, hasOld, hasNew) && index.Index.Unique {
+			unique = true
+		}
 	}
 	for i := range w.Builds {
 		w.Builds[i].apply(f, w, hasOld, hasNew)
 	}
+	return unique
 }
 
 // Rewritten reports whether the old row has been written since the statement began.

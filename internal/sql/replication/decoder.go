@@ -22,6 +22,8 @@ type Decoder struct {
 	slot    *Slot
 	reader  *changefeed.Reader
 	encoder encoder
+	// progress is the reader's Progress.
+	progress func()
 }
 
 // NewDecoder returns one that begins where the slot is. Times are written in the zone.
@@ -51,6 +53,9 @@ func (d *Decoder) Step(run *exec.Run, s *plan.Schema, wanted func(commit LSN) bo
 		if e.commit = &commits[i]; !wanted(LSN(e.commit.Timestamp)) {
 			return false
 		}
+		if e.names.advance(e.commit.Timestamp) {
+			clear(e.relations)
+		}
 		d.reader.Each(e.commit, change)
 		e.end()
 		d.Position = After(e.commit.Timestamp)
@@ -60,17 +65,16 @@ func (d *Decoder) Step(run *exec.Run, s *plan.Schema, wanted func(commit LSN) bo
 
 func (d *Decoder) follow(run *exec.Run, s *plan.Schema) {
 	if e, c := &d.encoder, s.Catalog; e.schema == nil || e.schema.Catalog != c {
-		for _, name := range e.Publications {
-			if c.Publication(d.slot.Database, name) == nil {
-				fail.With(undefinedObject, "publication %q does not exist", name)
-			}
-		}
+		e.names = namesAt(run, c, d.slot.Database, e.Publications, d.Position.passed())
 		if len(e.described) > 2*len(c.Tables) { // Most have been dropped.
 			clear(e.described)
 		}
 		e.schema, e.relations = s, map[keys.Table]*relation{}
 		d.reader = changefeed.NewReader(run, c, d.slot.Database, changefeed.Subscribers)
-		d.reader.MaySplit = e.sendsAllWrites
+		d.reader.MaySplit, d.reader.Wants, d.reader.Progress = e.sendsAllWrites, e.sendsAny, d.progress
+	}
+	if names := d.encoder.names; len(names.coming) == 0 {
+		names.requireAll() // A slip shows at once, and not at the first change.
 	}
 	d.reader.Run, d.encoder.run = run, run
 }

@@ -33,6 +33,7 @@ type encoder struct {
 
 	run       *exec.Run
 	schema    *plan.Schema
+	names     *names
 	relations map[keys.Table]*relation
 	// described has the last Relation message for each OID.
 	described map[uint32]string
@@ -43,7 +44,9 @@ type encoder struct {
 	sent int
 	// emptied are the tables of a Truncate that has yet to be sent. Those that refer to each other must be in one.
 	emptied []uint32
-	buf     []byte
+	// emptiedWith has all the options with which the commit has emptied each table so far.
+	emptiedWith map[uint32]catalog.TruncateOptions
+	buf         []byte
 }
 
 // epoch2000 is what PostgreSQL counts microseconds from, in those since 1970.
@@ -65,7 +68,7 @@ func (e *encoder) send(data []byte) {
 
 // begin is put off until a commit's first change, since most may have none that is published.
 func (e *encoder) begin() {
-	e.sent, e.next = 0, positionOf(e.commit, 0)
+	e.sent, e.next, e.emptiedWith = 0, positionOf(e.commit, 0), nil
 	m := network.AppendUint64(append(e.buf, 'B'), uint64(e.commit.Timestamp))
 	e.send(network.AppendUint32(appendTime(m, e.commitTime()), e.xid()))
 }
@@ -96,11 +99,13 @@ var actions = [...]catalog.Events{keys.Insert: catalog.OnInsert, keys.Update: ca
 func (e *encoder) relationOf(t *exec.Table) *relation {
 	r := e.relations[t.ID]
 	if r == nil || r.table != t {
-		r = newRelation(e.schema, t, e.Publications)
+		r = newRelation(e.schema, t, e.names.requireAll())
 		e.relations[t.ID] = r
 	}
 	return r
 }
+
+func (e *encoder) sendsAny(t *exec.Table) bool { return e.relationOf(t).actions != 0 }
 
 func (e *encoder) sendsAllWrites(t *exec.Table) bool {
 	const all = catalog.OnInsert | catalog.OnUpdate | catalog.OnDelete
@@ -132,10 +137,22 @@ func (e *encoder) change(c changefeed.Change) bool {
 	if action != catalog.OnTruncate {
 		e.send(e.appendChange(e.buf, r, &c))
 		e.advance()
-	} else if !slices.Contains(e.emptied, r.shown.OID) {
-		e.emptied = append(e.emptied, r.shown.OID)
+	} else {
+		e.noteTruncate(r)
 	}
 	return true
+}
+
+func (e *encoder) noteTruncate(r *relation) {
+	if !slices.Contains(e.emptied, r.shown.OID) {
+		e.emptied = append(e.emptied, r.shown.OID)
+	}
+	if options := e.run.Get(catalog.TruncatedKey(r.table.ID), txn.Plain); options != nil {
+		if e.emptiedWith == nil {
+			e.emptiedWith = map[uint32]catalog.TruncateOptions{}
+		}
+		e.emptiedWith[r.shown.OID] |= catalog.TruncateOptions(options[0])
+	}
 }
 
 func (e *encoder) sendRelation(r *relation) {
@@ -156,17 +173,22 @@ func (e *encoder) sendRelation(r *relation) {
 	e.send(append(e.buf, r.describe()...))
 }
 
+// sendTruncate sends one message for each set of options. Each has all the tables that were emptied with those or more,
+// and so all that refer to one of them.
 func (e *encoder) sendTruncate() {
-	if len(e.emptied) == 0 {
-		return
+	for options := catalog.TruncateOptions(0); options <= catalog.TruncateCascade|catalog.TruncateRestartIdentity && e.emptied != nil; options++ {
+		if !slices.ContainsFunc(e.emptied, func(oid uint32) bool { return e.emptiedWith[oid] == options }) {
+			continue
+		}
+		tables := slices.DeleteFunc(slices.Clone(e.emptied), func(oid uint32) bool { return e.emptiedWith[oid]&options != options })
+		m := append(network.AppendUint32(append(e.buf, 'T'), uint32(len(tables))), byte(options))
+		for _, oid := range tables {
+			m = network.AppendUint32(m, oid)
+		}
+		e.send(m)
+		e.advance()
 	}
-	m := append(network.AppendUint32(append(e.buf, 'T'), uint32(len(e.emptied))), 0)
-	for _, oid := range e.emptied {
-		m = network.AppendUint32(m, oid)
-	}
-	e.send(m)
 	e.emptied = nil
-	e.advance()
 }
 
 func (e *encoder) appendChange(m []byte, r *relation, c *changefeed.Change) []byte {
@@ -190,7 +212,7 @@ const newTuple, oldTuple, keyTuple tupleKind = 'N', 'O', 'K'
 
 func (e *encoder) appendTuple(m []byte, kind tupleKind, r *relation, row []types.Value) []byte {
 	m = network.AppendUint16(append(m, byte(kind)), uint16(len(r.columns)))
-	for _, c := range r.columns {
+	for i, c := range r.columns {
 		v, start := row[c.ordinal], len(m)+5
 		switch {
 		case v.IsNull() || kind == keyTuple && !c.inIdentity:
@@ -199,6 +221,9 @@ func (e *encoder) appendTuple(m []byte, kind tupleKind, r *relation, row []types
 		case e.Binary:
 			m = types.AppendBinary(append(m, 'b', 0, 0, 0, 0), c.typ, v)
 		default:
+			if show := r.showers[i]; show != nil {
+				v = show(e.run, v)
+			}
 			m = types.AppendText(append(m, 't', 0, 0, 0, 0), c.typ, v, e.zone)
 		}
 		network.PutUint32(m[start-4:], uint32(len(m)-start))

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"slices"
 
 	"tidewater/internal/base/keys"
@@ -20,6 +21,8 @@ type relation struct {
 	shown   catalog.Root
 	actions catalog.Events
 	columns []column
+	// showers has one for each column, which is nil for most.
+	showers []plan.Shower
 	// filters has, for each kind of write, those of which a row must pass one. With none, every row is sent.
 	filters [keys.Delete + 1][]plan.RowFilter
 	// row and oldRow are room for a change's values.
@@ -52,6 +55,9 @@ func newRelation(s *plan.Schema, t *exec.Table, publications []string) *relation
 			fail.With(pgerr.NotSupported, "cannot use different column lists for table \"%s.%s\" in different publications", t.Schema, t.Name)
 		}
 		r.columns, r.row, r.oldRow = columns, make([]types.Value, t.Width()), make([]types.Value, t.Width())
+	}
+	for _, c := range r.columns {
+		r.showers = append(r.showers, s.Shower(c.typ))
 	}
 	for op, action := range actions {
 		r.filters[op] = filtersOf(s, t, outlets, action)
@@ -137,9 +143,9 @@ func (r *relation) describe() string {
 	return r.description
 }
 
-// identityChanged compares oldRow with row.
+// identityChanged compares oldRow with row. As in PostgreSQL, 1.5 is a change from 1.50.
 func (r *relation) identityChanged() bool {
 	return slices.ContainsFunc(r.columns, func(c column) bool {
-		return c.inIdentity && types.Compare(r.oldRow[c.ordinal], r.row[c.ordinal]) != 0
+		return c.inIdentity && !bytes.Equal(types.AppendValue(nil, r.oldRow[c.ordinal]), types.AppendValue(nil, r.row[c.ordinal]))
 	})
 }

@@ -24,6 +24,7 @@ type Stream struct {
 	lease   *Lease
 	decoder *Decoder
 	send    func([]byte)
+	flush   func()
 	buf     []byte
 	// now is the time of day of the present turn.
 	now       int64
@@ -33,11 +34,11 @@ type Stream struct {
 	paused           time.Time
 }
 
-// NewStream begins to serve a command. send takes the content of each CopyData.
-func NewStream(lease *Lease, c *Command, zone *time.Location, timeout time.Duration, send func([]byte)) *Stream {
-	s := &Stream{lease: lease, send: send, timeout: timeout, paused: time.Now()}
+// NewStream begins to serve a command. send takes the content of each CopyData, and flush writes them in the middle of a turn.
+func NewStream(lease *Lease, c *Command, zone *time.Location, timeout time.Duration, send func([]byte), flush func()) *Stream {
+	s := &Stream{lease: lease, send: send, flush: flush, timeout: timeout, paused: time.Now()}
 	s.decoder = NewDecoder(&lease.Slot, c.Options, zone, s.sendData)
-	s.decoder.Position = max(c.Start, lease.Confirmed())
+	s.decoder.Position, s.decoder.progress = max(c.Start, lease.Confirmed()), s.keepAlive
 	return s
 }
 
@@ -46,6 +47,14 @@ func (s *Stream) sendData(m Message) {
 	s.buf = append(appendTime(s.buf, s.now), m.Data...)
 	if s.send(s.buf); cap(s.buf) > keptBytes {
 		s.buf = nil
+	}
+}
+
+// keepAlive is also called within a large commit, which may take longer to read than a subscriber waits for a word.
+func (s *Stream) keepAlive() {
+	if time.Since(s.keptAlive) >= keepaliveEvery {
+		s.sendKeepalive()
+		s.flush()
 	}
 }
 
@@ -80,9 +89,7 @@ func (s *Stream) Turn(run *exec.Run, schema *plan.Schema) (wait time.Duration, e
 			break
 		}
 	}
-	if time.Since(s.keptAlive) >= keepaliveEvery {
-		s.sendKeepalive()
-	}
+	s.keepAlive()
 	s.paused = time.Now()
 	return wait, nil
 }

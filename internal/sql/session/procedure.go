@@ -91,9 +91,7 @@ func (s *Session) passPause(answer []byte) bool {
 		pause := s.procedure.ends[(&reader{data: body}).uvarint()]
 		s.procedure, s.trail.stage = &procedure{from: pause, wrote: s.procedure.wrote || s.last.Commit != 0}, offTrail
 		s.deliver(answer[:len(answer)-len(rest)])
-		if out, buffers := s.out.(interface{ Send() }); buffers {
-			out.Send() // Its notices tell how far it has come.
-		}
+		s.writeReplies() // Its notices tell how far it has come.
 		if s.conclude(after); !s.skipping {
 			s.beginNextTransaction(pause.Commits)
 		}
@@ -131,4 +129,11 @@ func (p *procedure) report(err *pgerr.Error) *pgerr.Error {
 	}
 	e.Hint = cmp.Or(e.Hint, "What the statement had committed before this stays committed, and would be repeated if you sent it again.")
 	return &e
+}
+
+// writeReplies writes the replies so far, in the middle of a request.
+func (s *Session) writeReplies() {
+	if out, buffers := s.out.(interface{ Send() }); buffers {
+		out.Send()
+	}
 }

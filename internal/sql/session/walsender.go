@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
@@ -240,7 +241,7 @@ func (w *walsender) startStream(c *replication.Command) error {
 		w.leases[c.Slot] = lease
 	}
 	timeout, _ := w.settings.get("wal_sender_timeout")
-	w.stream, w.wait = replication.NewStream(w.leases[c.Slot], c, w.settings.identity.zone, option.Duration(timeout), w.out.CopyData), 0
+	w.stream, w.wait = replication.NewStream(w.leases[c.Slot], c, w.settings.identity.zone, option.Duration(timeout), w.out.CopyData, w.writeReplies), 0
 	w.copyBoth()
 	return nil
 }
@@ -256,8 +257,11 @@ func (w *walsender) deadline() time.Time {
 func (w *walsender) turn() error {
 	w.due = time.Time{}
 	err := w.inSnapshot(streamStaleness, func(tx txn.Tx, schema *engine.Schema) (err error) {
-		run := w.engine.sql.NewRun(tx, filterEnv{user: w.User()})
+		id := w.settings.identity
+		run, user := w.engine.sql.NewRun(tx, streamEnv{id: id}), cmp.Or(id.role, id.user)
 		defer run.Finish()
+		schema = schema.In(id.scope, user)
+		run.Actor, run.Catalog = schema.Actor(user), schema.Catalog
 		if err = tx.Step(0); err == nil {
 			w.wait, err = w.stream.Turn(run, schema.Schema)
 		}
@@ -296,12 +300,16 @@ func (w *walsender) close() {
 	}
 }
 
-// filterEnv is enough for row filters, which are immutable.
-type filterEnv struct {
+// streamEnv has the connection's settings. That is enough for row filters, which are immutable, and for the texts of values.
+type streamEnv struct {
 	engine.Env
-	user string
+	id *identity
 }
 
-func (e filterEnv) User() string       { return e.user }
-func (filterEnv) Zone() *time.Location { return nil }
-func (filterEnv) ISOIntervals() bool   { return false }
+func (e streamEnv) User() string         { return e.id.user }
+func (e streamEnv) UserOID() uint32      { return e.id.userOID }
+func (e streamEnv) Trusted() bool        { return e.id.trusted }
+func (e streamEnv) Role() string         { return e.id.role }
+func (e streamEnv) Scope() engine.Scope  { return e.id.scope }
+func (e streamEnv) Zone() *time.Location { return e.id.zone }
+func (e streamEnv) ISOIntervals() bool   { return e.id.isoIntervals }

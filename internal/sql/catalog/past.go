@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"tidewater/internal/base/keys"
+)
+
+// Like those of RetiredKey and FormerKey, these rows let a slot's reader go by the definitions that a commit was made under.
+// Each tells how the past differed from the present. So a release that neither writes nor reads them can share the cluster.
+
+// FormerName says what a publication was called until the commit that wrote this row.
+type FormerName struct {
+	Publication uint32
+	// Name is "" if that commit created it.
+	Name string `json:",omitempty"`
+}
+
+// Encode returns the row's value.
+func (f FormerName) Encode() []byte {
+	return append(binary.BigEndian.AppendUint32(nil, f.Publication), f.Name...)
+}
+
+// DecodeFormerName undoes Encode.
+func DecodeFormerName(value []byte) FormerName {
+	return FormerName{binary.BigEndian.Uint32(value), string(value[4:])}
+}
+
+// FormerNameKey is the row of a database's FormerName number n, counted from 0.
+func FormerNameKey(database uint32, n int) keys.Key {
+	const noTable = 0
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(RetiredKey(noTable), database), uint32(n))
+}
+
+// CountFormerNames returns how many of those rows a database has.
+func CountFormerNames(database uint32, exists func(keys.Key) bool) int {
+	absent := func(n int) bool { return !exists(FormerNameKey(database, n)) }
+	most := 0
+	for !absent(most) {
+		most = 2*most + 1
+	}
+	return sort.Search(most, absent)
+}
+
+// PublicationNames returns those of a database, by their OIDs.
+func (c *Catalog) PublicationNames(database uint32) map[uint32]string {
+	names := map[uint32]string{}
+	for _, p := range c.Publications {
+		if p.Database == database {
+			names[p.OID] = p.Name
+		}
+	}
+	return names
+}
+
+// TruncateOptions are those of a TRUNCATE, with the bits that pgoutput gives them.
+type TruncateOptions uint8
+
+// The options.
+const (
+	TruncateCascade TruncateOptions = 1 << iota
+	TruncateRestartIdentity
+)
+
+// TruncatedKey is the row whose one byte has the options with which a published table was emptied, unless there were none.
+func TruncatedKey(id keys.Table) keys.Key { return append(RetiredKey(id), 0) }

@@ -1,0 +1,153 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
+)
+
+func TestStreamGivesATrueCopy(t *testing.T) {
+	l := labtest.Up(t, labtest.Options(1))
+	t.Run("RenamedPublication", func(t *testing.T) { testRenamedPublication(t, l) })
+	t.Run("Swap", func(t *testing.T) { testSwapGoesAsUpdates(t, l) })
+	t.Run("LaterIndexes", func(t *testing.T) { testLaterIndexesChangeNoOrder(t, l) })
+	t.Run("Texts", func(t *testing.T) { testStreamHasTheTextsOfCopy(t, l) })
+	t.Run("Keys", func(t *testing.T) { testKeysKeepTheirText(t, l) })
+	t.Run("Filters", func(t *testing.T) { testFiltersRunAsInTheirDatabase(t, l) })
+	t.Run("TruncateOptions", func(t *testing.T) { testTruncateHasItsOptions(t, l) })
+	t.Run("LargeTruncate", func(t *testing.T) { testLargeCommitSendsNoTruncatedRow(t, l) })
+	t.Run("ManyPartitions", func(t *testing.T) { testOldRowsOfManyPartitions(t, l) })
+}
+
+// publish makes a publication and a slot of one name, and returns a reader that has yet to start.
+func publish(t *testing.T, l *lab.Lab, name, schema, tables string) (client, *subscriber) {
+	c, s := connect(t, l, "east"), subscribe(t, l, "west")
+	c.must("%s; CREATE PUBLICATION %s FOR TABLE %s", schema, name, tables)
+	s.must("CREATE_REPLICATION_SLOT %s TEMPORARY LOGICAL pgoutput", name)
+	return c, s
+}
+
+// peekInserts gives the last byte of each row that a slot has as an insertion.
+const peekInserts = `SELECT string_agg(chr(get_byte(data, length(data) - 1)), '') FILTER (WHERE get_byte(data, 0) = ascii('I'))
+	FROM pg_logical_slot_peek_binary_changes('%s', NULL, NULL, 'proto_version', '1', 'publication_names', '%s')`
+
+func testRenamedPublication(t *testing.T, l *lab.Lab) {
+	c := connect(t, l, "east")
+	c.must("CREATE TABLE named (id int PRIMARY KEY); CREATE PUBLICATION first FOR TABLE named")
+	c.must("SELECT pg_create_logical_replication_slot('named', 'pgoutput')")
+	c.must("INSERT INTO named VALUES (1)")
+	c.must("ALTER PUBLICATION first RENAME TO second")
+	c.must("INSERT INTO named VALUES (2)")
+	c.expect("12", peekInserts, "named", "second")
+	c.expect("ERROR 42704", peekInserts, "named", "first")
+	c.must("CREATE PUBLICATION third FOR TABLE named")
+	c.must("DROP PUBLICATION second")
+	c.expect("12", peekInserts, "named", "second")
+	c.must("INSERT INTO named VALUES (3)")
+	c.expect("ERROR 42704", peekInserts, "named", "third")
+	c.must("ALTER PUBLICATION third RENAME TO second")
+	c.must("DROP PUBLICATION second; CREATE PUBLICATION second FOR TABLE named")
+	c.must("INSERT INTO named VALUES (4)")
+	c.expect("1234", peekInserts, "named", "second")
+	c.must("DROP PUBLICATION second")
+	c.must("INSERT INTO named VALUES (5)")
+	c.must("CREATE PUBLICATION second FOR TABLE named")
+	c.expect("ERROR 42704", peekInserts, "named", "second")
+}
+
+func testSwapGoesAsUpdates(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "seats", "CREATE TABLE seats (id int PRIMARY KEY, seat int UNIQUE, n int); INSERT INTO seats VALUES (1, 1, 0), (2, 2, 0)", "seats")
+	const move = "UPDATE seats SET seat = %d WHERE id = %d;"
+	c.must(move+move+move, 0, 1, 1, 2, 2, 1)
+	c.must("DELETE FROM seats WHERE id = 1;"+move+"INSERT INTO seats VALUES (1, 3, 0)", 2, 2)
+	c.must("ALTER TABLE seats REPLICA IDENTITY FULL")
+	c.must("BEGIN;"+move+"UPDATE seats SET n = 1; SAVEPOINT s;"+move+"ROLLBACK TO s;"+move+move+"UPDATE seats SET n = 2 WHERE id = 2; COMMIT", 0, 1, 9, 2, 3, 2, 2, 1)
+	check(t, s.start("seats", 0, "seats"))
+	s.expectChanges("U seats N(1|0|0)", "U seats N(2|1|0)", "U seats N(1|2|0)")
+	s.expectChanges("D seats K(1|null|null)", "U seats N(2|2|0)", "I seats N(1|3|0)")
+	s.expectChanges("U seats O(1|3|0) N(1|0|0)", "U seats O(2|2|0) N(2|3|1)", "U seats O(1|0|0) N(1|2|1)", "U seats O(2|3|1) N(2|3|2)")
+}
+
+func testLaterIndexesChangeNoOrder(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "gates", `CREATE TABLE gates (id int PRIMARY KEY, code text); CREATE UNIQUE INDEX by_code ON gates (code);
+		INSERT INTO gates VALUES (1, 'a'), (2, 'b')`, "gates")
+	c.must("UPDATE gates SET code = code WHERE id = 2; UPDATE gates SET code = 'c' WHERE id = 1; UPDATE gates SET code = 'a' WHERE id = 2")
+	c.must("REINDEX TABLE gates")
+	c.must("INSERT INTO gates VALUES (3, 'd'); DELETE FROM gates WHERE id = 1; UPDATE gates SET code = 'c' WHERE id = 3")
+	c.must("INSERT INTO gates VALUES (4, 'd'); DELETE FROM gates WHERE id = 3; UPDATE gates SET code = 'c' WHERE id = 4; DROP INDEX by_code")
+	check(t, s.start("gates", 0, "gates"))
+	s.expectChanges("U gates N(1|c)", "U gates N(2|a)")
+	s.expectChanges("D gates K(1|null)", "I gates N(3|c)")
+	s.expectChanges("D gates K(3|null)", "I gates N(4|c)")
+}
+
+func testStreamHasTheTextsOfCopy(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "texts", "CREATE TABLE texts (c regclass, t regtype[], n regnamespace, r regrole, i interval)", "texts")
+	c.must("INSERT INTO texts VALUES ('texts', '{int4,text}', 'public', 'tidewater', '1 day 2 hours')")
+	s.must("SET IntervalStyle = iso_8601")
+	check(t, s.start("texts", 0, "texts"))
+	s.expectChanges("I texts N(texts|{integer,text}|public|tidewater|P1DT2H)")
+}
+
+func testKeysKeepTheirText(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "prices", "CREATE TABLE prices (price numeric, span interval, PRIMARY KEY (price, span)); INSERT INTO prices VALUES (1.50, '24:00')", "prices")
+	c.must("UPDATE prices SET price = 1.500")
+	c.must("DELETE FROM prices")
+	check(t, s.start("prices", 0, "prices"))
+	s.expectChanges("U prices K(1.50|24:00:00) N(1.500|24:00:00)")
+	s.expectChanges("D prices K(1.500|24:00:00)")
+}
+
+func testFiltersRunAsInTheirDatabase(t *testing.T, l *lab.Lab) {
+	connect(t, l, "east").must("CREATE DATABASE ascii TEMPLATE template0 LC_CTYPE 'C' LC_COLLATE 'C'")
+	c := connectTo(t, l, "east", "ascii")
+	c.must("CREATE TABLE stops (name text PRIMARY KEY); CREATE PUBLICATION stops FOR TABLE stops WHERE (upper(name) <> 'ÉTOILE' AND name ~ 'e$')")
+	s, err := subscribeIn(t, l, "west", "tidewater", "ascii")
+	check(t, err)
+	s.must("CREATE_REPLICATION_SLOT stops TEMPORARY LOGICAL pgoutput")
+	c.must("INSERT INTO stops VALUES ('étoile'), ('nation')")
+	c.must("INSERT INTO stops VALUES ('bastille')")
+	check(t, s.start("stops", 0, "stops"))
+	s.expectChanges("I stops N(étoile)")
+}
+
+func testTruncateHasItsOptions(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "kin", "CREATE TABLE parent (id serial PRIMARY KEY); CREATE TABLE child (id serial REFERENCES parent)", "parent, child")
+	c.must("TRUNCATE parent RESTART IDENTITY CASCADE")
+	c.must("TRUNCATE child RESTART IDENTITY")
+	c.must("TRUNCATE child")
+	check(t, s.start("kin", 0, "kin"))
+	s.expectChanges("T parent child RESTART CASCADE")
+	s.expectChanges("T child RESTART")
+	s.expectChanges("T child")
+}
+
+func testLargeCommitSendsNoTruncatedRow(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "wasted", `CREATE TABLE wasted (id int PRIMARY KEY, n int, body text);
+		INSERT INTO wasted SELECT i, i, repeat('x', 1000) FROM generate_series(1, 2000) i;
+		CREATE TABLE root (id int, body text) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF root DEFAULT`, "wasted, root WITH (publish_via_partition_root)")
+	c.must("BEGIN; INSERT INTO wasted VALUES (-1, 0); ALTER TABLE wasted ALTER n TYPE text; TRUNCATE wasted; COMMIT")
+	c.must("BEGIN; INSERT INTO root SELECT i, repeat('x', 1000) FROM generate_series(1, 2000) i; DROP TABLE leaf; TRUNCATE root; COMMIT")
+	check(t, s.start("wasted", 0, "wasted"))
+	s.expectChanges("T wasted")
+	s.expectChanges("T root")
+}
+
+func testOldRowsOfManyPartitions(t *testing.T, l *lab.Lab) {
+	var schema strings.Builder
+	schema.WriteString("CREATE TABLE days (day int, id int, body text) PARTITION BY LIST (day)")
+	for day := range 6 {
+		fmt.Fprintf(&schema, "; CREATE TABLE day%d PARTITION OF days FOR VALUES IN (%[1]d); ALTER TABLE day%[1]d REPLICA IDENTITY FULL", day)
+	}
+	c, s := publish(t, l, "days", schema.String()+"; INSERT INTO days SELECT i % 6, i, repeat(md5(i::text), 150) FROM generate_series(1, 1200) i", "days")
+	copied := replicaOf(c, "days")
+	c.must("UPDATE days SET body = 'short'")
+	check(t, s.start("days", 0, "days"))
+	changes, _, err := s.transaction()
+	check(t, err)
+	copied.apply(t, changes)
+	copied.compare(c, "days")
+}

@@ -1,0 +1,16 @@
+package main
+
+// TestStreamGivesATrueCopy in test/e2e catches these.
+func init() {
+	bugs = append(bugs, []bug{
+		{name: "stream-goes-by-the-newest-names", edits: []edit{
+			{"sql/replication/names.go", "run.Tick(); at <= ts {", "run.Tick(); at <= ts || true {"},
+		}},
+		{name: "stream-has-no-steps-of-a-swap", edits: []edit{
+			{"sql/exec/publish.go", "logsSteps: t.Published() && t.HasUniqueIndex()", "logsSteps: false"},
+		}},
+		{name: "stream-sends-truncated-rows", edits: []edit{
+			{"sql/changefeed/commit.go", "case id <= lastEmptied[t.OID] ||", "case id == lastEmptied[t.OID] ||"},
+		}},
+	}...)
+}
