@@ -20,6 +20,7 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("TruncateOptions", func(t *testing.T) { testTruncateHasItsOptions(t, l) })
 	t.Run("LargeTruncate", func(t *testing.T) { testLargeCommitSendsNoTruncatedRow(t, l) })
 	t.Run("ManyPartitions", func(t *testing.T) { testOldRowsOfManyPartitions(t, l) })
+	t.Run("Unlogged", func(t *testing.T) { testUnloggedTableIsNotPublished(t, l) })
 }
 
 // publish makes a publication and a slot of one name, and returns a reader that has yet to start.
@@ -150,4 +151,17 @@ func testOldRowsOfManyPartitions(t *testing.T, l *lab.Lab) {
 	check(t, err)
 	copied.apply(t, changes)
 	copied.compare(c, "days")
+}
+
+func testUnloggedTableIsNotPublished(t *testing.T, l *lab.Lab) {
+	connect(t, l, "east").must("CREATE DATABASE scratch")
+	c := connectTo(t, l, "east", "scratch")
+	c.must("CREATE UNLOGGED TABLE scratch (n int); CREATE PUBLICATION everything FOR ALL TABLES")
+	c.must("SELECT pg_create_logical_replication_slot('scratch', 'pgoutput')")
+	c.must("INSERT INTO scratch VALUES (1); UPDATE scratch SET n = 2")
+	c.expect("u|f", "SELECT relpersistence, pg_relation_is_publishable(oid) FROM pg_class WHERE relname = 'scratch'")
+	c.expect("ERROR 22023", "CREATE PUBLICATION few FOR TABLE scratch")
+	c.must("ALTER TABLE scratch SET LOGGED")
+	c.must("INSERT INTO scratch VALUES (3)")
+	c.expect("3", peekInserts, "scratch", "everything")
 }

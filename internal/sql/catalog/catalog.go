@@ -116,6 +116,8 @@ type Table struct {
 	Comment     string   `json:",omitempty"`
 	// Comments has those on its indexes, constraints and triggers, by their OIDs.
 	Comments map[uint32]string `json:",omitempty"`
+	// Unlogged keeps it out of all publications, since format 10. Its rows are as durable as any.
+	Unlogged bool `json:",omitempty"`
 	// Replication says how its changes go out.
 	Replication Replication `json:",omitzero"`
 	// RewrittenFrom is the ID from which ALTER TABLE last copied all its rows. The definition that was then retired has the new one as RewrittenTo.

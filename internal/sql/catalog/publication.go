@@ -97,7 +97,7 @@ type Root struct {
 func (c *Catalog) SetOutlets() {
 	for _, t := range c.Tables {
 		r := &t.Replication
-		if r.Outlets = nil; len(c.Publications) == 0 || t.Temporary() || t.Staging() || t.Materialized != nil {
+		if r.Outlets = nil; len(c.Publications) == 0 || !t.Publishable() {
 			r.Memberships = nil
 			continue
 		}
@@ -148,6 +148,11 @@ func (t *Table) Membership(p *Publication) *Membership {
 		return &all[i]
 	}
 	return nil
+}
+
+// Publishable reports whether a publication may have the table.
+func (t *Table) Publishable() bool {
+	return !t.Temporary() && !t.Unlogged && !t.Staging() && t.Materialized == nil
 }
 
 // Published reports whether any publication sends the table's changes.

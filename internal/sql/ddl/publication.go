@@ -202,8 +202,8 @@ func (c *Change) publishedSchema(spec *pg.PublicationObjSpec) *catalog.Schema {
 func (c *Change) publishedTable(n *pg.PublicationTable) *catalog.Table {
 	var t *catalog.Table
 	err := fail.Try(func() { t = c.editable(n.Relation) })
-	if err == nil && t.Temporary() || err != nil && pgerr.From(err).Code == wrongKind {
-		fail.With(invalidArgument, "cannot add relation %q to publication, since it is no lasting table", n.Relation.Relname)
+	if err == nil && (t.Temporary() || t.Unlogged) || err != nil && pgerr.From(err).Code == wrongKind {
+		fail.With(invalidArgument, "cannot add relation %q to publication, since it is temporary, unlogged or no table", n.Relation.Relname)
 	}
 	return fail.Must(t, err)
 }

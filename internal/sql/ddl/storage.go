@@ -110,7 +110,9 @@ func alterStorage(t *catalog.Table, cmd *pg.AlterTableCmd) bool {
 		if slices.ContainsFunc(cmd.Def.GetList().Items, func(n *pg.Node) bool { return n.GetDefElem().Arg != nil }) {
 			fail.With(parse.SyntaxError, "RESET must not include values for parameters")
 		}
-	case pg.AlterTableType_AT_DropOids, pg.AlterTableType_AT_SetLogged:
+	case pg.AlterTableType_AT_SetLogged:
+		t.Unlogged = false
+	case pg.AlterTableType_AT_DropOids:
 	default:
 		return false
 	}

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -30,6 +31,7 @@ func (c *Change) newTable(name *pg.RangeVar, ifNotExists bool) *catalog.Table {
 		return nil
 	}
 	t := &catalog.Table{ID: c.Catalog.NewID(), OID: c.Catalog.NewOID(), Namespace: in, Name: name.Relname, Owner: c.run.User}
+	t.Unlogged = name.Relpersistence == "u" && c.Catalog.Format >= wire.Format10
 	c.Catalog.Tables = append(c.Catalog.Tables, t)
 	c.Catalog.GrantDefaults(t.Object())
 	return t

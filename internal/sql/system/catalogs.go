@@ -77,7 +77,7 @@ func classRows(db *inventory, emit func(row)) {
 	for _, r := range db.all {
 		class := row{
 			"oid": r.oid, "relname": r.name, "relnamespace": db.schemaOID(r.Namespace), "relowner": db.roleOID(r.owner), "relkind": r.kind,
-			"relpersistence": choose(r.Temporary(), "t", "p"), "relnatts": len(r.columns), "relispopulated": true, "relreplident": "n",
+			"relpersistence": r.persistence(), "relnatts": len(r.columns), "relispopulated": true, "relreplident": "n",
 			"relacl": accessList(r.privileges(), r.owner, r.grants), "relfilenode": choose(r.kind == viewKind, 0, r.oid),
 			"reltuples": -1.0, // which says that it is not known
 		}
@@ -92,6 +92,16 @@ func classRows(db *inventory, emit func(row)) {
 		}
 		emit(class.with(db.partitionClass(r)))
 	}
+}
+
+func (r *relation) persistence() string {
+	switch {
+	case r.Temporary():
+		return "t"
+	case r.table != nil && r.table.Unlogged:
+		return "u"
+	}
+	return "p"
 }
 
 func viewOptions(v *catalog.View) (options []string) {

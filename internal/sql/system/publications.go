@@ -72,7 +72,7 @@ func publicationFunctions() []plan.Native {
 	isUsersTable := func(rel *relation) bool { return rel.kind == tableKind && rel.table != nil }
 	return []plan.Native{
 		lookup("pg_relation_is_publishable", types.Bool, ofRelation(func(_ reader, rel *relation, _ arguments) any {
-			return isUsersTable(rel) && !rel.Temporary()
+			return isUsersTable(rel) && rel.persistence() == "p"
 		}), types.Regclass),
 		lookup("pg_get_replica_identity_index", types.Regclass, ofRelation(func(_ reader, rel *relation, _ arguments) any {
 			if !isUsersTable(rel) || rel.table.IdentityIndex() == 0 {
