@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -84,9 +85,13 @@ func TestPiecesAndPagesChangeNoAnswer(t *testing.T) {
 			t.Errorf("%d scripts were cut short", n)
 		}
 	})
+	// Idle clusters take CPU too, and many at once would starve each other.
+	clusters := make(chan struct{}, min(4, (runtime.GOMAXPROCS(0)+1)/2))
 	for _, path := range scripts(t) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
+			clusters <- struct{}{}
+			t.Cleanup(func() { <-clusters })
 			c := dialURL(t, startNodes(t))
 			for _, s := range readScript(t, path) {
 				got := c.run(s.sql)
