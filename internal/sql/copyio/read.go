@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -113,12 +114,16 @@ func (r *Reader) readHeader() error {
 	if !r.matchHeader {
 		return r.readLine(-1, nil)
 	}
-	return r.readLine(len(r.columns), func(i int, _ bool) error {
+	err := r.readLine(len(r.columns), func(i int, _ bool) error {
 		if want := r.columns[i].Name; string(r.field) != want {
 			return pgerr.New(badFormat, "column name mismatch in header line field %d: got %q, expected %q", i+1, r.field, want)
 		}
 		return nil
 	})
+	if errors.Is(err, io.EOF) {
+		return pgerr.New(badFormat, "the data has no header line to match")
+	}
+	return err
 }
 
 // readLine passes each of a line's fields to visit, in r.field. If fields is negative it only skips the line.

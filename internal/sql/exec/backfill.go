@@ -18,6 +18,8 @@ type Backfill struct {
 	// Each row is decoded into the slots from Row on, and Prepare makes the new row from it.
 	Row     int
 	Prepare Step
+	// Unseen is that of Batches, for the rows of a Successor.
+	Unseen func() bool
 	// Made, if not nil, gets the key that each row has in the Successor. It is for keys that cannot be computed again.
 	Made map[string]keys.Key
 }
@@ -48,6 +50,7 @@ func (b *Backfill) All(f *Frame) {
 		return
 	}
 	f.Meter.Begin(monitor.Progress{Phase: monitor.Rewriting, Table: b.From.OID})
+	f.BeginStatement()
 	new(Pass).advance(f.Run, b.From.ID, opts, 0, take) // New serial numbers and hidden keys follow the order of the rows.
 }
 
@@ -104,6 +107,12 @@ func (b *Backfill) entryOf(f *Frame, row recent.Row) keys.Key {
 }
 
 func (b *Backfill) fill(f *Frame, rows []recent.Row, unannounced clock.Timestamp) {
+	if len(rows) > 1 && b.Successor != nil && !b.Unseen() {
+		for one := range slices.Chunk(rows, 1) {
+			b.fill(f, one, unannounced)
+		}
+		return
+	}
 	var reads []keys.Key
 	// A successor's rows are made only once, since a default may draw from a sequence.
 	var made buffer

@@ -14,12 +14,13 @@ type Batches struct {
 	Unseen func() bool
 	// Slots must hold all that is read of a row later.
 	Slots []int
-	// Keys appends those that a row is going to need, which are fetched for a batch together. Without it, all rows are one batch.
+	// Keys appends those that a row is going to need, which are fetched for a batch together. Without it, all rows are one batch, which may spill.
 	Keys func(*Frame, []keys.Key) []keys.Key
 }
 
 type batch struct {
-	buffer
+	// With no order to go by, a sorter keeps that of its rows.
+	sorter
 	keys []keys.Key
 	size int
 	// passing is set while its rows are being passed on.
@@ -35,20 +36,23 @@ func (s Batches) Apply(layout *Layout, input Source) Source {
 			if !ahead {
 				return next(f)
 			}
-			if b.add(f); s.Keys == nil {
+			if s.Keys == nil {
+				b.add(f)
 				return true
 			}
+			b.buffer.add(f)
 			// An error in a key is left for the step that needs the key, which may never be reached.
 			if f.Tx.Prefetches() {
 				_ = f.early(func() { b.keys = s.Keys(f, b.keys) })
 			}
-			return b.rows < b.size && b.bytes < f.Shortcuts.BatchBytes || b.pass(f, next)
+			return b.rows < b.size && b.buffer.bytes < f.Shortcuts.BatchBytes || b.pass(f, next)
 		})
 		return func(f *Frame) bool {
 			if !s.Unseen() {
 				return fill(f)
 			}
-			b, more := &batch{buffer: buffer{slots: s.Slots}, size: f.Shortcuts.FirstBatch}, true
+			b, more := &batch{sorter: *newSorter(s.Slots, nil), size: f.Shortcuts.FirstBatch}, true
+			defer b.close(f)
 			f.State[state] = b
 			err := f.early(func() { more = fill(f) })
 			if b.passing {

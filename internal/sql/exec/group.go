@@ -73,7 +73,9 @@ type groups struct {
 	numbers      map[string]int
 	key          []byte
 	accumulators []accumulator
-	// rest has the rows of the groups for which there was no room.
+	// grown is what the accumulators have taken beside bytes.
+	grown int
+	// rest has the rows for which there was no room.
 	rest    *sorter
 	allowed allowance
 }
@@ -99,7 +101,7 @@ func (g *Group) Apply(layout *Layout, input Source) Source {
 			if g.Sets != nil && s.rows == 0 {
 				g.openTotals(f, s)
 			}
-			more = more && g.emit(f, s, next) && g.emitRest(f, s, next)
+			more = more && g.emitAll(f, s, next)
 			f.State[state] = nil
 			return more
 		}
@@ -111,7 +113,9 @@ func (g *Group) take(f *Frame, s *groups, next Step) bool {
 	n, more := g.find(f, s, next)
 	f.Spend(aggregateWork * len(g.Aggregates))
 	if more && n >= 0 {
-		g.add(f, s, s.accumulators[n*len(g.Aggregates):])
+		before := f.memory.charged - s.bytes
+		g.add(f, s, g.accumulatorsOf(s, n))
+		s.grown += f.memory.charged - s.bytes - before
 	}
 	return more
 }
@@ -139,10 +143,10 @@ func (g *Group) find(f *Frame, s *groups, next Step) (n int, more bool) {
 		return 0, more
 	}
 	n, ok := s.numbers[string(key)]
+	if (!ok || g.grows()) && g.setAside(f, s) {
+		return -1, true
+	}
 	if !ok {
-		if g.setAside(f, s) {
-			return -1, true
-		}
 		if s.numbers == nil {
 			s.numbers = map[string]int{}
 		}
@@ -172,15 +176,40 @@ func (g *Group) emit(f *Frame, s *groups, next Step) bool {
 	more := true
 	for n := 0; more && n < s.rows; n++ {
 		f.Tick()
+		group := g.accumulatorsOf(s, n)
+		if len(group) > 0 && group[0].Accumulator == nil { // emitRest has taken it.
+			continue
+		}
 		s.load(f, n)
 		for i, a := range g.Aggregates {
-			f.Slots[a.Result] = a.result(f, &s.accumulators[n*len(g.Aggregates)+i])
+			f.Slots[a.Result] = a.result(f, &group[i])
 		}
 		more = next(f)
 	}
-	s.reset(f)
-	s.accumulators = s.accumulators[:0]
+	s.forget(f)
 	return more
+}
+
+func (g *Group) accumulatorsOf(s *groups, n int) []accumulator {
+	return s.accumulators[n*len(g.Aggregates):][:len(g.Aggregates)]
+}
+
+// forget gives back all that the groups so far have taken, whether or not they have been read.
+func (s *groups) forget(f *Frame) {
+	for i := range s.accumulators {
+		s.accumulators[i].release(f)
+	}
+	s.accumulators, s.grown = s.accumulators[:0], 0
+	s.reset(f)
+}
+
+func (a *accumulator) release(f *Frame) {
+	if set, ok := a.Accumulator.(*orderedSet); ok {
+		set.close(f)
+	} else if w := a.waiting; w != nil {
+		a.waiting = nil
+		f.charge(-w.rows.bytes - w.seen.bytes)
+	}
 }
 
 func (a *Aggregate) add(f *Frame, s *groups, state *accumulator) {
@@ -226,8 +255,7 @@ func (a *Aggregate) result(f *Frame, state *accumulator) types.Value {
 		for _, i := range w.rows.sorted(f, a.Order) {
 			f.accumulate(a.Func, state.Accumulator, &state.costliest, w.rows.row(int(i))[:len(a.Func.Args)])
 		}
-		w.rows.reset(f)
-		f.charge(-w.seen.bytes)
+		state.release(f)
 	}
 	return f.Made(fail.Must(state.Result()))
 }

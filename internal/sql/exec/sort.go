@@ -36,6 +36,9 @@ func (b *buffer) sorted(f *Frame, by []SortKey) []int32 {
 	for i := range order {
 		order[i] = int32(i)
 	}
+	if len(by) == 0 {
+		return order
+	}
 	comparisonWork := 16*len(by) + b.bytes/(16*b.rows+1)
 	slices.SortFunc(order, func(i, j int32) int {
 		f.Spend(comparisonWork)

@@ -1,16 +1,23 @@
 package exec
 
 import (
+	"bytes"
 	"slices"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/types"
 )
 
-// setAside takes the current row, which would begin another group, if the groups so far have used up their allowance.
-// Those go on as they are. The rows of all others are sorted, and then grouped one group at a time.
+// grows reports whether a group may take more memory with each of its rows.
+func (g *Group) grows() bool {
+	return slices.ContainsFunc(g.Aggregates, func(a *Aggregate) bool { return a.Collects || a.Distinct || a.WithinGroup || a.Order != nil })
+}
+
+// setAside takes the current row, which needs more memory, if the groups so far have used up their allowance.
+// Such rows are sorted, and then added to one group at a time.
 func (g *Group) setAside(f *Frame, s *groups) bool {
 	if s.rest == nil {
-		if g.Reads == nil || !s.allowed.isPassedBy(f, s.bytes) {
+		if g.Reads == nil || !s.allowed.isPassedBy(f, s.bytes+s.grown) {
 			return false
 		}
 		by := make([]SortKey, len(g.Keys))
@@ -23,25 +30,55 @@ func (g *Group) setAside(f *Frame, s *groups) bool {
 	return true
 }
 
-// emitRest follows emit, and passes on the groups of the rows that were set aside.
+// emitAll follows the last row.
+func (g *Group) emitAll(f *Frame, s *groups, next Step) bool {
+	if g.grows() {
+		return g.emitRest(f, s, next) && g.emit(f, s, next)
+	}
+	return g.emit(f, s, next) && g.emitRest(f, s, next) // The groups in memory are complete.
+}
+
+// emitRest passes on the groups that have rows which were set aside.
 func (g *Group) emitRest(f *Frame, s *groups, next Step) bool {
 	if s.rest == nil {
 		return true
 	}
-	inOrder := *g
-	inOrder.Sorted, inOrder.Carry, s.slots, s.numbers = true, g.Reads, g.Reads, nil
-	return s.rest.replay(f, func(f *Frame) bool { return inOrder.take(f, s, next) }) && inOrder.emit(f, s, next)
+	one := &groups{buffer: buffer{slots: g.Carry}}
+	defer one.close(f)
+	return s.rest.each(f, func(row []types.Value) bool {
+		f.Spend(builtin.TickWork + aggregateWork*len(g.Aggregates))
+		s.rest.put(f, row)
+		if key := f.slotsKey(g.Keys); !bytes.Equal(key, one.key) {
+			if one.key = append(one.key[:0], key...); !g.emit(f, one, next) {
+				return false
+			}
+			s.rest.put(f, row)
+			g.resume(f, s, one)
+			s.rest.put(f, row)
+		}
+		g.add(f, one, one.accumulators)
+		return true
+	}) && g.emit(f, one, next)
+}
+
+// resume opens the group of one's key, and moves there what it has had in memory.
+func (g *Group) resume(f *Frame, s, one *groups) {
+	n, begun := s.numbers[string(one.key)]
+	if !begun {
+		g.open(f, one)
+		return
+	}
+	s.load(f, n)
+	one.add(f)
+	one.accumulators = append(one.accumulators, g.accumulatorsOf(s, n)...)
+	clear(g.accumulatorsOf(s, n))
 }
 
 func (s *groups) close(f *Frame) {
 	if s.rest != nil {
 		s.rest.close(f)
 	}
-	for i := range s.accumulators {
-		if set, ok := s.accumulators[i].Accumulator.(*orderedSet); ok {
-			set.close(f)
-		}
-	}
+	s.forget(f)
 }
 
 // emitSpilled has only one partition in memory at a time.
@@ -86,6 +123,7 @@ func (w *Window) InOrder(layout *Layout, input Source) Source {
 		return func(f *Frame) bool {
 			s := &rows{buffer{slots: w.Carry}, buffer{slots: w.Carry}}
 			f.State[state] = s
+			defer s.partition.reset(f)
 			return fill(f) && flush(f, &s.partition)
 		}
 	}

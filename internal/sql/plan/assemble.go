@@ -164,10 +164,36 @@ func (u *Unit) withoutRewritten(r rel, b *block) rel {
 
 func (u *Unit) expandSets(r rel, b *block) rel {
 	if len(b.scope.sets) > 0 {
-		r = r.then("ProjectSet", exec.Nest(r.source, u.zip(b.scope.sets)))
+		r = r.then("ProjectSet", exec.Nest(r.source, u.besideCalls(u.zip(b.scope.sets), b)))
 		r.one, r.rows = false, r.rows*100
 	}
 	return r
+}
+
+// besideCalls adds the volatile targets to the rows of a select list's sets. PostgreSQL goes through the list from left to right
+// for each row, and once more to find that the sets have ended. So a call before the first set is made before that begins.
+func (u *Unit) besideCalls(sets exec.Source, b *block) exec.Source {
+	if len(b.orderBy)+len(b.distinctOn)+len(b.locked) > 0 {
+		return sets
+	}
+	var left, right []exec.Step
+	side := &left
+	for i, target := range b.targets {
+		e := target.value
+		if slices.ContainsFunc(b.scope.sets, func(set setCall) bool { return e.refs.has(set.slot) }) {
+			side = &right
+		} else if e.volatile {
+			call, _ := u.pin(oneRow(), []*expr{e}, []**expr{&b.targets[i].value})
+			*side = append(*side, call.source(proceed))
+		}
+	}
+	if len(left)+len(right) == 0 {
+		return sets
+	}
+	return func(next exec.Step) exec.Step {
+		run := sets(func(f *exec.Frame) bool { return exec.All(f, right) && next(f) && exec.All(f, left) })
+		return func(f *exec.Frame) bool { return exec.All(f, left) && run(f) && exec.All(f, right) }
+	}
 }
 
 // expandsSetsLast reports whether DISTINCT ON picks its rows before their set-returning functions are

@@ -289,7 +289,9 @@ func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
 
 // apply compiles a call of an operator or a built-in function.
 func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
-	args = u.shownTo(fn, u.arguments(fn.Args, args))
+	args = u.arguments(fn.Args, args)
+	varies := u.volatilityOf(fn, args)
+	args = u.shownTo(fn, args)
 	if fn.Volatility == builtin.Volatile {
 		u.volatiles++
 	}
@@ -308,9 +310,21 @@ func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 	call := u.caller(fn, evalsOf(args))
 	if !isPredictable(fn) {
 		u.watchedCall = fn.Name
-		return compose(fn.Name, fn.Result, exec.OnlyWatched(call), args...).mark(fn.Volatility)
+		return compose(fn.Name, fn.Result, exec.OnlyWatched(call), args...).mark(varies)
 	}
-	return compose(fn.Name, fn.Result, call, args...).mark(fn.Volatility).does(formOfCall(fn))
+	return compose(fn.Name, fn.Result, call, args...).mark(varies).does(formOfCall(fn))
+}
+
+// volatilityOf is a function's own, except that to join a value to a text is as immutable as to cast it to one.
+func (u *Unit) volatilityOf(fn *builtin.Func, args []*expr) builtin.Volatility {
+	mutable := func(arg *expr) bool {
+		cast, ok := u.Cast(arg.typ, types.Text, builtin.Explicit)
+		return !ok || cast.Volatility != builtin.Immutable
+	}
+	if fn.Name == "||" && fn.Volatility == builtin.Stable && fn.TakesText() && !slices.ContainsFunc(args, mutable) {
+		return builtin.Immutable
+	}
+	return fn.Volatility
 }
 
 func (u *Unit) caller(fn *builtin.Func, args []exec.Expr) exec.Expr {

@@ -262,7 +262,7 @@ func (c *change) assigned(n *pg.Node, i int) *expr {
 			}
 			return c.store(c.subqueryRow[multi.Colno-1], i)
 		}
-		row := multi.Source.GetRowExpr().GetArgs()
+		row := c.expandRecords(multi.Source.GetRowExpr().GetArgs())
 		requireWidth(len(row))
 		n = row[multi.Colno-1]
 	}

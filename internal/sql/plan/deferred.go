@@ -16,6 +16,7 @@ import (
 // statements that deferred it have relied on the definitions.
 func (s *Schema) Settle(run *exec.Run, all bool) {
 	f := run.Push(&exec.Layout{})
+	f.BeginStatement() // A trigger that is not volatile sees nothing of what those before it have written.
 	host, caller := HostOf(f), NewUnit(s)
 	var recompiled map[uint32]exec.Deferred
 	for again := true; again; {

@@ -82,6 +82,10 @@ type expr struct {
 	rows float64
 	// ofRow is set on a groupKey, and is the expression for which that stands.
 	ofRow *expr
+	// rebuild is set on a column of USING. It makes the column anew, from what it is given for each of the sides' own.
+	rebuild func(side func(*expr) *expr) *expr
+	// outerUses is set on what is opaque, and has the columns of enclosing queries that it names.
+	outerUses []*expr
 	// sharing is set on what is volatile, in a query with GROUP BY.
 	sharing *sharing
 	// liftedIn is set on a lifted literal, and on what is computed from such and from constants alone.
@@ -197,8 +201,10 @@ func (u *Unit) exprs(list []*pg.Node, s *scope) []*expr {
 
 func (u *Unit) expr(node *pg.Node, s *scope) *expr {
 	u.descend()
+	outer := u.exprScope
+	u.exprScope = s
 	e := u.collectedCasts().at(node, u.derive(node, u.anyExpr(node, s)))
-	u.nesting--
+	u.nesting, u.exprScope = u.nesting-1, outer
 	if len(e.refs) > 0 || e.volatile {
 		e = u.asKey(e, s)
 	}
@@ -394,7 +400,7 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 			return settled
 		}
 	}
-	return converted(e, to, conversion)
+	return u.implied(converted(e, to, conversion))
 }
 
 // converted compiles a cast that changes values.

@@ -54,7 +54,9 @@ type item struct {
 	patched []bool
 }
 
-func queryItem(q *query) *item { return &item{query: q, slots: q.outputSlots(), outer: q.outer} }
+func queryItem(q *query) *item {
+	return &item{query: q, slots: q.outputSlots().union(q.failureSlots()), outer: q.outer}
+}
 
 func (it *item) column(i int) *expr { return slotExpr(column, it.row+i, it.table.Columns[i].Type) }
 
@@ -180,7 +182,7 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 			lateral = names{}
 		}
 		s.within(lateral, func() {
-			it = queryItem(u.query(n.RangeSubselect.Subquery.GetSelectStmt(), s, queryOptions{lazy: true}))
+			it = queryItem(u.query(n.RangeSubselect.Subquery.GetSelectStmt(), s, queryOptions{lazy: true, defers: true}))
 		})
 		it.isSubquery = true
 		visible = namesOf("", n.RangeSubselect.Alias, it.query.columns, it.query.first)
@@ -189,6 +191,9 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 	}
 	u.countQuery()
 	u.noteFolding(valuesOf(visible.columns))
+	if it.query != nil {
+		it.query.raiseOnReading(valuesOf(visible.columns))
+	}
 	r := &visible.relations[0]
 	it = u.witnessed(it)
 	it.name, r.slots, r.witness = r.name, it.slots, it.witness
@@ -390,15 +395,12 @@ func (u *Unit) using(n *pg.JoinExpr, left, right []binding, s *scope) (columns [
 		if a == nil || b == nil {
 			fail.With("42703", "column %q specified in USING clause does not exist in both tables", name)
 		}
-		merged := u.unify("JOIN/USING", []*expr{u.use(a, s, s), u.use(b, s, s)})
-		// An inner join shows the side that needs no cast, as PostgreSQL does.
-		rightFits := n.Jointype == pg.JoinType_JOIN_INNER && a.typ != merged[0].typ && b.typ == merged[1].typ
-		if n.Jointype == pg.JoinType_JOIN_RIGHT || rightFits {
-			slices.Reverse(merged)
-		} else if n.Jointype == pg.JoinType_JOIN_FULL {
-			merged[0] = coalesceOf(slices.Clone(merged))
+		sides := []*expr{u.use(a, s, s), u.use(b, s, s)}
+		merged := *u.mergedColumn(n.Jointype, sides[0], sides[1])
+		if merged.kind != column {
+			merged.rebuild = func(side func(*expr) *expr) *expr { return u.mergedColumn(n.Jointype, side(sides[0]), side(sides[1])) }
 		}
-		columns, on = append(columns, binding{name, merged[0].in(commonCollation(a, b))}), append(on, u.binary("=", a, b, -1))
+		columns, on = append(columns, binding{name, &merged}), append(on, u.binary("=", a, b, -1))
 	}
 	for _, b := range slices.Concat(left, right) {
 		if !slices.Contains(shared, b.name) {
@@ -406,4 +408,17 @@ func (u *Unit) using(n *pg.JoinExpr, left, right []binding, s *scope) (columns [
 		}
 	}
 	return columns, on
+}
+
+// mergedColumn returns the one column that USING makes of two.
+func (u *Unit) mergedColumn(join pg.JoinType, a, b *expr) *expr {
+	merged := u.unify("JOIN/USING", []*expr{a, b})
+	// An inner join shows the side that needs no cast, as PostgreSQL does.
+	rightFits := join == pg.JoinType_JOIN_INNER && a.typ != merged[0].typ && b.typ == merged[1].typ
+	if join == pg.JoinType_JOIN_RIGHT || rightFits {
+		slices.Reverse(merged)
+	} else if join == pg.JoinType_JOIN_FULL {
+		merged[0] = coalesceOf(slices.Clone(merged))
+	}
+	return merged[0].in(commonCollation(a, b))
 }

@@ -121,13 +121,24 @@ func (g *grouping) check(u *Unit, e *expr) {
 		}
 	case e.kind == column:
 		fail.With("42803", "column %q must appear in the GROUP BY clause or be used in an aggregate function", e.op)
+	case e.kind == opaque && !e.refs.without(refsOf(e.outerUses)).meets(g.ungrouped):
+		for _, used := range e.outerUses { // A view's column may be a key, though the columns of which it is made are none.
+			if used.kind == column && used.refs.meets(g.varying) {
+				refuseUngroupedInSubquery()
+			}
+			g.check(u, used)
+		}
 	case e.kind == opaque:
-		fail.With("42803", "subquery uses ungrouped column from outer query")
+		refuseUngroupedInSubquery()
 	default:
 		for _, arg := range e.args {
 			g.check(u, arg)
 		}
 	}
+}
+
+func refuseUngroupedInSubquery() {
+	fail.With("42803", "subquery uses ungrouped column from outer query")
 }
 
 // readAfter returns the slots of a joined row that its group needs.

@@ -151,10 +151,21 @@ func (u *Unit) asKey(e *expr, s *scope) *expr {
 	}
 	u.paceComparing(len(s.groupingSets.keys))
 	i := s.groupingSets.find(e)
-	if i < 0 {
+	switch {
+	case i >= 0:
+		return u.standIn(e, s.groupingSets.Keys[i])
+	case e.rebuild != nil:
+		return e.rebuild(func(side *expr) *expr { return u.asKey(side, s) })
+	}
+	return e
+}
+
+// implied is asKey for a part of an expression that has no node of its own, such as a cast or half of a BETWEEN.
+func (u *Unit) implied(e *expr) *expr {
+	if len(e.refs) == 0 {
 		return e
 	}
-	return u.standIn(e, s.groupingSets.Keys[i])
+	return u.asKey(e, u.exprScope)
 }
 
 func (u *Unit) standIn(e *expr, slot int) *expr {

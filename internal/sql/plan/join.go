@@ -244,7 +244,7 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 		label := "Nested Loop"
 		if s.hashed {
 			h := &exec.Hash{Input: inner.source, Slots: u.usedOf(s.item.slots), Build: evalsOf(s.build), Probe: evalsOf(s.probe), Lazy: s.path != nil && !s.eager}
-			if len(s.item.outer) > 0 || s.item.query != nil && s.item.query.shrinks {
+			if len(s.item.outer) > 0 || s.item.query != nil && (s.item.query.shrinks || i == 0 && s.item.query.volatile && !want.existence) {
 				stale = append(stale, h)
 			}
 			if len(s.build) > 0 {

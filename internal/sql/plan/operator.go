@@ -132,9 +132,9 @@ func (u *Unit) compareRows(op string, left, right []*expr, location int32) *expr
 	rest := u.compareRows(op, left[1:], right[1:], location)
 	switch op {
 	case "=":
-		return and(first(op), rest)
+		return and(u.implied(first(op)), u.implied(rest))
 	case "<>":
-		return or(first(op), rest)
+		return or(u.implied(first(op)), u.implied(rest))
 	case "<", "<=", ">", ">=":
 		return u.holding(func(e *expr) bool { return e.volatile }, func() *expr {
 			// The first term is implied by the second, and gives a key's scan its bound.
@@ -152,14 +152,17 @@ func (u *Unit) between(n *pg.A_Expr, s *scope) *expr {
 }
 
 func (u *Unit) inRange(n *pg.A_Expr, x, low, high []*expr) *expr {
-	inside := func(low, high []*expr) *expr {
-		return and(u.compareRows(">=", x, low, n.Location), u.compareRows("<=", x, high, n.Location))
+	half := func(op string, end []*expr) *expr { return u.implied(u.compareRows(op, x, end, n.Location)) }
+	inside := func(low, high []*expr) *expr { return and(half(">=", low), half("<=", high)) }
+	negated := n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM
+	if s := u.exprScope; negated && s != nil && s.groupingSets != nil { // These are the halves that PostgreSQL looks for among the keys.
+		inside = func(low, high []*expr) *expr { return negate(or(half("<", low), half(">", high))) }
 	}
 	e := inside(low, high)
 	if n.Kind == pg.A_Expr_Kind_AEXPR_BETWEEN_SYM || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
 		e = or(e, inside(high, low))
 	}
-	if n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN || n.Kind == pg.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM {
+	if negated {
 		e = negate(e)
 	}
 	return e

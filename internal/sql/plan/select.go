@@ -54,8 +54,11 @@ type query struct {
 	callsVolatile bool
 	// shrinks says that it stands in SET and locks the target, so that each run leaves out the rows updated so far.
 	shrinks bool
-	// syntax is set on a subquery.
-	syntax *pg.SelectStmt
+	// syntax and outerUses are set on a subquery.
+	syntax    *pg.SelectStmt
+	outerUses []*expr
+	// failures is for a query in FROM: see failure.go.
+	failures []failure
 }
 
 func (q *query) output(i int) *expr {
@@ -82,6 +85,8 @@ type queryOptions struct {
 	inserted bool
 	// lazy says that the caller depends on each column that it reads: see demand.go.
 	lazy bool
+	// defers says that the caller heeds the query's failures.
+	defers bool
 }
 
 type sortKey struct {
@@ -138,6 +143,8 @@ func valuesOf(bindings []binding) []*expr {
 }
 
 func (u *Unit) query(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *query {
+	defer func(outer *scope) { u.exprScope = outer }(u.exprScope)
+	u.exprScope = nil
 	return u.finish(u.block(stmt, parent, opts), opts)
 }
 
@@ -215,7 +222,9 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 		value := *b.targets[i].value
 		value.eval, b.targets[i].value = part.ifWanted(value.eval), &value
 	}
+	failures := u.deferFailures(b, opts)
 	q := u.project(r, b.targets)
+	q.failures = failures
 	for i, part := range b.demands {
 		u.setMaker(q.first+i, part)
 	}

@@ -258,6 +258,7 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]s
 		}
 		values[i] = u.coerce(values[i], c.Type, builtin.Assignment, fmt.Sprintf("column %q", c.Name))
 	}
+	unseen := u.unseen(u.since(0))
 	w := u.bareUpkeep(to, newRow, newRow, everyColumn(to, newRow)).Writer
 	build := exec.Build{Progress: to.Progress, Successor: w}
 	prepare := exec.Assign(newRow, evalsOf(values), proceed)
@@ -267,7 +268,8 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]s
 	unsure := func(i int) bool {
 		return from.Column(to.Columns[i].Name) < 0 || !values[i].effectless() || values[i].mutable
 	}
-	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: prepare}, u, !to.Keyless() && !slices.ContainsFunc(to.Key, unsure)}
+	u.settlePacing()
+	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: prepare, Unseen: unseen}, u, !to.Keyless() && !slices.ContainsFunc(to.Key, unsure)}
 }
 
 // Effects returns those of the expressions that it computes.

@@ -18,8 +18,9 @@ func (u *Unit) subquery(stmt *pg.SelectStmt, s *scope, opts queryOptions) *query
 	if s != nil && s.noSubqueries {
 		fail.Unsupported("a subquery in %s", s.clause)
 	}
+	uses := len(u.outerUses)
 	q := u.query(stmt, s, opts)
-	q.syntax = stmt
+	q.syntax, q.outerUses = stmt, slices.Clip(u.outerUses[uses:])
 	label := "SubPlan"
 	if len(q.outer) == 0 {
 		label = "InitPlan"
@@ -30,7 +31,7 @@ func (u *Unit) subquery(stmt *pg.SelectStmt, s *scope, opts queryOptions) *query
 
 // opaqueExpr returns an expression that eval computes from the query's rows.
 func (q *query) opaqueExpr(t types.Type, eval exec.Expr) *expr {
-	return &expr{kind: opaque, typ: t, eval: paying(eval, builtin.TickWork), subquery: q.syntax, refs: q.outer, mutable: true, volatile: q.volatile && len(q.outer) > 0}
+	return &expr{kind: opaque, typ: t, eval: paying(eval, builtin.TickWork), subquery: q.syntax, outerUses: q.outerUses, refs: q.outer, mutable: true, volatile: q.volatile && len(q.outer) > 0}
 }
 
 // result is opaqueExpr, computed only once if the query reads no outer row.

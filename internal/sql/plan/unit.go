@@ -94,6 +94,10 @@ type statement struct {
 	// views are those whose queries are being compiled, and nullable counts the enclosing nullable sides of outer joins.
 	views    []*catalog.View
 	nullable int
+	// exprScope is that of the expression being compiled, and nil between the expressions of a query.
+	exprScope *scope
+	// outerUses has each use so far of a column of an enclosing query.
+	outerUses []*expr
 	// These are kept within the limits of limits.go.
 	nesting, queries int
 

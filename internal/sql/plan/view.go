@@ -42,11 +42,12 @@ func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible
 			}
 			return
 		}
-		q := u.finish(b, queryOptions{})
+		q := u.finish(b, queryOptions{defers: true})
 		it := queryItem(q)
 		it.name, it.isSubquery = v.Name, true
 		set, values = &joinSet{items: []*item{u.witnessed(it)}}, q.outputs()
 		u.noteFolding(values)
+		q.raiseOnReading(values)
 	})
 
 	columns := make([]Column, len(v.Columns))

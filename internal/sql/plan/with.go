@@ -81,7 +81,7 @@ func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
 		c.demand = u.apart(func() { u.recursive(c, def, s) })
 	default:
 		lazy := def.Ctematerialized != pg.CTEMaterialize_CTEMaterializeAlways
-		c.demand = u.apart(func() { c.query = renamed(u.query(stmt, s, queryOptions{lazy: lazy}), def) })
+		c.demand = u.apart(func() { c.query = renamed(u.query(stmt, s, queryOptions{lazy: lazy, defers: lazy}), def) })
 	}
 	s.defining = outer
 	if c.target != nil || u.actingCalls() > callsBefore {
@@ -200,12 +200,15 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	}
 	// A use in a subquery is compiled before the later uses are known, so only one that is not can stream.
 	direct := s == owner || s.isInserted && s.parent == owner
+	if direct && c.references == 1 {
+		q.failures = u.failuresLike(c.query)
+	}
 	q.source = func(next exec.Step) exec.Step {
 		if direct && c.references == 1 && c.shared == nil {
-			return u.conform(c.query, q)(next)
+			return q.takingFailures(c.query, u.conform(c.query, q))(next)
 		}
 		if c.shared == nil {
-			c.shared = exec.NewShared(&u.Layout, c.query.source, c.query.outputSlots())
+			c.shared = exec.NewShared(&u.Layout, c.query.raising(), c.query.outputSlots())
 		}
 		return exec.Either(func() bool { return c.onDemand }, c.shared.RowsOnDemand(q.first), c.shared.Rows(q.first))(next)
 	}

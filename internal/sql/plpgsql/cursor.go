@@ -116,13 +116,18 @@ func (c *compiler) declareCursor(name string) action {
 		cv.query = c.lateStatement(c.parseSQL(c.textUntil(";")))
 		c.leave()
 	}
+	initial := func(*exec.Frame) types.Value { return types.Null }
+	if cv.query == nil && (c.accept(":=") || c.accept("=") || c.accept("default")) {
+		initial = c.valueUntil(types.Text, ";")
+	}
 	c.expect(";")
-	c.declare(name, types.Text).cursor = cv
+	v := c.declare(name, types.Text)
+	v.cursor = cv
 	return func(f *exec.Frame) signal {
 		if open := cv.opened(f); open != nil {
 			open.query.Close()
 		}
-		f.State[cv.state] = nil
+		f.State[cv.state], f.Slots[v.slot] = nil, initial(f)
 		return proceed
 	}
 }
@@ -213,7 +218,9 @@ func (c *compiler) openStatement() action {
 		if !r.returnsRows {
 			fail.With("42P11", "cannot open a statement that returns no rows as a cursor")
 		}
-		f.State[v.cursor.state], f.Slots[v.slot] = &cursor{result: r}, types.NewText(v.name)
+		if f.State[v.cursor.state] = (&cursor{result: r}); f.Slots[v.slot].IsNull() {
+			f.Slots[v.slot] = types.NewText(v.name)
+		}
 		return proceed
 	}
 }

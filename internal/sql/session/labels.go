@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
@@ -138,9 +139,17 @@ func (p *program) isRelabeled() bool {
 	return false
 }
 
-// enumsOf returns those that some columns have.
+// holdsRows reports whether a type's values are or have rows, which tell only as they are read what their fields are.
+func holdsRows(t types.Type) bool {
+	return t.Is(types.Record) || t.IsArray() && t.Elem().Is(types.Record)
+}
+
+// enumsOf returns those that some columns may have.
 func enumsOf(columns []engine.Column, c *catalog.Catalog) (enums []*catalog.Enum) {
 	for _, column := range columns {
+		if holdsRows(column.Type) {
+			return c.Enums
+		}
 		if column.Type.HasEnum() {
 			enums = append(enums, c.EnumOf(column.Type))
 		}
@@ -192,8 +201,30 @@ func relabeled(row Row, cursor, fetch *portal) Row {
 		text := string(value)
 		if t.HasEnum() {
 			text = was.EnumOf(t).Relabel(text, t, now.EnumOf(t))
+		} else if cursor.holdsWhole && holdsRows(t) {
+			text = string(appendHeld(nil, withLabels(readHeld(&reader{data: value}), t, &was, &now)))
 		}
 		out = append(binary.AppendUvarint(out, uint64(len(text))+1), text...)
 	}
 	return out
+}
+
+// withLabels translates the enums within a value that readHeld has made.
+func withLabels(v types.Value, t types.Type, was, now *catalog.Catalog) types.Value {
+	switch {
+	case v.Kind() == types.KindRow:
+		row := v.Row()
+		for i, field := range row.Fields {
+			row.Values[i] = withLabels(row.Values[i], field.Type, was, now)
+		}
+		return fail.Must(types.NewRow(row.Fields, row.Values))
+	case v.Kind() == types.KindArray:
+		elems := v.Array()
+		for i := range elems {
+			elems[i] = withLabels(elems[i], t.Elem(), was, now)
+		}
+	case !v.IsNull() && t.IsEnum() && was.EnumOf(t) != nil:
+		return types.NewEnum(v.Rank(), was.EnumOf(t).Relabel(string(types.AppendText(nil, t, v, nil)), t, now.EnumOf(t)))
+	}
+	return v
 }

@@ -195,7 +195,8 @@ func (r *runner) tidy() (err error) {
 	}
 	// Drops come last, since a cascade may give another table's rows new keys.
 	for _, t := range r.x.Schema().Catalog.Tables {
-		if t.Schema == scope.Temp && t.OnCommit == catalog.DropTable {
+		// A partition has gone with its table.
+		if t.Schema == scope.Temp && t.OnCommit == catalog.DropTable && r.x.Schema().Catalog.TableByOID(t.OID) != nil {
 			fail.If(r.runOwn("DROP TABLE " + plan.FullName(t.Namespace, t.Name) + " CASCADE"))
 		}
 	}

@@ -15,6 +15,7 @@ func countAfter(statements string) func(*client) []string {
 
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"label in a row of a held cursor", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT t FROM t WHERE n = 1", swapLabels, "FETCH d"), "| (b,1) |"},
 	{"prepared time", func(c *client) []string {
 		c.describeAs("p", "SELECT "+epoch)
 		c.must(inTokyo)

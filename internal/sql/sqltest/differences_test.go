@@ -67,7 +67,9 @@ const (
 )
 
 var differences = []difference{
-	{"label in a row of a held cursor", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT t FROM t WHERE n = 1", swapLabels, "FETCH d"), "| (b,1) |"},
+	{"set of a function in SQL", lastOf("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)",
+		"CREATE FUNCTION touch() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n WHERE n = 2 RETURNING n'",
+		"CREATE FUNCTION take() RETURNS SETOF int LANGUAGE sql AS 'SELECT n FROM t ORDER BY n LIMIT 2 FOR UPDATE'", "SELECT touch(), take()"), "| 2 | 3 |"},
 	{"order of grantees", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (); GRANT SELECT ON u TO sqltest_low; GRANT SELECT ON u TO public",
 		"SELECT relacl[3]::text LIKE '=r/%' FROM pg_class WHERE oid = 'u'::regclass"), "| t |"},
 	{"frame that ends before it starts", lastOf("SELECT count(*) OVER (ROWS BETWEEN CURRENT ROW AND 1 PRECEDING)"), "ERROR 42P20"},

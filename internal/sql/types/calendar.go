@@ -117,13 +117,6 @@ func FromLocal(local int64, zone *time.Location) int64 {
 	return local - before
 }
 
-// abbreviations are the commonest of PostgreSQL's, in minutes ahead of UTC.
-var abbreviations = map[string]int{
-	"z": 0, "zulu": 0, "utc": 0, "uct": 0, "gmt": 0, "wet": 0, "bst": 60, "cet": 60, "cest": 120, "met": 60, "eet": 120, "eest": 180,
-	"hkt": 480, "jst": 540, "kst": 540, "aest": 600, "aedt": 660, "nzst": 720, "nzdt": 780,
-	"edt": -240, "est": -300, "cdt": -300, "cst": -360, "mdt": -360, "mst": -420, "pdt": -420, "pst": -480, "hst": -600,
-}
-
 // moscowStandard is MSK, which is three hours ahead of UTC but was four from March 2011 to October 2014.
 // Unlike Europe/Moscow it has no summer time. Go makes such a zone only from the format of RFC 8536.
 var moscowStandard = func() *time.Location {
@@ -185,11 +178,11 @@ func OffsetZoneName(east int64) string {
 
 // LookupZone returns the zone that a value or AT TIME ZONE names. There, abbreviations come first.
 func LookupZone(name string) (*time.Location, error) {
-	switch strings.ToLower(name) { // These have not always meant the same.
-	case "msk":
+	if strings.EqualFold(name, "msk") {
 		return moscowStandard, nil
-	case "sgt":
-		name = "Asia/Singapore"
+	}
+	if place, ok := changingAbbreviations[strings.ToLower(name)]; ok {
+		name = place
 	}
 	if minutes, ok := abbreviations[strings.ToLower(name)]; ok {
 		return time.FixedZone(strings.ToUpper(name), 60*minutes), nil

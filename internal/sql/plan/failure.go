@@ -1,0 +1,83 @@
+package plan
+
+import (
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/types"
+)
+
+// PostgreSQL tests a query's conditions before it computes the columns of a subquery in FROM, so a division or a cast there
+// does not fail on a row that is left out. Here a subquery is compiled before its reader. So it computes such a column at once,
+// but keeps any error in a slot beside it, to be raised when the column is read.
+
+// failure has the slot for the error of one of a query's columns. That is NULL if the column has its value.
+type failure struct{ column, slot int }
+
+// deferFailures has the block's targets keep their errors. No condition passes a LIMIT or an OFFSET.
+func (u *Unit) deferFailures(b *block, opts queryOptions) (all []failure) {
+	if !opts.defers || b.limit != nil || u.defining() != nil {
+		return nil
+	}
+	for i, target := range b.targets {
+		if e := target.value; e.effectless() && !cannotFailByRow(e) && u.fieldsOf(e) == nil {
+			slot := u.NewSlots(1)
+			b.targets[i].value = compose("keep failure", e.typ, exec.KeepingFailure(e.eval, slot), e).in(e.collation)
+			all = append(all, failure{i, slot})
+		}
+	}
+	return all
+}
+
+func (q *query) failureSlots() (all slots) {
+	for _, kept := range q.failures {
+		all = append(all, kept.slot)
+	}
+	return all
+}
+
+// raiseOnReading changes the expressions by which a reader is about to know the query's columns.
+func (q *query) raiseOnReading(columns []*expr) {
+	for _, kept := range q.failures {
+		plain := *columns[kept.column]
+		e := compose("raise failure", plain.typ, func(f *exec.Frame) types.Value {
+			exec.RaiseFailure(f.Slots[kept.slot])
+			return f.Slots[plain.slot]
+		}, &plain, slotExpr(variable, kept.slot, types.Text))
+		e.refs, e.folds, e.collation = e.refs.union(slots{kept.slot}), plain.folds, plain.collation
+		*columns[kept.column] = *e
+	}
+}
+
+// raising returns the query's rows for a reader that knows nothing of failures.
+func (q *query) raising() exec.Source {
+	kept := q.failureSlots()
+	if kept == nil {
+		return q.source
+	}
+	return exec.Filter(q.source, func(f *exec.Frame) bool {
+		for _, slot := range kept {
+			exec.RaiseFailure(f.Slots[slot])
+		}
+		return true
+	})
+}
+
+// failuresLike returns those of a query that has the columns of another. They stay NULL without takingFailures.
+func (u *Unit) failuresLike(other *query) (all []failure) {
+	for _, kept := range other.failures {
+		all = append(all, failure{kept.column, u.NewSlots(1)})
+	}
+	return all
+}
+
+func (q *query) takingFailures(other *query, rows exec.Source) exec.Source {
+	if q.failures == nil {
+		return rows
+	}
+	from, to := other.failureSlots(), q.failureSlots()
+	return exec.Filter(rows, func(f *exec.Frame) bool {
+		for i, slot := range to {
+			f.Slots[slot] = f.Slots[from[i]]
+		}
+		return true
+	})
+}

@@ -1,0 +1,28 @@
+# A dozen small things differed from PostgreSQL 15
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestScripts` and `TestMendedCornersAnswerAsInPostgreSQL` in `internal/sql/sqltest`
+- **Found by:** testers of SQL against PostgreSQL, and our own comparisons
+
+**How it showed.** Each had a cause of its own. `oddities.txt` has most of the cases.
+
+| case | cause |
+| --- | --- |
+| `COPY … HEADER MATCH` took an empty file | the end of the data passed for the end of the rows |
+| `COMMIT` failed if a temporary table and its partition were both `ON COMMIT DROP` | the partition was dropped twice |
+| `row_to_json(x)` of `t x (c, d)` had the aliases as keys | the row was made from the visible names |
+| a generated column could not be `'INV-' \|\| n` | the operator counted as stable for every type |
+| `SET (a, b) = ROW(v.*)`, and a `refcursor` with a first value, got 42601 | neither was parsed |
+| 165 abbreviations of zones were refused | the list had only the commonest |
+| a held cursor showed an old label inside a row value | only whole columns were translated |
+| a `STABLE` function saw what earlier deferred triggers, or an added column's default, had written | their frames had no snapshot |
+| a volatile call beside a set in a select list was made after the set had begun, and once too seldom | the set was expanded before the list was evaluated |
+| a correlated subquery ran a volatile query in its `FROM` only twice | its hash table was kept from one outer row to the next |
+| the `CHECK` of a table that was being rewritten saw a later row's `currval` | its rows were always [made ahead](rows-made-ahead-show.md) |
+
+**Cause.** The table has them.
+
+**Fix.** Each now does as PostgreSQL does.
+
+**Cost.** None.
