@@ -70,6 +70,8 @@ type Control struct {
 	joined, everJoined bool
 	// lostDisk says that the process has started on an empty disk, or on one that a revision shows to be old.
 	lostDisk bool
+	// twins has the processes that are as in cluster.Peer.
+	twins map[cluster.NodeID]cluster.Boot
 }
 
 func newControl(shared *common, source clock.Source) *Control {
@@ -78,7 +80,7 @@ func newControl(shared *common, source clock.Source) *Control {
 	return &Control{
 		common: shared, detector: detector, identity: &diskIdentity{common: shared}, probe: &diskProbe{common: shared},
 		clocks:    &clockKeeper{common: shared, source: source, awaitingClocksSince: now, suspectSince: now},
-		placement: newPlacement(shared, detector, now),
+		placement: newPlacement(shared, detector, now), twins: map[cluster.NodeID]cluster.Boot{},
 	}
 }
 
@@ -175,17 +177,47 @@ func (c *Control) isNews(next *cluster.Epoch) bool {
 	}
 }
 
-// hear takes in a revision that another node has told of. One that comes from a twin of this node's epoch is never adopted. If both
-// other sites are in that history, this node's files are what is left of the other, and only an operator discards those.
-func (c *Control) hear(next *cluster.Epoch) {
-	switch twin := next.Generation == c.epoch.Generation && next.HasTwin(c.epoch.Number, c.epoch.Founder); {
+// hear takes in a revision that another node has told of. One that comes from a twin of this node's epoch is never adopted. If both other
+// sites are in that history, and it has run later, this node's files are what is left of the other, and only an operator discards those.
+func (c *Control) hear(from cluster.Process, next *cluster.Epoch) {
+	twin := c.isOfTwin(next)
+	if twin {
+		c.twins[from.Node] = from.Boot
+	} else {
+		delete(c.twins, from.Node)
+	}
+	switch {
 	case !twin && c.isNews(next) && cutsBelowCheckpoint(next, c.epoch):
 		c.env.Crash(frontier.ErrPastCut)
 	case !twin && c.isNews(next):
 		c.adopt(next)
-	case twin && c.otherSitesAgree(func(s *cluster.Status) bool { return s.Epoch == next.Number && s.Founder == next.Founder }):
+	case twin && c.isOutrun() && c.otherSitesAgree(func(s *cluster.Status) bool { return s.Epoch == next.Number && s.Founder == next.Founder }):
 		c.env.Crash(frontier.ErrPastCut)
 	}
+}
+
+// isOfTwin reports whether a revision does not come from this node's epoch, although no operator has left that.
+func (c *Control) isOfTwin(next *cluster.Epoch) bool {
+	if next.Generation != c.epoch.Generation {
+		return false
+	}
+	if len(next.Past) == 0 || next.Past[0].Number <= c.epoch.Number {
+		return next.HasTwin(c.epoch.Number, c.epoch.Founder)
+	}
+	// It has forgotten the epoch. But no successor of that starts below what was durable in it.
+	durable := c.epoch.Checkpoint
+	if frontier := c.board.Store.Load().Frontier; c.epoch.Number > 0 && c.board.StoreEpoch.Load() == uint64(c.epoch.Number) {
+		durable = max(durable, frontier)
+	}
+	return next.Past[0].Start < durable
+}
+
+// isOutrun reports whether a store in another site has got as far as this node's.
+func (c *Control) isOutrun() bool {
+	view := c.board.View.Load()
+	return slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool {
+		return p.Alive && p.Site != view.Self().Site && p.Status.Store.Frontier >= view.Self().Status.Store.Frontier
+	})
 }
 
 // cutsBelowCheckpoint reports whether a revision makes void what an earlier one names as durable, without an operator's word.
@@ -252,6 +284,9 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	}
 	// current reports whether a message is about this revision.
 	current := func(revision cluster.Revision) bool {
+		if peer := c.board.View.Load().Peer(from.Node); peer.Twin && peer.Process == from {
+			return false // It means another by that number.
+		}
 		if revision > c.epoch.Revision {
 			c.early.Hold(from, message)
 		}
@@ -266,7 +301,7 @@ func (c *Control) Handle(from cluster.Process, message any) {
 		c.detector.hearRefusal(m.Node, c.env.Now())
 	case *announcement:
 		if !c.identity.foreign(from.Node, m.epoch.Cluster) && c.speaks(m.epoch) && c.identity.mayAdopt(m.epoch) {
-			c.hear(m.epoch)
+			c.hear(from, m.epoch)
 		}
 	case *councilMessage:
 		if current(m.revision) {

@@ -147,7 +147,7 @@ func (p *planner) because(format string, args ...any) {
 func (p *planner) grade(id cluster.NodeID) grade {
 	peer, member := p.view.Peer(id), p.next.Member(id)
 	switch status := peer.Status; {
-	case !peer.Alive || member == nil || member.Abandoned:
+	case !peer.Alive || peer.Twin || member == nil || member.Abandoned:
 		return absent
 	case p.detector.confirmed && p.scope != keepLogs && p.detector.lost(peer):
 		return absent

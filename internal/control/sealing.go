@@ -96,8 +96,12 @@ func (c *Control) sealOf(id cluster.LogID) *commitlog.Seal {
 func sealNodes(view *cluster.View, counts func(*cluster.Peer) bool) (nodes []seal.Node) {
 	for i := range view.Peers {
 		if peer := &view.Peers[i]; peer.Alive && counts(peer) {
+			disk := seal.Examine(view.Epoch, peer.Node, peer.Status)
+			if peer.Twin {
+				disk.NoteTwin(peer.Node)
+			}
 			nodes = append(nodes, seal.Node{
-				Process: peer.Process, Disk: seal.Examine(view.Epoch, peer.Node, peer.Status),
+				Process: peer.Process, Disk: disk,
 				Stuck: peer.Status.Stuck, SlowDisk: peer.Status.SlowDisk, Far: peer.RTT >= farRoundTrip,
 			})
 		}

@@ -51,6 +51,10 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		Process: c.board.Self, Site: c.epoch.SiteOf(c.board.Self.Node), Status: status,
 		Alive: c.board.Clock.Now() != 0, Since: c.detector.inTouchSince,
 	}
+	for i := range view.Peers {
+		p := &view.Peers[i]
+		p.Twin = p.Alive && (c.twins[p.Node] == p.Boot || c.epoch.HasTwin(p.Status.Epoch, p.Status.Founder))
+	}
 	c.detector.findSluggish(view, now < c.placement.busyUntil, now)
 	c.detector.noteDisks(view, now)
 	c.placement.findCongested(view, now)

@@ -20,8 +20,7 @@ cluster [went on without those commits](two-spoiled-disks-lose-a-commit.md), in 
 A node exits if its store's epoch has another founder than the cluster's of that number. No node adopts a revision that is, or remembers, a twin of its own
 epoch. It exits if both other sites are in that revision's epoch. A disk whose epoch has a higher number than the cluster's stays up, and does not serve.
 
-The check has limits, which were read and not run. An epoch that began before format 8 has no founder, and is not judged. Nor is a revision that no longer
-remembers the epoch of the node that hears it. If both spoiled sites come back on their old disks at once, it is the third that exits.
+The check had [three gaps](lost-history-passes-the-check-of-twins.md).
 
 **Cost.** A ping and a checkpoint are 8 bytes longer, and a revision 8 for each epoch that it names. A node of the twin epoch must be emptied, even if that had no commit.
 

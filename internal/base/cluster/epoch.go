@@ -279,8 +279,8 @@ func (e *Epoch) Current() Past {
 
 // HasTwin reports whether e is, or remembers, an epoch of that number with another founder. The two are then of different histories.
 func (e *Epoch) HasTwin(number EpochNumber, founder Boot) bool {
-	return founder != 0 && slices.ContainsFunc(append(slices.Clip(e.Past), e.Current()), func(p Past) bool {
-		return p.Number == number && p.Founder != 0 && p.Founder != founder
+	return slices.ContainsFunc(append(slices.Clip(e.Past), e.Current()), func(p Past) bool {
+		return p.Number == number && p.Founder != founder
 	})
 }
 

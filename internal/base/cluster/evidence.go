@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"slices"
+
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/wire"
 )
@@ -88,13 +90,13 @@ func (v *Voted) Fields(c *wire.Codec) {
 	}
 }
 
-// Follows reports whether the votes show that an epoch has ended. Those of another cluster or generation show nothing,
-// since an operator may have given that history up. Epoch 0 is of no cluster, like a watermark that names none.
+// Follows reports whether the votes show that an epoch has ended. A later generation is one that the revision's disks have forgotten.
+// A later epoch of an earlier one is of a history that an operator has given up. Epoch 0 is of no cluster, like a watermark that names none.
 func (v Voted) Follows(e *Epoch) bool {
-	return e.Number > 0 && v.Cluster == e.Cluster && v.Generation == e.Generation && v.Epoch > e.Number
+	return e.Number > 0 && v.Cluster == e.Cluster && v.Generation >= e.Generation && v.Epoch > e.Number
 }
 
-// Remnant says how far a store had got that has been set aside, and the history that it was of.
+// Remnant says how far a store had got that has been set aside, and the history that it was of. Cluster is 0 if only its rows are legible.
 type Remnant struct {
 	Frontier            clock.Timestamp
 	Cluster, Generation uint64
@@ -108,10 +110,16 @@ func (r *Remnant) Fields(c *wire.Codec) {
 	}
 }
 
-// In returns how far it shows all logs of a revision's history to have been durable. As with Voted, another's shows nothing.
+// In returns how far it shows all logs of a revision's history to have been durable. It counts unless it is known
+// to be of another cluster, or from before a cut at which an operator may have given its commits up.
 func (r Remnant) In(e *Epoch) clock.Timestamp {
-	if r.Cluster != e.Cluster || r.Generation != e.Generation {
+	withinEpoch := func(f Fork) bool { return f.Generation > r.Generation && f.Shared == e.Number }
+	switch {
+	case r.Cluster == 0:
+	case r.Cluster != e.Cluster, e.HasLeft(e.Number, r.Generation):
 		return 0
+	case r.Generation < e.Generation && !slices.ContainsFunc(e.Forks, withinEpoch):
+		return 0 // Before format 7 nothing noted where a generation began.
 	}
 	return r.Frontier
 }

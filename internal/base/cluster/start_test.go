@@ -82,3 +82,20 @@ func TestWatermarkOfNoClusterStopsNoFounding(t *testing.T) {
 		t.Error("it is taken for a successor of epoch 0")
 	}
 }
+
+func TestRemnantCountsUnlessItMayHaveBeenGivenUp(t *testing.T) {
+	const first, second = FirstDrawn + 1, FirstDrawn + 2
+	epoch := &Epoch{Number: 5, Cluster: 7, Generation: second, Forks: []Fork{{first, 3}, {second, 5}}}
+	for remnant, want := range map[Remnant]clock.Timestamp{{40, 7, 0}: 0, {40, 7, first}: 40, {40, 7, second + 1}: 40, {40, 0, 0}: 40} {
+		if got := remnant.In(epoch); got != want {
+			t.Errorf("%+v: got %v", remnant, got)
+		}
+	}
+}
+
+func TestEpochWithoutAFounderIsATwinOfOneThatHasOne(t *testing.T) {
+	epoch := &Epoch{Number: 3, Founder: 9, Past: []Past{{Number: 2}}}
+	if !epoch.HasTwin(3, 0) || !epoch.HasTwin(2, 9) || epoch.HasTwin(2, 0) || epoch.HasTwin(3, 9) || epoch.HasTwin(0, 0) {
+		t.Error("epochs are not told apart by their founders")
+	}
+}

@@ -189,6 +189,8 @@ type Peer struct {
 	Sluggish bool
 	// Congested says that both links of its site are too narrow or too slow, and the third is not.
 	Congested bool
+	// Twin says that its revision is of another history, which gave the same numbers to other epochs.
+	Twin bool
 	// Second is that of its Member.
 	Second keys.Set
 	// Via is the node that relays to the peer when the direct link is cut or lossy, or "".
@@ -328,6 +330,8 @@ type Board struct {
 	// Store and Comparison are posted by the frontier.
 	Comparison atomic.Pointer[Comparison]
 	Store      atomic.Pointer[StoreStatus]
+	// StoreEpoch is the epoch whose logs brought the store to its frontier, or 0. It is posted before Store.
+	StoreEpoch atomic.Uint64
 	// Pins and Accuses are posted by the gateway.
 	Accuses atomic.Pointer[NodeID]
 	Pins    atomic.Pointer[Pins]

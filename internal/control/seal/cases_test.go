@@ -2,7 +2,6 @@ package seal
 
 import (
 	"cmp"
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,7 +10,6 @@ import (
 	"testing"
 
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/knownbug"
 )
 
 const three, nine = "cew", "abcefgwxy"
@@ -167,6 +165,7 @@ var cases = []sealCase{
 var notAboutTheVerdict = map[string]string{
 	"foreign-node-answers-at-first":                    "the transport drops another cluster's messages",
 	"pauses-exceed-their-limits":                       "it is about how long a hand-off takes",
+	"lost-history-passes-the-check-of-twins":           "it is about a disk that comes back after the cut",
 	"twin-epochs-are-not-told-apart":                   "it is about a disk that comes back after the cut",
 	"planned-move-outruns-requests-sent-ahead":         "it is about requests in flight",
 	"removal-loses-history":                            "it is about who holds a log after its seal",
@@ -210,13 +209,12 @@ func TestSignOfAForgottenGenerationStopsTheSeal(t *testing.T) {
 	for _, sign := range []sign{
 		watermark("c", cluster.Voted{Epoch: 3, Cluster: 7, Generation: 4}),
 		remnant("e", cluster.Remnant{Frontier: 7, Cluster: 7, Generation: 4}),
+		remnant("e", cluster.Remnant{Frontier: 7}),
 	} {
 		c := row("", "", three, "c'0? e'5 w'5", "", sign)
-		var evidence error
 		if v := Decide(c.facts(t)); v.Stage != Waiting {
-			evidence = fmt.Errorf("the epoch is cut at %d", v.Cut)
+			t.Errorf("the epoch is cut at %d", v.Cut)
 		}
-		knownbug.Always(t, "signs-of-a-lost-commit-are-passed-over", evidence)
 	}
 }
 

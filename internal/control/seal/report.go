@@ -99,6 +99,11 @@ func Examine(epoch *cluster.Epoch, node cluster.NodeID, s *cluster.Status) Disk 
 	return d
 }
 
+// NoteTwin says that the disk's epoch is no successor of this one, whatever its number. Its store then has no right to be beyond the cut.
+func (d *Disk) NoteTwin(node cluster.NodeID) {
+	d.Proofs = append(d.Proofs, Proof{Source: StoreAhead, Witness: node, Through: d.Frontier, all: true})
+}
+
 // has returns how far the disk lists one of the epoch's logs, or the epoch's start.
 func (d *Disk) has(epoch *cluster.Epoch, id cluster.LogID) clock.Timestamp {
 	end := epoch.Start

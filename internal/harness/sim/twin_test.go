@@ -116,3 +116,49 @@ func TestSuccessorOfATwinEpochIsNotAdopted(t *testing.T) {
 		s.expectNoPart(own, false)
 	}, coarse)
 }
+
+// Only the store is put back, and its epoch has a number that the cluster has yet to reach.
+func TestStoreOfALaterEpochOfTheLostHistoryServesNothing(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		_, own := s.twinEpochs(s.handOff, s.handOff, s.handOff, func() { s.runFor(35 * time.Second) })
+		own[s.east] = newDisk().with(own[s.east], storeFolder)
+		s.expectNoPart(own, true)
+	}, coarse)
+}
+
+func TestRevisionThatHasForgottenTheTwinEpochIsNotAdopted(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		lost, own := s.twinEpochs(s.handOff, s.handOff, s.handOff, func() { s.runFor(35 * time.Second) }, s.handOff)
+		s.expect(lost.Past[0].Number > s.record.epoch().Number+1, "the lost history has forgotten the cluster's epoch")
+		s.expectNoPart(own, false)
+	}, coarse, func(s *shape) { s.settings.HistoryAge = 20 * time.Second })
+}
+
+// Both spoiled sites get their own disks back after the cluster has gone on. Central alone has the commits since.
+func TestTwoSitesOfTheLostHistoryDoNotOutvoteTheThird(t *testing.T) {
+	t.Parallel()
+	for _, handOffs := range []int{0, 3} {
+		script(t, func(s *stage) {
+			var west *disk
+			_, own := s.twinEpochs(func() { west = s.west.disk })
+			for range handOffs {
+				s.handOff()
+			}
+			s.commit(s.central, credit(6))
+			own[s.west] = west
+			later := map[*machine]*disk{s.east: s.east.disk, s.west: s.west.disk}
+			for _, m := range only(s.east, s.west) {
+				s.startOffRecord(m, own[m])
+			}
+			s.expect(!s.runUntil(20*time.Second, s.east.serving), "the lost history does not go on")
+			s.expect(s.central.process != nil, "central stays up")
+			for _, m := range only(s.east, s.west) {
+				m.kill()
+				m.disk, m.offRecord = later[m], false
+			}
+			s.startAll()
+		}, coarse)
+	}
+}

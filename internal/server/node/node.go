@@ -219,7 +219,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		Summarize:  plan.Summarize,
 		Env:        func(part actor.Part) actor.Env { return p.loops[part] },
 		OpenEngine: n.openEngine,
-		Remnant:    store.ReadRemnant(n.fs, n.storeDir()),
+		Remnant:    store.ReadRemnant(n.Machine.FS, n.storeDir()),
 		Reruns:     deciding.reruns(),
 		Threads:    deciding.threads(adjudicator.ThreadsFor(runtime.GOMAXPROCS(0))),
 		RowLimits:  adjudicator.RowLimitsFor(rowMemory(n.Cluster)),

@@ -118,7 +118,7 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 	}
 }
 
-// isPastCut reports whether the logs of one epoch have brought the frontier into the time of a later one, or of its twin.
+// isPastCut reports whether the logs of one epoch have brought the frontier into the time of another, or of its twin.
 // Neither happens, unless this node was away while two sites' disks were old or empty, or while an operator gave up commits.
 func (f *Follower) isPastCut(latest *cluster.Epoch) bool {
 	number, founder := f.store.Epoch()
@@ -126,7 +126,8 @@ func (f *Follower) isPastCut(latest *cluster.Epoch) bool {
 		return false
 	}
 	epoch, known := latest.After(f.store.Frontier() - 1)
-	return known && epoch.Number > number || latest.HasTwin(number, founder)
+	ofAnEarlierTime := known && epoch.Number < number && number <= latest.Number
+	return known && epoch.Number > number || ofAnEarlierTime || latest.HasTwin(number, founder)
 }
 
 // follow points the sources at the epoch that has the next commits.
@@ -218,6 +219,10 @@ func (f *Follower) advance() (linked bool) {
 	if len(f.sources) == 0 || frontier <= f.store.Frontier() {
 		return false
 	}
+	if number, _ := f.store.Epoch(); f.following.Number < number {
+		f.env.Crash(ErrPastCut) // In the store's own history, that epoch had ended by now.
+		return false
+	}
 	news := &Advance{Epoch: f.following.Number, Frontier: frontier}
 	f.store.SetEpoch(f.following.Number, f.following.Founder)
 	covered, writes := frontier.Sub(f.store.Frontier()), 0
@@ -259,5 +264,7 @@ func (f *Follower) publish() {
 	status := f.store.Status()
 	status.Stranded = slices.ContainsFunc(f.sources, func(s *source) bool { return s.stranded })
 	status.Late = f.punctuality.late
+	number, _ := f.store.Epoch()
+	f.board.StoreEpoch.Store(uint64(number))
 	f.board.Store.Store(&status)
 }

@@ -237,16 +237,42 @@ func blockPlace(value []byte) place {
 	return place{int64(le.Uint32(value[1:])), int64(le.Uint32(value[5:]))}
 }
 
-// ReadTable returns a key's value in one file, or nil if that cannot be had. It needs no manifest.
-func ReadTable(fs vfs.FS, dir, name string, key []byte) []byte {
+// openAlone returns the table in one file, which needs no manifest. If the file is not there, every read fails.
+func openAlone(fs vfs.FS, dir, name string) *table {
 	number, _ := tableNumber(name)
 	t := &table{files: newFiles(fs, dir, 0, func(error) {}), number: number}
-	defer t.files.close()
-	info, err := fs.Stat(t.path())
-	if err != nil {
-		return nil
+	if info, err := fs.Stat(t.path()); err == nil {
+		t.size = info.Size()
 	}
-	t.size = info.Size()
+	return t
+}
+
+// ReadTable returns a key's value in one file, or nil if that cannot be had.
+func ReadTable(fs vfs.FS, dir, name string, key []byte) []byte {
+	t := openAlone(fs, dir, name)
+	defer t.files.close()
 	value, _, _ := new(tableCursor).get(t, key, hashOf(key))
 	return value
+}
+
+// SalvageTable visits the entries of each block of one file that can be found, and passes its checksum.
+func SalvageTable(fs vfs.FS, dir, name string, visit func(key, value []byte)) {
+	t := openAlone(fs, dir, name)
+	defer t.files.close()
+	s, err := t.loadSummary()
+	if err != nil {
+		return
+	}
+	each := func(p place, buf *[]byte, visit func(key, value []byte)) {
+		if data, err := t.read(p, buf); err == nil {
+			var c blockCursor
+			for c.open(data); c.forward(); {
+				visit(c.key, c.value)
+			}
+		}
+	}
+	var index, rows []byte
+	for i := range s.groups {
+		each(s.groups[i].index.place, &index, func(_, block []byte) { each(blockPlace(block), &rows, visit) })
+	}
 }

@@ -40,7 +40,7 @@ func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 // It can be cut short anywhere, and run again.
 func installReplacement(fs vfs.FS, dir string) error {
 	// An operator may have put back a store that was set aside.
-	if err := errors.Join(fs.RemoveAll(dir+unfinishedSuffix), fs.RemoveAll(fs.PathJoin(dir, replacedFile))); err != nil {
+	if err := errors.Join(fs.RemoveAll(dir+unfinishedSuffix), fs.RemoveAll(fs.PathJoin(dir, replacedFile)), fs.RemoveAll(fs.PathJoin(dir, newestRowFile))); err != nil {
 		return err
 	}
 	if _, err := fs.Stat(dir + finishedSuffix); errors.Is(err, os.ErrNotExist) {

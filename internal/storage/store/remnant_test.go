@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/recent"
 )
 
 func TestStoreThatWasSetAsideTellsHowFarItGot(t *testing.T) {
@@ -55,5 +56,27 @@ func TestStoreThatWasSetAsideTellsHowFarItGot(t *testing.T) {
 	}
 	if got := ReadRemnant(fs, dir); got != (cluster.Remnant{}) {
 		t.Errorf("garbage tells %+v", got)
+	}
+}
+
+func TestRowsOfAStoreThatWasSetAsideTellMoreThanItsCheckpoints(t *testing.T) {
+	const dir = "data/store"
+	fs := vfs.NewMem()
+	engine, err := OpenEngine(fs, dir, 1<<20, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, batch := checkpoint{at: 10, owner: cluster.Owner{Cluster: 7, Generation: 2}}, engine.NewBatch()
+	batch.Set(checkpointKey, p.encode())
+	batch.Set(spareCheckpointKey, p.encode())
+	batch.Set(testKey(1), appendValue(nil, recent.Row{Version: 25, Value: []byte{1}}))
+	batch.Set(testKey(2), appendValue(nil, recent.Row{Version: 30}))
+	if err := errors.Join(batch.Commit(), engine.Flush(), engine.Close(), SetAside(fs, dir)); err != nil {
+		t.Fatal(err)
+	}
+	for start := range 2 {
+		if got, want := ReadRemnant(fs, dir), (cluster.Remnant{Frontier: 30, Cluster: 7, Generation: 2}); got != want {
+			t.Errorf("start %d: got %+v, want %+v", start, got, want)
+		}
 	}
 }
