@@ -212,6 +212,15 @@ var bugs = []bug{
 	{name: "epochs-forget-a-reader", edits: []edit{
 		{"base/cluster/readers.go", " && after < b.AwaitedAfter()", ""},
 	}},
+	{name: "copy-is-a-witness-for-its-source", edits: []edit{
+		{"storage/store/unproven.go", "s.unproven.Add(bucket)", ""},
+	}},
+	{name: "copy-as-of-a-link-has-its-pieces", edits: []edit{
+		{"storage/store/store.go", " && old.link == nil", ""},
+	}},
+	{name: "two-lost-sites-outvote-the-third", edits: []edit{
+		{"control/control.go", " && c.isOutrun()", ""},
+	}},
 	{name: "absent-site-gets-no-history", edits: []edit{
 		{"control/history.go", "len(own) == 0 || ", ""},
 	}},

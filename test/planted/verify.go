@@ -4,7 +4,7 @@ package main
 func init() {
 	bugs = append(bugs, []bug{
 		{name: "half-of-the-copies-outvote-the-others", edits: []edit{
-			{"storage/verify/vote.go", "2*len(most) > copies", "2*len(most) >= copies"},
+			{"storage/verify/vote.go", "2*len(majority) > copies", "2*len(majority) >= copies"},
 		}},
 		{name: "outvoted-row-is-served", edits: []edit{
 			{"storage/store/read.go", "if s.quarantine.has(key) {", "if false {"},

@@ -137,6 +137,10 @@ func (c *Copier) ask(b *bucketCopy, now time.Duration) {
 	b.request.id, b.tried = cmp.Or(b.request.id, c.env.Rand().Uint64()|1), append(b.tried, peer.Node)
 	b.asked, b.due, b.awaited = now, now+copyTimeout, true
 	b.request.size, b.received = c.budget.requestSize(peer.RTT, len(c.active)), 0
+	// The others' rows in an outvoted range are those of a clear majority.
+	if peer.Process != c.board.Self && !c.store.quarantine.has(b.request.from) {
+		c.store.noteCopy(b.request.bucket)
+	}
 	request := b.request
 	c.env.Send(peer.Node, actor.Frontier, &request)
 }

@@ -143,7 +143,7 @@ func (s *Store) exchange() {
 		if p, err = readCheckpoint(snapshot); err != nil {
 			return errors.Join(err, snapshot.Close())
 		}
-		s.writer.staging = copyOf(p.staging)
+		s.writer.staging, s.writer.unproven = copyOf(p.staging), p.unproven
 		return nil
 	}, func() {
 		if p.at != s.open().start || !s.salvage.Without(p.complete).Empty() {

@@ -23,6 +23,9 @@ var spareCheckpointKey = []byte("\xff\xff\xff\xff\xffcheckpoint")
 // quarantineKey has the ranges that are withheld, and progressKey how far copies have been compared. Either may be missing.
 var quarantineKey, progressKey = []byte("\x00\x00\x00\x00\x00quarantine"), []byte("\x00\x00\x00\x00\x00progress")
 
+// unprovenKey has the checkpoint's unproven buckets. It is missing if there have been none.
+var unprovenKey = []byte("\x00\x00\x00\x00\x00unproven")
+
 const (
 	// These begin the entries of the two expiry queues.
 	tombstonePrefix = "\x00\x00\x00\x00\x00expiry"
@@ -82,6 +85,8 @@ type checkpoint struct {
 	founder cluster.Boot
 	// staging is nil if the Engine has no pieces. It never changes.
 	staging *staging
+	// unproven is as in Store.Unproven. It has a key of its own, which earlier releases pass over.
+	unproven keys.Set
 }
 
 // links returns how many large commits have yet to be moved.
@@ -114,7 +119,7 @@ func (p *checkpoint) Fields(c *wire.Codec) {
 	}
 }
 
-func (p *checkpoint) encode() []byte { return wire.Format9.Append([]byte{byte(wire.Format9)}, p) }
+func (p *checkpoint) encode() []byte { return encodeStamped(p) }
 
 func readCheckpoint(s Snapshot) (checkpoint, error) {
 	value, err := s.Get(checkpointKey)
@@ -139,6 +144,7 @@ func readCheckpoint(s Snapshot) (checkpoint, error) {
 	if err := wire.Format(value[0]).Decode(value[1:], &p); err != nil {
 		return p, fmt.Errorf("%w: its checkpoint is unreadable", ErrDamaged)
 	}
+	p.unproven = readUnproven(s)
 	return p, nil
 }
 

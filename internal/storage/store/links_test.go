@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/staged"
 )
@@ -25,6 +28,35 @@ func TestChunkLeavesOutOnlyLinkedPiecesAndKeepsToItsRange(t *testing.T) {
 					t.Errorf("for %x, %x is read: %v", asked, key, read)
 				}
 			}
+		}
+	}
+}
+
+// The last chunk of a copy is as of the link, so the store has only the pieces that came before that chunk.
+func TestStoreThatCopiedABucketAsOfALinkGivesNoPatch(t *testing.T) {
+	for _, c := range []struct {
+		before  clock.Timestamp
+		patches int
+	}{{0, 0}, {1, 1}} {
+		r, id, row := newRig(t), staged.NewID(1, 0, 0), testKey(1)
+		r.Hold(keys.Set{})
+		r.Hold(keys.All)
+		var b staged.Builder
+		b.Add(keys.Write{Op: keys.Insert, Key: row, Value: []byte{1}})
+		key, piece := b.Finish(id)
+		linked := r.commit(time.Second, &cluster.View{}, keys.Write{Op: keys.Insert, Key: key, Value: piece}).Add(time.Second)
+		r.env.Settle()
+		r.copied[row.Bucket()], r.stages.moving = linked-c.before, true
+		r.commit(time.Second, &cluster.View{}, (&staged.Link{ID: id, Pieces: 2}).Write())
+		r.env.Settle()
+		r.servePatch("other", id.Prefix(row.Bucket()))
+		r.env.Settle()
+		if got := len(r.env.Take()); got != c.patches {
+			t.Errorf("with a chunk from %d before the link, it gives %d patches", c.before, got)
+		}
+		r.commit(time.Second, &cluster.View{})
+		if r.env.Settle(); !r.Status().Complete.Has(row.Bucket()) {
+			t.Error("the bucket does not become complete")
 		}
 	}
 }

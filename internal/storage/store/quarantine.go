@@ -157,7 +157,7 @@ func (s *Store) SaveProgress(progress wire.Value) {
 func (s *Store) LoadProgress(progress wire.Value) bool { return s.readNote(progressKey, progress) }
 
 func (s *Store) writeNote(key []byte, note wire.Value) {
-	value := wire.Format9.Append([]byte{byte(wire.Format9)}, note)
+	value := encodeStamped(note)
 	s.background(actor.StoreWrites, func() error {
 		batch := s.writer.engine.NewBatch()
 		batch.Set(key, value)

@@ -110,6 +110,9 @@ type Store struct {
 	fillings int
 	// copied holds, for buckets whose copy has ended, the timestamp from which they are complete.
 	copied map[keys.Bucket]clock.Timestamp
+	// unproven and copies are as in Unproven and Copies.
+	unproven keys.Set
+	copies   int
 	// asked are the chunks that other stores want, beyond the batch that is being prepared, if one is.
 	asked     []askedChunk
 	preparing bool
@@ -151,11 +154,12 @@ func Open(env actor.Env, engine Engine, nameAge time.Duration) (*Store, error) {
 		epoch:    p.epoch,
 		founder:  p.founder,
 		complete: p.complete,
+		unproven: p.unproven,
 		copied:   map[keys.Bucket]clock.Timestamp{},
 		written:  p, flushed: p, flushedAt: now,
 	}
 	s.layers = []*layer{{start: p.at, end: p.at, held: p.complete, writes: newMemtable(), base: s.newBase(snapshot, p), opened: now}}
-	s.writer.staging = copyOf(p.staging)
+	s.writer.staging, s.writer.unproven = copyOf(p.staging), p.unproven
 	s.stages = stageWatch{recent: map[staged.ID]stageEnd{}, after: cluster.Never, idle: p.links() == 0}
 	s.resumeQuarantine()
 	return s, nil
@@ -264,14 +268,16 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	old, now := s.open(), s.env.Now()
 	old.closed, s.unflushed = now, s.unflushed+old.writes.Size()
 	for bucket, from := range s.copied {
-		if from <= old.end {
+		// A chunk as of a link has rows in place of its pieces, and a bucket that is complete at a link must have all of those.
+		exact := from < old.end || from == old.end && old.link == nil
+		if exact {
 			s.complete.Add(bucket)
 		}
-		if from <= old.end || !held.Has(bucket) {
+		if exact || !held.Has(bucket) {
 			delete(s.copied, bucket)
 		}
 	}
-	s.complete, s.salvage = s.complete.Intersect(held), s.salvage.Intersect(held)
+	s.complete, s.salvage, s.unproven = s.complete.Intersect(held), s.salvage.Intersect(held), s.unproven.Intersect(held)
 	next := &layer{start: start, end: start, held: held, writes: old.writes.successor(), opened: now}
 	s.mu.Lock()
 	if s.layers = append(s.layers, next); old.link != nil {
@@ -279,7 +285,7 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	}
 	s.mu.Unlock()
 
-	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner, boot: s.boot, epoch: s.epoch, founder: s.founder}
+	p := checkpoint{at: start, complete: s.readable(), running: s.running(), owner: s.owner, boot: s.boot, epoch: s.epoch, founder: s.founder, unproven: s.unproven}
 	replaced := p
 	replaced.complete = s.complete
 	cleared := held.Without(old.held).Union(old.held.Without(held))

@@ -26,6 +26,8 @@ type writer struct {
 	overwrites        overwrites
 	hashes            stageHashes
 	value             []byte
+	// unproven is what the Engine has under unprovenKey.
+	unproven keys.Set
 	// damage is the first error that a read of the Engine has given. Any goroutine may note one.
 	damage atomic.Pointer[error]
 }
@@ -84,6 +86,7 @@ func (w *writer) writeLayer(l *layer, cleared keys.Set, p *checkpoint) (Snapshot
 	for bucket := range cleared.Each() {
 		batch.DeleteRange(bucketBounds(bucket))
 	}
+	w.noteUnproven(batch, p.unproven)
 	batch.Set(checkpointKey, p.encode())
 	batch.Set(spareCheckpointKey, p.encode())
 	if err := batch.Commit(); err != nil {

@@ -74,11 +74,7 @@ func (v *Verifier) endStep(next progress, p *pass, began time.Duration) {
 	view, now, missed := v.board.View.Load(), v.env.Now(), len(p.report.Unreached) > 0
 	v.waitingSince = cmp.Or(v.waitingSince, now)
 	again := missed && !next.missed && now < v.waitingSince+v.pace.Patience
-	pause := max(v.pace.Pause, now-began)
-	if again || slices.ContainsFunc(view.Peers, func(peer cluster.Peer) bool { return peer.Alive && peer.Status.Load.Refusing > 0 }) {
-		pause = max(pause, slowdown*v.pace.Pause)
-	}
-	if v.stepping, v.due = false, now+pause; again {
+	if v.stepping, v.due = false, now+v.pauseAfter(now-began, again); again {
 		return
 	}
 	if v.waitingSince = 0; v.progress.steps != next.steps {
@@ -92,6 +88,15 @@ func (v *Verifier) endStep(next progress, p *pass, began time.Duration) {
 		next.end(v.store.Frontier())
 	}
 	v.advance(next, next.began == 0 || p.report.Disputed > 0)
+}
+
+// pauseAfter returns the pause after a step that took so long, and may have missed a copy.
+func (v *Verifier) pauseAfter(took time.Duration, missed bool) time.Duration {
+	refuses := func(peer cluster.Peer) bool { return peer.Alive && peer.Status.Load.Refusing > 0 }
+	if missed || slices.ContainsFunc(v.board.View.Load().Peers, refuses) {
+		return max(took, slowdown*v.pace.Pause)
+	}
+	return max(took, v.pace.Pause)
 }
 
 // end ends a pass. One that has missed a copy cannot show that a dispute is over.

@@ -64,8 +64,8 @@ func (v *Verifier) tendCalls(view *cluster.View, now time.Duration) {
 }
 
 // sum answers a request from this node's store. Any goroutine may call it.
-func (v *Verifier) sum(m *sumRequest) *sumReply {
-	reply, digest := &sumReply{id: m.id}, xxhash.New()
+func (v *Verifier) sum(m *sumRequest, unproven keys.Set) *sumReply {
+	reply, digest := &sumReply{id: m.id, unproven: unproven}, xxhash.New()
 	var copies recent.Arena
 	var buf []byte
 	reply.end, reply.refusal = v.store.Visit(m.rows, m.at, min(max(m.budget, 1), Usual.PageBytes), func(row recent.Row) {

@@ -74,6 +74,8 @@ type sumReply struct {
 	count   int
 	digest  uint64
 	entries []Entry
+	// unproven is as in store.Store.Unproven.
+	unproven keys.Set
 }
 
 func (m *sumReply) Fields(c *wire.Codec) {
@@ -83,6 +85,9 @@ func (m *sumReply) Fields(c *wire.Codec) {
 	wire.Int(c, &m.count)
 	wire.Fixed(c, &m.digest)
 	wire.Slice(c, &m.entries)
+	if c.Since(wire.Format10) {
+		m.unproven.Fields(c)
+	}
 }
 
 // Outvoted tells a process that its copy was wrong as of a timestamp: at its frontier's core the store, and at its

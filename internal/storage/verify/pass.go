@@ -60,6 +60,8 @@ type pass struct {
 	silent []cluster.NodeID
 	// notBefore is the earliest time for the next page of a table of rows.
 	notBefore time.Duration
+	// disputed are the buckets in which some row has no clear majority.
+	disputed keys.Set
 }
 
 func (p *pass) step(done func()) {
@@ -132,7 +134,7 @@ func (p *pass) ask(rows store.Range, at clock.Timestamp, list bool, done func(po
 
 func (r *poll) listings() (all []listing) {
 	for _, a := range r.answers {
-		all = append(all, listing{a.from.Node, a.sums.entries})
+		all = append(all, listing{a.from.Node, a.sums.entries, a.sums.unproven})
 	}
 	return all
 }
@@ -230,6 +232,7 @@ func (p *pass) note(d Difference) {
 	p.Counters.Differences.Add(1)
 	if p.report.Differing++; !d.Settled {
 		p.report.Disputed++
+		p.disputed.Add(d.Key.Bucket())
 	}
 	if d.Key = bytes.Clone(d.Key); len(p.report.Named) < maxNamed {
 		p.report.Named = append(p.report.Named, d)

@@ -42,6 +42,7 @@ type Verifier struct {
 	verdicts []verdict
 	logging  actor.Every
 	background
+	proving proving
 
 	Counters Counters
 }
@@ -80,7 +81,9 @@ func (v *Verifier) Handle(from cluster.Process, message any) bool {
 	case *Request:
 		v.serve(m)
 	case *sumRequest:
-		v.server.ServeAt(m.at, actor.Scans, func(time.Duration) { v.env.Send(from.Node, actor.Frontier, v.sum(m)) })
+		// A bucket that the store lacks now may have been copied by the time of the read.
+		unproven := v.store.Unproven().Union(keys.All.Without(v.readable()))
+		v.server.ServeAt(m.at, actor.Scans, func(time.Duration) { v.env.Send(from.Node, actor.Frontier, v.sum(m, unproven)) })
 	case *sumReply:
 		v.answered(m.id, answer{from: from, sums: m})
 	case *MemoryChecked:
@@ -100,6 +103,7 @@ func (v *Verifier) Handle(from cluster.Process, message any) bool {
 // Flush does what is due. It must be called after Handle, and several times a second.
 func (v *Verifier) Flush(view *cluster.View, now time.Duration) {
 	v.tendBackground(view, now)
+	v.tendProving(view, now)
 	v.tendCalls(view, now)
 	for i := range v.verdicts {
 		if r := &v.verdicts[i]; r.sending.Due(now, askEvery) {

@@ -27,8 +27,9 @@ type Group struct {
 
 // listing is a store's entries in some range, in order.
 type listing struct {
-	node    cluster.NodeID
-	entries []Entry
+	node     cluster.NodeID
+	entries  []Entry
+	unproven keys.Set
 }
 
 // firstKey returns the least key in any listing, or nil.
@@ -45,14 +46,20 @@ func firstKey(listings []listing) (key keys.Key) {
 //
 // A majority is clear if it is more than half of those, in at least two sites [R13]. A site's two copies are often made from
 // each other, so they are no two witnesses. Stores forget names at their own pace, so one that lacks a name has no say on it.
+//
+// A store whose bucket is unproven may only repeat its source. So a majority that outvotes a store must also be clear among the others alone.
 func vote(key keys.Key, listings []listing, copies int, epoch *cluster.Epoch) Difference {
 	d := Difference{Key: key}
+	var unproven []cluster.NodeID
 	for i := range listings {
 		l, sum := &listings[i], Absent
 		if len(l.entries) > 0 && bytes.Equal(l.entries[0].Key, key) {
 			sum, l.entries = l.entries[0].Sum, l.entries[1:]
 		} else if key.Table() == keys.NameTable {
 			continue
+		}
+		if l.unproven.Has(key.Bucket()) {
+			unproven = append(unproven, l.node)
 		}
 		if g := slices.IndexFunc(d.Groups, func(g Group) bool { return g.Sum == sum }); g >= 0 {
 			d.Groups[g].Nodes = append(d.Groups[g].Nodes, l.node)
@@ -63,10 +70,15 @@ func vote(key keys.Key, listings []listing, copies int, epoch *cluster.Epoch) Di
 	if len(d.Groups) > 0 {
 		slices.SortStableFunc(d.Groups, func(a, b Group) int { return len(b.Nodes) - len(a.Nodes) })
 		most := d.Groups[0].Nodes
-		elsewhere := func(node cluster.NodeID) bool { return epoch.SiteOf(node) != epoch.SiteOf(most[0]) }
-		d.Settled = 2*len(most) > copies && slices.ContainsFunc(most, elsewhere)
+		witnesses := slices.DeleteFunc(slices.Clone(most), func(node cluster.NodeID) bool { return slices.Contains(unproven, node) })
+		d.Settled = isClear(most, copies, epoch) && (len(d.Groups) == 1 || isClear(witnesses, copies-len(unproven), epoch))
 	}
 	return d
+}
+
+func isClear(majority []cluster.NodeID, copies int, epoch *cluster.Epoch) bool {
+	elsewhere := func(node cluster.NodeID) bool { return epoch.SiteOf(node) != epoch.SiteOf(majority[0]) }
+	return 2*len(majority) > copies && slices.ContainsFunc(majority, elsewhere)
 }
 
 // Odd returns the stores that are outvoted.
