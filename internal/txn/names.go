@@ -58,9 +58,23 @@ func nameTaken(name string, fate []byte) error {
 	case len(fate) == 0:
 		return nil
 	case fate[0] == nameCommitted:
-		return pgerr.New(pgerr.UniqueViolation, "a transaction named %q has already committed", name)
+		return ErrNameCommitted(name)
 	}
-	return pgerr.New(pgerr.UniqueViolation, "the transaction named %q can no longer commit, since tidewater.outcome has said that it did not", name)
+	return pgerr.New(pgerr.UniqueViolation, "the transaction named %q can no longer commit, since it has failed, or tidewater.outcome has said that it did not", name)
+}
+
+// ErrNameCommitted is the error for another transaction of a name that has committed.
+func ErrNameCommitted(name string) error {
+	return pgerr.New(pgerr.UniqueViolation, "a transaction named %q has already committed", name)
+}
+
+// Forbid implements Database.
+func (g *Gateway) Forbid(ctx context.Context, role, name string, waited time.Duration) error {
+	committed, err := g.outcomes(ctx, role, []string{name}, waited)
+	if len(committed) > 0 && err == nil {
+		return ErrNameCommitted(name)
+	}
+	return err
 }
 
 // outcomes settles names in transactions of its own, for a statement that has waited so long already.

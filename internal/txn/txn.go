@@ -429,6 +429,8 @@ type Database interface {
 	// Peek reads this site's newest snapshot without crossing a wide-area link, for what need not
 	// be fresh, such as checking a password. It fails with 57P03 if the node has no snapshot yet.
 	Peek(ctx context.Context, read func(Tx) error) error
+	// Forbid sees that a name can never commit. It fails with 23505 if it has.
+	Forbid(ctx context.Context, role, name string, waited time.Duration) error
 	// Written returns that snapshot's timestamp, and one above which the table has no write in it. It costs nothing.
 	Written(table keys.Table) (last, frontier clock.Timestamp)
 	// Notifications returns in order the commits in (after, through] that wrote keys.NotificationTable, with those

@@ -453,7 +453,7 @@ var bugs = []bug{
 		{"sql/session/query.go", "if q.stop != nil {", "if q.stop != nil { return } else if false {"},
 	}, "--aimed --faults none"},
 	{"name-misses-a-prepared-transaction", []edit{
-		{"sql/session/transaction.go", "if !s.executed && s.nextName", "if !s.started && s.nextName"},
+		{"sql/session/name.go", "if !s.executed && s.nextName", "if !s.started && s.nextName"},
 	}, "--aimed --faults none"},
 	{"outer-schema-change-overwrites-the-inner", []edit{
 		{"sql/ddl/store.go", "	work()\n	c.begin()", "	stale := catalog.Clone(c.Catalog); work(); c.begin(); c.Catalog = stale"},

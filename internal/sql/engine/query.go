@@ -324,6 +324,9 @@ func (p *Plan) StaysReadOnly() bool {
 // EnumLiterals returns the type of each literal that stands for a value of an enum, or for an array of them.
 func (p *Plan) EnumLiterals() map[*pg.String]types.Type { return p.unit.EnumLiterals }
 
+// NamesTables reports whether the statement itself, or a view that it reads, names a user's table.
+func (p *Plan) NamesTables() bool { return p.unit.UsesTables }
+
 // Mentions reports whether the statement itself, or a view that it reads, names a table.
 func (p *Plan) Mentions(table uint32) bool { return p.unit.Mentions(table) }
 

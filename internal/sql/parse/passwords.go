@@ -2,8 +2,8 @@ package parse
 
 import "strings"
 
-// WithoutPasswords returns a statement as it may be shown and logged. From the first word or string that mentions a password
-// or a cipher on, each string is '...'. So are all strings of a DO that mentions one. Comments then go too.
+// WithoutPasswords returns a statement as it may be shown and logged. If a word or a string of it mentions a password
+// or a cipher, each string is '...', also in the body of a DO. Comments then go too.
 func WithoutPasswords(text string) string {
 	if !MentionsPassword(text) {
 		return text
@@ -14,10 +14,26 @@ func WithoutPasswords(text string) string {
 // Condensed is WithoutPasswords, but always drops comments and spare blanks. So those cannot push the rest past a limit.
 func Condensed(text string) string { return string(appendWithoutPasswords(nil, text, false)) }
 
-// MentionsPassword reports whether a text has the word password, or the name of a function of pgcrypto that takes one.
+// MentionsPassword reports whether a text has a word for a password, or the name of a function of pgcrypto that takes one.
 func MentionsPassword(text string) bool {
 	for i := range len(text) {
-		if c := text[i] | 0x20; c == 'p' && beginsWith(text[i:], "password") || c == 'c' && beginsWith(text[i:], "crypt") {
+		for _, word := range passwordWords[text[i]|0x20] {
+			if beginsWith(text[i:], word) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// passwordWords are listed by their first letters.
+var passwordWords = [256][]string{'c': {"crypt"}, 'h': {"hmac"}, 'p': {"password", "passwd", "passphrase", "pwd"}}
+
+// tokenMentionsPassword leaves out comments.
+func tokenMentionsPassword(text string) bool {
+	lexer := Lexer{Text: text}
+	for t := lexer.Next(); t.Kind != End; t = lexer.Next() {
+		if MentionsPassword(t.Text) {
 			return true
 		}
 	}
@@ -29,13 +45,13 @@ func beginsWith(text, word string) bool {
 }
 
 func appendWithoutPasswords(dst []byte, text string, inBody bool) []byte {
-	lexer, hiding, end := Lexer{Text: text}, inBody, 0
+	lexer, hiding, end := Lexer{Text: text}, inBody || tokenMentionsPassword(text), 0
 	opensBody := !inBody && takesBody(text)
 	for t := lexer.Next(); t.Kind != End; t = lexer.Next() {
 		if t.Pos > end && len(dst) > 0 {
 			dst = append(dst, ' ')
 		}
-		end, hiding = t.Pos+len(t.Text), hiding || MentionsPassword(t.Text)
+		end = t.Pos + len(t.Text)
 		switch {
 		case t.Kind != String || !hiding:
 			dst = append(dst, t.Text...)

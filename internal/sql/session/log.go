@@ -92,6 +92,7 @@ func (s *Session) logStatement(p *portal) {
 	if !l.asked() || p.stage != portalBound || st.empty() {
 		return
 	}
+	notePassword(s, shownText(p))
 	text := parse.WithoutPasswords(shownText(p))
 	if len(s.requestText) > 0 {
 		s.requestText = appendClipped(s.requestText, "; ")
@@ -105,6 +106,11 @@ func (s *Session) logStatement(p *portal) {
 		attrs = append(attrs, slog.String("parameters", describeParameters(params, l.maxParameter)))
 	}
 	s.writeLog(AskToLog(s.User()), "statement", attrs...)
+}
+
+// notePassword is given each text that the client sends or binds, before anything can be found wrong with it.
+func notePassword[T string | []byte](s *Session, text T) {
+	s.hasPassword = s.hasPassword || s.settings.log.asked() && parse.MentionsPassword(string(text))
 }
 
 // logRequest ends a request. Its statements have one duration, since they run and commit together.
@@ -124,7 +130,11 @@ func (s *Session) logReport(in *settings, severity string, report *pgerr.Error) 
 	if level < in.log.minMessage {
 		return
 	}
-	attrs := []slog.Attr{slog.String("severity", severity), slog.String("code", string(report.Code)), slog.String("message", string(appendClipped(nil, report.Message)))}
+	message := report.Message
+	if s.hasPassword && level != levelLog { // A message may have any value of its transaction, in quotes or not. RAISE LOG is meant for the log.
+		message = "..."
+	}
+	attrs := []slog.Attr{slog.String("severity", severity), slog.String("code", string(report.Code)), slog.String("message", string(appendClipped(nil, message)))}
 	if level >= in.log.minWithStatement && len(s.requestText) > 0 {
 		attrs = append(attrs, slog.String("statement", string(s.requestText)))
 	}

@@ -18,6 +18,7 @@ func (s *Session) Query(text []byte) {
 	s.noteArrival()
 	s.setPrepared("", nil)
 	s.dropPortal("")
+	notePassword(s, text)
 	list, err := s.split(text)
 	if err != nil {
 		s.Fail(err)
@@ -100,6 +101,7 @@ func (s *Session) Parse(name, text []byte, paramOIDs []uint32) {
 		}
 		key = binary.AppendUvarint(key, uint64(oid))
 	}
+	notePassword(s, text)
 	s.scratch = append(key, text...)
 	st, err := single(s.parse(s.scratch))
 	if err != nil {
@@ -125,6 +127,7 @@ func (s *Session) Bind(portalName, statementName []byte, params []Param, results
 	if prepared == nil {
 		return
 	}
+	notePassword(s, prepared.statement.Text)
 	if sh := prepared.shape; sh != nil && len(params) != len(sh.params) {
 		s.Fail(pgerr.New(protocolViolation, "bind message supplies %d parameters, but prepared statement %q requires %d", len(params), statementName, len(sh.params)))
 		return

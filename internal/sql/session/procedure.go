@@ -118,13 +118,13 @@ func (s *Session) beginNextTransaction(committed bool) {
 }
 
 // report returns the error that the statement's client is to get. It may be called on nil. Clients send a request again
-// when a node has refused it, which would repeat what has been committed. PostgreSQL never refuses halfway.
+// after an error that passes, which would repeat what has been committed.
 func (p *procedure) report(err *pgerr.Error) *pgerr.Error {
 	if p == nil || !p.wrote {
 		return err
 	}
 	e := *err
-	if e.Code == pgerr.CannotServe || e.Code == pgerr.Overloaded {
+	if slices.Contains(passingCodes, e.Code) {
 		e = pgerr.Error{Code: pgerr.CompletionUnknown, Message: "the statement has committed some of its transactions, and cannot go on", Detail: e.Message}
 	}
 	e.Hint = cmp.Or(e.Hint, "What the statement had committed before this stays committed, and would be repeated if you sent it again.")

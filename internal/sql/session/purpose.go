@@ -23,38 +23,47 @@ const (
 )
 
 // maxUnaskedText is longer than any driver's lookup, and spares a large query the search.
-const maxUnaskedText = 4 << 10
+const maxUnaskedText = 16 << 10
 
 // inquiryFunctions are those that pings and lookups call. None reads a user's rows, or changes anything.
 var inquiryFunctions = []string{
 	"version", "now", "clock_timestamp", "statement_timestamp", "transaction_timestamp", "current_database", "current_schema", "current_schemas",
 	"current_setting", "pg_backend_pid", "pg_is_in_recovery", "pg_postmaster_start_time", "inet_server_addr", "inet_server_port",
-	"count", "generate_series", "array_upper", "substring", "format_type", "to_regtype", "to_regclass", "pg_get_expr", "col_description",
+	"count", "array_agg", "generate_series", "array_upper", "substring", "format_type", "to_regtype", "to_regclass", "pg_get_expr", "col_description",
 	"pg_table_is_visible", "pg_type_is_visible",
 }
 
 func purposeOf(st *parse.Statement) purpose {
 	query := st.Node.GetSelectStmt()
-	if query == nil || len(st.Text) > maxUnaskedText || readsUsersTable(query) {
+	if query == nil || len(st.Text) > maxUnaskedText || query.WithClause == nil && readsUsersTable(query) {
 		return realWork
 	}
 	var readsCatalog, works bool
+	var others, queries []string
 	st.Walk(func(node any) {
 		switch node := node.(type) {
 		case *pg.RangeVar:
-			readsCatalog, works = true, works || !system.IsCatalog(node.Schemaname, node.Relname)
+			if system.IsCatalog(node.Schemaname, node.Relname) {
+				readsCatalog = true
+			} else {
+				others = append(others, node.Relname)
+			}
+		case *pg.CommonTableExpr:
+			queries, works = append(queries, node.Ctename), works || node.Ctequery.GetSelectStmt() == nil
 		case *pg.FuncCall:
 			name := strings.TrimPrefix(strings.Join(parse.Names(node.Funcname), "."), "pg_catalog.")
 			works = works || !slices.Contains(inquiryFunctions, name)
-		case *pg.IntoClause, *pg.WithClause:
+		case *pg.IntoClause:
 			works = true
 		}
 	})
 	switch {
-	case works:
+	case works, slices.ContainsFunc(others, func(name string) bool { return !slices.Contains(queries, name) }):
 		return realWork
 	case readsCatalog:
 		return catalogLookup
+	case queries != nil:
+		return realWork
 	}
 	return ping
 }
@@ -68,7 +77,7 @@ func readsUsersTable(query *pg.SelectStmt) bool {
 }
 
 // purposeOfPortal is that of a portal's statement, unless the arguments of an EXECUTE do real work. The text can mislead, since a user's
-// function or view may have a built-in name. So while a name waits, whatever may write is real work too.
+// function, view or table may have the name of a built-in, or of a WITH query. So while a name waits, the plan is asked too.
 func (s *Session) purposeOfPortal(p *portal) purpose {
 	byText := p.prepared.statement.purpose
 	if byText == realWork || p.argsBy != nil && p.argsBy.purpose == realWork {
@@ -77,14 +86,14 @@ func (s *Session) purposeOfPortal(p *portal) purpose {
 	if s.nextName == "" && s.repeat.name == "" {
 		return byText
 	}
-	if s.catchUp(); s.mayWrite(p, p.prepared.statement) || p.argsBy != nil && s.mayWrite(p, p.argsBy) {
+	if s.catchUp(); s.mayWork(p, p.prepared.statement) || p.argsBy != nil && s.mayWork(p, p.argsBy) {
 		return realWork
 	}
 	return byText
 }
 
-// mayWrite goes by the node's latest catalog. A statement that does not compile takes the name when it fails.
-func (s *Session) mayWrite(p *portal, st *statement) bool {
+// mayWork goes by the node's latest catalog. A statement that does not compile takes the name when it fails.
+func (s *Session) mayWork(p *portal, st *statement) bool {
 	planner := s.guessIn(s.identityFor(st).sees(s.engine.sql.Latest()))
 	plan, err := planner(st.query)
 	if st.Lifted && (err != nil || plan.NeedsValues) {
@@ -92,5 +101,5 @@ func (s *Session) mayWrite(p *portal, st *statement) bool {
 			plan, err = planner(st.query)
 		}
 	}
-	return err == nil && !plan.ReadOnly
+	return err == nil && (!plan.ReadOnly || plan.NamesTables())
 }

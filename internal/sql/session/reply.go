@@ -361,7 +361,7 @@ func (s *Session) fail(err error) {
 // a statement that is still running, so the cleaning up is left to the end of the request.
 func (s *Session) abort(err error) {
 	s.trail.stage = offTrail
-	report := s.procedure.report(pgerr.From(err))
+	report := s.procedure.report(s.makeFinal(pgerr.From(err)))
 	s.logReport(s.settings, "ERROR", report)
 	s.out.Error(report)
 	s.skipping, s.copying = true, nil

@@ -114,6 +114,8 @@ type Session struct {
 	submitted    submission
 	// requestText has the request's statements, if the settings may log them later.
 	requestText []byte
+	// hasPassword says that a statement of the request, or of its transaction, mentions one.
+	hasPassword bool
 	// acted is what the latest statement under SET ROLE found its role to be.
 	acted exec.Actor
 	// last leaves out the snapshots that only served to describe a statement.
@@ -425,6 +427,7 @@ func (s *Session) ready() {
 	if s.requestText != nil {
 		s.logRequest()
 	}
+	s.hasPassword = s.hasPassword && s.block != noBlock
 	s.startIdling()
 	if s.block == noBlock && s.copyFiles != nil {
 		s.closeCopyFiles()

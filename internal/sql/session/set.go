@@ -188,13 +188,7 @@ func (s *Session) assign(name, value string, local bool) error {
 		}
 		return s.reset("role", local)
 	case nextNameSetting:
-		if len(value) > maxNameBytes {
-			return pgerr.New(pgerr.LimitExceeded, "the transaction's name has %d bytes, and the limit is %d", len(value), maxNameBytes)
-		}
-		if s.nextName = value; s.executed && value != "" {
-			s.warn(activeTransaction, "this transaction has already run a statement, so the name is for the next one")
-		}
-		return nil
+		return s.setNextName(value, local)
 	}
 	if definitions[name].flags&privileged != 0 && !s.actsAsSuperuser() {
 		return errPrivilegedSetting(name)

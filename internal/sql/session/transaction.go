@@ -37,8 +37,9 @@ type state struct {
 	readOnly  bool
 	// endsQuery is set during the last statement of a simple query.
 	endsQuery bool
-	// name is this transaction's, and nextName is tidewater.next_name. nameAtBegin is what nextName was at BEGIN.
-	name, nextName, nameAtBegin string
+	naming
+	// nameAtBegin is what nextName was at BEGIN.
+	nameAtBegin string
 	// opening is a hash of the first statement and its parameters, if the transaction has a name and is no block.
 	opening uint64
 	repeat  repeat
@@ -58,6 +59,7 @@ type savepoint struct {
 	readOnly           bool
 	settings, ifCommit *settings
 	channelChanges     *exec.List[channelChange]
+	naming             naming
 	// bytes is the memory of this savepoint and the outer ones.
 	bytes int
 }
@@ -78,17 +80,8 @@ func (sp *savepoint) depth() int {
 
 func (s *Session) resetState(in *settings) {
 	s.state = state{
-		isolation: in.isolation, readOnly: in.readOnly, nextName: s.nextName, repeat: s.repeat,
+		isolation: in.isolation, readOnly: in.readOnly, naming: naming{nextName: s.lastingName()}, repeat: s.repeat,
 		settings: in, ifCommit: in, ifRollback: in,
-	}
-}
-
-// spendName gives tidewater.next_name to this transaction, unless it was set too late for that. It is called for real work, and
-// for an error, which may have kept real work from running: the name must not then make the next transaction pass for this one.
-func (s *Session) spendName() {
-	s.counts = true
-	if !s.executed && s.nextName != "" {
-		s.name, s.nextName = s.nextName, ""
 	}
 }
 
@@ -373,7 +366,7 @@ func (s *Session) savepoint(name string) error {
 	s.savepointsMade++
 	s.savepoints = &savepoint{
 		name: name, index: index, number: s.savepointsMade, outer: s.savepoints, readOnly: s.readOnly, settings: s.settings, ifCommit: s.ifCommit,
-		channelChanges: s.channelChanges, bytes: bytes,
+		channelChanges: s.channelChanges, naming: s.naming, bytes: bytes,
 	}
 	if s.open != nil && len(s.program.ops) == 0 {
 		s.marks = append(s.marks[:index], s.open.Savepoint())
@@ -416,6 +409,7 @@ func (s *Session) rollbackTo(name string) error {
 	}
 	s.dropPortals(sp.number)
 	s.block, s.savepoints = inBlock, sp
+	s.rollBackNextName(sp.naming)
 	s.readOnly, s.settings, s.ifCommit = sp.readOnly, sp.settings.after(s.settings), sp.ifCommit
 	s.channelChanges, s.locks.stirred = sp.channelChanges, true
 	if s.open != nil && len(s.program.ops) == 0 {

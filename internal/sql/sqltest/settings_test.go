@@ -10,7 +10,9 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/server/pgwire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/session"
@@ -141,4 +143,49 @@ func TestActivityFollowsTheApplicationName(t *testing.T) {
 	c := tidewater(t)
 	c.must("SET application_name = 'gate 7'")
 	c.gives("SELECT application_name FROM pg_stat_activity", "| gate 7 |")
+}
+
+func TestLoggedErrorHasNoPassword(t *testing.T) {
+	s, log := newLoggingServer(t)
+	c := s.connect(catalog.Founder, catalog.DefaultDatabase)
+	c.must("CREATE TABLE logins (password text, id int)", "SET log_min_messages = warning")
+	check := func(sql string) {
+		if lines := log.take(); strings.Contains(lines, "hunter") || !strings.Contains(lines, "code=") {
+			t.Errorf("%s has logged %q", sql, lines)
+		}
+	}
+	for _, sql := range []string{
+		"ALTER ROLE clerk SET PASSWORD 'hunter'",
+		"ALTER ROLE clerk PASSWORD 'hunter",
+		"INSERT INTO logins (id, password) VALUES ('hunter', '7')",
+		"DO $$BEGIN RAISE 'bad password %', 'hunter'; END$$",
+		"SELECT 'hunter' = password, missing FROM logins",
+		"UPDATE logins SET passwd = 'hunter'",
+	} {
+		c.run(sql)
+		check(sql)
+		c.conn.ExecParams(t.Context(), sql, nil, nil, nil, nil).Read()
+		check(sql)
+	}
+	if _, err := c.conn.Prepare(t.Context(), "add", "INSERT INTO logins (id, password) VALUES ($1, $2)", nil); err != nil {
+		t.Fatal(err)
+	}
+	c.exchange(&pgproto3.Bind{PreparedStatement: "add", Parameters: [][]byte{[]byte("hunter"), nil}})
+	check("Bind")
+	c.run("EXECUTE add('hunter', '')")
+	check("EXECUTE")
+	if c.run("SELECT 'plain'::int"); !strings.Contains(log.take(), "invalid input syntax") {
+		t.Error("the message of a later error is hidden too")
+	}
+}
+
+func TestLogHasNoSecretThatNoWordAnnounces(t *testing.T) {
+	s, log := newLoggingServer(t)
+	c := s.connect(catalog.Founder, catalog.DefaultDatabase)
+	c.must("CREATE FUNCTION admits(name text, password text) RETURNS bool RETURN false", "SET log_statement = 'all'", "SELECT admits('ann', 'hunter')")
+	var evidence error
+	if lines := log.take(); strings.Contains(lines, "hunter") {
+		evidence = errors.New(lines)
+	}
+	knownbug.Always(t, "unannounced-secret-is-logged", evidence)
 }

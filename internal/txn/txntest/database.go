@@ -385,3 +385,12 @@ func Prepared(rerun txn.Rerun) txn.Rerun {
 		}
 	}
 }
+
+// Forbid implements txn.Database.
+func (db *Database) Forbid(ctx context.Context, _, name string, _ time.Duration) error {
+	committed, err := db.begin(ctx, txn.Options{}).Outcomes(name)
+	if len(committed) > 0 {
+		return txn.ErrNameCommitted(name)
+	}
+	return err
+}

@@ -1,0 +1,90 @@
+package session
+
+import (
+	"slices"
+
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/txn"
+)
+
+// naming is the names of a session's transactions.
+type naming struct {
+	// name is this transaction's, and nextName is tidewater.next_name.
+	name, nextName string
+	// nextNameIsLocal says that SET LOCAL gave that, so that no later transaction may have it.
+	nextNameIsLocal bool
+}
+
+// setNextName is SET tidewater.next_name.
+func (s *Session) setNextName(name string, local bool) error {
+	late := s.executed && name != ""
+	switch {
+	case len(name) > maxNameBytes:
+		return pgerr.New(pgerr.LimitExceeded, "the transaction's name has %d bytes, and the limit is %d", len(name), maxNameBytes)
+	case late && local: // It could name no transaction, and its outcome would be false whatever became of this one.
+		return pgerr.New(activeTransaction, "SET LOCAL %s must come before the transaction's first statement", nextNameSetting)
+	}
+	if s.nextName, s.nextNameIsLocal = name, local; late {
+		s.warn(activeTransaction, "this transaction has already run a statement, so the name is for the next one")
+	}
+	return nil
+}
+
+// lastingName returns what tidewater.next_name is once the transaction has ended.
+func (s *Session) lastingName() string {
+	if s.nextNameIsLocal {
+		return ""
+	}
+	return s.nextName
+}
+
+// rollBackNextName follows ROLLBACK TO. A name that the transaction has taken stays its own.
+func (s *Session) rollBackNextName(to naming) {
+	if s.nextName, s.nextNameIsLocal = to.nextName, to.nextNameIsLocal; s.name != to.name {
+		s.nextName = ""
+	}
+}
+
+// spendName gives tidewater.next_name to this transaction, unless it was set too late for that. It is called for real work, and
+// for an error, which may have kept real work from running: the name must not then make the next transaction pass for this one.
+func (s *Session) spendName() {
+	s.counts = true
+	if !s.executed && s.nextName != "" {
+		s.name, s.nextName = s.nextName, ""
+	}
+}
+
+// passingCodes are those of the errors that tell only of one try, after which clients send the same request again.
+var passingCodes = []pgerr.Code{
+	pgerr.SerializationFailure, "40P01", pgerr.Overloaded, pgerr.LockNotAvailable, "57P01", pgerr.CannotServe, pgerr.SnapshotTooOld,
+}
+
+// isAnswer reports whether an error is the transaction's own answer, which its client takes for final.
+func isAnswer(err *pgerr.Error) bool {
+	switch {
+	case slices.Contains(passingCodes, err.Code), err.Code == pgerr.QueryCanceled, err.Code == pgerr.CompletionUnknown:
+		return false
+	case err.Code == "26000", err.Message == ChangedShape: // A driver prepares the statement again, and repeats it unasked.
+		return false
+	}
+	return true
+}
+
+// makeFinal comes before an error is sent, and returns the one to send. A client may have sent a named transaction through two
+// nodes. So it is told of a decline only once the other copy cannot commit, and never if that has.
+func (s *Session) makeFinal(err *pgerr.Error) *pgerr.Error {
+	if s.name == "" || s.block == failedBlock || !isAnswer(err) {
+		return err
+	}
+	s.task.Pause()
+	if s.block == inBlock && s.savepoints != nil && s.open != nil && s.lost == nil { // The transaction may yet commit.
+		if at, _ := s.open.PeekOutcome(s.name); at != 0 {
+			return pgerr.From(txn.ErrNameCommitted(s.name))
+		}
+		return err
+	}
+	if refusal := s.db.Forbid(s.ctx, s.User(), s.name, s.txn.Waited()); refusal != nil {
+		return pgerr.From(refusal)
+	}
+	return err
+}

@@ -1,0 +1,12 @@
+# A secret in a statement that has no word for a password is logged
+
+- **Kind:** security
+- **State:** open
+- **Test:** `TestLogHasNoSecretThatNoWordAnnounces` in `internal/sql/sqltest`
+- **Found by:** an outside review of 8a43593f
+
+**How it showed.** `SELECT admits('ann', 'hunter')` is shown whole by `pg_stat_activity` and `log_statement`, as in PostgreSQL.
+
+**Cause.** Nothing in its text tells a secret from any other string.
+
+**Fix.** In part: [more statements count](error-logs-a-password.md) as having a password. To hide every string would leave a statement log of little use for an audit.
