@@ -24,6 +24,12 @@ func testNames(t *testing.T, l *lab.Lab) {
 	west.expect("ERROR 23505", "INSERT INTO named VALUES (2)")
 	west.expect("INSERT 0 1", "INSERT INTO named VALUES (3)") // the name was used up, though it failed
 
+	// A decline stops the request's other copy.
+	east.must("SET tidewater.next_name = 'declined'")
+	east.expect("ERROR 23502", "INSERT INTO named VALUES (NULL)")
+	west.must("SET tidewater.next_name = 'declined'")
+	west.expect("ERROR 23505", "INSERT INTO named VALUES (2)")
+
 	// A name is spent by a transaction that writes nothing, but is no write itself.
 	for i, messages := range [][]string{{"DELETE FROM named WHERE id = 99"}, {"BEGIN; SELECT FROM named", "COMMIT"}} {
 		east.must("SET tidewater.next_name = 'idle-%d'", i)
