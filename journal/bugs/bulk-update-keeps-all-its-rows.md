@@ -1,6 +1,6 @@
 # A large `UPDATE` or `MERGE` kept all its rows in memory
 
-- **Kind:** broken promise
+- **Kind:** promise
 - **State:** mended
 - **Test:** `TestRowsThatWaitForTheirWritesSpillInOrder` in `internal/sql/exec`
 - **Found by:** a tester of reports

@@ -1,6 +1,6 @@
 # Groups that grow did not spill, and unread groups kept their memory and files
 
-- **Kind:** broken promise
+- **Kind:** promise
 - **State:** mended
 - **Test:** `TestGroupsThatGrowSpillAndGiveAllBack` in `internal/sql/exec`
 - **Found by:** a tester of reports

@@ -1,4 +1,4 @@
-# A dozen small things differed from PostgreSQL 15
+# Many small things differed from PostgreSQL 15
 
 - **Kind:** wrong answer
 - **State:** mended
@@ -20,6 +20,10 @@
 | a volatile call beside a set in a select list was made after the set had begun, and once too seldom | the set was expanded before the list was evaluated |
 | a correlated subquery ran a volatile query in its `FROM` only twice | its hash table was kept from one outer row to the next |
 | the `CHECK` of a table that was being rewritten saw a later row's `currval` | its rows were always [made ahead](rows-made-ahead-show.md) |
+| a `BEFORE UPDATE` trigger saw a generated column's old value in `NEW`, and not NULL | the new row began as a copy of the old |
+| an upsert or a `MERGE` did not fire `AFTER UPDATE OF` a generated column whose sources it left alone | PostgreSQL counts all such columns as set |
+| a partition could not repeat its table's `CHECK` | the name counted as taken |
+| a volatile `WITH` query or function in `FROM` ran for each row of a correlated subquery, though it read none | its rows were not kept |
 
 **Cause.** The table has them.
 

@@ -1,6 +1,6 @@
 # A subquery could not use the view's column by which its query grouped
 
-- **Kind:** broken promise
+- **Kind:** promise
 - **State:** mended
 - **Test:** `TestScripts` in `internal/sql/sqltest`
 - **Found by:** a tester of SQL against PostgreSQL

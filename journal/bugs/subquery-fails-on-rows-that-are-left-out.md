@@ -1,6 +1,6 @@
 # A subquery failed on a row that its reader leaves out
 
-- **Kind:** broken promise
+- **Kind:** promise
 - **State:** mended
 - **Test:** `TestScripts` in `internal/sql/sqltest`
 - **Found by:** a tester of SQL against PostgreSQL
@@ -10,6 +10,6 @@
 **Cause.** A subquery is compiled, with its select list, before its reader's conditions are known.
 
 **Fix.** Such a column keeps its data exception in a slot beside it, and raises that when it is read. `leftout.txt` has the cases.
-A column still fails at once if it calls a user's function or a subquery, stands in a set operation, or belongs to a `WITH` query that a subquery reads.
+A column still fails at once if it calls a user's function or a subquery, or stands in a set operation.
 
 **Cost.** A slot and a few nanoseconds for each such value.

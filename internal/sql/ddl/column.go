@@ -46,7 +46,10 @@ func (c *Change) alterAddColumn(t *catalog.Table, cmd *pg.AlterTableCmd, postpon
 		index.Sparse = v.IsNull() && !index.NullsEqual
 	}
 	checks := slices.DeleteFunc(slices.Clone(t.Checks), func(k catalog.Check) bool { return slices.Contains(oldChecks, k) })
-	work.validate = !c.passesAlone(&catalog.Table{Name: t.Name, Columns: []catalog.Column{*column}, Checks: checks}, v)
+	readsOthers := func(k catalog.Check) bool {
+		return slices.ContainsFunc(plan.NewUnit(c.before).CheckColumns(exec.NewTable(t), k.Expr), func(i int) bool { return i != len(t.Columns)-1 })
+	}
+	work.validate = slices.ContainsFunc(checks, readsOthers) || !c.passesAlone(&catalog.Table{Name: t.Name, Columns: []catalog.Column{*column}, Checks: checks}, v)
 	if !v.IsNull() {
 		work.then = validateKeys
 	}
@@ -65,8 +68,7 @@ func (c *Change) wholeRowIndexes(t *catalog.Table) (found []uint32) {
 	return found
 }
 
-// passesAlone reports whether v meets the constraints of a table that has only its column. It does
-// not if they mention another.
+// passesAlone reports whether v meets the constraints of a table that has only its column.
 func (c *Change) passesAlone(t *catalog.Table, v types.Value) bool {
 	mark := c.run.Mark()
 	err := fail.Try(func() {

@@ -65,6 +65,7 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 	for element := range paced(c, n.TableElts) {
 		c.addDefault(t, element.GetColumnDef())
 	}
+	constraints = slices.DeleteFunc(constraints, func(k *pg.Constraint) bool { return c.repeatsInherited(t, k) })
 	c.addConstraints(t, constraints, likes...)
 	partitionBy(t, n.Partspec)
 	for _, k := range constraints {
@@ -292,6 +293,12 @@ func (c *Change) addCheck(t *catalog.Table, k *pg.Constraint) {
 	check.Name = c.constraintName(t, k.Conname, "check", stem...)
 	t.Checks = append(t.Checks, check)
 	sortChecks(t)
+}
+
+// repeatsInherited reports whether a new partition spells out a check that it has from its table.
+func (c *Change) repeatsInherited(t *catalog.Table, k *pg.Constraint) bool {
+	inherited := checkNamed(t, k.Conname)
+	return t.Bound != nil && inherited != nil && k.Contype == pg.ConstrType_CONSTR_CHECK && !k.IsNoInherit && inherited.Expr == c.bind(t, k.RawExpr)
 }
 
 // sortChecks puts them in the order in which they are tested.

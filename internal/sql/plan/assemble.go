@@ -173,14 +173,19 @@ func (u *Unit) expandSets(r rel, b *block) rel {
 // besideCalls adds the volatile targets to the rows of a select list's sets. PostgreSQL goes through the list from left to right
 // for each row, and once more to find that the sets have ended. So a call before the first set is made before that begins.
 func (u *Unit) besideCalls(sets exec.Source, b *block) exec.Source {
-	if len(b.orderBy)+len(b.distinctOn)+len(b.locked) > 0 {
+	hasSet := func(e *expr) bool {
+		return slices.ContainsFunc(b.scope.sets, func(set setCall) bool { return e.refs.has(set.slot) })
+	}
+	// With any of these, PostgreSQL too computes the list in a step of its own.
+	nested := slices.ContainsFunc(b.targets, func(t binding) bool { return slices.ContainsFunc(t.value.args, hasSet) })
+	if nested || len(b.orderBy)+len(b.distinctOn)+len(b.locked) > 0 {
 		return sets
 	}
 	var left, right []exec.Step
 	side := &left
 	for i, target := range b.targets {
 		e := target.value
-		if slices.ContainsFunc(b.scope.sets, func(set setCall) bool { return e.refs.has(set.slot) }) {
+		if hasSet(e) {
 			side = &right
 		} else if e.volatile {
 			call, _ := u.pin(oneRow(), []*expr{e}, []**expr{&b.targets[i].value})

@@ -290,7 +290,7 @@ func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
 // apply compiles a call of an operator or a built-in function.
 func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 	args = u.arguments(fn.Args, args)
-	varies := u.volatilityOf(fn, args)
+	varies := volatilityOf(fn, args)
 	args = u.shownTo(fn, args)
 	if fn.Volatility == builtin.Volatile {
 		u.volatiles++
@@ -315,12 +315,14 @@ func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 	return compose(fn.Name, fn.Result, call, args...).mark(varies).does(formOfCall(fn))
 }
 
-// volatilityOf is a function's own, except that to join a value to a text is as immutable as to cast it to one.
-func (u *Unit) volatilityOf(fn *builtin.Func, args []*expr) builtin.Volatility {
-	mutable := func(arg *expr) bool {
-		cast, ok := u.Cast(arg.typ, types.Text, builtin.Explicit)
-		return !ok || cast.Volatility != builtin.Immutable
-	}
+// alwaysShownAlike are types whose text depends on no setting and no definition.
+var alwaysShownAlike = []types.Type{
+	types.Text, types.Bool, types.Int2, types.Int4, types.Int8, types.Numeric, types.Float4, types.Float8, types.UUID, types.JSONB,
+}
+
+// volatilityOf is a function's own, except that to join one of those to a text is immutable.
+func volatilityOf(fn *builtin.Func, args []*expr) builtin.Volatility {
+	mutable := func(arg *expr) bool { return !slices.ContainsFunc(alwaysShownAlike, arg.typ.Is) }
 	if fn.Name == "||" && fn.Volatility == builtin.Stable && fn.TakesText() && !slices.ContainsFunc(args, mutable) {
 		return builtin.Immutable
 	}

@@ -15,7 +15,7 @@ import (
 
 // change compiles an INSERT, UPDATE, DELETE or MERGE as a query with a row for each row that it changes.
 func (u *Unit) change(node *pg.Node, parent *scope) (command string, q *query) {
-	c := &change{Unit: u, scope: &scope{parent: parent}}
+	c := &change{Unit: u, scope: &scope{parent: parent}, setsAllGenerated: node.GetInsertStmt() != nil || node.GetMergeStmt() != nil}
 	switch n := node.Node.(type) {
 	case *pg.Node_InsertStmt:
 		return "INSERT 0", c.insert(n.InsertStmt)
@@ -60,6 +60,8 @@ type change struct {
 	updated *expr
 	// subqueryRow has the values of the latest SET (a, b) = (SELECT …), which the parser repeats for each column.
 	subqueryRow []*expr
+	// setsAllGenerated is for setGenerated.
+	setsAllGenerated bool
 	// making has the sites that find or make the rows which are then written.
 	making stretch
 }

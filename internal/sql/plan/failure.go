@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/types"
 )
@@ -47,37 +49,23 @@ func (q *query) raiseOnReading(columns []*expr) {
 	}
 }
 
-// raising returns the query's rows for a reader that knows nothing of failures.
-func (q *query) raising() exec.Source {
-	kept := q.failureSlots()
-	if kept == nil {
-		return q.source
-	}
-	return exec.Filter(q.source, func(f *exec.Frame) bool {
-		for _, slot := range kept {
-			exec.RaiseFailure(f.Slots[slot])
-		}
-		return true
-	})
-}
-
-// failuresLike returns those of a query that has the columns of another. They stay NULL without takingFailures.
-func (u *Unit) failuresLike(other *query) (all []failure) {
+// likeOther returns a query with slots of its own for the columns of another, and just after those for its failures.
+func (u *Unit) likeOther(other *query) *query {
+	q := &query{rel: other.rel, columns: other.columns, first: u.NewSlots(len(other.columns)), outer: other.outer}
 	for _, kept := range other.failures {
-		all = append(all, failure{kept.column, u.NewSlots(1)})
+		q.failures = append(q.failures, failure{kept.column, u.NewSlots(1)})
 	}
-	return all
+	return q
 }
 
-func (q *query) takingFailures(other *query, rows exec.Source) exec.Source {
-	if q.failures == nil {
-		return rows
+// rowSlots returns all the slots of a row, in the order of likeOther.
+func (q *query) rowSlots() []int { return slices.Concat(q.outputSlots(), q.failureSlots()) }
+
+// copiedTo gives the query's rows in the slots of one that is like it.
+func (q *query) copiedTo(like *query) exec.Source {
+	var values []*expr
+	for _, slot := range q.rowSlots() {
+		values = append(values, slotExpr(column, slot, types.Unknown))
 	}
-	from, to := other.failureSlots(), q.failureSlots()
-	return exec.Filter(rows, func(f *exec.Frame) bool {
-		for i, slot := range to {
-			f.Slots[slot] = f.Slots[from[i]]
-		}
-		return true
-	})
+	return exec.Project(q.source, like.first, evalsOf(values))
 }

@@ -55,7 +55,7 @@ func (c *change) writeTable(w *write) {
 	c.setGenerated(w)
 	before := c.beforeTriggers(w)
 	if len(before) > 0 {
-		w.changed = everyColumn(t, newRow)
+		before, w.changed = append(w.clearGenerated(), before...), everyColumn(t, newRow)
 	}
 	if event != catalog.OnDelete {
 		before = append(before, c.generate(w)...)
@@ -76,17 +76,27 @@ func (c *change) writeTable(w *write) {
 }
 
 // setGenerated counts generated columns as set, for the triggers of UPDATE OF. As in PostgreSQL, those are the ones whose sources
-// are set, or all if the table has a trigger that could set any.
+// are set, or all if the table has a trigger that could set any, or the statement is an upsert or a MERGE.
 func (c *change) setGenerated(w *write) {
 	if w.event != catalog.OnUpdate {
 		return
 	}
-	all := slices.ContainsFunc(w.Table.Triggers, func(g *catalog.Trigger) bool { return g.Before && g.ForEachRow && g.Events&catalog.OnUpdate != 0 })
+	all := c.setsAllGenerated || slices.ContainsFunc(w.Table.Triggers, func(g *catalog.Trigger) bool { return g.Before && g.ForEachRow && g.Events&catalog.OnUpdate != 0 })
 	for i, column := range w.Table.Columns {
 		if column.Generated != "" && (all || c.generatedValue(w.Table, w.New, i).refs.meets(w.changed)) {
 			w.set = w.set.union(slots{w.New + i})
 		}
 	}
+}
+
+// clearGenerated returns the steps after which a BEFORE trigger sees NULL in the new row's generated columns, as in PostgreSQL.
+func (w *write) clearGenerated() (steps []exec.Step) {
+	for i, column := range w.Table.Columns {
+		if column.Generated != "" && w.event == catalog.OnUpdate {
+			steps = append(steps, exec.Assign(w.New+i, []exec.Expr{nullExpr.eval}, proceed))
+		}
+	}
+	return steps
 }
 
 // generate returns the steps that compute the generated columns which a write can affect.

@@ -23,6 +23,8 @@ type cte struct {
 	acts bool
 	// onDemand says that each row is made only when a reader comes to it. It is set once all of the statement is known.
 	onDemand bool
+	// mayBeEndless says that it is recursive, so that only its reader may stop it.
+	mayBeEndless bool
 	// target is the table that it writes, if it does.
 	target *exec.Table
 	// recursion is set while the recursive part of its own definition is compiled.
@@ -124,7 +126,7 @@ func (u *Unit) recursive(c *cte, def *pg.CommonTableExpr, s *scope) {
 	}
 	q.rel = rel{source: exec.Filter(source, recursion.Keep), rows: 100, explain: &node{label: "Recursive Union", children: []*node{start.explain, again.explain}}}
 	q.outer, q.volatile = start.outer.union(again.outer).without(round), start.volatile || again.volatile
-	c.query = q
+	c.query, c.mayBeEndless = q, true
 }
 
 // conformExactly is conform for a recursive term, and refuses a value that the first term's precision or length would change.
@@ -180,7 +182,7 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 		u.actingReads = append(u.actingReads, c)
 	}
 	s.reach(owner, c.query.outer)
-	q := &query{rel: c.query.rel, columns: c.query.columns, first: u.NewSlots(len(c.query.columns)), outer: c.query.outer}
+	q := u.likeOther(c.query)
 	q.callsVolatile = c.query.callsVolatile
 	for i := range q.columns {
 		if fields := u.records[c.query.first+i]; fields != nil && c.recursion == nil {
@@ -200,15 +202,14 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	}
 	// A use in a subquery is compiled before the later uses are known, so only one that is not can stream.
 	direct := s == owner || s.isInserted && s.parent == owner
-	if direct && c.references == 1 {
-		q.failures = u.failuresLike(c.query)
-	}
 	q.source = func(next exec.Step) exec.Step {
-		if direct && c.references == 1 && c.shared == nil {
-			return q.takingFailures(c.query, u.conform(c.query, q))(next)
+		// However often a correlated subquery runs, a volatile query in it that reads no outer row runs once.
+		once := c.query.volatile && len(c.query.outer) == 0 && len(owner.outer) > 0 && !c.mayBeEndless
+		if direct && c.references == 1 && c.shared == nil && !once {
+			return c.query.copiedTo(q)(next)
 		}
 		if c.shared == nil {
-			c.shared = exec.NewShared(&u.Layout, c.query.raising(), c.query.outputSlots())
+			c.shared = exec.NewShared(&u.Layout, c.query.source, c.query.rowSlots())
 		}
 		return exec.Either(func() bool { return c.onDemand }, c.shared.RowsOnDemand(q.first), c.shared.Rows(q.first))(next)
 	}

@@ -122,6 +122,9 @@ func (r *runner) Setting(name string) (string, bool) {
 		if name == statusSetting && !r.actorMaySeeStatus() {
 			return "", false
 		}
+		if name == nextNameSetting { // A replay must not see what a later statement has set.
+			return r.op.nextName, true
+		}
 		s.noteSettingRead(name)
 		return s.setting(r.op.settings, name)
 	}

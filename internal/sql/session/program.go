@@ -125,6 +125,8 @@ type op struct {
 
 	statement *statement
 	args      arguments
+	// nextName is tidewater.next_name as the statement came. Only its gateway knows it.
+	nextName string
 	// argsBy is a query whose row is the parameters, for the SQL command EXECUTE.
 	argsBy   *statement
 	identity *identity

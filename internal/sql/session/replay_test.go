@@ -314,6 +314,7 @@ func TestStatementReadsTheSettingsOfItsOwnTime(t *testing.T) {
 	for _, c := range []struct{ before, name, after, want string }{
 		{"SET LOCAL app.who = 'ann'", "app.who", "SET LOCAL app.who = 'bob'", "ann"},
 		{"SET TRANSACTION READ WRITE", "transaction_read_only", "SET TRANSACTION READ ONLY", "off"},
+		{"RESET tidewater.next_name", "tidewater.next_name", "SET tidewater.next_name = 'later'", ""},
 	} {
 		statements := fmt.Sprintf("%s; INSERT INTO log VALUES (current_setting('%s')); %s", c.before, c.name, c.after)
 		eachWayToReplay(t, func(r *replayer) {

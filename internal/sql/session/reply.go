@@ -96,7 +96,7 @@ func (s *Session) warn(code pgerr.Code, message string) {
 func (s *Session) newOp(kind opKind, st *statement) op {
 	return op{
 		kind: kind, statement: st, readOnly: s.readOnly, guarded: s.savepoints != nil, call: s.monitored.Latest(),
-		identity: s.identityFor(st), settings: s.settings, received: s.received, inBlock: s.block != noBlock || s.simple && s.several,
+		identity: s.identityFor(st), settings: s.settings, nextName: s.nextName, received: s.received, inBlock: s.block != noBlock || s.simple && s.several,
 	}
 }
 

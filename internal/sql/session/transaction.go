@@ -337,6 +337,9 @@ func (s *Session) end(commit, chain bool) error {
 		s.nextName = "" // The name was set for this transaction, and goes with it.
 	}
 	isolation, readOnly := s.isolation, s.readOnly
+	for sp := s.savepoints; sp != nil && !commit; sp = sp.outer { // What a savepoint has set goes with it.
+		readOnly = sp.readOnly
+	}
 	if !s.skipping {
 		s.finish(commit)
 	}

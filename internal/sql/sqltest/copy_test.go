@@ -64,3 +64,9 @@ func TestCopyChecksEachRowBeforeItMakesTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestCopyWantsTheHeaderThatItIsToMatch(t *testing.T) {
+	if got := tidewater(t).copied("a", "FORMAT csv, HEADER MATCH", ""); got != "22P04" {
+		t.Errorf("an empty file gave %q, want 22P04", got)
+	}
+}
