@@ -314,7 +314,6 @@ func TestStatementReadsTheSettingsOfItsOwnTime(t *testing.T) {
 	for _, c := range []struct{ before, name, after, want string }{
 		{"SET LOCAL app.who = 'ann'", "app.who", "SET LOCAL app.who = 'bob'", "ann"},
 		{"SET TRANSACTION READ WRITE", "transaction_read_only", "SET TRANSACTION READ ONLY", "off"},
-		{"RESET tidewater.next_name", "tidewater.next_name", "SET tidewater.next_name = 'later'", ""},
 	} {
 		statements := fmt.Sprintf("%s; INSERT INTO log VALUES (current_setting('%s')); %s", c.before, c.name, c.after)
 		eachWayToReplay(t, func(r *replayer) {
@@ -326,4 +325,14 @@ func TestStatementReadsTheSettingsOfItsOwnTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestReplayReadsTheNextNameOfItsOwnTime(t *testing.T) {
+	eachWayToReplay(t, func(r *replayer) {
+		r.send("INSERT INTO log VALUES ('next:' || current_setting('tidewater.next_name')); SET tidewater.next_name = 'later'")
+		r.commit("", "COMMIT")
+		if got := r.send("TABLE log"); !slices.Equal(got, []string{"next:"}) {
+			r.t.Errorf("the replay stored %q: %s", got, r.words)
+		}
+	})
 }
