@@ -127,6 +127,7 @@ type term struct {
 	negativeCache negativeCache
 	pacing        pacing
 	stages        stages
+	disks         cluster.Ledger
 	budget        budget
 	intents       intentTable
 	// runnable are the intents to advance, in order.

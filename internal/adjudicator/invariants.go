@@ -25,6 +25,13 @@ func (a *Adjudicator) CheckInvariants() error {
 	if t == nil {
 		return nil
 	}
+	unowned := t.disks.Held()
+	for _, s := range t.stages.open {
+		unowned -= s.room
+	}
+	if unowned != 0 {
+		return fmt.Errorf("%d bytes of the disks are reserved for no stage", unowned)
+	}
 	var intents []*intent
 	var delayed []*reservation.Request
 	for _, x := range t.undecided {

@@ -43,6 +43,8 @@ type stage struct {
 	// heldAt is the last commit that had one of its rows locked.
 	heldAt clock.Timestamp
 	heard  time.Duration
+	// room is reserved on the disks for its rows.
+	room int64
 }
 
 // stages has those that are open, oldest first.
@@ -149,7 +151,7 @@ func (t *term) checkStaged(x *txn) Ruling {
 	switch {
 	case idOf(x.writes).Epoch() != t.number || len(t.peers) > 1:
 		return TooOld
-	case role == staged.Stages && t.stages.isFull(s == nil):
+	case role == staged.Stages && (t.stages.isFull(s == nil) || !t.hasRoomFor(x.writes)):
 		return Busy
 	case role == staged.Stages && (s == nil || !s.spoiled):
 		return t.checkPieces(x)
@@ -222,6 +224,7 @@ func (t *term) writesInTheWay(x *txn) []keys.Write {
 // recordPieces is all that follows a commit of pieces. Nobody reads those, so they are neither in the history nor among the rows.
 func (t *term) recordPieces(c *commitlog.Commit) {
 	s, added := t.stages.add(c, t.rows.Table)
+	t.takeRoom(s, c.Writes)
 	s.heard = t.env.Now()
 	for _, piece := range added {
 		for _, other := range t.stages.byTable[piece.First.Table()] {
@@ -235,6 +238,7 @@ func (t *term) recordPieces(c *commitlog.Commit) {
 // endStage follows a commit that abandons a stage, or links it. It then tells all that must see every write of the stage's keys.
 func (t *term) endStage(c *commitlog.Commit) {
 	s, link := t.stages.find(idOf(c.Writes)), staged.LinkIn(c.Writes)
+	t.releaseRoom(s, link != nil)
 	if t.stages.close(s); link == nil {
 		return
 	}

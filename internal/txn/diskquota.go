@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -10,7 +11,7 @@ import (
 	"tidewater/internal/base/recent"
 )
 
-// Nothing is counted while the disks have room. Once they are short of it (cluster.View.Shortage), a role may write at each node
+// No role has a share while the disks have room. Once they are short of it (cluster.View.Shortage), a role may write at each node
 // only that node's part of what is still spare. So one that writes at all nodes gets half, the next role half of the rest, and
 // nobody the reserve. A role that has had its share may still commit what takes no more room than it frees.
 //
@@ -18,6 +19,8 @@ import (
 const (
 	// rowOverhead is about what a store takes for a key beside the key and its value.
 	rowOverhead = 32
+	// Requests of under ledgerBytes reserve no room. The reserve takes up as many as can be under way between two reports of a disk.
+	ledgerBytes = 1 << 20
 	// A rerun is not seen by the gateway, so it may write only rerunGrowth times what the first attempt did.
 	rerunGrowth = 2
 	// oldRowsAtOnce is how many replaced rows are fetched together, to learn what they free.
@@ -67,7 +70,14 @@ func (d *diskShares) reset() {
 
 // watchDisks takes up the view's shortage, for sessions to see.
 func (g *Gateway) watchDisks(view *cluster.View) {
-	shortage := view.Shortage()
+	shortage, nodes := view.Tightest(), int64(max(len(view.Peers), 1))
+	room := workRoom{shortage.Node, shortage.RoomForWork() / nodes, math.MaxInt64}
+	for i := range view.Peers {
+		if own := view.SpaceOf(&view.Peers[i]); view.Peers[i].Node == g.board.Self.Node {
+			room.forScratch = min(own.RoomForWork(), own.Spare+freeScratch)
+		}
+	}
+	g.workRoom.Store(&room)
 	if shortage.Level == cluster.SpaceAmple {
 		if g.shortage.Swap(nil) != nil {
 			g.diskShares.reset()
@@ -81,11 +91,48 @@ func (g *Gateway) watchDisks(view *cluster.View) {
 		g.replacedShares.reset()
 		g.tombstoneShares.reset()
 	}
-	nodes := int64(len(view.Peers))
 	share := shortage.Spare / nodes
 	replacedShare := max(share, min(leastReplaced, shortage.RoomForUpdates()/nodes))
 	if g.shortage.Swap(&diskShortage{shortage, share, replacedShare, shortage.RoomForTombstones() / nodes}) == nil {
 		g.env.Logger().Warn("a disk is nearly full, so new rows are limited", "disk", shortage.Node, "spare_mib", shortage.Spare>>20)
+	}
+}
+
+// workRoom is what this node's work in flight may take: its requests on the tightest disk, and its scratch files on its own.
+type workRoom struct {
+	tightest                cluster.NodeID
+	forRequests, forScratch int64
+}
+
+// reserveDisk takes room for a large request that is sent whole, in the log and in the stores. The adjudicator does that for pieces.
+func (s *session) reserveDisk(call *submitCall) error {
+	room, size := s.g.workRoom.Load(), s.sizeOf(call)
+	if room == nil || size < ledgerBytes || call.stagesSince != 0 {
+		return nil
+	}
+	bytes := s.storedBytes() + s.tombstones()
+	if bytes == 0 {
+		return nil // A DROP must pass, however large the catalog is.
+	}
+	if bytes += int64(size); !s.g.disks.Reserve(bytes, room.forRequests, s.g.env.Now()) {
+		return pgerr.New(pgerr.Overloaded, "the disk of node %s has no room just now for the %d MiB that this transaction needs; "+
+			"write or delete fewer rows at a time, drop tables or add disk space", room.tightest, bytes>>20)
+	}
+	call.reservedDisk = bytes
+	return nil
+}
+
+// settleDisk follows the end of a request.
+func (s *session) settleDisk(call *submitCall, mayHaveCommitted bool) {
+	written := call.reservedDisk
+	if !mayHaveCommitted {
+		if written = 0; call.paid > 0 {
+			s.g.diskShares.giveBack(s.opts.Role, call.paid)
+		}
+	}
+	if call.reservedDisk > 0 {
+		s.g.disks.Release(call.reservedDisk, written, s.g.workRoom.Load().forRequests, s.g.env.Now())
+		call.reservedDisk = 0
 	}
 }
 
@@ -116,6 +163,17 @@ func (a *attempt) storedBytes() int64 {
 }
 
 func storedSize(key keys.Key, value []byte) int64 { return int64(len(key) + len(value) + rowOverhead) }
+
+// tombstones returns the room that the attempt's deletions take in a store.
+func (a *attempt) tombstones() int64 {
+	bytes := a.tombstoneBytes
+	for i := range a.rows {
+		if r := &a.rows[i]; r.op == keys.Delete && r.Key.Table() >= keys.FirstUserTable {
+			bytes += 2 * storedSize(r.Key, nil)
+		}
+	}
+	return bytes
+}
 
 func freedSize(old recent.Row) int64 {
 	if old.Value == nil {
@@ -153,8 +211,8 @@ func (s *session) payForDisk(mayBeRerun bool) (paid int64, err error) {
 		return 0, nil
 	}
 	stored := s.storedBytes()
-	if stored == 0 {
-		return 0, s.payForTombstones(shortage)
+	if err := s.payForTombstones(shortage); stored == 0 || err != nil {
+		return 0, err
 	}
 	if mayBeRerun && s.takeDisk(shortage, rerunGrowth*stored) {
 		return rerunGrowth * stored, nil
@@ -194,12 +252,7 @@ func (s *session) payForTombstones(shortage *diskShortage) error {
 	if shortage.Level < cluster.SpaceCritical {
 		return nil
 	}
-	bytes := s.tombstoneBytes
-	for i := range s.rows {
-		if r := &s.rows[i]; r.op == keys.Delete && r.Key.Table() >= keys.FirstUserTable {
-			bytes += 2 * storedSize(r.Key, nil)
-		}
-	}
+	bytes := s.tombstones()
 	if frees, err := s.frees(tombstoneMargin * bytes); frees || err != nil {
 		return err
 	}

@@ -184,3 +184,41 @@ func TestRerunCannotPassARolesShareOfTheDisks(t *testing.T) {
 		}
 	}
 }
+
+func TestWholeRequestsReserveTheirRoom(t *testing.T) {
+	g := newTestGateway(t)
+	showDisk(g, cluster.Space{Level: cluster.SpaceLow, Spare: 30 << 20, Rows: true})
+	s := beginUniform(g, "app", nil)
+	if err := s.Write(keys.Insert, numberedKey(0, 0), make([]byte, 2<<20)); err != nil {
+		t.Fatal(err)
+	}
+	var calls [3]submitCall
+	fits := func(i int) bool { return s.reserveDisk(&calls[i]) == nil }
+	if !fits(0) || !fits(1) || fits(2) {
+		t.Fatal("a third of what is spare must take two requests, and no more")
+	}
+	if s.settleDisk(&calls[0], true); fits(2) {
+		t.Error("a commit was forgotten before any report could show it")
+	}
+	if s.settleDisk(&calls[1], false); !fits(2) {
+		t.Error("an aborted request has kept its room")
+	}
+	if s.settleDisk(&calls[2], true); g.disks.Left(10<<20, g.env.Now()+MaxAge) != 10<<20 {
+		t.Error("a balance is left")
+	}
+}
+
+// No other site is short of room, so the cluster has no shortage.
+func TestScratchFilesLeaveTheNodeItsReserve(t *testing.T) {
+	g := newTestGateway(t)
+	own := cluster.Space{Level: cluster.SpaceLow, Spare: 3 << 20, Reserve: 4 << 20}
+	g.watchDisks(&cluster.View{Peers: []cluster.Peer{{Process: g.board.Self, Alive: true, Status: &cluster.Status{Space: own}}}})
+	file, err := g.OpenScratch()
+	written := -1
+	for ; err == nil && written < 10; written++ {
+		_, err = file.Write(make([]byte, 1<<20))
+	}
+	if written != 4 {
+		t.Errorf("a scratch file has taken %d MiB", written)
+	}
+}

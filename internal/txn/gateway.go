@@ -111,6 +111,9 @@ type Gateway struct {
 	templates    templates
 	lastStage    atomic.Uint64
 	scratchBytes atomic.Int64
+	// disks has the room that large requests have reserved, of workRoom. That is nil until there is a view.
+	disks    cluster.Ledger
+	workRoom atomic.Pointer[workRoom]
 	// summaries counts the scans that the stores are reducing, which share the ScanSlots that a store is taken to have.
 	summaries atomic.Int64
 	ScanSlots int

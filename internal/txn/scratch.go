@@ -8,10 +8,10 @@ import (
 	"tidewater/internal/txn/spill"
 )
 
-// freeScratch is what a node's scratch files may take however short its disk is, so that rows can still be deleted in bulk.
+// freeScratch is what a node's scratch files may take of its reserve, so that rows can still be deleted in bulk.
 const freeScratch = 64 << 20
 
-// scratchFile counts against the room that a shortage leaves.
+// scratchFile counts against what is spare on the node's own disk. That falls as the files grow, so together they get about half.
 type scratchFile struct {
 	spill.File
 	g    *Gateway
@@ -34,8 +34,8 @@ func (g *Gateway) openScratch(limit int64) (spill.File, error) {
 func (f *scratchFile) Write(data []byte) (int, error) {
 	f.size += int64(len(data))
 	all := f.g.scratchBytes.Add(int64(len(data)))
-	if shortage := f.g.shortage.Load(); shortage != nil && all > freeScratch+shortage.Spare {
-		return 0, fmt.Errorf("the disk of node %s is nearly full", shortage.Node)
+	if room := f.g.workRoom.Load(); room != nil && all > room.forScratch {
+		return 0, fmt.Errorf("the disk of node %s is too full", f.g.board.Self.Node)
 	}
 	if all > f.limit {
 		return 0, fmt.Errorf("the node's scratch files have reached %d GiB", f.limit>>30)

@@ -180,11 +180,6 @@ func (st *stage) sendPieces() error {
 	if len(st.pieces) == 0 {
 		return nil
 	}
-	// It was let in while the disks had room.
-	if shortage := st.g.shortage.Load(); shortage != nil && shortage.Spare == 0 && st.spilledBytes > MaxWholeBytes {
-		return pgerr.New(pgerr.Overloaded, "the disk of node %s has become full but for its reserve, so this large transaction has been given up; "+
-			"delete rows, drop tables or add disk space", shortage.Node)
-	}
 	pieces, size := st.pieces, st.size
 	st.pieces, st.size = nil, 0
 	if err := st.send(pieces, size); err != nil {
@@ -246,7 +241,8 @@ func (st *stage) settle(left int) error {
 		case st.g.board.View.Load().Epoch.Number != st.link.ID.Epoch():
 			return errEpochEnded
 		case ruling == adjudicator.Busy:
-			return pgerr.New(pgerr.Overloaded, "the cluster already has its limit of large commits under way; try again after a pause")
+			return pgerr.New(pgerr.Overloaded, "the cluster has its limit of large commits under way, or its disks lack the room for this one, which is three times its size; "+
+				"try again after a pause, write or delete fewer rows at a time, drop tables or add disk space")
 		case ruling != adjudicator.TooOld:
 			return errChanged
 		}

@@ -113,6 +113,8 @@ type submission struct {
 	// began is when the session took it up, and sentAt when its pieces, if any, had committed.
 	began, sentAt time.Duration
 	staging
+	// reservedDisk is what it has in the ledger of its gateway.
+	reservedDisk int64
 	// paid and weight are what it counts for against its role's shares of the disks and of large commits.
 	paid   int64
 	weight int
@@ -166,7 +168,9 @@ func (s *session) beginSubmission(call *submitCall) (err error) {
 	if err := s.setAsideForStage(call); err != nil {
 		return err
 	}
-	call.weight, err = s.makeWay()
+	if call.weight, err = s.makeWay(); err == nil {
+		err = s.reserveDisk(call)
+	}
 	call.sentAt = s.g.env.Now()
 	return err
 }
@@ -181,9 +185,7 @@ func (s *session) endSubmission(o outcome) {
 		s.g.env.Post(actor.Gateway, endStage{call.link.ID})
 	}
 	inDoubt := o.kind == failed && pgerr.From(o.err).Code == pgerr.CompletionUnknown
-	if call.paid > 0 && o.kind != decided && !inDoubt {
-		s.g.diskShares.giveBack(s.opts.Role, call.paid)
-	}
+	s.settleDisk(call, o.kind == decided || inDoubt)
 	if !s.oneMessage {
 		s.noteCommit(call.began)
 	}

@@ -47,11 +47,35 @@ func ampleFree(total, stored, history int64) int64 {
 	return leastReserve(total, history)*3/2 + stored/15
 }
 
+// divide returns all of a disk's Space but the level.
+func divide(total, free, stored, history int64) Space {
+	reserve := min(leastReserve(total, history)+stored/compactedPart, total/4)
+	return Space{Spare: max(free-reserve, 0), Reserve: reserve, Rows: stored > total/2}
+}
+
+// leastDisk is smaller than any on which a node can run. The simulator's Room is, so that logs are trimmed early.
+const leastDisk = 1 << 20
+
+// unmeasured limits nothing.
+var unmeasured = Space{Spare: 1 << 60}
+
+// SpaceOf returns a node's Space, with its figures even if it is ample.
+func (v *View) SpaceOf(peer *Peer) Space {
+	room := &peer.Status.Room
+	switch {
+	case peer.Status.Space.Level != SpaceAmple:
+		return peer.Status.Space
+	case room.Total < leastDisk:
+		return unmeasured
+	}
+	history := int64(v.Settings().HistoryMiB) << 20
+	return divide(room.Total, room.Free+ampleFree(room.Total, room.Stored, history), room.Stored, history)
+}
+
 // MeasureSpace judges a disk that has a store of some size, and logs that may grow to history bytes.
 func MeasureSpace(total, free, stored, history int64) Space {
-	reserve := min(leastReserve(total, history)+stored/compactedPart, total/4)
-	space := Space{Spare: max(free-reserve, 0), Reserve: reserve, Rows: stored > total/2}
-	switch {
+	space := divide(total, free, stored, history)
+	switch reserve := space.Reserve; {
 	case free >= ampleFree(total, stored, history):
 		return Space{}
 	case free >= reserve/2:
@@ -81,6 +105,15 @@ func (s *Space) RoomForUpdates() int64 { return s.Reserve / 8 }
 // RoomForTombstones returns how much of the reserve's second half deleted keys may take at a time. Three such lots can be there at once.
 func (s *Space) RoomForTombstones() int64 { return s.Reserve / 16 }
 
+// RoomForWork returns how much commits and scratch files may take while they are under way. They may borrow from the reserve,
+// or no rows could be deleted in bulk once nothing is spare.
+func (s *Space) RoomForWork() int64 {
+	if s.Level >= SpaceCritical {
+		return s.Reserve / 32
+	}
+	return s.Spare + s.Reserve/4
+}
+
 // Fields implements wire.Value.
 func (s *Space) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Level)
@@ -101,23 +134,30 @@ func compareShortages(a, b Shortage) int {
 }
 
 // Shortage returns the disk by which new rows are limited. Its level is SpaceAmple if there is none.
+func (v *View) Shortage() Shortage {
+	if disk := v.Tightest(); disk.Level != SpaceAmple {
+		return disk
+	}
+	return Shortage{}
+}
+
+// Tightest returns the disk that limits the cluster, or would be the first to.
 //
 // A disk that rows have filled counts by itself: if its node dropped out, others would be given its rows, and fill in turn.
 // One that something else has filled is a fault like any other, which the cluster can do without. It counts only if
 // fewer than two sites are better off, and not once it is full and so has lost its roles.
-func (v *View) Shortage() Shortage {
-	if !slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Status.Space.Level != SpaceAmple }) {
-		return Shortage{}
-	}
-	counted, sites := []Shortage{{}}, map[Site]Shortage{}
+func (v *View) Tightest() Shortage {
+	counted, sites := []Shortage{{Space: unmeasured}}, map[Site]Shortage{}
 	for i := range v.Peers {
 		peer := &v.Peers[i]
-		switch disk := (Shortage{peer.Status.Space, peer.Node}); {
+		switch disk := (Shortage{v.SpaceOf(peer), peer.Node}); {
 		case !peer.Alive:
 		case disk.Rows:
 			counted = append(counted, disk)
 		case disk.Level != SpaceGone:
-			sites[peer.Site] = slices.MaxFunc([]Shortage{sites[peer.Site], disk}, compareShortages)
+			if worst, known := sites[peer.Site]; !known || compareShortages(disk, worst) > 0 {
+				sites[peer.Site] = disk
+			}
 		}
 	}
 	if len(sites) >= 2 {

@@ -1,0 +1,87 @@
+package cluster
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// What has been committed shows in the disks' reports within reportedAfter, and the time that it takes at leastWriteRate bytes a second.
+const reportedAfter, leastWriteRate = 2 * time.Second, 16 << 20
+
+// Ledger counts the room that has been promised to work in flight, and that no report of a disk shows yet. It is safe for concurrent use.
+type Ledger struct {
+	mu sync.Mutex
+	// held has been reserved and not released.
+	held int64
+	// landing has what was written lately, oldest first.
+	landing []landing
+}
+
+type landing struct {
+	// left is the room that a report will give once it has this write and those before. So none counts twice, whatever the reports show already.
+	left  int64
+	until time.Duration
+}
+
+// Reserve takes so many bytes, if they are left of the room that is reported.
+func (l *Ledger) Reserve(bytes, reported int64, now time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held+bytes > l.room(reported, now) {
+		return false
+	}
+	l.held += bytes
+	return true
+}
+
+// Left returns how many bytes could be reserved.
+func (l *Ledger) Left(reported int64, now time.Duration) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.room(reported, now) - l.held
+}
+
+// Hold is Reserve for one who has asked Left, and can no longer be refused.
+func (l *Ledger) Hold(bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.held += bytes
+}
+
+// Held returns how many bytes have been reserved and not released.
+func (l *Ledger) Held() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.held
+}
+
+// Release ends a reservation. The bytes that have been written count until the reports must show them.
+func (l *Ledger) Release(bytes, written, reported int64, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held -= bytes; l.held < 0 {
+		panic("cluster: more room was released than reserved")
+	}
+	if written == 0 {
+		return
+	}
+	for i := range l.landing {
+		l.landing[i].left -= written
+	}
+	const step = reportedAfter / 8 // It bounds the list.
+	next := landing{reported - written, (now + reportedAfter + time.Duration(written/leastWriteRate)*time.Second).Truncate(step)}
+	if last := len(l.landing) - 1; last >= 0 && l.landing[last].until == next.until {
+		l.landing[last].left = min(l.landing[last].left, next.left)
+	} else {
+		l.landing = append(l.landing, next)
+	}
+}
+
+func (l *Ledger) room(reported int64, now time.Duration) int64 {
+	l.landing = slices.DeleteFunc(l.landing, func(w landing) bool { return w.until <= now })
+	for _, w := range l.landing {
+		reported = min(reported, w.left)
+	}
+	return reported
+}
