@@ -102,7 +102,7 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 	if err := board.Formats.CheckCluster(found.epoch.Format); err != nil {
 		return nil, fmt.Errorf("%s cannot be used: %w", dir, err)
 	}
-	c.epoch = &found.epoch
+	c.epoch, c.placement.membersSince = &found.epoch, found.epoch.Revision
 	c.council, c.identity.upgraded, c.identity.writers = c.takeSeat(found.council), found.upgraded, found.writers
 	c.identity.forgotten = found.forgotten
 	return c, nil
@@ -253,6 +253,7 @@ func (c *Control) adopt(next *cluster.Epoch) {
 		c.placement.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
 	}
 	c.placement.reconsiderAbandoning(next)
+	c.placement.dropOvertakenChanges(next)
 	emptied := c.epoch.Number == 0 && next.Revision > 1
 	c.epoch, c.proposer, c.detector.confirmed = next, proposer{adopted: now}, false
 	c.lostDisk = c.lostDisk || emptied || c.identity.isBlank()
@@ -368,6 +369,9 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 		return // It was meant for a process that had its other links. Our next ping will show that we do not.
 	}
 	now := c.env.Now()
+	if c.detector.isNamesake(from, m, now) {
+		return
+	}
 	p := c.detector.hear(from, m, direct, now)
 	if direct && c.council != nil {
 		c.council.listenAgain(from.Node, m)

@@ -66,7 +66,10 @@ type failureDetector struct {
 
 // peer is what has been heard from another member.
 type peer struct {
-	boot cluster.Boot
+	// boot is that of its process, and displaced that of the one before.
+	boot, displaced cluster.Boot
+	// namesake is when a ping under its name was first ignored, or 0.
+	namesake time.Duration
 	// last is its newest ping, by any route.
 	last ping
 	// heard is when a ping last arrived by any route.
@@ -109,11 +112,32 @@ func (d *failureDetector) peer(id cluster.NodeID) *peer {
 	return p
 }
 
+// isNamesake reports whether a ping is from a second process under a member's name, such as a machine that has been replaced and is switched
+// on. Only the one at the member's address hears this node. So one that does not, and is known to be the earlier, never displaces one that is heard.
+func (d *failureDetector) isNamesake(from cluster.Process, m *ping, now time.Duration) bool {
+	p := d.peer(from.Node)
+	if p.boot == from.Boot || !p.heardWithin(deadAfter, now) {
+		return false
+	}
+	if _, linked := m.status.Link(d.board.Self.Node); linked || m.echoBoot == d.board.Self.Boot {
+		return false
+	}
+	behind := m.status.Revision != 0 && m.status.Revision < p.last.status.Revision
+	if !behind && from.Boot != p.displaced {
+		return false
+	}
+	// A node that has restarted on an old disk looks the same until our next ping has reached it.
+	if p.namesake = cmp.Or(p.namesake, now); now > p.namesake+maxTrip && d.complain.Due(now, complainEvery) {
+		d.env.Logger().Error("two processes have one node's name; stop the one that is not at that member's address", "peer", from.Node)
+	}
+	return true
+}
+
 // hear notes a ping, and returns its sender.
 func (d *failureDetector) hear(from cluster.Process, m *ping, direct bool, now time.Duration) *peer {
 	p := d.peer(from.Node)
 	if p.boot != from.Boot {
-		*p = peer{boot: from.Boot, last: *m, rtt: p.rtt, since: now, wellSince: now, pace: pace{sparse: p.pace.sparse}}
+		*p = peer{boot: from.Boot, displaced: p.boot, last: *m, rtt: p.rtt, since: now, wellSince: now, pace: pace{sparse: p.pace.sparse}}
 	}
 	p.heard = now
 	d.hearBeat(from, now)

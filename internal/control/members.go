@@ -21,6 +21,12 @@ type pendingChange struct {
 
 // takeChange keeps a change for a while, in place of any other about that node.
 func (p *placement) takeChange(from cluster.Process, m *MembershipChange) {
+	if from == p.board.Self {
+		m.follows = p.epoch.Revision
+	}
+	if m.Kind != Abandon && m.follows != 0 && m.follows < p.membersSince {
+		return // It has been long on its way, and the operator may have taken it back. If not, the command repeats it.
+	}
 	if m.Kind == Abandon && stranded(p.board.View.Load(), append(p.abandoning(), m.Member.ID)) > 0 {
 		return
 	}
@@ -30,6 +36,19 @@ func (p *placement) takeChange(from cluster.Process, m *MembershipChange) {
 	p.changes = slices.DeleteFunc(p.changes, func(w pendingChange) bool { return w.Member.ID == m.Member.ID })
 	p.changes = append(p.changes, pendingChange{*m, p.env.Now() + changeLife})
 	p.passOn(from, m)
+}
+
+// dropOvertakenChanges forgets the requests that the next revision grants, or that it or one which this node has missed may have taken back.
+func (p *placement) dropOvertakenChanges(next *cluster.Epoch) {
+	missed := next.Revision != p.epoch.Revision+1
+	same := func(a, b cluster.Member) bool { return a.ID == b.ID && a.Leaving == b.Leaving }
+	if missed || !slices.EqualFunc(p.epoch.Members, next.Members, same) {
+		p.membersSince = next.Revision
+	}
+	p.changes = slices.DeleteFunc(p.changes, func(w pendingChange) bool {
+		takenBack := p.epoch.IsLeaving(w.Member.ID) && !next.IsLeaving(w.Member.ID)
+		return w.Kind != Abandon && (missed || takenBack || w.granted(next))
+	})
 }
 
 // dropSettledChanges forgets the requests that have been granted, or have lapsed.

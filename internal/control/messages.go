@@ -79,6 +79,8 @@ type MembershipChange struct {
 	Kind ChangeKind
 	// Member needs only its ID, unless it is to be added. Control fills in the Generation of one that is to be abandoned.
 	Member cluster.Member
+	// follows is the revision of the node that took the request, or 0 before format 10.
+	follows cluster.Revision
 }
 
 // ChangeKind is what a MembershipChange asks for.
@@ -144,4 +146,7 @@ func (m *recoveryReply) Fields(c *wire.Codec) {
 func (w *MembershipChange) Fields(c *wire.Codec) {
 	wire.Int(c, &w.Kind)
 	w.Member.Fields(c)
+	if c.Since(wire.Format10) {
+		wire.Int(c, &w.follows)
+	}
 }
