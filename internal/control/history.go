@@ -1,8 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 )
 
@@ -17,7 +19,8 @@ const maxPast = 1000
 func (c *common) remembered(epochs []cluster.Past, view *cluster.View) []cluster.Past {
 	flushed, replayed := view.Flushed(), cluster.Never
 	if slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool { return p.Status.Room.Free > 0 }) {
-		replayed = view.NeededAfter(0)
+		pieces := cmp.Or(clock.Timestamp(c.board.StagedAfter.Load()), cluster.Never)
+		replayed = min(view.NeededAfter(0), pieces)
 	}
 	for ; len(epochs) > 1; epochs = epochs[1:] {
 		// A large commit's pieces are in its own epoch, so a reader that has passed the cut needs none from before.
