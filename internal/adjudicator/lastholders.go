@@ -20,12 +20,15 @@ type lastHolders struct {
 	newer, older map[uint64]lastHeld
 	// since is the timestamp above which no such commit is missing, and newest that of the last.
 	since, newerSince, newest clock.Timestamp
+	// began is the start of the epoch. From then on byTable has the last such commit of each table, or a later one.
+	began   clock.Timestamp
+	byTable [1021]clock.Timestamp
 }
 
 type lastHeld struct{ inAnyMode, exclusively clock.Timestamp }
 
 func newLastHolders(since clock.Timestamp) lastHolders {
-	return lastHolders{newer: map[uint64]lastHeld{}, since: since, newerSince: since}
+	return lastHolders{newer: map[uint64]lastHeld{}, since: since, newerSince: since, began: since}
 }
 
 func (h *lastHolders) note(locks []lock.Lock, at clock.Timestamp) {
@@ -41,8 +44,19 @@ func (h *lastHolders) note(locks []lock.Lock, at clock.Timestamp) {
 		if held.inAnyMode = at; l.Mode == lock.Exclusive {
 			held.exclusively = at
 		}
-		h.newer[hash], h.newest = held, at
+		h.newer[hash], h.newest, *h.lastIn(l.Table()) = held, at, at
 	}
+}
+
+func (h *lastHolders) lastIn(table keys.Table) *clock.Timestamp {
+	return &h.byTable[int(table)%len(h.byTable)]
+}
+
+// mayHaveForgotten reports whether a key may have had a holder above a timestamp, of which nothing is remembered.
+func (h *lastHolders) mayHaveForgotten(key keys.Key, above clock.Timestamp) bool {
+	table := key.Table()
+	isRow := table >= keys.FirstUserTable && table.Place() == 0
+	return isRow && above < h.since && above < max(h.began, *h.lastIn(table))
 }
 
 // lastRival returns the last commit that had a lock which excludes l, or 0. For a range that may be any.
@@ -100,12 +114,56 @@ func (t *term) hasLostLocks(x *txn) bool {
 func (t *term) drewTooEarly(x *txn) bool {
 	h := &t.lastHolders
 	changedHands := func(l lock.Lock) bool { return h.lastRival(l) > x.drewAt }
-	switch {
-	case x.drewAt < h.since && len(x.locked)+len(x.tried) > 0:
+	if len(x.locked)+len(x.tried) > 0 && x.drewAt < h.since {
 		return true
-	case x.drewAt >= h.newest:
+	}
+	if x.drewAt < h.newest && (slices.ContainsFunc(x.locked, changedHands) || slices.ContainsFunc(x.tried, changedHands)) {
+		return true
+	}
+	return t.drewBeforeHolderOf(x, x.writes)
+}
+
+// drewBeforeHolderOf is drewTooEarly for some of a transaction's writes, which may be in pieces.
+func (t *term) drewBeforeHolderOf(x *txn, writes []keys.Write) bool {
+	h := &t.lastHolders
+	if x.drewAt == 0 || x.drewAt >= max(h.newest, h.since) {
 		return false
 	}
-	return slices.ContainsFunc(x.locked, changedHands) || slices.ContainsFunc(x.tried, changedHands) ||
-		slices.ContainsFunc(x.writes, func(w keys.Write) bool { return w.Op != keys.Insert && changedHands(lock.ForWrite(w)) })
+	var isReserved func(keys.Key) bool
+	for _, w := range writes {
+		switch {
+		case w.Op == keys.Insert:
+		case h.lastRival(lock.ForWrite(w)) > x.drewAt:
+			return true
+		case h.mayHaveForgotten(w.Key, x.drewAt):
+			// A retry may take longer than holders are remembered. But it has had its rows to itself since its snapshot.
+			if isReserved == nil {
+				isReserved = t.reservedFor(x)
+			}
+			if x.drewAt < h.began || !isReserved(w.Key) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// reservedFor returns a test for the rows that a transaction has been granted exclusively.
+func (t *term) reservedFor(x *txn) func(keys.Key) bool {
+	rows := map[string]bool{}
+	var spans []keys.Span
+	for _, r := range t.queue.Of(x.client) {
+		for _, l := range r.Locks {
+			switch {
+			case r.State() != reservation.Granted || l.Mode != lock.Exclusive:
+			case l.Key != nil:
+				rows[string(l.Key)] = true
+			default:
+				spans = append(spans, l.Span.Span)
+			}
+		}
+	}
+	return func(key keys.Key) bool {
+		return rows[string(key)] || slices.ContainsFunc(spans, func(s keys.Span) bool { return s.Contains(key) })
+	}
 }

@@ -171,9 +171,6 @@ func (t *term) checkStaged(x *txn) Ruling {
 }
 
 func (t *term) checkPieces(x *txn) Ruling {
-	changedHands := func(w keys.Write) bool {
-		return w.Op != keys.Insert && t.lastHolders.lastRival(lock.ForWrite(w)) > x.drewAt
-	}
 	for i := range x.writes {
 		if staged.IsFragment(x.writes[i].Key) {
 			continue
@@ -182,7 +179,7 @@ func (t *term) checkPieces(x *txn) Ruling {
 		if len(writes) == 0 {
 			return Conflict
 		}
-		if x.drewAt != 0 && x.drewAt < t.lastHolders.newest && slices.ContainsFunc(writes, changedHands) {
+		if t.drewBeforeHolderOf(x, writes) {
 			return Conflict
 		}
 		switch t.history.CheckPiece(writes, x.checked) {

@@ -284,7 +284,7 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	}
 	// A row may serve only as a mutex for others, and its holder must then see what the last one wrote. So the snapshot
 	// moves unless it has to be repeatable. If a serializable one cannot, its commit would conflict in any case.
-	follows := call.reply.LastHolder > s.at && s.opts.Isolation == Serializable && s.pinned == 0
+	follows := call.reply.LastHolder > s.at && s.opts.Isolation == Serializable && s.mayMoveSnapshot(0)
 	only := rows
 	if follows {
 		only = nil
@@ -404,7 +404,7 @@ func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated 
 			s.at = from
 		}
 	}()
-	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && len(rows) > 0 && !s.idle() || s.pinned > 0 {
+	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && len(rows) > 0 && !s.idle() || !s.mayMoveSnapshot(0) {
 		return false, outdated, err
 	}
 	if changed, err := s.changedSince(from, Serializable, forMove); changed || err != nil {

@@ -12,6 +12,8 @@ import (
 type interactive struct {
 	*session
 	state openState
+	// holds, if not nil, counts those of HoldSnapshot. Each transaction has its own, so that a late release does no harm.
+	holds *int
 }
 
 type openState uint8
@@ -51,7 +53,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	} else if opts.Since != 0 {
 		s.rewindTo(opts.Since)
 	}
-	s.open, s.opts.FirstLocks = interactive{s, inProgress}, nil
+	s.open, s.opts.FirstLocks = interactive{session: s, state: inProgress}, nil
 	return &s.open, nil
 }
 

@@ -1,9 +1,11 @@
 package txn
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 )
@@ -76,12 +78,24 @@ func (r *runner) mustDrawUnderLocks() bool {
 func (g *Gateway) hasOneAdjudicator() bool { return len(g.board.View.Load().Epoch.Logs) == 1 }
 
 // stopCounting follows an attempt that was not committed. If it wrote a counter, that is the likeliest cause, and would be again.
-// So the next attempt claims its values, and waits for no turn.
+// So the next attempt claims its values, and waits for no turn, unless it has a counter to set.
 func (r *runner) stopCounting(kind outcomeKind) {
 	lost := kind == conflicted && r.submitting != nil && r.submitting.verdict.Ruling != adjudicator.SchemaChanged
 	if r.counted && (lost || r.place.outlastsMemory) {
-		r.mustClaim, r.place.touched = true, nil
+		if r.mustClaim = true; !slices.ContainsFunc(r.place.touched, func(l lock.Lock) bool { return l.Table().Counts() }) {
+			r.place.touched = nil
+		}
 	}
+}
+
+// onlyDraws reports whether a key is a sequence's, of which the attempt begins no new generation. Others then need not wait for it,
+// since it can claim its values instead. A setval has no such way to win.
+func (a *attempt) onlyDraws(key keys.Key) bool {
+	if !key.Table().Counts() {
+		return false
+	}
+	i := a.find(key.In(keys.GenerationTable))
+	return i < 0 || a.rows[i].op == 0
 }
 
 // maxRewind is how far behind the frontier a snapshot may be taken. The stores keep much more.

@@ -200,7 +200,7 @@ func (s *session) addTouched(set *lock.Set) (leftOut bool) {
 	for i := range s.rows {
 		r := &s.rows[i]
 		switch table := r.Key.Table(); {
-		case !r.checked(isolation) || r.tried && !withTried || table == keys.NameTable || table.Counts():
+		case !r.checked(isolation) || r.tried && !withTried || table == keys.NameTable || s.onlyDraws(r.Key):
 		case r.lock >= noKeyUpdate:
 			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(r.Key)})
 		case r.op != 0 && len(r.written) <= maxForeseen && len(s.rows) <= maxBrought:

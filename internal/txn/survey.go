@@ -47,6 +47,8 @@ type Surveyor interface {
 	StartsOver() bool
 	// Begin comes before the reads of a survey. The snapshot then stays where it is until CatchUp.
 	Begin()
+	// ForbidNewRows makes the attempt conflict with any row that comes or goes in a table, at both levels, without reading it.
+	ForbidNewRows(keys.Table)
 	// CatchUp comes last before the commit, and is given the watches of all the surveys, in order. It returns their errors too.
 	CatchUp(watches []Watch) error
 
@@ -113,6 +115,11 @@ func (v *surveyor) UsePieces(overwrites bool) {
 func (v *surveyor) Begin() {
 	a := &v.s.attempt
 	a.pinned, a.surveys, a.needsGateway = a.pinned+1, a.surveys+1, true
+}
+
+func (v *surveyor) ForbidNewRows(table keys.Table) {
+	v.s.needsGateway = true
+	v.s.readSpan(spanRead{span: keys.Span{Table: table}, guarded: true, use: Existence}, false)
 }
 
 func (v *surveyor) Get(key keys.Key, asOf Command) ([]byte, error) {
@@ -209,7 +216,7 @@ func (a *attempt) readsOf(watches []Watch) (reads []spanRead) {
 // follow moves the snapshot as far as it can, with the watched tables reserved for the last move.
 func (v *surveyor) follow(watches []Watch) error {
 	s := v.s
-	if s.pinned > s.surveys || s.locks.pass != nil {
+	if !s.mayMoveSnapshot(s.surveys) || s.locks.pass != nil {
 		return nil // Something else rests on this very snapshot.
 	}
 	for range maxSurveyTurns {

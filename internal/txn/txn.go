@@ -137,7 +137,7 @@ type Tx interface {
 	// only a hint, which lapses if the attempt uses the key in any other way. delta must never change.
 	Commutative(key keys.Key, delta []byte)
 
-	// MayCount reports whether the attempt may use WriteCounter: it is of a one-message transaction, which has not lost over a counter.
+	// MayCount reports whether the attempt may draw values by WriteCounter: it is of a one-message transaction, which has not lost over a counter.
 	MayCount() bool
 	// WriteCounter is Write for a table that Counts. It comes last in an attempt, and commits even if the rest of the attempt does not.
 	WriteCounter(op keys.Op, key keys.Key, value []byte) error
@@ -346,6 +346,8 @@ type Open interface {
 	// LockingOneByOne runs a statement that cannot start over. Each row that it lacks is asked for on the spot, which takes
 	// a round trip and never moves the snapshot.
 	LockingOneByOne(run func())
+	// HoldSnapshot keeps the snapshot where it is, whatever is locked, until release is first called.
+	HoldSnapshot() (release func())
 	// KeepingLocks calls a function whose RollbackTo unlocks no row.
 	KeepingLocks(rollBack func())
 	// CheckLocks must come before each statement but the first. It gives 40001 if others may have had the rows that the

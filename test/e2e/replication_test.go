@@ -294,3 +294,20 @@ func TestReaderThatIsTooFarBehindIsTold(t *testing.T) {
 	_, _, err := s.transaction()
 	expectRefusal(t, "55000", err)
 }
+
+func TestLockMovesNoSnapshotOfASlot(t *testing.T) {
+	l := labtest.Up(t, labtest.Options(1))
+	writer, importer, exporter, user := connect(t, l, "east"), connect(t, l, "west"), subscribe(t, l, "east"), subscribe(t, l, "east")
+	writer.must("CREATE TABLE t (k int PRIMARY KEY)")
+	const begin = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+	snapshot := strings.Split(exporter.must("CREATE_REPLICATION_SLOT exported LOGICAL pgoutput"), "|")[2]
+	importer.must(begin+"; SET TRANSACTION SNAPSHOT '%s'", snapshot)
+	user.must(begin)
+	user.must("CREATE_REPLICATION_SLOT used LOGICAL pgoutput USE_SNAPSHOT")
+	writer.must("INSERT INTO t VALUES (1)")
+	importer.must("SELECT pg_advisory_xact_lock(1)")
+	user.must("SELECT pg_advisory_xact_lock(2)")
+	if imported, used := importer.number("SELECT count(*) FROM t"), user.must("SELECT count(*) FROM t"); imported != 0 || used != "0" {
+		t.Errorf("the copies have %d and %s rows that the streams have too", imported, used)
+	}
+}

@@ -6,5 +6,11 @@ func init() {
 		{name: "key-share-drops-the-columns-read", edits: []edit{
 			{"txn/columns.go", "	r.skimmedBy = nil\n", "	if r.skimmedBy = nil; mode == ForKeyShare { use = Existence }\n"},
 		}},
+		{name: "lock-moves-a-cursors-snapshot", edits: []edit{
+			{"sql/session/query.go", "	defer r.holdSnapshotFor(o.parts)\n", ""},
+		}},
+		{name: "every-pass-makes-its-setval", edits: []edit{
+			{"sql/session/setval.go", "case d.finality == finalAtEnd:", "case false:"},
+		}},
 	}...)
 }

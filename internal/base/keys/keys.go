@@ -86,7 +86,7 @@ const (
 )
 
 // Counts reports whether the table says how far sequences have come. Its rows are no part of what a transaction has done:
-// they are written even if it fails, and nobody waits in line for them.
+// they are written even if it fails, and only a setval waits in line for them.
 func (t Table) Counts() bool { return t == CounterTable || t == GenerationTable }
 
 // HeaderLen is the length of the bucket and the table together.

@@ -331,3 +331,23 @@ func TestLatePingsDoNotMoveTheTimeOfDay(t *testing.T) {
 		})
 	}
 }
+
+// A new adjudicator does not know who had the row before its time.
+func TestWriterThatDrewBeforeAFailOverDrawsAgain(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, central, west := s.atEachSite()
+		central.run("CREATE TABLE stamps (drawn_key uuid PRIMARY KEY DEFAULT gen_random_uuid(), drawn_at timestamptz DEFAULT clock_timestamp())")
+		const stamped = "INSERT INTO stamps DEFAULT VALUES RETURNING (extract(epoch FROM drawn_at) * 1000000)::bigint AS drawn_at"
+		s.runFor(time.Second)
+		heal := s.hinder(hindrance{from: only(s.west), to: only(s.central), delay: 400 * ms})
+		west.send(heat + "; " + stamped)
+		s.runFor(20 * ms)
+		first := east.send(mutex + stamped).integer()
+		s.central.kill()
+		heal()
+		second := west.integer()
+		s.expect(first < second, "the later commit has the later time, and not %d after %d", second, first)
+		s.central.start()
+	}, withSQL)
+}

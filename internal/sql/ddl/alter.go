@@ -123,6 +123,7 @@ func (c *Change) alterInPasses(t *catalog.Table, partitions []*catalog.Table, li
 		}
 		for cmd := range paced(c, cmds) {
 			c.alterWith(t, partitions, cmd)
+			c.guardNumbering(t, cmd)
 			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
 		}
 	}

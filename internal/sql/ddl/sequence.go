@@ -255,6 +255,25 @@ func (c *Change) addIdentity(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	c.makeIdentity(t, i, cmd.Def.GetConstraint())
 }
 
+// guardNumbering follows a command that may have given an existing column a sequence. The transaction sets that past the
+// numbers in use, trusting that its ALTER TABLE keeps writers out, as in PostgreSQL. So it must not miss a row that comes meanwhile.
+func (c *Change) guardNumbering(t *catalog.Table, cmd *pg.AlterTableCmd) {
+	switch cmd.Subtype {
+	case pg.AlterTableType_AT_AddIdentity:
+	case pg.AlterTableType_AT_ColumnDefault:
+		if !strings.Contains(t.Columns[plan.ColumnOf(t, cmd.Name)].Default, "nextval(") {
+			return
+		}
+	default:
+		return
+	}
+	if surveyor := c.run.Tx.Surveyor(); surveyor != nil {
+		for holder := range paced(c, append(c.Catalog.PartitionsOf(t), t)) {
+			surveyor.ForbidNewRows(holder.ID)
+		}
+	}
+}
+
 // identityOf returns the column that a command names, with its sequence, which is nil if it has none and need not.
 func (c *Change) identityOf(t *catalog.Table, cmd *pg.AlterTableCmd) (*catalog.Column, *catalog.Sequence) {
 	const problem = "column %q of relation %q is not an identity column"

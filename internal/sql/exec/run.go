@@ -111,6 +111,8 @@ type Env interface {
 	Currval(id catalog.SequenceID) (Drawn, bool)
 	// Reached returns a place beyond which a sequence has given no value.
 	Reached(source sequence.Source) (sequence.Progress, error)
+	// Retire says that the transaction drops a series, or replaces it by another.
+	Retire(series sequence.Series) error
 
 	// ProcessID is pg_backend_pid, and Channels are those on which the connection listens.
 	ProcessID() uint32

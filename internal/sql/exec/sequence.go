@@ -80,7 +80,12 @@ func (s *Sequence) Reached(r *Run) sequence.Progress {
 func (s *Sequence) Create(r *Run, from sequence.Position) { s.start(r, keys.Insert, from) }
 
 // Restart moves the sequence, as of the transaction's commit.
-func (s *Sequence) Restart(r *Run, from sequence.Position) { s.start(r, keys.Update, from) }
+func (s *Sequence) Restart(r *Run, from sequence.Position) {
+	s.retire(r)
+	s.start(r, keys.Update, from)
+}
+
+func (s *Sequence) retire(r *Run) { r.Check(r.Env.Retire(s.source(r).Series)) }
 
 func (s *Sequence) start(r *Run, op keys.Op, from sequence.Position) {
 	s.closeToSurveys(r)
@@ -90,6 +95,7 @@ func (s *Sequence) start(r *Run, op keys.Op, from sequence.Position) {
 // Drop removes the sequence's position.
 func (s *Sequence) Drop(r *Run) {
 	s.closeToSurveys(r)
+	s.retire(r)
 	r.Check(s.handle.Drop(r.Tx))
 }
 

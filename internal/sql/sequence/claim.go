@@ -16,7 +16,7 @@ type Claim struct {
 	Source
 	// Unused is given back, if nobody has taken values beyond it.
 	Unused Tail
-	// Sets says that the counter is moved to SetTo, as by setval.
+	// Sets says that the counter is moved to SetTo. Only nodes of release 0.1.0 ask for that: see Set.
 	Sets  bool
 	SetTo Position
 	// Need is how many values are taken as far as the range has them. Of Want, only a small part of what is left is taken.
@@ -63,7 +63,7 @@ func Rerun(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err erro
 // apply returns an empty block if the range is exhausted.
 func (q *Claim) apply(tx txn.Tx) (taken Block, err error) {
 	c := newCounter(q.Series, tx, txn.Plain)
-	if err = c.giveBack(q.Range, q.Unused); err == nil && q.Sets {
+	if err = c.GiveBack(q.Range, q.Unused); err == nil && q.Sets {
 		err = c.Set(q.SetTo)
 	}
 	if err == nil && max(q.Need, q.Want) > 0 {
@@ -92,7 +92,7 @@ func Commit(ctx context.Context, db txn.Database, opts txn.Options, list ...Clai
 	return taken, session.Last().Start, err
 }
 
-// Await is Commit for a client's statement, which it lets be cancelled, or run out of time, while the claims go on.
+// Await is Commit for a client's statement, which it lets be cancelled, or run out of time, while the claims go on. They then leave a gap.
 func Await(ctx context.Context, db txn.Database, opts txn.Options, list ...Claim) ([]Block, clock.Timestamp, error) {
 	var taken []Block
 	var asOf clock.Timestamp
@@ -105,6 +105,32 @@ func Await(ctx context.Context, db txn.Database, opts txn.Options, list ...Claim
 		return nil, 0, err
 	}
 	return taken, asOf, nil
+}
+
+// Move is a setval.
+type Move struct {
+	Series
+	To Position
+}
+
+// Set makes some moves, of different series, in a transaction of their own, unless allowed fails in that. It returns the new
+// generations. After any error but 40003 nothing has moved, or will. No adjudicator may run the transaction again, so
+// one that is in doubt cannot commit once anybody has drawn from one of the series, or set it.
+func Set(ctx context.Context, db txn.Database, moves []Move, allowed func(txn.Tx) error) ([]Generation, error) {
+	session := db.NewSession()
+	defer session.Close()
+	generations := make([]Generation, len(moves))
+	_, err := session.Run(ctx, txn.Options{Upkeep: true}, nil, func(tx txn.Tx) ([]byte, bool, error) {
+		err := allowed(tx)
+		for i := 0; i < len(moves) && err == nil; i++ {
+			c := newCounter(moves[i].Series, tx, txn.Plain)
+			if err = c.Set(moves[i].To); err == nil {
+				generations[i], err = c.generation.value, c.Flush(tx.Write)
+			}
+		}
+		return nil, err == nil, err
+	})
+	return generations, err
 }
 
 // StateNow is Source.StateAt a fresh snapshot. A caller's own may lack values that were given long ago, and

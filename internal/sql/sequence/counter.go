@@ -186,12 +186,9 @@ func (c *Counter) take(r Range, size func(first int64) int64) (Block, error) {
 	if err != nil {
 		return Block{}, err
 	}
-	first, more := r.after(lap.value)
-	// Values that were given back can leave the counter short of a range that has been narrowed meanwhile.
-	if start, _ := r.ends(); more && r.precedes(first, start) || !more && r.Cycle {
-		first = start
-	} else if !more {
-		return Block{}, ErrExhausted
+	first, err := r.Next(lap.value)
+	if err != nil {
+		return Block{}, err
 	}
 	count := int64(min(uint64(size(first)-1), r.stepsAfter(first))) + 1
 	b := Block{First: first, Count: count, Before: lap.value, Wrapped: wrapped}
@@ -218,8 +215,8 @@ func (c *Counter) Set(to Position) error {
 	return err
 }
 
-// giveBack moves the counter back over a tail, unless anybody has taken a value beyond it, or called setval.
-func (c *Counter) giveBack(r Range, t Tail) error {
+// GiveBack moves the counter back over a tail, unless anybody has taken a value beyond it, or called setval.
+func (c *Counter) GiveBack(r Range, t Tail) error {
 	generation, err := c.Generation()
 	if err != nil || generation != t.generation || !t.end.Called {
 		return err
@@ -277,4 +274,17 @@ func (s Source) StateAt(tx txn.Tx) (taken Progress, generation Generation, err e
 // LastMoved returns when the counter was last written, as of a transaction's snapshot, or 0.
 func (s Series) LastMoved(tx txn.Tx) (clock.Timestamp, error) {
 	return tx.Version(newCounter(s, tx, txn.Unchecked).key(nil, keys.CounterTable))
+}
+
+// Seal sets a series to where it stands in a transaction's snapshot. So that commits only if nobody has drawn since, and its retry keeps others from drawing.
+func (s Series) Seal(tx txn.Tx) error {
+	c := newCounter(s, tx, txn.Guard)
+	first, err := c.first()
+	if err == nil {
+		err = c.Set(first.value)
+	}
+	if err != nil {
+		return err
+	}
+	return c.Flush(tx.Write)
 }

@@ -130,6 +130,18 @@ func (r Range) after(p Position) (v int64, ok bool) {
 	return 0, false
 }
 
+// Next returns the value that is drawn at a position.
+func (r Range) Next(p Position) (int64, error) {
+	v, more := r.after(p)
+	// Values that were given back can leave the counter short of a range that has been narrowed meanwhile.
+	if start, _ := r.ends(); more && r.precedes(v, start) || !more && r.Cycle {
+		return start, nil
+	} else if !more {
+		return 0, ErrExhausted
+	}
+	return v, nil
+}
+
 // A block takes at most one part in shareOfRest of the values that are left. So a small range is not
 // burnt up by nodes that keep values which they never use, and its last ones are claimed singly.
 const shareOfRest = 64

@@ -43,6 +43,19 @@ func TestFormerHolderOfALockCommitsNothing(t *testing.T) {
 	}
 }
 
+func TestFormerHolderOfALockSetsNoSequence(t *testing.T) {
+	const set = "SELECT setval('ids', 100)"
+	for _, after := range []string{set, "BEGIN; " + set, "BEGIN; " + set + "; ROLLBACK", set + "; SELECT 1 / 0", "BEGIN; " + set + ", pg_advisory_lock(1)"} {
+		db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
+		holder, _ := start(t, db)
+		holder.Query([]byte("CREATE SEQUENCE ids; SELECT pg_advisory_lock(1)"))
+		next, seen := join(t, later{db})
+		expectRow(t, next, seen, "SELECT WHERE pg_try_advisory_lock(1)", "I")
+		holder.Query([]byte(after))
+		expectRow(t, next, seen, "SELECT WHERE nextval('ids') = 1 -- after "+after, "I")
+	}
+}
+
 // meddler runs a function between the gateway's attempt at a transaction and its rerun.
 type meddler struct {
 	txn.Database

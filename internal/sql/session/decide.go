@@ -279,7 +279,7 @@ var errEncodeAgain = errors.New("the program must be encoded again")
 
 // rewindAttempt takes back what the last attempt did to the connection.
 func (s *Session) rewindAttempt() {
-	s.draws.beginAttempt(false)
+	s.draws.beginAttempt(finalNow, false)
 	s.locks.rewind(0)
 }
 
@@ -323,13 +323,23 @@ func (s *Session) failInteractively() bool {
 	s.rewindAttempt()
 	r := s.takeRunner()
 	err := r.begin(s.open, &s.program, r.own[:0])
-	if err != nil {
-		s.lost = err
-	} else if err = s.runOps(r); err == nil || isConflict(err) && r.fromTx(err) {
+	fails := true
+	refusal := s.tentatively(s.open, func(func()) bool {
+		if err != nil {
+			s.lost = err
+			return false
+		}
+		err = s.runOps(r)
+		fails = err != nil && !(isConflict(err) && r.fromTx(err))
+		return fails
+	})
+	if !fails || refusal != nil {
 		r.release(&s.engine.runners)
 		s.discardOpen()
-		s.unwatchReplies()
-		return false
+		if s.unwatchReplies(); refusal != nil {
+			s.refuse(refusal)
+		}
+		return fails
 	}
 	s.marks = append(s.marks[:0], r.marks...)
 	s.deliverAll(r, err)

@@ -14,7 +14,11 @@ import (
 type draws struct {
 	// These outlast an attempt, so that the next one need not claim its values again.
 	runs []valueRun
-	sets []setCall
+	sets []madeSet
+	// setting has the series that an attempt at a one-message transaction has set. Later ones would conflict with their own claims of those.
+	setting []sequence.Series
+	// lookedAt has the series whose last_value it has read.
+	lookedAt map[sequence.Series]bool
 	// waitedUntil is the site's newest snapshot as of the transaction's last wait for a lock. As in PostgreSQL, what it
 	// draws after that is above what the lock's earlier holders drew, even if its own snapshot could not move.
 	waitedUntil clock.Timestamp
@@ -30,7 +34,9 @@ type draws struct {
 
 	// The rest is of the present attempt.
 	currvals
-	// counting says that it moves the counters itself.
+	finality finality
+	held     []heldSet
+	// counting says that it moves the counters itself, and not only those that it sets.
 	counting bool
 	counters []counter
 	// open is an index below which it has used up every run, and setsPassed counts the sets that it has come to.
@@ -44,13 +50,7 @@ type counter struct {
 	sequence.Counter
 	source sequence.Source
 	drawn  int64
-}
-
-// setCall is a setval that has taken effect.
-type setCall struct {
-	series     sequence.Series
-	to         sequence.Position
-	generation sequence.Generation
+	isSet  bool
 }
 
 // origin says where a run has come from.
@@ -100,7 +100,8 @@ func (r *valueRun) take() int64 {
 func (r *valueRun) tail() sequence.Tail { return r.TailAfter(r.source.Range, min(r.shown, r.Count)) }
 
 // beginAttempt begins an attempt, which moves the counters itself if it may.
-func (d *draws) beginAttempt(mayCount bool) {
+func (d *draws) beginAttempt(final finality, mayCount bool) {
+	d.finality = final
 	if d.counting = mayCount && !d.mustClaim; !d.counting && len(d.counters) > 0 {
 		d.lostCounting, d.expected = true, nil
 		for i := range d.counters {
@@ -112,36 +113,37 @@ func (d *draws) beginAttempt(mayCount bool) {
 }
 
 // endCounting keeps whatever follows an attempt from moving counters that nobody would write.
-func (d *draws) endCounting() { d.counting = false }
+func (d *draws) endCounting() { d.counting, d.finality = false, finalNow }
 
 // forgetAttempt drops an attempt that says nothing of whether a counter is busy.
 func (d *draws) forgetAttempt() {
-	d.counters = d.counters[:0]
-	d.beginAttempt(false)
+	d.counters, d.setting = d.counters[:0], nil
+	d.beginAttempt(finalNow, false)
 }
 
 func (d *draws) rewind() {
 	for i := range d.runs {
 		d.runs[i].used = 0
 	}
-	d.open, d.setsPassed, d.currvals = 0, 0, currvals{latest: d.latest[:0]}
+	d.open, d.setsPassed, d.held, d.currvals = 0, 0, nil, currvals{latest: d.latest[:0]}
 }
 
 // mark returns a function that takes the present attempt back to where it is now. A counter stays where it has been moved to.
 func (d *draws) mark() (back func()) {
-	runs, setsPassed, before := slices.Clone(d.runs), d.setsPassed, d.currvals
+	runs, held, setsPassed, before := slices.Clone(d.runs), slices.Clone(d.held), d.setsPassed, d.currvals
 	before.latest = slices.Clone(d.latest)
 	return func() {
 		d.rewind()
 		for i := range runs {
 			d.runs[i].used = min(runs[i].used, d.runs[i].Count)
 		}
+		d.held = slices.Clone(held)
 		d.setsPassed, d.currvals = setsPassed, currvals{append(d.latest, before.latest...), before.last, before.discarded}
 	}
 }
 
 func (d *draws) counterOf(series sequence.Series) *counter {
-	for i := len(d.counters) - 1; i >= 0 && d.counting; i-- {
+	for i := len(d.counters) - 1; i >= 0 && d.finality == finalAtCommit; i-- {
 		if d.counters[i].Series == series {
 			return &d.counters[i]
 		}
@@ -149,16 +151,42 @@ func (d *draws) counterOf(series sequence.Series) *counter {
 	return nil
 }
 
+// mayMove reports whether the present attempt draws from a series by moving its counter.
+func (d *draws) mayMove(series sequence.Series) bool {
+	return d.counting || d.finality == finalAtCommit && slices.Contains(d.setting, series)
+}
+
 // count returns the counter of a series, for the present attempt to move.
-func (d *draws) count(source sequence.Source, tx txn.Tx) *counter {
-	c := d.counterOf(source.Series)
-	if c == nil {
-		d.counters = slices.Grow(d.counters, 1)[:len(d.counters)+1]
-		c = &d.counters[len(d.counters)-1]
-		c.Reset(source.Series, tx, txn.Guard)
-		c.source, c.drawn = source, 0
+func (d *draws) count(source sequence.Source, tx txn.Tx) (*counter, error) {
+	if c := d.counterOf(source.Series); c != nil {
+		return c, nil
 	}
-	return c
+	d.counters = slices.Grow(d.counters, 1)[:len(d.counters)+1]
+	c := &d.counters[len(d.counters)-1]
+	c.Reset(source.Series, tx, txn.Guard)
+	c.source, c.drawn, c.isSet = source, 0, false
+	if !slices.Contains(d.setting, source.Series) {
+		return c, nil
+	}
+	// What earlier attempts have claimed would be a gap in a quiet sequence.
+	for _, run := range slices.Backward(d.runs) {
+		if run.origin != claimed || run.source.Series != source.Series || run.Count == 0 {
+			continue
+		}
+		if err := c.GiveBack(run.source.Range, run.TailAfter(run.source.Range, run.used)); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func (d *draws) nextCounted(source sequence.Source, tx txn.Tx) (int64, error) {
+	c, err := d.count(source, tx)
+	if err != nil {
+		return 0, err
+	}
+	c.drawn++
+	return c.Next(source.Range)
 }
 
 // writeCounters ends an attempt whose answer may be shown.

@@ -133,7 +133,7 @@ func (s *Session) giveBackUnused() {
 	var list []sequence.Claim
 	for i := range s.draws.runs {
 		run := &s.draws.runs[i]
-		if run.origin != claimed || run.shown >= run.Count {
+		if run.origin != claimed || run.shown >= run.Count || slices.Contains(s.draws.setting, run.source.Series) {
 			continue
 		}
 		if len(list) < maxNeeds && s.isStillNext(run) && !slices.ContainsFunc(list, func(q sequence.Claim) bool { return q.Series == run.source.Series }) {

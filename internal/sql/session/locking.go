@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater/internal/base/keys"
@@ -33,14 +34,14 @@ func (r *runner) openTx() txn.Open {
 func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer error) {
 	r.seed()
 	spill, start, random := r.spill, len(r.out), r.random
-	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
+	lockSteps := len(s.locks.steps)
 	r.spill, r.startsOver = nil, true
 	defer func() { r.spill, r.startsOver, s.locks.failures = spill, false, nil }()
 
 	open.SetLockTimeout(r.op.settings.lockTimeout)
 	defer s.noteWait()
 	ran := false
-	err := open.Locking(func() error {
+	pass := func(redraw func()) error {
 		if ran {
 			s.noteWait()
 		}
@@ -54,9 +55,17 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 		if answer != nil && r.fromTx(answer) {
 			return r.x.TxErr()
 		}
+		if len(s.draws.held) > 0 {
+			return mayAct(open) // What a setval was computed from would be outdated by a wait.
+		}
 		return nil
+	}
+	var err error
+	refusal := s.tentatively(open, func(redraw func()) bool {
+		err = open.Locking(func() error { return pass(redraw) })
+		return err == nil
 	})
-	if err == nil {
+	if err = cmp.Or(err, refusal); err == nil {
 		return answer
 	}
 	r.out = r.out[:start]
@@ -93,7 +102,7 @@ func (s *Session) firstLocks() func(txn.Tx) error {
 	return func(tx txn.Tx) error {
 		r := s.takeRunner()
 		defer r.release(&s.engine.runners)
-		s.draws.beginAttempt(true) // It writes no counter, so its values are guesses that cost nothing.
+		s.draws.beginAttempt(finalAtCommit, true) // It writes no counter, so its values are guesses that cost nothing.
 		err := r.begin(tx, alone, r.own[:0])
 		if err == nil {
 			err = r.run(&alone.ops[0])

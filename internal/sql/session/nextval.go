@@ -32,11 +32,11 @@ func (r *runner) Nextval(def *catalog.Sequence, source sequence.Source) (v int64
 			return 0, r.abortUnlessAnswer(err)
 		}
 	}
-	switch {
-	case d.counting && def.Cache <= 1 || d.counterOf(source.Series) != nil:
-		c := d.count(source, r.tx)
-		c.drawn++
-		v, err = c.Next(source.Range)
+	switch held := d.heldSetOf(source.Series); {
+	case held != nil:
+		v, err = held.next(source.Range)
+	case def.Cache <= 1 && d.mayMove(source.Series) || d.counterOf(source.Series) != nil:
+		v, err = d.nextCounted(source, r.tx)
 	case def.Cache <= 1:
 		v, err = r.nextClaimed(source)
 	default:
@@ -61,8 +61,9 @@ func (r *runner) abortUnlessAnswer(err error) error {
 // nextClaimed draws from an ordered sequence, for an attempt that may not move the counter itself.
 func (r *runner) nextClaimed(source sequence.Source) (int64, error) {
 	d, s := r.draws(), r.session
-	// The client of a replay has asked to keep its values. One beside an adjudicator has been sent no others.
-	keeps := s == nil || r.program.replays && s.settings.replay
+	// The client of a replay has asked to keep its values, and one that follows a setval could not get their like again.
+	// One beside an adjudicator has been sent no others.
+	keeps := s == nil || r.program.replays && (s.settings.replay || len(d.sets) > 0)
 	for {
 		run := d.unused(source, claimed)
 		switch {
@@ -115,7 +116,9 @@ func (r *runner) claimMore(source sequence.Source) error {
 	list := needs{q}
 	if len(d.runs) == 0 { // Those that it is expected to draw from next can share the trip.
 		for _, next := range d.expected {
-			list = list.with(next.Source, next.Need)
+			if !slices.Contains(d.setting, next.Series) {
+				list = list.with(next.Source, next.Need)
+			}
 		}
 	}
 	return s.claim(txn.Options{Upkeep: true}, list...)
@@ -136,58 +139,23 @@ func (s *Session) claim(opts txn.Options, list ...sequence.Claim) error {
 	return err
 }
 
-// Setval implements engine.Env.
-func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequence.Position) (err error) {
-	d := r.draws()
-	switch {
-	case r.session == nil:
-		return r.sendBack()
-	case r.op.readOnly && !r.mayWriteTemporary():
-		return exec.ErrReadOnly("setval()")
-	case d.counting:
-		err = d.count(source, r.tx).Set(to)
-	case r.dryRun == nil:
-		err = r.setByClaim(source, to)
-	}
-	if err == nil && to.Called {
-		d.note(exec.Drawn{Sequence: def.ID(), Value: to.Last})
-	}
-	return r.abortUnlessAnswer(err)
-}
-
-// setByClaim is a setval that takes effect at once. An attempt that repeats one of an earlier attempt does not make
-// it again, since that would take the sequence back over what others have drawn meanwhile.
-func (r *runner) setByClaim(source sequence.Source, to sequence.Position) error {
-	d, s := r.draws(), r.session
-	if i := d.setsPassed; i < len(d.sets) && d.sets[i].series == source.Series && d.sets[i].to == to {
-		d.setsPassed++
-		return nil
-	}
-	if r.program.replays {
-		return errDiffers
-	}
-	r.confirmBeforeActing()
-	r.endIfOnlyAGuess()
-	blocks, _, err := sequence.Await(s.ctx, s.db, txn.Options{Upkeep: true}, sequence.Claim{Source: source, Sets: true, SetTo: to})
-	if err != nil {
-		return err
-	}
-	d.dropUnused(source.Series)
-	d.sets = append(d.sets[:d.setsPassed], setCall{source.Series, to, blocks[0].Generation})
-	d.setsPassed++
-	return nil
-}
-
 // Reached implements engine.Env.
 func (r *runner) Reached(source sequence.Source) (at sequence.Progress, err error) {
 	s := r.session
 	if s == nil {
 		return at, r.sendBack()
 	}
+	if held := s.draws.heldSetOf(source.Series); held != nil {
+		return sequence.Progress{Position: held.to}, nil
+	}
 	if c := s.draws.counterOf(source.Series); c != nil {
 		at, err = c.Progress(source.Range)
 		return at, r.abortUnlessAnswer(err)
 	}
+	if s.draws.lookedAt == nil {
+		s.draws.lookedAt = map[sequence.Series]bool{}
+	}
+	s.draws.lookedAt[source.Series] = true
 	if tx, ok := r.tx.(txn.Stale); ok && tx.MayBeStale() {
 		at, source.Generation, err = source.StateAt(r.tx)
 	} else {
@@ -203,4 +171,18 @@ func (r *runner) Reached(source sequence.Source) (at sequence.Progress, err erro
 		}
 	}
 	return s.engine.sequences.Reached(source, at), nil
+}
+
+// Retire implements engine.Env. A transaction that has asked how far a series has come, and then ends it, takes the answer to be final.
+// So it conflicts with any draw since its snapshot, unless it has moved the series itself, which would look the same.
+func (r *runner) Retire(series sequence.Series) error {
+	d := r.draws()
+	switch {
+	case !d.lookedAt[series] || d.counterOf(series) != nil || d.heldSetOf(series) != nil:
+	case slices.ContainsFunc(d.runs, func(run valueRun) bool { return run.source.Series == series }):
+	case slices.ContainsFunc(d.sets, func(set madeSet) bool { return set.series == series }):
+	default:
+		return series.Seal(r.tx)
+	}
+	return nil
 }

@@ -56,8 +56,8 @@ func TestValueOfAFailedTransactionIsNotGivenAgain(t *testing.T) {
 }
 
 func TestRollbackUndoesNoSetval(t *testing.T) {
-	// With a CACHE, the node that drew 1001 keeps the rest of its block.
-	for cache, next := range map[int][2]string{1: {"1002", "1003"}, 50: {"1051", "1002"}} {
+	// With a CACHE, the node that draws 1002 takes a block.
+	for cache, next := range map[int][2]string{1: {"1002", "1003"}, 50: {"1002", "1052"}} {
 		steps(t, fmt.Sprint("CREATE SEQUENCE s CACHE ", cache), `
 			b: SELECT nextval('s') => 1
 			a: BEGIN

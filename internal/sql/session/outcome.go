@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/sql/engine"
-	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
 
@@ -125,26 +124,6 @@ func (r *runner) confirmGuesses() error {
 	}
 	maps.Copy(g.known, committed)
 	return errWrongGuess
-}
-
-// confirmBeforeActing comes before what cannot be taken back. It ends the run if that would rest on a wrong guess.
-func (r *runner) confirmBeforeActing() {
-	if err := r.confirmGuesses(); err != nil {
-		r.x.Abort(err)
-		fail.If(err)
-	}
-}
-
-// endIfOnlyAGuess ends a run on a stale snapshot, or one that has taken rows to be free, before it does what cannot be
-// taken back. A question about no names does just that.
-func (r *runner) endIfOnlyAGuess() {
-	if st := r.op.statement; st != nil && st.local != nil {
-		return
-	}
-	if _, err := r.tx.Outcomes(); err != nil {
-		r.x.Abort(err)
-		fail.Raise(err)
-	}
 }
 
 // guessingTx keeps a statement from waiting or looping for ever on a wrong guess.

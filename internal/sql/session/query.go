@@ -16,7 +16,7 @@ import (
 // two of them the query is a coroutine, and three rules keep it and its transaction from disturbing each other:
 //
 //   - It stops only just after a row of its result. No function is under way there, so it holds no savepoint.
-//   - It keeps its command number, and so reads its tables as they were when it began.
+//   - It keeps its command number, and holds the snapshot, and so reads its tables as they were when it began.
 //   - It is ended before its attempt is, so that all its scans are among the attempt's reads.
 //
 // Running it to its end and keeping the rows would be simpler. But that bounds the size of a result, and calls
@@ -44,6 +44,8 @@ type query struct {
 	resume func() (struct{}, bool)
 	stop   func()
 	err    error
+	// releaseSnapshot is nil unless it holds the snapshot of an open transaction.
+	releaseSnapshot func()
 	// stack is what its deepest call has needed, which its coroutine keeps.
 	stack int
 }
@@ -72,6 +74,9 @@ func (qs *queries) end(id *parts) {
 	delete(qs.open, id)
 	if q.stop != nil {
 		q.stop()
+	}
+	if q.releaseSnapshot != nil {
+		q.releaseSnapshot()
 	}
 	q.runner.release(&qs.session.engine.runners)
 	_ = qs.account() // It has shrunk.
@@ -105,6 +110,7 @@ func (r *runner) inParts(o *op) bool {
 
 // runInParts runs an op that needs a query.
 func (r *runner) runInParts(o *op) error {
+	defer r.holdSnapshotFor(o.parts)
 	if o.kind != opFetch {
 		if err := r.freeze(o); err != nil {
 			return err
@@ -131,6 +137,17 @@ func (r *runner) runInParts(o *op) error {
 		r.queries.end(o.parts)
 	}
 	return err
+}
+
+// holdSnapshotFor follows an op of a query. Within the op that opens it, its own locks may still move the snapshot, like any statement's.
+func (r *runner) holdSnapshotFor(id *parts) {
+	open := r.openTx()
+	if open == nil || r.queries == nil {
+		return
+	}
+	if q := r.queries.open[id]; q != nil && q.releaseSnapshot == nil {
+		q.releaseSnapshot = open.HoldSnapshot()
+	}
 }
 
 // endFreeze gives a DECLARE its answer. A portal that is only bound keeps any error until it is run.

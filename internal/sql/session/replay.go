@@ -94,7 +94,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	defer func() { r.own, r.out, r.spill, c.want = reuse(r.out), nil, nil, nil }()
 	err := r.begin(tx, p, r.own[:0])
 	drawnBefore := slices.Clone(r.draws().runs)
-	r.draws().beginAttempt(false)
+	r.draws().beginAttempt(finalNow, false)
 	if err == nil {
 		err = r.prefetch()
 	}
@@ -108,6 +108,9 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	}
 	// The gateway does not hear what a replay beside an adjudicator has drawn, and currval must stay true.
 	if err == nil && (digestOfAll(appendChanges(r.out, tx)) != p.settled || r.session == nil && !slices.EqualFunc(drawnBefore, p.draws.runs, usedAlike)) {
+		err = errDiffers
+	}
+	if d := r.draws(); err == nil && d.setsPassed < len(d.sets) {
 		err = errDiffers
 	}
 	if err == nil {

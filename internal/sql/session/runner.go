@@ -160,7 +160,7 @@ var idleOp = op{identity: nobody}
 func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, commit bool, err error) {
 	r.rollsBack, err = false, r.begin(tx, p, buf)
 	drawn := r.draws()
-	drawn.beginAttempt(tx.MayCount())
+	drawn.beginAttempt(finalAtCommit, tx.MayCount())
 	defer drawn.endCounting()
 	if err == nil {
 		err = r.prefetch()
@@ -172,6 +172,13 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	ran, commits := err == nil, p.commit && !r.rollsBack
 	if ran && commits && tx.Pending() != nil {
 		err = r.settleAndFinish()
+	}
+	// A setval commits even if its transaction fails, but not once the connection has lost its locks.
+	if drawn.setsCounters() && (err == nil || !r.fromTx(err)) {
+		if shut := r.passFence(); shut != nil {
+			r.out = nil
+			return nil, false, shut
+		}
 	}
 	if err == nil && commits {
 		err = r.passFence()

@@ -34,7 +34,11 @@ func (s *Session) openForCopy(command string, at clock.Timestamp) error {
 	}
 	s.readOnly, s.slotSnapshot = true, &slotSnapshot{at}
 	s.continues = false
-	return s.openTransaction()
+	err := s.openTransaction()
+	if s.open != nil {
+		s.open.HoldSnapshot() // The slot's stream begins where this very snapshot ends.
+	}
+	return err
 }
 
 func (c *slotSnapshot) adjust(opts *txn.Options) {

@@ -285,6 +285,7 @@ type open struct {
 	*tx
 	session *session
 	ended   bool
+	holds   int
 }
 
 func (o *open) SetContext(ctx context.Context) { o.ctx = ctx }
@@ -296,6 +297,12 @@ func (o *open) SetIsolation(level txn.Isolation) { o.opts.Isolation = level }
 func (o *open) SetName(name string) { o.opts.Name = name }
 
 func (o *open) LockingOneByOne(run func()) { run() }
+
+// HoldSnapshot implements txn.Open.
+func (o *open) HoldSnapshot() (release func()) {
+	o.holds++
+	return sync.OnceFunc(func() { o.holds-- })
+}
 
 // KeepingLocks implements txn.Open.
 func (o *open) KeepingLocks(rollBack func()) { rollBack() }
@@ -322,7 +329,7 @@ func (o *open) Locking(run func() error) error {
 		if _, err := retry.Wait(); err != nil {
 			return err
 		}
-		if idle {
+		if idle && o.holds == 0 {
 			o.start, o.keys, o.spans = o.db.begin(o.ctx, o.opts).start, nil, nil
 		}
 	}

@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/base/pgerr"
+)
+
+func TestRunThatLosesLeavesNoSetval(t *testing.T) {
+	withSeats(t, func(s *stage, east, central, west *terminal) {
+		east.run("CREATE SEQUENCE ids")
+		east.run("BEGIN; "+lockSeat, 1, "UPDATE")
+		west.start(func() {
+			west.last = west.conn.aside("SELECT setval('ids', 1, false) FROM seats WHERE id = 1 AND n = 0; SELECT 1 FROM seats WHERE id = 1 FOR UPDATE")
+		})
+		for want := int64(1); want < 20; want++ {
+			if want == 15 {
+				east.run("UPDATE seats SET n = 1 WHERE id = 1; COMMIT")
+				west.gets("")
+			}
+			central.does("SELECT nextval('ids')")
+			s.expect(central.integer() == want, "the run that counts sets nothing, so the next value is %d, and not %d", want, central.integer())
+		}
+	})
+}
+
+func TestDrawBeforeASetvalIsNotAfterIt(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE SEQUENCE ids START 501")
+		east.run("BEGIN; "+lockSeat, 1, "UPDATE")
+		west.start(func() {
+			west.last = west.conn.aside("SELECT nextval('ids'); SELECT setval('ids', 1, false); SELECT currval('ids') FROM seats WHERE id = 1 FOR UPDATE")
+		})
+		s.runFor(time.Second)
+		east.run("UPDATE seats SET n = 1 WHERE id = 1; COMMIT")
+		s.expect(west.integer() == 501, "it draws 501, and not %d", west.integer())
+		s.expect(east.does("SELECT nextval('ids')") == "1", "the numbers then begin again")
+	})
+}
+
+func TestStatementThatWaitsSetsASequenceOnce(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE SEQUENCE ids")
+		west.does("BEGIN; SELECT 1 FROM seats WHERE id = 2")
+		east.run("UPDATE seats SET n = 1 WHERE id = 1")
+		got := west.does("SELECT setval('ids', nextval('ids') + 99) + nextval('ids') * 1000 + 0 * (SELECT n FROM seats WHERE id = 1 FOR UPDATE)")
+		s.expect(got == "101100", "the block ends at 100 and is followed by 101, but got %s", got)
+		s.expect(east.does("SELECT nextval('ids')") == "102", "others see that before the commit")
+		west.does("ROLLBACK")
+	})
+}
+
+func TestSetvalWinsOnABusySequence(t *testing.T) {
+	withSeats(t, func(s *stage, east, central, west *terminal) {
+		east.run("CREATE SEQUENCE ids")
+		for i, set := range []string{"SELECT setval('ids', 1000), pg_sleep(0.2)", "SELECT setval('ids', nextval('ids') + 1000)", "BEGIN; SELECT setval('ids', 3000)"} {
+			west.start(func() { west.last = west.conn.aside(set) })
+			for _, rival := range []*terminal{east, central} {
+				rival.start(func() {
+					for west.waiting() && rival.last.err == nil {
+						rival.last = rival.conn.aside("SELECT nextval('ids')")
+					}
+				})
+			}
+			for _, each := range []*terminal{west, east, central} {
+				each.gets("")
+			}
+			east.does("SELECT nextval('ids')")
+			s.expect(east.integer()/1000 == int64(i+1), "%s has taken effect once, but the next value is %d", set, east.integer())
+		}
+		west.does("ROLLBACK")
+	})
+}
+
+func TestSetvalThatFailedDoesNotLandLater(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE SEQUENCE ids")
+		west.does("BEGIN; SELECT 1 FROM seats")
+		s.after(4*time.Second, s.isolate(s.west))
+		west.start(func() { west.last = west.conn.aside("SET LOCAL statement_timeout = 500; SELECT setval('ids', 1000)") })
+		west.await()
+		east.does("SELECT setval('ids', 1000); SELECT nextval('ids')")
+		s.runFor(15 * time.Second)
+		s.expect(east.does("SELECT nextval('ids')") == "1002", "1001 is not given again")
+		west.does("ROLLBACK")
+	})
+}
+
+func TestHolderThatHasLostItsRowSetsNoSequence(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE SEQUENCE ids")
+		west.does("BEGIN; "+lockSeat+"; SELECT nextval('ids')", 1, "UPDATE")
+		heal := s.isolate(s.west)
+		west.start(func() { west.last = west.conn.aside("SELECT setval('ids', 100)") })
+		east.does("BEGIN; "+lockSeat, 1, "UPDATE")
+		east.does("SELECT setval('ids', nextval('ids') + 999); ROLLBACK")
+		heal()
+		s.runFor(15 * time.Second)
+		s.expect(west.await().last.err != nil, "the former holder gets an error")
+		s.expect(east.does("SELECT nextval('ids')") == "1002", "the next holder's block is not given again")
+		west.does("ROLLBACK")
+	})
+}
+
+func TestReplayRepeatsEverySetvalOrFails(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE SEQUENCE ids")
+		west.does("SET tidewater.replay = on")
+		west.does("BEGIN")
+		west.does("DO $$ BEGIN PERFORM setval('ids', 7) FROM seats WHERE id = 1 AND n = 0; UPDATE seats SET n = 2 WHERE id = 2; END $$")
+		east.run("UPDATE seats SET n = 1 WHERE id = 1")
+		s.expect(west.tries("COMMIT") == pgerr.SerializationFailure, "a run that sets nothing does not pass for the one that did")
+	})
+}
+
+func TestColumnThatGetsASequenceMissesNoNewRow(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE SEQUENCE ids")
+		for i, change := range []string{"ADD GENERATED BY DEFAULT AS IDENTITY (START 4)", "SET DEFAULT nextval('ids')"} {
+			east.does("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE seats ALTER id %s", change)
+			west.run("INSERT INTO seats VALUES (%d, 0)", 4+i)
+			s.expect(east.tries("COMMIT") == pgerr.SerializationFailure, "%s conflicts with an insertion", change)
+		}
+		east.does("BEGIN; ALTER TABLE seats ALTER id SET DEFAULT nextval('ids')")
+		west.run("UPDATE seats SET n = 1")
+		east.does("COMMIT")
+	})
+}
+
+func TestSequenceThatIsReadAndThenEndedMissesNoDraw(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE SEQUENCE ids")
+		for _, end := range []string{"ALTER SEQUENCE ids RESTART 2", "DROP SEQUENCE ids"} {
+			east.does("BEGIN; SELECT last_value FROM ids")
+			west.does("SELECT nextval('ids')")
+			s.expect(east.tries("%s; COMMIT", end) == pgerr.SerializationFailure, "%s conflicts with the draw", end)
+			east.does("BEGIN; SELECT last_value FROM ids")
+			east.does("%s; COMMIT", end)
+		}
+	})
+}

@@ -1,0 +1,157 @@
+package session
+
+import (
+	"slices"
+
+	"tidewater/internal/sql/advisory"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/sequence"
+	"tidewater/internal/txn"
+)
+
+// A setval can take a sequence back, so one that comes late, twice or from a discarded run makes values repeat. It takes
+// effect when its run is sure to count: see gate.go. Until then only that run sees it.
+
+// setCall is a setval of an open transaction.
+type setCall struct {
+	series sequence.Series
+	to     sequence.Position
+	// drawnBefore is how many values of the series the transaction had drawn.
+	drawnBefore int64
+}
+
+// madeSet is one that has taken effect.
+type madeSet struct {
+	setCall
+	generation sequence.Generation
+}
+
+// heldSet is one that has yet to.
+type heldSet struct {
+	setCall
+	// merged says that later calls of nextval or setval have moved it on.
+	merged bool
+}
+
+func (d *draws) heldSetOf(series sequence.Series) *heldSet {
+	if i := slices.IndexFunc(d.held, func(h heldSet) bool { return h.series == series }); i >= 0 {
+		return &d.held[i]
+	}
+	return nil
+}
+
+func (h *heldSet) next(in sequence.Range) (int64, error) {
+	v, err := in.Next(h.to)
+	if err == nil {
+		h.to, h.merged = sequence.Position{Last: v, Called: true}, true
+	}
+	return v, err
+}
+
+// Setval implements engine.Env.
+func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequence.Position) (err error) {
+	switch {
+	case r.session == nil:
+		return r.sendBack()
+	case r.op.readOnly && !r.mayWriteTemporary():
+		return exec.ErrReadOnly("setval()")
+	}
+	r.confirmBeforeActing()
+	d := r.draws()
+	call := setCall{source.Series, to, d.used(source.Series)}
+	switch held := d.heldSetOf(source.Series); {
+	case r.program.replays:
+		err = r.repeatSet(call)
+	case d.finality == finalAtCommit:
+		err = d.setCounter(source, r.tx, to)
+	case held != nil:
+		held.to, held.merged = to, true
+	case d.finality == finalAtEnd:
+		d.held = append(d.held, heldSet{setCall: call})
+	default:
+		r.endIfOnlyAGuess()
+		d.held = append(d.held, heldSet{setCall: call})
+		err = r.session.commitHeldSets(r.openTx())
+	}
+	if err == nil && to.Called {
+		d.note(exec.Drawn{Sequence: def.ID(), Value: to.Last})
+	}
+	return r.abortUnlessAnswer(err)
+}
+
+// setCounter makes a setval part of a one-message attempt's commit.
+func (d *draws) setCounter(source sequence.Source, tx txn.Tx, to sequence.Position) error {
+	c, err := d.count(source, tx)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(d.setting, source.Series) {
+		d.setting = append(d.setting, source.Series)
+	}
+	c.isSet = true
+	return c.Set(to)
+}
+
+// setsCounters reports whether the present attempt's commit has a setval.
+func (d *draws) setsCounters() bool {
+	return len(d.setting) > 0 && slices.ContainsFunc(d.counters, func(c counter) bool { return c.isSet })
+}
+
+// repeatSet is setval in a replay. Those of the first attempt have taken effect, so it must come to the very same ones.
+func (r *runner) repeatSet(call setCall) error {
+	d := r.draws()
+	if d.setsPassed == len(d.sets) || d.sets[d.setsPassed].setCall != call {
+		return errDiffers
+	}
+	r.endIfOnlyAGuess()
+	d.setsPassed++
+	return nil
+}
+
+// commitHeldSets commits them in a transaction of their own, and waits for its fate. Like any commit of the connection's, that
+// needs all its locks to be in force. open may be nil.
+func (s *Session) commitHeldSets(open txn.Open) error {
+	d := &s.draws
+	held, moves := d.held, make([]sequence.Move, len(d.held))
+	for i, h := range held {
+		moves[i] = sequence.Move{Series: h.series, To: h.to}
+	}
+	d.held = nil
+
+	s.task.Pause()
+	ctx, stop := txn.UntilOverdue(s.ctx, s.db)
+	defer stop()
+	began := s.engine.env.Now()
+	generations, err := sequence.Set(ctx, s.db, moves, func(tx txn.Tx) error { return s.stillHasLocks(open, tx) })
+	s.txn.NoteWait(s.engine.env.Now().Sub(began))
+	if s.noteOutcome(err); err != nil {
+		return err
+	}
+	for i, h := range held {
+		if d.dropUnused(h.series); h.merged {
+			s.dropTranscript() // A replay could not be compared with it.
+		}
+		d.sets = append(d.sets, madeSet{h.setCall, generations[i]})
+	}
+	d.setsPassed = len(d.sets)
+	return nil
+}
+
+// stillHasLocks is asked in another transaction, once that has its snapshot. So whatever the next holder of a lock commits is later.
+func (s *Session) stillHasLocks(open txn.Open, aside txn.Tx) error {
+	if open != nil {
+		if err := open.CheckLocks(); err != nil {
+			return err
+		}
+	}
+	if s.locks.holder == nil {
+		return nil
+	}
+	isOpen, err := s.locks.holder.Fence().Open(aside)
+	if err == nil && !isOpen {
+		s.locks.holder.Lose()
+		return advisory.ErrLost
+	}
+	return err
+}
