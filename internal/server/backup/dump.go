@@ -29,25 +29,14 @@ var errSnapshotLost = errors.New("the stores no longer keep its snapshot, since 
 type Server struct {
 	Database txn.Database
 	Cluster  string
+	// User is the role that asks, or nil if it needs no check.
+	User *string
 	// Epoch returns the cluster's, as this node knows it just now.
 	Epoch func() *cluster.Epoch
 	// Unready returns why clients should go to another node, or "".
 	Unready func() string
 	// Log is txn.Gateway.Log.
 	Log func(ctx context.Context, after clock.Timestamp) (commits []txn.Commit, through clock.Timestamp, err error)
-}
-
-// Admit reports whether a user is a superuser, and otherwise answers the request.
-func (s Server) Admit(ctx context.Context, w http.ResponseWriter, user string) (superuser bool) {
-	err := s.Database.Peek(ctx, func(tx txn.Tx) error {
-		c, err := readCatalog(tx, txn.Plain)
-		superuser = err == nil && c.Role(user) != nil && c.Role(user).Superuser
-		return err
-	})
-	if answer(w, err); err == nil && !superuser {
-		http.Error(w, "permission denied: only a superuser may do this", http.StatusForbidden)
-	}
-	return err == nil && superuser
 }
 
 // Backup answers with a backup, read at no more than the request's rate, in rows a second.
@@ -66,7 +55,7 @@ func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
 	}
 	kind, epoch := backupFile.askedBy(r), s.Epoch()
 	h := &header{format: kind.newest, id: rand.Uint64(), cluster: s.Cluster, taken: tx.Snapshot(), history: historyOf(epoch), epoch: epochAt(epoch, tx.Snapshot())}
-	c, err := readCatalog(tx, txn.Plain)
+	c, err := s.admit(tx, txn.Plain)
 	if err != nil {
 		answer(w, err)
 		return

@@ -43,6 +43,8 @@ const (
 func answer(w http.ResponseWriter, err error) {
 	if _, final := errors.AsType[refusal](err); final {
 		http.Error(w, err.Error(), http.StatusConflict)
+	} else if errors.Is(err, errNoSuperuser) {
+		http.Error(w, err.Error(), http.StatusForbidden)
 	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}

@@ -40,7 +40,7 @@ func (s Server) RestoreTable(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	result, err := s.transact(r.Context(), txn.Options{Bulk: true}, func(tx txn.Tx) ([]byte, error) {
-		c, err := readCatalog(tx, txn.Guard)
+		c, err := s.admit(tx, txn.Guard)
 		if err != nil {
 			return nil, err
 		}
@@ -78,8 +78,10 @@ func (p *tableCopy) begin(tx txn.Tx, c *catalog.Catalog) ([]byte, error) {
 	if err := p.checkName(c, in); err != nil {
 		return nil, err
 	}
-	if t := c.Table(in, p.Staging); t != nil {
+	if t := c.Table(in, p.Staging); isStaging(t) {
 		return fmt.Append(nil, uint32(t.ID)), nil
+	} else if c.HasRelation(in, p.Staging) || c.Enum(in, p.Staging) != nil {
+		return nil, refusal(fmt.Sprintf("%v; drop %s, and run the restore again", errStagingDisturbed, p.Staging))
 	}
 	t := &catalog.Table{ID: c.NewID(), OID: c.NewOID(), Namespace: in, Name: p.Staging, Owner: catalog.Founder, Columns: slices.Clone(p.Columns), Key: p.Key}
 	t.Dropped, t.Comment = p.Dropped, t.StagingComment()
@@ -135,8 +137,9 @@ func tableByID(c *catalog.Catalog, id keys.Table) *catalog.Table {
 }
 
 // isStaging reports whether rows may be put into a table as they are. They would bypass an index or a constraint.
+// Any role can imitate the name and the comment, so the table must also be one that only superusers can read.
 func isStaging(t *catalog.Table) bool {
-	if t == nil || !t.Staging() {
+	if t == nil || !t.Staging() || t.Owner != catalog.Founder || len(t.Grants) > 0 || t.Bound != nil {
 		return false
 	}
 	return len(t.Indexes)+len(t.Checks)+len(t.ForeignKeys) == 0 && t.Successor == nil

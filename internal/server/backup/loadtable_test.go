@@ -29,6 +29,7 @@ func TestOneTableGetsItsNameOnlyIfItIsWhole(t *testing.T) {
 		"nothing":            {func(*catalog.Catalog) {}, ""},
 		"it is dropped":      {func(c *catalog.Catalog) { c.Tables = nil }, ""},
 		"it is rewritten":    {func(c *catalog.Catalog) { c.Tables[0].ID = c.NewID() }, "has been changed"},
+		"it is another's":    {func(c *catalog.Catalog) { c.Tables[0].Owner = "clerk" }, "has been changed"},
 		"it gets an index":   {func(c *catalog.Catalog) { c.Tables[0].Indexes = []*catalog.Index{{}} }, "has been changed"},
 		"the name is taken":  {func(c *catalog.Catalog) { c.Views = []*catalog.View{{Namespace: public, Name: "back"}} }, "already exists"},
 		"the enum is unlike": {func(c *catalog.Catalog) { c.Tables, c.Enums[0].Labels[0].Rank = nil, "n" }, "needs the type public.mood"},

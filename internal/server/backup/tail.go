@@ -60,6 +60,8 @@ type tail struct {
 	through clock.Timestamp
 	// epoch is the file's, which ends at its cut. It is known once through has passed after.
 	epoch cluster.Past
+	// admitted is the version of the schema in which the user was last checked.
+	admitted string
 }
 
 // Archive answers with the next file of an archive. It reads the commit logs as the change feed does, so an
@@ -149,6 +151,9 @@ func (t *tail) read(ctx context.Context, after clock.Timestamp) (err error) {
 	if historyOf(epoch) != t.history {
 		return errOtherHistory
 	} else if err != nil || t.through <= t.after {
+		return err
+	}
+	if t.admitted, err = t.readmit(ctx, t.admitted); err != nil {
 		return err
 	}
 	own, known := epoch.After(t.after)

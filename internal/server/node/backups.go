@@ -51,7 +51,10 @@ func (n *node) copying(page backupPage) http.HandlerFunc {
 			Epoch: func() *cluster.Epoch { return p.board.View.Load().Epoch },
 		}
 		// guard has checked the password.
-		if user, _, _ := r.BasicAuth(); n.Security.PasswordFile == "" || user == catalog.Founder || server.Admit(r.Context(), w, user) {
+		if user, _, _ := r.BasicAuth(); n.Security.PasswordFile != "" && user != catalog.Founder {
+			server.User = &user
+		}
+		if server.Admit(r.Context(), w) {
 			n.lasting(n.auditCopy(func(w http.ResponseWriter, r *http.Request) { page(server, w, r) }))(w, r)
 		} else {
 			n.auditRefusal(r, insufficientPrivilege)
