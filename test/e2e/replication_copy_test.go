@@ -21,6 +21,8 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("LargeTruncate", func(t *testing.T) { testLargeCommitSendsNoTruncatedRow(t, l) })
 	t.Run("ManyPartitions", func(t *testing.T) { testOldRowsOfManyPartitions(t, l) })
 	t.Run("Unlogged", func(t *testing.T) { testUnloggedTableIsNotPublished(t, l) })
+	t.Run("MovedRow", func(t *testing.T) { testMovedRowIsDeletedFirst(t, l) })
+	t.Run("UnlikeFilters", func(t *testing.T) { testNoUpdateIsSplitUnderUnlikeFilters(t, l) })
 }
 
 // publish makes a publication and a slot of one name, and returns a reader that has yet to start.
@@ -164,4 +166,29 @@ func testUnloggedTableIsNotPublished(t *testing.T, l *lab.Lab) {
 	c.must("ALTER TABLE scratch SET LOGGED")
 	c.must("INSERT INTO scratch VALUES (3)")
 	c.expect("3", peekInserts, "scratch", "everything")
+}
+
+func testMovedRowIsDeletedFirst(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "jobs", `CREATE TABLE jobs (id int, done bool, PRIMARY KEY (id, done)) PARTITION BY LIST (done); CREATE TABLE ballast (body text);
+		CREATE TABLE open PARTITION OF jobs FOR VALUES IN (false); CREATE TABLE closed PARTITION OF jobs DEFAULT; INSERT INTO jobs VALUES (1, false), (2, true)`,
+		"jobs WITH (publish_via_partition_root)")
+	check(t, s.start("jobs", 0, "jobs"))
+	for _, ballast := range []int{0, 2000} {
+		c.must("UPDATE jobs SET done = NOT done; INSERT INTO ballast SELECT repeat('x', 1000) FROM generate_series(1, %d)", ballast)
+		changes, _, err := s.transaction()
+		if check(t, err); len(changes) != 4 || changes[0][0] != 'D' || changes[1][0] != 'D' {
+			t.Errorf("beside %d other rows, the commit has %q", ballast, changes)
+		}
+	}
+}
+
+func testNoUpdateIsSplitUnderUnlikeFilters(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "ranks", `CREATE TABLE ranks (id int PRIMARY KEY, rank int UNIQUE); INSERT INTO ranks VALUES (1, 1), (2, 2);
+		CREATE PUBLICATION late FOR TABLE ranks WHERE (id > 5) WITH (publish = 'insert')`, "ranks WITH (publish = 'update, delete')")
+	c.must("UPDATE ranks SET rank = -rank; UPDATE ranks SET rank = 3 + rank")
+	check(t, s.start("ranks", 0, "ranks,late"))
+	changes, _, err := s.transaction()
+	if check(t, err); strings.Count(strings.Join(changes, ""), "U ranks") != 4 || len(changes) != 4 {
+		t.Errorf("the commit has %q", changes)
+	}
 }

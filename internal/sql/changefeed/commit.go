@@ -83,6 +83,9 @@ func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
 	if !plain && r.audience == Subscribers {
 		writes = r.inRounds(writes, commit.Timestamp)
 	}
+	if !ordered || k.heirs != nil {
+		k.sortPartitions(writes)
+	}
 	return k.each(writes, 0) && (commit.Staged == nil || k.eachStaged())
 }
 
@@ -164,7 +167,7 @@ func (r *Reader) pieces(commit *txn.Commit, visit func([]keys.Write) bool) bool 
 	return true
 }
 
-// eachStaged reads a large commit's pieces. It does so four times if their order will not do, and six if it needs their steps.
+// eachStaged reads a large commit's pieces. It does so up to four times if their order will not do, and six if it needs their steps.
 func (k walk) eachStaged() bool {
 	k.steps = steps{}
 	defer k.close()
@@ -172,13 +175,28 @@ func (k walk) eachStaged() bool {
 	if len(shown) == 0 {
 		return true // It only fills an index or a copy, or is of tables that are not wanted.
 	}
+	// A turn is left out if it would show nothing, as do two of a bulk load's.
+	needed := [keys.Delete + 1]bool{0: true}
 	turn := func(op keys.Op) bool {
-		return k.pieces(k.commit, func(writes []keys.Write) bool { return k.each(k.splitHeirs(writes, false), op) })
+		return !needed[op] || k.pieces(k.commit, func(writes []keys.Write) bool { return k.each(k.splitHeirs(writes, false), op) })
 	}
 	if !slices.ContainsFunc(shown, func(id keys.Table) bool { return k.defined(id).byOp }) {
 		return turn(0)
 	}
-	k.pieces(k.commit, func(writes []keys.Write) bool { k.noteHeirs(writes); return true })
+	k.pieces(k.commit, func(writes []keys.Write) bool {
+		for _, w := range writes {
+			if t := k.defined(w.Key.Table()); t != nil && t.byOp {
+				needed[w.Op] = true
+			} else if t != nil {
+				needed[keys.Delete] = true
+			}
+		}
+		k.noteHeirs(writes)
+		return true
+	})
+	if k.heirs != nil {
+		needed[keys.Delete], needed[keys.Insert] = true, true
+	}
 	if k.heirs == nil || !slices.Contains(k.commit.Staged.Tables, keys.OldRowTable) {
 		return turn(keys.Delete) && turn(keys.Update) && turn(keys.Insert)
 	}
@@ -266,6 +284,26 @@ func (k *walk) inOrder(writes []keys.Write) []keys.Write {
 		}
 	}
 	return sorted
+}
+
+// sortPartitions sorts the writes of all partitions that are viaRoot by their op, among the places that they have between two emptyings.
+// So a row that has moved to another partition is deleted before it is inserted.
+func (k *walk) sortPartitions(writes []keys.Write) {
+	var places []int
+	var own []keys.Write
+	for i, w := range writes {
+		if t := k.defined(w.Key.Table()); t != nil && t.viaRoot {
+			places, own = append(places, i), append(own, w)
+		}
+		if k.Run.Tick(); w.Key.Table() != keys.EmptiedTable && i < len(writes)-1 {
+			continue
+		}
+		slices.SortStableFunc(own, func(a, b keys.Write) int { return cmp.Compare(b.Op, a.Op) })
+		for n, place := range places {
+			writes[place] = own[n]
+		}
+		places, own = places[:0], own[:0]
+	}
 }
 
 // inRounds brings together the emptyings among writes that are inOrder, since a subscriber must empty a table at once with

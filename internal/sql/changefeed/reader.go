@@ -59,6 +59,8 @@ type definition struct {
 	indexes []*catalog.Index
 	// byOp says that deletions must come first, and insertions last, so that a unique value is free before it is taken.
 	byOp bool
+	// viaRoot says that this holds across all partitions of its table, as which it may go out.
+	viaRoot bool
 }
 
 // NewReader returns a reader. c is the catalog of the run's snapshot.
@@ -98,7 +100,10 @@ func (r *Reader) asOf(t *table, at clock.Timestamp) *definition {
 	for d.indexes = d.Indexes; n > 0 && r.audience == Subscribers && r.renamedAt(t, n-1) == at; n-- {
 		d.indexes, t.formerUntil = slices.Concat(d.indexes, r.before(t, n-1).Indexes), at+1
 	}
-	d.byOp = r.audience == Subscribers && slices.ContainsFunc(d.indexes, func(x *catalog.Index) bool { return x.Unique })
+	if r.audience == Subscribers {
+		d.viaRoot = slices.ContainsFunc(d.Replication.Outlets, func(o catalog.Outlet) bool { return o.Root != nil })
+		d.byOp = d.viaRoot || slices.ContainsFunc(d.indexes, func(x *catalog.Index) bool { return x.Unique })
+	}
 	return d
 }
 

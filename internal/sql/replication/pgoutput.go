@@ -107,10 +107,7 @@ func (e *encoder) relationOf(t *exec.Table) *relation {
 
 func (e *encoder) sendsAny(t *exec.Table) bool { return e.relationOf(t).actions != 0 }
 
-func (e *encoder) sendsAllWrites(t *exec.Table) bool {
-	const all = catalog.OnInsert | catalog.OnUpdate | catalog.OnDelete
-	return e.relationOf(t).actions&all == all
-}
+func (e *encoder) maySplit(t *exec.Table) bool { return e.relationOf(t).writesAlike }
 
 func (e *encoder) change(c changefeed.Change) bool {
 	r, action := e.relationOf(c.Table), actions[c.Op]

@@ -25,6 +25,8 @@ type relation struct {
 	showers []plan.Shower
 	// filters has, for each kind of write, those of which a row must pass one. With none, every row is sent.
 	filters [keys.Delete + 1][]plan.RowFilter
+	// writesAlike says that insertions, updates and deletions are all sent, under the same filters.
+	writesAlike bool
 	// row and oldRow are room for a change's values.
 	row, oldRow []types.Value
 	// description is the Relation message, or empty until it is needed.
@@ -59,20 +61,27 @@ func newRelation(s *plan.Schema, t *exec.Table, publications []string) *relation
 	for _, c := range r.columns {
 		r.showers = append(r.showers, s.Shower(c.typ))
 	}
-	for op, action := range actions {
-		r.filters[op] = filtersOf(s, t, outlets, action)
+	r.writesAlike = true
+	for _, op := range []keys.Op{keys.Insert, keys.Update, keys.Delete} {
+		texts := filtersOf(outlets, actions[op])
+		for _, text := range texts {
+			r.filters[op] = append(r.filters[op], s.RowFilter(t, text))
+		}
+		if r.actions&actions[op] == 0 || !slices.Equal(texts, filtersOf(outlets, catalog.OnUpdate)) {
+			r.writesAlike = false
+		}
 	}
 	return r
 }
 
-func filtersOf(s *plan.Schema, t *exec.Table, outlets []catalog.Outlet, action catalog.Events) (filters []plan.RowFilter) {
+func filtersOf(outlets []catalog.Outlet, action catalog.Events) (filters []string) {
 	for _, o := range outlets {
 		if o.Actions&action == 0 {
 			continue
 		} else if o.Filter == "" {
 			return nil
 		}
-		filters = append(filters, s.RowFilter(t, o.Filter))
+		filters = append(filters, o.Filter)
 	}
 	return filters
 }
