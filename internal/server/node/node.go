@@ -342,9 +342,7 @@ func (p *process) tidy(ctx context.Context, sql *session.Engine) {
 				alive = append(alive, string(m.ID))
 			}
 		}
-		if view.Epoch.Member(p.board.Self.Node) != nil {
-			sql.Tidy(ctx, p.Gateway, members, alive)
-		}
+		sql.Tidy(ctx, p.Gateway, members, alive)
 	}
 }
 

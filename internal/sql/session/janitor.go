@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
@@ -34,8 +35,42 @@ type janitor struct {
 	// building has the names of the builds that this process is running.
 	building map[string]bool
 
+	// owners has the session of each schema that is in use.
+	owners map[string]*owner
 	// forsaken counts the calls of Tidy in a row that have found a name forsaken. Only they use it.
 	forsaken map[string]int
+}
+
+type owner struct {
+	*Session
+	// seen says that Tidy has found its schema in a catalog.
+	seen bool
+}
+
+var errTemporaryLost = pgerr.New("57P01", "terminating connection, since its node was removed from the cluster and its temporary tables with it; connect again")
+
+// newSchema names one for a session, which owns it until it is given to drop.
+func (j *janitor) newSchema(s *Session) string {
+	name := j.newName()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.owners == nil {
+		j.owners = map[string]*owner{}
+	}
+	j.owners[name] = &owner{Session: s}
+	return name
+}
+
+// endBereft ends the sessions whose schemas other nodes are going to drop, or have dropped while this one was away. c may be nil.
+func (j *janitor) endBereft(c *catalog.Catalog, isMember bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for name, o := range j.owners {
+		exists := c != nil && slices.ContainsFunc(c.Databases, func(d *catalog.Database) bool { return d.Schema(name) != nil })
+		if o.seen = o.seen || exists; !isMember || c != nil && o.seen && !exists {
+			o.terminate(errTemporaryLost)
+		}
+	}
 }
 
 // NameNode says which node the engine serves. It must come before the first session.
@@ -59,12 +94,13 @@ const TidyCalls = 6
 // Tidy removes what nodes have left behind. It is called every few seconds, by one goroutine.
 //
 // Temporary tables go only once their node is no member. One that is merely away may come back with its
-// sessions, whose statements would then mean the lasting tables of the same names. A build goes as soon as
-// its node is away, since a builder that comes back only starts again.
+// sessions, whose statements would then mean the lasting tables of the same names. A node that is removed ends those sessions.
+// A build goes as soon as its node is away, since a builder that comes back only starts again.
 func (e *Engine) Tidy(ctx context.Context, db txn.Database, members, alive []string) {
 	j, c := &e.janitor, e.peekCatalog(ctx, db)
-	before := j.forsaken
-	if j.forsaken = map[string]int{}; c == nil {
+	before, isMember := j.forsaken, madeByOneOf(members, j.node)
+	j.endBereft(c, isMember)
+	if j.forsaken = map[string]int{}; c == nil || !isMember {
 		return
 	}
 	due := func(name string) bool {
@@ -147,6 +183,7 @@ type doomed struct {
 func (j *janitor) drop(e *Engine, db txn.Database, schema catalog.Namespace) (done <-chan struct{}) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	delete(j.owners, schema.Schema)
 	first := doomed{schema, make(chan struct{})}
 	if j.waiting = append(j.waiting, first); len(j.waiting) == 1 {
 		go func() {

@@ -48,7 +48,7 @@ func (s *Session) identityFor(st *statement) *identity {
 func (s *Session) allowFor(use tempUse) {
 	t := &s.temporary
 	if use != notTemporary && t.schema == "" {
-		t.schema, t.base = s.engine.janitor.newName(), nil
+		t.schema, t.base = s.engine.janitor.newSchema(s), nil
 	}
 	if use == actsOnCommit && !t.tidies {
 		t.tidies, t.base = true, nil
