@@ -25,6 +25,8 @@ type spanRead struct {
 	guarded bool
 	// copied says that it was made by a copy's query.
 	copied bool
+	// survey is the one that made it, or 0.
+	survey SurveyID
 	// presence is as in a conflict.Predicate.
 	presence bool
 	// skims is set if it was for SKIP LOCKED. ofSorted says that it is no scan, but stands for the rows that were sorted.

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -18,7 +19,7 @@ import (
 
 // A survey is work that a schema change does on each row of a table by itself, such as the test of a constraint. A scan of a busy
 // table would never pass its check, and to reserve it would stop the table's writers for as long as the scan takes. But such work
-// can be brought up to date. So the scan is not recorded. Just before the commit the snapshot moves to the frontier, and the work is
+// can be brought up to date. So the scan is not checked. Just before the commit the snapshot moves to the frontier, and the work is
 // done again for the rows that have changed. Only then does the table count as read, as of the new snapshot.
 //
 // That last check is an ordinary one, and safety rests on it alone. A reservation, for one round trip, lets it pass.
@@ -46,7 +47,11 @@ type Surveyor interface {
 	// StartsOver reports whether the transaction is tried again after a conflict, without its client's help.
 	StartsOver() bool
 	// Begin comes before the reads of a survey. The snapshot then stays where it is until CatchUp.
-	Begin()
+	Begin() SurveyID
+	// End follows them, also after an error. The tables then count as read in full, as by a query, unless Stands is called.
+	End(survey SurveyID, tables []keys.Table)
+	// Stands comes before CatchUp, for each survey that has succeeded and has not been rolled back. Its watches answer for its reads.
+	Stands(survey SurveyID)
 	// ForbidNewRows makes the attempt conflict with any row that comes or goes in a table, at both levels, without reading it.
 	ForbidNewRows(keys.Table)
 	// CatchUp comes last before the commit, and is given the watches of all the surveys, in order. It returns their errors too.
@@ -65,6 +70,9 @@ type Surveyor interface {
 	// check, unless the transaction changes an older table: see copies.go.
 	ExemptCopies(tables Tables) error
 }
+
+// SurveyID numbers the surveys of an attempt, from 1.
+type SurveyID int
 
 // Watch is a table on which a survey's work rests.
 type Watch struct {
@@ -112,9 +120,21 @@ func (v *surveyor) UsePieces(overwrites bool) {
 	}
 }
 
-func (v *surveyor) Begin() {
+func (v *surveyor) Begin() SurveyID {
 	a := &v.s.attempt
 	a.pinned, a.surveys, a.needsGateway = a.pinned+1, a.surveys+1, true
+	return SurveyID(a.surveys)
+}
+
+func (v *surveyor) End(survey SurveyID, tables []keys.Table) {
+	a := &v.s.attempt
+	for _, table := range tables {
+		a.spans = append(a.spans, spanRead{span: keys.Span{Table: table}, survey: survey, covered: cmp.Or(a.surveyed[table], wholeTable)})
+	}
+}
+
+func (v *surveyor) Stands(survey SurveyID) {
+	v.s.spans = slices.DeleteFunc(v.s.spans, func(read spanRead) bool { return read.survey == survey })
 }
 
 func (v *surveyor) ForbidNewRows(table keys.Table) {

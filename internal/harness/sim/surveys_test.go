@@ -142,6 +142,7 @@ func TestSchemaChangesSucceedBesideWritersAndHoldNoneUp(t *testing.T) {
 	for _, change := range []string{
 		"ALTER TABLE stops ALTER code SET NOT NULL",
 		"ALTER TABLE stops ADD CHECK (visits + code > 0)",
+		"ALTER TABLE stops ADD CHECK (visits + code > 0); SELECT pg_sleep(1); SELECT 1 FROM lines WHERE id = 1 FOR UPDATE",
 		"ALTER TABLE stops " + addParent,
 		"CREATE INDEX ON stops (line); ALTER TABLE stops " + addParent,
 		"ALTER TABLE stops ADD CONSTRAINT k CHECK (visits >= 0) NOT VALID; ALTER TABLE stops VALIDATE CONSTRAINT k",
@@ -222,7 +223,7 @@ func TestDeltaKeepsToAConstraintThatIsBeingValidated(t *testing.T) {
 func TestRollbackToASavepointEndsASurvey(t *testing.T) {
 	script(t, func(s *stage) {
 		east, _, west := s.withLines()
-		east.run("BEGIN; ALTER TABLE stops ADD CHECK (visits >= 0); SAVEPOINT p; ALTER TABLE stops ADD UNIQUE (code); ROLLBACK TO p")
+		east.run("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE stops ADD CHECK (visits >= 0); SAVEPOINT p; ALTER TABLE stops ADD UNIQUE (code); ROLLBACK TO p")
 		west.run("UPDATE stops SET code = 6, visits = 1 WHERE id = 5")
 		east.run("COMMIT")
 		west.send("UPDATE stops SET visits = -1 WHERE id = 5").gets("23514")
@@ -389,6 +390,24 @@ func TestValidationWatchesAPartitionWhoseWritersAreNotHeldToTheKey(t *testing.T)
 			east.run("BEGIN; %s ALTER TABLE rides VALIDATE CONSTRAINT k", c.with)
 			west.run("DELETE FROM old_cards WHERE id = 5")
 			east.send("COMMIT").gets("23503")
+		}, withSQL)
+	}
+}
+
+func TestWhatAFailedOrUndoneSurveyHasReadIsChecked(t *testing.T) {
+	t.Parallel()
+	for work, code := range map[string]pgerr.Code{
+		"ALTER TABLE stops ADD CHECK (visits >= 0)":                                  "",
+		"ALTER TABLE stops ADD CHECK (id <> 5 OR visits <> 0)":                       "23514",
+		"ALTER TABLE stops ALTER visits TYPE numeric; SELECT sum(visits) FROM stops": "",
+	} {
+		script(t, func(s *stage) {
+			east, _, west := s.withLines()
+			east.run("BEGIN; SAVEPOINT p")
+			east.send(work).gets(code)
+			east.run("ROLLBACK TO p; INSERT INTO migrations VALUES (1)")
+			west.run("UPDATE stops SET visits = -1 WHERE id = 5 AND NOT EXISTS (TABLE migrations)")
+			east.send("COMMIT").gets(pgerr.SerializationFailure)
 		}, withSQL)
 	}
 }

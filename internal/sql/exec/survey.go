@@ -26,6 +26,8 @@ type Survey struct {
 	Rewrites bool
 	Watches  []Watch
 
+	id txn.SurveyID
+
 	order *order
 }
 
@@ -89,7 +91,8 @@ func (r *Run) Survey(s Survey, work func()) {
 		work()
 		return
 	}
-	v.Begin()
+	s.id = v.Begin()
+	defer v.End(s.id, append([]keys.Table{s.Table}, s.Reads...))
 	r.surveying(v, &s, nil, work)
 	p := r.Pending()
 	s.Watches = slices.DeleteFunc(s.Watches, func(w Watch) bool { return !r.mayChange(w.Table) })
@@ -131,6 +134,7 @@ func (r *Run) FinishSurveys(present *catalog.Catalog) {
 		}
 	}
 	for _, s := range p.Surveys.Reversed() {
+		v.Stands(s.id)
 		for _, w := range s.Watches {
 			watch := txn.Watch{Table: w.Table, Use: w.Use, Fills: s.Fills, Rewrites: s.Rewrites}
 			watch.Removed, watch.Added = follower(&s, w.Removed), follower(&s, w.Added)
