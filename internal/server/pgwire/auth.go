@@ -104,7 +104,7 @@ func (s *Server) matches(ctx context.Context, verifier password.Verifier, secret
 
 func (c *conn) authenticate(user, database string) (session.Login, error) {
 	needsPassword := c.server.NeedsPassword()
-	account, verifier, err := c.server.account(c.login, user, database, needsPassword)
+	account, verifier, err := c.server.account(c.login, user, database, true)
 	if err == nil && needsPassword {
 		err = c.challenge(user, verifier)
 	}

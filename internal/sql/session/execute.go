@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
@@ -106,7 +108,11 @@ func (s *Session) startPortal(p *portal) (o op, ok bool) {
 			s.Fail(err)
 		}
 	}
-	if s.skipping {
+	var staleness time.Duration
+	if s.readOnly || prepared.statement.inParts() {
+		staleness = s.settings.maxStaleness
+	}
+	if s.skipping || !s.confirmLogin(staleness) {
 		return o, false
 	}
 	if !s.executed {

@@ -31,6 +31,8 @@ type Login struct {
 	Monitor bool
 	// Settings are those of its role and its database.
 	Settings []catalog.Setting
+	// Provisional says that all this is from a catalog that may be old, or from none.
+	Provisional bool
 }
 
 // Account is what the catalog says of a user.
@@ -43,8 +45,7 @@ type Account struct {
 }
 
 // Account looks a user and a database up. One who is no role is Trusted, if the caller lets it in at all.
-// With fresh set, a password that has just been changed at another site counts, unless this site is cut off.
-// A database that may just have been created or dropped is always looked up so.
+// With fresh set, what has just been changed at another site counts, or else the login is Provisional.
 func (e *Engine) Account(ctx context.Context, db txn.Database, user, database string, fresh bool) (Account, error) {
 	account := accountOf(catalog.Empty(), user, database)
 	read := func(tx txn.Tx) error {
@@ -55,18 +56,65 @@ func (e *Engine) Account(ctx context.Context, db txn.Database, user, database st
 		}
 		return err
 	}
-	// An operator must get in at a node that can read nothing, and then does without settings.
-	if user == catalog.Founder && database == catalog.DefaultDatabase {
+	// An operator must get in at a node that can read nothing, and without a wait.
+	isOperator := user == catalog.Founder && database == catalog.DefaultDatabase
+	if isOperator && db.Stalled() != nil {
+		fresh = false
+	}
+	if fresh && readFresh(ctx, db, read) == nil {
+		return account, nil
+	}
+	var err error
+	if isOperator {
 		ctx, cancel := context.WithTimeout(ctx, freshLoginWait)
 		defer cancel()
 		_ = db.Peek(ctx, read)
-		return account, nil
+	} else {
+		err = db.Peek(ctx, read)
 	}
-	if (fresh || database != catalog.DefaultDatabase) && readFresh(ctx, db, read) == nil {
-		return account, nil
-	}
-	err := db.Peek(ctx, read)
+	account.Provisional = true
 	return account, err
+}
+
+var errOutdatedLogin = pgerr.New("57P01",
+	"terminating connection because it began while its node could not read the present settings of its role and its database; connect again")
+
+// confirmLogin comes before a statement uses the database, and fails the request if it reports false. It ends a connection
+// whose provisional login turns out to have been wrong. A snapshot that may be stale vouches only for a read that may be too.
+func (s *Session) confirmLogin(staleness time.Duration) bool {
+	if s.provisional == nil {
+		return true
+	}
+	s.task.Pause()
+	err := s.compareLogin(staleness)
+	if err == errOutdatedLogin {
+		s.terminate(err)
+	}
+	if err != nil {
+		s.giveUp(err)
+		s.spendName()
+	} else if staleness == 0 {
+		s.provisional = nil
+	}
+	return err == nil
+}
+
+func (s *Session) compareLogin(staleness time.Duration) error {
+	was, aside := s.provisional, s.db.NewSession()
+	defer aside.Close()
+	s.startStatement(s.settings)
+	tx, err := aside.Begin(s.ctx, txn.Options{Role: was.User, ReadOnly: true, MaxStaleness: staleness, Upkeep: true})
+	if err != nil {
+		return err
+	}
+	schema, err := s.engine.sql.SchemaOf(tx)
+	if err != nil {
+		return err
+	}
+	if now := accountOf(schema.Catalog, was.User, was.DatabaseName); now.UserOID != was.UserOID || !slices.Equal(now.Settings, was.Settings) {
+		return errOutdatedLogin
+	}
+	return nil
 }
 
 // siteSchema returns this site's newest, for what takes no snapshot. A node that cannot read that must still

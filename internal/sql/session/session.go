@@ -102,6 +102,8 @@ type Session struct {
 	state
 	// defaults are the settings that RESET returns to, and reported those that the client has been told.
 	defaults, reported *settings
+	// provisional is the login, until confirmLogin has found that it was right.
+	provisional *Login
 	// notInEffect says why some settings could not be applied, until the client has been warned.
 	notInEffect  []error
 	setKeepalive func(nowait.Keepalive) error
@@ -265,6 +267,9 @@ func (e *Engine) NewSession(opts Options) (*Session, error) {
 	s.address, s.audit = opts.Address, opts.Audit
 	if s.process, s.wake = opts.ProcessID, opts.Wake; s.wake == nil {
 		s.wake = func() {}
+	}
+	if opts.Login.Provisional {
+		s.provisional = new(opts.Login)
 	}
 	if !opts.Login.Monitor {
 		s.status = nil

@@ -102,7 +102,7 @@ func (s *Session) guessShape(st *statement) *shape {
 // owe the connection nothing but its replies.
 func (s *Session) isPlain() bool {
 	switch {
-	case s.block != noBlock, s.nextName != "", s.repeat.name != "":
+	case s.block != noBlock, s.nextName != "", s.repeat.name != "", s.provisional != nil:
 		return false
 	case s.locks.holder != nil, s.listening.listener != nil, s.temporary.schema != "", len(s.portals) > 0:
 		return false

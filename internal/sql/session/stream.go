@@ -224,6 +224,9 @@ func (s *Session) describeOnly() {
 	if s.firstSettings().maxStaleness > 0 && s.judge() == readsOnly {
 		opts.MaxStaleness = s.maxStaleness()
 	}
+	if !s.confirmLogin(opts.MaxStaleness) {
+		return
+	}
 	aside := s.db.NewSession()
 	defer aside.Close()
 	s.startStatement(s.firstSettings())

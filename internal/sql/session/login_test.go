@@ -1,0 +1,57 @@
+package session
+
+import (
+	"context"
+	"testing"
+
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
+)
+
+// cutOffSite can take no fresh snapshot.
+type cutOffSite struct{ txn.Database }
+
+type cutOffSession struct{ txn.Session }
+
+func (c cutOffSite) NewSession() txn.Session { return cutOffSession{c.Database.NewSession()} }
+
+func (cutOffSession) Begin(context.Context, txn.Options) (txn.Open, error) {
+	return nil, pgerr.New(pgerr.CannotServe, "cut off")
+}
+
+func TestNoConnectionWorksWithoutItsStoredSettings(t *testing.T) {
+	const readOnly = "ALTER DATABASE tidewater SET default_transaction_read_only = on"
+	for _, c := range []struct {
+		user, change string
+		cutOff       bool
+		want         string
+	}{
+		{"tidewater", readOnly, false, "25006, I"},
+		{"anybody", readOnly, false, "25006, I"},
+		{"tidewater", readOnly, true, "57P01, I"},
+		{"gate", "CREATE USER gate", true, "57P01, I"},
+		{"tidewater", "CREATE USER gate", true, "INSERT 0 1, I"},
+	} {
+		db := txntest.New(txntest.Options{})
+		far, _ := start(t, db)
+		var atLogin txn.Database = &laggingSite{Database: db, heard: far.last.Commit}
+		if far.Query([]byte(c.change)); c.cutOff {
+			atLogin = cutOffSite{atLogin}
+		}
+		e, out := NewEngine(), new(listener)
+		account, err := e.Account(t.Context(), atLogin, c.user, "tidewater", true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, err := e.NewSession(Options{Database: db, Output: out, Login: account.Login})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Query([]byte("INSERT INTO t DEFAULT VALUES"))
+		if got, ends := out.take(), s.Attend() != nil; got != c.want || ends != (c.want == "57P01, I") {
+			t.Errorf("%+v: got %s, and the connection ends: %v", c, got, ends)
+		}
+		s.Close()
+	}
+}
