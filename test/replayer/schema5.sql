@@ -1,0 +1,15 @@
+CREATE TABLE rc (id bigint PRIMARY KEY);
+CREATE TABLE pa (id int PRIMARY KEY, code int UNIQUE, v int, pad text);
+CREATE TABLE ch (o int REFERENCES pa ON DELETE CASCADE ON UPDATE CASCADE, no int, v int, pad text, PRIMARY KEY (o, no));
+CREATE INDEX ON ch (v) WHERE no = 0;
+CREATE TABLE dk (id int PRIMARY KEY, code int REFERENCES pa (code) ON DELETE SET NULL ON UPDATE CASCADE DEFERRABLE INITIALLY DEFERRED);
+CREATE INDEX ON dk (code);
+INSERT INTO pa SELECT g, g, 0, repeat('x', 600) FROM generate_series(0, 2999) g;
+CREATE TABLE doc (id int PRIMARY KEY, n int, body text);
+INSERT INTO doc SELECT g, 0, 'a' FROM generate_series(0, 39) g;
+CREATE TABLE ctr (id int PRIMARY KEY, n bigint);
+INSERT INTO ctr SELECT g, 0 FROM generate_series(0, 9) g;
+CREATE TABLE job (lane int, id bigint, pad text, PRIMARY KEY (lane, id));
+CREATE TABLE pt (d int, id int, v int, pad text, PRIMARY KEY (d, id)) PARTITION BY LIST (d);
+CREATE TABLE pt0 PARTITION OF pt FOR VALUES IN (0);
+CREATE TABLE ptd PARTITION OF pt DEFAULT;
