@@ -428,7 +428,7 @@ func (t *term) logCommit(c *commitlog.Commit, locked []lock.Lock) {
 	if c.Fields(&t.entry); len(t.entry.Buffer()) > entryBytes {
 		t.closeEntry(c.Timestamp, t.env.Now())
 	}
-	t.noteLocks(locked, c.Timestamp, c.Wrote)
+	t.noteUnwrittenLocks(locked, c)
 	t.Counters.Commits.Add(1)
 }
 

@@ -1,12 +1,14 @@
 package adjudicator
 
 import (
+	"bytes"
 	"slices"
 
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/adjudicator/reservation"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/storage/commitlog"
 )
 
 // Whoever has a row's lock must draw ids and times above those of the lock's earlier holders. If a holder writes the row, the conflict
@@ -94,6 +96,16 @@ func (t *term) noteHolder(x *txn, at clock.Timestamp, wrote bool) {
 	for _, r := range t.queue.Of(x.client) {
 		if r.Explicit && r.State() == reservation.Granted {
 			t.noteLocks(r.Locks, at, wrote)
+		}
+	}
+}
+
+// noteUnwrittenLocks leaves out the rows that a small commit writes, of which the history tells. They would crowd out the others.
+func (t *term) noteUnwrittenLocks(locks []lock.Lock, c *commitlog.Commit) {
+	const few = 64
+	for i := range locks {
+		if len(c.Writes) > few || !slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return bytes.Equal(w.Key, locks[i].Key) }) {
+			t.noteLocks(locks[i:i+1], c.Timestamp, c.Wrote)
 		}
 	}
 }

@@ -37,7 +37,7 @@ type backing interface {
 	reserve(bytes int) error
 	release(bytes int)
 	// lockRow reports whether a row can be locked, as far as it knows.
-	lockRow(key keys.Key, st strength, policy LockPolicy, use *Use) (bool, error)
+	lockRow(key keys.Key, st strength, policy LockPolicy) (bool, error)
 	// locksNewRow reports whether a row that the attempt has inserted, at this place in its rows, is locked like any other.
 	locksNewRow(i int) bool
 	// unlockSince follows a return to a savepoint.
@@ -74,6 +74,8 @@ type attempt struct {
 	order
 	// locked says that something was read for update, locksRows that this was a user's row, and triesLocks that it has used NOWAIT or SKIP LOCKED.
 	locked, locksRows, triesLocks bool
+	// locksUnlisted says that it has a lock which its request could not name, since the row is not kept.
+	locksUnlisted bool
 	// sorted counts the rows that its Skims list as sorted.
 	sorted int
 	// pinned counts the reads that rest on this very snapshot: scans that have not ended, and of the change feed.
@@ -165,8 +167,8 @@ func (a *attempt) untracked(key keys.Key) bool {
 // readUntracked counts a read as one of its whole table, and a lock likewise.
 func (a *attempt) readUntracked(table keys.Table, mode ReadMode) (err error) {
 	if a.readTable(table, mode != Plain); mode.Locks() {
-		a.locksRows = true
-		_, err = a.lockRow(anyRowOf(table), mode.strength(), Wait, nil)
+		a.locksRows, a.locksUnlisted = true, true
+		_, err = a.lockRow(anyRowOf(table), mode.strength(), Wait)
 	}
 	return err
 }
@@ -198,7 +200,7 @@ func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command
 		if w, found, err := a.overflowed(key, asOf); err != nil {
 			return nil, err
 		} else if found {
-			return a.getOverflowed(&w, mode, use)
+			return a.getOverflowed(&w, mode)
 		}
 	}
 	if a.untracked(key) {
@@ -208,7 +210,7 @@ func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command
 	r := &a.rows[i]
 	r.uses++
 	if mode.Locks() {
-		if err := a.waitFor(i, mode, use); err != nil {
+		if err := a.waitFor(i, mode); err != nil {
 			return nil, err
 		}
 	}
@@ -238,10 +240,10 @@ func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command
 }
 
 // waitFor notes that the statement is to wait for a row's turn.
-func (a *attempt) waitFor(i int, mode ReadMode, use *Use) (err error) {
+func (a *attempt) waitFor(i int, mode ReadMode) (err error) {
 	if r := &a.rows[i]; (r.op != keys.Insert || a.locksNewRow(i)) && r.Key.Table() >= keys.FirstUserTable {
 		a.locksRows = true
-		_, err = a.lockRow(r.Key, mode.strength(), Wait, use)
+		_, err = a.lockRow(r.Key, mode.strength(), Wait)
 	}
 	return err
 }

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 
@@ -10,7 +9,6 @@ import (
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/recent"
 )
 
 // A statement that locks rows cannot wait for each in turn: that would be a round trip for each, and the wait
@@ -33,8 +31,6 @@ type pass struct {
 	// firm has an element for each of tries.
 	firm []bool
 	seen map[string]strength
-	// shown has what it has looked at of each row that it locks, under replay. That is all of a row that is missing here.
-	shown map[string]*Use
 	// skips says that some of tries are for SKIP LOCKED.
 	skips bool
 	// scouts, if not 0, has it skip rows until it has seen that many, to learn which it would take next.
@@ -61,17 +57,6 @@ func (p *pass) want(key keys.Key, st strength, policy LockPolicy, firm bool) {
 	} else {
 		p.tries, p.firm, p.skips = append(p.tries, l), append(p.firm, firm), p.skips || policy == SkipLocked
 	}
-}
-
-// show notes a locking read of a row. Reads that differ count as one of all of it.
-func (p *pass) show(key keys.Key, use *Use) {
-	if p.shown == nil {
-		p.shown = map[string]*Use{}
-	}
-	if earlier, again := p.shown[string(key)]; again && earlier != use {
-		use = nil
-	}
-	p.shown[string(key)] = use
 }
 
 func (p *pass) satisfied() bool { return len(p.waits)+len(p.tries) == 0 }
@@ -144,7 +129,7 @@ func (t *interactive) LockingOneByOne(run func()) {
 
 // lockNow asks for one row. The snapshot cannot move, so it is a conflict if that has changed.
 func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, error) {
-	if has := s.locks.has(key, st); has || policy != Wait && s.locks.taken[string(key)] {
+	if has := s.locks.has(key, st); has || s.locks.oneByOne && policy != Wait && s.locks.taken[string(key)] {
 		return has, nil
 	}
 	p, alone := &pass{seen: map[string]strength{}}, &statement{uses: len(s.locks.uses)}
@@ -293,32 +278,10 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	if moved || err != nil || !outdated && !follows {
 		return false, err
 	}
-	if s.opts.Replays {
-		if misleads, err := s.misleads(p, rows); !misleads || err != nil {
-			return false, err // The replay may yet make up for the rest.
-		}
+	if s.opts.Replays && !outdated {
+		return false, nil // The rows are as they are now, and the replay may yet make up for the rest.
 	}
 	return false, s.abortIfOutdated(p)
-}
-
-// misleads reports whether the snapshot lacks a change to what a pass has looked at of some rows.
-func (s *session) misleads(p *pass, rows []keys.Key) (bool, error) {
-	for chunk := range slices.Chunk(rows, recheckBatch) {
-		was := make([]recent.Row, len(chunk))
-		for i, key := range chunk {
-			was[i].Key = key
-		}
-		is := slices.Clone(was)
-		if err := cmp.Or(s.fill(was), s.fillAsOf(s.g.frontier(), is)); err != nil {
-			return true, err
-		}
-		for i, key := range chunk {
-			if use := p.shown[string(key)]; is[i].Version > s.at && (use == nil || differs(use.Columns, use.Changed, was[i].Value, is[i].Value)) {
-				return true, nil
-			}
-		}
-	}
-	return false, nil
 }
 
 // refusalOf returns the error of a lock request that was not granted.

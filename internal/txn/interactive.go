@@ -23,6 +23,8 @@ const (
 	inProgress
 	// aborted says that a statement has failed with a conflict.
 	aborted
+	// replaying says that its client has sent COMMIT, and that it may be run again.
+	replaying
 )
 
 var errConflict = &pgerr.Error{
@@ -74,7 +76,7 @@ func (t *interactive) Rollback() {
 	switch t.state {
 	case aborted:
 		t.end(Summary{Start: t.at, Attempts: t.place.tries}, true)
-	case inProgress:
+	case inProgress, replaying:
 		t.end(Summary{Start: t.at, Attempts: t.place.tries + 1}, t.idle())
 	}
 }

@@ -237,18 +237,15 @@ func (l *transactionLocks) noteTaken(key string) {
 // errScouted ends a pass that has seen enough rows.
 var errScouted = errors.New("the statement has shown enough rows to choose from")
 
-// lockRow implements backing. It takes a row that has not been asked for to be free, and notes it.
-func (s *session) lockRow(key keys.Key, st strength, policy LockPolicy, use *Use) (locked bool, err error) {
+// lockRow implements backing. A pass takes a row that has not been asked for to be free, and notes it.
+func (s *session) lockRow(key keys.Key, st strength, policy LockPolicy) (locked bool, err error) {
 	switch p := s.locks.pass; {
 	case p != nil:
-		if s.opts.Replays {
-			p.show(key, use)
-		}
 		locked, err = s.lockInPass(p, key, st, policy)
-	case s.locks.oneByOne && !s.oneMessage:
-		locked, err = s.lockNow(key, st, policy)
+	case s.oneMessage || s.open.state == replaying:
+		return true, nil // Nobody sees the attempt until it is decided. Its request names the row, and the adjudicator looks.
 	default:
-		return true, nil // Its request names the row, and the adjudicator looks.
+		locked, err = s.lockNow(key, st, policy)
 	}
 	if locked {
 		s.locks.use(key, st, &s.attempt)
@@ -293,11 +290,11 @@ func (s *session) NeedLocks() error {
 }
 
 // unaskedLocks returns the rows that the attempt has taken to be free, without having been granted them: those that it tried
-// for, and the others that it does not write.
+// for, and the others for which no write stands.
 func (s *session) unaskedLocks() (tried, locked []lock.Lock) {
 	for i := 0; s.locksRows && i < len(s.rows); i++ {
 		switch r := &s.rows[i]; {
-		case r.lock == unlocked || !r.tried && (r.op != 0 || r.overflowed) || s.locks.has(r.Key, r.lock):
+		case !r.lockMustBeNamed() || s.locks.has(r.Key, r.lock):
 		case r.tried:
 			tried = append(tried, r.lock.on(r.Key))
 		default:
@@ -305,6 +302,20 @@ func (s *session) unaskedLocks() (tried, locked []lock.Lock) {
 		}
 	}
 	return tried, locked
+}
+
+// lockMustBeNamed reports whether an adjudicator has to be told of the row's lock. A write waits for as much, except that
+// an update goes past FOR KEY SHARE.
+func (r *row) lockMustBeNamed() bool {
+	switch {
+	case r.lock == unlocked:
+		return false
+	case r.tried:
+		return true
+	case r.op == keys.Update:
+		return r.lock == update
+	}
+	return r.op == 0 && !r.overflowed
 }
 
 func (s *session) lockTimeoutError() error {

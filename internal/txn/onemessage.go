@@ -215,7 +215,7 @@ func (r *runner) prepare(program []byte) outcome {
 // mustLockHere reports whether an attempt that has locked rows must ask for them, because no adjudicator is going to look at
 // its request, or to run it again if the rows that it tried for are not free.
 func (r *runner) mustLockHere(program []byte, commit bool) bool {
-	if r.locksHere {
+	if r.locksHere || r.locksUnlisted {
 		return true
 	}
 	notRunAgain := !r.rerunnable(program, r.answer) || r.place.tries > 0

@@ -72,6 +72,9 @@ func (r *runner) mustDrawUnderLocks() bool {
 		return false
 	}
 	tried, locked := r.unaskedLocks()
+	if r.place.tries == 0 { // A row that it writes is judged as for any writer.
+		locked = slices.DeleteFunc(locked, func(l lock.Lock) bool { return r.rows[r.find(l.Key)].op != 0 })
+	}
 	return len(tried)+len(locked) > 0
 }
 

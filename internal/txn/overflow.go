@@ -119,6 +119,7 @@ func (a *attempt) overflows(key keys.Key) bool {
 	i := a.find(key)
 	if i >= 0 && a.rows[i].command == Present {
 		a.rows[i].overflowed, a.needless = true, a.needless+1+len(a.rows[i].Value)/1024
+		a.locksUnlisted = a.locksUnlisted || a.rows[i].lock == update
 	}
 	return i < 0 || a.rows[i].overflowed
 }
@@ -226,10 +227,10 @@ func (a *attempt) overflowedQuietly(key keys.Key, asOf Command) (_ keys.Write, f
 }
 
 // getOverflowed is GetColumns for such a key.
-func (a *attempt) getOverflowed(w *keys.Write, mode ReadMode, use *Use) (value []byte, err error) {
+func (a *attempt) getOverflowed(w *keys.Write, mode ReadMode) (value []byte, err error) {
 	if mode.Locks() && w.Op != keys.Insert {
-		a.locksRows = true
-		_, err = a.lockRow(w.Key, mode.strength(), Wait, use)
+		a.locksRows, a.locksUnlisted = true, a.locksUnlisted || mode == ForUpdate
+		_, err = a.lockRow(w.Key, mode.strength(), Wait)
 	}
 	return w.Value, err
 }

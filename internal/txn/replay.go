@@ -26,6 +26,7 @@ func (t *interactive) CommitOrReplay(program []byte, replay Attempt) error {
 	if err := t.mayCommit(); err != nil {
 		return err
 	}
+	t.state = replaying
 	r := replayer{interactive: t, program: program, replay: replay, summary: Summary{Start: t.at, Attempts: t.place.tries + 1}}
 	o := t.decide(r.prepare(), r.again)
 	r.summary.note(o.commit)

@@ -123,7 +123,7 @@ func (b *accepted) conclude(result *adjudicator.Result, answer []byte, err error
 	}
 	result.Writes, result.Answer = a.AppendWrites(result.Writes), answer
 	for i := 0; a.locksRows && i < len(a.rows); i++ {
-		if r := &a.rows[i]; r.lock != unlocked && !r.tried && r.op == 0 {
+		if r := &a.rows[i]; r.lockMustBeNamed() {
 			result.Locked = append(result.Locked, r.lock.on(r.Key))
 		}
 	}
@@ -230,7 +230,7 @@ func (b *accepted) fillWithin(rows []recent.Row, _ int) error { return b.fill(ro
 // Prefetches implements Tx. A row that a rerun does not need must not be counted as missing.
 func (b *accepted) Prefetches() bool { return false }
 
-func (b *accepted) lockRow(key keys.Key, st strength, policy LockPolicy, _ *Use) (bool, error) {
+func (b *accepted) lockRow(key keys.Key, st strength, policy LockPolicy) (bool, error) {
 	return policy == Wait || !b.source.Taken(st.on(key)), nil
 }
 

@@ -198,7 +198,7 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, use *Use, visit func
 	} else if mode.Locks() {
 		place := a.touch(found.Key)
 		r := &a.rows[place]
-		if err := a.waitFor(place, mode, use); err != nil {
+		if err := a.waitFor(place, mode); err != nil {
 			return false, err
 		}
 		if found.Version == ownVersion {

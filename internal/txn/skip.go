@@ -32,7 +32,7 @@ func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool,
 	if i := a.find(key); i >= 0 && a.rows[i].op == keys.Insert && !a.locksNewRow(i) {
 		return true, nil
 	}
-	free, err := a.lockRow(key, mode.strength(), policy, nil)
+	free, err := a.lockRow(key, mode.strength(), policy)
 	if err != nil || !free {
 		return false, err
 	}

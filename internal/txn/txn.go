@@ -284,7 +284,7 @@ type Options struct {
 	MaxLag time.Duration
 	// LockTimeout, if not 0, is how long a statement or a commit may wait for rows that others have locked, in place of 10 s.
 	LockTimeout time.Duration
-	// Replays says that it will end in CommitOrReplay, to which a conflict is then left unless a lock would show outdated columns.
+	// Replays says that it will end in CommitOrReplay, to which a conflict is then left unless a lock would show an outdated row.
 	Replays bool
 	// FirstLocks, if not nil, runs the first statement of an interactive transaction, which locks rows. Begin calls it
 	// to learn which, and takes the snapshot after waiting for them. Its results must be thrown away.
@@ -343,8 +343,8 @@ type Open interface {
 	// only errors of the Tx. Between two calls the snapshot may move forward, if all earlier reads still hold there.
 	// Its errors include 40001, and 55P03, after which the transaction can go on.
 	Locking(run func() error) error
-	// LockingOneByOne runs a statement that cannot start over. Each row that it lacks is asked for on the spot, which takes
-	// a round trip and never moves the snapshot.
+	// LockingOneByOne runs a statement that Locking has run unseen, and that cannot start over now. It skips the same rows.
+	// As anywhere outside Locking, each row that it lacks is asked for on the spot, which takes a round trip and never moves the snapshot.
 	LockingOneByOne(run func())
 	// HoldSnapshot keeps the snapshot where it is, whatever is locked, until release is first called.
 	HoldSnapshot() (release func())

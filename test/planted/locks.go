@@ -12,5 +12,8 @@ func init() {
 		{name: "every-pass-makes-its-setval", edits: []edit{
 			{"sql/session/setval.go", "case d.finality == finalAtEnd:", "case false:"},
 		}},
+		{name: "unforeseen-lock-is-not-asked-for", edits: []edit{
+			{"txn/locks.go", "case s.oneMessage || s.open.state == replaying:", "case !s.locks.oneByOne:"},
+		}},
 	}...)
 }

@@ -71,3 +71,18 @@ func TestNoFaultRepeatsOrSkipsAPartOfAProcedure(t *testing.T) {
 		}
 	}
 }
+
+func TestEachPartOfAProcedureIsFresh(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		_, central, west := s.atEachSite()
+		defer s.hinder(hindrance{from: s.others(only(s.west)), to: only(s.west), delay: 300 * ms})()
+		west.start(func() {
+			west.last = west.conn.aside("DO $$ BEGIN PERFORM pg_notify('c', ''); COMMIT; ASSERT (SELECT n FROM hot) = 1; END $$")
+		})
+		s.runFor(100 * ms)
+		central.run(heat)
+		s.expect(west.waiting(), "the first part has yet to end")
+		west.gets("")
+	}, withSQL)
+}

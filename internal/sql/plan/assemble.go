@@ -12,7 +12,9 @@ import (
 // last, so that a function with effects is called only for the rows that are returned, or that OFFSET skips.
 func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	want := u.requestOf(b, opts)
+	want.filteredLater = opts.filteredLater && b.mayLockLast()
 	r, got := u.join(b.from, want)
+	b.locksLast = want.filteredLater && !got.locked
 	for _, it := range b.locked {
 		if it.skipsLocked() {
 			it.lock.Skims = u.NewState()
@@ -39,7 +41,7 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 		r = r.then("Unique", exec.Distinct(&u.Layout, r.source, distinct))
 	}
 	distinctOn := !b.distinct && len(distinct) > 0
-	// A row that is skipped does not count towards the limit. Otherwise only rows that are returned are locked.
+	// A row that is skipped does not count towards the limit. Otherwise only rows that are returned, or that OFFSET passes over, are locked.
 	skips := slices.ContainsFunc(b.locked, (*item).skipsLocked)
 	var carry slots
 	for _, it := range b.locked {
@@ -47,7 +49,7 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	}
 	if len(b.orderBy) > 0 && !got.ordered && !r.one {
 		limit := b.limit
-		if skips {
+		if skips && !b.locksLast { // A row that its reader rejects after the sort stays read.
 			r, limit = u.noteSorted(r, b), nil
 		}
 		if distinctOn {
@@ -63,11 +65,12 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	}
 	// A function may write the very row for which it is called, which must be locked by then.
 	calls := len(b.locked) > 0 && len(u.volatileCalls) > b.volatileCalls
-	locksFirst := skips || calls && !got.locked
-	if locksFirst {
+	offsets := b.limit != nil && b.limit.Offset != nil
+	locksHere, locksFirst := !got.locked && !b.locksLast, skips || calls || offsets
+	if locksHere && locksFirst {
 		r = b.lockRows(r)
 	}
-	if calls || b.limit != nil && b.limit.Offset != nil {
+	if calls || offsets {
 		r, _ = u.pin(r, slices.DeleteFunc(valuesOf(b.targets), func(e *expr) bool { return !e.volatile }), b.later())
 	}
 	r = u.withoutRewritten(r, b)
@@ -75,10 +78,15 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 		r = r.limited(b.limit)
 		r.rows = min(r.rows, 100)
 	}
-	if !locksFirst && !got.locked {
+	if locksHere && !locksFirst {
 		r = b.lockRows(r)
 	}
 	return r
+}
+
+// mayLockLast reports whether the block locks rows, and would give the same ones if its reader's conditions were tested before that.
+func (b *block) mayLockLast() bool {
+	return len(b.locked) > 0 && b.limit == nil && !slices.ContainsFunc(b.targets, func(t binding) bool { return t.value.volatile })
 }
 
 func (it *item) skipsLocked() bool { return it.lock.Policy == txn.SkipLocked }

@@ -120,6 +120,7 @@ func deferrableUnique(x *exec.IndexWriter) exec.Deferred {
 }
 
 func (u *Unit) setConstraints(n *pg.ConstraintsSetStmt) exec.Step {
+	u.Locks = u.Locks || !n.Deferred // The triggers that it fires may.
 	oids := []uint32{0}
 	if len(n.Constraints) > 0 {
 		oids, u.ReadsCatalog = nil, true

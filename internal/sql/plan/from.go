@@ -182,7 +182,7 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 			lateral = names{}
 		}
 		s.within(lateral, func() {
-			it = queryItem(u.query(n.RangeSubselect.Subquery.GetSelectStmt(), s, queryOptions{lazy: true, defers: true}))
+			it = queryItem(u.query(n.RangeSubselect.Subquery.GetSelectStmt(), s, queryOptions{lazy: true, defers: true, filteredLater: true}))
 		})
 		it.isSubquery = true
 		visible = namesOf("", n.RangeSubselect.Alias, it.query.columns, it.query.first)

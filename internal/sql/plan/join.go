@@ -311,6 +311,8 @@ func (u *Unit) read(s *joinStep) (rel, *exec.Access) {
 	case s.path != nil:
 		a, r := u.access(s.path, s.path.residual(s.inner))
 		return r, a
+	case s.item.query != nil && s.item.query.locksAfter != nil:
+		return s.item.query.locksAfter(s.inner), nil
 	case s.item.query != nil:
 		return u.measured(s.item.query.rel).filter(s.inner), nil
 	case s.item.full != nil:
@@ -323,14 +325,15 @@ func (u *Unit) read(s *joinStep) (rel, *exec.Access) {
 // tune passes a request on to the first table's access, and reports whether that takes the locks. It
 // can if every row that it reads is returned: a row that is only passed over must not be locked.
 func tune(a *exec.Access, s *joinStep, want request, alone bool) (locks bool) {
-	exact := alone && len(s.path.residual(s.inner)) == 0 && (len(want.order) == 0 || s.path.ordered)
+	unfiltered := alone && len(s.path.residual(s.inner)) == 0
+	exact := unfiltered && (len(want.order) == 0 || s.path.ordered)
 	if exact && len(want.group) == 0 {
 		a.Expect = want.expect
 	}
 	if !alone || len(want.locked) == 0 || s.item.lock.Policy != txn.Wait || a.Split.MayMerge() {
 		return false
 	}
-	if locks = exact || s.path.one(); locks {
+	if locks = exact && !want.filteredLater || unfiltered && s.path.one(); locks {
 		a.Mode = s.item.lock.Mode
 	}
 	return locks

@@ -58,6 +58,8 @@ type request struct {
 	// expect is set if the query will stop early.
 	expect func(*exec.Frame) int
 	locked []*item
+	// filteredLater says that further conditions will be tested before the rows are locked.
+	filteredLater bool
 	// summarized is the block, if all of its join's rows go straight into one exec.Group.
 	summarized *block
 	// existence says that only whether there is a row matters.

@@ -54,6 +54,8 @@ type query struct {
 	callsVolatile bool
 	// shrinks says that it stands in SET and locks the target, so that each run leaves out the rows updated so far.
 	shrinks bool
+	// locksAfter, if not nil, gives its rows that meet some conditions, and as in PostgreSQL locks no others.
+	locksAfter func(conditions []*expr) rel
 	// syntax and outerUses are set on a subquery.
 	syntax    *pg.SelectStmt
 	outerUses []*expr
@@ -87,6 +89,8 @@ type queryOptions struct {
 	lazy bool
 	// defers says that the caller heeds the query's failures.
 	defers bool
+	// filteredLater says that it is an entry of FROM, whose rows the conditions of its reader may be tested on early.
+	filteredLater bool
 }
 
 type sortKey struct {
@@ -106,6 +110,8 @@ type block struct {
 	limit      *exec.Limit
 	locked     []*item
 	grouped    bool
+	// locksLast says that assemble has left the locks to finish.
+	locksLast bool
 	// summary is set if the stores may reduce the rows of the first table.
 	summary *exec.Summary
 	// demands has that of each target, if the query is lazy.
@@ -232,6 +238,10 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 		q.columns[i].Origin = e.origin
 	}
 	q.source = b.scope.forgetting(q.source)
+	if unlocked := q.rel; b.locksLast {
+		q.rel = b.lockRows(unlocked)
+		q.locksAfter = func(conditions []*expr) rel { return b.lockRows(u.measured(unlocked).filter(conditions)) }
+	}
 	q.outer, q.volatile = b.scope.outer, u.volatiles > b.volatiles
 	q.callsVolatile = len(u.volatileCalls) > b.volatileCalls
 	q.shrinks = u.assigning && slices.ContainsFunc(b.locked, func(it *item) bool { return it.table == u.writing })

@@ -42,7 +42,7 @@ func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible
 			}
 			return
 		}
-		q := u.finish(b, queryOptions{defers: true})
+		q := u.finish(b, queryOptions{defers: true, filteredLater: !v.SecurityBarrier})
 		it := queryItem(q)
 		it.name, it.isSubquery = v.Name, true
 		set, values = &joinSet{items: []*item{u.witnessed(it)}}, q.outputs()

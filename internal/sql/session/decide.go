@@ -235,7 +235,8 @@ func (s *Session) run() {
 				return
 			}
 		case s.passPause(answer):
-			if encoded, s.encoded, s.answer, since = nil, nil, nil, max(since, s.last.Commit); s.skipping {
+			// The next transaction begins now, so nothing that the last one has seen makes it fresh.
+			if encoded, s.encoded, s.answer, since = nil, nil, nil, 0; s.skipping {
 				return
 			}
 		default:

@@ -14,8 +14,12 @@ func (s *Session) runOp(r *runner, o *op) error {
 	if open == nil || o.kind != opExecute || r.inParts(o) {
 		return r.run(o)
 	}
-	// An error is left for the op itself to raise.
-	if plan, err := s.plan(o, s.guessIn(o.identity.sees(r.x.Schema()))); err != nil || !plan.Locks {
+	locks := func(part *op) bool {
+		plan, err := s.plan(part, s.guessIn(o.identity.sees(r.x.Schema())))
+		return err == nil && plan.Locks // An error is left for the op itself to raise.
+	}
+	// A lock that is not foreseen is taken all the same, but cannot move the snapshot.
+	if !locks(o) && (o.argsBy == nil || !locks(&op{statement: o.argsBy})) {
 		return r.run(o)
 	}
 	r.op = o

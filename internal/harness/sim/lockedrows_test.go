@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/pgerr"
+)
+
+// Which rows are locked, and by what. The answers are those of PostgreSQL 15.
+
+// lockedSeats lists the seats that others have locked.
+func (t *terminal) lockedSeats() string {
+	var ids strings.Builder
+	for id := 1; id <= 3; id++ {
+		if !t.canLock(id, "UPDATE") {
+			fmt.Fprint(&ids, id)
+		}
+	}
+	return ids.String()
+}
+
+func TestFunctionLocksWhateverStatementCallsIt(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run(`CREATE TABLE holds (seat int PRIMARY KEY, n int);
+			CREATE FUNCTION take() RETURNS int LANGUAGE sql AS $$ SELECT id FROM seats WHERE id = 1 FOR UPDATE $$;
+			CREATE FUNCTION taking() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM take(); RETURN NULL; END $$;
+			CREATE CONSTRAINT TRIGGER later AFTER UPDATE ON holds INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION taking();
+			CREATE TRIGGER emptied BEFORE TRUNCATE ON holds EXECUTE FUNCTION taking()`)
+		east.run("INSERT INTO holds VALUES (1, 1)")
+		east.does("PREPARE hold(int) AS INSERT INTO holds VALUES (2, $1)")
+		for _, statement := range []string{
+			"EXECUTE hold(take())", "UPDATE holds SET n = 2; SET CONSTRAINTS ALL IMMEDIATE", "TRUNCATE holds",
+			"ALTER TABLE holds ADD m int DEFAULT take()", "ALTER TABLE holds ADD CHECK (take() = 1)", "ALTER TABLE holds ALTER n TYPE text USING take()",
+		} {
+			east.does("BEGIN; %s", statement)
+			s.expect(west.lockedSeats() == "1", "%s locks the seat", statement)
+			east.does("ROLLBACK")
+		}
+	})
+}
+
+func TestQueryLocksTheRowsThatPostgreSQLDoes(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE VIEW locking AS SELECT * FROM seats FOR UPDATE")
+		for _, c := range []struct{ query, locks string }{
+			{"SELECT id FROM seats WHERE id = 1 AND n = 7 FOR UPDATE", ""},
+			{"SELECT id FROM seats WHERE id = 1 AND n = 0 FOR UPDATE", "1"},
+			{"SELECT id FROM locking WHERE id = 2", "2"},
+			{"SELECT id FROM locking", "123"},
+			{"SELECT k FROM (SELECT id + 1 AS k FROM seats ORDER BY -id FOR UPDATE SKIP LOCKED) s WHERE k = 2", "1"},
+			{"SELECT id FROM (SELECT id FROM seats ORDER BY id LIMIT 2 FOR UPDATE) s WHERE id = 2", "12"},
+			{"SELECT id FROM seats ORDER BY -id LIMIT 1 OFFSET 1 FOR UPDATE", "23"},
+			{"SELECT id FROM seats ORDER BY -id LIMIT 1 FOR UPDATE", "3"},
+		} {
+			east.does("BEGIN; %s", c.query)
+			got := west.lockedSeats()
+			s.expect(got == c.locks, "%s locks %q, and not %q", c.query, c.locks, got)
+			east.does("ROLLBACK")
+		}
+	})
+}
+
+func TestUpdateDoesNotWeakenItsRowsLock(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE TABLE loads (id int PRIMARY KEY, filler text)")
+		for _, before := range []string{"SELECT 1", "INSERT INTO loads SELECT g, repeat('x', 100000) FROM generate_series(1, 12) g"} {
+			east.run("BEGIN; SELECT id FROM seats WHERE id = 1 FOR KEY SHARE")
+			west.send(before + "; SELECT n FROM seats WHERE id = 1 FOR UPDATE; UPDATE seats SET n = n + 1 WHERE id = 1")
+			s.runFor(4 * time.Second)
+			s.expect(west.waiting(), "it waits, after %s", before)
+			east.run("COMMIT")
+			west.gets("")
+		}
+	})
+}
+
+func TestHolderFollowsOneThatOnlyARerunTried(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, central, west := s.atEachSite()
+		central.run("INSERT INTO hot VALUES (2, 0), (3, 0), (4, 0), (5, 0)")
+		const post = "SELECT k FROM hot WHERE k = (SELECT 2 + n FROM hot WHERE k = 1) FOR UPDATE NOWAIT; UPDATE hot SET n = n + 1 WHERE k = 4"
+		warm([]*terminal{central, west}, post)
+		s.runFor(time.Second)
+		east.run("BEGIN; SELECT n FROM hot WHERE k = 5")
+		west.send(post)
+		central.run(heat)
+		west.gets("")
+		east.run("SELECT k FROM hot WHERE k = 3 FOR UPDATE")
+		s.expect(east.run("SELECT n FROM hot WHERE k = 4") == "3", "it sees what the last holder wrote")
+		east.run("COMMIT")
+	}, withSQL)
+}
+
+func TestLockedRowIsCurrentUnderReplay(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.does("SET tidewater.replay = on")
+		east.does("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 2")
+		west.run("UPDATE seats SET n = 5")
+		s.expect(east.tries("SELECT id FROM seats WHERE id = 1 FOR UPDATE") == pgerr.SerializationFailure, "it cannot go on to read the row as it was")
+		east.does("ROLLBACK")
+	})
+}
