@@ -16,13 +16,8 @@ import (
 // notes it. All are then asked for at once. If they have changed meanwhile, the snapshot is moved forward and the
 // statement is run again, until a pass wants only what it has.
 
-const (
-	// SKIP LOCKED offers the adjudicator at least minSpare rows beyond those that it wants, and at most maxSpare.
-	minSpare, maxSpare = 32, 4096
-	// A transaction that has lost at so many locking statements, each later than the last, is told of a further loss only at its commit.
-	// Its next try then has all its rows reserved. Otherwise it could need a try for each such statement.
-	lossesBeforeRunningOn = 2
-)
+// SKIP LOCKED offers the adjudicator at least minSpare rows beyond those that it wants, and at most maxSpare.
+const minSpare, maxSpare = 32, 4096
 
 // pass is one run of a statement.
 type pass struct {
@@ -39,6 +34,8 @@ type pass struct {
 	beforeSnapshot bool
 	// earlierRows is how many rows the transaction had touched before the statement.
 	earlierRows int
+	// acted says that it has done what cannot be taken back.
+	acted bool
 	// unfinished says that it has stopped short, because it could not go on without its locks.
 	unfinished bool
 	// handles says that it has made a savepoint, as an exception handler does, and timeouts counts those that it has been given.
@@ -76,6 +73,8 @@ type statement struct {
 	first bool
 	// uses is how many uses of locked rows came before it.
 	uses int
+	// reserved says that a wary try has asked for what it touches, and acted is as in any of its passes.
+	reserved, acted bool
 }
 
 // Locking implements Open.
@@ -83,6 +82,18 @@ func (s *session) Locking(run func() error) error {
 	st := &statement{run: run, before: s.attempt.clone(), first: s.idle(), uses: len(s.locks.uses)}
 	s.locks.statements++
 	defer s.endStatement()
+	for {
+		if err := s.runUntilLocked(st); err != nil {
+			return err
+		}
+		if again, err := s.reserveIfWary(st); !again || err != nil {
+			return err
+		}
+	}
+}
+
+// runUntilLocked makes passes until one stands.
+func (s *session) runUntilLocked(st *statement) error {
 	for {
 		p, err := s.runPass(st, 0)
 		if retry, ok := err.(*RetryAfter); ok && !s.oneMessage {
@@ -208,7 +219,7 @@ func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 	s.locks.pass = p
 	savepoints := s.savepoints
 	err := st.run()
-	p.handles = s.savepoints > savepoints
+	p.handles, st.acted = s.savepoints > savepoints, st.acted || p.acted
 	s.locks.pass = nil
 	if p.unfinished = err == errNeedLocks; p.unfinished {
 		err = nil
@@ -322,13 +333,12 @@ func (s *session) recordGrant(st *statement, p *pass, call *lockCall) (rows []ke
 }
 
 // abortIfOutdated follows the grant of rows that have changed, or changed hands, since a snapshot that cannot move. A client that has a lock acts
-// on what it is shown, so it is told at once, unless it could not win so.
+// on what it is shown, so it is told at once.
 func (s *session) abortIfOutdated(p *pass) error {
-	later := s.locks.statements > s.place.lostAtLock
-	if s.oneMessage || later && s.place.lockLosses >= lossesBeforeRunningOn {
+	if s.oneMessage {
 		return nil
 	}
-	if !later {
+	if s.locks.statements <= s.place.lostAtLock && !s.place.isWary() {
 		s.place.lockLosses = 0
 	}
 	s.place.lockLosses, s.place.lostAtLock = s.place.lockLosses+1, s.locks.statements

@@ -178,6 +178,8 @@ func (s *session) Outcomes(names ...string) (Committed, error) {
 		return nil, errNeedFresh
 	case p == nil && s.oneMessage && s.triesLocks, p != nil && (p.beforeSnapshot || !p.satisfied()):
 		return nil, errNeedLocks
+	case p != nil:
+		p.acted = true
 	}
 	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
 }

@@ -172,6 +172,8 @@ func (p *place) chooseLease(oneMessage bool) {
 	switch p.slow = !oneMessage && p.took > interactiveLease; {
 	case oneMessage:
 		p.lease = oneMessageLease + 2*p.took
+	case p.isWary(): // Each of its statements may take a round trip more.
+		p.lease = longestLease
 	case p.slow:
 		// The margin grows with the tries, since attempts do not all take equally long.
 		p.lease = min(p.took+p.took*time.Duration(p.tries)/4, longestLease)

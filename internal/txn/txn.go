@@ -346,6 +346,8 @@ type Open interface {
 	// LockingOneByOne runs a statement that Locking has run unseen, and that cannot start over now. It skips the same rows.
 	// As anywhere outside Locking, each row that it lacks is asked for on the spot, which takes a round trip and never moves the snapshot.
 	LockingOneByOne(run func())
+	// Wary reports whether the transaction is a retry that can win only if Locking runs all of its statements.
+	Wary() bool
 	// HoldSnapshot keeps the snapshot where it is, whatever is locked, until release is first called.
 	HoldSnapshot() (release func())
 	// KeepingLocks calls a function whose RollbackTo unlocks no row.

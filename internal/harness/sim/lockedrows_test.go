@@ -104,3 +104,44 @@ func TestLockedRowIsCurrentUnderReplay(t *testing.T) {
 		east.does("ROLLBACK")
 	})
 }
+
+// Before each lock it reads another busy row, so that no lock can move its snapshot unless that row is reserved.
+func TestRetryWithManyLocksSeesEachRowAsItIsAndWins(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, _ *terminal) {
+		const stages = 6
+		east.run("INSERT INTO seats SELECT generate_series(4, %d), 0", 2*stages)
+		for _, width := range []int{2, 2 * stages} {
+			east.run("UPDATE seats SET n = 0")
+			acknowledged, won := make([]int64, 2*stages/width), false
+			var writers []*terminal
+			for i := range acknowledged {
+				w := s.connect(s.west)
+				writers = append(writers, w.start(func() {
+					for !won && w.conn.say(sql(fmt.Sprintf("UPDATE seats SET n = n + 1 WHERE id BETWEEN %d AND %d", i*width+1, (i+1)*width))).err == nil {
+						acknowledged[i]++
+					}
+				}))
+			}
+			try := func() bool {
+				east.run("BEGIN")
+				for id := 1; id < 2*stages; id += 2 {
+					east.run("SELECT n FROM seats WHERE id = %d", id)
+					s.runFor(60 * ms)
+					if east.send(fmt.Sprintf(lockSeat, id+1, "UPDATE")).await().last.err != nil {
+						east.run("ROLLBACK")
+						return false
+					}
+					s.expect(east.integer() >= acknowledged[id/width], "seat %d is shown as it is", id+1)
+				}
+				return east.send("COMMIT").await().last.err == nil
+			}
+			for tries := 1; !won; tries++ {
+				s.expect(tries <= 5, "it wins within five tries")
+				won = try()
+			}
+			for _, w := range writers {
+				w.await()
+			}
+		}
+	})
+}

@@ -19,7 +19,7 @@ func (s *Session) runOp(r *runner, o *op) error {
 		return err == nil && plan.Locks // An error is left for the op itself to raise.
 	}
 	// A lock that is not foreseen is taken all the same, but cannot move the snapshot.
-	if !locks(o) && (o.argsBy == nil || !locks(&op{statement: o.argsBy})) {
+	if foreseen := locks(o) || o.argsBy != nil && locks(&op{statement: o.argsBy}); !foreseen && !open.Wary() {
 		return r.run(o)
 	}
 	r.op = o

@@ -298,6 +298,9 @@ func (o *open) SetName(name string) { o.opts.Name = name }
 
 func (o *open) LockingOneByOne(run func()) { run() }
 
+// Wary implements txn.Open.
+func (o *open) Wary() bool { return false }
+
 // HoldSnapshot implements txn.Open.
 func (o *open) HoldSnapshot() (release func()) {
 	o.holds++

@@ -1,0 +1,15 @@
+# FOR UPDATE could show a row as it no longer was
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestRetryWithManyLocksSeesEachRowAsItIsAndWins` and `TestLockedRowIsCurrentUnderReplay` in `internal/harness/sim`
+- **Found by:** a review of the documented exceptions to what locks promise
+
+**How it showed.** A client that held a row read an old balance from it. Its commit failed, but it may have acted by then. That befell a connection that had just lost at two earlier locks of the same transaction,
+and under `tidewater.replay` a later read of other columns.
+
+**Cause.** Both were exceptions that we had made on purpose. The first let a doomed try run on, so that the next had all its rows reserved and won within five. The second left the conflict to the replay.
+
+**Fix.** A lock on a row that has changed gives 40001 whenever the snapshot cannot move. After two such losses the next try is wary: it reserves what each statement touches, moves its snapshot, and runs the statement again.
+
+**Cost.** A wary try takes a round trip more for each statement that touches new rows, may wait in a plain read, and holds its reservations for up to 4 s. Under replay, a lock on a changed row gives 40001 where a replay might have passed.
