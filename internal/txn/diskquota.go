@@ -296,7 +296,7 @@ func (a *attempt) frees(bytes int64) (bool, error) {
 		if err != nil || a.tables[table].replaced == 0 {
 			continue
 		}
-		err = a.eachOverflowed(table, func(w keys.Write) error {
+		err = a.eachOverflowed(table, func(w keys.Write, _ bool) error {
 			if w.Op == keys.Update || w.Op == keys.Delete {
 				unknown = append(unknown, recent.Row{Key: w.Key})
 			}

@@ -69,6 +69,8 @@ type overflow struct {
 	firstSpilled Command
 	// stagedSince is the snapshot at its first submission. Later checks move the snapshot, and leave the log's keys out.
 	stagedSince clock.Timestamp
+	// hasUndone says that a return to a savepoint has taken back some of the log.
+	hasUndone bool
 	// overwrites is as for Surveyor.UsePieces.
 	overwrites bool
 }
@@ -88,6 +90,8 @@ type overflowedTable struct {
 	least, greatest []byte
 	// reused says that some key was read, or written twice.
 	reused bool
+	// guarded says that some key was read other than Plain.
+	guarded bool
 }
 
 // looseRows are gathered between two thinnings. They fit in the processor's cache, and are several times what is fetched ahead.
@@ -228,6 +232,9 @@ func (a *attempt) overflowedQuietly(key keys.Key, asOf Command) (_ keys.Write, f
 
 // getOverflowed is GetColumns for such a key.
 func (a *attempt) getOverflowed(w *keys.Write, mode ReadMode) (value []byte, err error) {
+	if mode != Plain {
+		a.tables[w.Key.Table()].guarded = true
+	}
 	if mode.Locks() && w.Op != keys.Insert {
 		a.locksRows, a.locksUnlisted = true, a.locksUnlisted || mode == ForUpdate
 		_, err = a.lockRow(w.Key, mode.strength(), Wait)
@@ -256,7 +263,7 @@ func (a *attempt) undoOverflow(point Savepoint) {
 	if left < len(a.marks) {
 		a.log.Undo(a.marks[left].records)
 		a.overflowCount, a.marks = a.marks[left], a.marks[:left]
-		a.records = a.log.Count()
+		a.records, a.hasUndone = a.log.Count(), true
 	}
 }
 
@@ -283,7 +290,7 @@ func (a *attempt) thinIfDue() {
 	for i := a.firstLoose; i < len(a.rows); i++ {
 		r := &a.rows[i]
 		if t := a.tables[r.Key.Table()]; r.overflowed && !r.tried {
-			t.reused = t.reused || r.read
+			t.reused, t.guarded = t.reused || r.read, t.guarded || r.guarded
 		} else if r.read || r.peeked || r.tried || r.Key.Table() < keys.FirstUserTable || i >= lately {
 			if r.Key = a.arena.Copy(r.Key); r.command != Present && i != len(kept) {
 				moved[int32(i)] = int32(len(kept))
@@ -307,11 +314,11 @@ func (a *attempt) overflowedTables() []keys.Table {
 }
 
 // eachOverflowed visits the net write of each key of a table in the log, bucket by bucket and in order. One with no Op is only to be checked.
-func (a *attempt) eachOverflowed(table keys.Table, visit func(keys.Write) error) error {
+func (a *attempt) eachOverflowed(table keys.Table, visit func(w keys.Write, undone bool) error) error {
 	for bucket := range a.log.Buckets().Each() {
 		c := a.log.Scan(keys.Span{Table: table, Narrow: true, Bucket: bucket}, false, Present.below())
-		for w, _ := c.Next(); w.Key != nil; w, _ = c.Next() {
-			if err := visit(w); err != nil {
+		for w, seen := c.Next(); w.Key != nil; w, seen = c.Next() {
+			if err := visit(w, !seen); err != nil {
 				return err
 			}
 		}
@@ -373,7 +380,7 @@ func (s *session) overflowWrittenSince(since clock.Timestamp) (bool, error) {
 // addOverflowed adds locks for the keys in the log. If those are many, a Set would merge them into their hulls anyway.
 func (a *attempt) addOverflowed(set *lock.Set) {
 	for _, table := range a.overflowedTables() {
-		add := func(w keys.Write) error {
+		add := func(w keys.Write, _ bool) error {
 			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(w.Key)})
 			return nil
 		}

@@ -55,6 +55,9 @@ func (s *session) setAsideForStage(call *submitCall) error {
 	if s.log == nil {
 		return nil
 	}
+	if err := s.recallUndone(call); err != nil {
+		return err
+	}
 	for i := range call.Accesses {
 		if a := &call.Accesses[i]; !staysWhole(a) {
 			if err := s.addToLog(keys.Write{Op: a.Op, Key: a.Key, Value: a.New, Changed: a.Changed}); err != nil {
@@ -122,7 +125,10 @@ func (s *session) sendStage(call *submitCall, epoch cluster.EpochNumber) error {
 	return st.settle(0)
 }
 
-func (st *stage) add(w keys.Write) error {
+func (st *stage) add(w keys.Write, undone bool) error {
+	if undone && !st.stagesUndone(w.Key) {
+		return nil
+	}
 	sizes := &st.g.Sizes
 	large := len(w.Value) > sizes.FragmentBytes
 	if large || st.piece.Len() >= sizes.PieceBytes || !st.piece.Takes(w.Key) {

@@ -34,7 +34,14 @@ func (a *attempt) maySummarize(q *store.Scan, opts *ScanOptions, found *foundRow
 	if !atGateway || !(q.Long() || s.g.Sizes.SummarizeShort) || q.Reverse || opts.Mode != Plain || opts.Skims != nil {
 		return nil, false
 	}
-	return s, found.tooMany || s.opts.ReadOnly || s.opts.Isolation == RepeatableRead && !s.oneMessage
+	switch {
+	case s.opts.ReadOnly, s.opts.Isolation == RepeatableRead && !s.oneMessage:
+		return s, true
+	case s.opts.Isolation == RepeatableRead, s.g.Sizes.SummarizeShort:
+		return s, found.tooMany
+	}
+	// The stores do not count the rows, so a retry has no reservation of what they have summarized.
+	return s, found.tooMany && max(found.count, found.examined) > maxReservedReads
 }
 
 // summarize has all the stores reduce a span at once. In each round, each of some lanes has one request at each store.

@@ -27,11 +27,34 @@ type advisoryLocks struct {
 	refusals, heeded map[advisory.Claim]int
 	// failures are those of the present statement, or one-message transaction.
 	failures []failedWait
+	chase    chase
 	// stirred says that some of the holder's locks may no longer be wanted.
 	stirred bool
 	// keepsWritersOut says that the transaction has locked a table against writes.
 	keepsWritersOut bool
 	tables          map[advisory.Name]tableLock
+}
+
+// chase tells a statement that starts over for each of many locks from one that wants another lock each time, since its key
+// comes from a sequence, the clock or busy rows. That one would never end.
+type chase struct {
+	// awaited is the lock for which it last started over, if pending says that it has not asked for that since.
+	awaited advisory.Claim
+	pending bool
+	// misses counts the runs that have wanted another instead.
+	misses int
+}
+
+// maxMisses lets a statement on rows that only change now and then still get a snapshot from after its lock.
+const maxMisses = 8
+
+// startsOver reports whether a run that lacks a lock is to be made again. Otherwise it waits where it is, and keeps its snapshot.
+func (c *chase) startsOver(lacks advisory.Claim, hasDrawn bool) bool {
+	if c.pending {
+		c.misses++
+	}
+	c.awaited, c.pending = lacks, c.misses == 0 || c.misses < maxMisses && !hasDrawn
+	return c.pending
 }
 
 type lockStep struct {
@@ -95,6 +118,7 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 // obtain gets a lock, which the caller must then note as wanted. If it is not to wait, it reports whether it did.
 func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (bool, error) {
 	s, l := r.session, &r.session.locks
+	l.chase.pending = l.chase.pending && c != l.chase.awaited
 	for !l.holds(c) {
 		if !wait && l.heeded[c] < l.refusals[c] {
 			l.heeded[c]++
@@ -106,7 +130,7 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 			}
 		}
 		acquire := s.acquiring(c, wait, timeout)
-		if r.startsOver {
+		if r.startsOver && (c.Space == advisory.Relation || l.chase.startsOver(c, len(s.draws.latest) > 0)) {
 			r.resumeLater()
 			err := &txn.RetryAfter{Wait: acquire}
 			r.x.Abort(err)
@@ -115,6 +139,7 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 		if _, err := acquire(); err != nil {
 			return false, err
 		}
+		s.noteWait()
 	}
 	l.stirred = true
 	return true, nil
@@ -261,7 +286,7 @@ func (s *Session) unlockAll() {
 // releaseLocks releases those that neither the session nor its open transaction wants.
 func (s *Session) releaseLocks() {
 	l := &s.locks
-	l.failures = nil
+	l.failures, l.chase = nil, chase{}
 	clear(l.refusals)
 	clear(l.heeded)
 	if !l.stirred {

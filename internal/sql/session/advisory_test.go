@@ -238,3 +238,11 @@ func TestExpiredTransactionReleasesItsLocks(t *testing.T) {
 		seen.expect(t, "INSERT 0 1, I")
 	}
 }
+
+func TestStatementThatWantsAnotherLockInEachRunEnds(t *testing.T) {
+	for begin, status := range map[string]string{"RESET lock_timeout": "I", "BEGIN": "T"} {
+		s, out := start(t, txntest.New(txntest.Options{}))
+		s.Query([]byte(begin))
+		expectRow(t, s, out, "SELECT pg_advisory_xact_lock((extract(epoch FROM clock_timestamp()) * 1000000)::bigint)", status)
+	}
+}

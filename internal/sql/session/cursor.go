@@ -154,17 +154,17 @@ func (s *Session) readCursor(p *portal, node *pg.FetchStmt, limit int) error {
 		if err := s.learnEnums(p); err != nil {
 			return err
 		}
-		if cursor.stage == portalFilled {
-			s.force()
-		}
 	}
+	// Its rows are taken in their turn, once it has them and their labels are known.
+	waits := cursor.stage != portalFilled || len(cursor.enums) > 0 && len(s.replies) > 0
 	// Not every text can be turned into the binary format. That must be found now, and not after the commit.
-	if formats, _ := p.args.split(); cursor.stage != portalFilled && slices.Max(append([]byte{0}, formats...)) != 0 {
-		s.force()
+	if formats, _ := p.args.split(); waits && slices.Max(append([]byte{0}, formats...)) != 0 {
+		s.forceWithinMessage()
+		waits = cursor.stage != portalFilled
 	}
 	switch {
 	case s.skipping:
-	case cursor.stage == portalFilled:
+	case !waits:
 		s.beforeChanging(cursor)
 		records, err := takeRows(cursor, p, s.settings.identity)
 		if err != nil {

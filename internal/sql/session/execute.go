@@ -64,7 +64,7 @@ var errPortalFailed = pgerr.New("55000", "the portal cannot be run, because its 
 func (s *Session) resume(p *portal, limit int) {
 	// A FETCH takes a filled cursor's rows at once, and would pass a reply that waits for them.
 	if p.prepared.shape == nil && p.prepared.statement.Node.GetSelectStmt() == nil || p.declared && p.parts == nil {
-		if s.force(); s.skipping {
+		if s.forceWithinMessage(); s.skipping {
 			return
 		}
 	}

@@ -40,7 +40,7 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 	spill, start, random := r.spill, len(r.out), r.random
 	lockSteps := len(s.locks.steps)
 	r.spill, r.startsOver = nil, true
-	defer func() { r.spill, r.startsOver, s.locks.failures = spill, false, nil }()
+	defer func() { r.spill, r.startsOver, s.locks.failures, s.locks.chase = spill, false, nil, chase{} }()
 
 	open.SetLockTimeout(r.op.settings.lockTimeout)
 	defer s.noteWait()

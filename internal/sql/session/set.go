@@ -80,7 +80,7 @@ func showColumns(name string) []engine.Column {
 func (s *Session) show(name string, p *portal, limit int) error {
 	s.noteSettingsUsed()
 	if role := s.settings.identity.role; role != "" && role != s.acted.User && (name == "all" || strings.EqualFold(name, "is_superuser")) {
-		s.force() // SET ROLE may have yet to look the role up.
+		s.forceWithinMessage() // SET ROLE may have yet to look the role up.
 	}
 	records := s.scratch[:0]
 	if name == "all" {
