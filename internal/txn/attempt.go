@@ -76,6 +76,7 @@ type attempt struct {
 	locked, locksRows, triesLocks bool
 	// locksUnlisted says that it has a lock which its request could not name, since the row is not kept.
 	locksUnlisted bool
+	outdated      []outdatedRow
 	// sorted counts the rows that its Skims list as sorted.
 	sorted int
 	// pinned counts the reads that rest on this very snapshot: scans that have not ended, and of the change feed.
@@ -196,6 +197,11 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 // GetColumns implements Tx.
 func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error) {
 	a.locked = a.locked || mode.Locks()
+	if a.outdated != nil {
+		if err := a.refuseOutdatedKey(key, use); err != nil {
+			return nil, err
+		}
+	}
 	if a.log != nil {
 		if w, found, err := a.overflowed(key, asOf); err != nil {
 			return nil, err

@@ -289,8 +289,10 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	if moved || err != nil || !outdated && !follows {
 		return false, err
 	}
-	if s.opts.Replays && !outdated {
-		return false, nil // The rows are as they are now, and the replay may yet make up for the rest.
+	if s.opts.Replays {
+		if goesOn, err := s.noteOutdated(st, rows); goesOn || err != nil {
+			return false, err
+		}
 	}
 	return false, s.abortIfOutdated(p)
 }

@@ -94,6 +94,9 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		return a.visitPages(whole, opts, new(spanRead), &foundRows{tooMany: true}, visit) // Nothing will check a call's reads.
 	}
 	read := newSpanRead(span, opts)
+	if err := a.refuseOutdatedSpan(&read); err != nil {
+		return err
+	}
 	// A scan that fails has seen the rows so far as well, and its error may be the answer.
 	a.pinned++
 	defer func() {

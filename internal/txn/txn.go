@@ -284,7 +284,7 @@ type Options struct {
 	MaxLag time.Duration
 	// LockTimeout, if not 0, is how long a statement or a commit may wait for rows that others have locked, in place of 10 s.
 	LockTimeout time.Duration
-	// Replays says that it will end in CommitOrReplay, to which a conflict is then left unless a lock would show an outdated row.
+	// Replays says that it will end in CommitOrReplay, to which a conflict is then left unless it would be shown outdated columns of a locked row.
 	Replays bool
 	// FirstLocks, if not nil, runs the first statement of an interactive transaction, which locks rows. Begin calls it
 	// to learn which, and takes the snapshot after waiting for them. Its results must be thrown away.

@@ -10,6 +10,6 @@ and under `tidewater.replay` a later read of other columns.
 
 **Cause.** Both were exceptions that we had made on purpose. The first let a doomed try run on, so that the next had all its rows reserved and won within five. The second left the conflict to the replay.
 
-**Fix.** A lock on a row that has changed gives 40001 whenever the snapshot cannot move. After two such losses the next try is wary: it reserves what each statement touches, moves its snapshot, and runs the statement again.
+**Fix.** A lock on a row that has changed gives 40001 whenever the snapshot cannot move. Under replay that is left to the first read which would see a difference. After two such losses the next try is wary: it reserves what each statement touches, moves its snapshot, and runs the statement again.
 
-**Cost.** A wary try takes a round trip more for each statement that touches new rows, may wait in a plain read, and holds its reservations for up to 4 s. Under replay, a lock on a changed row gives 40001 where a replay might have passed.
+**Cost.** A wary try takes a round trip more for each statement that touches new rows, may wait in a plain read, and holds its reservations for up to 4 s. Under replay, an update of such a row gives 40001 where a replay might have passed.

@@ -89,7 +89,7 @@ var bugs = []bug{
 	}},
 	{name: "last-holders-are-forgotten", edits: []edit{
 		{"adjudicator/decide.go", "t.noteHolder(x, c.Timestamp, c.Wrote)", ""},
-		{"adjudicator/decide.go", "t.noteLocks(locked, c.Timestamp, c.Wrote)", ""},
+		{"adjudicator/decide.go", "t.noteUnwrittenLocks(locked, c)", ""},
 	}},
 	{name: "holder-keeps-its-old-snapshot", edits: []edit{
 		{"txn/forupdate.go", "follows := call.reply.LastHolder > s.at &&", "follows := false &&"},

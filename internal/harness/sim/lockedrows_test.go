@@ -96,12 +96,16 @@ func TestHolderFollowsOneThatOnlyARerunTried(t *testing.T) {
 }
 
 func TestLockedRowIsCurrentUnderReplay(t *testing.T) {
-	withSeats(t, func(s *stage, east, _, west *terminal) {
-		east.does("SET tidewater.replay = on")
-		east.does("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 2")
-		west.run("UPDATE seats SET n = 5")
-		s.expect(east.tries("SELECT id FROM seats WHERE id = 1 FOR UPDATE") == pgerr.SerializationFailure, "it cannot go on to read the row as it was")
-		east.does("ROLLBACK")
+	withSeats(t, func(s *stage, _, _, west *terminal) {
+		for _, read := range []string{"SELECT n FROM seats WHERE id = 1", "SELECT count(*) FROM seats WHERE id < 2 AND n > 0"} {
+			east := s.connect(s.east)
+			east.does("SET tidewater.replay = on")
+			east.does("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 2")
+			west.run("UPDATE seats SET n = 5 - n")
+			east.does("SELECT id FROM seats WHERE id = 1 FOR UPDATE")
+			s.expect(east.tries("%s", read) == pgerr.SerializationFailure, "%s does not see the row as it was", read)
+			east.does("ROLLBACK")
+		}
 	})
 }
 

@@ -34,7 +34,7 @@ func (x *execution) statement(s step) {
 	if x.err != nil {
 		return
 	}
-	if !interactive || !s.locks() {
+	if !interactive || !s.locks() && !open.Wary() {
 		x.do(s)
 		return
 	}
