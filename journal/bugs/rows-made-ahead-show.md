@@ -16,6 +16,7 @@ It asked before the rest of the statement was compiled, and `COPY` never asked.
 A statement that is never judged goes row by row. A row's error waits until the rows before it have gone their way. `ahead.txt` has the cases.
 
 **Cost.** A statement of many rows that sends notices, changes settings, calls a volatile system function, or draws in two places, pays a round trip within its site for each key, and not for each batch.
+On a busy machine, one run of an `INSERT` of 20,000 rows that reads another, both with `serial` keys, took 9.5 s, and 1.7 s before.
 A statement that fails may still have drawn values for rows that it never reached.
 
 **Repair.** Check the columns that a trigger, a default or `RETURNING` has filled from `currval`, `lastval` or `current_setting` in a statement of several rows.

@@ -5,13 +5,15 @@
 - **Test:** `TestCornersAnswerAsInPostgreSQL` in `internal/sql/sqltest`
 - **Found by:** testers of clients and of fixes
 
-**How it showed.** The test runs each case, and `.ci/postgres` checks the answers that it wants against PostgreSQL 15. These break P41.
+**How it showed.** The test runs each case but the first, and `.ci/postgres` checks the answers that it wants against PostgreSQL 15. These break P41.
 
 These give another value, with no error. A statement that writes can store it, or choose its rows by it.
 
 | case | here | PostgreSQL | to avoid it |
 | --- | --- | --- | --- |
-| `RENAME VALUE` while a cursor `WITH HOLD` has the enum inside a row value, or while a portal whose statement has run to its end has rows left | the old label | the new | declare it again |
+| `RENAME VALUE` while a portal whose statement has run to its end has rows left | the old label | the new | run it again |
+| a `STABLE` deferred trigger, outside a transaction block | sees the rows that fired it | does not see the last command's writes | make it `VOLATILE` |
+| `SELECT writer(), f()`, where `f` is in SQL and returns a set by `FOR UPDATE LIMIT` | `f` runs whole at its first row | `f` makes each row in turn, and so skips one that `writer` has just changed | call `f` in `FROM` |
 | the order of grantees in `relacl` and its kin, and so of the `GRANT`s in a dump; the privileges are the same | by name | as they were granted | sort them |
 
 A window's frame that ends before it starts, such as `BETWEEN CURRENT ROW AND 1 PRECEDING`, gets 42601 here and 42P20 in PostgreSQL.
@@ -38,14 +40,10 @@ These pass, or fail later, where PostgreSQL refuses them.
 
 A review also saw these, which have no test yet:
 
-- A `STABLE` function sees other writes than in PostgreSQL when it is called by a deferred trigger, by `EXECUTE q(writer(), …)`, or by an added column's default that writes.
-- `SELECT writer(), f()`, where `f` returns a set by `FOR UPDATE LIMIT`, gives a row that PostgreSQL skips.
-- Under replay, `current_setting('tidewater.next_name')` can give a later statement's value.
 - A cursor's name may be used again where PostgreSQL gives 42P03.
-- An upsert does not fire an `AFTER UPDATE OF` trigger that names only a generated column.
 - A constant that overflows raises no error if no row matches.
 
-**Cause.** There is no one cause. Rows that are kept are kept as text, in which only a whole column is known to be a label.
+**Cause.** There is no one cause. A portal's rows are kept as they are to be sent, and the catalog keeps no order of grants.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.
 
 **Fix.** The old labels are what [a fix](labels-of-kept-text.md) has left, and the recursive term is what another has left on purpose.

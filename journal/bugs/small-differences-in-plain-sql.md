@@ -24,9 +24,14 @@
 | an upsert or a `MERGE` did not fire `AFTER UPDATE OF` a generated column whose sources it left alone | PostgreSQL counts all such columns as set |
 | a partition could not repeat its table's `CHECK` | the name counted as taken |
 | a volatile `WITH` query or function in `FROM` ran for each row of a correlated subquery, though it read none | its rows were not kept |
+| `ROLLBACK AND CHAIN` kept a `READ ONLY` from inside a savepoint | it took the mode before undoing the savepoints |
+| `EXECUTE q(writer())` saw what its argument had written | its snapshot was taken after the arguments |
+| under replay, `current_setting('tidewater.next_name')` gave a later statement's value | it was read from the session |
+| `RENAME VALUE ''` added a label, and `BEFORE ''` was ignored | the parser's tree has `''` for no label too |
+| `(SELECT sum(v.k))`, of an outer view's constant, was the subquery's aggregate; it now gets 0A000, as any outer column does | a constant names no column |
 
 **Cause.** The table has them.
 
-**Fix.** Each now does as PostgreSQL does.
+**Fix.** But for the last, each now does as PostgreSQL does.
 
 **Cost.** None.

@@ -132,7 +132,7 @@ func workOf(source *parse.Statement) Statement {
 	case *pg.Node_CreateEnumStmt:
 		return func(c *Change) string { return c.createEnum(n.CreateEnumStmt) }
 	case *pg.Node_AlterEnumStmt:
-		return func(c *Change) string { return c.alterEnum(n.AlterEnumStmt) }
+		return func(c *Change) string { return c.alterEnum(n.AlterEnumStmt, source.Text) }
 	case *pg.Node_CreateTrigStmt:
 		return func(c *Change) string { return c.createTrigger(n.CreateTrigStmt) }
 	case *pg.Node_CreatePublicationStmt:

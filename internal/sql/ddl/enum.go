@@ -93,16 +93,27 @@ func labelOf(e *catalog.Enum, name string) int {
 	return i
 }
 
-func (c *Change) alterEnum(n *pg.AlterEnumStmt) string {
+// enumClauses goes by a statement's words, since its tree does not tell an empty label from none.
+func enumClauses(text string) (renames, hasNeighbour bool) {
+	lexer, previous := parse.Lexer{Text: text}, parse.Token{}
+	for t := lexer.Next(); t.Kind != parse.End; previous, t = t, lexer.Next() {
+		renames = renames || previous.Is("rename") && t.Is("value")
+		hasNeighbour = hasNeighbour || previous.Kind == parse.String && (t.Is("before") || t.Is("after"))
+	}
+	return renames, hasNeighbour
+}
+
+func (c *Change) alterEnum(n *pg.AlterEnumStmt, text string) string {
+	renames, hasNeighbour := enumClauses(text)
 	e := c.ownEnum(n.TypeName)
 	switch taken := e.Label(n.NewVal) >= 0; {
 	case taken && n.SkipIfNewValExists:
 		c.skip(duplicateObject, "enum label %q already exists", n.NewVal)
 	case taken:
 		fail.With(duplicateObject, "enum label %q already exists", n.NewVal)
-	case n.OldVal != "":
+	case renames:
 		c.renameLabel(e, labelOf(e, n.OldVal), n.NewVal)
-	case n.NewValNeighbor == "":
+	case n.NewValNeighbor == "" && !hasNeighbour:
 		c.insertLabel(e, len(e.Labels), n.NewVal)
 	case n.NewValIsAfter:
 		c.insertLabel(e, labelOf(e, n.NewValNeighbor)+1, n.NewVal)

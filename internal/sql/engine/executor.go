@@ -49,6 +49,8 @@ type Executor struct {
 	Newer *Schema
 	// Origin is set for a portal's query. Statements then run as acting, if that is set, and not as their Env's role.
 	Origin *exec.Origin
+	// asOf is set by KeepSnapshot.
+	asOf   exec.Snapshot
 	acting exec.Actor
 	// AsPrepared, if set, is the environment of the statement's literals.
 	AsPrepared builtin.Env
@@ -95,6 +97,12 @@ func (x *Executor) forgetChanges() {
 	if x.host.altered, x.run.Outdated = false, false; x.Origin == nil {
 		x.run.Roles = nil
 	}
+}
+
+// KeepSnapshot has plans read the present rows until release is called, as that of an EXECUTE does whatever its arguments write.
+func (x *Executor) KeepSnapshot() (release func()) {
+	x.asOf = x.run.Now()
+	return func() { x.asOf = exec.Snapshot{} }
 }
 
 // NoteOrigin sets Origin to the present privileges and rows.
@@ -306,6 +314,8 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	f := x.frame(p, params)
 	if f.Origin, f.AsPrepared = x.Origin, x.AsPrepared; x.Origin != nil {
 		f.Pin(x.Origin.Snapshot)
+	} else if x.run.OnlyRowsWrittenSince(x.asOf) {
+		f.Pin(x.asOf)
 	}
 	if x.Procedure != nil {
 		x.runProcedure(p, f)

@@ -26,6 +26,11 @@ type Snapshot struct {
 // Now returns a snapshot of all that the transaction has written so far.
 func (r *Run) Now() Snapshot { return Snapshot{command: r.Tx.Command(), catalog: r.Catalog} }
 
+// OnlyRowsWrittenSince reports whether something has been written since a snapshot, and the schema is as it was.
+func (r *Run) OnlyRowsWrittenSince(s Snapshot) bool {
+	return s.command != txn.Present && s.catalog == r.Catalog && s.command != r.Tx.Command()
+}
+
 // BeginStatement gives the frame a new snapshot, unless it is pinned. A frame's statements do not overlap: a loop's query has
 // run to its end before the loop's body begins, or else has a frame of its own.
 func (f *Frame) BeginStatement() {

@@ -417,6 +417,9 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 		r.x.SetTx(r.readOnlyTx()) // The transaction may become READ ONLY between two fetches.
 	}
 	r.watchGuesses()
+	if r.op.argsBy != nil {
+		defer r.x.KeepSnapshot()()
+	}
 	if err := r.bind(plan); err != nil && r.session == nil && r.op.statement.Lifted {
 		return r.sendBack()
 	} else if err != nil {

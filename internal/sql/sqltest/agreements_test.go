@@ -15,6 +15,8 @@ func countAfter(statements string) func(*client) []string {
 
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"empty label", lastOf("CREATE TYPE e AS ENUM ('', 'z')", "ALTER TYPE e ADD VALUE 'a' BEFORE ''", "ALTER TYPE e ADD VALUE $$c$$ AFTER ''",
+		"DO $$BEGIN ALTER TYPE e RENAME VALUE '' TO 'b'; END$$", "SELECT enum_range(NULL::e)::text"), "| {a,b,c,z} |"},
 	{"label in a row of a held cursor", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT t FROM t WHERE n = 1", swapLabels, "FETCH d"), "| (b,1) |"},
 	{"prepared time", func(c *client) []string {
 		c.describeAs("p", "SELECT "+epoch)

@@ -77,3 +77,10 @@ func TestDropChecksTheKindOfWhatItHasDroppedItself(t *testing.T) {
 	c.gives("DROP TABLE t, t_pkey", "ERROR 42809")
 	c.must("DROP TABLE t, t")
 }
+
+func TestAggregateOfAnOuterViewsConstantIsNotTheSubquerys(t *testing.T) {
+	c := tidewater(t)
+	c.must("CREATE TABLE t (n int); INSERT INTO t VALUES (1), (2); CREATE VIEW v AS SELECT n, 5 AS k FROM t")
+	c.gives("SELECT (SELECT sum(v.k)) FROM v", "ERROR 0A000")
+	c.gives("SELECT (SELECT sum(v.k * t.n) FROM t) FROM v", "| 15 |")
+}

@@ -21,6 +21,8 @@ import (
 // Off, so that a difference fails the test; give it to record a new script. See journal/sql-against-postgres.md.
 var rewrite = flag.Bool("rewrite", false, "write PostgreSQL's answers into the scripts, and the mutants that differ into their list")
 
+func init() { isExtraRun = true }
+
 // postgres connects to a new, empty database.
 func postgres(t *testing.T) *client {
 	config, err := pgconn.ParseConfig(os.Getenv("POSTGRES_URL"))

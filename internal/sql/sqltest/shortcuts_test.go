@@ -35,10 +35,10 @@ var (
 	}
 )
 
-// detectsRaces is set under the race detector.
-var detectsRaces bool
+// isExtraRun is set under the race detector and beside PostgreSQL, which are slow, and need not repeat all of the plain run.
+var isExtraRun bool
 
-func isThorough() bool { return !testing.Short() && !detectsRaces }
+func isThorough() bool { return !testing.Short() && !isExtraRun }
 
 func allWays() []way {
 	all := append([]way{plainWay}, eagerWays...)
