@@ -76,6 +76,12 @@ func SiteLacksHistory(view *cluster.View, id cluster.NodeID) bool {
 	})
 }
 
+func anotherSiteLacksHistory(view *cluster.View) bool {
+	return slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool {
+		return p.Alive && p.Site != view.Self().Site && SiteLacksHistory(view, p.Node)
+	})
+}
+
 // handedOn reports whether each log that a node holds has a holder of which has is true.
 func handedOn(epoch *cluster.Epoch, id cluster.NodeID, has func(cluster.NodeID) bool) bool {
 	for _, past := range epoch.Past {

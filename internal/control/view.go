@@ -111,7 +111,7 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 		return "", ""
 	}
 	// Clients take a node that serves as a sign that the cluster can stand another fault. So it waits
-	// until its rows and its history are on its disk again, and its site has its vote back.
+	// until its rows are on its disk again, and its site has its vote back.
 	store := self.Status.Store
 	votes := len(c.epoch.Logs) > 0 && slices.ContainsFunc(c.epoch.Logs[0].Voters, func(v cluster.Process) bool {
 		return c.epoch.SiteOf(v.Node) == self.Site && view.Running(v)
@@ -129,9 +129,10 @@ func (c *Control) diagnose(view *cluster.View, now time.Duration) (cluster.Troub
 		return cluster.CatchingUp, fmt.Sprintf("it has %d of its %d buckets on disk", member.Stores.Len()-missing, member.Stores.Len())
 	case !c.everJoined && !siteLacks(view).Empty():
 		return cluster.CatchingUp, fmt.Sprintf("the other nodes of its site have yet to copy %d buckets", siteLacks(view).Len())
-	case !c.everJoined && c.lostDisk && !c.board.HistoryFetched.Load() && SiteLacksHistory(view, self.Node):
+	case !c.everJoined && c.lostDisk && !c.board.HistoryFetched.Load() && SiteLacksHistory(view, self.Node) && anotherSiteLacksHistory(view):
+		// To fetch history can take minutes, so it waits for that only while a single site has all of it.
 		view.AwaitsHistory = true
-		return cluster.CatchingUp, "it is fetching the history of changes that was on its disk"
+		return cluster.CatchingUp, "it is fetching the history of changes, which another site lacks too"
 	}
 	c.joined, c.everJoined = true, true
 	return "", ""

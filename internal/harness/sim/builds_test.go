@@ -145,13 +145,12 @@ func TestFeedFetchesNoPiecesOfABuild(t *testing.T) {
 	script(t, func(s *stage) {
 		east, _, _ := s.withWorkers()
 		after, asked := s.east.process.frontier, 0
-		s.west.kill()
-		s.runFor(3 * time.Second)
 		east.run("CREATE INDEX ON stops (code)")
+		s.west.kill()
 		s.restartSite(s.central.site) // The log of a past epoch is pushed to nobody.
 		s.runFor(45 * time.Second)
 		defer s.dropAll(s.machines, only(s.west), "pastEntries")()
-		s.west.start()
+		s.wipe(s.west)
 		s.within(30*time.Second, "all serve", s.allServe)
 		s.hinder(hindrance{from: only(s.west), to: s.machines, only: func(e *transport.Envelope) bool {
 			if ask, is := e.Message.(*commitlog.AskHistory); is && asked >= 0 {

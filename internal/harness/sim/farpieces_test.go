@@ -8,7 +8,7 @@ import (
 	"tidewater/internal/txn"
 )
 
-// West comes back, and has yet to fetch the log of its absence. All the commits together would fit in one answer.
+// West comes back empty, and has yet to fetch the old log. All the commits together would fit in one answer.
 func TestFeedReadsPiecesFromAnotherSiteInTime(t *testing.T) {
 	t.Parallel()
 	var evidence error
@@ -26,9 +26,8 @@ func TestFeedReadsPiecesFromAnotherSiteInTime(t *testing.T) {
 		s.restartSite(s.central.site) // The log of a past epoch is pushed to nobody.
 		s.runFor(45 * time.Second)
 		defer s.dropAll(s.machines, only(s.west), "pastEntries")()
-		s.west.start()
+		s.wipe(s.west)
 		s.within(20*time.Second, "all serve", s.allServe)
-		s.expect(s.west.report().Member(s.west.id).LacksHistory, "west is still fetching")
 		began, shown := s.now, 0
 		s.west.process.spawn(func(c *client) {
 			c.ask(func(_ *operation, tx txn.Tx) error {

@@ -195,16 +195,8 @@ func TestRefusedDiskAnswersNothing(t *testing.T) {
 			asked = asked || ok && m.Name.Epoch == number
 			return asked
 		}})
-		// West might also get that log from east, or as a voter.
-		vote := s.dropAll(s.machines, only(s.west), replication)
-		reachEast := s.hinder(hindrance{from: only(s.west), to: only(s.east), loss: 1, only: func(e *transport.Envelope) bool {
-			m, ok := e.Message.(*commitlog.Subscribe)
-			return ok && m.Name.Epoch == number
-		}})
 		s.wipe(s.west)
 		s.within(5*time.Second, "it asks", func() bool { return asked })
-		reachEast()
-		vote()
 		heal()
 		s.central.kill()
 		own := s.central.disk

@@ -186,7 +186,7 @@ func TestDrainWaitsWhileNoHolderOfItsHistoryIsInReach(t *testing.T) {
 }
 
 // The operator empties the next site as soon as the last one serves, and history comes back slowly.
-func TestEmptiedNodeServesOnlyOnceItHasItsHistory(t *testing.T) {
+func TestEmptiedNodeServesOnlyOnceTwoSitesHaveItsHistory(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		first := s.commit(s.east, credit(1))

@@ -293,20 +293,18 @@ func TestLargeCommitTakesFewRoundTripsOnSlowDisks(t *testing.T) {
 	}, coarse)
 }
 
-// The old entries that a site fetches after its absence stand still on their way, and so does all that is queued behind them.
+// The old entries that an emptied site fetches stand still on their way, and so does all that is queued behind them.
 func TestFeedDoesNotWaitBehindTheFetchingOfHistory(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
-		s.west.kill()
 		first := s.commit(s.east, step{kind: ballast}, step{kind: sign})
-		s.runFor(8 * time.Second)
+		s.west.kill()
 		s.restartSite(s.central.site) // The log of a past epoch is pushed to nobody.
 		s.runFor(45 * time.Second)
-		s.west.start()
+		s.wipe(s.west)
 		s.holdBack(s.machines, only(s.west), "pastEntries", 20*time.Second)
 		s.within(8*time.Second, "all serve", s.allServe)
 		s.runFor(2 * time.Second)
-		s.expect(s.west.report().Member(s.west.id).LacksHistory, "west is still fetching")
 		began := s.now
 		s.expectHistoryFrom(s.west, first)
 		s.expect(s.now < began+2*time.Second, "the feed answers at once, and not after %v", s.now-began)
