@@ -102,7 +102,8 @@ func Open(env actor.Env, board *cluster.Board, clocks clock.Source, fs vfs.FS, d
 	if err := board.Formats.CheckCluster(found.epoch.Format); err != nil {
 		return nil, fmt.Errorf("%s cannot be used: %w", dir, err)
 	}
-	c.epoch, c.placement.membersSince = &found.epoch, found.epoch.Revision
+	c.epoch = &found.epoch
+	c.placement.lastJoined, c.placement.lastDrained = c.epoch.Revision, c.epoch.Revision
 	c.council, c.identity.upgraded, c.identity.writers = c.takeSeat(found.council), found.upgraded, found.writers
 	c.identity.forgotten = found.forgotten
 	return c, nil

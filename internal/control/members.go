@@ -24,7 +24,11 @@ func (p *placement) takeChange(from cluster.Process, m *MembershipChange) {
 	if from == p.board.Self {
 		m.follows = p.epoch.Revision
 	}
-	if m.Kind != Abandon && m.follows != 0 && m.follows < p.membersSince {
+	reversed := p.lastJoined
+	if m.Kind == Add {
+		reversed = p.lastDrained
+	}
+	if m.Kind != Abandon && m.follows != 0 && m.follows < reversed {
 		return // It has been long on its way, and the operator may have taken it back. If not, the command repeats it.
 	}
 	if m.Kind == Abandon && stranded(p.board.View.Load(), append(p.abandoning(), m.Member.ID)) > 0 {
@@ -41,14 +45,22 @@ func (p *placement) takeChange(from cluster.Process, m *MembershipChange) {
 // dropOvertakenChanges forgets the requests that the next revision grants, or that it or one which this node has missed may have taken back.
 func (p *placement) dropOvertakenChanges(next *cluster.Epoch) {
 	missed := next.Revision != p.epoch.Revision+1
-	same := func(a, b cluster.Member) bool { return a.ID == b.ID && a.Leaving == b.Leaving }
-	if missed || !slices.EqualFunc(p.epoch.Members, next.Members, same) {
-		p.membersSince = next.Revision
+	joins := func(id cluster.NodeID) bool { return stays(next, id) && !stays(p.epoch, id) }
+	for _, m := range next.Members {
+		if missed || joins(m.ID) {
+			p.lastJoined = next.Revision
+		}
+		if missed || m.Leaving && stays(p.epoch, m.ID) {
+			p.lastDrained = next.Revision
+		}
 	}
 	p.changes = slices.DeleteFunc(p.changes, func(w pendingChange) bool {
-		takenBack := p.epoch.IsLeaving(w.Member.ID) && !next.IsLeaving(w.Member.ID)
-		return w.Kind != Abandon && (missed || takenBack || w.granted(next))
+		return w.Kind != Abandon && (missed || joins(w.Member.ID) || w.granted(next))
 	})
+}
+
+func stays(epoch *cluster.Epoch, id cluster.NodeID) bool {
+	return epoch.Member(id) != nil && !epoch.IsLeaving(id)
 }
 
 // dropSettledChanges forgets the requests that have been granted, or have lapsed.

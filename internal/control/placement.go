@@ -16,10 +16,10 @@ type placement struct {
 	// busyUntil is until when the cluster counts as busy, and loadedUntil as heavily loaded.
 	busyUntil, loadedUntil time.Duration
 	changes                []pendingChange
-	// membersSince is the revision from which this node knows that nobody has come, gone, or begun or ceased to leave.
-	membersSince cluster.Revision
-	finalizing   finalizing
-	pendingSites pendingSites
+	// lastJoined is the last revision that may have added a member or taken back a drain, and lastDrained the last that may have begun one.
+	lastJoined, lastDrained cluster.Revision
+	finalizing              finalizing
+	pendingSites            pendingSites
 	// crampedUntil is when each site may try again to keep second copies.
 	crampedUntil map[cluster.Site]time.Duration
 }

@@ -9,6 +9,6 @@
 
 **Cause.** Every node kept a request for 30 s, and only a later request replaced it.
 
-**Fix.** A node forgets such a request when a revision takes it back, or when it has missed a revision. From format 10 a request names the revision that it follows, and is ignored if the members have changed since. The command repeats what it still wants.
+**Fix.** A node forgets such a request when a revision takes it back, or when it has missed a revision. From format 10 a request names the revision that it follows, and is ignored if the members may have changed the other way since. The command repeats what it still wants.
 
 **Cost.** A command that is interrupted is more often left unfinished. Run it again.
