@@ -268,6 +268,7 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 	var q *query
 	var rowType uint32
 	var ofJSON bool
+	volatiles := u.volatiles
 	s.clause = "functions in FROM"
 	switch fn := written.GetFuncCall(); {
 	case len(declared) > 0:
@@ -282,7 +283,9 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 		q = u.project(oneRow(), []binding{{value: e}})
 		q.outer = e.refs
 	}
-	s.clause = ""
+	if s.clause = ""; u.volatiles > volatiles && len(q.outer) == 0 && s.parent != nil {
+		q.source = u.onceIfCorrelated(*q, s)
+	}
 	if q.columns[0].Name == "" {
 		q.columns[0].Name = name
 		if n.Alias != nil {

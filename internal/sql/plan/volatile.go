@@ -77,3 +77,13 @@ func (u *Unit) takeKeys(e *expr, keys []*expr) (read slots) {
 	}
 	return slots{key.slot}
 }
+
+// onceIfCorrelated keeps the rows of a volatile function in FROM, if its query turns out to run for each outer row.
+func (u *Unit) onceIfCorrelated(q query, s *scope) exec.Source {
+	return func(next exec.Step) exec.Step {
+		if len(s.outer) == 0 {
+			return q.source(next)
+		}
+		return exec.NewShared(&u.Layout, q.source, q.outputSlots()).Rows(q.first)(next)
+	}
+}
