@@ -45,7 +45,7 @@ S1 and S2 used the referee as it was before the trials. Only T7 and T8 used it a
 | **broken** on overloaded cores, not confirmed | P23, P34, P38, P68, P69, P100 | K, L, M, Y1. Only on time or fail-overs; but for P23, only beside the huge commit |
 | held | P1, P5, P7, P8, P9, P10, P13, P15, P16, P17, P18, P19, P20, P21, P22, P24, P25, P26, P27, P28, P29, P30, P31, P32, P33, P37, P42, P44, P45, P46, P47, P56, P57, P58, P61, P64, P66, P80, P81, P83, P84, P85, P101, P102, P124, P146 | the older checks, as far as they go: see the round below |
 | held | P40 | T8 |
-| held | P39, P43, P60, P65, P70, P71, P90, P91, P95, P97, P98, P99, P103, P104, P117 | the trials, in the parts that [the README](README.md) names |
+| held | P39, P43, P60, P65, P70, P71, P90, P91, P95, P97, P98, P99, P103, P104, P117 | the trials, in the parts that [the README](../../test/referee/README.md) names |
 | held | P36 | T4, T7: 10 million rows. Not 4 GiB, nor 5 minutes |
 | held | P77 | Y1, Y2 |
 | not judged, though a record could | P35, P78, P88, P89, P96, P123, P126, P155, P165, P166 | no load or no check aims at them, or the rate is too low |
