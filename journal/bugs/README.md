@@ -7,8 +7,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
-| lost data | [If disks in two sites are spoiled, two kinds of sign that a commit is missing do not stop the seal](signs-of-a-lost-commit-are-passed-over.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
+| security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [Changes of two commits can have the same LSN](changes-share-a-position.md) |
@@ -47,12 +47,18 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | lost data | [`member abandon` said that nothing is lost, and a third of the rows was then gone](abandon-says-nothing-is-lost.md) |
 | lost data | [ADD PRIMARY KEY undid schema changes that had committed while it ran](add-primary-key-undoes-other-changes.md) |
+| lost data | [An answer from a store that had been outvoted could fill the next table of rows](answer-in-flight-outlives-a-doubt.md) |
+| lost data | [An archive joined two histories after the data folders were put back](archive-joins-two-histories.md) |
 | lost data | [An attempt of the clients' loop was sent again without its writes](attempt-of-a-loop-is-sent-again-empty.md) |
 | lost data | [A backup that passed its check restored to a broken schema](backup-keeps-dangling-temp-references.md) |
+| lost data | [A backup to S3 could replace an earlier one](backup-to-s3-replaces-an-earlier-one.md) |
 | lost data | [One bad byte at each site, in different rows, made all three empty their stores](bad-blocks-erase-every-copy.md) |
 | lost data | [An acknowledged commit vanished after a power loss, because two sites each had a bad byte in an older entry](bad-byte-in-log-drops-later-commits.md) |
 | lost data | [One bad byte in a store's manifest made the node delete its tables at the next start](bad-byte-in-manifest-erases-store.md) |
 | lost data | [An UPDATE undid what its check's function had written, and left the indexes wrong](check-function-corrupts-index.md) |
+| lost data | [A store that had just copied a bucket could give a damaged store only some of a large commit's pieces](copy-as-of-a-link-gives-patches-that-lack-pieces.md) |
+| lost data | [A serializable copy lacked rows, if its transaction dropped or attached something](copy-misses-rows-beside-a-drop-or-an-attachment.md) |
+| lost data | [A store that had copied a wrong row helped to outvote the right copy](copy-of-a-wrong-row-outvotes-the-right-one.md) |
 | lost data | [An acknowledged commit vanished when its file was cut or removed in two sites](cut-or-removed-log-passes-for-whole.md) |
 | lost data | [Acknowledged commits vanished when damage in the middle of a log still passed for its torn end](damage-passes-for-a-torn-end.md) |
 | lost data | [An acknowledged commit vanished when the end of its log was damaged in two sites](damaged-end-passes-for-a-torn-one.md) |
@@ -60,40 +66,59 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [A power loss soon after the first start could take the whole data folder](data-folder-is-not-synced.md) |
 | lost data | [A confirmed insert went to a table's old id after a TRUNCATE in the same statement](deferred-trigger-loses-its-insert.md) |
 | lost data | [ADD COLUMN under a pending trigger stored a row that could not be read](deferred-trigger-stores-corrupt-row.md) |
+| lost data | [A partition's disabled triggers still cascaded](disabled-triggers-of-a-partition-still-cascade.md) |
+| lost data | [A drain ended although the heir had reached no holder of the history](drain-ends-with-no-holder-in-reach.md) |
 | lost data | [`member drain` said that the site has every row, and it had almost none](drained-though-mate-is-empty.md) |
+| lost data | [Sites that were emptied in turn, each as soon as the last one served, lost the history of changes](emptied-node-serves-without-its-history.md) |
 | lost data | [A commit could be cut off if two sites each had one emptied disk and one damaged log](empty-and-damaged-disks-hide-a-quorum.md) |
 | lost data | [After a snapshot in one site and a disk with only `control` in another, the cluster stalled, and their own disks no longer helped](epoch-ends-though-its-start-is-missing.md) |
 | lost data | [After two sites were spoiled, an epoch was cut below commits of which `control` still told](epoch-is-cut-below-its-checkpoint.md) |
+| lost data | [The columns that FOR KEY SHARE returned were not checked](for-key-share-reads-are-not-checked.md) |
 | lost data | [After two sites were spoiled, the cluster went on without a commit that one node still had in its log](forgotten-voter-has-the-commit.md) |
 | lost data | [A DROP … CASCADE on a node that was short of memory dropped unrelated views and checks](full-heap-drops-unrelated-objects.md) |
 | lost data | [An old disk took over the cluster, if both its history and the new one had had an abandonment](generations-of-two-histories-collide.md) |
 | lost data | [Transactions counted too few rows, committed duplicates into a unique key, and confirmed rows vanished from its index](hand-over-empties-index-scan.md) |
+| lost data | [A slot was called lost, and the archiver gave up, while the holders of their log were only down](history-is-called-lost-while-its-holders-are-down.md) |
 | lost data | [A writer committed half of what an unfinished index's function had done](index-build-commits-half-a-function.md) |
 | lost data | [After two sites were spoiled, a log was ended below commits of which the third site's header told](log-ends-below-what-a-header-knows.md) |
 | lost data | [A node that started on a failing disk denied commits that it had, or vouched for some that it had not](log-is-misread-at-start.md) |
+| lost data | [Disks of a lost history passed the check of twin epochs in three ways](lost-history-passes-the-check-of-twins.md) |
 | lost data | [Committed rows vanished, and strangers' rows appeared in new tables, after a schema change inside another](nested-ddl-erases-table.md) |
 | lost data | [In an upgraded cluster, an old disk beside a damaged log lost an acknowledged commit](old-copy-of-upgraded-disk-is-trusted.md) |
+| lost data | [One disk that was full for ten seconds lost a slot at every node, and gave the archive a gap](one-full-disk-loses-history-everywhere.md) |
 | lost data | [An update by key set generated columns to NULL](patch-emptied-generated-columns.md) |
 | lost data | [A query that was fetched in parts lost writes, saw later ones, and leaked](portal-undoes-committed-writes.md) |
 | lost data | [A power loss just as a node started left its store unusable](power-loss-at-a-start-loses-the-marker.md) |
+| lost data | [After its node was removed and added again, a connection's `DELETE` emptied a lasting table](readded-node-loses-temporary-tables.md) |
 | lost data | [Orderly removals, or sites emptied in turn, destroyed the history of `tidewater.changes` while status said healthy](removal-loses-history.md) |
+| lost data | [A stream skipped the commits from before its publication was renamed or replaced](renamed-publication-skips-commits.md) |
+| lost data | [An adjudicator that returned served rows from before an acknowledged large commit](replaced-adjudicator-undoes-a-large-commit.md) |
+| lost data | [A restore to a time left out commits after a start with wrong clocks](restore-to-a-time-after-wrong-clocks.md) |
+| lost data | [A site never got the logs of the epochs that it had missed, and status said healthy](returned-site-lacks-the-history-of-its-absence.md) |
 | lost data | [A disk that came back adopted an epoch that was cut below its checkpoint](returning-disk-adopts-a-cut-below-its-checkpoint.md) |
 | lost data | [A confirmed INSERT was lost, or an UPDATE undid a trigger's writes, when its function ran SET CONSTRAINTS](set-constraints-loses-an-insert.md) |
+| lost data | [If disks in two sites are spoiled, two kinds of sign that a commit is missing did not stop the seal](signs-of-a-lost-commit-are-passed-over.md) |
 | lost data | [After two sites were spoiled, the cluster went on without commits that a node with a slow disk had](slow-forgotten-voter-is-passed-over.md) |
 | lost data | [A snapshot of the adjudicator's disk, put back beside a damaged log, lost an acknowledged commit](snapshot-at-home-disproves-damaged-entries.md) |
+| lost data | [A row filter took the insertion of an update that had been split](split-update-loses-its-insertion.md) |
 | lost data | [While half of a council was being abandoned, that half decided a revision of its own, or crashed](stand-in-decides-another-revision.md) |
 | lost data | [After two sites were spoiled, an epoch was cut below commits of a store that could not be opened](store-that-is-set-aside-shows-nothing.md) |
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
+| lost data | [A swap of unique values reset a subscriber's own columns](swap-resets-a-subscribers-columns.md) |
+| lost data | [A thousand fail-overs lost every slot, and gave the archive a gap](thousand-epochs-lose-every-slot.md) |
 | lost data | [Two sites started on empty data folders, and the cluster silently went back to what the third had](two-emptied-sites-go-on.md) |
 | lost data | [Two nodes started on empty data folders, and the cluster silently went on without their last commits](two-emptied-voters-go-on.md) |
 | lost data | [Two sites that came back on their own disks went on without the commits that the third had made meanwhile](two-returned-sites-outvote-the-epoch.md) |
 | lost data | [Two sites lost the file `control`, and the cluster went on without commits that both still had in their logs](two-sites-lose-control-files.md) |
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
 | lost data | [One bad byte at each site, in different rows, made an upgrade set all stores aside](upgrade-sets-every-store-aside.md) |
+| lost data | [A large commit that never happened made a returning adjudicator lose small updates](void-large-commit-makes-adjudicator-lose-small-updates.md) |
 | lost data | [After two sites were spoiled, an epoch was ended a second time, although a watermark told of its successor](watermark-of-a-forgotten-epoch.md) |
 | lost data | [With 62 logs or more, a power loss could tear the watermark](watermark-outgrows-its-sector.md) |
+| wrong answer | [The `CHECK` of a new column was not tested on the existing rows](added-check-skips-the-existing-rows.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
+| wrong answer | [A foreign key was validated, and a child had no parent](attach-and-validate-lets-an-orphan-past-a-foreign-key.md) |
 | wrong answer | [In PL/pgSQL, `CALL` set `FOUND`, and `NOTIFY` cleared it](call-sets-found.md) |
 | wrong answer | [After a cancelled `nextval`, a short `CYCLE` sequence gave one value twice in a row](cancelled-caller-keeps-a-value-of-a-cycle.md) |
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
@@ -101,12 +126,14 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Renaming an enum's label rebuilt another role's index with wrong entries, if its function caught the refusal](caught-refusal-spoils-a-rebuilt-index.md) |
 | wrong answer | [`COLLATE "C"` was accepted and forgotten](collate-c-is-forgotten.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
+| wrong answer | [A commit finished a schema change with later settings, and from a moved sequence](commit-finishes-a-survey-by-later-settings.md) |
 | wrong answer | [A `COPY FROM` stored wrong values, if a migration renamed or converted its columns while its data arrived](copy-follows-renamed-columns.md) |
 | wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
 | wrong answer | [A copy lacked rows, although its transaction had closed the source or put a trigger on it](copy-misses-rows-of-a-source-that-it-closes.md) |
 | wrong answer | [In the copy of a template, a `regclass` column showed numbers and matched no table](copy-of-a-template-names-the-template.md) |
 | wrong answer | [The copy of a template had rows that the template had not](copy-runs-functions-that-write.md) |
 | wrong answer | [`COPY FROM` took a stray carriage return for the end of a row](copy-splits-a-row-at-a-carriage-return.md) |
+| wrong answer | [A correlated aggregate took another row's total](correlated-sum-takes-another-rows-total.md) |
 | wrong answer | [After a crowd, a short `CYCLE` sequence repeated values before it had given the others](crowd-keeps-values-of-a-cycle.md) |
 | wrong answer | [`current_schema()` skipped a temporary schema that was yet to be made](current-schema-skips-pg-temp.md) |
 | wrong answer | [currval gave a value of another sequence, whose creation had been rolled back](currval-of-a-sequence-that-was-undone.md) |
@@ -116,9 +143,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After a schema change a cursor's function read a table that was gone, or the cursor failed for no reason](cursor-meets-a-schema-change.md) |
 | wrong answer | [Under replay, a `FOR UPDATE` that lost a deadlock returned rows that `SKIP LOCKED` then took](deadlocks-loser-locks-nothing.md) |
 | wrong answer | [A deferred trigger that took a lock closed the connection, or read an old snapshot](deferred-lock-closes-connection.md) |
+| wrong answer | [A stream named a deleted row by another text than it was inserted under](deletion-has-another-key-than-its-insertion.md) |
 | wrong answer | [`pg_terminate_backend` ended the connection of a row that `SKIP LOCKED` skipped](discarded-attempt-ends-connection.md) |
 | wrong answer | [A name could no longer commit, although no run that counted had asked for its outcome](discarded-attempt-forbids-name.md) |
 | wrong answer | [An attempt that did not count left traces](discarded-attempts-leave-traces.md) |
+| wrong answer | [A run that was thrown away had already set a sequence](discarded-run-sets-a-sequence.md) |
 | wrong answer | [`SELECT DISTINCT gen_random_uuid(), gen_random_uuid()` gave one value twice](distinct-gives-two-random-columns-one-value.md) |
 | wrong answer | [DROP COLUMN silently dropped a check or an index of the whole row, and valid drops were refused](drop-column-takes-a-whole-row-check.md) |
 | wrong answer | [DROP CONSTRAINT of a check dropped a unique index or the primary key in its place](drop-constraint-drops-an-index.md) |
@@ -142,12 +171,15 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A parent could be deleted although it had a child](foreign-key-leaves-an-orphan.md) |
 | wrong answer | [A node that was restarted on another cluster's folder fed that cluster's log to a healthy one](foreign-node-answers-at-first.md) |
 | wrong answer | [A disk that was abandoned, or was another cluster's, was served as this cluster's](foreign-store-is-served.md) |
+| wrong answer | [After a fail-over, a writer kept ids from before its row's last holder](forgotten-holder-disorders-draws.md) |
 | wrong answer | [A PL/pgSQL cursor called its query's functions for rows that were never fetched](function-cursor-writes-every-row.md) |
 | wrong answer | [A function went on failing for a schema that had been made, or granted to its owner](function-keeps-a-schemas-error.md) |
 | wrong answer | [A function that returns a table's rows rounded a column whose type had changed, or failed after ADD COLUMN](function-keeps-a-tables-old-columns.md) |
 | wrong answer | [`DROP … CASCADE` kept a function that returns the rows of the dropped table](function-outlives-its-table.md) |
 | wrong answer | [After an upgrade, a generated column kept what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
+| wrong answer | [Grouping sets missed a key that an expression only implies](grouping-sets-miss-an-implied-key.md) |
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
+| wrong answer | [A cursor WITH HOLD kept the time zone of its DECLARE](held-cursor-keeps-its-styles.md) |
 | wrong answer | [A function stored a label that its enum no longer had](held-value-keeps-its-old-label.md) |
 | wrong answer | [The entry with the highest id was not the latest, even under a row lock](highest-id-is-not-the-latest.md) |
 | wrong answer | [The holder of a row that serves as a mutex did not see what the last holder had written](holder-misses-the-last-holders-work.md) |
@@ -158,16 +190,20 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A row that two transactions had each inserted could be locked by both](inserted-row-has-two-holders.md) |
 | wrong answer | [A prepared statement and a held cursor did not follow `RENAME VALUE`](labels-of-kept-text.md) |
+| wrong answer | [A large commit sent rows after the TRUNCATE that had removed them](large-commit-sends-truncated-rows.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
 | wrong answer | [`now()` went back by seconds when a cut was healed](late-ping-moves-now.md) |
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
 | wrong answer | [A `BEFORE` trigger for a statement fired after that had written](later-with-query-takes-triggers.md) |
 | wrong answer | [An `UPDATE` that locked a free row for each of several workers found the same row for all](lateral-lock-takes-one-row-for-all.md) |
+| wrong answer | [A lock moved the snapshot of a cursor, or of a slot](lock-moves-a-held-snapshot.md) |
 | wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
+| wrong answer | [FOR UPDATE could show a row as it no longer was](locked-row-is-shown-as-it-was.md) |
 | wrong answer | [A `FOR UPDATE` cursor showed a row that its own transaction had changed since it was opened](locking-cursor-shows-changed-row.md) |
 | wrong answer | [A locking subquery in `UPDATE … SET` returned rows that the statement had already updated](locking-subquery-sees-updated-rows.md) |
 | wrong answer | [In `SET`, a view with `FOR UPDATE` showed rows that the statement had already updated](locking-view-in-set-is-read-once.md) |
+| wrong answer | [A connection lacked the stored settings of its database for its whole life](login-forgets-stored-settings.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
 | wrong answer | [A long table's constraints and sequences had other names than in PostgreSQL](long-names-are-cut-otherwise.md) |
 | wrong answer | [A `FOR` loop that ended early had called its query's functions for all rows](loop-calls-functions-for-unreached-rows.md) |
@@ -180,39 +216,49 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
 | wrong answer | [A lock on a row that nobody wrote did not order ids and times](mutex-row-does-not-order-draws.md) |
 | wrong answer | [One node with a shorter name_age let a name commit twice](name-age-differs.md) |
+| wrong answer | [A name outlived SET LOCAL and ROLLBACK TO, or went to a driver's lookup](name-outlives-its-scope.md) |
+| wrong answer | [A named request was declined by an error, and then charged by its other copy](named-request-is-declined-and-charged.md) |
 | wrong answer | [After an abandonment, an old store of an earlier format was taken, and so was an old log without its list of boots](nameless-old-files-are-taken.md) |
 | wrong answer | [A transaction that was run again after `ALTER SEQUENCE … MINVALUE` got one value twice](narrowed-sequence-repeats-a-value.md) |
 | wrong answer | [A foreign key that was added after DISABLE TRIGGER ALL let orphans in](new-foreign-key-is-ignored.md) |
+| wrong answer | [A change from serial to identity repeated ids](new-identity-misses-a-row.md) |
 | wrong answer | [A `STABLE` function found no rows after `CREATE INDEX`](new-index-is-empty-to-stable-function.md) |
 | wrong answer | [A new table's default drew from the sequence of a namesake in a later schema](new-table-names-its-namesake.md) |
 | wrong answer | [`nextval('ids'::text)` in a default kept to the sequence that had the name at first](nextval-of-text-binds-early.md) |
+| wrong answer | [now() had another value beside set_config](now-beside-set-config.md) |
 | wrong answer | [`now()` stayed a day ahead after the clocks were set right](now-stays-ahead.md) |
 | wrong answer | [NOWAIT and SKIP LOCKED called a row locked that nobody had locked](nowait-finds-free-row-locked.md) |
 | wrong answer | [A function that found no row gave `(,)`, and not NULL](null-row-of-a-function.md) |
 | wrong answer | [`nullif` of a date gave a timestamp, and `AT TIME ZONE 'MET'` was an hour off in summer](nullif-widens-a-date.md) |
 | wrong answer | [`$2` in PL/pgSQL was the wrong parameter](numbered-parameters-skip-out.md) |
+| wrong answer | [A time zone that was set as a number read back with the other sign](numeric-zone-reads-back-with-the-other-sign.md) |
 | wrong answer | [After two sites were lost, the old disk of a node that had stayed down was let back in](old-disk-of-a-node-that-stayed-down.md) |
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
 | wrong answer | [After RENAME VALUE, a cursor and a function's result gave the old label](old-label-in-a-result.md) |
 | wrong answer | [After two sites were lost, an old store or log was taken if the node's control file was lost or early](old-store-without-control-is-taken.md) |
+| wrong answer | [A materialized view went back in time](older-refresh-overwrites-a-newer-one.md) |
 | wrong answer | [A temporary table outlived its `ON COMMIT`, if its transaction had become `READ ONLY`](on-commit-skipped-in-read-only.md) |
 | wrong answer | [One file of an abandoned history's log was taken, among a node's own](one-segment-of-the-lost-history.md) |
 | wrong answer | [Another request could commit under the name of one that had failed](other-pipeline-takes-the-name.md) |
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
 | wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
+| wrong answer | [The later transactions of a procedure were not fresh](part-of-a-procedure-is-stale.md) |
 | wrong answer | [After an upgrade, an index whose function matched a pattern in an `EXECUTE` was still trusted](pattern-hides-in-a-command.md) |
 | wrong answer | [After an upgrade, an index that passed a column to a function as a pattern was still trusted](pattern-through-a-function.md) |
 | wrong answer | [With `pg_temp` first in `search_path`, `CREATE TABLE` made a lasting table](pg-temp-first-makes-a-lasting-table.md) |
 | wrong answer | [A pool's ping took the name that was meant for a payment](ping-takes-the-name.md) |
 | wrong answer | [A pipeline committed an INSERT that followed an error](pipeline-commits-after-error.md) |
 | wrong answer | [A prepared statement's literals followed a later time zone](prepared-literal-follows-the-zone.md) |
+| wrong answer | [A procedure that had committed got errors that tell clients to repeat it](procedure-is-told-to-start-again.md) |
 | wrong answer | [After `COMMIT`, a procedure went by the settings with which it had been sent](procedure-kept-its-first-settings.md) |
 | wrong answer | [A store went on serving outvoted rows beyond its 256th range](quarantine-forgets-outvoted-rows.md) |
+| wrong answer | [Some queries locked other rows than in PostgreSQL](query-locks-other-rows-than-postgresql.md) |
 | wrong answer | [`gen_random_uuid()` gave the same value again and again](random-values-repeat-in-transaction.md) |
 | wrong answer | [A `READ ONLY` transaction waited for a lock, and then saw nothing of what its last holder wrote](read-only-lock-keeps-old-snapshot.md) |
 | wrong answer | [In a `READ ONLY` transaction, a write in a function passed if it met no row, and no handler caught it otherwise](read-only-refuses-by-the-row.md) |
 | wrong answer | [A `WITH` query that writes, and has several readers, ran whole before them](read-with-query-runs-first.md) |
+| wrong answer | [What a schema change had read was not checked if it failed or was rolled back](reads-of-a-failed-or-undone-alter-are-not-checked.md) |
 | wrong answer | [A store was rebuilt before most of its wrong rows had been found](rebuild-cuts-a-comparison-short.md) |
 | wrong answer | [A rebuilt store copied another's wrong row, and the right copy was then outvoted](rebuilt-store-copies-a-wrong-row.md) |
 | wrong answer | [A recursive query rounded its rows to the precision of its first term](recursive-query-rounds.md) |
@@ -229,6 +275,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After `ADD COLUMN`, JDBC committed a named statement without its name, and its outcome was false](repeated-statement-loses-its-name.md) |
 | wrong answer | [`CREATE OR REPLACE FUNCTION` broke a view, or gave it another column](replacing-a-function-renames-its-outputs.md) |
 | wrong answer | [Under replay, `FOR UPDATE` could show a row as it no longer was](replay-shows-an-outdated-locked-row.md) |
+| wrong answer | [A one-message transaction did not name all of its locks](request-leaves-out-locks.md) |
 | wrong answer | [A rerun could read a clock_timestamp() that lay above its own commit](rerun-reads-a-clock-above-its-commit.md) |
 | wrong answer | [After a label was renamed, the reruns of a prepared statement failed, or stored another value](rerun-reads-an-old-label.md) |
 | wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
@@ -244,35 +291,45 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [In PL/pgSQL, an expression with a query left `ROW_COUNT` alone](row-count-after-an-expression.md) |
 | wrong answer | [`ROW_COUNT` was 1 after an `EXECUTE … INTO` that had changed three rows](row-count-of-execute-into.md) |
 | wrong answer | [`new := (SELECT t FROM …)` stored the whole row's text in the first column](row-is-assigned-to-first-field.md) |
+| wrong answer | [A row saw the `currval` or the setting of a later row](rows-made-ahead-show.md) |
 | wrong answer | [A sequence gave values below its new MINVALUE](sequence-goes-below-new-minimum.md) |
 | wrong answer | [A sequence was exhausted at one node while another still had values](sequence-is-exhausted-early.md) |
 | wrong answer | [`set_config` accepted a role that `SET ROLE` refuses](set-config-takes-any-role.md) |
 | wrong answer | [A PL/pgSQL function that returns a set gave a row too many, or too few](set-function-miscounts-its-rows.md) |
 | wrong answer | [Settings were accepted, and did nothing](settings-are-ignored.md) |
 | wrong answer | [`lastval()` gave the value of a `setval` on another sequence](setval-changes-lastval.md) |
+| wrong answer | [A setval took effect after its error, or after its lock had gone](setval-lands-after-its-error.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` left out a row whose lock had been undone, or did not exclude it](skip-locked-hides-free-row.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
+| wrong answer | [Many small things differed from PostgreSQL 15](small-differences-in-plain-sql.md) |
+| wrong answer | [Groups that spilled were summed with another row's value](spilled-groups-sum-a-stale-volatile-key.md) |
 | wrong answer | [A `STABLE` or `IMMUTABLE` function could write, through a `WITH` query](stable-function-writes-in-with.md) |
 | wrong answer | [A `STABLE` trigger that a cascade fired saw what the statement had written](stable-trigger-sees-a-cascade.md) |
 | wrong answer | [A `STABLE` trigger function saw the rows that its statement had written](stable-trigger-sees-its-statement.md) |
 | wrong answer | [After an upgrade, a unique index on a generated column took a value that an old row now has too](stale-column-takes-a-duplicate.md) |
+| wrong answer | [A later SET made a read stale, and a stale catalog took a write for a read](staleness-goes-by-a-later-set.md) |
 | wrong answer | [A statement saw `transaction_read_only` as a later one had set it](statement-reads-a-later-read-only.md) |
 | wrong answer | [`statement_timestamp()` was the time of the transaction](statement-timestamp-stands-still.md) |
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
 | wrong answer | [A store that came back with commits beyond its epoch's cut served rows that no other site had](store-beyond-the-cut-serves.md) |
 | wrong answer | [`TG_ARGV` began at 1 once it was stored in a table](stored-array-begins-at-one.md) |
+| wrong answer | [Defaults, checks and USING ignored IntervalStyle](stored-expressions-ignore-interval-style.md) |
 | wrong answer | [In a view or a default, `'integer'::regtype` meant a user's enum of that name](stored-regtype-takes-an-enum.md) |
+| wrong answer | [A stream ignored its connection's database and settings](stream-runs-without-its-connection.md) |
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
 | wrong answer | [`TRUNCATE` beside a deferred foreign key was refused for the wrong table](truncate-beside-deferred-key.md) |
+| wrong answer | [A TRUNCATE went out without CASCADE and RESTART IDENTITY](truncate-loses-its-options.md) |
 | wrong answer | [A disk that came back with another epoch of the same number served rows that no other site had](twin-epochs-are-not-told-apart.md) |
 | wrong answer | [JDBC's lookup of a type took a statement's name, whose outcome was then true although it had failed](type-lookup-takes-the-name.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
 | wrong answer | [A setting such as `app.user` was unknown, and not empty, once it had been taken back](undone-setting-is-unknown.md) |
 | wrong answer | [A PL/pgSQL cursor for `DELETE … RETURNING` deleted its rows, although it was never fetched](unfetched-cursor-changes-rows.md) |
+| wrong answer | [A FOR UPDATE that the planner had not foreseen locked nothing](unforeseen-for-update-locks-nothing.md) |
+| wrong answer | [FOR ALL TABLES published unlogged tables](unlogged-table-is-published.md) |
 | wrong answer | [A `WITH` query that nothing reads wrote before the rest of its statement](unread-with-query-runs-first.md) |
 | wrong answer | [A call that had committed, or might have, was reported as rolled back](unresumed-call-is-reported-as-rolled-back.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
@@ -307,7 +364,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A role made things in a schema without CREATE, and made them depend on a type without USAGE](definitions-skip-privileges.md) |
 | security | [`DISCARD ALL` at the head of a pipeline was answered, and then taken back](discard-all-is-undone.md) |
 | security | [One DO block took gigabytes, though it never ran](do-block-exhausts-memory.md) |
+| security | [Dropping a table gave a revoked privilege back, and NOREPLICATION did not reach open transactions](drop-undoes-a-revocation.md) |
 | security | [A dropped role was still sent notifications](dropped-role-still-listens.md) |
+| security | [A dropped superuser went on getting commits as an archiver](dropped-superuser-goes-on-archiving.md) |
+| security | [An error's message put a password in the node's log](error-logs-a-password.md) |
 | security | [Any role could run calls as a superuser, in the arguments of `EXECUTE`](execute-argument-runs-as-superuser.md) |
 | security | [Costly filters and many scans kept an adjudicator from all other commits](filters-stall-adjudicator.md) |
 | security | [A role could still read and write a table that had been taken from it](former-owner-keeps-its-grants.md) |
@@ -335,6 +395,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A role that could delete a parent read the child's values, by a type that it had planted](planted-type-shows-child-rows.md) |
 | security | [The owner of an enum set a superuser's sequence through a view that it had planted](planted-view-borrows-an-owners-rights.md) |
 | security | [`REASSIGN OWNED` opened the heir's later tables to whom the old owner had chosen](reassign-owned-moves-default-privileges.md) |
+| security | [A refresh lent the privileges of whoever ran it to the view's owner](refresh-lends-privileges.md) |
+| security | [`restore --table` could fill another role's table](restore-fills-another-roles-table.md) |
 | security | [A workload's result had the password of each `--metrics` URL](result-shows-the-password-of-metrics.md) |
 | security | [The functions of an open cursor kept privileges that had been revoked](revocation-misses-a-cursor.md) |
 | security | [An open transaction went on reading through a view whose owner had lost the table](revoke-from-view-owner-ignored.md) |
@@ -353,14 +415,17 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A role with `TEMPORARY` ran its own code with the superuser as `session_user`](tidying-runs-a-users-code.md) |
 | security | [A trigger of `TRUNCATE` could crash or stall an adjudicator](trigger-of-schema-change-runs-beside-adjudicator.md) |
 | security | [One short statement ended every node, and again at each restart](truncates-end-every-node.md) |
+| security | [Any role could change what is logged, by naming a superuser for a moment](unchecked-role-sets-what-is-logged.md) |
 | security | [A role with no privileges stopped every commit with a few dozen short schema changes](unmetered-grant-stops-cluster.md) |
 | security | [After an upgrade, a role that could call one function could run its own code as that function's owner](upgrade-opens-definer-functions.md) |
 | hang | [`member abandon` left a council that could never decide again, although two sites had every commit](abandon-ends-in-dead-council.md) |
 | hang | [A site that had been abandoned and emptied was shunned again by a node that had slept through that](abandonment-is-granted-twice.md) |
+| hang | [The adjudicator kept memory for every table that was ever truncated or dropped](adjudicator-keeps-memory-for-every-truncated-or-dropped-table.md) |
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
 | hang | [A backup took a round trip for each table in each bucket of a node that was down](backup-crawls-while-a-node-is-down.md) |
 | hang | [Different bad pieces in each site kept every store from being repaired](bad-pieces-block-repair.md) |
 | hang | [Statements that changed a few dozen hot rows waited for seconds, and so did everybody else](batches-starved-on-hot-rows.md) |
+| hang | [After a large commit, every insert read a store for an hour](bulk-load-makes-every-insert-read-a-store-for-an-hour.md) |
 | hang | [On a busy machine, copies and large reads of the change feed crawled for minutes](busy-machine-slows-copies-for-minutes.md) |
 | hang | [A call could stall the adjudicator, and so every commit](call-stalled-the-adjudicator.md) |
 | hang | [After a split vote, every member of the council waited for another](candidates-wait-for-each-other.md) |
@@ -382,8 +447,12 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [Commits waited a second when they came back to a link that had been very lossy](healed-link-is-slow-to-return.md) |
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |
 | hang | [A large commit that was lost on its way stopped all commits for a second a MiB](large-commit-lost-stops-all-commits.md) |
+| hang | [A large commit kept a stream silent until its subscriber hung up](large-commit-silences-a-stream.md) |
+| hang | [Large deletions, or loads side by side, filled every disk](large-commits-fill-every-disk.md) |
 | hang | [A large commit crossed a narrow link several times](large-request-is-sent-again-and-again.md) |
+| hang | [A REINDEX or a DROP INDEX changed the order in which earlier commits were sent](later-index-changes-an-earlier-commit.md) |
 | hang | [After a power loss, a node refused its own log as not being the one that was vouched for](list-of-boots-outruns-control.md) |
+| hang | [An advisory lock on an id that the statement had just drawn was never granted](lock-on-a-fresh-id-never-returns.md) |
 | hang | [Transactions that lock, and writes that wait for them, could all stand still](lockers-and-writers-stand-still.md) |
 | hang | [A transaction with over 8 s of scans never got through its COMMIT while others wrote the same tables](long-transaction-rechecks-for-ever.md) |
 | hang | [Around a very lossy link, the requests of one pair of nodes stood still for 5 to 9 s](lossy-link-holds-requests-for-seconds.md) |
@@ -391,6 +460,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A damaged log file that had long been mended came back after a power loss, and stopped the cluster](mended-segment-comes-back.md) |
 | hang | [The cluster waited for ever for a damaged entry, although another site had a good copy](mending-a-log-stalls.md) |
 | hang | [With two sites lost for good, only a backup was offered, although the third had every commit](most-of-a-council-cannot-be-abandoned.md) |
+| hang | [A row that moved to another partition was inserted before it was deleted](moved-row-is-inserted-before-it-is-deleted.md) |
 | hang | [Deleting narrow rows filled every disk, and then not even `DROP` worked](narrow-deletes-fill-the-disks.md) |
 | hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
 | hang | [After a long pause a node kept asking another site for commits that its own site had](node-keeps-to-a-silent-stand-in.md) |
@@ -402,6 +472,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [Over narrow links, `tidewater restore` stalled the new cluster and gave up](restore-stalls-narrow-links.md) |
 | hang | [With each link down one way, all nodes could stay cut off for good](ring-of-cuts-closes-before-a-relay.md) |
 | hang | [Commits stopped while each of the three links was down one way](ring-of-cuts-stops-commits.md) |
+| hang | [A slow upload was cut off, and a stalled transfer never ended](s3-has-the-wrong-deadlines.md) |
 | hang | [A store's reply that lacked its page would end the node that had asked](scan-reply-without-a-page.md) |
 | hang | [With home seconds away and other nodes restarted, nothing committed for as long as the links stayed slow](seal-is-given-up-before-a-slow-site-answers.md) |
 | hang | [After a restart just behind `member abandon`, the cluster waited for the abandoned site again, and the command could not help](seal-waits-for-an-abandoned-voter.md) |
@@ -439,6 +510,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |
+| promise | [A large `UPDATE` or `MERGE` kept all its rows in memory](bulk-update-keeps-all-its-rows.md) |
 | promise | [Large bursts of datagrams overflowed a router's shallow queue](bursts-overflow-a-shallow-queue.md) |
 | promise | [On a busy machine, and with no fault, an epoch ended for "links that are too narrow or too slow"](busy-machine-is-taken-for-narrow-links.md) |
 | promise | [JDBC's `{? = call f(?)}` got 42883 for every function](callable-statement-finds-no-function.md) |
@@ -470,6 +542,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
 | promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
+| promise | [A one-message transaction that fetched an enum got 40001](fetch-of-an-enum-opens-its-transaction.md) |
 | promise | [A few clients that retry made all others wait for seconds](few-retriers-make-all-queue.md) |
 | promise | [A table with a complete filter was scanned again each hour](filter-is-scanned-again-each-hour.md) |
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
@@ -477,6 +550,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
 | promise | [Names that PostgreSQL 15 allows were syntax errors](grammar-of-17.md) |
+| promise | [Groups that grow did not spill, and unread groups kept their memory and files](groups-that-grow-do-not-spill.md) |
 | promise | [A hand-off made a row's writers wait for an idle client twice](hand-off-renews-an-idle-lease.md) |
 | promise | [A flood of TLS handshakes from many addresses kept most new clients out](handshake-flood-keeps-clients-out.md) |
 | promise | [SIGHUP ended a node, and so did a closed log](hang-up-kills-a-node.md) |
@@ -492,6 +566,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [The overlap of two arrays of 40,000 numbers was refused with 54000](large-arrays-cannot-be-compared.md) |
 | promise | [A client that began with FOR UPDATE, and committed some MiB within a second, got 40001](large-commit-loses-its-turn.md) |
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
+| promise | [A large transaction's undone writes still counted as writes](large-transaction-keeps-undone-writes.md) |
 | promise | [A large commit that waits for a lock holds up other large commits](large-waiter-keeps-its-quota.md) |
 | promise | [While an index was built, a large update of its column kept failing](large-writer-loses-to-every-batch.md) |
 | promise | [A cancel request that came after a Flush failed the next statement](late-cancel-hits-the-next-statement.md) |
@@ -526,6 +601,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [After a fail-over of just over a second, pools left good connections idle](pause-makes-every-node-unready.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
 | promise | [Reading a large commit's pieces was not charged to the role](pieces-escape-the-readers-share.md) |
+| promise | [`tidewater.changes` gave an internal error for a large commit whose epoch had just been forgotten](pieces-of-a-forgotten-epoch-give-an-internal-error.md) |
 | promise | [In a planned move of the adjudicator, the third site's requests sometimes waited for one more round trip](planned-move-outruns-requests-sent-ahead.md) |
 | promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |
 | promise | [The adjudicator kept threads at work that mostly spoiled each other's attempts](postponed-calls-count-as-a-gain.md) |
@@ -540,6 +616,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A large statement got 54000 for memory that others had taken](refused-for-anothers-heap.md) |
 | promise | [`format` and `array_to_string` were charged far less than they took](repeated-text-is-undercharged.md) |
 | promise | [Replacing disks one by one lost a slot that the logs were waiting for](replaced-disks-lose-a-slot.md) |
+| promise | [A machine that had been replaced kept its successor out of the cluster when it was switched on](replaced-machine-unseats-its-successor.md) |
 | promise | [An emptied site began to serve with scans that took seconds](replay-piles-up-links.md) |
 | promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
@@ -552,6 +629,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
 | promise | [One `strpos` in a call kept the adjudicator for 125 ms, as often as it was sent](search-in-a-call-stops-the-adjudicator.md) |
+| promise | [A sum of 1,000 rows counted as a read of over 10,000](short-sum-counts-as-a-large-read.md) |
 | promise | [One client's short `statement_timeout` sent its neighbours' reads to a further store](short-timeout-reroutes-others-reads.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
 | promise | [A crowd of calls of `to_char` kept all others waiting for a second](slow-formats-pass-as-cheap.md) |
@@ -570,6 +648,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |
+| promise | [A subquery could not use the view's column by which its query grouped](subquery-cannot-use-a-grouped-column-of-a-view.md) |
+| promise | [A subquery failed on a row that its reader leaves out](subquery-fails-on-rows-that-are-left-out.md) |
 | promise | [A commit that passed a unique value from one row to another stopped a subscriber for good](swap-stops-a-subscriber.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
 | promise | [Transactions whose keys follow from a hot row waited for seconds, once threads decided them](threads-starve-keys-that-follow-a-hot-row.md) |
@@ -584,6 +664,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
 | promise | [With several adjudicators, the cluster could wait for a site and not say so](wait-for-another-log-is-not-reported.md) |
+| promise | [A removal that was taken back during a cut happened when the cut healed](withdrawn-removal-comes-back.md) |
 | promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
 | promise | [A retry's write and its COMMIT, sent in one request, could wait in line for 17 s](write-and-commit-wait-twice.md) |
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
