@@ -213,6 +213,14 @@ func (g *Gateway) trouble(toCommit bool) cluster.Trouble {
 	return ""
 }
 
+// Behind implements Database.
+func (g *Gateway) Behind() error {
+	if view := g.board.View.Load(); !view.HasServed || view.Trouble == cluster.CatchingUp {
+		return g.unavailable("check a login")
+	}
+	return nil
+}
+
 // Lags reports whether the frontier is so old that clients are kept waiting, and then refused.
 func (g *Gateway) Lags() bool {
 	lag := g.lag()

@@ -433,6 +433,8 @@ type Database interface {
 	// Peek reads this site's newest snapshot without crossing a wide-area link, for what need not
 	// be fresh, such as checking a password. It fails with 57P03 if the node has no snapshot yet.
 	Peek(ctx context.Context, read func(Tx) error) error
+	// Behind returns error 57P03 if the node has yet to catch up with what it missed, so that Peek may be of any age.
+	Behind() error
 	// Forbid sees that a name can never commit. It fails with 23505 if it has.
 	Forbid(ctx context.Context, role, name string, waited time.Duration) error
 	// Written returns that snapshot's timestamp, and one above which the table has no write in it. It costs nothing.

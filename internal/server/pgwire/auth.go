@@ -47,6 +47,7 @@ func (s *Server) NeedsPassword() bool { return s.founder.Load() != nil }
 func (s *Server) account(ctx context.Context, user, database string, fresh bool) (session.Account, password.Verifier, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.opts.LoginTimeout)
 	defer cancel()
+	behind := s.opts.Database.Behind() // The node may catch up just after its catalog has been read.
 	account, err := s.opts.Engine.Account(ctx, s.opts.Database, user, database, fresh)
 	founder := s.founder.Load()
 	if err != nil || founder == nil {
@@ -54,6 +55,9 @@ func (s *Server) account(ctx context.Context, user, database string, fresh bool)
 	}
 	if user == catalog.Founder {
 		return account, founder.verifier, nil
+	}
+	if account.Provisional && behind != nil { // The password may have been changed, or its role dropped, long ago.
+		return account, password.Verifier{}, behind
 	}
 	if verifier, ok := password.Decode(account.Verifier); ok {
 		return account, verifier, nil

@@ -404,3 +404,6 @@ func (db *Database) Forbid(ctx context.Context, _, name string, _ time.Duration)
 	}
 	return err
 }
+
+// Behind implements txn.Database.
+func (*Database) Behind() error { return nil }
