@@ -69,3 +69,19 @@ func TestOneTableGetsItsNameOnlyIfItIsWhole(t *testing.T) {
 		})
 	}
 }
+
+func TestOneTableDoesNotComeBackWithValuesThatNoQueryShowed(t *testing.T) {
+	public := catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}
+	for _, stale := range []string{"", "t", "part"} {
+		c := catalog.Empty()
+		for _, name := range []string{"t", "part"} {
+			columns := []catalog.Column{{Name: "g", Generated: "1", Stale: name == stale}}
+			c.Tables = append(c.Tables, &catalog.Table{ID: c.NewID(), OID: c.NewOID(), Namespace: public, Name: name, Columns: columns})
+		}
+		c.Tables[0].Partitioning, c.Tables[1].Bound = &catalog.Partitioning{}, &catalog.Bound{Of: c.Tables[0].OID}
+		_, _, err := describeTable(image{header: &header{catalog: catalog.Encode(c)}}, Selection{Table: "t"})
+		if (err == nil) != (stale == "") || err != nil && !strings.Contains(err.Error(), "computed as it was read") {
+			t.Errorf("with a stale column in %q: %v", stale, err)
+		}
+	}
+}

@@ -75,6 +75,10 @@ func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]boo
 	if t == nil {
 		return nil, nil, fmt.Errorf("there was no table %s as of %s", from, moment(m.taken))
 	}
+	if column := staleColumn(append(slices.Clip(c.PartitionsOf(t)), t)); column != "" {
+		return nil, nil, fmt.Errorf("the column %s of %s was computed as it was read, and its rows may hold other values; "+
+			"restore all of the backup into a new cluster, and copy the table from there", column, from)
+	}
 	to, err := from.with(cmp.Or(selection.As, selection.Table))
 	// Only the same restore finds what an interrupted one has left.
 	sum := sha256.Sum256(fmt.Append(nil, m.id, t.ID, to))
@@ -94,6 +98,16 @@ func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]boo
 		}
 	}
 	return copied, ids, err
+}
+
+// staleColumn names a column whose values only the backup's own functions and OIDs can give, if the tables have one.
+func staleColumn(tables []*catalog.Table) string {
+	for _, t := range tables {
+		if i := slices.IndexFunc(t.Columns, func(column catalog.Column) bool { return column.Stale }); i >= 0 {
+			return t.Columns[i].Name
+		}
+	}
+	return ""
 }
 
 // takesRowsOf reports whether a partition's rows can be read as the copy's. Some may lack a column that was added later.
