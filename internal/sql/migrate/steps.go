@@ -41,6 +41,6 @@ var steps = []step{
 	{to: wire.Format8, name: "bind stored texts to their functions", definitions: rebind},
 	{to: wire.Format8, name: "set aside what may now be computed otherwise", definitions: distrust},
 	{to: wire.Format9, name: "keep the default collation in tables' expressions", definitions: keepDefaultCollation},
-	{to: wire.Format9, name: "set aside what functions with a COLLATE have computed", definitions: distrustCollatingCalls},
+	{to: wire.Format9, name: "set aside what functions with another meaning have computed", definitions: distrustChangedCalls},
 	{to: wire.Format9, name: "give the watermark two slots", files: commitlog.MigrateWatermark},
 }

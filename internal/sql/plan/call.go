@@ -111,10 +111,21 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	return e
 }
 
+// HasBuiltin reports whether pg_catalog has a function of the name, of whatever kind.
+func (s *Schema) HasBuiltin(name string) bool {
+	if builtin.Exists(name) || len(s.routinesIn(s.Namespace(catalog.CatalogSchema), name)) > 0 {
+		return true
+	}
+	takesRows := builtin.IsAggregate(name) || builtin.IsOrderedSet(name) || isWindowFunction(name)
+	return takesRows || isJSONRecordFunction(name) || slices.Contains(catalogCalls, name)
+}
+
+var catalogCalls = []string{"nextval", "currval", "enum_first", "enum_last", "enum_range"}
+
 // catalogCall compiles the built-in functions whose code depends on a definition. It returns nil for others.
 func (u *Unit) catalogCall(n *pg.FuncCall, s *scope) *expr {
 	name := lastName(n.Funcname)
-	if !slices.Contains([]string{"nextval", "currval", "enum_first", "enum_last", "enum_range"}, name) {
+	if !slices.Contains(catalogCalls, name) {
 		return nil
 	}
 	found := u.candidatesOf(n)

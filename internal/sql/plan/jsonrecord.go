@@ -27,7 +27,7 @@ func (u *Unit) jsonRecordCall(n *pg.FuncCall, declared []*pg.Node, s *scope) *ca
 	stem, set := strings.CutSuffix(name, "set")
 	family, form, _ := strings.Cut(stem, "_")
 	populates := form == "populate_record"
-	if family != "json" && family != "jsonb" || form != "to_record" && !populates || !u.meansBuiltin(n, s) {
+	if !isJSONRecordFunction(name) || !u.meansBuiltin(n, s) {
 		return nil
 	}
 	c := &call{name: name, record: &jsonRecord{columns: u.declaredColumns(declared), set: set}}
@@ -164,4 +164,9 @@ func (u *Unit) recordRows(c *call) *query {
 	q := u.project(objects, fields)
 	q.outer = refsOf(c.args)
 	return q
+}
+
+func isJSONRecordFunction(name string) bool {
+	family, form, _ := strings.Cut(strings.TrimSuffix(name, "set"), "_")
+	return (family == "json" || family == "jsonb") && (form == "to_record" || form == "populate_record")
 }

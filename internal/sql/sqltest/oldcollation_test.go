@@ -63,3 +63,26 @@ func TestOldCollationOfANumberDoesNotStopWrites(t *testing.T) {
 	c.gives("INSERT INTO t VALUES (-1)", "ERROR 23505")
 	c.gives("INSERT INTO t VALUES (9)", "ERROR 23514")
 }
+
+// Format 8 had no hashtext. The user's own gets its name once the rows are stored.
+func TestWhatADisplacedFunctionComputedIsSetAside(t *testing.T) {
+	for call, setAside := range map[string]bool{"own_hash(s)": true, "far(s)": true, "public.own_hash(s)": false, "bound(s)": false} {
+		t.Run(call, func(t *testing.T) {
+			s, edit := editableServer(t)
+			s.connect("tidewater", "tidewater").must(`CREATE FUNCTION own_hash(s text) RETURNS int IMMUTABLE RETURN length(s);
+				CREATE FUNCTION far(s text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN own_hash(s); END';
+				CREATE FUNCTION bound(s text) RETURNS int IMMUTABLE RETURN own_hash(s);
+				CREATE FUNCTION mail_key(s text) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT ` + call + `';
+				CREATE TABLE t (id int PRIMARY KEY, s text); CREATE UNIQUE INDEX ON t (mail_key(s)); INSERT INTO t VALUES (1, 'ada');
+				CREATE TABLE g (s text, kept int GENERATED ALWAYS AS (mail_key(s)) STORED); INSERT INTO g VALUES ('ada')`)
+			edit(func(c *catalog.Catalog) {
+				*c = *fail.Must(catalog.Decode[catalog.Catalog](bytes.ReplaceAll(catalog.Encode(c), []byte("own_hash"), []byte("hashtext"))))
+				c.Format = wire.Format8
+			})
+			c := s.connect("tidewater", "tidewater")
+			c.gives("SELECT id FROM t WHERE mail_key(s) = mail_key('ada')", "| 1 |")
+			c.gives("SELECT kept = mail_key(s) FROM g", "| t |")
+			c.gives("INSERT INTO t VALUES (2, 'ada')", map[bool]string{true: "ERROR 55000", false: "ERROR 23505"}[setAside])
+		})
+	}
+}
