@@ -14,14 +14,10 @@ import (
 
 // throughBits compiles text::bit(n)::integer or bigint, whose inner cast is given. It returns nil for any other cast.
 func (u *Unit) throughBits(inner *pg.TypeCast, to types.Type, s *scope) *expr {
-	if inner == nil || to != types.Int4 && to != types.Int8 {
+	if !isCastToBits(inner) || to != types.Int4 && to != types.Int8 {
 		return nil
 	}
-	name := inner.TypeName
-	if !slices.Equal(parse.Names(name.Names), []string{catalog.CatalogSchema, "bit"}) || len(name.Typmods) != 1 || len(name.ArrayBounds) > 0 {
-		return nil
-	}
-	width := int(name.Typmods[0].GetAConst().GetIval().GetIval())
+	width := bitsOf(inner)
 	if width < 1 {
 		fail.With("22023", "length for type bit must be at least 1")
 	}
@@ -30,4 +26,14 @@ func (u *Unit) throughBits(inner *pg.TypeCast, to types.Type, s *scope) *expr {
 		fail.Unsupported("a cast of %s to bit", text.typ)
 	}
 	return u.apply(builtin.IntegerOfBits(width, to), text)
+}
+
+// isCastToBits reports whether a cast, which may be nil, is to bit(n). bitsOf then returns n.
+func isCastToBits(cast *pg.TypeCast) bool {
+	name := cast.GetTypeName()
+	return slices.Equal(parse.Names(name.GetNames()), []string{catalog.CatalogSchema, "bit"}) && len(name.Typmods) == 1 && len(name.ArrayBounds) == 0
+}
+
+func bitsOf(cast *pg.TypeCast) int {
+	return int(cast.TypeName.Typmods[0].GetAConst().GetIval().GetIval())
 }

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -47,15 +48,20 @@ func (s *Schema) describe(t *catalog.Table, text string, to types.Type, style St
 	u.stored(table, row, "a definition", func(in *scope) {
 		d := describer{u, in, style}
 		if n := s.parse(text); d.typeOf(n) == types.Unknown && to.OID != 0 {
-			if !to.Is(types.Interval) {
-				to = to.Base()
-			}
-			shown = d.as(n, to).text
+			shown = d.as(n, LiteralType(to)).text
 		} else {
 			shown = d.node(n).text
 		}
 	})
 	return shown
+}
+
+// LiteralType returns the type as which a bare literal is read when it is assigned to t.
+func LiteralType(t types.Type) types.Type {
+	if t.Is(types.Interval) {
+		return t // whose modifier says what a bare number means
+	}
+	return t.Base()
 }
 
 // DescribeWhen is Describe for the condition of a trigger.
@@ -192,11 +198,7 @@ func (d describer) literal(v types.Value, t types.Type) phrase {
 	case t.Kind() == types.KindText && t != types.QChar, scalarOf(t).IsAlias():
 		return d.constant(v.Text(), t)
 	}
-	read := t.Base()
-	if t.Is(types.Interval) {
-		read = t // whose modifier says what a bare number means
-	}
-	value := fail.Must(types.ParseText(read, v.Text(), nil))
+	value := fail.Must(types.ParseText(LiteralType(t), v.Text(), nil))
 	if d.ISOIntervals {
 		value = types.InISO8601(value)
 	}
@@ -262,7 +264,9 @@ func (d describer) node(node *pg.Node) phrase {
 func (d describer) typeCast(n *pg.TypeCast) phrase {
 	to := d.u.TypeOf(n.TypeName)
 	list := n.Arg.GetAArrayExpr()
-	switch {
+	switch inner := n.Arg.GetTypeCast(); {
+	case isCastToBits(inner):
+		return d.cast(atom("(", d.as(inner.Arg, types.Text).text, ")::bit(", strconv.Itoa(bitsOf(inner)), ")"), to)
 	case list == nil || !to.IsArray():
 		return d.as(n.Arg, to)
 	case len(list.Elements) == 0:

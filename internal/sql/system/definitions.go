@@ -165,7 +165,10 @@ func (r reader) triggerDefinition(t *catalog.Table, g *catalog.Trigger, pretty b
 }
 
 // viewDefinition is the query as it is stored, which is not laid out as PostgreSQL would.
-func viewDefinition(v *catalog.View) string { return " " + fail.Must(plan.DescribeView(v)) + ";" }
+// The names are the relation's, since a materialized view's query keeps none.
+func viewDefinition(rel *relation) string {
+	return " " + fail.Must(plan.DescribeView(&catalog.View{Name: rel.name, Columns: rel.columns, Query: rel.view.Query})) + ";"
+}
 
 // standardBody returns the body of a function that has been written as RETURN.
 func standardBody(f *catalog.Function) string {

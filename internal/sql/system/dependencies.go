@@ -100,6 +100,9 @@ func dependencyRows(db *inventory, emit func(row)) {
 	for _, f := range db.functions {
 		d.ofFunction(f)
 	}
+	for _, m := range db.publicationMembers() {
+		d.ofPublicationMember(m)
+	}
 	d.add(address{pgLanguage, plpgsqlOID, 0}, address{pgExtension, plpgsqlExtensionOID, 0}, ofExtension)
 	for _, e := range db.extensions()[1:] {
 		d.onSchema(address{pgExtension, e.OID, 0}, e.Namespace)
@@ -179,6 +182,11 @@ func (d dependencies) ofFunction(f *catalog.Function) {
 	}
 }
 
+func (d dependencies) ofPublicationMember(m publicationMember) {
+	d.add(m.address, address{pgPublication, m.Publication, 0}, automatic)
+	d.add(m.address, m.object, automatic)
+}
+
 // describeObject is pg_describe_object.
 func describeObject(r reader, args arguments) any {
 	oid, column := args.oid(1), int(args[2].Int())
@@ -217,6 +225,10 @@ func describeObject(r reader, args arguments) any {
 		if t, g := r.trigger(oid); g != nil {
 			return "trigger " + g.Name + " on table " + relationName(r, t.OID)
 		}
+	case pgPublication:
+		return prefixed("publication ", r.publicationName(oid))
+	case pgPublicationRel, pgPublicationNamespace:
+		return prefixed("publication of ", publicationMemberName(r, address{args.oid(0), oid, 0}))
 	case pgExtension:
 		if e := catalog.Find(r.extensions(), func(e *catalog.Extension) bool { return e.OID == oid }); e != nil {
 			return "extension " + e.Name

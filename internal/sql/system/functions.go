@@ -269,7 +269,7 @@ func viewText(_ reader, rel *relation, _ arguments) any {
 	if rel.view == nil {
 		return nil
 	}
-	return viewDefinition(rel.view)
+	return viewDefinition(rel)
 }
 
 func typeIsVisible(r reader, args arguments) any {

@@ -8,7 +8,7 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-const pgPublication = 6104
+const pgPublication, pgPublicationRel, pgPublicationNamespace = 6104, 6106, 6237
 
 func publicationRows(db *inventory, emit func(row)) {
 	for _, p := range local(db, db.catalog.Publications) {
@@ -20,28 +20,70 @@ func publicationRows(db *inventory, emit func(row)) {
 	}
 }
 
-// The rows of the next two catalogs are numbered as they come, since pg_dump only needs to tell them apart.
+// publicationMember is a row of pg_publication_rel or pg_publication_namespace.
+type publicationMember struct {
+	address
+	catalog.Membership
+	// object is the table or the schema.
+	object address
+}
 
-func publishedRelationRows(db *inventory, emit func(row)) {
-	oid := uint32(types.FirstUserOID)
+// publicationMembers numbers them as they come, since pg_dump only needs to tell them apart.
+func (db *inventory) publicationMembers() (all []publicationMember) {
+	add := func(class uint32, m catalog.Membership, object address) {
+		all = append(all, publicationMember{address{class, types.FirstUserOID + uint32(len(all)), 0}, m, object})
+	}
 	for _, t := range local(db, db.catalog.Tables) {
 		for _, m := range t.Replication.Memberships {
-			emit(row{"oid": oid, "prpubid": m.Publication, "prrelid": t.OID, "prattrs": numbers(m.Columns), "prqual": treeOf(nodeTree{Expr: m.Filter})})
-			oid++
+			add(pgPublicationRel, m, address{pgClass, t.OID, 0})
+		}
+	}
+	for _, p := range local(db, db.catalog.Publications) {
+		for _, s := range db.catalog.Database(p.Database).Schemas {
+			if p.HasSchema(s) {
+				add(pgPublicationNamespace, catalog.Membership{Publication: p.OID}, address{pgNamespace, s.OID, 0})
+			}
+		}
+	}
+	return all
+}
+
+func publishedRelationRows(db *inventory, emit func(row)) {
+	for _, m := range db.publicationMembers() {
+		if m.class == pgPublicationRel {
+			emit(row{"oid": m.oid, "prpubid": m.Publication, "prrelid": m.object.oid, "prattrs": numbers(m.Columns), "prqual": treeOf(nodeTree{Expr: m.Filter})})
 		}
 	}
 }
 
 func publishedSchemaRows(db *inventory, emit func(row)) {
-	oid := uint32(types.FirstUserOID)
-	for _, p := range local(db, db.catalog.Publications) {
-		for _, s := range db.catalog.Database(p.Database).Schemas {
-			if p.HasSchema(s) {
-				emit(row{"oid": oid, "pnpubid": p.OID, "pnnspid": s.OID})
-				oid++
-			}
+	for _, m := range db.publicationMembers() {
+		if m.class == pgPublicationNamespace {
+			emit(row{"oid": m.oid, "pnpubid": m.Publication, "pnnspid": m.object.oid})
 		}
 	}
+}
+
+func (db *inventory) publicationName(oid uint32) string {
+	if p := catalog.Find(local(db, db.catalog.Publications), func(p *catalog.Publication) bool { return p.OID == oid }); p != nil {
+		return p.Name
+	}
+	return ""
+}
+
+// publicationMemberName returns "" if there is no such member.
+func publicationMemberName(r reader, at address) string {
+	for _, m := range r.publicationMembers() {
+		if m.address != at {
+			continue
+		}
+		in := " in publication " + r.publicationName(m.Publication)
+		if m.class == pgPublicationRel {
+			return "table " + relationName(r, m.object.oid) + in
+		}
+		return "schema " + r.plainSchemaName(m.object.oid) + in
+	}
+	return ""
 }
 
 // eachPublished visits the tables under whose names a publication sends changes.

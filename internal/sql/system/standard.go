@@ -75,7 +75,7 @@ func tableRows(r reader, emit func(row)) {
 func standardViewRows(r reader, emit func(row)) {
 	for _, rel := range r.visible(r.relations, viewKind) {
 		emit(r.named("table", rel.Namespace, rel.name).with(row{
-			"view_definition": choose[any](r.catalog.Owns(r.frame.Role, rel.owner), viewDefinition(rel.view), nil), "check_option": "NONE",
+			"view_definition": choose[any](r.catalog.Owns(r.frame.Role, rel.owner), viewDefinition(rel), nil), "check_option": "NONE",
 			"is_updatable": yesOrNo(rel.updatable()), "is_insertable_into": yesOrNo(rel.updatable()),
 			"is_trigger_updatable": "NO", "is_trigger_deletable": "NO", "is_trigger_insertable_into": "NO",
 		}))

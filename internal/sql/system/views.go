@@ -22,12 +22,12 @@ func pgViews() map[string]viewRows {
 			return row{"tablename": rel.table.Name, "indexname": rel.name, "indexdef": r.indexDefinition(rel, false)}
 		}),
 		"pg_views": perRelation(viewKind, func(_ reader, rel *relation) row {
-			return row{"viewname": rel.name, "viewowner": rel.owner, "definition": viewDefinition(rel.view)}
+			return row{"viewname": rel.name, "viewowner": rel.owner, "definition": viewDefinition(rel)}
 		}),
 		"pg_matviews": perRelation(materializedKind, func(_ reader, rel *relation) row {
 			return row{
 				"matviewname": rel.name, "matviewowner": rel.owner, "hasindexes": slices.ContainsFunc(rel.table.Indexes, (*catalog.Index).Exists),
-				"ispopulated": !rel.table.Unpopulated, "definition": viewDefinition(rel.view),
+				"ispopulated": !rel.table.Unpopulated, "definition": viewDefinition(rel),
 			}
 		}),
 		"pg_sequences": perRelation(sequenceKind, sequenceRow),
