@@ -115,10 +115,7 @@ func (c *Change) alterInPasses(t *catalog.Table, partitions []*catalog.Table, li
 			continue
 		}
 		if pass(p) == retypePass && cmds != nil {
-			for t := range paced(c, append(slices.Clip(partitions), t)) {
-				c.releaseColumns(t, passes[lateDropPass])
-				c.retypeColumns(t, cmds)
-			}
+			c.retypeAll(append(slices.Clip(partitions), t), cmds, passes[lateDropPass])
 			continue
 		}
 		for cmd := range paced(c, cmds) {
@@ -126,6 +123,18 @@ func (c *Change) alterInPasses(t *catalog.Table, partitions []*catalog.Table, li
 			c.guardNumbering(t, cmd)
 			c.dropDependents(cmd.Name+" of table "+t.Name, cmd.Behavior)
 		}
+	}
+}
+
+// retypeAll changes the types of columns in some partitions and their table.
+func (c *Change) retypeAll(tables []*catalog.Table, cmds, lateDrops []*pg.AlterTableCmd) {
+	var rechecks []func()
+	for t := range paced(c, tables) {
+		c.releaseColumns(t, lateDrops)
+		rechecks = append(rechecks, c.retypeColumns(t, cmds))
+	}
+	for recheck := range paced(c, rechecks) {
+		recheck()
 	}
 }
 

@@ -130,7 +130,7 @@ func commandFor(t, p *catalog.Table, cmd *pg.AlterTableCmd) *pg.AlterTableCmd {
 			return cmd
 		}
 	case pg.AlterTableType_AT_EnableTrigAll, pg.AlterTableType_AT_EnableTrigUser, pg.AlterTableType_AT_DisableTrigAll, pg.AlterTableType_AT_DisableTrigUser:
-		return cmd
+		return &pg.AlterTableCmd{Subtype: cmd.Subtype, Recurse: true}
 	}
 	return nil
 }

@@ -272,7 +272,8 @@ func (c *Change) dropExpression(t *catalog.Table, cmd *pg.AlterTableCmd) {
 }
 
 // retypeColumns carries out all of a statement's changes of type in one pass, so that each USING sees the old row.
-func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) {
+// It returns the check of the foreign keys, which must wait until a partitioned table and all its partitions have the new types.
+func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) (recheck func()) {
 	c.keepCasts(t, cmds)
 	old, work := catalog.Clone(t), rowWork{using: map[string]string{}}
 	var retyped []int
@@ -289,12 +290,12 @@ func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) {
 			c.rebindCalls(t, t.Columns[i].Name)
 		}
 	}
-	work.then = func() {
+	c.reconcile(old, t, work)
+	return func() {
 		for i := range paced(c, retyped) {
 			c.recheckForeignKeys(t, i, work.rewrite)
 		}
 	}
-	c.reconcile(old, t, work)
 }
 
 // retypeColumn rewrites no row if the new type merely has more room than the old.
@@ -318,8 +319,8 @@ func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, w
 		work.rewrite, column.Missing = true, nil
 		work.using[column.Name] = c.bind(old, def.RawDefault)
 	}
-	if !column.Type.Is(to) {
-		c.keepDefault(column)
+	if plan.LiteralType(column.Type) != plan.LiteralType(to) {
+		c.keepLiterals(old, column)
 	}
 	if !column.Type.Is(to) || collation != column.Collation {
 		c.noteExpressions(old, i, work)
@@ -351,11 +352,15 @@ func (c *Change) keepCasts(t *catalog.Table, cmds []*pg.AlterTableCmd) {
 	}
 }
 
-// keepDefault gives a bare literal the type that its column has so far. It would otherwise be read again as the new one.
-func (c *Change) keepDefault(column *catalog.Column) {
-	if column.Default != "" && fail.Must(parse.Expr(column.Default)).GetAConst().GetSval() != nil {
-		typed := column.Default + "::" + c.before.TypeName(column.Type.Base())
-		column.Default = c.bindDefault(column.Type, fail.Must(parse.Expr(typed)))
+// keepLiterals gives a bare literal the type that its column has so far. It would otherwise be read again as the new one.
+func (c *Change) keepLiterals(t *catalog.Table, column *catalog.Column) {
+	isBare := func(text string) bool { return text != "" && fail.Must(parse.Expr(text)).GetAConst().GetSval() != nil }
+	cast := "::" + c.before.TypeName(plan.LiteralType(column.Type))
+	if isBare(column.Default) {
+		column.Default = c.bindDefault(column.Type, fail.Must(parse.Expr(column.Default+cast)))
+	}
+	if isBare(column.Generated) {
+		column.Generated = c.bind(t, fail.Must(parse.Expr(column.Generated+cast)))
 	}
 }
 

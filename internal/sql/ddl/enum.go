@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -129,7 +130,7 @@ func (c *Change) renameLabel(e *catalog.Enum, i int, name string) {
 	old := e.Labels[i].Name
 	e.Labels[i].Name = name
 	c.relabelBounds(e, e.Labels[i])
-	c.followRenaming(old)
+	c.followLabel(old)
 	// The functions of an index are compiled in the stored catalog, and must give the new label.
 	c.outside(func() {})
 	for t := range paced(c, c.Catalog.Tables) {
@@ -140,6 +141,14 @@ func (c *Change) renameLabel(e *catalog.Enum, i int, name string) {
 		c.cancelSuccessor(t)
 		c.rewriteIncidentally(catalog.Clone(t), t)
 	}
+}
+
+// followLabel is followRenaming for a label, any of whose characters may follow a backslash in an array's literal.
+func (c *Change) followLabel(old string) {
+	c.requalify(c.before, slices.DeleteFunc(c.textsIn(c.before.Database.OID), func(s storedText) bool {
+		c.run.Spend(len(*s.text))
+		return !strings.Contains(*s.text, `\`) && !mayMention(*s.text, old)
+	}))
 }
 
 // holdsLabels reports whether a table has a column of an enum, or an index that computes with one.

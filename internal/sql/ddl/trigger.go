@@ -140,7 +140,9 @@ func (c *Change) switchTriggers(t *catalog.Table, cmd *pg.AlterTableCmd) {
 		return
 	}
 	for _, g := range t.Triggers {
-		g.Disabled = disable
+		if !cmd.Recurse || g.Inherits != 0 { // A command that is passed on to a partition leaves its own triggers alone.
+			g.Disabled = disable
+		}
 	}
 	if strings.HasSuffix(cmd.Subtype.String(), "All") {
 		c.switchForeignKeys(t, disable)
