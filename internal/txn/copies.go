@@ -80,8 +80,9 @@ func (a *attempt) copySources(tables Tables) (sources map[keys.Table]bool, count
 	return sources, count
 }
 
-// changesOlder reports whether the attempt writes a row of an older table, or a replication slot, whose place in the order of commits matters.
+// changesOlder reports whether the attempt writes a row of an older table or a replication slot, or restarts an older sequence.
 func (a *attempt) changesOlder(tables Tables) bool {
 	matters := func(id keys.Table) bool { return tables.isOlder(id) || id == keys.BackupTable }
-	return slices.ContainsFunc(a.overflowedTables(), matters) || slices.ContainsFunc(a.rows, func(r row) bool { return r.op != 0 && matters(r.Key.Table()) })
+	return slices.ContainsFunc(a.overflowedTables(), matters) || slices.ContainsFunc(a.rows, func(r row) bool { return r.op != 0 && matters(r.Key.Table()) }) ||
+		slices.ContainsFunc(a.rows, func(r row) bool { return r.op == keys.Update && r.Key.Table() == keys.SeriesTable })
 }

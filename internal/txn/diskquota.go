@@ -20,7 +20,9 @@ const (
 	// rowOverhead is about what a store takes for a key beside the key and its value.
 	rowOverhead = 32
 	// Requests of under ledgerBytes reserve no room. The reserve takes up as many as can be under way between two reports of a disk.
-	ledgerBytes = 1 << 20
+	ledgerBytes = 4 << 10
+	// One of under loneBytes needs none if no other is under way, so that rows can always be deleted in batches.
+	loneBytes = 1 << 20
 	// A rerun is not seen by the gateway, so it may write only rerunGrowth times what the first attempt did.
 	rerunGrowth = 2
 	// oldRowsAtOnce is how many replaced rows are fetched together, to learn what they free.
@@ -104,7 +106,7 @@ type workRoom struct {
 	forRequests, forScratch int64
 }
 
-// reserveDisk takes room for a large request that is sent whole, in the log and in the stores. The adjudicator does that for pieces.
+// reserveDisk takes room for a request that is sent whole, in the log and in the stores. The adjudicator does that for pieces.
 func (s *session) reserveDisk(call *submitCall) error {
 	room, size := s.g.workRoom.Load(), s.sizeOf(call)
 	if room == nil || size < ledgerBytes || call.stagesSince != 0 {
@@ -114,7 +116,7 @@ func (s *session) reserveDisk(call *submitCall) error {
 	if bytes == 0 {
 		return nil // A DROP must pass, however large the catalog is.
 	}
-	if bytes += int64(size); !s.g.disks.Reserve(bytes, room.forRequests, s.g.env.Now()) {
+	if bytes += int64(size); !s.g.disks.Reserve(bytes, room.forRequests, s.g.env.Now()) && (size >= loneBytes || !s.g.disks.HoldAlone(bytes)) {
 		return pgerr.New(pgerr.Overloaded, "the disk of node %s has no room just now for the %d MiB that this transaction needs; "+
 			"write or delete fewer rows at a time, drop tables or add disk space", room.tightest, bytes>>20)
 	}

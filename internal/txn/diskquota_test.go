@@ -222,3 +222,15 @@ func TestScratchFilesLeaveTheNodeItsReserve(t *testing.T) {
 		t.Errorf("a scratch file has taken %d MiB", written)
 	}
 }
+
+func TestManyRequestsOfMiddlingSizeCannotPassTheRoom(t *testing.T) {
+	g := newTestGateway(t)
+	showDisk(g, cluster.Space{Level: cluster.SpaceLow, Spare: 1 << 20, Rows: true})
+	s := beginUniform(g, "app", nil)
+	if err := s.Write(keys.Insert, numberedKey(0, 0), make([]byte, 1_000_000)); err != nil {
+		t.Fatal(err)
+	}
+	if first, second := s.reserveDisk(new(submitCall)), s.reserveDisk(new(submitCall)); first != nil || second == nil {
+		t.Errorf("only one may be under way, but they get %v and %v", first, second)
+	}
+}

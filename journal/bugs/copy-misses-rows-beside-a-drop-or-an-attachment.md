@@ -13,7 +13,8 @@ by the family of its id, and no change that is stored in a new object. It also l
 
 **Fix.** `Catalog.OnlyAdds` takes out what is known to be a mere addition, and demands that the rest be the old catalog, byte for byte. A new partition of an older table, a foreign key to one,
 an overload, and a relation that hides another in the default search path are no mere additions. A transaction may instead refresh older views, and then make no other copy.
+A review of the fix found `ALTER SEQUENCE … RESTART`, which changes a row and no definition. That counts too.
 
-**Cost.** `DROP TABLE report; CREATE TABLE report AS …` in one transaction is now checked, so beside a large and busy source it must run at `REPEATABLE READ`.
+**Cost.** `DROP TABLE report; CREATE TABLE report AS …` in one transaction is now checked, so beside a large and busy source it must run at `REPEATABLE READ`. That goes for a temporary table too, though nobody else could tell.
 
 **What it does not cover.** A writer that asks the catalog whether the copy exists, or whose own `search_path` puts the copy before the source. Looks at the catalog are not serializable in PostgreSQL either.

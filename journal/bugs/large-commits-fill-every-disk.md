@@ -12,7 +12,8 @@ Nine loads of 80 MB did the same to empty disks, for a minute. And one node's sc
 Scratch files went by the cluster's shortage, which ignores one site's disk.
 
 **Fix.** Room is reserved in a ledger before it is used, whether or not the disks are short. The adjudicator keeps the ledger of pieces, since it alone sees those of all nodes. It reserves with each piece
-what the link will add, and the stage's end releases that. The simulator checks the balance at every step. A gateway reserves for requests of over 1 MiB that go whole, from its part of the room.
+what the link will add, and the stage's end releases that. The simulator checks the balance at every step. A gateway reserves for requests of over 4 KiB that go whole, from its part of the room.
+That was 1 MiB at first, and a review of the fix filled the disks with 150 rows of a million bytes at a time.
 Scratch files go by the node's own disk. Tombstones are charged also beside an insertion.
 
 **What lost.** To give each gateway a fixed part for pieces too would refuse a commit of 4 GiB on 17 nodes with 200 GiB spare. A first ledger added recent writes to the reports, and so counted them twice:
@@ -20,3 +21,4 @@ it refused loads of 15 MB on empty disks of 400 MiB. It now remembers what the r
 
 **Cost.** A large commit needs three times its size, so on a short disk a large `DELETE` gets 53000, however wide its rows, and must go in batches. The adjudicator decodes each piece twice more.
 A stage does not announce its size, so loads that begin together and do not all fit may all be refused.
+The simple transactions of up to 64 KiB that a gateway makes in its own loop reserve nothing.

@@ -49,6 +49,17 @@ func (l *Ledger) Hold(bytes int64) {
 	l.held += bytes
 }
 
+// HoldAlone takes so many bytes whatever the room, if nothing else is held.
+func (l *Ledger) HoldAlone(bytes int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.held > 0 {
+		return false
+	}
+	l.held = bytes
+	return true
+}
+
 // Held returns how many bytes have been reserved and not released.
 func (l *Ledger) Held() int64 {
 	l.mu.Lock()

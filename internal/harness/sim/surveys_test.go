@@ -288,6 +288,7 @@ func TestCopyThatClosesItsSourceMissesNoRow(t *testing.T) {
 		"function":           "CREATE OR REPLACE FUNCTION is_open() RETURNS boolean LANGUAGE sql AS 'SELECT false'",
 		"view":               "CREATE OR REPLACE VIEW open_stops AS TABLE copy",
 		"dropped function":   "DROP FUNCTION is_open",
+		"restart":            "ALTER SEQUENCE numbers RESTART",
 		"dropped view":       "DROP VIEW open_stops",
 		"dropped schema":     "DROP SCHEMA inbox",
 		"replaced table":     "DROP TABLE migrations; CREATE TABLE migrations AS SELECT sum(visits) FROM stops",
@@ -306,7 +307,7 @@ func TestCopyThatClosesItsSourceMissesNoRow(t *testing.T) {
 				east, _, west := s.withLines()
 				west.run(`CREATE FUNCTION mirror() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO copy VALUES (NEW.*); RETURN NULL; END $$;
 					CREATE FUNCTION is_open() RETURNS boolean LANGUAGE sql AS 'SELECT true'; CREATE VIEW open_stops AS TABLE stops;
-					CREATE ROLE inbox; CREATE SCHEMA inbox; CREATE TABLE closed (LIKE open_stops) PARTITION BY RANGE (id);
+					CREATE SEQUENCE numbers; CREATE ROLE inbox; CREATE SCHEMA inbox; CREATE TABLE closed (LIKE open_stops) PARTITION BY RANGE (id);
 					CREATE MATERIALIZED VIEW closings AS SELECT now(); CREATE UNIQUE INDEX ON closings (now)`)
 				east.run("BEGIN; CREATE TABLE copy AS TABLE stops; %s", closes)
 				west.run("INSERT INTO stops SELECT 900, id FROM lines WHERE id = 1 AND name <> 'closed' AND is_open() AND NOT EXISTS (TABLE migrations)")
@@ -410,4 +411,15 @@ func TestWhatAFailedOrUndoneSurveyHasReadIsChecked(t *testing.T) {
 			east.send("COMMIT").gets(pgerr.SerializationFailure)
 		}, withSQL)
 	}
+}
+
+func TestValidationWatchesWritersIfItsOwnWritesWentUnchecked(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, _, west := s.withLines()
+		east.run("INSERT INTO lines VALUES (77); ALTER TABLE stops ADD CONSTRAINT f FOREIGN KEY (line) REFERENCES lines NOT VALID")
+		east.run("BEGIN; ALTER TABLE stops DISABLE TRIGGER ALL; INSERT INTO stops VALUES (900, 77); ALTER TABLE stops ENABLE TRIGGER ALL; ALTER TABLE stops VALIDATE CONSTRAINT f")
+		west.run("DELETE FROM lines WHERE id = 77")
+		east.send("COMMIT").gets("23503")
+	}, withSQL)
 }

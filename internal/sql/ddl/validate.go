@@ -78,6 +78,9 @@ func (c *Change) surveyForeignKey(t *catalog.Table, key *catalog.ForeignKey, enf
 // isEnforced reports whether other transactions are held to a foreign key already, in every table that has its children or its parents.
 func (c *Change) isEnforced(child, parent *catalog.Table, key *catalog.ForeignKey) bool {
 	partitions := c.Catalog.PartitionsOf(parent)
+	if slices.ContainsFunc(append(partitions, child, parent), func(t *catalog.Table) bool { return c.run.Tx.HasWritten(t.ID) }) {
+		return false // It may have had the triggers off meanwhile, and the others cannot see those writes.
+	}
 	if child, parent = c.asCommitted(child), c.asCommitted(parent); child == nil || parent == nil || child.TriggersOff {
 		return false
 	}
