@@ -147,8 +147,12 @@ func removeMember(group, member *catalog.Role) {
 
 func (c *Change) grantRole(n *pg.GrantRoleStmt) string {
 	c.requireSuperuser("grant or revoke a role")
-	if len(n.Opt) > 0 || n.Grantor != nil {
-		fail.Unsupported("WITH ADMIN OPTION or GRANTED BY")
+	if len(n.Opt) > 0 {
+		fail.Unsupported("WITH ADMIN OPTION")
+	}
+	// Dumps name a grantor, which need only exist. In PostgreSQL 15 nothing depends on who it was, so it is not kept.
+	if n.Grantor != nil && n.IsGrant && c.roleName(n.Grantor) != catalog.Founder {
+		c.role(c.roleName(n.Grantor))
 	}
 	for granted := range paced(c, n.GrantedRoles) {
 		if len(granted.GetAccessPriv().Cols) > 0 {

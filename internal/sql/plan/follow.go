@@ -105,7 +105,40 @@ func (u *Unit) followEntry(o catalog.Object, n *pg.RangeVar, visible names) {
 			n.Alias = &pg.Alias{Aliasname: d.nameOf(&r), Colnames: aliases}
 		}
 		n.Schemaname, n.Relname = schema, name
+		if r.oid != 0 && len(d.next.ColumnsOf(r.oid)) > len(d.present.ColumnsOf(r.oid)) {
+			d.growing[n] = r
+		}
 	})
+}
+
+// followJoin keeps a column that is added to a table out of the whole row of an aliased join.
+func (u *Unit) followJoin(n *pg.JoinExpr) {
+	if d := u.defining(); d != nil {
+		d.edit(func() {
+			if slices.Contains(d.wholeJoins, n.Alias.Aliasname) {
+				d.keepColumns(n)
+			}
+		})
+	}
+}
+
+// keepColumns puts a subquery of its present columns in the place of each growing entry of a join.
+func (d *definer) keepColumns(join *pg.JoinExpr) {
+	for _, side := range []*pg.Node{join.Larg, join.Rarg} {
+		if inner := side.GetJoinExpr(); inner != nil {
+			d.keepColumns(inner)
+		}
+		r, grows := d.growing[side.GetRangeVar()]
+		if !grows {
+			continue
+		}
+		query := &pg.SelectStmt{FromClause: []*pg.Node{{Node: side.Node}}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}
+		for _, name := range d.nextNamesOf(r).byPresent {
+			query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode(nameNodes(d.nameOf(&r), name), 0), 0))
+		}
+		subquery := &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
+		side.Node = &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{Subquery: subquery, Alias: &pg.Alias{Aliasname: d.nameOf(&r)}}}
+	}
 }
 
 // rowTypeOf returns the OID of the table or the view whose columns are a function's results, or 0.

@@ -368,6 +368,7 @@ func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
 			fail.Unsupported("renaming the columns of a join")
 		}
 		visible.relations = []relation{{name: n.Alias.Aliasname, columns: visible.columns, join: true}}
+		u.followJoin(n)
 	}
 	return left, visible
 }

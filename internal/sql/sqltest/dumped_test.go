@@ -34,3 +34,11 @@ func TestDefaultWithACastThroughBitCanBeLoadedAgain(t *testing.T) {
 		`DO $$BEGIN EXECUTE (SELECT 'CREATE TABLE u (trial bool DEFAULT ' || pg_get_expr(adbin, adrelid) || ')' FROM pg_attrdef); END$$`)
 	c.gives("INSERT INTO u DEFAULT VALUES RETURNING trial", "| t |")
 }
+
+func TestMembershipLoadsAsItIsDumped(t *testing.T) {
+	c := tidewater(t)
+	c.must("CREATE ROLE staff; CREATE ROLE ada")
+	c.gives("GRANT staff TO ada GRANTED BY nobody", "ERROR 42704")
+	c.must("GRANT staff TO ada GRANTED BY tidewater")
+	c.gives("SELECT pg_has_role('ada', 'staff', 'member')", "| t |")
+}
