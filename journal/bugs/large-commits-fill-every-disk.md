@@ -22,3 +22,4 @@ it refused loads of 15 MB on empty disks of 400 MiB. It now remembers what the r
 **Cost.** A large commit needs three times its size, so on a short disk a large `DELETE` gets 53000, however wide its rows, and must go in batches. The adjudicator decodes each piece twice more.
 A stage does not announce its size, so loads that begin together and do not all fit may all be refused.
 The simple transactions of up to 64 KiB that a gateway makes in its own loop reserve nothing.
+With several adjudicators a node's fixed part can refuse what would fit: 20 MB, on nine empty disks of 400 MiB.

@@ -289,6 +289,7 @@ func TestCopyThatClosesItsSourceMissesNoRow(t *testing.T) {
 		"view":               "CREATE OR REPLACE VIEW open_stops AS TABLE copy",
 		"dropped function":   "DROP FUNCTION is_open",
 		"restart":            "ALTER SEQUENCE numbers RESTART",
+		"owned sequence":     "CREATE SEQUENCE codes OWNED BY stops.code",
 		"dropped view":       "DROP VIEW open_stops",
 		"dropped schema":     "DROP SCHEMA inbox",
 		"replaced table":     "DROP TABLE migrations; CREATE TABLE migrations AS SELECT sum(visits) FROM stops",

@@ -25,7 +25,9 @@ func (c *Catalog) OnlyAdds(earlier *Catalog, refreshed []uint32) bool {
 		// An overload may take the calls of an older function.
 		return isNew(f.OID) && !slices.ContainsFunc(earlier.Functions, func(old *Function) bool { return old.Database == f.Database && old.Name == f.Name })
 	})
-	rest.Sequences = slices.DeleteFunc(rest.Sequences, func(s *Sequence) bool { return isNew(s.OID) })
+	rest.Sequences = slices.DeleteFunc(rest.Sequences, func(s *Sequence) bool {
+		return isNew(s.OID) && (s.OwnedBy == ColumnRef{} || isNew(s.OwnedBy.Table)) && !earlier.isHiddenBy(s.Namespace, s.Name)
+	})
 	rest.Enums = slices.DeleteFunc(rest.Enums, func(e *Enum) bool { return isNew(e.OID) })
 	rest.Extensions = slices.DeleteFunc(rest.Extensions, func(e *Extension) bool { return isNew(e.OID) })
 	rest.Roles = slices.DeleteFunc(rest.Roles, func(r *Role) bool { return isNew(r.OID) })
