@@ -153,6 +153,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [DROP CONSTRAINT of a check dropped a unique index or the primary key in its place](drop-constraint-drops-an-index.md) |
 | wrong answer | [`DROP TABLE t, t_pkey` dropped the table](drop-took-an-index-for-a-table.md) |
 | wrong answer | [A dump loaded with other defaults or swapped columns, or not at all](dump-changes-definitions.md) |
+| wrong answer | [A dump gave a materialized view the column names of its query](dump-forgets-materialized-view-columns.md) |
 | wrong answer | [`pg_dump` left out the indexes that an upgrade had set aside](dump-omits-stale-indexes.md) |
 | wrong answer | [A node of the surviving site was emptied, copied an abandoned disk, and was let in](emptied-node-joins-the-lost-history.md) |
 | wrong answer | [A delete left its row's index entry behind, if the predicate's function had changed its mind or the index was being built](entry-stays-when-its-function-changes.md) |
@@ -244,6 +245,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
 | wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
 | wrong answer | [The later transactions of a procedure were not fresh](part-of-a-procedure-is-stale.md) |
+| wrong answer | [A column under a partitioned table's foreign key to itself could not be retyped](partitions-cannot-retype-their-own-key.md) |
 | wrong answer | [After an upgrade, an index whose function matched a pattern in an `EXECUTE` was still trusted](pattern-hides-in-a-command.md) |
 | wrong answer | [After an upgrade, an index that passed a column to a function as a pattern was still trusted](pattern-through-a-function.md) |
 | wrong answer | [With `pg_temp` first in `search_path`, `CREATE TABLE` made a lasting table](pg-temp-first-makes-a-lasting-table.md) |
@@ -279,9 +281,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A rerun could read a clock_timestamp() that lay above its own commit](rerun-reads-a-clock-above-its-commit.md) |
 | wrong answer | [After a label was renamed, the reruns of a prepared statement failed, or stored another value](rerun-reads-an-old-label.md) |
 | wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
+| wrong answer | [`restore --table` brought back generated values that no query had shown](restored-table-has-other-generated-values.md) |
 | wrong answer | [A resumed call's rows were described with another session's column types](resumed-call-is-described-by-another-shape.md) |
 | wrong answer | [A resumed call taught a shortcut that did not fit its template](resumed-call-teaches-a-misfit-shortcut.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
+| wrong answer | [Another type for an interval column changed its default](retyping-an-interval-changes-its-default.md) |
 | wrong answer | [After ALTER COLUMN TYPE a check let in rows that it had refused, and an index held other values](retyping-changes-what-a-check-means.md) |
 | wrong answer | [`ALTER COLUMN TYPE … USING` changed the rows of a table that another had locked](rewrite-ignores-lock-table.md) |
 | wrong answer | [`is_superuser` stayed on after `SET ROLE`, and `has_type_privilege` was always true](role-is-said-to-have-what-it-lacks.md) |
@@ -318,6 +322,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [In a view or a default, `'integer'::regtype` meant a user's enum of that name](stored-regtype-takes-an-enum.md) |
 | wrong answer | [A stream ignored its connection's database and settings](stream-runs-without-its-connection.md) |
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
+| wrong answer | [`DISABLE TRIGGER USER` of a partitioned table switched off a partition's own triggers](table-switches-its-partitions-own-triggers.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
@@ -337,6 +342,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After an upgrade, an index on a function with `COLLATE "C"` missed its rows and took duplicates](upgrade-changes-a-collating-function.md) |
 | wrong answer | [An upgrade made `'integer'::regtype` mean a user's enum of that name](upgrade-takes-an-enum-for-integer.md) |
 | wrong answer | [After an upgrade, an index, a generated column or a check was trusted although its expression had changed its meaning](upgrade-trusts-a-changed-expression.md) |
+| wrong answer | [An upgrade trusted an index whose function now called a built-in one](upgrade-trusts-a-displaced-function.md) |
 | wrong answer | [An upsert updated a row that its own function or trigger had just written](upsert-overwrites-its-functions-write.md) |
 | wrong answer | [ALTER TABLE stored wrong values, or left a constraint or an index wrong](using-sees-columns-already-converted.md) |
 | wrong answer | [A view lost its rows, showed another column or failed, after a column had been added or dropped](view-follows-later-columns.md) |
@@ -345,6 +351,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A volatile function in a select list was skipped under `OFFSET`, and called inside `EXISTS`](volatile-select-list-under-offset-and-exists.md) |
 | wrong answer | [A function that numbers rows gave one number to all, from a `WITH` query or a join](volatile-subquery-runs-ahead.md) |
 | wrong answer | [After `ADD COLUMN`, an index on the whole row kept a deleted row's entry](whole-row-index-keeps-an-entry.md) |
+| wrong answer | [A view of the whole row of an aliased join showed a column that was added later](whole-row-of-a-join-gains-a-column.md) |
 | wrong answer | [A `WITH` query drew values and took advisory locks for rows that had not been read](with-query-draws-and-locks-ahead.md) |
 | wrong answer | [A `WITH` query that only `RETURNING` or `ON CONFLICT` read saw its statement's own writes](with-query-sees-its-statements-writes.md) |
 | wrong answer | [A write passed for a ping, and left its name to the next transaction](write-passes-for-a-ping.md) |
@@ -383,6 +390,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [One write let a transaction send notifications at any pace](notifications-beside-a-write-are-unpaced.md) |
 | security | [A role read the name and the labels of an enum in a database that it could not connect to](oid-reaches-another-database.md) |
 | security | [A role called a function without `EXECUTE`, by deleting a row of its own](old-index-entry-calls-without-execute.md) |
+| security | [An old password got in at a node that was catching up](old-password-at-a-restarted-node.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
 | security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
 | security | [A role that could make no database or schema gave one away](owner-is-changed-without-create.md) |
@@ -535,6 +543,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A one-message transaction with `DISCARD SEQUENCES` after a write could get 40001](discard-sequences-gets-40001.md) |
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
+| promise | [`pg_restore --jobs` left a table empty, or out of its publication](dump-forgets-what-a-publication-depends-on.md) |
+| promise | [The dump of a default with a cast through `bit(n)` was a syntax error](dump-of-a-cast-through-bit-does-not-load.md) |
+| promise | [The memberships that `pg_dumpall` wrote did not load](dump-of-a-membership-does-not-load.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
 | promise | [A migration of empty tables took gigabytes](empty-schema-takes-gigabytes.md) |
 | promise | [A node lost its roles for being slow, although its neighbours were nearly as slow](equally-busy-node-is-taken-for-a-straggler.md) |
@@ -563,6 +574,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
 | promise | [Writers of a hot row waited for round trips in which nobody used it](kept-turn-stops-writers.md) |
+| promise | [`RENAME VALUE` missed a label that an array spelt with a backslash](label-with-a-backslash-is-not-renamed.md) |
 | promise | [The overlap of two arrays of 40,000 numbers was refused with 54000](large-arrays-cannot-be-compared.md) |
 | promise | [A client that began with FOR UPDATE, and committed some MiB within a second, got 40001](large-commit-loses-its-turn.md) |
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
