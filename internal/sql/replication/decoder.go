@@ -22,8 +22,6 @@ type Decoder struct {
 	slot    *Slot
 	reader  *changefeed.Reader
 	encoder encoder
-	// progress is the reader's Progress.
-	progress func()
 }
 
 // NewDecoder returns one that begins where the slot is. Times are written in the zone.
@@ -71,7 +69,7 @@ func (d *Decoder) follow(run *exec.Run, s *plan.Schema) {
 		}
 		e.schema, e.relations = s, map[keys.Table]*relation{}
 		d.reader = changefeed.NewReader(run, c, d.slot.Database, changefeed.Subscribers)
-		d.reader.MaySplit, d.reader.Wants, d.reader.Progress = e.maySplit, e.sendsAny, d.progress
+		d.reader.MaySplit, d.reader.Wants, d.reader.Progress = e.maySplit, e.sendsAny, e.progress
 	}
 	if names := d.encoder.names; len(names.coming) == 0 {
 		names.requireAll() // A slip shows at once, and not at the first change.

@@ -28,6 +28,8 @@ type encoder struct {
 	Options
 	zone *time.Location
 	emit func(Message)
+	// progress, if not nil, is called now and then while there is nothing to emit.
+	progress func()
 	// lead is how far timestamps are ahead of the time of day.
 	lead time.Duration
 
@@ -118,6 +120,9 @@ func (e *encoder) change(c changefeed.Change) bool {
 		return true
 	}
 	if action != catalog.OnTruncate {
+		if size := decodedSize(&c); size > keptBytes {
+			defer e.claimRoom(r, size)()
+		}
 		if c.Op = r.load(e.run, &c); c.Op == 0 {
 			return true
 		}

@@ -38,7 +38,7 @@ type Stream struct {
 func NewStream(lease *Lease, c *Command, zone *time.Location, timeout time.Duration, send func([]byte), flush func()) *Stream {
 	s := &Stream{lease: lease, send: send, flush: flush, timeout: timeout, paused: time.Now()}
 	s.decoder = NewDecoder(&lease.Slot, c.Options, zone, s.sendData)
-	s.decoder.Position, s.decoder.progress = max(c.Start, lease.Confirmed()), s.keepAlive
+	s.decoder.Position, s.decoder.encoder.progress = max(c.Start, lease.Confirmed()), s.keepAlive
 	return s
 }
 

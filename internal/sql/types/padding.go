@@ -58,3 +58,18 @@ func (p *rowPadding) add(field []byte, kind Kind) error {
 	}
 	return nil
 }
+
+// Padding returns the spaces that a row's value leaves out, without decoding them.
+func (c *RowCodec) Padding(value []byte) (spaces int) {
+	if len(value) == 0 {
+		return 0
+	}
+	count, nulls, src := splitRow(value)
+	for i := 0; src != nil && i < min(count, len(c.fields)); i++ {
+		if kind := c.fields[i].kind; nulls[i/8]&(1<<(i%8)) == 0 {
+			spaces += fieldPadding(src, kind)
+			_, src = readField(src, kind, false)
+		}
+	}
+	return spaces
+}
