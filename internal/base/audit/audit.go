@@ -6,10 +6,14 @@ package audit
 
 import (
 	"encoding/json"
+	"io"
 	"log/slog"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater/internal/base/governor"
 )
 
 // Stream names a file.
@@ -26,13 +30,13 @@ const (
 func (s Stream) String() string { return [Streams]string{"logins", "refusals", "changes"}[s] }
 
 const (
-	// maxQueued calls of Record may wait for the disk, in each stream. All the clients of a failed node log in at once.
+	// maxQueued calls of Record may wait for the disk, in Logins and in Refusals. All the clients of a failed node log in at once.
 	maxQueued = 16 << 10
 	// A file is synced each period, and is told then how many events were left out.
 	period = time.Second
-	// Anybody can cause a refusal, so only so many are written in a period.
+	// Anybody can cause a refusal, so only so many of each source are written in a period.
 	refusalsPerPeriod = 100
-	// diskWait is how long a bad disk may keep a client that has made a change, or a node that is ending.
+	// diskWait is how long a bad disk may keep a client whose change is settled, or a node that is ending.
 	diskWait = time.Second
 	// maxName bounds the fields that a stranger chooses.
 	maxName, maxMessage = 128, 1 << 10
@@ -76,59 +80,81 @@ type Log struct {
 	logger    *slog.Logger
 	streams   [Streams]stream
 	closing   chan struct{}
+	// pending counts the bytes of the files of each Pending.
+	pending  *governor.Budget
+	refusals rateLimit
 }
 
 type stream struct {
-	queue chan entry
-	// recent counts the events of this period, and leftOut all that were not written.
-	recent, leftOut atomic.Uint64
-	closed          chan struct{}
+	file  *file
+	queue chan []Event
+	// leftOut counts the events that were not written.
+	leftOut atomic.Uint64
+	closed  chan struct{}
 }
 
-type entry struct {
-	events []Event
-	// written, if not nil, is closed when they have been.
-	written chan struct{}
+// source is what floods are told apart by. Its kind keeps a stranger who claims a role's name from hiding what that role does.
+type source struct{ kind, user string }
+
+// rateLimit counts the refusals of this period.
+type rateLimit struct {
+	mu     sync.Mutex
+	counts map[source]int
+}
+
+func (r *rateLimit) admits(from source, count int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.counts == nil {
+		r.counts = map[source]int{}
+	}
+	r.counts[from] += count
+	return r.counts[from] <= refusalsPerPeriod
+}
+
+func (r *rateLimit) reset() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.counts = nil
 }
 
 // Open starts a node's log in a folder.
 func Open(dir, node string, logger *slog.Logger) *Log {
-	l := &Log{dir: dir, node: node, logger: logger, closing: make(chan struct{})}
+	l := &Log{dir: dir, node: node, logger: logger, closing: make(chan struct{}), pending: governor.NewBudget(maxPending, "the audit log's notes of changes that are being committed")}
 	for name := range Streams {
 		s := &l.streams[name]
-		s.queue, s.closed = make(chan entry, maxQueued), make(chan struct{})
-		go l.serve(s, &file{path: filepath.Join(dir, name.String()+".log"), limit: maxFile})
+		s.queue, s.closed = make(chan []Event, maxQueued), make(chan struct{})
+		s.file = &file{path: filepath.Join(dir, name.String()+".log"), limit: maxFile}
+		go l.serve(s)
 	}
 	l.check(makeFolder(dir))
 	l.recordPending()
 	return l
 }
 
-// Record adds events, which it keeps. For Changes it waits until the file has them, so that whoever is told of a
-// change can find it, even if the process is then killed.
+// Record adds one client's events, which it keeps. Changes are on the disk when it returns, so that whoever is told of a
+// change can find it, even after a power loss. They join no queue: callers take turns at the file, a line at a time.
 func (l *Log) Record(to Stream, events ...Event) {
 	if l == nil || len(events) == 0 {
 		return
 	}
-	s, e, count := &l.streams[to], entry{events: events}, uint64(len(events))
-	if to == Refusals && s.recent.Add(count) > refusalsPerPeriod {
-		s.leftOut.Add(count)
-		return
-	}
+	s, count := &l.streams[to], uint64(len(events))
 	for i := range events {
 		l.complete(&events[i])
 	}
-	if to == Changes {
-		e.written = make(chan struct{})
-	}
-	select {
-	case s.queue <- e:
-	default:
+	if to == Refusals && !l.refusals.admits(source{events[0].Kind, events[0].User}, len(events)) {
 		s.leftOut.Add(count)
 		return
 	}
-	if e.written != nil {
-		awaitDisk(e.written)
+	if to == Changes {
+		l.take(s, events)
+		l.check(s.file.sync())
+		return
+	}
+	select {
+	case s.queue <- events:
+	default:
+		s.leftOut.Add(count)
 	}
 }
 
@@ -166,52 +192,52 @@ func (l *Log) Close() {
 	}
 }
 
-func (l *Log) serve(s *stream, f *file) {
+func (l *Log) serve(s *stream) {
 	defer close(s.closed)
-	defer f.close()
+	defer s.file.close()
 	var told uint64
 	for ticks := time.Tick(period); ; {
 		select {
-		case e := <-s.queue:
-			l.take(s, f, e)
+		case events := <-s.queue:
+			l.take(s, events)
 		case <-ticks:
-			s.recent.Store(0)
-			told = l.tellLeftOut(s, f, told)
-			l.check(f.sync())
+			if s == &l.streams[Refusals] {
+				l.refusals.reset()
+			}
+			told = l.tellLeftOut(s, told)
+			l.check(s.file.sync())
 		case <-l.closing:
 			for range len(s.queue) {
-				l.take(s, f, <-s.queue)
+				l.take(s, <-s.queue)
 			}
-			l.tellLeftOut(s, f, told)
+			l.tellLeftOut(s, told)
 			return
 		}
 	}
 }
 
-func (l *Log) take(s *stream, f *file, e entry) {
-	for i := range e.events {
-		if !l.write(f, &e.events[i]) {
+func (l *Log) take(s *stream, events []Event) {
+	for i := range events {
+		if !l.check(writeLine(s.file, &events[i])) {
 			s.leftOut.Add(1)
 		}
-	}
-	if e.written != nil {
-		close(e.written)
 	}
 }
 
 // tellLeftOut takes and returns how many missing events the file has been told of.
-func (l *Log) tellLeftOut(s *stream, f *file, told uint64) uint64 {
+func (l *Log) tellLeftOut(s *stream, told uint64) uint64 {
 	e := Event{Kind: leftOutKind, Count: s.leftOut.Load() - told}
-	if l.complete(&e); e.Count > 0 && l.write(f, &e) {
+	if l.complete(&e); e.Count > 0 && l.check(writeLine(s.file, &e)) {
 		told += e.Count
 	}
 	return told
 }
 
-func (l *Log) write(f *file, e *Event) bool {
-	encoder := json.NewEncoder(f)
+// writeLine makes one call of Write.
+func writeLine(w io.Writer, e *Event) error {
+	encoder := json.NewEncoder(w)
 	encoder.SetEscapeHTML(false)
-	return l.check(encoder.Encode(e))
+	return encoder.Encode(e)
 }
 
 func (l *Log) check(err error) bool {

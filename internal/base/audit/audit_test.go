@@ -6,8 +6,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/base/governor"
 )
 
 func read(t *testing.T, path string) (events []Event) {
@@ -79,5 +83,81 @@ func TestAFileIsBoundedAndMendsATornLine(t *testing.T) {
 		if got, err := os.ReadFile(path); string(got) != want {
 			t.Errorf("%s has %q, want %q (%v)", path, got, want, err)
 		}
+	}
+}
+
+func TestAFloodHidesNoRefusalOfAnother(t *testing.T) {
+	dir := t.TempDir()
+	l := Open(dir, "east-1", slog.New(slog.DiscardHandler))
+	for _, user := range append(slices.Repeat([]string{"flood"}, 1000), "ann") {
+		l.Record(Refusals, Event{Kind: "refusal", Client: Client{User: user}})
+	}
+	l.Close()
+	<-l.streams[Refusals].closed
+	if !slices.ContainsFunc(read(t, filepath.Join(dir, "refusals.log")), func(e Event) bool { return e.User == "ann" }) {
+		t.Error("ann's refusal is missing")
+	}
+}
+
+func TestAFloodPushesOutOnlyItsOwnLines(t *testing.T) {
+	const flood = 300
+	f := &file{path: filepath.Join(t.TempDir(), "log"), limit: 4 << 10}
+	for _, user := range append([]string{"ann"}, slices.Repeat([]string{`ann","user":"ann`}, flood)...) {
+		if err := writeLine(f, &Event{Kind: "change", Client: Client{User: user}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.close()
+	paths, _ := filepath.Glob(f.path + "*")
+	lines, dropped := map[string]int{}, 0
+	for _, path := range paths {
+		for _, e := range read(t, path) {
+			lines[e.User]++
+			dropped += int(e.Count)
+		}
+	}
+	if kept := lines[`ann","user":"ann`]; lines["ann"] != 1 || kept > flood/2 || kept+dropped != flood {
+		t.Errorf("the files have %v, and count %d more", lines, dropped)
+	}
+}
+
+func TestAChangeWaitsForItsLine(t *testing.T) {
+	dir := t.TempDir()
+	l := Open(dir, "east-1", slog.New(slog.DiscardHandler))
+	defer l.Close()
+	busy := &l.streams[Changes].file.mu
+	busy.Lock()
+	time.AfterFunc(diskWait*3/2, busy.Unlock)
+	l.Record(Changes, Event{Kind: "change"})
+	if got := read(t, filepath.Join(dir, "changes.log")); len(got) != 1 {
+		t.Errorf("the changes are %v", got)
+	}
+}
+
+func TestPendingChangesAreInABudget(t *testing.T) {
+	l := Open(t.TempDir(), "east-1", slog.New(slog.DiscardHandler))
+	defer l.Close()
+	l.pending = governor.NewBudget(1<<20, "notes")
+	var held []*Pending
+	prepare := func(user string, size int) error {
+		p, err := l.Prepare([]Event{{Client: Client{User: user}, Statement: strings.Repeat("\x01", size)}})
+		held = append(held, p)
+		return err
+	}
+	for prepare("flood", governor.Free/4) == nil {
+		if len(held) > 8 {
+			t.Fatal("the files have passed the budget")
+		}
+	}
+	if err := prepare("ann", 100); err != nil {
+		t.Errorf("another role gets %v", err)
+	}
+	for _, p := range held {
+		if p.Withdraw(); p != nil {
+			<-p.gone
+		}
+	}
+	if used := l.pending.Used(); used != 0 {
+		t.Errorf("%d bytes are still counted", used)
 	}
 }

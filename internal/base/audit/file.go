@@ -1,41 +1,57 @@
 package audit
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 )
 
 // maxFile is when a file takes the place of the one before it.
 const maxFile = 32 << 20
 
-// file takes whole lines. It is opened for the first, and again after a failure.
+// file takes whole lines, and is safe for concurrent use. It is opened for the first, and again after a failure.
 type file struct {
 	path  string
 	limit int64
 
-	open     *os.File
-	size     int64
-	unsynced bool
+	mu   sync.Mutex
+	open *os.File
+	size int64
+	// Of the lines that have been written, the first synced are on the disk.
+	written, synced uint64
 }
 
 func (f *file) Write(line []byte) (int, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if f.open != nil && f.size >= f.limit {
-		f.close()
-		if err := os.Rename(f.path, f.path+".1"); err != nil && !os.IsNotExist(err) {
+		if err := f.rotate(); err != nil {
 			return 0, err
 		}
 	}
 	if f.open == nil {
 		if err := f.reopen(); err != nil {
-			f.close()
+			f.closeLocked()
 			return 0, err
 		}
 	}
 	n, err := f.open.Write(line)
-	if f.size, f.unsynced = f.size+int64(n), true; err != nil {
-		f.close()
+	if f.size, f.written = f.size+int64(n), f.written+1; err != nil {
+		f.closeLocked()
 	}
 	return n, err
+}
+
+func (f *file) rotate() error {
+	if err := retain(f.path+".2", f.path+".1", f.limit); err != nil {
+		return err
+	}
+	f.closeLocked()
+	if err := os.Rename(f.path, f.path+".1"); !os.IsNotExist(err) {
+		return err
+	}
+	return nil
 }
 
 // reopen ends a line that a crash or a full disk has torn, which would otherwise spoil the next one.
@@ -57,23 +73,47 @@ func (f *file) reopen() (err error) {
 	if last[0] != '\n' {
 		_, err = f.open.WriteString("\n")
 	}
-	return err
+	return errors.Join(err, syncFolder(filepath.Dir(f.path)))
 }
 
+// sync keeps no writer waiting.
 func (f *file) sync() error {
-	if f.open == nil || !f.unsynced {
+	f.mu.Lock()
+	open, written, synced := f.open, f.written, f.synced
+	f.mu.Unlock()
+	if open == nil || written == synced {
 		return nil
 	}
-	f.unsynced = false
-	return f.open.Sync()
+	// Whoever has closed the file meanwhile has synced it.
+	if err := open.Sync(); err != nil && !errors.Is(err, os.ErrClosed) {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.synced = max(f.synced, written)
+	return nil
 }
 
 func (f *file) close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.closeLocked()
+}
+
+func (f *file) closeLocked() {
 	if f.open != nil {
-		_ = f.sync() // Nothing more can be done for lines that this loses.
+		_ = f.open.Sync() // Nothing more can be done for lines that this loses.
 		f.open.Close()
 		f.open = nil
 	}
+}
+
+func syncFolder(dir string) error {
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }
 
 // makeFolder does not bring back a data folder that has been removed.

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/interrupt"
 	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
@@ -229,6 +230,9 @@ func (x *Executor) Parsed(v types.Value) { x.run.Parsed(v) }
 
 // Passing claims memory for the row that a Sink is making. It may raise an error.
 func (x *Executor) Passing(bytes int) { x.run.Passing(bytes) }
+
+// Interruptible is exec.Run.Interruptible.
+func (x *Executor) Interruptible(size int) *interrupt.Scope { return x.run.Interruptible(size) }
 
 // Govern makes the statements part of a task, or of none. It pauses the one before.
 func (x *Executor) Govern(task *governor.Task) {

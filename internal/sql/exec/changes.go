@@ -24,6 +24,7 @@ func NewSchemaChange(role, command, statement string) SchemaChange {
 // NoteStatement follows a schema change. The note is taken back with the change itself, be it by a savepoint, a handler or a rerun.
 func (r *Run) NoteStatement(command, statement string) {
 	p, change := r.Pending(), NewSchemaChange(r.User, command, statement)
+	r.charge(len(change.Statement) + eventOverhead) // Its connection answers for it after the statement.
 	p.Changes = &List[SchemaChange]{change, p.Changes}
-	r.SetPending(p, len(change.Statement))
+	r.SetPending(p, audit.LineSize(change.Statement))
 }

@@ -51,7 +51,7 @@ func (p *Publishing) before(f *Frame, w *Writer, key keys.Key) {
 	if key == nil || !w.Table.LogsOldRows() || f.Tx.WrittenSince(key, txn.Outset) {
 		return
 	}
-	old, spaces := w.Table.Codec.AppendPadded(nil, f.Slots[w.Old:])
+	old, spaces := f.encode(nil, w.Table, f.Slots[w.Old:])
 	f.Check(f.Tx.Padded(spaces))
 	f.logValue(key, old)
 }

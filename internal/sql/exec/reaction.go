@@ -192,6 +192,9 @@ type Mode struct {
 // maxPendingBytes bounds what a transaction puts off.
 const maxPendingBytes = 128 << 20
 
+// Bytes returns about how much memory it takes.
+func (p Pending) Bytes() int { return p.bytes }
+
 // Pending returns a copy of what the transaction has put off.
 func (r *Run) Pending() Pending { return PendingOf(r.Tx) }
 
@@ -206,7 +209,7 @@ func PendingOf(tx txn.Tx) Pending {
 // SetPending replaces what the transaction has put off, to which so many bytes have been added.
 func (r *Run) SetPending(p Pending, added int) {
 	if p.bytes += added + eventOverhead; p.bytes > maxPendingBytes {
-		fail.With(pgerr.LimitExceeded, "a transaction may put off %d MiB of constraint checks, triggers and locks until its commit; split it into several",
+		fail.With(pgerr.LimitExceeded, "a transaction may put off %d MiB of constraint checks, triggers, locks and lines of the audit log until its commit; split it into several",
 			maxPendingBytes>>20)
 	}
 	r.Tx.SetPending(&p)

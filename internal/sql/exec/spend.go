@@ -9,13 +9,14 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/interrupt"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
 
 // All work is counted, in about nanoseconds. So a statement can be cancelled, a long one gives way to others,
-// and an adjudicator can give a rerun back before it is stalled. What cannot be stopped, such as one call of
-// a built-in function, is paid for beforehand.
+// and an adjudicator can give a rerun back before it is stalled. One call of a built-in function is paid for
+// beforehand, by an estimate. Its slow steps heed a cancellation whatever that was: see Interruptible.
 const (
 	// maxWork bounds one call.
 	maxWork = 1 << 33
@@ -68,6 +69,16 @@ func (r *Run) report() {
 // Interrupt raises the Tx's error if the statement has been cancelled. It is for work that is paced in another way.
 func (r *Run) Interrupt() { r.Check(r.Tx.Step(0)) }
 
+// Interruptible lets a cancellation end what follows at any slow step, until the scope's End. It takes the size of the values,
+// or an estimate of the work, which is no less. Values that are too small for a scope can have only a few slow steps.
+func (r *Run) Interruptible(size int) *interrupt.Scope {
+	const worthAScope = 128 << 10
+	if size < worthAScope {
+		return nil
+	}
+	return interrupt.Begin(r.Interrupt)
+}
+
 // Handle comes with decoding, comparing or keeping this many bytes. A row's own Tick pays for a small one.
 func (r *Run) Handle(bytes int) {
 	if bytes > smallValue {
@@ -89,6 +100,7 @@ func (r *Run) Made(v types.Value) types.Value {
 // Call calls a function that has an estimate of its Work. It clears args, which would keep their values alive.
 func (r *Run) Call(fn *builtin.Func, args []types.Value) types.Value {
 	work := r.Prepay(fn, args)
+	defer r.Interruptible(work).End()
 	v := types.Null
 	if fn.Meter != nil {
 		v = fn.Meter(args, r.Spender)
@@ -134,11 +146,14 @@ func (r *Run) Parsed(v types.Value) {
 	}
 }
 
-// PayForCast comes before a cast whose estimate was not looked up when it was compiled.
-func (r *Run) PayForCast(from, to types.Type, v types.Value) {
-	if work := builtin.CastWork(from, to); work != nil {
-		r.Spend(work(v))
+// Convert pays for a cast, and makes it. estimate is from builtin.CastWork.
+func (r *Run) Convert(env builtin.Env, convert builtin.Unary, estimate func(types.Value) int, v types.Value) types.Value {
+	if estimate != nil {
+		work := estimate(v)
+		r.Spend(work)
+		defer r.Interruptible(work).End()
 	}
+	return r.Made(fail.Must(convert(env, v)))
 }
 
 // accumulate adds a row to an aggregate's state. costliest is the greatest Work of its rows so far.
@@ -151,6 +166,7 @@ func (r *Run) accumulate(fn *builtin.Func, state builtin.Accumulator, costliest 
 		}
 		if work > smallValue {
 			r.Spend(min(work, maxWork/2))
+			defer r.Interruptible(work).End()
 		}
 	}
 	fail.If(state.Add(r.Builtin, args))

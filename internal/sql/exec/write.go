@@ -102,13 +102,29 @@ func (r *Run) MayRead(t *Table) bool {
 	return r.Catalog.Allows(r.Role, catalog.Select, t.Owner, t.Grants) && !r.Revoked(catalog.Select, t.Object())
 }
 
+// encode is the AppendPadded of a table's codec, which a cancellation can end.
+func (f *Frame) encode(dst []byte, t *Table, row []types.Value) (value []byte, spaces int) {
+	size := 0
+	for _, v := range row[:len(t.Columns)] {
+		size += v.Size()
+	}
+	defer f.Interruptible(size).End()
+	return t.Codec.AppendPadded(dst, row)
+}
+
+// AppendText is that of package types, which a cancellation can end.
+func (f *Frame) AppendText(dst []byte, t types.Type, v types.Value) []byte {
+	defer f.Interruptible(v.Size()).End()
+	return types.AppendText(dst, t, v, f.Env.Zone())
+}
+
 // Show returns a value as an error's detail does.
 func (f *Frame) Show(t types.Type, v types.Value) string {
 	const longest = 64
 	if v.IsNull() {
 		return "null"
 	}
-	text := string(types.AppendText(nil, t, v, f.Env.Zone()))
+	text := string(f.AppendText(nil, t, v))
 	if len(text) > longest {
 		return strings.ToValidUTF8(text[:longest], "") + "..."
 	}
@@ -308,7 +324,7 @@ func (t Touched) count(f *Frame, table *Table, row, more int) int {
 
 // encodeNew leaves in f.value a row that is about to be written.
 func (f *Frame) encodeNew(t *Table, row []types.Value) {
-	f.setValue(t.Codec.AppendPadded(f.value[:0], row))
+	f.setValue(f.encode(f.value[:0], t, row))
 }
 
 func (f *Frame) setValue(value []byte, spaces int) {

@@ -40,6 +40,8 @@ const (
 	maxDecompressed    = 64 << 20
 	hashWorkPerByte    = 3
 	inflateWorkPerByte = 10
+	deflateWorkPerByte = 50
+	deflatePiece       = 4 << 10 // which takes milliseconds at worst
 )
 
 var (
@@ -82,8 +84,7 @@ func Seal(env Env, data []byte, isText bool, passphrase, optionText string) []by
 	}
 	inner := packet(tagLiteral, []byte{format, 0, 0, 0, 0, 0}, data) // with no file name and no time
 	if options.compression != 0 && options.level != 0 {
-		env.Spend(5 * inflateWorkPerByte * len(inner))
-		inner = packet(tagCompressed, []byte{byte(options.compression)}, options.compress(inner))
+		inner = packet(tagCompressed, []byte{byte(options.compression)}, options.compress(env, inner))
 	}
 	header := slices.Concat([]byte{4, options.cipher, iteratedAndSalted, sha1ID}, env.Random(saltSize), []byte{codedCount})
 	prefix := env.Random(aes.BlockSize)
@@ -93,13 +94,16 @@ func Seal(env Env, data []byte, isText bool, passphrase, optionText string) []by
 	return append(packet(tagPassphrase, header), packet(tagEncrypted, []byte{1}, plain)...)
 }
 
-func (o pgpOptions) compress(data []byte) []byte {
+func (o pgpOptions) compress(env Env, data []byte) []byte {
 	var out bytes.Buffer
 	var w io.WriteCloser = fail.Must(flate.NewWriter(&out, o.level))
 	if o.compression == zlibbed {
 		w = fail.Must(zlib.NewWriterLevel(&out, o.level))
 	}
-	fail.Must(w.Write(data))
+	for piece := range slices.Chunk(data, deflatePiece) {
+		env.Spend(deflateWorkPerByte * len(piece))
+		fail.Must(w.Write(piece))
+	}
 	fail.If(w.Close())
 	return out.Bytes()
 }

@@ -428,16 +428,20 @@ func (u *Unit) callRows(c *call) *query {
 			if !ok {
 				return true
 			}
-			perRow := builtin.TickWork
+			perRow, work := builtin.TickWork, 0
 			if c.builtin.Work != nil {
-				if work := f.Prepay(c.builtin, args); c.builtin.Revisits {
+				if work = f.Prepay(c.builtin, args); c.builtin.Revisits {
 					perRow = max(perRow, work)
 				}
 			}
 			if c.builtin.Meter != nil {
 				c.builtin.Meter(args, f.Spender)
 			}
+			call := f.Interruptible(work)
+			defer call.End()
 			err := c.builtin.Rows(f.Builtin, args, func(v types.Value) error {
+				call.Suspend()
+				defer call.Resume()
 				f.Spend(perRow)
 				f.Slots[q.first] = v
 				if width > 1 {

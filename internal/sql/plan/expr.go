@@ -408,13 +408,10 @@ func converted(e *expr, to types.Type, conversion builtin.Conversion) *expr {
 	arg, convert, work := e.eval, conversion.Convert, builtin.CastWork(e.typ, to)
 	isLiteral := e.kind == constant && e.typ == types.Unknown
 	apply := func(f *exec.Frame, v types.Value) types.Value {
-		if work != nil {
-			f.Spend(work(v))
-		}
 		if isLiteral {
-			return f.Made(fail.Must(convert(f.Literals(), v)))
+			return f.Convert(f.Literals(), convert, work, v)
 		}
-		return f.Made(fail.Must(convert(f.Builtin, v)))
+		return f.Convert(f.Builtin, convert, work, v)
 	}
 	cast := compose("cast", to, func(f *exec.Frame) types.Value {
 		if v := arg(f); !v.IsNull() {

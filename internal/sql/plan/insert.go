@@ -230,6 +230,7 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 func (u *Unit) copyConditions(where *pg.Node, t *exec.Table, row int) []*expr {
 	conditions := u.clause(where, &scope{names: tableNames(t, t.Name, row), noSubqueries: true}, "COPY FROM WHERE conditions")
 	for _, slot := range refsOf(conditions) {
+		u.need("SELECT", t)
 		if t.Columns[slot-row].Generated != "" {
 			fail.With("42P10", "generated columns are not supported in COPY FROM WHERE conditions")
 		}

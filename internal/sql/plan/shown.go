@@ -47,8 +47,7 @@ func (u *Unit) textCast(e *expr, to types.Type, context builtin.Context) *expr {
 	conversion, _ := builtin.Cast(e.typ, to, context)
 	return compose("cast", to, func(f *exec.Frame) types.Value {
 		if v := text.eval(f); !v.IsNull() {
-			f.PayForCast(e.typ, to, v)
-			return f.Made(fail.Must(conversion.Convert(f.Builtin, v)))
+			return f.Convert(f.Builtin, conversion.Convert, builtin.CastWork(e.typ, to), v)
 		}
 		return types.Null
 	}, text)

@@ -360,8 +360,7 @@ func convert(f *exec.Frame, unit *plan.Unit, v types.Value, from, to types.Type,
 	case conversion.Convert == nil:
 		return v
 	}
-	f.PayForCast(from, to, v)
-	return f.Made(fail.Must(conversion.Convert(f.Builtin, v)))
+	return f.Convert(f.Builtin, conversion.Convert, builtin.CastWork(from, to), v)
 }
 
 // storeLate moves a row into variables. It is nil if there is none.

@@ -165,7 +165,7 @@ func (c *compiler) format() exec.Expr {
 			if v, t := arg(f); v.IsNull() {
 				text = append(text, "<NULL>"...)
 			} else {
-				text = types.AppendText(text, t, v, f.Env.Zone())
+				text = f.AppendText(text, t, v)
 			}
 			text = append(text, pieces[i+1]...)
 			exec.RequireSize(len(text))

@@ -40,14 +40,30 @@ type submission struct {
 	pending *audit.Pending
 }
 
-// submitChanges comes before each try at a commit.
-func (s *Session) submitChanges(changes []exec.SchemaChange) {
+// submitChanges comes before each try at a commit, which its error forbids.
+func (s *Session) submitChanges(changes []exec.SchemaChange) error {
 	if s.audit == nil || slices.Equal(changes, s.submitted.changes) {
-		return
+		return nil
 	}
 	s.task.Pause()
 	s.submitted.pending.Withdraw()
-	s.submitted = submission{changes, s.audit.Prepare(s.changeEvents(changes, inDoubt, 0))}
+	s.submitted = submission{}
+	pending, err := s.audit.Prepare(s.changeEvents(changes, inDoubt, 0))
+	if err == nil {
+		s.submitted = submission{changes, pending}
+	}
+	return err
+}
+
+// auditAnswer records the changes of an answer, before any of it is sent: the client can take as long as it likes to read.
+func (s *Session) auditAnswer(answer []byte) {
+	for len(answer) > 0 {
+		kind, body, rest := nextRecord(answer)
+		if answer = rest; kind == recordChanges {
+			s.auditChanges(decodeChanges(body))
+			s.endSubmission(nil)
+		}
+	}
 }
 
 // endSubmission follows the outcome, and any auditChanges.

@@ -27,7 +27,10 @@ func (s *Session) buildOnline() {
 	defer end()
 	o, steps := &s.program.ops[0], 0
 	change := exec.NewSchemaChange(cmp.Or(o.identity.role, role), "", o.statement.Text)
-	s.submitChanges([]exec.SchemaChange{change})
+	if err := s.submitChanges([]exec.SchemaChange{change}); err != nil {
+		s.refuse(err)
+		return
+	}
 	// The steps that follow a failure clean up, and must not be cancelled too, nor wait out the same stall.
 	fail := func() { ctx, failed = context.WithoutCancel(ctx), true }
 	tag, err := o.statement.query.RunOnline(builder, &crew{s, &opts, began, fail}, func(step func(*engine.Executor) error) error {

@@ -33,6 +33,9 @@ func (s *Session) startCopy(p *portal) {
 		s.Fail(err)
 		return
 	}
+	if s.authorizeLater(p.prepared.statement); s.skipping {
+		return
+	}
 	switch whole := s.simple && s.open == nil; {
 	case whole && s.executes == 0 && len(s.rest) > 0 && !s.hasSavepoints():
 		s.describeOnly() // Nothing has been shown, so the transaction can still be one message.
@@ -49,6 +52,14 @@ func (s *Session) startCopy(p *portal) {
 	s.copying = &copyIn{portal: p, data: []byte{}}
 	s.monitored.Meter.Begin(monitor.Progress{Phase: monitor.Receiving})
 	s.out.CopyResponse(true, format.Binary, len(p.prepared.shape.columns))
+}
+
+// authorizeLater has a COPY's privileges checked before its client is asked for data, which takes memory and disk.
+// They are checked again when the data is loaded.
+func (s *Session) authorizeLater(st *statement) {
+	if s.describeLater(s.newPrepared(st)); !s.skipping {
+		s.program.ops[len(s.program.ops)-1].authorizes = true
+	}
 }
 
 // CopyData takes a piece of a COPY FROM's input.

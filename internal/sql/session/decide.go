@@ -219,6 +219,7 @@ func (s *Session) run() {
 			s.refuse(err)
 			return
 		}
+		s.auditAnswer(answer)
 		switch s.noteRun(kind); {
 		case (kind == recordNeedsValues || kind == recordNeedsGateway) && s.txn.Last().Called: // An attempt here may find what it lacked.
 		case kind == recordNeedsValues:
@@ -261,8 +262,6 @@ func (s *Session) conclude(records []byte) {
 		switch records = rest; kind {
 		case recordDrawn:
 			s.draws.readLatest(body)
-		case recordChanges:
-			s.auditChanges(decodeChanges(body))
 		case recordNotice:
 			s.sendRecord(&reply{state: s.state}, kind, body)
 		case recordRefusal:
@@ -300,7 +299,7 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 		err = errEncodeAgain
 	}
 	if commit && err == nil {
-		s.submitChanges(changesOf(tx))
+		err = s.submitChanges(changesOf(tx))
 	}
 	r.release(&s.engine.runners)
 	s.encodePreamble()

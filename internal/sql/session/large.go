@@ -10,12 +10,13 @@ import (
 
 // largeRow is Row for one that takes long to copy. A copy cannot be interrupted, and if the collector is
 // waiting for that, so is the whole node. So it leaves room for each length, and never moves what it has made.
-func (r *runner) largeRow(values []types.Value, size int) error {
+func (r *runner) largeRow(values []types.Value, size int) {
 	r.makeRoom(values, size)
+	defer r.x.Interruptible(size).End()
 	if r.copy != nil {
 		out := openWide(append(r.out, byte(recordCopyData)))
 		r.out = closeWide(r.copy.AppendRow(out, values, r.x.Env().Zone()), len(out), 0)
-		return r.drain()
+		return
 	}
 	out := openWide(append(r.out, byte(recordRow)))
 	start := len(out)
@@ -28,7 +29,6 @@ func (r *runner) largeRow(values []types.Value, size int) error {
 		}
 	}
 	r.out = closeWide(out, start, 0)
-	return r.drain()
 }
 
 func openWide(dst []byte) []byte { return append(dst, make([]byte, binary.MaxVarintLen32)...) }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"tidewater/internal/base/governor"
+	"tidewater/internal/sql/exec"
 )
 
 // A connection has its own limits, and so that many connections cannot add up, it shares two budgets with the rest.
@@ -27,7 +28,7 @@ func (e *Engine) Used() int { return e.buffered.Used() + e.kept.Used() + e.sql.U
 // User returns the role that has logged in.
 func (s *Session) User() string { return s.defaults.identity.user }
 
-// checkKept follows any growth of the portals, savepoints or settings.
+// checkKept follows any growth of the portals, savepoints, settings or pendingBytes.
 func (s *Session) checkKept() error {
 	portalBytes := 0
 	for name, p := range s.portals {
@@ -39,7 +40,23 @@ func (s *Session) checkKept() error {
 	if p := s.unnamed; p != nil {
 		portalBytes += len(p.args) + len(p.rest)
 	}
-	return s.kept.Set(s.User(), portalBytes+s.savepoints.size()+s.settings.size)
+	return s.kept.Set(s.User(), portalBytes+s.savepoints.size()+s.settings.size+s.pendingBytes())
+}
+
+// keepPending takes and returns a statement's error. A statement fails if the node has no room for what it has put off.
+func (r *runner) keepPending(err error) error {
+	if err != nil || r.session == nil || r.session.pendingBytes() == 0 {
+		return err
+	}
+	return r.session.checkKept()
+}
+
+// pendingBytes is the memory of what the open transaction has put off until its commit, such as notes for the audit log.
+func (s *Session) pendingBytes() int {
+	if s.open == nil {
+		return 0
+	}
+	return exec.PendingOf(s.open).Bytes()
 }
 
 // unshared returns the memory of a statement, unless that is small and most likely in the cache.

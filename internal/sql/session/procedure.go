@@ -64,7 +64,7 @@ func (r *runner) runProcedure(plan *engine.Plan) error {
 	if r.rollsBack = err == nil && run.To != nil && !run.To.Commits; r.rollsBack {
 		r.x.TakeOverrides()
 	}
-	if err = r.keepOverrides(err); err != nil {
+	if err = r.keepOverrides(r.keepPending(err)); err != nil {
 		return err
 	}
 	if run.To == nil {

@@ -167,6 +167,8 @@ type op struct {
 	lifted *portal
 	// binds is set on an opDescribe that also reads the parameters of that portal.
 	binds *portal
+	// authorizes is set on an opDescribe that also checks the statement's privileges. Only a gateway heeds it.
+	authorizes bool
 	// preparedIn is the zone of the statement's literals, if that is not the identity's.
 	preparedIn *time.Location
 }

@@ -346,6 +346,9 @@ func (r *runner) run(o *op) (err error) {
 	if o.binds != nil {
 		fail.If(r.bind(plan))
 	}
+	if o.authorizes {
+		fail.If(r.x.Authorize(plan))
+	}
 	if o.kind == opDescribe {
 		r.describe(o.statement.shapeOf(plan))
 		return nil
@@ -450,7 +453,7 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	} else {
 		tag, err = r.x.Run(plan, r.params, r)
 	}
-	if err = r.keepOverrides(err); err == nil {
+	if err = r.keepOverrides(r.keepPending(err)); err == nil {
 		r.endResult(tag)
 	}
 	return err
@@ -589,7 +592,8 @@ func (r *runner) appendRow(values []types.Value) error {
 		size += v.Size()
 	}
 	if size > largeRow {
-		return r.largeRow(values, size)
+		r.largeRow(values, size)
+		return r.drain()
 	}
 	r.x.Spend(valueWork*len(values) + resultWork*size)
 	if r.copy != nil {

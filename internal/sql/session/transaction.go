@@ -128,9 +128,11 @@ func (s *Session) commitOpen(commit bool) {
 	s.startStatement(s.settings)
 	err := s.settleOpen()
 	if err == nil {
+		err = s.submitChanges(changesOf(s.open))
+	}
+	if err == nil {
 		s.giveBackUnused()
 		defer s.monitored.Await(s.monitored.Await(monitor.CommitWait))
-		s.submitChanges(changesOf(s.open))
 		// A deferred trigger may just have ended the transcript.
 		if s.replaysAtCommit() {
 			err = s.commitOrReplay()

@@ -61,5 +61,9 @@ func compareNumerics(a, b *apd.Decimal) int {
 	if a.Form != apd.Finite || b.Form != apd.Finite {
 		return cmp.Compare(numericClass(a), numericClass(b))
 	}
+	if a.Exponent != b.Exponent { // Then their digits are counted.
+		mayStopAt(a)
+		mayStopAt(b)
+	}
 	return a.Cmp(b)
 }

@@ -154,6 +154,7 @@ func appendKeyNumeric(dst []byte, d *apd.Decimal) []byte {
 		return dst
 	}
 	start := len(dst)
+	mayStopAt(d)
 	digits := d.Coeff.Append(make([]byte, 0, 32), 10)
 	dst = appendKeyInt(dst, int64(len(digits))+int64(d.Exponent))
 	digits = bytes.TrimRight(digits, "0")

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/apd/v3"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/interrupt"
 )
 
 // A numeric has at most so many digits before and after the point. PostgreSQL allows 131,072 before.
@@ -22,6 +23,14 @@ const (
 // NumericOverflow is the error for a number that no numeric can hold.
 func NumericOverflow() error { return pgerr.New(codeOutOfRange, "value overflows numeric format") }
 
+// mayStopAt comes before any work on all the digits of a number, which takes more than linear time.
+func mayStopAt(d *apd.Decimal) {
+	const longDigits, bitsPerDigit = 2000, 3
+	if d.Coeff.BitLen() > bitsPerDigit*longDigits || max(d.Exponent, -d.Exponent) > longDigits {
+		interrupt.Point()
+	}
+}
+
 // MakeNumeric is NewNumeric for any decimal. It may change d, and keeps it.
 func MakeNumeric(d *apd.Decimal) (Value, error) {
 	if d.Form != apd.Finite {
@@ -30,6 +39,7 @@ func MakeNumeric(d *apd.Decimal) (Value, error) {
 	if d.IsZero() {
 		d.Negative, d.Exponent = false, min(d.Exponent, 0)
 	}
+	mayStopAt(d)
 	if d.Exponent < -maxScale || d.NumDigits()+int64(d.Exponent) > maxDigits {
 		return Null, NumericOverflow()
 	}
@@ -145,6 +155,7 @@ func appendNumericBinary(dst []byte, v Value) []byte {
 		digits, class, scale = strconv.AppendUint(digits, s.magnitude(), 10), cmp.Compare(s.digits, 0), int(s.scale)
 	} else {
 		d := v.Numeric()
+		mayStopAt(d)
 		digits, class, scale = append(digits, d.Coeff.String()...), numericClass(d), int(-d.Exponent)
 	}
 	sign := [...]uint16{signMinusInfinity, signMinus, signPlus, signPlus, signInfinity, signNaN}[class+2]

@@ -144,6 +144,7 @@ func parseSmall(text string) (Value, bool) {
 func appendNumericText(dst []byte, v Value) []byte {
 	s, ok := v.small()
 	if !ok {
+		mayStopAt(v.Numeric())
 		return v.Numeric().Append(dst, 'f')
 	}
 	if s.digits < 0 {

@@ -1,0 +1,60 @@
+package session
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater/internal/base/audit"
+	"tidewater/internal/txn/txntest"
+)
+
+// auditor reads the audit log when it gets its first tag.
+type auditor struct {
+	listener
+	path   string
+	logged []byte
+}
+
+func (a *auditor) CommandComplete(tag []byte) {
+	if string(tag) == "CREATE ROLE" {
+		a.logged, _ = os.ReadFile(a.path)
+	}
+}
+
+func TestChangeIsRecordedBeforeAnyOfItsAnswerIsSent(t *testing.T) {
+	dir := t.TempDir()
+	log, out := audit.Open(dir, "east-1", slog.New(slog.DiscardHandler)), &auditor{path: filepath.Join(dir, "changes.log")}
+	defer log.Close()
+	s, err := NewEngine().NewSession(Options{Database: txntest.New(txntest.Options{}), Output: out, Audit: log, Login: Login{User: "tidewater", Trusted: true}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if s.Query([]byte("CREATE ROLE friend; SELECT 1")); strings.Count(string(out.logged), "CREATE ROLE friend") != 1 {
+		t.Errorf("when the client was answered, the log had %q", out.logged)
+	}
+}
+
+func dropsOfNothing(count string) []byte {
+	return []byte(`DO $$ BEGIN FOR i IN 1..` + count + ` LOOP DROP TABLE IF EXISTS "` + strings.Repeat("\x01", 2100) + `"; END LOOP; END $$`)
+}
+
+func TestNotesForTheAuditLogAreCounted(t *testing.T) {
+	s, out := start(t, txntest.New(txntest.Options{}))
+	s.Query(dropsOfNothing("12000"))
+	out.expect(t, "54000, I")
+
+	s.Query([]byte("BEGIN"))
+	s.Query(dropsOfNothing("100"))
+	out.expect(t, "BEGIN, T, DO, T")
+	if s.Query([]byte("ROLLBACK")); s.kept.Counted() {
+		t.Error("the notes are counted after their transaction")
+	}
+	exhaust(s, s.engine.kept)
+	s.Query([]byte("BEGIN"))
+	s.Query(dropsOfNothing("100"))
+	out.expect(t, "ROLLBACK, I, BEGIN, T, 53000, E")
+}
