@@ -59,8 +59,8 @@ type accumulator struct {
 	waiting *waiting
 	// largest is the size of the largest input, which an aggregate such as max may keep.
 	largest int
-	// costliest is for Run.accumulate.
-	costliest int
+	// stateWork is for Run.accumulate.
+	stateWork int
 }
 
 type waiting struct {
@@ -244,7 +244,7 @@ func (a *Aggregate) add(f *Frame, s *groups, state *accumulator) {
 				state.largest = size
 			}
 		}
-		f.accumulate(a.Func, state.Accumulator, &state.costliest, args)
+		f.accumulate(a.Func, state.Accumulator, &state.stateWork, args)
 	}
 }
 
@@ -253,9 +253,10 @@ func (a *Aggregate) result(f *Frame, state *accumulator) types.Value {
 		state.Accumulator.(*orderedSet).feed(f, a.Direct)
 	} else if w := state.waiting; w != nil {
 		for _, i := range w.rows.sorted(f, a.Order) {
-			f.accumulate(a.Func, state.Accumulator, &state.costliest, w.rows.row(int(i))[:len(a.Func.Args)])
+			f.accumulate(a.Func, state.Accumulator, &state.stateWork, w.rows.row(int(i))[:len(a.Func.Args)])
 		}
 		state.release(f)
 	}
+	defer f.Interruptible(state.stateWork).End()
 	return f.Made(fail.Must(state.Result()))
 }

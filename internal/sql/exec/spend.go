@@ -156,13 +156,15 @@ func (r *Run) Convert(env builtin.Env, convert builtin.Unary, estimate func(type
 	return r.Made(fail.Must(convert(env, v)))
 }
 
-// accumulate adds a row to an aggregate's state. costliest is the greatest Work of its rows so far.
-func (r *Run) accumulate(fn *builtin.Func, state builtin.Accumulator, costliest *int, args []types.Value) {
+// accumulate adds a row to an aggregate's state. stateWork is the greatest Work of its rows so far if it Revisits, and otherwise their sum.
+func (r *Run) accumulate(fn *builtin.Func, state builtin.Accumulator, stateWork *int, args []types.Value) {
 	if fn.Work != nil {
 		work := fn.Work(args)
 		if fn.Revisits {
-			*costliest = max(*costliest, work)
-			work = *costliest
+			*stateWork = max(*stateWork, work)
+			work = *stateWork
+		} else {
+			*stateWork += work
 		}
 		if work > smallValue {
 			r.Spend(min(work, maxWork/2))

@@ -11,8 +11,8 @@ type running struct {
 	builtin.Accumulator
 	rows   frameRows
 	result types.Value
-	// costliest is for Run.accumulate.
-	costliest int
+	// stateWork is for Run.accumulate.
+	stateWork int
 	args      []types.Value
 }
 
@@ -31,11 +31,12 @@ func (c *WindowCall) aggregate(f *Frame, p *partition, state *framing, frame fra
 	case c.Aggregate.Merges():
 		r.Accumulator, added = c.slide(f, p, state, frame), frameRows{}
 	default:
-		r.Accumulator, r.costliest = c.Aggregate.Aggregate(), 0
+		r.Accumulator, r.stateWork = c.Aggregate.Aggregate(), 0
 	}
 	for _, part := range added {
 		c.addRows(f, p, r, r.Accumulator, part)
 	}
+	defer f.Interruptible(r.stateWork).End()
 	r.rows, r.result = frame, f.Made(fail.Must(r.Result()))
 	return r.result
 }
@@ -49,7 +50,7 @@ func (c *WindowCall) addRows(f *Frame, p *partition, r *running, to builtin.Accu
 			f.Handle(r.args[i].Size())
 		}
 		if row[c.Inputs[len(r.args)]].Bool() && !(c.Aggregate.Strict && hasNull(r.args)) {
-			f.accumulate(c.Aggregate, to, &r.costliest, r.args)
+			f.accumulate(c.Aggregate, to, &r.stateWork, r.args)
 		}
 	}
 }
