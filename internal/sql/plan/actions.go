@@ -28,7 +28,7 @@ type actions struct {
 	actingNatives int
 	// sites are in the order in which they were compiled.
 	sites []site
-	// changing has the WITH queries that write, and acting those that act. actingReads has one of those for each use.
+	// changing has the WITH queries that write, and acting those that act or may run once. actingReads has each use of one that acts.
 	changing, acting, actingReads []*cte
 	// writtenInWith has their tables once all of the statement has been compiled, if it locks rows.
 	writtenInWith map[*exec.Table]bool

@@ -49,7 +49,7 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 // aggregateOf finds or adds the aggregate of a call.
 func (u *Unit) aggregateOf(n *pg.FuncCall, s *scope) *aggregate {
 	name, forbidden, sets := lastName(n.Funcname), s.clause, s.groupingSets
-	outerUses := len(u.outerUses)
+	ownUses, enclosingUses := s.uses, s.enclosingUses()
 	s.clause = aggregateArguments
 	var a *aggregate
 	var direct, args []*expr
@@ -68,9 +68,9 @@ func (u *Unit) aggregateOf(n *pg.FuncCall, s *scope) *aggregate {
 		a.Filter = args[len(args)-1].eval
 	}
 	s.clause, s.groupingSets = forbidden, sets
-	// A column of an outer view may be a constant, which has no refs.
-	namesConstant := slices.ContainsFunc(u.outerUses[outerUses:], func(e *expr) bool { return len(e.refs) == 0 })
-	if refs := refsOf(args); (len(refs) > 0 || namesConstant) && refs.within(s.outer) {
+	refs := refsOf(args)
+	namesOuter, namesOwn := len(refs) > 0 || s.enclosingUses() > enclosingUses, s.uses > ownUses || !refs.within(s.outer)
+	if namesOuter && !namesOwn {
 		fail.Unsupported("an aggregate of only an outer query's columns")
 	}
 	if forbidden != "" {

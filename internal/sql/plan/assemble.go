@@ -186,7 +186,7 @@ func (u *Unit) besideCalls(sets exec.Source, b *block) exec.Source {
 	}
 	// With any of these, PostgreSQL too computes the list in a step of its own.
 	nested := slices.ContainsFunc(b.targets, func(t binding) bool { return slices.ContainsFunc(t.value.args, hasSet) })
-	if nested || len(b.orderBy)+len(b.distinctOn)+len(b.locked) > 0 {
+	if nested || b.scope.wrapsSet || len(b.orderBy)+len(b.distinctOn)+len(b.locked) > 0 {
 		return sets
 	}
 	var left, right []exec.Step

@@ -236,6 +236,12 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 		if s.path != nil && s.path.summary == nil {
 			s.path.summary = u.filterOf(s)
 		}
+		var late lateColumns
+		looksUp := i == 0 && s.hashed && s.item.query != nil && s.item.query.volatile && !want.existence
+		reruns := looksUp && s.needsEveryCall()
+		if looksUp && !reruns {
+			s, late = s.withoutLateColumns()
+		}
 		inner, access := u.read(s)
 		if i == 0 && access != nil && !s.hashed {
 			got = s.path.outcome
@@ -243,8 +249,8 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 		}
 		label := "Nested Loop"
 		if s.hashed {
-			h := &exec.Hash{Input: inner.source, Slots: u.usedOf(s.item.slots), Build: evalsOf(s.build), Probe: evalsOf(s.probe), Lazy: s.path != nil && !s.eager}
-			if len(s.item.outer) > 0 || s.item.query != nil && (s.item.query.shrinks || i == 0 && s.item.query.volatile && !want.existence) {
+			h := &exec.Hash{Input: inner.source, Slots: u.usedOf(s.item.slots).union(late.reads), Build: evalsOf(s.build), Probe: evalsOf(s.probe), Lazy: s.path != nil && !s.eager}
+			if len(s.item.outer) > 0 || s.item.query != nil && s.item.query.shrinks || reruns {
 				stale = append(stale, h)
 			}
 			if len(s.build) > 0 {
@@ -253,7 +259,7 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 				inner = inner.then("Materialize", h.Source(&u.Layout))
 			}
 			inner.explain = inner.explain.note("Hash Cond", s.keyed)
-			inner = inner.filter(s.joining)
+			inner = late.addTo(inner).filter(s.joining)
 		} else if i > 0 && !r.one && s.path != nil && s.path.one() {
 			batches := exec.Batches{Unseen: u.joinsUnseen(steps[:i+1]), Slots: filled, Keys: access.Keys}
 			r.source = batches.Apply(&u.Layout, r.source)

@@ -149,6 +149,8 @@ type scope struct {
 	defining *cte
 	// outer has the slots of enclosing levels that this one, or one inside it, reads.
 	outer slots
+	// uses counts how often its columns have been named. Slots cannot tell, since a view's column may be a constant.
+	uses int
 
 	// clause names the clause being compiled, if it may have no aggregates.
 	clause     string
@@ -165,6 +167,8 @@ type scope struct {
 	// sets collects the set-returning calls, where allowSets says that there may be any.
 	allowSets bool
 	sets      []setCall
+	// wrapsSet says that one stands within something else than a call. A cast or a COLLATE may leave no trace in its expression.
+	wrapsSet bool
 	// noSubqueries is set for the expressions that the catalog stores.
 	noSubqueries bool
 	// windows are those of the calls so far, and namedWindows is the WINDOW clause.
@@ -188,7 +192,18 @@ func (s *scope) reach(owner *scope, read slots) {
 	}
 }
 
+// enclosingUses adds up the uses of all enclosing levels.
+func (s *scope) enclosingUses() (n int) {
+	for s = s.parent; s != nil; s = s.parent {
+		n += s.uses
+	}
+	return n
+}
+
 func (u *Unit) use(e *expr, from, owner *scope) *expr {
+	if owner != nil {
+		owner.uses++
+	}
 	for _, slot := range e.refs {
 		u.used[slot] = true
 	}

@@ -61,6 +61,10 @@ type query struct {
 	outerUses []*expr
 	// failures is for a query in FROM: see failure.go.
 	failures []failure
+	// late is set if its volatile columns can wait for a reader's conditions.
+	late *lateColumns
+	// limited says that it has a LIMIT or an OFFSET.
+	limited bool
 }
 
 func (q *query) output(i int) *expr {
@@ -230,7 +234,7 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 	}
 	failures := u.deferFailures(b, opts)
 	q := u.project(r, b.targets)
-	q.failures = failures
+	q.failures, q.late, q.limited = failures, b.lateColumns(r, q.first), b.limit != nil
 	for i, part := range b.demands {
 		u.setMaker(q.first+i, part)
 	}

@@ -16,6 +16,8 @@ import (
 type cte struct {
 	name  string
 	query *query
+	// owner is the scope of the query that has the WITH clause.
+	owner *scope
 	// references counts its uses. The only use of a plain query streams its rows; otherwise they are shared.
 	references int
 	shared     *exec.Shared
@@ -34,6 +36,11 @@ type cte struct {
 	demand     *demand
 }
 
+// runsOnce reports whether it is volatile and reads no outer row, in a subquery that runs for each. All of that must be compiled.
+func (c *cte) runsOnce() bool {
+	return c.query.volatile && len(c.query.outer) == 0 && len(c.owner.outer) > 0 && !c.mayBeEndless
+}
+
 // with compiles the queries of a clause. Each sees those before it, and under RECURSIVE all.
 func (u *Unit) with(clause *pg.WithClause, s *scope) {
 	var all []*cte
@@ -48,7 +55,7 @@ func (u *Unit) with(clause *pg.WithClause, s *scope) {
 		if def.SearchClause != nil || def.CycleClause != nil {
 			fail.Unsupported("SEARCH or CYCLE")
 		}
-		c := &cte{name: def.Ctename, definition: def}
+		c := &cte{name: def.Ctename, owner: s, definition: def}
 		if !clause.Recursive {
 			u.defineCTE(c, s, false)
 		}
@@ -86,8 +93,9 @@ func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
 		c.demand = u.apart(func() { c.query = renamed(u.query(stmt, s, queryOptions{lazy: lazy, defers: lazy}), def) })
 	}
 	s.defining = outer
-	if c.target != nil || u.actingCalls() > callsBefore {
-		c.acts, u.acting = true, append(u.acting, c)
+	c.acts = c.target != nil || u.actingCalls() > callsBefore
+	if c.acts || c.query.volatile && s.parent != nil {
+		u.acting = append(u.acting, c)
 	}
 }
 
@@ -203,9 +211,7 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	// A use in a subquery is compiled before the later uses are known, so only one that is not can stream.
 	direct := s == owner || s.isInserted && s.parent == owner
 	q.source = func(next exec.Step) exec.Step {
-		// However often a correlated subquery runs, a volatile query in it that reads no outer row runs once.
-		once := c.query.volatile && len(c.query.outer) == 0 && len(owner.outer) > 0 && !c.mayBeEndless
-		if direct && c.references == 1 && c.shared == nil && !once {
+		if direct && c.references == 1 && c.shared == nil && !c.runsOnce() {
 			return c.query.copiedTo(q)(next)
 		}
 		if c.shared == nil {
@@ -231,9 +237,16 @@ func (s *scope) forgetting(source exec.Source) exec.Source {
 }
 
 // onDemand has the WITH queries that act make each row when it is first read, as in PostgreSQL, if the order shows.
+// So does one that runs once, since its readers may all stop early.
 func (u *Unit) onDemand(source exec.Source) exec.Source {
-	acting := u.acting
-	if acting == nil || !u.orderShows() {
+	var acting []*cte
+	shows := u.acting != nil && u.orderShows()
+	for _, c := range u.acting {
+		if c.acts && shows || c.runsOnce() {
+			acting = append(acting, c)
+		}
+	}
+	if acting == nil {
 		return source
 	}
 	for _, c := range acting {
