@@ -357,6 +357,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A write passed for a ping, and left its name to the next transaction](write-passes-for-a-ping.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
+| security | [A slow reader kept its change out of the audit log](audit-line-waits-for-a-slow-reader.md) |
+| security | [Notes for the audit log took gigabytes](audit-notes-exhaust-memory-and-disk.md) |
+| security | [A call went on long after its cancellation](calls-ignore-timeout-and-terminate.md) |
 | security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |
 | security | [A role that could delete a parent ran its own function as the owner of the child](cascade-lends-an-owners-rights.md) |
 | security | [A role read a child's row in the error of a cascade](cascade-shows-a-hidden-row.md) |
@@ -366,6 +369,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A node did not see its memory limit under version 1 of control groups](control-group-limit-ignored.md) |
 | security | [The owner of a template ran a function of its own as a superuser](copy-lends-an-owners-rights.md) |
 | security | [A `COPY` of 1,200 bytes took 4 GB of a node](copy-multiplies-its-input.md) |
+| security | [A COPY took data from a role that may not insert](copy-without-privilege-fills-the-disk.md) |
 | security | [The functions of a cursor kept a role that its own transaction had revoked](cursor-keeps-a-revoked-role.md) |
 | security | [A deferred trigger ran with the role, the time zone or the search path of another moment](deferred-trigger-has-other-settings.md) |
 | security | [A role made things in a schema without CREATE, and made them depend on a type without USAGE](definitions-skip-privileges.md) |
@@ -377,6 +381,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [An error's message put a password in the node's log](error-logs-a-password.md) |
 | security | [Any role could run calls as a superuser, in the arguments of `EXECUTE`](execute-argument-runs-as-superuser.md) |
 | security | [Costly filters and many scans kept an adjudicator from all other commits](filters-stall-adjudicator.md) |
+| security | [One role's flood lost another's lines of the audit log](flood-loses-anothers-audit-line.md) |
 | security | [A role could still read and write a table that had been taken from it](former-owner-keeps-its-grants.md) |
 | security | [Strangers could take a node's processors with TLS handshakes](handshakes-take-the-processors.md) |
 | security | [A role without `EXECUTE` on a function searched and sorted by its results](index-answers-without-execute.md) |
@@ -396,6 +401,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A role that could make no database or schema gave one away](owner-is-changed-without-create.md) |
 | security | [A commit of a few kilobytes kept every reader of the changes busy for minutes](padded-commit-stalls-feed.md) |
 | security | [A few added columns took gigabytes at every node, and again at each start](padded-defaults-exhaust-memory.md) |
+| security | [One small row took gigabytes to stream](padded-row-exhausts-a-stream.md) |
 | security | [A row of a few kilobytes took gigabytes to read, or stopped every commit](padded-row-exhausts-memory.md) |
 | security | [A role called a function without `EXECUTE`, through the default of a parameter](parameter-default-calls-without-execute.md) |
 | security | [One role kept all others from having a query parsed](parser-queue-stalls-node.md) |
