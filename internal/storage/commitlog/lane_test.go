@@ -305,3 +305,34 @@ func TestLogsLeaveASmallDiskItsReserve(t *testing.T) {
 		t.Errorf("a disk with room has kept only %d KiB", size>>10)
 	}
 }
+
+func TestTrimmedLogsAreWantedBackOnlyOnceTheyFit(t *testing.T) {
+	const total, history, written = 128 << 20, 1 << 40, 24 << 20
+	v := newVoters(t, 1<<20, "c1", "e1")
+	v.trip = func(_, _ cluster.NodeID, _ int) time.Duration { return step }
+	small := v.nodes[0]
+	view := small.board.View.Load()
+	for _, peer := range view.Peers {
+		peer.Status.Store = cluster.StoreStatus{Durable: keys.All, Flushed: cluster.Never}
+	}
+	v.run(written/(64<<10)*step, 64<<10)
+	showSpare := func(spare int64) {
+		space, room := cluster.MeasureSpace(total, total/4+spare, 0, history), cluster.MeasureRoom(total, total/4+spare, 0, history)
+		small.board.Space.Store(&space)
+		small.board.Room.Store(&room)
+		view.Self().Status.Space, view.Self().Status.Room = space, room
+		v.run(2*trimEvery, 0)
+	}
+	before := small.size()
+	showSpare(0)
+	freed, trimmed := before-small.size(), small.restoring.trimmed
+	if freed < written/2 {
+		t.Fatalf("a disk at its reserve has trimmed only %d KiB", freed>>10)
+	}
+	if showSpare(freed); small.restoring.trimmed < trimmed {
+		t.Error("it wants the logs back, with only the room that it got by trimming them")
+	}
+	if showSpare(2 * freed); small.restoring.trimmed != 0 {
+		t.Error("it has room for the logs, and does not want them back")
+	}
+}

@@ -63,6 +63,8 @@ type restoring struct {
 	// trimmed is how far this process has trimmed the logs and does not want them back. lastTrimmedBytes is the size of the last file that went.
 	trimmed          clock.Timestamp
 	lastTrimmedBytes int64
+	// earlyBytes is how much has gone before its age, since the node last wanted all back.
+	earlyBytes int64
 	// exhausted has, for each hole, the holders that have said that they have none of it, while the members were the processes in among.
 	exhausted map[hole][]cluster.Process
 	among     []cluster.Process

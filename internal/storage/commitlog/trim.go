@@ -74,6 +74,9 @@ func (l *Logs) trimHistory() {
 		l.saveSecured(true)
 		l.restoring.lastTrimmedBytes = oldest.segments[0].size
 		total -= l.restoring.lastTrimmedBytes
+		if known && l.age(through) <= l.retained().Age {
+			l.restoring.earlyBytes += l.restoring.lastTrimmedBytes
+		}
 		l.setUsed(total > 0)
 		oldest.trimOldest()
 		l.restoring.trimmed = max(l.restoring.trimmed, through)
@@ -92,8 +95,10 @@ func (l *Logs) reclaim(total, keptBytes int64) {
 	if !nearlyFills(size, keptBytes) {
 		wanted = min(wanted, l.readersAfter)
 	}
-	if !nearlyFills(size, l.maxBytes()) {
-		wanted = min(wanted, max(l.board.Store.Load().Frontier.Add(-l.retained().Age), 0))
+	// maxBytes leaps up once anything is spare, which the trimming itself brings about. So all that would come back must fit too.
+	view, missing := l.board.View.Load(), min(s.earlyBytes, l.retained().Bytes-total)
+	if !nearlyFills(size, l.maxBytes()) && !nearlyFills(missing, view.SpaceOf(view.Self()).Spare) {
+		wanted, s.earlyBytes = min(wanted, max(l.board.Store.Load().Frontier.Add(-l.retained().Age), 0)), 0
 	}
 	if wanted < s.trimmed {
 		s.trimmed, s.due = wanted, 0
