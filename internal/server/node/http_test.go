@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -9,23 +10,29 @@ import (
 	"tidewater/internal/base/actor/actortest"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/txn"
 )
 
-// Control allows a frontier to lag by a round trip, which on a congested link is more than the gateway bears.
-func TestNodeIsNotReadyWhileItCannotCommit(t *testing.T) {
+// freshNode returns a node that has a new snapshot, and says this of itself.
+func freshNode(t *testing.T, status *cluster.Status) (*node, *cluster.Board) {
 	self := cluster.Process{Node: "west", Boot: 1}
 	board := cluster.NewBoard(self, clock.System())
 	board.Clock.Set(clock.System().Wall())
 	board.View.Store(&cluster.View{
 		Epoch: &cluster.Epoch{Members: []cluster.Member{{ID: self.Node}}},
-		Peers: []cluster.Peer{{Process: self, Status: &cluster.Status{Ready: true}}},
+		Peers: []cluster.Peer{{Process: self, Status: status}},
 	})
 	gateway := txn.NewGateway(actortest.NewEnv(t), board, nil, nil, txn.NewParker)
-	var n node
+	n := new(node)
 	n.current.Store(&process{alive: t.Context(), machinery: &machinery{board: board}, Cores: &Cores{Gateway: gateway}})
-
 	board.Store.Store(&cluster.StoreStatus{Frontier: board.Clock.Now()})
+	return n, board
+}
+
+// Control allows a frontier to lag by a round trip, which on a congested link is more than the gateway bears.
+func TestNodeIsNotReadyWhileItCannotCommit(t *testing.T) {
+	n, board := freshNode(t, &cluster.Status{Ready: true})
 	if why := n.unready(); why != "" {
 		t.Errorf("with a new snapshot it is %q", why)
 	}
@@ -64,4 +71,12 @@ func TestNodeStaysReadyInAPauseOfTheWholeCluster(t *testing.T) {
 			t.Errorf("when it lags by %v and another by %v it is %q", c.lag, c.othersLag, why)
 		}
 	}
+}
+
+func TestNodeWithASlowDiskIsNotReady(t *testing.T) {
+	var evidence error
+	if n, _ := freshNode(t, &cluster.Status{Ready: true, SlowDisk: true}); n.unready() == "" {
+		evidence = errors.New("it says that its disk is slow, and that it is ready")
+	}
+	knownbug.Always(t, "readyz-passes-on-a-slow-disk", evidence)
 }

@@ -1,8 +1,11 @@
 package session
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn/txntest"
 )
@@ -49,4 +52,26 @@ func TestStatementNeverActsOnAGuessedOutcome(t *testing.T) {
 	out.expect(t, "SELECT 1, I")
 	s.Query([]byte("SELECT currval('numbers')"))
 	out.expect(t, "55000, I")
+}
+
+func TestRoleNeitherLearnsNorForbidsAnothersName(t *testing.T) {
+	gate := newClient(t, "CREATE TABLE fares (id int); CREATE ROLE gate; CREATE ROLE guest; GRANT INSERT ON fares TO gate")
+	guest := gate.another()
+	gate.must("SET ROLE gate")
+	guest.must("SET ROLE guest")
+	var learned, forbade error
+
+	gate.must("SET tidewater.next_name = 'fare-1'")
+	gate.must("INSERT INTO fares VALUES (1)")
+	if guest.ask("SELECT committed FROM tidewater.outcome('fare-1')") == "t" {
+		learned = errors.New("a role with no privilege learned that another's fare committed")
+	}
+	knownbug.Always(t, "any-role-settles-anothers-name", learned)
+
+	guest.ask("SELECT committed FROM tidewater.outcome('fare-2')")
+	gate.must("SET tidewater.next_name = 'fare-2'")
+	if code := gate.ask("INSERT INTO fares VALUES (2)"); code != "" {
+		forbade = fmt.Errorf("a role with no privilege made another's fare fail with %s", code)
+	}
+	knownbug.Always(t, "any-role-settles-anothers-name", forbade)
 }

@@ -1,0 +1,13 @@
+# A dump that has a call with `VARIADIC` does not load
+
+- **Kind:** promise
+- **State:** open
+- **Test:** `TestDumpedCallWithVariadicLoads` in `internal/sql/session`
+- **Found by:** tests of dumps, restores and upgrades on real processes, after 8a43593f
+
+**How it showed.** PostgreSQL dumps `jsonb_extract_path_text(j, 'a')` in an index, a check or a view as `jsonb_extract_path_text(j, VARIADIC ARRAY['a'::text])`.
+Tidewater takes the first, and gives 0A000 for the second.
+
+**Cause.** The planner refuses `VARIADIC` in any call.
+
+**Fix.** None yet. Write the array's elements as arguments in the dump.

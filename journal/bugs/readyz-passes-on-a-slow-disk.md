@@ -1,0 +1,13 @@
+# `/readyz` passes on a node whose disk is slow
+
+- **Kind:** promise
+- **State:** open
+- **Test:** `TestNodeWithASlowDiskIsNotReady` in `internal/server/node`
+- **Found by:** tests of the runbook on real processes, after 8a43593f
+
+**How it showed.** With 300 ms added to each sync, a node lost its roles and the status named it. But `/readyz` answered 200, though the runbook says that it fails, so a
+load balancer would keep sending it clients.
+
+**Cause.** `unready` has no case for a slow disk.
+
+**Fix.** None yet. Take the node out of the load balancer when `tidewater status` says `slow disk`.
