@@ -14,6 +14,7 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("RenamedPublication", func(t *testing.T) { testRenamedPublication(t, l) })
 	t.Run("Swap", func(t *testing.T) { testSwapGoesAsUpdates(t, l) })
 	t.Run("LaterIndexes", func(t *testing.T) { testLaterIndexesChangeNoOrder(t, l) })
+	t.Run("SwapBesideReindex", func(t *testing.T) { testSwapBesideReindex(t, l) })
 	t.Run("Texts", func(t *testing.T) { testStreamHasTheTextsOfCopy(t, l) })
 	t.Run("Keys", func(t *testing.T) { testKeysKeepTheirText(t, l) })
 	t.Run("Filters", func(t *testing.T) { testFiltersRunAsInTheirDatabase(t, l) })
@@ -85,6 +86,17 @@ func testLaterIndexesChangeNoOrder(t *testing.T, l *lab.Lab) {
 	s.expectChanges("U gates N(1|c)", "U gates N(2|a)")
 	s.expectChanges("D gates K(1|null)", "I gates N(3|c)")
 	s.expectChanges("D gates K(3|null)", "I gates N(4|c)")
+}
+
+func testSwapBesideReindex(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "berths", `CREATE TABLE berths (id int PRIMARY KEY, berth int UNIQUE); INSERT INTO berths VALUES (1, 1), (2, 2);
+		CREATE TABLE cargo (body text)`, "berths")
+	check(t, s.start("berths", 0, "berths"))
+	const move = "UPDATE berths SET berth = %d WHERE id = %d;"
+	c.must("REINDEX TABLE berths;"+move+move+move, 0, 1, 1, 2, 2, 1)
+	s.expectChanges("U berths N(1|0)", "U berths N(2|1)", "U berths N(1|2)")
+	c.must(move+"REINDEX TABLE berths;"+move+move+"INSERT INTO cargo SELECT repeat('x', 1000) FROM generate_series(1, 2000)", 0, 1, 2, 2, 1, 1)
+	s.expectChanges("U berths N(1|0)", "U berths N(2|2)", "U berths N(1|1)")
 }
 
 func testStreamHasTheTextsOfCopy(t *testing.T, l *lab.Lab) {

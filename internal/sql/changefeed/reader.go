@@ -57,6 +57,8 @@ type definition struct {
 	*exec.Table
 	// indexes also has those that the commit itself has dropped or rebuilt.
 	indexes []*catalog.Index
+	// redefined says that the commit has left a former definition, as when it rebuilds an index.
+	redefined bool
 	// byOp says that deletions must come first, and insertions last, so that a unique value is free before it is taken.
 	byOp bool
 	// viaRoot says that this holds across all partitions of its table, as which it may go out.
@@ -97,8 +99,8 @@ func (r *Reader) asOf(t *table, at clock.Timestamp) *definition {
 	if n < t.Renamings {
 		d.Table, t.formerUntil = exec.NewTable(r.before(t, n)), r.renamedAt(t, n)
 	}
-	for d.indexes = d.Indexes; n > 0 && r.audience == Subscribers && r.renamedAt(t, n-1) == at; n-- {
-		d.indexes, t.formerUntil = slices.Concat(d.indexes, r.before(t, n-1).Indexes), at+1
+	for d.indexes, d.redefined = d.Indexes, false; n > 0 && r.audience == Subscribers && r.renamedAt(t, n-1) == at; n-- {
+		d.indexes, d.redefined, t.formerUntil = slices.Concat(d.indexes, r.before(t, n-1).Indexes), true, at+1
 	}
 	if r.audience == Subscribers {
 		d.viaRoot = slices.ContainsFunc(d.Replication.Outlets, func(o catalog.Outlet) bool { return o.Root != nil })

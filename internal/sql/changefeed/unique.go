@@ -12,7 +12,7 @@ import (
 // A row is an heir if it gets a unique value that some row had before the commit. A subscriber can apply that only after the
 // other row's change, and after a swap no order of the net changes would do. So a table with heirs is sent by its steps.
 //
-// A commit of 0.1.0 has none. There an heir's update goes as a deletion and an insertion, but for one in each table, which
+// A commit of format 9 has none. There an heir's update goes as a deletion and an insertion, but for one in each table, which
 // can come after all other updates.
 
 // heirs has the hashes of their keys, which take little room.
@@ -22,7 +22,14 @@ type heirs map[keys.Table]map[uint64]struct{}
 func (k *walk) noteHeirs(writes []keys.Write) {
 	for _, w := range writes {
 		id := w.Key.Table()
-		if k.Run.Tick(); w.Op != keys.Update || len(w.Value) < keys.HeaderLen || k.table(id) != nil {
+		if k.Run.Tick(); w.Op != keys.Update {
+			continue
+		}
+		own := k.defined(id)
+		if own != nil && own.byOp && own.redefined && k.shows(own, id) {
+			k.heirsOf(id) // All entries of a rebuilt index are new, so they show no heir. Steps do no harm if there is none.
+		}
+		if own != nil || len(w.Value) < keys.HeaderLen {
 			continue
 		}
 		t := k.defined(keys.Key(w.Value).Table())
@@ -30,14 +37,19 @@ func (k *walk) noteHeirs(writes []keys.Write) {
 		if t == nil || !k.shows(t, t.ID) || slices.ContainsFunc(t.indexes, func(x *catalog.Index) bool { return x.ID == id && !x.Unique }) {
 			continue
 		}
-		if k.heirs == nil {
-			k.heirs = heirs{}
-		}
-		if k.heirs[t.ID] == nil {
-			k.heirs[t.ID] = map[uint64]struct{}{}
-		}
-		k.heirs[t.ID][xxhash.Sum64(w.Value)] = struct{}{}
+		k.heirsOf(t.ID)[xxhash.Sum64(w.Value)] = struct{}{}
 	}
+}
+
+// heirsOf has a table sent by its steps, and returns those of its heirs that are known.
+func (k *walk) heirsOf(id keys.Table) map[uint64]struct{} {
+	if k.heirs == nil {
+		k.heirs = heirs{}
+	}
+	if k.heirs[id] == nil {
+		k.heirs[id] = map[uint64]struct{}{}
+	}
+	return k.heirs[id]
 }
 
 // splitHeirs returns the writes with the updates replaced that steps do not put in order: those of rows that were deleted and inserted anew,
