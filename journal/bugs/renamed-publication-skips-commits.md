@@ -12,8 +12,7 @@ past them. The same went for a publication that was created in the place of anot
 table that is not published.
 
 **Fix.** Each creation, renaming and drop leaves a row with the publication's former name. A name means the publication that had it at the commit, or
-else the next to get it, if that existed. Otherwise the reader gets 42704, as in PostgreSQL. The rows only say how the past differed, so they need no
-format.
+else the next to get it, if that existed. Otherwise the reader gets 42704, as in PostgreSQL. The rows are written since format 10.
 
-**Cost.** As in PostgreSQL 15, a slot with changes from before its publication cannot be read with that name. A renaming that 0.1.0 made has left no
+**Cost.** As in PostgreSQL 15, a slot with changes from before its publication cannot be read with that name. A renaming under format 9 has left no
 row.

@@ -177,6 +177,9 @@ func TestFaultsOfAnArchiveAreNamed(t *testing.T) {
 func TestMomentsOutOfReachAreRefused(t *testing.T) {
 	s := newStory(t, 1)
 	s.archive(storyHistory, 10, 30, 0)
+	if got, err := s.restore(10, Moment{30, true}); err != nil || !maps.Equal(got, s.rowsAt(29)) {
+		t.Errorf("before any file has a lead, a time gave %q and %v", got, err)
+	}
 	s.archive(storyHistory, 30, 50, time.Hour)
 	for _, c := range []struct {
 		taken  clock.Timestamp

@@ -16,13 +16,16 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/server/admin"
 	"tidewater/internal/server/backup/place"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
 
-func firstEpoch() *cluster.Epoch { return &cluster.Epoch{Cluster: 1, Number: 1} }
+func firstEpoch() *cluster.Epoch {
+	return &cluster.Epoch{Cluster: 1, Number: 1, Format: wire.Spoken.Newest}
+}
 
 // In the middle of a file, the logs lose what follows, or the cluster goes on with another history.
 func TestArchiverStopsRatherThanMislead(t *testing.T) {

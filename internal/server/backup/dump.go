@@ -53,7 +53,8 @@ func (s Server) Backup(w http.ResponseWriter, r *http.Request) {
 		answer(w, err)
 		return
 	}
-	kind, epoch := backupFile.askedBy(r), s.Epoch()
+	epoch := s.Epoch()
+	kind := backupFile.askedBy(r, epoch.ActiveFormat())
 	h := &header{format: kind.newest, id: rand.Uint64(), cluster: s.Cluster, taken: tx.Snapshot(), history: historyOf(epoch), epoch: epochAt(epoch, tx.Snapshot())}
 	c, err := s.admit(tx, txn.Plain)
 	if err != nil {

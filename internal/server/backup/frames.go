@@ -32,7 +32,11 @@ type fileKind struct {
 func (k fileKind) query() string { return fmt.Sprint("&format=", k.newest) }
 
 // askedBy returns the kind with the newest format that the request's sender reads, which may be of the release before.
-func (k fileKind) askedBy(r *http.Request) fileKind {
+// Until an upgrade is finalized, that release must be able to read every file, since the cluster may go back to it.
+func (k fileKind) askedBy(r *http.Request, active wire.Format) fileKind {
+	if active < wire.Format10 {
+		k.newest = k.untied
+	}
 	asked, _ := strconv.Atoi(r.FormValue("format"))
 	k.newest = min(max(asked, k.untied), k.newest)
 	return k

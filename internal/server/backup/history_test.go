@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/server/admin"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
@@ -59,7 +60,7 @@ func TestFilesOfTwoHistoriesAreNotJoined(t *testing.T) {
 func TestArchiverStopsAfterFoldersArePutBack(t *testing.T) {
 	var epoch atomic.Pointer[cluster.Epoch]
 	restart := func(founder cluster.Boot) {
-		epoch.Store(&cluster.Epoch{Cluster: storyHistory, Number: 2, Founder: founder, Start: 30, Past: []cluster.Past{{Number: 1, Cut: 30}}})
+		epoch.Store(&cluster.Epoch{Cluster: storyHistory, Format: wire.Format10, Number: 2, Founder: founder, Start: 30, Past: []cluster.Past{{Number: 1, Cut: 30}}})
 	}
 	server := Server{Database: txntest.New(txntest.Options{}), Unready: func() string { return "" }, Epoch: epoch.Load}
 	server.Log = func(_ context.Context, after clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {

@@ -84,7 +84,7 @@ func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
 		answer(w, err)
 		return
 	}
-	kind := archiveFile.askedBy(r)
+	kind := archiveFile.askedBy(r, s.Epoch().ActiveFormat())
 	out, err := answerWithFile(w, kind)
 	if err != nil || out.write(headerFrame, &segmentHeader{kind.newest, t.history, t.after, tie{t.follows, idOf(t.epoch)}}) != nil {
 		return

@@ -8,7 +8,7 @@ import (
 )
 
 // Like those of RetiredKey and FormerKey, these rows let a slot's reader go by the definitions that a commit was made under.
-// Each tells how the past differed from the present. So a release that neither writes nor reads them can share the cluster.
+// Each tells how the past differed from the present. They are written since format 10.
 
 // FormerName says what a publication was called until the commit that wrote this row.
 type FormerName struct {

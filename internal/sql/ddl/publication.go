@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -341,7 +342,7 @@ func (c *Change) setOutlets() {
 // keepPublicationNames lets a slot's reader tell which publication had a name at each commit.
 func (c *Change) keepPublicationNames() {
 	same := func(a, b *catalog.Publication) bool { return a.OID == b.OID && a.Name == b.Name }
-	if slices.EqualFunc(c.before.Catalog.Publications, c.Catalog.Publications, same) {
+	if c.Catalog.Format < wire.Format10 || slices.EqualFunc(c.before.Catalog.Publications, c.Catalog.Publications, same) {
 		return
 	}
 	exists := func(key keys.Key) bool { return c.run.Get(key, txn.Plain) != nil }

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
@@ -68,7 +69,7 @@ func (c *Change) publishOptions(t *catalog.Table, n *pg.TruncateStmt) {
 	if n.RestartSeqs {
 		options |= catalog.TruncateRestartIdentity
 	}
-	if options != 0 && t.Published() {
+	if options != 0 && t.Published() && c.Catalog.Format >= wire.Format10 {
 		c.run.Write(keys.Insert, catalog.TruncatedKey(t.ID), []byte{byte(options)})
 	}
 }

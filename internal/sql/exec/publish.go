@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
@@ -48,7 +49,7 @@ func (p *Publishing) before(f *Frame, w *Writer, key keys.Key) {
 		fail.With(pgerr.NotSupported, "cannot write to published table %q in the transaction that has rewritten it; commit the ALTER TABLE first", w.Table.Name)
 	}
 	// A commit has one write for each row, so only the row as the transaction found it counts.
-	if key == nil || !w.Table.LogsOldRows() || f.Tx.WrittenSince(key, txn.Outset) {
+	if key == nil || !w.logsOldRows(f) || f.Tx.WrittenSince(key, txn.Outset) {
 		return
 	}
 	old, spaces := f.encode(nil, w.Table, f.Slots[w.Old:])
@@ -65,7 +66,13 @@ func (f *Frame) logValue(row keys.Key, value []byte) {
 	}
 }
 
-func (w *Writer) logsSteps() bool { return w.Publishing != nil && w.Publishing.logsSteps }
+func (w *Writer) logsOldRows(f *Frame) bool {
+	return w.Table.IdentifiedByOldRow() || w.Table.LogsOldRows() && f.Catalog.Format >= wire.Format10
+}
+
+func (w *Writer) logsSteps(f *Frame) bool {
+	return w.Publishing != nil && w.Publishing.logsSteps && f.Catalog.Format >= wire.Format10
+}
 
 // logStep writes, so no two steps have one command.
 func (f *Frame) logStep(row keys.Key, value []byte) {
@@ -74,14 +81,14 @@ func (f *Frame) logStep(row keys.Key, value []byte) {
 
 // logRebirth comes before an insertion. If the transaction has deleted a row of that key, a step without a value says so.
 func (w *Writer) logRebirth(f *Frame, key keys.Key) {
-	if w.logsSteps() && f.Tx.WrittenSince(key, txn.Outset) {
+	if w.logsSteps(f) && f.Tx.WrittenSince(key, txn.Outset) {
 		f.logStep(key, nil)
 	}
 }
 
 // maintainUpdated is maintain for a row that has just been given f.value.
 func (w *Writer) maintainUpdated(f *Frame, key keys.Key) {
-	if !w.logsSteps() || len(w.Indexes) == 0 {
+	if !w.logsSteps(f) || len(w.Indexes) == 0 {
 		w.maintain(f, true, true)
 		return
 	}

@@ -1,0 +1,61 @@
+package upgrade
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"tidewater/internal/harness/lab/labtest"
+)
+
+// A slot shows what its commits have logged: the steps of a swap, a key as it was written, and the options of a TRUNCATE.
+const peekMessages = `SELECT string_agg(chr(get_byte(data, 0)) || CASE chr(get_byte(data, 0))
+		WHEN 'T' THEN get_byte(data, 5)::text WHEN 'D' THEN (position('1.50'::bytea IN data) > 0)::text ELSE '' END, ' ')
+	FROM pg_logical_slot_get_binary_changes('seats', NULL, NULL, 'proto_version', '1', 'publication_names', 'seats')
+	WHERE chr(get_byte(data, 0)) IN ('U', 'D', 'T')`
+
+func TestCopiesKeepTheirFormatUntilItIsFinalized(t *testing.T) {
+	l, last := newLab(t), buildLastRelease(t)
+	l.Install(last)
+	up(t, l)
+	l.Install(labtest.Binary)
+	check(t, errors.Join(l.Kill("all"), l.Start("all")))
+	up(t, l)
+	c, url := connect(t, l.Nodes[0]), l.Nodes[0].HTTP
+	c.expect("", "CREATE TABLE seats (id numeric PRIMARY KEY, seat int UNIQUE); CREATE PUBLICATION seats FOR TABLE seats WITH (publish = 'update, delete, truncate')")
+	c.expect("seats", "SELECT slot_name FROM pg_create_logical_replication_slot('seats', 'pgoutput')")
+	write := func() {
+		c.expect("", "INSERT INTO seats VALUES (1.50, 1), (2, 2)")
+		c.expect("", "UPDATE seats SET seat = -seat; UPDATE seats SET seat = 3 + seat")
+		c.expect("", "DELETE FROM seats WHERE id = 1.5")
+		c.expect("", "TRUNCATE seats RESTART IDENTITY")
+	}
+	write()
+	c.expect("U U Dfalse T0", peekMessages)
+
+	backup, archive := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	archiver := exec.CommandContext(t.Context(), labtest.Binary, "archive", archive, "--every", "1s", "--url", url)
+	check(t, archiver.Start())
+	eventually(t, "the archive has a file", func() bool {
+		files, _ := filepath.Glob(filepath.Join(archive, "*.commits"))
+		return len(files) > 0
+	})
+	_, err := tidewater(t, "backup", backup, "--url", url)
+	check(t, errors.Join(err, archiver.Process.Signal(os.Interrupt), archiver.Wait()))
+	for kind, path := range map[string]string{"backup": backup, "archive": archive} {
+		if out, err := run(t, last, kind, "check", path); err != nil {
+			t.Errorf("the last release cannot read the %s: %s", kind, out)
+		}
+	}
+
+	eventually(t, "the upgrade is finalized", func() bool {
+		_, err := tidewater(t, "upgrade", "finalize", "--url", url)
+		return err == nil
+	})
+	eventually(t, "commits log all that subscribers need", func() bool {
+		write()
+		return c.query(peekMessages) == "U U U U Dtrue T2"
+	})
+}
