@@ -14,5 +14,5 @@ histories.
 epoch and the one that it follows. A backup names its own. The node, the check and the restore compare them. A hash of the file before would not do:
 two archivers' files overlap, and an archiver may be unable to decrypt.
 
-**Cost.** New formats, which a node sends only to commands that ask for them. One more file for each epoch. Files of 0.1.0 name no epoch, and are
+**Cost.** New formats, which a node sends only under format 10, and to commands that ask for them. One more file for each epoch. Files of 0.1.0 name no epoch, and are
 taken on trust.

@@ -15,6 +15,9 @@ func init() {
 		{name: "restore-overlooks-a-later-lead", edits: []edit{
 			{"server/backup/moment.go", "case stretch.through < at-1:", "case stretch.through < at-1 || stretch.after >= at:"},
 		}},
+		{name: "archive-has-a-new-format-too-soon", edits: []edit{
+			{"server/backup/frames.go", "if active < wire.Format10 {", "if false {"},
+		}},
 		{name: "upload-replaces-an-object", edits: []edit{
 			{"server/backup/place/upload.go", `ifFree.SetMatchETagExcept("*")`, ""},
 		}},

@@ -78,7 +78,10 @@ func digests(t *testing.T, dir string) map[string][sha256.Size]byte {
 // buildLastRelease builds it from the repository's history. A copy of the source that has none gets this source, held to that release's format.
 func buildLastRelease(t *testing.T) string {
 	dir := t.TempDir()
-	path, source := filepath.Join(dir, "tidewater"), filepath.Join(dir, "source.tar")
+	path, source := labtest.Binary+"-"+lastRelease, filepath.Join(dir, "source.tar")
+	if _, err := os.Stat(path); err == nil { // An earlier test has built it.
+		return path
+	}
 	build := exec.Command("go", "build", "-o", path)
 	if out, err := exec.Command("git", "-C", "../..", "archive", "-o", source, lastRelease).CombinedOutput(); err != nil {
 		t.Logf("this source stands in for %s, which git cannot give: %v: %s", lastRelease, err, out)
