@@ -11,7 +11,7 @@
 | --- | --- | --- |
 | a correlated lookup in a query with a volatile column made N × N calls, where N are due | the whole query ran again for each outer row | its rows are hashed once, and the column is computed for each row that is found |
 | `sum((SELECT … WHERE x = v.k))` got 0A000 if `k` was a view's constant | any use of a constant from a subquery counted as the use of an outer column | each query counts the uses of its own columns |
-| `nextval` beside `generate_series(…)::bigint` skipped values | a cast that changes no value left no trace, so the set seemed to stand alone | the syntax decides |
+| `nextval` beside `generate_series(…)::bigint` skipped values | a cast that changes no value left no trace, so the set seemed to stand alone | its type and collation are compared with the set's own |
 | a `WITH` query with `random()` in a correlated subquery ran past its reader's `LIMIT` | its rows were now kept, and all made at once | they are made on demand |
 
 **Cause.** The table has them.

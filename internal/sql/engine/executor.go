@@ -100,7 +100,8 @@ func (x *Executor) forgetChanges() {
 	}
 }
 
-// KeepSnapshot has plans read the present rows until release is called, as that of an EXECUTE does whatever its arguments write.
+// KeepSnapshot has queries read the present rows until release is called, as that of an EXECUTE does whatever its arguments write.
+// A plan that changes or locks rows takes its own snapshot, or it would pass over the rows that have been written since.
 func (x *Executor) KeepSnapshot() (release func()) {
 	x.asOf = x.run.Now()
 	return func() { x.asOf = exec.Snapshot{} }
@@ -318,7 +319,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	f := x.frame(p, params)
 	if f.Origin, f.AsPrepared = x.Origin, x.AsPrepared; x.Origin != nil {
 		f.Pin(x.Origin.Snapshot)
-	} else if x.run.OnlyRowsWrittenSince(x.asOf) {
+	} else if x.run.OnlyRowsWrittenSince(x.asOf) && p.unit.OnlyReads() {
 		f.Pin(x.asOf)
 	}
 	if x.Procedure != nil {

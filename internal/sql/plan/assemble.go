@@ -184,9 +184,14 @@ func (u *Unit) besideCalls(sets exec.Source, b *block) exec.Source {
 	hasSet := func(e *expr) bool {
 		return slices.ContainsFunc(b.scope.sets, func(set setCall) bool { return e.refs.has(set.slot) })
 	}
+	relabelsSet := func(e *expr) bool {
+		return slices.ContainsFunc(b.scope.sets, func(set setCall) bool {
+			return e.refs.has(set.slot) && (e.typ != set.value.typ || e.collation.explicit && !set.value.collation.explicit)
+		})
+	}
 	// With any of these, PostgreSQL too computes the list in a step of its own.
-	nested := slices.ContainsFunc(b.targets, func(t binding) bool { return slices.ContainsFunc(t.value.args, hasSet) })
-	if nested || b.scope.wrapsSet || len(b.orderBy)+len(b.distinctOn)+len(b.locked) > 0 {
+	nested := slices.ContainsFunc(b.targets, func(t binding) bool { return relabelsSet(t.value) || slices.ContainsFunc(t.value.args, hasSet) })
+	if nested || len(b.orderBy)+len(b.distinctOn)+len(b.locked) > 0 {
 		return sets
 	}
 	var left, right []exec.Step

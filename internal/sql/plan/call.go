@@ -107,7 +107,7 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	e := compose("set "+c.op(), value.typ, slotExpr(column, slot, value.typ).eval, c.args...)
 	e.refs = e.refs.union(slots{slot})
 	e.fields = value.fields
-	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot})
+	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot, e})
 	return e
 }
 
@@ -466,6 +466,8 @@ func (u *Unit) callRows(c *call) *query {
 type setCall struct {
 	source exec.Source
 	slot   int
+	// value is the call as an expression.
+	value *expr
 }
 
 // unnestAll compiles unnest of several arrays, which is a column for each.
@@ -475,7 +477,7 @@ func (u *Unit) unnestAll(n *pg.FuncCall, s *scope) *query {
 	var outer slots
 	for _, arg := range n.Args {
 		q := u.callRows(u.resolve(&pg.FuncCall{Funcname: n.Funcname, Args: []*pg.Node{arg}, Location: n.Location}, s))
-		sets, columns, outer = append(sets, setCall{q.source, q.first}), append(columns, binding{"unnest", q.output(0)}), outer.union(q.outer)
+		sets, columns, outer = append(sets, setCall{q.source, q.first, q.output(0)}), append(columns, binding{"unnest", q.output(0)}), outer.union(q.outer)
 	}
 	q := u.project(rel{source: u.zip(sets), rows: 100, explain: &node{label: "Function Scan on unnest"}}, columns)
 	q.outer = outer

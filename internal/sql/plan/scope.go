@@ -167,8 +167,6 @@ type scope struct {
 	// sets collects the set-returning calls, where allowSets says that there may be any.
 	allowSets bool
 	sets      []setCall
-	// wrapsSet says that one stands within something else than a call. A cast or a COLLATE may leave no trace in its expression.
-	wrapsSet bool
 	// noSubqueries is set for the expressions that the catalog stores.
 	noSubqueries bool
 	// windows are those of the calls so far, and namedWindows is the WINDOW clause.

@@ -53,9 +53,7 @@ func (u *Unit) target(target *pg.ResTarget, i int, s *scope, opts queryOptions) 
 	if fields := u.expandRecord(target.Val.GetAIndirection(), s); fields != nil {
 		return fields
 	}
-	sets := len(s.sets)
 	e, name := u.expr(target.Val, s), target.Name
-	s.wrapsSet = s.wrapsSet || len(s.sets) > sets && target.Val.GetFuncCall() == nil
 	switch {
 	case e.typ != types.Unknown:
 	case i < len(opts.hints) && opts.hints[i].Is(types.Interval): // whose modifier says what a bare number means
