@@ -8,6 +8,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | kind | bug |
 | --- | --- |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
+| security | [Any role can learn the fate of another's transaction name, or forbid it](any-role-settles-anothers-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
@@ -15,14 +16,21 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
 | promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
+| promise | [A dump that has a call with `VARIADIC` does not load](dump-with-variadic-does-not-load.md) |
 | promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [On very slow disks, a call that has an exception handler and waits for a lock can be answered after 16 s](lock-timeout-with-a-handler-starts-the-time-anew.md) |
+| promise | [A node that moves before its host name does keeps the cluster degraded](moved-host-keeps-the-cluster-degraded-for-good.md) |
+| promise | [A node on its own disk never rejoins once all its peers have been replaced](old-disk-never-rejoins-once-its-peers-are-replaced.md) |
 | promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
+| promise | [`pg_restore --jobs` leaves materialized views unpopulated](parallel-restore-leaves-materialized-views-unpopulated.md) |
+| promise | [`pg_restore --jobs` leaves partitions empty](parallel-restore-leaves-partitions-empty.md) |
+| promise | [`pg_restore --jobs` leaves a published table without its primary key](parallel-restore-loses-the-key-of-a-published-table.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [At a site whose disks are all full, reads of a table take seconds after a large commit to it](reads-wait-for-a-link-on-a-full-disk.md) |
+| promise | [`/readyz` passes on a node whose disk is slow](readyz-passes-on-a-slow-disk.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try](retry-that-passes-an-early-turn-needs-a-sixth-try.md) |
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
@@ -115,6 +123,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [A large commit that never happened made a returning adjudicator lose small updates](void-large-commit-makes-adjudicator-lose-small-updates.md) |
 | lost data | [After two sites were spoiled, an epoch was ended a second time, although a watermark told of its successor](watermark-of-a-forgotten-epoch.md) |
 | lost data | [With 62 logs or more, a power loss could tear the watermark](watermark-outgrows-its-sector.md) |
+| lost data | [After the way back from an upgrade, a restore left out commits](way-back-loses-the-archives-files.md) |
 | wrong answer | [The `CHECK` of a new column was not tested on the existing rows](added-check-skips-the-existing-rows.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
@@ -214,6 +223,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A binary IPv6 network that was cut short was stored as an IPv4 one](malformed-binary-is-stored.md) |
 | wrong answer | [A deferred `MATCH FULL` key refused a partly NULL row at once](match-full-is-not-deferred.md) |
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
+| wrong answer | [Four mends of subqueries and sets broke queries that 0.1.0 answered](mends-of-subqueries-went-too-far.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
 | wrong answer | [A lock on a row that nobody wrote did not order ids and times](mutex-row-does-not-order-draws.md) |
 | wrong answer | [One node with a shorter name_age let a name commit twice](name-age-differs.md) |
@@ -252,6 +262,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A pool's ping took the name that was meant for a payment](ping-takes-the-name.md) |
 | wrong answer | [A pipeline committed an INSERT that followed an error](pipeline-commits-after-error.md) |
 | wrong answer | [A prepared statement's literals followed a later time zone](prepared-literal-follows-the-zone.md) |
+| wrong answer | [A prepared write missed the rows that its arguments had written](prepared-write-misses-its-arguments-rows.md) |
 | wrong answer | [A procedure that had committed got errors that tell clients to repeat it](procedure-is-told-to-start-again.md) |
 | wrong answer | [After `COMMIT`, a procedure went by the settings with which it had been sent](procedure-kept-its-first-settings.md) |
 | wrong answer | [A store went on serving outvoted rows beyond its 256th range](quarantine-forgets-outvoted-rows.md) |
@@ -504,6 +515,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [One very lossy link made nodes give each other up, though both reached the third site](stray-pings-end-a-detour.md) |
 | hang | [A stream stayed at its least rate for 40 s after its link had recovered](stream-stays-at-its-least-rate.md) |
 | hang | [The cluster needed a lost site, did not say so, and refused to abandon it](stuck-council-is-not-reported.md) |
+| hang | [A swap in the transaction that rebuilt its index stopped a subscriber](swap-beside-reindex-stops-a-subscriber.md) |
 | hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
 | hang | [A write that was torn out of order, as another site was lost, made the cluster wait](torn-write-beside-a-lost-site-waits.md) |
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
@@ -647,6 +659,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
 | promise | [One `strpos` in a call kept the adjudicator for 125 ms, as often as it was sent](search-in-a-call-stops-the-adjudicator.md) |
+| promise | [A node whose disk was at its reserve fetched and trimmed the same logs again and again](short-disk-fetches-and-trims-in-turn.md) |
 | promise | [A sum of 1,000 rows counted as a read of over 10,000](short-sum-counts-as-a-large-read.md) |
 | promise | [One client's short `statement_timeout` sent its neighbours' reads to a further store](short-timeout-reroutes-others-reads.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
