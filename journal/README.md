@@ -4,7 +4,7 @@ Each entry is one design decision: the problem, the options with their figures, 
 Figures are of the commits that an entry names, and are not kept up to date; [the benchmarks](../bench/README.md) are.
 [The tour](../docs/architecture.md) describes the system as it is, and [the glossary](../docs/glossary.md) has its words.
 
-[The bugs](bugs/README.md) have a file each, mended or not, and [one page](what-the-fixes-cost.md) adds up what their fixes cost.
+[The bugs](bugs/README.md) have a file each, mended or not, and [one page](what-the-fixes-cost.md) adds up what their fixes cost. [Another](open-without-a-test.md) has open ones with no test.
 
 Every measured run is on record, the failed ones too: [in a lab](runs/lab.md), [on separate machines](runs/machines.md), [over lossy links](runs/links.md),
 [under faults](runs/faults.md), [contention](runs/contention.md) and [overload](runs/overload.md), [TPC-C](runs/tpc.md), [the simulator and planted bugs](runs/simulator.md), and [the checks of the promises](runs/checks.md).
