@@ -10,15 +10,20 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | security | [Any role can learn the fate of another's transaction name, or forbid it](any-role-settles-anothers-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
+| hang | [A damaged store is not replaced while large commits go on](damaged-store-is-never-replaced-beside-large-commits.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [Changes of two commits can have the same LSN](changes-share-a-position.md) |
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
 | promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
+| promise | [The comparison of copies never ends its pass beside a table that grows fast](comparison-of-copies-stops-beside-a-growing-table.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A dump that has a call with `VARIADIC` does not load](dump-with-variadic-does-not-load.md) |
 | promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
+| promise | [The filters of several busy tables are given up, though their keys rise](filters-of-several-tables-are-given-up.md) |
+| promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
+| promise | [A large commit whose pieces take over 4 s to send can lose every retry](large-commit-that-sends-for-over-4-s-loses-every-retry.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [On very slow disks, a call that has an exception handler and waits for a lock can be answered after 16 s](lock-timeout-with-a-handler-starts-the-time-anew.md) |
 | promise | [A node that moves before its host name does keeps the cluster degraded](moved-host-keeps-the-cluster-degraded-for-good.md) |
@@ -29,13 +34,17 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`pg_restore --jobs` leaves partitions empty](parallel-restore-leaves-partitions-empty.md) |
 | promise | [`pg_restore --jobs` leaves a published table without its primary key](parallel-restore-loses-the-key-of-a-published-table.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
+| promise | [Polls of a queue walk all its deleted rows behind a live one, and can cause fail-overs](polls-behind-a-failed-job-cause-fail-overs.md) |
 | promise | [At a site whose disks are all full, reads of a table take seconds after a large commit to it](reads-wait-for-a-link-on-a-full-disk.md) |
 | promise | [`/readyz` passes on a node whose disk is slow](readyz-passes-on-a-slow-disk.md) |
+| promise | [A far site's retries for the oldest row of a queue lose for ever](retries-for-the-oldest-row-lose-for-ever.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try](retry-that-passes-an-early-turn-needs-a-sixth-try.md) |
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
+| promise | [SKIP LOCKED on a nearly empty queue takes seconds at the far site, and can fail](skip-locked-waits-and-fails-at-the-far-site.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [A call's `start_ts` can follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
+| promise | [The temporary tables of closed connections pile up](temporary-tables-of-closed-connections-pile-up.md) |
 
 ## Limit
 
