@@ -14,6 +14,8 @@ These give another value, with no error. A statement that writes can store it, o
 | `RENAME VALUE` while a portal whose statement has run to its end has rows left | the old label | the new | run it again |
 | a `STABLE` deferred trigger, outside a transaction block | sees the rows that fired it | does not see the last command's writes | make it `VOLATILE` |
 | `SELECT writer(), f()`, where `f` is in SQL and returns a set by `FOR UPDATE LIMIT` | `f` runs whole at its first row | `f` makes each row in turn, and so skips one that `writer` has just changed | call `f` in `FROM` |
+| `EXECUTE q(writer())`, where `q` writes or locks (no test yet) | sees all its arguments' writes | a write does not see the last, nor a locking query any | call `writer` first |
+| a correlated lookup in a query with a volatile call in a condition, a group or a window (no test yet) | one run serves all lookups | a run for each | |
 | the order of grantees in `relacl` and its kin, and so of the `GRANT`s in a dump; the privileges are the same | by name | as they were granted | sort them |
 
 A window's frame that ends before it starts, such as `BETWEEN CURRENT ROW AND 1 PRECEDING`, gets 42601 here and 42P20 in PostgreSQL.
@@ -22,6 +24,8 @@ These fail, where PostgreSQL goes on.
 
 | case | error |
 | --- | --- |
+| `SET (a, b) = ROW(z.*)`, where columns of `z` share a name (no test yet) | 42702 |
+| `(r).id` of an aliased whole row (no test yet) | 42703 |
 | `WHEN query_canceled` does not catch a statement's timeout | 57014 |
 | without `EXECUTE`, a call that PostgreSQL's planner drops: in a left join that can be removed, an unread column of one row of `VALUES` or of a `NOT MATERIALIZED` query that is used twice, or an unread column with a window function | 42501 |
 | an index with `r IN ('t', 'log')` of a `regclass`, or with a `regclass[]` literal | 42P17 |
@@ -33,6 +37,7 @@ These pass, or fail later, where PostgreSQL refuses them.
 | case | PostgreSQL's error |
 | --- | --- |
 | without `EXECUTE`, `ON CONFLICT DO UPDATE SET n = f(…) WHERE false`; the function is not run | 42501 |
+| a division by zero in an unread column of a `WITH` that is read twice (no test yet) | 22012 |
 | a recursive term lacks the first term's precision or length, but all its values fit | 42804 |
 | in one pipeline, `CREATE DATABASE` after `SET`, or `DISCARD ALL` after `LISTEN` | 25001 |
 | `Bind` of an unknown name to a `regclass` parameter, with no `Execute` | 42P01 |

@@ -92,15 +92,35 @@ func TestPiecesAndPagesChangeNoAnswer(t *testing.T) {
 			t.Parallel()
 			clusters <- struct{}{}
 			t.Cleanup(func() { <-clusters })
-			c := dialURL(t, startNodes(t))
-			for _, s := range readScript(t, path) {
-				got := c.run(s.sql)
-				if isMishap(got) && !isMishap(s.answer) {
-					cutShort.Add(1)
-					t.Skipf("line %d got %s, and the rest depends on it: %s", s.line, sqlstate(got), c.message)
-				}
-				c.judge(path, s, got, true)
+			line := runUntilMishap(t, path)
+			if line == 0 {
+				return
+			}
+			switch again := runUntilMishap(t, path); again {
+			case 0:
+			case line:
+				t.Errorf("line %d has failed on two clusters, so it is no mishap", line)
+			default:
+				cutShort.Add(1)
+				t.Skip("two runs were cut short")
 			}
 		})
 	}
+}
+
+// runUntilMishap judges a script on a new cluster. It returns the line at which that ended early, or 0.
+func runUntilMishap(t *testing.T, path string) (line int) {
+	t.Run("cluster", func(t *testing.T) {
+		c := dialURL(t, startNodes(t))
+		for _, s := range readScript(t, path) {
+			got := c.run(s.sql)
+			if isMishap(got) && !isMishap(s.answer) {
+				line = s.line
+				t.Logf("line %d got %s, and the rest depends on it: %s", s.line, sqlstate(got), c.message)
+				return
+			}
+			c.judge(path, s, got, true)
+		}
+	})
+	return line
 }

@@ -1,0 +1,44 @@
+# The runs beside the fixes after 0.1.0
+
+But for the cost, all ran on one machine of 32 cores, whose load was between 30 and 155. So they say little of waits. [The referee's runs](referee.md) are apart.
+
+## What the fixes cost a fare
+
+`bench/run --workload peak --rate 50000 --cards 1000000 --links 70,110,150 --duration 20s`, in turn, on a quiet machine of 32 cores. No cost shows.
+The wait at a fail-over, logins, schema changes and bulk statements were not measured in this way.
+
+| commit | µs of CPU a commit | p99 above the floor, ms |
+| --- | --- | --- |
+| 8a43593f | 167.8, 153.8, 147.4 | 38.0, 23.7, 22.7 |
+| 9148885b | 158.4, 150.2, 147.6 | 24.7, 23.2, 23.2 |
+
+## Fresh testing of the release
+
+| part | runs | new bugs |
+| --- | --- | --- |
+| the core | ten of the referee, two of the replayer, and reading | five wrong answers: three of locks, a stale read in a procedure, and unchecked reads of an undone `ALTER TABLE` |
+| clients and connectors | about 2,200 queries, 120,000 calls, 7,500 schema changes and 22,000 protocol requests against PostgreSQL; 689 aimed cases | six, all from the aimed cases: a row lost at a subscriber, a stuck subscriber, a false `CHECK`, and three small differences |
+| the operator's tools | seven loaded runs of the runbook's steps, of which one was void; 37 restores; 240 statements on privileges | seven: lost temporary tables, forgotten settings, a changed default, three flaws of security, and dumps that did not load |
+
+Not explained: three fail-overs after a commit of 10 million rows; large calls that waited 20 s; a cluster that stayed degraded for 70 s; 40001 beside schema changes in another database. Each came once, on full cores.
+
+## Reviews of the fixes
+
+Each had about half an hour, by a reader who had not written the fix. Most of what they found were regressions that the fixes' own tests had passed. [The journal of bugs](../bugs/README.md) has those that were mended.
+The mends that followed have had no review of their own.
+
+The table of rows stood: an aimed test of scans, absent keys, deleted rows and unique values got 502 wrong answers from 0.1.0, and none in 31,409 after the fix.
+
+## Runs that failed
+
+| run | what failed | cause |
+| --- | --- | --- |
+| `.ci/run` at 7e5c872d | `TestDamagedTailBesideANewVoterDoesNotStopTheSeal` | a fix dropped a `member add` that raced with a removal; mended |
+| | `TestRunbook` | the runbook abandoned a site before both emptied nodes were within reach; it now waits for them |
+| | three checks of the documents | mended |
+| | two packages ran out of their 20 minutes, and a script on tiny pieces out of its minute | probably the load; that script takes 3 s by itself |
+| | `TestMeshDeliversAllSizesInOrder` hung under the race detector | its link had been made anew, which may lose messages, and the test waits for each. Not mended |
+| `.ci/run` at 9148885b | seed 59 ran for over two minutes | the load. It takes 12 s of CPU by itself, against 5 before, partly since copied buckets are now compared |
+| | `TestCrashesDisturbNoOtherInput`, `TestRunsOnOneLoad`, `TestClientsLeaveALostSite` | each judges a wait, at a load of 150 |
+
+`tidewater simulate --seeds 400` was clean at 1e654e41. So were 470 seeds of four modes, beside the fixes of history.
