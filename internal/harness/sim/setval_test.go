@@ -140,3 +140,12 @@ func TestSequenceThatIsReadAndThenEndedMissesNoDraw(t *testing.T) {
 		}
 	})
 }
+
+func TestUndoneRestartDoesNotConflictWithItsOwnDraw(t *testing.T) {
+	withSeats(t, func(_ *stage, east, _, _ *terminal) {
+		east.run("CREATE SEQUENCE ids")
+		east.does("BEGIN; SELECT last_value FROM ids; SAVEPOINT p; ALTER SEQUENCE ids RESTART 50; ROLLBACK TO p")
+		east.does("SELECT nextval('ids') FROM seats WHERE id = 1 FOR UPDATE")
+		east.does("COMMIT")
+	})
+}

@@ -278,7 +278,7 @@ func (s Series) LastMoved(tx txn.Tx) (clock.Timestamp, error) {
 
 // Seal sets a series to where it stands in a transaction's snapshot. So that commits only if nobody has drawn since, and its retry keeps others from drawing.
 func (s Series) Seal(tx txn.Tx) error {
-	c := newCounter(s, tx, txn.Guard)
+	c := newCounter(s, tx, txn.Unchecked) // The writes conflict. A read would outlast a return to a savepoint, and meet the transaction's own claim.
 	first, err := c.first()
 	if err == nil {
 		err = c.Set(first.value)

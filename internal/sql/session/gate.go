@@ -1,6 +1,11 @@
 package session
 
 import (
+	"cmp"
+	"errors"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
@@ -32,12 +37,56 @@ func (s *Session) tentatively(open txn.Open, work func(redraw func()) (counts bo
 		return nil
 	}
 	if counts && outer == finalNow {
-		err = s.commitHeldSets(open)
+		err = s.commitHeldSets(open, nil)
 	}
 	if !counts || err != nil {
 		redraw() // Others may yet get the values that followed its setval, so currval must not show them.
 	}
 	return err
+}
+
+// rehearse is for work that is sure to be thrown away.
+func (s *Session) rehearse(work func()) {
+	_ = s.tentatively(nil, func(redraw func()) bool { // Only work that counts can be refused.
+		work()
+		redraw()
+		return false
+	})
+}
+
+var errPassAfterSet = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the statement has called setval, and cannot start over for a lock")
+
+// inPasses is open.Locking, with the calls of setval left to the pass that counts. If others have drawn since such a call, it is
+// too late for that: it would give their values out again. The statement has its locks by then, so it makes one more pass, on
+// a newer snapshot if it can, in which each takes effect at once.
+func (s *Session) inPasses(open txn.Open, pass func() error) (err error) {
+	d := &s.draws
+	mayCount, made := d.finality == finalNow, len(d.sets)
+	refusal := s.tentatively(open, func(redraw func()) bool {
+		err = open.Locking(func() error {
+			if len(d.sets) > made {
+				return errPassAfterSet
+			}
+			redraw()
+			if err := pass(); err != nil || len(d.held) == 0 {
+				return err
+			}
+			if err := mayAct(open); err != nil || !mayCount {
+				return err // What a setval was computed from would be outdated by a wait.
+			}
+			err := s.commitHeldSets(open, (*heldSet).isInTime)
+			if err != nil {
+				redraw()
+			}
+			if late, ok := errors.AsType[lateSet](err); ok {
+				d.finality = finalNow
+				return &txn.RetryAfter{Wait: func() (clock.Timestamp, error) { return late.asOf, nil }}
+			}
+			return err
+		})
+		return err == nil
+	})
+	return cmp.Or(err, refusal)
 }
 
 // confirmBeforeActing comes before what cannot be taken back. It ends the run if that would rest on a wrong guess, and

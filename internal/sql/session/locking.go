@@ -1,7 +1,7 @@
 package session
 
 import (
-	"cmp"
+	"errors"
 	"time"
 
 	"tidewater/internal/base/keys"
@@ -19,11 +19,34 @@ func (s *Session) runOp(r *runner, o *op) error {
 		return err == nil && plan.Locks // An error is left for the op itself to raise.
 	}
 	// A lock that is not foreseen is taken all the same, but cannot move the snapshot.
-	if foreseen := locks(o) || o.argsBy != nil && locks(&op{statement: o.argsBy}); !foreseen && !open.Wary() {
+	foreseen := locks(o) || o.argsBy != nil && locks(&op{statement: o.argsBy})
+	if !foreseen && !open.Wary() {
 		return r.run(o)
 	}
 	r.op = o
+	if !foreseen {
+		return s.runWarily(open, r, o)
+	}
 	return s.runLocking(open, r, func() error { return r.run(o) })
+}
+
+// runWarily is for a statement of a wary retry that locks nothing. If it only reads, and its result is too large to hold back,
+// it is run once more as in any other try.
+func (s *Session) runWarily(open txn.Open, r *runner, o *op) error {
+	r.seed()
+	start, random := len(r.out), r.random
+	answer := s.runLocking(open, r, func() error { return r.run(o) })
+	if !errors.Is(answer, errAnswerTooLarge) || r.fromTx(answer) {
+		return answer
+	}
+	if plan, err := r.plan(); err != nil || !plan.ReadOnly || o.argsBy != nil {
+		return answer
+	}
+	r.out, r.random = r.out[:start], random
+	if err := r.x.Begin(r.tx, r); err != nil {
+		return err
+	}
+	return r.run(o)
 }
 
 // openTx returns the runner's transaction, if that can wait for locks. One that is READ ONLY and came in one message can,
@@ -45,13 +68,12 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 	open.SetLockTimeout(r.op.settings.lockTimeout)
 	defer s.noteWait()
 	ran := false
-	pass := func(redraw func()) error {
+	err := s.inPasses(open, func() error {
 		if ran {
 			s.noteWait()
 		}
 		ran = true
 		r.out, r.random = r.out[:start], random
-		redraw()
 		s.locks.rewind(lockSteps)
 		if answer = r.x.Begin(r.tx, r); answer == nil {
 			answer = run()
@@ -59,17 +81,9 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 		if answer != nil && r.fromTx(answer) {
 			return r.x.TxErr()
 		}
-		if len(s.draws.held) > 0 {
-			return mayAct(open) // What a setval was computed from would be outdated by a wait.
-		}
 		return nil
-	}
-	var err error
-	refusal := s.tentatively(open, func(redraw func()) bool {
-		err = open.Locking(func() error { return pass(redraw) })
-		return err == nil
 	})
-	if err = cmp.Or(err, refusal); err == nil {
+	if err == nil {
 		return answer
 	}
 	r.out = r.out[:start]

@@ -317,3 +317,29 @@ type victims []uint32
 func (v *victims) Backend(id uint32) (engine.Backend, bool) {
 	return engine.Backend{ID: id, Terminate: func() { *v = append(*v, id) }}, true
 }
+
+func TestReplacedPortalHoldsNoSnapshot(t *testing.T) {
+	c := newClient(t, "")
+	c.must("BEGIN")
+	fetchOne := func(query string) {
+		c.bind("", query)
+		c.Execute(nil, 1)
+		c.Sync()
+	}
+	fetchOne("SELECT 1")
+	open := -1
+	c.neighbours = interlude{new(victims), func() { open = len(c.queries.open) }}
+	if fetchOne("SELECT pg_cancel_backend(1)"); open != 1 {
+		t.Errorf("%d queries were open while the second ran, want that alone", open)
+	}
+}
+
+func TestLockingPortalSetsASequenceOnceForEachRowThatIsFetched(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE s")
+	c.must("BEGIN")
+	c.bind("p", "SELECT setval('s', (SELECT last_value FROM s) + 100 * id) FROM c ORDER BY id FOR UPDATE")
+	if got := c.more(1); got != "101" {
+		t.Errorf("the first row set the sequence to %s, want 101", got)
+	}
+	c.another().gives("SELECT nextval('s')", "102")
+}

@@ -91,6 +91,19 @@ func (qs *queries) endAll() {
 	}
 }
 
+// endClosed comes before a program. It ends the queries that this has closed without fetching from them, so that they hold
+// no snapshot against its locks.
+func (qs *queries) endClosed(p *program) {
+	if qs == nil {
+		return
+	}
+	for id := range qs.open {
+		if id.closed && !slices.ContainsFunc(p.ops, func(o op) bool { return o.parts == id }) {
+			qs.end(id)
+		}
+	}
+}
+
 // endQueries ends those of a program's attempt, unless that is the open transaction.
 func (r *runner) endQueries() {
 	if !r.interactive {
@@ -312,11 +325,11 @@ func (r *runner) lockAhead(open txn.Open, q *query) error {
 	defer func() { own.dryRun = nil }()
 	own.seed()
 	before, start, random := own.tx.Savepoint(), len(own.out), own.random
-	redraw, lockSteps := s.draws.mark(), len(s.locks.steps)
-	err := s.runLocking(open, own, func() error { return own.run(&whole) })
+	lockSteps := len(s.locks.steps)
+	var err error
+	s.rehearse(func() { err = s.runLocking(open, own, func() error { return own.run(&whole) }) })
 	open.KeepingLocks(func() { own.tx.RollbackTo(before) })
 	own.out, own.random = own.out[:start], random
-	redraw()
 	s.locks.rewind(lockSteps)
 	// Any other error will come again, if the client asks for its row.
 	if err != nil && (own.fromTx(err) || isLockRefusal(err)) {

@@ -3,6 +3,8 @@ package session
 import (
 	"slices"
 
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -32,6 +34,21 @@ type heldSet struct {
 	setCall
 	// merged says that later calls of nextval or setval have moved it on.
 	merged bool
+	// calledAt is the site's newest snapshot as of the call. It is 0 with a CACHE, since a draw from a block moves no counter.
+	calledAt clock.Timestamp
+}
+
+// lateSet says that, as of a snapshot, others may have drawn from a series since its setval was called.
+type lateSet struct{ asOf clock.Timestamp }
+
+func (lateSet) Error() string { return "the sequence has moved since its setval was called" }
+
+func (h *heldSet) isInTime(tx txn.Tx) error {
+	moved, err := h.series.LastMoved(tx)
+	if err == nil && moved > h.calledAt {
+		return lateSet{tx.Snapshot()}
+	}
+	return err
 }
 
 func (d *draws) heldSetOf(series sequence.Series) *heldSet {
@@ -68,11 +85,15 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	case held != nil:
 		held.to, held.merged = to, true
 	case d.finality == finalAtEnd:
-		d.held = append(d.held, heldSet{setCall: call})
+		set := heldSet{setCall: call}
+		if def.Cache <= 1 {
+			_, set.calledAt = r.session.db.Written(keys.CounterTable)
+		}
+		d.held = append(d.held, set)
 	default:
 		r.endIfOnlyAGuess()
 		d.held = append(d.held, heldSet{setCall: call})
-		err = r.session.commitHeldSets(r.openTx())
+		err = r.session.commitHeldSets(r.openTx(), nil)
 	}
 	if err == nil && to.Called {
 		d.note(exec.Drawn{Sequence: def.ID(), Value: to.Last})
@@ -110,8 +131,8 @@ func (r *runner) repeatSet(call setCall) error {
 }
 
 // commitHeldSets commits them in a transaction of their own, and waits for its fate. Like any commit of the connection's, that
-// needs all its locks to be in force. open may be nil.
-func (s *Session) commitHeldSets(open txn.Open) error {
+// needs all its locks to be in force. Each must also pass a check there. open and check may be nil.
+func (s *Session) commitHeldSets(open txn.Open, check func(*heldSet, txn.Tx) error) error {
 	d := &s.draws
 	held, moves := d.held, make([]sequence.Move, len(d.held))
 	for i, h := range held {
@@ -123,7 +144,13 @@ func (s *Session) commitHeldSets(open txn.Open) error {
 	ctx, stop := txn.UntilOverdue(s.ctx, s.db)
 	defer stop()
 	began := s.engine.env.Now()
-	generations, err := sequence.Set(ctx, s.db, moves, func(tx txn.Tx) error { return s.stillHasLocks(open, tx) })
+	generations, err := sequence.Set(ctx, s.db, moves, func(tx txn.Tx) error {
+		err := s.stillHasLocks(open, tx)
+		for i := 0; check != nil && i < len(held) && err == nil; i++ {
+			err = check(&held[i], tx)
+		}
+		return err
+	})
 	s.txn.NoteWait(s.engine.env.Now().Sub(began))
 	if s.noteOutcome(err); err != nil {
 		return err

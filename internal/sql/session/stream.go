@@ -109,6 +109,7 @@ func (s *Session) openTransaction() error {
 // away. It goes by this site's newest snapshot, since a fresh one would cost every statement a round trip.
 func (s *Session) continueTransaction() error {
 	s.open.SetContext(s.ctx)
+	s.queries.endClosed(&s.program)
 	if err := s.checkLocks(); err != nil {
 		return err
 	}
