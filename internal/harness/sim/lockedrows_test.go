@@ -173,3 +173,20 @@ func TestWaryRetryReadsALargeResult(t *testing.T) {
 		east.run("COMMIT")
 	}, withSQL)
 }
+
+func TestQueueInASubqueryConflictsOnlyOverWhatRejectedARow(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE TABLE tasks (id int PRIMARY KEY, kind int, n int)")
+		east.run("INSERT INTO tasks VALUES (1, 0, 0), (2, 1, 0), (3, 1, 0)")
+		for _, order := range []string{"id", "id + 0"} {
+			for i, want := range []pgerr.Code{"", pgerr.SerializationFailure} {
+				got := east.does("BEGIN; SELECT id + n FROM (SELECT * FROM tasks ORDER BY %s FOR UPDATE SKIP LOCKED) q WHERE kind = 1 LIMIT 1", order)
+				s.expect(got == "2", "it takes task 2, and not %s", got)
+				change := []string{"n = n + 1 WHERE id <> 2", "kind = 1 WHERE id = 1"}[i]
+				west.run("UPDATE tasks SET %s", change)
+				s.expect(east.tries("COMMIT") == want, "in the order of %s, the commit gets %q after %s", order, want, change)
+			}
+			west.run("UPDATE tasks SET kind = 0 WHERE id = 1")
+		}
+	})
+}

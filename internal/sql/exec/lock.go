@@ -58,6 +58,14 @@ func (l Lock) Skip(f *Frame) {
 	}
 }
 
+// Reject says that the row is left out for what some of its columns hold. It counts as read in those alone.
+func (l Lock) Reject(f *Frame, by *txn.Use) {
+	for _, key := range l.Keys(f, nil) {
+		f.Tx.Skipped(l.skims(f), key)
+		f.GetColumns(key, txn.Plain, by)
+	}
+}
+
 // Sorted passes on the rows among which SKIP LOCKED will choose after a sort. order is what of the table decides how
 // they sort. sieve, if not nil, has conditions that its rows must meet.
 func (l Lock) Sorted(layout *Layout, input Source, order *txn.Use, sieve *Sieve) Source {

@@ -49,7 +49,7 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	}
 	if len(b.orderBy) > 0 && !got.ordered && !r.one {
 		limit := b.limit
-		if skips && !b.locksLast { // A row that its reader rejects after the sort stays read.
+		if skips {
 			r, limit = u.noteSorted(r, b), nil
 		}
 		if distinctOn {

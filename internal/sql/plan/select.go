@@ -244,7 +244,9 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 	q.source = b.scope.forgetting(q.source)
 	if unlocked := q.rel; b.locksLast {
 		q.rel = b.lockRows(unlocked)
-		q.locksAfter = func(conditions []*expr) rel { return b.lockRows(u.measured(unlocked).filter(conditions)) }
+		q.locksAfter = func(conditions []*expr) rel {
+			return b.lockRows(b.filterBeforeLocks(u.measured(unlocked), conditions, origins, q.first))
+		}
 	}
 	q.outer, q.volatile = b.scope.outer, u.volatiles > b.volatiles
 	q.callsVolatile = len(u.volatileCalls) > b.volatileCalls
