@@ -199,6 +199,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Grouping sets missed a key that an expression only implies](grouping-sets-miss-an-implied-key.md) |
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
 | wrong answer | [A cursor WITH HOLD kept the time zone of its DECLARE](held-cursor-keeps-its-styles.md) |
+| wrong answer | [A setval that waited for its run was made twice, or too late](held-setval-is-made-twice-or-late.md) |
 | wrong answer | [A function stored a label that its enum no longer had](held-value-keeps-its-old-label.md) |
 | wrong answer | [The entry with the highest id was not the latest, even under a row lock](highest-id-is-not-the-latest.md) |
 | wrong answer | [The holder of a row that serves as a mutex did not see what the last holder had written](holder-misses-the-last-holders-work.md) |
@@ -295,6 +296,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A delete still left its index entry behind, in a table whose key had been added in batches](rekeyed-table-skips-the-entry-check.md) |
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
 | wrong answer | [After `ADD COLUMN`, JDBC committed a named statement without its name, and its outcome was false](repeated-statement-loses-its-name.md) |
+| wrong answer | [A portal that had been replaced still held the snapshot](replaced-portal-holds-the-snapshot.md) |
 | wrong answer | [`CREATE OR REPLACE FUNCTION` broke a view, or gave it another column](replacing-a-function-renames-its-outputs.md) |
 | wrong answer | [Under replay, `FOR UPDATE` could show a row as it no longer was](replay-shows-an-outdated-locked-row.md) |
 | wrong answer | [A one-message transaction did not name all of its locks](request-leaves-out-locks.md) |
