@@ -11,4 +11,6 @@
 
 **Fix.** A node that has not served since it started, or is catching up, believes no password of its own catalog. It answers 57P03, or 503.
 
-**Cost.** Until then only `tidewater` can see that node's pages and metrics.
+**Cost.** Until then only `tidewater` can open that node's console, or ask for its status in SQL.
+
+**What it does not cover.** `/metrics`, `/status` and `/traffic` still take an old password, and show no rows. The first fix refused them too. A review on real processes found that the alerts for a node that is catching up, or has restarted while cut off, could then never fire.

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/certs"
 	"tidewater/internal/base/config"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/server/pgwire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/transport/listen"
 )
@@ -107,5 +108,10 @@ func (n *node) authorize(r *http.Request) error {
 	if p == nil {
 		return errors.New("this node is reading its disk, and knows only the user tidewater until it has")
 	}
-	return p.clients.Authorize(r.Context(), user, password)
+	access := pgwire.ForPages
+	switch r.URL.Path {
+	case "/metrics", "/status", "/traffic":
+		access = pgwire.ForFigures
+	}
+	return p.clients.Authorize(r.Context(), user, password, access)
 }

@@ -42,13 +42,25 @@ func (s *Server) SetPasswords(list []string) {
 // NeedsPassword reports whether clients must give one.
 func (s *Server) NeedsPassword() bool { return s.founder.Load() != nil }
 
+// Access is what a password is given for.
+type Access int
+
+const (
+	// ForFigures is for pages that show only a node's state. They are wanted most while it is behind, so its catalog may be of any age.
+	ForFigures Access = iota
+	// ForPages is for the other HTTP pages, which go by the site's catalog unless the node is behind.
+	ForPages
+	// forSQL tries a fresh catalog first.
+	forSQL
+)
+
 // account returns a user, and the verifier that its password must match. An unknown user is given
 // one that nothing matches, and so fails in the same way and at the same step as a wrong password.
-func (s *Server) account(ctx context.Context, user, database string, fresh bool) (session.Account, password.Verifier, error) {
+func (s *Server) account(ctx context.Context, user, database string, access Access) (session.Account, password.Verifier, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.opts.LoginTimeout)
 	defer cancel()
 	behind := s.opts.Database.Behind() // The node may catch up just after its catalog has been read.
-	account, err := s.opts.Engine.Account(ctx, s.opts.Database, user, database, fresh)
+	account, err := s.opts.Engine.Account(ctx, s.opts.Database, user, database, access == forSQL)
 	founder := s.founder.Load()
 	if err != nil || founder == nil {
 		return account, password.Verifier{}, err
@@ -56,7 +68,7 @@ func (s *Server) account(ctx context.Context, user, database string, fresh bool)
 	if user == catalog.Founder {
 		return account, founder.verifier, nil
 	}
-	if account.Provisional && behind != nil { // The password may have been changed, or its role dropped, long ago.
+	if account.Provisional && behind != nil && access != ForFigures { // The password may have been changed, or its role dropped, long ago.
 		return account, password.Verifier{}, behind
 	}
 	if verifier, ok := password.Decode(account.Verifier); ok {
@@ -72,11 +84,11 @@ func errWrongPassword(user string) error {
 // Authorize is for a node's HTTP pages. It returns nil if the password is the user's, and the user has
 // the privilege to execute tidewater.status(), or if the server has no Passwords. Otherwise its error
 // is a *pgerr.Error: 28P01 or 28000 for a bad login, 42501 for a lack of privilege, or 57P03.
-func (s *Server) Authorize(ctx context.Context, user, secret string) error {
+func (s *Server) Authorize(ctx context.Context, user, secret string, access Access) error {
 	if !s.NeedsPassword() {
 		return nil
 	}
-	switch account, verifier, err := s.account(ctx, user, catalog.DefaultDatabase, false); {
+	switch account, verifier, err := s.account(ctx, user, catalog.DefaultDatabase, access); {
 	case err != nil:
 		return err
 	case !s.matches(ctx, verifier, secret):
@@ -108,7 +120,7 @@ func (s *Server) matches(ctx context.Context, verifier password.Verifier, secret
 
 func (c *conn) authenticate(user, database string) (session.Login, error) {
 	needsPassword := c.server.NeedsPassword()
-	account, verifier, err := c.server.account(c.login, user, database, true)
+	account, verifier, err := c.server.account(c.login, user, database, forSQL)
 	if err == nil && needsPassword {
 		err = c.challenge(user, verifier)
 	}

@@ -138,7 +138,7 @@ func TestStatusAndChangesNeedPrivileges(t *testing.T) {
 		want           pgerr.Code
 	}{{"tidewater", "secret", ""}, {"monitor", "secret", ""}, {"monitor", "wrong", "28P01"}, {"nobody", "secret", "28P01"}, {"gate", "secret", "42501"}} {
 		var got pgerr.Code
-		if e, ok := errors.AsType[*pgerr.Error](n.Authorize(t.Context(), c.user, c.password)); ok {
+		if e, ok := errors.AsType[*pgerr.Error](n.Authorize(t.Context(), c.user, c.password, pgwire.ForPages)); ok {
 			got = e.Code
 		}
 		if got != c.want {

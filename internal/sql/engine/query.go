@@ -318,7 +318,7 @@ func (p *Plan) CallsOnly(names []string) bool { return p.unit.CallsOnly(names) }
 
 // StaysReadOnly reports whether the statement only reads, whatever has become of users' functions since its catalog.
 func (p *Plan) StaysReadOnly() bool {
-	return p.ReadOnly && !p.unit.CallsByName && !p.unit.CallsActingNative()
+	return p.ReadOnly && !p.unit.CallsByName && !p.unit.CallsNextval()
 }
 
 // EnumLiterals returns the type of each literal that stands for a value of an enum, or for an array of them.

@@ -59,8 +59,8 @@ type Native struct {
 	catalog.Function
 	// Local says that it must run on the client's own node.
 	Local, Writes, Locks bool
-	// SeesDraws says that it tells which values have been drawn from sequences so far.
-	SeesDraws bool
+	// Draws says that it takes a value from a sequence, and SeesDraws that it tells which have been taken so far.
+	Draws, SeesDraws bool
 	// ReadsCatalog says that Run needs the schema, which it is otherwise not given.
 	ReadsCatalog bool
 	// ReadsScope says that it is given one only for its Scope, and so relies on no definition.

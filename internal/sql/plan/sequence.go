@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -83,8 +84,10 @@ func (u *Unit) currvalOfLiteral(args []*pg.Node) *expr {
 	}).mark(builtin.Volatile)
 }
 
-// CallsActingNative reports whether the unit itself calls nextval, or another volatile function of the database's own.
-func (u *Unit) CallsActingNative() bool { return u.actingNatives > 0 }
+// CallsNextval reports whether the unit itself does.
+func (u *Unit) CallsNextval() bool {
+	return u.Draws || slices.ContainsFunc(u.calls, func(r *Routine) bool { return r.native != nil && r.native.Draws })
+}
 
 func (u *Unit) noteVolatileNative() {
 	u.volatiles, u.acts, u.actingNatives = u.volatiles+1, true, u.actingNatives+1

@@ -201,6 +201,7 @@ func (r *runner) Configure(name string, value types.Value, local bool) (shown st
 		err = r.session.choose(name, value.Text(), local)
 	}
 	r.op.settings, r.op.readOnly, r.present = r.session.settings, r.session.readOnly, r.session.settings.identity
+	r.op.nextName = r.session.nextName
 	r.x.SetUser(cmp.Or(r.present.role, r.present.user))
 	shown, _ = r.Setting(name)
 	return shown, err

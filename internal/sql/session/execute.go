@@ -1,8 +1,6 @@
 package session
 
 import (
-	"time"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
@@ -108,11 +106,7 @@ func (s *Session) startPortal(p *portal) (o op, ok bool) {
 			s.Fail(err)
 		}
 	}
-	var staleness time.Duration
-	if s.readOnly || prepared.statement.inParts() {
-		staleness = s.settings.maxStaleness
-	}
-	if s.skipping || !s.confirmLogin(staleness) {
+	if s.skipping || s.provisional != nil && !s.confirmLogin(s.stalenessOf(p)) {
 		return o, false
 	}
 	if !s.executed {

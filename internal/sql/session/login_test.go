@@ -55,3 +55,30 @@ func TestNoConnectionWorksWithoutItsStoredSettings(t *testing.T) {
 		s.Close()
 	}
 }
+
+// A site that is cut off has no fresh snapshot for a read. A write must not run with the settings that an old one shows.
+func TestProvisionalLoginIsCheckedAsFreshlyAsItsStatementRuns(t *testing.T) {
+	for request, want := range map[string]string{
+		"TABLE t": "SELECT 0, I", "EXPLAIN TABLE t": "EXPLAIN, I", "COPY t TO STDOUT": "COPY 0, I", "SELECT put()": "57P01, I",
+	} {
+		db := txntest.New(txntest.Options{})
+		far, _ := start(t, db)
+		far.Query([]byte("CREATE FUNCTION put() RETURNS void LANGUAGE sql AS 'INSERT INTO t DEFAULT VALUES'; ALTER DATABASE tidewater SET tidewater.max_staleness = '5s'"))
+		site := &laggingSite{Database: db, heard: far.last.Commit}
+		far.Query([]byte("ALTER DATABASE tidewater SET default_transaction_read_only = on"))
+		e, out := NewEngine(), new(listener)
+		account, err := e.Account(t.Context(), cutOffSite{site}, "tidewater", "tidewater", true)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, err := e.NewSession(Options{Database: site, Output: out, Login: account.Login})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Query([]byte(request))
+		if got := out.take(); got != want {
+			t.Errorf("%s gave %s, want %s", request, got, want)
+		}
+		s.Close()
+	}
+}

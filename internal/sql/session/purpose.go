@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/system"
 )
@@ -94,6 +95,12 @@ func (s *Session) purposeOfPortal(p *portal) purpose {
 
 // mayWork goes by the node's latest catalog. A statement that does not compile takes the name when it fails.
 func (s *Session) mayWork(p *portal, st *statement) bool {
+	plan, err := s.guessPlan(p, st)
+	return err == nil && (!plan.ReadOnly || plan.NamesTables())
+}
+
+// guessPlan compiles a portal's statement, or that of its arguments, by the node's latest catalog.
+func (s *Session) guessPlan(p *portal, st *statement) (*engine.Plan, error) {
 	planner := s.guessIn(s.identityFor(st).sees(s.engine.sql.Latest()))
 	plan, err := planner(st.query)
 	if st.Lifted && (err != nil || plan.NeedsValues) {
@@ -101,5 +108,5 @@ func (s *Session) mayWork(p *portal, st *statement) bool {
 			plan, err = planner(st.query)
 		}
 	}
-	return err == nil && (!plan.ReadOnly || plan.NamesTables())
+	return plan, err
 }

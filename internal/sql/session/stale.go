@@ -34,6 +34,24 @@ func (s *Session) maxStaleness() time.Duration {
 	return bound
 }
 
+// stalenessOf is maxStaleness for a portal that is not yet in the program.
+func (s *Session) stalenessOf(p *portal) time.Duration {
+	bound := s.settings.maxStaleness
+	if bound == 0 || s.readOnly {
+		return bound
+	}
+	s.catchUp()
+	for _, st := range [...]*statement{p.argsBy, p.prepared.statement} {
+		if st == nil {
+			continue
+		}
+		if plan, err := s.guessPlan(p, st); err != nil || !plan.StaysReadOnly() {
+			return 0
+		}
+	}
+	return bound
+}
+
 // isSureToRead reports whether a catalog that may be old is enough to tell that the program only reads. A statement that
 // does not compile in it, or whose function has been replaced since, may be one that writes.
 func (s *Session) isSureToRead(schema *engine.Schema) bool {

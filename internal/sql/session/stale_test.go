@@ -50,6 +50,9 @@ func TestOnlyWhatIsSureToReadIsStale(t *testing.T) {
 		{stale, "TABLE t", "SELECT 0, I", 5 * time.Second},
 		{stale, "SELECT FROM indexed WHERE same(n) = 1 OR n = 2", "SELECT 0, I", 0},
 		{stale, "SELECT FROM indexed WHERE n = 1", "SELECT 0, I", 5 * time.Second},
+		{stale, "SELECT pg_total_relation_size('t'), pg_sleep(0), set_config('a.b', 'c', true)", "SELECT 1, I", 5 * time.Second},
+		{stale, "SELECT nextval('numbers')", "SELECT 1, I", 0},
+		{stale, "SELECT nextval(name) FROM unnest(ARRAY['numbers']) name", "SELECT 1, I", 0},
 		{stale, "TABLE t; " + fresh, "SELECT 0, SET, I", 5 * time.Second},
 		{stale, "BEGIN READ ONLY; SELECT visit(); COMMIT", "BEGIN, SELECT 0, COMMIT, I", 5 * time.Second},
 		{stale, "SET tidewater.max_staleness = '1s'; TABLE t; " + stale + "; TABLE t", "SET, SELECT 0, SET, SELECT 0, I", time.Second},
@@ -66,7 +69,7 @@ func TestOnlyWhatIsSureToReadIsStale(t *testing.T) {
 		db := txntest.New(txntest.Options{})
 		far, _ := start(t, db)
 		far.Query([]byte(`CREATE FUNCTION visit() RETURNS SETOF int STABLE LANGUAGE sql AS 'SELECT 1 WHERE false'; CREATE VIEW visits AS SELECT visit();
-			CREATE PROCEDURE work() LANGUAGE sql AS 'SELECT 1';
+			CREATE PROCEDURE work() LANGUAGE sql AS 'SELECT 1'; CREATE SEQUENCE numbers;
 			CREATE FUNCTION same(int) RETURNS int IMMUTABLE RETURN $1; CREATE TABLE indexed (n int); CREATE INDEX ON indexed (same(n))`))
 		site := &laggingSite{Database: db, heard: far.last.Commit}
 		far.Query([]byte(`INSERT INTO t DEFAULT VALUES; CREATE TABLE later ();

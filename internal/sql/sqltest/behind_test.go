@@ -57,7 +57,15 @@ func TestNodeThatIsBehindBelievesNoPasswordOfItsCatalog(t *testing.T) {
 	dial(t, as("tidewater"))
 	_, err := pgconn.ConnectConfig(t.Context(), as("app"))
 	wantCode(t, err, "57P03")
-	if err := pgwire.NewServer(opts).Authorize(t.Context(), "app", "x"); err != errCatchingUp {
+	if err := pgwire.NewServer(opts).Authorize(t.Context(), "app", "x", pgwire.ForPages); err != errCatchingUp {
 		t.Errorf("an HTTP page gave %v", err)
+	}
+
+	// The alert for a node that never catches up needs that node's own figures.
+	if err := pgwire.NewServer(opts).Authorize(t.Context(), "app", "x", pgwire.ForFigures); err != nil {
+		t.Errorf("the figures gave %v", err)
+	}
+	if pgwire.NewServer(opts).Authorize(t.Context(), "app", "wrong", pgwire.ForFigures) == nil {
+		t.Error("a wrong password got the figures")
 	}
 }

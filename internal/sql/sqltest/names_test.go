@@ -35,6 +35,12 @@ func TestWhichNameTheNextWriteGets(t *testing.T) {
 	c.gives("BEGIN; INSERT INTO t DEFAULT VALUES; SET LOCAL tidewater.next_name = 'late'", "ERROR 25001")
 }
 
+func TestSetConfigReturnsTheNameThatItSets(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.gives("SELECT set_config('tidewater.next_name', 'first', false)", "| first |")
+	c.gives("SELECT set_config('tidewater.next_name', 'second', false)", "| second |")
+}
+
 // The guide tells a client to send a request again after each of these, which would repeat the first commit.
 func TestProcedureThatHasCommittedIsNotToldToStartAgain(t *testing.T) {
 	s := newServer(t)

@@ -22,7 +22,9 @@ func sequenceFunctions() []plan.Native {
 	serial.ReadsCatalog, serial.Local, serial.Run = true, true, serialSequence
 	current := ofSequence("currval", currval)
 	current.SeesDraws, lastval.SeesDraws = true, true
-	return []plan.Native{ofSequence("nextval", nextval), current, set, last, lastval, serial}
+	next := ofSequence("nextval", nextval)
+	next.Draws = true
+	return []plan.Native{next, current, set, last, lastval, serial}
 }
 
 // ofSequence defines a function whose first argument is a sequence.
