@@ -31,6 +31,8 @@ type Login struct {
 	Monitor bool
 	// Settings are those of its role and its database.
 	Settings []catalog.Setting
+	// Verifier is the encoded password, or "".
+	Verifier string
 	// Provisional says that all this is from a catalog that may be old, or from none.
 	Provisional bool
 }
@@ -38,8 +40,6 @@ type Login struct {
 // Account is what the catalog says of a user.
 type Account struct {
 	Login
-	// Verifier is the encoded password, or "".
-	Verifier string
 	// Refusal says why the user may not connect, even with the right password.
 	Refusal error
 }
@@ -111,7 +111,8 @@ func (s *Session) compareLogin(staleness time.Duration) error {
 	if err != nil {
 		return err
 	}
-	if now := accountOf(schema.Catalog, was.User, was.DatabaseName); now.UserOID != was.UserOID || !slices.Equal(now.Settings, was.Settings) {
+	now := accountOf(schema.Catalog, was.User, was.DatabaseName)
+	if now.Refusal != nil || now.UserOID != was.UserOID || now.Verifier != was.Verifier || !slices.Equal(now.Settings, was.Settings) {
 		return errOutdatedLogin
 	}
 	return nil

@@ -66,19 +66,40 @@ func TestProvisionalLoginIsCheckedAsFreshlyAsItsStatementRuns(t *testing.T) {
 		far.Query([]byte("CREATE FUNCTION put() RETURNS void LANGUAGE sql AS 'INSERT INTO t DEFAULT VALUES'; ALTER DATABASE tidewater SET tidewater.max_staleness = '5s'"))
 		site := &laggingSite{Database: db, heard: far.last.Commit}
 		far.Query([]byte("ALTER DATABASE tidewater SET default_transaction_read_only = on"))
-		e, out := NewEngine(), new(listener)
-		account, err := e.Account(t.Context(), cutOffSite{site}, "tidewater", "tidewater", true)
-		if err != nil {
-			t.Fatal(err)
-		}
-		s, err := e.NewSession(Options{Database: site, Output: out, Login: account.Login})
-		if err != nil {
-			t.Fatal(err)
-		}
-		s.Query([]byte(request))
-		if got := out.take(); got != want {
+		if got := afterCutOffLogin(t, site, "tidewater", request); got != want {
 			t.Errorf("%s gave %s, want %s", request, got, want)
 		}
-		s.Close()
 	}
+}
+
+func TestProvisionalLoginEndsIfItWouldHaveBeenRefused(t *testing.T) {
+	for change, want := range map[string]string{
+		"ALTER ROLE gate PASSWORD 'new'": "57P01, I", "ALTER ROLE gate NOLOGIN": "57P01, I",
+		"REVOKE CONNECT ON DATABASE tidewater FROM PUBLIC": "57P01, I", "CREATE USER other": "SELECT 0, I",
+	} {
+		db := txntest.New(txntest.Options{})
+		far, _ := start(t, db)
+		far.Query([]byte("CREATE USER gate PASSWORD 'old'; GRANT SELECT ON t TO gate"))
+		site := &laggingSite{Database: db, heard: far.last.Commit}
+		far.Query([]byte(change))
+		if got := afterCutOffLogin(t, site, "gate", "TABLE t"); got != want {
+			t.Errorf("after %s: got %s, want %s", change, got, want)
+		}
+	}
+}
+
+// afterCutOffLogin returns the answer to a request that is sent once the site is back in touch.
+func afterCutOffLogin(t *testing.T, site txn.Database, user, request string) string {
+	e, out := NewEngine(), new(listener)
+	account, err := e.Account(t.Context(), cutOffSite{site}, user, "tidewater", true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := e.NewSession(Options{Database: site, Output: out, Login: account.Login})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	s.Query([]byte(request))
+	return out.take()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/server/pgwire"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn/txntest"
@@ -144,4 +145,19 @@ func TestDroppingAnObjectDoesNotUndoARevocation(t *testing.T) {
 			gate.gives(c.use, c.want)
 		})
 	}
+}
+
+// Both tables get the same OID. Only one of them can commit, so the client must be told to try again.
+func TestOwnNewTableIsNotTakenForARivals(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE USER gate; GRANT CREATE ON SCHEMA public TO gate")
+	gate := s.connect("gate", "tidewater")
+	gate.must("BEGIN", "CREATE TABLE mine ()")
+	admin.must("CREATE TABLE other ()")
+	var evidence error
+	if sqlstate(gate.run("INSERT INTO mine DEFAULT VALUES")) == "42501" {
+		evidence = errors.New(gate.message)
+	}
+	knownbug.Always(t, "own-new-table-is-taken-for-a-rivals", evidence)
 }
