@@ -7,6 +7,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
+| wrong answer | [A role can be denied the table that it has just made](own-new-table-is-taken-for-a-rivals.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | security | [Any role can learn the fate of another's transaction name, or forbid it](any-role-settles-anothers-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
@@ -418,6 +419,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A role read the name and the labels of an enum in a database that it could not connect to](oid-reaches-another-database.md) |
 | security | [A role called a function without `EXECUTE`, by deleting a row of its own](old-index-entry-calls-without-execute.md) |
 | security | [An old password got in at a node that was catching up](old-password-at-a-restarted-node.md) |
+| security | [A connection made with an old password at a node that was cut off outlasted the cut](old-password-outlasts-a-cut.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
 | security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
 | security | [A role that could make no database or schema gave one away](owner-is-changed-without-create.md) |
