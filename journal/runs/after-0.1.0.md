@@ -40,7 +40,7 @@ The table of rows stood: an aimed test of scans, absent keys, deleted rows and u
 | | `TestMeshDeliversAllSizesInOrder` hung under the race detector | its link had been made anew, which may lose messages, and the test waits for each. Not mended |
 | `.ci/run` at 9148885b | seed 59 ran for over two minutes | the load. It takes 12 s of CPU by itself, against 5 before, partly since copied buckets are now compared |
 | | `TestCrashesDisturbNoOtherInput`, `TestRunsOnOneLoad`, `TestClientsLeaveALostSite` | each judges a wait, at a load of 150 |
-| | `TestRestoreUndoesAMistakenDelete`; two packages ran out of their 20 minutes again | probably the load |
+| | `TestRestoreUndoesAMistakenDelete`, in which 2.4% of requests lost their connections; three packages ran out of their 20 minutes again | probably the load |
 | | `TestContract/spread/QueueByIndex`: seven jobs were passed over, with a fail-over every half second | not found. An editor's retry may have had them reserved. The counts and sums were consistent |
 
 `tidewater simulate --seeds 400` was clean at 1e654e41. So were 470 seeds of four modes, beside the fixes of history.
