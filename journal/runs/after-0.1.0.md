@@ -37,10 +37,11 @@ The table of rows stood: an aimed test of scans, absent keys, deleted rows and u
 | | `TestRunbook` | the runbook abandoned a site before both emptied nodes were within reach; it now waits for them |
 | | three checks of the documents | mended |
 | | two packages ran out of their 20 minutes, and a script on tiny pieces out of its minute | probably the load; that script takes 3 s by itself |
-| | `TestMeshDeliversAllSizesInOrder` hung under the race detector | its link had been made anew, which may lose messages, and the test waits for each. Not mended |
+| | `TestMeshDeliversAllSizesInOrder` hung under the race detector | the test's peer never says that it hears the sender, so the link hangs up after 5 s and drops its queue. A case takes 2 s. Not mended |
 | `.ci/run` at 9148885b | seed 59 ran for over two minutes | the load. It takes 12 s of CPU by itself, against 5 before, partly since copied buckets are now compared |
 | | `TestCrashesDisturbNoOtherInput`, `TestRunsOnOneLoad`, `TestClientsLeaveALostSite` | each judges a wait, at a load of 150 |
 | | `TestRestoreUndoesAMistakenDelete`, in which 2.4% of requests lost their connections; three packages ran out of their 20 minutes again | probably the load |
 | | `TestContract/spread/QueueByIndex`: seven jobs were passed over, with a fail-over every half second | not found. An editor's retry may have had them reserved. The counts and sums were consistent |
+| `.ci/run` by itself | `TestPgxCopiesInBinary`, under the race detector | an idle connection's one deadline ran out during the copy, which is as fast as in 0.1.0. It now connects afterwards |
 
 `tidewater simulate --seeds 400` was clean at 1e654e41. So were 470 seeds of four modes, beside the fixes of history.

@@ -79,12 +79,12 @@ func TestPgxCopiesInBinary(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close(t.Context())
-	c := connect(t, n.url)
-	c.must("CREATE TABLE t (id bigint PRIMARY KEY, v text, n numeric)")
+	connect(t, n.url).must("CREATE TABLE t (id bigint PRIMARY KEY, v text, n numeric)")
 	rows := pgx.CopyFromSlice(20000, func(i int) ([]any, error) { return []any{i, "v", nil}, nil })
 	if _, err := conn.CopyFrom(t.Context(), pgx.Identifier{"t"}, []string{"id", "v", "n"}, rows); err != nil {
 		t.Fatal(err)
 	}
+	c := connect(t, n.url) // A connection has one deadline, which must not run during the copy.
 	c.expect("(199990000, 20000, 0)", "SELECT sum(id), count(v), count(n) FROM t")
 	c.expect("CopyData \"19999\\tv\\t\\\\N\\n\"\nCopyDone\nCOPY 20000", "COPY (SELECT * FROM t ORDER BY id) TO STDOUT")
 }
