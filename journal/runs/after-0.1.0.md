@@ -43,5 +43,6 @@ The table of rows stood: an aimed test of scans, absent keys, deleted rows and u
 | | `TestRestoreUndoesAMistakenDelete`, in which 2.4% of requests lost their connections; three packages ran out of their 20 minutes again | probably the load |
 | | `TestContract/spread/QueueByIndex`: seven jobs were passed over, with a fail-over every half second | not found. An editor's retry may have had them reserved. The counts and sums were consistent |
 | `.ci/run` by itself | `TestPgxCopiesInBinary`, under the race detector | an idle connection's one deadline ran out during the copy, which is as fast as in 0.1.0. It now connects afterwards |
+| | `test/e2e` beside PostgreSQL ran out of its 20 minutes | it has grown, and takes 21 even without PostgreSQL. A package now has 40 |
 
 `tidewater simulate --seeds 400` was clean at 1e654e41. So were 470 seeds of four modes, beside the fixes of history.
