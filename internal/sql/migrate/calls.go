@@ -17,7 +17,8 @@ var qualifiedName = regexp.MustCompile(`[\w"](\."?\w+"?)+`)
 // one that has a COLLATE, or that calls a user's function by a bare name which a built-in one may have taken over. Its body cannot
 // be rewritten as a table's expressions are: the next CREATE OR REPLACE from its owner's files would undo that in silence.
 //
-// A body may be in any language and may build statements, so this goes by words. A namesake only costs a new index.
+// A body may be in any language, so this goes by words, and trusts none whose words do not show all that it runs. A needless
+// doubt only costs a new index.
 func distrustChangedCalls(s *plan.Schema) {
 	for _, d := range s.Catalog.Databases {
 		names := changedNames(s.In(exec.Scope{Database: d.OID}, catalog.Founder), d.OID)
@@ -51,7 +52,7 @@ func changedNames(s *plan.Schema, database uint32) (names []string) {
 		}
 	}
 	for name, text := range texts {
-		if mentionsAny(text, []string{"collate"}) || mentionsAny(qualifiedName.ReplaceAllString(text, " "), displaced) {
+		if hidesWords(text) || mentionsAny(text, []string{"collate"}) || mentionsAny(qualifiedName.ReplaceAllString(text, " "), displaced) {
 			names = append(names, name)
 			delete(texts, name)
 		}
@@ -67,6 +68,11 @@ func changedNames(s *plan.Schema, database uint32) (names []string) {
 		sought = names[known:]
 	}
 	return names
+}
+
+// hidesWords reports whether a text may build a statement, or spell a name with escapes.
+func hidesWords(text string) bool {
+	return mentionsAny(text, []string{"execute"}) || strings.Contains(strings.ToLower(text), `u&"`)
 }
 
 // mentionsAny reports whether a text has one of some names, in any case and not as a part of a longer word.

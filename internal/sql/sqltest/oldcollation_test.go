@@ -66,11 +66,12 @@ func TestOldCollationOfANumberDoesNotStopWrites(t *testing.T) {
 
 // Format 8 had no hashtext. The user's own gets its name once the rows are stored.
 func TestWhatADisplacedFunctionComputedIsSetAside(t *testing.T) {
-	for call, setAside := range map[string]bool{"own_hash(s)": true, "far(s)": true, "public.own_hash(s)": false, "bound(s)": false} {
+	for call, setAside := range map[string]bool{"own_hash(s)": true, "far(s)": true, "built(s)": true, "public.own_hash(s)": false, "bound(s)": false} {
 		t.Run(call, func(t *testing.T) {
 			s, edit := editableServer(t)
 			s.connect("tidewater", "tidewater").must(`CREATE FUNCTION own_hash(s text) RETURNS int IMMUTABLE RETURN length(s);
 				CREATE FUNCTION far(s text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN own_hash(s); END';
+				CREATE FUNCTION built(s text, OUT n int) IMMUTABLE LANGUAGE plpgsql AS $$BEGIN EXECUTE E'SELECT\nown_hash($1)' INTO n USING s; END$$;
 				CREATE FUNCTION bound(s text) RETURNS int IMMUTABLE RETURN own_hash(s);
 				CREATE FUNCTION mail_key(s text) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT ` + call + `';
 				CREATE TABLE t (id int PRIMARY KEY, s text); CREATE UNIQUE INDEX ON t (mail_key(s)); INSERT INTO t VALUES (1, 'ada');
