@@ -60,9 +60,8 @@ type definer struct {
 	// wholeRows has the OIDs of the relations whose rows are used as values, which would show their aliases.
 	wholeRows []uint32
 	apart     []uint32
-	// wholeJoins has the aliases of the joins whose rows are used as values, and growing the entries of FROM that gain a column.
-	wholeJoins []string
-	growing    map[*pg.RangeVar]relation
+	// inWholeJoins has the OIDs of the parts of the joins whose rows are used as values.
+	inWholeJoins []uint32
 }
 
 func (d *definer) edit(edit func()) { d.edits = append(d.edits, edit) }
@@ -122,7 +121,6 @@ func (s *Schema) CompileStored(kind Stored, text string, interrupt Interrupt) {
 // collect returns a copy of a tree, with whose places d's edits deal.
 func (s *Schema) collect(env builtin.Env, how naming, n *pg.Node, d *definer, compile func(u *Unit, n *pg.Node)) *pg.Node {
 	d.present, d.names, d.targets = s.Catalog, map[*binding]nextNames{}, map[*pg.Node][]*pg.Node{}
-	d.growing = map[*pg.RangeVar]relation{}
 	u, n := NewUnit(s), proto.CloneOf(n)
 	u.naming, u.author, u.definer = how, env, d
 	u.Interruptibly(d.interrupt, func() { compile(u, n) })

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -69,6 +70,10 @@ func (d *definer) chooseNames(r relation) nextNames {
 	for i, column := range next {
 		name, former := column.Name, formerOrdinal(present, next, i)
 		switch {
+		case former < 0 && slices.Contains(d.inWholeJoins, r.oid):
+			for suffix := 1; !isOutsideJoin(name) || taken(name) || slices.Contains(n.aliases, name); suffix++ {
+				name = outsideJoin + strconv.Itoa(i+suffix)
+			}
 		case former < 0:
 			for suffix := 1; taken(name); suffix++ {
 				name = "added_" + strconv.Itoa(i+suffix)
@@ -82,7 +87,7 @@ func (d *definer) chooseNames(r relation) nextNames {
 		if n.aliases = append(n.aliases, name); name != column.Name || written {
 			listed = i + 1
 		}
-		if name != column.Name && !written && slices.Contains(d.wholeRows, r.oid) {
+		if name != column.Name && !written && !isOutsideJoin(name) && slices.Contains(d.wholeRows, r.oid) {
 			fail.Unsupported("a column %q that a view or a function would have to know by another name, while it uses the whole row,", column.Name)
 		}
 	}
@@ -105,41 +110,14 @@ func (u *Unit) followEntry(o catalog.Object, n *pg.RangeVar, visible names) {
 			n.Alias = &pg.Alias{Aliasname: d.nameOf(&r), Colnames: aliases}
 		}
 		n.Schemaname, n.Relname = schema, name
-		if r.oid != 0 && len(d.next.ColumnsOf(r.oid)) > len(d.present.ColumnsOf(r.oid)) {
-			d.growing[n] = r
-		}
 	})
 }
 
-// followJoin keeps a column that is added to a table out of the whole row of an aliased join.
-func (u *Unit) followJoin(n *pg.JoinExpr) {
-	if d := u.defining(); d != nil {
-		d.edit(func() {
-			if slices.Contains(d.wholeJoins, n.Alias.Aliasname) {
-				d.keepColumns(n)
-			}
-		})
-	}
-}
+// outsideJoin begins the alias of a column that no aliased join passes on. The whole row of a join has no type that could keep its
+// members, so this is how a stored text keeps out of it a column that is added later.
+const outsideJoin = "?added? "
 
-// keepColumns puts a subquery of its present columns in the place of each growing entry of a join.
-func (d *definer) keepColumns(join *pg.JoinExpr) {
-	for _, side := range []*pg.Node{join.Larg, join.Rarg} {
-		if inner := side.GetJoinExpr(); inner != nil {
-			d.keepColumns(inner)
-		}
-		r, grows := d.growing[side.GetRangeVar()]
-		if !grows {
-			continue
-		}
-		query := &pg.SelectStmt{FromClause: []*pg.Node{{Node: side.Node}}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}
-		for _, name := range d.nextNamesOf(r).byPresent {
-			query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode(nameNodes(d.nameOf(&r), name), 0), 0))
-		}
-		subquery := &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
-		side.Node = &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{Subquery: subquery, Alias: &pg.Alias{Aliasname: d.nameOf(&r)}}}
-	}
-}
+func isOutsideJoin(name string) bool { return strings.HasPrefix(name, outsideJoin) }
 
 // rowTypeOf returns the OID of the table or the view whose columns are a function's results, or 0.
 func (u *Unit) rowTypeOf(r *Routine) uint32 {

@@ -367,8 +367,12 @@ func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
 		if len(n.Alias.Colnames) > 0 {
 			fail.Unsupported("renaming the columns of a join")
 		}
-		visible.relations = []relation{{name: n.Alias.Aliasname, columns: visible.columns, join: true}}
-		u.followJoin(n)
+		visible.columns = slices.DeleteFunc(slices.Clone(visible.columns), func(b binding) bool { return isOutsideJoin(b.name) })
+		join := relation{name: n.Alias.Aliasname, columns: visible.columns, join: true}
+		for _, r := range visible.relations {
+			join.parts = append(append(join.parts, r.oid), r.parts...)
+		}
+		visible.relations = []relation{join}
 	}
 	return left, visible
 }

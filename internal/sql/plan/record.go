@@ -148,9 +148,7 @@ func (u *Unit) wholeValue(name []string, s *scope) *expr {
 	}
 	if r, _ := u.relationNamed(name, s); r != nil && u.defining() != nil {
 		u.definer.wholeRows = append(u.definer.wholeRows, r.oid)
-		if r.join {
-			u.definer.wholeJoins = append(u.definer.wholeJoins, r.name)
-		}
+		u.definer.inWholeJoins = append(u.definer.inWholeJoins, r.parts...)
 	}
 	if r, owner := u.relationNamed(name, s); r != nil && r.witness != nil {
 		return u.relationsRow(r, row, u.use(r.witness, s, owner))

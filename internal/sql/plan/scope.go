@@ -56,8 +56,9 @@ type relation struct {
 	hidden []binding
 	// scalar says that it is a function of one column, for which its name stands too.
 	scalar bool
-	// join says that it is a join with an alias, and so has the columns of several.
-	join bool
+	// join says that it is a join with an alias, and so has the columns of several. parts has their OIDs.
+	join  bool
+	parts []uint32
 	// witness, if not nil, is NULL only if an outer join has found no row.
 	witness *expr
 	// oid is that of the table or the view that it is, or 0. An alias has renamed so many of its columns.
