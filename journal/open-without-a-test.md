@@ -14,14 +14,10 @@ A script there would fail whatever the product did, even if it kept room aside f
 
 ## Found by reviews of the fixes
 
-Each was shown on real processes. No fix or test has been tried, but for the last. All but the first two are regressions since 0.1.0.
+Each was shown on real processes. No fix or test has been tried. All are regressions since 0.1.0.
 
 | how it shows | cause, by reading |
 | --- | --- |
-| A partition has a foreign key of its own. After `DISABLE TRIGGER ALL` on its table it takes an orphan, and skips a cascade | `switchTriggers` calls `switchForeignKeys` for all of a partition's keys, also when the command was only passed on |
-| After an upgrade from format 8, a unique index misses rows and takes duplicates | the search for displaced calls misses a name in `EXECUTE` that is built, or follows `\n` |
-| After `ADD COLUMN`, a view of a join's whole row lacks the column in an inner `to_jsonb`, or gets 0A000 for `FOR UPDATE`; with `tableoid` the `ADD COLUMN` is refused | a442e164 pins that table's former columns. `SETOF` functions still have the older bug |
 | With 28 MiB free at a rotation, an answered `DROP TABLE` is in no audit file | `file.rotate` gives up if `retain` cannot write its copy. It should rename anyway, and count the lines |
 | One subscriber stops within a row of 90 MB, and another gets 53000 | `encoder.change` holds its memory across the send |
 | Of ten `DELETE`s of wide rows at once on a short disk, half get 53000 | `reserveDisk` refuses where it should wait. The manual's promise was narrowed to one at a time, and is to be restored |
-| A running `max` of text over 100,000 rows takes 5 s | each row's result opens an `interrupt.Scope`, which calls `runtime.Stack`. A trial that spares small results took 0.35 s |

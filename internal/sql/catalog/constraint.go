@@ -43,7 +43,7 @@ type ForeignKey struct {
 	Deferral   Deferral `json:",omitempty"`
 	// NotValid says that the rows which are older than the constraint have not been checked.
 	NotValid bool `json:",omitempty"`
-	// OnInChild and OnInParent say that the key is younger than that table's TriggersOff, and so is not ignored there.
+	// OnInChild and OnInParent say that that table's TriggersOff does not hold for the key, which may be younger.
 	OnInChild, OnInParent bool `json:",omitempty"`
 	// Inherits is as for an Index.
 	Inherits uint32 `json:",omitempty"`

@@ -145,12 +145,13 @@ func (c *Change) switchTriggers(t *catalog.Table, cmd *pg.AlterTableCmd) {
 		}
 	}
 	if strings.HasSuffix(cmd.Subtype.String(), "All") {
-		c.switchForeignKeys(t, disable)
+		c.switchForeignKeys(t, disable, cmd.Recurse)
 	}
 }
 
 // switchForeignKeys turns off, or on, all that one table's writers do for foreign keys. As in PostgreSQL, each partition has switches of its own.
-func (c *Change) switchForeignKeys(t *catalog.Table, disable bool) {
+// A command that its table has passed on to it reaches only the keys that it inherits.
+func (c *Change) switchForeignKeys(t *catalog.Table, disable, passedOn bool) {
 	for _, p := range c.Catalog.PartitionsOf(t) {
 		was := map[uint32]bool{}
 		for _, key := range c.Catalog.References(t) {
@@ -158,14 +159,21 @@ func (c *Change) switchForeignKeys(t *catalog.Table, disable bool) {
 		}
 		defer c.Catalog.SetReactions(p, func(key *catalog.ForeignKey) bool { return was[key.OID] })
 	}
-	linked := len(t.ForeignKeys) > 0
+	linked, wasOff := false, t.TriggersOff
+	t.TriggersOff = false
+	turn := func(exempt *bool, reached bool) {
+		on := !wasOff || *exempt
+		if reached {
+			on, linked = !disable, true
+		}
+		*exempt, t.TriggersOff = on, t.TriggersOff || !on
+	}
 	for _, key := range t.ForeignKeys {
-		key.OnInChild = false
+		turn(&key.OnInChild, !passedOn || key.Inherits != 0)
 	}
 	for _, key := range c.Catalog.References(t) {
-		key.OnInParent, linked = false, true
+		turn(&key.OnInParent, !passedOn)
 	}
-	t.TriggersOff = disable && linked
 	if t.Bound != nil {
 		c.Catalog.SetReactions(t, func(*catalog.ForeignKey) bool {
 			linked = true
