@@ -1,7 +1,7 @@
 # The temporary tables of closed connections pile up
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestJanitorKeepsUpWithEightClients` in `internal/sql/session`
 - **Found by:** a review, with a script on real processes
 
@@ -10,6 +10,7 @@ After 80 s the role had its 4 MiB of definitions, and `CREATE` got 54000. The te
 
 **Cause.** `drop` in `session/janitor.go` drops one schema in each transaction. So it has one place in the line of schema changes, where each client has one too. Nothing holds those back.
 
-**Fix.** None yet.
+**Fix.** In its turn the janitor drops all that waits in one database. If that fails it tries halves, so that one schema holds up no others.
+`Tidy` now also finds this process's own schemas that have no session. Those had stayed until a restart after an outage of a minute, or if a `CREATE` in doubt committed late (`TestTidyDropsWhatTheJanitorMissed`).
 
 **Cost.** None.

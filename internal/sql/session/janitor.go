@@ -30,6 +30,8 @@ type janitor struct {
 	mu      sync.Mutex
 	made    int
 	waiting []doomed
+	// dropping says that a goroutine is running dropWaiting.
+	dropping bool
 	// searched is set once a catalog has been searched for the schemas of earlier processes.
 	searched bool
 	// building has the names of the builds that this process is running.
@@ -110,7 +112,7 @@ func (e *Engine) Tidy(ctx context.Context, db txn.Database, members, alive []str
 	for _, d := range c.Databases {
 		for _, s := range d.Schemas {
 			in := catalog.Namespace{Database: d.OID, Schema: s.Name}
-			if in.Temporary() && (j.ofEarlierProcess(s.Name) || !madeByOneOf(members, s.Name)) && due(s.Name) {
+			if in.Temporary() && (j.hasLeft(s.Name) || !madeByOneOf(members, s.Name)) && due(s.Name) {
 				j.drop(e, db, in)
 			}
 		}
@@ -124,6 +126,13 @@ func (e *Engine) Tidy(ctx context.Context, db txn.Database, members, alive []str
 
 func (j *janitor) ofEarlierProcess(name string) bool {
 	return strings.HasPrefix(name, j.node) && !strings.HasPrefix(name, j.process)
+}
+
+// hasLeft reports whether a schema was made at this node, by a session that has ended.
+func (j *janitor) hasLeft(name string) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return strings.HasPrefix(name, j.node) && j.owners[name] == nil
 }
 
 func (j *janitor) mayBeBuilding(name string, alive []string) bool {
@@ -179,30 +188,49 @@ type doomed struct {
 	done   chan struct{}
 }
 
-// drop has one goroutine drop the schemas in turn, since schema changes go one at a time anyway.
+// drop has a schema dropped in the background.
 func (j *janitor) drop(e *Engine, db txn.Database, schema catalog.Namespace) (done <-chan struct{}) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	delete(j.owners, schema.Schema)
-	first := doomed{schema, make(chan struct{})}
-	if j.waiting = append(j.waiting, first); len(j.waiting) == 1 {
-		go func() {
-			for next, more := first, true; more; next, more = j.finish() {
-				e.dropSchema(db, next.schema)
-				close(next.done)
-			}
-		}()
+	d := doomed{schema, make(chan struct{})}
+	if j.waiting = append(j.waiting, d); !j.dropping {
+		j.dropping = true
+		go j.dropWaiting(e, db)
 	}
-	return first.done
+	return d.done
 }
 
-func (j *janitor) finish() (next doomed, more bool) {
+// dropWaiting drops all that waits in a database at once. Schema changes take turns, and the janitor has one place in
+// their line, as has each client that makes a table. With one schema in a turn it would fall behind two such clients.
+func (j *janitor) dropWaiting(e *Engine, db txn.Database) {
+	for batch := j.takeBatch(); batch != nil; batch = j.takeBatch() {
+		var names []string
+		for _, d := range batch {
+			names = append(names, d.schema.Schema)
+		}
+		slices.Sort(names)
+		e.dropSchemas(db, batch[0].schema.Database, slices.Compact(names))
+		for _, d := range batch {
+			close(d.done)
+		}
+	}
+}
+
+// takeBatch takes the schema that has waited longest, with all others of its database.
+func (j *janitor) takeBatch() (batch []doomed) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.waiting = j.waiting[1:]; len(j.waiting) == 0 {
-		return next, false
+	var rest []doomed
+	for _, d := range j.waiting {
+		if d.schema.Database == j.waiting[0].schema.Database {
+			batch = append(batch, d)
+		} else {
+			rest = append(rest, d)
+		}
 	}
-	return j.waiting[0], true
+	j.waiting, j.dropping = rest, batch != nil
+	return batch
 }
 
 // peekCatalog returns nil if the node has no snapshot.
@@ -217,24 +245,31 @@ func (e *Engine) peekCatalog(ctx context.Context, db txn.Database) (c *catalog.C
 	return c
 }
 
-// dropSchema outwaits a fail-over or an overload. After a longer outage the schema stays until the node restarts.
-func (e *Engine) dropSchema(db txn.Database, schema catalog.Namespace) {
+// dropSchemas outwaits a fail-over or an overload. What stays after a longer outage, Tidy finds again.
+func (e *Engine) dropSchemas(db txn.Database, database uint32, names []string) {
 	const tries, pause = 30, 2 * time.Second
-	// This spares a round trip for each session that asked for a schema and did not get one, so that those cannot make the janitor fall behind.
+	// This spares a turn for sessions that asked for a schema and did not get one.
 	if c := e.peekCatalog(context.Background(), db); c != nil {
-		if d := c.Database(schema.Database); d == nil || d.Schema(schema.Schema) == nil {
-			return
-		}
+		d := c.Database(database)
+		names = slices.DeleteFunc(names, func(name string) bool { return d == nil || d.Schema(name) == nil })
 	}
-	drop := func(r *runner) error { return r.runOwn("DROP SCHEMA IF EXISTS " + schema.Schema + " CASCADE") }
-	var err error
-	for range tries {
-		if err = e.runAsFounder(context.Background(), db, schema.Database, drop); err == nil {
+	for failures, most := 0, len(names); len(names) > 0; {
+		part := names[:min(most, len(names))]
+		names = names[len(part):]
+		err := e.runAsFounder(context.Background(), db, database, func(r *runner) error {
+			return r.runOwn("DROP SCHEMA IF EXISTS " + strings.Join(part, ", ") + " CASCADE")
+		})
+		if err == nil {
+			continue
+		}
+		// The part may be too large, or one of its schemas at fault. Neither must hold up the others.
+		names, most = slices.Concat(names, part), (len(part)+1)/2
+		if failures++; failures == tries {
+			slog.Warn("the temporary tables of closed connections could not be dropped yet", "connections", len(names), "error", err)
 			return
 		}
 		time.Sleep(pause)
 	}
-	slog.Warn("a connection's temporary tables could not be dropped; DROP SCHEMA ... CASCADE does that", "schema", schema.Schema, "error", err)
 }
 
 // runAsFounder runs work in a transaction of its own, of which no client hears.

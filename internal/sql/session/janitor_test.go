@@ -21,7 +21,7 @@ func TestSessionEndsWithItsTemporaryTables(t *testing.T) {
 		if hearsOfRemoval {
 			s.engine.Tidy(t.Context(), db, both[1:], both[1:])
 		} else {
-			NewEngine().dropSchema(db, catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: s.temporary.schema})
+			NewEngine().dropSchemas(db, catalog.DefaultDatabaseOID, []string{s.temporary.schema})
 		}
 		if s.engine.Tidy(t.Context(), db, both, both); s.Attend() == nil {
 			t.Errorf("the session goes on; its node had heard of the removal: %v", hearsOfRemoval)

@@ -1,11 +1,9 @@
 package session
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
@@ -24,7 +22,6 @@ func (d inLine) NewSession() txn.Session {
 // Schema changes take turns. So beside eight clients that keep making tables, the janitor has one turn in nine.
 func TestJanitorKeepsUpWithEightClients(t *testing.T) {
 	const clients, rounds = 8, 10
-	var evidence error
 	synctest.Test(t, func(t *testing.T) {
 		db := txntest.New(txntest.Options{})
 		first, _ := join(t, db)
@@ -42,17 +39,47 @@ func TestJanitorKeepsUpWithEightClients(t *testing.T) {
 			line.turns <- struct{}{}
 			synctest.Wait()
 		}
-		left := 0
-		for _, table := range e.peekCatalog(t.Context(), db).Tables {
-			if table.Name == "staging" {
-				left++
-			}
-		}
-		if left > 2*clients {
-			evidence = fmt.Errorf("%d connections have ended, and %d of their tables are left", clients*rounds, left)
+		if left := stagingTables(t, e, db); left > 2*clients {
+			t.Errorf("%d connections have ended, and %d of their tables are left", clients*rounds, left)
 		}
 		close(line.turns)
 		synctest.Wait()
 	})
-	knownbug.Always(t, "temporary-tables-of-closed-connections-pile-up", evidence)
+}
+
+func stagingTables(t *testing.T, e *Engine, db txn.Database) (n int) {
+	for _, table := range e.peekCatalog(t.Context(), db).Tables {
+		if table.Name == "staging" {
+			n++
+		}
+	}
+	return n
+}
+
+// A CREATE that was in doubt when its connection ended may commit after the janitor has looked for its schema.
+func TestTidyDropsWhatTheJanitorMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db, nodes := txntest.New(txntest.Options{}), []string{"east-1"}
+		s, out := join(t, db)
+		e := s.engine
+		e.NameNode(nodes[0])
+		s.Query([]byte("CREATE TEMP TABLE staging (id int)"))
+		out.expect(t, "CREATE TABLE, I")
+		afterTidying := func() int {
+			for range TidyCalls {
+				e.Tidy(t.Context(), db, nodes, nodes)
+			}
+			synctest.Wait()
+			return stagingTables(t, e, db)
+		}
+		if afterTidying() != 1 {
+			t.Fatal("the table of an open connection was dropped")
+		}
+		s.db = txntest.New(txntest.Options{})
+		s.Close()
+		synctest.Wait()
+		if afterTidying() != 0 {
+			t.Error("the table of a closed connection stays")
+		}
+	})
 }
