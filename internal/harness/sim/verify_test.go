@@ -252,9 +252,27 @@ func TestForgottenNamesAreNoDifference(t *testing.T) {
 	}, shortNames, verifying)
 }
 
-// All stores are given a row behind the adjudicator's back, which is as if its filter had lost the key.
 func TestFilterThatLacksAKeyIsFound(t *testing.T) {
 	t.Parallel()
+	withWrongFilter(t, func(s *stage, lone *machine, key keys.Key) {
+		r := s.verify(s.east)
+		s.expect(slices.ContainsFunc(r.Named, func(d verify.Difference) bool { return d.Memory == lone.id && bytes.Equal(d.Key, key) }), "it is named in %+v", r)
+	})
+}
+
+func TestFilterThatLacksAKeyIsFoundInTheBackground(t *testing.T) {
+	t.Parallel()
+	withWrongFilter(t, func(s *stage, lone *machine, key keys.Key) {
+		s.east.process.cores.Verifier.SetPace(verify.Usual)
+		s.within(2*time.Minute, "the filter is dropped", func() bool {
+			row, _, known := lone.process.cores.Adjudicator.Believes(key)
+			return !known || row.Value != nil
+		})
+	})
+}
+
+// withWrongFilter gives all stores a row behind the adjudicator's back, which is as if its filter had lost the key.
+func withWrongFilter(t *testing.T, find func(s *stage, lone *machine, key keys.Key)) {
 	script(t, func(s *stage) {
 		lone, key := s.adjudicator(), rowKey(claimTable, 9)
 		for row := range uint8(8) { // So many misses pay for a scan.
@@ -270,8 +288,7 @@ func TestFilterThatLacksAKeyIsFound(t *testing.T) {
 			s.runFor(nextLayer)
 		}
 		give(s.east.onDisk(rowKey(claimTable, 1)))
-		r := s.verify(s.east)
-		s.expect(slices.ContainsFunc(r.Named, func(d verify.Difference) bool { return d.Memory == lone.id && bytes.Equal(d.Key, key) }), "it is named in %+v", r)
+		find(s, lone, key)
 		give(nil)
 		s.expectAgreement()
 	}, tampered, roomyRows)

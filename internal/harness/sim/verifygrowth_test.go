@@ -1,19 +1,16 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/storage/verify"
 )
 
 // A step checks 8 keys against a filter here, and not 2,048, so 100 new rows a second stand for 25,600.
 func TestComparisonEndsBesideAGrowingTable(t *testing.T) {
 	t.Parallel()
-	var evidence error
 	script(t, func(s *stage) {
 		east, id := s.connect(s.east), 0
 		east.run("CREATE TABLE total (id int PRIMARY KEY, n int); CREATE TABLE bookings (id int PRIMARY KEY)")
@@ -40,11 +37,7 @@ func TestComparisonEndsBesideAGrowingTable(t *testing.T) {
 			id += 50
 			c.sleep(430 * ms)
 		}, east)
-		if !passEnds(30 * time.Second) {
-			s.expect(s.east.process.board.Comparison.Load().Share == 1, "it is through the stores")
-			evidence = errors.New("the pass is through the stores, and has not ended after 30 s")
-		}
+		s.expect(passEnds(30*time.Second), "a pass ends while it grows")
 		stop()
 	}, withSQL, coarse, func(s *shape) { s.rows.PageRows, s.rows.SampleOneIn = 8, 1 })
-	knownbug.Always(t, "comparison-of-copies-stops-beside-a-growing-table", evidence)
 }

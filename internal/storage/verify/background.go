@@ -36,6 +36,7 @@ type background struct {
 	// due is the earliest time for the next step, and waitingSince when that first missed a copy, or 0.
 	due, waitingSince time.Duration
 	sharing           actor.Every
+	filters           filterWalk
 }
 
 // SetPace may be called before the core is run.
@@ -52,7 +53,10 @@ func leads(view *cluster.View) bool {
 }
 
 func (v *Verifier) tendBackground(view *cluster.View, now time.Duration) {
-	if v.pace.Pause == 0 || v.stepping || now < v.due {
+	if v.pace.Pause == 0 {
+		return
+	}
+	if v.tendFilters(view, now); v.stepping || now < v.due {
 		return
 	}
 	v.due = now + v.pace.Pause
@@ -82,6 +86,9 @@ func (v *Verifier) endStep(next progress, p *pass, began time.Duration) {
 	}
 	if !next.rows.Empty() && p.rows.Empty() {
 		p.memories = keepers(view.Epoch)
+	}
+	if len(p.memories) > 0 && p.place.inFilters() {
+		p.leaveMemory() // Those have a walk of their own.
 	}
 	next.position, next.missed, next.disputed = p.position, next.missed || missed, next.disputed+p.report.Disputed
 	if next.finished() {

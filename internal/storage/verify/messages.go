@@ -126,6 +126,8 @@ func (p *Place) Fields(c *wire.Codec) {
 	c.Require(p.Page >= 0 && p.Share >= 0)
 }
 
+func (p *Place) inFilters() bool { return p.Table != 0 }
+
 // PageNumber returns the next page's number in the whole table.
 func (p *Place) PageNumber() int { return p.Page*max(p.Shares, 1) + p.Share }
 

@@ -49,6 +49,8 @@ type position struct {
 
 func (p *position) finished() bool { return p.rows.Empty() && len(p.memories) == 0 }
 
+func (p *position) leaveMemory() { p.memories, p.place = p.memories[1:], Place{} }
+
 // pass compares copies a page at a time. Each method that asks other nodes returns at once, and calls its last argument later.
 type pass struct {
 	*Verifier
@@ -247,7 +249,7 @@ func (p *pass) note(d Difference) {
 func (p *pass) checkMemory(done func()) {
 	node, request := p.memories[0], &CheckMemory{p.nextID(), p.place}
 	leave := func() {
-		p.memories, p.place = p.memories[1:], Place{}
+		p.leaveMemory()
 		done()
 	}
 	p.calls = append(p.calls, &call{id: request.ID, part: actor.Adjudicator, request: request, awaited: []cluster.NodeID{node}, due: p.notBefore, done: func(answers []answer) {
