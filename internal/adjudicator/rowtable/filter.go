@@ -195,7 +195,7 @@ func (s *filters) addTo(f *filter, key keys.Key, likelyNew bool) bool {
 		if f.inLast >= f.reviewAt && !s.review(f, key) {
 			return s.giveUp(f)
 		}
-		l = &f.layers[len(f.layers)-1]
+		l = f.last()
 		b := l.block(hash)
 		for i, word := range pattern(hash) {
 			b[i] |= word
@@ -236,7 +236,11 @@ func (t *Table) BeginFilter(id FilterID) {
 	if f.FilterID = id; s.find(id) != nil || s.count == maxFilters || id.Prefix > 0 && len(s.of(id.Table)) >= maxPerTable {
 		return
 	}
-	if first := s.newLayer(0); first.blocks != nil {
+	first := s.newLayer(0, firstLayer)
+	for first.blocks == nil && s.makeRoom(f, nil, false) {
+		first = s.newLayer(0, firstLayer)
+	}
+	if first.blocks != nil {
 		f.shapes = shapes{}
 		s.grow(f, first)
 		s.byTable[id.Table] = append(s.byTable[id.Table], f)

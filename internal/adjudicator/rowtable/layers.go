@@ -14,7 +14,7 @@ const (
 	blockBytes, keysPerBlock = 32, 16
 	// Nobody knows how large a table will be, so a filter grows by layers. Each is four times the last, or sixteen times up to smallLayer blocks.
 	firstLayer, smallLayer = 4, 4096
-	// A layer takes at most one part in largestPart of all filters' memory, so that most keys stay when one is retired.
+	// A layer takes at most one part in largestPart of its filter's share of the memory, so that most keys stay when one is retired.
 	largestPart = 4
 	// An outline is allowed one part in outlinePart, at zoneBytes for each zone. Smaller layers have none, and are never retired.
 	outlinePart, zoneBytes = 128, 64
@@ -55,7 +55,7 @@ func pattern(hash uint64) (p block) {
 	return p
 }
 
-func (s *filters) outlineBytes() int { return s.limit / outlinePart }
+func (s *filters) outlineBytes() int { return min(s.limit/outlinePart, 2*mostZones*zoneBytes) }
 
 func (s *filters) maxZones() int {
 	return min(max(s.outlineBytes()/2/zoneBytes, leastZones), mostZones)
@@ -64,12 +64,16 @@ func (s *filters) maxZones() int {
 // review readies a filter's next layer when the last is nearly full, and goes on to it when that is full. key is the one that
 // is being added. It reports false if the filter is of no more use.
 func (s *filters) review(f *filter, key keys.Key) bool {
-	last := f.layers[len(f.layers)-1]
+	last := *f.last()
 	capacity := last.capacity()
 	for f.next.blocks == nil {
-		if f.next = s.newLayer(len(last.blocks)); f.next.blocks == nil && !s.makeRoom(f, key, f.inLast >= overfill*capacity) {
+		if f.next = s.newLayer(len(last.blocks), s.largestLayer(f)); f.next.blocks == nil && !s.makeRoom(f, key, f.inLast >= overfill*capacity) {
 			break
 		}
+	}
+	if f.next.blocks == nil && last.outline != nil && f.inLast >= capacity && f.gainsByRetiring(last, key, f.inLast >= overfill*capacity) {
+		s.emptyLast(f)
+		return true
 	}
 	if f.next.blocks == nil || f.inLast < capacity {
 		f.reviewAt += capacity / 8
@@ -84,9 +88,19 @@ func (s *filters) grow(f *filter, l layer) {
 	f.inLast, f.reviewAt = 0, l.capacity()/8*7
 }
 
+// largestLayer returns the most blocks for a filter's next layer. Its share of the memory is its share of the keys that have
+// come since it began its last layer, so all filters reach about as far back in time.
+func (s *filters) largestLayer(f *filter) int {
+	// The first few keys of a layer would tell nothing.
+	benefit := f.last().capacity() / 8
+	share := float64(f.inLast+benefit) / float64(s.added-f.grownAt+uint64(benefit))
+	return max(int(min(share, 1)*float64(s.limit/largestPart/blockBytes)), s.outlineBytes()/blockBytes+1, firstLayer)
+}
+
+func (f *filter) last() *layer { return &f.layers[len(f.layers)-1] }
+
 // newLayer returns the layer to follow one of so many blocks. It is empty if there is no room for one that is worth its cost to each look-up.
-func (s *filters) newLayer(last int) (l layer) {
-	largest := max(s.limit/largestPart/blockBytes, firstLayer)
+func (s *filters) newLayer(last, largest int) (l layer) {
 	blocks := min(max(4*last, min(16*last, smallLayer), firstLayer), largest)
 	// A quarter of what is left stays for other tables.
 	if blocks = min(blocks, (s.limit-s.bytes-s.outlineBytes())/blockBytes*3/4); blocks < max(min(last, largest/2), 1) {
@@ -106,8 +120,7 @@ func (s *filters) newLayer(last int) (l layer) {
 // makeRoom frees some memory for a filter that is being given a key, and reports whether it did. It only schedules.
 func (s *filters) makeRoom(f *filter, key keys.Key, overfull bool) bool {
 	oldest, canRetire := f.oldest()
-	// Random keys are better served by a crowded layer than by an outline. Those of a scan are old, and tell nothing of the new ones.
-	if canRetire && (overfull || f.complete != keys.All || !f.isIn(f.layers[oldest].outline, key, f.hashOf(key))) {
+	if canRetire && f.gainsByRetiring(f.layers[oldest], key, overfull) {
 		s.retire(f, oldest)
 		return true
 	}
@@ -117,25 +130,36 @@ func (s *filters) makeRoom(f *filter, key keys.Key, overfull bool) bool {
 	}
 	if oldest, canRetire = other.oldest(); canRetire {
 		s.retire(other, oldest)
-	} else {
+	} else if s.isIdle(other, f) {
 		s.drop(other)
+	} else {
+		s.shrinkLast(other)
 	}
 	return true
 }
 
-// largestYielding returns the largest other filter that can retire a layer, or that has had no key for all of f's last layer,
-// as that of last week's partition. It may be nil.
+// gainsByRetiring judges a layer by the key that is being added. Random keys are better served by a crowded layer than by
+// an outline. Those of a scan are old, and tell nothing of the new ones.
+func (f *filter) gainsByRetiring(l layer, key keys.Key, overfull bool) bool {
+	return overfull || f.complete != keys.All || !f.isIn(l.outline, key, f.hashOf(key))
+}
+
+// isIdle reports whether a filter of some size has had no key for all of a busy one's last layer, as that of last week's partition.
+func (s *filters) isIdle(f, busy *filter) bool {
+	return f.addedAt < busy.grownAt && f.size()*blockBytes >= s.limit/maxFilters
+}
+
+// largestYielding returns the largest other filter that can retire a layer, is idle, or has a last layer from a time when
+// fewer shared the memory. It may be nil.
 func (s *filters) largestYielding(f *filter) (largest *filter) {
-	for _, list := range s.byTable {
-		for _, other := range list {
-			_, canRetire := other.oldest()
-			idle := other.addedAt < f.grownAt && other.size()*blockBytes >= s.limit/maxFilters
-			if other == f || !canRetire && !idle {
-				continue
-			}
-			if largest == nil || cmp.Or(other.size()-largest.size(), cmp.Compare(largest.Table, other.Table), largest.Prefix-other.Prefix) > 0 {
-				largest = other
-			}
+	for other := range s.each() {
+		_, canRetire := other.oldest()
+		oversized := other.layers != nil && len(other.last().blocks) > 2*s.largestLayer(other)
+		if other == f || !canRetire && !oversized && !s.isIdle(other, f) {
+			continue
+		}
+		if largest == nil || cmp.Or(other.size()-largest.size(), cmp.Compare(largest.Table, other.Table), largest.Prefix-other.Prefix) > 0 {
+			largest = other
 		}
 	}
 	return largest
@@ -149,7 +173,7 @@ func (f *filter) size() (blocks int) {
 	return blocks
 }
 
-// oldest returns the first layer that can be retired, which the last cannot.
+// oldest returns the first layer that can be retired, and reports whether there is one before the last.
 func (f *filter) oldest() (int, bool) {
 	i := slices.IndexFunc(f.layers, func(l layer) bool { return l.outline != nil })
 	return i, i >= 0 && i < len(f.layers)-1
@@ -158,13 +182,38 @@ func (f *filter) oldest() (int, bool) {
 // retire keeps only the outline of a layer.
 func (s *filters) retire(f *filter, i int) {
 	l := f.layers[i]
+	s.keepOutline(f, l)
+	f.layers = slices.Delete(f.layers, i, i+1)
+	s.releaseLayer(l)
+}
+
+func (s *filters) keepOutline(f *filter, l layer) {
 	if f.retired == nil {
 		f.retired = new(outline)
 		s.bytes += s.outlineBytes()
 	}
 	f.retired.absorb(l.outline, s.maxZones())
-	f.layers = slices.Delete(f.layers, i, i+1)
-	s.releaseLayer(l)
+}
+
+// emptyLast retires a filter's last layer, and begins the next in the same memory.
+func (s *filters) emptyLast(f *filter) {
+	last := *f.last()
+	s.keepOutline(f, last)
+	clear(last.blocks)
+	f.layers = f.layers[:len(f.layers)-1]
+	s.grow(f, layer{last.blocks, new(outline)})
+}
+
+// shrinkLast retires a filter's last layer, and begins one of its present share.
+func (s *filters) shrinkLast(f *filter) {
+	blocks := s.largestLayer(f)
+	s.retire(f, len(f.layers)-1)
+	s.releaseLayer(f.next)
+	if f.next = s.newLayer(blocks, blocks); f.next.blocks == nil {
+		s.giveUp(f)
+		return
+	}
+	s.grow(f, f.next)
 }
 
 func (s *filters) releaseLayer(l layer) {
