@@ -77,11 +77,13 @@ type Control struct {
 func newControl(shared *common, source clock.Source) *Control {
 	now := shared.env.Now()
 	detector := &failureDetector{common: shared, peers: map[cluster.NodeID]*peer{}, looked: now, ran: now, inTouchSince: now}
-	return &Control{
+	c := &Control{
 		common: shared, detector: detector, identity: &diskIdentity{common: shared}, probe: &diskProbe{common: shared},
 		clocks:    &clockKeeper{common: shared, source: source, awaitingClocksSince: now, suspectSince: now},
 		placement: newPlacement(shared, detector, now), twins: map[cluster.NodeID]cluster.Boot{},
 	}
+	c.probe.noticePause = c.noticePause
+	return c
 }
 
 // Open reads control's state in dir. Begin must follow.
@@ -338,9 +340,13 @@ func (c *Control) Handle(from cluster.Process, message any) {
 	}
 }
 
-// noticePause keeps a time in which this core did not run from counting against anyone else.
+// noticePause keeps a time in which this core did not run from counting against anyone else, or against the disk.
 func (c *Control) noticePause() {
-	if now := c.env.Now(); c.detector.noticePause(now) {
+	now := c.env.Now()
+	if gap := now - c.detector.ran; gap > stallGap {
+		c.probe.excuse(gap-wakeEvery, now)
+	}
+	if c.detector.noticePause(now) {
 		c.clocks.suspectSince, c.placement.moved = now, now
 	}
 }

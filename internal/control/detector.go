@@ -98,9 +98,9 @@ type peer struct {
 	since time.Duration
 	// wellSince is since when it has been alive, caught up and without a fault.
 	wellSince time.Duration
-	// diskTrustedFrom is when its disk will have been quick for long enough to take over from a slow one.
-	diskTrustedFrom time.Duration
-	announced       actor.Every
+	// diskTrouble is for how much of about the last diskMemory its disk has been slow, or in doubt, and diskTroubled when it last was.
+	diskTrouble, diskTroubled time.Duration
+	announced                 actor.Every
 }
 
 func (d *failureDetector) peer(id cluster.NodeID) *peer {
@@ -175,6 +175,8 @@ func (d *failureDetector) noticePause(now time.Duration) (paused bool) {
 	}
 	if gap > ownPause {
 		d.excuse(gap)
+	} else if gap > stallGap {
+		d.excuse(gap - wakeEvery)
 	}
 	if gap > max(ownPause, deadAfter-2*pingEvery) {
 		d.inTouchSince = now
@@ -187,7 +189,7 @@ func (d *failureDetector) noticePause(now time.Duration) (paused bool) {
 func (d *failureDetector) excuse(gap time.Duration) {
 	for _, p := range d.peers {
 		now := d.env.Now()
-		if p.heard != 0 {
+		if p.heard > p.refused { // A refusal is no silence.
 			p.heard, p.silent = min(p.heard+gap, now), max(p.silent, min(p.silent+gap, now))
 		}
 		if p.direct != 0 {

@@ -15,7 +15,9 @@ type placement struct {
 	congestionWatch
 	// busyUntil is until when the cluster counts as busy, and loadedUntil as heavily loaded.
 	busyUntil, loadedUntil time.Duration
-	changes                []pendingChange
+	// usualDiskTrouble is the diskTrouble that two thirds of the nodes have reached.
+	usualDiskTrouble time.Duration
+	changes          []pendingChange
 	// lastJoined is the last revision that may have added a member or taken back a drain, and lastDrained the last that may have begun one.
 	lastJoined, lastDrained cluster.Revision
 	finalizing              finalizing

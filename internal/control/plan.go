@@ -151,7 +151,7 @@ func (p *planner) grade(id cluster.NodeID) grade {
 		return absent
 	case p.detector.confirmed && p.scope != keepLogs && p.detector.lost(peer):
 		return absent
-	case status.SlowDisk, status.Stuck, status.Draining, member.Leaving:
+	case peer.Outpaced, status.Stuck, status.Draining, member.Leaving:
 		return impaired
 	case p.sluggish(peer):
 		return sluggish
@@ -181,7 +181,7 @@ func (p *planner) ailment(process cluster.Process) string {
 		what = "is out of reach"
 	case peer.Boot != process.Boot:
 		what = "has restarted"
-	case peer.Status.SlowDisk:
+	case peer.Outpaced:
 		what = "has a slow or full disk"
 	case peer.Status.Stuck:
 		what = "is stuck"

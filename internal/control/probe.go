@@ -27,10 +27,14 @@ const (
 // slow or full, or it would be given one.
 type diskProbe struct {
 	*common
-	every actor.Every
-	// since is when the write in progress began, or 0, and began when the last one did.
+	// noticePause is Control's. The end of a write may be the first that the core learns after a pause.
+	noticePause func()
+	every       actor.Every
+	// began is when the last write began. since is 0 if it has ended, and otherwise later than began by the time for which the node has not run.
 	since, began time.Duration
-	slow         bool
+	// woke is when the node last ran again after a pause.
+	woke time.Duration
+	slow bool
 	// against counts the last probes that contradict slow.
 	against int
 	// wasted is how long the last probes have taken, since one that was quick.
@@ -77,12 +81,27 @@ func (p *diskProbe) inDoubt(now time.Duration) bool {
 	return !p.slow && (p.against > 0 || p.since != 0 && now > p.since+slowSync)
 }
 
+// excuse keeps a time in which the node did not run from counting as that of a write.
+func (p *diskProbe) excuse(gap, now time.Duration) {
+	if gap > ownPause {
+		p.woke = now
+	}
+	if p.since != 0 {
+		p.since = min(p.since+gap, now)
+	}
+}
+
 func (p *diskProbe) tend(now time.Duration) {
 	limit := stuckAfter
 	if p.wasted > 0 && now > p.since+slowSync {
 		limit /= 2
 	}
-	if p.since != 0 && now-p.since+p.wasted > limit || p.board.LogStuck.Load() {
+	if p.since != 0 && now-p.since+p.wasted > limit {
+		p.longest = max(p.longest, min(now-p.since, stuckAfter))
+		p.setSlow(true)
+	}
+	// After a pause the commit log may look at its clock before it learns that its write has ended.
+	if p.board.LogStuck.Load() && now > p.woke+probeEvery {
 		p.setSlow(true)
 	}
 	hurries := p.inDoubt(now) && now >= p.began+doubtEvery
@@ -97,11 +116,13 @@ func (p *diskProbe) tend(now time.Duration) {
 		failed = p.write() != nil
 		took = p.env.Now() - start
 	}, func() {
-		if p.longest = max(p.longest-p.longest/syncMemory, min(took, stuckAfter)); p.longest < noticedSync {
+		p.noticePause()
+		took = min(took, p.env.Now()-p.since)
+		if p.longest = max(p.longest-p.longest/syncMemory, min(took, stuckAfter)); p.longest < noticedSync || failed {
 			p.longest = 0
 		}
 		slow := failed || took > slowSync
-		p.wasted += p.env.Now() - p.since
+		p.wasted += took
 		if !slow {
 			p.wasted = 0
 		}
@@ -116,7 +137,7 @@ func (p *diskProbe) tend(now time.Duration) {
 
 func (p *diskProbe) setSlow(slow bool) {
 	if slow && !p.slow {
-		p.env.Logger().Warn("this node's disk is slow or full, so it gives up its logs")
+		p.env.Logger().Warn("this node's disk is slow or full, so it gives up its logs if another is better")
 	} else if !slow && p.slow {
 		p.env.Logger().Info("this node's disk is well again")
 	}

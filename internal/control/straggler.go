@@ -97,35 +97,3 @@ func hasCalmNeighbours(view *cluster.View, suspect *cluster.Peer, isCalm func(*c
 
 // stutters reports whether a sluggish node has lately been stopped for longer than a decision takes.
 func stutters(peer *cluster.Peer) bool { return peer.Sluggish && peer.Status.Starved }
-
-// tradesSlowDisks reports whether a plan moves a lone adjudicator only for its slow disk, and to a disk that may be as slow.
-// Disks that become slow together, or well together, are found to be so one after another, and the role would run ahead of that news.
-func (c *Control) tradesSlowDisks(planned change, view *cluster.View, now time.Duration) bool {
-	if len(c.epoch.Logs) != 1 || len(planned.next.Logs) != 1 || c.proposer.sealing != nil {
-		return false
-	}
-	old, heir := c.epoch.Logs[0].Adjudicator(), planned.next.Logs[0].Adjudicator()
-	peer := view.Peer(old.Node)
-	if old == heir || !view.Running(old) || !peer.Status.SlowDisk {
-		return false
-	}
-	if s := peer.Status; s.Fenced || s.Stuck || s.Draining || peer.Sluggish || peer.Congested || planned.next.IsLeaving(old.Node) {
-		return false
-	}
-	if s := view.Peer(heir.Node).Status; !s.SlowDisk && !s.DiskInDoubt && now > c.placement.moved+stuckAfter {
-		return false // Commits stand still, so any disk that works now is better.
-	}
-	return now < c.detector.peer(heir.Node).diskTrustedFrom
-}
-
-// noteDisks records from when each node's disk may be taken for a good one.
-func (d *failureDetector) noteDisks(view *cluster.View, now time.Duration) {
-	for i := range view.Peers {
-		switch p, status := d.peer(view.Peers[i].Node), view.Peers[i].Status; {
-		case status.SlowDisk:
-			p.diskTrustedFrom = now + settleTime
-		case status.DiskInDoubt:
-			p.diskTrustedFrom = max(p.diskTrustedFrom, now+doubtMemory)
-		}
-	}
-}

@@ -26,8 +26,8 @@ const (
 	// A straggler has stalled in stragglerStalls of the recentPeriods. A calm node has had hiccups in calmHiccups of the last 64 at most.
 	stallPeriod                                 = 100 * time.Millisecond
 	recentPeriods, stragglerStalls, calmHiccups = 10, 5, 4
-	// A disk is not given the role of a slow one within doubtMemory of a slow sync.
-	doubtMemory = 2*probeEvery + pingEvery
+	// A disk is clearly better than one that has been slow for clearFactor times as long, over about the last diskMemory.
+	clearFactor, diskMemory = 4, 2 * settleTime
 	// A node is sluggish once its neighbours have found it late for this long, and until they have not for as long.
 	sluggishAfter = time.Second
 

@@ -16,7 +16,8 @@ const caughtUp = time.Second
 
 // publish posts a new view on the board.
 func (c *Control) publish(now time.Duration) *cluster.View {
-	c.clocks.tend(c.detector.peers, c.everJoined, now, min(now-c.detector.looked, ownPause))
+	passed := min(now-c.detector.looked, ownPause)
+	c.clocks.tend(c.detector.peers, c.everJoined, now, passed)
 	c.detector.looked = now
 	inRevision := func(posted *atomic.Uint64) bool {
 		return c.epoch.Revision > 0 && posted.Load() == uint64(c.epoch.Revision)
@@ -56,7 +57,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		p.Twin = p.Alive && (c.twins[p.Node] == p.Boot || c.epoch.HasTwin(p.Status.Epoch, p.Status.Founder))
 	}
 	c.detector.findSluggish(view, now < c.placement.busyUntil, now)
-	c.detector.noteDisks(view, now)
+	c.placement.findOutpaced(view, passed, now)
 	c.placement.findCongested(view, now)
 	c.placement.noteCommits(view, now)
 	c.detector.beats.least = c.placement.leastSilence(now)

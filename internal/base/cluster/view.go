@@ -43,7 +43,7 @@ type Status struct {
 	Fenced, SlowDisk, Draining, Closing bool
 	// DiskInDoubt says that its last write was late, and that it cannot yet tell whether the disk is slow.
 	DiskInDoubt bool
-	// SlowSync is about the longest that a small write to its disk has lately taken, or 0 if all were quick.
+	// SlowSync is about the longest that a small write to its disk has lately taken, or 0 if all were quick or the last has failed.
 	SlowSync time.Duration
 	// GuessesTime says that its idea of the cluster's time rests on clocks that may all be wrong, and has not been used.
 	GuessesTime bool
@@ -85,6 +85,9 @@ type Status struct {
 
 // Unwell reports whether the node has a fault that makes it a bad choice for a role.
 func (s *Status) Unwell() bool { return s.Fenced || s.SlowDisk || s.Stuck }
+
+// DiskFails reports whether the disk is not merely slow, but takes no writes, as when it is full.
+func (s *Status) DiskFails() bool { return s.SlowDisk && s.SlowSync == 0 }
 
 // Commits reports whether the node's clients can commit, as far as the node itself can tell.
 func (s *Status) Commits() bool { return s.Ready && !s.Fenced && !s.Stuck && !s.Blocked }
@@ -187,6 +190,8 @@ type Peer struct {
 	Quiet bool
 	// Sluggish says that its neighbours have long found it much slower than each other.
 	Sluggish bool
+	// Outpaced says that its disk is full, or slow while another that could take its roles is clearly better.
+	Outpaced bool
 	// Congested says that both links of its site are too narrow or too slow, and the third is not.
 	Congested bool
 	// Twin says that its revision is of another history, which gave the same numbers to other epochs.

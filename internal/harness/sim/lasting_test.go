@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/actor"
+	"tidewater/internal/control"
 	"tidewater/internal/transport"
 )
 
@@ -86,14 +88,19 @@ func TestQuickMembersDoNotDuelOverSlowDisks(t *testing.T) {
 	}, threeNodes, coarse)
 }
 
-// East's disks turn slow one by one, and each causes revisions. Its votes must not wait until it has saved all of those.
+// East's disks turn slow one by one, and an operator causes revisions meanwhile. Its votes must not wait until it has saved all of those.
 func TestVoteWaitsForNoOutdatedRevision(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		first := s.record.epoch().Revision
 		for _, m := range s.site(0) {
 			s.delaySyncs(2*time.Second, []*machine{m})
-			s.runFor(700 * ms)
+			for range 2 {
+				plan := s.record.epoch().SitePlan
+				plan.Version++
+				s.central.process.loops[actor.Control].Post(actor.Control, &control.SiteChange{SitePlan: plan})
+				s.runFor(350 * ms)
+			}
 		}
 		s.runFor(4 * time.Second)
 		s.expect(s.record.epoch().Revision >= first+4, "there have been four revisions, and not %d", s.record.epoch().Revision-first)
