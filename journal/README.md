@@ -89,6 +89,7 @@ Start with the first three.
 | [long-statements](long-statements.md) | How do scans give way to small transactions? |
 | [schema-checks](schema-checks.md) | Which transactions must a schema change abort? |
 | [catalog-size](catalog-size.md) | What does a schema change cost in a large catalog? |
+| [owners of names](owners-of-names.md) | To whom does a transaction's name belong? |
 | [namespaces](namespaces.md) | How do databases, schemas and revocations fit one catalog and shared plans? |
 | [system-catalogs](system-catalogs.md) | How are PostgreSQL's catalogs made complete enough for any tool? |
 | [sequences](sequences.md) | How do `nextval` and the clock keep the order of commits, with no further round trip? |

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -14,58 +15,77 @@ import (
 
 // A transaction's name is a key that it inserts, so the ordinary check lets it commit only once.
 // Outcomes inserts the same key before it says no, so that no is final.
-const (
-	nameRefused   = 0
-	nameCommitted = 1
 
-	maxNameLen = 1024
-)
+// maxNameLen bounds a name's text.
+const maxNameLen = 1024
 
-func nameKey(name string) keys.Key { return keys.Append(nil, keys.NameTable, []byte(name)) }
+func nameKey(name string) keys.Key { return keys.Append(nil, keys.NameTable, []byte(NameText(name))) }
 
 // claimName makes the attempt insert its name, if it has one.
 func (a *attempt) claimName(name string) error {
-	if name == "" {
-		return nil
-	}
-	if err := a.checkName(name); err != nil {
+	others, err := a.freeName(name)
+	if err != nil || name == "" {
 		return err
 	}
-	return a.Write(keys.Insert, nameKey(name), []byte{nameCommitted})
+	if n := len(others); n > 0 && others[n-1].committed != 0 { // The row's version will no longer be that commit's.
+		if others[n-1].committed, err = a.Version(nameKey(name)); err != nil {
+			return err
+		}
+	}
+	return a.addFate(others, name, nameCommitted)
+}
+
+func (a *attempt) addFate(earlier Fates, name string, newest byte) error {
+	op := keys.Insert
+	if len(earlier) > 0 {
+		if _, err := a.Get(nameKey(name), Guard); err != nil {
+			return err
+		}
+		op = keys.Update
+	}
+	_, of := splitName(name)
+	return a.Write(op, nameKey(name), earlier.appendRow(nil, newest, of))
 }
 
 // checkName fails if the name is taken. That is for good, so it is true at any snapshot.
 func (a *attempt) checkName(name string) error {
+	_, err := a.freeName(name)
+	return err
+}
+
+// freeName is checkName, and returns the fates that the name's text has for other roles.
+func (a *attempt) freeName(name string) (Fates, error) {
 	if name == "" {
-		return nil
+		return nil, nil
 	}
-	if len(name) > maxNameLen {
-		return errLongName(name)
+	if text := NameText(name); len(text) > maxNameLen {
+		return nil, errLongName(text)
 	}
-	fate, err := a.Get(nameKey(name), Guard)
+	row, err := a.Get(nameKey(name), Guard)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return nameTaken(name, fate)
+	fates, err := DecodeFates(row, someVersion)
+	return fates, cmp.Or(err, nameTaken(name, fates))
 }
 
 func errLongName(name string) error {
 	return pgerr.New(pgerr.LimitExceeded, "a transaction's name may have %d bytes, and this has %d", maxNameLen, len(name))
 }
 
-func nameTaken(name string, fate []byte) error {
+func nameTaken(name string, fates Fates) error {
 	switch {
-	case len(fate) == 0:
+	case !fates.Taken(name):
 		return nil
-	case fate[0] == nameCommitted:
+	case fates.Committed(name) != 0:
 		return ErrNameCommitted(name)
 	}
-	return pgerr.New(pgerr.UniqueViolation, "the transaction named %q can no longer commit, since it has failed, or tidewater.outcome has said that it did not", name)
+	return pgerr.New(pgerr.UniqueViolation, "the transaction named %q can no longer commit, since it has failed, or tidewater.outcome has said that it did not", NameText(name))
 }
 
 // ErrNameCommitted is the error for another transaction of a name that has committed.
 func ErrNameCommitted(name string) error {
-	return pgerr.New(pgerr.UniqueViolation, "a transaction named %q has already committed", name)
+	return pgerr.New(pgerr.UniqueViolation, "a transaction named %q has already committed", NameText(name))
 }
 
 // Forbid implements Database.
@@ -81,8 +101,8 @@ func (g *Gateway) Forbid(ctx context.Context, role, name string, waited time.Dur
 // It forbids them in order, a part at a time, and stops at the first part in which one has committed.
 func (g *Gateway) outcomes(ctx context.Context, role string, names []string, waited time.Duration) (Committed, error) {
 	for _, name := range names {
-		if len(name) > maxNameLen {
-			return nil, errLongName(name)
+		if text := NameText(name); len(text) > maxNameLen {
+			return nil, errLongName(text)
 		}
 	}
 	s := g.newSession()
@@ -107,9 +127,9 @@ func (g *Gateway) outcomes(ctx context.Context, role string, names []string, wai
 
 // settle returns those of the names that have committed. If there are none, it forbids the first count.
 func (s *session) settle(ctx context.Context, role string, names []string, count int, waited time.Duration) (Committed, error) {
-	fates, committed := make([]recent.Row, len(names)), Committed{}
+	rows, committed := make([]recent.Row, len(names)), Committed{}
 	for i, name := range names {
-		fates[i].Key = nameKey(name)
+		rows[i].Key = nameKey(name)
 	}
 	s.startWatch()
 	s.arrived, s.waited = s.arrived-waited, waited
@@ -117,23 +137,31 @@ func (s *session) settle(ctx context.Context, role string, names []string, count
 		if err := s.refuseDuringRestore(); err != nil {
 			return nil, false, err
 		}
-		if err := s.fill(fates); err != nil {
+		if err := s.fill(rows); err != nil {
 			return nil, false, err
 		}
-		for i, fate := range fates {
-			if len(fate.Value) > 0 && fate.Value[0] == nameCommitted {
-				committed[names[i]] = fate.Version
-			}
-		}
-		cost := 0
-		for i, fate := range fates[:count] {
-			if len(fate.Value) > 0 || len(committed) > 0 {
-				continue
-			}
-			if err := s.attempt.Write(keys.Insert, fate.Key, []byte{nameRefused}); err != nil {
+		byText := map[string]Fates{}
+		for i, row := range rows {
+			fates, err := DecodeFates(row.Value, row.Version)
+			if err != nil {
 				return nil, false, err
 			}
-			cost += nameCost(names[i])
+			if at := fates.Committed(names[i]); at != 0 {
+				committed[names[i]] = at
+			}
+			byText[NameText(names[i])] = fates
+		}
+		cost := 0
+		for i, name := range names[:count] {
+			fates := byText[NameText(name)]
+			if len(committed) > 0 || fates.Settled(name) {
+				continue
+			}
+			if err := s.addFate(fates, name, nameRefused); err != nil {
+				return nil, false, err
+			}
+			byText[NameText(name)] = fates.With(name, 0)
+			cost += nameCost(name) + len(rows[i].Value)
 		}
 		if cost == 0 {
 			s.fresh = true // A fate never changes, so any snapshot that shows one is fresh enough.

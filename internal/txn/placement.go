@@ -235,7 +235,7 @@ func (s *session) mayCall(t *Template) bool {
 func (r *runner) callable() bool {
 	const headers = 16
 	size := r.opts.TemplateBytes
-	return size > 0 && r.program != nil && len(r.opts.Name) <= maxNameLen &&
+	return size > 0 && r.program != nil && len(NameText(r.opts.Name)) <= maxNameLen &&
 		size+headers <= adjudicator.MaxTemplateBytes && len(r.program)-size+len(r.opts.Name)+headers <= adjudicator.MaxArgumentBytes
 }
 

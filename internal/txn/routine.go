@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
@@ -52,20 +53,23 @@ type routine struct {
 	sql    adjudicator.Routine
 	header []byte
 	// These are reused from one call to the next.
-	name   keys.Key
-	writes []keys.Write
+	name         keys.Key
+	owners, fate []byte
+	writes       []keys.Write
 }
-
-var committedFate = []byte{nameCommitted}
 
 // split returns the key of a call's name, or nil, and SQL's part of its arguments.
 func (r *routine) split(arguments []byte) (name keys.Key, rest []byte, ok bool) {
 	size, n := binary.Uvarint(arguments)
-	if n <= 0 || size > maxNameLen || int(size) > len(arguments)-n {
+	if n <= 0 || size > uint64(len(arguments)-n) {
 		return nil, nil, false
 	}
 	if size > 0 {
-		r.name = keys.Append(r.name[:0], keys.NameTable, arguments[n:n+int(size)])
+		text, of, _ := bytes.Cut(arguments[n:n+int(size)], []byte(ownersMark))
+		if len(text) > maxNameLen {
+			return nil, nil, false
+		}
+		r.name, r.owners = keys.Append(r.name[:0], keys.NameTable, text), append(r.owners[:0], of...)
 		name = r.name
 	}
 	return name, arguments[n+int(size):], true
@@ -102,7 +106,8 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 		return result
 	}
 	if name != nil {
-		r.writes = append(append(r.writes[:0], result.Writes...), keys.Write{Op: keys.Insert, Key: name, Value: committedFate})
+		r.fate = Fates(nil).appendRow(r.fate[:0], nameCommitted, owners(r.owners))
+		r.writes = append(append(r.writes[:0], result.Writes...), keys.Write{Op: keys.Insert, Key: name, Value: r.fate})
 		result.Writes = r.writes
 	}
 	result.Work += time.Duration(size/bytesPerStep) * StepWork

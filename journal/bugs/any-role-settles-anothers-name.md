@@ -1,14 +1,14 @@
-# Any role can learn the fate of another's transaction name, or forbid it
+# Any role could learn the fate of another's transaction name, or forbid it
 
 - **Kind:** security
-- **State:** open
-- **Test:** `TestRoleNeitherLearnsNorForbidsAnothersName` in `internal/sql/session`
+- **State:** mended
+- **Test:** `TestNameBelongsToTheRoleThatGaveIt` and `TestNameFromBeforeTheUpgradeHoldsForEverybody` in `internal/sql/sqltest`, `TestRoleNeitherLearnsNorForbidsAnothersName` in `internal/sql/session`, and `TestEachRoleHasItsOwnFateOfAName` in `internal/harness/sim`
 - **Found by:** an outside review of 8a43593f
 
-**How it showed.** A role with no privilege calls `tidewater.outcome` with a name that it has guessed. It learns whether that transaction committed. If it has not, it never can:
-its owner gets 23505.
+**How it showed.** A role with no privilege called `tidewater.outcome` with a name that it had guessed. It learned whether that transaction had committed. If it had not, it never could: its owner got 23505.
 
-**Cause.** Names belong to no role, and an answer of `false` must stay true, so it takes the name.
+**Cause.** Names belonged to no role, and an answer of `false` must stay true, so it took the name.
 
-**Fix.** None yet. Names would have to be kept for each role, which changes what is stored, and stops one role from settling another's lost answers.
-Make names that [cannot be guessed](../../docs/roles.md).
+**Fix.** From format 10 [a name has owners](../owners-of-names.md), and means nothing to other roles.
+
+**Cost.** A few bytes for each name. A role that asks after another's names needs a grant, and is told `false` without one.

@@ -30,6 +30,9 @@ func init() {
 		{name: "update-hides-its-last-column", edits: []edit{
 			{"sql/types/mask.go", "!Identical(f.in(was), f.in(is)) {", "i < len(c.fields)-1 && !Identical(f.in(was), f.in(is)) {"},
 		}},
+		{name: "name-forgets-other-roles-fates", edits: []edit{
+			{"txn/names.go", "earlier.appendRow(nil, newest, of)", "Fates(nil).appendRow(nil, newest, of)"},
+		}},
 		{name: "replay-compares-no-results", edits: []edit{
 			{"sql/session/replay.go", "digestOf(c.hash) != o.shown.digest || ", ""},
 		}},

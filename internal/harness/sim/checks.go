@@ -245,11 +245,12 @@ func (j *judge) checkSerial() {
 // checkNames: a name commits with its transaction and at most once, and outcome tells the truth.
 func (j *judge) checkNames() {
 	fate := func(name string) (committed clock.Timestamp, settled bool) {
-		v := j.get(keys.Append(nil, keys.NameTable, []byte(name)), cluster.Never)
-		if len(v.value) > 0 && v.value[0] != 0 {
-			committed = v.at
+		v := j.get(keys.Append(nil, keys.NameTable, []byte(txn.NameText(name))), cluster.Never)
+		fates, err := txn.DecodeFates(v.value, v.at)
+		if err != nil {
+			j.fail("names", "the row of %q is %x: %v", name, v.value, err)
 		}
-		return committed, v.value != nil
+		return fates.Committed(name), fates.Taken(name)
 	}
 	for _, op := range j.record.operations {
 		committed, settled := fate(op.Name)

@@ -133,3 +133,27 @@ func TestOutcomeIsRefusedDuringARestore(t *testing.T) {
 		s.expect(s.converse(s.west, ask) == nil, "outcome answers again")
 	})
 }
+
+// Three roles use one text at the same moment, from three sites, and a fourth forbids it.
+func TestEachRoleHasItsOwnFateOfAName(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1))
+		fare := func(role uint32) request {
+			return request{steps: []step{credit(uint8(role))}, call: role == 1, Options: txn.Options{Name: txn.OwnedName("fare", role)}}
+		}
+		east := s.caller(s.east)
+		fares := []*operation{s.submit(east, fare(1)), s.submit(s.west, fare(2)), s.submit(s.central, fare(3))}
+		for _, op := range fares {
+			s.gets(op, "")
+		}
+		for role := range uint32(4) {
+			var asked *operation
+			s.west.process.spawn(func(c *client) { asked = c.askOutcome(fare(role).Name) })
+			s.within(5000*ms, "the outcome is told", func() bool { return asked != nil })
+			s.expect((asked.outcome.committed != 0) == (role != 0), "role %d was told %v", role, asked.outcome)
+			s.gets(s.submit(s.central, fare(role)), pgerr.UniqueViolation)
+		}
+		s.gets(s.submit(s.east, request{steps: []step{credit(1)}, Options: txn.Options{Name: "fare"}}), pgerr.UniqueViolation)
+	})
+}

@@ -98,6 +98,13 @@ func (id *identity) checkRole(schema *engine.Schema) error {
 	return engine.CheckRole(schema.Catalog, id.user, id.role)
 }
 
+func (id *identity) loginIsSuperuser(schema *engine.Schema) bool {
+	if login := schema.Catalog.Role(id.user); login != nil {
+		return login.OID == id.userOID && login.Superuser
+	}
+	return id.trusted
+}
+
 func (id *identity) errDropped() error {
 	return pgerr.New("28000", "role %q does not exist; it has been dropped since this connection began", id.user)
 }

@@ -2,18 +2,23 @@ package session
 
 import (
 	"slices"
+	"strings"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
 )
 
 // naming is the names of a session's transactions.
 type naming struct {
-	// name is this transaction's, and nextName is tidewater.next_name.
+	// name is this transaction's, with its owners, and nextName is tidewater.next_name.
 	name, nextName string
 	// nextNameIsLocal says that SET LOCAL gave that, so that no later transaction may have it.
 	nextNameIsLocal bool
 }
+
+// errZeroInName keeps a text from bringing owners of its own.
+var errZeroInName = pgerr.New("22021", "a transaction's name cannot have a zero byte")
 
 // setNextName is SET tidewater.next_name.
 func (s *Session) setNextName(name string, local bool) error {
@@ -21,6 +26,8 @@ func (s *Session) setNextName(name string, local bool) error {
 	switch {
 	case len(name) > maxNameBytes:
 		return pgerr.New(pgerr.LimitExceeded, "the transaction's name has %d bytes, and the limit is %d", len(name), maxNameBytes)
+	case strings.Contains(name, "\x00"):
+		return errZeroInName
 	case late && local: // It could name no transaction, and its outcome would be false whatever became of this one.
 		return pgerr.New(activeTransaction, "SET LOCAL %s must come before the transaction's first statement", nextNameSetting)
 	}
@@ -50,8 +57,31 @@ func (s *Session) rollBackNextName(to naming) {
 func (s *Session) spendName() {
 	s.counts = true
 	if !s.executed && s.nextName != "" {
-		s.name, s.nextName = s.nextName, ""
+		s.name, s.nextName = s.own(s.nextName), ""
 	}
+}
+
+// own gives a name to the login, so that any connection of a pool can ask after it, and to the role that the login has
+// taken, so that other logins of that role can. A superuser that has taken a role acts as that alone.
+func (s *Session) own(text string) string {
+	id := s.settings.identity
+	if s.engine.sql.Format() < wire.Format10 {
+		return text
+	}
+	if id.role == "" {
+		return txn.OwnedName(text, id.userOID)
+	}
+	schema := s.siteSchema()
+	role, superuser := schema.RoleOID(id.role), id.loginIsSuperuser(schema)
+	switch unchecked := id.checkRole(schema) != nil; {
+	case unchecked && superuser: // The role may be too new for this site, and another copy of the request must still meet this.
+		return text
+	case unchecked:
+		return txn.OwnedName(text, id.userOID)
+	case superuser:
+		return txn.OwnedName(text, role)
+	}
+	return txn.OwnedName(text, id.userOID, role)
 }
 
 // passingCodes are those of the errors that tell only of one try, after which clients send the same request again.
@@ -83,8 +113,17 @@ func (s *Session) makeFinal(err *pgerr.Error) *pgerr.Error {
 		}
 		return err
 	}
-	if refusal := s.db.Forbid(s.ctx, s.User(), s.name, s.txn.Waited()); refusal != nil {
+	if refusal := s.db.Forbid(s.ctx, s.User(), s.nameToForbid(), s.txn.Waited()); refusal != nil {
 		return pgerr.From(refusal)
 	}
 	return err
+}
+
+// nameToForbid is the transaction's name as its client will ask after it, so that the question need write nothing more.
+func (s *Session) nameToForbid() string {
+	id, text := s.settings.identity, txn.NameText(s.name)
+	if s.name == txn.OwnedName(text, id.userOID) && id.loginIsSuperuser(s.siteSchema()) {
+		return text
+	}
+	return s.name
 }

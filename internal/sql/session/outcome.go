@@ -3,10 +3,13 @@ package session
 import (
 	"errors"
 	"maps"
+	"strings"
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
 
@@ -88,7 +91,13 @@ func (r *runner) runGuessing(plan *engine.Plan) error {
 }
 
 // Outcome implements engine.Env.
-func (r *runner) Outcome(name string) (clock.Timestamp, error) {
+func (r *runner) Outcome(name string, roles []uint32) (clock.Timestamp, error) {
+	if strings.Contains(name, "\x00") {
+		fail.Raise(errZeroInName)
+	}
+	if roles != nil && r.session.engine.sql.Format() >= wire.Format10 {
+		name = txn.OwnedName(name, roles...)
+	}
 	if r.unasked() {
 		return r.dryRun.open.PeekOutcome(name)
 	}

@@ -1,11 +1,8 @@
 package session
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn/txntest"
 )
@@ -59,19 +56,16 @@ func TestRoleNeitherLearnsNorForbidsAnothersName(t *testing.T) {
 	guest := gate.another()
 	gate.must("SET ROLE gate")
 	guest.must("SET ROLE guest")
-	var learned, forbade error
 
 	gate.must("SET tidewater.next_name = 'fare-1'")
 	gate.must("INSERT INTO fares VALUES (1)")
 	if guest.ask("SELECT committed FROM tidewater.outcome('fare-1')") == "t" {
-		learned = errors.New("a role with no privilege learned that another's fare committed")
+		t.Error("a role with no privilege learned that another's fare committed")
 	}
-	knownbug.Always(t, "any-role-settles-anothers-name", learned)
 
 	guest.ask("SELECT committed FROM tidewater.outcome('fare-2')")
 	gate.must("SET tidewater.next_name = 'fare-2'")
 	if code := gate.ask("INSERT INTO fares VALUES (2)"); code != "" {
-		forbade = fmt.Errorf("a role with no privilege made another's fare fail with %s", code)
+		t.Errorf("a role with no privilege made another's fare fail with %s", code)
 	}
-	knownbug.Always(t, "any-role-settles-anothers-name", forbade)
 }

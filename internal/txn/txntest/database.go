@@ -57,8 +57,8 @@ type Database struct {
 	last    clock.Timestamp
 	rows    *btreemap.BTreeMap[string, *row]
 	commits []txn.Commit
-	// names holds 0 for a name that may never commit.
-	names map[string]clock.Timestamp
+	// names goes by their texts.
+	names map[string]txn.Fates
 }
 
 // row is a key's versions, oldest first. A nil value is a deletion.
@@ -83,7 +83,7 @@ func (r *row) valueAt(at clock.Timestamp) []byte {
 
 // New returns an empty database.
 func New(opts Options) *Database {
-	return &Database{opts: opts, rows: newTree[*row](), names: map[string]clock.Timestamp{}}
+	return &Database{opts: opts, rows: newTree[*row](), names: map[string]txn.Fates{}}
 }
 
 // RoundTrips counts the calls that would have crossed a wide-area link in a cluster.
@@ -170,8 +170,8 @@ func (db *Database) commit(t *tx) (clock.Timestamp, error) {
 			}
 		}
 	}
-	name := t.opts.Name
-	if _, used := db.names[name]; used {
+	name := txn.NameText(t.opts.Name)
+	if name != "" && db.names[name].Taken(t.opts.Name) {
 		return 0, pgerr.New(pgerr.UniqueViolation, "the transaction name %q has been used", name)
 	}
 	if len(writes) == 0 && name == "" {
@@ -179,7 +179,7 @@ func (db *Database) commit(t *tx) (clock.Timestamp, error) {
 	}
 	at := db.tick()
 	if name != "" {
-		db.names[name] = at
+		db.names[name] = db.names[name].With(t.opts.Name, at)
 	}
 	for _, w := range writes {
 		_, r, ok := db.rows.Get(order(w.Key))
@@ -316,7 +316,7 @@ func (o *open) CheckLocks() error { return nil }
 func (o *open) PeekOutcome(name string) (clock.Timestamp, error) {
 	o.db.mu.RLock()
 	defer o.db.mu.RUnlock()
-	return o.db.names[name], nil
+	return o.db.names[txn.NameText(name)].Committed(name), nil
 }
 
 // Locking moves the snapshot only for a transaction that has touched nothing.

@@ -245,17 +245,18 @@ func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
 	defer t.db.mu.Unlock()
 	committed := txn.Committed{}
 	for _, name := range names {
-		if at := t.db.names[name]; at != 0 {
+		if at := t.db.names[txn.NameText(name)].Committed(name); at != 0 {
 			committed[name] = at
 		}
 	}
-	if known := len(t.db.names); len(committed) == 0 {
-		for _, name := range names {
-			t.db.names[name] = 0
+	wrote := false
+	for _, name := range names {
+		if text := txn.NameText(name); len(committed) == 0 && !t.db.names[text].Settled(name) {
+			t.db.names[text], wrote = t.db.names[text].With(name, 0), true
 		}
-		if len(t.db.names) > known {
-			t.db.roundTrips.Add(1)
-		}
+	}
+	if wrote {
+		t.db.roundTrips.Add(1)
 	}
 	return committed, nil
 }
