@@ -18,8 +18,6 @@ These give another value, with no error. A statement that writes can store it, o
 | a correlated lookup in a query with a volatile call in a condition, a group or a window (no test yet) | one run serves all lookups | a run for each | |
 | the order of grantees in `relacl` and its kin, and so of the `GRANT`s in a dump; the privileges are the same | by name | as they were granted | sort them |
 
-A window's frame that ends before it starts, such as `BETWEEN CURRENT ROW AND 1 PRECEDING`, gets 42601 here and 42P20 in PostgreSQL.
-
 These fail, where PostgreSQL goes on.
 
 | case | error |
@@ -30,7 +28,6 @@ These fail, where PostgreSQL goes on.
 | without `EXECUTE`, a call that PostgreSQL's planner drops: in a left join that can be removed, an unread column of one row of `VALUES` or of a `NOT MATERIALIZED` query that is used twice, or an unread column with a window function | 42501 |
 | an index with `r IN ('t', 'log')` of a `regclass`, or with a `regclass[]` literal | 42P17 |
 | `ON CONFLICT` names an index whose predicate has a `regproc` literal | 42P10 |
-| `CALL p($1, $2)`, where the parameter for an `INOUT` argument is declared `void` | 42883 |
 
 These pass, or fail later, where PostgreSQL refuses them.
 

@@ -28,6 +28,8 @@
 | `EXECUTE q(writer())` saw what its argument had written | its snapshot was taken after the arguments |
 | under replay, `current_setting('tidewater.next_name')` gave a later statement's value | it was read from the session |
 | `RENAME VALUE ''` added a label, and `BEFORE ''` was ignored | the parser's tree has `''` for no label too |
+| a window's frame that ends before it starts got 42601, and not 42P20 | the parser gives no codes |
+| `CALL` got 42883 for a parameter that was declared `void` | it was left out, as for a function |
 | `(SELECT sum(v.k))`, of an outer view's constant, was the subquery's aggregate; it now gets 0A000, as any outer column does | a constant names no column |
 
 **Cause.** The table has them.

@@ -121,6 +121,7 @@ func New() *Engine {
 	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
 	e.library = library
 	e.Random, e.Format = sched.Real{}.Random, func() wire.Format { return wire.Spoken.Newest }
+	library.Format = func() wire.Format { return e.Format() }
 	e.latest.Store(e.empty)
 	return e
 }

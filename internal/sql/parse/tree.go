@@ -67,6 +67,8 @@ func clientError(err error) error {
 	switch {
 	case strings.HasPrefix(e.Message, "invalid byte sequence"):
 		code = "22021"
+	case strings.HasPrefix(e.Message, "frame "):
+		code = "42P20"
 	case strings.Contains(e.Message, "not implemented"), strings.Contains(e.Message, "not yet implemented"):
 		code = pgerr.NotSupported
 	}

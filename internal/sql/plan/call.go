@@ -173,16 +173,17 @@ func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 	return c, argNames
 }
 
-// withoutPlaceholders leaves out a client's parameters of the type void, which JDBC sends in place of a function's results.
+// isPlaceholder reports whether an argument is a client's parameter of the type void, which JDBC sends in place of a routine's result.
+func (u *Unit) isPlaceholder(arg *pg.Node) bool {
+	i := int(arg.GetParamRef().GetNumber()) - 1
+	return u.Variables == nil && i >= 0 && i < len(u.Params) && u.Params[i].Type == types.Void
+}
+
 func (u *Unit) withoutPlaceholders(n *pg.FuncCall) *pg.FuncCall {
-	isPlaceholder := func(arg *pg.Node) bool {
-		i := int(arg.GetParamRef().GetNumber()) - 1
-		return u.Variables == nil && i >= 0 && i < len(u.Params) && u.Params[i].Type == types.Void
-	}
-	if !slices.ContainsFunc(n.Args, isPlaceholder) {
+	if !slices.ContainsFunc(n.Args, u.isPlaceholder) {
 		return n
 	}
-	args := slices.DeleteFunc(slices.Clone(n.Args), isPlaceholder)
+	args := slices.DeleteFunc(slices.Clone(n.Args), u.isPlaceholder)
 	return &pg.FuncCall{Funcname: n.Funcname, Args: args, FuncVariadic: n.FuncVariadic, Location: n.Location}
 }
 
@@ -302,6 +303,10 @@ func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
 func (u *Unit) apply(fn *builtin.Func, args ...*expr) *expr {
 	args = u.arguments(fn.Args, args)
 	varies := volatilityOf(fn, args)
+	if u.schema.mayGoBack() {
+		varies = fn.Volatility
+		u.refuseNewZone(fn, args)
+	}
 	args = u.shownTo(fn, args)
 	if fn.Volatility == builtin.Volatile {
 		u.volatiles++

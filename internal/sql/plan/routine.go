@@ -260,6 +260,11 @@ func streamRows(f, callee *exec.Frame, row []types.Value, next exec.Step) bool {
 }
 
 func (u *Unit) procedureCall(n *pg.FuncCall) *query {
+	for _, arg := range n.Args {
+		if u.isPlaceholder(arg) { // A procedure's results are among its arguments.
+			u.Params[arg.GetParamRef().Number-1].Type = types.Unknown
+		}
+	}
 	c := u.resolve(n, &scope{clause: "CALL arguments"})
 	if c.routine == nil || !c.routine.Def.Procedure {
 		u.failAt(n.Location, "42809", "%s is not a procedure; use SELECT", c.name)

@@ -14,6 +14,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -22,6 +23,8 @@ import (
 
 // Library is what a schema has beside its catalog.
 type Library struct {
+	// Format returns the cluster's.
+	Format func() wire.Format
 	// Functions and Views are known by names with a schema, such as tidewater.changes. A view is a
 	// set-returning function without arguments.
 	Functions, Views []Native
@@ -79,9 +82,11 @@ type version struct {
 	functions map[qualified][]*catalog.Function
 	roles     map[string]*catalog.Role
 	// parsed maps the text of a stored expression to its tree, while parsedText is within maxParsedText.
-	parsed     sync.Map
-	parsedText atomic.Int64
-	family     atomic.Pointer[family]
+	parsed        sync.Map
+	parsedText    atomic.Int64
+	family        atomic.Pointer[family]
+	findingTakers sync.Once
+	takers        takers
 	// stored is set while a statement edits the catalog. It is the version from which that began.
 	stored *Schema
 }

@@ -1,6 +1,12 @@
 package sqltest
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"tidewater/internal/sql/types"
+)
 
 const (
 	inTokyo   = "SET timezone = 'Asia/Tokyo'"
@@ -15,6 +21,12 @@ func countAfter(statements string) func(*client) []string {
 
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"frame that ends before it starts", lastOf("SELECT count(*) OVER (ROWS BETWEEN CURRENT ROW AND 1 PRECEDING)"), "ERROR 42P20"},
+	{"void argument", func(c *client) []string {
+		c.must("CREATE PROCEDURE p(a int, INOUT b int) LANGUAGE plpgsql AS 'BEGIN b := a; END'")
+		return c.exchange(&pgproto3.Parse{Query: "CALL p($1, $2)", ParameterOIDs: []uint32{types.Int4.OID, types.Void.OID}},
+			&pgproto3.Bind{Parameters: [][]byte{[]byte("1"), nil}}, &pgproto3.Execute{})
+	}, "1 bound, no error"},
 	{"empty label", lastOf("CREATE TYPE e AS ENUM ('', 'z')", "ALTER TYPE e ADD VALUE 'a' BEFORE ''", "ALTER TYPE e ADD VALUE $$c$$ AFTER ''",
 		"DO $$BEGIN ALTER TYPE e RENAME VALUE '' TO 'b'; END$$", "SELECT enum_range(NULL::e)::text"), "| {a,b,c,z} |"},
 	{"label in a row of a held cursor", lastOf(twoLabels, "DECLARE d CURSOR WITH HOLD FOR SELECT t FROM t WHERE n = 1", swapLabels, "FETCH d"), "| (b,1) |"},

@@ -1,13 +1,6 @@
 package sqltest
 
-import (
-	"sync/atomic"
-	"testing"
-
-	"tidewater/internal/base/wire"
-	"tidewater/internal/sql/session"
-	"tidewater/internal/txn/txntest"
-)
+import "testing"
 
 const gatesAndGuests = `CREATE USER gate; CREATE USER guest; CREATE USER office; CREATE USER pool; CREATE ROLE reader;
 	GRANT gate TO office, pool; GRANT reader TO pool, gate, guest; CREATE TABLE fares (); GRANT INSERT ON fares TO PUBLIC`
@@ -69,17 +62,12 @@ func TestNameBelongsToTheRoleThatGaveIt(t *testing.T) {
 }
 
 func TestNameFromBeforeTheUpgradeHoldsForEverybody(t *testing.T) {
-	t.Parallel()
-	var format atomic.Uint32
-	format.Store(uint32(wire.Format9))
-	engine := session.NewEngine()
-	engine.FollowFormat(func() wire.Format { return wire.Format(format.Load()) })
-	s := server{t, serveWith(t, engine, txntest.New(txntest.Options{}))}
+	s, finalize := upgradingServer(t)
 	s.connect("tidewater", "tidewater").must(gatesAndGuests)
 	gate, guest := s.connect("gate", "tidewater"), s.connect("guest", "tidewater")
 	gate.charges("a", charged)
 	guest.learns("b", "f")
-	format.Store(uint32(wire.Format10))
+	finalize()
 	gate.charges("a", spent)
 	gate.charges("b", spent)
 	guest.learns("a", "t")

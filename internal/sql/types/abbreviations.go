@@ -1,5 +1,10 @@
 package types
 
+import (
+	"slices"
+	"strings"
+)
+
 // abbreviations are those of time zones that PostgreSQL knows by default, in minutes ahead of UTC.
 var abbreviations = map[string]int{
 	"hst": -600, "taht": -600, "mart": -570, "akst": -540, "gamt": -540, "akdt": -480, "pst": -480, "mst": -420, "pdt": -420,
@@ -32,4 +37,13 @@ var changingAbbreviations = map[string]string{
 	"pett": "Asia/Kamchatka", "pyt": "America/Asuncion", "sgt": "Asia/Singapore", "tkt": "Pacific/Fakaofo", "tmt": "Asia/Ashgabat",
 	"ulat": "Asia/Ulaanbaatar", "vet": "America/Caracas", "vlast": "Asia/Vladivostok", "vlat": "Asia/Vladivostok",
 	"volt": "Europe/Volgograd", "yakst": "Asia/Yakutsk", "yakt": "Asia/Yakutsk", "yekt": "Asia/Yekaterinburg",
+}
+
+var abbreviationsOfFormat9 = strings.Fields("z zulu utc uct gmt wet bst cet cest met eet eest sgt hkt jst kst aest aedt nzst nzdt edt est cdt cst mdt mst pdt pst hst")
+
+// IsZoneOfFormat10 reports whether a name is an abbreviation that earlier releases lack.
+func IsZoneOfFormat10(name string) bool {
+	name = strings.ToLower(name)
+	_, fixed := abbreviations[name]
+	return (fixed || changingAbbreviations[name] != "") && !slices.Contains(abbreviationsOfFormat9, name)
 }

@@ -1,0 +1,28 @@
+package plan
+
+import (
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
+)
+
+// mayGoBack reports whether a node of format 9 may yet have to run what is defined now. If it could not, it would refuse every write of the table.
+func (s *Schema) mayGoBack() bool {
+	return s.Catalog.Format < wire.Format10 && s.library.Format() < wire.Format10
+}
+
+// refuseNewZone keeps a zone that such a node lacks out of a definition.
+func (u *Unit) refuseNewZone(fn *builtin.Func, args []*expr) {
+	var zone *expr
+	switch {
+	case u.naming != qualifying:
+	case fn.Name == "timezone":
+		zone = args[0]
+	case fn.Name == "date_trunc" && len(args) == 3:
+		zone = args[2]
+	}
+	if zone != nil && zone.kind == constant && zone.value.Kind() == types.KindText && types.IsZoneOfFormat10(zone.value.Text()) {
+		fail.With("22023", "time zone %q cannot be in a definition until the upgrade has been finalized", zone.value.Text())
+	}
+}
