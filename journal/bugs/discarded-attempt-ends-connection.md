@@ -11,4 +11,4 @@
 
 **Fix.** Such a run is ended before it signals, and is made again with its locks and a fresh snapshot.
 
-**Cost.** Such a statement gets its rows one by one. Each run signals the earlier rows' connections again, and gives false for one that has ended by then.
+**Cost.** Such a statement gets its rows one by one. Each run [used to signal the earlier rows' connections again](rerun-signals-again.md).

@@ -14,4 +14,4 @@ And a `RESTART` left a checked read of the counter, which the transaction's own 
 
 **Fix.** That first run is a rehearsal. A held `setval` commits only if the counter has not moved since the call. Otherwise the statement, which has its locks by now, makes one more pass in which it takes effect at once. A `RESTART` relies on its writes alone.
 
-**Cost.** Such a statement is run twice if its sequence is busy or has a `CACHE`. If the snapshot cannot move, the second run finds the same highest id as the first.
+**Cost.** Such a statement is run twice if its sequence is busy or has a `CACHE`. If the snapshot cannot move, the second run [can get 40001](late-setval-on-a-held-snapshot.md).

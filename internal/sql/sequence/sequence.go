@@ -107,6 +107,11 @@ func (r Range) precedes(a, b int64) bool {
 	return a < b
 }
 
+// GoesBack reports whether a move would have values given again.
+func (r Range) GoesBack(from, to Position) bool {
+	return r.precedes(to.Last, from.Last) || to.Last == from.Last && from.Called && !to.Called
+}
+
 // stepsAfter returns how many values follow v before the range ends.
 func (r Range) stepsAfter(v int64) uint64 {
 	_, last := r.ends()

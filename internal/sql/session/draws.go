@@ -1,6 +1,7 @@
 package session
 
 import (
+	"maps"
 	"slices"
 
 	"tidewater/internal/base/clock"
@@ -13,8 +14,9 @@ import (
 // draws is what a transaction has of sequences: see nextval.go.
 type draws struct {
 	// These outlast an attempt, so that the next one need not claim its values again.
-	runs []valueRun
-	sets []madeSet
+	runs    []valueRun
+	sets    []madeSet
+	signals signals
 	// setting has the series that an attempt at a one-message transaction has set. Later ones would conflict with their own claims of those.
 	setting []sequence.Series
 	// lookedAt has the series whose last_value it has read.
@@ -22,6 +24,8 @@ type draws struct {
 	// waitedUntil is the site's newest snapshot as of the transaction's last wait for a lock. As in PostgreSQL, what it
 	// draws after that is above what the lock's earlier holders drew, even if its own snapshot could not move.
 	waitedUntil clock.Timestamp
+	// overtakenAt, if not 0, is a snapshot by which others have drawn values since the present statement first called setval.
+	overtakenAt clock.Timestamp
 	// mustClaim keeps its attempts from moving the counters themselves. lostCounting says that one has done so in vain.
 	mustClaim, lostCounting bool
 	// staysHere says that it has turned out to be one that only its gateway can run.
@@ -41,6 +45,7 @@ type draws struct {
 	counters []counter
 	// open is an index below which it has used up every run, and setsPassed counts the sets that it has come to.
 	open, setsPassed int
+	signalsPassed    map[signal]int
 	// reader is used again for each read of a generation.
 	reader sequence.Counter
 }
@@ -125,19 +130,20 @@ func (d *draws) rewind() {
 	for i := range d.runs {
 		d.runs[i].used = 0
 	}
-	d.open, d.setsPassed, d.held, d.currvals = 0, 0, nil, currvals{latest: d.latest[:0]}
+	d.open, d.setsPassed, d.signalsPassed, d.held, d.currvals = 0, 0, nil, nil, currvals{latest: d.latest[:0]}
 }
 
 // mark returns a function that takes the present attempt back to where it is now. A counter stays where it has been moved to.
 func (d *draws) mark() (back func()) {
 	runs, held, setsPassed, before := slices.Clone(d.runs), slices.Clone(d.held), d.setsPassed, d.currvals
 	before.latest = slices.Clone(d.latest)
+	signalsPassed := maps.Clone(d.signalsPassed)
 	return func() {
 		d.rewind()
 		for i := range runs {
 			d.runs[i].used = min(runs[i].used, d.runs[i].Count)
 		}
-		d.held = slices.Clone(held)
+		d.held, d.signalsPassed = slices.Clone(held), maps.Clone(signalsPassed)
 		d.setsPassed, d.currvals = setsPassed, currvals{append(d.latest, before.latest...), before.last, before.discarded}
 	}
 }

@@ -215,18 +215,3 @@ func (r *runner) Last() txn.Summary {
 	}
 	return r.session.last
 }
-
-// Backend implements engine.Env.
-func (r *runner) Backend(id uint32) (engine.Backend, bool) {
-	r.confirmBeforeActing()
-	if r.needsGateway = r.needsGateway || r.session == nil; r.needsGateway {
-		return engine.Backend{}, false
-	}
-	b, found := r.session.neighbours.Backend(id)
-	if r.dryRun != nil {
-		b.Cancel, b.Terminate = func() {}, func() {}
-	} else if found {
-		r.endIfOnlyAGuess()
-	}
-	return b, found
-}

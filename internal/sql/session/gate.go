@@ -62,6 +62,7 @@ var errPassAfterSet = pgerr.New(pgerr.SerializationFailure, "could not serialize
 func (s *Session) inPasses(open txn.Open, pass func() error) (err error) {
 	d := &s.draws
 	mayCount, made := d.finality == finalNow, len(d.sets)
+	defer func() { d.overtakenAt = 0 }()
 	refusal := s.tentatively(open, func(redraw func()) bool {
 		err = open.Locking(func() error {
 			if len(d.sets) > made {
@@ -80,6 +81,9 @@ func (s *Session) inPasses(open txn.Open, pass func() error) (err error) {
 			}
 			if late, ok := errors.AsType[lateSet](err); ok {
 				d.finality = finalNow
+				if late.surely {
+					d.overtakenAt = late.asOf
+				}
 				return &txn.RetryAfter{Wait: func() (clock.Timestamp, error) { return late.asOf, nil }}
 			}
 			return err

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -39,14 +40,18 @@ type heldSet struct {
 }
 
 // lateSet says that, as of a snapshot, others may have drawn from a series since its setval was called.
-type lateSet struct{ asOf clock.Timestamp }
+type lateSet struct {
+	asOf clock.Timestamp
+	// surely says that they have.
+	surely bool
+}
 
 func (lateSet) Error() string { return "the sequence has moved since its setval was called" }
 
 func (h *heldSet) isInTime(tx txn.Tx) error {
 	moved, err := h.series.LastMoved(tx)
 	if err == nil && moved > h.calledAt {
-		return lateSet{tx.Snapshot()}
+		return lateSet{tx.Snapshot(), h.calledAt != 0}
 	}
 	return err
 }
@@ -93,12 +98,29 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	default:
 		r.endIfOnlyAGuess()
 		d.held = append(d.held, heldSet{setCall: call})
-		err = r.session.commitHeldSets(r.openTx(), nil)
+		err = r.session.commitHeldSets(r.openTx(), r.checkIfOvertaken(source))
 	}
 	if err == nil && to.Called {
 		d.note(exec.Drawn{Sequence: def.ID(), Value: to.Last})
 	}
 	return r.abortUnlessAnswer(err)
+}
+
+var errSetOvertaken = pgerr.New(pgerr.SerializationFailure, "could not serialize access: setval would give out again the values that others have drawn during its statement")
+
+// checkIfOvertaken returns nil, unless the statement has come too late with a setval, and its snapshot has not moved past those who
+// drew meanwhile. It then knows nothing of their values, and so must not take the sequence back.
+func (r *runner) checkIfOvertaken(source sequence.Source) func(*heldSet, txn.Tx) error {
+	if r.tx.Snapshot() >= r.draws().overtakenAt {
+		return nil
+	}
+	return func(h *heldSet, tx txn.Tx) error {
+		taken, _, err := source.StateAt(tx)
+		if err == nil && source.GoesBack(taken.Position, h.to) {
+			return errSetOvertaken
+		}
+		return err
+	}
 }
 
 // setCounter makes a setval part of a one-message attempt's commit.

@@ -43,3 +43,18 @@ func TestLateSetvalIsNotMadeTwice(t *testing.T) {
 		PERFORM pg_advisory_xact_lock(n) FROM log; END $$`, "40001")
 	other.gives("SELECT nextval('s')", "102")
 }
+
+func TestLateSetvalOnAHeldSnapshotRepeatsNothing(t *testing.T) {
+	c := newClient(t, "CREATE TABLE tickets (id serial)")
+	other := c.another()
+	issue := func() { other.must("INSERT INTO tickets DEFAULT VALUES") }
+	issue()
+	for _, ahead := range []struct{ by, answer string }{{"0", "40001"}, {"100", ""}} {
+		c.neighbours = interlude{new(victims), sync.OnceFunc(issue)}
+		c.must("SET client_min_messages = error; BEGIN; DECLARE held CURSOR FOR TABLE tickets")
+		c.gives("DO $$ BEGIN EXECUTE 'SELECT setval(''tickets_id_seq'', max(id) + "+ahead.by+") FROM tickets'; PERFORM pg_cancel_backend(1); END $$", ahead.answer)
+		c.must("ROLLBACK")
+		issue()
+	}
+	other.gives("SELECT string_agg(id::text, ' ' ORDER BY id) FROM tickets", "1 2 3 4 104")
+}

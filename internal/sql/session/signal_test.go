@@ -1,0 +1,34 @@
+package session
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater/internal/sql/engine"
+)
+
+// mortals are connections that are gone once they have been ended. Each signal to one has something happen.
+type mortals struct {
+	ended  []uint32
+	happen func()
+}
+
+func (m *mortals) Backend(id uint32) (engine.Backend, bool) {
+	end := func() { m.ended = append(m.ended, id); m.happen() }
+	return engine.Backend{ID: id, Cancel: m.happen, Terminate: end}, !slices.Contains(m.ended, id)
+}
+
+func TestTransactionThatIsRunAgainSignalsOnce(t *testing.T) {
+	c := newClient(t, "")
+	other, signals := c.another(), 0
+	c.neighbours = &mortals{happen: func() {
+		if signals++; signals == 1 {
+			other.must(topUp)
+		}
+	}}
+	c.gives("UPDATE c SET n = n * 2 WHERE id = 1 RETURNING pg_terminate_backend(7) AND pg_cancel_backend(8) AND pg_cancel_backend(8) AND n > 0", "t")
+	c.gives("SELECT pg_cancel_backend(8)", "t")
+	if signals != 4 {
+		t.Errorf("four calls sent %d signals", signals)
+	}
+}

@@ -1,0 +1,15 @@
+# A transaction that was run again sent its signals again
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestTransactionThatIsRunAgainSignalsOnce` in `internal/sql/session`
+- **Found by:** a reading of what discarded runs leave behind
+
+**How it showed.** After a conflict, or a wait for the next row's lock, `pg_terminate_backend` gave false for a connection that it had just ended. `pg_cancel_backend` could cancel a second statement.
+
+**Cause.** No run knew what the earlier ones had sent.
+
+**Fix.** The transaction counts its signals, and a later run that comes to the same call finds it done. To hold them until the run is sure to count would stall
+`SELECT pg_terminate_backend(…); LOCK …`, which waits for its target to go.
+
+**Cost.** A signal stands if its run then conflicts, although the next run may not come to that call. That run had a fresh snapshot and its locks, so it is as when a client of PostgreSQL tries again. A `false` of `tidewater.outcome` stands likewise.
