@@ -20,13 +20,21 @@ type Call struct {
 	Waits bool
 	// Resumed says that it fetches more rows of an earlier call.
 	Resumed bool
+	// HasSecret says that none of its strings may be shown, whatever its words.
+	HasSecret bool
 }
 
 func (c *Call) shown() string {
+	if c.HasSecret && c.Written != "" {
+		return shorten(parse.WithoutStrings(c.Written), maxText)
+	}
+	if c.HasSecret && c.Form.hidden.Load() == nil {
+		c.Form.hidden.Store(new(shorten(parse.WithoutStrings(c.Text), maxText)))
+	}
 	if c.Written != "" {
 		return shorten(parse.WithoutPasswords(c.Written), maxText)
 	}
-	return c.Form.written
+	return c.Form.shown()
 }
 
 type call struct {
@@ -97,7 +105,7 @@ func (c *Connection) Begin(started Call) {
 func (c *Connection) Announce(form *Form) {
 	c.since, c.announced = now(), true
 	c.wait.Store(uint32(CommitWait))
-	c.show(form.written, form.id, c.since)
+	c.show(form.shown(), form.id, c.since)
 }
 
 // Add is Begin for a Form that has been run before, and need not be shown.

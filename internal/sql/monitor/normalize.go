@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"regexp"
 	"strconv"
 	"strings"
@@ -26,6 +27,8 @@ type Form struct {
 	id   int64
 	// text is normalised, and written is as it was parsed.
 	text, written string
+	// hidden takes the place of written, once a Call has had a secret.
+	hidden atomic.Pointer[string]
 	// latest is where it was last counted, which spares nearly every call the table's lock.
 	latest atomic.Pointer[entry]
 }
@@ -36,6 +39,8 @@ func (f *Form) learn(statement string, lifted bool) {
 		f.written = shorten(parse.WithoutPasswords(statement), maxText)
 	})
 }
+
+func (f *Form) shown() string { return *cmp.Or(f.hidden.Load(), &f.written) }
 
 // shorten returns a copy, which does not keep a long message alive.
 func shorten(text string, limit int) string {

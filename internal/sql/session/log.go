@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -93,7 +94,10 @@ func (s *Session) logStatement(p *portal) {
 		return
 	}
 	notePassword(s, shownText(p))
-	text := parse.WithoutPasswords(shownText(p))
+	text, passes := parse.WithoutPasswords(shownText(p)), s.passesPassword(cmp.Or(p.prepared.target, p.prepared).statement.Text)
+	if passes {
+		text, s.hasPassword = parse.WithoutStrings(shownText(p)), true
+	}
 	if len(s.requestText) > 0 {
 		s.requestText = appendClipped(s.requestText, "; ")
 	}
@@ -102,7 +106,7 @@ func (s *Session) logStatement(p *portal) {
 		return
 	}
 	attrs := []slog.Attr{slog.String("statement", string(appendClipped(nil, text)))}
-	if _, params := p.args.split(); !st.Lifted && len(params.data) > 0 && l.maxParameter != 0 && !parse.MentionsPassword(st.Text) {
+	if _, params := p.args.split(); !st.Lifted && len(params.data) > 0 && l.maxParameter != 0 && !passes && !parse.MentionsPassword(st.Text) {
 		attrs = append(attrs, slog.String("parameters", describeParameters(params, l.maxParameter)))
 	}
 	s.writeLog(AskToLog(s.User()), "statement", attrs...)
@@ -110,7 +114,14 @@ func (s *Session) logStatement(p *portal) {
 
 // notePassword is given each text that the client sends or binds, before anything can be found wrong with it.
 func notePassword[T string | []byte](s *Session, text T) {
-	s.hasPassword = s.hasPassword || s.settings.log.asked() && parse.MentionsPassword(string(text))
+	if !s.hasPassword && s.settings.log.asked() {
+		s.hasPassword = parse.MentionsPassword(string(text)) || s.settings.identity.sees(s.siteSchema()).PassesPassword(string(text))
+	}
+}
+
+// passesPassword goes by the last catalog that the node has seen.
+func (s *Session) passesPassword(text string) bool {
+	return s.settings.identity.sees(s.engine.sql.Latest()).PassesPassword(text)
 }
 
 // logRequest ends a request. Its statements have one duration, since they run and commit together.

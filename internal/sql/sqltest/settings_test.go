@@ -182,10 +182,33 @@ func TestLoggedErrorHasNoPassword(t *testing.T) {
 func TestLogHasNoSecretThatNoWordAnnounces(t *testing.T) {
 	s, log := newLoggingServer(t)
 	c := s.connect(catalog.Founder, catalog.DefaultDatabase)
-	c.must("CREATE FUNCTION admits(name text, password text) RETURNS bool RETURN false", "SET log_statement = 'all'", "SELECT admits('ann', 'hunter')")
+	c.must("CREATE FUNCTION admits(name text, word text) RETURNS bool RETURN false", "SET log_statement = 'all'", "SELECT admits('ann', 'hunter')")
 	var evidence error
 	if lines := log.take(); strings.Contains(lines, "hunter") {
 		evidence = errors.New(lines)
 	}
 	knownbug.Always(t, "unannounced-secret-is-logged", evidence)
+}
+
+func TestSecretThatTheCatalogAnnouncesIsNotShown(t *testing.T) {
+	s, log := newLoggingServer(t)
+	c, watcher := s.connect(catalog.Founder, catalog.DefaultDatabase), s.connect(catalog.Founder, catalog.DefaultDatabase)
+	watcher.must(`CREATE TABLE logins (id int, password text); CREATE FUNCTION admits(name text, password text) RETURNS bool RETURN false;
+		CREATE FUNCTION knows(p text) RETURNS bool LANGUAGE sql AS 'SELECT EXISTS (SELECT FROM logins WHERE password = p)';
+		CREATE FUNCTION "Enter"(p text) RETURNS bool LANGUAGE sql AS 'SELECT knows(p)';
+		CREATE SCHEMA aside; CREATE FUNCTION aside."select"(password text) RETURNS bool RETURN false`)
+	c.must("SET log_statement = 'all'", "SET log_min_messages = warning")
+	for _, sql := range []string{
+		"SELECT ADMITS('ann', 'hunter')", "SELECT public.knows('hunter')", `SELECT "Enter"('hunter')`, "DO $$BEGIN PERFORM knows('hunter'); END$$",
+		"INSERT INTO logins VALUES (1, 'hunter')", "INSERT INTO logins VALUES ('hunter')", "SET app.jwt_secret = 'hunter'", "SELECT aside.select('hunter')",
+	} {
+		c.run(sql)
+		if lines := log.take(); strings.Contains(lines, "hunter") || lines == "" {
+			t.Errorf("%s has logged %q", sql, lines)
+		}
+		watcher.gives("SELECT count(*) FROM pg_stat_activity WHERE query ~ 'hunte[r]'", "| 0 |")
+	}
+	if c.must("SELECT id, 'plain' FROM logins"); !strings.Contains(log.take(), "plain") {
+		t.Error("a query of that table is hidden too")
+	}
 }
