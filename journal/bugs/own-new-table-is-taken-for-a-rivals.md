@@ -1,7 +1,7 @@
-# A role can be denied the table that it has just made
+# A role could be denied the table that it had just made
 
 - **Kind:** wrong answer
-- **State:** open
+- **State:** mended
 - **Test:** `TestOwnNewTableIsNotTakenForARivals` in `internal/sql/sqltest`
 - **Found by:** a review of [an earlier fix](drop-undoes-a-revocation.md), on real processes
 
@@ -9,4 +9,6 @@
 
 **Cause.** Both tables had the same OID, so the check for revoked privileges took the one for the other.
 
-**Fix.** None yet. The check must know which objects the transaction has made. The name does not tell, since a table may have been renamed. The commit would get 40001 in any case.
+**Fix.** The check knows from which OID on objects and roles are the transaction's own. Where it would refuse one of those it gives 40001, which the commit would get in any case.
+
+**Cost.** None.

@@ -123,6 +123,9 @@ func (c *Change) dropSchema(name string, behavior pg.DropBehavior) *pgerr.Error 
 		}
 	}
 	c.dropAll(func(o catalog.Object) bool { return *o.In == in })
+	if in.Schema == c.before.Scope().Temp {
+		return nil // It stays, empty, since a connection whose schema has gone is ended.
+	}
 	c.database().Schemas = slices.DeleteFunc(c.database().Schemas, func(other *catalog.Schema) bool { return other == s })
 	return nil
 }

@@ -22,7 +22,11 @@ func (r *Run) NewestRole() *catalog.Role {
 // roleIsGone reports whether a role has been dropped since the snapshot, also if it has a namesake now.
 func (r *Run) roleIsGone(name string) bool {
 	before, now := r.Catalog.Role(name), r.Newer.Role(name)
-	return before != nil && (now == nil || now.OID != before.OID)
+	gone := before != nil && (now == nil || now.OID != before.OID)
+	if gone {
+		r.RefuseIfOwn(before.OID)
+	}
+	return gone
 }
 
 // Revoked reports whether the actor has lost a privilege since the snapshot.
@@ -40,7 +44,11 @@ func (r *Run) RevokedFrom(user string, privilege catalog.Privileges, old catalog
 	}
 	role := r.Newer.Role(user)
 	if o, exists := r.Newer.Find(old); exists {
-		return !r.Newer.AllowsOn(role, privilege, o)
+		revoked := !r.Newer.AllowsOn(role, privilege, o)
+		if revoked {
+			r.RefuseIfOwn(old.OID)
+		}
+		return revoked
 	}
 	if r.outlivesDrop(role, privilege, old) {
 		return false
@@ -50,6 +58,14 @@ func (r *Run) RevokedFrom(user string, privilege catalog.Privileges, old catalog
 		fail.With(pgerr.SerializationFailure, "could not serialize access: %s has been dropped since the transaction began", old)
 	}
 	return true
+}
+
+// RefuseIfOwn comes before a refusal that goes by what has an OID in Newer. If the transaction has given out that OID itself, then so has
+// a rival, for another object. Only one of them can commit.
+func (r *Run) RefuseIfOwn(oid uint32) {
+	if r.FirstOwnOID != 0 && oid >= r.FirstOwnOID {
+		fail.With(pgerr.SerializationFailure, "could not serialize access: another transaction has changed the schema too")
+	}
 }
 
 // outlivesDrop reports whether a role keeps a privilege on an object that Newer lacks. Nothing tells who had it when it was

@@ -51,6 +51,7 @@ func (v viewNeeds) checkNewer(f *exec.Frame) {
 	}
 	for _, n := range v.needs {
 		if f.RevokedFrom(user, n.privilege, n.object) {
+			f.RefuseIfOwn(v.view.OID)
 			fail.With(InsufficientPrivilege, "permission denied for %s", n.object)
 		}
 	}

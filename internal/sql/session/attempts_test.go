@@ -231,12 +231,16 @@ func TestCopyBesideAMigrationGivesWhatOneOrderWould(t *testing.T) {
 	}
 }
 
-func TestCopyOutlastsAColumnThatIsAddedOrWidened(t *testing.T) {
+func TestCopyOutlastsAColumnThatIsWidened(t *testing.T) {
+	if got := copyDuring(t, "ALTER amount TYPE bigint"); got != "(1,10,20)" {
+		t.Errorf("the COPY stored %q", got)
+	}
+}
+
+func TestCopyOutlastsAColumnThatIsAdded(t *testing.T) {
 	var evidence error
-	for _, migration := range []string{"ADD note int", "ALTER amount TYPE bigint"} {
-		if copyDuring(t, migration) == "" {
-			evidence = fmt.Errorf("beside %s, a COPY was refused", migration)
-		}
+	if migration := "ADD note int"; copyDuring(t, migration) == "" {
+		evidence = fmt.Errorf("beside %s, a COPY was refused", migration)
 	}
 	knownbug.Always(t, "copy-fails-beside-a-migration", evidence)
 }

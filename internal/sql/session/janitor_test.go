@@ -28,3 +28,16 @@ func TestSessionEndsWithItsTemporaryTables(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionOutlastsItsOwnDropOfItsTemporarySchema(t *testing.T) {
+	db, members := txntest.New(txntest.Options{}), []string{"east-1"}
+	s, out := start(t, db)
+	s.engine.NameNode("east-1")
+	for _, sql := range []string{"CREATE TEMP TABLE u ()", "DROP SCHEMA pg_temp CASCADE", "CREATE TEMP TABLE u ()"} {
+		s.Query([]byte(sql))
+		if s.engine.Tidy(t.Context(), db, members, members); s.Attend() != nil {
+			t.Fatalf("%s has ended the session", sql)
+		}
+	}
+	out.expect(t, "CREATE TABLE, I, DROP SCHEMA, I, CREATE TABLE, I")
+}

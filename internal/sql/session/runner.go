@@ -121,7 +121,9 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	}
 	r.x.Newer, r.freshSince = nil, 0
 	if r.interactive = r.session != nil && tx == txn.Tx(r.session.open); r.interactive {
-		r.x.Newer = r.session.newer
+		if r.x.Newer = r.session.newer; r.x.Newer != nil {
+			r.x.FirstOwnOID = r.session.openedIn.Catalog.NextOID
+		}
 		r.queries = r.session.queries
 	}
 	r.x.SmallBuildsOnly = p.mayBuildOnline
@@ -354,7 +356,9 @@ func (r *runner) run(o *op) (err error) {
 		return nil
 	}
 	if expect := r.expected(o); expect != 0 && expect != o.statement.shapeOf(plan).hash {
-		return errChangedShape
+		if err := r.outlastsChange(plan); err != nil {
+			return err
+		}
 	}
 	if o.planned != nil {
 		*o.planned = plan

@@ -7,7 +7,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/server/pgwire"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn/txntest"
@@ -155,9 +154,5 @@ func TestOwnNewTableIsNotTakenForARivals(t *testing.T) {
 	gate := s.connect("gate", "tidewater")
 	gate.must("BEGIN", "CREATE TABLE mine ()")
 	admin.must("CREATE TABLE other ()")
-	var evidence error
-	if sqlstate(gate.run("INSERT INTO mine DEFAULT VALUES")) == "42501" {
-		evidence = errors.New(gate.message)
-	}
-	knownbug.Always(t, "own-new-table-is-taken-for-a-rivals", evidence)
+	gate.gives("INSERT INTO mine DEFAULT VALUES", "ERROR 40001")
 }
