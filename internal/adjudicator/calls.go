@@ -499,4 +499,8 @@ func (s *callSource) Peek(key keys.Key) []byte { return s.Get(key) }
 func (s *callSource) Missed() bool             { return len(s.missing)+len(s.missingScans) > 0 }
 func (s *callSource) Rely(keys.Definition)     {}
 
-func (s *callSource) Clock(began int64) int64 { return s.th.readClock(&s.floor, s.floor == 0, began) }
+func (s *callSource) Clock(began int64) int64 {
+	timeOfDay, early := s.th.readClock(&s.floor, s.floor == 0, began)
+	s.needsMore = s.needsMore || early != 0
+	return timeOfDay
+}

@@ -12,6 +12,9 @@ import (
 // maxClockLead is how far one gateway's clock may take timestamps ahead of this node's. No two healthy clocks are further apart.
 const maxClockLead = 80 * time.Millisecond
 
+// No gateway tells a time that is maxGatewayLead ahead of the wall clocks. If one seems to, those have been set back since.
+const maxGatewayLead = time.Second
+
 // floorOf returns what the commit of a request must be stamped above.
 func (t *term) floorOf(r *Request) clock.Timestamp {
 	if r.ClockRead == 0 {
@@ -43,11 +46,16 @@ func (t *term) awaitsClock(x *txn) bool {
 func (s *source) Clock(began int64) int64 {
 	first := !s.readClock
 	s.readClock = true
-	return s.x.thread.readClock(&s.x.floor, first, began)
+	timeOfDay, early := s.x.thread.readClock(&s.x.floor, first, began)
+	if early != 0 {
+		s.x.earlyReading, s.lost = early, true
+	}
+	return timeOfDay
 }
 
 // readClock is Clock for an attempt that is stamped above floor, which it raises. It may be the attempt's first reading.
-func (th *thread) readClock(floor *clock.Timestamp, first bool, began int64) int64 {
+// If no commit may yet be stamped above the reading, early is its timestamp, and the attempt must be made again after awaitsClock.
+func (th *thread) readClock(floor *clock.Timestamp, first bool, began int64) (timeOfDay int64, early clock.Timestamp) {
 	t := th.t
 	if first {
 		*floor = max(*floor, th.last()).Add(time.Microsecond) // SQL tells no finer times apart.
@@ -56,7 +64,10 @@ func (th *thread) readClock(floor *clock.Timestamp, first bool, began int64) int
 	*floor = max(*floor, now)
 	// The transaction began by its gateway's clock, which may be ahead, and its first attempt may not have read the clock.
 	if lead := time.Duration(began - t.board.Clock.TimeOfDay(*floor)); lead > 0 {
-		*floor = max(*floor, min(floor.Add(lead), now.Add(maxClockLead)))
+		reading := floor.Add(lead)
+		if *floor = max(*floor, min(reading, now.Add(maxClockLead))); *floor < reading && lead < maxGatewayLead {
+			early = reading
+		}
 	}
-	return max(t.board.Clock.TimeOfDay(*floor), began)
+	return max(t.board.Clock.TimeOfDay(*floor), began), early
 }

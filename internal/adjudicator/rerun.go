@@ -158,6 +158,9 @@ func (t *term) concludeRerun(s *source, result *Result) bool {
 	case s.triedLock && t.awaitsLocks(x):
 		x.changed = changed
 		return false
+	case x.earlyReading != 0:
+		x.changed = changed
+		return !t.awaitsClock(x)
 	}
 	writes, answer, ok := result.Writes, result.Answer, result.Ending == Finished
 

@@ -85,12 +85,13 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 		if !ok {
 			continue
 		}
-		offsets, sites = append(offsets, offset), appendNew(sites, member.Site)
 		estimate, _ := p.clock.Estimate(now)
+		theirs := k.wallOf(offset, estimate.RTT)
+		offsets, sites = append(offsets, theirs.Sub(k.wall)), appendNew(sites, member.Site)
 		longestTrip = max(longestTrip, estimate.RTT)
-		wallPulls = append(wallPulls, pull(own, k.wall.Add(offset), estimate.LastingDoubt))
+		wallPulls = append(wallPulls, pull(own, theirs, estimate.LastingDoubt))
 		if p.last.steady != 0 && !p.last.status.GuessesTime {
-			steady := k.wall.Add(offset) + p.last.steady - p.last.wall
+			steady := theirs + p.last.steady - p.last.wall
 			clusterTimes, steadyPulls = append(clusterTimes, steady), append(steadyPulls, pull(own, steady, estimate.LastingDoubt))
 		}
 		if member.Site != self && offset.Abs() > threshold {
@@ -123,6 +124,15 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 	k.board.Clock.Observe(max(k.epoch.Start, k.board.Store.Load().Frontier))
 
 	k.judgeClock(against, len(witnesses), now)
+}
+
+// wallOf returns what a peer's wall clock is taken to say. An offset supposes that both ways take as long, and may be wrong
+// by half its round trip. Over a link that is slow, that is more than healthy clocks differ by, so this node's own is the better guess.
+func (k *clockKeeper) wallOf(offset, trip time.Duration) clock.Timestamp {
+	if trip > slowTrip && offset.Abs() > threshold && offset.Abs() < trip/2+ClockBound {
+		return k.wall
+	}
+	return k.wall.Add(offset)
 }
 
 // pull returns the time nearest to our own that a reading allows. So a link that has become slow one way leads no node's time astray.

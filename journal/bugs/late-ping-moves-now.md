@@ -11,6 +11,6 @@
 
 **Fix.** While round trips are slow, a node makes no change to its time of day that half of one could account for.
 
-A link that stays slow in one direction still slews a node's timestamps, so `now()` there can then be off by up to half a second. It no longer jumps by seconds.
+A link that stays slow in one direction is [another bug](slow-link-sets-the-time.md).
 
 **Cost.** None.

@@ -26,6 +26,7 @@ type Steady struct {
 	offset atomic.Int64
 	// wallOffset is the same for the time of day, and is 0 until that is known.
 	wallOffset atomic.Int64
+	astray     lastTold
 }
 
 // NewSteady returns a clock that is not yet set.

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 )
 
@@ -52,11 +50,5 @@ func TestCommitWaitsUntilItCanBeAboveAClockThatIsFarAhead(t *testing.T) {
 
 func TestCommitIsAboveAClockFarAheadThatOnlyItsRerunReads(t *testing.T) {
 	t.Parallel()
-	var evidence error
-	if violation, _ := perform(t, onlyRerunReadsClock(400*ms), withSQL); violation != nil && strings.Contains(violation.Detail, "is above its reading") {
-		evidence = violation
-	} else if violation != nil {
-		t.Fatal(violation)
-	}
-	knownbug.Always(t, "clock-of-a-rerun-is-not-above-the-last", evidence)
+	script(t, onlyRerunReadsClock(400*ms), withSQL)
 }
