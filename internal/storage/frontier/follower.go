@@ -60,6 +60,8 @@ type Follower struct {
 	// flushedAt is the frontier at which it was last flushed for another store's sake.
 	flushedAt clock.Timestamp
 	tending   actor.Every
+	// fromTheStart says that the store was empty when the process began, and has skipped no commits since.
+	fromTheStart bool
 
 	punctuality punctuality
 	replay      replayPace
@@ -70,7 +72,7 @@ type Follower struct {
 func NewFollower(env actor.Env, board *cluster.Board, s *store.Store, compile store.Compile, summarize store.Summarize) *Follower {
 	f := &Follower{
 		env: env, board: board, store: s, written: new(Written), latest: &cluster.Epoch{},
-		server: store.NewServer(env, s), copier: store.NewCopier(env, board, s),
+		server: store.NewServer(env, s), copier: store.NewCopier(env, board, s), fromTheStart: s.Frontier() == 0,
 	}
 	f.server.Compile, f.server.Summarize = compile, summarize
 	f.verifier = verify.New(env, board, s, f.server)

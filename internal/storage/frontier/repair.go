@@ -15,6 +15,8 @@ const (
 	rebuildAfter = time.Second
 	// A store that takes over a bucket must be this close behind before the old one lets go.
 	closeBehind = 2 * time.Second
+	// A store that began empty replays at most longestReplay of the logs. A copy takes as long as the rows are many, however old the cluster is.
+	longestReplay = 40 * time.Second
 )
 
 // repair makes the store hold what the epoch gives it, and rebuilds it if the logs cannot.
@@ -26,7 +28,9 @@ func (f *Follower) repair(view *cluster.View, now time.Duration) {
 		return s.lackingSince != 0 && now > s.lackingSince+rebuildAfter
 	})
 	if stranded {
-		f.rebuild(view)
+		f.rebuild(view, "the logs no longer reach back to it")
+	} else if f.copyIsQuicker(view) {
+		f.rebuild(view, "it began empty, and the logs are long")
 	}
 	if wanted := f.wanted(view); wanted != f.store.Held() {
 		f.store.Hold(wanted)
@@ -34,6 +38,12 @@ func (f *Follower) repair(view *cluster.View, now time.Duration) {
 		f.dropSources()
 		f.follow()
 	}
+}
+
+// copyIsQuicker reports whether the store is replaying a long history from its start, and has nothing that others count on.
+func (f *Follower) copyIsQuicker(view *cluster.View) bool {
+	reached := max(f.store.Frontier(), f.following.Start)
+	return f.fromTheStart && !view.HasServed && reached != 0 && view.Secured().Sub(reached) > longestReplay
 }
 
 // flushForPredecessors has the store flushed if another of its site keeps buckets only until it is.
@@ -88,7 +98,7 @@ func (f *Follower) wanted(view *cluster.View) keys.Set {
 
 // rebuild discards the store and moves the frontier up to that of the others, if they have all that
 // it discards, newer. If not, the missing log may yet come back, and the store waits.
-func (f *Follower) rebuild(view *cluster.View) {
+func (f *Follower) rebuild(view *cluster.View, why string) {
 	var at clock.Timestamp
 	for _, peer := range view.Peers[1:] {
 		if peer.Alive {
@@ -109,9 +119,10 @@ func (f *Follower) rebuild(view *cluster.View) {
 	if _, known := f.latest.After(at); replaceable != keys.All || ahead || !known {
 		return
 	}
-	f.env.Logger().Warn("rebuilding the store from other nodes, since the logs no longer reach back to it",
+	f.env.Logger().Warn("rebuilding the store from other nodes, since "+why,
 		"behind", at.Sub(f.store.Frontier()).Round(time.Millisecond))
 	f.store.Restart(at)
+	f.fromTheStart = false
 	f.copier.Flush() // Copies under way may be as of a timestamp below at, so they must begin again.
 	f.written.noteAll(at)
 	f.dropSources()
