@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/knownbug"
 	"tidewater/internal/harness/check/history"
+	"tidewater/internal/harness/check/judge"
 )
 
 // timed holds the promises that a busy machine can break by being slow, or by making a node seem lost.
@@ -20,7 +21,7 @@ var timed = []history.Promise{
 }
 
 // TestAnswersStayRightThroughFaults runs the real binary through three faults, and requires right
-// answers, recovery and progress. It only reports on the timed promises: `tidewater check` judges those.
+// answers, recovery and progress. It leaves slowness to TestPausesKeepTheirLimits.
 func TestAnswersStayRightThroughFaults(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "auto", NodesPerSite: 1,
@@ -30,7 +31,6 @@ func TestAnswersStayRightThroughFaults(t *testing.T) {
 	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
-	knownbug.Sometimes(t, "pauses-exceed-their-limits", err)
 }
 
 // TestClusterKeepsItsPromises judges every promise, with the adjudicators spread, but for the limits
@@ -78,6 +78,26 @@ func TestLimitsHoldAgainstAHostileClient(t *testing.T) {
 	knownbug.Sometimes(t, "hot-rows-are-at-the-hostile-limit", err)
 }
 
+func TestSlownessExcusesNoWrongError(t *testing.T) {
+	for code, excused := range map[string]bool{"40003": true, "XX000": false, "40001": false} {
+		h := &history.History{Txns: []history.Txn{{ID: 1, Form: history.Statement, Code: code}}}
+		found := false
+		for promise, finding := range judge.Judge(h).Broken {
+			if slices.Contains(timed, promise) {
+				if found = true; (finding.Slow == finding.Count) != excused {
+					t.Errorf("%s for one message: %+v", code, finding)
+				}
+			}
+		}
+		if !found {
+			t.Errorf("%s for one message breaks no promise", code)
+		}
+	}
+	if onlyTimed(&brokenError{promises: []string{string(history.Errors)}, outright: true}) {
+		t.Error("a wrong error is excused")
+	}
+}
+
 func build(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("it starts a cluster")
@@ -92,11 +112,12 @@ func build(t *testing.T) string {
 
 func onlyTimed(err error) bool { return onlyBroke(err, timed...) }
 
+// onlyBroke reports whether a check has broken no other promises, and these only in ways that slowness explains.
 func onlyBroke(err error, promises ...history.Promise) bool {
 	if joined, ok := err.(interface{ Unwrap() []error }); ok {
 		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !onlyBroke(err, promises...) })
 	}
 	var broken *brokenError
-	return err == nil || errors.As(err, &broken) &&
+	return err == nil || errors.As(err, &broken) && !broken.outright &&
 		!slices.ContainsFunc(broken.promises, func(name string) bool { return !slices.Contains(promises, history.Promise(name)) })
 }

@@ -6,7 +6,6 @@
 package check
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -14,10 +13,9 @@ import (
 	"tidewater/internal/harness/check/history"
 )
 
-// TestPausesKeepTheirLimits holds real processes to the promised pauses, so it needs cores that nothing else uses.
+// TestPausesKeepTheirLimits holds real processes to the promised pauses, and to all other promises of time, so it needs cores that nothing else uses.
 func TestPausesKeepTheirLimits(t *testing.T) {
 	executable := build(t)
-	otherTimed := slices.DeleteFunc(slices.Clone(timed), func(p history.Promise) bool { return p == history.Pause })
 	for placement, faults := range map[string][]string{
 		"auto":   {"kill-node", "pause-node", "kill-site", "cut-site"},
 		"spread": {"kill-site", "cut-site"},
@@ -28,8 +26,8 @@ func TestPausesKeepTheirLimits(t *testing.T) {
 				Seed: 2, Faults: faults, Trials: 1, Hold: 4 * time.Second, Clients: 6, Hot: 0.1, Load: 150,
 			}, t.Output())
 			switch {
-			case onlyBroke(err, otherTimed...):
-			case placement == "spread" && onlyTimed(err):
+			case err == nil:
+			case placement == "spread" && onlyBroke(err, history.Pause):
 				knownbug.Sometimes(t, "pauses-exceed-their-limits", err)
 			default:
 				t.Fatal(err)

@@ -16,6 +16,8 @@ import (
 type brokenError struct {
 	seed     uint64
 	promises []string
+	// outright says that slowness does not explain every case.
+	outright bool
 }
 
 func (e *brokenError) Error() string {
@@ -43,19 +45,20 @@ func Report(h *history.History, out io.Writer) error {
 		fmt.Fprintln(out, "not judged: tidewater.changes, and the timestamps that the database gave")
 	}
 	var broken []string
+	outright := false
 	for _, promise := range history.Promises {
 		finding := verdict.Broken[promise]
 		if finding == nil {
 			continue
 		}
-		broken = append(broken, string(promise))
+		broken, outright = append(broken, string(promise)), outright || finding.Slow < finding.Count
 		fmt.Fprintf(out, "BROKEN: %s, %d times\n", promise, finding.Count)
 		for _, example := range finding.Examples {
 			fmt.Fprintf(out, "  %s\n", strings.ReplaceAll(example, "\n", "\n  "))
 		}
 	}
 	if len(broken) > 0 {
-		return &brokenError{seed: h.Seed, promises: broken}
+		return &brokenError{seed: h.Seed, promises: broken, outright: outright}
 	}
 	fmt.Fprintf(out, "no violation of any of %d promises in %d transactions, %d commits and %d faults\n",
 		len(history.Promises), len(h.Txns), verdict.Commits, len(h.Faults))

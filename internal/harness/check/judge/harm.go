@@ -73,13 +73,13 @@ func (j *judge) checkHarm() {
 		a := &j.h.Attacks[i]
 		switch waits := Bystanders(j.h, a); {
 		case waits.Count == 0:
-			j.broke(history.NoHarm, "no other client was answered during the attack %s", a.Name)
+			j.brokeBySlowness(history.NoHarm, "no other client was answered during the attack %s", a.Name)
 		case waits.P99 >= HarmLimit:
-			j.broke(history.NoHarm, "during the attack %s the others' p99 was %s, in %d requests; the limit is %v",
+			j.brokeBySlowness(history.NoHarm, "during the attack %s the others' p99 was %s, in %d requests; the limit is %v",
 				a.Name, history.Format(waits.P99), waits.Count, HarmLimit)
 		}
 		if waits := Contenders(j.h, a); waits.P99 >= HarmLimit {
-			j.broke(history.NoHarm, "during the attack %s the p99 on hot rows was %s, in %d requests; the limit is %v",
+			j.brokeBySlowness(history.NoHarm, "during the attack %s the p99 on hot rows was %s, in %d requests; the limit is %v",
 				a.Name, history.Format(waits.P99), waits.Count, HarmLimit)
 		}
 		if a.Nodes.PeakMemory > memoryLimit {

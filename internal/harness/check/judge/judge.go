@@ -18,6 +18,8 @@ const examplesKept = 5
 type Finding struct {
 	Count    int
 	Examples []string
+	// Slow counts the cases that a busy machine can cause, by being slow or by making a node seem lost.
+	Slow int
 }
 
 // Verdict is the result of judging a history.
@@ -32,7 +34,11 @@ type Verdict struct {
 func Judge(h *history.History) *Verdict {
 	j := &judge{h: h, verdict: &Verdict{Broken: map[history.Promise]*Finding{}}}
 	for _, v := range h.Noticed {
-		j.broke(v.Promise, "%s", v.Detail)
+		if v.Promise == history.Pause {
+			j.brokeBySlowness(v.Promise, "%s", v.Detail)
+		} else {
+			j.broke(v.Promise, "%s", v.Detail)
+		}
 	}
 	j.checkAnswers()
 	j.checkRefusals()
@@ -94,6 +100,12 @@ func (j *judge) broke(promise history.Promise, format string, args ...any) {
 	if len(finding.Examples) < examplesKept {
 		finding.Examples = append(finding.Examples, fmt.Sprintf(format, args...))
 	}
+}
+
+// brokeBySlowness is broke for a case that is counted in Finding.Slow.
+func (j *judge) brokeBySlowness(promise history.Promise, format string, args ...any) {
+	j.broke(promise, format, args...)
+	j.verdict.Broken[promise].Slow++
 }
 
 // txn returns nil for an id that no client used.

@@ -66,7 +66,7 @@ func (j *judge) checkPauses() {
 		f := j.h.Faults[i]
 		hold := func(whom string, pause time.Duration) {
 			if f.PauseLimit > 0 && pause > f.PauseLimit {
-				j.broke(history.Pause, "%s at %s (%s) paused %s for %s; the limit is %v",
+				j.brokeBySlowness(history.Pause, "%s at %s (%s) paused %s for %s; the limit is %v",
 					f.Kind, history.Format(f.Begin), strings.Join(f.Commands, "; "), whom, history.Format(pause), f.PauseLimit)
 			}
 		}

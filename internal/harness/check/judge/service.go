@@ -42,7 +42,7 @@ func anyFault(*history.Fault) bool { return true }
 func (j *judge) checkAnswers() {
 	for t := range j.txns {
 		if t.Slowest > answerLimit && !j.during(t.Begin, t.End, func(f *history.Fault) bool { return slices.Contains(f.Frozen, t.Node) }) {
-			j.broke(history.AnswerTime, "%v waited %s for one answer", t, history.Format(t.Slowest))
+			j.brokeBySlowness(history.AnswerTime, "%v waited %s for one answer", t, history.Format(t.Slowest))
 		}
 		if t.Code == "" || t.Invited {
 			continue
@@ -50,7 +50,7 @@ func (j *judge) checkAnswers() {
 		switch t.Code {
 		case "53000":
 			if t.Slowest > doorLimit && !j.excused(t) {
-				j.broke(history.Door, "%v was not refused at the door: it waited %s to be told %q", t, history.Format(t.Slowest), t.Message)
+				j.brokeBySlowness(history.Door, "%v was not refused at the door: it waited %s to be told %q", t, history.Format(t.Slowest), t.Message)
 			}
 		case "40001":
 			j.checkConflict(t)
@@ -69,9 +69,9 @@ func (j *judge) checkConflict(t *history.Txn) {
 	case t.Form != history.Interactive:
 		j.broke(history.Conflicts, "%v was one message, but was told %q", t, t.Message)
 	case !t.MayConflict && !j.during(t.Begin-handBackWindow, t.End, anyFault):
-		j.broke(history.Conflicts, "%v only read, and met no fail-over, but was told %q", t, t.Message)
+		j.brokeBySlowness(history.Conflicts, "%v only read, and met no fail-over, but was told %q", t, t.Message)
 	case t.Attempt >= attemptLimit && !j.during(t.Begin-attemptLimit*time.Second, t.End, anyFault):
-		j.broke(history.PlaceInLine, "%v lost on attempt %d: %q", t, t.Attempt, t.Message)
+		j.brokeBySlowness(history.PlaceInLine, "%v lost on attempt %d: %q", t, t.Attempt, t.Message)
 	}
 }
 
@@ -82,9 +82,9 @@ func (j *judge) checkUnavailable(t *history.Txn) {
 		j.broke(history.Errors, "%v was told %q, which says none of cut off, clock and catching up", t, t.Message)
 	case j.excused(t):
 	case t.Code == "57P03" && says("clock"):
-		j.broke(history.Fencing, "%v was told %q, though that clock was within the bound", t, t.Message)
+		j.brokeBySlowness(history.Fencing, "%v was told %q, though that clock was within the bound", t, t.Message)
 	default:
-		j.broke(history.Errors, "%v was told %q, though its node was up and in touch with a majority", t, t.Message)
+		j.brokeBySlowness(history.Errors, "%v was told %q, though its node was up and in touch with a majority", t, t.Message)
 	}
 }
 
