@@ -26,6 +26,9 @@ type Skims struct {
 	entries map[string]keys.Key
 }
 
+// KeepEntry leaves the entry that led to a row read, whatever becomes of the row. Its value could pass to another.
+func (by *Skims) KeepEntry(row keys.Key) { delete(by.entries, string(row)) }
+
 // TryLock implements Tx.
 func (a *attempt) TryLock(key keys.Key, mode ReadMode, policy LockPolicy) (bool, error) {
 	a.locksRows, a.triesLocks = true, true

@@ -30,6 +30,9 @@ func init() {
 		{name: "update-hides-its-last-column", edits: []edit{
 			{"sql/types/mask.go", "!Identical(f.in(was), f.in(is)) {", "i < len(c.fields)-1 && !Identical(f.in(was), f.in(is)) {"},
 		}},
+		{name: "rejected-row-forgets-its-lookup", edits: []edit{
+			{"sql/exec/lock.go", "l.skims(f).KeepEntry(key)", ""},
+		}},
 		{name: "name-forgets-other-roles-fates", edits: []edit{
 			{"txn/names.go", "earlier.appendRow(nil, newest, of)", "Fates(nil).appendRow(nil, newest, of)"},
 		}},

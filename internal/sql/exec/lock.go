@@ -61,6 +61,7 @@ func (l Lock) Skip(f *Frame) {
 // Reject says that the row is left out for what some of its columns hold. It counts as read in those alone.
 func (l Lock) Reject(f *Frame, by *txn.Use) {
 	for _, key := range l.Keys(f, nil) {
+		l.skims(f).KeepEntry(key)
 		f.Tx.Skipped(l.skims(f), key)
 		f.GetColumns(key, txn.Plain, by)
 	}
