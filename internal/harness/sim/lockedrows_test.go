@@ -196,7 +196,7 @@ func TestLookupOfARowThatAQueuesReaderRejectsIsChecked(t *testing.T) {
 		east.run("CREATE TABLE tasks (id int PRIMARY KEY, slot int UNIQUE, shelf int, kind int); CREATE INDEX ON tasks (shelf); CREATE TABLE closed ()")
 		for _, found := range []string{"slot = 7", "slot IN (7, 8)", "slot > 6", "shelf = 7"} {
 			east.run("DELETE FROM tasks; INSERT INTO tasks VALUES (1, 7, 7, 0), (2, NULL, NULL, 1)")
-			east.run("BEGIN; SELECT id FROM (SELECT * FROM tasks WHERE %s FOR UPDATE SKIP LOCKED) q WHERE kind = 1", found)
+			east.does("BEGIN; SELECT id FROM (SELECT * FROM tasks WHERE %s FOR UPDATE SKIP LOCKED) q WHERE kind = 1", found)
 			west.run("UPDATE tasks SET slot = NULL, shelf = NULL WHERE id = 1; UPDATE tasks SET slot = 7, shelf = 7 WHERE id = 2")
 			s.expect(east.tries("INSERT INTO closed DEFAULT VALUES; COMMIT") == pgerr.SerializationFailure, "a task with %s has come meanwhile", found)
 		}
