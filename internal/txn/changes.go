@@ -208,6 +208,12 @@ func (g *Gateway) isPromised(only keys.Table, position clock.Timestamp) bool {
 	return (only == 0 || only == commitlog.AllTables) && !g.board.Expired(position)
 }
 
+// HistoryAway is the error for commits that all nodes within reach have trimmed, and that another may still have.
+type HistoryAway struct{ Err error }
+
+func (e HistoryAway) Error() string { return e.Err.Error() }
+func (e HistoryAway) Unwrap() error { return e.Err }
+
 // askLogs returns each log's first commits after a timestamp, in the epoch that has them. only and position are those
 // of the read that it serves, which are not the question's if that is for pieces.
 func (s *session) askLogs(ask commitlog.AskHistory, only keys.Table, position clock.Timestamp) ([]question, error) {
@@ -227,8 +233,8 @@ func (s *session) askLogs(ask commitlog.AskHistory, only keys.Table, position cl
 	}
 	switch {
 	case call.trimmed && call.away != "" && s.g.isPromised(only, position):
-		return nil, pgerr.New(pgerr.CannotServe, "node %s cannot read the changes now, since no node within reach has them, and %s may; "+
-			"try again once that is back, or has been removed", s.g.board.Self.Node, call.away)
+		return nil, HistoryAway{pgerr.New(pgerr.CannotServe, "node %s cannot read the changes now, since no node within reach has them, and %s may; "+
+			"try again once that is back, or has been removed", s.g.board.Self.Node, call.away)}
 	case call.trimmed:
 		return nil, errTrimmed()
 	case call.queued:

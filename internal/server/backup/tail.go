@@ -120,7 +120,9 @@ func (t *tail) begin(ctx context.Context) (err error) {
 		t.history = historyOf(t.Epoch())
 	}
 	for _, t.after = range starts {
-		if err = t.read(ctx, t.after); err == nil || pgerr.From(err).Code != pgerr.SnapshotTooOld {
+		err = t.read(ctx, t.after)
+		// A new archive does not wait for a node that is away, since all that is committed meanwhile would be in no archive.
+		if _, away := errors.AsType[txn.HistoryAway](err); err == nil || !away && pgerr.From(err).Code != pgerr.SnapshotTooOld {
 			break
 		}
 	}
