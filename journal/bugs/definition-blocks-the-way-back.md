@@ -11,4 +11,4 @@
 
 **Fix.** Until format 10 that operator is stable, as it was, and a definition cannot name one of the new abbreviations.
 
-**Cost.** A zone that comes from a row, or is in a function's body, is not seen. An old node then fails on it, as on any zone that it does not know.
+**Cost.** None. A zone that comes from a row or a function's body [is withheld as it is read](upgrade-trusts-a-caught-zone.md).

@@ -23,10 +23,12 @@ import (
 	"tidewater/internal/base/config"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/sched"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/server/pgwire"
 	"tidewater/internal/server/status"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/session"
+	"tidewater/internal/sql/types"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/storage/store"
@@ -212,6 +214,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	sql := session.NewEngine()
 	sql.NameNode(n.Name)
 	sql.FollowFormat(board.Format)
+	types.WithholdNewZones(func() bool { return board.View.Load() != nil && board.Format() < wire.Format10 })
 	deciding := &deciding{sql: sql, logger: n.Logger}
 	p.Cores, err = Assemble(Parts{
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir, OpenScratch: n.openScratch,

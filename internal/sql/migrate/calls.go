@@ -21,25 +21,35 @@ var qualifiedName = regexp.MustCompile(`[\w"](\."?\w+"?)+`)
 // doubt only costs a new index.
 func distrustChangedCalls(s *plan.Schema) {
 	for _, d := range s.Catalog.Databases {
-		names := changedNames(s.In(exec.Scope{Database: d.OID}, catalog.Founder), d.OID)
-		for _, t := range s.Catalog.Tables {
-			for ; t != nil && t.Database == d.OID; t = t.Successor {
-				setAside(t, func(text string) bool { return mentionsAny(text, names) })
+		in := s.In(exec.Scope{Database: d.OID}, catalog.Founder)
+		var displaced []string
+		for _, f := range s.Catalog.Functions {
+			if f.Database == d.OID && f.Extension == 0 && in.HasBuiltin(f.Name) {
+				displaced = append(displaced, f.Name)
 			}
+		}
+		distrustUsers(s.Catalog, d.OID, func(_, text string) bool {
+			return hidesWords(text) || mentionsAny(text, []string{"collate"}) || mentionsAny(qualifiedName.ReplaceAllString(text, " "), displaced)
+		})
+	}
+}
+
+// distrustUsers sets aside what the changed functions and views of a database have computed.
+func distrustUsers(c *catalog.Catalog, database uint32, changed func(name, text string) bool) {
+	names := leadingTo(c, database, changed)
+	for _, t := range c.Tables {
+		for ; t != nil && t.Database == database; t = t.Successor {
+			setAside(t, func(text string) bool { return mentionsAny(text, names) })
 		}
 	}
 }
 
-// changedNames returns those of a database's functions and views that may mean something else, or name one that may.
-func changedNames(s *plan.Schema, database uint32) (names []string) {
-	c, texts := s.Catalog, map[string]string{}
-	var displaced []string
+// leadingTo returns the names of a database's functions and views that pass a test, or name one that does, however indirectly.
+func leadingTo(c *catalog.Catalog, database uint32, test func(name, text string) bool) (names []string) {
+	texts := map[string]string{}
 	for _, f := range c.Functions {
 		if f.Database != database {
 			continue
-		}
-		if f.Extension == 0 && s.HasBuiltin(f.Name) {
-			displaced = append(displaced, f.Name)
 		}
 		texts[f.Name] += " " + f.Body
 		for _, arg := range f.Args {
@@ -52,7 +62,7 @@ func changedNames(s *plan.Schema, database uint32) (names []string) {
 		}
 	}
 	for name, text := range texts {
-		if hidesWords(text) || mentionsAny(text, []string{"collate"}) || mentionsAny(qualifiedName.ReplaceAllString(text, " "), displaced) {
+		if test(name, text) {
 			names = append(names, name)
 			delete(texts, name)
 		}

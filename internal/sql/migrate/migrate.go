@@ -79,6 +79,7 @@ func RowsDiffer(a, b wire.Format) bool {
 // Changes reports whether a catalog or its rows have a step to take on their way to a format.
 func Changes(c *catalog.Catalog, to wire.Format) bool {
 	return slices.ContainsFunc(steps, func(s step) bool {
-		return s.to <= to && ((s.fields != nil || s.definitions != nil) && c.Format < s.to || s.rows != nil && c.RowFormat < s.to)
+		due := (s.fields != nil || s.definitions != nil) && c.Format < s.to || s.rows != nil && c.RowFormat < s.to
+		return s.to <= to && due && (s.concerns == nil || s.concerns(c))
 	})
 }

@@ -33,6 +33,9 @@ type step struct {
 	// rows converts rows in an ordinary transaction, which also raises Catalog.RowFormat and so aborts all that rely on the old
 	// one. Clients are served before it commits, so until then the rows' readers go by that field. It runs after a restore too.
 	rows func(txn.Tx, *catalog.Catalog) error
+
+	// concerns, if not nil, rules out catalogs that the step would leave as they are. Their transactions need not be aborted.
+	concerns func(*catalog.Catalog) bool
 }
 
 // steps are run in this order, which is that of their formats.
@@ -43,4 +46,5 @@ var steps = []step{
 	{to: wire.Format9, name: "keep the default collation in tables' expressions", definitions: keepDefaultCollation},
 	{to: wire.Format9, name: "set aside what functions with another meaning have computed", definitions: distrustChangedCalls},
 	{to: wire.Format9, name: "give the watermark two slots", files: commitlog.MigrateWatermark},
+	{to: wire.Format10, name: "set aside what was computed from unknown zones", definitions: distrustCaughtZones, concerns: computesByCatching},
 }

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 
@@ -16,7 +17,13 @@ func upgradingServer(t *testing.T) (s server, finalize func()) {
 	format.Store(uint32(wire.Format9))
 	engine := session.NewEngine()
 	engine.FollowFormat(func() wire.Format { return wire.Format(format.Load()) })
-	return server{t, serveWith(t, engine, txntest.New(txntest.Options{}))}, func() { format.Store(uint32(wire.Format10)) }
+	db := txntest.New(txntest.Options{})
+	return server{t, serveWith(t, engine, db)}, func() {
+		format.Store(uint32(wire.Format10))
+		if err := engine.Migrate(t.Context(), db, wire.Format10); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 func TestNothingIsDefinedThatTheLastReleaseCannotRun(t *testing.T) {
@@ -37,4 +44,20 @@ func TestNothingIsDefinedThatTheLastReleaseCannotRun(t *testing.T) {
 	for sql := range later {
 		c.must(sql)
 	}
+}
+
+func TestWhatAFunctionComputedFromAnUnknownZoneIsSetAside(t *testing.T) {
+	s, finalize := upgradingServer(t)
+	c := s.connect("tidewater", "tidewater")
+	const orNull = " IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN %s; EXCEPTION WHEN others THEN RETURN NULL; END'"
+	c.must("CREATE FUNCTION seconds(s text) RETURNS int IMMUTABLE RETURN extract(epoch FROM s::timestamptz)",
+		"CREATE FUNCTION try_at(s text) RETURNS timestamptz"+fmt.Sprintf(orNull, "s"),
+		"CREATE FUNCTION try_seconds(s text) RETURNS int"+fmt.Sprintf(orNull, "seconds(s)"),
+		"CREATE FUNCTION try_int(s text) RETURNS int"+fmt.Sprintf(orNull, "s::int"),
+		"CREATE FUNCTION known(s text) RETURNS bool IMMUTABLE RETURN try_at(s) IS NOT NULL", "CREATE TABLE t (s text)")
+	for _, f := range []string{"seconds", "try_at", "try_seconds", "try_int", "known"} {
+		c.must("CREATE INDEX by_" + f + " ON t (" + f + "(s))")
+	}
+	finalize()
+	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| by_try_at by_try_seconds by_known |")
 }

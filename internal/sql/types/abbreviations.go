@@ -3,6 +3,7 @@ package types
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // abbreviations are those of time zones that PostgreSQL knows by default, in minutes ahead of UTC.
@@ -41,9 +42,23 @@ var changingAbbreviations = map[string]string{
 
 var abbreviationsOfFormat9 = strings.Fields("z zulu utc uct gmt wet bst cet cest met eet eest sgt hkt jst kst aest aedt nzst nzdt edt est cdt cst mdt mst pdt pst hst")
 
-// IsZoneOfFormat10 reports whether a name is an abbreviation that earlier releases lack.
+// IsZoneOfFormat10 reports whether a name is one that earlier releases lack.
 func IsZoneOfFormat10(name string) bool {
+	if parts := posixZone.FindStringSubmatch(name); parts != nil && parts[6] != "" {
+		return true // It has seconds.
+	}
 	name = strings.ToLower(name)
 	_, fixed := abbreviations[name]
 	return (fixed || changingAbbreviations[name] != "") && !slices.Contains(abbreviationsOfFormat9, name)
+}
+
+// withheld is of the process, since a text is read as a time in many places that know of no cluster.
+var withheld atomic.Pointer[func() bool]
+
+// WithholdNewZones keeps those zones unknown for as long as a function says, so that two releases compute the same.
+func WithholdNewZones(while func() bool) { withheld.Store(&while) }
+
+func isWithheld(name string) bool {
+	while := withheld.Load()
+	return while != nil && (*while)() && IsZoneOfFormat10(name)
 }

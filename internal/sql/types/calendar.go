@@ -181,6 +181,9 @@ func LookupZone(name string) (*time.Location, error) {
 	if strings.EqualFold(name, "msk") {
 		return moscowStandard, nil
 	}
+	if isWithheld(name) {
+		return nil, pgerr.New(codeBadParameter, `time zone "%s" not recognized`, name)
+	}
 	if place, ok := changingAbbreviations[strings.ToLower(name)]; ok {
 		name = place
 	}
