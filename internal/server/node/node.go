@@ -214,7 +214,10 @@ func (n *node) runProcess(ctx context.Context) error {
 	sql := session.NewEngine()
 	sql.NameNode(n.Name)
 	sql.FollowFormat(board.Format)
-	types.WithholdNewZones(func() bool { return board.View.Load() != nil && board.Format() < wire.Format10 })
+	types.WithholdNewZones(func() bool {
+		view := board.View.Load()
+		return view != nil && view.Epoch.Number > 0 && board.Format() < wire.Format10 // A cluster has no format until it is founded.
+	})
 	deciding := &deciding{sql: sql, logger: n.Logger}
 	p.Cores, err = Assemble(Parts{
 		Settings: n.Cluster, Board: board, Clock: n.Machine.Clock, FS: n.fs, Dir: n.DataDir, OpenScratch: n.openScratch,
