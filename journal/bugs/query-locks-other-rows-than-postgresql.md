@@ -12,4 +12,4 @@
 **Fix.** A read by key locks only if no condition is left. A view or a subquery without `LIMIT` locks after its reader's conditions, unless it is a security barrier or has a volatile column. Locks come before `OFFSET`.
 Under `SKIP LOCKED`, a row that the reader rejects is read only in the columns that decided so. Without that, a review found, the workers of such a queue aborted each other.
 
-**Cost.** A read by key with a further condition is no longer a typed program. One difference is left: a subquery that names one row by its key locks that, whatever its reader's conditions are.
+**Cost.** A read by key with a further condition is no longer a typed program. Nor is one in a locking subquery, which a review found to ignore its reader's conditions.

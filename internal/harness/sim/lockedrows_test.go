@@ -50,6 +50,8 @@ func TestQueryLocksTheRowsThatPostgreSQLDoes(t *testing.T) {
 			{"SELECT id FROM seats WHERE id = 1 AND n = 0 FOR UPDATE", "1"},
 			{"SELECT id FROM locking WHERE id = 2", "2"},
 			{"SELECT id FROM locking", "123"},
+			{"SELECT id FROM (SELECT * FROM seats WHERE id = 1 FOR UPDATE) s WHERE n = 7", ""},
+			{"SELECT id FROM (SELECT * FROM seats WHERE id = 1 FOR UPDATE) s WHERE n = 0", "1"},
 			{"SELECT k FROM (SELECT id + 1 AS k FROM seats ORDER BY -id FOR UPDATE SKIP LOCKED) s WHERE k = 2", "1"},
 			{"SELECT id FROM (SELECT id FROM seats ORDER BY id LIMIT 2 FOR UPDATE) s WHERE id = 2", "12"},
 			{"SELECT id FROM seats ORDER BY -id LIMIT 1 OFFSET 1 FOR UPDATE", "23"},

@@ -339,7 +339,7 @@ func tune(a *exec.Access, s *joinStep, want request, alone bool) (locks bool) {
 	if !alone || len(want.locked) == 0 || s.item.lock.Policy != txn.Wait || a.Split.MayMerge() {
 		return false
 	}
-	if locks = exact && !want.filteredLater || unfiltered && s.path.one(); locks {
+	if locks = !want.filteredLater && (exact || unfiltered && s.path.one()); locks {
 		a.Mode = s.item.lock.Mode
 	}
 	return locks
