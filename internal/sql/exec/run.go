@@ -109,8 +109,8 @@ type Env interface {
 	Setval(def *catalog.Sequence, source sequence.Source, to sequence.Position) error
 	// Currval returns what the connection drew last from a sequence, or from any if id is 0.
 	Currval(id catalog.SequenceID) (Drawn, bool)
-	// Reached returns a place beyond which a sequence has given no value.
-	Reached(source sequence.Source) (sequence.Progress, error)
+	// Reached returns a place beyond which a sequence has given no value. shown says that the client is told.
+	Reached(def *catalog.Sequence, source sequence.Source, shown bool) (sequence.Progress, error)
 	// Retire says that the transaction drops a series, or replaces it by another.
 	Retire(series sequence.Series) error
 

@@ -73,7 +73,13 @@ func (s *Sequence) Set(r *Run, to sequence.Position) {
 // Reached returns a position beyond which no value has been given.
 func (s *Sequence) Reached(r *Run) sequence.Progress {
 	s.closeToSurveys(r)
-	return fail.Must(r.Env.Reached(s.source(r)))
+	return fail.Must(r.Env.Reached(s.Sequence, s.source(r), false))
+}
+
+// Shown is Reached for last_value.
+func (s *Sequence) Shown(r *Run) sequence.Progress {
+	s.closeToSurveys(r)
+	return fail.Must(r.Env.Reached(s.Sequence, s.source(r), true))
 }
 
 // Create gives a new sequence its first position.

@@ -128,7 +128,7 @@ func (u *Unit) sequenceRow(s *exec.Sequence) *query {
 	q := &query{rel: oneRow(), first: u.NewSlots(3)}
 	q.columns = []Column{{Name: "last_value", Type: types.Int8}, {Name: "log_cnt", Type: types.Int8}, {Name: "is_called", Type: types.Bool}}
 	q.source = before(func(f *exec.Frame) {
-		at := s.Reached(f.Run)
+		at := s.Shown(f.Run)
 		copy(f.Slots[q.first:], []types.Value{types.NewInt(at.Last), types.NewInt(0), types.NewBool(at.Called)})
 	}, q.source)
 	return q

@@ -135,11 +135,18 @@ func Set(ctx context.Context, db txn.Database, moves []Move, allowed func(txn.Tx
 
 // StateNow is Source.StateAt a fresh snapshot. A caller's own may lack values that were given long ago, and
 // to check its read would let every draw abort it. since is as in txn.Options, and at can serve as the next one.
-func StateNow(ctx context.Context, db txn.Database, source Source, since clock.Timestamp) (taken Progress, generation Generation, at clock.Timestamp, err error) {
+// The source is as of the snapshot seen. If the sequence has been restarted since, the answer is of its new series.
+func StateNow(ctx context.Context, db txn.Database, of Handle, source Source, seen, since clock.Timestamp) (taken Progress, generation Generation, at clock.Timestamp, err error) {
 	session := db.NewSession()
 	defer session.Close()
 	_, err = session.Run(ctx, txn.Options{ReadOnly: true, Since: since, Upkeep: true}, nil, func(tx txn.Tx) (_ []byte, _ bool, err error) {
-		taken, generation, err = source.StateAt(tx)
+		restarted, err := of.RestartedSince(tx, seen)
+		if restarted {
+			source.Series, err = of.Current(tx)
+		}
+		if err == nil {
+			taken, generation, err = source.StateAt(tx)
+		}
 		return nil, false, err
 	})
 	return taken, generation, session.Last().Start, err

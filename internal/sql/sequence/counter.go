@@ -271,6 +271,11 @@ func (s Source) StateAt(tx txn.Tx) (taken Progress, generation Generation, err e
 	return taken, generation, err
 }
 
+// GenerationAt reads the series' generation.
+func (s Series) GenerationAt(tx txn.Tx, mode txn.ReadMode) (Generation, error) {
+	return newCounter(s, tx, mode).Generation()
+}
+
 // LastMoved returns when the counter was last written, as of a transaction's snapshot, or 0.
 func (s Series) LastMoved(tx txn.Tx) (clock.Timestamp, error) {
 	return tx.Version(newCounter(s, tx, txn.Unchecked).key(nil, keys.CounterTable))

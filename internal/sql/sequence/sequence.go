@@ -20,6 +20,7 @@ import (
 	"errors"
 	"math"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
@@ -178,6 +179,12 @@ func (h Handle) Current(tx txn.Tx) (Series, error) {
 	c := wire.Decoder(row)
 	s.Fields(&c)
 	return s, c.Err()
+}
+
+// RestartedSince reports whether a transaction sees another series than an earlier snapshot did.
+func (h Handle) RestartedSince(tx txn.Tx, earlier clock.Timestamp) (bool, error) {
+	started, err := tx.Version(h.key)
+	return started > earlier, err
 }
 
 // Start makes a series the current one. op is keys.Insert for a sequence's first.

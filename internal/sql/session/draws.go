@@ -19,6 +19,8 @@ type draws struct {
 	signals signals
 	// setting has the series that an attempt at a one-message transaction has set. Later ones would conflict with their own claims of those.
 	setting []sequence.Series
+	// heldOver has the series of which it has drawn a value that it had claimed for an earlier message.
+	heldOver []sequence.Series
 	// lookedAt has the series whose last_value it has read.
 	lookedAt map[sequence.Series]bool
 	// waitedUntil is the site's newest snapshot as of the transaction's last wait for a lock. As in PostgreSQL, what it
@@ -76,6 +78,8 @@ type valueRun struct {
 	asOf clock.Timestamp
 	// used counts the values that the present attempt has drawn, and shown the most that any has.
 	used, shown int64
+	// received is that of the Session when the run was claimed, or last found to be in force.
+	received int64
 }
 
 // maxRuns bounds the memory of a transaction's draws. Beyond it each attempt takes cached values of its own.

@@ -75,6 +75,8 @@ func (r *runner) nextClaimed(source sequence.Source) (int64, error) {
 			}
 		case !keeps && run.asOf < max(r.tx.Snapshot(), d.waitedUntil) && !s.isStillNext(run):
 			run.Count = run.used
+		case !keeps && r.interactive && run.received != s.received && !s.holdOver(run):
+			run.Count = run.used
 		default:
 			if s != nil && !s.settings.replay {
 				r.tx.UsedClaim(run.asOf)
@@ -96,6 +98,34 @@ func (s *Session) isStillNext(run *valueRun) (still bool) {
 		return err
 	})
 	return still
+}
+
+// holdOver reports whether a run of an earlier message may still be used, which it may not after a setval. This site may
+// have yet to hear of one, so the commit checks that again.
+func (s *Session) holdOver(run *valueRun) (inForce bool) {
+	_ = s.db.Peek(s.ctx, func(tx txn.Tx) error {
+		generation, err := run.source.GenerationAt(tx, txn.Unchecked)
+		inForce = err == nil && generation <= run.Generation
+		return err
+	})
+	if d := &s.draws; inForce && !slices.Contains(d.heldOver, run.source.Series) {
+		d.heldOver = append(d.heldOver, run.source.Series)
+	}
+	run.received = s.received
+	return inForce
+}
+
+// guardHeldOver makes the open transaction conflict with a setval of those series, unless it has made one itself, which would look the same.
+func (s *Session) guardHeldOver() error {
+	for _, series := range s.draws.heldOver {
+		if slices.ContainsFunc(s.draws.sets, func(set madeSet) bool { return set.series == series }) {
+			continue
+		}
+		if _, err := series.GenerationAt(s.open, txn.Guard); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // claimMore adds a run. Each claim takes a round trip, and what it leaves unused on a busy sequence is a gap. So it
@@ -131,7 +161,7 @@ func (s *Session) claim(opts txn.Options, list ...sequence.Claim) error {
 	s.txn.NoteWait(s.engine.env.Now().Sub(began))
 	for i, b := range blocks {
 		if b.Count > 0 {
-			s.draws.add(valueRun{source: list[i].Source, Block: b, origin: claimed, asOf: asOf})
+			s.draws.add(valueRun{source: list[i].Source, Block: b, origin: claimed, asOf: asOf, received: s.received})
 		} else if i == 0 {
 			err = sequence.ErrExhausted
 		}
@@ -140,7 +170,7 @@ func (s *Session) claim(opts txn.Options, list ...sequence.Claim) error {
 }
 
 // Reached implements engine.Env.
-func (r *runner) Reached(source sequence.Source) (at sequence.Progress, err error) {
+func (r *runner) Reached(def *catalog.Sequence, source sequence.Source, shown bool) (at sequence.Progress, err error) {
 	s := r.session
 	if s == nil {
 		return at, r.sendBack()
@@ -159,7 +189,7 @@ func (r *runner) Reached(source sequence.Source) (at sequence.Progress, err erro
 	if tx, ok := r.tx.(txn.Stale); ok && tx.MayBeStale() {
 		at, source.Generation, err = source.StateAt(r.tx)
 	} else {
-		at, source.Generation, r.freshSince, err = sequence.StateNow(s.ctx, s.db, source, r.freshSince)
+		at, source.Generation, r.freshSince, err = sequence.StateNow(s.ctx, s.db, sequence.HandleOf(def.OID), source, r.tx.Snapshot(), r.freshSince)
 	}
 	if err != nil {
 		return at, r.abortUnlessAnswer(err)
@@ -170,7 +200,18 @@ func (r *runner) Reached(source sequence.Source) (at sequence.Progress, err erro
 			break
 		}
 	}
+	if shown && def.Cache > 1 && r.mayGoOnToWrite() {
+		return at, nil // A draw from the node's block moves no counter, so it would not conflict with a Retire.
+	}
 	return s.engine.sequences.Reached(source, at), nil
+}
+
+func (r *runner) mayGoOnToWrite() bool {
+	if r.op.readOnly {
+		return false
+	}
+	plan, err := r.plan()
+	return r.op.inBlock || r.interactive || r.session.executes > 1 || err != nil || !plan.ReadOnly
 }
 
 // Retire implements engine.Env. A transaction that has asked how far a series has come, and then ends it, takes the answer to be final.

@@ -33,6 +33,9 @@ type madeSet struct {
 // heldSet is one that has yet to.
 type heldSet struct {
 	setCall
+	// The series was that of the sequence with this oid, in the snapshot seen.
+	oid  uint32
+	seen clock.Timestamp
 	// merged says that later calls of nextval or setval have moved it on.
 	merged bool
 	// calledAt is the site's newest snapshot as of the call. It is 0 with a CACHE, since a draw from a block moves no counter.
@@ -52,6 +55,16 @@ func (h *heldSet) isInTime(tx txn.Tx) error {
 	moved, err := h.series.LastMoved(tx)
 	if err == nil && moved > h.calledAt {
 		return lateSet{tx.Snapshot(), h.calledAt != 0}
+	}
+	return err
+}
+
+var errRestarted = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the sequence has been restarted since the transaction began")
+
+func (h *heldSet) isOfCurrentSeries(tx txn.Tx) error {
+	restarted, err := sequence.HandleOf(h.oid).RestartedSince(tx, h.seen)
+	if restarted {
+		return errRestarted
 	}
 	return err
 }
@@ -90,14 +103,14 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	case held != nil:
 		held.to, held.merged = to, true
 	case d.finality == finalAtEnd:
-		set := heldSet{setCall: call}
+		set := heldSet{setCall: call, oid: def.OID, seen: r.tx.Snapshot()}
 		if def.Cache <= 1 {
 			_, set.calledAt = r.session.db.Written(keys.CounterTable)
 		}
 		d.held = append(d.held, set)
 	default:
 		r.endIfOnlyAGuess()
-		d.held = append(d.held, heldSet{setCall: call})
+		d.held = append(d.held, heldSet{setCall: call, oid: def.OID, seen: r.tx.Snapshot()})
 		err = r.session.commitHeldSets(r.openTx(), r.checkIfOvertaken(source))
 	}
 	if err == nil && to.Called {
@@ -168,8 +181,10 @@ func (s *Session) commitHeldSets(open txn.Open, check func(*heldSet, txn.Tx) err
 	began := s.engine.env.Now()
 	generations, err := sequence.Set(ctx, s.db, moves, func(tx txn.Tx) error {
 		err := s.stillHasLocks(open, tx)
-		for i := 0; check != nil && i < len(held) && err == nil; i++ {
-			err = check(&held[i], tx)
+		for i := 0; i < len(held) && err == nil; i++ {
+			if err = held[i].isOfCurrentSeries(tx); err == nil && check != nil {
+				err = check(&held[i], tx)
+			}
 		}
 		return err
 	})

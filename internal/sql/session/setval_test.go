@@ -58,3 +58,43 @@ func TestLateSetvalOnAHeldSnapshotRepeatsNothing(t *testing.T) {
 	}
 	other.gives("SELECT string_agg(id::text, ' ' ORDER BY id) FROM tickets", "1 2 3 4 104")
 }
+
+func TestValuesClaimedAheadDoNotOutliveASetval(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE s")
+	c.must("BEGIN")
+	c.gives("SELECT max(nextval('s')) FROM generate_series(1, 5)", "5")
+	c.another().gives("SELECT setval('s', 1000)", "1000")
+	c.gives("SELECT nextval('s')", "1001")
+	c.must("ROLLBACK")
+
+	// It is the same to the commit as if the site had heard late.
+	c.must("BEGIN")
+	c.must("INSERT INTO log SELECT nextval('s') FROM generate_series(1, 5)")
+	c.must("INSERT INTO log SELECT nextval('s')")
+	c.another().gives("SELECT setval('s', 2000)", "2000")
+	c.gives("COMMIT", "40001")
+}
+
+func TestOldTransactionKnowsOfARestart(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE s")
+	c.must("BEGIN")
+	c.gives("SELECT count(*) FROM log", "0")
+	c.another().must("ALTER SEQUENCE s RESTART 5000")
+	c.gives("SELECT last_value FROM s", "5000")
+	c.gives("SELECT setval('s', 9000)", "40001")
+}
+
+func TestRestartAboveLastValueClearsTheNodesBlock(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE s CACHE 100")
+	other := c.another()
+	other.engine = c.engine
+	const draw = "INSERT INTO log SELECT nextval('s')"
+	other.must(draw)
+	c.gives("SELECT last_value FROM s", "1")
+	c.must("BEGIN")
+	next := c.ask("SELECT last_value + 1 FROM s")
+	other.must(draw)
+	c.must("ALTER SEQUENCE s RESTART " + next + "; COMMIT")
+	other.must(draw)
+	c.gives("SELECT count(DISTINCT n) FROM log", "3")
+}

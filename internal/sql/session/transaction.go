@@ -128,6 +128,9 @@ func (s *Session) commitOpen(commit bool) {
 	s.startStatement(s.settings)
 	err := s.settleOpen()
 	if err == nil {
+		err = s.guardHeldOver()
+	}
+	if err == nil {
 		err = s.submitChanges(changesOf(s.open))
 	}
 	if err == nil {

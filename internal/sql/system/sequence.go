@@ -72,7 +72,7 @@ func setval(s *exec.Sequence, f *exec.Frame) types.Value {
 
 func lastValue(s *exec.Sequence, f *exec.Frame) types.Value {
 	s.Require(f.Run, catalog.Usage, catalog.Select)
-	if at := s.Reached(f.Run); at.Called {
+	if at := s.Shown(f.Run); at.Called {
 		return types.NewInt(at.Last)
 	}
 	return types.Null
