@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/advisory"
 	"tidewater/internal/txn"
 )
 
@@ -86,12 +87,13 @@ func (s *Session) own(text string) string {
 
 // passingCodes are those of the errors that tell only of one try, after which clients send the same request again.
 var passingCodes = []pgerr.Code{
-	pgerr.SerializationFailure, "40P01", pgerr.Overloaded, pgerr.LockNotAvailable, "57P01", pgerr.CannotServe, pgerr.SnapshotTooOld,
+	pgerr.SerializationFailure, advisory.Deadlock, pgerr.Overloaded, pgerr.LockNotAvailable, "57P01", pgerr.CannotServe, pgerr.SnapshotTooOld,
 }
 
 // isAnswer reports whether an error is the transaction's own answer, which its client takes for final.
 func isAnswer(err *pgerr.Error) bool {
 	switch {
+	case err.Code == advisory.Deadlock: // The guide counts it among those.
 	case slices.Contains(passingCodes, err.Code), err.Code == pgerr.QueryCanceled, err.Code == pgerr.CompletionUnknown:
 		return false
 	case err.Code == "26000", err.Message == ChangedShape: // A driver prepares the statement again, and repeats it unasked.

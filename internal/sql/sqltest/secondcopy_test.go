@@ -41,6 +41,7 @@ func TestDeclineOfANamedRequestStopsItsOtherCopy(t *testing.T) {
 		"check":              {nil, printed, "23514"},
 		"interactive":        {[]string{"BEGIN"}, printed, "23514"},
 		"deferred":           {[]string{deferred}, printed, "P0001"},
+		"deadlock":           {[]string{strings.Replace(deferred, "'declined'", "deadlock_detected", 1)}, printed, "40P01"},
 		"interactive commit": {[]string{deferred, "BEGIN", printed}, "COMMIT", "P0001"},
 	} {
 		t.Run(name, func(t *testing.T) {
