@@ -161,3 +161,24 @@ func TestPendingChangesAreInABudget(t *testing.T) {
 		t.Errorf("%d bytes are still counted", used)
 	}
 }
+
+func TestLinesAreWrittenThoughOlderOnesCannotBeRetained(t *testing.T) {
+	f := &file{path: filepath.Join(t.TempDir(), "log"), limit: 1 << 10}
+	defer f.close()
+	if err := os.Mkdir(f.path+".2.new", 0o700); err != nil {
+		t.Fatal(err)
+	}
+	const lines = 100
+	for range lines {
+		if err := writeLine(f, &Event{Kind: "change"}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	found := len(read(t, f.path)) + len(read(t, f.path+".1"))
+	for _, e := range read(t, f.path+".2") {
+		found += int(e.Count)
+	}
+	if found != lines {
+		t.Errorf("%d of %d lines are kept or counted", found, lines)
+	}
+}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -25,10 +26,8 @@ type file struct {
 func (f *file) Write(line []byte) (int, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.open != nil && f.size >= f.limit {
-		if err := f.rotate(); err != nil {
-			return 0, err
-		}
+	if f.size >= f.limit {
+		f.rotate()
 	}
 	if f.open == nil {
 		if err := f.reopen(); err != nil {
@@ -43,15 +42,20 @@ func (f *file) Write(line []byte) (int, error) {
 	return n, err
 }
 
-func (f *file) rotate() error {
-	if err := retain(f.path+".2", f.path+".1", f.limit); err != nil {
-		return err
-	}
+// rotate cannot fail, since a new line matters more than old ones. If the file keeps its name, lines go on being added to it.
+func (f *file) rotate() {
 	f.closeLocked()
-	if err := os.Rename(f.path, f.path+".1"); !os.IsNotExist(err) {
-		return err
+	f.size = 0
+	kept, leaving := f.path+".2", f.path+".1"
+	var lost Event
+	if retain(kept, leaving, roomToRetain(f.path, f.limit)) != nil {
+		lost = countLines(leaving)
 	}
-	return nil
+	if os.Rename(f.path, leaving) == nil && lost.Count > 0 {
+		counts := file{path: kept, limit: math.MaxInt64}
+		_ = writeLine(&counts, &lost) // The renaming has made room, if anything can.
+		counts.close()
+	}
 }
 
 // reopen ends a line that a crash or a full disk has torn, which would otherwise spoil the next one.

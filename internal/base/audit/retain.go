@@ -8,8 +8,11 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // agedOutKind is that of the last line of a file of retained lines, which counts all that have been dropped from it.
@@ -54,6 +57,22 @@ func retain(kept, leaving string, limit int64) error {
 		return err
 	}
 	return os.Remove(leaving)
+}
+
+// roomToRetain returns how large a copy retain may write beside a file, so that it does not take the disk's last bytes.
+func roomToRetain(path string, limit int64) int64 {
+	usage, err := vfs.Default.GetDiskUsage(filepath.Dir(path))
+	if err != nil {
+		return limit
+	}
+	return min(limit, max(int64(usage.AvailBytes/2), limit/32))
+}
+
+// countLines returns the line that stands for all of a file's.
+func countLines(path string) Event {
+	all := Event{Time: time.Now().UTC(), Kind: agedOutKind}
+	_ = eachLine(func(line []byte) { all.Node, all.Count = field(line, "node"), all.Count+1 }, path) // Unreadable lines are lost already.
+	return all
 }
 
 // equalShare returns the most that any source may keep, so that all fit in room.
