@@ -112,10 +112,12 @@ func (c *Copier) begin() {
 // source returns the store to ask for the next chunk, or nil.
 func (c *Copier) source(b *bucketCopy) *cluster.Peer {
 	view, avoided := c.board.View.Load(), append(slices.Clip(b.tried), c.board.Self.Node)
-	if c.store.readable().Has(b.request.bucket) && !slices.Contains(b.tried, c.board.Self.Node) {
+	peer := holder(c.board, view, b.request.bucket, b.request.atLeast, avoided, "")
+	// An Engine that cannot move its links gets slower with each, and the copy might never end.
+	preferred := peer != nil && !peer.Status.Store.Damaged && c.store.written.links() > 2*maxReplayedLinks
+	if !preferred && c.store.readable().Has(b.request.bucket) && !slices.Contains(b.tried, c.board.Self.Node) {
 		return view.Self()
 	}
-	peer := holder(c.board, view, b.request.bucket, b.request.atLeast, avoided, "")
 	// Every commit passes through a lone adjudicator's machine, so that is spared if it can be.
 	if logs := view.Epoch.Logs; peer != nil && len(logs) == 1 && peer.Process == logs[0].Adjudicator() {
 		peer = cmp.Or(holder(c.board, view, b.request.bucket, b.request.atLeast, append(avoided, peer.Node), ""), peer)

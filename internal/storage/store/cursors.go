@@ -92,27 +92,59 @@ func (h *cursors) fill(c *cursor) (err error) {
 	if q.Reverse {
 		first, next = h.it.Last, h.it.Prev
 	}
-	graves, full := 0, h.copies.Size()+maxPageBytes/q.Buckets.Len()
-	for ok := first(); ok; ok = next() {
+	// graves counts all deleted rows that are passed, and run those since from, which follows the last live row.
+	graves, run, full := 0, 0, h.copies.Size()+maxPageBytes/q.Buckets.Len()
+	for ok := first(); ok; {
 		if q.Since == 0 && graves < maxGraves && parseRow(nil, h.it.Value()).Value == nil {
-			graves, h.lastGrave = graves+1, append(h.lastGrave[:0], h.it.Key()...)
+			graves, run, h.lastGrave = graves+1, run+1, append(h.lastGrave[:0], h.it.Key()...)
+			if run == minInnerGraves && len(c.rows) > 0 {
+				c.passBeyond(c.rows[len(c.rows)-1].Key, q)
+				if from = c.beginning(q); h.leap(c, from) {
+					ok = first()
+					continue
+				}
+			}
+			ok = next()
 			continue
 		}
 		row := parseRow(h.copies.Copy(h.it.Key()), h.copies.Copy(h.it.Value()))
-		if len(c.rows) == 0 && graves >= minGraves {
-			h.base.graveyards.add(from, q, row.Key, graves)
-		}
+		h.noteRun(c, from, row.Key, run)
 		if c.rows = append(c.rows, row); len(c.rows) == c.next || h.copies.Size() > full || graves == maxGraves {
 			c.next *= 2
 			c.passBeyond(row.Key, q)
 			return h.it.Error()
 		}
+		run, ok = 0, next()
 	}
-	if len(c.rows) == 0 && graves >= minGraves {
-		h.base.graveyards.add(from, q, h.lastGrave, graves)
-	}
+	h.noteRun(c, from, h.lastGrave, run)
 	c.start = c.end
 	return h.it.Error()
+}
+
+// leap bounds the iterator to what lies beyond the graveyard in which it stands, and reports whether one is known.
+func (h *cursors) leap(c *cursor, from []byte) bool {
+	end := h.base.graveyards.find(from, h.scan)
+	if end == nil || h.scan.compare(end, h.lastGrave) <= 0 || h.it.Error() != nil {
+		return false
+	}
+	if c.pass(end, h.scan); bytes.Compare(c.start, c.end) >= 0 {
+		// The graveyard reaches beyond the scan. Bounds cannot be empty, so they keep the deleted row that was last passed.
+		c.start = bytes.Clone(h.lastGrave)
+		c.end = successor(c.start)
+	}
+	h.it.SetBounds(c.start, c.end)
+	return true
+}
+
+// noteRun follows a run of deleted rows.
+func (h *cursors) noteRun(c *cursor, from, end []byte, graves int) {
+	switch {
+	case graves < minGraves || h.it.Error() != nil:
+	case len(c.rows) == 0:
+		h.base.graveyards.add(from, h.scan, end, graves, maxGraveyards)
+	case graves >= minInnerGraves:
+		h.base.graveyards.add(from, h.scan, end, graves, maxGraveyards/2) // One long scan must not take every place.
+	}
 }
 
 func (c *cursor) beginning(q *Scan) []byte {

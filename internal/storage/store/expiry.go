@@ -20,7 +20,7 @@ import (
 const (
 	// tombstoneAge is longer than any transaction, so only a leap of time makes one meet the horizon.
 	tombstoneAge = 10 * time.Minute
-	// maxExpired bounds the rows that a queue removes with one layer.
+	// maxExpired bounds the rows that a queue removes with one layer, beyond as many as it was given meanwhile. So it keeps up with any rate.
 	maxExpired = 100_000
 )
 
@@ -57,6 +57,8 @@ type expiryQueue struct {
 	// Invariant: no entry is added below now, where a sweep might not look again.
 	swept []byte
 	now   int64
+	// added counts the entries since the last sweep.
+	added int
 }
 
 func (q *expiryQueue) key(due int64, row keys.Key) []byte {
@@ -66,12 +68,14 @@ func (q *expiryQueue) key(due int64, row keys.Key) []byte {
 
 // add has a row removed at due, if it then still begins with header.
 func (q *expiryQueue) add(batch Batch, due int64, row keys.Key, header []byte) {
+	q.added++
 	batch.Set(q.key(max(due, q.now), row), header)
 }
 
 // sweep removes the rows that are due before now, unless they were written again.
 func (q *expiryQueue) sweep(snapshot Snapshot, batch Batch, now int64) error {
-	if now < q.now {
+	limit := maxExpired + q.added
+	if q.added = 0; now < q.now {
 		return nil // The rows' life has been lengthened.
 	}
 	if q.now = now; q.swept == nil {
@@ -81,7 +85,7 @@ func (q *expiryQueue) sweep(snapshot Snapshot, batch Batch, now int64) error {
 	if err != nil {
 		return err
 	}
-	for n, ok := 0, it.First(); ok && n < maxExpired; n, ok = n+1, it.Next() {
+	for n, ok := 0, it.First(); ok && n < limit; n, ok = n+1, it.Next() {
 		row := it.Key()[len(q.prefix)+8:]
 		value, err := snapshot.Get(row)
 		if err != nil {

@@ -12,6 +12,8 @@ const (
 	// page takes a bounded time.
 	minGraves, maxGraves = 8, 64 << 10
 	maxGraveyards        = 4096
+	// Behind a live row it takes minInnerGraves, since a scan may pass many such runs, and each look-up takes a lock.
+	minInnerGraves = 32
 	// A graveyard is forgotten once no scan has passed it in so many layers.
 	graveyardLife = 64
 )
@@ -50,7 +52,7 @@ func (g *graveyards) find(from []byte, q *Scan) keys.Key {
 }
 
 // add notes a graveyard, or a further end for one. Most small ones are never passed again, so they must soon make room.
-func (g *graveyards) add(from []byte, q *Scan, end keys.Key, graves int) {
+func (g *graveyards) add(from []byte, q *Scan, end keys.Key, graves, places int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.ends == nil {
@@ -58,7 +60,7 @@ func (g *graveyards) add(from []byte, q *Scan, end keys.Key, graves int) {
 	}
 	if y := g.ends[gate{string(from), q.Reverse}]; y != nil {
 		y.end = bytes.Clone(end)
-	} else if len(g.ends) < maxGraveyards {
+	} else if len(g.ends) < places {
 		g.ends[gate{string(from), q.Reverse}] = &graveyard{bytes.Clone(end), min(graves/minGraves, graveyardLife)}
 	}
 }

@@ -28,6 +28,8 @@ const (
 	maxLinks = 256
 	// A replay waits at maxReplayedLinks, which is a little more than gateways let a store that serves have.
 	maxReplayedLinks = 32
+	// A damaged Engine moves all but keptByDamaged links. It is soon replaced, and reads through so few cost little.
+	keptByDamaged = 8
 )
 
 // link is a large commit that may still have pieces.
@@ -150,6 +152,8 @@ type stageWatch struct {
 	// moving says that a step is under way. idle says that the last one found nothing left to move.
 	moving, idle bool
 	slowly       bool
+	// copiedElsewhere says that sound stores have all of a damaged Engine's buckets. Otherwise it keeps its pieces, which others may need as patches.
+	copiedElsewhere bool
 }
 
 // stageEnd is zero for a stage that is open.
@@ -194,7 +198,8 @@ const linkGrace = time.Minute
 func (s *Store) StagedAfter() clock.Timestamp { return s.stages.after }
 
 // tendStages forgets old stages, and sees to it that links are being moved.
-func (s *Store) tendStages(now time.Duration) {
+func (s *Store) tendStages(view *cluster.View, now time.Duration) {
+	s.stages.copiedElsewhere = s.condition == damaged && s.salvage.Without(soundBuckets(view)).Empty()
 	if w := &s.stages; w.sweep.Due(now, time.Second) {
 		w.after = cluster.Never
 		for id, end := range w.recent {
@@ -207,6 +212,16 @@ func (s *Store) tendStages(now time.Duration) {
 		}
 	}
 	s.moveLinks()
+}
+
+// soundBuckets returns those that some other node's sound store has on disk.
+func soundBuckets(view *cluster.View) (buckets keys.Set) {
+	for i := 1; i < len(view.Peers); i++ {
+		if p := &view.Peers[i]; p.Alive {
+			buckets = buckets.Union(p.Status.Store.Durable)
+		}
+	}
+	return buckets
 }
 
 // HasManyLinks reports whether a replay should wait for links to be moved. It gets through them much faster than they are
@@ -235,8 +250,16 @@ func (s *Store) moveLinks() {
 	if w.slowly && s.written.links() < maxLinks/16 {
 		limit = 1
 	}
+	alsoDamaged := s.condition == damaged && w.copiedElsewhere
 	s.background(actor.StoreWrites, func() (err error) {
-		more, err = s.filling().move(limit, running)
+		if filling := s.filling(); filling.damage.Load() == nil {
+			more, err = filling.move(limit, 0, running)
+		}
+		if alsoDamaged && err == nil {
+			var moreDamaged bool
+			moreDamaged, err = s.writer.move(limit, keptByDamaged, running)
+			more = more || moreDamaged
+		}
 		return err
 	}, func() {
 		if w.moving, w.idle = false, w.idle && !more; limit == movedAtOnce {
@@ -277,9 +300,9 @@ func (s *Store) isBehindFor(m *getRequest) bool {
 	})
 }
 
-// move moves about so many bytes of pieces, oldest first, and reports whether there is more to do.
-func (w *writer) move(limit int, running time.Duration) (more bool, err error) {
-	for ; len(w.staging.links) > 0 && w.damage.Load() == nil && err == nil; limit, err = w.moveOldest(limit, running) {
+// move moves about so many bytes of pieces, oldest first, until so many links are left. It reports whether there is more to do.
+func (w *writer) move(limit, left int, running time.Duration) (more bool, err error) {
+	for ; len(w.staging.links) > left && !w.stuck && err == nil; limit, err = w.moveOldest(limit, running) {
 		if limit <= 0 {
 			return true, nil
 		}
@@ -293,6 +316,7 @@ func (w *writer) moveOldest(limit int, running time.Duration) (left int, _ error
 	m := mover{writer: w, link: w.staging.links[0], batch: w.engine.NewBatch(), left: limit, running: running}
 	if err := m.step(snapshot); err != nil {
 		w.noteDamage(err)
+		w.stuck = true
 		return 0, nil
 	}
 	if w.staging.links[0] = m.link; m.next == keys.Buckets {

@@ -160,7 +160,8 @@ type overlayIterator struct {
 	hasRow, reverse bool
 	// write is the present entry, or nil if that is the row.
 	write *keys.Write
-	value []byte
+	// key is nil until it is asked for. Each overlay would otherwise ask all those under it, for every row.
+	key, value []byte
 	// ended says that the walk is over, with err. Each overlay would otherwise ask all those under it, at the end of every bucket.
 	ended bool
 	err   error
@@ -192,7 +193,7 @@ func (it *overlayIterator) Next() bool {
 // choose picks the side whose key comes first. If both have it, the older is passed. An error on either side ends the walk,
 // since the other side's entries might be outdated.
 func (it *overlayIterator) choose() bool {
-	it.write, it.err = nil, nil
+	it.write, it.key, it.err = nil, nil, nil
 	writes := it.staged.writes
 	if !it.hasRow {
 		it.err = it.rows.Error()
@@ -223,10 +224,13 @@ func (it *overlayIterator) choose() bool {
 }
 
 func (it *overlayIterator) Key() []byte {
-	if it.write == nil {
-		return it.rows.Key()
+	if it.write != nil {
+		return it.write.Key
 	}
-	return it.write.Key
+	if it.key == nil {
+		it.key = it.rows.Key()
+	}
+	return it.key
 }
 
 func (it *overlayIterator) Value() []byte {

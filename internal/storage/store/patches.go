@@ -16,7 +16,7 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// A read of a row needs a piece of each link to its table, and a damaged store moves no links. So with another bad piece in each
+// A read of a row needs a piece of each link to its table, and a bad piece cannot be moved. So with another bad piece in each
 // site, no store could give that row, although nothing is lost. A store therefore fetches the pieces that it cannot read from
 // the others, and reads around its bad blocks with those patches. A store that has moved the pieces needs none, and gives the rows.
 

@@ -339,7 +339,7 @@ func (s *Store) Tend(view *cluster.View) {
 		return
 	}
 	l, now := s.open(), s.env.Now()
-	s.tendStages(now)
+	s.tendStages(view, now)
 	changed := l.writes.Size() > 0 || len(l.abandoned) > 0 || s.written.links() > 0
 	busy := changed && now > l.opened+layerAge || len(s.copied) > 0 && now > l.opened+copyPace
 	// FlushSoon could not cut a layer if it came during an exchange of Engines.

@@ -1,13 +1,15 @@
 package store
 
 import (
-	"fmt"
+	"errors"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/knownbug"
+	"tidewater/internal/base/recent"
 	"tidewater/internal/base/staged"
 )
 
@@ -60,38 +62,119 @@ func TestPollsPassDeletedRowsBehindALiveOneOnlyOnce(t *testing.T) {
 	if steps := stepsOfThirdPoll(0); steps > jobs/10 {
 		t.Fatalf("with no failed job, the third poll takes %d steps", steps)
 	}
-	var evidence error
 	if steps := stepsOfThirdPoll(1); steps > jobs/10 {
-		evidence = fmt.Errorf("the third poll takes %d steps for two rows", steps)
+		t.Errorf("the third poll takes %d steps for two rows", steps)
 	}
-	knownbug.Always(t, "polls-behind-a-failed-job-cause-fail-overs", evidence)
 }
 
 // The store's replacement is filled through one overlay for each link.
 func TestDamagedStoreKeepsNoMoreLinksThanASoundOne(t *testing.T) {
+	r := filledRig(t)
+	r.fail(errors.New("a block that lies beside no piece is bad"))
+	r.linkBesideSoundStore(maxLinks + 50)
+	if links := r.written.links(); links > maxReplayedLinks {
+		t.Errorf("it has %d links", links)
+	}
+}
+
+func TestStoreThatCannotMoveItsLinksIsCopiedFromAnother(t *testing.T) {
 	r := filledRig(t)
 	r.harm(func(data []byte) []byte {
 		data[len(data)/2] ^= 0x10
 		return data
 	})
 	r.Scan(&Scan{Span: keys.Span{Table: testTable}, Buckets: keys.All, Limit: 100}, r.Frontier())
-	if !r.Mend() {
-		t.Fatal("the store has not found its damage")
+	view := r.linkBesideSoundStore(3 * maxReplayedLinks)
+	board := cluster.NewBoard(view.Peers[0].Process, nil)
+	board.View.Store(view)
+	if source := NewCopier(r.env, board, r.Store).source(new(bucketCopy)); !r.writer.stuck || source != &view.Peers[1] {
+		t.Errorf("with %d links it copies from %v", r.written.links(), source.Node)
 	}
-	for n := 0; n < maxLinks+50 && !r.Backlogged(); n++ {
+}
+
+func (r *rig) linkBesideSoundStore(links int) *cluster.View {
+	if !r.Mend() {
+		r.t.Fatal("the store has not found its damage")
+	}
+	view := &cluster.View{Epoch: new(cluster.Epoch), Peers: []cluster.Peer{
+		{Process: cluster.Process{Node: "self"}, Alive: true, Status: new(cluster.Status)},
+		{Process: cluster.Process{Node: "other"}, Alive: true, Status: &cluster.Status{Store: cluster.StoreStatus{Complete: keys.All, Durable: keys.All}}},
+	}}
+	for n := 0; n < links && !r.Backlogged(); n++ {
 		id := staged.NewID(1, r.Frontier(), 0)
 		var b staged.Builder
 		b.Add(keys.Write{Op: keys.Update, Key: testKey(1), Value: []byte{byte(n)}})
 		key, piece := b.Finish(id)
 		for _, w := range []keys.Write{{Op: keys.Insert, Key: key, Value: piece}, (&staged.Link{ID: id, Pieces: 1}).Write()} {
-			r.commit(time.Second, &cluster.View{}, w)
+			r.commit(time.Second, view, w)
+			r.env.Settle()
 			r.flush()
 			r.Mend()
 		}
 	}
-	var evidence error
-	if links := r.written.links(); links > maxLinks {
-		evidence = fmt.Errorf("it has %d links, where a sound store stops at %d", links, maxLinks)
+	return view
+}
+
+func TestScansThroughGraveyardsMissNoRow(t *testing.T) {
+	const jobs = 600
+	r, random := newRig(t), rand.New(rand.NewPCG(1, 2))
+	keyOf := func(n int) keys.Key { return append(testKey(1), byte(n>>8), byte(n)) }
+	var live [jobs]bool
+	for round := range 60 {
+		var writes []keys.Write
+		for n := range jobs {
+			if round == 0 || random.IntN(4) == 0 {
+				w := keys.Write{Key: keyOf(n)}
+				if live[n] = random.IntN(70) == 0; live[n] {
+					w.Value = []byte{1}
+				}
+				writes = append(writes, w)
+			}
+		}
+		r.commit(time.Second, &cluster.View{}, writes...)
+		r.flush()
+		for range 40 {
+			from, to := random.IntN(3)*100, jobs-random.IntN(jobs/2)
+			span := keys.Span{Table: testTable, Start: keyOf(from).Columns(), End: keyOf(to).Columns(), Narrow: true, Bucket: testKey(1).Bucket()}
+			q := Scan{Span: span, Buckets: span.Buckets(), Limit: 1 + random.IntN(12), Reverse: random.IntN(2) == 0}
+			var want []keys.Key
+			for n := from; n < to; n++ {
+				if live[n] {
+					want = append(want, keyOf(n))
+				}
+			}
+			if q.Reverse {
+				slices.Reverse(want)
+			}
+			page, err := scanBase(r.open().base, &q)
+			same := func(row recent.Row, key keys.Key) bool { return slices.Equal(row.Key, key) }
+			if want = want[:min(len(want), q.Limit)]; err != nil || !slices.EqualFunc(page.Rows, want, same) {
+				t.Fatalf("round %d: %+v finds %v (%v), not %v", round, q, page.Rows, err, want)
+			}
+		}
 	}
-	knownbug.Always(t, "damaged-store-is-never-replaced-beside-large-commits", evidence)
+}
+
+func TestExpiryKeepsUpWithAnyRate(t *testing.T) {
+	const rate = maxExpired + 1000
+	engine, q := newRig(t).writer.engine, expiryQueue{prefix: namePrefix}
+	for now := range int64(2) {
+		batch, snapshot := engine.NewBatch(), engine.Snapshot()
+		for n := range rate {
+			q.add(batch, now, append(testKey(1), byte(n>>16), byte(n>>8), byte(n)), make([]byte, headerLen))
+		}
+		if err := errors.Join(q.sweep(snapshot, batch, now), snapshot.Close(), batch.Commit()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	snapshot := engine.Snapshot()
+	defer snapshot.Close()
+	it, err := snapshot.Iterate(q.key(0, nil), q.key(1, nil))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer it.Close()
+	if it.First() {
+		t.Error("fewer rows expire in a layer than are added")
+	}
 }

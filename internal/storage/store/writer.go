@@ -28,6 +28,8 @@ type writer struct {
 	value             []byte
 	// unproven is what the Engine has under unprovenKey.
 	unproven keys.Set
+	// stuck says that damage keeps the oldest link from being moved.
+	stuck bool
 	// damage is the first error that a read of the Engine has given. Any goroutine may note one.
 	damage atomic.Pointer[error]
 }
@@ -43,6 +45,7 @@ func newWriter(engine Engine, nameAge time.Duration) *writer {
 func (w *writer) reset() {
 	w.tombstones, w.names = expiryQueue{prefix: tombstonePrefix}, expiryQueue{prefix: namePrefix}
 	w.discards, w.overwrites, w.hashes = discardQueue{}, overwrites{}, stageHashes{}
+	w.stuck = false
 	w.damage.Store(nil)
 }
 
