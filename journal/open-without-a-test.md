@@ -18,6 +18,5 @@ Each was shown on real processes. No fix or test has been tried. All are regress
 
 | how it shows | cause, by reading |
 | --- | --- |
-| With 28 MiB free at a rotation, an answered `DROP TABLE` is in no audit file | `file.rotate` gives up if `retain` cannot write its copy. It should rename anyway, and count the lines |
 | One subscriber stops within a row of 90 MB, and another gets 53000 | `encoder.change` holds its memory across the send |
 | Of ten `DELETE`s of wide rows at once on a short disk, half get 53000 | `reserveDisk` refuses where it should wait. The manual's promise was narrowed to one at a time, and is to be restored |

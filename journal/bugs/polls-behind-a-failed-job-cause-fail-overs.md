@@ -1,7 +1,7 @@
 # Polls of a queue walk all its deleted rows behind a live one, and can cause fail-overs
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestPollsPassDeletedRowsBehindALiveOneOnlyOnce` in `internal/storage/store`
 - **Found by:** a review, with a script on real processes
 
@@ -11,6 +11,6 @@ The adjudicator was taken for silent, and moved again and again. The test counts
 **Cause.** `fill` in `store/cursors.go` notes and uses a graveyard only before its first row, so every scan walks the tombstones behind a live row.
 The governor hears only of the rows returned, so such a statement never waits for a slot.
 
-**Fix.** None yet.
+**Fix.** A run of 32 deleted rows behind a live one is noted too, and later scans leap over it. `TestScansThroughGraveyardsMissNoRow` compares such scans with a model.
 
-**Cost.** None.
+**Cost.** The first scan after a restart or a large commit still walks them all, and the governor does not hear of that.
