@@ -82,6 +82,8 @@ type Request struct {
 	Program []byte
 	// Class is a hash of the Program's role and first statement. It only schedules.
 	Class uint16
+	// Announced comes with pieces, from wire.Format10 on. It only schedules.
+	Announced Announcement
 }
 
 // Access is a key that a transaction read, wrote, or both.
@@ -225,7 +227,8 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Int(c, &r.ID)
 	wire.Int(c, &r.Ticket)
 	wire.Fixed(c, &r.Age)
-	wire.Flags(c, &r.Reserved, &r.Aborted, &r.DrewUnderLocks)
+	announces := r.Announced != Announcement{}
+	wire.Flags(c, &r.Reserved, &r.Aborted, &r.DrewUnderLocks, &announces)
 	wire.Int(c, &r.Timeout)
 	wire.Int(c, &r.Start)
 	wire.Fixed(c, &r.Checked)
@@ -263,6 +266,12 @@ func (r *Request) Fields(c *wire.Codec) {
 	wire.Slice(c, &r.Locked)
 	wire.Bytes(c, &r.Program)
 	wire.Int(c, &r.Class)
+	if announces {
+		wire.Int(c, &r.Announced.Room)
+		wire.Bool(c, &r.Announced.Frees)
+	} else if c.Decoding() {
+		r.Announced = Announcement{}
+	}
 }
 
 func (s *SpanRead) fields(c *wire.Codec) {

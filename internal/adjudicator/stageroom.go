@@ -32,9 +32,36 @@ func (t *term) reportedRoom() int64 {
 	return disk.RoomForWork()
 }
 
-func (t *term) hasRoomFor(pieces []keys.Write) bool {
-	atOnce, linked := t.stages.roomOf(pieces)
-	return atOnce+linked <= t.disks.Left(t.reportedRoom(), t.env.Now())
+// Announcement is what a stage says of itself.
+type Announcement struct {
+	// Room is about what all of it will take on a disk, or 0.
+	Room int64
+	// Frees says that it only deletes, and frees more than it leaves.
+	Frees bool
+}
+
+// admitsPieces reports whether the disks have room for some pieces of a stage, which is nil if they are its first. Stages that do not all
+// fit would otherwise run out together, so none begins in room that others have announced. One that cannot fit keeps nobody out, and
+// one that is alone is let in to try, since an announcement is an estimate.
+func (t *term) admitsPieces(s *stage, x *txn) bool {
+	disk := t.board.View.Load().Tightest()
+	left := t.disks.Left(disk.RoomForWork(), t.env.Now())
+	if t.stages.admitted = x.announced; x.announced.Frees {
+		left += disk.MoreForDeletions()
+	}
+	if s == nil {
+		unclaimed := left
+		for _, other := range t.stages.open {
+			if rest := max(other.announced-other.taken, 0); rest <= unclaimed && !other.spoiled {
+				unclaimed -= rest
+			}
+		}
+		if unclaimed < left && x.announced.Room > unclaimed {
+			return false
+		}
+	}
+	atOnce, linked := t.stages.roomOf(x.writes)
+	return atOnce+linked <= left
 }
 
 // takeRoom follows the commit of some pieces.
@@ -42,7 +69,7 @@ func (t *term) takeRoom(s *stage, pieces []keys.Write) {
 	atOnce, linked := t.stages.roomOf(pieces)
 	t.disks.Hold(atOnce + linked)
 	t.disks.Release(atOnce, atOnce, t.reportedRoom(), t.env.Now())
-	s.room += linked
+	s.room, s.taken, s.announced = s.room+linked, s.taken+atOnce+linked, t.stages.admitted.Room
 }
 
 // releaseRoom follows the end of a stage.

@@ -45,6 +45,8 @@ type stage struct {
 	heard  time.Duration
 	// room is reserved on the disks for its rows.
 	room int64
+	// taken is all that its pieces have been given, of the room that it has announced.
+	taken, announced int64
 }
 
 // stages has those that are open, oldest first.
@@ -52,6 +54,8 @@ type stages struct {
 	open []*stage
 	// byTable spares the writes to other tables their test.
 	byTable map[keys.Table][]*stage
+	// admitted is what the pieces that were last checked have announced.
+	admitted Announcement
 	// writes is reused from one piece to the next.
 	writes []keys.Write
 }
@@ -151,7 +155,7 @@ func (t *term) checkStaged(x *txn) Ruling {
 	switch {
 	case idOf(x.writes).Epoch() != t.number || len(t.peers) > 1:
 		return TooOld
-	case role == staged.Stages && (t.stages.isFull(s == nil) || !t.hasRoomFor(x.writes)):
+	case role == staged.Stages && (t.stages.isFull(s == nil) || !t.admitsPieces(s, x)):
 		return Busy
 	case role == staged.Stages && (s == nil || !s.spoiled):
 		return t.checkPieces(x)

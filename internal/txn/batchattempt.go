@@ -218,6 +218,8 @@ func (f *fetch) attemptWithRows() batchStage {
 		return answered
 	case !s.rerunnable(s.programBuffer, c.answer) || s.weight() > bulkWeight || s.g.shortage.Load() != nil || s.g.trouble(true) != "":
 		return leftToRun
+	case s.g.mustReserve(s.writeBytes):
+		return leftToRun
 	}
 	return requested
 }

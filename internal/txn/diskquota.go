@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"math"
 	"slices"
 	"sync"
 
@@ -19,10 +18,6 @@ import (
 const (
 	// rowOverhead is about what a store takes for a key beside the key and its value.
 	rowOverhead = 32
-	// Requests of under ledgerBytes reserve no room. The reserve takes up as many as can be under way between two reports of a disk.
-	ledgerBytes = 4 << 10
-	// One of under loneBytes needs none if no other is under way, so that rows can always be deleted in batches.
-	loneBytes = 1 << 20
 	// A rerun is not seen by the gateway, so it may write only rerunGrowth times what the first attempt did.
 	rerunGrowth = 2
 	// oldRowsAtOnce is how many replaced rows are fetched together, to learn what they free.
@@ -72,14 +67,9 @@ func (d *diskShares) reset() {
 
 // watchDisks takes up the view's shortage, for sessions to see.
 func (g *Gateway) watchDisks(view *cluster.View) {
-	shortage, nodes := view.Tightest(), int64(max(len(view.Peers), 1))
-	room := workRoom{shortage.Node, shortage.RoomForWork() / nodes, math.MaxInt64}
-	for i := range view.Peers {
-		if own := view.SpaceOf(&view.Peers[i]); view.Peers[i].Node == g.board.Self.Node {
-			room.forScratch = min(own.RoomForWork(), own.Spare+freeScratch)
-		}
-	}
-	g.workRoom.Store(&room)
+	room := roomIn(view, g.board.Self.Node)
+	g.workRoom.Store(room)
+	shortage, nodes := room.tightest, int64(max(len(view.Peers), 1))
 	if shortage.Level == cluster.SpaceAmple {
 		if g.shortage.Swap(nil) != nil {
 			g.diskShares.reset()
@@ -97,44 +87,6 @@ func (g *Gateway) watchDisks(view *cluster.View) {
 	replacedShare := max(share, min(leastReplaced, shortage.RoomForUpdates()/nodes))
 	if g.shortage.Swap(&diskShortage{shortage, share, replacedShare, shortage.RoomForTombstones() / nodes}) == nil {
 		g.env.Logger().Warn("a disk is nearly full, so new rows are limited", "disk", shortage.Node, "spare_mib", shortage.Spare>>20)
-	}
-}
-
-// workRoom is what this node's work in flight may take: its requests on the tightest disk, and its scratch files on its own.
-type workRoom struct {
-	tightest                cluster.NodeID
-	forRequests, forScratch int64
-}
-
-// reserveDisk takes room for a request that is sent whole, in the log and in the stores. The adjudicator does that for pieces.
-func (s *session) reserveDisk(call *submitCall) error {
-	room, size := s.g.workRoom.Load(), s.sizeOf(call)
-	if room == nil || size < ledgerBytes || call.stagesSince != 0 {
-		return nil
-	}
-	bytes := s.storedBytes() + s.tombstones()
-	if bytes == 0 {
-		return nil // A DROP must pass, however large the catalog is.
-	}
-	if bytes += int64(size); !s.g.disks.Reserve(bytes, room.forRequests, s.g.env.Now()) && (size >= loneBytes || !s.g.disks.HoldAlone(bytes)) {
-		return pgerr.New(pgerr.Overloaded, "the disk of node %s has no room just now for the %d MiB that this transaction needs; "+
-			"write or delete fewer rows at a time, drop tables or add disk space", room.tightest, bytes>>20)
-	}
-	call.reservedDisk = bytes
-	return nil
-}
-
-// settleDisk follows the end of a request.
-func (s *session) settleDisk(call *submitCall, mayHaveCommitted bool) {
-	written := call.reservedDisk
-	if !mayHaveCommitted {
-		if written = 0; call.paid > 0 {
-			s.g.diskShares.giveBack(s.opts.Role, call.paid)
-		}
-	}
-	if call.reservedDisk > 0 {
-		s.g.disks.Release(call.reservedDisk, written, s.g.workRoom.Load().forRequests, s.g.env.Now())
-		call.reservedDisk = 0
 	}
 }
 

@@ -107,13 +107,11 @@ type Gateway struct {
 	// shortage is nil while the disks have room.
 	shortage atomic.Pointer[diskShortage]
 	// room is what the adjudicator told last, or nil.
-	room         atomic.Pointer[adjudicator.Rooms]
-	templates    templates
-	lastStage    atomic.Uint64
-	scratchBytes atomic.Int64
-	// disks has the room that large requests have reserved, of workRoom. That is nil until there is a view.
-	disks    cluster.Ledger
-	workRoom atomic.Pointer[workRoom]
+	room      atomic.Pointer[adjudicator.Rooms]
+	templates templates
+	lastStage atomic.Uint64
+	ledger
+	loans loans
 	// summaries counts the scans that the stores are reducing, which share the ScanSlots that a store is taken to have.
 	summaries atomic.Int64
 	ScanSlots int
@@ -314,6 +312,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		}
 	case *sleepCall:
 		g.sleepers = append(g.sleepers, m)
+	case *loanCall, *loanRequest, *loanReply:
+		g.handleLoan(from.Node, m)
 	case *queueCall:
 		g.gate.Enqueue(m.ticket, m, g.env.Now())
 	case stop:
@@ -372,6 +372,7 @@ func (g *Gateway) Flush() time.Duration {
 		g.sweepLocks(view, now)
 		g.reviewHistories(view, now)
 		g.wakeSleepers(now)
+		g.loans.expire(now)
 		g.board.Blocked.Store(slices.ContainsFunc(g.streams, func(s *transport.Stream) bool { return s.Stalled(now) > blockedAfter }))
 		if slow := g.stores.Slow(); slow != *g.board.Accuses.Load() {
 			g.board.Accuses.Store(&slow)

@@ -75,6 +75,8 @@ type Template struct {
 	extraWeight, reruns atomic.Int64
 	// rows and steps are those of the last attempt, and stand for a call's in admission control.
 	rows, steps atomic.Int64
+	// written is how many bytes it wrote.
+	written atomic.Int64
 	// simple is as the last attempt that a session made was. left and unbatchedUntil are of the attempts that batches have given up.
 	simple               atomic.Bool
 	left, unbatchedUntil atomic.Int64
@@ -124,6 +126,7 @@ func (t *Template) learn(a *attempt, conflicted, needsRerun bool, now time.Durat
 	}
 	t.rows.Store(int64(a.rowsUsed()))
 	t.steps.Store(int64(a.steps))
+	t.written.Store(int64(a.writeBytes))
 	t.noteCost(a, needsRerun)
 	t.noteAttempt(conflicted, now)
 }
@@ -228,7 +231,7 @@ func (s *session) mayCall(t *Template) bool {
 	} else if t.steps.Load() > lightSteps {
 		room = rooms.Heavy - min(adjudicator.RoomForAll-rooms.Heavy, rooms.Heavy)
 	}
-	return room.Includes(s.id) && s.g.shortage.Load() == nil
+	return room.Includes(s.id) && s.g.shortage.Load() == nil && !s.g.mustReserve(int(t.written.Load()))
 }
 
 // callable reports whether the transaction's program could be sent as a call.

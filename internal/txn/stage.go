@@ -29,6 +29,7 @@ type stage struct {
 	link staged.Link
 	// since is the snapshot above which nobody else may have written the keys.
 	since, drewAt clock.Timestamp
+	announced     adjudicator.Announcement
 	// sent are the requests whose fates have yet to be looked at, oldest first.
 	sent []*submitCall
 	// piece is being filled. pieces are to go in the next request, and have size bytes.
@@ -104,7 +105,7 @@ func (s *session) stageIfDue(call *submitCall) error {
 
 func (s *session) sendStage(call *submitCall, epoch cluster.EpochNumber) error {
 	unique := uint64(s.g.board.Self.Boot) + s.g.lastStage.Add(1)
-	st := &stage{session: s, link: staged.Link{ID: staged.NewID(epoch, s.g.frontier(), unique)}, since: call.stagesSince, drewAt: call.DrewAt}
+	st := &stage{session: s, link: staged.Link{ID: staged.NewID(epoch, s.g.frontier(), unique)}, since: call.stagesSince, drewAt: call.DrewAt, announced: call.announced}
 	if call.link = &st.link; s.locks.asked {
 		s.g.env.Post(actor.Gateway, &adjudicator.Extension{Ticket: s.id, Lease: longestLease})
 	}
@@ -207,7 +208,7 @@ func (st *stage) send(pieces []adjudicator.Access, size int) error {
 		return err
 	}
 	call := &submitCall{parker: st.g.newParker(), size: size, maxLag: st.opts.MaxLag, Request: adjudicator.Request{
-		Ticket: st.id, Age: st.place.age, Checked: checked, DrewAt: st.drewAt, Accesses: pieces,
+		Ticket: st.id, Age: st.place.age, Checked: checked, DrewAt: st.drewAt, Accesses: pieces, Announced: st.announced,
 	}}
 	st.sent = append(st.sent, call)
 	st.g.env.Post(actor.Gateway, &pieceCall{call, st.link.ID, st.deadline() - st.g.env.Now(), st.g.env.Now()})
@@ -246,6 +247,10 @@ func (st *stage) settle(left int) error {
 			return st.g.unavailable("commit")
 		case st.g.board.View.Load().Epoch.Number != st.link.ID.Epoch():
 			return errEpochEnded
+		case ruling == adjudicator.Busy && st.announced.Frees && st.waited < deletionWait:
+			if err := st.sleep(sweepEvery); err != nil { // Other commits give their room back.
+				return err
+			}
 		case ruling == adjudicator.Busy:
 			return pgerr.New(pgerr.Overloaded, "the cluster has its limit of large commits under way, or its disks lack the room for this one, which is three times its size; "+
 				"try again after a pause, write or delete fewer rows at a time, drop tables or add disk space")

@@ -113,8 +113,7 @@ type submission struct {
 	// began is when the session took it up, and sentAt when its pieces, if any, had committed.
 	began, sentAt time.Duration
 	staging
-	// reservedDisk is what it has in the ledger of its gateway.
-	reservedDisk int64
+	diskClaim
 	// paid and weight are what it counts for against its role's shares of the disks and of large commits.
 	paid   int64
 	weight int
@@ -163,6 +162,9 @@ func (s *session) beginSubmission(call *submitCall) (err error) {
 	call.began, call.checks = s.g.env.Now(), catchUp{pinned: call.Checked}
 	if call.paid, err = s.payForDisk(call.Program != nil); err != nil {
 		call.paid = 0
+		return err
+	}
+	if err := s.announce(call); err != nil {
 		return err
 	}
 	if err := s.setAsideForStage(call); err != nil {

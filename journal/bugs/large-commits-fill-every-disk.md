@@ -19,7 +19,4 @@ Scratch files go by the node's own disk. Tombstones are charged also beside an i
 **What lost.** To give each gateway a fixed part for pieces too would refuse a commit of 4 GiB on 17 nodes with 200 GiB spare. A first ledger added recent writes to the reports, and so counted them twice:
 it refused loads of 15 MB on empty disks of 400 MiB. It now remembers what the report must fall to.
 
-**Cost.** A large commit needs three times its size, so on a short disk a large `DELETE` gets 53000, however wide its rows, and must go in batches. The adjudicator decodes each piece twice more.
-A stage does not announce its size, so loads that begin together and do not all fit may all be refused.
-The simple transactions of up to 64 KiB that a gateway makes in its own loop reserve nothing.
-With several adjudicators a node's fixed part can refuse what would fit: 20 MB, on nine empty disks of 400 MiB.
+**Cost.** A large commit needs three times its size. The adjudicator decodes each piece twice more. At first [work that fitted was refused](work-that-fits-is-refused-for-room.md).

@@ -24,11 +24,11 @@ type landing struct {
 	until time.Duration
 }
 
-// Reserve takes so many bytes, if they are left of the room that is reported.
-func (l *Ledger) Reserve(bytes, reported int64, now time.Duration) bool {
+// Reserve takes so many bytes, if that leaves spared of the room that is reported.
+func (l *Ledger) Reserve(bytes, spared, reported int64, now time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.held+bytes > l.room(reported, now) {
+	if l.held+bytes+spared > l.room(reported, now) {
 		return false
 	}
 	l.held += bytes
@@ -49,14 +49,14 @@ func (l *Ledger) Hold(bytes int64) {
 	l.held += bytes
 }
 
-// HoldAlone takes so many bytes whatever the room, if nothing else is held.
-func (l *Ledger) HoldAlone(bytes int64) bool {
+// HoldWithin takes so many bytes whatever the room, if all that is held then stays within a limit, or nothing else is held.
+func (l *Ledger) HoldWithin(bytes, limit int64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.held > 0 {
+	if l.held > 0 && l.held+bytes > limit {
 		return false
 	}
-	l.held = bytes
+	l.held += bytes
 	return true
 }
 

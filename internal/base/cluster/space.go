@@ -31,6 +31,8 @@ type Space struct {
 	Reserve int64
 	// Rows says that the node's own store takes most of the disk.
 	Rows bool
+	// Left is how much of the reserve is free. It is 0 until the cluster has format 10.
+	Left int64
 }
 
 // storeSlack is the part of a full reserve that is for what is on its way to the disk, or being compacted, when rows are first refused.
@@ -50,7 +52,7 @@ func ampleFree(total, stored, history int64) int64 {
 // divide returns all of a disk's Space but the level.
 func divide(total, free, stored, history int64) Space {
 	reserve := min(leastReserve(total, history)+stored/compactedPart, total/4)
-	return Space{Spare: max(free-reserve, 0), Reserve: reserve, Rows: stored > total/2}
+	return Space{Spare: max(free-reserve, 0), Reserve: reserve, Rows: stored > total/2, Left: min(free, reserve)}
 }
 
 // leastDisk is smaller than any on which a node can run. The simulator's Room is, so that logs are trimmed early.
@@ -114,12 +116,25 @@ func (s *Space) RoomForWork() int64 {
 	return s.Spare + s.Reserve/4
 }
 
+// The last of lastPart parts of the reserve is for a DROP, and for the compaction that follows it.
+const lastPart = 8
+
+// HasRoomForChores reports whether a store may go on with work that can wait: to copy rows, or to move those of a large commit.
+// It is for a node's own disk.
+func (s *Space) HasRoomForChores() bool { return s.Level < SpaceCritical || s.Left >= s.Reserve/lastPart }
+
+// MoreForDeletions returns what deletions that free room may take beyond RoomForWork.
+func (s *Space) MoreForDeletions() int64 { return max(s.Spare+s.Left-s.Reserve/lastPart-s.RoomForWork(), 0) }
+
 // Fields implements wire.Value.
 func (s *Space) Fields(c *wire.Codec) {
 	wire.Int(c, &s.Level)
 	wire.Int(c, &s.Spare)
 	wire.Int(c, &s.Reserve)
 	wire.Bool(c, &s.Rows)
+	if c.Since(wire.Format10) {
+		wire.Int(c, &s.Left)
+	}
 }
 
 // Shortage is the Space that limits what the cluster takes, and whose it is.
@@ -145,16 +160,19 @@ func (v *View) Shortage() Shortage {
 //
 // A disk that rows have filled counts by itself: if its node dropped out, others would be given its rows, and fill in turn.
 // One that something else has filled is a fault like any other, which the cluster can do without. It counts only if
-// fewer than two sites are better off, and not once it is full and so has lost its roles.
+// fewer than two sites are better off, and once it is full, and so has lost its roles, only if fewer than two have any other.
 func (v *View) Tightest() Shortage {
 	counted, sites := []Shortage{{Space: unmeasured}}, map[Site]Shortage{}
+	var full []Shortage
 	for i := range v.Peers {
 		peer := &v.Peers[i]
 		switch disk := (Shortage{v.SpaceOf(peer), peer.Node}); {
 		case !peer.Alive:
 		case disk.Rows:
 			counted = append(counted, disk)
-		case disk.Level != SpaceGone:
+		case disk.Level == SpaceGone:
+			full = append(full, disk)
+		default:
 			if worst, known := sites[peer.Site]; !known || compareShortages(disk, worst) > 0 {
 				sites[peer.Site] = disk
 			}
@@ -162,6 +180,8 @@ func (v *View) Tightest() Shortage {
 	}
 	if len(sites) >= 2 {
 		counted = append(counted, slices.SortedFunc(maps.Values(sites), compareShortages)[1])
+	} else {
+		counted = append(counted, full...)
 	}
 	return slices.MaxFunc(counted, compareShortages)
 }

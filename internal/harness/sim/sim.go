@@ -164,6 +164,8 @@ func (w *world) checkProgress() (missing string) {
 			}
 			if !done[p] {
 				missing = fmt.Sprintf("%s has not committed and read", p.id)
+			} else if err := p.cores.Gateway.Balance(); err != nil {
+				missing = fmt.Sprintf("at %s, %v", p.id, err)
 			}
 		}
 		return missing == ""

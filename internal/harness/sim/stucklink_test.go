@@ -1,17 +1,13 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"tidewater/internal/base/knownbug"
 )
 
 // Central's store cannot write a link, and says that its disk is slow. East has the rows, one round trip away.
 func TestReadsPassAStoreThatCannotWriteALink(t *testing.T) {
 	t.Parallel()
-	var evidence error
 	script(t, func(s *stage) {
 		east, central, _ := s.withWorkers()
 		east.run("INSERT INTO stops SELECT i, 1, i, 0, 'x' FROM generate_series(301, 2000) i")
@@ -21,9 +17,6 @@ func TestReadsPassAStoreThatCannotWriteALink(t *testing.T) {
 		central.run("UPDATE stops SET visits = 1")
 		began := s.now
 		err := central.aside("SELECT sum(visits) FROM stops").err
-		if took := s.now - began; took > time.Second || err != nil {
-			evidence = fmt.Errorf("the scan took %v, and its error is %v", took, err)
-		}
+		s.expect(s.now-began <= time.Second && err == nil, "the scan is quick, but took %v (%v)", s.now-began, err)
 	}, withSQL)
-	knownbug.Always(t, "reads-wait-for-a-link-on-a-full-disk", evidence)
 }

@@ -123,6 +123,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 
+	n.keepBallast(ctx)
 	n.audit, n.errors = audit.Open(filepath.Join(n.DataDir, "audit"), n.Name, n.Logger), newErrorCounts()
 	defer n.audit.Close()
 	web, err := n.serveHTTP()

@@ -114,6 +114,8 @@ func (f *smallFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
+func (f *smallFile) Preallocate(offset, length int64) error { return f.grow(offset + length) }
+
 func TestSmallDisksKeepRoomAndGiveItBack(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it fills three disks twice")

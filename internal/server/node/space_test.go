@@ -32,6 +32,14 @@ func startCluster(t *testing.T, fs vfs.FS) (address string) {
 
 // startClusterWith lets each node's options be changed.
 func startClusterWith(t *testing.T, change func(*Options)) (address string) {
+	var running sync.WaitGroup
+	nodes := clusterOptions(t, change)
+	runNodes(t.Context(), t, &running, nodes)
+	t.Cleanup(running.Wait)
+	return nodes[0].Cluster.Nodes[0].SQL
+}
+
+func clusterOptions(t *testing.T, change func(*Options)) (nodes []Options) {
 	options := loneNode(t)
 	// No other test has this address, so its ports are free.
 	host := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
@@ -39,19 +47,23 @@ func startClusterWith(t *testing.T, change func(*Options)) (address string) {
 		n := &options.Cluster.Nodes[i]
 		n.Peer, n.SQL, n.HTTP = fmt.Sprint(host, ":", 7100+i), fmt.Sprint(host, ":", 7200+i), fmt.Sprint(host, ":", 7300+i)
 	}
-	var nodes sync.WaitGroup
 	for _, n := range options.Cluster.Nodes {
 		own := options
 		own.Name, own.DataDir = n.Name, t.TempDir()
 		change(&own)
-		nodes.Go(func() {
-			if err := Run(t.Context(), own); err != nil {
+		nodes = append(nodes, own)
+	}
+	return nodes
+}
+
+func runNodes(ctx context.Context, t *testing.T, running *sync.WaitGroup, nodes []Options) {
+	for _, options := range nodes {
+		running.Go(func() {
+			if err := Run(ctx, options); err != nil {
 				t.Error(err)
 			}
 		})
 	}
-	t.Cleanup(nodes.Wait)
-	return options.Cluster.Nodes[0].SQL
 }
 
 func TestNearlyFullDisksRefuseRowsUntilThereIsRoom(t *testing.T) {

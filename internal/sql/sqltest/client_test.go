@@ -73,7 +73,15 @@ func serve(t testing.TB) (url string) {
 	if *onlyClosures {
 		engine.UseOnlyClosures()
 	}
-	return serveWith(t, engine, txntest.New(txntest.Options{Rerun: engine.NewRerun()}))
+	db := txntest.New(txntest.Options{Rerun: engine.NewRerun()})
+	t.Cleanup(func() {
+		for deadline := time.Now().Add(patience); engine.Used() != 0 || db.OpenScratchFiles() != 0; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the sessions have left %d bytes of memory reserved, and %d scratch files open", engine.Used(), db.OpenScratchFiles())
+			}
+		}
+	})
+	return serveWith(t, engine, db)
 }
 
 func serveWith(t testing.TB, engine *session.Engine, db txn.Database) (url string) {

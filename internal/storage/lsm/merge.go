@@ -11,6 +11,8 @@ import (
 const (
 	// Merges leave one part in lastRoomPart of the disk, up to maxLastRoom, to the logs and to batches: journal/disk-room.md.
 	lastRoomPart, maxLastRoom = 32, 256 << 20
+	// One that gives back the room of a dropped table leaves only one part in freeingPart of that, or a full disk would stay full.
+	freeingPart = 8
 	// A merge may take one part in spareRoomPart of what is free for rows that snapshots still hold in its inputs.
 	spareRoomPart = 8
 	// roomPause is how long a merge waits for room before it looks again.
@@ -237,7 +239,9 @@ func (m *merge) awaitRoom() error {
 // keep the very room that it waits for.
 func (m *merge) beforeWrite(bytes int) error {
 	usage, err := m.db.FS.GetDiskUsage(m.db.Dir)
-	if err == nil && usage.AvailBytes < uint64(bytes)+min(usage.TotalBytes/lastRoomPart, maxLastRoom) {
+	last := min(usage.TotalBytes/lastRoomPart, maxLastRoom)
+	lacks := func(room uint64) bool { return err == nil && usage.AvailBytes < uint64(bytes)+room }
+	if lacks(last) && (lacks(last/freeingPart) || !m.frees()) {
 		return errNoRoom
 	}
 	worked := time.Since(m.rested)
@@ -248,6 +252,13 @@ func (m *merge) beforeWrite(bytes int) error {
 	// A spell that took long has mostly waited, for the disk or for a processor.
 	err, m.rested = m.wait(time.Duration(factor)*min(worked, 4*workSpell)), time.Now()
 	return err
+}
+
+// frees reports whether the inputs' files have much more than their rows. A merge's own steps leave up to a table's worth in each.
+func (m *merge) frees() bool {
+	m.db.mu.Lock()
+	defer m.db.mu.Unlock()
+	return slices.ContainsFunc(m.db.current.runs, func(r *run) bool { return m.reads(r) && r.fileSize-r.size > m.db.TableBytes+r.fileSize/wastedPart })
 }
 
 func (m *merge) wait(d time.Duration) error {

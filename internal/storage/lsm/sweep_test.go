@@ -44,6 +44,32 @@ func testSweep(t *testing.T, hole, spared int) {
 	must(t, db.Close())
 }
 
+// nearlyFullFS has less than merges usually leave.
+type nearlyFullFS struct{ vfs.FS }
+
+func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30 / lastRoomPart / 2}, nil
+}
+
+func TestDeletedRangesGiveTheirRoomBackToAFullDisk(t *testing.T) {
+	const rows = 10_000
+	db := mustOpen(t, testOptions(t, nearlyFullFS{vfs.NewMem()}))
+	put(t, db, make([]byte, 500), rows, same)
+	must(t, db.Flush())
+	before, b := db.current.runs[0].fileSize, db.NewBatch()
+	for n := 0; n < rows; n += 1000 {
+		b.DeleteRange(numbered(n), numbered(n+900))
+	}
+	must(t, b.Commit())
+	for range 100 {
+		db.stepInline()
+	}
+	if after := db.current.runs[0].fileSize; after > before/2 {
+		t.Errorf("%d bytes of %d are left", after, before)
+	}
+	must(t, db.Close())
+}
+
 // crampedFS has no room while it is told so.
 type crampedFS struct {
 	vfs.FS

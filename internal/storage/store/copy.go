@@ -69,6 +69,9 @@ func (c *Copier) Flush() time.Duration {
 		c.budget = copyBudget{}
 		return copyPace
 	}
+	if !c.board.Space.Load().HasRoomForChores() {
+		return copyPace
+	}
 	now := c.env.Now()
 	if !c.budget.allows(c.board.View.Load(), now) {
 		return c.budget.paidAt - now

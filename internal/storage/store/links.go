@@ -152,6 +152,8 @@ type stageWatch struct {
 	// moving says that a step is under way. idle says that the last one found nothing left to move.
 	moving, idle bool
 	slowly       bool
+	// lacksRoom says that a step could fill the disk.
+	lacksRoom bool
 	// copiedElsewhere says that sound stores have all of a damaged Engine's buckets. Otherwise it keeps its pieces, which others may need as patches.
 	copiedElsewhere bool
 }
@@ -199,6 +201,7 @@ func (s *Store) StagedAfter() clock.Timestamp { return s.stages.after }
 
 // tendStages forgets old stages, and sees to it that links are being moved.
 func (s *Store) tendStages(view *cluster.View, now time.Duration) {
+	s.stages.lacksRoom = shortOfRoom(view) && !view.Self().Status.Space.HasRoomForChores()
 	s.stages.copiedElsewhere = s.condition == damaged && s.salvage.Without(soundBuckets(view)).Empty()
 	if w := &s.stages; w.sweep.Due(now, time.Second) {
 		w.after = cluster.Never
@@ -242,7 +245,7 @@ func (s *Store) HasManyLinks() bool {
 // moveLinks has the next step taken, and then the one after it. Layers are written in between.
 func (s *Store) moveLinks() {
 	w := &s.stages
-	if w.moving || w.idle || !s.Steady() {
+	if w.moving || w.idle || w.lacksRoom || !s.Steady() {
 		return
 	}
 	w.moving, w.idle = true, true
@@ -277,6 +280,16 @@ func (s *Store) findFor(at clock.Timestamp, buckets keys.Set, first, last keys.T
 		}
 	}
 	return layers, refusal
+}
+
+// isStuckAtLink reports whether a link has waited for the disk for longer than a read would. A read had then better ask another store at once.
+func (s *Store) isStuckAtLink() bool {
+	for i := len(s.layers) - 1; s.layers[i].base == nil; i-- {
+		if l := s.layers[i-1]; l.link != nil && s.env.Now() > l.closed+maxParked {
+			return true
+		}
+	}
+	return false
 }
 
 // isBehind reports whether such a read would be refused for that.

@@ -57,10 +57,29 @@ func (c *Client) Near(view *cluster.View, bucket keys.Bucket, at clock.Timestamp
 // scanHolder is holder for a scan, which would rather wait for a late store than cross a wide-area link. But
 // it does not wait page after page for one that is slower than such a link, unless the pages are large.
 func (c *Client) scanHolder(view *cluster.View, bucket keys.Bucket, p *piece) *cluster.Peer {
+	if p.read.Program != nil {
+		if peer := holderOnGoodDisk(c.board, view, bucket, p); peer != nil {
+			return peer
+		}
+	}
 	if peer := holder(c.board, view, bucket, p.read.At, p.tried, c.Late()); peer == nil || peer.Site == view.Self().Site {
 		return peer
 	} else if late := c.probedStore(c.Late()); late != nil && late.usual > verySlowAnswer && (!p.read.Scan.Long() || p.read.Filter != nil) {
 		return peer
 	}
 	return holder(c.board, view, bucket, p.read.At, p.tried, "")
+}
+
+// holderOnGoodDisk returns the store that is to make a summary in place of one whose disk is slow, or nil. A summary is small, so another site will do.
+func holderOnGoodDisk(board *cluster.Board, view *cluster.View, bucket keys.Bucket, p *piece) *cluster.Peer {
+	passed := slices.Clip(p.tried)
+	peer := holder(board, view, bucket, p.read.At, passed, "")
+	for peer != nil && peer.Status.SlowDisk {
+		passed = append(passed, peer.Node)
+		peer = holder(board, view, bucket, p.read.At, passed, "")
+	}
+	if peer == nil || len(passed) == len(p.tried) || peer.Status.Store.Damaged || !prompt(board, peer, p.read.At) {
+		return nil
+	}
+	return peer
 }

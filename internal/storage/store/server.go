@@ -122,7 +122,7 @@ func (s *Server) ServeAt(at clock.Timestamp, lane actor.Lane, serve func(behind 
 }
 
 func (s *Server) serveUnless(behind func() bool, lane actor.Lane, serve func(behind time.Duration)) {
-	if behind() && len(s.parked) < maxParkedReads {
+	if behind() && len(s.parked) < maxParkedReads && !s.store.isStuckAtLink() {
 		s.parked = append(s.parked, parkedRead{behind, s.env.Now(), lane, serve})
 	} else {
 		s.env.Background(lane, func() { serve(0) }, nil)

@@ -178,3 +178,40 @@ func TestExpiryKeepsUpWithAnyRate(t *testing.T) {
 		t.Error("fewer rows expire in a layer than are added")
 	}
 }
+
+func TestReadsDoNotEachWaitForALinkThatIsStuck(t *testing.T) {
+	r := filledRig(t)
+	link := staged.Link{ID: staged.NewID(1, r.Frontier(), 0), Tables: []staged.Table{{ID: testTable}}}
+	at, server := r.commit(time.Second, &cluster.View{}, link.Write()), NewServer(r.env, r.Store)
+	for range 2 {
+		server.Handle(cluster.Process{}, &getRequest{at: at, gets: []get{{key: testKey(1), at: at}}})
+		r.env.Time += 2 * maxParked
+	}
+	if len(server.parked) != 1 {
+		t.Errorf("%d reads wait, where only the first should", len(server.parked))
+	}
+	r.env.Settle()
+}
+
+func TestChoresLeaveADisksLastRoom(t *testing.T) {
+	r := filledRig(t)
+	space := cluster.MeasureSpace(400<<20, 8<<20, 0, 0)
+	view := &cluster.View{Epoch: new(cluster.Epoch), Peers: []cluster.Peer{
+		{Process: cluster.Process{Node: "self"}, Alive: true, Status: &cluster.Status{Space: space}},
+		{Process: cluster.Process{Node: "other"}, Alive: true, Status: &cluster.Status{Store: cluster.StoreStatus{Complete: keys.All}}},
+	}}
+	r.commit(time.Second, view, (&staged.Link{ID: staged.NewID(1, r.Frontier(), 0)}).Write())
+	if r.env.Settle(); len(r.writer.staging.links) != 1 {
+		t.Error("a link was moved")
+	}
+	board := cluster.NewBoard(view.Peers[0].Process, nil)
+	board.View.Store(view)
+	board.Space.Store(&space)
+	r.Hold(keys.Set{})
+	r.Hold(keys.All)
+	r.env.Settle()
+	r.env.Take()
+	if NewCopier(r.env, board, r.Store).Flush(); len(r.env.Take()) > 0 {
+		t.Error("rows were asked for")
+	}
+}

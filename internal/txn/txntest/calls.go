@@ -116,4 +116,21 @@ func (s *session) CallInDoubt() bool {
 }
 
 // OpenScratch implements txn.Database.
-func (db *Database) OpenScratch() (spill.File, error) { return spill.InMemory() }
+func (db *Database) OpenScratch() (spill.File, error) {
+	f, err := spill.InMemory()
+	db.scratch.Add(1)
+	return countedFile{f, sync.OnceFunc(func() { db.scratch.Add(-1) })}, err
+}
+
+// OpenScratchFiles returns how many have not been closed.
+func (db *Database) OpenScratchFiles() int64 { return db.scratch.Load() }
+
+type countedFile struct {
+	spill.File
+	closed func()
+}
+
+func (f countedFile) Close() error {
+	f.closed()
+	return f.File.Close()
+}

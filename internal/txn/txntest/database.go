@@ -47,7 +47,7 @@ type Options struct {
 type Database struct {
 	opts                    Options
 	roundTrips, replaysHere atomic.Int64
-	startedCalls            atomic.Int64
+	startedCalls, scratch   atomic.Int64
 	refusing                atomic.Bool
 	calls                   calls
 	// turn gives Rerun one caller at a time. No other attempt holds it, since one may wait for another Run.

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// fill has something else take all that is free.
+func (d *smallDisk) fill() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.used = d.size
+}
+
+func TestClusterOnFullDisksDropsATable(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts clusters")
+	}
+	t.Parallel()
+	for name, restarts := range map[string]bool{"while it runs": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dropOnFullDisks(t, restarts)
+		})
+	}
+}
+
+func dropOnFullDisks(t *testing.T, restarts bool) {
+	const size = 400 << 20
+	var disks []*smallDisk
+	nodes := clusterOptions(t, func(o *Options) {
+		disk := &smallDisk{FS: vfs.Default, size: size, sizes: map[string]*int64{}}
+		o.Machine.FS, disks = disk, append(disks, disk)
+	})
+	start := func() (stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		runNodes(ctx, t, &running, nodes)
+		return func() { cancel(); running.Wait() }
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	until := func(what string, done func() bool) {
+		for !done() {
+			if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
+				t.Fatalf("never: %s", what)
+			}
+		}
+	}
+	commit := func(sql string) {
+		until(sql, func() bool {
+			c, err := pgconn.Connect(ctx, "postgres://tidewater@"+nodes[0].Cluster.Nodes[0].SQL+"/tidewater")
+			if err != nil {
+				return false
+			}
+			defer c.Close(ctx)
+			return c.Exec(ctx, sql).Close() == nil
+		})
+	}
+	stop := start()
+	defer func() { stop() }()
+	commit("CREATE TABLE IF NOT EXISTS t AS SELECT k, repeat(md5(k::text), 32) FROM generate_series(1, 500) k")
+	if restarts {
+		stop()
+	}
+	for _, disk := range disks {
+		disk.fill()
+	}
+	if restarts {
+		stop = start()
+	}
+	// The log's last file may have room for a small commit.
+	commit("DROP TABLE IF EXISTS t; SELECT pg_notify('c', k || repeat('x', 7000)) FROM generate_series(1, 100) k")
+}

@@ -1,0 +1,98 @@
+package txn
+
+import (
+	"context"
+	"testing"
+
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+)
+
+func TestWholeRequestsReserveTheirRoom(t *testing.T) {
+	g := newTestGateway(t)
+	g.board.View.Store(&cluster.View{Epoch: &cluster.Epoch{Format: wire.Format10}})
+	showDisk(g, cluster.Space{Level: cluster.SpaceLow, Spare: 30 * unlentPart << 20, Rows: true})
+	s := beginUniform(g, "app", nil)
+	if err := s.Write(keys.Insert, numberedKey(0, 0), make([]byte, 2<<20)); err != nil {
+		t.Fatal(err)
+	}
+	s.waited = waitTimeout // So it waits for nobody.
+	var calls [3]submitCall
+	fits := func(i int) bool { return s.reserveDisk(&calls[i]) == nil }
+	if !fits(0) || !fits(1) || fits(2) {
+		t.Fatal("the node's part must take two requests, and no more")
+	}
+	if s.settleDisk(&calls[0], true); fits(2) {
+		t.Error("a commit was forgotten before any report could show it")
+	}
+	if s.settleDisk(&calls[1], false); !fits(2) {
+		t.Error("an aborted request has kept its room")
+	}
+	if s.settleDisk(&calls[2], true); g.disks.Left(10<<20, g.env.Now()+MaxAge) != 10<<20 {
+		t.Error("a balance is left")
+	}
+}
+
+// No other site is short of room, so the cluster has no shortage.
+func TestScratchFilesLeaveTheNodeItsReserve(t *testing.T) {
+	g := newTestGateway(t)
+	own := cluster.Space{Level: cluster.SpaceLow, Spare: 3 << 20, Reserve: 4 << 20}
+	g.watchDisks(&cluster.View{Peers: []cluster.Peer{{Process: g.board.Self, Alive: true, Status: &cluster.Status{Space: own}}}})
+	file, err := g.OpenScratch()
+	written := -1
+	for ; err == nil && written < 10; written++ {
+		_, err = file.Write(make([]byte, 1<<20))
+	}
+	if written != 4 {
+		t.Errorf("a scratch file has taken %d MiB", written)
+	}
+}
+
+func TestManyRequestsOfMiddlingSizeCannotPassTheRoom(t *testing.T) {
+	g := newTestGateway(t)
+	showDisk(g, cluster.Space{Level: cluster.SpaceLow, Spare: 1 << 20, Rows: true})
+	s := beginUniform(g, "app", nil)
+	if err := s.Write(keys.Insert, numberedKey(0, 0), make([]byte, 1_000_000)); err != nil {
+		t.Fatal(err)
+	}
+	s.waited = waitTimeout
+	if first, second := s.reserveDisk(new(submitCall)), s.reserveDisk(new(submitCall)); first != nil || second == nil {
+		t.Errorf("only one may be under way, but they get %v and %v", first, second)
+	}
+}
+
+// meanwhile is a Parker that does something in place of each wait.
+type meanwhile func()
+
+func (m meanwhile) Park(context.Context) bool { m(); return true }
+func (meanwhile) Unpark()                     {}
+
+func TestDeletionsOfWideRowsWaitForRoom(t *testing.T) {
+	g := newTestGateway(t)
+	showDisk(g, cluster.Space{Level: cluster.SpaceCritical, Reserve: 100 << 20, Rows: true})
+	s := beginUniform(g, "app", make([]byte, 320))
+	for n := range 4000 {
+		if err := s.Write(keys.Delete, numberedKey(n, 0), nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var calls [30]submitCall
+	settled := 0
+	settle := func() { s.settleDisk(&calls[settled], true); settled++ }
+	s.parker = meanwhile(settle)
+	for i := range calls {
+		if err := s.reserveDisk(&calls[i]); err != nil {
+			t.Fatalf("deletion %d: %v", i, err)
+		}
+	}
+	if settled == 0 {
+		t.Error("all were under way at once")
+	}
+	for settled < len(calls) {
+		settle()
+	}
+	if s.attempt.reset(s); g.Balance() != nil {
+		t.Error(g.Balance())
+	}
+}
