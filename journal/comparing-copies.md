@@ -46,6 +46,6 @@ Rows in memory are paced, since they take the adjudicator's thread. At first the
 - It finds a wrong row after the fact. A transaction that reads one first, and writes it back, still makes all copies agree on the wrong value. Only a check on the way of the commit could stop that.
 - One wrong row costs a rewrite of the whole store, and a cold adjudicator. A store withholds at most 16,384 ranges at a time.
 - A store that is filled from nothing, or around a bad block, copies a wrong row that has yet to be found. It is [no witness](bugs/copy-of-a-wrong-row-outvotes-the-right-one.md), so with three copies that row is left to the operator.
-- A range in quarantine waits for another copy for ever. If all others are lost meanwhile, no command releases it.
+- A range in quarantine waits for another copy for ever. If all others are lost meanwhile, only [dropping its table](bugs/outvoted-rows-outlast-their-table.md) releases it.
 - Versions are not compared, nor is an index held against its table.
 - The pages go through the cache of blocks. What that costs at peak was not measured, and nothing was run at terabytes.

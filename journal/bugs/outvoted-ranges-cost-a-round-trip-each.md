@@ -1,7 +1,7 @@
 # A store with many outvoted ranges in one bucket takes minutes to be rebuilt
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestStoreWithManyOutvotedRangesInABucketIsSoonMended` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 
@@ -9,6 +9,6 @@
 
 **Cause.** A chunk [ends at each edge of a range in quarantine](rebuilt-store-copies-a-wrong-row.md), and a bucket has one chunk on its way at a time.
 
-**Fix.** None yet. Left to try: ask for several ranges in one request.
+**Fix.** One request spans up to 256 ranges of a table (`store/outvoted.go`). The rows in between are dropped from its answer, and still come from the store itself.
 
-**Cost.** None.
+**Cost.** Up to 64 KiB cross for a range that has no other near it.

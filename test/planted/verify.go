@@ -10,10 +10,10 @@ func init() {
 			{"storage/store/read.go", "if s.quarantine.has(key) {", "if false {"},
 		}},
 		{name: "outvoted-row-is-copied", edits: []edit{
-			{"storage/store/copy.go", "s.quarantine.trim(reply, c.rows())", ""},
+			{"storage/store/copy.go", "s.quarantine.trim(reply, c.rows(), func(table keys.Table) bool { return isQueued(b, table) })", ""},
 		}},
 		{name: "rebuilt-store-copies-more-than-its-outvoted-rows", edits: []edit{
-			{"storage/store/copy.go", "b.request.to = c.store.quarantine.nextEdge(b.request.from)", ""},
+			{"storage/store/copy.go", "b.outvoted.aim(&b.request, &c.store.quarantine)", ""},
 		}},
 		{name: "restart-ends-a-quarantine", edits: []edit{
 			{"storage/store/store.go", "s.resumeQuarantine()", ""},

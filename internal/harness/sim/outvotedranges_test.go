@@ -1,18 +1,15 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/knownbug"
 )
 
 // Every other row of one bucket is wrong at east, so that no two of their ranges join.
 func TestStoreWithManyOutvotedRangesInABucketIsSoonMended(t *testing.T) {
 	t.Parallel()
-	var evidence error
 	script(t, func(s *stage) {
 		c := s.connect(s.central)
 		c.run("CREATE TABLE batch (lot int, id int, PRIMARY KEY (lot, id))")
@@ -27,8 +24,7 @@ func TestStoreWithManyOutvotedRangesInABucketIsSoonMended(t *testing.T) {
 		s.east.outvote()
 		s.within(5*time.Minute, "east is sound", func() bool { return !s.east.hasBadBlocks() })
 		if took := s.now - began; took > 30*time.Second {
-			evidence = fmt.Errorf("%d rows took %v", wrong, took)
+			t.Errorf("%d rows took %v", wrong, took)
 		}
 	}, withSQL, coarse)
-	knownbug.Always(t, "outvoted-ranges-cost-a-round-trip-each", evidence)
 }

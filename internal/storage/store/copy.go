@@ -53,7 +53,8 @@ type bucketCopy struct {
 	// writing counts the chunks that are being written. More are asked for beside one, but not beside two.
 	writing int
 	// ended says that the last chunk has come.
-	ended bool
+	ended    bool
+	outvoted outvotedRows
 }
 
 // NewCopier returns a copier for the store.
@@ -136,12 +137,15 @@ func (c *Copier) ask(b *bucketCopy, now time.Duration) {
 	}
 	if b.request.id == 0 {
 		// Other stores are asked for the outvoted rows alone. They may have wrong ones too, and each copy of one is a vote for it [R13].
-		b.request.to = c.store.quarantine.nextEdge(b.request.from)
+		b.outvoted.aim(&b.request, &c.store.quarantine)
 	}
 	// A chunk that is asked for again keeps its id, since the first answer may only be late.
 	b.request.id, b.tried = cmp.Or(b.request.id, c.env.Rand().Uint64()|1), append(b.tried, peer.Node)
 	b.asked, b.due, b.awaited = now, now+copyTimeout, true
 	b.request.size, b.received = c.budget.requestSize(peer.RTT, len(c.active)), 0
+	if b.outvoted.asked != nil {
+		b.request.size = minChunkBytes // Most of its rows may be dropped.
+	}
 	// The others' rows in an outvoted range are those of a clear majority.
 	if peer.Process != c.board.Self && !c.store.quarantine.has(b.request.from) {
 		c.store.noteCopy(b.request.bucket)
@@ -173,6 +177,8 @@ func (c *Copier) Handle(message any) bool {
 			b.tried = nil // The copy cannot end before this store has caught up.
 		} else if ownAlone {
 			b.due = 0 // That has cost the others nothing.
+		} else if b.outvoted.asked != nil && m.refusal == NotHere {
+			b.outvoted.singly, b.request.id = true, 0
 		}
 		return true
 	}
@@ -193,7 +199,10 @@ func (c *Copier) Handle(message any) bool {
 		return true
 	}
 	b.tried, b.newest, b.due, b.ended = nil, max(b.newest, m.at), now, !m.more && b.request.to == nil
-	if m.more {
+	rows := m.rows
+	if b.outvoted.asked != nil {
+		rows = b.outvoted.take(&b.request, m)
+	} else if m.more {
 		b.request.from = successor(m.rows[len(m.rows)-1].Key)
 		if m.next != 0 {
 			b.request.id, b.due, b.awaited = m.next, now+copyTimeout, true
@@ -201,7 +210,7 @@ func (c *Copier) Handle(message any) bool {
 	} else if !b.ended {
 		b.request.from = b.request.to
 	}
-	c.write(b, &copyReply{rows: m.rows, more: !b.ended})
+	c.write(b, &copyReply{rows: rows, more: !b.ended})
 	return true
 }
 
@@ -317,7 +326,7 @@ func (s *Store) sendChunk(c askedChunk) {
 		if s.fail(err); err != nil && len(reply.rows) == 0 {
 			reply.refusal = NotHere
 		}
-		s.quarantine.trim(reply, c.rows())
+		s.quarantine.trim(reply, c.rows(), func(table keys.Table) bool { return isQueued(b, table) })
 		if goesOn = rest.id != 0 && err == nil && reply.refusal == Answered && reply.more; goesOn {
 			reply.next, rest.from, rest.atLeast = rest.id, successor(reply.rows[len(reply.rows)-1].Key), reply.at
 		}

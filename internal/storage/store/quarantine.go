@@ -83,13 +83,16 @@ func (q *quarantine) nextEdge(key keys.Key) (edge keys.Key) {
 	return edge
 }
 
-// trim ends a chunk before the first range that it meets.
-func (q *quarantine) trim(chunk *copyReply, asked Range) {
+// trim ends a chunk before the first range that it meets. The ranges of a dropped table hold up no copy, which is the way out if no other store has them.
+func (q *quarantine) trim(chunk *copyReply, asked Range, isDropped func(keys.Table) bool) {
 	if chunk.more {
 		asked.To = successor(chunk.rows[len(chunk.rows)-1].Key)
 	}
 	for rest := q.all().from(asked.From); len(rest) > 0 && rest[0].overlaps(asked); rest = rest[1:] {
 		r := rest[0]
+		if isUserRow(r.From) && bytes.Compare(r.To, partitionKey(r.From.Bucket(), r.From.Table()+1, nil)) <= 0 && isDropped(r.From.Table()) {
+			continue
+		}
 		before, _ := slices.BinarySearchFunc(chunk.rows, r.From, func(row recent.Row, key keys.Key) int { return bytes.Compare(row.Key, key) })
 		// A chunk lacks the pieces that have been linked or discarded, so there may be no row at which another store could take over.
 		onlyPieces := isPiece(r.From) && bytes.HasPrefix(r.To, r.From[:keys.HeaderLen])

@@ -292,6 +292,9 @@ func (s *Store) cut(start clock.Timestamp, held keys.Set) {
 	var snapshot Snapshot
 	s.background(actor.StoreWrites, func() (err error) {
 		s.filling().discards.setCopying(replaced.complete != held)
+		if s.failed() {
+			s.writer.discards.setCopying(true) // Those who copy from it must learn of dropped tables for as long as it lasts.
+		}
 		if err = s.writeReplacement(old, cleared, replaced); err == nil {
 			snapshot, err = s.writer.writeLayer(old, cleared, &p)
 		}

@@ -215,3 +215,31 @@ func TestChoresLeaveADisksLastRoom(t *testing.T) {
 		t.Error("rows were asked for")
 	}
 }
+
+func TestDroppingATableReleasesItsOutvotedRows(t *testing.T) {
+	r := filledRig(t)
+	r.Quarantine([]Range{RangeOfKey(testKey(1))}, r.Frontier())
+	self := cluster.Process{Node: "self"}
+	board := cluster.NewBoard(self, nil)
+	board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: []cluster.Peer{{Process: self, Alive: true, Status: new(cluster.Status)}}})
+	copier, server := NewCopier(r.env, board, r.Store), NewServer(r.env, r.Store)
+	isMendedAlone := func() bool {
+		for range 150 {
+			r.commit(200*time.Millisecond, &cluster.View{})
+			r.Mend()
+			copier.Flush()
+			r.env.Settle()
+			for _, m := range r.env.Take() {
+				_ = copier.Handle(m) || server.Handle(self, m)
+			}
+		}
+		return !r.Status().Damaged
+	}
+	if isMendedAlone() {
+		t.Fatal("the store has copied its own outvoted row")
+	}
+	r.commit(time.Second, &cluster.View{}, keys.Write{Key: keys.Dropped(testTable), Value: []byte{}})
+	if !isMendedAlone() {
+		t.Error("the store waits for the rows of a dropped table")
+	}
+}
