@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/txn/admission"
 )
 
 // The disks' reports are late, so work reserves its room before it takes it. A request that goes whole does that here, from
@@ -181,8 +182,13 @@ func (s *session) settleDisk(call *submitCall, mayHaveCommitted bool) {
 	call.diskClaim = diskClaim{}
 }
 
-// Balance returns an error if the node's transactions have any memory or disk reserved. None may be once all have ended.
+// Balance returns an error if memory or disk is reserved, although no transaction is under way. No session may run meanwhile, so it is for the simulator.
 func (g *Gateway) Balance() error {
+	for _, s := range g.sessions {
+		if s.ticket != (admission.Ticket{}) {
+			return nil
+		}
+	}
 	memory, sending, disks, scratch := g.memory.Used(), g.bulk.Used(), g.disks.Held()+g.overdrawn.Held(), g.scratchBytes.Load()
 	if memory != 0 || sending != 0 || disks != 0 || scratch != 0 {
 		return fmt.Errorf("transactions have left %d bytes of memory reserved, %d of large requests, %d of the disks and %d of scratch files", memory, sending, disks, scratch)

@@ -121,10 +121,14 @@ const lastPart = 8
 
 // HasRoomForChores reports whether a store may go on with work that can wait: to copy rows, or to move those of a large commit.
 // It is for a node's own disk.
-func (s *Space) HasRoomForChores() bool { return s.Level < SpaceCritical || s.Left >= s.Reserve/lastPart }
+func (s *Space) HasRoomForChores() bool {
+	return s.Level < SpaceCritical || s.Left >= s.Reserve/lastPart
+}
 
 // MoreForDeletions returns what deletions that free room may take beyond RoomForWork.
-func (s *Space) MoreForDeletions() int64 { return max(s.Spare+s.Left-s.Reserve/lastPart-s.RoomForWork(), 0) }
+func (s *Space) MoreForDeletions() int64 {
+	return max(s.Spare+s.Left-s.Reserve/lastPart-s.RoomForWork(), 0)
+}
 
 // Fields implements wire.Value.
 func (s *Space) Fields(c *wire.Codec) {
