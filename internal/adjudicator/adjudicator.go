@@ -118,6 +118,8 @@ type term struct {
 	peers, gateways []*transport.Stream
 	backlog         backlog
 
+	// lastLink is the timestamp of the last commit that linked a stage.
+	lastLink clock.Timestamp
 	// last is at or above every timestamp that this adjudicator has stamped, closed or been told of
 	// in a release. It starts at the cut [R7].
 	last          clock.Timestamp
@@ -372,7 +374,12 @@ func (t *term) schedule(h *intent) {
 
 // stamp gives a commit the next timestamp above floor.
 func (t *term) stamp(c *commitlog.Commit, floor clock.Timestamp) {
-	t.last = stampCommit(c, max(t.last, floor, t.board.Clock.Now()), t.log)
+	t.countStaged(c)
+	floor = t.leaveRoom(c, max(t.last, floor))
+	t.last = stampCommit(c, max(floor, t.board.Clock.Now()), t.log)
+	if c.StagedWrites > 0 {
+		t.lastLink = t.last
+	}
 }
 
 // stampCommit gives a commit a timestamp just above a moment, and returns it. The log's number is in its low bits, so no two logs give the same one.

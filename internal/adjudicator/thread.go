@@ -310,7 +310,7 @@ func (th *thread) commit() {
 	spoiled := v.reads.spoiledBy(o.effects[len(v.seen):])
 	yields := !spoiled && t.mustYield(d.job, d.Writes, d.locked)
 	if !spoiled && !yields {
-		o.last = stampCommit(&d.Commit, max(o.last, th.floor), t.log)
+		o.last = stampCommit(&d.Commit, t.leaveRoom(&d.Commit, max(o.last, th.floor)), t.log)
 		o.commits, o.effects = append(o.commits, d), append(o.effects, th.effects...)
 	}
 	v.see(o)

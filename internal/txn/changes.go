@@ -12,8 +12,10 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/position"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/base/staged"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/transport"
 )
@@ -159,16 +161,29 @@ func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]
 		slices.SortFunc(found, func(a, b commitlog.Commit) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		for i := 0; i < len(found) && found[i].Timestamp <= at && len(commits) < limit; i++ {
 			commit := shown(&found[i], only, pieces)
+			commit.Lane = positionsOf(&found[i], len(answers))
 			commits, size = append(commits, commit), size+commit.Size()
 		}
 	}
 	return commits, nil
 }
 
+// positionsOf returns the lane in which a commit's adjudicator has left room for it, in an epoch of so many logs.
+func positionsOf(c *commitlog.Commit, logs int) position.Lane {
+	switch {
+	case c.Format < wire.Format10:
+		return position.Lane{}
+	case c.StagedWrites > 0:
+		return position.Staged
+	}
+	return position.Lane{Logs: logs, Number: int(c.Timestamp % position.BlockSize)}
+}
+
 func shown(c *commitlog.Commit, only keys.Table, pieces *pieceReader) Commit {
 	commit := Commit{Start: c.Start, Timestamp: c.Timestamp}
 	if link := staged.LinkIn(c.Writes); link != nil {
 		commit.Staged, c.Writes = pieces.add(link, c.Timestamp), c.Writes[:len(c.Writes)-1]
+		commit.Staged.MostWrites = cmp.Or(c.StagedWrites, commit.Staged.MostWrites)
 	}
 	commit.Writes = c.Writes
 	if only == commitlog.AllTables {

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/position"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/txn/spill"
 )
@@ -258,6 +259,8 @@ type Commit struct {
 	// Writes are those to user tables and their indexes, in the order first made. A large commit has more, if Staged is not nil: see Parts.
 	Writes []keys.Write
 	Staged *Staged
+	// Lane has the positions of its changes. It is the zero value before format 10.
+	Lane position.Lane
 }
 
 // Options are the settings of one transaction.

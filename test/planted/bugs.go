@@ -149,7 +149,7 @@ var bugs = []bug{
 	}},
 	{name: "R7-stamp-by-the-clock-alone", edits: []edit{
 		{"adjudicator/adjudicator.go", "last: epoch.Start,", ""},
-		{"adjudicator/adjudicator.go", "max(t.last, floor, t.board.Clock.Now())", "max(t.last, t.board.Clock.Now())"},
+		{"adjudicator/adjudicator.go", "t.leaveRoom(c, max(t.last, floor))", "t.leaveRoom(c, t.last)"},
 		{"base/clock/steady.go", "if offset == 0 || offset >= least ||", "if offset != 1 || offset >= least ||"},
 	}},
 	{name: "R9-one-owner-of-the-schema", edits: []edit{

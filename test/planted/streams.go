@@ -12,5 +12,9 @@ func init() {
 		{name: "stream-sends-truncated-rows", edits: []edit{
 			{"sql/changefeed/commit.go", "case id <= lastEmptied[t.OID] ||", "case id == lastEmptied[t.OID] ||"},
 		}},
+		// TestChangesOfCloseLargeCommitsHavePositionsOfTheirOwn in harness/sim catches this.
+		{name: "commit-leaves-no-room-for-its-changes", edits: []edit{
+			{"base/position/position.go", "int64(changes)*l.lanes()-1", "0"},
+		}},
 	}...)
 }

@@ -1,25 +1,36 @@
 package replication
 
-import "tidewater/internal/txn"
+import (
+	"tidewater/internal/base/position"
+	"tidewater/internal/txn"
+)
 
 // As in PostgreSQL, each change has a position of its own, below its commit's. Debezium resumes after the first change that has the
 // position which it stored, so two commits must not share one. And some readers order a row's versions by them, so they stay near their commit.
-//
-// A log gives at most one timestamp in each block of blockSize. A small commit's changes lie just below its block. A larger one
-// reaches back over earlier commits, and so keeps to a stripe of each block that those do not use.
-const (
-	blockSize   = 256
-	smallCommit = blockSize / 2
-	stripeSize  = blockSize / 4
-)
 
-// positionOf returns that of a commit's change number n.
+// positionOf returns that of a commit's change number n. A commit has no more changes than writes.
 func positionOf(commit *txn.Commit, n int) LSN {
-	block, room := LSN(commit.Timestamp)&^(blockSize-1), len(commit.Writes)
+	room := len(commit.Writes)
 	if commit.Staged != nil {
 		room += commit.Staged.MostWrites
 	}
 	left := max(room-n, 1)
+	if commit.Lane == (position.Lane{}) {
+		return positionBeforeFormat10(commit, room, left)
+	}
+	return LSN(commit.Lane.Before(commit.Timestamp, left))
+}
+
+const (
+	blockSize   = position.BlockSize
+	smallCommit = blockSize / 2
+	stripeSize  = blockSize / 4
+)
+
+// positionBeforeFormat10 is for a commit for which no room was left. It must not change, since readers have stored its results.
+// A small commit's changes lie just below its block. A larger one keeps to a stripe of each block that those do not use.
+func positionBeforeFormat10(commit *txn.Commit, room, left int) LSN {
+	block := LSN(commit.Timestamp) &^ (blockSize - 1)
 	if room <= smallCommit {
 		return block - LSN(left)
 	}

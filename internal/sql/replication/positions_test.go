@@ -1,12 +1,10 @@
 package replication
 
 import (
-	"fmt"
 	"testing"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/txn"
 )
 
@@ -29,18 +27,11 @@ func TestChangesOfCloseCommitsHavePositionsOfTheirOwn(t *testing.T) {
 	}
 }
 
-func TestChangesOfCloseLargeCommitsHavePositionsOfTheirOwn(t *testing.T) {
-	var evidence error
-	taken := map[LSN]bool{}
-	for i := range 2 {
-		commit := &txn.Commit{Timestamp: clock.Timestamp(1<<60 + i*blockSize), Writes: make([]keys.Write, 1000)}
-		for n := range commit.Writes {
-			at := positionOf(commit, n)
-			if taken[at] {
-				evidence = fmt.Errorf("both commits have a change at %s", at)
-			}
-			taken[at] = true
+// These are what 0.1.0 sent, and its readers may hold.
+func TestCommitsOfFormat9KeepTheirPositions(t *testing.T) {
+	for writes, below := range map[int]LSN{3: 2, 1000: 4008} {
+		if at := positionOf(&txn.Commit{Timestamp: 1 << 60, Writes: make([]keys.Write, writes)}, 1); at != 1<<60-below {
+			t.Errorf("the second of %d changes is %d below its commit", writes, 1<<60-at)
 		}
 	}
-	knownbug.Always(t, "changes-share-a-position", evidence)
 }

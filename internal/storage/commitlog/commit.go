@@ -42,6 +42,8 @@ type Commit struct {
 	// OnlyName says that its one write is that of its name.
 	Wrote, OnlyName bool
 	Writes          []keys.Write
+	// StagedWrites counts those in the pieces that it links, since format 10.
+	StagedWrites int
 }
 
 // Fields implements wire.Value.
@@ -60,8 +62,8 @@ func (m *Commit) header(c *wire.Codec) (outer wire.Format) {
 		m.Start = m.Timestamp - span
 	}
 	// Most of a feed's commits are another gateway's, and have only their writes.
-	hasOrigin, stamped := m.Origin != 0, m.Format >= stampedSince
-	wire.Flags(c, &hasOrigin, &m.Commuted, &m.Wrote, &m.OnlyName, &stamped)
+	hasOrigin, stamped, counts := m.Origin != 0, m.Format >= stampedSince, m.Format >= wire.Format10 && m.StagedWrites != 0
+	wire.Flags(c, &hasOrigin, &m.Commuted, &m.Wrote, &m.OnlyName, &stamped, &counts)
 	if outer = c.Use(stampedSince - 1); stamped {
 		wire.Stamp(c, &m.Format)
 		c.Require(m.Format >= stampedSince)
@@ -71,6 +73,9 @@ func (m *Commit) header(c *wire.Codec) (outer wire.Format) {
 		wire.Int(c, &m.Request)
 		wire.Int(c, &m.Reruns)
 		wire.Bytes(c, &m.Answer)
+	}
+	if counts && c.Since(wire.Format10) {
+		wire.Int(c, &m.StagedWrites)
 	}
 	return outer
 }

@@ -364,7 +364,7 @@ func (l *Logs) history(m *AskHistory) *History {
 	for step := 0; step < historyBytes/feedStep && reply.Work < historyWork && reply.Through < through && count < m.Limit; step++ {
 		reached, work := r.each(reply.Through, through, func(c *Commit) bool {
 			if writes := m.shows(c.Writes); len(writes) > 0 {
-				shown := Commit{Format: c.Format, Timestamp: c.Timestamp, Start: c.Start, Writes: writes}
+				shown := Commit{Format: c.Format, Timestamp: c.Timestamp, Start: c.Start, Writes: writes, StagedWrites: c.StagedWrites}
 				shown.Fields(&out)
 				count++
 			}
