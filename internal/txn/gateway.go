@@ -248,7 +248,15 @@ func (g *Gateway) gaveUp() error {
 	if g.trouble(true) != "" {
 		return g.unavailable("commit")
 	}
-	return pgerr.New(pgerr.Overloaded, "too many transactions are waiting for the same rows, or a very slow one has them, for this one to get its turn in time; try again after a pause, or have it scan less")
+	return pgerr.New(pgerr.Overloaded, missedTurnText)
+}
+
+const missedTurnText = "too many transactions are waiting for the same rows, or a very slow one has them, for this one to get its turn in time; try again after a pause, or have it scan less"
+
+// MissedTurn reports whether an error is that of a one-message transaction which others have kept from committing.
+func MissedTurn(err error) bool {
+	e, ok := err.(*pgerr.Error)
+	return ok && e.Message == missedTurnText
 }
 
 type stop struct{}

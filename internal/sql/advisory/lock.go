@@ -32,6 +32,10 @@ type Name struct {
 	ID       int64
 }
 
+// OfDefinition names the lock that a role's loaders hold on a definition. It is like that of a table, but has the role's OID in the
+// place of a database's. A definition spans schemas, so a role could otherwise hold up the changes of tables that are not its own.
+func OfDefinition(role uint32, d keys.Definition) Name { return Name{role, Relation, int64(uint32(d))} }
+
 // Mode is one of PostgreSQL's modes of locks, with its number.
 type Mode uint8
 

@@ -141,6 +141,11 @@ func castAsFunction(name string, args []typ) *Func {
 	return f
 }
 
+// RepeatsArgument reports whether a function is variadic in the argument at an index.
+func RepeatsArgument(name string, index int) bool {
+	return slices.ContainsFunc(functions[name], func(o *overload) bool { return o.variadic && len(o.Args) == index+1 })
+}
+
 // fitting returns the overloads that take n arguments, and their signatures with repeats written out.
 func (c catalog) fitting(name string, n int) (overloads []*overload, signatures [][]typ) {
 	for _, o := range c[name] {

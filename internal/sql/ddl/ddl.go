@@ -31,6 +31,8 @@ type Change struct {
 	// Build is what has been left to the caller, if anything, and Builder is the caller's name for it.
 	Build   *Build
 	Builder string
+	// Prefilled is the id of a materialized view that Prefill has filled for this statement, or 0.
+	Prefilled keys.Table
 
 	run *exec.Run
 	tx  Transaction

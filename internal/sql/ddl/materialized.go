@@ -5,10 +5,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/txn"
 )
 
 // A materialized view is a table that remembers a query, and that only REFRESH writes.
@@ -37,6 +39,15 @@ func (c *Change) refresh(n *pg.RefreshMatViewStmt) string {
 	const tag = "REFRESH MATERIALIZED VIEW"
 	t := c.owned(c.Catalog.TableByOID(plan.NewUnit(c.before).Refreshed(n.Relation).OID))
 	c.requireNotInUse(t, tag)
+	switch {
+	case !t.Unpopulated || n.SkipData:
+	case t.ID == c.Prefilled:
+		t.Unpopulated = false
+		return tag
+	case c.Staging == UnlessSmall && compileFill(c.run, c.before, t).unit.PopulatesQuietly():
+		c.Build = new(Build) // See Prefill.
+		return tag
+	}
 	c.empty(t, false)
 	if t.Unpopulated = n.SkipData; !t.Unpopulated {
 		c.populate(t)
@@ -46,21 +57,59 @@ func (c *Change) refresh(n *pg.RefreshMatViewStmt) string {
 
 // populate fills an empty view, and returns the number of rows.
 func (c *Change) populate(t *catalog.Table) (count int64) {
-	c.outside(func() {
-		u := plan.NewUnit(c.tx.Schema())
-		if resources := c.run.Tx.Resources(); resources != nil {
-			u.Statistics = &plan.Statistics{Run: c.run, From: resources}
-		}
-		var fill exec.Step
-		u.Interruptibly(c.run.Interrupt, func() {
-			fill = u.Populate(t).Bind(func(*exec.Frame) bool { return true })
-		})
-		f := c.run.Push(&u.Layout)
-		defer plan.HostOf(f).Enter(u)()
-		fill(f)
-		count = f.Count
-		c.run.Pop()
+	c.outside(func() { count = compileFill(c.run, c.tx.Schema(), t).run(c.run) })
+	return count
+}
+
+// Prefill gives a view its rows while it is unpopulated, so that no query sees them. It changes no definition, and so conflicts
+// with no other view's REFRESH, of which pg_restore sends many at once. It returns what the REFRESH is to have as Prefilled.
+func Prefill(run *exec.Run, schema *plan.Schema, n *pg.RefreshMatViewStmt) keys.Table {
+	t := plan.NewUnit(schema).Refreshed(n.Relation).Table
+	if !t.Unpopulated || !schema.Catalog.Owns(run.Role, t.Owner) {
+		return 0
+	}
+	fill := compileFill(run, schema, t)
+	// It has rows if another REFRESH has come this far.
+	isEmpty := run.Scan(keys.Span{Table: t.ID}, txn.ScanOptions{Mode: txn.Guard, Expect: 1}, func(keys.Key, []byte) bool { return false })
+	if !isEmpty || !fill.unit.PopulatesQuietly() {
+		return 0
+	}
+	run.Tx.Rely(fill.unit.Definitions())
+	fill.run(run)
+	return t.ID
+}
+
+// AbandonPrefill removes the rows of a REFRESH that has failed after Prefill.
+func (c *Change) AbandonPrefill(id keys.Table) {
+	if t := catalog.Find(c.Catalog.Tables, func(t *catalog.Table) bool { return t.ID == id }); t != nil && t.Unpopulated {
+		c.empty(t, false)
+	}
+}
+
+// viewFill inserts the rows of a view's query.
+type viewFill struct {
+	unit *plan.Unit
+	step exec.Step
+}
+
+func compileFill(run *exec.Run, schema *plan.Schema, t *catalog.Table) (fill viewFill) {
+	u := plan.NewUnit(schema)
+	if resources := run.Tx.Resources(); resources != nil {
+		u.Statistics = &plan.Statistics{Run: run, From: resources}
+	}
+	u.Interruptibly(run.Interrupt, func() {
+		fill = viewFill{u, u.Populate(t).Bind(func(*exec.Frame) bool { return true })}
 	})
+	u.CompileCalls(run.Interrupt)
+	return fill
+}
+
+func (v viewFill) run(run *exec.Run) (count int64) {
+	f := run.Push(&v.unit.Layout)
+	defer plan.HostOf(f).Enter(v.unit)()
+	v.step(f)
+	count = f.Count
+	run.Pop()
 	return count
 }
 

@@ -20,6 +20,9 @@ func CanBeOnline(n *pg.Node) bool {
 		k := cmds[0].GetAlterTableCmd().GetDef().GetConstraint()
 		return k.GetContype() == pg.ConstrType_CONSTR_PRIMARY || k.GetContype() == pg.ConstrType_CONSTR_UNIQUE && !k.Deferrable && k.Indexname == ""
 	}
+	if refresh := n.GetRefreshMatViewStmt(); refresh != nil {
+		return !refresh.Concurrent
+	}
 	return n.GetIndexStmt() != nil || n.GetReindexStmt() != nil
 }
 

@@ -333,10 +333,17 @@ func (c *Change) setOutlets() {
 		before[t.ID] = t
 	}
 	for _, t := range c.Catalog.Tables {
-		if old := before[t.ID]; old != nil && wasPublished[t.OID] && !t.RoutedLike(old) && c.run.Tx.HasWritten(t.ID) {
+		if old := before[t.ID]; old != nil && wasPublished[t.OID] && !t.RoutedLike(old) && c.hasChangesOf(old) {
 			fail.With(pgerr.NotSupported, "cannot change how table %q is published in a transaction that has written to it; commit the writes first", t.Name)
 		}
 	}
+}
+
+// hasChangesOf reports whether the transaction has written rows of a table other than by a rewrite, which is never sent. A published
+// table takes no writes after one.
+func (c *Change) hasChangesOf(t *catalog.Table) bool {
+	onlyCopied := t.Published() && t.RewrittenFrom != 0 && c.run.Tx.WrittenSince(keys.Emptied(t.RewrittenFrom), txn.Outset)
+	return !onlyCopied && c.run.Tx.HasWritten(t.ID)
 }
 
 // keepPublicationNames lets a slot's reader tell which publication had a name at each commit.

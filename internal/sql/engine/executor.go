@@ -293,6 +293,7 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	x.relyOn(p)
 	x.forgetChanges()
 	if p.needless != nil && p.needless(x.run) {
+		x.run.KeepLocks(p.LoadClaims(x.run.Env.UserOID(), x.run.Env.Scope())...)
 		return Tag{Command: "TRUNCATE TABLE"}, nil
 	}
 	if p.change != nil {

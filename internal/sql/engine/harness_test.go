@@ -49,6 +49,7 @@ func (testEnv) Last() txn.Summary                                 { return txn.S
 func (testEnv) ReadOnly() bool                                    { return false }
 func (testEnv) InBlock() bool                                     { return false }
 func (testEnv) AdmitWriter(advisory.Name) error                   { return nil }
+func (testEnv) AwaitLoaders([]advisory.Name) error                { return nil }
 
 var public = catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}
 

@@ -190,6 +190,7 @@ func (e editor) Store(base *plan.Schema, c *catalog.Catalog, check func(size int
 	}
 	image := x.schema.image.Next(c)
 	check(image.Size())
+	x.awaitLoaders(image)
 	stored := x.engine.store(x.run, x.schema, image)
 	e.adopt(stored)
 	e.altered = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
@@ -55,11 +56,34 @@ type Crew interface {
 // RunOnline runs an Online plan's statement as a series of short transactions, so that traffic goes
 // on. If one fails, what has been built is removed. builder names the build for AbandonBuilds. crew may be nil.
 func (q *Query) RunOnline(builder string, crew Crew, transact Transact) (tag Tag, err error) {
+	if q.Statement.Node.GetRefreshMatViewStmt() != nil {
+		return q.populate(transact)
+	}
 	for range maxBuilds {
 		// If the same index was made meanwhile, the statement now says so.
 		if tag, err = q.build(builder, crew, transact); err == nil || pgerr.From(err).Code != ddl.ErrOvertaken.Code {
 			break
 		}
+	}
+	return tag, err
+}
+
+// populate runs the REFRESH of a view that is unpopulated.
+func (q *Query) populate(transact Transact) (tag Tag, err error) {
+	var filled keys.Table
+	err = transact.do(func(x *Executor) {
+		filled = ddl.Prefill(x.run, x.host.current(x.viewer.SearchPath).Schema, q.Statement.Node.GetRefreshMatViewStmt())
+	})
+	if err != nil {
+		return tag, err
+	}
+	err = transact.change(func(c *ddl.Change) {
+		c.Prefilled = filled
+		tag.Command = ddl.Compile(q.Statement)(c)
+	})
+	if err != nil {
+		// If this fails too, the rows stay, unseen, until the next REFRESH.
+		_ = transact.change(func(c *ddl.Change) { c.AbandonPrefill(filled) })
 	}
 	return tag, err
 }

@@ -125,6 +125,8 @@ type Env interface {
 	UnlockAll()
 	// AdmitWriter is for Run.AdmitWriter.
 	AdmitWriter(table advisory.Name) error
+	// AwaitLoaders comes before a change of the definitions that have these locks.
+	AwaitLoaders([]advisory.Name) error
 }
 
 // Cursor describes an open cursor.

@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -159,7 +160,7 @@ func (u *Unit) meansBuiltin(n *pg.FuncCall, s *scope) bool {
 
 func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 	if n.FuncVariadic {
-		fail.Unsupported("VARIADIC")
+		return u.variadicCallOf(n, s)
 	}
 	c, argNames = &call{name: lastName(n.Funcname)}, make([]string, len(n.Args))
 	for i, arg := range n.Args {
@@ -171,6 +172,23 @@ func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 		c.args = append(c.args, u.expr(arg, s))
 	}
 	return c, argNames
+}
+
+// variadicCallOf takes the elements of VARIADIC ARRAY[…] for arguments. PostgreSQL dumps calls of some built-in functions so.
+func (u *Unit) variadicCallOf(n *pg.FuncCall, s *scope) (*call, []string) {
+	if u.schema.Catalog.Format == wire.Format9 { // Nodes of the last release could not compile a stored one.
+		fail.Unsupported("VARIADIC, before the upgrade is finalized,")
+	}
+	last := len(n.Args) - 1
+	elements := n.Args[last].GetAArrayExpr().GetElements()
+	if len(elements) == 0 || !builtin.RepeatsArgument(lastName(n.Funcname), last) || len(u.candidatesOf(n).routines) > 0 {
+		fail.Unsupported("VARIADIC")
+	}
+	c, argNames := u.callOf(&pg.FuncCall{Funcname: n.Funcname, Args: n.Args[:last], Location: n.Location}, s)
+	if c.args = append(c.args, u.unify("ARRAY", u.exprs(elements, s))...); c.args[last].typ.IsArray() {
+		fail.Unsupported("VARIADIC with an array of arrays")
+	}
+	return c, append(argNames, make([]string, len(elements))...)
 }
 
 // isPlaceholder reports whether an argument is a client's parameter of the type void, which JDBC sends in place of a routine's result.

@@ -412,6 +412,12 @@ func (d describer) call(n *pg.FuncCall) phrase {
 	switch trimmed := map[string]string{"btrim": "BOTH", "ltrim": "LEADING", "rtrim": "TRAILING"}[c.name]; {
 	case c.routine != nil && c.routine.native == nil:
 		name = d.u.schema.FunctionText(c.routine.Def)
+	case n.FuncVariadic:
+		last, fixed := len(n.Args)-1, ""
+		for i := range last {
+			fixed += arg(i) + ", "
+		}
+		return atom(name, "(", fixed, "VARIADIC ", d.as(n.Args[last], fail.Must(types.ArrayOf(c.args[last].typ.Base()))).text, ")")
 	case n.Funcformat != pg.CoercionForm_COERCE_SQL_SYNTAX:
 	case c.name == "timezone" && len(n.Args) == 2:
 		return atom("(", arg(1), " AT TIME ZONE ", arg(0), ")")

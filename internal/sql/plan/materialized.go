@@ -42,6 +42,9 @@ func (u *Unit) Populate(t *catalog.Table) *Statement {
 	return u.Compile(&parse.Statement{Node: &pg.Node{Node: &pg.Node_RefreshMatViewStmt{RefreshMatViewStmt: n}}})
 }
 
+// PopulatesQuietly reports whether the query of Populate neither writes nor locks. It follows CompileCalls.
+func (u *Unit) PopulatesQuietly() bool { return !u.populationWrites() }
+
 // refresh compiles the writes of a REFRESH.
 func (c *change) refresh(n *pg.RefreshMatViewStmt) *query {
 	t := c.Refreshed(n.Relation)
@@ -58,6 +61,8 @@ func (c *change) refresh(n *pg.RefreshMatViewStmt) *query {
 		c.withinView(view, func(stmt *pg.SelectStmt) { q = c.query(stmt, nil, queryOptions{}) })
 	})
 	ofQuery, calls := Effects{Writes: c.Writes}, slices.Clip(c.calls)
+	writes := func() bool { return withCalls(ofQuery, calls).Writes }
+	c.populationWrites = writes
 	c.Writes, c.Local, c.UsesTables, c.Refreshes = true, true, true, true
 
 	r := q.rel
@@ -78,7 +83,7 @@ func (c *change) refresh(n *pg.RefreshMatViewStmt) *query {
 		}
 		f.BeginRefresh(t.OID)
 		asOwner(f, func() {
-			if withCalls(ofQuery, calls).Writes {
+			if writes() {
 				fill(f)
 			} else {
 				f.Copy(t.OID, func() { fill(f) })

@@ -54,6 +54,8 @@ type Unit struct {
 	schema *Schema
 	// populates is set by Populate.
 	populates bool
+	// populationWrites tells whether the query of a REFRESH writes.
+	populationWrites func() bool
 	// volatiles counts the volatile calls compiled so far.
 	volatiles int
 	// clientsCalls are the calls of users' functions in a client's statement.

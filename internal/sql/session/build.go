@@ -40,11 +40,7 @@ func (s *Session) buildOnline() {
 		if opts.MaxLag = maxLagOfBuild(s.engine.env, began); failed {
 			opts.MaxLag = longestFailOver
 		}
-		answer, err := runStep(ctx, s.engine.env, opts, func() ([]byte, error) {
-			answer, err := s.txn.Run(ctx, opts, nil, func(tx txn.Tx) ([]byte, bool, error) { return s.attemptStep(tx, step) })
-			s.noteOutcome(err)
-			return answer, err
-		})
+		answer, err := runStep(ctx, s.engine.env, opts, func() ([]byte, error) { return s.stepInTurn(ctx, opts, step) })
 		if s.last, s.summed = s.txn.Last(), true; s.last.Commit != 0 {
 			opts.Isolation, opts.Since = txn.RepeatableRead, s.last.Commit
 		}
@@ -72,6 +68,29 @@ func (s *Session) buildOnline() {
 	}
 	s.deliver(appendTag(notices, tag))
 	s.forgetPending()
+}
+
+// stepInTurn runs a step that may have to wait for loaders, or for other schema changes.
+func (s *Session) stepInTurn(ctx context.Context, opts txn.Options, step func(*engine.Executor) error) ([]byte, error) {
+	for {
+		answer, err := s.txn.Run(ctx, opts, nil, func(tx txn.Tx) ([]byte, bool, error) {
+			answer, commit, err := s.attemptStep(tx, step)
+			s.noteAltered(tx)
+			return answer, commit, err
+		})
+		if s.noteOutcome(err); s.awaitSchemaTurn(ctx, err) {
+			continue
+		}
+		retry, waits := err.(*txn.RetryAfter)
+		if !waits {
+			return answer, err
+		}
+		since, err := retry.Wait()
+		if err != nil {
+			return nil, err
+		}
+		opts.Since = max(opts.Since, since)
+	}
 }
 
 func maxLagOfBuild(env sched.Env, began time.Time) time.Duration {

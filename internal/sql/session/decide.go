@@ -187,6 +187,11 @@ func (s *Session) run() {
 			s.draws.hideUncommitted()
 			s.endSubmission(err)
 		}
+		if s.awaitSchemaTurn(s.ctx, err) {
+			s.attempts, s.continues, waited = 0, false, true
+			s.encoded, s.answer = nil, nil
+			continue
+		}
 		if retry, ok := err.(*txn.RetryAfter); ok {
 			var floor clock.Timestamp
 			if floor, err = retry.Wait(); err == nil {
@@ -299,6 +304,7 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 		err = errEncodeAgain
 	}
 	if commit && err == nil {
+		s.noteAltered(tx)
 		err = s.submitChanges(changesOf(tx))
 	}
 	r.release(&s.engine.runners)

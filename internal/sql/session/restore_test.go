@@ -1,32 +1,64 @@
 package session
 
 import (
-	"fmt"
 	"testing"
 
-	"tidewater/internal/base/knownbug"
+	"tidewater/internal/txn/txntest"
 )
 
-// An idle worker of pg_restore has created the publication. Another sends the key and the identity in one message.
+// pg_restore --jobs may create the publication first, and sends these two in one message.
 func TestPublishedTableGetsItsKeyAndIdentityInOneMessage(t *testing.T) {
 	c := newClient(t, "CREATE TABLE fares (id int NOT NULL); INSERT INTO fares VALUES (1)")
 	c.must("CREATE PUBLICATION everything FOR ALL TABLES")
-	var evidence error
-	if code := c.ask("ALTER TABLE ONLY fares ADD CONSTRAINT fares_pkey PRIMARY KEY (id); ALTER TABLE ONLY fares REPLICA IDENTITY USING INDEX fares_pkey"); code != "" {
-		evidence = fmt.Errorf("the key was refused with %s", code)
-		c.must("ALTER TABLE ONLY fares ADD CONSTRAINT fares_pkey PRIMARY KEY (id)")
-		c.must("ALTER TABLE ONLY fares REPLICA IDENTITY USING INDEX fares_pkey")
+	c.must("ALTER TABLE ONLY fares ADD CONSTRAINT fares_pkey PRIMARY KEY (id); ALTER TABLE ONLY fares REPLICA IDENTITY USING INDEX fares_pkey")
+	if code := c.ask("TRUNCATE fares; INSERT INTO fares VALUES (2); ALTER TABLE fares REPLICA IDENTITY FULL"); code != "0A000" {
+		t.Errorf("a change of the identity after a write got %q", code)
 	}
-	knownbug.Always(t, "parallel-restore-loses-the-key-of-a-published-table", evidence)
 }
 
 // PostgreSQL dumps the first index as the second.
 func TestDumpedCallWithVariadicLoads(t *testing.T) {
 	c := newClient(t, "CREATE TABLE riders (profile jsonb)")
 	c.must("CREATE INDEX ON riders (jsonb_extract_path_text(profile, 'a'))")
-	var evidence error
-	if code := c.ask("CREATE INDEX ON riders (jsonb_extract_path_text(profile, VARIADIC ARRAY['a'::text]))"); code != "" {
-		evidence = fmt.Errorf("the index was refused with %s", code)
+	c.must("CREATE UNIQUE INDEX ON riders (jsonb_extract_path_text(profile, VARIADIC ARRAY['a'::text, 'b'::text]))")
+	if code := c.ask(`INSERT INTO riders VALUES ('{"a": {"b": 1}}'), ('{"a": {"b": 1, "c": 2}}')`); code != "23505" {
+		t.Errorf("rows with the same value at the path got %q", code)
 	}
-	knownbug.Always(t, "dump-with-variadic-does-not-load", evidence)
+}
+
+// These are what an idle job of pg_restore sends while another loads a partition.
+func TestPartitionIsLoadedWhileItsParentGetsAKey(t *testing.T) {
+	for _, change := range []string{
+		"ALTER TABLE ONLY days ADD PRIMARY KEY (id)",
+		"CREATE INDEX ON ONLY days (id)",
+		"CREATE PUBLICATION everything FOR ALL TABLES",
+		"ALTER TABLE other.early ADD PRIMARY KEY (id)",
+		"BEGIN; COMMENT ON TABLE days IS 'a'",
+	} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			db := txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()})
+			loader, loaded := start(t, db)
+			idle, changed := join(t, db)
+			idle.Query([]byte(`CREATE TABLE days (id int NOT NULL) PARTITION BY RANGE (id); CREATE TABLE early PARTITION OF days (PRIMARY KEY (id)) FOR VALUES FROM (0) TO (9);
+				CREATE SCHEMA other; CREATE TABLE other.early (id int); SET lock_timeout = 1`))
+			changed.take()
+			loader.Query([]byte("BEGIN"))
+			loader.Query([]byte("TRUNCATE TABLE ONLY public.early"))
+			loader.Query([]byte("INSERT INTO early VALUES (1)"))
+			loaded.take()
+			idle.Query([]byte(change))
+			if got := changed.take(); got != "55P03, I" && got != "BEGIN, 55P03, E" {
+				t.Errorf("the change did not wait: %s", got)
+			}
+			loader.Query([]byte("COMMIT"))
+			loaded.expect(t, "COMMIT, I")
+			for _, text := range []string{"ROLLBACK; RESET lock_timeout", "BEGIN; " + change} {
+				idle.Query([]byte(text))
+			}
+			changed.take()
+			idle.Query([]byte("COMMIT"))
+			changed.expect(t, "COMMIT, I")
+		})
+	}
 }

@@ -212,6 +212,8 @@ type Session struct {
 	// transcript is set if the open transaction may be replayed.
 	transcript *transcript
 
+	// alteredFrom is the catalog that the present Run first tried to change, if any.
+	alteredFrom *catalog.Catalog
 	// attempts counts the calls of attemptFunc in the present Run.
 	attempts    int
 	attemptFunc txn.Attempt

@@ -89,10 +89,14 @@ func (s *Session) openTransaction() error {
 	opts := s.options(s.readOnly && !s.wasWritable() && !next.mayWriteTemporary())
 	s.slotSnapshot.adjust(&opts)
 	opts.FirstLocks = s.firstLocks()
-	var err error
+	locked, err := s.beginLoad()
+	if err != nil {
+		return err
+	}
 	if opts.Since, err = s.claimAhead(&opts); err != nil {
 		return err
 	}
+	opts.Since = max(opts.Since, locked)
 	open, err := s.takeSnapshot(opts)
 	s.draws.forgetAttempt() // Begin may have run the first statement.
 	if err != nil {
