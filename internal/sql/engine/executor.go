@@ -293,7 +293,9 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	x.relyOn(p)
 	x.forgetChanges()
 	if p.needless != nil && p.needless(x.run) {
-		x.run.KeepLocks(p.LoadClaims(x.run.Env.UserOID(), x.run.Env.Scope())...)
+		pending := x.run.Pending()
+		pending.Loads = true
+		x.run.SetPending(pending, 0)
 		return Tag{Command: "TRUNCATE TABLE"}, nil
 	}
 	if p.change != nil {

@@ -123,6 +123,8 @@ type Pending struct {
 	Passed *List[Deferred]
 	// Locks are those that are released when the transaction ends.
 	Locks *List[advisory.Claim]
+	// Loads says that a TRUNCATE ONLY has found its table empty. The transaction then keeps the locks of a loader.
+	Loads bool
 	// Barriers are those that an open transaction's writes have passed.
 	Barriers *List[Passage]
 	// NewTables counts those that it has created, emptied or rewritten.

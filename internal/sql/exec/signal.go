@@ -23,18 +23,11 @@ func (r *Run) Lock(c advisory.Claim, lifetime Lifetime, wait bool) bool {
 	c.Database = r.Env.Scope().Database
 	ok := fail.Must(r.Env.Lock(c, lifetime, wait))
 	if ok && lifetime == ForTransaction {
-		r.KeepLocks(c)
+		p := r.Pending()
+		p.Locks = &List[advisory.Claim]{c, p.Locks}
+		r.SetPending(p, 0)
 	}
 	return ok
-}
-
-// KeepLocks has those of some locks that the connection holds last until the transaction ends.
-func (r *Run) KeepLocks(claims ...advisory.Claim) {
-	p := r.Pending()
-	for _, c := range claims {
-		p.Locks = &List[advisory.Claim]{c, p.Locks}
-	}
-	r.SetPending(p, 0)
 }
 
 // Passage is the barrier that a transaction found at its first write to a table.

@@ -30,6 +30,8 @@ type advisoryLocks struct {
 	chase    chase
 	// stirred says that some of the holder's locks may no longer be wanted.
 	stirred bool
+	// loading has those that the transaction has taken in case it is a loader.
+	loading []advisory.Claim
 	// keepsWritersOut says that the transaction has locked a table against writes.
 	keepsWritersOut bool
 	tables          map[advisory.Name]tableLock
@@ -296,6 +298,9 @@ func (s *Session) releaseLocks() {
 	if s.open != nil {
 		for held := exec.PendingOf(s.open).Locks; held != nil; held = held.Tail {
 			wanted[held.Head] = true
+		}
+		for _, c := range l.loading {
+			wanted[c] = exec.PendingOf(s.open).Loads
 		}
 		for table, as := range l.tables {
 			wanted[table.Writing()] = wanted[table.Writing()] || as == writing

@@ -24,15 +24,20 @@ func (s *Session) beginLoad() (since clock.Timestamp, _ error) {
 	}
 	for i := range s.program.ops {
 		o := &s.program.ops[i]
-		if o.kind != opExecute || o.statement == nil || o.statement.Node.GetTruncateStmt() == nil {
+		if o.kind != opExecute || o.statement == nil {
+			continue
+		}
+		load := engine.LoadAfter(o.statement.Statement)
+		if load == nil {
 			continue
 		}
 		s.catchUp()
-		plan, err := s.plan(o, s.guessIn(o.identity.sees(s.engine.sql.Latest())))
+		plan, err := o.identity.sees(s.engine.sql.Latest()).PlanUntil(s.ctx, load)
 		if err != nil {
-			break // The statement will raise it.
+			break // Nothing can be loaded.
 		}
-		for _, claim := range plan.LoadClaims(o.identity.userOID, o.identity.scope) {
+		s.locks.loading = plan.LoadClaims(o.identity.userOID, o.identity.scope)
+		for _, claim := range s.locks.loading {
 			at, err := s.acquire(claim, true, s.lockTimeout())
 			if err != nil {
 				return 0, err
@@ -50,6 +55,9 @@ func (r *runner) AwaitLoaders(locks []advisory.Name) error {
 	if len(locks) == 0 || r.program.scouts || r.program.replays || len(r.program.ops) == 0 {
 		return nil
 	}
+	if s != nil && s.locks.loading != nil {
+		return nil // Two loaders that waited for each other would be in a deadlock.
+	}
 	// An open transaction would get 40001 for a loader that comes or goes meanwhile.
 	isOpen, mode := s != nil && s.open != nil, txn.Guard
 	if isOpen {
@@ -65,8 +73,7 @@ func (r *runner) AwaitLoaders(locks []advisory.Name) error {
 	}
 	for _, name := range locks {
 		claim := name.Writing()
-		// Two loaders that waited for each other would be in a deadlock.
-		if s != nil && (s.locks.holds(claim) || s.locks.holds(advisory.Claim{Name: name, Mode: advisory.Share})) {
+		if s != nil && s.locks.holds(claim) {
 			continue
 		}
 		switch b, err := r.readBarrier(name, mode); {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -85,12 +86,15 @@ func sameLines(t *testing.T, what, got, want string) {
 	}
 }
 
-func readZoo(t *testing.T) string {
-	script, err := os.ReadFile("testdata/zoo.sql")
-	if err != nil {
-		t.Fatal(err)
+func readZoo(t *testing.T, more ...string) (all string) {
+	for _, name := range append([]string{"zoo"}, more...) {
+		script, err := os.ReadFile("testdata/" + name + ".sql")
+		if err != nil {
+			t.Fatal(err)
+		}
+		all += string(script)
 	}
-	return string(script)
+	return all
 }
 
 func TestDumpsGoBothWays(t *testing.T) {
@@ -108,6 +112,58 @@ func TestDumpsGoBothWays(t *testing.T) {
 	archive := theirs.run("", "pg_dump", "--format=custom", source)
 	ours.run(archive, "pg_restore", "--clean", "--if-exists", "--single-transaction", "--dbname", moved)
 	sameLines(t, "an archive that has replaced it", theirs.dump(theirs.database("zoo_again", ours.dump(moved))), want)
+}
+
+func TestParallelRestoresGoBothWays(t *testing.T) {
+	script := readZoo(t, "partitioned", "published")
+	ours, theirs := zoos(t)
+	restore := func(source string, to zoo, name string) string {
+		archive, target := t.TempDir()+"/archive", to.database(name, "")
+		to.run("", "pg_dump", "--format=custom", "--file", archive, source)
+		to.run("", "pg_restore", "--jobs", "8", "--dbname", target, archive)
+		return target
+	}
+	state := func(database string) string {
+		rows := strings.Split(provenance.ReplaceAllString(theirs.run("", "pg_dump", "--data-only", "--inserts", database), ""), "\n")
+		slices.Sort(rows)
+		views := theirs.psql(database, "SELECT matviewname, ispopulated FROM pg_matviews ORDER BY 1; TABLE billing.owing ORDER BY 1; TABLE middle_debt; TABLE visit_counts;")
+		return provenance.ReplaceAllString(theirs.run("", "pg_dump", "--schema-only", database), "") + strings.Join(rows, "\n") + views
+	}
+	source := theirs.database("jobs_source", script)
+	want := state(restore(source, theirs, "jobs_control"))
+	again := restore(restore(source, ours, "jobs_moved"), ours, "jobs_again")
+	sameLines(t, "what has been restored twice in Tidewater", state(restore(again, theirs, "jobs_back")), want)
+}
+
+// pg_restore --jobs takes its order from these alone.
+func TestDumpsHaveTheDependenciesOfPostgreSQLs(t *testing.T) {
+	script := readZoo(t, "partitioned", "published")
+	entry := regexp.MustCompile(`(?m)^(\d+); \d+ \d+ (.*)(?:\n;\tdepends on:(.*))?`)
+	dependencies := func(z zoo) (all []string) {
+		archive := z.run("", "pg_dump", "--format=custom", z.database("depends", script))
+		entries, names := entry.FindAllStringSubmatch(z.run(archive, "pg_restore", "--list", "--verbose"), -1), map[string]string{}
+		for _, e := range entries {
+			names[e[1]] = e[2]
+		}
+		for _, e := range entries {
+			for id := range strings.FieldsSeq(e[3]) {
+				if names[id] != "" {
+					all = append(all, e[2]+" needs "+names[id])
+				}
+			}
+		}
+		return all
+	}
+	ours, theirs := zoos(t)
+	got, want := dependencies(ours), dependencies(theirs)
+	if len(want) < 100 {
+		t.Fatalf("PostgreSQL's dump has only %d dependencies", len(want))
+	}
+	for _, d := range want {
+		if !slices.Contains(got, d) {
+			t.Errorf("the dump does not say that %s", d)
+		}
+	}
 }
 
 // A dump need not have PostgreSQL's words, but what it loads as must behave as the original does there.

@@ -21,6 +21,8 @@ const (
 	normal, automatic, internal, ofExtension, onOriginal = "n", "a", "i", "e", "P"
 )
 
+const pgDefaultACL = 826
+
 // dependencies writes pg_depend, by which a dump finds its order, and a tool a column's sequence.
 type dependencies struct {
 	*inventory
@@ -102,6 +104,11 @@ func dependencyRows(db *inventory, emit func(row)) {
 	}
 	for _, m := range db.publicationMembers() {
 		d.ofPublicationMember(m)
+	}
+	for _, grants := range local(db, db.catalog.Defaults) {
+		if grants.Schema != "" {
+			d.add(address{pgDefaultACL, grants.OID, 0}, address{pgNamespace, d.schemaOID(grants.Namespace), 0}, automatic)
+		}
 	}
 	d.add(address{pgLanguage, plpgsqlOID, 0}, address{pgExtension, plpgsqlExtensionOID, 0}, ofExtension)
 	for _, e := range db.extensions()[1:] {
@@ -224,6 +231,10 @@ func describeObject(r reader, args arguments) any {
 	case pgTrigger:
 		if t, g := r.trigger(oid); g != nil {
 			return "trigger " + g.Name + " on table " + relationName(r, t.OID)
+		}
+	case pgDefaultACL:
+		if d := catalog.Find(r.catalog.Defaults, func(d *catalog.DefaultGrants) bool { return d.OID == oid }); d != nil {
+			return "default privileges on new " + choose(d.Kind == "table", "relation", d.Kind) + "s belonging to role " + d.Owner + choose(d.Schema == "", "", " in schema "+d.Schema)
 		}
 	case pgPublication:
 		return prefixed("publication ", r.publicationName(oid))

@@ -1,0 +1,28 @@
+-- This follows zoo.sql and partitioned.sql. It has what the jobs of pg_restore do side by side, and objects that need each other.
+CREATE TABLE visits (id int, day int, keeper int REFERENCES keepers, notes jsonb CHECK (jsonb_extract_path_text(notes, 'a', 'b') <> ''), PRIMARY KEY (id, day)) PARTITION BY LIST (day);
+CREATE TABLE visits_even PARTITION OF visits FOR VALUES IN (0);
+CREATE TABLE billing.visits_odd PARTITION OF visits FOR VALUES IN (1);
+CREATE INDEX ON visits (jsonb_extract_path_text(notes, 'a'));
+CREATE TRIGGER fed AFTER UPDATE ON visits FOR EACH ROW EXECUTE FUNCTION fed();
+CREATE TABLE billing.visits_even (id int PRIMARY KEY, day int, FOREIGN KEY (id, day) REFERENCES visits);
+ALTER TABLE billing.visits_even REPLICA IDENTITY USING INDEX visits_even_pkey;
+CREATE TABLE badges (id int NOT NULL, code text UNIQUE DEFERRABLE, state text CHECK (state::billing.state IS NOT NULL), source regclass DEFAULT 'visits');
+CREATE UNIQUE INDEX badges_id ON badges (id);
+ALTER TABLE badges REPLICA IDENTITY USING INDEX badges_id;
+CREATE TABLE a_scans (badge int REFERENCES badges (id), cost bigint DEFAULT billing.cents(1));
+CREATE INDEX ON a_scans (billing.cents(cost)) WHERE billing.cents(badge) > 0;
+CREATE CONSTRAINT TRIGGER checked AFTER INSERT ON a_scans DEFERRABLE FOR EACH ROW WHEN (billing.cents(new.cost) > 0) EXECUTE FUNCTION fed();
+INSERT INTO visits SELECT g, g % 2, 1 FROM generate_series(1, 6000) g;
+INSERT INTO billing.visits_even VALUES (2, 0);
+INSERT INTO badges VALUES (1, 'a', 'open');
+INSERT INTO a_scans VALUES (1, -1);
+ALTER TABLE a_scans ADD CHECK (billing.cents(cost) > 0) NOT VALID;
+CREATE VIEW a_names AS SELECT p.id, p.name, count(*) FROM people p GROUP BY p.id;
+CREATE VIEW a_notes AS SELECT jsonb_extract_path(notes, 'a', id::text) AS note, 'sad'::mood AS mood, nextval('billing.numbers') AS n FROM visits;
+CREATE FUNCTION a_count() RETURNS bigint LANGUAGE sql RETURN (SELECT count(*) AS count FROM visits);
+CREATE FUNCTION a_debts(moods mood[]) RETURNS SETOF debts LANGUAGE sql AS 'SELECT * FROM public.debts';
+CREATE MATERIALIZED VIEW visit_counts AS SELECT a_count() AS visits, (SELECT count(*) AS count FROM middle_debt) AS debts;
+CREATE PUBLICATION everything FOR ALL TABLES;
+CREATE PUBLICATION money FOR TABLES IN SCHEMA billing;
+CREATE PUBLICATION chosen FOR TABLE visits, people (id, name) WHERE (id > 1) WITH (publish = 'insert', publish_via_partition_root);
+COMMENT ON PUBLICATION money IS 'for the office';
