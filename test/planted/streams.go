@@ -16,5 +16,9 @@ func init() {
 		{name: "commit-leaves-no-room-for-its-changes", edits: []edit{
 			{"base/position/position.go", "int64(changes)*l.lanes()-1", "0"},
 		}},
+		// TestCopyFromTheFeedFollowsSchemaChanges in sql/engine catches this.
+		{name: "feed-shows-no-drop", edits: []edit{
+			{"sql/ddl/ddl.go", "c.announce(t, keys.Removed)", ""},
+		}},
 	}...)
 }

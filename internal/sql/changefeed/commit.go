@@ -20,6 +20,8 @@ type Change struct {
 	keys.Write
 	// Old is the row's value before the commit, if the table logs that.
 	Old []byte
+	// Redefined says that the commit has altered the table too. It may have added columns after it wrote the row.
+	Redefined bool
 }
 
 // Empties reports whether the change removes all of its table's rows.
@@ -32,9 +34,12 @@ type walk struct {
 	visit  func(Change) bool
 	// hidden has the ids whose rows are no changes, or is nil.
 	hidden map[keys.Table]bool
-	old    oldRows
-	heirs  heirs
-	steps  steps
+	// fates has the tables that the commit redefines, by OID, for Observers. renamed is the last result of shownAs.
+	fates   map[uint32]*fate
+	renamed *exec.Table
+	old     oldRows
+	heirs   heirs
+	steps   steps
 }
 
 // defined returns nil for an id that is no table's.
@@ -69,6 +74,11 @@ func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
 	}
 	if !plain {
 		k.hidden = r.hiddenIn(commit)
+	}
+	if !plain && slices.ContainsFunc(writes, isRedefinition) {
+		if writes = slices.DeleteFunc(slices.Clone(writes), isRedefinition); r.audience == Observers && !k.redefine() {
+			return false
+		}
 	}
 	if updates > 1 {
 		k.noteHeirs(writes)
@@ -110,7 +120,8 @@ func (k *walk) each(writes []keys.Write, turn keys.Op) bool {
 				continue
 			}
 		}
-		if c.Table = t.Table; c.Op != keys.Insert && !c.Empties() && !k.setOld(&c) {
+		c.Redefined = k.fates[t.OID] != nil
+		if c.Table = k.shownAs(t); c.Op != keys.Insert && !c.Empties() && !k.setOld(&c) {
 			continue
 		}
 		if !k.visit(c) {
@@ -137,7 +148,10 @@ func (k *walk) setOld(c *Change) bool {
 
 // shows reports whether the writes under an id are changes of a table, which may be nil.
 func (k *walk) shows(t *definition, id keys.Table) bool {
-	return t != nil && t.Database == k.database && !t.Temporary() && !k.hidden[id] && (k.Wants == nil || k.Wants(t.Table))
+	if t == nil || k.fates[t.OID] != nil && k.fates[t.OID].isRemoved {
+		return false
+	}
+	return t.Database == k.database && !t.Temporary() && !k.hidden[id] && (k.Wants == nil || k.Wants(t.Table))
 }
 
 func (r *Reader) skipsEmptying(t *table) bool {

@@ -5,7 +5,6 @@ package changefeed
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
@@ -34,6 +33,8 @@ type Reader struct {
 	MaySplit func(*exec.Table) bool
 	// Wants, if set, picks the tables whose changes are visited.
 	Wants func(*exec.Table) bool
+	// Redefined, if set, is for Observers. It visits the Redefinitions of a commit before its changes, until it returns false.
+	Redefined func(Redefinition) bool
 	// Progress, if set, is called for each few megabytes of a large commit, whether or not they have any such change.
 	Progress func()
 
@@ -94,7 +95,7 @@ func (r *Reader) asOf(t *table, at clock.Timestamp) *definition {
 	if d.Table != nil && at < t.formerUntil {
 		return d
 	}
-	n := sort.Search(t.Renamings, func(n int) bool { return r.renamedAt(t, n) > at })
+	n := r.renamingsBy(t, at)
 	d.Table, t.formerUntil = t.Table, math.MaxInt64
 	if n < t.Renamings {
 		d.Table, t.formerUntil = exec.NewTable(r.before(t, n)), r.renamedAt(t, n)
@@ -136,6 +137,9 @@ func (r *Reader) TooNew(commit *txn.Commit) bool {
 			return true
 		}
 		t := r.table(tableOf(w))
+		if note, _ := w.Key.Redefinition(); t != nil && note.Kind == keys.Altered && !note.OfNewTable {
+			return WrittenAt(r.Run, catalog.FormerKey(t.ID, t.Renamings)) == commit.Timestamp
+		}
 		return t != nil && w.Value != nil && t.Codec.Lacks(w.Value) < 0
 	})
 }
@@ -150,6 +154,9 @@ func stagedTables(commit *txn.Commit) []keys.Table {
 func tableOf(w keys.Write) keys.Table {
 	if emptied, ok := w.Key.EmptiedTable(); ok {
 		return emptied
+	}
+	if note, ok := w.Key.Redefinition(); ok {
+		return note.Table
 	}
 	return w.Key.Table()
 }

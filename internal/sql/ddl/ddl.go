@@ -12,12 +12,14 @@ import (
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // maxName is the longest name that PostgreSQL's parser lets through.
@@ -271,6 +273,20 @@ func (c *Change) announceEmptying(t *catalog.Table) {
 	}
 }
 
+// announce tells the change feed what a reader that keeps a copy must know of a table. It reports whether that is news of
+// a table which was there before the transaction.
+func (c *Change) announce(t *catalog.Table, kind keys.RedefinitionKind) (isNews bool) {
+	if t.Temporary() || t.Partitioning != nil || c.Catalog.Format < wire.Format10 {
+		return false
+	}
+	note := keys.Redefinition{Table: t.ID, Kind: kind, OfNewTable: t.OID >= c.run.Pending().Committed.NextOID}
+	if c.run.Tx.WrittenSince(note.Key(), txn.Outset) {
+		return false
+	}
+	c.run.Write(keys.Delete, note.Key(), nil)
+	return !note.OfNewTable
+}
+
 // keepFormerNames lets the change feed show old commits under the names that they used, and in the publications that they were in.
 func (c *Change) keepFormerNames() {
 	before := map[keys.Table]*catalog.Table{}
@@ -284,7 +300,9 @@ func (c *Change) keepFormerNames() {
 			continue
 		}
 		kept := t.Columns[:min(len(old.Columns), len(t.Columns))]
-		if !t.PublishedLike(old) || t.Name != old.Name || t.Schema != old.Schema || len(t.Dropped) != len(old.Dropped) || !slices.EqualFunc(old.Columns, kept, sameName) {
+		renamed := t.Name != old.Name || t.Schema != old.Schema || len(t.Dropped) != len(old.Dropped) || !slices.EqualFunc(old.Columns, kept, sameName)
+		isNews := (renamed || len(kept) < len(t.Columns)) && c.announce(t, keys.Altered)
+		if renamed || isNews || !t.PublishedLike(old) {
 			c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(old))
 			t.Renamings++
 		}
@@ -369,6 +387,7 @@ func (c *Change) dropTable(t *catalog.Table) {
 	}
 	c.requireNotInUse(t, "DROP TABLE")
 	c.cancelSuccessor(t)
+	c.announce(t, keys.Removed)
 	c.retire(t)
 	c.Catalog.Tables, c.gone = without(c.Catalog.Tables, t), append(c.gone, t.Name)
 	for _, s := range c.sequencesOf(t) {

@@ -161,6 +161,7 @@ func (b *Build) Publish(c *Change) {
 	c.requireFree(t.Namespace, next.KeyName)
 	c.retire(t)
 	*t = *next
+	c.announce(t, keys.Rekeyed)
 	for p := range paced(c, c.Catalog.PartitionsOf(t)) {
 		if next := p.Successor; next != nil && next.KeyInherits == t.KeyOID {
 			(&Build{table: p.OID, progress: next.Progress}).Publish(c)

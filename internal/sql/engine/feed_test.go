@@ -83,7 +83,7 @@ func TestFeedKeepsTheNamesThatACommitUsed(t *testing.T) {
 		{"ALTER TABLE u SET SCHEMA s", ""},
 		{"INSERT INTO s.u VALUES (2)", `s.u|insert|{"k": 2}|{"a": null, "c": null, "k": 2}`},
 		{"ALTER SCHEMA s RENAME TO z", ""},
-		{"DROP TABLE z.u", ""},
+		{"DROP TABLE z.u", "z.u|delete|{}|"},
 	} {
 		if step.row == "" {
 			db.expect(step.sql+"; "+wholeFeed, strings.Join(want, "\n"))

@@ -263,7 +263,8 @@ func TestChangesOutliveTheSchema(t *testing.T) {
 	db.expect(feed, want)
 	for _, change := range []string{"TRUNCATE t", "DROP TABLE t"} {
 		db.must(change)
-		db.expect(feed, want+"\ndelete|{}|")
+		want += "\ndelete|{}|"
+		db.expect(feed, want)
 	}
 	// The backfill's own commit is passed over, and does not count.
 	db.expect("SELECT count(DISTINCT commit_ts) FROM tidewater.changes(0, 4)", "4")

@@ -176,7 +176,8 @@ func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 
 // variadicCallOf takes the elements of VARIADIC ARRAY[…] for arguments. PostgreSQL dumps calls of some built-in functions so.
 func (u *Unit) variadicCallOf(n *pg.FuncCall, s *scope) (*call, []string) {
-	if u.schema.Catalog.Format == wire.Format9 { // Nodes of the last release could not compile a stored one.
+	// Nodes of the last release could not compile a stored one. An empty catalog has yet to get its format.
+	if c := u.schema.Catalog; c.Format < wire.Format10 && c.NextOID > types.FirstUserOID {
 		fail.Unsupported("VARIADIC, before the upgrade is finalized,")
 	}
 	last := len(n.Args) - 1

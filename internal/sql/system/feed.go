@@ -30,9 +30,16 @@ type feed struct {
 	// after is the last commit that was passed, and wanted how many more may be shown.
 	after  clock.Timestamp
 	wanted int
+
+	withAlters bool
 }
 
-func changes(s *plan.Schema, f *exec.Frame) {
+func changes(s *plan.Schema, f *exec.Frame) { newFeed(s, f) }
+
+// changesWithAlters has a third argument. A reader must ask for such rows, since it may take any op but delete for a row's write.
+func changesWithAlters(s *plan.Schema, f *exec.Frame) { newFeed(s, f).withAlters = f.Slots[2].Bool() }
+
+func newFeed(s *plan.Schema, f *exec.Frame) *feed {
 	d := &feed{
 		Frame: f, reader: changefeed.NewReader(f.Run, s.Catalog, s.Database.OID, changefeed.Observers), tables: map[keys.Table]*feedTable{},
 		after: clock.Timestamp(f.Slots[0].Int()), wanted: int(min(f.Slots[1].Int(), math.MaxInt32)),
@@ -41,6 +48,7 @@ func changes(s *plan.Schema, f *exec.Frame) {
 		fail.With("22023", "max_commits must not be negative")
 	}
 	f.Stream = d.run
+	return d
 }
 
 func (d *feed) run(yield func([]types.Value) bool) {
@@ -74,6 +82,16 @@ func (d *feed) show(commit *txn.Commit) bool {
 		name = types.NewText(commit.Name)
 	}
 	var row []types.Value
+	emit := func(table, op string, key, newRow, oldRow types.Value) bool {
+		d.Spend(newRow.Size() + oldRow.Size())
+		row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(table), types.NewText(op), key, newRow, oldRow)
+		return d.yield(row)
+	}
+	if d.withAlters {
+		d.reader.Redefined = func(r changefeed.Redefinition) bool {
+			return emit(nameInFeed(r.After), "alter", allRows(), alteration(r), types.Null)
+		}
+	}
 	more := d.reader.Each(commit, func(c changefeed.Change) bool {
 		t := d.tables[c.Table.ID]
 		if t == nil || t.Table != c.Table {
@@ -81,9 +99,7 @@ func (d *feed) show(commit *txn.Commit) bool {
 			d.tables[t.ID] = t
 		}
 		key, newRow, oldRow := t.objects(c)
-		d.Spend(newRow.Size() + oldRow.Size())
-		row = append(row[:0], timestamp(commit.Timestamp), types.NewInt(int64(commit.Start)), name, types.NewText(t.shownName), types.NewText(c.Op.String()), key, newRow, oldRow)
-		return d.yield(row)
+		return emit(t.shownName, c.Op.String(), key, newRow, oldRow)
 	})
 	// A commit that only filled an index shows no rows and does not count, or a reader could never pass it.
 	if row != nil {
@@ -95,7 +111,6 @@ func (d *feed) show(commit *txn.Commit) bool {
 // feedTable turns one table's writes into JSON.
 type feedTable struct {
 	*exec.Table
-	// shownName has the schema unless that is public, whatever the reader's search path.
 	shownName string
 	// key and keyValues are made for the first write. rows has a builder for each number of columns that
 	// the table's rows were written with.
@@ -105,12 +120,19 @@ type feedTable struct {
 }
 
 func newFeedTable(def *exec.Table) *feedTable {
-	t := &feedTable{Table: def, shownName: def.Name}
-	if def.Schema != catalog.PublicSchema {
-		t.shownName = def.Schema + "." + def.Name
-	}
-	return t
+	return &feedTable{Table: def, shownName: nameInFeed(def.Table)}
 }
+
+// nameInFeed has the schema unless that is public, whatever the reader's search path.
+func nameInFeed(t *catalog.Table) string {
+	if t.Schema != catalog.PublicSchema {
+		return t.Schema + "." + t.Name
+	}
+	return t.Name
+}
+
+// allRows returns the empty key, which that of every row contains.
+func allRows() types.Value { return types.ObjectOf(nil, nil, nil, nil) }
 
 func (t *feedTable) builder(ordinals []int) *types.ObjectBuilder {
 	names := make([]string, len(ordinals))
@@ -124,20 +146,21 @@ func (t *feedTable) builder(ordinals []int) *types.ObjectBuilder {
 // table later: in UTC, and without columns that have been added since.
 func (t *feedTable) objects(c changefeed.Change) (key, newRow, oldRow types.Value) {
 	if c.Empties() {
-		return types.ObjectOf(nil, nil, nil, nil), types.Null, types.Null // Every row's key contains the empty one.
+		return allRows(), types.Null, types.Null
 	}
 	if t.key == nil {
 		t.key, t.keyValues, t.rows = t.builder(t.Key), make([]types.Value, len(t.Columns)), map[int]*types.ObjectBuilder{}
 	}
-	return t.keyObject(c.Key), t.rowObject(c.Value), t.rowObject(c.Old)
+	return t.keyObject(c.Key), t.rowObject(c.Value, c.Redefined), t.rowObject(c.Old, c.Redefined)
 }
 
-// rowObject follows keyObject.
-func (t *feedTable) rowObject(value []byte) types.Value {
+// rowObject follows keyObject. If whole is set, it also has the columns that are newer than the value.
+func (t *feedTable) rowObject(value []byte, whole bool) types.Value {
 	if value == nil {
 		return types.Null
 	}
-	width := len(t.Columns) - t.Codec.Lacks(value)
+	stored := len(t.Columns) - t.Codec.Lacks(value)
+	width := choose(whole, len(t.Columns), stored)
 	b := t.rows[width]
 	if b == nil {
 		b = t.builder(exec.Span(0, width))
@@ -146,6 +169,9 @@ func (t *feedTable) rowObject(value []byte) types.Value {
 	set := func(ordinal int, v types.Value) { b.Set(ordinal, t.Columns[ordinal].Type, v) }
 	for _, ordinal := range t.Key {
 		set(ordinal, t.keyValues[ordinal])
+	}
+	for ordinal := stored; ordinal < width; ordinal++ {
+		set(ordinal, missingValue(t.Columns[ordinal]))
 	}
 	// Where a key loses something of a column, such as a numeric's scale, the value has it again.
 	fail.If(t.Codec.EachField(value, set))

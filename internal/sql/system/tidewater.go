@@ -23,6 +23,8 @@ func tidewaterFunctions() []plan.Native {
 		param("commit_ts", types.Int8), param("start_ts", types.Int8), param("name", types.Text), param("table_name", types.Text),
 		param("op", types.Text), param("key", types.JSONB), param("new_row", types.JSONB), param("old_row", types.JSONB))
 	changeFeed.ReadsCatalog = true
+	withAlters := changeFeed
+	withAlters.Args, withAlters.Run = append(slices.Clone(changeFeed.Args), param("with_alters", types.Bool)), changesWithAlters
 	unfinished := define("builds", builds, nil, param("table_name", types.Text), param("index_name", types.Text))
 	unfinished.ReadsCatalog = true
 	return []plan.Native{
@@ -33,6 +35,7 @@ func tidewaterFunctions() []plan.Native {
 		define("outcome", outcome, []catalog.Param{param("name", types.Text)},
 			param("committed", types.Bool), param("commit_ts", types.Int8)),
 		changeFeed,
+		withAlters,
 	}
 }
 
