@@ -130,6 +130,12 @@ func (g *Gateway) readClock() (clock.Timestamp, int64) {
 	return now, g.board.Clock.TimeOfDay(now)
 }
 
+// History implements Database.
+func (g *Gateway) History() (id uint64, timeline int) {
+	epoch := g.board.View.Load().Epoch
+	return epoch.Cluster, 1 + len(epoch.Forks)
+}
+
 // TimeOfDay implements Database.
 func (g *Gateway) TimeOfDay() int64 {
 	_, timeOfDay := g.readClock()

@@ -431,6 +431,8 @@ type Database interface {
 	Now() clock.Timestamp
 	// TimeOfDay is the time to tell a client, in nanoseconds since 1970. It is about Now, unless wrong clocks have led that astray.
 	TimeOfDay() int64
+	// History returns the number that the cluster drew when it was founded, and one more than how often it has abandoned members.
+	History() (id uint64, timeline int)
 	// Stalled returns error 57P03 if the node can make no progress just now, and otherwise nil.
 	Stalled() error
 	// Peek reads this site's newest snapshot without crossing a wide-area link, for what need not

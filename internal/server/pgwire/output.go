@@ -58,6 +58,15 @@ func (c *conn) string(s string) {
 func (c *conn) Signal(signal session.Signal) { c.message(byte(signal), nil) }
 func (c *conn) CopyData(data []byte)         { c.message('d', data) }
 
+// BeginCopyData implements replication.Output.
+func (c *conn) BeginCopyData(size int) {
+	c.out = append(c.out, 'd')
+	c.int32(uint32(4 + size))
+}
+
+// ContinueCopyData implements replication.Output.
+func (c *conn) ContinueCopyData(part []byte) { c.bytes(part) }
+
 func (c *conn) Error(err *pgerr.Error) {
 	if err.Code == pgerr.Overloaded {
 		nowait.Unhurried(c.socket)

@@ -86,7 +86,7 @@ func (c *conn) startSession(login session.Login, parameters map[string]string) e
 	address, _ := netip.ParseAddrPort(fmt.Sprint(c.socket.RemoteAddr())) // It stays invalid for any other kind of address.
 	c.session, err = opts.Engine.NewSession(session.Options{
 		Database: opts.Database, Output: c, Login: login, Parameters: settings, Status: opts.Status, MaxConnections: opts.MaxConnections,
-		ProcessID: c.id, Address: address, Kill: c.kill, Wake: c.wake, Logger: opts.Logger, Audit: opts.Audit, CopyBoth: copyBoth,
+		ProcessID: c.id, Address: address, Kill: c.kill, Wake: c.wake, Logger: opts.Logger, Audit: opts.Audit, CopyBoth: copyBoth, Reader: c,
 		SetKeepalive: func(k nowait.Keepalive) error { return nowait.SetKeepalive(c.socket, k) },
 	})
 	if err != nil {

@@ -44,13 +44,20 @@ func streamLarge(t *testing.T, published bool) (passes int, silence time.Duratio
 		})
 		heard := time.Now()
 		hear := func() { silence, heard = max(silence, time.Since(heard)), time.Now() }
-		s := NewStream(&Lease{Slot: Slot{Database: in.Database}}, &Command{Options: Options{Publications: []string{"p"}}}, nil, 0, func([]byte) {}, hear)
+		s := NewStream(&Lease{Slot: Slot{Database: in.Database}}, &Command{Options: Options{Publications: []string{"p"}}}, nil, 0, listener(hear))
 		run := &exec.Run{Tx: repeatingLog{commits: []txn.Commit{{Timestamp: 1 << 60, Staged: staged}}}}
 		s.decoder.Step(run, plan.NewSchema(c, new(plan.Library)), func(LSN) bool { return true })
 		hear()
 	})
 	return passes, silence
 }
+
+// listener is an Output that is called for each Send.
+type listener func()
+
+func (listener) BeginCopyData(int)       {}
+func (listener) ContinueCopyData([]byte) {}
+func (l listener) Send()                 { l() }
 
 func TestLargeCommitStopsNoStream(t *testing.T) {
 	if passes, _ := streamLarge(t, false); passes > 0 {

@@ -51,6 +51,9 @@ type Lease struct {
 	news      chan struct{}
 	stop      context.CancelFunc
 	stopped   chan struct{}
+	// writes counts the beginnings and the ends of the stream's writes, and so is odd during one. writeTimeout, unless 0, bounds one.
+	writes       atomic.Uint64
+	writeTimeout atomic.Int64
 }
 
 func (c *Client) newHolder() uint64 { return c.DB.Env().Random() | 1 }
@@ -72,7 +75,10 @@ func (c *Client) Create(ctx context.Context, wanted Slot, plugin string) (made S
 
 // Hold takes a slot.
 func (c *Client) Hold(ctx context.Context, name string) (*Lease, error) {
-	return c.take(ctx, name, false, func(s *Slot) { s.RequireIn(c.Database) })
+	return c.take(ctx, name, false, func(s *Slot) {
+		s.RequireIn(c.Database)
+		s.Temporary = s.Temporary && !DroppedLate(name) // Its reader has missed the drop, and will ask again.
+	})
 }
 
 func (c *Client) take(ctx context.Context, name string, patient bool, prepare func(*Slot)) (*Lease, error) {
@@ -101,7 +107,7 @@ var syncSlot = regexp.MustCompile(`^pg_\d+_sync_\d+_\d+$`)
 // DroppedLate reports whether a slot must outlast the answer to its drop. If PostgreSQL 15 does not get that answer, it asks for the slot for ever.
 func DroppedLate(name string) bool { return syncSlot.MatchString(name) }
 
-// Doom is a Drop that only makes the slot temporary. It goes with the lease, or lapses if this node fails.
+// Doom is a Drop that only makes the slot temporary. It goes with the lease, or becomes an orphan if this node fails.
 func (c *Client) Doom(ctx context.Context, name string, wait bool) (*Lease, error) {
 	return c.take(ctx, name, wait, func(s *Slot) { s.Temporary = true })
 }
@@ -141,7 +147,15 @@ func (c *Client) keep(s Slot) *Lease {
 	l.confirmed.Store(uint64(s.Confirmed))
 	go func() {
 		defer close(l.stopped)
+		writes, since := uint64(0), time.Now()
 		for l.Err() == nil && pause(ctx, nil, confirmEvery) && pause(ctx, l.news, renewEvery-confirmEvery) {
+			if n := l.writes.Load(); n != writes || n%2 == 0 {
+				writes, since = n, time.Now()
+			} else if timeout := time.Duration(l.writeTimeout.Load()); timeout > 0 && time.Since(since) > timeout {
+				l.lost.Store(ErrSilent) // The reader has stopped reading, and may be waiting for its slot at another node.
+				l.free()
+				return
+			}
 			l.update(func(tx txn.Tx, s *Slot) { s.Advance(tx, l.Confirmed()) })
 		}
 	}()
@@ -192,6 +206,20 @@ func (l *Lease) Confirm(position LSN) {
 func (l *Lease) Release() {
 	l.stop()
 	<-l.stopped
+	l.free()
+}
+
+// Abandon is Release for a slot that has been doomed, and whose reader may have missed that. It leaves an orphan.
+func (l *Lease) Abandon() {
+	l.stop()
+	<-l.stopped
+	l.update(func(tx txn.Tx, s *Slot) {
+		s.Holder, s.Renewed, s.Temporary = 0, 0, true
+		s.Advance(tx, l.Confirmed())
+	})
+}
+
+func (l *Lease) free() {
 	l.update(func(tx txn.Tx, s *Slot) {
 		if s.Holder = 0; s.Temporary {
 			s.Drop(tx)

@@ -27,7 +27,7 @@ func decodedSize(c *changefeed.Change) int {
 }
 
 // claimRoom comes before a large row of r is decoded. It waits, since every subscriber comes to the same row at the same
-// moment. release drops the row.
+// moment. release drops the row, and only then sends its messages.
 func (e *encoder) claimRoom(r *relation, size int) (release func()) {
 	role, claim := e.run.User, min(rowCopies*size, maxClaim)
 	for began := time.Now(); ; time.Sleep(roomPoll) {
@@ -42,10 +42,15 @@ func (e *encoder) claimRoom(r *relation, size int) (release func()) {
 			e.progress()
 		}
 	}
+	send := func() {}
+	if e.hold != nil {
+		send = e.hold()
+	}
 	return func() {
 		clear(r.row)
 		clear(r.oldRow)
 		e.buf = nil
 		largeRows.Return(role, claim)
+		send()
 	}
 }

@@ -30,6 +30,8 @@ type encoder struct {
 	emit func(Message)
 	// progress, if not nil, is called now and then while there is nothing to emit.
 	progress func()
+	// hold, if not nil, keeps emit from waiting for the reader until its result is called.
+	hold func() (send func())
 	// lead is how far timestamps are ahead of the time of day.
 	lead time.Duration
 

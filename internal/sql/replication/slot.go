@@ -156,10 +156,10 @@ func read(tx txn.Tx, name string) *Slot {
 	return fail.Must(s, wire.Decode(value, s))
 }
 
-// Find returns a slot that must exist.
+// Find returns a slot that must exist. One that is DroppedLate is found even as an orphan, until a new slot needs its name or its room.
 func Find(tx txn.Tx, name string) *Slot {
 	if len(name) <= maxName {
-		if s := read(tx, name); s != nil && !s.orphaned(tx.Snapshot()) {
+		if s := read(tx, name); s != nil && (!s.orphaned(tx.Snapshot()) || DroppedLate(name)) {
 			return s
 		}
 	}

@@ -19,13 +19,23 @@ const (
 	keepaliveEvery = 500 * time.Millisecond
 )
 
+// Output is a reader's connection. Each method may wait for the reader.
+type Output interface {
+	// BeginCopyData begins a message of so many bytes, which ContinueCopyData then takes in parts.
+	BeginCopyData(size int)
+	ContinueCopyData([]byte)
+	// Send writes all that is buffered.
+	Send()
+}
+
 // Stream is a START_REPLICATION in progress. Its connection alternates between Turn and waiting for the reader's messages.
 type Stream struct {
 	lease   *Lease
 	decoder *Decoder
-	send    func([]byte)
-	flush   func()
+	out     Output
 	buf     []byte
+	// held is nil unless messages are being held back.
+	held []heldMessage
 	// now is the time of day of the present turn.
 	now       int64
 	keptAlive time.Time
@@ -34,20 +44,42 @@ type Stream struct {
 	paused           time.Time
 }
 
-// NewStream begins to serve a command. send takes the content of each CopyData, and flush writes them in the middle of a turn.
-func NewStream(lease *Lease, c *Command, zone *time.Location, timeout time.Duration, send func([]byte), flush func()) *Stream {
-	s := &Stream{lease: lease, send: send, flush: flush, timeout: timeout, paused: time.Now()}
+// NewStream begins to serve a command.
+func NewStream(lease *Lease, c *Command, zone *time.Location, timeout time.Duration, out Output) *Stream {
+	s := &Stream{lease: lease, out: out, timeout: timeout, paused: time.Now()}
+	lease.writeTimeout.Store(int64(timeout))
 	s.decoder = NewDecoder(&lease.Slot, c.Options, zone, s.sendData)
 	s.decoder.Position, s.decoder.encoder.progress = max(c.Start, lease.Confirmed()), s.keepAlive
+	s.decoder.encoder.hold = s.hold
 	return s
 }
 
 func (s *Stream) sendData(m Message) {
 	s.buf = network.AppendUint64(network.AppendUint64(append(s.buf[:0], 'w'), uint64(m.LSN)), uint64(m.LSN))
-	s.buf = append(appendTime(s.buf, s.now), m.Data...)
-	if s.send(s.buf); cap(s.buf) > keptBytes {
-		s.buf = nil
+	s.buf = appendTime(s.buf, s.now)
+	s.send(s.buf, m.Data)
+}
+
+func (s *Stream) send(head, data []byte) {
+	if s.held != nil {
+		s.holdBack(head, data)
+		return
 	}
+	s.out.BeginCopyData(len(head) + len(data))
+	s.write(head)
+	s.write(data)
+}
+
+func (s *Stream) write(part []byte) {
+	s.lease.writes.Add(1)
+	defer s.lease.writes.Add(1)
+	s.out.ContinueCopyData(part)
+}
+
+func (s *Stream) flush() {
+	s.lease.writes.Add(1)
+	defer s.lease.writes.Add(1)
+	s.out.Send()
 }
 
 // keepAlive is also called within a large commit, which may take longer to read than a subscriber waits for a word.
@@ -64,7 +96,7 @@ func (s *Stream) sendKeepalive() {
 		wantsReply = 1
 	}
 	s.buf = append(appendTime(network.AppendUint64(append(s.buf[:0], 'k'), uint64(s.decoder.Position)), s.now), wantsReply)
-	s.send(s.buf)
+	s.send(s.buf, nil)
 	s.keptAlive = time.Now()
 }
 
@@ -90,6 +122,7 @@ func (s *Stream) Turn(run *exec.Run, schema *plan.Schema) (wait time.Duration, e
 		}
 	}
 	s.keepAlive()
+	s.flush()
 	s.paused = time.Now()
 	return wait, nil
 }

@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/notify"
+	"tidewater/internal/sql/replication"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/transport/nowait"
 	"tidewater/internal/txn"
@@ -83,6 +84,8 @@ type Options struct {
 	Audit *audit.Log
 	// CopyBoth is set for a replication connection, and tells its client that a stream begins.
 	CopyBoth func()
+	// Reader takes the messages that follow.
+	Reader replication.Output
 	// SetKeepalive, if not nil, changes the client's socket.
 	SetKeepalive func(nowait.Keepalive) error
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 	"strconv"
 	"time"
 
@@ -19,6 +20,8 @@ type walsender struct {
 	*Session
 	client   replication.Client
 	copyBoth func()
+	// reader takes the messages of a stream.
+	reader replication.Output
 	// leases has the connection's temporary slots, and the one that it streams.
 	leases map[string]*replication.Lease
 	// doomed names one that has been answered as dropped. It goes when the client has shown that it has that answer.
@@ -36,9 +39,6 @@ type walsender struct {
 // cut off that fails, so that the reader goes to another.
 const streamStaleness = 2 * time.Second
 
-// systemID is the same for every cluster. Logical subscribers only put it into the names of their slots.
-const systemID = 0x7469646577617472
-
 // admitWalsender checks a replication connection. Its 57P03 makes libpq try the next host.
 func admitWalsender(opts *Options) error {
 	if opts.CopyBoth == nil {
@@ -53,7 +53,7 @@ func admitWalsender(opts *Options) error {
 func (s *Session) becomeWalsender(opts *Options) {
 	if opts.CopyBoth != nil {
 		client := replication.Client{DB: s.db, Database: opts.Login.Database, Process: s.process}
-		s.walsender = &walsender{Session: s, client: client, copyBoth: opts.CopyBoth, leases: map[string]*replication.Lease{}}
+		s.walsender = &walsender{Session: s, client: client, copyBoth: opts.CopyBoth, reader: opts.Reader, leases: map[string]*replication.Lease{}}
 	}
 }
 
@@ -131,7 +131,8 @@ func (w *walsender) run(c *replication.Command, current replication.LSN) error {
 	case replication.IdentifySystem:
 		columns := textColumns("systemid", "timeline", "xlogpos", "dbname")
 		columns[1].Type = types.Int4
-		w.sendRow(columns, strconv.Itoa(systemID), "1", current.String(), w.databaseName)
+		id, timeline := w.db.History()
+		w.sendRow(columns, strconv.FormatUint(id&math.MaxInt64, 10), strconv.Itoa(timeline), current.String(), w.databaseName)
 		return nil
 	case replication.CreateSlot:
 		return w.createSlot(c)
@@ -241,7 +242,7 @@ func (w *walsender) startStream(c *replication.Command) error {
 		w.leases[c.Slot] = lease
 	}
 	timeout, _ := w.settings.get("wal_sender_timeout")
-	w.stream, w.wait = replication.NewStream(w.leases[c.Slot], c, w.settings.identity.zone, option.Duration(timeout), w.out.CopyData, w.writeReplies), 0
+	w.stream, w.wait = replication.NewStream(w.leases[c.Slot], c, w.settings.identity.zone, option.Duration(timeout), w.reader), 0
 	w.copyBoth()
 	return nil
 }
@@ -294,7 +295,10 @@ func (w *walsender) close() {
 	if w == nil {
 		return
 	}
-	w.endExport()
+	if w.endExport(); w.doomed != "" {
+		w.leases[w.doomed].Abandon()
+		delete(w.leases, w.doomed)
+	}
 	for name := range w.leases {
 		w.release(name)
 	}

@@ -101,6 +101,9 @@ func (db *Database) Env() sched.Env { return sched.Real{} }
 // Now implements txn.Database.
 func (db *Database) Now() clock.Timestamp { return clock.Timestamp(time.Now().UnixNano()) }
 
+// History implements txn.Database.
+func (*Database) History() (id uint64, timeline int) { return 1, 1 }
+
 // TimeOfDay implements txn.Database.
 func (db *Database) TimeOfDay() int64 { return int64(db.Now()) }
 
