@@ -117,6 +117,8 @@ Start with the first three.
 | [upgrades](upgrades.md) | How does a format change while the cluster runs, with a way back? |
 | [archive](archive.md) | How is a mistaken `DELETE` undone? |
 | [replication](replication.md) | How does a PostgreSQL follow all three sites, and go on at another after a fault? |
+| [positions](positions.md) | How does each change get an LSN of its own, if an LSN is a timestamp? |
+| [parallel-restores](parallel-restores.md) | How can loads and schema changes run side by side, for a client that retries nothing? |
 | [comparing-copies](comparing-copies.md) | How is a wrong row with valid checksums found, and who is believed? |
 | [backup-places](backup-places.md) | How do backups reach S3 or a pipe, encrypted, and how long do they take? |
 | [changing-secrets](changing-secrets.md) | How do the superuser's password and the authority change while clients log in? |

@@ -1,8 +1,8 @@
 # Changes of two commits can have the same LSN
 
 - **Kind:** promise
-- **State:** open
-- **Test:** `TestChangesOfCloseLargeCommitsHavePositionsOfTheirOwn` in `internal/sql/replication`
+- **State:** mended
+- **Test:** `TestChangesOfCloseLargeCommitsHavePositionsOfTheirOwn` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 
 **How it showed.** By reading. It takes two commits of over 128 writes, or two from different adjudicators, that are closer than about 4 ns for each write. A commit in pieces counts as the most writes that those could hold.
@@ -10,13 +10,7 @@ A reader that stops at such a change of the first, and looks for its LSN in the 
 
 **Cause.** An LSN is a timestamp, and two commits can be fewer nanoseconds apart than they have changes.
 
-**Fix.** None yet. To give all of a commit's changes one LSN is worse, since such a reader passes over all that have the one which it stored.
-These were worked through on paper, and not built:
+**Fix.** Each log has a lane of positions, and its adjudicator leaves room in that before each commit. A commit in pieces now counts its writes, and has a lane apart.
+[The entry on positions](../positions.md) has the design. Commits from before the upgrade is finalized keep the positions that 0.1.0 gave them, shared or not.
 
-- A log leaves a gap before each commit, of about 2 ns for each write, times the number of logs. That is cheap for a whole commit. But a link does not count its writes, and by their bound one
-  load of 100 MB would push timestamps 0.1 s ahead of the clocks, or 0.9 s with nine logs.
-- Positions from anywhere below the commit's. There is room, but readers that order a row's versions by them would go wrong.
-
-Left to try: the gap, with a count in the link under a new format, and an adjudicator that waits it out instead of leaping.
-
-**Cost.** None.
+**Cost.** A few bytes in each commit that links pieces, in format 10. Such a commit that follows another at once is stamped up to 2 ns a write ahead of the clock, which is 0.1 s at the limit on writes.

@@ -1,7 +1,7 @@
 # A dump that has a call with `VARIADIC` does not load
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestDumpedCallWithVariadicLoads` in `internal/sql/session`
 - **Found by:** tests of dumps, restores and upgrades on real processes, after 8a43593f
 
@@ -10,4 +10,6 @@ Tidewater takes the first, and gives 0A000 for the second.
 
 **Cause.** The planner refuses `VARIADIC` in any call.
 
-**Fix.** None yet. Write the array's elements as arguments in the dump.
+**Fix.** The elements of `VARIADIC ARRAY[…]` are taken as the arguments of a built-in function that repeats its last. Any other use of the word still gets 0A000.
+
+**Cost.** None.

@@ -11,4 +11,4 @@
 
 **Fix.** The drop of such a slot only makes it temporary. It goes at the connection's next command or its end, or a minute after the node has failed.
 
-**Cost.** One more commit for each table. A subscriber that loses the answer and cannot come back within that minute is still stuck, and must copy the table anew.
+**Cost.** One more commit for each table. [A later fix](first-copy-never-ends-after-a-minute.md) covers a subscriber that stays away for longer.

@@ -1,7 +1,7 @@
 # `pg_restore --jobs` leaves a published table without its primary key
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestPublishedTableGetsItsKeyAndIdentityInOneMessage` in `internal/sql/session`
 - **Found by:** tests of dumps, restores and upgrades on real processes, after 8a43593f
 
@@ -10,4 +10,6 @@
 **Cause.** An idle worker creates the publication before the keys, and `pg_restore` sends the key and the identity in one message. Adding the key copies the rows.
 `setOutlets` in `internal/sql/ddl` takes that copy for changes that would be published, though a rewrite is never sent.
 
-**Fix.** None yet. Send the two statements one at a time, or restore without `--jobs`.
+**Fix.** The rows of a rewrite no longer count as changes. A published table takes no other writes after one.
+
+**Cost.** None.
