@@ -20,6 +20,8 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("Filters", func(t *testing.T) { testFiltersRunAsInTheirDatabase(t, l) })
 	t.Run("TruncateOptions", func(t *testing.T) { testTruncateHasItsOptions(t, l) })
 	t.Run("LargeTruncate", func(t *testing.T) { testLargeCommitSendsNoTruncatedRow(t, l) })
+	t.Run("UnsentTruncate", func(t *testing.T) { testUnsentTruncateHidesNothing(t, l) })
+	t.Run("WriteThenAlter", func(t *testing.T) { testWritesGoAsTheyWereMade(t, l) })
 	t.Run("ManyPartitions", func(t *testing.T) { testOldRowsOfManyPartitions(t, l) })
 	t.Run("Unlogged", func(t *testing.T) { testUnloggedTableIsNotPublished(t, l) })
 	t.Run("MovedRow", func(t *testing.T) { testMovedRowIsDeletedFirst(t, l) })
@@ -149,6 +151,30 @@ func testLargeCommitSendsNoTruncatedRow(t *testing.T, l *lab.Lab) {
 	check(t, s.start("wasted", 0, "wasted"))
 	s.expectChanges("T wasted")
 	s.expectChanges("T root")
+}
+
+func testUnsentTruncateHidesNothing(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "outbox", "CREATE TABLE outbox (body text)", "outbox WITH (publish = 'insert')")
+	c.must("BEGIN; INSERT INTO outbox SELECT repeat('x', 1000) FROM generate_series(1, 2000); TRUNCATE outbox; INSERT INTO outbox VALUES ('y'); COMMIT")
+	check(t, s.start("outbox", 0, "outbox"))
+	if changes, _, err := s.transaction(); len(changes) != 2001 {
+		t.Errorf("%d insertions were sent, and then %v", len(changes), err)
+	}
+}
+
+func testWritesGoAsTheyWereMade(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "legs", `CREATE TABLE spare (id int PRIMARY KEY); CREATE TABLE staging (id int PRIMARY KEY); INSERT INTO staging VALUES (1);
+		CREATE TABLE legs (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE legs_1 PARTITION OF legs FOR VALUES IN (1)`, "spare, legs WITH (publish_via_partition_root)")
+	c.must("TRUNCATE spare; INSERT INTO spare VALUES (1); ALTER TABLE spare RENAME TO live")
+	_, renamed := c.lastCommit()
+	c.expect("live", "SELECT DISTINCT table_name FROM tidewater.changes(%d, 1)", renamed-1)
+	c.must("DELETE FROM staging; ALTER TABLE legs ATTACH PARTITION staging DEFAULT")
+	c.must("INSERT INTO legs VALUES (2); ALTER TABLE legs RENAME TO stretches")
+	c.must("DELETE FROM stretches")
+	check(t, s.start("legs", 0, "legs"))
+	s.expectChanges("T spare", "I spare N(1)")
+	s.expectChanges("I legs N(2)")
+	s.expectChanges("D stretches K(2)")
 }
 
 func testOldRowsOfManyPartitions(t *testing.T, l *lab.Lab) {

@@ -9,6 +9,12 @@ func init() {
 		{name: "stream-has-no-steps-of-a-swap", edits: []edit{
 			{"sql/exec/publish.go", "logsSteps: t.Published() && t.HasUniqueIndex()", "logsSteps: false"},
 		}},
+		{name: "unsent-truncate-hides-rows", edits: []edit{
+			{"sql/changefeed/commit.go", "r.GetsEmptying == nil ||", "true ||"},
+		}},
+		{name: "writes-go-by-a-later-definition", edits: []edit{
+			{"sql/changefeed/reader.go", "WrittenUnderKey(t.ID, n-1)", "WrittenUnderKey(t.ID, -1)"},
+		}},
 		{name: "stream-sends-truncated-rows", edits: []edit{
 			{"sql/changefeed/commit.go", "case id <= lastEmptied[t.OID] ||", "case id == lastEmptied[t.OID] ||"},
 		}},

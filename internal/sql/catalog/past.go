@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
 
 	"tidewater/internal/base/keys"
@@ -65,3 +66,29 @@ const (
 
 // TruncatedKey is the row whose one byte has the options with which a published table was emptied, unless there were none.
 func TruncatedKey(id keys.Table) keys.Key { return append(RetiredKey(id), 0) }
+
+// WrittenUnderKey is a row that is there if the commit which wrote FormerKey(id, n) had written rows under that definition.
+func WrittenUnderKey(id keys.Table, n int) keys.Key { return append(FormerKey(id, n), 0) }
+
+// SentAs returns the definition by which to send a commit that leaves t, and has written rows under an earlier one. They go by
+// the names that they had then, since others may now have those. A table that was in no publication sends no update or deletion,
+// which could only meet the rows of another partition.
+func (t *Table) SentAs(earlier *Table) *Table {
+	sent := *t
+	sent.Replication.Outlets = slices.Clone(t.Replication.Outlets)
+	if earlier.Published() {
+		sent.Namespace, sent.Name = earlier.Namespace, earlier.Name
+	}
+	for i := range sent.Replication.Outlets {
+		o := &sent.Replication.Outlets[i]
+		if !earlier.Published() {
+			o.Actions &^= OnUpdate | OnDelete
+		}
+		for _, was := range earlier.Replication.Outlets {
+			if o.Root != nil && was.Root != nil && was.Root.OID == o.Root.OID {
+				o.Root = was.Root
+			}
+		}
+	}
+	return &sent
+}

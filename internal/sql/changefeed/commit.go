@@ -223,8 +223,9 @@ func (k walk) eachStaged() bool {
 // hiddenIn returns the ids under which a commit has only copied rows, or has written rows that it then removed.
 func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
 	ids, hidden := slices.Clone(stagedTables(commit)), map[keys.Table]bool{}
-	// lastEmptied has the last id that each table had when it was emptied.
+	// lastEmptied has the last id that each table had when it was emptied, as far as the reader is told.
 	lastEmptied := map[uint32]keys.Table{}
+	var unsent []*table
 	for _, w := range commit.Writes {
 		ids = append(ids, w.Key.Table())
 		id, empties := w.Key.EmptiedTable()
@@ -233,8 +234,15 @@ func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
 		}
 		if t := r.table(id); r.audience == Subscribers && t.RewrittenTo != 0 {
 			hidden[t.RewrittenTo] = true
-		} else {
+		} else if r.GetsEmptying == nil || r.GetsEmptying(r.asOf(t, commit.Timestamp).Table) {
 			lastEmptied[t.OID] = max(lastEmptied[t.OID], id)
+		} else {
+			unsent = append(unsent, t)
+		}
+	}
+	for _, t := range unsent {
+		if r.rootIsAmong(t, commit, lastEmptied) {
+			lastEmptied[t.OID] = max(lastEmptied[t.OID], t.ID)
 		}
 	}
 	slices.Sort(ids)
@@ -256,10 +264,14 @@ func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
 	return hidden
 }
 
+// rootIsAmong reports whether a partition goes out as one of some tables.
+func (r *Reader) rootIsAmong(t *table, commit *txn.Commit, tables map[uint32]keys.Table) bool {
+	return slices.ContainsFunc(r.asOf(t, commit.Timestamp).Replication.Outlets, func(o catalog.Outlet) bool { return o.Root != nil && tables[o.Root.OID] != 0 })
+}
+
 // wentWithRoot reports whether a commit has dropped a partition, and has emptied the table as which that goes out.
 func (r *Reader) wentWithRoot(t *table, commit *txn.Commit, emptied map[uint32]keys.Table) bool {
-	rootEmptied := func(o catalog.Outlet) bool { return o.Root != nil && emptied[o.Root.OID] != 0 }
-	if r.audience != Subscribers || !slices.ContainsFunc(r.asOf(t, commit.Timestamp).Replication.Outlets, rootEmptied) {
+	if r.audience != Subscribers || !r.rootIsAmong(t, commit, emptied) {
 		return false
 	}
 	for ; WrittenAt(r.Run, catalog.RetiredKey(t.ID)) == commit.Timestamp; t = r.table(t.RewrittenTo) {

@@ -33,6 +33,8 @@ type Reader struct {
 	MaySplit func(*exec.Table) bool
 	// Wants, if set, picks the tables whose changes are visited.
 	Wants func(*exec.Table) bool
+	// GetsEmptying, if set, reports whether the emptying of a table is passed on. Otherwise the changes before it still count.
+	GetsEmptying func(*exec.Table) bool
 	// Redefined, if set, is for Observers. It visits the Redefinitions of a commit before its changes, until it returns false.
 	Redefined func(Redefinition) bool
 	// Progress, if set, is called for each few megabytes of a large commit, whether or not they have any such change.
@@ -102,6 +104,9 @@ func (r *Reader) asOf(t *table, at clock.Timestamp) *definition {
 	}
 	for d.indexes, d.redefined = d.Indexes, false; n > 0 && r.audience == Subscribers && r.renamedAt(t, n-1) == at; n-- {
 		d.indexes, d.redefined, t.formerUntil = slices.Concat(d.indexes, r.before(t, n-1).Indexes), true, at+1
+		if r.Run.Get(catalog.WrittenUnderKey(t.ID, n-1), txn.Plain) != nil {
+			d.Table = exec.NewTable(d.Table.SentAs(r.before(t, n-1)))
+		}
 	}
 	if r.audience == Subscribers {
 		d.viaRoot = slices.ContainsFunc(d.Replication.Outlets, func(o catalog.Outlet) bool { return o.Root != nil })

@@ -94,9 +94,9 @@ func (k *walk) underLastName(t *catalog.Table) *catalog.Table {
 	return &named
 }
 
-// shownAs returns the definition with which to visit a table's changes. Whoever follows renamings has made them already.
+// shownAs returns the definition with which to visit a table's changes. All of a commit go by the name that it leaves.
 func (k *walk) shownAs(t *definition) *exec.Table {
-	if f := k.fates[t.OID]; f == nil || k.Redefined == nil || t.ID >= f.last.ID {
+	if f := k.fates[t.OID]; f == nil || t.ID >= f.last.ID {
 		return t.Table
 	}
 	if k.renamed == nil || k.renamed.ID != t.ID {

@@ -304,6 +304,9 @@ func (c *Change) keepFormerNames() {
 		isNews := (renamed || len(kept) < len(t.Columns)) && c.announce(t, keys.Altered)
 		if renamed || isNews || !t.PublishedLike(old) {
 			c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(old))
+			if t.Published() && c.Catalog.Format >= wire.Format10 && c.hasChangesOf(old) {
+				c.run.Write(keys.Insert, catalog.WrittenUnderKey(t.ID, t.Renamings), []byte{})
+			}
 			t.Renamings++
 		}
 	}

@@ -111,6 +111,10 @@ func (e *encoder) relationOf(t *exec.Table) *relation {
 
 func (e *encoder) sendsAny(t *exec.Table) bool { return e.relationOf(t).actions != 0 }
 
+func (e *encoder) sendsTruncate(t *exec.Table) bool {
+	return e.relationOf(t).actions&catalog.OnTruncate != 0
+}
+
 func (e *encoder) maySplit(t *exec.Table) bool { return e.relationOf(t).writesAlike }
 
 func (e *encoder) change(c changefeed.Change) bool {
