@@ -48,9 +48,16 @@ func addMember(t *testing.T, epoch *cluster.Epoch, self cluster.Member, opts Opt
 		}
 		return conn, err
 	}
-	own := cluster.Peer{Process: opts.Board.Self, Status: new(cluster.Status)}
-	opts.Board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{own}})
 	return func() *Mesh {
+		// A link hangs up on a peer that has not said for some seconds that it hears this node.
+		peers := []cluster.Peer{{Process: opts.Board.Self, Status: new(cluster.Status)}}
+		hears := &cluster.Status{Links: []cluster.Link{{Node: self.ID, Direct: true}}}
+		for _, other := range epoch.Members {
+			if other.ID != self.ID {
+				peers = append(peers, cluster.Peer{Process: cluster.Process{Node: other.ID}, Site: other.Site, Alive: true, RTT: handshakeTimeout, Status: hears})
+			}
+		}
+		opts.Board.View.Store(&cluster.View{Epoch: epoch, Peers: peers})
 		m := NewMesh(opts, listen.Guarded(listener, 10))
 		t.Cleanup(m.Close)
 		return m
