@@ -200,3 +200,24 @@ func TestEmptiedNodeServesOnlyOnceTwoSitesHaveItsHistory(t *testing.T) {
 		s.expectToRead(s.west, first)
 	}, coarse, func(s *shape) { s.segmentBytes = 2 << 10 })
 }
+
+// All nodes have trimmed a log, and history_age is raised so that they would want it back. Then two of its holders die.
+func TestDeadNodeIsRemovedWhileAnotherHolderIsDead(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.commit(s.east, credit(1))
+		holders := slices.Concat(s.voters(0), s.voters(2), s.voters(1))
+		s.moveAdjudicatorTo(0)
+		s.moveAdjudicatorTo(1)
+		s.within(2*time.Minute, "the log is trimmed", func() bool { return !slices.ContainsFunc(holders, (*machine).hasFirstLog) })
+		s.settings.HistoryAge = time.Hour
+		restarted := s.others(holders)[0]
+		restarted.kill()
+		restarted.start()
+		s.awaitHealth(holders[2])
+		s.killInTurn(holders[:2])
+		holders[0].away = true
+		s.remove(holders[2], holders[0])
+		holders[1].start()
+	}, coarse, twoNodes, disksOf(1<<30), outlivedAge)
+}

@@ -238,8 +238,8 @@ func (l *Logs) lacking(view *cluster.View) (wants []want, inDoubt bool) {
 					continue
 				}
 				trimmedEverywhere = trimmedEverywhere || ask.first == firstIndex && len(exhausted) >= len(holders)-1
-				hasRoomForIt := !full || ask.until > l.readersAfter
-				inDoubt = inDoubt || hasRoomForIt && awaitsHolder(view, holders, exhausted)
+				worthAWait := ask.until > l.readersAfter || !full && !mayBeGivenUp(view, holders, exhausted)
+				inDoubt = inDoubt || worthAWait && awaitsHolder(view, holders, exhausted)
 			}
 		}
 		if full && trimmedEverywhere {
@@ -247,6 +247,19 @@ func (l *Logs) lacking(view *cluster.View) (wants []want, inDoubt bool) {
 		}
 	}
 	return wants, inDoubt
+}
+
+// mayBeGivenUp reports whether the removal of a dead mate may leave a hole that no reader needs. Its operator has given up what only that
+// mate had. And if another site's first holder lacks it too, it has most likely been trimmed everywhere.
+func mayBeGivenUp(view *cluster.View, holders []cluster.NodeID, exhausted []cluster.Process) bool {
+	site := view.Self().Site
+	isDeadLeaver := func(p cluster.Peer) bool { return p.Site == site && !p.Alive && view.Epoch.IsLeaving(p.Node) }
+	isFirstElsewhere := func(asked cluster.Process) bool {
+		theirs := view.Epoch.SiteOf(asked.Node)
+		first := slices.IndexFunc(holders, func(node cluster.NodeID) bool { return view.Epoch.SiteOf(node) == theirs })
+		return theirs != site && first >= 0 && holders[first] == asked.Node
+	}
+	return slices.ContainsFunc(view.Peers, isDeadLeaver) && slices.ContainsFunc(exhausted, isFirstElsewhere)
 }
 
 // awaitsHolder reports whether a hole that no holder within reach can fill is to wait for one that is away. An operator has given
