@@ -36,6 +36,9 @@ const lookEvery = 50 * time.Millisecond
 // complainEvery is how often an error that needs an operator is logged again.
 const complainEvery = 10 * time.Second
 
+// tellSilentEvery is seldom, since a revision can be large, and most members that are silent are down.
+const tellSilentEvery = 10 * time.Second
+
 // common is what all of Control's parts share. Only Control changes the epoch.
 type common struct {
 	env      actor.Env
@@ -361,6 +364,7 @@ func (c *Control) Flush() time.Duration {
 		c.probe.tend(now)
 		view := c.publish(now)
 		c.detector.sendPings(view, c.clocks.source, now)
+		c.tellTheSilent(view, now)
 		c.govern(view, now)
 		c.identity.complainOfLeftovers(view, now)
 	}
@@ -386,5 +390,19 @@ func (c *Control) receivePing(from cluster.Process, m *ping, direct bool) {
 	behind := m.status.Revision < c.epoch.Revision || m.status.Epoch < c.epoch.Number || c.epoch.HasTwin(m.status.Epoch, m.status.Founder)
 	if behind && c.mayTell(from.Node, m.status) && p.announced.Due(now, 3*pingEvery+2*min(p.rtt, farRoundTrip)) {
 		c.env.Send(from.Node, actor.Control, &announcement{c.epoch})
+	}
+}
+
+// tellTheSilent has the council announce its revision to members that have long sent no ping. The disk of such a one may
+// list only nodes that have since been replaced. It then pings nobody who could answer, and ignores the pings of all who could.
+func (c *Control) tellTheSilent(view *cluster.View, now time.Duration) {
+	if c.council == nil || view.Trouble != "" {
+		return
+	}
+	for _, peer := range view.Peers[1:] {
+		p := c.detector.peer(peer.Node)
+		if now > max(p.heard, p.since)+tellSilentEvery && c.mayTell(peer.Node, peer.Status) && p.reminded.Due(now, tellSilentEvery) {
+			c.env.Send(peer.Node, actor.Control, &announcement{c.epoch})
+		}
 	}
 }

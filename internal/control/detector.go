@@ -100,7 +100,8 @@ type peer struct {
 	wellSince time.Duration
 	// diskTrouble is for how much of about the last diskMemory its disk has been slow, or in doubt, and diskTroubled when it last was.
 	diskTrouble, diskTroubled time.Duration
-	announced                 actor.Every
+	// announced paces the revisions that answer its pings, and reminded those that it is sent while it is silent.
+	announced, reminded actor.Every
 }
 
 func (d *failureDetector) peer(id cluster.NodeID) *peer {

@@ -57,5 +57,5 @@ func (p *planner) awaitsWarmth(site cluster.Site) bool {
 		return false
 	}
 	p.coldSince = cmp.Or(p.coldSince, p.now)
-	return p.now < p.coldSince+longestWarming
+	return p.now < p.coldSince+LongestWarming
 }

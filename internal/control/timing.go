@@ -71,8 +71,8 @@ const (
 	// for moveAfter at most. Halfway through that, a node of the site is made the standby.
 	moveGain  = 15 * time.Millisecond
 	moveAfter = 2 * time.Second
-	// Under a heavy load they first wait until the site is warm, for longestWarming at most. 60 million rows take three minutes.
-	longestWarming = 10 * time.Minute
+	// Under a heavy load they first wait until the site is warm, for LongestWarming at most. 60 million rows take three minutes.
+	LongestWarming = 10 * time.Minute
 	// A hand-off that can wait does so until the epoch is this old, or one client would sit out both pauses.
 	leastLife = 1500 * time.Millisecond
 

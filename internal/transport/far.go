@@ -47,19 +47,6 @@ func (m *Mesh) terms(conn net.Conn, o *offer, peer cluster.NodeID, address strin
 	return terms, err
 }
 
-// datagramsTo returns a function that sends to the peer. If none can be sent, its streams keep to their connections.
-func (m *Mesh) datagramsTo(peer cluster.NodeID, address string) func([][]byte) {
-	to, err := net.ResolveUDPAddr("udp", address)
-	if err != nil || m.opts.Port == nil {
-		return func([][]byte) {}
-	}
-	send := m.opts.Port.Sender(to.AddrPort())
-	if m.opts.Path != nil {
-		return m.opts.Path(string(peer), send)
-	}
-	return send
-}
-
 // socketCloser is a connection that is closed without TLS's farewell, which could wait for a cut link.
 type socketCloser struct {
 	io.ReadWriter

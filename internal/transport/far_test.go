@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/transport/nowait"
 )
 
@@ -85,5 +84,7 @@ func TestAcceptedStreamFollowsTheDialersName(t *testing.T) {
 			evidence = nil
 		}
 	}
-	knownbug.Always(t, "moved-host-keeps-the-cluster-degraded-for-good", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }

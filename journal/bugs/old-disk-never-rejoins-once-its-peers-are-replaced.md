@@ -1,7 +1,7 @@
 # A node on its own disk never rejoins once all its peers have been replaced
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestOldDiskRejoinsAfterItsPeersAreReplaced` in `internal/harness/sim`
 - **Found by:** tests of the runbook on real processes, after 8a43593f
 
@@ -11,4 +11,6 @@ cut off, though both other sites pinged it. They served meanwhile.
 **Cause.** `internal/control` ignores the cluster file's nodes once the disk has an epoch, and drops the pings of nodes that this epoch does not list. A newer
 revision is announced only in answer to a ping, which the node sends only to those that were removed.
 
-**Fix.** None yet. Empty that node's disk.
+**Fix.** The members of the council also announce their revision, every 10 s, to a member that has been silent for that long.
+
+**Cost.** One message from each in 10 s, for each member that is away.

@@ -1,7 +1,7 @@
 # `/readyz` passes on a node whose disk is slow
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestNodeWithASlowDiskIsNotReady` in `internal/server/node`
 - **Found by:** tests of the runbook on real processes, after 8a43593f
 
@@ -10,4 +10,6 @@ load balancer would keep sending it clients.
 
 **Cause.** `unready` has no case for a slow disk.
 
-**Fix.** None yet. Take the node out of the load balancer when `tidewater status` says `slow disk`.
+**Fix.** It fails once the disk is [outpaced](../slow-disks.md), which is when the node loses its roles, if some node serves on a good disk. So a load balancer keeps its nodes when all disks are slow or full.
+
+**Cost.** None.

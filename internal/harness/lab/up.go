@@ -125,8 +125,9 @@ func (l *Lab) waitForNode(ctx context.Context, i int) error {
 func (n Node) commit(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	// A node that an operator has drained commits, and would never be ready.
-	if _, err := n.Get(ctx, "/readyz"); err != nil && !strings.Contains(err.Error(), "draining: an operator") {
+	// A node that an operator has drained commits, and would never be ready. So it is with one whose disk has been made slow.
+	_, err := n.Get(ctx, "/readyz")
+	if err != nil && !strings.Contains(err.Error(), "draining: an operator") && !strings.Contains(err.Error(), "slow: its disk") {
 		return err
 	}
 	conn, err := pgconn.Connect(ctx, n.SQL)

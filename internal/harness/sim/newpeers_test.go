@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/control"
 	"tidewater/internal/server/status"
 )
@@ -14,7 +12,6 @@ import (
 // East and central move to new machines while west is down. Its cluster file then lists them, but its disk does not.
 func TestOldDiskRejoinsAfterItsPeersAreReplaced(t *testing.T) {
 	t.Parallel()
-	var evidence error
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		s.west.kill()
@@ -35,11 +32,7 @@ func TestOldDiskRejoinsAfterItsPeersAreReplaced(t *testing.T) {
 
 		s.west.away = false
 		s.west.start()
-		if !s.runUntil(time.Minute, s.west.serving) {
-			evidence = fmt.Errorf("a minute later: %s", s.west.report().Summary)
-			s.wipe(s.west)
-		}
+		s.within(time.Minute, "west serves", s.west.serving)
 		s.awaitHealth(heir)
 	}, coarse)
-	knownbug.Always(t, "old-disk-never-rejoins-once-its-peers-are-replaced", evidence)
 }

@@ -26,7 +26,7 @@ const (
 	Prefer  SiteVerb = "prefer"
 )
 
-// siteLimit is several times what the adjudicators take to move to nodes that have only just started.
+// siteLimit is several times what the adjudicators take to move to nodes that have only just started. It counts from when they are warm.
 const siteLimit = time.Minute
 
 // SiteRequest is one of the commands under `tidewater site`.
@@ -77,7 +77,8 @@ func (r SiteRequest) progress(report *status.Report) (text string, done bool) {
 // ChangeSite returns once the request has taken effect. It is safe to repeat.
 func (c *Client) ChangeSite(ctx context.Context, r SiteRequest, out io.Writer) error {
 	body, _ := json.Marshal(r) // A request is plain data.
-	overdue := time.After(siteLimit)
+	began, overdue := time.Now(), time.NewTimer(siteLimit)
+	defer overdue.Stop()
 	for said := ""; ; {
 		if err := c.Post(ctx, "/sites", body); err != nil {
 			return err
@@ -85,8 +86,8 @@ func (c *Client) ChangeSite(ctx context.Context, r SiteRequest, out io.Writer) e
 		// That is also long enough for the node to learn of a plan that was made elsewhere just before.
 		select {
 		case <-time.After(askEvery):
-		case <-overdue:
-			return fmt.Errorf("stopped waiting after %v, but the change may go on; `tidewater status` says what is wrong", siteLimit)
+		case <-overdue.C:
+			return fmt.Errorf("stopped waiting after %v, but the change may go on; `tidewater status` says what is wrong", time.Since(began).Round(time.Second))
 		case <-ctx.Done():
 			return fmt.Errorf("stopped waiting, but the change may go on: %w", ctx.Err())
 		}
@@ -95,6 +96,10 @@ func (c *Client) ChangeSite(ctx context.Context, r SiteRequest, out io.Writer) e
 			return err
 		}
 		text, done := r.progress(report)
+		if !done && report.Warming && time.Since(began) < control.LongestWarming {
+			text += " " + status.WarmingNote
+			overdue.Reset(siteLimit)
+		}
 		if text != said {
 			fmt.Fprintln(out, text)
 		}

@@ -116,8 +116,14 @@ func (n *node) unready() string {
 		return "draining: an operator has drained its site"
 	case !view.Self().Status.Ready && !p.sharesPause(view) || p.Gateway.Lags():
 		return "catching up: its newest snapshot is old"
+	case view.Self().Outpaced && slices.ContainsFunc(view.Peers, servesOnAGoodDisk):
+		return "slow: its disk is slow or full, and another node's is not"
 	}
 	return ""
+}
+
+func servesOnAGoodDisk(peer cluster.Peer) bool {
+	return peer.Alive && peer.Status.Commits() && !peer.Status.SlowDisk
 }
 
 // sharesPause reports whether the node is behind only as all are, in a fail-over. No other would serve its clients

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"tidewater/internal/base/actor/actortest"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/txn"
 )
 
@@ -74,9 +72,16 @@ func TestNodeStaysReadyInAPauseOfTheWholeCluster(t *testing.T) {
 }
 
 func TestNodeWithASlowDiskIsNotReady(t *testing.T) {
-	var evidence error
-	if n, _ := freshNode(t, &cluster.Status{Ready: true, SlowDisk: true}); n.unready() == "" {
-		evidence = errors.New("it says that its disk is slow, and that it is ready")
+	n, board := freshNode(t, &cluster.Status{Ready: true, SlowDisk: true})
+	view, other := board.View.Load(), &cluster.Status{Ready: true}
+	view.Peers = append(view.Peers, cluster.Peer{Alive: true, Status: other})
+	if why := n.unready(); why != "" {
+		t.Errorf("no other disk is clearly better, and it is %s", why)
 	}
-	knownbug.Always(t, "readyz-passes-on-a-slow-disk", evidence)
+	if view.Self().Outpaced = true; n.unready() == "" {
+		t.Error("it has lost its roles for its disk, and is ready")
+	}
+	if other.SlowDisk = true; n.unready() != "" {
+		t.Error("all disks are full, and a load balancer is left with no node")
+	}
 }

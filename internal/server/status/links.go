@@ -158,7 +158,7 @@ func (l *Link) problems() (problems []string) {
 	}
 	switch {
 	case there.Carrier == NoDatagrams || back.Carrier == NoDatagrams:
-		add("passes no datagrams, so it uses TCP, on which every lost packet delays commits. Open the peer ports for UDP.")
+		add("passes no datagrams, so it uses TCP, on which every lost packet delays commits. Open the peer ports for UDP. If a node has moved, see that its host name has followed.")
 	case there.Carrier == TooLarge || back.Carrier == TooLarge:
 		add("passes only small datagrams, so it uses TCP, on which every lost packet delays commits. Its MTU must be 1,408 or more.")
 	}

@@ -33,6 +33,8 @@ type Report struct {
 	// Format is the one in which the cluster stores and sends things.
 	Format   wire.Format      `json:"format"`
 	SitePlan cluster.SitePlan `json:"site_plan"`
+	// Warming says that the SitePlan has yet to move the adjudicator, whose successor first loads the rows.
+	Warming bool `json:"warming,omitempty"`
 	// Secrets says how many passwords and authorities the nodes have. It is empty unless all are within reach, and agree.
 	Secrets string `json:"secrets"`
 	// Verified is when the last comparison that reached every copy began, if there has been one.
@@ -191,7 +193,7 @@ func New(name string, view *cluster.View) *Report {
 	slices.SortStableFunc(r.HotKeys, func(a, b HotKey) int { return b.Writes - a.Writes })
 	r.HotKeys = r.HotKeys[:min(len(r.HotKeys), MaxHotKeys)]
 	r.Verdict, r.Notes = r.judge(view), settingNotes(view)
-	r.SitePlan, r.Secrets = view.Epoch.SitePlan, describeSecrets(view)
+	r.SitePlan, r.Warming, r.Secrets = view.Epoch.SitePlan, isWarming(view), describeSecrets(view)
 	r.Notes = slices.Concat(r.Notes, r.siteNotes(), r.releaseNotes())
 	return r
 }

@@ -21,5 +21,22 @@ func (r *Report) siteNotes() (notes []string) {
 	if site := r.SitePlan.Preferred; site != "" {
 		notes = append(notes, fmt.Sprintf("Site %s is preferred for the adjudicators, until `tidewater site prefer --none`.", site))
 	}
+	if r.Warming {
+		notes = append(notes, WarmingNote)
+	}
 	return notes
+}
+
+// WarmingNote explains Report.Warming.
+const WarmingNote = "Under this load the adjudicator moves only once its successor has the rows in memory, or after ten minutes."
+
+func isWarming(view *cluster.View) bool {
+	if !view.Loaded || len(view.Epoch.Logs) != 1 {
+		return false
+	}
+	plan, home := view.Epoch.SitePlan, view.Epoch.SiteOf(view.Epoch.Logs[0].Adjudicator().Node)
+	return slices.ContainsFunc(view.Peers, func(p cluster.Peer) bool {
+		wanted := plan.Drains(home) || p.Site == plan.Preferred && !plan.Drains(p.Site)
+		return wanted && p.Site != home && p.Alive && !p.Status.Unwell()
+	})
 }
