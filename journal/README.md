@@ -23,6 +23,7 @@ Start with the first three.
 | [standby](standby.md) | How can the adjudicator be lost within a gate's 300 ms? |
 | [offered-cut](offered-cut.md) | How can a hand-off take one round trip, and still decide no cut that could be lost? |
 | [noticing](noticing.md) | How soon may a silent or slow node be given up, without false alarms? |
+| [ragged-power-loss](ragged-power-loss.md) | When can eight nodes that have restarted do without the ninth? |
 | [slow-disks](slow-disks.md) | When does a slow disk cost a node its roles? |
 | [warm-heirs](warm-heirs.md) | How do roles stay with the nodes that have the rows, and the processors? |
 | [backlog](backlog.md) | Where does a fail-over's time go under load, and in what order is its backlog worked off? |

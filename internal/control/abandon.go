@@ -45,7 +45,7 @@ func Awaited(view *cluster.View) *Wait {
 	alive := func(p cluster.Process) bool { return view.Peer(p.Node).Alive }
 	seated := func(p cluster.Process) bool { return IsSeated(view, p) }
 	var needed []cluster.Process
-	if _, recoverable := dispensable(view); !recoverable && !cluster.Majority(epoch.Council, seated) {
+	if _, recoverable := dispensable(view); !recoverable && !epoch.Decides(seated) {
 		needed = epoch.Council
 	}
 	// One adjudicator that is lost ends the epoch, and so all of its logs.
@@ -70,7 +70,7 @@ func Awaited(view *cluster.View) *Wait {
 	unreliable := func(p cluster.Process) bool { return absent(p) || view.Peer(p.Node).Status.LogDamaged }
 	unseen := func(l cluster.Log) bool { return !slices.ContainsFunc(slices.Concat(l.VoterSets()...), alive) }
 	w.Quorum, w.Stranded = couldCommit(epoch, unreliable), stranded(view, nil)
-	w.Abandonable = !cluster.Majority(epoch.Council, absent) && !slices.ContainsFunc(epoch.Logs, unseen) && w.Stranded == 0
+	w.Abandonable = !epoch.Decides(absent) && !slices.ContainsFunc(epoch.Logs, unseen) && w.Stranded == 0
 	slices.Sort(w.Nodes)
 	slices.Sort(w.Restarted)
 	return w

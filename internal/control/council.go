@@ -92,7 +92,7 @@ func (c *Control) takeSeat(found councilState) *council {
 	if members[place] == c.board.Self {
 		s.start(birthState(s.self))
 		if place == 0 {
-			appoint(s.raft, len(members))
+			appoint(s.raft, s.votes())
 			s.state.term, s.state.vote = s.raft.BasicStatus().Term, s.self
 		}
 	}
@@ -102,7 +102,7 @@ func (c *Control) takeSeat(found councilState) *council {
 func (s *council) start(state councilState) {
 	s.state, s.storage = state, raft.NewMemoryStorage()
 	// None of these can fail on a new MemoryStorage.
-	_ = s.storage.ApplySnapshot(birthSnapshot(len(s.members)))
+	_ = s.storage.ApplySnapshot(birthSnapshot(s.votes()))
 	_ = s.storage.Append(slices.Clone(state.entries))
 	_ = s.storage.SetHardState(raftpb.HardState{Term: state.term, Vote: state.vote, Commit: birthIndex})
 	s.raft = newRaft(s.self, s.storage)
@@ -112,19 +112,12 @@ func (s *council) start(state councilState) {
 // else all, since then those in doubt can recover their seats. They must also if the majority
 // needs a bad disk, which may never save its vote, or a slow link, over which each round takes seconds.
 func (s *council) canDecide(view *cluster.View) (can, mustRecover bool) {
-	var alive, running, well int
-	for _, member := range s.members {
-		if view.Peer(member.Node).Alive || slices.Contains(s.without, member.Node) {
-			alive++
-		}
-		if IsSeated(view, member) {
-			running++
-			if isQuick(view.Peer(member.Node)) {
-				well++
-			}
-		}
+	isAwaited := func(member cluster.Process) bool {
+		return !view.Peer(member.Node).Alive && !slices.Contains(s.without, member.Node)
 	}
-	return 2*running > len(s.members) || alive == len(s.members), 2*well <= len(s.members)
+	seated := func(member cluster.Process) bool { return IsSeated(view, member) }
+	well := func(member cluster.Process) bool { return seated(member) && isQuick(view.Peer(member.Node)) }
+	return s.epoch.Decides(seated) || !slices.ContainsFunc(s.members, isAwaited), !s.epoch.Decides(well)
 }
 
 // IsSeated reports whether a member of the council is within reach, may vote, and is listened to.
@@ -148,13 +141,10 @@ func isIgnored(view *cluster.View, node cluster.NodeID) bool {
 // hearsMajority reports whether most members are not only alive but prompt. A node that is being cut
 // off gives up its peers one by one, and must not end the epoch for the sake of the first.
 func (s *council) hearsMajority(view *cluster.View) bool {
-	prompt := 0
-	for i, member := range s.members {
-		if peer := view.Peer(member.Node); peer.Alive && !peer.Quiet || uint64(i+1) == s.standIn {
-			prompt++
-		}
-	}
-	return 2*prompt > len(s.members)
+	return s.epoch.Decides(func(member cluster.Process) bool {
+		peer := view.Peer(member.Node)
+		return peer.Alive && !peer.Quiet || s.standIn != 0 && member == s.members[s.standIn-1]
+	})
 }
 
 // ignores reports whether no Raft message may pass between this member and another, in either direction.
@@ -200,11 +190,12 @@ func (c *Control) stepCouncil(from cluster.Process, m raftpb.Message) {
 		s.voteRequests, s.refused = nil, true
 	}
 	_ = s.raft.Step(m) // It fails only for a sender outside the group.
+	s.countSpareVotes(from.Node, m)
 	// Every leader appends an empty entry, even the first member at birth, which shows no wish to act.
 	proposes := m.Type == raftpb.MsgApp && slices.ContainsFunc(m.Entries, func(e raftpb.Entry) bool { return len(e.Data) > 0 })
 	switch after := s.raft.BasicStatus(); {
 	case before.RaftState != raft.StateLeader && after.RaftState == raft.StateLeader:
-		skipProbes(s.raft, len(s.members))
+		skipProbes(s.raft, s.votes())
 	case m.Type == raftpb.MsgVote && after.Vote == m.From, proposes:
 		s.lastCandidate, s.lastCampaign = from, c.env.Now()
 	}
@@ -261,7 +252,7 @@ func (c *Control) anotherActs(view *cluster.View, now time.Duration) bool {
 	}
 	savesSoon := func(p cluster.Process) bool { return IsSeated(view, p) && !view.Peer(p.Node).Status.SlowDisk }
 	hasSlowDisk := func(p cluster.Process) bool { return IsSeated(view, p) && view.Peer(p.Node).Status.SlowDisk }
-	if other.Status.SlowDisk || slices.ContainsFunc(s.members, hasSlowDisk) && !cluster.Majority(s.members, savesSoon) {
+	if other.Status.SlowDisk || slices.ContainsFunc(s.members, hasSlowDisk) && !s.epoch.Decides(savesSoon) {
 		wait += slowElection // It saves each new term before it asks for votes, and a majority saves those and its proposal.
 	}
 	return now < s.lastCampaign+wait+c.stagger(view)
@@ -280,7 +271,7 @@ func (c *Control) stagger(view *cluster.View) time.Duration {
 // standsAside reports whether a member is slow, and the quick ones are a majority. One of them can then win
 // without it. If it stood too, its late votes would depose that one again and again, just before a decision.
 func (s *council) standsAside(view *cluster.View, member *cluster.Peer) bool {
-	return !isQuick(member) && cluster.Majority(s.members, func(p cluster.Process) bool { return IsSeated(view, p) && isQuick(view.Peer(p.Node)) })
+	return !isQuick(member) && s.epoch.Decides(func(p cluster.Process) bool { return IsSeated(view, p) && isQuick(view.Peer(p.Node)) })
 }
 
 // isQuick reports whether a peer's vote can be expected soon.
@@ -398,6 +389,9 @@ func (c *Control) finishReady(s *council, ready raft.Ready) {
 
 func (c *Control) sendCouncil(messages []raftpb.Message) {
 	for _, m := range messages {
+		if c.council.isSpareVote(m.To) {
+			continue
+		}
 		if to := c.council.members[m.To-1].Node; !c.council.ignores(to) {
 			c.env.Send(to, actor.Control, &councilMessage{c.epoch.Revision, m})
 		}

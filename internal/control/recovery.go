@@ -13,7 +13,7 @@ import (
 // A member of the council that has restarted may have forgotten votes that it cast. It takes its seat again
 // once it has a reply from all others, since one of them knows of each.
 //
-// Among nine, it can do without one, so that a machine which does not survive a power loss holds nothing up.
+// Among nine votes, it can do without one, so that a machine which does not survive a power loss holds nothing up.
 // If its own disk is old, those of the other sites are not. And its own site with one more is no majority, so every
 // majority that it was part of has a witness. The absent one might still be counting votes that the former
 // process cast, and complete a majority later. So whoever replies stops listening to it.
@@ -41,7 +41,9 @@ type seatRecovery struct {
 func dispensable(view *cluster.View) (*cluster.Peer, bool) {
 	epoch := view.Epoch
 	absent := slices.DeleteFunc(slices.Clone(epoch.Council), func(member cluster.Process) bool { return view.Peer(member.Node).Alive })
-	couldOutvote := func(site []cluster.Process) bool { return 2*(len(site)+1) > len(epoch.Council) }
+	couldOutvote := func(site []cluster.Process) bool {
+		return epoch.Decides(func(member cluster.Process) bool { return member == absent[0] || slices.Contains(site, member) })
+	}
 	if len(absent) != 1 || slices.ContainsFunc(epoch.Quorum(epoch.Council), couldOutvote) {
 		return nil, false
 	}
@@ -93,12 +95,12 @@ func (s *council) standInFor(without []cluster.NodeID, vouched bool) (id uint64)
 	return id
 }
 
-// answerAsStandIn grants those of the messages that are for the stand-in.
+// answerAsStandIn grants those of the messages that are for the stand-in, or for this member's own spare votes.
 func (s *council) answerAsStandIn(messages []raftpb.Message) {
 	for _, m := range messages {
 		answer := raftpb.Message{From: m.To, To: m.From, Term: m.Term}
 		switch {
-		case m.To != s.standIn:
+		case m.To != s.standIn && !(s.isSpareVote(m.To) && s.isProxy(s.board.Self.Node)):
 			continue
 		case m.Type == raftpb.MsgVote:
 			answer.Type = raftpb.MsgVoteResp
@@ -109,7 +111,7 @@ func (s *council) answerAsStandIn(messages []raftpb.Message) {
 		}
 		led := s.leads()
 		if _ = s.raft.Step(answer); !led && s.leads() {
-			skipProbes(s.raft, len(s.members))
+			skipProbes(s.raft, s.votes())
 		}
 	}
 }
@@ -175,7 +177,7 @@ func (s *council) recoverSeat(abandoning []cluster.NodeID, forgot bool, now time
 		said := s.replies[member.Node]
 		return said == nil || said.forgot
 	}
-	if !s.vouched && cluster.Majority(s.members, cannotTell) {
+	if !s.vouched && s.epoch.Decides(cannotTell) {
 		// They may have decided later revisions, and committed under those, without any of the rest. Their disks may yet come back.
 		clear(s.replies)
 		if s.complain.Due(now, complainEvery) {

@@ -9,9 +9,7 @@ import (
 	"tidewater/internal/base/keys"
 )
 
-// fullSite is how many voters a site has if it can, and how many seats in the council. Otherwise it has
-// one, since two would be twice as likely to fail as that.
-const fullSite = 3
+const fullSite = cluster.FullSite
 
 // keepsVote reports whether a site that has no node alive should still have its voters.
 func (p *planner) keepsVote(site cluster.Site) bool {
@@ -20,7 +18,7 @@ func (p *planner) keepsVote(site cluster.Site) bool {
 		return false
 	}
 	due := p.lostSince(site) + p.grace(voters)
-	return p.now < due || p.needsBack(site, due)
+	return p.now < due || p.needsBack(site, due) || p.lossSpreads()
 }
 
 // grace returns for how long the voters of a site that is away keep their places, while all is well with the rest.
@@ -141,7 +139,7 @@ func (p *planner) placeLogs(adjudicators []cluster.Process) {
 // where it can. leads says that the first of them is the adjudicator, who stays, and lone that there is no other adjudicator.
 func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads, lone bool, load map[cluster.NodeID]int) []cluster.Process {
 	fit := p.fit(site, sluggish+1)
-	if len(fit) == 0 || len(fit) == 1 && !leads && len(old) == fullSite && p.mayBeGoing(site) {
+	if len(fit) == 0 || len(fit) == 1 && len(old) == fullSite && (!leads && p.mayBeGoing(site) || p.lossSpreads()) {
 		return old
 	}
 	slices.SortStableFunc(fit, func(a, b cluster.Process) int { return cmp.Compare(load[a.Node], load[b.Node]) })
@@ -185,6 +183,18 @@ func (p *planner) mayBeGoing(site cluster.Site) bool {
 	return len(p.sites) > 2 && slices.ContainsFunc(p.view.Peers, justLost)
 }
 
+// lossSpreads reports whether one site has only just lost a node, and one of another site is following it. The power may be failing everywhere.
+// A smaller quorum would then be of no use, and one that is so much as proposed binds the nodes after their restart, when it needs more of them.
+//
+// It holds for all sites or for none, since a council that shrinks must not keep seats for a site that is away.
+func (p *planner) lossSpreads() bool {
+	return slices.ContainsFunc(p.view.Peers, func(first cluster.Peer) bool {
+		return !first.Alive && p.now < first.Since+maxNews && slices.ContainsFunc(p.view.Peers, func(next cluster.Peer) bool {
+			return next.Site != first.Site && next.Quiet && (next.Alive || p.now < next.Since+newsSpread)
+		})
+	})
+}
+
 // explain gives the reason for a change in a list of processes, if there is any.
 func (p *planner) explain(old, planned []cluster.Process) {
 	for _, process := range old {
@@ -224,7 +234,7 @@ func (p *planner) placeCouncil() {
 			total += n
 		}
 		works := func(member cluster.Process) bool { return p.view.Running(member) && p.grade(member.Node) > impaired }
-		if p.next.Council = council; len(council) == total && cluster.Majority(council, works) {
+		if p.next.Council = council; len(council) == total && p.next.Decides(works) {
 			break
 		}
 	}

@@ -29,4 +29,6 @@ The power fails, the third site is put back from a snapshot, and all but the las
 That proves a trade, and not a limit. No design both commits in the second history and goes on in the first. But the contract promises only a site and *one* more node.
 To outlast a site and two is our own choice, and a design without it does not wait here, as the storms above show. So the bug stays open. To close it, either make that choice a promise, or give it up.
 
+The wait for a node that is not the last of its site [has since been ended](../ragged-power-loss.md), where the other two sites are whole.
+
 **Cost.** None.

@@ -104,7 +104,7 @@ func (r *Report) judge(view *cluster.View) Verdict {
 			v.Health = Degraded
 			v.foresee(view)
 		}
-	case cluster.Majority(view.Epoch.Council, cannotTestify):
+	case view.Epoch.Decides(cannotTestify):
 		v.Summary = "The cluster waits, since most of the nodes that decide on roles have empty or old disks, or are away. " +
 			"They may have committed without the rest. Put their own disks back. " + twoLostSites
 	case !serves && obstacle != "":
@@ -142,7 +142,7 @@ func neededDisks(view *cluster.View) (nodes []string) {
 		return peer.Alive && !peer.Status.SlowDisk
 	}
 	for _, member := range view.Epoch.Council {
-		if view.Peer(member.Node).Alive && !well(member) && !cluster.Majority(view.Epoch.Council, well) {
+		if view.Peer(member.Node).Alive && !well(member) && !view.Epoch.Decides(well) {
 			nodes = append(nodes, string(member.Node))
 		}
 	}
@@ -198,7 +198,7 @@ func survives(view *cluster.View, links linkGraph, lost func(*cluster.Peer) bool
 // canWrite reports whether the nodes that write to their disks are a majority of the council. That spans two
 // sites, so they can then make themselves the voters too.
 func canWrite(view *cluster.View, writes func(*cluster.Peer) bool) bool {
-	return cluster.Majority(view.Epoch.Council, func(member cluster.Process) bool {
+	return view.Epoch.Decides(func(member cluster.Process) bool {
 		return writes(view.Peer(member.Node)) && control.IsSeated(view, member)
 	})
 }
@@ -214,11 +214,8 @@ func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
 			sites[peer.Site], readable, stamps = true, readable.Union(peer.Status.Store.Complete).Union(peer.Status.Store.Salvage), stamps || !peer.Status.Fenced
 		}
 	}
-	seated := 0
-	for _, member := range view.Epoch.Council {
-		if remains(view.Peer(member.Node)) && control.IsSeated(view, member) {
-			seated++
-		}
+	seated := func(member cluster.Process) bool {
+		return remains(view.Peer(member.Node)) && control.IsSeated(view, member)
 	}
 	stays := func(v cluster.Process) bool { return view.Running(v) && remains(view.Peer(v.Node)) }
 	losesAdjudicator := func(l cluster.Log) bool { return !stays(l.Adjudicator()) }
@@ -226,7 +223,7 @@ func outlasts(view *cluster.View, lost func(*cluster.Peer) bool) bool {
 	if slices.ContainsFunc(view.Epoch.Logs, losesAdjudicator) && slices.ContainsFunc(view.Epoch.Logs, cannotBeSealed) {
 		return false
 	}
-	return len(sites) >= 2 && readable == keys.All && stamps && 2*seated > len(view.Epoch.Council)
+	return len(sites) >= 2 && readable == keys.All && stamps && view.Epoch.Decides(seated)
 }
 
 func (r *Report) problems(view *cluster.View) []string {

@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// The power fails everywhere, but not at one moment, and one node does not come back.
+
+func refusing(s *shape) { s.refuses = true }
+
+func (s *stage) restartWithout(absent *machine) {
+	absent.away = true
+	s.startAll()
+	other := s.others(only(absent))[0]
+	s.within(time.Minute, "the other eight serve without "+string(absent.id), other.serving)
+	s.commit(other, credit(1))
+	absent.away = false
+	absent.start()
+}
+
+func TestEightNodesGoOnThoughTwoOfASiteFailedFirst(t *testing.T) {
+	t.Parallel()
+	for first := range siteNames {
+		for _, site := range []int{(first + 1) % 3, (first + 2) % 3} {
+			script(t, func(s *stage) {
+				killAll(s.site(first)[:2])
+				s.runFor(3 * time.Second)
+				s.commit(s.site(site)[0], credit(1))
+				s.expect(len(s.record.epoch().Council) == 7, "the council has shrunk")
+				for _, m := range s.machines {
+					m.losePower()
+				}
+				s.restartWithout(s.site(site)[0])
+			}, threeNodes, coarse, refusing)
+		}
+	}
+}
+
+// The last to fail has been the last of its site.
+func TestEightNodesGoOnThoughAllFailedInTurn(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][]int{
+		{0, 1, 2, 3, 4, 5, 6, 7, 8}, {3, 4, 0, 1, 6, 7, 2, 8, 5}, {6, 7, 3, 0, 4, 1, 2, 5, 8}, {4, 5, 0, 6, 1, 7, 2, 8, 3}, {0, 1, 6, 7, 3, 4, 5, 8, 2},
+	} {
+		script(t, func(s *stage) {
+			s.commit(s.west, credit(1))
+			machines := slices.Concat(s.site(0), s.site(1), s.site(2))
+			for _, i := range order {
+				machines[i].losePower()
+				s.runFor(100 * ms)
+			}
+			s.restartWithout(machines[order[8]])
+		}, threeNodes, coarse, refusing)
+	}
+}
