@@ -84,7 +84,10 @@ func (s *session) scan(q *store.Scan, filter []byte) (store.Page, error) {
 		return store.Page{}, err
 	}
 	if q.Span.Narrow {
-		if page, refusal := s.g.store.Scan(q, s.at); refusal == store.Answered {
+		if err := governor.BeginUncounted(s.ctx); err != nil {
+			return store.Page{}, err
+		}
+		if page, refusal := s.scanOwnStore(q); refusal == store.Answered {
 			return page, nil
 		}
 	}
@@ -95,6 +98,11 @@ func (s *session) scan(q *store.Scan, filter []byte) (store.Page, error) {
 		return store.Page{}, err
 	}
 	return q.Continue(pages), nil
+}
+
+func (s *session) scanOwnStore(q *store.Scan) (store.Page, store.Refusal) {
+	defer governor.EndUncounted()
+	return s.g.store.Scan(q, s.at)
 }
 
 // readPages asks the stores for a page each, or for one of each bucket.
