@@ -55,3 +55,31 @@ func TestEightNodesGoOnThoughAllFailedInTurn(t *testing.T) {
 		}, threeNodes, coarse, refusing)
 	}
 }
+
+// West's last node and central commit by themselves, and central is then put back. The eight cannot know of that.
+func TestEightNodesWaitForTheLastOfASite(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		last := s.site(2)[2]
+		killAll(s.site(2)[:2])
+		s.runFor(3 * time.Second)
+		killAll(s.site(0))
+		var snapshots []*disk
+		for _, m := range s.site(1) {
+			snapshots = append(snapshots, m.disk.copy())
+		}
+		s.runFor(3 * time.Second)
+		s.commit(s.central, credit(1))
+		last.losePower()
+		for i, m := range s.site(1) {
+			m.losePower()
+			m.disk = snapshots[i]
+		}
+		last.away = true
+		s.startAll()
+		s.expect(!s.runUntil(20*time.Second, s.east.serving), "the eight wait")
+		last.away = false
+		last.start()
+		s.within(time.Minute, "the nine serve", s.east.serving)
+	}, threeNodes, coarse, refusing)
+}
