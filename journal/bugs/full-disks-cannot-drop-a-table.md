@@ -11,5 +11,6 @@
 
 **Fix.** A node keeps two files of ballast. It removes one when full disks stop the cluster, and both when it starts on a full disk. Full disks limit new rows if fewer than two sites have others.
 A compaction that frees room may go eight times nearer to the last byte. Copies of rows and moves of large commits wait in the reserve's last eighth.
+A store that is opened removes its unflushed tables before it writes anything, if both manifests agree (`TestOpeningFreesADiskThatUnflushedTablesFill`).
 
-**Cost.** A thirty-second of a disk, and at most 512 MiB, once it has under 8 GiB free. A disk that goes from more than that to nothing within a quarter of a second has no ballast, nor has one that 0.1.0 filled.
+**Cost.** A thirty-second of a disk, and at most 512 MiB, once it has under 8 GiB free. A disk that goes from more than that to nothing within a quarter of a second has no ballast, nor has [one that 0.1.0 filled](../open-without-a-test.md#disks-that-are-too-small-for-their-logs).

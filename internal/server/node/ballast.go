@@ -34,6 +34,9 @@ type ballast struct {
 func (n *node) keepBallast(ctx context.Context) {
 	b := &ballast{node: n, starting: true, made: map[string]bool{}}
 	b.tend()
+	if usage, err := n.Machine.FS.GetDiskUsage(n.DataDir); err == nil && usage.AvailBytes == 0 {
+		n.Logger.Warn("the disk is full; if the node does not start, free some room on it", "folder", n.DataDir)
+	}
 	go func() { // A bad disk may keep it for ever.
 		for {
 			select {

@@ -192,10 +192,33 @@ func (db *DB) recover() error {
 	db.lastTable.Store(m.lastTable)
 	db.saved = db.acquire()
 	// The other copy may list the orphans. And a process that was killed may have left this one only in the kernel's memory.
+	// But to write it again takes room, so if a sync is enough they go first.
+	if db.allManifestsAre(m.sequence) {
+		if err := SyncDir(db.FS, db.Dir); err != nil {
+			return err
+		}
+		if err := db.removeAll(orphans); err != nil {
+			return err
+		}
+		orphans = nil
+	}
 	if err := errors.Join(db.save(db.saved), SyncDir(db.FS, db.FS.PathDir(db.Dir))); err != nil {
 		return err
 	}
-	for _, name := range orphans {
+	return db.removeAll(orphans)
+}
+
+func (db *DB) allManifestsAre(sequence uint64) bool {
+	for _, name := range manifestNames {
+		if m, err := db.readManifest(name); err != nil || m.sequence != sequence {
+			return false
+		}
+	}
+	return true
+}
+
+func (db *DB) removeAll(names []string) error {
+	for _, name := range names {
 		if err := db.FS.Remove(db.FS.PathJoin(db.Dir, name)); err != nil {
 			return err
 		}
