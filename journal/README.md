@@ -44,6 +44,7 @@ Start with the first three.
 | [replay](replay.md) | How can a transaction be run again after its client has seen results? |
 | [lasting-locks](lasting-locks.md) | How does a lock exclude through faults, and a report stop nobody? |
 | [wait-queue](wait-queue.md) | How do retries and `FOR UPDATE` take turns without slowing a fare? |
+| [widening](widening.md) | What does a retry reserve, if it will want other rows? |
 | [skip-locked](skip-locked.md) | How does a statement lock rows that it has yet to find, in one round trip? |
 | [grips](grips.md) | Why did TPC-C collapse, twice? |
 | [stores](stores.md) | How are old versions of rows kept? |

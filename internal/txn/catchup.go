@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -60,22 +59,71 @@ func (s *session) changedUpToFrontier(r *adjudicator.Request, c *catchUp) (bool,
 	if r.Start == 0 {
 		why = forNewStart
 	}
-	changed, err := s.changedSinceUntil(r.Checked, s.submitting.checkedAt, why, s.busyTime()+maxStoreTime-c.spent)
+	until := s.busyTime() + maxStoreTime - c.spent
+	changed, err := s.changedInStores(r.Checked, s.submitting.checkedAt, why, func() error {
+		if s.busyTime() >= until {
+			return errSlowCheck
+		}
+		return nil
+	})
 	if err == errSlowCheck {
 		s.at = s.g.frontier()
 		changed, err = s.loggedSince(r.Checked, c.pinned)
 		if err == nil || pgerr.From(err).Code != pgerr.SnapshotTooOld {
 			return changed, err // The pin stays, since no store need have s.at any more.
 		}
-		s.at = s.g.frontier() // The logs have been trimmed.
-		s.checkPin.Store(int64(s.at))
-		defer s.checkPin.Store(0)
-		changed, err = s.changedSinceUntil(r.Checked, s.submitting.checkedAt, why, math.MaxInt64)
+		return s.changedWithoutOldLogs(r, c, why)
 	}
 	// The old snapshot has stayed pinned meanwhile, since what a scan read is not all kept.
 	c.pinned = s.at
 	s.pin.Store(int64(s.at))
 	return changed, err
+}
+
+// changedWithoutOldLogs has the stores make the whole check, since the logs have been trimmed. Those might be trimmed again by its end,
+// so it follows them meanwhile.
+func (s *session) changedWithoutOldLogs(r *adjudicator.Request, c *catchUp, why purpose) (bool, error) {
+	s.at = s.g.frontier()
+	s.checkPin.Store(int64(s.at))
+	defer s.checkPin.Store(0)
+	f := logFollower{session: s, upTo: s.at}
+	changed, err := s.changedInStores(r.Checked, s.submitting.checkedAt, why, f.keepUp)
+	c.pinned, s.at = s.at, f.upTo
+	if s.pin.Store(int64(c.pinned)); err == errChanged {
+		return true, nil
+	}
+	return changed, err
+}
+
+// logFollower checks the commits above the session's snapshot, while the stores are asked about those below.
+type logFollower struct {
+	*session
+	// Invariant: no commit above the snapshot and up to upTo changes a read that holds at the snapshot.
+	upTo clock.Timestamp
+	// due is when it is to go on. It takes at most half of the time.
+	due time.Duration
+	// outrun says that the logs no longer reach back to upTo.
+	outrun bool
+}
+
+// keepUp returns errChanged if it finds a conflict.
+func (f *logFollower) keepUp() error {
+	began, snapshot, frontier := f.g.env.Now(), f.at, f.g.frontier()
+	if f.outrun || began < f.due || frontier == f.upTo {
+		return nil
+	}
+	f.at = frontier
+	changed, err := f.loggedSince(f.upTo, snapshot)
+	f.at, f.due = snapshot, 2*f.g.env.Now()-began
+	switch {
+	case err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld:
+		f.outrun = true
+	case changed:
+		return cmp.Or(err, errChanged)
+	default:
+		f.upTo = frontier
+	}
+	return nil
 }
 
 // tableReads is what is checked of one table.

@@ -22,10 +22,54 @@ const (
 	// afterLockWait is the least that a wait in line leaves for all later reads and the commit, as far as the contract's limit allows.
 	// Only a longer lock_timeout moves the deadline.
 	afterLockWait = 900 * time.Millisecond
+	// A statement with an exception handler stops waiting for rows handlerTime early. It may then go without progress for overtimeLimit.
+	handlerTime, overtimeLimit = leastStep + overtimeLimit, 2 * leastStep
 )
 
 // startWatch begins a statement's time.
-func (s *session) startWatch() { s.arrived, s.waited, s.locks.waited = s.g.env.Now(), 0, 0 }
+func (s *session) startWatch() {
+	s.locks.timeIsUpAt = 0
+	s.restartWatch()
+}
+
+// restartWatch gives a statement that is under way its time anew, but for overtime.
+func (s *session) restartWatch() { s.arrived, s.waited, s.locks.waited = s.g.env.Now(), 0, 0 }
+
+// outliveTimeout follows a wait for rows that has timed out, which a handler may catch. A lock_timeout holds for each wait, as
+// in PostgreSQL. Without one it is the request's time that is up: the statement waits for no other client from now on.
+func (s *session) outliveTimeout() {
+	if s.opts.LockTimeout == 0 && !s.inOvertime() {
+		s.locks.timeIsUpAt = s.g.env.Now() + s.timeInLine(s.lockLimit())
+	}
+	s.restartWatch()
+}
+
+func (s *session) inOvertime() bool { return s.locks.timeIsUpAt != 0 }
+
+// keptForHandler returns how much of its request's time a statement that may catch a timeout does not spend on waiting.
+func (s *session) keptForHandler() time.Duration {
+	if s.opts.LockTimeout > 0 {
+		return 0
+	}
+	return handlerTime
+}
+
+// WaitOut implements Open.
+func (s *session) WaitOut() {
+	if left := s.locks.timeIsUpAt - s.g.env.Now(); s.inOvertime() && left > 0 {
+		_ = s.sleep(left) // A statement that is cancelled now has failed already.
+	}
+}
+
+// watchWait is for a statement that gets its rows one by one. It returns what to call when it has got one, which was progress if the wait was short.
+func (s *session) watchWait() (forgetIfShort func()) {
+	waited, inLine := s.waited, s.locks.waited
+	return func() {
+		if s.Waited()-waited-inLine <= ordinaryWait || s.opts.LockTimeout > 0 {
+			s.waited, s.locks.waited, s.locks.waitedBefore = waited, inLine, min(s.locks.waitedBefore, waited)
+		}
+	}
+}
 
 // wasProgress reports whether the time that a call took was spent on reading. Wide rows are allowed longer, since they
 // may come from another site. A call that is not done is still the core's.
@@ -46,6 +90,13 @@ func wasProgress(call any, done bool, took time.Duration) bool {
 func (s *session) NoteWait(took time.Duration) {
 	if took > ordinaryWait {
 		s.waited += took
+	}
+}
+
+// NoteLockWait implements Session.
+func (s *session) NoteLockWait(took time.Duration) {
+	if took > leastStep { // A lock that was free is progress.
+		s.locks.waited, s.locks.waitedBefore = s.locks.waited+took, s.waited
 	}
 }
 
@@ -74,6 +125,9 @@ func (s *session) deadline() time.Duration {
 			grace = min(grace, left-inLine+answerLimit-waitTimeout+leastStep/2) // The wait itself may have ended after the limit.
 		}
 		left = max(left-inLine, min(left, grace))
+	}
+	if s.inOvertime() {
+		left = min(left, overtimeLimit-s.waited)
 	}
 	return s.g.env.Now() + left
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/adjudicator/lock"
@@ -41,6 +42,8 @@ type pass struct {
 	// handles says that it has made a savepoint, as an exception handler does, and timeouts counts those that it has been given.
 	handles  bool
 	timeouts int
+	// took is how long it ran.
+	took time.Duration
 }
 
 func (p *pass) want(key keys.Key, st strength, policy LockPolicy, firm bool) {
@@ -75,6 +78,7 @@ type statement struct {
 	uses int
 	// reserved says that a wary try has asked for what it touches, and acted is as in any of its passes.
 	reserved, acted bool
+	chase
 }
 
 // Locking implements Open.
@@ -94,6 +98,7 @@ func (s *session) Locking(run func() error) error {
 
 // runUntilLocked makes passes until one stands.
 func (s *session) runUntilLocked(st *statement) error {
+	defer s.uncover(st)
 	for {
 		p, err := s.runPass(st, 0)
 		if retry, ok := err.(*RetryAfter); ok && !s.oneMessage {
@@ -104,14 +109,10 @@ func (s *session) runUntilLocked(st *statement) error {
 		if err != nil || p.satisfied() {
 			return err
 		}
-		granted, waited, inLine := s.locks.count, s.waited, s.locks.waited
-		call, err := s.askFor(st, p)
-		stands := false
-		if err == nil {
-			stands, err = s.take(st, p, call)
-		}
-		if p.unfinished && s.waited+s.locks.waited-waited-inLine <= ordinaryWait && s.locks.count > granted {
-			s.waited, s.locks.waited, s.locks.waitedBefore = waited, inLine, min(s.locks.waitedBefore, waited) // Such a statement gets its rows one by one, and each is progress.
+		granted, forgetIfShort := s.locks.count, s.watchWait()
+		stands, err := s.pursue(st, p)
+		if p.unfinished && s.locks.count > granted {
+			forgetIfShort()
 		}
 		if err != nil && p.mayCatch(err) {
 			stands, err = false, s.findTaken(st, p, err)
@@ -146,6 +147,7 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 	p, alone := &pass{seen: map[string]strength{}}, &statement{uses: len(s.locks.uses)}
 	p.want(key, st, policy, true)
 	p.skips = false // There is no other row to offer.
+	forgetIfShort := s.watchWait()
 	call, err := s.askFor(alone, p)
 	if err == nil {
 		err = s.awaitLocks(call)
@@ -159,7 +161,7 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 			err = s.checkUnchanged(p, rows)
 		}
 	default:
-		err = s.refusalOf(call)
+		err = s.refusalOf(p, call)
 	}
 	has := s.locks.has(key, st)
 	if has {
@@ -170,40 +172,49 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 		return false, &LockTimeout{pgerr.From(err)}
 	}
 	if err == nil {
-		s.startWatch() // Each row is progress.
+		forgetIfShort()
 	}
 	return has, err
 }
 
 // checkUnchanged is for rows that a statement has been granted in the middle of its run.
 func (s *session) checkUnchanged(p *pass, rows []keys.Key) error {
-	from := s.at
-	s.at = s.g.frontier()
-	outdated, err := s.writtenSince(from, rows)
-	if s.at = from; err != nil || !outdated {
+	if outdated, err := s.writtenMeanwhile(rows); err != nil || !outdated {
 		return err
 	}
 	s.locks.statements++
 	return s.abortIfOutdated(p)
 }
 
+// writtenMeanwhile reports whether the snapshot lacks a write of any of some rows.
+func (s *session) writtenMeanwhile(rows []keys.Key) (bool, error) {
+	from := s.at
+	defer func() { s.at = from }()
+	s.at = s.g.frontier()
+	return s.writtenSince(from, rows)
+}
+
 // findTaken follows a wait for rows that has timed out, and learns which of them others hold. The next pass meets the
-// timeout at the first of those, where a handler can catch it. Any wait after that has its own time.
+// timeout at the first of those, where a handler can catch it.
 func (s *session) findTaken(st *statement, p *pass, timeout error) error {
-	s.startWatch()
-	r := adjudicator.LockRequest{
-		Kind: adjudicator.TryRows, Explicit: true,
-		Locks: p.waits, Firm: slices.Repeat([]bool{true}, len(p.waits)), Want: len(p.waits),
+	s.outliveTimeout()
+	limit := waitTimeout
+	if s.inOvertime() {
+		limit = leastStep
 	}
-	_, err := s.take(st, p, s.requestLocks(r, waitTimeout))
-	s.startWatch()
+	_, err := s.take(st, p, s.requestLocks(tryAll(p.waits), limit))
+	s.restartWatch()
 	s.locks.timeouts = append(s.locks.timeouts, &LockTimeout{pgerr.From(timeout)})
+	if err != nil && pgerr.From(err).Code == pgerr.LockNotAvailable {
+		return timeout // The question has taken too long.
+	}
 	return err
 }
 
 // waitToRetry waits as a RetryAfter asks, with the attempt as it was before the statement.
 func (s *session) waitToRetry(st *statement, retry *RetryAfter) error {
 	s.takeBack(st)
+	s.uncover(st)
 	floor, err := retry.Wait()
 	if err != nil || floor <= s.at {
 		return err
@@ -217,8 +228,9 @@ func (s *session) waitToRetry(st *statement, retry *RetryAfter) error {
 func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 	p := &pass{seen: map[string]strength{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot, earlierRows: len(st.before.rows)}
 	s.locks.pass = p
-	savepoints := s.savepoints
+	savepoints, began := s.savepoints, s.g.env.Now()
 	err := st.run()
+	p.took = s.g.env.Now() - began
 	p.handles, st.acted = s.savepoints > savepoints, st.acted || p.acted
 	s.locks.pass = nil
 	if p.unfinished = err == errNeedLocks; p.unfinished {
@@ -227,11 +239,19 @@ func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 	return p, err
 }
 
+// limitOf returns how long the statement may have waited in all, when it gives up the rows of a pass.
+func (s *session) limitOf(p *pass) time.Duration {
+	if p.handles && len(p.waits) <= maxSpare {
+		return s.lockLimit() - s.keptForHandler()
+	}
+	return s.lockLimit()
+}
+
 // askFor sends the lock request for what a pass wants. Rows that are to be tried come first, since the others may
 // depend on which it gets.
 func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 	r := adjudicator.LockRequest{Explicit: true, Turn: interactiveLease}
-	limit := s.lockLimit()
+	limit := s.limitOf(p)
 	switch {
 	case p.skips:
 		s.takeBack(st)
@@ -245,6 +265,9 @@ func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, scout.tries, scout.firm, len(p.tries), waitTimeout
 	case len(p.tries) > 0:
 		r.Kind, r.Locks, r.Firm, r.Want, limit = adjudicator.TryRows, p.tries, p.firm, len(p.tries), waitTimeout
+		if st.settles(p) {
+			clear(r.Firm)
+		}
 	default:
 		r.Locks = gather(p.waits)
 	}
@@ -272,7 +295,7 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 		s.takeBack(st)
 		return false, s.abortWanting(p, errDeadlock)
 	default:
-		return false, s.refusalOf(call)
+		return false, s.refusalOf(p, call)
 	}
 	rows := s.recordGrant(st, p, call)
 	if call.reply.Floor <= s.at {
@@ -284,6 +307,10 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	only := rows
 	if follows {
 		only = nil
+	} else if st.settles(p) {
+		if outdated, err := s.writtenMeanwhile(rows); !outdated || err != nil {
+			return false, err
+		}
 	}
 	moved, outdated, err := s.moveSnapshot(st, only)
 	if moved || err != nil || !outdated && !follows {
@@ -298,11 +325,11 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 }
 
 // refusalOf returns the error of a lock request that was not granted.
-func (s *session) refusalOf(call *lockCall) error {
+func (s *session) refusalOf(p *pass, call *lockCall) error {
 	switch {
 	case call.reply.Outcome == adjudicator.NoRoom:
 		return errNoRoom
-	case call.Kind == adjudicator.TryRows:
+	case len(p.tries) > 0:
 		return s.g.unavailable("lock the rows")
 	}
 	return s.lockTimeoutError()
@@ -321,8 +348,11 @@ func (s *session) recordGrant(st *statement, p *pass, call *lockCall) (rows []ke
 		}
 		return rows
 	}
-	s.locks.skipped = len(call.reply.Rows)
+	s.locks.skipped, s.locks.passedOver = len(call.reply.Rows), slices.Contains(call.reply.Rows, adjudicator.RowChanged)
 	for i, outcome := range call.reply.Rows {
+		if outcome == adjudicator.RowChanged && st.settles(p) {
+			outcome = adjudicator.RowTaken
+		}
 		if s.locks.record(call.Locks[i], outcome); outcome != adjudicator.RowTaken {
 			rows = append(rows, call.Locks[i].Key)
 		}

@@ -8,12 +8,13 @@ import (
 	"tidewater/internal/storage/store"
 )
 
-// Readers stop no writers. A retry's reservation keeps writers off all that the last attempt read, for as long as the next
-// attempt takes. For a report on a busy table that is every writer, for seconds. So a transaction that reads much has only
-// the rows reserved that it writes or locks, and is refused if it cannot win with those.
+// Readers stop no writers for long. A retry's reservation keeps writers off all that the last attempt read, for as long as the next
+// attempt takes. For a report on a busy table that is every writer. So more than maxReservedReads rows that are only read, and ranges of
+// unknown size, are reserved only once the guess has widened, and only under the shortest lease. A transaction that needs them for
+// longer cannot win while they keep changing. It ends with an error that no client retries.
 
 const (
-	// maxReservedReads is the contract's: the most rows that a transaction may read and still have reserved.
+	// maxReservedReads is the contract's: the most rows that a transaction may read and have reserved for its first retry, or under a long lease.
 	maxReservedReads = 10_000
 	// A one-message transaction that reads more is tried twice, and up to lastTry times while that ends within largeReadTime.
 	largeReadTime = 2 * time.Second
@@ -25,7 +26,7 @@ const largeReadHint = "Run it at REPEATABLE READ, which does not check the rows 
 var (
 	errLargeReadConflict = &pgerr.Error{
 		Code: pgerr.SerializationFailure, Message: errConflict.Message, Hint: largeReadHint,
-		Detail: "The transaction has read over 10000 rows, so the rows that it only reads are not reserved for its retry.",
+		Detail: "The transaction has read over 10000 rows, so the rows that it only reads are reserved only from its third try on, and only if it takes under a second.",
 	}
 	errSlowConflict = &pgerr.Error{
 		Code: pgerr.SerializationFailure, Message: errConflict.Message,
@@ -34,9 +35,26 @@ var (
 	}
 	errLargeReadRefused = &pgerr.Error{
 		Code: pgerr.LimitExceeded, Hint: largeReadHint,
-		Message: "a transaction that reads over 10000 rows keeps no writer from them, and others changed them during each of its attempts",
+		Message: "a transaction that reads over 10000 rows may keep writers from them only briefly, and others changed them during each of its attempts",
+	}
+	errSlowReadRefused = &pgerr.Error{
+		Code: pgerr.LimitExceeded, Hint: errSlowConflict.Hint,
+		Message: "the transaction takes too long to keep writers from the rows that it only reads, and has conflicted in each of five tries",
 	}
 )
+
+// briefLease is the shortest lease of the transaction's kind.
+func (s *session) briefLease() time.Duration {
+	if s.oneMessage {
+		return oneMessageLease
+	}
+	return interactiveLease
+}
+
+// mayReserveAnyRead reports whether the next try may keep writers from any number of rows that it only reads.
+func (s *session) mayReserveAnyRead() bool {
+	return s.place.guess.breadth > touchedRows && s.place.took <= s.briefLease()
+}
 
 // readsTooMuchToReserve reports whether the attempt is checked for more than maxReservedReads rows.
 func (s *session) readsTooMuchToReserve() bool {
@@ -96,6 +114,10 @@ func (a *attempt) tablesOnlyRead() map[keys.Table]bool {
 func (s *session) explained(err error) error {
 	switch {
 	case err != errConflict:
+	case s.place.isHopeless() && s.place.readsUnreserved:
+		return errLargeReadRefused
+	case s.place.isHopeless():
+		return errSlowReadRefused
 	case s.place.readsUnreserved:
 		return errLargeReadConflict
 	case s.place.verySlow:
@@ -104,10 +126,23 @@ func (s *session) explained(err error) error {
 	return err
 }
 
+// exposure counts the losses in a row after which some of a transaction's reads could not be reserved.
+type exposure struct {
+	losses int
+	// toBlame says that in one of them no turn for its other rows could have helped.
+	toBlame bool
+}
+
+// isHopeless reports whether the client is to be told to stop trying.
+func (p *place) isHopeless() bool { return p.exposure.toBlame && p.exposure.losses >= lastTry }
+
 // largeReadIsHopeless reports whether a one-message transaction has lost often enough with its reads unreserved.
 func (s *session) largeReadIsHopeless() bool {
 	p := &s.place
-	return p.readsUnreserved && (p.tries > 1 || p.surveyOutrun) && (p.tries >= lastTry || s.g.env.Now()-s.arrived+p.took > largeReadTime)
+	if p.large && p.tries >= lastTry {
+		return true
+	}
+	return p.readsUnreserved && (p.tries > 1 || p.surveyOutrun) && s.g.env.Now()-s.arrived+p.took > largeReadTime
 }
 
 // examinedFor estimates how many rows a filter was tried on, for a page that is not the last. A page of wide rows ends before its limit.

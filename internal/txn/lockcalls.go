@@ -59,9 +59,6 @@ type lockCall struct {
 	sentAt                      time.Duration
 	// lost is the transaction's, if it has asked for explicit locks.
 	lost *atomic.Bool
-	// lockDeadline, if not 0, takes the place of deadline once the request is known to be behindLock.
-	lockDeadline time.Duration
-	behindLock   bool
 	// parker is nil until the session waits.
 	parker Parker
 
@@ -133,10 +130,7 @@ func (g *Gateway) receiveLockReply(reply *adjudicator.LockReply) {
 	}
 	call := client.waiting
 	if reply.Outcome == adjudicator.BehindLock {
-		if call.lockDeadline != 0 {
-			call.behindLock, call.deadline = true, call.lockDeadline
-		}
-		return
+		return // Only the last release's gateways wait longer for that.
 	}
 	if call.reply, call.state = *reply, lockAnswered; call.granted() {
 		kept := call.LockRequest

@@ -34,6 +34,8 @@ type lockClient struct {
 	waited, waitedInAll time.Duration
 	// waitedBefore is the session's waited as of the end of its last wait in line.
 	waitedBefore time.Duration
+	// timeIsUpAt is 0 unless the statement is in overtime: it has waited as long as its request may, and goes on for a handler's sake.
+	timeIsUpAt time.Duration
 	// pass is nil except while a statement that locks is running.
 	pass *pass
 	// oneByOne is set during LockingOneByOne, and keeping during KeepingLocks.
@@ -53,6 +55,8 @@ type transactionLocks struct {
 	lost *atomic.Bool
 	// refused has the rows that the present statement has tried for in vain.
 	refused map[string]adjudicator.RowOutcome
+	// passedOver says that its last request has passed over a row for having changed.
+	passedOver bool
 	// timeouts are those of the present statement's waits. Each pass is given them again, in order.
 	timeouts []*LockTimeout
 	// taken has the rows that earlier statements found locked by others. A query that is fetched in parts goes by
@@ -61,7 +65,12 @@ type transactionLocks struct {
 }
 
 // lockLimit returns how long the statement may wait for other clients' locks in all.
-func (s *session) lockLimit() time.Duration { return lockLimit(s.opts.LockTimeout, s.worked()) }
+func (s *session) lockLimit() time.Duration {
+	if s.inOvertime() {
+		return s.waited + lockTrip
+	}
+	return lockLimit(s.opts.LockTimeout, s.worked())
+}
 
 func lockLimit(lockTimeout, worked time.Duration) time.Duration {
 	if lockTimeout > 0 {
@@ -93,20 +102,32 @@ func (s *session) requestLocks(r adjudicator.LockRequest, limit time.Duration) *
 	}
 	now := s.g.env.Now()
 	call := &lockCall{LockRequest: r, lost: s.locks.lost, deadline: now + s.timeInLine(limit), statementDeadline: s.due()}
-	if s.oneMessage && !r.Explicit {
-		call.lockDeadline = now + s.timeInLine(s.lockLimit())
-	}
 	s.g.env.Post(actor.Gateway, call)
 	return call
 }
 
 // awaitLocks returns when a lock request has ended. If it was granted, the frontier has reached its floor.
 func (s *session) awaitLocks(call *lockCall) error {
+	if call.Explicit {
+		return s.awaitAs(call, forRows)
+	}
+	return s.awaitAs(call, forTurn)
+}
+
+// waitKind says what a client is waiting for: rows that it has asked to lock, or the turn of its retry.
+type waitKind uint8
+
+const (
+	forRows waitKind = iota
+	forTurn
+)
+
+func (s *session) awaitAs(call *lockCall, kind waitKind) error {
 	// A line for explicit locks is no sign of overload, and admission control must not refuse other rows' clients for it.
-	if call.Explicit && s.oneMessage {
+	if kind == forRows && s.oneMessage {
 		s.ticket.Unblock()
 		defer s.ticket.Block()
-	} else if !call.Explicit && !s.oneMessage {
+	} else if kind == forTurn && !s.oneMessage {
 		s.ticket.Block()
 		defer s.ticket.Unblock()
 	}
@@ -116,7 +137,7 @@ func (s *session) awaitLocks(call *lockCall) error {
 		return err
 	}
 	took := s.waited - before
-	if s.locks.waitedInAll += took; call.Explicit && call.Kind == adjudicator.WaitInLine && !call.Slow || call.behindLock {
+	if s.locks.waitedInAll += took; call.Kind == adjudicator.WaitInLine && (s.oneMessage || kind == forRows && !call.Slow) {
 		s.excuseWait(took)
 	} else {
 		s.excuseWait(s.used() - (waitTimeout - afterLockWait)) // A retry's wait is nearly as long as a statement's timeout.
@@ -167,7 +188,7 @@ func (s *session) endStatement() {
 			s.locks.noteTaken(key)
 		}
 	}
-	s.locks.refused, s.locks.timeouts = nil, nil
+	s.locks.refused, s.locks.passedOver, s.locks.timeouts = nil, false, nil
 	s.unlockSurplus()
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 )
 
 // maxAttempts ends a transaction that keeps finding new rows to conflict on. One that is too slow for
@@ -33,6 +34,8 @@ type runner struct {
 	mustClaim bool
 	// locksHere says that its attempts must ask for their locks as they run.
 	locksHere bool
+	// declined says that the last run with its locks did not commit, perhaps for a timeout that no handler caught.
+	declined bool
 	// called says that it has been sent as a call, and callsLeft how often it may still be.
 	called    bool
 	callsLeft int
@@ -69,6 +72,9 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	defer func() { s.finish(r.summary, false) }()
 	o := s.decide(first(r), r.again)
 	defer r.learnPlacement(o)
+	if o.err != nil && pgerr.From(o.err).Code == pgerr.LockNotAvailable || r.declined {
+		s.WaitOut()
+	}
 	return r.conclude(o)
 }
 
@@ -93,7 +99,7 @@ func (r *runner) conclude(o outcome) ([]byte, error) {
 func (r *runner) again(o outcome) outcome {
 	switch r.stopCounting(o.kind); o.kind {
 	case lockTimedOut:
-		if !r.locksRows || r.savepoints == 0 || r.locksHere {
+		if !r.mayCatchHere() {
 			return failure(o.err)
 		}
 		r.locksHere = true // A handler may catch the timeout, if the attempt meets it as it runs.
@@ -123,6 +129,9 @@ func (r *runner) again(o outcome) outcome {
 	return r.try()
 }
 
+// mayCatchHere reports whether a request that waits too long for a lock is followed by an attempt that asks for its locks as it runs.
+func (r *runner) mayCatchHere() bool { return r.locksRows && r.savepoints > 0 && !r.locksHere }
+
 // needsOnlyNewPlan reports whether the last request was sent back by a schema change, and could otherwise have been run again.
 // A fresh snapshot would cost it a round trip, and spare it nothing.
 func (r *runner) needsOnlyNewPlan() bool {
@@ -132,13 +141,13 @@ func (r *runner) needsOnlyNewPlan() bool {
 
 // try waits for the transaction's turn, if it needs one, and makes an attempt.
 func (r *runner) try() outcome {
-	if r.callsLeft > 0 && len(r.place.touched) == 0 && r.mayCall(r.template) {
+	if r.callsLeft > 0 && !r.place.wantsTurn() && r.mayCall(r.template) {
 		return r.prepareCall()
 	}
 	r.callsLeft = 0
 	// Reads that the last attempt made one after another can now go together, which matters if they are borrowed.
 	earlier := r.fetchedKeys()
-	if len(r.place.touched) > 0 { // It is about to wait in line, which is in vain if it has lost its name.
+	if r.place.wantsTurn() { // It is about to wait in line, which is in vain if it has lost its name.
 		if taken := r.nameTakenMeanwhile(); taken != nil {
 			return failure(taken)
 		}
@@ -234,6 +243,7 @@ func (r *runner) runWithLocks() (commit bool, err error) {
 	}
 	err = r.Locking(func() (err error) {
 		r.answer, commit, err = r.body(&r.attempt)
+		r.declined = !commit
 		return err
 	})
 	return commit, err

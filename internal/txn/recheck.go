@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -48,8 +47,8 @@ type recheck struct {
 	// These are what is left of maxVersions and maxVersionTime.
 	versionsLeft int
 	timeLeft     time.Duration
-	// until is the session's busyTime from which it begins no further read.
-	until time.Duration
+	// beforeRead may end the check, by an error.
+	beforeRead func() error
 }
 
 var errSlowCheck = errors.New("the check against the stores takes too long")
@@ -63,12 +62,12 @@ func (s *session) changedSince(since clock.Timestamp, isolation Isolation, why p
 	if written, err := s.overflowWrittenSince(since); written {
 		return true, err
 	}
-	return s.changedSinceUntil(since, isolation, why, math.MaxInt64)
+	return s.changedInStores(since, isolation, why, func() error { return nil })
 }
 
-// changedSinceUntil is changedSince for all but the keys that have overflowed, which a commit leaves to its stage. It gives up with errSlowCheck at a busyTime.
-func (s *session) changedSinceUntil(since clock.Timestamp, isolation Isolation, why purpose, until time.Duration) (bool, error) {
-	c := &recheck{s, since, why, maxVersions, maxVersionTime, until}
+// changedInStores is changedSince for all but the keys that have overflowed, which a commit leaves to its stage.
+func (s *session) changedInStores(since clock.Timestamp, isolation Isolation, why purpose, beforeRead func() error) (bool, error) {
+	c := &recheck{s, since, why, maxVersions, maxVersionTime, beforeRead}
 	changed, err := c.rowsChanged(isolation)
 	for i := 0; i < len(s.spans) && !changed && err == nil; i++ {
 		if read := &s.spans[i]; read.guarded || isolation == Serializable {
@@ -101,8 +100,8 @@ func (s *session) rowsToCheck(since clock.Timestamp, isolation Isolation) []*row
 func (c *recheck) rowsChanged(isolation Isolation) (bool, error) {
 	s, since := c.session, c.since
 	for chunk := range slices.Chunk(s.rowsToCheck(since, isolation), recheckBatch) {
-		if s.busyTime() >= c.until {
-			return true, errSlowCheck
+		if err := c.beforeRead(); err != nil {
+			return true, err
 		}
 		now := make([]recent.Row, len(chunk))
 		for i, r := range chunk {
@@ -175,8 +174,8 @@ func (c *recheck) spanChanged(read *spanRead) (bool, error) {
 	}
 	q := store.Scan{Span: read.span, Buckets: read.span.Buckets(), Limit: lastPage, Since: c.since}
 	for more := c.g.written.Last(read.span.Table) > c.since; more; {
-		if c.busyTime() >= c.until {
-			return true, errSlowCheck
+		if err := c.beforeRead(); err != nil {
+			return true, err
 		}
 		page, err := c.scan(&q, nil)
 		if err != nil {

@@ -42,8 +42,6 @@ const (
 	// Definitions are reserved only for a client's last try of the five that it is promised, or when schema changes
 	// have aborted it again and again. Otherwise a schema change would wait for every client that retries.
 	lastTry, triesAgainstSchema = 5, 3
-	// Rows that it only tried for are reserved from this try on.
-	triesAgainstRivals = 3
 	// maxForeseen bounds a written value that goes with a lock request, so that others' filters can be tried on it.
 	maxForeseen = 512
 )
@@ -55,7 +53,7 @@ type place struct {
 	// tries counts its failures, the last of which was at failed.
 	tries  int
 	failed time.Duration
-	// lostAgain says that the last two of them touched some of the same rows.
+	// lostAgain says that the last two of them touched some of the same rows, or asked for the same range.
 	lostAgain bool
 	// lostAtLock is the number of the locking statement at which it last lost, and lockLosses how often that has been a later one than before.
 	lostAtLock, lockLosses int
@@ -64,22 +62,28 @@ type place struct {
 	// opening is the fingerprint of the last try's first statement, and took how long that try ran.
 	opening uint64
 	took    time.Duration
+	// asked is the range of its first scan, checked or not.
+	asked reach
 	// touched is what to reserve for the next try, if anything, and lease for how long. slow is as in a LockRequest.
 	touched []lock.Lock
 	lease   time.Duration
 	slow    bool
+	// wider is what guess adds to touched.
+	guess    guess
+	wider    []lock.Lock
+	exposure exposure
 	// verySlow says that the last try outlasted every lease. touched then has only the rows that it wrote or locked.
 	verySlow bool
-	// readsUnreserved says that the last try read too much, so that touched lacks some of what it was checked for.
-	readsUnreserved bool
+	// large says that the last try read too much, so that touched lacks some of what it was checked for, and readsUnreserved that wider does too.
+	large, readsUnreserved bool
 	// surveyOutrun says that a survey could not keep up with its table's writers, and so would not in another try.
 	surveyOutrun bool
 	// missedTurn says that the present try has gone ahead without that.
 	missedTurn bool
 	// lastRows has the keys of touched, if the present try was not taken for the retry and has yet to write one of them.
 	lastRows map[string]bool
-	// waitedLate says that it has written one, and waited there.
-	waitedLate bool
+	// stillInLine says that the present try is the last that was promised, has missed its turn, and is to wait again at its first write.
+	stillInLine bool
 	// outlastsMemory says that a one-message attempt was too old for its adjudicator by its own length.
 	outlastsMemory bool
 	// kept, if not 0, is the lock request that keeps its turn until the next try has made its own.
@@ -92,7 +96,7 @@ func (s *session) takePlace(mayBeRetry bool) {
 	if s.aside.tries > 0 {
 		s.place, s.aside = s.aside, place{}
 	}
-	if s.place.tries == 0 || s.g.env.Now() > s.place.failed+keepPlaceFor {
+	if s.place.tries == 0 || s.place.isHopeless() || s.g.env.Now() > s.place.failed+keepPlaceFor {
 		s.place = place{}
 	}
 	if !mayBeRetry {
@@ -104,8 +108,24 @@ func (s *session) takePlace(mayBeRetry bool) {
 // then what earlier attempts touched is still to be reserved too.
 func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	p := &s.place
+	took := s.took - s.locks.waitedInAll
+	if verdict.Ruling != adjudicator.SchemaChanged && s.hadItsTurn(took) {
+		s.noteStrays(&p.guess, p.touched)
+		p.guess.widen(tablesToItself)
+	} else {
+		p.guess.breadth = min(p.guess.breadth, wholeTables) // A lock on some other row may never end.
+	}
+	if complete && s.submitting.stageFailed() && s.opts.Fingerprint == p.opening {
+		took = max(took, p.took) // It has not sent all its pieces, so the next try needs no less time than the last.
+	}
+	if s.opts.Fingerprint != p.opening {
+		p.exposure = exposure{}
+	}
+	asked := s.firstAsked()
+	asksTheSame := s.opts.Fingerprint == p.opening && asked != reach{} && asked == p.asked
+	keptRows := p.wantsTurn() && (p.verySlow || took <= p.lease)
 	p.tries, p.failed, p.floor = p.tries+1, s.g.env.Now(), max(p.floor, verdict.Floor)
-	p.opening, p.took = s.opts.Fingerprint, s.took-s.locks.waitedInAll
+	p.opening, p.asked, p.took = s.opts.Fingerprint, asked, took
 	s.releaseLocks()
 
 	var set lock.Set
@@ -113,13 +133,13 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	for i := 0; !complete && i < len(before); i++ {
 		set.Add(before[i])
 	}
-	p.touched, p.readsUnreserved = nil, false
+	p.touched, p.large, p.readsUnreserved = nil, false, false
 	wasVerySlow := p.verySlow
 	p.chooseLease(s.oneMessage)
 	metChange := verdict.Ruling == adjudicator.SchemaChanged && !s.writesSchema()
 	withSchema := p.tries+1 >= lastTry || metChange && p.tries+1 >= triesAgainstSchema
 	if !metChange || s.needsRowsAfterChange() {
-		p.readsUnreserved = s.addTouched(&set) && !metChange
+		p.large = s.addTouched(&set, s.readsTooMuchToReserve()) && !metChange
 	}
 	if withSchema {
 		s.addDefinitions(&set)
@@ -127,7 +147,25 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	if p.touched = set.Locks; p.verySlow {
 		p.touched = onWrittenRows(p.touched)
 	}
-	p.lostAgain = shareRows(before, p.touched) && wasVerySlow == p.verySlow
+	p.lostAgain = (shareRows(before, p.touched) || asksTheSame) && wasVerySlow == p.verySlow
+	if exposed := s.chooseWider(); !exposed {
+		p.exposure = exposure{}
+	} else if verdict.Ruling == adjudicator.Conflict {
+		p.exposure.losses++
+		p.exposure.toBlame = p.exposure.toBlame || p.tries > 1 && !p.missedTurn && (keptRows || !shareRows(before, p.touched))
+	}
+}
+
+// hadItsTurn reports whether a try that took so long has had all that was guessed for it, up to its end. If it has lost, the guess was too narrow.
+func (s *session) hadItsTurn(took time.Duration) bool {
+	switch p := &s.place; {
+	case p.tries == 0, p.missedTurn, took > p.lease:
+		return false
+	case len(p.touched)+len(p.wider) == 0:
+		return s.opts.Fingerprint == p.opening
+	default:
+		return !p.verySlow
+	}
 }
 
 // onWrittenRows returns explicit locks for the rows of the user's tables that are to be written or locked. Whoever may write a row could
@@ -194,11 +232,11 @@ func (a *attempt) writesSchema() bool {
 
 // addTouched adds locks, with their own memory, for all that the attempt is checked for. It leaves out its
 // name, or the client could not ask what became of it, and the definitions that it only read. It reports whether it
-// has also left out rows that were only read, because those are too many.
-func (s *session) addTouched(set *lock.Set) (leftOut bool) {
-	isolation, large := s.opts.Isolation, s.readsTooMuchToReserve()
+// has also left out rows that were only read, as it does for a large one.
+func (s *session) addTouched(set *lock.Set, large bool) (leftOut bool) {
+	isolation := s.opts.Isolation
 	// Rows that it would not wait for are probably not wanted again, unless it keeps losing.
-	withTried := !s.oneMessage && s.place.tries+1 >= triesAgainstRivals
+	withTried := s.place.guess.breadth > touchedRows
 	for i := range s.rows {
 		r := &s.rows[i]
 		switch table := r.Key.Table(); {
@@ -256,27 +294,42 @@ func (read *spanRead) lock() lock.Lock {
 }
 
 // wantsTurn reports whether there is something to reserve for the next try.
-func (p *place) wantsTurn() bool { return len(p.touched) > 0 && (!p.verySlow || p.lostAgain) }
+func (p *place) wantsTurn() bool {
+	return len(p.touched)+len(p.wider) > 0 && (!p.verySlow || p.lostAgain)
+}
 
 // askForTurn sends a retry's lock request, unless it needs none or has had one granted.
 func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
 	if !s.place.wantsTurn() || s.locks.asked || s.g.trouble(true) != "" {
 		return nil
 	}
-	wait := retryWait - s.worked()
+	return s.requestTurn(r)
+}
+
+// turnLimit returns how long the statement may have waited in all, when it gives up waiting for a turn.
+func (s *session) turnLimit() time.Duration {
+	if s.inOvertime() {
+		return leastStep
+	}
 	if s.oneMessage {
-		// It has yet to commit, in the same statement, but has not lost the time that it has waited for locks.
-		wait = min(wait-2*verdictSlack+s.locks.waited, max(s.lockLimit(), defaultLockTimeout-s.worked())-afterLockWait)
-	} else if s.opts.LockTimeout > 0 {
+		// It cannot go on without its turn, and once it is in line it is too late to refuse it. So it waits as for a lock.
+		return max(s.lockLimit(), lockLimit(0, s.worked()))
+	}
+	wait := retryWait - s.worked()
+	if s.opts.LockTimeout > 0 {
 		wait = min(wait, s.lockLimit())
 	}
-	if left, ok := timeLeft(s.ctx); ok && s.place.waitedLate {
-		// That write and this COMMIT may be in one request, which has only one answer's time.
+	if left, ok := timeLeft(s.ctx); ok {
+		// Several statements may be in one request, which has only one answer's time.
 		wait = min(wait, s.waited+s.locks.waited+left-(waitTimeout-retryWait))
 	}
-	r.Locks, r.Turn, r.Explicit = s.place.touched, s.place.took, s.place.verySlow && !r.KeepsPlace
-	r.Slow, r.FailFast = s.place.slow, s.oneMessage && s.waited < failFastWithin
-	call := s.requestLocks(r, wait)
+	return wait
+}
+
+func (s *session) requestTurn(r adjudicator.LockRequest) *lockCall {
+	r.Locks, r.Turn, r.Explicit = slices.Concat(s.place.touched, s.place.wider), s.place.took, s.place.verySlow && !r.KeepsPlace
+	r.Slow, r.FailFast = s.place.slow, s.oneMessage && s.Waited() < failFastWithin
+	call := s.requestLocks(r, s.turnLimit())
 	if s.place.kept != 0 {
 		s.unlock(&adjudicator.Unlock{ID: s.place.kept})
 		s.place.kept = 0
@@ -288,7 +341,7 @@ func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
 // those of its last try, so that it holds none while it waits.
 func (s *session) startInteractive() error {
 	p := &s.place
-	if p.lastRows, p.waitedLate = nil, false; p.age == 0 {
+	if p.lastRows, p.stillInLine = nil, false; p.age == 0 {
 		p.age = s.g.Now()
 	}
 	st, first := s.scout(s.opts.FirstLocks)
@@ -356,12 +409,13 @@ func (s *session) startInTurn(fresh, toCommit bool) error {
 	case err != nil:
 		return err
 	case call.granted():
-	case s.oneMessage && s.locks.waited > 0 && s.timeInLine(s.lockLimit()) <= 0:
+	case s.oneMessage && call.reply.Outcome == 0:
 		return s.lockTimeoutError()
 	case s.oneMessage:
 		return s.g.gaveUp()
 	}
 	s.place.missedTurn = !call.granted()
+	s.place.stillInLine = s.place.missedTurn && s.place.tries+1 == lastTry && !s.place.slow
 	return nil
 }
 
@@ -416,7 +470,7 @@ func (t *interactive) waitLate() error {
 		return err
 	}
 	t.unlock(&adjudicator.Unlock{ID: call.ID})
-	t.place.missedTurn, t.place.waitedLate, t.locks.asked = !call.granted(), true, false
+	t.locks.asked = false // It has still missed its turn: a line may form behind it before it ends.
 	return nil
 }
 

@@ -21,7 +21,9 @@ func (a *attempt) pageSizes() (first, last int) {
 
 // spanRead is the part of a span that a scan has visited.
 type spanRead struct {
-	span    keys.Span
+	span keys.Span
+	// asked is the span that it would have gone through, had no visit ended it.
+	asked   keys.Span
 	guarded bool
 	// copied says that it was made by a copy's query.
 	copied bool
@@ -66,7 +68,7 @@ const (
 
 func newSpanRead(span keys.Span, opts ScanOptions) spanRead {
 	return spanRead{
-		span: span, guarded: opts.Mode == Guard, skims: opts.Skims,
+		span: span, asked: span, guarded: opts.Mode == Guard, skims: opts.Skims,
 		fromEnd: opts.Reverse && len(span.End) == 0 || !opts.Reverse && len(span.Start) == 0,
 		filter:  bytes.Clone(opts.Filter), match: opts.Match, filtered: opts.Filtered, use: opts.Use,
 	}

@@ -46,6 +46,9 @@ type staging struct {
 	stagesSince clock.Timestamp
 }
 
+// stageFailed reports whether the request was aborted with writes that were to be staged.
+func (call *submitCall) stageFailed() bool { return call.stagesSince != 0 && call.Aborted }
+
 // staysWhole reports whether a row's write goes in the transaction's own request, although others are staged.
 func staysWhole(a *adjudicator.Access) bool {
 	return a.Op == 0 || a.Key.Table() < keys.FirstUserTable || a.Delta != nil

@@ -242,6 +242,9 @@ func (s *session) awaitFate(call *submitCall) {
 		defer s.ticket.Unblock()
 	}
 	call.lockedCommit = lockedCommit{ctx: s.ctx, ticket: s.ticket, lockDeadline: s.g.env.Now() + s.timeInLine(s.lockLimit())}
+	if s.oneMessage && s.runner.session != nil && s.runner.mayCatchHere() {
+		call.lockDeadline -= s.keptForHandler()
+	}
 	before := s.waited
 	if s.post(context.Background(), call); call.metLock {
 		s.ticket.Block()

@@ -317,7 +317,9 @@ type Options struct {
 // to be run again, in a snapshot that has the timestamp that Wait returns. Locking sees to that, as far as
 // it can move the snapshot. Run returns it, and has then committed nothing.
 type RetryAfter struct {
-	Wait func() (clock.Timestamp, error)
+	// Unasked says that the client has asked for no such wait, so that its request's time goes on.
+	Unasked bool
+	Wait    func() (clock.Timestamp, error)
 }
 
 func (*RetryAfter) Error() string { return "the statement must wait, and be run again" }
@@ -351,6 +353,8 @@ type Open interface {
 	LockingOneByOne(run func())
 	// Wary reports whether the transaction is a retry that can win only if Locking runs all of its statements.
 	Wary() bool
+	// WaitOut comes before a client is told of a lock timeout that no handler has caught. The wait was cut short for the handler's sake, and 55P03 must not come early.
+	WaitOut()
 	// HoldSnapshot keeps the snapshot where it is, whatever is locked, until release is first called.
 	HoldSnapshot() (release func())
 	// KeepingLocks calls a function whose RollbackTo unlocks no row.
@@ -414,6 +418,8 @@ type Session interface {
 	Waited() time.Duration
 	// NoteWait tells of a wait of the present statement in another Session. Like a read, it was progress only if it was short.
 	NoteWait(took time.Duration)
+	// NoteLockWait tells of its wait for a lock that it has not asked for, which counts like a wait for rows.
+	NoteLockWait(took time.Duration)
 	// Close rolls back what is open.
 	Close()
 }

@@ -5,7 +5,6 @@ import (
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/keys"
 )
 
 // A transaction loses at a lock if the row has changed, and so has something that it touched earlier. Its retry has only
@@ -20,20 +19,7 @@ func (p *place) isWary() bool { return p.lockLosses >= lossesBeforeWary }
 
 // Wary implements Open.
 func (s *session) Wary() bool {
-	return !s.oneMessage && s.place.isWary() && !s.place.missedTurn && !s.place.verySlow
-}
-
-// reach tells the locks of one transaction apart.
-type reach struct {
-	table                   keys.Table
-	key, start, end, filter string
-}
-
-func reachOf(l lock.Lock) reach {
-	if l.Key != nil {
-		return reach{key: string(l.Key)}
-	}
-	return reach{table: l.Table(), start: string(l.Span.Span.Start), end: string(l.Span.Span.End), filter: string(l.Filter)}
+	return s.place.stillInLine || !s.oneMessage && s.place.isWary() && !s.place.missedTurn && !s.place.verySlow
 }
 
 // reserveIfWary follows a pass that has all its locks. It reports whether it has taken that back, to be made again.
@@ -41,13 +27,12 @@ func (s *session) reserveIfWary(st *statement) (again bool, err error) {
 	if !s.Wary() || st.reserved || st.acted {
 		return false, nil
 	}
-	st.reserved = true
-	had := map[reach]bool{}
-	for _, l := range s.place.touched {
-		had[reachOf(l)] = true
+	if st.reserved = true; s.place.stillInLine {
+		return s.takeTurnLate(st)
 	}
+	had := reachesOf(s.place.touched)
 	var set lock.Set
-	s.addTouched(&set)
+	s.addTouched(&set, s.readsTooMuchToReserve())
 	wanted := slices.DeleteFunc(set.Locks, func(l lock.Lock) bool { return had[reachOf(l)] || s.locks.has(l.Key, share) })
 	if len(wanted) == 0 {
 		return false, nil
@@ -60,4 +45,24 @@ func (s *session) reserveIfWary(st *statement) (again bool, err error) {
 		_, _, err = s.moveSnapshot(st, nil)
 	}
 	return again, err
+}
+
+// takeTurnLate gives a last try one more wait, at its first statement that writes and has the time. The turn is of use only if the snapshot can move to it.
+func (s *session) takeTurnLate(st *statement) (again bool, err error) {
+	if !s.hasWrites() || s.locked || s.timeInLine(s.turnLimit()) < lockTrip {
+		return false, nil
+	}
+	s.place.stillInLine = false
+	call := s.requestTurn(adjudicator.LockRequest{Lease: s.place.lease})
+	if err = s.awaitLocks(call); err != nil {
+		s.takeBack(st)
+	}
+	if err != nil || !call.granted() {
+		return false, err
+	}
+	moved, _, err := s.moveSnapshot(st, nil)
+	if s.place.missedTurn = !moved; !moved {
+		s.unlock(&adjudicator.Unlock{ID: call.ID})
+	}
+	return true, err
 }

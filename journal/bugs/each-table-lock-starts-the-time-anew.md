@@ -1,7 +1,7 @@
 # A writer that meets two locked tables can wait for over 10 s
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestWriterBehindTwoTableLocksIsAnsweredWithinTenSeconds` in `internal/server/pgwire`
 - **Found by:** a review of the change before its release
 
@@ -11,4 +11,6 @@ With no fault, and two locks that end after 6 and 12 s, a write is answered afte
 **Cause.** A writer waits up to 8 s for a table, and each lock that it gets starts its time anew, since a statement may ask for thousands.
 But a writer has asked for none, and is owed an answer within 10 s.
 
-**What would mend it.** One allowance for all of a statement's waits for tables that it only writes.
+**Fix.** A writer's waits for tables count as time in line, like its waits for rows, and the time does not begin anew after them.
+
+**Cost.** A writer that would have got its second table after 8 s in all gets 55P03.

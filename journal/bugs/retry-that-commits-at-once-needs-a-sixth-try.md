@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries` in `internal/harness/sim`
+- **Test:** `TestRetryThatReadsOtherwiseAndCommitsAtOnceWinsInFiveTries` in `internal/harness/sim`
 - **Found by:** a developer who read the code
 
 **How it showed.** In the simulator, when 82 clients made a line of 57 s for one row. Each began its retries with another statement than its first
@@ -12,12 +12,12 @@ With other luck the same clients make a line of 57 to 62 s. In each of twelve ru
 **Cause.** Five tries outlast a minute only with seven waits of 8.5 s. A second try that begins otherwise has [one at its write](changed-retry-needs-a-sixth-try.md)
 and one at its end. If those are in one request, they must [share its 10 s](write-and-commit-wait-twice.md).
 
-**Fix.** None yet. Begin each try with the same statement, or send `COMMIT` by itself. With two full waits, that request took 17 s. We also tried to have the
+**Fix.** In part. A fifth try that has missed its turn waits again at its write, and moves its snapshot (`TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries`).
+That cannot help one whose first statement has read the busy row. Begin each try with the same statement, or send `COMMIT` by itself. With two full waits, that request took 17 s. We also tried to have the
 first loss wait in line. That made the same line 65 s long, and cost a later `FOR UPDATE` a 40001 (`TestFirstForUpdateIsNoVictimOfAnEarlierTry`). To wait at the
 second try's first statement would have a pool's next client [wait for rows that it never wanted](nowait-finds-free-row-locked.md).
 
-The opposite choice is left in one corner. A retry whose *first* statement and `COMMIT` are in one request waits at both, which took 17 s in the simulator. SQL makes
-such a request a one-message transaction, also after a separate `BEGIN`, and in a lab those won at their first try, in 0.3 s. It stays interactive only if something
-in it needs a result early, such as a `FETCH` in the binary format. That was read, and not run. With one wait for each try, five would outlast only 34 s of a line.
+A retry whose *first* statement and `COMMIT` are in one request waited at both, which took 17 s. It now has one wait too (`TestFirstStatementAndCommitInOneRequestWaitInLineOnce`),
+so five such tries outlast only 34 s of a line. SQL makes such a request a one-message transaction, unless something in it needs a result early, such as a `FETCH` in the binary format.
 
 **Cost.** None.

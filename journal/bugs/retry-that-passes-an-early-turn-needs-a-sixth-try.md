@@ -1,7 +1,7 @@
 # If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestYoungestRetryThatBeginsOtherwiseWinsInFiveTries` in `internal/harness/sim`
 - **Found by:** a review of a test that had failed once
 
@@ -11,6 +11,6 @@ The test above makes that likelier: 6 of 12 seeds. In two of those, the whole li
 **Cause.** A second try that begins otherwise [waits at its first write](changed-retry-needs-a-sixth-try.md), and passes its turn on. If all clients lose together, one of the
 youngest can get there first, and then has its turn with no wait. It stands last in the line that forms, with three tries of 17.5 s left.
 
-**Fix.** None yet. Begin each try with the same statement. Not tried: to have such a second try wait at its end as well, when its turn came early.
+**Fix.** Such a second try waits at its end as well. A fifth try that has missed its turn waits once more at its first write, and moves its snapshot.
 
-**Cost.** None.
+**Cost.** That write may wait 8.5 s.

@@ -1,7 +1,7 @@
 # A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestScansThatOutlastTheLogsCommit` in `internal/harness/sim`
 - **Found by:** a developer who read the code
 
@@ -11,7 +11,6 @@ the transaction's tables hardly gains on them.
 
 **Cause.** A slow check [catches up by the logs](long-transaction-rechecks-for-ever.md). Without them each round is as slow as the scans, and ends too old.
 
-**Fix.** None yet. Raise `history_mib`, or split the transaction. Left to try: the logs could keep what lies above a pinned snapshot, which would let any
-client fill the disks unless that had a quota.
+**Fix.** While the stores are asked about the past, the check follows the logs between its reads (`logFollower` in `txn/catchup.go`). So they need keep only what is written during one page of a scan.
 
-**Cost.** None.
+**Cost.** Such a check takes up to twice as long. It still gets 54000 if others write faster than it can read the logs.

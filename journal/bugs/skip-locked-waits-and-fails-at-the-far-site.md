@@ -1,7 +1,7 @@
 # SKIP LOCKED on a nearly empty queue takes seconds at the far site, and can fail
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestSkipLockedAnswersSoonAtTheFarSite` in `internal/harness/sim`
 - **Found by:** a review, with a script on real processes
 
@@ -11,6 +11,7 @@ The test shows the wait, and not the errors.
 **Cause.** A pass offers the jobs of its snapshot (`Locking` and `take` in `txn/forupdate.go`). Nearer workers have taken them all by the time that it asks.
 The snapshot then moves on to new jobs, and so on: it never settles for no row.
 
-**Fix.** None yet.
+**Fix.** After three such misses the statement keeps its snapshot, and takes rows that others have written since for locked. In PostgreSQL those writers would have had them locked
+while it ran. `NOWAIT` had the same bug, and has the same fix.
 
-**Cost.** None.
+**Cost.** On a nearly empty queue the far site often gets no row, since nearer workers see each job first.

@@ -41,7 +41,7 @@ The table of rows stood: an aimed test of scans, absent keys, deleted rows and u
 | `.ci/run` at 9148885b | seed 59 ran for over two minutes | the load. It takes 12 s of CPU by itself, against 5 before, partly since copied buckets are now compared |
 | | `TestCrashesDisturbNoOtherInput`, `TestRunsOnOneLoad`, `TestClientsLeaveALostSite` | each judges a wait, at a load of 150 |
 | | `TestRestoreUndoesAMistakenDelete`, in which 2.4% of requests lost their connections; three packages ran out of their 20 minutes again | probably the load |
-| | `TestContract/spread/QueueByIndex`: seven jobs were passed over, with a fail-over every half second | not found. An editor's retry may have had them reserved. The counts and sums were consistent |
+| | `TestContract/spread/QueueByIndex`: seven jobs were passed over, with a fail-over every half second | the test was wrong to forbid that: `SKIP LOCKED` skips rows that a commit is waiting to write, as its editor's did, and PostgreSQL would skip them too. The counts and sums were consistent |
 | `.ci/run` by itself | `TestPgxCopiesInBinary`, under the race detector | an idle connection's one deadline ran out during the copy, which is as fast as in 0.1.0. It now connects afterwards |
 | | `test/e2e` beside PostgreSQL ran out of its 20 minutes | it has grown, and takes 21 even without PostgreSQL. A package now has 40 |
 

@@ -154,6 +154,8 @@ func testLongScansOfHotRows(t *testing.T, l *lab.Lab) {
 // Takers are run again on rows that were fetched ahead of them, while another client keeps changing those.
 func testQueueByIndex(t *testing.T, l *lab.Lab) {
 	const takers, each, jobs = 12, 5, 200
+	const take = `UPDATE chores SET done = true
+		WHERE id = (SELECT id FROM chores WHERE done = false ORDER BY due LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id`
 	admin := connect(t, l, "central")
 	admin.must(`CREATE TABLE chores (id int PRIMARY KEY, done boolean, due int, edits int); CREATE INDEX ON chores (done, due);
 		INSERT INTO chores SELECT i, false, -i, 0 FROM generate_series(1, %d) i`, jobs)
@@ -165,12 +167,21 @@ func testQueueByIndex(t *testing.T, l *lab.Lab) {
 				edits.Add(c.number("WITH e AS (UPDATE chores SET edits = edits + 1 WHERE id > %d RETURNING 1) SELECT count(*) FROM e", jobs-takers*each))
 				continue
 			}
-			seen.Add(c.number(`UPDATE chores SET done = true
-				WHERE id = (SELECT id FROM chores WHERE done = false ORDER BY due LIMIT 1 FOR UPDATE SKIP LOCKED) RETURNING id`))
+			seen.Add(c.number(take))
 		}
 	})
-	admin.expect(fmt.Sprintf("%d|%d|%d|%d", takers*each, jobs-takers*each+1, seen.Load(), edits.Load()),
-		"SELECT count(*), min(id), sum(id), sum(edits) FROM chores WHERE done")
+	admin.expect(fmt.Sprintf("%d|%d", takers*each, seen.Load()), "SELECT count(*), sum(id) FROM chores WHERE done")
+	admin.expect(fmt.Sprint(edits.Load()), "SELECT sum(edits) FROM chores")
+
+	// Jobs that the editor was waiting to write may have been skipped, as in PostgreSQL. Without it none is.
+	admin.must("UPDATE chores SET done = false")
+	together(t, takers, func(t *testing.T, i int) {
+		c := connect(t, l, site(i))
+		for range each {
+			c.number(take)
+		}
+	})
+	admin.expect(fmt.Sprintf("%d|%d", takers*each, jobs-takers*each+1), "SELECT count(*), min(id) FROM chores WHERE done")
 }
 
 // A scan with no index does not conflict with writes to rows that match it neither before nor after.

@@ -76,5 +76,11 @@ func (q *Queue) closesCycle(r, on *Request) bool {
 		q.wake(holder) // It will pass r, now that r waits for it, or find the cycle itself.
 		return false
 	}
+	if end != nil && holder != nil && holder.isGuess() {
+		// A guess gives way, since its client can go on without it.
+		q.move(holder, Deadlocked)
+		q.wake(holder)
+		return q.closesCycle(r, on)
+	}
 	return end != nil
 }

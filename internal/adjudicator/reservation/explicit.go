@@ -39,7 +39,7 @@ func (q *Queue) Held(by Client, l *lock.Lock) bool {
 // Awaited reports whether a commit is waiting to write a row, and not for this client's reservation of it. A request that
 // is only tried passes all who wait, so a few of those in turn could otherwise keep the commit out for ever.
 func (q *Queue) Awaited(by Client, l *lock.Lock) bool {
-	return q.commits.Find(l, lock.Last, func(e *lock.Entry[*Request]) bool { return !q.keepsFrom(by, e.Lock) }) != nil
+	return q.commits.Find(l, lock.Last, func(e *lock.Entry[*Request]) bool { return !isChase(e) && !q.keepsFrom(by, e.Lock) }) != nil
 }
 
 // Narrow replaces a Granted request's locks by fewer or weaker ones.

@@ -22,6 +22,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/adjudicator/conflict"
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
@@ -96,6 +97,8 @@ type Request struct {
 	// searched is the last search for a deadlock that has come by.
 	searched uint64
 	longHeld bool
+	// chases, if not nil, is all of the table in which a commit has missed: see chase.go.
+	chases *conflict.Predicate
 	// Invariant: r.parkedOn.waiters[r.place] is r, and all of r.waiters are parked on r.
 	parkedOn *Request
 	place    int

@@ -2,6 +2,7 @@ package reservation
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tidewater/internal/adjudicator/lock"
@@ -77,7 +78,7 @@ func (q *Queue) advance(r *Request, now time.Duration) bool {
 			q.setDue(r, now+longHeld)
 		}
 	case Blocked:
-		q.become(r, Passing)
+		q.pass(r)
 		r.until = now
 	case Granted, Passing:
 		return false
@@ -188,11 +189,28 @@ func (q *Queue) earlier(r *Request) *Request {
 	case copied:
 		return firstFound(&q.commits, r.Locks, r.byArrival(), stops)
 	case tried:
+		if commit := firstFound(&q.commits, r.Locks, r.byArrival(), isChase); commit != nil {
+			return commit
+		}
 		return firstFound(&q.reserved, r.Locks, lock.Last, func(e *lock.Entry[*Request]) bool {
-			return !e.Owner.isLock() && e.Lock.Mode == lock.Exclusive && isAhead(e)
+			return !e.Owner.isLock() && isAhead(e) && e.Owner.mayWriteUnder(e.Lock)
 		})
 	}
 	return nil
+}
+
+// mayWriteUnder reports whether a reservation's client may come to write any row under one of its locks. One that has scanned whole
+// rows, and written one of them, may pick another next time. To lock that row meanwhile would end in a deadlock.
+func (r *Request) mayWriteUnder(l *lock.Lock) bool {
+	if l.Mode == lock.Exclusive {
+		return true
+	}
+	if l.Key != nil || l.Filter != nil || l.Span.Used != keys.Whole {
+		return false
+	}
+	return slices.ContainsFunc(r.Locks[:min(len(r.Locks), maxSearched)], func(own lock.Lock) bool {
+		return own.Mode == lock.Exclusive && own.Key != nil && l.Span.Span.Contains(own.Key)
+	})
 }
 
 // waitingCommit returns a commit that is waiting for another reservation, and would then have to wait for r's as well. Those
@@ -312,6 +330,7 @@ func (q *Queue) Block(commit *Request, locks []lock.Lock, o Obstacle, now time.D
 	if commit.state == Idle {
 		q.arrive(commit, now)
 	}
+	commit.noteMiss(locks, o)
 	commit.Locks = locks
 	q.move(commit, Blocked)
 	commit.noteDelay(o, now)

@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/txn"
 )
 
 // slowScans returns steps that take east some 12 s, and so does any check of them against the stores. They scan the cards
@@ -106,27 +103,20 @@ func TestOneMessageThatOutlastsAnAdjudicatorsMemory(t *testing.T) {
 	}
 }
 
-// The scans take longer than the logs keep anything. The transaction stays out of the record, whose checks allow no 54000.
+// The scans take longer than the logs keep anything. The other commit comes once the stores have been asked about card 1, so only the logs can show it.
 func TestScansThatOutlastTheLogsCommit(t *testing.T) {
 	t.Parallel()
-	var ended *error
-	script(t, func(s *stage) {
-		scans, stop := s.slowScans()
-		s.east.process.spawn(func(c *client) {
-			c.busy = new(operation)
-			tx, err := c.session.Begin(t.Context(), txn.Options{})
-			if err == nil {
-				_, _, err = (&program{steps: slices.Concat(slices.Repeat(scans, 4), []step{credit(2)})}).run(tx, nil, func() {})
-				err = cmp.Or(err, tx.Commit())
-			}
-			ended = &err
-		})
-		s.within(5*time.Minute, "its commit is answered", func() bool { return ended != nil })
-		s.expect(*ended == nil || pgerr.From(*ended).Code == pgerr.LimitExceeded, "it commits or gets 54000, and not %v", *ended)
-		stop()
-	}, twoNodes, secondCopiesAtHome, func(s *shape) { s.settings.HistoryAge, s.segmentBytes, s.tick = 100*ms, 1<<10, 20*ms })
-	if !t.Failed() {
-		knownbug.Always(t, "scans-outlast-the-logs", *ended)
+	for card, want := range map[uint8]pgerr.Code{3: "", 1: pgerr.SerializationFailure} {
+		script(t, func(s *stage) {
+			scans, stop := s.slowScans()
+			slow := s.submit(s.east, request{steps: slices.Concat([]step{{get, 1, 0}}, slices.Repeat(scans, 4), []step{credit(2)}), interactive: true})
+			s.awaitTooOld()
+			s.runFor(20 * time.Second)
+			s.commit(s.west, credit(card))
+			s.within(5*time.Minute, "its commit is answered", func() bool { return slow.over })
+			s.gets(slow, want)
+			stop()
+		}, twoNodes, secondCopiesAtHome, func(s *shape) { s.settings.HistoryAge, s.segmentBytes, s.tick = 100*ms, 1<<10, 20*ms })
 	}
 }
 

@@ -97,6 +97,7 @@ func (j *judge) checkErrors() {
 		case code == pgerr.CannotServe || code == pgerr.Overloaded:
 		case code == pgerr.SerializationFailure && op.interactive && op.outcome == nil:
 		case code == pgerr.LockNotAvailable && (op.mayWaitInLine() || op.hasWaitedOut()), op.err == errTaken:
+		case code == pgerr.LimitExceeded && op.interactive && op.Attempts >= 5 && op.ended-op.began > time.Second: // A slow reader is told to stop trying.
 		case code == pgerr.QueryCanceled && op.timeout > 0:
 		case code == pgerr.UniqueViolation && op.Name != "":
 		case code == pgerr.SnapshotTooOld && op.changes != nil:

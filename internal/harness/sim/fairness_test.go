@@ -305,7 +305,7 @@ func TestTransactionThatGetsNoLeaseWins(t *testing.T) {
 	script(t, func(s *stage) {
 		_, refusals, stop := s.writeAlways()
 		last := s.tryUntilSettled(request{steps: []step{{kind: get, row: 1}, {kind: claim}}, interactive: true, linger: 6 * time.Second})
-		s.expect(last.err == nil || last.code() == pgerr.SerializationFailure, "%v gets what a client retries", last)
+		s.expect(last.err == nil || last.code() == pgerr.LimitExceeded, "%v gets what no client retries", last)
 		knownbug.Always(t, "transaction-without-a-lease-never-commits", last.err)
 		stop()
 		s.expect(*refusals == 0, "no write is refused in vain, but %d were", *refusals)
@@ -416,7 +416,9 @@ func TestLineThatSlowsDownRefusesNobodyLate(t *testing.T) {
 		s.runFor(5 * time.Second)
 		evidence = s.burst()
 	})
-	knownbug.Always(t, "line-slows-and-refuses-late", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }
 
 // Two dozen clients are in line for a card. A one-message transaction that only its gateway can run must reserve it too.
@@ -819,14 +821,25 @@ func TestWriteAndCommitInOneRequestWaitInLineOnce(t *testing.T) {
 // The same clients make a line of 57 to 62 s, by luck, so only a loss within its first minute counts. Their second tries have had only one wait each.
 func TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries(t *testing.T) {
 	t.Parallel()
-	var evidence error
+	if evidence := commitAtOnceInALongLine(t, credit(1)); evidence != nil {
+		t.Error(evidence)
+	}
+}
+
+// Its last wait is of no use, since it has read the card by then.
+func TestRetryThatReadsOtherwiseAndCommitsAtOnceWinsInFiveTries(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "retry-that-commits-at-once-needs-a-sixth-try", commitAtOnceInALongLine(t, step{kind: get, row: 1}, credit(1)))
+}
+
+func commitAtOnceInALongLine(t *testing.T, steps ...step) (evidence error) {
 	script(t, func(s *stage) {
 		const clients = 82
 		done, began := 0, s.now
 		_, stop := s.loops(2, func(int) request { return request{Options: txn.Options{Fingerprint: 2}, steps: []step{credit(1)}} })
 		for i := range clients {
 			[]*machine{s.east, s.west}[i%2].process.spawn(func(c *client) {
-				r := request{steps: []step{credit(1)}, interactive: true, pause: 500 * ms, commitsAtOnce: true}
+				r := request{steps: steps, interactive: true, pause: 500 * ms / time.Duration(len(steps)), commitsAtOnce: true}
 				for r.tries = 1; c.send(r).err != nil; r.tries++ {
 					if r.Fingerprint = 1; r.tries == 5 && c.now-began < time.Minute {
 						evidence = fmt.Errorf("a fifth try was lost after %v", c.now-began)
@@ -841,7 +854,7 @@ func TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries(t *testing.T) {
 		s.within(2*time.Minute, "all have won", func() bool { return done == clients })
 		stop()
 	})
-	knownbug.Always(t, "retry-that-commits-at-once-needs-a-sixth-try", evidence)
+	return evidence
 }
 
 // The youngest client is the quickest. So its second try may have its turn before the line has formed, and passes that on without a wait.
@@ -874,5 +887,7 @@ func TestYoungestRetryThatBeginsOtherwiseWinsInFiveTries(t *testing.T) {
 		s.within(2*time.Minute, "all have won", func() bool { return done == clients })
 		stop()
 	})
-	knownbug.Sometimes(t, "retry-that-passes-an-early-turn-needs-a-sixth-try", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }

@@ -24,10 +24,40 @@ func report(tx txn.Tx) error {
 	if err != nil {
 		return err
 	}
-	return tx.Write(keys.Insert, rowKey(claimTable, 1), []byte{1})
+	return tx.Write(keys.Insert, keys.Append(nil, claimTable, binary.BigEndian.AppendUint64(nil, uint64(tx.Snapshot()))), []byte{1})
 }
 
-func TestLargeReaderStopsNoWriter(t *testing.T) {
+// tryReport makes up to five tries at a report that takes so long, and returns their errors.
+func (s *stage) tryReport(takes time.Duration) (errs []error) {
+	_, _ = s.timed(s.west, func(c *client) (err error) {
+		for len(errs) == 0 || err != nil && len(errs) < 5 {
+			var tx txn.Open
+			if tx, err = c.session.Begin(s.t.Context(), txn.Options{}); err == nil && report(tx) == nil {
+				c.sleep(takes)
+				err = tx.Commit()
+			}
+			errs = append(errs, err)
+		}
+		return nil
+	})
+	return errs
+}
+
+func TestLargeReaderThatIsQuickWins(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		_, stop := s.loops(4, func(int) request { return request{steps: []step{credit(1)}} })
+		s.runFor(time.Second)
+		_, err := s.timed(s.west, func(c *client) error { return c.run(t, report) })
+		s.expect(err == nil, "it commits in one message, and does not get %v", err)
+		errs := s.tryReport(800 * ms)
+		s.expect(len(errs) == 3 && errs[2] == nil, "its third try commits, but they got %v", errs)
+		stop()
+	})
+}
+
+func TestLargeReaderThatIsSlowStopsNoWriter(t *testing.T) {
+	t.Parallel()
 	script(t, func(s *stage) {
 		_, stop := s.loops(4, func(int) request { return request{steps: []step{credit(1)}} })
 		s.runFor(time.Second)
@@ -35,23 +65,20 @@ func TestLargeReaderStopsNoWriter(t *testing.T) {
 			s.expect(err != nil && pgerr.From(err).Code == code && strings.Contains(pgerr.From(err).Hint, "REPEATABLE READ"),
 				"it gets %s and a hint, and not %v", code, err)
 		}
-		took, err := s.timed(s.west, func(c *client) error { return c.run(t, report) })
+		took, err := s.timed(s.west, func(c *client) error {
+			return c.run(t, func(tx txn.Tx) error {
+				c.sleep(450 * ms)
+				return report(tx)
+			})
+		})
 		refused(err, pgerr.LimitExceeded)
 		s.expect(took < 2500*ms, "that is prompt, but took %v", took)
 
-		var errs [5]error
-		_, _ = s.timed(s.west, func(c *client) error {
-			for try := range errs {
-				tx, err := c.session.Begin(t.Context(), txn.Options{})
-				if errs[try] = err; err == nil && report(tx) == nil {
-					errs[try] = tx.Commit()
-				}
-			}
-			return nil
-		})
-		for _, err := range errs {
+		errs := s.tryReport(1200 * ms)
+		for _, err := range errs[:len(errs)-1] {
 			refused(err, pgerr.SerializationFailure)
 		}
+		refused(errs[len(errs)-1], pgerr.LimitExceeded)
 		stop()
 		s.expect(s.adjudicator().process.cores.Adjudicator.Counters.Delayed.Load() == 0, "no writer has waited")
 	})

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 )
 
@@ -65,7 +64,9 @@ func TestRetryForTheOldestRowWins(t *testing.T) {
 			evidence = fmt.Errorf("west has lost all of %d tries", tries)
 		}
 	}, withSQL)
-	knownbug.Always(t, "retries-for-the-oldest-row-lose-for-ever", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }
 
 func TestLockOnTheHeadOfAQueueComesToEverySite(t *testing.T) {
@@ -88,7 +89,9 @@ func TestLockOnTheHeadOfAQueueComesToEverySite(t *testing.T) {
 		}
 		stop()
 	}, withSQL)
-	knownbug.Always(t, "for-update-of-a-queues-head-starves-the-far-site", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }
 
 // The nearer workers keep up with the new jobs, so the queue is nearly empty.
@@ -125,7 +128,9 @@ func TestSkipLockedAnswersSoonAtTheFarSite(t *testing.T) {
 		stopProducer()
 		stopWorkers()
 	}, withSQL)
-	knownbug.Always(t, "skip-locked-waits-and-fails-at-the-far-site", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }
 
 // Links have no width here, so the pieces are slow since they go one at a time.
@@ -164,5 +169,7 @@ func TestLargeCommitThatOutlastsEveryLeaseWins(t *testing.T) {
 		}
 		s.expect(commits(), "it commits with no rival")
 	}, withSQL, coarse)
-	knownbug.Always(t, "large-commit-that-sends-for-over-4-s-loses-every-retry", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }

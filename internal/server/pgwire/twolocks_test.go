@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tidewater/internal/base/knownbug"
 )
 
 func TestWriterBehindTwoTableLocksIsAnsweredWithinTenSeconds(t *testing.T) {
@@ -26,5 +24,7 @@ func TestWriterBehindTwoTableLocksIsAnsweredWithinTenSeconds(t *testing.T) {
 	if took := time.Since(began); took > 10*time.Second {
 		evidence = fmt.Errorf("the writer was answered after %v", took)
 	}
-	knownbug.Always(t, "each-table-lock-starts-the-time-anew", evidence)
+	if evidence != nil {
+		t.Error(evidence)
+	}
 }

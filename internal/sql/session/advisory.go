@@ -134,7 +134,7 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 		acquire := s.acquiring(c, wait, timeout)
 		if r.startsOver && (c.Space == advisory.Relation || l.chase.startsOver(c, len(s.draws.latest) > 0)) {
 			r.resumeLater()
-			err := &txn.RetryAfter{Wait: acquire}
+			err := &txn.RetryAfter{Wait: acquire, Unasked: timeout == restOfRequest}
 			r.x.Abort(err)
 			return false, err
 		}
@@ -206,6 +206,9 @@ func lockWait(timeout, heldUp time.Duration) time.Duration {
 		// No statement is held up for longer than this in health.
 		usual = time.Second
 	)
+	if timeout == restOfRequest {
+		timeout = budget
+	}
 	if timeout <= budget && heldUp > usual {
 		timeout = min(timeout, budget-heldUp)
 	}
@@ -221,7 +224,10 @@ func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (c
 		l.holder = s.engine.locks.NewHolder(s.db, s.User(), func() { s.terminate(advisory.ErrLost) })
 		l.counts, l.refusals, l.heeded = map[advisory.Claim]int{}, map[advisory.Claim]int{}, map[advisory.Claim]int{}
 	}
-	if wait && timeout > 0 {
+	if began := s.engine.env.Now(); timeout == restOfRequest {
+		defer func() { s.txn.NoteLockWait(s.engine.env.Now().Sub(began)) }()
+	}
+	if wait && timeout != 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, lockWait(timeout, s.txn.Waited()), errLockTimeout)
 		defer cancel()

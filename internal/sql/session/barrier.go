@@ -27,8 +27,9 @@ const (
 	writing
 )
 
-// writerWait is for a writer without a lock_timeout. It has asked for no lock, and is owed an answer within 10 s.
-const writerWait = 8 * time.Second
+// restOfRequest is the timeout of a writer without a lock_timeout. It has asked for no lock, and is owed an answer within 10 s,
+// however many tables and rows it waits for.
+const restOfRequest time.Duration = -1
 
 var errBarrierMoved = &pgerr.Error{
 	Code:    pgerr.SerializationFailure,
@@ -121,7 +122,7 @@ func (r *runner) passBarrier(table advisory.Name, mode txn.ReadMode) (b advisory
 	if s == nil {
 		return 0, false, r.sendBack()
 	}
-	if _, err = r.obtain(table.Writing(), true, cmp.Or(r.lockTimeout(), writerWait)); err == nil {
+	if _, err = r.obtain(table.Writing(), true, cmp.Or(r.lockTimeout(), restOfRequest)); err == nil {
 		s.locks.noteTable(table, writing)
 	}
 	return 0, true, err

@@ -197,7 +197,7 @@ func (s *Session) run() {
 			if floor, err = retry.Wait(); err == nil {
 				// It keeps its program, since writers that have waited for a table together may all want one row.
 				since, s.attempts, waited = max(since, floor), 0, true
-				s.continues = false // Each lock is progress, and a statement may take thousands.
+				s.continues = retry.Unasked // Each lock that it asks for is progress, and a statement may take thousands.
 				continue
 			}
 		}

@@ -67,6 +67,11 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 
 	open.SetLockTimeout(r.op.settings.lockTimeout)
 	defer s.noteWait()
+	defer func() {
+		if answer != nil && isLockRefusal(answer) {
+			open.WaitOut()
+		}
+	}()
 	ran := false
 	err := s.inPasses(open, func() error {
 		if ran {

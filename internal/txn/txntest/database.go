@@ -201,18 +201,29 @@ type session struct {
 	last     txn.Summary
 	template *txn.Template
 	fate     fate
+	waited   time.Duration
 }
 
 func (s *session) Last() txn.Summary { return s.last }
 
 // Waited implements txn.Session.
-func (s *session) Waited() time.Duration { return 0 }
+func (s *session) Waited() time.Duration { return s.waited }
+
+// NoteLockWait implements txn.Session.
+func (s *session) NoteLockWait(took time.Duration) { s.waited += took }
+
+func (s *session) startWatch(opts txn.Options) {
+	if !opts.Continues {
+		s.waited = 0
+	}
+}
 
 // NoteWait implements txn.Session.
 func (*session) NoteWait(time.Duration) {}
 func (s *session) Close()               {}
 
 func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
+	s.startWatch(opts)
 	t := s.db.begin(ctx, opts)
 	if opts.Since != 0 {
 		t.start = opts.Since
@@ -223,7 +234,7 @@ func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error)
 }
 
 func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
-	if opts.Resumes {
+	if s.startWatch(opts); opts.Resumes {
 		return s.fate.answer, s.fate.err
 	}
 	if s.template = nil; !s.db.opts.Calls || opts.TemplateBytes == 0 {
@@ -291,7 +302,7 @@ type open struct {
 	holds   int
 }
 
-func (o *open) SetContext(ctx context.Context) { o.ctx = ctx }
+func (o *open) SetContext(ctx context.Context) { o.ctx, o.session.waited = ctx, 0 }
 
 func (o *open) SetLockTimeout(time.Duration) {}
 
@@ -303,6 +314,9 @@ func (o *open) LockingOneByOne(run func()) { run() }
 
 // Wary implements txn.Open.
 func (o *open) Wary() bool { return false }
+
+// WaitOut implements txn.Open.
+func (o *open) WaitOut() {}
 
 // HoldSnapshot implements txn.Open.
 func (o *open) HoldSnapshot() (release func()) {
