@@ -197,11 +197,17 @@ func (a *attempt) Get(key keys.Key, mode ReadMode) ([]byte, error) {
 // GetColumns implements Tx.
 func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error) {
 	a.locked = a.locked || mode.Locks()
-	if a.outdated != nil {
-		if err := a.refuseOutdatedKey(key, use); err != nil {
-			return nil, err
-		}
+	if a.outdated == nil {
+		return a.get(key, mode, use, asOf)
 	}
+	if err := a.refuseOutdatedKey(key, use); err != nil {
+		return nil, err
+	}
+	value, err := a.get(key, mode, use, asOf)
+	return a.backing.(*session).asItIs(key, value), err
+}
+
+func (a *attempt) get(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error) {
 	if a.log != nil {
 		if w, found, err := a.overflowed(key, asOf); err != nil {
 			return nil, err

@@ -43,7 +43,10 @@ type pass struct {
 	handles  bool
 	timeouts int
 	// took is how long it ran.
-	took time.Duration
+	took  time.Duration
+	doubt passDoubt
+	// written has the keys that it wrote, if the statement is being run both ways.
+	written map[string]bool
 }
 
 func (p *pass) want(key keys.Key, st strength, policy LockPolicy, firm bool) {
@@ -79,6 +82,8 @@ type statement struct {
 	// reserved says that a wary try has asked for what it touches, and acted is as in any of its passes.
 	reserved, acted bool
 	chase
+	// doubt is that with which its passes begin.
+	doubt passDoubt
 }
 
 // Locking implements Open.
@@ -106,6 +111,9 @@ func (s *session) runUntilLocked(st *statement) error {
 				continue
 			}
 		}
+		if err == nil && p.satisfied() && p.doubt == inDoubt {
+			return s.tryBothWays(st)
+		}
 		if err != nil || p.satisfied() {
 			return err
 		}
@@ -117,7 +125,7 @@ func (s *session) runUntilLocked(st *statement) error {
 		if err != nil && p.mayCatch(err) {
 			stands, err = false, s.findTaken(st, p, err)
 		}
-		if err == nil && stands && !p.unfinished {
+		if err == nil && stands && !p.unfinished && p.doubt == noDoubt {
 			return nil
 		}
 		if s.takeBack(st); err != nil {
@@ -227,6 +235,9 @@ func (s *session) waitToRetry(st *statement, retry *RetryAfter) error {
 
 func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 	p := &pass{seen: map[string]strength{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot, earlierRows: len(st.before.rows)}
+	if p.doubt = st.doubt; p.doubt != noDoubt {
+		p.written = map[string]bool{}
+	}
 	s.locks.pass = p
 	savepoints, began := s.savepoints, s.g.env.Now()
 	err := st.run()

@@ -304,7 +304,7 @@ func (s *session) lockInPass(p *pass, key keys.Key, st strength, policy LockPoli
 
 // NeedLocks implements Tx.
 func (s *session) NeedLocks() error {
-	if p := s.locks.pass; p == nil && s.oneMessage && s.locksRows || p != nil && (p.beforeSnapshot || !p.satisfied()) {
+	if p := s.locks.pass; p == nil && s.oneMessage && s.locksRows || p != nil && (p.beforeSnapshot || !p.satisfied() || p.doubt != noDoubt) {
 		return errNeedLocks
 	}
 	return nil

@@ -10,7 +10,8 @@ import (
 )
 
 // Under replay, a transaction may go on with a locked row that its snapshot has an old version of, since the replay can make
-// up for that. But its client acts on what it is shown of such a row. So any read that would see a difference is a conflict.
+// up for that. But its client acts on what it is shown of such a row. So a read that would see a difference is a conflict,
+// unless its statement proves to show none: see bothways.go.
 
 // maxOutdated bounds such rows, since every read is compared with each.
 const maxOutdated = 64
@@ -53,8 +54,9 @@ func (o *outdatedRow) mayBeIndexedBy(table keys.Table) bool {
 
 // refuseOutdatedKey comes before a read by key.
 func (a *attempt) refuseOutdatedKey(key keys.Key, use *Use) error {
+	s := a.backing.(*session)
 	return a.refuseOutdated(key.Table(), func(o *outdatedRow) bool {
-		return bytes.Equal(key, o.key) && (use == nil || differs(use.Columns, use.Changed, o.was, o.is))
+		return bytes.Equal(key, o.key) && (use == nil || differs(use.Columns, use.Changed, o.was, o.is)) && !s.doubts()
 	})
 }
 
@@ -68,8 +70,7 @@ func (a *attempt) refuseOutdatedSpan(read *spanRead) error {
 func (a *attempt) refuseOutdated(table keys.Table, misleads func(*outdatedRow) bool) error {
 	for i := range a.outdated {
 		if o := &a.outdated[i]; o.mayBeIndexedBy(table) || misleads(o) {
-			a.rows[a.touch(o.key)].noteRead(ForUpdate, nil) // So its retry has the row reserved.
-			return a.backing.(*session).abortIfOutdated(new(pass))
+			return a.backing.(*session).abortOutdated()
 		}
 	}
 	return nil

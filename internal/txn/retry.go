@@ -456,6 +456,9 @@ func (t *interactive) Write(op keys.Op, key keys.Key, value []byte) error {
 			return err
 		}
 	}
+	if p := t.locks.pass; p != nil && p.written != nil {
+		p.written[string(key)] = true
+	}
 	return t.attempt.Write(op, key, value)
 }
 

@@ -289,6 +289,8 @@ type Options struct {
 	LockTimeout time.Duration
 	// Replays says that it will end in CommitOrReplay, to which a conflict is then left unless it would be shown outdated columns of a locked row.
 	Replays bool
+	// Shown, if not nil, returns all that the last run within Locking would show its client.
+	Shown func() string
 	// FirstLocks, if not nil, runs the first statement of an interactive transaction, which locks rows. Begin calls it
 	// to learn which, and takes the snapshot after waiting for them. Its results must be thrown away.
 	FirstLocks func(Tx) error

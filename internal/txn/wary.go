@@ -18,13 +18,15 @@ const lossesBeforeWary = 2
 func (p *place) isWary() bool { return p.lockLosses >= lossesBeforeWary }
 
 // Wary implements Open.
-func (s *session) Wary() bool {
+func (s *session) Wary() bool { return s.reservesAsItGoes() || len(s.outdated) > 0 }
+
+func (s *session) reservesAsItGoes() bool {
 	return s.place.stillInLine || !s.oneMessage && s.place.isWary() && !s.place.missedTurn && !s.place.verySlow
 }
 
 // reserveIfWary follows a pass that has all its locks. It reports whether it has taken that back, to be made again.
 func (s *session) reserveIfWary(st *statement) (again bool, err error) {
-	if !s.Wary() || st.reserved || st.acted {
+	if !s.reservesAsItGoes() || st.reserved || st.acted {
 		return false, nil
 	}
 	if st.reserved = true; s.place.stillInLine {

@@ -12,4 +12,4 @@ and under `tidewater.replay` a later read of other columns.
 
 **Fix.** A lock on a row that has changed gives 40001 whenever the snapshot cannot move. Under replay that is left to the first read which would see a difference. After two such losses the next try is wary: it reserves what each statement touches, moves its snapshot, and runs the statement again.
 
-**Cost.** A wary try takes a round trip more for each statement that touches new rows, may wait in a plain read, and holds its reservations for up to 4 s. A plain read whose result is too large to hold back is run again (`TestWaryRetryReadsALargeResult`). Under replay, an update of such a row gives 40001 where a replay might have passed.
+**Cost.** A wary try takes a round trip more for each statement that touches new rows, may wait in a plain read, and holds its reservations for up to 4 s. A plain read whose result is too large to hold back is run again (`TestWaryRetryReadsALargeResult`). Under replay, an update of such a row [gave 40001](replay-refuses-the-update-of-a-locked-row.md).

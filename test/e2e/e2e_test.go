@@ -45,6 +45,7 @@ func TestContract(t *testing.T) {
 			run("PlaceInLineOutlastsOtherRequests", testPlaceInLineOutlastsOtherRequests)
 			run("ForUpdateTakesTurns", testForUpdateTakesTurns)
 			run("EachJobRunsOnce", testEachJobRunsOnce)
+			run("TableAndRowShareADeadline", testTableAndRowShareADeadline)
 			run("LocksLastAsLongAsTheirTransaction", testLocksLastAsLongAsTheirTransaction)
 			run("LocksOfStatementsThatAreCompiledLate", testLocksOfStatementsThatAreCompiledLate)
 			run("SnapshotStaysBehindWhatWasUndone", testSnapshotStaysBehindWhatWasUndone)

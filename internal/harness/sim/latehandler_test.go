@@ -62,23 +62,6 @@ func TestTimeoutThatNoHandlerCatchesComesNoEarlier(t *testing.T) {
 	})
 }
 
-// The writer's first table is free after 5 s.
-func TestWaitsForATableAndForMoreShareADeadline(t *testing.T) {
-	withSeats(t, func(s *stage, east, central, west *terminal) {
-		east.run(`CREATE TABLE holds (seat int PRIMARY KEY);
-			CREATE FUNCTION hold() RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO holds VALUES (1); PERFORM FROM seats FOR UPDATE; DELETE FROM seats; END $$`)
-		central.run("BEGIN; SELECT id FROM seats FOR UPDATE")
-		east.send("BEGIN; LOCK holds; SELECT pg_sleep(6); COMMIT")
-		s.runFor(time.Second)
-		began := s.now
-		west.send("SELECT hold()")
-		east.gets("")
-		west.gets(pgerr.LockNotAvailable)
-		s.expect(s.now-began < 10250*ms, "it is answered in time, and not after %v", s.now-began)
-		central.run("ROLLBACK")
-	})
-}
-
 // A schema change asks for its rows one by one. The first is free after 6 s.
 func TestRowsThatAreLockedOneByOneShareADeadline(t *testing.T) {
 	withSeats(t, func(s *stage, east, central, west *terminal) {

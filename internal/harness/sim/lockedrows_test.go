@@ -111,6 +111,35 @@ func TestLockedRowIsCurrentUnderReplay(t *testing.T) {
 	})
 }
 
+func TestLockedRowIsUpdatedUnderReplay(t *testing.T) {
+	withSeats(t, func(s *stage, _, _, west *terminal) {
+		west.run("ALTER TABLE seats ADD m int, ADD CHECK (n < 100)")
+		const conflict = pgerr.SerializationFailure
+		for _, c := range []struct {
+			statements string
+			want       pgerr.Code
+		}{
+			{"UPDATE seats SET n = n + 1 WHERE id = 1; UPDATE seats SET n = n * 2 WHERE id = 1 RETURNING id", ""},
+			{"UPDATE seats SET n = 7 WHERE id = 1; SELECT n FROM seats WHERE id = 1", ""},
+			{"UPDATE seats SET n = n + 1 WHERE id = 1 RETURNING n", conflict},
+			{"UPDATE seats SET n = n + 1 WHERE id = 1 AND n < 5", conflict},
+			{"UPDATE seats SET n = n + 99 WHERE id = 1", conflict},
+			{"UPDATE seats SET m = n WHERE id = 1; SELECT m FROM seats WHERE id = 1", conflict},
+			{"INSERT INTO seats SELECT 4, n FROM seats WHERE id = 1", conflict},
+		} {
+			east := s.connect(s.east)
+			west.run("UPDATE seats SET n = 0")
+			east.does("SET tidewater.replay = on")
+			east.does("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 2")
+			west.run("UPDATE seats SET n = 5")
+			east.does("SELECT id FROM seats WHERE id = 1 FOR UPDATE")
+			got := east.tries("%s", c.statements)
+			s.expect(got == c.want, "%s gets %q, and not %q", c.statements, c.want, got)
+			east.does("ROLLBACK")
+		}
+	})
+}
+
 // Before each lock it reads another busy row, so that no lock can move its snapshot unless that row is reserved.
 func TestRetryWithManyLocksSeesEachRowAsItIsAndWins(t *testing.T) {
 	withSeats(t, func(s *stage, east, _, _ *terminal) {

@@ -2,6 +2,7 @@ package session
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"tidewater/internal/base/keys"
@@ -72,6 +73,8 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 			open.WaitOut()
 		}
 	}()
+	s.showPass = func() string { return fmt.Sprint(string(r.out[start:]), answer) }
+	defer func() { s.showPass = nil }()
 	ran := false
 	err := s.inPasses(open, func() error {
 		if ran {

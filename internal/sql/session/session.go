@@ -222,6 +222,8 @@ type Session struct {
 	attemptFunc txn.Attempt
 	// continues says that a transaction has been begun for the present statement, whose deadline the next one shares.
 	continues bool
+	// showPass is txn.Options.Shown, while a statement is run in passes.
+	showPass func() string
 	// arrived is when the present request did, as a time since the engine started.
 	arrived atomic.Int64
 	// timeoutAt is when the timer goes off. interrupted says that it runs for an op that waits for a retry, and

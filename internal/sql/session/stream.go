@@ -147,7 +147,9 @@ func (s *Session) options(cannotWrite bool) txn.Options {
 	}
 	opts.Bulk = opts.Role == catalog.Founder
 	opts.LockTimeout = s.lockTimeout()
-	opts.Replays = s.transcript != nil
+	if opts.Replays = s.transcript != nil; opts.Replays {
+		opts.Shown = func() string { return s.showPass() }
+	}
 	opts.Continues, s.continues = s.continues, true
 	opts.Fingerprint = s.program.fingerprint()
 	if cannotWrite && s.name == "" {
