@@ -132,7 +132,11 @@ func (t *term) drewTooEarly(x *txn) bool {
 	if x.drewAt < h.newest && (slices.ContainsFunc(x.locked, changedHands) || slices.ContainsFunc(x.tried, changedHands)) {
 		return true
 	}
-	return t.drewBeforeHolderOf(x, x.writes)
+	// A holder that wrote its row is not remembered, and FOR KEY SHARE does not conflict with that write.
+	sharesAfterWrite := func(l lock.Lock) bool {
+		return l.Key != nil && l.Columns == keys.NoColumns && t.changedAt(&l, x.drewAt) > x.drewAt
+	}
+	return slices.ContainsFunc(x.locked, sharesAfterWrite) || slices.ContainsFunc(x.tried, sharesAfterWrite) || t.drewBeforeHolderOf(x, x.writes)
 }
 
 // drewBeforeHolderOf is drewTooEarly for some of a transaction's writes, which may be in pieces.

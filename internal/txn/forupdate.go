@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/adjudicator/lock"
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 )
@@ -166,7 +167,7 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 		err = s.abortWanting(p, errDeadlock)
 	case call.granted():
 		if rows := s.recordGrant(alone, p, call); call.reply.Floor > s.at && s.locks.has(key, st) {
-			err = s.checkUnchanged(p, rows)
+			err = s.checkUnchanged(p, rows, call.reply.LastHolder)
 		}
 	default:
 		err = s.refusalOf(p, call)
@@ -186,8 +187,10 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 }
 
 // checkUnchanged is for rows that a statement has been granted in the middle of its run.
-func (s *session) checkUnchanged(p *pass, rows []keys.Key) error {
-	if outdated, err := s.writtenMeanwhile(rows); err != nil || !outdated {
+func (s *session) checkUnchanged(p *pass, rows []keys.Key, lastHolder clock.Timestamp) error {
+	// As in take, a row may guard others.
+	blind := lastHolder > s.at && s.opts.Isolation == Serializable && !s.opts.Replays && s.mayMoveSnapshot(s.pinned)
+	if outdated, err := s.writtenMeanwhile(rows); err != nil || !outdated && !blind {
 		return err
 	}
 	s.locks.statements++

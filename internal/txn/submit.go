@@ -220,10 +220,13 @@ func (s *session) afterFate(call *submitCall) outcome {
 		return outcome{kind: due}
 	case ruling == adjudicator.TooOld && call.Program != nil:
 		s.place.floor, s.place.outlastsMemory = call.verdict.Floor, s.took-s.waited > maxStoreTime
-		if s.oneMessage && call.Checked >= s.g.board.View.Load().Epoch.Start && s.waited > ordinaryWait {
-			s.place.tries++ // It grew old in a queue, and not in a fail-over.
+		if !s.lostByAge(call) {
+			return outcome{kind: void}
 		}
-		return outcome{kind: void}
+		if !s.hasWrites() {
+			s.place.tries++ // A fresh snapshot serves it as well as a turn.
+			return outcome{kind: void}
+		}
 	case ruling == adjudicator.TooOld && s.waited < waitTimeout-2*verdictSlack:
 		return outcome{kind: due, floor: call.verdict.Floor}
 	case ruling == adjudicator.Busy && s.oneMessage && s.place.tries == 0 && call.deadline-call.submitted < waitTimeout/2:
@@ -233,6 +236,15 @@ func (s *session) afterFate(call *submitCall) outcome {
 	}
 	s.lose(call.verdict, true)
 	return outcome{kind: conflicted}
+}
+
+// lostByAge reports whether a request that is too old has lost a try, and so gets a place in line. It has if it grew old in a queue, or
+// has again been overtaken by a large commit, and not if that was a fail-over or its own length.
+func (s *session) lostByAge(call *submitCall) bool {
+	if !s.oneMessage || s.place.outlastsMemory || call.Checked < s.g.board.View.Load().Epoch.Start {
+		return false
+	}
+	return s.waited > ordinaryWait || s.runner.summary.Attempts > 1
 }
 
 // awaitFate hands a request to the core, and returns when it is settled. Cancelling can stop it only while it waits for a lock.
