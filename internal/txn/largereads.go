@@ -53,7 +53,7 @@ func (s *session) briefLease() time.Duration {
 
 // mayReserveAnyRead reports whether the next try may keep writers from any number of rows that it only reads.
 func (s *session) mayReserveAnyRead() bool {
-	return s.place.guess.breadth > touchedRows && s.place.took <= s.briefLease()
+	return s.place.guess.breadth >= askedRanges && s.place.took <= s.briefLease()
 }
 
 // readsTooMuchToReserve reports whether the attempt is checked for more than maxReservedReads rows.

@@ -236,7 +236,7 @@ func (a *attempt) writesSchema() bool {
 func (s *session) addTouched(set *lock.Set, large bool) (leftOut bool) {
 	isolation := s.opts.Isolation
 	// Rows that it would not wait for are probably not wanted again, unless it keeps losing.
-	withTried := s.place.guess.breadth > touchedRows
+	withTried := s.place.guess.breadth >= askedRanges
 	for i := range s.rows {
 		r := &s.rows[i]
 		switch table := r.Key.Table(); {
