@@ -10,7 +10,7 @@
 #       static_configs: [{targets: ["10.1.0.1:8432", "10.1.0.2:8432"]}]
 #
 # Each node reports the cluster as it sees it, and one that is cut off sees the worst. So the rules
-# about the whole cluster take the best view. docs/runbook.md says what to do about each.
+# about the whole cluster take the best view. docs/monitoring.md says what to do about each.
 groups:
   - name: tidewater
     rules:
@@ -105,7 +105,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Over 1% of requests are refused. tidewater_admitted_share says how much each node admits. See "Size".
+          summary: Over 1% of requests are refused. tidewater_admitted_share says how much each node admits. See docs/overload.md.
 
       # Open connections outlive a certificate, so nothing else would show until a node restarted.
       - alert: TidewaterCertificateExpires
@@ -141,7 +141,7 @@ groups:
         for: 20s
         labels: {severity: page}
         annotations:
-          summary: Disks are down to their reserve, and new rows get 53100.
+          summary: Disks are down to their reserve, and new rows get 53000.
 
       - alert: TidewaterSyncsAreSlow
         expr: histogram_quantile(0.99, rate(tidewater_sync_seconds_bucket[5m])) > 0.1

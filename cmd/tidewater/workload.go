@@ -385,7 +385,8 @@ func newWorkloadAudit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "audit [RECORD...]",
 		Short: "Check every site's data, against the records of the latest run if given",
-		Long: `Check every site's data. Nothing may write meanwhile. Leave out the URLs of a site that is gone.
+		Long: `Check every site's data. Leave out the URLs of a site that is gone.
+If it says "no shared snapshot", nothing may write meanwhile.
 
 Given all the records of the latest run, check what its clients were told too, and report its result.`,
 		Example: `  tidewater workload audit --lab /tmp/lab
