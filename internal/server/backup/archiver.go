@@ -72,7 +72,7 @@ func Archive(ctx context.Context, nodes []*admin.Client, folder *place.Folder, e
 // HasEnded reports whether an error of Archive says that the cluster will never continue that archive.
 func HasEnded(err error) bool {
 	refusal, refused := errors.AsType[*admin.Refusal](err)
-	return refused && refusal.Code == http.StatusConflict
+	return refused && refusal.Code == http.StatusConflict || errors.Is(err, errPiecesGone)
 }
 
 func (a *archiver) enqueue(ctx context.Context, file fetched) error {

@@ -150,5 +150,5 @@ func insist(ctx context.Context, client *admin.Client, pace *throttle, path stri
 // isFinal reports whether a node has said that trying again will not help.
 func isFinal(err error) bool {
 	refusal, refused := errors.AsType[*admin.Refusal](err)
-	return refused && refusal.Code != http.StatusServiceUnavailable
+	return refused && refusal.Code != http.StatusServiceUnavailable || HasEnded(err)
 }

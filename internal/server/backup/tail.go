@@ -31,6 +31,7 @@ const (
 const (
 	startAnew       = "; start an archive in a new place, and then take a backup"
 	errOtherHistory = refusal("the archive is of " + otherHistory + startAnew)
+	errPiecesGone   = refusal("the cluster no longer has all of a large commit, so the archive would have a gap" + startAnew)
 	errForked       = refusal("the archive ends in " + forked + startAnew)
 )
 
@@ -89,7 +90,10 @@ func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
 	if err != nil || out.write(headerFrame, &segmentHeader{kind.newest, t.history, t.after, tie{t.follows, idOf(t.epoch)}}) != nil {
 		return
 	}
-	_ = out.finish(t.follow(r.Context(), out)) // If that fails, the archiver sees a file without an end.
+	if err = t.follow(r.Context(), out); err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld && s.Unready() == "" {
+		err = errPiecesGone
+	}
+	_ = out.finish(err) // If that fails, the archiver sees a file without an end.
 }
 
 // ArchiveEnd answers with a timestamp that no commit which has been acknowledged is above.

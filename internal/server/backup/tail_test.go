@@ -2,10 +2,17 @@ package backup
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/server/admin"
+	"tidewater/internal/server/backup/place"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
@@ -30,5 +37,21 @@ func TestOnlyANewArchiveDoesWithoutHistoryThatIsAway(t *testing.T) {
 		if err := (&tail{Server: server, tailRequest: c.request}).begin(t.Context()); (err == nil) != c.begins {
 			t.Errorf("%s got %v", c.name, err)
 		}
+	}
+}
+
+func TestArchiverStopsAtALargeCommitWhosePiecesAreGone(t *testing.T) {
+	server := Server{Database: txntest.New(txntest.Options{}), Unready: func() string { return "" }, Epoch: firstEpoch}
+	server.Log = func(_ context.Context, after clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
+		pieces := txn.NewStaged(nil, func(func([]keys.Write) error) error { return pgerr.New(pgerr.SnapshotTooOld, "trimmed") })
+		return []txn.Commit{{Timestamp: after + 1, Staged: pieces}}, after + 1, nil
+	}
+	folder, err := place.Access{}.Folder(t.TempDir())
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	err = Archive(ctx, []*admin.Client{serve(t, http.HandlerFunc(server.Archive))}, folder, leastEvery, io.Discard)
+	if !HasEnded(err) || !strings.Contains(err.Error(), "would have a gap") {
+		t.Errorf("the archiver ended with %v", err)
 	}
 }
