@@ -18,7 +18,7 @@ To show that, a trial build audited at once and again 12 s later, listed the lat
 | the same | 20,000 and 30,000 a second | 425 and 5,163 | none | passed |
 
 Every second audit passed, with the same record, and all copies agreed. Two milder overloads left nothing in doubt. The sites' difference did not come again: that takes a commit between two sites' reads of one table.
-The data of the first two failures is gone.
+The data of the first two failures is gone. [A later try](audit-failed-once.md) passed too.
 
 **What did not mend it.** A wait of 10 s. A request that got 40003 has no last moment at which it can commit.
 
