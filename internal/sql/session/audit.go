@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater/internal/base/audit"
@@ -53,6 +54,16 @@ func (s *Session) submitChanges(changes []exec.SchemaChange) error {
 		s.submitted = submission{changes, pending}
 	}
 	return err
+}
+
+// changesOfARerun returns those that the adjudicator may yet commit, although the session's own attempt has failed.
+func (s *Session) changesOfARerun() (changes []exec.SchemaChange) {
+	for i := range s.program.ops {
+		if o := &s.program.ops[i]; o.kind == opExecute && o.statement.alters() {
+			changes = append(changes, exec.NewSchemaChange(cmp.Or(o.identity.role, s.User()), "", o.statement.Text))
+		}
+	}
+	return changes
 }
 
 // auditAnswer records the changes of an answer, before any of it is sent: the client can take as long as it likes to read.

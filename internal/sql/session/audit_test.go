@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"tidewater/internal/base/audit"
+	"tidewater/internal/base/pgerr"
+	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
 
@@ -57,4 +60,30 @@ func TestNotesForTheAuditLogAreCounted(t *testing.T) {
 	s.Query([]byte("BEGIN"))
 	s.Query(dropsOfNothing("100"))
 	out.expect(t, "ROLLBACK, I, BEGIN, T, 53000, E")
+}
+
+// neverHears is a session that makes its first attempt, and cannot learn what the adjudicator then did.
+type neverHears struct{ txn.Session }
+
+func (s neverHears) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
+	_, _ = s.Session.Run(ctx, opts, program, attempt)
+	return nil, pgerr.New(pgerr.CompletionUnknown, "cut off")
+}
+
+// The table may have been made since the gateway's snapshot, and the rerun then drops it.
+func TestChangeThatOnlyARerunCanHaveMadeIsInDoubt(t *testing.T) {
+	dir := t.TempDir()
+	log := audit.Open(dir, "east-1", slog.New(slog.DiscardHandler))
+	defer log.Close()
+	s, out := start(t, txntest.New(txntest.Options{}))
+	s.audit = log
+	s.Query([]byte("DROP TABLE absent"))
+	out.expect(t, "42P01, I")
+	s.txn = neverHears{s.txn}
+	s.Query([]byte("DROP TABLE recent"))
+	out.expect(t, "40003, I")
+	logged, _ := os.ReadFile(filepath.Join(dir, "changes.log"))
+	if text := string(logged); !strings.Contains(text, inDoubt) || !strings.Contains(text, "DROP TABLE recent") || strings.Contains(text, "absent") {
+		t.Errorf("the log has %q", text)
+	}
 }

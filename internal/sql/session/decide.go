@@ -306,6 +306,8 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 	if commit && err == nil {
 		s.noteAltered(tx)
 		err = s.submitChanges(changesOf(tx))
+	} else if err == nil && s.program.commit {
+		err = s.submitChanges(s.changesOfARerun())
 	}
 	r.release(&s.engine.runners)
 	s.encodePreamble()
