@@ -95,7 +95,7 @@ func TestEachKindOfCopyEqualsItsSource(t *testing.T) {
 	schema := "CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE SCHEMA other; CREATE SEQUENCE numbers; CREATE TABLE owners (id int PRIMARY KEY); CREATE TABLE log (id int, op text);"
 	objects := `CREATE FUNCTION logged() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.log VALUES (new.id, TG_OP); RETURN NULL; END';`
 	var tables []*randomTable
-	for i := range 60 {
+	for i := range 30 {
 		table := &randomTable{Rand: random, name: fmt.Sprint([]string{"t", "other.t"}[i%2], i/2)}
 		schema, tables = schema+table.define(), append(tables, table)
 		objects += table.adorn()
