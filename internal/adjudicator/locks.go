@@ -20,7 +20,7 @@ import (
 const (
 	// MaxLease is the longest that a client may need. Those who wait meanwhile can still be answered in time.
 	MaxLease = 6 * time.Second
-	// longestLine is the longest wait to which a fail-fast request is admitted. Its statement has a third more.
+	// longestLine is the longest wait to which a fail-fast request is admitted. Its statement has twice as long.
 	longestLine = 5 * time.Second
 	// A commit that has waited for a lock for longestLockWait is sent back to be checked anew, before the history forgets its reads.
 	longestLockWait = 7300 * time.Millisecond
