@@ -256,7 +256,7 @@ const missedTurnText = "too many transactions are waiting for the same rows, or 
 // MissedTurn reports whether an error is that of a one-message transaction which others have kept from committing.
 func MissedTurn(err error) bool {
 	e, ok := err.(*pgerr.Error)
-	return ok && e.Message == missedTurnText
+	return ok && (e.Message == missedTurnText || e.Code == pgerr.LockNotAvailable)
 }
 
 type stop struct{}
