@@ -32,20 +32,25 @@ func TestHandlerGivesARequestNoSecondWait(t *testing.T) {
 	})
 }
 
-// The links turn slow just as the wait ends.
+// The links turn slow just as the wait ends, or just as the request's time does.
 func TestHandlerGivesARequestLittleMoreTime(t *testing.T) {
-	withSeats(t, func(s *stage, east, _, west *terminal) {
-		east.run(trySeats)
-		east.run("BEGIN; SELECT id FROM seats WHERE id = 1 FOR UPDATE")
-		began := s.now
-		west.start(func() { west.conn.tell("SELECT try_seats(1)") })
-		s.runFor(8700 * ms)
-		heal := s.hinderBoth(hindrance{from: s.site(2), to: s.others(s.site(2)), delay: 1200 * ms})
-		west.await()
-		s.expect(s.now-began < 10250*ms, "it is answered soon after its wait, and not after %v", s.now-began)
-		heal()
-		east.send("ROLLBACK").await()
-	})
+	t.Parallel()
+	for _, slowAt := range []time.Duration{8700 * ms, 9800 * ms} {
+		t.Run(slowAt.String(), func(t *testing.T) {
+			withSeats(t, func(s *stage, east, _, west *terminal) {
+				east.run(trySeats)
+				east.run("BEGIN; SELECT id FROM seats WHERE id = 1 FOR UPDATE")
+				began := s.now
+				west.send("SELECT try_seats(1)")
+				s.runFor(slowAt)
+				heal := s.hinderBoth(hindrance{from: s.site(2), to: s.others(s.site(2)), delay: 1200 * ms})
+				west.await()
+				s.expect(s.now-began < 10250*ms, "it is answered soon after its wait, and not after %v", s.now-began)
+				heal()
+				east.send("ROLLBACK").await()
+			})
+		})
+	}
 }
 
 func TestTimeoutThatNoHandlerCatchesComesNoEarlier(t *testing.T) {
@@ -86,7 +91,9 @@ func TestFirstStatementAndCommitInOneRequestWaitInLineOnce(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		var retry *operation
-		goOn := s.afterLosing(func(c *client) { retry = c.send(request{steps: []step{credit(2)}, interactive: true, age: ms}) })
+		goOn := s.afterLosing(func(c *client) {
+			retry = c.send(request{steps: []step{credit(1), credit(2)}, interactive: true, age: ms})
+		})
 		s.submit(s.east, request{steps: takeTurn(1), interactive: true, linger: 20 * time.Second})
 		_, stop := s.loops(1, func(int) request { return request{steps: []step{credit(2)}} })
 		s.runFor(time.Second)
