@@ -39,3 +39,8 @@ So while nodes of other sites are still falling silent, a revision that cannot w
 
 If the last node of a site fails together with two others, the remaining four no longer decide, just as four of nine never did.
 Two losses in one site, beside a fresh one in another, pause commits for about 0.3 s more.
+
+## What is left
+
+Losses count as spreading only while they are under 0.3 s apart. In four trials of the check's `node-stays-down` on an overloaded machine, one still ended in the wait.
+Its kills were half a second apart, and the first site to go had lost its votes by the last. That is the second case above, so the check asks for more than can be had when its kills are slow.
