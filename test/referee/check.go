@@ -45,6 +45,7 @@ func check(h *History) *checker {
 	c.checkFaults()
 	c.checkGlances()
 	c.checkCalmWaits()
+	c.checkDoor()
 	c.checkFairness()
 	c.checkEnough()
 	if b := c.Background; b != nil && b.Err != "" {

@@ -74,6 +74,11 @@ func (c *checker) checkTrials(of map[string][]*Op, got receipts) {
 	c.checkReports(of["report"], got)
 	c.checkIdleNames(of["name"], got)
 	c.checkTickets(of["setval"])
+	c.checkPlodding(of["plod"], got)
+	c.checkBerths(of["berth"])
+	for table := range mirrors {
+		c.checkMirror(filter(of["mirror"], func(o *Op) bool { return o.Trial.Table == table }))
+	}
 	if len(done) > 0 {
 		c.note("trials: %v", done)
 	}

@@ -54,6 +54,14 @@ func goodTrials() *story {
 	renamed := s.trial("renamed", "rename/simple ok", "rename", 0, 100)
 	s.trial("feed", "rename/simple ok", "read", 200, 300, renamed.ID).Trial.Rival = renamed.ID
 
+	s.trial("plodder", "plod/interactive ok", "slow", 0, 2000, 1).Attempt = slowTries
+	s.trial("dasher", "plod/simple ok", "quick", 100000, 100100, 2)
+	s.trial("berthed", "berth/simple ok", "read", 200, 300, 1).Trial.Rival = s.trial("giver", "berth/simple ok", "give", 0, 100).ID
+	published := s.trial("published", "mirror/simple ok", "write", 0, 100)
+	published.CommitTS, published.Trial.Texts = 50, []string{"[[1 2 4]]"}
+	s.trial("subscriber", "mirror/simple ok", "read", 200, 300, 50).Trial.Texts = []string{"[[1 2 4]]"}
+	s.trial("refused", "berth/simple fail 53000", "give", 0, 100)
+
 	s.Huge = 1e7
 	s.trial("huge", "huge/interactive ok", "write", 0, 9000)
 	s.trial("count", "huge/simple ok", "read", 9100, 9900, s.Huge)
@@ -76,6 +84,7 @@ func judgeTrials(s *story) map[string][]string {
 	c.checkTrials(of, got)
 	c.checkGlances()
 	c.checkCalmWaits()
+	c.checkDoor()
 	return c.examples
 }
 
@@ -114,6 +123,18 @@ func TestTrialChecksFire(t *testing.T) {
 		"held-up":           func(s *story) { s.op["canary"].Wait = 2500 * ms },
 		"error-code":        func(s *story) { s.trial("", "tablelock/simple fail 55P03", "write", 0, 10) },
 		"too-little":        func(s *story) { s.op["rule"].Status = failed },
+
+		"lost-update":        func(s *story) { s.op["dasher"].Saw[0] = 1 },
+		"slow-starved":       func(s *story) { s.op["plodder"].Status, s.op["plodder"].Code = failed, "40001" },
+		"locking-read-stale": func(s *story) { s.op["berthed"].Saw[0] = 0 },
+		"mirror-misfit":      func(s *story) { s.op["subscriber"].Trial.Misfit = "a duplicate" },
+		"mirror-differs":     func(s *story) { s.op["subscriber"].Saw, s.op["subscriber"].Trial.Texts = nil, nil },
+		"refused-late":       func(s *story) { s.op["refused"].Wait = 4000 * ms },
+		"slow-hogs": func(s *story) {
+			for at := int64(101000); at < 170000; at += 5000 {
+				s.trial("", "plod/simple ok", "quick", at, at+4000).Wait = 4000 * ms
+			}
+		},
 	}
 	for _, way := range reportWays {
 		spoilers["torn-"+way] = func(s *story) { s.op[way].Saw[1] = 5 }

@@ -147,6 +147,11 @@ func (r *run) setUp() error {
 			stmts = append(stmts, query(sql))
 		}
 	}
+	for _, sql := range mirrorSchema() {
+		if r.runs("mirror") {
+			stmts = append(stmts, query(sql))
+		}
+	}
 	stmts = append(stmts, query("INSERT INTO @cards VALUES ($1, 0)", turnover))
 	if !r.Plain {
 		stmts = append(stmts, query("SELECT commit_ts FROM tidewater.last_transaction()").then(func(rows [][]string) {

@@ -16,7 +16,8 @@ import (
 
 // trialLoads mostly stage one meeting of two transactions at a time, so that the record says what had to come of it.
 // Their transactions are deeds.
-var trialLoads = []string{"skew", "wait", "cancel", "tablelock", "rule", "version", "report", "name", "setval", "guard", "deadlock", "quiet", "rename"}
+var trialLoads = []string{"skew", "wait", "cancel", "tablelock", "rule", "version", "report", "name", "setval", "guard", "deadlock", "quiet", "rename",
+	"plod", "berth", "mirror"}
 
 const (
 	trialKey     = -2600 // of their receipts
@@ -33,6 +34,9 @@ type Trial struct {
 	Texts []string `json:",omitempty"` // the answers to one query, each time that it was asked
 	Apart bool     `json:",omitempty"` // its rival wrote nothing that it used
 	Due   tick     `json:",omitempty"` // when a timeout or a cancel request should have stopped it
+
+	Table  int    `json:",omitempty"` // its place in mirrors
+	Misfit string `json:",omitempty"` // a change that its subscriber could not take
 }
 
 func trialSchema() (all []string) {
@@ -80,7 +84,7 @@ func trialSchema() (all []string) {
 	add(`CREATE TABLE @shelves (k bigint PRIMARY KEY) PARTITION BY RANGE (k)`)
 	add(`CREATE TABLE @shelf0 PARTITION OF @shelves DEFAULT`)
 	add(`CREATE TABLE @huge (k bigint PRIMARY KEY)`)
-	return all
+	return append(all, contestSchema...)
 }
 
 func (r *run) spawnTrials(each func(load, target string, think time.Duration, step func(*session, *rand.Rand))) {
@@ -119,6 +123,7 @@ func (r *run) spawnTrials(each func(load, target string, think time.Duration, st
 	})
 	var last *Op
 	each("rename", r.sites()[r.Seed%3], 3*time.Second, func(s *session, rng *rand.Rand) { last = s.rename(rng, last) })
+	r.spawnContests(each)
 }
 
 func (s *session) trial(load, form, f string) *txn {
