@@ -1,3 +1,35 @@
+# Verdicts from the record, at bbaced99
+
+*Held* says that no run below saw the promise broken, and no more. All runs had five cores, mostly shared with probes by hand, on a machine whose load reached 117.
+So their verdicts on time are weak. All seeds were drawn afresh. U1 to U3 came before `plod`, `berth` and `mirror`, and had all other later loads.
+
+| run | seed | nodes | flags | faults | verdict |
+| --- | --- | --- | --- | --- | --- |
+| U1 | 655105653 | 3 | `-faults back -duration 3m` | 10 | **fail**: `hang` 4 (N) |
+| U2 | 295853024 | 9 | `-faults back -duration 3m` | 8 | **fail**: `hang` 2 (N) |
+| U3 | 583683136 | 9 | `-faults every -duration 14m` | 20 | **fail**: `hang` 10 (N); `lab-command` 1 (O), which ended the run |
+| V1 | 733192135 | 3 | `-site` of a lab with short links, `-clients 1 -later plod,berth,mirror -duration 40s` | 0 | **fail**: `locking-read-stale` 2 (P) |
+| U4 | 798478109 | 9 | `-faults every -later mirror,plod,order,share,keyshare,stream,setval,guard -duration 12m` | 52 | pass |
+| U5 | 180632346 | 3 | `-faults none -load 20000 -later plod,mirror,berth -duration 40s` | 0 | **fail**: `locking-read-stale` 11 (P). None of 1,175 refusals was late |
+| U6 | 407481887 | 3 | `-faults aimed,all -lab '--placement spread' -later plod,mirror,order,guard,setval,skew,ballast -duration 2m` | 12 | pass |
+| Y3 | 1144820957 | 3 | replayer: `-ops ops5.txt -schema schema5.sql -rare -clients 100 -d 70s -faults kill,pause,cutsite` | | no difference in 23,369 commits |
+
+- **N.** The printed examples are large commits and procedures, which took 11 to 17 s beside a fault. In each of the three runs, one was a large upsert that then got 53000, as in D.
+- **O.** In `wipe-round`, after eight minutes of large commits, the cluster was not healthy a minute after a site had been emptied. It was serving. The cause was not found.
+- **P.** New, and it needs no fault: `SKIP LOCKED` in a subquery forgets a unique look-up whose row its reader rejects.
+
+| verdict | promises | by |
+| --- | --- | --- |
+| **broken**, new | P3, P12 | P |
+| **broken**, new, by scripts | P45, P99 | ids repeat if values that were claimed ahead meet a `setval`, or a `RESTART` above `last_value` meets a cached draw. A `setval` after another's `RESTART` sets nothing |
+| **broken**, new, by scripts | P10, P35, P69, P100 | small writes starve behind large commits that take turns. An `UPDATE` that reads the clock never wins beside one-message `FOR SHARE` |
+| **broken**, new, by scripts | P28, P66, P92 | a subquery locks a row by its key although its reader rejects it. `FOR KEY SHARE` keeps a time from before the last holder. A guard that `TRUNCATE`'s trigger locks misses that holder's writes |
+| **broken** on overloaded cores, not confirmed | P23 | N |
+| held | P96, P123 | V1 and U4 to U6, in the parts that [the README](../../test/referee/README.md) names |
+| held, by hand | P126 | with `--history-age 3s`, slots gave every commit at each site up to 35 s, and were `lost`, with 55000, from 40 s. The room was not measured |
+| held | the others that the rounds below judge, but P4 | as far as the loads go |
+| not judged, though a record could | P78, P88, P89, P155, P165, P166 | they need rates, or quiet cores, that these runs lacked |
+
 # Verdicts from the record, at ad52f2cd
 
 *Held* says that no run below saw the promise broken, and no more. The known bugs' scripts were not run again, and stand.
