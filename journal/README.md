@@ -52,6 +52,7 @@ Start with the first three.
 | [sorted-runs](sorted-runs.md) | Why do the stores keep files of their own, and what makes a short scan cheap? |
 | [years](years.md) | What gets worse as a cluster runs for longer, and how does the adjudicator know new keys among billions? |
 | [disk-room](disk-room.md) | Who may take the last room of a disk? |
+| [reserving-room](reserving-room.md) | How does work in flight reserve its room on the disks? |
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |
 | [slow-site](slow-site.md) | Why did one slow site hold up the other two? |
 | [neighbours](neighbours.md) | How is one client kept from using up what a node has? |

@@ -7,45 +7,19 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
-| wrong answer | [A role can be denied the table that it has just made](own-new-table-is-taken-for-a-rivals.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
-| security | [Any role can learn the fate of another's transaction name, or forbid it](any-role-settles-anothers-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
-| hang | [A damaged store is not replaced while large commits go on](damaged-store-is-never-replaced-beside-large-commits.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
-| promise | [Changes of two commits can have the same LSN](changes-share-a-position.md) |
 | promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
-| promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
-| promise | [The comparison of copies never ends its pass beside a table that grows fast](comparison-of-copies-stops-beside-a-growing-table.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
-| promise | [A dump that has a call with `VARIADIC` does not load](dump-with-variadic-does-not-load.md) |
-| promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
-| promise | [The filters of several busy tables are given up, though their keys rise](filters-of-several-tables-are-given-up.md) |
-| promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
-| promise | [A large commit whose pieces take over 4 s to send can lose every retry](large-commit-that-sends-for-over-4-s-loses-every-retry.md) |
-| promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
-| promise | [On very slow disks, a call that has an exception handler and waits for a lock can be answered after 16 s](lock-timeout-with-a-handler-starts-the-time-anew.md) |
-| promise | [A node that moves before its host name does keeps the cluster degraded](moved-host-keeps-the-cluster-degraded-for-good.md) |
-| promise | [A node on its own disk never rejoins once all its peers have been replaced](old-disk-never-rejoins-once-its-peers-are-replaced.md) |
-| promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
-| promise | [`pg_restore --jobs` leaves materialized views unpopulated](parallel-restore-leaves-materialized-views-unpopulated.md) |
-| promise | [`pg_restore --jobs` leaves partitions empty](parallel-restore-leaves-partitions-empty.md) |
-| promise | [`pg_restore --jobs` leaves a published table without its primary key](parallel-restore-loses-the-key-of-a-published-table.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
-| promise | [Polls of a queue walk all its deleted rows behind a live one, and can cause fail-overs](polls-behind-a-failed-job-cause-fail-overs.md) |
-| promise | [At a site whose disks are all full, reads of a table take seconds after a large commit to it](reads-wait-for-a-link-on-a-full-disk.md) |
-| promise | [`/readyz` passes on a node whose disk is slow](readyz-passes-on-a-slow-disk.md) |
-| promise | [A far site's retries for the oldest row of a queue lose for ever](retries-for-the-oldest-row-lose-for-ever.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
-| promise | [If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try](retry-that-passes-an-early-turn-needs-a-sixth-try.md) |
-| promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
-| promise | [SKIP LOCKED on a nearly empty queue takes seconds at the far site, and can fail](skip-locked-waits-and-fails-at-the-far-site.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [A call's `start_ts` can follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
-| promise | [The temporary tables of closed connections pile up](temporary-tables-of-closed-connections-pile-up.md) |
+| promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
 
 ## Limit
 
@@ -57,7 +31,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
-| promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
 
 ## Mended
 
@@ -98,6 +71,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [Transactions counted too few rows, committed duplicates into a unique key, and confirmed rows vanished from its index](hand-over-empties-index-scan.md) |
 | lost data | [A slot was called lost, and the archiver gave up, while the holders of their log were only down](history-is-called-lost-while-its-holders-are-down.md) |
 | lost data | [A writer committed half of what an unfinished index's function had done](index-build-commits-half-a-function.md) |
+| lost data | [A large commit sent nothing from before a `TRUNCATE` that was itself not sent](large-commit-drops-changes-before-an-unsent-truncate.md) |
 | lost data | [After two sites were spoiled, a log was ended below commits of which the third site's header told](log-ends-below-what-a-header-knows.md) |
 | lost data | [A node that started on a failing disk denied commits that it had, or vouched for some that it had not](log-is-misread-at-start.md) |
 | lost data | [Disks of a lost history passed the check of twin epochs in three ways](lost-history-passes-the-check-of-twins.md) |
@@ -134,6 +108,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [After two sites were spoiled, an epoch was ended a second time, although a watermark told of its successor](watermark-of-a-forgotten-epoch.md) |
 | lost data | [With 62 logs or more, a power loss could tear the watermark](watermark-outgrows-its-sector.md) |
 | lost data | [After the way back from an upgrade, a restore left out commits](way-back-loses-the-archives-files.md) |
+| lost data | [Writes were sent by a name or a publication that their table got later in the same transaction](writes-go-by-a-later-definition.md) |
 | wrong answer | [The `CHECK` of a new column was not tested on the existing rows](added-check-skips-the-existing-rows.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
@@ -143,6 +118,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
 | wrong answer | [A delete left its row's index entry behind, if the indexed function caught a refusal](caught-refusal-leaves-an-index-entry.md) |
 | wrong answer | [Renaming an enum's label rebuilt another role's index with wrong entries, if its function caught the refusal](caught-refusal-spoils-a-rebuilt-index.md) |
+| wrong answer | [Values that a transaction had claimed ahead outlived a `setval`](claimed-values-outlive-a-setval.md) |
 | wrong answer | [`COLLATE "C"` was accepted and forgotten](collate-c-is-forgotten.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
 | wrong answer | [A commit finished a schema change with later settings, and from a moved sequence](commit-finishes-a-survey-by-later-settings.md) |
@@ -160,9 +136,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A cursor that may lock forbade names and ended connections for rows that were never fetched](cursor-acts-for-rows-not-fetched.md) |
 | wrong answer | [A cursor kept the time zone and the role with which it was declared](cursor-keeps-its-settings.md) |
 | wrong answer | [After a schema change a cursor's function read a table that was gone, or the cursor failed for no reason](cursor-meets-a-schema-change.md) |
+| wrong answer | [A named request was charged after its first copy had got 40P01](deadlock-leaves-a-name-unspent.md) |
 | wrong answer | [Under replay, a `FOR UPDATE` that lost a deadlock returned rows that `SKIP LOCKED` then took](deadlocks-loser-locks-nothing.md) |
 | wrong answer | [A deferred trigger that took a lock closed the connection, or read an old snapshot](deferred-lock-closes-connection.md) |
 | wrong answer | [A stream named a deleted row by another text than it was inserted under](deletion-has-another-key-than-its-insertion.md) |
+| wrong answer | [`DISABLE TRIGGER ALL` on a table switched off its partitions' own foreign keys](disable-trigger-reaches-a-partitions-own-keys.md) |
 | wrong answer | [`pg_terminate_backend` ended the connection of a row that `SKIP LOCKED` skipped](discarded-attempt-ends-connection.md) |
 | wrong answer | [A name could no longer commit, although no run that counted had asked for its outcome](discarded-attempt-forbids-name.md) |
 | wrong answer | [An attempt that did not count left traces](discarded-attempts-leave-traces.md) |
@@ -184,6 +162,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After a clock had run fast, `tidewater.outcome` said false of a commit, and its name committed again](fast-clock-forgets-names-early.md) |
 | wrong answer | [After a `ROLLBACK TO`, the change feed showed a `TRUNCATE` or a rewrite in the wrong place among its commit's rows](feed-misplaces-an-emptying.md) |
 | wrong answer | [The change feed showed old commits under today's names, and nothing of a TRUNCATE](feed-rewrites-old-commits.md) |
+| wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
 | wrong answer | [A `FETCH` that was prepared before its cursor existed always got 0A000](fetch-prepared-before-its-cursor.md) |
 | wrong answer | [After a second, `FOR UPDATE` gave a second client a row that the first still had](for-update-has-two-holders.md) |
 | wrong answer | [`FOR UPDATE OF` a view locked nothing](for-update-of-view-locks-nothing.md) |
@@ -210,10 +189,12 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [An index could depend on its writer's time zone, or on an enum's last label](index-depends-on-the-zone.md) |
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A row that two transactions had each inserted could be locked by both](inserted-row-has-two-holders.md) |
+| wrong answer | [FOR KEY SHARE kept a time from before the row's last holder](key-share-keeps-an-earlier-time.md) |
 | wrong answer | [A prepared statement and a held cursor did not follow `RENAME VALUE`](labels-of-kept-text.md) |
 | wrong answer | [A large commit sent rows after the TRUNCATE that had removed them](large-commit-sends-truncated-rows.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
 | wrong answer | [`now()` went back by seconds when a cut was healed](late-ping-moves-now.md) |
+| wrong answer | [A late `setval` gave out ids again if the snapshot could not move](late-setval-on-a-held-snapshot.md) |
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
 | wrong answer | [A `BEFORE` trigger for a statement fired after that had written](later-with-query-takes-triggers.md) |
 | wrong answer | [An `UPDATE` that locked a free row for each of several workers found the same row for all](lateral-lock-takes-one-row-for-all.md) |
@@ -258,6 +239,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
 | wrong answer | [After RENAME VALUE, a cursor and a function's result gave the old label](old-label-in-a-result.md) |
 | wrong answer | [After two sites were lost, an old store or log was taken if the node's control file was lost or early](old-store-without-control-is-taken.md) |
+| wrong answer | [After another's `RESTART`, an old transaction's `setval` set nothing](old-transaction-uses-a-retired-series.md) |
 | wrong answer | [A materialized view went back in time](older-refresh-overwrites-a-newer-one.md) |
 | wrong answer | [A temporary table outlived its `ON COMMIT`, if its transaction had become `READ ONLY`](on-commit-skipped-in-read-only.md) |
 | wrong answer | [One file of an abandoned history's log was taken, among a node's own](one-segment-of-the-lost-history.md) |
@@ -265,6 +247,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
 | wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
+| wrong answer | [A role could be denied the table that it had just made](own-new-table-is-taken-for-a-rivals.md) |
 | wrong answer | [The later transactions of a procedure were not fresh](part-of-a-procedure-is-stale.md) |
 | wrong answer | [A column under a partitioned table's foreign key to itself could not be retyped](partitions-cannot-retype-their-own-key.md) |
 | wrong answer | [After an upgrade, an index whose function matched a pattern in an `EXECUTE` was still trusted](pattern-hides-in-a-command.md) |
@@ -294,6 +277,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`(?:a?(ab)?)(b*)` gave `b` of `ab` to its last group](regexp-plain-group-is-merged.md) |
 | wrong answer | [`regexp_replace('abc', 'b*', '-', 'g')` left out a match](regexp-skips-empty-matches.md) |
 | wrong answer | [`REINDEX` failed on a constraint that had been dropped](reindex-outlives-its-index.md) |
+| wrong answer | [A `SKIP LOCKED` subquery forgot the lookup of a row that its reader rejected](rejected-row-forgets-its-lookup.md) |
 | wrong answer | [A delete still left its index entry behind, in a table whose key had been added in batches](rekeyed-table-skips-the-entry-check.md) |
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
 | wrong answer | [After `ADD COLUMN`, JDBC committed a named statement without its name, and its outcome was false](repeated-statement-loses-its-name.md) |
@@ -303,6 +287,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A one-message transaction did not name all of its locks](request-leaves-out-locks.md) |
 | wrong answer | [A rerun could read a clock_timestamp() that lay above its own commit](rerun-reads-a-clock-above-its-commit.md) |
 | wrong answer | [After a label was renamed, the reruns of a prepared statement failed, or stored another value](rerun-reads-an-old-label.md) |
+| wrong answer | [A transaction that was run again sent its signals again](rerun-signals-again.md) |
+| wrong answer | [A `RESTART` above `last_value` missed draws from the node's own block](restart-misses-cached-draws.md) |
 | wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
 | wrong answer | [`restore --table` brought back generated values that no query had shown](restored-table-has-other-generated-values.md) |
 | wrong answer | [A resumed call's rows were described with another session's column types](resumed-call-is-described-by-another-shape.md) |
@@ -329,6 +315,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` left out a row whose lock had been undone, or did not exclude it](skip-locked-hides-free-row.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
+| wrong answer | [A link that is slow one way set a node's time, though all clocks were right](slow-link-sets-the-time.md) |
 | wrong answer | [Many small things differed from PostgreSQL 15](small-differences-in-plain-sql.md) |
 | wrong answer | [Groups that spilled were summed with another row's value](spilled-groups-sum-a-stale-volatile-key.md) |
 | wrong answer | [A `STABLE` or `IMMUTABLE` function could write, through a `WITH` query](stable-function-writes-in-with.md) |
@@ -364,6 +351,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [An UPDATE changed the row that its `BEFORE` statement trigger had inserted](update-sees-rows-of-its-statement-trigger.md) |
 | wrong answer | [After an upgrade, an index on a function with `COLLATE "C"` missed its rows and took duplicates](upgrade-changes-a-collating-function.md) |
 | wrong answer | [An upgrade made `'integer'::regtype` mean a user's enum of that name](upgrade-takes-an-enum-for-integer.md) |
+| wrong answer | [An upgrade trusted an index whose function could now read more zones](upgrade-trusts-a-caught-zone.md) |
 | wrong answer | [After an upgrade, an index, a generated column or a check was trusted although its expression had changed its meaning](upgrade-trusts-a-changed-expression.md) |
 | wrong answer | [An upgrade trusted an index whose function now called a built-in one](upgrade-trusts-a-displaced-function.md) |
 | wrong answer | [An upsert updated a row that its own function or trigger had just written](upsert-overwrites-its-functions-write.md) |
@@ -380,7 +368,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A write passed for a ping, and left its name to the next transaction](write-passes-for-a-ping.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
+| security | [Any role could learn the fate of another's transaction name, or forbid it](any-role-settles-anothers-name.md) |
 | security | [A slow reader kept its change out of the audit log](audit-line-waits-for-a-slow-reader.md) |
+| security | [The audit log missed a change that only a rerun made](audit-misses-a-change-of-a-rerun.md) |
 | security | [Notes for the audit log took gigabytes](audit-notes-exhaust-memory-and-disk.md) |
 | security | [A call went on long after its cancellation](calls-ignore-timeout-and-terminate.md) |
 | security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |
@@ -441,6 +431,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [The owner of an enum could run its own code as the owner of any table that had the type](rewrite-goes-by-a-strangers-path.md) |
 | security | [The owner of an enum ran a function of its own as a superuser](rewrite-lends-an-owners-rights.md) |
 | security | [`set_config` with a NULL left the last value, so a pooled connection went on as its last user](set-config-ignores-null.md) |
+| security | [The audit log took no more lines on a short disk](short-disk-stops-the-audit-log.md) |
 | security | [A query of 24 KB took seconds of a processor, outside any slot](short-literals-take-seconds.md) |
 | security | [The reader of a generated column became its owner, and its owner the reader](stale-column-lends-an-owners-rights.md) |
 | security | [A role whose statements were logged could fill the disk](statement-log-has-no-bound.md) |
@@ -460,6 +451,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A site that had been abandoned and emptied was shunned again by a node that had slept through that](abandonment-is-granted-twice.md) |
 | hang | [The adjudicator kept memory for every table that was ever truncated or dropped](adjudicator-keeps-memory-for-every-truncated-or-dropped-table.md) |
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
+| hang | [The archiver never reported a gap within a large commit](archiver-never-reports-lost-pieces.md) |
 | hang | [A backup took a round trip for each table in each bucket of a node that was down](backup-crawls-while-a-node-is-down.md) |
 | hang | [Different bad pieces in each site kept every store from being repaired](bad-pieces-block-repair.md) |
 | hang | [Statements that changed a few dozen hot rows waited for seconds, and so did everybody else](batches-starved-on-hot-rows.md) |
@@ -469,18 +461,22 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a split vote, every member of the council waited for another](candidates-wait-for-each-other.md) |
 | hang | [Compaction filled every disk, after new rows had been refused](compaction-fills-the-disks.md) |
 | hang | [On a nearly full disk, converting a store crawled](conversion-crawls-on-a-full-disk.md) |
+| hang | [A damaged store is not replaced while large commits go on](damaged-store-is-never-replaced-beside-large-commits.md) |
 | hang | [The cluster waited for good if one log was damaged just as a new node of another site died](damaged-tail-beside-a-new-voter.md) |
 | hang | [One bad byte in entries that only home had stopped the cluster until that node was restarted](decayed-tail-stops-the-seal.md) |
 | hang | [Commits stopped if one site's disks filled just as another site died, although that one came back](disks-fill-as-another-site-dies.md) |
 | hang | [Stores that were rebuilt from one with a slow disk took 27 s for a few rows](each-chunk-cuts-a-layer.md) |
+| hang | [An emptied node returned the later the longer the cluster had run](emptied-node-replays-all-logs.md) |
 | hang | [A transaction that was rolled back for its age kept its table and advisory locks](expired-transaction-keeps-its-locks.md) |
 | hang | [One fail-over had a serving cluster take up the other history of a disk that had come back](fail-over-adopts-another-history.md) |
 | hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |
+| hang | [A table's first copy never ended if its subscriber missed the drop of its slot, and came back late](first-copy-never-ends-after-a-minute.md) |
 | hang | [A table's first copy never ended if its node failed while it dropped the copy's slot](first-copy-never-ends.md) |
 | hang | [A cluster that served went back an epoch, and stopped for good, when an emptied site's own disks returned](forgotten-revision-undoes-an-epoch.md) |
 | hang | [Whole entries after a gap were never used, if an empty run began where they do](fragment-finds-no-place-in-an-empty-run.md) |
 | hang | [A damaged log's last good entry was never used, and the cluster waited for good](fragment-is-not-placed-after-two-runs.md) |
 | hang | [A node whose disk was full removed no segment of its logs](full-disk-is-not-trimmed.md) |
+| hang | [A cluster whose disks were all full could not drop a table](full-disks-cannot-drop-a-table.md) |
 | hang | [A site whose logs had dozens of bad entries did not serve for half a minute](gaps-are-mended-one-by-one.md) |
 | hang | [Commits waited a second when they came back to a link that had been very lossy](healed-link-is-slow-to-return.md) |
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |
@@ -501,11 +497,15 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A row that moved to another partition was inserted before it was deleted](moved-row-is-inserted-before-it-is-deleted.md) |
 | hang | [Deleting narrow rows filled every disk, and then not even `DROP` worked](narrow-deletes-fill-the-disks.md) |
 | hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
+| hang | [A new archive never began while one node was down](new-archive-waits-for-a-node.md) |
 | hang | [After a long pause a node kept asking another site for commits that its own site had](node-keeps-to-a-silent-stand-in.md) |
 | hang | [With one site away, a node that had been cut off stayed behind, and its site did not serve](node-stays-behind-while-a-site-is-away.md) |
 | hang | [A new cluster never formed if an emptied folder kept a watermark that named no cluster](old-watermark-stops-a-founding.md) |
 | hang | [Under spread, one slow link or one slow node of two paused every site](one-slow-link-pauses-spread.md) |
+| hang | [Outvoted rows kept a store damaged for ever, even after their table was dropped](outvoted-rows-outlast-their-table.md) |
 | hang | [After a power loss, eight good nodes waited for ever for the ninth](power-loss-recovery-waits-for-one-node.md) |
+| hang | [After a ragged power loss, eight nodes waited for a ninth that they did not need](ragged-power-loss-leaves-eight-nodes-waiting.md) |
+| hang | [The removal of a dead node waited for a second one, for history that nobody had](removal-waits-for-a-second-dead-holder.md) |
 | hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
 | hang | [Over narrow links, `tidewater restore` stalled the new cluster and gave up](restore-stalls-narrow-links.md) |
 | hang | [With each link down one way, all nodes could stay cut off for good](ring-of-cuts-closes-before-a-relay.md) |
@@ -559,8 +559,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [The writes of a cancelled large commit stayed in memory, and went on crossing the links](cancelled-preload-goes-on.md) |
 | promise | [`tidewater certs` replaced the authority's only key](certs-overwrites-the-authoritys-key.md) |
 | promise | [In a line of nearly a minute, a retry that began with another statement could need a sixth try](changed-retry-needs-a-sixth-try.md) |
+| promise | [Changes of two commits can have the same LSN](changes-share-a-position.md) |
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |
+| promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
 | promise | [The comparison of copies read through the cache](comparison-fills-the-cache.md) |
+| promise | [The comparison of copies never ends its pass beside a table that grows fast](comparison-of-copies-stops-beside-a-growing-table.md) |
 | promise | [A statement with a huge expression could not be cancelled for 7 to 10 s](compiling-cannot-be-cancelled.md) |
 | promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
 | promise | [The dump of a table whose columns are all generated did not load](copy-into-generated-columns-alone.md) |
@@ -568,18 +571,25 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Near the end of a range, one of many callers waited 14 to 17 s for `nextval`](crowd-waits-near-a-sequences-end.md) |
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
+| promise | [An index that was made during an upgrade stopped the writes of 0.1.0](definition-blocks-the-way-back.md) |
 | promise | [On a busy machine, a long and dense statement was refused as too complex](dense-text-is-refused-on-a-busy-machine.md) |
 | promise | [`tidewater dev` could fail to start with "address already in use"](dev-lost-its-ports.md) |
 | promise | [After `DISCARD ALL`, the connection's own next transaction could get 40001](discard-aborts-the-next-transaction.md) |
 | promise | [A one-message transaction with `DISCARD SEQUENCES` after a write could get 40001](discard-sequences-gets-40001.md) |
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |
+| promise | [`DROP SCHEMA pg_temp CASCADE` ended the connection](drop-of-pg-temp-ends-the-connection.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
+| promise | [A dump did not say that default privileges need their schema](dump-forgets-the-schema-of-default-privileges.md) |
 | promise | [`pg_restore --jobs` left a table empty, or out of its publication](dump-forgets-what-a-publication-depends-on.md) |
 | promise | [The dump of a default with a cast through `bit(n)` was a syntax error](dump-of-a-cast-through-bit-does-not-load.md) |
 | promise | [The memberships that `pg_dumpall` wrote did not load](dump-of-a-membership-does-not-load.md) |
 | promise | [The rows of a table with a regclass column did not load from its dump](dump-of-a-regclass-does-not-load.md) |
+| promise | [A dump that has a call with `VARIADIC` does not load](dump-with-variadic-does-not-load.md) |
+| promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
 | promise | [A migration of empty tables took gigabytes](empty-schema-takes-gigabytes.md) |
 | promise | [A node lost its roles for being slow, although its neighbours were nearly as slow](equally-busy-node-is-taken-for-a-straggler.md) |
+| promise | [`IDENTIFY_SYSTEM` gave every cluster the same id](every-cluster-has-one-system-id.md) |
+| promise | [Names and tombstones expired more slowly than they came](expiry-falls-behind.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
 | promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
@@ -587,12 +597,15 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A one-message transaction that fetched an enum got 40001](fetch-of-an-enum-opens-its-transaction.md) |
 | promise | [A few clients that retry made all others wait for seconds](few-retriers-make-all-queue.md) |
 | promise | [A table with a complete filter was scanned again each hour](filter-is-scanned-again-each-hour.md) |
+| promise | [The filters of several busy tables are given up, though their keys rise](filters-of-several-tables-are-given-up.md) |
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
+| promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
 | promise | [Names that PostgreSQL 15 allows were syntax errors](grammar-of-17.md) |
 | promise | [Groups that grow did not spill, and unread groups kept their memory and files](groups-that-grow-do-not-spill.md) |
+| promise | [A guard row that a trigger of TRUNCATE locked did not show its last holder's writes](guard-locked-one-by-one-is-blind.md) |
 | promise | [A hand-off made a row's writers wait for an idle client twice](hand-off-renews-an-idle-lease.md) |
 | promise | [A flood of TLS handshakes from many addresses kept most new clients out](handshake-flood-keeps-clients-out.md) |
 | promise | [SIGHUP ended a node, and so did a closed log](hang-up-kills-a-node.md) |
@@ -609,15 +622,18 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [The overlap of two arrays of 40,000 numbers was refused with 54000](large-arrays-cannot-be-compared.md) |
 | promise | [A client that began with FOR UPDATE, and committed some MiB within a second, got 40001](large-commit-loses-its-turn.md) |
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
+| promise | [A large commit whose pieces take over 4 s to send can lose every retry](large-commit-that-sends-for-over-4-s-loses-every-retry.md) |
 | promise | [A large transaction's undone writes still counted as writes](large-transaction-keeps-undone-writes.md) |
 | promise | [A large commit that waits for a lock holds up other large commits](large-waiter-keeps-its-quota.md) |
 | promise | [While an index was built, a large update of its column kept failing](large-writer-loses-to-every-batch.md) |
 | promise | [A cancel request that came after a Flush failed the next statement](late-cancel-hits-the-next-statement.md) |
 | promise | [A statement whose wait in line ended late was answered after 10.26 s](late-grant-gets-a-whole-grace.md) |
 | promise | [Row locks were lost in a planned move if their node's word came late](late-word-loses-row-locks.md) |
+| promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
 | promise | [A lock's timeout reached a simulated client as an internal error](lock-timeout-loses-its-code.md) |
 | promise | [Under a short `lock_timeout`, `SKIP LOCKED` and `NOWAIT` got 57P03 from a node that was well](lock-timeout-refuses-skip-locked.md) |
+| promise | [On very slow disks, a call that has an exception handler and waits for a lock can be answered after 16 s](lock-timeout-with-a-handler-starts-the-time-anew.md) |
 | promise | [55P03 came just under 10 s on a node whose clock runs fast](lock-wait-ends-early-on-a-fast-clock.md) |
 | promise | [A statement that had waited for an advisory lock was then refused as overload](lock-wait-ends-in-a-refusal.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
@@ -632,14 +648,20 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node that was lost with a transaction open kept every store from freeing room](lost-node-pins-disk.md) |
 | promise | [Many large commits that fill a link stall all commits, or leave a site behind](many-large-commits-stall-narrow-links.md) |
 | promise | [A loss of power while a node started could leave its store without a manifest](marker-outlasts-its-manifest.md) |
+| promise | [A node that moves before its host name does keeps the cluster degraded](moved-host-keeps-the-cluster-degraded-for-good.md) |
 | promise | [A few odd statements were refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [The dump of a table that names itself in a `regclass` default did not load](new-table-cannot-name-itself.md) |
 | promise | [After an upgrade, a table with `COLLATE` on a number in a check or an index took no writes](old-collate-of-a-number.md) |
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |
+| promise | [A node on its own disk never rejoins once all its peers have been replaced](old-disk-never-rejoins-once-its-peers-are-replaced.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
 | promise | [`ALTER TABLE ONLY` could not drop a partitioned table's primary key](only-left-a-partitions-primary-key.md) |
+| promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |
 | promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |
+| promise | [`pg_restore --jobs` leaves materialized views unpopulated](parallel-restore-leaves-materialized-views-unpopulated.md) |
+| promise | [`pg_restore --jobs` leaves partitions empty](parallel-restore-leaves-partitions-empty.md) |
 | promise | [`pg_restore --jobs` got 40001 for most tables, and left them empty](parallel-restore-leaves-tables-empty.md) |
+| promise | [`pg_restore --jobs` leaves a published table without its primary key](parallel-restore-loses-the-key-of-a-published-table.md) |
 | promise | [Some passwords were accepted, and then could not log in](password-cannot-log-in.md) |
 | promise | [After a fail-over of just over a second, pools left good connections idle](pause-makes-every-node-unready.md) |
 | promise | [A node that woke from a pause closed the connections that held advisory locks](paused-node-drops-lock-holders.md) |
@@ -647,11 +669,14 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`tidewater.changes` gave an internal error for a large commit whose epoch had just been forgotten](pieces-of-a-forgotten-epoch-give-an-internal-error.md) |
 | promise | [In a planned move of the adjudicator, the third site's requests sometimes waited for one more round trip](planned-move-outruns-requests-sent-ahead.md) |
 | promise | [A stream behind a policer took its losses for noise, and flooded the link](policer-is-taken-for-noise.md) |
+| promise | [Polls of a queue walk all its deleted rows behind a live one, and can cause fail-overs](polls-behind-a-failed-job-cause-fail-overs.md) |
 | promise | [The adjudicator kept threads at work that mostly spoiled each other's attempts](postponed-calls-count-as-a-gain.md) |
 | promise | [A procedure that had committed was told that it could be sent again](procedure-refused-halfway.md) |
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [A `READ ONLY` transaction could not write a temporary table](read-only-refuses-temporary-tables.md) |
 | promise | [A subscriber or an archiver that was away for a minute at peak had to begin anew](reader-is-lost-in-a-minute.md) |
+| promise | [At a site whose disks are all full, reads of a table take seconds after a large commit to it](reads-wait-for-a-link-on-a-full-disk.md) |
+| promise | [`/readyz` passes on a node whose disk is slow](readyz-passes-on-a-slow-disk.md) |
 | promise | [A third of many clients got 53000 from `nextval`, while a sequence still had recalled values](recalled-values-are-refused-to-a-crowd.md) |
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
 | promise | [A large commit on a lossy link can be refused only after 15 s](refusal-after-a-preload-comes-late.md) |
@@ -661,33 +686,44 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Replacing disks one by one lost a slot that the logs were waiting for](replaced-disks-lose-a-slot.md) |
 | promise | [A machine that had been replaced kept its successor out of the cluster when it was switched on](replaced-machine-unseats-its-successor.md) |
 | promise | [An emptied site began to serve with scans that took seconds](replay-piles-up-links.md) |
+| promise | [Under replay, the UPDATE of a locked row that had changed got 40001](replay-refuses-the-update-of-a-locked-row.md) |
 | promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
 | promise | [A node that was slow to measure its disk dropped the logs that it had kept for a slot](restart-loses-a-slot.md) |
 | promise | [A table that was written to during its restore was given out as whole](restored-table-lacked-deleted-rows.md) |
 | promise | [Clients that retry were never refused for a long queue at one core](retriers-pass-the-bound-on-a-queue.md) |
+| promise | [A far site's retries for the oldest row of a queue lose for ever](retries-for-the-oldest-row-lose-for-ever.md) |
+| promise | [If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try](retry-that-passes-an-early-turn-needs-a-sixth-try.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [The adjudicator's role went to nodes without rows](roles-go-to-cold-nodes.md) |
+| promise | [Roles moved again and again among disks that were all slow](roles-move-among-equally-slow-disks.md) |
+| promise | [A running `max` of text took forty times as long](running-max-of-text-is-slow.md) |
 | promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |
+| promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
 | promise | [One `strpos` in a call kept the adjudicator for 125 ms, as often as it was sent](search-in-a-call-stops-the-adjudicator.md) |
 | promise | [A node whose disk was at its reserve fetched and trimmed the same logs again and again](short-disk-fetches-and-trims-in-turn.md) |
 | promise | [A sum of 1,000 rows counted as a read of over 10,000](short-sum-counts-as-a-large-read.md) |
 | promise | [One client's short `statement_timeout` sent its neighbours' reads to a further store](short-timeout-reroutes-others-reads.md) |
+| promise | [Under a heavy load, `site drain` and `site prefer` gave up before the adjudicator moved](site-commands-give-up-before-the-move.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
+| promise | [SKIP LOCKED on a nearly empty queue takes seconds at the far site, and can fail](skip-locked-waits-and-fails-at-the-far-site.md) |
 | promise | [A crowd of calls of `to_char` kept all others waiting for a second](slow-formats-pass-as-cheap.md) |
 | promise | [A row that nobody wanted kept its writers waiting for 2.5 s](slow-lease-goes-to-another-transaction.md) |
 | promise | [`clock_timestamp()` ran back after a slow link had led a gateway's time ahead](slow-link-leads-time-ahead.md) |
+| promise | [Short scans that turned out slow kept a node's own cores from running](slow-short-scans-starve-the-cores.md) |
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
 | promise | [A node that was cut from one site went round through a site that was seconds away](slow-third-site-as-relay.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
 | promise | [On a small disk that was nearly full, one role's updates had everybody's refused](small-disk-loses-its-reserve.md) |
 | promise | [A migration of 300 busy rows was refused for reading over 10,000, and no large busy table could be rewritten](small-migration-is-refused-as-a-large-read.md) |
+| promise | [Small writes starved behind large commits that took turns](small-writes-starve-behind-large-commits.md) |
 | promise | [With old logs in two sites the cluster waited for good, and status spoke of a fail-over](spoiled-sites-pass-for-a-fail-over.md) |
 | promise | [Under spread, a busy application's waits grew for as long as a fault lasted](spread-backlog-grows-in-a-fault.md) |
 | promise | [After an upgrade, `ADD PRIMARY KEY` always got 55006 on a table with an index that had been set aside](stale-index-blocks-a-primary-key.md) |
 | promise | [FOR UPDATE got 55P03 after 9 s, when the cluster had stalled](stall-in-a-lock-queue-blamed-on-rivals.md) |
+| promise | [A subscriber that stalled within a large row ended the streams of others, and kept its slot](stalled-subscriber-ends-other-streams.md) |
 | promise | [A node that was starved of processors, or often stopped for long, kept its roles](starved-node-keeps-its-roles.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
@@ -696,6 +732,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A subquery failed on a row that its reader leaves out](subquery-fails-on-rows-that-are-left-out.md) |
 | promise | [A commit that passed a unique value from one row to another stopped a subscriber for good](swap-stops-a-subscriber.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
+| promise | [The temporary tables of closed connections pile up](temporary-tables-of-closed-connections-pile-up.md) |
 | promise | [Transactions whose keys follow from a hot row waited for seconds, once threads decided them](threads-starve-keys-that-follow-a-hot-row.md) |
 | promise | [One TRUNCATE could go out as two, which stopped a subscriber for good](truncation-goes-out-in-two.md) |
 | promise | [On disks with uneven syncs, a commit of a megabyte takes seconds](uneven-syncs-close-the-window-of-pieces.md) |
@@ -710,6 +747,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [With several adjudicators, the cluster could wait for a site and not say so](wait-for-another-log-is-not-reported.md) |
 | promise | [A removal that was taken back during a cut happened when the cut healed](withdrawn-removal-comes-back.md) |
 | promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
+| promise | [Deletions and loads that fitted were refused for room](work-that-fits-is-refused-for-room.md) |
 | promise | [A retry's write and its COMMIT, sent in one request, could wait in line for 17 s](write-and-commit-wait-twice.md) |
 | promise | [A write of several rows waited for one lock holder after another, and got 53000](write-waits-behind-chain-of-locks.md) |
 | promise | [With no fault, a writer got ahead of a FOR UPDATE, which then got 40001](writer-passes-a-reservation.md) |
@@ -726,6 +764,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | test | [Two labs that started together chose the same ports](labs-share-ports.md) |
 | test | [A request's second copy could go to the silent node](second-copy-goes-to-the-silent-node.md) |
 | test | [About one simulator seed in 200 said that the change feed had left out commits](simulated-reader-stops-at-large-commits.md) |
+| test | [The tests on real processes excused wrong errors, and a commit under a wrong clock](tests-excuse-more-than-slowness.md) |
 
 ## Not a bug
 
@@ -733,7 +772,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | lost data | [One audit found an account that lacked a fare](audit-failed-once.md) |
 | wrong answer | [`DROP TABLE` and `ALTER TABLE` do not wait for `LOCK TABLE`](drop-does-not-wait-for-lock-table.md) |
-| wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
 | wrong answer | [A trigger's `OLD` has what an earlier release stored in a generated column](trigger-sees-stored-value.md) |
 | hang | [A large read took 24 s at a site that had missed 1 GB of writes](large-read-after-catching-up.md) |
 | hang | [After a power loss everywhere, two machines that stay down need an operator](two-nodes-stay-down-after-a-power-loss.md) |
