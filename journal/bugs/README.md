@@ -773,6 +773,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [One audit found an account that lacked a fare](audit-failed-once.md) |
 | wrong answer | [`DROP TABLE` and `ALTER TABLE` do not wait for `LOCK TABLE`](drop-does-not-wait-for-lock-table.md) |
 | wrong answer | [A trigger's `OLD` has what an earlier release stored in a generated column](trigger-sees-stored-value.md) |
+| hang | [A large commit was unanswered 30 s after the faults of two seeds had ended](large-commits-of-two-seeds-outlast-their-run.md) |
 | hang | [A large read took 24 s at a site that had missed 1 GB of writes](large-read-after-catching-up.md) |
 | hang | [After a power loss everywhere, two machines that stay down need an operator](two-nodes-stay-down-after-a-power-loss.md) |
 | hang | [The watchdog calls an iterator's `yield` from another goroutine](watchdog-yields-for-a-rerun.md) |
