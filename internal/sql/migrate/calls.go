@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
 )
 
@@ -39,26 +40,32 @@ func distrustUsers(c *catalog.Catalog, database uint32, changed func(name, text 
 	names := leadingTo(c, database, changed)
 	for _, t := range c.Tables {
 		for ; t != nil && t.Database == database; t = t.Successor {
-			setAside(t, func(text string) bool { return mentionsAny(text, names) })
+			setAside(t, func(text string) bool { return mentionsAny(callsIn(text), names) })
 		}
 	}
 }
 
 // leadingTo returns the names of a database's functions and views that pass a test, or name one that does, however indirectly.
 func leadingTo(c *catalog.Catalog, database uint32, test func(name, text string) bool) (names []string) {
-	texts := map[string]string{}
+	texts, calls := map[string]string{}, map[string]string{}
+	add := func(name, text string) {
+		texts[name] += " " + text
+		calls[name] += " " + callsIn(text)
+	}
 	for _, f := range c.Functions {
 		if f.Database != database {
 			continue
 		}
-		texts[f.Name] += " " + f.Body
+		add(f.Name, f.Body)
 		for _, arg := range f.Args {
-			texts[f.Name] += " " + arg.Default
+			add(f.Name, arg.Default)
 		}
 	}
+	isView := map[string]bool{}
 	for _, v := range c.Views {
 		if v.Database == database {
-			texts[v.Name] += " " + v.Query
+			add(v.Name, v.Query)
+			isView[v.Name] = true
 		}
 	}
 	for name, text := range texts {
@@ -68,9 +75,9 @@ func leadingTo(c *catalog.Catalog, database uint32, test func(name, text string)
 		}
 	}
 	for sought := names; len(sought) > 0; {
-		known := len(names)
+		known, views := len(names), slices.DeleteFunc(slices.Clone(sought), func(name string) bool { return !isView[name] })
 		for name, text := range texts {
-			if mentionsAny(text, sought) {
+			if mentionsAny(calls[name], sought) || mentionsAny(text, views) {
 				names = append(names, name)
 				delete(texts, name)
 			}
@@ -78,6 +85,24 @@ func leadingTo(c *catalog.Catalog, database uint32, test func(name, text string)
 		sought = names[known:]
 	}
 	return names
+}
+
+// callsIn returns those words of a text that may name a function. A column or a string that is only a namesake of one must not
+// have an index set aside, since that can stop its table's writes.
+func callsIn(text string) string {
+	if hidesWords(text) {
+		return text
+	}
+	var calls []string
+	lexer := parse.Lexer{Text: text}
+	for t := lexer.Next(); t.Kind != parse.End; {
+		next := lexer.Next()
+		if next.Is("(") {
+			calls = append(calls, t.Text)
+		}
+		t = next
+	}
+	return strings.Join(calls, " ")
 }
 
 // hidesWords reports whether a text may build a statement, or spell a name with escapes.

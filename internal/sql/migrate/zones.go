@@ -12,8 +12,8 @@ import (
 
 var (
 	raising = regexp.MustCompile(`(?i)\braise\s+exception\b`)
-	// A variable can have the type of a column without naming that.
-	aboutTime = regexp.MustCompile(`(?i)time|date|%\s*(row)?type`)
+	// A variable can have the type of a column without naming that. A word such as "update" or "validate" does not count.
+	aboutTime = regexp.MustCompile(`(?i)(^|[^a-z])(time|date)|%\s*(row)?type`)
 )
 
 func catchesErrors(body string) bool {
@@ -50,7 +50,7 @@ func computesByCatching(c *catalog.Catalog) (found bool) {
 		for _, t := range c.Tables {
 			for ; t != nil && t.Database == d.OID && len(names) > 0; t = t.Successor {
 				setAside(catalog.Clone(t), func(text string) bool {
-					found = found || mentionsAny(text, names)
+					found = found || mentionsAny(callsIn(text), names)
 					return false
 				})
 			}

@@ -61,3 +61,17 @@ func TestWhatAFunctionComputedFromAnUnknownZoneIsSetAside(t *testing.T) {
 	finalize()
 	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| by_try_at by_try_seconds by_known |")
 }
+
+func TestFinalizingStopsNoWriteForAMereWord(t *testing.T) {
+	s, finalize := upgradingServer(t)
+	c := s.connect("tidewater", "tidewater")
+	const orNull = " LANGUAGE plpgsql AS 'BEGIN RETURN %s; EXCEPTION WHEN others THEN RETURN NULL; END'"
+	c.must("CREATE FUNCTION login(s text) RETURNS timestamptz"+fmt.Sprintf(orNull, "s"),
+		"CREATE FUNCTION try_int(candidate text) RETURNS int IMMUTABLE"+fmt.Sprintf(orNull, "candidate::int"),
+		"CREATE FUNCTION folded(login text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT lower(folded.login) -- for login()'",
+		"CREATE TABLE t (login text)", "CREATE UNIQUE INDEX ON t (lower(login))", "CREATE UNIQUE INDEX ON t (login) WHERE login <> 'login()'",
+		"CREATE UNIQUE INDEX ON t (try_int(login))", "CREATE UNIQUE INDEX ON t (folded(login))")
+	finalize()
+	c.gives("SELECT count(*) FROM pg_index WHERE indcheckxmin", "| 0 |")
+	c.must("INSERT INTO t VALUES ('7')")
+}
