@@ -152,3 +152,11 @@ func (all Fates) Settled(name string) bool {
 	_, of := splitName(name)
 	return of != everybody && !slices.ContainsFunc(of.roles(), func(role uint32) bool { return !have[role] })
 }
+
+// SaysAllOf reports whether one row of a name forbids it for all roles, and another only forbids it too.
+func SaysAllOf(row, other []byte) bool {
+	const ofAll = ""
+	ours, err := DecodeFates(row, someVersion)
+	theirs, otherErr := DecodeFates(other, someVersion)
+	return err == nil && otherErr == nil && ours.Settled(ofAll) && ours.Committed(ofAll) == 0 && theirs.Committed(ofAll) == 0
+}

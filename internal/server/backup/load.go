@@ -152,12 +152,14 @@ func checkNames(tx txn.Tx, b *batch) error {
 	if err := tx.Prefetch(names); err != nil {
 		return err
 	}
-	for _, r := range b.rows {
+	for i, r := range b.rows {
 		if r.key.Table() != keys.NameTable {
 			continue
 		}
 		if fate, err := tx.Get(r.key, txn.Guard); err != nil {
 			return err
+		} else if txn.SaysAllOf(fate, r.value) {
+			b.rows[i].value = bytes.Clone(fate)
 		} else if fate != nil && !bytes.Equal(fate, r.value) {
 			return refusal(fmt.Sprintf("this cluster has already given the transaction named %q another outcome than the backup has, and a client "+
 				"may have acted on that; start over with a new cluster, and keep clients away from it until the restore has ended", r.key.Columns()))

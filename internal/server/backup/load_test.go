@@ -77,4 +77,10 @@ func TestRestoreNeverChangesTheFateOfAName(t *testing.T) {
 	if first, again, other := load(refused), load(refused), load(committed); first != http.StatusOK || again != http.StatusOK || other != http.StatusConflict {
 		t.Errorf("a name gave %d, the same again %d, and another fate for it %d", first, again, other)
 	}
+	ofOneRole := func(fate byte) int {
+		return step("rows", wire.Append(nil, &batch{[]row{{name, []byte{fate, 1, 42, 0}}}}))
+	}
+	if same, other, first := ofOneRole(refused), ofOneRole(committed), load(refused); same != http.StatusOK || other != http.StatusConflict || first != http.StatusOK {
+		t.Errorf("the same fate for one role gave %d, another %d, and the first again %d", same, other, first)
+	}
 }
