@@ -72,3 +72,12 @@ func TestNameFromBeforeTheUpgradeHoldsForEverybody(t *testing.T) {
 	gate.charges("b", spent)
 	guest.learns("a", "t")
 }
+
+func TestSuperuserUnderARoleLearnsOfItsCommitInAnothersFunction(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.must(gatesAndGuests, "CREATE FUNCTION settle(n text) RETURNS bool SECURITY DEFINER LANGUAGE sql AS 'SELECT committed FROM tidewater.outcome(n)'",
+		"ALTER FUNCTION settle OWNER TO guest", "SET ROLE gate")
+	c.charges("a", charged)
+	c.gives("SELECT settle('a'), settle('b')", "| t | f |")
+	c.charges("b", spent)
+}

@@ -94,6 +94,9 @@ func answersFor(f *exec.Frame) []uint32 {
 	if login := c.Role(f.Env.User()); login != nil && login != actor && login.OID == roles[0] {
 		names = append(names, c.Memberships(login)...)
 	}
+	if taken := c.Role(f.Env.Role()); taken != nil && taken != actor { // A superuser need not be in the role that it has taken.
+		names = append(names, c.Memberships(taken)...)
+	}
 	for _, name := range names {
 		if role := c.Role(name); role != nil {
 			roles = append(roles, role.OID)
