@@ -3,14 +3,12 @@ package session
 import (
 	"encoding/binary"
 	"io"
-	"slices"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/monitor"
-	"tidewater/internal/sql/types"
 )
 
 // copyIn is a COPY FROM whose data is arriving. The data is kept whole, so that it can be loaded
@@ -98,38 +96,6 @@ func (s *Session) afterCopy() {
 	if s.copying == nil && s.simple {
 		s.continueQuery()
 	}
-}
-
-// outlastsChange returns nil if a statement may run although its shape is not as its client was told. That is for a COPY FROM whose
-// columns have only been widened, since its data means to the new ones what it meant to the old.
-func (r *runner) outlastsChange(plan *engine.Plan) error {
-	switch {
-	case plan.Copy == nil || !plan.Copy.In:
-		return errChangedShape
-	case r.session == nil:
-		return r.sendBack()
-	}
-	format, err := copyio.ParseOptions(plan.Copy.Options)
-	if err != nil {
-		return err
-	}
-	fits := func(was, is engine.Column) bool {
-		return was.Name == is.Name && widens(was.Type, is.Type, format.Binary)
-	}
-	if told := r.op.copyAnnounced; told == nil || !slices.EqualFunc(told.columns, plan.Columns, fits) {
-		return errChangedShape
-	}
-	return nil
-}
-
-func widens(was, is types.Type, binary bool) bool {
-	switch {
-	case was == is, was.Base() == is:
-		return true
-	case was.Is(types.Varchar):
-		return is == types.Text || is.Is(was) && was != was.Base() && is.Mod > was.Mod
-	}
-	return !binary && (was == types.Int2 && is == types.Int4 || (was == types.Int2 || was == types.Int4) && is == types.Int8)
 }
 
 func (r *runner) runCopy(plan *engine.Plan) (engine.Tag, error) {

@@ -136,8 +136,6 @@ type op struct {
 	// copyData is the input of a COPY FROM, which goes on in copyFile unless that is nil.
 	copyData []byte
 	copyFile *copyFile
-	// copyAnnounced has the columns for which its client was asked. Only its gateway knows them.
-	copyAnnounced *shape
 	// shown is set on the statements of a transaction that has a transcript.
 	shown *shown
 	// limit, if not 0, is the number of rows after which a SELECT stops.

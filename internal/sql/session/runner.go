@@ -356,9 +356,7 @@ func (r *runner) run(o *op) (err error) {
 		return nil
 	}
 	if expect := r.expected(o); expect != 0 && expect != o.statement.shapeOf(plan).hash {
-		if err := r.outlastsChange(plan); err != nil {
-			return err
-		}
+		return errChangedShape
 	}
 	if o.planned != nil {
 		*o.planned = plan
