@@ -139,6 +139,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A named request was charged after its first copy had got 40P01](deadlock-leaves-a-name-unspent.md) |
 | wrong answer | [Under replay, a `FOR UPDATE` that lost a deadlock returned rows that `SKIP LOCKED` then took](deadlocks-loser-locks-nothing.md) |
 | wrong answer | [A deferred trigger that took a lock closed the connection, or read an old snapshot](deferred-lock-closes-connection.md) |
+| wrong answer | [A superuser under a role was told `false` of its own commit](definer-hides-a-superusers-own-commit.md) |
 | wrong answer | [A stream named a deleted row by another text than it was inserted under](deletion-has-another-key-than-its-insertion.md) |
 | wrong answer | [`DISABLE TRIGGER ALL` on a table switched off its partitions' own foreign keys](disable-trigger-reaches-a-partitions-own-keys.md) |
 | wrong answer | [`pg_terminate_backend` ended the connection of a row that `SKIP LOCKED` skipped](discarded-attempt-ends-connection.md) |
@@ -599,6 +600,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A table with a complete filter was scanned again each hour](filter-is-scanned-again-each-hour.md) |
 | promise | [The filters of several busy tables are given up, though their keys rise](filters-of-several-tables-are-given-up.md) |
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
+| promise | [Finalizing an upgrade stopped the writes of ordinary tables](finalizing-stops-writes-for-a-word.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
@@ -690,6 +692,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
 | promise | [A node that was slow to measure its disk dropped the logs that it had kept for a slot](restart-loses-a-slot.md) |
+| promise | [A restore stopped at a name that was `false` on both sides](restore-refuses-the-same-false.md) |
 | promise | [A table that was written to during its restore was given out as whole](restored-table-lacked-deleted-rows.md) |
 | promise | [Clients that retry were never refused for a long queue at one core](retriers-pass-the-bound-on-a-queue.md) |
 | promise | [A far site's retries for the oldest row of a queue lose for ever](retries-for-the-oldest-row-lose-for-ever.md) |
