@@ -116,14 +116,18 @@ func (n *node) unready() string {
 		return "draining: an operator has drained its site"
 	case !view.Self().Status.Ready && !p.sharesPause(view) || p.Gateway.Lags():
 		return "catching up: its newest snapshot is old"
-	case view.Self().Outpaced && slices.ContainsFunc(view.Peers, servesOnAGoodDisk):
+	case view.Self().Outpaced && someGoodDiskIsReady(view):
 		return "slow: its disk is slow or full, and another node's is not"
 	}
 	return ""
 }
 
-func servesOnAGoodDisk(peer cluster.Peer) bool {
-	return peer.Alive && peer.Status.Commits() && !peer.Status.SlowDisk
+// someGoodDiskIsReady reports whether a load balancer has a node with a good disk to send clients to.
+func someGoodDiskIsReady(view *cluster.View) bool {
+	return slices.ContainsFunc(view.Peers, func(peer cluster.Peer) bool {
+		drains := peer.Status.Draining || view.Epoch.IsLeaving(peer.Node) || view.Epoch.SitePlan.Drains(peer.Site)
+		return peer.Alive && peer.Status.Commits() && !peer.Status.SlowDisk && !peer.Sluggish && !drains
+	})
 }
 
 // sharesPause reports whether the node is behind only as all are, in a fail-over. No other would serve its clients

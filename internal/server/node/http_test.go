@@ -85,3 +85,21 @@ func TestNodeWithASlowDiskIsNotReady(t *testing.T) {
 		t.Error("all disks are full, and a load balancer is left with no node")
 	}
 }
+
+func TestSlowDiskStaysReadyIfTheGoodOneIsNot(t *testing.T) {
+	for name, withdraw := range map[string]func(*cluster.View){
+		"in a drained site": func(v *cluster.View) { v.Epoch.SitePlan.Drained = "east" },
+		"leaving":           func(v *cluster.View) { v.Epoch.Members[1].Leaving = true },
+		"stopping":          func(v *cluster.View) { v.Peers[1].Status.Draining = true },
+		"sluggish":          func(v *cluster.View) { v.Peers[1].Sluggish = true },
+	} {
+		n, board := freshNode(t, &cluster.Status{Ready: true, SlowDisk: true})
+		view := board.View.Load()
+		view.Epoch.Members = append(view.Epoch.Members, cluster.Member{ID: "east-1", Site: "east"})
+		view.Peers = append(view.Peers, cluster.Peer{Process: cluster.Process{Node: "east-1"}, Site: "east", Alive: true, Status: &cluster.Status{Ready: true}})
+		view.Self().Outpaced = true
+		if withdraw(view); strings.HasPrefix(n.unready(), "slow") {
+			t.Errorf("the only node with a good disk is %s, and a load balancer is left with none", name)
+		}
+	}
+}
