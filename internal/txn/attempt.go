@@ -204,7 +204,10 @@ func (a *attempt) GetColumns(key keys.Key, mode ReadMode, use *Use, asOf Command
 		return nil, err
 	}
 	value, err := a.get(key, mode, use, asOf)
-	return a.backing.(*session).asItIs(key, value), err
+	if err != nil {
+		return nil, err
+	}
+	return a.backing.(*session).asItIs(key, value)
 }
 
 func (a *attempt) get(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]byte, error) {

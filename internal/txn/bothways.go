@@ -33,17 +33,29 @@ func (s *session) doubts() bool {
 	return !p.acted
 }
 
-// asItIs returns what a pass is to see of a row that the attempt has with some value.
-func (s *session) asItIs(key keys.Key, value []byte) []byte {
-	if p := s.locks.pass; p == nil || p.doubt != onTrial || p.written[string(key)] {
-		return value
+// asItIs returns what a pass is to see of a row that the attempt has with some value. For a trial it is a conflict unless just one
+// value can stand for that of an outdated row. None does for a write from before the lock, and two may after a return to a savepoint.
+func (s *session) asItIs(key keys.Key, value []byte) ([]byte, error) {
+	p, isRow := s.locks.pass, func(o outdatedRow) bool { return bytes.Equal(key, o.key) }
+	if p == nil || p.doubt != onTrial || !slices.ContainsFunc(s.outdated, isRow) {
+		return value, nil
 	}
-	for _, o := range slices.Backward(s.outdated) {
-		if bytes.Equal(key, o.key) && bytes.Equal(value, o.was) {
-			return o.is
+	var values [][]byte
+	if own, wrote := p.written[string(key)]; wrote && bytes.Equal(value, own) {
+		values = append(values, value)
+	}
+	for _, o := range s.outdated {
+		if isRow(o) && bytes.Equal(value, o.was) {
+			values = append(values, o.is)
 		}
 	}
-	return value
+	switch values = slices.CompactFunc(values, bytes.Equal); {
+	case len(values) == 1:
+		return values[0], nil
+	case len(values) == 0 && value == nil: // It has deleted the row.
+		return nil, nil
+	}
+	return nil, s.abortOutdated()
 }
 
 // tryBothWays follows a pass that is in doubt and has all its locks. It ends the statement, with a last pass or a conflict.

@@ -46,8 +46,8 @@ type pass struct {
 	// took is how long it ran.
 	took  time.Duration
 	doubt passDoubt
-	// written has the keys that it wrote, if the statement is being run both ways.
-	written map[string]bool
+	// written has the last value that it wrote to each key, if the statement is being run both ways.
+	written map[string][]byte
 }
 
 func (p *pass) want(key keys.Key, st strength, policy LockPolicy, firm bool) {
@@ -239,7 +239,7 @@ func (s *session) waitToRetry(st *statement, retry *RetryAfter) error {
 func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 	p := &pass{seen: map[string]strength{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot, earlierRows: len(st.before.rows)}
 	if p.doubt = st.doubt; p.doubt != noDoubt {
-		p.written = map[string]bool{}
+		p.written = map[string][]byte{}
 	}
 	s.locks.pass = p
 	savepoints, began := s.savepoints, s.g.env.Now()

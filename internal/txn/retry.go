@@ -457,7 +457,7 @@ func (t *interactive) Write(op keys.Op, key keys.Key, value []byte) error {
 		}
 	}
 	if p := t.locks.pass; p != nil && p.written != nil {
-		p.written[string(key)] = true
+		p.written[string(key)] = bytes.Clone(value)
 	}
 	return t.attempt.Write(op, key, value)
 }

@@ -126,6 +126,9 @@ func TestLockedRowIsUpdatedUnderReplay(t *testing.T) {
 			{"UPDATE seats SET n = n + 99 WHERE id = 1", conflict},
 			{"UPDATE seats SET m = n WHERE id = 1; SELECT m FROM seats WHERE id = 1", conflict},
 			{"INSERT INTO seats SELECT 4, n FROM seats WHERE id = 1", conflict},
+			{"DELETE FROM seats WHERE id = 1; INSERT INTO seats VALUES (1, 7); SELECT n FROM seats WHERE id = 1", ""},
+			{"UPDATE seats SET m = 1 WHERE id = 1 RETURNING (SELECT n FROM seats own WHERE own.id = seats.id)", conflict},
+			{"SAVEPOINT s; UPDATE seats SET n = n * 0 WHERE id = 1; ROLLBACK TO s; SELECT n FROM seats WHERE id = 1", conflict},
 		} {
 			east := s.connect(s.east)
 			west.run("UPDATE seats SET n = 0")
@@ -137,6 +140,18 @@ func TestLockedRowIsUpdatedUnderReplay(t *testing.T) {
 			s.expect(got == c.want, "%s gets %q, and not %q", c.statements, c.want, got)
 			east.does("ROLLBACK")
 		}
+	})
+}
+
+func TestRowThatWasWrittenBeforeItsLockIsCurrentUnderReplay(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		west.run("ALTER TABLE seats ADD m int")
+		east.does("SET tidewater.replay = on")
+		east.does("BEGIN; UPDATE seats SET m = 1 WHERE id = 1")
+		west.run("UPDATE seats SET n = 5")
+		got := east.tries("SELECT n FROM seats WHERE id = 1 FOR UPDATE")
+		s.expect(got == pgerr.SerializationFailure, "it is not shown the old value, but gets %q", got)
+		east.does("ROLLBACK")
 	})
 }
 
