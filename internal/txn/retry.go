@@ -62,8 +62,8 @@ type place struct {
 	// opening is the fingerprint of the last try's first statement, and took how long that try ran.
 	opening uint64
 	took    time.Duration
-	// asked is the range of its first scan, checked or not.
-	asked reach
+	// outset is what it read first, checked or not.
+	outset outset
 	// touched is what to reserve for the next try, if anything, and lease for how long. slow is as in a LockRequest.
 	touched []lock.Lock
 	lease   time.Duration
@@ -118,14 +118,18 @@ func (s *session) lose(verdict adjudicator.Verdict, complete bool) {
 	if complete && s.submitting.stageFailed() && s.opts.Fingerprint == p.opening {
 		took = max(took, p.took) // It has not sent all its pieces, so the next try needs no less time than the last.
 	}
-	if s.opts.Fingerprint != p.opening {
+	outset := s.outset()
+	isAnother := !s.oneMessage && !outset.mayRepeat(p.outset)
+	if isAnother || s.opts.Fingerprint != p.opening {
 		p.exposure = exposure{}
 	}
-	asked := s.firstAsked()
-	asksTheSame := s.opts.Fingerprint == p.opening && asked != reach{} && asked == p.asked
+	if isAnother && took > interactiveLease {
+		p.guess = guess{} // It would keep a table's writers waiting for seconds.
+	}
+	asksTheSame := s.opts.Fingerprint == p.opening && outset.asked != reach{} && outset.asked == p.outset.asked
 	keptRows := p.wantsTurn() && (p.verySlow || took <= p.lease)
 	p.tries, p.failed, p.floor = p.tries+1, s.g.env.Now(), max(p.floor, verdict.Floor)
-	p.opening, p.asked, p.took = s.opts.Fingerprint, asked, took
+	p.opening, p.outset, p.took = s.opts.Fingerprint, outset, took
 	s.releaseLocks()
 
 	var set lock.Set

@@ -116,7 +116,7 @@ func (s *session) onlyReadsSome() bool {
 	isolation := s.opts.Isolation
 	return slices.ContainsFunc(s.spans, func(read spanRead) bool { return read.checked(isolation) }) ||
 		slices.ContainsFunc(s.rows, func(r row) bool {
-			return r.checked(isolation) && r.op == 0 && r.lock == unlocked && r.Key.Table() >= keys.FirstUserTable && len(r.Key.Columns()) > 0
+			return r.checked(isolation) && r.op == 0 && r.lock == unlocked && r.isUsers()
 		})
 }
 
@@ -207,12 +207,30 @@ func reachesOf(locks []lock.Lock) map[reach]bool {
 	return reaches
 }
 
-// firstAsked returns the range of the attempt's first scan of a user's table, if it has any.
-func (a *attempt) firstAsked() reach {
-	for i := range a.spans {
-		if span := a.spans[i].asked; span.Table >= keys.FirstUserTable {
-			return reach{table: span.Table, start: string(span.Start), end: string(span.End)}
-		}
-	}
-	return reach{}
+// outset is the first row and the range of the first scan that a try has read in the user's tables, as far as it has any. Whoever strays
+// has learnt from some read where to go, and begins with that read again. Transactions that share only their text do not.
+type outset struct {
+	row   string
+	asked reach
 }
+
+func (a *attempt) outset() (o outset) {
+	if i := slices.IndexFunc(a.spans, func(read spanRead) bool { return read.asked.Table >= keys.FirstUserTable }); i >= 0 {
+		span := a.spans[i].asked
+		o.asked = reach{table: span.Table, start: string(span.Start), end: string(span.End)}
+	}
+	if i := slices.IndexFunc(a.rows, func(r row) bool { return r.read && r.op != keys.Insert && r.isUsers() }); i >= 0 {
+		o.row = string(a.rows[i].Key)
+	}
+	return o
+}
+
+// mayRepeat reports whether two tries may be of one transaction. The bounds of a scan may move, as with the time of day.
+func (o outset) mayRepeat(last outset) bool {
+	a, b := o.asked, last.asked
+	rangesMeet := a != reach{} && a.table == b.table && (a.end == "" || b.start < a.end) && (b.end == "" || a.start < b.end)
+	return o == last || rangesMeet || o.row != "" && o.row == last.row
+}
+
+// isUsers is false for a key with no columns, which is no row but a build's status.
+func (r *row) isUsers() bool { return r.Key.Table() >= keys.FirstUserTable && len(r.Key.Columns()) > 0 }

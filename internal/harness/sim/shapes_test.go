@@ -204,3 +204,23 @@ func TestStalledRetryKeepsATablesWritersOnlyForItsLease(t *testing.T) {
 		west.run("ROLLBACK")
 	}, withSQL, coarse)
 }
+
+// A slow client goes through the seats, loses on each, and tries none again.
+func TestSlowTransactionsOnOtherRowsAreNoRetries(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east := s.connect(s.east)
+		east.run("CREATE TABLE seats (id int PRIMARY KEY, n int); INSERT INTO seats SELECT generate_series(1, 9), 0; CREATE TABLE notes (LIKE seats)")
+		for _, work := range []string{"UPDATE seats SET n = n + 1", "INSERT INTO notes SELECT * FROM seats"} {
+			west := s.connect(s.west)
+			for id := 1; id <= 7; id++ {
+				west.run("BEGIN; %s WHERE id = %d", work, id)
+				began := s.now
+				east.run("UPDATE seats SET n = n + 1 WHERE id = %d", id)
+				s.expect(s.now-began < 500*ms, "the writer of seat %d waits for nobody, but took %v", id, s.now-began)
+				s.runFor(2 * time.Second)
+				west.send("COMMIT").gets(pgerr.SerializationFailure)
+			}
+		}
+	}, withSQL, coarse)
+}
