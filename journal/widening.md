@@ -42,3 +42,4 @@ A transaction that needs longer there [gets 54000](bugs/transaction-without-a-le
 ## What it costs
 
 A connection that loses three different transactions in a row, which begin alike, is taken for one that strays. Its fourth keeps a table's writers waiting while it runs.
+That lasts over a second only if they also [begin with the same read](bugs/slow-client-reserves-a-whole-table.md).

@@ -50,7 +50,7 @@ func (s *session) pursue(st *statement, p *pass) (stands bool, err error) {
 	} else if s.missed(p) {
 		st.misses++
 	}
-	if st.cover == 0 && st.misses >= missesBeforeReserving && len(p.tries) == 0 {
+	if st.cover == 0 && st.misses >= missesBeforeReserving && len(p.tries) == 0 && !s.isSlowAndLarge(p) {
 		return false, s.cover(st, p)
 	}
 	call, err := s.askFor(st, p)
@@ -58,6 +58,16 @@ func (s *session) pursue(st *statement, p *pass) (stands bool, err error) {
 		return false, err
 	}
 	return s.take(st, p, call)
+}
+
+// isSlowAndLarge reports whether a pass is too much of a reader to keep its tables' writers waiting for the next: see largereads.go.
+// Its level makes no difference, since the tables would be reserved at either.
+func (s *session) isSlowAndLarge(p *pass) bool {
+	scanned := 0
+	for i := range s.spans {
+		scanned += s.spans[i].covered
+	}
+	return p.took > interactiveLease && max(scanned, len(s.rows)) > maxReservedReads
 }
 
 // tryAll returns the request for those of some rows that are free.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strings"
 	"testing"
@@ -82,4 +83,37 @@ func TestLargeReaderThatIsSlowStopsNoWriter(t *testing.T) {
 		stop()
 		s.expect(s.adjudicator().process.cores.Adjudicator.Counters.Delayed.Load() == 0, "no writer has waited")
 	})
+}
+
+// Each pass of the statement reads all of a report's rows, and then wants another busy card than the last.
+func TestLargeReaderThatMissesItsLocksStopsNoWriter(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		const busy = 6
+		_, stop := s.loops(2, func(n int) request { return request{steps: []step{credit(uint8(n % busy))}} })
+		s.runFor(time.Second)
+		over := false
+		s.west.process.spawn(func(c *client) {
+			c.busy = new(operation)
+			tx, err := c.session.Begin(t.Context(), txn.Options{})
+			if passes := uint8(0); err == nil {
+				err = tx.Locking(func() error {
+					c.sleep(1200 * ms)
+					_, err := tx.Get(rowKey(cardTable, min(passes, busy-1)), txn.ForUpdate)
+					passes++
+					return cmp.Or(err, report(tx))
+				})
+				tx.Rollback()
+			}
+			if over = true; err != nil {
+				c.fail("script", "the statement gets %v", err)
+			}
+		})
+		for !over {
+			began := s.now
+			s.commit(s.east, credit(busy))
+			s.expect(s.now-began < time.Second, "the writer of another card does not wait, but took %v", s.now-began)
+		}
+		stop()
+	}, coarse)
 }

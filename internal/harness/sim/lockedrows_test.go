@@ -126,7 +126,8 @@ func TestLockedRowIsUpdatedUnderReplay(t *testing.T) {
 			{"UPDATE seats SET n = n + 99 WHERE id = 1", conflict},
 			{"UPDATE seats SET m = n WHERE id = 1; SELECT m FROM seats WHERE id = 1", conflict},
 			{"INSERT INTO seats SELECT 4, n FROM seats WHERE id = 1", conflict},
-			{"DELETE FROM seats WHERE id = 1; INSERT INTO seats VALUES (1, 7); SELECT n FROM seats WHERE id = 1", ""},
+			{"DELETE FROM seats WHERE id = 1; SELECT n FROM seats WHERE id = 1", ""},
+			{"UPDATE seats SET m = 1 WHERE id = 1; UPDATE seats SET n = n + 1 WHERE id = 1", ""},
 			{"UPDATE seats SET m = 1 WHERE id = 1 RETURNING (SELECT n FROM seats own WHERE own.id = seats.id)", conflict},
 			{"SAVEPOINT s; UPDATE seats SET n = n * 0 WHERE id = 1; ROLLBACK TO s; SELECT n FROM seats WHERE id = 1", conflict},
 		} {
