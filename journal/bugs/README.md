@@ -335,6 +335,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
 | wrong answer | [`DISABLE TRIGGER USER` of a partitioned table switched off a partition's own triggers](table-switches-its-partitions-own-triggers.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
+| wrong answer | [Under replay, a locked row that the transaction had written was shown as it was](trial-sees-a-locked-row-as-it-was.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
 | wrong answer | [`TRUNCATE` beside a deferred foreign key was refused for the wrong table](truncate-beside-deferred-key.md) |
@@ -713,6 +714,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under a heavy load, `site drain` and `site prefer` gave up before the adjudicator moved](site-commands-give-up-before-the-move.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
 | promise | [SKIP LOCKED on a nearly empty queue takes seconds at the far site, and can fail](skip-locked-waits-and-fails-at-the-far-site.md) |
+| promise | [A slow client that wanted one row kept all of a table's writers waiting for seconds](slow-client-reserves-a-whole-table.md) |
 | promise | [A crowd of calls of `to_char` kept all others waiting for a second](slow-formats-pass-as-cheap.md) |
 | promise | [A row that nobody wanted kept its writers waiting for 2.5 s](slow-lease-goes-to-another-transaction.md) |
 | promise | [`clock_timestamp()` ran back after a slow link had led a gateway's time ahead](slow-link-leads-time-ahead.md) |
