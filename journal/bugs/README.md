@@ -548,6 +548,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A hand-off's backlog cost clients their locks](backlog-takes-reasserted-locks.md) |
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
 | promise | [A parameter that its type could not read was refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
+| promise | [The ballast of a lab's nodes took their shared disk](ballast-of-a-lab-takes-a-shared-disk.md) |
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |
@@ -659,6 +660,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |
 | promise | [A node on its own disk never rejoins once all its peers have been replaced](old-disk-never-rejoins-once-its-peers-are-replaced.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
+| promise | [One full disk stopped all writes if stores took over half of the others](one-full-disk-stops-writes-beside-half-full-ones.md) |
+| promise | [One short disk slowed the large commits of every site](one-short-disk-slows-every-large-commit.md) |
 | promise | [`ALTER TABLE ONLY` could not drop a partitioned table's primary key](only-left-a-partitions-primary-key.md) |
 | promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |
 | promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |

@@ -170,16 +170,17 @@ func (v *View) Tightest() Shortage {
 	var full []Shortage
 	for i := range v.Peers {
 		peer := &v.Peers[i]
-		switch disk := (Shortage{v.SpaceOf(peer), peer.Node}); {
-		case !peer.Alive:
-		case disk.Rows:
+		if !peer.Alive {
+			continue
+		}
+		disk := Shortage{v.SpaceOf(peer), peer.Node}
+		if disk.Rows {
 			counted = append(counted, disk)
-		case disk.Level == SpaceGone:
+		}
+		if disk.Level == SpaceGone {
 			full = append(full, disk)
-		default:
-			if worst, known := sites[peer.Site]; !known || compareShortages(disk, worst) > 0 {
-				sites[peer.Site] = disk
-			}
+		} else if worst, known := sites[peer.Site]; !known || compareShortages(disk, worst) > 0 {
+			sites[peer.Site] = disk
 		}
 	}
 	if len(sites) >= 2 {

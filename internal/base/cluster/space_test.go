@@ -30,6 +30,7 @@ func TestDiskIsShortOnlyWhenNearlyFull(t *testing.T) {
 
 func TestWhoseDiskLimitsTheCluster(t *testing.T) {
 	low, lower, gone := Space{SpaceLow, 2, 2 * gib, false, 0}, Space{SpaceLow, 1, 2 * gib, false, 0}, Space{SpaceGone, 0, 2 * gib, false, 0}
+	rows, critical := Space{SpaceLow, 5, 2 * gib, true, 0}, Space{SpaceCritical, 0, 2 * gib, false, 0}
 	for name, c := range map[string]struct {
 		// Each of three sites has two nodes.
 		disks [6]Space
@@ -41,6 +42,8 @@ func TestWhoseDiskLimitsTheCluster(t *testing.T) {
 		"one site, filled by others":   {disks: [6]Space{low, lower}},
 		"two sites":                    {disks: [6]Space{0: low, 3: lower}, want: "0"},
 		"full nodes in two sites":      {disks: [6]Space{0: gone, 2: gone}},
+		"a full site beside rows":      {disks: [6]Space{rows, rows, rows, rows, gone, gone}, want: "0"},
+		"a short site beside rows":     {disks: [6]Space{rows, rows, 4: critical}, want: "0"},
 		"two full sites":               {disks: [6]Space{gone, gone, gone, gone}, want: "0"},
 		"one site beside a full site":  {disks: [6]Space{gone, gone, low}, want: "2"},
 		"one site beside a lost site":  {disks: [6]Space{2: low}, away: "0", want: "2"},

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,7 +14,8 @@ import (
 // A DROP is a commit, which needs room before it frees any. So a node keeps some room in two files, its ballast. It gives up the first
 // when full disks stop the cluster. Whatever has filled them may take that room too, so the second waits for a restart.
 const (
-	// Each file takes one part in ballastPart of the disk, up to maxBallast. That is room for a few of the store's tables.
+	// Each file takes one part in ballastPart of the disk, which is room for a few of the store's tables. The nodes of one host may
+	// share a disk, as in a lab, so their first files together take at most maxBallast, and so do their second ones.
 	ballastPart, maxBallast = 64, 256 << 20
 	// A disk that has ballastBelow free needs none yet.
 	ballastBelow = 8 << 30
@@ -28,11 +30,13 @@ type ballast struct {
 	// starting says that no process has begun to run yet.
 	starting bool
 	made     map[string]bool
+	// limit is the node's part of maxBallast.
+	limit int64
 }
 
 // keepBallast makes room at once if the disk is full, and then goes on until ctx ends.
 func (n *node) keepBallast(ctx context.Context) {
-	b := &ballast{node: n, starting: true, made: map[string]bool{}}
+	b := &ballast{node: n, starting: true, made: map[string]bool{}, limit: maxBallast / n.nodesOnHost()}
 	b.tend()
 	if usage, err := n.Machine.FS.GetDiskUsage(n.DataDir); err == nil && usage.AvailBytes == 0 {
 		n.Logger.Warn("the disk is full; if the node does not start, free some room on it", "folder", n.DataDir)
@@ -49,13 +53,24 @@ func (n *node) keepBallast(ctx context.Context) {
 	}()
 }
 
+// nodesOnHost returns how many nodes of the cluster file have this one's host.
+func (n *node) nodesOnHost() (count int64) {
+	own, _, _ := net.SplitHostPort(n.dialedAt)
+	for _, other := range n.Cluster.Nodes {
+		if host, _, _ := net.SplitHostPort(other.Peer); host == own {
+			count++
+		}
+	}
+	return max(count, 1)
+}
+
 func (b *ballast) tend() {
 	fs := b.Machine.FS // It does not wait for room.
 	usage, err := fs.GetDiskUsage(b.DataDir)
 	if err != nil {
 		return
 	}
-	free, size := int64(usage.AvailBytes), min(int64(usage.TotalBytes)/ballastPart, maxBallast)
+	free, size := int64(usage.AvailBytes), min(int64(usage.TotalBytes)/ballastPart, b.limit)
 	first, second := fs.PathJoin(b.DataDir, ballastFiles[0]), fs.PathJoin(b.DataDir, ballastFiles[1])
 	switch full := free < size/fullPart; {
 	case full && b.starting:

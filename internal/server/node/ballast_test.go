@@ -77,3 +77,18 @@ func dropOnFullDisks(t *testing.T, restarts bool) {
 	// The log's last file may have room for a small commit.
 	commit("DROP TABLE IF EXISTS t; SELECT pg_notify('c', k || repeat('x', 7000)) FROM generate_series(1, 100) k")
 }
+
+func TestNodesOfOneHostShareTheirBallast(t *testing.T) {
+	disk := &smallDisk{FS: vfs.NewMem(), size: 7 << 30, sizes: map[string]*int64{}}
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for i, options := range clusterOptions(t, func(o *Options) { o.Machine.FS = disk }) {
+		if err := disk.MkdirAll(options.DataDir, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		(&node{Options: options, dialedAt: options.Cluster.Nodes[i].Peer}).keepBallast(ended)
+	}
+	if usage, _ := disk.GetDiskUsage(""); usage.AvailBytes == usage.TotalBytes || usage.TotalBytes-usage.AvailBytes > 2*maxBallast {
+		t.Errorf("they keep %d MiB aside", (usage.TotalBytes-usage.AvailBytes)>>20)
+	}
+}

@@ -30,6 +30,8 @@ const (
 	maxReplayedLinks = 32
 	// A damaged Engine moves all but keptByDamaged links. It is soon replaced, and reads through so few cost little.
 	keptByDamaged = 8
+	// No more than keptForRoom links wait for room on the disk. Gateways slow everybody's large commits for a store that has many.
+	keptForRoom = 16
 )
 
 // link is a large commit that may still have pieces.
@@ -152,7 +154,7 @@ type stageWatch struct {
 	// moving says that a step is under way. idle says that the last one found nothing left to move.
 	moving, idle bool
 	slowly       bool
-	// lacksRoom says that a step could fill the disk.
+	// lacksRoom says that a step could fill the disk, and can wait.
 	lacksRoom bool
 	// copiedElsewhere says that sound stores have all of a damaged Engine's buckets. Otherwise it keeps its pieces, which others may need as patches.
 	copiedElsewhere bool
@@ -201,7 +203,7 @@ func (s *Store) StagedAfter() clock.Timestamp { return s.stages.after }
 
 // tendStages forgets old stages, and sees to it that links are being moved.
 func (s *Store) tendStages(view *cluster.View, now time.Duration) {
-	s.stages.lacksRoom = shortOfRoom(view) && !view.Self().Status.Space.HasRoomForChores()
+	s.stages.lacksRoom = shortOfRoom(view) && !view.Self().Status.Space.HasRoomForChores() && s.written.links() <= keptForRoom
 	s.stages.copiedElsewhere = s.condition == damaged && s.salvage.Without(soundBuckets(view)).Empty()
 	if w := &s.stages; w.sweep.Due(now, time.Second) {
 		w.after = cluster.Never

@@ -243,3 +243,17 @@ func TestDroppingATableReleasesItsOutvotedRows(t *testing.T) {
 		t.Error("the store waits for the rows of a dropped table")
 	}
 }
+
+func TestFewLinksWaitForRoom(t *testing.T) {
+	r := filledRig(t)
+	view := &cluster.View{Epoch: new(cluster.Epoch), Peers: []cluster.Peer{
+		{Process: cluster.Process{Node: "self"}, Alive: true, Status: &cluster.Status{Space: cluster.MeasureSpace(400<<20, 8<<20, 0, 0)}},
+	}}
+	for range 2 * keptForRoom {
+		r.commit(time.Second, view, (&staged.Link{ID: staged.NewID(1, r.Frontier(), 0)}).Write())
+		r.env.Settle()
+	}
+	if links := r.Status().Unmoved; links > keptForRoom+2 {
+		t.Errorf("%d links wait", links)
+	}
+}
