@@ -56,11 +56,18 @@ func (s *Session) submitChanges(changes []exec.SchemaChange) error {
 	return err
 }
 
-// changesOfARerun returns those that the adjudicator may yet commit, although the session's own attempt has failed.
-func (s *Session) changesOfARerun() (changes []exec.SchemaChange) {
+// changesOfARerun returns those that the adjudicator may yet commit, given those of the session's own attempt. That has
+// none if it has failed, and lacks a TRUNCATE that found nothing to do.
+func (s *Session) changesOfARerun(own []exec.SchemaChange, failed bool) []exec.SchemaChange {
+	changes := own
 	for i := range s.program.ops {
-		if o := &s.program.ops[i]; o.kind == opExecute && o.statement.alters() {
-			changes = append(changes, exec.NewSchemaChange(cmp.Or(o.identity.role, s.User()), "", o.statement.Text))
+		o := &s.program.ops[i]
+		if o.kind != opExecute || !o.statement.alters() || !failed && o.statement.Node.GetTruncateStmt() == nil {
+			continue
+		}
+		change := exec.NewSchemaChange(cmp.Or(o.identity.role, s.User()), "", o.statement.Text)
+		if !slices.ContainsFunc(own, func(c exec.SchemaChange) bool { return c.Statement == change.Statement }) {
+			changes = append(changes, change)
 		}
 	}
 	return changes

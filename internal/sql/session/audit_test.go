@@ -87,3 +87,23 @@ func TestChangeThatOnlyARerunCanHaveMadeIsInDoubt(t *testing.T) {
 		t.Errorf("the log has %q", text)
 	}
 }
+
+// TRUNCATE ONLY changes nothing while its table is empty, but a rerun may find a row.
+func TestNeedlessTruncateIsInDoubt(t *testing.T) {
+	dir := t.TempDir()
+	log := audit.Open(dir, "east-1", slog.New(slog.DiscardHandler))
+	defer log.Close()
+	s, out := start(t, txntest.New(txntest.Options{}))
+	s.Query([]byte("CREATE TABLE answered (k int); CREATE TABLE unanswered (k int)"))
+	out.expect(t, "CREATE TABLE, CREATE TABLE, I")
+	s.audit = log
+	s.Query([]byte("TRUNCATE ONLY answered"))
+	out.expect(t, "TRUNCATE TABLE, I")
+	s.txn = neverHears{s.txn}
+	s.Query([]byte("TRUNCATE ONLY unanswered; TRUNCATE answered"))
+	out.expect(t, "40003, I")
+	logged, _ := os.ReadFile(filepath.Join(dir, "changes.log"))
+	if text := string(logged); strings.Count(text, inDoubt) != 2 || !strings.Contains(text, "ONLY unanswered") || strings.Contains(text, "ONLY answered") {
+		t.Errorf("the log has %q", text)
+	}
+}

@@ -305,9 +305,9 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 	}
 	if commit && err == nil {
 		s.noteAltered(tx)
-		err = s.submitChanges(changesOf(tx))
+		err = s.submitChanges(s.changesOfARerun(changesOf(tx), false))
 	} else if err == nil && s.program.commit {
-		err = s.submitChanges(s.changesOfARerun())
+		err = s.submitChanges(s.changesOfARerun(nil, true))
 	}
 	r.release(&s.engine.runners)
 	s.encodePreamble()
