@@ -86,7 +86,7 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 			continue
 		}
 		estimate, _ := p.clock.Estimate(now)
-		theirs := k.wallOf(offset, estimate.RTT)
+		theirs := k.wallOf(own, offset, estimate.RTT)
 		offsets, sites = append(offsets, theirs.Sub(k.wall)), appendNew(sites, member.Site)
 		longestTrip = max(longestTrip, estimate.RTT)
 		wallPulls = append(wallPulls, pull(own, theirs, estimate.LastingDoubt))
@@ -128,11 +128,15 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 
 // wallOf returns what a peer's wall clock is taken to say. An offset supposes that both ways take as long, and may be wrong
 // by half its round trip. Over a link that is slow, that is more than healthy clocks differ by, so this node's own is the better guess.
-func (k *clockKeeper) wallOf(offset, trip time.Duration) clock.Timestamp {
-	if trip > slowTrip && offset.Abs() > threshold && offset.Abs() < trip/2+ClockBound {
-		return k.wall
+func (k *clockKeeper) wallOf(own clock.Timestamp, offset, trip time.Duration) clock.Timestamp {
+	if trip <= slowTrip || offset.Abs() <= threshold || offset.Abs() >= trip/2+ClockBound {
+		return k.wall.Add(offset)
 	}
-	return k.wall.Add(offset)
+	// A wall clock that has left the cluster's time is no better guess. The offset is believed as far as that time bears it out.
+	if apart := own.Sub(k.wall); own != 0 && apart.Abs() > ClockBound {
+		return k.wall.Add(median([]time.Duration{0, apart, offset}))
+	}
+	return k.wall
 }
 
 // pull returns the time nearest to our own that a reading allows. So a link that has become slow one way leads no node's time astray.

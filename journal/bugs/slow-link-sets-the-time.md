@@ -13,4 +13,4 @@ If all nodes started so, the cluster's timestamps stayed astray.
 **Fix.** If a round trip takes over 400 ms, and half of it can account for an offset that no healthy clock has, the peer's clock is taken to agree with the node's own (`wallOf`). Fencing still goes by the offset.
 `TestClockSetOverASlowLinkComesBack` had used this bug to put a time ahead, and now does that directly.
 
-**Cost.** Behind such a link, a node whose own clock is wrong by less than half a round trip keeps that error. A link of under 400 ms is still believed, and can move a time by up to 200 ms.
+**Cost.** A node that starts behind such a link, with a clock that is wrong by less than half a round trip, keeps that error. A link of under 400 ms is still believed, and can move a time by up to 200 ms.

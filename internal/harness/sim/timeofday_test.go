@@ -48,3 +48,17 @@ func TestLinkThatStaysSlowOneWayMovesNoTime(t *testing.T) {
 		heal()
 	})
 }
+
+// West keeps the cluster's time, though its wall clock is wrong. East's link is as slow each way, so its readings are true.
+func TestWrongClockSetsNoTimeOverASlowLink(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.west.setClock(350*ms, 0)
+		s.runFor(2 * time.Second)
+		s.east.kill()
+		defer s.hinderBoth(hindrance{from: only(s.east), to: s.others(only(s.east)), delay: 400 * ms})()
+		s.east.start()
+		s.expectRightTime(8 * time.Second)
+		s.west.setClock(0, 0)
+	})
+}
