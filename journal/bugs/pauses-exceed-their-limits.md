@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** open
-- **Test:** `TestClusterKeepsItsPromises` and `TestAnswersStayRightThroughFaults` in `internal/harness/check`
+- **Test:** `TestClusterKeepsItsPromises` and `TestPausesKeepTheirLimits` in `internal/harness/check`
 - **Found by:** the developers, whose pages admitted it at 0f3ed47
 
 **How it showed.** In `tidewater check --duration 10m --seed 202 --placement spread`, which [failed in 7 of 35
