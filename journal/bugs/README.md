@@ -368,11 +368,13 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `WITH` query drew values and took advisory locks for rows that had not been read](with-query-draws-and-locks-ahead.md) |
 | wrong answer | [A `WITH` query that only `RETURNING` or `ON CONFLICT` read saw its statement's own writes](with-query-sees-its-statements-writes.md) |
 | wrong answer | [A write passed for a ping, and left its name to the next transaction](write-passes-for-a-ping.md) |
+| wrong answer | [A node's time followed its wrong clock while another site was behind a slow link](wrong-clock-wins-beside-a-slow-link.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
 | security | [Any role could learn the fate of another's transaction name, or forbid it](any-role-settles-anothers-name.md) |
 | security | [A slow reader kept its change out of the audit log](audit-line-waits-for-a-slow-reader.md) |
 | security | [The audit log missed a change that only a rerun made](audit-misses-a-change-of-a-rerun.md) |
+| security | [The audit log missed a `TRUNCATE ONLY` that only its rerun carried out](audit-misses-a-truncate-of-a-rerun.md) |
 | security | [Notes for the audit log took gigabytes](audit-notes-exhaust-memory-and-disk.md) |
 | security | [A call went on long after its cancellation](calls-ignore-timeout-and-terminate.md) |
 | security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |
