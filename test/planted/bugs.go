@@ -105,6 +105,7 @@ var bugs = []bug{
 	}},
 	{name: "late-pings-set-the-time-of-day", edits: []edit{
 		{"control/clocks.go", "longestTrip > slowTrip &&", "longestTrip > slowTrip && false &&"},
+		{"control/clocks.go", "trip <= slowTrip", "trip <= 1000*slowTrip"},
 	}},
 	{name: "spread-draws-before-its-locks", edits: []edit{
 		{"txn/order.go", "return len(tried)+len(locked) > 0", "return len(tried)+len(locked) < 0"},
