@@ -2,13 +2,15 @@
 
 Each says what was tried. It moves to [the bugs](bugs/README.md) once a quick, deterministic test shows it.
 
-## Found by reviews of the fixes
+## Found by tests of the core
 
-Each was shown on real processes. No fix or test has been tried. All are regressions since 0.1.0.
+Each was seen on real processes at bbaced99. No fix or test has been tried.
 
 | how it shows | cause, by reading |
 | --- | --- |
-| One subscriber stops within a row of 90 MB, and another gets 53000 | `encoder.change` holds its memory across the send |
+| An `UPDATE` of 3,000 rows that stores `clock_timestamp()` never commits beside one-message `FOR SHARE` readers of one of them | those pass its reservation (`Queue.Obstacle`), and then count as earlier holders |
+| A one-message `setval` is dropped after 57014 or 55P03 | not traced |
+| Beside a fault, on full cores, a large upsert gets 53000 only after 11 to 13 s | not traced |
 
 ## Disks that are too small for their logs
 

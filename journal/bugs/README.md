@@ -8,6 +8,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | kind | bug |
 | --- | --- |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
+| wrong answer | [A superuser that changes its role can commit one name twice](superusers-name-stays-with-its-role.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
