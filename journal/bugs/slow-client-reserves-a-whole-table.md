@@ -12,4 +12,4 @@ They waited for 2.2 s beside a `FOR UPDATE` that sorted 100,000 cards to lock on
 
 **Fix.** A slow try widens only if it begins with the last one's row, or with a scan that meets the last one's. Only such tries count towards 54000. A pass of over a second and 10,000 rows reserves nothing.
 
-**Cost.** Such a statement can get 55P03 while nearer sites keep taking its rows, as in 0.1.0. Slow transactions that all read one fixed row first are still taken for one.
+**Cost.** Such a statement can get 55P03 while nearer sites keep taking its rows, and so can the writers of rows that its earlier passes have locked, both as in 0.1.0. Slow transactions that all read one fixed row first are still taken for one.
