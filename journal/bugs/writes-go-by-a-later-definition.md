@@ -13,4 +13,4 @@ Another loaded a table and swapped its name, and the subscriber wrote the other 
 **Fix.** From format 10 a former definition is marked if rows had been written under it. The commit is then sent under those names, and without the updates and deletions of a table that was in no publication.
 `tidewater.changes` shows all of a table's changes under the name that the commit leaves.
 
-**Cost.** One small row for each such change. A commit has each row once, so what it writes to that table after the change is sent in the same way, unlike in PostgreSQL.
+**Cost.** One small row for each such change. A commit has each row once, so what it writes to that table after a renaming also goes by the old name, unlike in PostgreSQL.

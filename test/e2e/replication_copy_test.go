@@ -22,6 +22,7 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("LargeTruncate", func(t *testing.T) { testLargeCommitSendsNoTruncatedRow(t, l) })
 	t.Run("UnsentTruncate", func(t *testing.T) { testUnsentTruncateHidesNothing(t, l) })
 	t.Run("WriteThenAlter", func(t *testing.T) { testWritesGoAsTheyWereMade(t, l) })
+	t.Run("AttachThenWrite", func(t *testing.T) { testWritesAfterAttachAreSent(t, l) })
 	t.Run("ManyPartitions", func(t *testing.T) { testOldRowsOfManyPartitions(t, l) })
 	t.Run("Unlogged", func(t *testing.T) { testUnloggedTableIsNotPublished(t, l) })
 	t.Run("MovedRow", func(t *testing.T) { testMovedRowIsDeletedFirst(t, l) })
@@ -175,6 +176,23 @@ func testWritesGoAsTheyWereMade(t *testing.T, l *lab.Lab) {
 	s.expectChanges("T spare", "I spare N(1)")
 	s.expectChanges("I legs N(2)")
 	s.expectChanges("D stretches K(2)")
+}
+
+func testWritesAfterAttachAreSent(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "hops", `CREATE TABLE hops (id int PRIMARY KEY, body text) PARTITION BY LIST (id);
+		CREATE TABLE aside (LIKE hops INCLUDING ALL)`, "hops WITH (publish_via_partition_root)")
+	sizes := []int{9, 2000}
+	for _, rows := range sizes {
+		c.must("TRUNCATE aside; INSERT INTO aside SELECT generate_series(1, %d)", rows)
+		c.must(`BEGIN; UPDATE aside SET body = repeat('x', 1000); DELETE FROM aside WHERE id IN (3, 4, 5); ALTER TABLE hops ATTACH PARTITION aside DEFAULT;
+			UPDATE hops SET body = 'u' WHERE id = 1; INSERT INTO hops VALUES (3, 'i'), (4, 'i'); DELETE FROM hops WHERE id IN (2, 4);
+			SAVEPOINT undone; DELETE FROM hops WHERE id = 6; ROLLBACK TO undone; COMMIT`)
+		c.must("ALTER TABLE hops DETACH PARTITION aside")
+	}
+	check(t, s.start("hops", 0, "hops"))
+	for range sizes {
+		s.expectChanges("D hops K(2|null)", "U hops N(1|u)", "I hops N(3|i)")
+	}
 }
 
 func testOldRowsOfManyPartitions(t *testing.T, l *lab.Lab) {

@@ -15,6 +15,9 @@ func init() {
 		{name: "writes-go-by-a-later-definition", edits: []edit{
 			{"sql/changefeed/reader.go", "WrittenUnderKey(t.ID, n-1)", "WrittenUnderKey(t.ID, -1)"},
 		}},
+		{name: "writes-after-an-attach-are-not-sent", edits: []edit{
+			{"sql/ddl/ddl.go", "c.notePublishedLate(old)", ""},
+		}},
 		{name: "stream-sends-truncated-rows", edits: []edit{
 			{"sql/changefeed/commit.go", "case id <= lastEmptied[t.OID] ||", "case id == lastEmptied[t.OID] ||"},
 		}},

@@ -41,3 +41,10 @@ func (k Key) SteppedRow() (Key, bool) {
 	}
 	return k[HeaderLen+4:], true
 }
+
+// SincePublished returns the row under which to log the Op of a row's first write after its table was published, if the transaction
+// had written that table before. Subscribers are sent none of the earlier updates and deletions.
+func SincePublished(row Key) Key { return Append(nil, EmptiedTable, row) }
+
+// RowSincePublished returns the row that SincePublished was given, and false for any other key under which a value is logged.
+func (k Key) RowSincePublished() (Key, bool) { return k.Columns(), k.Table() == EmptiedTable }

@@ -71,8 +71,7 @@ func TruncatedKey(id keys.Table) keys.Key { return append(RetiredKey(id), 0) }
 func WrittenUnderKey(id keys.Table, n int) keys.Key { return append(FormerKey(id, n), 0) }
 
 // SentAs returns the definition by which to send a commit that leaves t, and has written rows under an earlier one. They go by
-// the names that they had then, since others may now have those. A table that was in no publication sends no update or deletion,
-// which could only meet the rows of another partition.
+// the names that they had then, since others may now have those.
 func (t *Table) SentAs(earlier *Table) *Table {
 	sent := *t
 	sent.Replication.Outlets = slices.Clone(t.Replication.Outlets)
@@ -81,9 +80,6 @@ func (t *Table) SentAs(earlier *Table) *Table {
 	}
 	for i := range sent.Replication.Outlets {
 		o := &sent.Replication.Outlets[i]
-		if !earlier.Published() {
-			o.Actions &^= OnUpdate | OnDelete
-		}
 		for _, was := range earlier.Replication.Outlets {
 			if o.Root != nil && was.Root != nil && was.Root.OID == o.Root.OID {
 				o.Root = was.Root

@@ -53,6 +53,9 @@ func (k *walk) defined(id keys.Table) *definition {
 // Each visits a commit's changes, until visit returns false, and reports whether it never did. A change lasts only
 // for its visit, and a commit of any size takes little memory.
 func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
+	if r.audience == Subscribers {
+		commit = r.sincePublished(commit)
+	}
 	k := walk{Reader: r, commit: commit, visit: visit}
 	writes, plain, ordered, updates := commit.Writes, commit.Staged == nil, true, 0
 	for i, lastOp := 0, keys.Delete; i < len(writes); i++ {

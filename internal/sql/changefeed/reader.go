@@ -62,6 +62,8 @@ type definition struct {
 	indexes []*catalog.Index
 	// redefined says that the commit has left a former definition, as when it rebuilds an index.
 	redefined bool
+	// publishedLate says that the commit has written rows while the table was in no publication.
+	publishedLate bool
 	// byOp says that deletions must come first, and insertions last, so that a unique value is free before it is taken.
 	byOp bool
 	// viaRoot says that this holds across all partitions of its table, as which it may go out.
@@ -102,10 +104,11 @@ func (r *Reader) asOf(t *table, at clock.Timestamp) *definition {
 	if n < t.Renamings {
 		d.Table, t.formerUntil = exec.NewTable(r.before(t, n)), r.renamedAt(t, n)
 	}
-	for d.indexes, d.redefined = d.Indexes, false; n > 0 && r.audience == Subscribers && r.renamedAt(t, n-1) == at; n-- {
+	for d.indexes, d.redefined, d.publishedLate = d.Indexes, false, false; n > 0 && r.audience == Subscribers && r.renamedAt(t, n-1) == at; n-- {
 		d.indexes, d.redefined, t.formerUntil = slices.Concat(d.indexes, r.before(t, n-1).Indexes), true, at+1
 		if r.Run.Get(catalog.WrittenUnderKey(t.ID, n-1), txn.Plain) != nil {
-			d.Table = exec.NewTable(d.Table.SentAs(r.before(t, n-1)))
+			earlier := r.before(t, n-1)
+			d.Table, d.publishedLate = exec.NewTable(d.Table.SentAs(earlier)), d.publishedLate || !earlier.Published()
 		}
 	}
 	if r.audience == Subscribers {

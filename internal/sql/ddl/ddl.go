@@ -306,6 +306,7 @@ func (c *Change) keepFormerNames() {
 			c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(old))
 			if t.Published() && c.Catalog.Format >= wire.Format10 && c.hasChangesOf(old) {
 				c.run.Write(keys.Insert, catalog.WrittenUnderKey(t.ID, t.Renamings), []byte{})
+				c.notePublishedLate(old)
 			}
 			t.Renamings++
 		}

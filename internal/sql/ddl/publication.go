@@ -346,6 +346,15 @@ func (c *Change) hasChangesOf(t *catalog.Table) bool {
 	return !onlyCopied && c.run.Tx.HasWritten(t.ID)
 }
 
+// notePublishedLate takes the former definition of a published table that the transaction has written. A table that it has also
+// created or emptied has no net change but insertions.
+func (c *Change) notePublishedLate(old *catalog.Table) {
+	if pending := c.run.Pending(); !old.Published() && old.ID.Family() < pending.Committed.NextID {
+		pending.PublishedLate = append(slices.Clip(pending.PublishedLate), old.ID)
+		c.run.SetPending(pending, 0)
+	}
+}
+
 // keepPublicationNames lets a slot's reader tell which publication had a name at each commit.
 func (c *Change) keepPublicationNames() {
 	same := func(a, b *catalog.Publication) bool { return a.OID == b.OID && a.Name == b.Name }

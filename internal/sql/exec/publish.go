@@ -37,6 +37,26 @@ func (w *Writer) publish(f *Frame, key keys.Key) {
 	if w.Publishing != nil {
 		w.Publishing.before(f, w, key)
 	}
+	if key != nil {
+		w.logSincePublished(f, key, keys.Update)
+	}
+}
+
+// logSincePublished comes before a write, whose op is Update if the row is there. See keys.SincePublished.
+func (w *Writer) logSincePublished(f *Frame, key keys.Key, op keys.Op) {
+	if !w.Table.Published() || !slices.Contains(f.Pending().PublishedLate, w.Table.ID) {
+		return
+	}
+	if op == keys.Insert && !f.Tx.WrittenSince(key, txn.Outset) {
+		return // Its net change can only be an insertion.
+	}
+	row := keys.SincePublished(key)
+	logged := func(op keys.Op) bool {
+		return f.Tx.WrittenSince(keys.AppendOldPart(nil, row, 0, []byte{byte(op)}), txn.Outset)
+	}
+	if !logged(keys.Insert) && !logged(keys.Update) {
+		f.logValue(row, []byte{byte(op)})
+	}
 }
 
 func (p *Publishing) before(f *Frame, w *Writer, key keys.Key) {

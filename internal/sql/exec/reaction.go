@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/catalog"
@@ -125,6 +126,8 @@ type Pending struct {
 	Locks *List[advisory.Claim]
 	// Loads says that a TRUNCATE ONLY has found its table empty. The transaction then keeps the locks of a loader.
 	Loads bool
+	// PublishedLate has the tables that it has written, and only then published.
+	PublishedLate []keys.Table
 	// Barriers are those that an open transaction's writes have passed.
 	Barriers *List[Passage]
 	// NewTables counts those that it has created, emptied or rewritten.

@@ -184,6 +184,7 @@ func (w *Writer) insertRow(f *Frame) {
 	}
 	f.encodeNew(t, row)
 	w.logRebirth(f, f.key)
+	w.logSincePublished(f, f.key, keys.Insert)
 	f.Write(keys.Insert, f.key, f.value)
 }
 

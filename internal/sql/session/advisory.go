@@ -322,7 +322,7 @@ func (s *Session) releaseLocks() {
 // endLocks ends a transaction of a connection that has a holder.
 func (s *Session) endLocks() {
 	l := &s.locks
-	l.stirred, l.steps, l.keepsWritersOut, l.tables = true, nil, false, nil
+	l.stirred, l.steps, l.keepsWritersOut, l.tables, l.loading = true, nil, false, nil, nil
 	if s.releaseLocks(); l.holder.Close() {
 		*l = advisoryLocks{}
 	}
