@@ -11,5 +11,6 @@ Tidewater takes the first, and gives 0A000 for the second.
 **Cause.** The planner refuses `VARIADIC` in any call.
 
 **Fix.** The elements of `VARIADIC ARRAY[…]` are taken as the arguments of a built-in function that repeats its last. Any other use of the word still gets 0A000, and so does this one until the upgrade is finalized.
+At first it also did in a new cluster's first table, as a review found: see `TestFirstTableOfAClusterMayHaveVariadic`.
 
 **Cost.** None.

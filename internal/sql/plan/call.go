@@ -10,7 +10,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -176,8 +175,7 @@ func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 
 // variadicCallOf takes the elements of VARIADIC ARRAY[…] for arguments. PostgreSQL dumps calls of some built-in functions so.
 func (u *Unit) variadicCallOf(n *pg.FuncCall, s *scope) (*call, []string) {
-	// Nodes of the last release could not compile a stored one. An empty catalog has yet to get its format.
-	if c := u.schema.Catalog; c.Format < wire.Format10 && c.NextOID > types.FirstUserOID {
+	if u.schema.mayGoBack() {
 		fail.Unsupported("VARIADIC, before the upgrade is finalized,")
 	}
 	last := len(n.Args) - 1

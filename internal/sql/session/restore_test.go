@@ -62,3 +62,23 @@ func TestPartitionIsLoadedWhileItsParentGetsAKey(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstTableOfAClusterMayHaveVariadic(t *testing.T) {
+	s, out := join(t, txntest.New(txntest.Options{}))
+	s.Query([]byte("CREATE TABLE riders (id int PRIMARY KEY, profile jsonb, a text GENERATED ALWAYS AS (jsonb_extract_path_text(profile, VARIADIC ARRAY['a'::text])) STORED)"))
+	out.expect(t, "CREATE TABLE, I")
+}
+
+// A lock of the session keeps its other state of locks from being reset.
+func TestFormerLoaderWaitsForOthers(t *testing.T) {
+	former := newClient(t, "")
+	loader := former.another()
+	for _, text := range []string{"SELECT pg_advisory_lock(1)", "BEGIN", "TRUNCATE ONLY log", "COMMIT", "SET lock_timeout = 1"} {
+		former.must(text)
+	}
+	loader.must("BEGIN")
+	loader.must("TRUNCATE ONLY log")
+	if code := former.ask("ALTER TABLE log ADD m int"); code != "55P03" {
+		t.Errorf("the change got %q", code)
+	}
+}
