@@ -109,6 +109,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [After two sites were spoiled, an epoch was ended a second time, although a watermark told of its successor](watermark-of-a-forgotten-epoch.md) |
 | lost data | [With 62 logs or more, a power loss could tear the watermark](watermark-outgrows-its-sector.md) |
 | lost data | [After the way back from an upgrade, a restore left out commits](way-back-loses-the-archives-files.md) |
+| lost data | [Updates and deletions after an `ATTACH` were not sent, if the transaction had written the table before](writes-after-an-attach-are-not-sent.md) |
 | lost data | [Writes were sent by a name or a publication that their table got later in the same transaction](writes-go-by-a-later-definition.md) |
 | wrong answer | [The `CHECK` of a new column was not tested on the existing rows](added-check-skips-the-existing-rows.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
