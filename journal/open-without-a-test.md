@@ -12,6 +12,16 @@ Each was seen on real processes at bbaced99. No fix or test has been tried.
 | A one-message `setval` is dropped after 57014 or 55P03 | not traced |
 | Beside a fault, on full cores, a large upsert gets 53000 only after 11 to 13 s | not traced |
 
+## Left by reviews of the fixes
+
+No fix or test has been tried.
+
+- If only one node has a good disk, all others fail `/readyz`. Seen with three nodes.
+- `tidewater simulate --seed 7300187` fails: it sends its schema in tiny pieces, one in a round trip, and misses the 30 s for recovery. It was one of two failures in 3,876 seeds. The other came from a trial's idle client.
+- Seed 227 once gave a 53000 after 10.9 s, before requests had one deadline. It has passed since.
+- By reading: slow transactions that all begin with one fixed row can reserve a whole table for 4 s.
+- By reading: a new archive whose last backup falls within a large commit with trimmed pieces may stop until another backup is taken.
+
 ## Disks that are too small for their logs
 
 **What happens.** 0.1.0 could take more commits than its disks had room for. This release starts on such disks and elects an adjudicator, but serves no client until an operator frees room.
