@@ -7,6 +7,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
+| wrong answer | [Writes after a renaming reach a subscriber under the table's old name](commit-gives-a-renamed-table-one-name.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | wrong answer | [A superuser that changes its role can commit one name twice](superusers-name-stays-with-its-role.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |

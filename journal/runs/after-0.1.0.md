@@ -46,3 +46,20 @@ The table of rows stood: an aimed test of scans, absent keys, deleted rows and u
 | | `test/e2e` beside PostgreSQL ran out of its 20 minutes | it has grown, and takes 21 even without PostgreSQL. A package now has 40 |
 
 `tidewater simulate --seeds 400` was clean at 1e654e41. So were 470 seeds of four modes, beside the fixes of history.
+
+## Fresh testing of bbaced99
+
+| part | runs | new bugs |
+| --- | --- | --- |
+| the core | seven of [the referee](referee.md), of which five failed; one of the replayer; and reading | nine: of locks, sequences and starvation |
+| clients and connectors | 18,704 commits under faults, 830 sessions of the protocol, 1,198 replicated commits, about 25,000 queries against PostgreSQL | seven, two of which lost rows at a subscriber |
+| the operator's tools | fifteen of random steps under load, which passed; five first tries were void | five, three of them from earlier fixes |
+
+Six reviews then tried the fixes that followed. They mended thirteen regressions and three gaps, and [left some open](../open-without-a-test.md). Of 4,136 seeds of the simulator, two failed, both for its own limits.
+
+| run | commit | result |
+| --- | --- | --- |
+| `.ci/run` | bbaced99 | **failed**: `TestRoughRunsByItselfOnALab` under the race detector, beside packages that made syncs take 0.4 s |
+| `TestLimitsHoldAgainstAHostileClient`, beside builds | bbaced99 | **failed**: `/readyz` gave one 503 |
+| the same, on quiet cores | eaa12dd3 | passed. One p99 was 0.301 s, which `tidewater check --hostile` would fail |
+| `TestPausesKeepTheirLimits` | both | passed |
