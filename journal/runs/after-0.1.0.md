@@ -11,6 +11,8 @@ The wait at a fail-over, logins, schema changes and bulk statements were not mea
 | --- | --- | --- |
 | 8a43593f | 167.8, 153.8, 147.4 | 38.0, 23.7, 22.7 |
 | 9148885b | 158.4, 150.2, 147.6 | 24.7, 23.2, 23.2 |
+| 8a43593f, a second time | 167.5, 145.8, 156.1 | 35.5, 22.7, 24.2 |
+| 60e02d7d | 154.0, 158.6, 163.6 | 24.2, 25.2, 25.7 |
 
 ## Fresh testing of the release
 
@@ -63,3 +65,5 @@ Six reviews then tried the fixes that followed. They mended thirteen regressions
 | `TestLimitsHoldAgainstAHostileClient`, beside builds | bbaced99 | **failed**: `/readyz` gave one 503 |
 | the same, on quiet cores | eaa12dd3 | passed. One p99 was 0.301 s, which `tidewater check --hostile` would fail |
 | `TestPausesKeepTheirLimits` | both | passed |
+| `.ci/run`, before the reviews' fixes | | passed, in 37 minutes |
+| `.ci/run` | 60e02d7d | **failed**: `TestSweepsNeitherLoseNorBringBackRows` met four sweeps in its 60 rounds, and wants five. No row was wrong. Its seed does not decide that number, so it now goes on until it has five |

@@ -85,7 +85,7 @@ func (fs *crampedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // While a sweep writes a table, a batch deletes more of its run, or the disk fills. Between its steps the power fails.
 func TestSweepsNeitherLoseNorBringBackRows(t *testing.T) {
-	const rows = 600
+	const rows, leastDisturbed = 600, 5
 	for seed := range uint64(4) {
 		var db *DB
 		luck, disk, now, flushed := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem(), content{}, content{}
@@ -122,7 +122,8 @@ func TestSweepsNeitherLoseNorBringBackRows(t *testing.T) {
 		o := testOptions(t, fs)
 		o.TableBytes = 2 * writeBytes // A table that is smaller than writeBytes gets no file until a flush.
 		db = mustOpen(t, o)
-		for range 60 {
+		// The seed does not decide when files are written, so a run goes on until enough sweeps have been met.
+		for round := 0; round < 60 || disturbed < leastDisturbed && round < 240; round++ {
 			change(luck.IntN(2*rows>>luck.IntN(5)), 100)
 			armed = true
 			change(0, 100)
@@ -138,7 +139,7 @@ func TestSweepsNeitherLoseNorBringBackRows(t *testing.T) {
 			}
 			must(t, crashed.Close())
 		}
-		if must(t, db.Close()); disturbed < 5 {
+		if must(t, db.Close()); disturbed < leastDisturbed {
 			t.Errorf("seed %d: only %d sweeps were disturbed", seed, disturbed)
 		}
 	}
