@@ -66,4 +66,6 @@ Six reviews then tried the fixes that followed. They mended thirteen regressions
 | the same, on quiet cores | eaa12dd3 | passed. One p99 was 0.301 s, which `tidewater check --hostile` would fail |
 | `TestPausesKeepTheirLimits` | both | passed |
 | `.ci/run`, before the reviews' fixes | | passed, in 37 minutes |
-| `.ci/run` | 60e02d7d | **failed**: `TestSweepsNeitherLoseNorBringBackRows` met four sweeps in its 60 rounds, and wants five. No row was wrong. Its seed does not decide that number, so it now goes on until it has five |
+| `.ci/run` | 60e02d7d | **failed**: `TestSweepsNeitherLoseNorBringBackRows` met four sweeps in its 60 rounds, and wants five. No row was wrong. Its simulated crashes drew from the load's generator, in the order of a map. They now have their own, and the 60 rounds stand |
+| `.ci/run` | 533e62bc | passed, in 36 minutes |
+| the outside scripts of bugs | 60e02d7d | the 17 of lost data passed twice, and the other 90 that 0.1.0 fails passed once |

@@ -122,8 +122,7 @@ func TestSweepsNeitherLoseNorBringBackRows(t *testing.T) {
 		o := testOptions(t, fs)
 		o.TableBytes = 2 * writeBytes // A table that is smaller than writeBytes gets no file until a flush.
 		db = mustOpen(t, o)
-		// The seed does not decide when files are written, so a run goes on until enough sweeps have been met.
-		for round := 0; round < 60 || disturbed < leastDisturbed && round < 240; round++ {
+		for round := range uint64(60) {
 			change(luck.IntN(2*rows>>luck.IntN(5)), 100)
 			armed = true
 			change(0, 100)
@@ -131,7 +130,9 @@ func TestSweepsNeitherLoseNorBringBackRows(t *testing.T) {
 				must(t, db.Flush())
 				flushed = maps.Clone(now)
 			}
-			crashed := mustOpen(t, testOptions(t, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: luck})))
+			// A crash draws in the order of a map, so it must not share the load's generator.
+			crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(seed, round+1))}
+			crashed := mustOpen(t, testOptions(t, disk.CrashClone(crash)))
 			for db, want := range map[*DB]content{db: now, crashed: flushed} {
 				if all, err := readAll(db); err != nil || !maps.Equal(all, want) {
 					t.Fatalf("seed %d: found %d rows (%v), which are not the %d that were left", seed, len(all), err, len(want))
