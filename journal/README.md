@@ -106,6 +106,7 @@ Start with the first three.
 | [other-applications](other-applications.md) | What did schemas other than Ferrolink's show? |
 | [tpcc](tpcc.md) | What did TPC-C need of the planner, and of reruns? |
 | **Testing and operating** | |
+| [contradictions](contradictions.md) | Where the documents disagreed, or a promise had shrunk, which side was right? |
 | [simulator](simulator.md) | How are rare races found, and which were? |
 | [simulated-sql](simulated-sql.md) | How does a seed run real SQL, and what judges it? |
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
