@@ -17,7 +17,6 @@ Each was seen on real processes at bbaced99. No fix or test has been tried.
 
 No fix or test has been tried.
 
-- If only one node has a good disk, all others fail `/readyz`. Seen with three nodes.
 - `tidewater simulate --seed 7300187` fails: it sends its schema in tiny pieces, one in a round trip, and misses the 30 s for recovery. It was one of two failures in 3,876 seeds. The other came from a trial's idle client.
 - A stalled loader of a table with a `regclass` column holds up all its user's schema changes. One on a killed node does so for 12 s. A cycle of a loader and a row lock ends after 10 s, and both fail.
 - A view over `tidewater.changes(…, true)` is accepted before the upgrade is finalized.

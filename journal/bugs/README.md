@@ -666,6 +666,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node on its own disk never rejoins once all its peers have been replaced](old-disk-never-rejoins-once-its-peers-are-replaced.md) |
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
 | promise | [One full disk stopped all writes if stores took over half of the others](one-full-disk-stops-writes-beside-half-full-ones.md) |
+| promise | [If only one node had a good disk, all others failed `/readyz`](one-good-disk-gets-every-client.md) |
 | promise | [One short disk slowed the large commits of every site](one-short-disk-slows-every-large-commit.md) |
 | promise | [`ALTER TABLE ONLY` could not drop a partitioned table's primary key](only-left-a-partitions-primary-key.md) |
 | promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |

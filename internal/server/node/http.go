@@ -116,18 +116,22 @@ func (n *node) unready() string {
 		return "draining: an operator has drained its site"
 	case !view.Self().Status.Ready && !p.sharesPause(view) || p.Gateway.Lags():
 		return "catching up: its newest snapshot is old"
-	case view.Self().Outpaced && someGoodDiskIsReady(view):
-		return "slow: its disk is slow or full, and another node's is not"
+	case view.Self().Outpaced && goodDisksSuffice(view):
+		return "slow: its disk is slow or full, and those of enough other nodes are not"
 	}
 	return ""
 }
 
-// someGoodDiskIsReady reports whether a load balancer has a node with a good disk to send clients to.
-func someGoodDiskIsReady(view *cluster.View) bool {
-	return slices.ContainsFunc(view.Peers, func(peer cluster.Peer) bool {
+// goodDisksSuffice reports whether at least half of all nodes are ready on good disks. Fewer would be overloaded by everybody's clients.
+func goodDisksSuffice(view *cluster.View) bool {
+	good := 0
+	for _, peer := range view.Peers {
 		drains := peer.Status.Draining || view.Epoch.IsLeaving(peer.Node) || view.Epoch.SitePlan.Drains(peer.Site)
-		return peer.Alive && peer.Status.Commits() && !peer.Status.SlowDisk && !peer.Sluggish && !drains
-	})
+		if peer.Alive && peer.Status.Commits() && !peer.Status.SlowDisk && !peer.Sluggish && !drains {
+			good++
+		}
+	}
+	return 2*good >= len(view.Peers)
 }
 
 // sharesPause reports whether the node is behind only as all are, in a fail-over. No other would serve its clients

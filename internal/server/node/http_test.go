@@ -86,6 +86,23 @@ func TestNodeWithASlowDiskIsNotReady(t *testing.T) {
 	}
 }
 
+func TestFewGoodDisksDoNotGetAllClients(t *testing.T) {
+	for _, c := range []struct {
+		nodes, good int
+		ready       bool
+	}{{3, 1, true}, {3, 2, false}, {9, 1, true}, {9, 4, true}, {9, 5, false}} {
+		n, board := freshNode(t, &cluster.Status{Ready: true, SlowDisk: true})
+		view := board.View.Load()
+		for i := range c.nodes - 1 {
+			view.Peers = append(view.Peers, cluster.Peer{Alive: true, Status: &cluster.Status{Ready: true, SlowDisk: i >= c.good}})
+		}
+		view.Self().Outpaced = true
+		if why := n.unready(); (why == "") != c.ready {
+			t.Errorf("%d of %d disks are good, and a node with a slow one says %q", c.good, c.nodes, why)
+		}
+	}
+}
+
 func TestSlowDiskStaysReadyIfTheGoodOneIsNot(t *testing.T) {
 	for name, withdraw := range map[string]func(*cluster.View){
 		"in a drained site": func(v *cluster.View) { v.Epoch.SitePlan.Drained = "east" },
