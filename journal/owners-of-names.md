@@ -9,12 +9,28 @@ is told `false` of its own commit sends the request again. Nothing here was time
 | --- | --- |
 | the current role | a pool that gives the name under one `SET ROLE`, and asks under another |
 | the login | the second of two logins that take one role, as when passwords are rotated |
-| both, which we chose | only one that shares neither |
+| both, our first choice | the second of two logins that only inherit one role |
+| both, and the roles from which a right to write is inherited, which we chose | only one that shares none of those |
 
-A superuser that has taken a role gives the name to that role alone, and asks only for that role and itself. So it can try what a role sees.
+A role that only reads does not count, or one such as `staff` would make all names public. At first a superuser that had taken a role gave the name to that role alone, [which was wrong](bugs/superusers-name-stays-with-its-role.md).
 
 A question speaks for every role whose rights the caller has. So `GRANT` and `SECURITY DEFINER` serve a back office, and no new privilege is needed.
 Owners are OIDs, which a backup keeps, and which a new role of an old name does not share.
+
+## Who is a stranger
+
+A stranger must get the same answer for another's name as for an unused one, and that is `false`, since its own request may never have arrived.
+A back office that has no grant at all is the same to the cluster. So no rule tells the one the truth and the other nothing. Nor can its `false` stop a commit that is on its way, or a stranger's would too.
+
+| rule for one that is no owner | why not |
+| --- | --- |
+| 42501 for every question, until it has a privilege | every application of 0.1.0 stops at the upgrade |
+| 42501 until it has given a name | its first request may be lost; and a back office may give names of its own |
+| long names hold for everybody | length does not tell whether a name can be guessed |
+| a name also belongs to the tables that it writes | a `false` would have to list every table that the caller may write, and each of their writers could forbid the others' names |
+
+We chose to tell a *colleague* from a stranger by the catalog: it has been granted something on an object through which the owner writes. It gets 42501 for a name that the owner has committed,
+so a missing grant shows at the first such question. It forbids nothing. Its own objects do not count, since it could grant them to anybody.
 
 ## Where it is kept
 

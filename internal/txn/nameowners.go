@@ -2,10 +2,12 @@ package txn
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 )
 
@@ -19,28 +21,44 @@ const ownersMark = "\x00"
 // OwnedName returns a name as it stands for some roles, given by their OIDs. It is of format 10. Wherever this package
 // takes a name, a plain text stands for all roles.
 func OwnedName(text string, roles ...uint32) string {
-	name := append([]byte(text), ownersMark...)
-	for _, role := range roles {
-		name = binary.AppendUvarint(name, uint64(role))
+	return text + ownersMark + string(listOf(roles))
+}
+
+// colleaguesMark parts a question's owners from their colleagues. No list of OIDs has it, since it would be too long a varint.
+const colleaguesMark = "\xff\xff\xff\xff\xff"
+
+// AskedName is OwnedName for Outcomes, which fails rather than say no of a text that one of the colleagues has committed.
+func AskedName(text string, roles, colleagues []uint32) string {
+	if len(colleagues) == 0 {
+		return OwnedName(text, roles...)
 	}
-	return string(name)
+	return OwnedName(text, roles...) + colleaguesMark + string(listOf(colleagues))
 }
 
 // NameText returns a name without its owners.
 func NameText(name string) string {
-	text, _ := splitName(name)
+	text, _, _ := strings.Cut(name, ownersMark)
 	return text
 }
 
-func splitName(name string) (text string, of owners) {
-	text, rest, _ := strings.Cut(name, ownersMark)
-	return text, owners(rest)
+func ownersOf(name string) (of, colleagues owners) {
+	_, all, _ := strings.Cut(name, ownersMark)
+	ours, theirs, _ := strings.Cut(all, colleaguesMark)
+	return owners(ours), owners(theirs)
 }
 
 // owners is a list of OIDs, as varints.
 type owners string
 
 const everybody owners = ""
+
+func listOf(roles []uint32) owners {
+	var list []byte
+	for _, role := range roles {
+		list = binary.AppendUvarint(list, uint64(role))
+	}
+	return owners(list)
+}
 
 func (o owners) roles() (list []uint32) {
 	for rest := []byte(o); ; {
@@ -117,13 +135,13 @@ func (all Fates) appendRow(dst []byte, newest byte, of owners) []byte {
 
 // With adds the fate of a name, which is forbidden if committed is 0.
 func (all Fates) With(name string, committed clock.Timestamp) Fates {
-	_, of := splitName(name)
+	of, _ := ownersOf(name)
 	return append(all, fate{of, committed})
 }
 
 // Committed returns when a name first committed for any of its owners, or 0.
 func (all Fates) Committed(name string) clock.Timestamp {
-	_, of := splitName(name)
+	of, _ := ownersOf(name)
 	for _, f := range all {
 		if f.committed != 0 && f.of.meet(of) {
 			return f.committed
@@ -132,9 +150,23 @@ func (all Fates) Committed(name string) clock.Timestamp {
 	return 0
 }
 
+// Answer is Committed for a question. If only a colleague has committed the text, the asker may well mean that transaction,
+// and would take a no for leave to repeat it.
+func (all Fates) Answer(name string) (clock.Timestamp, error) {
+	at := all.Committed(name)
+	if _, colleagues := ownersOf(name); at == 0 && colleagues != "" && all.Committed(ownersMark+string(colleagues)) != 0 {
+		return 0, &pgerr.Error{
+			Code:    "42501",
+			Message: fmt.Sprintf("permission denied for the outcome of %q, which another role has given as a name", NameText(name)),
+			Hint:    "Ask as the role that gave the name, or GRANT that role to this one.",
+		}
+	}
+	return at, nil
+}
+
 // Taken reports whether a name has a fate for any of its owners, and so cannot commit.
 func (all Fates) Taken(name string) bool {
-	_, of := splitName(name)
+	of, _ := ownersOf(name)
 	return slices.ContainsFunc(all, func(f fate) bool { return f.of.meet(of) })
 }
 
@@ -149,7 +181,7 @@ func (all Fates) Settled(name string) bool {
 			have[role] = true
 		}
 	}
-	_, of := splitName(name)
+	of, _ := ownersOf(name)
 	return of != everybody && !slices.ContainsFunc(of.roles(), func(role uint32) bool { return !have[role] })
 }
 

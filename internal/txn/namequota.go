@@ -31,7 +31,10 @@ const (
 	maxIdleRoles = 1024
 )
 
-func nameCost(name string) int { return len(name) + nameOverhead }
+func nameCost(name string) int {
+	_, colleagues := ownersOf(name) // They are not stored.
+	return len(name) - len(colleagues) + nameOverhead
+}
 
 // nameQuotas is safe for concurrent use.
 type nameQuotas struct {

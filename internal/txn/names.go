@@ -43,7 +43,7 @@ func (a *attempt) addFate(earlier Fates, name string, newest byte) error {
 		}
 		op = keys.Update
 	}
-	_, of := splitName(name)
+	of, _ := ownersOf(name)
 	return a.Write(op, nameKey(name), earlier.appendRow(nil, newest, of))
 }
 
@@ -146,7 +146,9 @@ func (s *session) settle(ctx context.Context, role string, names []string, count
 			if err != nil {
 				return nil, false, err
 			}
-			if at := fates.Committed(names[i]); at != 0 {
+			if at, err := fates.Answer(names[i]); err != nil {
+				return nil, false, err
+			} else if at != 0 {
 				committed[names[i]] = at
 			}
 			byText[NameText(names[i])] = fates

@@ -9,7 +9,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | wrong answer | [Writes after a renaming reach a subscriber under the table's old name](commit-gives-a-renamed-table-one-name.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
-| wrong answer | [A superuser that changes its role can commit one name twice](superusers-name-stays-with-its-role.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
@@ -123,6 +122,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Renaming an enum's label rebuilt another role's index with wrong entries, if its function caught the refusal](caught-refusal-spoils-a-rebuilt-index.md) |
 | wrong answer | [Values that a transaction had claimed ahead outlived a `setval`](claimed-values-outlive-a-setval.md) |
 | wrong answer | [`COLLATE "C"` was accepted and forgotten](collate-c-is-forgotten.md) |
+| wrong answer | [A second login of an application, or its back office, was told `false` of a name that had committed](colleague-is-told-false-of-a-commit.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
 | wrong answer | [A commit finished a schema change with later settings, and from a moved sequence](commit-finishes-a-survey-by-later-settings.md) |
 | wrong answer | [A `COPY FROM` stored wrong values, if a migration renamed or converted its columns while its data arrived](copy-follows-renamed-columns.md) |
@@ -336,6 +336,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [In a view or a default, `'integer'::regtype` meant a user's enum of that name](stored-regtype-takes-an-enum.md) |
 | wrong answer | [A stream ignored its connection's database and settings](stream-runs-without-its-connection.md) |
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
+| wrong answer | [A superuser that changes its role could commit one name twice](superusers-name-stays-with-its-role.md) |
 | wrong answer | [`DISABLE TRIGGER USER` of a partitioned table switched off a partition's own triggers](table-switches-its-partitions-own-triggers.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [Under replay, a locked row that the transaction had written was shown as it was](trial-sees-a-locked-row-as-it-was.md) |

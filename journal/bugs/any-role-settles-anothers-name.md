@@ -11,4 +11,4 @@
 
 **Fix.** From format 10 [a name has owners](../owners-of-names.md), and means nothing to other roles.
 
-**Cost.** A few bytes for each name. A role that asks after another's names needs a grant, and is told `false` without one.
+**Cost.** A few bytes for each name. A role that asks after another's names [needs a grant](colleague-is-told-false-of-a-commit.md).

@@ -1,12 +1,14 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/txn"
 )
 
@@ -62,27 +64,33 @@ func (s *Session) spendName() {
 	}
 }
 
-// own gives a name to the login, so that any connection of a pool can ask after it, and to the role that the login has
-// taken, so that other logins of that role can. A superuser that has taken a role acts as that alone.
+// own gives a name to the login, so that any connection of a pool can ask after it. It also gives it to the role that the login has
+// taken, and to those from which it inherits a right to write, since other logins of those can send the same request.
 func (s *Session) own(text string) string {
-	id := s.settings.identity
 	if s.engine.sql.Format() < wire.Format10 {
 		return text
 	}
-	if id.role == "" {
+	id := s.settings.identity
+	if id.user == catalog.Founder && id.role == "" { // It is in no role.
 		return txn.OwnedName(text, id.userOID)
 	}
-	schema := s.siteSchema()
-	role, superuser := schema.RoleOID(id.role), id.loginIsSuperuser(schema)
-	switch unchecked := id.checkRole(schema) != nil; {
-	case unchecked && superuser: // The role may be too new for this site, and another copy of the request must still meet this.
-		return text
-	case unchecked:
-		return txn.OwnedName(text, id.userOID)
-	case superuser:
-		return txn.OwnedName(text, role)
+	schema, acting := s.siteSchema(), cmp.Or(id.role, id.user)
+	if id.role != "" && id.checkRole(schema) != nil {
+		if id.loginIsSuperuser(schema) { // The role may be too new for this site, and another copy of the request must still meet this.
+			return text
+		}
+		acting = id.user
 	}
-	return txn.OwnedName(text, id.userOID, role)
+	owners, role := []uint32{id.userOID}, schema.Catalog.Role(acting)
+	if role == nil || acting == id.user && role.OID != id.userOID {
+		return txn.OwnedName(text, owners...)
+	}
+	for _, name := range schema.Catalog.Memberships(role) {
+		if name != id.user && (name == acting || schema.Catalog.LetsWrite(name)) {
+			owners = append(owners, schema.RoleOID(name))
+		}
+	}
+	return txn.OwnedName(text, owners...)
 }
 
 // passingCodes are those of the errors that tell only of one try, after which clients send the same request again.

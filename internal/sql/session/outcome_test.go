@@ -52,10 +52,12 @@ func TestStatementNeverActsOnAGuessedOutcome(t *testing.T) {
 }
 
 func TestRoleNeitherLearnsNorForbidsAnothersName(t *testing.T) {
-	gate := newClient(t, "CREATE TABLE fares (id int); CREATE ROLE gate; CREATE ROLE guest; GRANT INSERT ON fares TO gate")
-	guest := gate.another()
-	gate.must("SET ROLE gate")
-	guest.must("SET ROLE guest")
+	db := newClient(t, "CREATE TABLE fares (id int); CREATE USER gate; CREATE USER guest; GRANT INSERT ON fares TO gate").db
+	as := func(user string) *client {
+		s, out := logIn(t, db, user, nil)
+		return &client{s, out, t, db}
+	}
+	gate, guest := as("gate"), as("guest")
 
 	gate.must("SET tidewater.next_name = 'fare-1'")
 	gate.must("INSERT INTO fares VALUES (1)")

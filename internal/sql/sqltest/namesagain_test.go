@@ -1,21 +1,50 @@
 package sqltest
 
-import (
-	"errors"
-	"slices"
-	"testing"
-
-	"tidewater/internal/base/knownbug"
-)
+import "testing"
 
 func TestSuperuserGivesANameOnceWhateverItsRole(t *testing.T) {
 	c := newServer(t).connect("tidewater", "tidewater")
 	c.must(gatesAndGuests, "SET ROLE gate")
 	c.charges("a", charged)
-	c.must("RESET ROLE", "CREATE TABLE again (n int)", "SET tidewater.next_name = 'a'")
-	var evidence error
-	if slices.Contains(c.run("INSERT INTO again VALUES (1)"), "INSERT 0 1") {
-		evidence = errors.New("one connection has committed a name twice")
+	c.learns("b", "f")
+	for _, change := range []string{"RESET ROLE", "SET ROLE guest"} {
+		c.must(change)
+		c.learns("a", "t")
+		c.charges("a", spent)
+		c.charges("b", spent)
 	}
-	knownbug.Always(t, "superusers-name-stays-with-its-role", evidence)
+}
+
+func TestLoginsThatInheritOneRoleShareTheirNames(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(`CREATE ROLE app; CREATE ROLE fleet; CREATE USER blue; CREATE USER green;
+		GRANT app TO blue, fleet; GRANT fleet TO green; CREATE TABLE fares (); GRANT INSERT ON fares TO app`)
+	blue, green := s.connect("blue", "tidewater"), s.connect("green", "tidewater")
+	blue.charges("a", charged)
+	green.charges("a", spent)
+	green.learns("a", "t")
+	green.learns("b", "f")
+	blue.charges("b", spent)
+}
+
+func TestOfficeWithoutItsGrantIsNotToldFalseOfACommit(t *testing.T) {
+	s := newServer(t)
+	as := func(user string) *client { return s.connect(user, "tidewater") }
+	admin := as("tidewater")
+	admin.must(`CREATE USER gate; CREATE USER office; CREATE USER guest; CREATE TABLE fares ();
+		GRANT INSERT ON fares TO gate; GRANT SELECT ON fares TO office; GRANT CREATE ON SCHEMA public TO guest`)
+	gate, office, guest := as("gate"), as("office"), as("guest")
+	gate.charges("a", charged)
+	admin.charges("b", charged)
+	for _, names := range []string{"{a}", "{b}", "{x,y,a,z}"} {
+		office.gives("SELECT committed FROM unnest('"+names+"'::text[]) n, tidewater.outcome(n)", "ERROR 42501")
+	}
+	office.learns("c", "f")
+
+	// A stranger cannot make itself a colleague.
+	guest.must("CREATE TABLE bait ()", "GRANT ALL ON bait TO gate, guest")
+	guest.learns("a", "f")
+
+	admin.must("GRANT gate TO office")
+	office.learns("a", "t")
 }

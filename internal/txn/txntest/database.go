@@ -333,7 +333,7 @@ func (o *open) CheckLocks() error { return nil }
 func (o *open) PeekOutcome(name string) (clock.Timestamp, error) {
 	o.db.mu.RLock()
 	defer o.db.mu.RUnlock()
-	return o.db.names[txn.NameText(name)].Committed(name), nil
+	return o.db.names[txn.NameText(name)].Answer(name)
 }
 
 // Locking moves the snapshot only for a transaction that has touched nothing.

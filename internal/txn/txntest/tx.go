@@ -245,7 +245,9 @@ func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
 	defer t.db.mu.Unlock()
 	committed := txn.Committed{}
 	for _, name := range names {
-		if at := t.db.names[txn.NameText(name)].Committed(name); at != 0 {
+		if at, err := t.db.names[txn.NameText(name)].Answer(name); err != nil {
+			return nil, err
+		} else if at != 0 {
 			committed[name] = at
 		}
 	}
