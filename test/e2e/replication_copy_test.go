@@ -20,6 +20,7 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("Filters", func(t *testing.T) { testFiltersRunAsInTheirDatabase(t, l) })
 	t.Run("TruncateOptions", func(t *testing.T) { testTruncateHasItsOptions(t, l) })
 	t.Run("LargeTruncate", func(t *testing.T) { testLargeCommitSendsNoTruncatedRow(t, l) })
+	t.Run("PartitionAndRoot", func(t *testing.T) { testPartitionAndRootAreEmptiedInTurn(t, l) })
 	t.Run("UnsentTruncate", func(t *testing.T) { testUnsentTruncateHidesNothing(t, l) })
 	t.Run("WriteThenAlter", func(t *testing.T) { testWritesGoAsTheyWereMade(t, l) })
 	t.Run("AttachThenWrite", func(t *testing.T) { testWritesAfterAttachAreSent(t, l) })
@@ -152,6 +153,32 @@ func testLargeCommitSendsNoTruncatedRow(t *testing.T, l *lab.Lab) {
 	check(t, s.start("wasted", 0, "wasted"))
 	s.expectChanges("T wasted")
 	s.expectChanges("T root")
+}
+
+// A commit that empties the table must give a subscriber no key twice, and leave it what the table has.
+func testPartitionAndRootAreEmptiedInTurn(t *testing.T, l *lab.Lab) {
+	const partition = "CREATE TABLE twig PARTITION OF trunk DEFAULT"
+	c, s := publish(t, l, "trunk", "CREATE TABLE trunk (id int PRIMARY KEY) PARTITION BY RANGE (id); "+partition, "trunk WITH (publish_via_partition_root)")
+	statements := strings.NewReplacer("i", "INSERT INTO trunk VALUES (1);", "p", "TRUNCATE twig;", "r", "TRUNCATE trunk;", "d", "DROP TABLE twig; "+partition+";")
+	check(t, s.start("trunk", 0, "trunk"))
+	for _, order := range []string{"iprip", "iripi", "ipir", "rip", "ripi", "iridr", "ridri", "idri"} {
+		c.must("%s", statements.Replace(order))
+		changes, _, err := s.transaction()
+		check(t, err)
+		rows := 0
+		for _, change := range changes {
+			if rows++; change == "T trunk" {
+				rows = 0
+			} else if rows > 1 {
+				t.Errorf("%s sends a key twice: %q", order, changes)
+			}
+		}
+		if has := c.must("SELECT count(*) FROM trunk"); has != fmt.Sprint(rows) {
+			t.Errorf("%s leaves %s rows, and sends %q", order, has, changes)
+		}
+		c.must("TRUNCATE trunk")
+		s.expectChanges("T trunk")
+	}
 }
 
 func testUnsentTruncateHidesNothing(t *testing.T, l *lab.Lab) {

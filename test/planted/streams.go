@@ -19,7 +19,7 @@ func init() {
 			{"sql/ddl/ddl.go", "c.notePublishedLate(old)", ""},
 		}},
 		{name: "stream-sends-truncated-rows", edits: []edit{
-			{"sql/changefeed/commit.go", "case id <= lastEmptied[t.OID] ||", "case id == lastEmptied[t.OID] ||"},
+			{"sql/changefeed/commit.go", "case id <= lastEmptied[t.OID] &&", "case id == lastEmptied[t.OID] &&"},
 		}},
 		// TestChangesOfCloseLargeCommitsHavePositionsOfTheirOwn in harness/sim catches this.
 		{name: "commit-leaves-no-room-for-its-changes", edits: []edit{

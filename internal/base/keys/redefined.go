@@ -21,6 +21,8 @@ const (
 	Rekeyed RedefinitionKind = 'k'
 	// Removed is a drop.
 	Removed RedefinitionKind = 'r'
+	// Ordered says that the commit has logged Events, for the sake of the table's name.
+	Ordered RedefinitionKind = 'o'
 )
 
 // Key returns the key to delete.

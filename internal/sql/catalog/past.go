@@ -70,21 +70,15 @@ func TruncatedKey(id keys.Table) keys.Key { return append(RetiredKey(id), 0) }
 // WrittenUnderKey is a row that is there if the commit which wrote FormerKey(id, n) had written rows under that definition.
 func WrittenUnderKey(id keys.Table, n int) keys.Key { return append(FormerKey(id, n), 0) }
 
-// SentAs returns the definition by which to send a commit that leaves t, and has written rows under an earlier one. They go by
-// the names that they had then, since others may now have those.
-func (t *Table) SentAs(earlier *Table) *Table {
-	sent := *t
-	sent.Replication.Outlets = slices.Clone(t.Replication.Outlets)
-	if earlier.Published() {
-		sent.Namespace, sent.Name = earlier.Namespace, earlier.Name
-	}
-	for i := range sent.Replication.Outlets {
-		o := &sent.Replication.Outlets[i]
-		for _, was := range earlier.Replication.Outlets {
-			if o.Root != nil && was.Root != nil && was.Root.OID == o.Root.OID {
-				o.Root = was.Root
-			}
+// KeepsInnerNames reports whether one statement has left the names of a table's columns, and of the table as which it goes out.
+func (t *Table) KeepsInnerNames(old *Table) bool {
+	for _, o := range t.Replication.Outlets {
+		renamed := func(was Outlet) bool { return was.Root != nil && was.Root.OID == o.Root.OID && *was.Root != *o.Root }
+		if o.Root != nil && slices.ContainsFunc(old.Replication.Outlets, renamed) {
+			return false
 		}
 	}
-	return &sent
+	// No statement both renames a column and adds or drops one.
+	return len(t.Columns) != len(old.Columns) || len(t.Dropped) != len(old.Dropped) ||
+		slices.EqualFunc(t.Columns, old.Columns, func(a, b Column) bool { return a.Name == b.Name })
 }

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -22,6 +22,8 @@ type Change struct {
 	Old []byte
 	// Redefined says that the commit has altered the table too. It may have added columns after it wrote the row.
 	Redefined bool
+	// BeginsStatement says that an emptying is not to be joined with those before it.
+	BeginsStatement bool
 }
 
 // Empties reports whether the change removes all of its table's rows.
@@ -31,6 +33,7 @@ func (c *Change) Empties() bool { return c.Key.Table() == keys.EmptiedTable }
 type walk struct {
 	*Reader
 	commit *txn.Commit
+	scope  scope
 	visit  func(Change) bool
 	// hidden has the ids whose rows are no changes, or is nil.
 	hidden map[keys.Table]bool
@@ -53,10 +56,28 @@ func (k *walk) defined(id keys.Table) *definition {
 // Each visits a commit's changes, until visit returns false, and reports whether it never did. A change lasts only
 // for its visit, and a commit of any size takes little memory.
 func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
-	if r.audience == Subscribers {
-		commit = r.sincePublished(commit)
+	if r.audience == Subscribers && isOrdered(commit) {
+		return r.eachOrdered(commit, visit)
 	}
-	k := walk{Reader: r, commit: commit, visit: visit}
+	return r.eachNet(commit, wholeCommit, visit)
+}
+
+// scope says how much of a transaction some net writes are.
+type scope uint8
+
+const (
+	wholeCommit scope = iota
+	// In a partOfCommit, the writes of indexes are still those of the whole.
+	partOfCommit
+)
+
+func (r *Reader) eachNet(commit *txn.Commit, scope scope, visit func(Change) bool) bool {
+	if r.audience == Subscribers && r.publishesLate(commit) {
+		var firstOps rowMap
+		defer firstOps.close()
+		commit = r.sincePublished(commit, &firstOps)
+	}
+	k := walk{Reader: r, commit: commit, scope: scope, visit: visit}
 	writes, plain, ordered, updates := commit.Writes, commit.Staged == nil, true, 0
 	for i, lastOp := 0, keys.Delete; i < len(writes); i++ {
 		w := &writes[i]
@@ -94,7 +115,7 @@ func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
 		writes = k.inOrder(writes)
 	}
 	if !plain && r.audience == Subscribers {
-		writes = r.inRounds(writes, commit.Timestamp)
+		writes = r.inRounds(writes)
 	}
 	if !ordered || k.heirs != nil {
 		k.sortPartitions(writes)
@@ -184,6 +205,32 @@ func (r *Reader) pieces(commit *txn.Commit, visit func([]keys.Write) bool) bool 
 	return true
 }
 
+// parts is pieces for all of a commit's writes.
+func (r *Reader) parts(commit *txn.Commit, visit func([]keys.Write) bool) bool {
+	return visit(commit.Writes) && (commit.Staged == nil || r.pieces(commit, visit))
+}
+
+// edited returns a commit whose writes have passed through edit, and are followed by some more.
+func edited(commit *txn.Commit, edit func([]keys.Write) []keys.Write, more iter.Seq[keys.Write]) *txn.Commit {
+	result := *commit
+	if result.Writes = edit(commit.Writes); commit.Staged == nil {
+		result.Writes = slices.AppendSeq(result.Writes, more)
+		return &result
+	}
+	result.Staged = txn.NewStaged(commit.Staged.Tables, func(visit func([]keys.Write) error) error {
+		if err := (&txn.Commit{Staged: commit.Staged}).Parts(func(writes []keys.Write) error { return visit(edit(writes)) }); err != nil {
+			return err
+		}
+		for w := range more {
+			if err := visit([]keys.Write{w}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return &result
+}
+
 // eachStaged reads a large commit's pieces. It does so up to four times if their order will not do, and six if it needs their steps.
 func (k walk) eachStaged() bool {
 	k.steps = steps{}
@@ -228,7 +275,6 @@ func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
 	ids, hidden := slices.Clone(stagedTables(commit)), map[keys.Table]bool{}
 	// lastEmptied has the last id that each table had when it was emptied, as far as the reader is told.
 	lastEmptied := map[uint32]keys.Table{}
-	var unsent []*table
 	for _, w := range commit.Writes {
 		ids = append(ids, w.Key.Table())
 		id, empties := w.Key.EmptiedTable()
@@ -239,13 +285,6 @@ func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
 			hidden[t.RewrittenTo] = true
 		} else if r.GetsEmptying == nil || r.GetsEmptying(r.asOf(t, commit.Timestamp).Table) {
 			lastEmptied[t.OID] = max(lastEmptied[t.OID], id)
-		} else {
-			unsent = append(unsent, t)
-		}
-	}
-	for _, t := range unsent {
-		if r.rootIsAmong(t, commit, lastEmptied) {
-			lastEmptied[t.OID] = max(lastEmptied[t.OID], t.ID)
 		}
 	}
 	slices.Sort(ids)
@@ -259,8 +298,9 @@ func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
 		case t == nil:
 		case written(t.Predecessor) || written(t.Progress):
 			hidden[id] = true
-		case commit.Staged == nil:
-		case id <= lastEmptied[t.OID] || r.wentWithRoot(t, commit, lastEmptied): // The rows of a large commit follow its emptyings.
+		case r.wentWithRoot(t, commit, lastEmptied): // Nothing tells which of the table's emptyings they came before.
+			hidden[id] = true
+		case id <= lastEmptied[t.OID] && commit.Staged != nil: // The rows of a large commit follow its emptyings.
 			hidden[id] = true
 		}
 	}
@@ -272,7 +312,7 @@ func (r *Reader) rootIsAmong(t *table, commit *txn.Commit, tables map[uint32]key
 	return slices.ContainsFunc(r.asOf(t, commit.Timestamp).Replication.Outlets, func(o catalog.Outlet) bool { return o.Root != nil && tables[o.Root.OID] != 0 })
 }
 
-// wentWithRoot reports whether a commit has dropped a partition, and has emptied the table as which that goes out.
+// wentWithRoot reports whether a commit has emptied or dropped a partition, and has emptied the table as which that goes out.
 func (r *Reader) wentWithRoot(t *table, commit *txn.Commit, emptied map[uint32]keys.Table) bool {
 	if r.audience != Subscribers || !r.rootIsAmong(t, commit, emptied) {
 		return false
@@ -337,7 +377,7 @@ func (k *walk) sortPartitions(writes []keys.Write) {
 
 // inRounds brings together the emptyings among writes that are inOrder, since a subscriber must empty a table at once with
 // those that refer to it. Each table's last emptying is in the last round, the one before in the round before, and so on.
-func (r *Reader) inRounds(writes []keys.Write, at clock.Timestamp) []keys.Write {
+func (r *Reader) inRounds(writes []keys.Write) []keys.Write {
 	var steps [][]keys.Write // They count back from the end. The odd ones have emptyings.
 	emptied := map[uint32]int{}
 	for _, w := range slices.Backward(writes) {
@@ -349,12 +389,6 @@ func (r *Reader) inRounds(writes []keys.Write, at clock.Timestamp) []keys.Write 
 		if w.Key.Table() == keys.EmptiedTable && !r.skipsEmptying(t) {
 			emptied[t.OID]++
 			step++
-		} else if step == 0 { // A partition may have been dropped before its table was emptied.
-			for _, o := range r.asOf(t, at).Replication.Outlets {
-				if o.Root != nil {
-					step = 2 * emptied[o.Root.OID]
-				}
-			}
 		}
 		for len(steps) <= step {
 			steps = append(steps, nil)

@@ -45,6 +45,8 @@ type Reader struct {
 	audience Audience
 	// tables is nil for an id that is no table's, such as an index's.
 	tables map[keys.Table]*table
+	// pinned has the definitions that hold at some point within a commit, where those are not what it leaves.
+	pinned map[keys.Table]int
 }
 
 // table is the last definition under one id.
@@ -72,7 +74,7 @@ type definition struct {
 
 // NewReader returns a reader. c is the catalog of the run's snapshot.
 func NewReader(run *exec.Run, c *catalog.Catalog, database uint32, audience Audience) *Reader {
-	return &Reader{Run: run, catalog: c, database: database, audience: audience, tables: map[keys.Table]*table{keys.OldRowTable: nil}}
+	return &Reader{Run: run, catalog: c, database: database, audience: audience, tables: map[keys.Table]*table{keys.OldRowTable: nil}, pinned: map[keys.Table]int{}}
 }
 
 func (r *Reader) table(id keys.Table) *table {
@@ -99,7 +101,10 @@ func (r *Reader) asOf(t *table, at clock.Timestamp) *definition {
 	if d.Table != nil && at < t.formerUntil {
 		return d
 	}
-	n := r.renamingsBy(t, at)
+	n, isPinned := r.pinned[t.ID]
+	if !isPinned {
+		n = r.renamingsBy(t, at)
+	}
 	d.Table, t.formerUntil = t.Table, math.MaxInt64
 	if n < t.Renamings {
 		d.Table, t.formerUntil = exec.NewTable(r.before(t, n)), r.renamedAt(t, n)
@@ -107,8 +112,7 @@ func (r *Reader) asOf(t *table, at clock.Timestamp) *definition {
 	for d.indexes, d.redefined, d.publishedLate = d.Indexes, false, false; n > 0 && r.audience == Subscribers && r.renamedAt(t, n-1) == at; n-- {
 		d.indexes, d.redefined, t.formerUntil = slices.Concat(d.indexes, r.before(t, n-1).Indexes), true, at+1
 		if r.Run.Get(catalog.WrittenUnderKey(t.ID, n-1), txn.Plain) != nil {
-			earlier := r.before(t, n-1)
-			d.Table, d.publishedLate = exec.NewTable(d.Table.SentAs(earlier)), d.publishedLate || !earlier.Published()
+			d.publishedLate = d.publishedLate || !r.before(t, n-1).Published()
 		}
 	}
 	if r.audience == Subscribers {
@@ -118,8 +122,25 @@ func (r *Reader) asOf(t *table, at clock.Timestamp) *definition {
 	return d
 }
 
-// before returns a table's definition from before its renaming number n.
+// pin has asOf return a table's definition number n, until unpin.
+func (r *Reader) pin(id keys.Table, n int) {
+	if was, isPinned := r.pinned[id]; !isPinned || was != n {
+		r.pinned[id], r.table(id).former = n, definition{}
+	}
+}
+
+func (r *Reader) unpin() {
+	for id := range r.pinned {
+		r.table(id).former = definition{}
+	}
+	clear(r.pinned)
+}
+
+// before returns a table's definition from before its renaming number n, which may be yet to come.
 func (r *Reader) before(t *table, n int) *catalog.Table {
+	if n == t.Renamings {
+		return t.Table.Table
+	}
 	return fail.Must(catalog.Decode[catalog.Table](r.Run.Get(catalog.FormerKey(t.ID, n), txn.Plain)))
 }
 

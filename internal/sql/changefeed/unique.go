@@ -26,10 +26,10 @@ func (k *walk) noteHeirs(writes []keys.Write) {
 			continue
 		}
 		own := k.defined(id)
-		if own != nil && own.byOp && own.redefined && k.shows(own, id) {
+		if own != nil && own.byOp && (own.redefined || k.scope == partOfCommit) && k.shows(own, id) {
 			k.heirsOf(id) // All entries of a rebuilt index are new, so they show no heir. Steps do no harm if there is none.
 		}
-		if own != nil || len(w.Value) < keys.HeaderLen {
+		if own != nil || k.scope == partOfCommit || len(w.Value) < keys.HeaderLen {
 			continue
 		}
 		t := k.defined(keys.Key(w.Value).Table())

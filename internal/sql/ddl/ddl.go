@@ -308,6 +308,9 @@ func (c *Change) keepFormerNames() {
 				c.run.Write(keys.Insert, catalog.WrittenUnderKey(t.ID, t.Renamings), []byte{})
 				c.notePublishedLate(old)
 			}
+			if (t.Published() || old.Published()) && c.run.Pending().LogsEvents && c.hasChangesOf(old) {
+				c.run.LogEvent(keys.Event{Kind: keys.EndOfDefinition, Tables: []keys.Table{t.ID}, Definition: t.Renamings})
+			}
 			t.Renamings++
 		}
 	}

@@ -51,6 +51,7 @@ func (c *Change) store() {
 			c.cancelSuccessor(t)
 		}
 	}
+	c.orderIfNamesChange()
 	c.keepFormerNames()
 	c.keepPublicationNames()
 	c.requireSound()

@@ -50,11 +50,17 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 		c.run.AdmitWriter(t)
 	}
 	c.fireOnTruncate(tables, true)
+	var published []keys.Table
 	for t := range paced(c, tables) {
 		t = c.Catalog.TableByOID(t.OID)
 		c.requireNotInUse(t, "TRUNCATE") // A trigger may have written it.
-		c.publishOptions(t, n)
+		if c.publishOptions(t, n); t.Published() {
+			published = append(published, t.ID)
+		}
 		c.empty(t, n.RestartSeqs)
+	}
+	if published != nil {
+		c.run.LogEvent(keys.Event{Kind: keys.Truncation, Tables: published})
 	}
 	c.fireOnTruncate(tables, false)
 	return "TRUNCATE TABLE"

@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
@@ -44,7 +45,7 @@ func (w *Writer) publish(f *Frame, key keys.Key) {
 
 // logSincePublished comes before a write, whose op is Update if the row is there. See keys.SincePublished.
 func (w *Writer) logSincePublished(f *Frame, key keys.Key, op keys.Op) {
-	if !w.Table.Published() || !slices.Contains(f.Pending().PublishedLate, w.Table.ID) {
+	if !w.Table.Published() || !slices.Contains(f.Pending().PublishedLate, w.Table.ID) || f.Pending().LogsEvents {
 		return
 	}
 	if op == keys.Insert && !f.Tx.WrittenSince(key, txn.Outset) {
@@ -78,12 +79,40 @@ func (p *Publishing) before(f *Frame, w *Writer, key keys.Key) {
 }
 
 // logValue leaves a value in the commit log alone. An empty one takes one part.
-func (f *Frame) logValue(row keys.Key, value []byte) {
+func (r *Run) logValue(row keys.Key, value []byte) {
 	for n := 0; n == 0 || len(value) > 0; n++ {
 		part := value[:min(len(value), keys.OldPartBytes)]
-		f.Write(keys.Delete, keys.AppendOldPart(make([]byte, 0, 16+len(row)+len(part)), row, n, part), nil)
+		r.Write(keys.Delete, keys.AppendOldPart(make([]byte, 0, 16+len(row)+len(part)), row, n, part), nil)
 		value = value[len(part):]
 	}
+}
+
+// TableName is what a subscriber knows a table by.
+type TableName struct {
+	catalog.Namespace
+	Name string
+}
+
+// LogEvent does nothing unless the transaction logs those.
+func (r *Run) LogEvent(e keys.Event) {
+	if r.Pending().LogsEvents {
+		r.logValue(keys.EventRow(uint32(r.Tx.Command())), e.Encode())
+	}
+}
+
+// logWrite comes just before the write of a row.
+func (w *Writer) logWrite(f *Frame, op keys.Op, key keys.Key, value []byte) {
+	if !w.Table.Published() || !f.Pending().LogsEvents || w.Table.RewrittenFrom != 0 && f.Tx.WrittenSince(keys.Emptied(w.Table.RewrittenFrom), txn.Outset) {
+		return // The last is a rewrite's copy.
+	}
+	e := keys.Event{Kind: keys.FirstWrite, Write: keys.Write{Op: op, Key: key, Value: value}, Tables: []keys.Table{w.Table.ID}, Definition: w.Table.Renamings}
+	if f.Tx.WrittenSince(key, txn.Outset) {
+		e.Kind = keys.FurtherWrite
+	}
+	if op != keys.Insert {
+		e.Old = f.Get(key, txn.Plain) // With this read the update no longer commutes, so the commit stores the value that is logged.
+	}
+	f.LogEvent(e)
 }
 
 func (w *Writer) logsOldRows(f *Frame) bool {
@@ -91,7 +120,7 @@ func (w *Writer) logsOldRows(f *Frame) bool {
 }
 
 func (w *Writer) logsSteps(f *Frame) bool {
-	return w.Publishing != nil && w.Publishing.logsSteps && f.Catalog.Format >= wire.Format10
+	return w.Publishing != nil && w.Publishing.logsSteps && f.Catalog.Format >= wire.Format10 && !f.Pending().LogsEvents
 }
 
 // logStep writes, so no two steps have one command.

@@ -185,6 +185,7 @@ func (w *Writer) insertRow(f *Frame) {
 	f.encodeNew(t, row)
 	w.logRebirth(f, f.key)
 	w.logSincePublished(f, f.key, keys.Insert)
+	w.logWrite(f, keys.Insert, f.key, f.value)
 	f.Write(keys.Insert, f.key, f.value)
 }
 
@@ -206,6 +207,7 @@ func (w *Writer) Update(f *Frame) {
 // replace writes f.value over a row.
 func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
 	w.publish(f, key)
+	w.logWrite(f, keys.Update, key, f.value)
 	f.Write(keys.Update, key, f.value)
 	f.Tx.Updated(changed)
 	if w.Delta != nil {
@@ -218,6 +220,7 @@ func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
 func (w *Writer) Delete(f *Frame) {
 	f.oldKey = w.Table.appendKey(f.oldKey[:0], f.Slots[w.Old:])
 	w.publish(f, f.oldKey)
+	w.logWrite(f, keys.Delete, f.oldKey, nil)
 	f.Write(keys.Delete, f.oldKey, nil)
 	w.maintain(f, true, false)
 }

@@ -119,6 +119,9 @@ func (e *encoder) maySplit(t *exec.Table) bool { return e.relationOf(t).writesAl
 
 func (e *encoder) change(c changefeed.Change) bool {
 	r, action := e.relationOf(c.Table), actions[c.Op]
+	if c.BeginsStatement {
+		e.sendTruncate()
+	}
 	if c.Empties() {
 		action = catalog.OnTruncate
 	}
