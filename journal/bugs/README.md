@@ -7,7 +7,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
-| wrong answer | [Writes after a renaming reach a subscriber under the table's old name](commit-gives-a-renamed-table-one-name.md) |
 | wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
@@ -125,6 +124,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A second login of an application, or its back office, was told `false` of a name that had committed](colleague-is-told-false-of-a-commit.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
 | wrong answer | [A commit finished a schema change with later settings, and from a moved sequence](commit-finishes-a-survey-by-later-settings.md) |
+| wrong answer | [Writes after a renaming reach a subscriber under the table's old name](commit-gives-a-renamed-table-one-name.md) |
 | wrong answer | [A `COPY FROM` stored wrong values, if a migration renamed or converted its columns while its data arrived](copy-follows-renamed-columns.md) |
 | wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
 | wrong answer | [A copy lacked rows, although its transaction had closed the source or put a trigger on it](copy-misses-rows-of-a-source-that-it-closes.md) |
@@ -475,6 +475,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [Commits stopped if one site's disks filled just as another site died, although that one came back](disks-fill-as-another-site-dies.md) |
 | hang | [Stores that were rebuilt from one with a slow disk took 27 s for a few rows](each-chunk-cuts-a-layer.md) |
 | hang | [An emptied node returned the later the longer the cluster had run](emptied-node-replays-all-logs.md) |
+| hang | [A commit that empties a partition and its table in turn stops a subscriber](emptied-partition-sends-a-key-twice.md) |
 | hang | [A transaction that was rolled back for its age kept its table and advisory locks](expired-transaction-keeps-its-locks.md) |
 | hang | [One fail-over had a serving cluster take up the other history of a disk that had come back](fail-over-adopts-another-history.md) |
 | hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |

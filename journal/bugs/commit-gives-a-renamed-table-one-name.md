@@ -1,7 +1,7 @@
 # Writes after a renaming reach a subscriber under the table's old name
 
 - **Kind:** wrong answer
-- **State:** fixed
+- **State:** mended
 - **Test:** `TestWriteAfterARenamingIsSentUnderTheNewName` and `TestRenamingsReachASubscriberAsFromPostgreSQL` in `test/e2e`
 - **Found by:** a review of the change before its release
 

@@ -1,7 +1,7 @@
 # A commit that empties a partition and its table in turn stops a subscriber
 
 - **Kind:** hang
-- **State:** fixed
+- **State:** mended
 - **Test:** `TestStreamGivesATrueCopy` in `test/e2e`
 - **Found by:** a test of the core on real processes
 
