@@ -15,7 +15,6 @@ These give another value, with no error. A statement that writes can store it, o
 | a `STABLE` deferred trigger, outside a transaction block | sees the rows that fired it | does not see the last command's writes | make it `VOLATILE` |
 | `SELECT writer(), f()`, where `f` is in SQL and returns a set by `FOR UPDATE LIMIT` | `f` runs whole at its first row | `f` makes each row in turn, and so skips one that `writer` has just changed | call `f` in `FROM` |
 | `EXECUTE q(writer())`, where `q` writes or locks (no test yet) | sees all its arguments' writes | a write does not see the last, nor a locking query any | call `writer` first |
-| a correlated lookup in a query whose volatile call is not in its own select list, but in a joined view, a nested query, a `UNION`, `ORDER BY`, a condition, a group or a window | one run serves all lookups, so random values and ids repeat | a run for each | make the call in the outermost select list |
 | `SELECT f() LIMIT 1`, where `f` is in SQL, returns a set and writes | `f` writes for all its rows | for one | put the `LIMIT` in `f` |
 | the order of grantees in `relacl` and its kin, and so of the `GRANT`s in a dump; the privileges are the same | by name | as they were granted | sort them |
 

@@ -13,7 +13,7 @@ import (
 func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	want := u.requestOf(b, opts)
 	want.filteredLater = opts.filteredLater && b.mayLockLast()
-	r, got := u.join(b.from, want)
+	r, got := u.joinOf(b, want)
 	b.locksLast = want.filteredLater && !got.locked
 	for _, it := range b.locked {
 		if it.skipsLocked() {

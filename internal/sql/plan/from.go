@@ -40,6 +40,8 @@ type item struct {
 	witness *expr
 	// inherited is what a table's columns must equal, because they are joined to others that do.
 	inherited []fact
+	// pushdown has what the readers of a volatile block ask of this input.
+	pushdown *pushdown
 	// views are those through which it is part of the join, the outermost first.
 	views []*catalog.View
 	// lock is how a table is locked, if its Mode says that it is.
@@ -182,7 +184,7 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 			lateral = names{}
 		}
 		s.within(lateral, func() {
-			it = queryItem(u.query(n.RangeSubselect.Subquery.GetSelectStmt(), s, queryOptions{lazy: true, defers: true, filteredLater: true}))
+			it = queryItem(u.query(n.RangeSubselect.Subquery.GetSelectStmt(), s, queryOptions{lazy: true, defers: true, filteredLater: true, inFrom: true}))
 		})
 		it.isSubquery = true
 		visible = namesOf("", n.RangeSubselect.Alias, it.query.columns, it.query.first)
@@ -283,7 +285,7 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 		q = u.project(oneRow(), []binding{{value: e}})
 		q.outer = e.refs
 	}
-	if s.clause = ""; u.volatiles > volatiles && len(q.outer) == 0 && s.parent != nil {
+	if s.clause = ""; u.volatiles > volatiles && len(q.outer) == 0 && (s.parent != nil || len(u.views) > 0) {
 		q.source = u.onceIfCorrelated(*q, s)
 	}
 	if q.columns[0].Name == "" {

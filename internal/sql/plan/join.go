@@ -56,9 +56,9 @@ func (u *Unit) join(set *joinSet, want request) (rel, outcome) {
 	}
 	u.requireOrderable(set)
 	best := u.revised(u.cheapestOrder(set, want, nil), set, want)
-	r, got := u.buildJoin(best, want)
+	r, got := u.buildJoin(set, best, want)
 	if choice := u.hashInPlaceOf(best, set, want); choice != nil {
-		r = u.switching(r, choice)
+		r = u.switching(set, r, choice)
 	}
 	return r, got
 }
@@ -224,7 +224,7 @@ func (u *Unit) estimate(s *joinStep, want request) {
 	s.fanout *= math.Pow(selectivity, float64(tested))
 }
 
-func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
+func (u *Unit) buildJoin(set *joinSet, steps []*joinStep, want request) (r rel, got outcome) {
 	var filled slots
 	var stale []*exec.Hash
 	for i, s := range steps {
@@ -236,21 +236,22 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 		if s.path != nil && s.path.summary == nil {
 			s.path.summary = u.filterOf(s)
 		}
-		var late lateColumns
-		looksUp := i == 0 && s.hashed && s.item.query != nil && s.item.query.volatile && !want.existence
-		reruns := looksUp && s.needsEveryCall()
-		if looksUp && !reruns {
-			s, late = s.withoutLateColumns()
+		volatile := s.item.query != nil && s.item.query.pushdown != nil
+		if !want.existence { // PostgreSQL makes a join of EXISTS, which runs its inputs once.
+			s = s.unhashedIfVolatile(set, i == 0)
 		}
 		inner, access := u.read(s)
+		if volatile && !want.existence {
+			inner.source = s.pushingDown(set, inner.source)
+		}
 		if i == 0 && access != nil && !s.hashed {
 			got = s.path.outcome
 			got.locked = tune(access, s, want, len(steps) == 1)
 		}
 		label := "Nested Loop"
 		if s.hashed {
-			h := &exec.Hash{Input: inner.source, Slots: u.usedOf(s.item.slots).union(late.reads), Build: evalsOf(s.build), Probe: evalsOf(s.probe), Lazy: s.path != nil && !s.eager}
-			if len(s.item.outer) > 0 || s.item.query != nil && s.item.query.shrinks || reruns {
+			h := &exec.Hash{Input: inner.source, Slots: u.usedOf(s.item.slots), Build: evalsOf(s.build), Probe: evalsOf(s.probe), Lazy: s.path != nil && !s.eager}
+			if len(s.item.outer) > 0 || s.item.query != nil && s.item.query.shrinks || s.item.runsAnew() && !want.existence {
 				stale = append(stale, h)
 			}
 			if len(s.build) > 0 {
@@ -259,7 +260,7 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 				inner = inner.then("Materialize", h.Source(&u.Layout))
 			}
 			inner.explain = inner.explain.note("Hash Cond", s.keyed)
-			inner = late.addTo(inner).filter(s.joining)
+			inner = inner.filter(s.joining)
 		} else if i > 0 && !r.one && s.path != nil && s.path.one() {
 			batches := exec.Batches{Unseen: u.joinsUnseen(steps[:i+1]), Slots: filled, Keys: access.Keys}
 			r.source = batches.Apply(&u.Layout, r.source)
@@ -281,6 +282,10 @@ func (u *Unit) buildJoin(steps []*joinStep, want request) (r rel, got outcome) {
 			inner = u.measured(inner)
 		}
 		r, filled = inner.filter(s.after), filled.union(u.usedOf(s.item.slots))
+		if i == 0 && !volatile && s.item.pushdown != nil && len(set.outer()) == 0 {
+			rows, told, kept := r.source, s.item.pushdown, filled
+			r.source = func(next exec.Step) exec.Step { return u.narrowed(rows, told.conditions, kept)(next) }
+		}
 	}
 	if len(stale) > 0 {
 		r.source = before(func(f *exec.Frame) {

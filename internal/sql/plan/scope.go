@@ -150,6 +150,8 @@ type scope struct {
 	defining *cte
 	// outer has the slots of enclosing levels that this one, or one inside it, reads.
 	outer slots
+	// repeats says that its query runs for each outer row, though it reads none.
+	repeats bool
 	// uses counts how often its columns have been named. Slots cannot tell, since a view's column may be a constant.
 	uses int
 
@@ -175,6 +177,8 @@ type scope struct {
 	namedWindows map[string]*pg.WindowDef
 	windowCalls  int
 }
+
+func (s *scope) runsForEachOuterRow() bool { return len(s.outer) > 0 || s.repeats }
 
 // within runs f with other names visible.
 func (s *scope) within(visible names, f func()) {

@@ -61,10 +61,9 @@ type query struct {
 	outerUses []*expr
 	// failures is for a query in FROM: see failure.go.
 	failures []failure
-	// late is set if its volatile columns can wait for a reader's conditions.
-	late *lateColumns
-	// limited says that it has a LIMIT or an OFFSET.
-	limited bool
+	// pushdown is set on a volatile query in FROM. onlyFilters is then that of its block.
+	pushdown    *pushdown
+	onlyFilters bool
 }
 
 func (q *query) output(i int) *expr {
@@ -95,6 +94,8 @@ type queryOptions struct {
 	defers bool
 	// filteredLater says that it is an entry of FROM, whose rows the conditions of its reader may be tested on early.
 	filteredLater bool
+	// inFrom says that it is a view or a subquery in FROM, or an arm of one.
+	inFrom bool
 }
 
 type sortKey struct {
@@ -114,6 +115,10 @@ type block struct {
 	limit      *exec.Limit
 	locked     []*item
 	grouped    bool
+	// pushdown is set on a volatile block in FROM, and is about the rows of its join.
+	pushdown *pushdown
+	// isBarrier says that no function of its reader may see a row that it leaves out.
+	isBarrier bool
 	// locksLast says that assemble has left the locks to finish.
 	locksLast bool
 	// summary is set if the stores may reduce the rows of the first table.
@@ -173,9 +178,13 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	afterWhere := u.usesFrom()
 	switch {
 	case stmt.Larg != nil:
-		u.over(b, u.setOperation(stmt, b.scope, opts.lazy))
+		u.over(b, u.setOperation(stmt, b.scope, opts))
 	case len(stmt.ValuesLists) > 0:
-		u.over(b, u.values(stmt.ValuesLists, b.scope))
+		q := u.values(stmt.ValuesLists, b.scope)
+		if opts.inFrom && u.volatiles > b.volatiles {
+			q.pushdown = new(pushdown)
+		}
+		u.over(b, q)
 	default:
 		b.from = u.from(stmt.FromClause, b.scope)
 		b.from.where = append(b.from.where, u.clause(stmt.WhereClause, b.scope, "WHERE")...)
@@ -227,6 +236,11 @@ func (b *block) onlyFindsRows(stmt *pg.SelectStmt) bool {
 // finish plans a block.
 func (u *Unit) finish(b *block, opts queryOptions) *query {
 	origins := valuesOf(b.targets) // Sorting and grouping may put stand-ins in their places.
+	var early []*expr
+	if opts.inFrom && u.volatiles > b.volatiles {
+		b.pushdown, early = new(pushdown), b.earlyColumns()
+	}
+	onlyFilters := b.pushdown != nil && b.onlyFilters()
 	r := u.assemble(b, opts)
 	for i, part := range b.demands {
 		value := *b.targets[i].value
@@ -234,7 +248,9 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 	}
 	failures := u.deferFailures(b, opts)
 	q := u.project(r, b.targets)
-	q.failures, q.late, q.limited = failures, b.lateColumns(r, q.first), b.limit != nil
+	if q.failures, q.onlyFilters = failures, onlyFilters; b.pushdown != nil {
+		b.takePushdown(q, early)
+	}
 	for i, part := range b.demands {
 		u.setMaker(q.first+i, part)
 	}

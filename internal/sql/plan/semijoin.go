@@ -73,9 +73,9 @@ func (s *Statistics) expectLookups(steps []*joinStep) {
 }
 
 // switching gives the rows of lookups at first, and later those of the hash.
-func (u *Unit) switching(lookups rel, choice *lookupsOrHash) rel {
+func (u *Unit) switching(set *joinSet, lookups rel, choice *lookupsOrHash) rel {
 	choice.hashed.eager = true
-	hashed, _ := u.buildJoin([]*joinStep{choice.hashed}, request{})
+	hashed, _ := u.buildJoin(set, []*joinStep{choice.hashed}, request{})
 	lookups.source = exec.AtFirst(&u.Layout, &choice.lookups, lookups.source, hashed.source)
 	lookups.explain = &node{label: "Lookups or Hash Semi Join", children: []*node{lookups.explain, hashed.explain}}
 	return u.measured(lookups)

@@ -57,11 +57,11 @@ func valuesRel(first int, rows [][]exec.Expr) rel {
 
 func (q *query) types() []types.Type { return typesOf(q.outputs()) }
 
-func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, lazy bool) *query {
+func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, opts queryOptions) *query {
 	name := strings.TrimPrefix(stmt.Op.String(), "SETOP_")
-	lazy = lazy && stmt.All && name == "UNION"
-	left := u.query(stmt.Larg, s, queryOptions{open: true, lazy: lazy})
-	right := u.query(stmt.Rarg, s, queryOptions{open: true, lazy: lazy, hints: left.types()})
+	lazy := opts.lazy && stmt.All && name == "UNION"
+	left := u.query(stmt.Larg, s, queryOptions{open: true, lazy: lazy, inFrom: opts.inFrom})
+	right := u.query(stmt.Rarg, s, queryOptions{open: true, lazy: lazy, inFrom: opts.inFrom, hints: left.types()})
 	requireSameColumns(name, left, right)
 	q := &query{first: u.NewSlots(len(left.columns)), outer: s.outer}
 	u.typeOpenParams(left, right)
@@ -76,7 +76,10 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, lazy bool) *query {
 			u.setMaker(q.first+i, u.either(left.first+i, right.first+i))
 		}
 	}
-	a, b := u.conform(left, q), u.conform(right, q)
+	if left.pushdown != nil || right.pushdown != nil {
+		q.pushdown = new(pushdown)
+	}
+	a, b := u.armOf(q, left), u.armOf(q, right)
 	q.rel = rel{source: exec.Concat(a, b), rows: left.rows + right.rows, explain: &node{label: "Append", children: []*node{left.explain, right.explain}}}
 	switch {
 	case name != "UNION":
@@ -119,9 +122,13 @@ func requireSameColumns(operation string, left, right *query) {
 
 // conform produces the rows of arm in the slots and types of whole.
 func (u *Unit) conform(arm, whole *query) exec.Source {
+	return exec.Project(arm.source, whole.first, evalsOf(u.conformed(arm, whole)))
+}
+
+func (u *Unit) conformed(arm, whole *query) []*expr {
 	values := arm.outputs()
 	for i, e := range values {
 		values[i] = u.coerce(e, whole.columns[i].Type, builtin.Implicit, "the column")
 	}
-	return exec.Project(arm.source, whole.first, evalsOf(values))
+	return values
 }

@@ -34,7 +34,7 @@ func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible
 	u.Need(catalog.Select, v.Object())
 	var values []*expr
 	u.withinView(v, func(stmt *pg.SelectStmt) {
-		b := u.block(stmt, nil, queryOptions{lazy: true})
+		b := u.block(stmt, nil, queryOptions{lazy: true, inFrom: true})
 		if u.merges(stmt, b) && !v.SecurityBarrier {
 			set, values = b.from, valuesOf(b.targets)
 			for _, it := range set.items {
@@ -42,7 +42,8 @@ func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible
 			}
 			return
 		}
-		q := u.finish(b, queryOptions{defers: true, filteredLater: !v.SecurityBarrier})
+		b.isBarrier = v.SecurityBarrier
+		q := u.finish(b, queryOptions{defers: true, filteredLater: !v.SecurityBarrier, inFrom: true})
 		it := queryItem(q)
 		it.name, it.isSubquery = v.Name, true
 		set, values = &joinSet{items: []*item{u.witnessed(it)}}, q.outputs()

@@ -81,7 +81,7 @@ func (u *Unit) takeKeys(e *expr, keys []*expr) (read slots) {
 // onceIfCorrelated keeps the rows of a volatile function in FROM, if its query turns out to run for each outer row.
 func (u *Unit) onceIfCorrelated(q query, s *scope) exec.Source {
 	return func(next exec.Step) exec.Step {
-		if len(s.outer) == 0 {
+		if !s.runsForEachOuterRow() {
 			return q.source(next)
 		}
 		return exec.NewShared(&u.Layout, q.source, q.outputSlots()).Rows(q.first)(next)

@@ -38,7 +38,7 @@ type cte struct {
 
 // runsOnce reports whether it is volatile and reads no outer row, in a subquery that runs for each. All of that must be compiled.
 func (c *cte) runsOnce() bool {
-	return c.query.volatile && len(c.query.outer) == 0 && len(c.owner.outer) > 0 && !c.mayBeEndless
+	return c.query.volatile && len(c.query.outer) == 0 && c.owner.runsForEachOuterRow() && !c.mayBeEndless
 }
 
 // with compiles the queries of a clause. Each sees those before it, and under RECURSIVE all.

@@ -21,6 +21,9 @@ func countAfter(statements string) func(*client) []string {
 
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"lookup in a nested volatile query", lastOf("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)",
+		`SELECT count(DISTINCT (SELECT u FROM (SELECT * FROM (SELECT id, gen_random_uuid() u FROM t) i) z WHERE id = g % 2 + 1))
+		FROM generate_series(1, 20) g`), "| 20 |"},
 	{"frame that ends before it starts", lastOf("SELECT count(*) OVER (ROWS BETWEEN CURRENT ROW AND 1 PRECEDING)"), "ERROR 42P20"},
 	{"void argument", func(c *client) []string {
 		c.must("CREATE PROCEDURE p(a int, INOUT b int) LANGUAGE plpgsql AS 'BEGIN b := a; END'")

@@ -72,9 +72,6 @@ var differences = []difference{
 	{"set of a function that writes", lastOf("CREATE TABLE t (n int)",
 		"CREATE FUNCTION w(v int) RETURNS int LANGUAGE sql AS 'INSERT INTO t VALUES (v) RETURNING n'",
 		"CREATE FUNCTION f() RETURNS SETOF int LANGUAGE sql AS 'SELECT w(g) FROM generate_series(1, 3) g'", "SELECT f() LIMIT 1", "SELECT count(*) FROM t"), "| 1 |"},
-	{"lookup in a nested volatile query", lastOf("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)",
-		`SELECT count(DISTINCT (SELECT u FROM (SELECT * FROM (SELECT id, gen_random_uuid() u FROM t) i) z WHERE id = g % 2 + 1))
-		FROM generate_series(1, 20) g`), "| 20 |"},
 	{"stable trigger at an implicit commit", lastOf(`CREATE TABLE t (n int);
 		CREATE FUNCTION f() RETURNS trigger STABLE LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'raised %', (SELECT count(*) FROM t); RETURN NULL; END$$;
 		CREATE CONSTRAINT TRIGGER g AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION f()`, "INSERT INTO t VALUES (1)"), "NOTICE raised 0"},
