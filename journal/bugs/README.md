@@ -212,6 +212,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A connection lacked the stored settings of its database for its whole life](login-forgets-stored-settings.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
 | wrong answer | [A long table's constraints and sequences had other names than in PostgreSQL](long-names-are-cut-otherwise.md) |
+| wrong answer | [Correlated lookups shared the random values and ids of one run](lookups-share-volatile-values.md) |
 | wrong answer | [A `FOR` loop that ended early had called its query's functions for all rows](loop-calls-functions-for-unreached-rows.md) |
 | wrong answer | [A `FOR` loop that left at its first row had drawn a value for every row](loop-draws-ahead-in-a-function.md) |
 | wrong answer | [A loop over `TG_ARGV` skipped its first element](loop-over-trigger-arguments-skips-the-first.md) |
@@ -313,6 +314,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A sequence was exhausted at one node while another still had values](sequence-is-exhausted-early.md) |
 | wrong answer | [`set_config` accepted a role that `SET ROLE` refuses](set-config-takes-any-role.md) |
 | wrong answer | [A PL/pgSQL function that returns a set gave a row too many, or too few](set-function-miscounts-its-rows.md) |
+| wrong answer | [A set-returning SQL function in a select list ran whole at its first row](set-function-runs-whole.md) |
 | wrong answer | [Settings were accepted, and did nothing](settings-are-ignored.md) |
 | wrong answer | [`lastval()` gave the value of a `setval` on another sequence](setval-changes-lastval.md) |
 | wrong answer | [A setval took effect after its error, or after its lock had gone](setval-lands-after-its-error.md) |

@@ -158,18 +158,29 @@ func (r *Run) Override(o Override) {
 func WithOverrides(clauses []Override, body func(*Frame)) func(*Frame) {
 	return func(f *Frame) {
 		_, before := f.overrides()
-		defer func() {
-			_, list := f.overrides()
-			for _, clause := range clauses {
-				list = restored(list, before, clause.Name)
-			}
-			f.setOverrides(list)
-		}()
+		defer func() { f.leaveClauses(clauses, before) }()
 		for _, clause := range clauses {
 			f.Override(clause)
 		}
+		if f.Take != nil {
+			f.Outside(func() func() {
+				f.leaveClauses(clauses, before)
+				return func() {
+					_, before = f.overrides()
+					f.setOverrides(slices.Concat(before, clauses))
+				}
+			})
+		}
 		body(f)
 	}
+}
+
+func (r *Run) leaveClauses(clauses, before []Override) {
+	_, list := r.overrides()
+	for _, clause := range clauses {
+		list = restored(list, before, clause.Name)
+	}
+	r.setOverrides(list)
 }
 
 // restored returns a list in which a parameter is as it was before a call, unless the call has SET it.

@@ -338,6 +338,8 @@ type Frame struct {
 	// Stream, if a set-returning function sets it, takes the place of Result. It makes each row when the
 	// caller wants it, while the frame is still in use.
 	Stream iter.Seq[[]types.Value]
+	// Take is set by a caller that would like each row of a set as soon as it is made. The function may still fill Result instead.
+	Take Taker
 	// Origin is set on the frame of a portal's query, whose connection may have changed its settings since.
 	Origin *Origin
 	// AsPrepared is set if the frame's statement was prepared in another time zone.
@@ -399,7 +401,7 @@ func (r *Run) Pop() {
 	f := r.frames[r.depth]
 	clear(f.Slots)
 	clear(f.State)
-	f.AsPrepared, f.snapshot, f.found.value = nil, Snapshot{}, nil
+	f.AsPrepared, f.snapshot, f.found.value, f.Take = nil, Snapshot{}, nil, nil
 	f.Count, f.HasRow, f.Result, f.resultBytes, f.Stream, f.Origin = 0, false, nil, 0, nil, nil
 }
 

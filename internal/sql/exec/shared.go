@@ -72,26 +72,32 @@ func (s *Shared) Rows(first int) Source {
 func (s *Shared) RowsOnDemand(first int) Source {
 	return func(next Step) Step {
 		return func(f *Frame) bool {
-			if f.State[s.state] == nil {
-				f.State[s.state] = &buffer{slots: s.slots}
-				f.State[s.maker] = newMaker(f, s.fill)
-				f.charge(suspendedBytes)
-			}
-			b := f.State[s.state].(*buffer)
-			m, onDemand := f.State[s.maker].(*maker)
-			for i := 0; ; i++ {
-				if i == b.rows && onDemand {
-					m.run(f, i+1)
-				}
-				if i == b.rows {
-					return true
-				}
-				if b.copyTo(f, first, i); !next(f) {
+			for i := 0; s.loadOnDemand(f, first, i); i++ {
+				if !next(f) {
 					return false
 				}
 			}
+			return true
 		}
 	}
+}
+
+// loadOnDemand puts a row in the slots from first on, and reports whether there is one. Those before it must have been asked for.
+func (s *Shared) loadOnDemand(f *Frame, first, i int) bool {
+	if f.State[s.state] == nil {
+		f.State[s.state] = &buffer{slots: s.slots}
+		f.State[s.maker] = newMaker(f, s.fill)
+		f.charge(suspendedBytes)
+	}
+	b := f.State[s.state].(*buffer)
+	if m, onDemand := f.State[s.maker].(*maker); onDemand && i == b.rows {
+		m.run(f, i+1)
+	}
+	if i >= b.rows {
+		return false
+	}
+	b.copyTo(f, first, i)
+	return true
 }
 
 // copyTo puts a row in the slots from first on.

@@ -91,5 +91,5 @@ func Sort(layout *Layout, input Source, slots []int, by []SortKey, limit *Limit)
 
 // maySkip reports whether the limit may want more of a sort's rows than it passes on.
 func (l *Limit) maySkip(f *Frame) bool {
-	return l.WritesBetween != nil && (f.Pinned() || l.WritesBetween() || f.anyWrites())
+	return l.WritesBetween != nil && (f.Pinned() || f.Take != nil || l.WritesBetween() || f.anyWrites())
 }

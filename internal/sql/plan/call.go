@@ -20,6 +20,8 @@ import (
 
 // call is a function resolved for its arguments: one of package builtin, a routine, or one that makes records of JSON.
 type call struct {
+	// lazy says that its set is made only as far as it is read.
+	lazy      bool
 	collation collated
 	name      string
 	args      []*expr
@@ -98,6 +100,7 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	case !s.allowSets || s.clause != "" || len(s.sets) > setsBefore:
 		fail.Unsupported("a set-returning function in this place")
 	}
+	c.lazy = c.routine != nil && c.routine.native == nil && c.routine.Def.Language == "sql"
 	rows := u.callRows(c)
 	value := rows.output(0)
 	if c.returnsRow() {
@@ -107,7 +110,7 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	e := compose("set "+c.op(), value.typ, slotExpr(column, slot, value.typ).eval, c.args...)
 	e.refs = e.refs.union(slots{slot})
 	e.fields = value.fields
-	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot, e})
+	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot, e, c.lazy})
 	return e
 }
 
@@ -292,7 +295,7 @@ func (u *Unit) callValue(c *call) *expr {
 		q, present := u.resultsOf(def), u.NewSlots(1)
 		row, native := u.rowValue(q.bindings(), slotExpr(variable, present, types.Bool)).eval, c.routine.native != nil
 		e := c.invocation(types.Record, func(f *exec.Frame) types.Value {
-			callee := invoke(f)
+			callee := invoke(f, nil)
 			copy(f.Slots[q.first:][:len(q.columns)], callee.Slots[result:])
 			if f.Slots[present] = types.Null; callee.HasRow || native {
 				f.Slots[present] = types.NewBool(true)
@@ -304,7 +307,7 @@ func (u *Unit) callValue(c *call) *expr {
 		return e
 	}
 	return c.invocation(def.Results[0].Type, func(f *exec.Frame) types.Value {
-		v := invoke(f).Slots[result]
+		v := invoke(f, nil).Slots[result]
 		f.Pop()
 		return v
 	})
@@ -490,6 +493,7 @@ type setCall struct {
 	slot   int
 	// value is the call as an expression.
 	value *expr
+	lazy  bool
 }
 
 // unnestAll compiles unnest of several arrays, which is a column for each.
@@ -499,7 +503,7 @@ func (u *Unit) unnestAll(n *pg.FuncCall, s *scope) *query {
 	var outer slots
 	for _, arg := range n.Args {
 		q := u.callRows(u.resolve(&pg.FuncCall{Funcname: n.Funcname, Args: []*pg.Node{arg}, Location: n.Location}, s))
-		sets, columns, outer = append(sets, setCall{q.source, q.first, q.output(0)}), append(columns, binding{"unnest", q.output(0)}), outer.union(q.outer)
+		sets, columns, outer = append(sets, setCall{q.source, q.first, q.output(0), false}), append(columns, binding{"unnest", q.output(0)}), outer.union(q.outer)
 	}
 	q := u.project(rel{source: u.zip(sets), rows: 100, explain: &node{label: "Function Scan on unnest"}}, columns)
 	q.outer = outer
@@ -510,6 +514,13 @@ func (u *Unit) unnestAll(n *pg.FuncCall, s *scope) *query {
 func (u *Unit) zip(sets []setCall) exec.Source {
 	if len(sets) == 1 {
 		return sets[0].source
+	}
+	if slices.ContainsFunc(sets, func(set setCall) bool { return set.lazy }) {
+		sources, values := make([]exec.Source, len(sets)), make([]int, len(sets))
+		for i, set := range sets {
+			sources[i], values[i] = set.source, set.slot
+		}
+		return exec.ZipLazily(&u.Layout, sources, values)
 	}
 	var collect []exec.Expr
 	for _, set := range sets {

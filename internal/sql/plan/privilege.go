@@ -251,6 +251,13 @@ func (r *Routine) asOwner(run func(*exec.Frame)) func(*exec.Frame) {
 				f.Role = role
 			}
 		}
+		if f.Take != nil {
+			f.Outside(func() func() {
+				definer := f.Actor
+				f.Actor = caller
+				return func() { f.Actor = definer }
+			})
+		}
 		run(f)
 	}
 }

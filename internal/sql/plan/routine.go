@@ -110,7 +110,7 @@ func volatility(def *catalog.Function) builtin.Volatility {
 }
 
 // invoke returns a function that makes a call and returns the callee's frame, which it must Pop.
-func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
+func (u *Unit) invoke(c *call) func(f *exec.Frame, take exec.Taker) *exec.Frame {
 	r, args := c.routine, evalsOf(c.args)
 	if !slices.Contains(u.calls, r) {
 		u.calls = append(u.calls, r)
@@ -140,7 +140,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 	}
 	stable := r.native == nil && volatility(r.Def) != builtin.Volatile
 	renewable := r.isRenewable()
-	return func(f *exec.Frame) *exec.Frame {
+	return func(f *exec.Frame, take exec.Taker) *exec.Frame {
 		guard.check(f)
 		r := r
 		if f.Outdated && renewable {
@@ -157,7 +157,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame) *exec.Frame {
 		if stable {
 			callee.Pin(f.Snapshot())
 		}
-		if !skip {
+		if callee.Take = take; !skip {
 			r.runVetted(callee)
 		}
 		return callee
@@ -212,7 +212,7 @@ func (u *Unit) routineRows(c *call, q *query) {
 	q.columns, q.first = results.columns, results.first
 	if !def.Set && c.routine.native == nil {
 		call := func(f *exec.Frame) bool {
-			copy(f.Slots[results.first:][:width], invoke(f).Slots[len(def.Args):])
+			copy(f.Slots[results.first:][:width], invoke(f, nil).Slots[len(def.Args):])
 			f.Pop()
 			return true
 		}
@@ -220,9 +220,20 @@ func (u *Unit) routineRows(c *call, q *query) {
 		q.rel = q.does(stepping(call))
 		return
 	}
+	lazy := c.lazy
 	q.source = func(next exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {
-			callee, row := invoke(f), f.Slots[q.first:][:width]
+			var callee *exec.Frame
+			row, more := f.Slots[q.first:][:width], true
+			if lazy {
+				more = f.Lazily(func(take exec.Taker) { callee = invoke(f, take) }, func(values []types.Value) bool {
+					f.Tick()
+					copy(row, values)
+					return next(f)
+				})
+			} else {
+				callee = invoke(f, nil)
+			}
 			if callee.Stream != nil {
 				return streamRows(f, callee, row, next)
 			}
@@ -232,7 +243,6 @@ func (u *Unit) routineRows(c *call, q *query) {
 			if !def.Set {
 				return next(f)
 			}
-			more := true
 			f.Keeping(bytes, func() {
 				for ; more && len(rows) > 0; rows = rows[width:] {
 					f.Tick()

@@ -291,6 +291,22 @@ func (s *Statement) Bind(next exec.Step) exec.Step {
 	}
 }
 
+// BindLazily is Bind for the last statement of a function that may be called by exec.Run.Lazily, and must then hold no Mark.
+func (s *Statement) BindLazily(next exec.Step) exec.Step {
+	run, guard := s.rel.source(next), s.guard
+	return func(f *exec.Frame) bool {
+		guard.check(f)
+		f.BeginStatement()
+		if f.Take != nil {
+			return run(f)
+		}
+		mark := f.Mark()
+		more := run(f)
+		f.Unwind(mark)
+		return more
+	}
+}
+
 // Value compiles a SELECT of one value, as PL/pgSQL's expressions are, and converts it as an
 // assignment there does. If to is the zero Type the value keeps its own, which is returned.
 func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.Type) {

@@ -183,9 +183,13 @@ func (c *compiler) yield(values []exec.Expr) exec.Step {
 			return true
 		})
 	}
-	first := c.unit.NewSlots(len(values))
+	first, inSQL := c.unit.NewSlots(len(values)), c.def.Language == "sql"
 	return exec.Assign(first, values, func(f *exec.Frame) bool {
-		f.Return(f.Slots[first:][:len(values)]...)
+		row := f.Slots[first:][:len(values)]
+		if inSQL && f.Take != nil {
+			return f.Take(row)
+		}
+		f.Return(row...)
 		return true
 	})
 }
@@ -294,6 +298,15 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 			fail.With("42P13", "return type mismatch in function %s: its last statement must return %v", c.def.Name, c.resultTypes())
 		}
 		set := c.def.Set
+		if set && !s.Changes && !s.ChangesInWith && !c.late {
+			steps = append(steps, s.BindLazily(yield))
+			continue
+		} else if set {
+			steps = append(steps, func(f *exec.Frame) bool {
+				f.Take = nil // It runs to its end first.
+				return true
+			})
+		}
 		steps = append(steps, s.Bind(func(f *exec.Frame) bool {
 			if set || f.Count == 1 {
 				yield(f)

@@ -128,9 +128,9 @@ func (c *compiler) yieldSpread(s *plan.Statement, context builtin.Context) exec.
 	whole := s.Spread(c.resultTypes())
 	yield := c.yieldRows(s, context)
 	return func(f *exec.Frame) bool {
-		yield(f)
+		more := yield(f)
 		f.HasRow = !f.Slots[whole].IsNull()
-		return true
+		return more
 	}
 }
 

@@ -21,6 +21,12 @@ func countAfter(statements string) func(*client) []string {
 
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"set of a function in SQL", lastOf("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)",
+		"CREATE FUNCTION touch() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n WHERE n = 2 RETURNING n'",
+		"CREATE FUNCTION take() RETURNS SETOF int LANGUAGE sql AS 'SELECT n FROM t ORDER BY n LIMIT 2 FOR UPDATE'", "SELECT touch(), take()"), "| 2 | 3 |"},
+	{"set of a function that writes", lastOf("CREATE TABLE t (n int)",
+		"CREATE FUNCTION w(v int) RETURNS int LANGUAGE sql AS 'INSERT INTO t VALUES (v) RETURNING n'",
+		"CREATE FUNCTION f() RETURNS SETOF int LANGUAGE sql AS 'SELECT w(g) FROM generate_series(1, 3) g'", "SELECT f() LIMIT 1", "SELECT count(*) FROM t"), "| 1 |"},
 	{"lookup in a nested volatile query", lastOf("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)",
 		`SELECT count(DISTINCT (SELECT u FROM (SELECT * FROM (SELECT id, gen_random_uuid() u FROM t) i) z WHERE id = g % 2 + 1))
 		FROM generate_series(1, 20) g`), "| 20 |"},

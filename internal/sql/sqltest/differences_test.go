@@ -66,12 +66,6 @@ const (
 )
 
 var differences = []difference{
-	{"set of a function in SQL", lastOf("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)",
-		"CREATE FUNCTION touch() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n WHERE n = 2 RETURNING n'",
-		"CREATE FUNCTION take() RETURNS SETOF int LANGUAGE sql AS 'SELECT n FROM t ORDER BY n LIMIT 2 FOR UPDATE'", "SELECT touch(), take()"), "| 2 | 3 |"},
-	{"set of a function that writes", lastOf("CREATE TABLE t (n int)",
-		"CREATE FUNCTION w(v int) RETURNS int LANGUAGE sql AS 'INSERT INTO t VALUES (v) RETURNING n'",
-		"CREATE FUNCTION f() RETURNS SETOF int LANGUAGE sql AS 'SELECT w(g) FROM generate_series(1, 3) g'", "SELECT f() LIMIT 1", "SELECT count(*) FROM t"), "| 1 |"},
 	{"stable trigger at an implicit commit", lastOf(`CREATE TABLE t (n int);
 		CREATE FUNCTION f() RETURNS trigger STABLE LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'raised %', (SELECT count(*) FROM t); RETURN NULL; END$$;
 		CREATE CONSTRAINT TRIGGER g AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION f()`, "INSERT INTO t VALUES (1)"), "NOTICE raised 0"},
