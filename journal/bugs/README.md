@@ -663,6 +663,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A loss of power while a node started could leave its store without a manifest](marker-outlasts-its-manifest.md) |
 | promise | [A node that moves before its host name does keeps the cluster degraded](moved-host-keeps-the-cluster-degraded-for-good.md) |
 | promise | [A few odd statements were refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
+| promise | [A new archive began within a large commit whose first pieces were gone](new-archive-begins-within-a-large-commit.md) |
 | promise | [The dump of a table that names itself in a `regclass` default did not load](new-table-cannot-name-itself.md) |
 | promise | [No node passed `/readyz` while the only good disks were in a drained site](no-node-is-ready-beside-a-drained-site.md) |
 | promise | [After an upgrade, a table with `COLLATE` on a number in a check or an index took no writes](old-collate-of-a-number.md) |
@@ -762,6 +763,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [On a nearly full disk, one role's updates had everybody's refused](updates-take-the-reserve.md) |
 | promise | [After an upgrade, the dump of a `regclass` column's default did not load](upgraded-dump-does-not-load.md) |
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
+| promise | [A view could call a function that 0.1.0 lacks, before the upgrade was finalized](view-calls-a-function-of-the-next-format.md) |
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
 | promise | [With several adjudicators, the cluster could wait for a site and not say so](wait-for-another-log-is-not-reported.md) |
 | promise | [A removal that was taken back during a cut happened when the cut healed](withdrawn-removal-comes-back.md) |

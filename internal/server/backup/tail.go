@@ -118,15 +118,13 @@ func (s Server) readFresh(ctx context.Context, read func(txn.Tx) error) error {
 func (t *tail) begin(ctx context.Context) (err error) {
 	starts := []clock.Timestamp{t.after}
 	if t.history == 0 {
-		if err := t.readFresh(ctx, func(tx txn.Tx) error { starts, err = firstStarts(tx); return err }); err != nil {
+		if starts, err = t.firstStarts(ctx); err != nil {
 			return err
 		}
 		t.history = historyOf(t.Epoch())
 	}
 	for _, t.after = range starts {
-		err = t.read(ctx, t.after)
-		// A new archive does not wait for a node that is away, since all that is committed meanwhile would be in no archive.
-		if _, away := errors.AsType[txn.HistoryAway](err); err == nil || !away && pgerr.From(err).Code != pgerr.SnapshotTooOld {
+		if err = t.read(ctx, t.after); !isOutOfReach(err) {
 			break
 		}
 	}
@@ -140,14 +138,60 @@ func (t *tail) begin(ctx context.Context) (err error) {
 }
 
 // firstStarts returns where a new archive might begin, the earliest first. It reaches back to the last backup if the logs do.
-func firstStarts(tx txn.Tx) ([]clock.Timestamp, error) {
-	starts := []clock.Timestamp{tx.Snapshot().Add(-headStart), tx.Snapshot()}
-	backup, err := readMark(tx, backupMark)
-	if backup.timestamp != 0 {
-		starts = append(starts, backup.timestamp)
+func (s Server) firstStarts(ctx context.Context) ([]clock.Timestamp, error) {
+	var now clock.Timestamp
+	var backup mark
+	err := s.readFresh(ctx, func(tx txn.Tx) (err error) {
+		now = tx.Snapshot()
+		backup, err = readMark(tx, backupMark)
+		return err
+	})
+	starts := []clock.Timestamp{now.Add(-headStart), now}
+	if err != nil || backup.timestamp == 0 {
+		return starts, err
 	}
-	slices.Sort(starts)
-	return starts, err
+	// Logs that take longer to read are so busy that the backup's own commits are trimmed soon after such pieces.
+	search, cancel := context.WithTimeout(ctx, tailStall/2)
+	defer cancel()
+	switch err := s.findFirstPieces(search, backup.timestamp, now); {
+	case isOutOfReach(err):
+		return slices.DeleteFunc(starts, func(start clock.Timestamp) bool { return start <= backup.timestamp }), nil
+	case err != nil && search.Err() == nil:
+		return nil, err
+	}
+	return slices.Sorted(slices.Values(append(starts, backup.timestamp))), nil
+}
+
+// isOutOfReach reports whether a new archive must do without some commits. It does not wait for a node that is away,
+// since all that is committed meanwhile would be in no archive.
+func isOutOfReach(err error) bool {
+	_, away := errors.AsType[txn.HistoryAway](err)
+	return away || err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld
+}
+
+var errPieceFound = errors.New("the logs have the piece")
+
+// findFirstPieces reads the first piece of each large commit between two timestamps. That piece may be from before both.
+func (s Server) findFirstPieces(ctx context.Context, after, until clock.Timestamp) error {
+	for after < until && ctx.Err() == nil {
+		commits, through, err := s.Log(ctx, after)
+		if err != nil || through <= after {
+			return err
+		}
+		for _, c := range commits {
+			err := (&txn.Commit{Staged: c.Staged}).Parts(func(writes []keys.Write) error {
+				if len(writes) > 0 {
+					return errPieceFound
+				}
+				return nil
+			})
+			if err != nil && err != errPieceFound {
+				return err
+			}
+		}
+		after = through
+	}
+	return nil
 }
 
 func (t *tail) read(ctx context.Context, after clock.Timestamp) (err error) {

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/server/admin"
 	"tidewater/internal/server/backup/place"
 	"tidewater/internal/txn"
@@ -53,5 +54,31 @@ func TestArchiverStopsAtALargeCommitWhosePiecesAreGone(t *testing.T) {
 	err = Archive(ctx, []*admin.Client{serve(t, http.HandlerFunc(server.Archive))}, folder, leastEvery, io.Discard)
 	if !HasEnded(err) || !strings.Contains(err.Error(), "would have a gap") {
 		t.Errorf("the archiver ended with %v", err)
+	}
+}
+
+func TestNewArchiveBeginsAfterALargeCommitWhosePiecesAreGone(t *testing.T) {
+	const backup, large = 1, 4
+	for _, gone := range []error{nil, pgerr.New(pgerr.SnapshotTooOld, "trimmed"), txn.HistoryAway{Err: pgerr.New(pgerr.CannotServe, "not now")}} {
+		server := Server{Database: txntest.New(txntest.Options{}), Epoch: firstEpoch}
+		_, err := server.transact(t.Context(), txn.Options{}, func(tx txn.Tx) ([]byte, error) {
+			return nil, tx.Write(keys.Insert, backupMark.key(), wire.Append(nil, &mark{timestamp: backup}))
+		})
+		must(t, err)
+		server.Log = func(_ context.Context, after clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
+			switch {
+			case after < backup:
+				return nil, 0, pgerr.New(pgerr.SnapshotTooOld, "trimmed")
+			case after < large-1:
+				return nil, after + 1, nil
+			case after == large-1:
+				return []txn.Commit{{Timestamp: large, Staged: txn.NewStaged(nil, func(func([]keys.Write) error) error { return gone })}}, large, nil
+			}
+			return nil, 1 << 62, nil
+		}
+		tail := &tail{Server: server}
+		if must(t, tail.begin(t.Context())); (tail.after < large) != (gone == nil) {
+			t.Errorf("the archive begins at %d, and the pieces of the commit at %d give %v", tail.after, large, gone)
+		}
 	}
 }

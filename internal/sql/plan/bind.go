@@ -109,6 +109,7 @@ func continuesCallOrAlias(lexer parse.Lexer) bool {
 // followCall binds a call to the routine that it has been found to mean. positions has the parameter of each of args.
 func (u *Unit) followCall(n *pg.FuncCall, r *Routine, positions []int, args []*expr) {
 	if r.native != nil {
+		u.refuseNewNative(r.native)
 		if schema, _, _ := strings.Cut(r.Def.Name, "."); schema != catalog.CatalogSchema {
 			u.QualifyName(&n.Funcname, schema)
 		}

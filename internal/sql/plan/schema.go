@@ -70,7 +70,9 @@ type Native struct {
 	ReadsScope bool
 	// ReadsSettings says that it answers from the connection's settings.
 	ReadsSettings bool
-	Run           func(s *Schema, f *exec.Frame)
+	// OfFormat10 says that the release before lacks it.
+	OfFormat10 bool
+	Run        func(s *Schema, f *exec.Frame)
 }
 
 // version is one version of the catalog, made ready for lookups.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/fail"
@@ -24,5 +25,12 @@ func (u *Unit) refuseNewZone(fn *builtin.Func, args []*expr) {
 	}
 	if zone != nil && zone.kind == constant && zone.value.Kind() == types.KindText && types.IsZoneOfFormat10(zone.value.Text()) {
 		fail.With("22023", "time zone %q cannot be in a definition until the upgrade has been finalized", zone.value.Text())
+	}
+}
+
+// refuseNewNative does the same for a function.
+func (u *Unit) refuseNewNative(n *Native) {
+	if n.OfFormat10 && u.naming == qualifying && u.schema.mayGoBack() {
+		fail.With(pgerr.NotSupported, "%s with %d arguments cannot be in a definition until the upgrade has been finalized", n.Name, len(n.Args))
 	}
 }

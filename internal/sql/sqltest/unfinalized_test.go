@@ -31,11 +31,15 @@ func TestNothingIsDefinedThatTheLastReleaseCannotRun(t *testing.T) {
 	c := s.connect("tidewater", "tidewater")
 	c.must("CREATE TABLE t (id int, prefix text CHECK (prefix <> 'ART'), at timestamptz)", "CREATE INDEX ON t ((at AT TIME ZONE 'CET'))",
 		"SELECT now() AT TIME ZONE 'IST'")
+	c.must("CREATE VIEW writes AS SELECT op FROM tidewater.changes(0, 1)", "SELECT FROM tidewater.changes(0, 1, true)")
 	later := map[string]string{
-		"CREATE INDEX ON t ((prefix || id))":                                 "42P17",
-		"ALTER TABLE t ADD code text GENERATED ALWAYS AS ('N' || id) STORED": "42P17",
-		"CREATE INDEX ON t ((at AT TIME ZONE 'IST'))":                        "22023",
-		"ALTER TABLE t ADD CHECK (at = date_trunc('day', at, 'art'::text))":  "22023",
+		"CREATE VIEW alters AS SELECT op FROM tidewater.changes(0, 1, true)":                               "0A000",
+		"CREATE MATERIALIZED VIEW kept AS SELECT op FROM tidewater.changes(0, 1, with_alters => true)":     "0A000",
+		"CREATE FUNCTION ops() RETURNS bigint RETURN (SELECT count(*) FROM tidewater.changes(0, 1, true))": "0A000",
+		"CREATE INDEX ON t ((prefix || id))":                                                               "42P17",
+		"ALTER TABLE t ADD code text GENERATED ALWAYS AS ('N' || id) STORED":                               "42P17",
+		"CREATE INDEX ON t ((at AT TIME ZONE 'IST'))":                                                      "22023",
+		"ALTER TABLE t ADD CHECK (at = date_trunc('day', at, 'art'::text))":                                "22023",
 	}
 	for sql, code := range later {
 		c.gives(sql, "ERROR "+code)

@@ -25,6 +25,7 @@ func tidewaterFunctions() []plan.Native {
 	changeFeed.ReadsCatalog = true
 	withAlters := changeFeed
 	withAlters.Args, withAlters.Run = append(slices.Clone(changeFeed.Args), param("with_alters", types.Bool)), changesWithAlters
+	withAlters.OfFormat10 = true
 	unfinished := define("builds", builds, nil, param("table_name", types.Text), param("index_name", types.Text))
 	unfinished.ReadsCatalog = true
 	return []plan.Native{
