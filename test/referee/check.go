@@ -46,6 +46,8 @@ func check(h *History) *checker {
 	c.checkGlances()
 	c.checkCalmWaits()
 	c.checkDoor()
+	c.checkCrowd()
+	c.checkRoles()
 	c.checkFairness()
 	c.checkEnough()
 	if b := c.Background; b != nil && b.Err != "" {

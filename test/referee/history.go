@@ -30,6 +30,8 @@ type Meta struct {
 	Extras   bool            `json:",omitempty"` // the clients of extras.go ran too
 	Later    []string        `json:",omitempty"` // those of laterLoads and trialLoads that ran too
 	Huge     int64           `json:",omitempty"` // the rows of one very large commit
+	Crowd    int             `json:",omitempty"` // heavy clients at each site
+	Quiet    bool            `json:",omitempty"` // the lab had its cores to itself
 	Spread   bool            `json:",omitempty"` // the lab has that placement, under which epochs end with no fault
 	Floor    map[string]tick `json:",omitempty"` // round trip to the nearest other site, in a lab
 }
@@ -213,6 +215,7 @@ type Fault struct {
 	Limit    tick     `json:",omitempty"` // the longest pause that docs/promises.md allows at the spared sites
 	Lead     string   `json:",omitempty"` // in the set back: who adjudicated before
 	Back     string   `json:",omitempty"` // and who did after
+	Tenure   *Tenure  `json:",omitempty"` // in the set roles
 	Err      string   `json:",omitempty"`
 }
 
@@ -236,6 +239,7 @@ type event struct {
 	Stream  *Stream  `json:",omitempty"`
 	Tally   *Tally   `json:",omitempty"`
 	Glance  *Glance  `json:",omitempty"`
+	Press   *Press   `json:",omitempty"`
 
 	Background *Background `json:",omitempty"`
 	Verified   *Verified   `json:",omitempty"`
@@ -255,6 +259,7 @@ type History struct {
 	Streams  []*Stream
 	Tallies  []*Tally
 	Glances  []*Glance
+	Presses  []*Press
 
 	Background *Background
 	Verified   *Verified
@@ -300,6 +305,8 @@ func readHistory(path string) (*History, error) {
 			h.Tallies = append(h.Tallies, e.Tally)
 		case e.Glance != nil:
 			h.Glances = append(h.Glances, e.Glance)
+		case e.Press != nil:
+			h.Presses = append(h.Presses, e.Press)
 		case e.Verified != nil:
 			h.Verified = e.Verified
 		case e.Background != nil:

@@ -40,7 +40,8 @@ func referee(ctx context.Context, args []string, w io.Writer) int {
 	flags := flag.NewFlagSet("referee", flag.ContinueOnError)
 	flags.StringVar(&o.bin, "bin", "", "the tidewater `binary`; the referee starts a lab of its own")
 	flags.StringVar(&o.faults, "faults", "all", "with -bin: none; all, which is "+strings.Join(faultNames(), ",")+
-		"; more, which is "+strings.Join(moreNames(), ",")+"; aimed, which is "+strings.Join(aimedNames(), ",")+"; every, which is those three sets; back, which is "+strings.Join(backNames(), ",")+"; or some faults and sets")
+		"; more, which is "+strings.Join(moreNames(), ",")+"; aimed, which is "+strings.Join(aimedNames(), ",")+"; every, which is those three sets; back, which is "+strings.Join(backNames(), ",")+
+		"; roles, which is "+strings.Join(roleNames(), ",")+"; or some faults and sets")
 	flags.StringVar(&o.labFlags, "lab", "", "with -bin: more `flags` for lab up, such as --placement spread")
 	flags.IntVar(&o.Rate, "load", 0, "with -bin: also run and audit Ferrolink at this `rate`")
 	flags.IntVar(&o.perSite, "nodes-per-site", 3, "with -bin: the size of the lab")
@@ -48,6 +49,8 @@ func referee(ctx context.Context, args []string, w io.Writer) int {
 	flags.BoolVar(&o.Extras, "extras", true, "also run the clients for replays, columns, locks, counters, sequences, foreign keys and notifications")
 	flags.StringVar(&o.later, "later", strings.Join(optionalLoads, ","), "with the extras, and without -plain: also run these `loads`, or none")
 	flags.Int64Var(&o.Huge, "huge", 0, "with any later load: also insert so many `rows` in one transaction")
+	flags.IntVar(&o.Crowd, "crowd", 0, "after 15 s, overload the adjudicator with so many heavy `clients` a site")
+	flags.BoolVar(&o.Quiet, "quiet", false, "the lab has its cores to itself, so judge the times of the faults of the set roles")
 	flags.BoolVar(&o.Plain, "plain", false, "skip Tidewater's own SQL, as for PostgreSQL")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "how long the load runs; the last fault may add to it")
 	flags.DurationVar(&o.Recover, "recover", 30*time.Second, "how soon after a repair every node must commit again")

@@ -152,6 +152,11 @@ func (r *run) setUp() error {
 			stmts = append(stmts, query(sql))
 		}
 	}
+	for _, sql := range crowdSchema() {
+		if r.Crowd > 0 {
+			stmts = append(stmts, query(sql))
+		}
+	}
 	stmts = append(stmts, query("INSERT INTO @cards VALUES ($1, 0)", turnover))
 	if !r.Plain {
 		stmts = append(stmts, query("SELECT commit_ts FROM tidewater.last_transaction()").then(func(rows [][]string) {
@@ -214,6 +219,7 @@ func (r *run) drive(clients int, during func()) error {
 		r.spawnExtras(spawn, lists, si)
 	}
 	r.spawnLater(spawn)
+	r.spawnCrowd(spawn)
 	var readers sync.WaitGroup
 	last := make(chan struct{})
 	for i, site := range r.sites() {
