@@ -278,7 +278,7 @@ func (j *judge) checkChanges() {
 		}
 		var want []txn.Commit
 		for _, c := range j.upTo(op.Start) {
-			writes := slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool { return w.Key.Table() < keys.FirstUserTable })
+			writes := slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool { return !w.Key.Table().InChangeFeed() })
 			if c.Timestamp > op.changes.after && len(writes) > 0 && len(want) < op.changes.limit {
 				want = append(want, txn.Commit{Start: c.Start, Timestamp: c.Timestamp, Writes: writes})
 			}

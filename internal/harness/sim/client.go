@@ -156,6 +156,9 @@ func (c *client) drawRequest() request {
 		}
 		r.steps = append(r.steps, s)
 	}
+	if c.crossed {
+		c.crossRequest(&r)
+	}
 	if r.interactive && r.steps[0].kind == lock && c.chance(0.5) {
 		r.steps = takeTurn(r.steps[0].row)
 	}

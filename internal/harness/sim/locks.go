@@ -12,12 +12,31 @@ import (
 // locks reports whether a step reads for update.
 func (s step) locks() bool {
 	switch s.kind {
-	case lock:
+	case lock, lockAs:
 		return true
 	case history, survey, sift, count:
 		return scanMode(s.arg).Locks()
 	}
 	return false
+}
+
+// strengths are those of locks, from the weakest.
+var strengths = []txn.ReadMode{txn.ForKeyShare, txn.ForShare, txn.ForNoKeyUpdate, txn.ForUpdate}
+
+// excludes is PostgreSQL's table of the row locks that conflict, which is a triangle.
+func excludes(a, b txn.ReadMode) bool {
+	return slices.Index(strengths, a)+slices.Index(strengths, b) >= len(strengths)-1
+}
+
+// lockMode returns how a step locks its card, or Plain.
+func (s step) lockMode() txn.ReadMode {
+	switch s.kind {
+	case lock:
+		return txn.ForUpdate
+	case lockAs:
+		return strengths[int(s.arg)%len(strengths)]
+	}
+	return txn.Plain
 }
 
 func scanMode(arg uint8) txn.ReadMode { return txn.ReadMode(arg >> 4 % 3) }
@@ -47,8 +66,8 @@ func (x *execution) statement(s step) {
 	if err != nil {
 		*x = before
 		x.err = err
-	} else if checked && s.kind == lock {
-		h.client.holds.granted(h.op, s.row, h.client.now)
+	} else if checked && s.lockMode().Locks() {
+		h.client.holds.granted(h.op, s, h.client.now)
 	}
 }
 
@@ -60,20 +79,21 @@ type holder struct {
 	begun  bool
 }
 
-// holds has, for each card, the times in which a client has relied on having it FOR UPDATE.
+// holds has, for each card, the times in which a client has relied on having it locked.
 type holds map[uint8][]*hold
 
 // hold lasts from when the client was told of its lock to the beginning of its last statement that was let go on.
 type hold struct {
 	op          *operation
+	mode        txn.ReadMode
 	from, until time.Duration
 }
 
-func (hs *holds) granted(op *operation, card uint8, now time.Duration) {
+func (hs *holds) granted(op *operation, s step, now time.Duration) {
 	if *hs == nil {
 		*hs = holds{}
 	}
-	(*hs)[card] = append((*hs)[card], &hold{op, now, now})
+	(*hs)[s.row] = append((*hs)[s.row], &hold{op, s.lockMode(), now, now})
 }
 
 // goesOn comes before each statement. It checks that locks exclude: whatever the faults, no two clients both go on with one card.
@@ -87,14 +107,14 @@ func (c *client) goesOn(tx txn.Open, op *operation) error {
 	}
 	for _, s := range op.program.steps {
 		all := c.holds[s.row]
-		i := slices.IndexFunc(all, func(h *hold) bool { return h.op == op })
-		if s.kind != lock || i < 0 {
+		i := slices.IndexFunc(all, func(h *hold) bool { return h.op == op && h.mode == s.lockMode() })
+		if i < 0 {
 			continue
 		}
 		own := all[i]
 		own.until = began
 		for _, other := range all {
-			if other.op != op && max(own.from, other.from) < min(own.until, other.until) {
+			if other.op != op && excludes(own.mode, other.mode) && max(own.from, other.from) < min(own.until, other.until) {
 				c.fail("exclusion", "%v and %v both went on with card %d locked", op, other.op, s.row)
 			}
 		}

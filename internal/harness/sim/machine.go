@@ -153,6 +153,9 @@ func (m *machine) start() {
 	if m.tinyPieces && !m.calm {
 		p.useTinyPieces()
 	}
+	if m.crossed {
+		p.stageWideCommits()
+	}
 	if m.busyStores {
 		p.cores.All[actor.Frontier].(*frontier.Follower).AlwaysFlushInTurn()
 	}
@@ -167,6 +170,9 @@ func (m *machine) start() {
 	}
 	if m.staleReaders {
 		p.spawn((*client).readStale)
+	}
+	if m.crossed {
+		p.spawn((*client).keepFollowing)
 	}
 }
 

@@ -132,7 +132,9 @@ func (r *replay) GetColumns(key keys.Key, mode txn.ReadMode, use *txn.Use, _ txn
 	if mode == txn.ForUpdate {
 		use = nil
 	}
-	r.read = append(r.read, used{key, use})
+	if r.read = append(r.read, used{key, use}); mode == txn.ForKeyShare {
+		use = txn.Existence
+	}
 	if mode != txn.Plain {
 		r.guarded = append(r.guarded, used{key, use})
 	}

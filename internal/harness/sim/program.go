@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -92,11 +93,17 @@ const (
 	ballast
 	// grab credits a card that it locks with NOWAIT, but only if the claim arg is there. Only scripts have it.
 	grab
+	// Only crossed runs have the rest. lockAs reads a card under a lock whose strength arg chooses.
+	lockAs
+	// bonus credits arg cards in a row, and decline ends a transaction with no commit.
+	bonus
+	decline
 )
 
 func (s step) String() string {
 	names := [...]string{"get", "lock", "add", "total", "post", "follow", "claim", "free", "history", "survey", "sift", "regret", "migrate", "tally", take: "take", audit: "audit",
-		glance: "glance", count: "count", probe: "probe", sign: "sign", blind: "blind", nothing: "nothing", ballast: "ballast", grab: "grab"}
+		glance: "glance", count: "count", probe: "probe", sign: "sign", blind: "blind", nothing: "nothing", ballast: "ballast", grab: "grab",
+		lockAs: "lockAs", bonus: "bonus", decline: "decline"}
 	return fmt.Sprintf("%s(%d,%d)", names[s.kind], s.row, s.arg)
 }
 
@@ -193,8 +200,12 @@ func (x *execution) do(s step) {
 	switch s.kind {
 	case get:
 		x.read(card, txn.Plain)
-	case lock:
-		x.read(card, txn.ForUpdate)
+	case lock, lockAs:
+		x.read(card, s.lockMode())
+	case bonus:
+		x.bonus(s)
+	case decline:
+		x.declined = true
 	case add:
 		n, found := x.read(card, txn.Plain)
 		if x.declined = int(n)+int(s.arg) < 2; !x.declined {
@@ -270,6 +281,21 @@ func (x *execution) do(s step) {
 	case audit:
 		for table := cardTable; table <= jobTable; table++ {
 			x.scan(keys.Span{Table: table}, 0)
+		}
+	}
+}
+
+// bonus reads its cards in one scan, as an UPDATE does.
+func (x *execution) bonus(s step) {
+	had := map[string][]byte{}
+	x.err = x.tx.Scan(keys.Span{Table: cardTable, Start: []byte{s.row}, End: []byte{s.row + s.arg}}, txn.ScanOptions{}, func(key keys.Key, value []byte) (bool, error) {
+		had[string(key)] = bytes.Clone(value)
+		return true, nil
+	})
+	for i := range s.arg {
+		card := rowKey(cardTable, s.row+i)
+		if x.last = had[string(card)]; x.err == nil {
+			x.write(card, x.last != nil, (x.see(card, x.last)+1)%8)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (r *routine) Program(dst, arguments []byte) []byte {
 
 func (r *routine) decode(arguments []byte) (p program, ok bool) {
 	err := wire.Decode(r.Program(nil, arguments), &p)
-	return p, err == nil && !slices.ContainsFunc(p.steps, func(s step) bool { return s.kind == grab || s.kind == migrate })
+	return p, err == nil && !slices.ContainsFunc(p.steps, func(s step) bool { return s.kind == grab || s.kind == lockAs || s.kind == migrate })
 }
 
 func (r *routine) Keys(arguments []byte, want func(keys.Key)) {

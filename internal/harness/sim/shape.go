@@ -47,6 +47,8 @@ type shape struct {
 	length, gap time.Duration
 	// leaps says that the run is about what stores forget: the time leaps, while long transactions insert and delete.
 	leaps bool
+	// crossed says that all features meet, and that the adjudicator goes away and returns: see crossed.go.
+	crossed bool
 	// calm says that there are no faults, but more clients, and that they may expect more.
 	calm bool
 	// busy has the nodes report the commits of a busy application, which a run could not afford to make.

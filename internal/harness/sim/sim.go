@@ -47,17 +47,27 @@ type Trace struct {
 	Messages bool
 }
 
-// Run runs one seed. The clients of every fourth speak SQL.
+// Run runs one seed. The clients of every fourth speak SQL, and every third is crossed.
 func Run(seed uint64, trace Trace) Result {
 	if seed%4 == 3 {
 		return RunSQL(seed, trace)
 	}
-	return run(seed, trace, drawShape, (*world).randomStory)
+	return runOrdinary(seed, trace, drawShape)
 }
 
 // RunSQL runs one seed with clients that speak SQL.
 func RunSQL(seed uint64, trace Trace) Result {
-	return run(seed, trace, drawSQLShape, (*world).randomStory)
+	return runOrdinary(seed, trace, drawSQLShape)
+}
+
+func runOrdinary(seed uint64, trace Trace, draw func(*rand.Rand) shape) Result {
+	return run(seed, trace, func(random *rand.Rand) shape {
+		s := draw(random)
+		if isCrossed(seed) {
+			s.cross(random)
+		}
+		return s
+	}, (*world).randomStory)
 }
 
 // RunLasting runs one seed with faults that stay, and requires commits in spite of them.
@@ -81,11 +91,15 @@ func run(seed uint64, trace Trace, draw func(*rand.Rand) shape, story func(*worl
 func (w *world) randomStory() {
 	// A few runs are struck while the cluster is being founded.
 	w.startAll()
-	if (w.calm || w.chance(0.95)) && !w.runUntil(recoveryLimit, w.allServe) {
+	if (w.calm || w.crossed || w.chance(0.95)) && !w.runUntil(recoveryLimit, w.allServe) {
 		w.fail("progress", "the cluster was not founded")
 	}
 	if w.calm {
 		w.runCalmly()
+		return
+	}
+	if w.crossed {
+		w.crossedStory()
 		return
 	}
 	if w.misled != 0 {
@@ -97,6 +111,10 @@ func (w *world) randomStory() {
 	if cheap := w.tick >= 20*ms && w.think >= 150*ms; cheap && w.allServe() && w.chance(0.08) {
 		w.keepNodesAway()
 	}
+	w.sufferFaults()
+}
+
+func (w *world) sufferFaults() {
 	w.beginFaults()
 	w.runFor(w.length)
 	w.endFaults()

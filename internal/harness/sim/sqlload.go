@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/harness/workload"
 	"tidewater/internal/harness/workload/payments"
+	"tidewater/internal/txn"
 )
 
 // application is a schema and what its clients do with it.
@@ -30,7 +31,7 @@ type application struct {
 }
 
 // row draws one of the contended rows. The first are the busiest.
-func (c *connection) row() int { return min(c.rand.IntN(c.cards), c.rand.IntN(c.cards)) }
+func (c *client) row() int { return min(c.rand.IntN(c.cards), c.rand.IntN(c.cards)) }
 
 // requestID is mostly new. Otherwise it repeats a recent one, as a client does that got no answer.
 func (c *connection) requestID() int {
@@ -285,7 +286,7 @@ func (c *connection) awaitSchema() {
 			text += app.install(c.cards)
 		}
 		const duplicateTable = "42P07"
-		switch err := c.say(sql(text)).err; {
+		switch err := c.sayWithUsualWindow(sql(text)).err; {
 		case err == nil || err.Code == duplicateTable:
 			c.installed = true
 		case !isMishap(err):
@@ -296,6 +297,15 @@ func (c *connection) awaitSchema() {
 			c.sleep(200 * ms)
 		}
 	}
+}
+
+// sayWithUsualWindow lets a statement's pieces go as many at a time as a real node's do. A schema has hundreds of tiny
+// ones. At one in a round trip they would outlast the faults, and use up the time in which the cluster has to recover.
+func (c *connection) sayWithUsualWindow(st statement) result {
+	sizes := &c.cores.Gateway.Sizes
+	defer func(drawn int) { sizes.RequestsAhead = drawn }(sizes.RequestsAhead)
+	sizes.RequestsAhead = txn.UsualSizes.RequestsAhead
+	return c.say(st)
 }
 
 // workInSQL sends transactions until the run is over.

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/txn"
 )
 
-// lockSpy is the model's database. It notes the rows that SQL reads FOR UPDATE or FOR SHARE, also inside functions.
+// lockSpy is the model's database. It notes the rows that SQL locks, also inside functions.
 type lockSpy struct {
 	txn.Database
 	locked []lockedRow
@@ -21,6 +21,10 @@ type lockSpy struct {
 type lockedRow struct {
 	key  string
 	mode txn.ReadMode
+}
+
+func (r lockedRow) forbids(w keys.Write) bool {
+	return string(w.Key) == r.key && (r.mode != txn.ForKeyShare || w.Op == keys.Delete)
 }
 
 func (s *lockSpy) NewSession() txn.Session { return spiedSession{s.Database.NewSession(), s} }
@@ -131,12 +135,12 @@ func (s *sqlJudge) checkLocks() {
 		for i := range s.order {
 			c := &s.order[i]
 			if held.answered < c.at && c.at < held.until && c.epoch == held.epoch &&
-				slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return string(w.Key) == held.key }) {
+				slices.ContainsFunc(c.Writes, held.forbids) {
 				s.fail("locks", "the commit at %s wrote %x, which was locked from %v to %v by %v", stamp(c.Timestamp), held.key, held.answered, held.until, held.op)
 			}
 		}
 		for _, other := range s.grants {
-			conflicts := other.op != held.op && other.key == held.key && (other.mode == txn.ForUpdate || held.mode == txn.ForUpdate)
+			conflicts := other.op != held.op && other.key == held.key && excludes(other.mode, held.mode)
 			// A lock that is kept is held when its answer comes. Any other may have been granted at any time since it was asked for.
 			from := other.asked
 			if other.until > other.answered {

@@ -25,8 +25,6 @@ func (s *stage) voters(site int) (voters []*machine) {
 	return voters
 }
 
-func (s *stage) adjudicator() *machine { return s.machine(s.record.epoch().Logs[0].Adjudicator().Node) }
-
 // longestExcess has every node but the spared ones send a write or a read every few milliseconds while something
 // happens, and returns how far the longest wait at any site was above its floor.
 func (s *stage) longestExcess(length time.Duration, spared []*machine, happens func()) (excess time.Duration) {

@@ -41,6 +41,8 @@ type world struct {
 	installer *process
 	// requests counts the ids that SQL's clients have given their requests.
 	requests int
+	// feedRead is how far the readers of a crossed run have followed the change feed.
+	feedRead clock.Timestamp
 
 	record  record
 	reached map[string]int
