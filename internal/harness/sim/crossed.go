@@ -184,6 +184,9 @@ func (w *world) crossedStory() {
 		w.machines[0].process.spawn(func(c *client) { c.commitWide(stretch{firstCold, coldRows}) })
 	}
 	w.runFor(w.between(time.Second, 2*time.Second))
+	if w.staleReaders {
+		w.stallStores()
+	}
 	if w.chance(0.3) {
 		w.beginFaults()
 		w.after(w.length, w.endFaults)

@@ -227,13 +227,17 @@ func largeCommit(w *world, target []*machine, _ time.Duration) func() {
 }
 
 func busyCore(w *world, target []*machine, lasts time.Duration) func() {
-	part := w.rand.IntN(int(actor.Parts))
+	part := actor.Part(w.rand.IntN(int(actor.Parts)))
 	for _, m := range target {
-		if p := m.process; p != nil {
-			p.loops[part].busyUntil, p.stalled = w.now+lasts, max(p.stalled, w.now+lasts)
-		}
+		m.stall(part, lasts)
 	}
 	return nil
+}
+
+func (m *machine) stall(part actor.Part, lasts time.Duration) {
+	if p := m.process; p != nil {
+		p.loops[part].busyUntil, p.stalled = m.now+lasts, max(p.stalled, m.now+lasts)
+	}
 }
 
 func stuckDisk(w *world, target []*machine, lasts time.Duration) func() {
