@@ -16,7 +16,6 @@ Each was seen on real processes at bbaced99. No fix or test has been tried.
 
 No fix or test has been tried.
 
-- `tidewater simulate --seed 7300187` fails: it sends its schema in tiny pieces, one in a round trip, and misses the 30 s for recovery. It was one of two failures in 3,876 seeds. The other came from a trial's idle client.
 - A stalled loader of a table with a `regclass` column holds up all its user's schema changes. One on a killed node does so for 12 s. A cycle of a loader and a row lock ends after 10 s, and both fail.
 - By reading: before the upgrade is finalized, a short disk can refuse a large `DELETE` that 0.1.0 took. And ballast can take a disk with 2 to 2.5 GiB free below its reserve.
 - The test of a damaged store's links was split after it had failed. With a bad block in the mover's way, nothing now bounds them.

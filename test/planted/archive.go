@@ -21,5 +21,8 @@ func init() {
 		{name: "upload-replaces-an-object", edits: []edit{
 			{"server/backup/place/upload.go", `ifFree.SetMatchETagExcept("*")`, ""},
 		}},
+		{name: "slow-upload-is-given-up", edits: []edit{
+			{"server/backup/place/patience.go", "b.alarm.Reset(b.limit)\n\treturn b.ReadCloser", "return b.ReadCloser"},
+		}},
 	}...)
 }

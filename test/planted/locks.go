@@ -15,5 +15,8 @@ func init() {
 		{name: "unforeseen-lock-is-not-asked-for", edits: []edit{
 			{"txn/locks.go", "case s.oneMessage || s.open.state == replaying:", "case !s.locks.oneByOne:"},
 		}},
+		{name: "retry-never-reserves-more", edits: []edit{
+			{"txn/widen.go", "g.breadth = min(g.breadth+1, most)", "g.breadth = min(g.breadth, most)"},
+		}},
 	}...)
 }

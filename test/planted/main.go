@@ -1,36 +1,44 @@
 // Planted shows that the checks can fail. It builds Tidewater with one bug at a time, through an
-// overlay that leaves the source alone, and prints which checks catch it. From the module's root:
+// overlay that leaves the source alone, and prints the first check that catches it. From the module's root:
 //
-//	go run ./test/planted                      the scripts and the simulator, on every bug
-//	go run ./test/planted -lab skip-the-sync   one bug, and `tidewater check` on a lab as well
+//	go run ./test/planted -log verdicts.txt     the tests and the simulator, on every bug that has no verdict in that file
+//	go run ./test/planted -lab skip-the-sync    one bug, and `tidewater check` on a lab as well
+//	go run ./test/planted -only simulator NAME  whether random runs find a bug, without the tests that were written for it
 package main
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
+	"os/signal"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
+	"time"
 )
 
 var (
-	seeds   = flag.String("seeds", "1000", "how many seeds to simulate at most")
-	workers = flag.String("workers", "4", "how many to simulate at a time")
-	// These two show whether real processes catch a bug too, and are off since they are slow. Give one after a change to the
-	// check. They have no journal entry; docs/testing.md has the results.
-	lab     = flag.Bool("lab", false, "also run `tidewater check`, which takes about a minute a bug")
-	labOnly = flag.Bool("lab-only", false, "run only `tidewater check`")
+	seeds   = flag.Int("seeds", 1000, "how many seeds to simulate at most")
+	workers = flag.Int("workers", 4, "how many seeds or tests of one bug to run at a time")
+	jobs    = flag.Int("jobs", 1, "how many bugs to try at a time")
+	logPath = flag.String("log", os.DevNull, "a file to which each verdict is added; a bug that it has as caught or escaped is not tried again")
+	only    = flag.String("only", "", "run one kind of check: tests, simulator or lab")
+	// This shows whether real processes catch a bug too, and is off since it is slow. Give it after a change to the
+	// check. It has no journal entry; docs/testing.md has the results.
+	lab = flag.Bool("lab", false, "also run `tidewater check`, which takes about a minute a bug")
+)
 
-	failedTest    = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
-	failedSeed    = regexp.MustCompile(`(?m)^seed \d+: ([a-z ]+):`)
-	seedCount     = regexp.MustCompile(`\d+ seeds clean and \d+ failed`)
-	brokenPromise = regexp.MustCompile(`(?m)^BROKEN: ([^,]+),`)
+type verdict string
+
+const (
+	caught  verdict = "caught"
+	escaped verdict = "ESCAPED"
+	// untried is a bug that could not be planted or built, or one of whose checks fails without it.
+	untried verdict = "UNTRIED"
 )
 
 func main() {
@@ -41,89 +49,85 @@ func main() {
 			log.Fatalf("there is no bug %q; test/planted/bugs.go has their names, and flags must come before them", name)
 		}
 	}
-	missed := false
-	for _, b := range bugs {
-		if flag.NArg() == 0 && (b.lab != "" || !*labOnly) || slices.Contains(flag.Args(), b.name) {
-			caught, err := try(b)
-			if err != nil {
-				log.Fatalf("%s: %v", b.name, err)
+	if !slices.Contains([]kind{"", tests, simulator, realLab}, kind(*only)) {
+		log.Fatalf("-only takes %s, %s or %s", tests, simulator, realLab)
+	}
+	if err := tryAll(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func tryAll() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	record, err := openRecord(*logPath)
+	if err != nil {
+		return err
+	}
+	defer record.file.Close()
+	chosen := slices.DeleteFunc(slices.Clone(bugs), func(b bug) bool { return !b.isChosen() })
+	due := slices.DeleteFunc(slices.Clone(chosen), record.isSettled)
+
+	sound, err := newSoundBuild(ctx)
+	if err != nil {
+		return err
+	}
+	defer sound.remove()
+	queue := make(chan bug, len(due))
+	for _, b := range due {
+		queue <- b
+	}
+	close(queue)
+	var running sync.WaitGroup
+	for range *jobs {
+		running.Go(func() {
+			for b := range queue {
+				began := time.Now()
+				v, detail := try(ctx, b, sound)
+				if ctx.Err() != nil {
+					return
+				}
+				record.add(b, v, fmt.Sprintf("%v\t%s", time.Since(began).Round(time.Second), detail))
 			}
-			missed = missed || !caught
-		}
+		})
 	}
-	if missed {
-		log.Fatal("a bug was caught by no check")
-	}
+	running.Wait()
+	return errors.Join(ctx.Err(), record.sumUp(chosen))
 }
 
-func try(b bug) (caught bool, err error) {
-	dir, err := os.MkdirTemp("", "planted")
-	if err != nil {
-		return false, err
+func (b bug) isChosen() bool {
+	if flag.NArg() > 0 {
+		return slices.Contains(flag.Args(), b.name)
 	}
-	defer os.RemoveAll(dir)
-	overlay, err := b.plant(".", dir)
-	if err != nil {
-		return false, err
-	}
-	binary := filepath.Join(dir, "tidewater")
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "./cmd/tidewater").CombinedOutput(); err != nil {
-		return false, fmt.Errorf("it does not build:\n%s", out)
-	}
-	fmt.Println(b.name)
-	run := func(what string, finding *regexp.Regexp, command ...string) {
-		cmd := exec.Command(command[0], command[1:]...)
-		cmd.Env = append(os.Environ(), "TMPDIR="+dir) // A check that fails keeps its lab.
-		out, _ := cmd.CombinedOutput()
-		var names []string
-		for _, match := range finding.FindAllSubmatch(out, -1) {
-			names = append(names, string(match[1]))
-		}
-		slices.Sort(names)
-		fmt.Printf("  %-10s %q %s\n", what, slices.Compact(names), seedCount.Find(out))
-		caught = caught || len(names) > 0
-	}
-	if !*labOnly {
-		run("scripts", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-skip", "Seed|Fuzz", "./internal/harness/sim", "./internal/storage/commitlog", "./internal/control/...", "./internal/storage/store", "./internal/adjudicator/...", "./internal/server/pgwire")
-		if strings.HasPrefix(b.edits[0].file, "sql/") {
-			run("SQL", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "-short", "./internal/sql/sqltest")
-		}
-		if strings.HasPrefix(b.edits[0].file, "server/backup/") {
-			run("backups", failedTest, "go", "test", "-vet=off", "-overlay", overlay, "./internal/server/backup/...")
-		}
-		if strings.HasPrefix(b.name, "stream-") { // That test builds its nodes itself.
-			run("streams", failedTest, "env", "GOFLAGS=-overlay="+overlay, "go", "test", "-vet=off", "-count=1", "-run", "TestStreamGivesATrueCopy", "./test/e2e")
-		}
-		run("simulator", failedSeed, binary, "simulate", "--seeds", *seeds, "--workers", *workers, "--max-failures", "20")
-	}
-	if (*lab || *labOnly) && b.lab != "" {
-		run("lab", brokenPromise, append([]string{binary}, strings.Fields("check --seed 1 --nodes-per-site 1 --duration 45s --hold 4s "+b.lab)...)...)
-	}
-	return caught, nil
+	return b.lab != "" || kind(*only) != realLab
 }
 
-// plant writes the edited files to dir, and returns the path of their overlay.
-func (b bug) plant(root, dir string) (string, error) {
-	replaced := map[string]string{}
-	for _, e := range b.edits {
-		source, err := filepath.Abs(filepath.Join(root, "internal", e.file))
+// try runs a bug's checks until one fails. That counts only if the same test or seed passes without the bug.
+func try(ctx context.Context, b bug, sound *build) (_ verdict, detail string) {
+	planted, err := sound.with(b)
+	if err != nil {
+		return untried, err.Error()
+	}
+	defer planted.remove()
+	var unsound []string
+	for _, c := range b.checks() {
+		failure, err := planted.run(ctx, c)
 		if err != nil {
-			return "", err
+			return untried, err.Error()
 		}
-		from := source
-		if replaced[source] != "" {
-			from = replaced[source]
+		if failure == nil {
+			continue
 		}
-		text, err := os.ReadFile(from)
-		if n := strings.Count(string(text), e.old); err != nil || n != 1 {
-			return "", errors.Join(err, fmt.Errorf("%s has %q %d times, not once; bring the edit in test/planted/bugs.go up to date", e.file, e.old, n))
+		switch without, err := sound.run(ctx, failure.again); {
+		case err != nil:
+			return untried, err.Error()
+		case without == nil:
+			return caught, failure.what
 		}
-		replaced[source] = filepath.Join(dir, strings.ReplaceAll(e.file, "/", "-"))
-		if err := os.WriteFile(replaced[source], []byte(strings.Replace(string(text), e.old, e.new, 1)), 0o644); err != nil {
-			return "", err
-		}
+		unsound = append(unsound, failure.what)
 	}
-	overlay := filepath.Join(dir, "overlay.json")
-	encoded, err := json.Marshal(map[string]any{"Replace": replaced})
-	return overlay, errors.Join(err, os.WriteFile(overlay, encoded, 0o644))
+	if len(unsound) > 0 {
+		return untried, "these fail without it too: " + strings.Join(unsound, "; ")
+	}
+	return escaped, ""
 }

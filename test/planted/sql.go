@@ -43,5 +43,17 @@ func init() {
 		{name: "answer-is-recycled-before-it-is-sent", edits: []edit{
 			{"sql/session/decide.go", "			if s.conclude(s.deliver(answer)); !s.skipping {", "			if s.answer = reuse(s.answer); true { s.conclude(s.deliver(answer)) }; if !s.skipping {"},
 		}},
+		{name: "partitions-disabled-triggers-still-cascade", edits: []edit{
+			{"sql/catalog/partition.go", "own := t.Bound.Reacts[key.OID]; own {", "own := t.Bound.Reacts[key.OID]; own && false {"},
+		}},
+		{name: "failed-survey-goes-unchecked", edits: []edit{
+			{"sql/exec/survey.go", "defer v.End(s.id, append([]keys.Table{s.Table}, s.Reads...))", ""},
+		}},
+		{name: "added-check-skips-the-existing-rows", edits: []edit{
+			{"sql/ddl/column.go", "slices.ContainsFunc(checks, readsOthers) ||", "slices.ContainsFunc(checks[:0], readsOthers) ||"},
+		}},
+		{name: "dump-forgets-a-views-columns", edits: []edit{
+			{"sql/system/definitions.go", "Columns: rel.columns, Query:", "Columns: rel.view.Columns, Query:"},
+		}},
 	}...)
 }

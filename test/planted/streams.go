@@ -1,6 +1,6 @@
 package main
 
-// TestStreamGivesATrueCopy in test/e2e catches these.
+// These make a subscriber's copy differ from its source.
 func init() {
 	bugs = append(bugs, []bug{
 		{name: "stream-goes-by-the-newest-names", edits: []edit{
@@ -21,13 +21,14 @@ func init() {
 		{name: "stream-sends-truncated-rows", edits: []edit{
 			{"sql/changefeed/commit.go", "case id <= lastEmptied[t.OID] &&", "case id == lastEmptied[t.OID] &&"},
 		}},
-		// TestChangesOfCloseLargeCommitsHavePositionsOfTheirOwn in harness/sim catches this.
 		{name: "commit-leaves-no-room-for-its-changes", edits: []edit{
 			{"base/position/position.go", "int64(changes)*l.lanes()-1", "0"},
 		}},
-		// TestCopyFromTheFeedFollowsSchemaChanges in sql/engine catches this.
 		{name: "feed-shows-no-drop", edits: []edit{
 			{"sql/ddl/ddl.go", "c.announce(t, keys.Removed)", ""},
+		}},
+		{name: "split-update-loses-its-insertion", edits: []edit{
+			{"sql/replication/relation.go", "r.writesAlike = false", ""},
 		}},
 	}...)
 }

@@ -1,0 +1,48 @@
+package main
+
+type test struct{ pkg, name string }
+
+var trueCopy = test{"test/e2e", "TestStreamGivesATrueCopy"}
+
+// ownTests has the test that is tried first for a bug. It is needed where no usual check would run that test.
+var ownTests = map[string]test{
+	"stream-goes-by-the-newest-names":                  trueCopy,
+	"stream-has-no-steps-of-a-swap":                    trueCopy,
+	"stream-sends-truncated-rows":                      trueCopy,
+	"unsent-truncate-hides-rows":                       trueCopy,
+	"writes-go-by-a-later-definition":                  trueCopy,
+	"writes-after-an-attach-are-not-sent":              trueCopy,
+	"split-update-loses-its-insertion":                 trueCopy,
+	"proposers-disk-decides-what-is-forgotten":         {simPackage, "TestProposerWithoutRoomForgetsNoEpochOfAReader"},
+	"trimmed-logs-are-never-fetched-again":             {simPackage, "TestNodeThatHasRoomAgainFetchesWhatItTrimmed"},
+	"drain-ends-with-no-holder-in-reach":               {simPackage, "TestDrainWaitsWhileNoHolderOfItsHistoryIsInReach"},
+	"emptied-node-serves-without-its-history":          {simPackage, "TestEmptiedNodeServesOnlyOnceTwoSitesHaveItsHistory"},
+	"store-follows-an-earlier-epoch":                   {simPackage, "TestStoreOfALaterEpochOfTheLostHistoryServesNothing"},
+	"revision-that-forgot-a-twin-is-adopted":           {simPackage, "TestRevisionThatHasForgottenTheTwinEpochIsNotAdopted"},
+	"last-of-a-site-has-one-vote":                      {simPackage, "TestEightNodesGoOnThoughTwoOfASiteFailedFirst"},
+	"restart-does-without-the-member-with-three-votes": {simPackage, "TestEightNodesWaitForTheLastOfASite"},
+	"failed-survey-goes-unchecked":                     {simPackage, "TestWhatAFailedOrUndoneSurveyHasReadIsChecked"},
+	"retry-never-reserves-more":                        {simPackage, "TestSlowWorkersTakeTurnsAtTheHeadOfAQueue"},
+	"commit-leaves-no-room-for-its-changes":            {simPackage, "TestChangesOfCloseLargeCommitsHavePositionsOfTheirOwn"},
+	"R3-answer-with-the-frontier":                      {simPackage, "TestR3AdjudicatorWhoseStoreLagsMakesNoSnapshotYounger"},
+	"two-lost-sites-outvote-the-third":                 {simPackage, "TestTwoSitesOfTheLostHistoryDoNotOutvoteTheThird"},
+	"absent-site-gets-no-history":                      {simPackage, "TestSiteGetsTheHistoryOfItsAbsence"},
+	"absent-holder-has-trimmed":                        {simPackage, "TestHistoryIsNotLostWhileItsHoldersAreAway"},
+	"copy-is-a-witness-for-its-source":                 {simPackage, "TestCopyOfAWrongRowDoesNotOutvoteTheRightOne"},
+	"answer-outlives-a-doubt":                          {simPackage, "TestAnswerFromBeforeADoubtFillsNoTable"},
+	"key-share-drops-the-columns-read":                 {simPackage, "TestColumnsReadForKeyShareAreChecked"},
+	"lock-moves-a-cursors-snapshot":                    {simPackage, "TestLockMovesNoSnapshotUnderACursor"},
+	"every-pass-makes-its-setval":                      {simPackage, "TestRunThatLosesLeavesNoSetval"},
+	"unforeseen-lock-is-not-asked-for":                 {simPackage, "TestFunctionLocksWhateverStatementCallsIt"},
+	"feed-shows-no-drop":                               {"internal/sql/engine", "TestCopyFromTheFeedFollowsSchemaChanges"},
+	"sign-of-a-later-generation-is-passed-over":        {"internal/control/seal", "TestSignOfAForgottenGenerationStopsTheSeal"},
+	"archive-has-a-new-format-too-soon":                {"test/upgrade", "TestCopiesKeepTheirFormatUntilItIsFinalized"},
+	"slow-upload-is-given-up":                          {"internal/server/backup/place", "TestSlowUploadHasNoDeadline"},
+	"decline-leaves-its-name-free":                     {sqlPackage, "TestDeclineOfANamedRequestStopsItsOtherCopy"},
+	"dump-forgets-a-views-columns":                     {sqlPackage, "TestDefinitionOfAMaterializedViewHasItsColumns"},
+	"added-check-skips-the-existing-rows":              {sqlPackage, "TestScripts"},
+	"partitions-disabled-triggers-still-cascade":       {sqlPackage, "TestScripts"},
+	"upgrade-trusts-a-displaced-function":              {sqlPackage, "TestWhatADisplacedFunctionComputedIsSetAside"},
+	"row-keeps-an-earlier-summary":                     {sqlPackage, "TestShortcutsChangeNoAnswer"},
+	"spilled-row-is-evaluated-late":                    {sqlPackage, "TestShortcutsChangeNoAnswer"},
+}
