@@ -28,8 +28,8 @@ type check struct {
 const (
 	simPackage = "internal/harness/sim"
 	sqlPackage = "internal/sql/sqltest"
-	// firstSeeds come before the scripts. They cost less, and most bugs of the commit path fail one.
-	firstSeeds = 24
+	// firstSeeds come before most scripts. They cost less, and most bugs of the commit path fail one.
+	firstSeeds = 100
 )
 
 func someTests(pkg, args string) check {
@@ -54,7 +54,7 @@ func (b bug) checks() (all []check) {
 	if inSQL {
 		all = append(all, someTests(sqlPackage, "-test.short"))
 	}
-	all = append(all, someSeeds("1", min(firstSeeds, *seeds)), someTests(simPackage, "-test.skip Seed|Fuzz"))
+	all = append(all, oneTest(simPackage, b.likelyScripts()), someSeeds("1", min(firstSeeds, *seeds)), someTests(simPackage, "-test.skip Seed|Fuzz"))
 	for _, pkg := range []string{"storage/commitlog", "storage/store", "control", "adjudicator", "txn", "server/pgwire"} {
 		all = append(all, someTests("internal/"+pkg, ""))
 	}

@@ -49,3 +49,15 @@ func TestSeedReplaysExactly(t *testing.T) {
 		digests[a.Digest] = true
 	}
 }
+
+func TestSchemaInTinyPiecesLeavesTheClusterItsTimeToRecover(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		sizes := &s.west.process.cores.Gateway.Sizes
+		sizes.WholeWrites, sizes.RequestBytes, sizes.PieceBytes, sizes.FragmentBytes, sizes.RequestsAhead = 0, 1, 1, 12, 0
+		s.applications, s.cards = []*application{ferrolink, ledger}, 32
+		s.west.process.spawn(func(c *client) { c.connect().awaitSchema() })
+		s.within(recoveryLimit/10, "the schema is there", func() bool { return s.installed })
+		s.expect(s.piecesAccepted() > 100 && sizes.RequestsAhead == 0, "it went in many pieces, not %d, and the window is as it was", s.piecesAccepted())
+	}, withSQL, coarse)
+}

@@ -61,10 +61,11 @@ func (w *world) misleadClocks() {
 // stallStores holds back the frontiers of the adjudicator and of another node together. Commits go on, and neither can tell
 // from its own store how old that is. Random faults seldom strike just those two.
 func (w *world) stallStores() {
-	lasts := w.between(200*ms, time.Second)
+	lasts := w.between(400*ms, time.Second)
 	for _, m := range []*machine{w.adjudicator(), oneOf(w.rand, w.machines...)} {
 		w.tracef("FAULT stalled store on %s for %v", m.id, lasts)
 		m.stall(actor.Frontier, lasts)
+		w.runFor(w.between(0, 200*ms))
 	}
 	w.runFor(lasts)
 }
