@@ -785,6 +785,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | test | [Two labs that started together chose the same ports](labs-share-ports.md) |
 | test | [A request's second copy could go to the silent node](second-copy-goes-to-the-silent-node.md) |
 | test | [About one simulator seed in 200 said that the change feed had left out commits](simulated-reader-stops-at-large-commits.md) |
+| test | [The simulator charged its own setup to the cluster's recovery](simulated-schema-outlasts-the-recovery-limit.md) |
 | test | [The tests on real processes excused wrong errors, and a commit under a wrong clock](tests-excuse-more-than-slowness.md) |
 
 ## Not a bug

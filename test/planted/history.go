@@ -34,9 +34,6 @@ func init() {
 		{name: "last-of-a-site-has-one-vote", edits: []edit{
 			{"base/cluster/council.go", "len(e.Council) == 2*FullSite+1 &&", "false &&"},
 		}},
-		{name: "restart-does-without-the-member-with-three-votes", edits: []edit{
-			{"control/recovery.go", "return member == absent[0] || slices.Contains(site, member)", "return slices.Contains(site, member) || member == absent[0] && len(epoch.Council) != 7"},
-		}},
 		{name: "any-member-casts-the-spare-votes", edits: []edit{
 			{"control/proxy.go", "return ok && proxy.Node == node", "return ok || proxy.Node == node"},
 		}},

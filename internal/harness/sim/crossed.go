@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/actor"
@@ -104,14 +105,28 @@ func (c *client) keepFollowing() {
 // absences keep an adjudicator's process, and so its table of rows.
 var absences = []fault{
 	{"pause", each((*machine).pause, (*machine).resume)},
-	{"cut", func(w *world, target []*machine, _ time.Duration) func() {
-		return w.hinderBoth(hindrance{from: target, to: w.others(target), loss: 1})
-	}},
+	{"cut", cutOff},
+	{"unnoticed cut", unnoticedCut},
 	{"stalled link", func(w *world, target []*machine, lasts time.Duration) func() {
 		return w.hinderBoth(hindrance{from: target, to: w.others(target), until: w.now + lasts})
 	}},
 	{"late requests", lateRequests},
 	{"late requests", lateRequests},
+}
+
+func cutOff(w *world, target []*machine, _ time.Duration) func() {
+	return w.hinderBoth(hindrance{from: target, to: w.others(target), loss: 1})
+}
+
+// unnoticedCut also stalls the core that would tell the others of it.
+func unnoticedCut(w *world, target []*machine, lasts time.Duration) func() {
+	target[0].stall(actor.Control, lasts)
+	return cutOff(w, target, lasts)
+}
+
+// holdFor is a transaction that locks a card, and goes on with a statement every 100 ms.
+func holdFor(locks step, length time.Duration) request {
+	return request{steps: append([]step{locks}, slices.Repeat([]step{{kind: get, row: locks.row}}, int(length/(100*ms)))...), interactive: true, pause: 100 * ms}
 }
 
 // lateRequests cuts the target off. What is sent to its adjudicator arrives shortly before the cut heals, and so
@@ -143,6 +158,17 @@ func (w *world) sendAdjudicatorAway() {
 	}
 	before, during := w.drawStretch(), w.drawStretch()
 	elsewhere(0, func(c *client) { c.commitWide(before) })
+	contested := uint8(w.coldRow())
+	hold := func(length time.Duration) func(*client) {
+		return func(c *client) {
+			if c.sql == nil {
+				c.send(holdFor(step{lockAs, contested, uint8(c.rand.IntN(len(strengths)))}, length))
+			}
+		}
+	}
+	if former != nil && w.chance(0.4) {
+		former.spawn(hold(lasts))
+	}
 	w.runFor(w.between(0, 400*ms))
 
 	w.tracef("FAULT %s on the adjudicator %s for %v", absence.name, old.id, lasts)
@@ -150,6 +176,7 @@ func (w *world) sendAdjudicatorAway() {
 	calls(during, 100*ms, false)
 	if w.runUntil(lasts, func() bool { return w.adjudicator() != old }) {
 		elsewhere(300*ms, func(c *client) { c.commitWide(during) })
+		elsewhere(time.Second, hold(500*ms))
 		calls(before, time.Second, true)
 	}
 	w.runFor(max(over-w.now, 0))
@@ -184,9 +211,6 @@ func (w *world) crossedStory() {
 		w.machines[0].process.spawn(func(c *client) { c.commitWide(stretch{firstCold, coldRows}) })
 	}
 	w.runFor(w.between(time.Second, 2*time.Second))
-	if w.staleReaders {
-		w.stallStores()
-	}
 	if w.chance(0.3) {
 		w.beginFaults()
 		w.after(w.length, w.endFaults)

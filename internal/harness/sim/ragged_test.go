@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/control"
 )
 
 // The power fails everywhere, but not at one moment, and one node does not come back.
@@ -81,5 +85,26 @@ func TestEightNodesWaitForTheLastOfASite(t *testing.T) {
 		last.away = false
 		last.start()
 		s.within(time.Minute, "the nine serve", s.east.serving)
+	}, threeNodes, coarse, refusing)
+}
+
+// Of nine votes, central has three. Those of west's last node are not central's to cast.
+func TestFullSiteDecidesNothingWithoutTheLastOfAnother(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		killAll(s.site(2)[:2])
+		s.runFor(3 * time.Second)
+		s.expect(len(s.record.epoch().Council) == 7, "the council has shrunk")
+		// All are heard, so central proposes. But no other site can save a vote.
+		for _, m := range s.others(s.site(1)) {
+			m.stuckUntil = s.now + 2*time.Second
+		}
+		revision := s.record.epoch().Revision
+		change := &control.MembershipChange{Kind: control.Drain, Member: cluster.Member{ID: s.site(0)[2].id, Site: siteNames[0]}}
+		s.central.process.loops[actor.Control].Post(actor.Control, change)
+		s.runFor(1900 * ms)
+		s.expect(s.record.epoch().Revision == revision, "nothing is decided")
+		s.nextRevision(20 * time.Second)
+		s.startAll()
 	}, threeNodes, coarse, refusing)
 }

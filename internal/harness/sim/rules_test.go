@@ -129,6 +129,22 @@ func TestR3AnswerOfAReplacedAdjudicatorDoesNotCount(t *testing.T) {
 	}, twoNodes)
 }
 
+// An adjudicator that has been replaced, and does not know, goes on renewing the lease of a holder at its own node. Only an answer that
+// the holder's frontier cannot reach keeps that from counting, while the successor gives the row to another.
+func TestR3ReplacedAdjudicatorKeepsNoLeaseAlive(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		holder := s.submit(s.central, holdFor(step{kind: lock, row: 1}, 6*time.Second))
+		s.runFor(500 * ms)
+		heal := unnoticedCut(s.world, only(s.central), 8*time.Second)
+		s.nextEpoch(3 * time.Second)
+		s.gets(s.submit(s.east, holdFor(step{kind: lock, row: 1}, 500*ms)), "")
+		s.within(30*time.Second, "the first holder is stopped", func() bool { return holder.over })
+		s.expect(holder.err != nil, "%v commits nothing", holder)
+		heal()
+	})
+}
+
 // Two transactions outlive the adjudicator that saw a write. The one that touched it must still lose.
 func TestR4ReadsBelowTheCutAreCheckedAgainstAStore(t *testing.T) {
 	t.Parallel()

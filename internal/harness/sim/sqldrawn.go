@@ -71,7 +71,7 @@ func (s *sqlJudge) checkDrawn() {
 }
 
 // locking matches the statements that may move their transaction's snapshot.
-var locking = regexp.MustCompile(`FOR (UPDATE|SHARE)|\b(tap|top_up|transfer)\(`)
+var locking = regexp.MustCompile(`FOR (UPDATE|NO KEY UPDATE|SHARE|KEY SHARE)|\b(tap|top_up|transfer)\(`)
 
 // drawnAfter returns a timestamp of whose commits a transaction surely knew when it drew its values, or 0.
 func (s *sqlJudge) drawnAfter(op *operation, c *accepted, series string) (after clock.Timestamp) {

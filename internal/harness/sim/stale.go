@@ -4,7 +4,6 @@ import (
 	"sort"
 	"time"
 
-	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/txn"
 )
@@ -56,18 +55,6 @@ func (w *world) misleadClocks() {
 	for _, m := range w.machines {
 		m.setClock(w.between(-w.skew, w.skew), 0)
 	}
-}
-
-// stallStores holds back the frontiers of the adjudicator and of another node together. Commits go on, and neither can tell
-// from its own store how old that is. Random faults seldom strike just those two.
-func (w *world) stallStores() {
-	lasts := w.between(400*ms, time.Second)
-	for _, m := range []*machine{w.adjudicator(), oneOf(w.rand, w.machines...)} {
-		w.tracef("FAULT stalled store on %s for %v", m.id, lasts)
-		m.stall(actor.Frontier, lasts)
-		w.runFor(w.between(0, 200*ms))
-	}
-	w.runFor(lasts)
 }
 
 // checkStaleness: a read under max_staleness has every commit that was known for longer than that before

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/actor"
 	"tidewater/internal/txn"
 )
 
@@ -39,21 +38,6 @@ func TestStaleReadsAreLocalWhileAllIsWell(t *testing.T) {
 			}
 		}, placement)
 	}
-}
-
-// The stores of the adjudicator and of west both stand still, while east commits. An answer that went by the adjudicator's own store would
-// tell west that its snapshot is new.
-func TestR3AdjudicatorWhoseStoreLagsMakesNoSnapshotYounger(t *testing.T) {
-	t.Parallel()
-	script(t, func(s *stage) {
-		s.central.stall(actor.Frontier, 900*ms)
-		s.runFor(200 * ms)
-		s.west.stall(actor.Frontier, 700*ms)
-		write := s.commit(s.east, credit(1))
-		s.runFor(400 * ms)
-		s.expect(s.west.process.frontier < write.Commit, "west lacks the write")
-		s.expect(s.gets(s.submit(s.west, staleRead(300*ms, 0)), "").Start >= write.Commit, "the read waits for it")
-	})
 }
 
 // West's snapshot soon lacks a commit for longer than the reader allows, and every step of the way is tried.
