@@ -142,6 +142,8 @@ type term struct {
 	// foreignIntents has the intents of other coordinators' transactions.
 	foreignIntents map[rank]*intent
 	locking
+	// lastReading is the highest reading of the clock that any request or rerun has made.
+	lastReading atomic.Int64
 	// writingHolders are those among the lastHolders that wrote something.
 	lastHolders, writingHolders lastHolders
 	contention                  contention

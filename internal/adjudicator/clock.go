@@ -31,6 +31,26 @@ func (t *term) earlyReading(r *Request) clock.Timestamp {
 	return r.ClockRead
 }
 
+// orderReading takes in a request that has read its gateway's clock. That reading is later than those of its snapshot. To start
+// after that snapshot, the attempt must not have been overtaken by another's reading, which one adjudicator of several cannot tell.
+func (t *term) orderReading(x *txn, r *Request) {
+	switch {
+	case r.DrewAt == 0 || r.Start == r.DrewAt:
+	case len(t.peers) > 1 || r.DrewAt < max(t.epoch.Start, clock.Timestamp(t.lastReading.Load())):
+		x.attempt = aborted
+	case x.start == 0:
+		x.start = max(t.last, r.Checked) // Others may read the clock while it waits.
+	}
+	t.noteReading(min(r.ClockRead, x.floor))
+}
+
+// noteReading is safe for any thread.
+func (t *term) noteReading(at clock.Timestamp) {
+	for last := t.lastReading.Load(); last < int64(at) && !t.lastReading.CompareAndSwap(last, int64(at)); {
+		last = t.lastReading.Load()
+	}
+}
+
 // awaitsClock reports whether a transaction must wait for this node's clock to near its reading. It then looks
 // again soon, and is refused at its deadline like any other that waits.
 func (t *term) awaitsClock(x *txn) bool {
@@ -38,14 +58,17 @@ func (t *term) awaitsClock(x *txn) bool {
 		x.resumeAt = t.env.Now()
 		return true
 	}
+	t.noteReading(x.earlyReading)
 	x.floor, x.earlyReading = max(x.floor, x.earlyReading), 0
 	return false
 }
 
 // Clock implements Source.
 func (s *source) Clock(began int64) int64 {
-	first := !s.readClock
-	s.readClock = true
+	first := s.x.rerunStart == 0
+	if first {
+		s.x.rerunStart = max(s.x.floor, s.x.thread.last())
+	}
 	timeOfDay, early := s.x.thread.readClock(&s.x.floor, first, began)
 	if early != 0 {
 		s.x.earlyReading, s.lost = early, true
@@ -69,5 +92,6 @@ func (th *thread) readClock(floor *clock.Timestamp, first bool, began int64) (ti
 			early = reading
 		}
 	}
+	t.noteReading(*floor)
 	return max(t.board.Clock.TimeOfDay(*floor), began), early
 }

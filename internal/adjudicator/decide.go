@@ -64,6 +64,8 @@ type txn struct {
 	floor clock.Timestamp
 	// earlyReading is a reading of the clock that floor is yet to be raised to, or 0.
 	earlyReading clock.Timestamp
+	// rerunStart is the start of its last rerun, if that has read the clock. Other logs' later commits may have read a later time.
+	rerunStart clock.Timestamp
 	// Invariant: attempt never falls, and tooOld, which says that the history does not reach back to it, is never cleared.
 	attempt attemptState
 	tooOld  bool
@@ -125,6 +127,9 @@ func (t *term) admit(gateway *transport.Stream, r *Request) {
 	}
 	if r.Aborted {
 		x.attempt = aborted
+	}
+	if r.ClockRead != 0 {
+		t.orderReading(x, r)
 	}
 	if r.Program != nil {
 		x.program, x.rerunnable, x.age = r.Program, true, r.Age
@@ -371,7 +376,7 @@ func (x *txn) commit(writes []keys.Write, answer []byte) commitlog.Commit {
 	if x.attempt == intact {
 		c.Start = x.start
 	} else {
-		c.Reruns = 1
+		c.Start, c.Reruns = x.rerunStart, 1
 	}
 	return c
 }

@@ -100,7 +100,6 @@ type source struct {
 	unsure, lost bool
 	// triedLock says that it has asked whether a row is locked.
 	triedLock bool
-	readClock bool
 	// lastRange is the last cached range that it has looked through, and missedAfter what that was when it first missed a key.
 	lastRange, missedAfter *cachedRange
 	missingKeys            []recent.Row
@@ -110,6 +109,7 @@ type source struct {
 func (s *source) begin(x *txn) *source {
 	m := x.thread.meter(x.cost.class)
 	*s, x.changed = source{t: x.thread.t, x: x, meter: m, allowed: x.allowance(m), changed: x.changed}, false
+	x.rerunStart = 0
 	return s
 }
 

@@ -112,6 +112,7 @@ func (r *runner) again(o outcome) outcome {
 	case conflicted:
 		// Snapshot isolation spares it the check of its reads, but only on a fresh snapshot.
 		r.sentBack, r.wantsFresh = r.g.env.Now(), r.opts.Isolation == RepeatableRead && !r.needsOnlyNewPlan()
+		r.wantsFresh = r.wantsFresh || r.clockRead != 0 // No turn keeps others from the clock.
 	case void:
 		r.wantsFresh = r.wantsFresh || r.place.outlastsMemory // If it only reads, it then needs no check.
 	}
@@ -205,6 +206,9 @@ func (r *runner) prepare(program []byte) outcome {
 	facts := attemptFacts{
 		isolation: r.opts.Isolation, fresh: r.fresh, writes: r.hasWrites(), scans: len(r.spans) > 0,
 		rerunnable: r.rerunnable(program, r.answer), lostBefore: r.place.tries > 0,
+	}
+	if r.clockRead != 0 && !r.fresh && !facts.rerunnable && !r.g.hasOneAdjudicator() {
+		return outcome{kind: needsFresh} // Its adjudicator could only send it back.
 	}
 	switch facts.rule() {
 	case answerAtOnce:

@@ -45,12 +45,16 @@ func (a *attempt) Clock(began int64) (timeOfDay int64) {
 // mayCommute reports whether the attempt may count as of a later snapshot than its own, without being run again.
 func (s *session) mayCommute() bool { return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage) }
 
-// claimedStart returns the start of an attempt that has used a claim, and otherwise 0, which leaves the choice to its adjudicator.
-func (s *session) claimedStart() clock.Timestamp {
-	if s.claimedAt == 0 {
-		return 0
+// ownStart returns the start of an attempt whose ids or times are in order only up to some timestamp, and otherwise 0, which leaves the
+// choice to its adjudicator.
+func (s *session) ownStart() clock.Timestamp {
+	switch {
+	case s.clockRead != 0 && s.fresh:
+		return s.at
+	case s.claimedAt != 0:
+		return max(s.at, s.claimedAt)
 	}
-	return max(s.at, s.claimedAt)
+	return 0
 }
 
 // drew reports whether the attempt has ids or times that no conflict check keeps in order.

@@ -36,7 +36,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	*call = submitCall{submission: submission{checkedAt: isolation}, atHome: s.triesLocks || s.runner.needsHome, Request: adjudicator.Request{
 		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: slices.Grow(call.Accesses[:0], len(s.rows)), Relies: s.relies, Program: program,
 		Class: s.classOf(program),
-		Start: s.claimedStart(), ClockRead: s.clockRead, DrewAt: s.drewAt(), DrewUnderLocks: s.drew() && len(s.locks.rows) > 0,
+		Start: s.ownStart(), ClockRead: s.clockRead, DrewAt: s.drewAt(), DrewUnderLocks: s.drew() && len(s.locks.rows) > 0,
 	}}
 	call.Tried, call.Locked = s.unaskedLocks()
 	sendsDeltas := s.mayCommute() && (program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughForDeltas())

@@ -1,7 +1,7 @@
-# A call's `start_ts` can follow a commit that saw a later clock
+# A call's `start_ts` could follow a commit that saw a later clock
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestClockOfACallIsLaterThanThoseBeforeItsStart` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 
@@ -10,7 +10,10 @@ The calls overlapped, and none saw another's row, so PostgreSQL could give the s
 
 **Cause.** A one-message attempt reads its gateway's clock. If nothing that it read has changed, it commits as it is, and its start is just before its commit.
 
-**Fix.** None has been built. The adjudicator could run again each call whose reading is below the last committed one. That would be nearly all of them, and where the time is part of a key,
-as in a table of measurements, each rerun needs a read of a store and then has yet another key. To report the reading as the start would make freshness depend on clocks.
+**Fix.** A reading is above all those of its snapshot, so an attempt either starts at its snapshot or shows that nobody has read the clock since.
+One on a fresh snapshot starts there. Any other is aborted if its adjudicator has seen a later reading, or cannot tell: in a new epoch, or as one of several.
+It is run again there, or else at its gateway on a fresh snapshot, so it loses at most once. A rerun starts just before its first reading.
 
-**Cost.** None.
+To report the reading as the start would have cost nothing, but would make freshness depend on clocks.
+
+**Cost.** Where many calls read the clock, nearly each is run twice. One that only its gateway can run, or that has the time in a key, takes two more round trips: 280 ms in all from the simulator's far site. `now()` costs nothing.

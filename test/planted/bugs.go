@@ -384,7 +384,7 @@ var bugs = []bug{
 		{"txn/recheck.go", "return columns != keys.NoColumns && columns.Meets(changed(was, is))", "return false"},
 	}},
 	{name: "replay-keeps-its-start", edits: []edit{
-		{"adjudicator/decide.go", "c.Reruns = 1", "c.Reruns, c.Start = 1, x.start"},
+		{"adjudicator/decide.go", "c.Start, c.Reruns = x.rerunStart, 1", "c.Start, c.Reruns = x.start, 1"},
 	}},
 	{name: "replay-amends-unchecked-reads", edits: []edit{
 		{"txn/replay.go", "request.Accesses[i].Delta = nil", "_ = i"},

@@ -8,7 +8,6 @@ import (
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/control"
 )
 
@@ -276,18 +275,24 @@ func TestDrawsUnderALockOnARowThatNobodyWritesAreInOrder(t *testing.T) {
 
 func TestClockOfACallIsLaterThanThoseBeforeItsStart(t *testing.T) {
 	t.Parallel()
-	var evidence error
-	script(t, func(s *stage) {
-		_, central, west := s.atEachSite()
-		near, far := "INSERT INTO hot VALUES (2, 0); "+readClock, "INSERT INTO hot VALUES (3, 0); "+readClock
-		west.send(far)
-		s.runFor(20 * ms)
-		earlier, later := central.send(near).integer(), west.integer()
-		if central.conn.busy.Commit <= west.conn.busy.Start && later <= earlier {
-			evidence = fmt.Errorf("a call read %d, and started after the commit of one that read %d", later, earlier)
+	for _, write := range []string{
+		"INSERT INTO hot VALUES (3, 0)",
+		"DO $$ BEGIN EXECUTE 'INSERT INTO hot VALUES (3, 0)'; END $$", // Only a gateway can run it.
+		"INSERT INTO readings VALUES (clock_timestamp())",             // Each run has another key.
+	} {
+		for _, placement := range []func(*shape){func(*shape) {}, spread} {
+			script(t, func(s *stage) {
+				_, central, west := s.atEachSite()
+				central.run("CREATE TABLE readings (drawn_at timestamptz PRIMARY KEY)")
+				s.runFor(time.Second)
+				west.send(write + "; " + readClock)
+				s.runFor(20 * ms)
+				earlier, later := central.send("INSERT INTO hot VALUES (2, 0); "+readClock).integer(), west.integer()
+				s.expect(central.conn.busy.Commit > west.conn.busy.Start || later > earlier,
+					"%s, which read %d, did not start after the commit of a call that read %d", write, later, earlier)
+			}, withSQL, placement)
 		}
-	}, withSQL)
-	knownbug.Always(t, "start-of-a-call-can-follow-its-clock", evidence)
+	}
 }
 
 // The holder is away while its COMMIT is under way, or while a new adjudicator learns of the locks, and a call takes the row meanwhile.
