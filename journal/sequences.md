@@ -45,7 +45,7 @@ The generation also keeps values that are given back from undoing it. The rows o
 
 **The clock.** A commit is stamped above each reading that it has seen, and a reading is a microsecond above each commit that it could see. A rerun reads the adjudicator's clock, and an attempt that has
 read the clock is not amended. `now()` stays the time of arrival, as in PostgreSQL. Timestamps [cannot come back](bugs/timestamps-stay-ahead.md) from wrong clocks, so while they are over half a second off, SQL is told the median wall clock.
-Its order then rests on the estimates of the clocks, and not on the stamps.
+Its order then rested on the estimates of the clocks, until the nodes [agreed on one difference](bugs/clock-loses-its-order-while-timestamps-are-astray.md).
 
 ## Cost
 

@@ -81,7 +81,7 @@ func (s *source) Clock(began int64) int64 {
 func (th *thread) readClock(floor *clock.Timestamp, first bool, began int64) (timeOfDay int64, early clock.Timestamp) {
 	t := th.t
 	if first {
-		*floor = max(*floor, th.last()).Add(time.Microsecond) // SQL tells no finer times apart.
+		*floor = max(*floor, th.last()).Add(clock.Distinct)
 	}
 	now := t.board.Clock.Now()
 	*floor = max(*floor, now)

@@ -68,6 +68,7 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 	self, members := k.epoch.SiteOf(k.board.Self.Node), len(k.epoch.Members)
 	offsets, sites := []time.Duration{0}, []cluster.Site{self}
 	var clusterTimes []clock.Timestamp
+	var detours []clock.Detour
 	// These are the wall clocks and the cluster's times by which this node's time is steered.
 	own := k.board.Clock.Now()
 	wallPulls, steadyPulls := []clock.Timestamp{k.wall}, []clock.Timestamp{own}
@@ -93,6 +94,9 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 		if p.last.steady != 0 && !p.last.status.GuessesTime {
 			steady := theirs + p.last.steady - p.last.wall
 			clusterTimes, steadyPulls = append(clusterTimes, steady), append(steadyPulls, pull(own, steady, estimate.LastingDoubt))
+		}
+		if p.last.detour != (clock.Detour{}) {
+			detours = append(detours, p.last.detour)
 		}
 		if member.Site != self && offset.Abs() > threshold {
 			k.doubted = now
@@ -122,6 +126,7 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 	}
 	k.tendTimeOfDay(offsets, members, longestTrip, now)
 	k.board.Clock.Observe(max(k.epoch.Start, k.board.Store.Load().Frontier))
+	k.board.Clock.AgreeOnDetour(detours)
 
 	k.judgeClock(against, len(witnesses), now)
 }

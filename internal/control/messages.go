@@ -30,6 +30,8 @@ type ping struct {
 	// mono, wall and steady are the sender's monotonic clock, its wall clock, and its idea of the cluster's time.
 	mono         time.Duration
 	wall, steady clock.Timestamp
+	// detour is sent from format 10 on.
+	detour clock.Detour
 	// echo is the mono of the last ping from the receiver, which arrived held ago.
 	echo, held time.Duration
 	echoBoot   cluster.Boot
@@ -109,6 +111,10 @@ func (p *ping) Fields(c *wire.Codec) {
 		p.status = new(cluster.Status)
 	}
 	p.status.Fields(c)
+	if c.Since(wire.Format10) {
+		wire.Int(c, &p.detour.At)
+		wire.Int(c, &p.detour.Lag)
+	}
 }
 
 func (a *announcement) Fields(c *wire.Codec) {

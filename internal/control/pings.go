@@ -129,7 +129,7 @@ func (d *failureDetector) sendPings(view *cluster.View, clocks clock.Source, now
 	if !s.round.Due(now, pingEvery-lookEvery/4) {
 		return
 	}
-	base := ping{mono: now, wall: clocks.Wall(), steady: d.board.Clock.Now(), status: view.Self().Status}
+	base := ping{mono: now, wall: clocks.Wall(), steady: d.board.Clock.Now(), detour: d.board.Clock.Detour(), status: view.Self().Status}
 	news := s.noteNews(base.status, base.wall.Add(-d.env.Now()))
 	hasRole := d.hasRole()
 	s.links.note(base.status.Links, func(to cluster.NodeID) bool { return hasRole && s.roles[to] }, now)

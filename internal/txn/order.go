@@ -130,7 +130,7 @@ func (s *session) readClock(began int64) (clock.Timestamp, int64) {
 
 // readClock gives a time that SQL, which counts microseconds, finds later than any commit that the node has.
 func (g *Gateway) readClock() (clock.Timestamp, int64) {
-	now := max(g.board.Clock.Now(), g.frontier().Add(time.Microsecond))
+	now := max(g.board.Clock.Now(), g.frontier().Add(clock.Distinct))
 	return now, g.board.Clock.TimeOfDay(now)
 }
 

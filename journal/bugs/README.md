@@ -11,14 +11,12 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
-| promise | [`clock_timestamp()` loses its order while timestamps are far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
-| promise | [A call's `start_ts` can follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
 
 ## Limit
@@ -573,6 +571,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [In a line of nearly a minute, a retry that began with another statement could need a sixth try](changed-retry-needs-a-sixth-try.md) |
 | promise | [Changes of two commits can have the same LSN](changes-share-a-position.md) |
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |
+| promise | [`clock_timestamp()` lost its order while timestamps were far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
 | promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
 | promise | [The comparison of copies read through the cache](comparison-fills-the-cache.md) |
 | promise | [The comparison of copies never ends its pass beside a table that grows fast](comparison-of-copies-stops-beside-a-growing-table.md) |
@@ -744,6 +743,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [After an upgrade, `ADD PRIMARY KEY` always got 55006 on a table with an index that had been set aside](stale-index-blocks-a-primary-key.md) |
 | promise | [FOR UPDATE got 55P03 after 9 s, when the cluster had stalled](stall-in-a-lock-queue-blamed-on-rivals.md) |
 | promise | [A subscriber that stalled within a large row ended the streams of others, and kept its slot](stalled-subscriber-ends-other-streams.md) |
+| promise | [A call's `start_ts` could follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
 | promise | [A node that was starved of processors, or often stopped for long, kept its roles](starved-node-keeps-its-roles.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |

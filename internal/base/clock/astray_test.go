@@ -1,48 +1,76 @@
 package clock
 
 import (
-	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
-
-	"tidewater/internal/base/knownbug"
 )
 
-// instant is a right clock that stands still, as for two reruns within a microsecond.
-type instant struct{}
+// rightClock moves only when it is told to.
+type rightClock struct{ passed time.Duration }
 
-func (instant) Wall() Timestamp     { return Timestamp(1_800_000_000 * time.Second) }
-func (instant) Mono() time.Duration { return time.Hour }
+func (c *rightClock) Wall() Timestamp     { return Timestamp(1_800_000_000*time.Second + c.passed) }
+func (c *rightClock) Mono() time.Duration { return time.Hour + c.passed }
+
+// Each node misjudges the wall clocks by up to 2 ms, anew each time. They go on until the timestamps are back, and one restarts on the way.
+func TestTwoNodesKeepTheOrderOfTimestampsThatAreAstray(t *testing.T) {
+	const tick = 100 * time.Millisecond
+	for _, astray := range []time.Duration{-time.Hour, -720 * time.Millisecond, 720 * time.Millisecond, 10 * 365 * 24 * time.Hour} {
+		source, random := new(rightClock), rand.New(rand.NewPCG(1, 2))
+		nodes := []*Steady{NewSteady(source), NewSteady(source)}
+		tend := func(elapsed time.Duration) {
+			for i, s := range nodes {
+				wall := source.Wall().Add(time.Duration(random.Int64N(4e6) - 2e6))
+				s.Slew(wall, s.Now(), elapsed)
+				s.SetTimeOfDay(wall)
+				s.AgreeOnDetour([]Detour{nodes[1-i].Detour()})
+			}
+		}
+		for _, s := range nodes {
+			s.Set(source.Wall().Add(astray))
+		}
+		var last int64
+		for source.passed < 10*time.Minute {
+			if source.passed += tick; source.passed == time.Minute {
+				nodes[1] = NewSteady(source)
+				nodes[1].Set(nodes[0].Now())
+			}
+			tend(tick)
+			for i := range 4 {
+				tend(0)
+				told := nodes[i/2].TimeOfDay(nodes[0].Now().Add(time.Duration(i) * Distinct))
+				if off := Timestamp(told).Sub(source.Wall()); told < last+int64(time.Microsecond) || off.Abs() > slewLimit {
+					t.Fatalf("%v after timestamps were %v astray, a later one is told as %v later, and %v off", source.passed, astray, time.Duration(told-last), off)
+				}
+				last = told
+			}
+		}
+		if astray.Abs() < time.Second && nodes[0].Detour() != (Detour{}) {
+			t.Errorf("the detour of %v has not ended", astray)
+		}
+	}
+}
 
 func TestTimeOfDayKeepsTheOrderOfTimestampsThatAreAstray(t *testing.T) {
-	s := NewSteady(instant{})
-	s.Set(instant{}.Wall().Add(-720 * time.Millisecond))
-	s.SetTimeOfDay(instant{}.Wall())
+	source := new(rightClock)
+	s := NewSteady(source)
+	hear := func(wall Timestamp) {
+		s.SetTimeOfDay(wall)
+		s.AgreeOnDetour(nil)
+	}
+	s.Set(source.Wall().Add(-720 * time.Millisecond))
+	hear(source.Wall())
 	last := s.TimeOfDay(s.Now())
 	for i := range time.Duration(10) {
-		s.SetTimeOfDay(instant{}.Wall().Add(-i * time.Millisecond))
-		next := s.TimeOfDay(s.Now().Add((i + 1) * time.Microsecond))
-		if next < last+int64(time.Microsecond) || Timestamp(next).Sub(instant{}.Wall()) > time.Millisecond {
+		hear(source.Wall().Add(-i * time.Millisecond))
+		next := s.TimeOfDay(s.Now().Add((i + 1) * Distinct))
+		if next < last+int64(time.Microsecond) || Timestamp(next).Sub(source.Wall()) > time.Millisecond {
 			t.Fatalf("a later timestamp is told as %d, and the earlier as %d", next, last)
 		}
 		last = next
 	}
-	setBack := instant{}.Wall().Add(-time.Hour)
-	if s.SetTimeOfDay(setBack); s.TimeOfDay(s.Now()) != int64(setBack) {
+	setBack := source.Wall().Add(-time.Hour)
+	if hear(setBack); s.TimeOfDay(s.Now()) != int64(setBack) {
 		t.Error("the time does not follow clocks that are set back")
 	}
-}
-
-func TestTwoNodesKeepTheOrderOfTimestampsThatAreAstray(t *testing.T) {
-	tell := func(later, misjudged time.Duration) int64 {
-		s := NewSteady(instant{})
-		s.Set(instant{}.Wall().Add(-time.Hour))
-		s.SetTimeOfDay(instant{}.Wall().Add(misjudged))
-		return s.TimeOfDay(s.Now().Add(later))
-	}
-	var evidence error
-	if first, second := tell(0, 2*time.Millisecond), tell(time.Millisecond, 0); second <= first {
-		evidence = fmt.Errorf("the later timestamp is told as %d, and the earlier as %d", second, first)
-	}
-	knownbug.Always(t, "clock-loses-its-order-while-timestamps-are-astray", evidence)
 }

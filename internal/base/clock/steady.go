@@ -26,7 +26,8 @@ type Steady struct {
 	offset atomic.Int64
 	// wallOffset is the same for the time of day, and is 0 until that is known.
 	wallOffset atomic.Int64
-	astray     lastTold
+	// detour is nil while there is none.
+	detour atomic.Pointer[Detour]
 }
 
 // NewSteady returns a clock that is not yet set.

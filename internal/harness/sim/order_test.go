@@ -234,6 +234,11 @@ func TestTimeFollowsClocksThatAreSetRight(t *testing.T) {
 			off := time.Duration(said)*time.Second - time.Duration(dawn) - s.now
 			s.expect(off.Abs() < 2*time.Second, "%s() is right, and not %v off", function, off)
 		}
+		ours := s.west.process.board.Clock
+		for _, m := range s.machines {
+			apart := time.Duration(m.process.board.Clock.TimeOfDay(ours.Now()) - ours.TimeOfDay(ours.Now()))
+			s.expect(apart == 0, "all nodes tell one time for a timestamp, and not times that are %v apart", apart)
+		}
 	}, withSQL)
 }
 
