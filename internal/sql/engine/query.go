@@ -2,8 +2,10 @@ package engine
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -34,6 +36,8 @@ type Copy struct {
 	Options []*pg.Node
 	// Table is an OID, or 0 for a query.
 	Table uint32
+	// Layout is set if In. It changes if the table's rows are converted, or a name comes to mean another column. It is even.
+	Layout uint32
 }
 
 // Plan is a statement compiled for one Schema, and good for all that agree with it on its definitions.
@@ -401,6 +405,23 @@ func (p *Plan) compileCopy(source *parse.Statement, n *pg.CopyStmt) {
 	if n.Relation != nil {
 		p.Copy.Table = p.unit.Table(n.Relation).OID
 	}
+	if n.IsFrom {
+		p.Copy.Layout = layoutOf(p.unit.Table(n.Relation).Table, n.Attlist)
+	}
+}
+
+func layoutOf(t *catalog.Table, listed []*pg.Node) uint32 {
+	layout := binary.AppendUvarint(nil, uint64(t.RewrittenFrom))
+	for _, ordinal := range plan.CopyColumns(t, listed) {
+		field := ordinal
+		for _, dropped := range t.Dropped {
+			if dropped.Before <= ordinal {
+				field++
+			}
+		}
+		layout = binary.AppendUvarint(layout, uint64(field))
+	}
+	return crc32.ChecksumIEEE(layout) &^ 1
 }
 
 func selectColumns(name *pg.RangeVar, t *catalog.Table, listed []*pg.Node) *pg.Node {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/knownbug"
+	"tidewater/internal/txn/txntest"
 )
 
 // deferring makes an update of c run some PL/pgSQL at its commit.
@@ -224,11 +225,31 @@ func TestCopyBesideAMigrationGivesWhatOneOrderWould(t *testing.T) {
 		"ALTER amount TYPE bigint USING amount * 100":               "(1,1000,20)",
 		"ADD note int, ALTER amount TYPE bigint USING amount * 100": "(1,1000,20,)",
 		"ADD cents int; UPDATE fares SET cents = amount * 100":      "(1,10,20,1000)",
+		"ALTER amount TYPE int USING amount * 100":                  "(1,1000,20)",
+		"DROP fee, ADD fee int":                                     "(1,10,)",
 		"DROP fee, ADD fee int, ADD note int":                       "(1,10,,)",
 	} {
 		if got := copyDuring(t, migration); got != "" && got != copiedFirst {
 			t.Errorf("beside %s, a COPY stored %s, want %s or nothing", migration, got, copiedFirst)
 		}
+	}
+}
+
+func TestRerunOfACopyHeedsAConversion(t *testing.T) {
+	for meanwhile, want := range map[string]string{"ALTER TABLE fares ALTER amount TYPE int USING amount * 100": "SELECT 0, I", "CREATE INDEX ON fares (amount)": "SELECT 1, I"} {
+		db := meddler{Database: txntest.New(txntest.Options{Rerun: NewEngine().NewRerun()}), between: new(func())}
+		loader, _ := start(t, db)
+		other, seen := join(t, db.Database)
+		loader.Query([]byte("CREATE TABLE fares (id int PRIMARY KEY, amount int)"))
+		loader.Query([]byte("COPY fares FROM STDIN (FORMAT csv)"))
+		loader.CopyData([]byte("1,10\n"))
+		*db.between = func() {
+			migrator, _ := join(t, db.Database)
+			migrator.Query([]byte(meanwhile))
+		}
+		loader.CopyDone()
+		other.Query([]byte("SELECT FROM fares WHERE amount = 10"))
+		seen.expect(t, want)
 	}
 }
 

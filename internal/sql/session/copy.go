@@ -5,6 +5,8 @@ import (
 	"io"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
@@ -18,6 +20,32 @@ type copyIn struct {
 	data   []byte
 	// file, if not nil, has the rest.
 	file *copyFile
+	// announced is filled in before the client is asked for its data.
+	announced *announcedCopy
+}
+
+// announcedCopy is the table for which a COPY's client has been asked for data. That may be loaded in a later snapshot, and would
+// then escape a migration that PostgreSQL makes wait for it.
+type announcedCopy struct {
+	layout uint32
+	// travels says that every adjudicator knows how to check the layout.
+	travels bool
+	noted   bool
+}
+
+// note keeps what the first run has found, which is what the client hears of. A replay must not change it.
+func (a *announcedCopy) note(plan *engine.Plan, c *catalog.Catalog) {
+	if !a.noted {
+		*a = announcedCopy{layout: plan.Copy.Layout, travels: c.Format >= wire.Format10, noted: true}
+	}
+}
+
+// expectElsewhere is expect as an adjudicator gets it, with a COPY's layout mixed in.
+func (o *op) expectElsewhere() uint32 {
+	if o.kind == opExecute && o.announced != nil && o.announced.travels {
+		return o.expect ^ o.announced.layout
+	}
+	return o.expect
 }
 
 // Copying reports whether the session waits for CopyData, CopyDone or Fail.
@@ -33,7 +61,8 @@ func (s *Session) startCopy(p *portal) {
 		s.Fail(err)
 		return
 	}
-	if s.authorizeLater(p.prepared.statement); s.skipping {
+	announced := new(announcedCopy)
+	if s.announceLater(p.prepared.statement, announced); s.skipping {
 		return
 	}
 	switch whole := s.simple && s.open == nil; {
@@ -49,16 +78,16 @@ func (s *Session) startCopy(p *portal) {
 		return
 	}
 	s.stopTimer()
-	s.copying = &copyIn{portal: p, data: []byte{}}
+	s.copying = &copyIn{portal: p, data: []byte{}, announced: announced}
 	s.monitored.Meter.Begin(monitor.Progress{Phase: monitor.Receiving})
 	s.out.CopyResponse(true, format.Binary, len(p.prepared.shape.columns))
 }
 
-// authorizeLater has a COPY's privileges checked before its client is asked for data, which takes memory and disk.
+// announceLater has a COPY's privileges checked before its client is asked for data, which takes memory and disk.
 // They are checked again when the data is loaded.
-func (s *Session) authorizeLater(st *statement) {
+func (s *Session) announceLater(st *statement, announced *announcedCopy) {
 	if s.describeLater(s.newPrepared(st)); !s.skipping {
-		s.program.ops[len(s.program.ops)-1].authorizes = true
+		s.program.ops[len(s.program.ops)-1].announced = announced
 	}
 }
 

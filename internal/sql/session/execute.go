@@ -88,7 +88,7 @@ func (s *Session) executeLater(p *portal, limit int, copied *copyIn) {
 	}
 	s.absorbBind(p)
 	if copied != nil {
-		o.copyData, o.copyFile = copied.data, copied.file
+		o.copyData, o.copyFile, o.announced = copied.data, copied.file, copied.announced
 	}
 	if limit > 0 && o.statement.inParts() {
 		p.parts = new(parts)

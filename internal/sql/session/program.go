@@ -167,8 +167,8 @@ type op struct {
 	lifted *portal
 	// binds is set on an opDescribe that also reads the parameters of that portal.
 	binds *portal
-	// authorizes is set on an opDescribe that also checks the statement's privileges. Only a gateway heeds it.
-	authorizes bool
+	// announced is set on a COPY FROM. Its opDescribe fills that in, and also checks the statement's privileges.
+	announced *announcedCopy
 	// preparedIn is the zone of the statement's literals, if that is not the identity's.
 	preparedIn *time.Location
 }
@@ -361,7 +361,7 @@ func (o *op) encode(dst []byte, previous *statement) []byte {
 	}
 	if o.expect != 0 {
 		dst[flags] |= flagExpect
-		dst = binary.LittleEndian.AppendUint32(dst, o.expect)
+		dst = binary.LittleEndian.AppendUint32(dst, o.expectElsewhere())
 	}
 	if o.index != 0 {
 		dst[flags] |= flagDescribed

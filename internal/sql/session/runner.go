@@ -348,20 +348,34 @@ func (r *runner) run(o *op) (err error) {
 	if o.binds != nil {
 		fail.If(r.bind(plan))
 	}
-	if o.authorizes {
+	if o.kind == opDescribe && o.announced != nil {
 		fail.If(r.x.Authorize(plan))
+		o.announced.note(plan, r.x.Schema().Catalog)
 	}
 	if o.kind == opDescribe {
 		r.describe(o.statement.shapeOf(plan))
 		return nil
 	}
-	if expect := r.expected(o); expect != 0 && expect != o.statement.shapeOf(plan).hash {
+	if !r.isAsTold(o, plan) {
 		return errChangedShape
 	}
 	if o.planned != nil {
 		*o.planned = plan
 	}
 	return r.execute(plan)
+}
+
+// isAsTold reports whether a plan agrees with what the op's client has been told.
+func (r *runner) isAsTold(o *op, plan *engine.Plan) bool {
+	if o.announced != nil && o.announced.layout != plan.Copy.Layout {
+		return false
+	}
+	expect := r.expected(o)
+	if expect == 0 {
+		return true
+	}
+	hash := o.statement.shapeOf(plan).hash
+	return expect == hash || r.session == nil && plan.Copy != nil && expect == hash^plan.Copy.Layout
 }
 
 // expected returns the hash of the shape that the client has been told, or 0.
