@@ -159,5 +159,16 @@ func TestRetentionRecipe(t *testing.T) {
 		psql $SQL -c "INSERT INTO journeys VALUES (1, $((WEEK - 8 << 48)), 0), (1, $((WEEK + 2 << 48)), 0)"
 		psql $SQL -c "INSERT INTO journeys VALUES (1, $((WEEK - 9 << 48)), 0)" || true
 		# prints: no partition of relation
-`)
+`+lateRepeat("DEFAULT")+lateRepeat("FOR VALUES FROM (MINVALUE) TO ($((WEEK - 8 << 48)))")+
+		lateRepeat("FOR VALUES FROM ($((WEEK - 9 << 48))) TO ($((WEEK - 8 << 48)))"))
+}
+
+// lateRepeat repeats the last request of the dropped week, beside a partition that would take it.
+func lateRepeat(bound string) string {
+	return `
+		psql $SQL -c "CREATE TABLE taker PARTITION OF journeys ` + bound + `"
+		charge $(((WEEK - 8 << 48) - 1)) || true
+		# prints: violates check constraint "retained"
+		psql $SQL -c "DROP TABLE taker"
+`
 }
