@@ -123,6 +123,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
 | wrong answer | [A commit finished a schema change with later settings, and from a moved sequence](commit-finishes-a-survey-by-later-settings.md) |
 | wrong answer | [Writes after a renaming reach a subscriber under the table's old name](commit-gives-a-renamed-table-one-name.md) |
+| wrong answer | [A `COPY FROM` escaped a migration that kept the names and types of its columns](copy-escapes-a-conversion.md) |
 | wrong answer | [A `COPY FROM` stored wrong values, if a migration renamed or converted its columns while its data arrived](copy-follows-renamed-columns.md) |
 | wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
 | wrong answer | [A copy lacked rows, although its transaction had closed the source or put a trigger on it](copy-misses-rows-of-a-source-that-it-closes.md) |
@@ -178,6 +179,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A function that returns a table's rows rounded a column whose type had changed, or failed after ADD COLUMN](function-keeps-a-tables-old-columns.md) |
 | wrong answer | [`DROP … CASCADE` kept a function that returns the rows of the dropped table](function-outlives-its-table.md) |
 | wrong answer | [After an upgrade, a generated column kept what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
+| wrong answer | [Access lists had their grantees by name](grantees-are-listed-by-name.md) |
 | wrong answer | [Grouping sets missed a key that an expression only implies](grouping-sets-miss-an-implied-key.md) |
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
 | wrong answer | [A cursor WITH HOLD kept the time zone of its DECLARE](held-cursor-keeps-its-styles.md) |
@@ -196,6 +198,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A large commit sent rows after the TRUNCATE that had removed them](large-commit-sends-truncated-rows.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
 | wrong answer | [`now()` went back by seconds when a cut was healed](late-ping-moves-now.md) |
+| wrong answer | [Under the recipe for retention, a late repeat could be charged again](late-repeat-is-charged-again.md) |
 | wrong answer | [A late `setval` gave out ids again if the snapshot could not move](late-setval-on-a-held-snapshot.md) |
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
 | wrong answer | [A `BEFORE` trigger for a statement fired after that had written](later-with-query-takes-triggers.md) |

@@ -8,7 +8,7 @@ import (
 
 func TestACloneSharesNothing(t *testing.T) {
 	c := Empty()
-	c.Tables, c.System[StatusFunction]["bob"] = []*Table{{Name: "t", Grants: Grants{"bob": 2}, Columns: []Column{{Name: "n"}}}}, Execute
+	c.Tables, c.System[StatusFunction]["bob"] = []*Table{{Name: "t", Grants: Grants{"bob": 2}, Columns: []Column{{Name: "n"}}}}, Grant(Execute)
 	before, clone := Encode(c), Clone(c)
 	if !bytes.Equal(Encode(clone), before) {
 		t.Fatalf("the clone is %s", Encode(clone))

@@ -1,5 +1,7 @@
 package catalog
 
+import "tidewater/internal/base/wire"
+
 // DefaultGrants are what ALTER DEFAULT PRIVILEGES has said of the objects of one kind that one role creates.
 // Those whose Schema is "" take the place of InitialGrants, and those for a schema add to that.
 type DefaultGrants struct {
@@ -23,9 +25,9 @@ func (d *DefaultGrants) Object() Object {
 func InitialGrants(kind string) Grants {
 	switch kind {
 	case "function":
-		return Grants{Public: Execute}
+		return ToPublic(Execute)
 	case "type":
-		return Grants{Public: Usage}
+		return ToPublic(Usage)
 	}
 	return Grants{}
 }
@@ -50,9 +52,21 @@ func (c *Catalog) GrantDefaults(o Object) {
 		if schema == "" {
 			clear(grants)
 		}
-		for grantee, privileges := range d.Grants {
-			grants[grantee] |= privileges
+		for grantee, g := range d.Grants {
+			grants[grantee] |= Grant(g.Privileges())
 		}
 	}
-	*o.Grants = grants
+	*o.Grants = c.ByAge(grants)
+}
+
+// ByAge puts grantees in the order in which they were created, after PUBLIC, as PostgreSQL does with default privileges.
+func (c *Catalog) ByAge(grants Grants) Grants {
+	sorted := Grants{}
+	for grantee, g := range grants {
+		sorted[grantee] = Grant(g.Privileges())
+		if r := c.Role(grantee); r != nil && c.Format >= wire.Format10 {
+			sorted[grantee] |= Grant(r.OID) << placeShift
+		}
+	}
+	return sorted
 }

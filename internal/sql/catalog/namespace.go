@@ -70,8 +70,8 @@ type Schema struct {
 // NewDatabase returns a database that has only an empty schema public. Unlike in PostgreSQL, not everybody
 // may create temporary tables there: they take disk at every site, and ids of which there is an end.
 func NewDatabase(oid uint32, name, owner string) *Database {
-	public := &Schema{OID: publicSchemaOID, Name: PublicSchema, Owner: DatabaseOwner, Grants: Grants{Public: Usage}, Comment: "standard public schema"}
-	return &Database{OID: oid, Name: name, Owner: owner, Grants: Grants{Public: Connect}, Schemas: []*Schema{public}}
+	public := &Schema{OID: publicSchemaOID, Name: PublicSchema, Owner: DatabaseOwner, Grants: ToPublic(Usage), Comment: "standard public schema"}
+	return &Database{OID: oid, Name: name, Owner: owner, Grants: ToPublic(Connect), Schemas: []*Schema{public}}
 }
 
 func firstDatabases() []*Database {

@@ -80,9 +80,6 @@ func (p Privileges) Names() (names []string) {
 	return names
 }
 
-// Grants holds what has been granted on an object, by grantee. Its owner needs no grant.
-type Grants map[string]Privileges
-
 // StatusFunction is the key in Catalog.System of the grants on tidewater.status, which stands for the nodes' HTTP pages too.
 const StatusFunction = "function tidewater.status"
 
@@ -130,7 +127,7 @@ func (c *Catalog) Allows(r *Role, wanted Privileges, owner string, grants Grants
 	for _, name := range c.Memberships(r) {
 		held |= grants[name]
 	}
-	return held&wanted == wanted
+	return held.Privileges()&wanted == wanted
 }
 
 // AllowsStatus reports whether a role may see the nodes' status.

@@ -12,7 +12,7 @@ import (
 func writers(owner string, grants Grants) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for grantee, held := range grants {
-			if grantee != Public && held&(Insert|Update|Delete|Truncate|Execute) != 0 && !yield(grantee) {
+			if grantee != Public && held.Privileges()&(Insert|Update|Delete|Truncate|Execute) != 0 && !yield(grantee) {
 				return
 			}
 		}

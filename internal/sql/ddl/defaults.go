@@ -54,9 +54,9 @@ func (c *Change) changeDefaults(in catalog.Namespace, owner string, action *pg.G
 	c.run.Spend(builtin.TickWork * len(action.Privileges))
 	privileges := fitting(catalog.Object{Kind: kind}, action, privilegesOf(action))
 	for _, grantee := range c.grantees(action) {
-		changeGrants(d.Object(), grantee, privileges, action.IsGrant)
+		c.changeGrants(d.Object(), grantee, privileges, action.IsGrant)
 	}
-	if maps.Equal(d.Grants, usual) {
+	if d.Grants = c.Catalog.ByAge(d.Grants); maps.Equal(d.Grants, usual) {
 		c.dropDefaults(d)
 	}
 }

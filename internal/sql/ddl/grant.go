@@ -47,7 +47,7 @@ func (c *Change) grant(n *pg.GrantStmt) string {
 			}
 			for _, grantee := range grantees {
 				c.run.Tick()
-				changeGrants(o, grantee, fitting(o, n, privileges), n.IsGrant)
+				c.changeGrants(o, grantee, fitting(o, n, privileges), n.IsGrant)
 			}
 		}
 	}
@@ -84,14 +84,15 @@ func fitting(o catalog.Object, n *pg.GrantStmt, privileges catalog.Privileges) c
 	return privileges
 }
 
-func changeGrants(o catalog.Object, grantee string, privileges catalog.Privileges, grant bool) {
+func (c *Change) changeGrants(o catalog.Object, grantee string, privileges catalog.Privileges, grant bool) {
 	if *o.Grants == nil {
 		*o.Grants = catalog.Grants{}
 	}
-	if grants := *o.Grants; grant {
-		grants[grantee] |= privileges
-	} else if grants[grantee] &^= privileges; grants[grantee] == 0 {
-		delete(grants, grantee)
+	if grant {
+		c.run.Spend(len(*o.Grants))
+		c.Catalog.Grant(*o.Grants, grantee, privileges)
+	} else {
+		o.Grants.Revoke(grantee, privileges)
 	}
 }
 

@@ -22,9 +22,7 @@ func addNamespaces(c *catalog.Catalog) {
 	}
 	// TEMPORARY permitted nothing then, so nobody chose to give it.
 	for role := range only.Grants {
-		if only.Grants[role] &^= catalog.Temporary; only.Grants[role] == 0 {
-			delete(only.Grants, role)
-		}
+		only.Grants.Revoke(role, catalog.Temporary)
 	}
 	status := catalog.Grants{}
 	maps.Copy(status, c.System[catalog.StatusFunction])

@@ -140,7 +140,7 @@ func (u *Unit) noteCall(needs []need) {
 	}
 	part := u.current()
 	part.calls = true
-	if (*needs[0].object.Grants)[catalog.Public]&catalog.Execute == 0 {
+	if (*needs[0].object.Grants)[catalog.Public].Privileges()&catalog.Execute == 0 {
 		u.restricted, part.uses = true, append(part.uses, use{needs: needs})
 	}
 }

@@ -21,6 +21,13 @@ func countAfter(statements string) func(*client) []string {
 
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"grantee that comes back", lastOf(lockedFunction, "RESET ROLE; CREATE FUNCTION g() RETURNS int RETURN 1; REVOKE ALL ON FUNCTION g FROM public",
+		"GRANT ALL ON FUNCTION g TO sqltest_low, public; GRANT ALL ON FUNCTION g TO sqltest_low",
+		"SELECT proacl[3]::text LIKE '=X/%' FROM pg_proc WHERE proname = 'g'"), "| t |"},
+	{"order of default grantees", lastOf(lockedFunction, "RESET ROLE; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO sqltest_low, public; CREATE TABLE u ()",
+		"SELECT relacl::text ~ '[{,]=r/.*sqltest_low' FROM pg_class WHERE oid = 'u'::regclass"), "| t |"},
+	{"order of grantees", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (); GRANT SELECT ON u TO sqltest_low; GRANT SELECT ON u TO public",
+		"SELECT relacl[3]::text LIKE '=r/%' FROM pg_class WHERE oid = 'u'::regclass"), "| t |"},
 	{"set of a function in SQL", lastOf("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)",
 		"CREATE FUNCTION touch() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n WHERE n = 2 RETURNING n'",
 		"CREATE FUNCTION take() RETURNS SETOF int LANGUAGE sql AS 'SELECT n FROM t ORDER BY n LIMIT 2 FOR UPDATE'", "SELECT touch(), take()"), "| 2 | 3 |"},

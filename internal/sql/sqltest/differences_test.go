@@ -69,8 +69,6 @@ var differences = []difference{
 	{"stable trigger at an implicit commit", lastOf(`CREATE TABLE t (n int);
 		CREATE FUNCTION f() RETURNS trigger STABLE LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'raised %', (SELECT count(*) FROM t); RETURN NULL; END$$;
 		CREATE CONSTRAINT TRIGGER g AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION f()`, "INSERT INTO t VALUES (1)"), "NOTICE raised 0"},
-	{"order of grantees", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (); GRANT SELECT ON u TO sqltest_low; GRANT SELECT ON u TO public",
-		"SELECT relacl[3]::text LIKE '=r/%' FROM pg_class WHERE oid = 'u'::regclass"), "| t |"},
 
 	{"timeout", lastOf("SET statement_timeout = 100",
 		"DO $$BEGIN PERFORM pg_sleep(30); EXCEPTION WHEN query_canceled THEN RAISE NOTICE 'raised it'; END$$"), "NOTICE raised it"},

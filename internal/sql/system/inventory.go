@@ -227,7 +227,7 @@ func (db *inventory) ofKind(kinds ...string) []*relation {
 
 // schemas returns all that pg_namespace lists. The schema tidewater is left out, or a dump would try to create it.
 func (db *inventory) schemas() []*catalog.Schema {
-	usable := catalog.Grants{catalog.Public: catalog.Usage}
+	usable := catalog.ToPublic(catalog.Usage)
 	return append([]*catalog.Schema{
 		{OID: catalogSchemaOID, Name: catalog.CatalogSchema, Owner: catalog.Founder, Grants: usable, Comment: "system catalog schema"},
 		{OID: informationSchemaOID, Name: catalog.InformationSchema, Owner: catalog.Founder, Grants: usable},

@@ -48,21 +48,21 @@ func accessItem(grantee string, privileges catalog.Privileges, grantor string) s
 func fullList(kind grantable, owner string, grants catalog.Grants) []string {
 	grants = maps.Clone(grants)
 	list := []string{}
-	if kind.public != 0 && grants[catalog.Public] != 0 {
-		list = append(list, accessItem(catalog.Public, grants[catalog.Public], owner))
+	if g := grants[catalog.Public]; kind.public != 0 && g != 0 && g.Place() == 0 {
+		list = append(list, accessItem(catalog.Public, g.Privileges(), owner))
 		delete(grants, catalog.Public)
 	}
 	if delete(grants, owner); kind.all != 0 {
 		list = append(list, accessItem(owner, kind.all, owner))
 	}
-	for _, grantee := range slices.Sorted(maps.Keys(grants)) {
-		list = append(list, accessItem(grantee, grants[grantee], owner))
+	for _, grantee := range grants.Grantees() {
+		list = append(list, accessItem(grantee, grants[grantee].Privileges(), owner))
 	}
 	return list
 }
 
 func defaultList(kind grantable, owner string) []string {
-	return fullList(kind, owner, choose(kind.public == 0, nil, catalog.Grants{catalog.Public: kind.public}))
+	return fullList(kind, owner, choose(kind.public == 0, nil, catalog.ToPublic(kind.public)))
 }
 
 // accessList returns grants as PostgreSQL shows them, or nil if they are as an object of the kind begins.
@@ -82,7 +82,7 @@ func (rel *relation) target() *target {
 	case rel == nil:
 		return nil
 	case catalog.IsSystemSchema(rel.Schema):
-		return &target{rel.owner, catalog.Grants{catalog.Public: catalog.Select}}
+		return &target{rel.owner, catalog.ToPublic(catalog.Select)}
 	}
 	return &target{rel.owner, rel.grants}
 }
@@ -159,7 +159,7 @@ func typeTarget(r reader, args arguments) *target {
 }
 
 func openTarget(reader, arguments) *target {
-	return &target{catalog.Founder, catalog.Grants{catalog.Public: catalog.Usage}}
+	return &target{catalog.Founder, catalog.ToPublic(catalog.Usage)}
 }
 
 // roleArgument returns nil for a superuser.

@@ -232,10 +232,10 @@ func triggerColumnRows(r reader, emit func(row)) {
 func (r reader) eachGrant(t *target, kind grantable, public bool, visit func(row)) {
 	grants := catalog.Grants{}
 	maps.Copy(grants, t.grants)
-	grants[t.owner] = kind.all
+	grants[t.owner] = catalog.Grant(kind.all)
 	for _, grantee := range slices.Sorted(maps.Keys(grants)) {
 		concerned := r.catalog.Owns(r.frame.Role, t.owner) || r.catalog.Owns(r.frame.Role, grantee) || public && grantee == catalog.Public
-		for _, name := range (grants[grantee] & kind.all).Names() {
+		for _, name := range (grants[grantee].Privileges() & kind.all).Names() {
 			if concerned {
 				visit(row{
 					"grantor": t.owner, "grantee": choose(grantee == catalog.Public, "PUBLIC", grantee), "privilege_type": name,
