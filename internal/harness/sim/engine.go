@@ -58,6 +58,8 @@ func (e *engine) setAside() {
 
 func (e *engine) SetShortOfRoom(bool) {}
 
+func (e *engine) Reclaiming() bool { return false }
+
 func (e *engine) BeginReplacement() (store.Engine, error) {
 	e.replacement = &engine{versions: []table{nil}}
 	return e.replacement, nil

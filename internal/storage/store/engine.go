@@ -15,6 +15,8 @@ type Engine interface {
 	Flush() error
 	// SetShortOfRoom says whether the room of deleted and overwritten rows is wanted back at once.
 	SetShortOfRoom(bool)
+	// Reclaiming reports whether it is getting such room back, which every older Snapshot holds up. That outlasts the shortage.
+	Reclaiming() bool
 	// Damage returns the first damage that it has met, also in work of its own, or nil. It is
 	// errWriteFailed if a failed write may be all that is wrong.
 	Damage() error

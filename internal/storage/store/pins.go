@@ -25,7 +25,7 @@ func (s *Store) forget(view *cluster.View, now time.Duration) {
 		switch {
 		case i == len(s.layers)-1 || s.layers[i+1].base == nil: // Its writes are not yet in the Engine.
 		case now < l.closed+minKept && size < maxPinnedSize:
-		case now < l.closed+maxUnpinned && size < plentyBytes && !shortOfRoom(view):
+		case now < l.closed+maxUnpinned && size < plentyBytes && !s.wantsRoom(view):
 		default:
 			if rank := l.rank(view, now); rank != unpinned {
 				pinned = append(pinned, candidate{i, rank})

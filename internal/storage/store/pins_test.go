@@ -29,3 +29,23 @@ func TestPinsOfALostNodeEnd(t *testing.T) {
 		t.Fatal("a day after its node was lost, the store still keeps its snapshot")
 	}
 }
+
+type reclaimingEngine struct{ Engine }
+
+func (reclaimingEngine) Reclaiming() bool { return true }
+
+// The first room that comes back ends the shortage, and the rest of the merge waits for these snapshots again and again.
+func TestIdleStoreSoonLetsGoOfWhatIsReclaimed(t *testing.T) {
+	r, ample := newRig(t), &cluster.View{}
+	r.commit(2*time.Second, ample, keys.Write{Key: testKey(1)})
+	r.env.Settle()
+	r.writer.engine = reclaimingEngine{r.writer.engine}
+	old, began := r.open().base, r.env.Time
+	for old.refs.Load() > 0 {
+		r.commit(100*time.Millisecond, ample)
+		r.env.Settle()
+	}
+	if took := r.env.Time - began; took < minKept || took > 5*time.Second {
+		t.Errorf("it has held the replaced rows for %v", took)
+	}
+}

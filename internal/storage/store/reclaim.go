@@ -23,6 +23,8 @@ type reclaimer struct {
 	short atomic.Bool
 	// These say what has happened to users' rows since the last pass began.
 	changed, deleted atomic.Bool
+	// working lasts from the start of a pass to the end of the rest that follows it.
+	working atomic.Bool
 }
 
 func (r *reclaimer) run(ctx context.Context, db *lsm.DB) {
@@ -33,13 +35,15 @@ func (r *reclaimer) run(ctx context.Context, db *lsm.DB) {
 		if short {
 			lastShort = time.Now()
 		}
-		if pause = reclaimEvery; short && r.changed.Load() || time.Since(lastShort) < aftermath && r.deleted.Load() {
+		due := short && r.changed.Load() || time.Since(lastShort) < aftermath && r.deleted.Load()
+		r.working.Store(due)
+		if pause = reclaimEvery; due {
 			r.changed.Store(false)
 			r.deleted.Store(false)
 			began := time.Now()
 			_ = db.Compact(ctx) // It has reported any error.
-			// Layers hold what it has replaced for minKept, and another pass before then would take as much room again.
-			pause += max(time.Since(began), minKept)
+			// Layers hold what it has replaced for a while, and another pass before then would take as much room again.
+			pause += max(time.Since(began), layerAge+minKept)
 		}
 	}
 }

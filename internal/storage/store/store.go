@@ -336,6 +336,11 @@ func shortOfRoom(view *cluster.View) bool {
 	return len(view.Peers) > 0 && view.Self().Status.Space.Level != cluster.SpaceAmple
 }
 
+// wantsRoom reports whether snapshots that nobody has pinned should go as soon as they may.
+func (s *Store) wantsRoom(view *cluster.View) bool {
+	return shortOfRoom(view) || s.writer.engine.Reclaiming()
+}
+
 // Tend does what time has made due. The view's pins say which snapshots are still being read.
 func (s *Store) Tend(view *cluster.View) {
 	if !s.Steady() {
@@ -347,7 +352,11 @@ func (s *Store) Tend(view *cluster.View) {
 	busy := changed && now > l.opened+layerAge || len(s.copied) > 0 && now > l.opened+copyPace
 	// FlushSoon could not cut a layer if it came during an exchange of Engines.
 	awaited := l.start < s.flushThrough
-	if l.base != nil && (busy || awaited || l.end > l.start && now > l.opened+idleLayerAge) {
+	idleAge := idleLayerAge
+	if s.writer.engine.Reclaiming() {
+		idleAge = layerAge // The open layer's snapshot holds old files too.
+	}
+	if l.base != nil && (busy || awaited || l.end > l.start && now > l.opened+idleAge) {
 		s.cut(l.end, l.held)
 	}
 	short, every := shortOfRoom(view), FlushEvery
