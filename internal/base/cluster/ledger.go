@@ -96,3 +96,30 @@ func (l *Ledger) room(reported int64, now time.Duration) int64 {
 	}
 	return reported
 }
+
+// ReserveForChore takes room on the node's own disk for bytes that are about to be written, and can wait if there is none.
+// The reservation ends by itself, once the reports must show them.
+func (b *Board) ReserveForChore(bytes int64, now time.Duration) bool {
+	room := b.roomForChores()
+	reserved := b.ownDisk.Reserve(bytes, 0, room, now)
+	if reserved {
+		b.ownDisk.Release(bytes, bytes, room, now)
+	}
+	return reserved
+}
+
+// NoteWritten keeps chores out of the room that more urgent work has just taken of the node's own disk.
+func (b *Board) NoteWritten(bytes int64, now time.Duration) {
+	b.ownDisk.Release(0, bytes, b.roomForChores(), now)
+}
+
+func (b *Board) roomForChores() int64 {
+	switch space, room := b.Space.Load(), b.Room.Load(); {
+	case space.Level != SpaceAmple:
+		return space.beforeLastPart()
+	case room.Total < leastDisk:
+		return unmeasured.Spare
+	default:
+		return room.Free + leastReserve(room.Total, 0)
+	}
+}

@@ -49,9 +49,14 @@ func ampleFree(total, stored, history int64) int64 {
 	return leastReserve(total, history)*3/2 + stored/15
 }
 
+// ReserveOf returns the reserve of a disk that has a store of some size, and logs that may grow to history bytes.
+func ReserveOf(total, stored, history int64) int64 {
+	return min(leastReserve(total, history)+stored/compactedPart, total/4)
+}
+
 // divide returns all of a disk's Space but the level.
 func divide(total, free, stored, history int64) Space {
-	reserve := min(leastReserve(total, history)+stored/compactedPart, total/4)
+	reserve := ReserveOf(total, stored, history)
 	return Space{Spare: max(free-reserve, 0), Reserve: reserve, Rows: stored > total/2, Left: min(free, reserve)}
 }
 
@@ -127,7 +132,21 @@ func (s *Space) HasRoomForChores() bool {
 
 // MoreForDeletions returns what deletions that free room may take beyond RoomForWork.
 func (s *Space) MoreForDeletions() int64 {
-	return max(s.Spare+s.Left-s.Reserve/lastPart-s.RoomForWork(), 0)
+	return max(s.beforeLastPart()-s.RoomForWork(), 0)
+}
+
+// beforeLastPart returns how much is free beside the reserve's last part.
+func (s *Space) beforeLastPart() int64 { return max(s.Spare+s.Left-s.Reserve/lastPart, 0) }
+
+// leastLeft returns Left, or what the rest of a report of format 9 implies of it.
+func (s *Space) leastLeft() int64 {
+	switch {
+	case s.Spare > 0:
+		return s.Reserve
+	case s.Level == SpaceLow:
+		return max(s.Left, s.Reserve/2)
+	}
+	return s.Left
 }
 
 // Fields implements wire.Value.
@@ -174,6 +193,7 @@ func (v *View) Tightest() Shortage {
 			continue
 		}
 		disk := Shortage{v.SpaceOf(peer), peer.Node}
+		disk.Left = disk.leastLeft()
 		if disk.Rows {
 			counted = append(counted, disk)
 		}

@@ -372,6 +372,8 @@ type Board struct {
 	// Space and Room are posted by the node, for its Status.
 	Space atomic.Pointer[Space]
 	Room  atomic.Pointer[Room]
+	// ownDisk has what those do not show yet.
+	ownDisk Ledger
 	// StagedAfter is posted by the frontier, and is 0 until then. Readers of the logs may yet need the pieces that follow that timestamp.
 	StagedAfter atomic.Int64
 	// Readers is posted by the node.

@@ -17,6 +17,8 @@ const (
 	// Each file takes one part in ballastPart of the disk, which is room for a few of the store's tables. The nodes of one host may
 	// share a disk, as in a lab, so their first files together take at most maxBallast, and so do their second ones.
 	ballastPart, maxBallast = 64, 256 << 20
+	// Both files take at most half of what is spare, or they would bring on the shortage themselves. But each may have leastBallast.
+	leastBallast = 8 << 20
 	// A disk that has ballastBelow free needs none yet.
 	ballastBelow = 8 << 30
 	// A disk is full if it has less than one part in fullPart of such a file free. A file is made only if regainedAt times its size is.
@@ -29,14 +31,15 @@ type ballast struct {
 	*node
 	// starting says that no process has begun to run yet.
 	starting bool
-	made     map[string]bool
+	// sizes are those that this node has given the files.
+	sizes [len(ballastFiles)]int64
 	// limit is the node's part of maxBallast.
 	limit int64
 }
 
 // keepBallast makes room at once if the disk is full, and then goes on until ctx ends.
 func (n *node) keepBallast(ctx context.Context) {
-	b := &ballast{node: n, starting: true, made: map[string]bool{}, limit: maxBallast / n.nodesOnHost()}
+	b := &ballast{node: n, starting: true, limit: maxBallast / n.nodesOnHost()}
 	b.tend()
 	if usage, err := n.Machine.FS.GetDiskUsage(n.DataDir); err == nil && usage.AvailBytes == 0 {
 		n.Logger.Warn("the disk is full; if the node does not start, free some room on it", "folder", n.DataDir)
@@ -71,7 +74,7 @@ func (b *ballast) tend() {
 		return
 	}
 	free, size := int64(usage.AvailBytes), min(int64(usage.TotalBytes)/ballastPart, b.limit)
-	first, second := fs.PathJoin(b.DataDir, ballastFiles[0]), fs.PathJoin(b.DataDir, ballastFiles[1])
+	const first, second = 0, 1
 	switch full := free < size/fullPart; {
 	case full && b.starting:
 		b.giveUp(first)
@@ -79,8 +82,9 @@ func (b *ballast) tend() {
 	case full && b.isNeeded():
 		b.giveUp(first)
 	case free >= regainedAt*size && free < ballastBelow:
-		b.make(second, size)
-		b.make(first, size)
+		size = min(size, b.affordable(usage))
+		b.grow(second, size)
+		b.grow(first, size)
 	}
 	b.starting = b.starting && b.current.Load() == nil
 }
@@ -91,21 +95,42 @@ func (b *ballast) isNeeded() bool {
 	return p == nil || p.board.View.Load().Shortage().Level == cluster.SpaceGone
 }
 
-func (b *ballast) giveUp(path string) {
-	if delete(b.made, path); b.Machine.FS.Remove(path) == nil {
+// affordable returns how large each file may be, for what the disk has spare.
+func (b *ballast) affordable(usage vfs.DiskUsage) int64 {
+	reserve := cluster.ReserveOf(int64(usage.TotalBytes), b.stored(), int64(b.Cluster.HistoryMiB)<<20)
+	spare := int64(usage.AvailBytes) + b.sizes[0] + b.sizes[1] - reserve
+	each := spare / 4 / (maxBallast / b.limit)
+	return max(each-each%leastBallast, leastBallast)
+}
+
+// stored returns the size of the store.
+func (b *ballast) stored() int64 {
+	if p := b.current.Load(); p != nil && p.board.Room.Load().Total > 0 {
+		return p.board.Room.Load().Stored
+	}
+	return folderSize(b.storeDir())
+}
+
+func (b *ballast) path(file int) string { return b.Machine.FS.PathJoin(b.DataDir, ballastFiles[file]) }
+
+func (b *ballast) giveUp(file int) {
+	path := b.path(file)
+	if b.sizes[file] = 0; b.Machine.FS.Remove(path) == nil {
 		b.Logger.Warn("the disk is full, so the node has freed room that it kept for this; drop or truncate tables, or add disk space", "file", path)
 	}
 }
 
-// make does not trust a file that it finds, since a copy of the folder has it empty. It tries once, as some file systems cannot set room aside.
-func (b *ballast) make(path string, size int64) {
-	if b.made[path] {
+// grow does not trust a file that it finds, since a copy of the folder has it empty. It tries each size once, as some file systems cannot set room aside.
+func (b *ballast) grow(file int, size int64) {
+	if b.sizes[file] >= size {
 		return
 	}
+	path := b.path(file)
 	f, err := b.Machine.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if b.made[path] = err == nil; err != nil {
+	if err != nil {
 		return
 	}
+	b.sizes[file] = size
 	if err := errors.Join(f.Preallocate(0, size), f.Close()); err != nil {
 		b.Logger.Warn("the node cannot set room aside for a full disk", "file", path, "error", err)
 	}

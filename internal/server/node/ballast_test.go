@@ -92,3 +92,25 @@ func TestNodesOfOneHostShareTheirBallast(t *testing.T) {
 		t.Errorf("they keep %d MiB aside", (usage.TotalBytes-usage.AvailBytes)>>20)
 	}
 }
+
+func TestBallastLeavesADiskRoomForRows(t *testing.T) {
+	const size, reserve = 100 << 30, 2 << 30
+	for _, spare := range []int64{100 << 20, 400 << 20, 2 << 30} {
+		disk := &smallDisk{FS: vfs.NewMem(), size: size, used: size - reserve - spare, sizes: map[string]*int64{}}
+		options := loneNode(t)
+		options.Machine.FS, options.Cluster.HistoryMiB = disk, 1024
+		if err := disk.MkdirAll(options.DataDir, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		for range 3 { // restarts
+			b := &ballast{node: &node{Options: options}, limit: maxBallast}
+			for range 20 {
+				b.tend()
+			}
+		}
+		want := min(spare/2, 2*maxBallast)
+		if taken := disk.usage() - (size - reserve - spare); taken > want || taken < want/2 {
+			t.Errorf("it takes %d MiB of the %d that were spare", taken>>20, spare>>20)
+		}
+	}
+}

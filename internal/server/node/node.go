@@ -77,6 +77,7 @@ type process struct {
 	*machinery
 	*Cores
 	clients *pgwire.Server
+	sql     *session.Engine
 	// scheduling is the latest wait for a processor.
 	scheduling atomic.Int64
 	// alive ends when the process begins to stop. Backups and restores hold copies for reading.
@@ -180,7 +181,7 @@ func (n *node) listen(what, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func (n *node) storeDir() string { return n.fs.PathJoin(n.DataDir, "store") }
+func (n *node) storeDir() string { return n.Machine.FS.PathJoin(n.DataDir, "store") }
 
 // openEngine fails with a crash, so that the node tries again until its disk is well.
 func (n *node) openEngine() (store.Engine, error) {
@@ -213,6 +214,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	board := cluster.NewBoard(cluster.Process{Node: cluster.NodeID(n.Name), Boot: cluster.Boot(rand.Uint64() | 1)}, n.Machine.Clock)
 	p := &process{alive: alive, machinery: newMachinery(board, n.Machine.Clock, n.Logger, func(err error) { die(crash{err}) })}
 	sql := session.NewEngine()
+	p.sql = sql
 	sql.NameNode(n.Name)
 	sql.FollowFormat(board.Format)
 	types.WithholdNewZones(func() bool {
