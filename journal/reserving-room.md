@@ -11,7 +11,8 @@
 | such a request of over 1 MiB, beyond a quarter of that part | a loan from the first adjudicator's node (`txn/loans.go`) | the reports must show it |
 | the pieces of a large commit | the adjudicator (`adjudicator/stageroom.go`) | its stage ends |
 | scratch files | its node's own disk | they are closed |
-| a copy of rows, the move of a large commit | nowhere: they go in small steps, and wait in the reserve's last eighth. At most 16 large commits wait so | |
+| a chunk of a copy of rows | its node's own disk, behind scratch files (`Board.ReserveForChore`) | the reports must show it |
+| the move of a large commit | the adjudicator has, with its pieces. It goes in small steps, and waits in the reserve's last eighth. At most 16 large commits wait so | |
 
 Every run of the simulator ends by checking that no gateway has memory or disk reserved. Every SQL script checks the same of statements' memory and scratch files.
 

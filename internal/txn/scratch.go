@@ -40,6 +40,7 @@ func (f *scratchFile) Write(data []byte) (int, error) {
 	if all > f.limit {
 		return 0, fmt.Errorf("the node's scratch files have reached %d GiB", f.limit>>30)
 	}
+	f.g.board.NoteWritten(int64(len(data)), f.g.env.Now())
 	return f.File.Write(data)
 }
 

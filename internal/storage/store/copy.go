@@ -183,6 +183,10 @@ func (c *Copier) Handle(message any) bool {
 		return true
 	}
 	now, size := c.env.Now(), (&Page{Rows: m.rows}).Size()
+	if size > 0 && !c.board.ReserveForChore(int64(size), now) {
+		b.tried, b.due = nil, now+copyTimeout // The chunk is as good as lost.
+		return true
+	}
 	b.request.id, b.received = 0, b.received+size
 	c.budget.charge(size, now)
 	c.budget.noteAnswer(b.request.size, b.received, now-b.asked)

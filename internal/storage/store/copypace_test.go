@@ -117,3 +117,48 @@ func TestTrainsOfChunksThatCrossLeaveNoGap(t *testing.T) {
 		}
 	}
 }
+
+// The disk's report stays as it was, as it does for a while on a real node.
+func TestCopyReservesItsRoom(t *testing.T) {
+	const reserve, room, scratch = 80 << 20, 3 << 20, 2 << 20
+	r := newRig(t)
+	r.Hold(keys.Set{})
+	r.Hold(keys.All)
+	peers := []cluster.Peer{eastern("self", keys.Set{}, keys.Set{}), eastern("source", keys.All, keys.Set{})}
+	board := cluster.NewBoard(peers[0].Process, nil)
+	board.View.Store(&cluster.View{Epoch: new(cluster.Epoch), Peers: peers})
+	board.Space.Store(&cluster.Space{Level: cluster.SpaceCritical, Reserve: reserve, Left: reserve/8 + room})
+	copier := NewCopier(r.env, board, r.Store)
+	written := func() int {
+		for end := r.env.Time + time.Second; r.env.Time < end; r.env.Time += 10 * time.Millisecond {
+			copier.Flush()
+			for _, m := range slices.Clone(r.env.Take()) {
+				m := m.(*copyRequest)
+				key := partitionKey(m.bucket, testTable, binary.BigEndian.AppendUint64(nil, uint64(r.env.Time)))
+				copier.Handle(&copyReply{id: m.id, rows: []recent.Row{{Key: key, Version: 1, Value: make([]byte, minChunkBytes)}}, more: true})
+			}
+			r.env.Settle()
+		}
+		snapshot := r.writer.engine.Snapshot()
+		defer snapshot.Close()
+		it, err := snapshot.Iterate([]byte{0}, []byte{copiesAtOnce})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer it.Close()
+		bytes := 0
+		for ok := it.First(); ok; ok = it.Next() {
+			bytes += len(it.Value())
+		}
+		return bytes
+	}
+	board.NoteWritten(scratch, r.env.Time)
+	first := written()
+	if first == 0 || first > room-scratch {
+		t.Errorf("it has written %d KiB where %d were free", first>>10, (room-scratch)>>10)
+	}
+	board.Space.Store(new(cluster.Space))
+	if r.env.Time += copyTimeout; written() < first+room {
+		t.Error("it does not go on once there is room")
+	}
+}

@@ -167,10 +167,10 @@ func (e *diskEngine) blame(err error) error {
 
 func (e *diskEngine) SetShortOfRoom(short bool) { e.reclaimer.short.Store(short) }
 
-func (e *diskEngine) Reclaiming() bool { return e.reclaimer.working.Load() }
-func (e *diskEngine) NewBatch() Batch           { return &diskBatch{Batch: e.db.NewBatch(), engine: e} }
-func (e *diskEngine) Snapshot() Snapshot        { return diskSnapshot{e.db.Snapshot()} }
-func (e *diskEngine) Flush() error              { return e.blame(e.db.Flush()) }
+func (e *diskEngine) Reclaiming() bool   { return e.reclaimer.working.Load() }
+func (e *diskEngine) NewBatch() Batch    { return &diskBatch{Batch: e.db.NewBatch(), engine: e} }
+func (e *diskEngine) Snapshot() Snapshot { return diskSnapshot{e.db.Snapshot()} }
+func (e *diskEngine) Flush() error       { return e.blame(e.db.Flush()) }
 
 func (e *diskEngine) BeginReplacement() (Engine, error) {
 	const cacheBytes = 1 << 20 // Only the copy reads it.
