@@ -329,9 +329,12 @@ func (w *writer) moveOldest(limit int, running time.Duration) (left int, _ error
 	snapshot := w.engine.Snapshot()
 	defer snapshot.Close()
 	m := mover{writer: w, link: w.staging.links[0], batch: w.engine.NewBatch(), left: limit, running: running}
+	if w.damage.Load() != nil {
+		m.damaged = snapshot
+	}
 	if err := m.step(snapshot); err != nil {
 		w.noteDamage(err)
-		w.stuck = true
+		w.stuck = m.damaged != nil
 		return 0, nil
 	}
 	if w.staging.links[0] = m.link; m.next == keys.Buckets {
@@ -350,6 +353,8 @@ type mover struct {
 	pieces, rows Iterator
 	writes       []keys.Write
 	fragments    staged.Fragments
+	// damaged is the step's snapshot, if the Engine is known to be damaged.
+	damaged Snapshot
 }
 
 func (m *mover) step(snapshot Snapshot) (err error) {
@@ -400,6 +405,9 @@ func (m *mover) movePiece(piece staged.Piece) (err error) {
 	if table := m.writes[0].Key.Table(); !m.Writes(table, table) {
 		return nil
 	}
+	if m.damaged != nil {
+		return m.moveAroundDamage()
+	}
 	const seekAfter = 16 // steps, which cost about as much as a seek
 	end := successor(m.writes[len(m.writes)-1].Key)
 	m.rows.SetBounds(m.writes[0].Key, end)
@@ -420,4 +428,23 @@ func (m *mover) movePiece(piece staged.Piece) (err error) {
 		}
 	}
 	return m.rows.Error()
+}
+
+// moveAroundDamage is the rest of movePiece for a damaged Engine. An iterator reads every run, and so meets any bad block among
+// the rows' old versions. A look-up ends at the newest version.
+func (m *mover) moveAroundDamage() error {
+	for _, w := range m.writes {
+		m.left -= w.EncodedSize() / 2
+		if m.overwrites.suspects(w.Key, m.at) {
+			value, err := m.damaged.Get(w.Key)
+			if err != nil {
+				return err
+			}
+			if parseRow(nil, value).Version >= m.at {
+				continue
+			}
+		}
+		m.set(m.batch, recent.Row{Key: w.Key, Version: m.at, Value: w.Value}, m.running)
+	}
+	return nil
 }

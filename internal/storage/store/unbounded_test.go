@@ -77,6 +77,30 @@ func TestDamagedStoreKeepsNoMoreLinksThanASoundOne(t *testing.T) {
 	}
 }
 
+func TestBadBlockAmongOldVersionsStopsNoMove(t *testing.T) {
+	r := quietRig(t)
+	r.commit(time.Second, &cluster.View{}, keys.Write{Key: partitionKey(testKey(1).Bucket(), testTable, nil), Value: make([]byte, 64<<10)},
+		keys.Write{Key: testKey(1), Value: make([]byte, 256<<10)})
+	r.flush()
+	r.harm(func(data []byte) []byte {
+		data[len(data)/2] ^= 0x10
+		return data
+	})
+	r.Get(testKey(1), r.Frontier())
+	if r.linkBesideSoundStore(3 * maxReplayedLinks); r.written.links() > maxReplayedLinks {
+		t.Errorf("it has %d links", r.written.links())
+	}
+	at := r.commit(2*time.Second, &cluster.View{}, keys.Write{Key: testKey(1), Value: []byte("later")})
+	r.flush()
+	if _, err := r.writer.move(movedAtOnce, 0, 0); err != nil || len(r.writer.staging.links) > 0 {
+		t.Fatalf("%d links cannot be moved (%v)", len(r.writer.staging.links), err)
+	}
+	r.commit(2*time.Second, &cluster.View{})
+	if r.flush(); r.expect(testKey(1), r.Frontier(), Answered).Version != at {
+		t.Error("a move has undone a later write")
+	}
+}
+
 func TestStoreThatCannotMoveItsLinksIsCopiedFromAnother(t *testing.T) {
 	r := filledRig(t)
 	r.harm(func(data []byte) []byte {
@@ -105,7 +129,7 @@ func (r *rig) linkBesideSoundStore(links int) *cluster.View {
 		var b staged.Builder
 		b.Add(keys.Write{Op: keys.Update, Key: testKey(1), Value: []byte{byte(n)}})
 		key, piece := b.Finish(id)
-		for _, w := range []keys.Write{{Op: keys.Insert, Key: key, Value: piece}, (&staged.Link{ID: id, Pieces: 1}).Write()} {
+		for _, w := range []keys.Write{{Op: keys.Insert, Key: key, Value: piece}, (&staged.Link{ID: id, Pieces: 1, Tables: []staged.Table{{ID: testTable}}}).Write()} {
 			r.commit(time.Second, view, w)
 			r.env.Settle()
 			r.flush()
