@@ -152,7 +152,7 @@ func (g *Gateway) tryReserve(claim *diskClaim, need diskNeed) bool {
 	}
 	// Until there are loans, each site may be sending such a request.
 	const sites = 3
-	mayOverdraw := !need.large || !hasLoans && need.bytes <= room.tightest.RoomForWork()/sites
+	mayOverdraw := !need.large || !hasLoans && need.bytes <= (room.tightest.RoomForWork()+need.extra(&room.tightest))/sites
 	switch {
 	case g.disks.Reserve(need.bytes, spared, room.forRequests, g.env.Now()):
 	case mayOverdraw && g.overdrawn.HoldWithin(need.bytes, overdraft):
@@ -189,9 +189,13 @@ func (g *Gateway) Balance() error {
 			return nil
 		}
 	}
-	memory, sending, disks, scratch := g.memory.Used(), g.bulk.Used(), g.disks.Held()+g.overdrawn.Held(), g.scratchBytes.Load()
-	if memory != 0 || sending != 0 || disks != 0 || scratch != 0 {
-		return fmt.Errorf("transactions have left %d bytes of memory reserved, %d of large requests, %d of the disks and %d of scratch files", memory, sending, disks, scratch)
+	if memory, disk := g.Reserved(); memory != 0 || disk != 0 {
+		return fmt.Errorf("transactions have left %d bytes of memory reserved, and %d of the disks", memory, disk)
 	}
 	return nil
+}
+
+// Reserved returns the bytes that work in flight has reserved. Any goroutine may call it.
+func (g *Gateway) Reserved() (memory, disk int64) {
+	return int64(g.memory.Used() + g.bulk.Used()), max(g.disks.Held(), g.overdrawn.Held()) + g.scratchBytes.Load()
 }

@@ -96,3 +96,16 @@ func TestDeletionsOfWideRowsWaitForRoom(t *testing.T) {
 		t.Error(g.Balance())
 	}
 }
+
+// Format 9 has no loans, and its reports do not say how much of the reserve is left.
+func TestLargeDeletionMayTakeTheReserveBeforeAnUpgradeIsFinalized(t *testing.T) {
+	g := newTestGateway(t)
+	g.board.View.Store(&cluster.View{Epoch: &cluster.Epoch{Format: wire.Format9}})
+	showDisk(g, cluster.Space{Level: cluster.SpaceLow, Spare: 1, Reserve: 100 << 20, Rows: true})
+	fits := func(frees bool) bool {
+		return g.tryReserve(new(diskClaim), diskNeed{bytes: 25 << 20, large: true, frees: frees})
+	}
+	if load, deletion, second := fits(false), fits(true), fits(true); load || !deletion || second {
+		t.Errorf("a load fits: %v; a deletion: %v; a second beside it: %v", load, deletion, second)
+	}
+}
