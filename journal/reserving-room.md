@@ -15,6 +15,7 @@
 | the move of a large commit | the adjudicator has, with its pieces. It goes in small steps, and waits in the reserve's last eighth. At most 16 large commits wait so | |
 
 Every run of the simulator ends by checking that no gateway has memory or disk reserved. Every SQL script checks the same of statements' memory and scratch files.
+Every test of real processes ends by checking both at each node that answers and has no clients, by its metrics `tidewater_reserved_*`.
 
 ## Options
 

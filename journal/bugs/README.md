@@ -472,6 +472,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a split vote, every member of the council waited for another](candidates-wait-for-each-other.md) |
 | hang | [Compaction filled every disk, after new rows had been refused](compaction-fills-the-disks.md) |
 | hang | [On a nearly full disk, converting a store crawled](conversion-crawls-on-a-full-disk.md) |
+| hang | [A store that was being rebuilt could take a small disk's last room](copy-of-rows-reserves-no-room.md) |
 | hang | [A damaged store is not replaced while large commits go on](damaged-store-is-never-replaced-beside-large-commits.md) |
 | hang | [The cluster waited for good if one log was damaged just as a new node of another site died](damaged-tail-beside-a-new-voter.md) |
 | hang | [One bad byte in entries that only home had stopped the cluster until that node was restarted](decayed-tail-stops-the-seal.md) |
@@ -557,8 +558,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A request that had lost most of its time to a stall was answered after more than 10 s](answer-comes-late-after-a-stall.md) |
 | promise | [A hand-off's backlog cost clients their locks](backlog-takes-reasserted-locks.md) |
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
+| promise | [A bad block among old versions kept a store from moving any large commit](bad-block-stops-the-move-of-large-commits.md) |
 | promise | [A parameter that its type could not read was refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
 | promise | [The ballast of a lab's nodes took their shared disk](ballast-of-a-lab-takes-a-shared-disk.md) |
+| promise | [Ballast took a disk below its reserve](ballast-takes-all-that-is-spare.md) |
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
 | promise | [While a store was lost or slow, a scan for a few rows took its site seconds](borrowed-scan-takes-seconds.md) |
 | promise | [A foreign key could not use a unique index on `((a))`](bracketed-column-is-an-expression.md) |
@@ -638,6 +641,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A client that began with FOR UPDATE, and committed some MiB within a second, got 40001](large-commit-loses-its-turn.md) |
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [A large commit whose pieces take over 4 s to send can lose every retry](large-commit-that-sends-for-over-4-s-loses-every-retry.md) |
+| promise | [Before an upgrade was finalized, a short disk refused a `DELETE` that it had room for](large-delete-is-refused-before-finalizing.md) |
 | promise | [A large transaction's undone writes still counted as writes](large-transaction-keeps-undone-writes.md) |
 | promise | [A large commit that waits for a lock holds up other large commits](large-waiter-keeps-its-quota.md) |
 | promise | [While an index was built, a large update of its column kept failing](large-writer-loses-to-every-batch.md) |
@@ -718,6 +722,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [The adjudicator's role went to nodes without rows](roles-go-to-cold-nodes.md) |
 | promise | [Roles moved again and again among disks that were all slow](roles-move-among-equally-slow-disks.md) |
+| promise | [On a short disk, the room of deleted rows took five minutes to come back](room-of-deleted-rows-returns-in-slow-steps.md) |
 | promise | [A running `max` of text took forty times as long](running-max-of-text-is-slow.md) |
 | promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |
 | promise | [A transaction whose scans take longer than the commit logs keep anything gets 54000 while others write its tables](scans-outlast-the-logs.md) |

@@ -116,6 +116,9 @@ func (s scrape) process(p *process) {
 	s.gauge("admitted_share", "Share of the offered work that this node has the time for.", 1-float64(p.board.Load.Load().Refusing)/1000)
 	s.flag("processors_busy", "Whether this node's processors are so busy that it asks for longer batches.", p.board.Busy.Load())
 	s.gauge("in_flight", "Requests submitted and not yet decided.", float64(p.Gateway.InFlight()))
+	memory, disk := p.Gateway.Reserved()
+	s.gauge("reserved_memory_bytes", "Memory that this node's sessions and transactions have reserved.", float64(memory)+float64(p.sql.Used()))
+	s.gauge("reserved_disk_bytes", "Room that this node's requests and scratch files have reserved.", float64(disk))
 	s.gauge("connections", "Clients that are logged in.", float64(p.clients.Connections()))
 	s.gauge("frontier_lag_seconds", "How far this node's frontier trails the cluster's time.", p.frontierLag().Seconds())
 }

@@ -45,8 +45,8 @@ func Options(nodesPerSite int) lab.Options {
 	return o
 }
 
-// Up starts a lab that lasts as long as the test. The test fails if a node crashes, and if it fails
-// it shows the end of each node's log.
+// Up starts a lab that lasts as long as the test. The test fails if a node crashes or leaves anything reserved,
+// and if it fails it shows the end of each node's log.
 func Up(t testing.TB, o lab.Options) *lab.Lab {
 	t.Helper()
 	if testing.Short() {
@@ -80,6 +80,9 @@ func watch(t testing.TB, l *lab.Lab) *lab.Lab {
 			if at := crash.FindIndex(log); at != nil {
 				t.Errorf("node %s crashed:\n%.3000s", n.Name, log[at[0]:])
 			}
+		}
+		if !t.Failed() {
+			checkBalances(t, l)
 		}
 		if t.Failed() {
 			for _, n := range l.Nodes {
