@@ -25,6 +25,7 @@ var (
 		"ALTER TABLE @ RENAME TO spare; ALTER TABLE & RENAME TO @; ALTER TABLE spare RENAME TO &",
 		"ALTER TABLE @ RENAME TO spare; ALTER TABLE other.c RENAME TO @; ALTER TABLE other.@ SET SCHEMA public; ALTER TABLE spare SET SCHEMA other; ALTER TABLE other.spare RENAME TO c",
 		"ALTER TABLE @ RENAME x TO z; ALTER TABLE @ RENAME y TO x; ALTER TABLE @ RENAME z TO y",
+		"ALTER TABLE @ ADD z int; ALTER TABLE @ DROP z",
 		"DROP TABLE @; CREATE TABLE @ (id int CONSTRAINT key####### PRIMARY KEY, code int CONSTRAINT code####### UNIQUE, x int DEFAULT 0, y int DEFAULT 100)",
 	}
 )
@@ -60,7 +61,7 @@ func TestRenamingsReachASubscriberAsFromPostgreSQL(t *testing.T) {
 		for range 12 {
 			choices, names := renamedWrites, random.Perm(2)
 			if random.IntN(5) == 0 {
-				choices = renamings[:min(3+round/40, len(renamings))] // The partitioned table must last for a while.
+				choices = renamings[:min(4+round/40, len(renamings))] // The partitioned table must last for a while.
 			}
 			statement := strings.NewReplacer("@", "ab"[names[0]:][:1], "&", "ab"[names[1]:][:1]).Replace(choices[random.IntN(len(choices))])
 			for strings.Contains(statement, "#") {

@@ -21,6 +21,10 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("TruncateOptions", func(t *testing.T) { testTruncateHasItsOptions(t, l) })
 	t.Run("LargeTruncate", func(t *testing.T) { testLargeCommitSendsNoTruncatedRow(t, l) })
 	t.Run("PartitionAndRoot", func(t *testing.T) { testPartitionAndRootAreEmptiedInTurn(t, l) })
+	t.Run("WriteThenDropColumn", func(t *testing.T) { testWritesKeepTheirColumns(t, l) })
+	t.Run("SomeActions", func(t *testing.T) { testNoWritePassesForAnotherKind(t, l) })
+	t.Run("WriteThenRenamePublication", func(t *testing.T) { testCommitMayRenameItsPublication(t, l) })
+	t.Run("FunctionsPassLargeCommit", func(t *testing.T) { testSlotFunctionsPassACommitOfAnySize(t, l) })
 	t.Run("UnsentTruncate", func(t *testing.T) { testUnsentTruncateHidesNothing(t, l) })
 	t.Run("WriteThenAlter", func(t *testing.T) { testWritesGoAsTheyWereMade(t, l) })
 	t.Run("AttachThenWrite", func(t *testing.T) { testWritesAfterAttachAreSent(t, l) })
@@ -179,6 +183,61 @@ func testPartitionAndRootAreEmptiedInTurn(t *testing.T, l *lab.Lab) {
 		c.must("TRUNCATE trunk")
 		s.expectChanges("T trunk")
 	}
+}
+
+// A subscriber finds such a row by all of its columns.
+func testWritesKeepTheirColumns(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "filled", "CREATE TABLE filled (a int, b int, c int); ALTER TABLE filled REPLICA IDENTITY FULL; INSERT INTO filled VALUES (1, 2)", "filled")
+	c.must("UPDATE filled SET c = a; ALTER TABLE filled DROP a; UPDATE filled SET c = 3")
+	c.must("UPDATE filled SET c = 4; ALTER TABLE filled ADD d int DEFAULT 5")
+	c.must("UPDATE filled SET c = 6; ALTER TABLE filled DROP b, ALTER d TYPE text")
+	c.must("UPDATE filled SET c = 7; ALTER TABLE filled ADD e int DEFAULT 8, ALTER c TYPE text")
+	check(t, s.start("filled", 0, "filled"))
+	s.expectChanges("U filled O(1|2|null) N(1|2|1)", "U filled O(2|1) N(2|3)")
+	s.expectChanges("U filled O(2|3) N(2|4)")
+	s.expectChanges("U filled O(2|4|5) N(2|6|5)")
+	s.expectChanges("U filled O(6|5) N(7|5)")
+}
+
+func testNoWritePassesForAnotherKind(t *testing.T, l *lab.Lab) {
+	const schema = "CREATE TABLE %s (id int PRIMARY KEY, n int); INSERT INTO %[1]s VALUES (1, 0)"
+	c, s := publish(t, l, "mended", fmt.Sprintf(schema, "mended"), "mended WITH (publish = 'update, delete')")
+	c.must("UPDATE mended SET n = 1; UPDATE mended SET id = 2")
+	c.must("DELETE FROM mended; INSERT INTO mended VALUES (2, 2)")
+	check(t, s.start("mended", 0, "mended"))
+	s.expectChanges("U mended N(1|1)", "U mended K(1|null) N(2|1)")
+	s.expectChanges("D mended K(2|null)")
+
+	c, s = publish(t, l, "posted", fmt.Sprintf(schema, "posted"), "posted WITH (publish = 'insert')")
+	c.must("UPDATE posted SET id = 2 WHERE id = 1")
+	c.must("DELETE FROM posted; INSERT INTO posted VALUES (2, 2)")
+	c.must("INSERT INTO posted VALUES (3, 3); DELETE FROM posted")
+	check(t, s.start("posted", 0, "posted"))
+	s.expectChanges("I posted N(2|2)")
+	s.expectChanges("I posted N(3|3)")
+}
+
+func testCommitMayRenameItsPublication(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "was", "CREATE TABLE cleared (id int); CREATE TABLE ended (id int); INSERT INTO cleared VALUES (1)", "cleared, ended")
+	c.must("TRUNCATE cleared; INSERT INTO ended VALUES (1); DROP TABLE ended; ALTER PUBLICATION was RENAME TO now")
+	c.must("INSERT INTO cleared VALUES (2)")
+	check(t, s.start("was", 0, "now"))
+	s.expectChanges("T cleared", "I ended N(1)")
+}
+
+// The messages of this commit take more than a statement's memory.
+func testSlotFunctionsPassACommitOfAnySize(t *testing.T, l *lab.Lab) {
+	c := connect(t, l, "east")
+	c.must("CREATE TABLE vast (body char(100000)); CREATE PUBLICATION vast FOR TABLE vast")
+	c.must("SELECT pg_create_logical_replication_slot('vast', 'pgoutput')")
+	c.must("INSERT INTO vast SELECT '' FROM generate_series(1, 5500)")
+	const changes = "SELECT count(*) FROM (SELECT FROM pg_logical_slot_%s_binary_changes('vast', NULL, NULL, 'proto_version', '1', 'publication_names', 'vast') LIMIT %s) m"
+	c.expect("5503", changes, "get", "ALL")
+	c.expect("0", changes, "peek", "ALL")
+	c.must("INSERT INTO vast SELECT '' FROM generate_series(1, 400)")
+	c.expect("1", changes, "get", "1")
+	c.expect("0", changes, "peek", "ALL")
+	c.must("SELECT pg_drop_replication_slot('vast')")
 }
 
 func testUnsentTruncateHidesNothing(t *testing.T, l *lab.Lab) {

@@ -1,10 +1,14 @@
 package keys
 
-import "encoding/binary"
+import (
+	"encoding/binary"
 
-// A subscriber knows tables and columns by their names. So once a transaction has changed a published table and then taken a name
-// from it, net changes no longer tell which name each write went by. From there on the transaction logs each event of its published
-// tables in order, under OldRowTable, and its commit has the note Ordered. See journal/bugs/commit-gives-a-renamed-table-one-name.md.
+	"github.com/cespare/xxhash/v2"
+)
+
+// Net changes do not always tell what a subscriber must get: not once a transaction has changed a published table and then given it
+// another name or other columns, and not where a publication sends only some kinds of write. From there on the transaction logs each
+// event of its published tables in order, under OldRowTable, and its commit has the note Ordered. See journal/bugs/commit-gives-a-renamed-table-one-name.md.
 
 // Event is one of those.
 type Event struct {
@@ -25,6 +29,8 @@ const (
 	// FirstWrite is of a row that the transaction had not written, and FurtherWrite of any other.
 	FirstWrite EventKind = iota + 1
 	FurtherWrite
+	// KeyChange says that the next two events, a deletion and an insertion, are one update.
+	KeyChange
 	// Truncation is one TRUNCATE.
 	Truncation
 	// EndOfDefinition comes when a table that the transaction has written gets another definition.
@@ -33,9 +39,16 @@ const (
 
 const eventTable Table = 0
 
-// EventRow returns the row under which to log an Event. They sort by their order.
-func EventRow(order uint32) Key {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{0}, uint32(eventTable)), order)
+// Row returns the one under which to log the event. Those sort by their order. Like OrderedNote, it has the hash of the row that is written,
+// so that writers of different rows do not conflict.
+func (e *Event) Row(order uint32) Key {
+	row := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{0}, uint32(eventTable)), order)
+	return binary.BigEndian.AppendUint64(row, xxhash.Sum64(e.Key))
+}
+
+// OrderedNote returns the key to delete before the first Event, given the table and any row that are its cause.
+func OrderedNote(table Table, row Key) Key {
+	return binary.BigEndian.AppendUint64(Redefinition{Table: table, Kind: Ordered}.Key(), xxhash.Sum64(row))
 }
 
 // IsEventPart reports whether a key holds a part of an Event.
@@ -70,7 +83,7 @@ func DecodeEvent(data []byte) Event {
 	}
 	var e Event
 	e.Kind, e.Op, e.Definition = EventKind(number()), Op(number()), number()
-	e.Key, e.Value, e.Old = field(e.Op != 0), field(e.Op == Insert || e.Op == Update), field(e.Op == Update || e.Op == Delete)
+	e.Key, e.Value, e.Old = field(true), field(e.Op == Insert || e.Op == Update), field(e.Op == Update || e.Op == Delete)
 	for len(data) > 0 {
 		e.Tables = append(e.Tables, Table(number()))
 	}

@@ -21,7 +21,7 @@ const (
 	Rekeyed RedefinitionKind = 'k'
 	// Removed is a drop.
 	Removed RedefinitionKind = 'r'
-	// Ordered says that the commit has logged Events, for the sake of the table's name.
+	// Ordered says that the commit has logged Events, for the sake of the table.
 	Ordered RedefinitionKind = 'o'
 )
 
@@ -36,7 +36,7 @@ func (r Redefinition) Key() Key {
 // Redefinition undoes Redefinition.Key, and returns false for any other key.
 func (k Key) Redefinition() (Redefinition, bool) {
 	c := k.Columns()
-	if k.Table() != EmptiedTable || len(c) != 6 {
+	if k.Table() != EmptiedTable || len(c) < 6 {
 		return Redefinition{}, false
 	}
 	return Redefinition{Table(binary.BigEndian.Uint32(c)), RedefinitionKind(c[4]), c[5] != 0}, true

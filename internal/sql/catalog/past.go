@@ -70,15 +70,18 @@ func TruncatedKey(id keys.Table) keys.Key { return append(RetiredKey(id), 0) }
 // WrittenUnderKey is a row that is there if the commit which wrote FormerKey(id, n) had written rows under that definition.
 func WrittenUnderKey(id keys.Table, n int) keys.Key { return append(FormerKey(id, n), 0) }
 
-// KeepsInnerNames reports whether one statement has left the names of a table's columns, and of the table as which it goes out.
-func (t *Table) KeepsInnerNames(old *Table) bool {
+// KeepsRootsOf reports whether the table as which a partition goes out has kept its name since an earlier definition.
+func (t *Table) KeepsRootsOf(old *Table) bool {
 	for _, o := range t.Replication.Outlets {
 		renamed := func(was Outlet) bool { return was.Root != nil && was.Root.OID == o.Root.OID && *was.Root != *o.Root }
 		if o.Root != nil && slices.ContainsFunc(old.Replication.Outlets, renamed) {
 			return false
 		}
 	}
-	// No statement both renames a column and adds or drops one.
-	return len(t.Columns) != len(old.Columns) || len(t.Dropped) != len(old.Dropped) ||
-		slices.EqualFunc(t.Columns, old.Columns, func(a, b Column) bool { return a.Name == b.Name })
+	return true
+}
+
+// KeepsColumnsOf reports whether no column has been added, dropped or renamed since an earlier definition.
+func (t *Table) KeepsColumnsOf(old *Table) bool {
+	return len(t.Dropped) == len(old.Dropped) && slices.EqualFunc(t.Columns, old.Columns, func(a, b Column) bool { return a.Name == b.Name })
 }

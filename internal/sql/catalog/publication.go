@@ -3,6 +3,8 @@ package catalog
 import (
 	"bytes"
 	"slices"
+
+	"tidewater/internal/base/wire"
 )
 
 // Publication names a set of tables whose changes a slot can send.
@@ -80,7 +82,9 @@ type Selection struct {
 // Outlet is what one publication sends of a table, for whatever reason it has that table.
 type Outlet struct {
 	Publication string
-	Actions     Events
+	// OID is that of the publication, or 0 before format 10. It holds although a commit renames that after it has emptied the table.
+	OID     uint32 `json:",omitempty"`
+	Actions Events
 	Selection
 	// Root is set if the changes go out as those of a partitioned table.
 	Root *Root `json:",omitempty"`
@@ -113,8 +117,22 @@ func (c *Catalog) SetOutlets() {
 	}
 }
 
+// NumberOutlets gives those of an earlier format their OIDs.
+func (c *Catalog) NumberOutlets() {
+	for _, t := range c.Tables {
+		for i, o := range t.Replication.Outlets {
+			if p := c.Publication(t.Database, o.Publication); p != nil {
+				t.Replication.Outlets[i].OID = p.OID
+			}
+		}
+	}
+}
+
 func (c *Catalog) outlet(p *Publication, t, parent *Table) (_ Outlet, has bool) {
 	o := Outlet{Publication: p.Name, Actions: p.Actions}
+	if c.Format >= wire.Format10 {
+		o.OID = p.OID
+	}
 	o.Selection, has = c.includes(p, t)
 	if parent == nil {
 		return o, has && (t.Partitioning == nil || p.ViaRoot)
@@ -157,6 +175,12 @@ func (t *Table) Publishable() bool {
 
 // Published reports whether any publication sends the table's changes.
 func (t *Table) Published() bool { return len(t.Replication.Outlets) > 0 }
+
+// PartlyPublished reports whether a publication sends some of the table's insertions, updates and deletions, and not all three.
+func (t *Table) PartlyPublished() bool {
+	const writes = OnInsert | OnUpdate | OnDelete
+	return slices.ContainsFunc(t.Replication.Outlets, func(o Outlet) bool { return o.Actions&writes != 0 && o.Actions&writes != writes })
+}
 
 // LogsOldRows reports whether an update or a deletion must leave the old row in the commit log. Subscribers also need it
 // where the stored key does not tell how the row's key was written, as 1.50 or 1.5.
@@ -244,8 +268,8 @@ func (c *Catalog) eachPublishedOID(visit func(...*uint32)) {
 		for i := range r.Memberships {
 			visit(&r.Memberships[i].Publication)
 		}
-		for _, o := range r.Outlets {
-			if o.Root != nil {
+		for i, o := range r.Outlets {
+			if visit(&r.Outlets[i].OID); o.Root != nil {
 				visit(&o.Root.OID)
 			}
 		}

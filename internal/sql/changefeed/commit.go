@@ -20,6 +20,8 @@ type Change struct {
 	keys.Write
 	// Old is the row's value before the commit, if the table logs that.
 	Old []byte
+	// OldKey is set for an update that changes the key. It then has Old.
+	OldKey keys.Key
 	// Redefined says that the commit has altered the table too. It may have added columns after it wrote the row.
 	Redefined bool
 	// BeginsStatement says that an emptying is not to be joined with those before it.

@@ -46,8 +46,16 @@ func (r *Reader) eachOrdered(commit *txn.Commit, visit func(Change) bool) bool {
 	if !r.eachNet(o.withoutEvents(func(id keys.Table) bool { return !o.late[id] }), partOfCommit, visit) {
 		return false
 	}
+	var held []keys.Event
 	for _, e := range o.events() {
-		if !o.send(e, visit) {
+		var oldKey keys.Key
+		if e.Kind == keys.KeyChange || len(held) == 1 {
+			held = append(held, e)
+			continue
+		} else if held != nil {
+			e.Op, e.Old, oldKey, held = keys.Update, held[1].Old, held[1].Key, nil
+		}
+		if !o.send(e, oldKey, visit) {
 			return false
 		}
 	}
@@ -65,7 +73,7 @@ func (o *orderedCommit) survey() {
 			if _, known := o.ended[id]; !known {
 				o.ended[id], o.late[id] = e.Definition, !o.before(o.table(id), e.Definition).Published()
 			}
-		default:
+		case keys.FirstWrite, keys.FurtherWrite:
 			if _, known := o.earlier.get(e.Key); !known {
 				o.earlier.put(o.Run, earlierWrite(e), number)
 			}
@@ -143,7 +151,7 @@ func (o *orderedCommit) withoutEvents(has func(keys.Table) bool) *txn.Commit {
 	return edited(o.commit, undo, shortLived)
 }
 
-func (o *orderedCommit) send(e keys.Event, visit func(Change) bool) bool {
+func (o *orderedCommit) send(e keys.Event, oldKey keys.Key, visit func(Change) bool) bool {
 	k := walk{Reader: o.Reader, commit: o.commit}
 	switch id := e.Tables[0]; e.Kind {
 	case keys.EndOfDefinition:
@@ -168,10 +176,10 @@ func (o *orderedCommit) send(e keys.Event, visit func(Change) bool) bool {
 	default:
 		o.pin(id, e.Definition)
 		t := k.defined(id)
-		if !t.LogsOldRows() {
+		if !t.LogsOldRows() && oldKey == nil {
 			e.Old = nil
 		}
-		return !k.shows(t, id) || visit(Change{Table: t.Table, Write: e.Write, Old: e.Old})
+		return !k.shows(t, id) || visit(Change{Table: t.Table, Write: e.Write, Old: e.Old, OldKey: oldKey})
 	}
 }
 

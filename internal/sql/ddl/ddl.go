@@ -260,6 +260,7 @@ func (c *Change) discardTable(t *catalog.Table) {
 
 // retire discards a table's rows, and keeps its definition for the change feed.
 func (c *Change) retire(t *catalog.Table) {
+	c.keepWrittenColumns(t)
 	if !t.Temporary() {
 		c.run.Write(keys.Insert, catalog.RetiredKey(t.ID), catalog.Encode(t))
 	}
@@ -303,17 +304,20 @@ func (c *Change) keepFormerNames() {
 		renamed := t.Name != old.Name || t.Schema != old.Schema || len(t.Dropped) != len(old.Dropped) || !slices.EqualFunc(old.Columns, kept, sameName)
 		isNews := (renamed || len(kept) < len(t.Columns)) && c.announce(t, keys.Altered)
 		if renamed || isNews || !t.PublishedLike(old) {
-			c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(old))
-			if t.Published() && c.Catalog.Format >= wire.Format10 && c.hasChangesOf(old) {
-				c.run.Write(keys.Insert, catalog.WrittenUnderKey(t.ID, t.Renamings), []byte{})
-				c.notePublishedLate(old)
-			}
-			if (t.Published() || old.Published()) && c.run.Pending().LogsEvents && c.hasChangesOf(old) {
-				c.run.LogEvent(keys.Event{Kind: keys.EndOfDefinition, Tables: []keys.Table{t.ID}, Definition: t.Renamings})
-			}
-			t.Renamings++
+			c.keepFormer(old, t)
 		}
 	}
+}
+
+// keepFormer stores the definition that a table had before the statement.
+func (c *Change) keepFormer(old, t *catalog.Table) {
+	c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(old))
+	if (t.Published() || old.Published()) && c.Catalog.Format >= wire.Format10 && c.hasChangesOf(old) {
+		c.run.Write(keys.Insert, catalog.WrittenUnderKey(t.ID, t.Renamings), []byte{})
+		c.notePublishedLate(old)
+		c.run.LogEvent(keys.Event{Kind: keys.EndOfDefinition, Tables: []keys.Table{t.ID}, Definition: t.Renamings})
+	}
+	t.Renamings++
 }
 
 // renew gives a table and its indexes new ids, under which there are no rows. Builds end.

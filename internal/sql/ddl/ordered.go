@@ -3,13 +3,12 @@ package ddl
 import (
 	"slices"
 
-	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 )
 
-// orderIfNamesChange has the transaction log its further events in order, once a name no longer means what it did to the changes
+// orderIfNamesChange has the transaction log its further events in order, once a name or a list of columns no longer means what it did to the changes
 // that it has made for subscribers. See keys.Event.
 func (c *Change) orderIfNamesChange() {
 	if len(c.before.Catalog.Publications) == 0 || c.Catalog.Format < wire.Format10 || c.run.Pending().LogsEvents {
@@ -26,23 +25,38 @@ func (c *Change) orderIfNamesChange() {
 			delete(after, old.OID)
 		}
 		switch {
-		case !old.Published(), keepsName && t.KeepsInnerNames(old), !c.mayHaveChanged(old):
+		case !old.Published():
+		case t != nil && !t.KeepsColumnsOf(old) && c.hasChangesOf(old):
+			c.run.BeginEvents(old.ID, nil)
+			return
+		case keepsName && t.KeepsRootsOf(old), !c.mayHaveChanged(old):
 		case t == nil:
 			pending := c.run.Pending()
 			pending.Vacated = &exec.List[exec.TableName]{Head: nameOf(old), Tail: pending.Vacated}
 			c.run.SetPending(pending, 2*maxName)
 		default:
-			c.beginEvents(old)
+			c.run.BeginEvents(old.ID, nil)
 			return
 		}
 	}
 	for _, t := range c.Catalog.Tables {
 		for vacated := c.run.Pending().Vacated; vacated != nil && after[t.OID] != nil; vacated = vacated.Tail {
 			if vacated.Head == nameOf(t) {
-				c.beginEvents(t)
+				c.run.BeginEvents(t.ID, nil)
 				return
 			}
 		}
+	}
+}
+
+// keepWrittenColumns comes before a table's id is retired. The same statement may have changed its columns first.
+func (c *Change) keepWrittenColumns(t *catalog.Table) {
+	if !t.Published() || c.Catalog.Format < wire.Format10 {
+		return
+	}
+	if old := c.before.Catalog.TableByOID(t.OID); old != nil && old.ID == t.ID && !t.KeepsColumnsOf(old) && c.hasChangesOf(old) {
+		c.run.BeginEvents(t.ID, nil)
+		c.keepFormer(old, t)
 	}
 }
 
@@ -54,11 +68,4 @@ func nameOf(t *catalog.Table) exec.TableName {
 func (c *Change) mayHaveChanged(t *catalog.Table) bool {
 	return t.ID.Family() >= c.run.Pending().Committed.NextID || c.hasChangesOf(t) ||
 		slices.ContainsFunc(c.before.Catalog.PartitionsOf(t), c.mayHaveChanged)
-}
-
-func (c *Change) beginEvents(cause *catalog.Table) {
-	pending := c.run.Pending()
-	pending.LogsEvents = true
-	c.run.SetPending(pending, 0)
-	c.run.Write(keys.Delete, keys.Redefinition{Table: cause.ID, Kind: keys.Ordered}.Key(), nil)
 }

@@ -6,7 +6,6 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
@@ -19,15 +18,17 @@ type Publishing struct {
 	rewrite keys.Key
 	// logsSteps says that rows may pass unique values to each other: see keys.Step.
 	logsSteps bool
+	// tellsKindsApart says that some publication sends one kind of write, and not another.
+	tellsKindsApart bool
 }
 
-// PublishingOf returns nil if there is nothing to do, as for most tables that are published.
+// PublishingOf returns nil if there is nothing to do, as for most tables that are not published.
 func PublishingOf(t *Table, refusal *pgerr.Error) *Publishing {
-	p := Publishing{refusal: refusal, logsSteps: t.Published() && t.HasUniqueIndex()}
+	p := Publishing{refusal: refusal, logsSteps: t.Published() && t.HasUniqueIndex(), tellsKindsApart: t.PartlyPublished()}
 	if t.Published() && t.RewrittenFrom != 0 {
 		p.rewrite = keys.Emptied(t.RewrittenFrom)
 	}
-	if p.refusal == nil && p.rewrite == nil && !p.logsSteps && !t.LogsOldRows() {
+	if p.refusal == nil && !t.Published() && !t.LogsOldRows() {
 		return nil
 	}
 	return &p
@@ -85,34 +86,6 @@ func (r *Run) logValue(row keys.Key, value []byte) {
 		r.Write(keys.Delete, keys.AppendOldPart(make([]byte, 0, 16+len(row)+len(part)), row, n, part), nil)
 		value = value[len(part):]
 	}
-}
-
-// TableName is what a subscriber knows a table by.
-type TableName struct {
-	catalog.Namespace
-	Name string
-}
-
-// LogEvent does nothing unless the transaction logs those.
-func (r *Run) LogEvent(e keys.Event) {
-	if r.Pending().LogsEvents {
-		r.logValue(keys.EventRow(uint32(r.Tx.Command())), e.Encode())
-	}
-}
-
-// logWrite comes just before the write of a row.
-func (w *Writer) logWrite(f *Frame, op keys.Op, key keys.Key, value []byte) {
-	if !w.Table.Published() || !f.Pending().LogsEvents || w.Table.RewrittenFrom != 0 && f.Tx.WrittenSince(keys.Emptied(w.Table.RewrittenFrom), txn.Outset) {
-		return // The last is a rewrite's copy.
-	}
-	e := keys.Event{Kind: keys.FirstWrite, Write: keys.Write{Op: op, Key: key, Value: value}, Tables: []keys.Table{w.Table.ID}, Definition: w.Table.Renamings}
-	if f.Tx.WrittenSince(key, txn.Outset) {
-		e.Kind = keys.FurtherWrite
-	}
-	if op != keys.Insert {
-		e.Old = f.Get(key, txn.Plain) // With this read the update no longer commutes, so the commit stores the value that is logged.
-	}
-	f.LogEvent(e)
 }
 
 func (w *Writer) logsOldRows(f *Frame) bool {

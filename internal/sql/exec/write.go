@@ -183,9 +183,9 @@ func (w *Writer) insertRow(f *Frame) {
 		f.duplicate(t, t.KeyName, names, values)
 	}
 	f.encodeNew(t, row)
+	w.logWrite(f, keys.Insert, f.key, f.value)
 	w.logRebirth(f, f.key)
 	w.logSincePublished(f, f.key, keys.Insert)
-	w.logWrite(f, keys.Insert, f.key, f.value)
 	f.Write(keys.Insert, f.key, f.value)
 }
 
@@ -195,6 +195,7 @@ func (w *Writer) Update(f *Frame) {
 	f.key = t.appendKey(f.key[:0], f.Slots[w.New:])
 	if w.KeyChanges {
 		if f.oldKey = t.appendKey(f.oldKey[:0], f.Slots[w.Old:]); !bytes.Equal(f.key, f.oldKey) {
+			w.logKeyChange(f, f.oldKey)
 			w.Delete(f)
 			w.Insert(f)
 			return

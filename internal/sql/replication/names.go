@@ -23,8 +23,18 @@ type names struct {
 	called map[uint32]string
 	coming []renaming
 	// meant has those of called that are asked for. missing is a name that means none, or "".
-	meant   []string
+	meant   publications
 	missing string
+}
+
+// publications has the names of some, by their OIDs.
+type publications map[uint32]string
+
+func (p publications) have(o catalog.Outlet) bool {
+	if o.OID != 0 {
+		return p[o.OID] != ""
+	}
+	return slices.Contains(slices.Collect(maps.Values(p)), o.Publication)
 }
 
 // renaming gives a publication a name, which is "" if it is dropped.
@@ -65,14 +75,18 @@ func (n *names) advance(to clock.Timestamp) (changed bool) {
 }
 
 func (n *names) resolve() {
-	n.meant, n.missing = nil, ""
-	inUse := slices.Collect(maps.Values(n.called))
+	n.meant, n.missing = publications{}, ""
+	inUse := map[string]uint32{}
+	for oid, name := range n.called {
+		inUse[name] = oid
+	}
 	for _, name := range n.asked {
+		oid, isInUse := inUse[name]
 		switch next := slices.IndexFunc(n.coming, func(r renaming) bool { return r.name == name }); {
-		case slices.Contains(inUse, name):
-			n.meant = append(n.meant, name)
+		case isInUse:
+			n.meant[oid] = name
 		case next >= 0 && n.called[n.coming[next].publication] != "":
-			n.meant = append(n.meant, n.called[n.coming[next].publication])
+			n.meant[n.coming[next].publication] = n.called[n.coming[next].publication]
 		default:
 			n.missing = name
 		}
@@ -80,7 +94,7 @@ func (n *names) resolve() {
 }
 
 // requireAll returns meant, unless a name means nothing.
-func (n *names) requireAll() []string {
+func (n *names) requireAll() publications {
 	if n.missing != "" || slices.Contains(n.asked, "") {
 		fail.With(undefinedObject, "publication %q does not exist", n.missing)
 	}

@@ -39,9 +39,9 @@ type column struct {
 	inIdentity bool
 }
 
-func newRelation(s *plan.Schema, t *exec.Table, publications []string) *relation {
+func newRelation(s *plan.Schema, t *exec.Table, asked publications) *relation {
 	r := &relation{table: t, shown: catalog.Root{OID: t.OID, Schema: t.Schema, Name: t.Name}}
-	outlets := slices.DeleteFunc(slices.Clone(t.Replication.Outlets), func(o catalog.Outlet) bool { return !slices.Contains(publications, o.Publication) })
+	outlets := slices.DeleteFunc(slices.Clone(t.Replication.Outlets), func(o catalog.Outlet) bool { return !asked.have(o) })
 	for _, o := range outlets {
 		if r.actions |= o.Actions; o.Root != nil {
 			r.shown = *o.Root
@@ -92,7 +92,9 @@ func (r *relation) load(run *exec.Run, c *changefeed.Change) keys.Op {
 	if c.Value != nil {
 		fail.Must(r.table.Codec.Decode(r.row, nil, c.Key, c.Value))
 	}
-	if c.Old != nil {
+	if c.OldKey != nil {
+		fail.Must(r.table.Codec.Decode(r.oldRow, nil, c.OldKey, c.Old))
+	} else if c.Old != nil {
 		fail.Must(r.table.Codec.Decode(r.oldRow, nil, c.Key, c.Old))
 	} else if c.Op == keys.Delete {
 		clear(r.oldRow)

@@ -136,19 +136,21 @@ func slotChanges(r reader, tx txn.Tx, args arguments, consume bool) {
 	for pair := range slices.Chunk(args[3:], 2) {
 		options = append(options, replication.Option{Name: pair[0].Text(), Value: pair[1].Text()})
 	}
-	s, end, rowsLeft := r.ownSlot(tx, args[0]), replication.LSN(math.MaxUint64), int64(math.MaxInt64)
+	s, end, mostRows := r.ownSlot(tx, args[0]), replication.LSN(math.MaxUint64), int64(math.MaxInt64)
 	if !args[1].IsNull() && args[1].LSN() != 0 {
 		end = replication.LSN(args[1].LSN())
 	}
 	if !args[2].IsNull() && args[2].Int() != 0 {
-		rowsLeft = args[2].Int()
+		mostRows = args[2].Int()
 	}
-	d := replication.NewDecoder(s, replication.OptionsOf(options), r.frame.Env.Zone(), func(m replication.Message) {
-		r.frame.Return(m.LSN.Value(), valueOf(m.XID), types.NewBytes(string(m.Data)))
-		rowsLeft--
-	})
-	for more := true; more; {
-		more = d.Step(r.frame.Run, r.schema, func(commit replication.LSN) bool { return commit < end && rowsLeft > 0 })
+	d := replication.NewDecoder(s, replication.OptionsOf(options), r.frame.Env.Zone(), nil)
+	messages := d.Decode(r.frame, r.schema, end, mostRows)
+	r.frame.Stream = func(yield func([]types.Value) bool) {
+		for m := range messages {
+			if r.frame.Spend(len(m.Data)); !yield([]types.Value{m.LSN.Value(), valueOf(m.XID), types.NewBytes(string(m.Data))}) {
+				return
+			}
+		}
 	}
 	if consume {
 		s.Advance(tx, min(d.Position, end))
