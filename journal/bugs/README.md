@@ -94,6 +94,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [While half of a council was being abandoned, that half decided a revision of its own, or crashed](stand-in-decides-another-revision.md) |
 | lost data | [After two sites were spoiled, an epoch was cut below commits of a store that could not be opened](store-that-is-set-aside-shows-nothing.md) |
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
+| lost data | [A subscriber missed the writes that came before a DROP COLUMN](subscriber-misses-writes-before-a-dropped-column.md) |
 | lost data | [A swap of unique values reset a subscriber's own columns](swap-resets-a-subscribers-columns.md) |
 | lost data | [A thousand fail-overs lost every slot, and gave the archive a gap](thousand-epochs-lose-every-slot.md) |
 | lost data | [Two sites started on empty data folders, and the cluster silently went back to what the third had](two-emptied-sites-go-on.md) |
@@ -286,6 +287,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `SKIP LOCKED` subquery forgot the lookup of a row that its reader rejected](rejected-row-forgets-its-lookup.md) |
 | wrong answer | [A delete still left its index entry behind, in a table whose key had been added in batches](rekeyed-table-skips-the-entry-check.md) |
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
+| wrong answer | [A transaction that renamed a publication hid its own TRUNCATE](renaming-a-publication-hides-a-truncate.md) |
 | wrong answer | [After `ADD COLUMN`, JDBC committed a named statement without its name, and its outcome was false](repeated-statement-loses-its-name.md) |
 | wrong answer | [A portal that had been replaced still held the snapshot](replaced-portal-holds-the-snapshot.md) |
 | wrong answer | [`CREATE OR REPLACE FUNCTION` broke a view, or gave it another column](replacing-a-function-renames-its-outputs.md) |
@@ -356,6 +358,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [FOR ALL TABLES published unlogged tables](unlogged-table-is-published.md) |
 | wrong answer | [A `WITH` query that nothing reads wrote before the rest of its statement](unread-with-query-runs-first.md) |
 | wrong answer | [A call that had committed, or might have, was reported as rolled back](unresumed-call-is-reported-as-rolled-back.md) |
+| wrong answer | [An update of a key deleted or doubled a subscriber's row](update-of-a-key-is-sent-as-another-action.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
 | wrong answer | [An UPDATE changed the row that its `BEFORE` statement trigger had inserted](update-sees-rows-of-its-statement-trigger.md) |
 | wrong answer | [After an upgrade, an index on a function with `COLLATE "C"` missed its rows and took duplicates](upgrade-changes-a-collating-function.md) |
@@ -531,6 +534,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
 | hang | [Near capacity, one silent node made every site wait, or refuse requests, until it was back](silent-node-overloads-the-adjudicator.md) |
 | hang | [When a cut moved from one site to another after 23 s, commits stopped until it healed](site-lost-node-by-node-loses-its-vote.md) |
+| hang | [The functions that read a slot could never pass a large commit](slot-functions-cannot-pass-a-large-commit.md) |
 | hang | [On slow disks, members of the council deposed each other, and a fail-over took up to 40 s](slow-disks-make-members-duel.md) |
 | hang | [With slow disks or a slow site, a fail-over never ended](slow-disks-never-elect.md) |
 | hang | [Where every disk was slow, the council could take a minute to elect a leader](slow-disks-split-the-vote.md) |
