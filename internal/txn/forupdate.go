@@ -34,8 +34,8 @@ type pass struct {
 	scouts int
 	// beforeSnapshot says that the transaction has not got its snapshot yet, so that nothing of the pass will count.
 	beforeSnapshot bool
-	// earlierRows is how many rows the transaction had touched before the statement.
-	earlierRows int
+	// before is the attempt as it was before the statement.
+	before *attempt
 	// acted says that it has done what cannot be taken back.
 	acted bool
 	// unfinished says that it has stopped short, because it could not go on without its locks.
@@ -237,7 +237,7 @@ func (s *session) waitToRetry(st *statement, retry *RetryAfter) error {
 }
 
 func (s *session) runPass(st *statement, scouts int) (*pass, error) {
-	p := &pass{seen: map[string]strength{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot, earlierRows: len(st.before.rows)}
+	p := &pass{seen: map[string]strength{}, scouts: scouts, beforeSnapshot: st.beforeSnapshot, before: &st.before}
 	if p.doubt = st.doubt; p.doubt != noDoubt {
 		p.written = map[string][]byte{}
 	}

@@ -277,7 +277,7 @@ func (s *session) lockRow(key keys.Key, st strength, policy LockPolicy) (locked 
 // locksNewRow implements backing. Two clients may each insert the same key, lock the row, and act on that. But a key that
 // the statement has made up itself may be another in its next pass.
 func (s *session) locksNewRow(i int) bool {
-	return s.locks.pass != nil && i < s.locks.pass.earlierRows
+	return s.locks.pass != nil && i < len(s.locks.pass.before.rows)
 }
 
 func (s *session) lockInPass(p *pass, key keys.Key, st strength, policy LockPolicy) (bool, error) {

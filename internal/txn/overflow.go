@@ -235,11 +235,21 @@ func (a *attempt) getOverflowed(w *keys.Write, mode ReadMode) (value []byte, err
 	if mode != Plain {
 		a.tables[w.Key.Table()].guarded = true
 	}
-	if mode.Locks() && w.Op != keys.Insert {
+	if mode.Locks() && (w.Op != keys.Insert || a.overflowedBeforePass(w.Key)) {
 		a.locksRows, a.locksUnlisted = true, a.locksUnlisted || mode == ForUpdate
 		_, err = a.lockRow(w.Key, mode.strength(), Wait)
 	}
 	return w.Value, err
+}
+
+// overflowedBeforePass is locksNewRow for such a key. If the log cannot be read, the commit will fail for that.
+func (a *attempt) overflowedBeforePass(key keys.Key) bool {
+	p := a.backing.(*session).locks.pass
+	if p == nil {
+		return false
+	}
+	r, found, _ := a.log.Get(key, (firstCommand + p.before.finished + 1).below())
+	return found && r.Number < p.before.records
 }
 
 // WrittenSince implements Tx. If the log cannot be read, the commit will fail for that.

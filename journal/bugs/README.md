@@ -646,6 +646,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [A large commit whose pieces take over 4 s to send can lose every retry](large-commit-that-sends-for-over-4-s-loses-every-retry.md) |
 | promise | [Before an upgrade was finalized, a short disk refused a `DELETE` that it had room for](large-delete-is-refused-before-finalizing.md) |
+| promise | [A large transaction does not lock a row that it has inserted](large-transaction-does-not-lock-its-new-row.md) |
 | promise | [A large transaction's undone writes still counted as writes](large-transaction-keeps-undone-writes.md) |
 | promise | [A large commit that waits for a lock holds up other large commits](large-waiter-keeps-its-quota.md) |
 | promise | [While an index was built, a large update of its column kept failing](large-writer-loses-to-every-batch.md) |
