@@ -14,6 +14,6 @@
 - *The labels went into the hash of the statement's shape,* so that a swap gave 0A000. But a hash cannot tell a swap from a harmless change, such as a type that is made again.
 - *`DECLARE` noted the node's latest catalog,* and `FETCH` gave 55006 after a renaming. But that catalog is only a guess, and lacks the transaction's own changes.
 
-[One corner](small-differences-from-postgres.md) is left.
+[Finished portals](old-label-in-a-finished-portal.md) followed.
 
 **Cost.** A `FETCH` from a held cursor that has an enum takes a snapshot. A transaction that declares a held cursor is not run again beside an adjudicator.

@@ -11,7 +11,6 @@ These give another value, with no error. A statement that writes can store it, o
 
 | case | here | PostgreSQL | to avoid it |
 | --- | --- | --- | --- |
-| `RENAME VALUE` while a portal whose statement has run to its end has rows left | the old label | the new | run it again |
 | a `STABLE` deferred trigger, outside a transaction block | sees the rows that fired it | does not see the last command's writes | make it `VOLATILE` |
 | `EXECUTE q(writer())`, where `q` writes or locks (no test yet) | sees all its arguments' writes | a write does not see the last, nor a locking query any | call `writer` first |
 

@@ -73,6 +73,12 @@ func (s *Session) resume(p *portal, limit int) {
 		s.Fail(pgerr.New("55000", "the portal has been run, and cannot be run again"))
 	case p.parts != nil && p.stage != portalDone:
 		s.fetchLater(p, limit, "", reply{portal: p})
+	case p.holdsWhole && (p.stage != portalFilled || len(p.enums) > 0 && len(p.rest) > 0):
+		learnt := new(portal)
+		if err := s.learnEnums(learnt); err != nil {
+			s.Fail(err)
+		}
+		s.send(reply{kind: replyFetch, prepared: p.prepared, portal: p, learnt: learnt, limit: limit})
 	default:
 		s.send(reply{kind: replyFetch, prepared: p.prepared, portal: p, limit: limit})
 	}
@@ -94,6 +100,8 @@ func (s *Session) executeLater(p *portal, limit int, copied *copyIn) {
 		p.parts = new(parts)
 		o.join(p.parts)
 		o.limit, limit = limit, 0
+	} else if limit > 0 && s.mayOutlastLabels(p) {
+		o.noting, o.holdsWhole, p.holdsWhole = p, true, true
 	}
 	s.postponeOrRun(o, reply{kind: replyResult, prepared: p.prepared, portal: p, limit: limit, undo: undo})
 }

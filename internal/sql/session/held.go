@@ -9,6 +9,7 @@ import (
 
 // A cursor WITH HOLD keeps most values as text. But the text of some depends on the settings at the FETCH, and that of others
 // cannot be read back for the binary format. Those it keeps whole.
+// So does a finished portal with enums, which has its other values in the formats of its Bind.
 
 // isHeldWhole reports whether a type is one of those.
 func isHeldWhole(t types.Type) bool {
@@ -84,7 +85,7 @@ func appendFetched(dst []byte, row Row, cursor *portal, formats Formats, now *id
 			continue
 		case cursor.holdsWhole && isHeldWhole(t):
 			v = readHeld(&reader{data: kept})
-		case isBinary:
+		case isBinary && (cursor.declared || t.HasEnum()):
 			v = fail.Must(types.ParseText(t, string(kept), nil))
 		default:
 			dst = append(binary.AppendUvarint(dst, uint64(len(kept))+1), kept...)

@@ -157,13 +157,24 @@ func enumsOf(columns []engine.Column, c *catalog.Catalog) (enums []*catalog.Enum
 	return enums
 }
 
+// mayOutlastLabels reports whether a portal whose statement is run to its end may have rows with enums left, when another statement comes.
+func (s *Session) mayOutlastLabels(p *portal) bool {
+	n := p.prepared.statement.Node
+	returning := len(n.GetInsertStmt().GetReturningList()) + len(n.GetUpdateStmt().GetReturningList()) + len(n.GetDeleteStmt().GetReturningList())
+	if returning == 0 && n.GetSelectStmt() == nil || p == s.unnamed && s.block == noBlock {
+		return false
+	}
+	sh := cmp.Or(p.prepared.shape, p.prepared.statement.latest.Load())
+	return sh == nil || slices.ContainsFunc(sh.columns, func(c engine.Column) bool { return c.Type.HasEnum() || holdsRows(c.Type) })
+}
+
 // noteEnums follows the planning of an op at its gateway.
 func (r *runner) noteEnums(o *op, plan *engine.Plan) {
 	switch c := r.x.Schema().Catalog; {
 	case o.kind == opDescribe && o.prepared != nil:
 		o.prepared.labels = bindLabels(o.statement, plan, c)
 	case o.noting == nil:
-	case o.noting.declared:
+	case o.noting.holdsWhole:
 		o.noting.enums = enumsOf(plan.Columns, c)
 	default:
 		o.noting.enums = c.Enums

@@ -271,7 +271,11 @@ func (s *Session) fetch(to *reply) {
 		case kind == recordSelected:
 			s.sendSelected(to, rows)
 		case kind == recordRow && p.holdsWhole:
-			record, _ := appendFetched(nil, body, p, nil, to.state.settings.identity) // Every value has a text.
+			if to.learnt != nil {
+				body = relabeled(body, p, to.learnt)
+			}
+			formats, _ := p.args.split()
+			record, _ := appendFetched(nil, body, p, formats, to.state.settings.identity) // What cannot be read back is held whole.
 			_, row, _ := nextRecord(record)
 			s.sendRecord(to, kind, row)
 		case kind == recordTag && len(count) < len(body) && p.prepared.results().returnsRows:

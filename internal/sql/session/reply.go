@@ -39,6 +39,8 @@ const (
 
 // reply is something that the client is to be told, in its turn.
 type reply struct {
+	// learnt, on a replyFetch, has the enums by whose labels the rows are to be shown.
+	learnt   *portal
 	kind     replyKind
 	signal   Signal
 	limit    int

@@ -634,7 +634,7 @@ func (r *runner) appendValue(dst []byte, column int, v types.Value) []byte {
 	if r.op.holdsWhole && isHeldWhole(r.columns[column].Type) {
 		return appendHeld(dst, v)
 	}
-	if r.formats.Binary(column) {
+	if r.formats.Binary(column) && (!r.op.holdsWhole || !r.columns[column].Type.HasEnum()) { // Labels are kept as text.
 		return types.AppendBinary(dst, r.columns[column].Type, v)
 	}
 	return types.AppendText(dst, r.columns[column].Type, v, r.x.Env().Zone())

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -19,8 +20,26 @@ func countAfter(statements string) func(*client) []string {
 		EXCEPTION WHEN cardinality_violation THEN GET DIAGNOSTICS k = ROW_COUNT; RAISE NOTICE 'raised %', k; END$$`)
 }
 
+// restAfterSwap fetches one row of an UPDATE, swaps the labels, and gives the last letter of the row that had the label b.
+func restAfterSwap(returning string, format int16) func(*client) []string {
+	return func(c *client) (letters []string) {
+		c.must(twoLabels, "BEGIN")
+		c.exchange(&pgproto3.Parse{Query: "UPDATE t SET n = n RETURNING n, " + returning},
+			&pgproto3.Bind{DestinationPortal: "p", ResultFormatCodes: []int16{format}}, &pgproto3.Execute{Portal: "p", MaxRows: 1})
+		c.must(swapLabels)
+		c.exchangeRows(func(row [][]byte) {
+			value := bytes.TrimRight(row[1], ")")
+			letters = append(letters, string(value[len(value)-1:]))
+		}, &pgproto3.Execute{Portal: "p"})
+		return letters
+	}
+}
+
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"label in a finished portal", restAfterSwap("v", 0), "a"},
+	{"binary labels in a finished portal", restAfterSwap("ARRAY[v]", 1), "a"},
+	{"label in a row of a finished portal", restAfterSwap("ROW(v)", 0), "a"},
 	{"grantee that comes back", lastOf(lockedFunction, "RESET ROLE; CREATE FUNCTION g() RETURNS int RETURN 1; REVOKE ALL ON FUNCTION g FROM public",
 		"GRANT ALL ON FUNCTION g TO sqltest_low, public; GRANT ALL ON FUNCTION g TO sqltest_low",
 		"SELECT proacl[3]::text LIKE '=X/%' FROM pg_proc WHERE proname = 'g'"), "| t |"},

@@ -28,6 +28,10 @@ func lastOf(queries ...string) func(*client) []string {
 
 // exchange sends messages and a Sync, and gives the types of the replies, with any error's SQLSTATE after them.
 func (c *client) exchange(messages ...pgproto3.FrontendMessage) []string {
+	return c.exchangeRows(func([][]byte) {}, messages...)
+}
+
+func (c *client) exchangeRows(visit func(row [][]byte), messages ...pgproto3.FrontendMessage) []string {
 	wire := c.conn.Frontend()
 	for _, m := range append(messages, &pgproto3.Sync{}) {
 		wire.Send(m)
@@ -39,6 +43,8 @@ func (c *client) exchange(messages ...pgproto3.FrontendMessage) []string {
 		switch m, err := wire.Receive(); m := m.(type) {
 		case nil:
 			c.t.Fatal(err)
+		case *pgproto3.DataRow:
+			visit(m.Values)
 		case *pgproto3.BindComplete:
 			bound++
 		case *pgproto3.ErrorResponse:
