@@ -7,7 +7,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
-| wrong answer | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
@@ -16,6 +15,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
+| promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
 
@@ -198,6 +198,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A prepared statement and a held cursor did not follow `RENAME VALUE`](labels-of-kept-text.md) |
 | wrong answer | [A large commit sent rows after the TRUNCATE that had removed them](large-commit-sends-truncated-rows.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
+| wrong answer | [An `EXECUTE` and a deferred `STABLE` trigger saw a write that PostgreSQL hides](last-write-is-seen-too-soon.md) |
 | wrong answer | [`now()` went back by seconds when a cut was healed](late-ping-moves-now.md) |
 | wrong answer | [Under the recipe for retention, a late repeat could be charged again](late-repeat-is-charged-again.md) |
 | wrong answer | [A late `setval` gave out ids again if the snapshot could not move](late-setval-on-a-held-snapshot.md) |
@@ -244,6 +245,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A time zone that was set as a number read back with the other sign](numeric-zone-reads-back-with-the-other-sign.md) |
 | wrong answer | [After two sites were lost, the old disk of a node that had stayed down was let back in](old-disk-of-a-node-that-stayed-down.md) |
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
+| wrong answer | [A finished portal showed old labels after `RENAME VALUE`](old-label-in-a-finished-portal.md) |
 | wrong answer | [After RENAME VALUE, a cursor and a function's result gave the old label](old-label-in-a-result.md) |
 | wrong answer | [After two sites were lost, an old store or log was taken if the node's control file was lost or early](old-store-without-control-is-taken.md) |
 | wrong answer | [After another's `RESTART`, an old transaction's `setval` set nothing](old-transaction-uses-a-retired-series.md) |

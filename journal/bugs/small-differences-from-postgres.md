@@ -1,18 +1,11 @@
 # In some corners, SQL answers otherwise than PostgreSQL 15
 
-- **Kind:** wrong answer
+- **Kind:** promise
 - **State:** open
 - **Test:** `TestCornersAnswerAsInPostgreSQL` in `internal/sql/sqltest`
 - **Found by:** testers of clients and of fixes
 
-**How it showed.** The test runs each case but the first, and `.ci/postgres` checks the answers that it wants against PostgreSQL 15. These break P41.
-
-These give another value, with no error. A statement that writes can store it, or choose its rows by it.
-
-| case | here | PostgreSQL | to avoid it |
-| --- | --- | --- | --- |
-| a `STABLE` deferred trigger, outside a transaction block | sees the rows that fired it | does not see the last command's writes | make it `VOLATILE` |
-| `EXECUTE q(writer())`, where `q` writes or locks (no test yet) | sees all its arguments' writes | a write does not see the last, nor a locking query any | call `writer` first |
+**How it showed.** The test runs the cases, and `.ci/postgres` checks the answers that it wants against PostgreSQL 15. These break P41.
 
 These fail, where PostgreSQL goes on.
 
@@ -41,10 +34,10 @@ A review also saw these, which have no test yet:
 - A cursor's name may be used again where PostgreSQL gives 42P03.
 - A constant that overflows raises no error if no row matches.
 
-**Cause.** There is no one cause. A portal's rows are kept as they are to be sent, and the catalog keeps no order of grants.
+**Cause.** There is no one cause.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.
 
-**Fix.** The old labels are what [a fix](labels-of-kept-text.md) has left, and the recursive term is what another has left on purpose.
+**Fix.** The recursive term is what a fix has left on purpose.
 No fix has been tried for the other cases that fail or pass, and none is known to be impossible. These were found with them, and are mended:
 [a prepared statement's zone](prepared-literal-follows-the-zone.md), [old labels in cursors and results](old-label-in-a-result.md),
 [a recursive query's rounding](recursive-query-rounds.md), and [counts of rows](row-count-after-an-expression.md).
