@@ -164,6 +164,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Two different expressions gave one value, and an index of one function answered for another](expressions-taken-for-one-another.md) |
 | wrong answer | [`ROLLBACK TO` gave XX000 after a pipeline of `BEGIN`, `SAVEPOINT`, a failing Parse and `COMMIT`](failed-parse-loses-savepoint.md) |
 | wrong answer | [After a clock had run fast, `tidewater.outcome` said false of a commit, and its name committed again](fast-clock-forgets-names-early.md) |
+| wrong answer | [The feed lacked a column that was added by a statement which rewrote the table](feed-lacks-a-column-added-beside-a-rewrite.md) |
 | wrong answer | [After a `ROLLBACK TO`, the change feed showed a `TRUNCATE` or a rewrite in the wrong place among its commit's rows](feed-misplaces-an-emptying.md) |
 | wrong answer | [The change feed showed old commits under today's names, and nothing of a TRUNCATE](feed-rewrites-old-commits.md) |
 | wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
@@ -380,6 +381,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `WITH` query drew values and took advisory locks for rows that had not been read](with-query-draws-and-locks-ahead.md) |
 | wrong answer | [A `WITH` query that only `RETURNING` or `ON CONFLICT` read saw its statement's own writes](with-query-sees-its-statements-writes.md) |
 | wrong answer | [A write passed for a ping, and left its name to the next transaction](write-passes-for-a-ping.md) |
+| wrong answer | [Writes went by a row filter that was set after them](writes-go-by-a-later-row-filter.md) |
 | wrong answer | [A node's time followed its wrong clock while another site was behind a slow link](wrong-clock-wins-beside-a-slow-link.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
@@ -677,6 +679,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node that moves before its host name does keeps the cluster degraded](moved-host-keeps-the-cluster-degraded-for-good.md) |
 | promise | [A few odd statements were refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [A new archive began within a large commit whose first pieces were gone](new-archive-begins-within-a-large-commit.md) |
+| promise | [A new archive vouched for a backup that it could not roll forward](new-archive-vouches-for-a-foreign-backup.md) |
 | promise | [The dump of a table that names itself in a `regclass` default did not load](new-table-cannot-name-itself.md) |
 | promise | [No node passed `/readyz` while the only good disks were in a drained site](no-node-is-ready-beside-a-drained-site.md) |
 | promise | [After an upgrade, a table with `COLLATE` on a number in a check or an index took no writes](old-collate-of-a-number.md) |

@@ -25,6 +25,7 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("SomeActions", func(t *testing.T) { testNoWritePassesForAnotherKind(t, l) })
 	t.Run("WriteThenRenamePublication", func(t *testing.T) { testCommitMayRenameItsPublication(t, l) })
 	t.Run("FunctionsPassLargeCommit", func(t *testing.T) { testSlotFunctionsPassACommitOfAnySize(t, l) })
+	t.Run("WriteThenFilter", func(t *testing.T) { testWritesKeepTheirFilter(t, l) })
 	t.Run("UnsentTruncate", func(t *testing.T) { testUnsentTruncateHidesNothing(t, l) })
 	t.Run("WriteThenAlter", func(t *testing.T) { testWritesGoAsTheyWereMade(t, l) })
 	t.Run("AttachThenWrite", func(t *testing.T) { testWritesAfterAttachAreSent(t, l) })
@@ -238,6 +239,15 @@ func testSlotFunctionsPassACommitOfAnySize(t *testing.T, l *lab.Lab) {
 	c.expect("1", changes, "get", "1")
 	c.expect("0", changes, "peek", "ALL")
 	c.must("SELECT pg_drop_replication_slot('vast')")
+}
+
+func testWritesKeepTheirFilter(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "sifted", "CREATE TABLE sifted (id int PRIMARY KEY, secret int DEFAULT 9)", "sifted (id) WHERE (id < 5)")
+	c.must("INSERT INTO sifted VALUES (1), (6); ALTER PUBLICATION sifted SET TABLE sifted (id) WHERE (id > 5); INSERT INTO sifted VALUES (2), (7)")
+	c.must("INSERT INTO sifted VALUES (8); ALTER PUBLICATION sifted SET TABLE sifted WHERE (id > 5)")
+	check(t, s.start("sifted", 0, "sifted"))
+	s.expectChanges("I sifted N(1)", "I sifted N(7)")
+	s.expectChanges("I sifted N(8)")
 }
 
 func testUnsentTruncateHidesNothing(t *testing.T, l *lab.Lab) {

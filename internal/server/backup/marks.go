@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"time"
@@ -21,6 +23,8 @@ type markKind string
 const (
 	backupMark  markKind = "backup"
 	archiveMark markKind = "archive"
+	// backupHistory has no mark, but the History of the last backup, from format 10 on.
+	backupHistory markKind = "history"
 )
 
 func (k markKind) key() keys.Key { return keys.Append(nil, keys.BackupTable, []byte(k)) }
@@ -61,12 +65,33 @@ func (s Server) Mark(w http.ResponseWriter, r *http.Request) {
 			return nil, refusal("the file is of " + otherHistory)
 		case old.timestamp >= m.timestamp:
 			return nil, nil
-		case old.timestamp == 0:
-			return nil, tx.Write(keys.Insert, kind.key(), wire.Append(nil, &m))
 		}
-		return nil, tx.Write(keys.Update, kind.key(), wire.Append(nil, &m))
+		if kind == backupMark && s.Epoch().ActiveFormat() >= wire.Format10 {
+			if err := setRow(tx, backupHistory.key(), history.encode()); err != nil {
+				return nil, err
+			}
+		}
+		return nil, setRow(tx, kind.key(), wire.Append(nil, &m))
 	})
 	answer(w, err)
+}
+
+func (h History) encode() []byte { return binary.BigEndian.AppendUint64(nil, uint64(h)) }
+
+func setRow(tx txn.Tx, key keys.Key, value []byte) error {
+	switch old, err := tx.Get(key, txn.Plain); {
+	case err != nil:
+		return err
+	case old == nil:
+		return tx.Write(keys.Insert, key, value)
+	}
+	return tx.Write(keys.Update, key, value)
+}
+
+// lastBackupIsForeign reports whether that is known to be of another history than the present one.
+func (s Server) lastBackupIsForeign(tx txn.Tx) (bool, error) {
+	history, err := tx.Get(backupHistory.key(), txn.Plain)
+	return history != nil && !bytes.Equal(history, historyOf(s.Epoch()).encode()), err
 }
 
 func readMark(tx txn.Tx, kind markKind) (m mark, err error) {

@@ -141,21 +141,28 @@ func (t *tail) begin(ctx context.Context) (err error) {
 func (s Server) firstStarts(ctx context.Context) ([]clock.Timestamp, error) {
 	var now clock.Timestamp
 	var backup mark
+	var isForeign bool
 	err := s.readFresh(ctx, func(tx txn.Tx) (err error) {
 		now = tx.Snapshot()
-		backup, err = readMark(tx, backupMark)
+		if backup, err = readMark(tx, backupMark); err == nil {
+			isForeign, err = s.lastBackupIsForeign(tx)
+		}
 		return err
 	})
 	starts := []clock.Timestamp{now.Add(-headStart), now}
 	if err != nil || backup.timestamp == 0 {
 		return starts, err
 	}
+	withoutBackup := slices.DeleteFunc(slices.Clone(starts), func(start clock.Timestamp) bool { return start <= backup.timestamp })
+	if isForeign {
+		return withoutBackup, nil
+	}
 	// Logs that take longer to read are so busy that the backup's own commits are trimmed soon after such pieces.
 	search, cancel := context.WithTimeout(ctx, tailStall/2)
 	defer cancel()
 	switch err := s.findFirstPieces(search, backup.timestamp, now); {
 	case isOutOfReach(err):
-		return slices.DeleteFunc(starts, func(start clock.Timestamp) bool { return start <= backup.timestamp }), nil
+		return withoutBackup, nil
 	case err != nil && search.Err() == nil:
 		return nil, err
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
@@ -79,6 +81,23 @@ func TestNewArchiveBeginsAfterALargeCommitWhosePiecesAreGone(t *testing.T) {
 		tail := &tail{Server: server}
 		if must(t, tail.begin(t.Context())); (tail.after < large) != (gone == nil) {
 			t.Errorf("the archive begins at %d, and the pieces of the commit at %d give %v", tail.after, large, gone)
+		}
+	}
+}
+
+func TestNewArchiveReachesBackToNoBackupOfAnotherHistory(t *testing.T) {
+	epoch := firstEpoch()
+	server := Server{Database: txntest.New(txntest.Options{}), Epoch: func() *cluster.Epoch { return epoch }}
+	server.Log = func(context.Context, clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
+		return nil, 1 << 62, nil
+	}
+	request := httptest.NewRequest(http.MethodPost, markPage(backupMark, historyOf(epoch), 1), nil)
+	request.SetPathValue("kind", string(backupMark))
+	server.Mark(httptest.NewRecorder(), request)
+	for ; epoch.Generation < 2; epoch.Generation++ {
+		tail := &tail{Server: server}
+		if must(t, tail.begin(t.Context())); (tail.after <= 1) != (epoch.Generation == 0) {
+			t.Errorf("in generation %d the archive begins at %d", epoch.Generation, tail.after)
 		}
 	}
 }

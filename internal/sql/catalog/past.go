@@ -85,3 +85,16 @@ func (t *Table) KeepsRootsOf(old *Table) bool {
 func (t *Table) KeepsColumnsOf(old *Table) bool {
 	return len(t.Dropped) == len(old.Dropped) && slices.EqualFunc(t.Columns, old.Columns, func(a, b Column) bool { return a.Name == b.Name })
 }
+
+// KeepsSelectionsOf reports whether no publication has changed its filter or its columns for the table since an earlier definition.
+func (t *Table) KeepsSelectionsOf(old *Table) bool {
+	for _, o := range t.Replication.Outlets {
+		differs := func(was Outlet) bool {
+			return was.Publication == o.Publication && (was.Filter != o.Filter || !slices.Equal(was.Columns, o.Columns))
+		}
+		if slices.ContainsFunc(old.Replication.Outlets, differs) {
+			return false
+		}
+	}
+	return true
+}

@@ -353,6 +353,7 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 		c.announceEmptying(old)
 		c.renew(t)
 		t.RewrittenFrom, old.RewrittenTo = old.ID, t.ID
+		c.noteRewritten(t)
 		schema.BackfillTable(old, t, work.using).RunWhole(c.run)
 		c.retire(old)
 	default:

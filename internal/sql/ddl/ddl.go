@@ -48,6 +48,8 @@ type Change struct {
 	narrowed []*catalog.Table
 	// discarded has the ids whose rows the stores have been told to drop.
 	discarded map[keys.Table]bool
+	// rewritten has the number of columns with which the statement has filled each new id.
+	rewritten map[keys.Table]int
 }
 
 // Statement carries out a statement, and returns its command tag.
@@ -297,6 +299,9 @@ func (c *Change) keepFormerNames() {
 	sameName := func(a, b catalog.Column) bool { return a.Name == b.Name }
 	for _, t := range c.Catalog.Tables {
 		old := before[t.ID]
+		if width, is := c.rewritten[t.ID]; is && width < len(t.Columns)+len(t.Dropped) {
+			c.announce(t, keys.Altered)
+		}
 		if old == nil || t.Temporary() {
 			continue
 		}
@@ -318,6 +323,13 @@ func (c *Change) keepFormer(old, t *catalog.Table) {
 		c.run.LogEvent(keys.Event{Kind: keys.EndOfDefinition, Tables: []keys.Table{t.ID}, Definition: t.Renamings})
 	}
 	t.Renamings++
+}
+
+func (c *Change) noteRewritten(t *catalog.Table) {
+	if c.rewritten == nil {
+		c.rewritten = map[keys.Table]int{}
+	}
+	c.rewritten[t.ID] = len(t.Columns) + len(t.Dropped)
 }
 
 // renew gives a table and its indexes new ids, under which there are no rows. Builds end.

@@ -8,7 +8,7 @@ import (
 	"tidewater/internal/sql/exec"
 )
 
-// orderIfNamesChange has the transaction log its further events in order, once a name or a list of columns no longer means what it did to the changes
+// orderIfNamesChange has the transaction log its further events in order, once a name, a filter or a list of columns no longer means what it did to the changes
 // that it has made for subscribers. See keys.Event.
 func (c *Change) orderIfNamesChange() {
 	if len(c.before.Catalog.Publications) == 0 || c.Catalog.Format < wire.Format10 || c.run.Pending().LogsEvents {
@@ -26,7 +26,7 @@ func (c *Change) orderIfNamesChange() {
 		}
 		switch {
 		case !old.Published():
-		case t != nil && !t.KeepsColumnsOf(old) && c.hasChangesOf(old):
+		case t != nil && !(t.KeepsColumnsOf(old) && t.KeepsSelectionsOf(old)) && c.hasChangesOf(old):
 			c.run.BeginEvents(old.ID, nil)
 			return
 		case keepsName && t.KeepsRootsOf(old), !c.mayHaveChanged(old):

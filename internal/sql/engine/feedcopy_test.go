@@ -90,6 +90,7 @@ var copiedStatements = []string{
 	"ALTER TABLE @ SET SCHEMA other", "ALTER TABLE other.@ SET SCHEMA public", "DROP SCHEMA other CASCADE; CREATE SCHEMA other",
 	"ALTER SCHEMA other RENAME TO s##; CREATE SCHEMA other",
 	"ALTER TABLE @ ADD & int", "ALTER TABLE @ ADD & int DEFAULT #", "ALTER TABLE @ DROP &", "ALTER TABLE @ RENAME & TO &", "ALTER TABLE @ DROP &, ADD & int DEFAULT #",
+	"ALTER TABLE @ ALTER & TYPE text, ADD & int DEFAULT #", "ALTER TABLE @ DROP &, ALTER & TYPE text", "CREATE PUBLICATION p FOR ALL TABLES WITH (publish = insert)",
 	"ALTER TABLE @ ALTER & TYPE text", "ALTER TABLE @ ADD CONSTRAINT k# PRIMARY KEY (id)", "ALTER TABLE @ DROP CONSTRAINT k#",
 	"CREATE TABLE @ PARTITION OF parts FOR VALUES IN (#, 1#)", "INSERT INTO parts VALUES (#)", "ALTER TABLE parts DETACH PARTITION @",
 	"ALTER TABLE parts ATTACH PARTITION @ DEFAULT", "ALTER TABLE parts ADD & int DEFAULT #", "ALTER TABLE parts DROP &",
@@ -131,6 +132,16 @@ func TestCopyFromTheFeedFollowsSchemaChanges(t *testing.T) {
 			if got, want := copied.lines(), db.allRows(); !slices.Equal(got, want) {
 				t.Fatalf("seed %d, after %s\nthe copy has %q\nand its source %q", seed, sql, got, want)
 			}
+		}
+	}
+}
+
+func TestFeedHasAColumnThatIsAddedBesideARewrite(t *testing.T) {
+	for _, rewrite := range []string{"ALTER n TYPE numeric", "ADD token uuid DEFAULT gen_random_uuid()"} {
+		db := newDatabase(t, "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)")
+		db.must("ALTER TABLE t " + rewrite + ", ADD zone int NOT NULL DEFAULT 7")
+		if got := db.must("SELECT new_row->'zone' FROM tidewater.changes(0, 9) WHERE op = 'insert' ORDER BY commit_ts DESC LIMIT 1"); got != "7" {
+			t.Errorf("after %s, the feed's row has the zone %q", rewrite, got)
 		}
 	}
 }
