@@ -53,9 +53,14 @@ const keptSchemas = 16
 type Schema struct {
 	*plan.Schema
 	// id is the value of keys.SchemaVersion, which is absent in a new database.
-	id      string
-	image   *catalog.Image
-	viewers *viewers
+	id         string
+	image      *catalog.Image
+	viewers    *viewers
+	dependents *dependents
+}
+
+func (e *Engine) newSchema(s *plan.Schema, id string, image *catalog.Image) *Schema {
+	return &Schema{s, id, image, new(viewers), &dependents{all: &e.old, bytes: image.Size() + versionOverhead}}
 }
 
 // In returns the same version as a user sees it from a scope.
@@ -67,7 +72,7 @@ func (s *Schema) In(scope exec.Scope, user string) *Schema {
 	if s.viewers.count.Add(1)%maxViewers == 0 {
 		s.viewers.seen.Clear()
 	}
-	seen := &Schema{s.Schema.In(scope, user), s.id, s.image, s.viewers}
+	seen := &Schema{s.Schema.In(scope, user), s.id, s.image, s.viewers, s.dependents}
 	s.viewers.seen.Store(who, seen)
 	return seen
 }
@@ -99,6 +104,7 @@ type Engine struct {
 	latest  atomic.Pointer[Schema]
 	memory  *governor.Budget
 	library *plan.Library
+	old     oldVersions
 	// Random makes the ids of schemas. It may be replaced before the engine is used.
 	Random func() uint64
 	// Format returns the cluster's, which its first catalog is given. It may be replaced likewise.
@@ -117,7 +123,8 @@ type Engine struct {
 func New() *Engine {
 	library := &plan.Library{Functions: system.Functions(), Views: system.Views(), Compile: plpgsql.Compile, Shortcuts: exec.UsualShortcuts()}
 	empty := catalog.NewImage(catalog.Empty())
-	e := &Engine{empty: &Schema{Schema: plan.NewSchema(empty.Catalog, library), image: empty, viewers: new(viewers)}}
+	e := new(Engine)
+	e.empty = e.newSchema(plan.NewSchema(empty.Catalog, library), "", empty)
 	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
 	e.library = library
 	e.Random, e.Format = sched.Real{}.Random, func() wire.Format { return wire.Spoken.Newest }
@@ -216,7 +223,7 @@ func (e *Engine) find(id string) *Schema {
 }
 
 func (e *Engine) keep(id string, image *catalog.Image, like *Schema) *Schema {
-	s := &Schema{e.empty.Sharing(image.Catalog, like.Schema), id, image, new(viewers)}
+	s := e.newSchema(e.empty.Sharing(image.Catalog, like.Schema), id, image)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.kept[e.next], e.next = s, (e.next+1)%keptSchemas

@@ -221,6 +221,7 @@ func (x *Executor) compiled(q *Query) (*Plan, error) {
 	x.run.Check(&txn.Unprepared{Prepare: func() {
 		if _, err := schema.Plan(q); err != nil && pgerr.From(err).Code != pgerr.Overloaded {
 			q.failed.Store(&failure{schema, err})
+			schema.dependents.add(q)
 		}
 	}})
 	return nil, nil

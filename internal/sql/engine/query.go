@@ -209,6 +209,7 @@ func (q *Query) keep(s *Schema, p *Plan) {
 	} else if last := q.plans[0].Swap(f); last != nil && last.schema != s {
 		q.plans[1].Store(last)
 	}
+	s.dependents.add(q)
 }
 
 func (q *Query) other(schema *Schema) *fitted {

@@ -3,10 +3,14 @@ package engine
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"weak"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
 
@@ -57,6 +61,33 @@ func TestPaddedDefaultsTakeNoMemoryInTheCatalog(t *testing.T) {
 	for _, column := range db.engine.Latest().Catalog.Tables[0].Columns {
 		if padding := types.Padding(column.Missing); padding > types.MaxMissingPadding {
 			t.Errorf("every node decodes %d bytes for the column %s", padding, column.Name)
+		}
+	}
+}
+
+func TestKeptStatementsKeepFewVersionsOfTheCatalog(t *testing.T) {
+	db := newDatabase(t, "CREATE FUNCTION long() RETURNS int LANGUAGE sql AS 'SELECT 1"+strings.Repeat(" ", 1<<20)+"'")
+	var queries []*Query
+	var versions []weak.Pointer[catalog.Image]
+	busy, plans := db.query("SELECT 1"), map[uint64]bool{}
+	for i := range 100 {
+		db.must(fmt.Sprintf("CREATE TABLE t%d (k int)", i))
+		db.must(fmt.Sprint("TABLE t", i)) // That makes its version the latest.
+		s, q := db.engine.Latest(), db.query(fmt.Sprint("TABLE t", i))
+		fail.Must(s.Plan(q))
+		plans[fail.Must(s.Plan(busy)).Serial] = true
+		queries, versions = append(queries, q), append(versions, weak.Make(s.image))
+	}
+	runtime.GC()
+	if kept := slices.DeleteFunc(versions, func(v weak.Pointer[catalog.Image]) bool { return v.Value() == nil }); len(kept) > 40 {
+		t.Errorf("%d versions of a catalog of 1 MiB are kept", len(kept))
+	}
+	if len(plans) != 1 {
+		t.Errorf("a statement in constant use was compiled %d times", len(plans))
+	}
+	for _, q := range queries {
+		if _, err := db.engine.Latest().Plan(q); err != nil {
+			t.Error(err)
 		}
 	}
 }
