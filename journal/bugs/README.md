@@ -113,6 +113,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
 | wrong answer | [A foreign key was validated, and a child had no parent](attach-and-validate-lets-an-orphan-past-a-foreign-key.md) |
+| wrong answer | [A call beside `tidewater.last_transaction()` or `tidewater.outcome` was made twice](call-beside-one-row-is-made-twice.md) |
 | wrong answer | [In PL/pgSQL, `CALL` set `FOUND`, and `NOTIFY` cleared it](call-sets-found.md) |
 | wrong answer | [After a cancelled `nextval`, a short `CYCLE` sequence gave one value twice in a row](cancelled-caller-keeps-a-value-of-a-cycle.md) |
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |

@@ -181,6 +181,9 @@ func (u *Unit) expandSets(r rel, b *block) rel {
 // besideCalls adds the volatile targets to the rows of a select list's sets. PostgreSQL goes through the list from left to right
 // for each row, and once more to find that the sets have ended. So a call before the first set is made before that begins.
 func (u *Unit) besideCalls(sets exec.Source, b *block) exec.Source {
+	if !slices.ContainsFunc(b.scope.sets, func(set setCall) bool { return !set.hasOneRow() }) {
+		return sets // There is no end to find.
+	}
 	hasSet := func(e *expr) bool {
 		return slices.ContainsFunc(b.scope.sets, func(set setCall) bool { return e.refs.has(set.slot) })
 	}

@@ -110,7 +110,7 @@ func (u *Unit) funcCall(n *pg.FuncCall, s *scope) *expr {
 	e := compose("set "+c.op(), value.typ, slotExpr(column, slot, value.typ).eval, c.args...)
 	e.refs = e.refs.union(slots{slot})
 	e.fields = value.fields
-	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot, e, c.lazy})
+	s.sets = append(s.sets, setCall{exec.Project(rows.source, slot, []exec.Expr{value.eval}), slot, e, c})
 	return e
 }
 
@@ -493,7 +493,13 @@ type setCall struct {
 	slot   int
 	// value is the call as an expression.
 	value *expr
-	lazy  bool
+	call  *call
+}
+
+// hasOneRow reports whether the set ends with its first row.
+func (s setCall) hasOneRow() bool {
+	r := s.call.routine
+	return r != nil && r.native != nil && r.native.OneRow
 }
 
 // unnestAll compiles unnest of several arrays, which is a column for each.
@@ -502,8 +508,9 @@ func (u *Unit) unnestAll(n *pg.FuncCall, s *scope) *query {
 	var columns []binding
 	var outer slots
 	for _, arg := range n.Args {
-		q := u.callRows(u.resolve(&pg.FuncCall{Funcname: n.Funcname, Args: []*pg.Node{arg}, Location: n.Location}, s))
-		sets, columns, outer = append(sets, setCall{q.source, q.first, q.output(0), false}), append(columns, binding{"unnest", q.output(0)}), outer.union(q.outer)
+		c := u.resolve(&pg.FuncCall{Funcname: n.Funcname, Args: []*pg.Node{arg}, Location: n.Location}, s)
+		q := u.callRows(c)
+		sets, columns, outer = append(sets, setCall{q.source, q.first, q.output(0), c}), append(columns, binding{"unnest", q.output(0)}), outer.union(q.outer)
 	}
 	q := u.project(rel{source: u.zip(sets), rows: 100, explain: &node{label: "Function Scan on unnest"}}, columns)
 	q.outer = outer
@@ -515,7 +522,7 @@ func (u *Unit) zip(sets []setCall) exec.Source {
 	if len(sets) == 1 {
 		return sets[0].source
 	}
-	if slices.ContainsFunc(sets, func(set setCall) bool { return set.lazy }) {
+	if slices.ContainsFunc(sets, func(set setCall) bool { return set.call.lazy }) {
 		sources, values := make([]exec.Source, len(sets)), make([]int, len(sets))
 		for i, set := range sets {
 			sources[i], values[i] = set.source, set.slot

@@ -70,6 +70,8 @@ type Native struct {
 	ReadsScope bool
 	// ReadsSettings says that it answers from the connection's settings.
 	ReadsSettings bool
+	// OneRow says that it is a Set only so that it can give no row for a NULL. Nobody need ask it for a second.
+	OneRow bool
 	// OfFormat10 says that the release before lacks it.
 	OfFormat10 bool
 	Run        func(s *Schema, f *exec.Frame)

@@ -28,13 +28,14 @@ func tidewaterFunctions() []plan.Native {
 	withAlters.OfFormat10 = true
 	unfinished := define("builds", builds, nil, param("table_name", types.Text), param("index_name", types.Text))
 	unfinished.ReadsCatalog = true
+	last := define("last_transaction", lastTransaction, nil, param("start_ts", types.Int8), param("commit_ts", types.Int8), param("attempts", types.Int4))
+	fate := define("outcome", outcome, []catalog.Param{param("name", types.Text)}, param("committed", types.Bool), param("commit_ts", types.Int8))
+	last.OneRow, fate.OneRow = true, true
 	return []plan.Native{
 		unfinished,
 		status,
-		define("last_transaction", lastTransaction, nil,
-			param("start_ts", types.Int8), param("commit_ts", types.Int8), param("attempts", types.Int4)),
-		define("outcome", outcome, []catalog.Param{param("name", types.Text)},
-			param("committed", types.Bool), param("commit_ts", types.Int8)),
+		last,
+		fate,
 		changeFeed,
 		withAlters,
 	}
