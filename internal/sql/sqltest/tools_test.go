@@ -166,6 +166,27 @@ func TestDumpsHaveTheDependenciesOfPostgreSQLs(t *testing.T) {
 	}
 }
 
+// A dump shows only some of them. Each object of PostgreSQL's must have them all.
+func TestObjectsHaveTheDependenciesOfPostgreSQLs(t *testing.T) {
+	script := readZoo(t, "partitioned", "published")
+	dependencies := func(z zoo) []string {
+		return strings.Split(z.psql(z.database("depends", script), `SELECT DISTINCT pg_describe_object(classid, objid, 0), pg_describe_object(refclassid, refobjid, 0)
+			FROM pg_depend WHERE objid >= 16384 AND (classid, objid) <> (refclassid, refobjid) ORDER BY 1, 2`), "\n")
+	}
+	ours, theirs := zoos(t)
+	got, want := dependencies(ours), dependencies(theirs)
+	if len(want) < 100 {
+		t.Fatalf("PostgreSQL has only %d dependencies", len(want))
+	}
+	// Tidewater has no TOAST, internal triggers, arrays of rows, or copies of a foreign key for the partitions that it leads to.
+	absent := regexp.MustCompile(`pg_toast|_ConstraintTrigger|^type [^|]*\[]|_fkey\d |^\(\d+ rows`)
+	for _, d := range want {
+		if !slices.Contains(got, d) && !absent.MatchString(d) {
+			t.Errorf("pg_depend lacks %s", d)
+		}
+	}
+}
+
 // A dump need not have PostgreSQL's words, but what it loads as must behave as the original does there.
 func TestDumpsKeepWhatDefinitionsMean(t *testing.T) {
 	script, err := os.ReadFile("testdata/meanings.sql")

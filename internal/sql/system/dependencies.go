@@ -18,7 +18,7 @@ type address struct {
 
 // The values of pg_depend.deptype.
 const (
-	normal, automatic, internal, ofExtension, onOriginal = "n", "a", "i", "e", "P"
+	normal, automatic, internal, ofExtension, onOriginal, onPartition = "n", "a", "i", "e", "P", "S"
 )
 
 const pgDefaultACL = 826
@@ -42,10 +42,11 @@ func (d dependencies) onColumns(from address, relation uint32, ordinals []int, k
 	}
 }
 
-// asCopy adds the dependency of a partition's index, constraint or trigger on that of its table, if it is a copy.
-func (d dependencies) asCopy(self address) {
+// asCopy adds the dependency of a partition's index, constraint or trigger on that of its table, and on the partition, if it is a copy.
+func (d dependencies) asCopy(self address, partition *catalog.Table) {
 	if original := d.inherits[self.oid]; original != 0 {
 		d.add(self, address{self.class, original, 0}, onOriginal)
+		d.add(self, address{pgClass, partition.OID, 0}, onPartition)
 	}
 }
 
@@ -92,7 +93,7 @@ func dependencyRows(db *inventory, emit func(row)) {
 	}
 	for _, k := range db.constraints {
 		if d.ofConstraint(k); k.kind != checkKind && db.constraint[db.inherits[k.oid]] != nil {
-			d.asCopy(address{pgConstraint, k.oid, 0})
+			d.asCopy(address{pgConstraint, k.oid, 0}, k.table)
 		}
 	}
 	for _, e := range db.enums {
@@ -120,7 +121,7 @@ func (d dependencies) ofRelation(r *relation) {
 	self := address{pgClass, r.oid, 0}
 	if r.index != nil {
 		d.ofIndex(self, r)
-		d.asCopy(self)
+		d.asCopy(self, r.table)
 		return
 	}
 	d.onSchema(self, r.Namespace)
@@ -142,7 +143,10 @@ func (d dependencies) ofRelation(r *relation) {
 		}
 		for _, g := range r.table.Triggers {
 			d.add(address{pgTrigger, g.OID, 0}, self, automatic)
-			d.asCopy(address{pgTrigger, g.OID, 0})
+			d.asCopy(address{pgTrigger, g.OID, 0}, r.table)
+			if g.Constraint {
+				d.add(address{pgConstraint, g.OID, 0}, address{pgTrigger, g.OID, 0}, internal)
+			}
 			d.add(address{pgTrigger, g.OID, 0}, address{pgProc, g.Function, 0}, normal)
 			d.onText(address{pgTrigger, g.OID, 0}, plan.Stored{Table: r.oid, OldAndNew: true}, g.When)
 		}
@@ -184,6 +188,9 @@ func (d dependencies) ofFunction(f *catalog.Function) {
 	if f.Bound {
 		d.onText(self, plan.Stored{Query: true, Body: f}, f.Body)
 	}
+	if f.Language == "plpgsql" {
+		d.add(self, address{pgLanguage, plpgsqlOID, 0}, normal)
+	}
 	if f.Extension != 0 {
 		d.add(self, address{pgExtension, f.Extension, 0}, ofExtension)
 	}
@@ -213,7 +220,7 @@ func describeObject(r reader, args arguments) any {
 		}
 		return "constraint " + k.name + " on table " + relationName(r, k.table.OID)
 	case pgRewrite:
-		return prefixed("rule _RETURN on view ", relationName(r, oid))
+		return prefixed("rule _RETURN on "+choose(rel != nil && rel.kind == materializedKind, "materialized view ", "view "), relationName(r, oid))
 	case pgProc:
 		return prefixed("function ", functionSignature(r, oid))
 	case pgType:
