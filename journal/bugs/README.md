@@ -70,6 +70,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [A slot was called lost, and the archiver gave up, while the holders of their log were only down](history-is-called-lost-while-its-holders-are-down.md) |
 | lost data | [A writer committed half of what an unfinished index's function had done](index-build-commits-half-a-function.md) |
 | lost data | [A large commit sent nothing from before a `TRUNCATE` that was itself not sent](large-commit-drops-changes-before-an-unsent-truncate.md) |
+| lost data | [An ALTER TABLE with a rewrite and another action changed all earlier commits](later-rewrite-changes-earlier-commits.md) |
 | lost data | [After two sites were spoiled, a log was ended below commits of which the third site's header told](log-ends-below-what-a-header-knows.md) |
 | lost data | [A node that started on a failing disk denied commits that it had, or vouched for some that it had not](log-is-misread-at-start.md) |
 | lost data | [Disks of a lost history passed the check of twin epochs in three ways](lost-history-passes-the-check-of-twins.md) |
@@ -263,6 +264,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A column under a partitioned table's foreign key to itself could not be retyped](partitions-cannot-retype-their-own-key.md) |
 | wrong answer | [After an upgrade, an index whose function matched a pattern in an `EXECUTE` was still trusted](pattern-hides-in-a-command.md) |
 | wrong answer | [After an upgrade, an index that passed a column to a function as a pattern was still trusted](pattern-through-a-function.md) |
+| wrong answer | [pg_depend lacked three kinds of row](pg-depend-lacks-some-rows.md) |
 | wrong answer | [With `pg_temp` first in `search_path`, `CREATE TABLE` made a lasting table](pg-temp-first-makes-a-lasting-table.md) |
 | wrong answer | [A pool's ping took the name that was meant for a payment](ping-takes-the-name.md) |
 | wrong answer | [A pipeline committed an INSERT that followed an error](pipeline-commits-after-error.md) |

@@ -26,6 +26,8 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("WriteThenRenamePublication", func(t *testing.T) { testCommitMayRenameItsPublication(t, l) })
 	t.Run("FunctionsPassLargeCommit", func(t *testing.T) { testSlotFunctionsPassACommitOfAnySize(t, l) })
 	t.Run("WriteThenFilter", func(t *testing.T) { testWritesKeepTheirFilter(t, l) })
+	t.Run("AttachAmongEvents", func(t *testing.T) { testAttachedRowsFollowEarlierEvents(t, l) })
+	t.Run("LaterRewrite", func(t *testing.T) { testLaterRewriteChangesNoCommit(t, l) })
 	t.Run("UnsentTruncate", func(t *testing.T) { testUnsentTruncateHidesNothing(t, l) })
 	t.Run("WriteThenAlter", func(t *testing.T) { testWritesGoAsTheyWereMade(t, l) })
 	t.Run("AttachThenWrite", func(t *testing.T) { testWritesAfterAttachAreSent(t, l) })
@@ -216,6 +218,13 @@ func testNoWritePassesForAnotherKind(t *testing.T, l *lab.Lab) {
 	check(t, s.start("posted", 0, "posted"))
 	s.expectChanges("I posted N(2|2)")
 	s.expectChanges("I posted N(3|3)")
+
+	other := connect(t, l, "central")
+	c.must("BEGIN; INSERT INTO posted VALUES (4, 4); DELETE FROM posted WHERE id = 4")
+	other.must("INSERT INTO posted VALUES (5, 5); DELETE FROM posted WHERE id = 5")
+	c.must("COMMIT")
+	s.expectChanges("I posted N(5|5)")
+	s.expectChanges("I posted N(4|4)")
 }
 
 func testCommitMayRenameItsPublication(t *testing.T, l *lab.Lab) {
@@ -248,6 +257,25 @@ func testWritesKeepTheirFilter(t *testing.T, l *lab.Lab) {
 	check(t, s.start("sifted", 0, "sifted"))
 	s.expectChanges("I sifted N(1)", "I sifted N(7)")
 	s.expectChanges("I sifted N(8)")
+}
+
+func testAttachedRowsFollowEarlierEvents(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "lines", `CREATE TABLE lines (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE line PARTITION OF lines FOR VALUES IN (1);
+		CREATE TABLE siding (LIKE lines INCLUDING ALL); INSERT INTO siding VALUES (2, 0)`, "lines WITH (publish_via_partition_root)")
+	c.must(`INSERT INTO lines VALUES (1, 0); ALTER TABLE lines RENAME TO routes; TRUNCATE routes; INSERT INTO siding VALUES (3, 0); UPDATE siding SET n = 1;
+		ALTER TABLE routes ATTACH PARTITION siding DEFAULT; UPDATE routes SET n = 2 WHERE id = 2; DELETE FROM routes WHERE id = 3`)
+	check(t, s.start("lines", 0, "lines"))
+	s.expectChanges("I lines N(1|0)", "T routes", "I routes N(3|1)", "U routes N(2|2)", "D routes K(3|null)")
+}
+
+func testLaterRewriteChangesNoCommit(t *testing.T, l *lab.Lab) {
+	c, s := publish(t, l, "noted", "CREATE TABLE noted (id int PRIMARY KEY, note text, n int)", "noted")
+	c.must("INSERT INTO noted VALUES (1, 'a', 2)")
+	_, inserted := c.lastCommit()
+	c.must("ALTER TABLE noted DROP note, ALTER n TYPE numeric")
+	c.expect("a", "SELECT new_row->>'note' FROM tidewater.changes(%d, 1)", inserted-1)
+	check(t, s.start("noted", 0, "noted"))
+	s.expectChanges("I noted N(1|a|2)")
 }
 
 func testUnsentTruncateHidesNothing(t *testing.T, l *lab.Lab) {

@@ -262,11 +262,23 @@ func (c *Change) discardTable(t *catalog.Table) {
 
 // retire discards a table's rows, and keeps its definition for the change feed.
 func (c *Change) retire(t *catalog.Table) {
-	c.keepWrittenColumns(t)
 	if !t.Temporary() {
+		c.keepUnaltered(t)
 		c.run.Write(keys.Insert, catalog.RetiredKey(t.ID), catalog.Encode(t))
 	}
 	c.discardTable(t)
+}
+
+// keepUnaltered keeps the definition that the statement found, if it has altered a table before it retires its id.
+func (c *Change) keepUnaltered(t *catalog.Table) {
+	old := c.before.Catalog.TableByOID(t.OID)
+	if old == nil || old.ID != t.ID || t.KeepsColumnsOf(old) && t.PublishedLike(old) {
+		return
+	}
+	if old.Published() && c.Catalog.Format >= wire.Format10 && !t.KeepsColumnsOf(old) && c.hasChangesOf(old) {
+		c.run.BeginEvents(t.ID, nil)
+	}
+	c.keepFormer(old, t)
 }
 
 // announceEmptying tells the change feed that all of a table's rows go.

@@ -49,17 +49,6 @@ func (c *Change) orderIfNamesChange() {
 	}
 }
 
-// keepWrittenColumns comes before a table's id is retired. The same statement may have changed its columns first.
-func (c *Change) keepWrittenColumns(t *catalog.Table) {
-	if !t.Published() || c.Catalog.Format < wire.Format10 {
-		return
-	}
-	if old := c.before.Catalog.TableByOID(t.OID); old != nil && old.ID == t.ID && !t.KeepsColumnsOf(old) && c.hasChangesOf(old) {
-		c.run.BeginEvents(t.ID, nil)
-		c.keepFormer(old, t)
-	}
-}
-
 func nameOf(t *catalog.Table) exec.TableName {
 	return exec.TableName{Namespace: t.Namespace, Name: t.Name}
 }
