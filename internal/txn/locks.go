@@ -310,6 +310,9 @@ func (s *session) NeedLocks() error {
 	return nil
 }
 
+// MayWaitForRows implements Tx.
+func (a *attempt) MayWaitForRows() bool { return a.hasWrites() || a.NeedLocks() != nil }
+
 // unaskedLocks returns the rows that the attempt has taken to be free, without having been granted them: those that it tried
 // for, and the others for which no write stands.
 func (s *session) unaskedLocks() (tried, locked []lock.Lock) {

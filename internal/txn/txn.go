@@ -164,6 +164,8 @@ type Tx interface {
 	// NeedLocks comes before the statement spends time on purpose. An attempt takes rows to be free, and asks for their locks
 	// afterwards. This ends a run that lacks some, which is then made again with them.
 	NeedLocks() error
+	// MayWaitForRows reports whether the attempt has written or locked any, for whose locks its commit may have to wait.
+	MayWaitForRows() bool
 
 	// Rely makes the attempt conflict with a change of any of the definitions since its snapshot, at
 	// both levels, if it has to be adjudicated.

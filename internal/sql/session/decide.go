@@ -221,9 +221,10 @@ func (s *Session) run() {
 		} else if err != nil {
 			// A request that has failed may still be on its way, so its buffers are not used again.
 			s.encoded, s.answer = nil, nil
-			s.refuse(err)
+			s.refuse(s.commitReachedSets(err))
 			return
 		}
+		s.draws.reached = nil
 		s.auditAnswer(answer)
 		switch s.noteRun(kind); {
 		case (kind == recordNeedsValues || kind == recordNeedsGateway) && s.txn.Last().Called: // An attempt here may find what it lacked.
@@ -291,7 +292,7 @@ func (s *Session) rewindAttempt() {
 // attempt is the session's txn.Attempt. Only the first uses the session's buffer, since any may count.
 func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 	r := s.takeRunner()
-	r.startsOver = true
+	r.startsOver, s.draws.reached = true, nil
 	s.locks.rewind(0)
 	if s.attempts++; s.attempts == 1 {
 		answer, commit, err = r.attempt(tx, &s.program, s.answer[:0])

@@ -38,6 +38,9 @@ type draws struct {
 	// givenBack, if not nil, is closed once its unused values have been returned.
 	givenBack chan struct{}
 
+	// reached has the calls of setval to which an attempt at a one-message transaction came before anything could keep it waiting.
+	reached []reachedSet
+
 	// The rest is of the present attempt.
 	currvals
 	finality finality
@@ -126,7 +129,7 @@ func (d *draws) endCounting() { d.counting, d.finality = false, finalNow }
 
 // forgetAttempt drops an attempt that says nothing of whether a counter is busy.
 func (d *draws) forgetAttempt() {
-	d.counters, d.setting = d.counters[:0], nil
+	d.counters, d.setting, d.reached = d.counters[:0], nil, nil
 	d.beginAttempt(finalNow, false)
 }
 
@@ -196,7 +199,11 @@ func (d *draws) nextCounted(source sequence.Source, tx txn.Tx) (int64, error) {
 		return 0, err
 	}
 	c.drawn++
-	return c.Next(source.Range)
+	v, err := c.Next(source.Range)
+	if set := d.reachedSetOf(source.Series); set != nil && c.isSet && err == nil && !tx.MayWaitForRows() {
+		set.to = sequence.Position{Last: v, Called: true}
+	}
+	return v, err
 }
 
 // writeCounters ends an attempt whose answer may be shown.

@@ -37,7 +37,7 @@ func (s *Session) tentatively(open txn.Open, work func(redraw func()) (counts bo
 		return nil
 	}
 	if counts && outer == finalNow {
-		err = s.commitHeldSets(open, nil)
+		err = s.commitHeldSets(s.ctx, open, nil)
 	}
 	if !counts || err != nil {
 		redraw() // Others may yet get the values that followed its setval, so currval must not show them.
@@ -75,7 +75,7 @@ func (s *Session) inPasses(open txn.Open, pass func() error) (err error) {
 			if err := mayAct(open); err != nil || !mayCount {
 				return err // What a setval was computed from would be outdated by a wait.
 			}
-			err := s.commitHeldSets(open, (*heldSet).isInTime)
+			err := s.commitHeldSets(s.ctx, open, (*heldSet).isInTime)
 			if err != nil {
 				redraw()
 			}

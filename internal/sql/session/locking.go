@@ -162,3 +162,5 @@ func (s *Session) lockTimeout() time.Duration {
 }
 
 func (noDatabase) NeedLocks() error { return nil }
+
+func (noDatabase) MayWaitForRows() bool { return false }

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"slices"
 
 	"tidewater/internal/base/clock"
@@ -99,7 +100,9 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	case r.program.replays:
 		err = r.repeatSet(call)
 	case d.finality == finalAtCommit:
-		err = d.setCounter(source, r.tx, to)
+		if err = r.noteReached(def, source, to); err == nil {
+			err = d.setCounter(source, r.tx, to)
+		}
 	case held != nil:
 		held.to, held.merged = to, true
 	case d.finality == finalAtEnd:
@@ -111,7 +114,7 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	default:
 		r.endIfOnlyAGuess()
 		d.held = append(d.held, heldSet{setCall: call, oid: def.OID, seen: r.tx.Snapshot()})
-		err = r.session.commitHeldSets(r.openTx(), r.checkIfOvertaken(source))
+		err = r.session.commitHeldSets(r.session.ctx, r.openTx(), r.checkIfOvertaken(source))
 	}
 	if err == nil && to.Called {
 		d.note(exec.Drawn{Sequence: def.ID(), Value: to.Last})
@@ -127,13 +130,16 @@ func (r *runner) checkIfOvertaken(source sequence.Source) func(*heldSet, txn.Tx)
 	if r.tx.Snapshot() >= r.draws().overtakenAt {
 		return nil
 	}
-	return func(h *heldSet, tx txn.Tx) error {
-		taken, _, err := source.StateAt(tx)
-		if err == nil && source.GoesBack(taken.Position, h.to) {
-			return errSetOvertaken
-		}
-		return err
+	return func(h *heldSet, tx txn.Tx) error { return h.goesOnFrom(source, tx) }
+}
+
+// goesOnFrom fails if the setval would take the sequence back.
+func (h *heldSet) goesOnFrom(source sequence.Source, tx txn.Tx) error {
+	taken, _, err := source.StateAt(tx)
+	if err == nil && source.GoesBack(taken.Position, h.to) {
+		return errSetOvertaken
 	}
+	return err
 }
 
 // setCounter makes a setval part of a one-message attempt's commit.
@@ -167,7 +173,7 @@ func (r *runner) repeatSet(call setCall) error {
 
 // commitHeldSets commits them in a transaction of their own, and waits for its fate. Like any commit of the connection's, that
 // needs all its locks to be in force. Each must also pass a check there. open and check may be nil.
-func (s *Session) commitHeldSets(open txn.Open, check func(*heldSet, txn.Tx) error) error {
+func (s *Session) commitHeldSets(ctx context.Context, open txn.Open, check func(*heldSet, txn.Tx) error) error {
 	d := &s.draws
 	held, moves := d.held, make([]sequence.Move, len(d.held))
 	for i, h := range held {
@@ -176,7 +182,7 @@ func (s *Session) commitHeldSets(open txn.Open, check func(*heldSet, txn.Tx) err
 	d.held = nil
 
 	s.task.Pause()
-	ctx, stop := txn.UntilOverdue(s.ctx, s.db)
+	ctx, stop := txn.UntilOverdue(ctx, s.db)
 	defer stop()
 	began := s.engine.env.Now()
 	generations, err := sequence.Set(ctx, s.db, moves, func(tx txn.Tx) error {

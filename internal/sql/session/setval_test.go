@@ -98,3 +98,16 @@ func TestRestartAboveLastValueClearsTheNodesBlock(t *testing.T) {
 	other.must(draw)
 	c.gives("SELECT count(DISTINCT n) FROM log", "3")
 }
+
+func TestSetvalOutlastsATimeoutInTheMidstOfItsMessage(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids")
+	other := c.another()
+	c.neighbours = interlude{new(victims), c.Cancel}
+	c.gives("SELECT setval('ids', 300), pg_cancel_backend(1), pg_sleep(60)", "57014")
+	other.gives("SELECT nextval('ids')", "301")
+
+	// It is too late to take the sequence back over another's value.
+	c.neighbours = interlude{new(victims), func() { other.gives("SELECT nextval('ids')", "302"); c.Cancel() }}
+	c.gives("SELECT setval('ids', 301), pg_cancel_backend(1), pg_sleep(60)", "57014")
+	other.gives("SELECT nextval('ids')", "303")
+}

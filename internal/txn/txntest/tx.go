@@ -263,6 +263,9 @@ func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
 	return committed, nil
 }
 
+// MayWaitForRows implements txn.Tx.
+func (t *tx) MayWaitForRows() bool { return false }
+
 // NeedLocks implements txn.Tx.
 func (t *tx) NeedLocks() error { return nil }
 
