@@ -45,6 +45,18 @@ type chase struct {
 	pending bool
 	// misses counts the runs that have wanted another instead.
 	misses int
+	// asked has the advisory locks to which the present run has come.
+	asked map[advisory.Claim]bool
+}
+
+func (c *chase) ask(claim advisory.Claim) {
+	if c.pending = c.pending && claim != c.awaited; claim.Space == advisory.Relation {
+		return
+	}
+	if c.asked == nil {
+		c.asked = map[advisory.Claim]bool{}
+	}
+	c.asked[claim] = true
 }
 
 // maxMisses lets a statement on rows that only change now and then still get a snapshot from after its lock.
@@ -89,6 +101,7 @@ func (l *advisoryLocks) rewind(steps int) {
 		l.failures[i].heeded = false
 	}
 	clear(l.heeded)
+	clear(l.chase.asked)
 }
 
 // mayChangeLocks is false in a replay too. Its client's own attempt took and released none, or it would have no transcript.
@@ -120,7 +133,7 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 // obtain gets a lock, which the caller must then note as wanted. If it is not to wait, it reports whether it did.
 func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (bool, error) {
 	s, l := r.session, &r.session.locks
-	l.chase.pending = l.chase.pending && c != l.chase.awaited
+	l.chase.ask(c)
 	for !l.holds(c) {
 		if !wait && l.heeded[c] < l.refusals[c] {
 			l.heeded[c]++
@@ -130,6 +143,7 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 			if err := l.heedFailure(c); err != nil {
 				return false, err
 			}
+			r.releaseLeftovers()
 		}
 		acquire := s.acquiring(c, wait, timeout)
 		if r.startsOver && (c.Space == advisory.Relation || l.chase.startsOver(c, len(s.draws.latest) > 0)) {
@@ -145,6 +159,31 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 	}
 	l.stirred = true
 	return true, nil
+}
+
+// releaseLeftovers comes before a wait, and gives up the advisory locks that only discarded runs have wanted. They could close
+// a cycle that the client's own order of locks rules out.
+func (r *runner) releaseLeftovers() {
+	s, l := r.session, &r.session.locks
+	if l.holder == nil || !r.startsOver {
+		return
+	}
+	wanted := map[advisory.Claim]bool{}
+	for held := exec.PendingOf(r.tx).Locks; held != nil; held = held.Tail {
+		wanted[held.Head] = true
+	}
+	for _, step := range l.steps { // An unlock may yet be taken back.
+		wanted[step.claim] = true
+	}
+	s.keepLocks(func(c advisory.Claim) bool {
+		return c.Space == advisory.Relation || l.counts[c] > 0 || wanted[c] || l.chase.asked[c]
+	})
+}
+
+func (s *Session) keepLocks(keep func(advisory.Claim) bool) {
+	s.task.Pause()
+	s.monitored.Keep(keep)
+	s.locks.holder.Keep(keep)
 }
 
 // resumeLater comes before the wait of a txn.RetryAfter. The ops before the present one will be run again too, and none of that is its time.
@@ -312,10 +351,7 @@ func (s *Session) releaseLocks() {
 			wanted[table.Writing()] = wanted[table.Writing()] || as == writing
 		}
 	}
-	s.task.Pause()
-	keep := func(c advisory.Claim) bool { return l.counts[c] > 0 || wanted[c] }
-	s.monitored.Keep(keep)
-	l.holder.Keep(keep)
+	s.keepLocks(func(c advisory.Claim) bool { return l.counts[c] > 0 || wanted[c] })
 	l.stirred = false
 }
 

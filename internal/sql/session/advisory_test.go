@@ -246,3 +246,20 @@ func TestStatementThatWantsAnotherLockInEachRunEnds(t *testing.T) {
 		expectRow(t, s, out, "SELECT pg_advisory_xact_lock((extract(epoch FROM clock_timestamp()) * 1000000)::bigint)", status)
 	}
 }
+
+// The key comes from a row, which changes after the first run has got its lock.
+func TestRunWaitsWithNoLockThatOnlyADiscardedRunWanted(t *testing.T) {
+	c := newClient(t, "")
+	other, runs := c.another(), 0
+	c.neighbours = interlude{new(victims), func() {
+		if runs++; runs == 1 {
+			other.must("UPDATE c SET n = 7 WHERE id = 1")
+		} else {
+			other.gives("SELECT pg_try_advisory_xact_lock(0) AND NOT pg_try_advisory_xact_lock(7) AND NOT pg_try_advisory_xact_lock(9)", "t")
+		}
+	}}
+	c.gives("SELECT pg_advisory_xact_lock(9), pg_advisory_xact_lock(n) FROM c WHERE id = 1; UPDATE c SET n = 1 WHERE id = 1 RETURNING pg_cancel_backend(1)", "| f")
+	if runs != 2 {
+		t.Errorf("it came to its end %d times", runs)
+	}
+}
