@@ -258,7 +258,9 @@ func (a *attempt) get(key keys.Key, mode ReadMode, use *Use, asOf Command) ([]by
 func (a *attempt) waitFor(i int, mode ReadMode) (err error) {
 	if r := &a.rows[i]; (r.op != keys.Insert || a.locksNewRow(i)) && r.Key.Table() >= keys.FirstUserTable {
 		a.locksRows = true
-		_, err = a.lockRow(r.Key, mode.strength(), Wait)
+		if _, err = a.lockRow(r.Key, mode.strength(), Wait); err == nil && r.op != 0 {
+			r.lock = max(r.lock, mode.strength()) // No read is noted of its own write.
+		}
 	}
 	return err
 }

@@ -136,6 +136,9 @@ func (t *interactive) prepare() outcome {
 		return failure(err)
 	}
 	t.request(t.opts.Isolation, nil).Start = t.at
+	if left, ok := timeLeft(t.ctx); ok && t.place.missedTurn {
+		t.submitting.lineEnd = t.g.env.Now() + left // An earlier statement may have spent the request's time in line.
+	}
 	return outcome{kind: ready}
 }
 

@@ -231,6 +231,9 @@ func (r *runner) mustLockHere(program []byte, commit bool) bool {
 	if r.locksHere || r.locksUnlisted {
 		return true
 	}
+	if r.hasUndone {
+		return true // A write in the log may have stood for a lock.
+	}
 	notRunAgain := !r.rerunnable(program, r.answer) || r.place.tries > 0
 	if !r.hasWrites() || !commit {
 		return r.fresh || notRunAgain

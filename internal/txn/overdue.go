@@ -55,20 +55,20 @@ func WithAge(ctx context.Context, age func() time.Duration) context.Context {
 	return context.WithValue(ctx, ageKey{}, age)
 }
 
-// timeLeft returns how long it is until the context's request is overdue, unless there is none, or it is a long one.
+// timeLeft returns how long it is until the context's request is overdue, which may be past, unless there is none, or it is a long one.
 func timeLeft(ctx context.Context) (left time.Duration, ok bool) {
 	age, ok := ctx.Value(ageKey{}).(func() time.Duration)
 	if !ok {
 		return 0, false
 	}
 	is := age()
-	return max(waitTimeout-is, 0), is < answerLimit
+	return waitTimeout - is, is < answerLimit
 }
 
 // due returns from when the session's next call is given up if the node is stalled.
 func (s *session) due() time.Duration {
 	if left, ok := timeLeft(s.ctx); ok {
-		return min(s.deadline(), s.g.env.Now()+left)
+		return min(s.deadline(), s.g.env.Now()+max(left, 0))
 	}
 	return s.deadline()
 }
@@ -94,7 +94,7 @@ func UntilOverdue(ctx context.Context, db Database) (_ context.Context, stop fun
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := db.Env().AfterFunc(left, func() {
+	timer := db.Env().AfterFunc(max(left, 0), func() {
 		for due := true; due && ctx.Err() == nil; _, due = timeLeft(ctx) {
 			if err := db.Stalled(); err != nil {
 				cancel(err)

@@ -32,8 +32,9 @@ const (
 	// Its request may be refused for the length of the line only within failFastWithin, since 53000 is promised to come early.
 	failFastWithin = 2 * time.Second
 
-	// retryWait is how long one statement waits for a retry's turn. After that it goes ahead without.
-	retryWait = waitTimeout - 500*time.Millisecond
+	// retryWait is how long one statement waits for a retry's turn. After that it goes ahead without. One that has lost already
+	// has nothing left to do, and waits for failingWait. Five tries have at least three of each, which must outlast a line of a minute.
+	retryWait, failingWait = answerLimit - leastStep, answerLimit - leastStep/4
 	// keepPlaceFor is how long a client may stay away between two tries.
 	keepPlaceFor = time.Minute
 	// comeBackWithin is how long a turn is kept for a client that is between two tries.
@@ -82,8 +83,6 @@ type place struct {
 	missedTurn bool
 	// lastRows has the keys of touched, if the present try was not taken for the retry and has yet to write one of them.
 	lastRows map[string]bool
-	// stillInLine says that the present try is the last that was promised, has missed its turn, and is to wait again at its first write.
-	stillInLine bool
 	// outlastsMemory says that a one-message attempt was too old for its adjudicator by its own length.
 	outlastsMemory bool
 	// kept, if not 0, is the lock request that keeps its turn until the next try has made its own.
@@ -303,37 +302,13 @@ func (p *place) wantsTurn() bool {
 }
 
 // askForTurn sends a retry's lock request, unless it needs none or has had one granted.
-func (s *session) askForTurn(r adjudicator.LockRequest) *lockCall {
+func (s *session) askForTurn(r adjudicator.LockRequest, longest time.Duration) *lockCall {
 	if !s.place.wantsTurn() || s.locks.asked || s.g.trouble(true) != "" {
 		return nil
 	}
-	return s.requestTurn(r)
-}
-
-// turnLimit returns how long the statement may have waited in all, when it gives up waiting for a turn.
-func (s *session) turnLimit() time.Duration {
-	if s.inOvertime() {
-		return leastStep
-	}
-	if s.oneMessage {
-		// It cannot go on without its turn, and once it is in line it is too late to refuse it. So it waits as for a lock.
-		return max(s.lockLimit(), lockLimit(0, s.worked()))
-	}
-	wait := retryWait - s.worked()
-	if s.opts.LockTimeout > 0 {
-		wait = min(wait, s.lockLimit())
-	}
-	if left, ok := timeLeft(s.ctx); ok {
-		// Several statements may be in one request, which has only one answer's time.
-		wait = min(wait, s.waited+s.locks.waited+left-(waitTimeout-retryWait))
-	}
-	return wait
-}
-
-func (s *session) requestTurn(r adjudicator.LockRequest) *lockCall {
 	r.Locks, r.Turn, r.Explicit = slices.Concat(s.place.touched, s.place.wider), s.place.took, s.place.verySlow && !r.KeepsPlace
 	r.Slow, r.FailFast = s.place.slow, s.oneMessage && s.Waited() < failFastWithin
-	call := s.requestLocks(r, s.turnLimit())
+	call := s.requestLocks(r, s.turnLimit(longest))
 	if s.place.kept != 0 {
 		s.unlock(&adjudicator.Unlock{ID: s.place.kept})
 		s.place.kept = 0
@@ -341,11 +316,31 @@ func (s *session) requestTurn(r adjudicator.LockRequest) *lockCall {
 	return call
 }
 
+// turnLimit returns how long the statement may have waited in all, when it gives up waiting for a turn.
+func (s *session) turnLimit(longest time.Duration) time.Duration {
+	if s.inOvertime() {
+		return leastStep
+	}
+	if s.oneMessage {
+		// It cannot go on without its turn, and once it is in line it is too late to refuse it. So it waits as for a lock.
+		return max(s.lockLimit(), lockLimit(0, s.worked()))
+	}
+	wait := longest - s.worked()
+	if s.opts.LockTimeout > 0 {
+		wait = min(wait, s.lockLimit())
+	}
+	if left, ok := timeLeft(s.ctx); ok {
+		// Several statements may be in one request, which has only one answer's time.
+		wait = min(wait, s.waited+s.locks.waited+left+longest-waitTimeout)
+	}
+	return wait
+}
+
 // startInteractive begins an interactive transaction. A retry asks for the rows of its first statement together with
 // those of its last try, so that it holds none while it waits.
 func (s *session) startInteractive() error {
 	p := &s.place
-	if p.lastRows, p.stillInLine = nil, false; p.age == 0 {
+	if p.lastRows = nil; p.age == 0 {
 		p.age = s.g.Now()
 	}
 	st, first := s.scout(s.opts.FirstLocks)
@@ -405,7 +400,7 @@ func (p *place) add(rows []lock.Lock) {
 
 // startInTurn begins an attempt. If that is a retry, it first waits for its turn.
 func (s *session) startInTurn(fresh, toCommit bool) error {
-	call := s.askForTurn(adjudicator.LockRequest{Lease: s.place.lease})
+	call := s.askForTurn(adjudicator.LockRequest{Lease: s.place.lease}, retryWait)
 	if call == nil {
 		return s.start(s.place.floor, fresh, toCommit)
 	}
@@ -419,7 +414,6 @@ func (s *session) startInTurn(fresh, toCommit bool) error {
 		return s.g.gaveUp()
 	}
 	s.place.missedTurn = !call.granted()
-	s.place.stillInLine = s.place.missedTurn && s.place.tries+1 == lastTry && !s.place.slow
 	return nil
 }
 
@@ -445,7 +439,7 @@ func (t *interactive) waitBeforeFailing() {
 		return
 	}
 	// Whatever ends the wait, the transaction has conflicted.
-	call := t.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true})
+	call := t.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true}, failingWait)
 	if call != nil && t.awaitLocks(call) == nil && call.granted() {
 		t.place.kept, t.locks.asked = call.ID, false
 	}
@@ -469,7 +463,7 @@ func (t *interactive) Write(op keys.Op, key keys.Key, value []byte) error {
 // waitLate waits for a turn that the attempt cannot use, since it has its snapshot, and passes that on at once.
 func (t *interactive) waitLate() error {
 	t.place.lastRows = nil
-	call := t.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true})
+	call := t.askForTurn(adjudicator.LockRequest{Lease: comeBackWithin, KeepsPlace: true}, retryWait)
 	if call == nil {
 		return nil
 	}

@@ -207,6 +207,7 @@ func (a *attempt) visitRow(found recent.Row, mode ReadMode, use *Use, visit func
 			return false, err
 		}
 		if found.Version == ownVersion {
+			a.locksUnlisted = a.locksUnlisted || mode == ForUpdate && r.op == 0 // The write is in the log.
 			return visit(found.Key, found.Value)
 		}
 		if !r.fetched {

@@ -65,6 +65,8 @@ type submitCall struct {
 	coordinator                      coordinator
 	size                             int
 	submitted, deadline, due, maxLag time.Duration
+	// lineEnd, if not 0, is when it stops waiting for others' turns.
+	lineEnd time.Duration
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
 
@@ -112,6 +114,9 @@ func (g *Gateway) submit(call *submitCall) {
 	// The coordinator gives up before the gateway does, so that a long wait ends in a verdict, not in doubt.
 	left := call.deadline - call.submitted - rtt
 	call.Timeout = max(left-verdictSlack, left/4, 0)
+	if call.lineEnd != 0 {
+		call.Timeout = min(call.Timeout, max(call.lineEnd-call.submitted, leastStep/4))
+	}
 	switch stream := g.streams[call.coordinator.log]; {
 	case call.isCall():
 		g.Counters.Calls.Add(1)

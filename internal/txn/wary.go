@@ -20,8 +20,10 @@ func (p *place) isWary() bool { return p.lockLosses >= lossesBeforeWary }
 // Wary implements Open.
 func (s *session) Wary() bool { return s.reservesAsItGoes() || len(s.outdated) > 0 }
 
+// reservesAsItGoes begins with the first lock, since only a transaction that locks may have its snapshot moved. The
+// earlier tries came further than that, so what goes before it is reserved already.
 func (s *session) reservesAsItGoes() bool {
-	return s.place.stillInLine || !s.oneMessage && s.place.isWary() && !s.place.missedTurn && !s.place.verySlow
+	return !s.oneMessage && len(s.locks.rows) > 0 && s.place.isWary() && !s.place.missedTurn && !s.place.verySlow
 }
 
 // reserveIfWary follows a pass that has all its locks. It reports whether it has taken that back, to be made again.
@@ -29,9 +31,7 @@ func (s *session) reserveIfWary(st *statement) (again bool, err error) {
 	if !s.reservesAsItGoes() || st.reserved || st.acted {
 		return false, nil
 	}
-	if st.reserved = true; s.place.stillInLine {
-		return s.takeTurnLate(st)
-	}
+	st.reserved = true
 	had := reachesOf(s.place.touched)
 	var set lock.Set
 	s.addTouched(&set, s.readsTooMuchToReserve())
@@ -47,24 +47,4 @@ func (s *session) reserveIfWary(st *statement) (again bool, err error) {
 		_, _, err = s.moveSnapshot(st, nil)
 	}
 	return again, err
-}
-
-// takeTurnLate gives a last try one more wait, at its first statement that writes and has the time. The turn is of use only if the snapshot can move to it.
-func (s *session) takeTurnLate(st *statement) (again bool, err error) {
-	if !s.hasWrites() || s.locked || s.timeInLine(s.turnLimit()) < lockTrip {
-		return false, nil
-	}
-	s.place.stillInLine = false
-	call := s.requestTurn(adjudicator.LockRequest{Lease: s.place.lease})
-	if err = s.awaitLocks(call); err != nil {
-		s.takeBack(st)
-	}
-	if err != nil || !call.granted() {
-		return false, err
-	}
-	moved, _, err := s.moveSnapshot(st, nil)
-	if s.place.missedTurn = !moved; !moved {
-		s.unlock(&adjudicator.Unlock{ID: call.ID})
-	}
-	return true, err
 }

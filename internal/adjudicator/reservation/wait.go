@@ -286,7 +286,7 @@ type Obstacle struct {
 func (o Obstacle) IsLock() bool { return o.reservation.Explicit }
 
 // Obstacle returns what keeps a commit waiting, if anything: another client's lock on a row that it writes or has
-// locked without asking, or a reservation that its writes would spoil.
+// locked without asking, or a reservation that either would spoil.
 func (q *Queue) Obstacle(by Client, writes []keys.Write, locked []lock.Lock) (Obstacle, bool) {
 	if q.counts[Granted] == 0 {
 		return Obstacle{}, false
@@ -311,6 +311,14 @@ func (q *Queue) Obstacle(by Client, writes []keys.Write, locked []lock.Lock) (Ob
 		visits += visitsPerWrite
 		if e := q.reserved.FindWithin(&visits, &l, lock.Last, inForce); e != nil {
 			return Obstacle{e.Owner, e.Lock, w.Key}, true
+		}
+	}
+	// To have held a row spoils the ids and times of a retry that is to write it.
+	isWriters := func(e *lock.Entry[*Request]) bool { return inForce(e) && e.Lock.Mode == lock.Exclusive }
+	for i := range locked {
+		visits += visitsPerWrite
+		if e := q.reserved.FindWithin(&visits, &locked[i], lock.Last, isWriters); e != nil {
+			return Obstacle{e.Owner, e.Lock, locked[i].Key}, true
 		}
 	}
 	return Obstacle{}, false

@@ -826,10 +826,11 @@ func TestRetryThatBeginsOtherwiseAndCommitsAtOnceWinsInFiveTries(t *testing.T) {
 	}
 }
 
-// Its last wait is of no use, since it has read the card by then.
 func TestRetryThatReadsOtherwiseAndCommitsAtOnceWinsInFiveTries(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "retry-that-commits-at-once-needs-a-sixth-try", commitAtOnceInALongLine(t, step{kind: get, row: 1}, credit(1)))
+	if evidence := commitAtOnceInALongLine(t, step{kind: get, row: 1}, credit(1)); evidence != nil {
+		t.Error(evidence)
+	}
 }
 
 func commitAtOnceInALongLine(t *testing.T, steps ...step) (evidence error) {

@@ -197,25 +197,31 @@ func TestRetryWithManyLocksSeesEachRowAsItIsAndWins(t *testing.T) {
 	})
 }
 
+// loseAtTwoLocks makes four seats, and has two transactions lose at their first and their second lock.
+func (t *terminal) loseAtTwoLocks(rival *terminal) {
+	t.run("CREATE TABLE seats (id int PRIMARY KEY, n int); INSERT INTO seats SELECT generate_series(1, 4), 0")
+	for _, losesAt := range []int{2, 4} {
+		t.run("BEGIN")
+		for id := 2; id <= losesAt; id += 2 {
+			var want pgerr.Code
+			if t.run("SELECT n FROM seats WHERE id = %d", id-1); id == losesAt {
+				rival.run("UPDATE seats SET n = 1 WHERE id IN (%d, %d)", id-1, id)
+				want = pgerr.SerializationFailure
+			}
+			t.send(fmt.Sprintf(lockSeat, id, "UPDATE")).gets(want)
+		}
+		t.run("ROLLBACK")
+	}
+}
+
 func TestWaryRetryReadsALargeResult(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		east, west := s.connect(s.east), s.connect(s.west)
-		east.run("CREATE TABLE seats (id int PRIMARY KEY, n int); INSERT INTO seats SELECT generate_series(1, 4), 0")
-		for _, losesAt := range []int{2, 4} {
-			east.run("BEGIN")
-			for id := 2; id <= losesAt; id += 2 {
-				var want pgerr.Code
-				if east.run("SELECT n FROM seats WHERE id = %d", id-1); id == losesAt {
-					west.run("UPDATE seats SET n = 1 WHERE id IN (%d, %d)", id-1, id)
-					want = pgerr.SerializationFailure
-				}
-				east.send(fmt.Sprintf(lockSeat, id, "UPDATE")).gets(want)
-			}
-			east.run("ROLLBACK")
-		}
+		east.loseAtTwoLocks(west)
 		east.run("BEGIN")
 		east.run("SELECT n FROM seats WHERE id = 1")
+		east.run(lockSeat, 2, "UPDATE")
 		east.does("SELECT repeat('x', 1000000) FROM generate_series(1, 68)")
 		east.run("COMMIT")
 	}, withSQL)
