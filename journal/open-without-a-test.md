@@ -8,8 +8,6 @@ Each was seen on real processes at bbaced99. No fix or test has been tried.
 
 | how it shows | cause, by reading |
 | --- | --- |
-| An `UPDATE` of 3,000 rows that stores `clock_timestamp()` never commits beside one-message `FOR SHARE` readers of one of them | those pass its reservation (`Queue.Obstacle`), and then count as earlier holders |
-| A one-message `setval` is dropped after 57014 or 55P03 | not traced |
 | Beside a fault, on full cores, a large upsert gets 53000 only after 11 to 13 s | not traced |
 
 ## Left by reviews of the fixes

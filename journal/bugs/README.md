@@ -14,10 +14,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
-| promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, can need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
+| promise | [A retry that has a lock can have its snapshot moved at a plain statement](wary-retry-moves-its-snapshot-between-locks.md) |
 
 ## Limit
 
@@ -350,6 +350,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A superuser that changes its role could commit one name twice](superusers-name-stays-with-its-role.md) |
 | wrong answer | [`DISABLE TRIGGER USER` of a partitioned table switched off a partition's own triggers](table-switches-its-partitions-own-triggers.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
+| wrong answer | [A one-message `setval` was dropped after 57014 or 55P03](timeout-drops-a-setval.md) |
 | wrong answer | [Under replay, a locked row that the transaction had written was shown as it was](trial-sees-a-locked-row-as-it-was.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
@@ -540,6 +541,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a restart just behind `member abandon`, the cluster waited for the abandoned site again, and the command could not help](seal-waits-for-an-abandoned-voter.md) |
 | hang | [The last site could not go on, if it had lost power just as an epoch began](segment-outruns-its-epoch.md) |
 | hang | [While nodes disagreed on `adjudicators`, two epochs began every 8 s](settings-that-differ-move-the-adjudicators.md) |
+| hang | [A large `UPDATE` that stored the time never committed beside readers `FOR SHARE`](sharers-starve-an-update-that-stores-the-time.md) |
 | hang | [Near capacity, one silent node made every site wait, or refuse requests, until it was back](silent-node-overloads-the-adjudicator.md) |
 | hang | [When a cut moved from one site to another after 23 s, commits stopped until it healed](site-lost-node-by-node-loses-its-vote.md) |
 | hang | [The functions that read a slot could never pass a large commit](slot-functions-cannot-pass-a-large-commit.md) |
@@ -605,6 +607,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`tidewater dev` could fail to start with "address already in use"](dev-lost-its-ports.md) |
 | promise | [After `DISCARD ALL`, the connection's own next transaction could get 40001](discard-aborts-the-next-transaction.md) |
 | promise | [A one-message transaction with `DISCARD SEQUENCES` after a write could get 40001](discard-sequences-gets-40001.md) |
+| promise | [Transactions that each took one advisory lock met a deadlock](discarded-run-keeps-an-advisory-lock.md) |
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |
 | promise | [`DROP SCHEMA pg_temp CASCADE` ended the connection](drop-of-pg-temp-ends-the-connection.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
@@ -662,6 +665,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A statement whose wait in line ended late was answered after 10.26 s](late-grant-gets-a-whole-grace.md) |
 | promise | [Row locks were lost in a planned move if their node's word came late](late-word-loses-row-locks.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
+| promise | [A one-message transaction went past the holder of a row that it locked and also wrote](lock-of-a-written-row-is-not-taken.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |
 | promise | [A lock's timeout reached a simulated client as an internal error](lock-timeout-loses-its-code.md) |
 | promise | [Under a short `lock_timeout`, `SKIP LOCKED` and `NOWAIT` got 57P03 from a node that was well](lock-timeout-refuses-skip-locked.md) |
@@ -732,7 +736,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A table that was written to during its restore was given out as whole](restored-table-lacked-deleted-rows.md) |
 | promise | [Clients that retry were never refused for a long queue at one core](retriers-pass-the-bound-on-a-queue.md) |
 | promise | [A far site's retries for the oldest row of a queue lose for ever](retries-for-the-oldest-row-lose-for-ever.md) |
+| promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, could need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try](retry-that-passes-an-early-turn-needs-a-sixth-try.md) |
+| promise | [A retry that locked nothing had its snapshot moved](retry-without-a-lock-moves-its-snapshot.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [The adjudicator's role went to nodes without rows](roles-go-to-cold-nodes.md) |
 | promise | [Roles moved again and again among disks that were all slow](roles-move-among-equally-slow-disks.md) |
