@@ -174,7 +174,7 @@ func (s *session) makeWay() (weight int, err error) {
 		if s.waited > waitTimeout/2 {
 			return 0, pgerr.New(pgerr.Overloaded, "node %s already has its limit of large commits under way; try again after a pause", s.g.board.Self.Node)
 		}
-		if err := s.sleep(sweepEvery); err != nil {
+		if err := s.sleepForRoom(sweepEvery); err != nil {
 			return 0, err
 		}
 	}

@@ -3,6 +3,7 @@ package txn
 import (
 	"time"
 
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/storage/store"
 )
 
@@ -130,4 +131,12 @@ func (s *session) deadline() time.Duration {
 		left = min(left, overtimeLimit-s.waited)
 	}
 	return s.g.env.Now() + left
+}
+
+// sleepForRoom is for every wait for a share of the node or the disks. Each has a patience of its own, but none outlasts the deadline.
+func (s *session) sleepForRoom(d time.Duration) error {
+	if s.g.env.Now()+d > s.deadline() {
+		return pgerr.New(pgerr.Overloaded, "node %s had no room for this commit within the request's time; try again after a pause", s.g.board.Self.Node)
+	}
+	return s.sleep(d)
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 )
 
@@ -41,5 +43,22 @@ func TestWaitsInLineAndElsewhereShareTheDeadline(t *testing.T) {
 func TestLockTimeoutThatIsNotCaughtKeepsItsCode(t *testing.T) {
 	if code := pgerr.From(&LockTimeout{pgerr.New(pgerr.LockNotAvailable, "too late")}).Code; code != pgerr.LockNotAvailable {
 		t.Errorf("its code is %s", code)
+	}
+}
+
+func TestWaitForRoomEndsWithTheDeadline(t *testing.T) {
+	const inLine = 8 * time.Second
+	g := newTestGateway(t)
+	g.bulk.Take("loader", maxWeight)
+	s := beginUniform(g, "loader", nil)
+	s.ctx, s.parker = t.Context(), napper{g.env.(*actortest.Env), func() {}}
+	for n := range 100_000 {
+		s.Write(keys.Insert, numberedKey(n, 0), []byte{1})
+	}
+	s.arrived, s.waited = g.env.Now()-inLine, inLine
+	s.excuseWait(inLine)
+	_, err := s.makeWay()
+	if took := g.env.Now() - s.arrived; err == nil || pgerr.From(err).Code != pgerr.Overloaded || took > answerLimit {
+		t.Errorf("a large commit that had been in line, and then found no room, got %v after %v", err, took)
 	}
 }

@@ -111,7 +111,7 @@ func (s *session) reserveDisk(call *submitCall) error {
 	if need.frees, err = s.onlyFrees(); need.frees {
 		patience = deletionWait
 	}
-	for ; err == nil && !s.g.tryReserve(&call.diskClaim, need); err = s.sleep(sweepEvery) {
+	for ; err == nil && !s.g.tryReserve(&call.diskClaim, need); err = s.sleepForRoom(sweepEvery) {
 		disk := &s.g.workRoom.Load().tightest
 		if s.waited > patience || need.large && need.bytes > lendable(disk)+need.extra(disk) {
 			return pgerr.New(pgerr.Overloaded, "the disk of node %s has no room just now for the %d KiB that this transaction needs; "+

@@ -98,7 +98,7 @@ func (s *session) payForBareNames(cost int) error {
 			"tidewater.outcome says false: %d MiB, and then %d KiB a second; try again after a pause, or at another node",
 			s.opts.Role, nameAllowance.Burst>>20, nameAllowance.PerSecond>>10)
 	case wait > 0:
-		return s.sleep(wait)
+		return s.sleepForRoom(wait)
 	}
 	return nil
 }

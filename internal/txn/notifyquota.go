@@ -73,7 +73,7 @@ func (s *session) payForNotifications() error {
 		return pgerr.New(pgerr.Overloaded, "role %q is over this node's limit on notifications that come with no write to a table, which is %d MiB a second; "+
 			"try again after a pause, or at another node", s.opts.Role, notificationPace.PerSecond>>20)
 	case wait > 0:
-		return s.sleep(wait)
+		return s.sleepForRoom(wait)
 	}
 	return nil
 }

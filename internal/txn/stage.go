@@ -251,7 +251,7 @@ func (st *stage) settle(left int) error {
 		case st.g.board.View.Load().Epoch.Number != st.link.ID.Epoch():
 			return errEpochEnded
 		case ruling == adjudicator.Busy && st.announced.Frees && st.waited < deletionWait:
-			if err := st.sleep(sweepEvery); err != nil { // Other commits give their room back.
+			if err := st.sleepForRoom(sweepEvery); err != nil { // Other commits give their room back.
 				return err
 			}
 		case ruling == adjudicator.Busy:

@@ -794,6 +794,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A view could call a function that 0.1.0 lacks, before the upgrade was finalized](view-calls-a-function-of-the-next-format.md) |
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
 | promise | [With several adjudicators, the cluster could wait for a site and not say so](wait-for-another-log-is-not-reported.md) |
+| promise | [A commit that has been in line then waits for room, beyond its 10 s](wait-for-room-outlasts-the-deadline.md) |
 | promise | [A removal that was taken back during a cut happened when the cut healed](withdrawn-removal-comes-back.md) |
 | promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
 | promise | [Deletions and loads that fitted were refused for room](work-that-fits-is-refused-for-room.md) |
