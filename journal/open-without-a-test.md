@@ -14,7 +14,6 @@ Each was seen on real processes at bbaced99. No fix or test has been tried.
 
 No fix or test has been tried.
 
-- A stalled loader of a table with a `regclass` column holds up all its user's schema changes. One on a killed node does so for 12 s. A cycle of a loader and a row lock ends after 10 s, and both fail.
 - With a bad block where the pieces of large commits lie, only the time of its replacement bounds [a store's links](bugs/bad-block-stops-the-move-of-large-commits.md).
 - Seed 227 once gave a 53000 after 10.9 s, before requests had one deadline. It has passed since.
 - By reading: slow transactions that all begin with one fixed row can reserve a whole table for 4 s.

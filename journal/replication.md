@@ -41,3 +41,18 @@ That run held its rate. One of its targets was missed, reads at central by 1.1 m
   that reached back over a small one could have lost its first rows. Hence the stripes in `sql/replication/positions.go`. Two large commits can still overlap. That was found by reading: Debezium itself has not been run.
 - A test of a lost slot wrote far more than `history_mib` and waited for a minute in vain. Logs are also kept until the stores have flushed them, so the retention is a lower bound.
 - A planted bug that gave the tables that log old rows their deltas back passed 243 seeds, and a script. It is no bug: whoever overwrites the row first logs the same old value, and so writes the same key, which is a conflict.
+
+## Within one large commit
+
+The feed, the slots and the archiver all read a commit through `Commit.Parts`, a few megabytes of pieces at a time. A stream sends keepalives between those, and the archiver writes each to a draft on disk.
+A reader that is cut off begins the commit anew, as in PostgreSQL, since neither the protocol nor an archive's file has a position within one.
+
+Values never gather in memory, but three things that a slot keeps grow with a commit's rows, of which there may be 10 million. The figures are from the sizes of the types, and were not measured.
+
+| what | when | for each row |
+| --- | --- | --- |
+| `steps.rows` and `heirs` | rows have passed unique values to each other | 60 to 110 bytes, for those that changed one |
+| the rows of events | the commit has [events](bugs/commit-gives-a-renamed-table-one-name.md) | about 26 bytes |
+| the first writes after a table was published | it was written before that too | about 13 bytes |
+
+That is in no budget, since a slot could never pass a commit that exceeded one. To bound it, the steps would have to be sorted on disk by row, merged with the net changes, and sorted back.

@@ -1,8 +1,10 @@
 package session
 
 import (
+	"errors"
 	"testing"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/txn/txntest"
 )
 
@@ -81,4 +83,17 @@ func TestFormerLoaderWaitsForOthers(t *testing.T) {
 	if code := former.ask("ALTER TABLE log ADD m int"); code != "55P03" {
 		t.Errorf("the change got %q", code)
 	}
+}
+
+func TestLoaderHoldsUpNoChangeOfAnotherTable(t *testing.T) {
+	idle := newClient(t, "")
+	idle.must("CREATE TABLE sources (source regclass); SET lock_timeout = 1")
+	loader := idle.another()
+	loader.must("BEGIN")
+	loader.must("TRUNCATE ONLY sources")
+	var evidence error
+	if code := idle.ask("ALTER TABLE log ADD m int"); code == "55P03" {
+		evidence = errors.New("the change waited")
+	}
+	knownbug.Always(t, "loader-holds-up-all-schema-changes", evidence)
 }
