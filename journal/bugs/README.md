@@ -8,6 +8,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | kind | bug |
 | --- | --- |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
+| hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
@@ -689,6 +690,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A new archive began within a large commit whose first pieces were gone](new-archive-begins-within-a-large-commit.md) |
 | promise | [A new archive vouched for a backup that it could not roll forward](new-archive-vouches-for-a-foreign-backup.md) |
 | promise | [The dump of a table that names itself in a `regclass` default did not load](new-table-cannot-name-itself.md) |
+| promise | [A new node ran a trigger that nodes of 0.1.0 could not](new-trigger-stops-the-old-releases-writes.md) |
 | promise | [No node passed `/readyz` while the only good disks were in a drained site](no-node-is-ready-beside-a-drained-site.md) |
 | promise | [After an upgrade, a table with `COLLATE` on a number in a check or an index took no writes](old-collate-of-a-number.md) |
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |

@@ -178,9 +178,7 @@ func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 
 // variadicCallOf takes the elements of VARIADIC ARRAY[…] for arguments. PostgreSQL dumps calls of some built-in functions so.
 func (u *Unit) variadicCallOf(n *pg.FuncCall, s *scope) (*call, []string) {
-	if u.schema.mayGoBack() {
-		fail.Unsupported("VARIADIC, before the upgrade is finalized,")
-	}
+	u.RequireFinalized("VARIADIC")
 	last := len(n.Args) - 1
 	elements := n.Args[last].GetAArrayExpr().GetElements()
 	if len(elements) == 0 || !builtin.RepeatsArgument(lastName(n.Funcname), last) || len(u.candidatesOf(n).routines) > 0 {

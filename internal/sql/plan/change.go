@@ -265,6 +265,9 @@ func (c *change) assigned(n *pg.Node, i int) *expr {
 			return c.store(c.subqueryRow[multi.Colno-1], i)
 		}
 		row := c.expandRecords(multi.Source.GetRowExpr().GetArgs())
+		if len(row) != len(multi.Source.GetRowExpr().GetArgs()) {
+			c.RequireFinalized("* in the row of a SET")
+		}
 		requireWidth(len(row))
 		n = row[multi.Colno-1]
 	}

@@ -13,6 +13,13 @@ func (s *Schema) mayGoBack() bool {
 	return s.Catalog.Format < wire.Format10 && s.library.Format() < wire.Format10
 }
 
+// RequireFinalized refuses a form that such a node cannot compile.
+func (u *Unit) RequireFinalized(form string) {
+	if u.schema.mayGoBack() {
+		fail.Unsupported("%s, before the upgrade is finalized,", form)
+	}
+}
+
 // refuseNewZone keeps a zone that such a node lacks out of a definition.
 func (u *Unit) refuseNewZone(fn *builtin.Func, args []*expr) {
 	var zone *expr

@@ -118,6 +118,7 @@ func (c *compiler) declareCursor(name string) action {
 	}
 	initial := func(*exec.Frame) types.Value { return types.Null }
 	if cv.query == nil && (c.accept(":=") || c.accept("=") || c.accept("default")) {
+		c.unit.RequireFinalized("an initial value of a refcursor")
 		initial = c.valueUntil(types.Text, ";")
 	}
 	c.expect(";")

@@ -79,3 +79,14 @@ func TestFinalizingStopsNoWriteForAMereWord(t *testing.T) {
 	c.gives("SELECT count(*) FROM pg_index WHERE indcheckxmin", "| 0 |")
 	c.must("INSERT INTO t VALUES ('7')")
 }
+
+func TestNoBodyRunsThatTheLastReleaseCannotRun(t *testing.T) {
+	s, finalize := upgradingServer(t)
+	c := s.connect("tidewater", "tidewater")
+	const naming = "CREATE PROCEDURE naming() LANGUAGE plpgsql AS $$ DECLARE c refcursor := 'mine'; BEGIN END $$"
+	c.must("CREATE TABLE t (a int, b int)", "CREATE PROCEDURE setting() LANGUAGE plpgsql AS 'BEGIN UPDATE t SET (a, b) = ROW(w.*) FROM (VALUES (1, 2)) w; END'")
+	c.gives(naming, "ERROR 0A000")
+	c.gives("CALL setting()", "ERROR 0A000")
+	finalize()
+	c.must("CALL setting()", naming)
+}
