@@ -38,6 +38,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [`member abandon` said that nothing is lost, and a third of the rows was then gone](abandon-says-nothing-is-lost.md) |
 | lost data | [ADD PRIMARY KEY undid schema changes that had committed while it ran](add-primary-key-undoes-other-changes.md) |
 | lost data | [An answer from a store that had been outvoted could fill the next table of rows](answer-in-flight-outlives-a-doubt.md) |
+| lost data | [An archive whose address has a doubled slash begins anew at each restart](archive-is-not-listed-after-a-doubled-slash.md) |
 | lost data | [An archive joined two histories after the data folders were put back](archive-joins-two-histories.md) |
 | lost data | [An attempt of the clients' loop was sent again without its writes](attempt-of-a-loop-is-sent-again-empty.md) |
 | lost data | [A backup that passed its check restored to a broken schema](backup-keeps-dangling-temp-references.md) |

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
+	"path"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -121,7 +123,27 @@ func (d *download) Close() (err error) {
 	return err
 }
 
-func (b *bucket) list(ctx context.Context, after string) (names []string, err error) {
+// list allows for storage that cleans an object's key like a path, so that a//b is a/b, but not the prefix of a listing.
+func (b *bucket) list(ctx context.Context, after string) ([]string, error) {
+	clean := *b
+	clean.prefix = strings.TrimLeft(path.Clean("/"+b.prefix)+"/", "/")
+	names, err := b.listExactly(ctx, after)
+	if err != nil || len(names) > 0 || clean.prefix == b.prefix {
+		return names, err
+	}
+	if names, err = clean.listExactly(ctx, after); err == nil && len(names) > 0 {
+		err = b.patience.insist(ctx, func() error {
+			_, err := b.client.StatObject(ctx, b.name, b.prefix+names[0], minio.StatObjectOptions{})
+			return err
+		})
+	}
+	if answer, _ := errors.AsType[minio.ErrorResponse](err); answer.StatusCode == http.StatusNotFound || answer.StatusCode == http.StatusForbidden {
+		return nil, nil // Here the clean prefix is another place.
+	}
+	return names, err
+}
+
+func (b *bucket) listExactly(ctx context.Context, after string) (names []string, err error) {
 	opts := minio.ListObjectsOptions{Prefix: b.prefix}
 	if after != "" {
 		opts.StartAfter = b.prefix + after

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -168,6 +169,29 @@ func TestUploadThatMayNotLookReplacesNothing(t *testing.T) {
 	for _, size := range []int{1, smallPartBytes + 1} {
 		if err := file.Write(t.Context(), make([]byte, size)); !errors.Is(err, fs.ErrExist) {
 			t.Errorf("%d bytes gave %v", size, err)
+		}
+	}
+}
+
+func TestFolderListsWhatItCanOpenHoweverItIsSpelled(t *testing.T) {
+	for _, cleans := range []bool{true, false} {
+		file := object(t, usualPatience, func(w http.ResponseWriter, r *http.Request) bool {
+			switch {
+			case r.Method == http.MethodHead:
+				return cleans && path.Clean(r.URL.Path) == "/vault/x/commits/first"
+			case r.URL.Query().Get("prefix") == "x/commits/":
+				fmt.Fprint(w, "<ListBucketResult><Contents><Key>x/commits/first</Key></Contents></ListBucketResult>")
+			default:
+				fmt.Fprint(w, "<ListBucketResult></ListBucketResult>")
+			}
+			return true
+		})
+		for _, place := range []string{"s3://vault/x//commits", "s3://vault//x/commits", "s3://vault/x/./commits//"} {
+			folder, err := file.folder.access.Folder(place)
+			must(t, err)
+			if names, err := folder.List(t.Context()); err != nil || cleans != (fmt.Sprint(names) == "[first]") {
+				t.Errorf("%s has %v (%v), where it is %t that the storage cleans paths", place, names, err, cleans)
+			}
 		}
 	}
 }
