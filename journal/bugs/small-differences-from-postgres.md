@@ -14,7 +14,7 @@ These fail, where PostgreSQL goes on.
 | `SET (a, b) = ROW(z.*)`, where columns of `z` share a name (no test yet) | 42702 |
 | `(r).id` of an aliased whole row (no test yet) | 42703 |
 | `WHEN query_canceled` does not catch a statement's timeout | 57014 |
-| without `EXECUTE`, a call that PostgreSQL's planner drops: in a left join that can be removed, an unread column of one row of `VALUES` or of a `NOT MATERIALIZED` query that is used twice, or an unread column with a window function | 42501 |
+| without `EXECUTE`, a call that PostgreSQL's planner drops: in a left join that can be removed, or an unread column with a window function | 42501 |
 | an index with `r IN ('t', 'log')` of a `regclass`, or with a `regclass[]` literal | 42P17 |
 | `ON CONFLICT` names an index whose predicate has a `regproc` literal | 42P10 |
 
@@ -25,7 +25,6 @@ These pass, or fail later, where PostgreSQL refuses them.
 | without `EXECUTE`, `ON CONFLICT DO UPDATE SET n = f(…) WHERE false`; the function is not run | 42501 |
 | a division by zero in an unread column of a `WITH` that is read twice (no test yet) | 22012 |
 | a recursive term lacks the first term's precision or length, but all its values fit | 42804 |
-| in one pipeline, `CREATE DATABASE` after `SET`, or `DISCARD ALL` after `LISTEN` | 25001 |
 | `Bind` of an unknown name to a `regclass` parameter, with no `Execute` | 42P01 |
 | `Bind` of an unknown label: `BindComplete` comes before the error | 22P02, at once |
 

@@ -180,7 +180,7 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	case stmt.Larg != nil:
 		u.over(b, u.setOperation(stmt, b.scope, opts))
 	case len(stmt.ValuesLists) > 0:
-		q := u.values(stmt.ValuesLists, b.scope)
+		q := u.values(stmt.ValuesLists, b.scope, opts.lazy)
 		if opts.inFrom && u.volatiles > b.volatiles {
 			q.pushdown = new(pushdown)
 		}

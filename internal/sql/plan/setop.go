@@ -15,11 +15,17 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-func (u *Unit) values(lists []*pg.Node, s *scope) *query {
+func (u *Unit) values(lists []*pg.Node, s *scope, lazy bool) *query {
 	s.clause = "VALUES"
+	var parts []*demand
 	var columns [][]*expr
 	for i, list := range lists {
-		row := u.exprs(list.GetList().Items, s)
+		var row []*expr
+		if lazy && len(lists) == 1 { // PostgreSQL makes a select list of it.
+			row, parts = u.lazyRow(list.GetList().Items, s)
+		} else {
+			row = u.exprs(list.GetList().Items, s)
+		}
 		if i == 0 {
 			columns = make([][]*expr, len(row))
 		}
@@ -37,12 +43,26 @@ func (u *Unit) values(lists []*pg.Node, s *scope) *query {
 		for i, e := range column {
 			rows[i] = append(rows[i], e.eval)
 		}
-		if len(column) == 1 && column[0].mayFold() {
+		if parts != nil {
+			parts[j].folds, rows[0][j] = column[0].mayFold(), parts[j].ifWanted(rows[0][j])
+			u.setMaker(q.first+j, parts[j])
+		} else if len(column) == 1 && column[0].mayFold() {
 			u.setMaker(q.first+j, &demand{folds: true})
 		}
 	}
 	q.rel = valuesRel(q.first, rows)
 	return q
+}
+
+// lazyRow is exprs, and gives each value a demand.
+func (u *Unit) lazyRow(items []*pg.Node, s *scope) (row []*expr, parts []*demand) {
+	for i := range items {
+		whole := u.unlessUnread(s, func() { row = append(row, u.exprs(items[i:i+1], s)...) })
+		for len(parts) < len(row) {
+			parts = append(parts, u.apart(func() { u.dependOn(whole) }))
+		}
+	}
+	return row, parts
 }
 
 func requireSameWidth(a, b int) {

@@ -26,15 +26,21 @@ func (u *Unit) targets(list []*pg.Node, s *scope, opts queryOptions) (targets []
 	return targets, parts
 }
 
-// lazyTarget is target, and gives each column a demand. One that acts is computed even if nothing reads it, and so is one
+// unlessUnread is apart for a column. One that acts is computed even if nothing reads it, and so is one
 // with a set or a window, which its block computes by itself.
-func (u *Unit) lazyTarget(target *pg.ResTarget, i int, s *scope, opts queryOptions) (columns []binding, parts []*demand) {
+func (u *Unit) unlessUnread(s *scope, compile func()) *demand {
 	effects := func() int { return u.volatiles + u.actingCalls() + len(u.lockedTables) + len(s.sets) + s.windowCalls }
 	before := effects()
-	whole := u.apart(func() { columns = u.target(target, i, s, opts) })
+	whole := u.apart(compile)
 	if effects() > before {
 		u.dependOn(whole)
 	}
+	return whole
+}
+
+// lazyTarget is target, and gives each column a demand.
+func (u *Unit) lazyTarget(target *pg.ResTarget, i int, s *scope, opts queryOptions) (columns []binding, parts []*demand) {
+	whole := u.unlessUnread(s, func() { columns = u.target(target, i, s, opts) })
 	for _, c := range columns {
 		part := whole
 		if isStar(target.Val.GetColumnRef()) {

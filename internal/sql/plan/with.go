@@ -27,6 +27,8 @@ type cte struct {
 	onDemand bool
 	// mayBeEndless says that it is recursive, so that only its reader may stop it.
 	mayBeEndless bool
+	// notMaterialized says that it has been declared so.
+	notMaterialized bool
 	// target is the table that it writes, if it does.
 	target *exec.Table
 	// recursion is set while the recursive part of its own definition is compiled.
@@ -89,6 +91,7 @@ func (u *Unit) defineCTE(c *cte, s *scope, recursive bool) {
 	case recursive && stmt.Op == pg.SetOperation_SETOP_UNION:
 		c.demand = u.apart(func() { u.recursive(c, def, s) })
 	default:
+		c.notMaterialized = def.Ctematerialized == pg.CTEMaterialize_CTEMaterializeNever
 		lazy := def.Ctematerialized != pg.CTEMaterialize_CTEMaterializeAlways
 		c.demand = u.apart(func() { c.query = renamed(u.query(stmt, s, queryOptions{lazy: lazy, defers: lazy}), def) })
 	}
@@ -183,7 +186,7 @@ func (u *Unit) cteReference(n *pg.RangeVar, s *scope) *query {
 	}
 	c.references++
 	u.dependOn(c.demand)
-	if c.recursion == nil && (c.references > 1 || c.query.volatile) { // PostgreSQL then computes all its columns.
+	if c.recursion == nil && (c.references > 1 && !c.notMaterialized || c.query.volatile) { // PostgreSQL then computes all its columns.
 		u.dependOnSlots(c.query.outputSlots())
 	}
 	if c.acts {

@@ -41,7 +41,7 @@ func (s *Session) execute(p *portal, limit int) {
 		s.beforeChanging(p)
 		p.stage = portalStarted
 		s.runLocal(p, limit)
-	case st.standsAlone() && (s.block != noBlock || s.several || s.started):
+	case st.standsAlone() && s.sharesTransaction():
 		s.Fail(pgerr.New(activeTransaction, "CREATE DATABASE and DROP DATABASE cannot run inside a transaction block"))
 	case st.standsAlone():
 		s.executeLater(p, limit, nil)
@@ -219,7 +219,7 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 		s.setTemporaryAside()
 		return "DISCARD TEMP", nil
 	}
-	if s.block != noBlock || s.several || s.started {
+	if s.sharesTransaction() {
 		return "", pgerr.New(activeTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
 	s.deallocateAll()
@@ -231,6 +231,11 @@ func (s *Session) discard(target pg.DiscardMode) (tag string, err error) {
 	s.discardTemporary()
 	s.commitAtOnce()
 	return "DISCARD ALL", nil
+}
+
+// sharesTransaction reports whether the present statement is not the only one of its transaction.
+func (s *Session) sharesTransaction() bool {
+	return s.block != noBlock || s.several || s.started || s.pipelined > 1
 }
 
 // commitAtOnce follows a statement that may not be part of a block. What comes after it in a pipeline cannot take it back.

@@ -180,6 +180,9 @@ func (s *Session) Execute(name []byte, limit int) {
 			s.noteArrival()
 			s.trail.noteExecute(p.prepared.statement)
 			s.beginCall(p)
+			if !p.prepared.statement.empty() {
+				s.pipelined++
+			}
 			s.execute(p, max(limit, 0))
 		}
 	}

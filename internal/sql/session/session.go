@@ -209,6 +209,8 @@ type Session struct {
 	requested int
 	rest      []piece
 	copying   *copyIn
+	// pipelined counts the Executes of the request since a transaction last ended.
+	pipelined int
 	// copyFiles are those of the transaction's COPYs.
 	copyFiles     []*copyFile
 	copyFileBytes int64
@@ -411,7 +413,7 @@ func (s *Session) ready() {
 	} else if len(s.lastTag) > 0 {
 		s.out.CommandComplete(s.lastTag)
 	}
-	s.lastTag, s.endsQuery = s.lastTag[:0], false
+	s.lastTag, s.endsQuery, s.pipelined = s.lastTag[:0], false, 0
 	if s.settings != s.reported {
 		s.report()
 	}

@@ -224,7 +224,7 @@ func (s *Session) endTransaction(committed bool) {
 	if s.counts && !s.summed { // It never had a snapshot.
 		s.last = txn.Summary{Start: s.db.Now(), Attempts: 1}
 	}
-	s.counts, s.summed, s.slotSnapshot = false, false, nil
+	s.counts, s.summed, s.slotSnapshot, s.pipelined = false, false, nil, 0
 	s.settleTransaction(committed)
 	s.forgetPending()
 	s.dropPortals(0)

@@ -37,6 +37,10 @@ func restAfterSwap(returning string, format int16) func(*client) []string {
 
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"one row of VALUES", lastOf(lockedFunction, "SELECT a FROM (VALUES (1, locked(1))) v (a, b)"), "| 1 |"},
+	{"NOT MATERIALIZED", lastOf(lockedFunction, "WITH w AS NOT MATERIALIZED (SELECT n, locked(n) FROM t) SELECT a.n FROM w a, w b WHERE a.n = 1"), "| 1 |"},
+	{"CREATE DATABASE in a pipeline", inOnePipeline("SET timezone = 'UTC'", "CREATE DATABASE piped"), "ERROR 25001"},
+	{"DISCARD ALL in a pipeline", inOnePipeline("LISTEN ch", "DISCARD ALL"), "ERROR 25001"},
 	{"stable trigger at a Sync", func(c *client) []string {
 		c.must(`CREATE TABLE t (n int);
 			CREATE FUNCTION f() RETURNS trigger STABLE LANGUAGE plpgsql AS 'BEGIN PERFORM 1 / (1 - count(*)) FROM t; RETURN NULL; END';

@@ -75,8 +75,6 @@ var differences = []difference{
 	{"timeout", lastOf("SET statement_timeout = 100",
 		"DO $$BEGIN PERFORM pg_sleep(30); EXCEPTION WHEN query_canceled THEN RAISE NOTICE 'raised it'; END$$"), "NOTICE raised it"},
 	{"removable join", lastOf(lockedFunction, "SELECT t.n FROM t LEFT JOIN (SELECT DISTINCT n FROM t) u ON u.n = t.n AND locked(u.n) > 0 WHERE t.n = 1"), "| 1 |"},
-	{"one row of VALUES", lastOf(lockedFunction, "SELECT a FROM (VALUES (1, locked(1))) v (a, b)"), "| 1 |"},
-	{"NOT MATERIALIZED", lastOf(lockedFunction, "WITH w AS NOT MATERIALIZED (SELECT n, locked(n) FROM t) SELECT a.n FROM w a, w b WHERE a.n = 1"), "| 1 |"},
 	{"window", lastOf(lockedFunction, "SELECT n FROM (SELECT n, sum(locked(n)) OVER () FROM t) s WHERE n = 1"), "| 1 |"},
 	{"list of regclass", lastOf("CREATE TABLE t (r regclass); CREATE TABLE log ()", "CREATE INDEX ON t (r) WHERE r IN ('t', 'log')"), "CREATE INDEX"},
 	{"array of regclass", lastOf("CREATE TABLE t (r regclass)", "CREATE INDEX ON t (r) WHERE r = ANY ('{t}'::regclass[])"), "CREATE INDEX"},
@@ -86,8 +84,6 @@ var differences = []difference{
 	{"update that is ruled out", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (n int PRIMARY KEY); GRANT ALL ON u TO public; SET ROLE sqltest_low",
 		"INSERT INTO u VALUES (1) ON CONFLICT (n) DO UPDATE SET n = locked(u.n) WHERE false"), "ERROR 42501"},
 	{"recursive term that fits", lastOf("WITH RECURSIVE r (n) AS (SELECT 1::numeric(3, 0) UNION ALL SELECT n + 1 FROM r WHERE n < 2) TABLE r"), "ERROR 42804"},
-	{"CREATE DATABASE in a pipeline", inOnePipeline("SET timezone = 'UTC'", "CREATE DATABASE piped"), "ERROR 25001"},
-	{"DISCARD ALL in a pipeline", inOnePipeline("LISTEN ch", "DISCARD ALL"), "ERROR 25001"},
 	{"Bind of a regclass", func(c *client) []string {
 		return c.exchange(&pgproto3.Parse{Query: "SELECT $1::regclass"}, &pgproto3.Bind{Parameters: [][]byte{[]byte("nope")}})
 	}, "0 bound, 42P01"},
