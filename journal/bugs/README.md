@@ -636,6 +636,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Finalizing an upgrade stopped the writes of ordinary tables](finalizing-stops-writes-for-a-word.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
+| promise | [Two unread calls were refused, and two commands passed in a pipeline](four-corners-of-refusals.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
 | promise | [Names that PostgreSQL 15 allows were syntax errors](grammar-of-17.md) |

@@ -15,3 +15,4 @@ rules, through nested queries, set operations and the equalities of joins. The h
 
 **Cost.** A lookup whose key cannot be pushed down, such as one by an aggregate or through a `FULL JOIN`, runs the whole query each time. Where PostgreSQL's own number of
 calls depends on its plan, as with a hashed `UNION` of arms of unlike types, the number here may be another.
+A row whose key fails with a data error is not found, since a condition that is tested later may have left it out. PostgreSQL may raise that error.

@@ -128,36 +128,40 @@ func (set *joinSet) equalIn(it *item, slot int) *expr {
 	return nil
 }
 
-// narrowed gives the rows of a source that meet some conditions. If kept is not nil the source gives the same rows at each
-// run, in those slots, so a key is looked up in a hash of them.
+// narrowed gives the rows of a source that may meet some conditions. If kept is not nil the source gives the same rows at each
+// run, in those slots, so a key is looked up in a hash of them. No lookup finds a row whose key cannot be computed.
 func (u *Unit) narrowed(source exec.Source, conditions []pushed, kept slots) exec.Source {
-	filter := func(p pushed) {
-		source = exec.Filter(source, func(f *exec.Frame) bool {
-			v := p.test(f)
-			return !v.IsNull() && v.Bool()
-		})
-	}
 	isLookup := func(p pushed) bool { return p.varies && p.key != nil }
 	if kept != nil && slices.ContainsFunc(conditions, isLookup) {
-		h := &exec.Hash{Slots: kept}
+		h, failure := &exec.Hash{Slots: kept}, u.NewSlots(1)
 		var later []pushed
 		for _, p := range conditions {
 			switch {
 			case isLookup(p):
-				h.Build, h.Probe = append(h.Build, p.key), append(h.Probe, p.probe)
+				h.Build, h.Probe = append(h.Build, exec.KeepingFailure(p.key, failure)), append(h.Probe, p.probe)
 			case p.varies:
 				later = append(later, p)
 			default:
-				filter(p)
+				source = u.unlessRejected(source, p)
 			}
 		}
 		h.Input = source
 		source, conditions = h.Source(&u.Layout), later
 	}
 	for _, p := range conditions {
-		filter(p)
+		source = u.unlessRejected(source, p)
 	}
 	return source
+}
+
+// unlessRejected passes on a row for which the condition fails with an error, since another may yet leave that row out.
+func (u *Unit) unlessRejected(source exec.Source, p pushed) exec.Source {
+	failure := u.NewSlots(1)
+	test := exec.KeepingFailure(p.test, failure)
+	return exec.Filter(source, func(f *exec.Frame) bool {
+		v := test(f)
+		return !v.IsNull() && v.Bool() || !f.Slots[failure].IsNull()
+	})
 }
 
 // hasVolatileQuery reports whether an input is or has a volatile query that meets a test.
