@@ -73,6 +73,7 @@ func (g *Gateway) watchDisks(view *cluster.View) {
 	if shortage.Level == cluster.SpaceAmple {
 		if g.shortage.Swap(nil) != nil {
 			g.diskShares.reset()
+			g.nameShares.reset()
 			g.replacedShares.reset()
 			g.tombstoneShares.reset()
 			g.env.Logger().Info("the disks have room again, and rows are no longer limited")
@@ -165,8 +166,11 @@ func (s *session) payForDisk(mayBeRerun bool) (paid int64, err error) {
 		return 0, nil
 	}
 	stored := s.storedBytes()
-	if err := s.payForTombstones(shortage); stored == 0 || err != nil {
+	if err := s.payForTombstones(shortage); err != nil {
 		return 0, err
+	}
+	if stored == 0 {
+		return 0, s.payForRoomOfNames(shortage)
 	}
 	if mayBeRerun && s.takeDisk(shortage, rerunGrowth*stored) {
 		return rerunGrowth * stored, nil
@@ -188,6 +192,26 @@ func (s *session) payForDisk(mayBeRerun bool) (paid int64, err error) {
 	}
 	return 0, pgerr.New(pgerr.Overloaded, "the disk of node %s is nearly full, and this transaction would take role %q beyond its share of the %d MiB "+
 		"that are left; delete rows, drop tables or add disk space", shortage.Node, s.opts.Role, shortage.Spare>>20)
+}
+
+// payForRoomOfNames accounts for an attempt that writes no row. Clients must still learn their outcomes while rows are refused, so each
+// role has a little of the reserve for bare names. That is not renewed while the shortage lasts, since names stay for a day.
+func (s *session) payForRoomOfNames(shortage *diskShortage) error {
+	if s.opts.Bulk || s.writesTables() || s.writesSchema() { // A DROP or a DELETE must pass, with or without a name.
+		return nil
+	}
+	var bytes int64
+	for i := range s.rows {
+		if r := &s.rows[i]; r.Key.Table() == keys.NameTable && r.op != 0 && r.op != keys.Delete {
+			bytes += storedSize(r.Key, r.written)
+		}
+	}
+	share := shortage.tombstoneShare / 4
+	if bytes == 0 || s.takeDisk(shortage, bytes) || s.g.nameShares.take(s.opts.Role, bytes, share) {
+		return nil
+	}
+	return pgerr.New(pgerr.Overloaded, "the disk of node %s is nearly full, and role %q has had its %d KiB of the reserve for names that come with no write to a table; "+
+		"delete rows, drop tables or add disk space", shortage.Node, s.opts.Role, share>>10)
 }
 
 // payForReplacing accounts for rows that take the place of as many bytes.

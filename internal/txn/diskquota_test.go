@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"strings"
 	"testing"
 
 	"tidewater/internal/adjudicator"
@@ -182,5 +183,27 @@ func TestRerunCannotPassARolesShareOfTheDisks(t *testing.T) {
 		if ran := len(result.Writes) > 0; ran != c.runs {
 			t.Errorf("%+v: the rerun wrote %d rows", c, len(result.Writes))
 		}
+	}
+}
+
+func TestBareNamesTakeLittleOfTheReserve(t *testing.T) {
+	const total, reserve, size = 64 << 20, 16 << 20, 1000
+	g := newTestGateway(t)
+	showDisk(g, cluster.MeasureSpace(total, reserve, total-reserve, 1<<30))
+	for _, role := range []string{"hostile", "modest"} {
+		s := beginUniform(g, role, nil)
+		if err := s.addFate(nil, strings.Repeat("n", size), nameRefused); err != nil {
+			t.Fatal(err)
+		}
+		taken := 0
+		for ; taken < reserve; taken += size {
+			if _, err := s.payForDisk(false); err != nil {
+				break
+			}
+		}
+		if taken == 0 || taken > reserve/64 {
+			t.Errorf("%s could leave %d KiB of names", role, taken>>10)
+		}
+		s.attempt.reset(s)
 	}
 }

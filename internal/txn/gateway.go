@@ -101,9 +101,9 @@ type Gateway struct {
 	names         nameQuotas
 	notifications notificationQuotas
 	// diskShares counts what roles add during a shortage, replacedShares what they replace beyond that, and
-	// tombstoneShares what their deletions of narrow rows leave.
-	diskShares, replacedShares, tombstoneShares diskShares
-	renewReplaced                               actor.Every
+	// tombstoneShares what their deletions of narrow rows leave. nameShares has their bare names in the reserve.
+	diskShares, replacedShares, tombstoneShares, nameShares diskShares
+	renewReplaced                                           actor.Every
 	// shortage is nil while the disks have room.
 	shortage atomic.Pointer[diskShortage]
 	// room is what the adjudicator told last, or nil.

@@ -64,7 +64,7 @@ func Rerun(tx txn.Tx, program, buf []byte) (answer []byte, commit bool, err erro
 func (q *Claim) apply(tx txn.Tx) (taken Block, err error) {
 	c := newCounter(q.Series, tx, txn.Plain)
 	if err = c.GiveBack(q.Range, q.Unused); err == nil && q.Sets {
-		err = c.Set(q.SetTo)
+		err = c.Set(q.Range, q.SetTo)
 	}
 	if err == nil && max(q.Need, q.Want) > 0 {
 		taken, err = c.take(q.Range, func(first int64) int64 { return max(q.Need, min(q.Want, q.largestBlock(first))) })
@@ -109,6 +109,7 @@ func Await(ctx context.Context, db txn.Database, opts txn.Options, list ...Claim
 
 // Move is a setval.
 type Move struct {
+	Range Range
 	Series
 	To Position
 }
@@ -124,7 +125,7 @@ func Set(ctx context.Context, db txn.Database, moves []Move, allowed func(txn.Tx
 		err := allowed(tx)
 		for i := 0; i < len(moves) && err == nil; i++ {
 			c := newCounter(moves[i].Series, tx, txn.Plain)
-			if err = c.Set(moves[i].To); err == nil {
+			if err = c.Set(moves[i].Range, moves[i].To); err == nil {
 				generations[i], err = c.generation.value, c.Flush(tx.Write)
 			}
 		}

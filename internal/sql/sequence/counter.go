@@ -80,6 +80,8 @@ type Counter struct {
 	firstLap   row[Position]
 	generation row[Generation]
 	laterLaps  []laps
+	// voided are the keys of earlier generations' laps.
+	voided []keys.Key
 }
 
 // laps counts the later laps of one definition with CYCLE.
@@ -202,8 +204,19 @@ func (c *Counter) Next(r Range) (int64, error) {
 	return b.First, err
 }
 
-// Set is setval.
-func (c *Counter) Set(to Position) error {
+// Set is setval, for a sequence with some range. The laps that it voids leave no row.
+func (c *Counter) Set(r Range, to Position) error {
+	if r.Cycle {
+		if _, err := c.later(r); err != nil {
+			return err
+		}
+	}
+	for _, l := range c.laterLaps {
+		if l.exists {
+			c.voided = append(c.voided, l.row.key)
+		}
+	}
+	c.laterLaps = nil
 	first, err := c.first()
 	if err == nil {
 		_, err = c.Generation()
@@ -246,6 +259,9 @@ func (c *Counter) Flush(write func(op keys.Op, key keys.Key, value []byte) error
 	if err == nil {
 		err = c.generation.flush(write, &c.generation.value)
 	}
+	for i := 0; i < len(c.voided) && err == nil; i++ {
+		err = write(keys.Delete, c.voided[i], nil)
+	}
 	for i := 0; i < len(c.laterLaps) && err == nil; i++ {
 		err = c.laterLaps[i].flush(write, &c.laterLaps[i].value)
 	}
@@ -286,7 +302,7 @@ func (s Series) Seal(tx txn.Tx) error {
 	c := newCounter(s, tx, txn.Unchecked) // The writes conflict. A read would outlast a return to a savepoint, and meet the transaction's own claim.
 	first, err := c.first()
 	if err == nil {
-		err = c.Set(first.value)
+		err = c.Set(Range{}, first.value)
 	}
 	if err != nil {
 		return err

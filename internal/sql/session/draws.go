@@ -39,7 +39,7 @@ type draws struct {
 	givenBack chan struct{}
 
 	// reached has the calls of setval to which an attempt at a one-message transaction came before anything could keep it waiting.
-	reached []reachedSet
+	reached []heldSet
 
 	// The rest is of the present attempt.
 	currvals

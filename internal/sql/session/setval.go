@@ -34,6 +34,7 @@ type madeSet struct {
 // heldSet is one that has yet to.
 type heldSet struct {
 	setCall
+	within sequence.Range
 	// The series was that of the sequence with this oid, in the snapshot seen.
 	oid  uint32
 	seen clock.Timestamp
@@ -106,14 +107,14 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	case held != nil:
 		held.to, held.merged = to, true
 	case d.finality == finalAtEnd:
-		set := heldSet{setCall: call, oid: def.OID, seen: r.tx.Snapshot()}
+		set := heldSet{setCall: call, within: source.Range, oid: def.OID, seen: r.tx.Snapshot()}
 		if def.Cache <= 1 {
 			_, set.calledAt = r.session.db.Written(keys.CounterTable)
 		}
 		d.held = append(d.held, set)
 	default:
 		r.endIfOnlyAGuess()
-		d.held = append(d.held, heldSet{setCall: call, oid: def.OID, seen: r.tx.Snapshot()})
+		d.held = append(d.held, heldSet{setCall: call, within: source.Range, oid: def.OID, seen: r.tx.Snapshot()})
 		err = r.session.commitHeldSets(r.session.ctx, r.openTx(), r.checkIfOvertaken(source))
 	}
 	if err == nil && to.Called {
@@ -130,11 +131,12 @@ func (r *runner) checkIfOvertaken(source sequence.Source) func(*heldSet, txn.Tx)
 	if r.tx.Snapshot() >= r.draws().overtakenAt {
 		return nil
 	}
-	return func(h *heldSet, tx txn.Tx) error { return h.goesOnFrom(source, tx) }
+	return (*heldSet).goesForward
 }
 
-// goesOnFrom fails if the setval would take the sequence back.
-func (h *heldSet) goesOnFrom(source sequence.Source, tx txn.Tx) error {
+// goesForward fails if the setval would take the sequence back.
+func (h *heldSet) goesForward(tx txn.Tx) error {
+	source := sequence.Source{Series: h.series, Range: h.within}
 	taken, _, err := source.StateAt(tx)
 	if err == nil && source.GoesBack(taken.Position, h.to) {
 		return errSetOvertaken
@@ -152,7 +154,7 @@ func (d *draws) setCounter(source sequence.Source, tx txn.Tx, to sequence.Positi
 		d.setting = append(d.setting, source.Series)
 	}
 	c.isSet = true
-	return c.Set(to)
+	return c.Set(source.Range, to)
 }
 
 // setsCounters reports whether the present attempt's commit has a setval.
@@ -177,7 +179,7 @@ func (s *Session) commitHeldSets(ctx context.Context, open txn.Open, check func(
 	d := &s.draws
 	held, moves := d.held, make([]sequence.Move, len(d.held))
 	for i, h := range held {
-		moves[i] = sequence.Move{Series: h.series, To: h.to}
+		moves[i] = sequence.Move{Series: h.series, Range: h.within, To: h.to}
 	}
 	d.held = nil
 

@@ -5,7 +5,9 @@ import (
 	"sync"
 	"testing"
 
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/txn"
 )
 
 // interlude has something happen in the middle of a statement, when that first calls pg_cancel_backend.
@@ -110,4 +112,22 @@ func TestSetvalOutlastsATimeoutInTheMidstOfItsMessage(t *testing.T) {
 	c.neighbours = interlude{new(victims), func() { other.gives("SELECT nextval('ids')", "302"); c.Cancel() }}
 	c.gives("SELECT setval('ids', 301), pg_cancel_backend(1), pg_sleep(60)", "57014")
 	other.gives("SELECT nextval('ids')", "303")
+}
+
+func TestSetvalOfACycleLeavesNoRowsBehind(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids MAXVALUE 99 CYCLE")
+	for _, form := range [][2]string{{"", ""}, {"BEGIN", "COMMIT"}} {
+		for range 5 {
+			c.ask(form[0])
+			c.gives("SELECT sum(setval('ids', 99) + nextval('ids')) FROM generate_series(1, 10)", "1000")
+			c.ask(form[1])
+		}
+	}
+	rows := 0
+	err := c.db.Peek(t.Context(), func(tx txn.Tx) error {
+		return tx.Scan(keys.Span{Table: keys.CounterTable}, txn.ScanOptions{}, func(keys.Key, []byte) (bool, error) { rows++; return true, nil })
+	})
+	if err != nil || rows != 2 {
+		t.Errorf("the counter has %d rows, and the error is %v", rows, err)
+	}
 }

@@ -18,14 +18,8 @@ import (
 // stoppedSetsWait bounds how long the error waits for those to be submitted.
 const stoppedSetsWait = time.Second
 
-// reachedSet is such a call.
-type reachedSet struct {
-	heldSet
-	source sequence.Source
-}
-
-func (d *draws) reachedSetOf(series sequence.Series) *reachedSet {
-	if i := slices.IndexFunc(d.reached, func(set reachedSet) bool { return set.series == series }); i >= 0 {
+func (d *draws) reachedSetOf(series sequence.Series) *heldSet {
+	if i := slices.IndexFunc(d.reached, func(set heldSet) bool { return set.series == series }); i >= 0 {
 		return &d.reached[i]
 	}
 	return nil
@@ -45,10 +39,10 @@ func (r *runner) noteReached(def *catalog.Sequence, source sequence.Source, to s
 	}
 	d := r.draws()
 	if d.reachedSetOf(source.Series) == nil {
-		d.reached = append(d.reached, reachedSet{heldSet: heldSet{setCall: setCall{series: source.Series}, oid: def.OID}})
+		d.reached = append(d.reached, heldSet{setCall: setCall{series: source.Series}, oid: def.OID})
 	}
 	set := d.reachedSetOf(source.Series)
-	set.source, set.to, set.seen = source, to, r.tx.Snapshot()
+	set.within, set.to, set.seen = source.Range, to, r.tx.Snapshot()
 	return nil
 }
 
@@ -61,8 +55,8 @@ func (s *Session) commitReachedSets(stop error) error {
 	ctx, cancel := sched.WithTimeout(context.WithoutCancel(s.ctx), s.engine.env, stoppedSetsWait)
 	defer cancel()
 	for _, set := range d.reached {
-		d.held = []heldSet{set.heldSet}
-		if err := s.commitHeldSets(ctx, nil, set.repeatsNoValue); err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
+		d.held = []heldSet{set}
+		if err := s.commitHeldSets(ctx, nil, (*heldSet).repeatsNoValue); err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
 			return err
 		}
 	}
@@ -70,10 +64,10 @@ func (s *Session) commitReachedSets(stop error) error {
 }
 
 // repeatsNoValue fails if the setval would take the sequence back over what others have drawn since its call.
-func (set *reachedSet) repeatsNoValue(_ *heldSet, tx txn.Tx) error {
-	moved, err := set.series.LastMoved(tx)
-	if err != nil || moved <= set.seen {
+func (h *heldSet) repeatsNoValue(tx txn.Tx) error {
+	moved, err := h.series.LastMoved(tx)
+	if err != nil || moved <= h.seen {
 		return err
 	}
-	return set.goesOnFrom(set.source, tx)
+	return h.goesForward(tx)
 }
