@@ -6,10 +6,12 @@ import (
 	"slices"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/recent"
+	"tidewater/internal/storage/store"
 )
 
 // An UPDATE of an outdated row computes with its old columns, but mostly shows only a count. So a statement that gets such a row by its
-// key is run both ways: on the snapshot, and with the row as it is. It stands if both show the same, and differ only in what they
+// key, or by a scan, is run both ways: on the snapshot, and with the row as it is. It stands if both show the same, and differ only in what they
 // write to outdated rows. The client then has an answer that is true of its snapshot and of the row that it has locked.
 
 // passDoubt says how a pass deals with outdated rows.
@@ -56,6 +58,26 @@ func (s *session) asItIs(key keys.Key, value []byte) ([]byte, error) {
 		return nil, nil
 	}
 	return nil, s.abortOutdated()
+}
+
+// withRowsOnTrial is asItIs for a scan. It takes the attempt's own rows there, and returns all that are to lie over the snapshot's.
+func (a *attempt) withRowsOnTrial(own []recent.Row, q *store.Scan) (_ []recent.Row, err error) {
+	if a.outdated == nil {
+		return own, nil
+	}
+	s := a.backing.(*session)
+	if p := s.locks.pass; p == nil || p.doubt != onTrial {
+		return own, nil
+	}
+	for _, o := range a.outdated { // The first for a key has the snapshot's value.
+		if q.Span.Contains(o.key) && q.Buckets.Has(o.key.Bucket()) && !slices.ContainsFunc(own, func(r recent.Row) bool { return bytes.Equal(r.Key, o.key) }) {
+			own = append(own, recent.Row{Key: o.key, Version: ownVersion, Value: o.was})
+		}
+	}
+	for i := 0; i < len(own) && err == nil; i++ {
+		own[i].Value, err = s.asItIs(own[i].Key, own[i].Value)
+	}
+	return own, err
 }
 
 // tryBothWays follows a pass that is in doubt and has all its locks. It ends the statement, with a last pass or a conflict.

@@ -63,7 +63,7 @@ func (a *attempt) refuseOutdatedKey(key keys.Key, use *Use) error {
 // refuseOutdatedSpan comes before a scan.
 func (a *attempt) refuseOutdatedSpan(read *spanRead) error {
 	return a.refuseOutdated(read.span.Table, func(o *outdatedRow) bool {
-		return read.span.Contains(o.key) && read.changedBy(o.key, o.was, o.is)
+		return read.span.Contains(o.key) && read.changedBy(o.key, o.was, o.is) && !a.backing.(*session).doubts()
 	})
 }
 

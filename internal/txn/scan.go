@@ -119,7 +119,11 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 
 // visitPages does the work of Scan. If a visit ends it, it narrows the read to the part of the span that it went through.
 func (a *attempt) visitPages(whole store.Scan, opts ScanOptions, read *spanRead, found *foundRows, visit func(keys.Key, []byte) (bool, error)) error {
-	own := whole.Sort(a.WritesIn(whole.Span, opts.AsOf))
+	own, err := a.withRowsOnTrial(a.WritesIn(whole.Span, opts.AsOf), &whole)
+	if err != nil {
+		return err
+	}
+	own = whole.Sort(own)
 	for i := 0; opts.Match != nil && i < len(own); i++ {
 		if r := &own[i]; r.Value != nil && !opts.Match(r.Key, r.Value) {
 			r.Value = nil

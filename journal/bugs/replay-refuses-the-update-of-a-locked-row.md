@@ -9,6 +9,6 @@
 
 **Cause.** [An earlier fix](locked-row-is-shown-as-it-was.md) refused every read of a changed column of a locked row, also if the client was shown nothing of it.
 
-**Fix.** A statement that gets such a row by its key is run on the snapshot, and with the row as it is (`txn/bothways.go`). It stands if both show the same, and write the same to all other rows.
+**Fix.** A statement that gets such a row by its key, or by a scan, is run on the snapshot, and with the row as it is (`txn/bothways.go`). It stands if both show the same, and write the same to all other rows.
 
-**Cost.** Such a statement is run three times. It still gets 40001 if it finds the row by a scan or an index, or puts a changed column into an index or another row.
+**Cost.** Such a statement is run three times. It still gets 40001 if it finds the row [by an index](replay-refuses-an-index-of-a-locked-row.md), or puts a changed column into an index or another row.
