@@ -1,9 +1,11 @@
 package session
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/sql/engine"
 )
 
@@ -31,4 +33,16 @@ func TestTransactionThatIsRunAgainSignalsOnce(t *testing.T) {
 	if signals != 4 {
 		t.Errorf("four calls sent %d signals", signals)
 	}
+}
+
+func TestRunThatIsThrownAwaySignalsNobody(t *testing.T) {
+	c := newClient(t, "")
+	other := c.another()
+	targets := &mortals{happen: func() { other.must(topUp) }}
+	c.neighbours = targets
+	var evidence error
+	if c.ask("UPDATE c SET n = 0 WHERE id = 1 AND n = 0 RETURNING pg_terminate_backend(7)") == "" && targets.ended != nil {
+		evidence = errors.New("a statement that found no row has ended a connection")
+	}
+	knownbug.Always(t, "discarded-run-leaves-its-signal", evidence)
 }

@@ -1,6 +1,12 @@
 package sqltest
 
-import "testing"
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"tidewater/internal/base/knownbug"
+)
 
 func TestSuperuserGivesANameOnceWhateverItsRole(t *testing.T) {
 	c := newServer(t).connect("tidewater", "tidewater")
@@ -47,4 +53,17 @@ func TestOfficeWithoutItsGrantIsNotToldFalseOfACommit(t *testing.T) {
 
 	admin.must("GRANT gate TO office")
 	office.learns("a", "t")
+}
+
+func TestFalseOfAnOfficeWithoutItsGrantIsFinal(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must("CREATE USER gate; CREATE USER office; CREATE TABLE fares (); GRANT ALL ON fares TO gate, office")
+	s.connect("office", "tidewater").learns("a", "f")
+	gate := s.connect("gate", "tidewater")
+	gate.must("SET tidewater.next_name = 'a'")
+	var evidence error
+	if slices.Contains(gate.run("INSERT INTO fares DEFAULT VALUES"), charged) {
+		evidence = errors.New("a name has committed after another role was told false of it")
+	}
+	knownbug.Always(t, "unrelated-roles-do-not-share-a-name", evidence)
 }
