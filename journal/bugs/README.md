@@ -7,14 +7,19 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
+| wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
+| hang | [A schema change aborts the writers of every table of that name in its database](namesake-of-a-table-aborts-its-writers.md) |
+| hang | [A slow `FOR UPDATE` over many rows gets none while others keep taking those that it finds](slow-and-large-lock-keeps-missing.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
+| promise | [A signal, or a `false` of `tidewater.outcome`, stands although its run is thrown away](discarded-run-leaves-its-signal.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
+| promise | [Under replay, the holder of a changed row gets 40001 if it uses an index of that table](replay-refuses-an-index-of-a-locked-row.md) |
 | promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
@@ -396,6 +401,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [The audit log missed a change that only a rerun made](audit-misses-a-change-of-a-rerun.md) |
 | security | [The audit log missed a `TRUNCATE ONLY` that only its rerun carried out](audit-misses-a-truncate-of-a-rerun.md) |
 | security | [Notes for the audit log took gigabytes](audit-notes-exhaust-memory-and-disk.md) |
+| security | [Names that came with no row could take every disk's reserve](bare-names-take-the-reserve.md) |
 | security | [A call went on long after its cancellation](calls-ignore-timeout-and-terminate.md) |
 | security | [Each cancelled request for an advisory lock left a row behind for good](cancelled-locks-leave-rows.md) |
 | security | [A role that could delete a parent ran its own function as the owner of the child](cascade-lends-an-owners-rights.md) |
@@ -455,6 +461,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [The owner of an enum could run its own code as the owner of any table that had the type](rewrite-goes-by-a-strangers-path.md) |
 | security | [The owner of an enum ran a function of its own as a superuser](rewrite-lends-an-owners-rights.md) |
 | security | [`set_config` with a NULL left the last value, so a pooled connection went on as its last user](set-config-ignores-null.md) |
+| security | [Each `setval` of a sequence with `CYCLE` could leave a row for ever](setval-of-a-cycle-leaves-rows.md) |
 | security | [The audit log took no more lines on a short disk](short-disk-stops-the-audit-log.md) |
 | security | [A query of 24 KB took seconds of a processor, outside any slot](short-literals-take-seconds.md) |
 | security | [The reader of a generated column became its owner, and its owner the reader](stale-column-lends-an-owners-rights.md) |
