@@ -9,6 +9,6 @@
 
 **Cause.** The last definition of an emptied or dropped table named its publications, and the reader went by the names that the commit left.
 
-**Fix.** A definition has the OIDs of its publications too, and the reader goes by those.
+**Fix.** A definition that ends is stored with the OIDs of its publications too, and the reader goes by those.
 
-**Cost.** Finalizing the upgrade changes the definitions of published tables, so a transaction that has one open at that moment gets 40001.
+**Cost.** None. It needs format 10. A first try gave every definition those OIDs, for which finalizing would have aborted all open transactions.

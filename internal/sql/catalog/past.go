@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 )
 
 // Like those of RetiredKey and FormerKey, these rows let a slot's reader go by the definitions that a commit was made under.
@@ -69,6 +70,18 @@ func TruncatedKey(id keys.Table) keys.Key { return append(RetiredKey(id), 0) }
 
 // WrittenUnderKey is a row that is there if the commit which wrote FormerKey(id, n) had written rows under that definition.
 func WrittenUnderKey(id keys.Table, n int) keys.Key { return append(FormerKey(id, n), 0) }
+
+// EncodePast returns the row for a definition that ends. It has the OIDs of the table's publications, which the same commit may go on to rename.
+func (c *Catalog) EncodePast(t *Table) []byte {
+	past := *t
+	past.Replication.Outlets = slices.Clone(t.Replication.Outlets)
+	for i, o := range past.Replication.Outlets {
+		if p := c.Publication(t.Database, o.Publication); p != nil && c.Format >= wire.Format10 {
+			past.Replication.Outlets[i].OID = p.OID
+		}
+	}
+	return Encode(&past)
+}
 
 // KeepsRootsOf reports whether the table as which a partition goes out has kept its name since an earlier definition.
 func (t *Table) KeepsRootsOf(old *Table) bool {

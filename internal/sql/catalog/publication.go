@@ -3,8 +3,6 @@ package catalog
 import (
 	"bytes"
 	"slices"
-
-	"tidewater/internal/base/wire"
 )
 
 // Publication names a set of tables whose changes a slot can send.
@@ -82,7 +80,7 @@ type Selection struct {
 // Outlet is what one publication sends of a table, for whatever reason it has that table.
 type Outlet struct {
 	Publication string
-	// OID is that of the publication, or 0 before format 10. It holds although a commit renames that after it has emptied the table.
+	// OID is that of the publication, or 0. Only EncodePast sets it.
 	OID     uint32 `json:",omitempty"`
 	Actions Events
 	Selection
@@ -117,22 +115,8 @@ func (c *Catalog) SetOutlets() {
 	}
 }
 
-// NumberOutlets gives those of an earlier format their OIDs.
-func (c *Catalog) NumberOutlets() {
-	for _, t := range c.Tables {
-		for i, o := range t.Replication.Outlets {
-			if p := c.Publication(t.Database, o.Publication); p != nil {
-				t.Replication.Outlets[i].OID = p.OID
-			}
-		}
-	}
-}
-
 func (c *Catalog) outlet(p *Publication, t, parent *Table) (_ Outlet, has bool) {
 	o := Outlet{Publication: p.Name, Actions: p.Actions}
-	if c.Format >= wire.Format10 {
-		o.OID = p.OID
-	}
 	o.Selection, has = c.includes(p, t)
 	if parent == nil {
 		return o, has && (t.Partitioning == nil || p.ViaRoot)

@@ -264,7 +264,7 @@ func (c *Change) discardTable(t *catalog.Table) {
 func (c *Change) retire(t *catalog.Table) {
 	if !t.Temporary() {
 		c.keepUnaltered(t)
-		c.run.Write(keys.Insert, catalog.RetiredKey(t.ID), catalog.Encode(t))
+		c.run.Write(keys.Insert, catalog.RetiredKey(t.ID), c.before.Catalog.EncodePast(t))
 	}
 	c.discardTable(t)
 }
@@ -328,7 +328,7 @@ func (c *Change) keepFormerNames() {
 
 // keepFormer stores the definition that a table had before the statement.
 func (c *Change) keepFormer(old, t *catalog.Table) {
-	c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(old))
+	c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), c.before.Catalog.EncodePast(old))
 	if (t.Published() || old.Published()) && c.Catalog.Format >= wire.Format10 && c.hasChangesOf(old) {
 		c.run.Write(keys.Insert, catalog.WrittenUnderKey(t.ID, t.Renamings), []byte{})
 		c.notePublishedLate(old)

@@ -47,7 +47,4 @@ var steps = []step{
 	{to: wire.Format9, name: "set aside what functions with another meaning have computed", definitions: distrustChangedCalls},
 	{to: wire.Format9, name: "give the watermark two slots", files: commitlog.MigrateWatermark},
 	{to: wire.Format10, name: "set aside what was computed from unknown zones", definitions: distrustCaughtZones, concerns: computesByCatching},
-	{to: wire.Format10, name: "give tables the OIDs of their publications", fields: (*catalog.Catalog).NumberOutlets, concerns: hasPublications},
 }
-
-func hasPublications(c *catalog.Catalog) bool { return len(c.Publications) > 0 }
