@@ -496,7 +496,7 @@ var bugs = []bug{
 	}, ""},
 	{"table-of-rows-misses-a-link", []edit{
 		{"adjudicator/stages.go", "t.rows.link(link, s)", ""},
-	}, ""},
+	}, awayInALab},
 	{"used-copy-goes-unchecked", []edit{
 		{"txn/copies.go", "r.op != 0 && matters(r.Key.Table()) }", "false }"},
 	}, ""},

@@ -1,5 +1,22 @@
 package main
 
+import "slices"
+
+const awayInALab = "--faults adjudicator-away --load 0"
+
+var (
+	fetchedRowOutlivesACut = []edit{
+		{"adjudicator/resident.go", "r.FillNewest(row.Key, row.Value, at)", "r.FillNewest(row.Key, row.Value, t.last)"},
+		{"adjudicator/rowtable/table.go", "t.filledAt = max(t.filledAt, row.Version)", ""},
+	}
+	voidCommitOutlivesACut = []edit{{"adjudicator/rowtable/table.go", "return v.at > to", "return false"}}
+	// noAssertions leaves a bug of the table of rows to be found by the data that it loses.
+	noAssertions = []edit{
+		{"adjudicator/rowtable/invariants.go", "\tif !holds {", "\tif holds = true; !holds {"},
+		{"adjudicator/rowtable/table.go", "t.remove(hash, place)\n\t\treturn nil, 0", "return nil, 0"},
+	}
+)
+
 // These lie in the adjudicator's side of calls, and in its table of rows.
 func init() {
 	bugs = append(bugs, []bug{
@@ -36,13 +53,10 @@ func init() {
 		{name: "table-keeps-void-writes", edits: []edit{
 			{"adjudicator/resident.go", "t.history.KeysAbove(cut)", "t.history.KeysAbove(t.last)"},
 		}},
-		{name: "fetched-row-outlives-a-cut", edits: []edit{
-			{"adjudicator/resident.go", "r.FillNewest(row.Key, row.Value, at)", "r.FillNewest(row.Key, row.Value, t.last)"},
-			{"adjudicator/rowtable/table.go", "t.filledAt = max(t.filledAt, row.Version)", ""},
-		}},
-		{name: "void-large-commit-outlives-a-cut", edits: []edit{
-			{"adjudicator/rowtable/table.go", "return v.at > to", "return false"},
-		}},
+		{name: "fetched-row-outlives-a-cut", edits: fetchedRowOutlivesACut},
+		{name: "void-large-commit-outlives-a-cut", edits: voidCommitOutlivesACut},
+		{"fetched-row-outlives-a-cut-unasserted", slices.Concat(fetchedRowOutlivesACut, noAssertions), awayInALab},
+		{name: "void-large-commit-outlives-a-cut-unasserted", edits: slices.Concat(voidCommitOutlivesACut, noAssertions)},
 		{name: "answer-outlives-a-doubt", edits: []edit{
 			{"adjudicator/doubts.go", "t.doubts != doubts", "t.doubts < doubts"},
 		}},

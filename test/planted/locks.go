@@ -5,7 +5,7 @@ func init() {
 	bugs = append(bugs, []bug{
 		{name: "key-share-drops-the-columns-read", edits: []edit{
 			{"txn/columns.go", "	r.skimmedBy = nil\n", "	if r.skimmedBy = nil; mode == ForKeyShare { use = Existence }\n"},
-		}},
+		}, lab: awayInALab},
 		{name: "lock-moves-a-cursors-snapshot", edits: []edit{
 			{"sql/session/query.go", "	defer r.holdSnapshotFor(o.parts)\n", ""},
 		}},

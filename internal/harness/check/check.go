@@ -23,6 +23,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -94,6 +95,8 @@ type run struct {
 	ledger ledger
 	// rounds numbers those of the aimed clients.
 	rounds atomic.Int64
+	// credits counts the acknowledged large commits of purses.go.
+	credits atomic.Int64
 }
 
 // Run makes a check and writes its report to out. It returns an error if a promise was broken, and
@@ -167,13 +170,13 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 // record runs the clients and the faults. It returns a history whenever there is one to judge, and
 // an error if the check itself could not go on.
 func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (*history.History, error) {
-	n := &nemesis{lab: r.lab, rec: r.rec, rng: rand.New(rand.NewPCG(r.options.Seed, 1)), hold: r.options.Hold}
+	n := &nemesis{lab: r.lab, rec: r.rec, run: r, rng: rand.New(rand.NewPCG(r.options.Seed, 1)), hold: r.options.Hold}
 	if len(attacks) > 0 {
 		if err := r.prepareHostility(); err != nil {
 			return nil, fmt.Errorf("create the hostile client's roles: %w", err)
 		}
 	}
-	origin, err := r.createTables()
+	origin, err := r.createTables(kinds)
 	if err != nil {
 		return nil, fmt.Errorf("create the check's tables: %w", err)
 	}
@@ -261,10 +264,13 @@ func (r *run) record(ctx context.Context, kinds []faultKind, attacks []attack) (
 }
 
 // createTables returns a timestamp after every commit of an earlier check, and before any of this one.
-func (r *run) createTables() (origin int64, err error) {
+func (r *run) createTables(kinds []faultKind) (origin int64, err error) {
 	c := r.newClient(r.lab.nodes[0])
 	defer c.close()
 	scripts := []string{schemaSQL, objectsSQL}
+	if slices.ContainsFunc(kinds, func(k faultKind) bool { return k.name == adjudicatorAway }) {
+		scripts = append(scripts, pursesSQL, fillPurses)
+	}
 	if r.options.Large {
 		scripts = append(scripts, largeSQL)
 	}

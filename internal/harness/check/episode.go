@@ -21,8 +21,10 @@ var errStalled = errors.New("the cluster did not recover")
 
 // nemesis injects one fault after another.
 type nemesis struct {
-	lab  *lab
-	rec  *recorder
+	lab *lab
+	rec *recorder
+	// run is for an episode that brings its own clients.
+	run  *run
 	rng  *rand.Rand
 	hold time.Duration
 	// corruptedSite is where a file was first damaged. A node may find that out much later, so from
@@ -186,8 +188,8 @@ func (e *episode) await(targets ...string) {
 	}
 }
 
-// finish undoes the fault, and waits for every node to serve.
-func (e *episode) finish() {
+// lift undoes the fault, and waits for every node to serve.
+func (e *episode) lift() {
 	failure := e.err
 	for _, args := range e.undo {
 		e.err = nil
@@ -199,9 +201,12 @@ func (e *episode) finish() {
 		e.start(target)
 		failure = errors.Join(failure, e.err)
 	}
-	e.err = failure
+	e.undo, e.err = nil, failure
 	e.await("all")
-	if e.err == nil {
+}
+
+func (e *episode) finish() {
+	if e.lift(); e.err == nil {
 		e.fault.Recovered = e.rec.now()
 	}
 }

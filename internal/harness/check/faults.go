@@ -60,6 +60,7 @@ var faultKinds = []faultKind{
 	{"cut-moves", moveCut},
 	{"node-away", loseNode(stayAway)},
 	{"site-away", loseSite(stayAway)},
+	{adjudicatorAway, sendAdjudicatorAway},
 }
 
 // FaultKinds returns the names that Options.Faults accepts, beside "all", "aimed" and "none".

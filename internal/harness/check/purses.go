@@ -1,0 +1,178 @@
+package check
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/harness/check/history"
+)
+
+// The fault adjudicator-away brings its own clients. Calls, locks of every strength and large commits meet on the rows of one
+// partitioned table, before, during and after the absence. A wrong call leaves all copies equal, so it is the money that must add up.
+
+//go:embed purses.sql
+var pursesSQL string
+
+const (
+	adjudicatorAway = "adjudicator-away"
+	// An update of all purses is committed in pieces. The first hotPurses are written all the time, and the others hardly ever.
+	purses, purseFiller, hotPurses = 20_000, 100, 16
+	payersPerSite                  = 12
+	moreThanAPurseHas              = 1 << 30
+	// returnLimit is how long the episode waits for the role to go back. It need not, if the sites are alike.
+	returnLimit = 20 * time.Second
+)
+
+var fillPurses = fmt.Sprintf("INSERT INTO checked_purses SELECT n, 0, 0, repeat('x', %d) FROM generate_series(0, %d) n", purseFiller, purses-1)
+
+// These are what payers do with the cold purses.
+const (
+	leaveCold int32 = iota
+	// readCold has them read one and decline, and writeCold pay into those that they have read.
+	readCold
+	writeCold
+)
+
+// crowd is the clients of one episode.
+type crowd struct {
+	*run
+	cold atomic.Int32
+}
+
+// sendAdjudicatorAway strikes its whole site, since a node that takes over beside it would keep the role.
+func sendAdjudicatorAway(e *episode) {
+	r, crowd := e.run, &crowd{run: e.run}
+	auditor := r.newClient(e.lab.nodes[0])
+	defer auditor.close()
+	old := auditor.findAdjudicator(e.lab)
+	if old == nil {
+		old = oneOf(e.rng, e.lab.nodes...)
+	}
+	creditor := r.newClient(oneOf(e.rng, e.lab.within(oneOf(e.rng, e.others(old.Site)...))...))
+	defer creditor.close()
+
+	ctx, stop := context.WithCancel(e.ctx)
+	var clients, crediting sync.WaitGroup
+	crowd.start(ctx, &clients)
+	e.wait(calm)
+	// The first large commit may be on its way as the fault begins, and the second is the successor's.
+	struck := make(chan struct{})
+	crediting.Go(func() {
+		crowd.creditAll(creditor)
+		<-struck
+		crowd.creditAll(creditor)
+	})
+	e.wait(e.between(0, 2*time.Second))
+	crowd.cold.Store(readCold)
+	oneOf(e.rng, (*episode).pause, isolate, delay, delay)(e, old.Site)
+	close(struck)
+	e.wait(500 * time.Millisecond)
+	crowd.cold.Store(leaveCold)
+	e.keep()
+	e.lift()
+	crediting.Wait()
+
+	for end := e.rec.now() + returnLimit; e.rec.now() < end && auditor.findAdjudicator(e.lab) != old && sleep(ctx, feedGap); {
+	}
+	crowd.cold.Store(writeCold)
+	e.wait(calm)
+	stop()
+	clients.Wait()
+	crowd.audit(auditor)
+}
+
+// delay lets requests reach the target seconds late, and before the news that it has been replaced.
+func delay(e *episode, target string) {
+	e.excuse(target)
+	e.impair("slow", target, "--delay=3s")
+}
+
+// findAdjudicator returns one of them, or nil if its node does not say.
+func (c *conn) findAdjudicator(l *lab) *node {
+	rows, _ := c.query("status", "SELECT tidewater.status()::jsonb -> 'ranges' -> 0 ->> 'adjudicator'")
+	for _, n := range l.nodes {
+		if len(rows) == 1 && string(rows[0][0]) == n.Name {
+			return n
+		}
+	}
+	return nil
+}
+
+func (w *crowd) start(ctx context.Context, clients *sync.WaitGroup) {
+	repeat := func(site string, gap time.Duration, step func(*client)) {
+		c := w.newClient(oneOf(w.rng, w.lab.within(site)...))
+		clients.Go(func() {
+			defer c.close()
+			for sleep(ctx, gap) {
+				if c.dial() == nil {
+					step(c)
+				}
+			}
+		})
+	}
+	for _, site := range w.lab.sites {
+		for range payersPerSite {
+			repeat(site, time.Millisecond, w.newPayer())
+		}
+		repeat(site, lockGap, payUnderLock)
+		repeat(site, time.Second, w.audit)
+	}
+}
+
+func (w *crowd) newPayer() func(*client) {
+	var declined []int
+	return func(c *client) {
+		purse, amount := c.rng.IntN(hotPurses), 1
+		switch use := w.cold.Load(); {
+		case use == readCold:
+			purse, amount = c.rng.IntN(purses), -moreThanAPurseHas
+			declined = append(declined, purse)
+		case use == writeCold && len(declined) > 0:
+			purse, declined = declined[0], declined[1:]
+		}
+		const pay = "SELECT checked_pay($1::int, $2::int)"
+		if c.prepare(pay) == nil {
+			_ = c.service(pay, func(ctx context.Context) error { // The judge sees to errors.
+				arguments := [][]byte{[]byte(strconv.Itoa(purse)), []byte(strconv.Itoa(amount))}
+				return c.pg.ExecPrepared(ctx, c.prepared[pay], arguments, nil, nil).Read().Err
+			})
+		}
+	}
+}
+
+// payUnderLock writes back what it has read under a lock of any strength.
+func payUnderLock(c *client) {
+	purse, strength := c.rng.IntN(hotPurses), oneOf(c.rng, "UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE")
+	if rows, ok := c.ask(fmt.Sprintf("BEGIN; SELECT balance FROM checked_purses WHERE id = %d FOR %s", purse, strength), "40001"); ok {
+		c.ask(fmt.Sprintf("UPDATE checked_purses SET balance = %d WHERE id = %d; INSERT INTO checked_receipts (amount) VALUES (1); COMMIT",
+			number(rows[0][0])+1, purse), "40001")
+	}
+}
+
+func (w *crowd) creditAll(c *client) {
+	if _, err := c.query("credit all purses", "UPDATE checked_purses SET balance = balance + 1, credits = credits + 1"); err == nil {
+		w.credits.Add(1)
+	}
+}
+
+func (w *crowd) audit(c *client) {
+	acknowledged := w.credits.Load()
+	rows, err := c.query("audit the purses", `SELECT min(credits), max(credits), sum(balance - credits),
+		(SELECT coalesce(sum(amount), 0) FROM checked_receipts) FROM checked_purses`)
+	if err != nil {
+		return
+	}
+	switch least, most, paid, receipts := number(rows[0][0]), number(rows[0][1]), number(rows[0][2]), number(rows[0][3]); {
+	case least < acknowledged:
+		c.wrong(history.Saved, "%d large commits were acknowledged, and some purse has had %d", acknowledged, least)
+	case least != most:
+		c.wrong(history.Atomic, "one purse has had %d large commits, and another %d", least, most)
+	case paid != receipts:
+		c.wrong(history.NoLostUpdate, "the purses have been paid %d, and the receipts say %d", paid, receipts)
+	}
+}
