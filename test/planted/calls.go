@@ -9,11 +9,9 @@ var (
 		{"adjudicator/resident.go", "r.FillNewest(row.Key, row.Value, at)", "r.FillNewest(row.Key, row.Value, t.last)"},
 		{"adjudicator/rowtable/table.go", "t.filledAt = max(t.filledAt, row.Version)", ""},
 	}
-	voidCommitOutlivesACut = []edit{{"adjudicator/rowtable/table.go", "return v.at > to", "return false"}}
 	// noAssertions leaves a bug of the table of rows to be found by the data that it loses.
 	noAssertions = []edit{
 		{"adjudicator/rowtable/invariants.go", "\tif !holds {", "\tif holds = true; !holds {"},
-		{"adjudicator/rowtable/table.go", "t.remove(hash, place)\n\t\treturn nil, 0", "return nil, 0"},
 	}
 )
 
@@ -54,9 +52,13 @@ func init() {
 			{"adjudicator/resident.go", "t.history.KeysAbove(cut)", "t.history.KeysAbove(t.last)"},
 		}},
 		{name: "fetched-row-outlives-a-cut", edits: fetchedRowOutlivesACut},
-		{name: "void-large-commit-outlives-a-cut", edits: voidCommitOutlivesACut},
 		{"fetched-row-outlives-a-cut-unasserted", slices.Concat(fetchedRowOutlivesACut, noAssertions), awayInALab},
-		{name: "void-large-commit-outlives-a-cut-unasserted", edits: slices.Concat(voidCommitOutlivesACut, noAssertions)},
+		{name: "void-large-commit-outlives-a-cut", edits: []edit{
+			{"adjudicator/rowtable/table.go", "return v.at > to", "return false"},
+		}},
+		{name: "void-record-stays-beside-a-new-one", edits: []edit{
+			{"adjudicator/rowtable/table.go", "t.remove(hash, place)\n\t\treturn nil, 0", "return nil, 0"},
+		}},
 		{name: "answer-outlives-a-doubt", edits: []edit{
 			{"adjudicator/doubts.go", "t.doubts != doubts", "t.doubts < doubts"},
 		}},

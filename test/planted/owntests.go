@@ -20,6 +20,7 @@ var ownTests = map[string]test{
 	"store-follows-an-earlier-epoch":             {simPackage, "TestStoreOfALaterEpochOfTheLostHistoryServesNothing"},
 	"revision-that-forgot-a-twin-is-adopted":     {simPackage, "TestRevisionThatHasForgottenTheTwinEpochIsNotAdopted"},
 	"any-member-casts-the-spare-votes":           {simPackage, "TestFullSiteDecidesNothingWithoutTheLastOfAnother"},
+	"staleness-by-the-clock-alone":               {simPackage, "TestClockThatIsBehindDoesNotHideASnapshotsAge"},
 	"last-of-a-site-has-one-vote":                {simPackage, "TestEightNodesGoOnThoughTwoOfASiteFailedFirst"},
 	"failed-survey-goes-unchecked":               {simPackage, "TestWhatAFailedOrUndoneSurveyHasReadIsChecked"},
 	"retry-never-reserves-more":                  {simPackage, "TestSlowWorkersTakeTurnsAtTheHeadOfAQueue"},

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -22,6 +23,19 @@ func TestLinkThatIsSlowOneWayDoesNotHideASnapshotsAge(t *testing.T) {
 			s.submit(s.west, staleRead(time.Second, 10*ms))
 		}
 		s.gets(s.submit(s.west, staleRead(2*time.Second, 10*ms)), "")
+	})
+}
+
+// However west's time has come to be behind, it says that the snapshot is new. West goes by when its last question was answered.
+func TestClockThatIsBehindDoesNotHideASnapshotsAge(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		defer s.isolate(s.west)()
+		s.commit(s.east, credit(1))
+		s.runFor(2 * time.Second)
+		s.west.process.board.Clock.Set(s.west.process.frontier)
+		s.gets(s.submit(s.west, staleRead(time.Second, 0)), pgerr.CannotServe)
+		s.gets(s.submit(s.west, staleRead(time.Minute, 0)), "")
 	})
 }
 
