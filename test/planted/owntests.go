@@ -21,6 +21,7 @@ var ownTests = map[string]test{
 	"revision-that-forgot-a-twin-is-adopted":     {simPackage, "TestRevisionThatHasForgottenTheTwinEpochIsNotAdopted"},
 	"any-member-casts-the-spare-votes":           {simPackage, "TestFullSiteDecidesNothingWithoutTheLastOfAnother"},
 	"staleness-by-the-clock-alone":               {simPackage, "TestClockThatIsBehindDoesNotHideASnapshotsAge"},
+	"function-that-writes-reads-stale":           {"internal/sql/session", "TestOnlyWhatIsSureToReadIsStale"},
 	"last-of-a-site-has-one-vote":                {simPackage, "TestEightNodesGoOnThoughTwoOfASiteFailedFirst"},
 	"failed-survey-goes-unchecked":               {simPackage, "TestWhatAFailedOrUndoneSurveyHasReadIsChecked"},
 	"retry-never-reserves-more":                  {simPackage, "TestSlowWorkersTakeTurnsAtTheHeadOfAQueue"},

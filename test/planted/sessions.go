@@ -16,7 +16,7 @@ func init() {
 			{"sql/session/nextval.go", "&& !s.holdOver(run):", "&& false:"},
 		}},
 		{name: "function-that-writes-reads-stale", edits: []edit{
-			{"sql/session/stale.go", "bound == 0 || !s.isSureToRead(s.engine.sql.Latest())", "bound == 0"},
+			{"sql/engine/query.go", "StaysReadOnly() bool {", "StaysReadOnly() bool { if p.ReadOnly { return true };"},
 		}},
 	}...)
 }

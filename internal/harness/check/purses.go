@@ -24,6 +24,8 @@ const (
 	purses, purseFiller, hotPurses = 20_000, 100, 16
 	payersPerSite                  = 12
 	moreThanAPurseHas              = 1 << 30
+	// lateness is long enough for a successor to take over, and to make a large commit.
+	lateness = 4 * time.Second
 	// returnLimit is how long the episode waits for the role to go back. It need not, if the sites are alike.
 	returnLimit = 20 * time.Second
 )
@@ -60,19 +62,22 @@ func sendAdjudicatorAway(e *episode) {
 	var clients, crediting sync.WaitGroup
 	crowd.start(ctx, &clients)
 	e.wait(calm)
-	// The first large commit may be on its way as the fault begins, and the second is the successor's.
+	// The first large commit leaves the cold rows out of the adjudicator's memory, or is still on its way. The second is the successor's.
 	struck := make(chan struct{})
+	first, answered := context.WithCancel(ctx)
 	crediting.Go(func() {
 		crowd.creditAll(creditor)
+		answered()
 		<-struck
 		crowd.creditAll(creditor)
 	})
-	e.wait(e.between(0, 2*time.Second))
+	sleep(first, oneOf(e.rng, patience, patience, e.between(0, time.Second)))
 	crowd.cold.Store(readCold)
 	oneOf(e.rng, (*episode).pause, isolate, delay, delay)(e, old.Site)
 	close(struck)
 	e.wait(500 * time.Millisecond)
 	crowd.cold.Store(leaveCold)
+	e.wait(lateness)
 	e.keep()
 	e.lift()
 	crediting.Wait()
@@ -89,7 +94,7 @@ func sendAdjudicatorAway(e *episode) {
 // delay lets requests reach the target seconds late, and before the news that it has been replaced.
 func delay(e *episode, target string) {
 	e.excuse(target)
-	e.impair("slow", target, "--delay=3s")
+	e.impair("slow", target, fmt.Sprint("--delay=", lateness))
 }
 
 // findAdjudicator returns one of them, or nil if its node does not say.
@@ -145,12 +150,12 @@ func (w *crowd) newPayer() func(*client) {
 	}
 }
 
-// payUnderLock writes back what it has read under a lock of any strength.
+// payUnderLock writes back what it has read under a lock of any strength, after a second lock that may move its snapshot.
 func payUnderLock(c *client) {
 	purse, strength := c.rng.IntN(hotPurses), oneOf(c.rng, "UPDATE", "NO KEY UPDATE", "SHARE", "KEY SHARE")
 	if rows, ok := c.ask(fmt.Sprintf("BEGIN; SELECT balance FROM checked_purses WHERE id = %d FOR %s", purse, strength), "40001"); ok {
-		c.ask(fmt.Sprintf("UPDATE checked_purses SET balance = %d WHERE id = %d; INSERT INTO checked_receipts (amount) VALUES (1); COMMIT",
-			number(rows[0][0])+1, purse), "40001")
+		c.ask(fmt.Sprintf(`SELECT FROM checked_purses WHERE id = %d FOR NO KEY UPDATE; UPDATE checked_purses SET balance = %d WHERE id = %[1]d;
+			INSERT INTO checked_receipts (amount) VALUES (1); COMMIT`, purse, number(rows[0][0])+1), "40001")
 	}
 }
 
