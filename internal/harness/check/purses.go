@@ -22,7 +22,7 @@ const (
 	adjudicatorAway = "adjudicator-away"
 	// An update of all purses is committed in pieces. The first hotPurses are written all the time, and the others hardly ever.
 	purses, purseFiller, hotPurses = 20_000, 100, 16
-	payersPerSite                  = 12
+	payersPerSite                  = 8
 	moreThanAPurseHas              = 1 << 30
 	// lateness is long enough for a successor to take over, and to make a large commit.
 	lateness = 4 * time.Second
@@ -72,8 +72,8 @@ func sendAdjudicatorAway(e *episode) {
 		crowd.creditAll(creditor)
 	})
 	sleep(first, oneOf(e.rng, patience, patience, e.between(0, time.Second)))
+	oneOf(e.rng, (*episode).pause, isolate, delay)(e, old.Site)
 	crowd.cold.Store(readCold)
-	oneOf(e.rng, (*episode).pause, isolate, delay, delay)(e, old.Site)
 	close(struck)
 	e.wait(500 * time.Millisecond)
 	crowd.cold.Store(leaveCold)
@@ -122,31 +122,39 @@ func (w *crowd) start(ctx context.Context, clients *sync.WaitGroup) {
 	}
 	for _, site := range w.lab.sites {
 		for range payersPerSite {
-			repeat(site, time.Millisecond, w.newPayer())
+			repeat(site, time.Millisecond, func(c *client) { c.pay(c.rng.IntN(hotPurses), 1) })
+			repeat(site, objectGap, w.newColdPayer())
 		}
 		repeat(site, lockGap, payUnderLock)
 		repeat(site, time.Second, w.audit)
 	}
 }
 
-func (w *crowd) newPayer() func(*client) {
+// newColdPayer is idle until the fault has begun, so no earlier request keeps it from the adjudicator that is being replaced.
+func (w *crowd) newColdPayer() func(*client) {
 	var declined []int
 	return func(c *client) {
-		purse, amount := c.rng.IntN(hotPurses), 1
 		switch use := w.cold.Load(); {
 		case use == readCold:
-			purse, amount = c.rng.IntN(purses), -moreThanAPurseHas
-			declined = append(declined, purse)
+			declined = append(declined, c.rng.IntN(purses))
+			c.pay(declined[len(declined)-1], -moreThanAPurseHas)
 		case use == writeCold && len(declined) > 0:
-			purse, declined = declined[0], declined[1:]
+			c.pay(declined[0], 1)
+			declined = declined[1:]
+		default:
+			_ = c.prepare(paySQL) // The judge sees to errors.
 		}
-		const pay = "SELECT checked_pay($1::int, $2::int)"
-		if c.prepare(pay) == nil {
-			_ = c.service(pay, func(ctx context.Context) error { // The judge sees to errors.
-				arguments := [][]byte{[]byte(strconv.Itoa(purse)), []byte(strconv.Itoa(amount))}
-				return c.pg.ExecPrepared(ctx, c.prepared[pay], arguments, nil, nil).Read().Err
-			})
-		}
+	}
+}
+
+const paySQL = "SELECT checked_pay($1::int, $2::int)"
+
+func (c *conn) pay(purse, amount int) {
+	if c.prepare(paySQL) == nil {
+		_ = c.service(paySQL, func(ctx context.Context) error {
+			arguments := [][]byte{[]byte(strconv.Itoa(purse)), []byte(strconv.Itoa(amount))}
+			return c.pg.ExecPrepared(ctx, c.prepared[paySQL], arguments, nil, nil).Read().Err
+		})
 	}
 }
 
