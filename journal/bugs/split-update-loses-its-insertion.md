@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestStreamGivesATrueCopy` in `test/e2e`
+- **Test:** `TestStreamGivesATrueCopy` in `test/e2e`, and `TestSwapOfFormat9IsNotSplitUnderUnlikeFilters` in `internal/sql/sqltest`
 - **Found by:** a black-box test of 8a43593f, on real processes
 
 **How it showed.** With insertions and updates under different filters, a swap of unique values deleted a row at the subscriber.

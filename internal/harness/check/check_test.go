@@ -58,6 +58,16 @@ func TestAimedClientsGetRightAnswers(t *testing.T) {
 	}
 }
 
+func TestMoneyAddsUpAfterTheAdjudicatorReturns(t *testing.T) {
+	err := Run(t.Context(), Options{
+		Executable: build(t), Placement: "auto", NodesPerSite: 1,
+		Seed: 1, Faults: []string{adjudicatorAway}, Trials: 1, Hold: 3 * time.Second, Clients: 4, Hot: 0.1,
+	}, t.Output())
+	if !onlyTimed(err) {
+		t.Fatal(err)
+	}
+}
+
 // TestLimitsHoldAgainstAHostileClient makes every attack. It requires right answers, that the stated limits hold, that no node
 // ends or runs out of files or memory, and that the others are neither refused nor kept waiting for 10 s. It only reports on
 // their p99 and their turns, which are speed: `tidewater check --hostile` judges those.

@@ -1,0 +1,17 @@
+package sqltest
+
+import "testing"
+
+// A commit of format 9 has no steps, so a swap goes as a deletion and an insertion, unless a filter could take only one of those.
+func TestSwapOfFormat9IsNotSplitUnderUnlikeFilters(t *testing.T) {
+	s, _ := upgradingServer(t)
+	c := s.connect("tidewater", "tidewater")
+	c.must("CREATE TABLE ranks (id int PRIMARY KEY, rank int UNIQUE)", "INSERT INTO ranks VALUES (1, 1), (2, 2)", "CREATE PUBLICATION whole FOR TABLE ranks",
+		"CREATE PUBLICATION changed FOR TABLE ranks WITH (publish = 'update, delete')",
+		"CREATE PUBLICATION late FOR TABLE ranks WHERE (id > 5) WITH (publish = 'insert')",
+		"SELECT FROM pg_create_logical_replication_slot('s', 'pgoutput')", "UPDATE ranks SET rank = -rank; UPDATE ranks SET rank = 3 + rank")
+	for publications, kinds := range map[string]string{"whole": "| BRDUIC |", "changed,late": "| BRUUC |"} {
+		c.gives(`SELECT string_agg(chr(get_byte(data, 0)), '')
+			FROM pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', '`+publications+"')", kinds)
+	}
+}
