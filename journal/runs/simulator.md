@@ -115,3 +115,27 @@ The [aimed clients and faults](../../docs/promises.md#aimed-at-past-bugs) were t
 
 They were also run against 0f3ed47, which has all those bugs. The clients saw eight promises broken there in 40 s, among them *saved*. `corrupt-logs` saw
 acknowledged commits vanish, the other three faults above saw no recovery, and `heal-then-site` too long a pause. `node-stays-down` found nothing in six tries.
+
+## Crossed runs
+
+The simulator and `tidewater check` both passed 0.1.0, which could lose acknowledged commits. So every third seed now crosses all features with an adjudicator's absence,
+and the check has the fault `adjudicator-away`. These are the first seeds that failed when those were added, with `test/planted -only simulator` and `-only lab`.
+
+| bug | simulator | `tidewater check` |
+| --- | --- | --- |
+| a fetched row outlives a cut | 5: invariants | not run |
+| the same, with the table's assertions taken out | 54: rows | saved |
+| a void large commit outlives a cut | 60: invariants | not run |
+| a void record stays beside a new one | 3: invariants | not run |
+| `FOR KEY SHARE` drops the columns that it read | 18: clean | no lost update |
+| the table of rows misses a link | not run | saved |
+| R3: the adjudicator answers with its frontier | 84: exclusion | not run |
+
+Seed 3867 also found a real one: a one-message `UPDATE`, followed by `FOR UPDATE` of that row, went past a holder of `FOR KEY SHARE`.
+
+What we guessed wrong:
+
+- R3's bug was first hunted with stale reads, behind two stalled stores. That found nothing, since a stale read has a second guard in the cluster's clock. Only a lock's lease rests on that answer alone.
+- The check's first form missed the fetched row in two runs. Its readers of cold rows were still waiting for earlier calls, or began before the fault. They are now idle until it has struck.
+- Two tests had stopped reaching their rule, because of later fixes: that of a stale read that goes by the clock alone, and that of a swap under unlike filters. Each has a new test.
+- A restart that does without the council's member with three votes was planted too, and `TestEightNodesWaitForTheLastOfASite` passed. Probably the seal still waits for that node. It is not in the list.
