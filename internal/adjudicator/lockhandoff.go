@@ -163,18 +163,21 @@ func (t *term) reservePassedOn() {
 		return
 	}
 	t.lockHandOff.passed = nil
+	locks := 0
 	for _, passed := range m.reservations {
-		if t.reasserted[passed.client.Gateway] {
+		if locks += len(passed.locks); t.reasserted[passed.client.Gateway] {
 			continue
 		}
 		r := &lockRequest{kind: Reassert}
 		r.Client, r.Locks, r.Lease, r.Subject = passed.client, slices.Clone(passed.locks), passedOnLease, r
+		t.adopt(r.Locks)
 		if r.Explicit = passed.explicit; r.Explicit {
 			t.hadLocks[passed.client.Gateway] = true
+			t.overdue.passedOn.Insert(slices.Clone(r.Locks), lock.Rank{}, passed.client.Gateway)
 		}
-		t.adopt(r.Locks)
 		t.queue.Seize(&r.Request, t.env.Now())
 	}
+	t.overdue.cutShort = locks >= maxPassedOn
 	t.advanceAll()
 }
 

@@ -40,12 +40,24 @@ type holders struct {
 	locksKnown bool
 	knownBy    time.Duration
 	heldBack   []heldBackLock
+	overdue    overdueLocks
 
 	leases map[*transport.Stream]nodeLease
 	// revokedAt is the timestamp of the last revocation. No later lock is shown to its client before the frontier is there,
 	// so a gateway can tell from an epoch's cut whether anybody can have had its rows.
 	revokedAt clock.Timestamp
 	swept     time.Duration
+}
+
+// overdueLocks keeps a node whose word is late from holding up the locks on other rows than its own.
+type overdueLocks struct {
+	// awaited says that the last epoch's leases have run out, and home waits only for nodes that are known to have locks.
+	awaited bool
+	// passedOn has those locks, by their gateways. cutShort says that the last home had more than it could tell of.
+	passedOn lock.Index[cluster.Boot]
+	cutShort bool
+	// admitted has what others have been let ask for meanwhile. Invariant: no lock that one of them excludes is reasserted.
+	admitted lock.Index[cluster.Boot]
 }
 
 type heldBackLock struct {
@@ -140,27 +152,52 @@ func (t *term) revoke(gateway *transport.Stream, client reservation.Client, id u
 // A fail-over does not keep commits waiting for the gateways' word.
 func (t *term) mayReassert(r *lockRequest) bool {
 	return !t.locksKnown && !slices.ContainsFunc(r.Locks, func(l lock.Lock) bool {
+		if t.overdue.admitted.Find(&l, lock.Last, func(*lock.Entry[cluster.Boot]) bool { return true }) != nil {
+			return true
+		}
 		return t.queue.Held(r.Client, &l) || t.changedAt(&l, t.epoch.Start) != 0 || t.lastHolders.lastRival(l) != 0
 	})
 }
 
 // grantIfLocksAreKnown takes up the requests that were held back, once no node can still have locks that it has not reasserted.
+// Those for other rows are taken up as soon as only locks that were passed on are missing.
 func (t *term) grantIfLocksAreKnown(now time.Duration) {
 	unheard := func(m cluster.Member) bool { return !t.heardFrom[m.ID] }
 	// A node's word may have come in time, and still be in the backlog.
 	if t.locksKnown || now-t.backlog.delay(now) < t.knownBy && slices.ContainsFunc(t.epoch.Members, unheard) {
 		return
 	}
-	if now < t.knownBy+abandonAfter && slices.ContainsFunc(t.board.View.Load().Peers, t.owesLocks) {
+	switch owed := now < t.knownBy+abandonAfter && slices.ContainsFunc(t.board.View.Load().Peers, t.owesLocks); {
+	case !owed:
+		t.locksKnown, t.overdue = true, overdueLocks{}
+	case t.overdue.awaited:
 		return
+	default:
+		t.overdue.awaited = true
 	}
 	held := t.heldBack
-	t.locksKnown, t.heldBack = true, nil
+	t.heldBack = nil
 	slices.SortStableFunc(held, func(a, b heldBackLock) int { return cmp.Compare(a.Age, b.Age) })
 	for _, m := range held {
 		t.admitLock(m.from, m.LockRequest)
 		t.advanceAll()
 	}
+}
+
+// passOverdueLocks reports whether a request for locks need not wait until all of the last epoch's are known, and notes it if so.
+func (t *term) passOverdueLocks(gateway cluster.Boot, wanted []lock.Lock) bool {
+	o := &t.overdue
+	if !o.awaited || o.cutShort {
+		return false
+	}
+	wanted = slices.Clone(wanted)
+	t.adopt(wanted)
+	owed := func(e *lock.Entry[cluster.Boot]) bool { return !t.reasserted[e.Owner] }
+	if slices.ContainsFunc(wanted, func(l lock.Lock) bool { return o.passedOn.Find(&l, lock.Last, owed) != nil }) {
+		return false
+	}
+	o.admitted.Insert(wanted, lock.Rank{}, gateway)
+	return true
 }
 
 // owesLocks reports whether a node is known to have locks, and has yet to reassert them although its pings are prompt.

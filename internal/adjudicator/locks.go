@@ -72,7 +72,7 @@ type lockRequest struct {
 func (t *term) isHome() bool { return t.log == t.epoch.Home }
 
 func (t *term) admitLock(gateway *transport.Stream, m *LockRequest) {
-	if m.Explicit && m.Kind != Reassert && !t.locksKnown {
+	if m.Explicit && m.Kind != Reassert && !t.locksKnown && !t.passOverdueLocks(gateway.Peer().Boot, m.Locks) {
 		t.heldBack = append(t.heldBack, heldBackLock{gateway, m})
 		return
 	}

@@ -172,3 +172,24 @@ func TestLocksOutliveAMoveToANodeThatHearsOfThemLate(t *testing.T) {
 		s.gets(op, "")
 	}, threeNodes)
 }
+
+func TestLateWordOfOneLockHoldsUpOnlyItsRow(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.commit(s.west, credit(1), credit(2))
+		locker := func(m *machine, row uint8, linger time.Duration) *operation {
+			return s.submit(m, request{steps: []step{{kind: lock, row: row}, credit(row)}, interactive: true, linger: linger})
+		}
+		holder := locker(s.west, 1, 4*time.Second)
+		s.within(time.Second, "the row is locked", func() bool { return holder.shown })
+		s.holdBack(only(s.west), only(s.machine(s.record.epoch().Standby.Node)), "Packet", 2*time.Second)
+		s.adjudicator().process.board.Draining.Store(true)
+		s.nextEpoch(time.Second)
+		rival, other := locker(s.east, 1, 0), locker(s.east, 2, 0)
+		s.within(time.Second, "another row is locked", func() bool { return other.shown })
+		s.runFor(1500 * ms)
+		s.expect(!rival.shown, "the first row is still its holder's")
+		s.gets(holder, "")
+		s.gets(other, "")
+	}, threeNodes)
+}
