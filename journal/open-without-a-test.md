@@ -26,3 +26,14 @@ No fix or test has been tried.
 
 **What was tried.** Three disks of 400 MiB were filled by 150 clients of 0.1.0, with rows of a million bytes. Removing unflushed tables first let the nodes start, and the replay took that room within two seconds.
 Left to try: serve from layers in memory, and leave a dropped table's rows out of those that are still to be written.
+
+## A starved node on real processes
+
+**What was tried.** Three runs of six nodes under `pgbench`, in which the adjudicator shared one core with eight busy loops for 14 s. It kept its role in all three.
+In the one that was traced, it found itself starved: it used 0.2 processors, and waited for 1.4 to 2.2. But the machine was busy, and its neighbour also waited over twice as long as it ran.
+[The rule](warm-heirs.md#starved-nodes) then moves nothing, on purpose. A test needs cores that nothing else uses.
+
+## Outvoted rows whose other copies are all lost
+
+The only copy that is left is then known to be wrong, so to release it would give wrong answers. That takes faults in all three sites.
+[Dropping the table](bugs/outvoted-rows-outlast-their-table.md) releases the store, and [a backup](../docs/recovery.md#a-bad-disk) brings the rows back. Nothing else was tried.

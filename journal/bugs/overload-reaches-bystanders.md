@@ -32,4 +32,9 @@ The fare's 307 ms came when the slow start overshot, 2.7 s into the surge. Three
 None was kept. Each gains under 0.1 s, for a third of the throughput or for refusals with no overload, and none concerns an overload that was there from the start,
 as TPC-C's is. [A bound on what is in flight](../fair-turns.md#the-slow-starts-overshoot) then ended the overshoot at no cost (`TestNoFareWaitsLongAsASurgeBegins`). Left to try: to refuse by the reruns that a class has cost.
 
+A slow start for traffic that has only just begun was tried too: once the cheaper classes wait 80 ms beyond the floor, they count as steady, and the costliest queues at the gate.
+The test's fare then takes 302 ms in place of 895. But over 4 s fares still took 0.9 to 1.4 s, in place of 1.7 to 2.4. And with syncs of 50 ms and no overload, it refused half of the costly class. It was not kept.
+
+Those figures are from a simulator that charged for each packet once. The one in the tree also charges `costPerByte` for copies that a stream drops unread, so 4 s of this load can keep its adjudicator busy for over 30 s.
+
 **Cost.** None.

@@ -66,3 +66,18 @@ func TestCommitOutlivesTwoDisksThatLookOlder(t *testing.T) {
 		})
 	}
 }
+
+// A commit needs one sync in each of two sites, so 10 s would be enough for it.
+func TestCommitsGoOnWhileEverySyncTakesThreeSeconds(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		s.delaySyncs(3*time.Second, s.machines)
+		s.runFor(30 * time.Second)
+		if idle := s.awaitCommits([]int{0, 1, 2}); idle != "" {
+			evidence = fmt.Errorf("%s commits nothing", idle)
+		}
+		s.endFaults()
+	}, coarse, threeNodes)
+	knownbug.Always(t, "commits-fail-while-every-sync-takes-seconds", evidence)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/knownbug"
 )
 
 // A source sends one class of transactions to a rig.
@@ -53,6 +54,8 @@ type rig struct {
 	sources []*source
 	// peer is the load of another node of its site.
 	peer cluster.Load
+	// forOthers is the work of a step that goes to other nodes' commits, in rows.
+	forOthers float64
 }
 
 const (
@@ -132,7 +135,7 @@ func (w resetWait) Wake(admitted bool) {
 }
 
 func (r *rig) serve() {
-	for budget := rigCapacity * step.Seconds(); budget > 0 && len(r.queue) > 0; {
+	for budget := rigCapacity*step.Seconds() - r.forOthers; budget > 0 && len(r.queue) > 0; {
 		j := r.queue[0]
 		done := min(j.left, budget)
 		if j.left, budget = j.left-done, budget-done; j.left == 0 {
@@ -319,4 +322,24 @@ func TestOnlyRepeatsAndFloodsAreHeldBack(t *testing.T) {
 			t.Errorf("%s is not held back for %v", c.name, c.want)
 		}
 	}
+}
+
+// Each site is offered as much. The first also spends on each of the second's commits as much as on one of its own.
+func TestSitesShareTheRefusalsOfOneThatWorksForAll(t *testing.T) {
+	nearFares, farFares := &source{rate: 8000, rows: ordinary}, &source{rate: 8000, rows: ordinary}
+	near, far := newRig(nearFares), newRig(farFares)
+	near.view.Peers[1].Site, far.view.Peers[1].Site = "far", "near"
+	var nearEnded, farEnded int
+	for range 20 * time.Second / step {
+		near.peer, far.peer = far.view.Self().Status.Load, near.view.Self().Status.Load
+		far.run(step)
+		near.forOthers = float64(farFares.ended * ordinaryRows)
+		near.run(step)
+		nearEnded, farEnded = nearEnded+nearFares.ended, farEnded+farFares.ended
+	}
+	var evidence error
+	if 2*nearEnded < farEnded {
+		evidence = fmt.Errorf("one site has committed %d, and the other %d", nearEnded, farEnded)
+	}
+	knownbug.Always(t, "busy-site-bears-all-refusals", evidence)
 }
