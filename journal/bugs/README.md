@@ -9,11 +9,14 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
+| hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
 | hang | [A schema change aborts the writers of every table of that name in its database](namesake-of-a-table-aborts-its-writers.md) |
+| hang | [A damaged store that takes over half of its disk is not replaced until an operator acts](rebuild-needs-room-for-a-second-copy.md) |
 | hang | [A slow `FOR UPDATE` over many rows gets none while others keep taking those that it finds](slow-and-large-lock-keeps-missing.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
+| promise | [A site that is short of processors for everybody's commits bears all refusals](busy-site-bears-all-refusals.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A signal, or a `false` of `tidewater.outcome`, stands although its run is thrown away](discarded-run-leaves-its-signal.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
@@ -535,6 +538,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a long pause a node kept asking another site for commits that its own site had](node-keeps-to-a-silent-stand-in.md) |
 | hang | [With one site away, a node that had been cut off stayed behind, and its site did not serve](node-stays-behind-while-a-site-is-away.md) |
 | hang | [A new cluster never formed if an emptied folder kept a watermark that named no cluster](old-watermark-stops-a-founding.md) |
+| hang | [On disks that were over half full, one bad block stopped the writes of all sites](one-bad-block-stops-every-write.md) |
 | hang | [Under spread, one slow link or one slow node of two paused every site](one-slow-link-pauses-spread.md) |
 | hang | [Outvoted rows kept a store damaged for ever, even after their table was dropped](outvoted-rows-outlast-their-table.md) |
 | hang | [After a power loss, eight good nodes waited for ever for the ninth](power-loss-recovery-waits-for-one-node.md) |
@@ -674,6 +678,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A cancel request that came after a Flush failed the next statement](late-cancel-hits-the-next-statement.md) |
 | promise | [A statement whose wait in line ended late was answered after 10.26 s](late-grant-gets-a-whole-grace.md) |
 | promise | [Row locks were lost in a planned move if their node's word came late](late-word-loses-row-locks.md) |
+| promise | [After a planned move, one late node kept every row from being locked for 2.5 s](late-word-of-one-lock-holds-up-all.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [A one-message transaction went past the holder of a row that it locked and also wrote](lock-of-a-written-row-is-not-taken.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |

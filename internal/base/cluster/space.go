@@ -182,8 +182,9 @@ func (v *View) Shortage() Shortage {
 // Tightest returns the disk that limits the cluster, or would be the first to.
 //
 // A disk that rows have filled counts by itself: if its node dropped out, others would be given its rows, and fill in turn.
-// One that something else has filled is a fault like any other, which the cluster can do without. It counts only if
-// fewer than two sites are better off, and once it is full, and so has lost its roles, only if fewer than two have any other.
+// One that something else has filled is a fault like any other, which the cluster can do without, and so is one that has
+// a damaged store and its replacement. It counts only if fewer than two sites are better off, and once it is full,
+// and so has lost its roles, only if fewer than two have any other.
 func (v *View) Tightest() Shortage {
 	counted, sites := []Shortage{{Space: unmeasured}}, map[Site]Shortage{}
 	var full []Shortage
@@ -194,7 +195,7 @@ func (v *View) Tightest() Shortage {
 		}
 		disk := Shortage{v.SpaceOf(peer), peer.Node}
 		disk.Left = disk.leastLeft()
-		if disk.Rows {
+		if disk.Rows && !peer.Status.Store.Damaged {
 			counted = append(counted, disk)
 		}
 		if disk.Level == SpaceGone {

@@ -62,3 +62,14 @@ func TestWhoseDiskLimitsTheCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestDiskThatARebuildHasFilledIsAFault(t *testing.T) {
+	full := &Status{Space: Space{Level: SpaceCritical, Reserve: 1 << 30, Rows: true}, Store: StoreStatus{Damaged: true}}
+	view := &View{Peers: []Peer{{Site: "west", Alive: true, Status: full}, {Site: "east", Alive: true, Status: new(Status)}, {Site: "central", Alive: true, Status: new(Status)}}}
+	if view.Shortage().Level != SpaceAmple {
+		t.Error("it limits the two sound sites")
+	}
+	if view.Peers[1].Alive = false; view.Shortage().Level != SpaceCritical {
+		t.Error("it limits nothing, though commits need it")
+	}
+}

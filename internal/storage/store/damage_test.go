@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/recent"
 )
 
@@ -70,8 +71,12 @@ func (r *rig) flush() {
 // repair plays the rest of a cluster for a damaged store, until done. Commits go on, and a sound store has all rows.
 func (r *rig) repair(done func() bool) {
 	r.t.Helper()
-	self := cluster.Process{Node: "self"}
-	board := cluster.NewBoard(self, nil)
+	r.repairOn(cluster.NewBoard(cluster.Process{Node: "self"}, nil), done)
+}
+
+func (r *rig) repairOn(board *cluster.Board, done func() bool) {
+	r.t.Helper()
+	self := board.Self
 	copier, server := NewCopier(r.env, board, r.Store), NewServer(r.env, r.Store)
 	for round := 0; !done(); round++ {
 		if round == 1000 {
@@ -390,4 +395,39 @@ func TestStoreWhoseManifestIsLostKeepsItsTables(t *testing.T) {
 			t.Errorf("with %s, opening gave %v and left %q", name, err, names)
 		}
 	}
+}
+
+// isReplacedWithin reports whether a damaged store of 120 KB is replaced on a disk with so much room.
+func isReplacedWithin(t *testing.T, room int64) bool {
+	r, board := quietRig(t), cluster.NewBoard(cluster.Process{Node: "self"}, nil)
+	for n := range 40 {
+		r.commit(time.Second, &cluster.View{}, keys.Write{Key: testKey(100 + n), Value: make([]byte, 3000)})
+	}
+	r.flush()
+	r.fail(errors.New("a block is bad"))
+	r.Mend()
+	rounds := 0
+	r.repairOn(board, func() bool {
+		left := room
+		if r.replacement != nil {
+			for _, size := range r.replacement.engine.(*diskEngine).db.Sizes() {
+				left -= size
+			}
+		}
+		board.Space.Store(&cluster.Space{Level: cluster.SpaceCritical, Left: max(left, 0)})
+		rounds++
+		return r.condition == sound || rounds == 200
+	})
+	return r.condition == sound
+}
+
+func TestStoreThatTakesMostOfItsDiskIsReplaced(t *testing.T) {
+	if !isReplacedWithin(t, 1<<20) {
+		t.Fatal("it is not replaced although there is room")
+	}
+	var evidence error
+	if !isReplacedWithin(t, 80_000) {
+		evidence = errors.New("it waits for room for a whole second copy")
+	}
+	knownbug.Always(t, "rebuild-needs-room-for-a-second-copy", evidence)
 }
