@@ -15,5 +15,7 @@ PostgreSQL makes the migration wait for the `COPY`.
 The first ran the `COPY` with the names that it had announced. The second did so only if columns had just been added after those, and the third only if they had been widened. But the catalog does
 not tell whether the migration also changed the rows, as with `ADD cents int; UPDATE t SET cents = amount * 100`. The error cannot be 40001, which
 a one-message transaction must not get. What is left is to make a migration wait for a client's data, which lets a silent client stop it.
+That has been read through, but not built. The locks of `pg_restore`'s loaders hold up only their own user's migrations. Taking and releasing one would also
+add two commits to every `COPY`, each of which writes a barrier that all gateways cache.
 
 **Cost.** None.

@@ -11,27 +11,23 @@ These fail, where PostgreSQL goes on.
 
 | case | error |
 | --- | --- |
-| `SET (a, b) = ROW(z.*)`, where columns of `z` share a name (no test yet) | 42702 |
-| `(r).id` of an aliased whole row (no test yet) | 42703 |
+| `SET (a, b) = ROW(z.*)`, where columns of `z` share a name | 42702 |
+| `(r).id` of an aliased whole row | 42703 |
 | `WHEN query_canceled` does not catch a statement's timeout | 57014 |
 | without `EXECUTE`, a call that PostgreSQL's planner drops: in a left join that can be removed, or an unread column with a window function | 42501 |
 | an index with `r IN ('t', 'log')` of a `regclass`, or with a `regclass[]` literal | 42P17 |
-| `ON CONFLICT` names an index whose predicate has a `regproc` literal | 42P10 |
 
 These pass, or fail later, where PostgreSQL refuses them.
 
 | case | PostgreSQL's error |
 | --- | --- |
 | without `EXECUTE`, `ON CONFLICT DO UPDATE SET n = f(…) WHERE false`; the function is not run | 42501 |
-| a division by zero in an unread column of a `WITH` that is read twice (no test yet) | 22012 |
+| a division by zero in an unread column of a `WITH` that is read twice | 22012 |
 | a recursive term lacks the first term's precision or length, but all its values fit | 42804 |
 | `Bind` of an unknown name to a `regclass` parameter, with no `Execute` | 42P01 |
 | `Bind` of an unknown label: `BindComplete` comes before the error | 22P02, at once |
-
-A review also saw these, which have no test yet:
-
-- A cursor's name may be used again where PostgreSQL gives 42P03.
-- A constant that overflows raises no error if no row matches.
+| a function opens a cursor whose name is in use | 42P03 |
+| a constant overflows, but no row matches | 22003 |
 
 **Cause.** There is no one cause.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.

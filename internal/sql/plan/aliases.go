@@ -66,6 +66,11 @@ func (u *Unit) boundAlias(c *pg.TypeCast, to types.Type) *expr {
 		in, _ := u.Locate(name)
 		o, _ := u.schema.Catalog.Relation(in, name.Relname)
 		oid = o.OID
+	case u.namesIndex && (to == types.Regproc || to == types.Regprocedure):
+		if def, _ := u.functionWritten(written); def != nil {
+			u.RequireFinalized("a literal of regproc in the target of ON CONFLICT")
+			oid = def.OID
+		}
 	}
 	if oid == 0 {
 		return nil
@@ -174,10 +179,9 @@ func (u *Unit) followRegnamespace(literal *pg.String) {
 	}
 }
 
-// followRegproc leaves a literal as it is unless that names just one of the users' functions.
-func (u *Unit) followRegproc(literal *pg.String) {
+// functionWritten returns no function unless a literal names just one of the users'.
+func (u *Unit) functionWritten(literal *pg.String) (def *catalog.Function, object *pg.ObjectWithArgs) {
 	var found []*Routine
-	var object *pg.ObjectWithArgs
 	fail.IfTransient(fail.Try(func() {
 		object = fail.Must(parse.One("DROP ROUTINE " + literal.Sval)).Node.GetDropStmt().GetObjects()[0].GetObjectWithArgs()
 		var args []types.Type
@@ -189,9 +193,17 @@ func (u *Unit) followRegproc(literal *pg.String) {
 		})
 	}))
 	if len(found) == 0 || len(found) > 1 && found[1].Def.Namespace == found[0].Def.Namespace {
+		return nil, object
+	}
+	return found[0].Def, object
+}
+
+func (u *Unit) followRegproc(literal *pg.String) {
+	def, object := u.functionWritten(literal)
+	if def == nil {
 		return
 	}
-	d, def := u.defining(), found[0].Def
+	d := u.defining()
 	u.follow(def.Object(), func(schema, name string) {
 		var args []string
 		for _, t := range def.ArgTypes() {

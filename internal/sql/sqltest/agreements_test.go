@@ -37,6 +37,8 @@ func restAfterSwap(returning string, format int16) func(*client) []string {
 
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"arbiter with regproc", lastOf("CREATE TABLE t (n int, p regproc); CREATE FUNCTION f() RETURNS int RETURN 1",
+		"CREATE UNIQUE INDEX ON t (n) WHERE p = 'f'::regproc", "INSERT INTO t VALUES (1) ON CONFLICT (n) WHERE p = 'f'::regproc DO NOTHING"), "INSERT 0 1"},
 	{"one row of VALUES", lastOf(lockedFunction, "SELECT a FROM (VALUES (1, locked(1))) v (a, b)"), "| 1 |"},
 	{"NOT MATERIALIZED", lastOf(lockedFunction, "WITH w AS NOT MATERIALIZED (SELECT n, locked(n) FROM t) SELECT a.n FROM w a, w b WHERE a.n = 1"), "| 1 |"},
 	{"CREATE DATABASE in a pipeline", inOnePipeline("SET timezone = 'UTC'", "CREATE DATABASE piped"), "ERROR 25001"},

@@ -76,13 +76,16 @@ var differences = []difference{
 		"DO $$BEGIN PERFORM pg_sleep(30); EXCEPTION WHEN query_canceled THEN RAISE NOTICE 'raised it'; END$$"), "NOTICE raised it"},
 	{"removable join", lastOf(lockedFunction, "SELECT t.n FROM t LEFT JOIN (SELECT DISTINCT n FROM t) u ON u.n = t.n AND locked(u.n) > 0 WHERE t.n = 1"), "| 1 |"},
 	{"window", lastOf(lockedFunction, "SELECT n FROM (SELECT n, sum(locked(n)) OVER () FROM t) s WHERE n = 1"), "| 1 |"},
+	{"columns of one name in a row", lastOf("CREATE TABLE t (a int, b int)", "UPDATE t SET (a, b) = ROW(z.*) FROM (SELECT 1 AS n, 2 AS n) z"), "UPDATE 0"},
+	{"field of an aliased row", lastOf("CREATE TABLE t AS SELECT 1 AS id", "SELECT (r).id FROM (SELECT x AS r FROM t x (p)) q"), "| 1 |"},
 	{"list of regclass", lastOf("CREATE TABLE t (r regclass); CREATE TABLE log ()", "CREATE INDEX ON t (r) WHERE r IN ('t', 'log')"), "CREATE INDEX"},
 	{"array of regclass", lastOf("CREATE TABLE t (r regclass)", "CREATE INDEX ON t (r) WHERE r = ANY ('{t}'::regclass[])"), "CREATE INDEX"},
-	{"arbiter with regproc", lastOf("CREATE TABLE t (n int, p regproc); CREATE FUNCTION f() RETURNS int RETURN 1",
-		"CREATE UNIQUE INDEX ON t (n) WHERE p = 'f'::regproc", "INSERT INTO t VALUES (1) ON CONFLICT (n) WHERE p = 'f'::regproc DO NOTHING"), "INSERT 0 1"},
 
 	{"update that is ruled out", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (n int PRIMARY KEY); GRANT ALL ON u TO public; SET ROLE sqltest_low",
 		"INSERT INTO u VALUES (1) ON CONFLICT (n) DO UPDATE SET n = locked(u.n) WHERE false"), "ERROR 42501"},
+	{"unread column of a shared query", lastOf("WITH w AS (SELECT g, 1 / g FROM generate_series(0, 1) g) SELECT x.g FROM w x, w y"), "ERROR 22012"},
+	{"constant that overflows", lastOf("CREATE TABLE t (n int)", "UPDATE t SET n = 2147483647 + 1"), "ERROR 22003"},
+	{"name of a cursor", lastOf("BEGIN; DECLARE c CURSOR FOR SELECT 1", "DO 'DECLARE c CURSOR FOR SELECT 1; BEGIN OPEN c; END'"), "ERROR 42P03"},
 	{"recursive term that fits", lastOf("WITH RECURSIVE r (n) AS (SELECT 1::numeric(3, 0) UNION ALL SELECT n + 1 FROM r WHERE n < 2) TABLE r"), "ERROR 42804"},
 	{"Bind of a regclass", func(c *client) []string {
 		return c.exchange(&pgproto3.Parse{Query: "SELECT $1::regclass"}, &pgproto3.Bind{Parameters: [][]byte{[]byte("nope")}})
