@@ -144,6 +144,8 @@ A writer guarded the old entries that it found absent. Batches in key order had 
 
 Only the last was built. A commit may now list a suspect where, run alone at its timestamp, it would have deleted the entry. The simulator's model allows that for an entry that a batch was the last to write, and for no other.
 The simulator now shows the loss without the change. In a lab of three nodes, 300,000 rows showed no error before or after. With 1.2 million, the writer got 54000 in the one run before, and nothing in two runs after.
+A later trial had three nodes on two cores, and the same writer. It got no error in 45 updates beside twelve plain builds, six of each size. Beside three unique builds on 1.2 million rows,
+one of 36 updates got 54000. [That is open](open-without-a-test.md#a-large-update-beside-a-unique-build).
 
 ## Dropping a column
 

@@ -18,6 +18,11 @@ No fix or test has been tried.
 - Seed 227 once gave a 53000 after 10.9 s, before requests had one deadline. It has passed since.
 - By reading: slow transactions that all begin with one fixed row can reserve a whole table for 4 s.
 
+## A large update beside a unique build
+
+One of 36 updates of 24,000 rows got 54000, while a unique index on their column was built over 1.2 million rows. [Plain builds gave no error](online-indexes.md#large-writers).
+By reading, the writer guards the mark of each row that has none yet (`Build.claim`), and so can lose to any batch. No fix has been tried.
+
 ## Disks that are too small for their logs
 
 **What happens.** 0.1.0 could take more commits than its disks had room for. This release starts on such disks and elects an adjudicator, but serves no client until an operator frees room.

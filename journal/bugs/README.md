@@ -612,6 +612,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Rows are copied between sites at a few MB a second](copies-between-sites-are-slow.md) |
 | promise | [The dump of a table whose columns are all generated did not load](copy-into-generated-columns-alone.md) |
 | promise | [The rows of a dropped table could stay on disk for good after a repair](copy-keeps-dropped-tables.md) |
+| promise | [Two unread calls and an arbiter were refused, and two commands passed in a pipeline](corners-of-refusals.md) |
 | promise | [Near the end of a range, one of many callers waited 14 to 17 s for `nextval`](crowd-waits-near-a-sequences-end.md) |
 | promise | [`SKIP LOCKED` behind a cursor gave a row that another transaction had locked](cursor-takes-a-locked-row.md) |
 | promise | [A cut that moved to another site paused commits for over 3 s](cut-that-moves-pauses-too-long.md) |
@@ -647,7 +648,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Finalizing an upgrade stopped the writes of ordinary tables](finalizing-stops-writes-for-a-word.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
 | promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
-| promise | [Two unread calls were refused, and two commands passed in a pipeline](four-corners-of-refusals.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
 | promise | [Names that PostgreSQL 15 allows were syntax errors](grammar-of-17.md) |
