@@ -3,7 +3,8 @@ package engine
 import (
 	"maps"
 	"sync"
-	"weak"
+
+	"tidewater/internal/base/sched"
 )
 
 // A plan keeps its version of the catalog alive, and whoever keeps a statement does not count that. So the engine does: the
@@ -28,7 +29,7 @@ type dependents struct {
 	all   *oldVersions
 	bytes int
 	// queries is nil unless the version is listed. Those that are gone are dropped when there are pruneAt.
-	queries map[weak.Pointer[Query]]bool
+	queries map[sched.Weak[Query]]bool
 	pruneAt int
 }
 
@@ -38,11 +39,11 @@ func (d *dependents) add(q *Query) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if d.queries == nil {
-		d.queries = map[weak.Pointer[Query]]bool{}
+		d.queries = map[sched.Weak[Query]]bool{}
 		all.versions, all.bytes = append(all.versions, d), all.bytes+d.bytes
 	}
-	if d.queries[weak.Make(q)] = true; len(d.queries) > d.pruneAt {
-		maps.DeleteFunc(d.queries, func(q weak.Pointer[Query], _ bool) bool { return q.Value() == nil })
+	if d.queries[sched.MakeWeak(q)] = true; len(d.queries) > d.pruneAt {
+		maps.DeleteFunc(d.queries, func(q sched.Weak[Query], _ bool) bool { return q.Value() == nil })
 		d.pruneAt = 2 * len(d.queries)
 	}
 	for all.bytes > maxOldVersionBytes && len(all.versions) > keptSchemas {
