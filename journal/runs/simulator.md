@@ -139,3 +139,5 @@ What we guessed wrong:
 - The check's first form missed the fetched row in two runs. Its readers of cold rows were still waiting for earlier calls, or began before the fault. They are now idle until it has struck.
 - Two tests had stopped reaching their rule, because of later fixes: that of a stale read that goes by the clock alone, and that of a swap under unlike filters. Each has a new test.
 - A restart that does without the council's member with three votes was planted too, and `TestEightNodesWaitForTheLastOfASite` passed. Probably the seal still waits for that node. It is not in the list.
+
+Three more were caught by none of the first 226 seeds, and rest on their own tests: `answer-outlives-a-doubt`, `copy-as-of-a-link-has-its-pieces` and `any-member-casts-the-spare-votes`.

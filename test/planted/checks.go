@@ -39,7 +39,7 @@ func someTests(pkg, args string) check {
 func oneTest(pkg, name string) check { return someTests(pkg, "-test.run ^"+name+"$") }
 
 func someSeeds(first string, count int) check {
-	return check{simulator, mainPackage, fmt.Sprintf("simulate --seed %s --seeds %d --workers %d", first, count, *workers)}
+	return check{simulator, mainPackage, fmt.Sprintf("simulate --seed %s --seeds %d --workers %d --max-failures 0", first, count, *workers)}
 }
 
 // checks returns those that may catch a bug, the cheapest and likeliest first.
@@ -111,8 +111,8 @@ func (c check) read(line string) *failure {
 	return nil
 }
 
-// run returns a check's first failure, or nil if it passes.
-func (b *build) run(ctx context.Context, c check) (first *failure, _ error) {
+// run returns the first of a check's failures that counts, or nil.
+func (b *build) run(ctx context.Context, c check, counts func(*failure) bool) (first *failure, _ error) {
 	program, err := b.program(ctx, c.pkg)
 	if err != nil {
 		return nil, err
@@ -128,20 +128,23 @@ func (b *build) run(ctx context.Context, c check) (first *failure, _ error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	last := ""
+	last, failed := "", false
 	for lines := bufio.NewReader(out); ; {
 		line, err := lines.ReadString('\n')
 		if err != nil {
 			break
 		}
-		if last = line; first == nil {
-			first = c.read(line)
+		last = line
+		if f := c.read(line); f != nil && first == nil {
+			if failed = true; counts(f) {
+				first = f
+			}
 		}
 		if first != nil && c.startsNoNode() {
 			kill()
 		}
 	}
-	if err := cmd.Wait(); err != nil && first == nil {
+	if err := cmd.Wait(); err != nil && !failed {
 		return nil, fmt.Errorf("%s %s: %w: %s", c.pkg, c.args, err, last)
 	}
 	return first, nil

@@ -37,7 +37,7 @@ type verdict string
 const (
 	caught  verdict = "caught"
 	escaped verdict = "ESCAPED"
-	// untried is a bug that could not be planted or built, or one of whose checks fails without it.
+	// untried is a bug that could not be planted, built or run.
 	untried verdict = "UNTRIED"
 )
 
@@ -110,24 +110,24 @@ func try(ctx context.Context, b bug, sound *build) (_ verdict, detail string) {
 	}
 	defer planted.remove()
 	var unsound []string
-	for _, c := range b.checks() {
-		failure, err := planted.run(ctx, c)
+	needsTheBug := func(f *failure) bool {
+		without, err := sound.run(ctx, f.again, func(*failure) bool { return true })
 		if err != nil {
-			return untried, err.Error()
+			unsound = append(unsound, err.Error())
+		} else if without != nil {
+			unsound = append(unsound, f.what)
 		}
-		if failure == nil {
-			continue
-		}
-		switch without, err := sound.run(ctx, failure.again); {
-		case err != nil:
+		return err == nil && without == nil
+	}
+	for _, c := range b.checks() {
+		if failure, err := planted.run(ctx, c, needsTheBug); err != nil {
 			return untried, err.Error()
-		case without == nil:
+		} else if failure != nil {
 			return caught, failure.what
 		}
-		unsound = append(unsound, failure.what)
 	}
 	if len(unsound) > 0 {
-		return untried, "these fail without it too: " + strings.Join(unsound, "; ")
+		return escaped, "these fail without it too: " + strings.Join(unsound, "; ")
 	}
 	return escaped, ""
 }
