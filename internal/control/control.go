@@ -257,6 +257,8 @@ func (c *Control) adopt(next *cluster.Epoch) {
 	if next.Number > c.epoch.Number {
 		saved = c.holdLogsBack(next)
 		c.placement.epochWatch, news = epochWatch{began: now, moved: now}, "a new epoch has begun"
+	} else {
+		c.placement.noteStandby(c.epoch.Standby, next.Standby, now)
 	}
 	c.placement.reconsiderAbandoning(next)
 	c.placement.dropOvertakenChanges(next)

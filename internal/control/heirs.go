@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/cluster"
 )
@@ -13,6 +14,35 @@ import (
 // A lead of less than leastLead pages is made up in a fraction of a second, and is not worth a revision.
 const leastLead = 32
 
+// A standby that has been away for under longestAbsence gets its place back.
+const longestAbsence = time.Minute
+
+func (w *epochWatch) noteStandby(old, next cluster.Process, now time.Duration) {
+	switch {
+	case next == old:
+	case now >= w.displacedUntil:
+		if old.Node != "" {
+			w.displaced, w.displacedUntil = old, now+longestAbsence+2*settleTime
+		}
+	case next == w.displaced:
+		w.displacedUntil = 0
+	}
+}
+
+// claimant returns the index of the standby that is due its place back, or else that of the heir.
+func (p *planner) claimant(ranked []cluster.Process, heir int) int {
+	i := slices.Index(ranked, p.displaced)
+	if i <= heir || p.now >= p.displacedUntil || !p.view.Running(p.displaced) || p.grade(p.displaced.Node) != settled {
+		return heir
+	}
+	if p.warmth(ranked[heir]).Pages > clearLeadOver(p.warmth(p.displaced).Pages) {
+		return heir
+	}
+	return i
+}
+
+func clearLeadOver(pages int) int { return pages + pages/4 + leastLead }
+
 func (p *planner) warmth(node cluster.Process) cluster.Warmth {
 	if !p.view.Running(node) {
 		return cluster.Warmth{}
@@ -21,10 +51,9 @@ func (p *planner) warmth(node cluster.Process) cluster.Warmth {
 }
 
 // favourWarmest reorders a site's candidates for the vote, of which the one at index heir would be its heir. A settled node that has
-// clearly more rows takes that place. If its table is behind, it first gets the last vote, by which it catches up.
+// clearly more rows takes that place, or else the standby that had lost it. If its table is behind, it first gets the last vote, by which it catches up.
 func (p *planner) favourWarmest(ranked []cluster.Process, heir int) {
-	pages := p.warmth(ranked[heir]).Pages
-	from, most := heir, pages+pages/4+leastLead
+	from, most := p.claimant(ranked, heir), clearLeadOver(p.warmth(ranked[heir]).Pages)
 	for i := heir + 1; i < len(ranked); i++ {
 		if pages := p.warmth(ranked[i]).Pages; pages > most && p.grade(ranked[i].Node) == settled {
 			from, most = i, pages
@@ -37,6 +66,9 @@ func (p *planner) favourWarmest(ranked []cluster.Process, heir int) {
 	if to < from {
 		copy(ranked[to+1:], ranked[to:from])
 		ranked[to] = warmest
+		if warmest == p.displaced {
+			p.because("%s is well again", warmest.Node)
+		}
 		p.because("%s has the most rows in memory", warmest.Node)
 	}
 }

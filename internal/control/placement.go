@@ -41,6 +41,9 @@ type epochWatch struct {
 	betterSince time.Duration
 	// coldSince is since when the move to that site has waited for it to be warm, or 0.
 	coldSince time.Duration
+	// displaced is the standby that has lost its place, and may claim it back until displacedUntil.
+	displaced      cluster.Process
+	displacedUntil time.Duration
 	// proven says that the first adjudicator has been well for settleTime of it.
 	proven bool
 	// highest is the highest frontier that any node has reported, and moved when it last rose.

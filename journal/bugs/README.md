@@ -787,6 +787,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [After an upgrade, `ADD PRIMARY KEY` always got 55006 on a table with an index that had been set aside](stale-index-blocks-a-primary-key.md) |
 | promise | [FOR UPDATE got 55P03 after 9 s, when the cluster had stalled](stall-in-a-lock-queue-blamed-on-rivals.md) |
 | promise | [A subscriber that stalled within a large row ended the streams of others, and kept its slot](stalled-subscriber-ends-other-streams.md) |
+| promise | [A standby with few rows did not get its place back](standby-with-few-rows-stays-displaced.md) |
 | promise | [A call's `start_ts` could follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
 | promise | [A node that was starved of processors, or often stopped for long, kept its roles](starved-node-keeps-its-roles.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |

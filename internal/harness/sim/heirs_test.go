@@ -193,3 +193,23 @@ func TestLateWordOfOneLockHoldsUpOnlyItsRow(t *testing.T) {
 		s.gets(other, "")
 	}, threeNodes)
 }
+
+func TestStandbyWithFewRowsGetsItsPlaceBack(t *testing.T) {
+	t.Parallel()
+	for _, size := range []func(*shape){threeNodes, fourNodes} {
+		script(t, func(s *stage) {
+			s.commit(s.east, credit(1))
+			s.runFor(6 * time.Second)
+			heir := s.machine(s.record.epoch().Standby.Node)
+			heir.pause()
+			s.runFor(4 * time.Second)
+			s.expect(s.record.epoch().Standby.Node != heir.id, "it has lost its place")
+			heir.resume()
+			s.within(10*time.Second, "it is the standby again", func() bool { return s.record.epoch().Standby.Node == heir.id })
+			s.runFor(3 * time.Second)
+			revision := s.record.epoch().Revision
+			s.runFor(10 * time.Second)
+			s.expect(s.record.epoch().Revision == revision, "the roles then rest")
+		}, size)
+	}
+}
