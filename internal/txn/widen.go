@@ -52,8 +52,9 @@ func (g *guess) strayIn(table keys.Table) {
 
 // noteStrays finds the tables in which the attempt is checked for what some locks did not foresee. A new row
 // counts only if nothing else explains the loss: most have another key at every try, which nobody else wants.
+// If it strays into yet another table, as among partitions, the next may be any that it has scanned, even with no check.
 func (s *session) noteStrays(g *guess, reserved []lock.Lock) {
-	had := reachesOf(reserved)
+	had, known := reachesOf(reserved), len(g.strayed)
 	var byNewRows guess
 	for i := range s.rows {
 		switch r := &s.rows[i]; {
@@ -64,8 +65,9 @@ func (s *session) noteStrays(g *guess, reserved []lock.Lock) {
 			byNewRows.strayIn(r.Key.Table())
 		}
 	}
+	wanders := known > 0 && len(g.strayed) > known
 	for i := range s.spans {
-		if read := &s.spans[i]; read.checked(s.opts.Isolation) && !had[reachOf(read.lock())] {
+		if read := &s.spans[i]; wanders || read.checked(s.opts.Isolation) && !had[reachOf(read.lock())] {
 			g.strayIn(read.span.Table)
 		}
 	}

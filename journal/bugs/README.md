@@ -12,6 +12,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
 | hang | [A schema change aborts the writers of every table of that name in its database](namesake-of-a-table-aborts-its-writers.md) |
+| hang | [Changes of a table starve slow writers of its namesake in another schema](namesake-starves-a-slow-writer.md) |
 | hang | [A damaged store that takes over half of its disk is not replaced until an operator acts](rebuild-needs-room-for-a-second-copy.md) |
 | hang | [A slow `FOR UPDATE` over many rows gets none while others keep taking those that it finds](slow-and-large-lock-keeps-missing.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
@@ -754,6 +755,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A far site's retries for the oldest row of a queue lose for ever](retries-for-the-oldest-row-lose-for-ever.md) |
 | promise | [In a line of over 55 s, a retry that begins otherwise, and sends its write and its COMMIT together, could need a sixth try](retry-that-commits-at-once-needs-a-sixth-try.md) |
 | promise | [If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try](retry-that-passes-an-early-turn-needs-a-sixth-try.md) |
+| promise | [At `REPEATABLE READ`, a retry widens its reservation by one partition a try](retry-widens-one-partition-a-try.md) |
 | promise | [A retry that locked nothing had its snapshot moved](retry-without-a-lock-moves-its-snapshot.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [The adjudicator's role went to nodes without rows](roles-go-to-cold-nodes.md) |
