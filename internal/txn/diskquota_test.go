@@ -207,3 +207,14 @@ func TestBareNamesTakeLittleOfTheReserve(t *testing.T) {
 		s.attempt.reset(s)
 	}
 }
+
+// An adjudicator takes a deletion that has a value for a damaged request.
+func TestDeletionOfACounterHasNoValue(t *testing.T) {
+	s := beginUniform(newTestGateway(t), "gate", nil)
+	if err := s.WriteCounter(keys.Delete, keys.Append(nil, keys.CounterTable, []byte{1}), nil); err != nil {
+		t.Fatal(err)
+	}
+	if got := s.rows[0].written; got != nil {
+		t.Errorf("it has the value %q", got)
+	}
+}

@@ -24,7 +24,10 @@ type order struct {
 // WriteCounter implements Tx.
 func (a *attempt) WriteCounter(op keys.Op, key keys.Key, value []byte) error {
 	a.counted = true
-	a.set(a.touch(key), op, a.arena.Copy(value))
+	if op != keys.Delete { // A deletion has no value, not even an empty one.
+		value = a.arena.Copy(value)
+	}
+	a.set(a.touch(key), op, value)
 	a.writeBytes += len(key) + len(value)
 	return a.account()
 }
