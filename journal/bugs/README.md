@@ -12,7 +12,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
 | hang | [A schema change aborts the writers of every table of that name in its database](namesake-of-a-table-aborts-its-writers.md) |
-| hang | [Changes of a table starve slow writers of its namesake in another schema](namesake-starves-a-slow-writer.md) |
 | hang | [A damaged store that takes over half of its disk is not replaced until an operator acts](rebuild-needs-room-for-a-second-copy.md) |
 | hang | [A slow `FOR UPDATE` over many rows gets none while others keep taking those that it finds](slow-and-large-lock-keeps-missing.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |

@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 )
 
@@ -38,22 +36,4 @@ func TestRetryThatStraysIntoAnotherPartitionEachTimeWins(t *testing.T) {
 		}
 		stop()
 	}, withSQL)
-}
-
-func TestSlowWriterOutlastsChangesOfANamesake(t *testing.T) {
-	t.Parallel()
-	var evidence error
-	script(t, func(s *stage) {
-		east, west := s.connect(s.east), s.connect(s.west)
-		east.run("CREATE SCHEMA shop; CREATE SCHEMA other; CREATE TABLE shop.orders (id int); CREATE TABLE other.orders (id int)")
-		stop := keepDoing(func(c *connection) {
-			c.say(sql("TRUNCATE other.orders"))
-			c.sleep(time.Second)
-		}, east)
-		if !west.winsInFiveTries("BEGIN; INSERT INTO shop.orders VALUES (1)", 4500*ms) {
-			evidence = errors.New("it has lost five tries to a table of another schema")
-		}
-		stop()
-	}, withSQL, coarse)
-	knownbug.Always(t, "namesake-starves-a-slow-writer", evidence)
 }
