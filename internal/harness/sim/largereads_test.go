@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +47,7 @@ func (s *stage) tryReport(takes time.Duration) (errs []error) {
 
 func TestLargeReaderThatIsQuickWins(t *testing.T) {
 	t.Parallel()
+	const oneReservation = time.Second + 2*150*ms
 	script(t, func(s *stage) {
 		_, stop := s.loops(4, func(int) request { return request{steps: []step{credit(1)}} })
 		s.runFor(time.Second)
@@ -54,6 +56,11 @@ func TestLargeReaderThatIsQuickWins(t *testing.T) {
 		errs := s.tryReport(800 * ms)
 		s.expect(len(errs) == 3 && errs[2] == nil, "its third try commits, but they got %v", errs)
 		stop()
+		for _, op := range s.record.operations {
+			if slices.Contains(op.program.steps, credit(1)) {
+				s.expect(op.err == nil && op.ended-op.began < oneReservation, "%v commits after one reservation at most, but took %v", op, op.ended-op.began)
+			}
+		}
 	})
 }
 

@@ -222,15 +222,18 @@ func (t *terminal) loseAtTwoLocks(rival *terminal) {
 
 func TestWaryRetryReadsALargeResult(t *testing.T) {
 	t.Parallel()
-	script(t, func(s *stage) {
-		east, west := s.connect(s.east), s.connect(s.west)
-		east.loseAtTwoLocks(west)
-		east.run("BEGIN")
-		east.run("SELECT n FROM seats WHERE id = 1")
-		east.run(lockSeat, 2, "UPDATE")
-		east.does("SELECT repeat('x', 1000000) FROM generate_series(1, 68)")
-		east.run("COMMIT")
-	}, withSQL)
+	for _, locks := range []bool{false, true} {
+		script(t, func(s *stage) {
+			east, west := s.connect(s.east), s.connect(s.west)
+			east.loseAtTwoLocks(west)
+			east.run("BEGIN")
+			if east.run("SELECT n FROM seats WHERE id = 1"); locks {
+				east.run(lockSeat, 2, "UPDATE")
+			}
+			east.does("SELECT repeat('x', 1000000) FROM generate_series(1, 68)")
+			east.run("COMMIT")
+		}, withSQL)
+	}
 }
 
 func TestQueueInASubqueryConflictsOnlyOverWhatRejectedARow(t *testing.T) {

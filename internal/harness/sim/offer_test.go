@@ -157,9 +157,10 @@ func TestSecondFaultAtEachStepOfAHandOff(t *testing.T) {
 						s.within(100*ms, "the next epoch is offered", func() bool { return s.reached[wasOffered] > 0 })
 						s.runFor(after)
 						strike(s, struck, old)
-						s.within(10*time.Second, "west serves", s.west.serving)
+						deadline := s.now + 8*time.Second
+						s.within(deadline-s.now, "west serves", s.west.serving)
 						op := s.submit(s.west, request{steps: []step{credit(1)}})
-						s.runUntil(8*time.Second, func() bool { return op.over })
+						s.runUntil(deadline-s.now, func() bool { return op.over })
 						s.expect(op.over && op.err == nil, "%v commits, with %s struck after %v", op, struck[0].id, after)
 						s.network.hindrances = nil
 						s.startAll()

@@ -59,11 +59,14 @@ func TestAdjudicatorStaysWhenAllDisksAreSlow(t *testing.T) {
 
 func TestSlowNodeLosesItsRolesWithinASecond(t *testing.T) {
 	t.Parallel()
-	slowDisk := func(_ *stage, m *machine) func() {
-		m.slowSync = 100 * ms
-		return func() { m.slowSync = 0 }
+	slowDisk := func(sync time.Duration) func(*stage, *machine) func() {
+		return func(_ *stage, m *machine) func() {
+			m.slowSync = sync
+			return func() { m.slowSync = 0 }
+		}
 	}
-	for kind, slow := range []func(*stage, *machine) func(){(*stage).slowly, (*stage).haltingly, slowDisk} {
+	// A sync of over 60 ms is slow.
+	for kind, slow := range []func(*stage, *machine) func(){(*stage).slowly, (*stage).haltingly, slowDisk(61 * ms), slowDisk(100 * ms)} {
 		for _, place := range []int{0, 1, 3} {
 			script(t, func(s *stage) {
 				victim := s.machine(s.record.epoch().Logs[0].Voters[place].Node)
