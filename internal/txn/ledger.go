@@ -9,7 +9,6 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
-	"tidewater/internal/txn/admission"
 )
 
 // The disks' reports are late, so work reserves its room before it takes it. A request that goes whole does that here, from
@@ -182,13 +181,8 @@ func (s *session) settleDisk(call *submitCall, mayHaveCommitted bool) {
 	call.diskClaim = diskClaim{}
 }
 
-// Balance returns an error if memory or disk is reserved, although no transaction is under way. No session may run meanwhile, so it is for the simulator.
+// Balance returns an error if memory or disk is reserved. None may be once all transactions have ended.
 func (g *Gateway) Balance() error {
-	for _, s := range g.sessions {
-		if s.ticket != (admission.Ticket{}) {
-			return nil
-		}
-	}
 	if memory, disk := g.Reserved(); memory != 0 || disk != 0 {
 		return fmt.Errorf("transactions have left %d bytes of memory reserved, and %d of the disks", memory, disk)
 	}

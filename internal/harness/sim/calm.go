@@ -22,9 +22,9 @@ func (w *world) runCalmly() {
 	first := len(w.record.operations)
 	w.runFor(w.length)
 	w.resting = true
+	w.hurry(lockersHurry)
 	waiting := func(op *operation) bool { return !op.over && op.pause < slowPause }
-	// A slow client keeps its locks for as long as it likes, so each answer that it gets is progress too.
-	progress := func() int { return len(w.record.ended) + w.slowLockersAnswers }
+	progress := func() int { return len(w.record.ended) }
 	for before := -1; slices.ContainsFunc(w.record.operations, waiting); {
 		if before == progress() {
 			for _, op := range w.record.operations {

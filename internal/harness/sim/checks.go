@@ -115,9 +115,7 @@ func (c *client) answered(op *operation) {
 	if waited := c.now - op.asked; waited > answerLimit && c.stalled < op.asked {
 		c.fail("patience", "%v waited %v for an answer", op, waited)
 	}
-	if op.asked = c.now; op.interactive && op.pause >= slowPause && (op.sql != nil || slices.ContainsFunc(op.program.steps, step.locks)) {
-		c.slowLockersAnswers++
-	}
+	op.asked = c.now
 }
 
 // checkOrder is promise 5: timestamps are unique, lie in their epochs, and follow real time.

@@ -258,7 +258,7 @@ func (c *client) send(r request) *operation {
 			return
 		}
 		c.answered(op)
-		c.sleep(r.pause)
+		c.dawdle(op, r.pause)
 		op.asked = c.now
 		tx.SetContext(ctx)
 	}

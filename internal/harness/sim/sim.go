@@ -157,10 +157,14 @@ func (w *world) allServe() bool {
 }
 
 // checkProgress waits until every site has all rows, and each member has then committed a write and
-// read all of them. It returns what was still missing at the limit, or "".
+// read all of them, and has nothing reserved. It returns what was still missing at the limit, or "".
 func (w *world) checkProgress() (missing string) {
 	begun, done := map[*process]bool{}, map[*process]bool{}
+	began := w.now
 	w.runUntil(recoveryLimit, func() bool {
+		if w.now >= began+recoveryLimit/2 {
+			w.hurry(lockersHurry)
+		}
 		if missing = w.incomplete(); missing != "" {
 			return false
 		}
@@ -182,13 +186,26 @@ func (w *world) checkProgress() (missing string) {
 			}
 			if !done[p] {
 				missing = fmt.Sprintf("%s has not committed and read", p.id)
-			} else if err := p.cores.Gateway.Balance(); err != nil {
-				missing = fmt.Sprintf("at %s, %v", p.id, err)
 			}
 		}
+		if missing != "" {
+			return false
+		}
+		w.hurry(allHurry)
+		missing = w.unbalanced()
 		return missing == ""
 	})
 	return missing
+}
+
+// unbalanced names a member that has memory or disk reserved, if there is one.
+func (w *world) unbalanced() string {
+	for _, member := range w.record.epoch().Members {
+		if err := w.machine(member.ID).process.cores.Gateway.Balance(); err != nil {
+			return fmt.Sprintf("at %s, %v", member.ID, err)
+		}
+	}
+	return ""
 }
 
 func (c *client) commitAndRead() bool {

@@ -414,7 +414,7 @@ func (c *connection) step(statements ...statement) result {
 	if c.status != 'T' {
 		return result{}
 	}
-	c.sleep(c.op.pause)
+	c.dawdle(c.op, c.op.pause)
 	return c.say(statements...)
 }
 

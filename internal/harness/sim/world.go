@@ -32,8 +32,7 @@ type world struct {
 	current *client
 	// resting tells the clients to begin nothing new.
 	resting bool
-	// slowLockersAnswers counts the answers to slow clients that may hold locks.
-	slowLockersAnswers int
+	haste   haste
 	// clocksErred says that some clock has been out of its bound.
 	clocksErred bool
 	// installed says that SQL's tables are there, and installer is the process that last tried to make them.
