@@ -13,7 +13,8 @@ type Pause struct {
 	// Probes is that for an uncontended commit, failed tries included.
 	Probes time.Duration
 	// Contended is that of the other one-message transactions, which meet on hot rows. Interactive ones are not
-	// timed, since they wait for each other's turns for seconds with no fault at all.
+	// timed, since they wait for each other's turns for seconds with no fault at all. One that waits for a lock is timed
+	// from when its row is free.
 	Contended time.Duration
 	// Load is that of a request of the open-loop load, from when it was due.
 	Load time.Duration
@@ -51,6 +52,11 @@ func Pauses(h *history.History) []Pause {
 			for _, p := range struck(t.Begin, t.End, t.Node) {
 				p.Contended = max(p.Contended, t.Slowest)
 			}
+		case t.Lock != nil && t.Form != history.Interactive:
+			free := freeSince(h, t)
+			for _, p := range struck(free, t.End, t.Node) {
+				p.Contended = max(p.Contended, t.End-free)
+			}
 		}
 	}
 	for _, w := range h.Load {
@@ -59,6 +65,23 @@ func Pauses(h *history.History) []Pause {
 		}
 	}
 	return pauses
+}
+
+// freeSince returns when a one-message transaction that locks can no longer have been waiting for another's turn.
+func freeSince(h *history.History, t *history.Txn) history.Time {
+	free := t.Begin
+	for i := range h.Txns {
+		other := &h.Txns[i]
+		switch o := other.Lock; {
+		case o == nil || other == t || other.Begin > t.End:
+		case o.Wanted != t.Lock.Wanted && o.Policy != history.SkipLocked:
+		case other.Result != history.OK && other.Code != "55P03":
+			free = max(free, other.End+giveUpTakes+unlockTakes)
+		case o.Answered < t.End || other.Form != history.Interactive:
+			free = max(free, other.End)
+		}
+	}
+	return min(free, t.End)
 }
 
 func (j *judge) checkPauses() {

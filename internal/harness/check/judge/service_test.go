@@ -88,6 +88,12 @@ func TestLiveness(t *testing.T) {
 		}
 	}
 	contends := func(s *sketch) { s.txn(0, 2500).commits(x) }
+	locksAfter := func(held int) func(*sketch) {
+		return func(s *sketch) {
+			s.txn(0, held).locks(history.Waits, 1, 0)
+			s.txn(100, 3000).locks(history.Waits, 1, 1).as(history.Statement).with(func(t *history.Txn) { t.Lock.Answered = t.End })
+		}
+	}
 	loadWaits := func(w history.LoadWait) func(*history.History) {
 		return func(h *history.History) { h.Load = []history.LoadWait{w} }
 	}
@@ -99,6 +105,8 @@ func TestLiveness(t *testing.T) {
 		{name: "a long pause at the node that was lost", tell: probes("east-1")},
 		{name: "a contended request waits", tell: during("west-1", contends), broken: history.Pause, says: "contended"},
 		{name: "or does so at the node that was lost", tell: during("east-1", contends)},
+		{name: "a one-message lock waits for a holder", tell: during("west-1", locksAfter(2800))},
+		{name: "or for long after that has ended", tell: during("west-1", locksAfter(500)), broken: history.Pause, says: "2.500s"},
 		{name: "the load waits", tell: during("west-1", nothing), spoil: loadWaits(late), broken: history.Pause, says: "the load"},
 		{name: "or does so at the node that was lost", tell: during("east-1", nothing), spoil: loadWaits(late)},
 		{name: "the load fails at a site that is partly up", tell: during("east-1", nothing), spoil: loadWaits(failed), broken: history.Pause, says: "never"},
