@@ -220,7 +220,7 @@ func (p *pair) try(mutant string, following []step) {
 			got, want = slices.DeleteFunc(got, isRow), slices.DeleteFunc(want, isRow)
 		}
 		if ours != theirs || ours == "" && !slices.Equal(got, want) && !unordered.MatchString(history+strings.Join(want, " ")) {
-			if !p.known.has(history) {
+			if ours == "XX000" && theirs != ours || !p.known.has(history) { // No reason excuses an internal error.
 				p.report(history, got, want)
 			}
 			return
