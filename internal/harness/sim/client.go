@@ -31,6 +31,8 @@ type client struct {
 	// busy is its last operation, and reading says that its last call was for rows or changes.
 	busy    *operation
 	reading bool
+	// crawls says that it is sending megabytes in fragments of a few bytes, which takes minutes.
+	crawls bool
 	// followed is how far it has read the change feed.
 	followed clock.Timestamp
 }

@@ -12,6 +12,8 @@ import (
 	"tidewater/internal/txn"
 )
 
+const tinyFragment = 12
+
 // useTinyPieces has a process stage transactions of two or three writes, with a few bytes in each run, request and piece.
 func (p *process) useTinyPieces() {
 	random := rand.New(rand.NewPCG(uint64(p.board.Self.Boot), 2))
@@ -21,7 +23,7 @@ func (p *process) useTinyPieces() {
 	sizes.TrackedParents = int(p.board.Self.Boot % 7)
 	if p.sqlShape != nil {
 		sizes.SummarizeShort = true
-		sizes.FragmentBytes = oneOf(random, 12, 4096) // The record finds other runs' values by their bytes.
+		sizes.FragmentBytes = oneOf(random, tinyFragment, 4096) // The record finds other runs' values by their bytes.
 	}
 	if random.IntN(2) == 0 {
 		p.cores.All[actor.Frontier].(*frontier.Follower).MoveSlowly()

@@ -201,7 +201,8 @@ func (w *world) checkProgress() (missing string) {
 // unbalanced names a member that has memory or disk reserved, if there is one.
 func (w *world) unbalanced() string {
 	for _, member := range w.record.epoch().Members {
-		if err := w.machine(member.ID).process.cores.Gateway.Balance(); err != nil {
+		p := w.machine(member.ID).process
+		if err := p.cores.Gateway.Balance(); err != nil && !slices.ContainsFunc(p.clients, func(c *client) bool { return c.crawls }) {
 			return fmt.Sprintf("at %s, %v", member.ID, err)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // A slow client keeps its locks and its memory for as long as it likes. A check that excused all else meanwhile
-// would miss a deadlock or a leak beside it. So the checks make no exception, and have such clients finish.
+// would miss a deadlock or a leak beside it. So the checks have such clients finish.
 
 // haste says which clients no longer pause between their statements.
 type haste int

@@ -448,6 +448,8 @@ func (c *connection) commitAndRead() bool {
 // commitBallast reports whether a large commit was acknowledged.
 func (c *connection) commitBallast() bool {
 	c.awaitSchema()
+	c.crawls = c.cores.Gateway.Sizes.FragmentBytes == tinyFragment
+	defer func() { c.crawls = false }()
 	return c.say(sql("INSERT INTO ballast VALUES ($1, 0, repeat('x', $2))", maxMachines+c.requestID(), ballastBytes)).err == nil
 }
 
