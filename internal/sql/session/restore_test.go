@@ -3,6 +3,7 @@ package session
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"tidewater/internal/base/knownbug"
 	"tidewater/internal/txn/txntest"
@@ -53,11 +54,20 @@ func TestPartitionIsLoadedWhileItsParentGetsAKey(t *testing.T) {
 			if got := changed.take(); got != "55P03, I" && got != "BEGIN, 55P03, E" {
 				t.Errorf("the change did not wait: %s", got)
 			}
+			idle.Query([]byte("ROLLBACK; SET lock_timeout = 0"))
+			over := make(chan struct{})
+			go func() {
+				defer close(over)
+				idle.Query([]byte("BEGIN; " + change))
+			}()
+			select {
+			case <-over:
+				t.Errorf("with no lock_timeout, the change did not wait: %s", changed.take())
+			case <-time.After(100 * time.Millisecond): // A change that is not yet waiting by then passes too.
+			}
 			loader.Query([]byte("COMMIT"))
 			loaded.expect(t, "COMMIT, I")
-			for _, text := range []string{"ROLLBACK; RESET lock_timeout", "BEGIN; " + change} {
-				idle.Query([]byte(text))
-			}
+			<-over
 			changed.take()
 			idle.Query([]byte("COMMIT"))
 			changed.expect(t, "COMMIT, I")
