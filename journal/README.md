@@ -108,6 +108,7 @@ Start with the first three.
 | **Testing and operating** | |
 | [contradictions](contradictions.md) | Where the documents disagreed, or a promise had shrunk, which side was right? |
 | [simulator](simulator.md) | How are rare races found, and which were? |
+| [changed-tests](changed-tests.md) | Which tests were changed after they had failed, and are they as strict as before? |
 | [simulated-sql](simulated-sql.md) | How does a seed run real SQL, and what judges it? |
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
 | [monitoring](monitoring.md) | How does one node tell what the clients of all are doing, and what does that cost? |

@@ -1,0 +1,60 @@
+# Tests that were changed after they failed
+
+**The problem.** Whoever changes a failing test has a reason to think it wrong. So a review that had written none of these changes read each, and asked
+two things: did the old test forbid what the contract allows, and what passes now that should not?
+
+Nearly every old test was wrong. But several changes excused more than was needed. Making those strict again showed no bug in the database.
+
+## Up to 8a43593f
+
+| test | change | was it wrong? | as strict? |
+| --- | --- | --- | --- |
+| the check's order of `clock_timestamp()` | d6777562, 36e2d22a | yes: when all clocks are set back, the time must follow | **yes**, for all that is promised. The fault must aim at all clocks, and one must be seen out of its bound |
+| the check's pauses | a5dc0ab3, 5b8139bb | yes: a holder keeps its row for 2.5 s on purpose, and the limit is 2 s | it was not: a one-message `FOR UPDATE` had only its 10 s. **Restored**: it is timed from when its row is free |
+| the simulator's *calm* | cd0c5219 | yes: a slow holder rightly keeps others waiting | it was not: its answers hid a standstill on other rows, until a time-out ended that. **Restored**: the old judge is back, and slow clients that lock stop pausing when the load ends |
+| the log's invariant | 6035c60f | yes: a second copy within another run is no gap | **yes**: it asks whether any run has the entry before, and not only the neighbour |
+| the ledger's audit | bbf19ec1 | yes: its length grew with the run, and counted as recovery | **yes** for sums and running balances, and it now checks places too. The index of postings is counted, and no longer probed for each payment |
+| seeds with mixed releases | 7ad176c3 | yes: a clock a day from all others must be fenced | **yes**: no judge changed |
+| the load's audit | fbaa0291, 0ffd4f8d | yes: a request in doubt has no last moment to commit | **yes** for each site's rows. **Not** for the freshness of the other sites' snapshots: see below |
+| time limits under the race detector | ea220643, 40050099, 1ba7b5a1 | yes: they judged the detector's speed | **yes**: a hang still fails, and without the detector the minute stands and all three store tests run. The detector no longer sees the test of small disks |
+| `TestRoomOpensAgainAlthoughFewCallsAreDear` | fe1385b5 | no | **yes**: it had already got its 3 µs back, beside the 5 |
+| `TestSlowNodeLosesItsRolesWithinASecond` | 612bc961 | yes: a sync was slow from 60 ms before the test was written, and it had 50 | it was not, at 100 ms. **Restored**: it also has 61 |
+| `TestSecondFaultAtEachStepOfAHandOff` | 612bc961 | yes: it asked a node that had not started | it was not: 8 s had become 18. **Restored**: 8 s in all |
+| the mutants that may differ | 9c11a7d4, c3661f65, 9e04e1df | the mutants were new, so none that had agreed is excused by these commits | **in part**: see below. A listed mutant now fails if it gets an internal error |
+
+## Since
+
+| test | change | was it wrong? | as strict? |
+| --- | --- | --- | --- |
+| the simulator's balance | f59092b1 | yes: an open transaction keeps its memory | it was not: any open transaction, even one that never ends, turned the check off for its node. **Restored**: clients finish, and then nothing may be reserved |
+| `testQueueByIndex` | f195c0fa | yes: `SKIP LOCKED` passes rows that the editor is waiting to write | **yes**: no job is taken twice and no edit is lost, and without the editor none is passed |
+| the quick large reader | f195c0fa | the promise changed: such a reader now wins, so writers wait | it was not: their wait had no bound. **Restored**: a second and two round trips. The longest is 1.03 s |
+| `TestPartitionIsLoadedWhileItsParentGetsAKey` | 6afaac37 | its wider form was never committed | it never had a change wait and then commit, as `pg_restore` needs. **It now has** |
+| the sweeps' crashes | e9f3a920 | yes: its seed did not decide its load | **yes**: it has its 60 rounds back, and the same five sweeps |
+| `TestWaryRetryReadsALargeResult` | c89bac4a | no, but a retry is now wary only after a lock | the case without a lock was gone. **Restored**: it has both |
+| the schema of a seed with tiny pieces | 0847ab69 | yes: no real node sends one tiny piece in a round trip | **yes**: only the installation is quicker |
+| timestamps that are astray | 6da6a4f2 | its step went from 1 µs to `clock.Distinct`, 1.1 µs, with the code's | **yes**, and it now compares two nodes |
+| `TestRoleNeitherLearnsNorForbidsAnothersName` | 47cb1725 | yes: its two roles had one login, which now owns its names | **yes**, between two logins |
+
+The other changes to tests from 533e62bc to b433b491 loosen no limit.
+
+## A slow holder outlasted the recovery
+
+At 533e62bc, seed 33013438 failed *progress*: one node's write got 55P03 twice, behind a client that paused for seconds between its statements. The load was wrong,
+since it could rightly keep a lock for longer than the 30 s of recovery.
+
+| option | outcome |
+| --- | --- |
+| more time while a slow client gets answers | not built. That is how *calm* came to miss a standstill |
+| write a row that nobody locks | not built. A lock that outlives its holder would pass |
+| after 15 s, slow clients that lock stop pausing | chosen. The limit and the rows are the same, and a slow client that locks nothing must still hold nobody up |
+
+That seed draws another run by now, so `slowclients_test.go` tells its story. Two more scripts there show a standstill and reserved memory that the earlier judges passed.
+
+**What we guessed wrong.** That all clients can be made to finish. Seed 283 sends 2 MiB in fragments of 12 bytes, which takes minutes even with the usual window. A node's balance is not judged while it does that.
+
+## What is still weaker
+
+- The load's audit takes a fresh snapshot at one site. Only `tidewater check`, the simulator and the load's sampled answers judge freshness at the others.
+- A listed mutant may give any answer but an internal error, and not only the one that its reason describes. About a third are listed only because earlier trials have moved the two servers' sequences apart.
+- The check takes a row for locked until 4 s after a holder has failed, and while any `SKIP LOCKED` is open.
