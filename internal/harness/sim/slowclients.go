@@ -9,13 +9,12 @@ import (
 // A slow client keeps its locks and its memory for as long as it likes. A check that excused all else meanwhile
 // would miss a deadlock or a leak beside it. So the checks have such clients finish.
 
-// haste says which clients no longer pause between their statements.
+// haste says which clients no longer pause between their statements. At 0, all do pause.
 type haste int
 
 const (
-	nobodyHurries haste = iota
 	// Those that lock nothing stay slow, since they have no right to hold anybody up.
-	lockersHurry
+	lockersHurry haste = iota + 1
 	// Large commits too, which take minutes in a run that sends one tiny piece in each round trip.
 	allHurry
 )
