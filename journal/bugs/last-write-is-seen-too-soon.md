@@ -1,16 +1,17 @@
-# An `EXECUTE` and a deferred `STABLE` trigger saw a write that PostgreSQL hides
+# An `EXECUTE` and a deferred `STABLE` trigger see a write that PostgreSQL hides
 
 - **Kind:** wrong answer
-- **State:** mended
-- **Test:** `TestScripts` in `internal/sql/sqltest`
+- **State:** open
+- **Test:** `TestLastWriteIsHiddenWherePostgreSQLHidesIt` in `internal/sql/sqltest`
 - **Found by:** testers of clients and of fixes
 
-**How it showed.** A deferred `STABLE` trigger saw the rows of the statement with which a simple query commits. A prepared write saw the last write of a SQL function among
-its arguments, and updated those rows again. `commandcounter.txt` has the cases.
+**How it showed.** A deferred `STABLE` trigger sees the rows of the statement with which a simple query commits. A prepared write sees the last write of a SQL function among
+its arguments, and updates those rows again. A prepared query that locks sees all its arguments' writes, and in PostgreSQL none. This breaks P41.
+To get the same from both, make the trigger `VOLATILE`, or call the function first.
 
-**Cause.** Every snapshot began a new command. In these two places PostgreSQL takes one without advancing its command counter.
+**Cause.** Every snapshot begins a new command. In these places PostgreSQL takes one without advancing its command counter, so the last write is hidden unless something else has advanced it.
 
-**Fix.** The executor notes where that counter stands: at the start of the latest statement, or after it if PL/pgSQL ran it or a foreign key was checked.
-Both places read as of that, and a write passes over the rows that share its command.
+**Fix.** One was made, and undone. It hid the latest statement's writes, unless PL/pgSQL had run that or a foreign key had been checked.
+But much more advances the counter, so it [let rows past a constraint trigger](constraint-trigger-misses-its-rows.md). A fix must follow every such place, and also which SQL functions PostgreSQL inlines.
 
-**Cost.** A transaction with a deferred trigger that is not volatile is run again only at its gateway, which knows by what protocol it came.
+**Cost.** None.

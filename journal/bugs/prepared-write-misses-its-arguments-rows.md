@@ -12,4 +12,5 @@ It was never released. `evaluations.txt` has the cases.
 
 **Fix.** A statement that changes or locks rows takes its snapshot after its arguments, as in 0.1.0.
 
-**Cost.** Such a statement saw all that its arguments had written, until [their very last write was hidden](last-write-is-seen-too-soon.md), as in PostgreSQL.
+**Cost.** Such a statement sees all that its arguments have written. PostgreSQL hides their very last write from it.
+For a query that locks, PostgreSQL hides them all, and fails with XX000 on a row that they have updated.

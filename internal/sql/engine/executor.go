@@ -103,7 +103,7 @@ func (x *Executor) forgetChanges() {
 }
 
 // KeepSnapshot has queries read the present rows until release is called, as that of an EXECUTE does whatever its arguments write.
-// A plan that changes rows gets a later one, as in PostgreSQL.
+// A plan that changes or locks rows takes its own snapshot, or it would pass over the rows that have been written since.
 func (x *Executor) KeepSnapshot() (release func()) {
 	x.asOf = x.run.Now()
 	return func() { x.asOf = exec.Snapshot{} }
@@ -296,12 +296,10 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	if p.needless != nil && p.needless(x.run) {
 		pending := x.run.Pending()
 		pending.Loads = true
-		x.run.CountAll()
 		x.run.SetPending(pending, 0)
 		return Tag{Command: "TRUNCATE TABLE"}, nil
 	}
 	if p.change != nil {
-		defer x.run.CountAll()
 		x.change(func(c *ddl.Change) {
 			if x.SmallBuildsOnly {
 				c.Staging = ddl.UnlessSmall
@@ -330,8 +328,6 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 		f.Pin(x.Origin.Snapshot)
 	} else if x.run.OnlyRowsWrittenSince(x.asOf) && p.unit.OnlyReads() {
 		f.Pin(x.asOf)
-	} else if x.run.OnlyRowsWrittenSince(x.asOf) {
-		f.Pin(x.run.Counted())
 	}
 	if x.Procedure != nil {
 		x.runProcedure(p, f)
@@ -398,18 +394,14 @@ func (x *Executor) Authorize(p *Plan) (err error) {
 	return nil
 }
 
-// Settle comes before the commit, and runs the checks and the triggers that have been deferred. atOnce says that
-// the commit is part of the last statement, as at the end of a simple query.
-func (x *Executor) Settle(atOnce bool) (err error) {
+// Settle comes before the commit, and runs the checks and the triggers that have been deferred.
+func (x *Executor) Settle() (err error) {
 	if x.run.Pending().Checks == nil {
 		return nil
 	}
 	defer fail.Catch(&err)
 	defer x.run.Finish()
-	if !atOnce {
-		x.run.CountAll()
-	}
-	x.schema.Settle(x.run, x.run.Counted(), true)
+	x.schema.Settle(x.run, true)
 	x.host.refresh()
 	return nil
 }

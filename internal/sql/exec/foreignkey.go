@@ -31,7 +31,6 @@ func (p *Parent) AppendKey(r *Run, dst []byte, values []types.Value) keys.Key {
 
 // Exists reports whether there is a parent with these values.
 func (p *Parent) Exists(f *Frame, values []types.Value) bool {
-	f.CountAll() // In PostgreSQL this is a query, which follows its statement.
 	f.key = p.AppendKey(f.Run, f.key[:0], values)
 	f.Handle(len(f.key))
 	return f.key != nil && f.Exists(f.key)

@@ -216,9 +216,6 @@ type Run struct {
 	Host     any
 	Triggers int
 
-	// counted is for Counted, and begun counts the statements that have taken a snapshot.
-	counted txn.Command
-	begun   int
 	// resumed is set while the commit does the work of an earlier statement.
 	resumed *order
 	// admitted are the OIDs of tables whose barriers have been found open since Start, by attempts that repeat.
@@ -269,7 +266,6 @@ func (r *Run) Start(tx txn.Tx, env Env) {
 // Repeat is Start for another attempt of the same Scout and Env, while no key of keys.SchemaTable has been written.
 func (r *Run) Repeat(tx txn.Tx) {
 	r.Tx, r.TxErr, r.lastRowTime, r.unreported, r.routes, r.repeats = tx, nil, 0, 0, 0, true
-	r.CountAll()
 }
 
 // RefuseInRebuild is called for an act that would outlast a rebuild, and then meet the builder's privileges.

@@ -19,8 +19,6 @@ import (
 // The zero Snapshot is that of a frame that runs no statement, such as an index build's, and shows the present.
 type Snapshot struct {
 	command txn.Command
-	// taken is set if it already lacked some writes when it was taken, and is the command that would have seen those.
-	taken   txn.Command
 	pinned  bool
 	catalog *catalog.Catalog
 }
@@ -39,37 +37,7 @@ func (f *Frame) BeginStatement() {
 	if !f.snapshot.pinned {
 		f.snapshot.command = f.Tx.Command()
 		f.snapshot.catalog = f.Catalog
-		f.counted, f.begun = f.snapshot.command, f.begun+1
 	}
-}
-
-// Counted returns the snapshot that PostgreSQL takes without advancing its command counter, as it does after the arguments of
-// an EXECUTE, and at the end of a simple query. That lacks the writes of the latest statement, unless PL/pgSQL has run it.
-func (r *Run) Counted() Snapshot {
-	now := r.Now()
-	if r.counted != txn.Present && r.counted != now.command {
-		now.command, now.taken = r.counted, now.command
-	}
-	return now
-}
-
-// CountAll has Counted show the present, until another statement begins.
-func (r *Run) CountAll() { r.counted = txn.Present }
-
-// Counting wraps a function in PL/pgSQL, which advances the counter after each of its statements.
-func Counting(function func(*Frame)) func(*Frame) {
-	return func(f *Frame) {
-		begun := f.begun
-		if function(f); f.begun != begun {
-			f.counted = f.Tx.Command()
-		}
-	}
-}
-
-// SharesCommandWith reports whether the old row was last written by a statement that a Counted snapshot lacks. To PostgreSQL
-// that is the frame's own command, which passes over the row.
-func (w *Writer) SharesCommandWith(f *Frame) bool {
-	return f.snapshot.taken != txn.Present && w.Rewritten(f) && !f.Tx.WrittenSince(f.oldKey, f.snapshot.taken)
 }
 
 // Snapshot returns that of the frame's statement, or the present if there is none.

@@ -130,9 +130,9 @@ func (c *compiler) function() func(f *exec.Frame) {
 		finish(f)
 	}
 	if c.late {
-		return exec.Counting(c.activation(begin, end))
+		return c.activation(begin, end)
 	}
-	return exec.Counting(func(f *exec.Frame) { end(f, begin(f)) })
+	return func(f *exec.Frame) { end(f, begin(f)) }
 }
 
 // deferred compiles by compile, and puts off any error until the result is run.

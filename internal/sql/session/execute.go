@@ -93,7 +93,6 @@ func (s *Session) executeLater(p *portal, limit int, copied *copyIn) {
 		return
 	}
 	s.absorbBind(p)
-	o.endsQuery = s.simple && s.endsQuery && s.block == noBlock
 	if copied != nil {
 		o.copyData, o.copyFile, o.announced = copied.data, copied.file, copied.announced
 	}

@@ -147,8 +147,6 @@ type op struct {
 	// The rest stays with the gateway.
 	settings *settings
 	inBlock  bool
-	// endsQuery says that it is the last statement of a simple query, which commits with it.
-	endsQuery bool
 	// precedesSettings says that the session has used its settings after it: see noteSettingsUsed.
 	precedesSettings bool
 	// received is when the op's message came.

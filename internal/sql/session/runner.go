@@ -221,8 +221,6 @@ func (r *runner) settle() error {
 		r.op = &last
 	} else if s == nil && r.program.endsOtherwise && exec.PendingOf(r.tx).Checks != nil {
 		return r.sendBack()
-	} else if s == nil && exec.PendingOf(r.tx).HasStableTrigger() {
-		return r.sendBack() // What that sees depends on endsQuery.
 	}
 	if len(r.overrides) > 0 {
 		r.op = new(*r.op)
@@ -236,7 +234,7 @@ func (r *runner) settle() error {
 			return err
 		}
 	}
-	return r.endOverrides(r.x.Settle(r.op.endsQuery))
+	return r.endOverrides(r.x.Settle())
 }
 
 // settleAndFinish is settle, and then finishes the surveys.

@@ -49,9 +49,6 @@ var agreements = []difference{
 			CREATE CONSTRAINT TRIGGER g AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION f()`)
 		return inOnePipeline("INSERT INTO t VALUES (1)")(c)
 	}, "ERROR 22012"},
-	{"stable trigger at an implicit commit", lastOf(`CREATE TABLE t (n int);
-		CREATE FUNCTION f() RETURNS trigger STABLE LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'raised %', (SELECT count(*) FROM t); RETURN NULL; END$$;
-		CREATE CONSTRAINT TRIGGER g AFTER INSERT ON t INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION f()`, "INSERT INTO t VALUES (1)"), "NOTICE raised 0"},
 	{"label in a finished portal", restAfterSwap("v", 0), "a"},
 	{"binary labels in a finished portal", restAfterSwap("ARRAY[v]", 1), "a"},
 	{"label in a row of a finished portal", restAfterSwap("ROW(v)", 0), "a"},
