@@ -10,5 +10,6 @@
 **Cause.** The fixes that added those forms did not wait for the format.
 
 **Fix.** Like `VARIADIC`, they give 0A000 until the upgrade is finalized. Nothing finds such a form by itself, so there may be others.
+A review found that a `w` of one column passed the guard at first.
 
 **Cost.** None.

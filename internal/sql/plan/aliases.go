@@ -66,9 +66,8 @@ func (u *Unit) boundAlias(c *pg.TypeCast, to types.Type) *expr {
 		in, _ := u.Locate(name)
 		o, _ := u.schema.Catalog.Relation(in, name.Relname)
 		oid = o.OID
-	case u.namesIndex && (to == types.Regproc || to == types.Regprocedure):
+	case u.namesIndex && (to == types.Regproc || to == types.Regprocedure) && !u.schema.mayGoBack():
 		if def, _ := u.functionWritten(written); def != nil {
-			u.RequireFinalized("a literal of regproc in the target of ON CONFLICT")
 			oid = def.OID
 		}
 	}

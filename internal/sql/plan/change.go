@@ -265,7 +265,7 @@ func (c *change) assigned(n *pg.Node, i int) *expr {
 			return c.store(c.subqueryRow[multi.Colno-1], i)
 		}
 		row := c.expandRecords(multi.Source.GetRowExpr().GetArgs())
-		if len(row) != len(multi.Source.GetRowExpr().GetArgs()) {
+		if !slices.Equal(row, multi.Source.GetRowExpr().GetArgs()) {
 			c.RequireFinalized("* in the row of a SET")
 		}
 		requireWidth(len(row))

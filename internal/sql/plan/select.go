@@ -119,6 +119,8 @@ type block struct {
 	pushdown *pushdown
 	// isBarrier says that no function of its reader may see a row that it leaves out.
 	isBarrier bool
+	// isExcept says that it is an EXCEPT. PostgreSQL pushes no condition into that, and keeps its rows from one lookup to the next.
+	isExcept bool
 	// locksLast says that assemble has left the locks to finish.
 	locksLast bool
 	// summary is set if the stores may reduce the rows of the first table.
@@ -178,6 +180,8 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	afterWhere := u.usesFrom()
 	switch {
 	case stmt.Larg != nil:
+		b.isExcept = stmt.Op == pg.SetOperation_SETOP_EXCEPT
+		opts.inFrom = opts.inFrom && !b.isExcept
 		u.over(b, u.setOperation(stmt, b.scope, opts))
 	case len(stmt.ValuesLists) > 0:
 		q := u.values(stmt.ValuesLists, b.scope, opts.lazy)
@@ -237,7 +241,7 @@ func (b *block) onlyFindsRows(stmt *pg.SelectStmt) bool {
 func (u *Unit) finish(b *block, opts queryOptions) *query {
 	origins := valuesOf(b.targets) // Sorting and grouping may put stand-ins in their places.
 	var early []*expr
-	if opts.inFrom && u.volatiles > b.volatiles {
+	if opts.inFrom && !b.isExcept && u.volatiles > b.volatiles {
 		b.pushdown, early = new(pushdown), b.earlyColumns()
 	}
 	onlyFilters := b.pushdown != nil && b.onlyFilters()

@@ -87,6 +87,18 @@ func TestNoBodyRunsThatTheLastReleaseCannotRun(t *testing.T) {
 	c.must("CREATE TABLE t (a int, b int)", "CREATE PROCEDURE setting() LANGUAGE plpgsql AS 'BEGIN UPDATE t SET (a, b) = ROW(w.*) FROM (VALUES (1, 2)) w; END'")
 	c.gives(naming, "ERROR 0A000")
 	c.gives("CALL setting()", "ERROR 0A000")
+	c.gives("UPDATE t SET (a) = ROW(w.*) FROM (VALUES (1)) w", "ERROR 0A000")
 	finalize()
 	c.must("CALL setting()", naming)
+}
+
+func TestArbiterWithARegprocIsFoundAsInTheLastRelease(t *testing.T) {
+	s, finalize := upgradingServer(t)
+	c := s.connect("tidewater", "tidewater")
+	const byPartial = "INSERT INTO t VALUES (2) ON CONFLICT (n) WHERE p = 'f'::regproc DO NOTHING"
+	c.must("CREATE TABLE t (id int PRIMARY KEY, n int, p regproc); CREATE FUNCTION f() RETURNS int RETURN 1", "CREATE UNIQUE INDEX ON t (n) WHERE p = 'f'::regproc")
+	c.must("INSERT INTO t VALUES (1) ON CONFLICT (id) WHERE p = 'f'::regproc DO NOTHING")
+	c.gives(byPartial, "ERROR 42P10")
+	finalize()
+	c.must("DELETE FROM t", byPartial)
 }
