@@ -77,6 +77,7 @@ func (l *Ledger) Release(bytes, written, reported int64, now time.Duration) {
 	if written == 0 {
 		return
 	}
+	l.forgetReported(now)
 	for i := range l.landing {
 		l.landing[i].left -= written
 	}
@@ -89,8 +90,12 @@ func (l *Ledger) Release(bytes, written, reported int64, now time.Duration) {
 	}
 }
 
-func (l *Ledger) room(reported int64, now time.Duration) int64 {
+func (l *Ledger) forgetReported(now time.Duration) {
 	l.landing = slices.DeleteFunc(l.landing, func(w landing) bool { return w.until <= now })
+}
+
+func (l *Ledger) room(reported int64, now time.Duration) int64 {
+	l.forgetReported(now)
 	for _, w := range l.landing {
 		reported = min(reported, w.left)
 	}
