@@ -681,6 +681,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A statement whose wait in line ended late was answered after 10.26 s](late-grant-gets-a-whole-grace.md) |
 | promise | [Row locks were lost in a planned move if their node's word came late](late-word-loses-row-locks.md) |
 | promise | [After a planned move, one late node kept every row from being locked for 2.5 s](late-word-of-one-lock-holds-up-all.md) |
+| promise | [Writes to scratch files got slower for as long as a node ran](ledger-keeps-every-scratch-write.md) |
 | promise | [A one-message transaction that takes turns can get 53000 after 6 to 8 s](line-slows-and-refuses-late.md) |
 | promise | [A one-message transaction went past the holder of a row that it locked and also wrote](lock-of-a-written-row-is-not-taken.md) |
 | promise | [At a site that was cut off, `pg_advisory_lock` heeded a cancel only after 3.5 s](lock-request-ignores-a-cancel.md) |

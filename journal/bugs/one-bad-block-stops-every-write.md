@@ -11,4 +11,4 @@
 
 **Fix.** The disk of a damaged store counts as any faulty one does: only while fewer than two sites are better off.
 
-**Cost.** None. That node's rebuild [still waits for room](rebuild-needs-room-for-a-second-copy.md).
+**Cost.** That node's rebuild [still waits for room](rebuild-needs-room-for-a-second-copy.md), and the writes that go on can fill the rest of its disk. Commits then need both other sites.
