@@ -42,6 +42,8 @@ type awaits struct {
 	// asOf is when the last complete round was asked, or 0. The frontier has every commit that was known
 	// anywhere then. Any goroutine may read it.
 	asOf atomic.Int64
+	// asOfWall is the same moment by this machine's wall clock.
+	asOfWall atomic.Int64
 }
 
 type awaitCall struct {
@@ -55,9 +57,10 @@ type awaitCall struct {
 }
 
 type round struct {
-	id    uint64
-	asked time.Duration
-	calls []*awaitCall
+	id        uint64
+	asked     time.Duration
+	askedWall clock.Timestamp
+	calls     []*awaitCall
 	// floor is the answer, or 0, and epoch that of the adjudicator that gave it.
 	floor clock.Timestamp
 	epoch cluster.EpochNumber
@@ -111,7 +114,7 @@ func (g *Gateway) ask(view *cluster.View, now time.Duration) {
 	if len(g.unasked) > 0 {
 		g.lastAsked = now
 	}
-	r := &round{id: g.lastRound, asked: now, calls: g.unasked}
+	r := &round{id: g.lastRound, asked: now, askedWall: g.board.Clock.Wall(), calls: g.unasked}
 	g.rounds, g.unasked = append(g.rounds, r), nil
 	g.Counters.FreshReads.Add(uint64(len(r.calls)))
 	g.env.Send(nearest.Adjudicator().Node, actor.Adjudicator, &adjudicator.AskFloor{Epoch: g.epoch.Number, Round: r.id, Urgent: g.readsWait()})
@@ -143,6 +146,7 @@ func (g *Gateway) completeRounds(frontier clock.Timestamp) {
 			g.answered = append(g.answered, earlier.calls...)
 		}
 		g.asOf.Store(int64(r.asked))
+		g.asOfWall.Store(int64(r.askedWall))
 		g.rounds = slices.Delete(g.rounds, 0, i+1)
 		return
 	}

@@ -22,8 +22,10 @@ func (g *Gateway) recent(maxAge time.Duration) (clock.Timestamp, bool) {
 		return 0, false
 	}
 	// The date is read first, so that it holds for the frontier that is read next.
-	asOf := time.Duration(g.asOf.Load())
+	asOf, asOfWall := time.Duration(g.asOf.Load()), clock.Timestamp(g.asOfWall.Load())
+	// The monotonic clock stands still while a machine is suspended, and the wall clock may be set back.
+	age := max(g.env.Now()-asOf, g.board.Clock.Wall().Sub(asOfWall))
 	at, view := g.frontier(), g.board.View.Load()
 	return at, view.HasServed && view.Trouble != cluster.CatchingUp && g.board.Clock.Now().Sub(at)+clockDoubt <= maxAge &&
-		asOf != 0 && g.env.Now()-asOf <= maxAge
+		asOf != 0 && age <= maxAge
 }

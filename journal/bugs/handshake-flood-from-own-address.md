@@ -16,4 +16,6 @@ processors, and so harms the open connections too. To accept nobody while others
 addresses get in](handshake-flood-keeps-clients-out.md). So let only the applications' networks reach the ports, and put no proxy in front
 that gives strangers their address.
 
+**Second reading.** It stands for a client whose first message has no secret, as with libpq. One that resumes a TLS session does show one, and could go first. That would spare only such drivers, and no first connection.
+
 **Cost.** None.

@@ -17,4 +17,6 @@ breaks P4 in the second. The read could wait for the client to confirm, but that
 others. What holds instead is that a read sees only commits that are decided and durable in two sites (P5), and that `tidewater.outcome`
 gives the acknowledgement again.
 
+**Second reading.** It stands. To have the client confirm only moves the doubt to that message.
+
 **Cost.** None.

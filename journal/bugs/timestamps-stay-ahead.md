@@ -14,8 +14,10 @@ and lose only 43 s of that a day. Their order is right.
 fix is possible. Until they are set right, every node sees exactly what it would after a true outage of an hour, in which it must commit
 within a minute, and near the time that its clocks show. A machine's uptime would not help: it is lost with the power, and otherwise shows
 that the clock has jumped, but not whether it was wrong before or after. Once one commit has been acknowledged, every later one must be
-stamped higher, so timestamps are ahead for an hour at least. They could return sooner than they do, but only by running slow.
-`max_staleness` is measured in timestamps, and would be stretched by as much, which turns a wrong time into wrong answers. To be rid of the
+stamped higher, so timestamps are ahead for an hour at least.
+To be rid of the
 error, stop all nodes for as long as it is, or restore a backup into a new cluster.
+
+**Second reading.** It stands that they are ahead for as long as the error was. It does not follow that they must take 2,000 times as long, which is [an open bug](timestamps-return-slowly.md).
 
 **Cost.** None.

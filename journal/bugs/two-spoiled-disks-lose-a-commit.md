@@ -17,7 +17,7 @@ site has the logs up to that change.
 It also waits if a [segment's header](log-ends-below-what-a-header-knows.md) or a [store that was set aside](store-that-is-set-aside-shows-nothing.md)
 says that a log was durable further, or if a [watermark tells of a later epoch](watermark-of-a-forgotten-epoch.md).
 
-The proof below is for disks that keep no sign. [Two kinds of sign are still passed over](signs-of-a-lost-commit-are-passed-over.md), which is an open bug.
+The proof below is for disks that keep no sign. [Two further kinds of sign](signs-of-a-lost-commit-are-passed-over.md) now count too.
 
 **Cause.** A site whose disk has gone back whole is, byte for byte, a site that the commit had not reached when the power failed. The third
 site has never heard of it either.
@@ -32,6 +32,8 @@ bad disk are promised to need no operator. So it goes on in the first. To have a
 stop all commits while one site is away.
 
 A sign on a node that is out of reach is as good as none. The disks within reach are then equal in both histories, and a power loss after which one node stays down needs no operator either.
+
+**Second reading.** It stands. A count of starts or a hash chain goes back with its disk. Only a witness that cannot be put back, such as a counter in hardware, would break the proof, and a node has none.
 
 **Cost.** None.
 

@@ -42,6 +42,9 @@ func (s *Steady) Now() Timestamp {
 	return Timestamp(offset).Add(s.source.Mono())
 }
 
+// Wall returns what this machine's own wall clock says, which may be anything.
+func (s *Steady) Wall() Timestamp { return s.source.Wall() }
+
 // Set starts the clock.
 func (s *Steady) Set(now Timestamp) { s.offset.Store(int64(now) - int64(s.source.Mono())) }
 

@@ -39,6 +39,26 @@ func TestClockThatIsBehindDoesNotHideASnapshotsAge(t *testing.T) {
 	})
 }
 
+// West's monotonic clock all but stands still, as in a machine that is suspended. Its wall clock goes on.
+func TestMonotonicClockThatStopsDoesNotHideASnapshotsAge(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		west := s.west.process
+		setRate := func(rate float64) {
+			before := west.Mono()
+			west.rate = rate
+			west.origin += before - west.Mono()
+		}
+		defer s.isolate(s.west)()
+		setRate(-0.99)
+		s.commit(s.east, credit(1))
+		s.runFor(2 * time.Second)
+		setRate(0)
+		s.gets(s.submit(s.west, staleRead(time.Second, 0)), pgerr.CannotServe)
+		s.gets(s.submit(s.west, staleRead(time.Minute, 0)), "")
+	})
+}
+
 // No read is fresh and nothing commits, so nothing but the gateway's own questions dates its frontier.
 func TestStaleReadsAreLocalWhileAllIsWell(t *testing.T) {
 	t.Parallel()
