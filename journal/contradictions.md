@@ -6,28 +6,31 @@ The rule for each: if a promise had shrunk because a run failed, the promise sta
 If it was the price of a fix, or a text was out of date, the true rule is said once and linked. The contract now says that a known issue narrows nothing.
 The other choice, to copy every exception into the contract, would have made each open bug a feature.
 
+A second reading checked these verdicts. **Weakened** marks where that rule was not kept: the promise gave way, and the system is as it was.
+
 ## The contradictions
 
 | about | verdict |
 | --- | --- |
 | peak load against the 17 machines | stands: the README says that peak is not held |
-| a slow retry "wins too", against large and slow readers | large readers can now win. One of over 4 s cannot, gets 54000, and is a known issue. The guide links to that rule |
+| a slow retry "wins too", against large and slow readers | large readers can now win. One of over 4 s cannot, and is a known issue. **Weakened**: the contract allows its 54000 |
 | `SKIP LOCKED` as the one exception, against copies | mended: a copy's reads are checked unless that cannot matter |
 | data is lost only with a second site's disks, against disks put back | the ignored signs are mended. The rest is a limit, to which the promise now links |
 | 57P01 commits nothing, against procedures | mended: they get 40003 |
 | a read sees only acknowledged commits | no design can; the README says so |
 | at most one of two writers commits | the loser's attempt aborts; the README says so |
-| no request fails in a rolling restart, against upgrades at peak | the runbook now gives its rate, a third of peak, and links to the known issue |
+| no request fails in a rolling restart, against upgrades at peak | **weakened**: the runbook now claims it for a third of peak, and warns. It is a known issue |
 | `site` returns once it has taken effect | mended: it waits for the move |
-| pauses of 2 and 3 s, against peak and `spread` | the promise stands, and both are known issues. The runbook's own figure is gone |
-| an answer within 10 s, against several locks and handlers | mended: a request has one deadline |
-| the clock's order, against overlapping calls | the promise stands; see [the bug](bugs/start-of-a-call-can-follow-its-clock.md) |
-| a lock excludes, against fail-overs and `TRUNCATE` | by design, and safe: the contract now says that the holder gets 40001 |
-| two sites are enough, against full disks | the contract links to the one account of it |
-| one message gets no 40001, against `COPY` | its client has seen results; the contract now says so |
-| a line of a minute, against 53 s | the minute stands, and the exception is gone from the promise |
-| 53000 within 2 s, against longer waits | those are a fault's backlog and a client's own limits; the promise links to both |
-| 60 s to recover, against refilling a node | no copy can beat its link. The promise now says so. The delay that grew with the cluster's age is mended |
+| pauses of 2 and 3 s, against peak and `spread` | the promise stands, and both are known issues, peak without a test. **Weakened**: the runbook's "about a second" is gone |
+| an answer within 10 s, against several locks and handlers | mended: a request has one deadline. Borrowed rows and large commits can still overrun it, and are known issues |
+| the clock's order, against overlapping calls | mended; see [the bug](bugs/start-of-a-call-can-follow-its-clock.md) |
+| a lock excludes, against fail-overs and `TRUNCATE` | **weakened**: the contract now says that the holder gets 40001. That is safe, but in PostgreSQL `TRUNCATE` waits |
+| two sites are enough, against full disks | the contract links to the one account of it; [no design has neither wait](bugs/two-sites-wait-for-the-third.md) |
+| one message gets no 40001, against `COPY` | **weakened**: the contract now excepts it, though [a part could be mended](bugs/copy-query-gets-40001.md) |
+| a line of a minute, against 53 s | mended, but for a rare form that [outlasts only 40 s](bugs/retry-that-commits-at-once-needs-a-sixth-try.md) |
+| 53000 within 2 s, against longer waits | **weakened**: the promise now excepts a fault's backlog and a client's own limits |
+| 60 s to recover, against refilling a node | **weakened**: the promise now excepts it. No link forces that, since the node could serve from other copies meanwhile. The delay that grew with the cluster's age is mended |
+| 53100 or 53000 for a full disk | the alert's text was wrong, and is corrected |
 | no transaction stops commits, against large ones under `spread` | the promise stands; see [the bug](bugs/some-large-commits-cross-whole.md) |
 | 256 MiB of writes that are sent ahead | out of date, and removed |
 | the feed and `TRUNCATE` | said once, in the page on SQL |
@@ -42,7 +45,7 @@ The other choice, to copy every exception into the contract, would have made eac
 | the audit's help | out of date, and corrected |
 | each or most open bugs have a test | the README has two lists, and says which have none |
 | 100,000 rows or 10 million | out of date, and corrected |
-| "do not change" the contract | it had been changed. It now says how: only with an upgrade step |
+| "do not change" the contract | **weakened**: it had been changed, and now allows that with an upgrade step |
 
 ## The narrowed promises
 
@@ -52,10 +55,10 @@ The other choice, to copy every exception into the contract, would have made eac
 | a reader of over 10,000 rows never wins | price of a fix | restored where it is quick; a slow one is a known issue |
 | copies' reads are unchecked | a decision | restored |
 | a `DO` or `CALL` keeps earlier commits | a new feature, as in PostgreSQL | stands; errors that invite a repeat are now 40003 |
-| seven bugs became limits | argument | see [the bugs](bugs/README.md) whose state is *limit* |
+| seven bugs became limits | argument | all are [known issues](../README.md#known-issues) again, and each file has a second reading. Two are open again, and parts of two more fell |
 | a lock lasts as long as its transaction | price of exclusion | stands |
 | a large schema change, or an `UPDATE` beside a build, can fail | price of a fix, and a failed run | **not restored** |
-| an emptied node has no bound | a failed run | the cause of that run is mended; a copy still takes what its size takes |
+| an emptied node has no bound | a failed run | **not restored**: the cause of that run is mended, but a copy still takes what its size takes |
 | a `DELETE` of narrow rows can be refused | price of a fix: it takes more room than it frees | stands |
 | the reserve grows with the store | price of a fix | stands |
 | recovery admits while the backlog shrinks | price of a fix | stands |

@@ -73,12 +73,10 @@ func TestBugsNameTestsThatExist(t *testing.T) {
 
 func TestOpenBugsAreMarkedAndListed(t *testing.T) {
 	marked := captured(t, `knownbug\.(?:Always|Sometimes)\(t, "([^"]+)"`)
-	section := func(path, heading string) string {
-		_, text, _ := strings.Cut(readFile(t, root+path), "\n## "+heading+"\n")
-		text, _, _ = strings.Cut(text, "\n## ")
-		return text
-	}
-	pages := map[string]string{"open": section("/README.md", "Known issues"), "limit": section("/docs/promises.md", "Limits of the promises")}
+	_, issues, _ := strings.Cut(readFile(t, root+"/README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+	open, limits, _ := strings.Cut(issues, "\n### Shown to have no fix\n")
+	pages := map[string]string{"open": open, "limit": limits}
 	for _, b := range readBugs(t) {
 		if hasMark := slices.Contains(marked, b.name); hasMark != (b.state == "open" || b.state == "limit") {
 			t.Errorf("the state of the bug %s is %q; a test is expected to fail for it: %v", b.name, b.state, hasMark)
