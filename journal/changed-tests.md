@@ -35,6 +35,9 @@ Nearly every old test was wrong. But several changes excused more than was neede
 | the schema of a seed with tiny pieces | 0847ab69 | yes: no real node sends one tiny piece in a round trip | **yes**: only the installation is quicker |
 | timestamps that are astray | 6da6a4f2 | its step went from 1 µs to `clock.Distinct`, 1.1 µs, with the code's | **yes**, and it now compares two nodes |
 | `TestRoleNeitherLearnsNorForbidsAnothersName` | 47cb1725 | yes: its two roles had one login, which now owns its names | **yes**, between two logins |
+| the judges of the weaker locks | 0847ab69 | no: the load had no such locks | **yes** for `FOR UPDATE` and `FOR SHARE`. The two new strengths exclude as in PostgreSQL, and `FOR KEY SHARE` forbids only a deletion |
+| the judge of the change feed | 0847ab69 | yes: it left out the record of an emptied table, which the feed needs | **yes**: the lists must still be equal. It shares `InChangeFeed` with the code, and so would miss a mistake there |
+| a `UNION` in `volatilelookups.txt` | 032cace9 | its form with a cast was never committed, and was not tried again | **no**: how often a `UNION` of unlike types calls a volatile function [may differ from PostgreSQL](bugs/lookups-share-volatile-values.md), and no test has that |
 
 The other changes to tests from 533e62bc to b433b491 loosen no limit.
 
@@ -52,6 +55,11 @@ since it could rightly keep a lock for longer than the 30 s of recovery.
 That seed draws another run by now, so `slowclients_test.go` tells its story. Two more scripts there show a standstill and reserved memory that the earlier judges passed.
 
 **What we guessed wrong.** That all clients can be made to finish. Seed 283 sends 2 MiB in fragments of 12 bytes, which takes minutes even with the usual window. A node's balance is not judged while it does that.
+
+## Slow pieces, and then a stall
+
+With `--lasting`, seeds 33021841, 33025529 and 33025958 failed *patience* at c17c7120. Both sides were wrong. The simulator's one-message requests carried no age, as real ones do.
+They now have one, and the first two are answered after 9.7 and 9.0 s. The third still fails, and a script shows that [pieces ignore the age](bugs/large-commit-that-stalls-is-answered-late.md).
 
 ## What is still weaker
 

@@ -183,6 +183,8 @@ func (c *client) drawRequest() request {
 		r.pause = c.spread(100*ms, max(c.length/3, time.Second))
 	case r.interactive:
 		r.pause = c.between(0, 20*ms)
+	default:
+		r.age = time.Nanosecond // A real request carries its age, which bounds all its waits together.
 	}
 	return r
 }

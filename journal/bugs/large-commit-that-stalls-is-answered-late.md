@@ -1,0 +1,16 @@
+# A large commit whose node stalls gets its error after more than 10 s
+
+- **Kind:** promise
+- **State:** open
+- **Test:** `TestLargeCommitThatStallsIsAnsweredInTime` in `internal/harness/sim`
+- **Found by:** the simulator, with lasting faults
+
+**How it showed.** On slow disks, a commit's pieces went one by one, and then a site was lost. The client got 57P03 after 14.8 s (seed 33025958). In the script its own node is cut off after 8 s, and the error comes after 10.8 s.
+The error is true: nothing commits.
+
+**Cause.** A piece has its time from when any piece last committed. Unlike other calls, it is not given up when its request is overdue at a node that has stalled.
+
+**Fix.** None yet. A trial gave each piece its request's due time. The script was then answered after 9.0 s, but the seed no sooner, so that is not the whole cause.
+And slow disks or the pieces themselves can stop the frontier for 2 s, which counts as a stall. The trial would so give up large commits that are making progress, which is worse than a late error.
+
+**Cost.** None.
