@@ -99,7 +99,7 @@ func (s *sqlJudge) trials() (trials []trial) {
 	for i := range s.order {
 		c := &s.order[i]
 		for _, op := range doubtful {
-			if !claimed[c] && s.needsExplaining(c) && op.boot == c.Origin && op.began <= c.at && (op.Name != "") == writesTable(c, keys.NameTable) {
+			if !claimed[c] && s.needsExplaining(c) && op.boot == c.Origin && op.began <= c.at && hasName(c, op.Name) {
 				trials = append(trials, trial{placeOf(op, c), op, c, true})
 			}
 		}
@@ -117,6 +117,15 @@ func placeOf(op *operation, c *accepted) clock.Timestamp {
 
 func writesTable(c *accepted, table keys.Table) bool {
 	return slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return w.Key.Table() == table })
+}
+
+// hasName reports whether a commit takes a name, or takes none if that is empty.
+func hasName(c *accepted, name string) bool {
+	if name == "" {
+		return !writesTable(c, keys.NameTable)
+	}
+	key := keys.Append(nil, keys.NameTable, []byte(txn.NameText(name)))
+	return slices.ContainsFunc(c.Writes, func(w keys.Write) bool { return slices.Equal(w.Key, key) })
 }
 
 // needsExplaining is false of a schema change, and of a step that only fills an index. The audit reads those.
