@@ -202,7 +202,7 @@ func (w *world) checkProgress() (missing string) {
 func (w *world) unbalanced() string {
 	for _, member := range w.record.epoch().Members {
 		p := w.machine(member.ID).process
-		if err := p.cores.Gateway.Balance(); err != nil && !slices.ContainsFunc(p.clients, func(c *client) bool { return c.crawls }) {
+		if err := p.cores.Gateway.Balance(); err != nil && !p.hasCrawler() {
 			return fmt.Sprintf("at %s, %v", member.ID, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/txn"
@@ -28,7 +29,7 @@ func (w *world) hurry(h haste) {
 		if m.process == nil {
 			continue
 		}
-		if h == allHurry {
+		if h == allHurry && !m.process.hasCrawler() {
 			m.process.cores.Gateway.Sizes.RequestsAhead = txn.UsualSizes.RequestsAhead
 		}
 		for _, c := range m.process.clients {
@@ -41,6 +42,11 @@ func (w *world) hurry(h haste) {
 
 func (w *world) hurries(op *operation) bool {
 	return op.pause >= slowPause && (w.haste == allHurry || w.haste == lockersHurry && op.mayWaitInLine())
+}
+
+// hasCrawler reports whether a commit has so many pieces left that it would take minutes to simulate them.
+func (p *process) hasCrawler() bool {
+	return slices.ContainsFunc(p.clients, func(c *client) bool { return c.crawls })
 }
 
 // dawdle is a pause within a transaction.
