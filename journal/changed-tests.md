@@ -38,6 +38,8 @@ Nearly every old test was wrong. But several changes excused more than was neede
 | the judges of the weaker locks | 0847ab69 | no: the load had no such locks | **yes** for `FOR UPDATE` and `FOR SHARE`. The two new strengths exclude as in PostgreSQL, and `FOR KEY SHARE` forbids only a deletion |
 | the judge of the change feed | 0847ab69 | yes: it left out the record of an emptied table, which the feed needs | **yes**: the lists must still be equal. It shares `InChangeFeed` with the code, and so would miss a mistake there |
 | a `UNION` in `volatilelookups.txt` | 032cace9 | its form with a cast was never committed, and was not tried again | **no**: how often a `UNION` of unlike types calls a volatile function [may differ from PostgreSQL](bugs/lookups-share-volatile-values.md), and no test has that |
+| the SQL judge, for a commit in doubt | e982e675 | yes: it took one transaction for another with the same effect | **stricter**: the name must match too |
+| a mutant with a `FULL JOIN` | 2aa56a5b | the mutant was new | **yes**: PostgreSQL has no plan for it, and so no answer |
 
 The other changes to tests from 533e62bc to b433b491 loosen no limit.
 
