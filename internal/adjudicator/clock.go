@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
 )
 
 // A transaction is stamped above every reading of the clock that it has seen, and reads the clock as above every
@@ -36,6 +37,7 @@ func (t *term) earlyReading(r *Request) clock.Timestamp {
 func (t *term) orderReading(x *txn, r *Request) {
 	switch {
 	case r.DrewAt == 0 || r.Start == r.DrewAt:
+	case t.epoch.ActiveFormat() < wire.Format10: // An earlier gateway would not start its retry at its snapshot, and so might never win.
 	case len(t.peers) > 1 || r.DrewAt < max(t.epoch.Start, clock.Timestamp(t.lastReading.Load())):
 		x.attempt = aborted
 	case x.start == 0:

@@ -67,3 +67,31 @@ func TestFalseOfAnOfficeWithoutItsGrantIsFinal(t *testing.T) {
 	}
 	knownbug.Always(t, "unrelated-roles-do-not-share-a-name", evidence)
 }
+
+const gateAndGuestOnStaff = `CREATE ROLE staff; CREATE USER gate; CREATE USER guest; GRANT staff TO gate, guest;
+	CREATE TABLE fares (); GRANT INSERT ON fares TO gate; GRANT CREATE ON SCHEMA public TO guest`
+
+func TestGrantToAGroupReachesNoNamesOfItsMembers(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff)
+	gate, guest := s.connect("gate", "tidewater"), s.connect("guest", "tidewater")
+	guest.must("CREATE TABLE bait ()", "GRANT INSERT ON bait TO staff")
+	guest.learns("a", "f")
+	gate.must("SET tidewater.next_name = 'a'")
+	var evidence error
+	if slices.Contains(gate.run("INSERT INTO fares DEFAULT VALUES"), spent) {
+		evidence = errors.New("a stranger has forbidden a name")
+	}
+	knownbug.Always(t, "unasked-grant-reaches-anothers-names", evidence)
+}
+
+func TestGrantOfAStrangerWithholdsNoOutcome(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff, "REVOKE staff FROM guest")
+	s.connect("guest", "tidewater").must("CREATE TABLE bait ()", "GRANT SELECT ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
+	var evidence error
+	if slices.Contains(s.connect("gate", "tidewater").run("SELECT committed FROM tidewater.outcome('a')"), "ERROR 42501") {
+		evidence = errors.New("a stranger has kept a role from settling its own name")
+	}
+	knownbug.Always(t, "unasked-grant-reaches-anothers-names", evidence)
+}
