@@ -207,8 +207,8 @@ func (r *runner) prepare(program []byte) outcome {
 		isolation: r.opts.Isolation, fresh: r.fresh, writes: r.hasWrites(), scans: len(r.spans) > 0,
 		rerunnable: r.rerunnable(program, r.answer), lostBefore: r.place.tries > 0,
 	}
-	if r.clockRead != 0 && !r.fresh && !facts.rerunnable && !r.g.hasOneAdjudicator() {
-		return outcome{kind: needsFresh} // Its adjudicator could only send it back.
+	if r.mustReadClockAfresh(facts.rerunnable) {
+		return outcome{kind: needsFresh}
 	}
 	switch facts.rule() {
 	case answerAtOnce:

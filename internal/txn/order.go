@@ -85,6 +85,20 @@ func (r *runner) mustDrawUnderLocks() bool {
 	return len(tried)+len(locked) > 0
 }
 
+// mustReadClockAfresh reports whether an attempt that one of several adjudicators would abort for its clock had better be made again here.
+// A rerun there would draw other keys for new rows, and keep the sequences' counters from all others while it asked for those keys.
+func (r *runner) mustReadClockAfresh(rerunnable bool) bool {
+	if r.clockRead == 0 || r.fresh || r.g.hasOneAdjudicator() {
+		return false
+	}
+	for i := range r.rows {
+		if row := &r.rows[i]; row.op == keys.Insert && row.Key.Table() >= keys.FirstUserTable {
+			return true
+		}
+	}
+	return !rerunnable || r.claimedAt != 0
+}
+
 func (g *Gateway) hasOneAdjudicator() bool { return len(g.board.View.Load().Epoch.Logs) == 1 }
 
 // stopCounting follows an attempt that was not committed. If it wrote a counter, that is the likeliest cause, and would be again.

@@ -12,6 +12,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [At a site that is cut off, an old password or a revoked privilege still reads the old copy](cut-off-site-keeps-old-rights.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
+| security | [A grant that nobody asked for reaches another role's names](unasked-grant-reaches-anothers-names.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
 | hang | [A schema change aborts the writers of every table of that name in its database](namesake-of-a-table-aborts-its-writers.md) |
@@ -548,6 +549,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A new archive never began while one node was down](new-archive-waits-for-a-node.md) |
 | hang | [After a long pause a node kept asking another site for commits that its own site had](node-keeps-to-a-silent-stand-in.md) |
 | hang | [With one site away, a node that had been cut off stayed behind, and its site did not serve](node-stays-behind-while-a-site-is-away.md) |
+| hang | [During an upgrade, a node of 0.1.0 could not commit some writes that read the clock](old-node-cannot-store-the-clock.md) |
 | hang | [A new cluster never formed if an emptied folder kept a watermark that named no cluster](old-watermark-stops-a-founding.md) |
 | hang | [On disks that were over half full, one bad block stopped the writes of all sites](one-bad-block-stops-every-write.md) |
 | hang | [Under spread, one slow link or one slow node of two paused every site](one-slow-link-pauses-spread.md) |
@@ -674,6 +676,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
 | promise | [An index with `WHERE t = 'log'::regclass` was refused](index-refuses-a-regclass-literal.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
+| promise | [Under `spread`, insertions that stored `clock_timestamp()` waited for each other](inserts-of-the-clock-wait-for-each-other.md) |
 | promise | [JDBC's `getSQLKeywords` failed](jdbc-keywords-fail.md) |
 | promise | [Writers of a hot row waited for round trips in which nobody used it](kept-turn-stops-writers.md) |
 | promise | [`RENAME VALUE` missed a label that an array spelt with a backslash](label-with-a-backslash-is-not-renamed.md) |

@@ -300,6 +300,29 @@ func TestClockOfACallIsLaterThanThoseBeforeItsStart(t *testing.T) {
 	}
 }
 
+func TestInsertsThatStoreTheClockDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, central, west := s.atEachSite()
+		central.run("CREATE TABLE events (drawn_id bigserial PRIMARY KEY, drawn_at timestamptz DEFAULT clock_timestamp())")
+		const insert = "INSERT INTO events DEFAULT VALUES"
+		warm([]*terminal{east, central, west}, insert)
+		var clients []*terminal
+		for range 10 {
+			clients = append(clients, s.connect(s.east), s.connect(s.central), s.connect(s.west))
+		}
+		s.runFor(time.Second)
+		began := s.now
+		for _, c := range clients {
+			c.send(insert)
+		}
+		for _, c := range clients {
+			c.gets("")
+		}
+		s.expect(s.now-began < 1500*ms, "all commit in a few round trips, and not in %v", s.now-began)
+	}, withSQL, spread)
+}
+
 // The holder is away while its COMMIT is under way, or while a new adjudicator learns of the locks, and a call takes the row meanwhile.
 func TestHolderThatHasLostItsRowCommitsNoEarlierId(t *testing.T) {
 	t.Parallel()
