@@ -2,14 +2,17 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestDeadNodeIsRemovedWhileAnotherHolderIsDead` and `TestDeadNodeIsRemovedWhileAReaderNeedsAnotherDeadHolder` in `internal/harness/sim`
+- **Test:** `TestDeadNodeIsRemovedWhileAnotherHolderIsDead` in `internal/harness/sim`
 - **Found by:** a review of [an earlier fix](drain-ends-with-no-holder-in-reach.md), on real processes. No release had it
 
 **How it showed.** The retention had been raised, and two nodes were dead. `member remove` of either waited until both were being removed.
 
 **Cause.** The heir lacked history that was now within the retention. All had trimmed it, but the second dead holder could not say so.
 
-**Fix.** The heir of a dead node does not wait for history that the first holder of another site lacks too.
-It still asks the absent holder if that returns. At first the removal went on waiting if a slot or the archive needed that history. But the way out was to remove the second holder too, which might have had the last copy.
+**Fix.** The heir of a dead node does not wait for history that the first holder of another site lacks too, unless a slot or the archive needs it.
+It still asks the absent holder if that returns.
 
-**Cost.** Such a reader's history may then be on one dead node alone, and the reader gets 57P03 until that returns. If no holder at another site can be asked, the removal still waits, and says for whom.
+**Cost.** None. Where a reader needs history that only dead nodes may have, the removal still waits, and says for whom.
+
+**Tried, and undone.** The removal was let go on in that case too. It then removed a node that was only down, and had the last copy, since the other holder came back with an empty disk.
+The reader got 72000. `TestRemovalKeepsTheLastCopyOfWhatAReaderNeeds` shows that in the simulator. So the wait is meant: it ends when a holder returns, or an operator gives up both.

@@ -222,23 +222,28 @@ func TestDeadNodeIsRemovedWhileAnotherHolderIsDead(t *testing.T) {
 	}, coarse, twoNodes, disksOf(1<<30), outlivedAge)
 }
 
-// One holder of a log has had to trim what a reader needs, and the other two die. One of them is gone for good.
-func TestDeadNodeIsRemovedWhileAReaderNeedsAnotherDeadHolder(t *testing.T) {
+// One holder of a log has had to trim what a reader needs, and the other two are down. The one that is to stay has lost its disk.
+func TestRemovalKeepsTheLastCopyOfWhatAReaderNeeds(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		holders := slices.Concat(s.voters(0), s.voters(2), s.voters(1))
+		leaver, emptied, trimmer := holders[0], holders[1], holders[2]
 		first := s.leaveReaderBehind()
-		s.runShortOfRoom(holders[2])
+		s.runShortOfRoom(trimmer)
 		s.killInTurn(holders[:2])
-		holders[0].away = true
-		s.remove(holders[2], holders[0])
-		s.gets(s.readFrom(holders[2], first), pgerr.CannotServe)
-		s.expect(holders[2].report().Health != status.Healthy, "it is not healthy without that history")
-		holders[1].start()
-		showReader(first, holders[1])
-		heir := s.site(0)[1-slices.Index(s.site(0), holders[0])]
-		s.within(time.Minute, "the heir has the log", heir.hasFirstLog)
+		emptied.disk = newDisk()
+		s.ask(trimmer, control.Remove, leaver)
+		if s.runUntil(20*time.Second, func() bool { return s.record.epoch().Member(leaver.id) == nil }) {
+			leaver.away = true
+		} else {
+			leaver.start()
+			showReader(first, leaver)
+		}
+		emptied.start()
+		showReader(first, emptied)
 		s.showRoom(s.room)
+		s.runFor(20 * time.Second)
+		heir := s.site(0)[1-slices.Index(s.site(0), leaver)]
 		s.awaitHealth(heir)
 		s.expectToRead(heir, first)
 	}, coarse, twoNodes, disksOf(1<<30), outlivedAge)

@@ -238,7 +238,7 @@ func (l *Logs) lacking(view *cluster.View) (wants []want, inDoubt bool) {
 					continue
 				}
 				trimmedEverywhere = trimmedEverywhere || ask.first == firstIndex && len(exhausted) >= len(holders)-1
-				worthAWait := (ask.until > l.readersAfter || !full) && !mayBeGivenUp(view, holders, exhausted)
+				worthAWait := ask.until > l.readersAfter || !full && !mayBeGivenUp(view, holders, exhausted)
 				inDoubt = inDoubt || worthAWait && awaitsHolder(view, holders, exhausted)
 			}
 		}
@@ -249,8 +249,8 @@ func (l *Logs) lacking(view *cluster.View) (wants []want, inDoubt bool) {
 	return wants, inDoubt
 }
 
-// mayBeGivenUp reports whether the removal of a dead mate may leave a hole, which another site's first holder has too. Its operator has
-// given up what only that mate had. Any other holder that is away stays one, and is asked when it returns.
+// mayBeGivenUp reports whether the removal of a dead mate may leave a hole that no reader needs. Its operator has given up what only that
+// mate had. And if another site's first holder lacks it too, it has most likely been trimmed everywhere.
 func mayBeGivenUp(view *cluster.View, holders []cluster.NodeID, exhausted []cluster.Process) bool {
 	site := view.Self().Site
 	isDeadLeaver := func(p cluster.Peer) bool { return p.Site == site && !p.Alive && view.Epoch.IsLeaving(p.Node) }
