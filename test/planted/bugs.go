@@ -205,7 +205,7 @@ var bugs = []bug{
 		{"storage/store/expiry.go", "return max(snapshot.Add(-tombstoneAge), 0)", "return 0"},
 	}},
 	{name: "logs-forget-an-absent-store", edits: []edit{
-		{"storage/commitlog/trim.go", "known && through > keptAfter &&", "false &&"},
+		{"storage/commitlog/trim.go", "known && through > keptAfter &&", "false && through > keptAfter &&"},
 	}},
 	{name: "epochs-forget-an-absent-store", edits: []edit{
 		{"control/history.go", "cut > replayed &&", "cut > replayed && false &&"},
