@@ -4,18 +4,18 @@ Each says what was tried. It moves to [the bugs](bugs/README.md) once a quick, d
 
 ## Found by tests of the core
 
-Each was seen on real processes at bbaced99. No fix or test has been tried.
+Each was seen on real processes at bbaced99.
 
 | how it shows | cause, by reading |
 | --- | --- |
-| Beside a fault, on full cores, a large upsert gets 53000 only after 11 to 13 s | not traced |
+| Beside a fault, on full cores, a large upsert gets 53000 only after 11 to 13 s | [one possible cause](bugs/wait-for-room-outlasts-the-deadline.md) is mended, and [another](bugs/large-commit-that-stalls-is-answered-late.md) is open |
 
 ## Left by reviews of the fixes
 
 No fix or test has been tried.
 
 - With a bad block where the pieces of large commits lie, only the time of its replacement bounds [a store's links](bugs/bad-block-stops-the-move-of-large-commits.md).
-- Seed 227 once gave a 53000 after 10.9 s, before requests had one deadline. It has passed since.
+- Seed 227 gave 57P03 after 10.26 s at 16ee118c. It was not traced, nor were [some other late answers](runs/after-0.1.0.md#seeds), or that of the lasting seed 78100863.
 - By reading: slow transactions that all begin with one fixed row can reserve a whole table for 4 s.
 
 ## A large update beside a unique build

@@ -69,3 +69,57 @@ Six reviews then tried the fixes that followed. They mended thirteen regressions
 | `.ci/run` | 60e02d7d | **failed**: `TestSweepsNeitherLoseNorBringBackRows` met four sweeps in its 60 rounds, and wants five. No row was wrong. Its simulated crashes drew from the load's generator, in the order of a map. They now have their own, and the 60 rounds stand |
 | `.ci/run` | 533e62bc | passed, in 36 minutes |
 | the outside scripts of bugs | 60e02d7d | the 17 of lost data passed twice, and the other 90 that 0.1.0 fails passed once |
+
+## Fresh testing of 533e62bc
+
+| part | runs | new bugs |
+| --- | --- | --- |
+| the core | seven of [the referee](referee.md), of which three failed; the replayer, with no difference in 41,042 commits; reading | eight: two ways to fill every disk, and others of locks and retries |
+| clients and connectors | about 10,800 queries and 18,023 transactions against PostgreSQL, with no faults | seven, all of streams, of which two lost rows at a subscriber |
+| the operator's tools | five with faults, which lost none of 88,526 transfers; 40 restores | six. One charged twice, and came from an earlier fix |
+
+Not reproduced: one of the core's random transactions differed from its replay on PostgreSQL. By reading, a failed `ALTER` had moved its `start_ts`.
+Not followed: a read and then `LOCK TABLE` beside one-message rivals needed up to 8 tries; a backup of format 10 restores into a cluster of mixed releases; dropped sequences leave their counters' rows.
+
+Reviews of the fixes that followed undid two, of `STABLE` triggers and of `member remove`, and mended seven regressions. Two more are open: [of names](../bugs/unasked-grant-reaches-anothers-names.md), and [of `LATERAL`](../bugs/lateral-lookup-repeats-volatile-calls.md).
+
+| run | commit | result |
+| --- | --- | --- |
+| the 101 outside scripts of bugs that 0.1.0 had mended | 533e62bc | passed |
+| the 21 outside cases of SQL | 533e62bc | 14 agree with PostgreSQL, the same as under 0.1.0 |
+| `tidewater check --seed 2 --nodes-per-site 2 --faults adjudicator-away --trials 6 --hold 12s --clients 4 --load 0` | | **failed**: a pause of 5.06 s, with several labs on three cores. Not repeated |
+| `.ci/run` | eb024b17 | **failed**: a new mutant is a `FULL JOIN` for which PostgreSQL has no plan. It is listed with its kind |
+
+## Seeds
+
+About 29,500 ran, at 533e62bc, c17c7120 and b9dd36fe: 9,000 plain, 9,000 lasting, 8,500 with an operator and 3,000 of SQL. Seventeen failed.
+
+| seeds | cause |
+| --- | --- |
+| 33009378, 33025215 | a lock of a row that its transaction had written was not taken; both mended |
+| 33013438, 33035295 | the simulator's load and its judge; [both mended](../changed-tests.md) |
+| 33003456; lasting 33003590, 33009751, 33021841, 33025529, 33025958 | an answer after 10 to 15 s, since [slow pieces count as progress](../bugs/large-commit-that-stalls-is-answered-late.md) |
+| 33003195, 33007011 | an answer after 10 to 14 s under `spread`, with no fault. Probably claims of a busy sequence: each takes under a second, and so counts as progress |
+| 33025051; lasting 33013501, 33025639, 33029962 | late answers, not traced |
+| 33022628, of SQL | 57P03 with no fault under `spread`, as three tables were gathered in turn; not traced |
+
+## Planted bugs
+
+`go run ./test/planted -seeds 300` has tried 122 of the 264, between f6edf39b and eb024b17. [Its log](planted.tsv) lets a run resume.
+It caught 120. `parent-unchecked-at-snapshot-isolation` escaped, and now has a script that catches it. `logs-forget-an-absent-store` did not build, and is yet to be tried again.
+
+## An hour on one cluster
+
+`bench/soak`: three nodes and 1,500 fares a second, on four cores that other work shared. The figures are the largest node's, in MiB. The heap is the size at which it is next collected.
+
+| minute | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| heap at 533e62bc | 721 | 832 | 976 | 1142 | 1043 | 1172 |
+| its table of rows | 118 | 182 | 211 | 217 | 222 | 228 |
+| its data folder | 454 | 436 | 414 | 397 | 387 | 374 |
+| cores of all three | 1.19 | 1.31 | 1.34 | 1.36 | 1.36 | 1.26 |
+| heap at b9dd36fe | 615 | 642 | 626 | 661 | 594 |  |
+
+At 533e62bc **the heap did not level off**, since [statements kept old catalogs](../bugs/kept-statements-keep-old-catalogs.md). The second run has that fix. The table of rows is bounded at 256.
+The first run's audit passed at every site, on 4,744,494 entries, and no request failed. Beside it ran 55 rounds of migrations, 422 large commits, 7,748 short connections and a slot's reader, with no error, and 60 partitions were shed.
+It was **not held**: p99 was up to 1.2 s, while the generator, short of processors itself, sent up to 1.0 s late.

@@ -1,3 +1,22 @@
+# Runs at 533e62bc, and after
+
+The first two had eight cores nearly to themselves. The others had crowded ones. `-crowd`, `-quiet` and `-faults roles` now judge parts of P78, P88, P89, P155 and P166. P165 is not judged.
+
+| seed | nodes | flags | verdict |
+| --- | --- | --- | --- |
+| 33101 | 3 | `-faults back -duration 150s` | pass |
+| 33103 | 9 | the same | pass |
+| 7101 | 3 | `-faults back,aimed -duration 5m` | **fail**: `overlap` 1, from [a wary retry](../bugs/wary-retry-moves-its-snapshot-between-locks.md); `error-code` 11, of which those shown were 55P03 at a slowed site |
+| 7102 | 9 | `-faults roles -quiet -duration 150s` | **fail**: `role-withheld` 2; since mended |
+| 7103 | 3 | `-faults none -crowd 200 -duration 40s` | pass |
+| 7104 | 9 | `-faults all,full-disk -duration 150s`, under `spread` | pass |
+| 7105 | 9 | `-faults more -duration 200s` | **fail**: `hang` 2, procedures of 12 and 15 s; not traced |
+| 7107 | 9 | chaos, full disks and returns, 200 s | pass |
+| 7108 | 3 | chaos and fail-overs under `spread`, 100 s | pass |
+| 655105653 | | `-faults back`, amid the fixes | **fail**: `hang` 1, a procedure that succeeded after 11.8 s |
+| 7101 | 3 | at 7c04232b, for 2 minutes | pass |
+| 90117 | 3 | clock faults and `back` for 5 minutes, at 56ed24cf | pass |
+
 # Verdicts from the record, at bbaced99
 
 *Held* says that no run below saw the promise broken, and no more. All runs had five cores, mostly shared with probes by hand, on a machine whose load reached 117.
