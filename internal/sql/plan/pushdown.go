@@ -268,7 +268,7 @@ func (set *joinSet) postponable() (_ *joinSet, testing func(exec.Source) exec.So
 // earlyColumns returns, for each target, its value if a condition on it may be tested on the rows of the join, or else nil.
 func (b *block) earlyColumns() []*expr {
 	values := valuesOf(b.targets)
-	if b.limit != nil || b.scope.groupingSets != nil || slices.ContainsFunc(b.locked, (*item).skipsLocked) {
+	if b.limit != nil || b.hasExcept || b.scope.groupingSets != nil || slices.ContainsFunc(b.locked, (*item).skipsLocked) {
 		clear(values)
 		return values
 	}
@@ -334,6 +334,8 @@ func (u *Unit) armOf(whole, arm *query) exec.Source {
 			return arm.pushdown.given(pushdown{conditions, told.repeats}, source)(next)
 		case len(arm.outer) > 0:
 			return source(next)
+		case arm.volatile && len(told.conditions) == 0: // An EXCEPT, whose rows are kept even without a key.
+			return (&exec.Hash{Input: source, Slots: whole.outputSlots()}).Source(&u.Layout)(next)
 		}
 		return u.narrowed(source, told.conditions, whole.outputSlots())(next)
 	}

@@ -119,8 +119,10 @@ type block struct {
 	pushdown *pushdown
 	// isBarrier says that no function of its reader may see a row that it leaves out.
 	isBarrier bool
-	// isExcept says that it is an EXCEPT. PostgreSQL pushes no condition into that, and keeps its rows from one lookup to the next.
-	isExcept bool
+	// hasExcept says that one of its set operations is an EXCEPT. PostgreSQL then pushes no condition into any arm.
+	hasExcept bool
+	// runsOnce says that its rows are also kept from one lookup to the next. Only the other volatile arms of a UNION ALL run anew.
+	runsOnce bool
 	// locksLast says that assemble has left the locks to finish.
 	locksLast bool
 	// summary is set if the stores may reduce the rows of the first table.
@@ -180,9 +182,11 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	afterWhere := u.usesFrom()
 	switch {
 	case stmt.Larg != nil:
-		b.isExcept = stmt.Op == pg.SetOperation_SETOP_EXCEPT
-		opts.inFrom = opts.inFrom && !b.isExcept
-		u.over(b, u.setOperation(stmt, b.scope, opts))
+		b.hasExcept = hasExcept(stmt)
+		opts.inFrom = opts.inFrom && (!b.hasExcept || stmt.All && stmt.Op == pg.SetOperation_SETOP_UNION)
+		q := u.setOperation(stmt, b.scope, opts)
+		b.runsOnce = b.hasExcept && q.pushdown == nil
+		u.over(b, q)
 	case len(stmt.ValuesLists) > 0:
 		q := u.values(stmt.ValuesLists, b.scope, opts.lazy)
 		if opts.inFrom && u.volatiles > b.volatiles {
@@ -241,7 +245,7 @@ func (b *block) onlyFindsRows(stmt *pg.SelectStmt) bool {
 func (u *Unit) finish(b *block, opts queryOptions) *query {
 	origins := valuesOf(b.targets) // Sorting and grouping may put stand-ins in their places.
 	var early []*expr
-	if opts.inFrom && !b.isExcept && u.volatiles > b.volatiles {
+	if opts.inFrom && !b.runsOnce && u.volatiles > b.volatiles {
 		b.pushdown, early = new(pushdown), b.earlyColumns()
 	}
 	onlyFilters := b.pushdown != nil && b.onlyFilters()

@@ -113,6 +113,14 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, opts queryOptions) *q
 	return q
 }
 
+// hasExcept reports whether a tree of set operations has an EXCEPT. An arm with clauses of its own is a leaf.
+func hasExcept(stmt *pg.SelectStmt) bool {
+	inArm := func(arm *pg.SelectStmt) bool {
+		return arm != nil && arm.WithClause == nil && len(arm.SortClause) == 0 && arm.LimitCount == nil && arm.LimitOffset == nil && hasExcept(arm)
+	}
+	return stmt.Op == pg.SetOperation_SETOP_EXCEPT || inArm(stmt.Larg) || inArm(stmt.Rarg)
+}
+
 // openParam is a parameter with no type as yet, which is a query's output in a slot.
 type openParam struct {
 	slot  int
