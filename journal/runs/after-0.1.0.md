@@ -120,6 +120,6 @@ It caught 120. `parent-unchecked-at-snapshot-isolation` escaped, and now has a s
 | cores of all three | 1.19 | 1.31 | 1.34 | 1.36 | 1.36 | 1.26 |
 | heap at b9dd36fe | 615 | 642 | 626 | 661 | 594 |  |
 
-At 533e62bc **the heap did not level off**, since [statements kept old catalogs](../bugs/kept-statements-keep-old-catalogs.md). The second run has that fix. The table of rows is bounded at 256.
+At 533e62bc **the heap did not level off**, since [statements kept old catalogs](../bugs/kept-statements-keep-old-catalogs.md). The second run has that fix, and is given up to its fiftieth minute. The table of rows is bounded at 256.
 The first run's audit passed at every site, on 4,744,494 entries, and no request failed. Beside it ran 55 rounds of migrations, 422 large commits, 7,748 short connections and a slot's reader, with no error, and 60 partitions were shed.
 It was **not held**: p99 was up to 1.2 s, while the generator, short of processors itself, sent up to 1.0 s late.
