@@ -13,6 +13,8 @@ The wait at a fail-over, logins, schema changes and bulk statements were not mea
 | 9148885b | 158.4, 150.2, 147.6 | 24.7, 23.2, 23.2 |
 | 8a43593f, a second time | 167.5, 145.8, 156.1 | 35.5, 22.7, 24.2 |
 | 60e02d7d | 154.0, 158.6, 163.6 | 24.2, 25.2, 25.7 |
+| 8a43593f, on a busy host | 171, 177, 158 | 42, 385, 24 |
+| 2195ade1, on the same | 183, 165, 164 | 83, 28, 26 |
 
 ## Fresh testing of the release
 
@@ -81,14 +83,17 @@ Six reviews then tried the fixes that followed. They mended thirteen regressions
 Not reproduced: one of the core's random transactions differed from its replay on PostgreSQL. By reading, a failed `ALTER` had moved its `start_ts`.
 Not followed: a read and then `LOCK TABLE` beside one-message rivals needed up to 8 tries; a backup of format 10 restores into a cluster of mixed releases; dropped sequences leave their counters' rows.
 
-Reviews of the fixes that followed undid two, of `STABLE` triggers and of `member remove`, and mended seven regressions. Two more are open: [of names](../bugs/unasked-grant-reaches-anothers-names.md), and [of `LATERAL`](../bugs/lateral-lookup-repeats-volatile-calls.md).
+Reviews of the fixes that followed undid two, of `STABLE` triggers and of `member remove`, and mended eight regressions. Two more were left open: [of names](../bugs/unasked-grant-reaches-anothers-names.md), and [of `LATERAL`](../bugs/lateral-lookup-repeats-volatile-calls.md).
 
 | run | commit | result |
 | --- | --- | --- |
 | the 101 outside scripts of bugs that 0.1.0 had mended | 533e62bc | passed |
 | the 21 outside cases of SQL | 533e62bc | 14 agree with PostgreSQL, the same as under 0.1.0 |
-| `tidewater check --seed 2 --nodes-per-site 2 --faults adjudicator-away --trials 6 --hold 12s --clients 4 --load 0` | | **failed**: a pause of 5.06 s, with several labs on three cores. Not repeated |
+| `tidewater check --seed 2 --nodes-per-site 2 --faults adjudicator-away --trials 6 --hold 12s --clients 4 --load 0` | | **failed**: a pause of 5.06 s, with several labs on three cores. It passed on quiet cores |
 | `.ci/run` | eb024b17 | **failed**: a new mutant is a `FULL JOIN` for which PostgreSQL has no plan. It is listed with its kind |
+| the 107 outside scripts of bugs that 0.1.0 fails | c189eb06 | passed |
+| `.ci/run` | 2195ade1 | passed, in 29 minutes |
+| `tidewater check --hostile --seed 676927633` | 2195ade1 | **failed**: two nodes called themselves slow on `/readyz` for about a second, during `grants`. No p99 failed |
 
 ## Seeds
 
@@ -118,8 +123,9 @@ It caught 120. `parent-unchecked-at-snapshot-isolation` escaped, and now has a s
 | its table of rows | 118 | 182 | 211 | 217 | 222 | 228 |
 | its data folder | 454 | 436 | 414 | 397 | 387 | 374 |
 | cores of all three | 1.19 | 1.31 | 1.34 | 1.36 | 1.36 | 1.26 |
-| heap at b9dd36fe | 615 | 642 | 626 | 661 | 594 |  |
+| heap at b9dd36fe | 615 | 642 | 626 | 661 | 594 | 615 |
 
-At 533e62bc **the heap did not level off**, since [statements kept old catalogs](../bugs/kept-statements-keep-old-catalogs.md). The second run has that fix, and is given up to its fiftieth minute. The table of rows is bounded at 256.
+At 533e62bc **the heap did not level off**, since [statements kept old catalogs](../bugs/kept-statements-keep-old-catalogs.md). The second run has that fix. The table of rows is bounded at 256.
 The first run's audit passed at every site, on 4,744,494 entries, and no request failed. Beside it ran 55 rounds of migrations, 422 large commits, 7,748 short connections and a slot's reader, with no error, and 60 partitions were shed.
 It was **not held**: p99 was up to 1.2 s, while the generator, short of processors itself, sent up to 1.0 s late.
+The second was held, though not on target, with a p99 of 157 to 211 ms. Its audit passed on 4,741,685 entries. Beside it ran 56 rounds of migrations, 422 large commits and 7,853 short connections, with no error. No node took over 1,037 MiB.

@@ -16,6 +16,7 @@ The first two had eight cores nearly to themselves. The others had crowded ones.
 | 655105653 | | `-faults back`, amid the fixes | **fail**: `hang` 1, a procedure that succeeded after 11.8 s |
 | 7101 | 3 | at 7c04232b, for 2 minutes | pass |
 | 90117 | 3 | clock faults and `back` for 5 minutes, at 56ed24cf | pass |
+| 44201, 44203 | 3, 9 | `-faults back`, at 2195ade1 | pass |
 
 # Verdicts from the record, at bbaced99
 

@@ -429,7 +429,7 @@ var bugs = []bug{
 		{"adjudicator/negativecache.go", "return g.at, true", "return t.last, true"},
 	}},
 	{name: "stock-goes-before-memory", edits: []edit{
-		{"adjudicator/rerun.go", "if item == nil && s.t.owns(key) {", "if _, rowAhead := s.t.fetchedAhead(key); !rowAhead && item == nil && s.t.owns(key) {"},
+		{"adjudicator/resident.go", "t.history.Newer(row.Key, row.Key.Hash(), at); written {", "t.history.Newer(row.Key, row.Key.Hash(), at); written && false {"},
 	}},
 	{name: "stock-has-the-wrong-rows", edits: []edit{
 		{"adjudicator/readahead.go", "t.keepFetched(read.Rows, at)", "for i := range read.Rows { read.Rows[i].Value = read.Rows[0].Value }; t.keepFetched(read.Rows, at)"},
