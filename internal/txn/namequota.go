@@ -32,8 +32,7 @@ const (
 )
 
 func nameCost(name string) int {
-	_, colleagues := ownersOf(name) // They are not stored.
-	return len(name) - len(colleagues) + nameOverhead
+	return len(storedName(name)) + nameOverhead
 }
 
 // nameQuotas is safe for concurrent use.

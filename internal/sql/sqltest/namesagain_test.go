@@ -2,7 +2,9 @@ package sqltest
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/base/knownbug"
@@ -68,30 +70,107 @@ func TestFalseOfAnOfficeWithoutItsGrantIsFinal(t *testing.T) {
 	knownbug.Always(t, "unrelated-roles-do-not-share-a-name", evidence)
 }
 
-const gateAndGuestOnStaff = `CREATE ROLE staff; CREATE USER gate; CREATE USER guest; GRANT staff TO gate, guest;
-	CREATE TABLE fares (); GRANT INSERT ON fares TO gate; GRANT CREATE ON SCHEMA public TO guest`
+// waysToCharge reach each of the places where a name commits.
+var waysToCharge = [][]string{
+	{"INSERT INTO fares DEFAULT VALUES"},
+	{"SELECT count(*) FROM fares"},
+	{"SELECT tap()"},
+	{"DO 'BEGIN INSERT INTO fares DEFAULT VALUES; END'"},
+	{"BEGIN", "SELECT count(*) FROM fares", "INSERT INTO fares DEFAULT VALUES", "COMMIT"},
+	{"BEGIN", "SELECT count(*) FROM fares", "COMMIT"},
+	{"SET tidewater.replay = on", "BEGIN", "SELECT count(*) FROM fares", "INSERT INTO fares DEFAULT VALUES", "COMMIT"},
+}
+
+const faresAndTap = `CREATE TABLE fares (); CREATE FUNCTION tap() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'INSERT INTO fares DEFAULT VALUES'`
+
+func (c *client) chargesBy(way []string, name string, commits bool) {
+	c.t.Helper()
+	c.must("SET tidewater.next_name = '" + name + "'")
+	var got []string
+	for _, sql := range way {
+		got = append(got, c.run(sql)...)
+	}
+	failed := slices.ContainsFunc(got, func(line string) bool { return strings.HasPrefix(line, "ERROR") })
+	if commits && failed || !commits && !slices.Contains(got, spent) {
+		c.t.Errorf("%q named %s gave %q", way, name, got)
+	}
+}
 
 func TestGrantToAGroupReachesNoNamesOfItsMembers(t *testing.T) {
-	s := newServer(t)
-	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff)
-	gate, guest := s.connect("gate", "tidewater"), s.connect("guest", "tidewater")
-	guest.must("CREATE TABLE bait ()", "GRANT INSERT ON bait TO staff")
-	guest.learns("a", "f")
-	gate.must("SET tidewater.next_name = 'a'")
-	var evidence error
-	if slices.Contains(gate.run("INSERT INTO fares DEFAULT VALUES"), spent) {
-		evidence = errors.New("a stranger has forbidden a name")
+	for _, bait := range []string{
+		"CREATE TABLE bait (); GRANT INSERT ON bait TO staff",
+		"CREATE FUNCTION bait() RETURNS int RETURN 1; GRANT EXECUTE ON FUNCTION bait TO staff",
+		"CREATE TABLE bait (); ALTER TABLE bait OWNER TO staff",
+	} {
+		t.Run(bait, func(t *testing.T) {
+			s := newServer(t)
+			s.connect("tidewater", "tidewater").must(faresAndTap, `CREATE ROLE staff; CREATE USER gate; CREATE USER guest;
+				GRANT staff TO gate, guest; GRANT ALL ON fares TO gate; GRANT CREATE ON SCHEMA public TO staff`)
+			gate, guest := s.connect("gate", "tidewater"), s.connect("guest", "tidewater")
+			guest.must(bait)
+			for i := range 4 * len(waysToCharge) { // A statement that has been sent before may take another way.
+				way, asked, unasked := waysToCharge[i/4], fmt.Sprint("a", i), fmt.Sprint("b", i)
+				guest.learns(asked, "f")
+				gate.chargesBy(way, asked, true)
+				gate.chargesBy(way, asked, false)
+				gate.learns(asked, "t")
+				gate.chargesBy(way, unasked, true)
+				guest.learns(unasked, "f")
+			}
+		})
 	}
-	knownbug.Always(t, "unasked-grant-reaches-anothers-names", evidence)
+}
+
+func TestLoginsShareTheirNamesWhoeverOwnsTheirTables(t *testing.T) {
+	for _, owner := range []string{"app", "blue", "migrator"} {
+		t.Run(owner, func(t *testing.T) {
+			s := newServer(t)
+			s.connect("tidewater", "tidewater").must(`CREATE ROLE app; CREATE ROLE migrator; CREATE USER blue; CREATE USER green;
+				GRANT app TO blue, green; GRANT CREATE ON SCHEMA public TO `+owner, "SET ROLE "+owner, faresAndTap, "GRANT ALL ON fares TO app")
+			logins := []*client{s.connect("blue", "tidewater"), s.connect("green", "tidewater")}
+			ways := append(slices.Clone(waysToCharge), []string{"NOTIFY fares"})
+			for i := range 4 * len(ways) {
+				way, first, second := ways[i/4], logins[i%2], logins[1-i%2]
+				sent, asked, declined := fmt.Sprint("a", i), fmt.Sprint("b", i), fmt.Sprint("c", i)
+				first.chargesBy(way, sent, true)
+				second.chargesBy(way, sent, false)
+				second.chargesBy([]string{"SELECT 1 / count(*) FROM fares WHERE false"}, sent, false)
+				second.learns(sent, "t")
+				first.learns(asked, "f")
+				second.chargesBy(way, asked, false)
+				first.must("SET tidewater.next_name = '" + declined + "'")
+				first.gives("SELECT 1 / count(*) FROM fares WHERE false", "ERROR 22012")
+				second.chargesBy(way, declined, false)
+			}
+
+			// The copies overlap.
+			logins[0].must("SET tidewater.replay = off", "SET tidewater.next_name = 'd'", "BEGIN", "INSERT INTO fares DEFAULT VALUES")
+			logins[1].charges("d", charged)
+			logins[0].gives("COMMIT", spent)
+		})
+	}
 }
 
 func TestGrantOfAStrangerWithholdsNoOutcome(t *testing.T) {
-	s := newServer(t)
-	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff, "REVOKE staff FROM guest")
-	s.connect("guest", "tidewater").must("CREATE TABLE bait ()", "GRANT SELECT ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
-	var evidence error
-	if slices.Contains(s.connect("gate", "tidewater").run("SELECT committed FROM tidewater.outcome('a')"), "ERROR 42501") {
-		evidence = errors.New("a stranger has kept a role from settling its own name")
+	for _, right := range []string{"GRANT INSERT ON fares TO gate", "GRANT INSERT ON fares TO PUBLIC", "GRANT EXECUTE ON FUNCTION tap TO PUBLIC"} {
+		t.Run(right, func(t *testing.T) {
+			s := newServer(t)
+			s.connect("tidewater", "tidewater").must(faresAndTap, "REVOKE ALL ON FUNCTION tap FROM PUBLIC",
+				"CREATE USER gate; CREATE USER guest; GRANT CREATE ON SCHEMA public TO guest", right)
+			s.connect("guest", "tidewater").must("CREATE TABLE bait ()", "GRANT ALL ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
+			s.connect("gate", "tidewater").learns("a", "f")
+		})
 	}
-	knownbug.Always(t, "unasked-grant-reaches-anothers-names", evidence)
+}
+
+func TestOfficeOfAnOwnerIsNotToldFalseOfItsCommit(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must("CREATE USER gate; CREATE USER office; GRANT CREATE ON SCHEMA public TO gate")
+	gate, office := s.connect("gate", "tidewater"), s.connect("office", "tidewater")
+	gate.must("CREATE TABLE fares ()")
+	gate.charges("a", charged)
+	for _, privileges := range []string{"SELECT", "ALL"} {
+		gate.must("GRANT " + privileges + " ON fares TO office")
+		office.gives("SELECT committed FROM tidewater.outcome('a')", "ERROR 42501")
+	}
 }
