@@ -32,6 +32,31 @@ A back office that has no grant at all is the same to the cluster. So no rule te
 We chose to tell a *colleague* from a stranger by the catalog: it has been granted something on an object through which the owner writes. It gets 42501 for a name that the owner has committed,
 so a missing grant shows at the first such question. It forbids nothing. Its own objects do not count, since it could grant them to anybody.
 
+## Whose grant counts
+
+At first every grant did, so [a role could reach names by granting a table of its own](bugs/unasked-grant-reaches-anothers-names.md). No rule on the catalog alone mends that:
+it is the same for a login that owns an application's tables and grants them to its group.
+
+| rule for a group's right to write | why not |
+| --- | --- |
+| none is needed, since only a superuser grants a role | all members of `staff` could learn and forbid each other's names |
+| only a superuser's grant, or a new statement | two logins of an application that an ordinary role owns would commit a name twice |
+| only a grant that no member could have made | likewise if the group owns its tables. Any member can hand it one |
+| keep who made each grant | 0.1.0 did not, and a dump is loaded by a superuser |
+| a superuser's grant, or that of an owner whose objects the transaction uses, which we chose | see below |
+
+The gateway sends each doubtful group with its grantors, behind the owners. The attempt notes whose objects it uses, at the gateway or beside an adjudicator, and drops the other groups as it claims the name.
+A question and a decline still speak for all groups, so they bind every copy. We go by the owner, not the object, and reads count too, so that a copy which stops early still meets the other.
+
+For 42501 there is no such act of consent: the asker's request may never have arrived. So an ordinary owner's grant counts only if the asker can write through no other owner's objects.
+
+What is left:
+
+- A member can give a name as its group, by `SET ROLE` or through its own table, and the other members are told `true`. They cannot be told from an application's second login. A superuser has made them members.
+- A named transaction that uses no object, such as a `NOTIFY` or a schema change, keeps all its groups that have a right to write. Otherwise its copy would commit too.
+- Two logins can both commit a name, if one copy uses only the objects of an owner that has given their group no right to write.
+- A role that can write nothing can still be given 42501 by a stranger's grant.
+
 ## Where it is kept
 
 - **One key, and 42501 for a stranger.** A back office without its grant would fail loudly. But the error tells that the name has been used, and a stranger that comes first still takes it.

@@ -10,5 +10,6 @@
 **Cause.** From format 10 no role may learn or forbid a stranger's name.
 
 **Fix.** None can keep both promises, since the cluster [cannot tell such an office from a stranger](../owners-of-names.md#who-is-a-stranger). Grant it the gate's role.
+To give a name to all who have a grant on the objects that its transaction uses would bind this `false`. But tenants of one table could then learn and forbid each other's names.
 
 **Cost.** None.
