@@ -8,7 +8,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | kind | bug |
 | --- | --- |
 | wrong answer | [An `EXECUTE` and a deferred `STABLE` trigger see a write that PostgreSQL hides](last-write-is-seen-too-soon.md) |
-| wrong answer | [A plain `LATERAL` lookup runs a volatile query for each outer row](lateral-lookup-repeats-volatile-calls.md) |
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [At a site that is cut off, an old password or a revoked privilege still reads the old copy](cut-off-site-keeps-old-rights.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
@@ -228,6 +227,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
 | wrong answer | [A `BEFORE` trigger for a statement fired after that had written](later-with-query-takes-triggers.md) |
 | wrong answer | [An `UPDATE` that locked a free row for each of several workers found the same row for all](lateral-lock-takes-one-row-for-all.md) |
+| wrong answer | [A plain `LATERAL` lookup ran a volatile query for each outer row](lateral-lookup-repeats-volatile-calls.md) |
 | wrong answer | [A lock moved the snapshot of a cursor, or of a slot](lock-moves-a-held-snapshot.md) |
 | wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |

@@ -17,5 +17,5 @@ Nor does an arm beside one take any. A second review found that those lost calls
 
 **Cost.** A lookup whose key cannot be pushed down, such as one by an aggregate or through a `FULL JOIN`, runs the whole query each time. Where PostgreSQL's own number of
 calls depends on its plan, as with a hashed `UNION` of arms of unlike types, the number here may be another.
-So it is [under a plain `LATERAL`](lateral-lookup-repeats-volatile-calls.md), and for an `EXCEPT` whose `UNION` has an arm that reads an outer row: that runs for each such row, as in 0.1.0.
+A plain `LATERAL` [was mended later](lateral-lookup-repeats-volatile-calls.md). The number also differs for an `EXCEPT` whose `UNION` has an arm that reads an outer row: that runs for each such row, as in 0.1.0.
 A row whose key fails with a data error is not found, since a condition that is tested later may have left it out. PostgreSQL may raise that error.

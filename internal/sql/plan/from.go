@@ -136,10 +136,19 @@ func (j *joinSet) outer() slots {
 	return outer.without(j.slots())
 }
 
-// asOptional returns the set as the nullable side of an outer join.
-func (j *joinSet) asOptional(on []*expr) *joinSet {
+// asOptional returns the set as the nullable side of an outer join with another.
+func (j *joinSet) asOptional(other *joinSet, on []*expr) *joinSet {
 	it := j.items[0]
 	if len(j.items) > 1 {
+		all, others := j.where, other.slots()
+		j.where = nil
+		for _, c := range all {
+			if c.refs.meets(others) { // It is from a LATERAL subquery.
+				on = append(on, c)
+			} else {
+				j.where = append(j.where, c)
+			}
+		}
 		it = &item{nested: j, slots: j.slots(), outer: j.outer()}
 	} else {
 		on = slices.Concat(on, j.where)
@@ -176,21 +185,15 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 	case *pg.Node_RangeFunction:
 		it, visible = u.functionEntry(n.RangeFunction, s)
 	case *pg.Node_RangeSubselect:
-		if n.RangeSubselect.Alias == nil {
-			fail.With(parse.SyntaxError, "subquery in FROM must have an alias")
-		}
-		lateral := s.names
-		if !n.RangeSubselect.Lateral {
-			lateral = names{}
-		}
-		s.within(lateral, func() {
-			it = queryItem(u.query(n.RangeSubselect.Subquery.GetSelectStmt(), s, queryOptions{lazy: true, defers: true, filteredLater: true, inFrom: true}))
-		})
-		it.isSubquery = true
-		visible = namesOf("", n.RangeSubselect.Alias, it.query.columns, it.query.first)
+		return u.subqueryEntry(n.RangeSubselect, s)
 	default:
 		fail.Unsupported("%s", feature(node))
 	}
+	return u.entryOf(it, visible), visible
+}
+
+// entryOf makes a set of one input, whose names are those of one relation.
+func (u *Unit) entryOf(it *item, visible names) *joinSet {
 	u.countQuery()
 	u.noteFolding(valuesOf(visible.columns))
 	if it.query != nil {
@@ -199,7 +202,7 @@ func (u *Unit) fromEntry(node *pg.Node, s *scope) (*joinSet, names) {
 	r := &visible.relations[0]
 	it = u.witnessed(it)
 	it.name, r.slots, r.witness = r.name, it.slots, it.witness
-	return &joinSet{items: []*item{it}}, visible
+	return &joinSet{items: []*item{it}}
 }
 
 func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
@@ -335,6 +338,10 @@ func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
 	if n.JoinUsingAlias != nil {
 		fail.Unsupported("an alias for USING")
 	}
+	if n.Jointype != pg.JoinType_JOIN_INNER {
+		defer func(was slots) { s.beyondOuterJoin = was }(s.beyondOuterJoin)
+		s.beyondOuterJoin = s.slots()
+	}
 	keepsRight := n.Jointype == pg.JoinType_JOIN_RIGHT || n.Jointype == pg.JoinType_JOIN_FULL
 	left, leftNames := u.joinSide(n.Larg, s, keepsRight)
 	var right *joinSet
@@ -355,9 +362,9 @@ func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
 	}
 	switch n.Jointype {
 	case pg.JoinType_JOIN_LEFT:
-		left.add(right.asOptional(on))
+		left.add(right.asOptional(left, on))
 	case pg.JoinType_JOIN_RIGHT:
-		right.add(left.asOptional(on))
+		right.add(left.asOptional(right, on))
 		left = right
 	case pg.JoinType_JOIN_FULL:
 		left = newFullJoin(left, right, on)
@@ -370,7 +377,7 @@ func (u *Unit) joinExpr(n *pg.JoinExpr, s *scope) (*joinSet, names) {
 			fail.Unsupported("renaming the columns of a join")
 		}
 		visible.columns = slices.DeleteFunc(slices.Clone(visible.columns), func(b binding) bool { return isOutsideJoin(b.name) })
-		join := relation{name: n.Alias.Aliasname, columns: visible.columns, join: true}
+		join := relation{name: n.Alias.Aliasname, columns: visible.columns, slots: left.slots(), join: true}
 		for _, r := range visible.relations {
 			join.parts = append(append(join.parts, r.oid), r.parts...)
 		}

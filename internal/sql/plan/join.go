@@ -241,7 +241,7 @@ func (u *Unit) buildJoin(set *joinSet, steps []*joinStep, want request) (r rel, 
 			s = s.unhashedIfVolatile(set, i == 0)
 		}
 		inner, access := u.read(s)
-		if volatile && !want.existence {
+		if (volatile || s.item.nested != nil && s.item.runsAnew()) && !want.existence {
 			inner.source = s.pushingDown(set, inner.source)
 		}
 		if i == 0 && access != nil && !s.hashed {

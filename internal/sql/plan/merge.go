@@ -175,7 +175,7 @@ func (m *merger) writes() (byEvent [len(eventNames)]mergeWrite) {
 func (m *merger) joined(inputs *joinSet, on []*expr) rel {
 	target := &joinSet{items: []*item{m.target}}
 	if m.has(catalog.OnInsert) {
-		target = target.asOptional(on)
+		target = target.asOptional(inputs, on)
 	} else {
 		target.where = on
 	}

@@ -84,7 +84,7 @@ func (p pushed) through(valueOf func(slot int) *expr) (_ pushed, ok bool) {
 	if p.test, p.reads = after(p.test), refsOf(values); p.key != nil {
 		p.key, p.ofColumn = after(p.key), p.ofColumn && values[0].kind == column
 	}
-	return p, len(p.reads) > 0
+	return p, true
 }
 
 func allThrough(conditions []pushed, valueOf func(slot int) *expr) (all []pushed) {
@@ -191,7 +191,7 @@ func (s *joinStep) unhashedIfVolatile(set *joinSet, first bool) *joinStep {
 	return &joinStep{item: s.item, inner: slices.Concat(s.inner, s.keyed, s.joining), after: s.after, fanout: s.fanout}
 }
 
-// pushingDown tells the source of a volatile query what its step will test.
+// pushingDown tells the source of a volatile input what its step will test.
 func (s *joinStep) pushingDown(set *joinSet, source exec.Source) exec.Source {
 	it, inputs := s.item, set.slots()
 	own := slices.Concat(s.inner, s.keyed, s.joining)
@@ -202,7 +202,22 @@ func (s *joinStep) pushingDown(set *joinSet, source exec.Source) exec.Source {
 	}
 	ofOthers := slices.DeleteFunc(slices.Clone(set.where), func(c *expr) bool { return slices.Contains(own, c) })
 	conditions := slices.Concat(pushable(own, it.slots), set.pushedTo(it, pushable(ofOthers, inputs)))
-	return it.query.pushdown.given(pushdown{conditions, len(set.outer()) > 0}, source)
+	return it.given(pushdown{conditions, len(set.outer()) > 0}, source)
+}
+
+// given is that of an input's volatile query, or of those among its nested joins that run anew.
+func (it *item) given(more pushdown, source exec.Source) exec.Source {
+	if it.query != nil {
+		return it.query.pushdown.given(more, source)
+	} else if it.nested == nil {
+		return source
+	}
+	for _, part := range it.nested.items {
+		if part.runsAnew() {
+			source = part.given(pushdown{it.nested.pushedTo(part, more.conditions), more.repeats}, source)
+		}
+	}
+	return source
 }
 
 // joinOf plans a block's join, whose rows heed b.pushdown.
@@ -288,7 +303,7 @@ func (b *block) earlyColumns() []*expr {
 
 // onlyFilters reports whether PostgreSQL would make a volatile block part of its reader's join.
 func (b *block) onlyFilters() bool {
-	if b.grouped || b.limit != nil || len(b.distinctOn)+len(b.orderBy)+len(b.locked)+len(b.scope.sets)+len(b.scope.windows) > 0 {
+	if b.reshapesRows() {
 		return false
 	}
 	return !slices.ContainsFunc(b.targets, func(t binding) bool { return t.value.volatile }) && !slices.ContainsFunc(b.from.items, (*item).runsAnew)

@@ -44,6 +44,10 @@ type binding struct {
 	value *expr
 }
 
+func (b binding) column() Column {
+	return Column{b.name, b.value.typ, b.value.origin, b.value.collation.name}
+}
+
 // relation is an entry of a FROM clause, as a qualified name sees it.
 type relation struct {
 	name string
@@ -152,6 +156,10 @@ type scope struct {
 	outer slots
 	// repeats says that its query runs for each outer row, though it reads none.
 	repeats bool
+	// beside is set on a subquery in FROM, and has the slots that LATERAL shows to it, or to such a subquery around it.
+	beside slots
+	// beyondOuterJoin has the slots of the entries that come before the innermost outer join that is being compiled.
+	beyondOuterJoin slots
 	// uses counts how often its columns have been named. Slots cannot tell, since a view's column may be a constant.
 	uses int
 

@@ -96,6 +96,8 @@ type queryOptions struct {
 	filteredLater bool
 	// inFrom says that it is a view or a subquery in FROM, or an arm of one.
 	inFrom bool
+	// beside is for its scope.
+	beside slots
 }
 
 type sortKey struct {
@@ -177,7 +179,7 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 	}
 	u.countQuery(len(stmt.TargetList), len(stmt.GroupClause), len(stmt.SortClause), len(stmt.DistinctClause))
 	b := &block{volatiles: u.volatiles, volatileCalls: len(u.volatileCalls), scope: &scope{parent: parent, namedWindows: u.namedWindows(stmt.WindowClause), hasKeys: len(stmt.GroupClause) > 0}}
-	b.scope.isInserted, b.actingReads = opts.inserted, len(u.actingReads)
+	b.scope.isInserted, b.scope.beside, b.actingReads = opts.inserted, opts.beside, len(u.actingReads)
 	u.with(stmt.WithClause, b.scope)
 	afterWhere := u.usesFrom()
 	switch {
@@ -302,7 +304,7 @@ func (u *Unit) project(r rel, targets []binding) *query {
 	requireNarrow(len(targets))
 	q := &query{rel: r, first: u.NewSlots(len(targets))}
 	for i, t := range targets {
-		q.columns = append(q.columns, Column{t.name, t.value.typ, t.value.origin, t.value.collation.name})
+		q.columns = append(q.columns, t.column())
 		if fields := u.fieldsOf(t.value); fields != nil {
 			u.records[q.first+i] = fields
 		}

@@ -69,16 +69,21 @@ func (u *Unit) viewEntry(v *catalog.View, n *pg.RangeVar) (set *joinSet, visible
 // merges reports whether a query's rows are just those of its FROM and WHERE, and its columns can be
 // computed from them at any time.
 func (u *Unit) merges(stmt *pg.SelectStmt, b *block) bool {
-	switch {
-	case stmt.WithClause != nil || len(stmt.FromClause) == 0 || b.grouped || b.limit != nil:
-		return false
-	case len(b.distinctOn)+len(b.orderBy)+len(b.locked)+len(b.scope.sets)+len(b.scope.windows) > 0:
-		return false
-	case slices.ContainsFunc(b.from.where, func(e *expr) bool { return e.volatile }):
+	if !b.onlyJoins(stmt) || slices.ContainsFunc(b.from.where, func(e *expr) bool { return e.volatile }) {
 		return false
 	}
 	// An outer join makes its NULLs in the slots of columns, which another expression would not pass on.
 	return !slices.ContainsFunc(b.targets, func(t binding) bool { return t.value.kind != column && (u.nullable > 0 || !t.value.effectless()) })
+}
+
+// onlyJoins reports whether a query's rows are just those of its FROM and WHERE.
+func (b *block) onlyJoins(stmt *pg.SelectStmt) bool {
+	return stmt.WithClause == nil && len(stmt.FromClause) > 0 && !b.reshapesRows()
+}
+
+// reshapesRows reports whether anything but the select list comes after the block's join.
+func (b *block) reshapesRows() bool {
+	return b.grouped || b.limit != nil || len(b.distinctOn)+len(b.orderBy)+len(b.locked)+len(b.scope.sets)+len(b.scope.windows) > 0
 }
 
 // withinView runs compile on a view's query, which sees nothing of the statement and has its owner's privileges.

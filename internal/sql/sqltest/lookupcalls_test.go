@@ -1,17 +1,18 @@
 package sqltest
 
-import (
-	"testing"
-
-	"tidewater/internal/base/knownbug"
-)
+import "testing"
 
 // callsOf wants a query to call noted once for each row of t.
-func callsOf(query string) difference {
-	return difference{query, lastOf("CREATE TABLE t (id int PRIMARY KEY, k int); INSERT INTO t VALUES (1, 1), (2, 1), (3, 2); CREATE TABLE calls (n int)",
-		"CREATE FUNCTION noted(i int) RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES (i) RETURNING n'",
-		query, "SELECT array_agg(n ORDER BY n) FROM calls"), "| {1,2,3} |"}
+func callsOf(query string) difference { return callsFor(query, query, "{1,2,3}") }
+
+// callsFor wants a query to call noted with some arguments.
+func callsFor(name, query, arguments string) difference {
+	return difference{name, lastOf(notedCalls, query, "SELECT array_agg(n ORDER BY n) FROM calls"), "| " + arguments + " |"}
 }
+
+const notedCalls = `CREATE TABLE t (id int PRIMARY KEY, k int); INSERT INTO t VALUES (1, 1), (2, 1), (3, 2); CREATE TABLE calls (n int);
+	CREATE FUNCTION noted(i int) RETURNS int LANGUAGE sql AS 'INSERT INTO calls VALUES (i) RETURNING n';
+	CREATE VIEW v AS SELECT id, noted(id) u FROM t`
 
 func TestExceptMakesEveryCallOnce(t *testing.T) {
 	const except = "(SELECT id, noted(id) u FROM t EXCEPT SELECT 0, 0) s"
@@ -44,7 +45,31 @@ func TestArmBesideAnExceptTakesNoCondition(t *testing.T) {
 	}
 }
 
+var lateralLookups = []difference{
+	callsFor("plain", "SELECT u FROM t o, LATERAL (SELECT * FROM (SELECT id, noted(id) u FROM t) s WHERE s.id = o.k) y", "{1,2,3}"),
+	callsFor("distinct", "SELECT u FROM t o, LATERAL (SELECT * FROM (SELECT DISTINCT id, noted(id) u FROM t) s WHERE s.id = o.k) y", "{1,2,3}"),
+	callsFor("computed", "SELECT n FROM t o, LATERAL (SELECT u + o.id + (SELECT 1) n FROM v WHERE id = o.k) y", "{1,2,3}"),
+	callsFor("nested", "SELECT u FROM t o, LATERAL (SELECT * FROM (SELECT * FROM v WHERE id = o.k) z) y", "{1,2,3}"),
+	callsFor("left join", "SELECT u FROM t o LEFT JOIN LATERAL (SELECT u FROM v WHERE id = o.k) y ON true", "{1,2,3}"),
+	callsFor("left join of a join", "SELECT u FROM t o LEFT JOIN LATERAL (SELECT u FROM v JOIN t USING (id) WHERE id = o.k) y ON true", "{1,2,3}"),
+	callsFor("known key", "SELECT u FROM t o, LATERAL (SELECT u FROM v WHERE id = o.k) y WHERE o.k = 1", "{1}"),
+	callsFor("known key of a join", "SELECT u FROM t o LEFT JOIN LATERAL (SELECT u FROM v JOIN t USING (id) WHERE id = o.k) y ON true WHERE o.k = 2", "{2}"),
+	callsFor("limit", "SELECT u FROM t o, LATERAL (SELECT u FROM v WHERE id = o.k LIMIT 1) y", "{1,1,2}"),
+	callsFor("across an outer join", "SELECT u FROM t o, LATERAL (SELECT u FROM v WHERE id = o.k) y LEFT JOIN t ON t.id = u", "{1,1,2}"),
+	callsFor("constant key", "SELECT (SELECT u FROM (SELECT 2 id, noted(7) u) s WHERE id = o.k) FROM t o", "{7}"),
+	callsFor("constant keys of arms", "SELECT (SELECT u FROM (SELECT 1 id, noted(1) u UNION ALL SELECT 2, noted(2)) s WHERE id = o.k) FROM t o", "{1,1,2}"),
+	{"row that is not found", lastOf(notedCalls,
+		"SELECT c, n, y FROM t o LEFT JOIN LATERAL (SELECT 5 c, coalesce(u, 0) n FROM v WHERE id = o.k + 2) y ON true WHERE o.id = 3"), "| ∅ | ∅ | ∅ |"},
+	{"columns that are alike", lastOf(notedCalls,
+		"SELECT a, b, count(*) FROM t o, LATERAL (SELECT u a, u b FROM v WHERE id = o.k) y GROUP BY GROUPING SETS (a, b)"), "| 1 | ∅ | 2 |"},
+}
+
 func TestLateralLookupRunsAVolatileQueryOnce(t *testing.T) {
-	d := callsOf("SELECT u FROM t o, LATERAL (SELECT * FROM (SELECT id, noted(id) u FROM t) s WHERE s.id = o.k) y")
-	knownbug.Always(t, "lateral-lookup-repeats-volatile-calls", d.shows(tidewater(t)))
+	for _, d := range lateralLookups {
+		t.Run(d.name, func(t *testing.T) {
+			if err := d.shows(tidewater(t)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
