@@ -185,9 +185,12 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 	}
 	t := c.target.table
 	c.scope.names, c.scope.clause = namesOf(t.Name, name.Alias, columnsOf(t), row).in(t.Schema, name.Alias).withTableOID(t, row, nil).and(c.others), "RETURNING"
-	guarded := everyColumn(t, row)
+	// A system column needs SELECT like any other, so tableoid gets a slot by which its use shows.
+	own, system := &c.scope.relations[0], slots{c.NewSlots(1)}
+	tableOID := own.hidden[0].value
+	tableOID.refs = tableOID.refs.union(system)
+	guarded := everyColumn(t, row).union(system)
 	if c.updated != nil {
-		own := &c.scope.relations[0]
 		own.hidden, guarded = append(own.hidden, xmaxOf(c.updated)), guarded.union(c.updated.refs)
 	}
 	targets, _ := c.targets(list, c.scope, queryOptions{})

@@ -178,7 +178,8 @@ func TestReturningNeedsSelectOnlyToReadTheRow(t *testing.T) {
 	s.connect("tidewater", "tidewater").must("CREATE USER clerk; CREATE TABLE t (n int); GRANT INSERT, UPDATE, DELETE ON t TO clerk")
 	clerk := s.connect("clerk", "tidewater")
 	for _, write := range []string{"INSERT INTO t VALUES (1)", "UPDATE t SET n = 2", "DELETE FROM t"} {
-		for _, list := range []string{"n", "*", "t", "t IS NULL", "(SELECT n)", "EXISTS (SELECT WHERE n = 1)", "(SELECT x FROM generate_series(1, n) x)", "(SELECT max(n) FROM t)"} {
+		for _, list := range []string{"n", "*", "t", "t IS NULL", "(SELECT n)", "EXISTS (SELECT WHERE n = 1)", "(SELECT x FROM generate_series(1, n) x)", "(SELECT max(n) FROM t)",
+			"tableoid", "t.tableoid::regclass", "(SELECT tableoid)", "EXISTS (SELECT WHERE tableoid > 0)"} {
 			clerk.gives(write+" RETURNING "+list, "ERROR 42501")
 		}
 		clerk.gives(write+" RETURNING 7", "| 7 |")
