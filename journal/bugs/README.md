@@ -772,6 +772,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [At `REPEATABLE READ`, a retry widens its reservation by one partition a try](retry-widens-one-partition-a-try.md) |
 | promise | [A retry that locked nothing had its snapshot moved](retry-without-a-lock-moves-its-snapshot.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
+| promise | [`RETURNING tableoid` needed no `SELECT` on its table](returning-tableoid-needs-no-select.md) |
 | promise | [The adjudicator's role went to nodes without rows](roles-go-to-cold-nodes.md) |
 | promise | [Roles moved again and again among disks that were all slow](roles-move-among-equally-slow-disks.md) |
 | promise | [On a short disk, the room of deleted rows took five minutes to come back](room-of-deleted-rows-returns-in-slow-steps.md) |

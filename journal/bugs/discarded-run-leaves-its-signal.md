@@ -11,4 +11,7 @@
 
 **Fix.** None. Neither can wait for the commit: the transaction may wait for the signal's target to go, and a `false` must be final before it is used. To lock all that the run has read first would let a reader stop writers. Lock the row `FOR UPDATE` before the call.
 
+We tried a gate at the end of each attempt, which gave 40001 if the attempt had not come to every signal that an earlier one had sent. The test then passed, but the connection had still been ended,
+and a one-message transaction is promised never to get 40001. So we took it out.
+
 **Cost.** None.
