@@ -5,8 +5,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"tidewater/internal/harness/lab"
 	"tidewater/internal/harness/lab/labtest"
 )
 
@@ -58,4 +60,64 @@ func TestCopiesKeepTheirFormatUntilItIsFinalized(t *testing.T) {
 		write()
 		return c.query(peekMessages) == "U U U U Dtrue T2"
 	})
+}
+
+func TestNewerBackupIsRestoredOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
+	l, last, dir, archive := newLab(t), buildLastRelease(t), t.TempDir(), t.TempDir()
+	source := newLab(t)
+	for _, each := range []*lab.Lab{l, source} {
+		each.Install(last)
+		up(t, each)
+		each.Install(labtest.Binary)
+		check(t, errors.Join(each.Kill("all"), each.Start("all")))
+		up(t, each)
+	}
+	finalize := func(url string) {
+		eventually(t, "the upgrade is finalized", func() bool {
+			_, err := tidewater(t, "upgrade", "finalize", "--url", url)
+			return err == nil
+		})
+	}
+	from, to := source.Nodes[0].HTTP, l.Nodes[0].HTTP
+	back := func(program, name string) string {
+		path := filepath.Join(dir, name)
+		if out, err := run(t, program, "backup", path, "--url", from); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return path
+	}
+	archiver := exec.CommandContext(t.Context(), labtest.Binary, "archive", archive, "--every", "1s", "--url", from)
+	check(t, archiver.Start())
+	archived := func(pattern string) {
+		eventually(t, "the archive has a file like "+pattern, func() bool {
+			files, _ := filepath.Glob(filepath.Join(archive, pattern))
+			return len(files) > 0
+		})
+	}
+	archived("*.commits")
+	early := back(labtest.Binary, "early")
+	finalize(from)
+	archived("*-*-*-*-*.commits")
+	// Without a schema change no catalog is stored, so only the files tell of the format.
+	c := connect(t, source.Nodes[0])
+	c.expect("f", "SELECT committed FROM tidewater.outcome('never')")
+	bare := back(labtest.Binary, "bare")
+	check(t, errors.Join(archiver.Process.Signal(os.Interrupt), archiver.Wait()))
+	c.expect("", "CREATE TABLE fares (id int); INSERT INTO fares VALUES (7)")
+	eventually(t, "the catalog has the new format", func() bool {
+		return c.query("DROP TABLE IF EXISTS notes; CREATE UNLOGGED TABLE notes (); SELECT relpersistence FROM pg_class WHERE relname = 'notes'") == "u"
+	})
+	full := back(last, "full") // That command asks for the old frames, so only the catalog tells.
+
+	for _, files := range [][]string{{full}, {bare}, {early, "--archive", archive}} {
+		if out, err := tidewater(t, append([]string{"restore", "--url", to}, files...)...); err == nil || !strings.Contains(out, "tidewater upgrade finalize") {
+			t.Fatalf("the restore of %s ends with %v: %s", files, err, out)
+		}
+	}
+	finalize(to)
+	eventually(t, "the backup is restored", func() bool {
+		_, err := tidewater(t, "restore", full, "--url", to)
+		return err == nil
+	})
+	connect(t, l.Nodes[0]).expect("7", "SELECT id FROM fares")
 }

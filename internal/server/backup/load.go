@@ -52,7 +52,7 @@ func answer(w http.ResponseWriter, err error) {
 
 // Restore carries out one step of a restore. The request's path has the values id and step.
 func (s Server) Restore(w http.ResponseWriter, r *http.Request) {
-	step, ok := readStep(w, r, parseStep)
+	step, ok := readStep(w, r, s.parseStep)
 	if !ok {
 		return
 	}
@@ -97,7 +97,7 @@ func (s Server) transact(ctx context.Context, opts txn.Options, work func(txn.Tx
 	return result[1:], nil
 }
 
-func parseStep(name, id string, body []byte) (func(tx txn.Tx, version string) error, error) {
+func (s Server) parseStep(name, id string, body []byte) (func(tx txn.Tx, version string) error, error) {
 	if name == "rows" {
 		b := new(batch)
 		return func(tx txn.Tx, version string) error { return writeRows(tx, version, id, b) }, wire.Decode(body, b)
@@ -105,16 +105,21 @@ func parseStep(name, id string, body []byte) (func(tx txn.Tx, version string) er
 	c, err := migrate.DecodeCatalog(body)
 	switch name {
 	case "begin":
-		return func(tx txn.Tx, version string) error { return begin(tx, version, id, c) }, err
+		return func(tx txn.Tx, version string) error { return s.begin(tx, version, id, c) }, err
 	case "finish":
 		return func(tx txn.Tx, version string) error { return finish(tx, version, id, c) }, err
 	}
 	return nil, errors.New("this is no step of `tidewater restore`")
 }
 
-func begin(tx txn.Tx, version, id string, c *catalog.Catalog) error {
+func (s Server) begin(tx txn.Tx, version, id string, c *catalog.Catalog) error {
 	switch version {
 	case "":
+		// A cluster's format never falls, so the later steps need not ask.
+		if needed, active := max(c.Format, c.RowFormat), s.Epoch().ActiveFormat(); needed > active {
+			return refusal(fmt.Sprintf("the backup has data of format %d, and this cluster still has format %d, so its nodes may go back to a release that "+
+				"would misread that; nothing was changed; run `tidewater upgrade finalize`, and then restore again", needed, active))
+		}
 		return writeCatalog(tx, keys.Insert, restoring+id, &catalog.Catalog{NextID: c.NextID, NextOID: c.NextOID})
 	case restoring + id:
 		return nil

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/base/wire"
 	"tidewater/internal/server/admin"
 	"tidewater/internal/server/backup/place"
+	"tidewater/internal/sql/catalog"
 )
 
 const (
@@ -69,10 +70,28 @@ func Restore(ctx context.Context, client *admin.Client, file place.File, selecti
 		return restoreTable(ctx, client, m, selection, log)
 	}
 	address := fmt.Sprintf("/restore/%016x/", m.id)
-	if _, err := beginRestore(ctx, client, address, m.catalog); err != nil {
+	opening, err := m.openingCatalog()
+	if err != nil {
+		return errUnfit(file, err)
+	}
+	if _, err := beginRestore(ctx, client, address, opening); err != nil {
 		return err
 	}
 	return m.load(ctx, client, address, batchesAtOnce, m.catalog, log)
+}
+
+// openingCatalog returns the catalog by which a node decides whether its cluster can take the image. The stored one may
+// understate the format: it follows its cluster's a little later, while the names of transactions do so at once.
+func (m image) openingCatalog() ([]byte, error) {
+	if m.format <= backupFile.untied {
+		return m.catalog, nil
+	}
+	c, err := catalog.Decode[catalog.Catalog](m.catalog)
+	if err != nil {
+		return nil, err
+	}
+	c.RowFormat = max(c.RowFormat, wire.Format10)
+	return catalog.Encode(c), nil
 }
 
 var errFileChanged = errors.New("the file has changed since it was checked")

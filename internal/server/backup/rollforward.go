@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -50,6 +51,9 @@ func rollForward(ctx context.Context, base image, written *overlay, selection Se
 		return image{}, err
 	}
 	h := *base.header
+	if slices.ContainsFunc(segments, segment.tied) { // An upgrade may have been finalized since the backup.
+		h.format = backupFile.newest
+	}
 	// The id depends on the moment, so that an unfinished restore cannot be finished to another.
 	h.id, h.taken, h.catalog = h.id+uint64(wanted.through-wanted.after), wanted.through, catalog.Encode(c)
 	return image{&h, func(visit func(*batch) error) error { return merge(base, written, liveTables(c), visit) }}, nil
