@@ -23,12 +23,14 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A signal, or a `false` of `tidewater.outcome`, stands although its run is thrown away](discarded-run-leaves-its-signal.md) |
+| promise | [A dropped sequence leaves its counter's row for ever](dropped-sequence-leaves-its-counter.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A large commit whose node stalls gets its error after more than 10 s](large-commit-that-stalls-is-answered-late.md) |
 | promise | [While a site is away, a node commits however wrong its clock is](no-clock-is-fenced-while-a-site-is-away.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [Under replay, the holder of a changed row gets 40001 if it uses an index of that table](replay-refuses-an-index-of-a-locked-row.md) |
+| promise | [A slot's memory grows with the rows of one large commit](slots-memory-grows-with-a-commit.md) |
 | promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [Timestamps that are ahead lose only 43 s a day](timestamps-return-slowly.md) |
@@ -720,6 +722,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A new archive vouched for a backup that it could not roll forward](new-archive-vouches-for-a-foreign-backup.md) |
 | promise | [The dump of a table that names itself in a `regclass` default did not load](new-table-cannot-name-itself.md) |
 | promise | [A new node ran a trigger that nodes of 0.1.0 could not](new-trigger-stops-the-old-releases-writes.md) |
+| promise | [A backup of format 10 was restored into a cluster that could still go back to 0.1.0](newer-backup-enters-an-unfinalized-cluster.md) |
 | promise | [No node passed `/readyz` while the only good disks were in a drained site](no-node-is-ready-beside-a-drained-site.md) |
 | promise | [After an upgrade, a table with `COLLATE` on a number in a check or an index took no writes](old-collate-of-a-number.md) |
 | promise | [A restarted node served although the only store of its site was old, if that store was damaged too](old-damaged-store-makes-site-whole.md) |

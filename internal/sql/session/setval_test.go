@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/txn"
 )
@@ -123,11 +124,32 @@ func TestSetvalOfACycleLeavesNoRowsBehind(t *testing.T) {
 			c.ask(form[1])
 		}
 	}
-	rows := 0
+	if rows := counterRows(t, c); rows != 2 {
+		t.Errorf("the counter has %d rows", rows)
+	}
+}
+
+func TestDroppedSequenceLeavesNoRow(t *testing.T) {
+	c := newClient(t, "")
+	before := counterRows(t, c)
+	for range 3 {
+		c.must("CREATE SEQUENCE ids")
+		c.gives("SELECT nextval('ids')", "1")
+		c.must("DROP SEQUENCE ids")
+	}
+	var evidence error
+	if left := counterRows(t, c) - before; left != 0 {
+		evidence = fmt.Errorf("three sequences have left %d rows", left)
+	}
+	knownbug.Always(t, "dropped-sequence-leaves-its-counter", evidence)
+}
+
+func counterRows(t *testing.T, c *client) (rows int) {
 	err := c.db.Peek(t.Context(), func(tx txn.Tx) error {
 		return tx.Scan(keys.Span{Table: keys.CounterTable}, txn.ScanOptions{}, func(keys.Key, []byte) (bool, error) { rows++; return true, nil })
 	})
-	if err != nil || rows != 2 {
-		t.Errorf("the counter has %d rows, and the error is %v", rows, err)
+	if err != nil {
+		t.Fatal(err)
 	}
+	return rows
 }
