@@ -74,13 +74,14 @@ func (t *Task) Spend(work time.Duration) error {
 }
 
 func (t *Task) takeTurn(wanted *Pool, rank time.Duration) (err error) {
-	if t.slot != nil && t.slot.pool == wanted && t.slot.renew(rank) {
-		runtime.Gosched() // Small requests may be using the other processors, and waiting for this one.
-		return nil
+	if t.slot == nil || t.slot.pool != wanted || !t.slot.renew(rank) {
+		t.Pause()
+		if t.slot, err = wanted.Take(t.caller, rank); err != nil {
+			return err
+		}
 	}
-	t.Pause()
-	t.slot, err = wanted.Take(t.caller, rank)
-	return err
+	giveWay()
+	return nil
 }
 
 // Caller returns whom the task is for.

@@ -14,6 +14,7 @@ import (
 func (c *Change) alterDefaultPrivileges(n *pg.AlterDefaultPrivilegesStmt) string {
 	owners, schemas := []string{c.run.User}, []string{""}
 	requireDistinct(n.Options)
+	grantees := c.grantees(n.Action)
 	for _, option := range n.Options {
 		items := option.GetDefElem().Arg.GetList().Items
 		if option.GetDefElem().Defname == "schemas" {
@@ -34,14 +35,14 @@ func (c *Change) alterDefaultPrivileges(n *pg.AlterDefaultPrivilegesStmt) string
 			c.schema(schema)
 		}
 		for owner := range paced(c, owners) {
-			c.changeDefaults(c.before.Namespace(schema), owner, n.Action)
+			c.changeDefaults(c.before.Namespace(schema), owner, n.Action, grantees)
 		}
 	}
 	return "ALTER DEFAULT PRIVILEGES"
 }
 
 // changeDefaults keeps no entry that says what would hold without it.
-func (c *Change) changeDefaults(in catalog.Namespace, owner string, action *pg.GrantStmt) {
+func (c *Change) changeDefaults(in catalog.Namespace, owner string, action *pg.GrantStmt, grantees []string) {
 	kind, usual := kindName(action.Objtype), catalog.Grants{}
 	if in.Schema == "" {
 		usual = catalog.InitialGrants(kind)
@@ -53,7 +54,8 @@ func (c *Change) changeDefaults(in catalog.Namespace, owner string, action *pg.G
 	}
 	c.run.Spend(builtin.TickWork * len(action.Privileges))
 	privileges := fitting(catalog.Object{Kind: kind}, action, privilegesOf(action))
-	for _, grantee := range c.grantees(action) {
+	for _, grantee := range grantees {
+		c.run.Tick()
 		c.changeGrants(d.Object(), grantee, privileges, action.IsGrant)
 	}
 	if d.Grants = c.Catalog.ByAge(d.Grants); maps.Equal(d.Grants, usual) {
