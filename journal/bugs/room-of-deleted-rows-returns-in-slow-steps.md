@@ -14,4 +14,4 @@ From then on the store kept each snapshot for 30 s though nobody had pinned it, 
 
 **Cost.** Meanwhile a pin has only 3 s to arrive, as during the shortage.
 
-**What is left.** After a transaction that had kept the old rows for 50 s, one node of three began only 50 s later, and was done after 90 s. By reading, a pass that has waited for the snapshot then rests for as long again.
+After a long transaction the room still came back late, for [another cause](reclaimer-rests-for-its-waits.md).

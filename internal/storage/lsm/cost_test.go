@@ -112,7 +112,7 @@ func TestScansOfOtherRowsDoNotReadAWideOne(t *testing.T) {
 	db := mustOpen(t, testOptions(t, fs))
 	put(t, db, []byte("value"), rows, same)
 	put(t, db, wide, 1, func(int) int { return wideAt })
-	must(t, db.Compact(t.Context()))
+	compact(t, db)
 	s := db.Snapshot()
 	for i := range rows {
 		it := s.Iterate(numbered(i), numbered(i+1))
@@ -144,7 +144,7 @@ func TestRangeThatIsDeletedDuringAMergeStaysDeleted(t *testing.T) {
 	put(t, db, make([]byte, 500), 1000, same)
 	db.Inline = false
 	armed.Store(true)
-	must(t, db.Compact(t.Context()))
+	compact(t, db)
 	if all, err := readAll(db); len(all) != 20 {
 		t.Errorf("%d rows are left (%v)", len(all), err)
 	}
@@ -175,4 +175,10 @@ func TestEveryByteOfATableIsChecked(t *testing.T) {
 		must(t, err, mendErr, s.Close())
 	}
 	must(t, f.Close(), db.Close())
+}
+
+func compact(t *testing.T, db *DB) {
+	t.Helper()
+	_, err := db.Compact(t.Context())
+	must(t, err)
 }

@@ -43,6 +43,8 @@ type merge struct {
 	// consumed are tables that it has finished with, and which may still take room.
 	consumed []*table
 	rested   time.Time
+	// waited is how long it has waited for room.
+	waited time.Duration
 }
 
 // beginMerge needs mu to be held.
@@ -57,8 +59,8 @@ func (db *DB) beginMerge(first, end int) *merge {
 }
 
 // Compact merges all runs into one, and flushes. The room of what was deleted or overwritten is free once older snapshots are closed.
-// It must have returned before Close.
-func (db *DB) Compact(ctx context.Context) error {
+// It must have returned before Close. worked leaves out its waits for room, and for other merges.
+func (db *DB) Compact(ctx context.Context) (worked time.Duration, err error) {
 	db.compacting.Add(1)
 	defer db.compacting.Add(-1)
 	for ctx.Err() == nil {
@@ -68,12 +70,14 @@ func (db *DB) Compact(ctx context.Context) error {
 			m := db.beginMerge(0, len(runs))
 			db.mu.Unlock()
 			m.ctx = ctx
-			return errors.Join(m.complete(), db.Flush())
+			began := time.Now()
+			err = errors.Join(m.complete(), db.Flush())
+			return max(time.Since(began)-m.waited, 0), err
 		}
 		db.mu.Unlock()
 		db.sleep(roomPause / 10)
 	}
-	return ctx.Err()
+	return 0, ctx.Err()
 }
 
 // complete takes all steps.
@@ -83,7 +87,7 @@ func (m *merge) complete() (err error) {
 			done, err = m.step()
 		}
 		if errors.Is(err, errNoRoom) {
-			err = m.wait(roomPause)
+			err = m.pauseForRoom()
 		}
 	}
 	m.end(err)
@@ -229,7 +233,7 @@ func (m *merge) awaitRoom() error {
 		if usage, err := m.db.FS.GetDiskUsage(m.db.Dir); err != nil || uint64(held) <= usage.AvailBytes/spareRoomPart {
 			return nil
 		}
-		if err := m.wait(roomPause); err != nil {
+		if err := m.pauseForRoom(); err != nil {
 			return err
 		}
 	}
@@ -259,6 +263,11 @@ func (m *merge) frees() bool {
 	m.db.mu.Lock()
 	defer m.db.mu.Unlock()
 	return slices.ContainsFunc(m.db.current.runs, func(r *run) bool { return m.reads(r) && r.fileSize-r.size > m.db.TableBytes+r.fileSize/wastedPart })
+}
+
+func (m *merge) pauseForRoom() error {
+	m.waited += roomPause
+	return m.wait(roomPause)
 }
 
 func (m *merge) wait(d time.Duration) error {

@@ -163,7 +163,7 @@ func TestSnapshotsAreExact(t *testing.T) {
 					must(t, db.Flush(), db.Close())
 					db = mustOpen(t, o)
 				case n == 1 && !o.Inline:
-					must(t, db.Compact(t.Context()))
+					compact(t, db)
 				case n < 8:
 					must(t, db.Flush())
 				}

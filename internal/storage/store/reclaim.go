@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// reclaimEvery is how often the reclaimer looks for work. After a pass it also rests for as long as that took.
+	// reclaimEvery is how often the reclaimer looks for work. After a pass it also rests for as long as that worked.
 	reclaimEvery = 500 * time.Millisecond
 	// The first of an operator's deletions may end a shortage. The rest get their room back too, for aftermath.
 	aftermath = 10 * time.Minute
@@ -40,10 +40,9 @@ func (r *reclaimer) run(ctx context.Context, db *lsm.DB) {
 		if pause = reclaimEvery; due {
 			r.changed.Store(false)
 			r.deleted.Store(false)
-			began := time.Now()
-			_ = db.Compact(ctx) // It has reported any error.
+			worked, _ := db.Compact(ctx) // It has reported any error.
 			// Layers hold what it has replaced for a while, and another pass before then would take as much room again.
-			pause += max(time.Since(began), layerAge+minKept)
+			pause += max(worked, layerAge+minKept)
 		}
 	}
 }

@@ -52,8 +52,10 @@ func TestErrorOfTheMachineIsNotDamage(t *testing.T) {
 			if err := errors.Join(batch.Commit(), engine.Flush()); err != nil {
 				t.Fatal(err)
 			}
-			if c.op == errorfs.OpGetDiskUsage && engine.(*diskEngine).db.Compact(t.Context()) != nil {
-				t.Fatal("the merge has failed")
+			if c.op == errorfs.OpGetDiskUsage {
+				if _, err := engine.(*diskEngine).db.Compact(t.Context()); err != nil {
+					t.Fatal("the merge has failed")
+				}
 			}
 			s.fail(readAll(engine))
 			if damages := s.Mend(); !failed.Load() || damages != c.damages || (env.crash != nil) != c.crashes {

@@ -39,7 +39,10 @@ func TestCompactionLeavesTheLastRoomAndGoesOnLater(t *testing.T) {
 		}
 	}
 	db, ended := engine.(*diskEngine).db, make(chan error, 1)
-	go func() { ended <- db.Compact(context.Background()) }()
+	go func() {
+		_, err := db.Compact(context.Background())
+		ended <- err
+	}()
 	for range 3 {
 		select {
 		case <-fs.looks:
