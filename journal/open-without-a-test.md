@@ -10,6 +10,8 @@ Each was seen on real processes at bbaced99.
 | --- | --- |
 | Beside a fault, on full cores, a large upsert gets 53000 only after 11 to 13 s | [one possible cause](bugs/wait-for-room-outlasts-the-deadline.md) is mended, and [another](bugs/large-commit-that-stalls-is-answered-late.md) is open |
 
+No script of its own was tried: the runs were not traced, so it would only repeat the tests of those two causes.
+
 ## Left by reviews of the fixes
 
 No fix or test has been tried.
@@ -22,6 +24,7 @@ No fix or test has been tried.
 
 One of 36 updates of 24,000 rows got 54000, while a unique index on their column was built over 1.2 million rows. [Plain builds gave no error](online-indexes.md#large-writers).
 By reading, the writer guards the mark of each row that has none yet (`Build.claim`), and so can lose to any batch. No fix has been tried.
+A script updated 11,000 rows beside unique builds over 16,000 and 40,000. The update committed both times: such builds are over in 2.5 s. A build that outlasts all of a writer's tries needs far more rows, and those two already took 10 and 26 s to simulate on a busy machine.
 
 ## Disks that are too small for their logs
 
@@ -30,13 +33,18 @@ By reading, the writer guards the mark of each row that has none yet (`Build.cla
 **Cause.** A store must write all that its logs have before it reaches a `DROP`, and that fills the disk again.
 
 **What was tried.** Three disks of 400 MiB were filled by 150 clients of 0.1.0, with rows of a million bytes. Removing unflushed tables first let the nodes start, and the replay took that room within two seconds.
+A test needs logs that only 0.1.0 writes, and real disks that are small, so none is quick.
 Left to try: serve from layers in memory, and leave a dropped table's rows out of those that are still to be written.
 
-## A starved node on real processes
+## A cluster that fell behind after 25 minutes of peak
 
-**What was tried.** Three runs of six nodes under `pgbench`, in which the adjudicator shared one core with eight busy loops for 14 s. It kept its role in all three.
-In the one that was traced, it found itself starved: it used 0.2 processors, and waited for 1.4 to 2.2. But the machine was busy, and its neighbour also waited over twice as long as it ran.
-[The rule](warm-heirs.md#starved-nodes) then moves nothing, on purpose. A test needs cores that nothing else uses.
+[It was seen once](runs/machines.md#with-headroom-and-warm-heirs), on twelve servers with 60 million cards, and the cause was not found. Nothing has been tried since: one machine cannot hold that load, and there is no lead from which to write a script.
+[A backlog that does not drain](bugs/fault-near-peak-leaves-a-backlog.md) has a test, and may be related.
+
+## A long query at a site that has just been refilled
+
+A query of 400,000 rows by an index had no answer after 120 s, on full cores and beside endless large commits. It has not been repeated or traced. The simulator charges nothing for a store's reads, so no script was tried.
+Two possible causes have tests: [rows that are borrowed one by one](bugs/borrowed-rows-cost-a-round-trip-each.md), and large commits that a refilled store has yet to move (`TestEmptiedNodeServesWithFewLinksToMove`).
 
 ## Outvoted rows whose other copies are all lost
 

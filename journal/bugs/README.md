@@ -9,7 +9,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | wrong answer | [An `EXECUTE` and a deferred `STABLE` trigger see a write that PostgreSQL hides](last-write-is-seen-too-soon.md) |
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
-| security | [At a site that is cut off, an old password or a revoked privilege still reads the old copy](cut-off-site-keeps-old-rights.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
@@ -24,15 +23,20 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A signal, or a `false` of `tidewater.outcome`, stands although its run is thrown away](discarded-run-leaves-its-signal.md) |
 | promise | [A dropped sequence leaves its counter's row for ever](dropped-sequence-leaves-its-counter.md) |
+| promise | [A fail-over waits for a site that catches up over a narrow link](fail-over-waits-for-a-copy.md) |
+| promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A large commit whose node stalls gets its error after more than 10 s](large-commit-that-stalls-is-answered-late.md) |
 | promise | [While a site is away, a node commits however wrong its clock is](no-clock-is-fenced-while-a-site-is-away.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [Under replay, the holder of a changed row gets 40001 if it uses an index of that table](replay-refuses-an-index-of-a-locked-row.md) |
+| promise | [On busy hosts, nodes are judged slow, and roles move with no fault](roles-move-on-busy-hosts.md) |
+| promise | [At peak, a rolling upgrade moves the adjudicator to a node that lacks its rows](rolling-restart-ends-at-a-cold-adjudicator.md) |
 | promise | [A slot's memory grows with the rows of one large commit](slots-memory-grows-with-a-commit.md) |
 | promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
+| promise | [A node that is starved of processors keeps its roles, unless its neighbours are busy and well served](starved-node-keeps-its-roles.md) |
 | promise | [Timestamps that are ahead lose only 43 s a day](timestamps-return-slowly.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
 | promise | [A retry that has a lock can have its snapshot moved at a plain statement](wary-retry-moves-its-snapshot-between-locks.md) |
@@ -43,6 +47,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
+| security | [At a site that is cut off, an old password or a revoked privilege still reads the old copy](cut-off-site-keeps-old-rights.md) |
 | hang | [After some pairs of faults, two sites that are in touch wait for the third](two-sites-wait-for-the-third.md) |
 | promise | [Over very slow links, a request took more than 10 s](answer-takes-over-10-s.md) |
 | promise | [A node whose clock is beyond the bound goes on committing if the others cannot show that](clock-near-its-bound-is-not-fenced.md) |
@@ -710,6 +715,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A few very slow connections had a row all of the time, if its other writers began with FOR UPDATE](long-leases-starve-lockers.md) |
 | promise | [A long one-message read got 40001](long-read-gets-40001.md) |
 | promise | [A read of a table that was not one block was called corrupt](long-read-is-taken-for-damage.md) |
+| promise | [Long statements that made garbage kept a node from reading its network](long-statements-keep-a-node-from-its-network.md) |
 | promise | [A loop's body could not truncate, alter or comment on a table that its query's functions use](loop-cannot-alter-what-its-functions-use.md) |
 | promise | [A loop over a table could no longer grant on it, or create a table that refers to it](loop-cannot-grant.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |
@@ -754,6 +760,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [At a site whose disks are all full, reads of a table take seconds after a large commit to it](reads-wait-for-a-link-on-a-full-disk.md) |
 | promise | [`/readyz` passes on a node whose disk is slow](readyz-passes-on-a-slow-disk.md) |
 | promise | [A third of many clients got 53000 from `nextval`, while a sequence still had recalled values](recalled-values-are-refused-to-a-crowd.md) |
+| promise | [After a long transaction, the room of deleted rows came back late](reclaimer-rests-for-its-waits.md) |
 | promise | [53000 came after 8 s in line, and not at the door](refusal-53000-comes-late.md) |
 | promise | [A large commit on a lossy link can be refused only after 15 s](refusal-after-a-preload-comes-late.md) |
 | promise | [Every commit that a long lease had had refused stayed in the adjudicator's memory until that ended](refused-commits-stay-in-memory.md) |
@@ -809,7 +816,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A subscriber that stalled within a large row ended the streams of others, and kept its slot](stalled-subscriber-ends-other-streams.md) |
 | promise | [A standby with few rows did not get its place back](standby-with-few-rows-stays-displaced.md) |
 | promise | [A call's `start_ts` could follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
-| promise | [A node that was starved of processors, or often stopped for long, kept its roles](starved-node-keeps-its-roles.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |

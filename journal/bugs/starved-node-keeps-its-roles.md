@@ -1,14 +1,15 @@
-# A node that was starved of processors, or often stopped for long, kept its roles
+# A node that is starved of processors keeps its roles, unless its neighbours are busy and well served
 
 - **Kind:** promise
-- **State:** mended
-- **Test:** `TestStarvedOrStutteringNodeLosesItsRolesWithinASecond` in `internal/harness/sim`
-- **Found by:** a developer who read the code
+- **State:** open
+- **Test:** `TestStarvedNodeLosesItsRolesToIdleNeighbours` in `internal/harness/sim`
+- **Found by:** runs on real processes
 
-**How it showed.** Such a node was found only by its neighbours' probes, if at all.
+**How it showed.** In three runs of six nodes under `pgbench`, the adjudicator shared one core with eight busy loops for 14 s. It kept its role in all three. In the one that was traced, it found itself starved:
+it used 0.2 processors, and waited for 1.4 to 2.2. But the machine was busy, and its neighbour also waited over twice as long as it ran. In the script the neighbours are idle, and the roles stay too.
 
-**Cause.** A timer does not show starvation. A stop of 300 ms counted as one stall. And the council waited 1.5 s for a first member that was stopped.
+**Cause.** [The rule](../warm-heirs.md#starved-nodes) moves roles only to neighbours that know that they are served, and an idle one cannot know that. Only the simulator has shown a starved node losing its roles.
 
-**Fix.** [The node reads the kernel's accounts](../warm-heirs.md#starved-nodes), a stop counts for up to three stalls, and the next member steps in.
+**Fix.** None has been tried. To trust idle neighbours would move roles back and forth where all hosts are busy.
 
-**Cost.** About 20 µs for each thread of a busy node, every 150 ms.
+**Cost.** None.

@@ -87,3 +87,14 @@ func TestStaleReadIsNoOlderThanItsBound(t *testing.T) {
 		}
 	}, func(s *shape) { s.trips = [...]time.Duration{10 * ms, 10 * ms, 10 * ms} })
 }
+
+// The others commit without west, and nothing but the reader's own bound ends its reads there. A lease on rights would.
+func TestStaleReadsGoOnThroughALongCut(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		defer s.isolate(s.west)()
+		s.commit(s.east, credit(1))
+		s.runFor(30 * time.Second)
+		s.gets(s.submit(s.west, staleRead(time.Minute, 0)), "")
+	}, coarse)
+}

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cpuwait"
+	"tidewater/internal/base/knownbug"
+	"tidewater/internal/txn"
+)
+
+// The scripts of this file show open bugs that were first seen on busy machines or narrow links. Each has its page in journal/bugs.
+
+// promisedPause is the longest wait that is promised for any fault.
+const promisedPause = 3 * time.Second
+
+// The other nodes want too little of their processors to tell whether they would be served.
+func TestStarvedNodeLosesItsRolesToIdleNeighbours(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		starved := s.adjudicator()
+		starved.process.board.Supply.Store(uint32(cpuwait.Starved))
+		if !s.runUntil(promisedPause, func() bool { return s.adjudicator() != starved }) {
+			evidence = errors.New("the starved node still adjudicates")
+		}
+	}, threeNodes, heavyLoad, coarse)
+	knownbug.Always(t, "starved-node-keeps-its-roles", evidence)
+}
+
+// Every host stops its node for 55 ms at random, and all equally often, so no other would do better.
+func TestNoNodeIsSlowOnHostsThatAreEquallyBusy(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		random, busy := rand.New(rand.NewPCG(1, 1)), true
+		var stopLater func(*machine)
+		stopLater = func(m *machine) {
+			s.after(60*ms+time.Duration(random.ExpFloat64()*float64(800*ms)), func() {
+				if busy {
+					m.pause()
+					s.after(55*ms, m.resume)
+					stopLater(m)
+				}
+			})
+		}
+		for _, m := range s.machines {
+			stopLater(m)
+		}
+		began := s.now
+		isSlow := func(m *machine) bool { return m.process.board.View.Load().Self().Sluggish }
+		if s.runUntil(3*time.Minute, func() bool { return slices.ContainsFunc(s.machines, isSlow) }) {
+			evidence = fmt.Errorf("a node is judged slow after %v", s.now-began)
+		}
+		busy = false
+		s.runFor(time.Second)
+	}, threeNodes, heavyLoad)
+	knownbug.Always(t, "roles-move-on-busy-hosts", evidence)
+}
+
+// Home restarts node by node. Its scans get no answer meanwhile, which stands for a table that takes minutes to fill.
+func TestRollingRestartLeavesTheAdjudicatorItsRows(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		s.claimMany()
+		defer s.dropAll(s.machines, s.site(1), "scanReply")()
+		for i, m := range s.site(1) {
+			m.process.board.Draining.Store(true)
+			s.runFor(time.Second)
+			m.install(nextRelease)
+			s.within(20*time.Second, "all serve", s.allServe)
+			from := uint8(150 + 5*i)
+			if fetches := s.probeClaims(s.caller(s.west), from, from+5); fetches > 0 {
+				evidence = fmt.Errorf("after restart %d, %s adjudicates, and fetches %d rows for 5 calls", i+1, s.adjudicator().id, fetches)
+			}
+		}
+	}, threeNodes, smallPages, heavyLoad, coarse)
+	knownbug.Always(t, "rolling-restart-ends-at-a-cold-adjudicator", evidence)
+}
+
+// Every adjudicator is equally slow, and keeps up with the load until the fault.
+func TestFaultNearPeakKeepsThePromisedPause(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		for _, m := range s.machines {
+			m.process.loops[actor.Adjudicator].costPerByte = 30 * time.Microsecond
+		}
+		fares := s.openLoop(s.west, 4*ms, func(n int) request {
+			return request{Options: txn.Options{Fingerprint: 1}, steps: []step{credit(uint8(n % 29))}}
+		})
+		s.runFor(3 * time.Second)
+		s.expect(fares.longest < 200*ms && fares.count("") == len(fares.sent), "the load is held, but a fare took %v", fares.longest)
+		s.central.kill()
+		s.runFor(8 * time.Second)
+		fares.ended = true
+		s.runFor(12 * time.Second)
+		if fares.longest > promisedPause {
+			evidence = fmt.Errorf("a fare took %v", fares.longest)
+		}
+		s.startAll()
+	})
+	knownbug.Always(t, "fault-near-peak-leaves-a-backlog", evidence)
+}
+
+func TestFailOverDoesNotWaitForASiteThatCopiesItsRows(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		c := s.connect(s.central)
+		c.run("CREATE TABLE t (id int PRIMARY KEY, v text)")
+		for i := range 16 {
+			c.run("INSERT INTO t SELECT i, repeat('x', 3200) FROM generate_series(%d, %d) i", i*100, i*100+99)
+		}
+		s.runFor(35 * time.Second)
+		link := s.shareLinks(250<<10, [2]*machine{s.east, s.central}, [2]*machine{s.west, s.east})
+		west := s.connect(s.west)
+		west.run("INSERT INTO t VALUES (-2)")
+		s.wipe(s.east)
+		s.runFor(10 * time.Second)
+		s.central.kill()
+		began := s.now
+		if err := west.send("INSERT INTO t VALUES (-1)").await().last.err; s.now-began > promisedPause {
+			evidence = fmt.Errorf("a commit was answered after %v, with the error %v", s.now-began, err)
+		}
+		link.bytesPerSecond = wideRate
+		s.startAll()
+	}, withSQL, coarse)
+	knownbug.Always(t, "fail-over-waits-for-a-copy", evidence)
+}
