@@ -63,6 +63,11 @@ That seed draws another run by now, so `slowclients_test.go` tells its story. Tw
 With `--lasting`, seeds 33021841, 33025529 and 33025958 failed *patience* at c17c7120. Both sides were wrong. The simulator's one-message requests carried no age, as real ones do.
 They now have one, and the first two are answered after 9.7 and 9.0 s. The third still fails, and a script shows that [pieces ignore the age](bugs/large-commit-that-stalls-is-answered-late.md).
 
+## A loader's namesake
+
+`TestPartitionIsLoadedWhileItsParentGetsAKey` had a change of a namesake wait for the loader, which it would have aborted. It [no longer does that](bugs/namesake-of-a-table-aborts-its-writers.md).
+Every case now shows that such a change goes through and that the loader commits, and a change of the loader's own table has taken its place among those that wait.
+
 ## What is still weaker
 
 - The load's audit takes a fresh snapshot at one site. Only `tidewater check`, the simulator and the load's sampled answers judge freshness at the others.

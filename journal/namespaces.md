@@ -17,7 +17,8 @@ one at a time, and each copies the whole catalog.
 A lookup along a search path depends on every schema that it passes. Listing them in each request would cost every commit.
 Putting the schemas in the global definition would have `CREATE SCHEMA` abort every open writer. Instead a name's definition covers all
 the schemas of its database, and includes each one's owner and grants. A request is as long as before, and a new schema or
-database aborts nobody. Tenants that each have a table `users` share their conflicts on schema changes.
+database aborts nobody. Tenants that each have a table `users` shared their conflicts on schema changes.
+That [starved slow writers](bugs/namesake-of-a-table-aborts-its-writers.md), so since format 10 a request does list the schemas that it passes.
 
 ## Who shares a plan
 

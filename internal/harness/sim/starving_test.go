@@ -69,15 +69,11 @@ func TestLockedRowIsUpdatedByAnIndexUnderReplay(t *testing.T) {
 
 func TestWriterDoesNotMeetAChangeOfItsTablesNamesake(t *testing.T) {
 	t.Parallel()
-	var evidence error
 	script(t, func(s *stage) {
 		east, west := s.connect(s.east), s.connect(s.west)
 		west.run("CREATE SCHEMA other; CREATE TABLE other.seats (id int PRIMARY KEY); CREATE TABLE seats (id int PRIMARY KEY)")
 		east.run("BEGIN; INSERT INTO public.seats VALUES (1)")
 		west.run("TRUNCATE other.seats")
-		if err := east.send("COMMIT").await().last.err; err != nil {
-			evidence = err
-		}
+		east.run("COMMIT")
 	}, withSQL)
-	knownbug.Always(t, "namesake-of-a-table-aborts-its-writers", evidence)
 }

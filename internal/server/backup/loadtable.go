@@ -180,8 +180,8 @@ func (p *tableCopy) finish(tx txn.Tx, c *catalog.Catalog, id keys.Table) error {
 func publish(tx txn.Tx, c *catalog.Catalog, tables ...*catalog.Table) error {
 	var changed []keys.Definition
 	for _, t := range tables {
-		if changed = append(changed, catalog.RelationDefinition(t.Database, t.Name)); t.KeyName != "" {
-			changed = append(changed, catalog.RelationDefinition(t.Database, t.KeyName))
+		if changed = append(changed, catalog.RelationName(t.Name).Definitions(t.Namespace)...); t.KeyName != "" {
+			changed = append(changed, catalog.RelationName(t.KeyName).Definitions(t.Namespace)...)
 		}
 	}
 	op := keys.Update

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 )
 
@@ -12,8 +13,7 @@ import (
 // relies on those that it looked up, and a schema change writes those that it changed, so the two
 // conflict only if they meet.
 //
-// A name's definition spans all the schemas of its database, since a search path may lead to any, and
-// has the schemas' own owners and grants. So a new schema or database disturbs nobody.
+// A name's definition has the owner and the grants of the object's schema too. So a new schema or database disturbs nobody.
 
 // Global is the definition on which every statement relies. It has the roles, and the grants on the
 // cluster's own objects.
@@ -26,26 +26,55 @@ func definitionIn(database uint32, kind, name string) keys.Definition {
 	return keys.DefinitionOf(strconv.FormatUint(uint64(database), 10) + " " + kind + " " + name)
 }
 
-// RelationDefinition is that of a table with its constraints, indexes and grants, of a view, a sequence or an
-// enum, or of an index's name.
-func RelationDefinition(database uint32, name string) keys.Definition {
-	return definitionIn(database, "relation", name)
+// Name is what objects of one kind may be called, in any schema.
+type Name struct{ kind, name string }
+
+// RelationName is that of a table with its constraints, indexes and grants, of a view, a sequence or an enum, or of an index.
+func RelationName(name string) Name { return Name{"relation", name} }
+
+// FunctionName is that of all a user's functions of one name.
+func FunctionName(name string) Name { return Name{"function", name} }
+
+// within returns the name's definition in some part of a database.
+//
+// A call of a built-in function relies on there being no user's function that fits better. That is
+// part of Global, so that a request need not list every built-in function that it calls.
+func (n Name) within(database uint32, part string) keys.Definition {
+	if n == FunctionName(n.name) && builtin.Exists(n.name) {
+		return Global
+	}
+	return definitionIn(database, n.kind+part, n.name)
+}
+
+// Anywhere returns the definition that spans all the schemas of a database.
+func (n Name) Anywhere(database uint32) keys.Definition { return n.within(database, "") }
+
+// In returns the definition in one schema, which need not exist.
+func (n Name) In(in Namespace) keys.Definition { return n.within(in.Database, "\x00"+in.Schema+"\x00") }
+
+// InHomes returns the definition that says only which homes have the name. A home is a schema that is named after a role.
+// Roles without one share their plans, so this is how they hear that "$user" has come to lead to an object.
+func (n Name) InHomes(database uint32) keys.Definition { return n.within(database, "s") }
+
+// Definitions returns all that may change with an object of the name.
+func (n Name) Definitions(in Namespace) []keys.Definition {
+	return []keys.Definition{n.Anywhere(in.Database), n.In(in), n.InHomes(in.Database)}
+}
+
+// ChecksBySchema reports whether every node's schema changes write all of a name's Definitions. Before that they write only Anywhere.
+func (c *Catalog) ChecksBySchema() bool { return c.Format >= wire.Format10 }
+
+// Checked returns the definition for which a user of some object is checked.
+func (c *Catalog) Checked(n Name, in Namespace) keys.Definition {
+	if c.ChecksBySchema() {
+		return n.In(in)
+	}
+	return n.Anywhere(in.Database)
 }
 
 // PartitionsDefinition is that of all a table's partitions. So a request names one definition, however many they are.
 func PartitionsDefinition(table uint32) keys.Definition {
 	return definitionIn(0, "partitions", strconv.FormatUint(uint64(table), 10))
-}
-
-// FunctionDefinition is that of all a user's functions of one name.
-//
-// A call of a built-in function relies on there being no such function that fits better. That is
-// part of Global, so that a request need not list every built-in function that it calls.
-func FunctionDefinition(database uint32, name string) keys.Definition {
-	if builtin.Exists(name) {
-		return Global
-	}
-	return definitionIn(database, "function", name)
 }
 
 // TempDefinition is that of all one connection's temporary objects, whose names concern no other.

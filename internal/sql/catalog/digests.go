@@ -14,11 +14,16 @@ import (
 //
 // They never change, and versions share the shards that they have in common. Any cached plan may keep a version alive.
 type Digests struct {
-	shards [256]*shard
-	// schemas has the digest of each schema, which counts towards every name in it.
-	schemas map[Namespace]digest
+	shards  [256]*shard
+	schemas map[Namespace]schemaDigest
 	// common is the commonParts and the referenceParts, which are hashed anew for each version.
 	common sums
+}
+
+// schemaDigest counts towards every name in its schema.
+type schemaDigest struct {
+	digest digest
+	isHome bool
 }
 
 type shard struct{ digests sums }
@@ -62,20 +67,39 @@ type part struct {
 	in     Namespace
 	ofName keys.Definition
 	digest digest
+	// onlyInHome says that it counts for nothing in other schemas.
+	onlyInHome bool
 }
 
-func relationPart(in Namespace, name string, content []byte) part {
-	return part{in, RelationDefinition(in.Database, name), hash(content)}
+// with returns what a part adds to its definition, given its schema.
+func (p *part) with(schema schemaDigest) digest {
+	if p.onlyInHome && !schema.isHome {
+		return digest{}
+	}
+	return p.digest.plus(schema.digest)
+}
+
+func namedParts(in Namespace, n Name, content digest) []part {
+	return []part{
+		{in: in, ofName: n.Anywhere(in.Database), digest: content},
+		{in: in, ofName: n.In(in), digest: content},
+		{in: in, ofName: n.InHomes(in.Database), onlyInHome: true},
+	}
+}
+
+func relationParts(in Namespace, name string, content []byte) []part {
+	return namedParts(in, RelationName(name), hash(content))
 }
 
 // tableParts says something under a table's name, and for a partition to those who use its whole table too.
 func tableParts(t *Table, content []byte) []part {
-	own := relationPart(t.Namespace, t.Name, content)
+	own := hash(content)
+	parts := namedParts(t.Namespace, RelationName(t.Name), own)
 	if t.Bound == nil {
-		return []part{own}
+		return parts
 	}
 	all := PartitionsDefinition(t.Bound.Of)
-	return []part{own, {t.Namespace, all, own.digest}, {t.Namespace, all.Provisional(), own.digest}}
+	return append(parts, part{in: t.Namespace, ofName: all, digest: own}, part{in: t.Namespace, ofName: all.Provisional(), digest: own})
 }
 
 // partsOf returns those of an element of one of the catalog's lists, given its JSON. It has none if commonParts covers it.
@@ -84,22 +108,22 @@ func partsOf(object any, encoded []byte) []part {
 	case *Table:
 		parts := tableParts(o, encoded)
 		if o.KeyName != "" {
-			parts = append(parts, relationPart(o.Namespace, o.KeyName, []byte(o.KeyName)))
+			parts = append(parts, relationParts(o.Namespace, o.KeyName, []byte(o.KeyName))...)
 		}
 		for _, index := range o.Indexes {
 			if index.Exists() {
-				parts = append(parts, relationPart(o.Namespace, index.Name, []byte(index.Name)))
+				parts = append(parts, relationParts(o.Namespace, index.Name, []byte(index.Name))...)
 			}
 		}
 		return parts
 	case *Sequence:
-		return []part{relationPart(o.Namespace, o.Name, encoded)}
+		return relationParts(o.Namespace, o.Name, encoded)
 	case *View:
-		return []part{relationPart(o.Namespace, o.Name, encoded)}
+		return relationParts(o.Namespace, o.Name, encoded)
 	case *Enum:
-		return []part{relationPart(o.Namespace, o.Name, encoded)}
+		return relationParts(o.Namespace, o.Name, encoded)
 	case *Function:
-		return []part{{o.Namespace, FunctionDefinition(o.Database, o.Name), hash(encoded)}}
+		return namedParts(o.Namespace, FunctionName(o.Name), hash(encoded))
 	}
 	return nil
 }
@@ -134,10 +158,10 @@ func (a *Digests) next(c *Catalog, removed, added []part, definition func(*part)
 		change[d] = change[d].plus(was.negated())
 	}
 	for _, p := range removed {
-		change[definition(&p)] = change[definition(&p)].plus(p.digest.plus(a.schemas[p.in]).negated())
+		change[definition(&p)] = change[definition(&p)].plus(p.with(a.schemas[p.in]).negated())
 	}
 	for _, p := range added {
-		change[definition(&p)] = change[definition(&p)].plus(p.digest.plus(b.schemas[p.in]))
+		change[definition(&p)] = change[definition(&p)].plus(p.with(b.schemas[p.in]))
 	}
 	for d, by := range change {
 		if by == (digest{}) {
@@ -156,11 +180,15 @@ func (a *Digests) next(c *Catalog, removed, added []part, definition func(*part)
 	return b
 }
 
-func (c *Catalog) schemaDigests() map[Namespace]digest {
-	schemas := map[Namespace]digest{}
+func (c *Catalog) schemaDigests() map[Namespace]schemaDigest {
+	roles := make(map[string]bool, len(c.Roles))
+	for _, role := range c.Roles {
+		roles[role.Name] = true
+	}
+	schemas := map[Namespace]schemaDigest{}
 	for _, d := range c.Databases {
 		for _, s := range d.Schemas {
-			schemas[Namespace{d.OID, s.Name}] = hash(marshal([]any{s, d.OwnerOf(s)}))
+			schemas[Namespace{d.OID, s.Name}] = schemaDigest{hash(marshal([]any{s, d.OwnerOf(s)})), roles[s.Name]}
 		}
 	}
 	return schemas

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/types"
 )
 
@@ -108,7 +109,9 @@ func TestChangeOfOneTableLeavesTheOthersShared(t *testing.T) {
 			t.Errorf("table %d is shared: %v", i, shared)
 		}
 	}
-	if changed := before.Digests.Changed(after.Digests); len(changed) != 1 || changed[0] != RelationDefinition(0, "t7") {
+	want := []keys.Definition{RelationName("t7").Anywhere(0), RelationName("t7").In(Namespace{})}
+	slices.Sort(want)
+	if changed := before.Digests.Changed(after.Digests); !slices.Equal(changed, want) {
 		t.Errorf("these definitions have changed: %v", changed)
 	}
 	if row := after.row("v"); len(row) > after.Size()/10 {

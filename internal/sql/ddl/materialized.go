@@ -74,7 +74,7 @@ func Prefill(run *exec.Run, schema *plan.Schema, n *pg.RefreshMatViewStmt) keys.
 	if !isEmpty || !fill.unit.PopulatesQuietly() {
 		return 0
 	}
-	run.Tx.Rely(fill.unit.Definitions())
+	run.Tx.Rely(fill.unit.Checked())
 	fill.run(run)
 	return t.ID
 }

@@ -257,7 +257,7 @@ func (x *Executor) relyOn(p *Plan) {
 	case p.definitions == nil:
 		x.run.RelyOnCatalog()
 	default:
-		x.run.Tx.Rely(p.definitions)
+		x.run.Tx.Rely(p.checked)
 	}
 	x.relied = p
 }

@@ -37,7 +37,7 @@ func LoadAfter(source *parse.Statement) *Query {
 func (p *Plan) LoadClaims(user uint32, scope Scope) (claims []advisory.Claim) {
 	needed := []keys.Definition{catalog.Global}
 	if p.definitions != nil {
-		needed = lockedAmong(scope, p.definitions)
+		needed = lockedAmong(scope, p.checked)
 	}
 	for _, d := range needed {
 		claims = append(claims, advisory.Claim{Name: advisory.OfDefinition(user, d), Mode: advisory.Share})
@@ -64,6 +64,6 @@ func (x *Executor) awaitLoaders(next *catalog.Image) {
 func (s *Schema) ChangedTablesOf(earlier *catalog.Catalog) bool {
 	was := s.image.Next(earlier).Digests
 	return slices.ContainsFunc(s.Catalog.Tables, func(t *catalog.Table) bool {
-		return !t.Temporary() && !s.image.Digests.Agree(was, []keys.Definition{catalog.RelationDefinition(t.Database, t.Name)})
+		return !t.Temporary() && !s.image.Digests.Agree(was, []keys.Definition{catalog.RelationName(t.Name).Anywhere(t.Database)})
 	})
 }

@@ -69,8 +69,8 @@ type Plan struct {
 	Unpredictable string
 
 	schema *Schema
-	// definitions is nil for a plan that relies on the whole catalog.
-	definitions []keys.Definition
+	// definitions is nil for a plan that relies on the whole catalog. checked is what a transaction relies on of those.
+	definitions, checked []keys.Definition
 	// A plan either changes the schema, or is a body to run in a frame of its unit.
 	change ddl.Statement
 	// changeText is its source.
@@ -300,7 +300,7 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 	// The query of CREATE TABLE AS, or of a plain REFRESH, is compiled only as it runs.
 	p.Locks = effects.Locks && analyzed || source.Node.GetCreateTableAsStmt() != nil || p.change != nil && source.Node.GetRefreshMatViewStmt() != nil
 	if (p.change == nil || p.needless != nil) && !effects.ReadsCatalog {
-		p.definitions, p.Targets = p.unit.Definitions(), p.unit.Targets()
+		p.definitions, p.checked, p.Targets = p.unit.Definitions(), p.unit.Checked(), p.unit.Targets()
 	}
 }
 

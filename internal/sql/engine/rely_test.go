@@ -5,8 +5,11 @@ import (
 	"testing"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
 
@@ -77,6 +80,86 @@ func TestSchemaChangesAbortOnlyWhatReliesOnThem(t *testing.T) {
 	}
 }
 
+func TestNamesakeAbortsOnlyThoseWhoseNamesMayLeadToIt(t *testing.T) {
+	const (
+		schema = `
+			CREATE TABLE log (id int); CREATE TYPE mood AS ENUM ('a'); CREATE ROLE ann; CREATE ROLE bob SUPERUSER;
+			CREATE TABLE t (id int); CREATE TABLE whole (id int) PARTITION BY LIST (id); CREATE TABLE piece PARTITION OF whole FOR VALUES IN (1);
+			CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1';
+			CREATE SCHEMA ann; CREATE TABLE ann.t (id int); CREATE SCHEMA early; CREATE SCHEMA late;
+			CREATE FUNCTION walks() RETURNS bigint SET search_path = missing, early, public, late LANGUAGE plpgsql AS 'BEGIN PERFORM NULL::mood; RETURN count(*) + f() FROM t; END';
+			CREATE SCHEMA other; CREATE TABLE other.t (id int); CREATE TABLE other.piece (id int)`
+		uses, qualified, walks = "INSERT INTO t SELECT f() WHERE NULL::mood IS NULL", "INSERT INTO public.t VALUES (public.f())", "INSERT INTO public.log VALUES (walks())"
+	)
+	function := func(in string) string {
+		return "CREATE OR REPLACE FUNCTION " + in + ".f() RETURNS int LANGUAGE sql AS 'SELECT 2'"
+	}
+	elsewhere := "TRUNCATE other.t, other.piece, ann.t; ALTER TABLE ann.t ADD n int; DROP TABLE other.t; CREATE TYPE other.mood AS ENUM (); " + function("other")
+	const user, home = "bob", "CREATE SCHEMA bob"
+	for _, c := range []struct {
+		statement, change string
+		aborts            bool
+	}{
+		{uses, elsewhere, false},
+		{uses, home, false},
+		{qualified, elsewhere + "; DROP SCHEMA ann CASCADE;" + home + "; CREATE TABLE bob.t (id int)", false},
+		{walks, elsewhere + "; DROP SCHEMA ann CASCADE; CREATE TABLE late.t (id int)", false},
+		{"INSERT INTO whole VALUES (1)", elsewhere, false},
+
+		{"INSERT INTO whole VALUES (1)", "TRUNCATE piece", true},
+		{"INSERT INTO other.t VALUES (1)", "ALTER SCHEMA other RENAME TO another", true},
+		{qualified, "TRUNCATE t", true},
+		{qualified, "ALTER TABLE t SET SCHEMA early", true},
+		{qualified, function("public"), true},
+		{uses, "ALTER TYPE mood ADD VALUE 'b'", true},
+		{uses, home + "; CREATE TABLE bob.t (id int)", true},
+		{uses, home + ";" + function(user), true},
+		{uses, home + "; CREATE TYPE bob.mood AS ENUM ()", true},
+		{uses, "ALTER SCHEMA other RENAME TO " + user, true},
+		{uses, "ALTER SCHEMA ann RENAME TO " + user, true},
+		{walks, "CREATE TABLE early.t (id int)", true},
+		{walks, "CREATE TYPE early.mood AS ENUM ()", true},
+		{walks, "ALTER SCHEMA other RENAME TO missing", true},
+		{walks, function("late"), true},
+	} {
+		db := newDatabase(t, schema)
+		tx, x := db.begin(txn.RepeatableRead), db.engine.NewExecutor()
+		fail.If(x.Begin(tx, as{user: user}))
+		for _, sql := range []string{c.statement, "INSERT INTO log VALUES (1)"} {
+			fail.Must(x.Run(fail.Must(x.Plan(db.query(sql))), nil, nil))
+		}
+		db.must(c.change)
+		if err := tx.Commit(); (codeOf(err) == pgerr.SerializationFailure) != c.aborts || err != nil && !c.aborts {
+			t.Errorf("%s, and meanwhile %s: the commit gave %v", c.statement, c.change, err)
+		}
+	}
+}
+
+func TestWriterDoesNotMeetANewNamesakeInAnotherRolesSchema(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (id int); CREATE ROLE ann; CREATE SCHEMA ann; CREATE ROLE bob SUPERUSER")
+	tx, x := db.begin(txn.RepeatableRead), db.engine.NewExecutor()
+	fail.If(x.Begin(tx, as{user: "bob"}))
+	fail.Must(x.Run(fail.Must(x.Plan(db.query("INSERT INTO t VALUES (1)"))), nil, nil))
+	db.must("CREATE TABLE ann.t (id int)")
+	knownbug.Always(t, "namesake-in-a-roles-schema-aborts-writers", tx.Commit())
+}
+
+// A node of the release before writes no other definition, and relies on no other.
+func TestNameSpansAllSchemasUntilTheUpgradeIsFinalized(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (id int); CREATE SCHEMA other; CREATE TABLE other.t (id int)")
+	db.tamper(func(c *catalog.Catalog) { c.Format = wire.Format9 })
+	for _, table := range []string{"t", "public.t"} {
+		tx := db.begin(txn.RepeatableRead)
+		if _, err := db.runIn(tx, "INSERT INTO "+table+" VALUES (1)"); err != nil {
+			t.Fatal(err)
+		}
+		db.must("TRUNCATE other.t")
+		if err := tx.Commit(); codeOf(err) != pgerr.SerializationFailure {
+			t.Errorf("the commit of a writer of %s gave %v", table, err)
+		}
+	}
+}
+
 // The first table and the second one's key once had the same definition.
 func TestNamesDoNotShareTheirConflicts(t *testing.T) {
 	db := newDatabase(t, "CREATE TABLE check_turns (k int PRIMARY KEY, n bigint); INSERT INTO check_turns VALUES (1, 0)")
@@ -92,7 +175,7 @@ func TestNamesDoNotShareTheirConflicts(t *testing.T) {
 	names := map[keys.Definition]string{}
 	for i := range 300_000 {
 		name := "t" + strconv.Itoa(i)
-		d := catalog.RelationDefinition(catalog.DefaultDatabaseOID, name)
+		d := catalog.RelationName(name).Anywhere(catalog.DefaultDatabaseOID)
 		if other, shared := names[d]; shared {
 			t.Fatalf("%s and %s share a definition", other, name)
 		}
@@ -103,7 +186,7 @@ func TestNamesDoNotShareTheirConflicts(t *testing.T) {
 // Names come and go without bound, so none may leave a row behind.
 func TestDefinitionsTakeNoRoom(t *testing.T) {
 	db := newDatabase(t, "CREATE TABLE t (id int); DROP TABLE t")
-	key := catalog.RelationDefinition(catalog.DefaultDatabaseOID, "t").Key()
+	key := catalog.RelationName("t").Anywhere(catalog.DefaultDatabaseOID).Key()
 	if value, err := db.begin(txn.Serializable).Get(key, txn.Plain); value != nil || err != nil {
 		t.Errorf("the definition of a dropped table has the value %q, with error %v", value, err)
 	}

@@ -38,8 +38,8 @@ type Partitions struct {
 }
 
 // WithPartitions returns a partitioned table that stands for the rows of its partitions, which are listed when first needed.
-func (t *Table) WithPartitions(list func() []*Table) *Table {
-	return &Table{Table: t.Table, Codec: t.Codec, partitions: sync.OnceValue(func() *Partitions { return newPartitions(t.Table, list()) })}
+func (t *Table) WithPartitions(c *catalog.Catalog, list func() []*Table) *Table {
+	return &Table{Table: t.Table, Codec: t.Codec, partitions: sync.OnceValue(func() *Partitions { return newPartitions(c, t.Table, list()) })}
 }
 
 // Partitions returns nil unless the table is partitioned.
@@ -60,7 +60,7 @@ func (t *Table) rootOID() uint32 {
 	return t.OID
 }
 
-func newPartitions(parent *catalog.Table, tables []*Table) *Partitions {
+func newPartitions(c *catalog.Catalog, parent *catalog.Table, tables []*Table) *Partitions {
 	p := &Partitions{Partitioning: parent.Partitioning, Default: NoPartition, places: map[keys.Table]int{}}
 	defs, ready := make([]*catalog.Table, len(tables)), map[*catalog.Table]*Table{}
 	for i, t := range tables {
@@ -83,7 +83,7 @@ func newPartitions(parent *catalog.Table, tables []*Table) *Partitions {
 		p.Default = place(def)
 	}
 	for _, t := range p.Tables {
-		p.definitions = append(p.definitions, catalog.RelationDefinition(t.Database, t.Name))
+		p.definitions = append(p.definitions, c.Checked(catalog.RelationName(t.Name), t.Namespace))
 	}
 	p.definitions = append(p.definitions, catalog.PartitionsDefinition(parent.OID))
 	p.findShared()

@@ -44,7 +44,7 @@ func taggedOID(name string) uint32 {
 func (u *Unit) calledIn(n *pg.FuncCall) (schema string, oid uint32) {
 	// A schema that is missing or denied raises an error, which a function's body keeps for as long as what it relies on stays.
 	if named := qualifier(parse.Names(n.Funcname)); named != "" && !catalog.IsSystemSchema(named) {
-		u.relyOn(catalog.FunctionDefinition(u.schema.at.Database, lastName(n.Funcname)))
+		u.relyOnName(catalog.FunctionName(lastName(n.Funcname)), u.schema.Namespace(named))
 	}
 	if !u.naming.stored() || len(n.Funcname) != 3 {
 		return u.schema.requireSchema(n.Funcname), 0

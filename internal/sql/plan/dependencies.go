@@ -9,9 +9,9 @@ import (
 
 // dependencies are what a unit's code rests on and reaches, over all its statements.
 type dependencies struct {
-	// definitions are those that it has looked up.
-	definitions []keys.Definition
-	calls       []*Routine
+	// definitions are those that it has looked up, with names in any schema. checked has the names only where it has looked.
+	definitions, checked []keys.Definition
+	calls                []*Routine
 	// targetTables has each table that a statement of the unit writes to.
 	targetTables []*catalog.Table
 	// typeSources are the enums and relations from which it has taken types by way of the search path.
@@ -20,14 +20,18 @@ type dependencies struct {
 	found func(catalog.Object)
 }
 
-func (deps *dependencies) relyOn(d keys.Definition) {
+func (deps *dependencies) relyOn(d keys.Definition) { deps.relyOnPart(d, d) }
+
+// relyOnPart notes a definition, of which only some parts concern a commit.
+func (deps *dependencies) relyOnPart(d keys.Definition, checked ...keys.Definition) {
 	if !slices.Contains(deps.definitions, d) {
 		deps.definitions = append(deps.definitions, d)
 	}
-}
-
-func (deps *dependencies) relyOnRelation(in catalog.Namespace, name string) {
-	deps.relyOn(catalog.RelationDefinition(in.Database, name))
+	for _, part := range checked {
+		if !slices.Contains(deps.checked, part) {
+			deps.checked = append(deps.checked, part)
+		}
+	}
 }
 
 func (deps *dependencies) noteTypeSource(qualifier string, o catalog.Object) {

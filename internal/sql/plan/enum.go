@@ -37,7 +37,7 @@ func (u *Unit) enumNamed(parts []string) *catalog.Enum {
 		if _, err := types.Lookup(name, nil, false); in.Schema == catalog.CatalogSchema && err == nil {
 			break
 		}
-		u.relyOnRelation(in, name)
+		u.relyOnSearch(catalog.RelationName(name), qualifier(parts), in.Schema)
 		if def := u.schema.Catalog.Enum(in, name); def != nil {
 			u.noteTypeSource(qualifier(parts), def.Object())
 			return def

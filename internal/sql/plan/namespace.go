@@ -119,12 +119,19 @@ func (s *Schema) CreationSchema() string {
 	return ""
 }
 
-func (s *Schema) usablePath() (path []string) {
+// namedPath returns all the names in search_path, with "" for a "$user" that stands for no schema.
+func (s *Schema) namedPath() []string {
 	names, _ := parse.SplitNames(s.at.SearchPath, ',') // SET has checked it.
-	for _, name := range names {
+	for i, name := range names {
 		if name == "$user" {
-			name = s.at.own
+			names[i] = s.at.own
 		}
+	}
+	return names
+}
+
+func (s *Schema) usablePath() (path []string) {
+	for _, name := range s.namedPath() {
 		exists := name == catalog.TempSchema || s.HasSchema(name)
 		if name = s.actual(name); exists && !s.denies(name) && !slices.Contains(path, name) {
 			path = append(path, name)

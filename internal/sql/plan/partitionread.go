@@ -17,7 +17,7 @@ func (v *version) linkPartitions() {
 			continue
 		}
 		name := qualified{def.Namespace, def.Name}
-		v.tables[name] = v.tables[name].WithPartitions(func() (list []*exec.Table) {
+		v.tables[name] = v.tables[name].WithPartitions(v.Catalog, func() (list []*exec.Table) {
 			for _, p := range v.Catalog.PartitionsOf(def) {
 				// A statement that changes columns compiles views before it has come to all partitions.
 				if p.HasColumnsOf(def) {
@@ -34,7 +34,7 @@ func asNamed(t *exec.Table, name *pg.RangeVar) *exec.Table {
 	if t.Partitioning == nil || name.Inh {
 		return t
 	}
-	return t.WithPartitions(func() []*exec.Table { return nil })
+	return t.WithPartitions(nil, func() []*exec.Table { return nil })
 }
 
 // rootOf returns the table of which t is a partition, or else t.

@@ -22,12 +22,21 @@ import (
 // Definitions returns all that the unit relies on, with the functions that it can reach, unless
 // AllEffects says ReadsCatalog. Like AllEffects, it must not be used while a function is being compiled.
 func (u *Unit) Definitions() []keys.Definition {
-	all := append([]keys.Definition{catalog.Global}, u.definitions...)
+	return u.gather(func(u *Unit) []keys.Definition { return u.definitions })
+}
+
+// Checked is Definitions for a transaction to rely on. It leaves out the namesakes that the unit's names cannot lead to.
+func (u *Unit) Checked() []keys.Definition {
+	return u.gather(func(u *Unit) []keys.Definition { return u.checked })
+}
+
+func (u *Unit) gather(of func(*Unit) []keys.Definition) []keys.Definition {
+	all := append([]keys.Definition{catalog.Global}, of(u)...)
 	if temp := u.schema.at.Temp; temp != "" {
 		all = append(all, catalog.TempDefinition(temp))
 	}
 	for _, r := range reachable(u.calls) {
-		all = append(all, r.unit.definitions...)
+		all = append(all, of(r.unit)...)
 	}
 	slices.Sort(all)
 	return slices.Clip(slices.Compact(all))
@@ -63,10 +72,47 @@ func (u *Unit) Mentions(table uint32) bool {
 	return false
 }
 
+// relyOnName notes what one schema has under a name.
+func (u *Unit) relyOnName(n catalog.Name, in catalog.Namespace) {
+	u.relyOnPart(n.Anywhere(in.Database), u.schema.Catalog.Checked(n, in))
+}
+
+func (u *Unit) relyOnRelation(in catalog.Namespace, name string) {
+	u.relyOnName(catalog.RelationName(name), in)
+}
+
+// relyOnSearch notes the search for a name with that qualifier, or with none. It has ended in the schema last, unless that is "".
+// Schemas that are missing or denied count too, since they may not stay so.
+func (u *Unit) relyOnSearch(n catalog.Name, qualifier, last string) {
+	s := u.schema
+	anywhere := n.Anywhere(s.at.Database)
+	switch {
+	case qualifier != "":
+		u.relyOnName(n, s.Namespace(qualifier))
+		return
+	case !s.Catalog.ChecksBySchema():
+		u.relyOn(anywhere)
+		return
+	case u.naming.stored(): // It looks only among the built-in objects.
+		u.relyOnPart(anywhere)
+		return
+	}
+	var checked []keys.Definition
+	for _, schema := range s.namedPath() {
+		if schema == "" {
+			checked = append(checked, n.InHomes(s.at.Database))
+		} else if checked = append(checked, n.In(s.Namespace(schema))); schema == last {
+			break
+		}
+	}
+	u.relyOnPart(anywhere, checked...)
+}
+
 // Locate is Schema.Locate.
-func (u *Unit) Locate(name *pg.RangeVar) (catalog.Namespace, bool) {
-	u.relyOn(catalog.RelationDefinition(u.schema.at.Database, name.Relname))
-	in, found := u.schema.locateIn(u.Path(u.schema.Qualifier(NameParts(name))), name.Relname)
+func (u *Unit) Locate(name *pg.RangeVar) (in catalog.Namespace, found bool) {
+	// A denied schema raises an error, which rests on the search too.
+	defer func(qualifier string) { u.relyOnSearch(catalog.RelationName(name.Relname), qualifier, in.Schema) }(name.Schemaname)
+	in, found = u.schema.locateIn(u.Path(u.schema.Qualifier(NameParts(name))), name.Relname)
 	if u.found != nil && name.Schemaname == "" {
 		if o, exists := u.schema.Catalog.Relation(in, name.Relname); exists {
 			u.found(o)
@@ -183,7 +229,7 @@ func (u *Unit) candidatesOf(n *pg.FuncCall) (c candidates) {
 		}
 	}
 	if !catalog.IsSystemSchema(schema) {
-		u.relyOn(catalog.FunctionDefinition(u.schema.at.Database, name))
+		u.relyOnSearch(catalog.FunctionName(name), schema, "")
 	}
 	return c
 }

@@ -297,11 +297,11 @@ func (b *Backfill) Run(run *exec.Run, batch exec.Batch) (rest exec.Pass, rows in
 func (b *Backfill) RunAll(run *exec.Run) { b.inFrame(run, b.All) }
 
 func (b *Backfill) inFrame(run *exec.Run, work func(*exec.Frame)) {
-	b.unit.relyOn(catalog.RelationDefinition(b.From.Database, b.From.Name))
+	b.unit.relyOnRelation(b.From.Namespace, b.From.Name)
 	if b.unit.AllEffects().ReadsCatalog {
 		run.RelyOnCatalog()
 	}
-	run.Tx.Rely(b.unit.Definitions())
+	run.Tx.Rely(b.unit.Checked())
 	defer b.unit.schema.ActAs(run, b.From.Owner)()
 	work(run.Push(&b.unit.Layout))
 	run.Pop()

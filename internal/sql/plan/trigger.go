@@ -52,7 +52,7 @@ type trigger struct {
 
 func (u *Unit) trigger(t *exec.Table, def *catalog.Trigger) *trigger {
 	fn := catalog.Find(u.schema.Catalog.Functions, func(f *catalog.Function) bool { return f.OID == def.Function })
-	u.relyOn(catalog.FunctionDefinition(fn.Database, fn.Name))
+	u.relyOnName(catalog.FunctionName(fn.Name), fn.Namespace)
 	fn, rows := asTrigger(fn, columnsOf(t))
 	g := &trigger{Trigger: def, table: t, viewpoint: u.schema.Viewpoint}
 	g.function = u.internalRoutine(internalKey{oid: def.OID}, fn, func(u *Unit) func(*exec.Frame) {

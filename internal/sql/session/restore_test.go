@@ -35,7 +35,7 @@ func TestPartitionIsLoadedWhileItsParentGetsAKey(t *testing.T) {
 		"ALTER TABLE ONLY days ADD PRIMARY KEY (id)",
 		"CREATE INDEX ON ONLY days (id)",
 		"CREATE PUBLICATION everything FOR ALL TABLES",
-		"ALTER TABLE other.early ADD PRIMARY KEY (id)",
+		"COMMENT ON TABLE early IS 'a'",
 		"BEGIN; COMMENT ON TABLE days IS 'a'",
 	} {
 		t.Run(change, func(t *testing.T) {
@@ -50,6 +50,8 @@ func TestPartitionIsLoadedWhileItsParentGetsAKey(t *testing.T) {
 			loader.Query([]byte("TRUNCATE TABLE ONLY public.early"))
 			loader.Query([]byte("INSERT INTO early VALUES (1)"))
 			loaded.take()
+			idle.Query([]byte("ALTER TABLE other.early ADD PRIMARY KEY (id)")) // A namesake neither waits, nor aborts it.
+			changed.expect(t, "ALTER TABLE, I")
 			idle.Query([]byte(change))
 			if got := changed.take(); got != "55P03, I" && got != "BEGIN, 55P03, E" {
 				t.Errorf("the change did not wait: %s", got)
