@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+	"context"
 	"time"
 
 	"tidewater/internal/base/pgerr"
@@ -18,6 +20,8 @@ const (
 	ordinaryWait = time.Second
 	// A statement that has made progress for longStatement is a long one.
 	longStatement = waitTimeout / 2
+	// Waits in other Sessions, as for a sequence's values, are mostly for other clients. They make it one only when they leave it little time.
+	longWithBriefWaits = waitTimeout - 3*ordinaryWait/2
 	// leastStep is ample for a read or a commit in health. Two of them fit between the deadline and the contract's limit.
 	leastStep = 400 * time.Millisecond
 	// afterLockWait is the least that a wait in line leaves for all later reads and the commit, as far as the contract's limit allows.
@@ -34,7 +38,9 @@ func (s *session) startWatch() {
 }
 
 // restartWatch gives a statement that is under way its time anew, but for overtime.
-func (s *session) restartWatch() { s.arrived, s.waited, s.locks.waited = s.g.env.Now(), 0, 0 }
+func (s *session) restartWatch() {
+	s.arrived, s.waited, s.briefWaits, s.locks.waited = s.g.env.Now(), 0, 0, 0
+}
 
 // outliveTimeout follows a wait for rows that has timed out, which a handler may catch. A lock_timeout holds for each wait, as
 // in PostgreSQL. Without one it is the request's time that is up: the statement waits for no other client from now on.
@@ -91,6 +97,23 @@ func wasProgress(call any, done bool, took time.Duration) bool {
 func (s *session) NoteWait(took time.Duration) {
 	if took > ordinaryWait {
 		s.waited += took
+	} else {
+		s.briefWaits += took
+	}
+}
+
+// UntilDeadline implements Session.
+func (s *session) UntilDeadline(ctx context.Context) (_ context.Context, stop func()) {
+	g := s.g
+	left := max(s.deadline()-g.env.Now(), 0)
+	if s.Waited() == 0 {
+		left += leastStep / 4 // The other Session's deadline is about the same, and its error tells more.
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := g.Env().AfterFunc(left, func() { cancel(cmp.Or(g.Stalled(), g.gaveUp())) })
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
 	}
 }
 
@@ -106,7 +129,8 @@ func (s *session) Waited() time.Duration { return s.waited + s.locks.waited }
 
 // worked returns the time that the statement is charged for beside its waits.
 func (s *session) worked() time.Duration {
-	if work := s.g.env.Now() - s.arrived - s.waited - s.locks.waited; work < longStatement {
+	work := s.g.env.Now() - s.arrived - s.waited - s.locks.waited
+	if work-s.briefWaits < longStatement && work < longWithBriefWaits {
 		return max(work, 0)
 	}
 	return 0

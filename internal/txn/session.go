@@ -27,6 +27,8 @@ type session struct {
 	ctx context.Context
 	// arrived is when the statement began, and waited how long it has made no progress since.
 	arrived, waited time.Duration
+	// briefWaits is the time of its waits in other Sessions that have passed for progress.
+	briefWaits time.Duration
 
 	attempt
 	admitted

@@ -424,6 +424,8 @@ type Session interface {
 	Waited() time.Duration
 	// NoteWait tells of a wait of the present statement in another Session. Like a read, it was progress only if it was short.
 	NoteWait(took time.Duration)
+	// UntilDeadline returns a context for such a wait, which ends when the statement's time is up.
+	UntilDeadline(ctx context.Context) (_ context.Context, stop func())
 	// NoteLockWait tells of its wait for a lock that it has not asked for, which counts like a wait for rows.
 	NoteLockWait(took time.Duration)
 	// Close rolls back what is open.

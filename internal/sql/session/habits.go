@@ -83,7 +83,7 @@ func (s *Session) claimAhead(opts *txn.Options) (clock.Timestamp, error) {
 	if h := s.recallHabit(); h == nil || len(h.expected) == 0 || opts.ReadOnly || opts.FirstLocks != nil || len(s.draws.runs) > 0 {
 		return 0, nil
 	}
-	err := s.claim(txn.Options{Role: opts.Role}, s.draws.expected...)
+	err := s.claim(s.ctx, txn.Options{Role: opts.Role}, s.draws.expected...)
 	if err == nil {
 		return s.draws.runs[0].asOf, nil
 	}

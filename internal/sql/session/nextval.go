@@ -1,6 +1,7 @@
 package session
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -151,13 +152,15 @@ func (r *runner) claimMore(source sequence.Source) error {
 			}
 		}
 	}
-	return s.claim(txn.Options{Upkeep: true}, list...)
+	ctx, stop := s.txn.UntilDeadline(s.ctx)
+	defer stop()
+	return s.claim(ctx, txn.Options{Upkeep: true}, list...)
 }
 
 // claim adds a run for each of some claims. Only the first must get any values.
-func (s *Session) claim(opts txn.Options, list ...sequence.Claim) error {
+func (s *Session) claim(ctx context.Context, opts txn.Options, list ...sequence.Claim) error {
 	began := s.engine.env.Now()
-	blocks, asOf, err := sequence.Await(s.ctx, s.db, opts, list...)
+	blocks, asOf, err := sequence.Await(ctx, s.db, opts, list...)
 	s.txn.NoteWait(s.engine.env.Now().Sub(began))
 	for i, b := range blocks {
 		if b.Count > 0 {
