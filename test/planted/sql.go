@@ -10,7 +10,7 @@ func init() {
 			{"sql/plan/commutative.go", "returned.has(w.New+i) && change != types.Replaced", "returned.has(w.New+i) && change == types.Kept"},
 		}},
 		{name: "plan-outlives-its-definitions", edits: []edit{
-			{"sql/engine/executor.go", "x.run.Tx.Rely(p.definitions)", ""},
+			{"sql/engine/executor.go", "x.run.Tx.Rely(p.checked)", ""},
 		}},
 		{name: "row-is-routed-by-old-bounds", edits: []edit{
 			{"sql/exec/partitions.go", "r.Tx.Rely(p.definitions[place:][:1])", ""},
