@@ -12,7 +12,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
-| hang | [A schema change aborts the writers of every table of that name in its database](namesake-of-a-table-aborts-its-writers.md) |
+| hang | [A namesake that comes or goes in a role's schema aborts the writers that have no schema of their own](namesake-in-a-roles-schema-aborts-writers.md) |
 | hang | [A damaged store that takes over half of its disk is not replaced until an operator acts](rebuild-needs-room-for-a-second-copy.md) |
 | hang | [A slow `FOR UPDATE` over many rows gets none while others keep taking those that it finds](slow-and-large-lock-keeps-missing.md) |
 | hang | [After a storm of restarts, eight good nodes wait for the ninth](small-council-needs-every-seat.md) |
@@ -551,6 +551,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [The cluster waited for ever for a damaged entry, although another site had a good copy](mending-a-log-stalls.md) |
 | hang | [With two sites lost for good, only a backup was offered, although the third had every commit](most-of-a-council-cannot-be-abandoned.md) |
 | hang | [A row that moved to another partition was inserted before it was deleted](moved-row-is-inserted-before-it-is-deleted.md) |
+| hang | [A schema change aborted the writers of every table of that name in its database](namesake-of-a-table-aborts-its-writers.md) |
 | hang | [Deleting narrow rows filled every disk, and then not even `DROP` worked](narrow-deletes-fill-the-disks.md) |
 | hang | [Two good sites stalled behind the third's narrow links](narrow-home-stalls-other-sites.md) |
 | hang | [A new archive never began while one node was down](new-archive-waits-for-a-node.md) |
@@ -624,6 +625,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [In a line of nearly a minute, a retry that began with another statement could need a sixth try](changed-retry-needs-a-sixth-try.md) |
 | promise | [Changes of two commits can have the same LSN](changes-share-a-position.md) |
 | promise | [`tidewater.changes` could take over 10 s while other large messages arrived slowly](changes-wait-for-other-messages.md) |
+| promise | [Claims of a sequence's values put off their statement's answer](claims-outlast-their-statement.md) |
 | promise | [`clock_timestamp()` lost its order while timestamps were far from the wall clocks](clock-loses-its-order-while-timestamps-are-astray.md) |
 | promise | [`clock_timestamp()` runs back after a rerun whose `now()` came from a gateway that is far ahead](clock-of-a-rerun-is-not-above-the-last.md) |
 | promise | [The comparison of copies read through the cache](comparison-fills-the-cache.md) |

@@ -223,7 +223,7 @@ func (*session) NoteWait(time.Duration) {}
 
 // UntilDeadline implements txn.Session.
 func (*session) UntilDeadline(ctx context.Context) (context.Context, func()) { return ctx, func() {} }
-func (s *session) Close()               {}
+func (s *session) Close()                                                    {}
 
 func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
 	s.startWatch(opts)
