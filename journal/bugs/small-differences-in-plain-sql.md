@@ -25,6 +25,8 @@
 | a partition could not repeat its table's `CHECK` | the name counted as taken |
 | a volatile `WITH` query or function in `FROM` ran for each row of a correlated subquery, though it read none | its rows were not kept |
 | `ROLLBACK AND CHAIN` kept a `READ ONLY` from inside a savepoint | it took the mode before undoing the savepoints |
+| `AND CHAIN` after an error kept the modes of `BEGIN` | in PostgreSQL an error outside any savepoint undoes them at once |
+| a window aggregate's argument was evaluated for the rows that its `FILTER` leaves out | all inputs were computed before the rows were sorted |
 | `EXECUTE q(writer())` saw what its argument had written | its snapshot was taken after the arguments |
 | under replay, `current_setting('tidewater.next_name')` gave a later statement's value | it was read from the session |
 | `RENAME VALUE ''` added a label, and `BEFORE ''` was ignored | the parser's tree has `''` for no label too |

@@ -215,7 +215,16 @@ func (u *Unit) windowed(r rel, b *block, clustered bool) rel {
 			op.Order = append(op.Order, exec.SortKey{Column: keep(key.value), Order: key.Order})
 		}
 		for i, call := range w.calls {
-			for _, e := range w.inputs[i] {
+			inputs := w.inputs[i]
+			if last := len(inputs) - 1; call.Aggregate != nil {
+				filter := keep(inputs[last])
+				for _, arg := range inputs[:last] {
+					call.Inputs = append(call.Inputs, keep(onlyIf(op.Carry[filter], arg)))
+				}
+				call.Inputs = append(call.Inputs, filter)
+				continue
+			}
+			for _, e := range inputs {
 				call.Inputs = append(call.Inputs, keep(e))
 			}
 		}
@@ -229,4 +238,17 @@ func (u *Unit) windowed(r rel, b *block, clustered bool) rel {
 		}
 	}
 	return r
+}
+
+// onlyIf returns an aggregate's argument, which is not evaluated for a row that its FILTER, in a slot, leaves out.
+func onlyIf(filter int, arg *expr) *expr {
+	if arg.kind == column || arg.kind == aggregated || arg.kind == groupKey {
+		return arg
+	}
+	return compose("filtered", arg.typ, func(f *exec.Frame) types.Value {
+		if passes := f.Slots[filter]; passes.IsNull() || !passes.Bool() {
+			return types.Null
+		}
+		return arg.eval(f)
+	}, arg)
 }

@@ -32,9 +32,10 @@ type state struct {
 	// started is set by the first statement that needs the transaction's snapshot.
 	started bool
 	// executed is set by the first that is real work, and is run, not only prepared.
-	executed  bool
-	isolation txn.Isolation
-	readOnly  bool
+	executed bool
+	modes
+	// firstModes are those with which the transaction began, before its BEGIN or SET TRANSACTION.
+	firstModes modes
 	// endsQuery is set during the last statement of a simple query.
 	endsQuery bool
 	naming
@@ -49,6 +50,12 @@ type state struct {
 	channelChanges *exec.List[channelChange]
 	// settings are in force now. ifCommit leaves out SET LOCAL, and ifRollback all of the transaction.
 	settings, ifCommit, ifRollback *settings
+}
+
+// modes are what SET TRANSACTION sets.
+type modes struct {
+	isolation txn.Isolation
+	readOnly  bool
 }
 
 type savepoint struct {
@@ -79,8 +86,9 @@ func (sp *savepoint) depth() int {
 }
 
 func (s *Session) resetState(in *settings) {
+	defaults := modes{in.isolation, in.readOnly}
 	s.state = state{
-		isolation: in.isolation, readOnly: in.readOnly, naming: naming{nextName: s.lastingName()}, repeat: s.repeat,
+		modes: defaults, firstModes: defaults, naming: naming{nextName: s.lastingName()}, repeat: s.repeat,
 		settings: in, ifCommit: in, ifRollback: in,
 	}
 }
@@ -341,18 +349,27 @@ func (s *Session) end(commit, chain bool) error {
 	case s.block == inBlock && !commit && !s.executed && s.nextName != s.nameAtBegin:
 		s.nextName = "" // The name was set for this transaction, and goes with it.
 	}
-	isolation, readOnly := s.isolation, s.readOnly
-	for sp := s.savepoints; sp != nil && !commit; sp = sp.outer { // What a savepoint has set goes with it.
-		readOnly = sp.readOnly
-	}
+	next := s.chainedModes(commit)
 	if !s.skipping {
 		s.finish(commit)
 	}
 	if chain && !s.skipping {
-		s.isolation, s.readOnly = isolation, readOnly
+		s.modes, s.firstModes = next, next
 		return s.begin(nil)
 	}
 	return nil
+}
+
+// chainedModes returns those with which AND CHAIN goes on.
+func (s *Session) chainedModes(commit bool) modes {
+	if s.block == failedBlock && s.savepoints == nil { // In PostgreSQL the error has already undone all that the transaction set.
+		return s.firstModes
+	}
+	next := s.modes
+	for sp := s.savepoints; sp != nil && !commit; sp = sp.outer { // What a savepoint has set goes with it.
+		next.readOnly = sp.readOnly
+	}
+	return next
 }
 
 func (s *Session) savepoint(name string) error {

@@ -35,8 +35,22 @@ func restAfterSwap(returning string, format int16) func(*client) []string {
 	}
 }
 
+// readOnlyAfterError gives the mode of the transaction that is chained to one that has failed.
+func readOnlyAfterError(opening string) func(*client) []string {
+	return func(c *client) []string {
+		c.must(opening)
+		c.gives("SELECT 1 / 0", "ERROR 22012")
+		return lastOf("ROLLBACK AND CHAIN", "SHOW transaction_read_only")(c)
+	}
+}
+
 // agreements are corners that once differed from PostgreSQL, and their neighbours.
 var agreements = []difference{
+	{"argument that a window's FILTER leaves out", lastOf("SELECT sum(8 / g) FILTER (WHERE g > 0) OVER () FROM generate_series(0, 2) g"), "| 12 |"},
+	{"call that a window's FILTER leaves out", lastOf("CREATE SEQUENCE s", "SELECT max(nextval('s')) FILTER (WHERE g > 1) OVER () FROM generate_series(0, 2) g"), "| 1 |"},
+	{"chain after an error", readOnlyAfterError("BEGIN READ ONLY"), "| off |"},
+	{"chain after an error in a savepoint", readOnlyAfterError("BEGIN READ ONLY; SAVEPOINT s"), "| on |"},
+	{"chain after an error in a chain", readOnlyAfterError("BEGIN READ ONLY; COMMIT AND CHAIN; SET TRANSACTION READ WRITE"), "| on |"},
 	{"arbiter with regproc", lastOf("CREATE TABLE t (n int, p regproc); CREATE FUNCTION f() RETURNS int RETURN 1",
 		"CREATE UNIQUE INDEX ON t (n) WHERE p = 'f'::regproc", "INSERT INTO t VALUES (1) ON CONFLICT (n) WHERE p = 'f'::regproc DO NOTHING"), "INSERT 0 1"},
 	{"one row of VALUES", lastOf(lockedFunction, "SELECT a FROM (VALUES (1, locked(1))) v (a, b)"), "| 1 |"},
