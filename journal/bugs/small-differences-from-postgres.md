@@ -29,6 +29,9 @@ These pass, or fail later, where PostgreSQL refuses them.
 | a function opens a cursor whose name is in use | 42P03 |
 | a constant overflows, but no row matches | 22003 |
 
+One differs silently. `CREATE TABLE AS` or a materialized view of `coalesce(n, NULL)` or `CASE WHEN true THEN n ELSE 0 END` gives a column without the precision or length of `n`.
+PostgreSQL takes the types from the plan, in which the expression has been folded to `n`. A cast gives the same in both.
+
 **Cause.** There is no one cause.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.
 

@@ -48,6 +48,8 @@ func readOnlyAfterError(opening string) func(*client) []string {
 var agreements = []difference{
 	{"argument that a window's FILTER leaves out", lastOf("SELECT sum(8 / g) FILTER (WHERE g > 0) OVER () FROM generate_series(0, 2) g"), "| 12 |"},
 	{"call that a window's FILTER leaves out", lastOf("CREATE SEQUENCE s", "SELECT max(nextval('s')) FILTER (WHERE g > 1) OVER () FROM generate_series(0, 2) g"), "| 1 |"},
+	{"modifier of an ARRAY", lastOf("CREATE TABLE t AS SELECT ARRAY[n] a, ARRAY(SELECT n) b, n FROM (SELECT 1::numeric(3, 1) n) s",
+		"INSERT INTO t VALUES ('{1.26}', '{1.26}', 1.26) RETURNING a[1], b[1], n"), "| 1.3 | 1.3 | 1.3 |"},
 	{"chain after an error", readOnlyAfterError("BEGIN READ ONLY"), "| off |"},
 	{"chain after an error in a savepoint", readOnlyAfterError("BEGIN READ ONLY; SAVEPOINT s"), "| on |"},
 	{"chain after an error in a chain", readOnlyAfterError("BEGIN READ ONLY; COMMIT AND CHAIN; SET TRANSACTION READ WRITE"), "| on |"},
