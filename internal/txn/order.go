@@ -46,7 +46,7 @@ func (a *attempt) Clock(began int64) (timeOfDay int64) {
 }
 
 // mayCommute reports whether the attempt may count as of a later snapshot than its own, without being run again.
-func (s *session) mayCommute() bool { return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage) }
+func (s *session) mayCommute() bool { return !s.drew() }
 
 // ownStart returns the start of an attempt whose ids or times are in order only up to some timestamp, and otherwise 0, which leaves the
 // choice to its adjudicator.

@@ -85,7 +85,7 @@ var bugs = []bug{
 		{"adjudicator/clock.go", "lead > 0 {", "lead > 0 && false {"},
 	}},
 	{name: "amendment-keeps-ids-and-times", edits: []edit{
-		{"txn/order.go", "return s.claimedAt == 0 && (s.clockRead == 0 || !s.oneMessage)", "return true"},
+		{"txn/order.go", "return !s.drew()", "return true"},
 	}},
 	{name: "last-holders-are-forgotten", edits: []edit{
 		{"adjudicator/decide.go", "t.noteHolder(x, c.Timestamp, c.Wrote)", ""},

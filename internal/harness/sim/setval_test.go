@@ -149,3 +149,18 @@ func TestUndoneRestartDoesNotConflictWithItsOwnDraw(t *testing.T) {
 		east.does("COMMIT")
 	})
 }
+
+// The client is shown the time, so that a replay which reads it again must differ.
+func TestReplayedAdditionDoesNotKeepItsClock(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, west := s.connect(s.east), s.connect(s.west)
+		east.run("CREATE TABLE seats (id int PRIMARY KEY, n int); INSERT INTO seats VALUES (1, 0)")
+		s.runFor(time.Second)
+		const add = "UPDATE seats SET n = n + 1 WHERE id = 1"
+		east.does("SET tidewater.replay = on")
+		east.does("BEGIN; " + add + "; SELECT clock_timestamp()")
+		west.run(add)
+		s.expect(east.tries("COMMIT") == pgerr.SerializationFailure, "it does not commit a time from before a commit in its snapshot")
+	}, withSQL)
+}

@@ -38,12 +38,43 @@ func (r *runner) generation(series sequence.Series) (sequence.Generation, error)
 	}
 	d.reader.Reset(series, r.tx, mode)
 	generation, err := d.reader.Generation()
+	if s := r.session; s != nil && r.interactive && !r.program.replays && s.received != d.openedBy {
+		generation = max(generation, s.generationAtSite(series))
+	}
 	for _, set := range d.sets[:d.setsPassed] {
 		if set.series == series {
 			generation = max(generation, set.generation)
 		}
 	}
 	return generation, err
+}
+
+// heardGeneration is a series' generation at the site, as of the message that the Session had received.
+type heardGeneration struct {
+	generation sequence.Generation
+	received   int64
+}
+
+// generationAtSite is for a message that has come after its transaction's snapshot, and so perhaps after a setval that the snapshot lacks.
+// This site may have yet to hear of one, so the commit checks that again.
+func (s *Session) generationAtSite(series sequence.Series) sequence.Generation {
+	d := &s.draws
+	heard, known := d.heard[series]
+	if known && heard.received == s.received {
+		return heard.generation
+	}
+	_ = s.db.Peek(s.ctx, func(tx txn.Tx) error {
+		generation, err := series.GenerationAt(tx, txn.Unchecked)
+		heard.generation = max(heard.generation, generation)
+		return err
+	})
+	if d.heard == nil {
+		d.heard = map[sequence.Series]heardGeneration{}
+	}
+	heard.received = s.received
+	d.heard[series] = heard
+	d.noteHeldOver(series)
+	return heard.generation
 }
 
 // addCached notes a value that has just been drawn.

@@ -19,8 +19,11 @@ type draws struct {
 	signals signals
 	// setting has the series that an attempt at a one-message transaction has set. Later ones would conflict with their own claims of those.
 	setting []sequence.Series
-	// heldOver has the series of which it has drawn a value that it had claimed for an earlier message.
+	// heldOver has the series of which it has drawn a value that it had claimed, or whose block it had seen in force, in an earlier message.
 	heldOver []sequence.Series
+	// openedBy is the Session's received as of its snapshot, and heard what the site knew of generations in later messages.
+	openedBy int64
+	heard    map[sequence.Series]heardGeneration
 	// lookedAt has the series whose last_value it has read.
 	lookedAt map[sequence.Series]bool
 	// waitedUntil is the site's newest snapshot as of the transaction's last wait for a lock. As in PostgreSQL, what it

@@ -109,11 +109,17 @@ func (s *Session) holdOver(run *valueRun) (inForce bool) {
 		inForce = err == nil && generation <= run.Generation
 		return err
 	})
-	if d := &s.draws; inForce && !slices.Contains(d.heldOver, run.source.Series) {
-		d.heldOver = append(d.heldOver, run.source.Series)
+	if inForce {
+		s.draws.noteHeldOver(run.source.Series)
 	}
 	run.received = s.received
 	return inForce
+}
+
+func (d *draws) noteHeldOver(series sequence.Series) {
+	if !slices.Contains(d.heldOver, series) {
+		d.heldOver = append(d.heldOver, series)
+	}
 }
 
 // guardHeldOver makes the open transaction conflict with a setval of those series, unless it has made one itself, which would look the same.

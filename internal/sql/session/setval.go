@@ -42,6 +42,8 @@ type heldSet struct {
 	merged bool
 	// calledAt is the site's newest snapshot as of the call. It is 0 with a CACHE, since a draw from a block moves no counter.
 	calledAt clock.Timestamp
+	// cached says, of one that a one-message attempt has reached, that its sequence has a CACHE.
+	cached bool
 }
 
 // lateSet says that, as of a snapshot, others may have drawn from a series since its setval was called.

@@ -39,7 +39,7 @@ func (r *runner) noteReached(def *catalog.Sequence, source sequence.Source, to s
 	}
 	d := r.draws()
 	if d.reachedSetOf(source.Series) == nil {
-		d.reached = append(d.reached, heldSet{setCall: setCall{series: source.Series}, oid: def.OID})
+		d.reached = append(d.reached, heldSet{setCall: setCall{series: source.Series}, oid: def.OID, cached: def.Cache > 1})
 	}
 	set := d.reachedSetOf(source.Series)
 	set.within, set.to, set.seen = source.Range, to, r.tx.Snapshot()
@@ -66,7 +66,7 @@ func (s *Session) commitReachedSets(stop error) error {
 // repeatsNoValue fails if the setval would take the sequence back over what others have drawn since its call.
 func (h *heldSet) repeatsNoValue(tx txn.Tx) error {
 	moved, err := h.series.LastMoved(tx)
-	if err != nil || moved <= h.seen {
+	if err != nil || moved <= h.seen && !h.cached {
 		return err
 	}
 	return h.goesForward(tx)

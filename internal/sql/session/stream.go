@@ -102,6 +102,7 @@ func (s *Session) openTransaction() error {
 	if err != nil {
 		return err
 	}
+	s.draws.openedBy = s.received
 	s.open, s.openedAt, s.openedStale, s.newer = open, s.engine.env.Now(), opts.MaxStaleness != 0, nil
 	if s.openedIn, err = s.engine.sql.SchemaOf(open); err != nil {
 		s.lost = err

@@ -1,0 +1,40 @@
+package session
+
+import "testing"
+
+func TestStoppedSetvalRepeatsNoCachedValue(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids CACHE 100")
+	other := c.another()
+	other.gives("SELECT nextval('ids')", "1")
+	c.neighbours = interlude{new(victims), func() { other.gives("SELECT nextval('ids')", "2"); c.Cancel() }}
+	c.gives("SELECT setval('ids', 1), pg_cancel_backend(1), pg_sleep(60)", "57014")
+	other.gives("SELECT nextval('ids')", "3")
+
+	c.neighbours = interlude{new(victims), c.Cancel}
+	c.gives("SELECT setval('ids', 9000), pg_cancel_backend(1), pg_sleep(60)", "57014")
+	other.gives("SELECT nextval('ids')", "9001")
+}
+
+func TestOpenTransactionDrawsFromNoVoidedBlock(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE s CACHE 100")
+	c.gives("SELECT nextval('s')", "1")
+	c.must("BEGIN; SELECT FROM log")
+	c.another().gives("SELECT setval('s', 1000)", "1000")
+	c.gives("SELECT nextval('s')", "1001")
+	c.must("COMMIT")
+
+	// It is the same to the commit as if the site had heard late.
+	c.must("BEGIN; SELECT FROM log")
+	c.must("INSERT INTO log SELECT nextval('s')")
+	c.another().gives("SELECT setval('s', 2000)", "2000")
+	c.gives("COMMIT", "40001")
+
+	// What it has drawn with its snapshot came before the setval.
+	c.must("BEGIN; INSERT INTO log SELECT nextval('s')")
+	c.another().gives("SELECT setval('s', 3000)", "3000")
+	c.must("COMMIT")
+
+	c.gives("BEGIN; SELECT setval('s', 4000)", "4000")
+	c.gives("INSERT INTO log SELECT nextval('s') RETURNING n", "4001")
+	c.must("COMMIT")
+}
