@@ -17,6 +17,7 @@ No script of its own was tried: the runs were not traced, so it would only repea
 No fix or test has been tried.
 
 - With a bad block where the pieces of large commits lie, only the time of its replacement bounds [a store's links](bugs/bad-block-stops-the-move-of-large-commits.md).
+- The SQL seed 55400058 fails *calm* while its schema is still being made, also at 2195ade1. It was not traced.
 - Seed 227 gave 57P03 after 10.26 s at 16ee118c. It was not traced, nor were [some other late answers](runs/after-0.1.0.md#seeds), or that of the lasting seed 78100863.
 - By reading: slow transactions that all begin with one fixed row can reserve a whole table for 4 s.
 

@@ -282,6 +282,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A materialized view went back in time](older-refresh-overwrites-a-newer-one.md) |
 | wrong answer | [A temporary table outlived its `ON COMMIT`, if its transaction had become `READ ONLY`](on-commit-skipped-in-read-only.md) |
 | wrong answer | [One file of an abandoned history's log was taken, among a node's own](one-segment-of-the-lost-history.md) |
+| wrong answer | [An open transaction drew from a block that a `setval` had voided](open-transaction-draws-from-a-voided-block.md) |
 | wrong answer | [Another request could commit under the name of one that had failed](other-pipeline-takes-the-name.md) |
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
@@ -325,6 +326,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A portal that had been replaced still held the snapshot](replaced-portal-holds-the-snapshot.md) |
 | wrong answer | [`CREATE OR REPLACE FUNCTION` broke a view, or gave it another column](replacing-a-function-renames-its-outputs.md) |
 | wrong answer | [Under replay, `FOR UPDATE` could show a row as it no longer was](replay-shows-an-outdated-locked-row.md) |
+| wrong answer | [Under replay, a blind addition kept its first `clock_timestamp()`](replayed-addition-keeps-an-old-clock.md) |
 | wrong answer | [A one-message transaction did not name all of its locks](request-leaves-out-locks.md) |
 | wrong answer | [A rerun could read a clock_timestamp() that lay above its own commit](rerun-reads-a-clock-above-its-commit.md) |
 | wrong answer | [After a label was renamed, the reruns of a prepared statement failed, or stored another value](rerun-reads-an-old-label.md) |
@@ -368,6 +370,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A statement saw `transaction_read_only` as a later one had set it](statement-reads-a-later-read-only.md) |
 | wrong answer | [`statement_timestamp()` was the time of the transaction](statement-timestamp-stands-still.md) |
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
+| wrong answer | [The `setval` of a stopped message gave out cached ids again](stopped-setval-repeats-cached-ids.md) |
 | wrong answer | [A store that came back with commits beyond its epoch's cut served rows that no other site had](store-beyond-the-cut-serves.md) |
 | wrong answer | [`TG_ARGV` began at 1 once it was stored in a table](stored-array-begins-at-one.md) |
 | wrong answer | [Defaults, checks and USING ignored IntervalStyle](stored-expressions-ignore-interval-style.md) |
