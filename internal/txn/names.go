@@ -209,6 +209,8 @@ func (s *session) Outcomes(names ...string) (Committed, error) {
 		return nil, errNeedFresh
 	case p == nil && s.oneMessage && s.triesLocks, p != nil && (p.beforeSnapshot || !p.satisfied()):
 		return nil, errNeedLocks
+	case p != nil && p.doubt != noDoubt: // It has used a locked row as it no longer is.
+		return nil, s.abortOutdated()
 	case p != nil:
 		p.acted = true
 	}

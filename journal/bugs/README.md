@@ -354,7 +354,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A PL/pgSQL function that returns a set gave a row too many, or too few](set-function-miscounts-its-rows.md) |
 | wrong answer | [A set-returning SQL function in a select list ran whole at its first row](set-function-runs-whole.md) |
 | wrong answer | [Settings were accepted, and did nothing](settings-are-ignored.md) |
+| wrong answer | [A `setval` before a savepoint and a slow failure took effect late](setval-before-a-failed-savepoint-lands-late.md) |
 | wrong answer | [`lastval()` gave the value of a `setval` on another sequence](setval-changes-lastval.md) |
+| wrong answer | [Under replay, a `setval` from an outdated row outlasted its 40001](setval-goes-by-an-outdated-row.md) |
 | wrong answer | [A setval took effect after its error, or after its lock had gone](setval-lands-after-its-error.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` left out a row whose lock had been undone, or did not exclude it](skip-locked-hides-free-row.md) |

@@ -164,3 +164,16 @@ func TestReplayedAdditionDoesNotKeepItsClock(t *testing.T) {
 		s.expect(east.tries("COMMIT") == pgerr.SerializationFailure, "it does not commit a time from before a commit in its snapshot")
 	}, withSQL)
 }
+
+func TestSetvalFromAnOutdatedRowSetsNothing(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE SEQUENCE ids START 500")
+		east.does("SET tidewater.replay = on")
+		east.does("BEGIN; SELECT n FROM seats WHERE id = 1")
+		west.run("UPDATE seats SET n = 400 WHERE id < 3")
+		east.does("SELECT id FROM seats WHERE id = 2 FOR UPDATE")
+		s.expect(east.tries("SELECT setval('ids', n + 10) FROM seats WHERE id = 2") == pgerr.SerializationFailure, "it conflicts")
+		east.does("ROLLBACK")
+		s.expect(west.does("SELECT nextval('ids')") == "500", "the sequence is as it was")
+	})
+}

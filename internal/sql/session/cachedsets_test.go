@@ -38,3 +38,20 @@ func TestOpenTransactionDrawsFromNoVoidedBlock(t *testing.T) {
 	c.gives("INSERT INTO log SELECT nextval('s') RETURNING n", "4001")
 	c.must("COMMIT")
 }
+
+func TestSetvalBeforeAFailedSavepointRepeatsNoValue(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids")
+	other := c.another()
+	const message = "BEGIN; SELECT setval('ids', 5); SAVEPOINT a; SELECT pg_cancel_backend(1); SELECT 1 / count(*) FROM log; COMMIT"
+	other.gives("SELECT setval('ids', 100)", "100")
+	c.neighbours = interlude{new(victims), func() {}}
+	c.gives(message, "22012")
+	c.must("ROLLBACK")
+	other.gives("SELECT nextval('ids')", "6")
+
+	var last string
+	c.neighbours = interlude{new(victims), func() { last = other.ask("SELECT nextval('ids')") }}
+	c.ask(message)
+	c.must("ROLLBACK")
+	other.gives("SELECT nextval('ids') > "+last, "t")
+}

@@ -37,7 +37,7 @@ func (s *Session) tentatively(open txn.Open, work func(redraw func()) (counts bo
 		return nil
 	}
 	if counts && outer == finalNow {
-		err = s.commitHeldSets(s.ctx, open, nil)
+		err = s.commitHeldSets(s.ctx, open, (*heldSet).overtakesNobody)
 	}
 	if !counts || err != nil {
 		redraw() // Others may yet get the values that followed its setval, so currval must not show them.

@@ -63,6 +63,15 @@ func (h *heldSet) isInTime(tx txn.Tx) error {
 	return err
 }
 
+// overtakesNobody is for a run that cannot be made again. It fails if the setval would go back over what others have taken since its call.
+func (h *heldSet) overtakesNobody(tx txn.Tx) error {
+	moved, err := h.series.LastMoved(tx)
+	if err != nil || moved <= max(h.calledAt, h.seen) {
+		return err
+	}
+	return h.goesForward(tx)
+}
+
 var errRestarted = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the sequence has been restarted since the transaction began")
 
 func (h *heldSet) isOfCurrentSeries(tx txn.Tx) error {

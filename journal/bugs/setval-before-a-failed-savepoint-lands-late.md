@@ -1,0 +1,14 @@
+# A `setval` before a savepoint and a slow failure took effect late
+
+- **Kind:** wrong answer
+- **State:** mended
+- **Test:** `TestSetvalBeforeAFailedSavepointRepeatsNoValue` in `internal/sql/session`
+- **Found by:** a test of real processes through their clients
+
+**How it showed.** One query had `BEGIN`, `setval(max(id))`, `SAVEPOINT` and a lock that timed out. Ids that others had stored meanwhile were given out again.
+
+**Cause.** Such a message is run again as an open transaction, whose calls of `setval` were held to its end and then committed with no check.
+
+**Fix.** One that would go back is refused if the counter has moved since its call.
+
+**Cost.** That message then gets 40001 in place of its own error. With a `CACHE`, a draw from a block that a node already has moves no counter, and is not seen here: to refuse every such `setval` that goes back would refuse each retry too.
