@@ -408,6 +408,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [An upgrade trusted an index whose function now called a built-in one](upgrade-trusts-a-displaced-function.md) |
 | wrong answer | [An upsert updated a row that its own function or trigger had just written](upsert-overwrites-its-functions-write.md) |
 | wrong answer | [ALTER TABLE stored wrong values, or left a constraint or an index wrong](using-sees-columns-already-converted.md) |
+| wrong answer | [An `INSERT` of several rows computed their defaults before their written values](values-list-draws-after-the-defaults.md) |
 | wrong answer | [A view lost its rows, showed another column or failed, after a column had been added or dropped](view-follows-later-columns.md) |
 | wrong answer | [A function that numbers rows gave several rows one number](volatile-function-misses-earlier-rows.md) |
 | wrong answer | [An expression of a volatile `GROUP BY` key did not match its group](volatile-key-is-computed-again.md) |

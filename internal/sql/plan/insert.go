@@ -106,7 +106,7 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 	c.scope.clause = "VALUES"
 	var defaults []*expr
 	written := make([]*expr, len(c.target.table.Columns))
-	rows := make([][]exec.Expr, len(stmt.ValuesLists))
+	rows, orderShows := make([][]exec.Expr, len(stmt.ValuesLists)), false
 	for r, list := range stmt.ValuesLists {
 		items := c.expandRecords(list.GetList().Items)
 		if r == 0 {
@@ -118,6 +118,7 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 		for j, item := range items {
 			i := columns[j]
 			written[i] = c.assigned(item, i)
+			orderShows = orderShows || !written[i].effectless()
 		}
 		for i, byDefault := range defaults {
 			rows[r][i] = cmp.Or(written[i], byDefault).eval
@@ -130,8 +131,43 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 			defaults[i] = cmp.Or(e, defaults[i])
 		}
 		return valuesRel(row, rows).does(assigning(row, defaults))
+	} else if orderShows {
+		return c.inWrittenOrder(rows, columns, row)
 	}
 	return valuesRel(row, rows)
+}
+
+// inWrittenOrder is valuesRel for several whole rows, of which some columns are listed. PostgreSQL evaluates those as they are
+// written, and then the defaults. Only a single row goes by the order of the table's columns.
+func (c *change) inWrittenOrder(rows [][]exec.Expr, listed []int, row int) rel {
+	columns := c.target.table.Columns
+	order := slices.DeleteFunc(slices.Clone(listed), func(i int) bool { return c.takesOnlyDefault(&columns[i]) })
+	for i := range columns {
+		if !slices.Contains(order, i) {
+			order = append(order, i)
+		}
+	}
+	first, values := c.NewSlots(len(order)), make([]*expr, len(order))
+	for j, i := range order {
+		values[i] = slotExpr(column, first+j, columns[i].Type)
+	}
+	for _, evals := range rows {
+		byColumn := slices.Clone(evals)
+		for j, i := range order {
+			evals[j] = byColumn[i]
+		}
+	}
+	r := valuesRel(first, rows)
+	r.source = exec.Project(r.source, row, evalsOf(values))
+	return r
+}
+
+// takesOnlyDefault reports whether a column is an identity that the statement can give no value.
+func (c *change) takesOnlyDefault(def *catalog.Column) bool {
+	if c.override == pg.OverridingKind_OVERRIDING_USER_VALUE {
+		return def.Identity != ""
+	}
+	return def.Identity == catalog.IdentityAlways && c.override != pg.OverridingKind_OVERRIDING_SYSTEM_VALUE
 }
 
 // expandRecords replaces each record.* in a list by the record's fields.
