@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -53,4 +54,43 @@ func TestBadPiecesInEverySiteLoseNoRow(t *testing.T) {
 			}
 		}, withSQL)
 	}
+}
+
+// Each row is bad in one site, and its two successors in the others. Large commits that have yet to be moved have written them all again.
+func TestBadNeighboursUnderLargeCommitsLoseNoRow(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		c := s.connect(s.east)
+		c.run("CREATE TABLE batch (lot int, id int, note text, PRIMARY KEY (lot, id))")
+		s.runFor(2 * time.Second)
+		others := slices.DeleteFunc(slices.Clone(s.east.disk.engine.newest()), func(row pair) bool { return keys.Key(row.key).Table()+1 <= keys.FirstUserTable })
+		s.east.process.cores.Gateway.Sizes.WholeWrites = 0
+		c.run("INSERT INTO batch SELECT 1, generate_series(1, 12), 'original'")
+		s.runFor(2 * time.Second)
+		s.within(time.Minute, "it has been moved", s.noStoreHasPieces)
+		rows := slices.DeleteFunc(slices.Clone(s.east.disk.engine.newest()), func(row pair) bool { return !bytes.Contains(row.value, []byte("original")) })
+		s.expect(len(rows) == 12, "the store has %d rows", len(rows))
+		// A damaged store moves nothing, and stays damaged while it gets no copies.
+		heal := s.dropAll(s.machines, s.machines, "copyReply")
+		for _, m := range s.machines {
+			m.disk.engine.rot(others[m.site].key)
+			m.disk.engine.scrubbed = true
+		}
+		c.run("UPDATE batch SET note = 'second'")
+		c.run("UPDATE batch SET note = 'third'")
+		s.runFor(2 * time.Second)
+		for _, m := range s.machines {
+			for i := m.site; i < len(rows); i += len(siteNames) {
+				m.disk.engine.rot(rows[i].key)
+			}
+			s.expect(m.disk.engine.Flush() == nil, "%s has flushed the links", m.id)
+			m.kill() // Its replacement is lost, which may have had those rows already.
+		}
+		heal()
+		s.startAll()
+		s.within(time.Minute, "all stores are sound", func() bool { return !slices.ContainsFunc(s.machines, (*machine).hasBadBlocks) })
+		for _, m := range s.machines {
+			s.connect(m).run("DO $$ BEGIN IF (SELECT count(*) FROM batch WHERE note = 'third') <> 12 THEN RAISE 'wrong rows'; END IF; END $$")
+		}
+	}, withSQL)
 }

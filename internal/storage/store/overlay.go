@@ -160,6 +160,9 @@ type overlayIterator struct {
 	hasRow, reverse bool
 	// write is the present entry, or nil if that is the row.
 	write *keys.Write
+	// both says that the other side has an older version of the entry. That is passed only together with the entry:
+	// what follows it may be unreadable, and this store may be the only one that can give the entry.
+	both bool
 	// key is nil until it is asked for. Each overlay would otherwise ask all those under it, for every row.
 	key, value []byte
 	// ended says that the walk is over, with err. Each overlay would otherwise ask all those under it, at the end of every bucket.
@@ -182,18 +185,19 @@ func (it *overlayIterator) Last() bool {
 func (it *overlayIterator) Prev() bool { return it.Next() }
 
 func (it *overlayIterator) Next() bool {
-	if it.write != nil {
+	if it.write != nil || it.both {
 		it.staged.pass(it.reverse)
-	} else {
+	}
+	if it.write == nil || it.both {
 		it.hasRow = advance(it.rows, it.reverse)
 	}
 	return it.choose()
 }
 
-// choose picks the side whose key comes first. If both have it, the older is passed. An error on either side ends the walk,
+// choose picks the side whose key comes first. If both have it, the newer wins. An error on either side ends the walk,
 // since the other side's entries might be outdated.
 func (it *overlayIterator) choose() bool {
-	it.write, it.key, it.err = nil, nil, nil
+	it.write, it.both, it.key, it.err = nil, false, nil, nil
 	writes := it.staged.writes
 	if !it.hasRow {
 		it.err = it.rows.Error()
@@ -214,9 +218,9 @@ func (it *overlayIterator) choose() bool {
 	}
 	switch order := bytes.Compare(w.Key, it.rows.Key()); {
 	case order == 0 && parseRow(nil, it.rows.Value()).Version >= it.staged.at:
-		it.staged.pass(it.reverse)
+		it.both = true
 	case order == 0:
-		it.write, it.hasRow = w, advance(it.rows, it.reverse)
+		it.write, it.both = w, true
 	case order < 0 != it.reverse:
 		it.write = w
 	}
