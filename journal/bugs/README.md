@@ -512,6 +512,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [nextval hung after an ALTER SEQUENCE](alter-sequence-hangs-nextval.md) |
 | hang | [The archiver never reported a gap within a large commit](archiver-never-reports-lost-pieces.md) |
 | hang | [A backup took a round trip for each table in each bucket of a node that was down](backup-crawls-while-a-node-is-down.md) |
+| hang | [Bad rows next to each other in different sites kept every store from being repaired](bad-neighbours-block-repair.md) |
 | hang | [Different bad pieces in each site kept every store from being repaired](bad-pieces-block-repair.md) |
 | hang | [Statements that changed a few dozen hot rows waited for seconds, and so did everybody else](batches-starved-on-hot-rows.md) |
 | hang | [After a large commit, every insert read a store for an hour](bulk-load-makes-every-insert-read-a-store-for-an-hour.md) |
