@@ -34,7 +34,7 @@ so a missing grant shows at the first such question. It forbids nothing. Its own
 
 ## Whose grant counts
 
-At first every grant did, so [a role could reach names by granting a table of its own](bugs/unasked-grant-reaches-anothers-names.md). No rule on the catalog alone mends that:
+Every grant does, so [a role can reach names by granting a table of its own](bugs/unasked-grant-reaches-anothers-names.md). No rule on the catalog alone mends that:
 it is the same for a login that owns an application's tables and grants them to its group.
 
 | rule for a group's right to write | why not |
@@ -43,19 +43,20 @@ it is the same for a login that owns an application's tables and grants them to 
 | only a superuser's grant, or a new statement | two logins of an application that an ordinary role owns would commit a name twice |
 | only a grant that no member could have made | likewise if the group owns its tables. Any member can hand it one |
 | keep who made each grant | 0.1.0 did not, and a dump is loaded by a superuser |
-| a superuser's grant, or that of an owner whose objects the transaction uses, which we chose | see below |
+| a superuser's grant, or that of an owner whose objects the transaction uses | built, and undone: see below |
 
-The gateway sends each doubtful group with its grantors, behind the owners. The attempt notes whose objects it uses, at the gateway or beside an adjudicator, and drops the other groups as it claims the name.
-A question and a decline still speak for all groups, so they bind every copy. We go by the owner, not the object, and reads count too, so that a copy which stops early still meets the other.
+In that last rule the gateway sent each doubtful group with its grantors. The attempt noted whose objects it used, and dropped the other groups as it claimed the name.
+For 42501, an ordinary owner's grant counted only if the asker could write through no other owner's objects. It kept strangers from most names. But a review ran these on a real process, with tables that an ordinary role owned:
 
-For 42501 there is no such act of consent: the asker's request may never have arrived. So an ordinary owner's grant counts only if the asker can write through no other owner's objects.
+| what happened | with the rule | without it |
+| --- | --- | --- |
+| `REASSIGN OWNED` came while a named `UPDATE` waited for a lock, and a second login of the group then sent its copy | the card was charged twice | 23505 |
+| one copy ended after it had read a superuser's table, and the other went on to charge | both committed | 23505 |
+| both copies wrote a superuser's table that `PUBLIC` may write | both committed | 23505 |
+| an office with `SELECT` on the gate's table made a table of its own, and asked after a name that had committed | `false` | 42501 |
+| likewise, but a stranger made a `SECURITY DEFINER` function | `false` | 42501 |
 
-What is left:
-
-- A member can give a name as its group, by `SET ROLE` or through its own table, and the other members are told `true`. They cannot be told from an application's second login. A superuser has made them members.
-- A named transaction that uses no object, such as a `NOTIFY` or a schema change, keeps all its groups that have a right to write. Otherwise its copy would commit too.
-- Two logins can both commit a name, if one copy uses only the objects of an owner that has given their group no right to write.
-- A role that can write nothing can still be given 42501 by a stranger's grant.
+Only the first could have been mended within the rule. In the second and third, what the transaction uses is just as in the attack. A double charge is worse than the flaw, which takes a guessed name.
 
 ## Where it is kept
 

@@ -65,7 +65,6 @@ type attempt struct {
 
 	Buffer
 	overflow
-	UsedOwners
 
 	spans  []spanRead
 	relies []keys.Definition
@@ -155,9 +154,8 @@ func (a *attempt) reset(b backing) {
 	} else if a.arena.Reset(); cap(rows) > smallAttempt {
 		rows = nil
 	}
-	history, arena, relies, used := a.history.emptied(), a.arena, a.relies[:0], a.UsedOwners[:0]
+	history, arena, relies := a.history.emptied(), a.arena, a.relies[:0]
 	*a = attempt{}
-	a.UsedOwners = used
 	a.backing, a.rows, a.relies, a.arena, a.spareIndex, a.history = b, rows[:0], relies, arena, spareIndex, history
 }
 

@@ -130,7 +130,6 @@ func (t *interactive) prepare() outcome {
 		if t.opts.Name == "" {
 			return outcome{kind: decided}
 		}
-		t.opts.Name = t.NameToCommit(t.opts.Name)
 		t.attempt.reset(t.session) // Its reads stand at its snapshot, so only its name can conflict.
 	}
 	if err := t.claimName(t.opts.Name); err != nil {
@@ -148,7 +147,7 @@ func (t *interactive) giveUp(o outcome) outcome {
 	if o.kind == lockTimedOut {
 		return failure(o.err)
 	}
-	if taken := t.nameTakenMeanwhile(t.NameToCommit(t.opts.Name)); taken != nil {
+	if taken := t.nameTakenMeanwhile(); taken != nil {
 		return failure(taken)
 	}
 	t.waitBeforeFailing()

@@ -43,15 +43,8 @@ func NameText(name string) string {
 
 func ownersOf(name string) (of, colleagues owners) {
 	_, all, _ := strings.Cut(name, ownersMark)
-	all, _, _ = strings.Cut(all, sharesMark)
 	ours, theirs, _ := strings.Cut(all, colleaguesMark)
 	return owners(ours), owners(theirs)
-}
-
-// storedName returns a name's text and owners, without its colleagues or shares.
-func storedName(name string) string {
-	of, _ := ownersOf(name)
-	return name[:min(len(name), len(NameText(name))+len(ownersMark)+len(of))]
 }
 
 // owners is a list of OIDs, as varints.

@@ -32,7 +32,8 @@ const (
 )
 
 func nameCost(name string) int {
-	return len(storedName(name)) + nameOverhead
+	_, colleagues := ownersOf(name) // They are not stored.
+	return len(name) - len(colleagues) + nameOverhead
 }
 
 // nameQuotas is safe for concurrent use.

@@ -23,7 +23,6 @@ func nameKey(name string) keys.Key { return keys.Append(nil, keys.NameTable, []b
 
 // claimName makes the attempt insert its name, if it has one.
 func (a *attempt) claimName(name string) error {
-	name = a.NameToCommit(name)
 	others, err := a.freeName(name)
 	if err != nil || name == "" {
 		return err
@@ -48,13 +47,13 @@ func (a *attempt) addFate(earlier Fates, name string, newest byte) error {
 	return a.Write(op, nameKey(name), earlier.appendRow(nil, newest, of))
 }
 
-// checkName fails if the name is taken. That is for good, so it is true at any snapshot. Its shares do not count yet.
+// checkName fails if the name is taken. That is for good, so it is true at any snapshot.
 func (a *attempt) checkName(name string) error {
-	_, err := a.freeName(narrowed(name, nil))
+	_, err := a.freeName(name)
 	return err
 }
 
-// freeName fails if the name is taken for any of its owners, and returns the fates that the name's text has for other roles.
+// freeName is checkName, and returns the fates that the name's text has for other roles.
 func (a *attempt) freeName(name string) (Fates, error) {
 	if name == "" {
 		return nil, nil

@@ -149,7 +149,7 @@ func (r *runner) try() outcome {
 	// Reads that the last attempt made one after another can now go together, which matters if they are borrowed.
 	earlier := r.fetchedKeys()
 	if r.place.wantsTurn() { // It is about to wait in line, which is in vain if it has lost its name.
-		if taken := r.nameTakenMeanwhile(r.opts.Name); taken != nil {
+		if taken := r.nameTakenMeanwhile(); taken != nil {
 			return failure(taken)
 		}
 	}
@@ -262,9 +262,8 @@ func (r *runner) commitName() (outcome, error) {
 	if !r.fresh {
 		return outcome{kind: needsFresh}, nil
 	}
-	name := r.NameToCommit(r.opts.Name)
 	r.attempt.reset(r.session)
-	if err := r.claimName(name); err != nil {
+	if err := r.claimName(r.opts.Name); err != nil {
 		return outcome{}, err
 	}
 	r.request(Serializable, nil).Start = r.at

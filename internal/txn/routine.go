@@ -90,9 +90,6 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	if !ok || name != nil && len(source.Get(name)) > 0 {
 		return nil
 	}
-	if name != nil && bytes.Contains(r.owners, []byte(sharesMark)) {
-		return nil // Only a Runner's attempt knows whose objects it uses.
-	}
 	result := r.sql.Run(source, schema, rest, allowed)
 	if result == nil {
 		return nil

@@ -147,8 +147,6 @@ type Tx interface {
 	// UsedClaim says that the attempt has used values that were the next ones as of a timestamp, or of its snapshot if that
 	// is later. It then commits with that start or not at all.
 	UsedClaim(asOf clock.Timestamp)
-	// UsesObjectOf says that the attempt uses a table, view or function of a role. That role's Shares in its name then count.
-	UsesObjectOf(owner string)
 	// Clock returns the time of day, which is later than any that a commit in the snapshot has seen.
 	// It is not before began, the time of day at which the transaction began.
 	Clock(began int64) int64

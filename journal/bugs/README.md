@@ -10,6 +10,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [An `EXECUTE` and a deferred `STABLE` trigger see a write that PostgreSQL hides](last-write-is-seen-too-soon.md) |
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
+| security | [A grant that nobody asked for reaches another role's names](unasked-grant-reaches-anothers-names.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
 | hang | [A namesake that comes or goes in a role's schema aborts the writers that have no schema of their own](namesake-in-a-roles-schema-aborts-writers.md) |
@@ -502,7 +503,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A role with `TEMPORARY` ran its own code with the superuser as `session_user`](tidying-runs-a-users-code.md) |
 | security | [A trigger of `TRUNCATE` could crash or stall an adjudicator](trigger-of-schema-change-runs-beside-adjudicator.md) |
 | security | [One short statement ended every node, and again at each restart](truncates-end-every-node.md) |
-| security | [A grant that nobody asked for reached another role's names](unasked-grant-reaches-anothers-names.md) |
 | security | [Any role could change what is logged, by naming a superuser for a moment](unchecked-role-sets-what-is-logged.md) |
 | security | [A role with no privileges stopped every commit with a few dozen short schema changes](unmetered-grant-stops-cluster.md) |
 | security | [After an upgrade, a role that could call one function could run its own code as that function's owner](upgrade-opens-definer-functions.md) |

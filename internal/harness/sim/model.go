@@ -185,7 +185,6 @@ func (r *replay) MayCount() bool                               { return false }
 func (r *replay) WriteCounter(keys.Op, keys.Key, []byte) error { return nil }
 func (r *replay) Snapshot() clock.Timestamp                    { return r.at }
 func (r *replay) UsedClaim(clock.Timestamp)                    {}
-func (r *replay) UsesObjectOf(string)                          {}
 func (r *replay) Clock(int64) int64                            { return 0 }
 
 func (r *replay) Updated(keys.ColumnMask)        {}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -156,29 +155,5 @@ func TestEachRoleHasItsOwnFateOfAName(t *testing.T) {
 			s.gets(s.submit(s.central, fare(role)), pgerr.UniqueViolation)
 		}
 		s.gets(s.submit(s.east, request{steps: []step{credit(1)}, Options: txn.Options{Name: "fare"}}), pgerr.UniqueViolation)
-	})
-}
-
-func TestGroupOwnsANameOnlyByTheGrantOfAnOwnerThatIsUsed(t *testing.T) {
-	t.Parallel()
-	script(t, func(s *stage) {
-		const login, group = 1, 2
-		s.commit(s.west, credit(1))
-		east, write, read := s.caller(s.east), []step{credit(1)}, []step{{kind: get, row: 1}}
-		for i, r := range []request{{steps: write}, {steps: write, call: true}, {steps: write, interactive: true}, {steps: read}, {steps: read, interactive: true}} {
-			text := fmt.Sprint("fare", i)
-			var asked *operation
-			s.west.process.spawn(func(c *client) { asked = c.askOutcome(txn.OwnedName(text, group)) })
-			s.within(5000*ms, "the outcome is told", func() bool { return asked != nil })
-			r.Name = txn.SharedName(text, []uint32{login}, []txn.Share{{Group: group, Grantor: "guest"}, {Group: group, Grantor: cardsOwner}})
-			s.gets(s.submit(east, r), pgerr.UniqueViolation)
-			r.Name = txn.SharedName(text, []uint32{login}, []txn.Share{{Group: group, Grantor: "guest"}})
-			s.gets(s.submit(east, r), "")
-
-			r.Name = txn.SharedName(text+"b", []uint32{login}, []txn.Share{{Group: group, Grantor: "guest"}})
-			s.gets(s.submit(east, r), "")
-			r.Name = txn.OwnedName(text+"b", group)
-			s.gets(s.submit(east, r), "")
-		}
 	})
 }

@@ -126,7 +126,6 @@ type rows interface {
 	Scan(keys.Span, txn.ScanOptions, func(keys.Key, []byte) (bool, error)) error
 	Write(keys.Op, keys.Key, []byte) error
 	Rely([]keys.Definition)
-	UsesObjectOf(string)
 	Commutative(keys.Key, []byte)
 	Savepoint() txn.Savepoint
 	RollbackTo(txn.Savepoint)
@@ -180,13 +179,9 @@ type execution struct {
 	err                       error
 }
 
-// cardsOwner is the role that owns the programs' tables.
-const cardsOwner = "app"
-
 // run makes an attempt, and calls pause before each step. With an error it returns the answer so far.
 func (p *program) run(tx rows, buf []byte, pause func()) (answer []byte, commit bool, err error) {
 	x := execution{program: p, tx: tx, answer: buf}
-	tx.UsesObjectOf(cardsOwner)
 	x.read(keys.SchemaVersion, txn.Guard)
 	x.lookUp(cardTable)
 	for i := 0; i < len(p.steps) && x.err == nil && !x.declined; i++ {

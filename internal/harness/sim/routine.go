@@ -91,8 +91,6 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	return result
 }
 
-func (r *routine) UsesObjectOf(string) {}
-
 func (r *routine) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	if mode == txn.ForUpdate {
 		r.locked = append(r.locked, locks.Lock{Mode: locks.Exclusive, Key: key})

@@ -7,88 +7,59 @@ import (
 )
 
 // This file tells which roles work on the same data. Names of transactions go by that: see journal/owners-of-names.md.
-// A grant is the word of its object's owner, and needs nobody's consent. So only a superuser's counts by itself.
 
-const writing = Insert | Update | Delete | Truncate | Execute
-
-// access is the access list of a table, view or function.
-type access struct {
-	owner  string
-	grants Grants
-	// lendsNothing says that it is a function which runs with its caller's rights.
-	lendsNothing bool
-}
-
-// writers yields the object's owner, and the roles that have themselves been granted a way to change data through it.
-func (a access) writers() iter.Seq[string] {
+// writers yields the owner of an object, and the roles that have themselves been granted a way to change data through it.
+func writers(owner string, grants Grants) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for grantee, held := range a.grants {
-			if grantee != Public && held.Privileges()&writing != 0 && !yield(grantee) {
+		for grantee, held := range grants {
+			if grantee != Public && held.Privileges()&(Insert|Update|Delete|Truncate|Execute) != 0 && !yield(grantee) {
 				return
 			}
 		}
-		yield(a.owner)
+		yield(owner)
 	}
 }
 
-func (a access) letsWrite(role string) bool {
-	return role == a.owner || a.grants[role].Privileges()&writing != 0
-}
-
-// accessLists yields those of the objects that other connections can use.
-func (c *Catalog) accessLists(yield func(access) bool) {
+// accessLists yields the owner and the grants of each table, view and function that other connections can use.
+func (c *Catalog) accessLists(yield func(string, Grants) bool) {
 	for _, t := range c.Tables {
-		if !t.Temporary() && !yield(access{t.Owner, t.Grants, false}) {
+		if !t.Temporary() && !yield(t.Owner, t.Grants) {
 			return
 		}
 	}
 	for _, v := range c.Views {
-		if !v.Temporary() && !yield(access{v.Owner, v.Grants, false}) {
+		if !v.Temporary() && !yield(v.Owner, v.Grants) {
 			return
 		}
 	}
 	for _, f := range c.Functions {
-		if !f.Temporary() && !yield(access{f.Owner, f.Grants, !f.SecurityDefiner}) {
+		if !f.Temporary() && !yield(f.Owner, f.Grants) {
 			return
 		}
 	}
 }
 
-// IsSuperuser reports whether an object's owner is one.
-func (c *Catalog) IsSuperuser(owner string) bool {
-	r := c.Role(owner)
-	return r == nil || r.Superuser
-}
-
-// WriteGrantors returns the owners of the objects through which a role gives its members a right of its own to change data.
-func (c *Catalog) WriteGrantors(role string) (owners []string) {
-	for a := range c.accessLists {
-		if a.letsWrite(role) && !slices.Contains(owners, a.owner) {
-			owners = append(owners, a.owner)
+// LetsWrite reports whether a role gives its members a right of its own to change data.
+func (c *Catalog) LetsWrite(role string) bool {
+	for owner, grants := range c.accessLists {
+		for writer := range writers(owner, grants) {
+			if writer == role {
+				return true
+			}
 		}
 	}
-	return owners
+	return false
 }
 
 // Colleagues returns the roles that write through an object on which any of the given roles has been granted something.
-// The object must be a superuser's, unless those can write through no other owner's: then they have no request of their own
-// that the owner has no say in. The objects that they own do not count, since they could grant them to any stranger.
+// The objects that those own do not count, since they could grant them to any stranger.
 func (c *Catalog) Colleagues(roles []string) []string {
-	var writesThrough []string
-	for a := range c.accessLists {
-		if !a.lendsNothing && (a.letsWrite(Public) || slices.ContainsFunc(roles, a.letsWrite)) && !slices.Contains(writesThrough, a.owner) {
-			writesThrough = append(writesThrough, a.owner)
-		}
-	}
 	found := map[string]bool{}
-	for a := range c.accessLists {
-		if slices.Contains(roles, a.owner) || !slices.ContainsFunc(roles, func(role string) bool { return a.grants[role] != 0 }) {
+	for owner, grants := range c.accessLists {
+		if slices.Contains(roles, owner) || !slices.ContainsFunc(roles, func(role string) bool { return grants[role] != 0 }) {
 			continue
 		}
-		if slices.ContainsFunc(writesThrough, func(owner string) bool { return owner != a.owner }) && !c.IsSuperuser(a.owner) {
-			continue
-		}
-		for writer := range a.writers() {
+		for writer := range writers(owner, grants) {
 			if !slices.Contains(roles, writer) {
 				found[writer] = true
 			}

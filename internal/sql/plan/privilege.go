@@ -63,9 +63,6 @@ type need struct {
 }
 
 func (g *guard) check(f *exec.Frame) {
-	for i := 0; i < len(g.needs) && f.Tx != nil; i++ {
-		f.Tx.UsesObjectOf(*g.needs[i].object.Owner)
-	}
 	if g.refusal != nil || f.Vet != nil || f.Origin != nil || f.Roles != nil || f.Newer != nil {
 		g.checkFully(f)
 	} else if f.Role != nil && len(g.needs) > 0 {

@@ -134,7 +134,6 @@ func (noDatabase) WriteCounter(keys.Op, keys.Key, []byte) error { return errNoDa
 func (noDatabase) MayCount() bool                               { return false }
 func (noDatabase) Snapshot() clock.Timestamp                    { return 0 }
 func (noDatabase) UsedClaim(clock.Timestamp)                    {}
-func (noDatabase) UsesObjectOf(string)                          {}
 func (d noDatabase) Clock(began int64) int64                    { return max(d.clock(), began) }
 
 func (d noDatabase) Step(int) error { return context.Cause(d.ctx) }

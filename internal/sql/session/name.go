@@ -66,7 +66,6 @@ func (s *Session) spendName() {
 
 // own gives a name to the login, so that any connection of a pool can ask after it. It also gives it to the role that the login has
 // taken, and to those from which it inherits a right to write, since other logins of those can send the same request.
-// A right that no superuser has given is only a txn.Share.
 func (s *Session) own(text string) string {
 	if s.engine.sql.Format() < wire.Format10 {
 		return text
@@ -86,21 +85,12 @@ func (s *Session) own(text string) string {
 	if role == nil || acting == id.user && role.OID != id.userOID {
 		return txn.OwnedName(text, owners...)
 	}
-	var shares []txn.Share
 	for _, name := range schema.Catalog.Memberships(role) {
-		if name == id.user {
-			continue
-		}
-		grantors := schema.Catalog.WriteGrantors(name)
-		if name == acting || slices.ContainsFunc(grantors, schema.Catalog.IsSuperuser) {
+		if name != id.user && (name == acting || schema.Catalog.LetsWrite(name)) {
 			owners = append(owners, schema.RoleOID(name))
-			continue
-		}
-		for _, grantor := range grantors {
-			shares = append(shares, txn.Share{Group: schema.RoleOID(name), Grantor: grantor})
 		}
 	}
-	return txn.SharedName(text, owners, shares)
+	return txn.OwnedName(text, owners...)
 }
 
 // passingCodes are those of the errors that tell only of one try, after which clients send the same request again.

@@ -70,6 +70,34 @@ func TestFalseOfAnOfficeWithoutItsGrantIsFinal(t *testing.T) {
 	knownbug.Always(t, "unrelated-roles-do-not-share-a-name", evidence)
 }
 
+const gateAndGuestOnStaff = `CREATE ROLE staff; CREATE USER gate; CREATE USER guest; GRANT staff TO gate, guest;
+	CREATE TABLE fares (); GRANT INSERT ON fares TO gate; GRANT CREATE ON SCHEMA public TO guest`
+
+func TestGrantToAGroupReachesNoNamesOfItsMembers(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff)
+	gate, guest := s.connect("gate", "tidewater"), s.connect("guest", "tidewater")
+	guest.must("CREATE TABLE bait ()", "GRANT INSERT ON bait TO staff")
+	guest.learns("a", "f")
+	gate.must("SET tidewater.next_name = 'a'")
+	var evidence error
+	if slices.Contains(gate.run("INSERT INTO fares DEFAULT VALUES"), spent) {
+		evidence = errors.New("a stranger has forbidden a name")
+	}
+	knownbug.Always(t, "unasked-grant-reaches-anothers-names", evidence)
+}
+
+func TestGrantOfAStrangerWithholdsNoOutcome(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff, "REVOKE staff FROM guest")
+	s.connect("guest", "tidewater").must("CREATE TABLE bait ()", "GRANT SELECT ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
+	var evidence error
+	if slices.Contains(s.connect("gate", "tidewater").run("SELECT committed FROM tidewater.outcome('a')"), "ERROR 42501") {
+		evidence = errors.New("a stranger has kept a role from settling its own name")
+	}
+	knownbug.Always(t, "unasked-grant-reaches-anothers-names", evidence)
+}
+
 // waysToCharge reach each of the places where a name commits.
 var waysToCharge = [][]string{
 	{"INSERT INTO fares DEFAULT VALUES"},
@@ -93,31 +121,6 @@ func (c *client) chargesBy(way []string, name string, commits bool) {
 	failed := slices.ContainsFunc(got, func(line string) bool { return strings.HasPrefix(line, "ERROR") })
 	if commits && failed || !commits && !slices.Contains(got, spent) {
 		c.t.Errorf("%q named %s gave %q", way, name, got)
-	}
-}
-
-func TestGrantToAGroupReachesNoNamesOfItsMembers(t *testing.T) {
-	for _, bait := range []string{
-		"CREATE TABLE bait (); GRANT INSERT ON bait TO staff",
-		"CREATE FUNCTION bait() RETURNS int RETURN 1; GRANT EXECUTE ON FUNCTION bait TO staff",
-		"CREATE TABLE bait (); ALTER TABLE bait OWNER TO staff",
-	} {
-		t.Run(bait, func(t *testing.T) {
-			s := newServer(t)
-			s.connect("tidewater", "tidewater").must(faresAndTap, `CREATE ROLE staff; CREATE USER gate; CREATE USER guest;
-				GRANT staff TO gate, guest; GRANT ALL ON fares TO gate; GRANT CREATE ON SCHEMA public TO staff`)
-			gate, guest := s.connect("gate", "tidewater"), s.connect("guest", "tidewater")
-			guest.must(bait)
-			for i := range 4 * len(waysToCharge) { // A statement that has been sent before may take another way.
-				way, asked, unasked := waysToCharge[i/4], fmt.Sprint("a", i), fmt.Sprint("b", i)
-				guest.learns(asked, "f")
-				gate.chargesBy(way, asked, true)
-				gate.chargesBy(way, asked, false)
-				gate.learns(asked, "t")
-				gate.chargesBy(way, unasked, true)
-				guest.learns(unasked, "f")
-			}
-		})
 	}
 }
 
@@ -151,18 +154,6 @@ func TestLoginsShareTheirNamesWhoeverOwnsTheirTables(t *testing.T) {
 	}
 }
 
-func TestGrantOfAStrangerWithholdsNoOutcome(t *testing.T) {
-	for _, right := range []string{"GRANT INSERT ON fares TO gate", "GRANT INSERT ON fares TO PUBLIC", "GRANT EXECUTE ON FUNCTION tap TO PUBLIC"} {
-		t.Run(right, func(t *testing.T) {
-			s := newServer(t)
-			s.connect("tidewater", "tidewater").must(faresAndTap, "REVOKE ALL ON FUNCTION tap FROM PUBLIC",
-				"CREATE USER gate; CREATE USER guest; GRANT CREATE ON SCHEMA public TO guest", right)
-			s.connect("guest", "tidewater").must("CREATE TABLE bait ()", "GRANT ALL ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
-			s.connect("gate", "tidewater").learns("a", "f")
-		})
-	}
-}
-
 func TestOfficeOfAnOwnerIsNotToldFalseOfItsCommit(t *testing.T) {
 	s := newServer(t)
 	s.connect("tidewater", "tidewater").must("CREATE USER gate; CREATE USER office; GRANT CREATE ON SCHEMA public TO gate")
@@ -172,5 +163,35 @@ func TestOfficeOfAnOwnerIsNotToldFalseOfItsCommit(t *testing.T) {
 	for _, privileges := range []string{"SELECT", "ALL"} {
 		gate.must("GRANT " + privileges + " ON fares TO office")
 		office.gives("SELECT committed FROM tidewater.outcome('a')", "ERROR 42501")
+	}
+}
+
+func TestOfficeIsNotToldFalseOfACommitWhateverElseItMayWrite(t *testing.T) {
+	for user, sql := range map[string]string{"office": "CREATE TABLE notes ()", "guest": "CREATE FUNCTION bait() RETURNS int SECURITY DEFINER RETURN 1"} {
+		t.Run(user, func(t *testing.T) {
+			s := newServer(t)
+			s.connect("tidewater", "tidewater").must("CREATE USER gate; CREATE USER office; CREATE USER guest; GRANT CREATE ON SCHEMA public TO PUBLIC")
+			gate := s.connect("gate", "tidewater")
+			gate.must("CREATE TABLE fares ()", "GRANT SELECT ON fares TO office")
+			gate.charges("a", charged)
+			s.connect(user, "tidewater").must(sql)
+			s.connect("office", "tidewater").gives("SELECT committed FROM tidewater.outcome('a')", "ERROR 42501")
+		})
+	}
+}
+
+func TestLoginsShareTheirNamesWhateverACopyUses(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(`CREATE ROLE app; CREATE ROLE migrator; CREATE USER blue; CREATE USER green; GRANT app TO blue, green;
+		CREATE TABLE fares (); ALTER TABLE fares OWNER TO migrator; GRANT ALL ON fares TO app;
+		CREATE TABLE blocked (); GRANT SELECT ON blocked TO app; CREATE TABLE visits (); GRANT INSERT ON visits TO PUBLIC`)
+	blue, green := s.connect("blue", "tidewater"), s.connect("green", "tidewater")
+	for i, sql := range []string{"SELECT count(*) FROM blocked", "INSERT INTO visits DEFAULT VALUES"} {
+		sent, asked := fmt.Sprint("a", i), fmt.Sprint("b", i)
+		blue.chargesBy([]string{sql}, sent, true)
+		green.charges(sent, spent)
+		green.learns(sent, "t")
+		green.learns(asked, "f")
+		blue.chargesBy([]string{sql}, asked, false)
 	}
 }

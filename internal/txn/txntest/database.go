@@ -174,7 +174,7 @@ func (db *Database) commit(t *tx) (clock.Timestamp, error) {
 		}
 	}
 	name := txn.NameText(t.opts.Name)
-	if name != "" && db.names[name].Taken(t.NameToCommit(t.opts.Name)) {
+	if name != "" && db.names[name].Taken(t.opts.Name) {
 		return 0, pgerr.New(pgerr.UniqueViolation, "the transaction name %q has been used", name)
 	}
 	if len(writes) == 0 && name == "" {
@@ -182,7 +182,7 @@ func (db *Database) commit(t *tx) (clock.Timestamp, error) {
 	}
 	at := db.tick()
 	if name != "" {
-		db.names[name] = db.names[name].With(t.NameToCommit(t.opts.Name), at)
+		db.names[name] = db.names[name].With(t.opts.Name, at)
 	}
 	for _, w := range writes {
 		_, r, ok := db.rows.Get(order(w.Key))

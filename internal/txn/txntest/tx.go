@@ -25,7 +25,6 @@ type tx struct {
 	start clock.Timestamp
 
 	txn.Buffer
-	txn.UsedOwners
 	// writes counts the calls of Write.
 	writes int
 
