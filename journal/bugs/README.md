@@ -258,6 +258,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
 | wrong answer | [A lock on a row that nobody wrote did not order ids and times](mutex-row-does-not-order-draws.md) |
 | wrong answer | [One node with a shorter name_age let a name commit twice](name-age-differs.md) |
+| wrong answer | [Two logins of one application committed a name twice, and its office was told `false` of a commit](name-commits-twice-by-what-it-uses.md) |
 | wrong answer | [A name outlived SET LOCAL and ROLLBACK TO, or went to a driver's lookup](name-outlives-its-scope.md) |
 | wrong answer | [A named request was declined by an error, and then charged by its other copy](named-request-is-declined-and-charged.md) |
 | wrong answer | [After an abandonment, an old store of an earlier format was taken, and so was an old log without its list of boots](nameless-old-files-are-taken.md) |
