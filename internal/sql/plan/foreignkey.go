@@ -326,8 +326,9 @@ func (k *foreignKey) routine(caller *Unit, purpose string, statement func() *pg.
 		owner := u.schema.Actor(k.child.Owner)
 		return func(f *exec.Frame) {
 			caller, borrower := f.Actor, f.Borrower
-			defer func() { f.Actor, f.Borrower = caller, borrower }()
+			defer func() { f.Actor, f.Borrower, f.Triggers = caller, borrower, f.Triggers-1 }()
 			f.Actor, f.Borrower = owner, caller.Role
+			f.Triggers++ // In PostgreSQL a trigger runs the statement, and pg_trigger_depth counts it.
 			exec.Guarding(f, run)
 			f.Slots[len(def.Args)] = types.NewBool(f.Count > 0)
 		}
