@@ -160,6 +160,11 @@ func (t *Table) Publishable() bool {
 // Published reports whether any publication sends the table's changes.
 func (t *Table) Published() bool { return len(t.Replication.Outlets) > 0 }
 
+// PublishesTruncate reports whether any publication sends a TRUNCATE of the table.
+func (t *Table) PublishesTruncate() bool {
+	return slices.ContainsFunc(t.Replication.Outlets, func(o Outlet) bool { return o.Actions&OnTruncate != 0 })
+}
+
 // PartlyPublished reports whether a publication sends some of the table's insertions, updates and deletions, and not all three.
 func (t *Table) PartlyPublished() bool {
 	const writes = OnInsert | OnUpdate | OnDelete
@@ -222,6 +227,10 @@ func (t *Table) PublishedLike(other *Table) bool {
 		if !slices.ContainsFunc(t.Indexes, func(x *Index) bool { return x.ID == former.ID && x.Unique == former.Unique }) {
 			return false
 		}
+	}
+	isUnique := func(x *Index) bool { return x.Unique }
+	if slices.ContainsFunc(t.Indexes, isUnique) != slices.ContainsFunc(other.Indexes, isUnique) { // With one, deletions go first.
+		return false
 	}
 	told := func(t *Table) []byte {
 		return marshal([]any{t.Replication.Outlets, t.Replication.Identity, t.IdentityColumns()})

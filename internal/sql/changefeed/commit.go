@@ -58,10 +58,27 @@ func (k *walk) defined(id keys.Table) *definition {
 // Each visits a commit's changes, until visit returns false, and reports whether it never did. A change lasts only
 // for its visit, and a commit of any size takes little memory.
 func (r *Reader) Each(commit *txn.Commit, visit func(Change) bool) bool {
+	if r.audience == Subscribers && !r.eachFoundEmpty(commit, visit) {
+		return false
+	}
 	if r.audience == Subscribers && isOrdered(commit) {
 		return r.eachOrdered(commit, visit)
 	}
 	return r.eachNet(commit, wholeCommit, visit)
+}
+
+// eachFoundEmpty visits the TRUNCATE with which a commit began, if that removed no row. A subscriber's table may have some.
+func (r *Reader) eachFoundEmpty(commit *txn.Commit, visit func(Change) bool) bool {
+	for i := range commit.Writes {
+		note, _ := commit.Writes[i].Key.Redefinition()
+		if note.Kind != keys.FoundEmpty || r.table(note.Table) == nil {
+			continue
+		}
+		k := walk{Reader: r}
+		t := definition{Table: exec.NewTable(r.definedAt(r.table(note.Table), commit.Timestamp-1))}
+		return !k.shows(&t, t.ID) || visit(Change{Table: t.Table, Write: commit.Writes[i]})
+	}
+	return true
 }
 
 // scope says how much of a transaction some net writes are.

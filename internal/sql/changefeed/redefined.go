@@ -32,7 +32,7 @@ func isRedefinition(w keys.Write) bool {
 func (r *Reader) fatesIn(writes []keys.Write) (all []*fate, byOID map[uint32]*fate) {
 	byOID = map[uint32]*fate{}
 	for _, w := range writes {
-		if note, is := w.Key.Redefinition(); is && note.Kind != keys.Ordered {
+		if note, is := w.Key.Redefinition(); is && note.Kind != keys.Ordered && note.Kind != keys.FoundEmpty {
 			t := r.table(note.Table)
 			if r.Run.Tick(); t == nil || t.Database != r.database {
 				continue

@@ -149,14 +149,17 @@ func (e *encoder) change(c changefeed.Change) bool {
 		e.send(e.appendChange(e.buf, r, &c))
 		e.advance()
 	} else {
-		e.noteTruncate(r)
+		e.noteTruncate(r, c.Key)
 	}
 	return true
 }
 
-func (e *encoder) noteTruncate(r *relation) {
+func (e *encoder) noteTruncate(r *relation, key keys.Key) {
 	if !slices.Contains(e.emptied, r.shown.OID) {
 		e.emptied = append(e.emptied, r.shown.OID)
+	}
+	if _, endsID := key.EmptiedTable(); !endsID {
+		return // Any options that are stored for the id are those of a later TRUNCATE.
 	}
 	if options := e.run.Get(catalog.TruncatedKey(r.table.ID), txn.Plain); options != nil {
 		if e.emptiedWith == nil {

@@ -1,0 +1,64 @@
+package sqltest
+
+import "testing"
+
+// messageKinds gives a letter for each message that slot s has for publication p, but for those that describe a table.
+const messageKinds = `SELECT string_agg(chr(get_byte(data, 0)), '') FILTER (WHERE chr(get_byte(data, 0)) <> 'R')
+	FROM pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')`
+
+const createSlot = "SELECT FROM pg_create_logical_replication_slot('s', 'pgoutput')"
+
+func TestTruncateOnlyOfAnEmptyTableIsPublished(t *testing.T) {
+	for statements, kinds := range map[string]string{
+		"TRUNCATE ONLY t": "BTC",
+		"TRUNCATE ONLY t; INSERT INTO t VALUES (1)":                              "BTIC",
+		"TRUNCATE ONLY t; INSERT INTO t SELECT generate_series(1, 2)":            "BTIIC",
+		"TRUNCATE ONLY t; INSERT INTO t VALUES (1); TRUNCATE ONLY t":             "BTITC",
+		"INSERT INTO u VALUES (1); TRUNCATE ONLY t; INSERT INTO t VALUES (1)":    "BTIIC",
+		"TRUNCATE ONLY t; INSERT INTO t VALUES (1); ALTER TABLE t RENAME TO was": "BTIC",
+		"TRUNCATE ONLY t; DROP TABLE t":                                          "BTC",
+		"SAVEPOINT a; TRUNCATE ONLY t; ROLLBACK TO a; INSERT INTO t VALUES (1)":  "BIC",
+		"TRUNCATE ONLY unpublished; INSERT INTO t VALUES (1)":                    "BIC",
+	} {
+		t.Run(statements, func(t *testing.T) {
+			c := newServer(t).connect("tidewater", "tidewater")
+			c.must("CREATE TABLE t (k int PRIMARY KEY); CREATE TABLE u (k int PRIMARY KEY); CREATE TABLE unpublished ()",
+				"CREATE PUBLICATION p FOR TABLE t, u", createSlot, "BEGIN; "+statements+"; COMMIT")
+			c.gives(messageKinds, "| "+kinds+" |")
+		})
+	}
+}
+
+func TestTruncateOfAnEmptyTableIsSentWithItsOwnOptions(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.must("CREATE TABLE t (k int)", "CREATE PUBLICATION p FOR TABLE t", createSlot, "TRUNCATE ONLY t", "TRUNCATE ONLY t CASCADE", "TRUNCATE ONLY t", "TRUNCATE t RESTART IDENTITY")
+	c.gives(`SELECT string_agg(get_byte(data, 5)::text, '') FILTER (WHERE chr(get_byte(data, 0)) = 'T')
+		FROM pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')`, "| 0102 |")
+}
+
+// A job of pg_restore may publish all tables before others have loaded theirs.
+func TestLoadersOfPublishedTablesDoNotAbortEachOther(t *testing.T) {
+	s := newServer(t)
+	first, second := s.connect("tidewater", "tidewater"), s.connect("tidewater", "tidewater")
+	first.must("CREATE TABLE t (k int); CREATE TABLE u (k int)", "CREATE PUBLICATION p FOR ALL TABLES", createSlot)
+	first.must("BEGIN", "TRUNCATE ONLY t", "INSERT INTO t VALUES (1)")
+	second.must("BEGIN", "TRUNCATE ONLY u", "INSERT INTO u VALUES (1), (2)", "COMMIT")
+	first.must("COMMIT")
+	first.gives(messageKinds, "| BTIICBTIC |")
+}
+
+// A reader may have stopped within the commit, and go on after the position of a change.
+func TestLaterUniqueIndexLeavesTheOrderOfEarlierChanges(t *testing.T) {
+	for _, later := range []string{"CREATE UNIQUE INDEX ON t (v)", "CREATE UNIQUE INDEX CONCURRENTLY ON t (v)", "ALTER TABLE t ADD UNIQUE (v)",
+		"CREATE UNIQUE INDEX ON t (v); TRUNCATE t", "CREATE UNIQUE INDEX ON t (v); DROP TABLE t", "ALTER TABLE t ADD UNIQUE (v), ALTER v TYPE numeric"} {
+		t.Run(later, func(t *testing.T) {
+			c := newServer(t).connect("tidewater", "tidewater")
+			c.must("CREATE TABLE t (k int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 1), (2, 2)",
+				"CREATE PUBLICATION p FOR TABLE t WITH (publish = 'insert, update, delete')", createSlot,
+				"INSERT INTO t VALUES (3, 3); UPDATE t SET v = 20 WHERE k = 2; DELETE FROM t WHERE k = 1")
+			c.gives(messageKinds, "| BIUDC |")
+			c.must(later)
+			c.gives(messageKinds, "| BIUDC |")
+		})
+	}
+}
