@@ -224,7 +224,7 @@ func (t *Table) PublishedLike(other *Table) bool {
 		return true
 	}
 	for _, former := range other.Indexes { // The order of a commit's changes goes by the indexes that it wrote.
-		if !slices.ContainsFunc(t.Indexes, func(x *Index) bool { return x.ID == former.ID && x.Unique == former.Unique }) {
+		if !slices.ContainsFunc(t.Indexes, func(x *Index) bool { return x.ID == former.ID && x.Unique == former.Unique && x.Progress == former.Progress }) {
 			return false
 		}
 	}

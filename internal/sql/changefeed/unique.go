@@ -34,7 +34,8 @@ func (k *walk) noteHeirs(writes []keys.Write) {
 		}
 		t := k.defined(keys.Key(w.Value).Table())
 		// 0.1.0 kept no definition for an index that it dropped or rebuilt, so one that is unknown counts as unique.
-		if t == nil || !k.shows(t, t.ID) || slices.ContainsFunc(t.indexes, func(x *catalog.Index) bool { return x.ID == id && !x.Unique }) {
+		isPlain := func(x *catalog.Index) bool { return (x.ID == id || x.Progress == id) && !x.Unique }
+		if t == nil || !k.shows(t, t.ID) || slices.ContainsFunc(t.indexes, isPlain) {
 			continue
 		}
 		k.heirsOf(t.ID)[xxhash.Sum64(w.Value)] = struct{}{}

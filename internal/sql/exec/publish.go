@@ -110,7 +110,7 @@ func (w *Writer) logRebirth(f *Frame, key keys.Key) {
 
 // maintainUpdated is maintain for a row that has just been given f.value.
 func (w *Writer) maintainUpdated(f *Frame, key keys.Key) {
-	if !w.logsSteps(f) || len(w.Indexes) == 0 {
+	if !w.logsSteps(f) || len(w.Indexes)+len(w.Builds) == 0 {
 		w.maintain(f, true, true)
 		return
 	}

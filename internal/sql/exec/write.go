@@ -226,7 +226,8 @@ func (w *Writer) Delete(f *Frame) {
 	w.maintain(f, true, false)
 }
 
-// maintain carries a write of one key over to all that is derived from the table. It reports whether that changed a unique index.
+// maintain carries a write of one key over to all that is derived from the table. It reports whether that changed a unique index,
+// or may have changed one that is being built.
 func (w *Writer) maintain(f *Frame, hasOld, hasNew bool) (unique bool) {
 	for _, index := range w.Indexes {
 		if index.apply(f, hasOld, hasNew) && index.Index.Unique {
@@ -234,7 +235,9 @@ func (w *Writer) maintain(f *Frame, hasOld, hasNew bool) (unique bool) {
 		}
 	}
 	for i := range w.Builds {
-		w.Builds[i].apply(f, w, hasOld, hasNew)
+		b := &w.Builds[i]
+		b.apply(f, w, hasOld, hasNew)
+		unique = unique || b.Index != nil && b.Index.Index.Unique
 	}
 	return unique
 }
