@@ -218,10 +218,10 @@ func (t *Table) IdentityColumns() (ordinals []int) {
 	return ordinals
 }
 
-// PublishedLike reports whether subscribers would be told the same of the table's changes under an earlier one of its definitions.
+// PublishedLike reports whether readers would be told the same of the table's changes under an earlier one of its definitions.
 func (t *Table) PublishedLike(other *Table) bool {
 	if !t.Published() && !other.Published() {
-		return true
+		return t.IdentifiedByOldRow() == other.IdentifiedByOldRow() // tidewater.changes shows old rows by that.
 	}
 	for _, former := range other.Indexes { // The order of a commit's changes goes by the indexes that it wrote.
 		if !slices.ContainsFunc(t.Indexes, func(x *Index) bool { return x.ID == former.ID && x.Unique == former.Unique && x.Progress == former.Progress }) {

@@ -62,3 +62,13 @@ func TestLaterUniqueIndexLeavesTheOrderOfEarlierChanges(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterReplicaIdentityLeavesTheOldRowsOfEarlierChanges(t *testing.T) {
+	for _, later := range []string{"ALTER TABLE t REPLICA IDENTITY DEFAULT", "ALTER TABLE t REPLICA IDENTITY NOTHING, ALTER v TYPE numeric"} {
+		t.Run(later, func(t *testing.T) {
+			c := newServer(t).connect("tidewater", "tidewater")
+			c.must("CREATE TABLE t (k int PRIMARY KEY, v int)", "ALTER TABLE t REPLICA IDENTITY FULL", "INSERT INTO t VALUES (1, 1)", "UPDATE t SET v = 2", later, "UPDATE t SET v = 3")
+			c.gives("SELECT string_agg(coalesce(old_row->>'v', '-'), '') FROM tidewater.changes(0, 1000) WHERE op = 'update'", "| 1- |")
+		})
+	}
+}
