@@ -130,6 +130,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [Two sites that came back on their own disks went on without the commits that the third had made meanwhile](two-returned-sites-outvote-the-epoch.md) |
 | lost data | [Two sites lost the file `control`, and the cluster went on without commits that both still had in their logs](two-sites-lose-control-files.md) |
 | lost data | [An UPDATE undid what its own trigger had done to a later row](update-overwrites-its-triggers-write.md) |
+| lost data | [Updates beside the build of an index were sent as deletions and insertions](updates-beside-a-build-are-sent-as-deletions.md) |
 | lost data | [One bad byte at each site, in different rows, made an upgrade set all stores aside](upgrade-sets-every-store-aside.md) |
 | lost data | [A large commit that never happened made a returning adjudicator lose small updates](void-large-commit-makes-adjudicator-lose-small-updates.md) |
 | lost data | [After two sites were spoiled, an epoch was ended a second time, although a watermark told of its successor](watermark-of-a-forgotten-epoch.md) |
@@ -145,6 +146,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [In PL/pgSQL, `CALL` set `FOUND`, and `NOTIFY` cleared it](call-sets-found.md) |
 | wrong answer | [After a cancelled `nextval`, a short `CYCLE` sequence gave one value twice in a row](cancelled-caller-keeps-a-value-of-a-cycle.md) |
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
+| wrong answer | [`pg_trigger_depth()` was one too low under a foreign key's action](cascade-trigger-has-too-low-a-depth.md) |
 | wrong answer | [A delete left its row's index entry behind, if the indexed function caught a refusal](caught-refusal-leaves-an-index-entry.md) |
 | wrong answer | [Renaming an enum's label rebuilt another role's index with wrong entries, if its function caught the refusal](caught-refusal-spoils-a-rebuilt-index.md) |
 | wrong answer | [Values that a transaction had claimed ahead outlived a `setval`](claimed-values-outlive-a-setval.md) |
@@ -233,6 +235,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Under the recipe for retention, a late repeat could be charged again](late-repeat-is-charged-again.md) |
 | wrong answer | [A late `setval` gave out ids again if the snapshot could not move](late-setval-on-a-held-snapshot.md) |
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
+| wrong answer | [A change of replica identity took `old_row` out of earlier commits](later-replica-identity-erases-old-rows.md) |
+| wrong answer | [A table's first unique index changed the order and the LSNs of earlier changes](later-unique-index-renumbers-earlier-changes.md) |
 | wrong answer | [A `BEFORE` trigger for a statement fired after that had written](later-with-query-takes-triggers.md) |
 | wrong answer | [An `UPDATE` that locked a free row for each of several workers found the same row for all](lateral-lock-takes-one-row-for-all.md) |
 | wrong answer | [A plain `LATERAL` lookup ran a volatile query for each outer row](lateral-lookup-repeats-volatile-calls.md) |
@@ -391,6 +395,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
 | wrong answer | [`TRUNCATE` beside a deferred foreign key was refused for the wrong table](truncate-beside-deferred-key.md) |
 | wrong answer | [A TRUNCATE went out without CASCADE and RESTART IDENTITY](truncate-loses-its-options.md) |
+| wrong answer | [`TRUNCATE ONLY` of an empty table was not sent to subscribers](truncate-only-of-an-empty-table-is-not-published.md) |
 | wrong answer | [A disk that came back with another epoch of the same number served rows that no other site had](twin-epochs-are-not-told-apart.md) |
 | wrong answer | [JDBC's lookup of a type took a statement's name, whose outcome was then true although it had failed](type-lookup-takes-the-name.md) |
 | wrong answer | [A transaction committed, or moved its snapshot, past a column that was changed and changed back](undone-change-passes.md) |
