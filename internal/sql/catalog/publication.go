@@ -224,7 +224,10 @@ func (t *Table) PublishedLike(other *Table) bool {
 		return t.IdentifiedByOldRow() == other.IdentifiedByOldRow() // tidewater.changes shows old rows by that.
 	}
 	for _, former := range other.Indexes { // The order of a commit's changes goes by the indexes that it wrote.
-		if !slices.ContainsFunc(t.Indexes, func(x *Index) bool { return x.ID == former.ID && x.Unique == former.Unique && x.Progress == former.Progress }) {
+		isKept := func(x *Index) bool {
+			return x.ID == former.ID && x.Unique == former.Unique && x.Progress == former.Progress
+		}
+		if !slices.ContainsFunc(t.Indexes, isKept) {
 			return false
 		}
 	}
