@@ -7,13 +7,23 @@ import (
 )
 
 // rightClock moves only when it is told to.
-type rightClock struct{ passed time.Duration }
+type rightClock struct{ passed, corrected time.Duration }
 
-func (c *rightClock) Wall() Timestamp     { return Timestamp(1_800_000_000*time.Second + c.passed) }
+func (c *rightClock) Wall() Timestamp {
+	return Timestamp(1_800_000_000*time.Second + c.passed + c.corrected)
+}
 func (c *rightClock) Mono() time.Duration { return time.Hour + c.passed }
 
 // Each node misjudges the wall clocks by up to 2 ms, anew each time. They go on until the timestamps are back, and one restarts on the way.
-func TestTwoNodesKeepTheOrderOfTimestampsThatAreAstray(t *testing.T) {
+func TestTwoNodesKeepTheOrderOfTimestampsThatAreAstray(t *testing.T) { keepOrderAstray(t, 0) }
+
+func TestDetourOutlastsACorrectionOfTheClocksWithinTheirBound(t *testing.T) {
+	for _, correction := range []time.Duration{-40, -25, 25, 40} {
+		keepOrderAstray(t, correction*time.Millisecond)
+	}
+}
+
+func keepOrderAstray(t *testing.T, correction time.Duration) {
 	const tick = 100 * time.Millisecond
 	for _, astray := range []time.Duration{-time.Hour, -720 * time.Millisecond, 720 * time.Millisecond, 10 * 365 * 24 * time.Hour} {
 		source, random := new(rightClock), rand.New(rand.NewPCG(1, 2))
@@ -30,16 +40,17 @@ func TestTwoNodesKeepTheOrderOfTimestampsThatAreAstray(t *testing.T) {
 			s.Set(source.Wall().Add(astray))
 		}
 		var last int64
-		for source.passed < 10*time.Minute {
+		for source.passed < 10*time.Minute+slowSlew*correction.Abs() {
 			if source.passed += tick; source.passed == time.Minute {
 				nodes[1] = NewSteady(source)
 				nodes[1].Set(nodes[0].Now())
+				source.corrected = correction
 			}
 			tend(tick)
 			for i := range 4 {
 				tend(0)
 				told := nodes[i/2].TimeOfDay(nodes[0].Now().Add(time.Duration(i) * Distinct))
-				if off := Timestamp(told).Sub(source.Wall()); told < last+int64(time.Microsecond) || off.Abs() > slewLimit {
+				if off := Timestamp(told).Sub(source.Wall()); told < last+int64(time.Microsecond) || off.Abs() > slewLimit+correction.Abs() {
 					t.Fatalf("%v after timestamps were %v astray, a later one is told as %v later, and %v off", source.passed, astray, time.Duration(told-last), off)
 				}
 				last = told

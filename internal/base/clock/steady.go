@@ -67,7 +67,7 @@ func (s *Steady) Slew(wall, most Timestamp, elapsed time.Duration) {
 	case apart > stepLimit:
 		limit = apart
 	case apart < slewLimit/2:
-		if behind, limit = wall.Sub(s.Now()), elapsed/fastSlew; behind.Abs() > slewLimit {
+		if behind, limit = wall.Sub(s.Now()), elapsed/fastSlew; behind.Abs() > slewLimit && !s.detourHurries(behind) {
 			limit = elapsed / slowSlew
 		}
 	}

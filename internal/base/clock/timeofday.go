@@ -30,6 +30,13 @@ func (d Detour) lagAt(now Timestamp) time.Duration {
 	return sign * max(lag-slowPart-(passed-slowPart*slow)/fast, 0)
 }
 
+// detourHurries reports whether the detour has come to its fast part, and the wall clocks still bear it out. The timestamps must
+// then hurry with it. Otherwise the time that clients are told would run away, and fall as the detour ends.
+func (s *Steady) detourHurries(lag time.Duration) bool {
+	left := s.Detour().lagAt(s.Now())
+	return left != 0 && left.Abs() <= slewLimit && (left-lag).Abs() <= slewLimit/2
+}
+
 // SetTimeOfDay notes what most of the cluster's wall clocks say at this moment.
 func (s *Steady) SetTimeOfDay(now Timestamp) { s.wallOffset.Store(int64(now) - int64(s.source.Mono())) }
 
