@@ -29,7 +29,11 @@ These pass, or fail later, where PostgreSQL refuses them.
 | a function opens a cursor whose name is in use | 42P03 |
 | a constant overflows, but no row matches | 22003 |
 
-One differs silently. `CREATE TABLE AS` or a materialized view of `coalesce(n, NULL)` or `CASE WHEN true THEN n ELSE 0 END` gives a column without the precision or length of `n`.
+Two differ silently. `row_to_json(x)` of `t x (c, d)` has the aliases as keys, where PostgreSQL has the table's names.
+That was mended, and the fix was undone: it changed what the functions of a running 0.1.0 cluster compute, node by node, so an index on one missed rows and took a duplicate.
+It needs a format, and a step that sets such indexes aside.
+
+`CREATE TABLE AS` or a materialized view of `coalesce(n, NULL)` or `CASE WHEN true THEN n ELSE 0 END` gives a column without the precision or length of `n`.
 PostgreSQL takes the types from the plan, in which the expression has been folded to `n`. A cast gives the same in both.
 
 **Cause.** There is no one cause.

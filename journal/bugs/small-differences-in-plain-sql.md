@@ -11,7 +11,6 @@
 | --- | --- |
 | `COPY … HEADER MATCH` took an empty file | the end of the data passed for the end of the rows |
 | `COMMIT` failed if a temporary table and its partition were both `ON COMMIT DROP` | the partition was dropped twice |
-| `row_to_json(x)` of `t x (c, d)` had the aliases as keys | the row was made from the visible names |
 | a generated column could not be `'INV-' \|\| n` | the operator counted as stable for every type |
 | `SET (a, b) = ROW(v.*)`, and a `refcursor` with a first value, got 42601 | neither was parsed |
 | 165 abbreviations of zones were refused | the list had only the commonest |

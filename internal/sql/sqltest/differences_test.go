@@ -72,6 +72,7 @@ const (
 )
 
 var differences = []difference{
+	{"aliased row", lastOf("CREATE TABLE t (a int); INSERT INTO t VALUES (1)", "SELECT row_to_json(x)::text FROM t x (c)"), `| {"a":1} |`},
 	{"timeout", lastOf("SET statement_timeout = 100",
 		"DO $$BEGIN PERFORM pg_sleep(30); EXCEPTION WHEN query_canceled THEN RAISE NOTICE 'raised it'; END$$"), "NOTICE raised it"},
 	{"removable join", lastOf(lockedFunction, "SELECT t.n FROM t LEFT JOIN (SELECT DISTINCT n FROM t) u ON u.n = t.n AND locked(u.n) > 0 WHERE t.n = 1"), "| 1 |"},
