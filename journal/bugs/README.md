@@ -89,6 +89,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [A commit could be cut off if two sites each had one emptied disk and one damaged log](empty-and-damaged-disks-hide-a-quorum.md) |
 | lost data | [After a snapshot in one site and a disk with only `control` in another, the cluster stalled, and their own disks no longer helped](epoch-ends-though-its-start-is-missing.md) |
 | lost data | [After two sites were spoiled, an epoch was cut below commits of which `control` still told](epoch-is-cut-below-its-checkpoint.md) |
+| lost data | [`upgrade finalize` and `restore` returned before the catalog had the new format](finalize-returns-before-the-catalog.md) |
 | lost data | [The columns that FOR KEY SHARE returned were not checked](for-key-share-reads-are-not-checked.md) |
 | lost data | [After two sites were spoiled, the cluster went on without a commit that one node still had in its log](forgotten-voter-has-the-commit.md) |
 | lost data | [A DROP … CASCADE on a node that was short of memory dropped unrelated views and checks](full-heap-drops-unrelated-objects.md) |
@@ -150,6 +151,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A delete left its row's index entry behind, if the indexed function caught a refusal](caught-refusal-leaves-an-index-entry.md) |
 | wrong answer | [Renaming an enum's label rebuilt another role's index with wrong entries, if its function caught the refusal](caught-refusal-spoils-a-rebuilt-index.md) |
 | wrong answer | [Values that a transaction had claimed ahead outlived a `setval`](claimed-values-outlive-a-setval.md) |
+| wrong answer | [After a small correction of good clocks, `clock_timestamp()` ran ahead and then fell](clock-falls-as-a-detour-ends.md) |
 | wrong answer | [`COLLATE "C"` was accepted and forgotten](collate-c-is-forgotten.md) |
 | wrong answer | [A second login of an application, or its back office, was told `false` of a name that had committed](colleague-is-told-false-of-a-commit.md) |
 | wrong answer | [A DELETE took every row, because `live.trip.id` meant the column of `archive.trip`](column-of-another-schemas-table.md) |
@@ -281,6 +283,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A time zone that was set as a number read back with the other sign](numeric-zone-reads-back-with-the-other-sign.md) |
 | wrong answer | [After two sites were lost, the old disk of a node that had stayed down was let back in](old-disk-of-a-node-that-stayed-down.md) |
 | wrong answer | [After two sites were lost, an old disk showed commits that no longer existed](old-disk-of-an-emptied-site.md) |
+| wrong answer | [A function that 0.1.0 made with `SET timezone = 9` kept the wrong sign](old-function-keeps-a-numeric-zone.md) |
 | wrong answer | [A finished portal showed old labels after `RENAME VALUE`](old-label-in-a-finished-portal.md) |
 | wrong answer | [After RENAME VALUE, a cursor and a function's result gave the old label](old-label-in-a-result.md) |
 | wrong answer | [After two sites were lost, an old store or log was taken if the node's control file was lost or early](old-store-without-control-is-taken.md) |

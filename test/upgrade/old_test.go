@@ -91,6 +91,7 @@ func TestLastReleasesBackupsAndArchiveRestoreWhole(t *testing.T) {
 			if out, err := tidewater(t, append([]string{"restore", "--url", l.Nodes[0].HTTP}, files...)...); err != nil {
 				t.Fatalf("%v: %s", err, out)
 			}
+			expectNewFormat(t, l)
 			checkWriteAndRestart(t, l, lastRelease, "tables", "objects", "streams")
 		})
 	}

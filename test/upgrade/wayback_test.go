@@ -18,6 +18,14 @@ const peekMessages = `SELECT string_agg(chr(get_byte(data, 0)) || CASE chr(get_b
 	FROM pg_logical_slot_get_binary_changes('seats', NULL, NULL, 'proto_version', '1', 'publication_names', 'seats')
 	WHERE chr(get_byte(data, 0)) IN ('U', 'D', 'T')`
 
+// expectNewFormat wants the very next statement, at another node than the operator's, to go by format 10.
+func expectNewFormat(t *testing.T, l *lab.Lab) {
+	t.Helper()
+	c := connect(t, l.Nodes[1])
+	c.expect("u", "CREATE UNLOGGED TABLE unlogged (); SELECT relpersistence FROM pg_class WHERE relname = 'unlogged'")
+	c.expect("", "DROP TABLE unlogged")
+}
+
 func TestCopiesKeepTheirFormatUntilItIsFinalized(t *testing.T) {
 	l, last := newLab(t), buildLastRelease(t)
 	l.Install(last)
@@ -56,10 +64,9 @@ func TestCopiesKeepTheirFormatUntilItIsFinalized(t *testing.T) {
 		_, err := tidewater(t, "upgrade", "finalize", "--url", url)
 		return err == nil
 	})
-	eventually(t, "commits log all that subscribers need", func() bool {
-		write()
-		return c.query(peekMessages) == "U U U U Dtrue T2"
-	})
+	expectNewFormat(t, l)
+	write()
+	c.expect("U U U U Dtrue T2", peekMessages)
 }
 
 func TestNewerBackupIsRestoredOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
@@ -104,9 +111,6 @@ func TestNewerBackupIsRestoredOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
 	bare := back(labtest.Binary, "bare")
 	check(t, errors.Join(archiver.Process.Signal(os.Interrupt), archiver.Wait()))
 	c.expect("", "CREATE TABLE fares (id int); INSERT INTO fares VALUES (7)")
-	eventually(t, "the catalog has the new format", func() bool {
-		return c.query("DROP TABLE IF EXISTS notes; CREATE UNLOGGED TABLE notes (); SELECT relpersistence FROM pg_class WHERE relname = 'notes'") == "u"
-	})
 	full := back(last, "full") // That command asks for the old frames, so only the catalog tells.
 
 	for _, files := range [][]string{{full}, {bare}, {early, "--archive", archive}} {

@@ -11,10 +11,11 @@ import (
 	"time"
 
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/control"
 )
 
-// Finalize raises the cluster's format to the newest that any of its nodes speaks, and returns once it has that.
+// Finalize raises the cluster's format to the newest that any of its nodes speaks, and returns once it and its catalog have that.
 // It is refused unless every member is within reach and speaks it.
 func (c *Client) Finalize(ctx context.Context, out io.Writer) (err error) {
 	asked := false
@@ -33,19 +34,22 @@ func (c *Client) Finalize(ctx context.Context, out io.Writer) (err error) {
 		case report.Epoch == 0:
 			return fmt.Errorf("node %s is not yet a member; give the URL of a node that is", report.Node)
 		case to > report.Format:
-			body, _ := json.Marshal(control.Finalize{To: to}) // A request is plain data.
-			err := c.Post(ctx, "/upgrade/finalize", body)
+			err := c.askFor(ctx, to)
 			if _, refused := errors.AsType[*Refusal](err); !refused && !c.speaksSQL() {
 				asked = true // Only the answer may have been lost.
 			}
 			if err != nil {
 				return err
 			}
-		case asked:
-			fmt.Fprintf(out, "The cluster now has format %d. No release that lacks it can join any more.\n", report.Format)
-			return nil
 		default:
-			fmt.Fprintf(out, "The cluster has format %d, and no node within reach speaks a later one. There is nothing to finalize.\n", report.Format)
+			if err := c.askFor(ctx, report.Format); err != nil {
+				return err
+			}
+			if asked {
+				fmt.Fprintf(out, "The cluster now has format %d. No release that lacks it can join any more.\n", report.Format)
+			} else {
+				fmt.Fprintf(out, "The cluster has format %d, and no node within reach speaks a later one. There is nothing to finalize.\n", report.Format)
+			}
 			return nil
 		}
 		select {
@@ -56,8 +60,14 @@ func (c *Client) Finalize(ctx context.Context, out io.Writer) (err error) {
 	}
 }
 
-// ReadFinalize is the node's end of Finalize. It returns what to post to control, or answers why control
-// would not grant it and returns nil.
+// askFor asks for a format. If the cluster has it already, the answer waits for the catalog.
+func (c *Client) askFor(ctx context.Context, to wire.Format) error {
+	body, _ := json.Marshal(control.Finalize{To: to}) // A request is plain data.
+	return c.Post(ctx, "/upgrade/finalize", body)
+}
+
+// ReadFinalize is the node's end of Finalize. It returns the request, or answers why control would not
+// grant it and returns nil.
 func ReadFinalize(w http.ResponseWriter, r *http.Request, view *cluster.View) *control.Finalize {
 	request := new(control.Finalize)
 	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4096)).Decode(request); err != nil || request.To == 0 {
@@ -65,7 +75,7 @@ func ReadFinalize(w http.ResponseWriter, r *http.Request, view *cluster.View) *c
 		return nil
 	}
 	if request.To <= view.Epoch.ActiveFormat() {
-		return nil // It has been granted.
+		return request // It has been granted.
 	}
 	var reasons []string
 	for _, id := range control.Lacking(view, request.To) {

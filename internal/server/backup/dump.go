@@ -35,6 +35,8 @@ type Server struct {
 	Epoch func() *cluster.Epoch
 	// Unready returns why clients should go to another node, or "".
 	Unready func() string
+	// Migrate brings a catalog that has been restored up to the cluster's format.
+	Migrate func(context.Context) error
 	// Log is txn.Gateway.Log.
 	Log func(ctx context.Context, after clock.Timestamp) (commits []txn.Commit, through clock.Timestamp, err error)
 }

@@ -20,7 +20,7 @@ import (
 //
 //  1. begin stores a catalog that has no tables, and has used up all of the backup's table ids.
 //  2. Each batch writes rows under those ids, which no statement can reach.
-//  3. finish stores the backup's catalog.
+//  3. finish stores the backup's catalog, and then has it migrated.
 //
 // The schema's version says which backup is being restored, and each step checks it. So any step may
 // be repeated, and a schema change in the middle stops the restore instead of mixing with it.
@@ -63,6 +63,9 @@ func (s Server) Restore(w http.ResponseWriter, r *http.Request) {
 		}
 		return nil, step(tx, string(version))
 	})
+	if err == nil && r.PathValue("step") == "finish" {
+		err = s.Migrate(r.Context())
+	}
 	answer(w, err)
 }
 

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -15,7 +17,8 @@ import (
 
 // Until its last step a restore shows nothing, may be begun again, and keeps other backups out.
 func TestRestoreSteps(t *testing.T) {
-	s := Server{Database: txntest.New(txntest.Options{}), Epoch: firstEpoch}
+	var migration error
+	s := Server{Database: txntest.New(txntest.Options{}), Epoch: firstEpoch, Migrate: func(context.Context) error { return migration }}
 	full := &catalog.Catalog{NextID: keys.FirstUserTable + 1, Tables: []*catalog.Table{{ID: keys.FirstUserTable, Name: "t"}}}
 	rows := wire.Append(nil, &batch{[]row{{keys.Append(nil, keys.FirstUserTable, []byte("k")), []byte("v")}}})
 	step := func(id, name string, want, tables int) {
@@ -54,6 +57,9 @@ func TestRestoreSteps(t *testing.T) {
 	}
 
 	step("a", "begin", http.StatusOK, 0)
+	migration = errors.New("a fail-over")
+	step("a", "finish", http.StatusServiceUnavailable, 1)
+	migration = nil
 	step("a", "finish", http.StatusOK, 1)
 	step("a", "finish", http.StatusOK, 1)
 	// A batch that arrives late must not undo what clients have written since.

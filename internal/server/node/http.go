@@ -50,11 +50,7 @@ func (n *node) handler() http.Handler {
 			p.loops[actor.Control].Post(actor.Control, change)
 		}
 	}))
-	operator("POST /upgrade/finalize", n.running(func(p *process, w http.ResponseWriter, r *http.Request) {
-		if request := admin.ReadFinalize(w, r, p.board.View.Load()); request != nil {
-			p.loops[actor.Control].Post(actor.Control, request)
-		}
-	}))
+	operator("POST /upgrade/finalize", n.transacting(finalize))
 	operator("POST /verify", n.transacting(n.verify))
 	n.handleBackups(mux)
 	operator("GET /debug/pprof/", pprof.Index)

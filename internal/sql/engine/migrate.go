@@ -26,9 +26,14 @@ func (e *Engine) Migrate(ctx context.Context, db txn.Database, to wire.Format) e
 	if !due {
 		return err
 	}
+	return e.MigrateNow(ctx, db, to)
+}
+
+// MigrateNow is Migrate on a fresh snapshot. Once it has returned, every new statement at any node goes by the format.
+func (e *Engine) MigrateNow(ctx context.Context, db txn.Database, to wire.Format) error {
 	session := db.NewSession()
 	defer session.Close()
-	_, err = session.Run(ctx, txn.Options{}, nil, func(tx txn.Tx) (_ []byte, commit bool, err error) {
+	_, err := session.Run(ctx, txn.Options{}, nil, func(tx txn.Tx) (_ []byte, commit bool, err error) {
 		defer fail.Catch(&err)
 		return nil, e.migrate(&exec.Run{Tx: tx}, to), nil
 	})

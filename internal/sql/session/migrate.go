@@ -11,3 +11,8 @@ import (
 func (e *Engine) Migrate(ctx context.Context, db txn.Database, to wire.Format) error {
 	return e.sql.Migrate(ctx, db, to)
 }
+
+// MigrateNow is Migrate for a command that must not return before it has been done.
+func (e *Engine) MigrateNow(ctx context.Context, db txn.Database, to wire.Format) error {
+	return e.sql.MigrateNow(ctx, db, to)
+}
