@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 )
 
@@ -59,4 +60,29 @@ func TestStatementWithManyBriefClaimsIsALongOne(t *testing.T) {
 		east.does("%s", draw)
 		s.expect(s.now-began > answerLimit, "it outlasts the limit, but took %v", s.now-began)
 	}, withSQL, spread)
+}
+
+// No claim is run again beside its adjudicator, so one that loses goes back to its gateway.
+func TestClaimThatIsSentBackGetsItsTurn(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		all := []*terminal{s.connect(s.east), s.connect(s.central), s.connect(s.west)}
+		draw := all[0].drawFromEach(1)
+		for end := s.now + 10*time.Second; s.now < end && evidence == nil; s.runFor(ms) {
+			for _, c := range all {
+				if c.waiting() {
+					continue
+				}
+				if c.last.err != nil {
+					evidence = c.last.err
+				}
+				c.start(func() { c.last = c.conn.aside(draw) })
+			}
+		}
+		for _, c := range all {
+			c.await()
+		}
+	}, withSQL, spread, func(s *shape) { s.attempts = onlyAtGateways })
+	knownbug.Always(t, "claim-that-is-sent-back-starves", evidence)
 }
