@@ -10,6 +10,7 @@ The error is true: nothing commits.
 
 **Cause.** A piece has its time from when any piece last committed. Unlike other calls, it is not given up when its request is overdue at a node that has stalled.
 A piece that commits is progress however long it took. In the lasting seeds 33013501, 33025958, 44002404 and 44004336, one piece took 4.6 to 5.7 s. That made its statement a long one, which then had 9 s more for its other waits.
+So it was in the lasting seeds 44014713, 44016126, 44018075, 44019856 and 44019871, whose slowest pieces took 3.6 to 6.8 s. The last had no other wait: only four slow pieces in a row.
 Of [the other late seeds](../runs/after-0.1.0.md#seeds), those under `spread` were [claims of sequences](claims-outlast-their-statement.md). 33025051 is a `CREATE INDEX` of 11.9 s, and the lasting 33025639 a read of changes after 17.7 s. Neither was traced.
 
 **Fix.** None yet. A trial gave each piece its request's due time. The script was then answered after 9.0 s, but the seed no sooner, so that is not the whole cause.
