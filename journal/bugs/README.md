@@ -20,6 +20,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a power loss everywhere, two machines that stay down need an operator](two-nodes-stay-down-after-a-power-loss.md) |
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [A site that is short of processors for everybody's commits bears all refusals](busy-site-bears-all-refusals.md) |
+| promise | [A claim of a sequence's values that is sent back gets no turn](claim-that-is-sent-back-starves.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A signal, or a `false` of `tidewater.outcome`, stands although its run is thrown away](discarded-run-leaves-its-signal.md) |
