@@ -72,10 +72,11 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	defer func() { s.finish(r.summary, false) }()
 	o := s.decide(first(r), r.again)
 	defer r.learnPlacement(o)
-	if o.err != nil && pgerr.From(o.err).Code == pgerr.LockNotAvailable || r.declined {
+	answer, err := r.conclude(o)
+	if err != nil && pgerr.From(err).Code == pgerr.LockNotAvailable || r.declined && (opts.IsRepeated == nil || !opts.IsRepeated(answer)) {
 		s.WaitOut()
 	}
-	return r.conclude(o)
+	return answer, err
 }
 
 func (r *runner) firstTry() outcome {

@@ -311,6 +311,8 @@ type Options struct {
 	Resumes bool
 	// Continues says that the session's last transaction was run for the same statement, whose one deadline they share.
 	Continues bool
+	// IsRepeated, if not nil, reports whether an answer of Run is not for the client, since an open transaction will give that. It needs what time is left.
+	IsRepeated func(answer []byte) bool
 	// Waited says that it was admitted before, and has waited as a RetryAfter asked. It is too late to refuse it.
 	Waited bool
 	// Upkeep is for what the node does to keep a promise, which admission control lets in whatever the load.

@@ -726,6 +726,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A lock's timeout reached a simulated client as an internal error](lock-timeout-loses-its-code.md) |
 | promise | [Under a short `lock_timeout`, `SKIP LOCKED` and `NOWAIT` got 57P03 from a node that was well](lock-timeout-refuses-skip-locked.md) |
 | promise | [On very slow disks, a call that has an exception handler and waits for a lock can be answered after 16 s](lock-timeout-with-a-handler-starts-the-time-anew.md) |
+| promise | [A lock wait after a savepoint ended with 57P03 at a healthy node](lock-wait-after-a-savepoint-says-catching-up.md) |
 | promise | [55P03 came just under 10 s on a node whose clock runs fast](lock-wait-ends-early-on-a-fast-clock.md) |
 | promise | [A statement that had waited for an advisory lock was then refused as overload](lock-wait-ends-in-a-refusal.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |

@@ -67,6 +67,21 @@ func TestTimeoutThatNoHandlerCatchesComesNoEarlier(t *testing.T) {
 	})
 }
 
+// The query is repeated as an open transaction, so that its client can go back to the savepoint.
+func TestTimeoutAfterASavepointIsToldAsOne(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("BEGIN; SELECT id FROM seats WHERE id = 1 FOR UPDATE")
+		for _, before := range []string{"", "UPDATE seats SET n = 1 WHERE id = 2;", "UPDATE seats SET n = 1 WHERE id = 1;"} {
+			began := s.now
+			west.send("BEGIN; " + before + " SAVEPOINT a; SELECT n FROM seats WHERE id = 1 FOR UPDATE; COMMIT").gets(pgerr.LockNotAvailable)
+			s.expect(s.now-began >= 10*time.Second && s.now-began < 10250*ms, "after %q it waits 10 s, and not %v", before, s.now-began)
+			west.run("ROLLBACK TO a")
+			west.run("ROLLBACK")
+		}
+		east.run("ROLLBACK")
+	})
+}
+
 // A schema change asks for its rows one by one. The first is free after 6 s.
 func TestRowsThatAreLockedOneByOneShareADeadline(t *testing.T) {
 	withSeats(t, func(s *stage, east, central, west *terminal) {

@@ -178,7 +178,7 @@ func (s *Session) run() {
 		opts := s.options(false)
 		opts.TemplateBytes, opts.Resumes, s.loan.resumes = templateBytes, s.loan.resumes, false
 		opts.Digest, opts.Since, opts.Repeats = s.program.digest(encoded), since, s.trail.stage == beforeCall
-		opts.Waited = waited
+		opts.Waited, opts.IsRepeated = waited, isRecoverable
 		s.monitored.Await(monitor.CommitWait)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.monitored.Await(monitor.NoWait)
@@ -320,6 +320,11 @@ func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 func (s *Session) refuse(err error) {
 	s.giveUp(err)
 	s.block = noBlock
+}
+
+func isRecoverable(answer []byte) bool {
+	kind, _, _ := nextRecord(answer)
+	return kind == recordRecoverable
 }
 
 // failInteractively repeats a transaction that failed after a savepoint. Its COMMIT is skipped, so it
