@@ -13,7 +13,7 @@ A second reading checked these verdicts. **Weakened** marks where that rule was 
 | about | verdict |
 | --- | --- |
 | peak load against the 17 machines | stands: the README says that peak is not held |
-| a slow retry "wins too", against large and slow readers | large readers can now win. One of over 4 s cannot, and is a known issue. **Weakened**: the contract allows its 54000 |
+| a slow retry "wins too", against large and slow readers | large readers can now win. One of over 4 s cannot, and is a known issue. The contract had come to allow its 54000, and no longer does |
 | `SKIP LOCKED` as the one exception, against copies | mended: a copy's reads are checked unless that cannot matter |
 | data is lost only with a second site's disks, against disks put back | the ignored signs are mended. The rest is a limit, to which the promise now links |
 | 57P01 commits nothing, against procedures | mended: they get 40003 |
@@ -21,12 +21,12 @@ A second reading checked these verdicts. **Weakened** marks where that rule was 
 | at most one of two writers commits | the loser's attempt aborts; the README says so |
 | no request fails in a rolling restart, against upgrades at peak | **weakened**: the runbook now claims it for a third of peak, and warns. It is a known issue |
 | `site` returns once it has taken effect | mended: it waits for the move |
-| pauses of 2 and 3 s, against peak and `spread` | the promise stands, and both are known issues, peak without a test. **Weakened**: the runbook's "about a second" is gone |
+| pauses of 2 and 3 s, against peak and `spread` | the promise stands, and both are known issues, each with a test. The runbook has its "about a second" back: the drill measures 0.7 |
 | an answer within 10 s, against several locks and handlers | mended: a request has one deadline. Borrowed rows and large commits can still overrun it, and are known issues |
 | the clock's order, against overlapping calls | mended; see [the bug](bugs/start-of-a-call-can-follow-its-clock.md) |
 | a lock excludes, against fail-overs and `TRUNCATE` | **weakened**: the contract now says that the holder gets 40001. That is safe, but in PostgreSQL `TRUNCATE` waits |
 | two sites are enough, against full disks | the contract links to the one account of it; [no design has neither wait](bugs/two-sites-wait-for-the-third.md) |
-| one message gets no 40001, against `COPY` | **weakened**: the contract now excepts it, though [a part could be mended](bugs/copy-query-gets-40001.md) |
+| one message gets no 40001, against `COPY` | the promise stands, and this is [a known issue](bugs/copy-query-gets-40001.md) |
 | a line of a minute, against 53 s | mended, but for a rare form that [outlasts only 40 s](bugs/retry-that-commits-at-once-needs-a-sixth-try.md) |
 | 53000 within 2 s, against longer waits | **weakened**: the promise now excepts a fault's backlog and a client's own limits |
 | 60 s to recover, against refilling a node | **weakened**: the promise now excepts it. No link forces that, since the node could serve from other copies meanwhile. The delay that grew with the cluster's age is mended |
