@@ -79,10 +79,17 @@ func (r *runner) mustDrawUnderLocks() bool {
 		return false
 	}
 	tried, locked := r.unaskedLocks()
-	if r.place.tries == 0 { // A row that it writes is judged as for any writer.
-		locked = slices.DeleteFunc(locked, func(l lock.Lock) bool { return r.rows[r.find(l.Key)].op != 0 })
+	return len(tried)+len(locked) > 0 || r.place.tries == 0 && r.writesUnderUnaskedLock()
+}
+
+// writesUnderUnaskedLock also finds the locks for which a write stands. Their earlier holders need not have written the row.
+func (s *session) writesUnderUnaskedLock() bool {
+	for i := 0; s.locksRows && i < len(s.rows); i++ {
+		if r := &s.rows[i]; r.lock != unlocked && (r.op == keys.Update || r.op == keys.Delete) && !s.locks.has(r.Key, r.lock) {
+			return true
+		}
 	}
-	return len(tried)+len(locked) > 0
+	return false
 }
 
 // mustReadClockAfresh reports whether an attempt that one of several adjudicators would abort for its clock had better be made again here.

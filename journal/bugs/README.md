@@ -431,6 +431,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `WITH` query that only `RETURNING` or `ON CONFLICT` read saw its statement's own writes](with-query-sees-its-statements-writes.md) |
 | wrong answer | [A write passed for a ping, and left its name to the next transaction](write-passes-for-a-ping.md) |
 | wrong answer | [Writes went by a row filter that was set after them](writes-go-by-a-later-row-filter.md) |
+| wrong answer | [Under `spread`, a holder that wrote its row drew before one that had only locked it](writing-holder-draws-too-early-under-spread.md) |
 | wrong answer | [A node's time followed its wrong clock while another site was behind a slow link](wrong-clock-wins-beside-a-slow-link.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
