@@ -8,6 +8,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | kind | bug |
 | --- | --- |
 | wrong answer | [An `EXECUTE` and a deferred `STABLE` trigger see a write that PostgreSQL hides](last-write-is-seen-too-soon.md) |
+| wrong answer | [A `setval` before a savepoint and a failure can give out cached ids again](late-setval-repeats-cached-ids.md) |
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | security | [A grant that nobody asked for reaches another role's names](unasked-grant-reaches-anothers-names.md) |
@@ -29,6 +30,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A large commit whose node stalls gets its error after more than 10 s](large-commit-that-stalls-is-answered-late.md) |
+| promise | [A failed message's `setval` that goes back can get 40001, or be dropped](late-setval-is-refused-or-dropped.md) |
 | promise | [While a site is away, a node commits however wrong its clock is](no-clock-is-fenced-while-a-site-is-away.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
@@ -418,6 +420,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After an upgrade, an index, a generated column or a check was trusted although its expression had changed its meaning](upgrade-trusts-a-changed-expression.md) |
 | wrong answer | [An upgrade trusted an index whose function now called a built-in one](upgrade-trusts-a-displaced-function.md) |
 | wrong answer | [An upsert updated a row that its own function or trigger had just written](upsert-overwrites-its-functions-write.md) |
+| wrong answer | [A writer whose user is no role did not hear of a new schema of its name](user-without-a-role-misses-its-new-schema.md) |
 | wrong answer | [ALTER TABLE stored wrong values, or left a constraint or an index wrong](using-sees-columns-already-converted.md) |
 | wrong answer | [An `INSERT` of several rows computed their defaults before their written values](values-list-draws-after-the-defaults.md) |
 | wrong answer | [A view lost its rows, showed another column or failed, after a column had been added or dropped](view-follows-later-columns.md) |

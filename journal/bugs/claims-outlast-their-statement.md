@@ -13,3 +13,4 @@
 A first try charged the claims of an attempt that had lost. That missed a commit which waits for a lock, and has not lost.
 
 **Cost.** Such a statement gets 53000 or 55P03 in time, where it might have succeeded late. Its claim goes on, and leaves a gap.
+A claim that begins after the deadline is refused at once, as a read is: 7 s in line and 3.6 s of work now end with 53000 after `BEGIN`, where they succeeded.

@@ -11,4 +11,4 @@
 
 **Fix.** One that would go back is refused if the counter has moved since its call.
 
-**Cost.** That message then gets 40001 in place of its own error. With a `CACHE`, a draw from a block that a node already has moves no counter, and is not seen here: to refuse every such `setval` that goes back would refuse each retry too.
+**Cost.** That message then [gets 40001](late-setval-is-refused-or-dropped.md) in place of its own error. With a `CACHE`, [the bug is still open](late-setval-repeats-cached-ids.md).

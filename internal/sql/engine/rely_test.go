@@ -144,6 +144,18 @@ func TestWriterDoesNotMeetANewNamesakeInAnotherRolesSchema(t *testing.T) {
 	knownbug.Always(t, "namesake-in-a-roles-schema-aborts-writers", tx.Commit())
 }
 
+// A cluster without a password admits such a user, and no schema of its name is a home.
+func TestWriterWhoseUserIsNoRoleHearsOfItsOwnSchema(t *testing.T) {
+	db := newDatabase(t, "CREATE TABLE t (id int)")
+	tx, x := db.begin(txn.RepeatableRead), db.engine.NewExecutor()
+	fail.If(x.Begin(tx, as{user: "guest"}))
+	fail.Must(x.Run(fail.Must(x.Plan(db.query("INSERT INTO t VALUES (1)"))), nil, nil))
+	db.must("CREATE SCHEMA guest; CREATE TABLE guest.t (id int)")
+	if err := tx.Commit(); codeOf(err) != pgerr.SerializationFailure {
+		t.Errorf("the commit gave %v", err)
+	}
+}
+
 // A node of the release before writes no other definition, and relies on no other.
 func TestNameSpansAllSchemasUntilTheUpgradeIsFinalized(t *testing.T) {
 	db := newDatabase(t, "CREATE TABLE t (id int); CREATE SCHEMA other; CREATE TABLE other.t (id int)")

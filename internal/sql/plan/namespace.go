@@ -26,7 +26,7 @@ const maxViewpoints = 256
 // user is, so that roles that see the same share their plans.
 type viewpoint struct {
 	exec.Scope
-	// own is the schema that "$user" stands for, if there is one.
+	// own is the schema that "$user" stands for, if there is one. For a user that is no role it need not exist.
 	own string
 	// denied has the schemas that the user may not use.
 	denied []string
@@ -61,6 +61,9 @@ func (v *version) viewpointOf(scope exec.Scope, user string) viewpoint {
 	database := v.Catalog.Database(scope.Database)
 	if database == nil {
 		return at
+	}
+	if v.roles[user] == nil && !catalog.IsSystemSchema(user) && !strings.HasPrefix(user, catalog.TempSchema) {
+		at.own = user // Its schema would be no home, so Name.InHomes would not tell of it.
 	}
 	for _, schema := range database.Schemas {
 		switch {

@@ -1,6 +1,11 @@
 package session
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"tidewater/internal/base/knownbug"
+)
 
 func TestStoppedSetvalRepeatsNoCachedValue(t *testing.T) {
 	c := newClient(t, "CREATE SEQUENCE ids CACHE 100")
@@ -39,19 +44,59 @@ func TestOpenTransactionDrawsFromNoVoidedBlock(t *testing.T) {
 	c.must("COMMIT")
 }
 
+// setsAndFails lets a client's neighbours in between a setval and an error, which comes after a savepoint.
+const setsAndFails = "BEGIN; SELECT setval('ids', 5); SAVEPOINT a; SELECT pg_cancel_backend(1); SELECT 1 / count(*) FROM log; COMMIT"
+
 func TestSetvalBeforeAFailedSavepointRepeatsNoValue(t *testing.T) {
 	c := newClient(t, "CREATE SEQUENCE ids")
 	other := c.another()
-	const message = "BEGIN; SELECT setval('ids', 5); SAVEPOINT a; SELECT pg_cancel_backend(1); SELECT 1 / count(*) FROM log; COMMIT"
 	other.gives("SELECT setval('ids', 100)", "100")
 	c.neighbours = interlude{new(victims), func() {}}
-	c.gives(message, "22012")
+	c.gives(setsAndFails, "22012")
 	c.must("ROLLBACK")
 	other.gives("SELECT nextval('ids')", "6")
 
 	var last string
 	c.neighbours = interlude{new(victims), func() { last = other.ask("SELECT nextval('ids')") }}
-	c.ask(message)
+	c.ask(setsAndFails)
 	c.must("ROLLBACK")
 	other.gives("SELECT nextval('ids') > "+last, "t")
+}
+
+func TestSetvalBeforeAFailedSavepointRepeatsNoCachedValue(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids CACHE 100")
+	other := c.another()
+	other.gives("SELECT max(nextval('ids')) FROM generate_series(1, 5)", "5")
+	var last string
+	c.neighbours = interlude{new(victims), func() { last = other.ask("SELECT nextval('ids')") }}
+	c.ask(setsAndFails)
+	c.must("ROLLBACK")
+	var evidence error
+	if other.ask("SELECT nextval('ids') > "+last) != "t" {
+		evidence = fmt.Errorf("the values up to %s are given out again", last)
+	}
+	knownbug.Always(t, "late-setval-repeats-cached-ids", evidence)
+}
+
+func TestSetvalBeforeAFailedSavepointGetsNoConflict(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids START 6")
+	other := c.another()
+	c.neighbours = interlude{new(victims), func() { other.ask("SELECT nextval('ids')") }}
+	var evidence error
+	if got := c.ask(setsAndFails); got != "22012" {
+		evidence = fmt.Errorf("the message got %s", got)
+	}
+	knownbug.Always(t, "late-setval-is-refused-or-dropped", evidence)
+}
+
+func TestStoppedSetvalGoesBackIntoAnIdleBlock(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids CACHE 100")
+	c.gives("SELECT nextval('ids')", "1")
+	c.neighbours = interlude{new(victims), c.Cancel}
+	c.gives("SELECT setval('ids', 50), pg_cancel_backend(1), pg_sleep(60)", "57014")
+	var evidence error
+	if got := c.ask("SELECT nextval('ids')"); got != "51" {
+		evidence = fmt.Errorf("the value after 50 is %s", got)
+	}
+	knownbug.Always(t, "late-setval-is-refused-or-dropped", evidence)
 }
