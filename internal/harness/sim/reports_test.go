@@ -18,5 +18,9 @@ func TestReportInTheStoresSeesOneSnapshot(t *testing.T) {
 			west.gets("")
 		}
 		s.expect(east.run("UPDATE trips SET amount = 11 WHERE id = 3999; SELECT sum(amount) FROM trips") == "40001", "a report sees its transaction's writes")
+		// At this level the stores summarize a table of any size.
+		east.run("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE trips SET amount = 12 WHERE id IN (1000, 2000, 3000, 3999)")
+		s.expect(east.run("SELECT sum(amount) FROM trips") == "40008", "so does one that the stores could make")
+		east.run("ROLLBACK")
 	}, withSQL)
 }
