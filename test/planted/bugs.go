@@ -505,6 +505,7 @@ var bugs = []bug{
 	}, ""},
 	{name: "two-refreshes-mix-their-rows", edits: []edit{
 		{"sql/exec/refresh.go", "Mode: txn.Guard", "Mode: txn.Plain"},
+		{"sql/exec/refresh.go", "if r.Catalog.Format < wire.Format10 {", "if r.Catalog.Format <= wire.Format10 {"},
 	}},
 	{name: "summary-misses-the-last-writes", edits: []edit{
 		{"storage/store/summary.go", "recent.Newest(newer)", "newer[:0]"},

@@ -13,6 +13,7 @@ var ownTests = map[string]test{
 	"writes-go-by-a-later-definition":            trueCopy,
 	"writes-after-an-attach-are-not-sent":        trueCopy,
 	"summary-misses-its-own-writes":              {simPackage, "TestReportInTheStoresSeesOneSnapshot"},
+	"two-refreshes-mix-their-rows":               {simPackage, "TestTwoRefreshesLeaveNoMixture"},
 	"split-update-loses-its-insertion":           {sqlPackage, "TestSwapOfFormat9IsNotSplitUnderUnlikeFilters"},
 	"proposers-disk-decides-what-is-forgotten":   {simPackage, "TestProposerWithoutRoomForgetsNoEpochOfAReader"},
 	"trimmed-logs-are-never-fetched-again":       {simPackage, "TestNodeThatHasRoomAgainFetchesWhatItTrimmed"},
