@@ -206,6 +206,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [The change feed showed old commits under today's names, and nothing of a TRUNCATE](feed-rewrites-old-commits.md) |
 | wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
 | wrong answer | [A `FETCH` that was prepared before its cursor existed always got 0A000](fetch-prepared-before-its-cursor.md) |
+| wrong answer | [A cluster's first schema change went by the old format](first-schema-change-has-the-old-format.md) |
 | wrong answer | [After a second, `FOR UPDATE` gave a second client a row that the first still had](for-update-has-two-holders.md) |
 | wrong answer | [`FOR UPDATE OF` a view locked nothing](for-update-of-view-locks-nothing.md) |
 | wrong answer | [`FOR UPDATE` returned a row that a function of the same query had changed](for-update-returns-a-row-that-it-changed.md) |

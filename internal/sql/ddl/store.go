@@ -19,6 +19,8 @@ import (
 type Transaction interface {
 	// Schema returns its present schema.
 	Schema() *plan.Schema
+	// Copy returns a catalog to edit in place of that of base, which is its present schema. A cluster's first has the cluster's format.
+	Copy(base *plan.Schema) *catalog.Catalog
 	// Store replaces the catalog of base, which is its present schema. It first passes check the size of the new one.
 	Store(base *plan.Schema, c *catalog.Catalog, check func(size int))
 }
@@ -39,7 +41,7 @@ func Apply(run *exec.Run, tx Transaction, edit func(c *Change)) {
 func (c *Change) begin() {
 	c.before = c.tx.Schema()
 	c.entries = entriesOf(c.before.Catalog)
-	c.Catalog, c.discarded, c.run.Altered = catalog.Clone(c.before.Catalog), nil, map[keys.Table]bool{}
+	c.Catalog, c.discarded, c.run.Altered = c.tx.Copy(c.before), nil, map[keys.Table]bool{}
 }
 
 func (c *Change) store() {

@@ -179,14 +179,19 @@ type editor struct {
 
 func (e editor) Schema() *plan.Schema { return e.current(e.searchPath).Schema }
 
+func (e editor) Copy(base *plan.Schema) *catalog.Catalog {
+	x, c := e.x, catalog.Clone(base.Catalog)
+	if x.schema.id == "" { // Left to Migrate, this would conflict with the application's next schema change.
+		c.Format = x.engine.Format()
+		c.RowFormat = c.Format
+	}
+	return c
+}
+
 func (e editor) Store(base *plan.Schema, c *catalog.Catalog, check func(size int)) {
 	x := e.x
 	if e.refresh(); x.schema.Catalog != base.Catalog {
 		fail.With(pgerr.Internal, "the statement was refused, since it would undo another change to the schema")
-	}
-	if x.schema.id == "" { // Left to Migrate, this would conflict with the application's next schema change.
-		c.Format = x.engine.Format()
-		c.RowFormat = c.Format
 	}
 	image := x.schema.image.Next(c)
 	check(image.Size())

@@ -102,3 +102,17 @@ func TestArbiterWithARegprocIsFoundAsInTheLastRelease(t *testing.T) {
 	finalize()
 	c.must("DELETE FROM t", byPartial)
 }
+
+func TestFirstSchemaChangeGoesByTheClustersFormat(t *testing.T) {
+	for name, persistence := range map[string]string{"unfinalized": "| p |", "finalized": "| u |"} {
+		t.Run(name, func(t *testing.T) {
+			s, finalize := upgradingServer(t)
+			if name == "finalized" {
+				finalize()
+			}
+			c := s.connect("tidewater", "tidewater")
+			c.must("CREATE UNLOGGED TABLE scratch ()")
+			c.gives("SELECT relpersistence FROM pg_class WHERE relname = 'scratch'", persistence)
+		})
+	}
+}
