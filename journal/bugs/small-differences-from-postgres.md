@@ -29,9 +29,15 @@ These pass, or fail later, where PostgreSQL refuses them.
 | a function opens a cursor whose name is in use | 42P03 |
 | a constant overflows, but no row matches | 22003 |
 
-Two differ silently. `row_to_json(x)` of `t x (c, d)` has the aliases as keys, where PostgreSQL has the table's names.
+These differ silently.
+
+`row_to_json(x)` of `t x (c, d)` has the aliases as keys, where PostgreSQL has the table's names.
 That was mended, and the fix was undone: it changed what the functions of a running 0.1.0 cluster compute, node by node, so an index on one missed rows and took a duplicate.
 It needs a format, and a step that sets such indexes aside.
+
+`ARRAY[n]` and `ARRAY(SELECT n)` lack the precision or length of `n`, and so does a table or a view that is made of them. That fix was undone too.
+With it, a function of 0.1.0 that selected such an array into a `record` and then assigned to the field began to round. A unique index on the function took a duplicate, and the dump did not load.
+A view of `(ARRAY[n])[1]` that 0.1.0 had made could not be replaced by its own definition, and some recursive queries that gather a path got 42804 or 22001.
 
 `CREATE TABLE AS` or a materialized view of `coalesce(n, NULL)` or `CASE WHEN true THEN n ELSE 0 END` gives a column without the precision or length of `n`.
 PostgreSQL takes the types from the plan, in which the expression has been folded to `n`. A cast gives the same in both.

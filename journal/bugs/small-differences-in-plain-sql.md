@@ -26,7 +26,6 @@
 | `ROLLBACK AND CHAIN` kept a `READ ONLY` from inside a savepoint | it took the mode before undoing the savepoints |
 | `AND CHAIN` after an error kept the modes of `BEGIN` | in PostgreSQL an error outside any savepoint undoes them at once |
 | a window aggregate's argument was evaluated for the rows that its `FILTER` leaves out | all inputs were computed before the rows were sorted |
-| `ARRAY[v]` and `ARRAY(SELECT v)` lost the length or precision of `v`, and so did a table or a view made of them | the array's type was made from the base type |
 | `EXECUTE q(writer())` saw what its argument had written | its snapshot was taken after the arguments |
 | under replay, `current_setting('tidewater.next_name')` gave a later statement's value | it was read from the session |
 | `RENAME VALUE ''` added a label, and `BEFORE ''` was ignored | the parser's tree has `''` for no label too |
@@ -38,4 +37,4 @@
 
 **Fix.** But for the last, each now does as PostgreSQL does.
 
-**Cost.** `CREATE OR REPLACE VIEW` may give an array column a modifier that it lacked, so that the views of 0.1.0 can be replaced. PostgreSQL gives 42P16.
+**Cost.** None.

@@ -38,9 +38,7 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	}
 	c.requireOwner(o.Kind, o.Name, old.Owner)
 	same := func(a, b catalog.Column) bool {
-		// In a view that 0.1.0 made, an ARRAY lacks its elements' modifier. The same definition must still replace it.
-		sameType := a.Type == b.Type || a.Type.IsArray() && a.Type == b.Type.Base()
-		return a.Name == b.Name && sameType && a.Collation == b.Collation
+		return a.Name == b.Name && a.Type == b.Type && a.Collation == b.Collation
 	}
 	if len(v.Columns) < len(old.Columns) || !slices.EqualFunc(old.Columns, v.Columns[:len(old.Columns)], same) {
 		fail.With(invalidTableDefinition, "cannot drop, rename or change the data type of a view's columns")

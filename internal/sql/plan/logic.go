@@ -320,7 +320,7 @@ func (u *Unit) arrayExpr(n *pg.A_ArrayExpr, s *scope) *expr {
 		u.failAt(n.Location, "42P18", "cannot determine type of empty array")
 	}
 	elems := u.unify("ARRAY", u.exprs(n.Elements, s))
-	return arrayOf(fail.Must(types.ArrayOf(elems[0].typ)), elems)
+	return arrayOf(fail.Must(types.ArrayOf(elems[0].typ.Base())), elems)
 }
 
 func arrayOf(t types.Type, elems []*expr) *expr {

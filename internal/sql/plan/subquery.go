@@ -53,7 +53,7 @@ func (u *Unit) subLink(n *pg.SubLink, s *scope) *expr {
 		return u.scalar(u.subquery(stmt, s, queryOptions{}))
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		q := u.subquery(stmt, s, queryOptions{})
-		return u.result(q, fail.Must(types.ArrayOf(q.onlyColumn())), exec.Collect(&u.Layout, q.source, q.first)).in(q.output(0).collation)
+		return u.result(q, fail.Must(types.ArrayOf(q.onlyColumn().Base())), exec.Collect(&u.Layout, q.source, q.first)).in(q.output(0).collation)
 	}
 	op := "="
 	if len(n.OperName) > 0 {

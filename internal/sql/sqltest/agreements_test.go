@@ -48,8 +48,6 @@ func readOnlyAfterError(opening string) func(*client) []string {
 var agreements = []difference{
 	{"argument that a window's FILTER leaves out", lastOf("SELECT sum(8 / g) FILTER (WHERE g > 0) OVER () FROM generate_series(0, 2) g"), "| 12 |"},
 	{"call that a window's FILTER leaves out", lastOf("CREATE SEQUENCE s", "SELECT max(nextval('s')) FILTER (WHERE g > 1) OVER () FROM generate_series(0, 2) g"), "| 1 |"},
-	{"modifier of an ARRAY", lastOf("CREATE TABLE t AS SELECT ARRAY[n] a, ARRAY(SELECT n) b, n FROM (SELECT 1::numeric(3, 1) n) s",
-		"INSERT INTO t VALUES ('{1.26}', '{1.26}', 1.26) RETURNING a[1], b[1], n"), "| 1.3 | 1.3 | 1.3 |"},
 	{"defaults after a list of rows", lastOf("CREATE TABLE t (id serial, prev int); INSERT INTO t DEFAULT VALUES",
 		"INSERT INTO t (prev) VALUES (currval('t_id_seq')), (currval('t_id_seq')) RETURNING *"), "| 3 | 2 |"},
 	{"order of a list of rows", lastOf("CREATE TABLE t (a int, b int); CREATE SEQUENCE s",

@@ -84,10 +84,3 @@ func TestAggregateOfAnOuterViewsConstantIsNotTheSubquerys(t *testing.T) {
 	c.gives("SELECT (SELECT sum(v.k)) FROM v", "ERROR 0A000")
 	c.gives("SELECT (SELECT sum(v.k * t.n) FROM t) FROM v", "| 15 |")
 }
-
-func TestViewWhoseArrayLacksAModifierCanBeReplaced(t *testing.T) {
-	c := tidewater(t)
-	c.must("CREATE TABLE t (s varchar(3)); CREATE VIEW v AS SELECT ARRAY[s]::varchar[] a FROM t")
-	c.gives("CREATE OR REPLACE VIEW v AS SELECT ARRAY[s] a FROM t", "CREATE VIEW")
-	c.gives("CREATE OR REPLACE VIEW v AS SELECT ARRAY[s::varchar(4)] a FROM t", "ERROR 42P16")
-}

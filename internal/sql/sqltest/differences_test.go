@@ -79,6 +79,8 @@ var differences = []difference{
 	{"window", lastOf(lockedFunction, "SELECT n FROM (SELECT n, sum(locked(n)) OVER () FROM t) s WHERE n = 1"), "| 1 |"},
 	{"columns of one name in a row", lastOf("CREATE TABLE t (a int, b int)", "UPDATE t SET (a, b) = ROW(z.*) FROM (SELECT 1 AS n, 2 AS n) z"), "UPDATE 0"},
 	{"field of an aliased row", lastOf("CREATE TABLE t AS SELECT 1 AS id", "SELECT (r).id FROM (SELECT x AS r FROM t x (p)) q"), "| 1 |"},
+	{"modifier of an ARRAY", lastOf("CREATE TABLE t AS SELECT ARRAY[n] a, ARRAY(SELECT n) b, n FROM (SELECT 1::numeric(3, 1) n) s",
+		"INSERT INTO t VALUES ('{1.26}', '{1.26}', 1.26) RETURNING a[1], b[1], n"), "| 1.3 | 1.3 | 1.3 |"},
 	{"modifier of a folded expression", lastOf("CREATE TABLE t AS SELECT coalesce(n, NULL) n FROM (SELECT g::numeric(3, 1) n FROM generate_series(1, 2) g) s",
 		"INSERT INTO t VALUES (1.26) RETURNING n"), "| 1.3 |"},
 	{"list of regclass", lastOf("CREATE TABLE t (r regclass); CREATE TABLE log ()", "CREATE INDEX ON t (r) WHERE r IN ('t', 'log')"), "CREATE INDEX"},
