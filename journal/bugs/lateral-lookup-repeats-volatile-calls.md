@@ -17,4 +17,6 @@ of an outer join's nullable side. Of 719 generated queries, 527 made other calls
 
 **Cost.** Such a lookup makes the calls of the join that it stands for. Where PostgreSQL's number depends on its plan, as for a join in a correlated subquery or for a computed column of a nullable side,
 the number here may be another. A lookup by a constant column beside an aggregate without `GROUP BY` still makes its call.
-As with a view, `GROUP BY` need not name the subquery's constants, or the columns that a table's key in it determines; PostgreSQL gives 42803. An unread column of it needs `EXECUTE` for its calls.
+As with a view, `GROUP BY` need not name the subquery's constants, or the columns that a table's key in it determines; PostgreSQL gives 42803.
+As in PostgreSQL, a merged lookup can now fail on a row that it does not find, as with a cast in its reader's `WHERE`.
+A review found that an unread column of it needed `EXECUTE` for its calls. So a subquery whose select list has a user's function or a subquery is not merged in a statement that calls a function which `PUBLIC` may not. That one still runs for each outer row.

@@ -64,7 +64,10 @@ func (u *Unit) pullsUp(stmt *pg.SelectStmt, b *block) bool {
 	joinsLaterally := func(it *item) bool {
 		return (it.optional || it.full != nil) && it.outer.union(refsOf(it.on)).meets(s.beside)
 	}
-	staysBelow := func(t binding) bool { return t.value.volatile || u.nullable > 0 && t.value.refs.meets(s.beside) }
+	staysBelow := func(t binding) bool {
+		mayNeedExecute := u.restricted && !t.value.effectless() // Once merged, it would count as read.
+		return t.value.volatile || mayNeedExecute || u.nullable > 0 && t.value.refs.meets(s.beside)
+	}
 	return !s.outer.meets(s.parent.beyondOuterJoin) && !slices.ContainsFunc(b.from.items, joinsLaterally) && !slices.ContainsFunc(b.targets, staysBelow)
 }
 

@@ -60,6 +60,8 @@ var lateralLookups = []difference{
 	callsFor("constant keys of arms", "SELECT (SELECT u FROM (SELECT 1 id, noted(1) u UNION ALL SELECT 2, noted(2)) s WHERE id = o.k) FROM t o", "{1,1,2}"),
 	{"row that is not found", lastOf(notedCalls,
 		"SELECT c, n, y FROM t o LEFT JOIN LATERAL (SELECT 5 c, coalesce(u, 0) n FROM v WHERE id = o.k + 2) y ON true WHERE o.id = 3"), "| ∅ | ∅ | ∅ |"},
+	{"unread column without EXECUTE", lastOf(lockedFunction,
+		"SELECT o.n FROM t o, LATERAL (SELECT locked(n) FROM (SELECT n, random() FROM t) s WHERE s.n = o.n) y"), "SELECT 2"},
 	{"columns that are alike", lastOf(notedCalls,
 		"SELECT a, b, count(*) FROM t o, LATERAL (SELECT u a, u b FROM v WHERE id = o.k) y GROUP BY GROUPING SETS (a, b)"), "| 1 | ∅ | 2 |"},
 }
