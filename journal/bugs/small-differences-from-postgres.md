@@ -16,6 +16,8 @@ These fail, where PostgreSQL goes on.
 | `WHEN query_canceled` does not catch a statement's timeout | 57014 |
 | without `EXECUTE`, a call that PostgreSQL's planner drops: in a left join that can be removed, or an unread column with a window function | 42501 |
 | an index with `r IN ('t', 'log')` of a `regclass`, or with a `regclass[]` literal | 42P17 |
+| under a deferred key that is `NOT VALID`, a transaction inserts an orphan and deletes it again, and an old orphan has the same key | 23503 |
+| `ON CONFLICT (n) WHERE d = true`, for a unique index `WHERE d` | 42P10 |
 
 These pass, or fail later, where PostgreSQL refuses them.
 
@@ -28,8 +30,15 @@ These pass, or fail later, where PostgreSQL refuses them.
 | `Bind` of an unknown label: `BindComplete` comes before the error | 22P02, at once |
 | a function opens a cursor whose name is in use | 42P03 |
 | a constant overflows, but no row matches | 22003 |
+| under a deferred key, `SET DEFAULT` gives a child the very key that was deleted: that is checked only at the commit | 23503, at once |
 
 These differ silently.
+
+| case | here | in PostgreSQL |
+| --- | --- | --- |
+| `UPDATE t SET b = nextval('s'), a = nextval('s')` | draws in the written order | draws in the order of the table's columns |
+| `OVERRIDING USER VALUE` with several rows of `VALUES` | the ignored value is not evaluated | it is, so its `nextval` draws |
+| a volatile query in `FROM` under `LATERAL`, an outer join or a correlated lookup | [about 100 of 719 generated queries](lateral-lookup-repeats-volatile-calls.md) make more or fewer calls | the number follows its plan |
 
 `row_to_json(x)` of `t x (c, d)` has the aliases as keys, where PostgreSQL has the table's names.
 That was mended, and the fix was undone: it changed what the functions of a running 0.1.0 cluster compute, node by node, so an index on one missed rows and took a duplicate.
