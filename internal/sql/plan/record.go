@@ -151,14 +151,31 @@ func (u *Unit) wholeValue(name []string, s *scope) *expr {
 		u.definer.inWholeJoins = append(u.definer.inWholeJoins, r.parts...)
 	}
 	if r, owner := u.relationNamed(name, s); r != nil && r.witness != nil {
-		return u.rowValue(row, u.use(r.witness, s, owner))
+		return u.relationsRow(r, row, u.use(r.witness, s, owner))
 	} else if r != nil {
-		return u.rowValue(row, nil)
+		return u.relationsRow(r, row, nil)
 	}
 	if marker, ok := u.Variables.Marker(name); ok {
 		return u.rowValue(row, variableExpr(marker))
 	}
 	return u.rowValue(row, nil)
+}
+
+// relationsRow is rowValue. A column whose alias only keeps it out of a join has its own name in its table's row.
+func (u *Unit) relationsRow(r *relation, row []binding, witness *expr) *expr {
+	aliased := u.rowValue(row, witness)
+	if r.oid == 0 || r.renamed == 0 {
+		return aliased
+	}
+	row = slices.Clone(row)
+	for i := range r.renamed {
+		if isOutsideJoin(row[i].name) {
+			row[i].name = r.own[i].Name
+		}
+	}
+	e := u.rowValue(row, witness)
+	e.fields = aliased.fields
+	return e
 }
 
 // fieldsOf returns the fields of the row that e is, or nil if they are not known.

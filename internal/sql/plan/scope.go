@@ -68,6 +68,8 @@ type relation struct {
 	// oid is that of the table or the view that it is, or 0. An alias has renamed so many of its columns.
 	oid     uint32
 	renamed int
+	// own has the columns under the names that they have without the alias.
+	own []Column
 }
 
 // names is what some entries of a FROM clause make visible.
@@ -122,7 +124,7 @@ func namesOf(name string, alias *pg.Alias, columns []Column, first int) names {
 		bindings[i] = binding{c.Name, slotExpr(column, first+i, c.Type).in(collated{name: c.Collation})}
 		bindings[i].value.op, bindings[i].value.origin = name+"."+c.Name, c.Origin
 	}
-	return names{[]relation{{name: name, columns: bindings, renamed: len(renamed)}}, bindings}
+	return names{[]relation{{name: name, columns: bindings, renamed: len(renamed), own: columns}}, bindings}
 }
 
 // of says which table or view the one relation is.
