@@ -7,6 +7,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
+| wrong answer | [Without `update` in `publish`, an insertion is filtered and sent with its later update](insertion-is-sent-with-its-later-update.md) |
 | wrong answer | [An `EXECUTE` and a deferred `STABLE` trigger see a write that PostgreSQL hides](last-write-is-seen-too-soon.md) |
 | wrong answer | [A `setval` before a savepoint and a failure can give out cached ids again](late-setval-repeats-cached-ids.md) |
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |

@@ -1,6 +1,10 @@
 package sqltest
 
-import "testing"
+import (
+	"testing"
+
+	"tidewater/internal/base/knownbug"
+)
 
 // messageKinds gives a letter for each message that slot s has for publication p, but for those that describe a table.
 const messageKinds = `SELECT string_agg(chr(get_byte(data, 0)), '') FILTER (WHERE chr(get_byte(data, 0)) <> 'R')
@@ -69,6 +73,20 @@ func TestLaterReplicaIdentityLeavesTheOldRowsOfEarlierChanges(t *testing.T) {
 			c := newServer(t).connect("tidewater", "tidewater")
 			c.must("CREATE TABLE t (k int PRIMARY KEY, v int)", "ALTER TABLE t REPLICA IDENTITY FULL", "INSERT INTO t VALUES (1, 1)", "UPDATE t SET v = 2", later, "UPDATE t SET v = 3")
 			c.gives("SELECT string_agg(coalesce(old_row->>'v', '-'), '') FROM tidewater.changes(0, 1000) WHERE op = 'update'", "| 1- |")
+		})
+	}
+}
+
+func TestRowFilterJudgesARowAsItWasInserted(t *testing.T) {
+	for statements, kinds := range map[string]string{
+		"INSERT INTO t VALUES (1, 9), (2, 9); UPDATE t SET v = 1 WHERE k = 1": "BIIC",
+		"INSERT INTO t VALUES (1, 1), (2, 9); UPDATE t SET v = 9 WHERE k = 1": "BIC",
+	} {
+		t.Run(statements, func(t *testing.T) {
+			c := newServer(t).connect("tidewater", "tidewater")
+			c.must("CREATE TABLE t (k int PRIMARY KEY, v int)", "CREATE PUBLICATION p FOR TABLE t WHERE (v > 5) WITH (publish = 'insert')", createSlot,
+				statements, messageKinds)
+			knownbug.Always(t, "insertion-is-sent-with-its-later-update", c.lacks(messageKinds, "| "+kinds+" |"))
 		})
 	}
 }
