@@ -161,17 +161,15 @@ func (u *Unit) wholeValue(name []string, s *scope) *expr {
 	return u.rowValue(row, nil)
 }
 
-// relationsRow is rowValue. A column whose alias only keeps it out of a join has its own name in its table's row.
+// relationsRow is rowValue. Aliases that a stored text got to keep a column out of a join do not show in the table's row.
 func (u *Unit) relationsRow(r *relation, row []binding, witness *expr) *expr {
 	aliased := u.rowValue(row, witness)
-	if r.oid == 0 || r.renamed == 0 {
+	if r.oid == 0 || !slices.ContainsFunc(row, func(b binding) bool { return isOutsideJoin(b.name) }) {
 		return aliased
 	}
 	row = slices.Clone(row)
 	for i := range r.renamed {
-		if isOutsideJoin(row[i].name) {
-			row[i].name = r.own[i].Name
-		}
+		row[i].name = r.own[i].Name
 	}
 	e := u.rowValue(row, witness)
 	e.fields = aliased.fields
