@@ -329,7 +329,7 @@ func (s *session) unaskedLocks() (tried, locked []lock.Lock) {
 }
 
 // lockMustBeNamed reports whether an adjudicator has to be told of the row's lock. A write waits for as much, except that
-// an update goes past FOR KEY SHARE.
+// an update goes past FOR KEY SHARE, and an insertion's ids and times are not compared with those of its key's earlier holders.
 func (r *row) lockMustBeNamed() bool {
 	switch {
 	case r.lock == unlocked:
@@ -339,7 +339,7 @@ func (r *row) lockMustBeNamed() bool {
 	case r.op == keys.Update:
 		return r.lock == update
 	}
-	return r.op == 0 && !r.overflowed
+	return r.op != keys.Delete && !r.overflowed
 }
 
 func (s *session) lockTimeoutError() error {

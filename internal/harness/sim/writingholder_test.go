@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 // One adjudicator of several does not know a holder that has not written the row, and whose commit another has decided.
@@ -31,6 +32,31 @@ func TestHolderThatWritesItsRowDrawsAfterOneThatDidNot(t *testing.T) {
 					}
 				}
 			}, withSQL, spread)
+		})
+	}
+}
+
+// A whole primary key can be locked though there is no such row. An insertion alone is not held to the order of its holders.
+func TestHolderThatInsertsItsRowDrawsAfterOneThatDidNot(t *testing.T) {
+	t.Parallel()
+	const many = "WITH many AS (INSERT INTO posts SELECT FROM generate_series(1, 600) RETURNING drawn_id) SELECT min(drawn_id) AS drawn_id FROM many"
+	for name, placement := range map[string]func(*shape){"auto": func(*shape) {}, "spread": spread} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			script(t, func(s *stage) {
+				east, central, west := s.atEachSite()
+				for row := 11; row <= 18; row++ {
+					lock, draws := fmt.Sprintf("SELECT FROM hot WHERE k = %d FOR UPDATE; ", row), []string{insertPost, many}[row%2]
+					central.run("BEGIN; %s", lock)
+					west.send(lock + fmt.Sprintf("INSERT INTO hot VALUES (%d, 0); ", row) + draws)
+					east.run(insertPost) // It takes the counter from under the first attempt, so that a large one claims its values.
+					s.runFor(time.Second)
+					first := central.send(insertPost).integer()
+					central.run("COMMIT")
+					second := west.integer()
+					s.expect(first < second, "the holder of %d draws %d, and the next one more than that, not %d", row, first, second)
+				}
+			}, withSQL, placement)
 		})
 	}
 }
