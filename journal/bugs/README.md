@@ -35,6 +35,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [While a site is away, a node commits however wrong its clock is](no-clock-is-fenced-while-a-site-is-away.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
+| promise | [A query that waits for a lock after a savepoint outlasts its timeouts](repeated-query-starts-its-timeouts-anew.md) |
 | promise | [Under replay, the holder of a changed row gets 40001 if it uses an index of that table](replay-refuses-an-index-of-a-locked-row.md) |
 | promise | [On busy hosts, nodes are judged slow, and roles move with no fault](roles-move-on-busy-hosts.md) |
 | promise | [At peak, a rolling upgrade moves the adjudicator to a node that lacks its rows](rolling-restart-ends-at-a-cold-adjudicator.md) |
@@ -234,6 +235,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [An index could depend on its writer's time zone, or on an enum's last label](index-depends-on-the-zone.md) |
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A row that two transactions had each inserted could be locked by both](inserted-row-has-two-holders.md) |
+| wrong answer | [A holder that inserted its row drew before one that had only locked its key](inserting-holder-draws-too-early.md) |
 | wrong answer | [FOR KEY SHARE kept a time from before the row's last holder](key-share-keeps-an-earlier-time.md) |
 | wrong answer | [A prepared statement and a held cursor did not follow `RENAME VALUE`](labels-of-kept-text.md) |
 | wrong answer | [A large commit sent rows after the TRUNCATE that had removed them](large-commit-sends-truncated-rows.md) |

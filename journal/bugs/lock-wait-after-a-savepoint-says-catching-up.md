@@ -12,4 +12,4 @@ But this query is then repeated as an open transaction, so that its client can g
 
 **Fix.** Only the run whose answer the client gets sleeps.
 
-**Cost.** None.
+**Cost.** A `statement_timeout` between about 9 and 10 s [no longer ends such a wait](repeated-query-starts-its-timeouts-anew.md), which gets 55P03 at 10 s.

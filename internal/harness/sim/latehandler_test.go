@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 )
 
@@ -80,6 +82,24 @@ func TestTimeoutAfterASavepointIsToldAsOne(t *testing.T) {
 		}
 		east.run("ROLLBACK")
 	})
+}
+
+func TestLockTimeoutRunsOnceForAQueryWithASavepoint(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		east, _, west := s.atEachSite()
+		east.run("BEGIN; SELECT k FROM hot WHERE k = 1 FOR UPDATE")
+		west.run("SET lock_timeout = '3s'")
+		began := s.now
+		west.send("BEGIN; SAVEPOINT a; SELECT k FROM hot WHERE k = 1 FOR UPDATE; COMMIT").gets(pgerr.LockNotAvailable)
+		if took := s.now - began; took > 4500*ms {
+			evidence = fmt.Errorf("under a lock_timeout of 3 s it waits %v", took)
+		}
+		west.run("ROLLBACK")
+		east.run("ROLLBACK")
+	}, withSQL)
+	knownbug.Always(t, "repeated-query-starts-its-timeouts-anew", evidence)
 }
 
 // A schema change asks for its rows one by one. The first is free after 6 s.
