@@ -43,6 +43,8 @@ These differ silently.
 `row_to_json(x)` of `t x (c, d)` has the aliases as keys, where PostgreSQL has the table's names.
 That was mended, and the fix was undone: it changed what the functions of a running 0.1.0 cluster compute, node by node, so an index on one missed rows and took a duplicate.
 It needs a format, and a step that sets such indexes aside.
+The same holds for the aliases that a view gets when [a table in the whole row of a join](whole-row-of-a-join-gains-a-column.md) gains a column. They stay if that column is dropped,
+and the keys of the table's row then miss a later `RENAME COLUMN`. The row of a function in such a join has the alias of the new column as a key.
 
 `ARRAY[n]` and `ARRAY(SELECT n)` lack the precision or length of `n`, and so does a table or a view that is made of them. That fix was undone too.
 With it, a function of 0.1.0 that selected such an array into a `record` and then assigned to the field began to round. A unique index on the function took a duplicate, and the dump did not load.

@@ -73,6 +73,9 @@ const (
 
 var differences = []difference{
 	{"aliased row", lastOf("CREATE TABLE t (a int); INSERT INTO t VALUES (1)", "SELECT row_to_json(x)::text FROM t x (c)"), `| {"a":1} |`},
+	{"row that a view has had to alias", lastOf("CREATE TABLE l AS SELECT 1 a; CREATE TABLE r AS SELECT 2 b",
+		"CREATE VIEW v AS SELECT j::text, (SELECT row_to_json(r)::text FROM r) FROM (l CROSS JOIN r) j",
+		"ALTER TABLE r ADD d int; ALTER TABLE r DROP d; ALTER TABLE r RENAME b TO c", "TABLE v"), `| (1,2) | {"c":2} |`},
 	{"timeout", lastOf("SET statement_timeout = 100",
 		"DO $$BEGIN PERFORM pg_sleep(30); EXCEPTION WHEN query_canceled THEN RAISE NOTICE 'raised it'; END$$"), "NOTICE raised it"},
 	{"removable join", lastOf(lockedFunction, "SELECT t.n FROM t LEFT JOIN (SELECT DISTINCT n FROM t) u ON u.n = t.n AND locked(u.n) > 0 WHERE t.n = 1"), "| 1 |"},
