@@ -20,3 +20,4 @@ the number here may be another. A lookup by a constant column beside an aggregat
 As with a view, `GROUP BY` need not name the subquery's constants, or the columns that a table's key in it determines; PostgreSQL gives 42803.
 As in PostgreSQL, a merged lookup can now fail on a row that it does not find, as with a cast in its reader's `WHERE`.
 A review found that an unread column of it needed `EXECUTE` for its calls. So a subquery whose select list has a user's function or a subquery is not merged in a statement that calls a function which `PUBLIC` may not. That one still runs for each outer row.
+Another found that a view above a merged subquery called a user's function for such a column though nothing read it, and so could fail. The column now leads its readers to its demand.

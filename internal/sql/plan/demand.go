@@ -82,6 +82,11 @@ func (d *demands) dependOnSlots(read slots) {
 	}
 }
 
+func (d *demands) dependOnColumn(e *expr) {
+	d.dependOnSlots(e.refs)
+	d.dependOn(e.maker)
+}
+
 func (d *demands) setMaker(slot int, part *demand) {
 	if part == nil {
 		return

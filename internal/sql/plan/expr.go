@@ -71,6 +71,8 @@ type expr struct {
 	fields []Column
 	// collation is set on a column, and on what has been compiled from a node.
 	collation collated
+	// maker is set on a column of a merged subquery, which has no slot to lead to its demand.
+	maker *demand
 	// origin is set on a column of a table or a view.
 	origin Origin
 	// syntax is set on conditions, for EXPLAIN.

@@ -85,9 +85,6 @@ func (u *Unit) pulledUp(b *block, alias *pg.Alias) names {
 	unnamed := r.slots
 	for i, named := range valuesOf(visible.columns) {
 		e := b.targets[i].value
-		if !e.effectless() {
-			u.dependOn(b.demands[i]) // No slot will tell whether it is read.
-		}
 		value := *e
 		if e.kind == column && unnamed.has(e.slot) {
 			value.op, unnamed = named.op, unnamed.without(e.refs)
@@ -95,6 +92,10 @@ func (u *Unit) pulledUp(b *block, alias *pg.Alias) names {
 			value = *u.standingFor(named.slot, e, r.witness)
 		}
 		value.origin, value.collation = named.origin, named.collation
+		if !e.effectless() {
+			value.maker = b.demands[i]
+			u.dependOn(value.maker) // Not every reader will say so.
+		}
 		*named = value
 	}
 	return visible

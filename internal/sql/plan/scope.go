@@ -218,7 +218,7 @@ func (u *Unit) use(e *expr, from, owner *scope) *expr {
 	for _, slot := range e.refs {
 		u.used[slot] = true
 	}
-	u.dependOnSlots(e.refs)
+	u.dependOnColumn(e)
 	if e.origin.Table != 0 {
 		u.uses(e.origin.Table, e.origin.Ordinal)
 	}

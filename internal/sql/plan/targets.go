@@ -44,7 +44,7 @@ func (u *Unit) lazyTarget(target *pg.ResTarget, i int, s *scope, opts queryOptio
 	for _, c := range columns {
 		part := whole
 		if isStar(target.Val.GetColumnRef()) {
-			part = u.apart(func() { u.dependOnSlots(c.value.refs) })
+			part = u.apart(func() { u.dependOnColumn(c.value) })
 		}
 		part.folds, parts = c.value.mayFold(), append(parts, part)
 	}

@@ -62,6 +62,9 @@ var lateralLookups = []difference{
 		"SELECT c, n, y FROM t o LEFT JOIN LATERAL (SELECT 5 c, coalesce(u, 0) n FROM v WHERE id = o.k + 2) y ON true WHERE o.id = 3"), "| ∅ | ∅ | ∅ |"},
 	{"unread column without EXECUTE", lastOf(lockedFunction,
 		"SELECT o.n FROM t o, LATERAL (SELECT locked(n) FROM (SELECT n, random() FROM t) s WHERE s.n = o.n) y"), "SELECT 2"},
+	{"column that the reader's reader leaves unread", lastOf(failingLookup, "SELECT sum(n) FROM (SELECT n, c FROM named) s"), "| 3 |"},
+	{"unread column of a star", lastOf(failingLookup, "SELECT sum(n) FROM starred"), "| 3 |"},
+	{"column that the reader's reader reads", lastOf(failingLookup, "SELECT sum(c) FROM starred WHERE n = 2"), "| 10 |"},
 	{"columns that are alike", lastOf(notedCalls,
 		"SELECT a, b, count(*) FROM t o, LATERAL (SELECT u a, u b FROM v WHERE id = o.k) y GROUP BY GROUPING SETS (a, b)"), "| 1 | ∅ | 2 |"},
 }
@@ -75,3 +78,9 @@ func TestLateralLookupRunsAVolatileQueryOnce(t *testing.T) {
 		})
 	}
 }
+
+// failingLookup has views whose column c cannot be computed for the first row.
+const failingLookup = `CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1), (2); CREATE VIEW v AS SELECT n, random() FROM t;
+	CREATE FUNCTION share(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 10 / ($1 - 1); END';
+	CREATE VIEW named AS SELECT o.n, c FROM t o, LATERAL (SELECT share(n) c FROM v WHERE v.n = o.n) y;
+	CREATE VIEW starred AS SELECT * FROM t o, LATERAL (SELECT share(n) c FROM v WHERE v.n = o.n) y`
