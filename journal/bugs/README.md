@@ -708,6 +708,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A hostile client's large commits took the others' p99 past 300 ms](hostile-client-delays-others.md) |
 | promise | [A hung disk was not left for one that had just recovered](hung-disk-waits-for-a-trusted-one.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
+| promise | [A statement that changed nothing kept a new cluster from being restored into](idle-schema-change-blocks-a-restore.md) |
 | promise | [An index with `WHERE t = 'log'::regclass` was refused](index-refuses-a-regclass-literal.md) |
 | promise | [A commit of 100,000 rows with many indexes delays all others by seconds](indexed-commit-delays-others.md) |
 | promise | [Under `spread`, insertions that stored `clock_timestamp()` waited for each other](inserts-of-the-clock-wait-for-each-other.md) |

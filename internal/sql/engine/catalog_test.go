@@ -99,6 +99,22 @@ func TestFlawedCatalogCanBeRepaired(t *testing.T) {
 	db.must("CREATE TABLE other (n int); DROP TRIGGER g ON t; INSERT INTO t VALUES (1)")
 }
 
+// A restore refuses a cluster that has a catalog.
+func TestStatementThatChangesNothingStoresNoFirstCatalog(t *testing.T) {
+	db := newDatabase(t, "DROP TABLE IF EXISTS t; CREATE SCHEMA IF NOT EXISTS public")
+	stored := func() bool {
+		x := db.engine.NewExecutor()
+		fail.If(x.Begin(db.begin(txn.Serializable), testEnv{}))
+		return x.schema.id != ""
+	}
+	if stored() {
+		t.Error("the cluster is no longer empty")
+	}
+	if db.must("REVOKE USAGE ON SCHEMA public FROM PUBLIC"); !stored() {
+		t.Error("a change that takes no id was not stored")
+	}
+}
+
 // tamper stores a catalog that no statement would.
 func (db *database) tamper(edit func(c *catalog.Catalog)) {
 	tx, x := db.begin(txn.Serializable), db.engine.NewExecutor()

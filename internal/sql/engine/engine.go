@@ -230,11 +230,17 @@ func (e *Engine) keep(id string, image *catalog.Image, like *Schema) *Schema {
 	return s
 }
 
+// compare returns the definitions in which two catalogs differ, and whether nothing does.
+func compare(old, next *catalog.Image) (changed []keys.Definition, alike bool) {
+	changed = old.Digests.Changed(next.Digests)
+	return changed, len(changed) == 0 && next.Catalog.NextID == old.Catalog.NextID && next.Catalog.NextOID == old.Catalog.NextOID
+}
+
 // store writes a changed catalog. Its id is random, and not a count, because transactions that never
 // commit make schemas too, and no two may share an id.
 func (e *Engine) store(run *exec.Run, old *Schema, image *catalog.Image) *Schema {
-	c, changed := image.Catalog, old.image.Digests.Changed(image.Digests)
-	if len(changed) == 0 && c.NextID == old.Catalog.NextID && c.NextOID == old.Catalog.NextOID {
+	changed, alike := compare(old.image, image)
+	if alike {
 		return old
 	}
 	s, op := e.keep(fmt.Sprintf("%016x%016x", e.Random(), e.Random()), image, old), keys.Update

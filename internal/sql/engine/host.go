@@ -194,6 +194,11 @@ func (e editor) Store(base *plan.Schema, c *catalog.Catalog, check func(size int
 		fail.With(pgerr.Internal, "the statement was refused, since it would undo another change to the schema")
 	}
 	image := x.schema.image.Next(c)
+	if x.schema.id == "" { // The format alone is no change, and a restore needs a cluster without a catalog.
+		if _, alike := compare(x.schema.image.Next(e.Copy(base)), image); alike {
+			image = x.schema.image
+		}
+	}
 	check(image.Size())
 	x.awaitLoaders(image)
 	stored := x.engine.store(x.run, x.schema, image)
