@@ -49,6 +49,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 		s.releaseLocks()
 		s.discharge(1)
 		s.pin.Store(0)
+		s.attempt.reset(s) // The first statement may have been run, to find its locks.
 		return nil, err
 	} else if opts.At != 0 {
 		s.readAt(min(opts.At, s.at))

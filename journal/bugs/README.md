@@ -683,6 +683,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node lost its roles for being slow, although its neighbours were nearly as slow](equally-busy-node-is-taken-for-a-straggler.md) |
 | promise | [`IDENTIFY_SYSTEM` gave every cluster the same id](every-cluster-has-one-system-id.md) |
 | promise | [Names and tombstones expired more slowly than they came](expiry-falls-behind.md) |
+| promise | [A transaction that failed to begin kept its memory and its scratch file](failed-begin-keeps-its-scratch-file.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
 | promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 )
 
@@ -54,4 +56,33 @@ func TestOpenTransactionHidesNoReservedMemory(t *testing.T) {
 	if violation == nil || !strings.Contains(violation.Detail, "reserved") {
 		t.Errorf("the verdict is %v", violation)
 	}
+}
+
+// Begin runs the first statement once to find its locks, and is then cancelled. The connection stays idle.
+func TestBeginThatFailsLeavesNothingReserved(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		gateway := s.east.process.cores.Gateway
+		gateway.Sizes.WholeWrites, gateway.Sizes.RunBytes = 0, 1
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var memory, disk int64
+		first := func(tx txn.Tx) (err error) {
+			for row := uint8(0); row < 4 && err == nil; row++ {
+				err = tx.Write(keys.Insert, rowKey(claimTable, row), make([]byte, 128<<10))
+			}
+			memory, disk = gateway.Reserved()
+			cancel()
+			return err
+		}
+		var failed error
+		s.east.process.spawn(func(c *client) {
+			_, failed = c.session.Begin(ctx, txn.Options{FirstLocks: first})
+			c.sleep(time.Hour)
+		})
+		s.within(time.Second, "Begin fails", func() bool { return failed != nil })
+		s.expect(pgerr.From(failed).Code == pgerr.QueryCanceled, "it is cancelled, but gets %v", failed)
+		s.expect(memory > 0 && disk > 0, "the statement takes memory and disk, but has %d and %d bytes", memory, disk)
+		s.expect(gateway.Balance() == nil, "nothing stays reserved, but %v", gateway.Balance())
+	})
 }
