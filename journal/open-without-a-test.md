@@ -20,6 +20,9 @@ No fix or test has been tried.
 - The SQL seed 55400058 fails *calm* while its schema is still being made, also at 2195ade1. It was not traced.
 - Under `spread`, with no fault, a message got 57P03 after 8 s (seed 44024507 at 2195ade1). Three tables were gathered in turn, and each new epoch voided its attempt, which then drew from its sequences anew.
   The fourth attempt had 0.6 s left, and was ruled busy. `afterFate` takes that for a fault, and blames a node that is well. Nothing was committed.
+- Under `spread`, with no fault, seed 44040431 at 851bf771 gave 57P03 after 8 s, and no table was gathered. It was not traced.
+- In the lasting seed 44040518, at 2195ade1 and 851bf771, nothing committed for 70 s. A seal needed the end of a log from a site that was 3.4 s away, and a fetch brings at most one file of a log.
+  That run's files have 256 bytes, so it took 16 round trips. A node's have up to 32 MiB.
 - Seed 227 gave 57P03 after 10.26 s at 16ee118c. It was not traced, nor were [some other late answers](runs/after-0.1.0.md#seeds), or that of the lasting seed 78100863.
 - By reading: slow transactions that all begin with one fixed row can reserve a whole table for 4 s.
 

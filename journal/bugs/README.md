@@ -13,6 +13,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | security | [A grant that nobody asked for reaches another role's names](unasked-grant-reaches-anothers-names.md) |
+| hang | [A bad piece that the other stores have moved hides sound rows, and no store is repaired](bad-piece-that-others-have-moved.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
 | hang | [A namesake that comes or goes in a role's schema aborts the writers that have no schema of their own](namesake-in-a-roles-schema-aborts-writers.md) |
@@ -43,6 +44,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
 | promise | [A node that is starved of processors keeps its roles, unless its neighbours are busy and well served](starved-node-keeps-its-roles.md) |
+| promise | [A store is copied from a site that is seconds away, to spare the adjudicator's machine](store-is-copied-from-a-slow-site.md) |
 | promise | [Timestamps that are ahead lose only 43 s a day](timestamps-return-slowly.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
 | promise | [A retry that has a lock can have its snapshot moved at a plain statement](wary-retry-moves-its-snapshot-between-locks.md) |

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/wire"
 )
 
@@ -93,4 +95,53 @@ func TestBadNeighboursUnderLargeCommitsLoseNoRow(t *testing.T) {
 			s.connect(m).run("DO $$ BEGIN IF (SELECT count(*) FROM batch WHERE note = 'third') <> 12 THEN RAISE 'wrong rows'; END IF; END $$")
 		}
 	}, withSQL)
+}
+
+// East alone can read one row, and has a bad piece of a large commit that wrote another. The other sites have moved that commit.
+func TestBadPieceThatOthersHaveMovedHidesNoRow(t *testing.T) {
+	t.Parallel()
+	isPiece := func(row pair) bool { return keys.Key(row.key).Table() == keys.PieceTable }
+	var evidence error
+	script(t, func(s *stage) {
+		c, others := s.connect(s.east), s.others(only(s.east))
+		c.run("CREATE TABLE batch (lot int, id int, note text, PRIMARY KEY (lot, id))")
+		s.runFor(2 * time.Second)
+		elsewhere := slices.DeleteFunc(slices.Clone(s.east.disk.engine.newest()), func(row pair) bool { return keys.Key(row.key).Table()+1 <= keys.FirstUserTable })
+		s.east.process.cores.Gateway.Sizes.WholeWrites = 0
+		c.run("INSERT INTO batch SELECT 1, generate_series(1, 3), 'original'")
+		s.runFor(2 * time.Second)
+		s.within(time.Minute, "it has been moved", s.noStoreHasPieces)
+		rows := slices.DeleteFunc(slices.Clone(s.east.disk.engine.newest()), func(row pair) bool { return !bytes.Contains(row.value, []byte("original")) })
+		s.expect(len(rows) == 3, "the store has %d rows", len(rows))
+		// A damaged store moves nothing, and stays damaged while it gets no copies.
+		heal := s.dropAll(s.machines, s.machines, "copyReply")
+		s.east.disk.engine.rot(elsewhere[0].key)
+		s.east.disk.engine.scrubbed = true
+		c.run("UPDATE batch SET note = 'second' WHERE id > 1")
+		s.runFor(2 * time.Second)
+		s.within(time.Minute, "the others have moved the update", func() bool {
+			return !slices.ContainsFunc(others, func(m *machine) bool { return slices.ContainsFunc(m.disk.engine.newest(), isPiece) })
+		})
+		s.expect(slices.ContainsFunc(s.east.disk.engine.newest(), isPiece), "east still has its pieces")
+		for _, row := range s.east.disk.engine.newest() {
+			if isPiece(row) {
+				s.east.disk.engine.rot(row.key)
+			}
+		}
+		for _, m := range others {
+			m.disk.engine.rot(rows[0].key)
+			m.disk.engine.scrubbed = true
+		}
+		s.expect(s.east.disk.engine.Flush() == nil, "east has flushed the link")
+		s.east.kill() // Its replacement is lost, which may have had those rows already.
+		heal()
+		s.east.start()
+		if !s.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(s.machines, (*machine).hasBadBlocks) }) {
+			evidence = errors.New("a minute later some store is still damaged, although each row is sound in some site")
+		}
+		for _, m := range others {
+			clear(m.disk.engine.bad) // So the run can end well.
+		}
+	}, withSQL)
+	knownbug.Always(t, "bad-piece-that-others-have-moved", evidence)
 }

@@ -128,3 +128,18 @@ func TestLargeCommitOnANarrowLinkIsAnsweredWithinTenSeconds(t *testing.T) {
 		links.bytesPerSecond = wideRate
 	}, coarse)
 }
+
+// The adjudicator moves away from the slow site. Its machine is then the only quick source of west's rows.
+func TestStoreIsNotCopiedFromASiteThatIsSecondsAway(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		slow := only(s.central)
+		defer s.hinder(hindrance{from: slow, to: s.others(slow), delay: 2200 * ms})()
+		defer s.hinder(hindrance{from: s.others(slow), to: slow, delay: 2200 * ms})()
+		s.runFor(15 * time.Second)
+		s.commit(s.west, credit(1))
+		s.expect(s.record.epoch().Logs[0].Adjudicator().Node == s.east.id, "east adjudicates")
+		s.wipe(s.west)
+		knownbug.Always(t, "store-is-copied-from-a-slow-site", s.idles(2))
+	}, coarse, shortHistory)
+}

@@ -1,0 +1,17 @@
+# A bad piece that the other stores have moved hides sound rows, and no store is repaired
+
+- **Kind:** hang
+- **State:** open
+- **Test:** `TestBadPieceThatOthersHaveMovedHidesNoRow` in `internal/harness/sim`
+- **Found by:** the simulator, with seed 44036782 at 851bf771
+
+**How it showed.** East and central were still damaged 30 s after the faults had ended, and reads of one table in one bucket got 57P03.
+East had a bad piece of a large commit, which wrote one row of it. Central had moved that commit, and had two other rows bad, which were sound at east.
+West had restarted from a flush that the logs no longer reached back to. It waits for a complete store to copy from, so it did not serve.
+Every row was still on some disk, but the promise is that bad blocks cost a row only if it is bad in every site.
+
+**Cause.** A store cannot read a row without looking at the pieces of each commit to that table which it has yet to move. It [fetches a bad piece](bad-pieces-block-repair.md) from the others,
+but one that has moved the commit has no pieces, and gives rows instead. So east could not give its sound row, and central could not read its own. Each copy stopped at that row.
+In the test the row is bad in both other sites. All stores are repaired if either the piece or the row is left sound.
+
+**Fix.** None has been tried. The bad piece in the seed and in the test lies after the row, so a read that stopped short of it might be enough there. A row that the piece may have written needs more.
