@@ -14,7 +14,7 @@ twice: on hot rows under `long-calls` with 0.36 s, and on uncontended requests u
 cores, and so more than three a node. It failed on hot rows under `grants` with 0.45 s, `catalog` with 0.40 s and `long-calls` with 0.31 s.
 Under the first two, 46 of the 56 one-message requests that took over 0.3 s ran as the check dropped or built an index of their table.
 
-A later run on 22 quiet cores (seed 676927633) failed although no p99 did: under `grants`, two nodes failed `/readyz` as slow for about a second.
+A later run on 22 quiet cores (seed 676927633) failed although no p99 did: under `grants`, two nodes failed `/readyz` as slow for about a second. After the fix of that, [two did so under `large-commits`](../runs/last-check.md).
 [A cause of that is mended](long-statements-keep-a-node-from-its-network.md), but the run has not been repeated on such cores. That attack alone, against three nodes on two busy cores, gave a p99 of 0.311 s before the fix and 0.244 s after it, in one run each.
 
 **Cause.** From west a commit takes 0.115 s, so three round trips pass the limit. A request takes one more if it meets the reservation of an

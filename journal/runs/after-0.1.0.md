@@ -1,11 +1,11 @@
 # The runs beside the fixes after 0.1.0
 
-But for the cost, all ran on one machine of 32 cores, whose load was between 30 and 155. So they say little of waits. [The referee's runs](referee.md) are apart.
+But for the cost, all ran on one machine of 32 cores, whose load was between 30 and 280. So they say little of waits. [The referee's runs](referee.md) and [the last check](last-check.md) are apart.
 
 ## What the fixes cost a fare
 
 `bench/run --workload peak --rate 50000 --cards 1000000 --links 70,110,150 --duration 20s`, in turn, on a quiet machine of 32 cores. No cost shows.
-The wait at a fail-over, logins, schema changes and bulk statements were not measured in this way.
+Logins, schema changes and bulk statements were not measured in this way.
 
 | commit | µs of CPU a commit | p99 above the floor, ms |
 | --- | --- | --- |
@@ -15,6 +15,19 @@ The wait at a fail-over, logins, schema changes and bulk statements were not mea
 | 60e02d7d | 154.0, 158.6, 163.6 | 24.2, 25.2, 25.7 |
 | 8a43593f, on a busy host | 171, 177, 158 | 42, 385, 24 |
 | 2195ade1, on the same | 183, 165, 164 | 83, 28, 26 |
+| 8a43593f, a last time | 162.5, 155.7, 151.9 | 32.4, 24.2, 24.2 |
+| **7df2d3cf**, the last change of the program | 156.9, 150.9, 148.6 | 24.7, 23.7, 23.7 |
+
+Nor does one show in the waits. These are the longest of `tidewater drill --rate 20000 --cards 300000 --repair-after 10s --cases kill-adjudicator,kill-home-site --trials 2`, in ms, on that machine, in turn. Every audit passed.
+
+| commit | the adjudicator is killed | it returns | its site is killed | that returns, and takes the role |
+| --- | --- | --- | --- | --- |
+| 8a43593f, on a busy host | 296, 317, 292 | 163, 139, 149 | 716, 720, 727 | 344, 312, 299 |
+| 2195ade1, on the same | 281, 304, 301 | 140, 137, 136 | 696, 718, 721 | 299, 343, 314 |
+| 8a43593f | 292, 285, 282 | 138, 139, 141 | 716, 722, 715 | 302, 313, 313 |
+| **7df2d3cf** | 289, 290, 283 | 137, 139, 136 | 716, 730, 719 | 307, 311, 295 |
+
+The aim is 300 ms, and 800 for the loss of the site. So nine of these twelve drills **failed**, five of them 0.1.0's.
 
 ## Fresh testing of the release
 
@@ -95,6 +108,26 @@ Reviews of the fixes that followed undid two, of `STABLE` triggers and of `membe
 | `.ci/run` | 2195ade1 | passed, in 29 minutes |
 | `tidewater check --hostile --seed 676927633` | 2195ade1 | **failed**: two nodes called themselves slow on `/readyz` for about a second, during `grants`. No p99 failed |
 
+## Fresh testing of 2195ade1
+
+| part | runs | new bugs |
+| --- | --- | --- |
+| the core | nine of [the referee](referee.md), of which three failed; sixteen of random transactions that were replayed on PostgreSQL; reading | eight: four ways to repeat an id, three of the order of ids and times, and a false 57P03 |
+| clients and connectors | random comparisons with PostgreSQL; copies from streams under faults; 5,700 requests under cancels and timeouts | seven, five of them of streams, of which two reset a subscriber's own columns; and six small differences |
+| the operator's tools | five with faults, which lost none of about 97,000 transfers; 118 scripts through restores and upgrades | four, all of the upgrade. One could delete rows |
+
+0.1.0 has about half of those nineteen. The others came with this round's earlier fixes.
+Not explained: ten 55P03 near faults, mostly beside large commits; three 40001 beside schema changes in another database; a lock on an absent key that was passed once.
+
+Seven reviews tried the fixes that followed. They undid two: one of [names](../bugs/unasked-grant-reaches-anothers-names.md), which charged a card twice, and one of `ARRAY`'s type, which changed what an index computes.
+An earlier fix of aliased rows was undone for that reason too, and that undo broke a view, and has left [a stale key](../bugs/small-differences-from-postgres.md). They also mended several regressions.
+No review has tried 722f6deb, bd198527 or 2426a733.
+
+| run | commit | result |
+| --- | --- | --- |
+| `.ci/run` | 1ef9b79e | **failed**: `alterations.txt`, for that undo; and a new mutant whose `DELETE` meets its rows in another order, which is listed with its kind |
+| its tests of packages, of PostgreSQL, of clients and of the package | 320aafdf | **failed** on that mutant alone |
+
 ## Seeds
 
 About 29,500 ran, at 533e62bc, c17c7120 and b9dd36fe: 9,000 plain, 9,000 lasting, 8,500 with an operator and 3,000 of SQL. Seventeen failed.
@@ -108,10 +141,38 @@ About 29,500 ran, at 533e62bc, c17c7120 and b9dd36fe: 9,000 plain, 9,000 lasting
 | 33025051; lasting 33013501, 33025639, 33029962 | late answers, not traced |
 | 33022628, of SQL | 57P03 with no fault under `spread`, as three tables were gathered in turn; not traced |
 
+Another 44,500 ran, 35,500 at 2195ade1 and 9,000 at 851bf771: 13,000 plain, 13,000 lasting, 13,000 with an operator and 5,500 of SQL. That makes **74,000, where 100,000 were wanted**.
+Twenty-four of these failed, none on safety. Two batches of SQL are not counted, since a seed took over two minutes on full cores: 44003164, and 44045065, which was not traced.
+
+| seeds | cause |
+| --- | --- |
+| 44007033 | three damaged stores all refused a row that two had, since a read under large commits [went on to its bad neighbours](../bugs/bad-neighbours-block-repair.md); mended |
+| 44003164, of SQL | it passes, and nothing in the product spins. A value of 2 MiB is cut, by reading, into the simulator's fragments of 12 bytes, and the simulator's engine copies all its rows for each batch. The live heap passes `simulate`'s memory limit, and the collector then runs all the time: 195 s of CPU, and 20 s without that limit. Not mended |
+| 44003129, 44010328, 44020952, of SQL | an answer after 10 to 16 s, for [claims of sequences](../bugs/claims-outlast-their-statement.md); mended. With that patch alone, each run is the same until that statement gets 53000, and passes |
+| lasting 44002404, 44004336, 44014713, 44016126, 44018075, 44019856, 44019871 | an answer after 10 to 16 s, since [slow pieces count as progress](../bugs/large-commit-that-stalls-is-answered-late.md); open |
+| 44010484, of SQL | 57P03 with no fault under `spread`, in a run that refuses all reruns: [a claim that is sent back gets no turn](../bugs/claim-that-is-sent-back-starves.md); open |
+| 44024507 | 57P03 with no fault under `spread`: three tables were gathered in turn, each voided the attempt, and the fourth had too little time; [open, with no test](../open-without-a-test.md#left-by-reviews-of-the-fixes) |
+| 44035115 | 28 bytes of disk stayed reserved: [a `Begin` that failed kept its scratch file](../bugs/failed-begin-keeps-its-scratch-file.md); mended. With that patch alone the seed passes |
+| 44033335 | no leak: two stale audits were still running, since [each of their reads went to another site](../bugs/borrowed-rows-cost-a-round-trip-each.md). The ledger balances 5.4 s after the limit; open |
+| 44036782, at 851bf771 | no store was repaired, and west did not serve: [a bad piece that the other store had moved](../bugs/bad-piece-that-others-have-moved.md) hid sound rows; open |
+| lasting 44040771, at 851bf771 and 2195ade1 | west served only after 65 s, since [it copied its store from the slow site](../bugs/store-is-copied-from-a-slow-site.md); open |
+| lasting 44040518, at 851bf771 and 2195ade1 | nothing committed for 70 s: a seal fetched the end of a log from the slow site, one of the run's files of 256 bytes in each round trip; [not mended, with no test](../open-without-a-test.md#left-by-reviews-of-the-fixes) |
+| 44040431, at 851bf771 | 57P03 after 8 s with no fault under `spread`, and no table was gathered; not traced |
+| 44033207 | 55P03 after 10.6 s under `spread`; not traced |
+| lasting 44028832, 44033788, 44035714, 44035745 | an answer after 10.4 to 13.5 s; not traced |
+
 ## Planted bugs
 
-`go run ./test/planted -seeds 300` has tried 122 of the 264, between f6edf39b and eb024b17. [Its log](planted.tsv) lets a run resume.
-It caught 120. `parent-unchecked-at-snapshot-isolation` escaped, and now has a script that catches it. `logs-forget-an-absent-store` did not build, and is yet to be tried again.
+`go run ./test/planted -seeds 300` has tried all 264, between f6edf39b and 320aafdf. [Its log](planted.tsv) has the last verdict on each, and all are caught. These were not, at first:
+
+| bug | why | now |
+| --- | --- | --- |
+| `parent-unchecked-at-snapshot-isolation` | it **escaped** | a new script catches it |
+| `summary-misses-its-own-writes` | it **escaped**: since a fix, the stores no longer summarize its test's small table at `SERIALIZABLE` | that test also reads at `REPEATABLE READ` |
+| `two-refreshes-mix-their-rows` | it **escaped**: format 10 has a second guard | both are taken out. No test covers the first alone, on which format 9 relies |
+| `sorted-rows-go-unchecked`, `query-stops-inside-a-function` | they **escaped** the tests and the seeds | `-only lab` catches them, by `tidewater check --aimed` |
+| `stock-goes-before-memory` | it called a function that had long been removed | it is planted in today's code, and seed 3 catches it |
+| `logs-forget-an-absent-store` | it did not build, once | caught |
 
 ## An hour on one cluster
 

@@ -1,3 +1,22 @@
+# Runs at 2195ade1
+
+They had six crowded cores, at a load of 60 to 210, and a slow disk. [The last check](last-check.md) has later ones.
+
+| seed | flags | faults | verdict |
+| --- | --- | --- | --- |
+| 910101 | `-faults none -duration 75s` | 0 | pass |
+| 910102 | `-faults every -duration 8m` | 28 | **fail**: `error-code` 5, `hang` 2 |
+| 910103 | `-faults aimed,all -duration 5m`, under `spread` | 18 | **fail**: `hang` 3 |
+| 910104 | `-faults back -nodes-per-site 1 -duration 3m` | 11 | pass |
+| 910105 | fifteen kinds of fault, `-duration 4m30s -load 300` | 13 | **fail**: `error-code` 5, `hang` 2; not healthy within a minute of `wipe-round` |
+| 910106 | `-faults none -crowd 200 -later none -duration 45s` | 0 | pass |
+| 910107 | `-faults none -nodes-per-site 1 -later bulk,order -huge 1000000 -duration 70s` | 0 | pass |
+| 910108 | `-faults roles -later none -duration 2m` | 4 | pass |
+| 910109 | `-faults wipe-round,power,pause,cut-link -later order,bulk -duration 80s` | 8 | pass |
+
+Each `hang` is a `CALL` of four commits that took 11 to 15 s in a fault. Each `error-code` is a 55P03 for bulk or partition work in or after a fault, and was not traced.
+Scripts broke P16, P24, P27, P64, P66, P92, P95, P98 and P99. Those bugs are mended, but for [a late `setval`](../bugs/late-setval-is-refused-or-dropped.md). P35 and P166 were not judged.
+
 # Runs at 533e62bc, and after
 
 The first two had eight cores nearly to themselves. The others had crowded ones. `-crowd`, `-quiet` and `-faults roles` now judge parts of P78, P88, P89, P155 and P166. P165 is not judged.
