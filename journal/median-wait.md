@@ -44,7 +44,7 @@ On separate machines a request waited 0.3 ms in the generator before it was sent
 
 ## What we chose
 
-The bold row, **which wins 6 to 8 ms of the median, where we aimed at 12**. It costs 13 to 30 µs a commit, so a node measures [its processors](../internal/server/node/processors.go), with its neighbours' use of them.
+The bold row, **which wins 6 to 8 ms of the median, where we aimed at 12**. It costs 13 to 30 µs a commit, so a node measures its processors, with its neighbours' use of them.
 From 80% until 65% it keeps long rounds, and its pings ask the log's leader for groups. Groups also stay below 6 MiB a second, or about 60,000 fares, where the target is met anyway.
 The table is of forced settings. The rule that chooses between them has not been timed in the lab. With it, `1e1875a3` did not hold peak on separate machines with three cores a node and busy hosts.
 

@@ -147,7 +147,7 @@ func (g *Gateway) tickAdmission(view *cluster.View, now time.Duration) {
 	frontier, before := g.frontier(), g.gate.State()
 	node.Epoch, node.Stalled, g.tickedAt = view.Epoch.Number, frontier == g.tickedAt, frontier
 	load := g.gate.Tick(now, node, view)
-	if load.Busy = g.board.Busy.Load(); load != *g.board.Load.Load() {
+	if load != *g.board.Load.Load() {
 		g.board.Load.Store(new(load))
 	}
 	if state := g.gate.State(); state != before {

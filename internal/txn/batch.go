@@ -26,7 +26,10 @@ type Batch interface {
 	Deliver() (pending int)
 }
 
-// A goroutine whose Deliver has returned BusyBatch or more must call that again within a few milliseconds, woken or not.
+// Round is how long a busy gateway lets requests gather, whatever its load. An idle one sends each at once. See journal/fixed-rounds.md.
+const Round = time.Millisecond
+
+// A goroutine whose Deliver has returned BusyBatch or more must call that again within a Round, woken or not.
 // It is then woken for rows only when all have come, so that their requests leave in one message.
 const BusyBatch = 48
 
@@ -85,11 +88,9 @@ type batch struct {
 	g    *Gateway
 	wake func()
 	// started is nil until it has a call. pending counts those that have been started and not delivered.
-	started    *startedCalls
-	pending    int
-	delivering []*batchedCall
-	// work is that of the attempts which have been started since the last Submit.
-	work         time.Duration
+	started      *startedCalls
+	pending      int
+	delivering   []*batchedCall
 	attempters   map[*Template]Attempter
 	spareFetches []*fetch
 
@@ -110,6 +111,12 @@ type startedCalls struct {
 	awaits []*awaitCall
 	// refusals are those that are held back.
 	refusals []*sleepCall
+}
+
+// IsBatch reports whether an event for a gateway brings the calls of a whole round, which have waited for each other already.
+func IsBatch(event any) bool {
+	_, is := event.(*startedCalls)
+	return is
 }
 
 var startedPool = sync.Pool{New: func() any { return new(startedCalls) }}
@@ -161,7 +168,7 @@ func (b *batch) starting() *startedCalls {
 }
 
 func (b *batch) Submit() {
-	if b.work = 0; b.started != nil {
+	if b.started != nil {
 		b.mu.Lock()
 		b.trips += len(b.started.reads)
 		b.mu.Unlock()

@@ -25,9 +25,6 @@ const (
 	maxTrips = 4
 	// These bound the rows, and the bytes of all that an attempt of a batch reads, writes and answers.
 	maxSimpleRows, maxSimpleBytes = 2 * smallAttempt, 64 << 10
-	// A batch that has started roundWork since its last Submit is behind, and leaves attempts to the sessions' own goroutines.
-	// Each attempt counts as its steps and attemptWork.
-	roundWork, attemptWork = 4 * time.Millisecond, 8 * time.Microsecond
 	// A batch keeps at most maxAttempters, and maxSpareFetches. A session keeps the buffer of an answer of up to keptAnswer bytes.
 	maxAttempters, maxSpareFetches, keptAnswer = 256, 512, 2 << 10
 )
@@ -100,13 +97,12 @@ func (b *batch) attempter(c *Call) Attempter {
 
 // mayAttempt reports whether the batch is to make a transaction's first attempt.
 func (b *batch) mayAttempt(c *Call, now time.Duration) bool {
-	return c.OpenAttempter != nil && c.Template.suitsBatch(now) && b.work < roundWork && (c.OnlyReads || b.g.shortage.Load() == nil)
+	return c.OpenAttempter != nil && c.Template.suitsBatch(now) && (c.OnlyReads || b.g.shortage.Load() == nil)
 }
 
 // startAttempt follows the admission of a transaction that is no call.
 func (s *session) startAttempt(c *Call) {
 	t, batched := c.Template, &s.batched
-	batched.batch.work += attemptWork + time.Duration(t.steps.Load())*StepWork
 	_ = s.obey(batched.verdict) // It admits.
 	s.ctx, s.oneMessage, s.fresh, s.place, s.waited, s.locks.waited = c.Context, !c.OnlyReads, false, place{}, 0, 0
 	s.opts = Options{Role: t.class.Role, Fingerprint: t.class.Statement, ReadOnly: c.OnlyReads, LockTimeout: c.LockTimeout}

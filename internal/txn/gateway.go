@@ -268,39 +268,12 @@ type readCall struct {
 	store.Read
 	// places says where each of Rows belongs among those that the session wants.
 	places []int
-	// leads is that of Step, and started when the core took the call.
-	leads   bool
-	started time.Duration
-}
-
-// Step says where a session's call stands in its transaction, for those who decide when the core gets it.
-type Step struct {
-	// Read says that it is for the stores, and Leads that another call should come as soon as it is done.
-	Read, Leads bool
-	// After is when the core took the read that led to it, or 0.
-	After time.Duration
-	// Batched says that it brings the calls of a whole round, which have waited for each other already.
-	Batched bool
-}
-
-// StepOf describes an event that was posted to a gateway.
-func StepOf(event any) Step {
-	switch call := event.(type) {
-	case *readCall:
-		return Step{Read: true, Leads: call.leads, After: call.started}
-	case *submitCall:
-		return Step{After: call.after}
-	case *startedCalls:
-		return Step{Batched: true}
-	}
-	return Step{}
 }
 
 // Handle implements actor.Core.
 func (g *Gateway) Handle(from cluster.Process, message any) {
 	switch m := message.(type) {
 	case *readCall:
-		m.started = g.env.Now()
 		g.stores.Start(&m.Read)
 	case *submitCall:
 		g.submit(m)

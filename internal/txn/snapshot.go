@@ -138,7 +138,7 @@ func (s *session) readCall() *readCall {
 }
 
 func (s *session) read(call *readCall) error {
-	call.At, call.Deadline, call.leads = s.at, s.deadline(), s.oneMessage && !s.fresh
+	call.At, call.Deadline = s.at, s.deadline()
 	if s.g.stall.stalled.Load() {
 		call.Deadline = min(call.Deadline, max(s.due(), s.g.env.Now()+leastStep))
 	}

@@ -57,8 +57,6 @@ type submitCall struct {
 	template  *adjudicator.Template
 	arguments []byte
 	parker    Parker
-	// after is that of Step.
-	after time.Duration
 	// The coordinator is the owner of bucket, unless the request needs the wait queue, which is atHome.
 	atHome                           bool
 	bucket                           keys.Bucket

@@ -150,9 +150,6 @@ func (s *session) submit(o outcome) outcome {
 	if call.due = s.due(); call.weight > 0 {
 		call.due = call.deadline // It may hold up the frontier itself, which is no stall.
 	}
-	if s.reading != nil {
-		call.after = s.reading.started
-	}
 	s.awaitFate(call)
 	return s.afterFate(call)
 }

@@ -364,8 +364,7 @@ type Board struct {
 	Supply atomic.Uint32
 	// Draining says that the process is to stop, and wants no role. Closing follows, and turns reads away too.
 	Draining, Closing atomic.Bool
-	// Load is posted by the gateway, for the node's Status. Busy is posted by the node, and is as in Load.
-	Busy atomic.Bool
+	// Load is posted by the gateway, for the node's Status.
 	Load atomic.Pointer[Load]
 	// Figures is posted by the node, once a second.
 	Figures atomic.Pointer[Figures]

@@ -49,9 +49,8 @@ type loop struct {
 	inbox []mail
 	// waitingSince is when the inbox got its first mail.
 	waitingSince time.Duration
-	// taken says that a turn is under way. Since the last began, fired says that the timer has fired,
-	// and gathered that the pacer's phase has become complete.
-	taken, fired, gathered bool
+	// taken says that a turn is under way, and fired that the timer has fired since the last began.
+	taken, fired bool
 	// apart says that the reactor leaves the turns to the loop's goroutine.
 	apart bool
 
@@ -105,7 +104,7 @@ func (l *loop) fire() {
 }
 
 // wantsTurn reports whether a turn is due. The caller holds mu.
-func (l *loop) wantsTurn() bool { return l.fired || l.gathered || len(l.inbox) > 0 }
+func (l *loop) wantsTurn() bool { return l.fired || len(l.inbox) > 0 }
 
 // unattended reports whether nobody but the loop's goroutine will look for a turn that is due. The caller holds mu.
 func (l *loop) unattended() bool { return !l.taken && (l.apart || !l.inRound.Load()) }
@@ -141,16 +140,7 @@ func (l *loop) serve(m mail, limit int) {
 func (l *loop) gather(m mail) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.pacer == nil || l.pacer.phase == unpaced {
-		return false
-	}
-	if l.pacer.gather(m) {
-		l.gathered = true
-		if l.unattended() {
-			l.rouse()
-		}
-	}
-	return true
+	return l.pacer != nil && l.pacer.gather(m)
 }
 
 func (l *loop) rouse() {
@@ -199,7 +189,7 @@ func (l *loop) turnAndUnlock() {
 		due = l.pacer.due
 	}
 	l.batch, l.inbox = l.inbox, l.batch[:0]
-	l.taken, l.fired, l.gathered = true, false, false
+	l.taken, l.fired = true, false
 	l.mu.Unlock()
 
 	took := l.turn(since, due) - now
@@ -258,7 +248,7 @@ func (l *loop) Send(to cluster.NodeID, part actor.Part, message wire.Value) {
 
 func (l *loop) Post(part actor.Part, event any) {
 	switch to, m := l.loops[part], (mail{l.board.Self, event}); {
-	case txn.StepOf(event).Batched:
+	case txn.IsBatch(event):
 		to.serve(m, unbounded) // The clients' loop has nothing else to do.
 	case to != l || !l.gather(m):
 		to.push(m, unbounded)

@@ -114,7 +114,6 @@ func (s scrape) process(p *process) {
 	s.counter("deadlocks", "Times that two clients each waited for rows of the other's.", &adjudicator.Deadlocks)
 	s.counter("wounds", "Times that a transaction gave up its intents on keys to an older one.", &adjudicator.Wounds)
 	s.gauge("admitted_share", "Share of the offered work that this node has the time for.", 1-float64(p.board.Load.Load().Refusing)/1000)
-	s.flag("processors_busy", "Whether this node's processors are so busy that it asks for longer batches.", p.board.Busy.Load())
 	s.gauge("in_flight", "Requests submitted and not yet decided.", float64(p.Gateway.InFlight()))
 	memory, disk := p.Gateway.Reserved()
 	s.gauge("reserved_memory_bytes", "Memory that this node's sessions and transactions have reserved.", float64(memory)+float64(p.sql.Used()))

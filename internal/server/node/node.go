@@ -257,11 +257,11 @@ func (n *node) runProcess(ctx context.Context) error {
 		Port: port, Address: n.dialedAt, Path: n.Machine.Path,
 		Cluster: n.Cluster.Name, Board: board, Dial: n.Machine.Dial, Deliver: p.deliver, Reactor: p.reactor, TLS: n.tls.peers, Logger: n.Logger,
 	}, listen.Guarded(peers, n.files.strangers))
-	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight, stepOf: txn.StepOf}
+	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight}
 	p.clients = pgwire.NewServer(pgwire.Options{
 		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller, MaxConnections: n.files.sessions, SpareLogins: n.files.strangers,
 		OnAnswer: n.noteAnswer, Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Passwords: n.passwords.Load().list,
-		Node: n.Name, ForwardCancel: p.cancels.forward, OnError: n.errors.count, Audit: n.audit, Busy: board.Busy.Load,
+		Node: n.Name, ForwardCancel: p.cancels.forward, OnError: n.errors.count, Audit: n.audit,
 	})
 	p.cancels.clients.Store(p.clients)
 
@@ -270,7 +270,6 @@ func (n *node) runProcess(ctx context.Context) error {
 	board.Readers.Store(&cluster.Readers{Unknown: true})
 	p.run(running, p.All)
 	p.workers.Go(func() { p.watchScheduling(running) })
-	p.workers.Go(func() { p.watchProcessors(running) })
 	p.workers.Go(func() { p.watchCores(running) })
 	p.workers.Go(func() { p.connectAll(running) })
 	p.workers.Go(func() { n.keepDiary(running, p) })

@@ -41,7 +41,7 @@ const (
 	snapshotLag = 90 * time.Millisecond
 	gateways    = 24
 	// tick is the time from one gateway's packet to the next one's.
-	tick = shortRound / gateways
+	tick = 3 * time.Millisecond / gateways
 )
 
 // traffic is a recording, with a packet for each tick.

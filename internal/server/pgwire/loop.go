@@ -14,10 +14,7 @@ import (
 
 const (
 	// With busyLoop calls on their way, a loop gets more than one request in a round, and stops waking for each.
-	// A round costs a message to the adjudicator and a trip to each store, however few share them. With crowdedLoop, enough share a short one.
-	// A long one saves a little more, and is for busy processors. See journal/median-wait.md.
-	busyLoop, crowdedLoop        = txn.BusyBatch, 256
-	shortRound, round, longRound = time.Millisecond, 2 * time.Millisecond, 4 * time.Millisecond
+	busyLoop = txn.BusyBatch
 	// Each loop in use has rounds of its own to pay for. So a node spreads its connections over one for each processorsPerLoop, and takes
 	// on more only when those have fullLoop each: with a distant site to wait for, so many can keep a loop half busy.
 	processorsPerLoop, leastProcessorsPerLoop = 8, 2
@@ -88,7 +85,7 @@ func (l *loop) ring() {
 
 // run takes up answers and rows whenever they come. An idle loop does so with input too, and a busy one only once in a round.
 func (l *loop) run() {
-	timer := time.NewTimer(round)
+	timer := time.NewTimer(txn.Round)
 	defer timer.Stop()
 	for polls := true; !l.server.loopsStopped.Load(); {
 		more := polls && l.set.Poll()
@@ -105,7 +102,7 @@ func (l *loop) run() {
 			polls = true
 		default:
 			if polls {
-				timer.Reset(roundFor(pending, l.server.opts.Busy))
+				timer.Reset(txn.Round)
 			}
 			select {
 			case <-l.bell:
@@ -115,17 +112,6 @@ func (l *loop) run() {
 			}
 		}
 	}
-}
-
-// roundFor returns how long a busy loop leaves its input to gather.
-func roundFor(pending int, processorsBusy func() bool) time.Duration {
-	switch {
-	case pending < crowdedLoop:
-		return round
-	case processorsBusy != nil && processorsBusy():
-		return longRound
-	}
-	return shortRound
 }
 
 // takeInputs serves the lent connections that have input. If the loop has one already, its input waits for the answer.

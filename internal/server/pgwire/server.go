@@ -38,8 +38,6 @@ type Options struct {
 	Logger   *slog.Logger
 	// Poller, if set, watches the clients' sockets.
 	Poller *nowait.Poller
-	// Busy, if set, reports whether the node's processors have little time to spare.
-	Busy func() bool
 	// Status returns the JSON that SELECT tidewater.status() shows. It must not wait for other nodes.
 	Status func() []byte
 	// OnAnswer, if set, is told of each request how long it took, from when its last bytes were read until
