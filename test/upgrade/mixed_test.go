@@ -75,17 +75,17 @@ func digests(t *testing.T, dir string) map[string][sha256.Size]byte {
 	return all
 }
 
-// buildLastRelease builds it from the repository's history. A copy of the source that has none gets this source, held to that release's format.
-func buildLastRelease(t *testing.T) string {
+// build builds a release from the repository's history. A copy of the source that has none gets this source, held to that release's format.
+func (r release) build(t *testing.T) string {
 	dir := t.TempDir()
-	path, source := labtest.Binary+"-"+lastRelease, filepath.Join(dir, "source.tar")
+	path, source := labtest.Binary+"-"+r.commit, filepath.Join(dir, "source.tar")
 	if _, err := os.Stat(path); err == nil { // An earlier test has built it.
 		return path
 	}
 	build := exec.Command("go", "build", "-o", path)
-	if out, err := exec.Command("git", "-C", "../..", "archive", "-o", source, lastRelease).CombinedOutput(); err != nil {
-		t.Logf("this source stands in for %s, which git cannot give: %v: %s", lastRelease, err, out)
-		build.Args = append(build.Args, "-ldflags", "-X tidewater/internal/base/wire.rehearsal=on")
+	if out, err := exec.Command("git", "-C", "../..", "archive", "-o", source, r.commit).CombinedOutput(); err != nil {
+		t.Logf("this source stands in for %s, which git cannot give: %v: %s", r.commit, err, out)
+		build.Args = append(build.Args, "-ldflags", fmt.Sprint("-X tidewater/internal/base/wire.rehearsal=", r.speaks.Newest))
 	} else {
 		check(t, exec.Command("tar", "-xf", source, "-C", dir).Run())
 		build.Dir = dir
@@ -98,9 +98,11 @@ func buildLastRelease(t *testing.T) string {
 }
 
 // The cluster is upgraded, taken back, upgraded again and finalized, while clients at each site add to one row.
-func TestRollingUpgradeAndTheWayBack(t *testing.T) {
+func TestRollingUpgradeAndTheWayBack(t *testing.T) { forEachRelease(t, testRollingUpgrade) }
+
+func testRollingUpgrade(t *testing.T, from release) {
 	l := newLab(t)
-	last, next, now, then := buildLastRelease(t), labtest.Binary, wire.Spoken.Oldest, wire.Spoken.Newest
+	last, next, now, then := from.build(t), labtest.Binary, from.speaks.Newest, wire.Spoken.Newest
 	l.Install(last)
 	up(t, l)
 	connect(t, l.Nodes[0]).expect("", "CREATE TABLE total (id int PRIMARY KEY, n int); INSERT INTO total VALUES (1, 0)")
@@ -124,7 +126,7 @@ func TestRollingUpgradeAndTheWayBack(t *testing.T) {
 	says("nothing to finalize", true, "upgrade finalize")
 	roll(next, l.Nodes[:2]...)
 	says(fmt.Sprintf("An upgrade to format %d is under way, and waits for west-1.", then), true, "status")
-	says(fmt.Sprintf("west-1 speaks only format %d", now), false, "upgrade finalize")
+	says(fmt.Sprintf("west-1 speaks only %v", from.speaks), false, "upgrade finalize")
 	roll(next, l.Nodes[2])
 	says(fmt.Sprintf("It has format %d.\nAll nodes speak format %d", now, then), true, "status")
 	roll(last, l.Nodes[1])

@@ -11,8 +11,22 @@ import (
 	"tidewater/internal/harness/lab"
 )
 
-// lastRelease is 0.1.0, of format 9.
-const lastRelease = "8a43593f"
+// release is one from which a cluster is upgraded while it runs.
+type release struct {
+	commit string
+	speaks wire.Range
+}
+
+var (
+	firstRelease = release{"8a43593f", wire.Range{Oldest: wire.Format9, Newest: wire.Format9}}
+	lastRelease  = release{"54cd292a", wire.Range{Oldest: wire.Format9, Newest: wire.Format10}}
+)
+
+func forEachRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, r := range []release{firstRelease, lastRelease} {
+		t.Run(r.commit, func(t *testing.T) { test(t, r) })
+	}
+}
 
 var releasesWithFolders = []string{"0f3ed47", "099e3b7", "0f3ed47-then-099e3b7"}
 
@@ -67,23 +81,29 @@ func TestBackupsRestoreWhole(t *testing.T) {
 	}
 }
 
-func TestLastReleasesFoldersOpenWhole(t *testing.T) {
-	l := oldLab(t, lastRelease)
+func TestLastReleasesFoldersOpenWhole(t *testing.T) { forEachRelease(t, testFoldersOpenWhole) }
+
+func testFoldersOpenWhole(t *testing.T, from release) {
+	l := oldLab(t, from.commit)
 	up(t, l)
 	kinds := []string{"tables", "objects", "history", "streams", "slots"}
-	checkAnswers(t, l, lastRelease, kinds...)
+	checkAnswers(t, l, from.commit, kinds...)
 	eventually(t, "the upgrade is finalized", func() bool {
 		_, err := tidewater(t, "upgrade", "finalize", "--url", l.Nodes[0].HTTP)
 		return err == nil && controlFormat(t, l.Nodes[0]) == wire.Spoken.Newest
 	})
-	checkWriteAndRestart(t, l, lastRelease, kinds...)
+	checkWriteAndRestart(t, l, from.commit, kinds...)
 	c := connect(t, l.Nodes[0])
 	c.expect("1", "BEGIN; DELETE FROM ledger.rides_1; SELECT count(*) FROM ledger.refunds") // Its table's triggers are off.
 	c.expect("t", "INSERT INTO ledger.rides (day) VALUES (30) RETURNING id > 400")
 }
 
 func TestLastReleasesBackupsAndArchiveRestoreWhole(t *testing.T) {
-	in := func(name string) string { return filepath.Join("testdata", lastRelease, name) }
+	forEachRelease(t, testBackupsAndArchiveRestoreWhole)
+}
+
+func testBackupsAndArchiveRestoreWhole(t *testing.T, from release) {
+	in := func(name string) string { return filepath.Join("testdata", from.commit, name) }
 	for name, files := range map[string][]string{"backup": {in("backup")}, "archive": {in("early-backup"), "--archive", in("archive")}} {
 		t.Run(name, func(t *testing.T) {
 			l := newLab(t)
@@ -92,7 +112,7 @@ func TestLastReleasesBackupsAndArchiveRestoreWhole(t *testing.T) {
 				t.Fatalf("%v: %s", err, out)
 			}
 			expectNewFormat(t, l)
-			checkWriteAndRestart(t, l, lastRelease, "tables", "objects", "streams")
+			checkWriteAndRestart(t, l, from.commit, "tables", "objects", "streams")
 		})
 	}
 }
@@ -179,7 +199,7 @@ func useObjects(t *testing.T, l *lab.Lab, release string) {
 	c.expect("t", "SELECT pg_advisory_unlock(7)")
 	c.expect("1\n3", `SELECT id FROM words WHERE (word ~ '^\w+$') = true ORDER BY id`)
 	setAside := "words_plain"
-	if release == "099e3b7" || release == lastRelease {
+	if release == "099e3b7" || release == firstRelease.commit || release == lastRelease.commit {
 		setAside = ""
 	}
 	c.expect(setAside, "SELECT indexrelid::regclass FROM pg_index WHERE indcheckxmin")

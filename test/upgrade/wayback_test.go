@@ -27,7 +27,7 @@ func expectNewFormat(t *testing.T, l *lab.Lab) {
 }
 
 func TestCopiesKeepTheirFormatUntilItIsFinalized(t *testing.T) {
-	l, last := newLab(t), buildLastRelease(t)
+	l, last := newLab(t), firstRelease.build(t)
 	l.Install(last)
 	up(t, l)
 	l.Install(labtest.Binary)
@@ -70,7 +70,7 @@ func TestCopiesKeepTheirFormatUntilItIsFinalized(t *testing.T) {
 }
 
 func TestNewerBackupIsRestoredOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
-	l, last, dir, archive := newLab(t), buildLastRelease(t), t.TempDir(), t.TempDir()
+	l, last, dir, archive := newLab(t), firstRelease.build(t), t.TempDir(), t.TempDir()
 	source := newLab(t)
 	for _, each := range []*lab.Lab{l, source} {
 		each.Install(last)

@@ -20,8 +20,10 @@ const (
 	Format8
 	// Format9 is the first from which a cluster is upgraded while it runs.
 	Format9
-	// Format10 has what the fixes since 0.1.0 store or send.
+	// Format10 is that of release 0.2.0.
 	Format10
+	// Format11 is that of release 0.3.0.
+	Format11
 )
 
 // Encoder returns a Codec that appends to buf in the format.

@@ -1,20 +1,23 @@
 package wire
 
-import "fmt"
+import (
+	"fmt"
+	"strconv"
+)
 
-// Range is the formats at which a release can run a cluster: its own, and the one before.
+// Range is the formats at which a release can run a cluster: its own, and at least the one before.
 type Range struct{ Oldest, Newest Format }
 
 // Spoken is this release's range.
 var Spoken = spoken()
 
-// rehearsal is set by the linker, for tests on real processes that need the release before this one and lack its source.
+// rehearsal is a format that the linker sets, for tests on real processes that need its release and lack that source.
 var rehearsal string
 
 func spoken() Range {
-	r := Range{Format9, Format10}
-	if rehearsal != "" {
-		r.Newest = r.Oldest
+	r := Range{Format9, Format11}
+	if newest, err := strconv.Atoi(rehearsal); err == nil {
+		r.Newest = Format(newest)
 	}
 	return r
 }
@@ -26,10 +29,13 @@ func (r Range) Next() Range { return Range{r.Newest, r.Newest + 1} }
 func (r Range) Has(f Format) bool { return r.Oldest <= f && f <= r.Newest }
 
 func (r Range) String() string {
-	if r.Oldest == r.Newest {
+	switch r.Newest {
+	case r.Oldest:
 		return fmt.Sprint("format ", r.Oldest)
+	case r.Oldest + 1:
+		return fmt.Sprintf("formats %d and %d", r.Oldest, r.Newest)
 	}
-	return fmt.Sprintf("formats %d and %d", r.Oldest, r.Newest)
+	return fmt.Sprintf("formats %d to %d", r.Oldest, r.Newest)
 }
 
 // Fields implements Value.

@@ -14,6 +14,7 @@
 #   make.sh 099e3b7 tidewater-099e3b7
 #   make.sh 0f3ed47-then-099e3b7 tidewater-0f3ed47 tidewater-099e3b7
 #   STREAMS=1 make.sh 8a43593f tidewater-8a43593f
+#   STREAMS=1 make.sh 54cd292a tidewater-54cd292a
 set -euo pipefail
 program=$(realpath "$2") later=$(realpath "${3:-$2}")
 cd "$(dirname "$0")"
