@@ -111,6 +111,7 @@ Start with the first three.
 | [simulator](simulator.md) | How are rare races found, and which were? |
 | [changed-tests](changed-tests.md) | Which tests were changed after they had failed, and are they as strict as before? |
 | [simulated-sql](simulated-sql.md) | How does a seed run real SQL, and what judges it? |
+| [guards](guards.md) | How is a fast way kept from being wrong unnoticed? |
 | [sql-against-postgres](sql-against-postgres.md) | How do we know that an answer is PostgreSQL's? |
 | [monitoring](monitoring.md) | How does one node tell what the clients of all are doing, and what does that cost? |
 | [audit-log](audit-log.md) | How is a change recorded once, and only if it commits? |

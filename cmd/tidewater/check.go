@@ -92,11 +92,13 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 	flags.Float64Var(&options.Hot, "hot", 0.1, "the share of row accesses that go to a few hot rows")
 	// config.Cluster says what spread is for, and why it is off. See journal/placement.md.
 	flags.StringVar(&options.Placement, "placement", "auto", "the lab's placement: auto or spread")
+	shortcutsFlag(flags, &options.Shortcuts)
 	flags.IntVar(&options.NodesPerSite, "nodes-per-site", 3, "the lab's size")
 	flags.StringVar(&options.Dir, "dir", "", "use this running lab instead of starting one; its check_* tables are replaced")
 	flags.StringVar(&saved, "history", "", "judge this saved history again, and run nothing")
 	cmd.MarkFlagsMutuallyExclusive("duration", "trials")
 	cmd.MarkFlagsMutuallyExclusive("dir", "placement")
 	cmd.MarkFlagsMutuallyExclusive("dir", "nodes-per-site")
+	cmd.MarkFlagsMutuallyExclusive("dir", "shortcuts")
 	return cmd
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/harness/lab"
 	"tidewater/internal/harness/lab/fault"
 )
@@ -77,6 +78,7 @@ func labFlags(f *pflag.FlagSet, o *lab.Options) {
 	// Off, so that clients need no password or certificate; for testing logins, or measuring what production pays. node.Security
 	// has the figures, from journal/runs/lab.md and journal/wake-ups.md.
 	f.BoolVar(&o.Secure, "secure", o.Secure, "use TLS everywhere, and a password; lab.json has it")
+	shortcutsFlag(f, &o.Shortcuts)
 	c := &o.Cluster
 	// config.Cluster says what the other values of these three gain and cost, and names their journal entries.
 	f.StringVar(&c.Placement, "placement", c.Placement, "auto gathers the adjudicators where commits are fastest; spread makes every node one")
@@ -87,6 +89,13 @@ func labFlags(f *pflag.FlagSet, o *lab.Options) {
 	f.IntVar(&c.HistoryMiB, "history-mib", c.HistoryMiB, "how much history a node keeps")
 	f.IntVar(&c.RowMemoryMiB, "row-memory-mib", c.RowMemoryMiB, "the most memory for an adjudicator's table of rows; 0 is an eighth of the machine's")
 	f.IntVar(&c.CacheMiB, "cache-mib", c.CacheMiB, "the size of each node's block cache")
+}
+
+// shortcutsFlag adds a flag that gains no speed, and so is off. Give it to test the fast ways under a light load, or to measure
+// what one gains. See journal/guards.md.
+func shortcutsFlag(f *pflag.FlagSet, modes *shortcut.Modes) {
+	f.TextVar(modes, "shortcuts", *modes, "the `modes` of the commit path's shortcuts, as in forced,deltas=off: usual, off, forced or random, for all or for "+
+		strings.Join(shortcut.Names(), ", "))
 }
 
 func newLabUp() *cobra.Command {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/base/poison"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/harness/sim"
 )
 
@@ -15,6 +16,7 @@ func init() { root.AddCommand(newSimulate()) }
 
 func newSimulate() *cobra.Command {
 	var batch sim.Batch
+	var shortcuts shortcut.Modes
 	var trace, messages bool
 	cmd := &cobra.Command{
 		Use:   "simulate",
@@ -27,6 +29,9 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			out := cmd.OutOrStdout()
 			poison.Set(true)
+			if cmd.Flags().Changed("shortcuts") {
+				batch.Shortcuts = &shortcuts
+			}
 			if trace || messages {
 				if result := batch.RunSeed(batch.First, sim.Trace{To: out, Messages: messages}); result.Violation != nil {
 					return result.Violation
@@ -47,6 +52,9 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 				} else if batch.SQL {
 					again += " --sql"
 				}
+				if batch.Shortcuts != nil {
+					again += " --shortcuts " + shortcuts.String()
+				}
 				return fmt.Errorf("a promise was broken; see how with `%s`", again)
 			}
 			return nil
@@ -65,6 +73,8 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 	// One ordinary seed in four speaks SQL anyway. This is off since such seeds are slower, and seldom reach the cores' rarest
 	// paths. Give it after a change to sessions, the planner or reruns. See journal/simulated-sql.md.
 	flags.BoolVar(&batch.SQL, "sql", false, "have the clients of every seed speak SQL")
+	shortcutsFlag(flags, &shortcuts)
+	flags.Lookup("shortcuts").DefValue = "drawn by each seed"
 	cmd.MarkFlagsMutuallyExclusive("sql", "lasting")
 	cmd.MarkFlagsMutuallyExclusive("sql", "operator")
 	// Off, since they run one seed and print much; for understanding a seed that has failed. See docs/testing.md.

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/store"
@@ -178,6 +179,7 @@ func New(env actor.Env, board *cluster.Board, reruns Reruns) *Adjudicator {
 
 func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.number, a.term = epoch.Number, nil
+	a.staysCold = !a.board.Shortcuts.Allows(shortcut.HeirTables)
 	a.Counters.Delay.Store(0)
 	a.Counters.Waiting.Store(0)
 	a.Counters.Queued.Store(0)

@@ -4,6 +4,7 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/poison"
 	"tidewater/internal/base/recent"
+	"tidewater/internal/base/shortcut"
 )
 
 // Most conflicts are over rows that a transaction only adds to. A rerun would then give the same
@@ -56,7 +57,7 @@ func (x *txn) growth() (bytes int) {
 // withDeltas returns the writes of a transaction that commutes, brought up to date. They last until its thread's next.
 // If it cannot make them, the attempt is aborted.
 func (t *term) withDeltas(x *txn) []keys.Write {
-	if x.growth() > maxGrowth {
+	if x.growth() > maxGrowth || !t.board.Shortcuts.Allows(shortcut.Deltas) {
 		x.attempt = aborted
 		return nil
 	}

@@ -109,6 +109,8 @@ type heir struct {
 	advanced, filling time.Duration
 	// asking says that the commit log has yet to answer.
 	asking bool
+	// staysCold says that heirs' tables are switched off in the epoch.
+	staysCold bool
 }
 
 // follow keeps up the table of a process that has no term. It returns how long it can go without being called again.
@@ -119,7 +121,7 @@ func (a *Adjudicator) follow(now time.Duration) time.Duration {
 		a.advanced, a.filling = now, now
 	} else {
 		a.keepRowsUntil = now + keepRowsFor
-		if a.rows == nil && frontier >= epoch.Start {
+		if a.rows == nil && frontier >= epoch.Start && !a.staysCold {
 			a.beginRows(epoch.Number, epoch.Generation, frontier)
 			a.advanced, a.filling = now, now
 		}
@@ -147,7 +149,7 @@ func (a *Adjudicator) reviewRows(epoch *cluster.Epoch, frontier clock.Timestamp,
 	}
 	stuck := lag > stuckAfter && now > a.advanced+stuckAfter
 	switch {
-	case stuck, lag > maxFollowLag, now > a.keepRowsUntil, r.generation < epoch.Generation:
+	case a.staysCold, stuck, lag > maxFollowLag, now > a.keepRowsUntil, r.generation < epoch.Generation:
 		a.dropRows()
 		return cluster.TableBehind
 	case lag > behindAfter:

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/shortcut"
 )
 
 // Each of a lone adjudicator's threads has a range of buckets, and is the first to take the transactions that begin there. Those that want
@@ -93,6 +94,8 @@ func (t *term) threadsFor(jobs, weight int) int {
 		return 1
 	case t.Threads.Run == nil:
 		return len(t.threads)
+	case t.board.Shortcuts.Takes(shortcut.Threads, false):
+		return min(len(t.threads), jobs)
 	}
 	return min(len(t.threads), jobs, weight/threadWeight)
 }
@@ -156,6 +159,7 @@ func (t *term) reviewRanges(now, length, busy time.Duration) {
 		r.busy[i], total, th.busy = r.busy[i]+th.busy, total+th.busy, 0
 	}
 	r.review(int(100 * total / length))
+	r.wanted = t.board.Shortcuts.Takes(shortcut.Threads, r.wanted)
 	if now >= r.reported+reportEvery {
 		t.reportRanges(now)
 	}

@@ -269,7 +269,7 @@ func (s *session) StartCall(in Batch, c *Call) Start {
 		return NotStarted
 	}
 	mayCall := !c.OnlyReads && s.mayCall(t)
-	calls := mayCall && t.choosesCall(g.Placement, now)
+	calls := mayCall && t.choosesCall(g.board.Shortcuts, now)
 	if !calls && !b.mayAttempt(c, now) {
 		if mayCall {
 			s.toAttempt = t

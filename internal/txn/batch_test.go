@@ -226,7 +226,7 @@ func TestHeavyTemplateIsPlacedSoonAndStaysWhileItWouldBeRerun(t *testing.T) {
 		}
 	}
 	template.steps.Store(int64(heavy.steps))
-	if learn(true); !template.choosesCall(Learnt, 2*probePeriod) || !s.mayCall(&template) {
+	if learn(true); !template.choosesCall(nil, 2*probePeriod) || !s.mayCall(&template) {
 		t.Error("it is attempted at its gateway")
 	}
 	if learn(false); s.mayCall(&template) {

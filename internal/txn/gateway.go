@@ -127,9 +127,8 @@ type Gateway struct {
 	// Sched is what Env returns. It may be replaced before the first session.
 	Sched sched.Env
 	// These may be set before the first session.
-	Placement Placement
-	Sizes     Sizes
-	Scratch   func() (spill.File, error)
+	Sizes   Sizes
+	Scratch func() (spill.File, error)
 
 	// The rest belongs to the core. epoch is the newest known, and following the frontier's.
 	epoch     *cluster.Epoch

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/txn/admission"
 )
 
@@ -15,18 +16,6 @@ import (
 // attempt that is going to conflict is wasted, with its reads and its large request. So a gateway notes for each template how its
 // attempts fare. Once most have conflicted, its transactions go to the adjudicator as calls. One in every probePeriod is
 // still attempted here, and by those the template comes back. This only schedules: either way gives the same answers.
-
-// Placement says where first attempts are made.
-type Placement uint8
-
-const (
-	// Learnt is what a node does.
-	Learnt Placement = iota
-	// AtGateway makes no calls, and AtAdjudicator makes one whenever it may. They are for the simulator and for measurements,
-	// and are off since each is the dearer way for some loads. See journal/clients-loop.md.
-	AtGateway
-	AtAdjudicator
-)
 
 const (
 	probePeriod = 200 * time.Millisecond
@@ -155,9 +144,9 @@ func (t *Template) noteLeftToRun(now time.Duration) {
 }
 
 // choosesCall reports whether the template's next transaction is to be a call.
-func (t *Template) choosesCall(p Placement, now time.Duration) bool {
-	if p != Learnt {
-		return p == AtAdjudicator
+func (t *Template) choosesCall(shortcuts *shortcut.Switches, now time.Duration) bool {
+	if mode := shortcuts.Ask(shortcut.Calls); mode != shortcut.Usual {
+		return mode == shortcut.Forced
 	}
 	last := t.attemptedAt.Load()
 	switch {
@@ -252,11 +241,11 @@ func (r *runner) choosePlacement() {
 		return
 	}
 	g := r.g
-	if r.template = g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes]); r.template == nil && g.Placement == AtAdjudicator {
+	if r.template = g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes]); r.template == nil && g.board.Shortcuts.Takes(shortcut.Calls, false) {
 		r.addTemplate(maxTemplateMemory)
 	}
 	chosen := r.toAttempt
-	if r.toAttempt = nil; r.template == nil || r.template == chosen || !r.template.choosesCall(g.Placement, g.env.Now()) {
+	if r.toAttempt = nil; r.template == nil || r.template == chosen || !r.template.choosesCall(g.board.Shortcuts, g.env.Now()) {
 		return
 	}
 	// Only an attempt can tell beforehand that a name will come with no write.

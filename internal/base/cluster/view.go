@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/wire"
 )
 
@@ -326,6 +327,9 @@ func (v *View) EverSecured() clock.Timestamp {
 
 // Board is where a node's cores post what the others may read at any time.
 type Board struct {
+	// Shortcuts is nil but in the simulator and in a lab. It is set before any core is made.
+	Shortcuts *shortcut.Switches
+
 	Self  Process
 	Clock *clock.Steady
 	// Formats are those that the process speaks. The simulator sets others than this release's, before the cores are made.

@@ -32,6 +32,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/harness/check/history"
 )
 
@@ -48,6 +49,7 @@ type Options struct {
 	// Dir is a lab that is already up. If it is empty the check starts its own, as the next two say.
 	Dir          string
 	Placement    string
+	Shortcuts    shortcut.Modes
 	NodesPerSite int
 
 	// Seed decides the faults and each client's transactions, though not how they interleave.
@@ -134,6 +136,7 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 			}
 		}()
 		up := []string{"up", "--placement", options.Placement, "--nodes-per-site", strconv.Itoa(options.NodesPerSite),
+			"--shortcuts", options.Shortcuts.String(),
 			"--seed", strconv.FormatUint(options.Seed, 10), "--repair-after", repairAfter.String()}
 		if len(attacks) > 0 {
 			up, l.files = append(up, "--secure"), hostileFiles

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/config"
 	"tidewater/internal/base/ports"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/harness/lab/fault"
 )
 
@@ -27,6 +28,8 @@ type Options struct {
 	Cores int
 	// Secure turns on TLS everywhere, and a password.
 	Secure bool
+	// Shortcuts says which of the commit path's the nodes take.
+	Shortcuts shortcut.Modes
 	// Cluster holds the settings of the cluster file. The lab fills in its name and its nodes.
 	Cluster config.Cluster
 
@@ -58,7 +61,7 @@ func (o Options) validate() error {
 
 // create writes a lab's files. It writes lab.json last, so a folder holds a whole lab or none.
 func create(dir string, o Options) error {
-	l := &Lab{dir: dir, Seed: o.Seed, RTT: [3]float64(o.RTT), Cores: o.Cores}
+	l := &Lab{dir: dir, Seed: o.Seed, RTT: [3]float64(o.RTT), Cores: o.Cores, Shortcuts: o.Shortcuts}
 	if l.Seed == 0 {
 		l.Seed = 1 + rand.Uint64N(1e9)
 	}

@@ -26,6 +26,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/harness/lab/fault"
 )
 
@@ -43,6 +44,8 @@ type Lab struct {
 	RTT [3]float64 `json:"rtt_ms"`
 	// Cores is how many cores the nodes are confined to, or 0.
 	Cores int `json:"cores"`
+	// Shortcuts says which of the commit path's the nodes take.
+	Shortcuts shortcut.Modes `json:"shortcuts,omitzero"`
 	// A secure lab has the Password of the user tidewater, and the file of the Authority to trust.
 	Password  string `json:"password,omitempty"`
 	Authority string `json:"authority,omitempty"`

@@ -16,7 +16,7 @@ import (
 )
 
 // NodeOptions returns what the process of one of the lab's nodes runs with. It differs from a
-// production node in its Machine and in nothing else. The lab must stay open while the process lives.
+// production node in its Machine, and in any Shortcuts that the lab has. The lab must stay open while the process lives.
 func (l *Lab) NodeOptions(name string, logger *slog.Logger) (node.Options, error) {
 	cluster, err := config.Load(l.path(clusterFile))
 	if err != nil {
@@ -63,6 +63,8 @@ func (l *Lab) NodeOptions(name string, logger *slog.Logger) (node.Options, error
 		DataDir:  l.Nodes[self].Data,
 		Machine:  node.Machine{Clock: l.board.Clock(self), FS: disk, Dial: dial, Path: path},
 		Logger:   logger,
+
+		Shortcuts: l.Shortcuts,
 	}, nil
 }
 

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater/internal/base/shortcut"
 )
 
 // Batch is a range of seeds.
@@ -24,20 +27,40 @@ type Batch struct {
 	Lasting, Operator bool
 	// SQL has the clients of every ordinary run speak SQL.
 	SQL bool
+	// Shortcuts, if not nil, take the place of those that each seed draws.
+	Shortcuts *shortcut.Modes
 }
 
 // RunSeed runs one seed, as the batch would.
 func (b Batch) RunSeed(seed uint64, trace Trace) Result {
+	story := (*world).randomStory
 	if b.Lasting {
-		return RunLasting(seed, trace)
+		story = (*world).lastingStory
+	} else if b.Operator {
+		story = (*world).operatorStory
 	}
-	if b.Operator {
-		return run(seed, trace, drawLastingShape, (*world).operatorStory)
+	return run(seed, trace, func(random *rand.Rand) shape {
+		s := b.draw(seed, random)
+		if b.Shortcuts != nil {
+			s.shortcuts = *b.Shortcuts
+		}
+		return s
+	}, story)
+}
+
+func (b Batch) draw(seed uint64, random *rand.Rand) (s shape) {
+	switch {
+	case b.Lasting, b.Operator:
+		return drawLastingShape(random)
+	case b.SQL, seed%4 == 3:
+		s = drawSQLShape(random)
+	default:
+		s = drawShape(random)
 	}
-	if b.SQL {
-		return RunSQL(seed, trace)
+	if isCrossed(seed) {
+		s.cross(random)
 	}
-	return Run(seed, trace)
+	return s
 }
 
 // Report sums up a batch.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/transport"
 )
 
@@ -28,7 +29,7 @@ func (s *shape) cross(random *rand.Rand) {
 	}
 	if s.sqlShape != nil {
 		s.applications, s.calls = []*application{purses}, purses.calls
-		s.attempts = oneOf(random, asCalls, asCalls, s.attempts)
+		s.shortcuts[shortcut.Calls] = oneOf(random, shortcut.Forced, shortcut.Forced, s.shortcuts[shortcut.Calls])
 		return
 	}
 	s.steps = append(s.steps, get, total, lockAs, lockAs, lockAs)

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/server/node"
 	"tidewater/internal/sql/session"
@@ -106,6 +107,7 @@ func (m *machine) start() {
 	p := &process{machine: m, origin: m.between(time.Hour, 2*time.Hour), rate: (m.rand.Float64() - 0.5) / 5000}
 	p.board = cluster.NewBoard(cluster.Process{Node: m.id, Boot: cluster.Boot(m.rand.Uint64() | 1)}, p)
 	p.board.Formats = cmp.Or(m.formats, wire.Spoken)
+	p.board.Shortcuts = shortcut.New(m.shortcuts, uint64(p.board.Self.Boot))
 	p.board.Room.Store(new(m.room))
 	if m.busy {
 		p.board.Figures.Store(&cluster.Figures{Commits: 1000})
@@ -146,7 +148,6 @@ func (m *machine) start() {
 		m.fail("progress", "%s cannot start: %v", m.id, err)
 		return
 	}
-	p.cores.Gateway.Placement = p.placement()
 	if p.rows == (adjudicator.RowLimits{}) && p.board.Self.Boot%2 == 0 {
 		p.cores.Adjudicator.TurnRecords = 1 // A drawn run has too few clients to fill a real turn.
 	}

@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/txn"
 )
 
-func withCalls(s *shape) { s.attempts = asCalls }
+func withCalls(s *shape) { s.shortcuts[shortcut.Calls] = shortcut.Forced }
 
 // call sends a prepared statement, and returns at once.
 func (t *terminal) call(text string, args ...any) *terminal {

@@ -85,6 +85,6 @@ func TestThreadsReadTheClockInOrder(t *testing.T) {
 				}
 			}
 			s.expect(s.adjudicator().counters().TypedCalls.Load() > 0, "some were calls")
-		}, withSQL, inRanges, func(s *shape) { s.attempts = asCalls })
+		}, withSQL, inRanges, withCalls)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
+	"tidewater/internal/base/shortcut"
 )
 
 const ms = time.Millisecond
@@ -65,6 +66,7 @@ type shape struct {
 	ranges int
 	// gathering is for how long an adjudicator leaves its mail, so that its batches are as long as a busy one's.
 	gathering time.Duration
+	shortcuts shortcut.Modes
 	// sqlShape is nil unless the clients speak SQL.
 	*sqlShape
 }
@@ -75,6 +77,7 @@ func plainShape() shape {
 		nodes: [...]int{1, 1, 1}, settings: config.Defaults(), segmentBytes: 1 << 20,
 		trips: [...]time.Duration{70 * ms, 110 * ms, 150 * ms},
 		tick:  ms, lag: ms / 10, syncTime: ms, cards: 8, rows: adjudicator.RowLimitsFor(1 << 20), ranges: 1,
+		shortcuts: shortcut.Modes{shortcut.Calls: shortcut.Forced, shortcut.Threads: shortcut.Forced},
 	}
 }
 
@@ -167,6 +170,7 @@ func drawShape(random *rand.Rand) shape {
 	}
 	diskBytes := oneOf[int64](random, 0, 100<<10, 1<<30)
 	s.room = cluster.Room{Free: diskBytes, Total: diskBytes}
+	s.shortcuts = shortcut.Draw(random)
 	return s
 }
 
@@ -182,6 +186,6 @@ func drawLastingShape(random *rand.Rand) shape {
 }
 
 func (s shape) String() string {
-	return fmt.Sprintf("nodes %v, placement %s, adjudicators %d, round trips %v, repair after %v, history %v, %d clients a node on %d cards, faults for %v",
-		s.nodes, s.settings.Placement, s.settings.Adjudicators, s.trips, s.settings.RepairAfter, s.settings.HistoryAge, s.clientsPerNode, s.cards, s.length)
+	return fmt.Sprintf("nodes %v, placement %s, adjudicators %d, round trips %v, repair after %v, history %v, %d clients a node on %d cards, faults for %v, shortcuts %v",
+		s.nodes, s.settings.Placement, s.settings.Adjudicators, s.trips, s.settings.RepairAfter, s.settings.HistoryAge, s.clientsPerNode, s.cards, s.length, s.shortcuts)
 }

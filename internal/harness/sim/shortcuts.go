@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
 )
@@ -47,7 +48,7 @@ func (d *driver) learnShortcut(way protocol, statements []statement) {
 func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 	l, s := d.lender, d.session
 	r, known := l.routes[routeKey(way, statements)]
-	if !known || r.version != s.ShortcutVersion() || !s.Lend(func() {}) {
+	if !known || r.version != s.ShortcutVersion() || !l.parker.client.board.Shortcuts.Allows(shortcut.Loop) || !s.Lend(func() {}) {
 		return false
 	}
 	defer s.Reclaim()

@@ -48,39 +48,11 @@ type Trace struct {
 }
 
 // Run runs one seed. The clients of every fourth speak SQL, and every third is crossed.
-func Run(seed uint64, trace Trace) Result {
-	if seed%4 == 3 {
-		return RunSQL(seed, trace)
-	}
-	return runOrdinary(seed, trace, drawShape)
-}
-
-// RunSQL runs one seed with clients that speak SQL.
-func RunSQL(seed uint64, trace Trace) Result {
-	return runOrdinary(seed, trace, drawSQLShape)
-}
-
-func runOrdinary(seed uint64, trace Trace, draw func(*rand.Rand) shape) Result {
-	return run(seed, trace, func(random *rand.Rand) shape {
-		s := draw(random)
-		if isCrossed(seed) {
-			s.cross(random)
-		}
-		return s
-	}, (*world).randomStory)
-}
-
-// RunLasting runs one seed with faults that stay, and requires commits in spite of them.
-func RunLasting(seed uint64, trace Trace) Result {
-	return run(seed, trace, drawLastingShape, (*world).lastingStory)
-}
+func Run(seed uint64, trace Trace) Result { return Batch{}.RunSeed(seed, trace) }
 
 func run(seed uint64, trace Trace, draw func(*rand.Rand) shape, story func(*world)) Result {
 	random := rand.New(rand.NewPCG(seed, 0x7469646577617465))
 	s := draw(random)
-	if s.sqlShape != nil {
-		s.onlyClosures = seed%4 == 3
-	}
 	w := newWorld(s, random)
 	w.trace, w.verbose = trace.To, trace.Messages
 	w.tracef("seed %d: %v", seed, w.shape)

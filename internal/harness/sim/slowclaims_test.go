@@ -83,6 +83,6 @@ func TestClaimThatIsSentBackGetsItsTurn(t *testing.T) {
 		for _, c := range all {
 			c.await()
 		}
-	}, withSQL, spread, func(s *shape) { s.attempts = onlyAtGateways })
+	}, withSQL, spread, func(s *shape) { s.rerunsAtGateways = true })
 	knownbug.Always(t, "claim-that-is-sent-back-starves", evidence)
 }

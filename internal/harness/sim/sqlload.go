@@ -240,9 +240,8 @@ type sqlShape struct {
 	protocols []protocol
 	// schemaChanges is the share of such transactions.
 	schemaChanges float64
-	attempts      attempts
-	// onlyClosures leaves out typed programs.
-	onlyClosures bool
+	// rerunsAtGateways has the adjudicator send every loser back.
+	rerunsAtGateways bool
 }
 
 // drawSQLShape is drawShape for clients that speak SQL.
@@ -257,10 +256,10 @@ func drawSQLShape(random *rand.Rand) shape {
 	// A transaction of SQL costs ten times one of the simulator's own.
 	s.think = max(s.think, time.Duration(s.clientsPerNode*(s.nodes[0]+s.nodes[1]+s.nodes[2]))*s.length/400)
 	s.sqlShape = &sqlShape{
-		applications:  oneOf(random, []*application{ferrolink}, []*application{ledger}, []*application{ferrolink}, []*application{ledger}, []*application{ferrolink, ledger}, []*application{visits}),
-		protocols:     oneOf(random, []protocol{simple}, []protocol{prepared}, []protocol{simple, unnamed, prepared}),
-		schemaChanges: oneOf(random, 0, 0.02, 0.08),
-		attempts:      oneOf(random, allAttempts...),
+		applications:     oneOf(random, []*application{ferrolink}, []*application{ledger}, []*application{ferrolink}, []*application{ledger}, []*application{ferrolink, ledger}, []*application{visits}),
+		protocols:        oneOf(random, []protocol{simple}, []protocol{prepared}, []protocol{simple, unnamed, prepared}),
+		schemaChanges:    oneOf(random, 0, 0.02, 0.08),
+		rerunsAtGateways: random.IntN(6) == 0,
 	}
 	share := oneOf(random, 0.25, 1)
 	for _, app := range s.applications {

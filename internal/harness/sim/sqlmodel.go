@@ -12,12 +12,13 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
 
-// sqlJudge walks the order with a model: one plain SQL engine, with no reruns, on a database in memory. A serializable
+// sqlJudge walks the order with a model: one plain SQL engine, with no reruns and no shortcuts, on a database in memory. A serializable
 // commit is run alone just before its place, and any other transaction at its snapshot. It must give the answers that
 // its client got, and write what the log has. So every write of a user's row must be some transaction's, and only once.
 type sqlJudge struct {
@@ -48,7 +49,9 @@ type trial struct {
 func (j *judge) checkSQL() {
 	s := &sqlJudge{judge: j, db: txntest.New(txntest.Options{}), sequences: map[string]bool{}, kept: map[*accepted][]drawnValue{}}
 	s.spy, s.backfilled = &lockSpy{Database: s.db}, map[string][]keys.Table{}
-	s.driver = newDriver(session.NewEngine(), s.spy)
+	plain := session.NewEngine()
+	plain.UseShortcuts(exec.UsualShortcuts().Without(exec.AllShortcuts))
+	s.driver = newDriver(plain, s.spy)
 	defer s.driver.session.Close()
 	explained := map[*accepted]bool{}
 	for _, t := range s.trials() {

@@ -3,36 +3,14 @@ package sim
 import (
 	"cmp"
 	"math/rand/v2"
+
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/base/keys"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/filter"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
-
-// attempts is where and by what a run's attempts are made. Whichever it is, the model makes them in one plain way,
-// so a new engine or placement needs only a constant here, and its case in reruns.
-type attempts uint8
-
-const (
-	asANodeDoes attempts = iota
-	// withoutDeltas runs every loser again, and onlyAtGateways does that at its gateway.
-	withoutDeltas
-	onlyAtGateways
-	// asCalls makes first attempts beside the adjudicator whenever that may be, since few runs are busy enough to learn it.
-	asCalls
-)
-
-var allAttempts = []attempts{asANodeDoes, asCalls, asCalls, withoutDeltas, onlyAtGateways}
-
-func (p *process) placement() txn.Placement {
-	if p.sqlShape == nil || p.attempts == asCalls { // Only some of the small programs have a template.
-		return txn.AtAdjudicator
-	}
-	return txn.Learnt
-}
 
 // reruns gives a process its SQL engine, if it is to have one, and returns what its adjudicator runs requests with.
 // There is no watchdog, which goes by the clock: reruns are bounded by their count of work alone.
@@ -43,14 +21,9 @@ func (p *process) reruns() adjudicator.Reruns {
 	sched.PinWeak()
 	p.sql = session.NewEngineIn(scheduler{p})
 	p.sql.NameNode(string(p.id))
-	if p.onlyClosures {
-		p.sql.UseOnlyClosures()
-	}
+	p.sql.FollowShortcuts(p.board.Shortcuts)
 	r := adjudicator.Reruns{Run: p.newRunner(), ApplyDelta: types.ApplyDelta, Compile: filter.CompileCounted}
 	r.Open = txn.Routines(p.sql.OpenRoutine)
-	if p.attempts == withoutDeltas {
-		r.ApplyDelta = func(_, _, _, _, _ []byte) ([]byte, keys.ColumnMask, bool) { return nil, keys.Whole, false }
-	}
 	return r
 }
 
@@ -58,7 +31,7 @@ func (p *process) newRunner() adjudicator.Runner {
 	switch {
 	case p.sqlShape == nil:
 		return txn.NewRunner(rerun)
-	case p.attempts == onlyAtGateways:
+	case p.rerunsAtGateways:
 		return func(adjudicator.Source, []byte, adjudicator.Allowance) adjudicator.Result {
 			return adjudicator.Result{Ending: adjudicator.NeedsGateway}
 		}
@@ -69,5 +42,5 @@ func (p *process) newRunner() adjudicator.Runner {
 // adjudicatorThreads has the core take the threads' steps itself, in a seeded order. In a drawn run each process has a number of its own.
 func (p *process) adjudicatorThreads() adjudicator.Threads {
 	random := rand.New(rand.NewPCG(uint64(p.board.Self.Boot), 2))
-	return adjudicator.Threads{Count: cmp.Or(p.ranges, oneOf(random, 1, 2, 3, 8)), NewRunner: p.newRunner, Always: true}
+	return adjudicator.Threads{Count: cmp.Or(p.ranges, oneOf(random, 1, 2, 3, 8)), NewRunner: p.newRunner}
 }

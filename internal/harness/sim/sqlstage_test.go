@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/shortcut"
 )
 
 // withSQL gives a script's nodes their SQL engines, and the tables of Ferrolink and the ledger with 8 cards and wallets.
 func withSQL(s *shape) {
 	s.sqlShape, s.cards = &sqlShape{applications: []*application{ferrolink, ledger}}, 8
+	s.shortcuts[shortcut.Calls] = shortcut.Usual
 }
 
 // terminal is a connection that a script types at. Each transaction is judged on the model, as in a random run.

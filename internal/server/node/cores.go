@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/base/config"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/sched"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/control"
 	"tidewater/internal/sql/migrate"
 	"tidewater/internal/storage/commitlog"
@@ -115,6 +116,9 @@ func Assemble(p Parts) (*Cores, error) {
 	c.Verifier.SetPace(p.VerifyPace)
 	c.Adjudicator = adjudicator.New(p.Env(actor.Adjudicator), p.Board, p.Reruns)
 	c.Adjudicator.RowLimits, c.Adjudicator.Threads = p.RowLimits, p.Threads
+	if p.Board.Shortcuts.Mode(shortcut.Threads) == shortcut.Forced {
+		c.Adjudicator.Threads.Always = true
+	}
 	c.logs.HasLine = c.hasLine
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
 	c.Gateway.Measure, c.Gateway.Sched = c.withAdjudicator(p.Measure), p.Sched

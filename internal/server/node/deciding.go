@@ -2,10 +2,12 @@ package node
 
 import (
 	"log/slog"
+	"runtime"
 	"sync"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/crew"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/sql/filter"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/sql/types"
@@ -28,6 +30,15 @@ func (d *deciding) reruns() adjudicator.Reruns {
 
 func (d *deciding) threads(count int) adjudicator.Threads {
 	return adjudicator.Threads{Count: count, NewRunner: d.newRunner, Run: d.crew.Run}
+}
+
+// threadCount gives a lab's node several even if it has too few cores to gain by them, when they are what is being tested.
+func threadCount(shortcuts *shortcut.Switches) int {
+	count := adjudicator.ThreadsFor(runtime.GOMAXPROCS(0))
+	if mode := shortcuts.Mode(shortcut.Threads); mode == shortcut.Forced || mode == shortcut.Random {
+		return max(count, 3)
+	}
+	return count
 }
 
 func (d *deciding) newRunner() adjudicator.Runner {

@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -23,6 +22,7 @@ import (
 	"tidewater/internal/base/config"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/sched"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/server/pgwire"
 	"tidewater/internal/server/status"
@@ -213,7 +213,9 @@ func (n *node) runProcess(ctx context.Context) error {
 	defer die(nil)
 	board := cluster.NewBoard(cluster.Process{Node: cluster.NodeID(n.Name), Boot: cluster.Boot(rand.Uint64() | 1)}, n.Machine.Clock)
 	p := &process{alive: alive, machinery: newMachinery(board, n.Machine.Clock, n.Logger, func(err error) { die(crash{err}) })}
+	board.Shortcuts = shortcut.New(n.Shortcuts, uint64(board.Self.Boot))
 	sql := session.NewEngine()
+	sql.FollowShortcuts(board.Shortcuts)
 	p.sql = sql
 	sql.NameNode(n.Name)
 	sql.FollowFormat(board.Format)
@@ -230,7 +232,7 @@ func (n *node) runProcess(ctx context.Context) error {
 		OpenEngine: n.openEngine,
 		Remnant:    store.ReadRemnant(n.Machine.FS, n.storeDir()),
 		Reruns:     deciding.reruns(),
-		Threads:    deciding.threads(adjudicator.ThreadsFor(runtime.GOMAXPROCS(0))),
+		Threads:    deciding.threads(threadCount(board.Shortcuts)),
 		RowLimits:  adjudicator.RowLimitsFor(rowMemory(n.Cluster)),
 		VerifyPace: verify.Usual,
 		NewParker:  txn.NewParker,
@@ -259,7 +261,8 @@ func (n *node) runProcess(ctx context.Context) error {
 	}, listen.Guarded(peers, n.files.strangers))
 	p.loops[actor.Gateway].pacer = &pacer{poller: poller, inFlight: p.Gateway.InFlight}
 	p.clients = pgwire.NewServer(pgwire.Options{
-		Engine: sql, Database: p.Gateway, Logger: n.Logger, Poller: poller, MaxConnections: n.files.sessions, SpareLogins: n.files.strangers,
+		Shortcuts: board.Shortcuts,
+		Engine:    sql, Database: p.Gateway, Logger: n.Logger, Poller: poller, MaxConnections: n.files.sessions, SpareLogins: n.files.strangers,
 		OnAnswer: n.noteAnswer, Status: func() []byte { return n.statusJSON(p) }, TLS: n.tls.clients, Passwords: n.passwords.Load().list,
 		Node: n.Name, ForwardCancel: p.cancels.forward, OnError: n.errors.count, Audit: n.audit,
 	})

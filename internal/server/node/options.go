@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/config"
+	"tidewater/internal/base/shortcut"
 )
 
 // Options say which node to run.
@@ -30,6 +31,8 @@ type Options struct {
 	Machine  Machine
 	Security Security
 	Logger   *slog.Logger
+	// Shortcuts are as usual but in a lab, where they can be forced so that a light load tests them. See journal/guards.md.
+	Shortcuts shortcut.Modes
 }
 
 // Machine is everything outside the process that can fail. A production node gets RealMachine, and

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/transport/nowait"
 )
 
@@ -79,7 +80,10 @@ func (c *conn) joinLoop() {
 
 // mayLend reports whether the connection's next request is likely to be one for its loop.
 func (c *conn) mayLend() bool {
-	if len(c.loan.routes) == 0 || c.loan.misses >= maxMisses || c.taken < len(c.in) || cap(c.in) > 2*maxLoopBytes {
+	if len(c.loan.routes) == 0 || c.taken < len(c.in) || cap(c.in) > 2*maxLoopBytes {
+		return false
+	}
+	if !c.server.opts.Shortcuts.Takes(shortcut.Loop, c.loan.misses < maxMisses) {
 		return false
 	}
 	c.dropLapsedRoutes()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/sql/session"
 )
 
@@ -94,7 +95,9 @@ func (c *conn) learnRoutes() {
 		}
 		c.loan.routes.add(r)
 	}
-	c.adoptRoutes(c.server.routes.of(settings))
+	if c.server.opts.Shortcuts.Allows(shortcut.Patterns) {
+		c.adoptRoutes(c.server.routes.of(settings))
+	}
 }
 
 // routeOfRequest reports false if the request that is ending has no route, or the connection has just that one.

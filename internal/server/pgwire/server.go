@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/base/audit"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/quota"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/transport/listen"
 	"tidewater/internal/transport/nowait"
@@ -36,6 +37,8 @@ type Options struct {
 	Engine   *session.Engine
 	Database txn.Database
 	Logger   *slog.Logger
+	// Shortcuts is nil but in a lab.
+	Shortcuts *shortcut.Switches
 	// Poller, if set, watches the clients' sockets.
 	Poller *nowait.Poller
 	// Status returns the JSON that SELECT tidewater.status() shows. It must not wait for other nodes.
