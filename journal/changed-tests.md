@@ -31,7 +31,7 @@ Nearly every old test was wrong. But several changes excused more than was neede
 | the quick large reader | f195c0fa | the promise changed: such a reader now wins, so writers wait | it was not: their wait had no bound. **Restored**: a second and two round trips. The longest is 1.03 s |
 | `TestPartitionIsLoadedWhileItsParentGetsAKey` | 6afaac37 | its wider form was never committed | it never had a change wait and then commit, as `pg_restore` needs. **It now has** |
 | the sweeps' crashes | e9f3a920 | yes: its seed did not decide its load | **yes**: it has its 60 rounds back, and the same five sweeps |
-| `TestWaryRetryReadsALargeResult` | c89bac4a | no, but a retry is now wary only after a lock | the case without a lock was gone. **Restored**: it has both |
+| a wary retry's large result | c89bac4a | no, but a retry was then wary only after a lock, and now none is | the code that it tested still serves replay, where `TestLargeResultIsReadBesideAnOutdatedRow` tests it |
 | the schema of a seed with tiny pieces | 0847ab69 | yes: no real node sends one tiny piece in a round trip | **yes**: only the installation is quicker |
 | timestamps that are astray | 6da6a4f2 | its step went from 1 µs to `clock.Distinct`, 1.1 µs, with the code's | **yes**, and it now compares two nodes |
 | `TestRoleNeitherLearnsNorForbidsAnothersName` | 47cb1725 | yes: its two roles had one login, which now owns its names | **yes**, between two logins |

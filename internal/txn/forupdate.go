@@ -80,30 +80,15 @@ type statement struct {
 	first bool
 	// uses is how many uses of locked rows came before it.
 	uses int
-	// reserved says that a wary try has asked for what it touches, and acted is as in any of its passes.
-	reserved, acted bool
 	chase
 	// doubt is that with which its passes begin.
 	doubt passDoubt
 }
 
-// Locking implements Open.
+// Locking implements Open. It makes passes until one stands.
 func (s *session) Locking(run func() error) error {
 	st := &statement{run: run, before: s.attempt.clone(), first: s.idle(), uses: len(s.locks.uses)}
-	s.locks.statements++
 	defer s.endStatement()
-	for {
-		if err := s.runUntilLocked(st); err != nil {
-			return err
-		}
-		if again, err := s.reserveIfWary(st); !again || err != nil {
-			return err
-		}
-	}
-}
-
-// runUntilLocked makes passes until one stands.
-func (s *session) runUntilLocked(st *statement) error {
 	defer s.uncover(st)
 	for {
 		p, err := s.runPass(st, 0)
@@ -193,7 +178,6 @@ func (s *session) checkUnchanged(p *pass, rows []keys.Key, lastHolder clock.Time
 	if outdated, err := s.writtenMeanwhile(rows); err != nil || !outdated && !blind {
 		return err
 	}
-	s.locks.statements++
 	return s.abortIfOutdated(p)
 }
 
@@ -245,7 +229,7 @@ func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 	savepoints, began := s.savepoints, s.g.env.Now()
 	err := st.run()
 	p.took = s.g.env.Now() - began
-	p.handles, st.acted = s.savepoints > savepoints, st.acted || p.acted
+	p.handles = s.savepoints > savepoints
 	s.locks.pass = nil
 	if p.unfinished = err == errNeedLocks; p.unfinished {
 		err = nil
@@ -379,15 +363,11 @@ func (s *session) recordGrant(st *statement, p *pass, call *lockCall) (rows []ke
 }
 
 // abortIfOutdated follows the grant of rows that have changed, or changed hands, since a snapshot that cannot move. A client that has a lock acts
-// on what it is shown, so it is told at once.
+// on what it is shown, so it is told at once. Its retry has all up to here reserved, and so can lose only further on.
 func (s *session) abortIfOutdated(p *pass) error {
 	if s.oneMessage {
 		return nil
 	}
-	if s.locks.statements <= s.place.lostAtLock && !s.place.isWary() {
-		s.place.lockLosses = 0
-	}
-	s.place.lockLosses, s.place.lostAtLock = s.place.lockLosses+1, s.locks.statements
 	return s.abortWanting(p, errConflict)
 }
 

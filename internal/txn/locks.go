@@ -49,8 +49,6 @@ type transactionLocks struct {
 	// asked says that there is something to release.
 	asked bool
 	heldRows
-	// statements counts those that may have locked rows.
-	statements int
 	// lost is nil until it has asked for an explicit lock. The core sets it if they are revoked.
 	lost *atomic.Bool
 	// refused has the rows that the present statement has tried for in vain.

@@ -22,6 +22,9 @@ type outdatedRow struct {
 	was, is []byte
 }
 
+// HasOutdatedRows implements Open.
+func (s *session) HasOutdatedRows() bool { return len(s.outdated) > 0 }
+
 // noteOutdated follows the grant of some rows to a statement, which has been taken back. It reports whether the transaction may go on.
 func (s *session) noteOutdated(st *statement, rows []keys.Key) (bool, error) {
 	outdated := slices.Clip(s.outdated)

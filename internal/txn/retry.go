@@ -56,8 +56,6 @@ type place struct {
 	failed time.Duration
 	// lostAgain says that the last two of them touched some of the same rows, or asked for the same range.
 	lostAgain bool
-	// lostAtLock is the number of the locking statement at which it last lost, and lockLosses how often that has been a later one than before.
-	lostAtLock, lockLosses int
 	// floor is the least snapshot that shows what it last conflicted with.
 	floor clock.Timestamp
 	// opening is the fingerprint of the last try's first statement, and took how long that try ran.
@@ -213,8 +211,6 @@ func (p *place) chooseLease(oneMessage bool) {
 	switch p.slow = !oneMessage && p.took > interactiveLease; {
 	case oneMessage:
 		p.lease = oneMessageLease + 2*p.took
-	case p.isWary(): // Each of its statements may take a round trip more.
-		p.lease = longestLease
 	case p.slow:
 		// The margin grows with the tries, since attempts do not all take equally long.
 		p.lease = min(p.took+p.took*time.Duration(p.tries)/4, longestLease)

@@ -357,8 +357,9 @@ type Open interface {
 	// LockingOneByOne runs a statement that Locking has run unseen, and that cannot start over now. It skips the same rows.
 	// As anywhere outside Locking, each row that it lacks is asked for on the spot, which takes a round trip and never moves the snapshot.
 	LockingOneByOne(run func())
-	// Wary reports whether the transaction is a retry that can win only if Locking runs all of its statements.
-	Wary() bool
+	// HasOutdatedRows reports whether it has locked rows that its snapshot has old versions of, as only one that Replays may.
+	// Locking must then run all of its statements, to see that they show nothing of those.
+	HasOutdatedRows() bool
 	// WaitOut comes before a client is told of a lock timeout that no handler has caught. The wait was cut short for the handler's sake, and 55P03 must not come early.
 	WaitOut()
 	// HoldSnapshot keeps the snapshot where it is, whatever is locked, until release is first called.

@@ -47,7 +47,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A store is copied from a site that is seconds away, to spare the adjudicator's machine](store-is-copied-from-a-slow-site.md) |
 | promise | [Timestamps that are ahead lose only 43 s a day](timestamps-return-slowly.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
-| promise | [A retry that has a lock can have its snapshot moved at a plain statement](wary-retry-moves-its-snapshot-between-locks.md) |
 
 ## Limit
 
@@ -870,6 +869,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
 | promise | [With several adjudicators, the cluster could wait for a site and not say so](wait-for-another-log-is-not-reported.md) |
 | promise | [A commit that has been in line then waits for room, beyond its 10 s](wait-for-room-outlasts-the-deadline.md) |
+| promise | [A retry that has a lock could have its snapshot moved at a plain statement](wary-retry-moves-its-snapshot-between-locks.md) |
 | promise | [A removal that was taken back during a cut happened when the cut healed](withdrawn-removal-comes-back.md) |
 | promise | [Some built-in functions took far longer than they were charged](work-is-underestimated.md) |
 | promise | [Deletions and loads that fitted were refused for room](work-that-fits-is-refused-for-room.md) |

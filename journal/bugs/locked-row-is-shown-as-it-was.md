@@ -10,6 +10,6 @@ and under `tidewater.replay` a later read of other columns.
 
 **Cause.** Both were exceptions that we had made on purpose. The first let a doomed try run on, so that the next had all its rows reserved and won within five. The second left the conflict to the replay.
 
-**Fix.** A lock on a row that has changed gives 40001 whenever the snapshot cannot move. Under replay that is left to the first read which would see a difference. After two such losses the next try is wary: it reserves what each statement touches, moves its snapshot, and runs the statement again.
+**Fix.** A lock on a row that has changed gives 40001 whenever the snapshot cannot move. Under replay that is left to the first read which would see a difference. After two such losses the next try was at first *wary*: it reserved what each statement touched, moved its snapshot, and ran the statement again. That [broke another promise](wary-retry-moves-its-snapshot-between-locks.md), and is gone.
 
-**Cost.** A wary try takes a round trip more for each statement that touches new rows, may wait in a plain read, and holds its reservations for up to 4 s. A plain read whose result is too large to hold back is run again (`TestWaryRetryReadsALargeResult`). Under replay, an update of such a row [gave 40001](replay-refuses-the-update-of-a-locked-row.md).
+**Cost.** Each lock can cost a try. Under replay, a plain read whose result is too large to hold back is run again (`TestLargeResultIsReadBesideAnOutdatedRow`), and an update of such a row [gave 40001](replay-refuses-the-update-of-a-locked-row.md).

@@ -9,6 +9,6 @@
 
 **Cause.** A [wary try](locked-row-is-shown-as-it-was.md) moved its snapshot at any statement. So did a fifth try that had missed its turn, at its first write.
 
-**Fix.** A try is wary only once it has a lock, [which leaves a part open](wary-retry-moves-its-snapshot-between-locks.md). The fifth try's late turn is gone: [longer waits](retry-that-commits-at-once-needs-a-sixth-try.md) take its place.
+**Fix.** A try was then wary only once it had a lock, and [now none is](wary-retry-moves-its-snapshot-between-locks.md). The fifth try's late turn is gone: [longer waits](retry-that-commits-at-once-needs-a-sixth-try.md) take its place.
 
 **Cost.** None.

@@ -220,20 +220,57 @@ func (t *terminal) loseAtTwoLocks(rival *terminal) {
 	}
 }
 
-func TestWaryRetryReadsALargeResult(t *testing.T) {
-	t.Parallel()
-	for _, locks := range []bool{false, true} {
-		script(t, func(s *stage) {
-			east, west := s.connect(s.east), s.connect(s.west)
-			east.loseAtTwoLocks(west)
+func TestLargeResultIsReadBesideAnOutdatedRow(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.does("SET tidewater.replay = on")
+		east.does("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 2")
+		west.run("UPDATE seats SET n = 5")
+		east.does("SELECT id FROM seats WHERE id = 1 FOR UPDATE")
+		east.does("SELECT repeat('x', 1000000) FROM generate_series(1, 68)")
+		east.does("ROLLBACK")
+	})
+}
+
+// No reservation can foresee a table that the transaction has yet to name. So each lock may cost a try, but never two.
+func TestRetryComesALockFurtherWithEachTry(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, _ *terminal) {
+		const locks = 6
+		won := false
+		var writers []*terminal
+		for i := range locks {
+			east.run("CREATE TABLE stage%d (id int PRIMARY KEY, n int); INSERT INTO stage%[1]d VALUES (1, 0), (2, 0)", i)
+		}
+		for i := range locks {
+			w := s.connect(s.west)
+			writers = append(writers, w.start(func() {
+				for !won && w.conn.say(sql(fmt.Sprintf("UPDATE stage%d SET n = n + 1", i))).err == nil {
+				}
+			}))
+		}
+		// try returns how many locks it got.
+		try := func() int {
 			east.run("BEGIN")
-			if east.run("SELECT n FROM seats WHERE id = 1"); locks {
-				east.run(lockSeat, 2, "UPDATE")
+			for i := range locks {
+				east.run("SELECT n FROM stage%d WHERE id = 1", i)
+				s.runFor(60 * ms)
+				if east.send(fmt.Sprintf("SELECT n FROM stage%d WHERE id = 2 FOR UPDATE", i)).await().last.err != nil {
+					east.run("ROLLBACK")
+					return i
+				}
 			}
-			east.does("SELECT repeat('x', 1000000) FROM generate_series(1, 68)")
 			east.run("COMMIT")
-		}, withSQL)
-	}
+			return locks
+		}
+		for last := -1; last < locks; {
+			got := try()
+			s.expect(got > last, "a try gets more than the last one's %d locks, and not %d", last, got)
+			last = got
+		}
+		won = true
+		for _, w := range writers {
+			w.await()
+		}
+	})
 }
 
 func TestQueueInASubqueryConflictsOnlyOverWhatRejectedARow(t *testing.T) {

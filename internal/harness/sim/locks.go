@@ -53,7 +53,7 @@ func (x *execution) statement(s step) {
 	if x.err != nil {
 		return
 	}
-	if !interactive || !s.locks() && !open.Wary() {
+	if !interactive || !s.locks() && !open.HasOutdatedRows() {
 		x.do(s)
 		return
 	}

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 )
 
@@ -63,11 +61,9 @@ func TestRetryThatLocksNothingKeepsItsSnapshot(t *testing.T) {
 
 func TestRetryMovesItsSnapshotOnlyAtALock(t *testing.T) {
 	t.Parallel()
-	var evidence error
-	if updateAfterTwoLostLocks(t, fmt.Sprintf(lockSeat, 2, "UPDATE")) == "" {
-		evidence = errors.New("an UPDATE saw a commit from after its transaction's last lock")
+	if got := updateAfterTwoLostLocks(t, fmt.Sprintf(lockSeat, 2, "UPDATE")); got != pgerr.SerializationFailure {
+		t.Errorf("the second of two overlapping writers got %q", got)
 	}
-	knownbug.Always(t, "wary-retry-moves-its-snapshot-between-locks", evidence)
 }
 
 func TestLargeUpdateThatStoresTheTimeWinsBesideSharers(t *testing.T) {

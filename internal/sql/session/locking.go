@@ -21,19 +21,19 @@ func (s *Session) runOp(r *runner, o *op) error {
 	}
 	// A lock that is not foreseen is taken all the same, but cannot move the snapshot.
 	foreseen := locks(o) || o.argsBy != nil && locks(&op{statement: o.argsBy})
-	if !foreseen && !open.Wary() {
+	if !foreseen && !open.HasOutdatedRows() {
 		return r.run(o)
 	}
 	r.op = o
 	if !foreseen {
-		return s.runWarily(open, r, o)
+		return s.runBesideOutdated(open, r, o)
 	}
 	return s.runLocking(open, r, func() error { return r.run(o) })
 }
 
-// runWarily is for a statement of a wary retry that locks nothing. If it only reads, and its result is too large to hold back,
-// it is run once more as in any other try.
-func (s *Session) runWarily(open txn.Open, r *runner, o *op) error {
+// runBesideOutdated is for a statement that locks nothing, in a transaction that has outdated rows. If it only reads, and its result
+// is too large to hold back, it is run once more as any other is.
+func (s *Session) runBesideOutdated(open txn.Open, r *runner, o *op) error {
 	r.seed()
 	start, random := len(r.out), r.random
 	answer := s.runLocking(open, r, func() error { return r.run(o) })

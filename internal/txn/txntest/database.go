@@ -315,8 +315,8 @@ func (o *open) SetName(name string) { o.opts.Name = name }
 
 func (o *open) LockingOneByOne(run func()) { run() }
 
-// Wary implements txn.Open.
-func (o *open) Wary() bool { return false }
+// HasOutdatedRows implements txn.Open.
+func (o *open) HasOutdatedRows() bool { return false }
 
 // WaitOut implements txn.Open.
 func (o *open) WaitOut() {}
