@@ -7,7 +7,7 @@ Each holder also decoded every entry, and encoded it again for each subscriber, 
 
 ## What we built
 
-- **The log's leader keeps an entry for the next one**, and writes and sends both together ([group.go](../internal/storage/commitlog/group.go)). It does so from 100 KB a second, where the nearest site is 42 ms away or more,
+- **The log's leader keeps an entry for the next one**, and writes and sends both together (`commitlog/group.go`, [since removed](#one-pace-and-no-groups)). It does so from 100 KB a second, where the nearest site is 42 ms away or more,
   and not while any client has waited in line for a row in the last second. So a quiet cluster, short links and the turns of a lock keep their pace. The adjudicator and the entries are as they were.
 - **A raw feed** is the entries' own bytes. It goes to the holder's own node, and to those of its site that store half the buckets or more. A follower decodes into memory that it uses again.
 - **Datagrams of one size pass the kernel as one message** (`UDP_SEGMENT` and `UDP_GRO`).
@@ -38,3 +38,16 @@ The aim was 1.3 cores. An idle lab takes 0.9, and a request at that rate still w
 - That half the entries would halve the messages and the scheduler. Sending, receiving and the courier fell only from 32 to 29 µs, and the scheduler not at all. The loop's trips to the stores took up the rest, and a lab's nodes got six threads in place of four.
 - That datagrams are dear by the packet. At the rates that we could compare, the cost is the wake-up of the receiver.
 - That short runs show the steady cost. In a virtual machine, the first touch of the heap was 14 of 165 µs in one of them.
+
+## One pace, and no groups
+
+Traced entry by entry at 45,000 a second, a commit waited 2.2 ms for its entry to close, and 2.4 ms more for that entry's group. The rule that chose
+the groups went by the load and by other nodes' processors, so it added that wait just when the cluster was behind.
+
+| pace | µs a commit at 150,000 a second | median above the floor |
+| --- | --- | --- |
+| entries of 4 ms, rounds of 2 | 68, 60, 59 | 16, 14, 14 ms |
+| entries of 2 ms, rounds of 1 | 69, 66, 66 | 10, 10, 10 ms |
+
+Those are of a trial that had one sync for an entry and cheaper calls, on 32 cores. In it, entries of 8 ms saved only 2.7 µs at 100,000 a second.
+So the groups are gone, and one constant sets the pace: `entryEvery` in the adjudicator. Light loads pay for that with more entries.

@@ -119,7 +119,6 @@ func Assemble(p Parts) (*Cores, error) {
 	if p.Board.Shortcuts.Mode(shortcut.Threads) == shortcut.Forced {
 		c.Adjudicator.Threads.Always = true
 	}
-	c.logs.HasLine = c.hasLine
 	c.Gateway = txn.NewGateway(p.Env(actor.Gateway), p.Board, c.store, follower.Written(), p.NewParker)
 	c.Gateway.Measure, c.Gateway.Sched = c.withAdjudicator(p.Measure), p.Sched
 	c.Gateway.ScanSlots = p.ScanSlots
@@ -130,10 +129,6 @@ func Assemble(p Parts) (*Cores, error) {
 		actor.Control: ctl, actor.CommitLog: c.logs, actor.Adjudicator: c.Adjudicator, actor.Frontier: follower, actor.Gateway: c.Gateway,
 	}
 	return c, nil
-}
-
-func (c *Cores) hasLine() bool {
-	return c.Adjudicator.Counters.Queued.Load()+c.Adjudicator.Counters.BehindLocks.Load() > 0
 }
 
 // withAdjudicator adds the adjudicator's load and queue to what measure returns.

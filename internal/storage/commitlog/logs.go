@@ -27,9 +27,6 @@ type Logs struct {
 	readersAfter clock.Timestamp
 	// foundBytes is the size of the logs at the start, if the disk had not been measured by then.
 	foundBytes int64
-	// HasLine, if set before the core runs, reports whether clients wait in line for rows at this node's adjudicator.
-	// Each of their turns lasts until a commit is durable.
-	HasLine func() bool
 
 	epoch *cluster.Epoch
 	early actor.Early
@@ -38,7 +35,6 @@ type Logs struct {
 	subscriptions     []*subscription
 	trim              actor.Every
 	restoring         restoring
-	group             groupCommit
 	// boots and used are what their files say.
 	boots     boots
 	used      bool
@@ -208,14 +204,15 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 	}
 	switch m := message.(type) {
 	case *cluster.Epoch:
-		l.releaseGroup()
 		l.enter(m)
 	case *Unsaved:
 		l.takeUnsaved(m)
 	case *Proposed:
 		l.takeProposed(m)
 	case *Append:
-		l.takeAppend(m)
+		if r := l.replica(m.Name); r != nil && r.voter != nil {
+			r.add(m.Entry)
+		}
 	case *progress:
 		l.hear(from, m)
 	case *push:
@@ -236,7 +233,6 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 		}
 	case *Seal:
 		if m.Revision == l.epoch.Revision && int(m.Name.Log) < len(l.epoch.Logs) {
-			l.releaseGroup()
 			l.board.Sealed.Store(uint64(m.Revision))
 			l.ensure(m.Name.Log).takeSeal(m)
 		}
@@ -292,7 +288,7 @@ func (l *Logs) hear(from cluster.Process, m *progress) (*voter, *peer) {
 // Flush implements actor.Core.
 func (l *Logs) Flush() time.Duration {
 	now, view := l.env.Now(), l.board.View.Load()
-	wait := l.tendGroup(now)
+	wait := idleWait
 	var stuck, shipping bool
 	l.mend(view, now)
 	l.raiseWatermark(now)

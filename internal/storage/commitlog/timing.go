@@ -23,7 +23,7 @@ const (
 	spareLag = 500 * time.Millisecond
 	// catchUpPause comes between the messages to a voter that is behind. It is half the time between
 	// entries, so the voter does catch up.
-	catchUpPause = 2 * time.Millisecond
+	catchUpPause = time.Millisecond
 
 	// A small write that takes writeTimeout is stuck.
 	writeTimeout = time.Second
