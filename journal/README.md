@@ -28,6 +28,7 @@ Start with the first three.
 | [warm-heirs](warm-heirs.md) | How do roles stay with the nodes that have the rows, and the processors? |
 | [backlog](backlog.md) | Where does a fail-over's time go under load, and in what order is its backlog worked off? |
 | [room-for-calls](room-for-calls.md) | When does the adjudicator give up calls, and what does that leave it for a backlog? |
+| [every-call](every-call.md) | Which transactions are calls, now that no queue decides it, and what bounds the reads? |
 | [late-stores](late-stores.md) | What does a gateway do about a store that is dead, or only slow? |
 | [returning-nodes](returning-nodes.md) | What does it cost a node to have been away, and how fast may it catch up? |
 | [refilling](refilling.md) | Why was an emptied site slow, and how fast can rows cross between sites? |

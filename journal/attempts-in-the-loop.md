@@ -6,7 +6,7 @@ A sixth of `peak`'s requests, and all of `uniform`'s, seldom conflict, and so ar
 
 ## What we built
 
-- **The loop makes simple attempts** ([batchattempt.go](../internal/txn/batchattempt.go)): up to 32 rows by key, and 250 µs of counted work. It fetches the keys that the arguments name for a whole round,
+- **The loop makes simple attempts** (`txn/batchattempt.go`, [since deleted](every-call.md)): up to 32 rows by key, and 250 µs of counted work. It fetches the keys that the arguments name for a whole round,
   and runs each transaction on one warm runner. An attempt that lacks a row is run again after another trip, up to four. A read first waits for its fresh snapshot, also with no goroutine.
 - **Whatever is not plain is left to the session before anything is sent**: errors, scans, sequences, the clock, `NOWAIT`. The session keeps the admission, the deadline and the freshness that the loop had got.
   A template of which a third is left so stays with the sessions for ten seconds. A loop that is 4 ms behind leaves attempts to them too.

@@ -16,7 +16,7 @@ Fifteen of the nodes' threads were then ready to run, beside eight idle cores.
 
 | change | how we knew | what it gains by itself |
 | --- | --- | --- |
-| **The room for calls opens again** ([room.go](../internal/adjudicator/room.go)). The cost of a call is remembered from when most had room | In four of the overloaded runs, calls fell to a few thousand a second and stayed there. A few calls are dear each, so requests looked cheaper | On a busy host, in one run each, 57,600 calls a second in place of 8,100, and the loops and stores' reads took 24 µs in place of 54 |
+| **The room for calls opens again** (`adjudicator/room.go`). The cost of a call is remembered from when most had room | In four of the overloaded runs, calls fell to a few thousand a second and stayed there. A few calls are dear each, so requests looked cheaper | On a busy host, in one run each, 57,600 calls a second in place of 8,100, and the loops and stores' reads took 24 µs in place of 54 |
 | **Connections share their routes** ([routes.go](../internal/server/pgwire/routes.go)), if their settings and statements are the same | Each of 30,000 connections sent its first request of each kind through its session | In the same two runs, sessions took 1.2 µs a commit in place of 4.6, and of 2.4 to 2.6 on a quiet host |
 | **A spinning helper gives way** ([crew.go](../internal/base/crew/crew.go)), to the kernel's other threads and to the goroutine that it has woken | By reading. Go queues a woken goroutine behind its waker, which then spun for 2 ms | not timed apart |
 | **A stream's burst grows with the sockets' buffers** ([sender.go](../internal/transport/datagram/sender.go)) | A link carries 20 MB a second at peak, and one flush could send 128 KiB | In simulation, a sender that runs every 10 ms is 8.5 ms late, where it fell behind for good. The lab showed no gain that stood out |

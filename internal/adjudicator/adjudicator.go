@@ -67,8 +67,8 @@ type Counters struct {
 	InStretches, Spoiled atomic.Uint64
 	// Ranges has the load of a lone adjudicator's, or is nil.
 	Ranges atomic.Pointer[[]cluster.RangeLoad]
-	// Room is a gauge of what it offers to calls.
-	Room atomic.Int64
+	// Cold is a gauge of its Valve.
+	Cold atomic.Bool
 	Rows RowCounters
 }
 
@@ -150,7 +150,8 @@ type term struct {
 	lastHolders, writingHolders lastHolders
 	contention                  contention
 	calls                       calling
-	room                        roomMeter
+	valve                       valveMeter
+	work                        busyMeter
 	sampling                    actor.Every
 	threads                     []*thread
 	ranges                      ranges
@@ -186,7 +187,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 	a.Counters.Queued.Store(0)
 	a.Counters.BehindLocks.Store(0)
 	a.Counters.BrieflyPostponed.Store(0)
-	a.Counters.Room.Store(0)
+	a.Counters.Cold.Store(false)
 	a.Counters.Ranges.Store(nil)
 	id := slices.IndexFunc(epoch.Logs, func(l cluster.Log) bool { return l.Adjudicator() == a.board.Self })
 	if id >= 0 {
@@ -206,6 +207,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 			}
 		}
 		t.calls = calling{callers: map[*transport.Stream]*templates{}, schema: 1}
+		t.work.since = a.env.Now()
 		t.startThreads()
 		a.term = t
 		t.reservePassedOn()
@@ -280,7 +282,7 @@ func (t *term) gateway(peer cluster.Process) *transport.Stream {
 	i := slices.IndexFunc(t.gateways, func(s *transport.Stream) bool { return s.Peer() == peer })
 	if i < 0 {
 		i, t.gateways = len(t.gateways), append(t.gateways, transport.NewStream(t.env, t.epoch, actor.Adjudicator, peer, actor.Gateway))
-		write(t.gateways[i], roomRecord, &t.room.offered)
+		write(t.gateways[i], valveRecord, &t.valve.told)
 	}
 	return t.gateways[i]
 }
@@ -339,9 +341,7 @@ func (t *term) fromGateway(gateway *transport.Stream, kind record, c *wire.Codec
 }
 
 func (t *term) readRequest(gateway *transport.Stream, c *wire.Codec, admit func(*term, *transport.Stream, *Request)) {
-	defer t.chargeRequests(t.env.Now())
 	if t.request.Fields(c); c.Err() == nil {
-		t.room.requests++
 		admit(t, gateway, &t.request)
 	}
 }
@@ -408,9 +408,7 @@ func (a *Adjudicator) Flush() time.Duration {
 	defer t.noteBusy(a.env.Now())
 	t.readBacklog()
 	t.runCalls()
-	began := a.env.Now()
 	t.decideBatch()
-	t.chargeRequests(began)
 	now := a.env.Now()
 	if t.sweep.Due(now, sweepEvery) {
 		t.forgetDoubtfulRows()
@@ -418,6 +416,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.sweepLocks(now)
 		t.sweepStages(now)
 		t.reviewContention(now)
+		t.reviewValve(now)
 		t.rangeCache.dropIdle(now)
 		t.history.Age(now, a.board.Store.Load().Frontier)
 		t.sendSample(a.board.View.Load().Epoch, now)
@@ -440,7 +439,6 @@ func (a *Adjudicator) Flush() time.Duration {
 	if t.runPostponed() || len(t.runnable)+len(t.calls.due)+t.backlog.len() > 0 {
 		return 0
 	}
-	t.room.turns++
 	return min(t.nextEntry(now)-now, sweepEvery, nextPage)
 }
 

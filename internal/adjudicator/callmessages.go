@@ -73,31 +73,8 @@ func (e *CallEncoder) Append(out *wire.Codec, m *Call) {
 	m.fields(out, &number)
 }
 
-// Room is the share of clients from which an adjudicator would like calls. It tells each gateway at that one's first message,
-// and then of every change. This only schedules: a call that comes all the same is run, or SentBack.
-type Room uint16
-
-// RoomForNone is also that of an adjudicator which is one of several.
-const RoomForNone, RoomForAll Room = 0, 128
-
 // spread is odd, so its multiples take all values below a power of two, and those of successive numbers lie far apart.
 const spread = 79
-
-// Includes reports whether there is room for a client's calls. The same clients stay in, which keeps their connections on one path.
-func (r Room) Includes(ticket uint64) bool {
-	return Room(ticket*spread%uint64(RoomForAll)) < r
-}
-
-// Rooms has that for light calls and that for heavy ones. Postponed work gets only the time that light calls leave, so
-// however much of it waits, it takes none of their room. Rerun is for calls of either weight whose requests would often be run again.
-type Rooms struct{ Light, Heavy, Rerun Room }
-
-// Fields implements wire.Value.
-func (r *Rooms) Fields(c *wire.Codec) {
-	wire.Int(c, &r.Light)
-	wire.Int(c, &r.Heavy)
-	wire.Int(c, &r.Rerun)
-}
 
 // Routine runs the calls of one template. Each of an adjudicator's threads opens one when it first meets the template, which must be quick,
 // and calls it from one goroutine at a time. No watchdog stops a routine, so it must bound its own work.

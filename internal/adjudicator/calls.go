@@ -132,7 +132,6 @@ func (t *term) runCalls() (spent time.Duration) {
 	if len(t.calls.due) == 0 {
 		return 0
 	}
-	defer t.chargeCalls(t.env.Now())
 	for rest := t.calls.due; len(rest) > 0; {
 		count, weight := 0, 0
 		for ; count < len(rest) && !t.isFull(count, weight); count++ {
@@ -387,7 +386,6 @@ func (t *term) awaitRows(c *call, missing []keys.Key, scans []store.Scan, listed
 	if t.probeMoving(c, f, missing); !t.setAside(c, &f.calls) {
 		return
 	}
-	t.room.missed++
 	for _, key := range missing {
 		f.want(key)
 	}
@@ -420,14 +418,12 @@ func (t *term) fetchForCalls(now time.Duration) {
 	if f == nil {
 		return
 	}
-	defer t.chargeCalls(t.env.Now())
 	t.calls.gathering = nil
 	pending, failed, doubts := 1+len(f.scans), false, t.doubts
 	var scanned []*store.Read
 	start := func(read *store.Read) {
 		read.At, read.Deadline = t.fetchAt(), now+callFetchTimeout
 		t.readStores(read, func() {
-			defer t.chargeCalls(t.env.Now())
 			switch {
 			case read.Err != nil:
 				failed = true
@@ -451,6 +447,7 @@ func (t *term) fetchForCalls(now time.Duration) {
 		})
 	}
 	t.Counters.Fetches.Add(1)
+	t.valve.missed += len(f.calls)
 	start(&f.Read)
 	for i := range f.scans {
 		start(&store.Read{Scan: &f.scans[i]})

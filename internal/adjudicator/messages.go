@@ -37,7 +37,7 @@ const (
 	withdrawalRecord
 	templateRecord
 	callRecord
-	roomRecord
+	valveRecord
 )
 
 func write(s *transport.Stream, kind record, v wire.Value) {
@@ -126,7 +126,7 @@ type SpanRead struct {
 func Submit(s *transport.Stream, r *Request) { write(s, requestRecord, r) }
 
 // ReadReplies calls one of four functions for each reply in what a gateway has received.
-func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal), onRoom func(Rooms)) {
+func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLockReply func(*LockReply), onRenewal func(*Renewal), onValve func(Valve)) {
 	for c := format.Decoder(data); c.More(); {
 		var kind record
 		switch wire.Int(&c, &kind); kind {
@@ -145,10 +145,10 @@ func ReadReplies(format wire.Format, data []byte, onVerdict func(*Verdict), onLo
 			if m.Fields(&c); c.Err() == nil {
 				onRenewal(&m)
 			}
-		case roomRecord:
-			var m Rooms
+		case valveRecord:
+			var m Valve
 			if m.Fields(&c); c.Err() == nil {
-				onRoom(m)
+				onValve(m)
 			}
 		default:
 			c.Require(false)

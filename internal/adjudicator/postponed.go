@@ -50,10 +50,7 @@ func (t *term) resume(x *txn) {
 // A queue that has stood through the turn gets a whole budget, so that newcomers cannot starve it.
 func (t *term) runPostponed() (waited bool) {
 	b := &t.budget
-	if waited = b.queue.jobs > 0; waited {
-		defer t.notePostponedWork(t.env.Now(), t.room.threadLoad)
-	}
-	if b.queueStood {
+	if waited = b.queue.jobs > 0; b.queueStood {
 		b.spent = 0
 	}
 	// Jobs that turn out cheap are charged nothing. So a class that only seemed slow leaves the queue as fast as it would have been read.

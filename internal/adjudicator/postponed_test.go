@@ -78,7 +78,7 @@ type crowd struct {
 func newCrowd(t *testing.T) *crowd {
 	c := &crowd{bench: newBench(t), had: map[string]time.Duration{}, templates: map[string]*Template{}}
 	c.reruns.Open = func(template []byte) Routine { return slowRoutine{crowd: c, template: template} }
-	c.term.beginRoomPeriod(Rooms{RoomForAll, RoomForAll, RoomForAll}, c.env.Time)
+	c.term.setValve(Warm, c.env.Time)
 	c.runFor(time.Millisecond)
 	return c
 }
@@ -189,19 +189,6 @@ func TestClientsAndThenTheirClassesGetEqualTime(t *testing.T) {
 		if (c.had[template] - want).Abs() > 5*ms {
 			t.Errorf("%q had %v, and not %v", template, c.had[template], want)
 		}
-	}
-}
-
-func TestQueueOfHeavyCallsTakesNoRoomFromLightOnes(t *testing.T) {
-	c := newCrowd(t)
-	c.call(heavyCall, 1000)
-	least := c.term.room.offered
-	for range 500 {
-		c.Flush()
-		least = Rooms{Light: min(least.Light, c.term.room.offered.Light), Heavy: min(least.Heavy, c.term.room.offered.Heavy)}
-	}
-	if least.Light < RoomForAll || least.Heavy == RoomForAll {
-		t.Errorf("the least room was %+v", least)
 	}
 }
 

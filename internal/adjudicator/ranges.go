@@ -137,7 +137,7 @@ func (s *sharing) review(percent int) {
 	case s.took == 0:
 	case float64(s.alone) >= leastGain*float64(s.took):
 		s.poor, s.lastPause = 0, s.lastPause/2
-	case 2*s.attempted > 3*s.done && s.took > roomEvery/4: // The traffic is to blame, and that changes more slowly than the machine's load.
+	case 2*s.attempted > 3*s.done && s.took > busyEvery/4: // The traffic is to blame, and that changes more slowly than the machine's load.
 		s.pause = longestPause
 	case s.poor+1 < poorPeriods:
 		s.poor++

@@ -64,7 +64,7 @@ func TestThreadsAreWokenOnlyWhileTheyHelp(t *testing.T) {
 	if n := shared(longestPause+100, 100, 2); n < 100 {
 		t.Errorf("once cores were idle again, only %d periods were shared", n)
 	}
-	s.took, s.alone, s.attempted, s.done = roomEvery, roomEvery, 3, 1
+	s.took, s.alone, s.attempted, s.done = busyEvery, busyEvery, 3, 1
 	if s.review(100); shared(longestPause, 100, 1) > 0 {
 		t.Error("one hot row was soon shared again")
 	}

@@ -117,7 +117,7 @@ func (a *Adjudicator) learn(epoch *cluster.Epoch) {
 		a.term.takeOverRows(nil)
 	}
 	if a.term != nil {
-		a.term.offerFirstRooms(table)
+		a.term.openValve(table)
 	}
 	for _, m := range ahead {
 		a.takeAhead(m.from, m.Ahead)
@@ -175,7 +175,7 @@ func (a *Adjudicator) takeAhead(from cluster.Process, m *Ahead) {
 	if t == nil || m.Epoch+1 != a.number || !t.epoch.Succeeds(a.board.Self) || t.epoch.Start > m.Until {
 		return
 	}
-	t.gateway(from) // Its gateway must hear of the room before the backlog has been read.
+	t.gateway(from) // Its gateway must hear of the valve before the backlog has been read.
 	if t.backlog.addAhead(sentAhead{from, m}); m.Round != 0 {
 		a.answerFloor(from, &AskFloor{Epoch: a.number, Round: m.Round, Urgent: true})
 	}

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -14,12 +13,13 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/poison"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/txn/admission"
 )
 
-// caller is a gateway whose core runs on the test's goroutine, with a template that it has placed at the adjudicator.
+// caller is a gateway whose core runs on the test's goroutine, with a template that it has found simple.
 type caller struct {
 	*actortest.Env
 	g     *Gateway
@@ -31,7 +31,7 @@ func (c *caller) Post(_ actor.Part, event any) { c.g.Handle(cluster.Process{}, e
 
 func newCaller(t *testing.T) *caller {
 	self := cluster.Process{Node: "east-1"}
-	epoch := &cluster.Epoch{Number: 1, Logs: []cluster.Log{{Buckets: keys.All, Voters: []cluster.Process{self}}}}
+	epoch := &cluster.Epoch{Number: 1, Format: wire.Format11, Logs: []cluster.Log{{Buckets: keys.All, Voters: []cluster.Process{self}}}}
 	board := cluster.NewBoard(self, clock.System())
 	board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{{Process: self, Status: &cluster.Status{}}}})
 	board.Store.Store(&cluster.StoreStatus{Frontier: board.Clock.Now().Add(MaxAge)})
@@ -39,11 +39,11 @@ func newCaller(t *testing.T) *caller {
 	c.g = NewGateway(c, board, nil, nil, NewParker)
 	c.Post(actor.Gateway, epoch)
 	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
-	c.g.receiveRoom(roomsOf(adjudicator.RoomForAll))
+	c.g.receiveValve(adjudicator.Warm)
 	c.batch = c.g.NewBatch(func() {})
-	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), maxTemplateMemory, c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
-	for range placingScore {
-		c.call.Template.noteAttempt(true, c.Now())
+	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), false, maxTemplateMemory, c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
+	for range trustedAt {
+		c.call.Template.noteAttempt(false, true, c.Now())
 	}
 	return c
 }
@@ -139,7 +139,7 @@ func TestTransactionThatHasWaitedIsAdmittedWhateverTheLoad(t *testing.T) {
 func TestBatchHoldsBackARefusal(t *testing.T) {
 	c := newCaller(t)
 	s, b := c.g.newSession(), c.batch.(*batch)
-	s.batched = batchedCall{session: s, batch: b, done: c.call.Done, verdict: gateVerdict{decision: admission.Refuse, delay: time.Second}}
+	s.batched = batchedCall{batch: b, done: c.call.Done, verdict: gateVerdict{decision: admission.Refuse, delay: time.Second}}
 	b.refuse(&s.batched, c.Now())
 	b.Submit()
 	if c.g.wakeSleepers(c.Now() + time.Second/2); b.Deliver() != 1 {
@@ -147,105 +147,5 @@ func TestBatchHoldsBackARefusal(t *testing.T) {
 	}
 	if c.g.wakeSleepers(c.Now() + time.Second); c.batch.Deliver() != 0 || !s.CallRefused() {
 		t.Fatal("the refusal has not come after a second")
-	}
-}
-
-func roomsOf(room adjudicator.Room) adjudicator.Rooms {
-	return adjudicator.Rooms{Light: room, Heavy: room, Rerun: room}
-}
-
-func TestLightCallsNeedNoRoomForHeavyOnes(t *testing.T) {
-	c := newCaller(t)
-	c.g.receiveRoom(adjudicator.Rooms{Light: adjudicator.RoomForAll})
-	light := c.starts()
-	if c.call.Template.steps.Store(lightSteps + 1); light != Started || c.starts() != NotStarted {
-		t.Errorf("the start of a light call is %d, and that of a heavy one %d", light, c.starts())
-	}
-}
-
-func TestNoCallIsStartedWithoutRoom(t *testing.T) {
-	for name, hinder := range map[string]func(*caller){
-		"no room":     func(c *caller) { c.g.receiveRoom(roomsOf(adjudicator.RoomForNone)) },
-		"short disks": func(c *caller) { c.g.shortage.Store(new(diskShortage)) },
-		"forgotten":   func(c *caller) { c.g.templates.forgetIdle(c.Now() + 2*templateLife) },
-		"heavy, with half the room": func(c *caller) {
-			c.call.Template.steps.Store(lightSteps + 1)
-			c.g.receiveRoom(roomsOf(adjudicator.RoomForAll / 2))
-		},
-		"sent back": func(c *caller) {
-			for range maxSentBack / sentBackWeight {
-				c.call.Template.NoteSentBack()
-			}
-			for range 2 * placingScore {
-				c.call.Template.noteAttempt(true, c.Now())
-			}
-		},
-	} {
-		c := newCaller(t)
-		before := c.starts()
-		if hinder(c); before != Started || c.starts() != NotStarted {
-			t.Errorf("%s: the start was %d before, and is %d", name, before, c.starts())
-		}
-	}
-}
-
-func TestRoomIsForAShareOfTheSessions(t *testing.T) {
-	c, calling := newCaller(t), 0
-	c.g.receiveRoom(roomsOf(adjudicator.RoomForAll / 4))
-	for range 256 {
-		if c.g.newSession().mayCall(c.call.Template) {
-			calling++
-		}
-	}
-	if calling != 64 {
-		t.Errorf("%d of 256 sessions may call, with room for a quarter", calling)
-	}
-}
-
-func TestTemplatesAreBounded(t *testing.T) {
-	g := newTestGateway(t)
-	for i := range 10 * maxTemplateMemory / templateCharge {
-		g.templates.add(admission.ClassID{}, fmt.Append(nil, i), maxTemplateMemory, 0)
-	}
-	if len(g.templates.byKey) > maxTemplateMemory/templateCharge {
-		t.Fatalf("%d templates are kept", len(g.templates.byKey))
-	}
-	if g.templates.forgetIdle(2 * templateLife); g.templates.memory != 0 {
-		t.Fatalf("%d bytes are still counted", g.templates.memory)
-	}
-}
-
-func TestHeavyTemplateIsPlacedSoonAndStaysWhileItWouldBeRerun(t *testing.T) {
-	var template Template
-	heavy, s := &attempt{steps: maxRerunSteps / 2}, &session{g: new(Gateway)}
-	s.g.room.Store(&adjudicator.Rooms{Rerun: adjudicator.RoomForAll})
-	learn := func(needsRerun bool) {
-		for range 3 {
-			template.noteCost(heavy, needsRerun)
-			template.noteAttempt(true, 0)
-		}
-	}
-	template.steps.Store(int64(heavy.steps))
-	if learn(true); !template.choosesCall(nil, 2*probePeriod) || !s.mayCall(&template) {
-		t.Error("it is attempted at its gateway")
-	}
-	if learn(false); s.mayCall(&template) {
-		t.Error("it stays with a busy adjudicator, though its deltas could be applied")
-	}
-}
-
-func TestBusyBatchIsWokenOnceForAllRows(t *testing.T) {
-	wakes := 0
-	b := newCaller(t).g.NewBatch(func() { wakes++ }).(*batch)
-	for _, step := range []struct {
-		pending, trips int
-		stage          batchStage
-		wakes          int
-	}{{BusyBatch, 2, fetching, 0}, {BusyBatch, 1, fetching, 1}, {BusyBatch - 1, 2, fetching, 1}, {BusyBatch, 2, requested, 1}} {
-		b.settled, b.pending, b.trips, wakes = nil, step.pending, step.trips, 0
-		b.Deliver()
-		if (&batchedCall{batch: b, stage: step.stage}).Unpark(); wakes != step.wakes {
-			t.Errorf("%+v woke it %d times", step, wakes)
-		}
 	}
 }

@@ -30,16 +30,19 @@ func (r *runner) prepareCall() outcome {
 
 // afterCall is afterFate for a call that has a verdict, unless that tells of a wait.
 func (s *session) afterCall(verdict adjudicator.Verdict) outcome {
-	switch s.place.floor = max(s.place.floor, verdict.Floor); verdict.Ruling {
-	case adjudicator.TooOld:
-	case adjudicator.SentBack, adjudicator.SchemaChanged: // These say nothing of the template.
+	if s.place.floor = max(s.place.floor, verdict.Floor); verdict.Ruling != adjudicator.TooOld {
 		s.runner.callsLeft = 0
+	}
+	s.noteSentBack(verdict.Ruling)
+	return outcome{kind: void}
+}
+
+func (s *session) noteSentBack(ruling adjudicator.Ruling) {
+	switch s.g.Counters.CallsSentBack.Add(1); ruling {
+	case adjudicator.TooOld, adjudicator.SentBack, adjudicator.SchemaChanged: // These say nothing of the template.
 	default:
-		s.runner.callsLeft = 0
 		s.template.NoteSentBack()
 	}
-	s.g.Counters.CallsSentBack.Add(1)
-	return outcome{kind: void}
 }
 
 // payForCalledName accounts for the name of a call that has committed.
@@ -65,8 +68,8 @@ func (call *submitCall) appendCall(e *adjudicator.CallEncoder, out *wire.Codec, 
 	})
 }
 
-func (g *Gateway) receiveRoom(room adjudicator.Rooms) {
+func (g *Gateway) receiveValve(valve adjudicator.Valve) {
 	if len(g.streams) == 1 {
-		g.room.Store(&room)
+		g.valve.Store(uint32(valve))
 	}
 }

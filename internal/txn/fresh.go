@@ -2,7 +2,6 @@ package txn
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -47,9 +46,7 @@ type awaits struct {
 }
 
 type awaitCall struct {
-	parker Parker
-	// ctx is nil if the parker heeds it by itself.
-	ctx                   context.Context
+	parker                Parker
 	deadline, due, maxLag time.Duration
 	floor                 clock.Timestamp
 	ask, toCommit         bool
@@ -165,18 +162,16 @@ func (g *Gateway) expireAwaits(view *cluster.View, now time.Duration) {
 	}
 }
 
-func (call *awaitCall) cancelled() bool { return call.ctx != nil && call.ctx.Err() != nil }
-
 // isPatient reports whether only the node's trouble could end the call now.
 func (call *awaitCall) isPatient(now time.Duration) bool {
-	return now <= min(call.deadline, call.due) && call.maxLag == 0 && !call.cancelled()
+	return now <= min(call.deadline, call.due) && call.maxLag == 0
 }
 
 // refuseAwait ends a call that has waited enough, or that the node's trouble makes hopeless.
 func (g *Gateway) refuseAwait(call *awaitCall, view *cluster.View, now time.Duration) bool {
 	switch trouble := g.trouble(call.toCommit); {
 	case now > call.deadline, g.overdue(call.due, now):
-	case g.stopped, g.lagsBeyond(call.maxLag), call.cancelled():
+	case g.stopped, g.lagsBeyond(call.maxLag):
 	case trouble == "":
 		return false
 	case trouble == view.Trouble && now < view.TroubleSince+grace[trouble]:

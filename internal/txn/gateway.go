@@ -77,8 +77,6 @@ type Counters struct {
 	Commits, Resubmitted, Unknown, Refused, FreshReads atomic.Uint64
 	// Calls counts the requests that had no attempt here, and CallsSentBack those of them that were not decided.
 	Calls, CallsSentBack atomic.Uint64
-	// Batched counts the transactions whose attempt a Batch has made, and seen through.
-	Batched atomic.Uint64
 }
 
 // Gateway is the core that carries sessions' calls to stores, logs and adjudicators, in batches. It
@@ -106,8 +104,9 @@ type Gateway struct {
 	renewReplaced                                           actor.Every
 	// shortage is nil while the disks have room.
 	shortage atomic.Pointer[diskShortage]
-	// room is what the adjudicator told last, or nil.
-	room      atomic.Pointer[adjudicator.Rooms]
+	// valve is the adjudicator.Valve that was told last, or that is assumed.
+	valve     atomic.Uint32
+	allowance allowance
 	templates templates
 	lastStage atomic.Uint64
 	ledger
@@ -333,7 +332,9 @@ func (g *Gateway) enter(epoch *cluster.Epoch) {
 	former := g.epoch
 	if g.epoch = epoch; epoch.Number > former.Number {
 		if g.connect(); len(g.streams) != 1 {
-			g.room.Store(nil)
+			g.valve.Store(uint32(adjudicator.Shut))
+		} else { // It is told the valve only once it has sent something.
+			g.valve.CompareAndSwap(uint32(adjudicator.Shut), uint32(adjudicator.Cold))
 		}
 		g.reassertLocks()
 		g.carryOver(former)
@@ -372,9 +373,6 @@ func (g *Gateway) Flush() time.Duration {
 	g.flushLocks(now)
 	g.flushPieces(view, now)
 	wait := min(g.stores.Flush(now), sweepEvery)
-	if g.readsWait() {
-		wait = min(wait, g.sweep.Wait(now)) // Only the sweep sees that a read of a batch has been cancelled.
-	}
 	for _, s := range g.streams {
 		s.Flush(view, now)
 	}

@@ -40,7 +40,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	if s.ctx = ctx; !opts.Continues && !opts.Resumes {
 		s.startWatch()
 	}
-	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0 || opts.Resumes && s.batched.stage != notAdmitted && s.fresh
+	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0 || opts.Resumes && s.resumeRead()
 	if at, ok := s.g.recent(opts.MaxStaleness); ok {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
@@ -92,7 +92,7 @@ func (t *interactive) Commit() error {
 	if err := t.mayCommit(); err != nil {
 		return err
 	}
-	summary := Summary{Start: t.at, Attempts: t.place.tries + 1, Simple: t.opts.ReadOnly && !t.MayBeStale() && t.isSimple()}
+	summary := Summary{Start: t.at, Attempts: t.place.tries + 1, Simple: t.noteSimpleRead()}
 	o := t.decide(t.prepare(), t.giveUp)
 	if o.commit != nil && o.commit.Wrote {
 		summary.Commit, summary.OnlyName = o.commit.Timestamp, o.commit.OnlyName

@@ -16,7 +16,7 @@ import (
 const (
 	// Requests of under ledgerBytes reserve no room. The reserve takes up as many as can be under way between two reports of a disk.
 	ledgerBytes = 4 << 10
-	// Nor do calls and the attempts of batches, while the node's part is vastRoom. All its connections together cannot have that much in them.
+	// Nor do calls, while the node's part is vastRoom. All its connections together cannot have that much in them.
 	vastRoom = 1 << 30
 	// Requests of under loneBytes may overdraw the node's part by as much, or one at a time. So rows can always be deleted in batches.
 	loneBytes = 1 << 20

@@ -59,7 +59,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	*r = runner{session: s, program: program, body: attempt, wantsFresh: program == nil && opts.Isolation == RepeatableRead}
 	defer func() { *r = runner{} }()
 	first := (*runner).firstTry
-	if opts.Resumes && s.batched.stage != notAdmitted {
+	if opts.Resumes && s.batched.sent {
 		first = (*runner).resume
 	}
 	if err := s.admit(); err != nil {
@@ -143,7 +143,7 @@ func (r *runner) needsOnlyNewPlan() bool {
 
 // try waits for the transaction's turn, if it needs one, and makes an attempt.
 func (r *runner) try() outcome {
-	if r.callsLeft > 0 && !r.place.wantsTurn() && r.mayCall(r.template) {
+	if r.callsLeft > 0 && !r.place.wantsTurn() && r.g.mayCall(r.template, r.g.env.Now()) {
 		return r.prepareCall()
 	}
 	r.callsLeft = 0

@@ -12,10 +12,14 @@ import (
 	"tidewater/internal/txn/admission"
 )
 
-// A one-message transaction makes its first attempt at its gateway, since gateways grow in number with the machines. But an
-// attempt that is going to conflict is wasted, with its reads and its large request. So a gateway notes for each template how its
-// attempts fare. Once most have conflicted, its transactions go to the adjudicator as calls. One in every probePeriod is
-// still attempted here, and by those the template comes back. This only schedules: either way gives the same answers.
+// A one-message transaction is either attempted at its gateway, or sent to the adjudicator as a call. That goes by its template:
+//
+//   - A simple one, which gets a few rows by their keys, is a call. That spares the cluster its reads, its session and its large request.
+//   - Any other is a call once most of its attempts conflict, since those are wasted. One in every probePeriod is still attempted
+//     here, and by those the template comes back.
+//
+// The adjudicator does not grow with the cluster, so calls that it need not run have an allowance (allowance.go). Nothing here
+// goes by a queue. This only schedules: either way gives the same answers. See journal/every-call.md.
 
 const (
 	probePeriod = 200 * time.Millisecond
@@ -31,8 +35,12 @@ const (
 	// maxCallSteps keeps at the gateways the transactions of which a few thousand a second would fill the adjudicator's thread,
 	// unless they are run again there anyway.
 	maxCallSteps = int(250 * time.Microsecond / StepWork)
-	// When the adjudicator is short of time, calls of over lightSteps leave it twice as fast as the others.
-	lightSteps = int64(20 * time.Microsecond / StepWork)
+	// These bound the rows of a simple attempt, and the bytes that it reads and writes.
+	maxSimpleRows, maxSimpleBytes = 2 * smallAttempt, 64 << 10
+	// A simple template needs trustedAt such attempts in a row. Any other attempt undoes distrustWeight of them, down to leastTrust.
+	// It is attempted again every trustFor, since its functions and tables may have changed.
+	trustedAt, distrustWeight, leastTrust = 2, 3, -96
+	trustFor                              = templateLife / 3
 
 	// An attempt counts once more for each stepsPerWeight, up to maxAttemptWeight times. So a heavy template is placed after a few attempts,
 	// and is probed that much more seldom.
@@ -43,20 +51,17 @@ const (
 	maxTemplateMemory, templateCharge = 8 << 20, 1 << 10
 	// Templates that have never conflicted get no more than maxSimpleMemory, and so cannot crowd out those that have.
 	maxSimpleMemory = maxTemplateMemory / 2
-
-	// An attempt that a batch gives up is wasted. If more than one in leftWeight is, so that they add up to maxLeft, batches make none for barredFor.
-	leftWeight, maxLeft = 3, 3 * 32
 )
 
 // Template is what a node knows of the transactions that differ only in their arguments. It is safe for concurrent use.
 type Template struct {
 	wire  *adjudicator.Template
 	class admission.ClassID
-	// sql is SQL's part of wire.
-	sql []byte
+	// onlyReads says that its transactions are those of Begin, which the adjudicator must not let write.
+	onlyReads bool
 
-	// placed says that its transactions are calls.
-	placed atomic.Bool
+	// Either of these makes its transactions calls. placed goes by score, and simple by trust.
+	placed, simple atomic.Bool
 	// attemptedAt is when one was last chosen to be attempted here.
 	attemptedAt atomic.Int64
 	sentBack    atomic.Int64
@@ -64,15 +69,12 @@ type Template struct {
 	extraWeight, reruns atomic.Int64
 	// rows and steps are those of the last attempt, and stand for a call's in admission control.
 	rows, steps atomic.Int64
-	// written is how many bytes it wrote.
-	written atomic.Int64
-	// simple is as the last attempt that a session made was. left and unbatchedUntil are of the attempts that batches have given up.
-	simple               atomic.Bool
-	left, unbatchedUntil atomic.Int64
+	// logged is how many bytes it wrote, or for a read those of its last answer.
+	logged atomic.Int64
 
-	mu          sync.Mutex
-	score       int
-	barredUntil time.Duration
+	mu           sync.Mutex
+	score, trust int
+	barredUntil  time.Duration
 }
 
 func (t *Template) weight() int { return 1 + int(t.extraWeight.Load()) }
@@ -88,11 +90,12 @@ func (t *Template) NoteAnswered() {
 func (t *Template) NoteSentBack() {
 	if t.sentBack.Add(sentBackWeight) >= maxSentBack {
 		t.placed.Store(false)
+		t.simple.Store(false)
 	}
 }
 
 // noteAttempt follows a transaction whose first attempt was made here.
-func (t *Template) noteAttempt(conflicted bool, now time.Duration) {
+func (t *Template) noteAttempt(conflicted, simple bool, now time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
@@ -106,40 +109,32 @@ func (t *Template) noteAttempt(conflicted bool, now time.Duration) {
 		t.score = max(t.score-t.weight(), 0)
 	}
 	t.placed.Store(t.score >= placingScore || t.score > 0 && t.placed.Load())
+	if t.trust = min(t.trust+1, trustedAt); !simple {
+		t.trust = max(t.trust-1-distrustWeight, leastTrust)
+	}
+	// SQL tells only after an attempt that it needed its gateway.
+	t.simple.Store(t.trust == trustedAt && now >= t.barredUntil && (t.simple.Load() || t.sentBack.Load() == 0))
 }
 
-// learn follows a transaction that was decided after an attempt here.
-func (t *Template) learn(a *attempt, conflicted, needsRerun bool, now time.Duration) {
+// cost is what an attempt has taken.
+type cost struct{ rows, steps, logged int }
+
+func (a *attempt) cost() cost { return cost{a.rowsUsed(), a.steps, a.writeBytes} }
+
+// noteCost comes before noteAttempt.
+func (t *Template) noteCost(c cost, now time.Duration) {
 	if !t.placed.Load() {
 		t.attemptedAt.Store(int64(now))
 	}
-	t.rows.Store(int64(a.rowsUsed()))
-	t.steps.Store(int64(a.steps))
-	t.written.Store(int64(a.writeBytes))
-	t.noteCost(a, needsRerun)
-	t.noteAttempt(conflicted, now)
+	t.rows.Store(int64(c.rows))
+	t.steps.Store(int64(c.steps))
+	t.logged.Store(int64(c.logged))
 }
 
-// noteSimple follows an attempt that a session has made, and returns suitsBatch.
-func (t *Template) noteSimple(simple bool, now time.Duration) bool {
-	t.simple.Store(simple)
-	return t.suitsBatch(now)
-}
-
-func (t *Template) suitsBatch(now time.Duration) bool {
-	return t.simple.Load() && now >= time.Duration(t.unbatchedUntil.Load())
-}
-
-func (t *Template) noteBatched() {
-	if t.left.Load() > 0 {
-		t.left.Add(-1)
-	}
-}
-
-func (t *Template) noteLeftToRun(now time.Duration) {
-	if t.left.Add(leftWeight) >= maxLeft {
-		t.left.Store(0)
-		t.unbatchedUntil.Store(int64(now + barredFor))
+// noteAnswerBytes follows a read that was a call. Its answer has gone through the log.
+func (t *Template) noteAnswerBytes(size int) {
+	if was := t.logged.Load(); int64(size) > 2*was || int64(size) < was/2 { // Most calls must leave the cache line shared.
+		t.logged.Store(int64(size))
 	}
 }
 
@@ -148,14 +143,15 @@ func (t *Template) choosesCall(shortcuts *shortcut.Switches, now time.Duration) 
 	if mode := shortcuts.Ask(shortcut.Calls); mode != shortcut.Usual {
 		return mode == shortcut.Forced
 	}
-	last := t.attemptedAt.Load()
+	last, period := t.attemptedAt.Load(), trustFor
 	switch {
-	case !t.placed.Load():
+	case t.simple.Load():
+	case t.placed.Load():
+		period = probePeriod * time.Duration(t.weight())
+	default:
 		return false
-	case now < time.Duration(last)+probePeriod*time.Duration(t.weight()):
-		return true
 	}
-	return !t.attemptedAt.CompareAndSwap(last, int64(now))
+	return now < time.Duration(last)+period || !t.attemptedAt.CompareAndSwap(last, int64(now))
 }
 
 func (t *Template) usage() admission.Usage {
@@ -169,24 +165,26 @@ type templates struct {
 	memory int
 }
 
-type templateKey struct{ role, bytes string }
+type templateKey struct {
+	role, bytes string
+	onlyReads   bool
+}
 
-func (ts *templates) find(role string, bytes []byte) *Template {
+func (ts *templates) find(role string, bytes []byte, onlyReads bool) *Template {
 	ts.mu.RLock()
 	defer ts.mu.RUnlock()
-	return ts.byKey[templateKey{role, string(bytes)}]
+	return ts.byKey[templateKey{role, string(bytes), onlyReads}]
 }
 
 // add returns the template, or nil if all together have reached the limit.
-func (ts *templates) add(class admission.ClassID, bytes []byte, limit int, now time.Duration) *Template {
+func (ts *templates) add(class admission.ClassID, bytes []byte, onlyReads bool, limit int, now time.Duration) *Template {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	key := templateKey{class.Role, string(bytes)}
+	key := templateKey{class.Role, string(bytes), onlyReads}
 	if t := ts.byKey[key]; t != nil || ts.memory >= limit {
 		return t
 	}
-	t := &Template{wire: NewTemplate(class.Role, false, bytes), class: class}
-	t.sql = t.wire.Bytes[len(t.wire.Bytes)-len(bytes):]
+	t := &Template{wire: NewTemplate(class.Role, onlyReads, bytes), class: class, onlyReads: onlyReads}
 	t.attemptedAt.Store(int64(now))
 	ts.byKey[key] = t
 	ts.memory += len(bytes) + templateCharge
@@ -207,22 +205,6 @@ func (ts *templates) forgetIdle(now time.Duration) {
 	})
 }
 
-// mayCall reports whether the cluster wants the session's calls of a template just now. Writes that the gateway never sees cannot be
-// counted against a share of the disks.
-func (s *session) mayCall(t *Template) bool {
-	rooms := s.g.room.Load()
-	if rooms == nil {
-		return false
-	}
-	room := rooms.Light
-	if t.reruns.Load() >= placingScore {
-		room = rooms.Rerun // As a request it would cost the adjudicator more.
-	} else if t.steps.Load() > lightSteps {
-		room = rooms.Heavy - min(adjudicator.RoomForAll-rooms.Heavy, rooms.Heavy)
-	}
-	return room.Includes(s.id) && s.g.shortage.Load() == nil && !s.g.mustReserve(int(t.written.Load()))
-}
-
 // callable reports whether the transaction's program could be sent as a call.
 func (r *runner) callable() bool {
 	const headers = 16
@@ -232,7 +214,11 @@ func (r *runner) callable() bool {
 }
 
 func (r *runner) addTemplate(limit int) {
-	r.template = r.g.templates.add(r.class(), r.program[:r.opts.TemplateBytes], limit, r.g.env.Now())
+	r.template = r.g.templates.add(r.class(), r.program[:r.opts.TemplateBytes], false, limit, r.g.env.Now())
+}
+
+func (r *runner) findTemplate() *Template {
+	return r.g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes], false)
 }
 
 // choosePlacement comes before the transaction's first attempt.
@@ -241,7 +227,7 @@ func (r *runner) choosePlacement() {
 		return
 	}
 	g := r.g
-	if r.template = g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes]); r.template == nil && g.board.Shortcuts.Takes(shortcut.Calls, false) {
+	if r.template = r.findTemplate(); r.template == nil && g.board.Shortcuts.Takes(shortcut.Calls, false) {
 		r.addTemplate(maxTemplateMemory)
 	}
 	chosen := r.toAttempt
@@ -260,9 +246,11 @@ func (r *runner) learnPlacement(o outcome) {
 		return
 	}
 	conflicted := r.summary.Attempts > 1
-	if r.template == nil && conflicted && r.g.hasOneAdjudicator() {
+	switch {
+	case r.template != nil || !r.g.hasOneAdjudicator():
+	case conflicted:
 		r.addTemplate(maxTemplateMemory)
-	} else if r.template == nil && r.opts.Repeats && r.isSimple() {
+	case r.opts.Repeats && r.isSimple():
 		r.addTemplate(maxSimpleMemory)
 	}
 	t := r.template
@@ -271,12 +259,49 @@ func (r *runner) learnPlacement(o outcome) {
 	}
 	now := r.g.env.Now()
 	needsRerun := conflicted && o.commit != nil && !o.commit.Commuted
-	t.learn(&r.attempt, conflicted && r.suitsAdjudicator(needsRerun), needsRerun, now)
-	r.summary.Simple = t.noteSimple(r.isSimple(), now)
+	t.noteCost(r.cost(), now)
+	t.noteReruns(&r.attempt, needsRerun)
+	t.noteAttempt(conflicted && r.suitsAdjudicator(needsRerun), r.isSimple() && r.rerunnable(r.program, r.answer), now)
+	r.summary.Simple = t.simple.Load() && r.g.takesCalls(t)
 }
 
-// noteCost comes before noteAttempt. A scan of all buckets is heavy for the stores, however few rows it finds.
-func (t *Template) noteCost(a *attempt, needsRerun bool) {
+// isSimple reports whether the attempt has only got a few rows by their keys, and done little with them.
+func (a *attempt) isSimple() bool {
+	switch {
+	case len(a.spans) > 0, len(a.rows) > maxSimpleRows, a.steps > maxCallSteps, a.writeBytes+a.valueBytes > maxSimpleBytes:
+		return false
+	case a.log != nil, a.needsGateway, a.triesLocks, a.counted, a.drew():
+		return false
+	}
+	return a.bareNotifications() == 0
+}
+
+// noteSimpleRead comes before a transaction of Begin commits, and reports whether it could have been a call. One that may be stale needs no adjudicator.
+func (t *interactive) noteSimpleRead() bool {
+	t.lastRead = t.cost()
+	return t.opts.ReadOnly && !t.MayBeStale() && t.isSimple()
+}
+
+// NoteRead implements Caller.
+func (s *session) NoteRead(template []byte, answerBytes int) *Template {
+	g, now := s.g, s.g.env.Now()
+	t := g.templates.find(s.opts.Role, template, true)
+	if t == nil {
+		if t = g.templates.add(s.class(), template, true, maxSimpleMemory, now); t == nil {
+			return nil
+		}
+	}
+	s.lastRead.logged = answerBytes
+	t.noteCost(s.lastRead, now)
+	t.noteAttempt(false, true, now)
+	if t.NoteAnswered(); !g.board.Shortcuts.Takes(shortcut.Calls, t.simple.Load()) || !g.takesCalls(t) {
+		return nil
+	}
+	return t
+}
+
+// noteReruns comes before noteAttempt. A scan of all buckets is heavy for the stores, however few rows it finds.
+func (t *Template) noteReruns(a *attempt, needsRerun bool) {
 	extra := min(a.steps/stepsPerWeight, maxAttemptWeight-1)
 	if slices.ContainsFunc(a.spans, func(read spanRead) bool { return !read.span.Narrow }) {
 		extra = maxAttemptWeight - 1

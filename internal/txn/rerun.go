@@ -90,6 +90,9 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		if err == nil && commit && limited && a.storedBytes() > mayStore {
 			err = errNotHere
 		}
+		if err == nil && commit && isRead(program) && a.hasWrites() {
+			err = errNotHere // Its gateway may have given it up, and may send it again.
+		}
 		if err == nil && !commit {
 			a.discardWrites()
 		}
@@ -209,13 +212,8 @@ func (a *attempt) rerunnable(program, answer []byte) bool {
 
 // Missed implements Scout.
 func (a *attempt) Missed() bool {
-	switch b := a.backing.(type) {
-	case *accepted:
-		return b.source.Missed()
-	case *fetch:
-		return b.missed()
-	}
-	return false
+	b, beside := a.backing.(*accepted)
+	return beside && b.source.Missed()
 }
 
 func (b *accepted) fill(rows []recent.Row) error {

@@ -56,8 +56,8 @@ type session struct {
 	// reading and submitting are used again, unless a call is abandoned.
 	reading    *readCall
 	submitting *submitCall
-	// awaiting is for the reads of a batch.
-	awaiting *awaitCall
+	// lastRead is the cost of the last read that was Simple.
+	lastRead cost
 	// programBuffer is for wrapped, and for a call's arguments.
 	programBuffer []byte
 	// template is that of the last one-message transaction, or nil.

@@ -404,7 +404,7 @@ type Summary struct {
 	Attempts int
 	// Called says that its answer is that of a call.
 	Called bool
-	// Simple says that a Batch could have made its attempt.
+	// Simple says that others of its template are likely to be calls, though it was none.
 	Simple bool
 }
 

@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestAttemptOfALoopIsSentHomeWhole` in `internal/harness/sim`
+- **Test:** `TestRepeatedAttemptIsSentHomeWhole` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 
 **How it showed.** In seed 459, with two adjudicators, a fare was told its new balance and `COMMIT`, and nothing was written. With other transactions the
@@ -14,3 +14,5 @@ as it always had for calls, and that cleared its reads and writes. It then sent 
 **Fix.** A submission that is due to be sent again is not ended, as in the gateway's own loop.
 
 **Cost.** None.
+
+The loop's attempts have [since been deleted](../every-call.md), so the test is now of a session's.

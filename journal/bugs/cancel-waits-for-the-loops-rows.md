@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestCancelEndsALoopsWaitForRows` in `internal/harness/sim`
+- **Test:** `TestReadOfALoopEndsInTime` in `internal/harness/sim`
 - **Found by:** a review of the change before its release
 
 **How it showed.** With two of a site's stores paused, a prepared read that was cancelled after 100 ms ended after 312. In its session it ended after 102.
@@ -12,3 +12,5 @@
 **Fix.** Such a trip has its statement's context, which ends it as its deadline does.
 
 **Cost.** Both are looked at every 50 ms, so a cancel or a timeout can still be about that late while a store is silent.
+
+The loop's attempts have [since been deleted](../every-call.md), so the test is now of a read that is a call.

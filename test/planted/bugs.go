@@ -47,12 +47,10 @@ var bugs = []bug{
 		{"sql/session/shortcut.go", "l.resumes = start != txn.NotStarted", "l.resumes = false"},
 		{"sql/session/shortcut.go", "if !ok || !isPlainAnswer(answer) {", "if !ok || len(answer)%4 == 0 || !isPlainAnswer(answer) {"},
 	}},
-	{name: "read-of-a-batch-is-stale", edits: []edit{
-		{"txn/batchattempt.go", "waitTimeout, ask: true}", "waitTimeout}"},
-	}},
-	{name: "attempt-of-a-batch-does-without-rows", edits: []edit{
-		{"txn/batchattempt.go", "for _, key := range s.extendPrefetch(f.wanted) {", "for _, key := range f.wanted[:0] {"},
-		{"txn/batchattempt.go", "bool { return f.brought < len(f.known) }", "bool { return f.brought < len(f.known) && f.known[f.brought].Key.Table() == keys.SchemaTable }"},
+	{name: "read-that-was-given-up-is-stale", edits: []edit{
+		{"txn/batch.go", "= call.commit != nil, nil, nil", "= true, nil, nil"},
+		{"txn/submissions.go", "(call.cancelled(now) || view.Trouble != \"\")", "call.ID%2 == 0"},
+		{"txn/submissions.go", "hopeless || stalled ||", "true || stalled ||"},
 	}},
 	{"hold-times-out", []edit{
 		{"adjudicator/intenttable.go", "type intent struct {", "type intent struct { sweeps int;"},

@@ -50,6 +50,7 @@ func TestPlacementIsLearntAndUnlearnt(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		east, central := s.connect(s.east), s.connect(s.central)
+		const inspectCard = "UPDATE cards SET inspections = inspections + 1 WHERE id = $1 RETURNING (SELECT count(*) FROM entries WHERE card_id = $1)" // Its scan keeps it from being simple.
 		s.expect(s.race(30, east, central, inspectCard, 1, 2) == 0, "a statement that does not conflict stays at its gateway")
 		s.race(30, east, central, inspectCard, 1, 1)
 		s.expect(s.race(20, east, central, inspectCard, 1, 1) >= 8, "one that conflicts is sent as calls between its probes")

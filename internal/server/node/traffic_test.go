@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/harness/workload"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/plan"
@@ -271,6 +272,7 @@ func newTraffic(sql *session.Engine) *traffic {
 // newCaller returns gateway number i, whose client has prepared peak's statements.
 func (r *traffic) newCaller(t testing.TB, i int, rows *store.Store, written *frontier.Written) *caller {
 	c := r.newGateway(t, i, rows, written)
+	c.board.Shortcuts = shortcut.New(shortcut.Modes{shortcut.Calls: shortcut.Off}, 0) // The traffic is to be of requests.
 	c.connect(t, r.sql, c.gateway)
 	return c
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// With busyLoop calls on their way, a loop gets more than one request in a round, and stops waking for each.
-	busyLoop = txn.BusyBatch
+	busyLoop = 48
 	// Each loop in use has rounds of its own to pay for. So a node spreads its connections over one for each processorsPerLoop, and takes
 	// on more only when those have fullLoop each: with a distant site to wait for, so many can keep a loop half busy.
 	processorsPerLoop, leastProcessorsPerLoop = 8, 2

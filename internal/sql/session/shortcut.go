@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/txn"
 )
 
-// A client mostly sends the same few requests again and again, with other parameters. If such a request was one call or one simple attempt, and left
+// A client mostly sends the same few requests again and again, with other parameters. If such a request was one call, or could have been, and left
 // the session as it found it, then the next of its kind needs none of the session's work: its call can be made straight from the
 // parameters, and its replies straight from the answer. That is a shortcut.
 //
@@ -24,7 +24,7 @@ import (
 // maxShortcutStatements is the width of Shortcut.runs.
 const maxShortcutStatements = 64
 
-// Shortcut stands for a request that has been one call, or one simple attempt.
+// Shortcut stands for a request that has been one call, or could have been.
 type Shortcut struct {
 	template *txn.Template
 	digest   uint64
@@ -150,8 +150,8 @@ func (s *Session) noteRead(answer []byte) {
 		return
 	}
 	encoded := s.program.encode(s.encoded[:0])
-	if size := s.callableBytes(); size > 0 {
-		s.endTrail(s.txn.NoteRead(encoded[:size]), encoded)
+	if !s.attemptWasNeeded() {
+		s.endTrail(s.txn.NoteRead(encoded[:s.callableBytes()], len(answer)), encoded)
 		s.trail.onlyReads = true
 	}
 	s.encoded = reuse(encoded)
@@ -216,7 +216,7 @@ func (s *Session) Lend(done func()) bool {
 	}
 	s.loan.slow = s.settings.log.slow
 	s.loan.call = txn.Call{
-		Context: s.ctx, LockTimeout: s.settings.lockTimeout, StatementTimeout: s.settings.statementTimeout, Done: done, OpenAttempter: s.engine.openAttempter,
+		Context: s.ctx, LockTimeout: s.settings.lockTimeout, StatementTimeout: s.settings.statementTimeout, Done: done,
 	}
 	return s.ctx.Err() == nil
 }
@@ -254,7 +254,7 @@ func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
 	}
 	l := &s.loan
 	l.taken, l.began = *sc, sched.Since(s.engine.env, s.engine.started)
-	l.call.Template, l.call.Arguments, l.call.OnlyReads, l.call.Digest = sc.template, a.encoded, sc.onlyReads, 0
+	l.call.Template, l.call.Arguments, l.call.Digest = sc.template, a.encoded, 0
 	if !sc.onlyReads {
 		l.call.Digest = sc.digest ^ digestOfArguments(a.encoded)
 	}
@@ -302,7 +302,9 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 	if l.taken.unnamed != nil {
 		l.unnamed = l.taken.unnamed
 	}
-	if !l.taken.onlyReads {
+	if l.taken.onlyReads {
+		l.taken.template.NoteAnswered()
+	} else {
 		s.noteAnswered(l.taken.template)
 	}
 	s.startIdling()

@@ -89,8 +89,8 @@ func (b *batch) Deliver() int {
 
 func (s *session) Template() *txn.Template { return s.template }
 
-func (*session) PrefetchCall()                 {}
-func (*session) NoteRead([]byte) *txn.Template { return nil }
+func (*session) PrefetchCall()                      {}
+func (*session) NoteRead([]byte, int) *txn.Template { return nil }
 
 func (s *session) StartCall(in txn.Batch, c *txn.Call) txn.Start {
 	b, program, ctx, done := in.(*batch), s.db.calls.program(c), c.Context, c.Done

@@ -10,10 +10,10 @@ import (
 
 const readInspections = "SELECT inspections FROM cards WHERE id = $1"
 
-// inLoop repeats a statement at east until a batch makes its attempt.
+// inLoop repeats a statement at east until it is a call, which it has no other reason for than being simple.
 func (s *stage) inLoop(t *terminal, text string, args ...any) *terminal {
-	for before, tries := countersOf(s.east).Batched.Load(), 0; countersOf(s.east).Batched.Load() == before; tries++ {
-		s.expect(tries < 10, "a batch makes the attempt of %s", text)
+	for before, tries := countersOf(s.east).Calls.Load(), 0; countersOf(s.east).Calls.Load() == before; tries++ {
+		s.expect(tries < 10, "%s becomes a call", text)
 		t.call(text, args...).gets("")
 	}
 	return t
@@ -23,7 +23,7 @@ func TestLoopSeesWhatWasAcknowledgedElsewhere(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		reader, writer := s.inLoop(s.connect(s.east), readInspections, 2), s.inLoop(s.connect(s.east), inspectCard, 2)
-		central, before := s.connect(s.central), countersOf(s.east).Batched.Load()
+		central, before := s.connect(s.central), countersOf(s.east).Calls.Load()
 		for i := 1; i < 15; i += 3 {
 			central.call(inspectCard, 1).gets("")
 			got := reader.call(readInspections, 1).gets("").value()
@@ -31,15 +31,15 @@ func TestLoopSeesWhatWasAcknowledgedElsewhere(t *testing.T) {
 			central.call(inspectCard, 1)
 			s.runFor(10 * ms)
 			got = writer.call(inspectCard, 1).gets("").value()
-			s.expect(got == fmt.Sprint(i+2), "an attempt that has lost gives its rerun's %d, not %s", i+2, got)
+			s.expect(got == fmt.Sprint(i+2), "a write gives %d, not %s", i+2, got)
 			central.gets("")
 		}
-		s.expect(countersOf(s.east).Batched.Load() == before+10, "no session was needed")
+		s.expect(countersOf(s.east).Calls.Load() == before+10, "each was a call")
 	}, withSQL)
 }
 
-// Only a question to the adjudicator shows that a site's frontier is not behind.
-func TestReadOfALoopAsksForAFreshSnapshot(t *testing.T) {
+// Only the adjudicator can show that a site's frontier is not behind.
+func TestReadOfALoopIsFresh(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		central, west := s.connect(s.central), s.connect(s.west)
@@ -52,7 +52,7 @@ func TestReadOfALoopAsksForAFreshSnapshot(t *testing.T) {
 			s.expect(got == fmt.Sprint(i), "a read gives %d, not %s", i, got)
 			s.expect(s.now-began >= 110*ms, "it asks the adjudicator first")
 		}
-		s.expect(countersOf(s.west).Batched.Load() >= 4, "a batch makes the reads")
+		s.expect(countersOf(s.west).Calls.Load() >= 4, "the reads are calls")
 	}, withSQL)
 }
 
@@ -121,38 +121,78 @@ func TestReadOfALoopEndsInTime(t *testing.T) {
 	}
 }
 
-func TestCancelEndsALoopsWaitForRows(t *testing.T) {
-	t.Parallel()
-	script(t, func(s *stage) {
-		writer := s.inLoop(s.connect(s.east), inspectCard, 2)
-		heal := s.drop(s.east, s.machines, "getRequest")
-		writer.conn.next.timeout = time.Second
-		writer.call(inspectCard, int(s.cardAwayFrom(s.east)))
-		s.runFor(10 * ms)
-		writer.conn.driver.session.Cancel()
-		s.within(100*ms, "the wait ends", func() bool { return !writer.waiting() })
-		writer.gets(pgerr.QueryCanceled)
-		heal()
-	}, withSQL, fourNodes)
-}
-
-func TestAttemptsOfALoopCommitOnceThroughTheLossOfTheAdjudicator(t *testing.T) {
+func TestSimpleCallsCommitOnceThroughTheLossOfTheAdjudicator(t *testing.T) {
 	t.Parallel()
 	commitOnceThroughLoss(t, func(s *stage) *terminal { return s.inLoop(s.connect(s.east), inspectCard, 2) }, withSQL, fourNodes)
 }
 
-func TestAttemptOfALoopWaitsForALock(t *testing.T) {
+func TestSimpleCallWaitsForALock(t *testing.T) {
 	t.Parallel()
 	waitForALockByShortcut(t, func(s *stage, waiter *terminal) { s.inLoop(waiter, inspectCard, 2) }, withSQL)
 }
 
-// An adjudicator that is not home sends back a request that meets a lock. The session must send home all that the loop had sent.
-func TestAttemptOfALoopIsSentHomeWhole(t *testing.T) {
+// A read whose gateway has given it up is made again, so its call must never write.
+func TestCallOfAReadWritesNothing(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		east, central := s.connect(s.east), s.connect(s.central)
+		central.run("CREATE FUNCTION look(p bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT id FROM cards WHERE id = p); END $$")
+		s.inLoop(east, "SELECT look($1)", 2)
+		central.run("CREATE OR REPLACE FUNCTION look(p bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN " +
+			"UPDATE cards SET inspections = inspections + 1 WHERE id = p; RAISE NOTICE 'seen'; RETURN 7; END $$")
+		for range 3 {
+			east.call("SELECT look($1)", 1).gets("")
+		}
+		got := central.run("SELECT inspections FROM cards WHERE id = 1")
+		s.expect(got == "3", "each has committed once, but the sum is %s", got)
+	}, withSQL)
+}
+
+// The adjudicator has a write that no voter will ever get.
+func TestCallOfAReadShowsNothingThatIsLost(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		reader, writer := s.inLoop(s.connect(s.east), readInspections, 2), s.connect(s.central)
+		home := s.site(1)
+		writer.call(inspectCard, 1)
+		reader.call(readInspections, 1)
+		var heals []func()
+		for _, m := range home {
+			heals = append(heals, s.drop(m, append(s.site(0), s.site(2)...)))
+		}
+		s.runFor(60 * ms)
+		for _, m := range home {
+			m.kill()
+		}
+		got := reader.gets("").value()
+		s.expect(got == "0", "the read gives %s, which was never committed", got)
+		for i, m := range home {
+			heals[i]()
+			m.start()
+		}
+	}, withSQL, fourNodes)
+}
+
+func TestReadsThatMayBeStaleAreNoCalls(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		reader := s.connect(s.east)
+		reader.aside("SET tidewater.max_staleness = '5s'")
+		before := countersOf(s.east).Calls.Load()
+		for range 10 {
+			reader.call(readInspections, 1).gets("")
+		}
+		s.expect(countersOf(s.east).Calls.Load() == before, "they stay at the gateway")
+	}, withSQL)
+}
+
+// An adjudicator that is not home sends back a request that meets a lock. All of it must be sent home.
+func TestRepeatedAttemptIsSentHomeWhole(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		holder, waiter := s.connect(s.west), s.connect(s.east)
 		for card := range 4 {
-			s.inLoop(waiter, inspectCard, 7)
+			waiter.call(inspectCard, 7).gets("")
 			holder.run("BEGIN; SELECT 1 FROM cards WHERE id = %d FOR UPDATE", card)
 			s.runFor(300 * ms)
 			waiter.call(inspectCard, card)

@@ -1,0 +1,77 @@
+package txn
+
+import (
+	"sync"
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/quota"
+	"tidewater/internal/base/wire"
+)
+
+// The adjudicator must see every write, and a light one costs it no more as a call than as a request. But a gateway can spare it a read
+// altogether, and most of a heavy write. So such calls are paid for from the gateway's allowance, which is its part of a fixed share of the
+// deciding thread. Beyond that they are attempted here, and so a load of reads still grows with the nodes. See journal/every-call.md.
+
+const (
+	// All gateways together may have allowedPerSecond of the thread, and each allowedAtOnce in a burst.
+	allowedPerSecond, allowedAtOnce = time.Second / 2, 10 * time.Millisecond
+	// A call takes callWork beside its steps, and missWork for each row that the adjudicator must fetch.
+	callWork, missWork = time.Microsecond, 2500 * time.Nanosecond
+	// byteWork stands for the links and disks of all voters, which get a read's answer. It allows about 8 MB a second.
+	byteWork = 64 * time.Nanosecond
+	// A write is light up to lightSteps, and at a cold adjudicator up to lightRows.
+	lightSteps, lightRows = int64(20 * time.Microsecond / StepWork), smallAttempt
+)
+
+// allowance is safe for concurrent use.
+type allowance struct {
+	mu     sync.Mutex
+	bucket quota.Bucket
+}
+
+// take reports whether one of so many gateways has the work left, and if so spends it.
+func (a *allowance) take(work time.Duration, gateways int, now time.Duration) bool {
+	rate := quota.Rate{Burst: int(allowedAtOnce), PerSecond: int(allowedPerSecond) / gateways}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.bucket.Wait(rate, int(work), now) > 0 {
+		return false
+	}
+	a.bucket.Take(rate, int(work), now)
+	return true
+}
+
+// takesCalls reports whether the cluster can run a template's calls at all.
+func (g *Gateway) takesCalls(t *Template) bool {
+	switch {
+	case adjudicator.Valve(g.valve.Load()) == adjudicator.Shut:
+		return false
+	case t.onlyReads && g.board.Format() < wire.Format11:
+		return false // An older adjudicator would commit a read that has come to write.
+	}
+	// Writes that the gateway never sees cannot be counted against a share of the disks.
+	return g.shortage.Load() == nil && !g.mustReserve(int(t.logged.Load()))
+}
+
+// mayCall reports whether a transaction that its template would have be a call is to be one, and pays for it.
+func (g *Gateway) mayCall(t *Template, now time.Duration) bool {
+	if !g.takesCalls(t) {
+		return false
+	}
+	var misses int64
+	if adjudicator.Valve(g.valve.Load()) == adjudicator.Cold {
+		misses = t.rows.Load()
+	}
+	steps := t.steps.Load()
+	work := callWork + time.Duration(steps)*StepWork + time.Duration(misses)*missWork
+	switch {
+	case t.onlyReads:
+		work += time.Duration(t.logged.Load()) * byteWork
+	case steps <= lightSteps && misses <= lightRows:
+		return true
+	case t.reruns.Load() >= placingScore:
+		return true // As a request it would be run again there, which costs more.
+	}
+	return g.allowance.take(work, max(len(g.board.View.Load().Peers), 1), now)
+}
