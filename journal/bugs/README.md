@@ -9,7 +9,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | wrong answer | [Without `update` in `publish`, an insertion is filtered and sent with its later update](insertion-is-sent-with-its-later-update.md) |
 | wrong answer | [An `EXECUTE` and a deferred `STABLE` trigger see a write that PostgreSQL hides](last-write-is-seen-too-soon.md) |
-| wrong answer | [A `setval` before a savepoint and a failure can give out cached ids again](late-setval-repeats-cached-ids.md) |
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | security | [A grant that nobody asked for reaches another role's names](unasked-grant-reaches-anothers-names.md) |
@@ -32,7 +31,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A large commit whose node stalls gets its error after more than 10 s](large-commit-that-stalls-is-answered-late.md) |
-| promise | [A failed message's `setval` that goes back can get 40001, or be dropped](late-setval-is-refused-or-dropped.md) |
 | promise | [While a site is away, a node commits however wrong its clock is](no-clock-is-fenced-while-a-site-is-away.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
@@ -244,6 +242,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`now()` went back by seconds when a cut was healed](late-ping-moves-now.md) |
 | wrong answer | [Under the recipe for retention, a late repeat could be charged again](late-repeat-is-charged-again.md) |
 | wrong answer | [A late `setval` gave out ids again if the snapshot could not move](late-setval-on-a-held-snapshot.md) |
+| wrong answer | [A `setval` before a savepoint and a failure gave out cached ids again](late-setval-repeats-cached-ids.md) |
 | wrong answer | [A `STABLE` function with a cursor saw what its earlier calls had written](late-stable-function-sees-its-statement.md) |
 | wrong answer | [A change of replica identity took `old_row` out of earlier commits](later-replica-identity-erases-old-rows.md) |
 | wrong answer | [A table's first unique index changed the order and the LSNs of earlier changes](later-unique-index-renumbers-earlier-changes.md) |
@@ -696,6 +695,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
 | promise | [Finalizing an upgrade stopped the writes of ordinary tables](finalizing-stops-writes-for-a-word.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
+| promise | [A statement with a `Flush` before its `Sync` got 40001 at some sizes](flush-at-the-end-of-a-read.md) |
 | promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
@@ -728,6 +728,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [While an index was built, a large update of its column kept failing](large-writer-loses-to-every-batch.md) |
 | promise | [A cancel request that came after a Flush failed the next statement](late-cancel-hits-the-next-statement.md) |
 | promise | [A statement whose wait in line ended late was answered after 10.26 s](late-grant-gets-a-whole-grace.md) |
+| promise | [A failed message's `setval` that goes back got 40001, or was dropped](late-setval-is-refused-or-dropped.md) |
 | promise | [Row locks were lost in a planned move if their node's word came late](late-word-loses-row-locks.md) |
 | promise | [After a planned move, one late node kept every row from being locked for 2.5 s](late-word-of-one-lock-holds-up-all.md) |
 | promise | [Writes to scratch files got slower for as long as a node ran](ledger-keeps-every-scratch-write.md) |
@@ -767,6 +768,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A transaction that locked its one row first got 40001](old-place-aborts-for-update.md) |
 | promise | [One full disk stopped all writes if stores took over half of the others](one-full-disk-stops-writes-beside-half-full-ones.md) |
 | promise | [If only one node had a good disk, all others failed `/readyz`](one-good-disk-gets-every-client.md) |
+| promise | [A one-message transaction that was opened early got 40001](one-message-is-opened-early.md) |
 | promise | [One short disk slowed the large commits of every site](one-short-disk-slows-every-large-commit.md) |
 | promise | [`ALTER TABLE ONLY` could not drop a partitioned table's primary key](only-left-a-partitions-primary-key.md) |
 | promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |

@@ -11,4 +11,4 @@
 
 **Fix.** The rows are now taken when the reply is sent. The other commands that must run a message early keep a transcript, as `COPY` does: a binary `FETCH`, a second `Execute` of a portal, and `SHOW is_superuser`.
 
-**Cost.** Those others can still get 40001, if a result that was already made comes out differently in the replay.
+**Cost.** Those others [could still get 40001](one-message-is-opened-early.md), if a result that was already made came out differently in the replay.

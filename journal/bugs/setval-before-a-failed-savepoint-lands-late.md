@@ -11,4 +11,4 @@
 
 **Fix.** One that would go back is refused if the counter has moved since its call.
 
-**Cost.** That message then [gets 40001](late-setval-is-refused-or-dropped.md) in place of its own error. With a `CACHE`, [the bug is still open](late-setval-repeats-cached-ids.md).
+**Cost.** That message then [got 40001](late-setval-is-refused-or-dropped.md) in place of its own error. With a `CACHE`, [the bug was mended later](late-setval-repeats-cached-ids.md).

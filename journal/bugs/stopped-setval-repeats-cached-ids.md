@@ -11,4 +11,4 @@
 
 **Fix.** With a `CACHE`, such a `setval` is kept only if it goes forward from all blocks.
 
-**Cost.** One that goes back [is dropped](late-setval-is-refused-or-dropped.md) also if nobody has drawn.
+**Cost.** One that goes back [was dropped](late-setval-is-refused-or-dropped.md) also if nobody has drawn.

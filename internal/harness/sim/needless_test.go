@@ -39,6 +39,20 @@ func TestFetchOfAnEnumKeepsItsMessageWhole(t *testing.T) {
 	})
 }
 
+func TestMessageGetsTheErrorOfItsSessionAndNoConflict(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("BEGIN; "+lockSeat+"; UPDATE seats SET n = 1", 1, "UPDATE")
+		west.start(func() {
+			west.last = west.conn.aside("BEGIN; SELECT n FROM seats; SELECT n FROM seats FOR UPDATE; SAVEPOINT a; SET timezone = 'nowhere'; COMMIT")
+		})
+		s.runFor(time.Second)
+		east.run("COMMIT")
+		west.gets("22023")
+		s.expect(west.aside("ROLLBACK TO a; SELECT n FROM seats WHERE id = 1").value() == "1", "the transaction goes on from its savepoint")
+		west.aside("ROLLBACK")
+	})
+}
+
 func TestLargeTransactionOnlyReadWhatItHasUndone(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {

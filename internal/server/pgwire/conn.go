@@ -171,6 +171,9 @@ func (c *conn) pump() error {
 		if err := c.handleBuffered(); err != nil {
 			return err
 		}
+		if err := c.lookForSync(); err != nil {
+			return err
+		}
 		c.flushSession()
 		c.phase.Add(1)
 		c.flush()
@@ -199,14 +202,6 @@ func (c *conn) pump() error {
 			return err
 		}
 		c.session.EndWait()
-	}
-}
-
-// flushSession carries out a Flush that was put off.
-func (c *conn) flushSession() {
-	if c.flushWanted {
-		c.flushWanted = false
-		c.session.Flush()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/txn"
@@ -254,4 +255,44 @@ func (a *Allocator) Reached(source Source, claimed Progress) Progress {
 		}
 	}
 	return claimed
+}
+
+// Recall voids every node's blocks of a series, and leaves the series where it stands. So whoever draws after the commit, whose
+// timestamp it returns, must move the counter. What this node has left is given back, and the others' is a gap.
+func (a *Allocator) Recall(ctx context.Context, db txn.Database, source Source) (clock.Timestamp, error) {
+	unused := a.surrender(source)
+	session := db.NewSession()
+	defer session.Close()
+	_, err := session.Run(ctx, txn.Options{Upkeep: true}, nil, func(tx txn.Tx) ([]byte, bool, error) {
+		c := newCounter(source.Series, tx, txn.Plain)
+		if err := c.GiveBack(source.Range, unused); err != nil {
+			return nil, false, err
+		}
+		at, err := c.Progress(source.Range)
+		if err == nil {
+			err = c.Set(source.Range, at.Position)
+		}
+		if err == nil {
+			err = c.Flush(tx.Write)
+		}
+		return nil, err == nil, err
+	})
+	return session.Last().Commit, asGap(err)
+}
+
+// surrender gives up the node's values of a range, and returns those that are at the end of its latest claims.
+func (a *Allocator) surrender(source Source) (unused Tail) {
+	all := a.suppliesOf(source.Series)
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	var latest *supply
+	for of, s := range all.bySource {
+		if of.Range == source.Range && s.pending == nil && (latest == nil || of.Generation > latest.Generation) {
+			latest = s
+		}
+	}
+	if latest != nil {
+		unused, latest.top, latest.current, latest.spare = latest.top, Tail{}, Block{}, Block{}
+	}
+	return unused
 }

@@ -85,11 +85,16 @@ func Commit(ctx context.Context, db txn.Database, opts txn.Options, list ...Clai
 	answer, err := session.Run(ctx, opts, program, func(tx txn.Tx) ([]byte, bool, error) { return Rerun(tx, program, nil) })
 	if err == nil {
 		err = wire.Decode(answer, (*blocks)(&taken))
-	} else if e := pgerr.From(err); e.Code == pgerr.CompletionUnknown {
-		// At worst there is a gap. The client's own transaction has not been submitted.
-		err = pgerr.New(pgerr.CannotServe, "%s", e.Detail)
 	}
-	return taken, session.Last().Start, err
+	return taken, session.Last().Start, asGap(err)
+}
+
+// asGap is for the error of a commit that at worst leaves a gap. The client's own transaction has not been submitted, and so is not in doubt.
+func asGap(err error) error {
+	if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
+		return pgerr.New(pgerr.CannotServe, "%s", pgerr.From(err).Detail)
+	}
+	return err
 }
 
 // Await is Commit for a client's statement, which it lets be cancelled, or run out of time, while the claims go on. They then leave a gap.

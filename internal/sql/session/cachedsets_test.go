@@ -2,14 +2,15 @@ package session
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
-
-	"tidewater/internal/base/knownbug"
 )
 
 func TestStoppedSetvalRepeatsNoCachedValue(t *testing.T) {
 	c := newClient(t, "CREATE SEQUENCE ids CACHE 100")
 	other := c.another()
+	other.engine = c.engine
 	other.gives("SELECT nextval('ids')", "1")
 	c.neighbours = interlude{new(victims), func() { other.gives("SELECT nextval('ids')", "2"); c.Cancel() }}
 	c.gives("SELECT setval('ids', 1), pg_cancel_backend(1), pg_sleep(60)", "57014")
@@ -48,55 +49,83 @@ func TestOpenTransactionDrawsFromNoVoidedBlock(t *testing.T) {
 const setsAndFails = "BEGIN; SELECT setval('ids', 5); SAVEPOINT a; SELECT pg_cancel_backend(1); SELECT 1 / count(*) FROM log; COMMIT"
 
 func TestSetvalBeforeAFailedSavepointRepeatsNoValue(t *testing.T) {
-	c := newClient(t, "CREATE SEQUENCE ids")
-	other := c.another()
-	other.gives("SELECT setval('ids', 100)", "100")
-	c.neighbours = interlude{new(victims), func() {}}
-	c.gives(setsAndFails, "22012")
-	c.must("ROLLBACK")
-	other.gives("SELECT nextval('ids')", "6")
+	for _, cache := range []int{1, 100} {
+		for _, query := range []string{setsAndFails, strings.Replace(setsAndFails, "SELECT 1 / count(*) FROM log", "SET timezone = 'nowhere'", 1)} {
+			c := newClient(t, fmt.Sprintf("CREATE SEQUENCE ids CACHE %d", cache))
+			other := c.another()
+			fails := func() {
+				t.Helper()
+				if got := c.ask(query); !strings.HasPrefix(got, "220") {
+					t.Errorf("CACHE %d: %s gave %q", cache, query, got)
+				}
+				c.must("ROLLBACK TO a; ROLLBACK")
+			}
+			other.gives("SELECT setval('ids', 100), nextval('ids')", "100|101")
+			c.neighbours = interlude{new(victims), func() {}}
+			fails()
+			other.gives("SELECT nextval('ids')", "6")
 
-	var last string
-	c.neighbours = interlude{new(victims), func() { last = other.ask("SELECT nextval('ids')") }}
-	c.ask(setsAndFails)
-	c.must("ROLLBACK")
-	other.gives("SELECT nextval('ids') > "+last, "t")
+			// As in PostgreSQL, the sequence is set, and what is drawn after the call is not given again.
+			var last string
+			c.neighbours = interlude{new(victims), func() { last = other.ask("SELECT nextval('ids')") }}
+			fails()
+			if last != "6" {
+				t.Errorf("CACHE %d: the value after the setval of %s is %s", cache, query, last)
+			}
+			other.gives("SELECT nextval('ids')", "7")
+		}
+	}
 }
 
-func TestSetvalBeforeAFailedSavepointRepeatsNoCachedValue(t *testing.T) {
-	c := newClient(t, "CREATE SEQUENCE ids CACHE 100")
+func TestSetvalIsNotMadeAgainWhenItsMessageStopsFailing(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids START 100; CREATE SEQUENCE divisors MINVALUE 0")
 	other := c.another()
-	other.gives("SELECT max(nextval('ids')) FROM generate_series(1, 5)", "5")
-	var last string
-	c.neighbours = interlude{new(victims), func() { last = other.ask("SELECT nextval('ids')") }}
-	c.ask(setsAndFails)
-	c.must("ROLLBACK")
-	var evidence error
-	if other.ask("SELECT nextval('ids') > "+last) != "t" {
-		evidence = fmt.Errorf("the values up to %s are given out again", last)
+	var drawn []string
+	c.neighbours = interlude{new(victims), func() {
+		if drawn = append(drawn, other.ask("SELECT nextval('ids')")); drawn[len(drawn)-1] == "6" {
+			other.gives("SELECT setval('divisors', 1)", "1")
+		}
+	}}
+	c.ask(strings.Replace(setsAndFails, "count(*) FROM log", "(SELECT last_value FROM divisors WHERE pg_sleep(0) IS NOT NULL)", 1))
+	drawn = append(drawn, other.ask("SELECT nextval('ids')"))
+	if after := drawn[slices.Index(drawn, "6")+1:]; !c.Idle() || !slices.Contains(drawn, "6") || slices.Contains(after, "6") {
+		t.Errorf("the values were %v, and the message committed: %v", drawn, c.Idle())
 	}
-	knownbug.Always(t, "late-setval-repeats-cached-ids", evidence)
-}
-
-func TestSetvalBeforeAFailedSavepointGetsNoConflict(t *testing.T) {
-	c := newClient(t, "CREATE SEQUENCE ids START 6")
-	other := c.another()
-	c.neighbours = interlude{new(victims), func() { other.ask("SELECT nextval('ids')") }}
-	var evidence error
-	if got := c.ask(setsAndFails); got != "22012" {
-		evidence = fmt.Errorf("the message got %s", got)
-	}
-	knownbug.Always(t, "late-setval-is-refused-or-dropped", evidence)
 }
 
 func TestStoppedSetvalGoesBackIntoAnIdleBlock(t *testing.T) {
 	c := newClient(t, "CREATE SEQUENCE ids CACHE 100")
-	c.gives("SELECT nextval('ids')", "1")
-	c.neighbours = interlude{new(victims), c.Cancel}
-	c.gives("SELECT setval('ids', 50), pg_cancel_backend(1), pg_sleep(60)", "57014")
-	var evidence error
-	if got := c.ask("SELECT nextval('ids')"); got != "51" {
-		evidence = fmt.Errorf("the value after 50 is %s", got)
+	for _, drawer := range []*client{c, c.another()} {
+		c.gives("SELECT setval('ids', 1)", "1")
+		drawer.gives("SELECT nextval('ids')", "2")
+		c.neighbours = interlude{new(victims), c.Cancel}
+		c.gives("SELECT setval('ids', 50), pg_cancel_backend(1), pg_sleep(60)", "57014")
+		drawer.gives("SELECT nextval('ids')", "51")
 	}
-	knownbug.Always(t, "late-setval-is-refused-or-dropped", evidence)
+}
+
+func TestSetvalAtRepeatableReadRepeatsNoCachedValue(t *testing.T) {
+	c := newClient(t, "CREATE TABLE tickets (id int GENERATED ALWAYS AS IDENTITY (CACHE 100))")
+	other := c.another()
+	issues := 3
+	issue := func() {
+		if issues--; issues >= 0 {
+			other.must("INSERT INTO tickets DEFAULT VALUES")
+		}
+	}
+	issue()
+	c.neighbours = interlude{new(victims), issue}
+	c.ask("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT setval('tickets_id_seq', max(id)) FROM tickets; SELECT pg_cancel_backend(1); COMMIT")
+	other.must("INSERT INTO tickets DEFAULT VALUES")
+	other.gives("SELECT count(*) - count(DISTINCT id) FROM tickets", "0")
+}
+
+func TestStoppedSetvalRepeatsNoValueOfAnotherNode(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids CACHE 100")
+	other := c.another()
+	other.gives("SELECT nextval('ids')", "1")
+	var last string
+	c.neighbours = interlude{new(victims), func() { last = other.ask("SELECT nextval('ids')"); c.Cancel() }}
+	c.gives("SELECT setval('ids', 1), pg_cancel_backend(1), pg_sleep(60)", "57014")
+	other.gives("SELECT nextval('ids') - "+last, "1")
 }

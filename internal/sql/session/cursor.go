@@ -150,30 +150,12 @@ func (s *Session) readCursor(p *portal, node *pg.FetchStmt, limit int) error {
 		s.fetchLater(cursor, int(node.HowMany), commandOf(node), reply{portal: p, cursor: cursor, limit: limit})
 		return nil
 	}
-	if cursor.hold != notHeld && (cursor.stage != portalFilled || len(cursor.enums) > 0) && !node.Ismove {
-		if err := s.learnEnums(p); err != nil {
+	if (cursor.stage != portalFilled || len(cursor.enums) > 0) && !node.Ismove {
+		if err := s.learnFromCatalog(p); err != nil {
 			return err
 		}
 	}
-	// Its rows are taken in their turn, once it has them and their labels are known.
-	waits := cursor.stage != portalFilled || len(cursor.enums) > 0 && len(s.replies) > 0
-	// Not every text can be turned into the binary format. That must be found now, and not after the commit.
-	if formats, _ := p.args.split(); waits && slices.Max(append([]byte{0}, formats...)) != 0 {
-		s.forceWithinMessage()
-		waits = cursor.stage != portalFilled
-	}
-	switch {
-	case s.skipping:
-	case !waits:
-		s.beforeChanging(cursor)
-		records, err := takeRows(cursor, p, s.settings.identity)
-		if err != nil {
-			return err
-		}
-		s.answerLocally(p, limit, records)
-	default:
-		s.send(reply{kind: replyCursor, prepared: cursor.prepared, portal: p, cursor: cursor, limit: limit})
-	}
+	s.send(reply{kind: replyCursor, prepared: cursor.prepared, portal: p, cursor: cursor, limit: limit})
 	return nil
 }
 
@@ -184,8 +166,9 @@ func commandOf(node *pg.FetchStmt) string {
 	return fetchCommand
 }
 
-// takeRows moves a cursor that has been filled, and returns the records that answer the FETCH or the MOVE.
-func takeRows(cursor, fetch *portal, now *identity) (records []byte, err error) {
+// takeRows moves a cursor that has been filled, and returns the records that answer the FETCH or the MOVE. It cannot fail, since
+// it may come after the commit.
+func takeRows(cursor, fetch *portal, now *identity) (records []byte) {
 	node := fetch.prepared.statement.Node.GetFetchStmt()
 	tag := engine.Tag{Command: commandOf(node), Counted: true}
 	formats, _ := fetch.args.split()
@@ -202,12 +185,10 @@ func takeRows(cursor, fetch *portal, now *identity) (records []byte, err error) 
 			if node.Ismove {
 				continue
 			}
-			if records, err = appendFetched(records, relabeled(body, cursor, fetch), cursor, formats, now); err != nil {
-				return nil, err
-			}
+			records, _ = appendFetched(records, relabeled(body, cursor, fetch), cursor, formats, now) // What cannot be read back is held whole.
 		}
 	}
-	return appendTag(records, tag), nil
+	return appendTag(records, tag)
 }
 
 // Cursors implements engine.Env.

@@ -168,6 +168,7 @@ func asLostSnapshot(r *runner, err error) error {
 // run has the program decided by the adjudicators.
 func (s *Session) run() {
 	defer s.endSubmission(nil)
+	defer s.draws.forgetEarlySets()
 	encoded := s.program.encode(s.encoded[:0])
 	s.unseeded = encoded != nil && encoded[0]&programHasSeed == 0
 	s.drawSpares()
@@ -179,6 +180,9 @@ func (s *Session) run() {
 		opts.TemplateBytes, opts.Resumes, s.loan.resumes = templateBytes, s.loan.resumes, false
 		opts.Digest, opts.Since, opts.Repeats = s.program.digest(encoded), since, s.trail.stage == beforeCall
 		opts.Waited, opts.IsRepeated = waited, isRecoverable
+		if s.draws.recalled != nil { // New blocks may be out by a later attempt, and only their rows then show that its setval is outdated.
+			opts.Isolation = txn.Serializable
+		}
 		s.monitored.Await(monitor.CommitWait)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.monitored.Await(monitor.NoWait)
@@ -325,37 +329,4 @@ func (s *Session) refuse(err error) {
 func isRecoverable(answer []byte) bool {
 	kind, _, _ := nextRecord(answer)
 	return kind == recordRecoverable
-}
-
-// failInteractively repeats a transaction that failed after a savepoint. Its COMMIT is skipped, so it
-// stays open, and the client may go back to the savepoint. It reports false if no statement fails this time.
-func (s *Session) failInteractively() bool {
-	if err := s.openTransaction(); err != nil {
-		s.refuse(err)
-		return true
-	}
-	s.rewindAttempt()
-	r := s.takeRunner()
-	err := r.begin(s.open, &s.program, r.own[:0])
-	fails := true
-	refusal := s.tentatively(s.open, func(func()) bool {
-		if err != nil {
-			s.lost = err
-			return false
-		}
-		err = s.runOps(r)
-		fails = err != nil && !(isConflict(err) && r.fromTx(err))
-		return fails
-	})
-	if !fails || refusal != nil {
-		r.release(&s.engine.runners)
-		s.discardOpen()
-		if s.unwatchReplies(); refusal != nil {
-			s.refuse(refusal)
-		}
-		return fails
-	}
-	s.marks = append(s.marks[:0], r.marks...)
-	s.deliverAll(r, err)
-	return true
 }

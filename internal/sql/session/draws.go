@@ -17,6 +17,10 @@ type draws struct {
 	runs    []valueRun
 	sets    []madeSet
 	signals signals
+	// earlySets counts the first of sets, if a discarded run of the present message has made them.
+	earlySets int
+	// recalled has the series whose blocks it has voided, each with a snapshot as of which no node had one.
+	recalled map[sequence.Series]clock.Timestamp
 	// setting has the series that an attempt at a one-message transaction has set. Later ones would conflict with their own claims of those.
 	setting []sequence.Series
 	// heldOver has the series of which it has drawn a value that it had claimed, or whose block it had seen in force, in an earlier message.

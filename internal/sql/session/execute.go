@@ -60,22 +60,16 @@ var errPortalFailed = pgerr.New("55000", "the portal cannot be run, because its 
 // resume runs a portal that has been run before. If that is a mistake it must be found now, and not
 // when the reply is sent, which may be after the commit.
 func (s *Session) resume(p *portal, limit int) {
-	// A FETCH takes a filled cursor's rows at once, and would pass a reply that waits for them.
-	if p.prepared.shape == nil && p.prepared.statement.Node.GetSelectStmt() == nil || p.declared && p.parts == nil {
-		if s.forceWithinMessage(); s.skipping {
-			return
-		}
-	}
-	switch sh := p.prepared.results(); {
+	switch {
 	case p.stage == portalFailed:
 		s.Fail(errPortalFailed)
-	case sh != nil && !sh.returnsRows:
+	case !p.prepared.willReturnRows():
 		s.Fail(pgerr.New("55000", "the portal has been run, and cannot be run again"))
 	case p.parts != nil && p.stage != portalDone:
 		s.fetchLater(p, limit, "", reply{portal: p})
 	case p.holdsWhole && (p.stage != portalFilled || len(p.enums) > 0 && len(p.rest) > 0):
 		learnt := new(portal)
-		if err := s.learnEnums(learnt); err != nil {
+		if err := s.learnFromCatalog(learnt); err != nil {
 			s.Fail(err)
 		}
 		s.send(reply{kind: replyFetch, prepared: p.prepared, portal: p, learnt: learnt, limit: limit})
@@ -129,7 +123,7 @@ func (s *Session) startPortal(p *portal) (o op, ok bool) {
 	if prepared.labels != nil {
 		o.meanings = prepared.labels.meanings
 	}
-	if p.declared && p.hold != notHeld {
+	if p.declared && (p.hold != notHeld || !prepared.statement.inParts()) {
 		o.noting, o.holdsWhole, p.holdsWhole = p, true, true
 	}
 	if prepared.statement.fixed != nil {

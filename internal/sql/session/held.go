@@ -7,7 +7,7 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-// A cursor WITH HOLD keeps most values as text. But the text of some depends on the settings at the FETCH, and that of others
+// A cursor that is filled at once, as one WITH HOLD is, keeps most values as text. But the text of some depends on the settings at the FETCH, and that of others
 // cannot be read back for the binary format. Those it keeps whole.
 // So does a finished portal with enums, which has its other values in the formats of its Bind.
 

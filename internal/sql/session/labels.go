@@ -177,12 +177,12 @@ func (r *runner) noteEnums(o *op, plan *engine.Plan) {
 	case o.noting.holdsWhole:
 		o.noting.enums = enumsOf(plan.Columns, c)
 	default:
-		o.noting.enums = c.Enums
+		o.noting.enums, o.noting.bySuperuser = c.Enums, r.x.Actor().Role == nil
 	}
 }
 
-// learnEnums runs a query for the sake of its catalog, before a FETCH that would otherwise need none.
-func (s *Session) learnEnums(fetch *portal) error {
+// learnFromCatalog runs a query for the sake of its catalog, before a FETCH or a SHOW that would otherwise need none.
+func (s *Session) learnFromCatalog(fetch *portal) error {
 	st, err := s.parseWritten("SELECT")
 	if err != nil {
 		return err

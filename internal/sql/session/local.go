@@ -78,6 +78,7 @@ func (s *Session) runLocal(p *portal, limit int) {
 	r.serve(s)
 	local := program{now: s.transactionTime(), ops: []op{s.newOp(opExecute, p.prepared.statement)}}
 	local.ops[0].args, local.ops[0].argsBy = p.args, p.argsBy
+	local.ops[0].holdsWhole, p.holdsWhole = p.declared, p.declared
 	local.ops[0].preparedIn = p.prepared.otherZone(s.settings.identity)
 	err := r.begin(noDatabase{s.ctx, s.db.TimeOfDay}, &local, r.own[:0])
 	if err == nil {

@@ -39,6 +39,8 @@ type portal struct {
 
 	// enums are those of a filled cursor's columns as they were then, or all that a FETCH of it sees.
 	enums []*catalog.Enum
+	// bySuperuser is what a SHOW has learnt of its role.
+	bySuperuser bool
 
 	// parts is set if the rows are made as they are asked for.
 	parts *parts

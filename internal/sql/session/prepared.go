@@ -97,6 +97,29 @@ func (p *prepared) results() *shape {
 	return p.shape
 }
 
+// willReturnRows needs no shape. To run a message early for one would make its transaction interactive.
+func (p *prepared) willReturnRows() bool {
+	if p.target != nil {
+		return p.target.willReturnRows()
+	}
+	if p.shape != nil {
+		return p.shape.returnsRows
+	}
+	switch n := p.statement.Node.GetNode().(type) {
+	case *pg.Node_SelectStmt:
+		return n.SelectStmt.IntoClause == nil
+	case *pg.Node_InsertStmt:
+		return len(n.InsertStmt.ReturningList) > 0
+	case *pg.Node_UpdateStmt:
+		return len(n.UpdateStmt.ReturningList) > 0
+	case *pg.Node_DeleteStmt:
+		return len(n.DeleteStmt.ReturningList) > 0
+	case *pg.Node_ExplainStmt, *pg.Node_CallStmt: // Only the catalog tells whether a procedure has results.
+		return true
+	}
+	return false
+}
+
 func (s *Session) prepare(name string, st *statement) bool {
 	p := s.newPrepared(st)
 	p.under = s.settings.identity

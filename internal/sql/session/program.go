@@ -161,7 +161,7 @@ type op struct {
 	// prepared is set if the statement came by Parse or PREPARE. noting is a portal that wants to know the enums. See labels.go.
 	prepared *prepared
 	noting   *portal
-	// holdsWhole says that the rows are for a cursor WITH HOLD: see held.go.
+	// holdsWhole says that the rows are for a cursor that is filled at once: see held.go.
 	holdsWhole bool
 	// lifted is the op's portal, if statement is a template.
 	lifted *portal

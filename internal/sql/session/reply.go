@@ -51,6 +51,8 @@ type reply struct {
 	// guess is the shape that an empty recordShape stands for.
 	guess   *shape
 	records []byte
+	// ifSuperuser, on a SHOW that waits to learn of its role, takes the place of records if that is a superuser.
+	ifSuperuser []byte
 	// shown is that of the reply's op, if there is a transcript.
 	shown *shown
 	// state and undo are what the session goes back to, if this reply turns out to be an error.
@@ -229,7 +231,9 @@ func (s *Session) sendNow(r *reply) {
 		}
 	case replyLocal, replyCursor:
 		if r.kind == replyCursor {
-			r.records, _ = takeRows(r.cursor, r.portal, r.state.settings.identity) // Every value has a text.
+			r.records = takeRows(r.cursor, r.portal, r.state.settings.identity)
+		} else if r.ifSuperuser != nil && r.portal.bySuperuser {
+			r.records = r.ifSuperuser
 		}
 		if r.limit != 0 {
 			r.portal.rest = bytes.Clone(r.records)
@@ -349,10 +353,13 @@ func (s *Session) fail(err error) {
 		s.giveUp(errCallNotResumed)
 		return
 	}
-	if s.block == noBlock && s.open == nil && s.executes > 0 {
-		s.decide(false)
-	} else {
+	switch {
+	case s.open != nil || s.executes == 0:
 		s.force()
+	case s.block == noBlock:
+		s.decide(false)
+	default:
+		s.runUpToError()
 	}
 	if !s.skipping {
 		s.abort(err)

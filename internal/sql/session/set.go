@@ -77,25 +77,46 @@ func showColumns(name string) []engine.Column {
 	return []engine.Column{{Name: name, Type: types.Text}}
 }
 
-func (s *Session) show(name string, p *portal, limit int) error {
+func (s *Session) show(name string, p *portal, limit int) (err error) {
 	s.noteSettingsUsed()
-	if role := s.settings.identity.role; role != "" && role != s.acted.User && (name == "all" || strings.EqualFold(name, "is_superuser")) {
-		s.forceWithinMessage() // SET ROLE may have yet to look the role up.
-	}
-	records := s.scratch[:0]
-	if name == "all" {
-		for _, name := range definitionNames {
-			value, _ := s.setting(s.settings, name)
-			records = appendTextRow(records, definitions[name].name, value, "")
+	role := s.settings.identity.role
+	if role != "" && len(s.replies) > 0 && (name == "all" || strings.EqualFold(name, "is_superuser")) {
+		// The statements that are waiting may make or alter the role. To run them now would make their transaction interactive.
+		if err := s.learnFromCatalog(p); err != nil {
+			return err
 		}
-	} else if value, ok := s.setting(s.settings, strings.ToLower(name)); ok {
-		records = appendTextRow(records, value)
-	} else {
-		return errUnknownSetting(name)
+		r := reply{kind: replyLocal, portal: p, limit: limit}
+		r.records, _ = s.appendShown(nil, name, "off")
+		r.ifSuperuser, _ = s.appendShown(nil, name, "on")
+		s.send(r)
+		return nil
 	}
-	s.scratch = appendRecord(records, recordTag, "SHOW")
+	if s.scratch, err = s.appendShown(s.scratch[:0], name, ""); err != nil {
+		return err
+	}
 	s.answerLocally(p, limit, s.scratch)
 	return nil
+}
+
+// appendShown appends the answer to a SHOW. isSuperuser, unless empty, is the value of that setting.
+func (s *Session) appendShown(records []byte, name, isSuperuser string) ([]byte, error) {
+	setting := func(name string) (string, bool) {
+		if name == "is_superuser" && isSuperuser != "" {
+			return isSuperuser, true
+		}
+		return s.setting(s.settings, name)
+	}
+	if name == "all" {
+		for _, name := range definitionNames {
+			value, _ := setting(name)
+			records = appendTextRow(records, definitions[name].name, value, "")
+		}
+	} else if value, ok := setting(strings.ToLower(name)); ok {
+		records = appendTextRow(records, value)
+	} else {
+		return records, errUnknownSetting(name)
+	}
+	return appendRecord(records, recordTag, "SHOW"), nil
 }
 
 func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {

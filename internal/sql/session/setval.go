@@ -42,8 +42,8 @@ type heldSet struct {
 	merged bool
 	// calledAt is the site's newest snapshot as of the call. It is 0 with a CACHE, since a draw from a block moves no counter.
 	calledAt clock.Timestamp
-	// cached says, of one that a one-message attempt has reached, that its sequence has a CACHE.
-	cached bool
+	// quietSince is a snapshot, no later than the call, since which every draw has moved the counter. It may be 0.
+	quietSince clock.Timestamp
 }
 
 // lateSet says that, as of a snapshot, others may have drawn from a series since its setval was called.
@@ -63,10 +63,10 @@ func (h *heldSet) isInTime(tx txn.Tx) error {
 	return err
 }
 
-// overtakesNobody is for a run that cannot be made again. It fails if the setval would go back over what others have taken since its call.
+// overtakesNobody fails if the setval could go back over what others have drawn since its call.
 func (h *heldSet) overtakesNobody(tx txn.Tx) error {
 	moved, err := h.series.LastMoved(tx)
-	if err != nil || moved <= max(h.calledAt, h.seen) {
+	if err != nil || moved <= h.quietSince {
 		return err
 	}
 	return h.goesForward(tx)
@@ -111,6 +111,7 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	switch held := d.heldSetOf(source.Series); {
 	case r.program.replays:
 		err = r.repeatSet(call)
+	case d.passEarlySet(call):
 	case d.finality == finalAtCommit:
 		if err = r.noteReached(def, source, to); err == nil {
 			err = d.setCounter(source, r.tx, to)
@@ -118,9 +119,10 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	case held != nil:
 		held.to, held.merged = to, true
 	case d.finality == finalAtEnd:
-		set := heldSet{setCall: call, within: source.Range, oid: def.OID, seen: r.tx.Snapshot()}
+		set := heldSet{setCall: call, within: source.Range, oid: def.OID, seen: r.tx.Snapshot(), quietSince: d.recalled[source.Series]}
 		if def.Cache <= 1 {
 			_, set.calledAt = r.session.db.Written(keys.CounterTable)
+			set.quietSince = max(set.calledAt, set.seen)
 		}
 		d.held = append(d.held, set)
 	default:

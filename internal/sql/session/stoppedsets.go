@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/catalog"
@@ -27,23 +28,51 @@ func (d *draws) reachedSetOf(series sequence.Series) *heldSet {
 
 // noteReached comes before a setval moves the attempt's counter.
 func (r *runner) noteReached(def *catalog.Sequence, source sequence.Source, to sequence.Position) error {
-	if r.tx.MayWaitForRows() {
+	d, waits := r.draws(), r.tx.MayWaitForRows()
+	quietSince, isRecalled := d.recalled[source.Series]
+	if def.Cache <= 1 {
+		quietSince, isRecalled = r.tx.Snapshot(), true
+	}
+	if waits && isRecalled {
 		return nil
 	}
 	taken, _, err := source.StateAt(r.tx)
 	if err != nil {
 		return err
 	}
-	if source.GoesBack(taken.Position, to) {
+	goesBack := source.GoesBack(taken.Position, to)
+	switch {
+	case goesBack && !isRecalled && r.startsOver:
+		r.resumeLater()
+		s := r.session
+		return &txn.RetryAfter{Unasked: true, Wait: func() (clock.Timestamp, error) { return s.recallBlocks(source) }}
+	case waits:
+		return nil
+	case goesBack:
 		r.endIfOnlyAGuess() // Nobody may get to check what it was computed from.
 	}
-	d := r.draws()
 	if d.reachedSetOf(source.Series) == nil {
-		d.reached = append(d.reached, heldSet{setCall: setCall{series: source.Series}, oid: def.OID, cached: def.Cache > 1})
+		d.reached = append(d.reached, heldSet{setCall: setCall{series: source.Series}, oid: def.OID})
 	}
 	set := d.reachedSetOf(source.Series)
-	set.within, set.to, set.seen = source.Range, to, r.tx.Snapshot()
+	set.within, set.to, set.seen, set.quietSince = source.Range, to, r.tx.Snapshot(), quietSince
 	return nil
+}
+
+// recallBlocks comes before a setval takes back a sequence with a CACHE. A draw from a node's block moves no counter, so nothing
+// would tell whether the setval is still in time when it takes effect. If it never does, the blocks are only a gap.
+func (s *Session) recallBlocks(source sequence.Source) (clock.Timestamp, error) {
+	s.task.Pause()
+	ctx, stop := txn.UntilOverdue(s.ctx, s.db)
+	defer stop()
+	at, err := s.engine.sequences.Recall(ctx, s.db, source)
+	if err == nil {
+		if s.draws.recalled == nil {
+			s.draws.recalled = map[sequence.Series]clock.Timestamp{}
+		}
+		s.draws.recalled[source.Series] = at
+	}
+	return at, err
 }
 
 // commitReachedSets takes the error of a transaction that was not decided, and returns the one to send.
@@ -56,18 +85,9 @@ func (s *Session) commitReachedSets(stop error) error {
 	defer cancel()
 	for _, set := range d.reached {
 		d.held = []heldSet{set}
-		if err := s.commitHeldSets(ctx, nil, (*heldSet).repeatsNoValue); err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
+		if err := s.commitHeldSets(ctx, nil, (*heldSet).overtakesNobody); err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
 			return err
 		}
 	}
 	return stop
-}
-
-// repeatsNoValue fails if the setval would take the sequence back over what others have drawn since its call.
-func (h *heldSet) repeatsNoValue(tx txn.Tx) error {
-	moved, err := h.series.LastMoved(tx)
-	if err != nil || moved <= h.seen && !h.cached {
-		return err
-	}
-	return h.goesForward(tx)
 }

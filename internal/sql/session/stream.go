@@ -72,15 +72,6 @@ func (s *Session) force() {
 	s.deliverAll(r, err)
 }
 
-// forceWithinMessage is force for a client that has not asked for it, and so may still be owed a transaction that gets no 40001.
-func (s *Session) forceWithinMessage() {
-	opens := s.open == nil && len(s.replies) > 0 && !s.skipping && (s.block != noBlock || s.executes > 0)
-	if opens {
-		s.transcript = &transcript{oneMessage: true, memory: s.engine.kept.Account()}
-	}
-	s.force()
-}
-
 // openTransaction takes the snapshot of an interactive transaction.
 func (s *Session) openTransaction() error {
 	s.start()

@@ -18,7 +18,7 @@ import (
 type transcript struct {
 	ops []op
 	// oneMessage is set for a simple query with a COPY FROM in it. The protocol has the client told the
-	// results so far before it is asked for the data, so its transaction is opened like an interactive one. So is that of forceWithinMessage.
+	// results so far before it is asked for the data, so its transaction is opened like an interactive one.
 	oneMessage bool
 	// settled is of the notices that its deferred triggers have sent.
 	settled digest128

@@ -109,6 +109,21 @@ func (c *Conn) WriteNow(p []byte) (n int) {
 	return n
 }
 
+// HasInput reports whether a connection has bytes that are yet to be read. It is for the goroutine that reads.
+func HasInput(conn net.Conn) (has bool) {
+	peek := func(fd int) {
+		n, _, _ := syscall.Recvfrom(fd, make([]byte, 1), syscall.MSG_PEEK)
+		has = n > 0
+	}
+	switch c := conn.(type) {
+	case *Conn:
+		_ = c.raw.Control(func(fd uintptr) { peek(int(fd)) }) // it fails only if we have closed it
+	case interface{ descriptor() int }:
+		peek(c.descriptor())
+	}
+	return has
+}
+
 // peekEnd reports whether the next read would find that the peer has closed the connection.
 func peekEnd(conn net.Conn) (ended bool) {
 	if c, ok := conn.(*Conn); ok {

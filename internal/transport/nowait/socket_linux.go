@@ -205,6 +205,7 @@ func (s *socket) Close() error {
 	return err
 }
 
+func (s *socket) descriptor() int                    { return s.fd }
 func (s *socket) LocalAddr() net.Addr                { return s.local }
 func (s *socket) RemoteAddr() net.Addr               { return s.remote }
 func (s *socket) SetReadDeadline(t time.Time) error  { return s.in.setDeadline(t) }

@@ -1,0 +1,95 @@
+package session
+
+import (
+	"errors"
+	"slices"
+)
+
+// A message that fails inside a block leaves its transaction open, and its client may go back to a savepoint. So it is run
+// as an interactive transaction. But its client is shown nothing until the run counts, and so need get no 40001.
+
+// maxConflicts is more than a retry needs to win, since it has reservations.
+const maxConflicts = 10
+
+// failInteractively repeats a transaction that failed after a savepoint. It reports false if no statement fails this time.
+func (s *Session) failInteractively() bool {
+	return s.runUnseen(func(err error, conflicts bool) bool { return err != nil && !conflicts }, s.refuse)
+}
+
+// runUpToError runs the statements of a block that come before an error which the session has found by itself.
+func (s *Session) runUpToError() {
+	if s.skipping || s.judge() == readsOnly { // Those meet no conflict, and their results may be of any size.
+		s.force()
+		return
+	}
+	s.trail.stage, s.continues = offTrail, false
+	s.startStatement(s.replies[0].state.settings)
+	defer s.draws.forgetEarlySets()
+	for tries := 1; ; tries++ {
+		if s.runUnseen(func(_ error, conflicts bool) bool { return !conflicts || tries >= maxConflicts }, s.giveUp) {
+			return
+		}
+	}
+}
+
+// runUnseen runs the program in a new open transaction. It discards a run that does not count, and reports whether the client has been answered.
+//
+// Each setval waits for that verdict. If it could by then give out again what others have drawn since its call, the run is made once more,
+// and each takes effect at once. Should that run not count after all, a later one finds them made.
+func (s *Session) runUnseen(judge func(err error, conflicts bool) (counts bool), refuse func(error)) bool {
+	for atOnce := false; ; atOnce = true {
+		if err := s.openTransaction(); err != nil {
+			refuse(err)
+			return true
+		}
+		s.rewindAttempt()
+		r := s.takeRunner()
+		err := r.begin(s.open, &s.program, r.own[:0])
+		if err != nil {
+			s.lost = err
+			s.deliverAll(r, err)
+			return true
+		}
+		var counts bool
+		var refusal error
+		run := func(func()) bool {
+			err = s.runOps(r)
+			counts = judge(err, isConflict(err) && r.fromTx(err))
+			return counts
+		}
+		if atOnce {
+			run(nil)
+		} else {
+			refusal = s.tentatively(s.open, run)
+		}
+		if counts && refusal == nil {
+			s.marks = append(s.marks[:0], r.marks...)
+			s.deliverAll(r, err)
+			return true
+		}
+		r.release(&s.engine.runners)
+		s.discardOpen()
+		s.unwatchReplies()
+		s.lost, s.draws.earlySets = nil, len(s.draws.sets)
+		if refusal == nil {
+			return false
+		} else if !errors.Is(refusal, errSetOvertaken) && !errors.Is(refusal, errRestarted) {
+			refuse(refusal)
+			return true
+		}
+	}
+}
+
+// passEarlySet reports whether a discarded run has made a setval already. To make it again would repeat what has been drawn since.
+func (d *draws) passEarlySet(call setCall) bool {
+	if c := d.counterOf(call.series); c != nil && c.isSet || d.heldSetOf(call.series) != nil {
+		return false // This run has another, which it must override.
+	}
+	early := d.sets[min(d.setsPassed, d.earlySets):d.earlySets]
+	i := slices.IndexFunc(early, func(set madeSet) bool { return set.series == call.series && set.to == call.to })
+	d.setsPassed += i + 1
+	return i >= 0
+}
+
+// forgetEarlySets follows the last run of a message.
+func (d *draws) forgetEarlySets() { d.earlySets, d.setsPassed = 0, len(d.sets) }
