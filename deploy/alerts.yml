@@ -180,6 +180,12 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} has found copies of a row to differ. See "Copies that differ".'
 
+      - alert: TidewaterCommitDiffered
+        expr: increase(tidewater_spot_checks_failed_total[1h]) > 0 or (tidewater_spot_checks_failed_total > 0 unless tidewater_spot_checks_failed_total offset 1h)
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.instance }} has run a commit again, and got another answer or other rows. See "A commit that differs".'
+
       - alert: TidewaterCopiesDisputed
         expr: max(tidewater_verify_disputed_rows) > 0
         labels: {severity: page}

@@ -128,6 +128,7 @@ tests:
     input_series:
       - {series: 'tidewater_available{instance="a"}', values: 1x8700}
       - {series: 'tidewater_verify_differences_total{instance="a"}', values: 1x8700}
+      - {series: 'tidewater_spot_checks_failed_total{instance="a"}', values: 0x5 1x8695}
       - {series: 'tidewater_verify_disputed_rows{instance="a"}', values: 1x20 0x8680}
       - {series: 'tidewater_verify_timestamp_seconds{instance="a"}', values: 60x8700}
     promql_expr_test:
@@ -135,6 +136,7 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="TidewaterCopiesDiffered"}', value: 1}
+          - {labels: '{alertname="TidewaterCommitDiffered"}', value: 1}
           - {labels: '{alertname="TidewaterCopiesDisputed"}', value: 1}
       - {expr: *firing, eval_time: 2h, exp_samples: []}
       - expr: *firing

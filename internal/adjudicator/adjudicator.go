@@ -2,6 +2,7 @@ package adjudicator
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -161,6 +162,8 @@ type term struct {
 	// doubts counts the times that the rows in memory have been given up.
 	doubts int
 
+	// closed is the closed timestamp of the last log entry.
+	closed clock.Timestamp
 	// entry gathers the commits for the next log entry.
 	entry                wire.Codec
 	appended, activeTill time.Duration
@@ -194,7 +197,7 @@ func (a *Adjudicator) enter(epoch *cluster.Epoch) {
 		a.board.Clock.Observe(epoch.Start)
 		t := &term{
 			Adjudicator: a, epoch: epoch, log: cluster.LogID(id), owners: epoch.Owners(),
-			last: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
+			last: epoch.Start, closed: epoch.Start, history: conflict.NewHistory(epoch.Start, a.env.Now()),
 			lastHolders: newLastHolders(epoch.Start), writingHolders: newLastHolders(epoch.Start),
 			inherited: inheritance{cluster.Never, map[requestID]struct{}{}},
 			undecided: map[uint64]*txn{}, foreignIntents: map[rank]*intent{}, locking: newLocking(a.env.Now()), rangeCache: rangeCache{byScope: map[scope][]*cachedRange{}},
@@ -469,6 +472,11 @@ func (t *term) closeEntry(closed clock.Timestamp, now time.Duration) {
 	entry := commitlog.Entry(t.entry.Buffer())
 	t.appended = now
 	entry.Close(closed)
+	if err := entry.CheckOrder(t.closed); err != nil {
+		t.env.Crash(fmt.Errorf("the adjudicator has made an entry that is out of order: %w", err))
+		return
+	}
+	t.closed = closed
 	t.env.Post(actor.CommitLog, &commitlog.Append{Name: commitlog.Name{Epoch: t.number, Log: t.log}, Entry: entry})
 	size := len(entry.Commits())
 	t.entry = wire.Encoder(commitlog.NewEntry(min(size+size/4, entryBytes)))

@@ -72,6 +72,8 @@ func (g *Gateway) Env() sched.Env { return g.Sched }
 
 // Counters count what a gateway has done since the node started.
 type Counters struct {
+	// SpotChecks counts the commits that were run again, and WrongCommits those of them that differed. SpotsSkipped could not be judged.
+	SpotChecks, WrongCommits, SpotsSkipped atomic.Uint64
 	// Commits counts requests that came back through the log, and Resubmitted those that an epoch's
 	// end made void.
 	Commits, Resubmitted, Unknown, Refused, FreshReads atomic.Uint64
@@ -115,6 +117,7 @@ type Gateway struct {
 	summaries atomic.Int64
 	ScanSlots int
 	samples   samples
+	spots     spotChecks
 
 	mu          sync.Mutex
 	sessions    map[uint64]*session
@@ -295,6 +298,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.handleLoan(from.Node, m)
 	case *queueCall:
 		g.gate.Enqueue(m.ticket, m, g.env.Now())
+	case wrongCommit:
+		g.distrustRows(m)
 	case stop:
 		g.stopped = true
 	case *lockCall:

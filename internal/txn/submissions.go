@@ -204,6 +204,7 @@ func (g *Gateway) advance(m *frontier.Advance) {
 			g.receiveFloor(&floor)
 			commits--
 		} else if call := g.take(commit.Request); call != nil {
+			g.consider(commit, call.template, call.arguments, call.Program)
 			call.commit, call.verdict = commit, adjudicator.Verdict{}
 			call.parker.Unpark()
 		}

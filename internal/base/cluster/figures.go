@@ -25,6 +25,8 @@ type Figures struct {
 	Release string
 	// Disputed is that of its Comparison.
 	Disputed int
+	// WrongCommits counts those that its spot checks have found to differ, since format 11.
+	WrongCommits int
 }
 
 // Secrets lets nodes compare whom they let in. The digests go to peers alone, never into a report.
@@ -62,7 +64,9 @@ func (f *Figures) Fields(c *wire.Codec) {
 	wire.Slice(c, &f.Ranges)
 	f.Secrets.Fields(c)
 	wire.String(c, &f.Release)
-	wire.Int(c, &f.Disputed)
+	if wire.Int(c, &f.Disputed); c.Since(wire.Format11) {
+		wire.Int(c, &f.WrongCommits)
+	}
 }
 
 // Fields implements wire.Value.

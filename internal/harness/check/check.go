@@ -160,7 +160,7 @@ func Run(ctx context.Context, options Options, out io.Writer) (err error) {
 	if h == nil {
 		return trouble
 	}
-	if err = errors.Join(trouble, Report(h, out)); err != nil {
+	if err = errors.Join(trouble, l.judgeSpotChecks(out), Report(h, out)); err != nil {
 		path := filepath.Join(l.dir, fmt.Sprintf("history-%d.jsonl.gz", options.Seed))
 		if saveErr := h.Save(path); saveErr != nil {
 			return errors.Join(err, saveErr)

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -26,6 +29,7 @@ type node struct {
 	HTTP    string `json:"http"`
 	Data    string `json:"data"`
 	PIDFile string `json:"pid_file"`
+	Log     string `json:"log"`
 	// peer is where it listens for other nodes, if the hostile client has asked.
 	peer string
 
@@ -68,6 +72,22 @@ func (l *lab) output(args ...string) ([]byte, error) {
 		return nil, fmt.Errorf("tidewater lab %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(output))
 	}
 	return output, nil
+}
+
+var failedSpotCheck = regexp.MustCompile(`(a commit differs from its spot check|spot checks have met a bug).*`)
+
+// judgeSpotChecks returns an error if a node has run a commit again, and found it to differ. Only its log outlasts a node's restarts.
+func (l *lab) judgeSpotChecks(out io.Writer) error {
+	var found [][]byte
+	for _, n := range l.nodes {
+		log, _ := os.ReadFile(n.Log) // A node on another machine has none here.
+		found = append(found, failedSpotCheck.FindAll(log, -1)...)
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	fmt.Fprintf(out, "BROKEN: spot checks, %d times\n  %s\n", len(found), found[0])
+	return errors.New("a commit has failed its spot check")
 }
 
 // clockBound is how far the contract lets a clock be from true time.

@@ -15,8 +15,11 @@ import (
 	"tidewater/internal/server/node"
 )
 
+// spotCheckAllUpTo is in commits a second at one node. It covers the usual load of `tidewater check`, and no benchmark's.
+const spotCheckAllUpTo = 200
+
 // NodeOptions returns what the process of one of the lab's nodes runs with. It differs from a
-// production node in its Machine, and in any Shortcuts that the lab has. The lab must stay open while the process lives.
+// production node in its Machine, its rate of spot checks and any Shortcuts. The lab must stay open while the process lives.
 func (l *Lab) NodeOptions(name string, logger *slog.Logger) (node.Options, error) {
 	cluster, err := config.Load(l.path(clusterFile))
 	if err != nil {
@@ -64,7 +67,7 @@ func (l *Lab) NodeOptions(name string, logger *slog.Logger) (node.Options, error
 		Machine:  node.Machine{Clock: l.board.Clock(self), FS: disk, Dial: dial, Path: path},
 		Logger:   logger,
 
-		Shortcuts: l.Shortcuts,
+		Shortcuts: l.Shortcuts, SpotCheckAllUpTo: spotCheckAllUpTo,
 	}, nil
 }
 

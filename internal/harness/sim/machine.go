@@ -2,7 +2,9 @@ package sim
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -168,6 +170,9 @@ func (m *machine) start() {
 	}
 	for range m.clientsPerNode {
 		p.spawn((*client).work)
+	}
+	if m.sqlShape != nil && m.spotChecks {
+		p.launch(func(*client) { p.cores.Gateway.SpotCheck(context.Background(), p.sql.NewPlainSQL(), math.MaxInt32) })
 	}
 	if m.staleReaders {
 		p.spawn((*client).readStale)

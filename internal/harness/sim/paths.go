@@ -89,6 +89,8 @@ func (p *process) count() {
 	if p.board.Comparison.Load().Whole != 0 {
 		p.reach("a node knew of a comparison that reached every copy")
 	}
+	p.reached["a commit was run again as a spot check"] += int(g.SpotChecks.Load())
+	p.reached["a spot check could not be judged"] += int(g.SpotsSkipped.Load())
 	p.reached["reruns shared a cached range"] += int(a.CachedRanges.Load())
 	p.reached["keys were reserved for a client"] += int(a.Reservations.Load())
 	p.reached["a commit waited for a reservation"] += int(a.Delayed.Load())
@@ -130,6 +132,9 @@ func (t logTap) Handle(_ context.Context, r slog.Record) error {
 	}
 	if strings.HasPrefix(r.Message, "copies of a row differ") && !t.tampered {
 		t.fail("copies", "%s has found copies to differ, though nobody has changed one", t.id)
+	}
+	if strings.HasPrefix(r.Message, "a commit differs") && !t.tampered {
+		t.fail("spot checks", "%s has run a commit again, and found it to differ", t.id)
 	}
 	if r.Message == "the next epoch is offered" {
 		t.ambushOffer(t.machine)

@@ -242,6 +242,8 @@ type sqlShape struct {
 	schemaChanges float64
 	// rerunsAtGateways has the adjudicator send every loser back.
 	rerunsAtGateways bool
+	// spotChecks has the gateways run all their commits again.
+	spotChecks bool
 }
 
 // drawSQLShape is drawShape for clients that speak SQL.
@@ -260,6 +262,7 @@ func drawSQLShape(random *rand.Rand) shape {
 		protocols:        oneOf(random, []protocol{simple}, []protocol{prepared}, []protocol{simple, unnamed, prepared}),
 		schemaChanges:    oneOf(random, 0, 0.02, 0.08),
 		rerunsAtGateways: random.IntN(6) == 0,
+		spotChecks:       random.IntN(2) == 0,
 	}
 	share := oneOf(random, 0.25, 1)
 	for _, app := range s.applications {

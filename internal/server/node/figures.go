@@ -84,6 +84,7 @@ func (m *meter) read(ctx context.Context) *cluster.Figures {
 		Median: m.tally.quantile(last.tally, 0.5), P99: m.tally.quantile(last.tally, 0.99),
 		Connections: m.clients.Connections(), Lag: m.frontierLag(), Disputed: m.board.Comparison.Load().Disputed,
 	}
+	f.WrongCommits = int(m.Gateway.Counters.WrongCommits.Load())
 	if ranges := m.Adjudicator.Counters.Ranges.Load(); ranges != nil {
 		f.Ranges = *ranges
 	}

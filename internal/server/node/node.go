@@ -281,6 +281,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	go p.tidy(running, sql)         // It is a client of the cores, so they cannot wait for it.
 	go n.watchSpace(running, board) // A bad disk may keep it for ever.
 	go p.watchReaders(running)
+	go n.spotCheck(running, p)
 	go p.clients.Serve(clients)
 	n.current.Store(p)
 	defer n.current.Store(nil)

@@ -31,6 +31,9 @@ type Options struct {
 	Machine  Machine
 	Security Security
 	Logger   *slog.Logger
+	// SpotCheckAllUpTo is the rate of commits below which all are run again, and not one in a thousand. That multiplies their CPU,
+	// so only a lab sets it. See journal/guards.md.
+	SpotCheckAllUpTo int
 	// Shortcuts are as usual but in a lab, where they can be forced so that a light load tests them. See journal/guards.md.
 	Shortcuts shortcut.Modes
 }

@@ -80,6 +80,9 @@ func watch(t testing.TB, l *lab.Lab) *lab.Lab {
 			if at := crash.FindIndex(log); at != nil {
 				t.Errorf("node %s crashed:\n%.3000s", n.Name, log[at[0]:])
 			}
+			if line := failedSpotCheck.Find(log); line != nil {
+				t.Errorf("node %s: %s", n.Name, line)
+			}
 		}
 		if !t.Failed() {
 			checkBalances(t, l)
@@ -95,5 +98,7 @@ func watch(t testing.TB, l *lab.Lab) *lab.Lab {
 	})
 	return l
 }
+
+var failedSpotCheck = regexp.MustCompile(`(a commit differs from its spot check|spot checks have met a bug).*`)
 
 var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |SIG[A-Z]+: )`)
