@@ -12,6 +12,8 @@ type attemptFacts struct {
 	writes, scans bool
 	// rerunnable says that it is small enough to be run again beside an adjudicator, and lostBefore that an earlier one was sent back.
 	rerunnable, lostBefore bool
+	// missedHolder says that it has been given a lock since its snapshot, which another has had meanwhile.
+	missedHolder bool
 }
 
 // checkRule says what makes an attempt's answer count.
@@ -32,6 +34,9 @@ const (
 
 func (f attemptFacts) rule() checkRule {
 	switch {
+	case !f.writes && f.missedHolder:
+		// Its snapshot may be fresh, but was taken before it had the lock.
+		return checkAllReads
 	case !f.writes && f.fresh:
 		return answerAtOnce
 	case !f.writes && (!f.rerunnable || f.lostBefore):

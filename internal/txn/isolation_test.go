@@ -28,11 +28,11 @@ func TestRuleOfAnAttempt(t *testing.T) {
 }
 
 func TestNoRuleLeavesAStaleReadUnchecked(t *testing.T) {
-	for bits := range 1 << 6 {
+	for bits := range 1 << 7 {
 		is := func(bit int) bool { return bits>>bit&1 == 1 }
-		f := attemptFacts{Isolation(bits & 1), is(1), is(2), is(3), is(4), is(5)}
+		f := attemptFacts{Isolation(bits & 1), is(1), is(2), is(3), is(4), is(5), is(6)}
 		safe := map[checkRule]bool{
-			answerAtOnce:    f.fresh && !f.writes,
+			answerAtOnce:    f.fresh && !f.writes && !f.missedHolder,
 			retryFresh:      !f.fresh, // or it would be tried for ever
 			checkAndRerun:   f.rerunnable,
 			checkAllReads:   true,

@@ -34,6 +34,8 @@ type runner struct {
 	mustClaim bool
 	// locksHere says that its attempts must ask for their locks as they run.
 	locksHere bool
+	// missedHolder says that the last attempt has been given a lock, and may not have seen what an earlier holder committed.
+	missedHolder bool
 	// declined says that the last run with its locks did not commit, perhaps for a timeout that no handler caught.
 	declined bool
 	// called says that it has been sent as a call, and callsLeft how often it may still be.
@@ -157,7 +159,7 @@ func (r *runner) try() outcome {
 	if err := r.startInTurn(r.wantsFresh, true); err != nil {
 		return failure(err)
 	}
-	r.summary.Start = r.at
+	r.summary.Start, r.missedHolder = r.at, false
 	r.summary.Attempts++
 	o, err := r.attemptOnce(earlier)
 	switch {
@@ -192,7 +194,7 @@ func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 		return outcome{}, err
 	case !commit:
 		r.discardWrites()
-	case !r.hasWrites() && r.opts.Name != "" && !r.rerunnable(program, r.answer):
+	case !r.hasWrites() && !r.missedHolder && r.opts.Name != "" && !r.rerunnable(program, r.answer):
 		return r.commitName()
 	default:
 		if err := r.claimName(r.opts.Name); err != nil {
@@ -206,7 +208,7 @@ func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 func (r *runner) prepare(program []byte) outcome {
 	facts := attemptFacts{
 		isolation: r.opts.Isolation, fresh: r.fresh, writes: r.hasWrites(), scans: len(r.spans) > 0,
-		rerunnable: r.rerunnable(program, r.answer), lostBefore: r.place.tries > 0,
+		rerunnable: r.rerunnable(program, r.answer), lostBefore: r.place.tries > 0, missedHolder: r.missedHolder,
 	}
 	if r.mustReadClockAfresh(facts.rerunnable) {
 		return outcome{kind: needsFresh}

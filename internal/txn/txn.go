@@ -429,6 +429,9 @@ type Session interface {
 	UntilDeadline(ctx context.Context) (_ context.Context, stop func())
 	// NoteLockWait tells of its wait for a lock that it has not asked for, which counts like a wait for rows.
 	NoteLockWait(took time.Duration)
+	// FollowHolders tells the running attempt of a lock. If its snapshot may lack what an earlier holder committed, an open
+	// transaction ends with ErrMissedHolder, and an attempt of Run counts only if its reads still hold. Its errors are those of a Tx.
+	FollowHolders(Grant) error
 	// Close rolls back what is open.
 	Close()
 }

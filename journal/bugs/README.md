@@ -144,6 +144,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [Updates and deletions after an `ATTACH` were not sent, if the transaction had written the table before](writes-after-an-attach-are-not-sent.md) |
 | lost data | [Writes were sent by a name or a publication that their table got later in the same transaction](writes-go-by-a-later-definition.md) |
 | wrong answer | [The `CHECK` of a new column was not tested on the existing rows](added-check-skips-the-existing-rows.md) |
+| wrong answer | [A second check under an advisory lock showed the old value](advisory-lock-shows-an-old-value.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
 | wrong answer | [A foreign key was validated, and a child had no parent](attach-and-validate-lets-an-orphan-past-a-foreign-key.md) |

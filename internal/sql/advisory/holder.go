@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/quota"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/txn"
 )
 
@@ -65,6 +66,15 @@ func (h *Holder) Holds(c Claim) bool {
 	h.manager.mu.Lock()
 	defer h.manager.mu.Unlock()
 	return h.claims[c] == granted
+}
+
+// Grant describes a claim for which Acquire has returned a timestamp.
+func (h *Holder) Grant(c Claim, at clock.Timestamp) txn.Grant {
+	me := entry{h.Fence().holder, c.Mode}
+	return txn.Grant{At: at, Row: c.key(), HasRival: func(value []byte) bool {
+		var line queue
+		return value != nil && (wire.Decode(value, &line) != nil || slices.ContainsFunc(line.held, me.excludes))
+	}}
 }
 
 // Doubt says that the client's last transaction may yet commit. It will not once any lock has been released.

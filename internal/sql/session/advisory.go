@@ -25,6 +25,8 @@ type advisoryLocks struct {
 	steps  []lockStep
 	// refusals counts the tries of the present request that found a lock taken, and heeded those that the present run has used.
 	refusals, heeded map[advisory.Claim]int
+	// unfollowed has what Acquire returned for each lock, until a run has held that against its snapshot.
+	unfollowed map[advisory.Claim]clock.Timestamp
 	// failures are those of the present statement, or one-message transaction.
 	failures []failedWait
 	chase    chase
@@ -123,11 +125,16 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 			return false, err
 		}
 	}
-	ok, err := r.obtain(c, wait, r.lockTimeout())
-	if ok && lifetime == exec.ForSession {
+	if ok, err := r.obtain(c, wait, r.lockTimeout()); !ok {
+		return false, err
+	}
+	if err := r.followHolders(c); err != nil {
+		return false, err
+	}
+	if lifetime == exec.ForSession {
 		l.step(c, 1)
 	}
-	return ok, err
+	return true, nil
 }
 
 // obtain gets a lock, which the caller must then note as wanted. If it is not to wait, it reports whether it did.
@@ -262,6 +269,7 @@ func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (c
 	if l.holder == nil {
 		l.holder = s.engine.locks.NewHolder(s.db, s.User(), func() { s.terminate(advisory.ErrLost) })
 		l.counts, l.refusals, l.heeded = map[advisory.Claim]int{}, map[advisory.Claim]int{}, map[advisory.Claim]int{}
+		l.unfollowed = map[advisory.Claim]clock.Timestamp{}
 	}
 	if began := s.engine.env.Now(); timeout == restOfRequest {
 		defer func() { s.txn.NoteLockWait(s.engine.env.Now().Sub(began)) }()
@@ -292,6 +300,7 @@ func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (c
 		l.refusals[c]++
 		return 0, nil
 	}
+	l.unfollowed[c] = at
 	return at, nil
 }
 
@@ -359,6 +368,7 @@ func (s *Session) releaseLocks() {
 func (s *Session) endLocks() {
 	l := &s.locks
 	l.stirred, l.steps, l.keepsWritersOut, l.tables, l.loading = true, nil, false, nil, nil
+	clear(l.unfollowed)
 	if s.releaseLocks(); l.holder.Close() {
 		*l = advisoryLocks{}
 	}

@@ -156,9 +156,18 @@ var errSnapshotGone = &pgerr.Error{
 	Hint:    "Drop the rows that you have had, and run the query again.",
 }
 
+var errSnapshotOutdated = &pgerr.Error{
+	Code:    errSnapshotGone.Code,
+	Message: "the query's snapshot lacks what the last holder of its lock committed, and it is too late to start again",
+	Hint:    "Drop the rows that you have had, and run the query again, with the lock in its first statement.",
+}
+
 // asLostSnapshot is for the error of a one-message read that cannot start again. It has met no conflict, and its
 // client is promised no 40001.
 func asLostSnapshot(r *runner, err error) error {
+	if errors.Is(err, txn.ErrMissedHolder) {
+		return errSnapshotOutdated
+	}
 	if isConflict(err) && r.fromTx(err) {
 		return errSnapshotGone
 	}

@@ -58,7 +58,8 @@ type Database struct {
 	rows    *btreemap.BTreeMap[string, *row]
 	commits []txn.Commit
 	// names goes by their texts.
-	names map[string]txn.Fates
+	names   map[string]txn.Fates
+	written map[keys.Table]clock.Timestamp
 }
 
 // row is a key's versions, oldest first. A nil value is a deletion.
@@ -83,7 +84,7 @@ func (r *row) valueAt(at clock.Timestamp) []byte {
 
 // New returns an empty database.
 func New(opts Options) *Database {
-	return &Database{opts: opts, rows: newTree[*row](), names: map[string]txn.Fates{}}
+	return &Database{opts: opts, rows: newTree[*row](), names: map[string]txn.Fates{}, written: map[keys.Table]clock.Timestamp{}}
 }
 
 // RoundTrips counts the calls that would have crossed a wide-area link in a cluster.
@@ -116,13 +117,10 @@ func (db *Database) Peek(ctx context.Context, read func(txn.Tx) error) error {
 }
 
 // Written implements txn.Database.
-func (db *Database) Written(keys.Table) (last, frontier clock.Timestamp) {
+func (db *Database) Written(table keys.Table) (last, frontier clock.Timestamp) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	if n := len(db.commits); n > 0 {
-		last = db.commits[n-1].Timestamp
-	}
-	return last, db.tick()
+	return db.written[table], db.tick()
 }
 
 // Notifications implements txn.Database.
@@ -190,7 +188,7 @@ func (db *Database) commit(t *tx) (clock.Timestamp, error) {
 			r = &row{key: w.Key}
 			db.rows.ReplaceOrInsert(order(w.Key), r)
 		}
-		r.versions = append(r.versions, version{at, w.Value})
+		r.versions, db.written[w.Key.Table()] = append(r.versions, version{at, w.Value}), at
 	}
 	db.commits = append(db.commits, txn.Commit{Start: t.start, Timestamp: at, Name: name, Writes: writes})
 	return at, nil
@@ -202,6 +200,8 @@ type session struct {
 	template *txn.Template
 	fate     fate
 	waited   time.Duration
+	// open is the last transaction that Begin returned.
+	open *open
 }
 
 func (s *session) Last() txn.Summary { return s.last }
@@ -211,6 +211,30 @@ func (s *session) Waited() time.Duration { return s.waited }
 
 // NoteLockWait implements txn.Session.
 func (s *session) NoteLockWait(took time.Duration) { s.waited += took }
+
+// FollowHolders implements txn.Session, for an open transaction. It conflicts only if the real one's snapshot could not have moved.
+func (s *session) FollowHolders(g txn.Grant) error {
+	o := s.open
+	if o == nil || o.ended {
+		return nil
+	}
+	s.db.mu.RLock()
+	defer s.db.mu.RUnlock()
+	missed, stays := g.Bypassed, o.holds > 0
+	if _, r, ok := s.db.rows.Get(order(g.Row)); ok {
+		missed = missed || g.HasRival(r.valueAt(o.start))
+	}
+	for _, c := range s.db.commits {
+		for i := 0; c.Timestamp > o.start && i < len(c.Writes); i++ {
+			w := c.Writes[i]
+			missed, stays = missed || slices.Equal(w.Key, g.Row) && g.HasRival(w.Value), stays || o.dependsOn(w)
+		}
+	}
+	if missed && stays {
+		return txn.ErrMissedHolder
+	}
+	return nil
+}
 
 func (s *session) startWatch(opts txn.Options) {
 	if !opts.Continues {
@@ -233,7 +257,8 @@ func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error)
 	} else if opts.MaxStaleness == 0 {
 		s.db.roundTrips.Add(1)
 	}
-	return &open{tx: t, session: s}, nil
+	s.open = &open{tx: t, session: s}
+	return s.open, nil
 }
 
 func (s *session) Run(ctx context.Context, opts txn.Options, program []byte, attempt txn.Attempt) ([]byte, error) {
