@@ -8,7 +8,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | kind | bug |
 | --- | --- |
 | wrong answer | [Without `update` in `publish`, an insertion is filtered and sent with its later update](insertion-is-sent-with-its-later-update.md) |
-| wrong answer | [An `EXECUTE` and a deferred `STABLE` trigger see a write that PostgreSQL hides](last-write-is-seen-too-soon.md) |
 | wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | security | [A grant that nobody asked for reaches another role's names](unasked-grant-reaches-anothers-names.md) |
@@ -240,6 +239,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A prepared statement and a held cursor did not follow `RENAME VALUE`](labels-of-kept-text.md) |
 | wrong answer | [A large commit sent rows after the TRUNCATE that had removed them](large-commit-sends-truncated-rows.md) |
 | wrong answer | [A sequence's last_value was behind, so setval repeated values](last-value-is-behind.md) |
+| wrong answer | [An `EXECUTE` and a deferred `STABLE` trigger saw a write that PostgreSQL hides](last-write-is-seen-too-soon.md) |
 | wrong answer | [`now()` went back by seconds when a cut was healed](late-ping-moves-now.md) |
 | wrong answer | [Under the recipe for retention, a late repeat could be charged again](late-repeat-is-charged-again.md) |
 | wrong answer | [A late `setval` gave out ids again if the snapshot could not move](late-setval-on-a-held-snapshot.md) |

@@ -12,4 +12,4 @@ calls `now()`. So rows were committed that PostgreSQL refuses. A prepared `UPDAT
 
 **Fix.** That fix is undone.
 
-**Cost.** Its bug is open again.
+**Cost.** Its bug was open again, until a more careful fix.

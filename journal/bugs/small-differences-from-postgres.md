@@ -38,6 +38,7 @@ These differ silently.
 | --- | --- | --- |
 | `UPDATE t SET b = nextval('s'), a = nextval('s')` | draws in the written order | draws in the order of the table's columns |
 | `OVERRIDING USER VALUE` with several rows of `VALUES` | the ignored value is not evaluated | it is, so its `nextval` draws |
+| [the last write](last-write-is-seen-too-soon.md) before a deferred `STABLE` trigger or an `EXECUTE`, if PL/pgSQL returns it or has a value that is not immutable in a branch not taken, if a function in SQL is `STRICT`, uses an argument twice or writes for a statement that then writes too, or if the query has a `COPY` | is seen | may be hidden |
 | a volatile query in `FROM` under `LATERAL`, an outer join or a correlated lookup | [about 100 of 719 generated queries](lateral-lookup-repeats-volatile-calls.md) make more or fewer calls | the number follows its plan |
 
 `row_to_json(x)` of `t x (c, d)` has the aliases as keys, where PostgreSQL has the table's names.

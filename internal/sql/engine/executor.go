@@ -103,7 +103,7 @@ func (x *Executor) forgetChanges() {
 }
 
 // KeepSnapshot has queries read the present rows until release is called, as that of an EXECUTE does whatever its arguments write.
-// A plan that changes or locks rows takes its own snapshot, or it would pass over the rows that have been written since.
+// A plan that changes rows gets a later one, as in PostgreSQL.
 func (x *Executor) KeepSnapshot() (release func()) {
 	x.asOf = x.run.Now()
 	return func() { x.asOf = exec.Snapshot{} }
@@ -326,13 +326,18 @@ func (x *Executor) Run(p *Plan, params []types.Value, sink Sink) (tag Tag, err e
 	f := x.frame(p, params)
 	if f.Origin, f.AsPrepared = x.Origin, x.AsPrepared; x.Origin != nil {
 		f.Pin(x.Origin.Snapshot)
-	} else if x.run.OnlyRowsWrittenSince(x.asOf) && p.unit.OnlyReads() {
+	} else if x.run.OnlyRowsWrittenSince(x.asOf) && p.unit.ChangesNoRows() {
 		f.Pin(x.asOf)
+	} else if x.run.OnlyRowsWrittenSince(x.asOf) {
+		f.Pin(x.run.Counted())
 	}
 	if x.Procedure != nil {
 		x.runProcedure(p, f)
 	} else {
 		p.body(f)
+	}
+	if x.run.Pending().Checks != nil {
+		f.LeaveUncounted(p.unit.UpdatesChild)
 	}
 	x.host.refresh()
 	tag = p.tag
@@ -394,14 +399,23 @@ func (x *Executor) Authorize(p *Plan) (err error) {
 	return nil
 }
 
-// Settle comes before the commit, and runs the checks and the triggers that have been deferred.
-func (x *Executor) Settle() (err error) {
+// SettlesByQuery reports whether it matters to Settle if the commit ends a simple query.
+func (x *Executor) SettlesByQuery() bool {
+	return x.run.Pending().HasStableTrigger() && x.run.Counted().HidesWrites()
+}
+
+// Settle comes before the commit, and runs the checks and the triggers that have been deferred. endsQuery says that the
+// commit ends a simple query, whose last statement is an INSERT, UPDATE, DELETE, MERGE or SELECT.
+func (x *Executor) Settle(endsQuery bool) (err error) {
 	if x.run.Pending().Checks == nil {
 		return nil
 	}
 	defer fail.Catch(&err)
 	defer x.run.Finish()
-	x.schema.Settle(x.run, true)
+	if !endsQuery {
+		x.run.AdvanceCounter()
+	}
+	x.schema.Settle(x.run, x.run.Counted(), true)
 	x.host.refresh()
 	return nil
 }

@@ -181,6 +181,8 @@ type Deferred struct {
 	Deferral catalog.Deferral
 	// Viewpoint is set for a trigger, and says where Settle looks up its function's names.
 	Viewpoint string
+	// Stable says that it is a trigger whose function is not volatile.
+	Stable bool
 }
 
 // Cause returns the OID of the table whose row has changed.
@@ -199,6 +201,16 @@ type Mode struct {
 
 // maxPendingBytes bounds what a transaction puts off.
 const maxPendingBytes = 128 << 20
+
+// HasStableTrigger reports whether any of the checks is Stable.
+func (p Pending) HasStableTrigger() bool {
+	for l := p.Checks; l != nil; l = l.Tail {
+		if l.Head.Stable {
+			return true
+		}
+	}
+	return false
+}
 
 // Bytes returns about how much memory it takes.
 func (p Pending) Bytes() int { return p.bytes }

@@ -216,6 +216,7 @@ type Run struct {
 	Host     any
 	Triggers int
 
+	commandCounter
 	// resumed is set while the commit does the work of an earlier statement.
 	resumed *order
 	// admitted are the OIDs of tables whose barriers have been found open since Start, by attempts that repeat.

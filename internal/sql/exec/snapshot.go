@@ -19,8 +19,11 @@ import (
 // The zero Snapshot is that of a frame that runs no statement, such as an index build's, and shows the present.
 type Snapshot struct {
 	command txn.Command
-	pinned  bool
-	catalog *catalog.Catalog
+	// These are for counter.go. advances is the counter's as the statement began.
+	hidesUntil txn.Command
+	advances   uint64
+	pinned     bool
+	catalog    *catalog.Catalog
 }
 
 // Now returns a snapshot of all that the transaction has written so far.
@@ -37,6 +40,8 @@ func (f *Frame) BeginStatement() {
 	if !f.snapshot.pinned {
 		f.snapshot.command = f.Tx.Command()
 		f.snapshot.catalog = f.Catalog
+		f.advances++
+		f.snapshot.advances = f.advances
 	}
 }
 

@@ -41,8 +41,8 @@ type actions struct {
 // ChangesRows reports whether the unit itself has an INSERT, UPDATE or DELETE.
 func (a *actions) ChangesRows() bool { return len(a.written) > 0 }
 
-// OnlyReads reports whether the unit itself neither changes nor locks rows, whatever the functions that it calls do.
-func (a *actions) OnlyReads() bool { return len(a.written)+len(a.lockedTables) == 0 }
+// ChangesNoRows is of the unit itself, whatever the functions that it calls do.
+func (a *actions) ChangesNoRows() bool { return len(a.written) == 0 }
 
 // writesTwice reports whether several parts of the statement write a table.
 func (a *actions) writesTwice(t *exec.Table) bool {

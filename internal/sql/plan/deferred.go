@@ -13,10 +13,10 @@ import (
 )
 
 // Settle runs what the transaction has deferred, in order: all of it, or what is now immediate. The
-// statements that deferred it have relied on the definitions.
-func (s *Schema) Settle(run *exec.Run, all bool) {
+// statements that deferred it have relied on the definitions. Triggers that are not volatile all read as of one snapshot.
+func (s *Schema) Settle(run *exec.Run, asOf exec.Snapshot, all bool) {
 	f := run.Push(&exec.Layout{})
-	f.BeginStatement() // A trigger that is not volatile sees nothing of what those before it have written.
+	f.BeginStatement()
 	host, caller := HostOf(f), NewUnit(s)
 	var recompiled map[uint32]exec.Deferred
 	for again := true; again; {
@@ -45,12 +45,18 @@ func (s *Schema) Settle(run *exec.Run, all bool) {
 					now = s.deferrable(d)
 					recompiled[d.Constraint] = now
 				}
-				d.Settle, d.Deferral, d.Viewpoint = now.Settle, now.Deferral, now.Viewpoint
+				d.Settle, d.Deferral, d.Viewpoint, d.Stable = now.Settle, now.Deferral, now.Viewpoint, now.Stable
 			}
 			switch {
 			case d.Settle == nil: // The constraint has been dropped.
 			case !all && run.Defers(d.Constraint, d.Deferral):
 				run.Defer(d)
+			case d.Stable:
+				pinned := run.Push(&exec.Layout{})
+				pinned.Pin(asOf)
+				d.Settle(pinned, d)
+				run.Pop()
+				again = all
 			default:
 				d.Settle(f, d)
 				again = all // A trigger may have deferred more.
@@ -138,7 +144,7 @@ func (u *Unit) setConstraints(n *pg.ConstraintsSetStmt) exec.Step {
 		}
 		f.SetPending(pending, len(oids)*types.Null.Size())
 		if !n.Deferred {
-			HostOf(f).Current(u).Settle(f.Run, false)
+			HostOf(f).Current(u).Settle(f.Run, f.Now(), false)
 		}
 		return true
 	}

@@ -145,6 +145,7 @@ func (w *write) keepsExactly(f *exec.Frame, ordinals []int) bool {
 // watchParents makes a child's writer look for the parents.
 func (c *change) watchParents(w *write) {
 	for _, def := range w.Table.ForeignKeys {
+		c.UpdatesChild = c.UpdatesChild || w.event == catalog.OnUpdate && def.Deferral != catalog.InitiallyDeferred
 		if off := w.Table.TriggersOff && !def.OnInChild; off || w.event == catalog.OnDelete || !slices.ContainsFunc(def.Columns, w.changes) {
 			continue
 		}
@@ -152,8 +153,14 @@ func (c *change) watchParents(w *write) {
 		valuesOf, recheck, onMixed := k.childKey(c.Unit, w.New), k.check(false), k.watchMixed(c.Unit, w.New)
 		passed := k.deferrable()
 		w.After = append(w.After, func(f *exec.Frame) bool {
-			switch values := valuesOf(f); {
-			case w.keeps(f, k.Columns):
+			if w.keeps(f, k.Columns) {
+				return true
+			}
+			values := valuesOf(f)
+			if values != nil {
+				k.countCheck(f)
+			}
+			switch {
 			case values == nil && k.isMixed(f.Slots[w.New:]):
 				onMixed(f)
 			case values != nil && !k.lookup.Exists(f, values):
@@ -233,7 +240,10 @@ func (k *foreignKey) action(u *Unit, event catalog.Events) exec.Reaction {
 	check := k.check(true)
 	switch action {
 	case catalog.NoAction:
-		return func(f *exec.Frame, values []types.Value) { check(f, values[:n]) }
+		return func(f *exec.Frame, values []types.Value) {
+			k.countCheck(f)
+			f.WithoutCounting(func() { check(f, values[:n]) })
+		}
 	case catalog.Restrict:
 		return func(f *exec.Frame, values []types.Value) {
 			if k.anyChild.call(f, values[:n]).Bool() {
@@ -253,6 +263,13 @@ func (k *foreignKey) action(u *Unit, event catalog.Events) exec.Reaction {
 		if action == catalog.SetDefault { // The default may be the very key that has gone.
 			check(f, values[:n])
 		}
+	}
+}
+
+// countCheck comes before a lookup that in PostgreSQL is a query, unless it is deferred.
+func (k *foreignKey) countCheck(f *exec.Frame) {
+	if !f.Defers(k.OID, k.Deferral) {
+		f.AdvanceCounter()
 	}
 }
 

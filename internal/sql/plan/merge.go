@@ -148,9 +148,9 @@ func (m *merger) writes() (byEvent [len(eventNames)]mergeWrite) {
 			byEvent[w.event].reader = w.Writer
 		}
 	}
-	once := func(step exec.Step) exec.Step {
+	once := func(w *write, step exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {
-			if own.touched != nil && own.touched.Has(f, t, oldRow) {
+			if own.touched != nil && own.touched.Has(f, t, oldRow) || w.SharesCommand(f) {
 				fail.With("21000", "MERGE command cannot affect row a second time; ensure that not more than one source row matches any one target row")
 			}
 			return step(f)
@@ -162,11 +162,11 @@ func (m *merger) writes() (byEvent [len(eventNames)]mergeWrite) {
 	}
 	if m.has(catalog.OnUpdate) {
 		w := m.write(catalog.OnUpdate, oldRow, m.newRow, m.set)
-		add(w, once(m.updating(w)))
+		add(w, once(w, m.updating(w)))
 	}
 	if m.has(catalog.OnDelete) {
 		w := m.write(catalog.OnDelete, oldRow, oldRow, everyColumn(t, oldRow))
-		add(w, once(m.deleting(w)))
+		add(w, once(w, m.deleting(w)))
 	}
 	return byEvent
 }

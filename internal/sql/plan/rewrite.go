@@ -37,7 +37,7 @@ func (u *Unit) settleOwnRows() {
 
 // prepare comes before a row is updated or deleted, and reports whether it is to be.
 func (own *ownRows) prepare(f *exec.Frame, w *write) bool {
-	if own.touched != nil && own.touched.Has(f, w.Table, w.Old) {
+	if own.touched != nil && own.touched.Has(f, w.Table, w.Old) || w.SharesCommand(f) {
 		return false
 	}
 	if w.requireUnchanged(f); len(w.Before) == 0 {

@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -228,7 +229,10 @@ func (g *trigger) deferrable() exec.Deferred {
 		}
 		g.fire(f, d.Values)
 	}
-	return exec.Deferred{Constraint: g.OID, Deferral: g.Deferral, Tables: [2]uint32{g.table.OID}, Settle: settle, Viewpoint: g.viewpoint}
+	return exec.Deferred{
+		Constraint: g.OID, Deferral: g.Deferral, Tables: [2]uint32{g.table.OID}, Settle: settle,
+		Viewpoint: g.viewpoint, Stable: volatility(g.function.Def) != builtin.Volatile,
+	}
 }
 
 // FireOnTruncate runs the triggers that come before a TRUNCATE of some tables, or those that come after.

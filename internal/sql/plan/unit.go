@@ -70,6 +70,10 @@ type Unit struct {
 	textKind
 	slotFacts
 	dependencies
+	// UpdatesChild says that some statement updates a table that has an immediate foreign key. HasMutableValue says that Value has been given
+	// what is not immutable. See exec/counter.go.
+	UpdatesChild, HasMutableValue bool
+
 	compileWork
 	statement
 }
@@ -331,7 +335,7 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 	if u.queries > 0 { // Otherwise no row stands between the expression and its calls.
 		u.needCalls()
 	}
-	u.lastValue = e
+	u.lastValue, u.HasMutableValue = e, u.HasMutableValue || e.mutable
 	eval, end, guard := e.eval, u.States, u.guard
 	if u.acting != nil {
 		result := u.NewSlots(1)

@@ -61,6 +61,8 @@ type compiler struct {
 	// running is set for the command of an EXECUTE, and at a site. All connections share the unit by then, so it must not change.
 	running bool
 	forms   forms
+	// hasHandlers says that a block has an EXCEPTION.
+	hasHandlers bool
 	// rest is set if it is late.
 	rest continuation
 }
@@ -130,9 +132,10 @@ func (c *compiler) function() func(f *exec.Frame) {
 		finish(f)
 	}
 	if c.late {
-		return c.activation(begin, end)
+		return exec.Counting(c.activation(begin, end), c.hasHandlers || def.Volatility == "volatile")
 	}
-	return func(f *exec.Frame) { end(f, begin(f)) }
+	// PostgreSQL advances its command counter for such a value, and at the end of a block that has handlers.
+	return exec.Counting(func(f *exec.Frame) { end(f, begin(f)) }, c.hasHandlers || u.HasMutableValue && def.Volatility == "volatile")
 }
 
 // deferred compiles by compile, and puts off any error until the result is run.

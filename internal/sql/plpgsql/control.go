@@ -106,7 +106,7 @@ func (c *compiler) blockStatement(label string) action {
 	c.expect("begin")
 	body := c.statements()
 	if c.accept("exception") {
-		body = c.handlers(c.program(body))
+		body, c.hasHandlers = c.handlers(c.program(body)), true
 	}
 	c.expect("end")
 	c.endLabel(label)

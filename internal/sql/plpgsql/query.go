@@ -1,11 +1,14 @@
 package plpgsql
 
 import (
+	"cmp"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -315,9 +318,43 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 		}))
 	}
 	c.unit.FirstLookups = c.unit.Lookups
-	return func(f *exec.Frame) {
+	body := func(f *exec.Frame) {
 		for _, step := range steps {
 			step(f)
 		}
 	}
+	if c.def.Volatility != "volatile" {
+		return body
+	} else if isInlined(c.def, statements) {
+		return exec.Inlined(body)
+	}
+	updatesChild := c.unit.UpdatesChild
+	return func(f *exec.Frame) {
+		body(f)
+		f.LeaveUncounted(updatesChild)
+	}
+}
+
+// isInlined reports whether PostgreSQL surely puts a function's expression in the place of each call. If it uses an argument twice,
+// that depends on the call.
+func isInlined(def *catalog.Function, body []*parse.Statement) bool {
+	if def.Set || def.Strict || def.Procedure || def.SecurityDefiner || def.SearchPath != nil || len(def.Settings) > 0 || len(def.Results) != 1 ||
+		len(body) != 1 || body[0].Node.GetSelectStmt() == nil || plan.NeedsQuery(body[0]) {
+		return false
+	}
+	inlined, used := true, map[string]bool{}
+	use := func(name string) { inlined, used[name] = inlined && !used[name], true }
+	body[0].Walk(func(node any) {
+		switch n := node.(type) {
+		case *pg.ColumnRef:
+			use(n.Fields[len(n.Fields)-1].GetString_().GetSval())
+		case *pg.ParamRef:
+			if i := int(n.Number) - 1; i >= 0 && i < len(def.Args) {
+				use(cmp.Or(def.Args[i].Name, strconv.Itoa(i)))
+			}
+		case *pg.FuncCall:
+			inlined = inlined && n.Over == nil && n.Funcname[len(n.Funcname)-1].GetString_().GetSval() != def.Name
+		}
+	})
+	return inlined
 }

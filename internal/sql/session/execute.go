@@ -87,6 +87,7 @@ func (s *Session) executeLater(p *portal, limit int, copied *copyIn) {
 		return
 	}
 	s.absorbBind(p)
+	o.endsQuery = s.simple && s.endsQuery && s.block == noBlock && p.prepared.under == nil && o.statement.isPlannable()
 	if copied != nil {
 		o.copyData, o.copyFile, o.announced = copied.data, copied.file, copied.announced
 	}

@@ -147,6 +147,8 @@ type op struct {
 	// The rest stays with the gateway.
 	settings *settings
 	inBlock  bool
+	// endsQuery is that of engine.Executor.Settle.
+	endsQuery bool
 	// precedesSettings says that the session has used its settings after it: see noteSettingsUsed.
 	precedesSettings bool
 	// received is when the op's message came.

@@ -218,6 +218,8 @@ func (r *runner) settle() error {
 		r.op = &last
 	} else if s == nil && r.program.endsOtherwise && exec.PendingOf(r.tx).Checks != nil {
 		return r.sendBack()
+	} else if s == nil && r.x.SettlesByQuery() {
+		return r.sendBack() // A program does not say how its statements were sent.
 	}
 	if len(r.overrides) > 0 {
 		r.op = new(*r.op)
@@ -231,7 +233,7 @@ func (r *runner) settle() error {
 			return err
 		}
 	}
-	return r.endOverrides(r.x.Settle())
+	return r.endOverrides(r.x.Settle(r.op.endsQuery))
 }
 
 // settleAndFinish is settle, and then finishes the surveys.

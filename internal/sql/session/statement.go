@@ -307,3 +307,14 @@ func (c *statementCache) add(key []byte, list []*statement) {
 		c.youngMemory += len(key)/len(list) + st.Memory
 	}
 }
+
+// isPlannable reports whether PostgreSQL runs the statement by a plan, and not as a command.
+func (st *statement) isPlannable() bool {
+	switch n := st.Node.GetNode().(type) {
+	case *pg.Node_SelectStmt:
+		return n.SelectStmt.IntoClause == nil
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt:
+		return true
+	}
+	return false
+}

@@ -97,6 +97,7 @@ var differences = []difference{
 	callsFor("computed column of a nullable LATERAL",
 		"SELECT n FROM t o LEFT JOIN LATERAL (SELECT id + 1 n FROM v WHERE id = o.k) y ON n > 5 WHERE o.k = 2", "∅"),
 	callsFor("constant key beside an aggregate", "SELECT u FROM (SELECT 1 id, noted(count(*)::int) u FROM t) s WHERE id = 2", "∅"),
+	{"write that PL/pgSQL returns", afterWriters("CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN bump(); END'", "EXECUTE adds(f())"), "UPDATE 0"},
 	{"value that is overridden", lastOf("CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY); CREATE SEQUENCE s",
 		"INSERT INTO t OVERRIDING USER VALUE VALUES (nextval('s')), (nextval('s'))", "SELECT nextval('s')"), "| 3 |"},
 	{"order of assignments", lastOf("CREATE TABLE t AS SELECT 0 a, 0 b; CREATE SEQUENCE s",
