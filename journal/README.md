@@ -26,6 +26,7 @@ Start with the first three.
 | [ragged-power-loss](ragged-power-loss.md) | When can eight nodes that have restarted do without the ninth? |
 | [slow-disks](slow-disks.md) | When does a slow disk cost a node its roles? |
 | [warm-heirs](warm-heirs.md) | How do roles stay with the nodes that have the rows, and the processors? |
+| [second-loss](second-loss.md) | Why did a second loss of the adjudicator cost more than the first, and when is an heir warm? |
 | [backlog](backlog.md) | Where does a fail-over's time go under load, and in what order is its backlog worked off? |
 | [room-for-calls](room-for-calls.md) | When does the adjudicator give up calls, and what does that leave it for a backlog? |
 | [every-call](every-call.md) | Which transactions are calls, now that no queue decides it, and what bounds the reads? |

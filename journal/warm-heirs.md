@@ -21,7 +21,7 @@ The load is *heavy* for 30 s after the cluster has made 5,000 commits a second.
 - **Warmth as a share of the adjudicator's rows.** After some hours most of those are rides that nobody reads, so a small database would wait minutes for nothing.
 - **Warmth as the heir's hits on the sample.** A sampled card has mostly been written since, and so is found whatever the table had.
 - **Warming home by making it the standby at once.** For minutes the adjudicator would have no quick successor.
-- **A third heir**, so that the next standby is warm too. Each commit would cost more. So a second loss within three minutes of the first still meets a table that is part full.
+- **A third heir**, so that the next standby is warm too. Each commit would cost more. So a second loss within three minutes of the first still meets a table that is part full. [It has since been built](second-loss.md).
 
 ## Starved nodes
 

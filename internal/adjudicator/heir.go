@@ -17,9 +17,9 @@ import (
 	"tidewater/internal/transport"
 )
 
-// A cluster that is sized for calls cannot carry its load with a cold adjudicator. So the heirs follow their own replicas
-// of the log into tables of their own. The log says nothing of reads, so the adjudicator also sends them a sample
-// of the keys that it looks up. Their misses among those set off the same scans that its own would.
+// A cluster that is sized for calls cannot carry its load with a cold adjudicator. So its likely successors, the epoch's Keepers, follow
+// their own replicas of the log into tables of their own. The log says nothing of reads, so the adjudicator also sends them a sample
+// of the keys that it looks up. Their misses among those, and among the log's writes, set off the same scans that its own would.
 
 func init() { transport.Register[lookedUp](46, transport.Normal) }
 
@@ -30,8 +30,13 @@ const (
 	// at maxFollowLag, if its process has been no heir for keepRowsFor, or if it is an heir's and has stood still for stuckAfter.
 	behindAfter, stuckAfter   = 500 * time.Millisecond, 10 * time.Second
 	keepRowsFor, maxFollowLag = time.Minute, 2 * keepRowsFor
-	// An heir is warm once the samples have set off no scan for warmAfter.
-	warmAfter = 5 * sampleEvery
+	// An heir is warm once it has had warmKeys in samples, and no scan for warmAfter. One that has stopped short
+	// of its end counts until so many more keys have not asked for it.
+	warmAfter, warmKeys = 5 * sampleEvery, 64
+	// Its scans take lateFactor times as long while its frontier is lateAfter older than usual.
+	lateFactor, lateAfter = 8, 40 * time.Millisecond
+	// Under a heavy load it begins none for backlogFor, since an heir is mostly new because of a hand-off.
+	backlogFor = time.Second
 
 	// One key in sampleOneIn is sent, every sampleEvery. The number is a prime, so that it favours no key of a call.
 	sampleOneIn       = 509
@@ -91,24 +96,29 @@ func (t *term) sendSample(epoch *cluster.Epoch, now time.Duration) {
 		m.keys, th.sample.out = append(m.keys, th.sample.out.Buffer()...), wire.Codec{}
 		m.filters, th.sample.filters = append(m.filters, th.sample.filters...), nil
 	}
-	standby, elsewhere := epoch.Heirs()
-	if standby.Node != "" {
-		t.env.Send(standby.Node, actor.Adjudicator, m)
-	}
-	if elsewhere.Node != "" && elsewhere != standby {
-		t.env.Send(elsewhere.Node, actor.Adjudicator, m)
+	for _, keeper := range epoch.Keepers() {
+		t.env.Send(keeper.Node, actor.Adjudicator, m)
 	}
 }
 
 // heir is the state of a process that keeps a table of rows, and has no term.
 type heir struct {
 	keepRowsUntil time.Duration
-	following     actor.Every
+	// followsOn says that the table follows the log until then, even if its process is no keeper. That is worth its cost only if
+	// the load was heavy when the process last was one. Otherwise the table waits, and catches up if it is wanted again.
+	followsOn bool
+	following actor.Every
 	// advanced is when the table last took in some of the log, and filling when it last had rows to load. Both
 	// keep up with the time while the process is no heir, since it may then be sent neither the log nor samples.
 	advanced, filling time.Duration
 	// asking says that the commit log has yet to answer.
-	asking bool
+	asking   bool
+	lateness cluster.Lateness
+	// late says that the site's commits are.
+	late bool
+	// keeps says whether the process is among the Keepers of keepsIn.
+	keeps   bool
+	keepsIn *cluster.Epoch
 	// staysCold says that heirs' tables are switched off in the epoch.
 	staysCold bool
 }
@@ -116,14 +126,20 @@ type heir struct {
 // follow keeps up the table of a process that has no term. It returns how long it can go without being called again.
 func (a *Adjudicator) follow(now time.Duration) time.Duration {
 	a.forgetDoubtfulRows()
-	epoch, frontier := a.board.View.Load().Epoch, a.board.Store.Load().Frontier
-	if standby, elsewhere := epoch.Heirs(); standby != a.board.Self && elsewhere != a.board.Self {
+	view, frontier := a.board.View.Load(), a.board.Store.Load().Frontier
+	epoch := view.Epoch
+	if epoch != a.keepsIn {
+		a.keepsIn, a.keeps = epoch, slices.Contains(epoch.Keepers(), a.board.Self)
+	}
+	if !a.keeps {
 		a.advanced, a.filling = now, now
 	} else {
-		a.keepRowsUntil = now + keepRowsFor
+		a.keepRows(now)
 		if a.rows == nil && frontier >= epoch.Start && !a.staysCold {
 			a.beginRows(epoch.Number, epoch.Generation, frontier)
-			a.advanced, a.filling = now, now
+			if a.advanced, a.filling = now, now; view.Loaded {
+				a.rows.nextPageAt = now + backlogFor
+			}
 		}
 	}
 	a.postWarmth(a.reviewRows(epoch, frontier, now))
@@ -131,10 +147,17 @@ func (a *Adjudicator) follow(now time.Duration) time.Duration {
 		return time.Second
 	}
 	if a.following.Due(now, followEvery) {
+		a.late = a.lateness.Note(a.board.Clock.Now().Sub(frontier), now) > lateAfter && view.Loaded
 		a.rows.tidy(a.RowLimits.SweptKeys)
-		a.askDurable()
+		if a.keeps || a.followsOn {
+			a.askDurable()
+		}
 	}
 	return min(a.following.Wait(now), a.load(now), a.stores.Flush(now))
+}
+
+func (a *Adjudicator) keepRows(now time.Duration) {
+	a.keepRowsUntil, a.followsOn = now+keepRowsFor, a.board.View.Load().Loaded
 }
 
 // reviewRows drops a table that is of no more use, and otherwise returns its state.
@@ -154,7 +177,7 @@ func (a *Adjudicator) reviewRows(epoch *cluster.Epoch, frontier clock.Timestamp,
 		return cluster.TableBehind
 	case lag > behindAfter:
 		return cluster.TableBehind
-	case now < a.filling+warmAfter:
+	case now < a.filling+warmAfter, r.sampled < warmKeys, r.hasStoppedShort():
 		return cluster.TableFilling
 	}
 	return cluster.TableWarm
@@ -189,9 +212,49 @@ func (a *Adjudicator) takeDurable(m *commitlog.Durable) {
 	}
 	if r.epoch = m.Epoch; !r.applyEntries(m.Entries, m.Through) {
 		a.dropRows()
-	} else if m.More {
+		return
+	}
+	for _, wanted := range r.missedWrites {
+		a.payForPass(wanted, a.RowLimits.SampleOneIn)
+	}
+	if r.missedWrites = r.missedWrites[:0]; m.More {
 		a.askDurable()
 	}
+}
+
+// heirSamples is what an heir has learnt of the keys that are in use.
+type heirSamples struct {
+	// sampled counts the keys that it has been sent, and inUse has their tables.
+	sampled int
+	inUse   map[keys.Table]bool
+	// One commit in oneIn is looked at, and skip is how many are left until the next. missedWrites has what those have lacked.
+	skip, oneIn  int
+	missedWrites []purpose
+}
+
+// sampleWrites comes before a table follows a commit. A sampled key has mostly been written by the time that it gets here,
+// and is then found whatever the table had. So only the log can show that a table which is mostly written has yet to be loaded.
+func (r *resident) sampleWrites(c *commitlog.Commit) {
+	if r.skip--; r.skip >= 0 || r.inUse == nil {
+		return
+	}
+	r.skip = r.oneIn - 1
+	for _, w := range c.Writes[:min(len(c.Writes), smallTxn)] {
+		if table := w.Key.Table(); c.Reruns > 0 && table >= keys.FirstUserTable && r.inUse[table] && r.Keeps(w.Key) {
+			if _, known := r.Peek(w.Key); !known {
+				r.missedWrites = append(r.missedWrites, purpose{rowtable.FilterID{Table: table}, w.Op == keys.Insert})
+			}
+		}
+	}
+}
+
+func (r *resident) hasStoppedShort() bool {
+	for _, p := range r.passes {
+		if !p.left.Empty() && r.sampled < p.paidAt+warmKeys {
+			return true
+		}
+	}
+	return false
 }
 
 // takeSample fetches those of the adjudicator's keys that this heir lacks. Each stands for many that were not sampled.
@@ -205,12 +268,16 @@ func (a *Adjudicator) takeSample(m *lookedUp) {
 			a.payForPass(purpose{id, true}, a.RowLimits.SampleOneIn)
 		}
 	}
+	if r.inUse == nil || len(r.inUse) > maxPasses {
+		r.inUse, r.oneIn = map[keys.Table]bool{}, a.RowLimits.SampleOneIn
+	}
 	read := new(store.Read)
 	for in := wire.Decoder(m.keys); in.More(); {
 		var key keys.Key
 		if key.Fields(&in); in.Err() != nil {
 			return
 		}
+		r.sampled, r.inUse[key.Table()] = r.sampled+1, true
 		if _, known := r.Get(key, key.Hash()); !known {
 			read.Rows = append(read.Rows, recent.Row{Key: key})
 		}

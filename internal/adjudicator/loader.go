@@ -41,6 +41,8 @@ type pass struct {
 	purpose
 	// credit is how many rows misses have paid for, less those that have been read.
 	credit int
+	// paidAt is how many sampled keys an heir had had when a miss last paid.
+	paidAt int
 	// queued says that it is among the paid.
 	queued bool
 	// left are the buckets that have yet to be ended, of which there are none before the pass begins. from has where each goes on,
@@ -81,7 +83,7 @@ func (a *Adjudicator) payForPass(wanted purpose, weight int) {
 	}
 	l := &a.rows.loader
 	if p := l.pass(wanted); p != nil && a.env.Now() >= p.notBefore {
-		p.credit = min(p.credit+weight*rowsPerMiss, maxCredit)
+		p.credit, p.paidAt = min(p.credit+weight*rowsPerMiss, maxCredit), a.rows.sampled
 		l.queueIfPaid(p)
 	}
 }
@@ -119,7 +121,7 @@ func (a *Adjudicator) readForRows(read *store.Read, done func()) {
 func (t *term) loadRows(now time.Duration) time.Duration {
 	if t.rows != nil {
 		t.rows.Advance(t.last)
-		t.keepRowsUntil = now + keepRowsFor
+		t.keepRows(now)
 	}
 	return t.load(now)
 }
@@ -201,7 +203,11 @@ func (a *Adjudicator) takePage(p *pass, read *store.Read) {
 	a.Counters.Rows.Scanned.Add(uint64(len(page.Rows)))
 	// A wide row costs more to read, to send and to copy.
 	cost := len(page.Rows) + page.Size()/128
-	r.nextPageAt, p.credit = r.nextPageAt+time.Duration(cost)*timePerRow, p.credit-cost
+	rest := time.Duration(cost) * timePerRow
+	if a.term == nil && a.late { // An adjudicator's own scans spare its calls more than they cost.
+		rest *= lateFactor
+	}
+	r.nextPageAt, p.credit = r.nextPageAt+rest, p.credit-cost
 }
 
 // endTurn ends the turn of the first paid pass.

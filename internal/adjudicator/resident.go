@@ -51,6 +51,7 @@ type resident struct {
 	// readAt is the highest timestamp at which stores were read for it.
 	readAt clock.Timestamp
 	loader
+	heirSamples
 	// stages are those of the log that it follows. A term has its own.
 	stages stages
 	// evicted has been added to the counters.
@@ -136,8 +137,10 @@ func (r *resident) applyEntries(entries []commitlog.Entry, through clock.Timesta
 				return false
 			}
 			for i := range commits {
-				if c := &commits[i]; r.Through() < c.Timestamp && c.Timestamp <= through && !r.follow(c) {
-					return false
+				if c := &commits[i]; r.Through() < c.Timestamp && c.Timestamp <= through {
+					if r.sampleWrites(c); !r.follow(c) {
+						return false
+					}
 				}
 			}
 		}

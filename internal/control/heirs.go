@@ -52,18 +52,17 @@ func (p *planner) warmth(node cluster.Process) cluster.Warmth {
 
 // favourWarmest reorders a site's candidates for the vote, of which the one at index heir would be its heir. A settled node that has
 // clearly more rows takes that place, or else the standby that had lost it. If its table is behind, it first gets the last vote, by which it catches up.
+// At home the last vote goes by rows too, since it is the next standby's.
 func (p *planner) favourWarmest(ranked []cluster.Process, heir int) {
-	from, most := p.claimant(ranked, heir), clearLeadOver(p.warmth(ranked[heir]).Pages)
-	for i := heir + 1; i < len(ranked); i++ {
-		if pages := p.warmth(ranked[i]).Pages; pages > most && p.grade(ranked[i].Node) == settled {
-			from, most = i, pages
-		}
+	const last = fullSite - 1
+	from, to := p.warmest(ranked, heir, p.claimant(ranked, heir)), heir
+	if p.warmth(ranked[from]).State == cluster.TableBehind {
+		to = last
 	}
-	warmest, to := ranked[from], heir
-	if p.warmth(warmest).State == cluster.TableBehind {
-		to = fullSite - 1
+	if from == heir && heir == last-1 {
+		from, to = p.warmest(ranked, last, last), last
 	}
-	if to < from {
+	if warmest := ranked[from]; to < from {
 		copy(ranked[to+1:], ranked[to:from])
 		ranked[to] = warmest
 		if warmest == p.displaced {
@@ -71,6 +70,17 @@ func (p *planner) favourWarmest(ranked []cluster.Process, heir int) {
 		}
 		p.because("%s has the most rows in memory", warmest.Node)
 	}
+}
+
+// warmest returns the index of the settled node that has clearly more rows than the holder of a place before it, or else otherwise.
+func (p *planner) warmest(ranked []cluster.Process, place, otherwise int) int {
+	best, most := otherwise, clearLeadOver(p.warmth(ranked[place]).Pages)
+	for i := place + 1; i < len(ranked); i++ {
+		if pages := p.warmth(ranked[i]).Pages; pages > most && p.grade(ranked[i].Node) == settled {
+			best, most = i, pages
+		}
+	}
+	return best
 }
 
 // awaitsWarmth reports whether the adjudicator should not yet move to a better site, because that could not carry the load.

@@ -3,6 +3,7 @@ package txn
 import (
 	"time"
 
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/sched"
 )
@@ -21,18 +22,14 @@ const (
 
 // readPacer paces the reads of a session's surveys, builds and backups. It only schedules.
 type readPacer struct {
-	rows int
-	// usualAge is about the least age of the frontier lately.
-	usualAge, resumed, yieldsUntil time.Duration
+	rows                 int
+	lateness             cluster.Lateness
+	resumed, yieldsUntil time.Duration
 }
 
 // rest returns how long to rest, given the frontier's age and whether anybody is behind.
 func (p *readPacer) rest(now, age time.Duration, behind bool) time.Duration {
-	const forgetting = 256 // A new placement, or a step of the clock, may change the usual age for good.
-	if p.usualAge += (age - p.usualAge) / forgetting; age < p.usualAge || p.resumed == 0 || now > p.resumed+windowLife {
-		p.usualAge = age
-	}
-	if behind || age > p.usualAge+maxFrontierDelay {
+	if late := p.lateness.Note(age, now) > maxFrontierDelay; late || behind {
 		p.yieldsUntil = now + yieldFor
 	}
 	rest := min(restFactor*(now-p.resumed), longestRest)

@@ -7,7 +7,7 @@
 
 **How it showed.** An upgrade at peak moved the adjudicator twice in 41 s, and requests waited for seconds or failed. In the script, home restarts node by node, as the runbook has it, while no table can be filled.
 After the third restart the adjudicator fetches a row for every call.
-The second restart shows it even if scans are answered, and a minute without load precedes each restart: the third node then fetches 4 rows for 5 calls. Why that heir stays cold was not traced, so to wait may not be enough.
+The second restart no longer shows it, since [every voter at home keeps the rows](../second-loss.md). A restarted node loads them only while there is a load that shows which are in use.
 
 **Cause.** An heir needs minutes to fill its table. A roll goes on once the restarted node serves, and a draining adjudicator hands over at once.
 

@@ -111,6 +111,23 @@ func (e *Epoch) Heirs() (standby, elsewhere Process) {
 	return e.Standby, elsewhere
 }
 
+// Keepers returns the processes that follow the log into tables of rows: the heirs, and the other voters beside a lone adjudicator.
+// One of those is the next standby, so a second loss finds a warm successor too.
+func (e *Epoch) Keepers() (keepers []Process) {
+	if len(e.Logs) != 1 {
+		return nil
+	}
+	log := &e.Logs[0]
+	standby, elsewhere := e.Heirs()
+	home := e.SiteOf(log.Adjudicator().Node)
+	for i, p := range append([]Process{standby, elsewhere}, log.Voters[1:]...) {
+		if p.Node != "" && (i < 2 || e.SiteOf(p.Node) == home) && !slices.Contains(keepers, p) {
+			keepers = append(keepers, p)
+		}
+	}
+	return keepers
+}
+
 // Names reports whether the epoch counts on some process of which is is true, as a voter or in the council.
 func (e *Epoch) Names(is func(Process) bool) bool {
 	return slices.ContainsFunc(e.Council, is) || slices.ContainsFunc(e.Logs, func(l Log) bool {

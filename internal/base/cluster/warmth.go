@@ -17,7 +17,7 @@ const (
 	TableBehind TableState = iota
 	// TableFilling follows the log, and may lack rows that are in use.
 	TableFilling
-	// TableWarm follows the log, and has lately found nothing worth loading.
+	// TableWarm follows the log, has had samples of the keys in use, and has ended the scans that those ask for.
 	TableWarm
 )
 

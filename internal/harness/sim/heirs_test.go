@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/cpuwait"
 )
 
@@ -212,4 +213,59 @@ func TestStandbyWithFewRowsGetsItsPlaceBack(t *testing.T) {
 			s.expect(s.record.epoch().Revision == revision, "the roles then rest")
 		}, size)
 	}
+}
+
+// No scan is answered, which stands for a table that takes minutes to fill.
+func TestSecondLossOfTheAdjudicatorFindsAWarmSuccessor(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.claimMany()
+		defer s.dropAll(s.machines, s.machines, "scanReply")()
+		for loss := range uint8(2) {
+			s.adjudicator().kill()
+			s.nextEpoch(time.Second)
+			fetches := s.probeClaims(s.caller(s.west), 20*loss, 20*loss+10)
+			s.expect(s.adjudicator().site == 1 && fetches == 0, "successor %d is at home with all its rows, and makes no %d fetches", loss+1, fetches)
+			s.runFor(2 * time.Second)
+		}
+		s.startAll()
+	}, fourNodes, smallPages)
+}
+
+func TestFormerAdjudicatorThatHasTheRowsIsNextInLine(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.claimMany()
+		defer s.dropAll(s.machines, s.machines, "scanReply")()
+		former := s.adjudicator()
+		former.pause()
+		s.runFor(4 * time.Second)
+		former.resume()
+		s.within(10*time.Second, "it keeps rows again", func() bool { return slices.Contains(s.record.epoch().Keepers(), former.process.board.Self) })
+		s.runFor(3 * time.Second)
+		revision := s.record.epoch().Revision
+		s.runFor(10 * time.Second)
+		s.expect(s.record.epoch().Revision == revision, "the roles then rest")
+	}, fourNodes, smallPages)
+}
+
+func TestHeirIsWarmOnlyOnceItsScansHaveEnded(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.claimMany()
+		heir := s.machine(s.record.epoch().Standby.Node)
+		heir.kill()
+		heir.start()
+		s.within(20*time.Second, "it keeps rows again", func() bool { return slices.Contains(s.record.epoch().Keepers(), heir.process.board.Self) })
+		isWarm := func() bool { return heir.process.board.Warmth.Load().State == cluster.TableWarm }
+		s.runFor(5 * time.Second)
+		s.expect(!isWarm(), "an idle heir with no rows is not warm")
+		heal := s.dropAll(s.machines, only(heir), "scanReply")
+		s.probeClaims(s.caller(s.west), 0, 40)
+		s.runFor(3 * time.Second)
+		s.expect(!isWarm(), "nor is one that scans")
+		heal()
+		s.within(10*time.Second, "it is warm", isWarm)
+		s.expect(heir.counters().Rows.Rows.Load() >= 200, "it then has the rows")
+	}, threeNodes, smallPages)
 }

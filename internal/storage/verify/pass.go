@@ -2,7 +2,6 @@ package verify
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -276,9 +275,10 @@ func (p *pass) checkMemory(done func()) {
 // keepers returns the nodes that should have a table of rows.
 func keepers(epoch *cluster.Epoch) (nodes []cluster.NodeID) {
 	if len(epoch.Logs) == 1 {
-		lone := epoch.Logs[0].Adjudicator().Node
-		standby, elsewhere := epoch.Heirs()
-		nodes = []cluster.NodeID{lone, cmp.Or(standby.Node, lone), cmp.Or(elsewhere.Node, lone)}
+		nodes = append(nodes, epoch.Logs[0].Adjudicator().Node)
+	}
+	for _, keeper := range epoch.Keepers() {
+		nodes = append(nodes, keeper.Node)
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes)
