@@ -80,19 +80,27 @@ func newPartition(id recent.Partition, like *partition) *partition {
 	return p
 }
 
-// add returns the bytes that the write takes.
-func (p *partition) add(key keys.Key, version clock.Timestamp, value []byte) int {
-	m, size, lengths := markOf(key.Columns()), recordHeader+len(key)+len(value), uint64(len(key))
+func appendRecord(records []byte, key keys.Key, version clock.Timestamp, value []byte) []byte {
+	lengths := uint64(len(key))
 	if value != nil {
 		lengths |= uint64(len(value)+1) << 32
 	}
-	if cap(p.records)-len(p.records) < size {
-		p.records = wire.Grow(p.records, size+min(len(p.records), max(layerBytes, len(p.records)/4)))
+	return append(append(le.AppendUint64(le.AppendUint64(records, uint64(version)), lengths), key...), value...)
+}
+
+// firstRecord returns the first of some records, and its key.
+func firstRecord(records []byte) (record []byte, key keys.Key) {
+	keyEnd, valueLength := recordHeader+le.Uint32(records[8:]), max(le.Uint32(records[12:]), 1)-1
+	return records[:keyEnd+valueLength], records[recordHeader:keyEnd]
+}
+
+func (p *partition) add(record []byte, key keys.Key) {
+	if cap(p.records)-len(p.records) < len(record) {
+		p.records = wire.Grow(p.records, len(record)+min(len(p.records), max(layerBytes, len(p.records)/4)))
 	}
+	m := markOf(key.Columns())
 	m.at = uint32(len(p.records))
-	p.marks = append(p.marks, m)
-	p.records = append(append(le.AppendUint64(le.AppendUint64(p.records, uint64(version)), lengths), key...), value...)
-	return size + markSize
+	p.marks, p.records = append(p.marks, m), append(p.records, record...)
 }
 
 func (p *partition) version(m mark) clock.Timestamp {

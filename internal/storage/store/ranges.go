@@ -114,7 +114,7 @@ func (s *Store) Visit(r Range, at clock.Timestamp, budget int, visit func(recent
 	defer b.release()
 	var written []recent.Partition
 	for _, l := range layers {
-		for id := range l.writes.partitions {
+		for id := range l.writes.written() {
 			written = append(written, id)
 		}
 	}
