@@ -77,9 +77,7 @@ type peer struct {
 	// Its silence counts from silent, and that of the direct link from direct. Each is when the last ping came that way, or later if that announced a rest.
 	silent, direct time.Duration
 	pace           pace
-	// accusedSince is since when its neighbours have found it late, and clearSince since when they have not. One is 0.
-	accusedSince, clearSince time.Duration
-	sluggish                 bool
+	debt           debt
 	// refused is when its machine last refused a connection.
 	refused time.Duration
 	// echo is the mono of the last direct ping, and echoAt when that arrived.

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -46,33 +45,4 @@ func (d *failureDetector) accuses(now time.Duration) cluster.NodeID {
 		return partner
 	}
 	return ""
-}
-
-// findSluggish marks the stragglers, and the nodes that two of their neighbours, or their only one, have accused for sluggishAfter. No threshold
-// could tell a slow machine from a busy cluster, but its neighbours have the same load.
-func (d *failureDetector) findSluggish(view *cluster.View, busy bool, now time.Duration) {
-	timeout := sluggishAfter
-	if d.settings.Placement == "spread" && busy {
-		timeout /= 2 // Most commits wait for its grants, and a false alarm costs only a retreat.
-	}
-	accused := map[cluster.NodeID]int{}
-	for i := range view.Peers {
-		if other := &view.Peers[i]; other.Alive && other.Status.Accuses != "" {
-			accused[other.Status.Accuses]++
-		}
-	}
-	for i := range view.Peers {
-		suspect, accusers := &view.Peers[i], accused[view.Peers[i].Node]
-		p := d.peer(suspect.Node)
-		if straggles(view, suspect) {
-			p.accusedSince, p.clearSince, p.sluggish = cmp.Or(p.accusedSince, now), 0, true
-		} else if accusers >= 2 || accusers == 1 && d.partner(suspect.Node) != "" {
-			p.accusedSince, p.clearSince = cmp.Or(p.accusedSince, now), 0
-			p.sluggish = p.sluggish || now >= p.accusedSince+timeout
-		} else {
-			p.accusedSince, p.clearSince = 0, cmp.Or(p.clearSince, now)
-			p.sluggish = p.sluggish && now < p.clearSince+sluggishAfter
-		}
-		suspect.Sluggish = p.sluggish
-	}
 }

@@ -49,7 +49,8 @@ func (s *stalls) noteGap(gap, now time.Duration) {
 func (d *failureDetector) ownSupply(now time.Duration) (starved, served int) {
 	supply := cpuwait.Supply(d.board.Supply.Load())
 	d.starved.note(supply == cpuwait.Starved, now)
-	d.served.note(supply == cpuwait.Ample, now)
+	// An idle node cannot know whether it would be served. It gets its chance: planner.sluggish keeps a role from moving on and on.
+	d.served.note(supply == cpuwait.Ample || supply == cpuwait.Unknown, now)
 	return d.starved.recent(), d.served.recent()
 }
 

@@ -28,8 +28,9 @@ const (
 	recentPeriods, stragglerStalls, calmHiccups = 10, 5, 4
 	// A disk is clearly better than one that has been slow for clearFactor times as long, over about the last diskMemory.
 	clearFactor, diskMemory = 4, 2 * settleTime
-	// A node is sluggish once its neighbours have found it late for this long, and until they have not for as long.
-	sluggishAfter = time.Second
+	// A node is sluggish once its debt is the price of a move. Under a heavy load that is more than one bad second runs up, and leaves a second of the three in which
+	// clients must be on target again. Under spread most commits wait for its grants, and a false alarm costs only a retreat.
+	priceOfLoadedMove, priceOfLightMove, priceOfRetreat = 1500 * time.Millisecond, time.Second, 500 * time.Millisecond
 
 	// A link counts as faltering for falterMemory after it was last seen to, and a site as congested once both of its links have for congestedAfter.
 	falterMemory, congestedAfter = deadAfter, 2 * pingEvery

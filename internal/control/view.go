@@ -56,7 +56,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 		p := &view.Peers[i]
 		p.Twin = p.Alive && (c.twins[p.Node] == p.Boot || c.epoch.HasTwin(p.Status.Epoch, p.Status.Founder))
 	}
-	c.detector.findSluggish(view, now < c.placement.busyUntil, now)
+	c.placement.findSluggish(view, passed, now)
 	c.placement.findOutpaced(view, passed, now)
 	c.placement.findCongested(view, now)
 	c.placement.noteCommits(view, now)

@@ -35,12 +35,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A query that waits for a lock after a savepoint outlasts its timeouts](repeated-query-starts-its-timeouts-anew.md) |
 | promise | [Under replay, the holder of a changed row gets 40001 if it uses an index of that table](replay-refuses-an-index-of-a-locked-row.md) |
-| promise | [On busy hosts, nodes are judged slow, and roles move with no fault](roles-move-on-busy-hosts.md) |
 | promise | [At peak, a rolling upgrade moves the adjudicator to a node that lacks its rows](rolling-restart-ends-at-a-cold-adjudicator.md) |
 | promise | [A slot's memory grows with the rows of one large commit](slots-memory-grows-with-a-commit.md) |
 | promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
-| promise | [A node that is starved of processors keeps its roles, unless its neighbours are busy and well served](starved-node-keeps-its-roles.md) |
 | promise | [A store is copied from a site that is seconds away, to spare the adjudicator's machine](store-is-copied-from-a-slow-site.md) |
 | promise | [Timestamps that are ahead lose only 43 s a day](timestamps-return-slowly.md) |
 | promise | [A transaction of over 4 s never commits if it only reads a busy row, and writes elsewhere](transaction-without-a-lease-never-commits.md) |
@@ -819,6 +817,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`RETURNING tableoid` needed no `SELECT` on its table](returning-tableoid-needs-no-select.md) |
 | promise | [The adjudicator's role went to nodes without rows](roles-go-to-cold-nodes.md) |
 | promise | [Roles moved again and again among disks that were all slow](roles-move-among-equally-slow-disks.md) |
+| promise | [On busy hosts, nodes are judged slow, and roles move with no fault](roles-move-on-busy-hosts.md) |
 | promise | [On a short disk, the room of deleted rows took five minutes to come back](room-of-deleted-rows-returns-in-slow-steps.md) |
 | promise | [A running `max` of text took forty times as long](running-max-of-text-is-slow.md) |
 | promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |
@@ -850,6 +849,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A subscriber that stalled within a large row ended the streams of others, and kept its slot](stalled-subscriber-ends-other-streams.md) |
 | promise | [A standby with few rows did not get its place back](standby-with-few-rows-stays-displaced.md) |
 | promise | [A call's `start_ts` could follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
+| promise | [A node that is starved of processors keeps its roles, unless its neighbours are busy and well served](starved-node-keeps-its-roles.md) |
 | promise | [A statement that met a stall was answered after more than 10 s](statement-has-several-deadlines.md) |
 | promise | [Short statements got 57014 if a later one in their message took an advisory or table lock](statements-share-a-timeout-before-a-lock.md) |
 | promise | [Status said that the cluster would survive a loss, and it did not](status-would-survive-is-false.md) |

@@ -1,7 +1,7 @@
 # On busy hosts, nodes are judged slow, and roles move with no fault
 
 - **Kind:** promise
-- **State:** open
+- **State:** mended
 - **Test:** `TestNoNodeIsSlowOnHostsThatAreEquallyBusy` in `internal/harness/sim`
 - **Found by:** [runs on twelve servers](../runs/machines.md#with-headroom-and-warm-heirs)
 
@@ -10,6 +10,6 @@ In the script every host stops its node for 55 ms at random, about once a second
 
 **Cause.** A node is compared with its neighbours over about a second, in which chance alone can make it the worst by far. Which detector fired on the servers is not known.
 
-**Fix.** None has been tried. To compare for longer would keep the roles on a node that really is slow, which must lose them within 3 s.
+**Fix.** Under a heavy load, findings of slowness add to [a debt](../debt.md), and roles move only once that is 1.5 s. A bad second runs up about 1.1.
 
-**Cost.** None.
+**Cost.** Under a heavy load, a node that stays slow keeps its roles for about 2 s, where it kept them for under 1.

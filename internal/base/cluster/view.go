@@ -56,7 +56,7 @@ type Status struct {
 	// Stalls counts the tenths of the last second in which the node did not run for a while, or its link was slow.
 	// Hiccups counts those of the last six seconds in which that was so, or nearly.
 	Stalls, Hiccups int
-	// Starvation counts the tenths of the last second in which others kept it from its processors, and Plenty those in which it surely had them.
+	// Starvation counts the tenths of the last second in which others kept it from its processors, and Plenty those in which it had them, or wanted none.
 	Starvation, Plenty int
 	// Shipping says that a large entry is on its way from it to another site. That fills any link for a while.
 	Shipping bool

@@ -125,22 +125,44 @@ func (s *stage) starve(m *machine) (heal func()) {
 
 // stopsOften stops a machine's process for 300 ms in every 350, which pings outlast.
 func (s *stage) stopsOften(m *machine) (heal func()) {
-	for i := range time.Duration(4) {
+	for i := range time.Duration(8) {
 		s.after(i*350*ms, m.pause)
 		s.after(i*350*ms+300*ms, m.resume)
 	}
-	return func() { s.runFor(2 * time.Second) }
+	return func() { s.runFor(3 * time.Second) }
 }
 
-func TestStarvedOrStutteringNodeLosesItsRolesWithinASecond(t *testing.T) {
+// Clients must be on target again within three seconds, of which the move takes some.
+func TestStarvedOrStutteringNodeLosesItsRolesUnderLoad(t *testing.T) {
 	t.Parallel()
 	for kind, slow := range []func(*stage, *machine) func(){(*stage).starve, (*stage).stopsOften, (*stage).haltingly, (*stage).slowly} {
 		for _, place := range []int{0, 1, 3} {
 			script(t, func(s *stage) {
 				victim := s.machine(s.record.epoch().Logs[0].Voters[place].Node)
 				defer slow(s, victim)()
-				relieved := s.runUntil(time.Second, func() bool { return !s.record.epoch().LeansOn(victim.process.board.Self) })
+				relieved := s.runUntil(2500*ms, func() bool { return !s.record.epoch().LeansOn(victim.process.board.Self) })
 				s.expect(relieved, "voter %d, with slowness %d, has no role", place, kind)
+				s.runFor(500 * ms)
+				if !testing.Short() {
+					excess := s.longestExcess(time.Second, only(victim), func() {})
+					s.expect(excess < 30*ms, "beside voter %d, with slowness %d, no request is %v above its floor", place, kind, excess)
+				}
+			}, fourNodes, heavyLoad)
+		}
+	}
+}
+
+func TestBadSecondMovesNoRoleUnderLoad(t *testing.T) {
+	t.Parallel()
+	for kind, slow := range []func(*stage, *machine) func(){(*stage).starve, (*stage).haltingly} {
+		for _, place := range []int{0, 1, 3} {
+			script(t, func(s *stage) {
+				revision := s.record.epoch().Revision
+				heal := slow(s, s.machine(s.record.epoch().Logs[0].Voters[place].Node))
+				s.runFor(time.Second)
+				heal()
+				s.runFor(2 * time.Second)
+				s.expect(s.record.epoch().Revision == revision, "voter %d, with slowness %d, has moved no role", place, kind)
 			}, fourNodes, heavyLoad)
 		}
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -22,21 +21,16 @@ const promisedPause = 3 * time.Second
 // The other nodes want too little of their processors to tell whether they would be served.
 func TestStarvedNodeLosesItsRolesToIdleNeighbours(t *testing.T) {
 	t.Parallel()
-	var evidence error
 	script(t, func(s *stage) {
 		starved := s.adjudicator()
 		starved.process.board.Supply.Store(uint32(cpuwait.Starved))
-		if !s.runUntil(promisedPause, func() bool { return s.adjudicator() != starved }) {
-			evidence = errors.New("the starved node still adjudicates")
-		}
+		s.within(promisedPause, "another node adjudicates", func() bool { return s.adjudicator() != starved })
 	}, threeNodes, heavyLoad, coarse)
-	knownbug.Always(t, "starved-node-keeps-its-roles", evidence)
 }
 
 // Every host stops its node for 55 ms at random, and all equally often, so no other would do better.
 func TestNoNodeIsSlowOnHostsThatAreEquallyBusy(t *testing.T) {
 	t.Parallel()
-	var evidence error
 	script(t, func(s *stage) {
 		random, busy := rand.New(rand.NewPCG(1, 1)), true
 		var stopLater func(*machine)
@@ -54,13 +48,11 @@ func TestNoNodeIsSlowOnHostsThatAreEquallyBusy(t *testing.T) {
 		}
 		began := s.now
 		isSlow := func(m *machine) bool { return m.process.board.View.Load().Self().Sluggish }
-		if s.runUntil(3*time.Minute, func() bool { return slices.ContainsFunc(s.machines, isSlow) }) {
-			evidence = fmt.Errorf("a node is judged slow after %v", s.now-began)
-		}
+		judged := s.runUntil(3*time.Minute, func() bool { return slices.ContainsFunc(s.machines, isSlow) })
+		s.expect(!judged, "no node is judged slow, but one is after %v", s.now-began)
 		busy = false
 		s.runFor(time.Second)
 	}, threeNodes, heavyLoad)
-	knownbug.Always(t, "roles-move-on-busy-hosts", evidence)
 }
 
 // Home restarts node by node. Its scans get no answer meanwhile, which stands for a table that takes minutes to fill.

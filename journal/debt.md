@@ -1,0 +1,22 @@
+# When has a slow node done enough harm to lose its roles?
+
+**The problem.** Half a second of stalls made a node a straggler, and a straggler lost every role at once. Every machine has such a half second now and then.
+When it is over the roles are still moving, and a new heir must scan. On nine equal machines the adjudicator [moved eight times in ten minutes](where-the-time-goes.md), with no fault.
+
+**The rule.** Each finding of slowness (stalls, starvation, or two neighbours' late reads) adds the time for which it holds to one debt. Time without any pays half as much back.
+A node is sluggish once it owes the price of a move, and until it has paid half of that. Only then do its roles move, and does its `/readyz` fail.
+
+| load | price | why |
+| --- | --- | --- |
+| heavy | 1.5 s | a bad second runs up about 1.1 s, since a finding outlasts its cause. A lasting one is acted on after about 2 s, which leaves one of the three that row 3 allows |
+| light | 1 s, and a straggler owes it at once | as before: a move costs one round trip, and starts no scan that matters |
+| under `spread`, when busy | 0.5 s, likewise | as before |
+
+**Options that lost.**
+- *1.5 s for the adjudicator and 20 s for other roles,* which a trial had. It made no change of role in 80 s where there had been 15. But a slow voter may be the one to which another site's entries come first, and `TestRolesLeaveASlowMachine` wants it gone in 3 s. One price is also less to know.
+- *A free first move,* which would have kept the old limit of a second. A first bad second cannot be told from the start of a lasting one, so that is the old rule again.
+
+**What it costs.** Under a heavy load a node that stays slow keeps its roles for about 2 s, and not for under 1. `TestStarvedOrStutteringNodeLosesItsRolesWithinASecond` demanded the second, which no rule can give that also lets a bad second pass.
+Two tests replace it. One gives the roles 2.5 s to move, and also checks the clients' waits from the third second on, as the old one did not. The other wants a bad second to move nothing.
+
+**What is left.** The findings themselves are still four, and slow disks have a judge of their own.
