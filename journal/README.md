@@ -23,6 +23,7 @@ Start with the first three.
 | [standby](standby.md) | How can the adjudicator be lost within a gate's 300 ms? |
 | [offered-cut](offered-cut.md) | How can a hand-off take one round trip, and still decide no cut that could be lost? |
 | [noticing](noticing.md) | How soon may a silent or slow node be given up, without false alarms? |
+| [debt](debt.md) | When has a slow node done enough harm to pay for moving its roles? |
 | [ragged-power-loss](ragged-power-loss.md) | When can eight nodes that have restarted do without the ninth? |
 | [slow-disks](slow-disks.md) | When does a slow disk cost a node its roles? |
 | [warm-heirs](warm-heirs.md) | How do roles stay with the nodes that have the rows, and the processors? |
@@ -81,6 +82,7 @@ Start with the first three.
 | [overload](overload.md) | How does a node know when to refuse? |
 | [admission](admission.md) | Whom should it refuse, and which of its rules does it need? |
 | [full-size](full-size.md) | What did real machines show that the lab had not? |
+| [where-the-time-goes](where-the-time-goes.md) | At full size, do the machines compute, send, write or wait, and which is last? |
 | **SQL** | |
 | [sessions](sessions.md) | How is a one-message transaction told from an interactive one? |
 | [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |

@@ -2,3 +2,87 @@
 
 One machine of 32 cores does not hold `peak` on target, and its nine nodes share a disk, a kernel and their cores with the generator. So it cannot answer this:
 on nine machines of four cores, with 60 million cards, do the machines compute, send, write or wait, and which of them is last, and why?
+
+## The limit
+
+A fare cannot be acknowledged before one round trip to the nearest other site, and a sync at each end: about 71 ms at east and central, and 111 at west.
+Its CPU cannot be less than 30 to 40 µs, by what its parts take alone: a client's socket takes 17 and six stores 8 to 18. At 150,000 a second that is 5 or 6 of the 36 cores.
+
+## How it is measured
+
+Nine servers of 4 cores (AMD EPYC, shared hosts, as they came), and eight generators of 4 with no delay to any site. Round trips of 70, 110 and 150 ms, default settings, no TLS, and clocks as they came, up to 18 ms off.
+`bench/machines` watches each server through the measured time. *Sending* and *for the disk* are the node's own samples in those stages, with the kernel's. *Other programs* is mostly the tunnel that carries these machines' packets in user space, which a real network does not have.
+A service has no phases that end, so each node's typical request and slowest hundredth stand in for them. Each run was made once.
+
+## 54cd292a
+
+The cards loaded in 106 s. Both runs passed their audits.
+
+| offered | committed | a request: p50, p99 at east | against the limit | µs a commit |
+| --- | --- | --- | --- | --- |
+| 150,000 a second for 90 s, on 30,000 connections | **31,700, and 77% failed** | over 30 s | | 346, or ten times the limit |
+| 60,000 for 60 s, on 12,000 | 59,500, none failed, **not held** | 1,565 and 5,374 ms, of which 1,384 and 5,112 waiting for a connection | 142 ms at the node, or twice the limit | 205 |
+
+At 150,000 a second:
+
+| % of its cores | computing | sending | for the disk | other programs | stolen | waiting for the disk | idle | threads that wait for a core | MB written a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 21 | 9 | 3 | 40 | 3 | 1 | 21 | 1.8 | 37 |
+| east-2 | 20 | 9 | 3 | 39 | 2 | 2 | 23 | 1.7 | 39 |
+| east-3 | 19 | 9 | 2 | 36 | 2 | 2 | 30 | 1.1 | 18 |
+| central-1 | 21 | 9 | 4 | 35 | 7 | 2 | 22 | 1.9 | 38 |
+| central-2 | 19 | 8 | 3 | 37 | 1 | 2 | 29 | 1.4 | 26 |
+| central-3 | 28 | 8 | 3 | 37 | 7 | 2 | 14 | 2.4 | 36 |
+| west-1 | 16 | 7 | 4 | 36 | 0 | 2 | 34 | 1.0 | 45 |
+| west-2 | 17 | 7 | 2 | 36 | 1 | 2 | 35 | 1.0 | 19 |
+| west-3 | 16 | 7 | 2 | 35 | 1 | 2 | 36 | 1.0 | 16 |
+
+| node | commits a second | refused | decided | misses | a commit: p50, p99 in ms | a sync | the frontier trails by: p50, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 4346 | 16741 | 0 | 2 | 207, 569 | 2.9, 21.9 | 97, 176 |
+| east-2 | 4481 | 16984 | 0 | 0 | 202, 551 | 3.0, 24.5 | 95, 244 |
+| east-3 | 4710 | 17693 | 0 | 0 | 198, 561 | 2.6, 15.8 | 97, 174 |
+| central-1 | 3289 | 12757 | 0 | 2 | 219, 614 | 4.4, 28.1 | 136, 215 |
+| central-2 | 3593 | 13637 | 0 | 0 | 201, 597 | 3.0, 18.8 | 130, 328 |
+| central-3 | 2852 | 11416 | 31157 | 821 | 226, 737 | 5.9, 48.3 | 149, 238 |
+| west-1 | 2667 | 10024 | 0 | 0 | 222, 659 | 2.2, 13.0 | 106, 223 |
+| west-2 | 2654 | 10002 | 0 | 0 | 223, 661 | 2.2, 14.5 | 108, 190 |
+| west-3 | 2638 | 9990 | 0 | 0 | 225, 639 | 2.6, 14.5 | 109, 264 |
+
+352 µs a commit: loop 77.6, store_read 38.0, client_write 33.6, send 25.1, scheduler 20.3, adjudicator 19.5, client_read 18.4, store_merge 17.0, receive 16.8, other 15.8, gateway 12.7, collector 8.9, disk 8.9, sessions 6.0, frontier 5.6, apply 5.5, heirs 4.3, store_write 4.0, reactor 3.8, control 3.8, voters 3.5, monitor 1.5, verify 1.3, feeds 0.5, spinning 0.0
+
+At 60,000:
+
+| % of its cores | computing | sending | for the disk | other programs | stolen | waiting for the disk | idle | threads that wait for a core | MB written a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 27 | 7 | 3 | 26 | 0 | 2 | 31 | 1.0 | 32 |
+| east-2 | 29 | 7 | 3 | 26 | 1 | 2 | 30 | 1.1 | 28 |
+| east-3 | 25 | 7 | 3 | 23 | 1 | 3 | 38 | 0.8 | 29 |
+| central-1 | 27 | 7 | 3 | 25 | 1 | 3 | 32 | 1.2 | 30 |
+| central-2 | 36 | 6 | 3 | 27 | 1 | 2 | 23 | 1.6 | 33 |
+| central-3 | 28 | 7 | 3 | 25 | 4 | 4 | 27 | 1.5 | 31 |
+| west-1 | 18 | 6 | 3 | 30 | 0 | 3 | 38 | 0.8 | 31 |
+| west-2 | 17 | 5 | 3 | 26 | 1 | 3 | 41 | 0.8 | 31 |
+| west-3 | 19 | 5 | 3 | 29 | 2 | 3 | 37 | 0.9 | 29 |
+
+| node | commits a second | refused | decided | misses | a commit: p50, p99 in ms | a sync | the frontier trails by: p50, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 9531 | 22 | 0 | 2 | 142, 297 | 2.0, 11.9 | 69, 100 |
+| east-2 | 8937 | 25 | 0 | 0 | 148, 318 | 2.2, 14.1 | 71, 139 |
+| east-3 | 9501 | 29 | 0 | 0 | 143, 300 | 2.2, 12.8 | 72, 94 |
+| central-1 | 7373 | 31 | 10345 | 183 | 143, 307 | 2.3, 14.0 | 106, 152 |
+| central-2 | 6988 | 27 | 51070 | 1179 | 148, 320 | 2.6, 16.0 | 110, 172 |
+| central-3 | 6641 | 32 | 0 | 0 | 156, 323 | 3.6, 22.5 | 109, 152 |
+| west-1 | 4051 | 15 | 0 | 0 | 166, 338 | 2.1, 7.9 | 87, 131 |
+| west-2 | 4045 | 14 | 0 | 0 | 167, 337 | 1.8, 11.8 | 88, 139 |
+| west-3 | 3942 | 14 | 0 | 0 | 169, 339 | 2.5, 11.5 | 88, 145 |
+
+203 µs a commit: loop 37.3, store_read 32.1, adjudicator 15.0, send 14.1, scheduler 11.4, receive 10.8, other 8.5, collector 8.3, client_write 8.0, gateway 7.1, disk 7.0, heirs 5.9, apply 5.4, client_read 4.7, store_merge 4.6, frontier 4.2, sessions 3.7, store_write 3.5, verify 3.1, voters 2.8, reactor 2.3, control 1.9, monitor 0.7, feeds 0.3, spinning 0.0
+
+**What it shows.**
+- **No machine was full, and the cluster did a fifth of its job.** It refused four tries for each that it committed. Here a refusal's packets cost as much as a commit's, so repeated refusals took the cores that admission then found short.
+- **Half of a request's wait came before the log.** At 60,000 the frontier trailed by what the links take, and a sync took 2 ms. Yet the median was 72 ms above the floor. Most requests were attempts that read cold stores (`loop` and `store_read`, 69 µs), since the table of rows was never warm for long.
+- **The last machine was the adjudicator's,** by more work: the least idle, the slowest syncs and the longest waits. Its neighbours were only 10 to 25 ms ahead of it, so there is no long tail to spread. All mostly wait for each other.
+- **The adjudicator moved eight times in ten minutes,** each time as slower than its neighbours, and each time to a colder table.
+
+So the order of work is: refuse less and let requests wait unread; make every simple transaction a call; keep the role where it is; and only then count microseconds.
