@@ -45,3 +45,16 @@ second's writes to its table and bucket, since they are not sorted.
   copies still filled the link for over 52 s. The transport now says when a large frame is trickling in, and nobody asks again
   meanwhile (cf4b7b4): 19 s, where the link allows 9. Three nodes and 57 MB at 40 Mbit/s took 36 s, where it allows 12.
   Each is one run, on a busy machine.
+
+## Writes gather before they are sorted
+
+With entries every 2 ms, a feed has a write or two for each of some hundred partitions, and all have left the processor's cache since the last. So writes are now appended to one buffer.
+They go to their partitions at 1 MiB, when the layer ends, or when anybody reads it. Seconds of CPU for applying 300,000 fares, in turn, on a very busy host:
+
+| | straight into partitions | gathered |
+| --- | --- | --- |
+| while a sixth of the fares read the stores | 2.0, 2.0 | about 2.6 and 1.7 |
+| with every fare a call, and spot checks | 2.16, 2.05, 2.27 | 1.42, 1.34, 1.49 |
+
+That is 2.5 µs a commit there, and nothing while stores are read all the time. A trial kept each feed's own bytes for up to a second, which saves a copy and some decoding.
+But it needs a second decoder, and its first read after a pause sorts a whole second while commits wait.
