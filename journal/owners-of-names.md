@@ -3,6 +3,8 @@
 [Any role could settle another's name](bugs/any-role-settles-anothers-name.md). The danger of every fix is the opposite mistake: a client that
 is told `false` of its own commit sends the request again. Nothing here was timed, since a new name costs one read and one insertion as before.
 
+Format 10 inferred the owners from grants, as the first three parts tell. From format 11 [they are said](#spaces-that-are-said).
+
 ## Who owns it
 
 | owner | who is wrongly told `false` |
@@ -57,6 +59,26 @@ For 42501, an ordinary owner's grant counted only if the asker could write throu
 | likewise, but a stranger made a `SECURITY DEFINER` function | `false` | 42501 |
 
 Only the first could have been mended within the rule. In the second and third, what the transaction uses is just as in the attack. A double charge is worse than the flaw, which takes a guessed name.
+
+## Spaces that are said
+
+Inference left [a `false` that was not final](bugs/unrelated-roles-do-not-share-a-name.md), and let a grant reach others' names. So a superuser now sets `tidewater.name_space` for a role.
+The hard part is a role of which nothing has been said, since a gate that asks after its own request looks just like an office that asks after the gate's.
+
+| such a role | why not |
+| --- | --- |
+| is told `false` for its own login | that is the bug |
+| shares one space with all others like it | every program keeps working, but [any role could forbid a guessed name](bugs/any-role-settles-anothers-name.md) again, and tenants would be told `true` of each other's texts |
+| is told `false` while it is the only ordinary login | the next `CREATE USER` would break it, and nobody would notice until a commit was in doubt. It may also mean a superuser's request |
+| is given a space at the upgrade, by the old inference | an office with no grant would keep its wrong answer |
+| may give no name either | nothing would be inferred, but all its named requests would fail from the moment of the upgrade |
+| **gets 42501 unless its own transaction has ended under that name** | we chose this. It breaks a program until one statement is run, but loudly, and with nothing lost |
+
+Such a role gives its names as in format 10. So two copies of a request meet across the upgrade, whether or not anything has been said.
+
+A name in a space lists the space's hash and every role in it. The hash alone would be shorter, but the moment at which a space is first set is just when copies of one request differ:
+one has the old owners, and one the new. They meet on the login. Two names that both have spaces do not meet on a mere member, or one office of two tenants would join them.
+The row's layout is that of format 10, and nothing is migrated.
 
 ## Where it is kept
 

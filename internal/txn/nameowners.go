@@ -3,6 +3,7 @@ package txn
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/fnv"
 	"slices"
 	"strings"
 
@@ -27,12 +28,35 @@ func OwnedName(text string, roles ...uint32) string {
 // colleaguesMark parts a question's owners from their colleagues. No list of OIDs has it, since it would be too long a varint.
 const colleaguesMark = "\xff\xff\xff\xff\xff"
 
-// AskedName is OwnedName for Outcomes, which fails rather than say no of a text that one of the colleagues has committed.
+// AskedName is OwnedName for Outcomes in format 10, which fails rather than say no of a text that one of the colleagues has committed.
 func AskedName(text string, roles, colleagues []uint32) string {
 	if len(colleagues) == 0 {
 		return OwnedName(text, roles...)
 	}
 	return OwnedName(text, roles...) + colleaguesMark + string(listOf(colleagues))
+}
+
+// SharedName returns a name that a login gives or asks after as a role which is in some name spaces. It is of format 11. sharers are
+// all the roles of those spaces, by which it meets the names that any of them gave before it was there.
+func SharedName(text string, login, acting uint32, spaces []string, sharers []uint32) string {
+	list := slices.Concat([]uint32{login, acting}, sharers)
+	for _, space := range spaces {
+		hash := fnv.New32a()
+		hash.Write([]byte(space))
+		list = append(list, hash.Sum32()|spaceBit)
+	}
+	return OwnedName(text, list...)
+}
+
+// spaceBit tells a name space from a role among a name's owners. No catalog has used so many OIDs.
+const spaceBit = 1 << 31
+
+// anybody stands for the colleagues of a caller that may mean any role's request. It is no list of OIDs, since it ends within a varint.
+const anybody owners = "\x80"
+
+// NameInNoSpace is OwnedName for Outcomes, which fails unless the text already has a fate for one of the roles. It is of format 11.
+func NameInNoSpace(text string, roles []uint32) string {
+	return OwnedName(text, roles...) + colleaguesMark + string(anybody)
 }
 
 // NameText returns a name without its owners.
@@ -47,7 +71,7 @@ func ownersOf(name string) (of, colleagues owners) {
 	return owners(ours), owners(theirs)
 }
 
-// owners is a list of OIDs, as varints.
+// owners is a list of OIDs, as varints. That of a SharedName ends in its spaces.
 type owners string
 
 const everybody owners = ""
@@ -74,9 +98,17 @@ func (o owners) meet(other owners) bool {
 	if o == everybody || other == everybody {
 		return true
 	}
-	theirs := other.roles()
-	return slices.ContainsFunc(o.roles(), func(role uint32) bool { return slices.Contains(theirs, role) })
+	ours, theirs := o.roles(), other.roles()
+	if !inSpace(ours) || !inSpace(theirs) {
+		return slices.ContainsFunc(ours, func(role uint32) bool { return slices.Contains(theirs, role) })
+	}
+	// Two spaces are not joined by a role that is in both, such as an office, unless it is that role which acts.
+	const login, acting = 0, 1
+	return ours[login] == theirs[login] || slices.Contains(theirs, ours[acting]) || slices.Contains(ours, theirs[acting]) ||
+		slices.ContainsFunc(ours, func(id uint32) bool { return id&spaceBit != 0 && slices.Contains(theirs, id) })
 }
+
+func inSpace(list []uint32) bool { return len(list) > 2 && list[len(list)-1]&spaceBit != 0 }
 
 // fate is what has become of a name for some roles. It never changes.
 type fate struct {
@@ -150,11 +182,21 @@ func (all Fates) Committed(name string) clock.Timestamp {
 	return 0
 }
 
-// Answer is Committed for a question. If only a colleague has committed the text, the asker may well mean that transaction,
-// and would take a no for leave to repeat it.
+// Answer is Committed for a question. The asker takes a no for leave to repeat a request, so it gets an error instead if it may
+// well mean one that a no would not bind.
 func (all Fates) Answer(name string) (clock.Timestamp, error) {
 	at := all.Committed(name)
-	if _, colleagues := ownersOf(name); at == 0 && colleagues != "" && all.Committed(ownersMark+string(colleagues)) != 0 {
+	switch _, colleagues := ownersOf(name); {
+	case at != 0 || colleagues == "":
+	case colleagues == anybody && !all.Taken(name):
+		return 0, &pgerr.Error{
+			Code:    "42501",
+			Message: fmt.Sprintf("permission denied to settle the outcome of %q, since this role is in no name space", NameText(name)),
+			Detail:  "No transaction of this login has ended under that name. The request may yet commit, or be another role's.",
+			Hint: "Have a superuser run ALTER ROLE … SET tidewater.name_space = '…', with one value for the roles that send a request " +
+				"and for those that ask after it. Then ask again.",
+		}
+	case colleagues != anybody && all.Committed(ownersMark+string(colleagues)) != 0:
 		return 0, &pgerr.Error{
 			Code:    "42501",
 			Message: fmt.Sprintf("permission denied for the outcome of %q, which another role has given as a name", NameText(name)),

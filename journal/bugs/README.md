@@ -8,9 +8,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | kind | bug |
 | --- | --- |
 | wrong answer | [Without `update` in `publish`, an insertion is filtered and sent with its later update](insertion-is-sent-with-its-later-update.md) |
-| wrong answer | [A role that lacks the grant is told a `false` that does not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
-| security | [A grant that nobody asked for reaches another role's names](unasked-grant-reaches-anothers-names.md) |
 | hang | [A bad piece that the other stores have moved hides sound rows, and no store is repaired](bad-piece-that-others-have-moved.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
@@ -413,6 +411,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A FOR UPDATE that the planner had not foreseen locked nothing](unforeseen-for-update-locks-nothing.md) |
 | wrong answer | [FOR ALL TABLES published unlogged tables](unlogged-table-is-published.md) |
 | wrong answer | [A `WITH` query that nothing reads wrote before the rest of its statement](unread-with-query-runs-first.md) |
+| wrong answer | [A role that lacks the grant was told a `false` that did not bind the name's owner](unrelated-roles-do-not-share-a-name.md) |
 | wrong answer | [A call that had committed, or might have, was reported as rolled back](unresumed-call-is-reported-as-rolled-back.md) |
 | wrong answer | [An update of a key deleted or doubled a subscriber's row](update-of-a-key-is-sent-as-another-action.md) |
 | wrong answer | [An UPDATE stored a row that broke a `NOT VALID` check](update-passes-a-check-that-is-not-valid.md) |
@@ -520,6 +519,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A role with `TEMPORARY` ran its own code with the superuser as `session_user`](tidying-runs-a-users-code.md) |
 | security | [A trigger of `TRUNCATE` could crash or stall an adjudicator](trigger-of-schema-change-runs-beside-adjudicator.md) |
 | security | [One short statement ended every node, and again at each restart](truncates-end-every-node.md) |
+| security | [A grant that nobody asked for reached another role's names](unasked-grant-reaches-anothers-names.md) |
 | security | [Any role could change what is logged, by naming a superuser for a moment](unchecked-role-sets-what-is-logged.md) |
 | security | [A role with no privileges stopped every commit with a few dozen short schema changes](unmetered-grant-stops-cluster.md) |
 | security | [After an upgrade, a role that could call one function could run its own code as that function's owner](upgrade-opens-definer-functions.md) |

@@ -1,7 +1,7 @@
-# A grant that nobody asked for reaches another role's names
+# A grant that nobody asked for reached another role's names
 
 - **Kind:** security
-- **State:** open
+- **State:** mended
 - **Test:** `TestGrantToAGroupReachesNoNamesOfItsMembers` and `TestGrantOfAStrangerWithholdsNoOutcome` in `internal/sql/sqltest`
 - **Found by:** a review of the change before its release
 
@@ -11,8 +11,9 @@ A role in no group granted a gate `SELECT` on its table, and committed a name. T
 **Cause.** [Owners and colleagues](colleague-is-told-false-of-a-commit.md) are told by grants, which need no consent of the grantee.
 Any grant of `EXECUTE` counts too, so tenants whose group has one share their names, and one is told `true` of a text that only another has committed.
 
-**Fix.** None yet. The catalog is the same for a login that owns an application's tables and grants them to its fellows, or to its back office.
-To leave such grants out would let those commit a name twice again, or be told `false` of a commit, which is worse. It would take a statement by which a role shares its names. Use names that cannot be guessed.
+**Fix.** From format 11 no question goes by grants, and nor does a name that is given [in a space](../owners-of-names.md#spaces-that-are-said).
+A role that is in no space still gives its names to the groups from which it inherits a right to write, or two logins of one application would commit a name twice. So a fellow member can still commit such a text first, and
+its owner then gets 23505. It can no longer learn the name by a question, or forbid it by one, or pass its own commit off as the owner's.
 To count a grant only for a transaction that uses an object of its grantor [was built, and undone](../owners-of-names.md#whose-grant-counts), since [names then committed twice](name-commits-twice-by-what-it-uses.md).
 
 **Cost.** None. In 0.1.0 every role could learn and forbid every name.

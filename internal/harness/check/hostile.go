@@ -86,7 +86,7 @@ func (r *run) prepareHostility() error {
 	c := r.newClient(r.lab.nodes[0])
 	defer c.close()
 	const setUp = `DROP TABLE IF EXISTS hostile_rows; DROP SCHEMA IF EXISTS hostile CASCADE; DROP ROLE IF EXISTS %[1]s; DROP ROLE IF EXISTS %[2]s;
-		CREATE USER %[1]s PASSWORD '%[3]s'; CREATE USER %[2]s PASSWORD '%[3]s';
+		CREATE USER %[1]s PASSWORD '%[3]s'; CREATE USER %[2]s PASSWORD '%[3]s'; ALTER ROLE %[1]s SET tidewater.name_space = hostile;
 		CREATE TABLE hostile_rows (k text PRIMARY KEY, n bigint); GRANT SELECT, INSERT, UPDATE, DELETE ON hostile_rows TO %[2]s;
 		INSERT INTO hostile_rows SELECT 'row' || g, 0 FROM generate_series(1, 50000) g; ` + resetSchema
 	if _, err := c.query("set up", fmt.Sprintf(setUp, nobody, tenant, hostilePassword)); err != nil {

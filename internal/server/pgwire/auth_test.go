@@ -128,6 +128,8 @@ func TestStatusAndChangesNeedPrivileges(t *testing.T) {
 	gate.expect("ERROR 42501", "SELECT tidewater.status()")
 	gate.expect("ERROR 42704", "SHOW tidewater.status")
 	gate.expect("ERROR 42501", "SELECT * FROM tidewater.changes(0, 1)")
+	gate.expect("ERROR 42501", "SELECT * FROM tidewater.outcome('a')")
+	founder.must("ALTER ROLE gate SET tidewater.name_space = fares")
 	gate.must("SELECT * FROM tidewater.last_transaction()", "SELECT * FROM tidewater.outcome('a')")
 	founder.must("GRANT EXECUTE ON FUNCTION tidewater.changes(bigint, bigint) TO gate")
 	gate.must("SELECT * FROM tidewater.changes(0, 1)")

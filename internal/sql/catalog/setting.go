@@ -16,7 +16,7 @@ type Setting struct {
 // SettingsFor returns those that apply to a connection. Each overrides those before it.
 func (c *Catalog) SettingsFor(database uint32, role string) []Setting {
 	list := slices.DeleteFunc(slices.Clone(c.Settings), func(s Setting) bool {
-		return cmp.Or(s.Database, database) != database || cmp.Or(s.Role, role) != role
+		return cmp.Or(s.Database, database) != database || cmp.Or(s.Role, role) != role || s.Name == NameSpaceSetting
 	})
 	slices.SortStableFunc(list, func(a, b Setting) int {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Database, b.Database))

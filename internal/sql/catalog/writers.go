@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// This file tells which roles work on the same data. Names of transactions go by that: see journal/owners-of-names.md.
+// This file tells which roles work on the same data. Names of transactions go by that where no name space has been set: see journal/owners-of-names.md.
 
 // writers yields the owner of an object, and the roles that have themselves been granted a way to change data through it.
 func writers(owner string, grants Grants) iter.Seq[string] {

@@ -41,12 +41,13 @@ func (c *Change) alterDatabaseSet(n *pg.AlterDatabaseSetStmt) string {
 
 func (c *Change) set(s catalog.Setting, n *pg.VariableSetStmt) {
 	sameTarget := func(other catalog.Setting) bool { return other.Database == s.Database && other.Role == s.Role }
-	if c.run.Env.PrivilegedSetting(n.Name) {
+	privileged := func(name string) bool { return isNameSpace(name) || c.run.Env.PrivilegedSetting(name) }
+	if privileged(n.Name) {
 		c.requireSuperuser("change the parameter " + n.Name)
 	}
 	c.forgetSettings(func(other catalog.Setting) bool {
 		if n.Kind == pg.VariableSetKind_VAR_RESET_ALL { // which leaves what the role could not reset by name
-			return sameTarget(other) && (c.actsFor(catalog.Founder) || !c.run.Env.PrivilegedSetting(other.Name))
+			return sameTarget(other) && (c.actsFor(catalog.Founder) || !privileged(other.Name))
 		}
 		return sameTarget(other) && strings.EqualFold(other.Name, n.Name)
 	})
@@ -54,7 +55,12 @@ func (c *Change) set(s catalog.Setting, n *pg.VariableSetStmt) {
 	if s.Value, given = c.settingValue(n); !given {
 		return
 	}
-	s.Name = fail.Must(c.run.Env.CheckSetting(n.Name, s.Value)).Name
+	if isNameSpace(n.Name) {
+		s.Name = catalog.NameSpaceSetting
+		c.checkNameSpace(s)
+	} else {
+		s.Name = fail.Must(c.run.Env.CheckSetting(n.Name, s.Value)).Name
+	}
 	c.Catalog.Settings = append(c.Catalog.Settings, s)
 	size := 0
 	for _, other := range c.Catalog.Settings {
@@ -64,6 +70,20 @@ func (c *Change) set(s catalog.Setting, n *pg.VariableSetStmt) {
 	}
 	if size > maxSettingsBytes {
 		fail.With(pgerr.LimitExceeded, "the settings of a role or a database may take %d bytes", maxSettingsBytes)
+	}
+}
+
+// isNameSpace reports whether a setting is the one that is no parameter of a connection, but a fact about a role.
+func isNameSpace(name string) bool { return strings.EqualFold(name, catalog.NameSpaceSetting) }
+
+func (c *Change) checkNameSpace(s catalog.Setting) {
+	switch {
+	case s.Role == "" || s.Database != 0:
+		fail.With(pgerr.NotSupported, "%s can be set only for one role, in all databases; set it for a group to cover its members", s.Name)
+	case c.Catalog.Role(s.Role) == nil:
+		fail.With(pgerr.NotSupported, "%s cannot be set for %q; have it take a role that is in the space", s.Name, s.Role)
+	case s.Value == "":
+		fail.With("22023", "%s cannot be empty; use RESET to take a role out of its space", s.Name)
 	}
 }
 

@@ -1,14 +1,11 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
 	"tidewater/internal/base/pgerr"
-	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/txn"
 )
 
@@ -64,35 +61,6 @@ func (s *Session) spendName() {
 	}
 }
 
-// own gives a name to the login, so that any connection of a pool can ask after it. It also gives it to the role that the login has
-// taken, and to those from which it inherits a right to write, since other logins of those can send the same request.
-func (s *Session) own(text string) string {
-	if s.engine.sql.Format() < wire.Format10 {
-		return text
-	}
-	id := s.settings.identity
-	if id.user == catalog.Founder && id.role == "" { // It is in no role.
-		return txn.OwnedName(text, id.userOID)
-	}
-	schema, acting := s.siteSchema(), cmp.Or(id.role, id.user)
-	if id.role != "" && id.checkRole(schema) != nil {
-		if id.loginIsSuperuser(schema) { // The role may be too new for this site, and another copy of the request must still meet this.
-			return text
-		}
-		acting = id.user
-	}
-	owners, role := []uint32{id.userOID}, schema.Catalog.Role(acting)
-	if role == nil || acting == id.user && role.OID != id.userOID {
-		return txn.OwnedName(text, owners...)
-	}
-	for _, name := range schema.Catalog.Memberships(role) {
-		if name != id.user && (name == acting || schema.Catalog.LetsWrite(name)) {
-			owners = append(owners, schema.RoleOID(name))
-		}
-	}
-	return txn.OwnedName(text, owners...)
-}
-
 // passingCodes are those of the errors that tell only of one try, after which clients send the same request again.
 var passingCodes = []pgerr.Code{
 	pgerr.SerializationFailure, advisory.Deadlock, pgerr.Overloaded, pgerr.LockNotAvailable, "57P01", pgerr.CannotServe, pgerr.SnapshotTooOld,
@@ -132,7 +100,7 @@ func (s *Session) makeFinal(err *pgerr.Error) *pgerr.Error {
 // nameToForbid is the transaction's name as its client will ask after it, so that the question need write nothing more.
 func (s *Session) nameToForbid() string {
 	id, text := s.settings.identity, txn.NameText(s.name)
-	if s.name == txn.OwnedName(text, id.userOID) && id.loginIsSuperuser(s.siteSchema()) {
+	if id.role == "" && id.loginIsSuperuser(s.siteSchema()) {
 		return text
 	}
 	return s.name

@@ -3,13 +3,10 @@ package session
 import (
 	"errors"
 	"maps"
-	"slices"
 	"strings"
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/wire"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
@@ -48,29 +45,6 @@ type guesses struct {
 	// known has the fates that are final, with 0 for a name that is forbidden.
 	known txn.Committed
 	asker asker
-}
-
-// asker remembers the colleagues of the roles that last asked, since to find them takes a pass over the catalog.
-type asker struct {
-	catalog           *catalog.Catalog
-	roles, colleagues []uint32
-}
-
-func (a *asker) colleaguesOf(schema *engine.Schema, roles []uint32) []uint32 {
-	if a.catalog == schema.Catalog && slices.Equal(a.roles, roles) {
-		return a.colleagues
-	}
-	*a = asker{catalog: schema.Catalog, roles: roles}
-	var names []string
-	for _, role := range a.catalog.Roles {
-		if slices.Contains(roles, role.OID) {
-			names = append(names, role.Name)
-		}
-	}
-	for _, name := range a.catalog.Colleagues(names) {
-		a.colleagues = append(a.colleagues, schema.RoleOID(name))
-	}
-	return a.colleagues
 }
 
 var errWrongGuess = errors.New("a name that was taken to be unused has committed")
@@ -121,9 +95,7 @@ func (r *runner) Outcome(name string, roles []uint32) (clock.Timestamp, error) {
 	if strings.Contains(name, "\x00") {
 		fail.Raise(errZeroInName)
 	}
-	if roles != nil && r.session.engine.sql.Format() >= wire.Format10 {
-		name = txn.AskedName(name, roles, r.guesses.asker.colleaguesOf(r.x.Schema(), roles))
-	}
+	name = r.asked(name, roles)
 	if r.unasked() {
 		return r.dryRun.open.PeekOutcome(name)
 	}

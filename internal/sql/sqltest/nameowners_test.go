@@ -1,9 +1,14 @@
 package sqltest
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 const gatesAndGuests = `CREATE USER gate; CREATE USER guest; CREATE USER office; CREATE USER pool; CREATE ROLE reader;
 	GRANT gate TO office, pool; GRANT reader TO pool, gate, guest; CREATE TABLE fares (); GRANT INSERT ON fares TO PUBLIC`
+
+var gatesApartFromGuests = inSpace("fares", "gate") + inSpace("guests", "guest")
 
 func (c *client) charges(name, answer string) {
 	c.t.Helper()
@@ -19,10 +24,13 @@ func (c *client) learns(name, committed string) {
 const charged, spent = "INSERT 0 1", "ERROR 23505"
 
 func TestNameBelongsToTheRoleThatGaveIt(t *testing.T) {
-	s := newServer(t)
+	inBothFormats(t, gatesApartFromGuests, testNameBelongsToTheRoleThatGaveIt)
+}
+
+func testNameBelongsToTheRoleThatGaveIt(t *testing.T, s server, said string) {
 	as := func(user string) *client { return s.connect(user, "tidewater") }
 	admin := as("tidewater")
-	admin.must(gatesAndGuests)
+	admin.must(gatesAndGuests, said)
 	gate, guest, office, pool := as("gate"), as("guest"), as("office"), as("pool")
 
 	// A stranger takes it neither by a question, nor by a commit, nor by an error under a role that it only claims.
@@ -57,7 +65,7 @@ func TestNameBelongsToTheRoleThatGaveIt(t *testing.T) {
 		"ALTER FUNCTION settle OWNER TO gate")
 	guest.gives("SELECT committed, settle('a') FROM tidewater.outcome('a')", "| f | t |")
 
-	admin.must("DROP USER guest", "CREATE USER guest")
+	admin.must("DROP USER guest", "CREATE USER guest", strings.ReplaceAll(said, "guests", "newcomers"))
 	as("guest").learns("b", "f")
 }
 
@@ -74,8 +82,12 @@ func TestNameFromBeforeTheUpgradeHoldsForEverybody(t *testing.T) {
 }
 
 func TestSuperuserUnderARoleLearnsOfItsCommitInAnothersFunction(t *testing.T) {
-	c := newServer(t).connect("tidewater", "tidewater")
-	c.must(gatesAndGuests, "CREATE FUNCTION settle(n text) RETURNS bool SECURITY DEFINER LANGUAGE sql AS 'SELECT committed FROM tidewater.outcome(n)'",
+	inBothFormats(t, gatesApartFromGuests, testSuperuserUnderARoleLearnsOfItsCommitInAnothersFunction)
+}
+
+func testSuperuserUnderARoleLearnsOfItsCommitInAnothersFunction(t *testing.T, s server, said string) {
+	c := s.connect("tidewater", "tidewater")
+	c.must(gatesAndGuests, said, "CREATE FUNCTION settle(n text) RETURNS bool SECURITY DEFINER LANGUAGE sql AS 'SELECT committed FROM tidewater.outcome(n)'",
 		"ALTER FUNCTION settle OWNER TO guest", "SET ROLE gate")
 	c.charges("a", charged)
 	c.gives("SELECT settle('a'), settle('b')", "| t | f |")

@@ -1,18 +1,32 @@
 package sqltest
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
-	"tidewater/internal/base/knownbug"
+	"tidewater/internal/base/wire"
 )
 
+// inBothFormats runs a test where owners are inferred from grants, and where some statements have said who they are.
+func inBothFormats(t *testing.T, said string, test func(t *testing.T, s server, said string)) {
+	t.Run("inferred", func(t *testing.T) { test(t, serverOfFormat10(t), "SELECT") })
+	t.Run("said", func(t *testing.T) { test(t, newServer(t), said) })
+}
+
+func serverOfFormat10(t *testing.T) server {
+	s, _ := serverUpgrading(t, wire.Format10, wire.Format10)
+	return s
+}
+
 func TestSuperuserGivesANameOnceWhateverItsRole(t *testing.T) {
-	c := newServer(t).connect("tidewater", "tidewater")
-	c.must(gatesAndGuests, "SET ROLE gate")
+	inBothFormats(t, gatesApartFromGuests, testSuperuserGivesANameOnceWhateverItsRole)
+}
+
+func testSuperuserGivesANameOnceWhateverItsRole(t *testing.T, s server, said string) {
+	c := s.connect("tidewater", "tidewater")
+	c.must(gatesAndGuests, said, "SET ROLE gate")
 	c.charges("a", charged)
 	c.learns("b", "f")
 	for _, change := range []string{"RESET ROLE", "SET ROLE guest"} {
@@ -24,9 +38,12 @@ func TestSuperuserGivesANameOnceWhateverItsRole(t *testing.T) {
 }
 
 func TestLoginsThatInheritOneRoleShareTheirNames(t *testing.T) {
-	s := newServer(t)
+	inBothFormats(t, inSpace("fares", "app"), testLoginsThatInheritOneRoleShareTheirNames)
+}
+
+func testLoginsThatInheritOneRoleShareTheirNames(t *testing.T, s server, said string) {
 	s.connect("tidewater", "tidewater").must(`CREATE ROLE app; CREATE ROLE fleet; CREATE USER blue; CREATE USER green;
-		GRANT app TO blue, fleet; GRANT fleet TO green; CREATE TABLE fares (); GRANT INSERT ON fares TO app`)
+		GRANT app TO blue, fleet; GRANT fleet TO green; CREATE TABLE fares (); GRANT INSERT ON fares TO app`, said)
 	blue, green := s.connect("blue", "tidewater"), s.connect("green", "tidewater")
 	blue.charges("a", charged)
 	green.charges("a", spent)
@@ -36,7 +53,7 @@ func TestLoginsThatInheritOneRoleShareTheirNames(t *testing.T) {
 }
 
 func TestOfficeWithoutItsGrantIsNotToldFalseOfACommit(t *testing.T) {
-	s := newServer(t)
+	s := serverOfFormat10(t)
 	as := func(user string) *client { return s.connect(user, "tidewater") }
 	admin := as("tidewater")
 	admin.must(`CREATE USER gate; CREATE USER office; CREATE USER guest; CREATE TABLE fares ();
@@ -55,47 +72,6 @@ func TestOfficeWithoutItsGrantIsNotToldFalseOfACommit(t *testing.T) {
 
 	admin.must("GRANT gate TO office")
 	office.learns("a", "t")
-}
-
-func TestFalseOfAnOfficeWithoutItsGrantIsFinal(t *testing.T) {
-	s := newServer(t)
-	s.connect("tidewater", "tidewater").must("CREATE USER gate; CREATE USER office; CREATE TABLE fares (); GRANT ALL ON fares TO gate, office")
-	s.connect("office", "tidewater").learns("a", "f")
-	gate := s.connect("gate", "tidewater")
-	gate.must("SET tidewater.next_name = 'a'")
-	var evidence error
-	if slices.Contains(gate.run("INSERT INTO fares DEFAULT VALUES"), charged) {
-		evidence = errors.New("a name has committed after another role was told false of it")
-	}
-	knownbug.Always(t, "unrelated-roles-do-not-share-a-name", evidence)
-}
-
-const gateAndGuestOnStaff = `CREATE ROLE staff; CREATE USER gate; CREATE USER guest; GRANT staff TO gate, guest;
-	CREATE TABLE fares (); GRANT INSERT ON fares TO gate; GRANT CREATE ON SCHEMA public TO guest`
-
-func TestGrantToAGroupReachesNoNamesOfItsMembers(t *testing.T) {
-	s := newServer(t)
-	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff)
-	gate, guest := s.connect("gate", "tidewater"), s.connect("guest", "tidewater")
-	guest.must("CREATE TABLE bait ()", "GRANT INSERT ON bait TO staff")
-	guest.learns("a", "f")
-	gate.must("SET tidewater.next_name = 'a'")
-	var evidence error
-	if slices.Contains(gate.run("INSERT INTO fares DEFAULT VALUES"), spent) {
-		evidence = errors.New("a stranger has forbidden a name")
-	}
-	knownbug.Always(t, "unasked-grant-reaches-anothers-names", evidence)
-}
-
-func TestGrantOfAStrangerWithholdsNoOutcome(t *testing.T) {
-	s := newServer(t)
-	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff, "REVOKE staff FROM guest")
-	s.connect("guest", "tidewater").must("CREATE TABLE bait ()", "GRANT SELECT ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
-	var evidence error
-	if slices.Contains(s.connect("gate", "tidewater").run("SELECT committed FROM tidewater.outcome('a')"), "ERROR 42501") {
-		evidence = errors.New("a stranger has kept a role from settling its own name")
-	}
-	knownbug.Always(t, "unasked-grant-reaches-anothers-names", evidence)
 }
 
 // waysToCharge reach each of the places where a name commits.
@@ -126,10 +102,9 @@ func (c *client) chargesBy(way []string, name string, commits bool) {
 
 func TestLoginsShareTheirNamesWhoeverOwnsTheirTables(t *testing.T) {
 	for _, owner := range []string{"app", "blue", "migrator"} {
-		t.Run(owner, func(t *testing.T) {
-			s := newServer(t)
+		inBothFormats(t, inSpace("fares", "app"), func(t *testing.T, s server, said string) {
 			s.connect("tidewater", "tidewater").must(`CREATE ROLE app; CREATE ROLE migrator; CREATE USER blue; CREATE USER green;
-				GRANT app TO blue, green; GRANT CREATE ON SCHEMA public TO `+owner, "SET ROLE "+owner, faresAndTap, "GRANT ALL ON fares TO app")
+				GRANT app TO blue, green; GRANT CREATE ON SCHEMA public TO `+owner, said, "SET ROLE "+owner, faresAndTap, "GRANT ALL ON fares TO app")
 			logins := []*client{s.connect("blue", "tidewater"), s.connect("green", "tidewater")}
 			ways := append(slices.Clone(waysToCharge), []string{"NOTIFY fares"})
 			for i := range 4 * len(ways) {
@@ -155,7 +130,7 @@ func TestLoginsShareTheirNamesWhoeverOwnsTheirTables(t *testing.T) {
 }
 
 func TestOfficeOfAnOwnerIsNotToldFalseOfItsCommit(t *testing.T) {
-	s := newServer(t)
+	s := serverOfFormat10(t)
 	s.connect("tidewater", "tidewater").must("CREATE USER gate; CREATE USER office; GRANT CREATE ON SCHEMA public TO gate")
 	gate, office := s.connect("gate", "tidewater"), s.connect("office", "tidewater")
 	gate.must("CREATE TABLE fares ()")
@@ -169,7 +144,7 @@ func TestOfficeOfAnOwnerIsNotToldFalseOfItsCommit(t *testing.T) {
 func TestOfficeIsNotToldFalseOfACommitWhateverElseItMayWrite(t *testing.T) {
 	for user, sql := range map[string]string{"office": "CREATE TABLE notes ()", "guest": "CREATE FUNCTION bait() RETURNS int SECURITY DEFINER RETURN 1"} {
 		t.Run(user, func(t *testing.T) {
-			s := newServer(t)
+			s := serverOfFormat10(t)
 			s.connect("tidewater", "tidewater").must("CREATE USER gate; CREATE USER office; CREATE USER guest; GRANT CREATE ON SCHEMA public TO PUBLIC")
 			gate := s.connect("gate", "tidewater")
 			gate.must("CREATE TABLE fares ()", "GRANT SELECT ON fares TO office")
@@ -181,10 +156,13 @@ func TestOfficeIsNotToldFalseOfACommitWhateverElseItMayWrite(t *testing.T) {
 }
 
 func TestLoginsShareTheirNamesWhateverACopyUses(t *testing.T) {
-	s := newServer(t)
+	inBothFormats(t, inSpace("fares", "app"), testLoginsShareTheirNamesWhateverACopyUses)
+}
+
+func testLoginsShareTheirNamesWhateverACopyUses(t *testing.T, s server, said string) {
 	s.connect("tidewater", "tidewater").must(`CREATE ROLE app; CREATE ROLE migrator; CREATE USER blue; CREATE USER green; GRANT app TO blue, green;
 		CREATE TABLE fares (); ALTER TABLE fares OWNER TO migrator; GRANT ALL ON fares TO app;
-		CREATE TABLE blocked (); GRANT SELECT ON blocked TO app; CREATE TABLE visits (); GRANT INSERT ON visits TO PUBLIC`)
+		CREATE TABLE blocked (); GRANT SELECT ON blocked TO app; CREATE TABLE visits (); GRANT INSERT ON visits TO PUBLIC`, said)
 	blue, green := s.connect("blue", "tidewater"), s.connect("green", "tidewater")
 	for i, sql := range []string{"SELECT count(*) FROM blocked", "INSERT INTO visits DEFAULT VALUES"} {
 		sent, asked := fmt.Sprint("a", i), fmt.Sprint("b", i)

@@ -12,15 +12,19 @@ import (
 
 // upgradingServer has format 9 until its upgrade is finalized.
 func upgradingServer(t *testing.T) (s server, finalize func()) {
+	return serverUpgrading(t, wire.Format9, wire.Format10)
+}
+
+func serverUpgrading(t *testing.T, from, to wire.Format) (s server, finalize func()) {
 	t.Parallel()
 	var format atomic.Uint32
-	format.Store(uint32(wire.Format9))
+	format.Store(uint32(from))
 	engine := session.NewEngine()
 	engine.FollowFormat(func() wire.Format { return wire.Format(format.Load()) })
 	db := txntest.New(txntest.Options{})
 	return server{t, serveWith(t, engine, db)}, func() {
-		format.Store(uint32(wire.Format10))
-		if err := engine.Migrate(t.Context(), db, wire.Format10); err != nil {
+		format.Store(uint32(to))
+		if err := engine.Migrate(t.Context(), db, to); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -1,0 +1,168 @@
+package sqltest
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewater/internal/base/wire"
+)
+
+const denied = "ERROR 42501"
+
+func inSpace(space string, roles ...string) (sql string) {
+	for _, role := range roles {
+		sql += fmt.Sprintf("ALTER ROLE %s SET tidewater.name_space = %s;", role, space)
+	}
+	return sql
+}
+
+func (c *client) isDenied(name string) {
+	c.t.Helper()
+	c.gives("SELECT committed FROM tidewater.outcome('"+name+"')", denied)
+}
+
+func TestFalseOfAnOfficeWithoutItsGrantIsFinal(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE USER gate; CREATE USER office; CREATE TABLE fares (); GRANT ALL ON fares TO gate, office")
+	gate, office := s.connect("gate", "tidewater"), s.connect("office", "tidewater")
+	office.isDenied("a")
+	gate.charges("a", charged)
+	office.isDenied("a")
+
+	admin.must(inSpace("fares", "gate", "office"))
+	office.learns("a", "t")
+	office.charges("a", spent)
+	office.learns("b", "f")
+	gate.charges("b", spent)
+}
+
+func TestRoleInNoSpaceLearnsOnlyWhatHasEnded(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(gatesAndGuests)
+	gate, office := s.connect("gate", "tidewater"), s.connect("office", "tidewater")
+	gate.charges("a", charged)
+	gate.must("SET tidewater.next_name = 'b'")
+	gate.gives("SELECT 1 / count(*) FROM generate_series(1, 0)", "ERROR 22012")
+	for _, c := range []*client{gate, office} {
+		c.learns("a", "t")
+		c.learns("b", "f")
+		c.gives("SELECT count(*) FROM unnest('{a,b,c}'::text[]) n, tidewater.outcome(n)", denied)
+	}
+	gate.charges("c", charged)
+}
+
+const gateAndGuestOnStaff = `CREATE ROLE staff; CREATE USER gate; CREATE USER guest; GRANT staff TO gate, guest;
+	CREATE TABLE fares (); GRANT INSERT ON fares TO PUBLIC; GRANT CREATE ON SCHEMA public TO guest`
+
+func TestGrantToAGroupReachesNoNamesOfItsMembers(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(gateAndGuestOnStaff)
+	gate, guest := s.connect("gate", "tidewater"), s.connect("guest", "tidewater")
+	guest.must("CREATE TABLE bait ()", "GRANT INSERT ON bait TO staff")
+	guest.isDenied("a")
+	gate.charges("a", charged)
+	guest.isDenied("a")
+
+	admin.must(inSpace("fares", "gate"))
+	guest.charges("b", charged)
+	gate.learns("b", "f")
+	guest.charges("c", charged)
+	gate.charges("c", charged)
+
+	admin.must(inSpace("guests", "guest"))
+	guest.learns("a", "f")
+	guest.learns("d", "f")
+	gate.charges("d", charged)
+}
+
+func TestGrantOfAStrangerWithholdsNoOutcome(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff, "REVOKE staff FROM guest", inSpace("fares", "gate"))
+	s.connect("guest", "tidewater").must("CREATE TABLE bait ()", "GRANT SELECT ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
+	s.connect("gate", "tidewater").learns("a", "f")
+}
+
+func TestRoleInTwoSpacesDoesNotJoinThem(t *testing.T) {
+	s := newServer(t)
+	s.connect("tidewater", "tidewater").must(`CREATE USER buses; CREATE USER trams; CREATE USER pool; GRANT buses, trams TO pool;
+		CREATE TABLE fares (); GRANT INSERT ON fares TO PUBLIC`, inSpace("buses", "buses"), inSpace("trams", "trams"))
+	buses, trams, pool := s.connect("buses", "tidewater"), s.connect("trams", "tidewater"), s.connect("pool", "tidewater")
+	buses.charges("a", charged)
+	trams.learns("a", "f")
+	pool.learns("a", "t")
+	trams.learns("b", "f")
+	buses.charges("b", charged)
+	pool.learns("c", "f")
+	buses.charges("c", spent)
+	trams.charges("c", spent)
+	pool.must("SET ROLE buses")
+	pool.charges("d", charged)
+	buses.learns("d", "t")
+	trams.charges("d", charged)
+}
+
+// Whatever changes between the first copy of a request and the second, or the question after it, nobody pays twice.
+func TestNameOutlastsEveryChangeOfItsSpace(t *testing.T) {
+	const roles = `CREATE ROLE app; CREATE ROLE fleet; CREATE USER blue; CREATE USER green; GRANT app, fleet TO blue, green;
+		CREATE TABLE fares (); GRANT INSERT ON fares TO app`
+	both := inSpace("fares", "blue", "green")
+	for name, c := range map[string]struct{ before, change string }{
+		"the logins get one":       {"", both},
+		"their group gets one":     {"", inSpace("fares", "app")},
+		"another group gets one":   {"", inSpace("fares", "fleet")},
+		"it is renamed":            {both, inSpace("rides", "blue", "green")},
+		"the first login has gone": {inSpace("fares", "app"), "DROP USER blue"},
+	} {
+		for _, from := range []wire.Format{wire.Format10, wire.Format11} {
+			t.Run(fmt.Sprint(name, " after format ", from), func(t *testing.T) {
+				s, finalize := serverUpgrading(t, from, wire.Format11)
+				admin := s.connect("tidewater", "tidewater")
+				admin.must(roles + ";" + c.before)
+				blue, green := s.connect("blue", "tidewater"), s.connect("green", "tidewater")
+				blue.charges("a", charged)
+				finalize()
+				admin.must(c.change)
+				green.charges("a", spent)
+				green.learns("a", "t")
+			})
+		}
+	}
+}
+
+func TestFalseBindsANameThatWasGivenBeforeTheUpgrade(t *testing.T) {
+	s, finalize := serverUpgrading(t, wire.Format10, wire.Format11)
+	s.connect("tidewater", "tidewater").must("CREATE USER gate; CREATE USER office; CREATE TABLE fares (); GRANT INSERT ON fares TO gate, office", inSpace("fares", "gate", "office"))
+	gate, office := s.connect("gate", "tidewater"), s.connect("office", "tidewater")
+	gate.learns("a", "f")
+	gate.must("SET tidewater.next_name = 'b'", "BEGIN", "INSERT INTO fares DEFAULT VALUES")
+	finalize()
+	office.learns("b", "f")
+	gate.gives("COMMIT", spent)
+	office.charges("a", spent)
+}
+
+func TestOnlyASuperuserPutsARoleInASpace(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE USER gate", inSpace("fares", "gate"))
+	gate := s.connect("gate", "tidewater")
+	gate.gives(inSpace("others", "gate"), denied)
+	gate.gives("ALTER ROLE gate RESET tidewater.name_space", denied)
+	gate.must("ALTER ROLE gate RESET ALL")
+	admin.gives("SELECT rolconfig FROM pg_roles WHERE rolname = 'gate'", "| {tidewater.name_space=fares} |")
+	for sql, want := range map[string]string{
+		"SET tidewater.name_space = fares":                                       "42704",
+		"ALTER ROLE ALL SET tidewater.name_space = fares":                        "0A000",
+		"ALTER DATABASE tidewater SET tidewater.name_space = fares":              "0A000",
+		"ALTER ROLE gate IN DATABASE tidewater SET tidewater.name_space = fares": "0A000",
+		inSpace("fares", "tidewater"):                                            "0A000",
+		inSpace("''", "gate"):                                                    "22023",
+	} {
+		admin.gives(sql, "ERROR "+want)
+	}
+	gate.learns("a", "f")
+	admin.must("ALTER ROLE gate RESET tidewater.name_space")
+	gate.isDenied("b")
+}
