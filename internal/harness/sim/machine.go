@@ -79,6 +79,8 @@ type process struct {
 	origin time.Duration
 	rate   float64
 
+	// loop is nil until a connection needs it.
+	loop         *clientsLoop
 	clients      []*client
 	dead, paused bool
 	// frozen is what came due during the pause, and stalled when a pause or a stall last ended.

@@ -69,38 +69,28 @@ func (p *process) noteSent(e *transport.Envelope) {
 
 // count adds up the counters of a process that is ending.
 func (p *process) count() {
+	p.countWays()
 	a, g := &p.cores.Adjudicator.Counters, &p.cores.Gateway.Counters
-	p.reached["a transaction was run again beside an adjudicator"] += int(a.Reruns.Load())
-	p.reached["an attempt's deltas were applied"] += int(a.Commuted.Load())
 	p.reached["a rerun fetched rows from a store"] += int(a.Fetches.Load())
 	p.reached["a rerun knew from the negative cache that a key was free"] += int(a.KnownAbsent.Load())
 	p.reached["rows were read ahead for reruns"] += int(a.RowsReadAhead.Load())
-	p.reached["a call was committed by its routine"] += int(a.TypedCalls.Load())
-	p.reached["several ranges decided at once"] += int(a.InStretches.Load())
-	p.reached["one range spoiled the attempt of another"] += int(a.Spoiled.Load())
-	p.reached["a call took the ordinary way"] += int(a.OrdinaryCalls.Load())
 	p.reached["a call was sent back"] += int(a.CallsSentBack.Load())
 	p.reached["the table of rows knew a key"] += int(a.Rows.Hits.Load())
 	p.reached["the table of rows evicted one"] += int(a.Rows.Evicted.Load())
 	p.reached["a row was scanned for the table of rows"] += int(a.Rows.Scanned.Load())
 	p.reached["a table had a filter for absent keys"] += int(a.Rows.Filters.Load())
-	p.reached["an adjudicator began with a warm table of rows"] += int(a.Rows.Inherited.Load())
 	p.reached["the copies of a row were compared"] += int(p.cores.Verifier.Counters.Rows.Load())
 	if p.board.Comparison.Load().Whole != 0 {
 		p.reach("a node knew of a comparison that reached every copy")
 	}
-	p.reached["a commit was run again as a spot check"] += int(g.SpotChecks.Load())
 	p.reached["a spot check could not be judged"] += int(g.SpotsSkipped.Load())
 	p.reached["reruns shared a cached range"] += int(a.CachedRanges.Load())
 	p.reached["keys were reserved for a client"] += int(a.Reservations.Load())
 	p.reached["a commit waited for a reservation"] += int(a.Delayed.Load())
 	p.reached["two clients waited for each other"] += int(a.Deadlocks.Load())
-	p.reached["a request was carried over to the next adjudicator"] += int(a.Carried.Load())
 	p.reached["a packet waited for a later turn of the adjudicator"] += int(a.Backlogged.Load())
 	p.reached["a transaction let go for an older one"] += int(a.Wounds.Load())
-	p.reached["a request was submitted again in a later epoch"] += int(g.Resubmitted.Load())
 	p.reached["a transaction was sent as a call"] += int(g.Calls.Load())
-	p.reached["a call was not decided, and its gateway went on"] += int(g.CallsSentBack.Load())
 }
 
 // countEpochs adds up why epochs ended.

@@ -54,7 +54,7 @@ func (p *process) assemble(c commitlog.Commit) (commitlog.Commit, bool) {
 	if c.Writes, err = new(staged.Assembler).Append(slices.Clone(c.Writes[:len(c.Writes)-1]), r.staged[id]); err != nil {
 		p.fail("order", "the commit at %s links pieces that cannot be read", stamp(c.Timestamp))
 	}
-	p.reach("a commit linked its pieces")
+	p.reach(linkedPieces)
 	return c, true
 }
 

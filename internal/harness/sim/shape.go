@@ -66,6 +66,8 @@ type shape struct {
 	ranges int
 	// gathering is for how long an adjudicator leaves its mail, so that its batches are as long as a busy one's.
 	gathering time.Duration
+	// rounds is the longest that the clients' loop leaves their calls and answers to gather.
+	rounds    time.Duration
 	shortcuts shortcut.Modes
 	// sqlShape is nil unless the clients speak SQL.
 	*sqlShape

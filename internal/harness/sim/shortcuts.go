@@ -3,18 +3,75 @@ package sim
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"time"
 
 	"tidewater/internal/base/shortcut"
 	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
 )
 
-// lender takes a session's shortcuts, as a loop of pgwire does.
-type lender struct {
-	parker    *parker
+// beSteady makes a drawn shape that of a busy application, whose connections repeat a few statements with the same settings.
+// Only such requests are served by a loop, and only so many meet in a batch, or on the adjudicator's threads.
+func (s *shape) beSteady(random *rand.Rand) {
+	s.settings.Adjudicators, s.settings.Placement = 1, "auto"
+	s.steady, s.protocols = oneOf(random, 0.85, 0.97), []protocol{prepared, prepared, unnamed}
+	s.rounds, s.gathering = oneOf(random, 2*ms, 20*ms), oneOf(random, 0, 15*ms)
+	s.clientsPerNode = max(2, 15/(s.nodes[0]+s.nodes[1]+s.nodes[2]))
+	s.length, s.think, s.gap = min(s.length, 5*time.Second), 20*ms, max(s.gap, 2*time.Second)
+}
+
+// repeatSomething sends one statement by itself.
+func (c *connection) repeatSomething(app *application) {
+	draw := oneOf(c.rand, c.calls...)
+	if app.glance != nil && c.chance(0.25) {
+		draw = app.glance
+	}
+	if isMishap(c.say(draw(c)).err) {
+		c.sleep(200 * ms)
+	}
+}
+
+// clientsLoop carries the calls of all of a process's connections in one batch, as a loop of pgwire does.
+type clientsLoop struct {
+	*process
 	batch     txn.Batch
 	arguments session.Arguments
-	routes    map[string]route
+	// due says that a round has been scheduled, and started counts the calls that it will submit.
+	due     bool
+	started int
+}
+
+func (p *process) clientsLoop() *clientsLoop {
+	if p.loop == nil {
+		p.loop = &clientsLoop{process: p}
+		p.loop.batch = p.cores.Gateway.NewBatch(p.loop.ring)
+	}
+	return p.loop
+}
+
+func (l *clientsLoop) ring() {
+	if !l.due {
+		l.due = true
+		l.later(l.between(0, max(l.lag, l.rounds)), l.round)
+	}
+}
+
+func (l *clientsLoop) round() {
+	if l.started > 1 {
+		l.reach(sharedBatch)
+	}
+	l.due, l.started = false, 0
+	l.batch.Submit()
+	l.batch.Deliver()
+	l.batch.Submit()
+}
+
+// lender takes a session's shortcuts in its process's loop.
+type lender struct {
+	*clientsLoop
+	parker *parker
+	routes map[string]route
 }
 
 // route is a shortcut, with the results from which it was learnt.
@@ -25,9 +82,7 @@ type route struct {
 }
 
 func newLender(c *client) *lender {
-	l := &lender{parker: &parker{client: c}, routes: map[string]route{}}
-	l.batch = c.cores.Gateway.NewBatch(l.parker.Unpark)
-	return l
+	return &lender{clientsLoop: c.clientsLoop(), parker: &parker{client: c}, routes: map[string]route{}}
 }
 
 func routeKey(way protocol, statements []statement) string {
@@ -48,7 +103,7 @@ func (d *driver) learnShortcut(way protocol, statements []statement) {
 func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 	l, s := d.lender, d.session
 	r, known := l.routes[routeKey(way, statements)]
-	if !known || r.version != s.ShortcutVersion() || !l.parker.client.board.Shortcuts.Allows(shortcut.Loop) || !s.Lend(func() {}) {
+	if !known || r.version != s.ShortcutVersion() || !l.board.Shortcuts.Allows(shortcut.Loop) || !s.Lend(l.parker.Unpark) {
 		return false
 	}
 	defer s.Reclaim()
@@ -61,10 +116,9 @@ func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 	if !s.StartCall(l.batch, &r.Shortcut, &l.arguments) {
 		return false
 	}
-	for pending := 1; pending > 0; pending = l.batch.Deliver() {
-		l.batch.Submit()
-		l.parker.Park(context.Background())
-	}
+	l.started++
+	l.ring()
+	l.parker.Park(context.Background())
 	repeatFixed := func() {
 		for len(d.results) < len(r.results) && !r.Runs(len(d.results)) {
 			d.results = append(d.results, r.results[len(d.results)])
@@ -77,10 +131,14 @@ func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 		return true
 	}
 	if !s.FinishCall(repeatFixed) {
-		l.parker.client.reach("a session resumed the call of a shortcut")
+		l.reach(resumedCall)
 		return false
 	}
 	repeatFixed()
-	l.parker.client.reach("a request took a shortcut")
+	if r.OnlyReads() {
+		l.reach(readInLoop)
+	} else {
+		l.reach(writeInLoop)
+	}
 	return true
 }

@@ -122,6 +122,7 @@ func (w *world) play(story func()) {
 		w.fail("progress", "%s, %v after the faults had ended", stalled, recoveryLimit)
 	}
 	w.countEpochs()
+	w.countCommits()
 }
 
 func (w *world) allServe() bool {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"testing"
 )
 
@@ -15,9 +16,18 @@ func TestMain(m *testing.M) {
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	report := Batch{First: 1, Seeds: 150, Workers: 2}.Run(t.Context(), t.Output())
-	for _, failure := range report.Failures {
+	ordinary := Batch{First: 1, Seeds: 150, Workers: 2}.Run(t.Context(), t.Output())
+	ofSQL := Batch{First: 1000, Seeds: 40, Workers: 2, SQL: true}.Run(t.Context(), t.Output())
+	for _, failure := range ordinary.Failures {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
+	}
+	for _, failure := range ofSQL.Failures {
+		t.Errorf("seed %d with --sql: %v", failure.Seed, failure.Violation)
+	}
+	for _, way := range ordinary.Unreached() {
+		if slices.Contains(ofSQL.Unreached(), way) {
+			t.Errorf("in no seed is it so that %s", way)
+		}
 	}
 }
 

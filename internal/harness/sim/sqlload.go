@@ -20,6 +20,8 @@ type application struct {
 	install func(rows int) string
 	// calls each draw a statement that keeps the audit true.
 	calls []func(*connection) statement
+	// glance, if not nil, draws a read of one row by its key.
+	glance func(*connection) statement
 	// turns each lock a row in an open transaction, and go on by what they have read.
 	turns []func(*connection)
 	// changes each draw a schema change.
@@ -52,6 +54,7 @@ var ferrolink = &application{
 			INSERT INTO fares VALUES (0, 120), (1, 275);
 			INSERT INTO gates VALUES (0, 0, 0), (1, 1, 0), (2, 1, 1);`, startingBalance, rows-1)
 	},
+	glance: func(c *connection) statement { return sql("SELECT id, balance FROM cards WHERE id = $1", c.row()) },
 	calls: []func(*connection) statement{
 		tap, tap, tap, tap,
 		func(c *connection) statement { // There is no account 3.
@@ -169,6 +172,9 @@ var ledger = &application{
 		}
 		return payments.Wallets + ledgerSchema + "INSERT INTO wallets (id, owner, overdraft) VALUES " + strings.Join(wallets, ", ") + ";"
 	},
+	glance: func(c *connection) statement {
+		return sql("SELECT owner, balance FROM wallets WHERE id = $1", c.wallet())
+	},
 	calls: []func(*connection) statement{
 		pay, pay, pay, pay, invoice, invoice,
 		func(c *connection) statement {
@@ -244,6 +250,8 @@ type sqlShape struct {
 	rerunsAtGateways bool
 	// spotChecks has the gateways run all their commits again.
 	spotChecks bool
+	// steady is the share of transactions that are one statement and nothing else, as most of an application's are.
+	steady float64
 }
 
 // drawSQLShape is drawShape for clients that speak SQL.
@@ -265,6 +273,10 @@ func drawSQLShape(random *rand.Rand) shape {
 		spotChecks:       random.IntN(2) == 0,
 	}
 	share := oneOf(random, 0.25, 1)
+	if random.IntN(5) < 2 {
+		s.beSteady(random)
+		share = oneOf(random, 0.1, 0.25)
+	}
 	for _, app := range s.applications {
 		for i, call := range app.calls {
 			if i == 0 || random.Float64() < share {
@@ -318,6 +330,8 @@ func (c *client) workInSQL() {
 	for c.sleep(c.between(0, 2*c.think)); !c.resting; c.sleep(c.between(0, 2*c.think)) {
 		app := oneOf(c.rand, c.applications...)
 		switch {
+		case c.chance(c.steady):
+			conn.repeatSomething(app)
 		case c.chance(c.schemaChanges):
 			conn.say(sql(oneOf(c.rand, app.changes...)(conn)))
 		case c.chance(0.01):

@@ -57,6 +57,7 @@ var purses = &application{
 			    RETURN v_balance;
 			END $$;`, startingBalance, purseCount-1)
 	},
+	glance: func(c *connection) statement { return sql("SELECT id, balance FROM purses WHERE id = $1", c.purse()) },
 	calls: []func(*connection) statement{
 		spendSome, spendSome, spendSome, spendSome,
 		func(c *connection) statement { return spend(c.coldRow(), c.row(), moreThanAPurseHas) },
