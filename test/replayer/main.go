@@ -144,12 +144,18 @@ func main() {
 	}
 	tw, err := pgconn.Connect(bg, lab.Nodes[0].Sql)
 	must(err)
-	pa, err := pgconn.Connect(bg, *pg+"/postgres")
-	must(err)
+	connect := func(database string) *pgconn.PgConn {
+		config, err := pgconn.ParseConfig(*pg)
+		must(err)
+		config.Database = database
+		c, err := pgconn.ConnectConfig(bg, config)
+		must(err)
+		return c
+	}
+	pa := connect("postgres")
 	db := fmt.Sprint("d", os.Getpid())
 	q(pa, "CREATE DATABASE "+db)
-	pc, err := pgconn.Connect(bg, *pg+"/"+db)
-	must(err)
+	pc := connect(db)
 	defer func() { pc.Close(bg); q(pa, "DROP DATABASE "+db+" WITH (FORCE)") }()
 	for i := 0; i < len(stmts); i += 25 {
 		s := strings.Join(stmts[i:min(i+25, len(stmts))], ";\n")

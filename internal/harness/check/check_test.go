@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/knownbug"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/harness/check/history"
 	"tidewater/internal/harness/check/judge"
 )
@@ -27,6 +28,17 @@ func TestAnswersStayRightThroughFaults(t *testing.T) {
 		Executable: build(t), Placement: "auto", NodesPerSite: 1,
 		Seed: 1, Faults: []string{"cut-site", "power-loss", "empty-disk"}, Trials: 1, Hold: 6 * time.Second,
 		Clients: 6, Hot: 0.1, Load: 100,
+	}, t.Output())
+	if !onlyTimed(err) {
+		t.Fatal(err)
+	}
+}
+
+// A light load takes few shortcuts by itself. .ci/race runs this too.
+func TestAnswersStayRightThroughFaultsWithAllShortcuts(t *testing.T) {
+	err := Run(t.Context(), Options{
+		Executable: build(t), Placement: "auto", NodesPerSite: 1, Shortcuts: shortcut.All(shortcut.Forced),
+		Seed: 1, Faults: []string{"pause-site"}, Trials: 1, Hold: 4 * time.Second, Clients: 6, Hot: 0.1, Load: 100,
 	}, t.Output())
 	if !onlyTimed(err) {
 		t.Fatal(err)

@@ -16,8 +16,9 @@ func TestMain(m *testing.M) {
 
 func TestSeeds(t *testing.T) {
 	t.Parallel()
-	ordinary := Batch{First: 1, Seeds: 150, Workers: 2}.Run(t.Context(), t.Output())
-	ofSQL := Batch{First: 1000, Seeds: 40, Workers: 2, SQL: true}.Run(t.Context(), t.Output())
+	workers := min(runtime.GOMAXPROCS(0), 8)
+	ordinary := Batch{First: 1, Seeds: 150, Workers: workers}.Run(t.Context(), t.Output())
+	ofSQL := Batch{First: 1000, Seeds: 40, Workers: workers, SQL: true}.Run(t.Context(), t.Output())
 	for _, failure := range ordinary.Failures {
 		t.Errorf("seed %d: %v", failure.Seed, failure.Violation)
 	}
