@@ -54,6 +54,7 @@ const (
 	Reads Lane = iota
 	LogTrims
 	LogWatermarks
+	LogRedo
 	StoreWrites
 	StoreFlushes
 	ControlWrites

@@ -36,6 +36,9 @@ const (
 	// HeirTables let an adjudicator begin with rows in memory. A process asks once for each epoch.
 	HeirTables
 
+	// Redo makes a voter's entries durable in the redo file, ahead of their segment.
+	Redo
+
 	count
 )
 
@@ -52,6 +55,8 @@ var names = [count]string{
 	Threads: "threads",
 
 	HeirTables: "heirs",
+
+	Redo: "redo",
 }
 
 func (s Shortcut) String() string { return names[s] }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/uncached"
 )
 
 // These numbers and layouts are the kernel's: see io_uring_setup(2) and io_uring_enter(2).
@@ -63,7 +64,9 @@ type Ring struct {
 type chain struct {
 	// pieces are kept from the collector.
 	pieces []actor.Piece
-	done   func(error)
+	// selfSyncing says that there is no sync, since each write makes itself durable. The last of them has the odd tag.
+	selfSyncing bool
+	done        func(error)
 }
 
 // New returns a Ring for so many chains at a time. It fails if the kernel is old, or a container forbids io_uring.
@@ -120,11 +123,22 @@ func (r *Ring) Start(fd uintptr, pieces []actor.Piece, done func(error)) bool {
 	first := r.requestTail.Load()
 	next := first
 	add := func(q request) { r.requests[next%uint32(len(r.requests))], next = q, next+1 }
-	for _, p := range pieces {
+	// A write that goes around the page cache is handed to the disk at once, and needs none of the kernel's workers.
+	selfSyncing := len(pieces) > 0 && uncached.Is(fd)
+	for i, p := range pieces {
 		address := uint64(uintptr(unsafe.Pointer(unsafe.SliceData(p.Data))))
-		add(request{op: opWrite, flags: flagAsync | flagLink | flagSkip, fd: int32(fd), offset: uint64(p.Offset), address: address, length: uint32(len(p.Data)), tag: r.lastTag})
+		q := request{op: opWrite, flags: flagAsync | flagLink | flagSkip, fd: int32(fd), offset: uint64(p.Offset), address: address, length: uint32(len(p.Data)), tag: r.lastTag}
+		if selfSyncing {
+			q.flags, q.opFlags = flagLink|flagSkip, unix.RWF_DSYNC
+		}
+		if selfSyncing && i == len(pieces)-1 {
+			q.flags, q.tag = 0, r.lastTag|1
+		}
+		add(q)
 	}
-	add(request{op: opFsync, flags: flagAsync, fd: int32(fd), opFlags: fsyncDataOnly, tag: r.lastTag | 1})
+	if !selfSyncing {
+		add(request{op: opFsync, flags: flagAsync, fd: int32(fd), opFlags: fsyncDataOnly, tag: r.lastTag | 1})
+	}
 	r.requestTail.Store(next)
 	taken, _, errno := unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), uintptr(next-first), 0, 0, 0, 0)
 	if errno != 0 {
@@ -137,7 +151,7 @@ func (r *Ring) Start(fd uintptr, pieces []actor.Piece, done func(error)) bool {
 		go done(os.NewSyscallError("io_uring_enter", unix.ENOMEM))
 		done = func(error) {}
 	}
-	r.chains[r.lastTag] = chain{pieces, done}
+	r.chains[r.lastTag] = chain{pieces, selfSyncing, done}
 	return true
 }
 
@@ -159,6 +173,8 @@ func (r *Ring) Reap() {
 		case c.done == nil:
 		case last.tag&1 == 0 || unix.Errno(-last.value) == unix.ECANCELED: // A thread that exits cancels what it has begun.
 			c.done(ErrNotWritten)
+		case c.selfSyncing && int(last.value) != len(c.pieces[len(c.pieces)-1].Data):
+			c.done(ErrNotWritten) // Even if it was the flush that failed: no page cache can pass off the next try as done.
 		case last.value < 0:
 			c.done(os.NewSyscallError("fdatasync", unix.Errno(-last.value)))
 		default:

@@ -13,7 +13,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tidewater/internal/base/actor"
+	"tidewater/internal/base/uncached"
+	"tidewater/internal/storage/commitlog"
 )
+
+const redoPath = "data/log/redo"
 
 var errDisk = errors.New("the disk has failed")
 
@@ -38,9 +44,8 @@ type inode struct {
 	data []byte
 	// synced is the length of the data that is durable.
 	synced int
-	// overwritten is what the data had at overwrittenAt at the last sync, if that part has been written since.
-	overwritten   []byte
-	overwrittenAt int64
+	// overwritten has what the data had before each overwrite since the last sync.
+	overwritten []actor.Piece
 	// spared holds the records that outlasted a power loss by luck. They count once the file is synced.
 	spared []byte
 	// rotten says that bytes of it may have been inverted.
@@ -57,7 +62,7 @@ func newDisk() *disk {
 func (d *disk) copy() *disk {
 	c := newDisk()
 	for name, n := range d.names {
-		c.names[name] = &inode{slices.Clone(n.data), n.synced, n.overwritten, n.overwrittenAt, slices.Clone(n.spared), n.rotten, n.hole}
+		c.names[name] = &inode{slices.Clone(n.data), n.synced, slices.Clone(n.overwritten), slices.Clone(n.spared), n.rotten, n.hole}
 	}
 	c.durable, c.engine.versions[0] = maps.Clone(c.names), d.engine.versions[0]
 	return c
@@ -89,14 +94,37 @@ func (d *disk) losePower(random *rand.Rand) {
 			delete(d.names, name)
 			continue
 		}
-		if n.overwritten != nil && random.IntN(2) == 0 {
-			copy(n.data[n.overwrittenAt:], n.overwritten)
+		for _, old := range slices.Backward(n.overwritten) {
+			if name == redoPath {
+				n.tear(old, random)
+			} else if random.IntN(2) == 0 {
+				copy(n.data[min(int(old.Offset), len(n.data)):], old.Data)
+			}
 		}
 		n.data, n.overwritten = n.data[:n.synced+oneOf(random, 0, random.IntN(len(n.data)-n.synced+1))], nil
 		n.spared = append(n.spared, wholeRecords(n.data[n.synced:])...)
 		d.names[name], n.synced = n, len(n.data)
 	}
 	d.durable = maps.Clone(d.names)
+}
+
+// tear undoes any of the sectors of an overwrite. It may also leave garbage in the one sector or page that the disk was writing.
+func (n *inode) tear(old actor.Piece, random *rand.Rand) {
+	const sector = 512
+	data := n.data[min(int(old.Offset), len(n.data)):]
+	data = data[:min(len(old.Data), len(data))]
+	share := oneOf(random, 0, 0.5, 1)
+	for at := 0; at < len(data); at += sector {
+		if random.Float64() < share {
+			copy(data[at:], old.Data[at:at+sector])
+		}
+	}
+	if unit := oneOf(random, 0, 0, sector, uncached.Page); unit > 0 && len(data) >= unit && old.Offset == n.overwritten[0].Offset {
+		garbage := data[random.IntN(len(data)/unit)*unit:][:unit]
+		for i := range garbage {
+			garbage[i] = byte(random.IntN(256))
+		}
+	}
 }
 
 // scramble lets what was not synced outlast a power loss at its full length, but with zeros or garbage in some part.
@@ -138,7 +166,9 @@ func (d *disk) damage(random *rand.Rand, tear bool) string {
 	}
 	name := oneOf(random, names...)
 	if segments := d.segments(); len(segments) > 0 && random.IntN(2) == 0 {
-		name = segments[len(segments)-1] // It is the one that matters most.
+		name = segments[len(segments)-1] // These matter most.
+	} else if d.names[redoPath] != nil && random.IntN(2) == 0 {
+		name = redoPath
 	}
 	if n := d.names[name]; len(n.data) > 0 && tear {
 		n.data = n.data[:random.IntN(len(n.data))]
@@ -170,7 +200,7 @@ func (d *disk) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	if d.names[name] == nil {
 		return nil, fs.ErrNotExist
 	}
-	return &file{disk: d, inode: d.names[name]}, nil
+	return &file{disk: d, inode: d.names[name], name: name}, nil
 }
 
 func (d *disk) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
@@ -210,6 +240,7 @@ type file struct {
 	vfs.File
 	disk *disk
 	*inode
+	name string
 	read int64
 }
 
@@ -224,21 +255,17 @@ func (f *file) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// WriteAt appends, or else overwrites in only one place between two syncs.
+// WriteAt leaves no gap after the data.
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
-	if int(offset) == len(f.data) {
-		return f.Write(p)
-	}
-	if int(offset)+len(p) > len(f.data) || f.overwritten != nil && offset != f.overwrittenAt {
-		panic("the simulator has no such write")
-	}
 	if err := f.disk.change(); err != nil {
 		return 0, err
 	}
-	if f.overwritten == nil {
-		f.overwritten, f.overwrittenAt = slices.Clone(f.data[offset:][:len(p)]), offset
+	old := f.data[offset:min(int(offset)+len(p), len(f.data)):len(f.data)]
+	if len(old) > 0 {
+		f.overwritten = append(f.overwritten, actor.Piece{Offset: offset, Data: slices.Clone(old)})
 	}
-	return copy(f.data[offset:], p), nil
+	f.data = append(f.data, p[copy(old, p):]...)
+	return len(p), nil
 }
 
 func (f *file) SyncData() error {
@@ -248,6 +275,15 @@ func (f *file) SyncData() error {
 	}
 	f.disk.onSync(f.spared)
 	f.disk.onSync(f.data[f.synced:])
+	var pages []byte
+	for _, old := range f.overwritten {
+		if f.name == redoPath {
+			pages = append(pages, f.data[old.Offset:][:len(old.Data)]...)
+		} else if old.Offset > 0 && path.Ext(f.name) == ".log" {
+			f.disk.onSync(f.data[old.Offset:])
+		}
+	}
+	f.disk.onSync(commitlog.RedoneRecords(pages))
 	f.synced, f.overwritten, f.spared, f.disk.ahead = len(f.data), nil, nil, 0
 	return nil
 }

@@ -74,21 +74,21 @@ func badEntries(w *world, target []*machine, lasts time.Duration) func() {
 	}
 	return each(func(m *machine) {
 		m.kill()
-		for _, file := range m.logFiles() {
+		for _, file := range m.segmentFiles() {
 			if file.synced < len(file.data) && m.chance(0.5) {
 				file.scramble(m.rand)
 			}
 		}
 		m.losePower()
 		share := oneOf(w.rand, 0.01, 0.1)
-		for _, file := range m.logFiles() {
+		for _, file := range m.segmentFiles() {
 			m.rotEntries(file, share)
 		}
 	}, (*machine).start)(w, target, lasts)
 }
 
-// logFiles returns a machine's segments, oldest first.
-func (m *machine) logFiles() (files []*inode) {
+// segmentFiles returns a machine's segments, oldest first.
+func (m *machine) segmentFiles() (files []*inode) {
 	for _, name := range m.disk.segments() {
 		files = append(files, m.disk.names[name])
 	}

@@ -82,7 +82,7 @@ type place struct {
 	offset, size uint32
 }
 
-// run is a stretch of a log on this node's disk: entries without a gap, all synced.
+// run is a stretch of a log on this node's disk: entries without a gap, all synced, in their segments or in the redo file.
 type run struct {
 	env  actor.Env
 	disk Disk
@@ -112,6 +112,9 @@ type run struct {
 // load reads all logs in a directory. It leaves alone what is not a segment.
 func load(env actor.Env, disk Disk) ([]*replica, error) {
 	if err := disk.FS.MkdirAll(disk.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	if err := disk.ReplayRedo(); err != nil {
 		return nil, err
 	}
 	names, err := disk.FS.List(disk.Dir)
@@ -297,13 +300,14 @@ func readEntries(fs vfs.FS, path string, places []place, maxBytes int) (entries 
 	return entries, err
 }
 
-// append writes and syncs entries, and then calls done. One append runs at a time.
+// append makes entries durable, and then calls done. One append runs at a time.
 func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	s, header := f.appending, []byte(nil)
 	if s == nil || s.size >= f.disk.segmentLimit() {
 		s = &segment{segmentHeader: segmentHeader{wire.Format9, f.name, f.next(), f.closed(), durable, f.disk.owner()}}
-		s.path = f.disk.FS.PathJoin(f.disk.Dir, s.fileName(f.files))
-		header = appendRecord(make([]byte, markSize), wire.Append(nil, &s.segmentHeader))
+		name, body := s.fileName(f.files), wire.Append(nil, &s.segmentHeader)
+		s.path, s.id = f.disk.FS.PathJoin(f.disk.Dir, name), segmentID{nameChecksum(name), wire.Checksum(body)}
+		header = appendRecord(make([]byte, markSize), body)
 	}
 	before := point{s.size + int64(len(header)), f.closed()}
 	f.writingSince = f.env.Now()
@@ -322,17 +326,36 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 			s.size += recordHeader + int64(len(entry))
 			f.cache, f.cacheSize = append(f.cache, entry), f.cacheSize+len(entry)
 		}
-		for len(f.cache) > len(entries) && (f.cacheSize > cachedBytes || len(f.cache) > cachedEntries) {
-			f.cacheSize -= len(f.cache[0])
-			f.cache[0], f.cache = nil, f.cache[1:]
-		}
+		f.shrinkCache(len(entries), cachedBytes)
 		f.writingSince = 0
 		done()
 	})
 }
 
-// startWrite has write done, and then calls done.
+// shrinkCache drops old entries down to so many bytes. It keeps some of the last, and all that their segment has yet to get.
+func (f *run) shrinkCache(last, bytes int) {
+	if l := f.disk.logs; l != nil {
+		last = max(last, l.redo.unsettled(f))
+	}
+	for len(f.cache) > last && (f.cacheSize > bytes || len(f.cache) > cachedEntries) {
+		f.cacheSize -= len(f.cache[0])
+		f.cache[0], f.cache = nil, f.cache[1:]
+	}
+}
+
+// settle has the segment get what only the redo file has.
+func (f *run) settle() {
+	if l := f.disk.logs; l != nil {
+		l.redo.settle(f)
+	}
+}
+
+// startWrite has write done, or else the redo file written, and then calls done.
 func (f *run) startWrite(path string, header []byte, before point, entries []Entry, done func(error)) {
+	if l := f.disk.logs; header == nil && l != nil && l.mayRedo(f) && l.redo.write(f, before, entries, done) {
+		return
+	}
+	f.settle()
 	if header == nil && totalSize(entries) <= quickWrite && !f.isUnsaved() {
 		f.prepare(nil, before, entries).Start(f.env, actor.LogWrites(f.name.Log), done)
 		return
@@ -357,11 +380,7 @@ func (f *run) write(path string, header []byte, before point, entries []Entry) (
 
 // prepare returns the write of the entries' records, and of the mark that covers them.
 func (f *run) prepare(header []byte, before point, entries []Entry) actor.DurableWrite {
-	buf, last := append(poison.Reuse(f.buffer), header...), before
-	for _, entry := range entries {
-		buf = appendRecord(buf, entry)
-		last = point{last.offset + recordHeader + int64(len(entry)), max(last.closed, entry.Closed())}
-	}
+	buf, last := appendEntries(append(poison.Reuse(f.buffer), header...), before, entries)
 	if cap(buf) <= keptBuffer {
 		f.buffer = buf
 	}
@@ -370,6 +389,15 @@ func (f *run) prepare(header []byte, before point, entries []Entry) actor.Durabl
 		before = last // The file gets its name only once this is synced.
 	}
 	return actor.DurableWrite{File: f.file, Pieces: []actor.Piece{records, {Data: markRecord(before, last)}}}
+}
+
+// appendEntries appends the records of entries that go after a point, and returns their end.
+func appendEntries(buf []byte, end point, entries []Entry) ([]byte, point) {
+	for _, entry := range entries {
+		buf = appendRecord(buf, entry)
+		end = point{end.offset + recordHeader + int64(len(entry)), max(end.closed, entry.Closed())}
+	}
+	return buf, end
 }
 
 func (f *run) closeFile() {
@@ -382,9 +410,11 @@ func (f *run) closeFile() {
 // retire frees what only a log that is still written needs.
 func (f *run) retire() {
 	if f.appending != nil {
+		f.settle()
 		f.inLane(f.closeFile, nil)
 	}
-	f.appending, f.cache, f.cacheSize = nil, nil, 0
+	f.appending = nil
+	f.shrinkCache(0, 0)
 }
 
 // oldestEnd returns the index after the oldest segment, and its last closed timestamp.

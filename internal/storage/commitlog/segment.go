@@ -48,6 +48,8 @@ type segment struct {
 	segmentHeader
 	path string
 	size int64
+	// id is set if this process has begun it.
+	id segmentID
 	// mark is the one that was found at the start, or nil. headerAt is where the header lies, as far as is known.
 	mark     *mark
 	headerAt int

@@ -26,16 +26,21 @@ type process struct {
 
 func boot(t *testing.T, fs vfs.FS, number cluster.Boot, epochNumber cluster.EpochNumber) process {
 	t.Helper()
+	return bootOn(t, Disk{FS: fs, Dir: "data/log", SegmentBytes: 250}, wire.Format10, number, epochNumber)
+}
+
+func bootOn(t *testing.T, disk Disk, format wire.Format, number cluster.Boot, epochNumber cluster.EpochNumber) process {
+	t.Helper()
 	env, self := actortest.NewEnv(t), cluster.Process{Node: "a", Boot: number}
-	epoch := &cluster.Epoch{Number: epochNumber, Revision: 1, Start: 5, Members: []cluster.Member{{ID: "a", Site: "east"}}}
+	epoch := &cluster.Epoch{Number: epochNumber, Revision: 1, Format: format, Start: 5, Members: []cluster.Member{{ID: "a", Site: "east"}}}
 	epoch.Logs = []cluster.Log{{Voters: []cluster.Process{{Node: "a", Boot: 1}}}}
 	board := cluster.NewBoard(self, nil)
 	board.View.Store(&cluster.View{Epoch: epoch, Peers: []cluster.Peer{{Process: self, Status: new(cluster.Status)}}})
-	l, err := Open(env, board, Disk{FS: fs, Dir: "data/log", SegmentBytes: 250}, Retention{time.Hour, 1 << 30})
+	l, err := Open(env, board, disk, Retention{time.Hour, 1 << 30})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := errors.Join(l.Begin(), SyncDir(fs, "")); err != nil {
+	if err := errors.Join(l.Begin(), SyncDir(disk.FS, "")); err != nil {
 		t.Fatal(err)
 	}
 	l.enter(epoch)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/uncached"
 	"tidewater/internal/base/wire"
 )
 
@@ -20,7 +21,7 @@ const (
 	watermarkName = "watermark"
 	slotMagic     = "TWWM"
 	// slotSize has room for every LogID. It is a page, since the kernel writes whole pages.
-	slotSize = 4 << 10
+	slotSize = uncached.Page
 	slots    = 2
 )
 
@@ -51,9 +52,10 @@ type watermarkFile struct {
 	whole bool
 	// sequence is that of the last write.
 	sequence uint64
-	// writingSince is when the write in progress began, or 0. The file belongs to its lane.
+	// writingSince is when the write in progress began, or 0. The file and the page belong to that.
 	writingSince time.Duration
 	file         vfs.File
+	page         []byte
 }
 
 func (d Disk) watermarkPath() string { return d.FS.PathJoin(d.FS.PathDir(d.Dir), watermarkName) }
@@ -114,9 +116,9 @@ func createWatermark(disk Disk, w *watermark) error {
 
 // begin writes the file anew, and opens it for raise.
 func (w *watermarkFile) begin(disk Disk, first *watermark) (err error) {
-	w.synced, w.whole, w.sequence = first, true, slots-1
+	w.synced, w.whole, w.sequence, w.page = first, true, slots-1, uncached.Pages(1)
 	if err = createWatermark(disk, first); err == nil {
-		w.file, err = disk.FS.OpenReadWrite(disk.watermarkPath(), vfs.WriteCategoryUnspecified)
+		w.file, err = disk.FS.OpenReadWrite(disk.watermarkPath(), vfs.WriteCategoryUnspecified, uncached.Option{})
 	}
 	return err
 }
@@ -125,7 +127,8 @@ func (w *watermarkFile) begin(disk Disk, first *watermark) (err error) {
 func (w *watermarkFile) raise(next *watermark) actor.DurableWrite {
 	w.sequence++
 	s := slot{wire.Format9, w.sequence, *next}
-	return actor.DurableWrite{File: w.file, Pieces: []actor.Piece{{Offset: s.offset(), Data: s.bytes()}}}
+	clear(w.page[copy(w.page, s.bytes()):])
+	return actor.DurableWrite{File: w.file, Pieces: []actor.Piece{{Offset: s.offset(), Data: w.page}}}
 }
 
 func (w *watermarkFile) stuck(now time.Duration) bool {

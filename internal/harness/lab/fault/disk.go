@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/uncached"
 )
 
 // Disk is a node's file system. It is the real one, but can be slow or full, and keeps the ledgers
@@ -60,8 +62,18 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts .
 	if _, err := os.Stat(name); errors.Is(err, fs.ErrNotExist) {
 		return d.Create(name, category)
 	}
+	var shadow []byte
+	if slices.Contains(opts, vfs.OpenOption(uncached.Option{})) {
+		var err error
+		if shadow, err = os.ReadFile(name); err != nil {
+			return nil, err
+		}
+	}
 	f, err := d.FS.OpenReadWrite(name, category, opts...)
-	return d.writable(name, f, err)
+	if f, err = d.writable(name, f, err); err == nil && shadow != nil {
+		f.(*file).ledger.shadow = shadow
+	}
+	return f, err
 }
 
 func (d *Disk) ReuseForWrite(oldname, newname string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -200,23 +212,23 @@ func (f *file) Read(p []byte) (int, error) {
 }
 
 func (f *file) Write(p []byte) (int, error) {
-	n, err := f.write(len(p), f.offset, func() (int, error) { return f.File.Write(p) })
+	n, err := f.write(p, f.offset, func() (int, error) { return f.File.Write(p) })
 	f.offset += int64(n)
 	return n, err
 }
 
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
-	return f.write(len(p), offset, func() (int, error) { return f.File.WriteAt(p, offset) })
+	return f.write(p, offset, func() (int, error) { return f.File.WriteAt(p, offset) })
 }
 
-func (f *file) write(size int, offset int64, do func() (int, error)) (int, error) {
+func (f *file) write(p []byte, offset int64, do func() (int, error)) (int, error) {
 	if err := f.disk.needSpace("write", f.name); err != nil {
 		return 0, err
 	}
 	if f.ledger == nil {
 		return do()
 	}
-	return f.ledger.write(f.File, size, offset, do)
+	return f.ledger.write(f.File, p, offset, do)
 }
 
 // BeginDirect implements actor.DirectFile, for as long as nothing is wrong with the disk.

@@ -52,6 +52,8 @@ type ledger struct {
 	header header
 	length int64 // of the file, synced or not
 	record []byte
+	// shadow has the content of a file that is not in the page cache, so that no overwrite waits for a read of the disk.
+	shadow []byte
 }
 
 type header struct{ synced, begin, end int64 }
@@ -94,13 +96,13 @@ func (l *ledger) discard() {
 	os.Remove(l.file.Name())
 }
 
-// write calls do, which writes size bytes at offset of f. An append costs nothing more.
-func (l *ledger) write(f vfs.File, size int, offset int64, do func() (int, error)) (int, error) {
+// write calls do, which writes p at offset of f. An append costs nothing more.
+func (l *ledger) write(f vfs.File, p []byte, offset int64, do func() (int, error)) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if overlap := int(min(int64(size), l.length-offset)); overlap > 0 {
+	if overlap := int(min(int64(len(p)), l.length-offset)); overlap > 0 {
 		l.record = slices.Grow(l.record[:0], recordHead+overlap)[:recordHead+overlap]
-		n, err := nowait.CachedFile(f.Fd()).ReadAt(l.record[recordHead:], offset)
+		n, err := l.readOld(f, l.record[recordHead:], offset)
 		if err != nil && err != io.EOF {
 			return 0, err
 		}
@@ -115,9 +117,19 @@ func (l *ledger) write(f vfs.File, size int, offset int64, do func() (int, error
 			return 0, err
 		}
 	}
+	if l.shadow != nil {
+		copy(l.shadow[offset:], p)
+	}
 	n, err := do()
 	l.length = max(l.length, offset+int64(n))
 	return n, err
+}
+
+func (l *ledger) readOld(f vfs.File, into []byte, offset int64) (int, error) {
+	if l.shadow != nil {
+		return copy(into, l.shadow[offset:]), nil
+	}
+	return nowait.CachedFile(f.Fd()).ReadAt(into, offset)
 }
 
 // sync calls do, which syncs f. Writes that are made meanwhile stay unsynced.
@@ -146,7 +158,7 @@ func (l *ledger) beginDirect(f vfs.File, pieces []actor.Piece) (end func(synced 
 		return nil
 	}
 	for _, p := range pieces {
-		if _, err := l.write(f, len(p.Data), p.Offset, func() (int, error) { return len(p.Data), nil }); err != nil {
+		if _, err := l.write(f, p.Data, p.Offset, func() (int, error) { return len(p.Data), nil }); err != nil {
 			l.syncing.Unlock()
 			return nil
 		}
