@@ -91,6 +91,8 @@ type frameReader struct {
 	from io.Reader
 	// unpacked are the frames that are left of the last packed one.
 	unpacked []byte
+	// packed is memory for the next packed frame, which no message keeps.
+	packed []byte
 	// trickling, if set, is called now and then while a large frame is slow to arrive.
 	trickling func()
 	// reported is when that was last called for this frame, or else when its first piece came.
@@ -138,11 +140,16 @@ func (r *frameReader) readFrame(limit uint32) (body []byte, packed bool, err err
 	if size > limit {
 		return nil, false, fmt.Errorf("%w: a frame of %d bytes, where the limit is %d", wire.ErrMalformed, size, limit)
 	}
-	body = make([]byte, size)
+	if packed = size != length; packed && size <= quickBytes {
+		r.packed = slices.Grow(r.packed[:0], int(size))
+		body = r.packed[:size]
+	} else {
+		body = make([]byte, size)
+	}
 	if err := r.fill(body); err != nil {
 		return nil, false, err
 	}
-	return body, size != length, verify(header[:], body)
+	return body, packed, verify(header[:], body)
 }
 
 func (r *frameReader) fill(body []byte) error {

@@ -157,7 +157,7 @@ func FuzzDatagram(f *testing.F) {
 	conn, _ := net.Pipe()
 	r, answers := listen(f, e, conn)
 	f.Fuzz(func(t *testing.T, datagram []byte) {
-		if e.dispatch(bytes.Clone(datagram), clock()) == notDropped || len(answers)+r.unreadBytes > 0 {
+		if e.dispatch(bytes.Clone(datagram), clock()) == notDropped || len(answers)+r.unread.Len() > 0 {
 			t.Fatal("it was accepted")
 		}
 	})

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"os"
 	"sync"
@@ -16,6 +17,8 @@ const (
 	wakeAt = 16 << 10
 	// Beyond maxUnread, datagrams are ignored and the connection is left unread. The sender then waits.
 	maxUnread = 16 << 20
+	// keptUnread bounds the memory that a stream keeps once all has been read.
+	keptUnread = 256 << 10
 )
 
 // Reader is the receiving end of a stream.
@@ -35,10 +38,9 @@ type Reader struct {
 	// Each carrier is answered by itself, since either may work one way only.
 	owesDatagram, owesConnection bool
 	// unread is what Read has yet to return. changed tells of more of it, of less, and of err.
-	unread      [][]byte
-	unreadBytes int
-	changed     sync.Cond
-	err         error
+	unread  bytes.Buffer
+	changed sync.Cond
+	err     error
 	// ready is set while the stream is lent, and news says that it is to be called.
 	ready func()
 	news  bool
@@ -109,7 +111,7 @@ func (r *Reader) readConnection() error {
 			return err
 		}
 		r.mu.Lock()
-		for r.unreadBytes > maxUnread && r.err == nil {
+		for r.unread.Len() > maxUnread && r.err == nil {
 			r.changed.Wait()
 		}
 		r.owesConnection = true
@@ -124,7 +126,7 @@ func (r *Reader) readConnection() error {
 func (r *Reader) receiveDatagram(datagram []byte, now time.Duration) Drop {
 	r.mu.Lock()
 	defer r.unlockAndTell()
-	if r.unreadBytes > maxUnread {
+	if r.unread.Len() > maxUnread {
 		return notDropped // To the sender it is a loss like any other.
 	}
 	plain, drop := r.packets.open(datagram)
@@ -132,7 +134,8 @@ func (r *Reader) receiveDatagram(datagram []byte, now time.Duration) Drop {
 		return drop
 	}
 	r.packet, r.owesDatagram = packet{}, true
-	if wire.Decode(plain, &r.packet) != nil || !r.receive(&r.packet, headers+len(datagram), now) {
+	c := wire.Decoder(plain) // That of wire.Decode would be allocated.
+	if r.packet.Fields(&c); c.End() != nil || !r.receive(&r.packet, headers+len(datagram), now) {
 		return Malformed
 	}
 	return notDropped
@@ -146,9 +149,9 @@ func (r *Reader) receive(p *packet, size int, now time.Duration) (ok bool) {
 	ok = r.receiver.receive(p, size, now)
 	poison.Bytes(p.body) // It lies in the buffer of the next read.
 	for _, segment := range r.receiver.ready {
-		r.unread, r.unreadBytes = append(r.unread, segment), r.unreadBytes+len(segment)
+		r.unread.Write(segment)
 	}
-	if r.unreadBytes > 0 && r.receiver.pushed || r.unreadBytes >= wakeAt {
+	if r.unread.Len() > 0 && r.receiver.pushed || r.unread.Len() >= wakeAt {
 		r.news = true
 		r.changed.Broadcast()
 	}
@@ -190,7 +193,7 @@ func (r *Reader) answer(now time.Duration) {
 func (r *Reader) Read(p []byte) (n int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for r.unreadBytes == 0 {
+	for r.unread.Len() == 0 {
 		if r.err != nil {
 			return 0, r.err
 		} else if r.ready != nil {
@@ -198,17 +201,12 @@ func (r *Reader) Read(p []byte) (n int, err error) {
 		}
 		r.changed.Wait()
 	}
-	if r.unreadBytes > maxUnread {
+	if r.unread.Len() > maxUnread {
 		r.changed.Broadcast()
 	}
-	taken := 0
-	for taken < len(r.unread) && n < len(p) {
-		copied := copy(p[n:], r.unread[taken])
-		if n, r.unread[taken] = n+copied, r.unread[taken][copied:]; len(r.unread[taken]) == 0 {
-			r.unread[taken] = nil
-			taken++
-		}
+	n, err = r.unread.Read(p)
+	if r.unread.Len() == 0 && r.unread.Cap() > keptUnread {
+		r.unread = bytes.Buffer{}
 	}
-	r.unread, r.unreadBytes = r.unread[taken:], r.unreadBytes-n
-	return n, nil
+	return n, err
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"time"
+
+	"tidewater/internal/base/packets"
 )
 
 const (
@@ -14,13 +16,13 @@ const (
 // receiver puts a stream's segments in order, and makes those that are missing from parity.
 type receiver struct {
 	// segments has those from number base on, with nil for any that is missing.
-	// Invariant: base <= next <= base+len(segments), and none below next is missing. Up to maxGroup
+	// Invariant: base <= next <= base+len(segments), and none below next is missing. The last maxGroup
 	// of those are kept, since parity for a later one may need them.
 	segments   [][]byte
 	base, next uint64
 	groups     []*group
 
-	// ready are the segments that are in order, for the owner to take. pushed says that they may end a write.
+	// ready are the segments that are in order, for the owner to copy before the next packet. pushed says that they may end a write.
 	ready  [][]byte
 	pushed bool
 
@@ -84,7 +86,7 @@ func (r *receiver) takeSegment(p *packet) bool {
 	if place == nil || place[0] != nil {
 		return true
 	}
-	place[0] = bytes.Clone(p.body)
+	place[0] = packets.Clone(p.body)
 	r.pushed = r.pushed || p.kind == pushPacket
 	for _, g := range r.groups {
 		if g.first <= p.seq && p.seq < g.first+uint64(g.shape.data) {
@@ -127,7 +129,10 @@ func (r *receiver) advance() {
 	}
 	r.pushed = r.pushed || r.next > began+1 // A gap has closed, and a write may have ended behind it.
 	r.groups = slices.DeleteFunc(r.groups, func(g *group) bool { return r.has(g.first, g.shape.data) })
-	if old := int(r.next-r.base) - maxGroup; old > 0 {
+	if old := int(began-r.base) - maxGroup; old > 0 {
+		for _, segment := range r.segments[:old] {
+			packets.Free(segment)
+		}
 		clear(r.segments[:old])
 		r.segments, r.base = r.segments[old:], r.base+uint64(old)
 	}

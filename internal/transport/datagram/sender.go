@@ -1,11 +1,11 @@
 package datagram
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/packets"
 )
 
 const (
@@ -103,8 +103,8 @@ func (s *sender) write(p []byte) {
 		return
 	}
 	count := (len(p) + maxSegment - 1) / maxSegment
-	for data := range slices.Chunk(bytes.Clone(p), (len(p)+count-1)/count) {
-		s.segments = append(s.segments, segment{data: data})
+	for data := range slices.Chunk(p, (len(p)+count-1)/count) {
+		s.segments = append(s.segments, segment{data: packets.Clone(data)})
 	}
 	s.segments[len(s.segments)-1].kind = pushPacket
 }
@@ -391,6 +391,10 @@ func (s *sender) count(a *ack) {
 
 // forget drops the segments below seq.
 func (s *sender) forget(seq uint64) {
+	// On a short link, a segment may be acknowledged before its parity is made.
+	for i := s.base; i < min(seq, s.next-uint64(len(s.group))); i++ {
+		packets.Free(s.segments[i-s.base].data)
+	}
 	clear(s.segments[:seq-s.base])
 	s.segments, s.base = s.segments[seq-s.base:], seq
 }

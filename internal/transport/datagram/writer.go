@@ -224,7 +224,9 @@ func (w *Writer) flush() {
 
 func (w *Writer) sendDatagram(p *packet) int {
 	start := len(w.sealed)
-	w.plain = wire.Append(w.plain[:0], p)
+	c := wire.Encoder(w.plain[:0]) // That of wire.Append would be allocated.
+	p.Fields(&c)
+	w.plain = c.Buffer()
 	w.sealed = w.sealer.seal(w.sealed, w.plain)
 	w.datagrams = append(w.datagrams, w.sealed[start:])
 	return headers + len(w.sealed) - start

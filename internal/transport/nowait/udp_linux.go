@@ -24,7 +24,7 @@ func prepareUDP(fd int) (in, out int) {
 }
 
 // The kernel's work is mostly by the packet. So datagrams of one size go through it as one message, a train, which it
-// or the network card cuts up, and it may hand over several that have arrived as one too. On the wire nothing differs.
+// or the network card cuts up, and it may hand over several that have arrived as one too. The last of a train may be shorter. On the wire nothing differs.
 const (
 	// These keep a train below the kernel's limits of 64 segments and 64 KiB.
 	maxTrain, maxTrainBytes = 40, 64 << 10
@@ -139,7 +139,7 @@ func (s *udpSender) fill(longest int) (count int) {
 	next := s.rest[:min(len(s.rest), maxSent)]
 	for first := 0; first < len(next) && count < udpBatch; count++ {
 		size, end := len(next[first]), first+1
-		for 0 < size && size <= maxUDP && end < min(len(next), first+longest) && len(next[end]) == size {
+		for size <= maxUDP && end < min(len(next), first+longest) && len(next[end-1]) == size && 0 < len(next[end]) && len(next[end]) <= size {
 			end++
 		}
 		if s.set(count, first, next[first:end]...); end > first+1 {

@@ -30,7 +30,7 @@ func TestTrainsResumeAfterARefusal(t *testing.T) {
 		}); err != nil {
 			t.Fatal(err)
 		}
-		send(slices.Repeat([][]byte{make([]byte, 100)}, sent))
+		send(append(slices.Repeat([][]byte{make([]byte, 100)}, sent-1), make([]byte, 99)))
 		messages := 0
 		if arrived = 0; raw.Read(func(fd uintptr) bool { messages += read(fd); return arrived == sent }) != nil || messages != step.messages {
 			t.Fatalf("in step %d, %d datagrams came in %d messages, and not %d in %d", i, arrived, messages, sent, step.messages)

@@ -1,10 +1,11 @@
 package fault
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
+
+	"tidewater/internal/base/packets"
 )
 
 const (
@@ -51,9 +52,9 @@ func (p *datagramPath) post(datagrams [][]byte) {
 		if happens(&noise.reorder) {
 			sent = sent.add(heldFor)
 		}
-		p.insert(datagram{bytes.Clone(data), sent})
+		p.insert(datagram{packets.Clone(data), sent})
 		if happens(&noise.duplicate) {
-			p.insert(datagram{bytes.Clone(data), sent})
+			p.insert(datagram{packets.Clone(data), sent})
 		}
 	}
 	if idle && len(p.flying) > 0 {
@@ -96,6 +97,9 @@ func (p *datagramPath) deliver() instant {
 	}
 	if len(p.due) > 0 && !p.link.cut.Load() {
 		p.send(p.due)
+	}
+	for _, data := range p.due {
+		packets.Free(data)
 	}
 	clear(p.due)
 	if p.due = p.due[:0]; len(p.flying) == 0 {

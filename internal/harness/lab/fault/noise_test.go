@@ -56,7 +56,7 @@ func TestDatagramsAreDuplicatedReorderedAndBounded(t *testing.T) {
 	arrived := make(chan []byte, 4*count)
 	send := network.Path(1, func(datagrams [][]byte) {
 		for _, d := range datagrams {
-			arrived <- d
+			arrived <- bytes.Clone(d)
 		}
 	})
 	var batch [][]byte
