@@ -56,13 +56,37 @@ A start finds the newest write of which any sector is whole, puts the sectors th
 - *A torn write* has some sectors new, and the others old or bad. If none is new, the write never began. Otherwise the segment gets its mark, and a hole in its last write.
   That lies above the watermark, and so is no damage: G5, by the rule that was there.
 - *A bad or missing sector* of an earlier write, or of part of the last, becomes a hole under the newest mark. G3, G4 and G6 follow by the rules that were there.
-- *What is left* is that the last writes have no whole sector at all. They began at the page after the newest write that is seen, and a finished write leaves no old sector in that page.
-  So if that page has a whole sector, no later write was finished, and none had a vote. If it has none, or the file ends before it, the node cannot tell. It then leaves an empty segment, which means "damaged, without a bound" to this start and the next.
-  So it does if it has to put bytes into a segment whose own mark is bad. That completes G3 and G4.
-- *An old redo file* has only bytes that its segment has too. It is not applied to another file of the same name, since it names the header's checksum.
+- *What is left* is that the last writes have no whole sector at all. They began at the page after the newest write that is seen, and a finished write leaves no old sector in its pages.
+  - If that page has a whole sector, no later write was finished, and none had a vote.
+  - If it has none, and the next page has, one write at most is gone. Many disks tear a page as a whole. A whole watermark judges that write, as it does any last one.
+  - Otherwise the node cannot tell. It leaves an empty segment, which means "damaged, without a bound" to this start and the next. That completes G3 and G4.
+- *The segment's own write may be torn,* mark and all. The redo file has its bytes until it is synced, and makes the mark again. But a bad mark cannot say whether large writes had gone to the segment since.
+  So if the watermark is not whole, or the segment is shorter than it is known to have been, the node leaves that empty segment too.
+- *A replay never takes a segment back.* If its mark is beyond the redo file's, or it has none and is longer, it is left alone. Such a write began only when the segment had synced all before.
+- *An old redo file* has only bytes that its segment has too. It is not applied to another file of the same name, since it names the header's checksum. A start removes the file, so no sector outlives a mending.
 - *A start that is interrupted* is repeated: the replay writes the same bytes, and the file goes last.
+- *A failed sync* of the segment ends the process, and frees no page. The next start drops the segment from the page cache before it compares.
+- *Readers* get an entry from memory until its segment has it. A disk that has no room for the redo file does without, and so do large writes, and epochs with several logs.
 
-What it costs in safety: nothing that we can find. A redo file that is removed or put back *together with* the watermark passes for whole, just as a segment does. [That limit](bugs/two-spoiled-disks-lose-a-commit.md) was there.
+What it costs in safety: a redo file that is removed or put back *together with* the watermark passes for whole, just as a segment does. [That limit](bugs/two-spoiled-disks-lose-a-commit.md) was there.
+So does a segment that loses its mark *and* its last large write, beside a watermark that is put back. Before, those three faults on one disk passed only if the cut fell between two records.
 
-What it costs in progress: a redo file that is cut, or loses that one page, gives damage without a bound, as a segment does that loses its mark. One such site needs no operator. Two do, unless one gets its file back.
-A power loss alone does that only on a disk that tears all eight sectors of a page at once.
+What it costs in progress: a redo file that is cut, or loses those two pages, gives damage without a bound, as a segment does that loses its mark. One such site needs no operator. Two do, unless one gets its file back.
+A power loss alone does that only on a disk that makes garbage of the first two pages of a write, and of all others that it has touched.
+
+A reader who had not written the argument attacked its first version. That took any page of garbage, and any torn mark, for damage without a bound, which broke G5 on most real disks.
+
+## What it gains
+
+Nine threads of a bare program each wrote 34 KB every 2 ms, on one busy virtual disk with ext4. These are two runs, with medians. The CPU is the threads' own: a direct write's flush runs in a worker of the kernel's, which no process is charged for.
+
+| | µs of CPU a vote | ms for the entry | ms for the watermark |
+| --- | --- | --- | --- |
+| appended and synced, as before | 374, 497 | 1.5, 2.1 | 0.7, 1.0 |
+| a filled segment, through the page cache | 264, 211 | 0.9, 1.0 | 0.6, 0.7 |
+| a segment with room allocated, written directly with its mark | 186, 205 | 0.9, 1.1 | 0.6, 0.7 |
+| a filled segment, written directly with its mark | 112, 165 | 0.6, 0.9 | 0.4, 0.6 |
+| **a redo file, and the watermark, both directly** | 160, 154 | 0.6, 0.7 | 0.6, 0.6 |
+| one direct write, and no watermark, which is not safe | 67, 115 | 0.3, 0.5 | |
+
+The price is that each entry is written twice, once to pages that are used again and once to its segment, and 4 MiB of the disk.

@@ -322,6 +322,15 @@ var bugs = []bug{
 	{name: "restart-forgets-why-logs-were-trimmed", edits: []edit{
 		{"storage/frontier/repair.go", "view.EverSecured()", "view.Secured()"},
 	}},
+	{name: "start-replays-no-redo-file", edits: []edit{
+		{"storage/commitlog/replay.go", "pieces := r.lackedBy(data)", "pieces := r.lackedBy(data)[:0]"},
+	}},
+	{name: "cut-redo-file-passes-for-whole", edits: []edit{
+		{"storage/commitlog/replay.go", "if r.mayHaveLostItsEnd() {", "if false {"},
+	}},
+	{name: "redo-file-overwrites-what-no-segment-has", edits: []edit{
+		{"storage/commitlog/redo.go", "d.settled.page+d.pages {", "d.settled.page+d.pages<<20 {"},
+	}},
 	{name: "watermark-has-one-slot", edits: []edit{
 		{"storage/commitlog/watermarkfile.go", "w.sequence++", "w.sequence += slots"},
 	}},

@@ -126,5 +126,5 @@ func TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator(t *testing.T) {
 		s.central.stuckUntil, s.east.disk = 0, newDisk()
 		s.startAll()
 		s.within(20*time.Second, "all serve", s.allServe)
-	}, coarse, oneFile)
+	}, coarse, oneFile, withoutRedo)
 }
