@@ -195,8 +195,15 @@ func TestRefusedDiskAnswersNothing(t *testing.T) {
 			asked = asked || ok && m.Name.Epoch == number
 			return asked
 		}})
-		s.wipe(s.west)
-		s.within(5*time.Second, "it asks", func() bool { return asked })
+		// A node that has only just met its peers may prefer east, and the race then does not begin.
+		for range 3 {
+			if !asked {
+				s.wipe(s.west)
+				giveUp := s.now + 4*time.Second
+				s.within(5*time.Second, "it asks somebody", func() bool { return asked || s.now > giveUp })
+			}
+		}
+		s.expect(asked, "it asks central")
 		heal()
 		s.central.kill()
 		own := s.central.disk
