@@ -1,14 +1,32 @@
 package uring
 
 import (
+	"bytes"
 	"errors"
+	"math"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/uncached"
 )
+
+// run returns how a chain has ended.
+func run(t *testing.T, r *Ring, fd uintptr, pieces []actor.Piece) (ends []error) {
+	if !r.Start(fd, pieces, func(err error) { ends = append(ends, err) }) {
+		t.Fatal("an idle ring took no chain")
+	}
+	for len(ends) == 0 {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(r.fd), Events: unix.POLLIN}}, -1) // A signal only makes it look early.
+		r.Reap()
+	}
+	return ends
+}
 
 // The file cannot grow, so a write across its end is short, as on a disk that fills. There are more chains than the ring has places.
 func TestChainEndsOnceAndNoShortWritePassesForSynced(t *testing.T) {
@@ -41,17 +59,49 @@ func TestChainEndsOnceAndNoShortWritePassesForSynced(t *testing.T) {
 			{[]actor.Piece{whole, refused}, ErrNotWritten},
 			{[]actor.Piece{whole, whole}, nil},
 		} {
-			var ends []error
-			if !r.Start(uintptr(fd), c.pieces, func(err error) { ends = append(ends, err) }) {
-				t.Fatal("an idle ring took no chain")
-			}
-			for len(ends) == 0 {
-				_, _ = unix.Poll([]unix.PollFd{{Fd: int32(r.fd), Events: unix.POLLIN}}, -1) // A signal only makes it look early.
-				r.Reap()
-			}
-			if len(ends) != 1 || !errors.Is(ends[0], c.want) {
+			if ends := run(t, r, uintptr(fd), c.pieces); len(ends) != 1 || !errors.Is(ends[0], c.want) {
 				t.Fatalf("the chain %v ended with %v, and not with %v", c.pieces, ends, c.want)
 			}
 		}
+	}
+}
+
+func TestUncachedChainEndsOnceAndNoRefusedWritePassesForSynced(t *testing.T) {
+	r, err := New(4)
+	if err != nil {
+		t.Skip("this machine has no io_uring")
+	}
+	defer r.Close()
+	path := filepath.Join(t.TempDir(), "redo")
+	if err := os.WriteFile(path, make([]byte, 2*uncached.Page), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified, uncached.Option{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if !uncached.Is(f.Fd()) {
+		t.Skip("this file system has no direct writes")
+	}
+	page := uncached.Pages(1)
+	copy(page, "entry")
+	first, second, refused := actor.Piece{Data: page}, actor.Piece{Offset: uncached.Page, Data: page}, actor.Piece{Offset: math.MaxInt64, Data: page}
+	for _, c := range []struct {
+		pieces []actor.Piece
+		want   error
+	}{
+		{[]actor.Piece{refused}, ErrNotWritten},
+		{[]actor.Piece{refused, first}, ErrNotWritten},
+		{[]actor.Piece{first, refused}, ErrNotWritten},
+		{[]actor.Piece{first}, nil},
+		{[]actor.Piece{second, first}, nil},
+	} {
+		if ends := run(t, r, f.Fd(), c.pieces); len(ends) != 1 || !errors.Is(ends[0], c.want) {
+			t.Fatalf("a chain of %d ended with %v, and not with %v", len(c.pieces), ends, c.want)
+		}
+	}
+	if data, err := os.ReadFile(path); err != nil || !bytes.Equal(data, slices.Concat(page, page)) {
+		t.Errorf("the file does not have both pages, with %v", err)
 	}
 }

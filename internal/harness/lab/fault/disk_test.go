@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/uncached"
 )
 
 func newDisk(t *testing.T) (b *Board, d *Disk, data string) {
@@ -195,5 +196,28 @@ func TestPowerLossUndoesARenameWhoseFolderWasNotSynced(t *testing.T) {
 	}
 	if len(seen) != len(want) {
 		t.Errorf("only these were seen: %v", seen)
+	}
+}
+
+func TestPowerLossUndoesAnUncachedWrite(t *testing.T) {
+	_, d, data := newDisk(t)
+	path, page := filepath.Join(data, "a"), uncached.Pages(1)
+	check(t, os.WriteFile(path, noise(uncached.Page), 0o600))
+	f, err := d.OpenReadWrite(path, vfs.WriteCategoryUnspecified, uncached.Option{})
+	check(t, err)
+	synced := noise(uncached.Page)
+	copy(page, synced)
+	check(t, actor.DurableWrite{File: f, Pieces: []actor.Piece{{Data: page}}}.Do())
+	copy(page, noise(uncached.Page))
+	_, err = f.WriteAt(page, 0)
+	check(t, errors.Join(err, LoseUnsynced(data, d.ledgerDir, rand.New(rand.NewPCG(1, 1))), f.Close()))
+	got, err := os.ReadFile(path)
+	check(t, err)
+	kept := 0
+	for kept < len(got) && got[kept] == page[kept] {
+		kept++
+	}
+	if kept == len(page) || !bytes.Equal(got[kept:], synced[kept:]) {
+		t.Errorf("after %d bytes of the torn write, the file is not as it was synced", kept)
 	}
 }
