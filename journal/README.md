@@ -128,6 +128,7 @@ Start with the first three.
 | [hedging](hedging.md) | How are a lost node's own clients answered, and how is a fault measured? |
 | [upgrades](upgrades.md) | How does a format change while the cluster runs, with a way back? |
 | [archive](archive.md) | How is a mistaken `DELETE` undone? |
+| [every change](every-change.md) | How does a subscriber get each write of a row, when a commit has one for each key? |
 | [replication](replication.md) | How does a PostgreSQL follow all three sites, and go on at another after a fault? |
 | [positions](positions.md) | How does each change get an LSN of its own, if an LSN is a timestamp? |
 | [parallel-restores](parallel-restores.md) | How can loads and schema changes run side by side, for a client that retries nothing? |

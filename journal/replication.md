@@ -47,7 +47,7 @@ That run held its rate. One of its targets was missed, reads at central by 1.1 m
 The feed, the slots and the archiver all read a commit through `Commit.Parts`, a few megabytes of pieces at a time. A stream sends keepalives between those, and the archiver writes each to a draft on disk.
 A reader that is cut off begins the commit anew, as in PostgreSQL, since neither the protocol nor an archive's file has a position within one.
 
-Values never gather in memory, but three things that a slot keeps grow with a commit's rows, of which there may be 10 million. The figures are from the sizes of the types. Only the first was [measured](bugs/slots-memory-grows-with-a-commit.md), at 85 bytes.
+Values never gather in memory, and from format 11 [a journal](every-change.md) replaces the first two of what follows. Three things that a slot keeps grow with a commit's rows, of which there may be 10 million. The figures are from the sizes of the types. Only the first was [measured](bugs/slots-memory-grows-with-a-commit.md), at 85 bytes.
 
 | what | when | for each row |
 | --- | --- | --- |

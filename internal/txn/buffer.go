@@ -51,6 +51,7 @@ func (b *Buffer) Put(op keys.Op, key keys.Key, value []byte) {
 	if b.undoable {
 		b.undo = append(b.undo, undo{row: int32(i), op: r.op, written: r.written, wrote: r.wrote, stamp: r.stamp})
 	}
+	repeats := r.command != Present
 	b.stampWrite(r)
 	value = b.arena.Copy(value)
 	if op == keys.Delete {
@@ -61,7 +62,7 @@ func (b *Buffer) Put(op keys.Op, key keys.Key, value []byte) {
 		r.fetched = true
 		r.noteRead(Guard, nil)
 	}
-	b.noteWrite(i)
+	b.noteWrite(i, repeats)
 	b.set(i, op, value)
 	if b.byPartition != nil && !r.inPartition {
 		b.shelve(firstWrite{int32(i), r.command})
@@ -279,6 +280,7 @@ func (b *Buffer) RollbackTo(point Savepoint) {
 			r.Key = r.Key[:keys.HeaderLen]
 		}
 	}
+	b.undoRemarks(point)
 	b.undo, b.overflowIsMarked = b.undo[:point], false
 }
 
@@ -307,17 +309,19 @@ func (b *Buffer) Updated(changed keys.ColumnMask) {
 	b.rows[b.lastWrite.row].wrote = b.lastWrite.before.Union(changed)
 }
 
-// lastWrite is what Updated needs to know of the Write before it.
+// lastWrite is what Updated and Remark need to know of the Write before it.
 type lastWrite struct {
 	row int
 	// before is what the attempt's earlier writes have changed of the row.
 	before keys.ColumnMask
+	// repeats says that the key had another write, even if those before this one have cancelled out.
+	repeats bool
 }
 
 // noteWrite takes a write to change all of its row, until Updated says otherwise.
-func (b *Buffer) noteWrite(i int) {
+func (b *Buffer) noteWrite(i int, repeats bool) {
 	r := &b.rows[i]
-	if b.lastWrite = (lastWrite{i, r.wrote}); r.op == 0 {
+	if b.lastWrite = (lastWrite{i, r.wrote, repeats}); r.op == 0 {
 		b.lastWrite.before = keys.NoColumns
 	}
 	r.wrote = keys.Whole
@@ -366,8 +370,9 @@ func (b *Buffer) Own(key keys.Key, asOf Command) (value []byte, own bool) {
 
 // AppendWrites appends the net write of each key that has one.
 func (b *Buffer) AppendWrites(writes []keys.Write) []keys.Write {
+	order := b.writeOrder(new([2][smallAttempt]int32))
 	for i := range b.rows {
-		if r := &b.rows[i]; r.op != 0 {
+		if r := &b.rows[order.at(i)]; r.op != 0 {
 			writes = append(writes, keys.Write{Op: r.op, Key: r.Key, Value: r.written, Changed: r.wrote})
 		}
 	}

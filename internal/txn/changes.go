@@ -161,7 +161,7 @@ func (s *session) changes(after clock.Timestamp, limit int, only keys.Table) ([]
 		slices.SortFunc(found, func(a, b commitlog.Commit) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
 		for i := 0; i < len(found) && found[i].Timestamp <= at && len(commits) < limit; i++ {
 			commit := shown(&found[i], only, pieces)
-			commit.Lane = positionsOf(&found[i], len(answers))
+			commit.Lane, commit.InOrder = positionsOf(&found[i], len(answers)), found[i].Format >= wire.Format11
 			commits, size = append(commits, commit), size+commit.Size()
 		}
 	}

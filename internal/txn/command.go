@@ -27,6 +27,8 @@ type history struct {
 	// used says that a write has the latest number.
 	used     bool
 	versions []version
+	// remarks are in the order of their writes.
+	remarks []remark
 }
 
 // stamp says when a value was written. It is zero for a row that has only the snapshot's value.
@@ -47,11 +49,12 @@ type version struct {
 
 // emptied returns a history for another transaction, which uses the memory again if that is small.
 func (h *history) emptied() history {
-	if cap(h.versions) > smallAttempt {
+	if cap(h.versions) > smallAttempt || cap(h.remarks) > 4*smallAttempt {
 		return history{}
 	}
 	clear(h.versions)
-	return history{versions: h.versions[:0]}
+	clear(h.remarks)
+	return history{versions: h.versions[:0], remarks: h.remarks[:0]}
 }
 
 // Command implements Tx.

@@ -139,17 +139,18 @@ func (s *session) beginOverflow() {
 // spill is Put for a key that overflows.
 func (a *attempt) spill(op keys.Op, key keys.Key, value []byte) error {
 	var was keys.Write
+	var repeats bool
 	// The key of an insertion is absent, so it can be in the log only if something has been deleted.
 	if t := a.tables[key.Table()]; op != keys.Insert || t != nil && t.replaced > 0 {
 		var err error
-		if was, _, err = a.overflowed(key, Present); err != nil {
+		if was, repeats, err = a.overflowed(key, Present); err != nil {
 			return err
 		}
 	}
 	if a.undoable && !a.overflowIsMarked {
 		a.undo, a.marks, a.overflowIsMarked = append(a.undo, undo{row: overflowRow}), append(a.marks, a.overflowCount), true
 	}
-	if a.lastWrite = (lastWrite{overflowRow, was.Changed}); was.Op == 0 {
+	if a.lastWrite = (lastWrite{overflowRow, was.Changed, repeats}); was.Op == 0 {
 		a.lastWrite.before = keys.NoColumns
 	}
 	if op == keys.Delete {
@@ -254,7 +255,7 @@ func (a *attempt) overflowedBeforePass(key keys.Key) bool {
 
 // WrittenSince implements Tx. If the log cannot be read, the commit will fail for that.
 func (a *attempt) WrittenSince(key keys.Key, command Command) bool {
-	if a.tables[key.Table()] != nil {
+	if t := a.tables[key.Table()]; t != nil && bytes.Compare(key.Columns(), t.greatest) <= 0 {
 		if r, found, _ := a.log.Get(key, Present.below()); found {
 			return !command.sees(Command(r.Command))
 		}

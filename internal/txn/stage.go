@@ -117,16 +117,27 @@ func (s *session) sendStage(call *submitCall, epoch cluster.EpochNumber) error {
 		took := s.g.env.Now() - began
 		s.began, s.took, call.sentAt = s.began+took, s.took+took, began+took
 	}(s.g.env.Now())
-	for _, table := range s.overflowedTables() {
+	for _, table := range journalFirst(s.overflowedTables(), call.Accesses) {
 		if err := s.eachOverflowed(table, st.add); err != nil {
 			return err
 		}
 	}
+	slices.SortFunc(st.link.Tables, func(a, b staged.Table) int { return cmp.Compare(a.ID, b.ID) })
 	st.endPiece()
 	if err := st.sendPieces(); err != nil {
 		return err
 	}
 	return st.settle(0)
+}
+
+// journalFirst reorders the tables of a request that has a journal. Subscribers need nothing else, and so read no further.
+func journalFirst(tables []keys.Table, accesses []adjudicator.Access) []keys.Table {
+	hasJournal := slices.ContainsFunc(accesses, func(a adjudicator.Access) bool { return a.Key.IsJournalNote() })
+	if i := slices.Index(tables, keys.OldRowTable); i > 0 && hasJournal {
+		copy(tables[1:], tables[:i])
+		tables[0] = keys.OldRowTable
+	}
+	return tables
 }
 
 func (st *stage) add(w keys.Write, undone bool) error {

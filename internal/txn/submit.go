@@ -43,8 +43,9 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 	// The owner of its hottest key decides. The best guess at that is the one written last.
 	newest := clock.Timestamp(-2)
 	s.deltaBytes = 0
+	order := s.writeOrder(new([2][smallAttempt]int32))
 	for i := range s.rows {
-		r := &s.rows[i]
+		r := &s.rows[order.at(i)]
 		if r.overflowed {
 			continue
 		}

@@ -133,6 +133,12 @@ type Tx interface {
 	Padded(bytes int) error
 	// Updated says of the Write just before it, an Update, that it changed only some columns.
 	Updated(changed keys.ColumnMask)
+	// Remark keeps some bytes with the Write just before it, and reports whether that was not the key's first. A commit that is
+	// not in pieces lists such keys in the order of their first writes.
+	Remark(text []byte) (repeats bool)
+	// EachRemark visits in their order the writes that have one and have not been rolled back, even if others have replaced them.
+	// None of those is Commutative afterwards. visit may write, but makes no remark.
+	EachRemark(visit RemarkVisitor) error
 	// Commutative says of the key's last Get and Write that the value which was read went into the one
 	// that was written and nowhere else, in a way that adjudicator.ApplyDelta can repeat from delta. It is
 	// only a hint, which lapses if the attempt uses the key in any other way. delta must never change.
@@ -263,6 +269,8 @@ type Commit struct {
 	Staged *Staged
 	// Lane has the positions of its changes. It is the zero value before format 10.
 	Lane position.Lane
+	// InOrder says that the Writes with remarks are in the order of their first writes, as they are from format 11.
+	InOrder bool
 }
 
 // Options are the settings of one transaction.

@@ -7,7 +7,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
-| wrong answer | [Without `update` in `publish`, an insertion is filtered and sent with its later update](insertion-is-sent-with-its-later-update.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [A bad piece that the other stores have moved hides sound rows, and no store is repaired](bad-piece-that-others-have-moved.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
@@ -96,6 +95,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [Transactions counted too few rows, committed duplicates into a unique key, and confirmed rows vanished from its index](hand-over-empties-index-scan.md) |
 | lost data | [A slot was called lost, and the archiver gave up, while the holders of their log were only down](history-is-called-lost-while-its-holders-are-down.md) |
 | lost data | [A writer committed half of what an unfinished index's function had done](index-build-commits-half-a-function.md) |
+| lost data | [A subscriber got net changes: no event of an outbox, and an insertion filtered by its later update](insertion-is-sent-with-its-later-update.md) |
 | lost data | [A large commit sent nothing from before a `TRUNCATE` that was itself not sent](large-commit-drops-changes-before-an-unsent-truncate.md) |
 | lost data | [An ALTER TABLE with a rewrite and another action changed all earlier commits](later-rewrite-changes-earlier-commits.md) |
 | lost data | [After two sites were spoiled, a log was ended below commits of which the third site's header told](log-ends-below-what-a-header-knows.md) |

@@ -88,9 +88,18 @@ func TestPublishesAsPostgreSQLDoes(t *testing.T) {
 	ours.expect("f", consume)
 }
 
-// peekedCommits returns what the slot s has. The changes of a commit are sorted, since only PostgreSQL keeps them in the order of their
-// statements. It also describes a relation more often than it needs to, so each change is shown with the description that holds.
+// peekedCommits returns what the slot s has. The changes of a commit are sorted, since one statement meets its rows in another order in PostgreSQL.
 func peekedCommits(c client, options string) (commits []string) {
+	for _, changes := range peekedChanges(c, options) {
+		slices.Sort(changes)
+		commits = append(commits, strings.Join(changes, "\n"))
+	}
+	return commits
+}
+
+// peekedChanges returns those of each commit that the slot s has. PostgreSQL describes a relation more often than it needs to, so each
+// change is shown with the description that holds.
+func peekedChanges(c client, options string) (commits [][]string) {
 	const query = "SELECT encode(data, 'hex') FROM pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', %s)"
 	names, described, changes := pgoutput{}, map[string]string{}, []string(nil)
 	for text := range strings.FieldsSeq(c.must(query, options)) {
@@ -98,8 +107,7 @@ func peekedCommits(c client, options string) (commits []string) {
 		check(c.t, err)
 		switch line, oid := names.show(data), string(data[1:5]); {
 		case data[0] == 'C':
-			slices.Sort(changes)
-			commits, changes = append(commits, strings.Join(changes, "\n")), nil
+			commits, changes = append(commits, changes), nil
 		case data[0] == 'R':
 			described[oid] = line
 		case data[0] != 'Y':

@@ -2,12 +2,20 @@ package main
 
 type test struct{ pkg, name string }
 
-var trueCopy = test{"test/e2e", "TestStreamGivesATrueCopy"}
+var (
+	trueCopy    = test{"test/e2e", "TestStreamGivesATrueCopy"}
+	everyChange = test{sqlPackage, "TestEveryChangeOfARowIsSentInItsOrder"}
+)
 
 // ownTests has the test that is tried first for a bug. It is needed where no usual check would run that test.
 var ownTests = map[string]test{
 	"stream-goes-by-the-newest-names":            trueCopy,
-	"stream-has-no-steps-of-a-swap":              trueCopy,
+	"stream-has-no-steps-of-a-swap":              {sqlPackage, "TestSwapOfFormat10IsSentByItsSteps"},
+	"stream-has-only-net-changes":                everyChange,
+	"heir-of-a-unique-value-needs-no-journal":    everyChange,
+	"journal-has-undone-writes":                  everyChange,
+	"journal-has-a-value-from-before-its-delta":  {simPackage, "TestJournalHasWhatTheAttemptThatCountedWrote"},
+	"journal-gets-no-positions":                  {simPackage, "TestChangesOfCloseJournalsHavePositionsOfTheirOwn"},
 	"stream-sends-truncated-rows":                trueCopy,
 	"unsent-truncate-hides-rows":                 trueCopy,
 	"writes-go-by-a-later-definition":            trueCopy,

@@ -9,6 +9,21 @@ func init() {
 		{name: "stream-has-no-steps-of-a-swap", edits: []edit{
 			{"sql/exec/publish.go", "logsSteps: t.Published() && t.HasUniqueIndex()", "logsSteps: false"},
 		}},
+		{name: "stream-has-only-net-changes", edits: []edit{
+			{"sql/exec/journal.go", "repeats || op&moves != 0", "repeats && false || op&moves != 0"},
+		}},
+		{name: "heir-of-a-unique-value-needs-no-journal", edits: []edit{
+			{"sql/exec/index.go", "x.noteHeir(f)", ""},
+		}},
+		{name: "journal-has-undone-writes", edits: []edit{
+			{"txn/buffer.go", "b.undoRemarks(point)", ""},
+		}},
+		{name: "journal-has-a-value-from-before-its-delta", edits: []edit{
+			{"txn/remarks.go", "b.rows[m.firstOf].delta = nil", "_ = m"},
+		}},
+		{name: "journal-gets-no-positions", edits: []edit{
+			{"adjudicator/positions.go", "after, keys.MostChanges(c.Writes)", "after, len(c.Writes)"},
+		}},
 		{name: "unsent-truncate-hides-rows", edits: []edit{
 			{"sql/changefeed/commit.go", "r.GetsEmptying == nil ||", "true ||"},
 		}},

@@ -1,6 +1,9 @@
 package keys
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"iter"
+)
 
 // OldRowTable has no rows. A transaction that must tell what a row was before it deletes keys of this table that never
 // were, and that hold the old value in parts. So the commit log has that value, and no store keeps it. The id is that
@@ -17,6 +20,18 @@ func AppendOldPart(dst []byte, row Key, n int, part []byte) Key {
 	return binary.BigEndian.AppendUint16(append(dst, part...), uint16(len(part)))
 }
 
+// OldParts returns the keys that hold a row's old value. An empty one takes one part.
+func OldParts(row Key, value []byte, partBytes int) iter.Seq[Key] {
+	return func(yield func(Key) bool) {
+		for n, rest := 0, value; n == 0 || len(rest) > 0; n++ {
+			part := rest[:min(len(rest), partBytes)]
+			if rest = rest[len(part):]; !yield(AppendOldPart(make([]byte, 0, 16+len(row)+len(part)), row, n, part)) {
+				return
+			}
+		}
+	}
+}
+
 // OldPart returns what AppendOldPart was given for a key of OldRowTable.
 func (k Key) OldPart() (row Key, n int, part []byte) {
 	end := len(k) - 2
@@ -25,7 +40,7 @@ func (k Key) OldPart() (row Key, n int, part []byte) {
 }
 
 // A commit has only the net change of each row, and no order of those will do for a subscriber whose rows have swapped unique values.
-// So a published table also logs its steps: each write after which a row has another unique value. A step goes as the old value of
+// So in format 10 a published table also logs its steps: each write after which a row has another unique value. A step goes as the old value of
 // a row of OldRowTable itself, which no reader of old rows asks for.
 
 // Step returns the row under which to log a step. A table's steps sort by their order.

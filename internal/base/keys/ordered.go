@@ -7,7 +7,7 @@ import (
 )
 
 // Net changes do not always tell what a subscriber must get: not once a transaction has changed a published table and then given it
-// another name or other columns, and not where a publication sends only some kinds of write. From there on the transaction logs each
+// another name or other columns, and not where a publication sends only some kinds of write. In format 10, from there on the transaction logs each
 // event of its published tables in order, under OldRowTable, and its commit has the note Ordered. See journal/bugs/commit-gives-a-renamed-table-one-name.md.
 
 // Event is one of those.
@@ -56,9 +56,9 @@ func (k Key) IsEventPart() bool {
 	return k.Table() == OldRowTable && k[HeaderLen:].Table() == eventTable
 }
 
-// Encode returns the value to log.
-func (e *Event) Encode() []byte {
-	data := binary.AppendUvarint([]byte{byte(e.Kind), byte(e.Op)}, uint64(e.Definition))
+// Append appends the value to log.
+func (e *Event) Append(data []byte) []byte {
+	data = binary.AppendUvarint(append(data, byte(e.Kind), byte(e.Op)), uint64(e.Definition))
 	for _, field := range [][]byte{e.Key, e.Value, e.Old} {
 		data = append(binary.AppendUvarint(data, uint64(len(field))), field...)
 	}
@@ -68,7 +68,7 @@ func (e *Event) Encode() []byte {
 	return data
 }
 
-// DecodeEvent undoes Encode. The result shares the data.
+// DecodeEvent undoes Append. The result shares the data.
 func DecodeEvent(data []byte) Event {
 	number := func() int {
 		n, size := binary.Uvarint(data)

@@ -23,6 +23,8 @@ const (
 	Removed RedefinitionKind = 'r'
 	// Ordered says that the commit has logged Events, for the sake of the table.
 	Ordered RedefinitionKind = 'o'
+	// Journaled says that the commit has a journal. It is of no table: see JournalID.
+	Journaled RedefinitionKind = 'j'
 	// FoundEmpty says that the commit began with a TRUNCATE of the table, which had no row and so kept its id.
 	FoundEmpty RedefinitionKind = 'e'
 )

@@ -13,14 +13,14 @@ import (
 	"tidewater/internal/txn"
 )
 
-// Change is a commit's net effect on one row, or its emptying of a table.
+// Change is a write of one row, which for Observers is a commit's net effect on it, or the emptying of a table.
 type Change struct {
 	// Table is the definition as of the commit. It is the same pointer for as long as that holds.
 	Table *exec.Table
 	keys.Write
 	// Old is the row's value before the commit, if the table logs that.
 	Old []byte
-	// OldKey is set for an update that changes the key. It then has Old.
+	// OldKey is set for an update that changes the key.
 	OldKey keys.Key
 	// Redefined says that the commit has altered the table too. It may have added columns after it wrote the row.
 	Redefined bool
@@ -91,7 +91,9 @@ const (
 )
 
 func (r *Reader) eachNet(commit *txn.Commit, scope scope, visit func(Change) bool) bool {
+	mayKeepOrder := r.audience == Subscribers && commit.InOrder && commit.Staged == nil && scope == wholeCommit
 	if r.audience == Subscribers && r.publishesLate(commit) {
+		mayKeepOrder = false
 		var firstOps rowMap
 		defer firstOps.close()
 		commit = r.sincePublished(commit, &firstOps)
@@ -102,7 +104,9 @@ func (r *Reader) eachNet(commit *txn.Commit, scope scope, visit func(Change) boo
 		w := &writes[i]
 		switch id := w.Key.Table(); id {
 		case keys.OldRowTable:
-			k.old.add(w.Key)
+			if !w.Key.IsEventPart() {
+				k.old.add(w.Key)
+			}
 		case keys.EmptiedTable:
 			plain, ordered = false, false
 		default:
@@ -123,10 +127,13 @@ func (r *Reader) eachNet(commit *txn.Commit, scope scope, visit func(Change) boo
 			return false
 		}
 	}
+	defer k.close()
+	if mayKeepOrder && (ordered && updates < 2 || !k.passesValues(writes)) {
+		return k.each(writes, 0)
+	}
 	if updates > 1 {
 		k.noteHeirs(writes)
 	}
-	defer k.close()
 	if k.heirs != nil {
 		writes = k.withSteps(writes)
 	}

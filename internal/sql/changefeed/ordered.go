@@ -11,10 +11,12 @@ import (
 )
 
 // orderedCommit is one that has logged its events from some point on: see keys.Event. Subscribers get its net changes
-// as of that point, by the definitions that held then, and after them each event by its own.
+// as of that point, by the definitions that held then, and after them each event by its own. A journal begins with the transaction, so
+// the only net changes that go with it are the insertions into a table from before that was published.
 type orderedCommit struct {
 	*Reader
-	commit *txn.Commit
+	commit    *txn.Commit
+	journaled bool
 	// earlier has, for each row with an event, its net change before the first. Its tag is that event's number, or else netted.
 	earlier rowMap
 	// truncated has the ids that events have emptied.
@@ -30,7 +32,7 @@ const netted = math.MaxUint32 - 1
 func isOrdered(commit *txn.Commit) bool {
 	return slices.ContainsFunc(commit.Writes, func(w keys.Write) bool {
 		note, _ := w.Key.Redefinition()
-		return note.Kind == keys.Ordered
+		return note.Kind == keys.Ordered || note.Kind == keys.Journaled
 	})
 }
 
@@ -39,11 +41,13 @@ func (r *Reader) eachOrdered(commit *txn.Commit, visit func(Change) bool) bool {
 	o := orderedCommit{Reader: r, commit: commit, truncated: map[keys.Table]bool{}, ended: map[keys.Table]int{}, late: map[keys.Table]bool{}}
 	defer o.earlier.close()
 	defer r.unpin()
-	o.survey()
+	if o.journaled = keys.JournaledEvents(commit.Writes) > 0; !o.journaled || r.publishesLate(commit) {
+		o.survey()
+	}
 	for id, n := range o.ended {
 		r.pin(id, n)
 	}
-	if !r.eachNet(o.withoutEvents(func(id keys.Table) bool { return !o.late[id] }), partOfCommit, visit) {
+	if !o.journaled && !r.eachNet(o.withoutEvents(func(id keys.Table) bool { return !o.late[id] }), partOfCommit, visit) {
 		return false
 	}
 	var held []keys.Event
@@ -74,6 +78,9 @@ func (o *orderedCommit) survey() {
 				o.ended[id], o.late[id] = e.Definition, !o.before(o.table(id), e.Definition).Published()
 			}
 		case keys.FirstWrite, keys.FurtherWrite:
+			if o.journaled && !o.late[id] {
+				continue
+			}
 			if _, known := o.earlier.get(e.Key); !known {
 				o.earlier.put(o.Run, earlierWrite(e), number)
 			}
@@ -117,7 +124,7 @@ func (o *orderedCommit) withoutEvents(has func(keys.Table) bool) *txn.Commit {
 	keeps := func(w keys.Write) bool {
 		switch id, empties := w.Key.EmptiedTable(); {
 		case w.Key.Table() == keys.OldRowTable:
-			return !w.Key.IsEventPart()
+			return !o.journaled && !w.Key.IsEventPart()
 		case empties && o.table(id) != nil && o.skipsEmptying(o.table(id)):
 			return true // It tells which rows are only copies.
 		case empties && o.truncated[id]:
@@ -176,7 +183,7 @@ func (o *orderedCommit) send(e keys.Event, oldKey keys.Key, visit func(Change) b
 	default:
 		o.pin(id, e.Definition)
 		t := k.defined(id)
-		if !t.LogsOldRows() && oldKey == nil {
+		if !t.LogsOldRows() {
 			e.Old = nil
 		}
 		return !k.shows(t, id) || visit(Change{Table: t.Table, Write: e.Write, Old: e.Old, OldKey: oldKey})
@@ -189,15 +196,29 @@ func (o *orderedCommit) events() iter.Seq2[uint32, keys.Event] {
 		var number uint32
 		var value []byte
 		flush := func() bool {
-			whole := value
-			number, value = number+1, nil
-			return whole == nil || yield(number, keys.DecodeEvent(whole))
+			for len(value) > 0 {
+				var event []byte
+				if o.journaled {
+					event, value = keys.CutPack(value)
+				} else {
+					event, value = value, nil
+				}
+				if number++; !yield(number, keys.DecodeEvent(event)) {
+					return false
+				}
+			}
+			value = nil
+			return true
 		}
 		sorted := *o.commit
 		sorted.Writes = slices.DeleteFunc(slices.Clone(sorted.Writes), func(w keys.Write) bool { return !w.Key.IsEventPart() })
 		slices.SortFunc(sorted.Writes, func(a, b keys.Write) int { return bytes.Compare(a.Key, b.Key) })
+		hasEnded := false
 		wantsMore := o.parts(&sorted, func(writes []keys.Write) bool {
 			for _, w := range writes {
+				if hasEnded = value != nil && w.Key.Table() != keys.OldRowTable; hasEnded {
+					return false // A table's pieces lie together.
+				}
 				if o.Run.Tick(); !w.Key.IsEventPart() {
 					continue
 				}
@@ -209,7 +230,7 @@ func (o *orderedCommit) events() iter.Seq2[uint32, keys.Event] {
 			}
 			return true
 		})
-		if wantsMore {
+		if wantsMore || hasEnded {
 			flush()
 		}
 	}

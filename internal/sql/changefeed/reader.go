@@ -74,7 +74,7 @@ type definition struct {
 
 // NewReader returns a reader. c is the catalog of the run's snapshot.
 func NewReader(run *exec.Run, c *catalog.Catalog, database uint32, audience Audience) *Reader {
-	return &Reader{Run: run, catalog: c, database: database, audience: audience, tables: map[keys.Table]*table{keys.OldRowTable: nil}, pinned: map[keys.Table]int{}}
+	return &Reader{Run: run, catalog: c, database: database, audience: audience, tables: map[keys.Table]*table{0: nil, keys.OldRowTable: nil}, pinned: map[keys.Table]int{}}
 }
 
 func (r *Reader) table(id keys.Table) *table {

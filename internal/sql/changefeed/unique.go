@@ -42,6 +42,18 @@ func (k *walk) noteHeirs(writes []keys.Write) {
 	}
 }
 
+// passesValues reports whether a unique value may have gone from one row to another. From format 11 such a commit has a journal,
+// unless its transaction began before that.
+func (k walk) passesValues(writes []keys.Write) bool {
+	k.noteHeirs(writes)
+	for _, known := range k.heirs {
+		if len(known) > 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(writes, isStep)
+}
+
 // heirsOf has a table sent by its steps, and returns those of its heirs that are known.
 func (k *walk) heirsOf(id keys.Table) map[uint64]struct{} {
 	if k.heirs == nil {

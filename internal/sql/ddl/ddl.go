@@ -331,8 +331,8 @@ func (c *Change) keepFormer(old, t *catalog.Table) {
 	c.run.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), c.before.Catalog.EncodePast(old))
 	if (t.Published() || old.Published()) && c.Catalog.Format >= wire.Format10 && c.hasChangesOf(old) {
 		c.run.Write(keys.Insert, catalog.WrittenUnderKey(t.ID, t.Renamings), []byte{})
+		c.run.EndDefinition(t.ID, t.Renamings)
 		c.notePublishedLate(old)
-		c.run.LogEvent(keys.Event{Kind: keys.EndOfDefinition, Tables: []keys.Table{t.ID}, Definition: t.Renamings})
 	}
 	t.Renamings++
 }

@@ -48,7 +48,7 @@ func (c *Change) refresh(n *pg.RefreshMatViewStmt) string {
 		c.Build = new(Build) // See Prefill.
 		return tag
 	}
-	c.empty(t, false)
+	c.empty(t)
 	if t.Unpopulated = n.SkipData; !t.Unpopulated {
 		c.populate(t)
 	}
@@ -82,7 +82,7 @@ func Prefill(run *exec.Run, schema *plan.Schema, n *pg.RefreshMatViewStmt) keys.
 // AbandonPrefill removes the rows of a REFRESH that has failed after Prefill.
 func (c *Change) AbandonPrefill(id keys.Table) {
 	if t := catalog.Find(c.Catalog.Tables, func(t *catalog.Table) bool { return t.ID == id }); t != nil && t.Unpopulated {
-		c.empty(t, false)
+		c.empty(t)
 	}
 }
 

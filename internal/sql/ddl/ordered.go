@@ -11,7 +11,7 @@ import (
 // orderIfNamesChange has the transaction log its further events in order, once a name, a filter or a list of columns no longer means what it did to the changes
 // that it has made for subscribers. See keys.Event.
 func (c *Change) orderIfNamesChange() {
-	if len(c.before.Catalog.Publications) == 0 || c.Catalog.Format < wire.Format10 || c.run.Pending().LogsEvents {
+	if len(c.before.Catalog.Publications) == 0 || c.Catalog.Format < wire.Format10 || c.run.Pending().Sending != exec.Net {
 		return
 	}
 	after := map[uint32]*catalog.Table{}

@@ -54,10 +54,13 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 	for t := range paced(c, tables) {
 		t = c.Catalog.TableByOID(t.OID)
 		c.requireNotInUse(t, "TRUNCATE") // A trigger may have written it.
-		if c.publishOptions(t, n); t.Published() {
+		c.publishOptions(t, n)
+		c.cancelSuccessor(t)
+		if c.announceEmptying(t); t.Published() {
+			c.run.RemarkEmptied(t.ID, published == nil)
 			published = append(published, t.ID)
 		}
-		c.empty(t, n.RestartSeqs)
+		c.replaceEmptied(t, n.RestartSeqs)
 	}
 	if published != nil {
 		c.run.LogEvent(keys.Event{Kind: keys.Truncation, Tables: published})
@@ -99,9 +102,13 @@ func (c *Change) fireOnTruncate(tables []*catalog.Table, before bool) {
 	}
 }
 
-func (c *Change) empty(t *catalog.Table, restartIdentity bool) {
+func (c *Change) empty(t *catalog.Table) {
 	c.cancelSuccessor(t)
 	c.announceEmptying(t)
+	c.replaceEmptied(t, false)
+}
+
+func (c *Change) replaceEmptied(t *catalog.Table, restartIdentity bool) {
 	c.retire(t)
 	c.renew(t)
 	for _, s := range c.sequencesOf(t) {

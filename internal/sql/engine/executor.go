@@ -431,6 +431,14 @@ func (x *Executor) FinishSurveys() (err error) {
 	return nil
 }
 
+// WriteJournal follows FinishSurveys, and leaves for subscribers what the commit's writes would not tell them.
+func (x *Executor) WriteJournal() (err error) {
+	defer fail.Catch(&err)
+	defer x.run.Finish()
+	x.run.WriteJournal()
+	return nil
+}
+
 func (x *Executor) frame(p *Plan, params []types.Value) *exec.Frame {
 	f := x.run.Push(&p.unit.Layout)
 	for i, param := range p.unit.Params {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -120,6 +121,9 @@ func (db *database) run(sql string) (string, error) {
 	tx := db.begin(txn.Serializable)
 	defer tx.Rollback()
 	rows, err := db.runIn(tx, sql)
+	if x := db.engine.NewExecutor(); err == nil {
+		err = cmp.Or(x.Begin(tx, testEnv{}), x.WriteJournal())
+	}
 	if err == nil {
 		err = tx.Commit()
 	}

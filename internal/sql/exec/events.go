@@ -13,25 +13,45 @@ type TableName struct {
 	Name string
 }
 
-// BeginEvents has the transaction log each keys.Event from now on, for the sake of a table and perhaps of one row.
+// Sending says from what subscribers will be sent a transaction's changes.
+type Sending uint8
+
+const (
+	// Net is from the commit's writes, of which there is one for each row.
+	Net Sending = iota
+	// Evented is for format 10. The transaction logs each further keys.Event as it happens.
+	Evented
+	// Journaled is from a journal of all events, which is written at the commit.
+	Journaled
+)
+
+func (r *Run) sending() Sending {
+	if pending, ok := r.Tx.Pending().(*Pending); ok {
+		return pending.Sending
+	}
+	return Net
+}
+
+// BeginEvents has subscribers get each keys.Event, at least from now on, for the sake of a table and perhaps of one row.
 func (r *Run) BeginEvents(table keys.Table, row keys.Key) {
-	if pending := r.Pending(); !pending.LogsEvents {
-		pending.LogsEvents = true
+	r.needJournal()
+	if pending := r.Pending(); pending.Sending == Net {
+		pending.Sending = Evented
 		r.SetPending(pending, 0)
 		r.Write(keys.Delete, keys.OrderedNote(table, row), nil)
 	}
 }
 
-// LogEvent does nothing before BeginEvents.
+// LogEvent does nothing unless the transaction is Evented.
 func (r *Run) LogEvent(e keys.Event) {
-	if r.Pending().LogsEvents {
-		r.logValue(e.Row(uint32(r.Tx.Command())), e.Encode())
+	if r.sending() == Evented {
+		r.logValue(e.Row(uint32(r.Tx.Command())), e.Append(nil))
 	}
 }
 
 // keepsKinds reports whether a write must not reach subscribers as one of another kind.
 func (w *Writer) keepsKinds(f *Frame) bool {
-	return w.Publishing.tellsKindsApart && f.Catalog.Format >= wire.Format10
+	return w.Publishing.tellsKindsApart && f.Catalog.Format == wire.Format10
 }
 
 // isSent is false for the writers of a rewrite or a build too.
@@ -56,7 +76,7 @@ func (w *Writer) logWrite(f *Frame, op keys.Op, key keys.Key, value []byte) {
 	if w.keepsKinds(f) && op != keys.Update && f.Tx.WrittenSince(key, txn.Outset) {
 		f.BeginEvents(w.Table.ID, key) // The net change would be an update, or nothing.
 	}
-	if !f.Pending().LogsEvents {
+	if f.sending() != Evented {
 		return
 	}
 	e := keys.Event{Kind: keys.FirstWrite, Write: keys.Write{Op: op, Key: key, Value: value}, Tables: []keys.Table{w.Table.ID}, Definition: w.Table.Renamings}

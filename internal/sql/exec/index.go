@@ -126,6 +126,9 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) (changed bool) {
 	if x.exclusive(values) && f.Get(f.entry, probe(cmp.Or(x.Index.Progress, x.Table.Progress))) != nil {
 		x.Refuse(f, values)
 	}
+	if x.Index.Unique {
+		x.noteHeir(f)
+	}
 	f.Write(keys.Insert, f.entry, f.key)
 	if len(f.oldEntry) > 0 {
 		x.noteEntry(f, keys.Update, f.entry)

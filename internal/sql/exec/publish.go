@@ -20,11 +20,13 @@ type Publishing struct {
 	logsSteps bool
 	// tellsKindsApart says that some publication sends one kind of write, and not another.
 	tellsKindsApart bool
+	// logsOldRows is the table's LogsOldRows.
+	logsOldRows bool
 }
 
 // PublishingOf returns nil if there is nothing to do, as for most tables that are not published.
 func PublishingOf(t *Table, refusal *pgerr.Error) *Publishing {
-	p := Publishing{refusal: refusal, logsSteps: t.Published() && t.HasUniqueIndex(), tellsKindsApart: t.PartlyPublished()}
+	p := Publishing{refusal: refusal, logsSteps: t.Published() && t.HasUniqueIndex(), tellsKindsApart: t.PartlyPublished(), logsOldRows: t.LogsOldRows()}
 	if t.Published() && t.RewrittenFrom != 0 {
 		p.rewrite = keys.Emptied(t.RewrittenFrom)
 	}
@@ -46,7 +48,7 @@ func (w *Writer) publish(f *Frame, key keys.Key) {
 
 // logSincePublished comes before a write, whose op is Update if the row is there. See keys.SincePublished.
 func (w *Writer) logSincePublished(f *Frame, key keys.Key, op keys.Op) {
-	if !w.Table.Published() || !slices.Contains(f.Pending().PublishedLate, w.Table.ID) || f.Pending().LogsEvents {
+	if !w.Table.Published() || f.Tx.Pending() == nil || !slices.Contains(f.Pending().PublishedLate, w.Table.ID) || f.sending() != Net {
 		return
 	}
 	if op == keys.Insert && !f.Tx.WrittenSince(key, txn.Outset) {
@@ -76,15 +78,17 @@ func (p *Publishing) before(f *Frame, w *Writer, key keys.Key) {
 	}
 	old, spaces := f.encode(nil, w.Table, f.Slots[w.Old:])
 	f.Check(f.Tx.Padded(spaces))
-	f.logValue(key, old)
+	for part := range keys.OldParts(key, old, keys.OldPartBytes) {
+		if f.Write(keys.Delete, part, nil); w.isSent() {
+			f.remark(remark{kind: oldPart})
+		}
+	}
 }
 
-// logValue leaves a value in the commit log alone. An empty one takes one part.
+// logValue leaves a value in the commit log alone.
 func (r *Run) logValue(row keys.Key, value []byte) {
-	for n := 0; n == 0 || len(value) > 0; n++ {
-		part := value[:min(len(value), keys.OldPartBytes)]
-		r.Write(keys.Delete, keys.AppendOldPart(make([]byte, 0, 16+len(row)+len(part)), row, n, part), nil)
-		value = value[len(part):]
+	for part := range keys.OldParts(row, value, keys.OldPartBytes) {
+		r.Write(keys.Delete, part, nil)
 	}
 }
 
@@ -93,7 +97,7 @@ func (w *Writer) logsOldRows(f *Frame) bool {
 }
 
 func (w *Writer) logsSteps(f *Frame) bool {
-	return w.Publishing != nil && w.Publishing.logsSteps && f.Catalog.Format >= wire.Format10 && !f.Pending().LogsEvents
+	return w.Publishing != nil && w.Publishing.logsSteps && f.Catalog.Format == wire.Format10 && f.sending() == Net
 }
 
 // logStep writes, so no two steps have one command.

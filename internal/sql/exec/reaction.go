@@ -128,9 +128,9 @@ type Pending struct {
 	Loads bool
 	// PublishedLate has the tables that it has written, and only then published.
 	PublishedLate []keys.Table
-	// LogsEvents says that it logs each keys.Event. Until then, Vacated has the published tables that it has changed and dropped.
-	LogsEvents bool
-	Vacated    *List[TableName]
+	// While Sending is Net, Vacated has the published tables that it has changed and dropped.
+	Sending Sending
+	Vacated *List[TableName]
 	// Barriers are those that an open transaction's writes have passed.
 	Barriers *List[Passage]
 	// NewTables counts those that it has created, emptied or rewritten.

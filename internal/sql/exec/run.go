@@ -229,6 +229,8 @@ type Run struct {
 	depth  int
 	// deepestWrite is the depth of the deepest frame that has written: see Tolerate.
 	deepestWrite int
+	// remarkText is room for most remarks.
+	remarkText [16]byte
 	// tallest is the greatest stack that a frame of the statement has had: see stackGrownBy.
 	tallest int
 	// unreported is the work that the Tx has yet to be told of.

@@ -186,7 +186,7 @@ func (w *Writer) insertRow(f *Frame) {
 	w.logWrite(f, keys.Insert, f.key, f.value)
 	w.logRebirth(f, f.key)
 	w.logSincePublished(f, f.key, keys.Insert)
-	f.Write(keys.Insert, f.key, f.value)
+	w.writeRow(f, keys.Insert, f.key, f.value)
 }
 
 // Update replaces the old row with the new, which has been validated.
@@ -196,7 +196,7 @@ func (w *Writer) Update(f *Frame) {
 	if w.KeyChanges {
 		if f.oldKey = t.appendKey(f.oldKey[:0], f.Slots[w.Old:]); !bytes.Equal(f.key, f.oldKey) {
 			w.logKeyChange(f, f.oldKey)
-			w.Delete(f)
+			w.remove(f, keys.Delete|moves)
 			w.Insert(f)
 			return
 		}
@@ -209,7 +209,7 @@ func (w *Writer) Update(f *Frame) {
 func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
 	w.publish(f, key)
 	w.logWrite(f, keys.Update, key, f.value)
-	f.Write(keys.Update, key, f.value)
+	w.writeRow(f, keys.Update, key, f.value)
 	f.Tx.Updated(changed)
 	if w.Delta != nil {
 		f.Tx.Commutative(key, w.Delta)
@@ -218,11 +218,13 @@ func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
 }
 
 // Delete removes the old row.
-func (w *Writer) Delete(f *Frame) {
+func (w *Writer) Delete(f *Frame) { w.remove(f, keys.Delete) }
+
+func (w *Writer) remove(f *Frame, op keys.Op) {
 	f.oldKey = w.Table.appendKey(f.oldKey[:0], f.Slots[w.Old:])
 	w.publish(f, f.oldKey)
 	w.logWrite(f, keys.Delete, f.oldKey, nil)
-	f.Write(keys.Delete, f.oldKey, nil)
+	w.writeRow(f, op, f.oldKey, nil)
 	w.maintain(f, true, false)
 }
 

@@ -45,7 +45,8 @@ type encoder struct {
 	commit *txn.Commit
 	// next is the position of the commit's next change, or 0 until its Begin has been sent.
 	next LSN
-	sent int
+	// sent counts its changes so far, and most is as for positionOf.
+	sent, most int
 	// emptied are the tables of a Truncate that has yet to be sent. Those that refer to each other must be in one.
 	emptied []uint32
 	// emptiedWith has all the options with which the commit has emptied each table so far.
@@ -72,14 +73,15 @@ func (e *encoder) send(data []byte) {
 
 // begin is put off until a commit's first change, since most may have none that is published.
 func (e *encoder) begin() {
-	e.sent, e.next, e.emptiedWith = 0, positionOf(e.commit, 0), nil
+	e.sent, e.most, e.emptiedWith = 0, keys.MostChanges(e.commit.Writes), nil
+	e.next = positionOf(e.commit, e.most, 0)
 	m := network.AppendUint64(append(e.buf, 'B'), uint64(e.commit.Timestamp))
 	e.send(network.AppendUint32(appendTime(m, e.commitTime()), e.xid()))
 }
 
 func (e *encoder) advance() {
 	e.sent++
-	e.next = positionOf(e.commit, e.sent)
+	e.next = positionOf(e.commit, e.most, e.sent)
 }
 
 func (e *encoder) end() {
@@ -211,7 +213,7 @@ func (e *encoder) appendChange(m []byte, r *relation, c *changefeed.Change) []by
 	case c.Op == keys.Insert:
 	case c.Old != nil && r.table.Replication.Identity == catalog.ByWholeRow:
 		m = e.appendTuple(m, oldTuple, r, r.oldRow)
-	case c.Op == keys.Delete || c.Old != nil && r.identityChanged():
+	case c.Op == keys.Delete || hasOldRow(c) && r.identityChanged():
 		m = e.appendTuple(m, keyTuple, r, r.oldRow)
 	}
 	if c.Op != keys.Delete {

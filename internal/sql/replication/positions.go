@@ -8,9 +8,9 @@ import (
 // As in PostgreSQL, each change has a position of its own, below its commit's. Debezium resumes after the first change that has the
 // position which it stored, so two commits must not share one. And some readers order a row's versions by them, so they stay near their commit.
 
-// positionOf returns that of a commit's change number n. A commit has no more changes than writes.
-func positionOf(commit *txn.Commit, n int) LSN {
-	room := len(commit.Writes)
+// positionOf returns that of a commit's change number n. changes is the keys.MostChanges of its Writes.
+func positionOf(commit *txn.Commit, changes, n int) LSN {
+	room := changes
 	if commit.Staged != nil {
 		room += commit.Staged.MostWrites
 	}

@@ -17,7 +17,7 @@ func TestChangesOfCloseCommitsHavePositionsOfTheirOwn(t *testing.T) {
 		}
 		last := LSN(0)
 		for n := range commit.Writes {
-			at := positionOf(commit, n)
+			at := positionOf(commit, len(commit.Writes), n)
 			if taken[at] || at <= last || at >= LSN(commit.Timestamp) {
 				t.Fatalf("change %d of commit %d is at %s, after %s; taken: %v", n, i, at, last, taken[at])
 			}
@@ -30,7 +30,7 @@ func TestChangesOfCloseCommitsHavePositionsOfTheirOwn(t *testing.T) {
 // These are what 0.1.0 sent, and its readers may hold.
 func TestCommitsOfFormat9KeepTheirPositions(t *testing.T) {
 	for writes, below := range map[int]LSN{3: 2, 1000: 4008} {
-		if at := positionOf(&txn.Commit{Timestamp: 1 << 60, Writes: make([]keys.Write, writes)}, 1); at != 1<<60-below {
+		if at := positionOf(&txn.Commit{Timestamp: 1 << 60, Writes: make([]keys.Write, writes)}, writes, 1); at != 1<<60-below {
 			t.Errorf("the second of %d changes is %d below its commit", writes, 1<<60-at)
 		}
 	}

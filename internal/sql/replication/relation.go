@@ -92,13 +92,15 @@ func (r *relation) load(run *exec.Run, c *changefeed.Change) keys.Op {
 	if c.Value != nil {
 		fail.Must(r.table.Codec.Decode(r.row, nil, c.Key, c.Value))
 	}
+	oldKey := c.Key
 	if c.OldKey != nil {
-		fail.Must(r.table.Codec.Decode(r.oldRow, nil, c.OldKey, c.Old))
-	} else if c.Old != nil {
-		fail.Must(r.table.Codec.Decode(r.oldRow, nil, c.Key, c.Old))
-	} else if c.Op == keys.Delete {
+		oldKey = c.OldKey
+	}
+	if c.Old != nil {
+		fail.Must(r.table.Codec.Decode(r.oldRow, nil, oldKey, c.Old))
+	} else if hasOldRow(c) {
 		clear(r.oldRow)
-		fail.If(r.table.Codec.DecodeWholeKey(r.oldRow, c.Key))
+		fail.If(r.table.Codec.DecodeWholeKey(r.oldRow, oldKey))
 	}
 	filters := r.filters[c.Op]
 	if filters == nil {
@@ -109,7 +111,7 @@ func (r *relation) load(run *exec.Run, c *changefeed.Change) keys.Op {
 	}
 	is := c.Value != nil && passes(r.row)
 	was := is && c.Op == keys.Update // Without an old row the filter reads only the key, which stays.
-	if c.Old != nil || c.Op == keys.Delete {
+	if hasOldRow(c) {
 		was = passes(r.oldRow)
 	}
 	switch {
@@ -121,6 +123,11 @@ func (r *relation) load(run *exec.Run, c *changefeed.Change) keys.Op {
 		return keys.Insert
 	}
 	return 0
+}
+
+// hasOldRow reports whether load fills oldRow, if only with the key.
+func hasOldRow(c *changefeed.Change) bool {
+	return c.Old != nil || c.OldKey != nil || c.Op == keys.Delete
 }
 
 func columnsOf(t *exec.Table, o catalog.Outlet) (columns []column) {

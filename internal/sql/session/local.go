@@ -109,6 +109,8 @@ func (noDatabase) Rely([]keys.Definition)                             {}
 func (noDatabase) Padded(int) error                                   { return nil }
 func (noDatabase) Commutative(keys.Key, []byte)                       {}
 func (noDatabase) Updated(keys.ColumnMask)                            {}
+func (noDatabase) Remark([]byte) bool                                 { return false }
+func (noDatabase) EachRemark(txn.RemarkVisitor) error                 { return nil }
 func (noDatabase) Surveyor() txn.Surveyor                             { return nil }
 func (noDatabase) Resources() txn.Resources                           { return nil }
 func (noDatabase) Pending() any                                       { return nil }

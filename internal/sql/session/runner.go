@@ -236,12 +236,20 @@ func (r *runner) settle() error {
 	return r.endOverrides(r.x.Settle(r.op.endsQuery))
 }
 
-// settleAndFinish is settle, and then finishes the surveys.
+// settleAndFinish is settle, and then finishes the surveys and writes any journal.
 func (r *runner) settleAndFinish() error {
 	if err := r.settle(); err != nil {
 		return err
 	}
-	return r.x.FinishSurveys()
+	if err := r.x.FinishSurveys(); err != nil {
+		return err
+	}
+	return r.writeJournal()
+}
+
+func (r *runner) writeJournal() error {
+	r.x.SetTx(r.tx) // The transaction may have become READ ONLY since it wrote.
+	return r.x.WriteJournal()
 }
 
 // giveBack returns the answer of a rerun that needs its gateway.

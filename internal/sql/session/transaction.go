@@ -188,6 +188,8 @@ func (s *Session) settleOpen() error {
 	}
 	if err == nil && exec.PendingOf(s.open).HasSurveys() {
 		err = r.settleAndFinish() // Outside a statement that locks, the snapshot is free to move.
+	} else if err == nil {
+		err = r.writeJournal()
 	}
 	if err == nil {
 		err = r.guardBarriers()

@@ -15,3 +15,14 @@ func TestSwapOfFormat9IsNotSplitUnderUnlikeFilters(t *testing.T) {
 			FROM pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', '`+publications+"')", kinds)
 	}
 }
+
+// A commit of format 10 has no journal, and is sent as 0.2.0 sends it.
+func TestSwapOfFormat10IsSentByItsSteps(t *testing.T) {
+	s, finalize := upgradingServer(t)
+	c := s.connect("tidewater", "tidewater")
+	c.must("CREATE TABLE ranks (id int PRIMARY KEY, rank int UNIQUE)", "INSERT INTO ranks VALUES (1, 1), (2, 2)")
+	finalize()
+	c.must("CREATE PUBLICATION p FOR TABLE ranks", createSlot, "UPDATE ranks SET rank = -rank; UPDATE ranks SET rank = 3 + rank",
+		"INSERT INTO ranks VALUES (3, 3); DELETE FROM ranks WHERE id = 3")
+	c.gives(messageKinds, "| BUUUUC |")
+}

@@ -1,10 +1,6 @@
 package sqltest
 
-import (
-	"testing"
-
-	"tidewater/internal/base/knownbug"
-)
+import "testing"
 
 // messageKinds gives a letter for each message that slot s has for publication p, but for those that describe a table.
 const messageKinds = `SELECT string_agg(chr(get_byte(data, 0)), '') FILTER (WHERE chr(get_byte(data, 0)) <> 'R')
@@ -18,7 +14,7 @@ func TestTruncateOnlyOfAnEmptyTableIsPublished(t *testing.T) {
 		"TRUNCATE ONLY t; INSERT INTO t VALUES (1)":                              "BTIC",
 		"TRUNCATE ONLY t; INSERT INTO t SELECT generate_series(1, 2)":            "BTIIC",
 		"TRUNCATE ONLY t; INSERT INTO t VALUES (1); TRUNCATE ONLY t":             "BTITC",
-		"INSERT INTO u VALUES (1); TRUNCATE ONLY t; INSERT INTO t VALUES (1)":    "BTIIC",
+		"INSERT INTO u VALUES (1); TRUNCATE ONLY t; INSERT INTO t VALUES (1)":    "BITIC",
 		"TRUNCATE ONLY t; INSERT INTO t VALUES (1); ALTER TABLE t RENAME TO was": "BTIC",
 		"TRUNCATE ONLY t; DROP TABLE t":                                          "BTC",
 		"SAVEPOINT a; TRUNCATE ONLY t; ROLLBACK TO a; INSERT INTO t VALUES (1)":  "BIC",
@@ -86,7 +82,41 @@ func TestRowFilterJudgesARowAsItWasInserted(t *testing.T) {
 			c := newServer(t).connect("tidewater", "tidewater")
 			c.must("CREATE TABLE t (k int PRIMARY KEY, v int)", "CREATE PUBLICATION p FOR TABLE t WHERE (v > 5) WITH (publish = 'insert')", createSlot,
 				statements, messageKinds)
-			knownbug.Always(t, "insertion-is-sent-with-its-later-update", c.lacks(messageKinds, "| "+kinds+" |"))
+			c.gives(messageKinds, "| "+kinds+" |")
 		})
 	}
+}
+
+func TestEveryChangeOfARowIsSentInItsOrder(t *testing.T) {
+	for statements, kinds := range map[string]string{
+		"INSERT INTO t VALUES (3, 3); DELETE FROM t WHERE k = 3":                                             "BIDC",
+		"UPDATE t SET v = v + 10 WHERE k = 1; INSERT INTO t VALUES (3, 3); UPDATE t SET v = v + 10":          "BUIUUUC",
+		"DELETE FROM t WHERE k = 1; INSERT INTO t VALUES (1, 5)":                                             "BDIC",
+		"UPDATE t SET k = 5 WHERE k = 1":                                                                     "BUC",
+		"INSERT INTO t VALUES (3, 3); UPDATE t SET v = 9 WHERE k = 1; INSERT INTO t VALUES (4, 1)":           "BIUIC",
+		"SELECT FROM t WHERE k = 1; INSERT INTO t VALUES (3, 3); DELETE FROM t WHERE k = 1":                  "BIDC",
+		"INSERT INTO t VALUES (3, 3); SAVEPOINT s; DELETE FROM t; ROLLBACK TO s":                             "BIC",
+		"INSERT INTO t VALUES (3, 3); SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; DELETE FROM t":              "BIDDDC",
+		"INSERT INTO t VALUES (3, 3); DELETE FROM t WHERE k = 3; TRUNCATE t; INSERT INTO t VALUES (1)":       "BIDTIC",
+		"CREATE TABLE u AS SELECT 1 AS k; INSERT INTO t VALUES (3, 3); DELETE FROM t WHERE k = 3":            "BIIDC",
+		"INSERT INTO t VALUES (3, 3); DELETE FROM t WHERE k = 3; SET TRANSACTION READ ONLY; SELECT random()": "BIDC",
+	} {
+		for name, messages := range map[string][]string{"one message": {"BEGIN; " + statements + "; COMMIT"}, "a block": {"BEGIN", statements, "COMMIT"}} {
+			t.Run(statements+" in "+name, func(t *testing.T) {
+				c := newServer(t).connect("tidewater", "tidewater")
+				c.must("CREATE TABLE t (k int PRIMARY KEY, v int UNIQUE)", "INSERT INTO t VALUES (1, 1), (2, 2)", "CREATE PUBLICATION p FOR ALL TABLES", createSlot)
+				c.must(messages...)
+				c.gives(messageKinds, "| "+kinds+" |")
+			})
+		}
+	}
+}
+
+// A reader that resumes at a position would otherwise miss or repeat a change.
+func TestChangesOfOneRowHavePositionsOfTheirOwn(t *testing.T) {
+	c := newServer(t).connect("tidewater", "tidewater")
+	c.must("CREATE TABLE t (k int PRIMARY KEY, v int)", "INSERT INTO t VALUES (1, 1)", "CREATE PUBLICATION p FOR TABLE t", createSlot,
+		"DO 'BEGIN FOR i IN 1..3000 LOOP UPDATE t SET v = i; END LOOP; END'")
+	c.gives(`SELECT count(DISTINCT lsn) FILTER (WHERE chr(get_byte(data, 0)) = 'U')
+		FROM pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')`, "| 3000 |")
 }

@@ -14,13 +14,16 @@ type Record struct {
 	Command uint32
 	// Number counts the writes before this one.
 	Number int
+	// Remark is the caller's, or empty.
+	Remark []byte
 }
 
 func appendRecord(buf []byte, r *Record) []byte {
 	buf = append(binary.AppendUvarint(buf, uint64(len(r.Key))), r.Key...)
 	buf = binary.AppendUvarint(append(buf, byte(r.Op)), uint64(r.Changed))
 	buf = binary.AppendUvarint(binary.AppendUvarint(buf, uint64(r.Command)), uint64(r.Number))
-	return append(binary.AppendUvarint(buf, uint64(len(r.Value))), r.Value...)
+	buf = append(binary.AppendUvarint(buf, uint64(len(r.Value))), r.Value...)
+	return append(buf, 0) // SetRemark replaces this length.
 }
 
 func number(data []byte) (uint64, []byte) {
@@ -48,6 +51,8 @@ func (r *Record) parse(data []byte) []byte {
 	if r.Value = data[:n:n]; r.Op == 0 || r.Op == keys.Delete {
 		r.Value = nil
 	}
+	n, data = number(data[n:])
+	r.Remark = data[:n:n]
 	return data[n:]
 }
 

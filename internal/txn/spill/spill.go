@@ -97,7 +97,7 @@ func (l *Log) Add(w keys.Write, command uint32) error {
 		return l.err
 	}
 	b, offset := &l.buckets[w.Key.Bucket()], len(l.newest)+4
-	l.newest = appendRecord(append(l.newest, 0, 0, 0, 0), &Record{w, command, l.count})
+	l.newest = appendRecord(append(l.newest, 0, 0, 0, 0), &Record{Write: w, Command: command, Number: l.count})
 	if b.marks = append(b.marks, markOf(w.Key, uint32(offset))); l.indexed {
 		l.index(offset)
 	}
@@ -153,6 +153,10 @@ func (l *Log) SetChanged(changed keys.ColumnMask) {
 	_, rest = number(l.newest[at:])
 	var room [binary.MaxVarintLen64]byte
 	l.newest = slices.Replace(l.newest, at, len(l.newest)-len(rest), binary.AppendUvarint(room[:0], uint64(changed))...)
+	l.resizeLast()
+}
+
+func (l *Log) resizeLast() {
 	marks := l.buckets[keyAt(l.newest[l.last:]).Bucket()].marks
 	marks[len(marks)-1].size = uint32(len(l.newest) - l.last)
 }

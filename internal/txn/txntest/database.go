@@ -190,7 +190,7 @@ func (db *Database) commit(t *tx) (clock.Timestamp, error) {
 		}
 		r.versions, db.written[w.Key.Table()] = append(r.versions, version{at, w.Value}), at
 	}
-	db.commits = append(db.commits, txn.Commit{Start: t.start, Timestamp: at, Name: name, Writes: writes})
+	db.commits = append(db.commits, txn.Commit{Start: t.start, Timestamp: at, Name: name, Writes: writes, InOrder: true})
 	return at, nil
 }
 

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewater/internal/base/shortcut"
+)
+
+const peekSlot = "pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')"
+
+// Writers at all sites add to one row, and pass an event through an outbox. Whatever decides them, each sum is sent once.
+func TestJournalHasWhatTheAttemptThatCountedWrote(t *testing.T) {
+	t.Parallel()
+	const rounds = 4
+	for _, calls := range []shortcut.Mode{shortcut.Off, shortcut.Forced} {
+		script(t, func(s *stage) {
+			east, central, west := s.connect(s.east), s.connect(s.central), s.connect(s.west)
+			east.run("CREATE TABLE totals (id int PRIMARY KEY, sum int); INSERT INTO totals VALUES (1, 0); CREATE TABLE outbox (id int PRIMARY KEY)")
+			east.run(`CREATE FUNCTION pay(event int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+				UPDATE totals SET sum = sum + 1 WHERE id = 1; INSERT INTO outbox VALUES (event); DELETE FROM outbox WHERE id = event; END $$`)
+			east.run("CREATE PUBLICATION p FOR ALL TABLES")
+			east.run("SELECT slot_name FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+			writers := []*terminal{east, central, west}
+			for round := range rounds {
+				for i, w := range writers {
+					w.send(fmt.Sprintf("SELECT pay(%d)", round*len(writers)+i))
+				}
+				for _, w := range writers {
+					w.gets("")
+				}
+			}
+			got := east.aside("SELECT count(DISTINCT data) FROM " + peekSlot + " WHERE chr(get_byte(data, 0)) IN ('I', 'U', 'D')").value()
+			s.expect(got == fmt.Sprint(3*rounds*len(writers)), "each commit has three changes of its own, but there are %s in all", got)
+		}, withSQL, func(s *shape) { s.shortcuts[shortcut.Calls] = calls })
+	}
+}
+
+// A journal has far more changes than keys.
+func TestChangesOfCloseJournalsHavePositionsOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	const writers, updates = 6, 300
+	for _, wholeWrites := range []int{1 << 20, 0} {
+		script(t, func(s *stage) {
+			reader := s.connect(s.east)
+			reader.run("CREATE TABLE totals (id int PRIMARY KEY, sum int); INSERT INTO totals SELECT generate_series(0, %d), 0", writers)
+			reader.run("CREATE PUBLICATION p FOR TABLE totals")
+			reader.run("SELECT slot_name FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+			var all [writers]*terminal
+			for i := range all {
+				all[i] = s.connect(s.east)
+			}
+			s.east.process.cores.Gateway.Sizes.WholeWrites = wholeWrites
+			for i, w := range all {
+				w.run("BEGIN; DO 'BEGIN FOR n IN 1..%d LOOP UPDATE totals SET sum = n WHERE id = %d; END LOOP; END'", updates, i)
+			}
+			for _, w := range all {
+				w.send("COMMIT")
+			}
+			for _, w := range all {
+				w.gets("")
+			}
+			got := reader.aside("SELECT count(DISTINCT lsn) FROM " + peekSlot + " WHERE chr(get_byte(data, 0)) IN ('U', 'C')").value()
+			s.expect(got == fmt.Sprint(writers*(updates+1)), "each change and each commit has a position, but there are %s", got)
+		}, withSQL, coarse)
+	}
+}
