@@ -59,10 +59,10 @@ type conn struct {
 	session *session.Session
 
 	// reading is held to read the stream after the login, and guards the next two. readAhead was read while a statement
-	// ran, and readTerminate says that the input so far ends with Terminate.
-	reading       sync.Mutex
-	readAhead     []byte
-	readTerminate bool
+	// ran, and lastRead is how the input so far ends.
+	reading   sync.Mutex
+	readAhead []byte
+	lastRead  [headerLen]byte
 	// in[taken:] has been read and not yet handled.
 	in    []byte
 	taken int

@@ -1,7 +1,9 @@
 package pgwire_test
 
 import (
+	"bytes"
 	"crypto/tls"
+	"net"
 	"strings"
 	"testing"
 
@@ -72,6 +74,25 @@ func TestOnlyAClientThatSaysGoodbyeHasItsStatementFinished(t *testing.T) {
 	watcher.must("SELECT pg_advisory_unlock(1)")
 	eventually(t, "the others have ended", func() bool { return n.Connections() == 1 })
 	watcher.expect("(1)\n(2)\nSELECT 2", "SELECT * FROM t ORDER BY id")
+}
+
+func TestLongInputBeforeAGoodbyeIsRun(t *testing.T) {
+	n := start(t, false, nil)
+	watcher := connect(t, n.url)
+	watcher.must("CREATE TABLE t (memo text); SELECT pg_advisory_lock(1)")
+	polite, failed := connect(t, n.url), connect(t, n.url)
+	polite.begin(n, "SELECT pg_advisory_xact_lock_shared(1)")
+	insert := frame('Q', "INSERT INTO t VALUES ('"+strings.Repeat("x", 1000)+"')\x00")
+	polite.write(append(bytes.Repeat(insert, 70), frame('X', "")...))
+	if err := polite.conn.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	failed.begin(n, "SELECT pg_advisory_xact_lock_shared(1)")
+	failed.conn.Close()
+	eventually(t, "the statement of the client that failed is stopped", func() bool { return n.Connections() <= 2 })
+	watcher.must("SELECT pg_advisory_unlock(1)")
+	eventually(t, "the other has ended", func() bool { return n.Connections() == 1 })
+	watcher.expect("(70)\nSELECT 1", "SELECT count(*) FROM t")
 }
 
 func TestNumbersOfLaterReleasesAreRead(t *testing.T) {

@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"bytes"
 	"io"
 	"time"
 
@@ -51,7 +50,7 @@ func (s *Server) slowConns() (slow []*conn) {
 }
 
 // terminate is the whole of a Terminate message.
-var terminate = []byte{msgTerminate, 0, 0, 0, 4}
+var terminate = [headerLen]byte{msgTerminate, 0, 0, 0, 4}
 
 // saidGoodbye reports whether a client that has hung up sent Terminate last. Such a client has not failed, and what it sent
 // before runs to its end, as in PostgreSQL. That costs no more than if it had stayed, and its connection still counts.
@@ -60,12 +59,17 @@ func (c *conn) saidGoodbye() bool {
 		return true // Its statement has just ended, or an earlier call will decide.
 	}
 	defer c.reading.Unlock()
-	rest, _ := io.ReadAll(io.LimitReader(c.stream, int64(largeBuffer-len(c.readAhead)))) // No input is awaited, and fill will meet any error again.
-	if len(rest) > 0 {
-		c.readAhead = append(c.readAhead, rest...)
-		c.readTerminate = bytes.HasSuffix(c.readAhead, terminate)
-	}
-	return c.readTerminate
+	// All that is left has arrived, so this waits for nothing, and takes only the memory that the socket gives up. fill will meet any error again.
+	rest, _ := io.ReadAll(c.stream)
+	c.readAhead = append(c.readAhead, rest...)
+	c.noteRead(rest)
+	return c.lastRead == terminate
+}
+
+// noteRead keeps the last bytes, since a read may end within a Terminate.
+func (c *conn) noteRead(data []byte) {
+	data = data[max(len(data)-headerLen, 0):]
+	copy(c.lastRead[copy(c.lastRead[:], c.lastRead[len(data):]):], data)
 }
 
 // read is the stream's Read, but begins with what saidGoodbye has taken.
@@ -78,6 +82,6 @@ func (c *conn) read(p []byte) (n int, err error) {
 		return n, nil
 	}
 	n, err = c.stream.Read(p)
-	c.readTerminate = bytes.HasSuffix(p[:n], terminate)
+	c.noteRead(p[:n])
 	return n, err
 }
