@@ -271,9 +271,12 @@ func (g *Gateway) startHistory(call *historyCall) {
 	g.reviewHistories(g.board.View.Load(), g.env.Now())
 }
 
+// receiveHistory passes on to the frontier what no question of its own accounts for. That asks for the pieces which its store lacks, and holders answer only here.
 func (g *Gateway) receiveHistory(m *commitlog.History) {
+	isOwn := false
 	for _, call := range g.histories {
 		for i := range call.questions {
+			isOwn = isOwn || call.questions[i].wasAskedAs(m.ID)
 			switch q := &call.questions[i]; {
 			case q.answer != nil:
 			case q.coming.holder != "" && q.coming.probeID == m.ID:
@@ -292,6 +295,9 @@ func (g *Gateway) receiveHistory(m *commitlog.History) {
 				q.ID, q.due = 0, 0
 			}
 		}
+	}
+	if !isOwn {
+		g.env.Post(actor.Frontier, m)
 	}
 	g.reviewHistories(g.board.View.Load(), g.env.Now())
 }

@@ -8,7 +8,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | kind | bug |
 | --- | --- |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
-| hang | [A bad piece that the other stores have moved hides sound rows, and no store is repaired](bad-piece-that-others-have-moved.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
 | hang | [A namesake that comes or goes in a role's schema aborts the writers that have no schema of their own](namesake-in-a-roles-schema-aborts-writers.md) |
@@ -95,6 +94,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [Transactions counted too few rows, committed duplicates into a unique key, and confirmed rows vanished from its index](hand-over-empties-index-scan.md) |
 | lost data | [A slot was called lost, and the archiver gave up, while the holders of their log were only down](history-is-called-lost-while-its-holders-are-down.md) |
 | lost data | [A writer committed half of what an unfinished index's function had done](index-build-commits-half-a-function.md) |
+| lost data | [Statements that a client sent before its Terminate were dropped](input-before-a-terminate-is-dropped.md) |
 | lost data | [A subscriber got net changes: no event of an outbox, and an insertion filtered by its later update](insertion-is-sent-with-its-later-update.md) |
 | lost data | [A large commit sent nothing from before a `TRUNCATE` that was itself not sent](large-commit-drops-changes-before-an-unsent-truncate.md) |
 | lost data | [An ALTER TABLE with a rewrite and another action changed all earlier commits](later-rewrite-changes-earlier-commits.md) |
@@ -530,6 +530,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [The archiver never reported a gap within a large commit](archiver-never-reports-lost-pieces.md) |
 | hang | [A backup took a round trip for each table in each bucket of a node that was down](backup-crawls-while-a-node-is-down.md) |
 | hang | [Bad rows next to each other in different sites kept every store from being repaired](bad-neighbours-block-repair.md) |
+| hang | [A bad piece that the other stores have moved hides sound rows, and no store is repaired](bad-piece-that-others-have-moved.md) |
 | hang | [Different bad pieces in each site kept every store from being repaired](bad-pieces-block-repair.md) |
 | hang | [Statements that changed a few dozen hot rows waited for seconds, and so did everybody else](batches-starved-on-hot-rows.md) |
 | hang | [After a large commit, every insert read a store for an hour](bulk-load-makes-every-insert-read-a-store-for-an-hour.md) |

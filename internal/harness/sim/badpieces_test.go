@@ -2,13 +2,11 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/wire"
 )
 
@@ -97,11 +95,16 @@ func TestBadNeighboursUnderLargeCommitsLoseNoRow(t *testing.T) {
 	}, withSQL)
 }
 
-// East alone can read one row, and has a bad piece of a large commit that wrote another. The other sites have moved that commit.
+// East alone can read one row, and has a bad piece of a large commit that wrote another, or that very row. The other sites have moved that commit.
 func TestBadPieceThatOthersHaveMovedHidesNoRow(t *testing.T) {
 	t.Parallel()
+	for updated, want := range map[string]string{"id > 1": "original second second", "id < 3": "second second original"} {
+		t.Run(updated, func(t *testing.T) { spoilMovedPiece(t, updated, want) })
+	}
+}
+
+func spoilMovedPiece(t *testing.T, updated, want string) {
 	isPiece := func(row pair) bool { return keys.Key(row.key).Table() == keys.PieceTable }
-	var evidence error
 	script(t, func(s *stage) {
 		c, others := s.connect(s.east), s.others(only(s.east))
 		c.run("CREATE TABLE batch (lot int, id int, note text, PRIMARY KEY (lot, id))")
@@ -117,7 +120,7 @@ func TestBadPieceThatOthersHaveMovedHidesNoRow(t *testing.T) {
 		heal := s.dropAll(s.machines, s.machines, "copyReply")
 		s.east.disk.engine.rot(elsewhere[0].key)
 		s.east.disk.engine.scrubbed = true
-		c.run("UPDATE batch SET note = 'second' WHERE id > 1")
+		c.run("UPDATE batch SET note = 'second' WHERE %s", updated)
 		s.runFor(2 * time.Second)
 		s.within(time.Minute, "the others have moved the update", func() bool {
 			return !slices.ContainsFunc(others, func(m *machine) bool { return slices.ContainsFunc(m.disk.engine.newest(), isPiece) })
@@ -136,12 +139,9 @@ func TestBadPieceThatOthersHaveMovedHidesNoRow(t *testing.T) {
 		s.east.kill() // Its replacement is lost, which may have had those rows already.
 		heal()
 		s.east.start()
-		if !s.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(s.machines, (*machine).hasBadBlocks) }) {
-			evidence = errors.New("a minute later some store is still damaged, although each row is sound in some site")
-		}
-		for _, m := range others {
-			clear(m.disk.engine.bad) // So the run can end well.
+		s.within(time.Minute, "all stores are sound", func() bool { return !slices.ContainsFunc(s.machines, (*machine).hasBadBlocks) })
+		for _, m := range s.machines {
+			s.connect(m).run("DO $$ BEGIN IF (SELECT string_agg(note, ' ' ORDER BY id) FROM batch) <> '%s' THEN RAISE 'wrong rows'; END IF; END $$", want)
 		}
 	}, withSQL)
-	knownbug.Always(t, "bad-piece-that-others-have-moved", evidence)
 }

@@ -63,6 +63,7 @@ type Follower struct {
 	// fromTheStart says that the store was empty when the process began, and has skipped no commits since.
 	fromTheStart bool
 
+	search      gapSearch
 	punctuality punctuality
 	replay      replayPace
 	quarantines cluster.QuarantineWatch
@@ -111,6 +112,8 @@ func (f *Follower) Handle(from cluster.Process, message any) {
 				f.receive(s, from.Node, m)
 			}
 		}
+	case *commitlog.History:
+		f.receivePieces(m)
 	case *transport.Trickling:
 		for _, s := range f.sources {
 			s.noteTrickle(m, f.board.View.Load(), f.env.Now())
@@ -192,6 +195,7 @@ func (f *Follower) Flush() time.Duration {
 		f.tend(s, view, now)
 		wait = min(wait, f.challenge(s, view, now))
 	}
+	f.searchForGaps(view, now)
 	f.verifier.Flush(view, now)
 	f.server.Flush()
 	if now < f.replay.paidAt {

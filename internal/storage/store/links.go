@@ -198,7 +198,7 @@ func isPiece(key keys.Key) bool { return len(key) >= keys.HeaderLen && key.Table
 // linkGrace is how long after a large commit the logs keep its pieces, for those who follow the change feed.
 const linkGrace = time.Minute
 
-// StagedAfter returns a timestamp below the pieces of all stages that are open, or have just been linked.
+// StagedAfter returns a timestamp below the pieces of all stages that are open, have just been linked, or have yet to be moved.
 func (s *Store) StagedAfter() clock.Timestamp { return s.stages.after }
 
 // tendStages forgets old stages, and sees to it that links are being moved.
@@ -207,6 +207,9 @@ func (s *Store) tendStages(view *cluster.View, now time.Duration) {
 	s.stages.copiedElsewhere = s.condition == damaged && s.salvage.Without(soundBuckets(view)).Empty()
 	if w := &s.stages; w.sweep.Due(now, time.Second) {
 		w.after = cluster.Never
+		for _, l := range copyOf(s.written.staging).links {
+			w.after = min(w.after, l.ID.After())
+		}
 		for id, end := range w.recent {
 			switch open := end.at == 0; {
 			case open && id.Epoch() < s.epoch, max(end.at, id.After().Add(tombstoneAge)) < horizon(s.Frontier()):

@@ -19,6 +19,7 @@ import (
 // A read of a row needs a piece of each link to its table, and a bad piece cannot be moved. So with another bad piece in each
 // site, no store could give that row, although nothing is lost. A store therefore fetches the pieces that it cannot read from
 // the others, and reads around its bad blocks with those patches. A store that has moved the pieces needs none, and gives the rows.
+// Where that is not enough, the pieces come from the logs: see gaps.go.
 
 const (
 	// maxPatchBytes has room for all fragments of a very large value. Older patches are dropped, and fetched again if need be.
@@ -52,6 +53,8 @@ type patches struct {
 	all    []*patch
 	size   int
 	wanted []wantedPatch
+	// missed are of one stage, and have been asked for in vain.
+	missed []keys.Key
 }
 
 type wantedPatch struct {
@@ -81,9 +84,14 @@ func (ps *patches) add(p *patch) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	before := len(ps.wanted)
-	if ps.wanted = slices.DeleteFunc(ps.wanted, func(w wantedPatch) bool { return p.Contains(w.from) }); len(ps.wanted) == before {
-		return
+	if ps.wanted = slices.DeleteFunc(ps.wanted, func(w wantedPatch) bool { return p.Contains(w.from) }); len(ps.wanted) < before {
+		ps.keep(p)
 	}
+}
+
+// keep is for a caller that holds the lock.
+func (ps *patches) keep(p *patch) {
+	ps.missed = slices.DeleteFunc(ps.missed, p.Contains)
 	for ps.all, ps.size = append(ps.all, p), ps.size+p.size(); ps.size > maxPatchBytes; ps.all = slices.Delete(ps.all, 0, 1) {
 		ps.size -= ps.all[0].size()
 	}
@@ -96,6 +104,8 @@ func (ps *patches) due(now time.Duration) (due []keys.Key) {
 	for i := range ps.wanted {
 		if w := &ps.wanted[i]; w.until == 0 {
 			w.until, due = now+patchTimeout, append(due, w.from)
+		} else if w.until <= now && !slices.ContainsFunc(ps.all, func(p *patch) bool { return p.Contains(w.from) }) {
+			ps.noteMissed(w.from)
 		}
 	}
 	ps.wanted = slices.DeleteFunc(ps.wanted, func(w wantedPatch) bool { return w.until <= now })
@@ -105,7 +115,7 @@ func (ps *patches) due(now time.Duration) (due []keys.Key) {
 func (ps *patches) forget() {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.all, ps.size, ps.wanted = nil, 0, nil
+	ps.all, ps.size, ps.wanted, ps.missed = nil, 0, nil, nil
 }
 
 // askForPatches asks all other stores that have the bucket, since none says which links it has yet to move.
