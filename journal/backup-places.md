@@ -21,7 +21,7 @@ The package `place` knows nothing of what a file holds, so backups and archives 
 ## What we nearly got wrong
 
 - The S3 client takes `io.ErrUnexpectedEOF` from its reader for the end of the content, and that is just what a broken connection to a node gives. So a writer's error never reaches it as it is.
-- The client also completes an upload after 10,000 parts, whatever is left. We fail there, at 625 GiB.
+- The client also completes an upload after 10,000 parts, whatever is left. We fail there, at 644 GiB.
 - `--key-file "$KEY"`, with the variable unset, would have written a plain file.
 
 ## Measured

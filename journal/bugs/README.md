@@ -591,6 +591,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a ragged power loss, eight nodes waited for a ninth that they did not need](ragged-power-loss-leaves-eight-nodes-waiting.md) |
 | hang | [The removal of a dead node waited for a second one, for history that nobody had](removal-waits-for-a-second-dead-holder.md) |
 | hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
+| hang | [A restore never ended once its scratch folder was full](restore-hangs-on-a-full-scratch-disk.md) |
 | hang | [Over narrow links, `tidewater restore` stalled the new cluster and gave up](restore-stalls-narrow-links.md) |
 | hang | [With each link down one way, all nodes could stay cut off for good](ring-of-cuts-closes-before-a-relay.md) |
 | hang | [Commits stopped while each of the three links was down one way](ring-of-cuts-stops-commits.md) |
@@ -633,6 +634,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
 | promise | [A bad block among old versions kept a store from moving any large commit](bad-block-stops-the-move-of-large-commits.md) |
 | promise | [A parameter that its type could not read was refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
+| promise | [The ballast kept no room on a file system that only pretends to allocate](ballast-is-only-pretended.md) |
 | promise | [The ballast of a lab's nodes took their shared disk](ballast-of-a-lab-takes-a-shared-disk.md) |
 | promise | [Ballast took a disk below its reserve](ballast-takes-all-that-is-spare.md) |
 | promise | [A binary array of an enum from another server got 42804](binary-enum-array-of-another-server.md) |
@@ -680,6 +682,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A dump that has a call with `VARIADIC` does not load](dump-with-variadic-does-not-load.md) |
 | promise | [A writer that meets two locked tables can wait for over 10 s](each-table-lock-starts-the-time-anew.md) |
 | promise | [A migration of empty tables took gigabytes](empty-schema-takes-gigabytes.md) |
+| promise | [A backup to S3 was lost to one passing error, or was denied though it was stored](end-of-an-upload-is-misjudged.md) |
 | promise | [A node lost its roles for being slow, although its neighbours were nearly as slow](equally-busy-node-is-taken-for-a-straggler.md) |
 | promise | [`IDENTIFY_SYSTEM` gave every cluster the same id](every-cluster-has-one-system-id.md) |
 | promise | [Names and tombstones expired more slowly than they came](expiry-falls-behind.md) |
@@ -718,6 +721,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Writers of a hot row waited for round trips in which nobody used it](kept-turn-stops-writers.md) |
 | promise | [`RENAME VALUE` missed a label that an array spelt with a backslash](label-with-a-backslash-is-not-renamed.md) |
 | promise | [The overlap of two arrays of 40,000 numbers was refused with 54000](large-arrays-cannot-be-compared.md) |
+| promise | [A large backup failed at its end where parts must have one size](large-backup-has-parts-of-two-sizes.md) |
 | promise | [A client that began with FOR UPDATE, and committed some MiB within a second, got 40001](large-commit-loses-its-turn.md) |
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [A large commit whose pieces take over 4 s to send can lose every retry](large-commit-that-sends-for-over-4-s-loses-every-retry.md) |

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/server/backup/place"
@@ -101,7 +103,7 @@ func (s *story) restore(taken clock.Timestamp, before Moment) (map[string]string
 		}
 		return out.flush()
 	}}
-	written, err := newOverlay(s.t.TempDir())
+	written, err := newOverlay(vfs.Default, s.t.TempDir())
 	must(s.t, err)
 	defer written.close()
 	rolled, err := rollForward(context.Background(), base, written, Selection{Archive: s.folder, Before: before}, io.Discard)

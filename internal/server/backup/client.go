@@ -28,10 +28,16 @@ const (
 func Take(ctx context.Context, client *admin.Client, file place.File, rate int, log io.Writer) error {
 	for tries := 1; ; tries++ {
 		err := take(ctx, client, file, rate, log, silenceLimit)
-		if !errors.Is(err, errSnapshotLost) || tries == maxTries || file.IsPipe() {
+		switch {
+		case tries == maxTries || file.IsPipe():
+			return err
+		case errors.Is(err, errSnapshotLost):
+			fmt.Fprintln(log, "the stores have lost the snapshot, so the backup begins again at a newer one")
+		case errors.Is(err, place.ErrBeginAgain):
+			fmt.Fprintln(log, "the storage has dropped the upload, so the backup begins again at a newer snapshot")
+		default:
 			return err
 		}
-		fmt.Fprintln(log, "the stores have lost the snapshot, so the backup begins again at a newer one")
 	}
 }
 
@@ -44,7 +50,9 @@ func take(ctx context.Context, client *admin.Client, file place.File, rate int, 
 			return err
 		})
 	})
-	if err != nil {
+	if errors.Is(err, place.ErrInDoubt) {
+		return fmt.Errorf("the backup may have been made, as `tidewater backup check` can show: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
 	copied.end(h)

@@ -3,12 +3,16 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/txn"
@@ -35,46 +39,77 @@ const (
 	// Pebble sorts a batch that is too large for its memtable in one go, which is far cheaper than inserting each key.
 	overlayBatch    = 16 << 20
 	overlayMemTable = overlayBatch / 2
-	// overlayQueued is what may wait to be flushed.
-	overlayQueued  = 256 << 20
-	overlayCache   = 256 << 20
-	overlayWriters = 4
+	// overlayQueued is what may wait to be flushed, and overlayRuns how many flushes may wait to be merged.
+	overlayQueued, overlayRuns = 256 << 20, 100
+	overlayCache               = 256 << 20
+	overlayWriters             = 4
 )
 
-func newOverlay(parent string) (*overlay, error) {
+func newOverlay(fs vfs.FS, parent string) (*overlay, error) {
 	dir, err := os.MkdirTemp(parent, "tidewater-restore-")
 	if err != nil {
 		return nil, err
 	}
+	o := &overlay{dir: dir}
 	opts := &pebble.Options{
-		DisableWAL: true, MemTableSize: overlayMemTable, MemTableStopWritesThreshold: overlayQueued / overlayMemTable, CacheSize: overlayCache + overlayQueued,
+		FS: fs, DisableWAL: true, MemTableSize: overlayMemTable, CacheSize: overlayCache + overlayQueued,
+		// Pebble tries a failed flush again for ever, and nothing could end a write that it had stopped. So awaitRoom stops them instead.
+		MemTableStopWritesThreshold: math.MaxInt32, L0StopWritesThreshold: math.MaxInt32,
+		EventListener: &pebble.EventListener{BackgroundError: o.fail},
 		// Keys are hashed, so each flush overlaps all of the next level. Merging several at once rewrites that less often.
-		L0CompactionThreshold: 10, L0StopWritesThreshold: 100, LBaseMaxBytes: 1 << 30,
+		L0CompactionThreshold: 10, LBaseMaxBytes: 1 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
-		Logger:                     quietLogger{pebble.DefaultLogger},
+		Logger:                     quietLogger{pebble.DefaultLogger, dir},
 	}
 	db, err := pebble.Open(dir, opts)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
-	o := &overlay{dir: dir, db: db}
+	o.db = db
 	for range min(runtime.GOMAXPROCS(0), overlayWriters) {
 		w := overlayWriter{db.NewBatch(), make(chan *pebble.Batch)}
 		o.writers = append(o.writers, w)
 		o.working.Go(func() {
 			for b := range w.full {
-				if err := errors.Join(b.Commit(pebble.NoSync), b.Close()); err != nil {
-					o.failure.Store(&err)
+				if o.awaitRoom() {
+					o.fail(b.Commit(pebble.NoSync))
 				}
+				o.fail(b.Close())
 			}
 		})
 	}
 	return o, nil
 }
 
-type quietLogger struct{ pebble.Logger }
+// awaitRoom reports false if the overlay has failed.
+func (o *overlay) awaitRoom() bool {
+	for ; o.failed() == nil; time.Sleep(10 * time.Millisecond) {
+		if m := o.db.Metrics(); m.MemTable.Size < overlayQueued && m.Levels[0].Sublevels < overlayRuns {
+			return true
+		}
+	}
+	return false
+}
+
+// fail keeps the first error.
+func (o *overlay) fail(err error) {
+	if err != nil {
+		o.failure.CompareAndSwap(nil, new(fmt.Errorf("the scratch folder cannot take the commits, so give another with --scratch: %w", err)))
+	}
+}
+
+type quietLogger struct {
+	pebble.Logger
+	dir string
+}
 
 func (quietLogger) Infof(string, ...any) {}
+
+// Fatalf ends the process, as when the list of files cannot be written. The rows are not encrypted, and must not be left behind.
+func (l quietLogger) Fatalf(format string, args ...any) {
+	_ = os.RemoveAll(l.dir)
+	l.Logger.Fatalf("the scratch folder has failed, so give another with --scratch: "+format, args...)
+}
 
 // put may not be called after settle.
 func (o *overlay) put(writes []keys.Write) {

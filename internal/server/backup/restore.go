@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tidewater/internal/base/wire"
 	"tidewater/internal/server/admin"
 	"tidewater/internal/server/backup/place"
@@ -57,7 +59,7 @@ func Restore(ctx context.Context, client *admin.Client, file place.File, selecti
 		return err
 	}
 	if selection.Archive != nil {
-		written, err := newOverlay(selection.Scratch)
+		written, err := newOverlay(vfs.Default, selection.Scratch)
 		if err != nil {
 			return errUnfit(file, err)
 		}

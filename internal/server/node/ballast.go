@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -131,7 +134,35 @@ func (b *ballast) grow(file int, size int64) {
 		return
 	}
 	b.sizes[file] = size
-	if err := errors.Join(f.Preallocate(0, size), f.Close()); err != nil {
+	if err := errors.Join(b.reserve(f, file), f.Close()); err != nil {
 		b.Logger.Warn("the node cannot set room aside for a full disk", "file", path, "error", err)
 	}
+}
+
+// reserve writes the file if the file system only pretends to allocate it, as ZFS does. Those that compress would not store zeros.
+func (b *ballast) reserve(f vfs.File, file int) error {
+	size := b.sizes[file]
+	before, _ := b.Machine.FS.GetDiskUsage(b.DataDir)
+	if err := f.Preallocate(0, size); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	const blockBytes = 512
+	stat, known := info.Sys().(*syscall.Stat_t)
+	after, _ := b.Machine.FS.GetDiskUsage(b.DataDir)
+	switch {
+	case !known, stat.Blocks*blockBytes >= size, int64(before.AvailBytes-after.AvailBytes) >= size:
+		return nil
+	case b.starting:
+		b.sizes[file] = 0 // It takes seconds, for which the start should not wait.
+		return nil
+	}
+	from := min(info.Size(), stat.Blocks*blockBytes)
+	if _, err := io.CopyN(io.NewOffsetWriter(f, from), rand.Reader, size-from); err != nil {
+		return err
+	}
+	return f.Sync()
 }

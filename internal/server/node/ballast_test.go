@@ -1,7 +1,9 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -111,6 +113,34 @@ func TestBallastLeavesADiskRoomForRows(t *testing.T) {
 		want := min(spare/2, 2*maxBallast)
 		if taken := disk.usage() - (size - reserve - spare); taken > want || taken < want/2 {
 			t.Errorf("it takes %d MiB of the %d that were spare", taken>>20, spare>>20)
+		}
+	}
+}
+
+// pretendingDisk answers that it has allocated a file, and has not.
+type pretendingDisk struct{ vfs.FS }
+
+type pretendingFile struct{ vfs.File }
+
+func (pretendingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 4 << 30, TotalBytes: 8 << 30}, nil
+}
+
+func (d pretendingDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name, category, opts...)
+	return pretendingFile{f}, err
+}
+
+func (pretendingFile) Preallocate(int64, int64) error { return nil }
+
+func TestBallastIsWrittenWhereItCannotBeAllocated(t *testing.T) {
+	options := loneNode(t)
+	options.Machine.FS = pretendingDisk{vfs.Default}
+	b := &ballast{node: &node{Options: options}, limit: 1 << 20}
+	b.tend()
+	for file := range ballastFiles {
+		if data, err := os.ReadFile(b.path(file)); err != nil || len(data) != 1<<20 || bytes.Count(data, []byte{0}) > len(data)/100 {
+			t.Errorf("a file has %d bytes, of which %d are zeros (%v)", len(data), bytes.Count(data, []byte{0}), err)
 		}
 	}
 }

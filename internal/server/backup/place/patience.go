@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -53,10 +54,20 @@ func (p patience) insist(ctx context.Context, step func() error) error {
 	}
 }
 
+// conflictCode says that another request for the name has overlapped this one. The parts of an upload are then gone.
+const conflictCode = "ConditionalRequestConflict"
+
+// S3 answers the completion of an upload with 200 before it knows the outcome, and puts any error in the body. Only finalCodes are sure to last.
+var finalCodes = []string{"AccessDenied", "EntityTooLarge", "EntityTooSmall", "InvalidPart", "InvalidPartOrder", "NoSuchBucket", "NoSuchUpload", minio.PreconditionFailed}
+
 func mayPass(err error) bool {
 	switch answer := minio.ToErrorResponse(err); {
 	case answer.Code == "RequestTimeout" || answer.Code == "InternalError" || answer.Code == "SlowDown":
 		return true
+	case answer.Code == conflictCode:
+		return false
+	case answer.StatusCode == http.StatusOK:
+		return !slices.Contains(finalCodes, answer.Code)
 	case answer.StatusCode == http.StatusRequestTimeout || answer.StatusCode == http.StatusConflict || answer.StatusCode == http.StatusTooManyRequests:
 		return true
 	case answer.StatusCode != 0:
@@ -66,7 +77,7 @@ func mayPass(err error) bool {
 		return false
 	}
 	_, ofNetwork := errors.AsType[net.Error](err)
-	return ofNetwork || errors.Is(err, io.ErrUnexpectedEOF)
+	return ofNetwork || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
 }
 
 // watchful ends a request once the storage has been silent for the limit.

@@ -147,6 +147,8 @@ func (f File) create(ctx context.Context, content io.Reader) error {
 	err := f.folder.medium.create(ctx, f.name, content)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s: %w, and a backup never replaces a file; give another name", f, fs.ErrExist)
+	} else if errors.Is(err, ErrInDoubt) {
+		return fmt.Errorf("%s: %w", f, err)
 	} else if err != nil {
 		return fmt.Errorf("%s cannot be written: %w", f, err)
 	}

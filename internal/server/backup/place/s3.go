@@ -36,6 +36,7 @@ type bucket struct {
 	client       *minio.Core
 	name, prefix string
 	patience     patience
+	partBytes    int
 }
 
 // connect sends nothing yet.
@@ -60,7 +61,7 @@ func (s S3) connect(address string) (*bucket, error) {
 		Creds: credentials.NewStaticV4(s.KeyID, s.Secret, s.SessionToken), Secure: secure, Region: s.Region,
 		Transport: watchful{transport, patience.silence}, MaxRetries: 1,
 	})
-	return &bucket{client, name, prefix, patience}, err
+	return &bucket{client, name, prefix, patience, partBytes}, err
 }
 
 func (b *bucket) open(ctx context.Context, name string) (io.ReadCloser, error) {

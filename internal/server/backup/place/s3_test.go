@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -144,7 +146,7 @@ func TestCancelledUploadRemovesItsParts(t *testing.T) {
 		}
 		return false
 	})
-	if err := file.Write(ctx, make([]byte, smallPartBytes+1)); err == nil || !aborted.Load() {
+	if err := file.Write(ctx, make([]byte, wholeBytes+1)); err == nil || !aborted.Load() {
 		t.Errorf("it gave %v, and aborted is %v", err, aborted.Load())
 	}
 }
@@ -166,7 +168,7 @@ func TestUploadThatMayNotLookReplacesNothing(t *testing.T) {
 		}
 		return r.Method == http.MethodHead && refuse(w, r, http.StatusForbidden, "AccessDenied")
 	})
-	for _, size := range []int{1, smallPartBytes + 1} {
+	for _, size := range []int{1, wholeBytes + 1} {
 		if err := file.Write(t.Context(), make([]byte, size)); !errors.Is(err, fs.ErrExist) {
 			t.Errorf("%d bytes gave %v", size, err)
 		}
@@ -192,6 +194,89 @@ func TestFolderListsWhatItCanOpenHoweverItIsSpelled(t *testing.T) {
 			if names, err := folder.List(t.Context()); err != nil || cleans != (fmt.Sprint(names) == "[first]") {
 				t.Errorf("%s has %v (%v), where it is %t that the storage cleans paths", place, names, err, cleans)
 			}
+		}
+	}
+}
+
+func isCompletion(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.URL.Query().Has("uploadId")
+}
+
+// zeros has so many bytes left, and can be watched from any goroutine.
+type zeros struct{ left atomic.Int64 }
+
+func (z *zeros) Read(p []byte) (int, error) {
+	n := min(int64(len(p)), z.left.Load())
+	if z.left.Add(-n); n == 0 {
+		return 0, io.EOF
+	}
+	clear(p[:n])
+	return int(n), nil
+}
+
+// A node does not wait long for a backup's reader, and a part may take minutes to send.
+func TestPartsHaveOneSizeAndAreReadWhileOthersAreSent(t *testing.T) {
+	const size, last = 3 * wholeBytes, 1000
+	var content zeros
+	content.left.Store(2*size + last)
+	var mu sync.Mutex
+	var sizes []string
+	file := object(t, usualPatience, func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method != http.MethodPut {
+			return false
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if sizes = append(sizes, r.Header.Get("X-Amz-Decoded-Content-Length")); len(sizes) == 1 {
+			_, _ = io.CopyN(io.Discard, r.Body, size/2)
+			for content.left.Load() == size+last && t.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+		}
+		return false
+	})
+	file.folder.medium.(*bucket).partBytes = size
+	must(t, file.create(t.Context(), &content))
+	if want := strings.Fields(fmt.Sprint(size, size, last)); !slices.Equal(sizes, want) {
+		t.Errorf("the parts have %v bytes, want %v", sizes, want)
+	}
+}
+
+func TestCompletionThatFailsOnce(t *testing.T) {
+	for _, c := range []struct {
+		status int
+		code   string
+		want   error
+	}{
+		{http.StatusOK, "ServiceUnavailable", nil},
+		{http.StatusOK, "PreconditionFailed", fs.ErrExist},
+		{http.StatusConflict, "OperationAborted", nil},
+		{http.StatusConflict, conflictCode, ErrBeginAgain},
+	} {
+		var failed atomic.Bool
+		file := object(t, usualPatience, func(w http.ResponseWriter, r *http.Request) bool {
+			return isCompletion(r) && !failed.Swap(true) && refuse(w, r, c.status, c.code)
+		})
+		if err := file.Write(t.Context(), make([]byte, wholeBytes+1)); !errors.Is(err, c.want) {
+			t.Errorf("%s under %d gave %v, want %v", c.code, c.status, err, c.want)
+		}
+	}
+}
+
+func TestUploadThatMayNotLookIsInDoubtAfterALostAnswer(t *testing.T) {
+	for size, code := range map[int]string{1: "PreconditionFailed", wholeBytes + 1: "NoSuchUpload"} {
+		var stored atomic.Bool
+		file := object(t, usualPatience, func(w http.ResponseWriter, r *http.Request) bool {
+			switch names := isCompletion(r) || r.Method == http.MethodPut && r.URL.RawQuery == ""; {
+			case !names:
+				return r.Method == http.MethodHead && refuse(w, r, http.StatusForbidden, "AccessDenied")
+			case !stored.Swap(true):
+				return refuse(w, r, http.StatusBadGateway, "BadGateway")
+			}
+			return refuse(w, r, http.StatusPreconditionFailed, code)
+		})
+		if err := file.Write(t.Context(), make([]byte, size)); !errors.Is(err, ErrInDoubt) {
+			t.Errorf("%d bytes gave %v", size, err)
 		}
 	}
 }

@@ -17,15 +17,20 @@ import (
 )
 
 const (
-	// An upload holds one part in memory, and reads nothing while it sends that. A node does not wait long for a backup's
-	// reader, so the first parts are small enough for a narrow link. The others make room for maxObjectBytes.
-	smallParts, smallPartBytes = 256, 8 << 20
-	maxParts, partBytes        = 10_000, 66 << 20
-	maxObjectBytes             = smallParts*smallPartBytes + (maxParts-smallParts)*partBytes
+	// An object of under wholeBytes is sent in one request. Some storage wants all parts of any other but its last to have one size.
+	wholeBytes          = 8 << 20
+	maxParts, partBytes = 10_000, 66 << 20
 	// abortLimit bounds the removal of a failed upload's parts.
 	abortLimit = 10 * time.Second
 	// tokenHeader tells an upload whether an object is its own.
 	tokenHeader = "X-Amz-Meta-Tidewater-Upload"
+)
+
+var (
+	// ErrInDoubt says that the file may have been made, and is then whole.
+	ErrInDoubt = errors.New("the storage may have the file")
+	// ErrBeginAgain says that no file was made, and that all of it must be sent again.
+	ErrBeginAgain = errors.New("the storage wants a new upload")
 )
 
 // upload makes one object. It sends the requests itself, since the client's own upload in parts drops If-None-Match from the last one,
@@ -43,7 +48,7 @@ func (b *bucket) create(ctx context.Context, name string, content io.Reader) err
 		return fs.ErrExist
 	}
 	var part bytes.Buffer
-	if _, err := io.CopyN(&part, content, smallPartBytes); err == nil {
+	if _, err := io.CopyN(&part, content, wholeBytes); err == nil {
 		return u.inParts(ctx, &part, content)
 	} else if err != io.EOF {
 		return err
@@ -62,7 +67,7 @@ func checksum(content []byte) string {
 	return base64.StdEncoding.EncodeToString(sum[:])
 }
 
-// inParts is given the first part, and the rest.
+// inParts is given the start of the first part, and the rest.
 func (u upload) inParts(ctx context.Context, part *bytes.Buffer, rest io.Reader) (err error) {
 	var id string
 	err = u.patience.insist(ctx, func() (err error) {
@@ -79,27 +84,29 @@ func (u upload) inParts(ctx context.Context, part *bytes.Buffer, rest io.Reader)
 			_ = u.client.AbortMultipartUpload(ctx, u.name, u.key, id) // The parts only take room.
 		}
 	}()
+	if _, err := io.CopyN(part, rest, int64(u.partBytes-part.Len())); err != nil && err != io.EOF {
+		return err
+	}
 	var sent []minio.CompletePart
-	for size := int64(smallPartBytes); part.Len() > 0; {
+	for next := new(bytes.Buffer); part.Len() > 0; part, next = next, part {
 		if len(sent) == maxParts {
-			return fmt.Errorf("an object may have %d GiB; back up to standard output, and split that", maxObjectBytes>>30)
+			return fmt.Errorf("an object may have %d GiB; back up to standard output, and split that", maxParts*partBytes>>30)
 		}
 		var stored minio.ObjectPart
 		number, opts := len(sent)+1, minio.PutObjectPartOptions{Md5Base64: checksum(part.Bytes())}
+		ahead := readAhead(next, rest, u.partBytes)
 		err := u.patience.insist(ctx, func() (err error) {
-			stored, err = u.client.PutObjectPart(ctx, u.name, u.key, id, number, bytes.NewReader(part.Bytes()), int64(part.Len()), opts)
+			stored, err = u.client.PutObjectPart(ctx, u.name, u.key, id, number, ahead.pacedBy(part.Bytes()), int64(part.Len()), opts)
 			return err
 		})
 		if err != nil {
+			ahead.abandon()
 			return err
 		}
-		if sent = append(sent, minio.CompletePart{PartNumber: number, ETag: stored.ETag}); number == smallParts {
-			size = partBytes
-		}
-		part.Reset()
-		if _, err := io.CopyN(part, rest, size); err != nil && err != io.EOF {
+		if err := ahead.finish(); err != nil {
 			return err
 		}
+		sent = append(sent, minio.CompletePart{PartNumber: number, ETag: stored.ETag})
 	}
 	return u.finish(ctx, func(opts minio.PutObjectOptions) error {
 		_, err := u.client.CompleteMultipartUpload(ctx, u.name, u.key, id, sent, opts)
@@ -118,19 +125,34 @@ func (u upload) finish(ctx context.Context, send func(minio.PutObjectOptions) er
 	}
 	var ifFree minio.PutObjectOptions
 	ifFree.SetMatchETagExcept("*")
-	err = u.patience.insist(ctx, func() error { return send(ifFree) })
+	// A try that ends in no clear refusal may have stored the object.
+	mayHaveStored := false
+	insist := func(opts minio.PutObjectOptions) error {
+		return u.patience.insist(ctx, func() error {
+			err := send(opts)
+			mayHaveStored = mayHaveStored || mayPass(err) || ctx.Err() != nil
+			return err
+		})
+	}
+	err = insist(ifFree)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
 		if before != nobody {
 			return errors.New("the storage does not take If-None-Match, so the credentials must be allowed to see whether the name is taken")
 		}
-		err = u.patience.insist(ctx, func() error { return send(minio.PutObjectOptions{}) })
+		err = insist(minio.PutObjectOptions{})
 	}
-	if err == nil || mayPass(err) {
-		return err
+	if err == nil {
+		return nil
+	} else if mayPass(err) || ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", ErrInDoubt, err)
 	}
 	switch after, _ := u.holder(ctx); {
 	case after == thisUpload: // An earlier try succeeded, and its answer was lost.
 		return nil
+	case after == unknown && mayHaveStored:
+		return fmt.Errorf("%w, since one of its answers was lost: %w", ErrInDoubt, err)
+	case after != another && minio.ToErrorResponse(err).Code == conflictCode:
+		return fmt.Errorf("%w: %w", ErrBeginAgain, err)
 	case after == another || minio.ToErrorResponse(err).Code == minio.PreconditionFailed:
 		return fs.ErrExist
 	}
