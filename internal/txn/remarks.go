@@ -27,12 +27,13 @@ type RemarkVisitor func(key keys.Key, value, remark []byte) error
 // Remark implements Tx.
 func (b *Buffer) Remark(text []byte) (repeats bool) {
 	r := &b.rows[b.lastWrite.row]
+	repeats, b.lastWrite.repeats = b.lastWrite.repeats, true // No row may have two places in the writeOrder.
 	m := remark{key: r.Key, value: r.written, text: b.arena.Copy(text), undoBefore: len(b.undo), firstOf: int32(b.lastWrite.row)}
-	if b.lastWrite.repeats {
+	if repeats {
 		m.firstOf = noRow
 	}
 	b.remarks = append(b.remarks, m)
-	return b.lastWrite.repeats
+	return repeats
 }
 
 // Remark implements Tx.
