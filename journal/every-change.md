@@ -47,6 +47,8 @@ So a journal about doubles a commit, and leaves its stream as it was.
   And a piece is named by its last key, so parts of 4 KiB added half to pieces of 8. The journal is now staged first, in parts of 512 bytes. The two were not timed apart.
 - A commit of format 11 without a journal was to be sent in its order without a look. But its transaction may have begun under format 10, and have swapped unique values. The reader still looks for those.
 
-## A test that changed
+## Tests that changed
 
 The referee compared each streamed commit with the rows of `tidewater.changes`, one for one. It now first folds a row's updates into its earlier change. An update that repeats a value, and any other second change, still differ.
+
+Five cases in `test/e2e` expected net changes, or deletions before all else. They now expect the statements' own order, change by change. Those of an `ATTACH` and of old rows have gained a commit without a journal.

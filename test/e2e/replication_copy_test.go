@@ -83,7 +83,8 @@ func testSwapGoesAsUpdates(t *testing.T, l *lab.Lab) {
 	check(t, s.start("seats", 0, "seats"))
 	s.expectChanges("U seats N(1|0|0)", "U seats N(2|1|0)", "U seats N(1|2|0)")
 	s.expectChanges("D seats K(1|null|null)", "U seats N(2|2|0)", "I seats N(1|3|0)")
-	s.expectChanges("U seats O(1|3|0) N(1|0|0)", "U seats O(2|2|0) N(2|3|1)", "U seats O(1|0|0) N(1|2|1)", "U seats O(2|3|1) N(2|3|2)")
+	s.expectChanges("U seats O(1|3|0) N(1|0|0)", "U seats O(1|0|0) N(1|0|1)", "U seats O(2|2|0) N(2|2|1)",
+		"U seats O(2|2|1) N(2|3|1)", "U seats O(1|0|1) N(1|2|1)", "U seats O(2|3|1) N(2|3|2)")
 }
 
 func testLaterIndexesChangeNoOrder(t *testing.T, l *lab.Lab) {
@@ -94,9 +95,9 @@ func testLaterIndexesChangeNoOrder(t *testing.T, l *lab.Lab) {
 	c.must("INSERT INTO gates VALUES (3, 'd'); DELETE FROM gates WHERE id = 1; UPDATE gates SET code = 'c' WHERE id = 3")
 	c.must("INSERT INTO gates VALUES (4, 'd'); DELETE FROM gates WHERE id = 3; UPDATE gates SET code = 'c' WHERE id = 4; DROP INDEX by_code")
 	check(t, s.start("gates", 0, "gates"))
-	s.expectChanges("U gates N(1|c)", "U gates N(2|a)")
-	s.expectChanges("D gates K(1|null)", "I gates N(3|c)")
-	s.expectChanges("D gates K(3|null)", "I gates N(4|c)")
+	s.expectChanges("U gates N(2|b)", "U gates N(1|c)", "U gates N(2|a)")
+	s.expectChanges("I gates N(3|d)", "D gates K(1|null)", "U gates N(3|c)")
+	s.expectChanges("I gates N(4|d)", "D gates K(3|null)", "U gates N(4|c)")
 }
 
 func testSwapBesideReindex(t *testing.T, l *lab.Lab) {
@@ -312,10 +313,15 @@ func testWritesAfterAttachAreSent(t *testing.T, l *lab.Lab) {
 			UPDATE hops SET body = 'u' WHERE id = 1; INSERT INTO hops VALUES (3, 'i'), (4, 'i'); DELETE FROM hops WHERE id IN (2, 4);
 			SAVEPOINT undone; DELETE FROM hops WHERE id = 6; ROLLBACK TO undone; COMMIT`)
 		c.must("ALTER TABLE hops DETACH PARTITION aside")
+		// No row is written twice, so this one has no journal.
+		c.must(`BEGIN; UPDATE aside SET body = repeat('y', 1000) WHERE id > 6; ALTER TABLE hops ATTACH PARTITION aside DEFAULT;
+			UPDATE hops SET body = 'v' WHERE id = 1; COMMIT`)
+		c.must("ALTER TABLE hops DETACH PARTITION aside")
 	}
 	check(t, s.start("hops", 0, "hops"))
 	for range sizes {
-		s.expectChanges("D hops K(2|null)", "U hops N(1|u)", "I hops N(3|i)")
+		s.expectChanges("U hops N(1|u)", "I hops N(3|i)", "I hops N(4|i)", "D hops K(2|null)", "D hops K(4|null)")
+		s.expectChanges("U hops N(1|v)")
 	}
 }
 
@@ -353,12 +359,15 @@ func testMovedRowIsDeletedFirst(t *testing.T, l *lab.Lab) {
 		CREATE TABLE open PARTITION OF jobs FOR VALUES IN (false); CREATE TABLE closed PARTITION OF jobs DEFAULT; INSERT INTO jobs VALUES (1, false), (2, true)`,
 		"jobs WITH (publish_via_partition_root)")
 	check(t, s.start("jobs", 0, "jobs"))
-	for _, ballast := range []int{0, 2000} {
-		c.must("UPDATE jobs SET done = NOT done; INSERT INTO ballast SELECT repeat('x', 1000) FROM generate_series(1, %d)", ballast)
-		changes, _, err := s.transaction()
-		if check(t, err); len(changes) != 4 || changes[0][0] != 'D' || changes[1][0] != 'D' {
-			t.Errorf("beside %d other rows, the commit has %q", ballast, changes)
-		}
+	for _, way := range []struct {
+		ballast int
+		want    []string
+	}{
+		{0, []string{"D jobs K(1|f)", "I jobs N(1|t)", "D jobs K(2|t)", "I jobs N(2|f)"}},
+		{2000, []string{"D jobs K(2|f)", "D jobs K(1|t)", "I jobs N(1|f)", "I jobs N(2|t)"}},
+	} {
+		c.must("UPDATE jobs SET done = NOT done; INSERT INTO ballast SELECT repeat('x', 1000) FROM generate_series(1, %d)", way.ballast)
+		s.expectChanges(way.want...)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -139,10 +138,19 @@ func testOldRowsOfALargeCommit(t *testing.T, l *lab.Lab) {
 	check(t, s.start("big", 0, "big"))
 	changes, _, err := s.transaction()
 	check(t, err)
-	// A subscriber's unique index would refuse a moved row before the old one has gone.
-	if !slices.IsSortedFunc(changes, func(a, b string) int { return strings.Index("DUI", a[:1]) - strings.Index("DUI", b[:1]) }) {
-		t.Error("the deletions do not come first, and the insertions last")
+	var kinds strings.Builder
+	for _, change := range changes {
+		kinds.WriteByte(change[0])
 	}
+	if kinds.String() != strings.Repeat("U", rows+rows/3)+strings.Repeat("D", rows/3) {
+		t.Error("the changes are not those of the three statements, in their order")
+	}
+	copied.apply(t, changes)
+	copied.compare(c, "big")
+	// This one writes each row once, and so has no journal. Its old rows lie apart from its new ones.
+	c.must("BEGIN; UPDATE big SET body = body || 'b' WHERE id > 0; DELETE FROM big WHERE id < 0; INSERT INTO big VALUES (0, 0, ''); COMMIT")
+	changes, _, err = s.transaction()
+	check(t, err)
 	copied.apply(t, changes)
 	copied.compare(c, "big")
 }
