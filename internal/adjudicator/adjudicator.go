@@ -64,6 +64,8 @@ type Counters struct {
 	BrieflyPostponed atomic.Int64
 	// TypedCalls counts the calls that their routines committed, and OrdinaryCalls those that became requests.
 	TypedCalls, OrdinaryCalls, CallsSentBack atomic.Uint64
+	// FlatCalls counts those of the TypedCalls that a flat program ran.
+	FlatCalls atomic.Uint64
 	// InStretches counts the commits that were decided on several threads at once, and Spoiled the attempts that those made in vain.
 	InStretches, Spoiled atomic.Uint64
 	// Ranges has the load of a lone adjudicator's, or is nil.

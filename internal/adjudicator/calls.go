@@ -43,8 +43,9 @@ type call struct {
 	routine *routine
 	// fetches counts the times that it has been set aside.
 	fetches int
-	// work is that of its last run.
+	// work is that of its last run, and flat says that a flat program has made that.
 	work time.Duration
+	flat bool
 	// missedIn has where it missed keys the last time, for the first few tables.
 	missedIn  []recent.Partition
 	postponed postponement
@@ -260,7 +261,7 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	result := r.run(source, t.calls.schema, c.Arguments, allowed)
 	if result != nil {
 		th.noteRun(job{call: c}, &r.meter, began, result)
-		c.work = result.Work
+		c.work, c.flat = result.Work, result.Flat
 		r.costly = result.Work >= cheapWork
 	}
 	switch {
@@ -323,8 +324,7 @@ func (t *term) commitCall(c *call, result *Result, floor clock.Timestamp) {
 	t.sampleCall(c, result.Writes)
 	commit := c.commit(result)
 	t.record(&commit, result.Locked, floor)
-	c.noteCommit(&commit)
-	t.Counters.TypedCalls.Add(1)
+	t.noteCommit(c, &commit)
 }
 
 // sampleCall comes before the history has a call's writes.
@@ -478,14 +478,19 @@ func (s *callSource) begin(th *thread, c *call) *callSource {
 	return s
 }
 
-func (s *callSource) Get(key keys.Key) []byte {
-	value, known := s.th.lookUp(key)
+func (s *callSource) Find(key keys.Key, hash uint64) []byte {
+	value, known := s.th.lookUp(key, hash)
 	if !known {
 		value, known = s.t.valueInEmptyRange(key)
 	}
 	if !known {
 		s.missing = append(s.missing, s.copies.Copy(key))
 	}
+	return value
+}
+
+func (s *callSource) Get(key keys.Key) []byte {
+	value := s.Find(key, key.Hash())
 	if value == nil {
 		return nil
 	}

@@ -116,8 +116,7 @@ func (v *overlay) versions(key keys.Key, hash uint64) iter.Seq[*effect] {
 }
 
 // read notes that the attempt depends on a key, and returns the key's newest write in the stretch, or nil.
-func (v *overlay) read(key keys.Key) *keys.Write {
-	hash := key.Hash()
+func (v *overlay) read(key keys.Key, hash uint64) *keys.Write {
 	v.reads.add(hash)
 	for e := range v.versions(key, hash) {
 		v.reads.overlaid = true
@@ -128,15 +127,23 @@ func (v *overlay) read(key keys.Key) *keys.Write {
 
 // Get implements Source.
 func (v *overlay) Get(key keys.Key) []byte {
-	if w := v.read(key); w != nil {
+	if w := v.read(key, key.Hash()); w != nil {
 		return w.Value
 	}
 	return v.Source.Get(key)
 }
 
+// Find implements Source.
+func (v *overlay) Find(key keys.Key, hash uint64) []byte {
+	if w := v.read(key, hash); w != nil {
+		return w.Value
+	}
+	return v.Source.Find(key, hash)
+}
+
 // Peek implements Source.
 func (v *overlay) Peek(key keys.Key) []byte {
-	if w := v.read(key); w != nil {
+	if w := v.read(key, key.Hash()); w != nil {
 		return w.Value
 	}
 	return v.Source.Peek(key)

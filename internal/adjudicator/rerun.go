@@ -31,6 +31,8 @@ type Reruns struct {
 // what has to be fetched.
 type Source interface {
 	Get(key keys.Key) []byte
+	// Find is Get for a caller that has the key's Hash, and keeps no part of the value in its Result.
+	Find(key keys.Key, hash uint64) []byte
 	// Peek is Get for a key that need not be checked. It may give what the first attempt read.
 	Peek(key keys.Key) []byte
 	// Scan may leave out rows that do not match the filter.
@@ -51,6 +53,9 @@ type Runner func(source Source, program []byte, allowed Allowance) Result
 type Result struct {
 	Ending Ending
 	Writes []keys.Write
+	// Flat says that a flat program has run it. Hashes then has those of the written keys.
+	Flat   bool
+	Hashes []uint64
 	// Locked is as in a Request.
 	Locked []lock.Lock
 	Answer []byte
@@ -112,6 +117,9 @@ func (s *source) begin(x *txn) *source {
 	x.rerunStart = 0
 	return s
 }
+
+// Find implements Source.
+func (s *source) Find(key keys.Key, _ uint64) []byte { return s.Get(key) }
 
 // rerun runs the transaction for which the thread's source has been begun. It reads that source, or what lies over it.
 func (th *thread) rerun(reads Source) Result {
@@ -251,7 +259,7 @@ func (s *source) Get(key keys.Key) []byte {
 	if value, shown := s.t.rangeCache.get(key); shown {
 		return value
 	}
-	if value, known := s.x.thread.lookUp(key); known {
+	if value, known := s.x.thread.lookUp(key, key.Hash()); known {
 		return s.keep(item, key, value)
 	}
 	vacantAt, knownAbsent := s.t.knownAbsent(key)

@@ -174,13 +174,13 @@ func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
 }
 
 // lookUp returns a key's newest value, if that is in memory. It lasts until the table is next changed.
-func (th *thread) lookUp(key keys.Key) (value []byte, known bool) {
+func (th *thread) lookUp(key keys.Key, hash uint64) (value []byte, known bool) {
 	t := th.t
 	if t.rows == nil {
 		return nil, false
 	}
 	th.sample.note(key, t.RowLimits.SampleOneIn)
-	if value, known = t.rows.Get(key, key.Hash()); known {
+	if value, known = t.rows.Get(key, hash); known {
 		th.hits++
 	}
 	return value, known

@@ -31,8 +31,11 @@ type routine struct {
 	waiting []call
 }
 
-// noteCommit tells a call's routine of its commit.
-func (c *call) noteCommit(commit *commitlog.Commit) {
+// noteCommit counts a call's commit, and tells its routine.
+func (t *term) noteCommit(c *call, commit *commitlog.Commit) {
+	if t.Counters.TypedCalls.Add(1); c.flat {
+		t.Counters.FlatCalls.Add(1)
+	}
 	r := c.routine
 	r.nextRest, r.weight = 0, max(2*len(commit.Writes)-2, int(c.work/workPerWeight), r.weight*3/4, leastWeight)
 }

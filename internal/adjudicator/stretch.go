@@ -104,9 +104,7 @@ func (t *term) runStretch(threads int) (spent time.Duration) {
 
 	t.last, s.taken = s.order.last, [len(s.taken)]atomic.Bool{}
 	t.together(min(threads, len(s.taken)), (*thread).rememberSome)
-	if s.jobs[0].call != nil {
-		t.Counters.TypedCalls.Add(uint64(len(s.order.commits)))
-	} else {
+	if s.jobs[0].call == nil {
 		for _, d := range s.order.commits {
 			t.committed(d.txn, &d.Commit)
 			t.keep(d.txn)
@@ -235,7 +233,7 @@ func (t *term) rememberStretch() {
 func (t *term) logStretch() {
 	for _, d := range t.stretch.order.commits {
 		if t.logCommit(&d.Commit, d.locked); d.call != nil {
-			d.call.noteCommit(&d.Commit)
+			t.noteCommit(d.call, &d.Commit)
 		}
 	}
 }

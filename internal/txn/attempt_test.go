@@ -32,11 +32,12 @@ func (r rows) Get(key keys.Key) []byte {
 	return nil
 }
 
-func (r rows) Peek(key keys.Key) []byte { return r.Get(key) }
-func (r rows) Clock(int64) int64        { return 0 }
-func (r rows) Taken(lock.Lock) bool     { return false }
-func (r rows) Rely(keys.Definition)     {}
-func (rows) Missed() bool               { return false }
+func (r rows) Find(key keys.Key, _ uint64) []byte { return r.Get(key) }
+func (r rows) Peek(key keys.Key) []byte           { return r.Get(key) }
+func (r rows) Clock(int64) int64                  { return 0 }
+func (r rows) Taken(lock.Lock) bool               { return false }
+func (r rows) Rely(keys.Definition)               {}
+func (rows) Missed() bool                         { return false }
 
 func (r rows) in(span keys.Span, reverse bool) (found []recent.Row) {
 	for _, n := range slices.Sorted(maps.Keys(r)) {

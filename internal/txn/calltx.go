@@ -18,13 +18,34 @@ const (
 	maxSchemaRows, maxSchemaRowBytes = 32, 64
 )
 
-// CallTx is the Tx of a routine's calls, one after another.
-type CallTx struct {
+// Stopwatch ends a call whose count of work is far too low.
+type Stopwatch struct {
 	// Elapsed gives the time since any fixed moment.
 	Elapsed func() time.Duration
 	// due is when the call must end, or 0 before its first Step. So one that is too short to report its work never reads the clock.
 	due time.Duration
+}
 
+func (w *Stopwatch) restart() { w.due = 0 }
+
+// charge returns how many steps to count for a Step.
+func (w *Stopwatch) charge(n int) int {
+	now := w.Elapsed()
+	if w.due == 0 {
+		w.due = now + maxUnwatchedTime
+	}
+	if now > w.due || n > maxUnwatchedSteps {
+		n += maxRerunSteps + 1
+	}
+	return n
+}
+
+// Overran reports whether the attempt has passed its time. Its last work may have, with no Step left to end it.
+func (w *Stopwatch) Overran() bool { return w.due != 0 && w.Elapsed() > w.due }
+
+// CallTx is the Tx of a routine's calls, one after another.
+type CallTx struct {
+	Stopwatch
 	attempt
 	accepted accepted
 	result   adjudicator.Result
@@ -36,7 +57,8 @@ type CallTx struct {
 
 // Begin starts an attempt, with the arguments of adjudicator.Routine.Run.
 func (c *CallTx) Begin(source adjudicator.Source, schema uint64, arguments []byte, allowed time.Duration) error {
-	c.accepted, c.due = accepted{source: source, attempt: &c.attempt, allowed: int(allowed / StepWork), isCall: true}, 0
+	c.accepted = accepted{source: source, attempt: &c.attempt, allowed: int(allowed / StepWork), isCall: true}
+	c.restart()
 	if c.reset(&c.accepted); schema != c.schema {
 		c.schema, c.schemaRows = schema, nil
 	}
@@ -44,19 +66,7 @@ func (c *CallTx) Begin(source adjudicator.Source, schema uint64, arguments []byt
 }
 
 // Step implements Tx.
-func (c *CallTx) Step(n int) error {
-	now := c.Elapsed()
-	if c.due == 0 {
-		c.due = now + maxUnwatchedTime
-	}
-	if now > c.due || n > maxUnwatchedSteps {
-		n += maxRerunSteps + 1
-	}
-	return c.attempt.Step(n)
-}
-
-// Overran reports whether the attempt has passed its time. Its last work may have, with no Step left to end it.
-func (c *CallTx) Overran() bool { return c.due != 0 && c.Elapsed() > c.due }
+func (c *CallTx) Step(n int) error { return c.attempt.Step(c.charge(n)) }
 
 // Get implements Tx. A call is decided on the spot, so its reads of the schema need not be recorded.
 func (c *CallTx) Get(key keys.Key, mode ReadMode) ([]byte, error) {

@@ -22,13 +22,18 @@ func (c Command) sees(stamp Command) bool { return c == Present || stamp < c }
 
 // history keeps the values that a transaction has written and then replaced, for the reads as of earlier commands.
 type history struct {
-	// finished counts the commands that have had writes and been followed by another. It is bounded as the writes are.
-	finished Command
-	// used says that a write has the latest number.
-	used     bool
+	commands
 	versions []version
 	// remarks are in the order of their writes.
 	remarks []remark
+}
+
+// commands numbers a transaction's writes.
+type commands struct {
+	// finished counts the commands that have had writes and been followed by another. It is bounded as the writes are.
+	finished Command
+	// used says that a write has the latest number.
+	used bool
 }
 
 // stamp says when a value was written. It is zero for a row that has only the snapshot's value.
@@ -58,16 +63,22 @@ func (h *history) emptied() history {
 }
 
 // Command implements Tx.
-func (h *history) Command() Command {
+func (h *commands) Command() Command {
 	if h.used {
 		h.finished, h.used = h.finished+1, false
 	}
 	return firstCommand + h.finished
 }
 
+// stamp returns the number of a write that is made now.
+func (h *commands) stamp() Command {
+	h.used = true
+	return firstCommand + h.finished
+}
+
 // stampWrite comes before a row's value is replaced. Nobody can ask for one that the same command has written.
 func (h *history) stampWrite(r *row) {
-	now := firstCommand + h.finished
+	now := h.stamp()
 	if r.command != Present && r.command != now {
 		previous := h.version(r.older)
 		v := version{value: r.written, stamp: r.stamp, skip: r.older, depth: previous.depth + 1}
@@ -78,7 +89,7 @@ func (h *history) stampWrite(r *row) {
 		h.versions = append(h.versions, v)
 		r.older = int32(len(h.versions))
 	}
-	r.command, h.used = now, true
+	r.command = now
 }
 
 // version returns the one to which a link leads, which is zero at the end of a chain.

@@ -329,15 +329,15 @@ func (s *session) unaskedLocks() (tried, locked []lock.Lock) {
 // lockMustBeNamed reports whether an adjudicator has to be told of the row's lock. A write waits for as much, except that
 // an update goes past FOR KEY SHARE, and an insertion's ids and times are not compared with those of its key's earlier holders.
 func (r *row) lockMustBeNamed() bool {
-	switch {
-	case r.lock == unlocked:
-		return false
-	case r.tried:
-		return true
-	case r.op == keys.Update:
-		return r.lock == update
+	return r.tried && r.lock != unlocked || r.lock.outlasts(r.op) && (r.op == keys.Update || !r.overflowed)
+}
+
+// outlasts reports whether a lock keeps out more than a write of its row does. op is 0 if there is none.
+func (st strength) outlasts(op keys.Op) bool {
+	if op == keys.Update {
+		return st == update
 	}
-	return r.op != keys.Delete && !r.overflowed
+	return st != unlocked && op != keys.Delete
 }
 
 func (s *session) lockTimeoutError() error {

@@ -172,6 +172,8 @@ func (r *repeater) Get(key keys.Key) []byte {
 }
 
 // Peek implements adjudicator.Source. A writer peeks at an index that is being built, and may rightly have seen it as it was earlier.
+func (r *repeater) Find(key keys.Key, _ uint64) []byte { return r.Get(key) }
+
 func (r *repeater) Peek(key keys.Key) []byte {
 	r.doubtful = r.doubtful || key.Table() >= keys.FirstUserTable
 	return r.Get(key)

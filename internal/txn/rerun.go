@@ -256,8 +256,12 @@ func (b *accepted) peek(rows []recent.Row) error {
 
 func (b *accepted) scan(q *store.Scan, filter []byte) (store.Page, error) {
 	page := b.source.Scan(q, filter)
-	// Each row is then tried against the filter, whose length tells how much that takes.
-	return page, b.spend(stepsPerPage + len(page.Rows)*(stepsPerScanned+len(filter)/bytesPerStep))
+	return page, b.spend(pageSteps(page, filter))
+}
+
+// pageSteps includes trying each row against the filter, whose length tells how much that takes.
+func pageSteps(page store.Page, filter []byte) int {
+	return stepsPerPage + len(page.Rows)*(stepsPerScanned+len(filter)/bytesPerStep)
 }
 
 func (b *accepted) proceed(steps int) error {

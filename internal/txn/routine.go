@@ -108,7 +108,9 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	if name != nil {
 		r.fate = Fates(nil).appendRow(r.fate[:0], nameCommitted, owners(r.owners))
 		r.writes = append(append(r.writes[:0], result.Writes...), keys.Write{Op: keys.Insert, Key: name, Value: r.fate})
-		result.Writes = r.writes
+		if result.Writes = r.writes; result.Flat {
+			result.Hashes = append(result.Hashes, name.Hash())
+		}
 	}
 	result.Work += time.Duration(size/bytesPerStep) * StepWork
 	return result

@@ -74,19 +74,25 @@ func newSpanRead(span keys.Span, opts ScanOptions) spanRead {
 	}
 }
 
+// firstPage returns the read with which a scan of a span begins, given the sizes of its pages.
+func (opts *ScanOptions) firstPage(span keys.Span, first, last int) store.Scan {
+	q := store.Scan{Span: span, Buckets: span.Buckets(), Reverse: opts.Reverse, Limit: first, Fixed: opts.Fixed}
+	if !opts.Buckets.Empty() {
+		q.Buckets = opts.Buckets
+	}
+	if opts.Expect > 0 {
+		q.Limit = min(opts.Expect+1, last)
+	}
+	return q
+}
+
 // Scan implements Tx.
 func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []byte) (bool, error)) error {
 	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
 	first, last := a.pageSizes()
-	whole := store.Scan{Span: span, Buckets: span.Buckets(), Reverse: opts.Reverse, Limit: first, Fixed: opts.Fixed}
-	if !opts.Buckets.Empty() {
-		whole.Buckets = opts.Buckets
-	}
+	whole := opts.firstPage(span, first, last)
 	if err := a.account(); err != nil {
 		return err
-	}
-	if opts.Expect > 0 {
-		whole.Limit = min(opts.Expect+1, last)
 	}
 	if opts.Skims != nil && opts.Expect > 0 {
 		whole.Limit = min(whole.Limit+a.expectSkips(), last)

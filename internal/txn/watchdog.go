@@ -239,6 +239,8 @@ func (w *worker) Get(key keys.Key) []byte {
 	return w.source.Get(key)
 }
 
+func (w *worker) Find(key keys.Key, _ uint64) []byte { return w.Get(key) }
+
 func (w *worker) Peek(key keys.Key) []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -9,6 +9,15 @@ func init() {
 		{name: "routine-keeps-the-schemas-keys", edits: []edit{
 			{"txn/calltx.go", "c.schema, c.schemaRows = schema, nil", "c.schema = schema"},
 		}},
+		{name: "flat-program-outlasts-its-schema", edits: []edit{
+			{"sql/session/flat.go", "if flat.schema != t.schema {", "if flat.schema == 0 {"},
+		}},
+		{name: "flat-program-forgets-its-writes", edits: []edit{
+			{"txn/flattx.go", "if !r.known {", "if !r.known || r.op == keys.Update {"},
+		}},
+		{name: "flat-program-hides-its-columns", edits: []edit{
+			{"txn/flattx.go", "t.lastWrite.before.Union(changed)", "t.lastWrite.before"},
+		}},
 		{name: "patch-hides-its-columns", edits: []edit{
 			{"sql/exec/point.go", "p.replace(f, f.found.key, changed)", "p.replace(f, f.found.key, changed&keys.NoColumns)"},
 		}},

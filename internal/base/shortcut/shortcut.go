@@ -29,6 +29,8 @@ const (
 
 	// TypedPrograms stand in for SQL's closures. A process asks once.
 	TypedPrograms
+	// FlatPrograms run calls in place of SQL's runner. A routine asks for each call, and if forced tries however often they give up.
+	FlatPrograms
 
 	// Threads decide a batch together.
 	Threads
@@ -51,6 +53,7 @@ var names = [count]string{
 	Deltas: "deltas",
 
 	TypedPrograms: "typed",
+	FlatPrograms:  "flat",
 
 	Threads: "threads",
 

@@ -19,6 +19,7 @@ var countedWays = []struct {
 	{"a request was submitted again in a later epoch", func(p *process) uint64 { return p.cores.Gateway.Counters.Resubmitted.Load() }},
 
 	{"a call was committed by its routine", func(p *process) uint64 { return p.cores.Adjudicator.Counters.TypedCalls.Load() }},
+	{"a call was committed by a flat program", func(p *process) uint64 { return p.cores.Adjudicator.Counters.FlatCalls.Load() }},
 	{"SQL was committed with typed programs on", func(p *process) uint64 { return p.sqlCommitsUnder(shortcut.Usual, shortcut.Forced) }},
 	{"SQL was committed by closures alone", func(p *process) uint64 { return p.sqlCommitsUnder(shortcut.Off) }},
 	{"a call took the ordinary way", func(p *process) uint64 { return p.cores.Adjudicator.Counters.OrdinaryCalls.Load() }},

@@ -94,6 +94,7 @@ func (s scrape) process(p *process) {
 	s.counter("amended", "Attempts beside the adjudicator that only brought additions up to date, and so were no reruns.", &adjudicator.Commuted)
 	s.counter("fetches", "Store reads that reruns had to wait for.", &adjudicator.Fetches)
 	s.counter("typed_calls", "Calls that a typed program ran and committed at this node's adjudicator.", &adjudicator.TypedCalls)
+	s.counter("flat_calls", "Those of the typed calls that a flat program ran, which is the cheapest way.", &adjudicator.FlatCalls)
 	s.counter("ordinary_calls", "Calls that the adjudicator left to the ordinary engine.", &adjudicator.OrdinaryCalls)
 	s.counter("unrun_calls", "Calls that this node's adjudicator sent back without running them.", &adjudicator.CallsSentBack)
 	s.counter("adjudicated_in_parallel", "Requests that this node's adjudicator stamped while several of its threads were at work.", &adjudicator.InStretches)

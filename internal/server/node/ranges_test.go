@@ -381,9 +381,14 @@ func (l *loopback) time(b *testing.B, count int) {
 		l.idle(4 * time.Second)
 	}
 	l.offer(count / 5)
+	l.measure(b, count)
+}
+
+// measure is apart so that a profile can be narrowed to it.
+func (l *loopback) measure(b *testing.B, count int) {
 	c := &l.Counters
 	counters := map[string]interface{ Swap(uint64) uint64 }{
-		"typed": &c.TypedCalls, "shared": &c.InStretches, "spoiled": &c.Spoiled, "reruns": &c.Reruns, "misses": &c.Rows.Misses,
+		"typed": &c.TypedCalls, "flat": &c.FlatCalls, "shared": &c.InStretches, "spoiled": &c.Spoiled, "reruns": &c.Reruns, "misses": &c.Rows.Misses,
 	}
 	for _, counter := range counters {
 		counter.Swap(0)

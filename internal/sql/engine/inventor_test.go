@@ -34,7 +34,7 @@ func words(s string) []string { return strings.Split(s, ";") }
 
 var (
 	integers = &family{words("bigint;int;smallint"), words("0;1;2;-1;300;32767;2147483647;9223372036854775807;-9223372036854775807"),
-		words("@ + @;@ - @;@ + @;@ * @;@ / @;@ % @;- @;abs(@);@::int;least(@, @);noisy(@);(random() * 3)::int;(SELECT n FROM log WHERE id = @)")}
+		words("@ + @;@ - @;@ + @;@ * @;@ / @;@ % @;- @;abs(@);@::int;least(@, @);noisy(@);peek(@);twice(@, @);(random() * 3)::int;(SELECT n FROM log WHERE id = @)")}
 	families = []*family{
 		integers, integers, integers,
 		{words("numeric;numeric(18,2);numeric(5,1)"), words("0.0;1.50;2.0;-0.005;1.5;99999999999999999.99;'NaN'::numeric"), words("@ + @;@ - @;@ * @;@ + #;- @;round(@, 1)")},
@@ -185,7 +185,10 @@ func (g *inventor) statement(variables []named, insert bool) (sql string, gives 
 	}
 	switch n, other := g.IntN(12), pick(g, g.tables...); {
 	case insert || n < 2:
-		values := joined(t.columns, ", ", func(c named) string { return g.value(c.family, variables, g.IntN(4)/3) })
+		row := func() string {
+			return joined(t.columns, ", ", func(c named) string { return g.value(c.family, variables, g.IntN(4)/3) })
+		}
+		values := row() + g.maybe(6, "), ("+row())
 		conflict := g.maybe(2, " ON CONFLICT DO NOTHING")
 		if t.keyColumns > 0 && g.oneIn(3) {
 			conflict = " ON CONFLICT (" + namesOf(t.columns[:t.keyColumns]) + ") DO UPDATE" + set(variables)
@@ -195,6 +198,8 @@ func (g *inventor) statement(variables []named, insert bool) (sql string, gives 
 		return "UPDATE " + t.name + set(scope) + where + " RETURNING " + list(scope), gives
 	case n == 8 && g.oneIn(2):
 		return "DELETE FROM " + t.name + where + " RETURNING " + list(scope), gives
+	case n == 10 && t.keyColumns == 2:
+		where = " WHERE " + t.columns[0].name + " = " + g.value(t.columns[0].family, variables, 0)
 	case n == 9 && other.name != t.name:
 		return "SELECT " + list(append(scope, other.columns...)) + " FROM " + t.name + g.maybe(2, " LEFT") + " JOIN " + other.name + " ON " + g.byKey(other, scope) + where, gives
 	}
@@ -227,6 +232,9 @@ func (g *inventor) body(depth int) (text string) {
 			v := pick(g, variables...)
 			text += v.name + " := " + g.value(v.family, variables, 4)
 		case 5:
+			sql, _ := g.statement(variables, true)
+			sql, _, _ = strings.Cut(sql, " RETURNING")
+			text += pick(g, "", "", sql+"; ", "PERFORM FROM few(v0) k WHERE noisy(k) > 0; ")
 			text += "GET DIAGNOSTICS v2 = ROW_COUNT; RAISE NOTICE '% %', FOUND, v2"
 		case 6:
 			text += "UPDATE log SET n = n + " + g.value(integers, variables, 1) + " WHERE id = v0; IF FOUND AND " + g.condition(variables, 2) + " THEN RETURN v1; END IF"
@@ -247,7 +255,12 @@ const madeFunctions = 6
 func (g *inventor) schema() string {
 	sql := `CREATE TYPE mood AS ENUM ('sad', 'glad');
 		CREATE TABLE log (id bigint PRIMARY KEY, n bigint); INSERT INTO log VALUES (0, 0), (1, 0), (2, 0);
-		CREATE FUNCTION noisy(x bigint) RETURNS bigint LANGUAGE sql AS 'UPDATE log SET n = n + 1 WHERE id = x; SELECT x';` +
+		CREATE FUNCTION noisy(x bigint) RETURNS bigint LANGUAGE sql AS 'UPDATE log SET n = n + 1 WHERE id = x; SELECT x';
+		CREATE FUNCTION peek(x bigint) RETURNS bigint STABLE SECURITY DEFINER LANGUAGE sql AS 'SELECT n FROM log WHERE id = x';
+		CREATE FUNCTION twice(x bigint, y bigint, OUT z bigint) STRICT LANGUAGE plpgsql AS
+			'BEGIN z := noisy(x); IF y > 1 THEN RETURN; END IF; z := peek(y) + noisy(y); END';
+		CREATE FUNCTION few(x bigint) RETURNS SETOF bigint STRICT LANGUAGE plpgsql AS
+			'BEGIN IF x = 0 THEN RETURN; END IF; RETURN NEXT noisy(x); RETURN QUERY SELECT id FROM log WHERE id < x; END';` +
 		g.table("t0") + g.table("t1")
 	for i := range madeFunctions {
 		declared := joined(variables[3:], "", func(v named) string { return v.name + " " + v.types[0] + " := " + g.value(v.family, nil, 0) + "; " })
@@ -261,6 +274,9 @@ func (g *inventor) request(insert bool) string {
 	if insert || g.oneIn(2) {
 		sql, _ := g.statement(nil, insert)
 		return sql
+	}
+	if g.oneIn(20) {
+		return "SELECT k, n FROM few(" + g.value(integers, nil, 1) + ") k" + pick(g, " JOIN", " LEFT JOIN") + " log ON id = k" + g.maybe(2, " WHERE noisy(k) <> 1")
 	}
 	return fmt.Sprintf("SELECT %sf%d(%s, %d, %s)", g.maybe(2, "* FROM "), g.IntN(madeFunctions), g.value(integers, nil, 0), g.IntN(3), g.value(integers, nil, 0))
 }

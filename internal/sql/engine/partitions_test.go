@@ -94,6 +94,7 @@ func TestExplainShowsThePartitionsThatAreRead(t *testing.T) {
 		"a = 1 AND b >= 5 ORDER BY b LIMIT 1": "Merge Append t1 t2 t3 no",
 	} {
 		plan := db.must("EXPLAIN VERBOSE SELECT * FROM t WHERE " + where)
+		plan = strings.Replace(plan, "Flat: yes", "", 1)
 		if got := strings.Join(regexp.MustCompile(`\b(Merge|Append|t\d|yes|no)\b`).FindAllString(plan, -1), " "); got != want {
 			t.Errorf("WHERE %s has the plan %s, want %s", where, plan, want)
 		}

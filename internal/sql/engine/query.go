@@ -77,6 +77,8 @@ type Plan struct {
 	changeText string
 	unit       *plan.Unit
 	body       func(f *exec.Frame)
+	// statement is set if body gives each of its rows to send, and does no more.
+	statement *plan.Statement
 	// needless, if set, reports whether a TRUNCATE can do without its change. Only the change relies on the whole catalog.
 	needless func(*exec.Run) bool
 	// authorize is the part of a query's body that checks privileges.
@@ -278,7 +280,8 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 		p.compileVacuum(n.GetVacuumStmt())
 	default:
 		if p.change, p.changeText = ddl.Compile(source), source.Text; p.change == nil {
-			p.output(p.unit.Compile(source))
+			p.statement = p.unit.Compile(source)
+			p.output(p.statement)
 		}
 		p.needless = p.unit.NeedlessTruncate(n.GetTruncateStmt())
 	}
@@ -468,7 +471,7 @@ func (p *Plan) compileExplain(source *parse.Statement, n *pg.ExplainStmt) (analy
 			line(text)
 		}
 		if options["verbose"] == "on" {
-			for _, text := range s.ExplainTyped() {
+			for _, text := range append([]string{explainFlat(p.unit, s)}, s.ExplainTyped()...) {
 				line(text)
 			}
 		}

@@ -20,9 +20,14 @@ type Start struct {
 
 // Run begins the statement.
 func (s *Start) Run(f *Frame) {
-	s.Authorize(f)
+	s.Admit(f)
 	f.BeginStatement()
-	if f.Count = 0; s.Command != "" {
+	f.Count = 0
+}
+
+// Admit is the part of that which only the role, the mode and the schema's keys decide.
+func (s *Start) Admit(f *Frame) {
+	if s.Authorize(f); s.Command != "" {
 		f.RefuseInReadOnly(s.Command)
 	}
 	if s.Target != nil {

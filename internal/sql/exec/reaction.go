@@ -46,25 +46,58 @@ func Reacting(source Source) Source {
 	return func(next Step) Step {
 		run := source(next)
 		return func(f *Frame) bool {
-			first, before, outer := len(f.events), f.eventBytes, f.subjects
-			f.subjects = nil
-			defer func() {
-				clear(f.events[first:])
-				f.events, f.eventBytes, f.subjects = f.events[:first], before, outer
-			}()
+			outer := f.beginReactions()
+			defer f.endReactions(outer)
 			more := run(f)
-			for i := first; i < len(f.events); i++ {
-				f.Tick()
-				e := f.events[i]
-				if e.react != nil {
-					e.react(f, e.values)
-				}
-				f.events[i].values, f.eventBytes = nil, f.eventBytes-e.bytes+eventOverhead
-			}
+			f.react(outer)
 			return more
 		}
 	}
 }
+
+// reactions says where those of the enclosing statements end.
+type reactions struct {
+	events, bytes int
+	subjects      map[Subject]*firing
+}
+
+func (r *Run) beginReactions() reactions {
+	outer := reactions{len(r.events), r.eventBytes, r.subjects}
+	r.subjects = nil
+	return outer
+}
+
+func (f *Frame) react(outer reactions) {
+	for i := outer.events; i < len(f.events); i++ {
+		f.Tick()
+		e := f.events[i]
+		if e.react != nil {
+			e.react(f, e.values)
+		}
+		f.events[i].values, f.eventBytes = nil, f.eventBytes-e.bytes+eventOverhead
+	}
+}
+
+func (r *Run) endReactions(outer reactions) {
+	clear(r.events[outer.events:])
+	r.events, r.eventBytes, r.subjects = r.events[:outer.events], outer.bytes, outer.subjects
+}
+
+// BeginReacting and EndReacting are the halves of Reacting, for a flat program. That catches no error, and is followed by ForgetReactions.
+func BeginReacting(f *Frame) bool {
+	f.outerReactions = f.beginReactions()
+	return true
+}
+
+// EndReacting is described with BeginReacting.
+func EndReacting(f *Frame) bool {
+	f.react(f.outerReactions)
+	f.endReactions(f.outerReactions)
+	return true
+}
+
+// ForgetReactions drops those of a flat program that has failed.
+func (r *Run) ForgetReactions() { r.endReactions(reactions{}) }
 
 // Subject is what a statement trigger fires for. A statement and all the actions of foreign keys that
 // follow from it count as one, though each action is compiled and run as a statement of its own.

@@ -266,8 +266,11 @@ func (r *Run) Start(tx txn.Tx, env Env) {
 	}
 }
 
-// Repeat is Start for another attempt of the same Scout and Env, while no key of keys.SchemaTable has been written.
+// Repeat is Start for another attempt with the same Env, while no key of keys.SchemaTable has been written.
 func (r *Run) Repeat(tx txn.Tx) {
+	if r.Scout != nil && tx != r.Tx {
+		r.Scout, _ = tx.(txn.Scout)
+	}
 	r.Tx, r.TxErr, r.lastRowTime, r.unreported, r.routes, r.repeats = tx, nil, 0, 0, 0, true
 }
 
@@ -348,6 +351,8 @@ type Frame struct {
 	// AsPrepared is set if the frame's statement was prepared in another time zone.
 	AsPrepared builtin.Env
 	snapshot   Snapshot
+	// outerReactions is for BeginReacting.
+	outerReactions reactions
 	// found is the row that the frame's statement is about to patch.
 	found storedRow
 	// stack is the sum of the heights up to this frame.
@@ -397,6 +402,9 @@ func (r *Run) Push(layout *Layout) *Frame {
 	f.Slots, f.State = f.Slots[:layout.Slots], f.State[:layout.States]
 	return f
 }
+
+// Newest returns the frame that was pushed last.
+func (r *Run) Newest() *Frame { return r.frames[r.depth-1] }
 
 // Pop ends the newest frame.
 func (r *Run) Pop() {

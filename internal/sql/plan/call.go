@@ -288,7 +288,8 @@ func (u *Unit) callValue(c *call) *expr {
 		return u.apply(c.builtin, c.args...)
 	}
 	def := c.routine.Def
-	invoke, result := u.invoke(c), len(def.Args)
+	invoke, guard := u.invoke(c)
+	result := len(def.Args)
 	if c.returnsRow() {
 		q, present := u.resultsOf(def), u.NewSlots(1)
 		row, native := u.rowValue(q.bindings(), slotExpr(variable, present, types.Bool)).eval, c.routine.native != nil
@@ -308,7 +309,7 @@ func (u *Unit) callValue(c *call) *expr {
 		v := invoke(f, nil).Slots[result]
 		f.Pop()
 		return v
-	})
+	}).does(exprForm{operation: callsRoutine, guard: guard})
 }
 
 func (c *call) invocation(t types.Type, eval exec.Expr) *expr {

@@ -84,7 +84,7 @@ func (c *change) batched(r rel, wait bool, w *exec.Writer, keep slots) rel {
 	}
 	if w != nil && w.Reads() {
 		batches.Keys = w.Keys
-		r.source = batches.Apply(&c.Layout, r.source)
+		r = r.followedBy(batches.Apply(&c.Layout, r.source), assigning(0, nil)) // A flat program has nothing to fetch.
 	}
 	return r
 }

@@ -107,6 +107,7 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 	var defaults []*expr
 	written := make([]*expr, len(c.target.table.Columns))
 	rows, orderShows := make([][]exec.Expr, len(stmt.ValuesLists)), false
+	var few [][]*expr
 	for r, list := range stmt.ValuesLists {
 		items := c.expandRecords(list.GetList().Items)
 		if r == 0 {
@@ -123,16 +124,21 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 		for i, byDefault := range defaults {
 			rows[r][i] = cmp.Or(written[i], byDefault).eval
 		}
+		if len(rows) <= maxListedRows {
+			few = append(few, slices.Clone(defaults))
+			for _, i := range columns {
+				few[r][i] = written[i]
+			}
+		}
 	}
 	if len(rows) == 1 {
 		c.noteInsert(c.target, written)
 		c.noteParents(c.target.table, written)
-		for i, e := range written {
-			defaults[i] = cmp.Or(e, defaults[i])
-		}
-		return valuesRel(row, rows).does(assigning(row, defaults))
+		return valuesRel(row, rows).does(assigning(row, few[0]))
 	} else if orderShows {
 		return c.inWrittenOrder(rows, columns, row)
+	} else if few != nil {
+		return valuesRel(row, rows).loops(c.listing(row, few))
 	}
 	return valuesRel(row, rows)
 }

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 )
 
@@ -109,8 +110,8 @@ func volatility(def *catalog.Function) builtin.Volatility {
 	return builtin.Volatile
 }
 
-// invoke returns a function that makes a call and returns the callee's frame, which it must Pop.
-func (u *Unit) invoke(c *call) func(f *exec.Frame, take exec.Taker) *exec.Frame {
+// invoke returns a function that makes a call and returns the callee's frame, which it must Pop. It also returns the call's guard.
+func (u *Unit) invoke(c *call) (func(f *exec.Frame, take exec.Taker) *exec.Frame, *guard) {
 	r, args := c.routine, evalsOf(c.args)
 	if !slices.Contains(u.calls, r) {
 		u.calls = append(u.calls, r)
@@ -161,7 +162,7 @@ func (u *Unit) invoke(c *call) func(f *exec.Frame, take exec.Taker) *exec.Frame 
 			r.runVetted(callee)
 		}
 		return callee
-	}
+	}, guard
 }
 
 func (r *Routine) runVetted(callee *exec.Frame) {
@@ -207,7 +208,8 @@ func (u *Unit) resultsOf(def *catalog.Function) *query {
 }
 
 func (u *Unit) routineRows(c *call, q *query) {
-	def, invoke := c.routine.Def, u.invoke(c)
+	def := c.routine.Def
+	invoke, guard := u.invoke(c)
 	results, width := u.resultsOf(def), len(def.Results)
 	q.columns, q.first = results.columns, results.first
 	if !def.Set && c.routine.native == nil {
@@ -217,7 +219,13 @@ func (u *Unit) routineRows(c *call, q *query) {
 			return true
 		}
 		q.source = exec.Filter(exec.OneRow, call)
-		q.rel = q.does(stepping(call))
+		q.rel = q.does(func(m emitter, _ *typed.Label) {
+			if m.inlines(c.routine, guard) {
+				m.call(c.routine, c.args, results.first, width)
+			} else {
+				m.Do(call)
+			}
+		})
 		return
 	}
 	lazy := c.lazy
@@ -252,6 +260,9 @@ func (u *Unit) routineRows(c *call, q *query) {
 			})
 			return more
 		}
+	}
+	if c.routine.native == nil && !lazy {
+		q.rel = q.loops(u.returningSet(c, guard, results.first, invoke))
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/typed"
 )
 
 // Library is what a schema has beside its catalog.
@@ -205,6 +206,8 @@ type Routine struct {
 	compiled  atomic.Bool
 	unit      *Unit
 	run       func(f *exec.Frame)
+	// inlined is set with them, if it can be made a part of a flat program.
+	inlined *typed.Function
 	// paid says that routineMemory counts it. compiling guards that too.
 	paid bool
 }
@@ -240,7 +243,7 @@ func (r *Routine) compileUnless(interrupt Interrupt) {
 	} else if err := r.tryBody(interrupt); err != nil {
 		fail.IfTransient(err)
 		r.run = func(*exec.Frame) { fail.Raise(err) }
-	} else if r.Def.SecurityDefiner {
+	} else if r.inlined = r.inlining(); r.Def.SecurityDefiner {
 		r.run = r.asOwner(r.run)
 	}
 	r.compiled.Store(true)

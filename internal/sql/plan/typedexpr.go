@@ -19,6 +19,8 @@ const (
 	readsSlot
 	callsBuiltin
 	casts
+	// callsRoutine has instructions only in a flat program.
+	callsRoutine
 	isComparison
 	isAnd
 	isOr
@@ -33,6 +35,7 @@ type exprForm struct {
 	operation operation
 	fn        *builtin.Func
 	cast      typed.Cast
+	guard     *guard
 }
 
 // does describes a new expression.
@@ -69,7 +72,7 @@ func formOfCall(fn *builtin.Func) exprForm {
 // neverFails reports whether nobody could tell if the expression were left out.
 func (e *expr) neverFails() bool {
 	operation := e.operation()
-	return operation != unknownOperation && operation != callsBuiltin && operation != casts && allNeverFail(e.args)
+	return operation != unknownOperation && operation != callsBuiltin && operation != casts && operation != callsRoutine && allNeverFail(e.args)
 }
 
 func allNeverFail(list []*expr) bool {
@@ -116,15 +119,22 @@ func (m emitter) operationOf(e *expr) operation {
 
 // operand returns where e's value is, and takes a temporary slot if it has to be computed.
 func (m *emitter) operand(e *expr) typed.Operand {
-	switch e.operation() {
-	case givesConstant:
+	switch operation := e.operation(); {
+	case operation == givesConstant:
 		return m.Constant(e.value)
-	case readsSlot:
+	case operation == readsSlot:
 		return typed.Operand(e.slot)
+	case operation == casts && widens(e.args[0].typ, e.typ):
+		return m.operand(e.args[0])
 	}
 	m.value(m.free, e)
 	m.free++
 	return typed.Operand(m.free - 1)
+}
+
+// widens reports whether a cast leaves every value as it is.
+func widens(from, to types.Type) bool {
+	return from == types.Int2 && to == types.Int4 || (from == types.Int2 || from == types.Int4) && to == types.Int8
 }
 
 // value computes e. Only its last instruction writes the slot, so e may read that.
@@ -132,6 +142,10 @@ func (m emitter) value(slot int, e *expr) {
 	switch operation := m.operationOf(e); {
 	case operation == givesConstant, operation == readsSlot:
 		m.Move(slot, m.operand(e))
+	case operation == casts && widens(e.args[0].typ, e.typ):
+		m.value(slot, e.args[0])
+	case operation == callsRoutine && m.inlines(e.routine, e.form.guard):
+		m.call(e.routine, e.args, slot, 1)
 	case operation == casts:
 		m.Cast(slot, e.form.cast, m.operand(e.args[0]))
 	case operation == callsBuiltin && len(e.args) == 1:
@@ -207,8 +221,15 @@ func (v *TypedValue) Emit(b *typed.Builder, slot int) { v.m.to(b).value(slot, v.
 
 // EmitTest jumps unless the value is true.
 func (v *TypedValue) EmitTest(b *typed.Builder, otherwise *typed.Label) {
+	if eval := v.e.eval; v.m.end == 0 {
+		b.Step(func(f *exec.Frame) bool { return eval(f).Bool() }, otherwise)
+		return
+	}
 	v.m.to(b).branch(otherwise, v.e, typed.True, false)
 }
+
+// Untyped returns the form of a closure that is simply called.
+func Untyped(eval exec.Expr) *TypedValue { return &TypedValue{e: &expr{eval: eval}} }
 
 // TypedValueOf returns the form of a closure. It has instructions of its own if Value or Convert has just returned that closure.
 func (u *Unit) TypedValueOf(eval exec.Expr) *TypedValue {

@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"fmt"
-
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/typed"
@@ -17,6 +15,8 @@ type relForm struct {
 	emit emitRow
 	// target is the table of a write. Its writers are admitted before the instructions of emit.
 	target *catalog.Table
+	// many says that emit loops, which only a flat program can: a later jump to its label none asks for the next row.
+	many bool
 }
 
 func (r rel) isTyped() bool { return r.form.emit != nil && r.form.of == typed.IDOf(r.source) }
@@ -26,6 +26,16 @@ func (r rel) does(emit emitRow) rel {
 	r.form = relForm{of: typed.IDOf(r.source), emit: emit}
 	return r
 }
+
+// loops is does for a source of several rows.
+func (r rel) loops(emit emitRow) rel {
+	r = r.does(emit)
+	r.form.many = true
+	return r
+}
+
+// isOneRead reports whether instructions make at most one row, and write none.
+func (r rel) isOneRead() bool { return r.isTyped() && r.form.target == nil && !r.form.many }
 
 // followedBy gives r a source that runs the present one, and then does with each row what emit does.
 func (r rel) followedBy(source exec.Source, emit emitRow) rel {
@@ -42,7 +52,7 @@ func (r rel) followedBy(source exec.Source, emit emitRow) rel {
 // nest gives r the rows of inner for each of its own.
 func (r rel) nest(inner rel) rel {
 	source := exec.Nest(r.source, inner.source)
-	if inner.isTyped() && inner.form.target == nil {
+	if inner.isOneRead() {
 		return r.followedBy(source, inner.form.emit)
 	}
 	r.source = source
@@ -51,7 +61,7 @@ func (r rel) nest(inner rel) rel {
 
 // orNulls is exec.OrNulls.
 func (u *Unit) orNulls(r rel, slots []int) rel {
-	isTyped, emit := r.isTyped() && r.form.target == nil, r.form.emit
+	isTyped, emit := r.isOneRead(), r.form.emit
 	if r.source = exec.OrNulls(&u.Layout, r.source, slots); !isTyped {
 		return r
 	}
@@ -69,7 +79,7 @@ func (u *Unit) orNulls(r rel, slots []int) rel {
 
 // limited is Limit.Apply.
 func (r rel) limited(l *exec.Limit) rel {
-	isTyped, emit := r.isTyped() && r.form.target == nil, r.form.emit
+	isTyped, emit := r.isOneRead(), r.form.emit
 	if r = r.then("Limit", l.Apply(r.source)); !isTyped {
 		return r
 	}
@@ -147,7 +157,9 @@ func (s *Statement) settleTyped() {
 		return
 	}
 	form, m := s.rel.form, u.emitter()
-	s.typed, s.emitter = form, m
+	if s.typed, s.emitter = form, m; form.many {
+		return
+	}
 	s.rel.source = func(next exec.Step) exec.Step {
 		const enough = 1
 		var b typed.Builder
@@ -168,45 +180,48 @@ func (s *Statement) settleTyped() {
 	}
 }
 
-// Typed reports whether a program makes the statement's rows.
-func (s *Statement) Typed() bool { return s.typed.emit != nil }
+// Typed reports whether instructions make the statement's row.
+func (s *Statement) Typed() bool { return s.typed.emit != nil && !s.typed.many }
 
-// Inlines reports whether Emit can take the place of Bind.
-func (s *Statement) Inlines() bool { return s.start != nil && s.inlined == typed.IDOf(s.rel.source) }
+// Inlines reports whether Emit can take the place of Bind, in a flat program or else in any.
+func (s *Statement) Inlines(flat bool) bool {
+	if s.start == nil || s.inlined != typed.IDOf(s.rel.source) {
+		return false
+	}
+	return flat || s.Typed() && !s.reacts && s.firstState == s.endOfStates
+}
 
-// Emit compiles the statement into a larger program, which jumps to none if there is no row. It leaves Frame.Count at 0.
-func (s *Statement) Emit(b *typed.Builder, none *typed.Label) {
-	b.Start(s.start)
+// Emit compiles the statement into a larger program, and leaves Frame.Count at 0. rows adds what follows the making of a row,
+// and must place the label, to which the statement jumps when it has no row. Unless it is Typed, a jump there asks for the next.
+func (s *Statement) Emit(b *typed.Builder, rows func(none *typed.Label)) {
+	first, end := s.firstState, s.endOfStates
+	if b.Start(s.start); first != end {
+		b.Do(func(f *exec.Frame) bool {
+			clear(f.State[first:end])
+			return true
+		})
+	}
+	if s.reacts {
+		b.Do(exec.BeginReacting)
+	}
+	none := new(typed.Label)
 	s.typed.emit(s.emitter.to(b), none)
-}
-
-// statementCounts is what EXPLAIN tells of a function's SQL.
-type statementCounts struct{ all, typed int }
-
-// CountStatement is told of each statement of a function.
-func (u *Unit) CountStatement(s *Statement) {
-	if u.counts.all++; s.Typed() {
-		u.counts.typed++
+	if rows(none); s.reacts {
+		b.Do(exec.EndReacting)
 	}
 }
 
-// ExplainTyped says how a client's statement and its functions run. Like AllEffects, it must not be used while a function is being compiled.
-func (s *Statement) ExplainTyped() []string {
-	lines := []string{"Typed: yes"}
-	switch {
-	case s.Typed():
-	case !s.rel.one:
-		lines[0] = "Typed: no, since it may have several rows"
-	default:
-		lines[0] = "Typed: no, since it does more than read and write rows by their keys"
-	}
-	for _, r := range reachable(s.unit.calls) {
-		if counts := r.unit.counts; counts.all > 0 {
-			lines = append(lines, fmt.Sprintf("Typed in %s: %d of %d statements", r.Def.Name, counts.typed, counts.all))
+// EmitAll is Emit for a caller that takes all rows, and counts them. each may be nil, and may jump to the end of the statement.
+func (s *Statement) EmitAll(b *typed.Builder, each func(enough *typed.Label)) {
+	s.Emit(b, func(none *typed.Label) {
+		var enough typed.Label
+		if b.Count(); each != nil {
+			each(&enough)
 		}
-	}
-	if name := s.unit.watchedFor(); name != "" {
-		lines = append(lines, "Needs a watchdog beside the adjudicator, for: "+name)
-	}
-	return lines
+		if s.typed.many {
+			b.Jump(none)
+		}
+		b.Place(none)
+		b.Place(&enough)
+	})
 }

@@ -34,6 +34,8 @@ type Unit struct {
 	Lookups []*Lookup
 	// FirstLookups are those that a function knows as it begins.
 	FirstLookups []*Lookup
+	// Body, if a function's compiler sets it, adds all that the function does to a flat program.
+	Body func(*typed.Builder)
 	// EnumLiterals has the literals that it has read as values of enums, or as arrays of them.
 	EnumLiterals map[*pg.String]types.Type
 	// Late is set on one statement of a function that is bound late.
@@ -178,11 +180,14 @@ type Statement struct {
 	firstState int
 	guard      *guard
 
-	// typed is set if a program makes its rows. start is set too if that is all that the source with the ID inlined does.
-	typed   relForm
-	emitter emitter
-	start   *exec.Start
-	inlined typed.ID
+	// typed is set if instructions can make its rows. start is set too, and with that is all that the source with the ID inlined does,
+	// but for its reactions and the clearing of its states, which end at endOfStates.
+	typed       relForm
+	emitter     emitter
+	start       *exec.Start
+	inlined     typed.ID
+	reacts      bool
+	endOfStates int
 }
 
 func (u *Unit) begin(source *parse.Statement) *Statement {
@@ -228,7 +233,7 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 	if command != "" {
 		s.rel.source = before(func(f *exec.Frame) { f.RefuseInReadOnly(command) }, s.rel.source)
 	}
-	if s.Typed() && !u.reacts && s.firstState == u.States {
+	if s.reacts, s.endOfStates = u.reacts, u.States; s.typed.emit != nil && !u.cascading {
 		s.start, s.inlined = &exec.Start{Authorize: s.guard.check, Command: command, Target: s.typed.target}, typed.IDOf(s.rel.source)
 	}
 	s.Acts = u.acts && len(u.written) == 0 && !s.rel.one

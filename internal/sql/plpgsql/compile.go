@@ -108,7 +108,8 @@ func (c *compiler) function() func(f *exec.Frame) {
 		c.conflict = c.name()
 	}
 	c.found, c.rowCount = c.declare("found", types.Bool).slot, u.NewSlots(1)
-	body := c.program(c.blockStatement(c.label()))
+	block := c.blockStatement(c.label())
+	body := c.program(block)
 	c.accept(";")
 	if c.peek().Kind != parse.End {
 		c.unexpected()
@@ -134,6 +135,7 @@ func (c *compiler) function() func(f *exec.Frame) {
 	if c.late {
 		return exec.Counting(c.activation(begin, end), c.hasHandlers || def.Volatility == "volatile")
 	}
+	c.noteBody(block, end, mustReturn)
 	// PostgreSQL advances its command counter for such a value, and at the end of a block that has handlers.
 	return exec.Counting(func(f *exec.Frame) { end(f, begin(f)) }, c.hasHandlers || u.HasMutableValue && def.Volatility == "volatile")
 }

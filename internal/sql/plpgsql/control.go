@@ -10,7 +10,7 @@ import (
 )
 
 // statements compiles up to the word that ends a block or a branch.
-func (c *compiler) statements() action { return c.sequence(c.schedule().withFetches()) }
+func (c *compiler) statements() action { return c.sequence(c.withFetches(c.schedule())) }
 
 func (c *compiler) schedule() *schedule {
 	if c.nesting++; c.nesting > maxNesting {
@@ -274,7 +274,7 @@ func (c *compiler) loopStatement(label string) (a action) {
 	if l.counts {
 		l.ahead = body.hoist()
 	}
-	l.body = c.program(c.sequence(body.withFetches()))
+	l.body = c.program(c.sequence(c.withFetches(body)))
 	c.expect("end", "loop")
 	c.endLabel(label)
 	return a

@@ -45,11 +45,11 @@ func (s *schedule) add(a action, lookups []*plan.Lookup, assigned []*variable) {
 	}
 }
 
-func (s *schedule) withFetches() []action {
+func (c *compiler) withFetches(s *schedule) []action {
 	var all []action
 	for i, a := range s.actions {
 		if lookups := s.fetches[i]; len(lookups) > 1 {
-			all = append(all, prefetch(lookups))
+			all = append(all, c.prefetching(lookups))
 		}
 		all = append(all, a)
 	}

@@ -14,7 +14,6 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
-	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 )
 
@@ -129,7 +128,7 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
 		}
 		t, more := tallyOf(source), func(*exec.Frame) bool { return true }
-		return c.inlining(c.counted(t, s.Bind(more)), s, t, c.counted(t, more), func(*typed.Builder) {})
+		return c.inlining(c.counted(t, s.Bind(more)), s, t, c.counted(t, more), nil)
 	})
 }
 
@@ -274,7 +273,8 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 	if len(statements) == 0 && !void {
 		fail.With("42P13", "return type mismatch in function %s: it has no statement", c.def.Name)
 	}
-	var steps []exec.Step
+	var steps, yields []exec.Step
+	var compiled []*plan.Statement
 	for i, source := range statements {
 		if source.Node.GetRefreshMatViewStmt() != nil && (void || i < len(statements)-1) {
 			c.rowCount = c.unit.NewSlots(1) // which nothing reads
@@ -284,9 +284,11 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 		}
 		if void || i < len(statements)-1 {
 			s, step := c.statement(source), func(*exec.Frame) bool { return true }
+			compiled, yields = append(compiled, s), append(yields, nil)
 			// The result of a function that returns void is NULL, unless its last statement gives one.
 			if i == len(statements)-1 && !c.def.Set && len(s.Columns) == 1 && s.Columns[0].Type == types.Void {
 				step = c.yieldRows(s, builtin.Assignment)
+				yields[len(yields)-1] = step
 			}
 			steps = append(steps, s.Bind(step))
 			continue
@@ -300,6 +302,7 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 		if fail.Try(func() { yield = yielding(s, builtin.Assignment) }) != nil {
 			fail.With("42P13", "return type mismatch in function %s: its last statement must return %v", c.def.Name, c.resultTypes())
 		}
+		compiled, yields = append(compiled, s), append(yields, yield)
 		set := c.def.Set
 		if set && !s.Changes && !s.ChangesInWith && !c.late {
 			steps = append(steps, s.BindLazily(yield))
@@ -318,6 +321,7 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 		}))
 	}
 	c.unit.FirstLookups = c.unit.Lookups
+	c.noteSQLBody(steps, compiled, yields)
 	body := func(f *exec.Frame) {
 		for _, step := range steps {
 			step(f)

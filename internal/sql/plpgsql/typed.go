@@ -4,6 +4,7 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/typed"
+	"tidewater/internal/sql/types"
 )
 
 // forms says how to compile a function's closures to instructions. A closure that it does not know is simply called.
@@ -13,14 +14,14 @@ type forms struct {
 }
 
 // isTyped reports whether forms are being noted.
-func (c *compiler) isTyped() bool { return c.forms.actions != nil }
+func (c *compiler) isTyped() bool { return c.unit.NotesValues }
 
-// noteForms does so until stop is called, if the function is to have programs.
+// noteForms does so until stop is called, if the function is to have programs. The forms then stay for flat programs, and never change.
 func (c *compiler) noteForms() (stop func()) {
 	if c.unit.NotesValues = !c.late && c.unit.Typed(); c.unit.NotesValues {
 		c.forms = forms{map[typed.ID]func(*typed.Builder){}, map[typed.ID]*plan.TypedValue{}}
 	}
-	return func() { c.forms, c.unit.NotesValues = forms{}, false }
+	return func() { c.unit.NotesValues = false }
 }
 
 // does notes the instructions that do what an action does, and returns the action.
@@ -34,17 +35,16 @@ func (c *compiler) does(a action, emit func(*typed.Builder)) action {
 // noteValue is given what the unit has just compiled, and returns it.
 func (c *compiler) noteValue(e exec.Expr) exec.Expr {
 	if c.isTyped() {
-		c.typedValue(e)
+		c.forms.values[typed.IDOf(e)] = c.unit.TypedValueOf(e)
 	}
 	return e
 }
 
 func (c *compiler) typedValue(e exec.Expr) *plan.TypedValue {
-	id := typed.IDOf(e)
-	if c.forms.values[id] == nil {
-		c.forms.values[id] = c.unit.TypedValueOf(e)
+	if v := c.forms.values[typed.IDOf(e)]; v != nil {
+		return v
 	}
-	return c.forms.values[id]
+	return plan.Untyped(e)
 }
 
 func (c *compiler) emit(b *typed.Builder, a action) {
@@ -99,21 +99,87 @@ func (c *compiler) choose(branches []branch, otherwise action) action {
 }
 
 // inlining describes an action that runs a statement, and then conclude. withRow compiles what that does beside setting
-// FOUND, if there is a row.
+// FOUND, if there is a row. It is nil if the rows are discarded.
 func (c *compiler) inlining(a action, s *plan.Statement, t tally, conclude action, withRow func(*typed.Builder)) action {
-	if !s.Inlines() || t != setsFoundToo {
+	if !s.Inlines(true) || t != setsFoundToo || !s.Typed() && withRow != nil {
 		return a
 	}
 	return c.does(a, func(b *typed.Builder) {
-		var none, end typed.Label
-		s.Emit(b, &none)
-		b.Found(c.found, c.rowCount)
-		withRow(b)
-		b.Jump(&end)
-		b.Place(&none)
-		b.Act(conclude)
-		b.Place(&end)
+		switch {
+		case !s.Inlines(b.IsFlat()):
+			b.Act(a)
+		case !s.Typed():
+			s.EmitAll(b, nil)
+			b.Act(conclude)
+		default:
+			s.Emit(b, func(none *typed.Label) {
+				var end typed.Label
+				if b.Found(c.found, c.rowCount); withRow != nil {
+					withRow(b)
+				}
+				b.Jump(&end)
+				b.Place(none)
+				b.Act(conclude)
+				b.Place(&end)
+			})
+		}
 	})
+}
+
+// prefetching is prefetch, which a flat program leaves out.
+func (c *compiler) prefetching(lookups []*plan.Lookup) action {
+	a := prefetch(lookups)
+	return c.does(a, func(b *typed.Builder) {
+		if !b.IsFlat() {
+			b.Act(a)
+		}
+	})
+}
+
+// noteBody describes a function of PL/pgSQL. end follows its statements, and is told whether one has returned.
+func (c *compiler) noteBody(block action, end func(*exec.Frame, signal), endsPlainly bool) {
+	if !c.isTyped() {
+		return
+	}
+	ending := func(s signal) exec.Step {
+		return func(f *exec.Frame) bool {
+			end(f, s)
+			return true
+		}
+	}
+	c.unit.Body = func(b *typed.Builder) {
+		var done typed.Label
+		b.Move(c.found, b.Constant(types.NewBool(false)))
+		b.Move(c.rowCount, b.Constant(types.NewInt(0)))
+		b.Body(func() {
+			c.emit(b, block)
+			b.Do(ending(proceed))
+			b.Jump(&done)
+		})
+		if !endsPlainly {
+			b.Do(ending(returned))
+		}
+		b.Place(&done)
+	}
+}
+
+// noteSQLBody describes a function in plain SQL. Each step runs a statement, and gives its first row to the yield at the same place, unless that is nil.
+func (c *compiler) noteSQLBody(steps []exec.Step, statements []*plan.Statement, yields []exec.Step) {
+	if !c.isTyped() || len(statements) != len(steps) || c.def.Set {
+		return
+	}
+	c.unit.Body = func(b *typed.Builder) {
+		for i, s := range statements {
+			switch {
+			case !s.Inlines(true) || !s.Typed() && yields[i] != nil:
+				b.Do(steps[i])
+			case yields[i] == nil:
+				s.EmitAll(b, nil)
+			default:
+				s.EmitAll(b, func(*typed.Label) { b.Do(yields[i]) })
+			}
+		}
+	}
 }
 
 // isPlain reports whether setting the variable only writes its slot.

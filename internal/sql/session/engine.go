@@ -22,6 +22,7 @@ import (
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/engine"
@@ -34,7 +35,9 @@ import (
 
 // Engine is what the sessions of a node share.
 type Engine struct {
-	env sched.Env
+	// shortcuts is set by FollowShortcuts.
+	shortcuts *shortcut.Switches
+	env       sched.Env
 	// started is what the times of requests are counted from.
 	started time.Time
 	sql     *engine.Engine

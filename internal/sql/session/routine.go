@@ -32,8 +32,9 @@ type routine struct {
 	plans []*engine.Plan
 	// schema is the number that the last call was given.
 	schema uint64
-	// rests counts the calls that it is still to give up untried.
-	rests, overruns int
+	flat   flatTemplate
+	// overruns says which calls it is to give up untried.
+	overruns wariness
 
 	answer []byte
 	key    keys.Key
@@ -46,6 +47,7 @@ func (e *Engine) OpenRoutine(template []byte) adjudicator.Routine { return e.ope
 func (e *Engine) openRoutine(template []byte) *routine {
 	t := &routine{engine: e, template: template, decoder: programDecoder{engine: e.sql, statements: &e.rerunStatements}}
 	t.tx.Elapsed = func() time.Duration { return sched.Since(e.env, e.started) }
+	t.flat.tx.Watch = &t.tx.Stopwatch
 	return t
 }
 
@@ -62,24 +64,29 @@ func (t *routine) Program(dst, arguments []byte) []byte {
 
 // Run implements adjudicator.Routine.
 func (t *routine) Run(source adjudicator.Source, schema uint64, arguments []byte, allowed time.Duration) *adjudicator.Result {
-	if t.rests > 0 {
-		t.rests--
+	if t.overruns.rests() {
 		return nil
+	}
+	if schema == t.schema && t.runner != nil && t.runner.repeats {
+		if result := t.runFlat(source, arguments, allowed); result != nil {
+			return t.noteTime(result, allowed, t.runner.x.TxErr())
+		}
 	}
 	if err := t.tx.Begin(source, schema, arguments, allowed); err != nil {
 		return t.tx.Result(nil, err)
 	}
-	t.overruns = max(t.overruns-1, 0)
 	commit, err := t.attempt(schema, arguments)
-	result := t.tx.Result(t.answer, err)
-	if exhausted := result.Ending == adjudicator.OutOfWork && allowed >= adjudicator.MaxWork; exhausted || err == exec.ErrNeedsWatchdog || t.tx.Overran() {
-		if t.overruns = min(t.overruns+overrunWeight, maxOverruns); t.overruns == maxOverruns {
-			t.rests = restAfterOverruns
-		}
-	}
+	result := t.noteTime(t.tx.Result(t.answer, err), allowed, err)
 	if result.Ending == adjudicator.Finished && !commit {
 		result.Ending = adjudicator.NeedsGateway
 	}
+	return result
+}
+
+// noteTime follows a run, and returns its result.
+func (t *routine) noteTime(result *adjudicator.Result, allowed time.Duration, err error) *adjudicator.Result {
+	exhausted := result.Ending == adjudicator.OutOfWork && allowed >= adjudicator.MaxWork
+	t.overruns.note(exhausted || err == exec.ErrNeedsWatchdog || t.tx.Overran(), overrunWeight, maxOverruns, restAfterOverruns)
 	return result
 }
 
@@ -130,7 +137,7 @@ func (t *routine) decode() error {
 // Keys implements adjudicator.Routine. It goes by the plans of the last call, since a key too many does no harm.
 func (t *routine) Keys(arguments []byte, want func(keys.Key)) {
 	p := &t.decoder.program
-	if t.runner == nil || t.rests > 0 || !p.decodeArguments(arguments) {
+	if t.runner == nil || t.overruns.resting > 0 || !p.decodeArguments(arguments) {
 		return
 	}
 	for i, plan := range t.plans {

@@ -24,7 +24,8 @@ type newestRows struct {
 
 func (s *newestRows) Missed() bool { return s.missed }
 
-func (s *newestRows) Peek(key keys.Key) []byte { return s.Get(key) }
+func (s *newestRows) Find(key keys.Key, _ uint64) []byte { return s.Get(key) }
+func (s *newestRows) Peek(key keys.Key) []byte           { return s.Get(key) }
 
 func (s *newestRows) Get(key keys.Key) []byte {
 	if key.Table() == keys.SchemaTable {

@@ -12,6 +12,11 @@ import (
 // bind sets r.params and r.formats.
 func (r *runner) bind(plan *engine.Plan) (err error) {
 	defer fail.Catch(&err)
+	return r.bindParams(plan)
+}
+
+// bindParams is bind, but may also raise its error.
+func (r *runner) bindParams(plan *engine.Plan) (err error) {
 	formats, in := r.op.args.split()
 	r.formats, r.params = formats, r.params[:0]
 	if len(formats) > 1 && len(formats) != len(plan.Columns) {

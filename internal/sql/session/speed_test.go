@@ -117,6 +117,8 @@ func (s *recording) Scan(q *stores.Scan, _ []byte) stores.Page {
 	return s.pages[s.nextPage-1]
 }
 
+func (s *recording) Find(key keys.Key, _ uint64) []byte { return s.Get(key) }
+
 func (s *recording) Peek(key keys.Key) []byte { return s.Get(key) }
 func (*recording) Taken(lock.Lock) bool       { return false }
 func (*recording) Rely(keys.Definition)       {}

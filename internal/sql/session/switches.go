@@ -4,7 +4,7 @@ import "tidewater/internal/base/shortcut"
 
 // FollowShortcuts has the engine leave out those that are switched off. It must come before the engine is used.
 func (e *Engine) FollowShortcuts(s *shortcut.Switches) {
-	if !s.Allows(shortcut.TypedPrograms) {
+	if e.shortcuts = s; !s.Allows(shortcut.TypedPrograms) {
 		e.UseOnlyClosures()
 	}
 }

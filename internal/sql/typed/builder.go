@@ -20,10 +20,16 @@ type Builder struct {
 	p Program
 	// owed is work for the next instruction to count, and unreported that of those since the last opReport.
 	owed, unreported int
+	// flat is nil unless the program is to be flat.
+	flat *linking
 }
 
 // Label is a later place in the program. The zero value is ready.
-type Label struct{ jumps []int }
+type Label struct {
+	jumps []int
+	// loop is set by Loop.
+	loop *Turn
+}
 
 func (b *Builder) add(in instruction) {
 	if b.unreported > reportEvery {
@@ -34,6 +40,11 @@ func (b *Builder) add(in instruction) {
 }
 
 func (b *Builder) jump(to *Label, in instruction) {
+	if to.loop != nil {
+		in.to = to.loop.at
+		b.add(in)
+		return
+	}
 	b.add(in)
 	to.jumps = append(to.jumps, len(b.p.code)-1)
 }
@@ -152,10 +163,22 @@ func (b *Builder) Step(step exec.Step, otherwise *Label) {
 }
 
 // Act runs an ordinary statement, and ends the program with any signal but 0.
-func (b *Builder) Act(a Action) { b.add(instruction{op: opAct, index: keep(&b.p.actions, a)}) }
+func (b *Builder) Act(a Action) {
+	if exit := b.exit(); exit != nil {
+		b.jump(exit, instruction{op: opCalleeAct, index: keep(&b.p.actions, a)})
+	} else {
+		b.add(instruction{op: opAct, index: keep(&b.p.actions, a)})
+	}
+}
 
 // Start begins a statement.
-func (b *Builder) Start(s *exec.Start) { b.add(instruction{op: opStart, index: keep(&b.p.starts, s)}) }
+func (b *Builder) Start(s *exec.Start) {
+	if b.Passes(s.Admit) {
+		b.add(instruction{op: opBegin})
+	} else {
+		b.add(instruction{op: opStart, index: keep(&b.p.starts, s)})
+	}
+}
 
 // Read reads a row, and jumps if there is none.
 func (b *Builder) Read(p *exec.Point, absent *Label) {
@@ -180,5 +203,18 @@ func (b *Builder) Found(found, rowCount int) {
 // HasRow sets Frame.HasRow.
 func (b *Builder) HasRow() { b.add(instruction{op: opHasRow}) }
 
-// Return ends the program.
-func (b *Builder) Return(s Signal) { b.add(instruction{op: opReturn, index: int32(s)}) }
+// Return ends the program, or the function that is being made a part of it.
+func (b *Builder) Return(s Signal) {
+	if exit := b.exit(); exit != nil {
+		b.Jump(exit)
+	} else {
+		b.add(instruction{op: opReturn, index: int32(s)})
+	}
+}
+
+// Do runs ordinary code.
+func (b *Builder) Do(step exec.Step) {
+	var next Label
+	b.Step(step, &next)
+	b.Place(&next)
+}

@@ -17,6 +17,7 @@ func (p *Program) at(slots []types.Value, o Operand) *types.Value {
 // Run runs the program in a frame of the unit that it was compiled in.
 func (p *Program) Run(f *exec.Frame) Signal {
 	code, s, work := p.code, f.Slots, 0
+	var callers [maxInlined]*exec.Frame
 	for next := int32(0); ; {
 		in, jump := &code[next], false
 		next, work = next+1, work+int(in.work)
@@ -83,6 +84,27 @@ func (p *Program) Run(f *exec.Frame) Signal {
 		case opReturn:
 			f.Spend(work)
 			return Signal(in.index)
+		case opBegin:
+			f.BeginStatement()
+			f.Count = 0
+		case opCount:
+			f.Count++
+		case opPush:
+			f.Push(p.layouts[in.index])
+		case opArgument:
+			f.Newest().Slots[in.to] = *p.at(s, in.a)
+		case opEnter:
+			callers[in.detail], f = f, f.Newest()
+			if s = f.Slots; in.index != 0 {
+				f.Pin(callers[in.detail].Snapshot())
+			}
+		case opLeave:
+			f = callers[in.detail]
+			copy(f.Slots[in.to:][:in.index], s[in.a:])
+			s = f.Slots
+			f.Pop()
+		case opCalleeAct:
+			jump = p.actions[in.index](f) != 0
 		}
 		if jump {
 			next = in.to

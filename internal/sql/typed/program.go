@@ -4,7 +4,9 @@
 // A program works on the slots of the ordinary code that it stands for. So the two mix at any point: what has no
 // instruction is a call of its closure, and an instruction that meets something unusual, such as an overflow or a
 // failed check, gives up before it has written and leaves that step to the closure. No instruction makes an error of its own.
-// journal/typed-programs.md has the reasons.
+//
+// A flat program is a whole statement of a client, with the functions that it calls: see flat.go.
+// journal/typed-programs.md and journal/flat-programs.md have the reasons.
 package typed
 
 import (
@@ -15,7 +17,7 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-// Program never changes, so goroutines may share it. It has no jump backwards.
+// Program never changes, so goroutines may share it. Only a flat one has jumps backwards.
 type Program struct {
 	code      []instruction
 	constants []types.Value
@@ -28,6 +30,7 @@ type Program struct {
 	points    []*exec.Point
 	patches   []*exec.Patch
 	writers   []*exec.Writer
+	layouts   []*exec.Layout
 }
 
 // Signal says where control goes after a function's statement. 0 is on to the next.
@@ -86,6 +89,15 @@ const (
 	opHasRow
 	opReport
 	opReturn
+
+	// Only flat programs have the rest.
+	opBegin
+	opCount
+	opPush
+	opArgument
+	opEnter
+	opLeave
+	opCalleeAct
 )
 
 // Verdicts is a set of the outcomes of comparing two values.

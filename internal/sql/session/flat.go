@@ -1,0 +1,146 @@
+package session
+
+import (
+	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/poison"
+	"tidewater/internal/base/shortcut"
+	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
+	"tidewater/internal/txn"
+)
+
+// Once a runner has taken a call to its commit, all that does not depend on the arguments is known to hold until the schema's keys
+// change: the role, the plans, and the shapes that the client has been told. Later calls then only bind, run a flat program, and answer.
+
+// A call that gives up has been run in vain. If more than one in giveUpWeight does, so that they add up to maxGiveUps,
+// the next restAfterGiveUps are not tried.
+const giveUpWeight, maxGiveUps, restAfterGiveUps = 4, 32, 256
+
+// flatTemplate is a template as flat programs.
+type flatTemplate struct {
+	tx txn.FlatTx
+	// schema is the number for which ops have been made. They are nil if the template is not flat.
+	schema uint64
+	ops    []flatOp
+	// last is the program that was begun last.
+	last *engine.Flat
+	wariness
+}
+
+// flatOp is an opExecute, or else the answer of an opDescribe.
+type flatOp struct {
+	program *engine.Flat
+	shape   []byte
+}
+
+// runFlat is Run for a routine whose runner repeats. It returns nil if that runner is to have the call.
+func (t *routine) runFlat(source adjudicator.Source, arguments []byte, allowed time.Duration) *adjudicator.Result {
+	flat := &t.flat
+	if flat.schema != t.schema {
+		flat.tx.Begin(source, nil, adjudicator.MaxWork)
+		if flat.ops = t.flatten(); source.Missed() {
+			return nil
+		}
+		flat.schema = t.schema
+	}
+	if flat.ops == nil || !t.engine.shortcuts.Takes(shortcut.FlatPrograms, !flat.rests()) || t.load(arguments) != nil {
+		return nil
+	}
+	flat.tx.Begin(source, arguments, allowed)
+	r := t.runner
+	err := t.runOps()
+	r.x.EndFlat(flat.last, err != nil)
+	if t.answer, r.out = r.out, nil; len(r.x.TakeOverrides()) > 0 {
+		flat.tx.GiveUp()
+	}
+	if err == nil && r.needsGateway {
+		err = errNeedsGateway
+	}
+	result := flat.tx.Result(t.answer, err)
+	flat.note(result == nil, giveUpWeight, maxGiveUps, restAfterGiveUps)
+	return result
+}
+
+// flatten returns nil unless each op can do without the runner's other steps.
+func (t *routine) flatten() (ops []flatOp) {
+	r, p := t.runner, &t.decoder.program
+	if p.endsOtherwise || r.begin(&t.flat.tx, p, nil) != nil {
+		return nil
+	}
+	t.flat.last = nil
+	for i := range p.ops {
+		var made flatOp
+		switch o, plan := &p.ops[i], t.plans[i]; {
+		case o.kind == opDescribe && r.run(o) == nil:
+			made.shape, r.out = r.out, nil
+		case o.kind != opExecute || o.argsBy != nil || o.readOnly && !plan.ReadOnly:
+			return nil
+		default:
+			r.op = o
+			if fail.Try(func() { made.program = r.x.Flatten(plan) }) != nil || made.program == nil {
+				return nil
+			}
+			t.flat.last = made.program
+		}
+		ops = append(ops, made)
+	}
+	if t.flat.last == nil {
+		return nil
+	}
+	return ops
+}
+
+// runOps is runner.attempt, but an error is no answer.
+func (t *routine) runOps() (err error) {
+	defer fail.Catch(&err)
+	r, p, tx := t.runner, &t.decoder.program, &t.flat.tx
+	fail.If(r.begin(tx, p, poison.Reuse(t.answer)))
+	drawn := &p.draws
+	drawn.beginAttempt(finalAtCommit, true)
+	for i, o := range t.flat.ops {
+		if r.op = &p.ops[i]; o.program == nil {
+			r.out = append(r.out, o.shape...)
+			continue
+		}
+		r.x.Spend(opWork + argumentWork*len(r.op.args))
+		fail.If(r.bindParams(o.program.Plan))
+		r.columns, r.rows = o.program.Columns, 0
+		r.endResult(r.x.RunFlat(o.program, r.params, r))
+	}
+	if tx.Pending() != nil {
+		if exec.PendingOf(tx).HasStableTrigger() { // What that sees goes by the command counter, which flat programs do not keep.
+			tx.GiveUp()
+			return nil
+		}
+		fail.If(r.settleAndFinish())
+	}
+	if len(drawn.latest) > 0 {
+		r.out = drawn.appendLatest(r.out)
+	}
+	return drawn.writeCounters(tx)
+}
+
+// wariness gives a way a rest once it has failed too often.
+type wariness struct{ failures, resting int }
+
+// rests reports whether the way is not to be tried this time.
+func (w *wariness) rests() bool {
+	if w.resting == 0 {
+		return false
+	}
+	w.resting--
+	return true
+}
+
+// note follows a try. Each success makes up for one, and each failure adds its weight.
+func (w *wariness) note(failed bool, weight, most, rest int) {
+	if w.failures = max(w.failures-1, 0); !failed {
+		return
+	}
+	if w.failures = min(w.failures+weight, most); w.failures == most {
+		w.resting = rest
+	}
+}
