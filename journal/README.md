@@ -81,6 +81,7 @@ Start with the first three.
 | [attempts-in-the-loop](attempts-in-the-loop.md) | How are the requests that are no calls served without a goroutine each? |
 | [overload](overload.md) | How does a node know when to refuse? |
 | [admission](admission.md) | Whom should it refuse, and which of its rules does it need? |
+| [window](window.md) | How can it keep the cluster busy under overload, and refuse nothing that there is time for? |
 | [full-size](full-size.md) | What did real machines show that the lab had not? |
 | [where-the-time-goes](where-the-time-goes.md) | At full size, do the machines compute, send, write or wait, and which is last? |
 | **SQL** | |

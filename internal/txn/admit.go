@@ -1,7 +1,7 @@
 package txn
 
 import (
-	"cmp"
+	"context"
 	"time"
 
 	"tidewater/internal/base/cluster"
@@ -28,33 +28,32 @@ type admitted struct {
 	// These are of the open transaction. triesBefore is how often its client had conflicted when it began.
 	ticket                  admission.Ticket
 	statements, triesBefore int
+	// beginning says that it is interactive, and still in flight for its snapshot.
+	beginning bool
 	// idleSince is when the last transaction ended, or 0.
 	idleSince time.Duration
-	// refused is the fingerprint of a request that has been refused since, at refusedAt.
-	refused   uint64
-	refusedAt time.Duration
 }
 
-// A queueCall waits at the gate. It implements admission.Waiter.
-type queueCall struct {
-	ticket   admission.Ticket
-	parker   Parker
+// An entrant is a transaction at the gate. It implements admission.Waiter.
+type entrant struct {
+	parker Parker
+	ctx    context.Context
+	// timeoutAt, if not 0, stands in for a timer that would end ctx.
+	timeoutAt time.Duration
+	ticket    admission.Ticket
+	// decision belongs to the gate while it is in line.
 	decision admission.Decision
+}
+
+// GivesUp implements admission.Waiter.
+func (e *entrant) GivesUp(now time.Duration) bool {
+	return e.ctx.Err() != nil || e.timeoutAt != 0 && now >= e.timeoutAt
 }
 
 // Wake implements admission.Waiter.
-func (c *queueCall) Wake(admitted bool) {
-	if c.decision = admission.Refuse; admitted {
-		c.decision = admission.Admit
-	}
-	c.parker.Unpark()
-}
-
-// gateVerdict is what admission.Gate.Decide returns.
-type gateVerdict struct {
-	decision admission.Decision
-	ticket   admission.Ticket
-	delay    time.Duration
+func (e *entrant) Wake(d admission.Decision) {
+	e.decision = d
+	e.parker.Unpark()
 }
 
 func (s *session) class() admission.ClassID {
@@ -66,54 +65,50 @@ func (s *session) admit() error {
 	if s.opts.Upkeep {
 		return nil
 	}
+	e := &s.entrant
 	if s.opts.Resumes {
-		return s.obey(s.takeBatched())
-	}
-	request := admission.Request{Class: s.class(), Digest: s.opts.Digest, Interactive: !s.oneMessage, Retry: s.place.tries > 0 || s.opts.Waited}
-	return s.obey(s.askGate(request, s.g.env.Now()))
-}
-
-func (s *session) askGate(request admission.Request, now time.Duration) (v gateVerdict) {
-	g := s.g
-	if !request.Retry && (g.inFlight.Load() >= maxInFlight || g.inFlightBytes.Load() >= maxInFlightBytes) {
-		return gateVerdict{decision: admission.Refuse}
-	}
-	request.BackToBack = s.idleSince != 0 && now-s.idleSince < admission.BackToBack
-	request.Again = s.refusedAt != 0 && s.refused == request.Class.Statement && now-s.refusedAt < admission.BackToBack
-	v.decision, v.ticket, v.delay = g.gate.Decide(request)
-	return v
-}
-
-// obey returns once the transaction may begin, or with its refusal.
-func (s *session) obey(v gateVerdict) error {
-	g, decision, ticket, delay := s.g, v.decision, v.ticket, v.delay
-	if decision == admission.Queue {
-		call := &queueCall{ticket: ticket, parker: s.parker}
-		if err := s.call(call); err != nil {
-			return err
+		s.takeBatched()
+	} else {
+		*e = entrant{parker: s.parker, ctx: s.ctx}
+		request := admission.Request{Class: s.class(), Digest: s.opts.Digest, Interactive: !s.oneMessage, Retry: s.place.tries > 0 || s.opts.Waited}
+		if now := s.g.env.Now(); s.enterGate(request, now) {
+			s.parker.Park(context.Background()) // The gate sees that it is cancelled.
+			s.waited += s.g.env.Now() - now
 		}
-		decision = call.decision
 	}
-	if decision == admission.Admit {
-		s.ticket, s.statements, s.triesBefore = ticket, 1, s.place.tries
+	switch {
+	case e.decision == admission.Admit:
+		s.ticket, s.statements, s.triesBefore, s.beginning = e.ticket, 1, s.place.tries, !s.oneMessage
 		return nil
+	case e.decision == admission.Withdraw:
+		return cancelled(s.ctx)
+	case s.g.trouble(true) != "":
+		return s.g.unavailable("serve")
 	}
-	if g.trouble(true) != "" {
-		return g.unavailable("serve")
-	}
-	if s.noteRefusal(s.opts.Fingerprint, delay); delay > 0 {
-		return cmp.Or(s.sleep(delay), error(ErrRefused))
-	}
+	s.g.Counters.Refused.Add(1)
 	return ErrRefused
 }
 
-// noteRefusal counts one that the client gets after a delay.
-func (s *session) noteRefusal(fingerprint uint64, delay time.Duration) {
-	s.g.Counters.Refused.Add(1)
-	s.refused, s.refusedAt = fingerprint, s.g.env.Now()+delay
+// enterGate reports whether the session's entrant is in line. If so its Parker is woken once that has its decision.
+func (s *session) enterGate(request admission.Request, now time.Duration) (inLine bool) {
+	g, e, decision := s.g, &s.entrant, admission.Refuse
+	if request.Retry || g.inFlight.Load() < maxInFlight && g.inFlightBytes.Load() < maxInFlightBytes {
+		request.BackToBack = s.idleSince != 0 && now-s.idleSince < admission.BackToBack
+		if decision, e.ticket = g.gate.Enter(request, e, now); decision == admission.Queue {
+			return true
+		}
+	}
+	e.decision = decision
+	return false
 }
 
-func (s *session) noteCommit(began time.Duration) { s.g.gate.NoteCommit(s.g.env.Now() - began) }
+// endBeginning tells admission control that an interactive transaction has its snapshot, or must wait in line for that.
+func (s *session) endBeginning() {
+	if s.beginning {
+		s.beginning = false
+		s.ticket.Unblock()
+	}
+}
 
 func (a *attempt) rowsUsed() int { return len(a.rows) + a.brought + a.writes + a.spilled }
 
@@ -125,6 +120,7 @@ func (s *session) discharge(attempts int) {
 	if !s.oneMessage {
 		attempts = 1 // Each is admitted by itself.
 	}
+	s.endBeginning()
 	usage := admission.Usage{
 		Statements: s.statements,
 		Rows:       attempts * s.rowsUsed(),
@@ -144,13 +140,19 @@ func (g *Gateway) tickAdmission(view *cluster.View, now time.Duration) {
 	if g.Measure != nil {
 		node = g.Measure()
 	}
-	frontier, before := g.frontier(), g.gate.State()
-	node.Epoch, node.Stalled, g.tickedAt = view.Epoch.Number, frontier == g.tickedAt, frontier
-	load := g.gate.Tick(now, node, view)
-	if load != *g.board.Load.Load() {
+	frontier := g.frontier()
+	node.Stalled, g.tickedAt = frontier == g.tickedAt, frontier
+	load, before := g.gate.Tick(now, node, view), g.board.Load.Load()
+	if load != *before {
 		g.board.Load.Store(new(load))
 	}
-	if state := g.gate.State(); state != before {
-		g.env.Logger().Info("admission control changed its state", "from", before, "to", state)
+	switch {
+	case load.Refusing > 0 && before.Refusing == 0:
+		g.env.Logger().Info("this node has begun to refuse transactions, since the cluster has no time for them")
+	case load.Refusing == 0 && before.Refusing > 0:
+		g.env.Logger().Info("this node no longer refuses transactions")
 	}
 }
+
+// Waiting returns how many transactions wait in line to begin.
+func (g *Gateway) Waiting() int { return g.gate.Waiting() }

@@ -21,7 +21,7 @@ import (
 type Batch interface {
 	// Submit sends the calls that have been started since the last time.
 	Submit()
-	// Deliver calls Done for each call whose fate has come. It returns how many are still on their way.
+	// Deliver calls Done for each call whose fate has come, and may leave more to Submit. It returns how many are still on their way.
 	Deliver() (pending int)
 }
 
@@ -42,18 +42,6 @@ type Call struct {
 	Done             func()
 }
 
-// Start says what StartCall has done.
-type Start uint8
-
-const (
-	// NotStarted has left no trace. The transaction is for an ordinary Run.
-	NotStarted Start = iota
-	// Started is followed by Call.Done.
-	Started
-	// NotAdmitted must be resumed, to wait its turn at the gate.
-	NotAdmitted
-)
-
 // Caller is the part of a Session that makes calls. None of its methods waits.
 type Caller interface {
 	// Template returns that of the last Run, if the node keeps one.
@@ -63,14 +51,15 @@ type Caller interface {
 	// PrefetchCall asks the processor for the memory that a call is about to need.
 	PrefetchCall()
 	// StartCall begins a transaction, if it is to be a call. One of a Template from NoteRead is resumed by Begin.
-	StartCall(Batch, *Call) Start
+	// If it has started, Call.Done follows. Otherwise it has left no trace, and is for an ordinary Run.
+	StartCall(Batch, *Call) (started bool)
 	// CallAnswer returns the answer of a call that is done. It reports false if the log has brought none.
 	CallAnswer() (answer []byte, ok bool)
 	// CallRefused reports whether a call that is done has ended with ErrRefused.
 	CallRefused() bool
 	// CallInDoubt reports whether a call that is done has no answer, and may have committed all the same.
 	CallInDoubt() bool
-	// EndCall ends a call that is done or not admitted, unless a Run has resumed it. Last then describes it, if it had an answer.
+	// EndCall ends a call that is done, unless a Run has resumed it. Last then describes it, if it had an answer.
 	EndCall()
 }
 
@@ -90,11 +79,7 @@ type batch struct {
 }
 
 // startedCalls is the event that brings a round's calls to the core.
-type startedCalls struct {
-	calls []*submitCall
-	// refusals are those that are held back.
-	refusals []*sleepCall
-}
+type startedCalls struct{ calls []*submitCall }
 
 // IsBatch reports whether an event for a gateway brings the calls of a whole round, which have waited for each other already.
 func IsBatch(event any) bool {
@@ -108,9 +93,9 @@ var startedPool = sync.Pool{New: func() any { return new(startedCalls) }}
 type batchedCall struct {
 	// batch is nil if there is no such call.
 	batch   *batch
+	session *session
 	done    func()
-	verdict gateVerdict
-	// sent is false if it was not admitted.
+	// sent is false while it is in line, and for good if it does not come out of that as a call.
 	sent bool
 }
 
@@ -137,10 +122,8 @@ func (g *Gateway) submitStarted(m *startedCalls) {
 	for _, call := range m.calls {
 		g.submit(call)
 	}
-	g.sleepers = append(g.sleepers, m.refusals...)
-	clear(m.refusals)
 	clear(m.calls)
-	*m = startedCalls{m.calls[:0], m.refusals[:0]}
+	m.calls = m.calls[:0]
 	startedPool.Put(m)
 }
 
@@ -148,9 +131,13 @@ func (b *batch) Deliver() int {
 	b.mu.Lock()
 	b.delivering, b.settled, b.woken = b.settled, b.delivering[:0], false
 	b.mu.Unlock()
-	b.pending -= len(b.delivering)
 	for _, c := range b.delivering {
-		c.done()
+		if s := c.session; !c.sent && s.entrant.decision == admission.Admit && b.g.trouble(true) == "" && b.g.takesCalls(s.template) {
+			b.send(s)
+		} else {
+			b.pending--
+			c.done()
+		}
 	}
 	clear(b.delivering)
 	return b.pending
@@ -177,6 +164,7 @@ func (s *session) PrefetchCall() {
 	prefetch.Line(s)
 	prefetch.Line(&s.arrived)
 	prefetch.Whole(&s.admitted)
+	prefetch.Whole(&s.entrant)
 	prefetch.Line(&s.last)
 	prefetch.Line(&s.place.tries)
 	prefetch.Line(&s.aside.tries)
@@ -186,64 +174,56 @@ func (s *session) PrefetchCall() {
 }
 
 // StartCall implements Caller.
-func (s *session) StartCall(in Batch, c *Call) Start {
+func (s *session) StartCall(in Batch, c *Call) (started bool) {
 	b, g, t, now := in.(*batch), s.g, c.Template, s.g.env.Now()
 	// A client that has conflicted has a place in line to keep or to lose.
 	if s.place.tries > 0 || s.aside.tries > 0 || g.trouble(true) != "" {
-		return NotStarted
+		return false
 	}
 	if !t.choosesCall(g.board.Shortcuts, now) {
 		s.toAttempt = t
-		return NotStarted
+		return false
 	}
 	if !g.mayCall(t, now) {
-		return NotStarted
+		return false
 	}
-	verdict := s.askGate(admission.Request{Class: t.class, Digest: c.Digest, Interactive: t.onlyReads}, now)
-	s.template, s.arrived = t, now
-	s.batched = batchedCall{batch: b, done: c.Done, verdict: verdict}
-	switch verdict.decision {
-	case admission.Queue:
-		return NotAdmitted
-	case admission.Refuse:
-		b.refuse(&s.batched, now)
-		return Started
-	}
-	verdict.ticket.Block()
+	s.template, s.arrived, s.batched = t, now, batchedCall{batch: b, session: s, done: c.Done}
 	if s.submitting == nil {
 		s.submitting = new(submitCall)
 	}
 	s.programBuffer = append(BeginArguments(poison.Reuse(s.programBuffer), ""), c.Arguments...)
 	call := s.submitting
 	*call = submitCall{
-		Request:  adjudicator.Request{Ticket: s.id, Checked: g.frontier(), Accesses: call.Accesses[:0]},
+		Request:  adjudicator.Request{Ticket: s.id, Accesses: call.Accesses[:0]},
 		template: t.wire, arguments: s.programBuffer, onlyReads: t.onlyReads, size: len(s.programBuffer),
 		parker: &s.batched, deadline: now + waitTimeout, due: now + waitTimeout,
-		lockedCommit: lockedCommit{ctx: c.Context, ticket: verdict.ticket, lockDeadline: now + lockLimit(c.LockTimeout, 0)},
+		lockedCommit: lockedCommit{ctx: c.Context, lockDeadline: now + lockLimit(c.LockTimeout, 0)},
 	}
 	if c.StatementTimeout > 0 {
 		call.timeoutAt = now + c.StatementTimeout
 	}
-	started := b.starting()
-	started.calls, s.batched.sent = append(started.calls, call), true
 	b.pending++
-	return Started
+	s.entrant = entrant{parker: &s.batched, ctx: c.Context, timeoutAt: call.timeoutAt}
+	switch inLine := s.enterGate(admission.Request{Class: t.class, Digest: c.Digest}, now); {
+	case inLine:
+	case s.entrant.decision == admission.Admit:
+		b.send(s)
+	default:
+		s.batched.Unpark()
+	}
+	return true
 }
 
-// refuse has a call be done as soon as its refusal is due. Under overload most calls end so, and each must cost less than a commit.
-func (b *batch) refuse(c *batchedCall, now time.Duration) {
-	b.pending++
-	if c.verdict.delay == 0 {
-		c.Unpark()
-		return
-	}
-	started := b.starting()
-	started.refusals, c.verdict.delay = append(started.refusals, &sleepCall{c, now + c.verdict.delay}), 0
+// send has a call that is admitted leave with the next Submit.
+func (b *batch) send(s *session) {
+	call, started := s.submitting, b.starting()
+	call.Checked, call.ticket = b.g.frontier(), s.entrant.ticket
+	started.calls, s.batched.sent = append(started.calls, call), true
 }
 
 // CallRefused implements Caller.
 func (s *session) CallRefused() bool {
-	return s.batched.batch != nil && s.batched.verdict.decision == admission.Refuse
+	return s.batched.batch != nil && s.entrant.decision == admission.Refuse
 }
 
 // CallAnswer implements Caller.
@@ -266,8 +246,11 @@ func (s *session) EndCall() {
 		return
 	}
 	if c.batch = nil; !c.sent {
-		if c.verdict.decision == admission.Refuse {
-			s.noteRefusal(s.template.class.Statement, 0)
+		switch s.entrant.decision {
+		case admission.Admit:
+			s.entrant.ticket.Unblock()
+		case admission.Refuse:
+			s.g.Counters.Refused.Add(1)
 			s.last = Summary{Start: s.g.frontier()}
 		}
 		return
@@ -277,7 +260,6 @@ func (s *session) EndCall() {
 		call.ticket.Unblock()
 	}
 	call.ticket.Finish(s.template.usage())
-	s.g.gate.NoteCommit(now - s.arrived)
 	s.admitted, s.last = admitted{idleSince: now}, Summary{Start: call.Checked, Called: call.commit != nil}
 	if s.last.note(call.commit); call.onlyReads && call.commit != nil {
 		s.template.noteAnswerBytes(len(call.commit.Answer))
@@ -285,11 +267,13 @@ func (s *session) EndCall() {
 	call.commit, call.ctx = nil, nil
 }
 
-// takeBatched returns the gate's verdict on the transaction that Run is to resume, and counts its time from its start.
-func (s *session) takeBatched() gateVerdict {
+// takeBatched comes first when a transaction is resumed. Its time counts from its start, and it is in flight again if it has met a lock.
+func (s *session) takeBatched() {
 	s.batched.batch = nil
 	s.waited, s.locks.waited = s.g.env.Now()-s.arrived, 0
-	return s.batched.verdict
+	if call := s.submitting; s.batched.sent && call.metLock {
+		call.ticket.Block()
+	}
 }
 
 // resume takes up a call of a batch, as if its own submit had just waited for the fate.
@@ -301,8 +285,6 @@ func (r *runner) resume() outcome {
 	}
 	if r.summary.Start = call.Checked; call.metLock {
 		r.excuseWait(r.waited)
-	} else {
-		call.ticket.Unblock() // Run has counted it too.
 	}
 	o := r.afterFate(call)
 	if o.kind != due { // That one is to be sent again.
@@ -318,9 +300,6 @@ func (s *session) resumeRead() (fresh bool) {
 		return false
 	}
 	call := s.submitting
-	if !call.metLock {
-		call.ticket.Unblock()
-	}
 	if call.verdict.Ruling != 0 {
 		s.noteSentBack(call.verdict.Ruling)
 	}

@@ -1,9 +1,9 @@
 package txn
 
 import (
+	"context"
 	"errors"
 	"testing"
-	"time"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
@@ -48,7 +48,7 @@ func newCaller(t *testing.T) *caller {
 	return c
 }
 
-func (c *caller) starts() Start { return c.g.newSession().StartCall(c.batch, &c.call) }
+func (c *caller) starts() bool { return c.g.newSession().StartCall(c.batch, &c.call) }
 
 // resume fails the test if that makes an attempt.
 func (c *caller) resume(t *testing.T, s *session) ([]byte, error) {
@@ -60,7 +60,7 @@ func (c *caller) resume(t *testing.T, s *session) ([]byte, error) {
 
 func TestCallsOfABatchDoNotAllocate(t *testing.T) {
 	defer poison.Set(false)()
-	const round = 100
+	const round = 20
 	c, advance := newCaller(t), new(frontier.Advance)
 	var sessions []*session
 	for range round {
@@ -136,16 +136,43 @@ func TestTransactionThatHasWaitedIsAdmittedWhateverTheLoad(t *testing.T) {
 	}
 }
 
-func TestBatchHoldsBackARefusal(t *testing.T) {
-	c := newCaller(t)
-	s, b := c.g.newSession(), c.batch.(*batch)
-	s.batched = batchedCall{batch: b, done: c.call.Done, verdict: gateVerdict{decision: admission.Refuse, delay: time.Second}}
-	b.refuse(&s.batched, c.Now())
-	b.Submit()
-	if c.g.wakeSleepers(c.Now() + time.Second/2); b.Deliver() != 1 {
-		t.Fatal("the refusal has come early")
+// fillWindow starts calls until one is in line, and returns their sessions.
+func (c *caller) fillWindow() (sessions []*session) {
+	for c.g.Waiting() == 0 {
+		sessions = append(sessions, c.g.newSession())
+		sessions[len(sessions)-1].StartCall(c.batch, &c.call)
 	}
-	if c.g.wakeSleepers(c.Now() + time.Second); c.batch.Deliver() != 0 || !s.CallRefused() {
-		t.Fatal("the refusal has not come after a second")
+	c.batch.Submit()
+	return sessions
+}
+
+func (c *caller) answer(s *session) {
+	c.Post(actor.Gateway, &frontier.Advance{Outcomes: []*commitlog.Commit{{Request: s.submitting.ID, Reruns: 1, Answer: []byte("paid")}}})
+	c.batch.Deliver()
+	s.EndCall()
+	c.batch.Deliver()
+	c.batch.Submit()
+}
+
+func TestCallInLineIsSentOnceAnotherIsAnswered(t *testing.T) {
+	c := newCaller(t)
+	sessions := c.fillWindow()
+	before := c.g.Counters.Calls.Load()
+	if c.answer(sessions[0]); int(before) != len(sessions)-1 || c.g.Counters.Calls.Load() != before+1 || c.g.Waiting() != 0 {
+		t.Fatalf("of %d calls, %d were sent at once, and %d after an answer", len(sessions), before, c.g.Counters.Calls.Load())
+	}
+}
+
+func TestCallThatIsCancelledInLineIsNeverSent(t *testing.T) {
+	c := newCaller(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	c.call.Context = ctx
+	sessions := c.fillWindow()
+	cancel()
+	c.g.tickAdmission(c.g.board.View.Load(), c.Now())
+	c.answer(sessions[0])
+	last := sessions[len(sessions)-1]
+	if _, err := c.resume(t, last); pgerr.From(err).Code != pgerr.QueryCanceled || int(c.g.Counters.Calls.Load()) != len(sessions)-1 {
+		t.Fatalf("it ends with %v, and %d of %d calls were sent", err, c.g.Counters.Calls.Load(), len(sessions))
 	}
 }

@@ -90,7 +90,7 @@ type Gateway struct {
 	written   *frontier.Written
 	cache     cache
 	newParker func() Parker
-	gate      admission.Gate
+	gate      *admission.Gate
 	// inFlight counts the requests that have been submitted and not yet decided.
 	inFlight, inFlightBytes atomic.Int64
 	// siteLacksRows says that some rows must be borrowed from another site.
@@ -153,7 +153,7 @@ type Gateway struct {
 // NewGateway returns the gateway of a node whose frontier keeps local and written.
 func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written *frontier.Written, newParker func() Parker) *Gateway {
 	g := &Gateway{
-		env: env, board: board, store: local, written: written, newParker: newParker, Sched: sched.Real{},
+		env: env, board: board, store: local, written: written, newParker: newParker, Sched: sched.Real{}, gate: admission.NewGate(),
 		sessions: map[uint64]*session{}, epoch: &cluster.Epoch{}, stores: store.NewClient(env, board, actor.Gateway),
 	}
 	g.cache.written, g.clients = written, map[uint64]*lockHolder{}
@@ -296,8 +296,6 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.sleepers = append(g.sleepers, m)
 	case *loanCall, *loanRequest, *loanReply:
 		g.handleLoan(from.Node, m)
-	case *queueCall:
-		g.gate.Enqueue(m.ticket, m, g.env.Now())
 	case wrongCommit:
 		g.distrustRows(m)
 	case stop:
@@ -369,7 +367,6 @@ func (g *Gateway) Flush() time.Duration {
 	if g.tick.Due(now, admission.TickEvery) {
 		g.tickAdmission(view, now)
 	}
-	g.gate.Release(now)
 	if g.pin.Due(now, pinEvery) {
 		g.publishPins()
 		g.templates.forgetIdle(now)

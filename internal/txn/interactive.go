@@ -56,6 +56,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	} else if opts.Since != 0 {
 		s.rewindTo(opts.Since)
 	}
+	s.endBeginning()
 	s.open, s.opts.FirstLocks = interactive{session: s, state: inProgress}, nil
 	return &s.open, nil
 }

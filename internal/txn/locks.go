@@ -121,6 +121,7 @@ const (
 )
 
 func (s *session) awaitAs(call *lockCall, kind waitKind) error {
+	s.endBeginning()
 	// A line for explicit locks is no sign of overload, and admission control must not refuse other rows' clients for it.
 	if kind == forRows && s.oneMessage {
 		s.ticket.Unblock()

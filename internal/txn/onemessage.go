@@ -68,9 +68,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 		s.last = Summary{Start: s.g.frontier()}
 		return nil, err
 	}
-	s.ticket.Block()
 	defer s.ticket.Unblock()
-	defer s.noteCommit(s.g.env.Now())
 	defer func() { s.finish(r.summary, false) }()
 	o := s.decide(first(r), r.again)
 	defer r.learnPlacement(o)

@@ -26,8 +26,8 @@ func TestNoCallIsStarted(t *testing.T) {
 	} {
 		c := newCaller(t)
 		before := c.starts()
-		if hinder(c); before != Started || c.starts() != NotStarted {
-			t.Errorf("%s: the start was %d before, and is %d", name, before, c.starts())
+		if hinder(c); !before || c.starts() {
+			t.Errorf("%s: a call was started before: %v, and is now: %v", name, before, c.starts())
 		}
 	}
 }

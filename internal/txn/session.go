@@ -32,6 +32,7 @@ type session struct {
 
 	attempt
 	admitted
+	entrant    entrant
 	prefetcher prefetcher
 	// borrowed is nil until the transaction has had a row from another site.
 	borrowed *borrowed

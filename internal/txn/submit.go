@@ -111,8 +111,8 @@ type submission struct {
 	// checkedAt is the level at which it is checked.
 	checkedAt Isolation
 	checks    catchUp
-	// began is when the session took it up, and sentAt when its pieces, if any, had committed.
-	began, sentAt time.Duration
+	// sentAt is when its pieces, if any, had committed.
+	sentAt time.Duration
 	staging
 	diskClaim
 	// paid and weight are what it counts for against its role's shares of the disks and of large commits.
@@ -157,7 +157,7 @@ func (s *session) submit(o outcome) outcome {
 
 // beginSubmission waits until there is room for the request.
 func (s *session) beginSubmission(call *submitCall) (err error) {
-	call.began, call.checks = s.g.env.Now(), catchUp{pinned: call.Checked}
+	call.checks = catchUp{pinned: call.Checked}
 	if call.paid, err = s.payForDisk(call.Program != nil); err != nil {
 		call.paid = 0
 		return err
@@ -186,9 +186,6 @@ func (s *session) endSubmission(o outcome) {
 	}
 	inDoubt := o.kind == failed && pgerr.From(o.err).Code == pgerr.CompletionUnknown
 	s.settleDisk(call, o.kind == decided || inDoubt)
-	if !s.oneMessage {
-		s.noteCommit(call.began)
-	}
 	if clear(call.Accesses); poison.On() {
 		call.spoil()
 	}

@@ -37,4 +37,6 @@ The test's fare then takes 302 ms in place of 895. But over 4 s fares still took
 
 Those figures are from a simulator that charged for each packet once. The one in the tree also charges `costPerByte` for copies that a stream drops unread, so 4 s of this load can keep its adjudicator busy for over 30 s.
 
+[The window](../window.md) has since replaced that controller and its slow start. The test's fare takes 1.25 s with it. Its two classes differ too little in their counted work to be told apart, and so stand in one line.
+
 **Cost.** None.

@@ -44,7 +44,7 @@ var bugs = []bug{
 		{"server/pgwire/routes.go", "ok && basis == *r.basis", "ok || basis == *r.basis"},
 	}},
 	{name: "session-repeats-the-call-of-a-shortcut", edits: []edit{
-		{"sql/session/shortcut.go", "l.resumes = start != txn.NotStarted", "l.resumes = false"},
+		{"sql/session/shortcut.go", "l.resumes = started", "l.resumes = false"},
 		{"sql/session/shortcut.go", "if !ok || !isPlainAnswer(answer) {", "if !ok || len(answer)%4 == 0 || !isPlainAnswer(answer) {"},
 	}},
 	{name: "read-that-was-given-up-is-stale", edits: []edit{

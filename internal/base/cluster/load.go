@@ -9,15 +9,15 @@ import (
 
 // Load is what a node's admission control tells the others'. The zero Load is that of a node with time to spare.
 type Load struct {
-	// Refusing is the share of the offered work, in thousandths, that the node has no time for.
+	// Refusing is the share of the transactions, in thousandths, that the node has lately refused.
 	Refusing uint16
-	// Culprit is the class of transactions that it blames most, while refusing more of those can still help.
+	// Culprit is the class of transactions that it blames most, while it keeps those waiting.
 	Culprit Traffic
 	// Delay is how long work has been waiting for its busiest core, on account of the load.
 	Delay time.Duration
 	// Parked counts the requests that wait at its adjudicator, for rows or for a turn to be run again.
 	Parked int64
-	// Busy says that its processors have little time to spare, so that longer batches are worth their wait.
+	// Busy only keeps its place in the message. Nodes of 0.2.0 ask for longer batches by it.
 	Busy bool
 }
 

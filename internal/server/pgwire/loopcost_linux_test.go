@@ -46,14 +46,14 @@ func (b *parrotBatch) Deliver() int {
 	return pending
 }
 
-func (s parrotSession) StartCall(in txn.Batch, c *txn.Call) txn.Start {
+func (s parrotSession) StartCall(in txn.Batch, c *txn.Call) bool {
 	b := in.(*parrotBatch)
 	if s.db.answer == nil {
 		return s.Session.StartCall(b.Batch, c)
 	}
 	b.db, s.db.done = s.db, c.Done
 	s.db.repeated.Add(1)
-	return txn.Started
+	return true
 }
 
 func (s parrotSession) CallAnswer() ([]byte, bool) {

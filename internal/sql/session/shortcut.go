@@ -258,14 +258,14 @@ func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
 	if !sc.onlyReads {
 		l.call.Digest = sc.digest ^ digestOfArguments(a.encoded)
 	}
-	start := s.txn.StartCall(in, &l.call)
-	if l.resumes = start != txn.NotStarted; l.resumes {
+	started := s.txn.StartCall(in, &l.call)
+	if l.resumes = started; l.resumes {
 		s.monitored.Announce(sc.forms[bits.TrailingZeros64(sc.runs)])
 		if sc.onlyReads {
 			s.monitored.Await(monitor.SnapshotWait)
 		}
 	}
-	return start == txn.Started
+	return started
 }
 
 // FinishCall follows the done of a call. It gives the Output each result, after a call of beforeResult, and leaves the other replies to

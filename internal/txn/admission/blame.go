@@ -3,11 +3,14 @@ package admission
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/cluster"
 )
 
 const (
+	// A class is used to a rate after a few times baselineSpan, and has one once it has been served in time for settling.
+	baselineSpan, settling = 1500 * time.Millisecond, time.Second
 	// A class has surged if its rate has grown by leastSurgeGrowth times.
 	leastSurgeGrowth = 1.5
 	// Growth is counted from at least leastBaseline, below which a rate swings too much.
@@ -15,13 +18,55 @@ const (
 	// A bystander's growth is under the square root of the culprit's, or if that has not surged, its transactions do under
 	// 1/workRatio of the work.
 	workRatio = 2
-	// Bystanders are spared until the others are down to this share of the work.
-	leastCulpritShare = 0.05
+	// Nobody gives way to fewer than leastBystanders a second, and less work than leastHarm a second gives way to nobody.
+	leastBystanders, leastHarm = 40, 100
+	// Bystanders are spared until the culprit is down to this share of the work.
+	leastCulpritShare = 0.1
+	// A new class has the narrow window until its first answers tell its cost, or for probation.
+	probation = 250 * time.Millisecond
 )
+
+// A baseline is how a class behaved before the present trouble, if there is any.
+type baseline struct {
+	arrears
+	// served is for how long it has been served in time.
+	served time.Duration
+	// founder says that it has yet to settle, and has found no other traffic that had. So it has grown no more than any other.
+	founder bool
+	// crest is its highest rate while it is kept waiting in the narrow window. A surge seems to ebb once its clients' connections are all waiting.
+	crest average
+}
+
+// counts reports whether there is enough of it for others to give way to.
+func (c *class) counts() bool {
+	return min(c.arrivals, c.recent) >= leastBystanders && c.throughput > 0
+}
+
+func (c *class) isSettled() bool { return c.served >= settling && c.counts() }
+
+// followBaseline keeps the baseline nearly still while the class is behind, so that a surge stays known for one.
+func (c *class) followBaseline(behind bool, interval time.Duration) {
+	span := 5 * time.Minute
+	if behind && c.owed > 0 {
+		return // Its arrears are counted by this rate.
+	}
+	if !behind {
+		span, c.served = baselineSpan, c.served+interval
+	}
+	if c.usual.add(float64(c.arrivals), interval, span); c.founder {
+		c.usual, c.founder = c.arrivals, c.served < settling
+	}
+}
 
 // traffic describes the class.
 func (c *class) traffic() cluster.Traffic {
-	return cluster.Traffic{Rate: float64(c.recent), Work: c.work(), Growth: max(float64(max(c.recent, c.crest)/max(c.usual, leastBaseline)), 1)}
+	// A rate that has doubled shows within a tick or two, and a slighter rise only once it has lasted.
+	rate := max(c.recent, c.arrivals*leastSurgeGrowth/2)
+	t := cluster.Traffic{Rate: float64(rate), Work: c.work(), Growth: 1}
+	if !c.founder {
+		t.Growth = max(float64(max(rate, c.crest)/max(c.usual, leastBaseline)), 1)
+	}
+	return t
 }
 
 // blame is how likely some traffic is to be the cause of an overload. A queue's mean wait goes with the rate of its jobs
@@ -37,7 +82,7 @@ func moreToBlame(a, b cluster.Traffic) cluster.Traffic {
 }
 
 // standsBy reports whether some traffic has no part in what a culprit does. An application's transactions surge together,
-// and so are refused alike, which keeps their mix.
+// and so stand in one line, which keeps their mix.
 func standsBy(t, culprit cluster.Traffic) bool {
 	cheap := workRatio*t.Work < culprit.Work
 	switch {
@@ -49,71 +94,40 @@ func standsBy(t, culprit cluster.Traffic) bool {
 	return t.Growth < math.Sqrt(culprit.Growth) && t.Work < workRatio*culprit.Work
 }
 
-// A tier is some classes that are refused alike.
-type tier struct {
-	// worst is the one of them that is most to blame.
-	worst cluster.Traffic
-	// requests and offered are what comes in a second, and served is in rows.
-	requests, offered, served float64
-	admitted                  float64
-}
-
-// maxTiers bounds the work of a tick. The last takes all classes that are left.
-const maxTiers = 4
-
-// rank puts each class in a tier. The first has the culprit and those like it, the second the same among its bystanders, and so
-// on. A node may have none of the traffic that causes an overload and see it all the same, so the first culprit may be one that
-// another node is refusing, and its tier empty.
-func rank(classes []*class, elsewhere cluster.Traffic) (tiers []tier) {
-	left := slices.Clone(classes)
-	for ; len(left) > 0; elsewhere = (cluster.Traffic{}) {
-		var t tier
-		for _, c := range left {
-			t.worst = moreToBlame(t.worst, c.traffic())
-		}
-		culprit := moreToBlame(t.worst, elsewhere)
-		left = slices.DeleteFunc(left, func(c *class) bool {
-			if len(tiers) < maxTiers-1 && standsBy(c.traffic(), culprit) {
-				return false
-			}
-			c.tier = len(tiers)
-			t.requests, t.offered, t.served = t.requests+float64(c.arrivals), t.offered+float64(c.arrivals)*c.work(), t.served+float64(c.rowRate)
-			return true
-		})
-		tiers = append(tiers, t)
-	}
-	return tiers
-}
-
-func total(tiers []tier) (sum tier) {
-	for _, t := range tiers {
-		sum.requests, sum.offered, sum.served = sum.requests+t.requests, sum.offered+t.offered, sum.served+t.served
-	}
-	return sum
-}
-
-// apportion sets the share of each tier's requests that is admitted, so that they add up to a share of all the work. It returns
-// the traffic of which it would refuse more, if that could spare bystanders at any node.
-//
-// A cut takes a while to show, and the share swings meanwhile. So a tier is touched only when those before it really do next to nothing.
-func apportion(tiers []tier, share float64) (culprit cluster.Traffic) {
-	for i := range tiers {
-		tiers[i].admitted = 1
-	}
-	if share >= 1 || len(tiers) == 0 || tiers[0].offered == 0 {
-		return culprit
-	}
-	all := total(tiers)
-	excess := (1 - share) * all.offered
-	for i := range tiers {
-		t := &tiers[i]
-		// A few always get in, so that their cost stays known and none starves.
-		least := min(t.offered, share*all.offered*leastCulpritShare/2)
-		cut := min(excess, t.offered-least)
-		t.admitted, excess = 1-cut/max(t.offered, 1), excess-cut
-		if t.served >= leastCulpritShare*all.served {
-			return t.worst
+// sortClasses gives each class its window, which is the narrow one if others stand by it.
+func (g *Gate) sortClasses() {
+	var others []cluster.Traffic
+	for _, c := range g.classes {
+		if c.counts() {
+			others = append(others, c.traffic())
 		}
 	}
-	return culprit
+	g.ordinary.members, g.narrow.members = members{}, members{}
+	for _, c := range g.classes {
+		c.founder = c.founder || !g.settled && c.served < settling && c.age < settling
+		t, stays := c.traffic(), c.window == &g.narrow && c.isHeld()
+		// A backlog that is being worked off is no surge.
+		suspect := stays || t.Rate*t.Work >= leastHarm && !c.isOwed()
+		window := &g.ordinary
+		if c.crest = max(c.crest, c.recent); !stays {
+			c.crest = 0
+		}
+		if c.throughput == 0 && c.age < probation || suspect && slices.ContainsFunc(others, func(other cluster.Traffic) bool { return standsBy(other, t) }) {
+			window = &g.narrow
+		}
+		if c.window != window {
+			c.window, c.inWindow = window, 0
+		}
+		c.window.add(c)
+	}
+}
+
+// worst returns the traffic that is most to blame, of some classes.
+func (g *Gate) worst(among func(*class) bool) (t cluster.Traffic) {
+	for _, c := range g.classes {
+		if among(c) {
+			t = moreToBlame(t, c.traffic())
+		}
+	}
+	return t
 }

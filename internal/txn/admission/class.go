@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"sync/atomic"
-	"time"
-)
+import "time"
 
 // A ClassID tells kinds of transaction apart, as well as that can be done before they run.
 type ClassID struct {
@@ -37,29 +34,53 @@ func (u Usage) rows() int64 {
 	return int64(min(rowsPerTransaction+rowsPerStatement*u.Statements+u.Rows+int(u.Computing/computingPerRow), mostRows))
 }
 
-// A class holds the counts and the limits of one kind of transaction.
+// A class holds the counts and the line of one kind of transaction.
 type class struct {
-	id ClassID
+	id          ClassID
+	interactive bool
+	window      *window
+	inFlight    int64
+	line        []waiter
+	tally
 
-	// Sessions add to these. However often a transaction is tried, it arrives and finishes once.
-	arrived, finished, rows, blocked atomic.Int64
-	// again counts those arrivals that follow a refusal.
-	again       atomic.Int64
-	interactive atomic.Bool
-	// admitted grows by the admitted share with each request, which gets in if that passes a whole number.
-	admitted atomic.Uint64
-	// refusing is in thousandths, and is set by a tick.
-	refusing atomic.Uint32
-
-	// The rest belongs to the tick, but for what is atomic. The averages are by the second.
-	// recent is arrivals over a longer time, and lately is throughput over a shorter.
+	// These are by the second. recent is arrivals over a longer time, and lately is throughput over a shorter.
 	arrivals, recent, throughput, lately, rowRate average
-	idle                                          time.Duration
-	tier                                          int
+	// answers counts the ends of waits, of which an interactive transaction has two. sustained is that over a longer time, and
+	// best the most of that, which is slowly forgotten.
+	answers, sustained, best average
+	// inWindow is for how long it has had its window, and unheld for how long that has kept none of it waiting.
+	inWindow, unheld time.Duration
+	age, idle        time.Duration
 	baseline
-	slowStart
 	queueLimit
 }
+
+// A tally is of the time since the last tick. However often a transaction is tried, it arrives and finishes once.
+type tally struct {
+	arrived, answered, finished, rows int64
+	// held counts the arrivals that found the window full.
+	held int64
+}
+
+type waiter struct {
+	Waiter
+	since      time.Duration
+	digest     uint64
+	backToBack bool
+}
+
+// hasRoom reports whether another may go in flight. One always may, so that no class starves, and its cost stays known.
+func (c *class) hasRoom(backToBack bool) bool {
+	return c.inFlight == 0 || c.window.hasRoom() && !c.queueIsFull(backToBack)
+}
+
+func (c *class) addInFlight(n int64) {
+	c.inFlight += n
+	c.window.inFlight += n
+}
+
+// isHeld reports whether its window has lately kept any of it waiting. Answers come in bursts, and each may empty a short line.
+func (c *class) isHeld() bool { return c.unheld < 250*time.Millisecond }
 
 // work returns that of one transaction.
 func (c *class) work() float64 {
@@ -69,22 +90,24 @@ func (c *class) work() float64 {
 	return min(float64(c.rowRate/c.throughput), mostRows) / ordinaryRows
 }
 
-// collect adds the class's counts to a sample, and starts them afresh.
-func (c *class) collect(s *sample) {
-	arrived, finished, blocked := float64(c.arrived.Swap(0)), float64(c.finished.Swap(0)), float64(c.blocked.Load())
-	rows := float64(c.rows.Swap(0))
-	c.arrivals.addRate(arrived, s.interval, 200*time.Millisecond)
-	// Otherwise a class would seem to grow for being refused.
-	c.recent.addRate(max(arrived-float64(c.again.Swap(0)), 0), s.interval, 700*time.Millisecond)
-	if !s.Stalled {
-		c.lately.addRate(finished, s.interval, 200*time.Millisecond)
-		c.throughput.addRate(finished, s.interval, time.Second)
-		c.rowRate.addRate(rows, s.interval, time.Second)
+// measure adds the tally to the averages. A stall says nothing of what the cluster can do.
+func (c *class) measure(stalled bool, interval time.Duration) {
+	c.arrivals.addRate(c.arrived, interval, 200*time.Millisecond)
+	c.recent.addRate(c.arrived, interval, 700*time.Millisecond)
+	if !stalled || c.answered > 0 {
+		c.lately.addRate(c.finished, interval, 200*time.Millisecond)
+		c.throughput.addRate(c.finished, interval, time.Second)
+		c.rowRate.addRate(c.rows, interval, time.Second)
+		c.answers.addRate(c.answered, interval, 300*time.Millisecond)
+		c.sustained.addRate(c.answered, interval, time.Second)
+		c.best.add(float64(c.sustained), interval, c.window.memory)
+		c.best = max(c.best, c.sustained)
 	}
-	c.idle += s.interval
-	if arrived+finished+blocked > 0 || len(c.waiters) > 0 {
+	c.age, c.idle, c.inWindow, c.unheld = c.age+interval, c.idle+interval, c.inWindow+interval, c.unheld+interval
+	if c.held > 0 || len(c.line) > 0 && !c.window.hasRoom() {
+		c.unheld = 0
+	}
+	if c.arrived+c.finished+c.inFlight > 0 || len(c.line) > 0 {
 		c.idle = 0
 	}
-	s.requests, s.waiting = s.requests+arrived, s.waiting+blocked
-	s.offered, s.served = s.offered+arrived*c.work(), s.served+finished*c.work()
 }

@@ -1,14 +1,12 @@
-// Package admission is admission control: it refuses transactions that the cluster has no time for, with 53000 and before
-// anything has been spent on them, and it refuses those that cause an overload before the rest.
+// Package admission is admission control: it keeps what a gateway has in flight to what the cluster can soon answer, lets the rest wait
+// in line, and refuses with 53000 only from a line that does not end. See journal/window.md.
 //
-// It sorts transactions into classes, by their role and first statement, and knows two kinds of overload.
-//
-//   - When processors are short, every class waits. The controller then works out what share of the offered work the node
-//     can serve, and the rest is taken from the culprits: the class that is most to blame, and those like it. Bystanders are spared.
-//   - When a class waits for its own rows, or for its turns at the adjudicator, only that class suffers. Its queue is
-//     then limited to what it can work off in a moment, whatever the other classes do.
-//
-// Before either shows, a class that surges beside steady traffic is let in by a slow start.
+//   - A window (window.go) bounds the requests in flight to what has lately been answered in a little more than a round trip. It is
+//     work-conserving: a full window always leaves a queue at whatever is short.
+//   - Transactions are sorted into classes, by their role and first statement. Those that do far more than others, or than they used
+//     to (blame.go), share a narrower window of their own. So they wait, and the others do not.
+//   - A class whose line stands is refused (refusals.go), unless it is working off the backlog of a stall.
+//   - A class that waits for its own rows has a bound of its own (queue.go).
 //
 // It has no goroutine, clock or I/O. The gateway tells a Gate of each transaction, and ticks it with what the node and its
 // peers have measured, so the simulator runs it too. It only schedules: no answer rests on it.
@@ -28,6 +26,9 @@ func (a *average) add(value float64, interval, span time.Duration) {
 }
 
 // addRate takes a count for an interval, and averages it by the second.
-func (a *average) addRate(count float64, interval, span time.Duration) {
-	a.add(count/interval.Seconds(), interval, span)
+func (a *average) addRate(count int64, interval, span time.Duration) {
+	a.add(float64(count)/interval.Seconds(), interval, span)
 }
+
+// during returns how many come in some time, at a rate by the second.
+func (a average) during(d time.Duration) float64 { return float64(a) * d.Seconds() }

@@ -1,10 +1,8 @@
 package admission
 
 import (
-	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/cluster"
@@ -16,30 +14,26 @@ const (
 	classLife  = 5 * time.Second
 	// BackToBack is how soon after an answer a client in a closed loop sends again.
 	BackToBack = 100 * time.Millisecond
-	// maxExcess caps a commit's part in the mean, so that a few that are slow by nature do not sway it.
-	maxExcess = 300 * time.Millisecond
-
-	thousand = 1000
 )
 
-// A Gate is one node's admission control. Any goroutine may call its methods, but only one Tick. Its zero value admits everything.
+// A Gate is one node's admission control. Any goroutine may call its methods.
 type Gate struct {
-	// byID is replaced, under mu, when classes changes.
-	byID    atomic.Pointer[map[ClassID]*class]
 	mu      sync.Mutex
+	byID    map[ClassID]*class
 	classes []*class
-
-	// floor is what the links make a commit wait. The others are those of a sample.
-	floor, commits, excess atomic.Int64
+	// Invariant: no class that has room has a line.
+	ordinary, narrow window
+	// settled says that some class has been served in time for a while.
+	settled bool
 	refusals
+	gauges
+	// Strain counts until strainedUntil.
+	ticked, strainedUntil time.Duration
+}
 
-	// The rest belongs to Tick.
-	controller       controller
-	ticked, released time.Duration
-	// established is for how much longer the baselines count as those of a calm time.
-	established time.Duration
-	// queues has the classes that have waiters.
-	queues []*class
+// NewGate returns one that has seen no traffic.
+func NewGate() *Gate {
+	return &Gate{byID: map[ClassID]*class{}, ordinary: newWindow(ordinaryShape), narrow: newWindow(narrowShape)}
 }
 
 // A Request is a transaction that wants to begin.
@@ -50,64 +44,129 @@ type Request struct {
 	Retry bool
 	// BackToBack says that its connection's last transaction has only just ended.
 	BackToBack bool
-	// Again says that its connection has only just been refused a request of this class.
-	Again bool
 	// Digest, if not 0, is the same when a client sends a request again.
 	Digest uint64
 }
 
-// A Ticket stands for a transaction that was admitted. The methods of the zero Ticket do nothing.
-type Ticket struct{ class *class }
+// A Waiter is a request that waits in line. Its methods must neither block nor call the Gate.
+type Waiter interface {
+	// GivesUp is asked at each tick.
+	GivesUp(now time.Duration) bool
+	// Wake ends its wait.
+	Wake(Decision)
+}
 
 // A Decision is what becomes of a request.
 type Decision uint8
 
 const (
-	// Admit lets it begin.
+	// Admit lets it begin. It is in flight until its Ticket's Unblock.
 	Admit Decision = iota
-	// Queue has it wait at the gate: see Enqueue.
+	// Queue has it wait for a Wake, which may come before Enter returns.
 	Queue
 	// Refuse turns it away.
 	Refuse
+	// Withdraw ends the wait of one that has given up.
+	Withdraw
 )
 
-// Decide decides on a request. A refusal has no ticket, and should be held back for delay.
-func (g *Gate) Decide(r Request) (d Decision, t Ticket, delay time.Duration) {
-	c := g.class(r.Class)
-	if r.Retry {
-		return Admit, Ticket{c}, 0
-	}
-	if c.interactive.Load() != r.Interactive {
-		c.interactive.Store(r.Interactive)
-	}
-	if c.queueIsFull(r.BackToBack) {
-		return Refuse, Ticket{}, g.refuse(r.Digest, thousand)
-	}
-	c.arrived.Add(1)
-	if r.Again {
-		c.again.Add(1)
-	}
-	if share := uint64(thousand - c.refusing.Load()); share < thousand && c.admitted.Add(share)%thousand >= share {
-		return Refuse, Ticket{}, g.refuse(r.Digest, share)
-	}
-	if c.queueing.Load() {
-		return Queue, Ticket{c}, 0
-	}
-	return Admit, Ticket{c}, 0
+// A Ticket stands for a transaction that was admitted, or is in line and may be. The methods of the zero Ticket do nothing.
+type Ticket struct {
+	gate  *Gate
+	class *class
 }
 
-// Block notes that the transaction begins to wait for an adjudicator. A one-message transaction does so all its life.
-func (t Ticket) Block() {
-	if t.class != nil {
-		t.class.blocked.Add(1)
+// Enter decides on a request.
+func (g *Gate) Enter(r Request, w Waiter, now time.Duration) (Decision, Ticket) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	c := g.class(r.Class)
+	if !r.Retry {
+		c.arrived, c.interactive = c.arrived+1, r.Interactive
 	}
+	if c.window.refusing || c.queue == queueLimited {
+		g.noteIfRepeated(r.Digest)
+	}
+	if r.Retry || c.hasRoom(r.BackToBack) {
+		g.admit(c)
+		return Admit, Ticket{g, c}
+	}
+	behindItself := c.queueIsFull(r.BackToBack)
+	if !behindItself {
+		c.held++
+	}
+	if (behindItself || c.isRefused()) && g.afford(c) {
+		g.noteRefusal(r.Digest)
+		return Refuse, Ticket{}
+	}
+	c.setLine(append(c.line, waiter{w, now, r.Digest, r.BackToBack}))
+	return Queue, Ticket{g, c}
+}
+
+func (g *Gate) class(id ClassID) *class {
+	c := g.byID[id]
+	if c == nil && len(g.classes) >= maxClasses {
+		id = ClassID{}
+		c = g.byID[id]
+	}
+	if c == nil {
+		c = &class{id: id, window: &g.narrow, unheld: classLife, baseline: baseline{founder: !g.settled}}
+		g.byID[id], g.classes = c, append(g.classes, c)
+	}
+	return c
+}
+
+func (g *Gate) admit(c *class) {
+	c.addInFlight(1)
+	g.earn(c)
+}
+
+func (g *Gate) admitFirst(c *class) {
+	first := c.line[0]
+	c.line[0] = waiter{}
+	c.setLine(c.line[1:])
+	g.admit(c)
+	first.Wake(Admit)
+}
+
+// setLine keeps the window's list of the classes that have one.
+func (c *class) setLine(line []waiter) {
+	w, had := c.window, len(c.line) > 0
+	switch c.line = line; {
+	case len(line) == 0 && had:
+		c.line, w.waiting = nil, slices.DeleteFunc(w.waiting, func(other *class) bool { return other == c })
+	case len(line) > 0 && !had:
+		w.waiting = append(w.waiting, c)
+	}
+}
+
+// fill admits from a window's lines while there is room.
+func (g *Gate) fill(w *window) {
+	for c := w.next(); c != nil; c = w.next() {
+		g.admitFirst(c)
+	}
+}
+
+// Block notes that the transaction is in flight again: it waits for the cluster, and not for its client or for a lock.
+func (t Ticket) Block() {
+	if t.class == nil {
+		return
+	}
+	t.gate.mu.Lock()
+	defer t.gate.mu.Unlock()
+	t.class.addInFlight(1)
 }
 
 // Unblock notes the end of that wait.
 func (t Ticket) Unblock() {
-	if t.class != nil {
-		t.class.blocked.Add(-1)
+	if t.class == nil {
+		return
 	}
+	t.gate.mu.Lock()
+	defer t.gate.mu.Unlock()
+	t.class.addInFlight(-1)
+	t.class.answered++
+	t.gate.fill(t.class.window)
 }
 
 // Finish notes that the transaction has ended, in whatever way.
@@ -115,115 +174,90 @@ func (t Ticket) Finish(u Usage) {
 	if t.class == nil {
 		return
 	}
-	t.class.rows.Add(u.rows())
-	if !u.Conflicted {
-		t.class.finished.Add(1)
+	t.gate.mu.Lock()
+	defer t.gate.mu.Unlock()
+	if t.class.rows += u.rows(); !u.Conflicted {
+		t.class.finished++
 	}
 }
 
-// NoteCommit takes the wait of a one-message transaction, or of a COMMIT that went to an adjudicator.
-func (g *Gate) NoteCommit(wait time.Duration) {
-	g.excess.Add(int64(min(wait-time.Duration(g.floor.Load()), maxExcess)))
-	g.commits.Add(1)
-}
-
-func (g *Gate) find(id ClassID) *class {
-	byID := g.byID.Load()
-	if byID == nil {
-		return nil
-	}
-	c := (*byID)[id]
-	if c == nil && len(*byID) >= maxClasses {
-		return (*byID)[ClassID{}]
-	}
-	return c
-}
-
-func (g *Gate) class(id ClassID) *class {
-	if c := g.find(id); c != nil {
-		return c
-	}
+// Waiting returns how many requests are in line.
+func (g *Gate) Waiting() (n int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if c := g.find(id); c != nil {
-		return c
+	for _, c := range g.classes {
+		n += len(c.line)
 	}
-	if len(g.classes) >= maxClasses {
-		id = ClassID{}
-	}
-	c := &class{id: id}
-	g.setClasses(append(g.classes, c))
-	return c
+	return n
 }
 
-// setClasses is called with mu held.
-func (g *Gate) setClasses(classes []*class) {
-	byID := make(map[ClassID]*class, len(classes))
-	for _, c := range classes {
-		byID[c.id] = c
-	}
-	g.classes = classes
-	g.byID.Store(&byID)
-}
-
-// Node is what a node has measured of itself since the last tick.
-type Node struct {
-	// Scheduling is a wait for a processor, and CoreDelay the least wait for the busiest core.
-	Scheduling, CoreDelay time.Duration
-	// Decided counts the requests that its adjudicator took, and Parked those that wait there now.
-	Decided, Parked int64
-	// Stalled says that its frontier has not moved.
-	Stalled bool
-	Epoch   cluster.EpochNumber
-}
-
-// Tick sets the limits until the next, and returns what the node should tell the others.
+// Tick sizes the windows until the next, and returns what the node should tell the others.
 func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load {
-	peers := survey(view)
-	g.floor.Store(int64(peers.floor))
-	n.Stalled = n.Stalled && peers.delay < targetDelay // An adjudicator that is behind commits in fits and starts too.
-	s := sample{
-		Node: n, interval: min(max(now-g.ticked, time.Millisecond), time.Second), delayElsewhere: peers.delay, queueing: len(g.queues) > 0,
-		commits: float64(g.commits.Swap(0)), excess: time.Duration(g.excess.Swap(0)),
-		refused: float64(g.refused.Swap(0)), repeated: float64(g.repeated.Swap(0)),
-	}
-	g.ticked = now
-
+	around := survey(view)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, c := range g.classes {
-		c.collect(&s)
+	interval := min(max(now-g.ticked, time.Millisecond), time.Second)
+	g.ticked = now
+	// An adjudicator that is behind commits in fits and starts too.
+	stalled := n.Stalled && around.delay < standingDelay
+
+	arrived := g.measureClasses(stalled, interval)
+	g.observe(n, arrived, interval)
+	strain := g.strain(around.delay)
+	g.ration(arrived, g.lacksProcessors() || strain == someStrain && g.ordinary.isBelowItsBest(), now, interval)
+	if strain != noStrain {
+		g.strainedUntil = now + strainMemory
 	}
-	if forgotten := func(c *class) bool { return c.idle > classLife }; slices.ContainsFunc(g.classes, forgotten) {
-		g.setClasses(slices.DeleteFunc(g.classes, forgotten))
-	}
-	steady, onSteady := steadyTraffic(g.classes)
-	if s.queueing {
-		s.onSteady = onSteady
-	}
-	g.noteSurges()
-	g.followBaselines(steady, s.Stalled && s.waiting > 0, s.interval)
-	tiers := rank(g.classes, peers.culprit)
-	s.bystanders = len(tiers) > 1 && total(tiers[1:]).requests >= leastOffered
-	own, published := g.controller.tick(s)
-	load := cluster.Load{
-		Refusing: thousandths(1 - published), Culprit: apportion(tiers, min(own, peers.share)),
-		Delay: g.controller.standingDelay(), Parked: n.Parked,
+	if stalled {
+		around.parked = 0
 	}
 
-	if g.controller.state == Recovering || n.Stalled {
-		peers.parked = 0
-	}
+	// Strain is not yet known as a line begins, and a window that is open has none. So what is in flight tells first who is behind.
+	crowded := float64(g.ordinary.inFlight) > g.ordinary.rate().during(around.floor+g.ordinary.slack)+g.ordinary.leastSpare
+	g.settled = false
+	var served average
 	for _, c := range g.classes {
-		c.refusing.Store(uint32(thousandths(1 - tiers[c.tier].admitted)))
-		c.limitQueue(peers, s.interval)
-		c.ramp(g.controller.state, g.controller.lastPressure, steady)
+		served += c.rowRate
+		behind := c.isHeld() || stalled && c.inFlight > 0 || crowded && c.window == &g.ordinary
+		c.followArrears(behind, interval)
+		c.followBaseline(behind || c.queue != queueFree, interval)
+		c.limitQueue(around, c.window == &g.ordinary && len(g.narrow.waiting) > 0, interval)
+		g.settled = g.settled || c.isSettled()
 	}
-	g.pushBack(g.classes, float64(g.controller.usual), s.bystanders && g.controller.lastPressure >= slightPressure)
-	return load
+	// One that does next to nothing any more has no room left to give.
+	culprit := g.worst(func(c *class) bool {
+		return now < g.strainedUntil && c.isHeld() && c.rowRate >= leastCulpritShare*served
+	})
+	g.sortClasses()
+	g.ordinary.spendPatience(now < g.strainedUntil, stalled, now, interval)
+	g.narrow.spendPatience(now < g.strainedUntil, stalled, now, interval)
+	for _, c := range g.classes {
+		g.trim(c, now)
+		c.tally = tally{}
+	}
+	g.resizeWindows(moreToBlame(culprit, around.culprit), around.floor, strain, interval)
+	return cluster.Load{Refusing: g.refusedShare(), Culprit: culprit, Delay: g.delay(), Parked: n.Parked}
 }
 
-// State returns that of the last tick. It is for the goroutine that ticks.
-func (g *Gate) State() State { return g.controller.state }
+// measureClasses forgets those that are idle, and returns how many requests have come.
+func (g *Gate) measureClasses(stalled bool, interval time.Duration) (arrived int64) {
+	g.classes = slices.DeleteFunc(g.classes, func(c *class) bool {
+		arrived += c.arrived
+		if c.measure(stalled, interval); c.idle > classLife {
+			delete(g.byID, c.id)
+		}
+		return c.idle > classLife
+	})
+	return arrived
+}
 
-func thousandths(share float64) uint16 { return uint16(math.Round(thousand * min(max(share, 0), 1))) }
+func (g *Gate) resizeWindows(culprit cluster.Traffic, floor time.Duration, s strain, interval time.Duration) {
+	for _, w := range [...]*window{&g.ordinary, &g.narrow} {
+		slack := w.slack
+		if w == &g.ordinary && standsBy(g.worst(func(c *class) bool { return c.window == w }), culprit) {
+			slack = sparedSlack
+		}
+		w.resize(floor+slack, s, interval)
+		g.fill(w)
+	}
+}

@@ -2,231 +2,316 @@ package admission
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
-	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/knownbug"
 )
 
-// A source sends one class of transactions to a rig.
-type source struct {
-	Request
-	rate float64
-	rows int
-	// serial, if not 0, is how many commit in a second, one after another, as if they all wrote one row.
-	serial float64
-
-	due, turn                      float64
-	line                           []*job
-	admitted, refused, slow, ended int
-}
-
-type job struct {
-	source *source
-	ticket Ticket
-	came   time.Duration
-	// left is the work that it has yet to get, in rows.
-	left float64
-	rig  *rig
-}
-
-func (j *job) Wake(admitted bool) {
-	if !admitted {
-		j.source.refused++
-		return
-	}
-	j.source.admitted++
-	j.ticket.Block()
-	if j.source.serial > 0 {
-		j.source.line = append(j.source.line, j)
-	} else {
-		j.rig.queue = append(j.rig.queue, j)
+func withEachBottleneck(t *testing.T, test func(*testing.T, bottleneck)) {
+	t.Parallel()
+	for _, b := range []bottleneck{oneCore, processors} {
+		t.Run(b.String(), func(t *testing.T) { test(t, b) })
 	}
 }
 
-// A rig is a lone node that does 10,000 ordinary transactions' work a second, in the order of their arrival.
-type rig struct {
-	Gate
-	view    cluster.View
-	now     time.Duration
-	queue   []*job
-	sources []*source
-	// peer is the load of another node of its site.
-	peer cluster.Load
-	// forOthers is the work of a step that goes to other nodes' commits, in rows.
-	forOthers float64
-}
-
-const (
-	step         = 10 * time.Millisecond
-	rigCapacity  = 10_000 * ordinaryRows
-	ordinary     = ordinaryRows - rowsPerTransaction - rowsPerStatement
-	fiveOrdinary = ordinary + 4*ordinaryRows
-)
-
-func newRig(sources ...*source) *rig {
-	r := &rig{sources: sources}
-	for i, s := range sources {
-		s.Class.Statement = uint64(i + 1)
+// kept is the share of its best that a rig must commit under overload. Refusals take a tenth of busy processors.
+func (b bottleneck) kept() float64 {
+	if b == processors {
+		return 0.87
 	}
-	r.view.Epoch = &cluster.Epoch{Logs: []cluster.Log{{Voters: []cluster.Process{{Node: "self"}}}}}
-	for _, name := range []cluster.NodeID{"self", "peer"} {
-		r.view.Peers = append(r.view.Peers, cluster.Peer{Process: cluster.Process{Node: name}, Alive: true, Status: new(cluster.Status)})
-	}
-	return r
-}
-
-func (r *rig) finish(j *job) {
-	j.ticket.Unblock()
-	j.ticket.Finish(Usage{Statements: 1, Rows: j.source.rows})
-	r.NoteCommit(r.now - j.came)
-	if j.source.ended++; r.now-j.came > 200*time.Millisecond {
-		j.source.slow++
-	}
-}
-
-// run starts the sources' counts afresh, and lets time pass.
-func (r *rig) run(d time.Duration) {
-	for _, s := range r.sources {
-		s.admitted, s.refused, s.slow, s.ended = 0, 0, 0, 0
-	}
-	for range d / step {
-		r.now += step
-		var node Node
-		for _, s := range r.sources {
-			r.send(s)
-			for s.turn = min(s.turn+s.serial*step.Seconds(), 2); s.turn >= 1 && len(s.line) > 0; s.turn-- {
-				r.finish(s.line[0])
-				s.line = s.line[1:]
-			}
-			node.Parked += int64(len(s.line))
-		}
-		r.serve()
-		if len(r.queue) > 0 {
-			node.Scheduling = (r.now - r.queue[0].came) / 10
-		}
-		if r.now%TickEvery == 0 {
-			r.view.Peers[1].Status.Load = r.peer
-			r.view.Self().Status.Load = r.Tick(r.now, node, &r.view)
-		}
-		r.Release(r.now)
-	}
-}
-
-func (r *rig) send(s *source) {
-	for s.due += s.rate * step.Seconds(); s.due >= 1; s.due-- {
-		decision, ticket, _ := r.Decide(s.Request)
-		j := &job{source: s, ticket: ticket, came: r.now, left: float64(Usage{Statements: 1, Rows: s.rows}.rows()), rig: r}
-		if decision == Queue {
-			r.Enqueue(ticket, resetWait{j}, r.now)
-		} else {
-			j.Wake(decision == Admit)
-		}
-	}
-}
-
-// resetWait keeps the time at the gate out of a job's wait, as the gateway does.
-type resetWait struct{ *job }
-
-func (w resetWait) Wake(admitted bool) {
-	w.came = w.rig.now
-	w.job.Wake(admitted)
-}
-
-func (r *rig) serve() {
-	for budget := rigCapacity*step.Seconds() - r.forOthers; budget > 0 && len(r.queue) > 0; {
-		j := r.queue[0]
-		done := min(j.left, budget)
-		if j.left, budget = j.left-done, budget-done; j.left == 0 {
-			r.finish(j)
-			r.queue = r.queue[1:]
-		}
-	}
+	return 0.97
 }
 
 func TestASurgeIsRefusedAndBystandersAreNot(t *testing.T) {
-	for _, rows := range []int{ordinary, fiveOrdinary} {
-		for _, from := range []float64{0, 0.5, 0.8} {
-			t.Run(fmt.Sprintf("of %d rows from %v of its best", rows, from), func(t *testing.T) {
-				best := 7000 * ordinaryRows / float64(Usage{Statements: 1, Rows: rows}.rows())
-				fares, batch := &source{rate: 3000, rows: ordinary}, &source{rate: from * best, rows: rows}
-				r := newRig(fares, batch)
-				r.run(10 * time.Second)
-				batch.rate = 3 * best
-				r.run(30 * time.Second)
-				if fares.refused > 0 || fares.slow > fares.ended/200 {
-					t.Errorf("of %d fares, %d were refused and %d slow", fares.ended, fares.refused, fares.slow)
-				}
-				if got := float64(batch.ended) / 30; got < 0.9*best {
-					t.Errorf("the surge committed %.0f a second, of %.0f", got, best)
-				}
-				batch.rate = best / 2
-				r.run(3 * time.Second)
-				if r.run(5 * time.Second); batch.refused+batch.slow > 0 || r.State() != Normal {
-					t.Errorf("3 s afterwards, %d were refused and %d slow, and it is %v", batch.refused, batch.slow, r.State())
-				}
-			})
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		for _, rows := range []int{ordinary, fiveOrdinary} {
+			for _, from := range []float64{0, 0.5, 0.8} {
+				t.Run(fmt.Sprintf("of %d rows from %v of its best", rows, from), func(t *testing.T) {
+					best := 7000 * ordinaryRows / float64(Usage{Statements: 1, Rows: rows}.rows())
+					fares, batch := &source{rate: 3000, rows: ordinary}, &source{rate: from * best, rows: rows}
+					r := newRig(b, fares, batch)
+					r.run(10 * time.Second)
+					if batch.rate = 3 * best; b == processors {
+						batch.connections = int(best)
+					}
+					r.run(30 * time.Second)
+					if fares.refused > 0 || fares.slow > fares.ended/200 {
+						t.Errorf("of %d fares, %d were refused and %d slow", fares.ended, fares.refused, fares.slow)
+					}
+					if got := float64(batch.ended) / 30; got < 0.9*best && (b == oneCore || got < 0.85*best) || batch.refused == 0 || batch.latestRefusal > 2*time.Second {
+						t.Errorf("the surge committed %.0f a second, of %.0f, and %d were refused, after up to %v", got, best, batch.refused, batch.latestRefusal)
+					}
+					batch.rate, batch.unsent = best/2, nil
+					r.run(3 * time.Second)
+					if r.run(5 * time.Second); batch.refused+batch.slow > 0 {
+						t.Errorf("3 s afterwards, %d were refused and %d slow", batch.refused, batch.slow)
+					}
+				})
+			}
 		}
+	})
+}
+
+func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		// The first has connections for 200 ms of the best throughput.
+		for _, connections := range []int{2100, 6000, 0} {
+			for _, rate := range []float64{12_000, 40_000} {
+				if b == processors && connections == 0 && rate > 12_000 {
+					continue // Each of those must be refused within 2 s, whatever that costs.
+				}
+				fares := &source{rate: 3000, rows: ordinary, connections: connections}
+				r := newRig(b, fares)
+				r.run(15 * time.Second)
+				fares.rate = rate
+				if r.run(30 * time.Second); float64(fares.ended)/30 < b.kept()*10_000 || fares.refused == 0 || fares.latestRefusal > 2*time.Second {
+					t.Errorf("offered %.0f a second on %d connections, it committed %d, and refused %d after up to %v", rate, connections, fares.ended/30, fares.refused, fares.latestRefusal)
+				}
+				if b == processors && rate > 12_000 {
+					continue // The rest waits at the clients.
+				}
+				fares.rate = 5000
+				r.run(3 * time.Second)
+				if r.run(5 * time.Second); fares.refused+fares.slow > 0 {
+					t.Errorf("3 s after %.0f a second on %d connections, %d were refused and %d slow", rate, connections, fares.refused, fares.slow)
+				}
+			}
+		}
+	})
+}
+
+func TestFollowsTheCapacity(t *testing.T) {
+	fares := &source{rate: 30_000, rows: ordinary, connections: 20_000}
+	r := newRig(oneCore, fares)
+	r.run(20 * time.Second)
+	for _, r.speed = range []float64{0.4, 0, 1.5} {
+		if r.speed == 0 {
+			r.run(2500 * time.Millisecond)
+			continue
+		}
+		r.run(25 * time.Second)
+		if r.run(5 * time.Second); float64(fares.ended)/5 < 9700*r.speed || fares.longest > 400*time.Millisecond {
+			t.Errorf("able to serve %.0f a second, it served %d, which waited up to %v", 10_000*r.speed, fares.ended/5, fares.longest)
+		}
+	}
+}
+
+func TestALongWaitThatTheLoadDoesNotExplainCostsNoThroughput(t *testing.T) {
+	for name, trouble := range map[string]struct {
+		rate            float64
+		slowness, noise time.Duration
+	}{
+		"a slow link":                       {8000, 900 * time.Millisecond, 0},
+		"a light load on a starved machine": {120, time.Second, time.Second},
+	} {
+		fares := &source{rate: trouble.rate, rows: ordinary}
+		r := newRig(processors, fares)
+		r.run(5 * time.Second)
+		r.slowness, r.noise = trouble.slowness, trouble.noise
+		if r.run(time.Minute); fares.refused > 0 || fares.longest > trouble.slowness+100*time.Millisecond {
+			t.Errorf("%s: %d were refused, and one waited %v", name, fares.refused, fares.longest)
+		}
+	}
+}
+
+func TestKeepsServingWhenTheWindowDoesNotShortenWaits(t *testing.T) {
+	fares := &source{rate: 20_000, rows: ordinary, connections: 10_000}
+	r := newRig(processors, fares)
+	r.slowness, r.noise = 130*time.Millisecond, 13*time.Millisecond
+	r.run(15 * time.Second)
+	if r.run(5 * time.Second); fares.ended/5 < 6500 {
+		t.Errorf("it served %d a second, and can serve 10,000", fares.ended/5)
+	}
+}
+
+// A start's first seconds are slow, and its clients have connections for 200 ms.
+func TestAColdStartIsNotRefused(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		fares, reads := &source{rate: 6000, rows: ordinary, connections: 1300, retries: true}, &source{rate: 600, rows: ordinary, connections: 130}
+		r := newRig(b, fares, reads)
+		for _, r.speed = range []float64{0.2, 0.4, 0.6, 1, 1, 1} {
+			if r.run(2 * time.Second); fares.refused+reads.refused > 0 {
+				t.Fatalf("%d were refused by %v", fares.refused+reads.refused, r.now)
+			}
+		}
+		if r.run(3 * time.Second); fares.backlog() > 0 {
+			t.Errorf("%d are left", fares.backlog())
+		}
+	})
+}
+
+// drain returns how long a backlog takes to go, and how many are refused meanwhile. It gives up after limit.
+func (r *rig) drain(s *source, limit time.Duration) (took time.Duration, refused int) {
+	for ; s.backlog() > 0 && took <= limit; took += TickEvery {
+		r.run(TickEvery)
+		refused += s.refused
+	}
+	return took, refused
+}
+
+func TestTheBacklogOfAStallIsNeverRefused(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		for _, c := range []struct {
+			pause time.Duration
+			rate  float64
+		}{{700 * time.Millisecond, 9700}, {time.Second, 9000}, {4 * time.Second, 9000}, {10 * time.Second, 9000}, {1500 * time.Millisecond, 5000}} {
+			for _, connections := range []int{1500, 3000, 15_000} {
+				if c.pause > 2*time.Second && (connections != 3000 || testing.Short()) {
+					continue
+				}
+				fares := &source{rate: c.rate, rows: ordinary, connections: connections, retries: true}
+				r := newRig(b, fares)
+				r.run(15 * time.Second)
+				r.speed = 0
+				r.run(c.pause)
+				r.speed = 1
+				limit := time.Duration(1.25 * float64(c.pause) * c.rate / (10_000 - c.rate))
+				if took, refused := r.drain(fares, limit); took > limit || refused > 0 {
+					t.Errorf("after a pause of %v at %.0f a second on %d connections, %d were left after %v, and %d refused", c.pause, c.rate, connections, fares.backlog(), took, refused)
+				}
+			}
+		}
+	})
+}
+
+func TestABacklogThatDoesNotShrinkIsRefused(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		fares := &source{rate: 9000, rows: ordinary, connections: 3000}
+		r := newRig(b, fares)
+		r.run(20 * time.Second)
+		r.speed = 0
+		r.run(500 * time.Millisecond)
+		r.speed = 0.7
+		if r.run(9 * time.Second); fares.refused == 0 {
+			t.Errorf("none is refused, and %d wait", fares.backlog())
+		}
+	})
+}
+
+// At nine tenths of the capacity, refusals that come back can take all the time that is left for a backlog.
+func TestTheBacklogOfABurstDrainsIfClientsRetry(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		for _, connections := range []int{3000, 6000} {
+			fares := &source{rate: 9000, rows: ordinary, connections: connections, retries: true}
+			r := newRig(b, fares)
+			r.run(15 * time.Second)
+			fares.due += 20_000
+			r.run(step)
+			// With no admission control it would take 20 s.
+			if took, _ := r.drain(fares, 25*time.Second); took > 25*time.Second {
+				t.Errorf("on %d connections, %d requests were left after %v", connections, fares.backlog(), took)
+			}
+		}
+	})
+}
+
+// Where packets are dear, a refusal costs as much as a commit.
+func TestClientsThatRetryAreHardlyRefused(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		fares := &source{rate: 20_000, rows: ordinary, connections: 5000, retries: true}
+		r := newRig(b, fares)
+		r.unseenCost = ordinaryRows
+		r.run(15 * time.Second)
+		if r.run(20 * time.Second); fares.ended/20 < 9500 {
+			t.Errorf("it committed %d a second, and refused %d", fares.ended/20, fares.refused/20)
+		}
+	})
+}
+
+// Locks are renewed through a core's queue, so that must stay well within their lease.
+func TestRetriersLeaveNoLongQueueAtOneCore(t *testing.T) {
+	for _, connections := range []int{15_000, 50_000} {
+		r := newRig(oneCore, &source{rate: 20_000, rows: ordinary, connections: connections, retries: true})
+		for r.run(5 * time.Second); r.now < 20*time.Second; r.run(TickEvery) {
+			if wait := r.now - r.queue[0].queued; wait > 250*time.Millisecond {
+				t.Fatalf("on %d connections, the queue is %v long after %v", connections, wait, r.now)
+			}
+		}
+	}
+}
+
+func TestAFewRetriersDoNotMakeAllClientsQueue(t *testing.T) {
+	fares, few := &source{rate: 24_000, rows: ordinary}, &source{rate: 1000, rows: ordinary, retries: true}
+	r := newRig(oneCore, fares, few)
+	few.Class = fares.Class
+	r.run(15 * time.Second)
+	if r.run(10 * time.Second); fares.slow > 0 {
+		t.Errorf("%d were slow, and one waited %v", fares.slow, fares.longest)
 	}
 }
 
 func TestCostTellsTheCulpritIfAllBeganTogether(t *testing.T) {
-	fares, batch := &source{rate: 3000, rows: ordinary}, &source{rate: 1500, rows: fiveOrdinary}
-	r := newRig(fares, batch)
-	r.run(10 * time.Minute)
-	if r.run(time.Minute); fares.refused > 0 || batch.refused == 0 {
-		t.Errorf("it refused %d fares and %d of the batch", fares.refused, batch.refused)
-	}
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		fares, batch := &source{rate: 3000, rows: ordinary}, &source{rate: 1500, rows: fiveOrdinary}
+		r := newRig(b, fares, batch)
+		r.run(time.Minute)
+		if r.run(time.Minute); fares.refused > 0 || batch.refused == 0 {
+			t.Errorf("it refused %d fares and %d of the batch", fares.refused, batch.refused)
+		}
+	})
 }
 
-func TestCostlyClassesAreRefusedInOrder(t *testing.T) {
-	fares, orders, deliveries := &source{rate: 3000, rows: ordinary}, &source{rate: 2000, rows: fiveOrdinary}, &source{rate: 100, rows: mostRows}
-	r := newRig(fares, orders, deliveries)
-	r.run(10 * time.Second)
-	if r.run(time.Minute); fares.refused > 0 || fares.slow > 0 || orders.refused == 0 || deliveries.admitted == 0 {
-		t.Errorf("%d fares were refused and %d slow; %d orders were refused, and %d deliveries admitted",
-			fares.refused, fares.slow, orders.refused, deliveries.admitted)
-	}
+func TestCostlyClassesAreRefusedBeforeCheapOnes(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		fares, orders, deliveries := &source{rate: 3000, rows: ordinary}, &source{rate: 2000, rows: fiveOrdinary}, &source{rate: 100, rows: mostRows}
+		r := newRig(b, fares, orders, deliveries)
+		r.run(10 * time.Second)
+		if r.run(time.Minute); fares.refused > 0 || fares.slow > 0 || orders.refused == 0 || deliveries.admitted == 0 {
+			t.Errorf("%d fares were refused and %d slow; %d orders were refused, and %d deliveries admitted",
+				fares.refused, fares.slow, orders.refused, deliveries.admitted)
+		}
+	})
 }
 
 func TestClassesThatSurgeTogetherKeepTheirMix(t *testing.T) {
-	orders, payments := &source{rate: 500, rows: fiveOrdinary}, &source{rate: 500, rows: ordinary}
-	r := newRig(orders, payments)
-	r.run(10 * time.Second)
-	orders.rate, payments.rate = 5000, 5000
-	r.run(5 * time.Second)
-	if r.run(20 * time.Second); payments.admitted > orders.admitted*11/10 {
-		t.Errorf("it admitted %d orders and %d payments", orders.admitted, payments.admitted)
-	}
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		orders, payments := &source{rate: 500, rows: fiveOrdinary}, &source{rate: 500, rows: ordinary}
+		r := newRig(b, orders, payments)
+		r.run(10 * time.Second)
+		orders.rate, payments.rate = 5000, 5000
+		r.run(5 * time.Second)
+		if r.run(20 * time.Second); payments.admitted > orders.admitted*11/10 {
+			t.Errorf("it admitted %d orders and %d payments", orders.admitted, payments.admitted)
+		}
+	})
 }
 
 func TestBystandersAreRefusedWhenThatAloneCanHelp(t *testing.T) {
-	fares, batch := &source{rate: 9000, rows: ordinary}, &source{rate: 30, rows: mostRows}
-	r := newRig(fares, batch)
-	r.run(10 * time.Second)
-	for fares.rate < 12_000 { // too slowly to count as a surge
-		fares.rate += 100
-		r.run(time.Second)
-	}
-	if r.run(10 * time.Second); fares.refused == 0 || fares.slow > fares.ended/20 {
-		t.Errorf("of %d fares, %d were refused and %d slow", fares.ended, fares.refused, fares.slow)
-	}
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		fares, batch := &source{rate: 9000, rows: ordinary}, &source{rate: 30, rows: mostRows}
+		r := newRig(b, fares, batch)
+		r.run(10 * time.Second)
+		top := 12_000.0
+		if b == processors {
+			top = 11_000 // More would take more refusals than it can afford, and the rest would wait.
+		}
+		for fares.rate < top { // too slowly to count as a surge
+			fares.rate += 100
+			r.run(time.Second)
+		}
+		if r.run(10 * time.Second); fares.refused == 0 || fares.slow > fares.ended/20 {
+			t.Errorf("of %d fares, %d were refused and %d slow", fares.ended, fares.refused, fares.slow)
+		}
+	})
 }
 
 func TestASurgeThatFitsIsNeverRefused(t *testing.T) {
-	fares, batch := &source{rate: 3000, rows: ordinary}, &source{rows: ordinary}
-	r := newRig(fares, batch)
-	r.run(10 * time.Second)
-	batch.rate = 3000
-	if r.run(5 * time.Second); batch.refused > 0 || batch.ended < 14_900 {
-		t.Errorf("of 15,000, %d were refused and %d ended", batch.refused, batch.ended)
-	}
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		fares, batch := &source{rate: 3000, rows: ordinary}, &source{rows: ordinary}
+		r := newRig(b, fares, batch)
+		r.run(10 * time.Second)
+		batch.rate = 3000
+		if r.run(5 * time.Second); batch.refused > 0 || batch.backlog() > 0 || batch.longest > time.Second {
+			t.Errorf("of 15,000, %d were refused and %d are left, and one waited %v", batch.refused, batch.backlog(), batch.longest)
+		}
+	})
 }
 
 func TestAHiccupsBacklogGoesStraightIn(t *testing.T) {
 	fares, reads := &source{rate: 3000, rows: ordinary}, &source{rate: 300, rows: ordinary}
-	r := newRig(fares, reads)
+	r := newRig(processors, fares, reads)
 	r.run(10 * time.Second)
 	fares.rate, reads.rate = 0, 0
 	r.run(200 * time.Millisecond)
@@ -237,23 +322,62 @@ func TestAHiccupsBacklogGoesStraightIn(t *testing.T) {
 }
 
 func TestANodeWithoutTheCulpritRefusesNothing(t *testing.T) {
-	fares := &source{rate: 3000, rows: ordinary}
-	r := newRig(fares)
-	r.run(10 * time.Second)
-	r.peer = cluster.Load{Refusing: 600, Culprit: cluster.Traffic{Rate: 5000, Growth: 4, Work: 1}}
-	if r.run(5 * time.Second); fares.refused > 0 {
-		t.Errorf("it refused %d fares for another node's surge", fares.refused)
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		fares, batch := &source{rate: 7000, rows: ordinary}, &source{at: 1, rate: 1000, rows: ordinary, connections: 5000}
+		r := newRig(b, fares, batch)
+		r.run(15 * time.Second)
+		batch.rate = 9000
+		if r.run(30 * time.Second); fares.refused > 0 || batch.refused == 0 {
+			t.Errorf("it refused %d fares, and %d of another node's surge", fares.refused, batch.refused)
+		}
+	})
+}
+
+func TestSitesShareTheRefusals(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		var sites []*source
+		for at := range 3 {
+			sites = append(sites, &source{at: at, rate: 1000, rows: ordinary, connections: 4000})
+		}
+		r := newRig(b, sites...)
+		r.run(15 * time.Second)
+		for _, s := range sites {
+			s.rate = 10_000
+		}
+		r.run(10 * time.Second)
+		r.run(20 * time.Second)
+		all := sites[0].ended + sites[1].ended + sites[2].ended
+		for at, s := range sites {
+			if s.ended < all*27/100 || s.refused == 0 {
+				t.Errorf("site %d has committed %d of %d, and refused %d", at, s.ended, all, s.refused)
+			}
+		}
+	})
+}
+
+// Each site is offered as much. The first also spends on each of the second's commits as much as on one of its own.
+func TestSitesShareTheRefusalsOfOneThatWorksForAll(t *testing.T) {
+	nearFares, farFares := &source{rate: 8000, rows: ordinary}, &source{rate: 8000, rows: ordinary}
+	near, far := newRig(processors, nearFares), newRig(processors, farFares)
+	var nearEnded, farEnded int
+	for range 20 * time.Second / step {
+		far.gateways[0].view.Peers[1].Status.Load = near.gateways[0].view.Self().Status.Load
+		far.run(step)
+		near.spent += float64(farFares.ended * ordinaryRows)
+		near.run(step)
+		nearEnded, farEnded = nearEnded+nearFares.ended, farEnded+farFares.ended
 	}
-	r.peer.Culprit = cluster.Traffic{}
-	if r.run(5 * time.Second); fares.refused == 0 {
-		t.Error("it refused nothing, though its peer has nobody left to refuse")
+	var evidence error
+	if 2*nearEnded < farEnded {
+		evidence = fmt.Errorf("one site has committed %d, and the other %d", nearEnded, farEnded)
 	}
+	knownbug.Always(t, "busy-site-bears-all-refusals", evidence)
 }
 
 func TestAClassThatQueuesBehindItselfIsLimited(t *testing.T) {
 	for _, interactive := range []bool{false, true} {
 		fares, hot := &source{rate: 3000, rows: ordinary}, &source{Request: Request{Interactive: interactive}, rate: 60, serial: 20}
-		r := newRig(fares, hot)
+		r := newRig(oneCore, fares, hot)
 		r.run(30 * time.Second)
 		if fares.refused > 0 || hot.ended < 590 || len(hot.line) > 30 {
 			t.Errorf("%d fares were refused; %d of the others committed, and %d wait", fares.refused, hot.ended, len(hot.line))
@@ -267,7 +391,7 @@ func TestAClassThatQueuesBehindItselfIsLimited(t *testing.T) {
 
 func TestAClosedLoopMayQueue(t *testing.T) {
 	hot := &source{Request: Request{Interactive: true, BackToBack: true}, rate: 100, serial: 10}
-	r := newRig(hot)
+	r := newRig(oneCore, hot)
 	r.run(time.Second)
 	hot.rate = hot.serial
 	if r.run(30 * time.Second); hot.refused > 0 || len(hot.line) < 80 {
@@ -275,71 +399,39 @@ func TestAClosedLoopMayQueue(t *testing.T) {
 	}
 }
 
-func TestAFloodOfRefusalsIsPushedBackOnlyWhileItIsCostly(t *testing.T) {
-	fares, batch := &source{rate: 3000, rows: ordinary}, &source{rate: 500, rows: fiveOrdinary}
-	r := newRig(fares, batch)
-	r.run(10 * time.Second)
-	for _, c := range []struct {
-		rate    float64
-		delayed bool
-	}{{4000, false}, {40_000, true}, {4000, false}} {
-		batch.rate = c.rate
-		if r.run(15 * time.Second); (r.backPressure.Load() > 0) != c.delayed {
-			t.Errorf("at %v a second, refusals are held back for %v", c.rate, time.Duration(r.backPressure.Load()))
-		}
+type impatient struct {
+	until time.Duration
+	told  []Decision
+}
+
+func (w *impatient) GivesUp(now time.Duration) bool { return now >= w.until }
+func (w *impatient) Wake(d Decision)                { w.told = append(w.told, d) }
+
+func TestARequestThatGivesUpTakesNoRoom(t *testing.T) {
+	r, first, second := newRig(oneCore), new(impatient), &impatient{until: time.Hour}
+	g := r.gateways[0]
+	decision, ticket := g.Enter(Request{}, first, 0)
+	for decision == Admit {
+		decision, _ = g.Enter(Request{}, first, 0)
+	}
+	g.Enter(Request{}, second, 0)
+	r.run(TickEvery)
+	if ticket.Unblock(); !slices.Equal(first.told, []Decision{Withdraw}) || !slices.Equal(second.told, []Decision{Admit}) || g.Waiting() != 0 {
+		t.Errorf("the one that gave up was told %v, and the next %v", first.told, second.told)
 	}
 }
 
 func TestClassesAreBoundedAndForgotten(t *testing.T) {
-	r := newRig()
+	r := newRig(oneCore)
+	g := r.gateways[0]
 	for i := range uint64(10 * maxClasses) {
-		r.Decide(Request{Class: ClassID{Statement: i + 1}})
+		_, ticket := g.Enter(Request{Class: ClassID{Statement: i + 1}}, nil, 0)
+		ticket.Unblock()
 	}
-	if len(r.classes) > maxClasses+1 {
-		t.Errorf("there are %d classes", len(r.classes))
+	if len(g.classes) > maxClasses+1 {
+		t.Errorf("there are %d classes", len(g.classes))
 	}
-	if r.run(2 * classLife); len(r.classes) > 0 {
-		t.Errorf("%d classes are left", len(r.classes))
+	if r.run(2 * classLife); len(g.classes)+len(g.byID) > 0 {
+		t.Errorf("%d classes are left", len(g.classes))
 	}
-}
-
-func TestOnlyRepeatsAndFloodsAreHeldBack(t *testing.T) {
-	var r refusals
-	const request, other = 1<<32 | 7, 2<<32 | 8
-	for _, c := range []struct {
-		name          string
-		share, digest uint64
-		want          time.Duration
-	}{
-		{"a first refusal", flood, request, 0},
-		{"another request", flood, other, 0},
-		{"a repeat", flood, request, longestDelay},
-		{"a request without a digest", flood, 0, 0},
-		{"another of those", flood, 0, 0},
-		{"one of a flood", flood / 2, 0, longestDelay / 2},
-	} {
-		if r.refuse(c.digest, c.share) != c.want {
-			t.Errorf("%s is not held back for %v", c.name, c.want)
-		}
-	}
-}
-
-// Each site is offered as much. The first also spends on each of the second's commits as much as on one of its own.
-func TestSitesShareTheRefusalsOfOneThatWorksForAll(t *testing.T) {
-	nearFares, farFares := &source{rate: 8000, rows: ordinary}, &source{rate: 8000, rows: ordinary}
-	near, far := newRig(nearFares), newRig(farFares)
-	near.view.Peers[1].Site, far.view.Peers[1].Site = "far", "near"
-	var nearEnded, farEnded int
-	for range 20 * time.Second / step {
-		near.peer, far.peer = far.view.Self().Status.Load, near.view.Self().Status.Load
-		far.run(step)
-		near.forOthers = float64(farFares.ended * ordinaryRows)
-		near.run(step)
-		nearEnded, farEnded = nearEnded+nearFares.ended, farEnded+farFares.ended
-	}
-	var evidence error
-	if 2*nearEnded < farEnded {
-		evidence = fmt.Errorf("one site has committed %d, and the other %d", nearEnded, farEnded)
-	}
-	knownbug.Always(t, "busy-site-bears-all-refusals", evidence)
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
 )
 
@@ -33,17 +32,17 @@ type queueLimit struct {
 	queue queueState
 	// queueFor is for how long it has been too long, or since it last was if it is limited.
 	queueFor time.Duration
-	// maxBlocked is the length at which requests are refused, or 0.
-	maxBlocked atomic.Int64
+	// maxInFlight is the length at which requests are refused, or 0.
+	maxInFlight int64
 }
 
 // limitQueue follows the class's queue. The gateway cannot tell a transaction that waits in a queue from one that waits for
 // a slow link or a fail-over, so it believes in a queue only as far as the adjudicators have requests parked.
-func (c *class) limitQueue(peers peerLoad, interval time.Duration) {
+func (c *class) limitQueue(peers surroundings, bystander bool, interval time.Duration) {
 	target, least := oneMessageQueueTarget, int64(leastOneMessageQueue)
-	if c.interactive.Load() {
+	if c.interactive {
 		target, least = queueTarget, leastQueue
-	} else if c.tier > 0 {
+	} else if bystander {
 		target = queueTarget // A bystander is more likely to be waiting behind others.
 	}
 	throughput := c.throughput
@@ -52,7 +51,7 @@ func (c *class) limitQueue(peers peerLoad, interval time.Duration) {
 	}
 	limit := max(least, int64(math.Ceil(float64(throughput)*(peers.floor+target).Seconds())))
 	// Those that are on their way there or back are not parked.
-	tooLong := c.blocked.Load() >= limit && 2*peers.parked >= limit
+	tooLong := c.inFlight >= limit && 2*peers.parked >= limit
 
 	c.queueFor += interval
 	switch c.queue {
@@ -76,17 +75,17 @@ func (c *class) limitQueue(peers peerLoad, interval time.Duration) {
 	if c.queue != queueLimited {
 		limit = 0
 	}
-	c.maxBlocked.Store(limit)
+	c.maxInFlight = limit
 }
 
 // queueIsFull reports whether a request would wait too long behind its own class.
 func (c *class) queueIsFull(backToBack bool) bool {
-	limit := c.maxBlocked.Load()
+	limit := c.maxInFlight
 	if limit == 0 {
 		return false
 	}
 	if backToBack {
 		limit = max(limit, closedLoopQueue)
 	}
-	return c.blocked.Load() >= limit
+	return c.inFlight >= limit
 }

@@ -92,7 +92,7 @@ func (s *session) Template() *txn.Template { return s.template }
 func (*session) PrefetchCall()                      {}
 func (*session) NoteRead([]byte, int) *txn.Template { return nil }
 
-func (s *session) StartCall(in txn.Batch, c *txn.Call) txn.Start {
+func (s *session) StartCall(in txn.Batch, c *txn.Call) bool {
 	b, program, ctx, done := in.(*batch), s.db.calls.program(c), c.Context, c.Done
 	s.template = c.Template
 	s.db.startedCalls.Add(1)
@@ -104,7 +104,7 @@ func (s *session) StartCall(in txn.Batch, c *txn.Call) txn.Start {
 		b.mu.Unlock()
 		b.wake()
 	})
-	return txn.Started
+	return true
 }
 
 func (s *session) CallAnswer() ([]byte, bool) { return s.fate.answer, s.fate.err == nil }

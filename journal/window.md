@@ -1,0 +1,55 @@
+# A window and a line, in place of a controller
+
+## The problem
+
+[The controller](admission.md) admitted what a node had lately served, give or take 12%, and refused the rest. But a commit gets cheaper as batches grow, from 194 to 73 µs in one lab. So busy processors do not mean
+a full cluster, and a cut made commits dearer, which confirmed the cut. At `54cd292a`:
+
+- Each start of `peak` at 150,000 a second refused over 100,000 tries.
+- Once it shed, a lab on four cores did two thirds of what those could.
+- On nine machines of four cores, it committed 31,000 a second beside 119,000 refusals, for two minutes, with a quarter of the cores idle. A refusal that comes back cost as much there as a commit.
+
+It had seven parts that adapt: three states and their rate, arrears, the peers' share, blame, a slow start, a class's queue, and held refusals.
+
+## The options
+
+| option | |
+| --- | --- |
+| a trial: one window for the clients' loop, of the best recent rate times the floor and 100 ms | 1.45 to 1.8 times the goodput, with calls kept open. But it has one line for all classes, sees no pool that is smaller than itself, and a slow disk would shrink it without end |
+| a window for each class | not built. Each keeps some spare requests in the common queue, so the cheapest and most frequent class is squeezed first, and an application's mix is bent |
+| one window, and a fair share of it for each class | not built. Fares are the largest user, and [that was tried](admission.md#whom-to-refuse) with rates |
+| **two windows: an ordinary one, and a narrow one for culprits** | chosen. They differ in the queue that they bear, so the narrow one gives way at any bottleneck, with no word between them |
+
+[The guide](../docs/overload.md) tells what it does. Blame and the limit of a class's own queue stay. The three states, their rate, the peers' share, the slow start and held refusals are gone.
+A call that waits in line stays in the clients' loop, where the slow start gave it to a goroutine.
+
+## Its own gain
+
+Nine nodes and the generator on five cores of a busy machine, in turn, once each. *Before* is the commit before, which has every simple transaction a call.
+
+| | before | with the window |
+| --- | --- | --- |
+| `peak`, offered 90,000 a second on 8,000 connections: commits a second | 18,000, falling to 13,000 | 28,000 (an early form, which refused nothing) |
+| the same, offered 45,000 | | 30,000, and refusals from the seventh second |
+| TPC-C, offered 6,000 for 18 s beside 3,000 fares: its commits a second | 2,077 | 2,155 |
+| it was normal after | 4 s | 1 s |
+| the fares | held, with 21 refused | held, with none refused |
+| their median at east in the surge, with a floor of 70 ms | about 107 ms | about 122 ms |
+
+## What we guessed wrong
+
+- **That the window could go by the floor alone.** If a request takes longer than the floor and the slack for any other reason, each round shrinks the window, down to its spare ones. So it closes only under
+  strain. A busy host has strain that no window ends, and the model then served 1,389 a second of 10,000. So it is wider while that gets more done.
+- **That this costs nothing.** With three gateways, each that widened took from the others, which then widened too, and the queue stood at 300 ms in place of 70. A long queue at a core now rules it out.
+  Where processors are the limit the race remains, and is bounded at 180 ms.
+- **That the best rate could be taken from 200 ms.** In the lab that was 30% above the mean, so the window held the whole pool, and nothing was ever refused. It is now that of a second.
+- **That strain lasts as long as an overload.** The narrow window ends it, and TPC-C's line then stood unrefused, and took 8 s to go. Strain now counts for 3 s.
+- **That each class should have its own patience.** Those that were not yet refused took the whole window. Patience is now the window's.
+- **That equal requests are retries.** TPC-C's deliveries have few different arguments. A repeat now counts only within 2 s.
+- **That traffic which has just ended is no bystander.** The loading of the cards made `peak` a surge, which waited a second.
+
+## What is left
+
+Where processors are the limit, goodput and a quick end of the backlog exclude each other. If a refusal costs a quarter of a commit, to refuse all the excess of three times the capacity leaves a third of the goodput. We chose the goodput.
+
+It is not much shorter than what it replaces. Most of the length is in telling a backlog from an overload, and a culprit from a bystander, which the trial did not try.
