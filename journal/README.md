@@ -75,6 +75,7 @@ Start with the first three.
 | [whole-commit](whole-commit.md) | Where does a commit's CPU go, with all of the fast path in place? |
 | [group-commit](group-commit.md) | How many entries should share a sync, and who decodes them? |
 | [one-sync](one-sync.md) | How many syncs does a vote need? |
+| [packet-memory](packet-memory.md) | Which memory of the messages between nodes is used again? |
 | [holding-peak](holding-peak.md) | What is full at 150,000 fares a second, while cores are idle? |
 | [median-wait](median-wait.md) | Where does a fare wait beyond its round trip, and which waits are worth their CPU? |
 | [fixed-rounds](fixed-rounds.md) | How long should a busy gateway let requests gather? |
