@@ -20,6 +20,8 @@ import (
 type PlainSQL interface {
 	// Repeat is a Rerun with no shortcut. It fails if anything but the program and the rows has gone into its outcome.
 	Repeat(tx Tx, program, buf []byte) (answer []byte, commit bool, err error)
+	// Drew reports whether the last Repeat has had values of a sequence.
+	Drew() bool
 	// Follows reports whether an answer follows from a program and its rows, and tells nothing of the node that gave it.
 	Follows(answer []byte) bool
 }
@@ -33,7 +35,7 @@ const (
 	agrees
 	otherAnswer
 	otherRow
-	// otherFate says that only one of the two runs has written anything.
+	// otherFate says that the commit wrote no row, and should have.
 	otherFate
 )
 
@@ -46,6 +48,8 @@ type finding struct {
 	// key is that of otherRow.
 	key keys.Key
 }
+
+func isUsersRow(w keys.Write) bool { return w.Key.Table() >= keys.FirstUserTable }
 
 func keyText(key keys.Key) string { return fmt.Sprintf("%.64x", []byte(key)) }
 
@@ -70,7 +74,7 @@ func newRepeater(s *session, plain PlainSQL) *repeater {
 		answer, commit, err := plain.Repeat(tx, program, buf)
 		// Others' locks decide what is skipped, and a handler may have caught a timeout.
 		a := tx.(*attempt)
-		r.doubtful = r.doubtful || a.counted || a.drew() || a.triesLocks || a.savepoints > 0 || a.needsGateway
+		r.doubtful = r.doubtful || a.drew() || a.triesLocks || a.savepoints > 0 || a.needsGateway
 		return answer, commit, err
 	})
 	return r
@@ -99,9 +103,11 @@ func (r *repeater) judge(ctx context.Context, s *spot) finding {
 		return finding{}
 	case r.scans && !s.ranThere:
 		return finding{} // A gateway plans its scans by statistics, and so may meet rows in another order.
+	case r.plain.Drew() && !s.ranThere:
+		return finding{} // A gateway has other sources of such values than the counter and the program.
 	case s.ranThere && !bytes.Equal(result.Answer, s.answer):
 		return finding{verdict: otherAnswer}
-	case s.wrote != (len(result.Writes) > 0):
+	case !s.wrote && slices.ContainsFunc(result.Writes, isUsersRow):
 		return finding{verdict: otherFate}
 	case !s.wrote:
 		return finding{verdict: agrees}
@@ -127,7 +133,7 @@ func (r *repeater) compareRows(at clock.Timestamp, writes []keys.Write) finding 
 	var want []recent.Row
 	written := map[string]bool{}
 	for _, w := range writes {
-		if written[string(w.Key)] = true; w.Key.Table() >= keys.FirstUserTable {
+		if written[string(w.Key)] = true; isUsersRow(w) {
 			want = append(want, recent.Row{Key: w.Key, Value: w.Value})
 		}
 	}
@@ -171,11 +177,11 @@ func (r *repeater) Get(key keys.Key) []byte {
 	return row[0].Value
 }
 
-// Peek implements adjudicator.Source. A writer peeks at an index that is being built, and may rightly have seen it as it was earlier.
 func (r *repeater) Find(key keys.Key, _ uint64) []byte { return r.Get(key) }
 
+// Peek implements adjudicator.Source. The commit may rightly have seen an index that is being built, or a sequence, as it was earlier.
 func (r *repeater) Peek(key keys.Key) []byte {
-	r.doubtful = r.doubtful || key.Table() >= keys.FirstUserTable
+	r.doubtful = r.doubtful || key.Table() >= keys.FirstUserTable || key.Table().Counts()
 	return r.Get(key)
 }
 

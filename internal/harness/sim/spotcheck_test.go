@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewater/internal/base/pgerr"
 )
 
 func withSpotChecks(s *shape) { s.spotChecks = true }
@@ -40,13 +42,13 @@ func TestSpotCheckFindsThatAnAdjudicatorAndAStoreDisagree(t *testing.T) {
 	}
 }
 
-func TestSpotChecksLeaveOutWhatMayRightlyDiffer(t *testing.T) {
+func TestSpotChecksLeaveOutOnlyWhatMayRightlyDiffer(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		east, counters := s.connect(s.east), countersOf(s.east)
 		east.run("CREATE SEQUENCE numbers; CREATE TABLE draws (id int PRIMARY KEY, drawn_value text)")
 		s.runFor(time.Second)
-		for i, value := range []string{"random()", "gen_random_uuid()", "clock_timestamp()", "nextval('numbers')"} {
+		for i, value := range []string{"random()", "gen_random_uuid()", "clock_timestamp()"} {
 			checked, skipped := counters.SpotChecks.Load(), counters.SpotsSkipped.Load()
 			for j := range 3 {
 				east.call("INSERT INTO draws VALUES ($1, "+value+"::text)", 3*i+j).gets("")
@@ -54,5 +56,12 @@ func TestSpotChecksLeaveOutWhatMayRightlyDiffer(t *testing.T) {
 			s.runFor(time.Second)
 			s.expect(counters.SpotChecks.Load() == checked && counters.SpotsSkipped.Load() > skipped, "a commit with %s is not judged", value)
 		}
+		checked := counters.SpotChecks.Load()
+		for id := range 3 {
+			east.call("INSERT INTO draws VALUES ($1, nextval('numbers')::text) RETURNING drawn_value", 100+id).gets("")
+		}
+		east.call("INSERT INTO draws VALUES ($1, nextval('numbers')::text) RETURNING drawn_value", 100).gets(pgerr.UniqueViolation) // Only its counter is written.
+		s.runFor(time.Second)
+		s.expect(counters.SpotChecks.Load() > checked && counters.WrongCommits.Load() == 0, "a call draws from a counter, and so is judged")
 	}, withSQL, withCalls, withSpotChecks)
 }

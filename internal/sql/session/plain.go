@@ -40,15 +40,20 @@ func (s *plainSQL) Repeat(tx txn.Tx, program, buf []byte) (answer []byte, commit
 	switch {
 	case len(s.decoder.unknown) > 0:
 		return nil, false, s.decoder.unprepared()
-	case !ok || p.alters || p.replays || p.copies || p.hasDrawn:
+	case !ok || p.alters || p.replays || p.copies:
 		return nil, false, errNotRepeatable
 	}
 	r := s.runner
 	defer r.x.Finish()
-	if answer, commit, err = r.attempt(tx, p, buf); err == nil && (r.seeded || len(r.draws().latest) > 0) {
+	if answer, commit, err = r.attempt(tx, p, buf); err == nil && r.seeded {
 		return nil, false, errNotRepeatable
 	}
 	return answer, commit, err
+}
+
+func (s *plainSQL) Drew() bool {
+	p := &s.decoder.program
+	return p.hasDrawn || len(p.draws.latest)+len(p.draws.counters) > 0
 }
 
 // nodeErrors are the classes of errors that tell of a node's limits, or of its state.
