@@ -386,7 +386,7 @@ func (t *term) schedule(h *intent) {
 func (t *term) stamp(c *commitlog.Commit, floor clock.Timestamp) {
 	t.countStaged(c)
 	floor = t.leaveRoom(c, max(t.last, floor))
-	t.last = stampCommit(c, max(floor, t.board.Clock.Now()), t.log)
+	t.last = stampCommit(c, max(floor, t.now()), t.log)
 	if c.StagedWrites > 0 {
 		t.lastLink = t.last
 	}
@@ -441,7 +441,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		}
 	}
 	t.appendIfDue(now)
-	if t.runPostponed() || len(t.runnable)+len(t.calls.due)+t.backlog.len() > 0 {
+	if t.runPostponed() || len(t.runnable)+len(t.calls.due)+len(t.calls.light)+t.backlog.len() > 0 {
 		return 0
 	}
 	return min(t.nextEntry(now)-now, sweepEvery, nextPage)

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
+	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/store"
@@ -67,6 +68,12 @@ type calling struct {
 	aside int
 	// weight is that of the calls that are due.
 	weight int
+	// light are due too, and are kept out of stretches.
+	light []call
+	// reading is the clock's during a batch, and otherwise 0.
+	reading clock.Timestamp
+	// typed and flat have yet to be added to the Counters.
+	typed, flat uint64
 	// schema is as in a Routine's Run.
 	schema uint64
 	// gathering is the fetch that the calls which miss will wait for, or nil.
@@ -120,17 +127,41 @@ func (t *term) receiveCall(gateway *transport.Stream, known *templates, in *wire
 		t.sendBack(&c)
 		return
 	}
-	if t.calls.add(c); t.isFull(len(t.calls.due), t.calls.weight) {
+	switch t.addCall(&c); {
+	case t.isFull(len(t.calls.due), t.calls.weight):
 		t.runCalls()
-		t.appendIfDue(t.env.Now()) // A turn may last for longer than an entry should wait.
+	case len(t.calls.light) >= maxBatch:
+		t.runLightCalls()
+	default:
+		return
+	}
+	t.appendIfDue(t.env.Now()) // A turn may last for longer than an entry should wait.
+}
+
+// addCall makes one due. A light one takes less time than to pass it to another thread, so it wakes none unless those are forced.
+func (t *term) addCall(c *call) {
+	s := &t.calls
+	if c.routine.light && t.shares() && !t.Threads.Always && !t.board.Shortcuts.Takes(shortcut.Threads, false) {
+		s.light = append(s.light, *c)
+	} else {
+		s.due, s.weight = append(s.due, *c), s.weight+c.routine.weight
 	}
 }
 
-func (s *calling) add(c call) { s.due, s.weight = append(s.due, c), s.weight+c.routine.weight }
+func (t *term) runLightCalls() {
+	s := &t.calls
+	for batch := range slices.Chunk(s.light, maxBatch) {
+		if t.runBatch(batch); len(s.light) > maxBatch {
+			t.appendIfDue(t.env.Now())
+		}
+	}
+	clear(s.light)
+	s.light = s.light[:0]
+}
 
 // runCalls runs those that are due, a batch at a time. It returns what stretches have spent, which is not in the turn's budget.
 func (t *term) runCalls() (spent time.Duration) {
-	if len(t.calls.due) == 0 {
+	if t.runLightCalls(); len(t.calls.due) == 0 {
 		return 0
 	}
 	for rest := t.calls.due; len(rest) > 0; {
@@ -169,6 +200,7 @@ func (t *term) shareCalls(batch []call, threads int) (spent time.Duration) {
 		c.listed = nil
 		t.runCall(c)
 	}
+	t.countCalls()
 	return spent
 }
 
@@ -181,17 +213,50 @@ func (t *term) runBatch(batch []call) {
 	}
 	t.rows.Warm(th.listed.hashes)
 	t.warmFilters(th.listed.keys)
-	t.history.Warm(th.listed.hashes, t.last)
-	th.cold = false
+	th.warmIndexedRows()
+	th.cold, t.calls.reading = false, t.board.Clock.Now()
 	for i := range batch {
-		t.runCall(&batch[i])
+		if t.runCall(&batch[i]); !batch[i].routine.light {
+			t.calls.reading = t.board.Clock.Now()
+		}
 	}
+	t.calls.reading = 0
+	t.history.Settle()
+	t.countCalls()
+}
+
+// now returns the time by which a commit is stamped. Light calls share one reading, which was made after all of them had come.
+func (t *term) now() clock.Timestamp {
+	if t.calls.reading != 0 {
+		return t.calls.reading
+	}
+	return t.board.Clock.Now()
+}
+
+func (t *term) countCalls() {
+	t.Counters.TypedCalls.Add(t.calls.typed)
+	t.Counters.FlatCalls.Add(t.calls.flat)
+	t.calls.typed, t.calls.flat = 0, 0
 }
 
 func (t *term) warmFilters(listed []keys.Key) {
 	for _, key := range listed {
 		t.rows.WarmFilter(key)
 	}
+}
+
+// warmIndexedRows is a second wave, for the rows to which the listed entries of unique indexes lead.
+func (th *thread) warmIndexedRows() {
+	th.hashes = th.hashes[:0]
+	for i, key := range th.listed.keys {
+		if key.Table().Place() == 0 {
+			continue
+		}
+		if row := th.t.rows.Glance(key, th.listed.hashes[i]); row != nil {
+			th.hashes = append(th.hashes, keys.Key(row).Hash())
+		}
+	}
+	th.t.rows.Warm(th.hashes)
 }
 
 // list finds the keys that follow from a call's arguments, and returns the bucket in which the call is taken to begin.
@@ -257,13 +322,7 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	if th.cold && c.fetches == 0 && slices.ContainsFunc(c.listed, t.canFetch) {
 		return nil, callMissed
 	}
-	began := t.env.Now()
-	result := r.run(source, t.calls.schema, c.Arguments, allowed)
-	if result != nil {
-		th.noteRun(job{call: c}, &r.meter, began, result)
-		c.work, c.flat = result.Work, result.Flat
-		r.costly = result.Work >= cheapWork
-	}
+	result := th.runMetered(c, r, source, allowed)
 	switch {
 	case s.needsMore:
 	case s.Missed():
@@ -279,6 +338,34 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 		return result, callFinished
 	}
 	return nil, callGivenUp
+}
+
+// runMetered runs a routine, and charges for that. Of flat programs that have been quick, it times only one run in timedOneIn.
+func (th *thread) runMetered(c *call, r *instance, source Source, allowed time.Duration) *Result {
+	const timedOneIn = 8
+	var began time.Duration
+	timed := r.untimed == 0
+	if timed {
+		began = th.t.env.Now()
+	}
+	result := r.run(source, th.t.calls.schema, c.Arguments, allowed)
+	if result == nil {
+		return nil
+	}
+	c.work, c.flat, r.costly = result.Work, result.Flat, result.Work >= cheapWork
+	quick := result.Flat && !r.costly
+	if !timed && quick {
+		r.untimed--
+		return result
+	}
+	if !timed {
+		began = th.t.env.Now() // It is charged by its count.
+	}
+	th.noteRun(job{call: c}, &r.meter, began, result)
+	if r.untimed = 0; quick && r.meter.meanTime < slowRun/4 {
+		r.untimed = timedOneIn - 1
+	}
+	return result
 }
 
 // divert goes on with a call that has been tried on a source, and cannot commit now.
@@ -323,7 +410,7 @@ func (c *call) commit(result *Result) commitlog.Commit {
 func (t *term) commitCall(c *call, result *Result, floor clock.Timestamp) {
 	t.sampleCall(c, result.Writes)
 	commit := c.commit(result)
-	t.record(&commit, result.Locked, floor)
+	t.recordHashed(&commit, result.Hashes, result.Locked, floor)
 	t.noteCommit(c, &commit)
 }
 
@@ -366,8 +453,8 @@ func (t *term) setAside(c *call, among *[]call) bool {
 // resumeCalls has calls that were set aside run at the end of the turn.
 func (t *term) resumeCalls(calls []call) {
 	t.calls.aside -= len(calls)
-	for _, c := range calls {
-		t.calls.add(c)
+	for i := range calls {
+		t.addCall(&calls[i])
 	}
 }
 

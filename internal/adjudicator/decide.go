@@ -404,6 +404,14 @@ func (t *term) committed(x *txn, c *commitlog.Commit) {
 // record stamps a commit above floor, and puts it in the log and in all that must see every write. It had some rows locked without asking.
 // A stretch does the last three steps side by side, so they must share nothing that any of them changes.
 func (t *term) record(c *commitlog.Commit, locked []lock.Lock, floor clock.Timestamp) {
+	t.recordHashed(c, nil, locked, floor)
+}
+
+// recordHashed is record, given the hashes of the written keys or nil.
+func (t *term) recordHashed(c *commitlog.Commit, hashes []uint64, locked []lock.Lock, floor clock.Timestamp) {
+	if len(hashes) > 0 && t.rows != nil {
+		t.rows.Expect(c.Writes, hashes)
+	}
 	t.label(c)
 	t.stamp(c, floor)
 	t.logCommit(c, locked)
@@ -412,8 +420,8 @@ func (t *term) record(c *commitlog.Commit, locked []lock.Lock, floor clock.Times
 		t.recordPieces(c)
 		return
 	}
-	t.remember(c)
-	if t.applyToRows(c); role != staged.Ordinary {
+	t.remember(c, hashes)
+	if t.applyToRows(c, hashes); role != staged.Ordinary {
 		t.endStage(c)
 	}
 }
@@ -438,20 +446,21 @@ func (t *term) logCommit(c *commitlog.Commit, locked []lock.Lock) {
 	t.Counters.Commits.Add(1)
 }
 
-func (t *term) remember(c *commitlog.Commit) {
+func (t *term) remember(c *commitlog.Commit, hashes []uint64) {
 	t.stages.spoil(c.Writes)
 	t.history.Expect(c.Writes)
-	for _, w := range c.Writes {
-		t.history.Add(w, c.Timestamp)
-		if t.rangeCache.apply(w); w.Key.Table() == keys.SchemaTable {
+	for i := range c.Writes {
+		w := &c.Writes[i]
+		t.history.AddHashed(w, keys.HashAt(c.Writes, hashes, i), c.Timestamp)
+		if t.rangeCache.apply(*w); w.Key.Table() == keys.SchemaTable {
 			t.calls.schema++ // [R9]
 		}
 	}
 }
 
-func (t *term) applyToRows(c *commitlog.Commit) {
+func (t *term) applyToRows(c *commitlog.Commit, hashes []uint64) {
 	if t.rows != nil {
-		t.rows.Apply(c.Writes, c.Timestamp)
+		t.rows.ApplyHashed(c.Writes, hashes, c.Timestamp)
 	}
 }
 

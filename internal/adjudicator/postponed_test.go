@@ -216,3 +216,31 @@ func TestPostponedCallsAreNoGainOfAStretch(t *testing.T) {
 		t.Errorf("%d calls committed, which weigh %d, but %d counts as done and %d as attempted", got, want, r.done, r.attempted)
 	}
 }
+
+// quickRoutine writes nothing. Its template says whether it is flat.
+type quickRoutine struct {
+	Routine
+	flat bool
+}
+
+func (quickRoutine) Keys([]byte, func(keys.Key)) {}
+
+func (r quickRoutine) Run(Source, uint64, []byte, time.Duration) *Result {
+	return &Result{Flat: r.flat}
+}
+
+func TestLightCallsWakeNoThreads(t *testing.T) {
+	const each = 4 * maxBatch
+	for template, want := range map[string]uint64{"flat": 0, "not flat": each} {
+		c := newCrowd(t)
+		c.reruns.Open = func(template []byte) Routine { return quickRoutine{flat: string(template) == "flat"} }
+		c.Threads.Count, c.term.threads = 4, nil
+		c.term.startThreads()
+		c.call(template, each) // Its weight begins high.
+		c.term.ranges.wanted = true
+		c.call(template, each)
+		if all, shared := c.Counters.TypedCalls.Load(), c.Counters.InStretches.Load(); all != 2*each || shared != want {
+			t.Errorf("of %d calls that are %s, %d were in stretches, want %d", all, template, shared, want)
+		}
+	}
+}

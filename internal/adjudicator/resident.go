@@ -162,7 +162,10 @@ func (r *resident) decodeSome(in *wire.Codec) []commitlog.Commit {
 			return nil
 		}
 		for i := range min(len(c.Writes), smallTxn) {
-			hashes = append(hashes, c.Writes[i].Key.Hash())
+			w := &c.Writes[i]
+			if hashes = append(hashes, w.Key.Hash()); w.Op == keys.Insert {
+				r.WarmFilter(w.Key)
+			}
 		}
 		if n++; n == len(r.commits) {
 			break

@@ -25,6 +25,8 @@ type routine struct {
 	preparing bool
 	// weight is that of its heavier recent calls. Until one has committed it is high, so that no stretch turns out far too long.
 	weight int
+	// light says that those were flat programs of up to lightWeight.
+	light bool
 	// rests counts the calls that are to take the ordinary way untried. nextRest is how many follow the next run that needs more than keys.
 	rests, nextRest int
 	// waiting are the calls that have been set aside while it is being prepared.
@@ -33,11 +35,12 @@ type routine struct {
 
 // noteCommit counts a call's commit, and tells its routine.
 func (t *term) noteCommit(c *call, commit *commitlog.Commit) {
-	if t.Counters.TypedCalls.Add(1); c.flat {
-		t.Counters.FlatCalls.Add(1)
+	if t.calls.typed++; c.flat {
+		t.calls.flat++
 	}
 	r := c.routine
 	r.nextRest, r.weight = 0, max(2*len(commit.Writes)-2, int(c.work/workPerWeight), r.weight*3/4, leastWeight)
+	r.light = c.flat && r.weight <= lightWeight
 }
 
 // instance is one thread's Routine for a template.
@@ -49,7 +52,9 @@ type instance struct {
 	// costly says that its last run took more than cheapWork.
 	costly bool
 	meter  costMeter
-	_      cacheLine
+	// untimed counts the runs that need not be timed.
+	untimed int
+	_       cacheLine
 }
 
 func (th *thread) instance(r *routine) *instance {

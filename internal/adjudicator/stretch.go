@@ -21,6 +21,8 @@ import (
 // Work is weighed in keys, roughly. A fare weighs leastWeight, and takes 5 to 10 µs.
 const (
 	leastWeight = 4
+	// A flat program of lightWeight writes up to seven rows and index entries.
+	lightWeight = 3 * leastWeight
 	// workPerWeight is for a transaction whose work a rerun has counted.
 	workPerWeight = 1500 * time.Nanosecond
 	// A thread is woken only for threadWeight. A stretch ends at stretchWeight, which keeps the next entry of the log on time.
@@ -81,6 +83,7 @@ func (t *term) runStretch(threads int) (spent time.Duration) {
 		return 0
 	}
 	s.order.last = t.last
+	t.history.Settle() // The threads may only read it.
 	for _, th := range crew {
 		th.beginStretch()
 	}
@@ -218,16 +221,17 @@ func (t *term) applyStretch() {
 		for i := range effects {
 			t.warmInsert(effects[i].write)
 		}
-	}, func(d *decided) { t.applyToRows(&d.Commit) })
+	}, func(d *decided, hashes []uint64) { t.applyToRows(&d.Commit, hashes) })
 }
 
 func (t *term) rememberStretch() {
-	t.stretch.order.each(func(hashes []uint64, _ []effect) { t.history.Warm(hashes, t.last) }, func(d *decided) {
+	t.stretch.order.each(func([]uint64, []effect) {}, func(d *decided, hashes []uint64) {
 		if d.call != nil {
 			t.sampleCall(d.call, d.Writes)
 		}
-		t.remember(&d.Commit)
+		t.remember(&d.Commit, hashes)
 	})
+	t.history.Settle()
 }
 
 func (t *term) logStretch() {
@@ -238,8 +242,8 @@ func (t *term) logStretch() {
 	}
 }
 
-// each calls take with the commits in order. It first calls warm with the effects of the next few, and their hashes.
-func (o *order) each(warm func([]uint64, []effect), take func(*decided)) {
+// each calls take with the commits in order, and the hashes of their writes. It first calls warm with the effects of the next few, and their hashes.
+func (o *order) each(warm func([]uint64, []effect), take func(*decided, []uint64)) {
 	effects, hashes := o.effects, make([]uint64, 0, maxBatch*leastWeight)
 	for commits := range slices.Chunk(o.commits, maxBatch) {
 		count := 0
@@ -251,8 +255,10 @@ func (o *order) each(warm func([]uint64, []effect), take func(*decided)) {
 			hashes = append(hashes, effects[i].hash)
 		}
 		warm(hashes, effects[:count])
+		rest := hashes
 		for _, d := range commits {
-			take(d)
+			take(d, rest[:len(d.Writes)])
+			rest = rest[len(d.Writes)+len(d.locked):]
 		}
 		effects = effects[count:]
 	}

@@ -170,9 +170,8 @@ func (t *FlatTx) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []b
 	if opts.Skims != nil {
 		return t.giveUp()
 	}
-	span.Start, span.End = bytes.Clone(span.Start), bytes.Clone(span.End)
 	q := opts.firstPage(span, firstPage, lastPage)
-	var own []recent.Row
+	own := make([]recent.Row, 0, 8)
 	for _, i := range t.touched {
 		if r := &t.rows[i]; r.written != Present && span.Contains(r.key) {
 			if own = append(own, recent.Row{Key: r.key, Value: r.value}); !opts.AsOf.sees(r.written) {
@@ -187,7 +186,10 @@ func (t *FlatTx) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []b
 	if own = q.Sort(own); page.More {
 		own = q.Before(own, page.Edge)
 	}
-	for _, found := range q.Overlay(page.Rows, own) {
+	if len(page.Rows) > 0 {
+		own = q.Overlay(page.Rows, own)
+	}
+	for _, found := range own {
 		if found.Value == nil || opts.Match != nil && !opts.Match(found.Key, found.Value) {
 			continue
 		}

@@ -37,8 +37,9 @@ func init() {
 			{"adjudicator/calls.go", "if (c.Carried || ahead) &&", "if ahead &&"},
 		}},
 		{name: "calls-stay-out-of-the-history", edits: []edit{
-			{"adjudicator/decide.go", "		t.history.Add(w, c.Timestamp)", "		if c.Request != t.calls.last { t.history.Add(w, c.Timestamp) }"},
-			{"adjudicator/calls.go", "	t.record(&commit, result.Locked, floor)", "	t.calls.last = c.ID; t.record(&commit, result.Locked, floor); t.calls.last = 1 << 60"},
+			{"adjudicator/decide.go", "		t.history.AddHashed(", "		if c.Request != t.calls.last { t.history.AddHashed("},
+			{"adjudicator/decide.go", "hashes, i), c.Timestamp)", "hashes, i), c.Timestamp) }"},
+			{"adjudicator/calls.go", "	t.recordHashed(&commit, result.Hashes, result.Locked, floor)", "	t.calls.last = c.ID; t.recordHashed(&commit, result.Hashes, result.Locked, floor); t.calls.last = 1 << 60"},
 			{"adjudicator/calls.go", "type calling struct {", "type calling struct { last uint64;"},
 			{"adjudicator/adjudicator.go", "schema: 1}", "schema: 1, last: 1 << 60}"},
 		}},

@@ -76,15 +76,21 @@ func (h *History) Expect(writes []keys.Write) {
 }
 
 // Add remembers a write. The versions of one key must be added in order.
-func (h *History) Add(w keys.Write, ts clock.Timestamp) {
+func (h *History) Add(w keys.Write, ts clock.Timestamp) { h.AddHashed(&w, w.Key.Hash(), ts) }
+
+// AddHashed is Add, given the hash of the key.
+func (h *History) AddHashed(w *keys.Write, hash uint64, ts clock.Timestamp) {
 	g := &h.generations[len(h.generations)-1]
-	g.writes.AddChange(w.Key, w.Key.Hash(), ts, w.Value, w.Changed)
+	g.writes.AddLater(w.Key, hash, ts, w.Value, w.Changed)
 	written := h.lastWrite(w.Key.Table())
 	g.newest, *written = max(g.newest, ts), max(*written, ts)
 	if w.Value == nil {
 		*h.deleted.of(w.Key.Table()) = *written
 	}
 }
+
+// Settle takes the cache misses of the latest writes together. Any look-up would do so, so several goroutines may read only after this.
+func (h *History) Settle() { h.generations[len(h.generations)-1].writes.Settle() }
 
 // Newer returns the key's newest version, if that is above asOf.
 func (h *History) Newer(key keys.Key, hash uint64, asOf clock.Timestamp) (recent.Row, bool) {
@@ -179,6 +185,7 @@ func (h *History) Age(now time.Duration, frontier clock.Timestamp) {
 	if size := last.writes.Size(); size == 0 || now < last.opened+generationAge && size < generationBytes {
 		return
 	}
+	h.Settle()
 	h.generations = append(h.generations, generation{recent.New(last.writes), last.newest, now})
 	size := 0
 	for _, g := range h.generations {

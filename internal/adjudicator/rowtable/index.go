@@ -3,6 +3,8 @@ package rowtable
 import (
 	"math"
 	"math/bits"
+
+	"tidewater/internal/base/prefetch"
 )
 
 const (
@@ -93,6 +95,12 @@ func (x *index) part(hash uint64) *part     { return &x.parts[x.partNumber(hash)
 func (x *index) first(hash uint64) slot {
 	slots := x.part(hash).slots
 	return slots[hash&uint64(len(slots)-1)]
+}
+
+// prefetch asks for that slot.
+func (x *index) prefetch(hash uint64) {
+	slots := x.part(hash).slots
+	prefetch.Line(&slots[hash&uint64(len(slots)-1)])
 }
 
 // likelyPlace returns the place of the first record that may have a hash, or else 0.

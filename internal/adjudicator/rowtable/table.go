@@ -31,6 +31,8 @@ const (
 	maxRowBytes = 8 << 10
 	// A commit of more than bulkWrites is a load, whose rows are kept while there is memory to spare.
 	bulkWrites = 256
+	// One of fewWrites has too few cache misses to take them together.
+	fewWrites = 3
 	// warmAtOnce is how many keys have their cache misses taken together.
 	warmAtOnce = 128
 )
@@ -136,6 +138,14 @@ func (t *Table) Peek(key keys.Key) (value []byte, known bool) {
 	return nil, t.lacks(key)
 }
 
+// Glance returns a key's value if it has a record, for a hint.
+func (t *Table) Glance(key keys.Key, hash uint64) []byte {
+	if r, _ := t.locate(key, hash); r != nil {
+		return r.value()
+	}
+	return nil
+}
+
 func (t *Table) lacks(key keys.Key) bool { return t.isSound() && t.filters.lack(key) }
 
 // Keeps reports whether it may help to Fill a key: it is not known to be one whose value the table leaves to the stores.
@@ -161,8 +171,21 @@ func (t *Table) Warm(hashes []uint64) {
 // WarmFilter is Warm for the filter of a key's table, if that has one.
 func (t *Table) WarmFilter(key keys.Key) { t.filters.warm(key) }
 
+// Expect asks for what applying some writes will read, given the hashes of their keys. A transaction has seldom read the index entries that it adds.
+func (t *Table) Expect(writes []keys.Write, hashes []uint64) {
+	for i := 0; i < len(writes) && len(writes) > fewWrites; i++ {
+		if w := &writes[i]; w.Op != keys.Update {
+			t.index.prefetch(hashes[i])
+			t.filters.warm(w.Key)
+		}
+	}
+}
+
 // Apply shows the table the next commit.
-func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) {
+func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) { t.ApplyHashed(writes, nil, ts) }
+
+// ApplyHashed is Apply for a caller who may have the hashes of the keys.
+func (t *Table) ApplyHashed(writes []keys.Write, known []uint64, ts clock.Timestamp) {
 	t.require(ts > t.through, &errTimeFalls)
 	t.through = ts
 	if len(writes) <= bulkWrites {
@@ -171,7 +194,7 @@ func (t *Table) Apply(writes []keys.Write, ts clock.Timestamp) {
 			if w.Op == keys.Update {
 				to = used
 			}
-			t.apply(w, w.Key.Hash(), to)
+			t.apply(w, keys.HashAt(writes, known, i), to)
 		}
 		return
 	}

@@ -157,6 +157,14 @@ var hashSeed = maphash.MakeSeed()
 // one hash. So no result may depend on it.
 func (k Key) Hash() uint64 { return maphash.Bytes(hashSeed, k) }
 
+// HashAt returns the Hash of a write's key. hashes has those of all the writes, or is empty.
+func HashAt(writes []Write, hashes []uint64, i int) uint64 {
+	if len(hashes) > 0 {
+		return hashes[i]
+	}
+	return writes[i].Key.Hash()
+}
+
 // StableHash is the same in every run. It is for caches, in which a collision costs no more than a miss.
 func (k Key) StableHash() uint64 { return xxhash.Sum64(k) }
 

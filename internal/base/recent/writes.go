@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/wire"
 )
 
@@ -58,6 +59,13 @@ type Writes struct {
 	slots  []slot
 	used   int
 	tables map[keys.Table]*partitions
+	// lately spares most writes the map.
+	lately [16]struct {
+		id         keys.Table
+		partitions *partitions
+	}
+	// unlinked are the records that AddLater has left off their chains by hash, oldest first.
+	unlinked []slot
 }
 
 type slot struct{ tag, at uint32 }
@@ -103,7 +111,7 @@ const (
 )
 
 const (
-	minSlots = 16
+	minSlots, maxUnlinked = 16, 256
 	// A commit whose records take more than usualCommit has room made for it at once.
 	usualCommit = 256 << 10
 	// A set larger than this came from a bulk load, and says nothing about the next.
@@ -182,42 +190,98 @@ func (w *Writes) Add(key keys.Key, hash uint64, version clock.Timestamp, value [
 
 // AddChange is Add for a version of which it is known what it changed.
 func (w *Writes) AddChange(key keys.Key, hash uint64, version clock.Timestamp, value []byte, changed keys.ColumnMask) {
-	table := w.tables[key.Table()]
-	if table == nil {
-		table = new(partitions)
-		w.tables[key.Table()] = table
+	w.Settle()
+	w.link(slot{uint32(hash >> 32), w.appendRecord(key, version, value, changed)})
+}
+
+// AddLater is AddChange, but leaves the chain by hash to the next Settle, or to the next look-up of a key, which so changes the set.
+func (w *Writes) AddLater(key keys.Key, hash uint64, version clock.Timestamp, value []byte, changed keys.ColumnMask) {
+	if w.unlinked = append(w.unlinked, slot{uint32(hash >> 32), w.appendRecord(key, version, value, changed)}); len(w.unlinked) == maxUnlinked {
+		w.linkAll()
 	}
+}
+
+// Settle completes what AddLater has begun.
+func (w *Writes) Settle() {
+	if len(w.unlinked) > 0 {
+		w.linkAll()
+	}
+}
+
+// linkAll first takes all the cache misses at once: those of the slots, and then those of the keys' last records.
+func (w *Writes) linkAll() {
+	mask := uint32(len(w.slots) - 1)
+	for _, s := range w.unlinked {
+		prefetch.Line(&w.slots[s.tag&mask])
+	}
+	for _, s := range w.unlinked {
+		if last := w.slots[s.tag&mask]; last.tag == s.tag && last.at != 0 {
+			prefetch.Line(&w.arena[last.at+atChanged])
+		}
+	}
+	for _, s := range w.unlinked {
+		w.link(s)
+	}
+	w.unlinked = w.unlinked[:0]
+}
+
+// link puts a record on the chain of its hash.
+func (w *Writes) link(added slot) {
 	if 2*w.used >= len(w.slots) {
 		w.resize(2 * len(w.slots))
 	}
-	partition, s := table.claim(key.Bucket()), w.slot(uint32(hash>>32))
-	partition.newest = max(partition.newest, version)
+	s, record := w.slot(added.tag), w.arena[added.at:]
 	if s.at == 0 {
 		w.used++
 	}
-	var header [atKey]byte
-	le.PutUint64(header[atVersion:], uint64(version))
-	le.PutUint64(header[atPartitionNewest:], uint64(partition.newest))
-	le.PutUint32(header[atNextByHash:], s.at)
-	le.PutUint32(header[atNextInPartition:], partition.at)
-	le.PutUint32(header[atKeyLen:], uint32(len(key)))
-	if value != nil {
-		le.PutUint32(header[atValueLen:], uint32(len(value))+1)
-	}
-	if changed != keys.Whole {
+	le.PutUint32(record[atNextByHash:], s.at)
+	if changed := le.Uint64(record[atChanged:]); keys.ColumnMask(changed) != keys.Whole {
 		unlike := s.at
-		if unlike != 0 && keys.ColumnMask(le.Uint64(w.arena[unlike+atChanged:])) == changed {
+		if unlike != 0 && le.Uint64(w.arena[unlike+atChanged:]) == changed {
 			unlike = le.Uint32(w.arena[unlike+atNextUnlike:])
 		}
-		le.PutUint64(header[atChanged:], uint64(changed))
-		le.PutUint32(header[atNextUnlike:], unlike)
+		le.PutUint32(record[atNextUnlike:], unlike)
 	}
-	if size := atKey + len(key) + len(value); cap(w.arena)-len(w.arena) < size && len(w.arena) < maxUsualSize/2 {
-		w.arena = slices.Grow(w.arena, len(w.arena)+size) // append would copy a large commit's rows five times over.
+	*s = added
+}
+
+// appendRecord puts one on the chain of its partition, and returns its offset.
+func (w *Writes) appendRecord(key keys.Key, version clock.Timestamp, value []byte, changed keys.ColumnMask) uint32 {
+	at, size := len(w.arena), atKey+len(key)+len(value)
+	if cap(w.arena)-at < size {
+		more := size
+		if at < maxUsualSize/2 {
+			more += at // append would copy a large commit's rows five times over.
+		}
+		w.arena = slices.Grow(w.arena, more)
 	}
-	partition.at = uint32(len(w.arena))
-	*s = slot{uint32(hash >> 32), partition.at}
-	w.arena = append(append(append(w.arena, header[:]...), key...), value...)
+	w.arena = w.arena[:at+size]
+	record, partition := w.arena[at:], w.partitionsOf(key.Table()).claim(key.Bucket())
+	header := (*[atKey]byte)(record)
+	*header, partition.newest = [atKey]byte{}, max(partition.newest, version)
+	le.PutUint64(header[atVersion:], uint64(version))
+	le.PutUint64(header[atPartitionNewest:], uint64(partition.newest))
+	le.PutUint32(header[atNextInPartition:], partition.at)
+	le.PutUint32(header[atKeyLen:], uint32(len(key)))
+	le.PutUint64(header[atChanged:], uint64(changed))
+	if copy(record[atKey:], key); value != nil {
+		le.PutUint32(header[atValueLen:], uint32(len(value))+1)
+		copy(record[atKey+len(key):], value)
+	}
+	partition.at = uint32(at)
+	return partition.at
+}
+
+// partitionsOf makes those of a table if need be.
+func (w *Writes) partitionsOf(id keys.Table) *partitions {
+	lately := &w.lately[(int(id)+5*id.Place())%len(w.lately)]
+	if lately.partitions == nil || lately.id != id {
+		if w.tables[id] == nil {
+			w.tables[id] = new(partitions)
+		}
+		lately.id, lately.partitions = id, w.tables[id]
+	}
+	return lately.partitions
 }
 
 func (w *Writes) partitionNewest(at uint32) clock.Timestamp {
@@ -240,6 +304,7 @@ func (w *Writes) row(at uint32) Row {
 
 // Get returns the key's newest version that is not above upTo.
 func (w *Writes) Get(key keys.Key, hash uint64, upTo clock.Timestamp) (Row, bool) {
+	w.Settle()
 	for at := w.slot(uint32(hash >> 32)).at; at != 0; at = le.Uint32(w.arena[at+atNextByHash:]) {
 		if row := w.row(at); row.Version <= upTo && bytes.Equal(row.Key, key) {
 			return row, true
@@ -252,6 +317,7 @@ func (w *Writes) Get(key keys.Key, hash uint64, upTo clock.Timestamp) (Row, bool
 // the same columns, and such a run takes one step.
 func (w *Writes) Changes(key keys.Key, hash uint64, after clock.Timestamp) iter.Seq[keys.ColumnMask] {
 	return func(yield func(keys.ColumnMask) bool) {
+		w.Settle()
 		for at := w.slot(uint32(hash >> 32)).at; at != 0; {
 			row, next := w.row(at), uint32(atNextByHash)
 			if bytes.Equal(row.Key, key) {

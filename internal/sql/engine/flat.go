@@ -66,7 +66,7 @@ func (x *Executor) Flatten(p *Plan) *Flat {
 
 // RunFlat is Run, but raises its errors. The last of a call must be followed by EndFlat.
 func (x *Executor) RunFlat(flat *Flat, params []types.Value, sink Sink) Tag {
-	x.run.Sink = sink
+	x.run.Sink, x.run.Flat = sink, true
 	f := x.frame(flat.Plan, params)
 	flat.program.Run(f)
 	tag := flat.tag
@@ -77,6 +77,7 @@ func (x *Executor) RunFlat(flat *Flat, params []types.Value, sink Sink) Tag {
 
 // EndFlat follows some RunFlat, of which the last may have failed.
 func (x *Executor) EndFlat(last *Flat, failed bool) {
+	x.run.Flat = false
 	if x.run.Finish(); failed {
 		x.run.ForgetReactions()
 		x.run.Actor = last.actor

@@ -7,39 +7,12 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
-	"tidewater/internal/adjudicator/lock"
-	"tidewater/internal/base/keys"
-	"tidewater/internal/base/recent"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
-	"tidewater/internal/storage/store"
 	"tidewater/internal/txn"
+	"tidewater/internal/txn/txntest"
 )
-
-// newestRows is a snapshot as the Source of calls.
-type newestRows struct {
-	adjudicator.Source
-	tx txn.Tx
-}
-
-func (s newestRows) Get(key keys.Key) []byte            { return fail.Must(s.tx.Get(key, txn.Plain)) }
-func (s newestRows) Peek(key keys.Key) []byte           { return s.Get(key) }
-func (s newestRows) Find(key keys.Key, _ uint64) []byte { return s.Get(key) }
-func (newestRows) Missed() bool                         { return false }
-func (newestRows) Taken(lock.Lock) bool                 { return false }
-
-func (s newestRows) Scan(q *store.Scan, _ []byte) (page store.Page) {
-	fail.If(s.tx.Scan(q.Span, txn.ScanOptions{Reverse: q.Reverse}, func(key keys.Key, value []byte) (bool, error) {
-		if page.More = len(page.Rows) == q.Limit; page.More {
-			page.Edge = q.EdgeAfter(page.Rows[q.Limit-1].Key)
-		} else {
-			page.Rows = append(page.Rows, recent.Row{Key: key, Value: value})
-		}
-		return !page.More, nil
-	}))
-	return page
-}
 
 // called runs a statement as a call, and commits nothing. It returns all that a commit would have, "failed", or "" if a flat program gave up.
 func (db *database) called(e *Engine, sql string, draws uint64, flat bool) string {
@@ -47,7 +20,7 @@ func (db *database) called(e *Engine, sql string, draws uint64, flat bool) strin
 	defer snapshot.Rollback()
 	var tx txn.CallTx
 	tx.Elapsed = func() time.Duration { return 0 }
-	rows, env, x := newestRows{tx: snapshot}, &trace{draws: draws}, e.NewExecutor()
+	rows, env, x := txntest.Source{Tx: snapshot}, &trace{draws: draws}, e.NewExecutor()
 	fail.If(tx.Begin(rows, 1, nil, time.Hour))
 	fail.If(x.Begin(&tx, quiet{env}))
 	p, err := x.Plan(db.query(sql))

@@ -48,7 +48,7 @@ func (s Batches) Apply(layout *Layout, input Source) Source {
 			return b.rows < b.size && b.buffer.bytes < f.Shortcuts.BatchBytes || b.pass(f, next)
 		})
 		return func(f *Frame) bool {
-			if !s.Unseen() {
+			if f.Flat && s.Keys != nil || !s.Unseen() {
 				return fill(f)
 			}
 			b, more := &batch{sorter: *newSorter(s.Slots, nil), size: f.Shortcuts.FirstBatch}, true

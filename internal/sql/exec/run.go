@@ -198,6 +198,8 @@ type Run struct {
 	Scout txn.Scout
 	// Unwatched says that no watchdog can stop the attempt.
 	Unwatched bool
+	// Flat is set while a flat program runs. That has nothing to fetch, and no earlier attempt whose order of random draws it should keep.
+	Flat bool
 	// Builtin is Env, converted once.
 	Builtin builtin.Env
 	// Spender is the method Spend, bound once.

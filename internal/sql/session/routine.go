@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"time"
 
 	"tidewater/internal/adjudicator"
@@ -49,6 +50,17 @@ func (e *Engine) openRoutine(template []byte) *routine {
 	t.tx.Elapsed = func() time.Duration { return sched.Since(e.env, e.started) }
 	t.flat.tx.Watch = &t.tx.Stopwatch
 	return t
+}
+
+// RoutineOf is for tests. It takes a program as a call, whatever a gateway would do. The routine is nil if the program has a preamble.
+func (e *Engine) RoutineOf(program []byte) (_ adjudicator.Routine, arguments []byte) {
+	decoder := programDecoder{engine: e.sql, statements: &e.rerunStatements}
+	program = bytes.TrimPrefix(program, []byte{programHasDrawn})
+	r := reader{data: program}
+	if len(decoder.program.decodePreamble(program)) < len(program) || !decoder.readTemplate(&r) {
+		return nil, nil
+	}
+	return e.OpenRoutine(program[:len(program)-len(r.data)]), r.data
 }
 
 // UseShortcuts is that of an engine.Engine.

@@ -2,10 +2,13 @@ package session
 
 import (
 	"bytes"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/sql/fail"
 	stores "tidewater/internal/storage/store"
@@ -21,6 +24,8 @@ type newestRows struct {
 	// A cold one has no row in memory.
 	cold, missed bool
 }
+
+func (*newestRows) Taken(lock.Lock) bool { return false }
 
 func (s *newestRows) Missed() bool { return s.missed }
 
@@ -38,7 +43,7 @@ func (s *newestRows) Get(key keys.Key) []byte {
 }
 
 func (s *newestRows) Scan(q *stores.Scan, filter []byte) stores.Page {
-	return (&recording{tx: s.tx}).Scan(q, filter)
+	return txntest.Source{Tx: s.tx}.Scan(q, filter)
 }
 
 // caller makes one call again and again, and commits none.
@@ -50,6 +55,8 @@ type caller struct {
 	arguments []byte
 	schema    uint64
 	rows      newestRows
+	// flat says that a flat program has made the last writes.
+	flat bool
 }
 
 func newCaller(t *testing.T, query string) *caller {
@@ -92,6 +99,7 @@ func (c *caller) writes(cold bool) int {
 		case r.Ending != adjudicator.Finished:
 			return -1
 		default:
+			c.flat = r.Flat
 			return len(r.Writes)
 		}
 	}
@@ -161,6 +169,53 @@ func TestRoutineTakesWhatApplicationsWrite(t *testing.T) {
 		if n := c.writes(false); n != want {
 			t.Errorf("%s made %d writes, want %d", body, n, want)
 		}
+		isFlat := want >= 0 && !strings.Contains(body, "unique_violation")
+		if n := c.writes(false); n != want || c.flat != isFlat {
+			t.Errorf("%s then made %d writes, want %d; flat: %v", body, n, want, c.flat)
+		}
+	}
+}
+
+func TestFlatProgramGivesUpAndThenRests(t *testing.T) {
+	for body, want := range map[string]int{
+		"PERFORM FROM t WHERE id = k FOR UPDATE SKIP LOCKED":                                                              0,
+		"FOR i IN 2..300 LOOP INSERT INTO t VALUES (i); END LOOP":                                                         299,
+		"PERFORM FROM lines WHERE id = k":                                                                                 0,
+		"WITH w AS (UPDATE t SET n = 1 WHERE id = k RETURNING id) SELECT (SELECT n FROM t WHERE id = w.id) FROM w INTO k": 1,
+		"UPDATE sent SET n = 1 WHERE id = k; UPDATE sent SET n = 2 WHERE id = k":                                          3,
+	} {
+		c := newCaller(t, "SELECT bump(1)")
+		c.change(`CREATE TABLE lines (id int, line int, PRIMARY KEY (id, line)); INSERT INTO lines SELECT 1, generate_series(1, 200);
+			CREATE TABLE sent (id int PRIMARY KEY, n int); INSERT INTO sent VALUES (1, 0); GRANT ALL ON lines, sent TO clerk`)
+		c.change("CREATE PUBLICATION p FOR TABLE sent")
+		c.replaceBump(body)
+		for range maxGiveUps {
+			if n := c.writes(false); n != want || c.flat {
+				t.Fatalf("%s made %d writes, want %d; flat: %v", body, n, want, c.flat)
+			}
+		}
+		if c.routine.(*routine).flat.resting == 0 {
+			t.Errorf("%s is still tried as a flat program", body)
+		}
+	}
+}
+
+// An error leaves a flat program in the middle of a function that has its owner's privileges, and of a statement that has queued a trigger.
+func TestFailedFlatProgramLeavesNothingBehind(t *testing.T) {
+	c := newCaller(t, "SELECT bump(1)")
+	c.change(`CREATE TABLE secret (id int PRIMARY KEY, n int); INSERT INTO secret VALUES (1, 1);
+		CREATE FUNCTION noted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO t VALUES (NEW.id); RETURN NEW; END';
+		CREATE TRIGGER g AFTER INSERT ON secret FOR EACH ROW EXECUTE FUNCTION noted();
+		CREATE FUNCTION hide(n int) RETURNS int SECURITY DEFINER LANGUAGE sql AS 'INSERT INTO secret VALUES (2, n) RETURNING 1 / (n - 1)'`)
+	c.replaceBump("SELECT n INTO k FROM t WHERE id = k; IF k = 2 THEN PERFORM FROM secret WHERE n = 1; END IF; PERFORM hide(k)")
+	for _, step := range []struct{ n, writes int }{{0, 2}, {0, 2}, {1, -1}, {2, -1}, {0, 2}} {
+		c.owner.Query(fmt.Appendf(nil, "UPDATE t SET n = %d", step.n))
+		if got := c.writes(false); got != step.writes {
+			t.Errorf("with n = %d it made %d writes, want %d", step.n, got, step.writes)
+		}
+	}
+	if !c.flat {
+		t.Error("it was not flat")
 	}
 }
 

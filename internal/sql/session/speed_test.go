@@ -93,16 +93,16 @@ var requests = []request{
 type recording struct {
 	adjudicator.Source
 	tx                  txn.Tx
-	values              [][]byte
+	values              []recent.Row
 	pages               []stores.Page
 	nextValue, nextPage int
 }
 
 func (s *recording) Get(key keys.Key) []byte {
-	if s.nextValue++; s.nextValue > len(s.values) {
-		s.values = append(s.values, fail.Must(s.tx.Get(key, txn.Plain)))
+	if s.nextValue++; s.nextValue > len(s.values) || !bytes.Equal(s.values[s.nextValue-1].Key, key) {
+		s.values = append(s.values[:s.nextValue-1], recent.Row{Key: bytes.Clone(key), Value: fail.Must(s.tx.Get(key, txn.Plain))})
 	}
-	return s.values[s.nextValue-1]
+	return s.values[s.nextValue-1].Value
 }
 
 func (s *recording) Scan(q *stores.Scan, _ []byte) stores.Page {
@@ -167,19 +167,17 @@ func (q request) beside(t testing.TB, e *Engine) (rerun, call func() *adjudicato
 		return &result
 	}
 
-	decoder := programDecoder{engine: e.sql, statements: &e.rerunStatements}
-	program = bytes.TrimPrefix(program, []byte{programHasDrawn})
-	r := reader{data: program}
-	if len(decoder.program.decodePreamble(program)) < len(program) || !decoder.readTemplate(&r) {
+	opened, arguments := e.RoutineOf(program)
+	if opened == nil {
 		return rerun, nil, nil
 	}
-	opened, rows := e.OpenRoutine(program[:len(program)-len(r.data)]), &recording{tx: source.tx}
+	rows := &recording{tx: source.tx}
 	opened.(*routine).tx.Elapsed = func() time.Duration { return 0 }
-	opened.Run(&recording{tx: source.tx}, 1, r.data, adjudicator.MaxWork)
+	opened.Run(&recording{tx: source.tx}, 1, arguments, adjudicator.MaxWork)
 	return rerun, func() *adjudicator.Result {
 		rows.nextValue, rows.nextPage = 0, 0
-		return opened.Run(rows, 1, r.data, adjudicator.MaxWork)
-	}, func(want func(keys.Key)) { opened.Keys(r.data, want) }
+		return opened.Run(rows, 1, arguments, adjudicator.MaxWork)
+	}, func(want func(keys.Key)) { opened.Keys(arguments, want) }
 }
 
 func TestCallGivesWhatARerunDoes(t *testing.T) {
@@ -197,7 +195,7 @@ func TestCallGivesWhatARerunDoes(t *testing.T) {
 				slices.SortFunc(r.Writes, func(a, b keys.Write) int { return bytes.Compare(a.Key, b.Key) })
 			}
 		}
-		if got == nil || len(want.Writes) < 2 || fmt.Sprint(got.Writes, got.Locked, got.Answer) != fmt.Sprint(want.Writes, want.Locked, want.Answer) {
+		if got == nil || got.Flat == (q.name == "batch" || q.name == "drain") || len(want.Writes) < 2 || fmt.Sprint(got.Writes, got.Locked, got.Answer) != fmt.Sprint(want.Writes, want.Locked, want.Answer) {
 			t.Errorf("%s as a call gave %+v, and as a rerun %+v", q.name, got, want)
 		}
 	}

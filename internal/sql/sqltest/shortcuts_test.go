@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -96,5 +97,27 @@ func (c *client) judge(path string, s step, got []string, reorders bool) {
 	}
 	if !sameAnswer(reorders, s.sql, got, s.answer) {
 		c.t.Errorf("%s:%d: %s\ngot:  %s %s\nwant: %s", path, s.line, s.sql, strings.Join(got, " "), c.message, strings.Join(s.answer, " "))
+	}
+}
+
+func TestFlatProgramsChangeNoAnswer(t *testing.T) {
+	var runs, steps atomic.Int64
+	t.Cleanup(func() {
+		if t.Log(runs.Load(), "of", steps.Load()); runs.Load() < steps.Load()/20 { // Most only read, fail, or change the schema.
+			t.Errorf("flat programs decided only %d of %d steps", runs.Load(), steps.Load())
+		}
+	})
+	for _, path := range scripts(t) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			engine := session.NewEngine()
+			db := txntest.New(txntest.Options{Rerun: engine.NewRerun(), Routines: engine.RoutineOf})
+			c := dialURL(t, serveWith(t, engine, db))
+			for _, s := range readScript(t, path) {
+				c.judge(path, s, c.run(s.sql), false)
+				steps.Add(1)
+			}
+			runs.Add(db.FlatRuns())
+		})
 	}
 }

@@ -130,6 +130,9 @@ func appendKeyInt(dst []byte, n int64) []byte {
 }
 
 func appendLowBytes(dst []byte, n uint64, size int) []byte {
+	if end := len(dst) + size; cap(dst)-len(dst) >= 8 { // One store, which a hash of the key can read back sooner.
+		return binary.BigEndian.AppendUint64(dst, n<<(64-8*size))[:end]
+	}
 	for shift := 8 * (size - 1); shift >= 0; shift -= 8 {
 		dst = append(dst, byte(n>>(shift&63)))
 	}

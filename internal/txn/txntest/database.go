@@ -16,6 +16,7 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
+	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
@@ -34,6 +35,8 @@ type Options struct {
 	Rerun txn.Rerun
 	// Calls, with Rerun, leaves out the first attempt wherever a cluster might. Set it in a test of calls or of shortcuts.
 	Calls bool
+	// Routines, with Rerun, has a flat program decide wherever one can. Set it in a test of those. journal/flat-programs.md has the design.
+	Routines func(program []byte) (_ adjudicator.Routine, arguments []byte)
 	// Summarize, if set, has a few rows at a time reduced wherever a cluster might with thousands. Set it in a test of reports. It is
 	// off since groups then come in another order. journal/reports.md has the design.
 	Summarize store.Summarize
@@ -48,6 +51,7 @@ type Database struct {
 	opts                    Options
 	roundTrips, replaysHere atomic.Int64
 	startedCalls, scratch   atomic.Int64
+	flatRuns                atomic.Int64
 	refusing                atomic.Bool
 	calls                   calls
 	// turn gives Rerun one caller at a time. No other attempt holds it, since one may wait for another Run.
@@ -286,7 +290,12 @@ func (s *session) run(ctx context.Context, opts txn.Options, program []byte, att
 			if opts.Preamble != nil {
 				program = slices.Concat(*opts.Preamble, program)
 			}
-			run = func(tx txn.Tx) ([]byte, bool, error) { return Prepared(s.db.opts.Rerun)(tx, program, nil) }
+			run = func(tx txn.Tx) ([]byte, bool, error) {
+				if answer, ok := s.db.runFlat(tx, program); ok {
+					return answer, true, nil
+				}
+				return Prepared(s.db.opts.Rerun)(tx, program, nil)
+			}
 		}
 		t := s.db.begin(ctx, opts)
 		// As in a cluster, a gateway whose attempt has lost leaves the counters to claims.
