@@ -416,7 +416,7 @@ var bugs = []bug{
 		{"txn/locklease.go", "return l.promisedIn+1 == next && cut <= l.promise.Through", "return true"},
 	}},
 	{name: "window-goes-stale", edits: []edit{
-		{"adjudicator/decide.go", "t.rangeCache.apply(w)", ""},
+		{"adjudicator/decide.go", "t.rangeCache.apply(*w)", ""},
 	}},
 	{name: "failed-scan-counts-as-read", edits: []edit{
 		{"txn/scan.go", "var found foundRows", "var found foundRows; read.kept = keptRows"},

@@ -64,6 +64,9 @@ func (x *Executor) Flatten(p *Plan) *Flat {
 	return &Flat{p, b.Program(), x.run.Actor}
 }
 
+// Size returns the number of its instructions.
+func (f *Flat) Size() int { return f.program.Size() }
+
 // RunFlat is Run, but raises its errors. The last of a call must be followed by EndFlat.
 func (x *Executor) RunFlat(flat *Flat, params []types.Value, sink Sink) Tag {
 	x.run.Sink, x.run.Flat = sink, true

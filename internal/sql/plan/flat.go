@@ -9,6 +9,12 @@ import (
 
 // This file has the instructions that only flat programs have: those of calls, and of several rows.
 
+// maxInlinedBytes is the memory of a function of about 200 statements. An adjudicator makes flat programs while all commits wait.
+const maxInlinedBytes = 1 << 20
+
+// MayBeInlined reports whether a function that has been compiled is small enough to keep its Body.
+func (u *Unit) MayBeInlined() bool { return u.Trigger == nil && u.Memory() <= maxInlinedBytes }
+
 // inlining returns a function that has just been compiled as a part for flat programs, or nil.
 func (r *Routine) inlining() *typed.Function {
 	def, body := r.Def, r.unit.Body

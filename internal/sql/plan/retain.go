@@ -50,6 +50,9 @@ func (r *Routine) pay() bool {
 	r.compiling.Lock()
 	defer r.compiling.Unlock()
 	owner, bytes := r.Def.Owner, r.unit.Memory()
+	if r.unit.Body != nil {
+		bytes *= 2 // It keeps the trees from which its instructions are made.
+	}
 	if !r.paid && routineMemory.Take(owner, bytes) == nil {
 		r.paid = true
 		runtime.AddCleanup(r, func(bytes int) { routineMemory.Return(owner, bytes) }, bytes)

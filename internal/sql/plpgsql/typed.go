@@ -16,12 +16,16 @@ type forms struct {
 // isTyped reports whether forms are being noted.
 func (c *compiler) isTyped() bool { return c.unit.NotesValues }
 
-// noteForms does so until stop is called, if the function is to have programs. The forms then stay for flat programs, and never change.
+// noteForms does so until stop is called, if the function is to have programs. Any that then stay for flat programs never change.
 func (c *compiler) noteForms() (stop func()) {
 	if c.unit.NotesValues = !c.late && c.unit.Typed(); c.unit.NotesValues {
 		c.forms = forms{map[typed.ID]func(*typed.Builder){}, map[typed.ID]*plan.TypedValue{}}
 	}
-	return func() { c.unit.NotesValues = false }
+	return func() {
+		if c.unit.NotesValues = false; c.unit.Body == nil || !c.unit.MayBeInlined() {
+			c.forms, c.unit.Body = forms{}, nil
+		}
+	}
 }
 
 // does notes the instructions that do what an action does, and returns the action.

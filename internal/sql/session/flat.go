@@ -19,13 +19,16 @@ import (
 // the next restAfterGiveUps are not tried.
 const giveUpWeight, maxGiveUps, restAfterGiveUps = 4, 32, 256
 
+// maxFlatSize bounds the instructions of a template, and so the time that it takes to make them after each change of the schema's keys.
+const maxFlatSize = 4096
+
 // flatTemplate is a template as flat programs.
 type flatTemplate struct {
 	tx txn.FlatTx
 	// schema is the number for which ops have been made. They are nil if the template is not flat.
 	schema uint64
 	ops    []flatOp
-	// last is the program that was begun last.
+	// last is the program of the last opExecute.
 	last *engine.Flat
 	wariness
 }
@@ -71,6 +74,7 @@ func (t *routine) flatten() (ops []flatOp) {
 		return nil
 	}
 	t.flat.last = nil
+	size := 0
 	for i := range p.ops {
 		var made flatOp
 		switch o, plan := &p.ops[i], t.plans[i]; {
@@ -78,12 +82,16 @@ func (t *routine) flatten() (ops []flatOp) {
 			made.shape, r.out = r.out, nil
 		case o.kind != opExecute || o.argsBy != nil || o.readOnly && !plan.ReadOnly:
 			return nil
+		case t.flat.last != nil && t.flat.last.Plan == plan && !o.readOnly:
+			made.program = t.flat.last
 		default:
 			r.op = o
 			if fail.Try(func() { made.program = r.x.Flatten(plan) }) != nil || made.program == nil {
 				return nil
 			}
-			t.flat.last = made.program
+			if t.flat.last, size = made.program, size+made.program.Size(); size > maxFlatSize {
+				return nil
+			}
 		}
 		ops = append(ops, made)
 	}

@@ -12,7 +12,7 @@ import (
 // keys. So privileges and table locks are checked once, as it is built, and the functions that it calls become a part of it.
 
 // Functions are made a part of a program up to a depth of maxInlined, while that has fewer than maxFlatSize instructions.
-const maxInlined, maxFlatSize = 4, 4096
+const maxInlined, maxFlatSize = 4, 1024
 
 // linking is what a Builder knows of a flat program.
 type linking struct {
@@ -47,6 +47,9 @@ func (b *Builder) IsFlat() bool { return b.flat != nil }
 func (b *Builder) Passes(check func(*exec.Frame)) bool {
 	return b.flat != nil && fail.Try(func() { check(b.flat.frame) }) == nil
 }
+
+// Size returns the number of instructions.
+func (p *Program) Size() int { return len(p.code) }
 
 // Count adds a row to Frame.Count.
 func (b *Builder) Count() { b.add(instruction{op: opCount}) }
