@@ -96,7 +96,7 @@ func (a *attempt) keep(bytes int) error {
 func (a *attempt) account() error {
 	const rowBytes = int(unsafe.Sizeof(row{})) + 32 // and its place in byHash
 	used := len(a.rows)*rowBytes + len(a.undo)*int(unsafe.Sizeof(undo{})) + len(a.spans)*int(unsafe.Sizeof(spanRead{})) +
-		len(a.versions)*int(unsafe.Sizeof(version{})) + len(a.remarks)*int(unsafe.Sizeof(remark{})) + a.arena.Size() + a.valueBytes + a.spanBytes
+		len(a.versions)*int(unsafe.Sizeof(version{})) + len(a.remarks)*int(unsafe.Sizeof(remark{})) + len(a.remarkTexts) + a.arena.Size() + a.valueBytes + a.spanBytes
 	if a.log != nil {
 		used += a.log.Memory() + a.arenaBytes
 	}

@@ -25,7 +25,8 @@ type history struct {
 	commands
 	versions []version
 	// remarks are in the order of their writes.
-	remarks []remark
+	remarks     []remark
+	remarkTexts []byte
 }
 
 // commands numbers a transaction's writes.
@@ -54,12 +55,12 @@ type version struct {
 
 // emptied returns a history for another transaction, which uses the memory again if that is small.
 func (h *history) emptied() history {
-	if cap(h.versions) > smallAttempt || cap(h.remarks) > 4*smallAttempt {
+	if cap(h.versions) > smallAttempt || cap(h.remarks) > 4*smallAttempt || cap(h.remarkTexts) > 64*smallAttempt {
 		return history{}
 	}
 	clear(h.versions)
 	clear(h.remarks)
-	return history{versions: h.versions[:0], remarks: h.remarks[:0]}
+	return history{versions: h.versions[:0], remarks: h.remarks[:0], remarkTexts: h.remarkTexts[:0]}
 }
 
 // Command implements Tx.

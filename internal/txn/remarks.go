@@ -12,27 +12,29 @@ import (
 
 // remark is what has been said of a write in the buffer.
 type remark struct {
-	key   keys.Key
 	value []byte
-	text  []byte
+	// row is noRow for one that may move. Only the database's own keys do, once the attempt has overflowed.
+	row int32
+	// textEnd is where its text ends in remarkTexts, and so where the next begins.
+	textEnd uint32
 	// undoBefore is the length of the undo after the write, and spilledBefore that of the attempt's log.
-	undoBefore, spilledBefore int
-	// firstOf is the row of which this is the first write, or noRow.
-	firstOf int32
+	undoBefore, spilledBefore uint32
+	repeats                   bool
 }
 
-// RemarkVisitor is given a key, the value of one of its writes, and what was said of that.
+// RemarkVisitor is given a key, the value of one of its writes, and what was said of that. A key of the database's own tables may be nil.
 type RemarkVisitor func(key keys.Key, value, remark []byte) error
 
 // Remark implements Tx.
 func (b *Buffer) Remark(text []byte) (repeats bool) {
-	r := &b.rows[b.lastWrite.row]
 	repeats, b.lastWrite.repeats = b.lastWrite.repeats, true // No row may have two places in the writeOrder.
-	m := remark{key: r.Key, value: r.written, text: b.arena.Copy(text), undoBefore: len(b.undo), firstOf: int32(b.lastWrite.row)}
-	if repeats {
-		m.firstOf = noRow
+	if n := len(b.remarks); n == cap(b.remarks) {
+		b.remarks = slices.Grow(b.remarks, max(n, 4)) // append would copy a long list several times as often.
 	}
-	b.remarks = append(b.remarks, m)
+	b.remarkTexts = append(b.remarkTexts, text...)
+	b.remarks = append(b.remarks, remark{
+		value: b.rows[b.lastWrite.row].written, row: int32(b.lastWrite.row), textEnd: uint32(len(b.remarkTexts)), undoBefore: uint32(len(b.undo)), repeats: repeats,
+	})
 	return repeats
 }
 
@@ -45,15 +47,27 @@ func (a *attempt) Remark(text []byte) (repeats bool) {
 	repeats = a.Buffer.Remark(text)
 	if a.log != nil {
 		m := &a.remarks[len(a.remarks)-1]
-		m.spilledBefore, m.firstOf = a.records, noRow // The row may move, and pieces are sorted by key anyway.
+		if m.spilledBefore = uint32(a.records); int(m.row) >= a.firstLoose {
+			m.row = noRow
+		}
 	}
 	return repeats
 }
 
 func (b *Buffer) undoRemarks(point Savepoint) {
-	for n := len(b.remarks); n > 0 && b.remarks[n-1].undoBefore > int(point); n-- {
-		b.remarks[n-1], b.remarks = remark{}, b.remarks[:n-1]
+	n := len(b.remarks)
+	for n > 0 && int(b.remarks[n-1].undoBefore) > int(point) {
+		n--
 	}
+	clear(b.remarks[n:])
+	b.remarks, b.remarkTexts = b.remarks[:n], b.remarkTexts[:b.textStart(n)]
+}
+
+func (b *Buffer) textStart(remark int) uint32 {
+	if remark == 0 {
+		return 0
+	}
+	return b.remarks[remark-1].textEnd
 }
 
 // EachRemark implements Tx.
@@ -66,14 +80,16 @@ func (a *attempt) EachRemark(visit RemarkVisitor) error { return a.eachRemarkWit
 
 // eachRemarkWith merges the buffer's remarks with those of a log, which may be nil.
 func (b *Buffer) eachRemarkWith(log *spill.Log, visit RemarkVisitor) error {
-	left := b.remarks
+	next := 0
 	visitBefore := func(record int) error {
-		for ; len(left) > 0 && left[0].spilledBefore <= record; left = left[1:] {
-			m := &left[0]
-			if m.firstOf != noRow {
-				b.rows[m.firstOf].delta = nil // The commit must store the value that is shown here.
+		for ; next < len(b.remarks) && int(b.remarks[next].spilledBefore) <= record; next++ {
+			var key keys.Key
+			m := &b.remarks[next]
+			if m.row != noRow {
+				key = b.rows[m.row].Key
+				b.rows[m.row].delta = nil // The commit must store the value that is shown here.
 			}
-			if err := visit(m.key, m.value, m.text); err != nil {
+			if err := visit(key, m.value, b.remarkTexts[b.textStart(next):m.textEnd]); err != nil {
 				return err
 			}
 		}
@@ -103,8 +119,8 @@ type writeOrder struct{ places, rows []int32 }
 func (b *Buffer) writeOrder(room *[2][smallAttempt]int32) writeOrder {
 	rows := room[0][:0]
 	for i := range b.remarks {
-		if row := b.remarks[i].firstOf; row != noRow {
-			rows = append(rows, row)
+		if m := &b.remarks[i]; m.row != noRow && !m.repeats {
+			rows = append(rows, m.row)
 		}
 	}
 	if slices.IsSorted(rows) {

@@ -19,7 +19,7 @@ func init() {
 			{"txn/buffer.go", "b.undoRemarks(point)", ""},
 		}},
 		{name: "journal-has-a-value-from-before-its-delta", edits: []edit{
-			{"txn/remarks.go", "b.rows[m.firstOf].delta = nil", "_ = m"},
+			{"txn/remarks.go", "b.rows[m.row].delta = nil", ""},
 		}},
 		{name: "journal-gets-no-positions", edits: []edit{
 			{"adjudicator/positions.go", "after, keys.MostChanges(c.Writes)", "after, len(c.Writes)"},
