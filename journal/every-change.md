@@ -41,6 +41,10 @@ No loser was built.
 
 So a journal about doubles a commit, and leaves its stream as it was.
 
+**A transaction that writes each row once sends no byte more, but its remarks are not quite free.** In the executor alone, with no commit, 2,000 updates of a published table took 6.1, 6.4 and 6.1 ms of CPU where they had taken 5.6, 5.4 and 5.7.
+The profile has 4% in the remarks, and 2% for insertions. A remark first took 96 bytes in a list that grew slowly, which allocated 320 for each row. It now takes 48, and allocates 128.
+An update of a unique value has become cheaper, since it logs no step: it allocates 6.6 MB for those rows in place of 9.1.
+
 ## Wrong guesses
 
 - One pass was thought to be enough. But the stream took four times as long, since a role may read 32 MiB of large commits a second, and it read the rows before it came to their journal.
