@@ -276,7 +276,7 @@ func (g *Gateway) receiveHistory(m *commitlog.History) {
 	isOwn := false
 	for _, call := range g.histories {
 		for i := range call.questions {
-			isOwn = isOwn || call.questions[i].wasAskedAs(m.ID)
+			isOwn = isOwn || call.questions[i].wasAskedAs(m.ID) || call.questions[i].coming.probeID == m.ID
 			switch q := &call.questions[i]; {
 			case q.answer != nil:
 			case q.coming.holder != "" && q.coming.probeID == m.ID:
