@@ -39,8 +39,9 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 				return nil
 			}
 			// A run keeps little and allocates much, so the default would collect all the time.
-			debug.SetGCPercent(-1)
-			debug.SetMemoryLimit(int64(batch.Workers+1) * 96 << 20)
+			// A limit on memory would do so too, for the few runs that keep more. The ballast is never touched, and takes none.
+			debug.SetGCPercent(200)
+			defer runtime.KeepAlive(make([]byte, (batch.Workers+1)*40<<20))
 			report := batch.Run(cmd.Context(), out)
 			report.Print(out)
 			if len(report.Failures) > 0 {

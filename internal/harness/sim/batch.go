@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tidewater/internal/base/shortcut"
@@ -77,15 +78,15 @@ func (b Batch) Run(ctx context.Context, out io.Writer) *Report {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var (
-		taken   atomic.Int64
-		mu      sync.Mutex
-		workers sync.WaitGroup
+		taken, running atomic.Int64
+		mu             sync.Mutex
+		workers        sync.WaitGroup
 	)
 	report := &Report{Seeds: map[string]int{}, Times: map[string]int{}}
 	for range b.Workers {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= int64(b.Seeds) && ctx.Err() == nil; n = taken.Add(1) {
-				result := b.watch(b.First + uint64(n-1))
+				result := b.watch(b.First+uint64(n-1), &running)
 				mu.Lock()
 				report.add(result)
 				if result.Violation != nil {
@@ -103,16 +104,35 @@ func (b Batch) Run(ctx context.Context, out io.Writer) *Report {
 	return report
 }
 
-// hangLimit is hundreds of times what a run takes.
+// hangLimit is hundreds of times what a run takes. It is in processor time, since a busy machine may leave a batch waiting for longer.
 const hangLimit = 2 * time.Minute
 
 // watch runs a seed, and names it if a core loops for ever. Nothing can stop that but the process's end.
-func (b Batch) watch(seed uint64) Result {
-	defer time.AfterFunc(hangLimit, func() {
+func (b Batch) watch(seed uint64, running *atomic.Int64) Result {
+	running.Add(1)
+	defer running.Add(-1)
+	done := make(chan struct{})
+	defer close(done)
+	go func() {
+		for share, before := time.Duration(0), processorTime(); share < hangLimit; {
+			select {
+			case <-done:
+				return
+			case <-time.After(hangLimit / 10):
+			}
+			now := processorTime()
+			share, before = share+min((now-before)/time.Duration(max(running.Load(), 1)), hangLimit/10), now
+		}
 		debug.SetTraceback("all")
 		panic(fmt.Sprintf("seed %d has run for %v", seed, hangLimit))
-	}).Stop()
+	}()
 	return b.RunSeed(seed, Trace{})
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (r *Report) add(result Result) {
