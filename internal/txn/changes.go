@@ -193,7 +193,7 @@ func shown(c *commitlog.Commit, only keys.Table, pieces *pieceReader) Commit {
 	for _, w := range c.Writes {
 		if table := w.Key.Table(); table.InChangeFeed() || table == only {
 			commit.Writes = append(commit.Writes, w)
-		} else if table == keys.NameTable {
+		} else if table == keys.NameTable && len(w.Value) > 0 && w.Value[0] == nameCommitted { // It may forbid others.
 			commit.Name = string(w.Key.Columns())
 		}
 	}

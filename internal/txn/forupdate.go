@@ -85,10 +85,28 @@ type statement struct {
 	doubt passDoubt
 }
 
-// Locking implements Open. It makes passes until one stands.
+// Locking implements Open.
 func (s *session) Locking(run func() error) error {
 	st := &statement{run: run, before: s.attempt.clone(), first: s.idle(), uses: len(s.locks.uses)}
 	defer s.endStatement()
+	if s.oneMessage {
+		return s.runUntilLocked(st)
+	}
+	defer func() { s.held = heldBack{} }()
+	for {
+		err := s.runUntilLocked(st)
+		if err == nil {
+			err = s.refuseApart()
+		}
+		if err != errNeedFresh {
+			return err
+		}
+		s.takeBack(st) // A name of which it has said false has committed meanwhile.
+	}
+}
+
+// runUntilLocked makes passes until one stands.
+func (s *session) runUntilLocked(st *statement) error {
 	defer s.uncover(st)
 	for {
 		p, err := s.runPass(st, 0)
@@ -103,6 +121,7 @@ func (s *session) Locking(run func() error) error {
 		if err != nil || p.satisfied() {
 			return err
 		}
+		s.actNow()
 		granted, forgetIfShort := s.locks.count, s.watchWait()
 		stands, err := s.pursue(st, p)
 		if p.unfinished && s.locks.count > granted {
@@ -225,7 +244,7 @@ func (s *session) runPass(st *statement, scouts int) (*pass, error) {
 	if p.doubt = st.doubt; p.doubt != noDoubt {
 		p.written = map[string][]byte{}
 	}
-	s.locks.pass = p
+	s.locks.pass, s.held = p, heldBack{}
 	savepoints, began := s.savepoints, s.g.env.Now()
 	err := st.run()
 	p.took = s.g.env.Now() - began

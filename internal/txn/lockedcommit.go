@@ -22,6 +22,8 @@ type lockedCommit struct {
 	lockDeadline time.Duration
 	// timeoutAt, if not 0, stands in for a timer that would end ctx.
 	timeoutAt time.Duration
+	// actsFirst says that its session has something to do before any wait, and will then submit it again.
+	actsFirst bool
 	// metLock says that the coordinator has told of the wait.
 	metLock, withdrawn bool
 }
@@ -43,7 +45,7 @@ func (call *submitCall) cancelled(now time.Duration) bool {
 }
 
 func (g *Gateway) withdrawIfDue(call *submitCall, now time.Duration) {
-	if call.metLock && !call.withdrawn && call.coordinator.epoch == g.epoch.Number && (now >= call.withdrawAt() || call.cancelled(now)) {
+	if call.metLock && !call.withdrawn && call.coordinator.epoch == g.epoch.Number && (call.actsFirst || now >= call.withdrawAt() || call.cancelled(now)) {
 		call.withdrawn = true
 		adjudicator.Withdraw(g.streams[call.coordinator.log], call.ID)
 	}
@@ -53,7 +55,7 @@ func (g *Gateway) withdrawIfDue(call *submitCall, now time.Duration) {
 func (s *session) afterLocked(call *submitCall) outcome {
 	now := s.g.env.Now()
 	s.runner.callsLeft = 0
-	switch {
+	switch s.actNow(); {
 	case s.ctx.Err() != nil:
 		return failure(cancelled(s.ctx))
 	case now < call.withdrawAt() && (call.Program != nil || call.isCall()):

@@ -306,6 +306,7 @@ func (s *session) NeedLocks() error {
 	if p := s.locks.pass; p == nil && s.oneMessage && s.locksRows || p != nil && (p.beforeSnapshot || !p.satisfied() || p.doubt != noDoubt) {
 		return errNeedLocks
 	}
+	s.actNow()
 	return nil
 }
 

@@ -27,12 +27,17 @@ func (a *attempt) claimName(name string) error {
 	if err != nil || name == "" {
 		return err
 	}
+	return a.addFateToRead(others, name, nameCommitted)
+}
+
+// addFateToRead is addFate for what fatesOf has returned.
+func (a *attempt) addFateToRead(others Fates, name string, newest byte) (err error) {
 	if n := len(others); n > 0 && others[n-1].committed != 0 { // The row's version will no longer be that commit's.
 		if others[n-1].committed, err = a.Version(nameKey(name)); err != nil {
 			return err
 		}
 	}
-	return a.addFate(others, name, nameCommitted)
+	return a.addFate(others, name, newest)
 }
 
 func (a *attempt) addFate(earlier Fates, name string, newest byte) error {
@@ -58,19 +63,29 @@ func (a *attempt) freeName(name string) (Fates, error) {
 	if name == "" {
 		return nil, nil
 	}
-	if text := NameText(name); len(text) > maxNameLen {
-		return nil, errLongName(text)
+	fates, err := a.fatesOf(name)
+	return fates, cmp.Or(err, nameTaken(name, fates))
+}
+
+// fatesOf reads a name's row, but not when its newest fate came about.
+func (a *attempt) fatesOf(name string) (Fates, error) {
+	if err := checkLengths(name); err != nil {
+		return nil, err
 	}
 	row, err := a.Get(nameKey(name), Guard)
 	if err != nil {
 		return nil, err
 	}
-	fates, err := DecodeFates(row, someVersion)
-	return fates, cmp.Or(err, nameTaken(name, fates))
+	return DecodeFates(row, someVersion)
 }
 
-func errLongName(name string) error {
-	return pgerr.New(pgerr.LimitExceeded, "a transaction's name may have %d bytes, and this has %d", maxNameLen, len(name))
+func checkLengths(names ...string) error {
+	for _, name := range names {
+		if n := len(NameText(name)); n > maxNameLen {
+			return pgerr.New(pgerr.LimitExceeded, "a transaction's name may have %d bytes, and this has %d", maxNameLen, n)
+		}
+	}
+	return nil
 }
 
 func nameTaken(name string, fates Fates) error {
@@ -100,10 +115,8 @@ func (g *Gateway) Forbid(ctx context.Context, role, name string, waited time.Dur
 // outcomes settles names in transactions of its own, for a statement that has waited so long already.
 // It forbids them in order, a part at a time, and stops at the first part in which one has committed.
 func (g *Gateway) outcomes(ctx context.Context, role string, names []string, waited time.Duration) (Committed, error) {
-	for _, name := range names {
-		if text := NameText(name); len(text) > maxNameLen {
-			return nil, errLongName(text)
-		}
+	if err := checkLengths(names...); err != nil {
+		return nil, err
 	}
 	s := g.newSession()
 	defer s.Close()
@@ -213,13 +226,24 @@ func (s *session) Outcomes(names ...string) (Committed, error) {
 	case p != nil:
 		p.acted = true
 	}
+	if s.oneMessage || s.locks.pass != nil {
+		return s.refuseLater(names)
+	}
 	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
 }
 
 // PeekOutcome implements Open.
 func (t *interactive) PeekOutcome(name string) (clock.Timestamp, error) {
-	aside := t.g.newSession()
-	defer aside.Close()
-	committed, err := aside.settle(t.ctx, t.opts.Role, []string{name}, 0, t.waited)
+	committed, err := t.peekOutcomes([]string{name})
 	return committed[name], err
+}
+
+// peekOutcomes returns those of some names that have committed, as far as this site knows, and forbids none.
+func (s *session) peekOutcomes(names []string) (Committed, error) {
+	if err := checkLengths(names...); err != nil {
+		return nil, err
+	}
+	aside := s.g.newSession()
+	defer aside.Close()
+	return aside.settle(s.ctx, s.opts.Role, names, 0, s.waited)
 }

@@ -59,7 +59,7 @@ func (s *session) run(ctx context.Context, opts Options, program []byte, attempt
 	// But snapshot isolation that cannot be rerun is better off with no such check.
 	r := &s.runner
 	*r = runner{session: s, program: program, body: attempt, wantsFresh: program == nil && opts.Isolation == RepeatableRead}
-	defer func() { *r = runner{} }()
+	defer func() { *r, s.held = runner{}, heldBack{} }()
 	first := (*runner).firstTry
 	if opts.Resumes && s.batched.sent {
 		first = (*runner).resume
@@ -154,7 +154,7 @@ func (r *runner) try() outcome {
 			return failure(taken)
 		}
 	}
-	if err := r.startInTurn(r.wantsFresh, true); err != nil {
+	if err := r.startInTurnOrAct(); err != nil {
 		return failure(err)
 	}
 	r.summary.Start, r.missedHolder = r.at, false
@@ -181,11 +181,13 @@ func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 	if r.place.outlastsMemory {
 		program = nil // With one it would start over, and be too old again.
 	}
-	answer, commit, err := r.body(&r.attempt)
-	r.answer = answer
+	commit, err := r.runBody()
 	if err == errNeedLocks || err == nil && r.locksRows && r.mustLockHere(program, commit) {
 		commit, err = r.runWithLocks()
 		r.summary.Start = r.at
+	}
+	if err == nil && (commit || r.opts.IsRepeated == nil || !r.opts.IsRepeated(r.answer)) {
+		err = r.refuse(commit && r.hasWrites())
 	}
 	switch {
 	case err != nil:
@@ -200,6 +202,12 @@ func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 		}
 	}
 	return r.prepare(program), nil
+}
+
+func (r *runner) runBody() (commit bool, err error) {
+	r.held = heldBack{}
+	r.answer, commit, err = r.body(&r.attempt)
+	return commit, err
 }
 
 // prepare fills in the request, if any, that makes the attempt's answer count.
@@ -250,7 +258,7 @@ func (r *runner) runWithLocks() (commit bool, err error) {
 		return false, err
 	}
 	err = r.Locking(func() (err error) {
-		r.answer, commit, err = r.body(&r.attempt)
+		commit, err = r.runBody()
 		r.declined = !commit
 		return err
 	})

@@ -317,6 +317,9 @@ func (s *session) turnLimit(longest time.Duration) time.Duration {
 	if s.inOvertime() {
 		return leastStep
 	}
+	if s.held.act != nil {
+		return s.waited + s.locks.waited + holdBackFor
+	}
 	if s.oneMessage {
 		// It cannot go on without its turn, and once it is in line it is too late to refuse it. So it waits as for a lock.
 		return max(s.lockLimit(), lockLimit(0, s.worked()))

@@ -59,6 +59,7 @@ type session struct {
 	submitting *submitCall
 	// lastRead is the cost of the last read that was Simple.
 	lastRead cost
+	held     heldBack
 	// programBuffer is for wrapped, and for a call's arguments.
 	programBuffer []byte
 	// template is that of the last one-message transaction, or nil.

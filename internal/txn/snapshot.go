@@ -166,7 +166,7 @@ func (s *session) proceed(int) error {
 	if s.ctx.Err() != nil {
 		return cancelled(s.ctx)
 	}
-	if s.hasWrites() || s.oneMessage {
+	if s.actIfOverdue(); s.hasWrites() || s.oneMessage {
 		return s.checkAge()
 	}
 	return nil

@@ -249,6 +249,7 @@ func (s *session) awaitFate(call *submitCall) {
 		defer s.ticket.Unblock()
 	}
 	call.lockedCommit = lockedCommit{ctx: s.ctx, ticket: s.ticket, lockDeadline: s.g.env.Now() + s.timeInLine(s.lockLimit())}
+	call.actsFirst = s.held.act != nil
 	if s.oneMessage && s.runner.session != nil && s.runner.mayCatchHere() {
 		call.lockDeadline -= s.keptForHandler()
 	}

@@ -203,8 +203,8 @@ type Tx interface {
 	// is not checked.
 	Version(key keys.Key) (clock.Timestamp, error)
 	// Outcomes asks after named transactions, apart from this one. If it returns none, then none has
-	// committed, and now none ever will. Otherwise it has settled nothing about those that it leaves out.
-	// Even with no names, it ends a run that is only a guess, which is then made again.
+	// committed, and none ever will if this attempt's answer counts. Otherwise it has settled nothing about those that it leaves out.
+	// Even with no names, it ends a run that is only a guess, which is then made again. It then makes its earlier answers final at once.
 	Outcomes(names ...string) (Committed, error)
 }
 
@@ -440,6 +440,9 @@ type Session interface {
 	// FollowHolders tells the running attempt of a lock. If its snapshot may lack what an earlier holder committed, an open
 	// transaction ends with ErrMissedHolder, and an attempt of Run counts only if its reads still hold. Its errors are those of a Tx.
 	FollowHolders(Grant) error
+	// BeforeWaiting is for an attempt of Run that holds an act back until it counts. If the transaction must first wait for a row, or
+	// sleeps, or takes long, act is called then, since the wait may be for its effect. It is dropped when another run begins.
+	BeforeWaiting(act func())
 	// Close rolls back what is open.
 	Close()
 }

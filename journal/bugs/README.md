@@ -20,7 +20,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A claim of a sequence's values that is sent back gets no turn](claim-that-is-sent-back-starves.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
-| promise | [A signal, or a `false` of `tidewater.outcome`, stands although its run is thrown away](discarded-run-leaves-its-signal.md) |
 | promise | [A dropped sequence leaves its counter's row for ever](dropped-sequence-leaves-its-counter.md) |
 | promise | [A fail-over waits for a site that catches up over a narrow link](fail-over-waits-for-a-copy.md) |
 | promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
@@ -51,6 +50,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node whose clock is beyond the bound goes on committing if the others cannot show that](clock-near-its-bound-is-not-fenced.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
+| promise | [A signal that is sent before a wait stands, although its run is then thrown away](signal-before-a-wait-stands.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 
 ## Mended
@@ -671,6 +671,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [After `DISCARD ALL`, the connection's own next transaction could get 40001](discard-aborts-the-next-transaction.md) |
 | promise | [A one-message transaction with `DISCARD SEQUENCES` after a write could get 40001](discard-sequences-gets-40001.md) |
 | promise | [Transactions that each took one advisory lock met a deadlock](discarded-run-keeps-an-advisory-lock.md) |
+| promise | [A signal, or a `false` of `tidewater.outcome`, stood although its run was thrown away](discarded-run-leaves-its-signal.md) |
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |
 | promise | [`DROP SCHEMA pg_temp CASCADE` ended the connection](drop-of-pg-temp-ends-the-connection.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |

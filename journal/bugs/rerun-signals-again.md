@@ -12,4 +12,4 @@
 **Fix.** The transaction counts its signals, and a later run that comes to the same call finds it done. To hold them until the run is sure to count would stall
 `SELECT pg_terminate_backend(…); LOCK …`, which waits for its target to go.
 
-**Cost.** A signal stands if its run then conflicts, although the next run may not come to that call. That run had a fresh snapshot and its locks, so it is as when a client of PostgreSQL tries again. A `false` of `tidewater.outcome` stands likewise.
+**Cost.** A signal stood if its run then conflicted, although the next run might not come to that call. It is now [held back where it can be](discarded-run-leaves-its-signal.md).

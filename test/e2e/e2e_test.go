@@ -69,6 +69,8 @@ func TestContract(t *testing.T) {
 			run("AdvisoryDeadlock", testAdvisoryDeadlock)
 			run("HandlerCatchesALockTimeout", testHandlerCatchesALockTimeout)
 			run("RowThatIsSkippedEndsNoConnection", testRowThatIsSkippedEndsNoConnection)
+			run("RunThatIsThrownAwayForbidsNoName", testRunThatIsThrownAwayForbidsNoName)
+			run("HolderIsEndedAndItsLockTaken", testHolderIsEndedAndItsLockTaken)
 			run("CursorSkipsLockedRows", testCursorSkipsLockedRows)
 			run("CursorLocksRowsThatItDidNotForesee", testCursorLocksRowsThatItDidNotForesee)
 			run("LockOfADeferredTriggerMovesTheSnapshot", testLockOfADeferredTriggerMovesTheSnapshot)

@@ -195,6 +195,9 @@ func (s *Session) run() {
 		s.monitored.Await(monitor.CommitWait)
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.monitored.Await(monitor.NoWait)
+		if mayCount(answer, err) {
+			s.sendHeldSignals()
+		}
 		if s.noteOutcome(err); err != nil {
 			s.locks.rewind(0)
 			s.draws.hideUncommitted()
@@ -269,6 +272,15 @@ func (s *Session) run() {
 			return
 		}
 	}
+}
+
+// mayCount reports whether the last attempt of a Run is the transaction's last, and has not surely been thrown away.
+func mayCount(answer []byte, err error) bool {
+	if err != nil {
+		return pgerr.From(err).Code == pgerr.CompletionUnknown
+	}
+	kind, _, _ := nextRecord(answer)
+	return !kind.repeats()
 }
 
 // maxShortages is how often a program is sent again with more values of a sequence.

@@ -97,6 +97,7 @@ func (r *runner) Cluster() *monitor.Reader {
 	if r.session == nil { // A schema change compiles its triggers and queries only as it runs, so its plan is not Local.
 		fail.Raise(r.sendBack())
 	}
+	r.session.sendHeldSignals()
 	return r.session.lookAtCluster()
 }
 
