@@ -16,8 +16,8 @@ type Grant struct {
 	// At is a snapshot that has all that its earlier holders committed.
 	At  clock.Timestamp
 	Row keys.Key
-	// HasRival reports whether a value of the row, or nil for none, has a holder that excludes this one.
-	HasRival func(value []byte) bool
+	// HasRival reports whether a version of the row, whose value is nil if it is absent, has a holder that excludes this one.
+	HasRival func(value []byte, version clock.Timestamp) bool
 	// Bypassed says that a commit since the snapshot has done what the lock excludes without taking it, as a table's writers may.
 	Bypassed bool
 }
@@ -54,17 +54,20 @@ func (s *session) hadRival(g Grant) (bool, error) {
 	if err := s.await(g.At, false, false); err != nil {
 		return false, err
 	}
-	was, is := []recent.Row{{Key: g.Row}}, []recent.Row{{Key: g.Row}}
-	if err := s.fill(was); err != nil {
-		return false, err
+	giveUpAt := s.g.env.Now() + maxVersionTime
+	for asOf, versions := g.At, 0; versions < maxVersions && s.g.env.Now() < giveUpAt; versions++ {
+		row := []recent.Row{{Key: g.Row}}
+		switch err := s.fillAsOf(asOf, row); {
+		case err == errVersionLost:
+			return true, nil
+		case err != nil:
+			return false, err
+		case g.HasRival(row[0].Value, row[0].Version):
+			return true, nil
+		case row[0].Version <= s.at:
+			return false, nil
+		}
+		asOf = row[0].Version - 1
 	}
-	check := &recheck{session: s, since: s.at, why: forMove, versionsLeft: maxVersions, timeLeft: maxVersionTime}
-	had, err := false, s.fillAsOf(g.At, is)
-	if err == nil {
-		had, err = check.rowChanged(was[0].Value, is[0], keys.Whole, func(was, _ []byte) bool { return g.HasRival(was) })
-	}
-	if err == errVersionLost {
-		return true, nil
-	}
-	return had, err
+	return true, nil
 }

@@ -33,6 +33,13 @@ func testLockProtectsOrConflicts(t *testing.T, l *lab.Lab) {
 		checker.must("ROLLBACK")
 		payer.expect("t", "SELECT pg_try_advisory_xact_lock(74)")
 	}
+	// A node gives the ID of a holder that has gone to the next, so the lock's row shows both as one.
+	checker = connect(t, l, "central")
+	checker.must(check)
+	payer.must(pay)
+	checker.expect("ERROR 40001", "SELECT pg_advisory_xact_lock(74)")
+	checker.must("ROLLBACK")
+
 	paid := checker.must(check)
 	checker.must("SELECT pg_advisory_xact_lock(74)")
 	checker.expect(paid, "SELECT paid FROM bills")
@@ -53,6 +60,7 @@ func testLockProtectsOrConflicts(t *testing.T, l *lab.Lab) {
 func testLockWithoutARivalGivesNoConflict(t *testing.T, l *lab.Lab) {
 	c, other := connect(t, l, "east"), connect(t, l, "central")
 	other.must("CREATE TABLE tolls (n int); CREATE TABLE booths (n int); INSERT INTO tolls VALUES (0); SELECT pg_advisory_xact_lock(75)")
+	c.must("SELECT pg_advisory_xact_lock(76)")
 	c.must("BEGIN; SELECT n FROM tolls")
 	other.must("SELECT pg_advisory_xact_lock_shared(75); UPDATE tolls SET n = 1")
 	c.must("SELECT pg_advisory_xact_lock_shared(75), pg_advisory_lock(76); LOCK booths IN SHARE MODE")

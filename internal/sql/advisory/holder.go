@@ -24,6 +24,8 @@ type Holder struct {
 	claims map[Claim]standing
 	// commits is the fence of the client's transactions, and requests that of the holder's own. Its ID is that of commits.
 	commits, requests Fence
+	// answeredAt is the timestamp of its last request that was answered. inheritedAt is that of the holder that had its ID before, or 0.
+	answeredAt, inheritedAt clock.Timestamp
 	// doubted has the fences of the transactions whose outcome is unknown, until they have been closed.
 	doubted []Fence
 	// released is closed when the last release is over. It is nil if there has been none.
@@ -70,10 +72,12 @@ func (h *Holder) Holds(c Claim) bool {
 
 // Grant describes a claim for which Acquire has returned a timestamp.
 func (h *Holder) Grant(c Claim, at clock.Timestamp) txn.Grant {
-	me := entry{h.Fence().holder, c.Mode}
-	return txn.Grant{At: at, Row: c.key(), HasRival: func(value []byte) bool {
+	id := h.Fence().holder
+	return txn.Grant{At: at, Row: c.key(), HasRival: func(value []byte, version clock.Timestamp) bool {
 		var line queue
-		return value != nil && (wire.Decode(value, &line) != nil || slices.ContainsFunc(line.held, me.excludes))
+		return value != nil && (wire.Decode(value, &line) != nil || slices.ContainsFunc(line.held, func(e entry) bool {
+			return e.mode.Excludes(c.Mode) && (e.holder != id || version <= h.inheritedAt)
+		}))
 	}}
 }
 
@@ -109,6 +113,7 @@ func (h *Holder) send(ctx context.Context, action action, claims ...Claim) (outc
 	default:
 		m.mu.Lock()
 		h.doubted = slices.DeleteFunc(h.doubted, func(f Fence) bool { return slices.Contains(q.closes, f) })
+		h.answeredAt = max(h.answeredAt, at)
 		m.mu.Unlock()
 	}
 	return result, at, err

@@ -73,6 +73,7 @@ func (m *Manager) NewHolder(db txn.Database, role string, lost func()) *Holder {
 	h := &Holder{manager: m, db: db, role: role, lease: t, lost: lost, claims: map[Claim]standing{}}
 	if i := slices.IndexFunc(t.former, (*Holder).hasReleased); i >= 0 {
 		h.commits, h.requests, h.doubted = t.former[i].commits, t.former[i].requests, t.former[i].doubted
+		h.answeredAt, h.inheritedAt = t.former[i].answeredAt, t.former[i].answeredAt
 		t.former = slices.Delete(t.former, i, i+1)
 	} else {
 		t.numbers += 2

@@ -72,7 +72,7 @@ type Claim struct {
 	Mode Mode
 }
 
-// holderID is unique among all holders that there have ever been.
+// holderID is unique among the holders that there are at one time. A lease gives that of a closed one to another.
 type holderID struct {
 	// lease is random.
 	lease, number uint64

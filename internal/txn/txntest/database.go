@@ -229,12 +229,14 @@ func (s *session) FollowHolders(g txn.Grant) error {
 	defer s.db.mu.RUnlock()
 	missed, stays := g.Bypassed, o.holds > 0
 	if _, r, ok := s.db.rows.Get(order(g.Row)); ok {
-		missed = missed || g.HasRival(r.valueAt(o.start))
+		for i, v := range r.versions {
+			lastedIntoIt := i+1 == len(r.versions) || r.versions[i+1].at > o.start
+			missed = missed || lastedIntoIt && g.HasRival(v.value, v.at)
+		}
 	}
 	for _, c := range s.db.commits {
 		for i := 0; c.Timestamp > o.start && i < len(c.Writes); i++ {
-			w := c.Writes[i]
-			missed, stays = missed || slices.Equal(w.Key, g.Row) && g.HasRival(w.Value), stays || o.dependsOn(w)
+			stays = stays || o.dependsOn(c.Writes[i])
 		}
 	}
 	if missed && stays {
