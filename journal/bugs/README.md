@@ -141,10 +141,12 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [The `CHECK` of a new column was not tested on the existing rows](added-check-skips-the-existing-rows.md) |
 | wrong answer | [A second check under an advisory lock showed the old value](advisory-lock-shows-an-old-value.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
+| wrong answer | [The JSON of an aliased row had the aliases as keys](aliased-row-has-other-keys.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
 | wrong answer | [A foreign key was validated, and a child had no parent](attach-and-validate-lets-an-orphan-past-a-foreign-key.md) |
 | wrong answer | [A call beside `tidewater.last_transaction()` or `tidewater.outcome` was made twice](call-beside-one-row-is-made-twice.md) |
 | wrong answer | [In PL/pgSQL, `CALL` set `FOUND`, and `NOTIFY` cleared it](call-sets-found.md) |
+| wrong answer | [Volatile calls came in another order or number than in PostgreSQL](calls-in-another-order.md) |
 | wrong answer | [After a cancelled `nextval`, a short `CYCLE` sequence gave one value twice in a row](cancelled-caller-keeps-a-value-of-a-cycle.md) |
 | wrong answer | [A parent's change from 1.0 to 1.00 did not cascade](cascade-skips-an-equal-key.md) |
 | wrong answer | [`pg_trigger_depth()` was one too low under a foreign key's action](cascade-trigger-has-too-low-a-depth.md) |
@@ -394,6 +396,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`SET (a, b) = (SELECT …)` took `a` and `b` from different rows](subquery-runs-once-for-each-column.md) |
 | wrong answer | [A superuser that changes its role could commit one name twice](superusers-name-stays-with-its-role.md) |
 | wrong answer | [A node whose monotonic clock had stood still served reads beyond `max_staleness`](suspended-node-serves-an-old-snapshot.md) |
+| wrong answer | [A table that was made from a query lacked a precision or a length](table-of-a-query-lacks-a-precision.md) |
 | wrong answer | [`DISABLE TRIGGER USER` of a partitioned table switched off a partition's own triggers](table-switches-its-partitions-own-triggers.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [A one-message `setval` was dropped after 57014 or 55P03](timeout-drops-a-setval.md) |

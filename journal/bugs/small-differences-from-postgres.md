@@ -12,7 +12,6 @@ These fail, where PostgreSQL goes on.
 | case | error |
 | --- | --- |
 | `SET (a, b) = ROW(z.*)`, where columns of `z` share a name | 42702 |
-| `(r).id` of an aliased whole row | 42703 |
 | `WHEN query_canceled` does not catch a statement's timeout | 57014 |
 | without `EXECUTE`, a call that PostgreSQL's planner drops: in a left join that can be removed, or an unread column with a window function | 42501 |
 | an index with `r IN ('t', 'log')` of a `regclass`, or with a `regclass[]` literal | 42P17 |
@@ -36,23 +35,10 @@ These differ silently.
 
 | case | here | in PostgreSQL |
 | --- | --- | --- |
-| `UPDATE t SET b = nextval('s'), a = nextval('s')` | draws in the written order | draws in the order of the table's columns |
-| `OVERRIDING USER VALUE` with several rows of `VALUES` | the ignored value is not evaluated | it is, so its `nextval` draws |
 | [the last write](last-write-is-seen-too-soon.md) before a deferred `STABLE` trigger or an `EXECUTE`, if PL/pgSQL returns it or has a value that is not immutable in a branch not taken, if a function in SQL is `STRICT`, uses an argument twice or writes for a statement that then writes too, or if the query has a `COPY` | is seen | may be hidden |
-| a volatile query in `FROM` under `LATERAL`, an outer join or a correlated lookup | [about 100 of 719 generated queries](lateral-lookup-repeats-volatile-calls.md) make more or fewer calls | the number follows its plan |
-
-`row_to_json(x)` of `t x (c, d)` has the aliases as keys, where PostgreSQL has the table's names.
-That was mended, and the fix was undone: it changed what the functions of a running 0.1.0 cluster compute, node by node, so an index on one missed rows and took a duplicate.
-It needs a format, and a step that sets such indexes aside.
-The same holds for the aliases that a view gets when [a table in the whole row of a join](whole-row-of-a-join-gains-a-column.md) gains a column. They stay if that column is dropped,
-and the keys of the table's row then miss a later `RENAME COLUMN`. The row of a function in such a join has the alias of the new column as a key.
-
-`ARRAY[n]` and `ARRAY(SELECT n)` lack the precision or length of `n`, and so does a table or a view that is made of them. That fix was undone too.
-With it, a function of 0.1.0 that selected such an array into a `record` and then assigned to the field began to round. A unique index on the function took a duplicate, and the dump did not load.
-A view of `(ARRAY[n])[1]` that 0.1.0 had made could not be replaced by its own definition, and some recursive queries that gather a path got 42804 or 22001.
-
-`CREATE TABLE AS` or a materialized view of `coalesce(n, NULL)` or `CASE WHEN true THEN n ELSE 0 END` gives a column without the precision or length of `n`.
-PostgreSQL takes the types from the plan, in which the expression has been folded to `n`. A cast gives the same in both.
+| a volatile query in `FROM` under `LATERAL`, an outer join or a correlated lookup | [some generated queries](calls-in-another-order.md) make more or fewer calls, as under `DISTINCT` or with keys that contradict each other | the number follows its plan |
+| `CREATE TABLE AS` of a `CASE` whose condition only a planner knows, such as `b OR true` | the column has no precision or length | it has that of the result that is left |
+| a plain view of `ARRAY[n]`, or such a result | is described without the precision or length of `n` | with it |
 
 **Cause.** There is no one cause.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.

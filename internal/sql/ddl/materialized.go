@@ -19,10 +19,10 @@ func (c *Change) createMaterialized(n *pg.CreateTableAsStmt) string {
 	const tag = "CREATE MATERIALIZED VIEW"
 	checkTableStorage(n.Into.AccessMethod, n.Into.TableSpaceName, n.Into.Options)
 	if n.IfNotExists && !c.claim(c.namespaceFor(n.Into.Rel), n.Into.Rel.Relname, true) {
-		c.before.DefineView(c.run.Env, n.Query, c.run.Interrupt) // The query must still make sense.
+		c.before.DefineView(c.run.Env, n.Query, true, c.run.Interrupt) // The query must still make sense.
 		return tag
 	}
-	v := c.defineView(n.Query, n.Into.Rel.Relname, n.Into.ColNames)
+	v := c.defineView(n.Query, n.Into.Rel.Relname, n.Into.ColNames, true)
 	if n.Into.Rel.Relpersistence == "u" || c.namespaceFor(n.Into.Rel).Temporary() || c.usesTemporary(v) {
 		fail.Unsupported("a materialized view that is unlogged or temporary, or uses anything temporary,")
 	}

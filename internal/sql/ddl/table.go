@@ -108,7 +108,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 			columns[i].Name = parse.Names(n.Into.ColNames)[i]
 		}
 		c.requireUsage(columns[i].Type)
-		appendColumn(t, catalog.Column{Name: columns[i].Name, Type: columns[i].Type, Collation: columns[i].Collation})
+		appendColumn(t, catalog.Column{Name: columns[i].Name, Type: columns[i].StoredType(), Collation: columns[i].Collation})
 	}
 	if t == nil || n.Into.SkipData {
 		return "CREATE TABLE AS"

@@ -17,7 +17,7 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	if n.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
 		fail.Unsupported("WITH CHECK OPTION")
 	}
-	v := c.defineView(n.Query, n.View.Relname, n.Aliases)
+	v := c.defineView(n.Query, n.View.Relname, n.Aliases, false)
 	v.Namespace, v.Name, v.Owner = c.namespaceFor(n.View), n.View.Relname, c.run.User
 	applyViewOptions(v, n.Options, true)
 	if !v.Temporary() && c.usesTemporary(v) {
@@ -52,8 +52,8 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 }
 
 // defineView returns the query and the columns of a view of either kind.
-func (c *Change) defineView(query *pg.Node, name string, aliases []*pg.Node) *catalog.View {
-	v := c.before.DefineView(c.run.Env, query, c.run.Interrupt)
+func (c *Change) defineView(query *pg.Node, name string, aliases []*pg.Node, materialized bool) *catalog.View {
+	v := c.before.DefineView(c.run.Env, query, materialized, c.run.Interrupt)
 	c.usable(v.Query, v.Uses)
 	if len(aliases) > len(v.Columns) {
 		fail.With(parse.SyntaxError, "the view specifies more column names than columns")

@@ -45,6 +45,22 @@ func distrustUsers(c *catalog.Catalog, database uint32, changed func(name, text 
 	}
 }
 
+// computesBy reports whether distrustUsers has anything to set aside, in any database.
+func computesBy(c *catalog.Catalog, changed func(name, text string) bool) (found bool) {
+	for _, d := range c.Databases {
+		names := leadingTo(c, d.OID, changed)
+		for _, t := range c.Tables {
+			for ; t != nil && t.Database == d.OID && len(names) > 0; t = t.Successor {
+				setAside(catalog.Clone(t), func(text string) bool {
+					found = found || mentionsAny(callsIn(text), names)
+					return false
+				})
+			}
+		}
+	}
+	return found
+}
+
 // leadingTo returns the names of a database's functions and views that pass a test, or name one that does, however indirectly.
 func leadingTo(c *catalog.Catalog, database uint32, test func(name, text string) bool) (names []string) {
 	texts, calls := map[string]string{}, map[string]string{}

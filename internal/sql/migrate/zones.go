@@ -44,17 +44,6 @@ func distrustCaughtZones(s *plan.Schema) {
 }
 
 // computesByCatching reports whether that step may have anything to do.
-func computesByCatching(c *catalog.Catalog) (found bool) {
-	for _, d := range c.Databases {
-		names := leadingTo(c, d.OID, func(_, text string) bool { return catchesErrors(text) })
-		for _, t := range c.Tables {
-			for ; t != nil && t.Database == d.OID && len(names) > 0; t = t.Successor {
-				setAside(catalog.Clone(t), func(text string) bool {
-					found = found || mentionsAny(callsIn(text), names)
-					return false
-				})
-			}
-		}
-	}
-	return found
+func computesByCatching(c *catalog.Catalog) bool {
+	return computesBy(c, func(_, text string) bool { return catchesErrors(text) })
 }

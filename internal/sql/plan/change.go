@@ -213,7 +213,7 @@ func (c *change) updates(targets []*pg.Node) []assignment {
 	return list
 }
 
-// assignments compiles a SET list.
+// assignments compiles a SET list. If the order can show, it is that of the table's columns, as in PostgreSQL.
 func (c *change) assignments(targets []*pg.Node) (list []assignment) {
 	for _, n := range targets {
 		target := n.GetResTarget()
@@ -223,6 +223,29 @@ func (c *change) assignments(targets []*pg.Node) (list []assignment) {
 		}
 		list = append(list, assignment{i, c.assigned(target.Val, i), target.Val})
 	}
+	if slices.ContainsFunc(list, func(a assignment) bool { return a.value.volatile }) {
+		return inColumnOrder(list)
+	}
+	return list
+}
+
+// inColumnOrder keeps together the columns of one subquery, of which the first runs it. If that reads the row it comes before all else.
+func inColumnOrder(list []assignment) []assignment {
+	places := map[int]int{}
+	for i := 0; i < len(list); {
+		group, place := list[i:i+1], list[i].column
+		if multi := list[i].syntax.GetMultiAssignRef(); multi.GetSource().GetSubLink() != nil {
+			group = list[i:][:multi.Ncolumns]
+			if place = slices.MinFunc(group, func(a, b assignment) int { return a.column - b.column }).column; len(group[0].value.refs) > 0 {
+				place = -1
+			}
+		}
+		for _, a := range group {
+			places[a.column] = place
+		}
+		i += len(group)
+	}
+	slices.SortStableFunc(list, func(a, b assignment) int { return places[a.column] - places[b.column] })
 	return list
 }
 

@@ -205,7 +205,7 @@ func (s *Schema) ResultTypes(kind Stored, text string, interrupt Interrupt) (all
 }
 
 // DefineView returns a view with its query, columns and uses.
-func (s *Schema) DefineView(env builtin.Env, query *pg.Node, interrupt Interrupt) *catalog.View {
+func (s *Schema) DefineView(env builtin.Env, query *pg.Node, materialized bool, interrupt Interrupt) *catalog.View {
 	kind := Stored{Query: true}
 	text, d := s.define(env, kind, query, interrupt)
 	if err := fail.Try(func() { s.CompileStored(kind, text, interrupt) }); err != nil {
@@ -214,6 +214,9 @@ func (s *Schema) DefineView(env builtin.Env, query *pg.Node, interrupt Interrupt
 	}
 	v := &catalog.View{Query: text, Uses: d.uses}
 	for _, c := range d.columns {
+		if materialized {
+			c.Type = c.StoredType()
+		}
 		v.Columns = append(v.Columns, catalog.Column{Name: c.Name, Type: c.Type, Collation: c.Collation})
 	}
 	return v

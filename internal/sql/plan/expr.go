@@ -69,12 +69,16 @@ type expr struct {
 	routine *Routine
 	// fields is set on a row whose fields are known.
 	fields []Column
+	// aliased is set on the whole row of a table whose columns have aliases, and has its fields under those.
+	aliased []Column
 	// collation is set on a column, and on what has been compiled from a node.
 	collation collated
 	// maker is set on a column of a merged subquery, which has no slot to lead to its demand.
 	maker *demand
 	// origin is set on a column of a table or a view.
 	origin Origin
+	// modified, unless zero, is typ with a modifier: see modifier.go.
+	modified types.Type
 	// syntax is set on conditions, for EXPLAIN.
 	syntax *pg.Node
 	// written is set on a quoted literal, and subquery on what is opaque.
@@ -386,7 +390,7 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 		return u.convertQuoted(e, to, conversion)
 	case conversion.Convert == nil || e.kind == constant && e.value.IsNull():
 		relabeled := *e
-		relabeled.typ, relabeled.origin = to, Origin{}
+		relabeled.typ, relabeled.origin, relabeled.modified = to, Origin{}, types.Type{}
 		return &relabeled
 	case e.kind == constant && conversion.Volatility == builtin.Immutable:
 		v, err := conversion.Convert(nil, e.value)

@@ -45,6 +45,7 @@ func (q *query) raiseOnReading(columns []*expr) {
 			return f.Slots[plain.slot]
 		}, &plain, slotExpr(variable, kept.slot, types.Text))
 		e.refs, e.folds, e.collation = e.refs.union(slots{kept.slot}), plain.folds, plain.collation
+		e.modified = plain.modified
 		*columns[kept.column] = *e
 	}
 }

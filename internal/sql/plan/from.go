@@ -246,7 +246,7 @@ func (u *Unit) systemEntry(view *Routine, n *pg.RangeVar) (*item, names) {
 func columnsOf(t *exec.Table) []Column {
 	columns := make([]Column, len(t.Columns))
 	for i, c := range t.Columns {
-		columns[i] = Column{c.Name, c.Type, Origin{t.OID, i}, c.Collation}
+		columns[i] = Column{Name: c.Name, Type: c.Type, Origin: Origin{t.OID, i}, Collation: c.Collation}
 	}
 	return columns
 }

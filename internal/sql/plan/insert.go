@@ -108,6 +108,7 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 	written := make([]*expr, len(c.target.table.Columns))
 	rows, orderShows := make([][]exec.Expr, len(stmt.ValuesLists)), false
 	var few [][]*expr
+	overridden := map[cell]exec.Expr{}
 	for r, list := range stmt.ValuesLists {
 		items := c.expandRecords(list.GetList().Items)
 		if r == 0 {
@@ -118,7 +119,14 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 		rows[r] = make([]exec.Expr, len(defaults))
 		for j, item := range items {
 			i := columns[j]
-			written[i] = c.assigned(item, i)
+			if len(rows) > 1 && item.GetSetToDefault() == nil && c.takesOnlyDefault(&c.target.table.Columns[i]) {
+				given := c.expr(item, c.scope)
+				if written[i] = c.store(given, i); given.volatile {
+					overridden[cell{r, i}] = given.eval
+				}
+			} else {
+				written[i] = c.assigned(item, i)
+			}
 			orderShows = orderShows || !written[i].effectless()
 		}
 		for i, byDefault := range defaults {
@@ -136,18 +144,22 @@ func (c *change) newRows(stmt *pg.SelectStmt, listed []int, row int) rel {
 		c.noteParents(c.target.table, written)
 		return valuesRel(row, rows).does(assigning(row, few[0]))
 	} else if orderShows {
-		return c.inWrittenOrder(rows, columns, row)
+		return c.inWrittenOrder(rows, columns, overridden, row)
 	} else if few != nil {
 		return valuesRel(row, rows).loops(c.listing(row, few))
 	}
 	return valuesRel(row, rows)
 }
 
+// cell is a row of VALUES, and a column of the table.
+type cell struct{ row, column int }
+
 // inWrittenOrder is valuesRel for several whole rows, of which some columns are listed. PostgreSQL evaluates those as they are
-// written, and then the defaults. Only a single row goes by the order of the table's columns.
-func (c *change) inWrittenOrder(rows [][]exec.Expr, listed []int, row int) rel {
+// written, even if a default overrides them, and then the defaults. Only a single row goes by the order of the table's columns.
+func (c *change) inWrittenOrder(rows [][]exec.Expr, listed []int, overridden map[cell]exec.Expr, row int) rel {
 	columns := c.target.table.Columns
 	order := slices.DeleteFunc(slices.Clone(listed), func(i int) bool { return c.takesOnlyDefault(&columns[i]) })
+	given := len(order)
 	for i := range columns {
 		if !slices.Contains(order, i) {
 			order = append(order, i)
@@ -157,10 +169,21 @@ func (c *change) inWrittenOrder(rows [][]exec.Expr, listed []int, row int) rel {
 	for j, i := range order {
 		values[i] = slotExpr(column, first+j, columns[i].Type)
 	}
-	for _, evals := range rows {
+	for r, evals := range rows {
 		byColumn := slices.Clone(evals)
 		for j, i := range order {
 			evals[j] = byColumn[i]
+		}
+		next := given
+		for _, i := range slices.Backward(listed) {
+			if !c.takesOnlyDefault(&columns[i]) {
+				next--
+			} else if unused, then := overridden[cell{r, i}], evals[next]; unused != nil {
+				evals[next] = func(f *exec.Frame) types.Value {
+					unused(f)
+					return then(f)
+				}
+			}
 		}
 	}
 	r := valuesRel(first, rows)

@@ -236,8 +236,9 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 	if n.Defresult != nil {
 		results[0] = u.expr(n.Defresult, s)
 	}
+	modifier := caseModifier(tests, results)
 	results = u.unify("CASE", results)
-	e := caseOf(fill, written, tests, results)
+	e := caseOf(fill, written, tests, results).modifiedAs(modifier)
 	if held != nil {
 		e.folds = written[0].mayFold()
 	} else {
@@ -275,8 +276,9 @@ func (s *scope) forbidSets(construct string, before int) {
 func (u *Unit) coalesce(n *pg.CoalesceExpr, s *scope) *expr {
 	defer s.forbidSets("COALESCE", len(s.sets))
 	uses := u.usesFrom()
-	args := u.unify("COALESCE", u.exprs(n.Args, s))
-	e := coalesceOf(args)
+	written := u.exprs(n.Args, s)
+	args := u.unify("COALESCE", written)
+	e := coalesceOf(args).modifiedAs(coalesceModifier(written))
 	if e.folds = slices.ContainsFunc(args[:len(args)-1], (*expr).mayFold); e.folds {
 		doubt(uses())
 	}
@@ -300,7 +302,8 @@ func (u *Unit) extreme(n *pg.MinMaxExpr, s *scope) *expr {
 	if n.Op == pg.MinMaxOp_IS_GREATEST {
 		name, sign = "GREATEST", 1
 	}
-	args := u.unify(name, u.exprs(n.Args, s))
+	written := u.exprs(n.Args, s)
+	args := u.unify(name, written)
 	requireOrdered(args[0].typ)
 	evals := evalsOf(args)
 	return compose(name, args[0].typ, func(f *exec.Frame) (best types.Value) {
@@ -312,15 +315,17 @@ func (u *Unit) extreme(n *pg.MinMaxExpr, s *scope) *expr {
 			}
 		}
 		return best
-	}, args...)
+	}, args...).modifiedAs(sharedModifier(written...))
 }
 
 func (u *Unit) arrayExpr(n *pg.A_ArrayExpr, s *scope) *expr {
 	if len(n.Elements) == 0 {
 		u.failAt(n.Location, "42P18", "cannot determine type of empty array")
 	}
-	elems := u.unify("ARRAY", u.exprs(n.Elements, s))
-	return arrayOf(fail.Must(types.ArrayOf(elems[0].typ.Base())), elems)
+	written := u.exprs(n.Elements, s)
+	elems := u.unify("ARRAY", written)
+	array := arrayOf(arrayType(elems[0].typ.Base()), elems)
+	return array.modifiedAs(arrayType(withModifierOf(sharedModifier(written...), elems[0].typ.Base())))
 }
 
 func arrayOf(t types.Type, elems []*expr) *expr {

@@ -204,6 +204,7 @@ func (u *Unit) notDistinct(n *pg.A_Expr, s *scope) *expr {
 
 func (u *Unit) nullIf(n *pg.A_Expr, s *scope) *expr {
 	left, right := u.expr(n.Lexpr, s), u.expr(n.Rexpr, s)
+	written := left
 	// PostgreSQL compares dates and timestamps as they are, and so gives the same type back. But an index may already hold the wider one.
 	if !isCalendar(left.typ) || u.inStoredExpr {
 		left = u.arguments(u.resolveOperator("=", left.typ, right.typ, n.Location).Args, []*expr{left})[0]
@@ -216,7 +217,7 @@ func (u *Unit) nullIf(n *pg.A_Expr, s *scope) *expr {
 			return v
 		}
 		return types.Null
-	}, left, right).hiding(comparison)
+	}, left, right).hiding(comparison).modifiedAs(written.storedType())
 }
 
 func (u *Unit) inList(n *pg.A_Expr, s *scope) *expr {

@@ -208,6 +208,7 @@ func (s *joinStep) pushingDown(set *joinSet, source exec.Source) exec.Source {
 // given is that of an input's volatile query, or of those among its nested joins that run anew.
 func (it *item) given(more pushdown, source exec.Source) exec.Source {
 	if it.query != nil {
+		more.conditions = it.withoutWitness(more.conditions)
 		return it.query.pushdown.given(more, source)
 	} else if it.nested == nil {
 		return source
@@ -218,6 +219,19 @@ func (it *item) given(more pushdown, source exec.Source) exec.Source {
 		}
 	}
 	return source
+}
+
+// withoutWitness is for conditions on a query's own rows, which are never the NULLs of an outer join.
+func (it *item) withoutWitness(conditions []pushed) []pushed {
+	if it.witness == nil || it.query.outputSlots().has(it.witness.slot) {
+		return conditions
+	}
+	return allThrough(conditions, func(slot int) *expr {
+		if slot == it.witness.slot {
+			return constantExpr(types.NewBool(true), types.Bool)
+		}
+		return slotExpr(column, slot, types.Type{})
+	})
 }
 
 // joinOf plans a block's join, whose rows heed b.pushdown.
@@ -309,19 +323,53 @@ func (b *block) onlyFilters() bool {
 	return !slices.ContainsFunc(b.targets, func(t binding) bool { return t.value.volatile }) && !slices.ContainsFunc(b.from.items, (*item).runsAnew)
 }
 
-// takePushdown has a block's query hand on the conditions on its early columns.
-func (b *block) takePushdown(q *query, early []*expr) {
+// having has a grouped block test the conditions on its other columns before its select list makes any volatile call. PostgreSQL moves
+// those into HAVING. It returns the values of such columns, and where their conditions go.
+func (u *Unit) having(b *block, r *rel, early []*expr) (late []*expr, told *pushdown) {
+	if !b.grouped || b.limit != nil || b.hasExcept || b.scope.groupingSets != nil || len(b.distinctOn)+len(b.scope.windows)+len(b.scope.sets) > 0 {
+		return nil, nil
+	}
+	late, told = valuesOf(b.targets), new(pushdown)
+	for i, e := range late {
+		if early[i] != nil || !e.effectless() {
+			late[i] = nil
+		}
+	}
+	groups := r.source
+	r.source = func(next exec.Step) exec.Step { return u.narrowed(groups, told.conditions, nil)(next) }
+	return late, told
+}
+
+// takeHaving has a block's query hand on the conditions for having.
+func (b *block) takeHaving(q *query, late []*expr, having *pushdown) {
+	told, source, values := q.pushdown, q.source, q.computedBy(late)
+	q.source = func(next exec.Step) exec.Step {
+		conditions := slices.DeleteFunc(slices.Clone(told.conditions), func(p pushed) bool {
+			return b.isBarrier && !p.ofColumn || p.varies && len(b.scope.outer) > 0 // That is the condition of a lateral join.
+		})
+		conditions = allThrough(conditions, func(slot int) *expr { return values[slot] })
+		return having.given(pushdown{conditions: conditions}, source)(next)
+	}
+}
+
+// computedBy returns the values of the slots of some columns, and of their failures. Any other column is nil in the list.
+func (q *query) computedBy(columns []*expr) map[int]*expr {
 	values := map[int]*expr{}
-	for i, e := range early {
+	for i, e := range columns {
 		values[q.first+i] = e
 	}
 	for _, kept := range q.failures {
-		if e := early[kept.column]; e != nil {
+		if e := columns[kept.column]; e != nil {
 			values[q.first+kept.column] = compose("keep failure", e.typ, exec.KeepingFailure(e.eval, kept.slot), e)
 			values[kept.slot] = slotExpr(variable, kept.slot, types.Text)
 		}
 	}
-	told, source := new(pushdown), q.source
+	return values
+}
+
+// takePushdown has a block's query hand on the conditions on its early columns.
+func (b *block) takePushdown(q *query, early []*expr) {
+	told, source, values := new(pushdown), q.source, q.computedBy(early)
 	q.pushdown, q.source = told, func(next exec.Step) exec.Step {
 		conditions := slices.DeleteFunc(slices.Clone(told.conditions), func(p pushed) bool { return b.isBarrier && !p.ofColumn })
 		conditions = allThrough(conditions, func(slot int) *expr { return values[slot] })

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -161,10 +162,15 @@ func (u *Unit) wholeValue(name []string, s *scope) *expr {
 	return u.rowValue(row, nil)
 }
 
-// relationsRow is rowValue. Aliases that a stored text got to keep a column out of a join do not show in the table's row.
+// relationsRow is rowValue. The row of a table or a view has that one's names, though an alias's names select its fields.
+// Before format 11 it had the aliases, and an index may hold what a function has made of those. Then only the aliases that a stored
+// text got to keep a column out of a join did not show.
 func (u *Unit) relationsRow(r *relation, row []binding, witness *expr) *expr {
 	aliased := u.rowValue(row, witness)
-	if r.oid == 0 || !slices.ContainsFunc(row, func(b binding) bool { return isOutsideJoin(b.name) }) {
+	if r.oid == 0 || r.renamed == 0 {
+		return aliased
+	}
+	if u.schema.Catalog.Format < wire.Format11 && !slices.ContainsFunc(row, func(b binding) bool { return isOutsideJoin(b.name) }) {
 		return aliased
 	}
 	row = slices.Clone(row)
@@ -172,7 +178,14 @@ func (u *Unit) relationsRow(r *relation, row []binding, witness *expr) *expr {
 		row[i].name = r.own[i].Name
 	}
 	e := u.rowValue(row, witness)
-	e.fields = aliased.fields
+	if u.schema.Catalog.Format < wire.Format11 {
+		e.fields = aliased.fields
+		return e
+	}
+	for i := range r.renamed {
+		e.fields[i].otherName, aliased.fields[i].otherName = aliased.fields[i].Name, e.fields[i].Name
+	}
+	e.aliased = aliased.fields
 	return e
 }
 
@@ -182,6 +195,14 @@ func (u *Unit) fieldsOf(e *expr) []Column {
 		return u.records[e.slot]
 	}
 	return e.fields
+}
+
+// fieldsAsWritten is fieldsOf for (x).name and (x).*, which go by the aliases if x names a table.
+func (u *Unit) fieldsAsWritten(e *expr) []Column {
+	if e.aliased != nil {
+		return e.aliased
+	}
+	return u.fieldsOf(e)
 }
 
 // FieldsOfOutput returns the fields of an output parameter that is a table's row.
@@ -212,8 +233,11 @@ func (u *Unit) oneOf(e *expr, branches []*expr) *expr {
 // selectField compiles (record).name.
 func (u *Unit) selectField(record *expr, name string) *expr {
 	u.takesRowApart()
-	fields := u.fieldsOf(record)
+	fields := u.fieldsAsWritten(record)
 	i := slices.IndexFunc(fields, func(c Column) bool { return c.Name == name })
+	if i < 0 { // A view or a function from before format 11 may select by an alias anywhere.
+		i = slices.IndexFunc(fields, func(c Column) bool { return c.otherName == name })
+	}
 	_, noType := types.Lookup(name, nil, false)
 	switch {
 	case i < 0 && (builtin.Exists(name) || noType == nil && record.typ != types.Record):
@@ -247,7 +271,7 @@ func (u *Unit) expandRecord(n *pg.A_Indirection, s *scope) (bindings []binding) 
 	}
 	record := u.expr(n.Arg, s)
 	u.takesRowApart()
-	fields := u.fieldsOf(record)
+	fields := u.fieldsAsWritten(record)
 	for i, field := range fields {
 		bindings = append(bindings, binding{name: field.Name, value: fieldAt(record, fields, i)})
 	}

@@ -45,7 +45,7 @@ type binding struct {
 }
 
 func (b binding) column() Column {
-	return Column{b.name, b.value.typ, b.value.origin, b.value.collation.name}
+	return Column{Name: b.name, Type: b.value.typ, Origin: b.value.origin, Collation: b.value.collation.name, modified: b.value.modified}
 }
 
 // relation is an entry of a FROM clause, as a qualified name sees it.
@@ -122,7 +122,7 @@ func namesOf(name string, alias *pg.Alias, columns []Column, first int) names {
 			c.Name = renamed[i]
 		}
 		bindings[i] = binding{c.Name, slotExpr(column, first+i, c.Type).in(collated{name: c.Collation})}
-		bindings[i].value.op, bindings[i].value.origin = name+"."+c.Name, c.Origin
+		bindings[i].value.op, bindings[i].value.origin, bindings[i].value.modified = name+"."+c.Name, c.Origin, c.modified
 	}
 	return names{[]relation{{name: name, columns: bindings, renamed: len(renamed), own: columns}}, bindings}
 }

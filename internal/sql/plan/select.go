@@ -67,7 +67,9 @@ type query struct {
 }
 
 func (q *query) output(i int) *expr {
-	return slotExpr(column, q.first+i, q.columns[i].Type).in(collated{name: q.columns[i].Collation})
+	e := slotExpr(column, q.first+i, q.columns[i].Type).in(collated{name: q.columns[i].Collation})
+	e.modified = q.columns[i].modified
+	return e
 }
 func (q *query) outputSlots() slots { return exec.Span(q.first, len(q.columns)) }
 
@@ -252,6 +254,11 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 	}
 	onlyFilters := b.pushdown != nil && b.onlyFilters()
 	r := u.assemble(b, opts)
+	var late []*expr
+	var having *pushdown
+	if b.pushdown != nil {
+		late, having = u.having(b, &r, early)
+	}
 	for i, part := range b.demands {
 		value := *b.targets[i].value
 		value.eval, b.targets[i].value = part.ifWanted(value.eval), &value
@@ -261,11 +268,14 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 	if q.failures, q.onlyFilters = failures, onlyFilters; b.pushdown != nil {
 		b.takePushdown(q, early)
 	}
+	if having != nil {
+		b.takeHaving(q, late, having)
+	}
 	for i, part := range b.demands {
 		u.setMaker(q.first+i, part)
 	}
 	for i, e := range origins {
-		q.columns[i].Origin = e.origin
+		q.columns[i].Origin, q.columns[i].modified = e.origin, e.modified
 	}
 	q.source = b.scope.forgetting(q.source)
 	if unlocked := q.rel; b.locksLast {

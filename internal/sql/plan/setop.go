@@ -37,9 +37,9 @@ func (u *Unit) values(lists []*pg.Node, s *scope, lazy bool) *query {
 	q := &query{first: u.NewSlots(len(columns)), outer: s.outer}
 	rows := make([][]exec.Expr, len(lists))
 	for j, column := range columns {
-		collation := commonCollation(column...).name
+		collation, modified := commonCollation(column...).name, sharedModifier(column...)
 		column = u.unify("VALUES", column)
-		q.columns = append(q.columns, Column{Name: fmt.Sprint("column", j+1), Type: column[0].typ, Collation: collation})
+		q.columns = append(q.columns, Column{Name: fmt.Sprint("column", j+1), Type: column[0].typ, Collation: collation, modified: modified})
 		for i, e := range column {
 			rows[i] = append(rows[i], e.eval)
 		}
@@ -89,12 +89,16 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, opts queryOptions) *q
 	for i, c := range left.columns {
 		c.Type = commonType(name, []types.Type{c.Type, right.columns[i].Type})
 		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type, Collation: cmp.Or(c.Collation, right.columns[i].Collation)})
+		q.columns[i].modified = sharedModifier(left.output(i), right.output(i))
 		if !stmt.All || name != "UNION" {
 			requireOrdered(c.Type)
 		}
 		if lazy {
 			u.setMaker(q.first+i, u.either(left.first+i, right.first+i))
 		}
+	}
+	if stmt.All && name == "UNION" {
+		q.columns = beforePlanning(q.columns)
 	}
 	if left.pushdown != nil || right.pushdown != nil {
 		q.pushdown = new(pushdown)

@@ -53,7 +53,9 @@ func (u *Unit) subLink(n *pg.SubLink, s *scope) *expr {
 		return u.scalar(u.subquery(stmt, s, queryOptions{}))
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		q := u.subquery(stmt, s, queryOptions{})
-		return u.result(q, fail.Must(types.ArrayOf(q.onlyColumn().Base())), exec.Collect(&u.Layout, q.source, q.first)).in(q.output(0).collation)
+		array := u.result(q, arrayType(q.onlyColumn().Base()), exec.Collect(&u.Layout, q.source, q.first)).in(q.output(0).collation)
+		array.modified = arrayType(q.columns[0].StoredType())
+		return array
 	}
 	op := "="
 	if len(n.OperName) > 0 {
@@ -95,6 +97,7 @@ func (u *Unit) scalar(q *query) *expr {
 	q.onlyColumn()
 	e := u.onlyRow(q)[0]
 	e.op, e.fields, e.collation = q.columns[0].Name, u.records[q.first], q.output(0).collation
+	e.modified = q.columns[0].modified
 	return e
 }
 

@@ -52,7 +52,7 @@ func element(array, index *expr) *expr {
 			return types.Null
 		}
 		return list.Array()[i.Int()-first]
-	}, array, index)
+	}, array, index).modifiedAs(array.storedType().Elem())
 }
 
 func (u *Unit) subscriptOf(n *pg.Node, omitted int64, s *scope) *expr {
@@ -71,7 +71,7 @@ func slice(array, from, to *expr) *expr {
 		first := int64(builtin.LowerBound(array.typ, list))
 		end := max(0, min(high.Int()-first+1, int64(len(list.Array()))))
 		return types.NewArray(list.Array()[min(max(0, low.Int()-first), end):end])
-	}, array, from, to)
+	}, array, from, to).modifiedAs(array.storedType())
 }
 
 // byteOfName compiles a subscript of a name, which PostgreSQL takes for an array of 64 bytes.

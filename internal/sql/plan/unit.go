@@ -152,6 +152,9 @@ type Column struct {
 	Type      types.Type
 	Origin    Origin
 	Collation catalog.Collation
+	// modified is that of expr. otherName, on a field of a row, is its alias or the name that this hides.
+	modified  types.Type
+	otherName string
 }
 
 // Origin is the column of a table or a view that a value is. It is zero for a value that is computed.

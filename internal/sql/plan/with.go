@@ -109,6 +109,9 @@ func renamed(q *query, def *pg.CommonTableExpr) *query {
 	for i, name := range parse.Names(def.Aliascolnames) {
 		q.columns[i].Name = name
 	}
+	if def.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways {
+		q.columns = beforePlanning(q.columns)
+	}
 	return q
 }
 
@@ -119,6 +122,9 @@ func (u *Unit) recursive(c *cte, def *pg.CommonTableExpr, s *scope) {
 	}
 	start := renamed(u.query(stmt.Larg, s, queryOptions{}), def)
 	q := &query{columns: slices.Clone(start.columns), first: u.NewSlots(len(start.columns))}
+	for i := range q.columns {
+		q.columns[i].modified = types.Type{} // Later rounds need not fit it.
+	}
 	// To the recursive part, the last round is a row of an outer query, so that nothing caches it.
 	recursion, round := exec.NewRecursion(&u.Layout), slots{u.NewSlots(1)}
 	self := &cte{name: c.name, query: &query{columns: q.columns, outer: round, rel: rel{rows: 10}}, recursion: &recursion}

@@ -72,20 +72,11 @@ const (
 )
 
 var differences = []difference{
-	{"aliased row", lastOf("CREATE TABLE t (a int); INSERT INTO t VALUES (1)", "SELECT row_to_json(x)::text FROM t x (c)"), `| {"a":1} |`},
-	{"row that a view has had to alias", lastOf("CREATE TABLE l AS SELECT 1 a; CREATE TABLE r AS SELECT 2 b",
-		"CREATE VIEW v AS SELECT j::text, (SELECT row_to_json(r)::text FROM r) FROM (l CROSS JOIN r) j",
-		"ALTER TABLE r ADD d int; ALTER TABLE r DROP d; ALTER TABLE r RENAME b TO c", "TABLE v"), `| (1,2) | {"c":2} |`},
 	{"timeout", lastOf("SET statement_timeout = 100",
 		"DO $$BEGIN PERFORM pg_sleep(30); EXCEPTION WHEN query_canceled THEN RAISE NOTICE 'raised it'; END$$"), "NOTICE raised it"},
 	{"removable join", lastOf(lockedFunction, "SELECT t.n FROM t LEFT JOIN (SELECT DISTINCT n FROM t) u ON u.n = t.n AND locked(u.n) > 0 WHERE t.n = 1"), "| 1 |"},
 	{"window", lastOf(lockedFunction, "SELECT n FROM (SELECT n, sum(locked(n)) OVER () FROM t) s WHERE n = 1"), "| 1 |"},
 	{"columns of one name in a row", lastOf("CREATE TABLE t (a int, b int)", "UPDATE t SET (a, b) = ROW(z.*) FROM (SELECT 1 AS n, 2 AS n) z"), "UPDATE 0"},
-	{"field of an aliased row", lastOf("CREATE TABLE t AS SELECT 1 AS id", "SELECT (r).id FROM (SELECT x AS r FROM t x (p)) q"), "| 1 |"},
-	{"modifier of an ARRAY", lastOf("CREATE TABLE t AS SELECT ARRAY[n] a, ARRAY(SELECT n) b, n FROM (SELECT 1::numeric(3, 1) n) s",
-		"INSERT INTO t VALUES ('{1.26}', '{1.26}', 1.26) RETURNING a[1], b[1], n"), "| 1.3 | 1.3 | 1.3 |"},
-	{"modifier of a folded expression", lastOf("CREATE TABLE t AS SELECT coalesce(n, NULL) n FROM (SELECT g::numeric(3, 1) n FROM generate_series(1, 2) g) s",
-		"INSERT INTO t VALUES (1.26) RETURNING n"), "| 1.3 |"},
 	{"list of regclass", lastOf("CREATE TABLE t (r regclass); CREATE TABLE log ()", "CREATE INDEX ON t (r) WHERE r IN ('t', 'log')"), "CREATE INDEX"},
 	{"array of regclass", lastOf("CREATE TABLE t (r regclass)", "CREATE INDEX ON t (r) WHERE r = ANY ('{t}'::regclass[])"), "CREATE INDEX"},
 	{"orphan that comes and goes", lastOf("CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE t (id int, p int); INSERT INTO t VALUES (1, 1)",
@@ -94,14 +85,10 @@ var differences = []difference{
 	{"arbiter that compares with true", lastOf("CREATE TABLE t (n int, d bool); CREATE UNIQUE INDEX ON t (n) WHERE d",
 		"INSERT INTO t VALUES (1, true) ON CONFLICT (n) WHERE d = true DO NOTHING"), "INSERT 0 1"},
 
-	callsFor("computed column of a nullable LATERAL",
-		"SELECT n FROM t o LEFT JOIN LATERAL (SELECT id + 1 n FROM v WHERE id = o.k) y ON n > 5 WHERE o.k = 2", "∅"),
-	callsFor("constant key beside an aggregate", "SELECT u FROM (SELECT 1 id, noted(count(*)::int) u FROM t) s WHERE id = 2", "∅"),
+	callsFor("distinct groups", "SELECT u FROM (SELECT DISTINCT count(*) n, noted(k) u FROM t GROUP BY k) s WHERE n > 5", "∅"),
+	callsFor("keys that contradict", "SELECT u FROM t o, LATERAL (SELECT id + 1 n, u FROM v WHERE id = o.k) y WHERE n = o.k", "∅"),
+	{"modifier behind a folded condition", storing("CASE WHEN n > 0 OR true THEN n ELSE 0 END", "1.26"), "| 1.3 |"},
 	{"write that PL/pgSQL returns", afterWriters("CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN bump(); END'", "EXECUTE adds(f())"), "UPDATE 0"},
-	{"value that is overridden", lastOf("CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY); CREATE SEQUENCE s",
-		"INSERT INTO t OVERRIDING USER VALUE VALUES (nextval('s')), (nextval('s'))", "SELECT nextval('s')"), "| 3 |"},
-	{"order of assignments", lastOf("CREATE TABLE t AS SELECT 0 a, 0 b; CREATE SEQUENCE s",
-		"UPDATE t SET b = nextval('s'), a = nextval('s') RETURNING a, b"), "| 1 | 2 |"},
 
 	{"check after SET DEFAULT", lastOf("CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1)",
 		"CREATE TABLE t (p int DEFAULT 1 REFERENCES p ON DELETE SET DEFAULT INITIALLY DEFERRED); INSERT INTO t VALUES (1)",

@@ -135,7 +135,7 @@ func TestNoColumnThatIsReadIsLeftOut(t *testing.T) {
 }
 
 func TestDifferencesHaveTheAnswersOfPostgreSQL(t *testing.T) {
-	for _, d := range slices.Concat(differences, agreements, lateralLookups, lastWritesSeen, lastWritesHidden) {
+	for _, d := range slices.Concat(differences, agreements, lateralLookups, lastWritesSeen, lastWritesHidden, onceSilent) {
 		t.Run(d.name, func(t *testing.T) {
 			c := postgres(t)
 			defer c.must("ROLLBACK")
