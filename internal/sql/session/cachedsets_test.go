@@ -129,3 +129,19 @@ func TestStoppedSetvalRepeatsNoValueOfAnotherNode(t *testing.T) {
 	c.gives("SELECT setval('ids', 1), pg_cancel_backend(1), pg_sleep(60)", "57014")
 	other.gives("SELECT nextval('ids') - "+last, "1")
 }
+
+func TestSetvalThatFollowsABusySequenceRepeatsNoValue(t *testing.T) {
+	for _, cache := range []int{1, 100} {
+		c := newClient(t, fmt.Sprintf("CREATE TABLE tickets (id int GENERATED ALWAYS AS IDENTITY (CACHE %d))", cache))
+		other := c.another()
+		issue := func() { other.must("INSERT INTO tickets DEFAULT VALUES") }
+		issue()
+		// In each run, others draw between the snapshot and the call, and after the call.
+		c.neighbours = interlude{new(victims), issue}
+		c.gives(`BEGIN; SELECT pg_cancel_backend(1); SELECT setval('tickets_id_seq', max(id)) FROM tickets; SAVEPOINT a;
+			SELECT pg_cancel_backend(1); SELECT 1 / count(*) FROM log; COMMIT`, "22012")
+		c.must("ROLLBACK")
+		issue()
+		other.gives("SELECT count(*) - count(DISTINCT id) FROM tickets", "0")
+	}
+}

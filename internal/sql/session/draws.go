@@ -19,6 +19,8 @@ type draws struct {
 	signals signals
 	// earlySets counts the first of sets, if a discarded run of the present message has made them.
 	earlySets int
+	// overtaken has the calls of setval for which the present message is being run again.
+	overtaken []heldSet
 	// recalled has the series whose blocks it has voided, each with a snapshot as of which no node had one.
 	recalled map[sequence.Series]clock.Timestamp
 	// setting has the series that an attempt at a one-message transaction has set. Later ones would conflict with their own claims of those.

@@ -3,6 +3,8 @@ package session
 import (
 	"errors"
 	"slices"
+
+	"tidewater/internal/sql/sequence"
 )
 
 // A message that fails inside a block leaves its transaction open, and its client may go back to a savepoint. So it is run
@@ -37,6 +39,8 @@ func (s *Session) runUpToError() {
 // Each setval waits for that verdict. If it could by then give out again what others have drawn since its call, the run is made once more,
 // and each takes effect at once. Should that run not count after all, a later one finds them made.
 func (s *Session) runUnseen(judge func(err error, conflicts bool) (counts bool), refuse func(error)) bool {
+	d := &s.draws
+	defer func() { d.overtaken = nil }()
 	for atOnce := false; ; atOnce = true {
 		if err := s.openTransaction(); err != nil {
 			refuse(err)
@@ -52,9 +56,13 @@ func (s *Session) runUnseen(judge func(err error, conflicts bool) (counts bool),
 		}
 		var counts bool
 		var refusal error
+		var held []heldSet
 		run := func(func()) bool {
 			err = s.runOps(r)
 			counts = judge(err, isConflict(err) && r.fromTx(err))
+			if !atOnce {
+				held = slices.Clone(d.held)
+			}
 			return counts
 		}
 		if atOnce {
@@ -70,7 +78,7 @@ func (s *Session) runUnseen(judge func(err error, conflicts bool) (counts bool),
 		r.release(&s.engine.runners)
 		s.discardOpen()
 		s.unwatchReplies()
-		s.lost, s.draws.earlySets = nil, len(s.draws.sets)
+		s.lost, d.earlySets, d.overtaken = nil, len(d.sets), held
 		if refusal == nil {
 			return false
 		} else if !errors.Is(refusal, errSetOvertaken) && !errors.Is(refusal, errRestarted) {
@@ -78,6 +86,12 @@ func (s *Session) runUnseen(judge func(err error, conflicts bool) (counts bool),
 			return true
 		}
 	}
+}
+
+// followsDraws reports whether a setval has come further since its last run, in which others' draws overtook it. Like one to max(id),
+// it is meant to stay clear of those. But they go on between this run's snapshot and the call.
+func (d *draws) followsDraws(call setCall, within sequence.Range) bool {
+	return slices.ContainsFunc(d.overtaken, func(h heldSet) bool { return h.series == call.series && within.GoesBack(call.to, h.to) })
 }
 
 // passEarlySet reports whether a discarded run has made a setval already. To make it again would repeat what has been drawn since.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"tidewater/internal/base/clock"
@@ -128,7 +129,11 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	default:
 		r.endIfOnlyAGuess()
 		d.held = append(d.held, heldSet{setCall: call, within: source.Range, oid: def.OID, seen: r.tx.Snapshot()})
-		err = r.session.commitHeldSets(r.session.ctx, r.openTx(), r.checkIfOvertaken(source))
+		if !d.followsDraws(call, source.Range) {
+			err = r.session.commitHeldSets(r.session.ctx, r.openTx(), r.checkIfOvertaken(source))
+		} else if err = r.session.commitHeldSets(r.session.ctx, r.openTx(), (*heldSet).goesForward); errors.Is(err, errSetOvertaken) {
+			err = nil // It is as if the others had drawn just after it.
+		}
 	}
 	if err == nil && to.Called {
 		d.note(exec.Drawn{Sequence: def.ID(), Value: to.Last})
