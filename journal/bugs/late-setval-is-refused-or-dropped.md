@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestSetvalBeforeAFailedSavepointRepeatsNoValue` and `TestStoppedSetvalGoesBackIntoAnIdleBlock` in `internal/sql/session`
+- **Test:** `TestSetvalBeforeAFailedSavepointRepeatsNoValue` and `TestStoppedSetvalGoesBackIntoAnIdleBlock` in `internal/sql/session`, and `TestStoppedSetvalGoesBackIntoAnotherSitesBlock` in `internal/harness/sim`
 - **Found by:** a review of the two fixes whose cost it is
 
 **How it showed.** One query had `BEGIN`, `setval(max(id))`, `SAVEPOINT`, an error and `COMMIT`, while another client drew. It got 40001 in place of its own error, though no one-message transaction should. So could each retry.

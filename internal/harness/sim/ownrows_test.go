@@ -89,6 +89,20 @@ func TestLargeUpdateThatStoresTheTimeWinsBesideSharers(t *testing.T) {
 	}, withSQL)
 }
 
+func TestStoppedSetvalGoesBackIntoAnotherSitesBlock(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, west *terminal) {
+		east.run("CREATE SEQUENCE ids CACHE 100")
+		east.does("SELECT max(nextval('ids')) FROM generate_series(1, 20)")
+		west.does("SELECT nextval('ids')")
+		west.does("SET statement_timeout = 2000")
+		east.does("BEGIN; "+lockSeat, 1, "UPDATE")
+		got := west.tries("SELECT setval('ids', 5); "+lockSeat, 1, "UPDATE")
+		east.does("ROLLBACK")
+		next := east.does("SELECT nextval('ids')")
+		s.expect(got == pgerr.QueryCanceled && next == "6", "the message is cancelled, and followed by 6: not %q and %s", got, next)
+	})
+}
+
 func TestSetvalOutlastsATimeoutOfItsMessage(t *testing.T) {
 	withSeats(t, func(s *stage, east, _, west *terminal) {
 		east.run("CREATE SEQUENCE ids")

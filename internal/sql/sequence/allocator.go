@@ -257,27 +257,37 @@ func (a *Allocator) Reached(source Source, claimed Progress) Progress {
 	return claimed
 }
 
-// Recall voids every node's blocks of a series, and leaves the series where it stands. So whoever draws after the commit, whose
-// timestamp it returns, must move the counter. What this node has left is given back, and the others' is a gap.
-func (a *Allocator) Recall(ctx context.Context, db txn.Database, source Source) (clock.Timestamp, error) {
+// Recall voids every node's blocks of a series, and leaves the series where it stands. What this node has left is given back, and the
+// others' is a gap. It returns a snapshot as of which no node has a block, or 0 if one has claimed a new one at once.
+func (a *Allocator) Recall(ctx context.Context, db txn.Database, source Source) (quiet clock.Timestamp, err error) {
 	unused := a.surrender(source)
 	session := db.NewSession()
 	defer session.Close()
-	_, err := session.Run(ctx, txn.Options{Upkeep: true}, nil, func(tx txn.Tx) ([]byte, bool, error) {
+	var at Progress
+	_, err = session.Run(ctx, txn.Options{Upkeep: true}, nil, func(tx txn.Tx) (_ []byte, _ bool, err error) {
 		c := newCounter(source.Series, tx, txn.Plain)
-		if err := c.GiveBack(source.Range, unused); err != nil {
-			return nil, false, err
+		if err = c.GiveBack(source.Range, unused); err == nil {
+			at, err = c.Progress(source.Range)
 		}
-		at, err := c.Progress(source.Range)
 		if err == nil {
 			err = c.Set(source.Range, at.Position)
 		}
 		if err == nil {
-			err = c.Flush(tx.Write)
+			source.Generation, err = c.generation.value, c.Flush(tx.Write)
 		}
 		return nil, err == nil, err
 	})
-	return session.Last().Commit, asGap(err)
+	if err != nil {
+		return 0, asGap(err)
+	}
+	err = db.Peek(ctx, func(tx txn.Tx) error {
+		now, generation, err := source.StateAt(tx)
+		if now == (Progress{Position: at.Position}) && generation == source.Generation {
+			quiet = tx.Snapshot()
+		}
+		return err
+	})
+	return quiet, err
 }
 
 // surrender gives up the node's values of a range, and returns those that are at the end of its latest claims.
