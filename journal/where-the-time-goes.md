@@ -86,3 +86,7 @@ At 60,000:
 - **The adjudicator moved eight times in ten minutes,** each time as slower than its neighbours, and each time to a colder table.
 
 So the order of work is: refuse less and let requests wait unread; make every simple transaction a call; keep the role where it is; and only then count microseconds.
+
+## With calls, flat programs and a window
+
+The question for the same machines: with those three, and one pace, is peak held? If not, what is full?
