@@ -12,6 +12,9 @@ A node is sluggish once it owes the price of a move, and until it has paid half 
 | light | 1 s, and a straggler owes it at once | as before: a move costs one round trip, and starts no scan that matters |
 | under `spread`, when busy | 0.5 s, likewise | as before |
 
+Under a heavy load starvation counts by its degree: nothing at five tenths of a second, and in full at ten. With a plain debt, the adjudicator of [nine busy machines](where-the-time-goes.md) still moved twice in ten minutes.
+Every finding there was of five to eight tenths starved, with no stall, and the role made its next holder look the same.
+
 **Options that lost.**
 - *1.5 s for the adjudicator and 20 s for other roles,* which a trial had. It made no change of role in 80 s where there had been 15. But a slow voter may be the one to which another site's entries come first, and `TestRolesLeaveASlowMachine` wants it gone in 3 s. One price is also less to know.
 - *A free first move,* which would have kept the old limit of a second. A first bad second cannot be told from the start of a lasting one, so that is the old rule again.

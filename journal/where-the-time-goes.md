@@ -90,3 +90,72 @@ So the order of work is: refuse less and let requests wait unread; make every si
 ## With calls, flat programs and a window
 
 The question for the same machines: with those three, and one pace, is peak held? If not, what is full?
+
+Both runs are of 8b35d58f, on other machines than the first two, and passed their audits. The cards loaded in 121 s.
+
+| offered | committed | a request: p50, p99 at east | against the limit | µs a commit |
+| --- | --- | --- | --- | --- |
+| 150,000 a second for 90 s | **50,700, and 58% failed** | over 30 s | | 196 |
+| 60,000 for 60 s | 59,900, none failed; **not held**, by central's p99 of 313 | 129 and 289 ms | 1.8 times | 148 |
+
+At 150,000 a second:
+
+| % of its cores | computing | sending | for the disk | other programs | stolen | waiting for the disk | idle | threads that wait for a core | MB written a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 16 | 11 | 2 | 43 | 2 | 1 | 25 | 1.2 | 36 |
+| east-2 | 13 | 11 | 2 | 44 | 1 | 1 | 28 | 1.2 | 35 |
+| east-3 | 15 | 11 | 3 | 42 | 3 | 1 | 25 | 1.4 | 40 |
+| central-1 | 40 | 6 | 2 | 31 | 4 | 1 | 16 | 1.9 | 34 |
+| central-2 | 15 | 11 | 2 | 41 | 2 | 1 | 28 | 1.6 | 34 |
+| central-3 | 14 | 10 | 2 | 39 | 1 | 1 | 33 | 1.1 | 34 |
+| west-1 | 13 | 9 | 2 | 42 | 2 | 1 | 31 | 1.1 | 36 |
+| west-2 | 12 | 7 | 2 | 35 | 6 | 1 | 37 | 0.9 | 34 |
+| west-3 | 11 | 7 | 2 | 37 | 4 | 1 | 38 | 0.8 | 34 |
+
+| node | commits a second | refused | decided | misses | a commit: p50, p99 in ms | a sync | the frontier trails by: p50, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 6240 | 27711 | 0 | 46 | 193, 603 | 1.4, 14.0 | 77, 126 |
+| east-2 | 5336 | 35411 | 0 | 0 | 182, 486 | 1.2, 11.8 | 75, 178 |
+| east-3 | 5395 | 22736 | 0 | 0 | 220, 890 | 2.0, 15.9 | 80, 135 |
+| central-1 | 9852 | 2968 | 55542 | 24114 | 284, 692 | 2.8, 24.2 | 119, 159 |
+| central-2 | 3451 | 28709 | 0 | 60 | 192, 658 | 1.8, 15.8 | 111, 157 |
+| central-3 | 5148 | 29954 | 0 | 60 | 186, 453 | 1.4, 13.3 | 114, 161 |
+| west-1 | 5984 | 15762 | 0 | 0 | 221, 455 | 1.9, 15.1 | 95, 134 |
+| west-2 | 7262 | 11316 | 0 | 0 | 224, 452 | 2.2, 16.3 | 97, 141 |
+| west-3 | 6836 | 14256 | 0 | 0 | 217, 438 | 1.7, 11.3 | 92, 124 |
+
+180 µs a commit: loop 33.4, client_write 28.2, adjudicator 15.9, client_read 14.9, scheduler 10.2, send 8.4, receive 8.4, other 8.2, store_read 8.0, heirs 5.6, store_merge 5.0, sessions 4.4, voters 4.4, store_write 3.7, gateway 3.6, frontier 3.5, collector 3.4, spinning 3.0, reactor 2.6, control 2.3, apply 1.3, verify 0.6, monitor 0.6, feeds 0.3
+
+At 60,000:
+
+| % of its cores | computing | sending | for the disk | other programs | stolen | waiting for the disk | idle | threads that wait for a core | MB written a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 17 | 7 | 3 | 31 | 2 | 1 | 36 | 0.9 | 40 |
+| east-2 | 22 | 6 | 2 | 30 | 1 | 1 | 34 | 1.0 | 42 |
+| east-3 | 12 | 6 | 3 | 32 | 0 | 1 | 43 | 0.5 | 42 |
+| central-1 | 17 | 8 | 3 | 28 | 10 | 2 | 30 | 1.2 | 40 |
+| central-2 | 15 | 7 | 3 | 28 | 2 | 1 | 42 | 0.8 | 41 |
+| central-3 | 40 | 5 | 2 | 31 | 3 | 0 | 17 | 1.7 | 43 |
+| west-1 | 9 | 4 | 3 | 27 | 0 | 1 | 52 | 0.2 | 47 |
+| west-2 | 10 | 4 | 2 | 26 | 2 | 1 | 52 | 0.3 | 40 |
+| west-3 | 7 | 4 | 2 | 25 | 0 | 1 | 58 | 0.2 | 38 |
+
+| node | commits a second | refused | decided | misses | a commit: p50, p99 in ms | a sync | the frontier trails by: p50, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 9773 | 0 | 0 | 22 | 118, 236 | 1.5, 13.0 | 63, 108 |
+| east-2 | 9918 | 0 | 0 | 23 | 117, 219 | 1.4, 13.3 | 62, 100 |
+| east-3 | 9925 | 0 | 0 | 0 | 117, 225 | 1.5, 7.8 | 63, 105 |
+| central-1 | 7482 | 6 | 0 | 32 | 121, 236 | 2.4, 15.1 | 100, 159 |
+| central-2 | 7880 | 0 | 0 | 31 | 117, 225 | 1.2, 7.4 | 96, 129 |
+| central-3 | 7661 | 0 | 65985 | 28633 | 119, 222 | 1.3, 11.5 | 102, 130 |
+| west-1 | 4412 | 0 | 0 | 0 | 146, 248 | 0.8, 4.8 | 74, 115 |
+| west-2 | 4327 | 0 | 0 | 0 | 147, 261 | 1.2, 7.0 | 76, 130 |
+| west-3 | 4441 | 0 | 0 | 0 | 145, 247 | 0.7, 3.6 | 76, 97 |
+
+137 µs a commit: adjudicator 16.6, store_read 11.3, loop 10.3, send 10.3, scheduler 9.8, receive 8.4, other 8.1, heirs 7.4, client_write 6.9, client_read 5.6, collector 5.5, store_merge 5.2, voters 5.2, store_write 3.7, sessions 3.6, frontier 3.6, verify 3.3, spinning 2.7, reactor 2.5, gateway 2.5, control 2.1, apply 1.4, monitor 0.5, feeds 0.3
+
+**What it shows.**
+- **One machine is last, by more work: the adjudicator's.** Before any refusal it decided 66,000 a second. Its table of rows held 34 of the 60 million cards, and each new entry displaced one, so 43% of calls missed.
+  Its own store answered many of those, and its threads woke and spun on cores that were not idle.
+- **Refusals still multiplied,** to 190,000 a second, and took 60% of the gateways' CPU.
+- The adjudicator moved twice, each time for being [a little short of processors](debt.md).

@@ -16,12 +16,9 @@ type debt struct {
 	sluggish bool
 }
 
-func (d *debt) note(slow bool, passed, price time.Duration) {
-	if slow {
-		d.owed = min(d.owed+passed, price)
-	} else {
-		d.owed = max(d.owed-passed/2, 0)
-	}
+// note takes the time that has passed, and how much of it the node was slow for.
+func (d *debt) note(slow, passed, price time.Duration) {
+	d.owed = min(max(d.owed+slow-(passed-slow)/2, 0), price)
 	d.sluggish = d.owed >= price || d.sluggish && d.owed > price/2
 }
 
@@ -37,12 +34,18 @@ func (p *placement) findSluggish(view *cluster.View, passed, now time.Duration) 
 	price := p.priceOfMove(now)
 	for i := range view.Peers {
 		suspect, accusers := &view.Peers[i], accused[view.Peers[i].Node]
-		debt, straggling := &p.detector.peer(suspect.Node).debt, straggles(view, suspect)
-		if straggling && price < priceOfLoadedMove {
-			debt.owed = price // The stalls that made it a straggler have already cost more than so cheap a move.
+		debt, slow := &p.detector.peer(suspect.Node).debt, time.Duration(0)
+		switch stalling, starving := keepsStalling(view, suspect), starves(view, suspect); {
+		case (stalling || starving) && price < priceOfLoadedMove:
+			debt.owed, slow = price, passed // What made it a straggler has already cost more than so cheap a move.
+		case stalling, accusers >= 2, accusers == 1 && p.detector.partner(suspect.Node) != "":
+			slow = passed
+		case starving:
+			// The busiest machine of a site is short of processors for half of the time, and its successor would be too.
+			slow = passed * time.Duration(suspect.Status.Starvation-stragglerStalls) / (recentPeriods - stragglerStalls)
 		}
 		was := debt.sluggish
-		debt.note(straggling || accusers >= 2 || accusers == 1 && p.detector.partner(suspect.Node) != "", passed, price)
+		debt.note(slow, passed, price)
 		if suspect.Sluggish = debt.sluggish; debt.sluggish && !was && suspect == view.Self() {
 			p.env.Logger().Info("this node is slower than its neighbours",
 				"tenths_stalled", suspect.Status.Stalls, "tenths_starved", suspect.Status.Starvation, "accusers", accusers)

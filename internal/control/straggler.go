@@ -70,17 +70,16 @@ func (d *failureDetector) ownStalls(now time.Duration) (stalled, hiccuped int) {
 	return d.stalls.stalled.recent(), bits.OnesCount64(d.stalls.hiccuped.marks)
 }
 
-// straggles reports whether a node keeps stalling or is starved of processors, while at least half of its neighbours are far from that.
-func straggles(view *cluster.View, suspect *cluster.Peer) bool {
+// keepsStalling reports whether a node does, while at least half of its neighbours are far from that.
+func keepsStalling(view *cluster.View, suspect *cluster.Peer) bool {
 	steady := func(s *cluster.Status) bool { return s.Stalls <= 1 && s.Hiccups <= calmHiccups }
+	return suspect.Alive && suspect.Status.Stalls >= stragglerStalls && hasCalmNeighbours(view, suspect, steady)
+}
+
+// starves is the same for a lack of processors.
+func starves(view *cluster.View, suspect *cluster.Peer) bool {
 	served := func(s *cluster.Status) bool { return s.Plenty >= stragglerStalls && s.Starvation == 0 }
-	switch {
-	case !suspect.Alive:
-		return false
-	case suspect.Status.Starvation >= stragglerStalls && hasCalmNeighbours(view, suspect, served):
-		return true
-	}
-	return suspect.Status.Stalls >= stragglerStalls && hasCalmNeighbours(view, suspect, steady)
+	return suspect.Alive && suspect.Status.Starvation >= stragglerStalls && hasCalmNeighbours(view, suspect, served)
 }
 
 func hasCalmNeighbours(view *cluster.View, suspect *cluster.Peer, isCalm func(*cluster.Status) bool) bool {

@@ -30,7 +30,7 @@ func TestStragglerNeedsCalmNeighbours(t *testing.T) {
 		{"the others are just under the threshold", 46 * ms, 44 * ms, 44 * ms, false},
 	} {
 		view := &cluster.View{Peers: []cluster.Peer{runsEvery("a", c.own), runsEvery("b", c.second), runsEvery("c", c.third)}}
-		if got := straggles(view, &view.Peers[0]); got != c.want {
+		if got := keepsStalling(view, &view.Peers[0]); got != c.want {
 			t.Errorf("%s, and it straggles: %t", c.why, got)
 		}
 	}

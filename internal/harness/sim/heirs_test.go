@@ -152,6 +152,21 @@ func TestStarvedOrStutteringNodeLosesItsRolesUnderLoad(t *testing.T) {
 	}
 }
 
+// Its role makes it the busiest of its site, so any other would fare the same.
+func TestAdjudicatorThatIsOftenShortOfProcessorsKeepsItsRole(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		busiest, revision := s.adjudicator(), s.record.epoch().Revision
+		for range 20 {
+			heal := s.starve(busiest)
+			s.runFor(250 * ms)
+			heal()
+			s.runFor(250 * ms)
+		}
+		s.expect(s.record.epoch().Revision == revision, "no role has moved")
+	}, fourNodes, heavyLoad, coarse)
+}
+
 func TestBadSecondMovesNoRoleUnderLoad(t *testing.T) {
 	t.Parallel()
 	for kind, slow := range []func(*stage, *machine) func(){(*stage).starve, (*stage).haltingly} {
