@@ -87,7 +87,7 @@ func labFlags(f *pflag.FlagSet, o *lab.Options) {
 	f.DurationVar(&c.RepairAfter, "repair-after", c.RepairAfter, "how long a node may be away before others take over its data")
 	f.DurationVar(&c.HistoryAge, "history-age", c.HistoryAge, "how long history is kept for the change feed")
 	f.IntVar(&c.HistoryMiB, "history-mib", c.HistoryMiB, "how much history a node keeps")
-	f.IntVar(&c.RowMemoryMiB, "row-memory-mib", c.RowMemoryMiB, "the most memory for an adjudicator's table of rows; 0 is an eighth of the machine's")
+	f.IntVar(&c.RowMemoryMiB, "row-memory-mib", c.RowMemoryMiB, "the most memory for an adjudicator's table of rows; 0 is up to a quarter of the machine's")
 	f.IntVar(&c.CacheMiB, "cache-mib", c.CacheMiB, "the size of each node's block cache")
 }
 

@@ -113,6 +113,9 @@ func (a *Adjudicator) readForRows(read *store.Read, done func()) {
 			done()
 		}
 	}
+	if logs := a.board.View.Load().Epoch.Logs; len(logs) == 1 {
+		read.Spare = logs[0].Adjudicator().Node
+	}
 	r.readAt = max(r.readAt, read.At)
 	a.stores.Start(read)
 }

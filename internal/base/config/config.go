@@ -40,7 +40,7 @@ type Cluster struct {
 	NameAge time.Duration `toml:"name_age"`
 	// CacheMiB is the size of each node's caches of stored blocks, rows and keys. 0 follows the machine's memory.
 	CacheMiB int `toml:"cache_mib"`
-	// RowMemoryMiB bounds the table of rows of a node that adjudicates or stands by for that. 0 is an eighth of the machine's memory.
+	// RowMemoryMiB bounds the table of rows of a node that adjudicates or stands by for that. 0 is up to a quarter of the machine's memory.
 	RowMemoryMiB int `toml:"row_memory_mib"`
 
 	// Nodes found the cluster, in exactly three sites. Later members are added by command.

@@ -132,7 +132,7 @@ func (c Cluster) Validate() error {
 		checkCount("cache_mib", c.CacheMiB)
 	}
 	if most := 512 << 10; c.RowMemoryMiB < 0 || c.RowMemoryMiB > most {
-		bad("row_memory_mib is %d; give at most %d, or 0 for an eighth of the machine's memory", c.RowMemoryMiB, most)
+		bad("row_memory_mib is %d; give at most %d, or 0 for up to a quarter of the machine's memory", c.RowMemoryMiB, most)
 	}
 
 	names, addresses := map[string]bool{}, map[string]string{}

@@ -31,11 +31,14 @@ var heapLimit atomic.Int64
 func LimitHeap() {
 	collectAt := debug.SetMemoryLimit(-1)
 	if collectAt == math.MaxInt64 {
-		collectAt = min(defaultHeapLimit/4*5, MachineMemory()/4*3)
+		collectAt = HeapCeiling(MachineMemory())
 		debug.SetMemoryLimit(collectAt)
 	}
 	heapLimit.Store(collectAt / 5 * 4)
 }
+
+// HeapCeiling returns the most that the heap takes by default on a machine of so many bytes, with its garbage.
+func HeapCeiling(machine int64) int64 { return min(defaultHeapLimit/4*5, machine/4*3) }
 
 // LiveHeap returns how many bytes the last collection found in use.
 func LiveHeap() int { return metric("/gc/heap/live:bytes") }

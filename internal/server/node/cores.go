@@ -152,7 +152,7 @@ func (c *Cores) close() error {
 	return c.engine.Close()
 }
 
-// rowMemory returns the most that the table of rows may take. Only three nodes have one at a time, so the default also suits a lab.
+// rowMemory returns the most that the table of rows may take. It takes only what it fills, so the default also suits a lab.
 func rowMemory(settings config.Cluster) int {
 	if settings.RowMemoryMiB > 0 {
 		return settings.RowMemoryMiB << 20
@@ -162,5 +162,5 @@ func rowMemory(settings config.Cluster) int {
 	if machine == math.MaxInt64 {
 		machine = unknownMachine
 	}
-	return int(machine / 8)
+	return int(min(machine/4, machine-machine/16-governor.HeapCeiling(machine))) // The system keeps a sixteenth, however full both are.
 }

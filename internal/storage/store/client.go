@@ -35,7 +35,9 @@ var (
 
 // Read is a request for some keys, or else for a page of a scan, from whichever stores have them.
 type Read struct {
-	At clock.Timestamp
+	// Spare names a node that is not to be asked for what another of its site can give as well.
+	Spare cluster.NodeID
+	At    clock.Timestamp
 	// Rows name the keys, and get their versions and values.
 	Rows []recent.Row
 	Scan *Scan
@@ -171,7 +173,7 @@ func (c *Client) route(view *cluster.View, p piece) {
 }
 
 func (c *Client) routeKey(view *cluster.View, p piece) {
-	peer := holder(c.board, view, p.read.Rows[p.row].Key.Bucket(), p.read.At, p.tried, c.Late())
+	peer := c.holderFor(view, p.read.Rows[p.row].Key.Bucket(), &p)
 	if peer == nil {
 		c.stall(p)
 		return

@@ -58,3 +58,24 @@ func TestNothingIsSentToAStoreOnceItIsLate(t *testing.T) {
 		t.Errorf("%q is late, and the key went to %s; want east-2, and east-3", client.Late(), client.sent[0].to)
 	}
 }
+
+func TestNodeIsSparedOnlyForAnotherOfItsSiteThatIsWell(t *testing.T) {
+	const self, other = "east-1", "east-2"
+	for name, c := range map[string]struct {
+		change func(other *cluster.Peer)
+		want   cluster.NodeID
+	}{
+		"the other is well":            {func(*cluster.Peer) {}, other},
+		"the other is lost":            {func(p *cluster.Peer) { p.Alive = false }, self},
+		"the other is quiet":           {func(p *cluster.Peer) { p.Quiet = true }, self},
+		"the other is ending a replay": {func(p *cluster.Peer) { p.Status.Ready = false }, self},
+		"the other is at another site": {func(p *cluster.Peer) { p.Site = "west" }, self},
+	} {
+		peers := []cluster.Peer{eastern(self, keys.All, keys.Set{}), eastern(other, keys.All, keys.All)}
+		c.change(&peers[1])
+		client := &Client{board: cluster.NewBoard(peers[0].Process, nil)}
+		if got := client.holderFor(&cluster.View{Peers: peers}, 0, &piece{read: &Read{Spare: self}}); got.Node != c.want {
+			t.Errorf("%s: %s is read, want %s", name, got.Node, c.want)
+		}
+	}
+}

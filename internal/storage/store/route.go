@@ -39,6 +39,20 @@ func holder(board *cluster.Board, view *cluster.View, bucket keys.Bucket, at clo
 	return cmp.Or(second, fallback, damaged)
 }
 
+// holderFor is holder for a piece of a read, which may have a node to spare.
+func (c *Client) holderFor(view *cluster.View, bucket keys.Bucket, p *piece) *cluster.Peer {
+	at, late := p.read.At, c.Late()
+	peer := holder(c.board, view, bucket, at, p.tried, late)
+	if peer == nil || peer.Node != p.read.Spare || len(p.tried) > 0 {
+		return peer
+	}
+	other := holder(c.board, view, bucket, at, []cluster.NodeID{peer.Node}, late)
+	if other == nil || other.Site != peer.Site || other.Node == late || !other.Status.Ready || other.Status.Store.Salvage.Has(bucket) || !prompt(c.board, other, at) {
+		return peer
+	}
+	return other
+}
+
 func prompt(board *cluster.Board, peer *cluster.Peer, at clock.Timestamp) bool {
 	frontier := peer.Status.Store.Frontier
 	if peer.Process == board.Self {
@@ -62,7 +76,7 @@ func (c *Client) scanHolder(view *cluster.View, bucket keys.Bucket, p *piece) *c
 			return peer
 		}
 	}
-	if peer := holder(c.board, view, bucket, p.read.At, p.tried, c.Late()); peer == nil || peer.Site == view.Self().Site {
+	if peer := c.holderFor(view, bucket, p); peer == nil || peer.Site == view.Self().Site {
 		return peer
 	} else if late := c.probedStore(c.Late()); late != nil && late.usual > verySlowAnswer && (!p.read.Scan.Long() || p.read.Filter != nil) {
 		return peer
