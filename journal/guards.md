@@ -15,3 +15,52 @@ In production the pointer is nil, so a question costs one comparison.
 | a field for each in its own core's configuration, as `Gateway.Placement` and `Threads.Always` were | a new shortcut needs a line in the simulator, the lab and the flags, and gets none |
 | a setting in the cluster file | operators would find it, and it would have to be supported |
 | a package variable | the simulator runs many nodes and seeds in one process |
+
+The first 4,000 seeds with drawn shortcuts, typed programs and a plain model were all clean.
+
+## Reaching the ways
+
+Counting showed how little the loop was tested. In 1,000 seeds of SQL, 1,878 requests took a shortcut, each in a batch of its own.
+A connection drew from twenty statements and often changed a setting, so it hardly ever repeated itself.
+
+| 150 default seeds | writes in the loop | reads in the loop | batches of several clients |
+| --- | --- | --- | --- |
+| one batch for each process, and clients that repeat a few statements in two seeds of five | 549 | 2 | 13 |
+| also 15 clients that pause for 20 ms, and a read by key in each application | 523 | 207 | 75 |
+| the 40 seeds of SQL that `TestSeeds` now adds | 1,419 | 574 | 91 |
+
+Such seeds have more rows. One in 1,500 (20575 with `--sql`, on the commit before 20673ce6) missed the 30 s for recovery, and is not mended.
+Its store had many scattered rows outvoted, twice, and a rebuild asks another site for one outvoted range of a bucket at a time: 14.5 s each time.
+Another (111079 with `--sql`, at 729e1874) still had memory reserved after the 30 s. That was no leak, but an audit whose snapshot was older than its site's rebuilt store, and which got each row from another site.
+
+## Spot checks
+
+`verify` compares copies, and a stale row that has been written on is the same in all. So a gateway runs a sample of its commits again (`txn/spotcheck.go`).
+
+| choice | why |
+| --- | --- |
+| at the gateway, not the adjudicator | that is the one thread which does not scale, and its memory is what is in doubt |
+| as a rerun whose source is the stores | a rerun cannot lock, notify or draw outside its result, so a check cannot change anything |
+| the rows are read back from the stores at the commit's timestamp | a gateway gets its commits without their writes. This needs no new message, and checks the stores too |
+| the usual plans, run by closures in a second engine | with all of SQL's shortcuts off a plan may meet rows in another order, and `LIMIT 1` would raise a false alarm |
+| the existing message `Outvoted` drops the tables | it works in every format |
+
+**Cost.** On a lab of six nodes at 700 commits a second, all checked, profiles gave the checker 2.94 s for 15,066 checks. That is 195 µs each with cold caches, or 0.2 µs a commit at one in 1,000.
+The other nodes' share of its reads is not in that figure. The order of an entry takes 0.13 µs a commit (`BenchmarkCheckOrder`, on a busy machine).
+
+**What went wrong.**
+- The first version left out every transaction that used a sequence. With the bug of 0.1.0 planted (`fetched-row-outlives-a-cut-unasserted`), the lab lost writes and no spot check said so: its payments have a serial id.
+  A call draws from a counter that is a row, so it repeats exactly. With those let in, the same run had 7 failed spot checks, and none without the bug.
+- Letting them in first raised 36 false alarms on a lab, and 5 in 240 seeds. A failed transaction writes its counter, and its commit still says that it wrote nothing. Only users' rows are compared now.
+- `random()` stays out, though a program carries its seed. Nothing promises that a fast way draws as often as the closures do.
+
+After that, 1,225 seeds of SQL made 71,129 spot checks with no alarm, and left out 20,047.
+
+## Not built
+
+A checksum in each write of the value that it replaces. It would check every write whose row an heir has, where spot checks see one commit in 1,000. It needs a new layout of a write, and has not been measured.
+
+## CI
+
+`.ci/postgres` ran every test of its packages, and so all of `test/e2e` a second time, beside the first. `tests()` ran every short test twice. Both now run each test once.
+No more runs side by side than before: an earlier try at that made the one disk so slow that `TestRunbook` failed.
