@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-	"unsafe"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
@@ -42,14 +41,17 @@ type Call struct {
 	Done             func()
 }
 
+// CallStages counts those of Caller.PrefetchCall.
+const CallStages = 2
+
 // Caller is the part of a Session that makes calls. None of its methods waits.
 type Caller interface {
 	// Template returns that of the last Run, if the node keeps one.
 	Template() *Template
 	// NoteRead follows a ReadOnly transaction that was Simple. It returns the Template for others like it, or nil if those are no calls.
 	NoteRead(template []byte, answerBytes int) *Template
-	// PrefetchCall asks the processor for the memory that a call is about to need.
-	PrefetchCall()
+	// PrefetchCall asks the processor for the memory that a call is about to need. Each of CallStages follows what the last has brought.
+	PrefetchCall(stage int)
 	// StartCall begins a transaction, if it is to be a call. One of a Template from NoteRead is resumed by Begin.
 	// If it has started, Call.Done follows. Otherwise it has left no trace, and is for an ordinary Run.
 	StartCall(Batch, *Call) (started bool)
@@ -132,6 +134,9 @@ func (b *batch) Deliver() int {
 	b.delivering, b.settled, b.woken = b.settled, b.delivering[:0], false
 	b.mu.Unlock()
 	for _, c := range b.delivering {
+		prefetch.Line(c)
+	}
+	for _, c := range b.delivering {
 		if s := c.session; !c.sent && s.entrant.decision == admission.Admit && b.g.trouble(true) == "" && b.g.takesCalls(s.template) {
 			b.send(s)
 		} else {
@@ -160,24 +165,32 @@ func (c *batchedCall) Unpark() {
 func (s *session) Template() *Template { return s.template }
 
 // PrefetchCall implements Caller.
-func (s *session) PrefetchCall() {
-	prefetch.Line(s)
-	prefetch.Line(&s.arrived)
-	prefetch.Whole(&s.admitted)
-	prefetch.Whole(&s.entrant)
-	prefetch.Line(&s.last)
-	prefetch.Line(&s.place.tries)
-	prefetch.Line(&s.aside.tries)
-	prefetch.Whole(&s.batched)
-	prefetch.Whole(s.submitting)
-	prefetch.Whole(unsafe.SliceData(s.programBuffer))
+func (s *session) PrefetchCall(stage int) {
+	if stage == 0 {
+		prefetch.Whole(&s.calling)
+		return
+	}
+	s.submitting.prefetch()
+	prefetch.Slice(s.programBuffer)
+}
+
+// becomeCaller reports whether the session's transactions may be calls of a batch, until it runs another.
+func (s *session) becomeCaller() bool {
+	if s.place.tries > 0 || s.aside.tries > 0 {
+		return false // A client that has conflicted has a place in line to keep or to lose.
+	}
+	if s.submitting == nil {
+		s.submitting = new(submitCall)
+	}
+	*s.submitting = submitCall{Request: adjudicator.Request{Ticket: s.id, Accesses: s.submitting.Accesses[:0]}}
+	s.onlyCalled = true
+	return true
 }
 
 // StartCall implements Caller.
 func (s *session) StartCall(in Batch, c *Call) (started bool) {
 	b, g, t, now := in.(*batch), s.g, c.Template, s.g.env.Now()
-	// A client that has conflicted has a place in line to keep or to lose.
-	if s.place.tries > 0 || s.aside.tries > 0 || g.trouble(true) != "" {
+	if !s.onlyCalled && !s.becomeCaller() || g.trouble(true) != "" {
 		return false
 	}
 	if !t.choosesCall(g.board.Shortcuts, now) {
@@ -188,13 +201,9 @@ func (s *session) StartCall(in Batch, c *Call) (started bool) {
 		return false
 	}
 	s.template, s.arrived, s.batched = t, now, batchedCall{batch: b, session: s, done: c.Done}
-	if s.submitting == nil {
-		s.submitting = new(submitCall)
-	}
 	s.programBuffer = append(BeginArguments(poison.Reuse(s.programBuffer), ""), c.Arguments...)
 	call := s.submitting
-	*call = submitCall{
-		Request:  adjudicator.Request{Ticket: s.id, Accesses: call.Accesses[:0]},
+	call.record = record{
 		template: t.wire, arguments: s.programBuffer, onlyReads: t.onlyReads, size: len(s.programBuffer),
 		parker: &s.batched, deadline: now + waitTimeout, due: now + waitTimeout,
 		lockedCommit: lockedCommit{ctx: c.Context, lockDeadline: now + lockLimit(c.LockTimeout, 0)},

@@ -60,6 +60,14 @@ func (s *session) payForCalledName(commit *commitlog.Commit) {
 // isCall reports whether the request is a call.
 func (call *submitCall) isCall() bool { return call.template != nil }
 
+// program returns the request's. A call has none, and its memory is left alone.
+func (call *submitCall) program() []byte {
+	if call.isCall() {
+		return nil
+	}
+	return call.Program
+}
+
 // appendCall writes a request that is a call.
 func (call *submitCall) appendCall(e *adjudicator.CallEncoder, out *wire.Codec, carried bool) {
 	e.Append(out, &adjudicator.Call{

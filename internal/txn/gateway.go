@@ -172,7 +172,7 @@ func (g *Gateway) newSession() *session {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.lastSession++
-	s := &session{g: g, parker: g.newParker(), id: g.lastSession, arrived: g.env.Now()}
+	s := &session{calling: calling{g: g, id: g.lastSession, arrived: g.env.Now()}, parker: g.newParker()}
 	s.noteRole()
 	g.sessions[s.id] = s
 	return s

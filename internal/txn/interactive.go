@@ -35,6 +35,7 @@ var errConflict = &pgerr.Error{
 
 // Begin implements Session.
 func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
+	s.onlyCalled = false
 	s.open.Rollback()
 	s.takePlace(!opts.ReadOnly)
 	if s.ctx = ctx; !opts.Continues && !opts.Resumes {

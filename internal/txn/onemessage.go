@@ -52,6 +52,7 @@ func (s *session) Run(ctx context.Context, opts Options, program []byte, attempt
 }
 
 func (s *session) run(ctx context.Context, opts Options, program []byte, attempt Attempt) ([]byte, error) {
+	s.onlyCalled = false
 	s.open.Rollback()
 	s.takePlace(false)
 	s.ctx, s.opts, s.oneMessage, s.fresh, s.place.floor = ctx, opts, true, opts.Since != 0, opts.Since

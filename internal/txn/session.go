@@ -15,9 +15,8 @@ import (
 // session implements Session. It runs on its client's goroutine, and blocks in calls to the gateway's core. It has what
 // outlasts a transaction, and what the two kinds of transaction share: a snapshot, an attempt and a deadline.
 type session struct {
-	g      *Gateway
+	calling
 	parker Parker
-	id     uint64
 	// pin is the open snapshot, or 0, and checkPin the newer one that a long check reads. The core reads them.
 	pin, checkPin atomic.Int64
 	// pinnedBy is the role of that snapshot, and payer the one that the attempt's memory counts against.
@@ -25,14 +24,12 @@ type session struct {
 	payer    string
 
 	ctx context.Context
-	// arrived is when the statement began, and waited how long it has made no progress since.
-	arrived, waited time.Duration
+	// waited is how long the statement has made no progress.
+	waited time.Duration
 	// briefWaits is the time of its waits in other Sessions that have passed for progress.
 	briefWaits time.Duration
 
 	attempt
-	admitted
-	entrant    entrant
 	prefetcher prefetcher
 	// borrowed is nil until the transaction has had a row from another site.
 	borrowed *borrowed
@@ -49,24 +46,38 @@ type session struct {
 	began, took time.Duration
 	// sentBack is when a one-message transaction last had to be tried again here, or 0.
 	sentBack time.Duration
-	last     Summary
 
 	// aside is the place of a client that has run something else between two tries.
 	place, aside place
 	locks        lockClient
-	// reading and submitting are used again, unless a call is abandoned.
-	reading    *readCall
-	submitting *submitCall
+	// reading is used again, unless a call is abandoned.
+	reading *readCall
 	// lastRead is the cost of the last read that was Simple.
 	lastRead cost
 	held     heldBack
-	// programBuffer is for wrapped, and for a call's arguments.
-	programBuffer []byte
-	// template is that of the last one-message transaction, or nil.
-	template *Template
 	// toAttempt is a template for which StartCall has chosen an attempt, and so has left that to the next Run.
 	toAttempt *Template
-	batched   batchedCall
+}
+
+// calling is all of a session that a call of a batch touches. It is in one piece, since each line of it is a cache miss.
+type calling struct {
+	batched batchedCall
+	g       *Gateway
+	id      uint64
+	// arrived is when the statement began.
+	arrived time.Duration
+	// template is that of the last one-message transaction, or nil.
+	template *Template
+	// submitting is used again for each request.
+	submitting *submitCall
+	// programBuffer is for wrapped, and for a call's arguments.
+	programBuffer []byte
+	// onlyCalled says that there have been only calls of a batch since the session was found fit for them. So it has no place in a
+	// line for rows, and submitting has nothing but a call's fields.
+	onlyCalled bool
+	entrant    entrant
+	admitted
+	last Summary
 }
 
 // SetContext implements Open.

@@ -221,7 +221,7 @@ func (st *stage) send(pieces []adjudicator.Access, size int) error {
 	if err := st.checkUnwritten(doubtful, checked); err != nil {
 		return err
 	}
-	call := &submitCall{parker: st.g.newParker(), size: size, maxLag: st.opts.MaxLag, Request: adjudicator.Request{
+	call := &submitCall{record: record{parker: st.g.newParker(), size: size, maxLag: st.opts.MaxLag}, Request: adjudicator.Request{
 		Ticket: st.id, Age: st.place.age, Checked: checked, DrewAt: st.drewAt, Accesses: pieces, Announced: st.announced,
 	}}
 	st.sent = append(st.sent, call)

@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
@@ -10,6 +11,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/frontier"
 	"tidewater/internal/transport"
@@ -51,14 +53,23 @@ type coordinator struct {
 	log   cluster.LogID
 }
 
+// A submitCall is a request from its submission to its fate. Its record, and the first fields of its Request, are all that a call needs.
 type submitCall struct {
+	record
 	adjudicator.Request
+	submission
+}
+
+// record is what the core follows a request by. A node has thousands, which have left the processor's cache by the time of their answers.
+type record struct {
 	// template and arguments are set if it is a call.
 	template  *adjudicator.Template
 	arguments []byte
+	parker    Parker
 	// onlyReads says that the call can write nothing, and so may be given up at any time.
 	onlyReads bool
-	parker    Parker
+	// sent is false if it is waiting for the frontier to reach the newest epoch.
+	sent bool
 	// The coordinator is the owner of bucket, unless the request needs the wait queue, which is atHome.
 	atHome                           bool
 	bucket                           keys.Bucket
@@ -67,10 +78,6 @@ type submitCall struct {
 	submitted, deadline, due, maxLag time.Duration
 	// lineEnd, if not 0, is when it stops waiting for others' turns.
 	lineEnd time.Duration
-	// sent is false if it is waiting for the frontier to reach the newest epoch.
-	sent bool
-
-	submission
 	lockedCommit
 	// aheadUntil, if not 0, is that of the last copy that was sent ahead.
 	aheadUntil clock.Timestamp
@@ -79,6 +86,13 @@ type submitCall struct {
 	commit  *commitlog.Commit
 	verdict adjudicator.Verdict
 	err     error
+}
+
+// prefetch asks for what a call needs of it.
+func (call *submitCall) prefetch() {
+	if call != nil {
+		prefetch.First(call, unsafe.Offsetof(call.Request)+unsafe.Offsetof(call.Request.ClockRead))
+	}
 }
 
 type voidedCall struct {
@@ -199,12 +213,13 @@ func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
 
 func (g *Gateway) advance(m *frontier.Advance) {
 	commits := len(m.Outcomes)
+	g.prefetchSettled(m.Outcomes)
 	for _, commit := range m.Outcomes {
 		if floor, isAnswer := adjudicator.FloorIn(commit, m.Epoch); isAnswer {
 			g.receiveFloor(&floor)
 			commits--
 		} else if call := g.take(commit.Request); call != nil {
-			g.consider(commit, call.template, call.arguments, call.Program)
+			g.consider(commit, call.template, call.arguments, call.program())
 			call.commit, call.verdict = commit, adjudicator.Verdict{}
 			call.parker.Unpark()
 		}
@@ -221,6 +236,20 @@ func (g *Gateway) advance(m *frontier.Advance) {
 		g.notePace(g.env.Now())
 	}
 	g.releaseVerdicts(m.Frontier)
+}
+
+// prefetchSettled asks for the records of some commits, and then for what those lead to, so that their cache misses overlap.
+func (g *Gateway) prefetchSettled(commits []*commitlog.Commit) {
+	for _, commit := range commits {
+		g.find(commit.Request).prefetch()
+	}
+	for _, commit := range commits {
+		if call := g.find(commit.Request); call != nil {
+			if batched, is := call.parker.(*batchedCall); is {
+				prefetch.Line(batched)
+			}
+		}
+	}
 }
 
 // voidEarlier settles the requests of epochs that the frontier has left behind.

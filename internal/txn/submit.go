@@ -32,8 +32,9 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		s.place.age = s.at
 	}
 	call := s.submitting
+	s.onlyCalled = false
 	s.took = s.g.env.Now() - s.began
-	*call = submitCall{submission: submission{checkedAt: isolation}, atHome: s.triesLocks || s.runner.needsHome, Request: adjudicator.Request{
+	*call = submitCall{submission: submission{checkedAt: isolation}, record: record{atHome: s.triesLocks || s.runner.needsHome}, Request: adjudicator.Request{
 		Ticket: s.id, Age: s.place.age, Checked: s.at, Accesses: slices.Grow(call.Accesses[:0], len(s.rows)), Relies: s.relies, Program: program,
 		Class: s.classOf(program),
 		Start: s.ownStart(), ClockRead: s.clockRead, DrewAt: s.drewAt(), DrewUnderLocks: s.drew() && len(s.locks.rows) > 0,

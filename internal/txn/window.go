@@ -79,7 +79,7 @@ func (g *Gateway) queuePiece(call *pieceCall) {
 func (g *Gateway) abandon(id staged.ID) {
 	g.window.queued = slices.DeleteFunc(g.window.queued, func(line []*pieceCall) bool { return line[0].stage == id })
 	if w, deadline := staged.Abandon(id), g.env.Now()+waitTimeout; id.Epoch() == g.epoch.Number {
-		g.submit(&submitCall{parker: nobody{}, deadline: deadline, due: deadline, Request: adjudicator.Request{
+		g.submit(&submitCall{record: record{parker: nobody{}, deadline: deadline, due: deadline}, Request: adjudicator.Request{
 			Checked: g.frontier(), Accesses: []adjudicator.Access{{Key: w.Key, Op: w.Op}},
 		}})
 	}

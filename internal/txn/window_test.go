@@ -10,7 +10,7 @@ import (
 func roundTripsFor(bytes int, syncing time.Duration, took func() time.Duration) (trips int) {
 	w, size := pieceWindow{size: firstWindow, promptest: waitTimeout, syncing: syncing}, UsualSizes.RequestBytes
 	for now := time.Duration(0); bytes > 0; trips++ {
-		call := &pieceCall{submitCall: &submitCall{size: size, submitted: now}}
+		call := &pieceCall{submitCall: &submitCall{record: record{size: size, submitted: now}}}
 		now, w.round.full = now+took(), true
 		for range max(w.size/size, 1) {
 			w.adapt(call, false, now)
@@ -39,7 +39,7 @@ func TestWindowGivesWayToSyncsThatItSlows(t *testing.T) {
 	const floor, diskRate = 70 * time.Millisecond, 10 << 20
 	w := pieceWindow{size: firstWindow, promptest: waitTimeout}
 	for now := time.Duration(0); now < time.Minute; {
-		call := &pieceCall{submitCall: &submitCall{size: UsualSizes.RequestBytes, submitted: now}}
+		call := &pieceCall{submitCall: &submitCall{record: record{size: UsualSizes.RequestBytes, submitted: now}}}
 		w.syncing = time.Duration(w.size) * time.Second / diskRate
 		now, w.round.full = now+floor+w.syncing, true
 		if w.adapt(call, false, now); w.size > 2*heavyWindow {

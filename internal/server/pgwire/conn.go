@@ -36,10 +36,8 @@ const (
 
 // conn is one client.
 type conn struct {
-	server *Server
+	served
 	socket net.Conn
-	// stream is the socket, or TLS over it.
-	stream net.Conn
 	// id and secret are the key of a cancel request.
 	id     uint32
 	secret [4]byte
@@ -50,44 +48,50 @@ type conn struct {
 	login    context.Context
 	endLogin context.CancelFunc
 	killed   atomic.Bool
-	// phase counts up when the handling of some input begins and when it ends, so it is odd meanwhile.
-	// seenPhase is what the server's slowConns last saw of it.
-	phase     atomic.Uint32
+	// seenPhase is what the server's slowConns last saw of phase.
 	seenPhase uint32
 	// running is session, for other goroutines.
 	running atomic.Pointer[session.Session]
-	session *session.Session
 
-	// reading is held to read the stream after the login, and guards the next two. readAhead was read while a statement
-	// ran, and lastRead is how the input so far ends.
-	reading   sync.Mutex
-	readAhead []byte
-	lastRead  [headerLen]byte
-	// in[taken:] has been read and not yet handled.
-	in    []byte
-	taken int
-	// arrived is when input was last read, since the server started, or 0 before the first request.
-	arrived time.Duration
 	// buffer counts in against the node's memory for requests.
 	buffer governor.Account
 	// flushWanted is a Flush that is put off while more input is at hand, which may well be its Sync.
 	flushWanted bool
 	// deadline is when the session has a timeout to enforce, or zero.
-	deadline time.Time
+	deadline      time.Time
+	writeDeadline time.Time
+	decoded       decoded
+}
 
-	loan loan
+// served is all of a connection that a request in a loop touches. It is in one piece, since each line of it is a cache miss.
+type served struct {
+	loan    loan
+	server  *Server
+	session *session.Session
+	// stream is the socket, or TLS over it.
+	stream net.Conn
+	// phase counts up when the handling of some input begins and when it ends, so it is odd meanwhile.
+	phase atomic.Uint32
+
+	// reading is held to read the stream after the login, and guards the next two. readAhead was read while a statement
+	// ran, and lastRead is how the input so far ends.
+	reading   sync.Mutex
+	lastRead  [headerLen]byte
+	readAhead []byte
+	// in[taken:] has been read and not yet handled.
+	in    []byte
+	taken int
+	// arrived is when input was last read, since the server started, or 0 before the first request.
+	arrived time.Duration
 
 	out []byte
 	// writeErr ends the connection.
-	writeErr      error
-	writeDeadline time.Time
-
+	writeErr  error
 	recording recording
-	decoded   decoded
 }
 
 func newConn(server *Server, nc net.Conn, id uint32) *conn {
-	c := &conn{server: server, socket: nc, stream: nc, id: id}
+	c := &conn{served: served{server: server, stream: nc}, socket: nc, id: id}
 	c.login, c.endLogin = context.WithCancel(context.Background())
 	rand.Read(c.secret[:])
 	c.joinLoop()

@@ -5,9 +5,9 @@ import (
 	"runtime"
 	"slices"
 	"time"
-	"unsafe"
 
 	"tidewater/internal/base/prefetch"
+	"tidewater/internal/sql/session"
 	"tidewater/internal/transport/nowait"
 	"tidewater/internal/txn"
 )
@@ -134,17 +134,17 @@ func (l *loop) visit(attend func(*loop, *conn)) {
 	const together = 8
 	for conns := range slices.Chunk(l.due, together) {
 		for _, c := range conns {
-			prefetch.Whole(c)
+			prefetch.Whole(&c.served)
 		}
 		for _, c := range conns {
-			prefetch.Whole(c.session)
-			prefetch.Whole(unsafe.SliceData(c.in))
-			for i := range c.loan.routes[:min(len(c.loan.routes), 4)] {
-				prefetch.Whole(&c.loan.routes[i])
+			c.loan.socket.Prefetch()
+			prefetch.Slice(c.in)
+			prefetch.Slice(c.loan.routes)
+		}
+		for stage := range session.CallStages {
+			for _, c := range conns {
+				c.session.PrefetchCall(stage)
 			}
-		}
-		for _, c := range conns {
-			c.session.PrefetchCall()
 		}
 		for _, c := range conns {
 			attend(l, c)

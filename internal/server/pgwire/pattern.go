@@ -186,10 +186,10 @@ type matcher struct {
 }
 
 // match returns the route of the request with which input begins, and that request's size. It returns nil if there is no such route, or no whole request.
-func (m *matcher) match(routes []route, input []byte) (*route, int) {
-	for i := range routes {
-		if rest, ok := m.fit(&routes[i], input); ok {
-			return &routes[i], len(input) - len(rest)
+func (m *matcher) match(routes routes, input []byte) (*route, int) {
+	for _, r := range routes {
+		if rest, ok := m.fit(r, input); ok {
+			return r, len(input) - len(rest)
 		}
 	}
 	return nil, 0

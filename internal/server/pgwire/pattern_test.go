@@ -78,7 +78,7 @@ func FuzzPattern(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		r, size := m.match(c.loan.routes, input)
 		for i, request := range requests {
-			if fits := r == &c.loan.routes[i]; fits && outline(input[:size]) != outline(request) || !fits && bytes.HasPrefix(input, request) {
+			if fits := r == c.loan.routes[i]; fits && outline(input[:size]) != outline(request) || !fits && bytes.HasPrefix(input, request) {
 				t.Fatalf("the input fits %q: %t", request, fits)
 			}
 		}

@@ -20,7 +20,8 @@ const (
 	maxSharedSettings = 64
 )
 
-// route is what a connection needs to serve one kind of request in a loop.
+// route is what a connection needs to serve one kind of request in a loop. It never changes, and connections share it, so that
+// it stays in the processor's cache.
 type route struct {
 	*pattern
 	session.Shortcut
@@ -28,12 +29,16 @@ type route struct {
 	basis *session.Basis
 }
 
+func (r *route) isSame(other *route) bool {
+	return r.pattern == other.pattern && r.Equal(&other.Shortcut)
+}
+
 // routes are oldest first.
-type routes []route
+type routes []*route
 
 // index returns that of the route which fits the same requests as a pattern, or -1.
 func (rs routes) index(p *pattern) int {
-	return slices.IndexFunc(rs, func(r route) bool {
+	return slices.IndexFunc(rs, func(r *route) bool {
 		return r.pattern == p || slices.Equal(r.statements, p.statements) && bytes.Equal(r.appendRequest(nil), p.appendRequest(nil))
 	})
 }
@@ -47,7 +52,7 @@ func (rs routes) haveRoom(p *pattern) bool {
 }
 
 // add drops any other route for the same requests, and as many of the oldest as it must.
-func (rs *routes) add(r route) {
+func (rs *routes) add(r *route) {
 	if i := rs.index(r.pattern); i >= 0 {
 		*rs = slices.Delete(*rs, i, i+1)
 	}
@@ -63,15 +68,20 @@ type sharedRoutes struct {
 	bySettings map[session.Basis]routes
 }
 
-func (s *sharedRoutes) add(settings session.Basis, r route) {
+// add returns the route, or an earlier one that is the same.
+func (s *sharedRoutes) add(settings session.Basis, r *route) *route {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	list := slices.Clone(s.bySettings[settings])
+	if i := slices.IndexFunc(list, func(old *route) bool { return old.isSame(r) && *old.basis == *r.basis }); i >= 0 {
+		return list[i]
+	}
 	if s.bySettings == nil || list == nil && len(s.bySettings) == maxSharedSettings {
 		s.bySettings = map[session.Basis]routes{}
 	}
 	list.add(r)
 	s.bySettings[settings] = list
+	return r
 }
 
 func (s *sharedRoutes) of(settings session.Basis) routes {
@@ -91,7 +101,7 @@ func (c *conn) learnRoutes() {
 	if isNew {
 		if basis, ok := c.session.StatementsBasis(r.statements); ok && !r.Parses() {
 			r.basis = &basis
-			c.server.routes.add(settings, r)
+			r = c.server.routes.add(settings, r)
 		}
 		c.loan.routes.add(r)
 	}
@@ -101,7 +111,7 @@ func (c *conn) learnRoutes() {
 }
 
 // routeOfRequest reports false if the request that is ending has no route, or the connection has just that one.
-func (c *conn) routeOfRequest() (r route, isNew bool) {
+func (c *conn) routeOfRequest() (r *route, isNew bool) {
 	sc, ok := c.session.Shortcut()
 	if !ok || c.recording.abandoned {
 		return r, false
@@ -111,8 +121,8 @@ func (c *conn) routeOfRequest() (r route, isNew bool) {
 		return r, false
 	}
 	p, c.loan.misses = c.server.patterns.share(p), 0
-	known := slices.ContainsFunc(c.loan.routes, func(old route) bool { return old.pattern == p && old.Equal(&sc) })
-	return route{pattern: p, Shortcut: sc}, !known
+	r = &route{pattern: p, Shortcut: sc}
+	return r, !slices.ContainsFunc(c.loan.routes, r.isSame)
 }
 
 // adoptRoutes takes those that the connection would itself learn, as far as it has room.

@@ -8,9 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 	"unique"
+	"unsafe"
 
 	"tidewater/internal/adjudicator/reservation"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
 )
@@ -145,6 +147,9 @@ type Connection struct {
 	connected time.Duration
 	signal    func(Signal)
 }
+
+// Prefetch asks the processor for what a usual request touches.
+func (c *Connection) Prefetch() { prefetch.First(c, unsafe.Offsetof(c.monitor)) }
 
 // Connect lists a new Connection until its Close. signal may be called on any goroutine, and must not block.
 func (m *Monitor) Connect(c *Connection, client Client, signal func(Signal)) {

@@ -4,10 +4,12 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+	"unsafe"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/prefetch"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/monitor"
 	"tidewater/internal/txn"
@@ -60,18 +62,26 @@ type trail struct {
 
 // loan is what the session keeps for its shortcuts.
 type loan struct {
+	lent
 	// version changes whenever they lapse, which is with the named statements and with settings.
 	version  uint64
 	settings *settings
 	// basis is that of basisOf.
 	basis   Basis
 	basisOf *settings
-	// call is the one that was begun last, by taken at began, which is a time since the engine started.
-	call  txn.Call
+	// taken is the shortcut of the call that is to be resumed.
 	taken Shortcut
-	began time.Duration
-	// slow is log_min_duration_statement. The settings themselves are not in the processor's cache.
-	slow time.Duration
+}
+
+// lent is the part of that which each call touches. It has copies of some settings, which are not in the processor's cache.
+type lent struct {
+	// call is the one that was begun last, by shortcut at began, which is a time since the engine started.
+	call     txn.Call
+	shortcut *Shortcut
+	began    time.Duration
+	// slow is log_min_duration_statement, and idles says that there is an idle_session_timeout.
+	slow  time.Duration
+	idles bool
 	// resumes says that the session's next request is that call's.
 	resumes bool
 	// unnamed, if not nil, is what the shortcuts have left as the unnamed statement.
@@ -214,7 +224,7 @@ func (s *Session) Lend(done func()) bool {
 	if s.ctx.Err() != nil {
 		s.renewContext()
 	}
-	s.loan.slow = s.settings.log.slow
+	s.loan.slow, s.loan.idles = s.settings.log.slow, s.settings.idleSessionTimeout > 0
 	s.loan.call = txn.Call{
 		Context: s.ctx, LockTimeout: s.settings.lockTimeout, StatementTimeout: s.settings.statementTimeout, Done: done,
 	}
@@ -223,7 +233,11 @@ func (s *Session) Lend(done func()) bool {
 
 // Reclaim ends a loan.
 func (s *Session) Reclaim() {
-	if l := &s.loan; l.unnamed != nil {
+	l := &s.loan
+	if l.resumes && l.shortcut != nil {
+		l.taken = *l.shortcut
+	}
+	if l.shortcut = nil; l.unnamed != nil {
 		s.setPrepared("", l.unnamed)
 		l.unnamed = nil
 	}
@@ -243,17 +257,33 @@ func (a *Arguments) Add(params []Param, results Formats) {
 	a.encoded = closeSized(appendArguments(append(a.encoded, 0), params, results), start, 0)
 }
 
-// PrefetchCall is that of a txn.Caller.
-func (s *Session) PrefetchCall() { s.txn.PrefetchCall() }
+// CallStages counts those of PrefetchCall.
+const CallStages = 1 + txn.CallStages
+
+// PrefetchCall asks the processor for the memory that StartCall or FinishCall is about to need. Each stage follows what the last has brought.
+func (s *Session) PrefetchCall(stage int) {
+	if stage > 0 {
+		s.txn.PrefetchCall(stage - 1)
+		return
+	}
+	prefetch.First(s, unsafe.Offsetof(s.neighbours))
+	prefetch.Whole(&s.loan.lent)
+	prefetch.Whole(&s.monitored.output)
+	s.monitored.Prefetch()
+	prefetch.Whole(&s.last)
+	prefetch.Line(&s.committing)
+	prefetch.Line(&s.tag)
+}
 
 // StartCall takes a shortcut. If it reports false, the session must be reclaimed and given the request.
+// The shortcut must not change before Reclaim.
 func (s *Session) StartCall(in txn.Batch, sc *Shortcut, a *Arguments) bool {
 	appendTime(a.encoded[:0], s.db.TimeOfDay())
 	if sc.seeded {
 		drawSeed((*[seedBytes]byte)(a.encoded[timeBytes:]), s.engine.env)
 	}
 	l := &s.loan
-	l.taken, l.began = *sc, sched.Since(s.engine.env, s.engine.started)
+	l.shortcut, l.began = sc, sched.Since(s.engine.env, s.engine.started)
 	l.call.Template, l.call.Arguments, l.call.Digest = sc.template, a.encoded, 0
 	if !sc.onlyReads {
 		l.call.Digest = sc.digest ^ digestOfArguments(a.encoded)
@@ -299,25 +329,27 @@ func (s *Session) FinishCall(beforeResult func()) bool {
 	s.txn.EndCall()
 	s.last, l.resumes = s.txn.Last(), false
 	s.monitored.Finish(max(s.last.Attempts-1, 0))
-	if l.taken.unnamed != nil {
-		l.unnamed = l.taken.unnamed
+	if l.shortcut.unnamed != nil {
+		l.unnamed = l.shortcut.unnamed
 	}
-	if l.taken.onlyReads {
-		l.taken.template.NoteAnswered()
+	if l.shortcut.onlyReads {
+		l.shortcut.template.NoteAnswered()
 	} else {
-		s.noteAnswered(l.taken.template)
+		s.noteAnswered(l.shortcut.template)
 	}
-	s.startIdling()
+	if l.idles {
+		s.startIdling()
+	}
 	return true
 }
 
 // monitorCall tells the monitor of the statements whose results are about to be sent.
 func (s *Session) monitorCall() {
 	l := &s.loan
-	for i, form := range l.taken.forms {
-		s.monitored.Add(form, l.taken.Runs(i))
+	for i, form := range l.shortcut.forms {
+		s.monitored.Add(form, l.shortcut.Runs(i))
 	}
-	if !l.taken.Runs(0) {
+	if !l.shortcut.Runs(0) {
 		s.monitored.Answer(0) // BEGIN
 	}
 }
@@ -326,7 +358,7 @@ func (s *Session) monitorCall() {
 func (s *Session) FinishRefusal(beforeResult func()) bool {
 	l := &s.loan
 	// The failure of a Parse changes the session, and a line for the log needs the request's text.
-	if !s.txn.CallRefused() || l.taken.unnamed != nil || s.settings.log.asked() {
+	if !s.txn.CallRefused() || l.shortcut.unnamed != nil || s.settings.log.asked() {
 		return false
 	}
 	s.monitorCall()
@@ -335,7 +367,9 @@ func (s *Session) FinishRefusal(beforeResult func()) bool {
 	s.monitored.Ready(monitor.Idle)
 	s.txn.EndCall()
 	s.last, l.resumes = s.txn.Last(), false
-	s.startIdling()
+	if l.idles {
+		s.startIdling()
+	}
 	return true
 }
 

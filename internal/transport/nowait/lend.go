@@ -23,4 +23,6 @@ type Lendable interface {
 	Readable() bool
 	// Backlogged reports whether there is a backlog. The first Write after Reclaim begins with that, even if it is of no bytes.
 	Backlogged() bool
+	// Prefetch asks the processor for its memory.
+	Prefetch()
 }

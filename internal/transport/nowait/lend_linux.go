@@ -95,6 +95,9 @@ func (s *socket) Reclaim() {
 	s.readAt = time.Since(origin)
 }
 
+// Prefetch implements Lendable.
+func (s *socket) Prefetch() { prefetch.Whole(s) }
+
 // Readable implements Lendable.
 func (s *socket) Readable() bool { return s.in.ready.Load() }
 
