@@ -45,7 +45,8 @@ Nine nodes and the generator on five cores of a busy machine, in turn, once each
 - **That the best rate could be taken from 200 ms.** In the lab that was 30% above the mean, so the window held the whole pool, and nothing was ever refused. It is now that of a second.
 - **That strain lasts as long as an overload.** The narrow window ends it, and TPC-C's line then stood unrefused, and took 8 s to go. Strain now counts for 3 s.
 - **That each class should have its own patience.** Those that were not yet refused took the whole window. Patience is now the window's.
-- **That equal requests are retries.** TPC-C's deliveries have few different arguments. A repeat now counts only within 2 s.
+- **That a retry comes soon.** TPC-C's deliveries have few different arguments, and looked like retries, so a repeat counted only within 2 s. But `peak`'s clients put a retry behind their backlog, and were
+  refused once for every three commits. Refusals and repeats are now compared over 5 s, with no limit on age.
 - **That traffic which has just ended is no bystander.** The loading of the cards made `peak` a surge, which waited a second.
 
 ## What is left

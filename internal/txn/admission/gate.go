@@ -204,7 +204,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	arrived := g.measureClasses(stalled, interval)
 	g.observe(n, arrived, interval)
 	strain := g.strain(around.delay)
-	g.ration(arrived, g.lacksProcessors() || strain == someStrain && g.ordinary.isBelowItsBest(), now, interval)
+	g.ration(arrived, g.lacksProcessors() || strain == someStrain && g.ordinary.isBelowItsBest(), interval)
 	if strain != noStrain {
 		g.strainedUntil = now + strainMemory
 	}

@@ -220,6 +220,15 @@ func TestClientsThatRetryAreHardlyRefused(t *testing.T) {
 	})
 }
 
+func TestClientsThatRetryBehindTheirBacklogAreHardlyRefused(t *testing.T) {
+	fares := &source{rate: 12_000, rows: ordinary, connections: 5000, retries: true, retriesLast: true}
+	r := newRig(processors, fares)
+	r.run(25 * time.Second)
+	if r.run(15 * time.Second); fares.refused > fares.ended/20 {
+		t.Errorf("it committed %d, and refused %d", fares.ended, fares.refused)
+	}
+}
+
 // Locks are renewed through a core's queue, so that must stay well within their lease.
 func TestRetriersLeaveNoLongQueueAtOneCore(t *testing.T) {
 	for _, connections := range []int{15_000, 50_000} {

@@ -42,8 +42,8 @@ const (
 	futileShare, retriersBudget = 0.15, 0.005
 	// Such clients are left to wait while their line has no more than retriersLine of work.
 	retriersLine = 2 * time.Second
-	// A request that comes again after more than repeatWithin is taken for another that is like it.
-	rememberedRefusals, repeatWithin = 1 << 20, 2 * time.Second
+	// A retry may wait behind its client's backlog for seconds, so refusals and repeats are compared over repeatSpan.
+	rememberedRefusals, repeatSpan = 1 << 20, 5 * time.Second
 )
 
 // arrears is by how many transactions some traffic has fallen behind its usual rate. Those wait somewhere, if only at their clients.
@@ -91,8 +91,6 @@ type refusals struct {
 	budget, credit float64
 	// digests has some of the last requests refused, and is made for the first.
 	digests *[rememberedRefusals]uint32
-	// period changes every repeatWithin, and is a part of each of them.
-	period uint32
 	// These count since the last tick: refusals, those of them that are remembered, and those that have come back.
 	refused, remembered, repeated int64
 	// These are by the second.
@@ -120,8 +118,6 @@ func (r *refusals) afford(c *class) bool {
 	return true
 }
 
-func (r *refusals) tag(digest uint64) uint32 { return uint32(digest>>32) + r.period }
-
 func (r *refusals) noteRefusal(digest uint64) {
 	if r.refused++; digest == 0 {
 		return
@@ -129,14 +125,14 @@ func (r *refusals) noteRefusal(digest uint64) {
 	if r.digests == nil {
 		r.digests = new([rememberedRefusals]uint32)
 	}
-	r.digests[digest%rememberedRefusals], r.remembered = r.tag(digest), r.remembered+1
+	r.digests[digest%rememberedRefusals], r.remembered = uint32(digest>>32), r.remembered+1
 }
 
 func (r *refusals) noteIfRepeated(digest uint64) {
-	if r.digests == nil || digest == 0 {
+	if r.digests == nil || digest>>32 == 0 {
 		return
 	}
-	if seen := &r.digests[digest%rememberedRefusals]; *seen == r.tag(digest) {
+	if seen := &r.digests[digest%rememberedRefusals]; *seen == uint32(digest>>32) {
 		*seen, r.repeated = 0, r.repeated+1
 	}
 }
@@ -144,12 +140,12 @@ func (r *refusals) noteIfRepeated(digest uint64) {
 func (r *refusals) areFutile() bool { return r.repeatRate > max(futileShare*r.rememberedRate, 1) }
 
 // ration adds a tick's counts to the rates, and sets the budget. costly says that refusals may be taking from the throughput.
-func (r *refusals) ration(arrived int64, costly bool, now, interval time.Duration) {
+func (r *refusals) ration(arrived int64, costly bool, interval time.Duration) {
 	r.arrivalRate.addRate(arrived, interval, 500*time.Millisecond)
 	r.refusalRate.addRate(r.refused, interval, 500*time.Millisecond)
-	r.rememberedRate.addRate(r.remembered, interval, time.Second)
-	r.repeatRate.addRate(r.repeated, interval, time.Second)
-	r.refused, r.remembered, r.repeated, r.period = 0, 0, 0, uint32(now/repeatWithin)
+	r.rememberedRate.addRate(r.remembered, interval, repeatSpan)
+	r.repeatRate.addRate(r.repeated, interval, repeatSpan)
+	r.refused, r.remembered, r.repeated = 0, 0, 0
 	r.credit = min(r.credit+freeCredit*interval.Seconds(), mostCredit)
 	switch {
 	case r.areFutile():

@@ -72,6 +72,8 @@ type source struct {
 	// connections, if not 0, bounds its requests. The rest wait unsent, where no node sees them.
 	connections int
 	retries     bool
+	// retriesLast has a retry give up its connection, and wait behind all that is unsent.
+	retriesLast bool
 
 	due, turn    float64
 	busy         int
@@ -141,7 +143,7 @@ func (j *job) Wake(d Decision) {
 		}
 		r.spent += r.unseenCost
 		if j.retries {
-			r.after(retryPause, func() { r.sending = append(r.sending, j) })
+			r.after(retryPause, j.retry)
 			if j.refused%4 != 0 {
 				j.digest += 1 << 40 // as if it came from another node
 			}
@@ -158,6 +160,14 @@ func (j *job) Wake(d Decision) {
 			r.queue = append(r.queue, j)
 		}
 	})
+}
+
+func (j *job) retry() {
+	if j.retriesLast {
+		j.unsent, j.busy = append(j.unsent, j), j.busy-1
+	} else {
+		j.rig.sending = append(j.rig.sending, j)
+	}
 }
 
 func (r *rig) finish(j *job) {
