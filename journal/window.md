@@ -47,6 +47,7 @@ Nine nodes and the generator on five cores of a busy machine, in turn, once each
 - **That each class should have its own patience.** Those that were not yet refused took the whole window. Patience is now the window's.
 - **That a retry comes soon.** TPC-C's deliveries have few different arguments, and looked like retries, so a repeat counted only within 2 s. But `peak`'s clients put a retry behind their backlog, and were
   refused once for every three commits. Refusals and repeats are now compared over 5 s, with no limit on age.
+- **That growth by half tells a culprit.** Under overload `peak`'s fares drifted to 1.6 times their baseline and its reads did not, and the narrow window then halved a node's fares. It now takes a doubling.
 - **That traffic which has just ended is no bystander.** The loading of the cards made `peak` a surge, which waited a second.
 
 ## What is left

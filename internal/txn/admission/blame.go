@@ -11,11 +11,13 @@ import (
 const (
 	// A class is used to a rate after a few times baselineSpan, and has one once it has been served in time for settling.
 	baselineSpan, settling = 1500 * time.Millisecond, time.Second
-	// A class has surged if its rate has grown by leastSurgeGrowth times.
-	leastSurgeGrowth = 1.5
+	// A class has surged if its rate has grown by leastSurgeGrowth times. An application's own classes drift apart by less under overload.
+	leastSurgeGrowth = 2
+	// A surge's crest is forgotten once it is served at under leastUsual of its usual rate.
+	leastUsual = 0.7
 	// Growth is counted from at least leastBaseline, below which a rate swings too much.
 	leastBaseline = 10
-	// A bystander's growth is under the square root of the culprit's, or if that has not surged, its transactions do under
+	// A bystander's growth is under half of the culprit's and under its square root, or if that has not surged, its transactions do under
 	// 1/workRatio of the work.
 	workRatio = 2
 	// Nobody gives way to fewer than leastBystanders a second, and less work than leastHarm a second gives way to nobody.
@@ -58,10 +60,10 @@ func (c *class) followBaseline(behind bool, interval time.Duration) {
 	}
 }
 
-// traffic describes the class.
-func (c *class) traffic() cluster.Traffic {
-	// A rate that has doubled shows within a tick or two, and a slighter rise only once it has lasted.
-	rate := max(c.recent, c.arrivals*leastSurgeGrowth/2)
+// traffic describes the class as a suspect, for which a rise counts at once.
+func (c *class) traffic() cluster.Traffic { return c.trafficAt(max(c.recent, c.arrivals)) }
+
+func (c *class) trafficAt(rate average) cluster.Traffic {
 	t := cluster.Traffic{Rate: float64(rate), Work: c.work(), Growth: 1}
 	if !c.founder {
 		t.Growth = max(float64(max(rate, c.crest)/max(c.usual, leastBaseline)), 1)
@@ -88,10 +90,10 @@ func standsBy(t, culprit cluster.Traffic) bool {
 	switch {
 	case culprit.Growth < leastSurgeGrowth:
 		return cheap
-	case t.Growth < leastSurgeGrowth && cheap:
+	case leastSurgeGrowth*t.Growth <= culprit.Growth && t.Growth < leastSurgeGrowth && cheap:
 		return true
 	}
-	return t.Growth < math.Sqrt(culprit.Growth) && t.Work < workRatio*culprit.Work
+	return t.Growth < min(math.Sqrt(culprit.Growth), culprit.Growth/leastSurgeGrowth) && t.Work < workRatio*culprit.Work
 }
 
 // sortClasses gives each class its window, which is the narrow one if others stand by it.
@@ -99,7 +101,7 @@ func (g *Gate) sortClasses() {
 	var others []cluster.Traffic
 	for _, c := range g.classes {
 		if c.counts() {
-			others = append(others, c.traffic())
+			others = append(others, c.trafficAt(c.recent))
 		}
 	}
 	g.ordinary.members, g.narrow.members = members{}, members{}
@@ -109,7 +111,7 @@ func (g *Gate) sortClasses() {
 		// A backlog that is being worked off is no surge.
 		suspect := stays || t.Rate*t.Work >= leastHarm && !c.isOwed()
 		window := &g.ordinary
-		if c.crest = max(c.crest, c.recent); !stays {
+		if c.crest = max(c.crest, c.arrivals); !stays || c.throughput < leastUsual*c.usual {
 			c.crest = 0
 		}
 		if c.throughput == 0 && c.age < probation || suspect && slices.ContainsFunc(others, func(other cluster.Traffic) bool { return standsBy(other, t) }) {

@@ -287,6 +287,20 @@ func TestClassesThatSurgeTogetherKeepTheirMix(t *testing.T) {
 	})
 }
 
+// Retries and shared pools swell some of an application's classes more than others.
+func TestAClassThatDriftsIsNoCulprit(t *testing.T) {
+	fares, reads := &source{rate: 5000, rows: ordinary, connections: 3000}, &source{rate: 500, rows: ordinary}
+	r := newRig(processors, fares, reads)
+	r.slowness, r.noise = 65*time.Millisecond, 5*time.Millisecond
+	r.run(10 * time.Second)
+	r.speed = 0
+	r.run(50 * time.Millisecond)
+	r.speed, fares.rate = 1, 8800
+	if r.run(20 * time.Second); fares.refused > 0 || fares.backlog() > 0 {
+		t.Errorf("%d fares were refused, and %d are left", fares.refused, fares.backlog())
+	}
+}
+
 func TestBystandersAreRefusedWhenThatAloneCanHelp(t *testing.T) {
 	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
 		fares, batch := &source{rate: 9000, rows: ordinary}, &source{rate: 30, rows: mostRows}
