@@ -319,7 +319,7 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	if allowed == 0 || r.costly && allowed < MaxWork {
 		return nil, callPostponed
 	}
-	if th.cold && c.fetches == 0 && slices.ContainsFunc(c.listed, t.canFetch) {
+	if th.cold && c.fetches == 0 && t.lacksListed(c) {
 		return nil, callMissed
 	}
 	result := th.runMetered(c, r, source, allowed)
@@ -375,7 +375,7 @@ func (t *term) divert(c *call, s *callSource, outcome callOutcome) {
 		r.rests, r.nextRest = r.nextRest, min(2*r.nextRest+1, longestRest)
 		t.takeOrdinaryWay(c)
 	case outcome == callMissed:
-		t.awaitRows(c, s.missing, s.missingScans, c.listed)
+		t.awaitRows(c, s.missing, s.missingScans)
 	case outcome == callPostponed:
 		t.postponeCall(c, s.th.instance(r).meter.client)
 	case outcome == callUnprepared:
@@ -459,7 +459,7 @@ func (t *term) resumeCalls(calls []call) {
 }
 
 // awaitRows sets a call aside until the rows that it has missed are fetched, and those that it has listed and not come to.
-func (t *term) awaitRows(c *call, missing []keys.Key, scans []store.Scan, listed []keys.Key) {
+func (t *term) awaitRows(c *call, missing []keys.Key, scans []store.Scan) {
 	for _, key := range missing {
 		if !t.rows.Keeps(key) {
 			t.takeOrdinaryWay(c) // A request keeps its rows itself.
@@ -479,17 +479,21 @@ func (t *term) awaitRows(c *call, missing []keys.Key, scans []store.Scan, listed
 	for _, q := range scans {
 		f.wantScan(q)
 	}
-	for _, key := range listed {
-		if t.canFetch(key) {
+	for i, key := range c.listed {
+		if t.rows.Wants(key, c.hashes[i]) {
 			f.want(key)
 		}
 	}
 }
 
-// canFetch reports whether the table of rows lacks a key, and would keep it.
-func (t *term) canFetch(key keys.Key) bool {
-	_, known := t.rows.Peek(key)
-	return !known && t.rows.Keeps(key)
+// lacksListed reports whether the table of rows lacks one of a call's listed keys, and would keep it.
+func (t *term) lacksListed(c *call) bool {
+	for i, key := range c.listed {
+		if t.rows.Wants(key, c.hashes[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *callFetch) want(key keys.Key) {

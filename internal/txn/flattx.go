@@ -125,7 +125,8 @@ func (t *FlatTx) rowOf(key keys.Key) *flatRow {
 		if i = len(t.rows); i == maxFlatRows {
 			return nil
 		}
-		t.rows, t.hashes = append(t.rows, flatRow{key: t.copies.Copy(key)}), append(t.hashes, hash)
+		t.rows, t.hashes = append(t.rows, flatRow{}), append(t.hashes, hash)
+		t.rows[i].key = t.copies.Copy(key)
 	}
 	t.latest = i
 	return &t.rows[i]

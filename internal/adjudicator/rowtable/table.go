@@ -154,6 +154,12 @@ func (t *Table) Keeps(key keys.Key) bool {
 	return len(key) <= t.maxRow && (r == nil || r.kind() != opaque)
 }
 
+// Wants reports whether the table knows nothing of a key, and Keeps it.
+func (t *Table) Wants(key keys.Key, hash uint64) bool {
+	r, _ := t.find(key, hash)
+	return r == nil && len(key) <= t.maxRow && !t.lacks(key)
+}
+
 // Warm reads what look-ups of some keys will, so that the processor waits for all those cache misses at once.
 func (t *Table) Warm(hashes []uint64) {
 	sum := uint64(0)

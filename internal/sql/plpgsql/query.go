@@ -128,7 +128,7 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
 		}
 		t, more := tallyOf(source), func(*exec.Frame) bool { return true }
-		return c.inlining(c.counted(t, s.Bind(more)), s, t, c.counted(t, more), nil)
+		return c.inlining(c.counted(t, s.Bind(more)), s, t, c.counted(t, more), nil, nil)
 	})
 }
 
@@ -165,7 +165,7 @@ func (c *compiler) query(source *parse.Statement, targets []*variable, strict bo
 		return c.inlining(func(f *exec.Frame) signal {
 			run(f)
 			return conclude(f)
-		}, s, tallyOf(source), conclude, c.storing(row))
+		}, s, tallyOf(source), conclude, c.storing(row), row.clearedWithoutRow(strict))
 	})
 }
 

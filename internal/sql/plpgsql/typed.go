@@ -1,6 +1,8 @@
 package plpgsql
 
 import (
+	"slices"
+
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/typed"
@@ -103,8 +105,8 @@ func (c *compiler) choose(branches []branch, otherwise action) action {
 }
 
 // inlining describes an action that runs a statement, and then conclude. withRow compiles what that does beside setting
-// FOUND, if there is a row. It is nil if the rows are discarded.
-func (c *compiler) inlining(a action, s *plan.Statement, t tally, conclude action, withRow func(*typed.Builder)) action {
+// FOUND, if there is a row. It is nil if the rows are discarded. If there is none, conclude does no more than to clear some variables, unless those are nil.
+func (c *compiler) inlining(a action, s *plan.Statement, t tally, conclude action, withRow func(*typed.Builder), cleared []*variable) action {
 	if !s.Inlines(true) || t != setsFoundToo || !s.Typed() && withRow != nil {
 		return a
 	}
@@ -118,12 +120,18 @@ func (c *compiler) inlining(a action, s *plan.Statement, t tally, conclude actio
 		default:
 			s.Emit(b, func(none *typed.Label) {
 				var end typed.Label
-				if b.Found(c.found, c.rowCount); withRow != nil {
+				if b.Found(c.found, c.rowCount, 1); withRow != nil {
 					withRow(b)
 				}
 				b.Jump(&end)
-				b.Place(none)
-				b.Act(conclude)
+				if b.Place(none); cleared == nil {
+					b.Act(conclude)
+				} else {
+					b.Found(c.found, c.rowCount, 0)
+				}
+				for _, v := range cleared {
+					b.Move(v.slot, b.Constant(types.Null))
+				}
 				b.Place(&end)
 			})
 		}
@@ -188,6 +196,14 @@ func (c *compiler) noteSQLBody(steps []exec.Step, statements []*plan.Statement, 
 
 // isPlain reports whether setting the variable only writes its slot.
 func (v *variable) isPlain() bool { return v.check == nil && !v.notNull }
+
+// clearedWithoutRow returns the targets, if all that store does without a row is to write NULL to their slots.
+func (st *storer) clearedWithoutRow(strict bool) []*variable {
+	if strict || st.record != nil || slices.ContainsFunc(st.targets, func(v *variable) bool { return !v.isPlain() }) {
+		return nil
+	}
+	return st.targets
+}
 
 // storing is storer.store, with a row.
 func (c *compiler) storing(st *storer) func(*typed.Builder) {

@@ -33,6 +33,10 @@ func (r *runner) bindParams(plan *engine.Plan) (err error) {
 		if header := in.uvarint(); header != 0 {
 			data := in.take(header>>1 - 1)
 			if n := len(r.params); n < len(plan.Params) {
+				if v, ok := types.ParseInteger(plan.Params[n], data); ok && header&1 != 0 {
+					r.params = append(r.params, v)
+					continue
+				}
 				if r.x.Unwatched && types.Expands(plan.Params[n], data, header&1 != 0) {
 					return r.sendBack() // The watchdog's runner has it next.
 				}

@@ -20,6 +20,8 @@ type Builder struct {
 	p Program
 	// owed is work for the next instruction to count, and unreported that of those since the last opReport.
 	owed, unreported int
+	// jumps has the places of the instructions that may jump.
+	jumps []int
 	// flat is nil unless the program is to be flat.
 	flat *linking
 }
@@ -40,13 +42,13 @@ func (b *Builder) add(in instruction) {
 }
 
 func (b *Builder) jump(to *Label, in instruction) {
-	if to.loop != nil {
-		in.to = to.loop.at
-		b.add(in)
-		return
-	}
 	b.add(in)
-	to.jumps = append(to.jumps, len(b.p.code)-1)
+	at := len(b.p.code) - 1
+	if b.jumps = append(b.jumps, at); to.loop != nil {
+		b.p.code[at].to = to.loop.at
+	} else {
+		to.jumps = append(to.jumps, at)
+	}
 }
 
 func keep[T any](list *[]T, member T) int32 {
@@ -66,7 +68,21 @@ func (b *Builder) Program() *Program {
 	b.Return(0)
 	p := b.p
 	p.code = slices.Clone(p.code)
+	for i := range p.code[:len(p.code)-1] {
+		p.code[i].next = p.landing(int32(i + 1))
+	}
+	for _, i := range b.jumps {
+		p.code[i].to = p.landing(p.code[i].to)
+	}
 	return &p
+}
+
+// landing returns where control comes to from a place, past any jumps that need no test and count no work but their own.
+func (p *Program) landing(at int32) int32 {
+	for p.code[at].op == opJump && p.code[at].work == instructionWork {
+		at = p.code[at].to
+	}
+	return at
 }
 
 // Spend counts a little work.
@@ -195,9 +211,9 @@ func (b *Builder) Insert(w *exec.Writer) {
 	b.add(instruction{op: opInsert, index: keep(&b.p.writers, w)})
 }
 
-// Found sets the slots of a function's FOUND and ROW_COUNT to say that there was one row.
-func (b *Builder) Found(found, rowCount int) {
-	b.add(instruction{op: opFound, to: int32(found), a: Operand(rowCount)})
+// Found sets the slots of a function's FOUND and ROW_COUNT to say that there was one row, or none.
+func (b *Builder) Found(found, rowCount int, rows uint8) {
+	b.add(instruction{op: opFound, detail: rows, to: int32(found), a: Operand(rowCount)})
 }
 
 // HasRow sets Frame.HasRow.

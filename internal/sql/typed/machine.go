@@ -20,7 +20,7 @@ func (p *Program) Run(f *exec.Frame) Signal {
 	var callers [maxInlined]*exec.Frame
 	for next := int32(0); ; {
 		in, jump := &code[next], false
-		next, work = next+1, work+int(in.work)
+		next, work = in.next, work+int(in.work)
 		switch in.op {
 		case opMove:
 			s[in.to] = *p.at(s, in.a)
@@ -75,7 +75,7 @@ func (p *Program) Run(f *exec.Frame) Signal {
 		case opInsert:
 			p.writers[in.index].Insert(f)
 		case opFound:
-			s[in.to], s[in.a] = types.NewBool(true), types.NewInt(1)
+			s[in.to], s[in.a] = types.NewBool(in.detail != 0), types.NewInt(int64(in.detail))
 		case opHasRow:
 			f.HasRow = true
 		case opReport:

@@ -55,6 +55,8 @@ type instruction struct {
 	a, b Operand
 	// index is a place in one of the Program's lists.
 	index int32
+	// next is the place of the instruction that follows, unless this one jumps.
+	next int32
 }
 
 type opcode uint8

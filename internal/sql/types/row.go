@@ -159,7 +159,7 @@ func (c *RowCodec) DecodeFields(row []Value, want []bool, value []byte, slab *Sl
 			v = f.Missing
 		case nulls[uint(i)/8]&(1<<(uint(i)%8)) != 0:
 		case f.kind.isVarint():
-			n, size := binary.Varint(src)
+			n, size := readVarint(src)
 			if size <= 0 {
 				return 0, corrupt("row")
 			}
@@ -179,6 +179,20 @@ func (c *RowCodec) DecodeFields(row []Value, want []bool, value []byte, slab *Sl
 		return 0, corrupt("row")
 	}
 	return int(padding), nil
+}
+
+// readVarint is binary.Varint, with no loop for the usual lengths.
+func readVarint(src []byte) (n int64, size int) {
+	var u uint64
+	switch {
+	case len(src) >= 1 && src[0] < 0x80:
+		u, size = uint64(src[0]), 1
+	case len(src) >= 2 && src[1] < 0x80:
+		u, size = uint64(src[0]&0x7f)|uint64(src[1])<<7, 2
+	default:
+		return binary.Varint(src)
+	}
+	return int64(u>>1) ^ -int64(u&1), size
 }
 
 // EachField decodes the columns that a row's value holds, one at a time, so that they need not all be

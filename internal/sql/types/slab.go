@@ -23,8 +23,22 @@ func (s *Slab) string(b []byte) string {
 	return made
 }
 
+// ParseInteger is ParseBinary for the commonest parameters. It reports false for all others.
+func ParseInteger(t Type, data []byte) (Value, bool) {
+	switch {
+	case t == Int8 && len(data) == 8:
+		return NewInt(int64(network.Uint64(data))), true
+	case t == Int4 && len(data) == 4:
+		return NewInt(int64(int32(network.Uint32(data)))), true
+	}
+	return Null, false
+}
+
 // Parse is ParseBinary or ParseText.
 func (s *Slab) Parse(t Type, data []byte, isBinary bool, zone *time.Location) (Value, error) {
+	if v, ok := ParseInteger(t, data); ok && isBinary {
+		return v, nil
+	}
 	switch {
 	case !isBinary || t == Text:
 		return ParseText(t, s.string(data), zone)
