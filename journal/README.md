@@ -89,6 +89,7 @@ Start with the first three.
 | [sessions](sessions.md) | How is a one-message transaction told from an interactive one? |
 | [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |
 | [typed-programs](typed-programs.md) | What does compiling a plan to instructions gain, and what did cheaper values? |
+| [flat-programs](flat-programs.md) | How does a call become one program, with no third interpreter? |
 | [reports](reports.md) | How does a report use all of a site's nodes, and statistics, and leave fares alone? |
 | [report-sql](report-sql.md) | How do grouping sets, percentiles, frames and materialized views reuse what is there? |
 | [command-numbers](command-numbers.md) | Which of its transaction's writes does a statement see? |

@@ -58,6 +58,7 @@ a decimal. Planning a statement takes 8% longer.
 
 ## What is left
 
+- A call has since become one [flat program](flat-programs.md), which does without most of what is around its function.
 - Statements of several rows have no programs, and so an update of many rows decodes and encodes all their columns.
 - Profile-guided optimization suits a profile of so many small calls, and was not tried here.
 
