@@ -139,7 +139,7 @@ func (p *planner) placeLogs(adjudicators []cluster.Process) {
 // where it can. leads says that the first of them is the adjudicator, who stays, and lone that there is no other adjudicator.
 func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads, lone bool, load map[cluster.NodeID]int) []cluster.Process {
 	fit := p.fit(site, sluggish+1)
-	if len(fit) == 0 || len(fit) == 1 && len(old) == fullSite && (!leads && p.mayBeGoing(site) || p.lossSpreads()) {
+	if len(fit) == 0 || len(fit) == 1 && len(old) == fullSite && (p.mayBeGoing(site) && (!leads || p.lostTogether(site)) || p.lossSpreads()) {
 		return old
 	}
 	slices.SortStableFunc(fit, func(a, b cluster.Process) int { return cmp.Compare(load[a.Node], load[b.Node]) })
@@ -181,6 +181,18 @@ func (p *planner) chooseVoters(site cluster.Site, old []cluster.Process, leads, 
 func (p *planner) mayBeGoing(site cluster.Site) bool {
 	justLost := func(peer cluster.Peer) bool { return peer.Site == site && !peer.Alive && p.now < peer.Since+newsSpread }
 	return len(p.sites) > 2 && slices.ContainsFunc(p.view.Peers, justLost)
+}
+
+// lostTogether reports whether two nodes of a site were lost one straight after the other. That may be the start of a loss that
+// spreads, and news of the next takes longer to come from another site.
+func (p *planner) lostTogether(site cluster.Site) bool {
+	losses := 0
+	for i := range p.view.Peers {
+		if peer := &p.view.Peers[i]; peer.Site == site && !peer.Alive && p.now < peer.Since+2*newsSpread {
+			losses++
+		}
+	}
+	return losses > 1
 }
 
 // lossSpreads reports whether one site has only just lost a node, and one of another site is following it. The power may be failing everywhere.

@@ -563,6 +563,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A site whose logs had dozens of bad entries did not serve for half a minute](gaps-are-mended-one-by-one.md) |
 | hang | [Commits waited a second when they came back to a link that had been very lossy](healed-link-is-slow-to-return.md) |
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |
+| hang | [Eight nodes waited for the adjudicator, whose neighbours had lost power first](home-shrinks-before-a-loss-is-seen-to-spread.md) |
 | hang | [Cached statements keep old versions of the catalog, which no budget counts](kept-statements-keep-old-catalogs.md) |
 | hang | [A large commit that was lost on its way stopped all commits for a second a MiB](large-commit-lost-stops-all-commits.md) |
 | hang | [A large commit kept a stream silent until its subscriber hung up](large-commit-silences-a-stream.md) |

@@ -60,6 +60,26 @@ func TestEightNodesGoOnThoughAllFailedInTurn(t *testing.T) {
 	}
 }
 
+// The adjudicator learns of its two neighbours' loss before it can learn of the next site's, by how the pings happen to fall.
+func TestEightNodesGoOnThoughTheAdjudicatorsNeighboursFailedFirst(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		violation, trace := performSeed(t, seed+1, func(s *stage) {
+			s.commit(s.west, credit(1))
+			last := s.adjudicator()
+			neighbours := slices.DeleteFunc(slices.Clone(s.site(last.site)), func(m *machine) bool { return m == last })
+			for _, m := range slices.Concat(neighbours, s.others(s.site(last.site)), only(last)) {
+				m.losePower()
+				s.runFor(100 * ms)
+			}
+			s.restartWithout(last)
+		}, threeNodes, coarse, refusing)
+		if violation != nil {
+			t.Fatalf("seed %d: %v\n%s", seed+1, violation, trace)
+		}
+	}
+}
+
 // West's last node and central commit by themselves, and central is then put back. The eight cannot know of that.
 func TestEightNodesWaitForTheLastOfASite(t *testing.T) {
 	t.Parallel()
