@@ -35,3 +35,18 @@ The same lab, one run each on a busy machine, in the second after each loss:
 | every voter at home | 292, **304** | 75, **70** |
 
 The misses that are left are the samples of the heir that is new.
+
+On a quiet machine of 32 cores, `drill` at 100,000 a second with 3 million cards paused, killed, paused and killed the adjudicator, about ten seconds apart. Calls were not yet flat programs.
+Three runs of each in turn, with [every call](every-call.md) and this together; the longest wait after each loss, in ms:
+
+| | first | second | third | fourth |
+| --- | --- | --- | --- | --- |
+| before (one run gave no result) | 767, 705 | 3,409, 1,290 | 1,391, 895 | 2,987, 1,574, and it never caught up |
+| after | 342, 356, 359 | **325, 316, 303** | 340, 321, 298 | 452, 630, 1,188, **and a backlog of 10 to 25 s** |
+
+## The fourth loss
+
+Its successor was the first adjudicator, which had only been paused. A table followed only its own node's replica, and that node had not voted in the next epoch, so it would never hold that log.
+Its table stood still for ten seconds, was dropped, and began to fill just too late. Now a keeper that is behind asks the nearest holder of the log for the stretch that it lacks.
+
+**A wrong guess:** that a seat as third voter was enough for it to catch up. The script that showed so had no change of epoch while the node was away.

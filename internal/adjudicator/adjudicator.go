@@ -242,7 +242,7 @@ func (a *Adjudicator) Handle(from cluster.Process, message any) {
 	case *commitlog.Tail:
 		a.takeTail(m)
 	case *commitlog.Durable:
-		a.takeDurable(m)
+		a.takeDurable(from.Node, m)
 	case *lookedUp:
 		a.takeSample(m)
 	case *Walk:

@@ -30,6 +30,8 @@ const (
 	// at maxFollowLag, if its process has been no heir for keepRowsFor, or if it is an heir's and has stood still for stuckAfter.
 	behindAfter, stuckAfter   = 500 * time.Millisecond, 10 * time.Second
 	keepRowsFor, maxFollowLag = time.Minute, 2 * keepRowsFor
+	// A keeper that is behind asks another holder of the log, once its own replica has given it nothing for askOthersAfter.
+	askOthersAfter = 200 * time.Millisecond
 	// An heir is warm once it has had warmKeys in samples, and no scan for warmAfter. One that has stopped short
 	// of its end counts until so many more keys have not asked for it.
 	warmAfter, warmKeys = 5 * sampleEvery, 64
@@ -111,6 +113,9 @@ type heir struct {
 	// advanced is when the table last took in some of the log, and filling when it last had rows to load. Both
 	// keep up with the time while the process is no heir, since it may then be sent neither the log nor samples.
 	advanced, filling time.Duration
+	// askingOthers paces the questions to other holders, and othersAsked counts those since the table last advanced.
+	askingOthers actor.Every
+	othersAsked  int
 	// asking says that the commit log has yet to answer.
 	asking   bool
 	lateness cluster.Lateness
@@ -151,6 +156,9 @@ func (a *Adjudicator) follow(now time.Duration) time.Duration {
 		a.rows.tidy(a.RowLimits.SweptKeys)
 		if a.keeps || a.followsOn {
 			a.askDurable()
+		}
+		if a.keeps && epoch.Age(a.rows.Through(), frontier) > behindAfter && now > a.advanced+askOthersAfter && a.askingOthers.Due(now, askOthersAfter) {
+			a.askOtherHolder(view)
 		}
 	}
 	return min(a.following.Wait(now), a.load(now), a.stores.Flush(now))
@@ -197,18 +205,44 @@ func (a *Adjudicator) postWarmth(state cluster.TableState) {
 func (a *Adjudicator) askDurable() {
 	if !a.asking {
 		a.asking = true
-		a.env.Post(actor.CommitLog, &commitlog.AskDurable{Epoch: a.rows.epoch, Generation: a.rows.generation, After: a.rows.Through()})
+		a.env.Post(actor.CommitLog, new(a.rows.question()))
 	}
 }
 
-func (a *Adjudicator) takeDurable(m *commitlog.Durable) {
-	a.asking = false
+func (r *resident) question() commitlog.AskDurable {
+	return commitlog.AskDurable{Epoch: r.epoch, Generation: r.generation, After: r.Through()}
+}
+
+// askOtherHolder is for a stretch in which this node did not vote. It will never hold that of a past epoch, and to catch up
+// takes a tenth of the time that was missed, where to fill another table takes minutes. The nearest holders take turns.
+func (a *Adjudicator) askOtherHolder(view *cluster.View) {
+	past, known := view.Epoch.After(a.rows.Through())
+	if !known || len(past.Holders) != 1 || a.board.Format() < wire.Format11 {
+		return
+	}
+	var nearest []*cluster.Peer
+	for i := range view.Peers {
+		peer := &view.Peers[i]
+		holds := peer.Alive && !peer.Quiet && peer.Node != a.board.Self.Node && slices.Contains(past.Holders[0], peer.Node)
+		if holds && len(nearest) < cluster.FullSite {
+			nearest = append(nearest, peer)
+		}
+	}
+	if len(nearest) > 0 {
+		a.env.Send(nearest[a.othersAsked%len(nearest)].Node, actor.CommitLog, new(a.rows.question()))
+		a.othersAsked++
+	}
+}
+
+func (a *Adjudicator) takeDurable(from cluster.NodeID, m *commitlog.Durable) {
+	own := from == a.board.Self.Node
+	a.asking = a.asking && !own
 	r := a.rows
-	if a.term != nil || r == nil || m.Asked != (commitlog.AskDurable{Epoch: r.epoch, Generation: r.generation, After: r.Through()}) {
+	if a.term != nil || r == nil || m.Asked != r.question() {
 		return
 	}
 	if m.Through > r.Through() {
-		a.advanced = a.env.Now()
+		a.advanced, a.othersAsked = a.env.Now(), 0
 	}
 	if r.epoch = m.Epoch; !r.applyEntries(m.Entries, m.Through) {
 		a.dropRows()
@@ -217,8 +251,12 @@ func (a *Adjudicator) takeDurable(m *commitlog.Durable) {
 	for _, wanted := range r.missedWrites {
 		a.payForPass(wanted, a.RowLimits.SampleOneIn)
 	}
-	if r.missedWrites = r.missedWrites[:0]; m.More {
+	switch r.missedWrites = r.missedWrites[:0]; {
+	case !m.More:
+	case own:
 		a.askDurable()
+	default:
+		a.env.Send(from, actor.CommitLog, new(r.question()))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/adjudicator/rowtable"
 	"tidewater/internal/base/actor/actortest"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/base/wire"
@@ -15,7 +16,7 @@ import (
 )
 
 func newHeir(t *testing.T) *Adjudicator {
-	a := &Adjudicator{env: actortest.NewEnv(t), RowLimits: RowLimitsFor(1 << 20)}
+	a := &Adjudicator{env: actortest.NewEnv(t), board: new(cluster.Board), RowLimits: RowLimitsFor(1 << 20)}
 	a.beginRows(1, 0, 100)
 	return a
 }
@@ -33,7 +34,7 @@ func TestHeirLoadsTheTablesThatCallsWrite(t *testing.T) {
 	(&commitlog.Commit{Origin: 1, Start: 149, Timestamp: 150, Reruns: 1, Writes: writes}).Fields(&out)
 	entry := commitlog.Entry(out.Buffer())
 	entry.Close(200)
-	a.takeDurable(&commitlog.Durable{Asked: commitlog.AskDurable{Epoch: 1, After: 100}, Epoch: 1, Through: 200, Entries: []commitlog.Entry{entry}})
+	a.takeDurable("", &commitlog.Durable{Asked: commitlog.AskDurable{Epoch: 1, After: 100}, Epoch: 1, Through: 200, Entries: []commitlog.Entry{entry}})
 	var paid []purpose
 	for _, p := range a.rows.paid {
 		paid = append(paid, p.purpose)

@@ -835,6 +835,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Schema changes cost a client its fifth try, and a one-message transaction its answer](schema-changes-use-up-tries.md) |
 | promise | [A schema's owner could not drop another role's table in it](schema-owner-cannot-drop.md) |
 | promise | [One `strpos` in a call kept the adjudicator for 125 ms, as often as it was sent](search-in-a-call-stops-the-adjudicator.md) |
+| promise | [A second loss of the adjudicator met a successor with no rows](second-loss-meets-a-cold-successor.md) |
 | promise | [A node whose disk was at its reserve fetched and trimmed the same logs again and again](short-disk-fetches-and-trims-in-turn.md) |
 | promise | [A sum of 1,000 rows counted as a read of over 10,000](short-sum-counts-as-a-large-read.md) |
 | promise | [One client's short `statement_timeout` sent its neighbours' reads to a further store](short-timeout-reroutes-others-reads.md) |

@@ -13,7 +13,7 @@ type Warmth struct {
 type TableState uint8
 
 const (
-	// TableBehind lacks a stretch of the log, and would be dropped in a hand-off. It catches up only while its process votes.
+	// TableBehind lacks a stretch of the log, and would be dropped in a hand-off. It catches up only while its process votes, or is among the Keepers.
 	TableBehind TableState = iota
 	// TableFilling follows the log, and may lack rows that are in use.
 	TableFilling

@@ -306,3 +306,29 @@ func TestHeirIsWarmOnlyOnceItsScansHaveEnded(t *testing.T) {
 		s.expect(heir.counters().Rows.Rows.Load() >= 200, "it then has the rows")
 	}, threeNodes, smallPages)
 }
+
+// It holds none of the log of the epoch that it has missed.
+func TestFormerAdjudicatorCatchesUpOnAnEpochInWhichItDidNotVote(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.claimMany()
+		defer s.dropAll(s.machines, s.machines, "scanReply")()
+		former := s.adjudicator()
+		former.pause()
+		s.nextEpoch(time.Second)
+		s.runFor(2 * time.Second)
+		s.commit(s.east, credit(1))
+		former.resume()
+		s.runFor(time.Second)
+		dropped := former.counters().Rows.Dropped.Load()
+		s.adjudicator().kill()
+		s.nextEpoch(time.Second)
+		s.runFor(12 * time.Second)
+		s.adjudicator().kill()
+		s.nextEpoch(time.Second)
+		fetches := s.probeClaims(s.caller(s.west), 0, 20)
+		s.expect(s.adjudicator() == former && former.counters().Rows.Dropped.Load() == dropped, "it succeeds with the table that it had")
+		s.expect(fetches == 0, "it has all the rows, and makes no %d fetches", fetches)
+		s.startAll()
+	}, fourNodes, smallPages)
+}

@@ -4,9 +4,11 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 // AskDurable is posted by an heir of a lone adjudicator, which keeps its table of rows up to date from this node's replica.
+// From format 11 it is also sent to another holder, for a stretch that this node has missed.
 type AskDurable struct {
 	// After is how far the table has got, and Epoch, of Generation, the one whose commits took it there.
 	Epoch      cluster.EpochNumber
@@ -25,9 +27,36 @@ type Durable struct {
 	More bool
 }
 
-func (l *Logs) postDurable(m *AskDurable) {
+// Fields implements wire.Value.
+func (m *AskDurable) Fields(c *wire.Codec) {
+	wire.Int(c, &m.Epoch)
+	wire.Int(c, &m.Generation)
+	wire.Fixed(c, &m.After)
+}
+
+// Fields implements wire.Value.
+func (m *Durable) Fields(c *wire.Codec) {
+	m.Asked.Fields(c)
+	wire.Int(c, &m.Epoch)
+	wire.Fixed(c, &m.Through)
+	wire.Bool(c, &m.More)
+	wire.Each(c, &m.Entries, func(c *wire.Codec, entry *Entry) {
+		wire.Bytes(c, entry)
+		c.Require(len(*entry) >= emptyEntry)
+	})
+}
+
+func (l *Logs) answerDurable(from cluster.Process, m *AskDurable) {
 	reply := &Durable{Asked: *m, Epoch: m.Epoch, Through: m.After}
-	defer l.env.Post(actor.Adjudicator, reply)
+	if l.fillDurable(reply); from.Node == l.board.Self.Node {
+		l.env.Post(actor.Adjudicator, reply)
+	} else {
+		l.env.Send(from.Node, actor.Adjudicator, reply)
+	}
+}
+
+func (l *Logs) fillDurable(reply *Durable) {
+	m := &reply.Asked
 	cut, remembered := l.epoch.CutOf(m.Epoch)
 	next, known := l.epoch.After(m.After)
 	r := l.replica(Name{Epoch: next.Number})

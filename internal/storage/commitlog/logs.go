@@ -255,7 +255,7 @@ func (l *Logs) Handle(from cluster.Process, message any) {
 	case *AskHistory:
 		l.answerHistory(from, m)
 	case *AskDurable:
-		l.postDurable(m)
+		l.answerDurable(from, m)
 	}
 }
 

@@ -27,6 +27,8 @@ func init() {
 	transport.Register[askPast](32, transport.Bulk)
 	transport.Register[pastEntries](33, transport.Bulk)
 	transport.Register[HistoryComing](34, transport.Urgent)
+	transport.Register[AskDurable](38, transport.Normal)
+	transport.Register[Durable](39, transport.Bulk)
 }
 
 // Name identifies a log.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -56,8 +55,6 @@ type Read struct {
 	MaxBytes int
 	// Deadline is when to give up, by the monotonic clock. It is put off while a large page is arriving.
 	Deadline time.Duration
-	// Context, if not nil, ends it as Deadline does. It is for a caller that has no goroutine to stop waiting.
-	Context context.Context
 	// Done is called as part of the Client's core, with Err set, when it is finished with the Read.
 	Done func()
 	Err  error
@@ -148,9 +145,7 @@ func (c *Client) Start(r *Read) {
 // Received returns how many bytes of rows a Read that is done has brought.
 func (r *Read) Received() int { return r.bytes }
 
-func (r *Read) isGivenUp(now time.Duration) bool {
-	return now > r.Deadline || r.Context != nil && r.Context.Err() != nil
-}
+func (r *Read) isGivenUp(now time.Duration) bool { return now > r.Deadline }
 
 func (r *Read) finishPiece() {
 	if r.pending--; r.pending == 0 {

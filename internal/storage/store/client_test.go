@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -74,42 +73,35 @@ func TestScanReplyWithNoPageIsNoAnswer(t *testing.T) {
 }
 
 func TestReadThatIsGivenUpLeavesItsNeighboursWaiting(t *testing.T) {
-	cancelled, cancel := context.WithCancel(t.Context())
-	cancel()
-	for name, giveUp := range map[string]func(*Read){
-		"deadline": func(read *Read) { read.Deadline -= time.Minute },
-		"cancel":   func(read *Read) { read.Context = cancelled },
-	} {
-		r, self := newRig(t), cluster.Process{Node: "east-1"}
-		at := r.commit(time.Second, &cluster.View{}, keys.Write{Key: testKey(1), Value: []byte("row")})
-		r.env.Settle()
-		board := cluster.NewBoard(self, clock.System())
-		board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}, Peers: []cluster.Peer{{Process: self, Alive: true, Status: &cluster.Status{Store: r.Status()}}}})
-		client, server, ended := NewClient(r.env, board, actor.Gateway), NewServer(r.env, r.Store), 0
-		start := func() *Read {
-			read := &Read{At: at, Rows: []recent.Row{{Key: testKey(1)}}, Deadline: r.env.Time + time.Minute, Done: func() { ended++ }}
-			client.Start(read)
-			return read
-		}
-		hasty, patient := start(), start()
-		client.Flush(r.env.Time)
-		requests := r.env.Take()
+	r, self := newRig(t), cluster.Process{Node: "east-1"}
+	at := r.commit(time.Second, &cluster.View{}, keys.Write{Key: testKey(1), Value: []byte("row")})
+	r.env.Settle()
+	board := cluster.NewBoard(self, clock.System())
+	board.View.Store(&cluster.View{Epoch: &cluster.Epoch{}, Peers: []cluster.Peer{{Process: self, Alive: true, Status: &cluster.Status{Store: r.Status()}}}})
+	client, server, ended := NewClient(r.env, board, actor.Gateway), NewServer(r.env, r.Store), 0
+	start := func() *Read {
+		read := &Read{At: at, Rows: []recent.Row{{Key: testKey(1)}}, Deadline: r.env.Time + time.Minute, Done: func() { ended++ }}
+		client.Start(read)
+		return read
+	}
+	hasty, patient := start(), start()
+	client.Flush(r.env.Time)
+	requests := r.env.Take()
 
-		giveUp(hasty)
-		r.env.Time += 2 * reviewEvery
-		if client.Flush(r.env.Time); ended != 1 || hasty.Err != ErrUnavailable {
-			t.Errorf("after a %s, %d reads have ended, and that one with %v", name, ended, hasty.Err)
-		}
-		r.env.Take()
-		for _, request := range requests {
-			server.Handle(self, request)
-		}
-		r.env.Settle()
-		for _, reply := range r.env.Take() {
-			client.Handle(self, reply)
-		}
-		if ended != 2 || string(patient.Rows[0].Value) != "row" || hasty.Rows[0].Value != nil {
-			t.Errorf("after a %s and the reply, %d reads have ended, with %q and %q", name, ended, hasty.Rows[0].Value, patient.Rows[0].Value)
-		}
+	hasty.Deadline -= time.Minute
+	r.env.Time += 2 * reviewEvery
+	if client.Flush(r.env.Time); ended != 1 || hasty.Err != ErrUnavailable {
+		t.Errorf("%d reads have ended, and that one with %v", ended, hasty.Err)
+	}
+	r.env.Take()
+	for _, request := range requests {
+		server.Handle(self, request)
+	}
+	r.env.Settle()
+	for _, reply := range r.env.Take() {
+		client.Handle(self, reply)
+	}
+	if ended != 2 || string(patient.Rows[0].Value) != "row" || hasty.Rows[0].Value != nil {
+		t.Errorf("its neighbour is not answered: %d reads have ended, and it with %v", ended, patient.Err)
 	}
 }
