@@ -89,4 +89,16 @@ Nine threads of a bare program each wrote 34 KB every 2 ms, on one busy virtual 
 | **a redo file, and the watermark, both directly** | 160, 154 | 0.6, 0.7 | 0.6, 0.6 |
 | one direct write, and no watermark, which is not safe | 67, 115 | 0.3, 0.5 | |
 
+Labs ran the commit that added the redo file (10731889) in turn with its parent. At 10,000 a second they shared four cores with other work, and four runs of six were not held. So only their profiles say much.
+
+| `peak` | before | with the redo file |
+| --- | --- | --- |
+| 10,000 a second: µs a commit in the log's writes, by samples | 44, 46, 52 | 16, 23, 27 |
+| the same runs: µs a commit in all | 295, 319, 276 | 265, 250, 262 |
+| 150,000 a second on 32 cores: µs a commit | 139, 128, 105 | 150, 115, 106 |
+| the same runs: the worst site's p99 above its floor | not held, not held, 227 ms | not held, not held, 84 ms |
+
+The host of the 32 cores was busy in the first two pairs, and calls were not yet flat programs. **So no gain in CPU is shown at peak.** The first row comes to a quarter of a core, which would be under 2 µs there, where we had hoped for 5.
+The old way was cheaper than its price for one write suggests, since a voter that is behind shares each sync among several entries.
+
 The price is that each entry is written twice, once to pages that are used again and once to its segment, and 4 MiB of the disk.
