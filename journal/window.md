@@ -25,7 +25,7 @@ A call that waits in line stays in the clients' loop, where the slow start gave 
 
 ## Its own gain
 
-Nine nodes and the generator on five cores of a busy machine, in turn, once each. *Before* is the commit before, which has every simple transaction a call.
+These are of `8b35d58f` or just before, when refusals had no fixed ration. Nine nodes and the generator were on five cores of a busy machine, in turn, once each. *Before* is the commit before, which has every simple transaction a call.
 
 | | before | with the window |
 | --- | --- | --- |
@@ -47,11 +47,14 @@ Nine nodes and the generator on five cores of a busy machine, in turn, once each
 - **That each class should have its own patience.** Those that were not yet refused took the whole window. Patience is now the window's.
 - **That a retry comes soon.** TPC-C's deliveries have few different arguments, and looked like retries, so a repeat counted only within 2 s. But `peak`'s clients put a retry behind their backlog, and were
   refused once for every three commits. Refusals and repeats are now compared over 5 s, with no limit on age.
+- **That refusals are free while no gauge of ours says otherwise.** At `8b35d58f` they had a budget only while a node's goroutines waited for processors, or retries were seen. On nine machines of four cores, where an
+  adjudicator could do 66,000 of 150,000 a second, neither showed: the cost is in the kernel, and the retries came late. Nodes refused 3.5 tries for each commit, and commits fell to 50,000. Refusals now have a fixed ration.
 - **That growth by half tells a culprit.** Under overload `peak`'s fares drifted to 1.6 times their baseline and its reads did not, and the narrow window then halved a node's fares. It now takes a doubling.
 - **That traffic which has just ended is no bystander.** The loading of the cards made `peak` a surge, which waited a second.
 
 ## What is left
 
-Where processors are the limit, goodput and a quick end of the backlog exclude each other. If a refusal costs a quarter of a commit, to refuse all the excess of three times the capacity leaves a third of the goodput. We chose the goodput.
+Goodput and a quick end of the backlog exclude each other. Even if a refusal cost only a quarter of a commit, to refuse all the excess of three times the capacity would leave a third of the goodput. We chose the goodput.
+So after a long surge of `peak`, its clients take about as long to work off their backlog as if nothing had been refused.
 
 It is not much shorter than what it replaces. Most of the length is in telling a backlog from an overload, and a culprit from a bystander, which the trial did not try.

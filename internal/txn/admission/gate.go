@@ -33,7 +33,7 @@ type Gate struct {
 
 // NewGate returns one that has seen no traffic.
 func NewGate() *Gate {
-	return &Gate{byID: map[ClassID]*class{}, ordinary: newWindow(ordinaryShape), narrow: newWindow(narrowShape)}
+	return &Gate{byID: map[ClassID]*class{}, ordinary: newWindow(ordinaryShape), narrow: newWindow(narrowShape), refusals: refusals{ration: usualRation}}
 }
 
 // A Request is a transaction that wants to begin.
@@ -95,7 +95,7 @@ func (g *Gate) Enter(r Request, w Waiter, now time.Duration) (Decision, Ticket) 
 	if !behindItself {
 		c.held++
 	}
-	if (behindItself || c.isRefused()) && g.afford(c) {
+	if (behindItself || c.isRefused()) && g.afford() {
 		g.noteRefusal(r.Digest)
 		return Refuse, Ticket{}
 	}
@@ -118,7 +118,7 @@ func (g *Gate) class(id ClassID) *class {
 
 func (g *Gate) admit(c *class) {
 	c.addInFlight(1)
-	g.earn(c)
+	g.earn(g.perAdmitted)
 }
 
 func (g *Gate) admitFirst(c *class) {
@@ -204,7 +204,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 	arrived := g.measureClasses(stalled, interval)
 	g.observe(n, arrived, interval)
 	strain := g.strain(around.delay)
-	g.ration(arrived, g.lacksProcessors() || strain == someStrain && g.ordinary.isBelowItsBest(), interval)
+	g.review(arrived, interval)
 	if strain != noStrain {
 		g.strainedUntil = now + strainMemory
 	}

@@ -16,10 +16,10 @@ func withEachBottleneck(t *testing.T, test func(*testing.T, bottleneck)) {
 	}
 }
 
-// kept is the share of its best that a rig must commit under overload. Refusals take a tenth of busy processors.
+// kept is the share of its best that a rig must commit under overload. Refusals take a little of busy processors.
 func (b bottleneck) kept() float64 {
 	if b == processors {
-		return 0.87
+		return 0.9
 	}
 	return 0.97
 }
@@ -58,8 +58,8 @@ func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
 	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
 		// The first has connections for 200 ms of the best throughput.
 		for _, connections := range []int{2100, 6000, 0} {
-			for _, rate := range []float64{12_000, 40_000} {
-				if b == processors && connections == 0 && rate > 12_000 {
+			for _, rate := range []float64{11_000, 40_000} {
+				if b == processors && connections == 0 && rate > 11_000 {
 					continue // Each of those must be refused within 2 s, whatever that costs.
 				}
 				fares := &source{rate: 3000, rows: ordinary, connections: connections}
@@ -69,7 +69,7 @@ func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
 				if r.run(30 * time.Second); float64(fares.ended)/30 < b.kept()*10_000 || fares.refused == 0 || fares.latestRefusal > 2*time.Second {
 					t.Errorf("offered %.0f a second on %d connections, it committed %d, and refused %d after up to %v", rate, connections, fares.ended/30, fares.refused, fares.latestRefusal)
 				}
-				if b == processors && rate > 12_000 {
+				if rate > 11_000 {
 					continue // The rest waits at the clients.
 				}
 				fares.rate = 5000
@@ -83,7 +83,7 @@ func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
 }
 
 func TestFollowsTheCapacity(t *testing.T) {
-	fares := &source{rate: 30_000, rows: ordinary, connections: 20_000}
+	fares := &source{rate: 30_000, rows: ordinary, connections: 6000}
 	r := newRig(oneCore, fares)
 	r.run(20 * time.Second)
 	for _, r.speed = range []float64{0.4, 0, 1.5} {
@@ -92,8 +92,8 @@ func TestFollowsTheCapacity(t *testing.T) {
 			continue
 		}
 		r.run(25 * time.Second)
-		if r.run(5 * time.Second); float64(fares.ended)/5 < 9700*r.speed || fares.longest > 400*time.Millisecond {
-			t.Errorf("able to serve %.0f a second, it served %d, which waited up to %v", 10_000*r.speed, fares.ended/5, fares.longest)
+		if r.run(5 * time.Second); float64(fares.ended)/5 < 9700*r.speed || r.now-r.queue[0].queued > 200*time.Millisecond {
+			t.Errorf("able to serve %.0f a second, it served %d, with a queue of %v", 10_000*r.speed, fares.ended/5, r.now-r.queue[0].queued)
 		}
 	}
 }
@@ -220,6 +220,19 @@ func TestClientsThatRetryAreHardlyRefused(t *testing.T) {
 	})
 }
 
+// A node cannot tell whether a retry is still to come.
+func TestRefusalsKeepToTheirRation(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		fares := &source{rate: 30_000, rows: ordinary, connections: 6000, retries: true, retriesLast: true}
+		r := newRig(b, fares)
+		for r.unseenCost = ordinaryRows / 2; r.now < 30*time.Second; {
+			if r.run(time.Second); fares.refused > fares.admitted/10+1000+mostCredit {
+				t.Fatalf("in the second up to %v it admitted %d, and refused %d", r.now, fares.admitted, fares.refused)
+			}
+		}
+	})
+}
+
 func TestClientsThatRetryBehindTheirBacklogAreHardlyRefused(t *testing.T) {
 	fares := &source{rate: 12_000, rows: ordinary, connections: 5000, retries: true, retriesLast: true}
 	r := newRig(processors, fares)
@@ -242,10 +255,10 @@ func TestRetriersLeaveNoLongQueueAtOneCore(t *testing.T) {
 }
 
 func TestAFewRetriersDoNotMakeAllClientsQueue(t *testing.T) {
-	fares, few := &source{rate: 24_000, rows: ordinary}, &source{rate: 1000, rows: ordinary, retries: true}
+	fares, few := &source{rate: 10_500, rows: ordinary}, &source{rate: 500, rows: ordinary, retries: true}
 	r := newRig(oneCore, fares, few)
 	few.Class = fares.Class
-	r.run(15 * time.Second)
+	r.run(30 * time.Second)
 	if r.run(10 * time.Second); fares.slow > 0 {
 		t.Errorf("%d were slow, and one waited %v", fares.slow, fares.longest)
 	}
@@ -306,11 +319,7 @@ func TestBystandersAreRefusedWhenThatAloneCanHelp(t *testing.T) {
 		fares, batch := &source{rate: 9000, rows: ordinary}, &source{rate: 30, rows: mostRows}
 		r := newRig(b, fares, batch)
 		r.run(10 * time.Second)
-		top := 12_000.0
-		if b == processors {
-			top = 11_000 // More would take more refusals than it can afford, and the rest would wait.
-		}
-		for fares.rate < top { // too slowly to count as a surge
+		for fares.rate < 10_400 { // too slowly to count as a surge
 			fares.rate += 100
 			r.run(time.Second)
 		}

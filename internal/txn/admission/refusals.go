@@ -23,25 +23,31 @@ const (
 
 // How long a request waits in line.
 const (
-	// A refusal must be prompt. A request of a class that is being refused gets one after refusalDue at the latest, and none after refusalLate.
-	refusalDue, refusalLate = 1300 * time.Millisecond, 1600 * time.Millisecond
+	// Beyond their ration, refusals are only for requests that have waited, and so each connection gets few. A culprit's comes after
+	// culpritsWait, unless it retries or processors are short. Any other comes after refusalDue, and only from
+	// a line with more than longestLine of work.
+	culpritsWait, refusalDue, longestLine = 500 * time.Millisecond, 1300 * time.Millisecond, 2 * time.Second
+	// A refusal must be prompt, so none comes after refusalLate.
+	refusalLate = 1600 * time.Millisecond
 	// After longestWait it goes in flight whatever the window, and meets its statement's deadline there.
 	longestWait = 3 * time.Second
 )
 
-// What refusals may cost. One takes a read and a write, as a commit does, and a request that waits takes nothing.
+// What refusals may cost. Between real machines one takes about as much as a commit, mostly in the kernel, where no gauge of ours sees it.
+// A request that waits takes nothing. So they have a fixed ration, which no flood or retry can raise.
+var (
+	usualRation = ration{perAdmitted: 0.1, perSecond: 1000}
+	// Refusals that come back shed nothing. A few are still made, by which it shows when that ends.
+	retriersRation = ration{perAdmitted: 0.01, perSecond: 30}
+)
+
+type ration struct{ perAdmitted, perSecond float64 }
+
 const (
-	// While they may be taking from the throughput, they get refusalBudget of the work that is admitted, of which mostCredit is saved up.
-	refusalBudget, mostCredit = 0.1, 30
-	// They get freeCredit in each second too, which harms no node.
-	freeCredit = 30
-	// A refusal is a part of an ordinary transaction's work. An interactive one has its BEGIN and ROLLBACK too.
-	roundTripWork, interactiveRoundTrips = 0.3, 3
-	// Those that come back shed nothing. Clients count as retrying once futileShare are seen again, which is low since a pool sends
-	// most retries to other nodes. Refusals then get only retriersBudget, by which it shows when that ends.
-	futileShare, retriersBudget = 0.15, 0.005
-	// Such clients are left to wait while their line has no more than retriersLine of work.
-	retriersLine = 2 * time.Second
+	// mostCredit is how many refusals may be saved up.
+	mostCredit = 300
+	// Clients count as retrying once futileShare of the refusals are seen again, which is low since a pool sends most retries to other nodes.
+	futileShare = 0.15
 	// A retry may wait behind its client's backlog for seconds, so refusals and repeats are compared over repeatSpan.
 	rememberedRefusals, repeatSpan = 1 << 20, 5 * time.Second
 )
@@ -87,8 +93,8 @@ func (c *class) isRefused() bool { return c.window.refusing && c.inWindow >= lon
 
 // refusals is a gate's account of them.
 type refusals struct {
-	// budget is the share of the admitted work that is added to credit, or 0 if refusals need none.
-	budget, credit float64
+	ration
+	credit float64
 	// digests has some of the last requests refused, and is made for the first.
 	digests *[rememberedRefusals]uint32
 	// These count since the last tick: refusals, those of them that are remembered, and those that have come back.
@@ -97,24 +103,14 @@ type refusals struct {
 	arrivalRate, refusalRate, rememberedRate, repeatRate average
 }
 
-func (c *class) refusalCost() float64 {
-	if c.interactive {
-		return interactiveRoundTrips * roundTripWork
-	}
-	return roundTripWork
-}
-
-func (r *refusals) earn(c *class) { r.credit = min(r.credit+r.budget*c.work(), mostCredit) }
+func (r *refusals) earn(n float64) { r.credit = min(r.credit+n, mostCredit) }
 
 // afford reports whether a request may be refused at once, and pays for that.
-func (r *refusals) afford(c *class) bool {
-	if r.budget == 0 {
-		return true
-	}
-	if r.credit <= 0 {
+func (r *refusals) afford() bool {
+	if r.credit < 1 {
 		return false
 	}
-	r.credit -= c.refusalCost()
+	r.credit--
 	return true
 }
 
@@ -139,22 +135,17 @@ func (r *refusals) noteIfRepeated(digest uint64) {
 
 func (r *refusals) areFutile() bool { return r.repeatRate > max(futileShare*r.rememberedRate, 1) }
 
-// ration adds a tick's counts to the rates, and sets the budget. costly says that refusals may be taking from the throughput.
-func (r *refusals) ration(arrived int64, costly bool, interval time.Duration) {
+// review adds a tick's counts to the rates, and sets the ration.
+func (r *refusals) review(arrived int64, interval time.Duration) {
 	r.arrivalRate.addRate(arrived, interval, 500*time.Millisecond)
 	r.refusalRate.addRate(r.refused, interval, 500*time.Millisecond)
 	r.rememberedRate.addRate(r.remembered, interval, repeatSpan)
 	r.repeatRate.addRate(r.repeated, interval, repeatSpan)
 	r.refused, r.remembered, r.repeated = 0, 0, 0
-	r.credit = min(r.credit+freeCredit*interval.Seconds(), mostCredit)
-	switch {
-	case r.areFutile():
-		r.budget = retriersBudget
-	case costly:
-		r.budget = refusalBudget
-	default:
-		r.budget = 0
+	if r.ration = usualRation; r.areFutile() {
+		r.ration = retriersRation
 	}
+	r.earn(r.perSecond * interval.Seconds())
 }
 
 // refusedShare returns that of the requests which have lately come, in thousandths.
@@ -162,9 +153,20 @@ func (r *refusals) refusedShare() uint16 {
 	return uint16(1000 * min(r.refusalRate/max(r.arrivalRate, 1), 1))
 }
 
-// trim ends the waits that are too long, and those that need not have begun.
+// dueIn returns how long a request waits in a window's line before it is refused beyond the ration.
+func (g *Gate) dueIn(w *window) time.Duration {
+	switch {
+	case w == &g.narrow && !g.areFutile() && !g.lacksProcessors():
+		return culpritsWait
+	case float64(w.inLine) > w.lately.during(longestLine):
+		return refusalDue
+	}
+	return longestWait
+}
+
+// trim ends the waits that are too long.
 func (g *Gate) trim(c *class, now time.Duration) {
-	kept, leftToWait := c.line[:0], g.areFutile() && float64(len(c.line)) <= c.throughput.during(retriersLine)
+	kept, due := c.line[:0], g.dueIn(c.window)
 	for _, w := range c.line {
 		waited, unwanted := now-w.since, c.isRefused() || c.queueIsFull(w.backToBack)
 		switch {
@@ -173,7 +175,7 @@ func (g *Gate) trim(c *class, now time.Duration) {
 		case waited >= longestWait:
 			g.admit(c)
 			w.Wake(Admit)
-		case unwanted && waited <= refusalLate && (waited >= refusalDue && !leftToWait || g.budget == 0):
+		case unwanted && waited >= due && waited <= refusalLate:
 			g.noteRefusal(w.digest)
 			w.Wake(Refuse)
 		default:

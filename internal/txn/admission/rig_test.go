@@ -50,7 +50,6 @@ type rig struct {
 	later    map[time.Duration][]func()
 	gateways []*gateway
 	sources  []*source
-	home     cluster.Load
 	requests uint64
 }
 

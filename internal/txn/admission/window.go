@@ -24,7 +24,8 @@ type members struct {
 	arrears
 	// heldAge is that of the oldest that it has lately kept waiting, or 0.
 	heldAge time.Duration
-	// waiting has those that have a line.
+	// waiting has those that have a line. inLine is how long those were together at the last tick.
+	inLine  int
 	waiting []*class
 }
 
@@ -35,7 +36,7 @@ func (m *members) add(c *class) {
 		m.heldAge = max(m.heldAge, c.age)
 	}
 	if len(c.line) > 0 {
-		m.waiting = append(m.waiting, c)
+		m.waiting, m.inLine = append(m.waiting, c), m.inLine+len(c.line)
 	}
 }
 
