@@ -79,6 +79,7 @@ Start with the first three.
 | [holding-peak](holding-peak.md) | What is full at 150,000 fares a second, while cores are idle? |
 | [median-wait](median-wait.md) | Where does a fare wait beyond its round trip, and which waits are worth their CPU? |
 | [fixed-rounds](fixed-rounds.md) | How long should a busy gateway let requests gather? |
+| [call-record](call-record.md) | How little memory can a call touch at its gateway? |
 | [attempts-in-the-loop](attempts-in-the-loop.md) | How are the requests that are no calls served without a goroutine each? |
 | [overload](overload.md) | How does a node know when to refuse? |
 | [admission](admission.md) | Whom should it refuse, and which of its rules does it need? |
