@@ -30,6 +30,34 @@ No. `peak` at 12,000 a second on four shared cores, with 500,000 cards and a tab
 Cold calls cost the cluster what the loop's attempts did, and wait less. They take more of the thread, but a request takes as much as a warm call did before calls were compiled.
 So the valve does not send light writes back to their sessions, which was the plan: that is the dearest way of the four.
 
+## What it gains
+
+On a quiet machine of 32 cores, three runs of each in turn, all audited. The change is this one and [the third voter's table](second-loss.md), which costs about 1 µs. Calls were not yet flat programs. The host was busy in the first run before.
+
+| | before | after |
+| --- | --- | --- |
+| `peak` at 150,000, 3 million cards: verdict | never held | **held each time**, not on target |
+| µs a commit | 134, 115, 112 | 103, 110, 111 |
+| east's p50 above the floor, ms | 6,516, 334, 403 | 24, 21, 18 |
+| `uniform` at 2,000, µs | 2,557, 2,324, 2,447 | 2,029, 2,003, 1,925 |
+| `guarded` at 2,000, µs | 2,553, 2,230, 2,400 | 2,044, 2,058, 1,969 |
+| `hotrow` at 2,000, µs | 2,192, 1,784, 1,924 | 1,826, 2,009, 1,807 |
+| east's p50 above the floor in those three, ms | 5.3 to 7.3 | 5.3 to 6.3 |
+
+Reads alone, by key, through one node, on four busy cores and once each: with 600 clients 385 µs a read at 54cd292a and 293 now, and with 2,000 clients 181 and 150. *Now* has all other changes up to flat programs too.
+Nearly all were within the allowance, which for such reads is about 190,000 a second over all nodes. No run went beyond that.
+
 ## What it costs elsewhere
 
 Reads beyond the allowance, and all transactions under several adjudicators, now wake their sessions, where the loop attempted them. So do all reads until an upgrade is finalized.
+By the table of cold calls that is about 40 µs more for each.
+
+## Wrong guesses
+
+- That counted steps would price a read. SQL reports them 64 at a time, so a short read has none, and rows must count too.
+- That a gateway always knows the valve. It is told at its first request, and one whose clients only read never sends any. It now takes the valve for cold until it hears.
+
+## On machines of the target's size
+
+Nine machines of 16 GiB, with 60 million cards, had 43% of their calls miss. The table of rows was an eighth of the memory, and held 34 million. The misses took a fifth of a processor in the adjudicator's own store.
+The default is now a quarter, and a cold adjudicator and all scans for tables of rows ask the other copies at home. Neither change was timed by itself.

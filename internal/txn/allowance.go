@@ -16,8 +16,8 @@ import (
 const (
 	// All gateways together may have allowedPerSecond of the thread, and each allowedAtOnce in a burst.
 	allowedPerSecond, allowedAtOnce = time.Second / 2, 10 * time.Millisecond
-	// A call takes callWork beside its steps, and missWork for each row that the adjudicator must fetch.
-	callWork, missWork = time.Microsecond, 2500 * time.Nanosecond
+	// A call takes callWork and rowWork for each row, beside its steps, of which a short one reports none. A row that the adjudicator must fetch adds missWork.
+	callWork, rowWork, missWork = time.Microsecond, 500 * time.Nanosecond, 2500 * time.Nanosecond
 	// byteWork stands for the links and disks of all voters, which get a read's answer. It allows about 8 MB a second.
 	byteWork = 64 * time.Nanosecond
 	// A write is light up to lightSteps, and at a cold adjudicator up to lightRows.
@@ -60,11 +60,11 @@ func (g *Gateway) mayCall(t *Template, now time.Duration) bool {
 		return false
 	}
 	var misses int64
+	rows, steps := t.rows.Load(), t.steps.Load()
 	if adjudicator.Valve(g.valve.Load()) == adjudicator.Cold {
-		misses = t.rows.Load()
+		misses = rows
 	}
-	steps := t.steps.Load()
-	work := callWork + time.Duration(steps)*StepWork + time.Duration(misses)*missWork
+	work := callWork + time.Duration(rows)*rowWork + time.Duration(steps)*StepWork + time.Duration(misses)*missWork
 	switch {
 	case t.onlyReads:
 		work += time.Duration(t.logged.Load()) * byteWork

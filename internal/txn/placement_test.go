@@ -74,11 +74,11 @@ func TestOnlyWhatAGatewayCanSpareTheAdjudicatorIsBounded(t *testing.T) {
 	}{
 		"light write":               {valve: adjudicator.Warm, cost: cost{rows: 30, steps: steps}, want: all},
 		"light write, cold":         {valve: adjudicator.Cold, cost: cost{rows: lightRows, steps: steps}, want: all},
-		"write of many rows, cold":  {valve: adjudicator.Cold, cost: cost{rows: 30, steps: steps}, want: allowed(steps*StepWork + 30*missWork)},
+		"write of many rows, cold":  {valve: adjudicator.Cold, cost: cost{rows: 30, steps: steps}, want: allowed(steps*StepWork + 30*(rowWork+missWork))},
 		"heavy write":               {valve: adjudicator.Warm, cost: cost{steps: 1000}, want: allowed(1000 * StepWork)},
 		"heavy write that is rerun": {valve: adjudicator.Cold, reruns: true, cost: cost{steps: 1000}, want: all},
-		"read":                      {valve: adjudicator.Warm, onlyReads: true, cost: cost{rows: 2, steps: steps}, want: allowed(steps * StepWork)},
-		"read, cold":                {valve: adjudicator.Cold, onlyReads: true, cost: cost{rows: 2, steps: steps}, want: allowed(steps*StepWork + 2*missWork)},
+		"read":                      {valve: adjudicator.Warm, onlyReads: true, cost: cost{rows: 2, steps: steps}, want: allowed(steps*StepWork + 2*rowWork)},
+		"read, cold":                {valve: adjudicator.Cold, onlyReads: true, cost: cost{rows: 2, steps: steps}, want: allowed(steps*StepWork + 2*(rowWork+missWork))},
 		"wide read":                 {valve: adjudicator.Warm, onlyReads: true, cost: cost{logged: 8000}, want: allowed(8000 * byteWork)},
 	} {
 		c, template := newCaller(t), &Template{onlyReads: test.onlyReads}
