@@ -29,9 +29,13 @@ A connection drew from twenty statements and often changed a setting, so it hard
 | also 15 clients that pause for 20 ms, and a read by key in each application | 523 | 207 | 75 |
 | the 40 seeds of SQL that `TestSeeds` now adds | 1,419 | 574 | 91 |
 
-Such seeds have more rows. One in 1,500 (20575 with `--sql`, on the commit before 20673ce6) missed the 30 s for recovery, and is not mended.
-Its store had many scattered rows outvoted, twice, and a rebuild asks another site for one outvoted range of a bucket at a time: 14.5 s each time.
-Another (111079 with `--sql`, at 729e1874) still had memory reserved after the 30 s. That was no leak, but an audit whose snapshot was older than its site's rebuilt store, and which got each row from another site.
+About one seed in 2,000 fails, in three ways. None gives a wrong answer, and none is mended.
+
+| seeds | what happens |
+| --- | --- |
+| 126431 at a1cb5255; 20575 with `--sql`, just before 20673ce6 | A store with many scattered outvoted rows is rebuilt twice, in 14.5 s each time, and so misses the 30 s for recovery. A rebuild asks another site for one outvoted range of a bucket at a time. The busier seeds have more such rows |
+| 111079 with `--sql` at 729e1874; probably also 135019 at 0a94fd69 | Memory is still reserved after the 30 s. That is no leak, but an audit whose snapshot is older than its site's rebuilt store, and which gets each row from another site |
+| 123164 and 123296 with `--sql` at 9eed954c; 131248 at 0a94fd69 | Under `spread` with no fault, a payment on a few hot wallets waits for 9 s, and gets 57P03. Of 240 seeds drawn for just that, 4 fail at 54cd292a and 4 at 0a94fd69 |
 
 ## Spot checks
 
@@ -55,6 +59,11 @@ The other nodes' share of its reads is not in that figure. The order of an entry
 - `random()` stays out, though a program carries its seed. Nothing promises that a fast way draws as often as the closures do.
 
 After that, 1,225 seeds of SQL made 71,129 spot checks with no alarm, and left out 20,047.
+
+## Planted bugs
+
+Ten are new (`test/planted/commitpath.go`). The two in `pgwire` broke a promise on a lab with all shortcuts forced. The other eight each failed one of the first 35 default seeds; for four that was seed 35.
+Six older ones of the threads, and two of the loop, failed one of the first 160.
 
 ## Not built
 
