@@ -209,6 +209,8 @@ type loopback struct {
 	packets func() []any
 	// busy is the time that the adjudicator has taken, and cpu that of all its threads.
 	busy, cpu time.Duration
+	// best is the least time for a commit in any long turn.
+	best time.Duration
 	// nextTurn is when that is due.
 	nextTurn time.Duration
 }
@@ -296,7 +298,11 @@ func (l *loopback) play(count int) {
 func (l *loopback) offer(count int) {
 	const fullTurn = 20 * time.Millisecond
 	for each := int(fullTurn.Seconds() * float64(l.rate)); count > 0; count -= each {
+		busy, commits := l.busy, l.Counters.Commits.Load()
 		l.turn(min(each, count), fullTurn)
+		if made := int(l.Counters.Commits.Load() - commits); made > each/2 {
+			l.best = min(l.best, (l.busy-busy)/time.Duration(made))
+		}
 	}
 }
 
@@ -358,7 +364,8 @@ func TestRangesOnRealThreadsPassTheAudits(t *testing.T) {
 }
 
 // BenchmarkRanges times an adjudicator that is never short of work, once it has warmed itself. Its figures are for one commit.
-// core-ns is the time that the core is taken, and so its inverse the ceiling. Use it with -benchtime 1x.
+// core-ns is the time that the core is taken, and so its inverse the ceiling. best-ns is that of the best turn, for a shared machine.
+// Use it with -benchtime 1x.
 func BenchmarkRanges(b *testing.B) {
 	preferHugeHeap()
 	for _, load := range rangeLoads {
@@ -394,11 +401,12 @@ func (l *loopback) measure(b *testing.B, count int) {
 		counter.Swap(0)
 	}
 	c.Commits.Store(0)
-	l.busy, l.cpu = 0, 0
+	l.busy, l.cpu, l.best = 0, 0, time.Hour
 	l.play(b.N * count)
 	r := traffic{requests: int(c.Commits.Load())}
 	r.report(b, "core-ns", int(l.busy))
 	r.report(b, "cpu-ns", int(l.cpu))
+	b.ReportMetric(float64(l.best), "best-ns")
 	for unit, counter := range counters {
 		r.report(b, unit, int(counter.Swap(0)))
 	}
