@@ -9,7 +9,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
-	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/store"
@@ -138,10 +137,10 @@ func (t *term) receiveCall(gateway *transport.Stream, known *templates, in *wire
 	t.appendIfDue(t.env.Now()) // A turn may last for longer than an entry should wait.
 }
 
-// addCall makes one due. A light one takes less time than to pass it to another thread, so it wakes none unless those are forced.
+// addCall makes one due. A light one wakes no other thread while the core keeps up.
 func (t *term) addCall(c *call) {
 	s := &t.calls
-	if c.routine.light && t.shares() && !t.Threads.Always && !t.board.Shortcuts.Takes(shortcut.Threads, false) {
+	if c.routine.light && t.shares() && !t.sharesLightCalls() {
 		s.light = append(s.light, *c)
 	} else {
 		s.due, s.weight = append(s.due, *c), s.weight+c.routine.weight

@@ -229,18 +229,27 @@ func (r quickRoutine) Run(Source, uint64, []byte, time.Duration) *Result {
 	return &Result{Flat: r.flat}
 }
 
-func TestLightCallsWakeNoThreads(t *testing.T) {
+func TestLightCallsWakeThreadsOnlyIfOneIsNotEnough(t *testing.T) {
 	const each = 4 * maxBatch
-	for template, want := range map[string]uint64{"flat": 0, "not flat": each} {
+	for _, test := range []struct {
+		template         string
+		threads, percent int
+		want             uint64
+	}{
+		{"not flat", ampleThreads, sharePercent, each},
+		{"flat", ampleThreads, sharePercent, 0},
+		{"flat", ampleThreads, pressedPercent, each},
+		{"flat", ampleThreads - 1, 100, 0},
+	} {
 		c := newCrowd(t)
 		c.reruns.Open = func(template []byte) Routine { return quickRoutine{flat: string(template) == "flat"} }
-		c.Threads.Count, c.term.threads = 4, nil
+		c.Threads.Count, c.term.threads = test.threads, nil
 		c.term.startThreads()
-		c.call(template, each) // Its weight begins high.
-		c.term.ranges.wanted = true
-		c.call(template, each)
-		if all, shared := c.Counters.TypedCalls.Load(), c.Counters.InStretches.Load(); all != 2*each || shared != want {
-			t.Errorf("of %d calls that are %s, %d were in stretches, want %d", all, template, shared, want)
+		c.call(test.template, each) // Its weight begins high.
+		c.term.ranges.review(test.percent)
+		c.call(test.template, each)
+		if all, shared := c.Counters.TypedCalls.Load(), c.Counters.InStretches.Load(); all != 2*each || shared != test.want {
+			t.Errorf("%+v: of %d calls, %d were in stretches", test, all, shared)
 		}
 	}
 }
