@@ -39,9 +39,10 @@ These are of `8b35d58f` or just before, when refusals had no fixed ration. Nine 
 ## What we guessed wrong
 
 - **That the window could go by the floor alone.** If a request takes longer than the floor and the slack for any other reason, each round shrinks the window, down to its spare ones. So it closes only under
-  strain. A busy host has strain that no window ends, and the model then served 1,389 a second of 10,000. So it is wider while that gets more done.
+  strain. A busy host has strain that no window ends, and the model then served 1,389 a second of 10,000. So we made it wider while that got more done.
 - **That this costs nothing.** With three gateways, each that widened took from the others, which then widened too, and the queue stood at 300 ms in place of 70. A long queue at a core now rules it out.
-  Where processors are the limit the race remains, and is bounded at 180 ms.
+  And a window that had to earn its width held a start back: at 150,000 a second, west committed 4,300 in its first second and 17,000 in its second, of 30,000. Without a long queue it now simply has 180 ms more,
+  and only a class that begins beside settled traffic starts small. So where processors are the limit, a pool for 250 ms is never refused.
 - **That the best rate could be taken from 200 ms.** In the lab that was 30% above the mean, so the window held the whole pool, and nothing was ever refused. It is now that of a second.
 - **That strain lasts as long as an overload.** The narrow window ends it, and TPC-C's line then stood unrefused, and took 8 s to go. Strain now counts for 3 s.
 - **That each class should have its own patience.** Those that were not yet refused took the whole window. Patience is now the window's.

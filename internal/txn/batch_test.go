@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/actor"
@@ -138,7 +139,11 @@ func TestTransactionThatHasWaitedIsAdmittedWhateverTheLoad(t *testing.T) {
 
 // fillWindow starts calls until one is in line, and returns their sessions.
 func (c *caller) fillWindow() (sessions []*session) {
-	for c.g.Waiting() == 0 {
+	c.g.Measure = func() admission.Node { return admission.Node{CoreDelay: time.Second, Decided: 1e6} }
+	for ticks := 0; c.g.Waiting() == 0; ticks++ {
+		if ticks == 1 {
+			c.g.tickAdmission(c.g.board.View.Load(), c.Now()+time.Second) // It finds strain.
+		}
 		sessions = append(sessions, c.g.newSession())
 		sessions[len(sessions)-1].StartCall(c.batch, &c.call)
 	}

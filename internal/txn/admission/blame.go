@@ -24,7 +24,7 @@ const (
 	leastBystanders, leastHarm = 40, 100
 	// Bystanders are spared until the culprit is down to this share of the work.
 	leastCulpritShare = 0.1
-	// A new class has the narrow window until its first answers tell its cost, or for probation.
+	// A class that begins beside settled traffic has the narrow window until its first answers tell its cost, or for probation.
 	probation = 250 * time.Millisecond
 )
 
@@ -45,6 +45,8 @@ func (c *class) counts() bool {
 }
 
 func (c *class) isSettled() bool { return c.served >= settling && c.counts() }
+
+func (c *class) isOnProbation() bool { return !c.founder && c.throughput == 0 && c.age < probation }
 
 // followBaseline keeps the baseline nearly still while the class is behind, so that a surge stays known for one.
 func (c *class) followBaseline(behind bool, interval time.Duration) {
@@ -114,7 +116,7 @@ func (g *Gate) sortClasses() {
 		if c.crest = max(c.crest, c.arrivals); !stays || c.throughput < leastUsual*c.usual {
 			c.crest = 0
 		}
-		if c.throughput == 0 && c.age < probation || suspect && slices.ContainsFunc(others, func(other cluster.Traffic) bool { return standsBy(other, t) }) {
+		if c.isOnProbation() || suspect && slices.ContainsFunc(others, func(other cluster.Traffic) bool { return standsBy(other, t) }) {
 			window = &g.narrow
 		}
 		if c.window != window {

@@ -110,7 +110,10 @@ func (g *Gate) class(id ClassID) *class {
 		c = g.byID[id]
 	}
 	if c == nil {
-		c = &class{id: id, window: &g.narrow, unheld: classLife, baseline: baseline{founder: !g.settled}}
+		c = &class{id: id, window: &g.ordinary, unheld: classLife, baseline: baseline{founder: !g.settled}}
+		if c.isOnProbation() {
+			c.window = &g.narrow
+		}
 		g.byID[id], g.classes = c, append(g.classes, c)
 	}
 	return c

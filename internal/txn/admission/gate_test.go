@@ -59,6 +59,9 @@ func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
 		// The first has connections for 200 ms of the best throughput.
 		for _, connections := range []int{2100, 6000, 0} {
 			for _, rate := range []float64{11_000, 40_000} {
+				if b == processors && connections == 2100 {
+					continue // The lenient window holds them all.
+				}
 				if b == processors && connections == 0 && rate > 11_000 {
 					continue // Each of those must be refused within 2 s, whatever that costs.
 				}
@@ -140,6 +143,20 @@ func TestAColdStartIsNotRefused(t *testing.T) {
 			t.Errorf("%d are left", fares.backlog())
 		}
 	})
+}
+
+// A start has strain, and latency that no window would shorten. What is held back then is a backlog for long.
+func TestTheWindowHoldsNoPoolBackWithoutALongQueue(t *testing.T) {
+	fares := &source{at: 2, rate: 8000, rows: ordinary, connections: 2000}
+	r := newRig(processors, fares)
+	r.slowness, r.noise = 100*time.Millisecond, 5*time.Millisecond
+	r.run(time.Second)
+	if admitted := fares.admitted; admitted < 6000 {
+		t.Errorf("of the first second's 8,000, it admitted %d", admitted)
+	}
+	if r.run(5 * time.Second); r.gateways[2].Waiting() > 0 || len(fares.unsent) > 0 {
+		t.Errorf("%d wait in line, and %d at the clients", r.gateways[2].Waiting(), len(fares.unsent))
+	}
 }
 
 // drain returns how long a backlog takes to go, and how many are refused meanwhile. It gives up after limit.
@@ -323,7 +340,7 @@ func TestBystandersAreRefusedWhenThatAloneCanHelp(t *testing.T) {
 			fares.rate += 100
 			r.run(time.Second)
 		}
-		if r.run(10 * time.Second); fares.refused == 0 || fares.slow > fares.ended/20 {
+		if r.run(10 * time.Second); fares.refused == 0 || fares.slow > fares.ended/20 && (b == oneCore || fares.longest > 500*time.Millisecond) {
 			t.Errorf("of %d fares, %d were refused and %d slow", fares.ended, fares.refused, fares.slow)
 		}
 	})
@@ -442,6 +459,7 @@ func (w *impatient) Wake(d Decision)                { w.told = append(w.told, d)
 func TestARequestThatGivesUpTakesNoRoom(t *testing.T) {
 	r, first, second := newRig(oneCore), new(impatient), &impatient{until: time.Hour}
 	g := r.gateways[0]
+	g.settled = true
 	decision, ticket := g.Enter(Request{}, first, 0)
 	for decision == Admit {
 		decision, _ = g.Enter(Request{}, first, 0)

@@ -18,9 +18,9 @@ type window struct {
 
 // members sums up a window's classes.
 type members struct {
-	inFlight                 int64
-	answers, sustained, best average
-	lately                   average
+	inFlight      int64
+	answers, best average
+	lately        average
 	arrears
 	// heldAge is that of the oldest that it has lately kept waiting, or 0.
 	heldAge time.Duration
@@ -30,7 +30,7 @@ type members struct {
 }
 
 func (m *members) add(c *class) {
-	m.inFlight, m.answers, m.sustained, m.best = m.inFlight+c.inFlight, m.answers+c.answers, m.sustained+c.sustained, m.best+c.best
+	m.inFlight, m.answers, m.best = m.inFlight+c.inFlight, m.answers+c.answers, m.best+c.best
 	m.lately, m.usual, m.owed = m.lately+c.lately, m.usual+c.usual, m.owed+c.owed
 	if c.isHeld() {
 		m.heldAge = max(m.heldAge, c.age)
@@ -42,8 +42,8 @@ func (m *members) add(c *class) {
 
 // A shape has the constants of a window.
 type shape struct {
-	// On a busy host a request may take longer than the slack however few are in flight. So while the window gets less than enough of
-	// its best, and for as long as it then gets more and more, the slack is up to lenience longer.
+	// On a busy host a request may take longer than the slack however few are in flight. So the slack is lenience longer, unless a
+	// long queue shows that the cluster has all the work that it can do.
 	slack, lenience time.Duration
 	// memory is for about how long it goes by a rate that is no longer reached.
 	memory time.Duration
@@ -64,7 +64,6 @@ const (
 	// With each tick of strain the spare ones shrink to closing times as many. After calmEnough without any, a window grows by opening of its size.
 	closing, opening = 0.85, 0.08
 	calmEnough       = time.Second
-	enough           = 0.9
 	mostSpare        = 1 << 20
 )
 
@@ -72,20 +71,16 @@ func newWindow(s shape) window { return window{shape: s, spare: s.idleSpare, siz
 
 func (w *window) hasRoom() bool { return w.inFlight < w.size }
 
-func (w *window) isBelowItsBest() bool { return w.sustained < enough*w.best }
-
 // rate is what it goes by.
 func (w *window) rate() average { return max(w.answers, w.best) }
 
 // resize takes the floor and the slack.
 func (w *window) resize(span time.Duration, s strain, interval time.Duration) {
 	due, inFlight := w.rate().during(span), float64(w.inFlight)
-	wider := w.spare + opening*(due+w.spare)
+	wider, lenient := w.spare+opening*(due+w.spare), w.rate().during(w.lenience)
 	switch wanted := len(w.waiting) > 0 || w.spare < w.idleSpare; {
 	case w.inFlight == 0 && w.best < 1:
 		w.spare = w.idleSpare
-	case s == someStrain && (w.isBelowItsBest() || enough*w.answers > w.sustained) && w.spare <= w.best.during(w.lenience):
-		w.spare, w.calm = min(wider, w.best.during(w.lenience)), 0
 	case s != noStrain:
 		w.spare, w.calm = closing*min(w.spare, inFlight-due), 0
 	case !wanted:
@@ -95,7 +90,9 @@ func (w *window) resize(span time.Duration, s strain, interval time.Duration) {
 			w.spare = min(wider, mostSpare)
 		}
 	}
-	w.spare = max(w.spare, w.leastSpare)
+	if w.spare = max(w.spare, w.leastSpare); s != longQueue {
+		w.spare = max(w.spare, w.leastSpare+lenient)
+	}
 	w.size = int64(due + w.spare)
 }
 
