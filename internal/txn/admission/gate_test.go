@@ -340,6 +340,9 @@ func TestBystandersAreRefusedWhenThatAloneCanHelp(t *testing.T) {
 			fares.rate += 100
 			r.run(time.Second)
 		}
+		if b == processors {
+			r.run(standingLine) // The lenient window fills later, and its line is borne first.
+		}
 		if r.run(10 * time.Second); fares.refused == 0 || fares.slow > fares.ended/20 && (b == oneCore || fares.longest > 500*time.Millisecond) {
 			t.Errorf("of %d fares, %d were refused and %d slow", fares.ended, fares.refused, fares.slow)
 		}
