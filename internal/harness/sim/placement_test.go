@@ -70,7 +70,7 @@ func TestStatementThatNeedsItsGatewayStaysThere(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		east, central := s.connect(s.east), s.connect(s.central)
-		for _, needs := range []string{"current_setting('application_name')", "pg_backend_pid()"} {
+		for _, needs := range []string{"current_setting('application_name')", "pg_backend_pid()", "inet_client_addr()"} {
 			s.expect(s.race(40, east, central, inspectCard+", "+needs, 1, 1) == 0, "a statement with %s is no call", needs)
 		}
 	}, withSQL)

@@ -38,6 +38,7 @@ func init() {
 		}
 		return types.NewArray(slices.DeleteFunc(slices.Clone(array.Array()), same(elem))).NumberedLike(array)
 	}, list, item).lax()
+	functions.add("array_replace", list, arrayReplace, list, item, item).lax().ofFormat11()
 	functions.add("array_position", n, func(args []typ) any {
 		return func(array, elem value) value {
 			if i := slices.IndexFunc(elementsOf(array), same(elem)); i >= 0 {
@@ -103,6 +104,20 @@ func arrayFill(_ Env, elem, dimensions value) (value, error) {
 		return null, err
 	}
 	return types.NewArray(slices.Repeat([]value{elem}, count)), nil
+}
+
+func arrayReplace(_ Env, args []value) (value, error) {
+	if args[0].IsNull() {
+		return null, nil
+	}
+	elems, isSought, size := slices.Clone(args[0].Array()), same(args[1]), 0
+	for i, elem := range elems {
+		if isSought(elem) {
+			elems[i] = args[2]
+		}
+		size += elems[i].Size()
+	}
+	return types.NewArray(elems).NumberedLike(args[0]), checkLen(size)
 }
 
 func elementsOf(array value) []value {

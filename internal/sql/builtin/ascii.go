@@ -23,11 +23,15 @@ func InASCII(f *Func) *Func {
 		changed.setCode(mapText(asciiCases[name]))
 	case name == "~~*":
 		like := fail.Must(Operator(map[bool]string{false: "~~", true: "!~~"}[negated], f.Args[0], f.Args[1]))
-		changed = like.withArguments(func(args []value) {
+		changed = like.withArguments(func(args []value) error {
 			args[0], args[1] = types.NewText(lowerASCII(args[0].Text())), types.NewText(lowerASCII(args[1].Text()))
+			return nil
 		})
-	case len(f.Args) > 1 && f.Args[1] == types.Text && (name == "~" || name == "~*" || name == "substring" || strings.HasPrefix(name, "regexp_")):
-		changed = f.withArguments(func(args []value) { args[1] = types.NewText(asciiMark + args[1].Text()) })
+	case f.takesRegexp():
+		changed = f.withArguments(func(args []value) error {
+			args[1] = types.NewText(asciiMark + args[1].Text())
+			return nil
+		})
 	default:
 		return f
 	}
@@ -35,23 +39,40 @@ func InASCII(f *Func) *Func {
 	return &changed
 }
 
-// withArguments returns a strict function that is f of edited arguments.
-func (f *Func) withArguments(edit func(args []value)) Func {
-	edited := func(args []value) []value {
-		args = slices.Clone(args)
-		edit(args)
-		return args
-	}
+func (f *Func) takesRegexp() bool {
+	name := strings.TrimPrefix(f.Name, "!")
+	return len(f.Args) > 1 && f.Args[1] == types.Text && (name == "~" || name == "~*" || name == "substring" || strings.HasPrefix(name, "regexp_"))
+}
+
+// withArguments returns a strict function that is f of edited arguments, unless edit refuses them.
+func (f *Func) withArguments(edit func(args []value) error) Func {
 	changed := *f
 	changed.Unary, changed.Binary = nil, nil
 	if f.Call != nil {
-		changed.Call = func(env Env, args []value) (value, error) { return f.Call(env, edited(args)) }
+		changed.Call = func(env Env, args []value) (value, error) {
+			args = slices.Clone(args)
+			if err := edit(args); err != nil {
+				return null, err
+			}
+			return f.Call(env, args)
+		}
 	}
 	if f.Rows != nil {
-		changed.Rows = func(env Env, args []value, emit func(value) error) error { return f.Rows(env, edited(args), emit) }
+		changed.Rows = func(env Env, args []value, emit func(value) error) error {
+			args = slices.Clone(args)
+			if err := edit(args); err != nil {
+				return err
+			}
+			return f.Rows(env, args, emit)
+		}
 	}
 	if f.Meter != nil {
-		changed.Meter = func(args []value, spend func(int)) value { return f.Meter(edited(args), spend) }
+		changed.Meter = func(args []value, spend func(int)) value {
+			if args = slices.Clone(args); edit(args) != nil {
+				return null // The call meets the same error.
+			}
+			return f.Meter(args, spend)
+		}
 	}
 	return changed
 }

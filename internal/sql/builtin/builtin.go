@@ -52,6 +52,8 @@ type Func struct {
 	// set is empty, or the aggregate skips the row.
 	Strict     bool
 	Volatility Volatility
+	// OfFormat11 says that the releases before that format lack it.
+	OfFormat11 bool
 
 	Call Nary
 	// Unary or Binary may be set beside Call. They do the same, and need no slice.

@@ -60,7 +60,6 @@ func init() {
 
 	n, seconds := types.Int4, types.Float8
 	functions.add("to_timestamp", instant, fromEpoch, seconds)
-	functions.addAbsent("to_timestamp", types.Text, types.Text)
 	functions.add("make_date", date, makeDate, n, n, n)
 	functions.add("make_timestamp", local, makeTimestamp, n, n, n, n, n, seconds)
 	functions.add("make_timestamptz", instant, func(env Env, args []value) (value, error) {

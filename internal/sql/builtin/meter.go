@@ -93,6 +93,12 @@ func meterRegexp(args []value, flags string, spend func(int)) value {
 		spend(once)
 		return null
 	}
+	if c.byWords != nil && global {
+		_, _ = c.findAll(s, true, spend) // The call meets the same error.
+		return null
+	} else if c.byWords != nil {
+		return types.NewBool(c.searchByWords(s, 0, spend) != nil)
+	}
 	// A search may read far beyond the match that it settles for, and the next one reads that again.
 	for re := c.re; ; re = c.further {
 		match := re.FindReaderIndex(&payingReader{s, step, spend})

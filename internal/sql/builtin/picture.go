@@ -20,8 +20,8 @@ func init() {
 	}
 }
 
-// numberPicture matches the templates for numbers that are supported: FM, the whole digits, and the fraction's.
-var numberPicture = regexp.MustCompile(`^(?i:(FM)?([09](?:[,G]?[09]){0,99})(?:[.D]([09]{1,99}))?)$`)
+// numberPicture matches the templates for numbers that are supported: FM, the whole digits, the fraction's, and MI.
+var numberPicture = regexp.MustCompile(`^(?i:(FM)?([09](?:[,G]?[09]){0,99})(?:[.D]([09]{1,99}))?(MI)?)$`)
 
 func formatNumber(_ Env, number, picture value) (value, error) {
 	parts, d := numberPicture.FindStringSubmatch(picture.Text()), number.Numeric()
@@ -42,7 +42,13 @@ func formatNumber(_ Env, number, picture value) (value, error) {
 		whole = ""
 	}
 	text, width := fillPicture(wholePicture, whole), 1+len(wholePicture)
-	if d.Sign() < 0 {
+	trailing := ""
+	switch {
+	case parts[4] != "" && d.Sign() < 0:
+		trailing, width = "-", width-1
+	case parts[4] != "" && !compact:
+		trailing, width = " ", width-1
+	case d.Sign() < 0:
 		text = "-" + text
 	}
 	if !compact {
@@ -51,7 +57,7 @@ func formatNumber(_ Env, number, picture value) (value, error) {
 	if fractionPicture != "" {
 		text += "." + fraction
 	}
-	return types.NewText(text), nil
+	return types.NewText(text + trailing), nil
 }
 
 // fillPicture puts digits in the last places of a picture. It shows zeros from the picture's first 0 on.

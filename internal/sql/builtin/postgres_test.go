@@ -119,7 +119,7 @@ func (o *oracle) compare(topic, sql string, t typ, rows []value, err error) {
 // knownDifference matches the calls in which PostgreSQL 15 overflows unnoticed, takes nonsense for a
 // POSIX zone, or lets the steps of its algorithm show. It also breaks lines between aggregated arrays.
 var knownDifference = regexp.MustCompile(`"age"\(.*infinity|"(make_interval|right)"\(.*(214748364|'1e)|"date_trunc"\(.*infinity|` +
-	`"(timezone|date_trunc)"\(.*(\\1x|base64)|"json_agg".*\[\]|"avg"\(.*'(-0|1e308)'`)
+	`"(timezone|date_trunc)"\(.*(\\1x|base64)|"json_agg".*\[\]|"avg"\(.*'(-0|1e308)'|"width_bucket"\(.*(1e308'::double|double precision, '2147483647')`)
 
 func literal(t typ, text value) string {
 	if t == types.Unknown {

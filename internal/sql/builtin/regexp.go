@@ -23,13 +23,13 @@ func init() {
 	texts, _ := types.ArrayOf(text)
 	for name, flags := range map[string]string{"~": "", "~*": "i"} {
 		addMatchers(name, func(s, pattern string) (bool, error) {
-			re, err := compile(pattern, flags)
-			return err == nil && re.MatchString(s), err
+			c, err := compile(pattern, flags)
+			return err == nil && c.matches(s), err
 		})
 	}
 	functions.addOptional("regexp_like", types.Bool, func(_ Env, args []value) (value, error) {
-		re, err := compile(args[1].Text(), argOr(args, 2, null).Text())
-		return types.NewBool(err == nil && re.MatchString(args[0].Text())), err
+		c, err := compile(args[1].Text(), argOr(args, 2, null).Text())
+		return types.NewBool(err == nil && c.matches(args[0].Text())), err
 	}, 2, text, text, text)
 	functions.addOptional("regexp_match", texts, withGroups(func(groups []value) value { return types.NewArray(groups) }), 2, text, text, text)
 	functions.addOptional("regexp_matches", texts, regexpMatches, 2, text, text, text)
@@ -64,24 +64,28 @@ type compiled struct {
 	unsure bool
 	// divided is set if Go may find other groups in a match: see regexpgroups.go.
 	divided *syntax.Regexp
+	// byWords is set if Go cannot search for it: see regexpwords.go. ascii says that no other character is a letter.
+	byWords *syntax.Prog
+	ascii   bool
 }
 
 // recentRegexps spares a scan from compiling its pattern for every row.
 var recentRegexps [64]atomic.Pointer[compiled]
 
 // unusualSyntax matches each escape and group opening, with a group for those that Go lacks or reads
-// differently: back references, word boundaries, and all (?…) but (?:…) and a leading (?i).
-var unusualSyntax = regexp.MustCompile(`(?s)^\(\?i\)|\(\?:|(\\[0-9bBceEmMpPQuUyYzZ]|\(\?|\[\[:[<>]:|\[\[[.=])|\\.`)
+// differently: back references, and all (?…) but (?:…) and a leading (?i).
+var unusualSyntax = regexp.MustCompile(`(?s)^\(\?i\)|\(\?:|(\\[0-9bBceEpPQuUzZ]|\(\?|\[\[[.=])|\\.`)
 
 // unpaid is for a call, whose Meter has paid for it.
 func unpaid(int) {}
 
-func compile(pattern, flags string) (*regexp.Regexp, error) {
-	c, err := compilePaying(pattern, flags, unpaid)
-	if err != nil {
-		return nil, err
+func compile(pattern, flags string) (*compiled, error) { return compilePaying(pattern, flags, unpaid) }
+
+func (c *compiled) matches(s string) bool {
+	if c.byWords != nil {
+		return c.searchByWords(s, 0, unpaid) != nil
 	}
-	return c.re, nil
+	return c.re.MatchString(s)
 }
 
 func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
@@ -123,7 +127,7 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 		}
 		return nil, pgerr.New("2201B", "invalid regular expression: %s", reason)
 	}
-	c := &compiled{pattern: pattern, flags: flags}
+	c := &compiled{pattern: pattern, flags: flags, ascii: ascii}
 	tree, err := syntax.Parse(prefix+whole, syntax.Perl)
 	if err == nil {
 		c.size = instructions(tree)
@@ -139,12 +143,15 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 	if err != nil {
 		return nil, pgerr.New("2201B", "invalid regular expression: %v", err)
 	}
+	if hasWordBoundary(written) {
+		c.byWords, _ = syntax.Compile(tree.Simplify()) // which never fails
+	}
 	if hasPart(tree, func(re *syntax.Regexp) bool { return repeats(re) && re.Flags&syntax.NonGreedy != 0 }) {
-		c.unsure = !lazyAlike(tree)
+		c.unsure = c.byWords != nil || !lazyAlike(tree)
 	} else {
 		c.re.Longest()
 		c.further.Longest()
-		if !groupsAlike(tree) {
+		if !groupsAlike(tree) || c.byWords != nil && hasGroup(tree) {
 			if c.divided, err = parseNested(prefix + whole); err != nil {
 				return nil, errComplexRegexp
 			}
@@ -158,7 +165,7 @@ func compilePaying(pattern, flags string, spend func(int)) (*compiled, error) {
 
 // compileToLocate is compile for a function that shows what has matched, and not only whether.
 func compileToLocate(pattern, flags string) (*compiled, error) {
-	c, err := compilePaying(pattern, flags, unpaid)
+	c, err := compile(pattern, flags)
 	if err != nil {
 		return nil, err
 	}
@@ -218,7 +225,20 @@ func maxMatches(groups int) int { return types.MaxSize / 2 / (48 + 16*groups) }
 var errManyMatches = pgerr.New(pgerr.LimitExceeded, "the matches of a regular expression would take more than the limit of %d MiB", types.MaxSize/2>>20)
 
 // find returns the bounds of the first match that begins at from or later, and of its groups, or nil.
-func (c *compiled) find(s string, from int, spend func(int)) []int {
+func (c *compiled) find(s string, from int, spend func(int)) (bounds []int) {
+	if c.byWords != nil {
+		bounds = c.searchByWords(s, from, spend)
+	} else {
+		bounds = c.search(s, from)
+	}
+	if bounds != nil && c.divided != nil {
+		(&division{s, c.ascii, bounds, spend}).divide(c.divided, bounds[0], bounds[1])
+	}
+	return bounds
+}
+
+// search is find by Go's engine. It leaves the groups unset if they are to be divided.
+func (c *compiled) search(s string, from int) []int {
 	re := c.re
 	if from > 0 {
 		re = c.further
@@ -230,9 +250,6 @@ func (c *compiled) find(s string, from int, spend func(int)) []int {
 		} else if bounds[i] >= 0 {
 			bounds[i] += from
 		}
-	}
-	if bounds != nil && c.divided != nil {
-		(&division{s, bounds, spend}).divide(c.divided, bounds[0], bounds[1])
 	}
 	return bounds
 }

@@ -70,6 +70,7 @@ func isOneCharacter(re *syntax.Regexp) bool {
 // division sets the bounds of the groups of one match.
 type division struct {
 	text   string
+	ascii  bool
 	bounds []int
 	spend  func(int)
 }
@@ -179,7 +180,7 @@ func (d *division) matches(re *syntax.Regexp, from, to int) bool {
 // longest returns the last end of a match that begins at from, among those that are allowed, or -1.
 func (d *division) longest(program *syntax.Prog, from, to int, allowed func(end int) bool) int {
 	last := -1
-	d.run(program, from, to, func(end int) {
+	d.run(program, from, to, false, func(_, end int) {
 		if allowed(end) {
 			last = end
 		}
@@ -191,42 +192,60 @@ func (d *division) longest(program *syntax.Prog, from, to int, allowed func(end 
 func (d *division) starts(re *syntax.Regexp, from, to int) func(start int) bool {
 	can := make([]bool, 1+to-from)
 	d.spend(len(can))
-	d.run(d.compile(reversed(re)), to, from, func(start int) { can[start-from] = true })
+	d.run(d.compile(reversed(re)), to, from, false, func(_, start int) { can[start-from] = true })
 	return func(start int) bool { return can[start-from] }
 }
 
+// thread is a way through a program, which began at a place in the text.
+type thread struct {
+	pc    uint32
+	start int
+}
+
 // run follows all the threads of a program from one place in the text towards another, forwards or backwards.
-// It calls matched at each place where one ends.
-func (d *division) run(program *syntax.Prog, at, limit int, matched func(at int)) {
+// It calls matched at each place where one ends. If it searches, threads begin at every place on the way, and
+// its last call is for the longest of the matches that begin first.
+func (d *division) run(program *syntax.Prog, at, limit int, searches bool, matched func(start, end int)) {
 	d.spend(len(program.Inst))
 	// visited has the step at which each instruction was last reached.
 	visited := make([]int, len(program.Inst))
-	threads, waiting := []uint32{uint32(program.Start)}, []uint32(nil)
+	// Both lists are in the order of their starts, so that the earliest thread has an instruction that several reach.
+	threads, waiting := []thread{{uint32(program.Start), at}}, []thread(nil)
+	var pending []uint32
 	for step := 1; len(threads) > 0; step++ {
 		waiting = waiting[:0]
-		for i := 0; i < len(threads); i++ {
-			pc := threads[i]
-			if visited[pc] == step {
-				continue
+		followed, firstMatch := 0, -1
+		for _, t := range threads {
+			if firstMatch >= 0 && t.start != firstMatch {
+				break
 			}
-			visited[pc] = step
-			switch inst := &program.Inst[pc]; inst.Op {
-			case syntax.InstFail:
-			case syntax.InstMatch:
-				matched(at)
-			case syntax.InstAlt, syntax.InstAltMatch:
-				threads = append(threads, inst.Out, inst.Arg)
-			case syntax.InstCapture, syntax.InstNop:
-				threads = append(threads, inst.Out)
-			case syntax.InstEmptyWidth: // The only ones that are supported are ^ and $.
-				if anchor := syntax.EmptyOp(inst.Arg); anchor == syntax.EmptyBeginText && at == 0 || anchor == syntax.EmptyEndText && at == len(d.text) {
-					threads = append(threads, inst.Out)
+			pending = append(pending[:0], t.pc)
+			for i := 0; i < len(pending); i++ {
+				pc := pending[i]
+				if visited[pc] == step {
+					continue
 				}
-			default:
-				waiting = append(waiting, pc)
+				visited[pc] = step
+				switch inst := &program.Inst[pc]; inst.Op {
+				case syntax.InstFail:
+				case syntax.InstMatch:
+					matched(t.start, at)
+					firstMatch, searches = t.start, false
+				case syntax.InstAlt, syntax.InstAltMatch:
+					pending = append(pending, inst.Out, inst.Arg)
+				case syntax.InstCapture, syntax.InstNop:
+					pending = append(pending, inst.Out)
+				case syntax.InstEmptyWidth:
+					if d.holds(syntax.EmptyOp(inst.Arg), at) {
+						pending = append(pending, inst.Out)
+					}
+				default:
+					waiting = append(waiting, thread{pc, t.start})
+				}
 			}
+			followed += len(pending)
 		}
-		d.spend(regexpStep * len(threads))
+		d.spend(regexpStep * followed)
 		if at == limit {
 			return
 		}
@@ -236,10 +255,13 @@ func (d *division) run(program *syntax.Prog, at, limit int, matched func(at int)
 			size = -size
 		}
 		at, threads = at+size, threads[:0]
-		for _, pc := range waiting {
-			if program.Inst[pc].MatchRune(r) {
-				threads = append(threads, program.Inst[pc].Out)
+		for _, t := range waiting {
+			if program.Inst[t.pc].MatchRune(r) {
+				threads = append(threads, thread{program.Inst[t.pc].Out, t.start})
 			}
+		}
+		if searches {
+			threads = append(threads, thread{uint32(program.Start), at})
 		}
 	}
 }

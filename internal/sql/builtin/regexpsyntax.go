@@ -17,8 +17,8 @@ import (
 
 // Go reads most of PostgreSQL's patterns as they are. But its classes know only ASCII, so those are spelled out.
 
-// patternToken matches a bracket expression, an escape or a caret.
-var patternToken = regexp.MustCompile(`(?s)\[\^?\]?(?:\[:[a-z]*:\]|\\.|[^\]])*\]|\\x[[:xdigit:]]+|\\.|\^`)
+// patternToken matches a bracket expression or its like for a word boundary, an escape or a caret.
+var patternToken = regexp.MustCompile(`(?s)\[\[:[<>]:\]\]|\[\^?\]?(?:\[:[a-z]*:\]|\\.|[^\]])*\]|\\x[[:xdigit:]]+|\\.|\^`)
 
 // foldedToken also matches the characters that may have more than two forms.
 var foldedToken = regexp.MustCompile(patternToken.String() + `|[kKsS[:^ascii:]]`)
@@ -54,7 +54,11 @@ func spellOut(pattern string, fold, ascii bool, spend func(int)) (whole, further
 			}
 			spend(foldStep * width)
 		}
-		if token[0] == '[' {
+		if boundary := wordBoundaries[token]; boundary != "" {
+			if token = boundary; beginsWithQuantifier(pattern[at[1]:]) {
+				return "", "", pgerr.New("2201B", "invalid regular expression: quantifier operand invalid")
+			}
+		} else if token[0] == '[' {
 			token = spellBrackets(token, fold, ascii)
 		} else if escapedClasses[token] != "" {
 			token = spellBrackets("["+token+"]", fold, ascii)

@@ -31,6 +31,12 @@ func workOf(f *Func) func(args []value) int {
 		return func(args []value) int { return args[0].Size() * int(max(0, argOr(elementsOf(args[1]), 0, null).Int())) }
 	case "array_length", "array_lower", "array_upper", "cardinality", "jsonb_array_length", "jsonb_typeof", "->", "#>":
 		return nil
+	case "array_replace":
+		return func(args []value) int { return totalWeight(args) + len(elementsOf(args[0]))*totalWeight(args[1:])/4 }
+	case "to_date", "to_timestamp", "to_number":
+		return func(args []value) int { return totalWeight(args) + patternWork*len(args[1].Text()) }
+	case "width_bucket":
+		return func(args []value) int { return 8 * totalWeight(args) }
 	case "array_position", "array_remove":
 		// A comparison may go through all of the value that is looked for, however small the element.
 		return func(args []value) int { return totalWeight(args) + len(elementsOf(args[0]))*weight(args[1])/4 }

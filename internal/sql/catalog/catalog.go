@@ -254,6 +254,8 @@ type Function struct {
 	// Bound says that the body was written as RETURN, and is stored as a view's query is.
 	Bound bool    `json:",omitempty"`
 	Args  []Param `json:",omitempty"`
+	// Variadic says that a call may list the elements of the last of Args. It is set only from format 11.
+	Variadic bool `json:",omitempty"`
 	// Results has the output parameters, or the columns of a table's row, or one nameless value.
 	Results []Param
 	// Outputs says that Results are parameters, which the body sees as variables.
@@ -277,6 +279,9 @@ type Function struct {
 	// Extension is the OID of the one that it is a member of, or 0.
 	Extension uint32 `json:",omitempty"`
 }
+
+// MaxArguments is as in PostgreSQL, whose tools count on it.
+const MaxArguments = 100
 
 // Param is an argument or a result of a function.
 type Param struct {

@@ -38,9 +38,10 @@ func FunctionName(name string) Name { return Name{"function", name} }
 // within returns the name's definition in some part of a database.
 //
 // A call of a built-in function relies on there being no user's function that fits better. That is
-// part of Global, so that a request need not list every built-in function that it calls.
+// part of Global, so that a request need not list every built-in function that it calls. Those that came with format 11
+// keep the definitions by which earlier releases know their names.
 func (n Name) within(database uint32, part string) keys.Definition {
-	if n == FunctionName(n.name) && builtin.Exists(n.name) {
+	if n == FunctionName(n.name) && builtin.Exists(n.name) && !builtin.IsOfFormat11(n.name) {
 		return Global
 	}
 	return definitionIn(database, n.kind+part, n.name)

@@ -19,9 +19,6 @@ import (
 
 const invalidDefinition pgerr.Code = "42P13"
 
-// maxArguments is as in PostgreSQL, whose tools count on it.
-const maxArguments = 100
-
 func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 	parts := parse.Names(n.Funcname)
 	def := &catalog.Function{
@@ -33,8 +30,8 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 	ApplyOptions(def, n.Options)
 	c.setForFunction(def, n.Options)
 	c.parameters(def, n.Parameters)
-	if len(def.Args) > maxArguments {
-		fail.With("54023", "functions cannot have more than %d arguments", maxArguments)
+	if len(def.Args) > catalog.MaxArguments {
+		fail.With("54023", "functions cannot have more than %d arguments", catalog.MaxArguments)
 	}
 	c.returnType(def, n.ReturnType)
 	if !def.Set && slices.ContainsFunc(n.Options, func(o *pg.Node) bool { return o.GetDefElem().Defname == "rows" }) {
@@ -170,10 +167,16 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 		}
 		names = append(names, p.Name)
 		mode := strings.TrimPrefix(written.Mode.String(), "FUNC_PARAM_")
-		if mode == "VARIADIC" || mode == "OUT" && def.Procedure {
-			fail.Unsupported("a %s parameter here", mode)
+		if mode == "OUT" && def.Procedure {
+			fail.Unsupported("an OUT parameter of a procedure")
 		}
 		if mode != "OUT" && mode != "TABLE" {
+			if def.Variadic {
+				fail.With(invalidDefinition, "VARIADIC parameter must be the last input parameter")
+			}
+			if def.Variadic = mode == "VARIADIC"; def.Variadic {
+				c.requireVariadic(p.Type)
+			}
 			if p.Default == "" && len(def.Args) > 0 && def.Args[len(def.Args)-1].Default != "" {
 				fail.With(invalidDefinition, "input parameters after one with a default value must also have defaults")
 			}
@@ -192,6 +195,16 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 		if def.Results[i].Name == "" && len(def.Results) > 1 {
 			def.Results[i].Name = fmt.Sprint("column", i+1)
 		}
+	}
+}
+
+func (c *Change) requireVariadic(t types.Type) {
+	plan.NewUnit(c.before).RequireFormat11("a VARIADIC parameter")
+	if !t.IsArray() {
+		fail.With(invalidDefinition, "VARIADIC parameter must be an array")
+	}
+	if t.IsVector() {
+		fail.Unsupported("a VARIADIC parameter of type %s", t)
 	}
 }
 

@@ -9,6 +9,7 @@ package exec
 
 import (
 	"iter"
+	"net/netip"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/governor"
@@ -84,6 +85,8 @@ type Env interface {
 	HasOpenQueryOf(table uint32) bool
 	// Setting returns a run-time parameter, as SHOW would.
 	Setting(name string) (value string, ok bool)
+	// NoSuchSetting returns the error for a name that Setting does not know.
+	NoSuchSetting(name string) error
 	// Resumer keeps the role and the settings of the running statement, for work that it leaves for the commit.
 	Resumer() Resumer
 	// Settings lists those that SHOW ALL would.
@@ -117,6 +120,8 @@ type Env interface {
 	// ProcessID is pg_backend_pid, and Channels are those on which the connection listens.
 	ProcessID() uint32
 	Channels() []string
+	// ClientAddress is invalid if the client did not come over IP. Only Local plans call it.
+	ClientAddress() netip.AddrPort
 	// Cursors lists those that DECLARE has made.
 	Cursors() []Cursor
 	// Lock is for Run.Lock. Unlock reports whether the connection had the lock for its session.

@@ -49,4 +49,5 @@ var steps = []step{
 	{to: wire.Format10, name: "set aside what was computed from unknown zones", definitions: distrustCaughtZones, concerns: computesByCatching},
 	{to: wire.Format10, name: "name functions' numeric zones", fields: nameNumericZones, concerns: hasNumericZone},
 	{to: wire.Format11, name: "set aside what was computed from aliased rows", definitions: distrustAliasedRows, concerns: computesByAliasedRows},
+	{to: wire.Format11, name: "set aside what may call new built-in functions", definitions: distrustDisplacedCalls, concerns: computesByDisplacedCalls},
 }

@@ -106,8 +106,8 @@ func continuesCallOrAlias(lexer parse.Lexer) bool {
 	return continuesCall(lexer) || continuesAlias(lexer)
 }
 
-// followCall binds a call to the routine that it has been found to mean. positions has the parameter of each of args.
-func (u *Unit) followCall(n *pg.FuncCall, r *Routine, positions []int, args []*expr) {
+// followCall binds a call to the routine that it has been found to mean. positions has the parameter of each of its arguments.
+func (u *Unit) followCall(n *pg.FuncCall, r *Routine, positions []int, c *call) {
 	if r.native != nil {
 		u.refuseNewNative(r.native)
 		if schema, _, _ := strings.Cut(r.Def.Name, "."); schema != catalog.CatalogSchema {
@@ -123,12 +123,12 @@ func (u *Unit) followCall(n *pg.FuncCall, r *Routine, positions []int, args []*e
 		u.uses(oid, exec.Span(0, len(r.Def.Results))...)
 	}
 	d := u.defining()
-	for i := 0; d != nil && i < len(args); i++ {
-		place, to := &n.Args[i], r.Def.Args[positions[i]].Type
+	for i := 0; d != nil && i < len(c.args); i++ {
+		place, to := &n.Args[i], c.wantedAt(r.Def, positions[i])
 		if named := n.Args[i].GetNamedArgExpr(); named != nil {
 			place = &named.Arg
 		}
-		if arg := *place; !args[i].typ.Is(to) {
+		if arg := *place; !c.args[i].typ.Is(to) {
 			d.edit(func() { *place = d.cast(arg, to) })
 		}
 	}

@@ -21,13 +21,15 @@ import (
 // call is a function resolved for its arguments: one of package builtin, a routine, or one that makes records of JSON.
 type call struct {
 	// lazy says that its set is made only as far as it is read.
-	lazy      bool
-	collation collated
-	name      string
-	args      []*expr
-	builtin   *builtin.Func
-	routine   *Routine
-	record    *jsonRecord
+	lazy bool
+	// givesArray says that its last argument is marked VARIADIC, and is for a user's function.
+	givesArray bool
+	collation  collated
+	name       string
+	args       []*expr
+	builtin    *builtin.Func
+	routine    *Routine
+	record     *jsonRecord
 }
 
 func (c *call) returnsSet() bool {
@@ -176,21 +178,6 @@ func (u *Unit) callOf(n *pg.FuncCall, s *scope) (c *call, argNames []string) {
 	return c, argNames
 }
 
-// variadicCallOf takes the elements of VARIADIC ARRAY[…] for arguments. PostgreSQL dumps calls of some built-in functions so.
-func (u *Unit) variadicCallOf(n *pg.FuncCall, s *scope) (*call, []string) {
-	u.RequireFinalized("VARIADIC")
-	last := len(n.Args) - 1
-	elements := n.Args[last].GetAArrayExpr().GetElements()
-	if len(elements) == 0 || !builtin.RepeatsArgument(lastName(n.Funcname), last) || len(u.candidatesOf(n).routines) > 0 {
-		fail.Unsupported("VARIADIC")
-	}
-	c, argNames := u.callOf(&pg.FuncCall{Funcname: n.Funcname, Args: n.Args[:last], Location: n.Location}, s)
-	if c.args = append(c.args, u.unify("ARRAY", u.exprs(elements, s))...); c.args[last].typ.IsArray() {
-		fail.Unsupported("VARIADIC with an array of arrays")
-	}
-	return c, append(argNames, make([]string, len(elements))...)
-}
-
 // isPlaceholder reports whether an argument is a client's parameter of the type void, which JDBC sends in place of a routine's result.
 func (u *Unit) isPlaceholder(arg *pg.Node) bool {
 	i := int(arg.GetParamRef().GetNumber()) - 1
@@ -222,14 +209,18 @@ func (u *Unit) resolve(n *pg.FuncCall, s *scope) *call {
 	if routine == nil {
 		return u.resolveBuiltin(n, c, argNames)
 	}
-	u.followCall(n, routine, positions, c.args)
+	u.followCall(n, routine, positions, c)
 	if routine.Def.Trigger {
 		u.failAt(n.Location, pgerr.NotSupported, "trigger functions can only be called as triggers")
 	}
 	for i, at := range positions {
-		if routine.Def.Args[at].Type == types.Regclass {
+		if c.wantedAt(routine.Def, at) == types.Regclass {
 			u.qualifyRegclass(n.Args[i])
 		}
+	}
+	if c.gathers(routine.Def) {
+		u.gatherArguments(n, c, routine.Def)
+		positions = positions[:len(c.args)]
 	}
 	c.routine, c.args = routine.under(c.collation.name), u.routineArguments(routine, positions, c.args)
 	return c
@@ -243,9 +234,18 @@ func (u *Unit) resolveBuiltin(n *pg.FuncCall, c *call, argNames []string) *call 
 	if len(args) == 1 && slices.ContainsFunc(u.fieldsOf(args[0]), func(field Column) bool { return field.Name == c.name }) && !builtin.Exists(c.name) {
 		fail.Unsupported("selecting the field %s as if by a function", c.name)
 	}
+	if u.enumCalled(n) != nil {
+		fail.Unsupported("the name of an enum as a function in this place")
+	}
+	if c.givesArray {
+		fail.Unsupported("VARIADIC in this call of %s", c.name)
+	}
 	fn, err := builtin.Function(c.name, typesOf(args))
 	if err != nil {
 		u.raiseAt(n.Location, err)
+	}
+	if fn.OfFormat11 {
+		u.RequireFormat11("function " + c.name)
 	}
 	c.builtin, c.args = u.inCollation(fn, c.collation), u.arguments(fn.Args, args)
 	return c

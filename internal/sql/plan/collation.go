@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
@@ -130,6 +131,9 @@ func collatedOperands(node *pg.Node) (operands []*pg.Node) {
 
 // inCollation returns a built-in function as it works under a collation.
 func (u *Unit) inCollation(fn *builtin.Func, c collated) *builtin.Func {
+	if u.schema.before(wire.Format11) {
+		fn = builtin.AsInFormat10(fn)
+	}
 	if c.name != "" || u.schema.Database != nil && u.schema.Database.ASCII {
 		return builtin.InASCII(fn)
 	}

@@ -402,16 +402,36 @@ func (d describer) inList(op string, left *pg.Node, items []*pg.Node) (phrase, b
 	}), true
 }
 
+func (d describer) routineCall(n *pg.FuncCall, c *call) phrase {
+	def := c.routine.Def
+	name, last := d.u.schema.FunctionText(def), len(def.Args)-1
+	typeAt := func(i int) types.Type { return c.args[i].typ.Base() }
+	if !def.Variadic || len(n.Args) <= last {
+		return atom(name, "(", d.list(n.Args, typeAt), ")")
+	}
+	fixed := ""
+	for i := range last {
+		fixed += d.as(n.Args[i], typeAt(i)).text + ", "
+	}
+	if n.FuncVariadic {
+		return atom(name, "(", fixed, "VARIADIC ", d.as(n.Args[last], typeAt(last)).text, ")")
+	}
+	return atom(name, "(", fixed, "VARIADIC ARRAY[", d.listAs(n.Args[last:], typeAt(last).Elem()), "])")
+}
+
 func (d describer) call(n *pg.FuncCall) phrase {
 	if slices.ContainsFunc(n.Args, func(arg *pg.Node) bool { return arg.GetNamedArgExpr() != nil }) {
 		return atom(fail.Must(parse.Deparse(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: n}})))
+	}
+	if def := d.u.enumCalled(n); def != nil {
+		return d.as(n.Args[0], def.Type())
 	}
 	c := d.u.resolve(n, d.scope)
 	arg := func(i int) string { return d.as(n.Args[i], c.args[i].typ.Base()).text }
 	name := builtin.QuoteIdentifier(c.name)
 	switch trimmed := map[string]string{"btrim": "BOTH", "ltrim": "LEADING", "rtrim": "TRAILING"}[c.name]; {
 	case c.routine != nil && c.routine.native == nil:
-		name = d.u.schema.FunctionText(c.routine.Def)
+		return d.routineCall(n, c)
 	case n.FuncVariadic:
 		last, fixed := len(n.Args)-1, ""
 		for i := range last {

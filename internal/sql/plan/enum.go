@@ -58,6 +58,38 @@ func (u *Unit) enumType(def *catalog.Enum, written *pg.TypeName) types.Type {
 	return def.Type()
 }
 
+// enumCalled returns the enum whose name a call of one argument has, unless some function has that name too.
+func (u *Unit) enumCalled(n *pg.FuncCall) *catalog.Enum {
+	plain := len(n.Args) == 1 && n.Args[0].GetNamedArgExpr() == nil && !n.FuncVariadic && n.Over == nil && !isAggregateSyntax(n)
+	if !plain || u.history() != nil || u.schema.HasBuiltin(lastName(n.Funcname)) || len(u.candidatesOf(n).routines) > 0 {
+		return nil
+	}
+	if _, oid := u.calledIn(n); oid != 0 {
+		return nil
+	}
+	return u.enumNamed(parse.Names(n.Funcname))
+}
+
+// enumCast compiles stage('new') as 'new'::stage, and has it stored so. It returns nil for any other call.
+func (u *Unit) enumCast(node *pg.Node, s *scope) (e *expr) {
+	n := node.GetFuncCall()
+	def := u.enumCalled(n)
+	if def == nil {
+		return nil
+	}
+	u.RequireFormat11("the name of an enum as a function")
+	cast := &pg.TypeCast{Arg: n.Args[0], TypeName: &pg.TypeName{Names: n.Funcname, Typemod: -1}}
+	to, arg := u.enumType(def, cast.TypeName), u.expr(cast.Arg, s)
+	if arg.typ != types.Unknown && arg.typ != to && arg.typ.Category() != 'S' {
+		u.failAt(n.Location, "42883", "function %s(%s) does not exist", def.Name, arg.typ)
+	}
+	if d := u.defining(); d != nil {
+		d.edit(func() { node.Node = &pg.Node_TypeCast{TypeCast: cast} })
+	}
+	u.at(n.Location, func() { e = u.coerce(arg, to, builtin.Explicit, "") })
+	return e
+}
+
 // Ranker returns what makes a value of t from one that has only a label, as types.ParseText gives it. It is
 // nil if t has no enum.
 func (u *Unit) Ranker(t types.Type) func(types.Value) (types.Value, error) {

@@ -257,6 +257,9 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 	case *pg.Node_AIndirection:
 		return u.subscript(n.AIndirection, s)
 	case *pg.Node_FuncCall:
+		if e := u.enumCast(node, s); e != nil {
+			return e
+		}
 		return u.funcCall(n.FuncCall, s)
 	case *pg.Node_GroupingFunc:
 		return u.groupingCall(n.GroupingFunc, s)

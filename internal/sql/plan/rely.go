@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -217,6 +218,9 @@ func (u *Unit) candidatesOf(n *pg.FuncCall) (c candidates) {
 			continue
 		}
 		c.routines = append(c.routines, u.schema.routinesIn(in, name)...)
+	}
+	if u.schema.before(wire.Format11) {
+		c = c.ofFormat10(name)
 	}
 	if oid != 0 {
 		c = candidates{routines: slices.DeleteFunc(c.routines, func(r *Routine) bool { return r.Def.OID != oid })}

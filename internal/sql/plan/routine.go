@@ -31,22 +31,26 @@ func (c candidates) choose(call *call, argNames []string) (*Routine, []int, erro
 		case i < 0:
 			fits, signatures = append(fits, f), append(signatures, signature)
 		case f.routine != nil && fits[i].routine != nil && f.routine.Def.Namespace == fits[i].routine.Def.Namespace:
-			fits[i].ambiguous = true // They differ only in what the call leaves to its default.
+			if gathers, otherGathers := call.gathers(f.routine.Def), call.gathers(fits[i].routine.Def); gathers == otherGathers {
+				fits[i].ambiguous = true // They differ only in what the call leaves to its default, or in where it begins to gather.
+			} else if otherGathers {
+				fits[i] = f
+			}
 		}
 	}
 	addRoutines := func(list []*Routine) {
 		for _, r := range list {
-			if at, ok := matchArguments(r.Def, argNames); ok {
+			if at, ok := call.match(r.Def, argNames); ok {
 				signature := make([]types.Type, len(at))
 				for i, position := range at {
-					signature[i] = r.Def.Args[position].Type
+					signature[i] = call.wantedAt(r.Def, position)
 				}
 				add(fit{routine: r, positions: at}, signature)
 			}
 		}
 	}
 	addRoutines(c.routines[:c.before])
-	if named := len(argNames) > 0 && argNames[len(argNames)-1] != ""; c.builtins && !named {
+	if named := len(argNames) > 0 && argNames[len(argNames)-1] != ""; c.builtins && !named && !call.givesArray {
 		for _, signature := range builtin.Signatures(call.name, len(call.args)) {
 			add(fit{}, signature)
 		}

@@ -73,9 +73,9 @@ type Native struct {
 	ReadsSettings bool
 	// OneRow says that it is a Set only so that it can give no row for a NULL. Nobody need ask it for a second.
 	OneRow bool
-	// OfFormat10 says that the release before lacks it.
-	OfFormat10 bool
-	Run        func(s *Schema, f *exec.Frame)
+	// OfFormat10 says that the releases before that format lack it, and so does OfFormat11.
+	OfFormat10, OfFormat11 bool
+	Run                    func(s *Schema, f *exec.Frame)
 }
 
 // version is one version of the catalog, made ready for lookups.

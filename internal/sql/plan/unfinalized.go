@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
@@ -9,8 +11,27 @@ import (
 )
 
 // mayGoBack reports whether a node of format 9 may yet have to run what is defined now. If it could not, it would refuse every write of the table.
-func (s *Schema) mayGoBack() bool {
-	return s.Catalog.Format < wire.Format10 && s.library.Format() < wire.Format10
+func (s *Schema) mayGoBack() bool { return s.before(wire.Format10) }
+
+// before reports whether the cluster may yet have nodes that lack a format.
+func (s *Schema) before(format wire.Format) bool {
+	return s.Catalog.Format < format && s.library.Format() < format
+}
+
+// RequireFormat11 refuses a form that a node of an earlier format could not run for this one, or in its place.
+func (u *Unit) RequireFormat11(form string) {
+	if u.schema.before(wire.Format11) {
+		fail.Unsupported("%s, before the upgrade is finalized,", form)
+	}
+}
+
+// ofFormat10 leaves out what came later, so that all nodes take a call for that of a user's function with the same name.
+func (c candidates) ofFormat10(name string) candidates {
+	if i := slices.IndexFunc(c.routines, func(r *Routine) bool { return r.native != nil && r.native.OfFormat11 }); i >= 0 {
+		c.routines = slices.Delete(c.routines, i, i+1)
+	}
+	c.builtins = c.builtins && (len(c.routines) == 0 || !builtin.IsOfFormat11(name))
+	return c
 }
 
 // RequireFinalized refuses a form that such a node cannot compile.

@@ -20,7 +20,7 @@ var predictable = strings.Fields(`+ - * / % = <> < <= > >= || & | # << >> -> ->>
 	to_jsonb jsonb_build_object jsonb_build_array jsonb_set jsonb_typeof jsonb_array_length jsonb_array_elements
 	jsonb_array_elements_text jsonb_extract_path jsonb_extract_path_text jsonb_each jsonb_each_text jsonb_strip_nulls #-
 	~~ !~~ starts_with ltrim rtrim array_lower array_prepend generate_subscripts
-	@> <@ && ?| ?& array_position array_remove string_to_array split_part strpos position lpad rpad to_char encode sha256 div
+	@> <@ && ?| ?& array_position array_remove array_replace to_date to_number width_bucket string_to_array split_part strpos position lpad rpad to_char encode sha256 div
 	format replace substring reverse decode to_hex array_to_string to_json row_to_json json_build_object json_build_array`)
 
 func isPredictable(fn *builtin.Func) bool {

@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -135,6 +136,18 @@ func (r *runner) Setting(name string) (string, bool) {
 	}
 	r.needsGateway = true
 	return "", false
+}
+
+// NoSuchSetting implements engine.Env.
+func (*runner) NoSuchSetting(name string) error { return errUnknownSetting(name) }
+
+// ClientAddress implements engine.Env.
+func (r *runner) ClientAddress() netip.AddrPort {
+	if r.session == nil {
+		r.needsGateway = true
+		return netip.AddrPort{}
+	}
+	return r.session.address
 }
 
 // actorMaySeeStatus keeps the privilege that the user had at login from the code of other roles.

@@ -12,6 +12,11 @@ import (
 //go:embed inert.txt
 var inertTable string
 
+// absentSettings names those of a PostgreSQL server of which no value would be true of a node, such as its files and its log's layout.
+//
+//go:embed absent.txt
+var absentSettings string
+
 // inertDefinitions returns the parameters that no code reads. Each is harmless at any value, or may not leave its initial one.
 func inertDefinitions() (list []definition) {
 	var section string
@@ -22,8 +27,11 @@ func inertDefinitions() (list []definition) {
 			section = fields[0]
 		default:
 			d := definition{name: fields[0], initial: strings.Trim(fields[1], "'"), typ: readValueType(fields[2], fields[3:]), apply: remember}
-			if section == "[initial]" {
+			switch section {
+			case "[initial]":
 				d.apply = only(d.initial)
+			case "[server]":
+				d.apply = nil
 			}
 			list = append(list, d)
 		}

@@ -143,6 +143,9 @@ func (in *settings) with(name, value string) (*settings, error) {
 }
 
 func errUnknownSetting(name string) error {
+	if slices.Contains(strings.Fields(absentSettings), strings.ToLower(name)) {
+		return pgerr.New(pgerr.NotSupported, "the parameter %q is not supported: a node has a configuration of its own", name)
+	}
 	return pgerr.New("42704", "unrecognized configuration parameter %q", name)
 }
 

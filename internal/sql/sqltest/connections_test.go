@@ -3,6 +3,7 @@ package sqltest
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -347,5 +348,17 @@ func TestATemplateIsCopiedWhole(t *testing.T) {
 	c := s.connect("tidewater", "copy")
 	for i, sql := range queries {
 		c.expect("the copy", step{sql: sql}, want[i])
+	}
+}
+
+func TestTriggerSeesTheAddressOfEachClient(t *testing.T) {
+	s := newServer(t)
+	ann, bob := s.connect("tidewater", "tidewater"), s.connect("tidewater", "tidewater")
+	ann.must("CREATE TABLE audit (client inet, port int)",
+		"CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN new.client := inet_client_addr(); new.port := inet_client_port(); RETURN new; END'",
+		"CREATE TRIGGER stamp BEFORE INSERT ON audit FOR EACH ROW EXECUTE FUNCTION stamp()")
+	for _, c := range []*client{ann, bob, ann, bob} {
+		own := c.conn.Conn().LocalAddr().(*net.TCPAddr)
+		c.gives("INSERT INTO audit DEFAULT VALUES RETURNING *", fmt.Sprintf("| %s | %d |", own.IP, own.Port))
 	}
 }

@@ -43,3 +43,20 @@ func TestClassesOfRegularExpressions(t *testing.T) {
 			FROM generate_series(2, 12543) c WHERE c < 768 OR c BETWEEN 896 AND 1535 OR c BETWEEN 8192 AND 8303 OR c >= 12288`, class))
 	}
 }
+
+func TestRandomWordBoundaries(t *testing.T) {
+	p, g := newPair(t), &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
+	for range *statements / 4 {
+		var text, pattern string
+		for range g.IntN(8) {
+			text += pick(g, []string{"a", "a", "b", "é", " ", " "})
+		}
+		for _, r := range g.pattern(1) {
+			if strings.ContainsRune("é.[|)", r) && g.oneIn(3) {
+				pattern += pick(g, []string{`\y`, `\Y`, `\m`, `\M`})
+			}
+			pattern += string(r)
+		}
+		p.agree(fmt.Sprintf(`SELECT s ~ p, regexp_match(s, p), regexp_replace(s, p, '<\1,\2>', 'g'), regexp_split_to_array(s, p) FROM (VALUES ('%s', '%s')) v (s, p)`, text, pattern))
+	}
+}

@@ -120,3 +120,37 @@ func TestFirstSchemaChangeGoesByTheClustersFormat(t *testing.T) {
 		})
 	}
 }
+
+func TestAdditionsOfFormat11WaitForIt(t *testing.T) {
+	s, finalize := serverUpgrading(t, wire.Format10, wire.Format11)
+	c := s.connect("tidewater", "tidewater")
+	c.must("CREATE TYPE stage AS ENUM ('new'); CREATE TABLE t (s text, n int); CREATE FUNCTION size(int[]) RETURNS int RETURN cardinality($1)",
+		`SELECT 'a' ~ '\\y[\w]', to_char(1, '9'), to_timestamp(0)`)
+	c.must(`CREATE FUNCTION worded(s text) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN s ~ '\ya' AND to_number('1', '9') = 1; END$$`)
+	later := []string{
+		"SELECT worded('a')", "ALTER TABLE t ADD client inet DEFAULT inet_client_addr()", "SELECT inet_client_port()", "CREATE INDEX ON t (width_bucket(n, '{1}'))",
+		"SELECT array_replace('{1}', 1, 2)", "SELECT to_date('1', 'Y')", "SELECT to_timestamp('1', 'Y')", "SELECT to_number('1', '9')",
+		"SELECT to_char(1, '9MI')", `SELECT 'a' ~ '\ya'`, `SELECT 'a' COLLATE "C" ~* ANY (ARRAY['\ma'])`, `SELECT regexp_matches('a', 'a[[:>:]]')`,
+		"SELECT stage('new')", "SELECT size(VARIADIC '{1}')", "CREATE FUNCTION listed(VARIADIC int[]) RETURNS int RETURN 1",
+	}
+	for _, sql := range later {
+		c.gives(sql, "ERROR 0A000")
+	}
+	finalize()
+	c.must(later...)
+}
+
+func TestUsersFunctionKeepsItsCallsUntilFormat11(t *testing.T) {
+	s, finalize := serverUpgrading(t, wire.Format10, wire.Format11)
+	c := s.connect("tidewater", "tidewater")
+	const calls = "SELECT to_number('1', '9'), inet_client_port() = 0, by_name('1')"
+	c.must("CREATE FUNCTION to_number(text, text) RETURNS numeric IMMUTABLE RETURN 7; CREATE FUNCTION inet_client_port() RETURNS int RETURN 0",
+		"CREATE FUNCTION by_name(s text) RETURNS numeric IMMUTABLE LANGUAGE sql AS $$SELECT to_number(s, '9')$$",
+		"CREATE TABLE t (s text); CREATE INDEX bound ON t (to_number(s, '9')); CREATE INDEX named ON t (by_name(s))",
+		"CREATE VIEW v AS SELECT to_number('1', '9')")
+	c.gives(calls, "| 7 | t | 7 |")
+	finalize()
+	c.gives(calls, "| 1 | f | 1 |")
+	c.gives("SELECT * FROM v", "| 7 |")
+	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ') FROM pg_index WHERE indcheckxmin", "| named |")
+}

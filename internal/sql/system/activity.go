@@ -56,8 +56,7 @@ func activityRows(r reader, emit func(row)) {
 				"backend_start": began(c.ConnectionAge), "xact_start": began(c.TransactionAge), "state_change": began(c.StateAge),
 			})
 			if c.Address.IsValid() {
-				address := fail.Must(types.ParseText(types.Inet, c.Address.Addr().Unmap().WithZone("").String(), nil))
-				described.with(row{"client_addr": address, "client_port": int(c.Address.Port())})
+				described.with(row{"client_addr": hostOf(c.Address), "client_port": int(c.Address.Port())})
 			}
 		}
 		emit(described)

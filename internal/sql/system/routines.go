@@ -14,10 +14,10 @@ import (
 
 // The values of pg_proc.proargmodes.
 const (
-	inMode, outMode, inOutMode, tableMode = "i", "o", "b", "t"
+	inMode, outMode, inOutMode, tableMode, variadicMode = "i", "o", "b", "t", "v"
 )
 
-var modeWords = map[string]string{inMode: "IN", outMode: "OUT", inOutMode: "INOUT", tableMode: "OUT"}
+var modeWords = map[string]string{inMode: "IN", outMode: "OUT", inOutMode: "INOUT", tableMode: "OUT", variadicMode: "IN"}
 
 type parameter struct {
 	catalog.Param
@@ -27,6 +27,8 @@ type parameter struct {
 func parameters(f *catalog.Function) []parameter {
 	return each(f.Parameters(), func(p catalog.Parameter) parameter {
 		switch {
+		case f.Variadic && p.Arg == len(f.Args)-1:
+			return parameter{p.Param, variadicMode}
 		case p.Result < 0:
 			return parameter{p.Param, inMode}
 		case p.Arg >= 0:
@@ -67,7 +69,10 @@ func functionRows(db *inventory, emit func(row)) {
 			"proargtypes": each(f.Args, func(p catalog.Param) uint32 { return p.Type.OID }), "proargdefaults": treeOf(defaults...),
 			"prosrc": choose(f.Bound, "", f.Body), "proacl": accessList(onFunction, f.Owner, f.Grants),
 		}
-		if f.Outputs {
+		if f.Variadic {
+			r["provariadic"] = f.Args[len(f.Args)-1].Type.Elem().OID
+		}
+		if f.Outputs || f.Variadic {
 			r["proallargtypes"] = each(params, func(p parameter) uint32 { return p.Type.OID })
 			r["proargmodes"] = each(params, func(p parameter) string { return p.mode })
 		}
@@ -99,7 +104,8 @@ func (r reader) declaration(p catalog.Param) string {
 func (r reader) parameterList(f *catalog.Function, defaults bool) string {
 	var list []string
 	for _, p := range parameters(f) {
-		text := choose(p.mode != inMode || f.Procedure, modeWords[p.mode]+" ", "") + r.declaration(p.Param)
+		mode := choose(p.mode == variadicMode, "VARIADIC", modeWords[p.mode])
+		text := choose(p.mode != inMode || f.Procedure, mode+" ", "") + r.declaration(p.Param)
 		if defaults && p.Default != "" {
 			text += " DEFAULT " + r.expression(nil, p.Default, p.Type, false)
 		}

@@ -18,7 +18,7 @@ import (
 // Functions returns the functions.
 func Functions() []plan.Native {
 	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), activityFunctions(), aliasFunctions(), privilegeFunctions(),
-		sequenceFunctions(), signalFunctions(), extensionFunctions(), sizeFunctions(), publicationFunctions(), slotFunctions())
+		sequenceFunctions(), signalFunctions(), addressFunctions(), extensionFunctions(), sizeFunctions(), publicationFunctions(), slotFunctions())
 }
 
 func param(name string, t types.Type) catalog.Param { return catalog.Param{Name: name, Type: t} }
@@ -97,7 +97,7 @@ func currentSetting(s *plan.Schema, f *exec.Frame) types.Value {
 		return types.NewText(value)
 	}
 	if !missingOK {
-		fail.With("42704", "unrecognized configuration parameter %q", name)
+		fail.Raise(f.Env.NoSuchSetting(name))
 	}
 	return types.Null
 }

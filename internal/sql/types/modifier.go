@@ -16,7 +16,8 @@ var absentTypes = strings.Fields(`timetz money macaddr macaddr8 bit varbit xml p
 	lseg box path polygon circle tsvector tsquery int4range int8range numrange tsrange tstzrange daterange
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath
 	xid xid8 tid cid refcursor trigger event_trigger anyelement anyarray anycompatible
-	regconfig regcollation regdictionary cstring`)
+	anynonarray anyenum anyrange anymultirange anycompatiblearray anycompatiblenonarray anycompatiblerange
+	anycompatiblemultirange pg_snapshot txid_snapshot regconfig regcollation regdictionary cstring`)
 
 // Lookup returns the type that has this name in pg_type, with the modifiers that the parser found.
 func Lookup(name string, mods []int32, array bool) (Type, error) {
