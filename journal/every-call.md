@@ -18,7 +18,7 @@ And an adjudicator that fell behind took away its [room for calls](room-for-call
 
 ## Does a cold adjudicator need the loop's attempts?
 
-No. `peak` at 12,000 a second on four shared cores, with 500,000 cards and a table of 4 MiB, in two rounds of 9 s. The machine was busy, so only the ratios count.
+We judged that it does not, on this evidence. `peak` at 12,000 a second on four shared cores, with 500,000 cards and a table of 4 MiB, in two rounds of 9 s. The machine was busy, so only the ratios count.
 
 | | µs a commit, all nodes | µs of the deciding thread, with its waits for a core | p99 above the floor, ms |
 | --- | --- | --- | --- |
@@ -27,8 +27,9 @@ No. `peak` at 12,000 a second on four shared cores, with 500,000 cards and a tab
 | the loop's attempts | 301, 268 | 30, 28 | 247, 194 |
 | sessions' attempts | 339, 308 | 36, 26 | 3,206, 253 |
 
-Cold calls cost the cluster what the loop's attempts did, and wait less. They take more of the thread, but a request takes as much as a warm call did before calls were compiled.
-So the valve does not send light writes back to their sessions, which was the plan: that is the dearest way of the four.
+Cold calls cost the cluster what the loop's attempts did, and wait less. But they take 1.8 times as much of the deciding thread. We counted on flat programs to make up for that, and those gained far less than was hoped.
+**So a wholly cold adjudicator is unlikely to carry peak**, and was not run at it. With the loop's attempts, one did not work off a fail-over at 100,000 a second either. What carries peak is [a warm successor](second-loss.md).
+The valve does not send light writes back to their sessions, which was the plan: that is the dearest way of the four.
 
 ## What it gains
 

@@ -48,5 +48,6 @@ Three runs of each in turn, with [every call](every-call.md) and this together; 
 
 Its successor was the first adjudicator, which had only been paused. A table followed only its own node's replica, and that node had not voted in the next epoch, so it would never hold that log.
 Its table stood still for ten seconds, was dropped, and began to fill just too late. Now a keeper that is behind asks the nearest holder of the log for the stretch that it lacks.
+In the small lab it then caught up within a second. The drill at 100,000 a second was not repeated.
 
 **A wrong guess:** that a seat as third voter was enough for it to catch up. The script that showed so had no change of epoch while the node was away.
