@@ -5,7 +5,7 @@
 A fare took about 10 µs of the adjudicator's deciding thread, so 150,000 a second needed [stretches](ranges.md), whose threads spin.
 On a machine of four cores those take the processors from the node's other work. Programs that were written by hand had taken 2.4 µs, which made 2.5 the aim.
 
-Only a fifth of a call was the statements' own work. The rest was SQL's runner, the executor, a frame and a check of privileges for each function, and a buffer that is
+Around its statements' own work, a call passed SQL's runner, the executor, a frame and a check of privileges for each function, and a buffer that is
 ready for savepoints and for a check that a call never has.
 
 ## The options
@@ -22,14 +22,26 @@ It lists what it allows, and gives up on all else with nothing written. SQL's ru
 
 ## What each step gains
 
-`BenchmarkRerun` times a routine alone, on a source that costs nothing. These are µs, the best of many short stretches, on a shared machine that ran at under half of its speed.
+**The aim is missed: a fare takes 4.1 µs, where it took 5.0.** Those are from `BenchmarkRanges/LOAD/calls/ranges=1`, which has all of the adjudicator's side of a call.
+A node takes longer, since its caches are colder. The machine was shared, so each figure is a run's best turn: the median of five runs in rotation, and their range, in µs.
 
-| | fare | transfer | three plain statements | `jsonb` edit | payment |
-| --- | --- | --- | --- | --- | --- |
-| as a rerun | 3.2 | 3.0 | 3.3 | 8.5 | 27 |
-| as a flat call | 1.7 | 1.6 | 1.6 | 5.7 | 13 |
+| | `peak` | `guarded` | `tenants` | `ledger` |
+| --- | --- | --- | --- | --- |
+| before (54cd292a) | 5.0 (4.7 to 8.1) | 5.3 (5.0 to 5.5) | 4.7 (4.5 to 7.8) | 32 (29 to 53) |
+| all steps | **4.1** (3.8 to 7.7) | **4.3** (3.8 to 6.7) | **4.1** (3.7 to 7.0) | **26** (26 to 38) |
+| without flat programs | 5.1 (4.6 to 9.3) | | | 31 (27 to 46) |
+| without the one hash for each written key | 3.9 (3.4 to 4.1) | | | |
+| without linking the history a batch at a time | 4.2 (3.9 to 4.9) | | | |
+| without the batch's one reading of the clock | 4.0 (3.7 to 4.7) | | | |
+| without prefetching new index entries | | | | 26 (25 to 34) |
+| with statements gathering their keys first, as at a gateway | | | | 25 (23 to 29) |
 
-Jumps that skip other jumps, and short ways for integers, then took 9% more from a fare.
+So **only flat programs stand out from the noise**. The other steps show in profiles alone: remembering a commit fell from 11% to 6%, and the clock from 2% to 0.3%.
+On another shared machine, mean times could not tell all steps together from before: 5.8 to 8.3 µs against 5.8 to 9.0, with six processes side by side against four.
+Within each of those three runs, flat programs gained 4 to 23% for `peak`, and 14 to 20% for `ledger`.
+
+All calls of the first three loads are flat, and 99.6% of the ledger's and of TPC-C's. The routine alone (`BenchmarkRerun`) takes 1.7 µs for a fare.
+Jumps that skip other jumps, and short ways for integers, gained 9% of that.
 
 ## What was tried, and left out
 
@@ -44,12 +56,16 @@ Jumps that skip other jumps, and short ways for integers, then took 9% more from
 
 ## Wrong guesses
 
+- **We took one thread to be enough**, from a baseline that had been measured with poisoned buffers, and kept light calls out of stretches at any load. A lab of 32 cores then held 120,000 fares a second,
+  where it had held 150,000. Four threads take about 1.7 times as many fares as one, for twice the CPU. So light calls now join stretches once one thread is three quarters full,
+  but not on a machine of under six cores. There the one thread is still the ceiling.
 - We expected the program to be nearly all that was left. It is half. A quarter is remembering the commit, and cache misses are most of that and of the look-ups.
 - A function that can be made a part of a program keeps its trees, so a compiled `tap` holds 91 KB where it held 41. Its owner is charged for that.
 
 ## What is left
 
-- A payment is mostly triggers, sums and scans, whose steps are closures. Calls that are so heavy still use stretches, so those are not deleted.
+- A payment is mostly triggers, sums and scans, whose steps are closures.
+- No item of a fare's profile is above 10%. Its program still codes keys and rows by the general routines, which the trial's did not.
 - The history could be kept by another thread. [Workers for ranges](calls-and-ranges.md) would do that too.
 
 ## How it is checked
