@@ -57,8 +57,7 @@ Jumps that skip other jumps, and short ways for integers, gained 9% of that.
 ## Wrong guesses
 
 - **We took one thread to be enough**, from a baseline that had been measured with poisoned buffers, and kept light calls out of stretches at any load. A lab of 32 cores then held 120,000 fares a second,
-  where it had held 150,000. Four threads take about 1.7 times as many fares as one, for twice the CPU. So light calls now join stretches once one thread is three quarters full,
-  but not on a machine of under six cores. There the one thread is still the ceiling.
+  where it had held 150,000: a call took 7 to 8.5 µs of that thread. So flat calls use stretches by the same rule as all others, and those are not deleted.
 - We expected the program to be nearly all that was left. It is half. A quarter is remembering the commit, and cache misses are most of that and of the look-ups.
 - A function that can be made a part of a program keeps its trees, so a compiled `tap` holds 91 KB where it held 41. Its owner is charged for that.
 

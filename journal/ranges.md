@@ -22,7 +22,6 @@ the history and the log each take the stretch's commits, side by side.
 
 A range is only a preference. Jobs are sorted by the bucket of their first key, each thread begins with its own range, and then takes from others'. Bounds are moved four times a second.
 The threads sleep until the work would take 60% of one. Each stretch also measures what it gained, and if that is under a fifth the threads rest, for up to 3 s at a time.
-Light calls of [flat programs](flat-programs.md) now join only above 75%, and never on a machine of under six cores.
 
 ## What it gives
 

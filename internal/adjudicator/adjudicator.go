@@ -441,7 +441,7 @@ func (a *Adjudicator) Flush() time.Duration {
 		}
 	}
 	t.appendIfDue(now)
-	if t.runPostponed() || len(t.runnable)+len(t.calls.due)+len(t.calls.light)+t.backlog.len() > 0 {
+	if t.runPostponed() || len(t.runnable)+len(t.calls.due)+t.backlog.len() > 0 {
 		return 0
 	}
 	return min(t.nextEntry(now)-now, sweepEvery, nextPage)

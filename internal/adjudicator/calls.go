@@ -67,8 +67,6 @@ type calling struct {
 	aside int
 	// weight is that of the calls that are due.
 	weight int
-	// light are due too, and are kept out of stretches.
-	light []call
 	// reading is the clock's during a batch, and otherwise 0.
 	reading clock.Timestamp
 	// typed and flat have yet to be added to the Counters.
@@ -126,41 +124,17 @@ func (t *term) receiveCall(gateway *transport.Stream, known *templates, in *wire
 		t.sendBack(&c)
 		return
 	}
-	switch t.addCall(&c); {
-	case t.isFull(len(t.calls.due), t.calls.weight):
+	if t.calls.add(&c); t.isFull(len(t.calls.due), t.calls.weight) {
 		t.runCalls()
-	case len(t.calls.light) >= maxBatch:
-		t.runLightCalls()
-	default:
-		return
-	}
-	t.appendIfDue(t.env.Now()) // A turn may last for longer than an entry should wait.
-}
-
-// addCall makes one due. A light one wakes no other thread while the core keeps up.
-func (t *term) addCall(c *call) {
-	s := &t.calls
-	if c.routine.light && t.shares() && !t.sharesLightCalls() {
-		s.light = append(s.light, *c)
-	} else {
-		s.due, s.weight = append(s.due, *c), s.weight+c.routine.weight
+		t.appendIfDue(t.env.Now()) // A turn may last for longer than an entry should wait.
 	}
 }
 
-func (t *term) runLightCalls() {
-	s := &t.calls
-	for batch := range slices.Chunk(s.light, maxBatch) {
-		if t.runBatch(batch); len(s.light) > maxBatch {
-			t.appendIfDue(t.env.Now())
-		}
-	}
-	clear(s.light)
-	s.light = s.light[:0]
-}
+func (s *calling) add(c *call) { s.due, s.weight = append(s.due, *c), s.weight+c.routine.weight }
 
 // runCalls runs those that are due, a batch at a time. It returns what stretches have spent, which is not in the turn's budget.
 func (t *term) runCalls() (spent time.Duration) {
-	if t.runLightCalls(); len(t.calls.due) == 0 {
+	if len(t.calls.due) == 0 {
 		return 0
 	}
 	for rest := t.calls.due; len(rest) > 0; {
@@ -453,7 +427,7 @@ func (t *term) setAside(c *call, among *[]call) bool {
 func (t *term) resumeCalls(calls []call) {
 	t.calls.aside -= len(calls)
 	for i := range calls {
-		t.addCall(&calls[i])
+		t.calls.add(&calls[i])
 	}
 }
 

@@ -73,7 +73,7 @@ func (t *term) resumeSome() (count int) {
 	for now := t.env.Now(); q.jobs > 0 && (count < least || weight > 0 && count < least*resumedPerThread); count++ {
 		if j := q.take(); j.call != nil {
 			j.call.Timeout -= now - j.call.postponed.since
-			t.addCall(j.call)
+			t.calls.add(j.call)
 			weight -= j.call.routine.weight
 		} else {
 			t.resume(j.txn)

@@ -217,39 +217,28 @@ func TestPostponedCallsAreNoGainOfAStretch(t *testing.T) {
 	}
 }
 
-// quickRoutine writes nothing. Its template says whether it is flat.
-type quickRoutine struct {
-	Routine
-	flat bool
-}
+// quickRoutine is flat, and writes nothing.
+type quickRoutine struct{ Routine }
 
 func (quickRoutine) Keys([]byte, func(keys.Key)) {}
 
-func (r quickRoutine) Run(Source, uint64, []byte, time.Duration) *Result {
-	return &Result{Flat: r.flat}
+func (quickRoutine) Run(Source, uint64, []byte, time.Duration) *Result {
+	return &Result{Flat: true}
 }
 
-func TestLightCallsWakeThreadsOnlyIfOneIsNotEnough(t *testing.T) {
+// One thread is too slow for the highest loads, even of flat programs.
+func TestFlatCallsUseThreadsOnceOneIsBusy(t *testing.T) {
 	const each = 4 * maxBatch
-	for _, test := range []struct {
-		template         string
-		threads, percent int
-		want             uint64
-	}{
-		{"not flat", ampleThreads, sharePercent, each},
-		{"flat", ampleThreads, sharePercent, 0},
-		{"flat", ampleThreads, pressedPercent, each},
-		{"flat", ampleThreads - 1, 100, 0},
-	} {
+	for percent, want := range map[int]uint64{sharePercent - 1: 0, sharePercent: each} {
 		c := newCrowd(t)
-		c.reruns.Open = func(template []byte) Routine { return quickRoutine{flat: string(template) == "flat"} }
-		c.Threads.Count, c.term.threads = test.threads, nil
+		c.reruns.Open = func([]byte) Routine { return quickRoutine{} }
+		c.Threads.Count, c.term.threads = 3, nil
 		c.term.startThreads()
-		c.call(test.template, each) // Its weight begins high.
-		c.term.ranges.review(test.percent)
-		c.call(test.template, each)
-		if all, shared := c.Counters.TypedCalls.Load(), c.Counters.InStretches.Load(); all != 2*each || shared != test.want {
-			t.Errorf("%+v: of %d calls, %d were in stretches", test, all, shared)
+		c.call("flat", each) // Its weight begins high.
+		c.term.ranges.review(percent)
+		c.call("flat", each)
+		if all, shared := c.Counters.FlatCalls.Load(), c.Counters.InStretches.Load(); all != 2*each || shared != want {
+			t.Errorf("at %d%%, %d of %d calls were in stretches, want %d", percent, shared, all, want)
 		}
 	}
 }

@@ -33,8 +33,6 @@ func ThreadsFor(cores int) int { return min(max(cores*3/4, 1), max(cores/2, 4), 
 const (
 	// The other threads are woken while all work together takes more than sharePercent of one's time.
 	sharePercent = 60
-	// Light calls take twice the CPU in a stretch. So they join only above pressedPercent, and if there are ampleThreads: a smaller machine has no core for that.
-	pressedPercent, ampleThreads = 75, 4
 	// Stretches are not worth their cost if they go less than leastGain times as fast as the core would alone. That is so for one hot row,
 	// and on a machine with no idle core. After poorPeriods of that in a row the threads rest, each time twice as long, up to longestPause periods.
 	// But short stretches, in which the threads wake late, say little of what long ones would gain. Those earn briefPause at most.
@@ -58,8 +56,7 @@ type ranges struct {
 
 // sharing decides, period by period, whether the core shares its work with the other threads.
 type sharing struct {
-	// pressed says that one thread would hardly keep up.
-	wanted, pressed bool
+	wanted bool
 	// took is the time of the period's stretches, and alone what the core would have needed for them. inShort is the part of took in those of under hurryWeight.
 	took, alone, inShort time.Duration
 	// attempted and done are as in a share, for all threads.
@@ -88,11 +85,6 @@ func (t *term) startThreads() {
 // shares reports whether batches are to be gathered for stretches.
 func (t *term) shares() bool {
 	return len(t.threads) > 1 && t.rows != nil && (t.ranges.wanted || t.Threads.Always)
-}
-
-// sharesLightCalls reports whether stretches are to have those too.
-func (t *term) sharesLightCalls() bool {
-	return t.Threads.Always || t.board.Shortcuts.Takes(shortcut.Threads, t.ranges.pressed && len(t.threads) >= ampleThreads)
 }
 
 // threadsFor returns how many are to decide a batch of so many jobs, which have a weight in all.
@@ -155,7 +147,7 @@ func (s *sharing) review(percent int) {
 		}
 		s.pause = s.lastPause
 	}
-	s.wanted, s.pressed = s.pause == 0 && percent >= sharePercent, percent >= pressedPercent
+	s.wanted = s.pause == 0 && percent >= sharePercent
 	s.took, s.alone, s.inShort, s.attempted, s.done = 0, 0, 0, 0, 0
 }
 
