@@ -70,7 +70,7 @@ Jumps that skip other jumps, and short ways for integers, gained 9% of that.
 ## How it is checked
 
 - `TestFlatProgramsDoWhatClosuresDo` makes up schemas, functions, statements and rows, and runs each both ways. A flat program must give up, or else give the same rows, writes, locks or failure.
-  In 150 seeds 16,080 runs succeeded alike, and 883 gave up.
+  In 250 seeds 27,089 runs succeeded alike, and 1,345 gave up.
 - `TestFlatProgramsChangeNoAnswer` holds them to PostgreSQL's recorded answers, where a step of a script can be flat.
 - The simulator's seeds must reach them, and draw the shortcut `flat` off as well. They catch its three planted bugs.
 - In production, [spot checks](../docs/monitoring.md#a-commit-that-differs) run some of their commits again with closures alone.
