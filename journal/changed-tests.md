@@ -68,8 +68,32 @@ They now have one, and the first two are answered after 9.7 and 9.0 s. The third
 `TestPartitionIsLoadedWhileItsParentGetsAKey` had a change of a namesake wait for the loader, which it would have aborted. It [no longer does that](bugs/namesake-of-a-table-aborts-its-writers.md).
 Every case now shows that such a change goes through and that the loader commits, and a change of the loader's own table has taken its place among those that wait.
 
+## After 0.2.0
+
+From 54cd292a to 1ba9a49e, most changes go with code that was deleted, or take the mark off a bug. Four promises are weaker, and their tests with them: those are **no** below.
+
+| test | change | was it wrong? | as strict? |
+| --- | --- | --- | --- |
+| `TestStarvedOrStutteringNodeLosesItsRolesWithinASecond` | d6249d19 | no: [the rule changed](debt.md), so that a bad second moves nothing | **no**: 2.5 s in place of 1, and the stutter lasts twice as long. Ten of its twelve cases take 1.8 to 2.43 s, so the limit has no slack to give back. It newly judges the clients' waits. `TestSlowNodeLosesItsRolesWithinASecond` is unchanged |
+| admission: throughput under overload, and a backlog after a stall or a burst | 8b35d58f | they went with the controller | **yes**: the same pauses and limits, now through the real gate and for two kinds of bottleneck, on fewer sizes of pool |
+| admission: the start of a surge | 8b35d58f | no | it had no successor. **Restored**, with its 7,500 a second, but judged by the second and on 6,000 connections |
+| `TestFollowsTheCapacity` | 8b35d58f, 0a94fd69 | no | it was not: it had 25 s to settle in place of 7, and its 20,000 connections had become 6,000. **Restored**, both. It judges the core's queue, and not the clients' waits |
+| admission: a pool that fits the window | 85464011 | in part: nothing need be refused | it was skipped whole. **Restored**: its throughput is judged |
+| admission: the end of an overload | 8b35d58f, 0a94fd69 | no: refusals now have [a ration](window.md) | **no**: all was admitted 3 s after twice the capacity, and that is now asked only after 1.1 times. After four times, some are still refused then. A surge's own backlog is dropped before its recovery is judged |
+| `TestAFewRetriersDoNotMakeAllClientsQueue`, and bystanders that must be refused | 0a94fd69, 85464011, fb76cd67 | no: the same ration | **no**: 11,000 a second are offered in place of 25,000, at which clients now wait up to 1.5 s. Bystanders are overloaded by 4% in place of 20%, and may be slow for 500 ms where processors are short |
+| `TestWaryRetryReadsALargeResult`, and a retry's five tries | a87031c9 | yes: what it tried let two overlapping writers commit | **no**: each later statement that locks may cost a try, as the interface now says. A new test allows one for each and no more, and the large result is still read |
+| `TestRefusedDiskAnswersNothing` | 9b1e1562 | yes: a node may rightly ask another peer first | **yes**: only the setting up is tried three times. It fails if the race never begins, and no judge changed |
+| a torn write with its mark | 794217fd | it tears a segment's write, which the redo file now precedes | **yes**: it runs with that file off, and `TestTornRedoPageBesideALostSiteNeedsNoOperator` has the other way |
+| the referee's check of streams | f97de8c6 | yes: a stream now has each change of a row | for what a commit leaves, and for a change that is sent twice. It does not judge the values in between: see below |
+| the order of changes in `test/e2e` and `published_test.go` | 0b651bee and before | yes: they had net changes | **stricter**: exact sequences, where two had only kinds in order |
+| the tests of rooms, log groups, long rounds and the loop's attempts | 765501ac, 9a09967d, 4576e812 | they went with their code | **yes** for what outlives it: calls commit once through a fail-over, wait for locks, and read fresh |
+| light calls wake no threads | 1ba9a49e | yes: one thread did not hold the peak | it asks for the opposite, on both sides of the threshold |
+| the tests of names | 6d8add6a | no | **yes**: the old ones run under format 10, most also under 11, and three lost their marks |
+| `width_bucket`, and eight more mutants that are known | 0da2ccf6 | the statements were new | nothing that was compared is left out. But `width_bucket` is not compared at 1e308, or with 2,147,483,647 buckets |
+
 ## What is still weaker
 
+- The referee lets a stream have any value for a row that the same commit updates again. `TestEveryChangeOfARowIsSentInItsOrder` and the comparison with PostgreSQL judge those changes, but under no fault.
 - The load's audit takes a fresh snapshot at one site. Only `tidewater check`, the simulator and the load's sampled answers judge freshness at the others.
 - A listed mutant may give any answer but an internal error, and not only the one that its reason describes. About a third are listed only because earlier trials have moved the two servers' sequences apart.
 - The check takes a row for locked until 4 s after a holder has failed, and while any `SKIP LOCKED` is open.

@@ -59,9 +59,6 @@ func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
 		// The first has connections for 200 ms of the best throughput.
 		for _, connections := range []int{2100, 6000, 0} {
 			for _, rate := range []float64{11_000, 40_000} {
-				if b == processors && connections == 2100 {
-					continue // The lenient window holds them all.
-				}
 				if b == processors && connections == 0 && rate > 11_000 {
 					continue // Each of those must be refused within 2 s, whatever that costs.
 				}
@@ -69,10 +66,11 @@ func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
 				r := newRig(b, fares)
 				r.run(15 * time.Second)
 				fares.rate = rate
-				if r.run(30 * time.Second); float64(fares.ended)/30 < b.kept()*10_000 || fares.refused == 0 || fares.latestRefusal > 2*time.Second {
+				fits := b == processors && connections == 2100 // The lenient window holds them all, so none need be refused.
+				if r.run(30 * time.Second); float64(fares.ended)/30 < b.kept()*10_000 || fares.refused == 0 && !fits || fares.latestRefusal > 2*time.Second {
 					t.Errorf("offered %.0f a second on %d connections, it committed %d, and refused %d after up to %v", rate, connections, fares.ended/30, fares.refused, fares.latestRefusal)
 				}
-				if rate > 11_000 {
+				if rate > 11_000 || fits {
 					continue // The rest waits at the clients.
 				}
 				fares.rate = 5000
@@ -85,16 +83,32 @@ func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
 	})
 }
 
+func TestNeverStarvesTheNodeAsASurgeBegins(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		for _, rate := range []float64{20_000, 100_000} {
+			fares := &source{rate: 3000, rows: ordinary, connections: 6000}
+			r := newRig(b, fares)
+			r.run(5 * time.Second)
+			fares.rate = rate
+			for range 20 {
+				if r.run(time.Second); fares.admitted < 7500 {
+					t.Errorf("offered %.0f a second, it admitted only %d in the second up to %v, and can serve 10,000", rate, fares.admitted, r.now)
+				}
+			}
+		}
+	})
+}
+
 func TestFollowsTheCapacity(t *testing.T) {
-	fares := &source{rate: 30_000, rows: ordinary, connections: 6000}
+	fares := &source{rate: 30_000, rows: ordinary, connections: 20_000}
 	r := newRig(oneCore, fares)
-	r.run(20 * time.Second)
+	r.run(10 * time.Second)
 	for _, r.speed = range []float64{0.4, 0, 1.5} {
 		if r.speed == 0 {
 			r.run(2500 * time.Millisecond)
 			continue
 		}
-		r.run(25 * time.Second)
+		r.run(7 * time.Second)
 		if r.run(5 * time.Second); float64(fares.ended)/5 < 9700*r.speed || r.now-r.queue[0].queued > 200*time.Millisecond {
 			t.Errorf("able to serve %.0f a second, it served %d, with a queue of %v", 10_000*r.speed, fares.ended/5, r.now-r.queue[0].queued)
 		}
