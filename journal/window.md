@@ -36,6 +36,19 @@ These are of `8b35d58f` or just before, when refusals had no fixed ration. Nine 
 | the fares | held, with 21 refused | held, with none refused |
 | their median at east in the surge, with a floor of 70 ms | about 107 ms | about 122 ms |
 
+The final form was run on the same five cores while the machine was busier still, in turn with the same *before*. It also has other commits, so this is not the window's gain alone.
+
+| | before | the final form |
+| --- | --- | --- |
+| `peak`, offered 50,000 for 10 s: commits a second from the surge's fourth second on | 29,600 | 34,600 |
+| in its first three seconds | 37,800 | **26,800** |
+| TPC-C, offered 6,000 for 12 s beside 3,000 fares: its commits a second | 968, 2,007 | 1,162, 2,169 |
+| it was normal after | 3 s, 3 s | 2 s, 1 s |
+| the fares | not held, twice, and 53 refused | not held, twice, and none refused |
+| their worst second's median at east | 324, 174 ms | **367, 428 ms**, as the surge began |
+
+Two runs of the final form by itself gave 1,314 for TPC-C with the fares held, and about 17,000 for `peak` offered 90,000. No start at 150,000 a second is among these runs.
+
 ## What we guessed wrong
 
 - **That the window could go by the floor alone.** If a request takes longer than the floor and the slack for any other reason, each round shrinks the window, down to its spare ones. So it closes only under
