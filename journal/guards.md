@@ -35,7 +35,7 @@ About one seed in 2,000 fails, in three ways. None gives a wrong answer, and non
 | --- | --- |
 | 126431 at a1cb5255; 20575 with `--sql`, just before 20673ce6 | A store with many scattered outvoted rows is rebuilt twice, in 14.5 s each time, and so misses the 30 s for recovery. A rebuild asks another site for one outvoted range of a bucket at a time. The busier seeds have more such rows |
 | 111079 with `--sql` at 729e1874; probably also 135019 at 0a94fd69 | Memory is still reserved after the 30 s. That is no leak, but an audit whose snapshot is older than its site's rebuilt store, and which gets each row from another site |
-| 123164 and 123296 with `--sql` at 9eed954c; 131248 at 0a94fd69 | Under `spread` with no fault, a payment on a few hot wallets waits for 9 s, and gets 57P03. Of 240 seeds drawn for just that, 4 fail at 54cd292a and 4 at 0a94fd69 |
+| 123164 and 123296 with `--sql` at 9eed954c; 131248 at 0a94fd69 | Under `spread` with no fault, a payment on a few hot wallets waits for 9 s, and gets 57P03. Of 240 seeds drawn for just that, 4 fail at 54cd292a and 4 at 0a94fd69. In 170531 at f7bee1eb such a payment commits after 14.9 s, while one table after another is gathered |
 
 ## Spot checks
 
