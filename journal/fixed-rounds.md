@@ -30,3 +30,15 @@ One constant, `txn.Round`, of 1 ms, for the loop and the pacer. An idle gateway 
 A gateway that is short of processors gets longer rounds by itself, since the timer of the next starts only when one has been served.
 
 The pacer lost its phases with that. They kept a request that reads and then submits to one round of 6 ms, and two rounds of 1 ms are shorter.
+
+## One millisecond or two
+
+`peak` at 150,000 a second with 3 million cards, for 15 s on 32 cores, in turn. All six runs were held and audited, and refused nothing. The host was busy in the first two pairs.
+
+| | µs a commit | p99 above the floor, at the worst site | east's median above it |
+| --- | --- | --- | --- |
+| rounds of 1 ms, and entries of 2 (1ba9a49e) | 105, 97, 99 | 164, 217, 46 | 33, 45, 18 |
+| **rounds of 2 ms, and entries of 4** | 95, 95, 94 | 70, 122, 34 | 26, 24, 17 |
+
+The longer pace won each pair, even in the median: the deciding thread is nearly full, and longer batches suit its stretches. So it is kept. By arithmetic it costs a lighter load 1.5 ms.
+Five earlier runs on a busier host gave 107 and 99 µs for the shorter pace, 94 and 96 with only the entries longer, and 95 with both. Three of them were not held.

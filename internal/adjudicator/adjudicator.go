@@ -23,7 +23,7 @@ import (
 const (
 	// entryEvery is the least time between log entries, at any load. Each costs a sync at every voter, and some thirty
 	// messages. A commit that finds the log idle for that long leaves at once. See journal/group-commit.md.
-	entryEvery = 2 * time.Millisecond
+	entryEvery = 4 * time.Millisecond
 	// While other logs are in use, a log with no commits is closed every entryEvery times the
 	// number of logs, up to slowestClose. Otherwise it is closed only to show that it is alive.
 	slowestClose = 8 * time.Millisecond

@@ -25,7 +25,7 @@ type Batch interface {
 }
 
 // Round is how long a busy gateway lets requests gather, whatever its load. An idle one sends each at once. See journal/fixed-rounds.md.
-const Round = time.Millisecond
+const Round = 2 * time.Millisecond
 
 // Call is an unnamed one-message transaction for Caller.StartCall.
 type Call struct {
