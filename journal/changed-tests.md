@@ -70,17 +70,17 @@ Every case now shows that such a change goes through and that the loader commits
 
 ## After 0.2.0
 
-From 54cd292a to 1ba9a49e, most changes go with code that was deleted, or take the mark off a bug. Four promises are weaker, and their tests with them: those are **no** below.
+From 54cd292a to 1ba9a49e, most changes go with code that was deleted, or take the mark off a bug. Two promises are weaker, and their tests with them: those are **no** below.
 
 | test | change | was it wrong? | as strict? |
 | --- | --- | --- | --- |
 | `TestStarvedOrStutteringNodeLosesItsRolesWithinASecond` | d6249d19 | no: [the rule changed](debt.md), so that a bad second moves nothing | **no**: 2.5 s in place of 1, and the stutter lasts twice as long. Ten of its twelve cases take 1.8 to 2.43 s, so the limit has no slack to give back. It newly judges the clients' waits. `TestSlowNodeLosesItsRolesWithinASecond` is unchanged |
-| admission: throughput under overload, and a backlog after a stall or a burst | 8b35d58f | they went with the controller | **yes**: the same pauses and limits, now through the real gate and for two kinds of bottleneck, on fewer sizes of pool |
+| admission: throughput under overload, and a backlog after a stall or a burst | 8b35d58f | they went with the controller | **yes**: the same pauses and limits, now through the real gate and for two kinds of bottleneck |
 | admission: the start of a surge | 8b35d58f | no | it had no successor. **Restored**, with its 7,500 a second, but judged by the second and on 6,000 connections |
 | `TestFollowsTheCapacity` | 8b35d58f, 0a94fd69 | no | it was not: it had 25 s to settle in place of 7, and its 20,000 connections had become 6,000. **Restored**, both. It judges the core's queue, and not the clients' waits |
-| admission: a pool that fits the window | 85464011 | in part: nothing need be refused | it was skipped whole. **Restored**: its throughput is judged |
-| admission: the end of an overload | 8b35d58f, 0a94fd69 | no: refusals now have [a ration](window.md) | **no**: all was admitted 3 s after twice the capacity, and that is now asked only after 1.1 times. After four times, some are still refused then. A surge's own backlog is dropped before its recovery is judged |
-| `TestAFewRetriersDoNotMakeAllClientsQueue`, and bystanders that must be refused | 0a94fd69, 85464011, fb76cd67 | no: the same ration | **no**: 11,000 a second are offered in place of 25,000, at which clients now wait up to 1.5 s. Bystanders are overloaded by 4% in place of 20%, and may be slow for 500 ms where processors are short |
+| admission: a pool that fits the window | 85464011 | no | **Restored**, with its refusals and its recovery. Where processors are the limit it fails, as [an open bug](bugs/lenient-window-keeps-a-queue.md) |
+| admission: the end of an overload | 8b35d58f, 0a94fd69 | no | it was asked only after 1.1 times the capacity. **Restored**, now that [the ration](window.md) grows: 3 s after twice the capacity with refusals that cost nothing, as at first, and after four times at one core. A small pool is that open bug. Where a refusal takes a quarter of a commit's processors, which the old test did not try, it is asked after 1.2 times, and a culprit's own backlog is dropped |
+| `TestAFewRetriersDoNotMakeAllClientsQueue`, and bystanders that must be refused | 0a94fd69, 85464011, fb76cd67 | no | they had smaller loads. **Restored**: 25,000 a second, and bystanders overloaded by 20% at one core and 10% of the processors, as before the ration. In the last case they are slow, which is that open bug |
 | `TestWaryRetryReadsALargeResult`, and a retry's five tries | a87031c9 | yes: what it tried let two overlapping writers commit | **no**: each later statement that locks may cost a try, as the interface now says. A new test allows one for each and no more, and the large result is still read |
 | `TestRefusedDiskAnswersNothing` | 9b1e1562 | yes: a node may rightly ask another peer first | **yes**: only the setting up is tried three times. It fails if the race never begins, and no judge changed |
 | a torn write with its mark | 794217fd | it tears a segment's write, which the redo file now precedes | **yes**: it runs with that file off, and `TestTornRedoPageBesideALostSiteNeedsNoOperator` has the other way |

@@ -62,13 +62,16 @@ Two runs of the final form by itself gave 1,314 for TPC-C with the fares held, a
 - **That a retry comes soon.** TPC-C's deliveries have few different arguments, and looked like retries, so a repeat counted only within 2 s. But `peak`'s clients put a retry behind their backlog, and were
   refused once for every three commits. Refusals and repeats are now compared over 5 s, with no limit on age.
 - **That refusals are free while no gauge of ours says otherwise.** At `8b35d58f` they had a budget only while a node's goroutines waited for processors, or retries were seen. On nine machines of four cores, where an
-  adjudicator could do 66,000 of 150,000 a second, neither showed: the cost is in the kernel, and the retries came late. Nodes refused 3.5 tries for each commit, and commits fell to 50,000. Refusals now have a fixed ration.
+  adjudicator could do 66,000 of 150,000 a second, neither showed: the cost is in the kernel, and the retries came late. Nodes refused 3.5 tries for each commit, and commits fell to 50,000. Refusals now have a ration.
+- **That the ration could be fixed.** Clients that drop what is refused then kept a backlog beyond 1.2 times the capacity, even where refusals cost nothing. It now grows while no retries are seen and goodput
+  stays at 92% of its best, which counts the kernel's cost too. In the model, all is prompt 3 s after four times an adjudicator's capacity. **This has not been run in a lab or on real machines.**
+- **That arrears mean a stall.** A far site's answers came in bursts, each of which gave its patience back, so it never refused. Catching up now neither spends patience nor returns it.
 - **That growth by half tells a culprit.** Under overload `peak`'s fares drifted to 1.6 times their baseline and its reads did not, and the narrow window then halved a node's fares. It now takes a doubling.
 - **That traffic which has just ended is no bystander.** The loading of the cards made `peak` a surge, which waited a second.
 
 ## What is left
 
 Goodput and a quick end of the backlog exclude each other. Even if a refusal cost only a quarter of a commit, to refuse all the excess of three times the capacity would leave a third of the goodput. We chose the goodput.
-So after a long surge of `peak`, its clients take about as long to work off their backlog as if nothing had been refused.
+So where refusals are dear or come back, as after a long surge of `peak`, its clients take about as long to work off their backlog as if nothing had been refused.
 
 It is not much shorter than what it replaces. Most of the length is in telling a backlog from an overload, and a culprit from a bystander, which the trial did not try.

@@ -25,6 +25,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A large commit whose node stalls gets its error after more than 10 s](large-commit-that-stalls-is-answered-late.md) |
+| promise | [Where processors are the limit, an overload keeps a queue of 250 ms, and a small pool is never refused](lenient-window-keeps-a-queue.md) |
 | promise | [While a site is away, a node commits however wrong its clock is](no-clock-is-fenced-while-a-site-is-away.md) |
 | promise | [Under overload, innocent transactions can wait for seconds, and the backlog can outlast the surge](overload-reaches-bystanders.md) |
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |

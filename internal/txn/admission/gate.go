@@ -227,6 +227,7 @@ func (g *Gate) Tick(now time.Duration, n Node, view *cluster.View) cluster.Load 
 		c.limitQueue(around, c.window == &g.ordinary && len(g.narrow.waiting) > 0, interval)
 		g.settled = g.settled || c.isSettled()
 	}
+	g.reviewBonus(served, interval)
 	// One that does next to nothing any more has no room left to give.
 	culprit := g.worst(func(c *class) bool {
 		return now < g.strainedUntil && c.isHeld() && c.rowRate >= leastCulpritShare*served

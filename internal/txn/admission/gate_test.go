@@ -24,6 +24,20 @@ func (b bottleneck) kept() float64 {
 	return 0.97
 }
 
+// judge fails the test if a promise is broken, unless the case is one in which the lenient window is known to break it.
+func judge(t *testing.T, lenient, broken bool, format string, args ...any) {
+	t.Helper()
+	var evidence error
+	if broken {
+		evidence = fmt.Errorf(format, args...)
+	}
+	if lenient {
+		knownbug.Always(t, "lenient-window-keeps-a-queue", evidence)
+	} else if broken {
+		t.Error(evidence)
+	}
+}
+
 func TestASurgeIsRefusedAndBystandersAreNot(t *testing.T) {
 	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
 		for _, rows := range []int{ordinary, fiveOrdinary} {
@@ -43,7 +57,9 @@ func TestASurgeIsRefusedAndBystandersAreNot(t *testing.T) {
 					if got := float64(batch.ended) / 30; got < 0.9*best && (b == oneCore || got < 0.85*best) || batch.refused == 0 || batch.latestRefusal > 2*time.Second {
 						t.Errorf("the surge committed %.0f a second, of %.0f, and %d were refused, after up to %v", got, best, batch.refused, batch.latestRefusal)
 					}
-					batch.rate, batch.unsent = best/2, nil
+					if batch.rate = best / 2; b == processors {
+						batch.unsent = nil // To refuse all of those would have cost the throughput.
+					}
 					r.run(3 * time.Second)
 					if r.run(5 * time.Second); batch.refused+batch.slow > 0 {
 						t.Errorf("3 s afterwards, %d were refused and %d slow", batch.refused, batch.slow)
@@ -58,27 +74,45 @@ func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
 	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
 		// The first has connections for 200 ms of the best throughput.
 		for _, connections := range []int{2100, 6000, 0} {
-			for _, rate := range []float64{11_000, 40_000} {
-				if b == processors && connections == 0 && rate > 11_000 {
+			for _, rate := range []float64{12_000, 20_000, 40_000} {
+				if b == processors && connections == 0 && rate > 12_000 {
 					continue // Each of those must be refused within 2 s, whatever that costs.
 				}
 				fares := &source{rate: 3000, rows: ordinary, connections: connections}
 				r := newRig(b, fares)
 				r.run(15 * time.Second)
 				fares.rate = rate
-				fits := b == processors && connections == 2100 // The lenient window holds them all, so none need be refused.
-				if r.run(30 * time.Second); float64(fares.ended)/30 < b.kept()*10_000 || fares.refused == 0 && !fits || fares.latestRefusal > 2*time.Second {
+				lenient := b == processors && connections == 2100
+				if r.run(30 * time.Second); float64(fares.ended)/30 < b.kept()*10_000 || fares.latestRefusal > 2*time.Second {
 					t.Errorf("offered %.0f a second on %d connections, it committed %d, and refused %d after up to %v", rate, connections, fares.ended/30, fares.refused, fares.latestRefusal)
 				}
-				if rate > 11_000 || fits {
-					continue // The rest waits at the clients.
+				judge(t, lenient, fares.refused == 0, "offered %.0f a second on %d connections, it refused none", rate, connections)
+				if b == processors && rate > 12_000 {
+					continue // To refuse all of the excess would have cost the throughput, so it waits at the clients.
 				}
 				fares.rate = 5000
 				r.run(3 * time.Second)
-				if r.run(5 * time.Second); fares.refused+fares.slow > 0 {
-					t.Errorf("3 s after %.0f a second on %d connections, %d were refused and %d slow", rate, connections, fares.refused, fares.slow)
-				}
+				r.run(5 * time.Second)
+				judge(t, lenient, fares.refused+fares.slow > 0, "3 s after %.0f a second on %d connections, %d were refused and %d slow", rate, connections, fares.refused, fares.slow)
 			}
+		}
+	})
+}
+
+func TestTwiceTheCapacityEndsWithItsSurgeIfRefusalsAreCheap(t *testing.T) {
+	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
+		for _, connections := range []int{3000, 6000, 0} {
+			fares := &source{rate: 20_000, rows: ordinary, connections: connections}
+			r := newRig(b, fares)
+			r.refusalCost = 0
+			r.run(10 * time.Second)
+			if r.run(20 * time.Second); fares.admitted/20 < 9000 || fares.admitted/20 > 11_000 {
+				t.Errorf("on %d connections it admitted %d a second, and can serve 10,000", connections, fares.admitted/20)
+			}
+			fares.rate = 5000
+			r.run(3 * time.Second)
+			r.run(5 * time.Second)
+			judge(t, b == processors && connections == 3000, fares.refused+fares.slow > 0, "3 s afterwards on %d connections, %d were refused and %d slow", connections, fares.refused, fares.slow)
 		}
 	})
 }
@@ -188,8 +222,8 @@ func TestTheBacklogOfAStallIsNeverRefused(t *testing.T) {
 			pause time.Duration
 			rate  float64
 		}{{700 * time.Millisecond, 9700}, {time.Second, 9000}, {4 * time.Second, 9000}, {10 * time.Second, 9000}, {1500 * time.Millisecond, 5000}} {
-			for _, connections := range []int{1500, 3000, 15_000} {
-				if c.pause > 2*time.Second && (connections != 3000 || testing.Short()) {
+			for _, connections := range []int{1500, 3000, 6000, 15_000} {
+				if c.pause > 2*time.Second && testing.Short() {
 					continue
 				}
 				fares := &source{rate: c.rate, rows: ordinary, connections: connections, retries: true}
@@ -264,6 +298,33 @@ func TestRefusalsKeepToTheirRation(t *testing.T) {
 	})
 }
 
+// Refusals that cost nothing get a bonus, which must end when they come back.
+func TestAStormOfLateRetriesEndsTheBonus(t *testing.T) {
+	fares := &source{rate: 30_000, rows: ordinary, connections: 6000}
+	r := newRig(oneCore, fares)
+	r.run(25 * time.Second)
+	if r.run(time.Second); fares.refused < 19_000 {
+		t.Errorf("of an excess of 20,000 that is dropped, it refused %d", fares.refused)
+	}
+	fares.retries, fares.retriesLast = true, true
+	r.run(10 * time.Second)
+	if r.run(5 * time.Second); fares.refused > fares.ended/20 {
+		t.Errorf("it committed %d, and refused %d", fares.ended, fares.refused)
+	}
+}
+
+// The bonus of refusals that were cheap must end when they no longer are.
+func TestDearRefusalsEndTheBonus(t *testing.T) {
+	fares := &source{rate: 30_000, rows: ordinary, connections: 6000}
+	r := newRig(oneCore, fares)
+	r.run(25 * time.Second)
+	r.unseenCost = ordinaryRows
+	r.run(5 * time.Second)
+	if r.run(5 * time.Second); fares.ended/5 < 8000 || fares.refused > fares.admitted/10+5000+mostCredit {
+		t.Errorf("in 5 s it committed %d, and refused %d", fares.ended, fares.refused)
+	}
+}
+
 func TestClientsThatRetryBehindTheirBacklogAreHardlyRefused(t *testing.T) {
 	fares := &source{rate: 12_000, rows: ordinary, connections: 5000, retries: true, retriesLast: true}
 	r := newRig(processors, fares)
@@ -286,10 +347,10 @@ func TestRetriersLeaveNoLongQueueAtOneCore(t *testing.T) {
 }
 
 func TestAFewRetriersDoNotMakeAllClientsQueue(t *testing.T) {
-	fares, few := &source{rate: 10_500, rows: ordinary}, &source{rate: 500, rows: ordinary, retries: true}
+	fares, few := &source{rate: 24_000, rows: ordinary}, &source{rate: 1000, rows: ordinary, retries: true}
 	r := newRig(oneCore, fares, few)
 	few.Class = fares.Class
-	r.run(30 * time.Second)
+	r.run(15 * time.Second)
 	if r.run(10 * time.Second); fares.slow > 0 {
 		t.Errorf("%d were slow, and one waited %v", fares.slow, fares.longest)
 	}
@@ -350,15 +411,20 @@ func TestBystandersAreRefusedWhenThatAloneCanHelp(t *testing.T) {
 		fares, batch := &source{rate: 9000, rows: ordinary}, &source{rate: 30, rows: mostRows}
 		r := newRig(b, fares, batch)
 		r.run(10 * time.Second)
-		for fares.rate < 10_400 { // too slowly to count as a surge
+		top := 12_000.0
+		if b == processors {
+			top = 11_000 // More would take more refusals than it can afford, and the rest would wait.
+		}
+		for fares.rate < top { // too slowly to count as a surge
 			fares.rate += 100
 			r.run(time.Second)
 		}
-		if b == processors {
-			r.run(standingLine) // The lenient window fills later, and its line is borne first.
+		if r.run(10 * time.Second); fares.refused == 0 {
+			t.Errorf("of %d fares, none was refused", fares.ended)
 		}
-		if r.run(10 * time.Second); fares.refused == 0 || fares.slow > fares.ended/20 && (b == oneCore || fares.longest > 500*time.Millisecond) {
-			t.Errorf("of %d fares, %d were refused and %d slow", fares.ended, fares.refused, fares.slow)
+		judge(t, b == processors, fares.slow > fares.ended/20, "of %d fares, %d were slow", fares.ended, fares.slow)
+		if r.run(5 * time.Second); fares.longest > 500*time.Millisecond {
+			t.Errorf("once it had settled, a fare waited %v", fares.longest)
 		}
 	})
 }

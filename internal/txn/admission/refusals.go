@@ -34,7 +34,7 @@ const (
 )
 
 // What refusals may cost. Between real machines one takes about as much as a commit, mostly in the kernel, where no gauge of ours sees it.
-// A request that waits takes nothing. So they have a fixed ration, which no flood or retry can raise.
+// A request that waits takes nothing. So they have a ration, which grows only while they are seen to shed load at little cost.
 var (
 	usualRation = ration{perAdmitted: 0.1, perSecond: 1000}
 	// Refusals that come back shed nothing. A few are still made, by which it shows when that ends.
@@ -42,6 +42,14 @@ var (
 )
 
 type ration struct{ perAdmitted, perSecond float64 }
+
+// Clients that drop what is refused have no backlog once all of the excess is refused. So a ration that is used up gets a bonus.
+const (
+	// It does once refusals have been made for refusalTrial, by when their cost shows, and while keptWork of the best goodput is left.
+	refusalTrial, keptWork = 2 * time.Second, 0.92
+	// The ration then about doubles in a second. The bonus shrinks faster than that as soon as goodput falls.
+	bonusGrowth, bonusDecay = 0.7, 3
+)
 
 const (
 	// mostCredit is how many refusals may be saved up.
@@ -77,8 +85,9 @@ type patience struct {
 func (w *window) spendPatience(strained, stalled bool, now, interval time.Duration) {
 	catchingUp := w.isOwed() && w.lately > w.usual
 	switch {
-	case stalled:
-	case w.heldAge > 0 && strained && !catchingUp:
+	case stalled, w.heldAge > 0 && strained && catchingUp:
+		// Answers that come in bursts look like small arrears again and again, so those give no patience back.
+	case w.heldAge > 0 && strained:
 		w.stood = min(w.stood+interval, standingLine)
 	default:
 		w.stood = max(w.stood-forgiving*interval, 0)
@@ -95,6 +104,12 @@ func (c *class) isRefused() bool { return c.window.refusing && c.inWindow >= lon
 type refusals struct {
 	ration
 	credit float64
+	// bonus is how many more than the ration it may make in a second. wanting says that credit has run out since the last tick.
+	bonus   float64
+	wanting bool
+	// tried is for how long refusals have been made, and bestWork the most goodput since just before.
+	tried    time.Duration
+	bestWork average
 	// digests has some of the last requests refused, and is made for the first.
 	digests *[rememberedRefusals]uint32
 	// These count since the last tick: refusals, those of them that are remembered, and those that have come back.
@@ -103,11 +118,14 @@ type refusals struct {
 	arrivalRate, refusalRate, rememberedRate, repeatRate average
 }
 
-func (r *refusals) earn(n float64) { r.credit = min(r.credit+n, mostCredit) }
+func (r *refusals) earn(n float64) {
+	r.credit = min(r.credit+n, mostCredit+r.bonus*TickEvery.Seconds())
+}
 
 // afford reports whether a request may be refused at once, and pays for that.
 func (r *refusals) afford() bool {
 	if r.credit < 1 {
+		r.wanting = true
 		return false
 	}
 	r.credit--
@@ -145,7 +163,27 @@ func (r *refusals) review(arrived int64, interval time.Duration) {
 	if r.ration = usualRation; r.areFutile() {
 		r.ration = retriersRation
 	}
-	r.earn(r.perSecond * interval.Seconds())
+	r.earn((r.perSecond + r.bonus) * interval.Seconds())
+}
+
+// reviewBonus takes the goodput, in rows a second.
+func (r *refusals) reviewBonus(work average, interval time.Duration) {
+	if r.tried += interval; r.refusalRate < 1 {
+		r.tried = 0
+		r.bestWork.add(float64(work), interval, repeatSpan)
+	}
+	r.bestWork = max(r.bestWork, work)
+	switch {
+	case r.tried < refusalTrial || r.areFutile():
+		r.bonus = 0
+	case work < keptWork*r.bestWork:
+		r.bonus *= max(1-bonusDecay*interval.Seconds(), 0)
+	case r.wanting:
+		r.bonus += bonusGrowth * float64(r.refusalRate) * interval.Seconds()
+	default:
+		r.bonus = min(r.bonus, 2*float64(r.refusalRate))
+	}
+	r.wanting = false
 }
 
 // refusedShare returns that of the requests which have lately come, in thousandths.

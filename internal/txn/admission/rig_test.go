@@ -43,8 +43,8 @@ type rig struct {
 	now             time.Duration
 	sending, queue  []*job
 	random          *rand.Rand
-	// unseenCost is work that a refusal takes where no node sees it.
-	unseenCost float64
+	// refusalCost is work that a refusal takes of busy processors, and unseenCost work that it takes where no node sees it.
+	refusalCost, unseenCost float64
 	// spent is the work that has been taken from the next steps.
 	spent    float64
 	later    map[time.Duration][]func()
@@ -94,7 +94,7 @@ type job struct {
 }
 
 func newRig(b bottleneck, sources ...*source) *rig {
-	r := &rig{bottleneck: b, speed: 1, random: rand.New(rand.NewPCG(1, 1)), sources: sources, later: map[time.Duration][]func(){}}
+	r := &rig{bottleneck: b, speed: 1, refusalCost: 0.25 * ordinaryRows, random: rand.New(rand.NewPCG(1, 1)), sources: sources, later: map[time.Duration][]func(){}}
 	floors := []time.Duration{70 * time.Millisecond, 70 * time.Millisecond, 110 * time.Millisecond}
 	for i, floor := range floors {
 		g := &gateway{Gate: NewGate(), floor: floor}
@@ -138,7 +138,7 @@ func (j *job) Wake(d Decision) {
 	if d == Refuse {
 		j.refused, j.latestRefusal = j.refused+1, max(j.latestRefusal, r.now-j.sent)
 		if r.bottleneck == processors {
-			r.spent += 0.25 * ordinaryRows
+			r.spent += r.refusalCost
 		}
 		r.spent += r.unseenCost
 		if j.retries {
