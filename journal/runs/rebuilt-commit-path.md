@@ -2,6 +2,7 @@
 
 A tester who wrote none of it recorded clients on real processes, and judged the records. **No run showed a lost commit, a stale or dirty read, a wrong order, or a spot check that differed.**
 **All five runs of the referee failed on waits,** and so did `tidewater check --aimed` and `--large`. Up to six labs shared six cores with other work, and the machine's load was 70 to 175. So these runs cannot show that the promises of time hold.
+[Three later runs](#eight-more-faults-on-quieter-cores), of other faults and on quieter cores, had no failure on waits.
 
 ## The promises
 
@@ -42,6 +43,23 @@ To tell the machine from the program, both versions then ran side by side, with 
 | --- | --- | --- | --- |
 | 54cd292a | passed | 11,036 | 2.9 to 14.8 s, in 5 faults |
 | 1ba9a49e | **failed**: a rewrite of a busy table got 55P03. Nothing hung | 11,522 | 2.7 to 6.9 s, in 7 faults |
+
+## Eight more faults, on quieter cores
+
+A second tester, who wrote none of it either, ran the referee with faults that those runs had not reached: `kill`, `kill-all`, `clock`, `clock-many`, `rollback`, `full-disk`, `slow-disk` and `node-away`.
+By then entries left every 4 ms, and rounds took 2. One lab at a time ran on 12 cores, and the machine's load was 8 to 16 as runs began and ended.
+
+| faults | commit | nodes, shortcuts | seed | commits | result |
+| --- | --- | --- | --- | --- | --- |
+| all eight, for 170 s | a8813375 | 9, usual | 401 | 141,005 | **failed**: `copies-differ` 1, in 15 faults. `tidewater verify` was interrupted |
+| all eight, for 110 s | a8813375 | 9, forced | 402 | 90,806 | passed, through 9 faults |
+| `rollback`, `full-disk` and `kill-all`, three times each, with `-load 500` | 33621584 | 3, usual | 403 | 88,366 | passed |
+
+- The tester had given the first run 330 s in all. That ended `tidewater verify` about 15 s after the last read, before it had printed anything, and the referee counts that as `copies-differ`.
+  So that run's copies were never compared, and it was not repeated. Its other checks passed. In the other two runs all copies agreed.
+- Every node committed within 3.6 s of each repair. Where the referee timed a spared site's silence, it was 0.5 s at most on nine nodes. On three, a full disk cost 1.5 to 1.7 s.
+- No node logged an error.
+- The faults of the five failed runs were not run again, nor was 54cd292a. So it is still not shown that the machine alone caused those waits.
 
 ## The replayer
 
