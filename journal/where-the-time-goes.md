@@ -155,7 +155,7 @@ At 60,000:
 137 µs a commit: adjudicator 16.6, store_read 11.3, loop 10.3, send 10.3, scheduler 9.8, receive 8.4, other 8.1, heirs 7.4, client_write 6.9, client_read 5.6, collector 5.5, store_merge 5.2, voters 5.2, store_write 3.7, sessions 3.6, frontier 3.6, verify 3.3, spinning 2.7, reactor 2.5, gateway 2.5, control 2.1, apply 1.4, monitor 0.5, feeds 0.3
 
 **What it shows.**
-- **One machine is last, by more work: the adjudicator's.** Before any refusal it decided 66,000 a second. Its table of rows held 34 of the 60 million cards, and each new entry displaced one, so 43% of calls missed.
+- **One machine is last, by more work: the adjudicator's.** Before any refusal it decided 66,000 a second. Its table of rows held only 34 of the 60 million cards, so 43% of calls missed. (We first guessed that new entries displaced cards. They have a queue of their own.)
   Its own store answered many of those, and its threads woke and spun on cores that were not idle.
 - **Refusals still multiplied,** to 190,000 a second, and took 60% of the gateways' CPU.
 - The adjudicator moved twice, each time for being [a little short of processors](debt.md).
