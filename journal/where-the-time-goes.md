@@ -159,3 +159,7 @@ At 60,000:
   Its own store answered many of those, and its threads woke and spun on cores that were not idle.
 - **Refusals still multiplied,** to 190,000 a second, and took 60% of the gateways' CPU.
 - The adjudicator moved twice, each time for being [a little short of processors](debt.md).
+
+## With stretches, a ration of refusals and more row memory
+
+The question for the same machines: with all cards in memory and few refusals, how much is committed, and what is full then?
