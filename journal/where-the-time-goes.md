@@ -163,3 +163,51 @@ At 60,000:
 ## With stretches, a ration of refusals and more row memory
 
 The question for the same machines: with all cards in memory and few refusals, how much is committed, and what is full then?
+
+Both runs are of a8813375, on other machines again, and passed their audits. The cards loaded in 99 s.
+
+| offered | committed | a request: p50, p99 at east | against the limit | µs a commit |
+| --- | --- | --- | --- | --- |
+| 150,000 a second for 90 s | **106,300, and 8% failed** | 25 s, and over 30 | 0.71 of the rate | 99, or about three times the limit |
+| the same for 60 s, with no clients at the adjudicator's node | **120,200, and 0.8% failed** | 11 and 28 s | 0.80 of the rate | 95 |
+
+The first of them:
+
+| % of its cores | computing | sending | for the disk | other programs | stolen | waiting for the disk | idle | threads that wait for a core | MB written a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 17 | 8 | 5 | 29 | 2 | 1 | 37 | 0.9 | 90 |
+| east-2 | 25 | 8 | 3 | 27 | 1 | 1 | 34 | 0.9 | 71 |
+| east-3 | 13 | 8 | 4 | 26 | 4 | 2 | 41 | 0.7 | 76 |
+| central-1 | 45 | 6 | 3 | 26 | 2 | 1 | 15 | 1.6 | 71 |
+| central-2 | 17 | 9 | 4 | 25 | 1 | 1 | 41 | 0.7 | 74 |
+| central-3 | 18 | 10 | 5 | 26 | 5 | 2 | 32 | 1.1 | 85 |
+| west-1 | 9 | 6 | 3 | 19 | 1 | 1 | 60 | 0.2 | 73 |
+| west-2 | 9 | 5 | 4 | 18 | 0 | 1 | 63 | 0.2 | 83 |
+| west-3 | 11 | 5 | 4 | 20 | 0 | 1 | 58 | 0.2 | 70 |
+
+| node | commits a second | refused | decided | misses | a commit: p50, p99 in ms | a sync | the frontier trails by: p50, most |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 14258 | 1053 | 0 | 0 | 265, 499 | 1.9, 15.8 | 81, 302 |
+| east-2 | 16774 | 1094 | 0 | 46 | 227, 446 | 1.4, 14.6 | 76, 117 |
+| east-3 | 17027 | 1102 | 0 | 0 | 224, 430 | 1.5, 13.5 | 75, 115 |
+| central-1 | 12080 | 899 | 117969 | 350 | 246, 485 | 1.8, 15.4 | 122, 183 |
+| central-2 | 13042 | 876 | 0 | 1 | 228, 450 | 1.4, 13.0 | 111, 177 |
+| central-3 | 12144 | 876 | 0 | 1 | 241, 479 | 2.3, 15.5 | 115, 198 |
+| west-1 | 11064 | 169 | 0 | 0 | 216, 350 | 0.8, 6.7 | 86, 122 |
+| west-2 | 11093 | 168 | 0 | 0 | 217, 367 | 0.7, 4.8 | 84, 128 |
+| west-3 | 10454 | 158 | 0 | 0 | 227, 419 | 1.1, 7.8 | 88, 123 |
+
+90 µs a commit: adjudicator 12.3, loop 8.1, client_write 7.3, send 6.3, store_merge 5.9, scheduler 5.3, receive 5.1, heirs 5.0, other 4.8, store_write 3.6, store_read 3.6, client_read 3.3, frontier 3.1, collector 3.0, voters 2.6, spinning 2.2, sessions 2.1, gateway 1.9, apply 1.2, reactor 1.1, control 1.1, monitor 0.3, verify 0.3, feeds 0.1, disk 0.0
+
+**What it shows.**
+- **Eight machines wait for one.** They are 32 to 63% idle, and the adjudicator's 15%. It decided 118,000 a second, or 132,000 with no clients, and peak with its reads asks for 165,000.
+  Nearly all of a request's wait is the backlog at its client. A sync takes 2 ms, and the frontier trails by 10 to 15 ms more than at 60,000 a second.
+- **What stands in the way is the cost of deciding.** A call takes 12 µs of that machine in stretches, and 2 more of spinning, while its threads wait for cores. On one thread it takes [7 to 8.5](flat-programs.md), where programs that were written by hand took 2.
+  In a profile of 20 s, flat programs took 8.1 s, the rest of their attempts 4.5, remembering their commits 5.0, and spinning 5.0.
+- Calls no longer miss, refusals are one for 18 commits, and the adjudicator stayed where it was.
+
+So the next step is one thread that decides a call in under 4 µs, or workers that own their ranges. Nothing else will move the figure until then.
+
+## Does a ration that grows bring the refusals back?
+
+The ration of refusals now grows while refusing is cheap, so that clients which drop their requests end a backlog. The question for the same machines: does it stay small when clients retry?
