@@ -211,3 +211,20 @@ So the next step is one thread that decides a call in under 4 µs, or workers th
 ## Does a ration that grows bring the refusals back?
 
 The ration of refusals now grows while refusing is cheap, so that clients which drop their requests end a backlog. The question for the same machines: does it stay small when clients retry?
+
+It does. At 33621584, 150,000 a second for 60 s gave 96,100 commits and 4,600 refusals a second, at 102 µs; 14% failed, and the audit passed. The machines were others again, and one lost 30% of its cores to its host.
+The picture is the same: the adjudicator's machine was 16% idle, and the others 35 to 58%. That role moved once, in the quiet between the loading and the run, when a move is cheap.
+
+## On one machine
+
+`peak` at 150,000 a second with 6 million cards, for 30 s on 32 cores, in turn with 54cd292a. Every run passed its audit.
+
+| | commits a second | µs a commit | p99 above the floor, in ms | |
+| --- | --- | --- | --- | --- |
+| 54cd292a | 151,800, 149,700, 149,900 | 116, 123, 121 | 475, 98, 82 | held twice |
+| 4ff299c8, with flat calls kept on one thread | **115,300, 125,000, 122,700** | 101, 92, 95 | 15,659, 11,071, 11,661 | never held |
+| 54cd292a, on a host that kept the cores waiting | 25,400, 36,200, 59,700 | 346, 279, 213 | requests failed | never held |
+| a8813375, in turn with that | 81,400, 90,300, 149,000 | 120, 122, 95 | failed, 24,178, 921 | never held |
+
+The second row was our own wrong guess. Spinning threads had looked like waste on four cores, so flat calls were kept out of stretches everywhere. Single runs on a slower host then gave 100,500 a second, 101,500 with no window, 100,300 with no redo file, and 149,600 with the threads forced.
+The deciding thread was 99% busy. The host of the last two rows grew calmer from run to run, which favours the later of each pair. [Shorter runs on a calmer host](fixed-rounds.md#one-millisecond-or-two) were all held.
