@@ -10,7 +10,7 @@
 #       static_configs: [{targets: ["10.1.0.1:8432", "10.1.0.2:8432"]}]
 #
 # Each node reports the cluster as it sees it, and one that is cut off sees the worst. So the rules
-# about the whole cluster take the best view. docs/monitoring.md says what to do about each.
+# about the whole cluster take the best view. docs/operate/monitoring.md says what to do about each.
 groups:
   - name: tidewater
     rules:
@@ -105,7 +105,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Over 1% of requests are refused. tidewater_admitted_share says how much each node admits. See docs/overload.md.
+          summary: Over 1% of requests are refused. tidewater_admitted_share says how much each node admits. See docs/operate/overload.md.
 
       # Open connections outlive a certificate, so nothing else would show until a node restarted.
       - alert: TidewaterCertificateExpires
@@ -120,7 +120,7 @@ groups:
         annotations:
           summary: Roles keep moving, and each move is a pause. The console's events give the reasons.
 
-      # docs/monitoring.md says what to do about the rest.
+      # docs/operate/monitoring.md says what to do about the rest.
       - alert: TidewaterDiskFillsUp
         expr: tidewater_disk_free_bytes < 0.2 * tidewater_disk_capacity_bytes or predict_linear(tidewater_disk_free_bytes[1h], 6 * 3600) < 0
         for: 15m

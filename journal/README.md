@@ -2,12 +2,12 @@
 
 Each entry is one design decision: the problem, the options with their figures, the choice, and what we guessed wrong.
 Figures are of the commits that an entry names, and are not kept up to date; [the benchmarks](../bench/README.md) are.
-[The tour](../docs/architecture.md) describes the system as it is, and [the glossary](../docs/glossary.md) has its words.
+[The tour](../docs/internals/architecture.md) describes the system as it is, and [the glossary](../docs/internals/glossary.md) has its words.
 
 [The bugs](bugs/README.md) have a file each, mended or not, and [one page](what-the-fixes-cost.md) adds up what their fixes cost. [Another](open-without-a-test.md) has open ones with no test.
 
-Every measured run is on record, the failed ones too: [in a lab](runs/lab.md), [on separate machines](runs/machines.md), [over lossy links](runs/links.md),
-[under faults](runs/faults.md), [beside the fixes after 0.1.0](runs/after-0.1.0.md) and [after the last of them](runs/last-check.md), [on the rebuilt commit path](runs/rebuilt-commit-path.md), [contention](runs/contention.md) and [overload](runs/overload.md), [TPC-C](runs/tpc.md), [the simulator and planted bugs](runs/simulator.md), and [the checks of the promises](runs/checks.md).
+Every measured run is on record, the failed ones too: [in a lab](runs/lab.md), [on separate machines](runs/machines.md) and [for 0.3.0](runs/nine-machines.md), [over lossy links](runs/links.md),
+[under faults](runs/faults.md), [beside the fixes after 0.1.0](runs/after-0.1.0.md) and [after the last of them](runs/last-check.md), [after the last fixes of 0.3.0](runs/last-check-0.3.0.md), [on the rebuilt commit path](runs/rebuilt-commit-path.md), [0.3.0 on one machine, beside PostgreSQL](runs/one-machine-0.3.0.md), [contention](runs/contention.md) and [overload](runs/overload.md), [TPC-C](runs/tpc.md), [the simulator and planted bugs](runs/simulator.md), and [the checks of the promises](runs/checks.md), with [a verdict on each](runs/promise-list.md).
 
 Commit ff22a13 holds work that is not in the tree: adjudicators on several threads and machines, statistics, collations, rolling upgrades and packages.
 It was never reviewed. Its fixes were taken out of it one by one, and the features were left there.
@@ -18,6 +18,7 @@ Start with the first three.
 | --- | --- |
 | **The protocol** | |
 | [hot-keys](hot-keys.md) | Where should a transaction that conflicts be tried again? |
+| [read-committed](read-committed.md) | How can code that never retries run on an optimistic database? |
 | [hand-off](hand-off.md) | How does the cluster go on without a node, when disks may be old? |
 | [voters](voters.md) | How can a voter be lost, or replaced, without a pause? |
 | [standby](standby.md) | How can the adjudicator be lost within a gate's 300 ms? |
@@ -28,6 +29,8 @@ Start with the first three.
 | [slow-disks](slow-disks.md) | When does a slow disk cost a node its roles? |
 | [warm-heirs](warm-heirs.md) | How do roles stay with the nodes that have the rows, and the processors? |
 | [second-loss](second-loss.md) | Why did a second loss of the adjudicator cost more than the first, and when is an heir warm? |
+| [controllers](controllers.md) | Which parts adapt to what they measure, and why is each still there? |
+| [short-hand-off](short-hand-off.md) | Which steps of a hand-off do the links not explain, and how were those taken out? |
 | [backlog](backlog.md) | Where does a fail-over's time go under load, and in what order is its backlog worked off? |
 | [room-for-calls](room-for-calls.md) | When does the adjudicator give up calls, and what does that leave it for a backlog? |
 | [every-call](every-call.md) | Which transactions are calls, now that no queue decides it, and what bounds the reads? |
@@ -53,6 +56,8 @@ Start with the first three.
 | [stores](stores.md) | How are old versions of rows kept? |
 | [pieces](pieces.md) | How does a transaction of 10 million rows commit at once, and delay nobody? |
 | [sorted-runs](sorted-runs.md) | Why do the stores keep files of their own, and what makes a short scan cheap? |
+| [merges](merges.md) | When does a store merge its runs, and how often is a row written again? |
+| [background-work](background-work.md) | How fast may merges, copies, replays, scans and comparing go? |
 | [years](years.md) | What gets worse as a cluster runs for longer, and how does the adjudicator know new keys among billions? |
 | [disk-room](disk-room.md) | Who may take the last room of a disk? |
 | [reserving-room](reserving-room.md) | How does work in flight reserve its room on the disks? |
@@ -64,9 +69,11 @@ Start with the first three.
 | [one-adjudicator](one-adjudicator.md) | How much can one thread decide? |
 | [rehearsals](rehearsals.md) | Can reruns be made side by side? We tried, and took it out |
 | [ranges](ranges.md) | How do several threads decide at once, and keep one order? |
+| [rounds](rounds.md) | What took the place of stretches, and why do eight threads not decide a million a second? |
 | [calls-and-ranges](calls-and-ranges.md) | How will calls, typed programs and cached rows divide among ranges? |
 | [stored-jsonb](stored-jsonb.md) | When does a stored `jsonb` become a document, and which statements of an ordinary schema were no calls? |
 | [ordinary-applications](ordinary-applications.md) | Why did a ledger, batches and TPC-C gain nothing from calls, and what made them? |
+| [misses](misses.md) | What does a row cost that the adjudicator lacks, and how does an empty table get warm at any age? |
 | [table-of-rows](table-of-rows.md) | How does an adjudicator keep the rows for its calls, through misses and fail-overs? |
 | [wake-ups](wake-ups.md) | Where does a commit's CPU go? |
 | [clients-loop](clients-loop.md) | Which transactions skip their gateway, and how does one loop serve their clients? |
@@ -79,6 +86,8 @@ Start with the first three.
 | [holding-peak](holding-peak.md) | What is full at 150,000 fares a second, while cores are idle? |
 | [median-wait](median-wait.md) | Where does a fare wait beyond its round trip, and which waits are worth their CPU? |
 | [fixed-rounds](fixed-rounds.md) | How long should a busy gateway let requests gather? |
+| [cost-of-a-fare](cost-of-a-fare.md) | What does a fare cost outside the adjudicator and the stores, and what makes its tail? |
+| [deciding-thread](deciding-thread.md) | What keeps the deciding thread from its processor, and what makes it pause? |
 | [call-record](call-record.md) | How little memory can a call touch at its gateway? |
 | [attempts-in-the-loop](attempts-in-the-loop.md) | How are the requests that are no calls served without a goroutine each? |
 | [overload](overload.md) | How does a node know when to refuse? |
@@ -91,6 +100,9 @@ Start with the first three.
 | [sql-execution](sql-execution.md) | How can a stored function cost two microseconds? |
 | [typed-programs](typed-programs.md) | What does compiling a plan to instructions gain, and what did cheaper values? |
 | [flat-programs](flat-programs.md) | How does a call become one program, with no third interpreter? |
+| [fused-programs](fused-programs.md) | Where do a call's 20,000 instructions go, and how many can one thread be spared? |
+| [unreached-branches](unreached-branches.md) | May a function run beside the adjudicator if only a branch of it needs the gateway? |
+| [forecasts](forecasts.md) | How does a correlated subquery avoid a round trip for each row? |
 | [reports](reports.md) | How does a report use all of a site's nodes, and statistics, and leave fares alone? |
 | [report-sql](report-sql.md) | How do grouping sets, percentiles, frames and materialized views reuse what is there? |
 | [command-numbers](command-numbers.md) | Which of its transaction's writes does a statement see? |
@@ -105,6 +117,10 @@ Start with the first three.
 | [owners of names](owners-of-names.md) | To whom does a transaction's name belong? |
 | [namespaces](namespaces.md) | How do databases, schemas and revocations fit one catalog and shared plans? |
 | [system-catalogs](system-catalogs.md) | How are PostgreSQL's catalogs made complete enough for any tool? |
+| [ids of transactions](transaction-ids.md) | How can an outbox know which transactions may yet commit? |
+| [inverted indexes](inverted-indexes.md) | Which of GIN, GiST and BRIN get entries, and what is a `ctid`? |
+| [users' types and policies](declared-types.md) | How do composite types, domains and row security fit nodes without a catalog, and shared plans? |
+| [collations](collations.md) | How does text sort by a language, when keys and stores know only bytes? |
 | [sequences](sequences.md) | How do `nextval` and the clock keep the order of commits, with no further round trip? |
 | [constraints-and-triggers](constraints-and-triggers.md) | How do foreign keys and triggers fit optimistic transactions? |
 | [notifications](notifications.md) | How does a notification reach every site, in commit order? |
@@ -113,6 +129,7 @@ Start with the first three.
 | [partitions](partitions.md) | How does a table shed its old rows while fares run? |
 | [procedures](procedures.md) | How can a procedure commit, and each of its transactions still be run again? |
 | [online-indexes](online-indexes.md) | How is an index built while traffic runs? |
+| [loading-a-dump](loading-a-dump.md) | Why does a dump load so much more slowly than in PostgreSQL? |
 | [other-applications](other-applications.md) | What did schemas other than Ferrolink's show? |
 | [tpcc](tpcc.md) | What did TPC-C need of the planner, and of reruns? |
 | **Testing and operating** | |

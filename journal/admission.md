@@ -4,7 +4,7 @@
 offered beyond its best took the fares down with it, and an open loop of sysbench was never refused at all. It was also in two packages, had no named states, and ran on a
 goroutine of its own, which the simulator never started.
 
-[A window](window.md) has since replaced most of what follows. It became [one package](../internal/txn/admission/doc.go), which the gateway's core ticks (`cfa5c55`). [The guide](../docs/overload.md) tells what it does. Runs marked *quiet* were on the
+[A window](window.md) has since replaced most of what follows. It became [one package](../internal/txn/admission/doc.go), which the gateway's core ticks (`cfa5c55`). [The guide](../docs/operate/overload.md) tells what it does. Runs marked *quiet* were on the
 [benchmarks' machine](runs/overload.md); the others had three or nine nodes on four cores of a busy one. Most were made once.
 
 ## Whom to refuse

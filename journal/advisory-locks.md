@@ -5,7 +5,7 @@ that is silent may only be frozen, and wake with a `COMMIT` in its socket.
 
 ## Where a lock lives
 
-The [wait queue](../docs/locks.md) of `FOR UPDATE` is in an adjudicator's memory, and may lose a lock at any fail-over, since there the conflict check
+The [wait queue](../docs/use/locks.md) of `FOR UPDATE` is in an adjudicator's memory, and may lose a lock at any fail-over, since there the conflict check
 stands behind it. Nothing stands behind an advisory lock. So a lock is a row, with its holders and its queue, and changes by ordinary
 transactions. That costs a commit to take and one to release. The release hands the lock to the next in line, which watches the row in its own site.
 

@@ -75,12 +75,14 @@ From 54cd292a to 1ba9a49e, most changes go with code that was deleted, or take t
 | test | change | was it wrong? | as strict? |
 | --- | --- | --- | --- |
 | `TestStarvedOrStutteringNodeLosesItsRolesWithinASecond` | d6249d19 | no: [the rule changed](debt.md), so that a bad second moves nothing | **no**: 2.5 s in place of 1, and the stutter lasts twice as long. Ten of its twelve cases take 1.8 to 2.43 s, so the limit has no slack to give back. It newly judges the clients' waits. `TestSlowNodeLosesItsRolesWithinASecond` is unchanged |
+| `TestFaultNearPeakKeepsThePromisedPause`, and all scripts with a slow adjudicator | the simulator's `costOf` | yes: the simulator charged for second copies of packets, which a stream drops unread | **stricter** in its judge: the same load, fault and limit, and the backlog must now be gone in 7 s with no refusal. But its load is lighter: charged as before, a fare takes 4.5 s, where it took 9.2. The five other scripts give the same verdicts either way |
+| `check --aimed`: write skew through a portal | it reconnects after a round that has lost | no: its clients [were taken to retry](bugs/client-that-does-not-retry-reserves-a-table.md), and their line counted as a fault's pause | the same rounds, faults and limits, but a load that avoids the bug. **Restored** as an expected failure: `TestClientsThatDoNotRetryKeepNobodyWaiting` |
 | admission: throughput under overload, and a backlog after a stall or a burst | 8b35d58f | they went with the controller | **yes**: the same pauses and limits, now through the real gate and for two kinds of bottleneck |
 | admission: the start of a surge | 8b35d58f | no | it had no successor. **Restored**, with its 7,500 a second, but judged by the second and on 6,000 connections |
 | `TestFollowsTheCapacity` | 8b35d58f, 0a94fd69 | no | it was not: it had 25 s to settle in place of 7, and its 20,000 connections had become 6,000. **Restored**, both. It judges the core's queue, and not the clients' waits |
-| admission: a pool that fits the window | 85464011 | no | **Restored**, with its refusals and its recovery. Where processors are the limit it fails, as [an open bug](bugs/lenient-window-keeps-a-queue.md) |
-| admission: the end of an overload | 8b35d58f, 0a94fd69 | no | it was asked only after 1.1 times the capacity. **Restored**, now that [the ration](window.md) grows: 3 s after twice the capacity with refusals that cost nothing, as at first, and after four times at one core. A small pool is that open bug. Where a refusal takes a quarter of a commit's processors, which the old test did not try, it is asked after 1.2 times, and a culprit's own backlog is dropped |
-| `TestAFewRetriersDoNotMakeAllClientsQueue`, and bystanders that must be refused | 0a94fd69, 85464011, fb76cd67 | no | they had smaller loads. **Restored**: 25,000 a second, and bystanders overloaded by 20% at one core and 10% of the processors, as before the ration. In the last case they are slow, which is that open bug |
+| admission: a pool that fits the window | 85464011 | no | **Restored**, with its refusals and its recovery. Where processors are the limit it showed [a bug](bugs/lenient-window-keeps-a-queue.md), since mended in part |
+| admission: the end of an overload | 8b35d58f, 0a94fd69 | no | it was asked only after 1.1 times the capacity. **Restored**, now that [the ration](window.md) grows: 3 s after twice the capacity with refusals that cost nothing, as at first, and after four times at one core. Where a refusal takes a quarter of a commit's processors, which the old test did not try, it is asked after 1.2 times, and a culprit's own backlog is dropped |
+| `TestAFewRetriersDoNotMakeAllClientsQueue`, and bystanders that must be refused | 0a94fd69, 85464011, fb76cd67 | no | they had smaller loads. **Restored**: 25,000 a second, and bystanders overloaded by 20% at one core and 10% of the processors, as before the ration. |
 | `TestWaryRetryReadsALargeResult`, and a retry's five tries | a87031c9 | yes: what it tried let two overlapping writers commit | **no**: each later statement that locks may cost a try, as the interface now says. A new test allows one for each and no more, and the large result is still read |
 | `TestRefusedDiskAnswersNothing` | 9b1e1562 | yes: a node may rightly ask another peer first | **yes**: only the setting up is tried three times. It fails if the race never begins, and no judge changed |
 | a torn write with its mark | 794217fd | it tears a segment's write, which the redo file now precedes | **yes**: it runs with that file off, and `TestTornRedoPageBesideALostSiteNeedsNoOperator` has the other way |
@@ -90,6 +92,22 @@ From 54cd292a to 1ba9a49e, most changes go with code that was deleted, or take t
 | light calls wake no threads | 1ba9a49e | yes: one thread did not hold the peak | it asks for the opposite, on both sides of the threshold |
 | the tests of names | 6d8add6a | no | **yes**: the old ones run under format 10, most also under 11, and three lost their marks |
 | `width_bucket`, and eight more mutants that are known | 0da2ccf6 | the statements were new | nothing that was compared is left out. But `width_bucket` is not compared at 1e308, or with 2,147,483,647 buckets |
+
+## From 0e25f433 on
+
+| test | change | was it wrong? | as strict? |
+| --- | --- | --- | --- |
+| admission: the marks of the lenient window | 6d1769a2 | no | the limits are the same, but the model's nodes now have their processors to themselves. **Restored** for nodes that share them, where [the bug](bugs/lenient-window-keeps-a-queue.md) is still open |
+| `TestRollingRestartLeavesTheAdjudicatorItsRows` | 8411040a | no | **yes**: the same script and limit, without its mark |
+| `TestFailOverDoesNotWaitForASiteThatCopiesItsRows` | 8411040a | no | **stricter**: the commit must succeed, and copies share the narrow link |
+| an heir's scans while commits are late | 9f554760 | no | it was deleted when the scans joined the node's budget. **Restored**, with its factor of eight: `TestLoadingIsSlowerWhileCommitsAreLate` |
+| `TestFlatProgramsDoWhatClosuresDo` | c1cac57b | no | it had twice the seeds, and asked for no more successes. **Restored**: a third of all |
+| requests on several threads, and the planted bug of their check | b67abe50 | they went with their code: only calls run on threads | **yes** for what is left. The other planted bugs of threads have successors |
+| `TestThreadsAreWokenOnlyWhileTheyHelp` | c8a5467e | the rule changed | **no**: a hot row no longer earns the longest rest at once, but by steps, like any load that gains nothing |
+| the audit of a card's last entries | 6aab63c4 | no | **stricter**: a short listing must have the old entries too |
+| the contract of a lone `Parse` | 04daf091 | no: the promise changed | **no**: a statement that its node has described may go by a schema that is 0.4 s old. The first is as fresh as before |
+| the pacer's rounds | 454c414e | the rule changed | **yes**, and a new test has the other side |
+| what SQL lacks, and 31 more mutants that are known | new types, indexes, policies and collations | the statements or their mutants were new | **yes**: no expected answer changed but *unsupported*. Text that is no number is not compared as an `xid8` |
 
 ## What is still weaker
 

@@ -62,7 +62,7 @@ once, but that test showed three differences, all in the order of effects:
 - Two parts that write one table were batched, so a key could collide in one database and not in the other. We had guessed that
   nobody could tell. They now go row by row if one reads the other.
 - Under `FOR UPDATE`, PostgreSQL calls such a `STABLE` function also for the rows that it then passes over. That stays, since the
-  function breaks its own declaration. docs/sql.md lists it, and the test leaves it out.
+  function breaks its own declaration. docs/use/sql.md lists it, and the test leaves it out.
 
 ## What a review found on real processes
 

@@ -65,7 +65,7 @@ Jumps that skip other jumps, and short ways for integers, gained 9% of that.
 
 - A payment is mostly triggers, sums and scans, whose steps are closures.
 - No item of a fare's profile is above 10%. Its program still codes keys and rows by the general routines, which the trial's did not.
-- The history could be kept by another thread. [Workers for ranges](calls-and-ranges.md) would do that too.
+- The history could be kept by another thread. [Fused programs](fused-programs.md) went on with both, and are the third interpreter after all.
 
 ## How it is checked
 
@@ -73,4 +73,30 @@ Jumps that skip other jumps, and short ways for integers, gained 9% of that.
   In 250 seeds 27,089 runs succeeded alike, and 1,345 gave up.
 - `TestFlatProgramsChangeNoAnswer` holds them to PostgreSQL's recorded answers, where a step of a script can be flat.
 - The simulator's seeds must reach them, and draw the shortcut `flat` off as well. They catch its three planted bugs.
-- In production, [spot checks](../docs/monitoring.md#a-commit-that-differs) run some of their commits again with closures alone.
+- In production, [spot checks](../docs/operate/recovery.md#a-commit-that-differs) run some of their commits again with closures alone.
+
+## Which shapes are still dear
+
+pgbench at 8,000 a second, all at the adjudicator's node of a lab of three, on a machine with a load average of 45; one run each. The figures are that node's CPU for a commit in µs, with its fixed costs.
+The other two took 21 to 37 each. Prepared runs began late, so they are compared only with each other.
+
+| prepared | µs | way |
+| --- | --- | --- |
+| one row by its key | 80 | flat |
+| that, with a `BEFORE` trigger and an audit trigger that stores two `jsonb` | 111 | flat |
+| an insert with two foreign keys of text, an index and a uuid | 93 | flat |
+| two updates in `WITH`, and an insert of what they return | 99 | flat |
+| `INSERT … SELECT` from `unnest` | 90 | flat |
+| `jsonb`, `numeric` and a text key | 82 | flat |
+| an insert with a `bigserial` | 89 | flat |
+| an update that is guarded by a sum over a short scan of an index | **185** | an attempt |
+| a read of two rows by an index | **146** | an attempt |
+
+| one row by its key | µs | three statements in a block | µs |
+| --- | --- | --- | --- |
+| parsed each time, in the extended protocol | 73 | | |
+| a simple query | **121** | a simple query | **143** |
+
+Two gaps are left. A short scan that does not conflict is attempted at its gateway, since the adjudicator would have to fetch its rows for each call.
+A simple query is a flat call, but takes its connection's goroutine and not the clients' loop. In a profile, lifting its literals took 10% of the node and its session 25%.
+A pattern for simple queries might save a third. It was not built: a query that is given back must resume the very call that was made, or charge twice, and its texts can fall back to being parsed whole.

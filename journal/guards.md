@@ -50,7 +50,7 @@ About one seed in 2,000 fails, in three ways. None gives a wrong answer, and non
 | the existing message `Outvoted` drops the tables | it works in every format |
 
 **Cost.** On a lab of six nodes at 700 commits a second, all checked, profiles gave the checker 2.94 s for 15,066 checks. That is 195 µs each with cold caches, or 0.2 µs a commit at one in 1,000.
-The other nodes' share of its reads is not in that figure. The order of an entry takes 0.13 µs a commit (`BenchmarkCheckOrder`, on a busy machine).
+The other nodes' share of its reads is not in that figure. The order of an entry took 0.13 µs a commit on a busy machine, until each commit came to be checked as it is logged.
 
 **What went wrong.**
 - The first version left out every transaction that used a sequence. With the bug of 0.1.0 planted (`fetched-row-outlives-a-cut-unasserted`), the lab lost writes and no spot check said so: its payments have a serial id.

@@ -58,7 +58,7 @@ The pause in seconds:
 | a node | 1.34, 0.63, 1.18, 1.14, **2.23**, 1.13, 1.47, 0.80, 0.87, 0.92 |
 | a site | 0.64, 0.28, 1.36, 0.35, 0.30, 0.33, 0.38, 1.40, 0.46, 0.43 |
 
-Later trials are in [the promises](../docs/promises.md).
+Later trials are in [the promises](../docs/guarantees.md).
 
 ## Shortening the pause
 

@@ -50,7 +50,7 @@ Only the chosen ones were built. The same command, with seed 20637, on a busy ma
 | and SQL sends filters and definitions (seeds 20631 and 20632) | f328a8b | 152, 161 | 0 | 224, 243 |
 | and no line for whole-table writers, nor making waiters young again | 590ddb7 | 164, 168 | 0 | 243, 240 |
 
-So two of the ten changes above were taken out again. The long checks are in [the promises](../docs/promises.md).
+So two of the ten changes above were taken out again. The long checks are in [the promises](../docs/guarantees.md).
 
 **What it costs.** Gathering is a hand-off, so under `spread` the first contention in a table pauses everyone for
 about 0.6 s although nothing has failed. Until then, for a second or two, its clients queue and some may get 53000. A

@@ -56,3 +56,19 @@ times a gateway's leases by its pings. We did not try that.
 | the same load in a drill that kills the home site | no result within 90 s | 2,105 / 415 s |
 
 None was profiled. Our guess is that batches thin out: twenty gateways times twenty stores in a site leave about one read to a message, and each entry wakes sixty nodes.
+
+## What grows with the number of nodes
+
+This is what grows, by arithmetic:
+
+| for one node | at 9 nodes | at 60 | at 99 | at 300 |
+| --- | --- | --- | --- | --- |
+| pings that a voter sends each second: 10 to each node | 80 | 590 | 980 | 2,990 |
+| pings of any other: 10 to its site and the voters, 1.25 to the rest | | 290 | 460 | 1,300 |
+| open files for peers: 8 for each | 64 | 472 | 784 | 2,392 |
+| links in its view, which it goes through 20 times a second | 72 | 3,540 | 9,702 | 89,700 |
+| buckets for which it is asked first, of its site's 256 | 85 or 86 | 12 or 13 | 7 or 8 | 2 or 3 |
+
+We estimate that a ping costs its two ends 0.1 ms together, so a voter among 300 nodes would give pings a third of a core. That is the thread which also
+sends beats every 10 ms, and a round of 300 pings would delay one. So expect false fail-overs beyond 150 to 200 nodes. There the shares of rows also begin to differ
+by a quarter or more. More nodes add room for rows, reads and clients. They add none for commits, which one machine decides and every voter syncs.

@@ -50,7 +50,7 @@ creation is a schema change, which is slow beside PostgreSQL. And since they tak
 
 ## What the list of PostgreSQL's flaws found
 
-We expected [the list](../docs/security.md) to repeat what had been reported. It found one more, CVE-2017-15099: `ON CONFLICT (key) DO NOTHING` told a
+We expected [the list](../docs/operate/security.md) to repeat what had been reported. It found one more, CVE-2017-15099: `ON CONFLICT (key) DO NOTHING` told a
 role without `SELECT` which keys exist. Reading the code beside it found another: a connection outlived `DROP ROLE` if the name was
 used again, and got the new role's privileges. A connection now knows its role by OID.
 

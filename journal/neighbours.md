@@ -2,7 +2,7 @@
 
 At 4d04225 four things were shown from outside. One legal commit stopped every reader of the change feed. A transaction that
 had read 1 GiB of keys wedged its node for good, while `/readyz` said ok. Idle connections to the HTTP port stalled a secure
-cluster. And `tidewater.outcome` could fill every site's disk. [docs/neighbours.md](../docs/neighbours.md) has the bounds that came of it.
+cluster. And `tidewater.outcome` could fill every site's disk. [docs/use/neighbours.md](../docs/use/limits.md) has the bounds that came of it.
 
 ## The change feed: make rows late
 

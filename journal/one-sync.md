@@ -62,7 +62,7 @@ A start finds the newest write of which any sector is whole, puts the sectors th
   - Otherwise the node cannot tell. It leaves an empty segment, which means "damaged, without a bound" to this start and the next. That completes G3 and G4.
 - *The segment's own write may be torn,* mark and all. The redo file has its bytes until it is synced, and makes the mark again. But a bad mark cannot say whether large writes had gone to the segment since.
   So if the watermark is not whole, or the segment is shorter than it is known to have been, the node leaves that empty segment too.
-- *A replay never takes a segment back.* If its mark is beyond the redo file's, or it has none and is longer, it is left alone. Such a write began only when the segment had synced all before.
+- *A replay never takes a segment back.* If its mark is beyond the redo file's, or it has none and is longer, it is left alone. Such a write began only when the segment had synced all before, since [a segment gets no write that the redo file has yet to finish](bugs/segments-mark-outruns-the-redo-file.md).
 - *An old redo file* has only bytes that its segment has too. It is not applied to another file of the same name, since it names the header's checksum. A start removes the file, so no sector outlives a mending.
 - *A start that is interrupted* is repeated: the replay writes the same bytes, and the file goes last.
 - *A failed sync* of the segment ends the process, and frees no page. The next start drops the segment from the page cache before it compares.

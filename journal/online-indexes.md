@@ -125,7 +125,7 @@ So it did under 450,000 a second, and we know neither its rate nor the fares' wa
 **Wrong guesses.** We expected pieces to speed up a restore too (`trials/restore-in-pieces`). 9 million rows took 36 s and 54 s of CPU, against 19 and 39 s in whole commits of 4,096, since stores write staged rows twice.
 Nine nodes on four cores restored them whole in 25 s, so we left it. We also overlooked that sweeps rewrote pieces which were about to be moved, for two fifths of all merging.
 
-**What is left.** A unique index reads each entry twice and writes a mark. On a column that writers keep changing its batches shrink as before: 14,000 rows a second on `balance`. A validation has one thread and five minutes.
+**What is left.** A unique index writes a mark. It read each entry twice, and [now does so once](loading-a-dump.md). On a column that writers keep changing its batches shrink as before: 14,000 rows a second on `balance`. A validation has one thread and five minutes.
 
 **A primary key had no workers.** Only a batch whose expressions write nothing is left to them, and the copy's own writing counted as theirs. A profile showed all of its work under the client's connection.
 On 1.5 million rows it then took 15.7 s, against 21.9, and 29 s of CPU against 24, since stores write pieces twice. Those are single runs on four shared cores, where an unchanged unique index took 14.9 s against 10.0.

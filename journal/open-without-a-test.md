@@ -24,6 +24,10 @@ No fix or test has been tried.
 - In the lasting seed 44040518, at 2195ade1 and 851bf771, nothing committed for 70 s. A seal needed the end of a log from a site that was 3.4 s away, and a fetch brings at most one file of a log.
   That run's files have 256 bytes, so it took 16 round trips. A node's have up to 32 MiB.
 - Seed 227 gave 57P03 after 10.26 s at 16ee118c. It was not traced, nor were [some other late answers](runs/after-0.1.0.md#seeds), or that of the lasting seed 78100863.
+- The SQL seed 7500470, with the usual shortcuts at 17688f8a, was still replacing a store 30 s after its faults. All three sites had bad blocks among the rows of one large commit, and each round trip brought about three rows.
+  [The cause](runs/last-check-0.3.0.md#seeds) is that bad pieces are fetched one range at a time. The SQL seed 7100892 ended alike, and was not traced. So did 82000035, with all shortcuts forced at 75331347. Left to run, it was whole after 34 s.
+- In the SQL seed 7200844, with all shortcuts forced at 17688f8a, a query was answered after 12.1 s. Its site had lost a node, and it read from other sites a page at a time, which counts as progress.
+- Seed 91062034 at 06a5c7db trips [an invariant of the commit log](runs/last-check-0.3.0.md#seeds), by reading falsely, when a voter is dropped and named again within one step.
 - By reading: slow transactions that all begin with one fixed row can reserve a whole table for 4 s.
 
 ## A large update beside a unique build
@@ -45,7 +49,7 @@ Left to try: serve from layers in memory, and leave a dropped table's rows out o
 ## A cluster that fell behind after 25 minutes of peak
 
 [It was seen once](runs/machines.md#with-headroom-and-warm-heirs), on twelve servers with 60 million cards, and the cause was not found. Nothing has been tried since: one machine cannot hold that load, and there is no lead from which to write a script.
-[A backlog that does not drain](bugs/fault-near-peak-leaves-a-backlog.md) has a test, and may be related.
+[A backlog that does not drain](bugs/fault-near-peak-leaves-a-backlog.md) may be related.
 
 ## A long query at a site that has just been refilled
 
@@ -55,4 +59,4 @@ Two possible causes have tests: [rows that are borrowed one by one](bugs/borrowe
 ## Outvoted rows whose other copies are all lost
 
 The only copy that is left is then known to be wrong, so to release it would give wrong answers. That takes faults in all three sites.
-[Dropping the table](bugs/outvoted-rows-outlast-their-table.md) releases the store, and [a backup](../docs/recovery.md#a-bad-disk) brings the rows back. Nothing else was tried.
+[Dropping the table](bugs/outvoted-rows-outlast-their-table.md) releases the store, and [a backup](../docs/operate/recovery.md#a-bad-disk) brings the rows back. Nothing else was tried.

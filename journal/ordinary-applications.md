@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Calls](table-of-rows.md) made a fare cheap, and did little for [the other loads](../docs/loads.md). Profiles, and a count of how each template's calls ended, showed why.
+[Calls](table-of-rows.md) made a fare cheap, and did little for [the other loads](../docs/internals/workloads.md#other-loads). Profiles, and a count of how each template's calls ended, showed why.
 
 - **A call could not scan.** A payment reads the postings that it has just inserted. TPC-C finds customers by name, and a delivery takes the oldest order.
 - **A gateway placed no template of over 16 keys**, which left out every new order.

@@ -1,5 +1,7 @@
 # Ranges: several threads, and one order
 
+Stretches have since been replaced by [rounds](rounds.md).
+
 ## The problem
 
 [The adjudicator's one thread was the ceiling](whole-commit.md#what-is-left) of the whole cluster. A fare took about 10 µs of it in a busy node, so 150,000 a second could not be held.

@@ -4,7 +4,7 @@
 
 The simulator's clients ran small programs of their own, with their own rerun and their own amendment. SQL was tested on a database in memory, which has
 no faults and no adjudicator. So the planner, real reruns and faults met only on real processes, where nothing replays. A review counted that
-the simulator had found 64 of 467 bugs, and that it ran none of what a cheaper commit path must change. [docs/testing.md](../docs/testing.md#seeds-of-sql) says how it works now.
+the simulator had found 64 of 467 bugs, and that it ran none of what a cheaper commit path must change. [docs/internals/testing.md](../docs/internals/testing.md#the-simulator) says how it works now.
 
 ## What stood in the way of a replay
 

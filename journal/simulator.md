@@ -4,7 +4,7 @@
 
 The races in the protocol need three or four things to go wrong within
 milliseconds. A lab makes a few faults a minute, and cannot repeat one. We wanted a hundred thousand runs
-within a quarter of an hour, on the code that ships. [docs/testing.md](../docs/testing.md) says how it works.
+within a quarter of an hour, on the code that ships. [docs/internals/testing.md](../docs/internals/testing.md) says how it works.
 
 ## The choices
 

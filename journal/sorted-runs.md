@@ -21,6 +21,8 @@ With cheap merges a layer can stay a second long. So pins, copies, expiry, disca
 
 ## The design
 
+When runs are merged, and how fast, has [since changed](merges.md).
+
 - **No memtable but the layer.** A write is appended to its partition. A partition is sorted by radix when the layer ends, or earlier once readers have spent as much on searching it.
 - **A flush only syncs.** Runs are written at once and not synced. Those under 256 KiB stay in memory, and most are merged before a flush needs their files.
 - **Tiers of eight.** The oldest run is merged once the others are as large, which bounds the room at about twice the rows. Runs are also merged once reads have spent as much on their number as the merge costs.

@@ -87,4 +87,4 @@ Those changes have not been run at that rate. At 7 to 12 µs a call, one thread 
 ## What is left
 
 - A successor is cold if it was no heir, or if the log's tail does not reach its table, as after a commit of over 32 MiB.
-- A filter of random keys that has overflowed is dropped, and its table is scanned again an hour later, perhaps in vain. Every insert then misses once. [One of rising keys lasts](years.md).
+- A filter of random keys that has overflowed is dropped, and its table is scanned again an hour later, perhaps in vain. Every insert then misses once. [One of rising keys lasts](years.md). [Scans and their pace have since changed](misses.md).

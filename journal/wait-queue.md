@@ -8,7 +8,7 @@ sysbench made 13 transactions a second. `FOR UPDATE` did not wait at all.
 
 ## What we chose
 
-All of it came in 5908aff. [docs/locks.md](../docs/locks.md) describes the result. Explicit locks [have since lost their leases](lasting-locks.md).
+All of it came in 5908aff. [docs/use/locks.md](../docs/use/locks.md) describes the result. Explicit locks [have since lost their leases](lasting-locks.md).
 
 | question | before | now | why |
 | --- | --- | --- | --- |
@@ -61,3 +61,33 @@ sysbench's `oltp_read_write`, 32 threads a site, one run each, side by side: wit
 - Every lock request goes through one adjudicator, and so does the commit that follows it.
 - A one-message transaction that is too large to be run again needs one more round trip after a conflict. Most such are only additions, and those are now amended, up to 8,192 rows.
 - A new epoch begins with 0.3 s in which no lock is granted. Plain commits do not wait for that, and can get ahead of a reservation that has yet to be reasserted.
+
+## How it works now
+
+```
+ lock request ─→ queued ─→ resting ─→ draining ─→ granted ─→ released, or for a
+                 behind     only a     behind earlier   │     reservation expired
+                 older      retry      grants and       ↓
+                 writers               commits         commits that would spoil it are blocked
+```
+
+- **One wait queue** ([reservation](../internal/adjudicator/reservation)), at the epoch's home adjudicator, serves by first arrival. A commit waits for what is
+  in force when it comes, and goes before all who are not yet granted, unless their way was already clear. Keys and spans are in [an interval index](../internal/adjudicator/lock), and a waiter is parked on the one request just ahead of it.
+- **A gateway owns the statement's time.** A commit that meets a lock [is withdrawn](../internal/txn/lockedcommit.go) when that is up. After 7.3 s it is sent back and submitted again, since an adjudicator remembers only 8 s of writes.
+- **A node has one lease for all its locks** ([lockholders.go](../internal/adjudicator/lockholders.go)), of 0.5 s. Its clients go on only while that runs, and home revokes only when it has run out.
+  A new home grants no lock until every node has reasserted its own, or has lost its lease.
+- **A retry that waits for a lock of over 1.5 s steps aside**, so that it holds up none of its other rows.
+- **A reservation is charged** for the time that commits waited for it, as a debt on the keys that they came to write, and the next one rests until that is paid. A row rests only if more than four commits
+  are waiting for it on average, and a predicate or a row that is only read if a fifth of one is. Either keeps at least a fifth of the time. A rest ends once its keys have not been written for half a second.
+  One-message transactions that have been let into a line do not rest for what comes later. Locks are not charged, and never rest.
+- **A reservation keeps no writer waiting** while its node is silent, slow, or half a second behind, since it could not commit in time. Nor does a turn that is only kept for a client between two tries.
+- **In a hand-off with no fault**, the last home [passes on what it has granted](../internal/adjudicator/lockhandoff.go), and the new adjudicators wait up to 0.3 s for that.
+- **With several adjudicators**, home copies each grant to the others before it answers, and each coordinator keeps its own commits from spoiling it.
+  A commit that meets a lock goes to home and waits there, so that one queue sees every deadlock.
+- **A gateway learns a statement's rows by running it** ([forupdate.go](../internal/txn/forupdate.go)), and asks for them while it asks for a fresh snapshot.
+  For `SKIP LOCKED` it offers spare rows, and the adjudicator picks the first that are free. A one-message transaction asks only if it sleeps, or sends no request that could name its rows.
+- **A retry that keeps losing reserves more** ([why](widening.md)): at the third try the ranges that its scans asked for, whatever their limits and filters, at the fourth those tables, and the fifth also waits for long-held locks in them.
+  In a table that it only reads, that needs a try of under a second, or 0.4 s in one message. A try of over a second must also begin with the same row or range as the last.
+  A `FOR UPDATE` whose rows keep leaving does the same within its statement, unless that takes over a second and reads over 10,000 rows.
+- **A commit of over 1 MiB** keeps its reservation while it sends its writes ahead, to at most 4 s in all.
+- **The filters of all reservations** may take 16 ms of an adjudicator's turn. For the rest of that turn they delay every write to their spans.

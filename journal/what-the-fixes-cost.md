@@ -40,7 +40,7 @@ Elsewhere:
 - Since format 7, `control` [says whether it was lost](bugs/two-sites-lose-control-files.md). If it is lost or damaged in two sites at once, the cluster waits for an operator.
   So it does if a log's [voters in two sites are emptied](bugs/two-emptied-voters-go-on.md).
 - A fail-over takes a round trip and up to 0.15 s longer if [a node that is no voter has more of the log](bugs/forgotten-voter-has-the-commit.md) than the voters.
-- **Format 8**, on disk and between nodes. Formats 4 to 7 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/runbook.md).
+- **Format 8**, on disk and between nodes. Formats 4 to 7 are read, but the upgrade needs all nodes stopped at once, and has no way back but a backup: see [the runbook](../docs/operate/deploying.md).
 - The text of an index [has the OID](bugs/index-refuses-a-regclass-literal.md) of each object that a literal names, in a tag that no earlier release can read.
 - An index on a user's function [keeps a second key](bugs/entry-stays-when-its-function-changes.md) for each entry, and reads it when that goes. A new field of the catalog says so. Its build conflicts with writers, as a unique index's does.
 - `ADD COLUMN` [fills an index on the whole row anew](bugs/whole-row-index-keeps-an-entry.md), in one transaction.

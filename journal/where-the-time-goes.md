@@ -228,3 +228,74 @@ The picture is the same: the adjudicator's machine was 16% idle, and the others 
 
 The second row was our own wrong guess. Spinning threads had looked like waste on four cores, so flat calls were kept out of stretches everywhere. Single runs on a slower host then gave 100,500 a second, 101,500 with no window, 100,300 with no redo file, and 149,600 with the threads forced.
 The deciding thread was 99% busy. The host of the last two rows grew calmer from run to run, which favours the later of each pair. [Shorter runs on a calmer host](fixed-rounds.md#one-millisecond-or-two) were all held.
+
+On a calm host, in the same way:
+
+| | µs a commit | p99 above the floor, in ms | refusals | |
+| --- | --- | --- | --- | --- |
+| 54cd292a | 122, 119, 118 | 3,764, 860, 1,192 | 104,000 to 394,000 | never on target |
+| 0e25f433 | 96, 98, 96 | 342, 41, 33 | none | not held, held, on target |
+
+## With fused programs, rounds and merges in turns
+
+On 32 cores the deciding thread was 88 to 97% busy at peak, and that set the median. Programs that need no closure are now fused, and the history trails.
+One machine cannot say whether four cores then carry the adjudicator, its clients and its store. The questions for the same nine machines: is peak held with 60 million cards, what is full then,
+and if it is held, does it stay so past minute 25, and through the loss of the adjudicator?
+
+All of these are of 72f97360, one after another on one cluster. A first start was void: 30,000 logins took longer than we had allowed. Only the last run was audited with its own records. That audit passed, on all 28 million entries.
+
+| offered | committed | a request: p50 at east | against the limit | µs a commit |
+| --- | --- | --- | --- | --- |
+| 150,000 a second for 60 s | **about 130,000**, and a few failed | rose to 10 s | 0.87 of the rate | 78, or about twice the limit |
+| the same for 55 s, with the nodes at `nice -10` for 20 s | about 130,000, and some failed | rose to 14 s | 0.87 | |
+| the same for 35 s, with no clients at one node | about 110,000. The adjudicator left that node as the run began | rose to 14 s | 0.73 | 83 |
+| 100,000 a second for 25 s | all, **not held**: p99 was 344 ms at central | 120 to 190 ms | 50 to 120 ms above the floor | |
+
+The first of them:
+
+| % of its cores | computing | sending | for the disk | other programs | stolen | waiting for the disk | idle | threads that wait for a core | MB written a second |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| east-1 | 14 | 7 | 4 | 22 | 11 | 1 | 40 | 0.7 | 38 |
+| east-2 | 25 | 8 | 3 | 26 | 1 | 0 | 35 | 1.1 | 38 |
+| east-3 | 15 | 10 | 4 | 29 | 0 | 1 | 40 | 0.6 | 38 |
+| central-1 | 18 | 10 | 5 | 24 | 17 | 1 | 24 | 1.4 | 43 |
+| central-2 | 15 | 10 | 6 | 25 | 0 | 1 | 42 | 0.9 | 43 |
+| central-3, the adjudicator | 32 | 8 | 5 | 31 | 1 | 0 | 22 | 1.5 | 41 |
+| west-1 | 13 | 7 | 4 | 25 | 3 | 1 | 46 | 0.5 | 40 |
+| west-2 | 11 | 6 | 6 | 24 | 1 | 1 | 50 | 0.3 | 50 |
+| west-3 | 9 | 6 | 3 | 22 | 0 | 1 | 57 | 0.2 | 37 |
+
+78 µs a commit: adjudicator 9.2, loop 7.8, client_write 7.1, send 6.1, store_merge 5.5, scheduler 5.5, receive 5.2, heirs 4.3, other 4.0, store_write 3.3, client_read 3.1, voters 3.0, collector 2.6, apply 2.5, frontier 1.6, gateway 1.5, store_read 1.2, reactor 1.0, verify 0.9, sessions 0.9, control 0.9
+
+**What it shows.**
+- **The deciding thread is 99% busy by the clock, but has a core only two thirds of the time.** A call takes 4.7 µs of it. The tunnels between these machines take a third of each, at a higher priority. To raise all of a node's threads alike changed nothing.
+- **Rounds hurt there.** With half of the calls in rounds it decided 121,000 to 131,000 a second, and with next to none 142,000 to 150,000, though on another machine. Peak asks for 165,000.
+- **The adjudicator moved six times in ten minutes** with no fault. Four times it was slower than its neighbours, once of them during the logins alone, and twice it fell silent. A node that the role itself starves gains nothing by passing it to its like.
+- Each node writes half of what it did.
+
+### The same on one machine
+
+On a quiet host, single runs of 10 s on the way were [on target with 6 million cards](fused-programs.md), at 93 µs and a p99 of 27 ms above the floor, and [held with 2 million](cost-of-a-fare.md), at 94 to 96 µs and 54 to 61 ms.
+The comparison with 54cd292a met a host that kept the cores waiting. It was of `peak` at 150,000 a second with 6 million cards, for 30 s, in turn. No run was held, and all passed their audits.
+
+| | commits a second | µs a commit | requests that failed | seconds that the cores were kept waiting |
+| --- | --- | --- | --- | --- |
+| 54cd292a | 76,700, 67,600, 89,600 | 170, 182, 156 | 15%, 26%, 10% | 788, 770, 435 |
+| 5757e92e | 121,800, 151,400, 153,800 | 94, 85, 82 | none; p99 was 9.1, 1.9 and 1.9 s | 492, 318, 170 |
+
+The same comparison on a quiet host, where all audits passed too:
+
+| | µs a commit | east's median above the floor | the worst p99 above it, in ms | refusals | |
+| --- | --- | --- | --- | --- | --- |
+| 54cd292a | 121, 119, 121 | 827, 44, 29 | 5,206, 434, 342 | 136,000 to 494,000 | never held |
+| 7a49c704 | 87, 84, 79 | 16, 16, 15 | 37, 32, 28 | none | **on target each time** |
+
+Other loads, for 6 s, in turn and audited. Their waits were not kept. The first two runs of 54cd292a had a somewhat busy host.
+
+| | 54cd292a: commits a second | µs | 9643cdbc: commits a second | µs |
+| --- | --- | --- | --- | --- |
+| `ledger` at 40,000 | 26,200, 30,400, 37,100 | 489, 384, 334 | 42,400, 43,100, 40,800 | 284, 281, 299 |
+| TPC-C with 10 warehouses, at 5,000 | 4,990, 5,040, 5,040 | 2,149, 2,110, 1,803 | **3,025**, 4,990, 4,980 | 1,992, 1,668, 1,651 |
+| `batches` at 20,000 | 19,900, 20,100, 20,100 | 383, 431, 375 | 20,000, 20,000, 20,100 | 311, 404, 351 |
+
+The slow run of TPC-C was on a quiet host, and has not been traced.

@@ -63,5 +63,5 @@ Requests had a p99 of 158 / 158 / 198, all reads 209 / 210 / 249, and a card's l
 ## What is left
 
 - Random keys, such as version 4 UUIDs, have no outline. Once their filter is full, each insert reads a store, as before.
-- A node that has lost its table of rows scans half a million keys a second for the filter. That is nine minutes for 270 million, and four hours for 7 billion in one table. Stores could keep outlines with their files.
+- A node that has lost its table of rows scans half a million keys a second for the filter. That is nine minutes for 270 million, and four hours for 7 billion in one table. [Stores have since kept outlines with their files](misses.md).
 - `COPY` and index builds are no faster. On four cores, `bench/bulk` with 3 million rows did 194,000 a second for a `COPY` with an index, 314,000 for an index and 98,000 for a unique one.

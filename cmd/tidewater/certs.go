@@ -28,7 +28,7 @@ NAME.key, give clients ca.crt, and keep ca.key off the nodes. A running node use
 its next connection on.
 
 To replace the authority, install the files after each of three runs: with --new-authority, with
-neither flag, and with --retire-authority. docs/runbook.md has the steps.`,
+neither flag, and with --retire-authority. docs/operate/security.md has the steps.`,
 		Example: `  tidewater certs --cluster cluster.toml --dir certs
   tidewater certs --cluster cluster.toml --dir certs --host db.east.example east-1 east-2`,
 		RunE: func(_ *cobra.Command, names []string) error {

@@ -20,7 +20,7 @@ func newCheck() *cobra.Command {
 		Use:   "check",
 		Short: "Test every promise from outside, under load and faults",
 		Long: `Starts a lab, records what stock clients at three sites send and get back while faults happen,
-and judges the record against each promise in docs/promises.md. If one is broken it exits 1, and
+and judges the record against each promise in docs/guarantees.md. If one is broken it exits 1, and
 keeps the history and the lab's logs.
 
 Faults: ` + strings.Join(check.FaultKinds(), ", ") + `.
@@ -67,23 +67,23 @@ Attacks: ` + strings.Join(check.Attacks(), ", ") + ".",
 	flags := cmd.Flags()
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "how long new faults keep coming")
 	// Off, so that a run has a known length; for a run that must meet every kind of fault. It has no journal entry; see
-	// docs/promises.md.
+	// internal/harness/check/README.md.
 	flags.IntVar(&options.Trials, "trials", 0, "instead of a duration, make each kind of fault this many times")
 	flags.StringSliceVar(&options.Faults, "faults", []string{"all"}, "kinds of fault, or all, aimed or none")
-	// With this the check caught past bugs that were put back, each in one run of 45 s (docs/testing.md, which names no commit).
+	// With this the check caught past bugs that were put back, each in one run of 45 s.
 	// It is off since it also replaces the usual faults. Give it in a second run, after a change to locks, portals or schema
 	// changes. It has no journal entry.
 	flags.BoolVar(&options.Large, "large", false, "add clients whose commits go in pieces, and others that must never see a part of one")
 	flags.BoolVar(&options.Aimed, "aimed", false, "add clients that use queues, portals, named pipelines and nested schema changes; the faults are then aimed, unless given")
 	// Off, since the check makes its own faults; for real machines, where it cannot. It has no journal entry; see
-	// docs/promises.md.
+	// internal/harness/check/README.md.
 	flags.StringArrayVar(&options.Outside, "outside", nil, "with --faults none, expect a fault that you make: `KIND,TARGET,TIME,DURATION`, as in lost,east-1,1800000000,40s; the kinds are lost, clock and slow")
 	// This judges whether one client can harm the rest. It is off since it takes the place of the faults, and needs quiet cores.
 	// Give it after a change to a limit. journal/neighbours.md has what it found, and journal/runs/checks.md its runs.
 	flags.StringSliceVar(&options.Hostile, "hostile", nil, "instead of faults, have a hostile client make these attacks, or all")
 	flags.Lookup("hostile").NoOptDefVal = "all"
 	// This lets the check run beside a load whose feed no one client could follow. It is off since less is then judged. No gain
-	// was measured, and it has no journal entry; see docs/promises.md.
+	// was measured, and it has no journal entry; see internal/harness/check/README.md.
 	flags.BoolVar(&options.NoFeed, "no-feed", false, "do not read or judge tidewater.changes, as beside a heavy load")
 	flags.DurationVar(&options.Hold, "hold", 12*time.Second, "the longest that a fault stays in force; the shortest is a third of it")
 	flags.Uint64Var(&options.Seed, "seed", 0, "decides the faults and the transactions (default: random)")

@@ -36,6 +36,7 @@ At the end, every site is audited against what the clients were told.`,
 
 func newBench() *cobra.Command {
 	o := demo.BenchOptions{Options: demo.Options{Lab: lab.Defaults()}}
+	o.Lab.FewSpotChecks = true
 	var mix mixFlags
 	cmd := &cobra.Command{
 		Use:   "bench",
@@ -57,6 +58,7 @@ second, the worst site's p99 above its floor, and the CPU a commit summed over a
 	mix.define(f)
 	mix.defineRough(f, &o.Plan)
 	f.Float64Var(&o.Plan.Rate, "rate", 1000, "requests a second")
+	f.Float64Var(&o.Plan.Reads, "reads", 0, "reads for each request, on top of the rate; 9 makes 90% of all reads (default 0.1)")
 	f.Int64Var(&o.Cards, "cards", 100_000, "how many cards to load")
 	f.DurationVar(&o.Plan.Duration, "duration", 30*time.Second, "how long to measure, after the warm-up")
 	f.DurationVar(&o.Plan.Warmup, "warmup", 5*time.Second, "how long to send traffic first")

@@ -25,7 +25,7 @@ func newDrill() *cobra.Command {
 		Use:   "drill",
 		Short: "Start a lab, and measure what each fault does to the clients of a load",
 		Long: `Start a lab, run peak on all its nodes, and make faults back to back. Each trial is printed with what the
-clients of the other nodes felt, and is held to its row's limits in docs/failures.md. The run ends with an audit.
+clients of the other nodes felt, and is held to its row's limits in docs/operate/failures.md. The run ends with an audit.
 
 Cases: ` + strings.Join(drill.Cases(), ", ") + ".",
 		Example: `  tidewater drill --rate 20000 --trials 10
@@ -52,7 +52,7 @@ Cases: ` + strings.Join(drill.Cases(), ", ") + ".",
 	f.StringSliceVar(&trials.Cases, "cases", nil, "rows by number, and cases by name or pattern (default: all)")
 	f.IntVar(&trials.Trials, "trials", 10, "trials of each case")
 	f.IntVar(&trials.First, "first", 1, "the number of the first trial, which decides targets and gaps")
-	// Off, since it adds its length to the run; for seeing whether roles move with no fault. See docs/failures.md, and
+	// Off, since it adds its length to the run; for seeing whether roles move with no fault. See docs/operate/failures.md, and
 	// journal/hedging.md.
 	f.DurationVar(&trials.Calm, "calm", 0, "first count the changes of role in this long with no fault")
 	// These two only add output, and are off to keep it short. Give them to look into a miss, or to keep the trials.

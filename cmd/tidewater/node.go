@@ -49,7 +49,7 @@ func newNode() *cobra.Command {
 	f.StringVar(&options.Security.PasswordFile, "password-file", "", "a `file` with the password of the superuser tidewater, the same on every node; makes every client log in")
 	f.BoolVar(&options.Security.Insecure, "insecure", false, "listen beyond loopback even without --certs and --password-file")
 	// "debug" shows more, and leaves out no repeated message. It is off because the log then has no bound. Turn it on while
-	// looking for a fault. Its cost was not measured, and it has no journal entry; see docs/neighbours.md.
+	// looking for a fault. Its cost was not measured, and it has no journal entry; see docs/use/limits.md.
 	f.TextVar(&level, "log-level", level, "the least `level` to log: debug, info, warn or error")
 	for _, name := range []string{"cluster", "name", "data"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))

@@ -68,7 +68,7 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 	flags.IntVar(&batch.MaxFailures, "max-failures", 10, "stop after this many have failed, or 0 for never")
 	// These two find what the plain runs cannot: a cluster that goes on only once a fault heals, and a disk that is given up too
 	// soon. They are off since each replaces the plain runs. Run both as well after a change to recovery. journal/runs/checks.md has
-	// their runs. journal/simulator.md has the design, but only docs/testing.md has these.
+	// their runs. journal/simulator.md has the design, but only docs/internals/testing.md has these.
 	flags.BoolVar(&batch.Lasting, "lasting", false, "leave faults in force, and require commits in spite of them")
 	flags.BoolVar(&batch.Operator, "operator", false, "abandon and remove nodes, and destroy each disk that the cluster says it can spare")
 	// One ordinary seed in four speaks SQL anyway. This is off since such seeds are slower, and seldom reach the cores' rarest
@@ -78,7 +78,7 @@ promise. A seed replays its run exactly, on the same release. It exits 1 if any 
 	flags.Lookup("shortcuts").DefValue = "drawn by each seed"
 	cmd.MarkFlagsMutuallyExclusive("sql", "lasting")
 	cmd.MarkFlagsMutuallyExclusive("sql", "operator")
-	// Off, since they run one seed and print much; for understanding a seed that has failed. See docs/testing.md.
+	// Off, since they run one seed and print much; for understanding a seed that has failed. See docs/internals/testing.md.
 	flags.BoolVar(&trace, "trace", false, "run only the first seed, and print its faults, logs and transactions")
 	flags.BoolVar(&messages, "messages", false, "like --trace, with every message between nodes")
 	return cmd

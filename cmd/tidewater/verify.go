@@ -15,7 +15,7 @@ its heirs keep in memory. It exits 1 if copies differ, and names the table, the 
 copy could not be compared, and names its node.
 
 A copy that a clear majority contradicts stops serving those rows, and is rebuilt. Its files are kept as store.damaged.
-The cluster does all this by itself too, slowly. See docs/monitoring.md.`,
+The cluster does all this by itself too, slowly. See docs/operate/recovery.md.`,
 		Example: "  tidewater verify --url http://10.1.0.1:8432",
 		Args:    cobra.NoArgs,
 	}

@@ -29,7 +29,7 @@ var workloadCommand = &cobra.Command{
 
 Name each node with --url SITE=URL, where SITE is east, central or west, or all of a lab's with --lab.
 URLs without a site are dealt to the sites in turn, so one URL stands for all three.
-docs/ferrolink.md has the rules.`,
+docs/internals/benchmarks.md has the rules.`,
 	Example: `  tidewater workload init --lab /tmp/lab --cards 1000000
   tidewater workload run --lab /tmp/lab --rate 5000 --duration 1m
   tidewater workload audit --url east=postgres://e1/db --url central=postgres://c1/db --url west=postgres://w1/db`,
@@ -48,7 +48,7 @@ var workloadFaults = workloadCommand.PersistentFlags().DurationSlice("fault-at",
 
 func init() {
 	root.AddCommand(workloadCommand)
-	workloadCommand.AddCommand(newWorkloadInit(), newWorkloadRun(), newWorkloadSchedule(), newWorkloadAudit(), newWorkloadGenerate())
+	workloadCommand.AddCommand(newWorkloadInit(), newWorkloadAge(), newWorkloadRun(), newWorkloadSchedule(), newWorkloadAudit(), newWorkloadGenerate())
 }
 
 // workloadNodes returns what --url and --lab say of the nodes.
@@ -98,7 +98,7 @@ func (m *mixFlags) defineRough(f *pflag.FlagSet, p *workload.Plan) {
 
 func (m *mixFlags) define(f *pflag.FlagSet) {
 	m.aging = workload.DefaultAging
-	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, guarded, aged, storm, rough, hotrow (which changes one row from all sites), or a load")
+	f.StringVar(&m.workload, "workload", string(workload.Peak), "peak, uniform, guarded, uuids, aged, storm, rough, hotrow (which changes one row from all sites), or a load")
 	f.StringArrayVar(&m.beside, "beside", nil, "a `load` to run beside the workload; repeat it for more")
 }
 
@@ -109,6 +109,8 @@ func (m *mixFlags) apply(p *workload.Plan, given func(flag string) bool) error {
 		p.Workload = kind
 	case workload.GuardedName:
 		p.Workload, p.Guarded = workload.Peak, true
+	case workload.UUIDsName:
+		p.Workload, p.UUIDs = workload.Peak, true
 	case workload.AgedName:
 		p.Workload, p.Aging = workload.Peak, m.aging
 	case "rough":
@@ -119,7 +121,7 @@ func (m *mixFlags) apply(p *workload.Plan, given func(flag string) bool) error {
 	default:
 		l, err := workload.ParseLoad(m.workload)
 		if err != nil {
-			return fmt.Errorf("the workload is none of peak, uniform, guarded, aged, storm, rough and hotrow, and %w", err)
+			return fmt.Errorf("the workload is none of peak, uniform, guarded, uuids, aged, storm, rough and hotrow, and %w", err)
 		}
 		if given("rate") {
 			l.Rate = p.Rate
@@ -144,7 +146,7 @@ func newWorkloadInit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init",
 		Short: "Create the schema and load the cards",
-		Long:  "Create the tables that a run with the same --workload and --beside needs, and fill them.\nOf Ferrolink's workloads, only uniform, guarded and aged have tables of their own.\n\n" + workload.LoadsHelp,
+		Long:  "Create the tables that a run with the same --workload and --beside needs, and fill them.\nOf Ferrolink's workloads, only uniform, guarded, uuids and aged have tables of their own.\n\n" + workload.LoadsHelp,
 		Example: `  tidewater workload init --lab /tmp/lab --cards 6000000
   tidewater workload init --url postgres://localhost/ferrolink --workload uniform --drop
   tidewater workload init --lab /tmp/lab --workload tpcc,warehouses=50`,
@@ -159,7 +161,7 @@ func newWorkloadInit() *cobra.Command {
 				return err
 			}
 			began := time.Now()
-			o.Workload, o.Guarded, o.Aged, o.Loads = plan.Workload, plan.Guarded, plan.Aged(), plan.Loads
+			o.Workload, o.Guarded, o.UUIDs, o.Aged, o.Loads = plan.Workload, plan.Guarded, plan.UUIDs, plan.Aged(), plan.Loads
 			o.Targets, o.Progress = nodes.Targets, workload.ProgressBar(os.Stderr, term.IsTerminal(int(os.Stderr.Fd())))
 			if err := workload.Init(cmd.Context(), o); err != nil {
 				return err
@@ -171,9 +173,41 @@ func newWorkloadInit() *cobra.Command {
 	f := cmd.Flags()
 	mix.define(f)
 	f.Int64Var(&o.Cards, "cards", 100_000, "how many cards; 60000000 at full size")
+	f.Int64Var(&o.PastEntries, "old-entries", 0, "prepare for so many entries from earlier weeks, which workload age then writes")
 	// Off, since it destroys data; for loading a cluster a second time. There is nothing to measure, and no journal entry.
 	f.BoolVar(&o.Drop, "drop", false, "drop an earlier load first")
 	f.IntVar(&o.Streams, "streams", 0, "COPYs in flight (default: 4 for each URL, and at least 8)")
+	return cmd
+}
+
+func newWorkloadAge() *cobra.Command {
+	var past workload.Past
+	cmd := &cobra.Command{
+		Use:   "age DATA_FOLDER...",
+		Short: "Give stopped nodes the entries of earlier weeks",
+		Long: `Give stopped nodes the entries of earlier weeks, by writing them straight into their stores.
+
+It is for benchmarks, and changes only a load that init has made with the same --cards and --old-entries.
+Stop all nodes first, and start none before each has had this. An entry takes about 40 bytes in each copy.`,
+		Example: `  tidewater workload init --lab /tmp/lab --cards 1000000 --old-entries 50000000
+  sleep 3; tidewater lab down --dir /tmp/lab
+  tidewater workload age --cards 1000000 --old-entries 50000000 /tmp/lab/*/data
+  tidewater lab up --dir /tmp/lab`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, folders []string) error {
+			for _, folder := range folders {
+				began := time.Now()
+				rows, err := past.Fill(folder)
+				if err != nil {
+					return fmt.Errorf("%s: %w", folder, err)
+				}
+				fmt.Printf("%s: wrote %d entries in %.1f s\n", folder, rows, time.Since(began).Seconds())
+			}
+			return nil
+		},
+	}
+	cmd.Flags().Int64Var(&past.Cards, "cards", 100_000, "as for init")
+	cmd.Flags().Int64Var(&past.Entries, "old-entries", 0, "as for init")
 	return cmd
 }
 

@@ -18,8 +18,11 @@ const leastLead = 32
 const longestAbsence = time.Minute
 
 func (w *epochWatch) noteStandby(old, next cluster.Process, now time.Duration) {
+	if next == old {
+		return
+	}
+	w.lastStandby, w.lastStandbyLeft = old, now
 	switch {
-	case next == old:
 	case now >= w.displacedUntil:
 		if old.Node != "" {
 			w.displaced, w.displacedUntil = old, now+longestAbsence+2*settleTime
@@ -29,10 +32,16 @@ func (w *epochWatch) noteStandby(old, next cluster.Process, now time.Duration) {
 	}
 }
 
+// mayRise reports whether a node may take the place of another that is fit. A standby that has just lost its own may not, however well
+// it seems here: it would lead the council again, and give the place up at once if it knew better.
+func (p *planner) mayRise(node cluster.Process) bool {
+	return p.grade(node.Node) == settled && (node != p.lastStandby || p.now >= p.lastStandbyLeft+settleTime)
+}
+
 // claimant returns the index of the standby that is due its place back, or else that of the heir.
 func (p *planner) claimant(ranked []cluster.Process, heir int) int {
 	i := slices.Index(ranked, p.displaced)
-	if i <= heir || p.now >= p.displacedUntil || !p.view.Running(p.displaced) || p.grade(p.displaced.Node) != settled {
+	if i <= heir || p.now >= p.displacedUntil || !p.view.Running(p.displaced) || !p.mayRise(p.displaced) {
 		return heir
 	}
 	if p.warmth(ranked[heir]).Pages > clearLeadOver(p.warmth(p.displaced).Pages) {
@@ -76,7 +85,7 @@ func (p *planner) favourWarmest(ranked []cluster.Process, heir int) {
 func (p *planner) warmest(ranked []cluster.Process, place, otherwise int) int {
 	best, most := otherwise, clearLeadOver(p.warmth(ranked[place]).Pages)
 	for i := place + 1; i < len(ranked); i++ {
-		if pages := p.warmth(ranked[i]).Pages; pages > most && p.grade(ranked[i].Node) == settled {
+		if pages := p.warmth(ranked[i]).Pages; pages > most && p.mayRise(ranked[i]) {
 			best, most = i, pages
 		}
 	}
@@ -100,4 +109,34 @@ func (p *planner) awaitsWarmth(site cluster.Site) bool {
 	}
 	p.coldSince = cmp.Or(p.coldSince, p.now)
 	return p.now < p.coldSince+LongestWarming
+}
+
+// lacksRows reports whether a table is far from ready to take another's place.
+func lacksRows(table, other cluster.Warmth) bool {
+	return table.State != cluster.TableWarm && other.Pages > clearLeadOver(table.Pages)
+}
+
+// rowsAreOnlyAt returns the site of the heir elsewhere, if the adjudicator is leaving in good order, and its successor at home would lack the rows
+// which that heir has. It is so at the end of a roll that has not waited for them. A fail-over has no time to go there.
+func (p *planner) rowsAreOnlyAt(fit []cluster.Process) (_ cluster.Site, only bool) {
+	_, heir := p.epoch.Heirs()
+	if !p.isLoaded(p.now) || p.next.FailOver || !slices.Contains(fit, heir) || p.warmth(heir).State == cluster.TableBehind {
+		return "", false
+	}
+	old, site := p.epoch.Logs[0].Adjudicator(), p.next.SiteOf(heir.Node)
+	neighbours := p.in(p.next.SiteOf(old.Node), fit)
+	if len(neighbours) == 0 || slices.Contains(fit, old) || p.next.SitePlan.Drains(site) {
+		return "", false
+	}
+	return site, lacksRows(p.warmth(p.successor(neighbours)), p.warmth(heir))
+}
+
+// standbyIsLoading reports whether a roll should wait before it stops the next node. One that never gets the rows must not hold it up for ever.
+func (p *placement) standbyIsLoading(view *cluster.View, now time.Duration) bool {
+	if !p.isLoaded(now) || len(p.epoch.Logs) != 1 || !view.Running(p.epoch.Standby) {
+		return false
+	}
+	standby, adjudicator := view.Peer(p.epoch.Standby.Node), view.Peer(p.epoch.Logs[0].Adjudicator().Node)
+	table := standby.Status.Warmth
+	return table.State == cluster.TableFilling && lacksRows(table, adjudicator.Status.Warmth) && now < standby.Since+LongestWarming
 }

@@ -44,6 +44,9 @@ type epochWatch struct {
 	// displaced is the standby that has lost its place, and may claim it back until displacedUntil.
 	displaced      cluster.Process
 	displacedUntil time.Duration
+	// lastStandby was the one before the present one, until lastStandbyLeft.
+	lastStandby     cluster.Process
+	lastStandbyLeft time.Duration
 	// proven says that the first adjudicator has been well for settleTime of it.
 	proven bool
 	// highest is the highest frontier that any node has reported, and moved when it last rose.

@@ -342,6 +342,9 @@ func (p *planner) hasOnlySlowDisks(site cluster.Site) bool {
 // sites' commits wait least in all. On a triangle that is the site opposite the longest link, and
 // there every site pays just its own floor.
 func (p *planner) home(fit []cluster.Process, ending bool) cluster.Site {
+	if site, only := p.rowsAreOnlyAt(fit); only {
+		return site
+	}
 	var current, best, bestSettled cluster.Site
 	for _, node := range fit {
 		site := p.next.SiteOf(node.Node)

@@ -182,7 +182,7 @@ func (s *council) recoverSeat(abandoning []cluster.NodeID, forgot bool, now time
 		clear(s.replies)
 		if s.complain.Due(now, complainEvery) {
 			s.env.Logger().Error("most of the council has empty or old disks, and may have gone on without the rest; " +
-				`put the right disks back, or see "Two lost sites" in docs/runbook.md`)
+				`put the right disks back, or see "Two lost sites" in docs/operate/recovery.md`)
 		}
 		return false
 	}

@@ -63,6 +63,7 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	c.detector.beats.least = c.placement.leastSilence(now)
 	view.Trouble, view.Detail = c.diagnose(view, now)
 	view.HasServed, view.Loaded = c.everJoined, c.placement.isLoaded(now)
+	view.StandbyIsLoading = c.placement.standbyIsLoading(view, now)
 	status.Ready = c.joined && c.lag(view) == ""
 	for _, peer := range view.Peers {
 		if s := peer.Status; !peer.Alive || !s.Ready || s.Unwell() || peer.Sluggish {

@@ -90,7 +90,8 @@ type attempt struct {
 	brought int
 	steps   int
 	// ahead has the untracked rows of the last Prefetch.
-	ahead map[string][]byte
+	ahead     map[string][]byte
+	forecasts forecasts
 	// lastKeys has, for some tables, the columns above which the snapshot has no key.
 	lastKeys map[keys.Table][]byte
 	// few is where a few rows are read without allocating.
@@ -111,6 +112,8 @@ type row struct {
 	// lock is how strongly it was read for update, and tried says that it was locked without waiting.
 	lock  strength
 	tried bool
+	// constraint is kept only at ReadCommitted.
+	constraint constraint
 	// skimmedBy is set if nothing has read it but that one run of SKIP LOCKED.
 	skimmedBy *Skims
 	// peeked says that the value is there for Unchecked reads alone.
@@ -282,6 +285,9 @@ func (a *attempt) Prefetch(wanted []keys.Key) error {
 	a.thinIfDue()
 	rows, places := a.few[:0], make([]int, 0, len(a.few))
 	for _, key := range a.extendPrefetch(wanted) {
+		if a.forecasts.get(&recent.Row{Key: key}, a.Snapshot()) {
+			continue
+		}
 		if a.untracked(key) {
 			rows, places = append(rows, recent.Row{Key: bytes.Clone(key)}), append(places, noRow)
 		} else if i := a.touch(key); !a.rows[i].fetched && a.rows[i].op == 0 {

@@ -68,7 +68,7 @@ func (s *session) changedUpToFrontier(r *adjudicator.Request, c *catchUp) (bool,
 	})
 	if err == errSlowCheck {
 		s.at = s.g.frontier()
-		changed, err = s.loggedSince(r.Checked, c.pinned)
+		changed, err = s.loggedSince(r.Checked, c.pinned, s.submitting.checkedAt)
 		if err == nil || pgerr.From(err).Code != pgerr.SnapshotTooOld {
 			return changed, err // The pin stays, since no store need have s.at any more.
 		}
@@ -113,7 +113,7 @@ func (f *logFollower) keepUp() error {
 		return nil
 	}
 	f.at = frontier
-	changed, err := f.loggedSince(f.upTo, snapshot)
+	changed, err := f.loggedSince(f.upTo, snapshot, f.submitting.checkedAt)
 	f.at, f.due = snapshot, 2*f.g.env.Now()-began
 	switch {
 	case err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld:
@@ -136,8 +136,8 @@ type tableReads struct {
 }
 
 // loggedSince is changedSince by the commit logs, which have every write and what it changed. So it goes by an adjudicator's rules.
-func (s *session) loggedSince(since, pinned clock.Timestamp) (bool, error) {
-	byTable := s.readsByTable(since)
+func (s *session) loggedSince(since, pinned clock.Timestamp, level Isolation) (bool, error) {
+	byTable := s.readsByTable(since, level)
 	for _, table := range slices.Sorted(maps.Keys(byTable)) {
 		reads := byTable[table]
 		holding := conflict.Holding(reads.spans)
@@ -173,7 +173,7 @@ func (s *session) loggedSince(since, pinned clock.Timestamp) (bool, error) {
 }
 
 // readsByTable leaves out the tables that have no write above since.
-func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads {
+func (s *session) readsByTable(since clock.Timestamp, level Isolation) map[keys.Table]*tableReads {
 	byTable := map[keys.Table]*tableReads{}
 	of := func(table keys.Table) *tableReads {
 		if byTable[table] == nil {
@@ -181,8 +181,8 @@ func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads
 		}
 		return byTable[table]
 	}
-	for _, r := range s.rowsToCheck(since, s.submitting.checkedAt) {
-		rows, used := of(r.Key.Table()).rows, r.checkedColumns(s.submitting.checkedAt)
+	for _, r := range s.rowsToCheck(since, level) {
+		rows, used := of(r.Key.Table()).rows, r.checkedColumns(level)
 		if also, twice := rows[string(r.Key)]; twice { // A definition may have been read as a row too.
 			used = used.Union(also)
 		}
@@ -190,7 +190,7 @@ func (s *session) readsByTable(since clock.Timestamp) map[keys.Table]*tableReads
 	}
 	for i := range s.spans {
 		read := &s.spans[i]
-		if !read.guarded && s.submitting.checkedAt != Serializable || s.g.written.Last(read.span.Table) <= since {
+		if !read.guarded && level != Serializable || s.g.written.Last(read.span.Table) <= since {
 			continue
 		}
 		reads := of(read.span.Table)

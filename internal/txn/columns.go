@@ -8,6 +8,11 @@ type Use struct {
 	// Changed returns the columns in which two values of a row differ. An adjudicator is told that by each
 	// writer, but a store keeps only values. It may be nil if Columns is NoColumns.
 	Changed func(was, is []byte) keys.ColumnMask
+	// Fields are exactly those of the Columns in a Layout. Both may be left out of a read that is not a client's.
+	Fields keys.FieldSet
+	Layout Layout
+	// OfTarget says that the read finds rows to write, and takes their columns along whether or not the statement looks at them.
+	OfTarget bool
 }
 
 // Existence is the Use of a read that learns only whether its row is there.

@@ -87,6 +87,8 @@ func wasProgress(call any, done bool, took time.Duration) bool {
 			took -= longestRound
 		}
 		return took <= ordinaryWait || done && took <= ordinaryWait+time.Duration(c.Received())*time.Second/store.LeastRate
+	case *scansCall:
+		return took <= ordinaryWait || done && took <= ordinaryWait+c.allowance()
 	case *historyCall:
 		return took <= ordinaryWait
 	}

@@ -168,7 +168,7 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 	switch {
 	case err != nil:
 	case call.reply.Outcome == adjudicator.Deadlock:
-		err = s.abortWanting(p, errDeadlock)
+		err = s.deadlocked(p)
 	case call.granted():
 		if rows := s.recordGrant(alone, p, call); call.reply.Floor > s.at && s.locks.has(key, st) {
 			err = s.checkUnchanged(p, rows, call.reply.LastHolder)
@@ -193,7 +193,7 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 // checkUnchanged is for rows that a statement has been granted in the middle of its run.
 func (s *session) checkUnchanged(p *pass, rows []keys.Key, lastHolder clock.Timestamp) error {
 	// As in take, a row may guard others.
-	blind := lastHolder > s.at && s.opts.Isolation == Serializable && !s.opts.Replays && s.mayMoveSnapshot(s.pinned)
+	blind := lastHolder > s.at && s.opts.Isolation != RepeatableRead && !s.opts.Replays && s.mayMoveSnapshot(s.pinned)
 	if outdated, err := s.writtenMeanwhile(rows); err != nil || !outdated && !blind {
 		return err
 	}
@@ -299,6 +299,9 @@ func (s *session) askFor(st *statement, p *pass) (*lockCall, error) {
 
 // take waits for a pass's lock request, and moves the snapshot if it must. It reports whether the pass's answer stands.
 func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err error) {
+	if s.opts.Isolation == ReadCommitted {
+		s.askForFresh()
+	}
 	if err := s.awaitLocks(call); err != nil {
 		return false, err
 	}
@@ -310,7 +313,7 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 			return false, nil
 		}
 		s.takeBack(st)
-		return false, s.abortWanting(p, errDeadlock)
+		return false, s.deadlocked(p)
 	default:
 		return false, s.refusalOf(p, call)
 	}
@@ -320,7 +323,7 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	}
 	// A row may serve only as a mutex for others, and its holder must then see what the last one wrote. So the snapshot
 	// moves unless it has to be repeatable. If a serializable one cannot, its commit would conflict in any case.
-	follows := call.reply.LastHolder > s.at && s.opts.Isolation == Serializable && s.mayMoveSnapshot(0)
+	follows := call.reply.LastHolder > s.at && s.opts.Isolation != RepeatableRead && s.mayMoveSnapshot(0)
 	only := rows
 	if follows {
 		only = nil
@@ -354,6 +357,8 @@ func (s *session) refusalOf(p *pass, call *lockCall) error {
 
 // recordGrant notes what a lock request was granted, and returns the rows whose newest version the statement needs.
 func (s *session) recordGrant(st *statement, p *pass, call *lockCall) (rows []keys.Key) {
+	s.locks.grants++
+	s.locks.afterHolders = max(s.locks.afterHolders, call.Snapshot, call.reply.Floor)
 	if call.Kind == adjudicator.WaitInLine {
 		s.locks.count += len(call.Locks)
 		if slices.ContainsFunc(call.Locks, func(l lock.Lock) bool { return l.Key == nil }) {
@@ -388,6 +393,14 @@ func (s *session) abortIfOutdated(p *pass) error {
 		return nil
 	}
 	return s.abortWanting(p, errConflict)
+}
+
+// deadlocked follows the refusal of a wait that would never end. At ReadCommitted that fails only the statement, as in PostgreSQL.
+func (s *session) deadlocked(p *pass) error {
+	if s.opts.Isolation == ReadCommitted {
+		return errDeadlockDetected
+	}
+	return s.abortWanting(p, errDeadlock)
 }
 
 // abortWanting aborts a transaction because of the rows that a pass wants, which its retry then has reserved with the rest.
@@ -425,16 +438,25 @@ func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated 
 	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && len(rows) > 0 && !s.idle() || !s.mayMoveSnapshot(0) {
 		return false, outdated, err
 	}
-	if changed, err := s.changedSince(from, Serializable, forMove); changed || err != nil {
+	if changed, err := s.changedBeforeMove(from); changed || err != nil {
 		return false, outdated, err
 	}
-	if err := s.refresh(); err != nil {
+	if s.opts.Isolation == ReadCommitted {
+		s.dropFetched() // No replay needs the other columns of its guarded rows.
+	} else if err := s.refresh(); err != nil {
 		s.attempt.revert(&st.before)
 		return false, outdated, err
 	}
 	s.pin.Store(int64(s.at))
 	st.before = s.attempt.clone()
 	return true, outdated, nil
+}
+
+func (s *session) changedBeforeMove(from clock.Timestamp) (bool, error) {
+	if s.opts.Isolation == ReadCommitted {
+		return s.changedUnderStatement(from)
+	}
+	return s.changedSince(from, Serializable, forMove)
 }
 
 // scout runs a transaction's first statement, if that locks rows, on the site's newest snapshot. That is only a

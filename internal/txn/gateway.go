@@ -173,6 +173,7 @@ func (g *Gateway) newSession() *session {
 	defer g.mu.Unlock()
 	g.lastSession++
 	s := &session{calling: calling{g: g, id: g.lastSession, arrived: g.env.Now()}, parker: g.newParker()}
+	s.programBuffer = s.programRoom[:0]
 	s.noteRole()
 	g.sessions[s.id] = s
 	return s
@@ -276,6 +277,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 	switch m := message.(type) {
 	case *readCall:
 		g.stores.Start(&m.Read)
+	case *scansCall:
+		m.start(g.stores)
 	case *submitCall:
 		g.submit(m)
 	case *startedCalls:

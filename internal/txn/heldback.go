@@ -68,7 +68,7 @@ func (s *session) refuseLater(names []string) (Committed, error) {
 		if err := s.refuseApart(); err != nil {
 			return nil, err
 		}
-		return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
+		return s.g.outcomes(s.ctx, &s.opts, names, s.waited)
 	}
 	committed, err := s.peekOutcomes(names)
 	if err == nil && len(committed) == 0 {
@@ -83,7 +83,7 @@ func (s *session) refuseApart() error {
 	if s.held.refusals, s.held.cost = nil, 0; len(names) == 0 {
 		return nil
 	}
-	committed, err := s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
+	committed, err := s.g.outcomes(s.ctx, &s.opts, names, s.waited)
 	if err == nil && len(committed) > 0 {
 		return errNeedFresh
 	}

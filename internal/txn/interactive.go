@@ -42,16 +42,28 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 		s.startWatch()
 	}
 	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0 || opts.Resumes && s.resumeRead()
+	if opts.Isolation == ReadCommitted {
+		return s.beginByStatement()
+	}
+	if err := s.takeFirstSnapshot(); err != nil {
+		return nil, err
+	}
+	return &s.open, nil
+}
+
+// takeFirstSnapshot opens the transaction.
+func (s *session) takeFirstSnapshot() error {
+	opts := &s.opts
 	if at, ok := s.g.recent(opts.MaxStaleness); ok {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
-		return nil, err
+		return err
 	} else if err := s.startInteractive(); err != nil {
 		s.releaseLocks()
 		s.discharge(1)
 		s.pin.Store(0)
 		s.attempt.reset(s) // The first statement may have been run, to find its locks.
-		return nil, err
+		return err
 	} else if opts.At != 0 {
 		s.readAt(min(opts.At, s.at))
 	} else if opts.Since != 0 {
@@ -59,7 +71,7 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	}
 	s.endBeginning()
 	s.open, s.opts.FirstLocks = interactive{session: s, state: inProgress}, nil
-	return &s.open, nil
+	return nil
 }
 
 // SetLockTimeout implements Open.

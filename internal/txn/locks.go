@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 )
@@ -49,6 +50,11 @@ type transactionLocks struct {
 	// asked says that there is something to release.
 	asked bool
 	heldRows
+	// grants counts its requests for rows that were granted. No earlier holder of those has committed above afterHolders.
+	grants       int
+	afterHolders clock.Timestamp
+	// question is the last that has gone with such a request, or nil.
+	question *freshQuestion
 	// lost is nil until it has asked for an explicit lock. The core sets it if they are revoked.
 	lost *atomic.Bool
 	// refused has the rows that the present statement has tried for in vain.
@@ -196,6 +202,9 @@ func (s *session) unlockSurplus() {
 		// The row stays read, and is checked. But the commit must not wait for whoever locks it next.
 		if i := s.find(held.key); i >= 0 {
 			r := &s.rows[i]
+			if r.lock > held.used && s.opts.Isolation == ReadCommitted {
+				r.unguard(held.used)
+			}
 			r.lock, r.tried = min(r.lock, held.used), r.tried && held.used != unlocked
 		}
 	}
@@ -340,6 +349,14 @@ func (st strength) outlasts(op keys.Op) bool {
 		return st == update
 	}
 	return st != unlocked && op != keys.Delete
+}
+
+// AppendLock appends the lock of a read in this mode, unless the row's net write, if it has one, says as much.
+func (m ReadMode) AppendLock(locks []lock.Lock, key keys.Key, op keys.Op) []lock.Lock {
+	if st := m.strength(); st.outlasts(op) {
+		return append(locks, st.on(key))
+	}
+	return locks
 }
 
 func (s *session) lockTimeoutError() error {

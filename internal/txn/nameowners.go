@@ -184,7 +184,10 @@ func (all Fates) Committed(name string) clock.Timestamp {
 
 // Answer is Committed for a question. The asker takes a no for leave to repeat a request, so it gets an error instead if it may
 // well mean one that a no would not bind.
-func (all Fates) Answer(name string) (clock.Timestamp, error) {
+func (all Fates) Answer(name string, logins Logins) (clock.Timestamp, error) {
+	if err := all.Doubt(name, logins); err != nil {
+		return 0, err
+	}
 	at := all.Committed(name)
 	switch _, colleagues := ownersOf(name); {
 	case at != 0 || colleagues == "":
@@ -204,6 +207,32 @@ func (all Fates) Answer(name string) (clock.Timestamp, error) {
 		}
 	}
 	return at, nil
+}
+
+// Logins knows the roles, as of the newest snapshot of its site.
+type Logins interface {
+	IsDropped(oid uint32) bool
+	// PresentName returns the transaction's name with the owners that it would be given now.
+	PresentName(given string) string
+}
+
+// Doubt fails if nobody can tell any more whether a SharedName has committed. A name that was given in no space comes into one
+// with its login, and one that has been dropped may have been in any, or have had its successor put there.
+func (all Fates) Doubt(name string, logins Logins) error {
+	if of, _ := ownersOf(name); len(all) == 0 || logins == nil || !inSpace(of.roles()) || all.Committed(name) != 0 {
+		return nil
+	}
+	for _, f := range all {
+		if givers := f.of.roles(); f.committed != 0 && len(givers) > 0 && !inSpace(givers) && logins.IsDropped(givers[0]) {
+			return &pgerr.Error{
+				Code:    "42501",
+				Message: fmt.Sprintf("permission denied for the name %q, under which a login that has since been dropped has committed", NameText(name)),
+				Detail:  "That login was in no name space, so its request may or may not be this one.",
+				Hint:    "Have a superuser ask tidewater.outcome when it committed, and look at what it wrote. Do not send the request under another name before that.",
+			}
+		}
+	}
+	return nil
 }
 
 // Taken reports whether a name has a fate for any of its owners, and so cannot commit.

@@ -64,7 +64,25 @@ func (a *attempt) freeName(name string) (Fates, error) {
 		return nil, nil
 	}
 	fates, err := a.fatesOf(name)
+	if s, atGateway := a.backing.(*session); atGateway && err == nil { // A rerun meets only fates that are newer than its gateway's snapshot.
+		err = s.checkPresentOwners(name, fates)
+	}
 	return fates, cmp.Or(err, nameTaken(name, fates))
+}
+
+// checkPresentOwners fails if the name is taken by the roles as they are now. It got its owners before the snapshot was taken,
+// perhaps at a site that had yet to hear of a new name space. A change after the snapshot conflicts, as for any statement.
+func (s *session) checkPresentOwners(name string, fates Fates) error {
+	logins := s.opts.Logins
+	if logins == nil {
+		return nil
+	}
+	present := logins.PresentName(name)
+	if present == name {
+		return fates.Doubt(name, logins)
+	}
+	s.needsGateway = true // A rerun would know only the earlier owners.
+	return cmp.Or(fates.Doubt(name, logins), fates.Doubt(present, logins), nameTaken(present, fates))
 }
 
 // fatesOf reads a name's row, but not when its newest fate came about.
@@ -104,8 +122,8 @@ func ErrNameCommitted(name string) error {
 }
 
 // Forbid implements Database.
-func (g *Gateway) Forbid(ctx context.Context, role, name string, waited time.Duration) error {
-	committed, err := g.outcomes(ctx, role, []string{name}, waited)
+func (g *Gateway) Forbid(ctx context.Context, by Options, name string, waited time.Duration) error {
+	committed, err := g.outcomes(ctx, &by, []string{name}, waited)
 	if len(committed) > 0 && err == nil {
 		return ErrNameCommitted(name)
 	}
@@ -114,7 +132,7 @@ func (g *Gateway) Forbid(ctx context.Context, role, name string, waited time.Dur
 
 // outcomes settles names in transactions of its own, for a statement that has waited so long already.
 // It forbids them in order, a part at a time, and stops at the first part in which one has committed.
-func (g *Gateway) outcomes(ctx context.Context, role string, names []string, waited time.Duration) (Committed, error) {
+func (g *Gateway) outcomes(ctx context.Context, by *Options, names []string, waited time.Duration) (Committed, error) {
 	if err := checkLengths(names...); err != nil {
 		return nil, err
 	}
@@ -130,7 +148,7 @@ func (g *Gateway) outcomes(ctx context.Context, role string, names []string, wai
 		if done == 0 {
 			looked = names
 		}
-		if committed, err := s.settle(ctx, role, looked, part, waited); err != nil || len(committed) > 0 {
+		if committed, err := s.settle(ctx, by, looked, part, waited); err != nil || len(committed) > 0 {
 			return committed, err
 		}
 		done += part
@@ -139,14 +157,14 @@ func (g *Gateway) outcomes(ctx context.Context, role string, names []string, wai
 }
 
 // settle returns those of the names that have committed. If there are none, it forbids the first count.
-func (s *session) settle(ctx context.Context, role string, names []string, count int, waited time.Duration) (Committed, error) {
+func (s *session) settle(ctx context.Context, by *Options, names []string, count int, waited time.Duration) (Committed, error) {
 	rows, committed := make([]recent.Row, len(names)), Committed{}
 	for i, name := range names {
 		rows[i].Key = nameKey(name)
 	}
 	s.startWatch()
 	s.arrived, s.waited = s.arrived-waited, waited
-	_, err := s.run(ctx, Options{Role: role}, nil, func(Tx) ([]byte, bool, error) {
+	_, err := s.run(ctx, Options{Role: by.Role}, nil, func(Tx) ([]byte, bool, error) {
 		if err := s.refuseDuringRestore(); err != nil {
 			return nil, false, err
 		}
@@ -159,7 +177,7 @@ func (s *session) settle(ctx context.Context, role string, names []string, count
 			if err != nil {
 				return nil, false, err
 			}
-			if at, err := fates.Answer(names[i]); err != nil {
+			if at, err := fates.Answer(names[i], by.Logins); err != nil {
 				return nil, false, err
 			} else if at != 0 {
 				committed[names[i]] = at
@@ -229,7 +247,7 @@ func (s *session) Outcomes(names ...string) (Committed, error) {
 	if s.oneMessage || s.locks.pass != nil {
 		return s.refuseLater(names)
 	}
-	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
+	return s.g.outcomes(s.ctx, &s.opts, names, s.waited)
 }
 
 // PeekOutcome implements Open.
@@ -245,5 +263,5 @@ func (s *session) peekOutcomes(names []string) (Committed, error) {
 	}
 	aside := s.g.newSession()
 	defer aside.Close()
-	return aside.settle(s.ctx, s.opts.Role, names, 0, s.waited)
+	return aside.settle(s.ctx, &s.opts, names, 0, s.waited)
 }

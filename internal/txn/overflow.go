@@ -67,7 +67,7 @@ type overflow struct {
 	parentTables []keys.Table
 	// firstSpilled is the least stamp in the log.
 	firstSpilled Command
-	// stagedSince is the snapshot at its first submission. Later checks move the snapshot, and leave the log's keys out.
+	// stagedSince is the snapshot at its first submission, or as for Surveyor.AssumeAbsent. Later checks move the snapshot, and leave the log's keys out.
 	stagedSince clock.Timestamp
 	// hasUndone says that a return to a savepoint has taken back some of the log.
 	hasUndone bool
@@ -158,7 +158,7 @@ func (a *attempt) spill(op keys.Op, key keys.Key, value []byte) error {
 	}
 	a.count(&was, -1)
 	a.used = true
-	return a.addToLog(keys.Write{Op: netOp(was.Op, op), Key: key, Value: value})
+	return a.addToLog(keys.Write{Op: NetOp(was.Op, op), Key: key, Value: value})
 }
 
 func (a *attempt) addToLog(w keys.Write) error {

@@ -18,7 +18,7 @@ func (g *Gateway) publishPins() {
 	byRole, frontier := map[string][]int64{}, g.frontier()
 	g.mu.Lock()
 	for _, s := range g.sessions {
-		for _, pin := range [...]int64{s.pin.Load(), s.checkPin.Load()} {
+		for _, pin := range [...]int64{s.pin.Load(), s.checkPin.Load(), s.keptPin.Load()} {
 			if at, role := clock.Timestamp(pin), *s.pinnedBy.Load(); at != 0 && needsPin(role, frontier.Sub(at)) {
 				byRole[role] = append(byRole[role], cluster.PinOf(at))
 			}

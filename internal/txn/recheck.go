@@ -251,8 +251,10 @@ func (s *session) writtenSince(since clock.Timestamp, wanted []keys.Key) (bool, 
 
 // refresh follows a move of the snapshot. What the attempt has used still holds, but not what it only has at hand:
 // rows that it prefetched, and the columns of rows that it did not use.
-func (s *session) refresh() error {
-	var stale []keys.Key
+func (s *session) refresh() error { return s.Prefetch(s.dropFetched()) }
+
+// dropFetched is the first half of that. It returns the keys of the rows of which it has used some columns.
+func (s *session) dropFetched() (stale []keys.Key) {
 	s.ahead, s.lastKeys = nil, nil
 	for i := range s.rows {
 		r := &s.rows[i]
@@ -269,5 +271,5 @@ func (s *session) refresh() error {
 			read.kept = min(read.kept, keptKeys)
 		}
 	}
-	return s.Prefetch(stale)
+	return stale
 }

@@ -16,9 +16,17 @@ type Resources interface {
 	// WorkMemory is how many bytes a sort or a grouping may have before it uses a scratch file.
 	WorkMemory() int
 	OpenScratch() (spill.File, error)
+	NewForecast() Forecast
+	// HasBucket reports whether this node's own store has the rows of a bucket. It only schedules.
+	HasBucket(keys.Bucket) bool
+	// KeepHere says that no adjudicator may make the attempt again.
+	KeepHere()
 }
 
-type resources struct{ *Gateway }
+type resources struct {
+	*Gateway
+	session *session
+}
 
 // Queries are refused once a node's scratch files have maxQueryScratch in all.
 const maxQueryScratch = 16 << 30
@@ -26,10 +34,14 @@ const maxQueryScratch = 16 << 30
 func (g resources) WorkMemory() int                  { return g.Sizes.WorkMemory }
 func (g resources) OpenScratch() (spill.File, error) { return g.openScratch(maxQueryScratch) }
 
+func (g resources) HasBucket(b keys.Bucket) bool { return g.board.Store.Load().Complete.Has(b) }
+
+func (g resources) KeepHere() { g.session.attempt.needsGateway = true }
+
 // Resources implements Tx.
 func (a *attempt) Resources() Resources {
 	if s, atGateway := a.backing.(*session); atGateway {
-		return resources{s.g}
+		return resources{s.g, s}
 	}
 	return nil
 }

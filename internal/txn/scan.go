@@ -98,8 +98,8 @@ func (a *attempt) Scan(span keys.Span, opts ScanOptions, visit func(keys.Key, []
 		whole.Limit = min(whole.Limit+a.expectSkips(), last)
 	}
 	a.locked = a.locked || opts.Mode.Locks()
-	if b, beside := a.backing.(*accepted); beside && b.isCall {
-		return a.visitPages(whole, opts, new(spanRead), &foundRows{tooMany: true}, visit) // Nothing will check a call's reads.
+	if b, beside := a.backing.(*accepted); beside && b.isCall || opts.Mode == Unchecked {
+		return a.visitPages(whole, opts, new(spanRead), &foundRows{tooMany: true}, visit) // Nothing will check these reads.
 	}
 	read := newSpanRead(span, opts)
 	if err := a.refuseOutdatedSpan(&read); err != nil {

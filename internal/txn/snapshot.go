@@ -31,6 +31,10 @@ func (s *session) fillWithin(rows []recent.Row, maxBytes int) error {
 		if size > maxBytes {
 			return errTooMuch
 		}
+		if s.forecasts.get(&rows[i], s.at) {
+			size += len(rows[i].Value)
+			continue
+		}
 		if cached && s.g.cache.get(&rows[i], s.at) {
 			continue
 		}
@@ -82,6 +86,9 @@ func (s *session) peek(rows []recent.Row) error { return s.fill(rows) }
 func (s *session) scan(q *store.Scan, filter []byte) (store.Page, error) {
 	if err := s.proceed(0); err != nil {
 		return store.Page{}, err
+	}
+	if page, ok := s.forecasts.page(q, s.at); ok {
+		return page, nil
 	}
 	if q.Span.Narrow {
 		if err := governor.BeginUncounted(s.ctx); err != nil {
@@ -138,25 +145,38 @@ func (s *session) readCall() *readCall {
 }
 
 func (s *session) read(call *readCall) error {
-	call.At, call.Deadline = s.at, s.deadline()
-	if s.g.stall.stalled.Load() {
-		call.Deadline = min(call.Deadline, max(s.due(), s.g.env.Now()+leastStep))
-	}
-	if s.opts.MaxLag != 0 {
-		call.Deadline = min(call.Deadline, s.g.env.Now()+s.opts.MaxLag)
-	}
+	call.At, call.Deadline = s.at, s.readDeadline()
 	if call.Done == nil {
 		call.Done = s.parker.Unpark
 	}
-	switch err := s.call(call); {
-	case err != nil:
+	if err := s.call(call); err != nil {
 		return err
-	case errors.Is(call.Err, store.ErrTooOld):
-		return errSnapshotLost
-	case errors.Is(call.Err, store.ErrTooMuch):
+	}
+	if errors.Is(call.Err, store.ErrTooMuch) {
 		call.Rows, call.places = nil, nil
+	}
+	return s.readError(call.Err)
+}
+
+func (s *session) readDeadline() time.Duration {
+	deadline := s.deadline()
+	if s.g.stall.stalled.Load() {
+		deadline = min(deadline, max(s.due(), s.g.env.Now()+leastStep))
+	}
+	if s.opts.MaxLag != 0 {
+		deadline = min(deadline, s.g.env.Now()+s.opts.MaxLag)
+	}
+	return deadline
+}
+
+// readError returns what the attempt is told of a store.Read's Err.
+func (s *session) readError(err error) error {
+	switch {
+	case errors.Is(err, store.ErrTooOld):
+		return errSnapshotLost
+	case errors.Is(err, store.ErrTooMuch):
 		return errTooMuch
-	case call.Err != nil:
+	case err != nil:
 		return s.g.unavailable("read the rows")
 	}
 	return nil

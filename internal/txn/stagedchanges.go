@@ -150,10 +150,15 @@ var errChanged = errors.New("another transaction has written one of the keys")
 
 // eachWriteOf visits a table's writes above after and up to the snapshot, a part at a time.
 func (s *session) eachWriteOf(table keys.Table, after clock.Timestamp, visit func([]keys.Write) error) error {
+	return s.eachCommitOf(table, after, func(_ clock.Timestamp, writes []keys.Write) error { return visit(writes) })
+}
+
+// eachCommitOf is eachWriteOf with the timestamp of each part's commit.
+func (s *session) eachCommitOf(table keys.Table, after clock.Timestamp, visit func(clock.Timestamp, []keys.Write) error) error {
 	for after < s.at && s.g.written.Last(table) > after {
 		commits, through, err := s.writesOf(table, after)
 		for i := 0; i < len(commits) && err == nil; i++ {
-			err = cmp.Or(commits[i].Parts(visit), s.proceed(0))
+			err = cmp.Or(commits[i].Parts(func(writes []keys.Write) error { return visit(commits[i].Timestamp, writes) }), s.proceed(0))
 		}
 		if after = through; err != nil {
 			return err

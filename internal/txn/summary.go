@@ -35,7 +35,7 @@ func (a *attempt) maySummarize(q *store.Scan, opts *ScanOptions, found *foundRow
 		return nil, false
 	}
 	switch {
-	case s.opts.ReadOnly, s.opts.Isolation == RepeatableRead && !s.oneMessage:
+	case s.opts.ReadOnly, s.opts.Isolation != Serializable && !s.oneMessage:
 		return s, true
 	case s.opts.Isolation == RepeatableRead, s.g.Sizes.SummarizeShort:
 		return s, found.tooMany

@@ -63,6 +63,9 @@ type Surveyor interface {
 	// UsePieces has the attempt's writes go in pieces if they can, however few they are. So they yield to others' commits.
 	// overwrites says that they may replace what others have written since the snapshot, which spares reading each key.
 	UsePieces(overwrites bool)
+	// AssumeAbsent follows UsePieces, and names tables that were empty at a time. The caller is going to write each of their keys that it
+	// reads. So those read as absent at no cost, and the check of the pieces, which reads them anyway, goes back to that time.
+	AssumeAbsent(tables []keys.Table, emptyAt clock.Timestamp)
 
 	// Copying runs a query whose rows go into a new table, and nowhere else.
 	Copying(query func())
@@ -105,6 +108,7 @@ func (a *attempt) Surveyor() Surveyor {
 type surveyor struct {
 	s          *session
 	prefetched map[string][]byte
+	absent     []keys.Table
 }
 
 func (v *surveyor) StartsOver() bool { return v.s.oneMessage }
@@ -117,6 +121,12 @@ func (v *surveyor) UsePieces(overwrites bool) {
 	if v.s.log == nil && v.TakesPieces() {
 		v.s.beginOverflow()
 		v.s.overwrites = overwrites
+	}
+}
+
+func (v *surveyor) AssumeAbsent(tables []keys.Table, emptyAt clock.Timestamp) {
+	if v.s.log != nil && !v.s.overwrites && emptyAt != 0 {
+		v.absent, v.s.stagedSince = tables, emptyAt
 	}
 }
 
@@ -149,7 +159,7 @@ func (v *surveyor) Get(key keys.Key, asOf Command) ([]byte, error) {
 	if w, found, err := v.s.overflowedQuietly(key, asOf); found || err != nil {
 		return w.Value, err
 	}
-	if value, ok := v.prefetched[string(key)]; ok {
+	if value, ok := v.prefetched[string(key)]; ok || slices.Contains(v.absent, key.Table()) {
 		return value, nil
 	}
 	one := []recent.Row{{Key: bytes.Clone(key)}}
@@ -158,6 +168,7 @@ func (v *surveyor) Get(key keys.Key, asOf Command) ([]byte, error) {
 }
 
 func (v *surveyor) Prefetch(wanted []keys.Key) error {
+	wanted = slices.DeleteFunc(slices.Clone(wanted), func(key keys.Key) bool { return slices.Contains(v.absent, key.Table()) })
 	v.prefetched = make(map[string][]byte, len(wanted))
 	var rows []recent.Row
 	for _, key := range wanted {

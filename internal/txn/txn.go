@@ -44,6 +44,8 @@ const (
 	Serializable Isolation = iota
 	// RepeatableRead checks writes, and reads that are not Plain.
 	RepeatableRead
+	// ReadCommitted checks the same, and has a snapshot for each statement: see ByStatement. It is only for Begin.
+	ReadCommitted
 )
 
 // ReadMode says why a key or span is read.
@@ -280,6 +282,8 @@ type Options struct {
 	Name string
 	// Role is who logged in. What it takes of the node's memory and of the stores counts against its share.
 	Role string
+	// Logins may be nil unless it gives or asks after a SharedName.
+	Logins Logins
 	// Bulk lets it commit maxWholeWrites whole, whatever they are, and more than a role's share of the disks. It is for the operator, who loads dumps and rewrites tables.
 	Bulk bool
 	// ReadOnly says that the transaction cannot write, and so is no retry of one that conflicted.
@@ -469,8 +473,8 @@ type Database interface {
 	Peek(ctx context.Context, read func(Tx) error) error
 	// Behind returns error 57P03 if the node has yet to catch up with what it missed, so that Peek may be of any age.
 	Behind() error
-	// Forbid sees that a name can never commit. It fails with 23505 if it has.
-	Forbid(ctx context.Context, role, name string, waited time.Duration) error
+	// Forbid sees that a name can never commit. It fails with 23505 if it has. Of the Options only Role and Logins count.
+	Forbid(ctx context.Context, by Options, name string, waited time.Duration) error
 	// Written returns that snapshot's timestamp, and one above which the table has no write in it. It costs nothing.
 	Written(table keys.Table) (last, frontier clock.Timestamp)
 	// Notifications returns in order the commits in (after, through] that wrote keys.NotificationTable, with those

@@ -18,11 +18,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [A site that is short of processors for everybody's commits bears all refusals](busy-site-bears-all-refusals.md) |
 | promise | [A claim of a sequence's values that is sent back gets no turn](claim-that-is-sent-back-starves.md) |
+| promise | [A client that gives its transactions up is taken to retry, and reserves a whole table](client-that-does-not-retry-reserves-a-table.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
 | promise | [A dropped sequence leaves its counter's row for ever](dropped-sequence-leaves-its-counter.md) |
-| promise | [A fail-over waits for a site that catches up over a narrow link](fail-over-waits-for-a-copy.md) |
-| promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
 | promise | [`tidewater check --hostile` fails on the p99 of hot rows, under attacks that take the processors](hot-rows-are-at-the-hostile-limit.md) |
 | promise | [A large commit whose node stalls gets its error after more than 10 s](large-commit-that-stalls-is-answered-late.md) |
 | promise | [Where processors are the limit, an overload keeps a queue of 250 ms, and a small pool is never refused](lenient-window-keeps-a-queue.md) |
@@ -31,7 +30,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A query that waits for a lock after a savepoint outlasts its timeouts](repeated-query-starts-its-timeouts-anew.md) |
 | promise | [Under replay, the holder of a changed row gets 40001 if it uses an index of that table](replay-refuses-an-index-of-a-locked-row.md) |
-| promise | [At peak, a rolling upgrade moves the adjudicator to a node that lacks its rows](rolling-restart-ends-at-a-cold-adjudicator.md) |
+| promise | [A statement whose retries use up its time gets 55P03, though no row is locked](retry-over-a-slow-link-blames-a-lock.md) |
 | promise | [A slot's memory grows with the rows of one large commit](slots-memory-grows-with-a-commit.md) |
 | promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
@@ -49,9 +48,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After some pairs of faults, two sites that are in touch wait for the third](two-sites-wait-for-the-third.md) |
 | promise | [Over very slow links, a request took more than 10 s](answer-takes-over-10-s.md) |
 | promise | [A node whose clock is beyond the bound goes on committing if the others cannot show that](clock-near-its-bound-is-not-fenced.md) |
+| promise | [A `false` of `tidewater.outcome` that a `setval` or a signal follows stands, although its run is then thrown away](false-before-an-act-stands.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
 | promise | [A signal that is sent before a wait stands, although its run is then thrown away](signal-before-a-wait-stands.md) |
+| promise | [A message that is cancelled can drop a `setval` that PostgreSQL would keep](stopped-message-drops-a-setval.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 
 ## Mended
@@ -105,9 +106,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [Committed rows vanished, and strangers' rows appeared in new tables, after a schema change inside another](nested-ddl-erases-table.md) |
 | lost data | [In an upgraded cluster, an old disk beside a damaged log lost an acknowledged commit](old-copy-of-upgraded-disk-is-trusted.md) |
 | lost data | [One disk that was full for ten seconds lost a slot at every node, and gave the archive a gap](one-full-disk-loses-history-everywhere.md) |
+| lost data | [At READ COMMITTED, a query about other rows let a lost update pass](passing-scan-excuses-a-lost-update.md) |
 | lost data | [An update by key set generated columns to NULL](patch-emptied-generated-columns.md) |
 | lost data | [A query that was fetched in parts lost writes, saw later ones, and leaked](portal-undoes-committed-writes.md) |
 | lost data | [A power loss just as a node started left its store unusable](power-loss-at-a-start-loses-the-marker.md) |
+| lost data | [READ COMMITTED let some lost updates pass, and a trigger go by an old row](read-committed-loses-updates.md) |
 | lost data | [After its node was removed and added again, a connection's `DELETE` emptied a lasting table](readded-node-loses-temporary-tables.md) |
 | lost data | [Orderly removals, or sites emptied in turn, destroyed the history of `tidewater.changes` while status said healthy](removal-loses-history.md) |
 | lost data | [A stream skipped the commits from before its publication was renamed or replaced](renamed-publication-skips-commits.md) |
@@ -115,6 +118,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [A restore to a time left out commits after a start with wrong clocks](restore-to-a-time-after-wrong-clocks.md) |
 | lost data | [A site never got the logs of the epochs that it had missed, and status said healthy](returned-site-lacks-the-history-of-its-absence.md) |
 | lost data | [A disk that came back adopted an epoch that was cut below its checkpoint](returning-disk-adopts-a-cut-below-its-checkpoint.md) |
+| lost data | [A power loss alone took an entry that a voter had synced](segments-mark-outruns-the-redo-file.md) |
 | lost data | [A confirmed INSERT was lost, or an UPDATE undid a trigger's writes, when its function ran SET CONSTRAINTS](set-constraints-loses-an-insert.md) |
 | lost data | [If disks in two sites are spoiled, two kinds of sign that a commit is missing did not stop the seal](signs-of-a-lost-commit-are-passed-over.md) |
 | lost data | [After two sites were spoiled, the cluster went on without commits that a node with a slow disk had](slow-forgotten-voter-is-passed-over.md) |
@@ -126,6 +130,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [A subscriber missed the writes that came before a DROP COLUMN](subscriber-misses-writes-before-a-dropped-column.md) |
 | lost data | [A swap of unique values reset a subscriber's own columns](swap-resets-a-subscribers-columns.md) |
 | lost data | [A thousand fail-overs lost every slot, and gave the archive a gap](thousand-epochs-lose-every-slot.md) |
+| lost data | [A transaction that was open while an upgrade was finalized sent only its net changes](transaction-across-finalizing-sends-net-changes.md) |
 | lost data | [Two sites started on empty data folders, and the cluster silently went back to what the third had](two-emptied-sites-go-on.md) |
 | lost data | [Two nodes started on empty data folders, and the cluster silently went on without their last commits](two-emptied-voters-go-on.md) |
 | lost data | [Two sites that came back on their own disks went on without the commits that the third had made meanwhile](two-returned-sites-outvote-the-epoch.md) |
@@ -139,7 +144,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [After the way back from an upgrade, a restore left out commits](way-back-loses-the-archives-files.md) |
 | lost data | [Updates and deletions after an `ATTACH` were not sent, if the transaction had written the table before](writes-after-an-attach-are-not-sent.md) |
 | lost data | [Writes were sent by a name or a publication that their table got later in the same transaction](writes-go-by-a-later-definition.md) |
+| wrong answer | [`pg_stat_activity` dropped the comment before a statement](activity-drops-a-leading-comment.md) |
 | wrong answer | [The `CHECK` of a new column was not tested on the existing rows](added-check-skips-the-existing-rows.md) |
+| wrong answer | [An advisory lock moved the snapshot at `REPEATABLE READ`](advisory-lock-moves-a-repeatable-snapshot.md) |
 | wrong answer | [A second check under an advisory lock showed the old value](advisory-lock-shows-an-old-value.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
 | wrong answer | [The JSON of an aliased row had the aliases as keys](aliased-row-has-other-keys.md) |
@@ -161,6 +168,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A commit finished a schema change with later settings, and from a moved sequence](commit-finishes-a-survey-by-later-settings.md) |
 | wrong answer | [Writes after a renaming reach a subscriber under the table's old name](commit-gives-a-renamed-table-one-name.md) |
 | wrong answer | [A deferred `STABLE` trigger did not see the rows that it was to check](constraint-trigger-misses-its-rows.md) |
+| wrong answer | [A copy of a named request committed at a site that had yet to hear of a new name space](copy-at-a-lagging-site-misses-a-new-name-space.md) |
 | wrong answer | [A `COPY FROM` escaped a migration that kept the names and types of its columns](copy-escapes-a-conversion.md) |
 | wrong answer | [A `COPY FROM` stored wrong values, if a migration renamed or converted its columns while its data arrived](copy-follows-renamed-columns.md) |
 | wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
@@ -187,6 +195,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [An attempt that did not count left traces](discarded-attempts-leave-traces.md) |
 | wrong answer | [A run that was thrown away had already set a sequence](discarded-run-sets-a-sequence.md) |
 | wrong answer | [`SELECT DISTINCT gen_random_uuid(), gen_random_uuid()` gave one value twice](distinct-gives-two-random-columns-one-value.md) |
+| wrong answer | [A domain was dropped from new tables, and untested in rows](domain-is-dropped-or-untested.md) |
 | wrong answer | [DROP COLUMN silently dropped a check or an index of the whole row, and valid drops were refused](drop-column-takes-a-whole-row-check.md) |
 | wrong answer | [DROP CONSTRAINT of a check dropped a unique index or the primary key in its place](drop-constraint-drops-an-index.md) |
 | wrong answer | [`DROP TABLE t, t_pkey` dropped the table](drop-took-an-index-for-a-table.md) |
@@ -218,6 +227,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A function went on failing for a schema that had been made, or granted to its owner](function-keeps-a-schemas-error.md) |
 | wrong answer | [A function that returns a table's rows rounded a column whose type had changed, or failed after ADD COLUMN](function-keeps-a-tables-old-columns.md) |
 | wrong answer | [`DROP … CASCADE` kept a function that returns the rows of the dropped table](function-outlives-its-table.md) |
+| wrong answer | [A fused call committed though its client's encoding could not show its result](fused-call-skips-the-clients-encoding.md) |
+| wrong answer | [A fused call wrote wrong entries into an index in a language's order](fused-call-spoils-an-index-of-a-language.md) |
 | wrong answer | [After an upgrade, a generated column kept what the old regular expressions gave](generated-column-keeps-old-regexp.md) |
 | wrong answer | [Access lists had their grantees by name](grantees-are-listed-by-name.md) |
 | wrong answer | [Grouping sets missed a key that an expression only implies](grouping-sets-miss-an-implied-key.md) |
@@ -249,6 +260,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `BEFORE` trigger for a statement fired after that had written](later-with-query-takes-triggers.md) |
 | wrong answer | [An `UPDATE` that locked a free row for each of several workers found the same row for all](lateral-lock-takes-one-row-for-all.md) |
 | wrong answer | [A plain `LATERAL` lookup ran a volatile query for each outer row](lateral-lookup-repeats-volatile-calls.md) |
+| wrong answer | [A table that was made with LIKE took values that its model's domain forbids](like-drops-a-domain.md) |
 | wrong answer | [A lock moved the snapshot of a cursor, or of a slot](lock-moves-a-held-snapshot.md) |
 | wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
@@ -272,6 +284,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A lock on a row that nobody wrote did not order ids and times](mutex-row-does-not-order-draws.md) |
 | wrong answer | [One node with a shorter name_age let a name commit twice](name-age-differs.md) |
 | wrong answer | [Two logins of one application committed a name twice, and its office was told `false` of a commit](name-commits-twice-by-what-it-uses.md) |
+| wrong answer | [A name that a login gave outside any space was free again once that login was dropped](name-of-a-dropped-login-is-free-again.md) |
 | wrong answer | [A name outlived SET LOCAL and ROLLBACK TO, or went to a driver's lookup](name-outlives-its-scope.md) |
 | wrong answer | [A named request was declined by an error, and then charged by its other copy](named-request-is-declined-and-charged.md) |
 | wrong answer | [After an abandonment, an old store of an earlier format was taken, and so was an old log without its list of boots](nameless-old-files-are-taken.md) |
@@ -279,6 +292,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A foreign key that was added after DISABLE TRIGGER ALL let orphans in](new-foreign-key-is-ignored.md) |
 | wrong answer | [A change from serial to identity repeated ids](new-identity-misses-a-row.md) |
 | wrong answer | [A `STABLE` function found no rows after `CREATE INDEX`](new-index-is-empty-to-stable-function.md) |
+| wrong answer | [Some settings, collations and ids were accepted and then ignored](new-settings-and-orders-are-ignored.md) |
 | wrong answer | [A new table's default drew from the sequence of a namesake in a later schema](new-table-names-its-namesake.md) |
 | wrong answer | [`nextval('ids'::text)` in a default kept to the sequence that had the name at first](nextval-of-text-binds-early.md) |
 | wrong answer | [now() had another value beside set_config](now-beside-set-config.md) |
@@ -350,6 +364,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `RESTART` above `last_value` missed draws from the node's own block](restart-misses-cached-draws.md) |
 | wrong answer | [A restore loaded another backup's rows, if the file was replaced while it ran](restore-loads-an-unchecked-file.md) |
 | wrong answer | [`restore --table` brought back generated values that no query had shown](restored-table-has-other-generated-values.md) |
+| wrong answer | [A restored table had a composite type that did not exist, or labels that its enum lacked](restored-table-loses-its-composite-type.md) |
+| wrong answer | [One table of format 11 was restored into a cluster that had not been finalized](restored-table-passes-the-format.md) |
 | wrong answer | [A resumed call's rows were described with another session's column types](resumed-call-is-described-by-another-shape.md) |
 | wrong answer | [A resumed call taught a shortcut that did not fit its template](resumed-call-teaches-a-misfit-shortcut.md) |
 | wrong answer | [A function that was written as RETURN read the table that its caller's search path led to](return-body-follows-the-callers-path.md) |
@@ -436,6 +452,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A function that numbers rows gave one number to all, from a `WITH` query or a join](volatile-subquery-runs-ahead.md) |
 | wrong answer | [After `ADD COLUMN`, an index on the whole row kept a deleted row's entry](whole-row-index-keeps-an-entry.md) |
 | wrong answer | [A view of the whole row of an aliased join showed a column that was added later](whole-row-of-a-join-gains-a-column.md) |
+| wrong answer | [A cast to a smaller integer was left out if its result was widened](widened-cast-is-left-out.md) |
 | wrong answer | [A `WITH` query drew values and took advisory locks for rows that had not been read](with-query-draws-and-locks-ahead.md) |
 | wrong answer | [A `WITH` query that only `RETURNING` or `ON CONFLICT` read saw its statement's own writes](with-query-sees-its-statements-writes.md) |
 | wrong answer | [A write passed for a ping, and left its name to the next transaction](write-passes-for-a-ping.md) |
@@ -489,6 +506,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [An old password got in at a node that was catching up](old-password-at-a-restarted-node.md) |
 | security | [A connection made with an old password at a node that was cut off outlasted the cut](old-password-outlasts-a-cut.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
+| security | [An open transaction went on reading rows that a new policy hid](open-transaction-keeps-old-policies.md) |
 | security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
 | security | [A role that could make no database or schema gave one away](owner-is-changed-without-create.md) |
 | security | [A commit of a few kilobytes kept every reader of the changes busy for minutes](padded-commit-stalls-feed.md) |
@@ -595,6 +613,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a power loss, eight good nodes waited for ever for the ninth](power-loss-recovery-waits-for-one-node.md) |
 | hang | [After a ragged power loss, eight nodes waited for a ninth that they did not need](ragged-power-loss-leaves-eight-nodes-waiting.md) |
 | hang | [The removal of a dead node waited for a second one, for history that nobody had](removal-waits-for-a-second-dead-holder.md) |
+| hang | [A kill, and a power loss during the next start, took entries that a voter had synced](replayed-mark-outruns-the-redo-file.md) |
 | hang | [A restart beside a site with full disks stopped all commits](restart-beside-full-site-stops-commits.md) |
 | hang | [A restore never ended once its scratch folder was full](restore-hangs-on-a-full-scratch-disk.md) |
 | hang | [Over narrow links, `tidewater restore` stalled the new cluster and gave up](restore-stalls-narrow-links.md) |
@@ -692,9 +711,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node lost its roles for being slow, although its neighbours were nearly as slow](equally-busy-node-is-taken-for-a-straggler.md) |
 | promise | [`IDENTIFY_SYSTEM` gave every cluster the same id](every-cluster-has-one-system-id.md) |
 | promise | [Names and tombstones expired more slowly than they came](expiry-falls-behind.md) |
+| promise | [A fail-over waits for a site that catches up over a narrow link](fail-over-waits-for-a-copy.md) |
 | promise | [A transaction that failed to begin kept its memory and its scratch file](failed-begin-keeps-its-scratch-file.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
+| promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
 | promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
 | promise | [A one-message transaction that fetched an enum got 40001](fetch-of-an-enum-opens-its-transaction.md) |
@@ -704,8 +725,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
 | promise | [Finalizing an upgrade stopped the writes of ordinary tables](finalizing-stops-writes-for-a-word.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
+| promise | [A pool's first transactions give way to its own logins](first-transactions-give-way-to-logins.md) |
 | promise | [A statement with a `Flush` before its `Sync` got 40001 at some sizes](flush-at-the-end-of-a-read.md) |
 | promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
+| promise | [An adjudicator that its misses keep full hardly loads its rows](full-adjudicator-stays-cold.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
 | promise | [A function or a DO block could not create a temporary table](function-cannot-create-a-temporary-table.md) |
 | promise | [Names that PostgreSQL 15 allows were syntax errors](grammar-of-17.md) |
@@ -732,6 +755,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [A large commit whose pieces take over 4 s to send can lose every retry](large-commit-that-sends-for-over-4-s-loses-every-retry.md) |
 | promise | [Before an upgrade was finalized, a short disk refused a `DELETE` that it had room for](large-delete-is-refused-before-finalizing.md) |
+| promise | [The retry of a large commit reserved a hot row that it only added to](large-retry-reserves-a-hot-total.md) |
 | promise | [A large transaction does not lock a row that it has inserted](large-transaction-does-not-lock-its-new-row.md) |
 | promise | [A large transaction's undone writes still counted as writes](large-transaction-keeps-undone-writes.md) |
 | promise | [A large commit that waits for a lock holds up other large commits](large-waiter-keeps-its-quota.md) |
@@ -752,6 +776,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [55P03 came just under 10 s on a node whose clock runs fast](lock-wait-ends-early-on-a-fast-clock.md) |
 | promise | [A statement that had waited for an advisory lock was then refused as overload](lock-wait-ends-in-a-refusal.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
+| promise | [A long `DO` block could stop its whole node for most of a second](long-block-stops-its-node.md) |
 | promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [Very slow retries had the writers of a whole table refused, and those of one row three times in four](long-lease-refuses-writers.md) |
 | promise | [A few very slow connections had a row all of the time, if its other writers began with FOR UPDATE](long-leases-starve-lockers.md) |
@@ -783,6 +808,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`ALTER TABLE ONLY` could not drop a partitioned table's primary key](only-left-a-partitions-primary-key.md) |
 | promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |
 | promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |
+| promise | [The adjudicator leaves a machine for the waits that its own role causes](own-role-is-taken-for-starvation.md) |
 | promise | [`pg_restore --jobs` leaves materialized views unpopulated](parallel-restore-leaves-materialized-views-unpopulated.md) |
 | promise | [`pg_restore --jobs` leaves partitions empty](parallel-restore-leaves-partitions-empty.md) |
 | promise | [`pg_restore --jobs` got 40001 for most tables, and left them empty](parallel-restore-leaves-tables-empty.md) |
@@ -815,6 +841,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under replay, the UPDATE of a locked row that had changed got 40001](replay-refuses-the-update-of-a-locked-row.md) |
 | promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
+| promise | [A transaction that locked one row got 40P01, beside clients that did not retry](reservation-closes-a-deadlock.md) |
 | promise | [A node that was slow to measure its disk dropped the logs that it had kept for a slot](restart-loses-a-slot.md) |
 | promise | [A restore stopped at a name that was `false` on both sides](restore-refuses-the-same-false.md) |
 | promise | [A table that was written to during its restore was given out as whole](restored-table-lacked-deleted-rows.md) |
@@ -824,11 +851,13 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try](retry-that-passes-an-early-turn-needs-a-sixth-try.md) |
 | promise | [At `REPEATABLE READ`, a retry widens its reservation by one partition a try](retry-widens-one-partition-a-try.md) |
 | promise | [A retry that locked nothing had its snapshot moved](retry-without-a-lock-moves-its-snapshot.md) |
+| promise | [Clients that came back to a node were held in line as a surge](returning-clients-count-as-a-surge.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [`RETURNING tableoid` needed no `SELECT` on its table](returning-tableoid-needs-no-select.md) |
 | promise | [The adjudicator's role went to nodes without rows](roles-go-to-cold-nodes.md) |
 | promise | [Roles moved again and again among disks that were all slow](roles-move-among-equally-slow-disks.md) |
 | promise | [On busy hosts, nodes are judged slow, and roles move with no fault](roles-move-on-busy-hosts.md) |
+| promise | [At peak, a rolling upgrade moves the adjudicator to a node that lacks its rows](rolling-restart-ends-at-a-cold-adjudicator.md) |
 | promise | [On a short disk, the room of deleted rows took five minutes to come back](room-of-deleted-rows-returns-in-slow-steps.md) |
 | promise | [A running `max` of text took forty times as long](running-max-of-text-is-slow.md) |
 | promise | [A scan of wide rows failed at a healthy node while its neighbour was down](scan-fails-while-a-node-is-down.md) |
@@ -851,6 +880,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
 | promise | [A node that was cut from one site went round through a site that was seconds away](slow-third-site-as-relay.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
+| promise | [The clients of a node that was slower than its neighbours never won a busy row](slower-node-never-wins-a-busy-row.md) |
 | promise | [On a small disk that was nearly full, one role's updates had everybody's refused](small-disk-loses-its-reserve.md) |
 | promise | [A migration of 300 busy rows was refused for reading over 10,000, and no large busy table could be rewritten](small-migration-is-refused-as-a-large-read.md) |
 | promise | [Small writes starved behind large commits that took turns](small-writes-starve-behind-large-commits.md) |
@@ -859,6 +889,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [After an upgrade, `ADD PRIMARY KEY` always got 55006 on a table with an index that had been set aside](stale-index-blocks-a-primary-key.md) |
 | promise | [FOR UPDATE got 55P03 after 9 s, when the cluster had stalled](stall-in-a-lock-queue-blamed-on-rivals.md) |
 | promise | [A subscriber that stalled within a large row ended the streams of others, and kept its slot](stalled-subscriber-ends-other-streams.md) |
+| promise | [A standby and its successor traded places several times a second](standby-and-successor-trade-places.md) |
 | promise | [A standby with few rows did not get its place back](standby-with-few-rows-stays-displaced.md) |
 | promise | [A call's `start_ts` could follow a commit that saw a later clock](start-of-a-call-can-follow-its-clock.md) |
 | promise | [A node that is starved of processors keeps its roles, unless its neighbours are busy and well served](starved-node-keeps-its-roles.md) |
@@ -871,6 +902,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
 | promise | [The temporary tables of closed connections pile up](temporary-tables-of-closed-connections-pile-up.md) |
 | promise | [Transactions whose keys follow from a hot row waited for seconds, once threads decided them](threads-starve-keys-that-follow-a-hot-row.md) |
+| promise | [Beside long statements, a node's timers could wait for a whole collection](timers-wait-for-the-collector.md) |
 | promise | [One TRUNCATE could go out as two, which stopped a subscriber for good](truncation-goes-out-in-two.md) |
 | promise | [On disks with uneven syncs, a commit of a megabyte takes seconds](uneven-syncs-close-the-window-of-pieces.md) |
 | promise | [A call that no row reached was not refused without `EXECUTE`](unreached-call-needs-no-execute.md) |
@@ -905,6 +937,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | test | [A request's second copy could go to the silent node](second-copy-goes-to-the-silent-node.md) |
 | test | [About one simulator seed in 200 said that the change feed had left out commits](simulated-reader-stops-at-large-commits.md) |
 | test | [The simulator charged its own setup to the cluster's recovery](simulated-schema-outlasts-the-recovery-limit.md) |
+| test | [On a starved machine, seeds of SQL failed and could not be replayed](sql-seeds-depend-on-the-real-clock.md) |
 | test | [The tests on real processes excused wrong errors, and a commit under a wrong clock](tests-excuse-more-than-slowness.md) |
 
 ## Not a bug

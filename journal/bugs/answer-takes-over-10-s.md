@@ -11,7 +11,7 @@
 Eight commits, one after another, are eight round trips of 1.9 s. So that query could be answered in 10 s only by an error, after half of it had committed.
 The outside checker agrees. At e44cd9a it saw one commit every 1.9 s, and when it cut the site off after 7 s, the query had its 40003 two seconds later.
 
-**Fix.** [The page for applications](../../docs/applications.md#what-to-do-about-each-error) said that no statement waits for over 10 s, and now says what the contract does.
+**Fix.** [The page for applications](../../docs/use/errors.md) said that no statement waits for over 10 s, and now says what the contract does.
 
 **Second reading.** It stands, though not by that example: a query's transactions could cross the link together. But a commit whose bytes need 13 s to reach a second site cannot be
 confirmed sooner, and an error at 10 s would mean that it never commits.

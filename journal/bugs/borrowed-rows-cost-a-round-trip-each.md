@@ -14,4 +14,4 @@ They took 14 and 18 s, and so still had their memory when the ledgers were check
 **Cause.** Such a transaction used to be finished beside the adjudicator. That was [given up for second copies](../late-stores.md). A site still lacks rows if both of their nodes are away, or one where `second_copies` or its disks allow only one copy.
 Short reads count as progress, so the statement is not given up either. The contract allows that, but the seeds of SQL do not.
 
-**Fix.** In part: reads by key now [bring their neighbours](../refilling.md#borrowed-rows). That does not help keys that lie far apart, short scans, or a site whose store is only late. Keep `second_copies` at `everywhere`.
+**Fix.** In part: reads by key now [bring their neighbours](../refilling.md#borrowed-rows). A subquery's or a join's lookups are [fetched together](../forecasts.md). Neither helps a function's loop over keys that lie far apart or short scans, or a site whose store is only late. Keep `second_copies` at `everywhere`.

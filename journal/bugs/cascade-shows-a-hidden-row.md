@@ -6,7 +6,7 @@
 - **Found by:** a developer who read the code
 
 **How it showed.** It had no privilege on the child. It changed a parent so that the action broke a constraint of the child, and the detail
-showed the whole row. PostgreSQL does the same, but docs/roles.md says that this takes `SELECT`.
+showed the whole row. PostgreSQL does the same, but docs/use/roles.md says that this takes `SELECT`.
 
 **Cause.** The action runs as the child's owner, and only that role was asked.
 

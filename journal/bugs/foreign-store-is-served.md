@@ -14,7 +14,7 @@ The other way round, a node that came after an abandonment was refused if its `c
 **Fix.** Each log segment and the store's checkpoint name their node, cluster and generation too. A node does not start if its files disagree. It joins only the cluster that wrote them, and only if the earliest is from after it was last abandoned or added.
 One that is no member takes on no new generation. No cluster is founded while a node has another's files, and a node tells a blank mate of its epoch only once it reaches another site.
 
-**Cost.** Format 5, on disk and between nodes. Folders of format 4 are read, if their `control` is intact and of that time too; the upgrade needs all nodes stopped at once, and has no way back (docs/runbook.md).
+**Cost.** Format 5, on disk and between nodes. Folders of format 4 are read, if their `control` is intact and of that time too; the upgrade needs all nodes stopped at once, and has no way back (docs/operate/runbook.md).
 A node that is removed and added again needs an empty folder if anybody has been abandoned since its oldest file was written.
 
 **Repair.** If a node may have been given such a disk under format 4, empty its data folder, one site at a time, each once the cluster is healthy. Commits that read its rows may rest on them; `tidewater.changes` lists the commits of that time.

@@ -6,7 +6,7 @@
 - **Found by:** a review of the promises
 
 **How it showed.** Once a request's partition had been dropped, its repeat was stored as a new request if the table had a `DEFAULT` partition or one from `MINVALUE`, or
-if the range was made again. In a table that is partitioned by `now()`, every repeat was. [The manual](../../docs/capacity.md#retention) only warned of these.
+if the range was made again. In a table that is partitioned by `now()`, every repeat was. [The manual](../../docs/operate/retention.md) only warned of these.
 
 **Cause.** The recipe relied on there being no partition for an old id, and nothing recorded which ids had been given up. The database cannot refuse such partitions
 itself: they are valid in PostgreSQL, and it does not know that a key is a request's id.

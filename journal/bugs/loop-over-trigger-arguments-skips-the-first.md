@@ -12,4 +12,4 @@
 **Fix.** The value itself knows. It keeps that through variables, calls, casts and concatenation, and shows it as `[0:1]={a,b}`.
 
 **Cost.** The text of `TG_ARGV` now has its bounds, as in PostgreSQL. No stored format changes: an array that is stored in a table
-begins at 1, which docs/sql.md lists.
+begins at 1, which docs/use/sql.md lists.

@@ -13,7 +13,7 @@ alone. But one site cannot commit anyway, and needs a second beside it.
 
 **Fix.** The operator first starts the nodes of one lost site on empty disks. That proves that their old processes have ended, and those
 that are still absent are then a minority, which can be abandoned as ever. The council and the seal could do that already, and no rule of
-theirs has changed. Status and the command now say so, and [the runbook](../../docs/runbook.md#two-lost-sites) has the steps.
+theirs has changed. Status and the command now say so, and [the runbook](../../docs/operate/recovery.md#two-lost-sites) has the steps.
 
 **Cost.** Commits that had not reached the third site are lost, which the command warns of. The new machines need the old names and
 addresses. An old disk of the emptied site [is refused](old-disk-of-an-emptied-site.md).

@@ -13,7 +13,7 @@ drops.
 **Cause.** Each had its own.
 
 **Fix.** All are mended, and `oddforms.txt` has them. What is left in `mutants.known` is of sequences' values, of [documented
-differences](../../docs/sql.md), and of rows, which are documented not to be columns. Each line has a reason, and a new one fails the
+differences](../../docs/use/sql.md), and of rows, which are documented not to be columns. Each line has a reason, and a new one fails the
 comparison until it is given one.
 
 **Cost.** None.

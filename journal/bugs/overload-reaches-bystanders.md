@@ -35,8 +35,8 @@ as TPC-C's is. [A bound on what is in flight](../fair-turns.md#the-slow-starts-o
 A slow start for traffic that has only just begun was tried too: once the cheaper classes wait 80 ms beyond the floor, they count as steady, and the costliest queues at the gate.
 The test's fare then takes 302 ms in place of 895. But over 4 s fares still took 0.9 to 1.4 s, in place of 1.7 to 2.4. And with syncs of 50 ms and no overload, it refused half of the costly class. It was not kept.
 
-Those figures are from a simulator that charged for each packet once. The one in the tree also charges `costPerByte` for copies that a stream drops unread, so 4 s of this load can keep its adjudicator busy for over 30 s.
-
-[The window](../window.md) has since replaced that controller and its slow start. The test's fare takes 1.25 s with it. Its two classes differ too little in their counted work to be told apart, and so stand in one line.
+[The window](../window.md) has since replaced that controller and its slow start. The test's fare takes 1.15 s with it. Its two classes differ too little in their counted work to be told apart, and so stand in one line.
+A line that favours the class with the fewest in flight gave 1.01 s, and was not kept. The wait is at the adjudicator: 600 ms of work is in flight when the gateway first hears of strain, 0.45 s after the start.
+So only a window that starts small could pass this test, and [that held back a start at peak](../window.md#what-we-guessed-wrong).
 
 **Cost.** None.

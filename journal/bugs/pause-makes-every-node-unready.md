@@ -8,7 +8,7 @@
 **How it showed.** A pause of 1.6 s, for a site and a node lost together, made requests of the load wait 3.6 s. With a pause of 1.1 s they
 waited 1.7 s.
 
-**Cause.** Every node failed `/readyz` once its snapshot was a second old. A client that follows [the guide](../../docs/applications.md)
+**Cause.** Every node failed `/readyz` once its snapshot was a second old. A client that follows [the guide](../../docs/use/applications.md)
 then avoids those that failed a moment sooner than others for over a second, just when it has a backlog.
 
 **Fix.** A node that is no further behind than the others stays ready, for up to 3 s.

@@ -11,4 +11,4 @@
 
 **Fix.** Such a table is refused before anything is changed. Keeping the expression lost: it needs the backup's own functions, which the cluster may have replaced or dropped since.
 
-**Cost.** Such a table needs a whole restore, until [its column has been repaired](../../docs/old-formats.md) and backed up again.
+**Cost.** Such a table needs a whole restore, until [its column has been repaired](../../docs/operate/upgrading.md#renew-what-an-upgrade-has-set-aside) and backed up again.

@@ -17,6 +17,7 @@ These fail, where PostgreSQL goes on.
 | an index with `r IN ('t', 'log')` of a `regclass`, or with a `regclass[]` literal | 42P17 |
 | under a deferred key that is `NOT VALID`, a transaction inserts an orphan and deletes it again, and an old orphan has the same key | 23503 |
 | `ON CONFLICT (n) WHERE d = true`, for a unique index `WHERE d` | 42P10 |
+| a value of a domain is stored again, and is an outer join's `NULL` or breaks a check that is `NOT VALID` | 23502, 23514 |
 
 These pass, or fail later, where PostgreSQL refuses them.
 
@@ -30,6 +31,7 @@ These pass, or fail later, where PostgreSQL refuses them.
 | a function opens a cursor whose name is in use | 42P03 |
 | a constant overflows, but no row matches | 22003 |
 | under a deferred key, `SET DEFAULT` gives a child the very key that was deleted: that is checked only at the commit | 23503, at once |
+| a function with `EXECUTE` or a cursor gives `NULL` to a `NOT NULL` domain, in a row that it assigns or returns as a whole; a table still refuses that row | 23502 |
 
 These differ silently.
 
@@ -39,6 +41,7 @@ These differ silently.
 | a volatile query in `FROM` under `LATERAL`, an outer join or a correlated lookup | [some generated queries](calls-in-another-order.md) make more or fewer calls, as under `DISTINCT` or with keys that contradict each other | the number follows its plan |
 | `CREATE TABLE AS` of a `CASE` whose condition only a planner knows, such as `b OR true` | the column has no precision or length | it has that of the result that is left |
 | a plain view of `ARRAY[n]`, or such a result | is described without the precision or length of `n` | with it |
+| a field of a `record`, in a function with `EXECUTE` or a cursor | has the database's collation | has its column's |
 
 **Cause.** There is no one cause.
 The two cases of `Bind` are [what an earlier fix left](bad-parameter-passes-bind.md). The others have not been traced.

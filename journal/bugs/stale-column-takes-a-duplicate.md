@@ -15,4 +15,4 @@ anything from which that key is computed: `guardStaleKeys` in `plan/stale.go`. O
 
 **Cost.** Such a table takes no new rows until its column is repaired, even if all its values are right. That holds in a template's copy too.
 
-**Repair.** The [runbook's](../../docs/runbook.md) `UPDATE t SET c = DEFAULT` gets 23505 if there are such rows, and names their value.
+**Repair.** The [runbook's](../../docs/operate/deploying.md) `UPDATE t SET c = DEFAULT` gets 23505 if there are such rows, and names their value.

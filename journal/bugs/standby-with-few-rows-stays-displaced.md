@@ -5,7 +5,7 @@
 - **Test:** `TestStandbyWithFewRowsGetsItsPlaceBack` in `internal/harness/sim`
 - **Found by:** tests of the promises on real processes
 
-**How it showed.** A standby that was paused for 4 s was not the standby again 30 s later. [The manual](../../docs/failures.md) says after 5 s of health.
+**How it showed.** A standby that was paused for 4 s was not the standby again 30 s later. [The manual](../../docs/operate/failures.md) says after 5 s of health.
 
 **Cause.** The place went back only to a node that had clearly more rows in memory.
 

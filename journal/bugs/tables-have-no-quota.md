@@ -11,7 +11,7 @@ TABLE` that would have made room.
 **Cause.** No node looked at its free space.
 
 **Fix.** Each node measures its disk, and tells the others if it is short. Gateways then give each role [a share of what is
-left](../../docs/neighbours.md#the-disks), and nobody the reserve. What adds nothing still commits. A rerun at the adjudicator may write
+left](../../docs/use/limits.md#the-disks), and nobody the reserve. What adds nothing still commits. A rerun at the adjudicator may write
 only twice what the first attempt did, or it would be a way round. Quotas by a table's owner were rejected: a role can insert into tables
 that it does not own, and a cluster's one application would have to be told apart from a hostile one long before the disk is full.
 

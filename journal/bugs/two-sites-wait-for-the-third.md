@@ -5,7 +5,7 @@
 - **Test:** `TestTwoSitesAreAlwaysEnough` in `internal/harness/sim`
 - **Found by:** a review of the documented limits
 
-**How it showed.** Nothing commits if a second site restarts soon after the first is lost, or if a long cut moves straight to another site. [The manual](../../docs/promises.md#when-two-sites-are-not-enough) has the times.
+**How it showed.** Nothing commits if a second site restarts soon after the first is lost, or if a long cut moves straight to another site. [The manual](../../docs/guarantees.md#when-two-sites-are-not-enough) has the times.
 
 **Cause.** A lost site either has its votes or has not, and [each choice leaves one of those waits](../hand-off.md#when-a-lost-site-loses-its-vote).
 

@@ -1,7 +1,7 @@
 # Runs of the outside check
 
 An outside checker, who wrote none of the code, records what clients send and get back while nodes fail under load, and judges the record against
-[the list of promises](../../docs/promise-list.md). This page has every run, the failed ones too. None was repeated until it passed.
+[the list of promises](promise-list.md). This page has every run, the failed ones too. None was repeated until it passed.
 
 Each node was its own process, on one machine. The C runs are `tidewater check`. The R runs are of the *referee*, the checker's own black-box fault tester, which shares no code with
 the project and is not part of it. Its clients at three sites work on lists, counters, queues, sequences, foreign keys, advisory locks and notifications. `every` is all its 48 kinds of fault,
@@ -46,7 +46,7 @@ Of the older ones tried at 0fa664e, **`R3-answer-with-the-frontier` was caught b
 
 Up to five labs shared four cores of a busy machine, so the pauses say little. Fixes were landing meanwhile, so **none is of the last commit**. No run lost a commit or gave a wrong answer.
 
-The referee has new loads, for [P77 to P85](../../docs/promise-list.md#ranges-bulk-work-partitions-and-streams). *Newer* stands for calls that scan, commits in pieces, partitions that come and go, index builds, and two streams.
+The referee has new loads, for [P77 to P85](promise-list.md#ranges-bulk-work-partitions-and-streams). *Newer* stands for calls that scan, commits in pieces, partitions that come and go, index builds, and two streams.
 The *crowd* is 450 connections whose calls wake the adjudicator's threads. `tidewater verify` follows each such run.
 
 | run | commit | command | verdict |
@@ -196,7 +196,7 @@ The faults were power losses, pauses, cuts and SIGTERM, and but for S4 wrong clo
 | run | commit | what was tried | verdict |
 | --- | --- | --- | --- |
 | S1 | 93ae83e | 1,332 transactions; auto 2; no fault | passed |
-| S2 | 93ae83e | 13,408; auto 2 | differed twice, as `CREATE INDEX` beside an open cursor on its table is accepted, [where PostgreSQL refuses](../../docs/sql.md#differences). Later runs change no schema beside a cursor |
+| S2 | 93ae83e | 13,408; auto 2 | differed twice, as `CREATE INDEX` beside an open cursor on its table is accepted, [where PostgreSQL refuses](../../docs/use/differences.md). Later runs change no schema beside a cursor |
 | S3 | 93ae83e | 13,631; spread 2. Meanwhile 17 dumps were taken and loaded into PostgreSQL, and 8 backups, of which 3 were restored | passed. Each of those 20 copies was the state after one commit, and fresh |
 | S4 | 3bc98a4 | 5,009; auto 3; with scans, writes and index builds on 12,000 rows, and empty or old disks | passed |
 | S5 | c6b18c6 | 14,731; spread 2; with those 12,000 rows, and empty disks | passed |
@@ -295,10 +295,10 @@ a node lost power or was paused every 8 s. They ran on busy cores.
 | O3 | 28d1a36 | passed, with the fixes for those |
 
 Six more alarms in O1 and O2 were the checker's own mistakes. Its clients were corrected, and those parts run again or left to the next run. It allowed no time for a node to read new certificates, which takes up to a second;
-only 20 s for a crashed node's temporary tables to go, which took under 80; and no 40003 for a cancelled commit. It revoked an owner's own privileges, which [cannot be done](../../docs/roles.md). It compared with a dump that
+only 20 s for a crashed node's temporary tables to go, which took under 80; and no 40003 for a cancelled commit. It revoked an owner's own privileges, which [cannot be done](../../docs/use/roles.md). It compared with a dump that
 PostgreSQL itself does not load unchanged. And it searched the changes for a name that a random key can contain, which is its likely but unproved reason for one alarm about P48.
 
-`demo` worked on two cores at 1d42b17. The runs that showed [what `--aimed` can find](simulator.md#planted-bugs) had planted bugs; without them, its four faults of disks passed at c02dbbe with the same flags.
+`demo` worked on two cores at 1d42b17. At 01924d4e it was held there in three runs of three, by `go run`, `go install` and the package, with p99s of 139 to 195 ms on a machine with a load of over 80. None was on target. The runs that showed [what `--aimed` can find](simulator.md#planted-bugs) had planted bugs; without them, its four faults of disks passed at c02dbbe with the same flags.
 Its very first trial failed on a mistake of its own, as it closed a portal of the protocol from SQL.
 
 ## Earlier, while the first fixes went in

@@ -1,12 +1,85 @@
 # Faults under load
 
-`bench/faults` runs [the table of faults](../../docs/failures.md), and `bench/run --workload rough` [a rough day](../../docs/ferrolink.md#a-rough-run).
+`bench/faults` runs [the table of faults](../../docs/operate/failures.md), and `bench/run --workload rough` [a rough day](../../docs/internals/workloads.md#variants-of-peak).
 
-Every trial is in [data/faults](../../bench/data/faults). Waits are in ms.
+Every trial of the older runs is in [data/faults](../../bench/data/faults). Waits are in ms.
+
+## At peak
+
+One machine of 32 cores, at 150,000 a second. Each run was made once, with a trace laid over the commit. *Host* is how many seconds the machine's processors waited for their host's, for each second of the run. Over about 0.3, p99 is off target with no fault.
+Every audit that was reached passed.
+
+| drill | commit | host | case: longest wait at the other nodes, and at its own | lines met |
+| --- | --- | --- | --- | --- |
+| twelve nodes, 50,000 connections | f4a2c9f2 | 2.6 | the adjudicator killed 379, 522; paused 369, 717; cut off 411, 772; stuttering 462, 502; restarted 358, 192. A store killed 146, 311; the standby paused 198, 314; a voter cut off 179, 321. East paused 243, 2,465, and its return 541. Home cut off 804, 3,439, and its return 636. Home was killed next, and **there was no calm within 90 s**, so no audit | **4 of 19** |
+| the same | 41023f6d | 4.8 | **no calm within 90 s** of the first fault: two sites refused 4,700 a second, and the deciding thread was full. No audit | none |
+| nine nodes, 50,000 connections | fb7b1ce3 | 0.2 | home cut off 734, 1,990, and its return 685. Home killed 731, 942, and its return 564 | **0 of 4** |
+| nine nodes, 75,000 connections | ab70c088 | 3.1 | It was 3.6 s behind before its first fault, and off target before nearly all. The adjudicator killed 3,515, 949; paused 548, 950; cut off 452, 1,234; stuttering 368, 410; restarted 304, 387. A voter killed 256, 501; the standby paused 242, 369. East killed 281, 663, and its return 718. Home cut off 1,508, 4,043, and its return 1,334. No request failed | **1 of 17** |
+
+**What home's return costs was the generator's pool,** in the third run, which alone had a quiet host. East has 21,000 of the connections. Without central it takes 114,000 requests a second, which at 180 ms need 20,500. So the backlog of the fail-over stayed in the generator:
+requests waited 200 to 550 ms to be sent, and were answered within 170 to 280, beside a floor of 150. The return's line begins with that queue, which accounts for the 564. After the kill it was gone 2.2 s later, and requests next waited 400 ms as central's clients connected. The trace kept only twelve such moments, so it does not show where the 685 fell.
+The earlier runs at 100,000 had enough connections. In a small lab with 40,000 connections on six cores, a return held requests in the generator for up to 1.2 s while it dialled, so that is our guess for those.
+
+After a kill, home's frontiers stayed 8 to 10 s behind for 8 s, at a share of the budget that allowed far more, and then caught up in 3. One node of a small lab stood still for 3 s likewise. **We have not traced that.**
+
+These are of ab70c088, on nine nodes:
+
+| run | host | result |
+| --- | --- | --- |
+| home is killed, and started a minute later; 75,000 connections | 0 | From the third second the worst p99 was 103 to 112 ms above the old floors in most seconds, and 134 at most. East's floor is then 80 ms higher and west's 40, and we did not keep the sites apart. Home gained next to nothing for its first 10 s, and had caught up after about 30. As its clients came back p99 was **483 ms above the floor**, so the return was not held. No request failed |
+| `rough`, with a trouble every 9 s and not 60; 60,000 connections | 1.5 | **held**: p99 was 200, 242 and 220. The other nodes' clients waited 369 at most, and the struck node's 568 |
+
+The scripts that showed [the collapses](../backlog.md) of 0.2.0 ran on ten cores each, with a quiet host and no audit. None shows. Under three times the load, 0.91 and 0.93 of the best second were kept. Three backlogs lasted 3 s each, with no refusal.
+Bad seconds moved no role, and a roll's coldest adjudicator had 98% of the rows. A small table carried as much as a large one, but both carried all that was offered.
+
+| roll, of nine nodes with 6 million cards | host | p99 at east, central, west | longest | p99 of the wait to be sent | |
+| --- | --- | --- | --- | --- | --- |
+| 41023f6d, 30,000 connections | 0.1 | 315, 245, 430 | 514 | | **not held** |
+| fb7b1ce3, 30,000 | 1.4 | 399, 733, 582 | 962 | 232, 582, 387 | **not held** |
+| fb7b1ce3, 60,000 | 2.8 | 1,270, 897, 449 | 1,646 | 963, 631, 132 | **not held** |
+
+No request failed. A node was restarted every 4 s or so, and the waits are at its site, mostly in the generator, while a third of that site's connections are made again.
+
+| overload for 30 s, at 41023f6d; host 1.4 | goodput | afterwards |
+| --- | --- | --- |
+| `peak` at 540,000, on 70,000 connections | 208,000 a second, and 186,000 in the worst second. The best second had 228,000 | **Not normal for 30 s.** Refusals are [rationed](../window.md), to 1.7 million here, so the rest of the surge queued in the generator |
+| TPC-C at 17,900, beside 10,000 fares | 8,300, and **5,100** in the worst second. The best had 11,100, and 600 clients in a closed loop made 6,000 | normal after 1 s. The fares were held, with a p99 of 89 above the floor |
+
+## After the shorter hand-off
+
+Twelve nodes on one machine of 32 cores, a million cards, 100,000 a second, and one trial of each case. Both builds had a trace laid over them. Every audit that was reached passed.
+*Host* is how long the machine's processors waited for their host's, in seconds of a run: over about 20, p99 was off target with no fault.
+
+| case | before, 0e25f433: longest | host | after: longest | host | its row |
+| --- | --- | --- | --- | --- | --- |
+| the adjudicator is paused | 1,251 and 507 | 362, 98 | 333 | 192 | **missed** |
+| the same, 4 s after another hand-off | | | 345 | 1 | **missed**: it was noticed after 120 ms, which has since been shortened |
+| it is killed | | | 330 | 192 | **missed** |
+| it restarts | 316 | 8 | 252 | 1 | met |
+| it is slow; it stutters | 310 | 3 | 269 | 3 | met |
+| a store is killed | 146 | 3 | 148 | 12 | met |
+| a voter is paused; the standby is | 211 | 98 | 174 | 12 | **missed**: p99 was 87 and 44 above the floor for a second |
+| another site is killed; paused | 343 | 8 | 189 | 3 | **missed** before, in the wake of the last fault; met after |
+| home is cut off | 799 | 71 | 793 | 77 | on target again never before, and in 3 s after |
+| home returns | 462 | 71 | 621 | 77 | **missed** |
+| a node returns | 177 to 337 | | 140 to 225 | | **5 of 5 missed** before and **4 of 6** after, since p99 was off target as their clients came back |
+
+At 150,000 a second those builds gave no result with the drill's usual 120,000 connections: twelve nodes ended no trial in 56 s, and a run on nine ended after 22 s, with its output lost.
+
+Three more runs had the shorter silence after a hand-off, and [returning clients mended](../bugs/returning-clients-count-as-a-surge.md). Nine of their twelve lines met their row.
+
+| a second | host | case | longest | own | its row | its return |
+| --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 44 | the adjudicator is paused | 315 | 520 | **missed**: it was noticed after 82 ms | met |
+| | | it is killed | 281 | 399 | met | **missed**: p99 was 95 above the floor as its clients came back |
+| 100,000 | 5 | the standby is paused | 197 | 308 | **missed**: p99 was up to 54 above the floor for two seconds | met |
+| | | a store is killed | 138 | 298 | met | met |
+| | | the adjudicator is paused | 276 | 431 | met | met |
+| **150,000**, on 50,000 connections | 2 | the adjudicator is paused | 279 | 486 | met | met |
 
 ## With calls and ranges
 
-**No fault has been measured at peak.** These runs go with [the work on the backlog](../backlog.md). Each has the branch `trials/fault-trace` laid over its commit. Every audit that was reached passed.
+These runs go with [the work on the backlog](../backlog.md). Each has the branch `trials/fault-trace` laid over its commit. Every audit that was reached passed.
 
 | run | commit | result |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The promises from P92 on
 
-[The list](../../docs/promise-list.md) ends at P91. A reading of the documents at 8a43593f found these too, and [the referee's verdicts](referee.md) use their ids.
+[The list](promise-list.md) ends at P91. A reading of the documents at 8a43593f found these too, and [the referee's verdicts](referee.md) use their ids.
 
 | id | promise |
 | --- | --- |

@@ -1,6 +1,6 @@
 # Runs in a lab
 
-[Ferrolink](../../docs/ferrolink.md) has the workloads and the rules. This page has every run in a nine-node lab on one
+[Ferrolink](../../docs/internals/workloads.md) has the workloads and the rules. This page has every run in a nine-node lab on one
 machine. [machines.md](machines.md) has those on real machines, and [links.md](links.md) those over links that lose packets.
 
 **The machine** is a virtual one with 32 AMD EPYC cores that ran nothing else, on a host with other tenants. The load

@@ -29,7 +29,7 @@ Of 211, 204 passed at once. The 17 of lost data then passed twice more.
 | script | why it failed |
 | --- | --- |
 | `small-differences-from-postgresqls-own-tests` | **one of its nine cases differs again.** The fix of an aliased row's keys [was undone](../bugs/small-differences-from-postgres.md), since it changed what 0.1.0's indexes compute |
-| `one-full-disk-gives-the-archive-a-gap`, `one-full-disk-loses-a-slot-everywhere` | the machine's own disk had 19 GB free of 252, and nodes keep logs for readers [only while a tenth is free](../../docs/replication.md#how-long-a-slot-is-waited-for). With room, they passed four and three times |
+| `one-full-disk-gives-the-archive-a-gap`, `one-full-disk-loses-a-slot-everywhere` | the machine's own disk had 19 GB free of 252, and nodes keep logs for readers [only while a tenth is free](../../docs/operate/replication.md#how-long-a-slot-is-waited-for). With room, they passed four and three times |
 | `narrow-home-stalls-other-sites` | a pause of 3.6 s, where 3 are allowed, on cores that another script shared. By itself it passed twice, with 1.9 s at most |
 | `eight-nodes-wait-for-the-ninth`, `copy-query-gets-40001`, `answer-takes-over-10-s` | these are known issues |
 

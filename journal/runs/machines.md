@@ -6,7 +6,7 @@ One machine of 32 cores [nearly holds peak](../attempts-in-the-loop.md#peak-is-n
 
 1. Is the limit that one machine's cores, or a single thread?
 2. With 60 million cards, TLS, default settings, clients on every node and wrong clocks, is peak on target on twelve servers? On how few cores a node? The aim is three, and it took eight before.
-3. What does the loss of the adjudicator, of a store or of home cost at peak, against [the aims](../../docs/failures.md)?
+3. What does the loss of the adjudicator, of a store or of home cost at peak, against [the aims](../../docs/operate/failures.md)?
 
 **The limit is the adjudicator's first thread. Peak was held on three cores a node while that thread's host was quiet, and not on eight while it was busy. No run was on target.
 The load was not held again after any loss of the adjudicator's machine, even at 80,000 a second.**
@@ -97,7 +97,7 @@ So on the same machines **a commit takes a fifth more CPU than at 4d04225**, and
 to its neighbours, and in 4d04225's a central one did. Two more runs, one each of 4d04225 and 16128fe, have no result, as most generators started before the cards were loaded.
 
 **With faults it is not held, because of a silent node at east.** One run of 864979d had six faults, 25 to 30 s apart, with 48,000 connections and `--hedge 200ms`.
-Its p99 was 1,950 / 295 / 285. The longest wait is the [pause](../../docs/ferrolink.md#rules-of-measurement). A second's p99 is of all a site's clients, those of the struck node too.
+Its p99 was 1,950 / 295 / 285. The longest wait is the [pause](../../docs/internals/benchmarks.md#rules-of-measurement). A second's p99 is of all a site's clients, those of the struck node too.
 
 | fault | longest wait | worst second's p99 | |
 | --- | --- | --- | --- |
@@ -123,7 +123,7 @@ Both times the adjudicator's node was the first to refuse. In the first, two eas
 ## With one voter a site
 
 The rest of this page is of earlier versions.
-[Ferrolink](../../docs/ferrolink.md) with 60 million cards. Waits are in ms, as east / central / west; the floors are 70 / 70 / 110, so
+[Ferrolink](../../docs/internals/workloads.md) with 60 million cards. Waits are in ms, as east / central / west; the floors are 70 / 70 / 110, so
 the targets for p99 are 110 / 110 / 150. Every run passed its audit, but for those listed [at the end](#runs-without-a-result).
 [The journal](../full-size.md) tells what these runs changed.
 
@@ -269,7 +269,7 @@ A million a second would take about 45 such servers for the clients, and an adju
 The recommended 17 servers, 150,000 a second, 72,000 connections. With central down, east's 114,000 requests a second wait 170 ms each, so
 48,000 connections would hardly do. A machine that loses power is first cut off, so that it falls silent, and its unsynced writes are dropped.
 A load is "held again" from the last second in which some site's p99 was 300 ms or more, up to the next event in the file's name
-([rule 7](../../docs/ferrolink.md#rules-of-measurement)). The backlog is gone much sooner, with the first second that is held. But each later change of epoch, and each stall of
+([rule 7](../../docs/internals/benchmarks.md#rules-of-measurement)). The backlog is gone much sooner, with the first second that is held. But each later change of epoch, and each stall of
 the network, costs a second or two with a p99 of 300 to 1,500 ms, and the data cannot tell which of those the fault caused.
 
 ### Machines

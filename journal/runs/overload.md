@@ -1,7 +1,7 @@
 # Overload beside `peak`
 
 The target: offered three times its best throughput for 30 s, a load keeps 80% of its best and is normal within 5 s afterwards, while `peak` at 10,000 a second
-stays held, with no 57P03, 40003 or new epoch. `bench/overload/run tpcc caps sysbench peak` makes one pass. [The guide](../../docs/overload.md) tells what the nodes do.
+stays held, with no 57P03, 40003 or new epoch. `bench/overload/run tpcc caps sysbench peak` makes one pass. [The guide](../../docs/operate/overload.md) tells what the nodes do.
 
 **It has not been shown three times on a quiet machine, nor at all on the last code.** *Quiet* is [the benchmarks' machine](lab.md). *Busy* is four cores
 of a machine that had twice as much work as cores, with one node a site. [raw.txt](../../bench/overload/raw.txt) has the commands and their lines. Every audit passed, and none of these runs had a 57P03 or a 40003.

@@ -99,7 +99,7 @@ S1 and S2 used the referee as it was before the trials. Only T7 and T8 used it a
 - **I.** New: `guard-taken-nowait-by-a-call-is-forgotten`. It needs no fault. Each example printed has `NOWAIT`.
 - **J.** Mistakes in the new loads, all mended. T1: a binary value was read as text, and a documented 54000 was provoked.
   T3: `LOCK TABLE` waited up to 12.4 s for a lost node's lock, as the documents allow; the load now sets `lock_timeout`. T5: a `DROP CONSTRAINT` that had failed was not repeated.
-- **K.** The feed paces a large commit (docs/neighbours.md): a page with 10 million rows took 17 to 22 s in T7's printed examples.
+- **K.** The feed paces a large commit (docs/use/neighbours.md): a page with 10 million rows took 17 to 22 s in T7's printed examples.
   In T4 the readers gave up after 30 s and never got past it, so the order was incomplete. They now wait, and T7's order is right.
 - **L.** Waits of 2 to 5 s during and after the huge commit. The logs also show three changes of epoch with no fault, the first for "links that are too narrow or too slow".
   They came as the load ended, so `needless-failover` did not see them. T7 had none. Cause not found: the cores were overloaded.
@@ -194,9 +194,9 @@ The check is unchanged: 10 s and one to spare, for every request. The contract (
 
 | request | where |
 | --- | --- |
-| a large scan or index; each further transaction of a query that has several; a wait for an advisory lock; many round trips over links that take seconds | docs/applications.md:56-57 |
+| a large scan or index; each further transaction of a query that has several; a wait for an advisory lock; many round trips over links that take seconds | docs/use/applications.md:56-57 |
 | one to a stopped process; a large index; many MiB over a slow link; over links that take seconds, `COPY`, several transactions or `outcome` calls | docs/promises.md:78 |
-| a wait for a lock under a longer `lock_timeout` | docs/sql.md:117; docs/locks.md:21; docs/promise-list.md:49 |
+| a wait for a lock under a longer `lock_timeout` | docs/use/sql.md:117; docs/use/locks.md:21; docs/promise-list.md:49 |
 
 docs/known-issues.md:12, 13, 25 and 26 list more such cases as bugs, not as exemptions. None of these exempts a commit of 1.2 MB over good links by name, as in D, though "makes progress" can be read so.
 The code goes further: `worked` in txn/deadline.go stops charging any statement for its work once that has reached 4.5 s.

@@ -1,6 +1,6 @@
 # Runs of the simulator, and of planted bugs
 
-[docs/testing.md](../../docs/testing.md) says what these are. [The seeds of SQL](../simulated-sql.md) have their figures with their design.
+[docs/internals/testing.md](../../docs/internals/testing.md) says what these are. [The seeds of SQL](../simulated-sql.md) have their figures with their design.
 
 ## Seeds
 
@@ -97,7 +97,7 @@ in which the commit's other disk is old, and `TestEntriesAfterDamageCountWhereTh
 Nor did they catch `snapshot-moves-and-keeps-old-rows`. It needs a transaction that uses part of a row, has its snapshot moved by `FOR UPDATE` past a write
 to another part, and then uses that part too. No other rule covers this: `TestMovedSnapshotShowsTheColumnsThatWereNotUsed` now gets an old row from that bug, and loses an update.
 
-The [aimed clients and faults](../../docs/promises.md#aimed-at-past-bugs) were tried on bugs whose fixes were taken out again, with
+The [aimed clients and faults](../../internal/harness/check/README.md#aimed-at-past-bugs) were tried on bugs whose fixes were taken out again, with
 `go run ./test/planted -lab-only NAME`. Each was caught in one run of 45 s.
 
 | bug | `tidewater check` |

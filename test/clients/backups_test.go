@@ -118,7 +118,7 @@ func followBackupRunbook(t *testing.T, variables ...string) {
 	old, fresh := labtest.Up(t, labtest.Options(1)).Nodes, labtest.Up(t, labtest.Options(1)).Nodes[0]
 	shell := labtest.Shell{Dir: t.TempDir(), Env: append(variables,
 		"NODE=--url "+old[0].HTTP, "SPARE=--url "+old[2].HTTP, "SQL="+old[0].SQL, "NEW=--url "+fresh.HTTP, "NEW_SQL="+fresh.SQL)}
-	shell.Run(t, strings.Join(labtest.ReadPage(t, "../../docs/backups.md").Blocks(), ""))
+	shell.Run(t, strings.Join(labtest.ReadPage(t, "../../docs/operate/backups.md").Blocks(), ""))
 }
 
 func testObjects(t *testing.T, s3 place.S3) {
@@ -155,7 +155,7 @@ func testObjects(t *testing.T, s3 place.S3) {
 
 func TestRetentionRecipe(t *testing.T) {
 	shell := labtest.Shell{Dir: t.TempDir(), Env: []string{"SQL=" + labtest.Up(t, labtest.Options(1)).Nodes[0].SQL}}
-	shell.Run(t, strings.Join(labtest.ReadPage(t, "../../docs/capacity.md").Blocks(), "")+`
+	shell.Run(t, strings.Join(labtest.ReadPage(t, "../../docs/operate/retention.md").Blocks(), "")+`
 		psql $SQL -c "INSERT INTO journeys VALUES (1, $((WEEK - 8 << 48)), 0), (1, $((WEEK + 2 << 48)), 0)"
 		psql $SQL -c "INSERT INTO journeys VALUES (1, $((WEEK - 9 << 48)), 0)" || true
 		# prints: no partition of relation

@@ -13,7 +13,7 @@ import (
 )
 
 // Off, so that the test judges Tidewater; give it after a change to a framework's program. It has no journal entry; see
-// docs/frameworks.md.
+// docs/use/applications.md.
 var control = flag.String("postgres", "", "record what the frameworks print on the PostgreSQL that has this URL, instead of testing")
 
 const frameworks = "test/clients/testdata/frameworks/"

@@ -1,7 +1,7 @@
 //go:build clients
 
 // The tag clients adds the tests of stock drivers, and is off since they must be installed. Run them with .ci/clients after a
-// change to the protocol or the catalogs. It has no journal entry; see docs/testing.md.
+// change to the protocol or the catalogs. It has no journal entry; see docs/internals/testing.md.
 
 // Package clients runs PostgreSQL's stock tools and drivers against a lab. .ci/clients installs them.
 package clients

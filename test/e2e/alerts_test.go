@@ -14,13 +14,13 @@ import (
 )
 
 func testMetricsAreDocumented(t *testing.T, l *lab.Lab) {
-	page, err := os.ReadFile("../../docs/metrics.md")
+	page, err := os.ReadFile("../../docs/operate/metrics.md")
 	check(t, err)
 	metrics, err := l.Nodes[0].Get(t.Context(), "/metrics")
 	check(t, err)
 	for _, m := range regexp.MustCompile(`# TYPE (tidewater_\w+) (\w+)`).FindAllSubmatch(metrics, -1) {
 		if row := fmt.Sprintf("| `%s` | %s", m[1], m[2]); !strings.Contains(string(page), row) {
-			t.Errorf("docs/metrics.md lacks the row %s", row)
+			t.Errorf("docs/operate/metrics.md lacks the row %s", row)
 		}
 	}
 	for _, m := range regexp.MustCompile("(?m)^\\| `(\\w+)`").FindAllSubmatch(page, -1) {

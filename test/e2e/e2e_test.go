@@ -1,4 +1,4 @@
-// Package e2e tests the contract in docs/interface.md with stock clients against real processes.
+// Package e2e tests the contract in docs/guarantees.md with stock clients against real processes.
 package e2e
 
 import (

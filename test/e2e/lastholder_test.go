@@ -51,6 +51,23 @@ func testLockProtectsOrConflicts(t *testing.T, l *lab.Lab) {
 	checker.expect(paid, "SELECT paid FROM bills")
 	checker.must("COMMIT")
 
+	// It has read nothing that could keep its snapshot from moving.
+	checker.must("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+	paid = payer.must("SELECT paid FROM bills")
+	payer.must(pay)
+	checker.must("SELECT pg_advisory_xact_lock(74)")
+	checker.expect(paid, "SELECT paid FROM bills")
+	checker.must("COMMIT")
+
+	for _, lock := range []string{"SELECT pg_advisory_xact_lock(74)", "SELECT lock_bills()", "LOCK bills IN SHARE MODE"} {
+		checker.must("BEGIN ISOLATION LEVEL READ COMMITTED; SELECT paid FROM bills")
+		payer.must(pay)
+		paid = payer.must("SELECT paid FROM bills")
+		checker.must("%s", lock)
+		checker.expect(paid, "SELECT paid FROM bills")
+		checker.must("COMMIT")
+	}
+
 	checker.must(check)
 	payer.must("TRUNCATE bills")
 	checker.expect("ERROR 40001", "LOCK bills IN SHARE MODE")

@@ -23,8 +23,9 @@ import (
 
 // installation is the cluster of deploy/cluster.toml, made of production nodes, and the folder of its operator.
 type installation struct {
-	t       *testing.T
-	shell   labtest.Shell
+	t     *testing.T
+	shell labtest.Shell
+	// runbook is the manual's pages for operators, joined.
 	runbook labtest.Page
 	// preamble has the stand-ins and the runbook's definitions, and unused its blocks that have yet to run.
 	preamble string
@@ -44,7 +45,9 @@ func newInstallation(t *testing.T) *installation {
 	onLoopback := func(path string) string {
 		return regexp.MustCompile(`\b10\.(\d)\.0\.`).ReplaceAllString(in.read(path), fmt.Sprintf("127.%d.%d.$1", 1+os.Getpid()/256%250, os.Getpid()%256))
 	}
-	in.runbook = labtest.Page(onLoopback("../../docs/runbook.md"))
+	for _, page := range []string{"deploying", "maintenance", "upgrading", "security", "recovery"} {
+		in.runbook += labtest.Page(onLoopback("../../docs/operate/" + page + ".md"))
+	}
 	in.unused = in.runbook.Blocks()
 	in.preamble = in.read("testdata/machines.sh") + in.take("Deploy", 0)
 	check(t, os.WriteFile(in.path("cluster.toml"), []byte(onLoopback("../../deploy/cluster.toml")), 0o644))
@@ -163,7 +166,8 @@ func (in *installation) changeSecrets() {
 
 func TestRunbook(t *testing.T) {
 	in := newInstallation(t)
-	in.take("Encrypt the disks") // That needs a disk to erase.
+	in.take("Encrypt the disks")  // That needs a disk to erase.
+	in.take("Read the audit log") // That needs jq.
 	in.follow("Deploy", 1)
 	in.follow("Watch")
 	in.follow("Back up")
@@ -184,9 +188,10 @@ func TestRunbook(t *testing.T) {
 		in.follow("Remove a node")
 	}, toldToMove...)
 	in.run("tidewater archive check machines/vault/var/lib/tidewater-archive --key-file backup.key; kill -0 $(cat machines/vault/pid)")
+	in.follow("Copies that differ")
 
-	const killTwoSites = "for node in {central,west}-{1,2}; do ssh $node systemctl kill & done; wait\n"
-	in.run(killTwoSites + "for node in central-{1,2}; do ssh $node systemctl start tidewater@$node; done; await 'waits for .*west.*member abandon'")
+	const killTwoSites = "for node in {central,west}-{1,2,3}; do ssh $node systemctl kill & done; wait\n"
+	in.run(killTwoSites + "for node in central-{1,2,3}; do ssh $node systemctl start tidewater@$node; done; await 'waits for .*west.*member abandon'")
 	in.follow("A lost site")
 	in.run(killTwoSites)
 	in.follow("Two lost sites")

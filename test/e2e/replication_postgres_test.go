@@ -21,20 +21,21 @@ import (
 
 // postgres returns a connection to a new database of the PostgreSQL that .ci/postgres has started, and its connection string.
 func postgres(t *testing.T, database string) (client, string) {
-	dial := func(url string) client {
-		conn, err := pgx.Connect(t.Context(), url)
-		check(t, err)
-		return client{t: t, node: lab.Node{Name: "PostgreSQL"}, conn: conn}
-	}
-	admin, url := dial(os.Getenv("POSTGRES_URL")), os.Getenv("POSTGRES_URL")+" dbname="+database
+	admin, url := dialPostgres(t, os.Getenv("POSTGRES_URL")), os.Getenv("POSTGRES_URL")+" dbname="+database
 	admin.must("CREATE DATABASE %s", database)
-	c := dial(url)
+	c := dialPostgres(t, url)
 	t.Cleanup(func() {
 		c.conn.Close(context.Background())
 		admin.conn.Exec(context.Background(), "DROP DATABASE "+database+" WITH (FORCE)")
-		admin.conn.Close(context.Background())
 	})
 	return c, url
+}
+
+func dialPostgres(t *testing.T, url string) client {
+	conn, err := pgx.Connect(t.Context(), url)
+	check(t, err)
+	t.Cleanup(func() { conn.Close(context.Background()) })
+	return client{t: t, node: lab.Node{Name: "PostgreSQL"}, conn: conn}
 }
 
 func postgresTool(t *testing.T, name string, args ...string) string {

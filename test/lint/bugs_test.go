@@ -20,6 +20,8 @@ const bugsDir = root + "/journal/bugs"
 var (
 	// bugKinds are in the order of their harm.
 	bugKinds = []string{"lost data", "wrong answer", "security", "hang", "promise", "test"}
+	// graveKinds are those that the README itself must list.
+	graveKinds = bugKinds[:3]
 	// A limit is a bug that no design can mend.
 	bugStates = []string{"open", "limit", "mended", "not a bug"}
 	bugHead   = regexp.MustCompile(`^# (.+)\n\n- \*\*Kind:\*\* (.+)\n- \*\*State:\*\* (.+)\n- \*\*Test:\*\* ((?:.+\n)+)- \*\*Found by:\*\* .+\n`)
@@ -71,19 +73,34 @@ func TestBugsNameTestsThatExist(t *testing.T) {
 	}
 }
 
+// section returns what stands under a heading of the second level.
+func section(page, title string) string {
+	_, text, _ := strings.Cut(page, "\n## "+title+"\n")
+	text, _, _ = strings.Cut(text, "\n## ")
+	return text
+}
+
+// Each bug that still shows stands under its state, in the README or on the page of known issues, and not in both.
 func TestOpenBugsAreMarkedAndListed(t *testing.T) {
 	marked := captured(t, `knownbug\.(?:Always|Sometimes)\(t, "([^"]+)"`)
-	_, issues, _ := strings.Cut(readFile(t, root+"/README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
-	open, limits, _ := strings.Cut(issues, "\n### Shown to have no fix\n")
-	pages := map[string]string{"open": open, "limit": limits}
+	open, limits, _ := strings.Cut(section(readFile(t, root+"/README.md"), "Known issues"), "\n### Shown to have no fix\n")
+	page := readFile(t, root+"/docs/known-issues.md")
+	front := map[string]string{"open": open, "limit": limits}
+	others := map[string]string{"open": section(page, "Open bugs") + section(page, "Seen, with no test yet"), "limit": section(page, "Shown to have no fix")}
 	for _, b := range readBugs(t) {
 		if hasMark := slices.Contains(marked, b.name); hasMark != (b.state == "open" || b.state == "limit") {
 			t.Errorf("the state of the bug %s is %q; a test is expected to fail for it: %v", b.name, b.state, hasMark)
 		}
-		for state, page := range pages {
-			if listed := strings.Contains(page, "journal/bugs/"+b.name+".md"); listed != (b.state == state) {
-				t.Errorf("the state of the bug %s is %q; the manual lists it as %q: %v", b.name, b.state, state, listed)
+		file := "journal/bugs/" + b.name + ".md"
+		for state := range front {
+			inFront, inOthers := strings.Contains(front[state], file), strings.Contains(others[state], file)
+			switch listed := inFront || inOthers; {
+			case listed != (b.state == state):
+				t.Errorf("the state of the bug %s is %q; the README or docs/known-issues.md lists it as %q: %v", b.name, b.state, state, listed)
+			case inOthers && slices.Contains(graveKinds, b.kind):
+				t.Errorf("the bug %s is of the kind %q, so it belongs in the README and not in docs/known-issues.md", b.name, b.kind)
+			case inFront && inOthers:
+				t.Errorf("the bug %s stands both in the README and in docs/known-issues.md", b.name)
 			}
 		}
 		marked = slices.DeleteFunc(marked, func(name string) bool { return name == b.name })

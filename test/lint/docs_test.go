@@ -48,6 +48,29 @@ func TestLinksResolve(t *testing.T) {
 	}
 }
 
+func TestManualNamesTestsThatExist(t *testing.T) {
+	tests, named := captured(t, `(?m)^func (Test\w+)`), regexp.MustCompile("`(Test\\w+)`")
+	for page, text := range files(t, ".md") {
+		if !strings.HasPrefix(page, "docs/") {
+			continue
+		}
+		for _, found := range named.FindAllSubmatch(text, -1) {
+			if !slices.Contains(tests, string(found[1])) {
+				t.Errorf("%s names %s, which is gone", page, found[1])
+			}
+		}
+	}
+}
+
+func TestReadmeListsEveryPage(t *testing.T) {
+	pages := files(t, ".md")
+	for page := range pages {
+		if strings.HasPrefix(page, "docs/") && !strings.Contains(section(string(pages["README.md"]), "Documents"), "("+page+")") {
+			t.Errorf("the README's table of documents does not list %s", page)
+		}
+	}
+}
+
 func TestJournalListsEveryEntry(t *testing.T) {
 	pages := files(t, ".md")
 	for page := range pages {

@@ -17,7 +17,7 @@ func TestNoFormatIsGuessedFromALength(t *testing.T) {
 			continue
 		}
 		for _, at := range lengthTests(t, path, text) {
-			t.Errorf("%s asks how much is left to decode, other than in the head of a loop; ask Codec.Since, as docs/formats.md says", at)
+			t.Errorf("%s asks how much is left to decode, other than in the head of a loop; ask Codec.Since, as docs/internals/formats.md says", at)
 		}
 	}
 }

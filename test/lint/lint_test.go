@@ -19,7 +19,7 @@ import (
 
 const root = "../.."
 
-// layers lists the folders of internal/ from the top down, as docs/style.md does. A package may
+// layers lists the folders of internal/ from the top down, as docs/internals/style.md does. A package may
 // import from its own folder and from those below. So the database cannot import its harness.
 var layers = []string{"harness", "server", "sql", "txn", "control", "adjudicator", "storage", "transport", "base"}
 
@@ -95,7 +95,7 @@ func TestImportsPointDown(t *testing.T) {
 			continue
 		}
 		if layerOf(inner) < 0 {
-			t.Errorf("%s is in no layer; add its folder to layers, and to docs/style.md", path)
+			t.Errorf("%s is in no layer; add its folder to layers, and to docs/internals/style.md", path)
 			continue
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), path, text, parser.ImportsOnly)

@@ -44,7 +44,7 @@ func TestGoldenMessages(t *testing.T) {
 			}
 			data, _ := hex.DecodeString(encoded)
 			if decoded := newMessage(kind); decoded != nil && (format.Decode(data, decoded) != nil || !bytes.Equal(format.Append(nil, decoded), data)) {
-				t.Errorf("%T (%s) has another layout than in test/lint/%s. If that format has been released, see docs/formats.md. "+
+				t.Errorf("%T (%s) has another layout than in test/lint/%s. If that format has been released, see docs/internals/formats.md. "+
 					"Otherwise remove its line, and run: GOLDEN=add go test ./test/lint -run Golden", message, name, path)
 			}
 			fmt.Fprintf(&lines, "%s: %s\n", name, encoded)

@@ -12,6 +12,9 @@ func init() {
 		{name: "rerun-trusts-an-absent-entry", edits: []edit{
 			{"sql/exec/build.go", "return filled && ", "return filled && false && "},
 		}},
+		{name: "hopeful-batch-is-checked-only-since-its-snapshot", edits: []edit{
+			{"txn/survey.go", "v.absent, v.s.stagedSince = tables, emptyAt", "v.absent = tables"},
+		}},
 		{name: "move-misses-a-later-write", edits: []edit{
 			{"storage/store/overwrites.go", "return written", "return written && false"},
 		}},

@@ -9,7 +9,7 @@ func init() {
 			{"server/pgwire/pattern.go", "!bytes.HasPrefix(whole[headerLen:], want.names)", "len(want.names) == 0"},
 		}, inAForcedLab},
 		{"loop-serves-a-request-twice", []edit{
-			{"server/pgwire/loop.go", "c.taken += c.loan.requestBytes", "if time.Now().UnixMicro()%64 != 0 { c.taken += c.loan.requestBytes }"},
+			{"server/pgwire/visit.go", "c.taken += c.loan.requestBytes", "if time.Now().UnixMicro()%64 != 0 { c.taken += c.loan.requestBytes }"},
 		}, inAForcedLab},
 
 		{name: "batch-answers-the-wrong-client", edits: []edit{
@@ -39,6 +39,13 @@ func init() {
 		}},
 		{name: "any-change-of-a-row-commutes", edits: []edit{
 			{"adjudicator/commutative.go", "case item.commutative && row.Value != nil:", "case len(x.deltas) > 0 && row.Value != nil:"},
+		}},
+
+		{name: "get-misses-the-gathered-writes", edits: []edit{
+			{"storage/store/memtable.go", "(recent.Row, bool) {\n\tm.settle()", "(recent.Row, bool) {"},
+		}},
+		{name: "scan-misses-the-gathered-writes", edits: []edit{
+			{"storage/store/memtable.go", "[]recent.Row {\n\tm.settle()", "[]recent.Row {"},
 		}},
 
 		{name: "heir-skips-the-entries-that-it-is-given", edits: []edit{

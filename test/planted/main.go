@@ -28,7 +28,7 @@ var (
 	logPath = flag.String("log", os.DevNull, "a file to which each verdict is added; a bug that it has as caught or escaped is not tried again")
 	only    = flag.String("only", "", "run one kind of check: tests, simulator or lab")
 	// This shows whether real processes catch a bug too, and is off since it is slow. Give it after a change to the
-	// check. It has no journal entry; docs/testing.md has the results.
+	// check. It has no journal entry; journal/runs/simulator.md has the results.
 	lab = flag.Bool("lab", false, "also run `tidewater check`, which takes about a minute a bug")
 )
 

@@ -9,6 +9,12 @@ var (
 
 // ownTests has the test that is tried first for a bug. It is needed where no usual check would run that test.
 var ownTests = map[string]test{
+	"hopeful-batch-is-checked-only-since-its-snapshot": {"internal/harness/sim", "TestWorkersFindADuplicateBetweenTheirShares"},
+
+	"thread-adds-to-a-row-that-it-has-looked-at": {"internal/txn", "TestCallHasADeltaOnlyForARowThatItHasNotLookedAt"},
+	"thread-catches-up-over-what-it-has-read":    {"internal/adjudicator/order", "TestEachCommitDoesWhatItWouldAlone"},
+	"early-claim-ignores-the-last-holder":        {"internal/harness/sim", "TestValueOfASequenceComesWithTheLastLock"},
+	"next-statement-moves-past-a-written-row":    {"internal/harness/sim", "TestForeignKeyHoldsWhileTheSnapshotMoves"},
 	"stream-goes-by-the-newest-names":            trueCopy,
 	"stream-has-no-steps-of-a-swap":              {sqlPackage, "TestSwapOfFormat10IsSentByItsSteps"},
 	"stream-has-only-net-changes":                everyChange,

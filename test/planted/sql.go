@@ -5,6 +5,10 @@ func init() {
 	bugs = append(bugs, []bug{
 		{name: "amended-numeric-loses-an-addend", edits: []edit{
 			{"sql/types/commutative.go", "exact.Add(&sum, &sum, terms[2])", "exact.Add(&sum, &sum, terms[0])"},
+			{"sql/types/commutative.go", "sum.digits += made.digits - a.digits", "sum.digits = made.digits"},
+		}},
+		{name: "delta-ignores-its-bounds", edits: []edit{
+			{"sql/types/commutative.go", "if len(bounds) > 0 &&", "if len(bounds) < 0 &&"},
 		}},
 		{name: "amended-update-returns-the-old-value", edits: []edit{
 			{"sql/plan/commutative.go", "returned.has(w.New+i) && change != types.Replaced", "returned.has(w.New+i) && change == types.Kept"},

@@ -75,6 +75,7 @@ func (c *checker) checkTrials(of map[string][]*Op, got receipts) {
 	c.checkIdleNames(of["name"], got)
 	c.checkTickets(of["setval"])
 	c.checkPlodding(of["plod"], got)
+	c.checkTallies(of["tally"], got)
 	c.checkBerths(of["berth"])
 	for table := range mirrors {
 		c.checkMirror(filter(of["mirror"], func(o *Op) bool { return o.Trial.Table == table }))

@@ -56,6 +56,9 @@ func goodTrials() *story {
 
 	s.trial("plodder", "plod/interactive ok", "slow", 0, 2000, 1).Attempt = slowTries
 	s.trial("dasher", "plod/simple ok", "quick", 100000, 100100, 2)
+	s.trial("", "tally/interactive ok", "add", 0, 100, 1)
+	s.trial("loader", "tally/interactive ok", "load", 0, 200, 2)
+	s.trial("", "tally/interactive fail 40001", "load", 0, 200, 2)
 	s.trial("berthed", "berth/simple ok", "read", 200, 300, 1).Trial.Rival = s.trial("giver", "berth/simple ok", "give", 0, 100).ID
 	published := s.trial("published", "mirror/simple ok", "write", 0, 100)
 	published.CommitTS, published.Trial.Texts = 50, []string{"[[1 2 4]]"}
@@ -141,6 +144,19 @@ func TestTrialChecksFire(t *testing.T) {
 		spoilers["untimely-"+way] = func(s *story) { s.op[way].Saw[2] = 0 }
 	}
 	for kind, spoil := range spoilers {
+		s := goodTrials()
+		spoil(s)
+		if found := judgeTrials(s); len(found) != 1 || found[kind] == nil {
+			t.Errorf("want only %s, got %v", kind, found)
+		}
+	}
+}
+
+func TestTalliesAreJudged(t *testing.T) {
+	for kind, spoil := range map[string]func(*story){
+		"lost-update":    func(s *story) { s.op["loader"].Saw[0] = 1 },
+		"needless-40001": func(s *story) { s.trial("", "tally/interactive fail 40001", "add", 0, 100) },
+	} {
 		s := goodTrials()
 		spoil(s)
 		if found := judgeTrials(s); len(found) != 1 || found[kind] == nil {

@@ -212,7 +212,7 @@ type Fault struct {
 	Admitted bool     `json:",omitempty"` // the contract allows that the spared sites wait for the third
 	Awaited  string   `json:",omitempty"` // if Admitted: that site
 	Said     string   `json:",omitempty"` // if Admitted: the problems that status gave, just before Release
-	Limit    tick     `json:",omitempty"` // the longest pause that docs/promises.md allows at the spared sites
+	Limit    tick     `json:",omitempty"` // the longest pause that docs/guarantees.md allows at the spared sites
 	Lead     string   `json:",omitempty"` // in the set back: who adjudicated before
 	Back     string   `json:",omitempty"` // and who did after
 	Tenure   *Tenure  `json:",omitempty"` // in the set roles

@@ -17,7 +17,7 @@ import (
 // trialLoads mostly stage one meeting of two transactions at a time, so that the record says what had to come of it.
 // Their transactions are deeds.
 var trialLoads = []string{"skew", "wait", "cancel", "tablelock", "rule", "version", "report", "name", "setval", "guard", "deadlock", "quiet", "rename",
-	"plod", "berth", "mirror"}
+	"plod", "berth", "mirror", "tally"}
 
 const (
 	trialKey     = -2600 // of their receipts
@@ -35,7 +35,7 @@ type Trial struct {
 	Apart bool     `json:",omitempty"` // its rival wrote nothing that it used
 	Due   tick     `json:",omitempty"` // when a timeout or a cancel request should have stopped it
 
-	Table  int    `json:",omitempty"` // its place in mirrors
+	Table  int    `json:",omitempty"` // its place in mirrors, or its row of tallies
 	Misfit string `json:",omitempty"` // a change that its subscriber could not take
 }
 

@@ -27,7 +27,7 @@ var heapLimit atomic.Int64
 // An operator sets another through GOMEMLIMIT.
 //
 // That is unset by default, since the limit then follows from the machine's memory. Set it if the node shares its machine, or is
-// to use more than defaultHeapLimit. No gain was measured. journal/statement-memory.md has the design, and docs/sql.md the limits.
+// to use more than defaultHeapLimit. No gain was measured. journal/statement-memory.md has the design, and docs/use/limits.md the limits.
 func LimitHeap() {
 	collectAt := debug.SetMemoryLimit(-1)
 	if collectAt == math.MaxInt64 {

@@ -35,6 +35,8 @@ const (
 	Truncation
 	// EndOfDefinition comes when a table that the transaction has written gets another definition.
 	EndOfDefinition
+	// Emission has a Message. Only a journal has such events.
+	Emission
 )
 
 const eventTable Table = 0

@@ -25,6 +25,8 @@ const (
 	Ordered RedefinitionKind = 'o'
 	// Journaled says that the commit has a journal. It is of no table: see JournalID.
 	Journaled RedefinitionKind = 'j'
+	// Emitted stands for a Message, which is in the journal. It too is of no table.
+	Emitted RedefinitionKind = 'm'
 	// FoundEmpty says that the commit began with a TRUNCATE of the table, which had no row and so kept its id.
 	FoundEmpty RedefinitionKind = 'e'
 )

@@ -11,7 +11,7 @@ import "testing"
 func Always(t testing.TB, name string, evidence error) {
 	t.Helper()
 	if evidence == nil {
-		t.Fatalf("the open bug %s no longer shows: make this a plain test, and update journal/bugs/%[1]s.md and the README", name)
+		t.Fatalf("the open bug %s no longer shows: make this a plain test, and update journal/bugs/%[1]s.md and the known issues", name)
 	}
 	t.Logf("expected failure, for the open bug %s: %v", name, evidence)
 }

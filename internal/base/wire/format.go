@@ -3,7 +3,7 @@ package wire
 // Format numbers the layouts and meanings of all that nodes store or send to each other.
 //
 // A stored record names its format, and its Fields method asks Codec.Since for whatever came later. Nothing goes by a
-// record's length. docs/formats.md has the rules.
+// record's length. docs/internals/formats.md has the rules.
 type Format uint8
 
 // The formats that this release reads from a disk.

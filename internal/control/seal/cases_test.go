@@ -169,6 +169,7 @@ var notAboutTheVerdict = map[string]string{
 	"twin-epochs-are-not-told-apart":                   "it is about a disk that comes back after the cut",
 	"planned-move-outruns-requests-sent-ahead":         "it is about requests in flight",
 	"removal-loses-history":                            "it is about who holds a log after its seal",
+	"segments-mark-outruns-the-redo-file":              "it is about what a voter keeps through a power loss, before it reports",
 	"spread-stalls-on-slow-disks":                      "it is about how soon voters sync",
 	"site-lost-node-by-node-loses-its-vote":            "it is about the choice of voters",
 	"returning-disk-adopts-a-cut-below-its-checkpoint": "it is about a disk that comes back after the cut",

@@ -72,7 +72,7 @@ func (o Obstacle) Explain(epoch cluster.EpochNumber) string {
 	case DamagedLog:
 		return fmt.Sprintf(waits+"the log of %s is damaged or cut short, and may have had commits that no other disk within reach has. "+
 			"If that lasts, bring back any node that is out of reach, put back the own disks of any that were emptied or replaced, "+
-			`or see "A bad disk" in docs/runbook.md.`, o.Witness)
+			`or see "A bad disk" in docs/operate/recovery.md.`, o.Witness)
 	case BeforeCheckpoint:
 		return fmt.Sprintf(waits+"no disk within reach has the logs of epoch %d as far as they are known to have gone. "+bringBack+orAbandon, epoch)
 	case KnownDurable:

@@ -108,7 +108,9 @@ func (r *run) skewThroughPortal(c, partner *client, round int64) {
 	if c.rng.IntN(2) == 0 {
 		c.pg.Frontend().SendClose(&pgproto3.Close{ObjectType: 'P', Name: "parts"}) // It goes out with the next statement.
 	}
-	if c.say(fmt.Sprintf("INSERT INTO checked_duties VALUES (%d, 0, false); COMMIT", round)) && len(left) > 0 && slices.Equal(seen, []int64{1}) {
+	if !c.say(fmt.Sprintf("INSERT INTO checked_duties VALUES (%d, 0, false); COMMIT", round)) {
+		c.close() // The next round would count as its retry, and in the end reserve the table against its own partner.
+	} else if len(left) > 0 && slices.Equal(seen, []int64{1}) {
 		c.wrong(history.Serializability, "two transactions of round %d committed, though each had read what the other then changed, one through a portal", round)
 	}
 }

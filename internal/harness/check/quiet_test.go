@@ -1,7 +1,7 @@
 //go:build quiet
 
 // The tag quiet adds the test of how long pauses are, and is off since busy cores would fail it. Give it on 8 idle cores or more,
-// as .ci/run does. It has no journal entry of its own: journal/hedging.md has the limits, and docs/testing.md the test.
+// as .ci/run does. It has no journal entry of its own: journal/hedging.md has the limits.
 
 package check
 

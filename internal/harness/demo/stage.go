@@ -80,7 +80,7 @@ func onStage(ctx context.Context, o Options, out *os.File, play func(*stage) err
 	}
 	fmt.Fprintln(out, "loading the tables")
 	err = workload.Init(ctx, workload.InitOptions{
-		Targets: s.traffic.Targets, Workload: o.Plan.Workload, Guarded: o.Plan.Guarded, Aged: o.Plan.Aged(), Cards: o.Cards, Loads: o.Plan.Loads,
+		Targets: s.traffic.Targets, Workload: o.Plan.Workload, Guarded: o.Plan.Guarded, UUIDs: o.Plan.UUIDs, Aged: o.Plan.Aged(), Cards: o.Cards, Loads: o.Plan.Loads,
 		Progress: workload.ProgressBar(out, isTerminal(out)),
 	})
 	if err != nil {

@@ -1,7 +1,7 @@
 // Package drill makes troubles on a lab while Ferrolink runs there, and judges what its clients feel.
 //
 // Run follows the schedule of a rough run. Table runs trials back to back, each of one of the cases in cases.go,
-// and holds each part of a trial to the limits of its row in docs/failures.md.
+// and holds each part of a trial to the limits of its row in docs/operate/failures.md.
 package drill
 
 import (

@@ -30,6 +30,8 @@ type Options struct {
 	Secure bool
 	// Shortcuts says which of the commit path's the nodes take.
 	Shortcuts shortcut.Modes
+	// FewSpotChecks has the nodes run no more commits again than they would in production. It is for measuring their cost.
+	FewSpotChecks bool
 	// Cluster holds the settings of the cluster file. The lab fills in its name and its nodes.
 	Cluster config.Cluster
 
@@ -61,7 +63,7 @@ func (o Options) validate() error {
 
 // create writes a lab's files. It writes lab.json last, so a folder holds a whole lab or none.
 func create(dir string, o Options) error {
-	l := &Lab{dir: dir, Seed: o.Seed, RTT: [3]float64(o.RTT), Cores: o.Cores, Shortcuts: o.Shortcuts}
+	l := &Lab{dir: dir, Seed: o.Seed, RTT: [3]float64(o.RTT), Cores: o.Cores, Shortcuts: o.Shortcuts, FewSpotChecks: o.FewSpotChecks}
 	if l.Seed == 0 {
 		l.Seed = 1 + rand.Uint64N(1e9)
 	}

@@ -46,6 +46,8 @@ type Lab struct {
 	Cores int `json:"cores"`
 	// Shortcuts says which of the commit path's the nodes take.
 	Shortcuts shortcut.Modes `json:"shortcuts,omitzero"`
+	// FewSpotChecks is as in Options.
+	FewSpotChecks bool `json:"few_spot_checks,omitzero"`
 	// A secure lab has the Password of the user tidewater, and the file of the Authority to trust.
 	Password  string `json:"password,omitempty"`
 	Authority string `json:"authority,omitempty"`

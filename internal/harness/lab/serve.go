@@ -15,7 +15,7 @@ import (
 	"tidewater/internal/server/node"
 )
 
-// spotCheckAllUpTo is in commits a second at one node. It covers the usual load of `tidewater check`, and no benchmark's.
+// spotCheckAllUpTo is in commits a second at one node. It covers the usual load of `tidewater check`.
 const spotCheckAllUpTo = 200
 
 // NodeOptions returns what the process of one of the lab's nodes runs with. It differs from a
@@ -59,6 +59,10 @@ func (l *Lab) NodeOptions(name string, logger *slog.Logger) (node.Options, error
 			return node.Options{}, err
 		}
 	}
+	allUpTo := spotCheckAllUpTo
+	if l.FewSpotChecks {
+		allUpTo = 0
+	}
 	return node.Options{
 		Security: security,
 		Cluster:  cluster,
@@ -67,7 +71,7 @@ func (l *Lab) NodeOptions(name string, logger *slog.Logger) (node.Options, error
 		Machine:  node.Machine{Clock: l.board.Clock(self), FS: disk, Dial: dial, Path: path},
 		Logger:   logger,
 
-		Shortcuts: l.Shortcuts, SpotCheckAllUpTo: spotCheckAllUpTo,
+		Shortcuts: l.Shortcuts, SpotCheckAllUpTo: allUpTo,
 	}, nil
 }
 

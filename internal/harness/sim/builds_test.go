@@ -165,3 +165,34 @@ func TestFeedFetchesNoPiecesOfABuild(t *testing.T) {
 		asked = -1
 	}, withSQL)
 }
+
+// Each row that is inserted during the build has its mark before a batch comes to it.
+func TestRowsThatWritersHaveMarkedCostNoBatch(t *testing.T) {
+	t.Parallel()
+	commitsOfABuild := func(marked bool) (commits uint64) {
+		script(t, func(s *stage) {
+			east, central, _ := s.withWorkers()
+			east.run("INSERT INTO stops SELECT i, 1, i, 0, 'x' FROM generate_series(301, 2000) i")
+			const insert = "INSERT INTO stops SELECT i, 1, i, 0, 'x' FROM generate_series(2001, 2100) i"
+			if !marked {
+				central.run(insert)
+			}
+			s.runFor(time.Second)
+			counter, before := &s.east.process.cores.Gateway.Counters.Commits, s.east.process.cores.Gateway.Counters.Commits.Load()
+			began := s.now
+			east.send("CREATE UNIQUE INDEX ON stops (code)")
+			if marked {
+				s.within(time.Second, "the build is announced", func() bool { return counter.Load() > before })
+				central.run(insert)
+			}
+			east.gets("")
+			commits = counter.Load() - before
+			t.Log(marked, commits, s.now-began)
+			s.expect(east.run(entriesOfCodesAreRight) == "t", "the index has each row's entry, and no other")
+		}, withSQL)
+		return commits
+	}
+	if alone, beside := commitsOfABuild(false), commitsOfABuild(true); beside > 2*alone {
+		t.Errorf("the build takes %d commits beside an insertion, and %d alone", beside, alone)
+	}
+}

@@ -96,6 +96,7 @@ func (j *judge) checkErrors() {
 			j.fail("errors", "%v committed at %s all the same", op, stamp(j.commits[op].Timestamp))
 		case code == pgerr.CannotServe || code == pgerr.Overloaded:
 		case code == pgerr.SerializationFailure && op.interactive && op.outcome == nil:
+		case code == deadlockDetected && op.Isolation == txn.ReadCommitted:
 		case code == pgerr.LockNotAvailable && (op.mayWaitInLine() || op.hasWaitedOut()), op.err == errTaken:
 		case code == pgerr.LimitExceeded && op.interactive && op.Attempts >= 5 && op.ended-op.began > time.Second: // A slow reader is told to stop trying.
 		case code == pgerr.QueryCanceled && op.timeout > 0:

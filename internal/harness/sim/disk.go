@@ -277,10 +277,11 @@ func (f *file) SyncData() error {
 	f.disk.onSync(f.data[f.synced:])
 	var pages []byte
 	for _, old := range f.overwritten {
+		rest := f.data[min(int(old.Offset), len(f.data)):] // A fault may have torn the end off since.
 		if f.name == redoPath {
-			pages = append(pages, f.data[old.Offset:][:len(old.Data)]...)
+			pages = append(pages, rest[:min(len(old.Data), len(rest))]...)
 		} else if old.Offset > 0 && path.Ext(f.name) == ".log" {
-			f.disk.onSync(f.data[old.Offset:])
+			f.disk.onSync(rest)
 		}
 	}
 	f.disk.onSync(commitlog.RedoneRecords(pages))

@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/txn"
 )
 
-// A lock excludes: each sentence of that rule in docs/interface.md.
+// A lock excludes: each sentence of that rule in docs/guarantees.md.
 
 const lockSeat = "SELECT n FROM seats WHERE id = %d FOR %s"
 

@@ -252,6 +252,25 @@ func TestStandbyWithFewRowsGetsItsPlaceBack(t *testing.T) {
 	}
 }
 
+// Its starvation ends just as it finds itself slow, which its successor then never does. Each leads the council while it is the standby.
+func TestStandbyAndItsSuccessorDoNotTradePlaces(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []time.Duration{20 * ms, 50 * ms, 80 * ms} {
+		script(t, func(s *stage) {
+			s.runFor(6*time.Second + phase)
+			revision, heir := s.record.epoch().Revision, s.machine(s.record.epoch().Standby.Node)
+			heal := s.starve(heir)
+			s.within(5*time.Second, "it has been starved for a second", func() bool { return heir.process.board.View.Load().Self().Status.Starvation == 10 })
+			s.runFor(1200 * ms)
+			heal()
+			s.runFor(3 * time.Second)
+			revisions := s.record.epoch().Revision - revision
+			s.expect(revisions == 1, "it loses its place once, but there were %d revisions", revisions)
+			s.within(10*time.Second, "it is the standby again", func() bool { return s.record.epoch().Standby.Node == heir.id })
+		}, threeNodes, heavyLoad, coarse)
+	}
+}
+
 // No scan is answered, which stands for a table that takes minutes to fill.
 func TestSecondLossOfTheAdjudicatorFindsAWarmSuccessor(t *testing.T) {
 	t.Parallel()

@@ -274,9 +274,7 @@ func (c *connection) say(statements ...statement) result {
 	for _, st := range statements {
 		d.changesSchema = d.changesSchema || schemaChange.MatchString(st.text)
 		d.refreshes = d.refreshes || strings.Contains(st.text, "REFRESH MATERIALIZED")
-		if repeatable.MatchString(st.text) {
-			op.Isolation = txn.RepeatableRead
-		}
+		op.Isolation = levelOf(st, op.Isolation)
 	}
 	op.asked = c.now
 	d.exchanges = append(d.exchanges, exchange{protocol: c.protocol, statements: statements, asked: c.now, epoch: c.record.epoch().Number})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/txn"
 )
 
 // drawn begins the name of a column, of a table or a result, whose values the model cannot repeat. They have rules of their own.
@@ -74,9 +75,11 @@ func (s *sqlJudge) checkDrawn() {
 var locking = regexp.MustCompile(`FOR (UPDATE|NO KEY UPDATE|SHARE|KEY SHARE)|\b(tap|top_up|transfer)\(`)
 
 // drawnAfter returns a timestamp of whose commits a transaction surely knew when it drew its values, or 0.
-func (s *sqlJudge) drawnAfter(op *operation, c *accepted, series string) (after clock.Timestamp) {
+func (s *sqlJudge) drawnAfter(op *operation, c *accepted, series string) clock.Timestamp {
 	switch {
-	case op.Replays || op.interactive && op.sql.locksLate():
+	case op.Isolation == txn.ReadCommitted && op.sql.locksLate() && series != clockSeries: // These lock all their rows before they draw.
+		return s.lastWriterOfRows(c)
+	case op.Replays || op.interactive && op.sql.locksLate(), op.Isolation == txn.ReadCommitted:
 		return 0
 	case op.interactive || series != clockSeries:
 		return c.Start
@@ -84,6 +87,11 @@ func (s *sqlJudge) drawnAfter(op *operation, c *accepted, series string) (after 
 		return 0
 	}
 	// An attempt that meets no conflict keeps its gateway's reading of the clock, which came after the rows that it read.
+	return s.lastWriterOfRows(c)
+}
+
+// lastWriterOfRows returns the timestamp of the newest row that a commit has replaced.
+func (s *sqlJudge) lastWriterOfRows(c *accepted) (after clock.Timestamp) {
 	for _, w := range c.Writes {
 		if isRow(w) {
 			after = max(after, s.get(w.Key, c.Start).at)

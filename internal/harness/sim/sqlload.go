@@ -24,6 +24,8 @@ type application struct {
 	glance func(*connection) statement
 	// turns each lock a row in an open transaction, and go on by what they have read.
 	turns []func(*connection)
+	// byStatements are the like at READ COMMITTED.
+	byStatements []func(*connection)
 	// changes each draw a schema change.
 	changes []func(*connection) string
 	// audit returns a row for each rule that is broken. It looks nothing up row by row in a table that grows, since each
@@ -76,6 +78,12 @@ var ferrolink = &application{
 		func(c *connection) statement {
 			return sql("UPDATE fares SET price = price + 1 WHERE id = $1"+oneOf(c.rand, "", " RETURNING price"), c.rand.IntN(2))
 		},
+		func(c *connection) statement { // These stay near their limits.
+			return sql("UPDATE fares SET price = "+oneOf(c.rand, "price + 60 WHERE price + 60 <= 300", "price - 60 WHERE price > 180")+" AND id = $1", c.rand.IntN(2))
+		},
+		func(c *connection) statement { // It looks at what it adds to.
+			return sql("UPDATE fares SET price = price + (SELECT price % 3 + 1 FROM fares WHERE id = $1) WHERE id = $1", c.rand.IntN(2))
+		},
 		func(c *connection) statement { // At most one card is blocked, which invites write skew.
 			return sql("UPDATE cards SET blocked = NOT EXISTS (SELECT FROM cards WHERE blocked) WHERE id = $1 RETURNING blocked", c.row())
 		},
@@ -98,6 +106,7 @@ var ferrolink = &application{
 			c.step(sql("UPDATE cards SET inspections = $1 WHERE id = $2", seen+1, card))
 		},
 	},
+	byStatements: []func(*connection){topUpByStatements, topUpByStatements, inspectByStatements},
 	changes: []func(*connection) string{
 		replicaIdentityOf("cards", "accounts"),
 		func(c *connection) string {
@@ -203,6 +212,7 @@ var ledger = &application{
 			c.step(sql("INSERT INTO postings (payment, wallet, amount) VALUES ($1, $2, -$4::numeric), ($1, $3, $4) RETURNING drawn_id, balance_after", id, payer, payee, amount))
 		},
 	},
+	byStatements: []func(*connection){payByStatements},
 	changes: []func(*connection) string{
 		func(c *connection) string {
 			return fmt.Sprintf("CREATE OR REPLACE FUNCTION surcharge() RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RETURN 0.%02d; END $$", c.rand.IntN(100))
@@ -250,6 +260,8 @@ type sqlShape struct {
 	rerunsAtGateways bool
 	// spotChecks has the gateways run all their commits again.
 	spotChecks bool
+	// mostlyByStatements has READ COMMITTED take the place of REPEATABLE READ wherever it can.
+	mostlyByStatements bool
 	// steady is the share of transactions that are one statement and nothing else, as most of an application's are.
 	steady float64
 }
@@ -372,15 +384,18 @@ func (c *connection) transact(app *application) {
 		c.aside(fmt.Sprint("SET statement_timeout = ", r.timeout.Milliseconds()))
 		defer c.aside("RESET statement_timeout")
 	}
-	begin := sql("BEGIN")
+	begin, byStatements := sql("BEGIN"), false
 	if c.chance(c.repeatable) {
 		begin = sql("BEGIN ISOLATION LEVEL REPEATABLE READ")
+		byStatements = r.interactive && app.byStatements != nil && (c.mostlyByStatements || c.chance(0.5))
 	}
 	for !c.resting {
 		if c.next = r; r.Name != "" {
 			c.name(r.Name)
 		}
 		switch {
+		case byStatements:
+			c.converseByStatements(app)
 		case r.interactive:
 			c.converse(app, begin, statements)
 		case c.chance(0.3):

@@ -112,7 +112,7 @@ func (s *sqlJudge) trials() (trials []trial) {
 }
 
 func placeOf(op *operation, c *accepted) clock.Timestamp {
-	if op.Isolation == txn.RepeatableRead {
+	if op.Isolation != txn.Serializable {
 		return c.Start
 	}
 	return c.Timestamp - 1

@@ -84,6 +84,7 @@ var purses = &application{
 			c.step(sql("INSERT INTO receipts (payer, amount) VALUES ($1, $2) RETURNING drawn_id", payer, balance))
 		},
 	},
+	byStatements: []func(*connection){spendByStatements},
 	changes: []func(*connection) string{
 		replicaIdentityOf("purses0", "purses1", "purses2"),
 		func(*connection) string {

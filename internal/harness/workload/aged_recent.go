@@ -52,6 +52,11 @@ func (a *siteAudit) checkListings(first, end int64, entries []entry) {
 		}
 	}
 	for card := first; card < end; card++ {
+		if a.data.PastEntries > 0 && a.listings[card] != nil {
+			for _, e := range a.data.past().entriesOf(card) {
+				requests[card] = append(requests[card], e.Request)
+			}
+		}
 		slices.Sort(requests[card])
 		for _, l := range a.listings[card] {
 			if !a.explains(requests[card], l) {
@@ -61,17 +66,18 @@ func (a *siteAudit) checkListings(first, end int64, entries []entry) {
 	}
 }
 
-// explains reports whether a listing has the last of a card's requests, which are in order. It may lack only those that were under way or shed.
+// explains reports whether a listing has the last of a card's requests, which are in order. It may lack only those that were under way or shed,
+// and those of a Past never are.
 func (a *siteAudit) explains(requests []int64, l timedListing) bool {
 	shown := l.Requests
 	for _, id := range slices.Backward(requests) {
 		ran, timed := a.ran[a.timeless(id)]
 		switch {
-		case len(shown) == 0 && (len(l.Requests) == recentEntries || id < l.Floor):
-			return len(l.Requests) <= recentEntries
+		case len(shown) == 0 && len(l.Requests) >= recentEntries:
+			return len(l.Requests) == recentEntries
 		case len(shown) > 0 && shown[0] == id && (!timed || ran.start <= l.end+a.slack):
 			shown = shown[1:]
-		case id >= l.Floor && (!timed || ran.end+a.slack < l.start):
+		case id < 0, id >= l.Floor && (!timed || ran.end+a.slack < l.start):
 			return false
 		}
 	}

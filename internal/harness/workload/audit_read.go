@@ -135,8 +135,15 @@ func (a *siteAudit) readSpan(ctx context.Context, s *session, span int) error {
 		return err
 	}
 	var entries []entry
+	where := a.spans.where("card_id", span)
+	if a.data.PastEntries > 0 {
+		if err := a.readPast(ctx, s, span); err != nil {
+			return err
+		}
+		where += " AND request_id >= 0"
+	}
 	for _, table := range append([]string{"entries"}, a.detached...) {
-		more, err := collect(ctx, s, "SELECT "+entryColumns+" FROM "+table+" WHERE "+a.spans.where("card_id", span), entryOfRow)
+		more, err := collect(ctx, s, "SELECT "+entryColumns+" FROM "+table+" WHERE "+where, entryOfRow)
 		if err != nil {
 			return err
 		}
@@ -156,5 +163,10 @@ func (a *siteAudit) readSpan(ctx context.Context, s *session, span int) error {
 const entryColumns = "card_id, request_id, kind, amount, counterparty, balance_after"
 
 func entryOfRow(row [][]byte) entry {
-	return entry{integer(row[0]), integer(row[1]), opOfKind(row[2]), integer(row[3]), integer(row[4]), integer(row[5])}
+	request, valid := requestOf(row[1])
+	kind := opOfKind(row[2])
+	if !valid {
+		kind = opCount
+	}
+	return entry{integer(row[0]), request, kind, integer(row[3]), integer(row[4]), integer(row[5])}
 }

@@ -62,7 +62,9 @@ type conn struct {
 
 	bind   pgproto3.Bind
 	params [4][]byte
-	space  [4][8]byte
+	space  [4][uuidBytes]byte
+	// uuids is as in its greeting.
+	uuids bool
 }
 
 // A codec is pgx's, on a socket that can be exchanged between messages.
@@ -86,7 +88,7 @@ var (
 func dial(ctx context.Context, n *node, g *greeting) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	c, config := &conn{node: n}, *n.config
+	c, config := &conn{node: n, uuids: g.uuids}, *n.config
 	if g.driver == byLoop {
 		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 			socket, err := n.config.DialFunc(ctx, network, address)
@@ -142,9 +144,13 @@ func (c *conn) greet(ctx context.Context, pg *pgconn.PgConn, g *greeting) (err e
 func (c *conn) bindCall(o op, args ...int64) *pgproto3.Bind {
 	for i, arg := range args {
 		binary.BigEndian.PutUint64(c.space[i][:], uint64(arg))
-		c.params[i] = c.space[i][:]
-		if statements[o].ParameterOIDs[i] == int4OID {
-			c.params[i] = c.space[i][4:]
+		switch {
+		case c.uuids && i == o.requestParameter():
+			c.params[i] = appendUUID(c.space[i][:0], arg)
+		case statements[o].ParameterOIDs[i] == int4OID:
+			c.params[i] = c.space[i][4:8]
+		default:
+			c.params[i] = c.space[i][:8]
 		}
 	}
 	c.bind.PreparedStatement, c.bind.Parameters = statements[o].Name, c.params[:len(args)]

@@ -30,8 +30,12 @@ type Dataset struct {
 	ClearingAccounts int64 `json:"clearing_accounts"`
 	// Guarded is as in a Plan.
 	Guarded bool `json:"guarded,omitempty"`
+	// UUIDs is as in a Plan.
+	UUIDs bool `json:"uuids,omitempty"`
 	// Aged says that the entries are partitioned.
 	Aged bool `json:"aged,omitempty"`
+	// PastEntries are those of its Past.
+	PastEntries int64 `json:"old_entries,omitempty"`
 }
 
 func datasetFor(kind Kind, cards int64) Dataset {
@@ -125,6 +129,12 @@ func findDataset(ctx context.Context, s *session) (Dataset, error) {
 	}
 	data := datasetFor(kind, cards)
 	data.Aged = len(periods) > 0
+	if data.UUIDs, err = requestsAreUUIDs(ctx, s); err != nil {
+		return Dataset{}, err
+	}
+	if data.PastEntries, err = findPastEntries(ctx, s); err != nil {
+		return Dataset{}, err
+	}
 	data.Guarded, err = accountsAreGuarded(ctx, s)
 	return data, err
 }

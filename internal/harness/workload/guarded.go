@@ -32,6 +32,9 @@ func (d Dataset) script() string {
 	if d.Guarded {
 		return GuardedSchema()
 	}
+	if d.UUIDs {
+		return uuidRequests.Replace(Schema)
+	}
 	if d.Aged {
 		return partitionEntries(Schema)
 	}
@@ -48,6 +51,9 @@ func accountsAreGuarded(ctx context.Context, s *session) (guarded bool, err erro
 func (p *Plan) name() string {
 	if p.Guarded {
 		return GuardedName
+	}
+	if p.UUIDs {
+		return UUIDsName
 	}
 	if p.Aged() {
 		return AgedName

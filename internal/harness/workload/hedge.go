@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// This file and ready.go are the recipe that docs/applications.md gives for the loss of a client's own node.
+// This file and ready.go are the recipe that docs/use/errors.md gives for the loss of a client's own node.
 
 const (
 	// hedgeInterval is how often late requests are looked for, which spares every request a timer.

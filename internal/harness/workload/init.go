@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -20,11 +21,13 @@ type InitOptions struct {
 	Targets Targets
 	// Workload chooses the gates and accounts. Uniform has its own; the others share Peak's.
 	Workload Kind
-	// Guarded is as in a Plan.
-	Guarded bool
+	// Guarded and UUIDs are as in a Plan.
+	Guarded, UUIDs bool
 	// Aged partitions the entries, for a plan with an Aging.
 	Aged  bool
 	Cards int64
+	// PastEntries prepares the load for a Past of so many, which each node must then be filled with.
+	PastEntries int64
 	// Loads names more applications to load.
 	Loads []Load
 	// Drop removes an earlier load first.
@@ -41,9 +44,12 @@ const dropAll = `
 DROP FUNCTION IF EXISTS tap(bigint, bigint, int);
 DROP FUNCTION IF EXISTS top_up(bigint, bigint, bigint, bigint);
 DROP FUNCTION IF EXISTS transfer(bigint, bigint, bigint, bigint);
+DROP FUNCTION IF EXISTS tap(uuid, bigint, int);
+DROP FUNCTION IF EXISTS top_up(uuid, bigint, bigint, bigint);
+DROP FUNCTION IF EXISTS transfer(uuid, bigint, bigint, bigint);
 DROP FUNCTION IF EXISTS inspect(bigint, int);
 DROP FUNCTION IF EXISTS draw(int);
-DROP TABLE IF EXISTS cards, accounts, fares, gates, entries, exports, tanks;` + dropDetached
+DROP TABLE IF EXISTS cards, accounts, fares, gates, entries, exports, past, tanks;` + dropDetached
 
 // A table is rows 1 to rows, each of an id and up to two more numbers.
 type table struct {
@@ -81,6 +87,10 @@ func (t table) rowsFrom(first int64) []app.Copy {
 func (d Dataset) schema() app.Schema {
 	// Payouts would not fit the new accounts.
 	schema := app.Schema{Create: d.script() + hotRowSchema, Drop: dropAll + ";" + payout.App{}.Schema().Drop}
+	if d.PastEntries > 0 {
+		schema.Create += d.past().script(d.Aged)
+		schema.Batches = append(schema.Batches, d.past().seedBatch)
+	}
 	for _, t := range d.tables() {
 		for first := int64(1); first <= t.rows; first += batchRows {
 			schema.Batches = append(schema.Batches, func() []app.Copy { return t.rowsFrom(first) })
@@ -102,7 +112,15 @@ func Init(ctx context.Context, o InitOptions) error {
 				o.Cards, fleetCards+1, maxCards, fleetCards)
 		}
 		data := datasetFor(o.Workload, o.Cards)
-		data.Guarded, data.Aged = o.Guarded, o.Aged
+		data.Guarded, data.UUIDs, data.Aged = o.Guarded, o.UUIDs, o.Aged
+		if data.PastEntries = o.PastEntries; o.PastEntries != 0 {
+			if o.UUIDs {
+				return errors.New("old entries have numbers for keys, so uuids cannot have any")
+			}
+			if err := data.past().validate(); err != nil {
+				return err
+			}
+		}
 		schemas = append(schemas, data.schema())
 	}
 	for _, l := range o.Loads {

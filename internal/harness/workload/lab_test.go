@@ -113,6 +113,8 @@ func TestRunsOnOneLoad(t *testing.T) {
 		t.Run("tampering with "+clause, func(t *testing.T) { l.tamper(t, record, clause, change) })
 	}
 	l.audited(t, record)
+
+	t.Run("uuids", l.testUUIDs)
 }
 
 func TestLoadsBesidePeak(t *testing.T) {

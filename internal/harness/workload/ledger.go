@@ -21,7 +21,7 @@ func tagOf(request int64) uint32 { return uint32(request >> 32) }
 // An entry is a row of the entries table, or what a request expects that row to be.
 type entry struct {
 	Card, Request int64
-	// Op is the kind, or opCount for a kind that Ferrolink does not have.
+	// Op is the kind, or opCount for a kind or a key that no request has.
 	Op                                 op
 	Amount, Counterparty, BalanceAfter int64
 }

@@ -15,6 +15,8 @@ type greeting struct {
 	driver     driver
 	settings   []string
 	statements []*pgproto3.Parse
+	// uuids says that the statements take requests' keys in place of their ids.
+	uuids bool
 	// names finds a load's statement by its text.
 	names map[string]string
 }

@@ -15,10 +15,13 @@ import (
 type Plan struct {
 	Workload Kind `json:"workload"`
 	// Guarded has Peak run on accounts that are numeric, with a CHECK and a guard.
-	Guarded bool  `json:"guarded,omitempty"`
-	Aging   Aging `json:"aging,omitzero"`
-	// Rate is in requests a second. Peak and Uniform send a tenth as many reads on top.
-	Rate float64 `json:"rate"`
+	Guarded bool `json:"guarded,omitempty"`
+	// UUIDs has Peak name its requests by random keys, in place of ids that rise.
+	UUIDs bool  `json:"uuids,omitempty"`
+	Aging Aging `json:"aging,omitzero"`
+	// Rate is in requests a second. Peak and Uniform send Reads for each on top, or a tenth of one if that is 0.
+	Rate  float64 `json:"rate"`
+	Reads float64 `json:"reads,omitempty"`
 	// SurgeRate takes the place of Rate for the first SurgeFor of the measured time.
 	//
 	// It is off since the usual figures are for a steady rate. Set it to measure overload, as in journal/overload.md.
@@ -56,7 +59,7 @@ type Plan struct {
 	// Stay keeps the requests of a lost site waiting there.
 	//
 	// It is off since clients would move. Set it to measure a slow site, or where each site has its own generator. There is no
-	// gain to measure, and no journal entry; see docs/ferrolink.md.
+	// gain to measure, and no journal entry; see docs/internals/workloads.md.
 	Stay bool `json:"stay"`
 	// Patience is how long a node may be silent, while others answer, before its clients leave it.
 	Patience time.Duration `json:"patience_ns"`
@@ -153,10 +156,10 @@ func (o *RunOptions) settle() (err error) {
 		o.Hedge = cmp.Or(o.Hedge, DefaultHedge)
 	}
 	if o.Hedge > 0 {
-		o.Connections = cmp.Or(o.Connections, 60+int(o.topRate()/3))
+		o.Connections = cmp.Or(o.Connections, 60+int(o.busiestRate()/3))
 	}
 	if o.Workload.openLoop() {
-		o.Connections = cmp.Or(o.Connections, 60+int(o.topRate()/5))
+		o.Connections = cmp.Or(o.Connections, 60+int(o.busiestRate()/5))
 	} else {
 		o.Rate, o.SurgeRate, o.SurgeFor, o.Connections = 0, 0, 0, 0
 	}
@@ -208,6 +211,8 @@ func (o *RunOptions) validate() error {
 		return errors.New("there is nothing to send; choose a workload, or give a load")
 	case o.Workload.openLoop() && !(o.Rate > 0):
 		return fmt.Errorf("the rate is %v; it must be above 0", o.Rate)
+	case !(o.Reads >= 0):
+		return fmt.Errorf("%v reads for each request; give a number above 0", o.Reads)
 	case o.SurgeRate < 0 || (o.SurgeRate > 0) != (o.SurgeFor > 0):
 		return fmt.Errorf("a surge of %v a second for %v: give both a rate and a length, or neither", o.SurgeRate, o.SurgeFor)
 	case min(o.Duration, o.Warmup, o.Patience, o.GiveUp, o.Hedge, o.TroubleEvery) < 0 || min(o.Connections, o.Generators) < 0 || o.Sample < 0:
@@ -242,7 +247,7 @@ func (p *Plan) onFerrolink() bool {
 // statementRate estimates how many statements the whole run sends in a second.
 func (p *Plan) statementRate() float64 {
 	const perClient, perTransaction = 10, 5
-	rate := p.topRate() + perClient*float64(p.StormClients)
+	rate := p.busiestRate() + perClient*float64(p.StormClients)
 	for _, l := range p.Loads {
 		rate += perTransaction*l.topRate() + perTransaction*perClient*float64(l.Clients)
 	}
@@ -257,11 +262,16 @@ func (p *Plan) rateAt(t time.Duration) float64 {
 	return p.Rate
 }
 
+func (p *Plan) reads() float64 { return cmp.Or(p.Reads, readShare) }
+
 func (p *Plan) topRate() float64 { return max(p.Rate, p.SurgeRate) }
+
+// busiestRate is the rate with the usual share of reads that needs as many connections and generators.
+func (p *Plan) busiestRate() float64 { return p.topRate() * ((1 + p.reads()) / (1 + readShare)) }
 
 // requests estimates how many requests the whole run sends.
 func (p *Plan) requests() float64 {
-	return (p.topRate()*(1+readShare) + 2*float64(p.StormClients)) * cmp.Or(p.Duration, time.Hour).Seconds()
+	return (p.topRate()*(1+p.reads()) + 2*float64(p.StormClients)) * cmp.Or(p.Duration, time.Hour).Seconds()
 }
 
 func (p *Plan) defaultSample() int64 {

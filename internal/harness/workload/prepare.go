@@ -95,8 +95,8 @@ func (r *run) survey() (err error) {
 		return fmt.Errorf("the database has %d gates, which %s does not run on; load it with `tidewater workload init --drop --workload %[2]s`",
 			r.data.Gates, r.Workload)
 	}
-	if r.Workload == Peak && r.data.Guarded != r.Guarded || r.data.Aged != r.Aged() {
-		return fmt.Errorf("peak, guarded and aged have different tables; load them with `tidewater workload init --drop --workload %s`", r.name())
+	if r.Workload == Peak && (r.data.Guarded != r.Guarded || r.data.UUIDs != r.UUIDs) || r.data.Aged != r.Aged() {
+		return fmt.Errorf("peak, guarded, uuids and aged have different tables; load them with `tidewater workload init --drop --workload %s`", r.name())
 	}
 	if r.Aged() {
 		if err := r.chooseAgedTag(s); err != nil {
@@ -123,7 +123,7 @@ func (r *run) clients() (clients []*client) {
 	if r.tellsAttempts {
 		ops = append(ops, opAttempts)
 	}
-	greeting, stormGreeting := greetingOf(r.driver(true), ops...), greetingOf(r.driver(false), stormOps...)
+	greeting, stormGreeting := r.greetingOf(r.driver(true), ops...), r.greetingOf(r.driver(false), stormOps...)
 	own, _ := siteIndex(r.Site)
 	for site, urls := range r.Targets {
 		count := r.connectionsAt(site)

@@ -106,6 +106,9 @@ func newSchedule(p Plan, data Dataset, part int) *schedule {
 			continue
 		}
 		for o, share := range opShares {
+			if op(o) == opRead {
+				share = p.reads()
+			}
 			weight := siteShare * share
 			if op(o) == opTap && s.contended {
 				// Half of the taps that chase the other sites' top-ups land here, as part of the 80%.

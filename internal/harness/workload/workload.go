@@ -1,5 +1,5 @@
 // Package workload loads, runs and audits Ferrolink, a fare system, against any database that
-// speaks PostgreSQL. docs/ferrolink.md states the rules that it follows.
+// speaks PostgreSQL. docs/internals/benchmarks.md states the rules that it follows.
 //
 // Init loads the tables. Run sends traffic and returns a Record of what it sent and was told.
 // Audit checks every site against the records of a run, and Summarize turns them into a Result.

@@ -38,7 +38,7 @@ their names can commit again. If one of these disks can be had, start its node i
 // replaceASite is the way on for less than half of a council. The nodes that it replaces have surely ended, and the rest
 // are then too few to decide anything by themselves.
 const replaceASite = `if two sites are lost for good, start the nodes of one on empty data folders, and then abandon the other; ` +
-	`read "Two lost sites" in docs/runbook.md first`
+	`read "Two lost sites" in docs/operate/recovery.md first`
 
 // Abandon has a cluster that waits go on without some sites or nodes, and returns once it commits. It first
 // says what could be lost, and stops there unless sure.

@@ -49,7 +49,7 @@ func (v *Verification) print(out io.Writer) error {
 	}
 	switch {
 	case v.Disputed > 0:
-		return errors.New(`copies differ, and some have no clear majority; see "Copies that differ" in docs/monitoring.md`)
+		return errors.New(`copies differ, and some have no clear majority; see "Copies that differ" in docs/operate/recovery.md`)
 	case v.Differing > 0:
 		return errors.New("copies differ, and the odd ones are being rebuilt; run this again when `tidewater status` says healthy")
 	case len(v.Unreached) > 0:

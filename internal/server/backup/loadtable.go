@@ -104,23 +104,34 @@ func (p *tableCopy) checkName(c *catalog.Catalog, in catalog.Namespace) error {
 	return nil
 }
 
-// findEnum gives a column the cluster's own enum of the same name. A stored value has its label and its rank, so those must agree.
+// findEnum gives a column the cluster's own type of the same name.
 func (p *tableCopy) findEnum(c *catalog.Catalog, database uint32, column *catalog.Column) error {
-	old := (&catalog.Catalog{Enums: p.Enums}).EnumOf(column.Type)
+	then := &catalog.Catalog{Enums: p.Enums}
+	old := then.EnumOf(column.Type)
 	if old == nil {
 		return nil
 	}
 	e := c.Enum(catalog.Namespace{Database: database, Schema: old.Schema}, old.Name)
+	if !takesValues(c, e, then, old) {
+		return refusal(fmt.Sprintf("the column %s needs the type %s.%s with the labels or fields that it had; create it as it was, "+
+			"or restore all of the backup into a new cluster", column.Name, old.Schema, old.Name))
+	}
+	column.Type = column.Type.Redefined(e.OID)
+	return nil
+}
+
+// takesValues reports whether a type, which may be nil, can have the stored values of an old one. Each comes with its catalog.
+// An enum's value has its label and its rank, and a composite one its fields' names and types, so those must agree.
+func takesValues(now *catalog.Catalog, e *catalog.Enum, then *catalog.Catalog, old *catalog.Enum) bool {
 	differs := func(l catalog.Label) bool {
 		i := e.Label(l.Name)
 		return i < 0 || e.Labels[i].Rank != l.Rank
 	}
-	if e == nil || slices.ContainsFunc(old.Labels, differs) {
-		return refusal(fmt.Sprintf("the column %s needs the type %s.%s with the labels that it had; create it as it was, or restore all of the backup into a new cluster",
-			column.Name, old.Schema, old.Name))
+	sameField := func(a, b catalog.Column) bool {
+		inner := then.EnumOf(a.Type)
+		return a.Name == b.Name && a.Type == b.Type && (inner == nil || takesValues(now, now.EnumOf(b.Type), then, inner))
 	}
-	column.Type.OID += e.OID - old.OID // An array's OID follows its enum's.
-	return nil
+	return e != nil && e.HasLabels() == old.HasLabels() && !slices.ContainsFunc(old.Labels, differs) && slices.EqualFunc(old.Fields, e.Fields, sameField)
 }
 
 func freeKeyName(c *catalog.Catalog, t *catalog.Table) string {

@@ -87,7 +87,9 @@ func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]boo
 		copied.Columns = append(copied.Columns, catalog.Column{
 			Name: column.Name, Type: column.Type, Collation: column.Collation, NotNull: column.NotNull, Missing: column.Missing,
 		})
-		if e := c.EnumOf(column.Type); e != nil {
+	}
+	for _, e := range c.Enums {
+		if slices.ContainsFunc(copied.Columns, func(column catalog.Column) bool { return c.Holds(&column, e.OID) }) {
 			copied.Enums = append(copied.Enums, e)
 		}
 	}
@@ -122,9 +124,31 @@ func (p *tableCopy) takesRowsOf(partition *catalog.Table) bool {
 	return slices.Equal(p.Key, partition.Key) && slices.Equal(p.Dropped, partition.Dropped)
 }
 
+// isOfFormat11 reports whether a node of an earlier format would misread the table. A cluster of such a format has no composite types to give it.
+func (p *tableCopy) isOfFormat11() bool {
+	return slices.ContainsFunc(p.Columns, func(c catalog.Column) bool { return c.Type.IsOfFormat11() || c.Collation.OfLanguage() }) ||
+		slices.ContainsFunc(p.Dropped, func(d types.DroppedColumn) bool { return d.Kind == types.KindRow })
+}
+
+// checkFormat is the command's own, since a node of an earlier release takes columns that it does not know. A cluster's format never falls.
+func (p *tableCopy) checkFormat(ctx context.Context, client *admin.Client) error {
+	if !p.isOfFormat11() {
+		return nil
+	}
+	report, err := client.Status(ctx)
+	if err == nil && report.Format < wire.Format11 {
+		err = fmt.Errorf("the table has a type or a collation of format %d, and this cluster still has format %d; "+
+			"run `tidewater upgrade finalize`, and then restore again", wire.Format11, report.Format)
+	}
+	return err
+}
+
 // restoreTable loads one table of an image into a cluster that is in use.
 func restoreTable(ctx context.Context, client *admin.Client, m image, selection Selection, log io.Writer) error {
 	copied, oldIDs, err := describeTable(m, selection)
+	if err == nil {
+		err = copied.checkFormat(ctx, client)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}

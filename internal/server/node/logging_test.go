@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"log/slog"
 	"strings"
 	"testing"
@@ -19,16 +20,20 @@ func handlerInto(out *strings.Builder) slog.Handler {
 func TestOneMessageCannotFillTheLog(t *testing.T) {
 	var out strings.Builder
 	logger := slog.New(handlerInto(&out))
+	now := time.Now() // All come at one moment, however slow the machine is.
 	for range 10_000 {
-		logger.With("node", "east-1").Warn("a flood", "detail", strings.Repeat("x", 1000))
+		r := slog.NewRecord(now, slog.LevelWarn, "a flood", 0)
+		r.Add("detail", strings.Repeat("x", 1000))
+		_ = logger.With("node", "east-1").Handler().Handle(t.Context(), r)
 	}
 	logger.Info("other news")
 	if out.Len() > 2*logBurst || !strings.Contains(out.String(), "other news") {
 		t.Errorf("the log has %d bytes, and ends with %q", out.Len(), out.String()[out.Len()-100:])
 	}
+	leftOut := fmt.Sprintf("left_out=%d\n", 10_000-strings.Count(out.String(), "a flood"))
 	out.Reset()
 	_ = logger.Handler().Handle(t.Context(), slog.NewRecord(time.Now().Add(time.Hour), slog.LevelWarn, "a flood", 0))
-	if !strings.Contains(out.String(), "left_out=9") {
+	if !strings.Contains(out.String(), leftOut) {
 		t.Errorf("an hour later it logs %q", &out)
 	}
 }

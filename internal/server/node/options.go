@@ -24,7 +24,7 @@ type Options struct {
 	// Listen is a host on which to bind all three ports, or a host and a port to bind for peers, in place of those in Cluster.
 	//
 	// It lets a node run behind NAT or in a container, where the address that others dial is not its machine's. It is unset since
-	// the two are mostly the same. There is nothing to measure, and no journal entry; see docs/runbook.md.
+	// the two are mostly the same. There is nothing to measure, and no journal entry; see docs/operate/deploying.md.
 	Listen string
 	// DataDir holds all of the node's durable state.
 	DataDir  string

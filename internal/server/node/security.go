@@ -23,12 +23,12 @@ type Security struct {
 	// That keeps strangers from reading traffic, or from joining as a node. It is off because the operator must first make the
 	// certificates. Turn it on for any node that listens beyond loopback. With PasswordFile, a commit took 258 and 239 µs in place of
 	// 229 and 227 (fac0a9d, journal/runs/lab.md), and later 183 to 191 (c72bb15, journal/wake-ups.md). The switch has no journal entry
-	// of its own; see docs/runbook.md.
+	// of its own; see docs/operate/deploying.md.
 	Certs string
 	// PasswordFile has the superuser's password, and is read again every second. With it, every client must log in.
 	//
 	// Without it anybody can be the superuser, so roles protect nothing. It is off because no default could be a secret. Set it
-	// whenever Certs is set. Its cost was not measured apart from theirs, and it has no journal entry; see docs/roles.md.
+	// whenever Certs is set. Its cost was not measured apart from theirs, and it has no journal entry; see docs/use/roles.md.
 	PasswordFile string
 	// Insecure lets a node that lacks either listen beyond loopback.
 	//

@@ -227,7 +227,7 @@ func storeOf(t testing.TB, env *actortest.Env, db *txntest.Database) *store.Stor
 	return s
 }
 
-// zipf returns a function that draws from 1 to n, as docs/ferrolink.md says.
+// zipf returns a function that draws from 1 to n, as docs/internals/workloads.md says.
 func zipf(random *rand.Rand, n int) func() int {
 	totals := make([]float64, n+1)
 	for rank := 1; rank <= n; rank++ {

@@ -52,17 +52,19 @@ func (c *conn) handle(kind byte, body []byte) error {
 	}
 	switch kind {
 	case msgQuery:
-		if text := m.string(); m.whole() {
-			s.Query(text)
-		} else {
+		if text, err := c.charset().Decode(m.string()); !m.whole() {
 			s.FailRequest(errMalformed)
+		} else if err != nil {
+			s.FailRequest(pgerr.From(err))
+		} else {
+			s.Query(text)
 		}
 	case msgParse:
 		name, text, oids := m.string(), m.string(), c.decoded.oids[:0]
 		for n := m.count(); n > 0 && !m.malformed; n-- {
 			oids = append(oids, uint32(m.int32()))
 		}
-		if c.wellFormed(&m) {
+		if c.wellFormed(&m) && c.decode(&text) {
 			s.Parse(name, text, oids)
 		}
 	case msgBind:
@@ -116,7 +118,7 @@ func (c *conn) wellFormed(m *message) bool {
 
 func (c *conn) bind(m *message) {
 	defer clear(c.decoded.params[:]) // so that they do not keep a large buffer alive
-	if b := m.bind(c.decoded.params[:0], c.decoded.formats[:0]); c.wellFormed(m) {
+	if b := m.bind(c.decoded.params[:0], c.decoded.formats[:0]); c.wellFormed(m) && c.decodeBind(b) {
 		c.session.Bind(b.portal, b.statement, b.params, b.results)
 	}
 }

@@ -52,6 +52,9 @@ func (c *conn) int16(n int)    { c.out = binary.BigEndian.AppendUint16(c.out, ui
 func (c *conn) int32(n uint32) { c.out = binary.BigEndian.AppendUint32(c.out, n) }
 
 func (c *conn) string(s string) {
+	if encoding := c.charset(); encoding != nil {
+		s = string(inCharset(encoding, []byte(s)))
+	}
 	c.out = append(append(c.out, strings.ReplaceAll(s, "\x00", "")...), 0)
 }
 
@@ -116,6 +119,10 @@ func formatCode(isBinary bool) int {
 }
 
 func (c *conn) DataRow(row session.Row) {
+	if encoding := c.charset(); encoding != nil {
+		c.encodedRow(encoding, row)
+		return
+	}
 	count, length := 0, 4+2
 	for value := range row.Values() {
 		count, length = count+1, length+4+len(value)
@@ -176,7 +183,7 @@ func appendReady(out []byte, status byte) []byte { return append(out, 'Z', 0, 0,
 func (c *conn) Ready(status byte) {
 	c.out = appendReady(c.out, status)
 	c.flush()
-	if c.noteAnswer(); c.loan.loop != nil {
+	if c.noteAnswer(time.Since(c.server.started)); c.loan.loop != nil {
 		c.learnRoutes()
 	}
 	c.recording.reset(status)
@@ -186,9 +193,9 @@ func (c *conn) Ready(status byte) {
 	}
 }
 
-func (c *conn) noteAnswer() {
+func (c *conn) noteAnswer(now time.Duration) {
 	if onAnswer := c.server.opts.OnAnswer; onAnswer != nil && c.arrived != 0 {
-		onAnswer(time.Since(c.server.started)-c.arrived, c.session.TakeCommitting())
+		onAnswer(now-c.arrived, c.session.TakeCommitting())
 	}
 }
 

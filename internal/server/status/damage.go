@@ -20,7 +20,7 @@ func damage(view *cluster.View) (problems []string) {
 		disputed = max(disputed, peer.Status.Figures.Disputed)
 		if wrong := peer.Status.Figures.WrongCommits; wrong > 0 {
 			problems = append(problems, fmt.Sprintf("%s has run commits again, and found %d with another answer or other rows. "+
-				"Its log names them: see \"A commit that differs\" in docs/monitoring.md.", member.ID, wrong))
+				"Its log names them: see \"A commit that differs\" in docs/operate/recovery.md.", member.ID, wrong))
 		}
 		if peer.Status.LogDamaged {
 			problems = append(problems, fmt.Sprintf("%s has a damaged commit log. It keeps the entries that are whole, "+

@@ -84,6 +84,13 @@ func TestVerdicts(t *testing.T) {
 			fault:  func(v *cluster.View) { lose(v, "west-1", "west-2", "central-1", "central-2") },
 			health: Unavailable, says: []string{"east-1 is cut off"},
 		},
+		"a standby without its rows": {
+			fault: func(v *cluster.View) {
+				v.Epoch.Standby, v.StandbyIsLoading = v.Peer("central-2").Process, true
+				v.Peer("central-1").Status.Warmth.Pages, v.Peer("central-2").Status.Warmth.Pages = 200, 50
+			},
+			health: Degraded, says: []string{"central-2, the standby, is loading", "25%"},
+		},
 		"a link": {fault: func(*cluster.View) {}, cut: "east west", health: Degraded, says: []string{"link between east and west is down"}},
 		"a clock": {
 			fault:  func(v *cluster.View) { v.Self().Status.Fenced = true; shiftOthers(v, -212*time.Millisecond) },

@@ -48,7 +48,7 @@ func (a *Awaits) Cause() string {
 	return list(restarted, "and") + " restarted, and nobody within reach can tell whether a disk is old"
 }
 
-const twoLostSites = `If two sites are lost for good, see "Two lost sites" in docs/runbook.md.`
+const twoLostSites = `If two sites are lost for good, see "Two lost sites" in docs/operate/recovery.md.`
 
 func (a *Awaits) explain(commits bool) string {
 	state := "The cluster does not commit, and waits for " + a.What
@@ -118,7 +118,7 @@ func (r *Report) judge(view *cluster.View) Verdict {
 	case !serves || !outlasts(view, func(*cluster.Peer) bool { return false }):
 		v.Summary = "The cluster does not commit. That lasts a few seconds in a fail-over. " +
 			"If it lasts longer, the others cannot safely go on without the nodes that are out of reach: " +
-			"bring those back, or see \"A lost site\" in docs/runbook.md."
+			"bring those back, or see \"A lost site\" in docs/operate/recovery.md."
 	default:
 		v.Health, v.Summary = Degraded, "The cluster is degraded, and commits."
 		v.foresee(view)
@@ -246,6 +246,12 @@ func (r *Report) problems(view *cluster.View) []string {
 		problems = append(problems, link.problems()...)
 	}
 	problems = append(append(problems, damage(view)...), singleCopies(view)...)
+	if view.StandbyIsLoading {
+		standby := view.Peer(view.Epoch.Standby.Node)
+		all := view.Peer(view.Epoch.Logs[0].Adjudicator().Node).Status.Warmth.Pages
+		add("%s, the standby, is loading the adjudicator's rows into memory, and has %d%% of them. Restart no other node until it is done.",
+			standby.Node, 100*standby.Status.Warmth.Pages/all)
+	}
 	if shortage := view.Shortage(); shortage.Level != cluster.SpaceAmple {
 		add("The disk of %s is nearly full, with %d MiB left for rows, so roles that add more are refused. Drop tables, or add disk space.", shortage.Node, shortage.Spare>>20)
 	}

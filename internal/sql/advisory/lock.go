@@ -23,6 +23,9 @@ const (
 	OneKey Space = iota
 	TwoKeys
 	Relation
+	// These are of format 11. A transaction that has an id holds a lock of its own, and so does a connection that has a replication origin.
+	Transaction
+	Origin
 )
 
 // Name names a lock.

@@ -226,9 +226,16 @@ func (q *request) startLease(tx txn.Tx) error {
 }
 
 func silent(tx txn.Tx, lease uint64, now moment) (bool, error) {
+	return silentBy(tx, txn.Guard, lease, now)
+}
+
+func silentBy(tx txn.Tx, mode txn.ReadMode, lease uint64, now moment) (bool, error) {
 	var beat moment
-	found, err := load(tx, beatKey(lease), &beat)
-	return err == nil && (!found || clock.Timestamp(now).Sub(clock.Timestamp(beat)) > revokeAfter), err
+	value, err := tx.Get(beatKey(lease), mode)
+	if value != nil && err == nil {
+		err = wire.Decode(value, &beat)
+	}
+	return err == nil && (value == nil || clock.Timestamp(now).Sub(clock.Timestamp(beat)) > revokeAfter), err
 }
 
 // revokeSilent takes the lock from the leases that have not been renewed.

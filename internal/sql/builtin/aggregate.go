@@ -11,7 +11,7 @@ func init() {
 	functions.addOptional("count", types.Int8, newCount, 0, anyType)
 
 	for _, t := range []typ{types.Int2, types.Int4, types.Int8, types.Float4, types.Float8, types.Numeric, types.Text, types.BPChar,
-		types.Date, types.Timestamp, types.Timestamptz, types.Interval, types.OID, anyArray, types.Time, types.Inet, types.LSN, anyEnum} {
+		types.Date, types.Timestamp, types.Timestamptz, types.Interval, types.OID, anyArray, types.Time, types.Inet, types.LSN, types.TID, types.XID8, anyEnum} {
 		functions.add("min", t, folding(extreme(-1, t)), t)
 		functions.add("max", t, folding(extreme(1, t)), t)
 	}

@@ -22,11 +22,7 @@ func InASCII(f *Func) *Func {
 	case asciiCases[name] != nil:
 		changed.setCode(mapText(asciiCases[name]))
 	case name == "~~*":
-		like := fail.Must(Operator(map[bool]string{false: "~~", true: "!~~"}[negated], f.Args[0], f.Args[1]))
-		changed = like.withArguments(func(args []value) error {
-			args[0], args[1] = types.NewText(lowerASCII(args[0].Text())), types.NewText(lowerASCII(args[1].Text()))
-			return nil
-		})
+		changed = likeAfter(lowerASCII, f, negated)
 	case f.takesRegexp():
 		changed = f.withArguments(func(args []value) error {
 			args[1] = types.NewText(asciiMark + args[1].Text())
@@ -37,6 +33,15 @@ func InASCII(f *Func) *Func {
 	}
 	changed.Name = f.Name + " in ASCII" // so that no index or filter of the plain one serves for it
 	return &changed
+}
+
+// likeAfter returns ILIKE as LIKE of what lower makes of its operands.
+func likeAfter(lower func(string) string, f *Func, negated bool) Func {
+	like := fail.Must(Operator(map[bool]string{false: "~~", true: "!~~"}[negated], f.Args[0], f.Args[1]))
+	return like.withArguments(func(args []value) error {
+		args[0], args[1] = types.NewText(lower(args[0].Text())), types.NewText(lower(args[1].Text()))
+		return nil
+	})
 }
 
 func (f *Func) takesRegexp() bool {

@@ -1,8 +1,6 @@
 package builtin
 
 import (
-	"strconv"
-
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
@@ -58,44 +56,4 @@ func overlayBytes(_ Env, args []value) (value, error) {
 	within := func(position int64) int { return min(max(int(position)-1, 0), len(s)) }
 	result := s[:within(from)] + part + s[within(end):]
 	return types.NewBytes(result), checkLen(len(result))
-}
-
-// IntegerOfBits is text::bit(width)::integer or bigint, the usual way to read hexadecimal digits. There is no type bit to stop at.
-func IntegerOfBits(width int, to typ) *Func {
-	f := &Func{Name: "bit(" + strconv.Itoa(width) + ")", Args: []typ{types.Text}, Result: to, Strict: true}
-	f.Work = func(args []value) int { return 8 * totalSize(args) }
-	f.setCode(func(_ Env, text value) (value, error) {
-		n, err := leadingBits(text.Text())
-		switch {
-		case err != nil:
-			return null, err
-		case width > 8*int(to.Len()):
-			return null, pgerr.New(codeOutOfRange, "%s out of range", to)
-		case to == types.Int4:
-			return types.NewInt(int64(int32(n >> (64 - width)))), nil
-		}
-		return types.NewInt(int64(n >> (64 - width))), nil
-	})
-	return f
-}
-
-// leadingBits returns the first 64 bits of a bit string's text, with zeros for those that it lacks.
-func leadingBits(text string) (n uint64, err error) {
-	perDigit, kind := 1, "binary"
-	switch text[:min(len(text), 1)] {
-	case "x", "X":
-		perDigit, kind, text = 4, "hexadecimal", text[1:]
-	case "b", "B":
-		text = text[1:]
-	}
-	for i, c := range text {
-		digit, err := strconv.ParseUint(string(c), 1<<perDigit, 8)
-		if err != nil {
-			return 0, pgerr.New("22P02", "%q is not a valid %s digit", string(c), kind)
-		}
-		if shift := 64 - (i+1)*perDigit; shift >= 0 {
-			n |= digit << shift
-		}
-	}
-	return n, nil
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/charset"
 	"tidewater/internal/sql/types"
 )
 
@@ -37,13 +38,23 @@ func init() {
 	functions.add("encode", text, encode, bytea, text)
 	functions.add("decode", bytea, decode, text, text)
 	functions.add("convert_to", bytea, func(_ Env, s, encoding value) (value, error) {
-		return types.NewBytes(s.Text()), checkEncoding(encoding.Text())
-	}, text, types.Name)
-	functions.add("convert_from", text, func(_ Env, s, encoding value) (value, error) {
-		if err := checkEncoding(encoding.Text()); err != nil {
+		to, err := charset.Named(encoding.Text())
+		if err != nil {
 			return null, err
 		}
-		return types.ParseText(text, s.Text(), nil)
+		encoded, err := to.Append(nil, []byte(s.Text()))
+		return types.NewBytes(string(encoded)), err
+	}, text, types.Name)
+	functions.add("convert_from", text, func(_ Env, s, encoding value) (value, error) {
+		from, err := charset.Named(encoding.Text())
+		if err != nil {
+			return null, err
+		}
+		decoded, err := from.Decode([]byte(s.Text()))
+		if err != nil {
+			return null, err
+		}
+		return types.ParseText(text, string(decoded), nil)
 	}, bytea, types.Name)
 
 	functions.add("gen_random_uuid", types.UUID, randomUUID).volatile()
@@ -61,13 +72,6 @@ func digest(newHash func() hash.Hash, s value) []byte {
 	h := newHash()
 	h.Write([]byte(s.Text()))
 	return h.Sum(nil)
-}
-
-func checkEncoding(name string) error {
-	if !strings.EqualFold(strings.ReplaceAll(name, "-", ""), "utf8") {
-		return pgerr.New(pgerr.NotSupported, "the encoding %q is not supported: use UTF8", name)
-	}
-	return nil
 }
 
 func unknownEncoding(name value) error {
@@ -110,7 +114,12 @@ func decode(_ Env, text, encoding value) (value, error) {
 	case "escape":
 		return types.ParseEscaped(text.Text())
 	case "base64":
-		b, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(text.Text()), ""))
+		var digits strings.Builder
+		digits.Grow(len(text.Text()))
+		for run := range strings.FieldsSeq(text.Text()) {
+			digits.WriteString(run)
+		}
+		b, err := base64.StdEncoding.DecodeString(digits.String())
 		if err != nil {
 			return null, pgerr.New(codeBadParameter, "invalid base64 sequence: %v", err)
 		}

@@ -37,6 +37,9 @@ func Cast(from, to types.Type, context Context) (c Conversion, ok bool) {
 		// The modifier says what a bare number means, as in interval '3' day.
 		return viaText(from, to), true
 	}
+	if (from == types.Int4 || from == types.Int8) && to.Is(types.Bit) && context == Explicit {
+		return bitsOfInteger(to), true
+	}
 	if c, ok = castBase(from.Base(), to.Base(), context); !ok || to.Mod == 0 || from == to {
 		return c, ok
 	}
@@ -59,6 +62,9 @@ func castBase(from, to typ, context Context) (Conversion, bool) {
 	if known, ok := casts[[2]typ{from, to}]; ok && known.context <= context {
 		return known.Conversion, true
 	}
+	if from.IsRow() && to.IsRow() { // The planner, which has the catalog, converts the fields for a composite type.
+		return Conversion{}, from == types.Record || to == types.Record
+	}
 	if from.IsArray() && to.IsArray() {
 		c, ok := castBase(from.Elem(), to.Elem(), context)
 		if convert := c.Convert; convert != nil {
@@ -76,17 +82,23 @@ func viaText(from, to typ) Conversion {
 	c := Conversion{Volatility: max(textVolatility(from), textVolatility(to))}
 	c.Convert = func(env Env, v value) (value, error) {
 		zone := zoneOf(env)
-		return types.ParseText(to, types.Format(from, v, zone), zone)
+		return types.ParseInOrder(to, types.Format(from, v, zone), zone, ReadsDayFirst(env))
 	}
 	return c
 }
 
 // textVolatility says whether a type's text form depends on the time zone.
 func textVolatility(t typ) Volatility {
-	if t.Is(types.Timestamptz) || t.Elem().Is(types.Timestamptz) || t == types.Record {
+	if t.Is(types.Timestamptz) || t.Elem().Is(types.Timestamptz) || t.IsRow() || t.Elem().IsComposite() {
 		return Stable
 	}
 	return Immutable
+}
+
+// ReadsDayFirst reports whether an Env is that of a session whose DateStyle is DMY.
+func ReadsDayFirst(env Env) bool {
+	session, ok := env.(interface{ DayFirst() bool })
+	return ok && session.DayFirst()
 }
 
 func zoneOf(env Env) *time.Location {

@@ -18,7 +18,7 @@ func init() {
 		general := func(_ Env, a, b value) (value, error) { return types.NewBool(answers[types.Compare(a, b)+1]), nil }
 		for _, t := range []typ{types.Bool, types.Numeric, types.Text, types.BPChar, types.Name, types.QChar, types.Bytea,
 			types.UUID, types.Date, types.Timestamp, types.Timestamptz, types.Interval, types.JSONB, types.OID, anyArray,
-			types.Time, types.Inet, types.LSN, types.Record, anyEnum} {
+			types.Time, types.Inet, types.LSN, types.Bit, types.Varbit, types.TID, types.XID8, types.Record, anyEnum} {
 			operators.add(name, types.Bool, general, t, t)
 		}
 		for _, family := range [][]typ{integers, floats} {

@@ -24,7 +24,7 @@ func init() {
 	}
 	functions.add("json_agg", types.JSON, func(args []typ) any {
 		separator := ", "
-		if args[0] == types.Record || args[0].IsArray() {
+		if args[0].IsRow() || args[0].IsArray() {
 			separator = ", \n "
 		}
 		return collecting(jsonText(args, "[", "]", separator, separator))
@@ -80,7 +80,7 @@ func appendJSON(dst []byte, t typ, v value, env Env, separator string) []byte {
 			}
 		}
 		return append(dst, ']')
-	case t == types.Record:
+	case t.IsRow():
 		dst = append(dst, '{')
 		for i, field := range v.Row().Fields {
 			if i > 0 {

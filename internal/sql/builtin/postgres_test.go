@@ -117,16 +117,16 @@ func (o *oracle) compare(topic, sql string, t typ, rows []value, err error) {
 }
 
 // knownDifference matches the calls in which PostgreSQL 15 overflows unnoticed, takes nonsense for a
-// POSIX zone, or lets the steps of its algorithm show. It also breaks lines between aggregated arrays.
-var knownDifference = regexp.MustCompile(`"age"\(.*infinity|"(make_interval|right)"\(.*(214748364|'1e)|"date_trunc"\(.*infinity|` +
+// POSIX zone, or lets the steps of its algorithm show. It also breaks lines between aggregated arrays, and reads any text as an xid8.
+var knownDifference = regexp.MustCompile(`^SELECT (?s:E?'.*[^'\d].*'|''|'\d{19,}')(::[a-z \[\]"]+)?::xid8(\[\])?$|"age"\(.*infinity|"(make_interval|right)"\(.*(214748364|'1e)|"date_trunc"\(.*infinity|` +
 	`"(timezone|date_trunc)"\(.*(\\1x|base64)|"json_agg".*\[\]|"avg"\(.*'(-0|1e308)'|"width_bucket"\(.*(1e308'::double|double precision, '2147483647')`)
 
 func literal(t typ, text value) string {
 	if t == types.Unknown {
 		return quoteLiteral(text)
 	}
-	if t == types.BPChar || t.Elem() == types.BPChar {
-		return quoteLiteral(text) + "::" + t.Name()
+	if t == types.BPChar || t.Elem() == types.BPChar || t == types.Bit || t.Elem() == types.Bit { // Their usual names imply a length of 1.
+		return quoteLiteral(text) + `::"` + t.Name() + `"`
 	}
 	return quoteLiteral(text) + "::" + t.String()
 }

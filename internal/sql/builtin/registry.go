@@ -54,6 +54,7 @@ var operators, functions = catalog{}, catalog{}
 // code has one of the shapes that setCode knows, or is a func([]typ) any that returns one.
 func (c catalog) add(names string, result typ, code any, args ...typ) *overload {
 	o := &overload{Func: Func{Args: args, Result: result, Strict: true}}
+	o.OfFormat11 = result.IsOfFormat11() || slices.ContainsFunc(args, typ.IsOfFormat11)
 	if bind, ok := code.(func([]typ) any); ok {
 		o.bind = bind
 	} else {

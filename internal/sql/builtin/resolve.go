@@ -129,7 +129,7 @@ func castAsFunction(name string, args []typ) *Func {
 		return nil
 	}
 	conversion, ok := Cast(args[0], to, Explicit)
-	if !ok || args[0] == types.Record { // name(row) would be taken for row.name
+	if !ok || args[0].IsRow() { // name(row) would be taken for row.name
 		return nil
 	}
 	f := &Func{Name: name, Args: []typ{to}, Result: to, Strict: true}
@@ -169,7 +169,7 @@ func exactMatch(signatures [][]typ, args []typ) []int {
 
 func preferred(t typ) bool {
 	switch t {
-	case types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval, types.Inet:
+	case types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval, types.Inet, types.Varbit:
 		return true
 	}
 	return false
@@ -343,6 +343,8 @@ func CommonType(construct string, inputs []types.Type) (types.Type, error) {
 		case t == types.Unknown || t == common:
 		case common == types.Unknown:
 			common = t
+		case t.IsRow() && common.IsRow() && (t == types.Record || common == types.Record):
+			common = types.Record
 		case t.Category() != common.Category():
 			return typ{}, pgerr.New(codeMismatch, "%s types %s and %s cannot be matched", construct, common, t)
 		case !preferred(common) && castsImplicitly(common, t) && !castsImplicitly(t, common):

@@ -1,9 +1,11 @@
 package builtin
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
@@ -15,12 +17,17 @@ func init() {
 			if !v.Finite() || template.Text() == "" {
 				return null, nil
 			}
-			return momentOf(t, v, zoneFor(t, env)).format(template.Text())
+			return fillTemplate(template.Text(), momentOf(t, v, zoneFor(t, env)).formatPattern)
 		}, t, types.Text).stable()
 	}
-	for _, t := range []typ{types.Float4, types.Float8, types.Interval} {
-		functions.addAbsent("to_char", t, types.Text)
-	}
+	functions.add("to_char", types.Text, func(_ Env, v, template value) (value, error) {
+		if template.Text() == "" {
+			return null, nil
+		}
+		return fillTemplate(template.Text(), func(pattern string, compact bool) (string, bool) {
+			return formatOfInterval(v.Interval(), pattern, compact)
+		})
+	}, types.Interval, types.Text).stable().ofFormat11()
 }
 
 // templatePart matches quoted text, or a pattern of to_char's with its prefix and suffix.
@@ -32,7 +39,7 @@ var templatePart = func() *regexp.Regexp {
 
 var templateQuoting = regexp.MustCompile(`\\(.)|"`)
 
-func (m moment) format(template string) (value, error) {
+func fillTemplate(template string, format func(pattern string, compact bool) (text string, supported bool)) (value, error) {
 	var err error
 	text := templatePart.ReplaceAllStringFunc(template, func(part string) string {
 		groups := templatePart.FindStringSubmatch(part)
@@ -42,7 +49,7 @@ func (m moment) format(template string) (value, error) {
 		if groups[2] == "" {
 			return templateQuoting.ReplaceAllString(part, "$1")
 		}
-		text, ok := m.formatPattern(groups[2], groups[1] != "")
+		text, ok := format(groups[2], groups[1] != "")
 		if !ok || groups[3] != "" || strings.EqualFold(groups[1], "tm") {
 			err = pgerr.New(pgerr.NotSupported, "the to_char pattern %s is not supported", part)
 		}
@@ -67,6 +74,9 @@ func (m moment) formatPattern(pattern string, compact bool) (string, bool) {
 		}
 		return fmt.Sprintf("%0*d", number[1], number[0]), true
 	}
+	if upper == "OF" {
+		return formatOffset(m.offset, compact), true
+	}
 	month, day, half := m.month.String(), m.date.Weekday().String(), [...]string{"AM", "PM"}[hour/12]
 	word, ok := map[string]string{"MONTH": month, "MON": month[:3], "DAY": day, "DY": day[:3], "AM": half, "PM": half, "TZ": m.zoneName}[upper]
 	if !compact && (upper == "MONTH" || upper == "DAY") {
@@ -79,4 +89,55 @@ func (m moment) formatPattern(pattern string, compact bool) (string, bool) {
 		word = strings.ToLower(word)
 	}
 	return word, ok
+}
+
+func formatOffset(micros int64, compact bool) string {
+	sign, width := "+", 2
+	if micros < 0 {
+		sign, micros = "-", -micros
+	}
+	if compact {
+		width = 1
+	}
+	text := fmt.Sprintf("%s%0*d", sign, width, micros/types.Hour)
+	if micros%types.Hour != 0 {
+		text += fmt.Sprintf(":%02d", micros%types.Hour/types.Minute)
+	}
+	return text
+}
+
+// formatOfInterval knows the patterns of a time of day, which is cast to an interval too, and that of days.
+func formatOfInterval(span types.Duration, pattern string, compact bool) (string, bool) {
+	hours, fraction := span.Micros/types.Hour, span.Micros%types.Second
+	clock := func(n int64) (string, bool) {
+		if compact {
+			return fmt.Sprint(n), true
+		}
+		return fmt.Sprintf("%.2d", n), true
+	}
+	switch strings.ToUpper(pattern) {
+	case "HH24":
+		return clock(hours)
+	case "HH12", "HH":
+		if !compact && hours < 0 && hours%12 == 0 {
+			return "012", true // The place of the sign is kept.
+		}
+		return clock(cmp.Or(hours%12, 12))
+	case "MI":
+		return clock(span.Micros / types.Minute % 60)
+	case "SS":
+		return clock(span.Micros / types.Second % 60)
+	case "MS":
+		return fmt.Sprintf("%03d", fraction/1000), true
+	case "US":
+		return fmt.Sprintf("%06d", fraction), true
+	case "DD":
+		if span.Days < 0 {
+			return fmt.Sprint(span.Days), true
+		}
+		return clock(int64(span.Days))
+	case "AM", "PM":
+		return moment{month: time.January, micros: max(hours%24, 0) * types.Hour}.formatPattern(pattern, compact)
+	}
+	return "", false
 }

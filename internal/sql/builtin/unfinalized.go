@@ -21,7 +21,14 @@ func AsInFormat10(f *Func) *Func {
 	case f.takesRegexp():
 		isNew = hasWordBoundary
 	case f.Name == "to_char" && f.Args[0].Category() == 'N':
-		isNew = func(picture string) bool { return strings.HasSuffix(lowerASCII(picture), "mi") }
+		isNew = func(template string) bool {
+			p, _ := parsePicture(template)
+			return p.signAfter || p.currency != ""
+		}
+	case f.Name == "to_char":
+		isNew = func(template string) bool {
+			return slices.ContainsFunc(templatePart.FindAllStringSubmatch(template, -1), func(groups []string) bool { return strings.EqualFold(groups[2], "OF") })
+		}
 	default:
 		return f
 	}

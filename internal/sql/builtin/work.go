@@ -69,7 +69,7 @@ func workOf(f *Func) func(args []value) int {
 	case "to_char", "timezone", "date_trunc":
 		// They try patterns on each character of a format or of a zone's name. Size would count small ones too high.
 		perByte := 256
-		if f.Name == "to_char" && f.Args[0].Category() == 'D' {
+		if f.Name == "to_char" && f.Args[0].Category() != 'N' {
 			perByte = patternWork
 		}
 		return func(args []value) int {

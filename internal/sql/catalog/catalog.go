@@ -102,6 +102,11 @@ type Table struct {
 	ForeignKeys []*ForeignKey `json:",omitempty"`
 	// Triggers are in the order of their names.
 	Triggers []*Trigger `json:",omitempty"`
+	// RowSecurity says that Policies, which are in the order of their names, decide which rows a role has. With ForceRowSecurity
+	// they hold for the owner too. All are set only from format 11.
+	RowSecurity      bool      `json:",omitempty"`
+	ForceRowSecurity bool      `json:",omitempty"`
+	Policies         []*Policy `json:",omitempty"`
 	// Partitioning is set on a partitioned table, and Bound on a partition: see partition.go.
 	Partitioning *Partitioning `json:",omitempty"`
 	Bound        *Bound        `json:",omitempty"`
@@ -151,8 +156,10 @@ const (
 
 // Column is a column of a table.
 type Column struct {
-	Name      string
-	Type      types.Type
+	Name string
+	Type types.Type
+	// Domain is the OID of the one with which it was declared, if any. Type is then that domain's base.
+	Domain    uint32    `json:",omitempty"`
 	Collation Collation `json:",omitempty"`
 	NotNull   bool      `json:",omitempty"`
 	Default   string    `json:",omitempty"`
@@ -188,6 +195,9 @@ type Index struct {
 	// Hash and Include say how it was declared, as does a column's Class. They are only shown.
 	Hash    bool  `json:",omitempty"`
 	Include []int `json:",omitempty"`
+	// Method is "gin", "gist" or "brin", or "" for an ordered index. It is set only from format 11. Such an index has
+	// entries only for its Inverted columns.
+	Method string `json:",omitempty"`
 	// Constraint says that the index was declared as a UNIQUE constraint.
 	Constraint bool `json:",omitempty"`
 	// Inherits is set on a partition's copy of an index of its table, and is the OID of that index.
@@ -213,6 +223,22 @@ type Index struct {
 
 // Exists reports whether the index has been published. Until then it has no name, and no effect.
 func (x *Index) Exists() bool { return x.Progress == 0 }
+
+// IsInverted reports whether the index has an entry for each term of some of its columns.
+func (x *Index) IsInverted() bool {
+	return slices.ContainsFunc(x.Columns, func(c IndexColumn) bool { return c.Inverted })
+}
+
+// HasEntries is false for an index that is only kept in the catalog.
+func (x *Index) HasEntries() bool { return x.Method == "" || x.IsInverted() }
+
+// AccessMethod returns what follows USING.
+func (x *Index) AccessMethod() string {
+	if x.Hash {
+		return "hash"
+	}
+	return cmp.Or(x.Method, "btree")
+}
 
 // IDs returns all those under which the index has keys.
 func (x *Index) IDs() []keys.Table {
@@ -240,6 +266,10 @@ type IndexColumn struct {
 	Expr    string      `json:",omitempty"`
 	Order   types.Order `json:",omitzero"`
 	Class   string      `json:",omitempty"`
+	// Collation is set if it replaces that of the column or the expression. It may be DefaultCollation.
+	Collation Collation `json:",omitempty"`
+	// Inverted is set on a jsonb or an array in a GIN that calls no user's function.
+	Inverted bool `json:",omitempty"`
 }
 
 // Function is a function or a procedure.
@@ -288,6 +318,8 @@ type Param struct {
 	Name    string `json:",omitempty"`
 	Type    types.Type
 	Default string `json:",omitempty"`
+	// Domain is as for a Column.
+	Domain uint32 `json:",omitempty"`
 	// Table is set on an output of the type record, which is a row of that table.
 	Table uint32 `json:",omitempty"`
 	// Number counts from 1 through the parameters as they were declared, inputs and outputs together. An INOUT
@@ -386,6 +418,9 @@ func (c *Catalog) NewOID() uint32 {
 	if c.NextOID >= lastOID {
 		fail.With(pgerr.LimitExceeded, "the cluster has used up its OIDs; load a pg_dump of it into a new one")
 	}
+	if types.FirstCompositeOID <= c.NextOID && c.NextOID < types.EndOfCompositeOIDs {
+		c.NextOID = types.EndOfCompositeOIDs
+	}
 	c.NextOID++
 	return c.NextOID - 1
 }
@@ -446,8 +481,11 @@ func (c *Catalog) Relation(in Namespace, name string) (o Object, found bool) {
 	return o, true
 }
 
-// ColumnsOf returns the columns of a table or a view, or nil.
+// ColumnsOf returns the columns of a table, a view or a composite type, or nil.
 func (c *Catalog) ColumnsOf(oid uint32) []Column {
+	if e := c.EnumByOID(oid); e != nil {
+		return e.Fields
+	}
 	if t := c.TableByOID(oid); t != nil {
 		return t.Columns
 	}
@@ -511,3 +549,17 @@ func (f *Function) ArgTypes() []types.Type {
 
 // ReturnsVoid reports whether the function has no result.
 func (f *Function) ReturnsVoid() bool { return f.Results[0].Type == types.Void }
+
+// DeclaredArgs is ArgTypes with the domains by which they were declared.
+func (f *Function) DeclaredArgs() []types.Type {
+	all := f.ArgTypes()
+	for i, p := range f.Args {
+		all[i] = cmp.Or(types.Type{OID: p.Domain}, all[i])
+	}
+	return all
+}
+
+// ReturnsDomain reports whether some result is declared with a domain.
+func (f *Function) ReturnsDomain() bool {
+	return slices.ContainsFunc(f.Results, func(p Param) bool { return p.Domain != 0 })
+}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -38,6 +39,11 @@ func (c *Catalog) Flaws() []Flaw {
 	}
 	for _, f := range c.Functions {
 		k.checkFunction(f)
+	}
+	for _, e := range c.Enums {
+		for _, part := range e.Parts() {
+			k.checkType(e.Object(), part.Declared())
+		}
 	}
 	for _, s := range c.Sequences {
 		if s.OwnedBy.Table != 0 {
@@ -131,12 +137,15 @@ func (k *checker) checkTable(t *Table) {
 	k.checkOrdinals(o, t, t.Key...)
 	for i := range t.Columns {
 		column := &t.Columns[i]
-		if k.checkType(o, column.Type); column.Default != "" || column.Generated != "" {
+		if k.checkType(o, column.Declared()); column.Default != "" || column.Generated != "" {
 			k.checkTexts(o, "column "+column.Name, column.Default, column.Generated)
 		}
 	}
 	for _, check := range t.Checks {
 		k.checkTexts(o, "constraint "+check.Name, check.Expr)
+	}
+	for _, p := range t.Policies {
+		k.checkTexts(o, "policy "+p.Name, p.Using, p.Check)
 	}
 	for _, index := range t.Indexes {
 		k.checkIndex(o, t, index)
@@ -201,7 +210,7 @@ func (k *checker) checkFunction(f *Function) {
 		k.reportTemporary(f.Object(), "its result")
 	}
 	for _, p := range slices.Concat(f.Args, f.Results) {
-		k.checkType(f.Object(), p.Type)
+		k.checkType(f.Object(), cmp.Or(types.Type{OID: p.Domain}, p.Type))
 		k.checkTexts(f.Object(), "a parameter", p.Default)
 		if p.Table != 0 {
 			k.checkUse(f.Object(), "a parameter", p.Table)
@@ -216,8 +225,8 @@ func (k *checker) checkOrdinals(o Object, t *Table, ordinals ...int) {
 }
 
 func (k *checker) checkType(o Object, t types.Type) {
-	if t.HasEnum() {
-		k.checkUse(o, "a type", t.OID&^1)
+	if t.IsUsers() {
+		k.checkUse(o, "a type", t.Definition())
 	}
 }
 
@@ -261,7 +270,7 @@ func (t *Table) IDs() []keys.Table {
 // Otherwise it would undo a change when it took the table's place.
 func (t *Table) SuccessorFollows() bool {
 	now, next := Clone(t), Clone(t.Successor)
-	now.Indexes = slices.DeleteFunc(now.Indexes, func(x *Index) bool { return !x.Exists() })
+	now.Indexes = slices.DeleteFunc(now.Indexes, func(x *Index) bool { return !x.Exists() || x.OID == next.KeyOID })
 	for _, version := range []*Table{now, next} {
 		for i := range version.Columns {
 			version.Columns[i].NotNull = version.Columns[i].NotNull || slices.Contains(t.Successor.Key, i)

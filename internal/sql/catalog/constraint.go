@@ -97,6 +97,8 @@ type Trigger struct {
 	ForEachRow bool   `json:",omitempty"`
 	When       string `json:",omitempty"`
 	Disabled   bool   `json:",omitempty"`
+	// Replicas is "A" after ENABLE ALWAYS, and "R" after ENABLE REPLICA. It is set only from format 11.
+	Replicas string `json:",omitempty"`
 	// Constraint is set by CREATE CONSTRAINT TRIGGER, and only such a one has a Deferral.
 	Constraint bool     `json:",omitempty"`
 	Deferral   Deferral `json:",omitempty"`
@@ -110,8 +112,8 @@ func (t *Table) Trigger(name string) *Trigger {
 }
 
 // Fires reports whether the trigger applies to a statement, given the columns that an UPDATE sets.
-func (g *Trigger) Fires(event Events, sets func(ordinal int) bool) bool {
-	if g.Disabled || g.Events&event == 0 {
+func (g *Trigger) Fires(event Events, sets func(ordinal int) bool, inReplica bool) bool {
+	if g.Disabled || g.Events&event == 0 || g.Replicas != "A" && inReplica != (g.Replicas == "R") {
 		return false
 	}
 	return event != OnUpdate || len(g.Columns) == 0 || slices.ContainsFunc(g.Columns, sets)

@@ -19,6 +19,9 @@ import (
 // cluster's own objects.
 var Global = keys.DefinitionOf("")
 
+// NetChanges is that subscribers get only a commit's net changes, as they do before format 11.
+var NetChanges = definitionIn(0, "net changes", "")
+
 // passwords is apart from Global, since anyone may change their own, and that must abort nobody else.
 var passwords = definitionIn(0, "passwords", "")
 

@@ -1,12 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater/internal/sql/types"
 )
 
-// Enum is a type whose values are a list of labels.
+// Enum is a type that a user has defined: by its Labels, or from format 11 by its Fields or its Base.
 type Enum struct {
 	Namespace
 	// The OID after this one is that of its arrays: see types.FirstUserOID.
@@ -18,6 +19,11 @@ type Enum struct {
 	// Labels are in the type's order.
 	Labels  []Label `json:",omitempty"`
 	Comment string  `json:",omitempty"`
+	// Fields are those of a composite type.
+	Fields []Column `json:",omitempty"`
+	// Base is set on a domain, and has its type, default and so on. No value has a domain for its type: see Column.Domain.
+	Base   *Column `json:",omitempty"`
+	Checks []Check `json:",omitempty"`
 }
 
 // Label is one value of an Enum.
@@ -28,8 +34,69 @@ type Label struct {
 	Rank string
 }
 
-// Type returns the enum as a type.
-func (e *Enum) Type() types.Type { return types.Type{OID: e.OID} }
+// Type returns it as a type. That of a domain only serves to name it.
+func (e *Enum) Type() types.Type {
+	if e.Fields != nil {
+		return types.RowOf(e.OID)
+	}
+	return types.Type{OID: e.OID}
+}
+
+// HasLabels reports whether it is an enum indeed.
+func (e *Enum) HasLabels() bool { return e.Fields == nil && e.Base == nil }
+
+// Parts returns the fields of a composite type, or the base of a domain.
+func (e *Enum) Parts() (parts []*Column) {
+	if e.Base != nil {
+		parts = append(parts, e.Base)
+	}
+	for i := range e.Fields {
+		parts = append(parts, &e.Fields[i])
+	}
+	return parts
+}
+
+// Holds reports whether a column's type is, or is made of, one that has some definition.
+func (c *Catalog) Holds(column *Column, definition uint32) bool {
+	return slices.ContainsFunc([]uint32{column.Type.Definition(), column.Domain}, func(oid uint32) bool {
+		e := c.EnumByOID(oid)
+		return oid == definition || e != nil && slices.ContainsFunc(e.Parts(), func(part *Column) bool { return c.Holds(part, definition) })
+	})
+}
+
+// EnumByOID returns a user's type, or nil.
+func (c *Catalog) EnumByOID(oid uint32) *Enum {
+	return Find(c.Enums, func(e *Enum) bool { return e.OID == oid })
+}
+
+// Declared returns the type by which the column is shown.
+func (c *Column) Declared() types.Type { return cmp.Or(types.Type{OID: c.Domain}, c.Type) }
+
+// Declared returns the type by which the parameter is shown.
+func (p Param) Declared() types.Type {
+	if p.Table != 0 {
+		return types.RowOf(p.Table)
+	}
+	return cmp.Or(types.Type{OID: p.Domain}, p.Type)
+}
+
+// DefinerOf returns the type, the table or the view that defines a user's type.
+func (c *Catalog) DefinerOf(t types.Type) (o Object, found bool) {
+	oid := t.Definition()
+	if e := c.EnumByOID(oid); e != nil {
+		return e.Object(), t.IsUsers()
+	}
+	if !t.IsUsers() || t.HasEnum() {
+		return o, false
+	}
+	if table := c.TableByOID(oid); table != nil {
+		return table.Object(), true
+	}
+	if v := Find(c.Views, func(v *View) bool { return v.OID == oid }); v != nil {
+		return v.Object(), true
+	}
+	return o, false
+}
 
 // Enum returns the enum of that name, or nil.
 func (c *Catalog) Enum(in Namespace, name string) *Enum {
@@ -38,7 +105,7 @@ func (c *Catalog) Enum(in Namespace, name string) *Enum {
 
 // EnumOf returns the enum that t is, or is an array of, or nil.
 func (c *Catalog) EnumOf(t types.Type) *Enum {
-	return Find(c.Enums, func(e *Enum) bool { return e.OID == t.OID || e.OID+1 == t.OID })
+	return c.EnumByOID(t.Definition())
 }
 
 // Object returns the enum as one.

@@ -1,6 +1,9 @@
 package catalog
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // Extension is one of KnownExtensions, installed in a schema. Its members are functions.
 type Extension struct {
@@ -16,6 +19,16 @@ func (e *Extension) Object() Object {
 	return Object{"extension", e.Name, e.OID, &e.Namespace, &e.Owner, new(Grants)}
 }
 
+// Extension returns the one of a name that a database has, or nil.
+func (c *Catalog) Extension(database uint32, name string) *Extension {
+	return Find(c.Extensions, func(e *Extension) bool { return e.Name == name && e.Database == database })
+}
+
+// IsOfFormat11 reports whether the releases before that format lack an extension.
+func IsOfFormat11(extension string) bool {
+	return !slices.Contains([]string{"plpgsql", "pg_stat_statements", "uuid-ossp", "pgcrypto"}, extension)
+}
+
 // KnownExtension says what Tidewater has of one of PostgreSQL's extensions.
 type KnownExtension struct {
 	Version, Comment string
@@ -23,12 +36,24 @@ type KnownExtension struct {
 	Functions []string
 }
 
-// KnownExtensions are those that frameworks install for their keys and passwords. plpgsql is always installed.
+// KnownExtensions are those that frameworks install for their keys, passwords and indexes. plpgsql is always installed.
 // Each has all of PostgreSQL's functions, so that one which Tidewater lacks says so.
 var KnownExtensions = map[string]KnownExtension{
 	"plpgsql": {"1.0", "PL/pgSQL procedural language", nil},
 	// Its views and its function are always in pg_catalog.
 	"pg_stat_statements": {"1.10", "track planning and execution statistics of all SQL statements executed", nil},
+	// These bring OperatorClasses.
+	"btree_gin":  {"1.3", "support for indexing common datatypes in GIN", nil},
+	"btree_gist": {"1.7", "support for indexing common datatypes in GiST", nil},
+	"pg_trgm": {"1.6", "text similarity measurement and index searching based on trigrams", append([]string{
+		"similarity(text, text) RETURNS real IMMUTABLE STRICT RETURN pg_catalog.pg_similarity($1, $2)",
+	}, refusing(
+		"show_trgm(text) RETURNS text[]", "show_limit() RETURNS real", "set_limit(real) RETURNS real",
+		"word_similarity(text, text) RETURNS real", "strict_word_similarity(text, text) RETURNS real",
+	)...)},
+	"unaccent": {"1.1", "text search dictionary that removes accents", []string{
+		"unaccent(text) RETURNS text STABLE STRICT RETURN pg_catalog.pg_unaccent($1)",
+	}},
 	"uuid-ossp": {"1.1", "generate universally unique identifiers (UUIDs)", []string{
 		"uuid_generate_v1() RETURNS uuid RETURN pg_catalog.pg_uuid_of_time()",
 		"uuid_generate_v1mc() RETURNS uuid RETURN pg_catalog.pg_uuid_of_time()",

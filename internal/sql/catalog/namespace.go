@@ -51,8 +51,7 @@ type Database struct {
 	Owner   string
 	Grants  Grants `json:",omitempty"`
 	Schemas []*Schema
-	// ASCII says that its default collation knows no other letters.
-	ASCII bool `json:",omitempty"`
+	Locale
 	// FeedGrants are those on tidewater.changes, which shows every table of the database.
 	FeedGrants Grants `json:",omitempty"`
 	Comment    string `json:",omitempty"`

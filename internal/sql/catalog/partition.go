@@ -160,7 +160,8 @@ func (t *Table) HasColumnsOf(other *Table) bool {
 
 // HasEntriesOf reports whether two indexes, of tables with the same columns, give a row the same entry.
 func (x *Index) HasEntriesOf(other *Index) bool {
-	return slices.Equal(x.Columns, other.Columns) && x.Where == other.Where && x.Unique == other.Unique && x.NullsEqual == other.NullsEqual && x.Sparse == other.Sparse
+	return slices.Equal(x.Columns, other.Columns) && x.Where == other.Where && x.Unique == other.Unique && x.NullsEqual == other.NullsEqual &&
+		x.Sparse == other.Sparse && x.Method == other.Method
 }
 
 // Heir returns the OID of a partition's copy of a primary key, an index, a foreign key or a trigger, or 0 if it has none.

@@ -23,6 +23,8 @@ type Role struct {
 	CreateDB  bool   `json:",omitempty"`
 	// Replication lets it use slots, and so read every published change.
 	Replication bool `json:",omitempty"`
+	// BypassRLS exempts it from all policies. It is set only from format 11.
+	BypassRLS bool `json:",omitempty"`
 	// MemberOf lists the roles whose privileges this one has too. There are no cycles.
 	MemberOf []string `json:",omitempty"`
 	Comment  string   `json:",omitempty"`

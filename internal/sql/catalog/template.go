@@ -57,7 +57,8 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 		visit(&f.OID, &f.RowType, &f.Extension)
 		for _, params := range [][]Param{f.Args, f.Results} {
 			for i := range params {
-				visit(&params[i].Type.OID, &params[i].Table)
+				visit(&params[i].Table, &params[i].Domain)
+				visitType(visit, &params[i].Type)
 			}
 		}
 	}
@@ -67,7 +68,7 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 	for _, v := range c.Queries() {
 		visit(&v.OID)
 		for i := range v.Columns {
-			visit(&v.Columns[i].Type.OID)
+			v.Columns[i].eachOID(visit)
 		}
 		for i := range v.Uses {
 			visit(&v.Uses[i].OID)
@@ -77,6 +78,12 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 		visit(&e.OID)
 		for i := range e.Labels {
 			visit(&e.Labels[i].OID)
+		}
+		for _, part := range e.Parts() {
+			part.eachOID(visit)
+		}
+		for i := range e.Checks {
+			visit(&e.Checks[i].OID)
 		}
 	}
 	c.eachPublishedOID(visit)
@@ -91,7 +98,7 @@ func (c *Catalog) eachOID(visit func(...*uint32)) {
 func (t *Table) eachOID(visit func(...*uint32)) {
 	visit(&t.OID, &t.KeyOID, &t.KeyInherits)
 	for i := range t.Columns {
-		visit(&t.Columns[i].Type.OID)
+		t.Columns[i].eachOID(visit)
 	}
 	for i := range t.Checks {
 		visit(&t.Checks[i].OID)
@@ -101,6 +108,9 @@ func (t *Table) eachOID(visit func(...*uint32)) {
 	}
 	for _, key := range t.ForeignKeys {
 		visit(&key.OID, &key.Parent, &key.ParentIndex, &key.Inherits)
+	}
+	for _, p := range t.Policies {
+		visit(&p.OID)
 	}
 	for _, g := range t.Triggers {
 		visit(&g.OID, &g.Function, &g.Inherits)
@@ -115,4 +125,16 @@ func (t *Table) eachOID(visit func(...*uint32)) {
 		comments[oid] = text
 	}
 	t.Comments = comments
+}
+
+func (c *Column) eachOID(visit func(...*uint32)) {
+	visit(&c.Domain)
+	visitType(visit, &c.Type)
+}
+
+func visitType(visit func(...*uint32), t *types.Type) {
+	if oid := t.Definition(); oid != 0 {
+		visit(&oid)
+		*t = t.Redefined(oid)
+	}
 }

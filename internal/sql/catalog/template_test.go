@@ -19,13 +19,19 @@ func TestEveryOIDInADatabaseIsVisited(t *testing.T) {
 	if len(unvisited) == 0 {
 		t.Fatal("no OID was found")
 	}
+	const before, after = 100_000, 200_000
+	for oid := range unvisited {
+		*oid = before
+	}
 	c.eachOID(func(oids ...*uint32) {
 		for _, oid := range oids {
-			delete(unvisited, oid)
+			*oid = after
 		}
 	})
-	for _, path := range unvisited {
-		t.Errorf("eachOID does not visit %s", path)
+	for oid, path := range unvisited {
+		if *oid != after {
+			t.Errorf("eachOID does not visit %s", path)
+		}
 	}
 }
 

@@ -168,6 +168,11 @@ func (o *orderedCommit) send(e keys.Event, oldKey keys.Key, visit func(Change) b
 		delete(o.late, id)
 		o.pin(id, e.Definition+1)
 		return o.eachNet(o.withoutEvents(func(other keys.Table) bool { return other == id }), partOfCommit, visit)
+	case keys.Emission:
+		if m := e.Message(); o.Message != nil && m.Database == o.database {
+			o.Message(m)
+		}
+		return true
 	case keys.Truncation:
 		isFirst := true
 		for _, id := range e.Tables {

@@ -37,6 +37,8 @@ type Reader struct {
 	GetsEmptying func(*exec.Table) bool
 	// Redefined, if set, is for Observers. It visits the Redefinitions of a commit before its changes, until it returns false.
 	Redefined func(Redefinition) bool
+	// Message, if set, is for Subscribers. It is given those of pg_logical_emit_message, in their places among the changes.
+	Message func(keys.Message)
 	// Progress, if set, is called for each few megabytes of a large commit, whether or not they have any such change.
 	Progress func()
 

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/charset"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/parse"
 )
@@ -21,6 +22,8 @@ type Format struct {
 	delimiter, quote, escape byte
 	null                     string
 	header, matchHeader      bool
+	charset                  *charset.Charset
+	dayFirst                 bool
 	given                    map[string]*pg.Node
 
 	columns []engine.Column
@@ -91,8 +94,18 @@ func (f *Format) parseKind() error {
 			return pgerr.New(pgerr.NotSupported, "COPY %s available only in CSV mode", strings.ReplaceAll(option, "_", " "))
 		}
 	}
-	if encoding := f.text("encoding", "utf8"); !strings.EqualFold(strings.ReplaceAll(encoding, "-", ""), "utf8") {
-		return pgerr.New(pgerr.NotSupported, "COPY in the encoding %q is not supported; use UTF8", encoding)
+	var err error
+	f.charset, err = charset.Named(f.text("encoding", "utf8"))
+	return err
+}
+
+// SetClient gives what the client's settings say of its data. The option ENCODING prevails.
+func (f *Format) SetClient(encoding *charset.Charset, dayFirst bool) error {
+	if f.dayFirst = dayFirst; !f.has("encoding") {
+		f.charset = encoding
+	}
+	if f.Binary && encoding != nil {
+		return pgerr.New(pgerr.NotSupported, "a binary COPY is supported only under the client_encoding UTF8")
 	}
 	return nil
 }

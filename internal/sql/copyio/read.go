@@ -29,6 +29,8 @@ type Reader struct {
 	left int64
 	zone *time.Location
 	line int
+	// badColumn names the one whose value could not be read.
+	badColumn string
 	// ending is that of the first line.
 	ending string
 	row    []types.Value
@@ -70,11 +72,26 @@ func (r *Reader) fill(n int) error {
 func (r *Reader) Next() ([]types.Value, error) {
 	err := r.next()
 	if err != nil && err != io.EOF {
-		e := *pgerr.From(err)
-		e.Detail = strings.TrimSpace(fmt.Sprintf("%s In line %d of the COPY's data.", e.Detail, r.line))
-		return nil, &e
+		return nil, inLine(err, r.line, r.badColumn)
 	}
 	return r.row, err
+}
+
+// InRow adds to an error the line of the row that has caused it. The first row is 1.
+func (r *Reader) InRow(err error, row int) error {
+	if r.header {
+		row++
+	}
+	return inLine(err, row, "")
+}
+
+func inLine(err error, line int, column string) error {
+	if column != "" {
+		column = ", column " + column
+	}
+	e := *pgerr.From(err)
+	e.Detail = strings.TrimSpace(fmt.Sprintf("%s In line %d of the COPY's data%s.", e.Detail, line, column))
+	return &e
 }
 
 // grow counts a value of the row. Padding can make it far larger than its input.
@@ -105,8 +122,11 @@ func (r *Reader) next() error {
 		if !utf8.Valid(r.field) || bytes.IndexByte(r.field, 0) >= 0 {
 			return pgerr.New("22021", `invalid byte sequence for encoding "UTF8"`)
 		}
-		r.row[i], err = types.ParseText(r.columns[i].Type, string(r.field), r.zone)
-		return cmp.Or(err, r.grow(r.row[i]))
+		if r.row[i], err = types.ParseInOrder(r.columns[i].Type, string(r.field), r.zone, r.dayFirst); err != nil {
+			r.badColumn = r.columns[i].Name
+			return err
+		}
+		return r.grow(r.row[i])
 	})
 }
 
@@ -130,6 +150,9 @@ func (r *Reader) readHeader() error {
 func (r *Reader) readLine(fields int, visit func(i int, null bool) error) error {
 	r.line++
 	line, err := r.cutLine()
+	if err == nil {
+		line, err = r.charset.Decode(line)
+	}
 	if err != nil {
 		return err
 	}
@@ -163,6 +186,9 @@ func (r *Reader) cutLine() ([]byte, error) {
 	data, quoted := r.data, false
 	for i := 0; i < len(data) || r.left > 0; i++ {
 		const lookAhead = len("\\.\r\n")
+		for !r.csv && i+lookAhead < len(data) && data[i] > '\r' && data[i] != '\\' { // most bytes
+			i++
+		}
 		if i+lookAhead > len(data) {
 			if err := r.fill(i + lookAhead); err != nil {
 				return nil, err
@@ -215,7 +241,11 @@ func (r *Reader) endsLine(rest []byte) bool {
 
 // readField decodes the first field of what is left of a line into r.field, and returns it as it was written.
 func (r *Reader) readField(line []byte) (raw []byte, err error) {
-	field, quoted, i := r.field[:0], false, 0
+	i := 0
+	for !r.csv && i < len(line) && line[i] != r.delimiter && line[i] != '\\' { // mostly all of it
+		i++
+	}
+	field, quoted := append(r.field[:0], line[:i]...), false
 scan:
 	for ; i < len(line); i++ {
 		switch c, more := line[i], i+1 < len(line); {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
 
@@ -30,7 +31,7 @@ func (f *Format) Header() string {
 		}
 		line = f.appendField(line, []byte(c.Name), false)
 	}
-	return string(line) + "\n"
+	return string(f.encoded(line, 0)) + "\n"
 }
 
 // Trailer returns what comes after the rows.
@@ -46,6 +47,7 @@ func (f *Format) AppendRow(dst []byte, values []types.Value, zone *time.Location
 	if f.Binary {
 		return f.appendBinaryRow(dst, values)
 	}
+	start := len(dst)
 	for i, v := range values {
 		if i > 0 {
 			dst = append(dst, f.delimiter)
@@ -57,7 +59,15 @@ func (f *Format) AppendRow(dst []byte, values []types.Value, zone *time.Location
 		f.field = types.AppendText(f.field[:0], f.columns[i].Type, v, zone)
 		dst = f.appendField(dst, f.field, f.forceQuote[i])
 	}
-	return append(dst, '\n')
+	return append(f.encoded(dst, start), '\n')
+}
+
+// encoded converts the end of dst from UTF-8. It raises its error.
+func (f *Format) encoded(dst []byte, start int) []byte {
+	if f.charset == nil {
+		return dst
+	}
+	return fail.Must(f.charset.Append(dst[:start], dst[start:]))
 }
 
 func (f *Format) appendBinaryRow(dst []byte, values []types.Value) []byte {

@@ -27,6 +27,9 @@ type rowWork struct {
 
 func (c *Change) alterTable(n *pg.AlterTableStmt) string {
 	kind := kindName(n.Objtype)
+	if kind == "type" {
+		return c.alterComposite(n)
+	}
 	if !slices.Contains([]string{"table", "view", catalog.MaterializedKind, "sequence", "index"}, kind) {
 		fail.Unsupported("ALTER %s", objectName(n.Objtype))
 	}
@@ -228,7 +231,7 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 		c.dropIdentity(t, cmd)
 	case pg.AlterTableType_AT_DropExpression:
 		c.dropExpression(t, cmd)
-	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableTrigAll, pg.AlterTableType_AT_EnableTrigUser,
+	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableReplicaTrig, pg.AlterTableType_AT_EnableTrigAll, pg.AlterTableType_AT_EnableTrigUser,
 		pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_DisableTrigAll, pg.AlterTableType_AT_DisableTrigUser:
 		c.switchTriggers(t, cmd)
 	case pg.AlterTableType_AT_DropConstraint:
@@ -257,6 +260,8 @@ func (c *Change) alter(t *catalog.Table, cmd *pg.AlterTableCmd) rowWork {
 		}
 		requireNotInIdentityIndex(t, i)
 		t.Columns[i].NotNull = false
+	case pg.AlterTableType_AT_EnableRowSecurity, pg.AlterTableType_AT_DisableRowSecurity, pg.AlterTableType_AT_ForceRowSecurity, pg.AlterTableType_AT_NoForceRowSecurity:
+		c.switchRowSecurity(t, cmd.Subtype)
 	case pg.AlterTableType_AT_ReplicaIdentity:
 		c.setReplicaIdentity(t, cmd.Def.GetReplicaIdentityStmt())
 	default:
@@ -291,13 +296,15 @@ func (c *Change) alterAddConstraint(t *catalog.Table, k *pg.Constraint) (work ro
 	return work
 }
 
-// adoptIndex is ADD UNIQUE USING INDEX. A primary key places the rows, and so cannot be made of an index.
+// adoptIndex is USING INDEX. A primary key places the rows, so those are copied, and the key has only the name and the OID of the index.
 func (c *Change) adoptIndex(t *catalog.Table, k *pg.Constraint) {
 	_, index := c.Catalog.Index(t.Namespace, k.Indexname)
-	plain := func(column catalog.IndexColumn) bool { return column.Expr == "" && column.Order == types.Order{} }
+	plain := func(column catalog.IndexColumn) bool {
+		return column.Expr == "" && column.Order == types.Order{} && column.Collation == ""
+	}
 	switch {
-	case k.Contype == pg.ConstrType_CONSTR_PRIMARY || k.Deferrable || k.Initdeferred || t.Partitioning != nil:
-		fail.Unsupported("USING INDEX for a primary key, a deferrable constraint or a partitioned table")
+	case k.Deferrable || k.Initdeferred || t.Partitioning != nil:
+		fail.Unsupported("USING INDEX for a deferrable constraint or a partitioned table")
 	case index == nil && k.Indexname != t.KeyName || index != nil && index.Progress != 0:
 		fail.With("42704", "index %q does not exist", k.Indexname)
 	case !slices.Contains(t.Indexes, index) || index.Constraint:
@@ -311,7 +318,29 @@ func (c *Change) adoptIndex(t *catalog.Table, k *pg.Constraint) {
 	}
 	requireNoConstraint(t, index.Name)
 	c.cancelSuccessor(t)
-	index.Constraint = true
+	if index.Constraint = true; k.Contype == pg.ConstrType_CONSTR_PRIMARY {
+		c.makePrimary(t, index)
+	}
+}
+
+func (c *Change) makePrimary(t *catalog.Table, index *catalog.Index) {
+	c.requireFormat11("a primary key USING INDEX")
+	if requireKeyless(t); index.Inherits != 0 {
+		fail.Unsupported("a primary key USING an index that a partition has from its table")
+	}
+	t.Indexes, t.KeyName, t.KeyOID = without(t.Indexes, index), index.Name, index.OID
+	for _, column := range index.Columns {
+		if slices.Contains(t.Key, column.Ordinal) {
+			fail.Unsupported("a primary key that has a column twice")
+		}
+		t.Key, t.Columns[column.Ordinal].NotNull = append(t.Key, column.Ordinal), true
+	}
+}
+
+func requireKeyless(t *catalog.Table) {
+	if len(t.Key) > 0 {
+		fail.With("42P16", "multiple primary keys for table %q are not allowed", t.Name)
+	}
 }
 
 func (c *Change) dropConstraint(t *catalog.Table, cmd *pg.AlterTableCmd) {
@@ -346,7 +375,7 @@ func (c *Change) reconcile(old, t *catalog.Table, work rowWork) {
 	switch {
 	case rekeyed && c.stages(old):
 		c.startSuccessor(old, t)
-	case !rekeyed && len(added) == 1 && c.stages(old):
+	case !rekeyed && len(added) == 1 && added[0].HasEntries() && c.stages(old):
 		added[0].Progress, added[0].Builder = c.Catalog.NewIndexID(t), c.Builder
 		c.Build = &Build{table: t.OID, progress: added[0].Progress, Contested: exec.IsBuiltByMarks(added[0])}
 	case rekeyed || work.rewrite:
@@ -412,9 +441,16 @@ func (c *Change) rename(n *pg.RenameStmt) string {
 		return c.renameTrigger(n)
 	case "PUBLICATION":
 		return c.renamePublication(n)
-	case "TYPE":
-		e := c.ownEnum(n.Object.GetList().Items)
-		return c.moveEnum(e, e.Namespace, n.Newname)
+	case "TYPE", "DOMAIN":
+		e := c.ownType(n.RenameType, n.Object.GetList().Items)
+		c.moveEnum(e, e.Namespace, n.Newname)
+		return "ALTER " + kind
+	case "ATTRIBUTE":
+		return c.renameAttribute(n)
+	case "DOMCONSTRAINT":
+		return c.renameDomainCheck(n)
+	case "POLICY":
+		return c.renamePolicy(n)
 	}
 	fail.Unsupported("RENAME of %s", kind)
 	return ""

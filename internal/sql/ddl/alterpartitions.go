@@ -125,7 +125,7 @@ func commandFor(t, p *catalog.Table, cmd *pg.AlterTableCmd) *pg.AlterTableCmd {
 		} else if cmd.Name == t.KeyName && p.KeyInherits != 0 {
 			return &pg.AlterTableCmd{Subtype: cmd.Subtype, Name: p.KeyName}
 		}
-	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_DisableTrig:
+	case pg.AlterTableType_AT_EnableTrig, pg.AlterTableType_AT_EnableAlwaysTrig, pg.AlterTableType_AT_EnableReplicaTrig, pg.AlterTableType_AT_DisableTrig:
 		if g := t.Trigger(cmd.Name); g != nil && g.ForEachRow {
 			return cmd
 		}

@@ -134,6 +134,12 @@ func (c *Change) dependentsOf(t *catalog.Table, ordinal int) (all []dependent) {
 			all = append(all, dependent{"trigger " + g.Name, func() { c.dropTrigger(t, g) }})
 		}
 	}
+	for s := range paced(c, c.storedTexts([]string{t.Columns[ordinal].Name})) {
+		namesIt := func(use catalog.Dependency) bool { return use.OID == t.OID && slices.Contains(use.Columns, ordinal) }
+		if s.Policy && slices.ContainsFunc(c.after().Uses(s.Stored, *s.text, c.run.Interrupt), namesIt) {
+			all = append(all, s.dependent)
+		}
+	}
 	for i, column := range t.Columns {
 		if i != ordinal && column.Generated != "" && slices.Contains(u.GeneratedFrom(table, i), ordinal) {
 			all = append(all, dependent{"column " + column.Name, func() { c.removeColumn(t, column.Name, pg.DropBehavior_DROP_CASCADE) }})
@@ -301,8 +307,9 @@ func (c *Change) retypeColumns(t *catalog.Table, cmds []*pg.AlterTableCmd) (rech
 // retypeColumn rewrites no row if the new type merely has more room than the old.
 func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, work *rowWork) {
 	c.requireNothingDeferred(t, "ALTER TABLE")
-	column, to := &t.Columns[i], c.typeOf(def.TypeName)
-	collation := plan.CollationNamed(def.CollClause.GetCollname(), to)
+	column, declared := &t.Columns[i], c.declaredColumn("", def.TypeName, def.CollClause)
+	to, collation := declared.Type, declared.Collation
+	work.validate = work.validate || declared.Domain != 0
 	onlyRepairs := column.Stale && to == column.Type && collation == column.Collation
 	if dependents := c.dependentsOf(old, i); dependents != nil && !onlyRepairs {
 		fail.Unsupported("altering the type of a column on which %s depends", dependents[0].name)
@@ -323,9 +330,11 @@ func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, w
 		c.keepLiterals(old, column)
 	}
 	if !column.Type.Is(to) || collation != column.Collation {
-		c.noteExpressions(old, i, work)
+		retyped := catalog.Column{Type: to, Collation: collation}
+		u := plan.NewUnit(c.before)
+		c.noteExpressions(old, i, u.OrdersByLanguage(*column) || u.OrdersByLanguage(retyped), work)
 	}
-	c.followColumns(t.Object(), func() { column.Type, column.Collation = to, collation })
+	c.followColumns(t.Object(), func() { column.Type, column.Domain, column.Collation = to, declared.Domain, collation })
 	requireStorable(*column)
 	if slices.Contains(t.Key, i) {
 		requireOrdered(column.Type)
@@ -339,7 +348,7 @@ func (c *Change) retypeColumn(old, t *catalog.Table, i int, def *pg.ColumnDef, w
 func (c *Change) keepCasts(t *catalog.Table, cmds []*pg.AlterTableCmd) {
 	var retyped []string
 	for cmd := range paced(c, cmds) {
-		if !t.Columns[plan.ColumnOf(t, cmd.Name)].Type.Is(c.typeOf(cmd.Def.GetColumnDef().TypeName)) {
+		if !t.Columns[plan.ColumnOf(t, cmd.Name)].Type.Is(c.declared(cmd.Def.GetColumnDef().TypeName).Type) {
 			retyped = append(retyped, cmd.Name)
 		}
 	}
@@ -365,7 +374,7 @@ func (c *Change) keepLiterals(t *catalog.Table, column *catalog.Column) {
 }
 
 // noteExpressions finds the checks and indexes that compute with a column. In a wider type they may give other values.
-func (c *Change) noteExpressions(t *catalog.Table, ordinal int, work *rowWork) {
+func (c *Change) noteExpressions(t *catalog.Table, ordinal int, keyed bool, work *rowWork) {
 	c.payForTable(t)
 	u, table := plan.NewUnit(c.before), exec.NewTable(t)
 	for _, check := range t.Checks {
@@ -373,7 +382,7 @@ func (c *Change) noteExpressions(t *catalog.Table, ordinal int, work *rowWork) {
 	}
 	for _, index := range t.Indexes {
 		computed := &catalog.Index{Where: index.Where}
-		computed.Columns = slices.DeleteFunc(slices.Clone(index.Columns), func(column catalog.IndexColumn) bool { return column.Expr == "" })
+		computed.Columns = slices.DeleteFunc(slices.Clone(index.Columns), func(column catalog.IndexColumn) bool { return column.Expr == "" && !keyed })
 		if slices.Contains(u.IndexColumns(table, computed), ordinal) {
 			work.stale = append(work.stale, index.OID)
 		}
@@ -386,7 +395,7 @@ func (c *Change) onlyCasts(using *pg.Node, column string, to types.Type) bool {
 		return true
 	}
 	cast := using.GetTypeCast()
-	return slices.Equal(parse.Names(cast.GetArg().GetColumnRef().GetFields()), []string{column}) && c.typeOf(cast.TypeName) == to
+	return slices.Equal(parse.Names(cast.GetArg().GetColumnRef().GetFields()), []string{column}) && c.declared(cast.TypeName).Type == to
 }
 
 // widens reports whether every value of one type is stored just as the same value of another is.
@@ -412,6 +421,6 @@ func requireStorable(column catalog.Column) {
 
 func requireOrdered(t types.Type) {
 	if !t.Ordered() {
-		fail.With("42704", "data type %s has no default operator class for access method \"btree\"", t)
+		fail.Raise(catalog.ErrNoDefaultClass(t, "btree"))
 	}
 }

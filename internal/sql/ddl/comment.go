@@ -28,11 +28,18 @@ func (c *Change) comment(n *pg.CommentStmt) string {
 		if len(parts) < 2 {
 			fail.With(parse.SyntaxError, "column name must be qualified")
 		}
+		if e, _ := c.enum(n.Object.GetList().Items[:len(parts)-1]); kind == "column" && e != nil && e.Fields != nil {
+			c.requireOwner("type", e.Name, e.Owner)
+			e.Fields[attributeOf(e, parts[len(parts)-1])].Comment = n.Comment
+			break
+		}
 		c.commentInRelation(kind, plan.RelationName(parts[:len(parts)-1]), parts[len(parts)-1], n.Comment)
 	case "function", "procedure", "routine":
 		c.ownFunction(n.Objtype, n.Object.GetObjectWithArgs()).Comment = n.Comment
-	case "type":
-		c.ownEnum(n.Object.GetTypeName().Names).Comment = n.Comment
+	case "type", "domain":
+		c.ownType(n.Objtype, n.Object.GetTypeName().Names).Comment = n.Comment
+	case "policy":
+		policyOf(c.table(plan.RelationName(parts[:len(parts)-1])), parts[len(parts)-1]).Comment = n.Comment
 	case "schema":
 		c.ownSchema(name).Comment = n.Comment
 	case "database":

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/collation"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
@@ -58,13 +59,7 @@ func (c *Change) createDatabase(n *pg.CreatedbStmt) string {
 			copied = c.ownDatabase(template)
 		}
 	}
-	ctype := cmp.Or(values["lc_ctype"], values["locale"])
-	d.ASCII = strings.EqualFold(ctype, "C") || strings.EqualFold(ctype, "POSIX")
-	if copied != nil {
-		if ctype != "" && d.ASCII != copied.ASCII { // Its indexes would not fit.
-			fail.With(invalidValue, "new LC_CTYPE (%s) is incompatible with the LC_CTYPE of the template database (%s)", ctype, copied.CharacterType())
-		}
-		d.ASCII = copied.ASCII
+	if d.Locale = c.localeOf(values, copied); copied != nil {
 		c.copyDatabase(copied, d)
 	}
 	c.Catalog.Databases = append(c.Catalog.Databases, d)
@@ -72,7 +67,41 @@ func (c *Change) createDatabase(n *pg.CreatedbStmt) string {
 	return "CREATE DATABASE"
 }
 
-// applyDatabaseOption accepts, beside an owner, the options that only restate how all databases are.
+func ordersByBytes(locale string) bool {
+	return slices.Contains([]string{"", "c", "posix", "c.utf8", "c.utf-8"}, strings.ToLower(locale))
+}
+
+// localeOf returns the locale that a new database's options give it. copied is its template, or nil.
+func (c *Change) localeOf(options map[string]string, copied *catalog.Database) (l catalog.Locale) {
+	if copied != nil {
+		l = copied.Locale
+	}
+	if ctype := cmp.Or(options["lc_ctype"], options["locale"]); ctype != "" {
+		l.ASCII = strings.EqualFold(ctype, "C") || strings.EqualFold(ctype, "POSIX")
+	}
+	if collate := cmp.Or(options["lc_collate"], options["locale"]); !ordersByBytes(collate) {
+		l.Collate = collate
+	} else if collate != "" {
+		l.Collate = ""
+	}
+	provider := strings.ToLower(options["locale_provider"])
+	if provider != "" || options["icu_locale"] != "" {
+		l.ICULocale = options["icu_locale"]
+	}
+	switch {
+	case provider == "icu" && l.ICULocale == "":
+		fail.With(invalidValue, "ICU locale must be specified")
+	case provider != "icu" && options["icu_locale"] != "" && copied == nil:
+		fail.With(invalidObject, "ICU locale cannot be specified unless locale provider is ICU")
+	case copied != nil && l != copied.Locale: // Its indexes would not fit.
+		fail.With(invalidValue, "the new database's locale is incompatible with that of the template database")
+	case l.Language() != "":
+		plan.NewUnit(c.before).RequireFormat11("a language's collation")
+	}
+	return l
+}
+
+// applyDatabaseOption accepts, beside an owner and a locale, the options that only restate how all databases are.
 func (c *Change) applyDatabaseOption(d *catalog.Database, option *pg.DefElem) {
 	value := option.Arg.GetString_().GetSval()
 	plain := strings.ToLower(strings.ReplaceAll(value, "-", ""))
@@ -86,11 +115,13 @@ func (c *Change) applyDatabaseOption(d *catalog.Database, option *pg.DefElem) {
 	case "encoding":
 		usual = plain == "utf8" || plain == "unicode"
 	case "locale", "lc_collate":
-		usual = slices.Contains([]string{"c", "posix", "c.utf8"}, plain)
+		usual = ordersByBytes(value) || collation.Named(value) != nil && !collation.Named(value).ICU
+	case "icu_locale":
+		usual = collation.Named(value+collation.ICUSuffix) != nil
 	case "lc_ctype":
 		usual = plain == "c" || plain == "posix" || strings.HasSuffix(plain, ".utf8")
 	case "locale_provider":
-		usual = plain == "libc"
+		usual = plain == "libc" || plain == "icu"
 	case "tablespace":
 		usual = value == "pg_default"
 	case "strategy":

@@ -137,6 +137,16 @@ func workOf(source *parse.Statement) Statement {
 		return func(c *Change) string { return c.createView(n.ViewStmt) }
 	case *pg.Node_CreateEnumStmt:
 		return func(c *Change) string { return c.createEnum(n.CreateEnumStmt) }
+	case *pg.Node_CompositeTypeStmt:
+		return func(c *Change) string { return c.createComposite(n.CompositeTypeStmt) }
+	case *pg.Node_CreateDomainStmt:
+		return func(c *Change) string { return c.createDomain(n.CreateDomainStmt) }
+	case *pg.Node_AlterDomainStmt:
+		return func(c *Change) string { return c.alterDomain(n.AlterDomainStmt) }
+	case *pg.Node_CreatePolicyStmt:
+		return func(c *Change) string { return c.createPolicy(n.CreatePolicyStmt) }
+	case *pg.Node_AlterPolicyStmt:
+		return func(c *Change) string { return c.alterPolicy(n.AlterPolicyStmt) }
 	case *pg.Node_AlterEnumStmt:
 		return func(c *Change) string { return c.alterEnum(n.AlterEnumStmt, source.Text) }
 	case *pg.Node_CreateTrigStmt:
@@ -163,6 +173,25 @@ func (c *Change) typeOf(name *pg.TypeName) types.Type {
 	c.requireUsage(t)
 	return t
 }
+
+// declared is typeOf for a place that takes a domain too.
+func (c *Change) declared(name *pg.TypeName) catalog.Column {
+	column := plan.NewUnit(c.before).DeclaredType(name)
+	c.requireUsage(column.Declared())
+	return column
+}
+
+// declaredColumn is declared, with the collation of a clause or else of the domain.
+func (c *Change) declaredColumn(name string, typeName *pg.TypeName, collate *pg.CollateClause) catalog.Column {
+	column := c.declared(typeName)
+	column.Name, column.Collation = name, plan.NewUnit(c.before).CollationNamed(collate.GetCollname(), column.Type)
+	if collate == nil && column.Domain != 0 {
+		column.Collation = c.Catalog.EnumByOID(column.Domain).Base.Collation
+	}
+	return column
+}
+
+func (c *Change) requireFormat11(form string) { plan.NewUnit(c.before).RequireFormat11(form) }
 
 func (c *Change) skip(code pgerr.Code, format string, args ...any) {
 	c.run.Env.Notice("NOTICE", pgerr.New(code, format+", skipping", args...))
@@ -386,8 +415,10 @@ func (c *Change) drop(n *pg.DropStmt) string {
 		switch kind {
 		case "TABLE", "INDEX", "VIEW", "MATERIALIZED VIEW", "SEQUENCE":
 			err = c.dropRelation(kindName(n.RemoveType), parse.Names(object.GetList().Items))
-		case "TYPE":
-			err = c.dropType(object.GetTypeName())
+		case "TYPE", "DOMAIN":
+			err = c.dropType(n.RemoveType, object.GetTypeName())
+		case "POLICY":
+			err = c.dropPolicyNamed(parse.Names(object.GetList().Items))
 		case "TRIGGER":
 			err = c.dropTriggerNamed(parse.Names(object.GetList().Items))
 		case "FUNCTION", "PROCEDURE", "ROUTINE":
@@ -447,6 +478,7 @@ func text(expr *pg.Node) string {
 // verify compiles every expression of a table's definition, and raises what is wrong with one.
 func (c *Change) verify(schema *plan.Schema, t *catalog.Table) {
 	requirePartitionKey(t)
+	c.requireStorableRows(t)
 	u := plan.NewUnit(schema)
 	u.Interruptibly(c.run.Interrupt, func() {
 		for i, column := range t.Columns {
@@ -457,6 +489,11 @@ func (c *Change) verify(schema *plan.Schema, t *catalog.Table) {
 		}
 	})
 	schema.Validator(t, c.run.Interrupt)
+	for _, index := range t.Indexes {
+		if class := c.missingClass(schema, t, index); class != nil {
+			fail.Raise(catalog.ErrNoDefaultClass(types.Type{OID: class.Input}, index.Method))
+		}
+	}
 }
 
 // requireIntact refuses a change that has broken an expression in a table's definition. What was broken before does not count.

@@ -62,6 +62,11 @@ func (c *Change) textsIn(database uint32) (all []storedText) {
 			all = append(all, storedText{dependent: c.asDependent(o, v), Stored: plan.Stored{Query: true}, text: &v.Query, of: o, view: v})
 		}
 	}
+	for _, e := range c.Catalog.Enums {
+		if e.Database == database && e.Base != nil {
+			all = append(all, c.textsOfDomain(e)...)
+		}
+	}
 	for _, f := range c.Catalog.Functions {
 		if f.Database != database {
 			continue
@@ -122,6 +127,11 @@ func (c *Change) textsOf(t *catalog.Table) (all []storedText) {
 	}
 	for i, m := range t.Replication.Memberships {
 		add(&t.Replication.Memberships[i].Filter, row, 0, "publication"+of, func() { leave(t, m.Publication) })
+	}
+	for _, p := range t.Policies {
+		for _, text := range []*string{&p.Using, &p.Check} {
+			add(text, policyText(t), p.OID, "policy "+p.Name+" on table "+t.Name, func() { c.dropPolicy(t, p) })
+		}
 	}
 	for _, g := range t.Triggers {
 		add(&g.When, plan.Stored{Table: t.OID, OldAndNew: true}, 0, "trigger "+g.Name+of, func() { c.dropTrigger(t, g) })
@@ -196,7 +206,10 @@ func (c *Change) dangling() *dependent {
 	if d := c.brokenText(exists); d != nil {
 		return d
 	}
-	return c.ofLostType(func(t types.Type) bool { return t.HasEnum() && !exists[t.OID&^1] })
+	if d := c.ofLostType(func(t types.Type) bool { return t.IsUsers() && !exists[t.Definition()] }); d != nil {
+		return d
+	}
+	return c.ofLostClass()
 }
 
 func (c *Change) brokenText(exists map[uint32]bool) *dependent {
@@ -243,19 +256,27 @@ func (c *Change) wasBroken(s storedText) bool {
 }
 
 func (c *Change) ofLostType(lost func(types.Type) bool) *dependent {
+	for _, e := range c.Catalog.Enums {
+		i := slices.IndexFunc(e.Parts(), func(part *catalog.Column) bool { return lost(part.Type) || lost(part.Declared()) })
+		if i >= 0 && e.Base != nil {
+			return &dependent{"type " + e.Name, func() { c.dropEnum(e) }}
+		} else if i >= 0 {
+			return &dependent{"column " + e.Fields[i].Name + " of composite type " + e.Name, func() { c.dropAttribute(e, i) }}
+		}
+	}
 	for _, f := range c.Catalog.Functions {
 		params := f.Args
 		if len(c.Catalog.ColumnsOf(f.RowType)) < 2 { // Otherwise it will follow the table that loses the column.
 			params = slices.Concat(f.Args, f.Results)
 		}
-		if slices.ContainsFunc(params, func(p catalog.Param) bool { return lost(p.Type) }) {
+		if slices.ContainsFunc(params, func(p catalog.Param) bool { return lost(p.Type) || lost(p.Declared()) }) {
 			return &dependent{"function " + f.Name, func() { c.removeFunction(f) }}
 		}
 	}
 	for _, t := range c.Catalog.Tables {
 		var names []string
 		for _, column := range t.Columns {
-			if lost(column.Type) {
+			if lost(column.Type) || lost(column.Declared()) {
 				names = append(names, column.Name)
 			}
 		}
@@ -290,7 +311,7 @@ func (c *Change) followColumns(relation catalog.Object, change func(), names ...
 	for _, f := range functions {
 		sources = append(sources, f.Name)
 	}
-	texts := slices.DeleteFunc(c.storedTexts(slices.Concat(sources, names)), func(s storedText) bool { return !s.Query && names == nil })
+	texts := slices.DeleteFunc(c.storedTexts(slices.Concat(sources, names)), func(s storedText) bool { return !s.Query && !s.Policy && names == nil })
 	var was *plan.Schema
 	if len(texts) > 0 {
 		was = c.before.With(catalog.Clone(c.Catalog))

@@ -21,18 +21,37 @@ const (
 
 func (c *Change) createEnum(n *pg.CreateEnumStmt) string {
 	parts := parse.Names(n.TypeName)
-	e := &catalog.Enum{Namespace: c.namespaceForName(parts), Name: parts[len(parts)-1], Owner: c.run.User}
-	c.claimType(e.Namespace, e.Name)
-	e.OID = c.Catalog.NewEnumOID()
+	e := c.newType(parts)
 	for name := range paced(c, parse.Names(n.Vals)) {
 		if e.Label(name) >= 0 {
 			fail.With(pgerr.UniqueViolation, "enum label %q is given twice", name)
 		}
 		c.insertLabel(e, len(e.Labels), name)
 	}
+	return "CREATE TYPE"
+}
+
+// newType adds an enum without labels, which the caller may make something else.
+func (c *Change) newType(parts []string) *catalog.Enum {
+	e := &catalog.Enum{Namespace: c.namespaceForName(parts), Name: parts[len(parts)-1], Owner: c.run.User}
+	c.claimType(e.Namespace, e.Name)
+	e.OID = c.Catalog.NewEnumOID()
 	c.Catalog.Enums = append(c.Catalog.Enums, e)
 	c.Catalog.GrantDefaults(e.Object())
-	return "CREATE TYPE"
+	return e
+}
+
+// ownType is ownEnum for a statement that says TYPE or DOMAIN.
+func (c *Change) ownType(kind pg.ObjectType, name []*pg.Node) *catalog.Enum {
+	e := c.ownEnum(name)
+	requireKind(e, kind)
+	return e
+}
+
+func requireKind(e *catalog.Enum, kind pg.ObjectType) {
+	if kind == pg.ObjectType_OBJECT_DOMAIN && e.Base == nil {
+		fail.With(wrongKind, "%s is not a domain", e.Name)
+	}
 }
 
 // claimType also refuses a table's or a view's name, which in PostgreSQL is that of a type too.
@@ -108,6 +127,8 @@ func (c *Change) alterEnum(n *pg.AlterEnumStmt, text string) string {
 	renames, hasNeighbour := enumClauses(text)
 	e := c.ownEnum(n.TypeName)
 	switch taken := e.Label(n.NewVal) >= 0; {
+	case !e.HasLabels():
+		fail.With(wrongKind, "%s is not an enum", e.Name)
 	case taken && n.SkipIfNewValExists:
 		c.skip(duplicateObject, "enum label %q already exists", n.NewVal)
 	case taken:
@@ -127,6 +148,11 @@ func (c *Change) alterEnum(n *pg.AlterEnumStmt, text string) string {
 // renameLabel rewrites the tables that have the type, since each value holds its label.
 func (c *Change) renameLabel(e *catalog.Enum, i int, name string) {
 	requireShortLabel(name)
+	for _, other := range c.Catalog.Enums {
+		if other.Fields != nil && slices.ContainsFunc(other.Parts(), func(part *catalog.Column) bool { return c.Catalog.Holds(part, e.OID) }) {
+			c.requireUnstored(other, "rename a label of one of its fields")
+		}
+	}
 	old := e.Labels[i].Name
 	e.Labels[i].Name = name
 	c.relabelBounds(e, e.Labels[i])
@@ -170,13 +196,12 @@ func (c *Change) holdsLabels(t *catalog.Table, e *catalog.Enum) bool {
 }
 
 // moveEnum gives an enum another schema or name.
-func (c *Change) moveEnum(e *catalog.Enum, to catalog.Namespace, name string) string {
+func (c *Change) moveEnum(e *catalog.Enum, to catalog.Namespace, name string) {
 	if old := e.Name; to != e.Namespace || name != old {
 		c.claimType(to, name)
 		e.Namespace, e.Name = to, name
 		c.followRenaming(old)
 	}
-	return "ALTER TYPE"
 }
 
 func (c *Change) dropEnum(e *catalog.Enum) {
@@ -184,9 +209,10 @@ func (c *Change) dropEnum(e *catalog.Enum) {
 }
 
 // dropType returns an error only if there is no such type.
-func (c *Change) dropType(name *pg.TypeName) *pgerr.Error {
+func (c *Change) dropType(kind pg.ObjectType, name *pg.TypeName) *pgerr.Error {
 	e, err := c.enum(name.Names)
 	if err == nil {
+		requireKind(e, kind)
 		c.requireDrop(e.Object())
 		c.dropEnum(e)
 	}

@@ -17,7 +17,7 @@ import (
 const alwaysInstalled = "plpgsql"
 
 func (c *Change) extension(name string) *catalog.Extension {
-	return catalog.Find(c.Catalog.Extensions, func(e *catalog.Extension) bool { return e.Name == name && e.Database == c.before.Database.OID })
+	return c.Catalog.Extension(c.before.Database.OID, name)
 }
 
 func (c *Change) createExtension(n *pg.CreateExtensionStmt) string {
@@ -32,6 +32,9 @@ func (c *Change) createExtension(n *pg.CreateExtensionStmt) string {
 		fail.With("42710", "extension %q already exists", n.Extname)
 	case !c.Catalog.AllowsOn(c.run.Role, catalog.Create, c.database().Object()):
 		fail.With(plan.InsufficientPrivilege, "permission denied to create extension %q", n.Extname)
+	}
+	if catalog.IsOfFormat11(n.Extname) {
+		c.requireFormat11("the extension " + n.Extname)
 	}
 	name := []string{n.Extname}
 	requireDistinct(n.Options)
@@ -103,7 +106,7 @@ func (c *Change) dropExtensionNamed(name string) *pgerr.Error {
 }
 
 func (c *Change) dropExtension(e *catalog.Extension) {
-	c.Catalog.Extensions = without(c.Catalog.Extensions, e)
+	c.Catalog.Extensions, c.gone = without(c.Catalog.Extensions, e), append(c.gone, e.Name)
 	for _, f := range slices.Clone(c.Catalog.Functions) {
 		if f.Extension == e.OID {
 			c.removeFunction(f)

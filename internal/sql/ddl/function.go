@@ -47,6 +47,9 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 		c.Catalog.GrantDefaults(def.Object())
 	} else {
 		old := c.Catalog.Functions[i]
+		if !slices.Equal(old.DeclaredArgs(), def.DeclaredArgs()) {
+			fail.Unsupported("overloading function %q by domains of one type", def.Name)
+		}
 		if !n.Replace {
 			fail.With("42723", "function %q already exists with same argument types", def.Name)
 		}
@@ -157,7 +160,7 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 		written := n.GetFunctionParameter()
 		p := catalog.Param{Number: i + 1, Name: written.Name, Type: types.Record, Table: c.outputTable(written)}
 		if p.Table == 0 {
-			if p.Type = c.typeOf(written.ArgType).Base(); p.Type == types.Record {
+			if p.Type, p.Domain = c.parameterType(written.ArgType); p.Type == types.Record {
 				fail.Unsupported("a parameter of type record")
 			}
 		}
@@ -184,7 +187,7 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 			def.Args = append(def.Args, p)
 		}
 		if mode == "OUT" || mode == "INOUT" || mode == "TABLE" {
-			def.Results, def.Outputs = append(def.Results, catalog.Param{Name: p.Name, Type: p.Type, Table: p.Table, Number: p.Number}), true
+			def.Results, def.Outputs = append(def.Results, catalog.Param{Name: p.Name, Type: p.Type, Domain: p.Domain, Table: p.Table, Number: p.Number}), true
 			def.ReturnsTable = mode == "TABLE"
 		}
 	}
@@ -198,8 +201,19 @@ func (c *Change) parameters(def *catalog.Function, list []*pg.Node) {
 	}
 }
 
+// parameterType has no modifier. That of a domain is a part of its constraints.
+func (c *Change) parameterType(name *pg.TypeName) (t types.Type, domain uint32) {
+	declared := c.declared(name)
+	return declared.Type.Base(), declared.Domain
+}
+
+func (c *Change) namesType(name *pg.TypeName) bool {
+	e, _ := c.enum(name.Names)
+	return e != nil
+}
+
 func (c *Change) requireVariadic(t types.Type) {
-	plan.NewUnit(c.before).RequireFormat11("a VARIADIC parameter")
+	c.requireFormat11("a VARIADIC parameter")
 	if !t.IsArray() {
 		fail.With(invalidDefinition, "VARIADIC parameter must be an array")
 	}
@@ -238,11 +252,17 @@ func (c *Change) returnType(def *catalog.Function, written *pg.TypeName) {
 		def.Trigger, def.Results = true, []catalog.Param{{Type: types.Record}}
 	case parts[len(parts)-1] == "record":
 		fail.Unsupported("a function that returns record")
-	case !written.PctType && !isBuiltinType(parts) && plan.NewUnit(c.before).RowType(plan.RelationName(parts)) != nil:
+	case !written.PctType && len(written.ArrayBounds) == 0 && !isBuiltinType(parts) && !c.namesType(written) && plan.NewUnit(c.before).RowType(plan.RelationName(parts)) != nil:
 		relation, _ := c.relation(plan.RelationName(parts), anyKind, false)
 		def.RowType, def.Results = relation.OID, c.Catalog.ResultsOf(relation.OID)
 	default:
-		def.Results = []catalog.Param{{Type: c.typeOf(written).Base()}}
+		t, domain := c.parameterType(written)
+		if def.Results = []catalog.Param{{Type: t, Domain: domain}}; t.IsComposite() && domain == 0 {
+			def.RowType, def.Results = t.Definition(), c.Catalog.ResultsOf(t.Definition())
+		}
+	}
+	if def.Set && def.ReturnsDomain() {
+		fail.Unsupported("a function that returns a set of a domain's values")
 	}
 	if len(def.Results) == 0 {
 		fail.Unsupported("a function that returns no columns")
@@ -258,7 +278,7 @@ func (c *Change) requireResultOfOutputs(def *catalog.Function, written *pg.TypeN
 	if len(def.Results) == 1 {
 		want = def.Results[0].Type
 	}
-	if parts := parse.Names(written.Names); parts[len(parts)-1] == "record" != (want == types.Record) || want != types.Record && c.typeOf(written).Base() != want {
+	if parts := parse.Names(written.Names); parts[len(parts)-1] == "record" != (want == types.Record) || want != types.Record && c.declared(written).Type.Base() != want {
 		fail.With(invalidDefinition, "function result type must be %s because of OUT parameters", want)
 	}
 }
@@ -272,7 +292,7 @@ func isBuiltinType(parts []string) bool {
 func requireCompatible(old, def *catalog.Function) {
 	// Views name the columns of a function that has several.
 	sameType := func(a, b catalog.Param) bool {
-		return a.Type == b.Type && a.Table == b.Table && (a.Name == b.Name || len(old.Results) == 1)
+		return a.Type == b.Type && a.Domain == b.Domain && a.Table == b.Table && (a.Name == b.Name || len(old.Results) == 1)
 	}
 	if old.Set != def.Set || old.Procedure != def.Procedure || !slices.EqualFunc(old.Results, def.Results, sameType) {
 		fail.With(invalidDefinition, "cannot change return type of existing function; use DROP FUNCTION first")
@@ -297,8 +317,8 @@ func (c *Change) function(kind pg.ObjectType, object *pg.ObjectWithArgs) (*catal
 	var args []types.Type
 	var shown []string
 	for arg := range paced(c, object.Objargs) {
-		t := c.typeOf(arg.GetTypeName()).Base()
-		args, shown = append(args, t), append(shown, t.String())
+		t := new(c.declared(arg.GetTypeName())).Declared().Base()
+		args, shown = append(args, t), append(shown, c.before.TypeName(t))
 	}
 	isKind := func(f *catalog.Function) bool {
 		return kind == pg.ObjectType_OBJECT_ROUTINE || f.Procedure == (kind == pg.ObjectType_OBJECT_PROCEDURE)
@@ -308,7 +328,7 @@ func (c *Change) function(kind pg.ObjectType, object *pg.ObjectWithArgs) (*catal
 		for _, f := range c.Catalog.Functions {
 			switch {
 			case f.Name != name || f.Namespace != in:
-			case object.ArgsUnspecified && !isKind(f), !object.ArgsUnspecified && !slices.Equal(f.ArgTypes(), args):
+			case object.ArgsUnspecified && !isKind(f), !object.ArgsUnspecified && !slices.Equal(f.DeclaredArgs(), args):
 			case found == nil:
 				found = f
 			case !slices.Equal(f.ArgTypes(), found.ArgTypes()):

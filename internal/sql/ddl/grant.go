@@ -29,6 +29,7 @@ var grantable = map[pg.ObjectType]catalog.Privileges{
 	pg.ObjectType_OBJECT_TABLE: catalog.Select | catalog.Insert | catalog.Update | catalog.Delete | catalog.Truncate |
 		catalog.References | catalog.Triggers,
 	pg.ObjectType_OBJECT_SEQUENCE:  sequencePrivileges,
+	pg.ObjectType_OBJECT_DOMAIN:    catalog.Usage,
 	pg.ObjectType_OBJECT_TYPE:      catalog.Usage,
 	pg.ObjectType_OBJECT_FUNCTION:  catalog.Execute,
 	pg.ObjectType_OBJECT_PROCEDURE: catalog.Execute,
@@ -138,8 +139,8 @@ func (c *Change) objectsOf(n *pg.GrantStmt, target *pg.Node) []catalog.Object {
 		return nil
 	case n.Objtype == pg.ObjectType_OBJECT_SCHEMA:
 		return []catalog.Object{c.database().SchemaObject(c.schema(name))}
-	case n.Objtype == pg.ObjectType_OBJECT_TYPE:
-		return []catalog.Object{c.ownEnum(target.GetList().Items).Object()}
+	case n.Objtype == pg.ObjectType_OBJECT_TYPE, n.Objtype == pg.ObjectType_OBJECT_DOMAIN:
+		return []catalog.Object{c.ownType(n.Objtype, target.GetList().Items).Object()}
 	case target.GetRangeVar() != nil:
 		o, _ := c.relation(target.GetRangeVar(), kindName(n.Objtype), false)
 		if o.Kind == "index" {

@@ -69,9 +69,9 @@ func (c *Change) modelNamed(name *pg.RangeVar) *catalog.Table {
 func (c *Change) addColumnsLike(t *catalog.Table, n *pg.TableLikeClause) likeness {
 	l := likeness{c.modelNamed(n.Relation), likeOption(n.Options), len(t.Columns)}
 	for i, column := range l.model.Columns {
-		c.requireUsage(column.Type)
+		c.requireUsage(column.Declared())
 		appendColumn(t, catalog.Column{
-			Name: column.Name, Type: column.Type, Collation: column.Collation, NotNull: column.NotNull, Comment: l.text(likeComments, column.Comment),
+			Name: column.Name, Type: column.Type, Domain: column.Domain, Collation: column.Collation, NotNull: column.NotNull, Comment: l.text(likeComments, column.Comment),
 			Default: c.copiedExpr(l, l.text(likeDefaults, column.Default)), Generated: c.copiedExpr(l, l.text(likeGenerated, column.Generated)),
 		})
 		if column.Identity != "" && l.includes(likeIdentity) {

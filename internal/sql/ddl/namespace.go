@@ -172,8 +172,8 @@ func (c *Change) setSchema(n *pg.AlterObjectSchemaStmt) string {
 		if o, found := c.ownRelation(n.Relation, kindName(n.ObjectType), n.MissingOk); found {
 			c.moveRelation(o, to())
 		}
-	case n.ObjectType == pg.ObjectType_OBJECT_TYPE:
-		e := c.ownEnum(n.Object.GetList().Items)
+	case n.ObjectType == pg.ObjectType_OBJECT_TYPE, n.ObjectType == pg.ObjectType_OBJECT_DOMAIN:
+		e := c.ownType(n.ObjectType, n.Object.GetList().Items)
 		c.moveEnum(e, to(), e.Name)
 	default:
 		def := c.ownFunction(n.ObjectType, n.Object.GetObjectWithArgs())

@@ -158,7 +158,9 @@ func (b *Build) Publish(c *Change) {
 	}
 	next := t.Successor
 	t.Successor, next.Builder = nil, ""
-	c.requireFree(t.Namespace, next.KeyName)
+	if adopted := t.IndexByOID(next.KeyOID); adopted == nil || adopted.Name != next.KeyName {
+		c.requireFree(t.Namespace, next.KeyName)
+	}
 	c.retire(t)
 	*t = *next
 	c.announce(t, keys.Rekeyed)

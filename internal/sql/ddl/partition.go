@@ -21,7 +21,7 @@ import (
 const invalidTable, mismatch pgerr.Code = "42P16", "42804"
 
 // partitionBy is the clause of that name. It follows the table's columns.
-func partitionBy(t *catalog.Table, spec *pg.PartitionSpec) {
+func (c *Change) partitionBy(t *catalog.Table, spec *pg.PartitionSpec) {
 	by := &catalog.Partitioning{Strategy: catalog.ByRange}
 	switch {
 	case spec == nil:
@@ -38,12 +38,12 @@ func partitionBy(t *catalog.Table, spec *pg.PartitionSpec) {
 		}
 	}
 	for _, n := range spec.PartParams {
-		by.Columns = append(by.Columns, partitionColumn(t, n.GetPartitionElem()))
+		by.Columns = append(by.Columns, c.partitionColumn(t, by.Strategy, n.GetPartitionElem()))
 	}
 	t.Partitioning = by
 }
 
-func partitionColumn(t *catalog.Table, elem *pg.PartitionElem) int {
+func (c *Change) partitionColumn(t *catalog.Table, strategy catalog.Strategy, elem *pg.PartitionElem) int {
 	i := bareColumn(t, elem.Expr)
 	if elem.Expr == nil {
 		i = plan.ColumnOf(t, elem.Name)
@@ -52,8 +52,11 @@ func partitionColumn(t *catalog.Table, elem *pg.PartitionElem) int {
 	}
 	column := t.Columns[i]
 	requireOrdered(column.Type)
-	plan.CollationNamed(elem.Collation, column.Type) // All order alike.
+	u := plan.NewUnit(c.before)
+	named := u.CollationNamed(elem.Collation, column.Type)
 	switch {
+	case strategy == catalog.ByRange && (named.OfLanguage() || u.CollationNamed(elem.Expr.GetCollateClause().GetCollname(), column.Type).OfLanguage() || u.OrdersByLanguage(column)):
+		fail.Unsupported(`partitioning by ranges of a text whose column is not COLLATE "C"`)
 	case column.Generated != "":
 		fail.With(invalidObject, "cannot use generated column %q in partition key", column.Name)
 	case column.Type.IsArray() || column.Type.IsAlias() || len(elem.Opclass) > 0:
@@ -130,7 +133,7 @@ func requireColumnsOf(parent, t *catalog.Table) {
 			fail.With(mismatch, "child table is missing column %q", want.Name)
 		}
 		switch have := t.Columns[t.Column(want.Name)]; {
-		case have.Type != want.Type:
+		case have.Declared() != want.Declared():
 			fail.With(mismatch, "child table %q has different type for column %q", t.Name, want.Name)
 		case have.Collation != want.Collation:
 			fail.With("42P21", "child table %q has different collation for column %q", t.Name, want.Name)

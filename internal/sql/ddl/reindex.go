@@ -75,7 +75,7 @@ func (c *Change) rebuild(t *catalog.Table, wanted func(*catalog.Index) bool) {
 	c.run.Altered[t.ID] = true
 	for index := range paced(c, slices.Clone(t.Indexes)) {
 		switch {
-		case !index.Exists() || !wanted(index):
+		case !index.Exists() || !index.HasEntries() || !wanted(index):
 		case c.stages(t):
 			c.startTwin(t, index)
 		default:

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -62,7 +63,7 @@ func (c *Change) alterRelation(o catalog.Object, cmd *pg.AlterTableCmd) {
 		} else if o.Kind != "index" {
 			fail.With(wrongKind, "%s has no storage parameters", o)
 		} else if _, index := c.Catalog.Index(*o.In, o.Name); cmd.Subtype == pg.AlterTableType_AT_SetRelOptions {
-			checkIndexStorage(index != nil && index.Hash, "", cmd.Def.GetList().Items)
+			checkIndexStorage(cmp.Or(index, new(catalog.Index)).AccessMethod(), "", cmd.Def.GetList().Items)
 		}
 	case pg.AlterTableType_AT_AttachPartition:
 		c.attachIndex(o, cmd.Def.GetPartitionCmd().Name)

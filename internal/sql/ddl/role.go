@@ -88,6 +88,10 @@ func (c *Change) applyRoleOption(role *catalog.Role, option *pg.DefElem) {
 		role.CreateDB = on
 	case name == "isreplication":
 		role.Replication = on
+	case name == "bypassrls":
+		if role.BypassRLS = on; on {
+			c.requireFormat11("BYPASSRLS")
+		}
 	case name == "canlogin":
 		role.Login = on
 	case name == "addroleto":
@@ -100,7 +104,7 @@ func (c *Change) applyRoleOption(role *catalog.Role, option *pg.DefElem) {
 		}
 	// The options that only restate how all roles are.
 	case name == "inherit" && on:
-	case slices.Contains([]string{"createrole", "bypassrls"}, name) && !on:
+	case name == "createrole" && !on:
 	case name == "connectionlimit" && option.Arg.GetInteger().GetIval() == -1:
 	case name == "validUntil" && option.Arg.GetString_().GetSval() == "infinity":
 	default:
@@ -193,6 +197,7 @@ func (c *Change) dropRole(n *pg.DropRoleStmt) string {
 				fail.Raise(e)
 			}
 		}
+		c.requireInNoPolicy(name)
 		c.forgetSettings(func(s catalog.Setting) bool { return s.Role == name })
 		c.Catalog.Roles = slices.DeleteFunc(c.Catalog.Roles, func(r *catalog.Role) bool { return r == role })
 		for _, other := range c.Catalog.Roles {
@@ -213,6 +218,7 @@ func (c *Change) dropOwned(n *pg.DropOwnedStmt) string {
 	for spec := range paced(c, n.Roles) {
 		name := c.ownRole(spec.GetRoleSpec())
 		c.dropAll(func(o catalog.Object) bool { return *o.Owner == name && o.In.Database == c.before.Database.OID })
+		c.leavePolicies(name)
 		for _, o := range c.local() {
 			switch _, granted := (*o.Grants)[name]; {
 			case !granted:
@@ -278,8 +284,8 @@ func (c *Change) alterOwner(n *pg.AlterOwnerStmt) string {
 		} else {
 			c.giveSchema(c.database().SchemaObject(s), c.newOwner(n.Newowner))
 		}
-	case pg.ObjectType_OBJECT_TYPE:
-		c.giveAway(c.ownEnum(n.Object.GetList().Items).Object(), n.Newowner)
+	case pg.ObjectType_OBJECT_TYPE, pg.ObjectType_OBJECT_DOMAIN:
+		c.giveAway(c.ownType(n.ObjectType, n.Object.GetList().Items).Object(), n.Newowner)
 	case pg.ObjectType_OBJECT_PUBLICATION:
 		c.givePublication(c.ownPublication(name), c.newOwner(n.Newowner))
 	case pg.ObjectType_OBJECT_DATABASE:

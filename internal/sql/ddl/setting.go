@@ -59,7 +59,7 @@ func (c *Change) set(s catalog.Setting, n *pg.VariableSetStmt) {
 		s.Name = catalog.NameSpaceSetting
 		c.checkNameSpace(s)
 	} else {
-		s.Name = fail.Must(c.run.Env.CheckSetting(n.Name, s.Value)).Name
+		s.Name = c.checkSetting(n.Name, s.Value).Name
 	}
 	c.Catalog.Settings = append(c.Catalog.Settings, s)
 	size := 0
@@ -118,7 +118,7 @@ func (c *Change) setClause(def *catalog.Function, n *pg.VariableSetStmt) {
 	}
 	if value, given := c.settingValue(n); given {
 		exec.RequireOverridable(c.run.Env, n.Name)
-		checked := fail.Must(c.run.Env.CheckSetting(n.Name, value))
+		checked := c.checkSetting(n.Name, value)
 		def.Settings = slices.Insert(def.Settings, i, catalog.FunctionSetting{Name: checked.Name, Value: value, Shown: checked.Value})
 	} else if _, known := c.run.Env.Setting(n.Name); !known && !strings.Contains(n.Name, ".") {
 		fail.With(undefinedObject, "unrecognized configuration parameter %q", n.Name)
@@ -142,4 +142,26 @@ func (c *Change) settingValue(n *pg.VariableSetStmt) (value string, given bool) 
 		fail.Unsupported("SET %s for a role, a database or a function", n.Name)
 	}
 	return "", false
+}
+
+// checkSetting returns a setting that is about to be stored, as SHOW would give it.
+func (c *Change) checkSetting(name, value string) exec.Setting {
+	s := fail.Must(c.run.Env.CheckSetting(name, value))
+	if isOfFormat11(s) {
+		c.requireFormat11("this value of " + s.Name)
+	}
+	return s
+}
+
+// isOfFormat11 reports whether an earlier release would refuse a stored setting at a login, or ignore it.
+func isOfFormat11(s exec.Setting) bool {
+	switch s.Name {
+	case "DateStyle":
+		return s.Value != "ISO, MDY"
+	case "client_encoding":
+		return s.Value != "UTF8" && s.Value != "SQL_ASCII"
+	case "session_replication_role":
+		return s.Value == "replica"
+	}
+	return false
 }

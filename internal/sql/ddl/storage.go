@@ -13,15 +13,21 @@ import (
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
-	"tidewater/internal/sql/types"
 )
 
 // This file has the clauses that say how PostgreSQL stores a relation. Those that it knows only tune its pages and its
 // vacuum, and so are checked and forgotten. Any other is refused: it may be another database's way to say how long rows are kept.
 
 var (
-	hashParameters  = option.Set{"fillfactor": option.Integer("", 10, 100)}
-	btreeParameters = option.Set{"fillfactor": hashParameters["fillfactor"], "deduplicate_items": option.Bool, "vacuum_cleanup_index_scale_factor": option.Real(0, 1e10)}
+	fillFactor = option.Integer("", 10, 100)
+	// indexParameters has those of each access method.
+	indexParameters = map[string]option.Set{
+		"btree": {"fillfactor": fillFactor, "deduplicate_items": option.Bool, "vacuum_cleanup_index_scale_factor": option.Real(0, 1e10)},
+		"hash":  {"fillfactor": fillFactor},
+		"gin":   {"fastupdate": option.Bool, "gin_pending_list_limit": option.Integer("", 64, math.MaxInt32)},
+		"gist":  {"fillfactor": fillFactor, "buffering": option.Enum("auto", "on", "off")},
+		"brin":  {"pages_per_range": option.Integer("", 1, 131072), "autosummarize": option.Bool},
+	}
 	tableParameters = heapParameters()
 )
 
@@ -37,7 +43,7 @@ func heapParameters() option.Set {
 		all["toast."+name] = t
 	}
 	maps.Copy(all, option.Set{
-		"fillfactor": hashParameters["fillfactor"], "toast_tuple_target": option.Integer("", 128, 8160), "parallel_workers": option.Integer("", 0, 1024),
+		"fillfactor": fillFactor, "toast_tuple_target": option.Integer("", 128, 8160), "parallel_workers": option.Integer("", 0, 1024),
 		"autovacuum_analyze_threshold": option.Integer("", 0, math.MaxInt32), "autovacuum_analyze_scale_factor": option.Real(0, 100),
 		"user_catalog_table": option.Bool, "oids": option.Bool,
 	})
@@ -54,13 +60,9 @@ func checkTableStorage(method, tablespace string, parameters []*pg.Node) {
 	}
 }
 
-func checkIndexStorage(hash bool, tablespace string, parameters []*pg.Node) {
+func checkIndexStorage(method, tablespace string, parameters []*pg.Node) {
 	checkTablespace(tablespace)
-	if hash {
-		hashParameters.Read(parameters, invalidValue)
-	} else {
-		btreeParameters.Read(parameters, invalidValue)
-	}
+	indexParameters[method].Read(parameters, invalidValue)
 }
 
 func checkTablespace(name string) {
@@ -117,26 +119,4 @@ func alterStorage(t *catalog.Table, cmd *pg.AlterTableCmd) bool {
 		return false
 	}
 	return true
-}
-
-// operatorClassOf returns the class that an index names for a value, or "". It must be one that compares as the value's type does.
-func operatorClassOf(elem *pg.IndexElem, t types.Type) string {
-	parts := parse.Names(elem.Opclass)
-	if len(parts) == 0 {
-		return ""
-	}
-	name := parts[len(parts)-1]
-	switch class := catalog.OperatorClassNamed(name); {
-	case class == nil || len(parts) > 1 && parts[len(parts)-2] != catalog.CatalogSchema:
-		fail.With(undefinedObject, "operator class %q does not exist", strings.Join(parts, "."))
-	case class.Input == catalog.IndexedAs(t).OID:
-	case class.Input == types.BPChar.OID && catalog.IndexedAs(t) == types.Text:
-		fail.Unsupported("an index that compares text as char")
-	default:
-		fail.With("42804", "operator class %q does not accept data type %s", name, t)
-	}
-	if len(elem.Opclassopts) > 0 {
-		fail.With(invalidValue, "operator class %s has no options", name)
-	}
-	return name
 }

@@ -67,7 +67,7 @@ func (c *Change) createTable(n *pg.CreateStmt) string {
 	}
 	constraints = slices.DeleteFunc(constraints, func(k *pg.Constraint) bool { return c.repeatsInherited(t, k) })
 	c.addConstraints(t, constraints, likes...)
-	partitionBy(t, n.Partspec)
+	c.partitionBy(t, n.Partspec)
 	for _, k := range constraints {
 		requireInheritable(t, k, false)
 	}
@@ -107,8 +107,9 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 		if i < len(n.Into.ColNames) {
 			columns[i].Name = parse.Names(n.Into.ColNames)[i]
 		}
-		c.requireUsage(columns[i].Type)
-		appendColumn(t, catalog.Column{Name: columns[i].Name, Type: columns[i].StoredType(), Collation: columns[i].Collation})
+		c.requireUsage(cmp.Or(types.Type{OID: columns[i].Domain}, columns[i].Type))
+		appendColumn(t, catalog.Column{Name: columns[i].Name, Type: columns[i].StoredType(), Domain: columns[i].Domain, Collation: plan.RequireCollation(columns[i].Collation)})
+		c.requireStorableRows(t)
 	}
 	if t == nil || n.Into.SkipData {
 		return "CREATE TABLE AS"
@@ -118,6 +119,7 @@ func (c *Change) createTableAs(source *parse.Statement, n *pg.CreateTableAsStmt)
 	onlyReads := !u.AllEffects().Writes
 	c.outside(func() {
 		u := plan.NewUnit(c.tx.Schema())
+		u.FillsNewTable = true
 		fill := u.CompileNode(source, insert).Bind(func(*exec.Frame) bool { return true })
 		f := c.run.Push(&u.Layout)
 		defer plan.HostOf(f).Enter(u)()
@@ -149,10 +151,11 @@ func (c *Change) addColumn(t *catalog.Table, def *pg.ColumnDef) (constraints []*
 	var serial bool
 	if def.TypeName != nil { // Otherwise it only adds to a column that a partition has inherited.
 		var typ types.Type
-		if typ, serial = serialType(def.TypeName); !serial {
-			typ = c.typeOf(def.TypeName)
+		if typ, serial = serialType(def.TypeName); serial {
+			appendColumn(t, catalog.Column{Name: def.Colname, Type: typ, Collation: plan.NewUnit(c.before).CollationNamed(def.CollClause.GetCollname(), typ), NotNull: true})
+		} else {
+			appendColumn(t, c.declaredColumn(def.Colname, def.TypeName, def.CollClause))
 		}
-		appendColumn(t, catalog.Column{Name: def.Colname, Type: typ, Collation: plan.CollationNamed(def.CollClause.GetCollname(), typ), NotNull: serial})
 	}
 	i := plan.ColumnOf(t, def.Colname)
 	column, nullable, sources := &t.Columns[i], false, 0
@@ -234,14 +237,12 @@ func (c *Change) addConstraint(t *catalog.Table, k *pg.Constraint) {
 	case k.Indexname != "":
 		fail.Unsupported("USING INDEX in CREATE TABLE")
 	}
-	checkIndexStorage(false, k.Indexspace, k.Options)
+	checkIndexStorage("btree", k.Indexspace, k.Options)
 	switch k.Contype {
 	case pg.ConstrType_CONSTR_CHECK:
 		c.addCheck(t, k)
 	case pg.ConstrType_CONSTR_PRIMARY:
-		if len(t.Key) > 0 {
-			fail.With("42P16", "multiple primary keys for table %q are not allowed", t.Name)
-		}
+		requireKeyless(t)
 		for name := range paced(c, parse.Names(k.Including)) { // The key has the whole row anyway.
 			plan.ColumnOf(t, name)
 		}
@@ -326,8 +327,14 @@ func (c *Change) addIndex(t *catalog.Table, index *catalog.Index, suffix string,
 	}
 	index.Name = c.indexName(t, index.Name, index.Constraint, suffix, numberRepeats(columns)...)
 	index.ID, index.OID, index.ByRow = c.Catalog.NewIndexID(t), c.Catalog.NewOID(), 0
-	if c.before.IndexCallsFunctions(t, index) {
+	switch {
+	case !c.before.IndexCallsFunctions(t, index):
+	case index.Method == "":
 		index.ByRow = c.Catalog.NewIndexID(t)
+	default: // A row's entries could not be found again if the function changed.
+		for i := range index.Columns {
+			index.Columns[i].Inverted = false
+		}
 	}
 	t.Indexes = append(t.Indexes, index)
 }
@@ -350,30 +357,37 @@ func numberRepeats(names []string) (distinct []string) {
 // that changes a result.
 func (c *Change) createIndex(n *pg.IndexStmt) string {
 	t := c.owned(c.indexable(n.Relation))
-	if n.AccessMethod != "btree" && n.AccessMethod != "hash" {
-		fail.Unsupported("an index USING %s", n.AccessMethod)
-	}
+	method := c.methodOf(n)
 	c.requireNotInUse(t, "CREATE INDEX")
-	checkIndexStorage(n.AccessMethod == "hash", n.TableSpace, n.Options)
+	checkIndexStorage(n.AccessMethod, n.TableSpace, n.Options)
 	old := catalog.Clone(t)
-	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, NullsEqual: n.NullsNotDistinct, Hash: n.AccessMethod == "hash"}
+	index := &catalog.Index{Name: n.Idxname, Unique: n.Unique, NullsEqual: n.NullsNotDistinct, Hash: n.AccessMethod == "hash", Method: method}
 	index.Where = c.bindInIndex(t, n.WhereClause)
 	var names []string
 	for param := range paced(c, n.IndexParams) {
 		elem := param.GetIndexElem()
 		column := catalog.IndexColumn{Expr: c.bindInIndex(t, elem.Expr), Order: plan.OrderOf(elem.Ordering, elem.NullsOrdering)}
-		name := elem.Name
+		name, collation := elem.Name, elem.Collation
 		if elem.Expr == nil {
+			plan.RefuseSystemColumn(t, name)
 			column.Ordinal = plan.ColumnOf(t, name)
 		} else if i := bareColumn(t, elem.Expr); i >= 0 {
 			column.Expr, column.Ordinal, name = "", i, t.Columns[i].Name
+			if collation == nil {
+				collation = elem.Expr.GetCollateClause().GetCollname()
+			}
 		} else {
 			name = indexedName(elem.Expr)
 		}
-		if len(elem.Opclass)+len(elem.Collation) > 0 {
-			indexed := plan.NewUnit(c.before).IndexType(exec.NewTable(t), &catalog.Index{Columns: []catalog.IndexColumn{column}}, 0)
-			plan.CollationNamed(elem.Collation, indexed) // All order alike.
-			column.Class = operatorClassOf(elem, indexed)
+		if len(elem.Opclass)+len(collation) > 0 || method != "" {
+			u := plan.NewUnit(c.before)
+			indexed, own := u.IndexColumn(exec.NewTable(t), column)
+			// Until format 11 all order alike.
+			if named := u.CollationNamed(collation, indexed); collation != nil && named != own && !u.BeforeFormat11() {
+				column.Collation = cmp.Or(named, catalog.DefaultCollation)
+			}
+			column.Class = c.operatorClassOf(method, elem, indexed)
+			column.Inverted = method == "gin" && (indexed == types.JSONB || indexed.IsArray())
 		}
 		index.Columns, names = append(index.Columns, column), append(names, name)
 	}
@@ -394,6 +408,7 @@ func (c *Change) createIndex(n *pg.IndexStmt) string {
 			c.addIndex(t, index, "idx", names)
 			c.reconcile(old, t, rowWork{})
 		})
+		c.warnIfIdle(index)
 	}
 	return "CREATE INDEX"
 }

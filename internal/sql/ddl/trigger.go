@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -136,12 +137,19 @@ func (c *Change) renameTrigger(n *pg.RenameStmt) string {
 func (c *Change) switchTriggers(t *catalog.Table, cmd *pg.AlterTableCmd) {
 	disable := strings.HasPrefix(cmd.Subtype.String(), "AT_Disable")
 	if cmd.Name != "" {
-		triggerOf(t, cmd.Name).Disabled = disable
+		g := triggerOf(t, cmd.Name)
+		switch g.Disabled, g.Replicas = disable, ""; {
+		case cmd.Subtype == pg.AlterTableType_AT_EnableReplicaTrig:
+			c.requireFormat11("ENABLE REPLICA TRIGGER")
+			g.Replicas = "R"
+		case cmd.Subtype == pg.AlterTableType_AT_EnableAlwaysTrig && c.Catalog.Format >= wire.Format11:
+			g.Replicas = "A"
+		}
 		return
 	}
 	for _, g := range t.Triggers {
 		if !cmd.Recurse || g.Inherits != 0 { // A command that is passed on to a partition leaves its own triggers alone.
-			g.Disabled = disable
+			g.Disabled, g.Replicas = disable, ""
 		}
 	}
 	if strings.HasSuffix(cmd.Subtype.String(), "All") {

@@ -96,7 +96,9 @@ func (c *Change) childrenOf(t *catalog.Table) (children []*catalog.Table) {
 }
 
 func (c *Change) fireOnTruncate(tables []*catalog.Table, before bool) {
-	fires := func(g *catalog.Trigger) bool { return g.Before == before && g.Fires(catalog.OnTruncate, nil) }
+	fires := func(g *catalog.Trigger) bool {
+		return g.Before == before && g.Fires(catalog.OnTruncate, nil, c.before.Scope().Replica)
+	}
 	if slices.ContainsFunc(tables, func(t *catalog.Table) bool { return slices.ContainsFunc(t.Triggers, fires) }) {
 		c.outside(func() { c.tx.Schema().FireOnTruncate(c.run, tables, before) })
 	}

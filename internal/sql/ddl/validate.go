@@ -13,17 +13,20 @@ func (c *Change) validate(old, t *catalog.Table) {
 	if sameTypes(old, t) {
 		fresh.Checks = slices.DeleteFunc(fresh.Checks, func(k catalog.Check) bool { return slices.Contains(old.Checks, k) })
 	}
-	addsNotNull := false
+	addsToColumn := false
 	for i := range fresh.Columns {
 		column := &fresh.Columns[i]
 		column.NotNull = column.NotNull && (i >= len(old.Columns) || !old.Columns[i].NotNull)
-		addsNotNull = addsNotNull || column.NotNull
+		if i < len(old.Columns) && old.Columns[i].Domain == column.Domain {
+			column.Domain = 0
+		}
+		addsToColumn = addsToColumn || column.NotNull || column.Domain != 0
 	}
-	if !addsNotNull && len(fresh.Checks) == 0 {
+	if !addsToColumn && len(fresh.Checks) == 0 {
 		return
 	}
 	committed := c.asCommitted(t)
-	enforced := !addsNotNull && committed != nil && !slices.ContainsFunc(fresh.Checks, func(k catalog.Check) bool {
+	enforced := !addsToColumn && committed != nil && !slices.ContainsFunc(fresh.Checks, func(k catalog.Check) bool {
 		k.NotValid = true
 		return !slices.Contains(committed.Checks, k)
 	})

@@ -38,7 +38,7 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	}
 	c.requireOwner(o.Kind, o.Name, old.Owner)
 	same := func(a, b catalog.Column) bool {
-		return a.Name == b.Name && a.Type == b.Type && a.Collation == b.Collation
+		return a.Name == b.Name && a.Type == b.Type && a.Domain == b.Domain && a.Collation == b.Collation
 	}
 	if len(v.Columns) < len(old.Columns) || !slices.EqualFunc(old.Columns, v.Columns[:len(old.Columns)], same) {
 		fail.With(invalidTableDefinition, "cannot drop, rename or change the data type of a view's columns")
@@ -63,7 +63,7 @@ func (c *Change) defineView(query *pg.Node, name string, aliases []*pg.Node, mat
 	}
 	distinct := &catalog.Table{Name: name}
 	for _, column := range v.Columns {
-		c.requireUsage(column.Type)
+		c.requireUsage(column.Declared())
 		appendColumn(distinct, column)
 	}
 	return v

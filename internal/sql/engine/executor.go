@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
@@ -265,6 +266,9 @@ func (x *Executor) relyOn(p *Plan) {
 // Schema returns the attempt's schema, with the changes that this executor has made to it.
 func (x *Executor) Schema() *Schema { return x.schema }
 
+// Format returns the cluster's.
+func (x *Executor) Format() wire.Format { return x.engine.Format() }
+
 // Actor returns whose privileges the statements have.
 func (x *Executor) Actor() exec.Actor { return x.run.Actor }
 
@@ -463,9 +467,12 @@ func (x *Executor) Prefetch() error { return fail.Try(x.run.FetchAnticipated) }
 
 // CopyIn runs a COPY FROM. next returns a value for each of p.Columns, or io.EOF.
 func (x *Executor) CopyIn(p *Plan, next func() ([]types.Value, error)) (Tag, error) {
-	x.run.Input = next
+	x.run.Input, x.run.FailedRow = next, exec.FailedRow{}
 	return x.Run(p, nil, nil)
 }
+
+// FailedRow returns the number of the row on which the last CopyIn has failed, or 0 if that was no one row.
+func (x *Executor) FailedRow() int { return x.run.FailedRow.Number }
 
 func (x *Executor) change(edit func(c *ddl.Change)) { x.edit(x.viewer.SearchPath, edit) }
 

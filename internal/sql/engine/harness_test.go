@@ -31,6 +31,7 @@ func (testEnv) User() string                   { return "tidewater" }
 func (testEnv) UserOID() uint32                { return 0 }
 func (testEnv) Scope() Scope                   { return DefaultScope }
 func (testEnv) Expect(*parse.Statement)        {}
+func (testEnv) DayFirst() bool                 { return false }
 func (testEnv) ISOIntervals() bool             { return false }
 func (testEnv) Cluster() *monitor.Reader       { return nil }
 func (testEnv) Backend(uint32) (Backend, bool) { return Backend{}, false }
@@ -48,6 +49,7 @@ func (testEnv) Notice(string, *pgerr.Error)                       {}
 func (testEnv) Outcome(string, []uint32) (clock.Timestamp, error) { return 0, nil }
 func (testEnv) Last() txn.Summary                                 { return txn.Summary{} }
 func (testEnv) ReadOnly() bool                                    { return false }
+func (testEnv) NeedGateway()                                      {}
 func (testEnv) InBlock() bool                                     { return false }
 func (testEnv) AdmitWriter(advisory.Name) error                   { return nil }
 func (testEnv) AwaitLoaders([]advisory.Name) error                { return nil }

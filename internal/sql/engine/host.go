@@ -93,7 +93,7 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 		fail.With("25001", "CREATE DATABASE and DROP DATABASE cannot be executed from a function")
 	}
 	h.x.run.RefuseInReadOnly("a schema change")
-	h.requireMayCompile()
+	h.x.run.Env.NeedGateway()
 	h.x.run.Env.Expect(source)
 	h.adopt(h.x.schema)
 	x, before := h.x, h.current(h.pathOf(caller))
@@ -108,6 +108,10 @@ func (h *host) Alter(caller *plan.Unit, source *parse.Statement) (tag string) {
 	h.requireUndisturbed(before, after, mayRevoke(source))
 	return tag
 }
+
+func (h *host) CompiledOnly() bool { return h.x.CompiledOnly }
+
+func (h *host) Prepare(work func()) { h.x.run.Check(&txn.Unprepared{Prepare: work}) }
 
 func (h *host) Altered() bool { return h.altered }
 

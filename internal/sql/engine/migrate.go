@@ -55,6 +55,9 @@ func (e *Engine) migrate(run *exec.Run, to wire.Format) (wrote bool) {
 	if migrate.Changes(old.Catalog, to) {
 		changed = append(changed, catalog.Global) // This aborts the transactions that are under way.
 	}
+	if old.Catalog.Format < wire.Format11 && to >= wire.Format11 {
+		changed = append(changed, catalog.NetChanges)
+	}
 	c := catalog.Clone(old.Catalog)
 	migrate.Definitions(c, e.empty.Schema, to)
 	run.Check(migrate.Rows(run.Tx, c, to))

@@ -212,7 +212,7 @@ func (f *filler) batch(kind exec.Batch, largest int, last func(*ddl.Change)) (ro
 		if attempts++; attempts > 1 {
 			f.limit = max(1, f.limit/4)
 		}
-		batch.From, batch.Limit, batch.Unannounced = f.rest, f.limit, f.unannounced
+		batch.From, batch.Limit, batch.Unannounced, batch.Hopeful = f.rest, f.limit, f.unannounced, attempts == 1
 		batch.InPieces = kind.InPieces && f.limit*workers > f.wholeRows // A small one would only stay open to conflicts for longer.
 		filled = f.part.Fill(x.run, x.schema.Schema, batch)
 		if f.divisible = takesPieces && filled.Detachable && f.crew != nil; last != nil && filled.Rest.Done {

@@ -1,12 +1,14 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,9 +57,11 @@ type Plan struct {
 	Locks bool
 	// Targets are the OIDs of some of the tables that it may write to.
 	Targets []uint32
-	// Local plans can run only on the client's own node.
-	Local bool
-	Copy  *Copy
+	// Local plans may come to something that can run only on the client's own node. Stays says that they are sure to, or are taken to be.
+	Local, Stays bool
+	// strayed says that the last run at a gateway came to no such thing.
+	strayed atomic.Bool
+	Copy    *Copy
 	// Online plans should be given to RunOnline, if they are a transaction by themselves.
 	Online bool
 	// NeedsValues says that the plan is of a template, and must not be used.
@@ -96,7 +100,7 @@ type Plan struct {
 // enumParam is a parameter whose value comes with only its label.
 type enumParam struct {
 	index int
-	rank  func(types.Value) (types.Value, error)
+	rank  builtin.Unary
 }
 
 var serials atomic.Uint64
@@ -148,6 +152,14 @@ func (f *fitted) plan() *Plan {
 // NewQuery takes the declared types of the parameters. The zero Type, or too few, leaves them to be inferred.
 func NewQuery(statement *parse.Statement, params []types.Type) *Query {
 	return &Query{Statement: statement, params: params}
+}
+
+// Declared returns the types that NewQuery was given. A nil Query has none.
+func (q *Query) Declared() []types.Type {
+	if q == nil {
+		return nil
+	}
+	return q.params
 }
 
 // Plan returns a query's plan, for a guess. An answer may rest only on Executor.Plan.
@@ -259,11 +271,9 @@ func (f *fitted) suited(schema *Schema) *Plan {
 }
 
 func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
+	var tests []plan.DomainTest
 	for _, t := range q.params {
-		if t == (types.Type{}) {
-			t = types.Unknown
-		}
-		p.unit.Params = append(p.unit.Params, plan.Variable{Slot: p.unit.NewSlots(1), Type: t})
+		tests = append(tests, p.unit.DeclareParam(cmp.Or(t, types.Unknown)))
 	}
 	source, analyzed := q.Statement, true
 	switch n := source.Node; {
@@ -285,12 +295,15 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 		}
 		p.needless = p.unit.NeedlessTruncate(n.GetTruncateStmt())
 	}
+	p.testParams(tests)
 	p.NeedsValues = p.unit.NeedsValues || source.Lifted && p.change != nil
 	for _, param := range p.unit.Params[:len(p.unit.Params)-len(p.unit.Conversions)] {
 		if param.Type == types.Unknown {
 			param.Type = types.Text
+		} else if param.Domain != 0 {
+			param.Type = param.Type.Base() // Its test applies the modifier.
 		}
-		if rank := p.unit.Ranker(param.Type); rank != nil {
+		if rank := p.unit.Completer(param.Type); rank != nil {
 			p.enums = append(p.enums, enumParam{len(p.Params), rank})
 		}
 		p.Params = append(p.Params, param.Type)
@@ -300,10 +313,27 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 	p.Unpredictable = p.unit.Unpredictable()
 	effects := p.unit.AllEffects()
 	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local, ddl.CanBeOnline(source.Node)
+	p.Stays = p.unit.Local || p.MayPause() && p.tag.Command == "DO"
 	// The query of CREATE TABLE AS, or of a plain REFRESH, is compiled only as it runs.
 	p.Locks = effects.Locks && analyzed || source.Node.GetCreateTableAsStmt() != nil || p.change != nil && source.Node.GetRefreshMatViewStmt() != nil
 	if (p.change == nil || p.needless != nil) && !effects.ReadsCatalog {
 		p.definitions, p.checked, p.Targets = p.unit.Definitions(), p.unit.Checked(), p.unit.Targets()
+	}
+}
+
+// testParams has the body begin with the tests of the parameters that are declared with a domain.
+func (p *Plan) testParams(tests []plan.DomainTest) {
+	if p.authorize == nil || !slices.ContainsFunc(tests, func(test plan.DomainTest) bool { return test != nil }) {
+		return
+	}
+	body, params := p.body, p.unit.Params
+	p.statement, p.body = nil, func(f *exec.Frame) {
+		for i, test := range tests {
+			if slot := params[i].Slot; test != nil {
+				f.Slots[slot] = test(f, f.Slots[slot])
+			}
+		}
+		body(f)
 	}
 }
 
@@ -344,7 +374,7 @@ func (p *Plan) ChangesSchema() bool { return p.change != nil }
 // CastLiterals completes the values of Params, and appends the others that a template's plan needs.
 func (p *Plan) CastLiterals(x *Executor, env builtin.Env, params []types.Value) (_ []types.Value, err error) {
 	for _, e := range p.enums {
-		if params[e.index], err = e.rank(params[e.index]); err != nil {
+		if params[e.index], err = e.rank(env, params[e.index]); err != nil {
 			return params, err
 		}
 	}
@@ -501,5 +531,15 @@ func (p *Plan) compileVacuum(n *pg.VacuumStmt) {
 		for _, column := range parse.Names(name.GetVacuumRelation().VaCols) {
 			plan.ColumnOf(t.Table, column)
 		}
+	}
+}
+
+// LikelyStays reports whether the next run will probably need the client's own node. That goes by the last one there.
+func (p *Plan) LikelyStays() bool { return p.Local && !p.strayed.Load() }
+
+// NoteStayed follows a run of a Local plan there.
+func (p *Plan) NoteStayed(stayed bool) {
+	if p.strayed.Load() == stayed {
+		p.strayed.Store(!stayed)
 	}
 }

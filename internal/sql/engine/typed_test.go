@@ -122,7 +122,7 @@ func TestExplainTellsWhatIsTyped(t *testing.T) {
 		"SELECT tap(1, 2, 3)": "Flat: yes\nTyped: yes\nTyped in tap: 7 of 7 statements",
 		"SELECT price FROM gates g LEFT JOIN fares f ON f.id = fare_id WHERE g.id = 1": "Typed: yes",
 		"INSERT INTO accounts VALUES (1) ON CONFLICT (id) DO UPDATE SET balance = 1":   "Typed: yes",
-		"SELECT relname FROM pg_class":        "Flat: no, since it may need its connection\nTyped: no, since it may have several rows\nNeeds a watchdog beside the adjudicator, for: pg_catalog.pg_class",
+		"SELECT relname FROM pg_class":        "Flat: no, since it reads the catalog\nTyped: no, since it may have several rows\nNeeds a watchdog beside the adjudicator, for: pg_catalog.pg_class",
 		"SELECT total(1)":                     "Typed in total: 0 of 1 statements\n  Not typed: SELECT sum(amount) FROM entries WHERE ca..., since it does more than read and write rows by their keys",
 		"DELETE FROM cards WHERE balance = 0": "Typed: no, since it may have several rows",
 		"SELECT kind ~ 'a+' FROM entries WHERE card_id = 1 AND request_id = 1": "Needs a watchdog beside the adjudicator, for: ~",

@@ -16,6 +16,12 @@ type Access struct {
 	Table *Table
 	// Index is nil for the primary key.
 	Index *catalog.Index
+	// ByCTID says that the one equality gives a row's ctid.
+	ByCTID bool
+	// Contains says that the one equality gives a value which the inverted column number Column of the index must contain.
+	// Some rows that do not may come too.
+	Contains bool
+	Column   int
 	// Orders has the direction of each column of the key or index.
 	Orders []types.Order
 	// Row is the first slot of the row, and Want says which of its slots are read.
@@ -51,6 +57,9 @@ type Access struct {
 	// window is the state of a repeated lookup.
 	repeated bool
 	window   int
+	// demand is the state of one that is forecastable.
+	forecastable bool
+	demand       int
 }
 
 // Bound is one end of a range of values. Without a Value it is open.
@@ -75,6 +84,8 @@ func (a *Access) ID() keys.Table {
 // Rows is the Source of the rows, in the order of the key or index.
 func (a *Access) Rows(next Step) Step {
 	switch {
+	case a.Contains:
+		return func(f *Frame) bool { return a.readContaining(f, next) }
 	case len(a.Lists) > 0:
 		return func(f *Frame) bool { return a.readLists(f, next) }
 	case a.Point() && !a.repeated:
@@ -83,6 +94,7 @@ func (a *Access) Rows(next Step) Step {
 			if values == nil {
 				return true
 			}
+			a.noteUse(f, 0)
 			f.key = a.keyOf(f.Run, f.key[:0], values)
 			return f.key == nil || !a.readPoint(f, f.key) || next(f)
 		}
@@ -198,6 +210,7 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 		}
 	}
 	if a.Point() {
+		a.noteUse(f, 0)
 		return !a.readPoint(f, prefix) || next(f)
 	}
 	opts := txn.ScanOptions{Reverse: a.Reverse, Fixed: len(prefix.Columns())}
@@ -207,6 +220,7 @@ func (a *Access) readRange(f *Frame, prefix keys.Key, next Step) bool {
 	if a.Expect != nil {
 		opts.Expect = a.Expect(f)
 	}
+	a.noteUse(f, opts.Expect)
 	if a.Skips != nil {
 		opts.Skims = a.Skips.skims(f)
 	}

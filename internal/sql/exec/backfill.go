@@ -20,6 +20,8 @@ type Backfill struct {
 	Prepare Step
 	// Unseen is that of Batches, for the rows of a Successor.
 	Unseen func() bool
+	// AnyOrder says that the Successor's rows do not depend on the order in which they are made, as serial numbers and hidden keys do.
+	AnyOrder bool
 	// Made, if not nil, gets the key that each row has in the Successor. It is for keys that cannot be computed again.
 	Made map[string]keys.Key
 }
@@ -36,6 +38,8 @@ type Batch struct {
 	Unannounced clock.Timestamp
 	// InPieces has it committed in pieces if the cluster takes any, and so at the pace that others' commits allow.
 	InPieces bool
+	// Hopeful has such a batch look for no duplicates in earlier ones. If it has any it conflicts, and must be made again without this.
+	Hopeful bool
 }
 
 // All does all the filling.
@@ -51,7 +55,11 @@ func (b *Backfill) All(f *Frame) {
 	}
 	f.Meter.Begin(monitor.Progress{Phase: monitor.Rewriting, Table: b.From.OID})
 	f.BeginStatement()
-	new(Pass).advance(f.Run, b.From.ID, opts, 0, take) // New serial numbers and hidden keys follow the order of the rows.
+	if b.AnyOrder {
+		f.inAnyOrder(b.From.ID, opts, take)
+	} else {
+		new(Pass).advance(f.Run, b.From.ID, opts, 0, take)
+	}
 }
 
 // Add puts some rows into a build in one transaction.
@@ -89,6 +97,11 @@ func (b *Backfill) advance(f *Frame, batch Batch) (rest Pass, rows int) {
 		unrecorded.Fills = b.Index.Index.IDs()
 	} else {
 		unrecorded.Fills = b.Successor.Table.IDs()
+	}
+	if batch.InPieces && batch.Hopeful {
+		// Marks are still read. Every row that a writer has added meanwhile has one, and would make the batch conflict.
+		entries := slices.DeleteFunc(slices.Clone(unrecorded.Fills), func(id keys.Table) bool { return id == b.Progress })
+		v.AssumeAbsent(entries, batch.Unannounced)
 	}
 	f.surveying(v, unrecorded, nil, work)
 	return rest, rows

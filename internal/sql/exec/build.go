@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"bytes"
 	"encoding/json"
 
 	"tidewater/internal/base/keys"
@@ -27,6 +26,7 @@ import (
 // and a row without one is not there at all. Whoever first reflects a row, the backfill or a writer,
 // inserts its mark, so if they race they conflict. Updates that leave the index alone do not.
 // An index with ByRow marks too, since a repair could not tell a stale entry by computing it again.
+// So does an inverted one, whose rows have many entries.
 //
 // A build is undecided, and its builder may be gone, so no writer may fail on its account. One whose
 // row does not fit commits all the same, and spoils the build, which then fails with that error.
@@ -39,7 +39,9 @@ type Build struct {
 }
 
 // IsBuiltByMarks reports whether an index's build marks, and does not repair.
-func IsBuiltByMarks(index *catalog.Index) bool { return index.Unique || index.ByRow != 0 }
+func IsBuiltByMarks(index *catalog.Index) bool {
+	return index.Unique || index.ByRow != 0 || index.Method != ""
+}
 
 func (b *Build) repairs() bool {
 	return b.Progress != 0 && b.Index != nil && !IsBuiltByMarks(b.Index.Index)
@@ -81,11 +83,9 @@ func (b *Build) apply(f *Frame, w *Writer, hasOld, hasNew bool) {
 }
 
 func (b *Build) keepUp(f *Frame, w *Writer, hasOld, hasNew bool) {
-	if b.Index != nil && b.Index.Index.ByRow == 0 { // ByRow does not tell what the backfill is about to write.
-		b.Index.prepare(f, hasOld, hasNew)
-		if bytes.Equal(f.oldEntry, f.entry) {
-			return
-		}
+	// ByRow does not tell what the backfill is about to write.
+	if b.Index != nil && b.Index.Index.ByRow == 0 && !b.Index.differs(f, hasOld, hasNew) {
+		return
 	}
 	if b.repairs() {
 		if len(f.oldEntry) > 0 && b.hasOldEntry(f) {

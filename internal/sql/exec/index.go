@@ -22,6 +22,10 @@ type IndexWriter struct {
 	Names    []string
 	Types    []types.Type
 	Old, New Entry
+	// SortKeys says that it holds the sort key of some text in place of that.
+	SortKeys bool
+	// Invents says that a default makes up a part of a new row's entry, so that no rival has the same.
+	Invents bool
 }
 
 // Entry computes the index entry of the row whose slots start at Row.
@@ -49,6 +53,20 @@ func (e *Entry) Values(f *Frame) []types.Value {
 		values[i] = column(f)
 	}
 	return values
+}
+
+// PlainColumns returns the ordinals of the indexed columns if each row has one entry, which is made of just those. Otherwise it is nil.
+func (x *IndexWriter) PlainColumns() (ordinals []int) {
+	if index := x.Index; index.Method != "" || index.Stale || index.ByRow != 0 || index.Progress != 0 || x.New.Where != nil || x.SortKeys {
+		return nil
+	}
+	for _, c := range x.Index.Columns {
+		if c.Expr != "" {
+			return nil
+		}
+		ordinals = append(ordinals, c.Ordinal)
+	}
+	return ordinals
 }
 
 func (x *IndexWriter) exclusive(values []types.Value) bool {
@@ -107,12 +125,17 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) (changed bool) {
 		return false
 	}
 	x.refuseIfStale()
+	if x.Index.Method != "" {
+		return x.applyTerms(f, hasOld, hasNew)
+	}
 	values := x.prepare(f, hasOld, hasNew)
 	if bytes.Equal(f.oldEntry, f.entry) {
 		return false
 	}
 	if len(f.oldEntry) > 0 {
-		x.requireOldEntry(f)
+		if x.requireOldEntry(f); x.Index.Unique {
+			f.claim(x.Table, f.key, txn.ForUpdate) // Whoever wants the old entry waits for its row.
+		}
 		f.Write(keys.Delete, f.oldEntry, nil)
 	}
 	if len(f.entry) == 0 {
@@ -123,8 +146,8 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) (changed bool) {
 	for _, v := range values {
 		checkKeyValue(v, x.Index.Name)
 	}
-	if x.exclusive(values) && f.Get(f.entry, probe(cmp.Or(x.Index.Progress, x.Table.Progress))) != nil {
-		x.Refuse(f, values)
+	if x.exclusive(values) {
+		x.requireFree(f, values)
 	}
 	if x.Index.Unique {
 		x.noteHeir(f)
@@ -136,6 +159,27 @@ func (x *IndexWriter) apply(f *Frame, hasOld, hasNew bool) (changed bool) {
 		x.noteEntry(f, keys.Insert, f.entry)
 	}
 	return true
+}
+
+// differs reports whether a write changes the row's entries. For an ordered index it leaves those as prepare does.
+func (x *IndexWriter) differs(f *Frame, hasOld, hasNew bool) bool {
+	if x.Index.Method != "" {
+		lost, gained := x.changedTerms(f, hasOld, hasNew)
+		return len(lost)+len(gained) > 0
+	}
+	x.prepare(f, hasOld, hasNew)
+	return !bytes.Equal(f.oldEntry, f.entry)
+}
+
+// requireFree refuses the new entry if another row has it.
+func (x *IndexWriter) requireFree(f *Frame, values []types.Value) {
+	if owner := f.Get(f.entry, probe(cmp.Or(x.Index.Progress, x.Table.Progress))); owner != nil {
+		f.awaitRivals(x.Table, owner)
+		x.Refuse(f, values)
+	}
+	if f.locksWritesTo(x.Table) && !x.Invents {
+		f.Check(f.ByStatement.ClaimFree(f.entry))
+	}
 }
 
 // noteEntry keeps ByRow in step with a row's entry, if the index has that.

@@ -4,7 +4,10 @@ import (
 	"encoding/binary"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
 )
 
@@ -33,6 +36,8 @@ const (
 	firstEmptied
 	nextEmptied
 	endOfDefinition
+	// An emission has its event in old.
+	emission
 )
 
 // moves is added to the op of a deletion that is the first half of a change of a key.
@@ -69,12 +74,30 @@ func (r *Run) EndDefinition(table keys.Table, definition int) {
 	r.LogEvent(keys.Event{Kind: keys.EndOfDefinition, Tables: []keys.Table{table}, Definition: definition})
 }
 
+// Emit sends a message to subscribers, in its place among the transaction's changes.
+func (r *Run) Emit(m keys.Message) {
+	const maxMessage = 16 << 20
+	if len(m.Prefix)+len(m.Content) > maxMessage {
+		fail.With(pgerr.LimitExceeded, "a logical message may have %d MiB", maxMessage>>20)
+	}
+	if r.needJournal(); r.sending() != Journaled {
+		fail.Unsupported("a logical message in a transaction that began before the upgrade was finalized")
+	}
+	r.Spend(len(m.Prefix) + len(m.Content))
+	r.Write(keys.Delete, keys.MessageNote(r.Env.Random()), nil)
+	r.remark(remark{kind: emission, old: m.Event().Append(nil)})
+	r.SetPending(r.Pending(), len(m.Prefix)+len(m.Content))
+}
+
 // journals reports whether the transaction can have a journal.
 func (r *Run) journals() bool { return r.Catalog.Format >= wire.Format11 }
 
-// needJournal does nothing if the transaction has begun to log its events one by one, before the format rose.
+// needJournal does nothing if the transaction has begun to log its events one by one, before the format rose. One that cannot have
+// a journal must commit before that, since subscribers are promised every change from then on.
 func (r *Run) needJournal() {
-	if r.journals() && r.sending() == Net {
+	if !r.journals() {
+		r.Tx.Rely([]keys.Definition{catalog.NetChanges})
+	} else if r.sending() == Net {
 		pending := r.Pending()
 		pending.Sending = Journaled
 		r.SetPending(pending, 0)
@@ -152,6 +175,8 @@ func (j *journal) add(key keys.Key, value, text []byte) error {
 		j.emptied = append(j.emptied, m.table)
 	case endOfDefinition:
 		j.append(&keys.Event{Kind: keys.EndOfDefinition, Tables: []keys.Table{m.table}, Definition: m.definition})
+	case emission:
+		j.append(new(keys.DecodeEvent(m.old)))
 	case plainWrite, furtherWrite:
 		tables := []keys.Table{key.Table()}
 		if m.op&moves != 0 {

@@ -19,6 +19,8 @@ type Lock struct {
 	Policy txn.LockPolicy
 	// Skims is the state in which SKIP LOCKED keeps the txn.Skims of its present run.
 	Skims int
+	// Shown has what the query reads of a row.
+	Shown *Shown
 }
 
 // Keys appends the row's key, unless an outer join found no row.
@@ -102,11 +104,14 @@ func (l Lock) Take(f *Frame) bool {
 	for _, key := range l.Keys(f, nil) {
 		if l.Policy == txn.Wait {
 			f.GetColumns(key, l.Mode, l.use())
+			l.Shown.Tell(f)
 			continue
 		}
 		locked, err := f.Tx.TryLock(key, l.Mode, l.Policy)
 		if f.Check(err); !locked && l.Policy == txn.NoWait {
 			fail.With(pgerr.LockNotAvailable, "could not obtain lock on row in relation %q", l.Table.Name)
+		} else if locked {
+			l.Shown.Tell(f)
 		}
 		return locked
 	}

@@ -84,6 +84,13 @@ func (e *overridden) Zone() *time.Location {
 	return e.Env.Zone()
 }
 
+func (e *overridden) DayFirst() bool {
+	if o := e.find("datestyle"); o != nil {
+		return strings.HasSuffix(o.Value, "DMY")
+	}
+	return e.Env.DayFirst()
+}
+
 func (e *overridden) ISOIntervals() bool {
 	if o := e.find("intervalstyle"); o != nil {
 		return o.Value == "iso_8601"

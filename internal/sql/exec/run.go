@@ -74,6 +74,8 @@ type Env interface {
 	Role() string
 	// ISOIntervals says that IntervalStyle is iso_8601.
 	ISOIntervals() bool
+	// DayFirst says that DateStyle is DMY.
+	DayFirst() bool
 	// Trusted says that the user is a superuser unless the catalog has a role of that name.
 	Trusted() bool
 	// ReadOnly says that the transaction is READ ONLY.
@@ -99,6 +101,9 @@ type Env interface {
 	Configure(name string, value types.Value, local bool) (string, error)
 	// Notice queues a message for the client. It is part of the attempt's answer.
 	Notice(severity string, notice *pgerr.Error)
+	// NeedGateway comes before whatever makes a plan Local. Beside an adjudicator it raises an error, and gives the transaction back.
+	// At the gateway it keeps the attempt from being made again anywhere else, where what it does to the connection could not be undone.
+	NeedGateway()
 	// InBlock says that the statement is one of a transaction block, or of a simple query that has several. Only Local plans call it.
 	InBlock() bool
 	// Last describes the connection's last transaction. Only Local plans call it.
@@ -127,6 +132,10 @@ type Env interface {
 	// Lock is for Run.Lock. Unlock reports whether the connection had the lock for its session.
 	Lock(c advisory.Claim, lifetime Lifetime, wait bool) (bool, error)
 	Unlock(advisory.Claim) bool
+	// TransactionID returns that of pg_current_xact_id. It is 0 if there is none yet, unless assign is set. Only Local plans call it.
+	TransactionID(assign bool) (int64, error)
+	// Origin returns the id of the connection's replication origin, or 0. Only Local plans call it.
+	Origin() int64
 	UnlockAll()
 	// AdmitWriter is for Run.AdmitWriter.
 	AdmitWriter(table advisory.Name) error
@@ -157,6 +166,10 @@ type Scope struct {
 	SearchPath string
 	// Temp is the name of its schema of temporary tables, which need not exist, or "".
 	Temp string
+	// Replica is session_replication_role. Its writes set off no foreign key or deferrable constraint, and only the triggers that are enabled for it.
+	Replica bool
+	// WantsAllRows is row_security = off, under which a statement fails where a policy would apply.
+	WantsAllRows bool
 }
 
 // Sink receives a statement's rows. A row is valid only during the call.
@@ -201,6 +214,8 @@ type Run struct {
 	FirstOwnOID uint32
 	// Scout is Tx, if that may say of a row that it lacks that there is none.
 	Scout txn.Scout
+	// ByStatement is the transaction, if that is at READ COMMITTED.
+	ByStatement txn.ByStatement
 	// Unwatched says that no watchdog can stop the attempt.
 	Unwatched bool
 	// Flat is set while a flat program runs. That has nothing to fetch, and no earlier attempt whose order of random draws it should keep.
@@ -213,7 +228,8 @@ type Run struct {
 	TxErr error
 	Sink  Sink
 	// Input is the source of a COPY FROM.
-	Input func() ([]types.Value, error)
+	Input     func() ([]types.Value, error)
+	FailedRow FailedRow
 	// Task makes a long statement give way to others. It is nil beside an adjudicator.
 	Task *governor.Task
 	// Meter shows how far bulk work has come. It may be nil.
@@ -265,7 +281,9 @@ func (r *Run) Start(tx txn.Tx, env Env) {
 	r.Env, r.Builtin, r.Scout, r.admitted = env, env, nil, r.admitted[:0]
 	r.Repeat(tx)
 	r.repeats = false
-	if !tx.Prefetches() {
+	if r.ByStatement = nil; tx.Prefetches() {
+		r.ByStatement, _ = tx.(txn.ByStatement)
+	} else {
 		r.Scout, _ = tx.(txn.Scout)
 	}
 	if r.Spender == nil {

@@ -37,6 +37,10 @@ const (
 	PartialSorts
 	// SortedLists of constants serve IN and ANY by bisection.
 	SortedLists
+	// InvertedIndexes find the rows that may contain a jsonb or an array.
+	InvertedIndexes
+	// Forecasts fetch together what a correlated subquery or a nested loop is going to read for many outer rows.
+	Forecasts
 
 	AllShortcuts Shortcut = 1<<iota - 1
 )

@@ -20,7 +20,9 @@ const (
 
 // Lock takes an advisory lock or a table's. If it is not to wait, it reports whether it did.
 func (r *Run) Lock(c advisory.Claim, lifetime Lifetime, wait bool) bool {
-	c.Database = r.Env.Scope().Database
+	if c.Space != advisory.Origin {
+		c.Database = r.Env.Scope().Database
+	}
 	ok := fail.Must(r.Env.Lock(c, lifetime, wait))
 	if ok && lifetime == ForTransaction {
 		p := r.Pending()

@@ -33,6 +33,9 @@ func (s *Split) MayMerge() bool {
 
 // keyOf returns the key, or the start of the keys, for the values of the equalities. It is nil if no partition takes those.
 func (a *Access) keyOf(r *Run, dst []byte, values []types.Value) keys.Key {
+	if a.ByCTID {
+		return values[0].AppendRowKey(dst, a.Table.ID)
+	}
 	return a.Router().appendKey(r, dst, a.ID(), a.Orders, values)
 }
 
@@ -103,6 +106,33 @@ func (a *Access) scan(f *Frame, prefix keys.Key, span keys.Span, opts txn.ScanOp
 	}
 	if len(runs) > 1 {
 		return (&merge{Split: s, span: span, opts: opts}).run(f, runs, visit)
+	}
+	for count := 1; len(places) > 0; count = partitionsAtOnce { // The first often has all that is wanted.
+		some := places[:min(len(places), count)]
+		if places = places[len(some):]; !s.scanInTurn(f, some, span, opts, visit) {
+			return false
+		}
+	}
+	return true
+}
+
+// partitionsAtOnce bounds those that are fetched in vain, if an earlier one has all the rows that are wanted.
+const partitionsAtOnce = 32
+
+// scanInTurn reads one partition after another. If the span lies in one bucket, and another node has that, each would be a round trip,
+// though most may have nothing. So their first pages are fetched together.
+func (s *Split) scanInTurn(f *Frame, places []int, span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []byte) bool) bool {
+	if span.Narrow && len(places) > 2 && opts.Summarizer == nil && f.Shortcuts.Takes(Forecasts) {
+		if r := f.Tx.Resources(); r != nil && !r.HasBucket(span.Bucket) {
+			c, spans := forecaster{forecast: r.NewForecast()}, slices.Repeat([]keys.Span{span}, len(places))
+			defer c.drop(f)
+			for i, place := range places {
+				spans[i].Table = s.Parts[place].ID()
+			}
+			f.Check(c.forecast.Scans(spans, txn.ScanOptions{Reverse: opts.Reverse, Expect: opts.Expect}, func([]byte) {}))
+			c.charged = c.forecast.Bytes()
+			f.charge(c.charged)
+		}
 	}
 	return !slices.ContainsFunc(places, func(place int) bool { return !s.Parts[place].scanOne(f, span, opts, visit) })
 }

@@ -46,6 +46,9 @@ func (t *Table) appendKey(dst []byte, row []types.Value) keys.Key {
 	return t.Codec.AppendKey(dst, t.ID, row)
 }
 
+// TID returns the ctid of the row that starts at row[0].
+func (t *Table) TID(row []types.Value) types.Value { return types.NewTID(t.appendKey(nil, row)) }
+
 // Decode sets the wanted slots of the row that starts at row[0]. A nil want is all of them. It returns how many bytes
 // they have beyond those that are stored.
 func (t *Table) Decode(row []types.Value, want []bool, key keys.Key, value []byte) int {
@@ -58,7 +61,7 @@ func (t *Table) Decode(row []types.Value, want []bool, key keys.Key, value []byt
 
 // UseOf returns what a read uses that decodes the wanted slots.
 func (t *Table) UseOf(want []bool) *txn.Use {
-	return &txn.Use{Columns: t.Codec.Mask(want), Changed: t.Codec.ChangedValues}
+	return &txn.Use{Columns: t.Codec.Mask(want), Changed: t.Codec.ChangedValues, Fields: t.Codec.FieldSet(want), Layout: t}
 }
 
 // own returns the key to which an index's entry leads, if it is one of this table's. Privileges are

@@ -26,6 +26,10 @@ type Writer struct {
 	Builds  []Build
 	// KeyChanges says that an update may change the primary key.
 	KeyChanges bool
+	// InventsKey says that an insertion's key is made up by a default, so that no rival has the same.
+	InventsKey bool
+	// Overwrite is set for an update or a deletion that a client has written, and describes that of the present row.
+	Overwrite func(*Frame) *txn.Overwrite
 	// Delta is set if the writes of an update commute.
 	Delta []byte
 	// The statement runs Before ahead of validating a row, and skips the row if one of them says so. It runs
@@ -96,6 +100,9 @@ func (w *Writer) rejected(f *Frame, code pgerr.Code, format string, args ...any)
 
 // MayRead reports whether an error may show values of a table's rows. They need not have come from the statement.
 func (r *Run) MayRead(t *Table) bool {
+	if t.RowSecurity && (r.Catalog.Restricts(t.Table, r.Role) || r.Catalog.Restricts(t.Table, r.Borrower)) {
+		return false
+	}
 	if b := r.Borrower; b != nil && (!r.Catalog.Allows(b, catalog.Select, t.Owner, t.Grants) || r.RevokedFrom(b.Name, catalog.Select, t.Object())) {
 		return false
 	}
@@ -179,8 +186,12 @@ func (w *Writer) insertRow(f *Frame) {
 		checkKeyValue(row[i], t.KeyName)
 	}
 	if !t.Keyless() && f.GetColumns(f.key, probe(t.Progress), txn.Existence) != nil {
+		f.awaitRivals(t, f.key)
 		names, values := f.showColumns(t, w.New, t.Key)
 		f.duplicate(t, t.KeyName, names, values)
+	}
+	if f.locksWritesTo(t) && !t.Keyless() && !w.InventsKey {
+		f.Check(f.ByStatement.ClaimFree(f.key))
 	}
 	f.encodeNew(t, row)
 	w.logWrite(f, keys.Insert, f.key, f.value)
@@ -195,9 +206,11 @@ func (w *Writer) Update(f *Frame) {
 	f.key = t.appendKey(f.key[:0], f.Slots[w.New:])
 	if w.KeyChanges {
 		if f.oldKey = t.appendKey(f.oldKey[:0], f.Slots[w.Old:]); !bytes.Equal(f.key, f.oldKey) {
+			w.claimToUpdate(f, f.oldKey)
 			w.logKeyChange(f, f.oldKey)
 			w.remove(f, keys.Delete|moves)
 			w.Insert(f)
+			w.Moved(f, t)
 			return
 		}
 	}
@@ -207,6 +220,7 @@ func (w *Writer) Update(f *Frame) {
 
 // replace writes f.value over a row.
 func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
+	w.claimToUpdate(f, key)
 	w.publish(f, key)
 	w.logWrite(f, keys.Update, key, f.value)
 	w.writeRow(f, keys.Update, key, f.value)
@@ -218,10 +232,16 @@ func (w *Writer) replace(f *Frame, key keys.Key, changed keys.ColumnMask) {
 }
 
 // Delete removes the old row.
-func (w *Writer) Delete(f *Frame) { w.remove(f, keys.Delete) }
+func (w *Writer) Delete(f *Frame) {
+	w.remove(f, keys.Delete)
+	if w.Overwrite != nil && f.ByStatement != nil {
+		w.overwrite(f, w.Table.appendKey(nil, f.Slots[w.Old:]))
+	}
+}
 
 func (w *Writer) remove(f *Frame, op keys.Op) {
 	f.oldKey = w.Table.appendKey(f.oldKey[:0], f.Slots[w.Old:])
+	f.claim(w.Table, f.oldKey, txn.ForUpdate)
 	w.publish(f, f.oldKey)
 	w.logWrite(f, keys.Delete, f.oldKey, nil)
 	w.writeRow(f, op, f.oldKey, nil)
@@ -273,10 +293,16 @@ func (w *Writer) Conflict(f *Frame, index *IndexWriter, load bool) bool {
 			key = w.Table.own(key)
 		}
 	}
-	if key != nil && !load {
-		return f.GetColumns(key, txn.Plain, txn.Existence) != nil
+	switch {
+	case key == nil:
+	case load && w.load(f, key):
+		f.claim(w.Table, key, txn.ForNoKeyUpdate)
+		return true
+	case !load && f.GetColumns(key, txn.Plain, txn.Existence) != nil:
+		f.awaitRivals(w.Table, key)
+		return true
 	}
-	return key != nil && w.load(f, key)
+	return false
 }
 
 // Keys appends the keys that writing the new row is going to read.

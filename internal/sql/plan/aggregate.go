@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,8 @@ type aggregate struct {
 	demand *demand
 	// value is the call as an expression. It differs from result only by direct arguments, which belong to the group and not to a row.
 	value *expr
+	// key is set on min or max by a sort key.
+	key *expr
 }
 
 const aggregateArguments = "the arguments of another aggregate"
@@ -48,7 +51,7 @@ func (u *Unit) aggregateCall(n *pg.FuncCall, s *scope) *expr {
 
 // aggregateOf finds or adds the aggregate of a call.
 func (u *Unit) aggregateOf(n *pg.FuncCall, s *scope) *aggregate {
-	name, forbidden, sets := lastName(n.Funcname), s.clause, s.groupingSets
+	forbidden, sets := s.clause, s.groupingSets
 	ownUses, enclosingUses := s.uses, s.enclosingUses()
 	s.clause = aggregateArguments
 	var a *aggregate
@@ -78,7 +81,7 @@ func (u *Unit) aggregateOf(n *pg.FuncCall, s *scope) *aggregate {
 	}
 	a.Result = u.NewSlots(1)
 	a.result = slotExpr(aggregated, a.Result, a.Func.Result)
-	a.result.op, a.result.args = fmt.Sprint(name, a.Distinct, a.Order, a.Filter != nil), args
+	a.result.op, a.result.args = fmt.Sprint(a.Func.Name, a.Distinct, a.Order, a.Filter != nil), args
 	if a.value = a.result; len(direct) > 0 {
 		a.value = compose("within group", a.result.typ, a.result.eval, append(direct, a.result)...)
 	}
@@ -97,8 +100,9 @@ func (u *Unit) aggregateOf(n *pg.FuncCall, s *scope) *aggregate {
 func (u *Unit) plainAggregate(n *pg.FuncCall, s *scope) (a *aggregate, _ []*expr) {
 	name, args := lastName(n.Funcname), u.exprs(n.Args, s)
 	fn := u.resolveAggregate(n, args)
-	args = u.arguments(fn.Args, args)
-	a = &aggregate{Aggregate: exec.Aggregate{Func: fn, Distinct: n.AggDistinct, Collects: strings.HasSuffix(name, "_agg")}}
+	args = u.collatedArguments(fn.Args, args)
+	fn, extremeKey := u.aggregateIn(fn, args)
+	a = &aggregate{key: extremeKey, Aggregate: exec.Aggregate{Func: fn, Distinct: n.AggDistinct, Collects: strings.HasSuffix(name, "_agg")}}
 	for i := 0; a.Distinct && i < len(args); i++ {
 		requireOrdered(u.known(args[i]).typ)
 	}
@@ -108,11 +112,15 @@ func (u *Unit) plainAggregate(n *pg.FuncCall, s *scope) (a *aggregate, _ []*expr
 		if a.Distinct && !slices.ContainsFunc(args[:len(fn.Args)], key.same) {
 			fail.With("42P10", "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
 		}
-		a.Order, args = append(a.Order, exec.SortKey{Column: len(args), Order: orderOf(by.GetSortBy())}), append(args, key)
+		a.Order, args = append(a.Order, exec.SortKey{Column: len(args), Order: orderOf(by.GetSortBy())}), append(args, u.sortKeyOf(key))
 	}
 	// PostgreSQL finds distinct inputs by sorting them, and that shows in what is collected.
 	for i := 0; a.Distinct && a.Collects && i < len(fn.Args); i++ {
-		a.Order = append(a.Order, exec.SortKey{Column: i})
+		by := exec.SortKey{Column: i}
+		if key := u.sortKeyOf(args[i]); key != args[i] {
+			by.Column, args = len(args), append(args, key)
+		}
+		a.Order = append(a.Order, by)
 	}
 	inputs := slices.Clone(args)
 	for i := 0; i < len(fn.Args) && fn.TakesText(); i++ {
@@ -130,20 +138,22 @@ func (u *Unit) plainAggregate(n *pg.FuncCall, s *scope) (a *aggregate, _ []*expr
 // extremeOrder returns the order in which the first row answers a query for the min or max of one value, or nil.
 // If it asks for both, that is the order for the first.
 func extremeOrder(aggregates []*aggregate) []sortKey {
-	for _, a := range aggregates {
-		extreme := a.Func.Name == "min" || a.Func.Name == "max"
-		if !extreme || a.Filter != nil || !a.result.args[0].same(aggregates[0].result.args[0]) {
-			return nil
-		}
-	}
 	if len(aggregates) == 0 {
 		return nil
 	}
-	switch a := aggregates[0]; a.Func.Name {
-	case "min":
-		return []sortKey{{value: a.result.args[0]}}
-	case "max":
-		return []sortKey{{a.result.args[0], types.Order{Descending: true, NullsFirst: true}}}
+	name, by := aggregates[0].extreme()
+	for _, a := range aggregates {
+		if _, own := a.extreme(); own == nil || a.Filter != nil || !own.same(by) {
+			return nil
+		}
 	}
-	return nil
+	return []sortKey{{by, types.Order{Descending: name == "max", NullsFirst: name == "max"}}}
+}
+
+// extreme returns "min" or "max", and the value by whose bytes that goes. For any other aggregate it returns nothing.
+func (a *aggregate) extreme() (name string, by *expr) {
+	if name, _, _ = strings.Cut(a.Func.Name, " "); name != "min" && name != "max" {
+		return "", nil
+	}
+	return name, cmp.Or(a.key, a.result.args[0])
 }

@@ -79,8 +79,8 @@ func (u *Unit) boundAlias(c *pg.TypeCast, to types.Type) *expr {
 
 // follows reports whether the name of an object that the text has just named will stay true, as a dump needs.
 func (d *definer) follows(oid uint32) bool {
-	if e := d.present.EnumOf(types.Type{OID: oid}); e != nil {
-		oid = e.OID
+	if o, found := d.present.DefinerOf(types.Type{OID: oid}); found {
+		oid = o.OID
 	}
 	for o := range d.present.Objects() {
 		if o.OID == oid && slices.ContainsFunc(d.uses, func(use catalog.Dependency) bool { return use.OID == oid }) {
@@ -185,10 +185,10 @@ func (u *Unit) functionWritten(literal *pg.String) (def *catalog.Function, objec
 		object = fail.Must(parse.One("DROP ROUTINE " + literal.Sval)).Node.GetDropStmt().GetObjects()[0].GetObjectWithArgs()
 		var args []types.Type
 		for _, arg := range object.Objargs {
-			args = append(args, u.TypeOf(arg.GetTypeName()).Base())
+			args = append(args, new(u.DeclaredType(arg.GetTypeName())).Declared().Base())
 		}
 		found = slices.DeleteFunc(u.candidatesOf(&pg.FuncCall{Funcname: object.Objname}).routines, func(r *Routine) bool {
-			return r.native != nil || !object.ArgsUnspecified && !slices.Equal(r.Def.ArgTypes(), args)
+			return r.native != nil || !object.ArgsUnspecified && !slices.Equal(r.Def.DeclaredArgs(), args)
 		})
 	}))
 	if len(found) == 0 || len(found) > 1 && found[1].Def.Namespace == found[0].Def.Namespace {
@@ -205,7 +205,7 @@ func (u *Unit) followRegproc(literal *pg.String) {
 	d := u.defining()
 	u.follow(def.Object(), func(schema, name string) {
 		var args []string
-		for _, t := range def.ArgTypes() {
+		for _, t := range def.DeclaredArgs() {
 			args = append(args, strings.TrimPrefix(fail.Must(parse.Deparse(d.cast(pg.MakeAConstIntNode(0, 0), t))), "0::"))
 		}
 		if literal.Sval = FullName(catalog.Namespace{Schema: schema}, name); !object.ArgsUnspecified {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 )
@@ -14,9 +15,10 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	want := u.requestOf(b, opts)
 	want.filteredLater = opts.filteredLater && b.mayLockLast()
 	r, got := u.joinOf(b, want)
+	r = u.forecastingJoined(r, b)
 	b.locksLast = want.filteredLater && !got.locked
 	for _, it := range b.locked {
-		if it.skipsLocked() {
+		if it.lock.Shown = it.shownIn(u.usedOf(it.slots)); it.skipsLocked() {
 			it.lock.Skims = u.NewState()
 			r.source = it.lock.Skimming(r.source)
 		}
@@ -43,10 +45,7 @@ func (u *Unit) assemble(b *block, opts queryOptions) rel {
 	distinctOn := !b.distinct && len(distinct) > 0
 	// A row that is skipped does not count towards the limit. Otherwise only rows that are returned, or that OFFSET passes over, are locked.
 	skips := slices.ContainsFunc(b.locked, (*item).skipsLocked)
-	var carry slots
-	for _, it := range b.locked {
-		carry = carry.union(it.keySlots())
-	}
+	carry := keySlotsOf(b.locked).union(keySlotsOf(b.returned))
 	if len(b.orderBy) > 0 && !got.ordered && !r.one {
 		limit := b.limit
 		if skips {
@@ -162,7 +161,7 @@ func (u *Unit) withoutRewritten(r rel, b *block) rel {
 			writtenInWith = nil
 		}
 		unchanged := func(f *exec.Frame) bool { return !it.lock.Rewritten(f) || writtenInWith[it.table] }
-		r = r.followedBy(exec.Filter(r.source, unchanged), stepping(unchanged))
+		r = r.followedBy(exec.Filter(r.source, unchanged), func(m emitter, none *typed.Label) { m.TestUnchanged(unchanged, none) })
 		if b.limit != nil {
 			b.limit.WritesBetween = u.writesBetweenRows()
 		}
@@ -254,7 +253,7 @@ func (u *Unit) extremes(r rel, b *block, want request) rel {
 // requestOf says what would save the block work, if its tables could be read that way.
 func (u *Unit) requestOf(b *block, opts queryOptions) request {
 	one := func(*exec.Frame) int { return 1 }
-	want := request{order: b.orderBy, group: b.groupBy, locked: b.locked}
+	want := request{order: b.keyedOrder(), group: b.groupBy, locked: b.locked}
 	if b.grouped {
 		want.summarized = b
 	}
@@ -314,6 +313,12 @@ func (u *Unit) pin(r rel, values []*expr, places []**expr) (rel, []int) {
 
 func (u *Unit) sort(r rel, b *block, carry slots, limit *exec.Limit) rel {
 	r, pinned := u.pin(r, keyValues(b.orderBy), b.later())
+	for i, slot := range pinned {
+		if k := b.keyers[i]; k != nil {
+			pinned[i] = u.NewSlots(1)
+			r.source = exec.Project(r.source, pinned[i], []exec.Expr{k.of(slotExpr(column, slot, b.orderBy[i].value.typ)).eval})
+		}
+	}
 	carry = slices.Compact(carry.union(refsOf(valuesOf(b.targets))).union(slices.Sorted(slices.Values(pinned))))
 	by := make([]exec.SortKey, len(pinned))
 	for i, slot := range pinned {

@@ -136,8 +136,8 @@ func (u *Unit) followCall(n *pg.FuncCall, r *Routine, positions []int, c *call) 
 
 func (d *definer) cast(arg *pg.Node, to types.Type) *pg.Node {
 	name := &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode(scalarOf(to).Name())}, Typemod: -1}
-	if e := d.next.EnumOf(to); e != nil {
-		name.Names = []*pg.Node{pg.MakeStrNode(e.Schema), pg.MakeStrNode(e.Name)}
+	if o, found := d.next.DefinerOf(to); found {
+		name.Names = nameNodes(o.In.Schema, o.Name)
 	}
 	if to.IsVector() {
 		name.Names = []*pg.Node{pg.MakeStrNode(to.Name())}
@@ -156,7 +156,7 @@ func (p parameters) Lookup(name []string) (Variable, bool) {
 	}
 	for i, arg := range p.def.Args {
 		if slices.Equal(name, []string{arg.Name}) || slices.Equal(name, []string{"$" + strconv.Itoa(i+1)}) {
-			return Variable{Slot: i, Type: arg.Type}, true
+			return Variable{Slot: i, Type: arg.Type, Domain: arg.Domain}, true
 		}
 	}
 	return Variable{}, false

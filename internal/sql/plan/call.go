@@ -244,7 +244,7 @@ func (u *Unit) resolveBuiltin(n *pg.FuncCall, c *call, argNames []string) *call 
 	if err != nil {
 		u.raiseAt(n.Location, err)
 	}
-	if fn.OfFormat11 {
+	if u.requireKnown(fn.Result); fn.OfFormat11 {
 		u.RequireFormat11("function " + c.name)
 	}
 	c.builtin, c.args = u.inCollation(fn, c.collation), u.arguments(fn.Args, args)
@@ -284,6 +284,19 @@ func (u *Unit) callValue(c *call) *expr {
 	if c.builtin != nil && !builtin.Exists(c.name) && c.args[0].typ.IsAlias() { // a cast, as in text(oid::regclass)
 		return u.coerce(c.args[0], c.builtin.Result, builtin.Explicit, "")
 	}
+	if c.builtin != nil && c.name == "pg_typeof" && c.args[0].domain != 0 {
+		arg, domain := c.args[0], types.NewInt(int64(c.args[0].domain))
+		return compose(fmt.Sprint("pg_typeof ", arg.domain), types.Regtype, func(f *exec.Frame) types.Value {
+			arg.eval(f)
+			return domain
+		}, arg).mark(builtin.Stable)
+	}
+	if c.builtin != nil && c.name == "width_bucket" && len(c.args) == 2 && isCollatable(c.args[0].typ) {
+		if k := u.keyerOf(c.args[0].in(c.collation)); k != nil {
+			keys := []*expr{k.of(c.args[0]), k.of(c.args[1])}
+			return u.apply(fail.Must(builtin.Function(c.name, typesOf(keys))), keys...)
+		}
+	}
 	if c.builtin != nil {
 		return u.apply(c.builtin, c.args...)
 	}
@@ -309,7 +322,7 @@ func (u *Unit) callValue(c *call) *expr {
 		v := invoke(f, nil).Slots[result]
 		f.Pop()
 		return v
-	}).does(exprForm{operation: callsRoutine, guard: guard})
+	}).does(exprForm{operation: callsRoutine, guard: guard}).in(collated{name: u.DomainCollation(def.Results[0].Domain)}).ofDomain(def.Results[0].Domain)
 }
 
 func (c *call) invocation(t types.Type, eval exec.Expr) *expr {
@@ -428,7 +441,7 @@ func (u *Unit) callRows(c *call) *query {
 	if c.routine != nil {
 		u.routineRows(c, q)
 		if len(q.columns) == 1 {
-			q.columns[0].Collation = c.collation.name
+			q.columns[0].Collation = cmp.Or(q.columns[0].Collation, c.collation.name)
 		}
 		return q
 	}

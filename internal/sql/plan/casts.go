@@ -62,7 +62,7 @@ func (c *implicitCasts) standsFor(standIn, e *expr) {
 
 // note leaves out the casts among dates and timestamps, which PostgreSQL compares as they are.
 func (c *implicitCasts) note(e *expr, to types.Type) {
-	if c == nil || c.nodes[e] == nil || scalarOf(to).IsAlias() || scalarOf(to) == types.Record || isCalendar(e.typ) && isCalendar(to) {
+	if c == nil || c.nodes[e] == nil || scalarOf(to).IsAlias() || scalarOf(to).IsRow() || isCalendar(e.typ) && isCalendar(to) {
 		return
 	}
 	node, to := c.nodes[e], to.Base()

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -58,12 +59,20 @@ type change struct {
 	override pg.OverridingKind
 	// updated is set for an INSERT. It is true if ON CONFLICT has updated the row, and otherwise NULL.
 	updated *expr
+	// upsert is the update of an ON CONFLICT, and upsertReads what that reads of the old row.
+	upsert      *write
+	upsertReads slots
 	// subqueryRow has the values of the latest SET (a, b) = (SELECT …), which the parser repeats for each column.
 	subqueryRow []*expr
+	// command is the one whose policies the rows that are being written must meet, and readsTarget says that those of SELECT hold too.
+	command     string
+	readsTarget bool
 	// setsAllGenerated is for setGenerated.
 	setsAllGenerated bool
 	// making has the sites that find or make the rows which are then written.
 	making stretch
+	// invented has the columns that get volatile defaults.
+	invented []int
 }
 
 // rereadsTarget reports whether the statement may begin a scan of its target after a write. The answer would be right, but each
@@ -95,7 +104,7 @@ func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, 
 	sites := len(c.sites)
 	var visible names
 	c.target, visible = c.tableItem(asNamed(c.table(name, privilege), name), name.Alias)
-	c.target.isTarget, c.writing = true, c.target.table
+	c.target.isTarget, c.writing, c.command = true, c.target.table, strings.ToLower(privilege)
 	set := &joinSet{items: []*item{c.target}}
 	set.add(c.from(from, c.scope))
 	c.others = c.scope.names
@@ -107,8 +116,8 @@ func (c *change) find(name *pg.RangeVar, privilege string, with *pg.WithClause, 
 
 // readWholeTarget follows the statement's expressions, which need SELECT if they read the target.
 func (c *change) readWholeTarget() {
-	if len(c.usedOf(c.target.slots)) > 0 {
-		c.need("SELECT", c.target.table)
+	if !c.target.guarded && len(c.usedOf(c.target.slots)) > 0 { // Otherwise guardTarget has seen to that.
+		c.needSelect()
 	}
 	for _, slot := range c.target.slots {
 		c.used[slot] = true
@@ -143,27 +152,35 @@ func (c *change) update(n *pg.UpdateStmt) *query {
 	c.making = c.since(c.making.from)
 	assign, changed := c.assign(list, newRow)
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
+	reads := refsOf(set.where).union(refsOfAssignments(list))
+	c.guardTarget(set)
 	c.target.stale = c.usedOf(c.target.stale) // The writer takes the rest as they are stored.
 	w := c.write(catalog.OnUpdate, c.target.row, newRow, changed)
+	c.noteOverwrite(w, overwriting{w.set, reads, refsOf(valuesOf(returning))})
 	for _, target := range w.targets() {
-		if target.stays == nil && c.takes(exec.Deltas) {
-			target.Delta = delta(set, list, returning, target.Writer)
+		if target.stays == nil && c.takes(exec.Deltas) && !c.target.guarded {
+			target.Delta = c.delta(set, list, returning, target)
 		}
 	}
 	c.planPatch(w, returning)
-	r := c.rows(set)
+	r := c.forecastingAssigned(c.rows(set), set, list)
 	r = r.followedBy(exec.Filter(r.source, assign), w.makingNewRow(c.target, list))
 	r, update := c.settle(r, set, w.Writer, exec.Span(newRow, t.Width())), c.updating(w)
-	return c.finish("Update", r, returning, update, w.patching(c.target, update))
+	update, emit := c.keptVisible(update, w.patching(c.target, update), newRow)
+	return c.finish("Update", r, returning, update, emit)
 }
 
 func (c *change) delete(n *pg.DeleteStmt) *query {
 	set := c.find(n.Relation, "DELETE", n.WithClause, n.UsingClause, n.WhereClause)
 	t, row := c.target.table, c.target.row
 	returning := c.returning(n.ReturningList, n.Relation, row)
+	c.guardTarget(set)
 	c.target.stale = c.usedOf(c.target.stale)
 	r := c.rows(set)
 	w := c.write(catalog.OnDelete, row, row, everyColumn(t, row))
+	if len(returning) > 0 {
+		c.noteOverwrite(w, overwriting{returns: refsOf(valuesOf(returning))})
+	}
 	r, remove := c.settle(r, set, w.Writer, nil), c.deleting(w)
 	return c.finish("Delete", r, returning, remove, stepping(remove))
 }
@@ -190,6 +207,10 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 	tableOID := own.hidden[0].value
 	tableOID.refs = tableOID.refs.union(system)
 	guarded := everyColumn(t, row).union(system)
+	if t.Partitioning == nil {
+		written := &item{table: t, row: row}
+		c.scope.names, guarded = c.withCTID(c.scope.names, written), guarded.union(written.keySlots())
+	}
 	if c.updated != nil {
 		own.hidden, guarded = append(own.hidden, xmaxOf(c.updated)), guarded.union(c.updated.refs)
 	}
@@ -198,7 +219,7 @@ func (c *change) returning(list []*pg.Node, name *pg.RangeVar, row int) []bindin
 		fail.With(parse.SyntaxError, "RETURNING must have at least one column")
 	}
 	if refsOf(valuesOf(targets)).meets(guarded) {
-		c.need("SELECT", t)
+		c.needSelect()
 	}
 	return targets
 }
@@ -300,10 +321,16 @@ func (c *change) assigned(n *pg.Node, i int) *expr {
 	if n.GetSetToDefault() != nil {
 		return c.columnDefault(i)
 	}
-	return c.store(c.expr(n, c.scope), i)
+	return c.store(c.exprFor(n, c.target.table.Columns[i].Type, builtin.Assignment, c.scope), i)
 }
 
-func (c *change) columnDefault(i int) *expr { return c.defaultOf(c.target.table.Table, i) }
+func (c *change) columnDefault(i int) *expr {
+	value := c.defaultOf(c.target.table.Table, i)
+	if value.volatile && !slices.Contains(c.invented, i) {
+		c.invented = append(c.invented, i)
+	}
+	return value
+}
 
 const generatedAlways = "428C9"
 

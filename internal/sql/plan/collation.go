@@ -5,16 +5,29 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/collation"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/types"
 )
 
-// An expression gets its collation by the rules of PostgreSQL's manual. All collations compare alike, so only the
-// functions that tell letters, and users' functions, ask for it. Where two named ones meet, either serves.
+// An expression gets its collation by the rules of PostgreSQL's manual. Orders, the functions that tell letters, and
+// users' functions ask for it. Where two meet that both go by bytes, either serves.
+
+// conflicting is the collation that follows from columns whose own differ.
+const conflicting catalog.Collation = "?"
+
+// RequireCollation refuses to go on without knowing which collation holds.
+func RequireCollation(c catalog.Collation) catalog.Collation {
+	if c == conflicting {
+		fail.With("42P22", "could not determine which collation to use; use the COLLATE clause")
+	}
+	return c
+}
 
 // collated is a collation, and whether it comes from a COLLATE clause, which prevails over any that comes from a column.
 type collated struct {
@@ -28,6 +41,8 @@ func (c collated) with(other collated) collated {
 		fail.With("42P21", "collation mismatch between explicit collations")
 	case other.explicit, !c.explicit && c.name == "":
 		return other
+	case !c.explicit && other.name != "" && other.name != c.name && (c.name.OfLanguage() || other.name.OfLanguage()):
+		return collated{name: conflicting}
 	}
 	return c
 }
@@ -60,7 +75,7 @@ func (e *expr) in(c collated) *expr {
 }
 
 // CollationNamed resolves a COLLATE clause for a value of a type. With no name it returns the default.
-func CollationNamed(name []*pg.Node, t types.Type) catalog.Collation {
+func (u *Unit) CollationNamed(name []*pg.Node, t types.Type) catalog.Collation {
 	parts := parse.Names(name)
 	if len(parts) == 0 {
 		return ""
@@ -68,9 +83,12 @@ func CollationNamed(name []*pg.Node, t types.Type) catalog.Collation {
 	switch last := catalog.Collation(parts[len(parts)-1]); {
 	case !isCollatable(t):
 		fail.With("42804", "collations are not supported by type %s", t)
-	case len(parts) > 1 && parts[len(parts)-2] != catalog.CatalogSchema, last != "default" && catalog.Collations[last] == 0:
+	case len(parts) > 1 && parts[len(parts)-2] != catalog.CatalogSchema, last != catalog.DefaultCollation && last.OfLanguage() && collation.Named(string(last)) == nil:
 		fail.Unsupported("collation %q", strings.Join(parts, "."))
-	case last != "default":
+	case last != catalog.DefaultCollation:
+		if last.OfLanguage() {
+			u.RequireFormat11("a language's collation")
+		}
 		return last
 	}
 	return ""
@@ -80,7 +98,7 @@ func CollationNamed(name []*pg.Node, t types.Type) catalog.Collation {
 func (u *Unit) derive(node *pg.Node, e *expr) *expr {
 	switch n := node.Node.(type) {
 	case *pg.Node_CollateClause:
-		e = e.in(collated{CollationNamed(n.CollateClause.Collname, e.typ), true})
+		e = e.in(collated{u.CollationNamed(n.CollateClause.Collname, e.typ), true})
 	case *pg.Node_ColumnRef, *pg.Node_ParamRef, *pg.Node_SubLink:
 		e = e.in(collated{name: e.collation.name})
 	default:
@@ -91,6 +109,9 @@ func (u *Unit) derive(node *pg.Node, e *expr) *expr {
 			}
 			e = e.in(common)
 		}
+	}
+	if e.typ == types.Name && e.collation == (collated{}) && u.schema.Database != nil && u.schema.Database.Language() != "" {
+		e = e.in(collated{name: "C"}) // which its casts then keep
 	}
 	if delete(u.collations, node); e.collation != (collated{}) {
 		if u.collations == nil {
@@ -134,17 +155,55 @@ func (u *Unit) inCollation(fn *builtin.Func, c collated) *builtin.Func {
 	if u.schema.before(wire.Format11) {
 		fn = builtin.AsInFormat10(fn)
 	}
-	if c.name != "" || u.schema.Database != nil && u.schema.Database.ASCII {
-		return builtin.InASCII(fn)
+	d := u.schema.Database
+	if c.name == "" && (d == nil || !d.ASCII && d.ICULocale == "") {
+		return fn
 	}
-	return fn
+	inASCII := builtin.InASCII(fn)
+	if inASCII == fn { // It tells no letters.
+		return fn
+	}
+	if l := languageOf(c.name, types.Text, d); l != nil && (l.ICU || c.name != "") {
+		return builtin.InLanguage(fn, l)
+	}
+	return inASCII
 }
+
+// aggregateIn returns an aggregate as it works on some arguments. If that is min or max by a sort key, it returns the key too.
+func (u *Unit) aggregateIn(fn *builtin.Func, args []*expr) (*builtin.Func, *expr) {
+	if fn.Name != "min" && fn.Name != "max" {
+		return fn, nil
+	}
+	k := u.keyerOf(args[0])
+	if k == nil {
+		return fn, nil
+	}
+	return builtin.ByKey(fn, k.name, k.key), k.of(args[0])
+}
+
+// maxCollatedForms bounds how often one function is compiled, since a client can name thousands of locales.
+const maxCollatedForms = 64
 
 // under returns the form of a user's function whose parameters and variables have a collation.
 func (r *Routine) under(c catalog.Collation) *Routine {
 	if c == "" || r.native != nil || r.Def.Bound { // A body that is written as RETURN is settled when it is defined.
 		return r
 	}
-	form, _ := r.collated.LoadOrStore(c, &Routine{Def: r.Def, schema: r.schema, collation: c})
+	form, known := r.collated.LoadOrStore(c, &Routine{Def: r.Def, schema: r.schema, collation: c})
+	if !known && r.collatedForms.Add(1) > maxCollatedForms {
+		r.collated.Delete(c)
+		fail.With(pgerr.LimitExceeded, "function %s may be called under %d collations", r.Def.Name, maxCollatedForms)
+	}
 	return form.(*Routine)
+}
+
+// collatedArguments is arguments, which keep their collations through their casts.
+func (u *Unit) collatedArguments(wanted []types.Type, args []*expr) []*expr {
+	cast := u.arguments(wanted, args)
+	for i := range cast {
+		if args[i].collation != (collated{}) {
+			cast[i] = cast[i].in(args[i].collation)
+		}
+	}
+	return cast
 }

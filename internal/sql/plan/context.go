@@ -35,6 +35,8 @@ type slotFacts struct {
 	used map[int]bool
 	// records has the fields of the slots that hold a function's several results.
 	records map[int][]Column
+	// textSoFar has the parameters that only a row constructor has used. They take the types of its fields if it is cast.
+	textSoFar []int
 	// collations has the nodes that were last compiled to something with one.
 	collations map[*pg.Node]collated
 	// aliasesInRows has those of regclass and its kin that it has put into rows.

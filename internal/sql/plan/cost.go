@@ -186,6 +186,9 @@ func (t *tableStatistics) rowsRead(p *path) (rows float64) {
 	if p.arms != nil {
 		return rows
 	}
+	if p.search != nil {
+		return t.estimate().withConditions([]*expr{p.search.condition}).likely()
+	}
 	joins := func(f fact) bool { return f.op == "=" && len(f.value.refs) > 0 }
 	rows = t.estimate().withFacts(slices.DeleteFunc(p.facts(), joins)).likely()
 	if joined := slices.DeleteFunc(p.facts(), func(f fact) bool { return !joins(f) }); len(joined) > 0 {

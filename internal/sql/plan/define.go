@@ -25,6 +25,10 @@ type Stored struct {
 	// Table is the OID of the table whose row an expression sees, or whose two rows if OldAndNew.
 	Table     uint32
 	OldAndNew bool
+	// Policy says that it is a table's condition that may have subqueries.
+	Policy bool
+	// Value is set for a constraint of a domain, and is the type of VALUE.
+	Value types.Type
 	// Type is what the value is assigned to, if it is.
 	Type types.Type
 	// Body is the function whose body a query is, if it is.
@@ -106,6 +110,12 @@ func (u *Unit) compileStored(kind Stored, n *pg.Node) {
 		if kind.OldAndNew {
 			in.names = tableNames(t, "old", u.NewSlots(len(t.Columns))).and(tableNames(t, "new", u.NewSlots(len(t.Columns))))
 		}
+	}
+	if kind.Value.OID != 0 {
+		in.clause, in.names = domainClause, valueNames(kind.Value, u.NewSlots(1))
+	} else if kind.Policy {
+		u.begin(nil)
+		in.clause, in.noSubqueries = policyClause, false
 	}
 	if e := u.expr(n, in); kind.Type.OID != 0 {
 		u.coerce(e, kind.Type, builtin.Assignment, "the column")
@@ -217,7 +227,7 @@ func (s *Schema) DefineView(env builtin.Env, query *pg.Node, materialized bool, 
 		if materialized {
 			c.Type = c.StoredType()
 		}
-		v.Columns = append(v.Columns, catalog.Column{Name: c.Name, Type: c.Type, Collation: c.Collation})
+		v.Columns = append(v.Columns, catalog.Column{Name: c.Name, Type: c.Type, Domain: c.Domain, Collation: RequireCollation(c.Collation)})
 	}
 	return v
 }

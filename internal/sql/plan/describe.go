@@ -2,7 +2,6 @@ package plan
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -127,22 +126,27 @@ func (s *Schema) TypeName(t types.Type) string {
 	if t.Mod == 0 && (t == types.BPChar || t.IsArray() && t.Elem() == types.BPChar) {
 		return strings.Replace(t.String(), "character", "bpchar", 1) // which without a length would mean one character
 	}
+	if t.Mod == 0 && scalarOf(t) == types.Bit {
+		return strings.Replace(t.String(), "bit", `"bit"`, 1) // likewise
+	}
 	text, _ := s.TypeText(t)
 	return text
 }
 
 // TypeText is format_type. It reports false if there is no such type.
 func (s *Schema) TypeText(t types.Type) (string, bool) {
-	if !t.HasEnum() {
+	if !t.IsUsers() {
 		_, known := types.ByOID(t.OID)
 		return t.String(), known
 	}
-	def := s.Catalog.EnumOf(t)
-	if def == nil || def.Database != s.at.Database {
+	o, found := s.Catalog.DefinerOf(t)
+	if !found || o.In.Database != s.at.Database {
 		return "", false
 	}
-	text := FullName(def.Namespace, def.Name)
-	if s.SeesEnum(def) {
+	text := FullName(*o.In, o.Name)
+	if def := s.Catalog.EnumOf(t); def == nil {
+		text = s.RelationText(*o.In, o.Name)
+	} else if s.SeesEnum(def) {
 		text = builtin.QuoteIdentifier(def.Name)
 	}
 	if t.IsArray() {
@@ -195,7 +199,7 @@ func (d describer) literal(v types.Value, t types.Type) phrase {
 		name := ParseRelationName(v.Text())
 		in, _ := d.u.Locate(name)
 		return d.constant(d.u.schema.RelationText(in, name.Relname), t)
-	case t.Kind() == types.KindText && t != types.QChar, scalarOf(t).IsAlias():
+	case t.Kind() == types.KindText && t != types.QChar && !t.IsBits(), scalarOf(t).IsAlias(), scalarOf(t).IsComposite():
 		return d.constant(v.Text(), t)
 	}
 	value := fail.Must(types.ParseText(LiteralType(t), v.Text(), nil))
@@ -232,6 +236,9 @@ func (d describer) node(node *pg.Node) phrase {
 		if len(d.scope.relations) > 1 || isStar(n.ColumnRef) {
 			return atom(fail.Must(parse.Deparse(node)))
 		}
+		if d.scope.clause == domainClause {
+			return atom("VALUE")
+		}
 		return atom(builtin.QuoteIdentifier(lastName(n.ColumnRef.Fields)))
 	case *pg.Node_TypeCast:
 		return d.typeCast(n.TypeCast)
@@ -262,11 +269,15 @@ func (d describer) node(node *pg.Node) phrase {
 }
 
 func (d describer) typeCast(n *pg.TypeCast) phrase {
-	to := d.u.TypeOf(n.TypeName)
+	declared := d.u.DeclaredType(n.TypeName)
+	to := declared.Type
+	if declared.Domain != 0 {
+		return d.cast(d.as(n.Arg, to.Base()), declared.Declared())
+	}
 	list := n.Arg.GetAArrayExpr()
 	switch inner := n.Arg.GetTypeCast(); {
-	case isCastToBits(inner):
-		return d.cast(atom("(", d.as(inner.Arg, types.Text).text, ")::bit(", strconv.Itoa(bitsOf(inner)), ")"), to)
+	case d.u.castsThroughBits(inner):
+		return d.cast(atom("(", d.as(inner.Arg, types.Text).text, ")::", bitsOf(inner).String()), to)
 	case list == nil || !to.IsArray():
 		return d.as(n.Arg, to)
 	case len(list.Elements) == 0:

@@ -3,8 +3,9 @@ package plan
 import (
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/builtin"
@@ -76,6 +77,8 @@ func (u *Unit) enumCast(node *pg.Node, s *scope) (e *expr) {
 	def := u.enumCalled(n)
 	if def == nil {
 		return nil
+	} else if !def.HasLabels() {
+		fail.Unsupported("the name of a domain or a composite type as a function")
 	}
 	u.RequireFormat11("the name of an enum as a function")
 	cast := &pg.TypeCast{Arg: n.Args[0], TypeName: &pg.TypeName{Names: n.Funcname, Typemod: -1}}
@@ -90,32 +93,40 @@ func (u *Unit) enumCast(node *pg.Node, s *scope) (e *expr) {
 	return e
 }
 
-// Ranker returns what makes a value of t from one that has only a label, as types.ParseText gives it. It is
-// nil if t has no enum.
-func (u *Unit) Ranker(t types.Type) func(types.Value) (types.Value, error) {
-	if !t.HasEnum() {
+// Completer returns what makes a value of a user's type from what types.ParseText gives, which has only an enum's label or a
+// row's text. It is nil for any other type.
+func (u *Unit) Completer(t types.Type) builtin.Unary {
+	switch {
+	case !t.IsUsers():
 		return nil
+	case t.IsArray():
+		return eachElement(u.Completer(t.Elem()))
+	case t.IsComposite():
+		return u.rowReader(t)
 	}
 	def := u.enum(t)
+	if !def.HasLabels() {
+		fail.Unsupported("an array of the domain %s", def.Name)
+	}
 	values := make(map[string]types.Value, len(def.Labels))
 	for _, label := range def.Labels {
 		values[label.Name] = types.NewEnum(label.Rank, label.Name)
 	}
-	rank := func(v types.Value) (types.Value, error) {
+	return func(_ builtin.Env, v types.Value) (types.Value, error) {
 		ranked, ok := values[v.Label()]
 		if !ok && !v.IsNull() {
 			return v, pgerr.New("22P02", "invalid input value for enum %s: %q", def.Name, v.Label())
 		}
 		return ranked, nil
 	}
-	if t.IsEnum() {
-		return rank
-	}
-	return func(array types.Value) (types.Value, error) {
+}
+
+func eachElement(convert builtin.Unary) builtin.Unary {
+	return func(env builtin.Env, array types.Value) (types.Value, error) {
 		if array.IsNull() {
 			return array, nil
 		}
-		return types.MapArray(array, rank)
+		return types.MapArray(array, func(elem types.Value) (types.Value, error) { return convert(env, elem) })
 	}
 }
 
@@ -125,14 +136,21 @@ func (u *Unit) Cast(from, to types.Type, context builtin.Context) (builtin.Conve
 	if to.Mod != 0 {
 		u.notePadding(to)
 	}
-	if read := conversion.Convert; ok && read != nil && to.HasEnum() {
-		rank := u.Ranker(to)
+	if read := conversion.Convert; read != nil && readsDates(from, to) && u.sameForAll && u.naming != qualifying && conversion.Volatility == builtin.Immutable {
+		conversion.Convert = func(_ builtin.Env, v types.Value) (types.Value, error) { return read(nil, v) }
+	}
+	if ok && conversion.Convert == nil && scalarOf(from) == types.Record && scalarOf(to).IsComposite() {
+		if conversion = u.rowCast(scalarOf(to), context); to.IsArray() {
+			conversion.Convert = eachElement(conversion.Convert)
+		}
+	} else if read := conversion.Convert; ok && read != nil && to.IsUsers() {
+		rank := u.Completer(to)
 		conversion.Convert = func(env builtin.Env, v types.Value) (types.Value, error) {
 			v, err := read(env, v)
 			if err != nil {
 				return v, err
 			}
-			return rank(v)
+			return rank(env, v)
 		}
 	}
 	return conversion, ok
@@ -140,17 +158,17 @@ func (u *Unit) Cast(from, to types.Type, context builtin.Context) (builtin.Conve
 
 // ranked returns a value that has come from the client as one of its type.
 func (u *Unit) ranked(e *expr) *expr {
-	rank := u.Ranker(e.typ)
+	rank := u.Completer(e.typ)
 	if rank == nil {
 		return e
 	}
-	return compose("rank", e.typ, func(f *exec.Frame) types.Value { return fail.Must(rank(e.eval(f))) }, e)
+	return compose("rank", e.typ, func(f *exec.Frame) types.Value { return fail.Must(rank(f.Builtin, e.eval(f))) }, e)
 }
 
 // relabeled gives the values of an enum the labels that their ranks now have.
 func (u *Unit) relabeled(e *expr) *expr {
 	def := u.schema.Catalog.EnumOf(e.typ)
-	if def == nil {
+	if def == nil || !def.HasLabels() {
 		return e
 	}
 	labels := map[string]string{}
@@ -177,9 +195,9 @@ func (s *Schema) Relabel(f *exec.Frame, v types.Value, t types.Type) types.Value
 	switch {
 	case v.IsNull():
 		return v
-	case t.IsArray() && (t.HasEnum() || t.Elem() == types.Record):
+	case t.IsArray() && (t.HasEnum() || t.Elem().IsRow()):
 		return fail.Must(types.MapArray(v, func(elem types.Value) (types.Value, error) { return s.Relabel(f, elem, t.Elem()), nil }))
-	case t == types.Record:
+	case t.IsRow():
 		fields, values := v.Row().Fields, slices.Clone(v.Row().Values)
 		for i := range values {
 			values[i] = s.Relabel(f, values[i], fields[i].Type)
@@ -202,8 +220,8 @@ func (s *Schema) Relabel(f *exec.Frame, v types.Value, t types.Type) types.Value
 
 // typeName names a type for an error.
 func (u *Unit) typeName(t types.Type) string {
-	switch def := u.schema.Catalog.EnumOf(t); {
-	case def == nil:
+	switch def, found := u.schema.Catalog.DefinerOf(t); {
+	case !found:
 		return t.Base().String()
 	case t.IsArray():
 		return def.Name + "[]"
@@ -262,3 +280,6 @@ func (u *Unit) enumRange(t types.Type, all []types.Value, bounds []*expr) *expr 
 		return types.NewArray(within)
 	}, bounds...).mark(builtin.Stable)
 }
+
+// readsDates reports whether a cast goes by the session's DateStyle.
+func readsDates(from, to types.Type) bool { return isCollatable(from) && to.HasDates() }

@@ -51,6 +51,9 @@ func (p *path) describe(residual []*expr) *node {
 			used.conditions = append(used.conditions, f.source)
 		}
 	}
+	if p.search != nil {
+		used.conditions = []*expr{p.search.condition}
+	}
 	label, name := "Index Scan", t.KeyName
 	if p.reverse {
 		label += " Backward"
@@ -61,6 +64,8 @@ func (p *path) describe(residual []*expr) *node {
 	label += " using " + name
 	if p.index == nil && len(p.facts()) == 0 && !p.ordered {
 		label = "Seq Scan"
+	} else if p.byCTID {
+		label = "Tid Scan"
 	}
 	label += " on " + t.Name
 	if p.item.name != t.Name {
@@ -71,6 +76,9 @@ func (p *path) describe(residual []*expr) *node {
 
 func (p *path) columnName(i int) string {
 	t := p.item.table
+	if p.byCTID {
+		return ctidName
+	}
 	if p.index == nil {
 		return t.Columns[t.Key[i]].Name
 	}

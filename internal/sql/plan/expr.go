@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -69,21 +70,29 @@ type expr struct {
 	routine *Routine
 	// fields is set on a row whose fields are known.
 	fields []Column
+	// members is set on a row constructor, and has its values as they were written.
+	members []*expr
 	// aliased is set on the whole row of a table whose columns have aliases, and has its fields under those.
 	aliased []Column
 	// collation is set on a column, and on what has been compiled from a node.
 	collation collated
+	// keyer is set on the sort key of its argument.
+	keyer *keyer
 	// maker is set on a column of a merged subquery, which has no slot to lead to its demand.
 	maker *demand
 	// origin is set on a column of a table or a view.
 	origin Origin
 	// modified, unless zero, is typ with a modifier: see modifier.go.
 	modified types.Type
+	// domain, unless 0, is the one that the value has been tested against: see domain.go.
+	domain uint32
 	// syntax is set on conditions, for EXPLAIN.
 	syntax *pg.Node
 	// written is set on a quoted literal, and subquery on what is opaque.
 	written  *pg.String
 	subquery *pg.SelectStmt
+	// lead is that of the query of what is opaque, or nil.
+	lead *lead
 	// rows is set on what is opaque in a unit that has statistics, and is the guess for its query.
 	rows float64
 	// ofRow is set on a groupKey, and is the expression for which that stands.
@@ -94,6 +103,8 @@ type expr struct {
 	outerUses []*expr
 	// sharing is set on what is volatile, in a query with GROUP BY.
 	sharing *sharing
+	// guards is set on the condition of a policy, which is tested before any other of its table's.
+	guards bool
 	// liftedIn is set on a lifted literal, and on what is computed from such and from constants alone.
 	liftedIn *Unit
 }
@@ -112,7 +123,7 @@ func slotExpr(kind exprKind, slot int, t types.Type) *expr {
 }
 
 func variableExpr(v Variable) *expr {
-	e := slotExpr(variable, v.Slot, v.Type).in(collated{name: v.Collation})
+	e := slotExpr(variable, v.Slot, v.Type).in(collated{name: v.Collation}).ofDomain(v.Domain)
 	if v.Check != nil {
 		e.eval = func(f *exec.Frame) types.Value {
 			v.Check(f)
@@ -224,6 +235,7 @@ func (u *Unit) anyExpr(node *pg.Node, s *scope) *expr {
 	switch n := node.Node.(type) {
 	case *pg.Node_AConst:
 		e := literal(n.AConst)
+		u.requireKnown(e.typ)
 		if e.typ == types.Numeric {
 			u.Grow(e.value.Size()) // which may be far more than its text
 			u.noteConstant(e.value)
@@ -298,8 +310,7 @@ func literal(c *pg.A_Const) *expr {
 		}
 		return constantExpr(types.NewInt(n), types.Int8)
 	}
-	fail.Unsupported("a bit string")
-	return nil
+	return constantExpr(fail.Must(types.ParseText(types.Bit, c.GetBsval().Bsval, nil)), types.Bit)
 }
 
 func (u *Unit) param(ref *pg.ParamRef) *expr {
@@ -319,23 +330,35 @@ func (u *Unit) param(ref *pg.ParamRef) *expr {
 		u.Params = append(u.Params, Variable{Slot: u.NewSlots(1), Type: types.Unknown})
 	}
 	p := u.Params[n-1]
-	if p.Type != types.Unknown {
-		return variableExpr(p)
+	u.settleParam(n - 1)
+	if u.requireKnown(p.Type); p.Type != types.Unknown {
+		return u.rowsWithinDomains(variableExpr(p))
 	}
 	e := slotExpr(untyped, p.Slot, p.Type)
 	e.value = types.NewInt(int64(n - 1))
 	return e
 }
 
-func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
-	var to types.Type
-	u.at(c.TypeName.Location, func() { to = u.TypeOf(c.TypeName) })
+func (u *Unit) typeCast(c *pg.TypeCast, s *scope) *expr {
+	var to catalog.Column
+	u.at(c.TypeName.Location, func() { to = u.DeclaredType(c.TypeName) })
+	e := u.withinDomain(u.castTo(c, to.Type, s), to.Domain)
+	e = e.ofDomain(to.Domain) // A cast to the base type leaves the domain.
+	if own := u.DomainCollation(to.Domain); own != "" {
+		delete(u.collations, c.Arg) // The domain's prevails.
+		e = e.in(collated{name: own})
+	}
+	return e
+}
+
+func (u *Unit) castTo(c *pg.TypeCast, to types.Type, s *scope) (e *expr) {
 	if list := c.Arg.GetAArrayExpr(); list != nil && to.IsArray() {
 		if slices.ContainsFunc(list.Elements, func(n *pg.Node) bool { return n.GetAArrayExpr() != nil }) {
 			fail.Unsupported("a multidimensional array")
 		}
-		elems := u.exprs(list.Elements, s)
-		for i, elem := range elems {
+		elems := make([]*expr, len(list.Elements))
+		for i, n := range list.Elements {
+			elem := u.exprFor(n, to.Elem(), builtin.Explicit, s)
 			if elem.typ.IsArray() {
 				fail.Unsupported("a multidimensional array")
 			}
@@ -352,7 +375,7 @@ func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
 	if to == types.Regclass {
 		u.qualifyRegclass(c.Arg)
 	}
-	arg := u.expr(c.Arg, s)
+	arg := u.exprFor(c.Arg, to, builtin.Explicit, s)
 	u.at(max(c.Arg.GetAConst().GetLocation(), c.Location), func() { e = u.coerce(arg, to, builtin.Explicit, "") })
 	if to.IsArray() && !to.IsVector() && arg.typ.IsVector() {
 		array := e.eval
@@ -365,13 +388,13 @@ func (u *Unit) typeCast(c *pg.TypeCast, s *scope) (e *expr) {
 func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what string) *expr {
 	if e.kind == untyped {
 		p := &u.Params[e.value.Int()]
-		if p.Type == types.Unknown {
+		if u.settleParam(int(e.value.Int())); p.Type == types.Unknown {
 			p.Type = to.Base()
 			if to.IsAlias() { // A client gives a name, which only the catalog can read.
 				p.Type, context = types.Text, builtin.Explicit
 			}
 		}
-		e = variableExpr(*p)
+		e = u.rowsWithinDomains(variableExpr(*p))
 	}
 	if e.typ == to || to == types.Unknown {
 		return e
@@ -382,23 +405,31 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 	if cast := u.textCast(e, to, context); cast != nil {
 		return cast
 	}
+	if row := u.asComposite(e, to, context); row != nil {
+		return row
+	}
 	u.followLabel(e.written, to)
 	conversion, ok := u.Cast(e.typ, to, context)
+	if e.kind == constant && !e.value.IsNull() && readsDates(e.typ, to) && (e.typ == types.Unknown || !u.sameForAll) {
+		if text := types.Format(e.typ, e.value, nil); types.MonthFirst(to, text) != text {
+			conversion.Volatility = builtin.Stable // Sessions share the plan.
+		}
+	}
 	switch {
 	case !ok && context == builtin.Explicit:
 		fail.With("42846", "cannot cast type %s to %s", u.typeName(e.typ), u.typeName(to))
 	case !ok:
 		fail.With("42804", "%s is of type %s but expression is of type %s", what, u.typeName(to), u.typeName(e.typ))
 	case e.kind == quoted:
-		return u.convertQuoted(e, to, conversion)
+		return u.rowsWithinDomains(u.convertQuoted(e, to, conversion))
 	case conversion.Convert == nil || e.kind == constant && e.value.IsNull():
 		relabeled := *e
-		relabeled.typ, relabeled.origin, relabeled.modified = to, Origin{}, types.Type{}
+		relabeled.typ, relabeled.origin, relabeled.modified, relabeled.domain = to, Origin{}, types.Type{}, 0
 		return &relabeled
 	case e.kind == constant && conversion.Volatility == builtin.Immutable:
 		v, err := conversion.Convert(nil, e.value)
 		if err == nil {
-			return u.folded(v, to)
+			return u.rowsWithinDomains(u.folded(v, to))
 		}
 		// A bad literal is an error even if it is never evaluated.
 		if e.typ == types.Unknown {
@@ -406,10 +437,10 @@ func (u *Unit) coerce(e *expr, to types.Type, context builtin.Context, what stri
 		}
 	case e.kind == constant && e.typ == types.Unknown:
 		if settled := u.settle(e, to, conversion); settled != nil {
-			return settled
+			return u.rowsWithinDomains(settled)
 		}
 	}
-	return u.implied(converted(e, to, conversion))
+	return u.rowsWithinDomains(u.implied(converted(e, to, conversion)))
 }
 
 // converted compiles a cast that changes values.

@@ -22,7 +22,7 @@ func (u *Unit) deferFailures(b *block, opts queryOptions) (all []failure) {
 	for i, target := range b.targets {
 		if e := target.value; e.effectless() && !cannotFailByRow(e) && u.fieldsOf(e) == nil {
 			slot := u.NewSlots(1)
-			b.targets[i].value = compose("keep failure", e.typ, exec.KeepingFailure(e.eval, slot), e).in(e.collation)
+			b.targets[i].value = compose("keep failure", e.typ, exec.KeepingFailure(e.eval, slot), e).in(e.collation).ofDomain(e.domain)
 			all = append(all, failure{i, slot})
 		}
 	}
@@ -45,7 +45,7 @@ func (q *query) raiseOnReading(columns []*expr) {
 			return f.Slots[plain.slot]
 		}, &plain, slotExpr(variable, kept.slot, types.Text))
 		e.refs, e.folds, e.collation = e.refs.union(slots{kept.slot}), plain.folds, plain.collation
-		e.modified = plain.modified
+		e.modified, e.domain = plain.modified, plain.domain
 		*columns[kept.column] = *e
 	}
 }

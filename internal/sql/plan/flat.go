@@ -18,7 +18,7 @@ func (u *Unit) MayBeInlined() bool { return u.Trigger == nil && u.Memory() <= ma
 // inlining returns a function that has just been compiled as a part for flat programs, or nil.
 func (r *Routine) inlining() *typed.Function {
 	def, body := r.Def, r.unit.Body
-	if body == nil || r.build != nil || len(def.Settings) > 0 {
+	if body == nil || r.build != nil || len(def.Settings) > 0 || def.ReturnsDomain() {
 		return nil
 	}
 	fn := &typed.Function{Layout: &r.unit.Layout, Emit: body, Args: len(def.Args), Strict: def.Strict, Stable: volatility(def) != builtin.Volatile}

@@ -146,7 +146,7 @@ func (w *write) keepsExactly(f *exec.Frame, ordinals []int) bool {
 func (c *change) watchParents(w *write) {
 	for _, def := range w.Table.ForeignKeys {
 		c.UpdatesChild = c.UpdatesChild || w.event == catalog.OnUpdate && def.Deferral != catalog.InitiallyDeferred
-		if off := w.Table.TriggersOff && !def.OnInChild; off || w.event == catalog.OnDelete || !slices.ContainsFunc(def.Columns, w.changes) {
+		if off := w.Table.TriggersOff && !def.OnInChild || c.schema.at.Replica; off || w.event == catalog.OnDelete || !slices.ContainsFunc(def.Columns, w.changes) {
 			continue
 		}
 		k := c.foreignKey(w.Table.Table, def)
@@ -198,6 +198,9 @@ func (c *change) watchChildren(w *write) {
 		return
 	}
 	for child, def := range c.schema.Catalog.References(w.Table.Table) {
+		if c.schema.at.Replica {
+			break
+		}
 		// The key of a partitioned table sees to the children in all its partitions.
 		reacts := w.Table.ReactsTo(def, w.Table.Table)
 		if !reacts && w.Table.Partitioning == nil || def.Inherits != 0 || !slices.ContainsFunc(def.ParentColumns, w.changes) {

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/exec"
@@ -41,6 +43,9 @@ func (u *Unit) resolveLocking(stmt *pg.SelectStmt, b *block) {
 				b.lock(it, clause)
 				u.Writes, u.Locks = true, true
 				u.needToLock(it.table, it.views)
+				outer := u.views
+				u.views = slices.Concat(outer, it.views)
+				b.from.where, u.views = append(b.from.where, u.rowFilter(it, "update")...), outer
 			}
 		}
 	}

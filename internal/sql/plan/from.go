@@ -48,6 +48,8 @@ type item struct {
 	lock exec.Lock
 	// stale has the slots of a table's columns whose stored values may not be used as they are.
 	stale slots
+	// guarded says that policies hide some of the table's rows, which no other condition may then see.
+	guarded bool
 	// isTarget says that the statement writes the table's rows.
 	isTarget bool
 	// access is how a table is read, once that has been compiled.
@@ -63,12 +65,15 @@ func queryItem(q *query) *item {
 func (it *item) column(i int) *expr { return slotExpr(column, it.row+i, it.table.Columns[i].Type) }
 
 // useOf returns what the conflict check is to watch of a table's row, for some of its slots.
-func (it *item) useOf(needed slots) *txn.Use {
+func (it *item) useOf(needed slots) *txn.Use { return it.table.UseOf(it.wanting(needed)) }
+
+// wanting says of each of its slots whether that is among some.
+func (it *item) wanting(needed slots) []bool {
 	want := make([]bool, len(it.slots))
 	for i, slot := range it.slots {
 		want[i] = needed.has(slot)
 	}
-	return it.table.UseOf(want)
+	return want
 }
 
 // keySlots returns the slots that make up a table row's key.
@@ -202,7 +207,7 @@ func (u *Unit) entryOf(it *item, visible names) *joinSet {
 	r := &visible.relations[0]
 	it = u.witnessed(it)
 	it.name, r.slots, r.witness = r.name, it.slots, it.witness
-	return &joinSet{items: []*item{it}}
+	return &joinSet{items: []*item{it}, where: u.rowFilter(it, "select")}
 }
 
 func (u *Unit) namedEntry(n *pg.RangeVar, s *scope) (*item, names) {
@@ -246,7 +251,7 @@ func (u *Unit) systemEntry(view *Routine, n *pg.RangeVar) (*item, names) {
 func columnsOf(t *exec.Table) []Column {
 	columns := make([]Column, len(t.Columns))
 	for i, c := range t.Columns {
-		columns[i] = Column{Name: c.Name, Type: c.Type, Origin: Origin{t.OID, i}, Collation: c.Collation}
+		columns[i] = Column{Name: c.Name, Type: c.Type, Origin: Origin{t.OID, i}, Collation: c.Collation, Domain: c.Domain}
 	}
 	return columns
 }
@@ -260,7 +265,7 @@ func (u *Unit) tableItem(t *exec.Table, alias *pg.Alias) (*item, names) {
 	} else {
 		it.witness = it.column(t.Key[0])
 	}
-	return it, visible.withTableOID(t, row, it.witness)
+	return it, u.withCTID(visible.withTableOID(t, row, it.witness), it)
 }
 
 func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
@@ -291,6 +296,7 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 	if s.clause = ""; u.volatiles > volatiles && len(q.outer) == 0 && (s.parent != nil || len(u.views) > 0) {
 		q.source = u.onceIfCorrelated(*q, s)
 	}
+	q, spread := u.spreadComposite(q)
 	if q.columns[0].Name == "" {
 		q.columns[0].Name = name
 		if n.Alias != nil {
@@ -301,7 +307,7 @@ func (u *Unit) functionEntry(n *pg.RangeFunction, s *scope) (*item, names) {
 		q = u.numbered(q)
 	}
 	visible := namesOf(name, n.Alias, q.columns, q.first)
-	visible.relations[0].scalar = len(q.columns) == 1 && !ofJSON
+	visible.relations[0].scalar = len(q.columns) == 1 && !ofJSON && !spread
 	u.followFunctionEntry(n, visible.of(rowType).relations[0])
 	return queryItem(q), visible
 }
@@ -437,5 +443,5 @@ func (u *Unit) mergedColumn(join pg.JoinType, a, b *expr) *expr {
 	} else if join == pg.JoinType_JOIN_FULL {
 		merged[0] = coalesceOf(slices.Clone(merged))
 	}
-	return merged[0].in(commonCollation(a, b))
+	return merged[0].in(commonCollation(a, b)).ofDomain(sharedDomain(a, b))
 }

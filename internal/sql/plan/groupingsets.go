@@ -170,7 +170,7 @@ func (u *Unit) implied(e *expr) *expr {
 
 func (u *Unit) standIn(e *expr, slot int) *expr {
 	key := slotExpr(groupKey, slot, e.typ)
-	key.ofRow, key.origin, key.collation, key.fields = e, e.origin, e.collation, u.fieldsOf(e)
+	key.ofRow, key.origin, key.collation, key.domain, key.fields = e, e.origin, e.collation, e.domain, u.fieldsOf(e)
 	return key
 }
 

@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -21,7 +22,7 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 	t := c.table(n.Relation, "INSERT")
 	var visible names
 	c.target, visible = c.tableItem(t, n.Relation.Alias)
-	c.writing = t
+	c.writing, c.command = t, "insert"
 	newRow, sites := c.NewSlots(t.Width()), len(c.sites)
 	r := c.insertedRows(n.SelectStmt.GetSelectStmt(), n.Cols, n.Override, newRow)
 	c.making = c.since(sites)
@@ -35,6 +36,10 @@ func (c *change) insert(n *pg.InsertStmt) *query {
 		emit = stepping(write)
 	}
 	returning := c.returning(n.ReturningList, n.Relation, newRow)
+	if c.upsert != nil {
+		c.noteOverwrite(c.upsert, overwriting{c.upsert.set, c.upsertReads, refsOf(valuesOf(returning))})
+	}
+	write, emit = c.keptVisible(write, emit, newRow)
 	return c.finish("Insert", c.batched(r, c.rereadsTarget(), w, everyColumn(t, newRow)), returning, write, emit)
 }
 
@@ -243,7 +248,9 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 	s := u.begin(source)
 	c := &change{Unit: u, scope: &scope{}, override: pg.OverridingKind_OVERRIDING_SYSTEM_VALUE}
 	t := u.table(n.Relation, "INSERT")
-	c.target, _ = u.tableItem(t, nil)
+	if c.target, _ = u.tableItem(t, nil); u.subjectTo(t) != nil {
+		fail.With(pgerr.NotSupported, "COPY FROM not supported with row-level security; use INSERT")
+	}
 	listed := c.insertColumns(CopyColumns(t.Table, n.Attlist))
 	input := &query{first: u.NewSlots(len(listed))}
 	for _, i := range listed {
@@ -254,9 +261,10 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 		}
 		input.columns = append(input.columns, column)
 	}
+	number := u.NewSlots(1)
 	input.rel = rel{explain: &node{}, source: func(next exec.Step) exec.Step {
 		return func(f *exec.Frame) bool {
-			for {
+			for n := int64(1); ; n++ {
 				f.Tick()
 				values, err := f.Input()
 				if errors.Is(err, io.EOF) {
@@ -267,10 +275,12 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 					f.Parsed(v)
 				}
 				copy(f.Slots[input.first:][:len(listed)], values)
+				f.Slots[number] = types.NewInt(n)
 				next(f)
 			}
 		}
 	}}
+	input.source = exec.Blaming(input.source, number, false)
 	row := u.NewSlots(t.Width())
 	w := c.write(catalog.OnInsert, c.target.row, row, everyColumn(t, row)).Writer
 	values, sites := input.outputs(), len(u.sites)
@@ -282,7 +292,8 @@ func (u *Unit) CopyIn(source *parse.Statement, n *pg.CopyStmt) *Statement {
 	}
 	r := c.completed(input.rel, listed, values, row).filter(u.copyConditions(n.WhereClause, t, row))
 	c.making = u.since(sites)
-	r = c.batched(r, false, w, everyColumn(t, row))
+	r = c.batched(r, false, w, everyColumn(t, row).union(slots{number}))
+	r.source = exec.Blaming(r.source, number, true)
 	s.Command, s.Columns, s.Changes, s.rel = "COPY", input.columns, true, c.finish("Copy", r, nil, plainInsert(w), stepping(plainInsert(w))).rel
 	u.settlePacing()
 	if s.rel.source = u.whole(s.rel.source); !t.Temporary() {
@@ -357,16 +368,27 @@ func (c *change) onConflict(n *pg.OnConflictClause, w *write) exec.Step {
 	}
 	t := w.Table
 	c.need("UPDATE", t)
-	c.need("SELECT", t)
+	c.needSelect()
 	excluded := c.NewSlots(len(t.Columns))
 	c.scope.names, c.scope.clause = c.scope.and(namesOf("excluded", nil, columnsOf(t), excluded)), "UPDATE"
-	assign, changed := c.assign(c.assignments(n.TargetList), w.New)
-	wanted := allTrue(c.clause(n.WhereClause, c.scope, "WHERE"))
+	list := c.assignments(n.TargetList)
+	assign, changed := c.assign(list, w.New)
+	where := c.clause(n.WhereClause, c.scope, "WHERE")
+	wanted := allTrue(where)
 	if refresh := c.refreshing(t, w.Old, c.usedOf(c.staleSlots(t, w.Old)), true); refresh != nil {
 		condition := wanted
 		wanted = func(f *exec.Frame) bool { return refresh(f) && condition(f) }
 	}
-	updates := c.write(catalog.OnUpdate, w.Old, w.New, changed).targets()
+	for _, command := range []string{"update", "select"} { // A row that is not the role's is an error here, and no condition may see it.
+		if own := c.requiring(t, w.Old, command, false); own != nil {
+			condition := wanted
+			wanted = func(f *exec.Frame) bool { return own.eval(f).Bool() && condition(f) }
+		}
+	}
+	c.command = "update"
+	overwrite := c.write(catalog.OnUpdate, w.Old, w.New, changed)
+	c.upsert, c.upsertReads = overwrite, refsOf(where).union(refsOfAssignments(list))
+	updates := overwrite.targets()
 	updated := c.updated.slot
 	return w.routing(w.New, func(w *write) exec.Step {
 		conflicts, update := c.conflicting(n, w, arbiters), c.updatingIn(updates[w.place], refuseToMove)
@@ -412,7 +434,7 @@ func (c *change) arbiters(n *pg.OnConflictClause, w *exec.Writer) (found []*exec
 	}
 	var named []*expr
 	if n.Infer != nil { // Naming a key lets the statement probe for its values.
-		c.need("SELECT", w.Table)
+		c.needSelect()
 	}
 	c.namesIndex = true
 	for _, elem := range n.Infer.GetIndexElems() {

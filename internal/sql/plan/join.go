@@ -162,6 +162,7 @@ func stepsFor(it *item, conditions []*expr) (direct, hashed *joinStep) {
 	if it.optional {
 		conditions, after = it.on, conditions
 	}
+	conditions = guardsFirst(conditions)
 	direct = &joinStep{item: it, inner: conditions, after: after}
 	hashed = &joinStep{item: it, hashed: true, after: after}
 	hashed.split(conditions)
@@ -261,6 +262,7 @@ func (u *Unit) buildJoin(set *joinSet, steps []*joinStep, want request) (r rel, 
 			}
 			inner.explain = inner.explain.note("Hash Cond", s.keyed)
 			inner = inner.filter(s.joining)
+			inner.lead = nil
 		} else if i > 0 && !r.one && s.path != nil && s.path.one() {
 			batches := exec.Batches{Unseen: u.joinsUnseen(steps[:i+1]), Slots: filled, Keys: access.Keys}
 			r.source = batches.Apply(&u.Layout, r.source)
@@ -271,6 +273,9 @@ func (u *Unit) buildJoin(set *joinSet, steps []*joinStep, want request) (r rel, 
 			access.ReadAhead(&u.Layout)
 			inner.form = relForm{} // The same source now reads in another way.
 		}
+		if l := inner.lead; i > 0 && l != nil && (s.path == nil || !s.path.one()) && l.refs.meets(filled) && len(want.locked) == 0 {
+			r = u.forecasting(r, filled, []*lead{l})
+		}
 		if s.item.optional {
 			inner = u.orNulls(inner, s.item.slots)
 			label = map[string]string{"Nested Loop": "Nested Loop Left Join", "Hash Join": "Hash Left Join"}[label]
@@ -278,7 +283,7 @@ func (u *Unit) buildJoin(set *joinSet, steps []*joinStep, want request) (r rel, 
 		inner.rows = max(1, s.fanout)
 		if i > 0 {
 			both := r.nest(inner)
-			inner = rel{both.source, r.rows * inner.rows, r.one && inner.one, &node{label: label, children: []*node{r.explain, inner.explain}}, both.form}
+			inner = rel{both.source, r.rows * inner.rows, r.one && inner.one, &node{label: label, children: []*node{r.explain, inner.explain}}, both.form, r.lead}
 			inner = u.measured(inner)
 		}
 		r, filled = inner.filter(s.after), filled.union(u.usedOf(s.item.slots))

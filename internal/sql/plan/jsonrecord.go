@@ -66,8 +66,12 @@ func (u *Unit) declaredColumns(list []*pg.Node) (columns []Column) {
 		if slices.ContainsFunc(columns, func(c Column) bool { return c.Name == def.Colname }) {
 			fail.With("42701", "column name %q specified more than once", def.Colname)
 		}
-		t := u.TypeOf(def.TypeName)
-		columns = append(columns, Column{Name: def.Colname, Type: t, Collation: CollationNamed(def.CollClause.GetCollname(), t)})
+		declared := u.DeclaredType(def.TypeName)
+		collation := u.DomainCollation(declared.Domain)
+		if def.CollClause != nil {
+			collation = u.CollationNamed(def.CollClause.Collname, declared.Type)
+		}
+		columns = append(columns, Column{Name: def.Colname, Type: declared.Type, Collation: collation, Domain: declared.Domain})
 	}
 	return columns
 }
@@ -76,7 +80,7 @@ func (u *Unit) declaredColumns(list []*pg.Node) (columns []Column) {
 func (u *Unit) populated(n *pg.Node, record *jsonRecord, s *scope) *expr {
 	base, fields := constantExpr(types.Null, types.Record), u.columnsOfNull(n.GetTypeCast())
 	if fields == nil {
-		if base = u.expr(n, s); base.typ != types.Record {
+		if base = u.expr(n, s); !base.typ.IsRow() {
 			fail.With("42804", "the first argument must be a row, but is of type %s", base.typ)
 		}
 		u.takesRowApart()
@@ -85,6 +89,8 @@ func (u *Unit) populated(n *pg.Node, record *jsonRecord, s *scope) *expr {
 	switch {
 	case fields != nil && u.defining() != nil:
 		fail.Unsupported("populating a row in a view or a definition (use jsonb_to_record with a list of columns)")
+	case base.domain != 0:
+		fail.Unsupported("populating a value of a domain")
 	case fields != nil && record.columns != nil:
 		fail.With(parse.SyntaxError, "a column definition list is redundant for a row whose columns are known")
 	case fields != nil:
@@ -101,10 +107,10 @@ func (u *Unit) columnsOfNull(cast *pg.TypeCast) (columns []Column) {
 		return nil
 	}
 	name := RelationName(parse.Names(cast.TypeName.Names))
-	for _, c := range u.RowType(name) {
-		columns = append(columns, Column{Name: c.Name, Type: c.Type, Collation: c.Collation})
-	}
-	if columns != nil {
+	columns = FieldsLike(u.RowType(name))
+	if def := u.enumNamed(NameParts(name)); def != nil {
+		u.QualifyName(&cast.TypeName.Names, def.Schema)
+	} else if columns != nil {
 		in, _ := u.Locate(name)
 		u.QualifyName(&cast.TypeName.Names, in.Schema)
 	}
@@ -119,11 +125,12 @@ func (u *Unit) recordOf(c *call, object *expr) *expr {
 	}
 	text, first := u.NewSlots(1), u.NewSlots(len(columns))
 	var fields []builtin.Field
-	var read []exec.Expr
+	var read, absent []exec.Expr
 	for _, column := range columns {
 		value := u.coerce(slotExpr(variable, text, builtin.MemberType(column.Type)), column.Type.Base(), builtin.Explicit, "")
 		fields = append(fields, builtin.Field{Name: column.Name, Type: column.Type})
-		read = append(read, u.coerce(value, column.Type, builtin.Assignment, "").eval)
+		read = append(read, u.withinDomain(u.coerce(value, column.Type, builtin.Assignment, ""), column.Domain).eval)
+		absent = append(absent, u.withinDomain(constantExpr(types.Null, column.Type), column.Domain).eval)
 	}
 	membersOf, baseOf := u.apply(builtin.MemberTexts(object.typ, fields), object).eval, base.eval
 	row := u.rowValue(namesOf("", nil, columns, first).columns, nil).eval
@@ -133,12 +140,14 @@ func (u *Unit) recordOf(c *call, object *expr) *expr {
 			return old
 		}
 		for i, member := range members.Array() {
-			switch f.Slots[first+i] = types.Null; {
+			switch {
 			case !member.IsNull():
 				f.Slots[text] = member.Array()[0]
 				f.Slots[first+i] = read[i](f)
 			case !old.IsNull():
 				f.Slots[first+i] = old.Row().Values[i]
+			default:
+				f.Slots[first+i] = absent[i](f)
 			}
 		}
 		return row(f)

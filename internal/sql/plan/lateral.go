@@ -91,7 +91,7 @@ func (u *Unit) pulledUp(b *block, alias *pg.Alias) names {
 		} else {
 			value = *u.standingFor(named.slot, e, r.witness)
 		}
-		value.origin, value.collation = named.origin, named.collation
+		value.origin, value.collation, value.domain = named.origin, named.collation, e.domain
 		if !e.effectless() {
 			value.maker = b.demands[i]
 			u.dependOn(value.maker) // Not every reader will say so.

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/sql/builtin"
+	"tidewater/internal/sql/collation"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -140,7 +141,7 @@ func (u *Unit) nullTest(n *pg.NullTest, s *scope) *expr {
 			}
 			return types.NewBool(want)
 		}, marker)
-	} else if fields = u.row(n.Arg, s); n.Arg.GetRowExpr() == nil && fields[0].typ == types.Record {
+	} else if fields = u.row(n.Arg, s); n.Arg.GetRowExpr() == nil && fields[0].typ.IsRow() {
 		return recordIsNull(fields[0], want)
 	}
 	for i, field := range fields {
@@ -236,9 +237,9 @@ func (u *Unit) caseExpr(n *pg.CaseExpr, s *scope) *expr {
 	if n.Defresult != nil {
 		results[0] = u.expr(n.Defresult, s)
 	}
-	modifier := caseModifier(tests, results)
+	modifier, domain := caseModifier(tests, results), sharedDomain(results...)
 	results = u.unify("CASE", results)
-	e := caseOf(fill, written, tests, results).modifiedAs(modifier)
+	e := caseOf(fill, written, tests, results).modifiedAs(modifier).ofDomain(domain)
 	if held != nil {
 		e.folds = written[0].mayFold()
 	} else {
@@ -278,7 +279,7 @@ func (u *Unit) coalesce(n *pg.CoalesceExpr, s *scope) *expr {
 	uses := u.usesFrom()
 	written := u.exprs(n.Args, s)
 	args := u.unify("COALESCE", written)
-	e := coalesceOf(args).modifiedAs(coalesceModifier(written))
+	e := coalesceOf(args).modifiedAs(coalesceModifier(written)).ofDomain(sharedDomain(written...))
 	if e.folds = slices.ContainsFunc(args[:len(args)-1], (*expr).mayFold); e.folds {
 		doubt(uses())
 	}
@@ -305,17 +306,26 @@ func (u *Unit) extreme(n *pg.MinMaxExpr, s *scope) *expr {
 	written := u.exprs(n.Args, s)
 	args := u.unify(name, written)
 	requireOrdered(args[0].typ)
-	evals := evalsOf(args)
+	evals, k := evalsOf(args), u.keyerOf(args[0].in(commonCollation(written...)))
+	if k != nil {
+		name += " in " + k.name
+	}
 	return compose(name, args[0].typ, func(f *exec.Frame) (best types.Value) {
+		var bestKey types.Value
 		for _, e := range evals {
 			v := e(f)
 			f.Handle(v.Size())
-			if !v.IsNull() && (best.IsNull() || sign*types.Compare(v, best) > 0) {
-				best = v
+			key := v
+			if k != nil {
+				f.Spend(collation.Work(v.Size()))
+				key = k.key(v)
+			}
+			if !v.IsNull() && (best.IsNull() || sign*types.Compare(key, bestKey) > 0) {
+				best, bestKey = v, key
 			}
 		}
 		return best
-	}, args...).modifiedAs(sharedModifier(written...))
+	}, args...).modifiedAs(sharedModifier(written...)).ofDomain(sharedDomain(written...))
 }
 
 func (u *Unit) arrayExpr(n *pg.A_ArrayExpr, s *scope) *expr {

@@ -20,10 +20,12 @@ import (
 type merger struct {
 	*change
 	arms []mergeArm
-	// newRow is the first slot of the row that is inserted or updated to, and chosen the slot of the event that befalls it.
+	// newRow is the first slot of the row that is inserted or updated to, and chosen the slot of its arm's number.
 	newRow, chosen int
 	// set has the slots that any arm's UPDATE sets. As in PostgreSQL, a trigger for UPDATE OF goes by all of them.
 	set slots
+	// tested has the slots that ON and the conditions of the arms so far read.
+	tested slots
 }
 
 // mergeArm is a WHEN clause.
@@ -32,6 +34,7 @@ type mergeArm struct {
 	// event is 0 for DO NOTHING.
 	event           catalog.Events
 	applies, newRow exec.Step
+	overwriting     overwriting
 }
 
 // mergeWrite is how a MERGE carries out one event.
@@ -59,6 +62,9 @@ func (c *change) merge(n *pg.MergeStmt) *query {
 	if t.Partitioning != nil && !n.Relation.Inh {
 		fail.Unsupported("MERGE INTO ONLY a partitioned table")
 	}
+	if c.subjectTo(t) != nil {
+		fail.Unsupported("MERGE into a table whose row security applies")
+	}
 	var visible names
 	c.target, visible = c.tableItem(t, n.Relation.Alias)
 	c.target.isTarget, c.writing = true, t
@@ -68,7 +74,7 @@ func (c *change) merge(n *pg.MergeStmt) *query {
 	c.scope.names = both
 	on := c.clause(n.JoinCondition, c.scope, "JOIN conditions")
 
-	m := &merger{change: c, newRow: c.NewSlots(t.Width()), chosen: c.NewSlots(1)}
+	m := &merger{change: c, newRow: c.NewSlots(t.Width()), chosen: c.NewSlots(1), tested: refsOf(on)}
 	for _, node := range n.MergeWhenClauses {
 		when := node.GetMergeWhenClause()
 		if c.scope.names = source; when.MatchKind == pg.MergeMatchKind_MERGE_WHEN_MATCHED {
@@ -78,15 +84,15 @@ func (c *change) merge(n *pg.MergeStmt) *query {
 	}
 	c.target.stale, c.making = c.usedOf(c.target.stale), c.since(sites)
 	c.readWholeTarget()
-	writes, chosen := m.writes(), m.chosen
-	write := func(f *exec.Frame) bool { return writes[f.Slots[chosen].Int()].step(f) }
+	writes, arms, chosen := m.writes(), m.arms, m.chosen
+	write := func(f *exec.Frame) bool { return writes[arms[f.Slots[chosen].Int()].event].step(f) }
 	r, choose := m.joined(inputs, on), m.choosing()
 	r = r.followedBy(exec.Filter(r.source, choose), stepping(choose))
 	if !r.one {
 		keep := c.usedOf(inputs.slots()).union(exec.Span(m.newRow, t.Width())).union(slots{m.chosen})
 		r = c.batched(r, true, nil, keep)
 		keysOf := func(f *exec.Frame, list []keys.Key) []keys.Key {
-			if w := writes[f.Slots[chosen].Int()].reader; w != nil {
+			if w := writes[arms[f.Slots[chosen].Int()].event].reader; w != nil {
 				return w.Keys(f, list)
 			}
 			return list
@@ -113,7 +119,8 @@ func requireReachable(clauses []*pg.Node) {
 
 func (m *merger) arm(when *pg.MergeWhenClause) mergeArm {
 	arm := mergeArm{matched: when.MatchKind == pg.MergeMatchKind_MERGE_WHEN_MATCHED, newRow: proceed}
-	arm.applies = allTrue(m.clause(when.Condition, m.scope, "MERGE WHEN conditions"))
+	conditions := m.clause(when.Condition, m.scope, "MERGE WHEN conditions")
+	arm.applies, m.tested = allTrue(conditions), m.tested.union(refsOf(conditions))
 	switch when.CommandType {
 	case pg.CmdType_CMD_INSERT:
 		var values *pg.SelectStmt
@@ -123,7 +130,9 @@ func (m *merger) arm(when *pg.MergeWhenClause) mergeArm {
 		arm.event, arm.newRow = catalog.OnInsert, m.insertedRows(values, when.TargetList, when.Override, m.newRow).source(proceed)
 	case pg.CmdType_CMD_UPDATE:
 		m.scope.clause = "UPDATE"
-		assign, set := m.assign(m.updates(when.TargetList), m.newRow)
+		list := m.updates(when.TargetList)
+		assign, set := m.assign(list, m.newRow)
+		arm.overwriting = overwriting{sets: set, reads: m.tested.union(refsOfAssignments(list))}
 		arm.event, arm.newRow, m.set = catalog.OnUpdate, assign, m.set.union(set)
 	case pg.CmdType_CMD_DELETE:
 		arm.event = catalog.OnDelete
@@ -162,6 +171,7 @@ func (m *merger) writes() (byEvent [len(eventNames)]mergeWrite) {
 	}
 	if m.has(catalog.OnUpdate) {
 		w := m.write(catalog.OnUpdate, oldRow, m.newRow, m.set)
+		m.noteOverwrites(w, m.arms, m.chosen)
 		add(w, once(w, m.updating(w)))
 	}
 	if m.has(catalog.OnDelete) {
@@ -189,9 +199,9 @@ func (m *merger) choosing() exec.Step {
 	arms, chosen, witness := m.arms, m.chosen, m.target.witness.eval
 	return func(f *exec.Frame) bool {
 		matched := !witness(f).IsNull()
-		for _, arm := range arms {
+		for i, arm := range arms {
 			if f.Tick(); arm.matched == matched && arm.applies(f) {
-				f.Slots[chosen] = types.NewInt(int64(arm.event))
+				f.Slots[chosen] = types.NewInt(int64(i))
 				return arm.event != 0 && arm.newRow(f)
 			}
 		}

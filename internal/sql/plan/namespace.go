@@ -30,10 +30,12 @@ type viewpoint struct {
 	own string
 	// denied has the schemas that the user may not use.
 	denied []string
+	// subject is the user, if policies might apply to it. Otherwise roles share their plans.
+	subject string
 }
 
 func (v viewpoint) key() string {
-	return fmt.Sprintf("%d %q %q %q %q", v.Database, v.SearchPath, v.Temp, v.own, v.denied)
+	return fmt.Sprintf("%d %q %q %q %q %t %t %q", v.Database, v.SearchPath, v.Temp, v.own, v.denied, v.Replica, v.WantsAllRows, v.subject)
 }
 
 // family holds Schemas of one version of the catalog, by their keys. A function with a search_path of
@@ -61,6 +63,11 @@ func (v *version) viewpointOf(scope exec.Scope, user string) viewpoint {
 	database := v.Catalog.Database(scope.Database)
 	if database == nil {
 		return at
+	}
+	if role != nil && v.secured[scope.Database] {
+		at.subject = user
+	} else if !v.secured[scope.Database] {
+		at.WantsAllRows = false
 	}
 	if v.roles[user] == nil && !catalog.IsSystemSchema(user) && !strings.HasPrefix(user, catalog.TempSchema) {
 		at.own = user // Its schema would be no home, so Name.InHomes would not tell of it.

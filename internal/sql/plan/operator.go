@@ -26,7 +26,7 @@ func ordersAlike(a, b types.Type) bool {
 		return false
 	case a.Is(b):
 		return true
-	case a.IsArray() || a.IsEnum() || a.Kind() == types.KindTimestamp:
+	case a.IsArray() || a.IsUsers() || a.Kind() == types.KindTimestamp:
 		return false
 	}
 	return a.Kind() == b.Kind() && a.Category() == b.Category()
@@ -67,8 +67,10 @@ func (u *Unit) operatorExpr(n *pg.A_Expr, s *scope) *expr {
 func (u *Unit) resolveOperator(op string, left, right types.Type, location int32) *builtin.Func {
 	fn, err := builtin.Operator(op, left, right)
 	if err != nil {
+		u.refuseTrigramOperator(op, left, right)
 		u.raiseAt(location, err)
 	}
+	u.requireKnown(fn.Result)
 	return fn
 }
 
@@ -77,7 +79,7 @@ func (u *Unit) binary(op string, left, right *expr, location int32) *expr {
 	if _, compares := verdicts[op]; !compares || !ordersAlike(fn.Args[0], fn.Args[1]) {
 		return u.apply(u.inCollation(fn, commonCollation(left, right)), left, right)
 	}
-	return compared(op, u.arguments(fn.Args, []*expr{left, right}))
+	return compared(op, u.comparands(op, u.arguments(fn.Args, []*expr{left, right}), commonCollation(left, right)))
 }
 
 // compared compiles a comparison of two values whose types order alike.
@@ -298,6 +300,8 @@ func (u *Unit) quantified(op string, left, array *expr, isAny bool, location int
 	test := u.binary(op, held, slotExpr(variable, slot, fn.Args[1]).in(collation), location)
 	if inCollation := u.inCollation(fn, collation); inCollation != fn {
 		op = inCollation.Name
+	} else if test.kind == comparison && test.args[0].keyer != nil {
+		op += " in " + test.args[0].keyer.name
 	}
 	e := compose(quantifiedOp(op, isAny), types.Bool, func(f *exec.Frame) types.Value {
 		fill(f)

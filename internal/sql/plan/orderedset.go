@@ -34,10 +34,16 @@ func (u *Unit) orderedSet(n *pg.FuncCall, written []*expr, s *scope) (a *aggrega
 	if a.Func == nil {
 		a.Func = hypothetical(name, a.Order, typesOf(args))
 	}
-	args = u.arguments(a.Func.Args, args)
+	args = u.collatedArguments(a.Func.Args, args)
 	direct, ordered = slices.Clone(args[:len(written)]), args[len(written):]
-	for _, e := range ordered {
+	for i, e := range ordered {
 		requireOrdered(e.typ)
+		if isHypothetical(name) {
+			keys := u.comparands("<", []*expr{e, direct[i]}, commonCollation(e, direct[i]))
+			ordered[i], direct[i] = keys[0], keys[1]
+		} else if key := u.sortKeyOf(e); key != e {
+			a.Order[i].Column, ordered = len(ordered), append(ordered, key)
+		}
 	}
 	a.Direct, a.Inputs = evalsOf(direct), evalsOf(ordered)
 	return a, direct, ordered

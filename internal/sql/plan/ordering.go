@@ -97,7 +97,7 @@ func (u *Unit) resolveOrdering(stmt *pg.SelectStmt, b *block) {
 		if stmt.Larg != nil && key.value.kind != column {
 			fail.Unsupported("an expression in the ORDER BY of a UNION, INTERSECT or EXCEPT")
 		}
-		b.orderBy = append(b.orderBy, key)
+		b.orderBy, b.keyers = append(b.orderBy, key), append(b.keyers, u.keyerOf(key.value))
 	}
 	if b.distinct = len(stmt.DistinctClause) == 1 && stmt.DistinctClause[0].GetNode() == nil; b.distinct {
 		for i := range b.targets {

@@ -165,6 +165,7 @@ func (u *Unit) splitAccess(a *exec.Access, p *path, residual []*expr) {
 	u.eachPartition(p.item.table, func(place int, partition *exec.Table) {
 		own, part := p.in(place), *a
 		part.Table, part.Index, part.Use = partition, own.index, partition.UseOf(a.Want)
+		part.Use.OfTarget = a.Use.OfTarget
 		if !p.point() {
 			part.Sieve = u.sieveOf(own, residual)
 		}

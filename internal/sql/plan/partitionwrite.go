@@ -57,11 +57,11 @@ func (w *write) routing(row int, compile func(target *write) exec.Step) exec.Ste
 
 // fires reports whether a trigger of the write's table is for this write. Row triggers are the partitions', and statement
 // triggers those of the table that the statement names.
-func (w *write) fires(g *catalog.Trigger) bool {
+func (w *write) fires(g *catalog.Trigger, inReplica bool) bool {
 	if g.ForEachRow && w.Table.Partitioning != nil || !g.ForEachRow && w.through != nil {
 		return false
 	}
-	return g.Fires(w.event, w.sets)
+	return g.Fires(w.event, w.sets, inReplica)
 }
 
 // belongs returns the test of whether the row that starts at a slot is a partition's.
@@ -81,7 +81,7 @@ func (c *change) keepInBounds(w *write) {
 		return
 	}
 	belongs := c.belongs(w.Table, w.New)
-	inherited := func(g *catalog.Trigger) bool { return g.Inherits != 0 && g.Before && w.fires(g) }
+	inherited := func(g *catalog.Trigger) bool { return g.Inherits != 0 && g.Before && w.fires(g, c.schema.at.Replica) }
 	switch {
 	case !belongs.refs.meets(w.changed):
 	case w.through != nil && w.event == catalog.OnUpdate:
@@ -141,6 +141,9 @@ func (c *change) moving(w *write) exec.Step {
 			return false
 		}
 		inserted := insert(f)
+		if all := t.Partitions(); inserted && f.ByStatement != nil {
+			w.parts[all.Of(f.Run, f.Slots[w.Old:])].Moved(f, all.Tables[all.Of(f.Run, f.Slots[w.New:])])
+		}
 		return exec.All(f, w.After) && inserted
 	}
 }

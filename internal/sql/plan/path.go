@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/types"
 )
 
 // The planner's guesses of how many rows a read finds. They need only rank the choices.
@@ -35,6 +36,9 @@ type path struct {
 	// nulls has the members of equal that are IS NULL.
 	nulls     []int
 	low, high *fact
+	byCTID    bool
+	// search is set on the path through an inverted index, which has no columns.
+	search *containment
 	// pruner is set for a partitioned table.
 	pruner *path
 	// summary is set if the stores may reduce the rows.
@@ -102,18 +106,25 @@ func (u *Unit) paths(it *item, conditions []*expr, want request) []*path {
 	}
 	primary.fit(facts, want)
 	all := []*path{primary}
+	if p := it.ctidPath(facts); p != nil {
+		all = append(all, p)
+	}
 	for _, index := range it.paths().Indexes {
-		if !index.Exists() || index.Stale {
+		if !index.Exists() || index.Stale || !index.HasEntries() {
 			continue
 		}
 		values, where := u.indexExprs(it.table, index, it.row)
 		if refsOf(where).meets(it.stale) || slices.ContainsFunc(where, func(w *expr) bool { return !slices.ContainsFunc(conditions, w.impliedBy) }) {
 			continue
 		}
+		if index.IsInverted() {
+			all = append(all, u.invertedPaths(it, index, values, conditions)...)
+			continue
+		}
 		p := &path{item: it, index: index, answered: slices.Clip(where)}
 		for i, value := range values {
 			p.columns = append(p.columns, sortKey{value, index.Columns[i].Order})
-			if value.kind != column && asksFor(value, facts, want) {
+			if value.unkeyed().kind != column && (asksFor(value, facts, want) || asksFor(value.unkeyed(), facts, want)) {
 				p.answered = append(p.answered, value)
 			}
 		}
@@ -162,12 +173,15 @@ func (p *path) one() bool { return p.point() && p.lists == nil }
 
 // followsOuterRow reports whether the path looks up a primary key that starts with a value of an outer row.
 func (p *path) followsOuterRow() bool {
-	return p.index == nil && p.lists == nil && slices.ContainsFunc(p.equal, func(f fact) bool { return len(f.value.refs) > 0 })
+	return p.index == nil && p.lists == nil && !p.byCTID && slices.ContainsFunc(p.equal, func(f fact) bool { return len(f.value.refs) > 0 })
 }
 
 // fit uses as many facts as the columns allow, and estimates the result.
 func (p *path) fit(facts []fact, want request) {
 	for _, c := range p.columns {
+		if c.value.keyer != nil {
+			facts = slices.Concat(facts, keyedFacts(facts, c.value))
+		}
 		find := func(ops ...string) *fact {
 			if i := slices.IndexFunc(facts, func(f fact) bool { return slices.Contains(ops, f.op) && f.subject.same(c.value) }); i >= 0 {
 				return &facts[i]
@@ -261,7 +275,7 @@ func (p *path) estimate() {
 func (p *path) varying() (fixed []*expr, rest []sortKey) {
 	for i, c := range p.columns {
 		if i < len(p.equal) && p.equal[i].op != "in" {
-			fixed = append(fixed, c.value)
+			fixed = append(fixed, c.value.unkeyed())
 		} else {
 			rest = append(rest, c)
 		}
@@ -282,7 +296,7 @@ func (p *path) provides(order []sortKey) bool {
 	fixed, rest := p.varying()
 	matched, reverse := 0, false
 	for _, key := range order {
-		if slices.ContainsFunc(fixed, key.value.same) {
+		if slices.ContainsFunc(fixed, key.value.unkeyed().same) {
 			continue
 		}
 		if matched == len(rest) || !rest[matched].value.same(key.value) {
@@ -306,10 +320,10 @@ func (p *path) provides(order []sortKey) bool {
 func (p *path) clusters(keys []*expr) bool {
 	fixed, rest := p.varying()
 	for _, c := range rest {
-		if !slices.ContainsFunc(keys, c.value.same) {
+		if !slices.ContainsFunc(keys, c.value.unkeyed().same) {
 			break
 		}
-		fixed = append(fixed, c.value)
+		fixed = append(fixed, c.value.unkeyed())
 	}
 	return !slices.ContainsFunc(keys, func(key *expr) bool { return !slices.ContainsFunc(fixed, key.same) })
 }
@@ -345,7 +359,10 @@ func (u *Unit) bareAccess(p *path) *exec.Access {
 	for _, c := range p.columns {
 		a.Orders = append(a.Orders, c.Order)
 	}
-	a.Equal = evalsOf(p.values())
+	a.Equal, a.ByCTID = evalsOf(p.values()), p.byCTID
+	if s := p.search; s != nil {
+		a.Contains, a.Column, a.Equal, a.Orders, a.Scratch = true, s.column, []exec.Expr{s.value.eval}, []types.Order{{}}, u.NewSlots(1)
+	}
 	if p.low != nil {
 		a.Low = exec.Bound{Value: p.low.value.eval, Inclusive: p.low.op == ">="}
 	}
@@ -371,6 +388,7 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 		a.Want = append(a.Want, u.used[slot])
 	}
 	a.Use, a.Summary = it.table.UseOf(a.Want), p.summary
+	a.Use.OfTarget = it.isTarget
 	if it.access = a; it.skipsLocked() {
 		a.Skips = &it.lock
 	}
@@ -381,14 +399,22 @@ func (u *Unit) access(p *path, residual []*expr) (*exec.Access, rel) {
 	} else if r.explain = p.describe(residual); !p.point() {
 		a.Sieve = u.sieveOf(p, residual)
 	}
-	if p.one() {
+	r.explain = u.noteIdleIndexes(r.explain, p, residual)
+	if p.one() && !p.byCTID {
 		u.noteLookup(a.ID(), a.Router(), a.Orders, values)
 	}
-	if p.one() && len(p.nulls) == 0 && refresh == nil && a.Skips == nil {
+	if p.one() && !p.byCTID && len(p.nulls) == 0 && refresh == nil && a.Skips == nil {
 		r = r.does(readingPoint(it, a, values))
 	}
 	if p.summary != nil && u.Statistics != nil && u.Statistics.Used {
 		r.explain.label = "Parallel " + r.explain.label
 	}
-	return a, u.measured(r).filter(residual)
+	if r.lead = u.leadOf(p, a); refresh != nil || it.lock.Mode.Locks() {
+		return a, u.measured(r).filter(residual)
+	}
+	kept := u.usedOf(it.slots)
+	if p.summary != nil {
+		kept = kept.union(slots{p.summary.States})
+	}
+	return a, u.filterForecasting(u.measured(r), kept, residual)
 }

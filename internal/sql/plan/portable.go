@@ -68,7 +68,7 @@ type porter struct {
 func (p porter) port(e *expr) (_ portable, ok bool) {
 	out := portable{op: e.op, typ: e.typ, made: e.made}
 	switch {
-	case !e.effectless() || scalarOf(e.typ) == types.Record:
+	case !e.effectless() || scalarOf(e.typ).IsRow():
 		return out, false
 	case !e.refs.meets(p.joined):
 		out.kind, out.op, out.operand = portableOperand, "", e.eval
@@ -83,7 +83,7 @@ func (p porter) port(e *expr) (_ portable, ok bool) {
 		out.kind, ok = portableComparison, true
 	case e.operation() == casts:
 		// The context of a cast matters only to the length of a text.
-		out.kind, ok = portableCast, needsNoCatalog(e.made, e.args[0].typ) && (e.made.Mod == 0 || e.made.Is(types.Numeric))
+		out.kind, ok = portableCast, needsNoCatalog(e.made, e.args[0].typ) && !readsDates(e.args[0].typ, e.made) && (e.made.Mod == 0 || e.made.Is(types.Numeric))
 	case e.called() != nil:
 		out.kind, out.signature, ok = portableCall, e.called().Args, isPortable(e.called())
 	case e.kind == computed:
@@ -107,7 +107,7 @@ func (p porter) portAll(list []*expr) (all []portable, ok bool) {
 }
 
 func needsNoCatalog(list ...types.Type) bool {
-	return !slices.ContainsFunc(list, func(t types.Type) bool { return t.HasEnum() || scalarOf(t).IsAlias() })
+	return !slices.ContainsFunc(list, func(t types.Type) bool { return t.IsUsers() || scalarOf(t).IsAlias() })
 }
 
 // isPortable reports whether a function's name and signature lead back to it.

@@ -24,6 +24,11 @@ type guard struct {
 	needs   []need
 	// refusal is set if the owner of a view lacks a privilege that it needs.
 	refusal error
+	// subject is set if the statement has been given the policies of one user, which is "" for any superuser.
+	subject *string
+	// restricted is a table whose policies hold, if there is one. wantsAllRows is then the connection's row_security = off.
+	restricted   *catalog.Table
+	wantsAllRows bool
 	// passed has the roles' names. It is replaced, not changed, and a name that a race loses passes again.
 	passed atomic.Pointer[map[string]bool]
 	// latest is the role that passed last, which spares most checks the map.
@@ -33,6 +38,8 @@ type guard struct {
 	cleared atomic.Pointer[clearance]
 	// views has what the owners of the statement's views need, which a newer catalog can refuse too.
 	views []viewNeeds
+	// rows has the tables that it uses, of which a newer catalog's policies can hide more.
+	rows []rowAccess
 }
 
 type viewNeeds struct {
@@ -63,7 +70,7 @@ type need struct {
 }
 
 func (g *guard) check(f *exec.Frame) {
-	if g.refusal != nil || f.Vet != nil || f.Origin != nil || f.Roles != nil || f.Newer != nil {
+	if g.refusal != nil || g.subject != nil || g.restricted != nil || f.Vet != nil || f.Origin != nil || f.Roles != nil || f.Newer != nil {
 		g.checkFully(f)
 	} else if f.Role != nil && len(g.needs) > 0 {
 		g.checkRole(f.Role)
@@ -71,7 +78,9 @@ func (g *guard) check(f *exec.Frame) {
 }
 
 func (g *guard) checkFully(f *exec.Frame) {
-	fail.If(g.refusal)
+	if fail.If(g.refusal); g.restricted != nil {
+		g.checkRowSecurity(f)
+	}
 	if f.Vet != nil {
 		g.vet(f.Vet)
 	}
@@ -79,6 +88,9 @@ func (g *guard) checkFully(f *exec.Frame) {
 		actor, newer := f.Actor, f.Newer
 		defer func() { f.Actor, f.Newer = actor, newer }()
 		f.Actor, f.Newer = f.Origin.Actor, f.Origin.Newer
+	}
+	if g.subject != nil && f.Role != nil && f.User != *g.subject {
+		fail.Unsupported("using a table that has row security in code that was prepared for another role")
 	}
 	switch {
 	case f.Roles != nil && f.Origin == nil:
@@ -174,6 +186,9 @@ func (g *guard) checkNewer(f *exec.Frame) {
 	}
 	for _, v := range g.views {
 		v.checkNewer(f)
+	}
+	for _, access := range g.rows {
+		access.checkNewer(f, g.catalog)
 	}
 	g.cleared.Store(&now)
 }

@@ -37,7 +37,7 @@ func hasEnum(e *expr, seen map[*expr]bool) bool {
 		return false
 	}
 	seen[e] = true
-	return e.typ.HasEnum() || slices.ContainsFunc(e.args, func(arg *expr) bool { return hasEnum(arg, seen) })
+	return e.typ.IsUsers() || slices.ContainsFunc(e.args, func(arg *expr) bool { return hasEnum(arg, seen) })
 }
 
 // lackOfIdentity says why subscribers could not follow one kind of write to a table, or is nil.

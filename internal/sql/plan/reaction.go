@@ -37,6 +37,9 @@ func (w *write) changes(ordinal int) bool { return w.changed.has(w.New + ordinal
 
 // write compiles the writing of one row, with all that comes before it and follows from it.
 func (c *change) write(event catalog.Events, oldRow, newRow int, set slots) *write {
+	if c.schema.at.Replica {
+		c.RequireFormat11("session_replication_role = replica")
+	}
 	w := newWrite(c.target.table, event, oldRow, newRow, set)
 	if w.Table.Partitioning != nil {
 		c.writeThrough(w)
@@ -55,7 +58,7 @@ func (c *change) writeTable(w *write) {
 	c.setGenerated(w)
 	before := c.beforeTriggers(w)
 	if len(before) > 0 {
-		before, w.changed = append(w.clearGenerated(), before...), everyColumn(t, newRow)
+		before, w.changed = slices.Concat(w.clearGenerated(), c.testDomains(w), before), everyColumn(t, newRow)
 	}
 	if event != catalog.OnDelete {
 		before = append(before, c.generate(w)...)
@@ -63,8 +66,11 @@ func (c *change) writeTable(w *write) {
 	}
 	w.upkeep = c.upkeep(t, oldRow, newRow, w.changed)
 	w.Before, w.Publishing = before, exec.PublishingOf(t, c.lackOfIdentity(t, event))
-	c.keepInBounds(w)
+	if c.keepInBounds(w); event == catalog.OnInsert {
+		w.noteInvented(c.invented)
+	}
 
+	c.checkPolicies(w)
 	early, late := c.afterTriggers(w)
 	w.After = early
 	c.watchChildren(w)
@@ -150,7 +156,7 @@ func (u *Unit) whole(source exec.Source) exec.Source {
 // adds an entry scans for another, and that scan is checked at both levels.
 func (c *change) watchUniqueness(w *write) {
 	for _, x := range w.Indexes {
-		if x.Index.Deferral == catalog.NotDeferrable || w.event == catalog.OnDelete {
+		if x.Index.Deferral == catalog.NotDeferrable || w.event == catalog.OnDelete || c.schema.at.Replica {
 			continue
 		}
 		react := nowOrLater(deferrableUnique(x), func(f *exec.Frame, values []types.Value) bool { return !x.Duplicated(f, values) })
@@ -181,6 +187,7 @@ func (u *Unit) internalRoutine(key internalKey, def *catalog.Function, build fun
 
 // call runs an internal routine, and returns its one result.
 func (r *Routine) call(f *exec.Frame, args ...[]types.Value) types.Value {
+	r = r.here(f)
 	callee, n := r.push(f), 0
 	for _, part := range args {
 		n += copy(callee.Slots[n:], part)
@@ -191,9 +198,8 @@ func (r *Routine) call(f *exec.Frame, args ...[]types.Value) types.Value {
 	return result
 }
 
-// push returns a frame for an internal routine, which the caller must Pop.
+// push returns a frame for an internal routine that here has returned. The caller must Pop it.
 func (r *Routine) push(f *exec.Frame) *exec.Frame {
-	r.compile()
 	f.Tick()
 	callee := f.Push(&r.unit.Layout)
 	if volatility(r.Def) != builtin.Volatile {

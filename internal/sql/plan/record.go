@@ -15,7 +15,7 @@ import (
 	"tidewater/internal/sql/types"
 )
 
-// All rows that are values have the type record. Where the planner can tell a row's fields it remembers
+// A row that is a value has the type record, unless it has been cast to a composite type. Where the planner can tell a row's fields it remembers
 // them, so that one can be selected again.
 
 // rowValue returns some values as one. It is NULL if witness is, unless that is nil.
@@ -23,7 +23,10 @@ func (u *Unit) rowValue(row []binding, witness *expr) *expr {
 	requireNarrow(len(row))
 	fields, columns := make([]types.Field, len(row)), make([]Column, len(row))
 	for i, b := range row {
-		fields[i], columns[i] = types.Field{Name: b.name, Type: b.value.typ}, Column{Name: b.name, Type: b.value.typ, Collation: b.value.collation.name}
+		fields[i], columns[i] = types.Field{Name: b.name, Type: b.value.typ}, Column{Name: b.name, Type: b.value.typ, Collation: b.value.collation.name, Domain: b.value.domain}
+		if b.value.typ == types.Record {
+			columns[i].inner = new(u.fieldsOf(b.value))
+		}
 		if t := scalarOf(b.value.typ); t.IsAlias() && !slices.Contains(u.aliasesInRows, t) {
 			u.aliasesInRows = append(u.aliasesInRows, t)
 		}
@@ -58,7 +61,7 @@ func (s *Statement) Spread(expected []types.Type) (whole int) {
 		fail.With(parse.SyntaxError, "the expression for a row has %d columns", len(s.Columns))
 	}
 	RequireRow(s.Columns[0].Type)
-	record := slotExpr(column, s.First, types.Record)
+	record := slotExpr(column, s.First, s.Columns[0].Type)
 	fields := s.unit.fieldsOf(record)
 	if fields == nil {
 		fields = s.expect(expected)
@@ -110,7 +113,7 @@ func (s *Statement) expect(expected []types.Type) (fields []Column) {
 
 // RequireRow fails unless a type is that of rows.
 func RequireRow(t types.Type) {
-	if t != types.Record {
+	if !t.IsRow() {
 		fail.With("42804", "a row is needed, but the expression is of type %s", t)
 	}
 }
@@ -132,9 +135,15 @@ func (u *Unit) rowMembers(n *pg.RowExpr, s *scope) (members []*expr) {
 func (u *Unit) anonymousRow(members []*expr) *expr {
 	row := make([]binding, len(members))
 	for i, e := range members {
+		open := e.kind == untyped && u.Params[e.value.Int()].Type == types.Unknown
 		row[i] = binding{name: fmt.Sprint("f", i+1), value: u.known(e)}
+		if open {
+			u.textSoFar = append(u.textSoFar, int(e.value.Int()))
+		}
 	}
-	return u.rowValue(row, nil)
+	made := u.rowValue(row, nil)
+	made.members = members
+	return made
 }
 
 // wholeValue returns a relation's row or a function's record as one value, or nil if there is none of that name.
@@ -191,6 +200,9 @@ func (u *Unit) relationsRow(r *relation, row []binding, witness *expr) *expr {
 
 // fieldsOf returns the fields of the row that e is, or nil if they are not known.
 func (u *Unit) fieldsOf(e *expr) []Column {
+	if e.typ.IsComposite() {
+		return u.FieldsOfType(e.typ)
+	}
 	if e.kind == column {
 		return u.records[e.slot]
 	}
@@ -206,9 +218,14 @@ func (u *Unit) fieldsAsWritten(e *expr) []Column {
 }
 
 // FieldsOfOutput returns the fields of an output parameter that is a table's row.
-func (u *Unit) FieldsOfOutput(p catalog.Param) (fields []Column) {
-	for _, column := range u.tableByOID(p.Table).Columns {
-		fields = append(fields, Column{Name: column.Name, Type: column.Type, Collation: column.Collation})
+func (u *Unit) FieldsOfOutput(p catalog.Param) []Column {
+	return FieldsLike(u.tableByOID(p.Table).Columns)
+}
+
+// FieldsLike returns the fields of a row that has some columns.
+func FieldsLike(columns []catalog.Column) (fields []Column) {
+	for _, c := range columns {
+		fields = append(fields, Column{Name: c.Name, Type: c.Type, Collation: c.Collation, Domain: c.Domain})
 	}
 	return fields
 }
@@ -220,14 +237,25 @@ func (u *Unit) oneOf(e *expr, branches []*expr) *expr {
 		own := u.fieldsOf(branch)
 		switch {
 		case branch.kind == constant: // which for a row is NULL
-		case own == nil, fields != nil && !slices.Equal(fields, own):
+		case own == nil, fields != nil && !slices.EqualFunc(fields, own, sameField):
 			return e
+		case fields == nil:
+			fields = slices.Clone(own)
 		default:
-			fields = own
+			for i := range fields {
+				if fields[i].Domain != own[i].Domain {
+					fields[i].Domain = 0
+				}
+			}
 		}
 	}
 	e.fields = fields
 	return e
+}
+
+func sameField(a, b Column) bool {
+	a.Domain, a.inner = b.Domain, b.inner
+	return a == b
 }
 
 // selectField compiles (record).name.
@@ -240,12 +268,14 @@ func (u *Unit) selectField(record *expr, name string) *expr {
 	}
 	_, noType := types.Lookup(name, nil, false)
 	switch {
-	case i < 0 && (builtin.Exists(name) || noType == nil && record.typ != types.Record):
+	case i < 0 && (builtin.Exists(name) || noType == nil && !record.typ.IsRow()):
 		fail.Unsupported("calling the function %s as if it were a field", name)
-	case record.typ != types.Record:
+	case !record.typ.IsRow():
 		fail.With("42809", "column notation .%s applied to type %s, which is not a composite type", name, record.typ)
 	case fields == nil || name == "":
 		fail.Unsupported("selecting a field of a row whose columns are not known at that place")
+	case i < 0 && record.typ.IsComposite():
+		fail.With("42703", "column %q not found in data type %s", name, u.typeName(record.typ))
 	case i < 0:
 		fail.With("42703", "could not identify column %q in record data type", name)
 	}
@@ -254,11 +284,16 @@ func (u *Unit) selectField(record *expr, name string) *expr {
 
 func fieldAt(record *expr, fields []Column, i int) *expr {
 	return compose(fmt.Sprint("field ", i), fields[i].Type, func(f *exec.Frame) types.Value {
-		if v := record.eval(f); !v.IsNull() {
-			return v.Row().Values[i]
+		v := record.eval(f)
+		if v.IsNull() {
+			return types.Null
 		}
-		return types.Null
-	}, record)
+		row := v.Row()
+		if i >= len(row.Fields) || row.Fields[i].Type.Kind() != fields[i].Type.Kind() {
+			fail.With("42804", "the type of a row has been altered since the row was made")
+		}
+		return row.Values[i]
+	}, record).ofDomain(fields[i].Domain)
 }
 
 // expandRecord compiles (record).* in a select list, and returns nil if n is something else.
@@ -295,9 +330,21 @@ func (u *Unit) operands(leftNode, rightNode *pg.Node, s *scope) (left, right []*
 	left, right = u.row(leftNode, s), u.row(rightNode, s)
 	switch leftRow, rightRow := leftNode.GetRowExpr() != nil, rightNode.GetRowExpr() != nil; {
 	case leftRow && !rightRow && rightNode.GetSubLink() == nil:
-		left = []*expr{u.anonymousRow(left)}
+		left = []*expr{u.rowLike(left, right[0])}
 	case rightRow && !leftRow:
-		right = []*expr{u.anonymousRow(right)}
+		right = []*expr{u.rowLike(right, left[0])}
 	}
 	return left, right
+}
+
+// rowLike makes a row that is compared with another, and gives it that one's type if that is composite.
+func (u *Unit) rowLike(members []*expr, other *expr) *expr {
+	row := u.anonymousRow(members)
+	if !other.typ.IsComposite() {
+		return row
+	}
+	if len(members) != len(u.FieldsOfType(other.typ)) {
+		fail.With("42804", "cannot compare record types with different numbers of columns")
+	}
+	return u.coerce(row, other.typ, builtin.Implicit, "")
 }

@@ -179,6 +179,9 @@ func (u *Unit) TableForType(name *pg.RangeVar) *exec.Table {
 
 // RowType returns the columns of the table or the view that a name means, or nil.
 func (u *Unit) RowType(name *pg.RangeVar) []catalog.Column {
+	if def := u.enumNamed(NameParts(name)); def != nil {
+		return def.Fields
+	}
 	in, _ := u.Locate(name)
 	if o, found := u.schema.Catalog.Relation(in, name.Relname); found {
 		u.noteTypeSource(name.Schemaname, o)
@@ -243,16 +246,39 @@ var standardDomains = map[string]types.Type{
 	"sql_identifier": types.Name, "character_data": types.Varchar, "yes_or_no": types.Varchar, "cardinal_number": types.Int4, "time_stamp": types.Timestamptz,
 }
 
-// TypeOf resolves the name of a type, which may be table.column%TYPE.
+// TypeOf resolves the name of a type, for a place that could not enforce a domain.
 func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
+	declared := u.DeclaredType(name)
+	if declared.Domain != 0 {
+		fail.Unsupported("a domain in this place")
+	}
+	return declared.Type
+}
+
+// DeclaredType resolves the name of a type, which may be table.column%TYPE. Of the result only Type and Domain are set.
+func (u *Unit) DeclaredType(name *pg.TypeName) catalog.Column {
+	names := parse.Names(name.Names)
+	if name.PctType && len(names) > 1 {
+		t := u.TableForType(RelationName(names[:len(names)-1]))
+		like := t.Columns[ColumnOf(t.Table, names[len(names)-1])]
+		return catalog.Column{Type: like.Type, Domain: like.Domain}
+	}
+	t := u.typeNamed(name)
+	def := u.schema.Catalog.EnumOf(t)
+	switch {
+	case def == nil || def.Base == nil:
+		return catalog.Column{Type: t}
+	case t.IsArray():
+		fail.Unsupported("an array of a domain")
+	}
+	return catalog.Column{Type: def.Base.Type, Domain: def.OID}
+}
+
+func (u *Unit) typeNamed(name *pg.TypeName) types.Type {
 	names := parse.Names(name.Names)
 	last := names[len(names)-1]
 	if u.aliasTag(name) != 0 {
 		return fail.Must(types.Lookup(last, nil, false))
-	}
-	if name.PctType && len(names) > 1 {
-		t := u.TableForType(RelationName(names[:len(names)-1]))
-		return t.Columns[ColumnOf(t.Table, last)].Type
 	}
 	if e := u.enumNamed(names); e != nil {
 		return u.enumType(e, name)
@@ -270,8 +296,10 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	if t, ok := standardDomains[last]; ok && qualifier(names) == catalog.InformationSchema && len(name.ArrayBounds) == 0 {
 		return t
 	}
-	if _, err := types.Lookup(last, nil, false); err != nil && (u.RowType(RelationName(names)) != nil || u.systemView(RelationName(names)) != nil) {
-		fail.Unsupported("a table's row as a type")
+	if _, err := types.Lookup(last, nil, false); err != nil && u.RowType(RelationName(names)) != nil {
+		return u.relationType(name)
+	} else if err != nil && u.systemView(RelationName(names)) != nil {
+		fail.Unsupported("the row of a system catalog as a type")
 	}
 	var mods []int32
 	for _, mod := range name.Typmods {
@@ -282,5 +310,6 @@ func (u *Unit) TypeOf(name *pg.TypeName) types.Type {
 	}
 	t := fail.Must(types.Lookup(u.builtinName(name.Names, "42704"), mods, len(name.ArrayBounds) > 0))
 	u.forgetDatabase(&name.Names)
+	u.requireKnown(t)
 	return t
 }

@@ -43,7 +43,7 @@ func (own *ownRows) prepare(f *exec.Frame, w *write) bool {
 	if w.requireUnchanged(f); len(w.Before) == 0 {
 		return true
 	}
-	if !exec.All(f, w.Before) {
+	if w.ClaimForTriggers(f); !exec.All(f, w.Before) {
 		return false
 	}
 	w.requireUnchanged(f)
@@ -77,6 +77,7 @@ func (c *change) updatingIn(w *write, move exec.Step) exec.Step {
 			return false
 		}
 		if w.stays != nil && !w.stays(f).Bool() {
+			w.ClaimToMove(f)
 			return move(f)
 		}
 		w.Validate(f)

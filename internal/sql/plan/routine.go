@@ -96,9 +96,13 @@ func (u *Unit) routineArguments(r *Routine, positions []int, given []*expr) []*e
 	args := make([]*expr, len(r.Def.Args))
 	for i, p := range r.Def.Args {
 		if at := slices.Index(positions, i); at >= 0 {
-			args[i] = u.coerce(given[at], p.Type, builtin.Implicit, "the argument")
+			args[i] = u.coerce(given[at], p.Type, builtin.Implicit, "the argument").ofDomain(given[at].domain)
 		} else {
 			args[i] = u.defaultValue(p.Default, p.Type, p.Name)
+		}
+		if tested := u.assignedToDomain(args[i], p.Domain); tested != args[i] {
+			tested.mutable = args[i].mutable // The test counts as a part of the function, which may be in an index.
+			args[i] = tested
 		}
 	}
 	return args
@@ -152,7 +156,7 @@ func (u *Unit) invoke(c *call) (func(f *exec.Frame, take exec.Taker) *exec.Frame
 			r = r.renewed(f, HostOf(f).Current(u))
 			defer HostOf(f).Enter(r.unit)()
 		}
-		r.compile()
+		r = r.here(f)
 		f.Tick()
 		callee, skip := f.Push(&r.unit.Layout), false
 		for i, arg := range args {
@@ -202,8 +206,15 @@ func (r *Routine) renewed(f *exec.Frame, present *Schema) *Routine {
 // resultsOf returns the columns of a function's results, in new slots.
 func (u *Unit) resultsOf(def *catalog.Function) *query {
 	q := &query{first: u.NewSlots(len(def.Results))}
+	var declared []catalog.Column
+	if def.RowType != 0 {
+		declared = u.schema.Catalog.ColumnsOf(def.RowType)
+	}
 	for i, p := range def.Results {
-		q.columns = append(q.columns, Column{Name: p.Name, Type: p.Type})
+		q.columns = append(q.columns, Column{Name: p.Name, Type: p.Type, Collation: u.DomainCollation(p.Domain), Domain: p.Domain})
+		if i < len(declared) {
+			q.columns[i].Collation, q.columns[i].Domain = declared[i].Collation, declared[i].Domain
+		}
 		if p.Table != 0 {
 			u.records[q.first+i] = u.FieldsOfOutput(p)
 		}

@@ -63,6 +63,8 @@ type Native struct {
 	catalog.Function
 	// Local says that it must run on the client's own node.
 	Local, Writes, Locks bool
+	// Anywhere says that it is Local only for the releases before format 11.
+	Anywhere bool
 	// Draws says that it takes a value from a sequence, and SeesDraws that it tells which have been taken so far.
 	Draws, SeesDraws bool
 	// ReadsCatalog says that Run needs the schema, which it is otherwise not given.
@@ -86,6 +88,8 @@ type version struct {
 	tables    map[qualified]*exec.Table
 	functions map[qualified][]*catalog.Function
 	roles     map[string]*catalog.Role
+	// secured has the databases in which some table has row security.
+	secured map[uint32]bool
 	// parsed maps the text of a stored expression to its tree, while parsedText is within maxParsedText.
 	parsed        sync.Map
 	parsedText    atomic.Int64
@@ -126,11 +130,15 @@ func newSchema(c *catalog.Catalog, library *Library, known map[qualified]*exec.T
 	v := &version{
 		Catalog: c, library: library,
 		tables: make(map[qualified]*exec.Table, len(c.Tables)), functions: map[qualified][]*catalog.Function{}, roles: map[string]*catalog.Role{},
+		secured: map[uint32]bool{},
 	}
 	for _, role := range c.Roles {
 		v.roles[role.Name] = role
 	}
 	for _, def := range c.Tables {
+		if def.RowSecurity {
+			v.secured[def.Database] = true
+		}
 		name := qualified{def.Namespace, def.Name}
 		switch t := known[name]; {
 		case t != nil && t.Table == def:
@@ -197,8 +205,9 @@ type Routine struct {
 	schema *Schema
 	native *Native
 	// collation is that of its arguments. collated maps others to the forms of the function that have those.
-	collation catalog.Collation
-	collated  sync.Map
+	collation     catalog.Collation
+	collated      sync.Map
+	collatedForms atomic.Int64
 	// build, if set, compiles the body in place of the library.
 	build func(u *Unit) func(*exec.Frame)
 	// unit and run are written under compiling, and never again once compiled is set.
@@ -208,6 +217,9 @@ type Routine struct {
 	run       func(f *exec.Frame)
 	// inlined is set with them, if it can be made a part of a flat program.
 	inlined *typed.Function
+	// early is the form for the adjudicator of one that is bound late, and isEarly is set on that.
+	early   atomic.Pointer[Routine]
+	isEarly bool
 	// paid says that routineMemory counts it. compiling guards that too.
 	paid bool
 }
@@ -230,7 +242,7 @@ func (r *Routine) compileUnless(interrupt Interrupt) {
 		in = stored.version.schema(stored.kin, in.at)
 	}
 	r.unit = NewUnit(in.forBody(r.Def))
-	r.unit.Collation = r.collation
+	r.unit.Collation, r.unit.Early = r.collation, r.isEarly
 	r.unit.NewSlots(len(r.Def.Args) + len(r.Def.Results))
 	if r.native != nil {
 		var s *Schema
@@ -245,6 +257,9 @@ func (r *Routine) compileUnless(interrupt Interrupt) {
 		r.run = func(*exec.Frame) { fail.Raise(err) }
 	} else if r.inlined = r.inlining(); r.Def.SecurityDefiner {
 		r.run = r.asOwner(r.run)
+	}
+	if r.needsGateway() {
+		r.run, r.inlined = atGateway(r.run), nil
 	}
 	r.compiled.Store(true)
 }
@@ -265,7 +280,7 @@ func (u *Unit) compileBody(def *catalog.Function) func(*exec.Frame) {
 	if def.Bound {
 		u.naming = asStored
 	}
-	return withSettings(def, u.schema.library.Compile(u, def))
+	return withSettings(def, u.withDomains(def, u.schema.library.Compile(u, def)))
 }
 
 // Host is whoever runs the statement, for the functions that compile as they run.
@@ -276,6 +291,10 @@ type Host interface {
 	Latest(caller *Unit) *Schema
 	// Alter carries out a schema change, and returns its command tag.
 	Alter(caller *Unit, source *parse.Statement) (tag string)
+	// CompiledOnly reports whether the attempt is beside an adjudicator, where nothing may be compiled.
+	CompiledOnly() bool
+	// Prepare ends such an attempt, which is made again after some work has been done on another goroutine.
+	Prepare(work func())
 	// Altered reports whether the present statement has changed the schema, also if that has been undone.
 	Altered() bool
 	// Enter says that a unit's code is running, until leave is called.

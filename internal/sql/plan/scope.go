@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
@@ -45,7 +46,7 @@ type binding struct {
 }
 
 func (b binding) column() Column {
-	return Column{Name: b.name, Type: b.value.typ, Origin: b.value.origin, Collation: b.value.collation.name, modified: b.value.modified}
+	return Column{Name: b.name, Type: b.value.typ, Origin: b.value.origin, Collation: b.value.collation.name, Domain: b.value.domain, modified: b.value.modified}
 }
 
 // relation is an entry of a FROM clause, as a qualified name sees it.
@@ -121,7 +122,7 @@ func namesOf(name string, alias *pg.Alias, columns []Column, first int) names {
 		if i < len(renamed) {
 			c.Name = renamed[i]
 		}
-		bindings[i] = binding{c.Name, slotExpr(column, first+i, c.Type).in(collated{name: c.Collation})}
+		bindings[i] = binding{c.Name, slotExpr(column, first+i, c.Type).in(collated{name: c.Collation}).ofDomain(c.Domain)}
 		bindings[i].value.op, bindings[i].value.origin, bindings[i].value.modified = name+"."+c.Name, c.Origin, c.modified
 	}
 	return names{[]relation{{name: name, columns: bindings, renamed: len(renamed), own: columns}}, bindings}
@@ -168,6 +169,8 @@ type scope struct {
 	aggregates []*aggregate
 	// isInserted says that the query gives the rows of an INSERT, and so is run once.
 	isInserted bool
+	// isShown is set while what is compiled goes into a result that is shown.
+	isShown bool
 	// hasKeys says that the query has GROUP BY.
 	hasKeys bool
 	// groupingSets is set while what is compiled is for their groups. groupingArgs has the arguments of GROUPING so far.
@@ -337,9 +340,7 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 		u.followColumn(ref, e, s)
 		return e
 	}
-	if name := parts[len(parts)-1]; slices.Contains([]string{"ctid", "xmin", "xmax", "cmin", "cmax", "tableoid"}, name) {
-		fail.Unsupported("the system column %s", name)
-	}
+	RefuseSystemColumn(new(catalog.Table), parts[len(parts)-1])
 	if len(parts) == 1 {
 		if r, owner := s.findRelation(parts[0]); r != nil && r.scalar {
 			u.followColumn(ref, r.columns[0].value, s)
@@ -355,6 +356,9 @@ func (u *Unit) columnRef(ref *pg.ColumnRef, s *scope) *expr {
 		u.failAt(ref.Location, "42703", "column %q does not exist", parts[0])
 	}
 	if r, _ := u.relationNamed(parts[:len(parts)-1], s); r == nil {
+		if field := u.fieldOfVariable(parts); field != nil {
+			return field
+		}
 		if u.Variables != nil {
 			if _, isRecord := u.Variables.Marker(parts); isRecord { // under its block's label
 				return u.wholeValue(parts, s)
@@ -377,6 +381,11 @@ func (u *Unit) wholeRow(name []string, s *scope) []binding {
 	}
 	var bindings []binding
 	if u.Variables != nil {
+		if v, ok := u.Variables.Lookup(name); ok && v.Type.IsComposite() {
+			for _, field := range u.FieldsOfType(v.Type) {
+				bindings = append(bindings, binding{field.Name, u.selectField(variableExpr(v), field.Name)})
+			}
+		}
 		names, fields := u.Variables.Fields(name)
 		for i, field := range fields {
 			bindings = append(bindings, binding{names[i], variableExpr(field)})

@@ -20,6 +20,8 @@ type rel struct {
 	one     bool
 	explain *node
 	form    relForm
+	// lead is set if it begins with one.
+	lead *lead
 }
 
 // then puts an operator on top.
@@ -68,7 +70,7 @@ type query struct {
 
 func (q *query) output(i int) *expr {
 	e := slotExpr(column, q.first+i, q.columns[i].Type).in(collated{name: q.columns[i].Collation})
-	e.modified = q.columns[i].modified
+	e.modified, e.domain = q.columns[i].modified, q.columns[i].Domain
 	return e
 }
 func (q *query) outputSlots() slots { return exec.Span(q.first, len(q.columns)) }
@@ -98,6 +100,8 @@ type queryOptions struct {
 	filteredLater bool
 	// inFrom says that it is a view or a subquery in FROM, or an arm of one.
 	inFrom bool
+	// shown says that its rows go to the client, or to a function's variables, unless it reads an outer row: see returned.go.
+	shown bool
 	// beside is for its scope.
 	beside slots
 }
@@ -116,9 +120,13 @@ type block struct {
 	having     []*expr
 	distinctOn []*expr
 	orderBy    []sortKey
-	limit      *exec.Limit
-	locked     []*item
-	grouped    bool
+	// keyers has that of each entry of orderBy.
+	keyers  []*keyer
+	limit   *exec.Limit
+	locked  []*item
+	grouped bool
+	// returned has the tables of which it tells the rows that it returns.
+	returned []*item
 	// pushdown is set on a volatile block in FROM, and is about the rows of its join.
 	pushdown *pushdown
 	// isBarrier says that no function of its reader may see a row that it leaves out.
@@ -206,7 +214,9 @@ func (u *Unit) block(stmt *pg.SelectStmt, parent *scope, opts queryOptions) *blo
 			u.resolveSets(stmt, b, opts)
 		}
 		if !opts.existence || !selectsOnlyStar(stmt) {
+			b.scope.isShown = opts.shown
 			b.targets, b.demands = u.targets(stmt.TargetList, b.scope, opts)
+			b.scope.isShown = false
 			u.followTargets(stmt)
 			u.takeSelectedKeys(b)
 		}
@@ -253,6 +263,7 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 		b.pushdown, early = new(pushdown), b.earlyColumns()
 	}
 	onlyFilters := b.pushdown != nil && b.onlyFilters()
+	u.chooseReturned(b, opts)
 	r := u.assemble(b, opts)
 	var late []*expr
 	var having *pushdown
@@ -264,7 +275,7 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 		value.eval, b.targets[i].value = part.ifWanted(value.eval), &value
 	}
 	failures := u.deferFailures(b, opts)
-	q := u.project(r, b.targets)
+	q := u.project(b.tellingReturned(u.forecastingTargets(r, b), origins), b.targets)
 	if q.failures, q.onlyFilters = failures, onlyFilters; b.pushdown != nil {
 		b.takePushdown(q, early)
 	}
@@ -275,7 +286,7 @@ func (u *Unit) finish(b *block, opts queryOptions) *query {
 		u.setMaker(q.first+i, part)
 	}
 	for i, e := range origins {
-		q.columns[i].Origin, q.columns[i].modified = e.origin, e.modified
+		q.columns[i].Origin, q.columns[i].modified, q.columns[i].Domain = e.origin, e.modified, e.domain
 	}
 	q.source = b.scope.forgetting(q.source)
 	if unlocked := q.rel; b.locksLast {

@@ -111,7 +111,7 @@ func (u *Unit) ColumnDefault(t *catalog.Table, ordinal int) (value exec.Expr, vo
 func (u *Unit) defaultOf(t *catalog.Table, ordinal int) *expr {
 	column := &t.Columns[ordinal]
 	if column.Identity == "" {
-		return u.defaultValue(column.Default, column.Type, column.Name)
+		return u.defaultValue(u.defaultText(column), column.Type, column.Name)
 	}
 	def := u.schema.Catalog.IdentitySequence(t, ordinal)
 	u.relyOnRelation(def.Namespace, def.Name)

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,9 +36,9 @@ func (u *Unit) values(lists []*pg.Node, s *scope, lazy bool) *query {
 	q := &query{first: u.NewSlots(len(columns)), outer: s.outer}
 	rows := make([][]exec.Expr, len(lists))
 	for j, column := range columns {
-		collation, modified := commonCollation(column...).name, sharedModifier(column...)
+		collation, modified, domain := commonCollation(column...).name, sharedModifier(column...), sharedDomain(column...)
 		column = u.unify("VALUES", column)
-		q.columns = append(q.columns, Column{Name: fmt.Sprint("column", j+1), Type: column[0].typ, Collation: collation, modified: modified})
+		q.columns = append(q.columns, Column{Name: fmt.Sprint("column", j+1), Type: column[0].typ, Collation: collation, Domain: domain, modified: modified})
 		for i, e := range column {
 			rows[i] = append(rows[i], e.eval)
 		}
@@ -88,8 +87,8 @@ func (u *Unit) setOperation(stmt *pg.SelectStmt, s *scope, opts queryOptions) *q
 	u.typeOpenParams(right, left)
 	for i, c := range left.columns {
 		c.Type = commonType(name, []types.Type{c.Type, right.columns[i].Type})
-		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type, Collation: cmp.Or(c.Collation, right.columns[i].Collation)})
-		q.columns[i].modified = sharedModifier(left.output(i), right.output(i))
+		q.columns = append(q.columns, Column{Name: c.Name, Type: c.Type, Collation: collated{name: c.Collation}.with(collated{name: right.columns[i].Collation}).name})
+		q.columns[i].modified, q.columns[i].Domain = sharedModifier(left.output(i), right.output(i)), sharedDomain(left.output(i), right.output(i))
 		if !stmt.All || name != "UNION" {
 			requireOrdered(c.Type)
 		}
@@ -160,7 +159,7 @@ func (u *Unit) conform(arm, whole *query) exec.Source {
 func (u *Unit) conformed(arm, whole *query) []*expr {
 	values := arm.outputs()
 	for i, e := range values {
-		values[i] = u.coerce(e, whole.columns[i].Type, builtin.Implicit, "the column")
+		values[i] = u.withinDomain(u.coerce(e, whole.columns[i].Type, builtin.Implicit, "the column"), whole.columns[i].Domain)
 	}
 	return values
 }

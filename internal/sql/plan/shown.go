@@ -107,7 +107,7 @@ func (u *Unit) shownTo(fn *builtin.Func, args []*expr) []*expr {
 
 // hasNames reports whether a value of some type may hold a regclass or one of its kin.
 func (u *Unit) hasNames(t types.Type) bool {
-	return scalarOf(t).IsAlias() || scalarOf(t) == types.Record && len(u.aliasesInRows) > 0
+	return scalarOf(t).IsAlias() || scalarOf(t).IsRow() && len(u.aliasesInRows) > 0
 }
 
 // namedInRows is named for a row, which says only at run time what its fields are.
@@ -124,9 +124,9 @@ func (u *Unit) namedInRows(e *expr) *expr {
 		case names[t] != nil:
 			f.Slots[slot] = v
 			return names[t](f)
-		case t.IsArray() && (names[t.Elem()] != nil || t.Elem() == types.Record):
+		case t.IsArray() && (names[t.Elem()] != nil || t.Elem().IsRow()):
 			return fail.Must(types.MapArray(v, func(elem types.Value) (types.Value, error) { return name(f, t.Elem(), elem), nil }))
-		case t == types.Record:
+		case t.IsRow():
 			fields, values := v.Row().Fields, slices.Clone(v.Row().Values)
 			for i, field := range fields {
 				values[i] = name(f, field.Type, values[i])
@@ -140,7 +140,7 @@ func (u *Unit) namedInRows(e *expr) *expr {
 
 func (u *Unit) named(e *expr) *expr {
 	switch {
-	case scalarOf(e.typ) == types.Record:
+	case scalarOf(e.typ).IsRow():
 		return u.namedInRows(e)
 	case e.typ.IsArray():
 		return u.eachElement(e, e.typ, u.named)

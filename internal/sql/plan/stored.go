@@ -109,11 +109,7 @@ func (s *Schema) IndexTakesWholeRow(t *exec.Table, index *catalog.Index) bool {
 func (u *Unit) indexExprs(t *exec.Table, index *catalog.Index, row int) (values, where []*expr) {
 	defer u.forAllSessions()()
 	for _, c := range index.Columns {
-		if c.Expr == "" {
-			values = append(values, slotExpr(column, row+c.Ordinal, t.Columns[c.Ordinal].Type))
-			continue
-		}
-		u.stored(t, row, "index expressions", func(s *scope) { values = append(values, u.known(u.expr(u.schema.parse(c.Expr), s))) })
+		values = append(values, u.indexKey(t, index, c, u.indexed(t, c, row)))
 	}
 	if index.Where != "" {
 		where = u.storedCondition(t, row, index.Where, "index predicates").terms("and")
@@ -121,10 +117,19 @@ func (u *Unit) indexExprs(t *exec.Table, index *catalog.Index, row int) (values,
 	return values, where
 }
 
-// IndexType returns the type of one of an index's columns.
-func (u *Unit) IndexType(t *exec.Table, index *catalog.Index, column int) types.Type {
-	values, _ := u.indexExprs(t, index, 0)
-	return values[column].typ
+func (u *Unit) indexed(t *exec.Table, c catalog.IndexColumn, row int) (value *expr) {
+	if c.Expr == "" {
+		return slotExpr(column, row+c.Ordinal, t.Columns[c.Ordinal].Type).in(collated{name: t.Columns[c.Ordinal].Collation})
+	}
+	u.stored(t, row, "index expressions", func(s *scope) { value = u.known(u.expr(u.schema.parse(c.Expr), s)) })
+	return value
+}
+
+// IndexColumn returns the type and the collation of one of an index's columns.
+func (u *Unit) IndexColumn(t *exec.Table, c catalog.IndexColumn) (types.Type, catalog.Collation) {
+	defer u.forAllSessions()()
+	value := u.indexed(t, c, 0)
+	return value.typ, indexCollation(c, value)
 }
 
 // indexWriter also returns the slots of the new row on which the entry depends.
@@ -138,6 +143,7 @@ func (u *Unit) indexWriter(t *exec.Table, index *catalog.Index, oldRow, newRow i
 			where = append(where, isNull(values[0], false))
 		}
 		w.Types, all = typesOf(values), slices.Concat(values, where)
+		w.SortKeys = slices.ContainsFunc(values, func(e *expr) bool { return e.keyer != nil })
 		e := exec.Entry{Row: row, Columns: evalsOf(values), Scratch: u.NewSlots(len(values)), Calls: len(u.otherCalls) > calls}
 		if where != nil {
 			e.Where = and(where...).eval
@@ -158,8 +164,10 @@ func (u *Unit) indexWriter(t *exec.Table, index *catalog.Index, oldRow, newRow i
 		fail.With("42P17", "functions in an index's expressions and predicate must be marked IMMUTABLE")
 	}
 	for i, c := range index.Columns {
-		if !w.Types[i].Ordered() {
-			fail.With("42704", "data type %s has no default operator class for access method \"btree\"", w.Types[i])
+		if index.Method != "" {
+			requireClass(index, i, w.Types[i])
+		} else if !w.Types[i].Ordered() {
+			fail.Raise(catalog.ErrNoDefaultClass(w.Types[i], "btree"))
 		}
 		w.Orders, w.Names = append(w.Orders, c.Order), append(w.Names, Untagged(c.Expr))
 		if c.Expr == "" {
@@ -181,6 +189,11 @@ type upkeep struct {
 	reads  slots
 }
 
+func (w *upkeep) check(name string, e *expr) {
+	w.Checks = append(w.Checks, exec.Check{Name: name, Expr: e.eval})
+	w.checks, w.reads = append(w.checks, e), w.reads.union(e.refs)
+}
+
 func (u *Unit) upkeep(t *exec.Table, oldRow, newRow int, changed slots) upkeep {
 	u.Writes = true
 	return u.bareUpkeep(t, oldRow, newRow, changed)
@@ -194,18 +207,21 @@ func (u *Unit) bareUpkeep(t *exec.Table, oldRow, newRow int, changed slots) upke
 		if c.NotNull && changed.has(newRow+i) {
 			w.NotNull = append(w.NotNull, i)
 		}
+		if c.Domain != 0 && changed.has(newRow+i) && t.Materialized == nil && !u.FillsNewTable {
+			w.check("", u.domainCheck(t, newRow, i))
+		}
 	}
 	for _, check := range t.Checks {
 		e := u.storedCondition(t, newRow, check.Expr, "check constraints")
 		// Values that stay need no test if they are sure to have passed it. A user's function may have been replaced.
 		passed := !check.NotValid && !e.mutable && e.effectless() && len(e.refs) > 0
 		if !passed || e.refs.meets(changed) {
-			w.Checks = append(w.Checks, exec.Check{Name: check.Name, Expr: e.eval})
-			w.checks, w.reads = append(w.checks, e), w.reads.union(e.refs)
+			w.check(check.Name, e)
 		}
 	}
 	for _, index := range t.Indexes {
 		switch x, reads := u.indexWriter(t, index, oldRow, newRow); {
+		case !index.HasEntries():
 		case !w.KeyChanges && !reads.meets(changed) && len(changed) < len(t.Columns):
 		case !index.Exists():
 			w.Builds = append(w.Builds, exec.Build{Progress: index.Progress, Index: x})
@@ -269,7 +285,8 @@ func (s *Schema) BackfillTable(fromDef, toDef *catalog.Table, using map[string]s
 		return from.Column(to.Columns[i].Name) < 0 || !values[i].effectless() || values[i].mutable
 	}
 	u.settlePacing()
-	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: prepare, Unseen: unseen}, u, !to.Keyless() && !slices.ContainsFunc(to.Key, unsure)}
+	anyOrder := !to.Keyless() && !slices.ContainsFunc(values, func(e *expr) bool { return e.volatile || !e.effectless() })
+	return &Backfill{exec.Backfill{Build: build, From: from, Row: row, Prepare: prepare, Unseen: unseen, AnyOrder: anyOrder}, u, !to.Keyless() && !slices.ContainsFunc(to.Key, unsure)}
 }
 
 // Effects returns those of the expressions that it computes.

@@ -31,7 +31,7 @@ func (u *Unit) subquery(stmt *pg.SelectStmt, s *scope, opts queryOptions) *query
 
 // opaqueExpr returns an expression that eval computes from the query's rows.
 func (q *query) opaqueExpr(t types.Type, eval exec.Expr) *expr {
-	return &expr{kind: opaque, typ: t, eval: paying(eval, builtin.TickWork), subquery: q.syntax, outerUses: q.outerUses, refs: q.outer, mutable: true, volatile: q.volatile && len(q.outer) > 0}
+	return &expr{kind: opaque, typ: t, eval: paying(eval, builtin.TickWork), subquery: q.syntax, lead: q.lead, outerUses: q.outerUses, refs: q.outer, mutable: true, volatile: q.volatile && len(q.outer) > 0}
 }
 
 // result is opaqueExpr, computed only once if the query reads no outer row.
@@ -50,7 +50,7 @@ func (u *Unit) subLink(n *pg.SubLink, s *scope) *expr {
 		empty := q.source(func(*exec.Frame) bool { return false })
 		return u.result(q, types.Bool, func(f *exec.Frame) types.Value { return types.NewBool(!empty(f)) })
 	case pg.SubLinkType_EXPR_SUBLINK:
-		return u.scalar(u.subquery(stmt, s, queryOptions{}))
+		return u.scalar(u.subquery(stmt, s, queryOptions{shown: s != nil && s.isShown}))
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		q := u.subquery(stmt, s, queryOptions{})
 		array := u.result(q, arrayType(q.onlyColumn().Base()), exec.Collect(&u.Layout, q.source, q.first)).in(q.output(0).collation)
@@ -97,7 +97,7 @@ func (u *Unit) scalar(q *query) *expr {
 	q.onlyColumn()
 	e := u.onlyRow(q)[0]
 	e.op, e.fields, e.collation = q.columns[0].Name, u.records[q.first], q.output(0).collation
-	e.modified = q.columns[0].modified
+	e.modified, e.domain = q.columns[0].modified, q.columns[0].Domain
 	return e
 }
 

@@ -107,7 +107,7 @@ func (u *Unit) newSummary(r reduction) *exec.Summary {
 
 // filterOf returns the Summary that only filters, if the step's rows may come in any order.
 func (u *Unit) filterOf(step *joinStep) *exec.Summary {
-	if !step.path.unordered || len(step.item.stale) > 0 || !u.takes(exec.Summaries) {
+	if !step.path.unordered || len(step.item.stale) > 0 || step.item.guarded || !u.takes(exec.Summaries) {
 		return nil
 	}
 	r := reduction{ungrouped: true}

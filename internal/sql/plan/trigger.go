@@ -92,9 +92,10 @@ func (g *trigger) fire(f *exec.Frame, varying []types.Value) types.Value {
 func (g *trigger) fireBefore(f *exec.Frame, w *write) bool {
 	f.Triggers++
 	defer func() { f.Triggers-- }()
-	callee, args, width := g.function.push(f), len(g.function.Def.Args), len(g.table.Columns)
+	function := g.function.here(f)
+	callee, args, width := function.push(f), len(g.function.Def.Args), len(g.table.Columns)
 	g.fillVarying(callee.Slots[copy(callee.Slots, g.fixed):], f, w)
-	g.function.runVetted(callee)
+	function.runVetted(callee)
 	row := callee.Slots[args]
 	fits := func(field types.Field, column catalog.Column) bool { return field.Type.Is(column.Type) }
 	switch {
@@ -167,7 +168,7 @@ func (u *Unit) TriggerColumns(t *exec.Table, def *catalog.Trigger) (ofOld, ofNew
 // condition holds. It returns the steps for each row, and adds those for the statement to perStatement.
 func (u *Unit) triggers(w *write, chosen func(*catalog.Trigger) bool, perStatement *[]exec.Step, do func(g *trigger, f *exec.Frame) bool) (perRow []exec.Step) {
 	for _, def := range w.Table.Triggers {
-		if !chosen(def) || !w.fires(def) {
+		if !chosen(def) || !w.fires(def, u.schema.at.Replica) {
 			continue
 		}
 		g, wanted := u.trigger(w.Table, def), u.triggerCondition(w.Table, def, w.Old, w.New).eval
@@ -245,7 +246,7 @@ func (s *Schema) FireOnTruncate(run *exec.Run, tables []*catalog.Table, before b
 	defer host.Enter(held)()
 	for _, t := range tables {
 		for _, def := range s.Catalog.TableByOID(t.OID).Triggers {
-			if def.Before == before && def.Fires(catalog.OnTruncate, nil) {
+			if def.Before == before && def.Fires(catalog.OnTruncate, nil, s.at.Replica) {
 				host.Latest(held).fireOnTruncate(run, t.OID, def) // The trigger before may have changed the schema.
 			}
 		}

@@ -26,7 +26,7 @@ func (u *Unit) NeedlessTruncate(n *pg.TruncateStmt) func(*exec.Run) bool {
 	}
 	var t *exec.Table
 	fail.IfTransient(fail.Try(func() { t = u.Find(n.Relations[0].GetRangeVar()) }))
-	fires := func(g *catalog.Trigger) bool { return g.Fires(catalog.OnTruncate, nil) }
+	fires := func(g *catalog.Trigger) bool { return g.Fires(catalog.OnTruncate, nil, u.schema.at.Replica) }
 	if t == nil || t.Temporary() || t.Partitioning != nil || slices.ContainsFunc(t.Triggers, fires) {
 		return nil
 	}

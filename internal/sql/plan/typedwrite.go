@@ -53,7 +53,7 @@ func (w *write) inserting(ordinary exec.Step) emitRow {
 // planPatch decides whether an UPDATE's write is an exec.Patch, and which columns it must then decode. It comes before
 // the target's other columns are marked as used.
 func (c *change) planPatch(w *write, returning []binding) {
-	if !c.takes(exec.Patches) || !w.isPlain() || w.KeyChanges || len(w.Builds) > 0 || w.Table.Keyless() || w.Table.LogsOldRows() {
+	if !c.takes(exec.Patches) || !w.isPlain() || w.KeyChanges || len(w.Builds) > 0 || w.Table.Keyless() || w.Table.LogsOldRows() || c.target.guarded {
 		return
 	}
 	w.reads = w.reads.union(refsOf(valuesOf(returning)))

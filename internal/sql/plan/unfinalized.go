@@ -25,6 +25,13 @@ func (u *Unit) RequireFormat11(form string) {
 	}
 }
 
+// requireKnown refuses a type that such a node lacks.
+func (u *Unit) requireKnown(t types.Type) {
+	if t.IsOfFormat11() {
+		u.RequireFormat11("type " + t.Name())
+	}
+}
+
 // ofFormat10 leaves out what came later, so that all nodes take a call for that of a user's function with the same name.
 func (c candidates) ofFormat10(name string) candidates {
 	if i := slices.IndexFunc(c.routines, func(r *Routine) bool { return r.native != nil && r.native.OfFormat11 }); i >= 0 {
@@ -62,3 +69,6 @@ func (u *Unit) refuseNewNative(n *Native) {
 		fail.With(pgerr.NotSupported, "%s with %d arguments cannot be in a definition until the upgrade has been finalized", n.Name, len(n.Args))
 	}
 }
+
+// BeforeFormat11 reports whether a node of an older release may yet read the catalog.
+func (u *Unit) BeforeFormat11() bool { return u.schema.before(wire.Format11) }

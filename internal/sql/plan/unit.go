@@ -40,8 +40,12 @@ type Unit struct {
 	EnumLiterals map[*pg.String]types.Type
 	// Late is set on one statement of a function that is bound late.
 	Late bool
+	// BoundLate is set on the body of such a function, and Early on that of its early form: see gateway.go.
+	BoundLate, Early bool
 	// NotesValues is set while TypedValueOf may be called. At other times goroutines may share the unit, and call Convert.
 	NotesValues bool
+	// FillsNewTable says that the statement's target has taken its domains from the values that it is given.
+	FillsNewTable bool
 	// Collation is that of the arguments of the function, if the unit is one's body.
 	Collation catalog.Collation
 	// Statistics may be set on a unit that is run once. WantsStatistics says that they could change its plan.
@@ -102,6 +106,8 @@ type statement struct {
 	// views are those whose queries are being compiled, and nullable counts the enclosing nullable sides of outer joins.
 	views    []*catalog.View
 	nullable int
+	// domains are those whose constraints are being compiled, and guarded the tables whose policies are.
+	domains, guarded []uint32
 	// exprScope is that of the expression being compiled, and nil between the expressions of a query.
 	exprScope *scope
 	// outerUses has each use so far of a column of an enclosing query.
@@ -119,6 +125,7 @@ type Variable struct {
 	Slot      int
 	Type      types.Type
 	Collation catalog.Collation
+	Domain    uint32
 	// Check, if set, is called before each read.
 	Check func(f *exec.Frame)
 }
@@ -152,6 +159,9 @@ type Column struct {
 	Type      types.Type
 	Origin    Origin
 	Collation catalog.Collation
+	Domain    uint32
+	// inner has the fields of a row that is itself a field, if they are known.
+	inner *[]Column
 	// modified is that of expr. otherName, on a field of a row, is its alias or the name that this hides.
 	modified  types.Type
 	otherName string
@@ -210,7 +220,7 @@ func (u *Unit) CompileNode(source *parse.Statement, n *pg.Node, hints ...types.T
 	var q *query
 	switch {
 	case n.GetSelectStmt() != nil:
-		s.Command, q = "SELECT", u.query(n.GetSelectStmt(), nil, queryOptions{hints: hints})
+		s.Command, q = "SELECT", u.query(n.GetSelectStmt(), nil, queryOptions{hints: hints, shown: true})
 	case n.GetCallStmt() != nil:
 		s.Command, q = "CALL", u.procedureCall(n.GetCallStmt().Funccall)
 	case n.GetConstraintsSetStmt() != nil:
@@ -329,7 +339,7 @@ func (u *Unit) Value(source *parse.Statement, to types.Type) (exec.Expr, types.T
 	}
 	e := u.bareExpression(stmt)
 	if e == nil {
-		q := u.subquery(stmt, nil, queryOptions{hints: []types.Type{to}})
+		q := u.subquery(stmt, nil, queryOptions{hints: []types.Type{to}, shown: true})
 		e, u.ValueRows = u.countedScalar(q)
 	} else if u.queries > 0 {
 		u.ValueRows = constantExpr(types.NewInt(1), types.Int8).eval
@@ -387,7 +397,9 @@ func (u *Unit) bareExpression(s *pg.SelectStmt) (e *expr) {
 		return nil
 	}
 	source := u.source
-	err := fail.Try(func() { e = u.expr(s.TargetList[0].GetResTarget().Val, &scope{clause: "this expression"}) })
+	err := fail.Try(func() {
+		e = u.expr(s.TargetList[0].GetResTarget().Val, &scope{clause: "this expression", isShown: true})
+	})
 	if err != nil && slices.Contains([]pgerr.Code{"42803", windowingError, pgerr.NotSupported}, pgerr.From(err).Code) {
 		u.begin(source)
 		return nil
@@ -414,11 +426,7 @@ func NeedsQuery(source *parse.Statement) bool {
 
 // Convert returns the value of a slot as another type.
 func (u *Unit) Convert(slot int, from, to types.Type, context builtin.Context) exec.Expr {
-	e := u.coerce(slotExpr(variable, slot, from), to, context, "the result")
-	if u.NotesValues {
-		u.lastValue = e
-	}
-	return e.eval
+	return u.noted(u.coerce(slotExpr(variable, slot, from), to, context, "the result"))
 }
 
 // table resolves a table that the statement reads or writes.

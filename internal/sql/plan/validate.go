@@ -20,6 +20,11 @@ func (s *Schema) ValidateChecks(run *exec.Run, def *catalog.Table, enforced bool
 	for _, check := range def.Checks {
 		test.Columns = append(test.Columns, u.CheckColumns(w.Table, check.Expr)...)
 	}
+	for i := range def.Columns {
+		if def.Columns[i].Domain != 0 {
+			test.Columns = append(test.Columns, i)
+		}
+	}
 	survey := exec.Survey{Table: def.ID}
 	if !enforced || u.CallsFunctions() { // This transaction may have replaced a function.
 		survey.Watches = []exec.Watch{test.Watch()}
@@ -110,6 +115,9 @@ func (s *Schema) ValidateUnique(run *exec.Run, def *catalog.Table, index *catalo
 
 // RunWhole does all the filling in the present transaction.
 func (b *Backfill) RunWhole(run *exec.Run) {
+	if b.Index != nil && !b.Index.Index.HasEntries() {
+		return
+	}
 	work := func() { b.RunAll(run) }
 	if b.Successor != nil && b.Effects().UsesTables {
 		work() // A new row may depend on more than its old one.

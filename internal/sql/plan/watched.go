@@ -70,7 +70,7 @@ func (u *Unit) noteColumns(t *exec.Table) *exec.Table {
 func (u *Unit) Unpredictable() string {
 	name := u.unpredictable
 	for _, r := range reachable(u.calls) {
-		if name = cmp.Or(name, r.unit.unpredictable); r.native != nil && !r.native.Predictable() {
+		if name = cmp.Or(name, r.unit.unpredictable); r.native != nil && !r.native.Predictable() && !r.needsGateway() {
 			name = cmp.Or(name, r.Def.Name)
 		}
 	}

@@ -64,6 +64,11 @@ func (u *Unit) windowCall(n *pg.FuncCall, s *scope) *expr {
 	op := fmt.Sprint("window ", call.Name, slices.Index(s.windows, w), def.FrameOptions&^frameSpelling)
 	e := compose(op, result, slotExpr(column, call.Result, result).eval, slices.Concat(inputs, keyValues(w.partition), keyValues(w.order), offsets)...)
 	e.refs, e.liftedIn = e.refs.union(slots{call.Result}), nil
+	if call.Aggregate == nil && len(inputs) == 3 { // It gives the value of some row, or else its default.
+		if e.domain = inputs[0].domain; len(n.Args) == 3 {
+			e.domain = sharedDomain(inputs[0], inputs[2])
+		}
+	}
 	return e
 }
 
@@ -125,7 +130,11 @@ func (u *Unit) windowArguments(n *pg.FuncCall, call *exec.WindowCall, s *scope) 
 			s.clause = "FILTER"
 			filter, s.clause = u.condition(n.AggFilter, s, "FILTER"), ""
 		}
-		return append(u.shownTo(call.Aggregate, u.arguments(call.Aggregate.Args, args)), filter), call.Aggregate.Result
+		args = u.collatedArguments(call.Aggregate.Args, args)
+		if fn, key := u.aggregateIn(call.Aggregate, args); key != nil {
+			call.Aggregate, call.Name = fn, fn.Name
+		}
+		return append(u.shownTo(call.Aggregate, args), filter), call.Aggregate.Result
 	case !isWindowFunction(call.Name):
 		u.resolve(n, s)
 		u.failAt(n.Location, "42809", "OVER specified, but %s is not a window function nor an aggregate function", call.Name)
@@ -163,7 +172,8 @@ func (u *Unit) windowOf(def *pg.WindowDef, s *scope) *window {
 		w.partition = append(w.partition, key(n, types.Order{}))
 	}
 	for _, n := range def.OrderClause {
-		w.order = append(w.order, key(n.GetSortBy().Node, orderOf(n.GetSortBy())))
+		by := key(n.GetSortBy().Node, orderOf(n.GetSortBy()))
+		w.order = append(w.order, sortKey{u.sortKeyOf(by.value), by.Order})
 	}
 	same := func(a, b sortKey) bool { return a.Order == b.Order && a.value.same(b.value) }
 	w.order = slices.CompactFunc(w.order, same)

@@ -73,17 +73,25 @@ var anyEffects = plan.Effects{Writes: true, Locks: true, Local: true, UsesTables
 // Compile compiles a function's body. It is plan.Library's Compile.
 func Compile(u *plan.Unit, def *catalog.Function) func(f *exec.Frame) {
 	blank, first := *u, &compiler{unit: u, def: def}
-	var run func(f *exec.Frame)
-	if err := fail.Try(func() { run = first.function() }); errors.Is(err, errBindLate) {
-		*u = blank
-		u.Effects = anyEffects
-		late := &compiler{unit: u, def: def, late: true, rest: continuation(u.NewState())}
-		return late.function()
-	} else if err != nil {
-		fail.Raise(err)
+	if u.Early {
+		return first.earlyFunction()
 	}
-	if slices.ContainsFunc(first.records, (*variable).namedTooEarly) {
-		second := &compiler{unit: u, def: def, foreseen: first.records}
+	var run func(f *exec.Frame)
+	if err := fail.Try(func() { run = first.wholeFunction() }); !errors.Is(err, errBindLate) {
+		fail.If(err)
+		return run
+	}
+	*u = blank
+	u.Effects, u.BoundLate = anyEffects, true
+	late := &compiler{unit: u, def: def, late: true, rest: continuation(u.NewState())}
+	return late.function()
+}
+
+// wholeFunction takes a second pass if a record is named before its fields are known.
+func (c *compiler) wholeFunction() func(f *exec.Frame) {
+	run := c.function()
+	if slices.ContainsFunc(c.records, (*variable).namedTooEarly) {
+		second := &compiler{unit: c.unit, def: c.def, foreseen: c.records}
 		return second.function()
 	}
 	return run
@@ -117,7 +125,7 @@ func (c *compiler) function() func(f *exec.Frame) {
 	mustReturn := !def.Set && !def.Outputs && !def.ReturnsVoid()
 	finish := func(*exec.Frame) bool { return true }
 	if def.ReturnsVoid() && !def.Set {
-		finish = c.yield([]exec.Expr{func(*exec.Frame) types.Value { return types.NewText("") }})
+		finish = c.yield([]exec.Expr{c.noteValue(u.Constant(types.NewText(""), types.Void))})
 	} else if def.Outputs && !def.Set {
 		finish = c.yieldOutputs()
 	}
@@ -135,16 +143,20 @@ func (c *compiler) function() func(f *exec.Frame) {
 	if c.late {
 		return exec.Counting(c.activation(begin, end), c.hasHandlers || def.Volatility == "volatile")
 	}
-	c.noteBody(block, end, mustReturn)
+	c.noteBody(block, end, finish, mustReturn)
 	// PostgreSQL advances its command counter for such a value, and at the end of a block that has handlers.
 	return exec.Counting(func(f *exec.Frame) { end(f, begin(f)) }, c.hasHandlers || u.HasMutableValue && def.Volatility == "volatile")
 }
 
 // deferred compiles by compile, and puts off any error until the result is run.
-func deferred[T any](compile func() func(*exec.Frame) T) (run func(*exec.Frame) T) {
+func deferred[T any](u *plan.Unit, compile func() func(*exec.Frame) T) (run func(*exec.Frame) T) {
 	if err := fail.Try(func() { run = compile() }); err != nil {
 		fail.IfTransient(err)
-		return func(*exec.Frame) (never T) {
+		early := u.Early
+		return func(f *exec.Frame) (never T) {
+			if early {
+				giveUp(f) // It may compile once it is bound late.
+			}
 			fail.Raise(err)
 			return never
 		}
@@ -184,7 +196,7 @@ func (c *compiler) value(text string, to types.Type) (exec.Expr, types.Type) {
 			return v
 		}, to
 	}
-	return deferred(func() func(*exec.Frame) types.Value {
+	return deferred(c.unit, func() func(*exec.Frame) types.Value {
 		var e exec.Expr
 		e, to = c.unit.Value(statement, to)
 		rows, rowCount := c.unit.ValueRows, c.rowCount

@@ -17,11 +17,15 @@ func (c *compiler) schedule() *schedule {
 		fail.With(pgerr.LimitExceeded, "a function's statements may be nested %d deep", maxNesting)
 	}
 	list, outer := &schedule{settled: map[int]int{}}, c.unit.Lookups
+	compile := c.anyStatement
+	if c.unit.Early {
+		compile = c.earlyStatement
+	}
 	for !c.at("end", "else", "elsif", "elseif", "when", "exception") {
 		c.unit.Lookups = nil
 		c.unit.Grow(statementBytes)
 		before := len(c.assigned)
-		a := c.anyStatement()
+		a := compile()
 		list.add(a, c.unit.Lookups, c.assigned[before:])
 	}
 	if c.nesting--; c.nesting == 0 && c.unit.FirstLookups == nil && len(list.fetches) > 0 {
@@ -332,7 +336,7 @@ func (c *compiler) queryLoop(l *loop) action {
 	}
 	source, found := c.parseSQL(c.textUntil("loop")), c.found
 	ending, turned := c.unit.NewSlots(1), c.unit.NewSlots(1)
-	return deferred(func() func(*exec.Frame) signal {
+	return deferred(c.unit, func() func(*exec.Frame) signal {
 		s := c.statement(source)
 		if !s.ReturnsRows {
 			fail.With("42P11", "cannot loop over a statement that returns no rows")
@@ -365,7 +369,12 @@ func (c *compiler) arrayLoop(l *loop) action {
 		fail.Unsupported("FOREACH with SLICE")
 	}
 	c.expect("in", "array")
-	array := c.valueUntil(fail.Must(types.ArrayOf(v.typ)), "loop")
+	var array exec.Expr
+	if v.record {
+		array, v = c.rowsOfArray(v, c.textUntil("loop"))
+	} else {
+		array = c.valueUntil(fail.Must(types.ArrayOf(v.typ)), "loop")
+	}
 	l.counts = true
 	return func(f *exec.Frame) (s signal) {
 		list := array(f)

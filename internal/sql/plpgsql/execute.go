@@ -51,6 +51,7 @@ func (c *compiler) using(ends ...string) (args []argument) {
 func (c *compiler) dynamic(command exec.Expr, args []argument) producer {
 	first := c.unit.NewSlots(len(args))
 	return func(f *exec.Frame, limit int) *result {
+		f.Env.NeedGateway()
 		text := command(f)
 		if text.IsNull() {
 			fail.With("22004", "query string argument of EXECUTE is null")

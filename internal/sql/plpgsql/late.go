@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/builtin"
-	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
@@ -24,7 +23,7 @@ import (
 // EXECUTE, uses a cursor or changes the schema: its tables, or the fields of its records, are known only
 // as it runs. Such a function is bound late. Each of its statements and expressions is compiled when it is
 // reached, into a frame of its own to which the variables that it reads are copied. A RECORD is then one
-// slot, which holds a row. It runs only at its gateway, and relies on the whole catalog.
+// slot, which holds a row. It relies on the whole catalog, and runs only at its gateway: see early.go.
 
 // errBindLate abandons a compilation, to begin again with late set.
 var errBindLate = pgerr.New(pgerr.Internal, "the function must be bound late")
@@ -206,7 +205,9 @@ func (s *site) enter(f *exec.Frame, run func(l *lateUnit, inner *exec.Frame)) {
 		f.Spend(compileWork)
 		s.last.Store(new(sched.MakeWeak(l)))
 	}
-	l.VetTypes(f)
+	if l.VetTypes(f); l.Local {
+		f.Env.NeedGateway()
+	}
 	defer host.Enter(l.Unit)()
 	inner := f.Push(&l.Layout)
 	if f.Pinned() {
@@ -286,8 +287,9 @@ func (c *compiler) lateStatement(source *parse.Statement) producer {
 		}
 	}
 	if n := source.Node.GetVariableSetStmt(); n != nil && c.def.Volatility == "volatile" {
-		set := deferred(func() func(*exec.Frame) bool { return plan.SetInFunction(n) })
+		set := deferred(c.unit, func() func(*exec.Frame) bool { return plan.SetInFunction(n) })
 		return func(f *exec.Frame, _ int) *result {
+			f.Env.NeedGateway()
 			set(f) // in the function's own frame, whose depth tells a DO block
 			return new(result)
 		}
@@ -375,7 +377,7 @@ func storeLate(f *exec.Frame, unit *plan.Unit, targets []*variable, fields []typ
 	case v.record:
 		values := make([]types.Value, len(v.fields)) // All are converted before any is set.
 		for i := range min(len(values), len(row)) {
-			values[i] = convert(f, unit, row[i], fields[i].Type, v.fields[i].typ, builtin.PLAssignment)
+			values[i] = testedLate(f, v.fields[i].fieldTest, convert(f, unit, row[i], fields[i].Type, v.fields[i].typ, builtin.PLAssignment))
 		}
 		for i, field := range v.fields {
 			field.set(f, values[i])
@@ -529,29 +531,44 @@ func (r *result) hold(f *exec.Frame) {
 
 // lateYield makes a statement's rows the function's result, or more rows of it.
 func (c *compiler) lateYield(produce producer, context builtin.Context) exec.Step {
-	unit, def := c.unit, c.def
+	yield := c.yieldingLate(context)
 	return func(f *exec.Frame) bool {
 		r := produce(f, 0)
-		yieldLate(f, unit, def, r, context)
+		yield(f, r)
 		f.Count = r.count
 		return true
 	}
 }
 
-func yieldLate(f *exec.Frame, unit *plan.Unit, def *catalog.Function, r *result, context builtin.Context) {
-	if len(r.fields) != len(def.Results) {
-		fail.With("42804", "structure of query does not match function result type: it has %d columns, not %d", len(r.fields), len(def.Results))
+func (c *compiler) yieldingLate(context builtin.Context) func(f *exec.Frame, r *result) {
+	unit, def := c.unit, c.def
+	var tests []plan.DomainTest
+	for _, domain := range unit.DomainsOfRow(def) {
+		tests = append(tests, unit.DomainTest(domain))
 	}
-	for _, row := range r.rows {
-		f.Tick()
-		for i, p := range def.Results {
-			row[i] = convert(f, unit, row[i], r.fields[i].Type, p.Type, context)
+	return func(f *exec.Frame, r *result) {
+		if len(r.fields) != len(def.Results) {
+			fail.With("42804", "structure of query does not match function result type: it has %d columns, not %d", len(r.fields), len(def.Results))
 		}
-		if def.Set {
-			f.Return(row...)
-		} else {
-			copy(f.Slots[len(def.Args):], row)
-			f.HasRow = true
+		for _, row := range r.rows {
+			f.Tick()
+			for i, p := range def.Results {
+				row[i] = testedLate(f, tests[i], convert(f, unit, row[i], r.fields[i].Type, p.Type, context))
+			}
+			if def.Set {
+				f.Return(row...)
+			} else {
+				copy(f.Slots[len(def.Args):], row)
+				f.HasRow = true
+			}
 		}
 	}
+}
+
+// testedLate tests a field whose source is not known. NULL passes, since it may stand for a row that was not found.
+func testedLate(f *exec.Frame, test plan.DomainTest, v types.Value) types.Value {
+	if test == nil || v.IsNull() {
+		return v
+	}
+	return test(f, v)
 }

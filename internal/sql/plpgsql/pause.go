@@ -42,6 +42,7 @@ func (c *compiler) endTransaction(commits bool) action {
 	c.requireLate()
 	k := c.rest
 	return func(f *exec.Frame) signal {
+		f.Env.NeedGateway()
 		f.BeginPause(commits)
 		f.State[k] = sequence(nil)
 		return paused

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
 	"tidewater/internal/sql/plan"
+	"tidewater/internal/sql/typed"
 	"tidewater/internal/sql/types"
 )
 
@@ -119,7 +120,7 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 		}
 		return run
 	}
-	return deferred(func() func(*exec.Frame) signal {
+	return deferred(c.unit, func() func(*exec.Frame) signal {
 		s := c.statement(source)
 		if s.ReturnsRows && s.Command == "CALL" {
 			refuseINOUT()
@@ -128,7 +129,7 @@ func (c *compiler) discard(source *parse.Statement, perform bool) action {
 			fail.With(parse.SyntaxError, "query has no destination for result data; use PERFORM to discard it")
 		}
 		t, more := tallyOf(source), func(*exec.Frame) bool { return true }
-		return c.inlining(c.counted(t, s.Bind(more)), s, t, c.counted(t, more), nil, nil)
+		return c.inlining(c.counted(t, s.Bind(more)), s, t, c.counted(t, more), nil, []*variable{})
 	})
 }
 
@@ -139,7 +140,7 @@ func (c *compiler) query(source *parse.Statement, targets []*variable, strict bo
 	if c.late {
 		return c.lateInto(c.lateStatement(source), targets, intoRules{strict: strict, tally: tallyOf(source)})
 	}
-	return deferred(func() func(*exec.Frame) signal {
+	return deferred(c.unit, func() func(*exec.Frame) signal {
 		s := c.statement(source)
 		if !s.ReturnsRows {
 			fail.With(parse.SyntaxError, "INTO used with a command that cannot return data")
@@ -180,10 +181,10 @@ func (c *compiler) resultTypes() []types.Type {
 // yield returns the step that makes values the function's result, or one more row of it.
 func (c *compiler) yield(values []exec.Expr) exec.Step {
 	if !c.def.Set {
-		return exec.Assign(len(c.def.Args), values, func(f *exec.Frame) bool {
+		return c.yields(values, exec.Assign(len(c.def.Args), values, func(f *exec.Frame) bool {
 			f.HasRow = true
 			return true
-		})
+		}))
 	}
 	first, inSQL := c.unit.NewSlots(len(values)), c.def.Language == "sql"
 	return exec.Assign(first, values, func(f *exec.Frame) bool {
@@ -202,8 +203,8 @@ func (c *compiler) yieldRows(s *plan.Statement, context builtin.Context) exec.St
 		fail.With("42804", "structure of query does not match function result type: it has %d columns, not %d", len(s.Columns), len(c.def.Results))
 	}
 	var values []exec.Expr
-	for i, p := range c.def.Results {
-		values = append(values, c.unit.Convert(s.First+i, s.Columns[i].Type, p.Type, context))
+	for i, domain := range c.unit.DomainsOfRow(c.def) {
+		values = append(values, c.noteValue(c.unit.ConvertColumn(s, i, c.def.Results[i].Type, domain, context)))
 	}
 	return c.yield(values)
 }
@@ -216,7 +217,7 @@ func (c *compiler) yieldOutputs() exec.Step {
 		case p.Table != 0:
 			values[p.Result], _ = c.value(builtin.QuoteIdentifier(p.Name), types.Record)
 		case p.Result >= 0:
-			values[p.Result] = func(f *exec.Frame) types.Value { return f.Slots[slot] }
+			values[p.Result] = c.noteValue(c.unit.Slot(slot, c.def.Results[p.Result].Type))
 		}
 	}
 	return c.yield(values)
@@ -245,7 +246,7 @@ func (c *compiler) returnStatement() action {
 			return c.counted(setsFoundToo, c.lateYield(c.queryUntil(";"), builtin.Implicit))
 		}
 		source := c.parseSQL(c.textUntil(";"))
-		return deferred(func() func(*exec.Frame) signal {
+		return deferred(c.unit, func() func(*exec.Frame) signal {
 			s := c.statement(source, c.resultTypes()...)
 			return c.counted(setsFoundToo, s.Bind(c.yieldRows(s, builtin.Implicit)))
 		})
@@ -255,7 +256,7 @@ func (c *compiler) returnStatement() action {
 		if !c.at(";") {
 			fail.With("42804", "RETURN cannot have a parameter in a function that returns a set, void or OUT parameters")
 		}
-		return func(*exec.Frame) signal { return returned }
+		return c.does(func(*exec.Frame) signal { return returned }, func(b *typed.Builder) { b.Return(returned) })
 	case !c.def.ReturnsRow():
 		return c.returnValue()
 	}
@@ -296,7 +297,7 @@ func (c *compiler) sqlBody() func(f *exec.Frame) {
 		s := c.statement(source, c.resultTypes()...)
 		var yield exec.Step
 		yielding := c.yieldRows
-		if c.def.ReturnsRow() && len(s.Columns) == 1 && s.Columns[0].Type == types.Record {
+		if c.def.ReturnsRow() && len(s.Columns) == 1 && s.Columns[0].Type.IsRow() {
 			yielding = c.yieldSpread
 		}
 		if fail.Try(func() { yield = yielding(s, builtin.Assignment) }) != nil {

@@ -23,12 +23,12 @@ func (c *compiler) reshape(v *variable, columns []plan.Column) {
 	fields := make([]*variable, len(columns))
 	for i, column := range columns {
 		fits := func(f *variable) bool {
-			return f.name == column.Name && f.typ == column.Type && f.collation == column.Collation && !slices.Contains(fields, f)
+			return f.name == column.Name && f.typ == column.Type && f.collation == column.Collation && f.domain == column.Domain && !slices.Contains(fields, f)
 		}
 		if at := slices.IndexFunc(known, fits); at >= 0 {
 			fields[i] = known[at]
 		} else {
-			fields[i] = &variable{name: column.Name, slot: c.unit.NewSlots(1), typ: column.Type, collation: column.Collation}
+			fields[i] = &variable{name: column.Name, slot: c.unit.NewSlots(1), typ: column.Type, collation: column.Collation, domain: column.Domain}
 		}
 	}
 	v.fields, v.shape = fields, slices.IndexFunc(v.shapes, func(shape []*variable) bool { return slices.Equal(shape, fields) })
@@ -98,7 +98,7 @@ func (c *compiler) Fields(name []string) (names []string, fields []plan.Variable
 		}
 	}
 	for _, field := range v.fields {
-		names, fields = append(names, field.name), append(fields, plan.Variable{Slot: field.slot, Type: field.typ, Collation: field.collation, Check: check})
+		names, fields = append(names, field.name), append(fields, plan.Variable{Slot: field.slot, Type: field.typ, Collation: field.collation, Domain: field.domain, Check: check})
 	}
 	return names, fields
 }

@@ -35,7 +35,7 @@ func (c *compiler) rowAssignment(v *variable, text string) action {
 		}
 	}
 	source := c.selecting(text)
-	return deferred(func() func(*exec.Frame) signal {
+	return deferred(c.unit, func() func(*exec.Frame) signal {
 		s := c.statement(source)
 		var whole int
 		if len(s.Columns) == 1 && v.reads(s.Columns[0].Type) {
@@ -88,8 +88,7 @@ func refuseSeveral(rows int64) {
 
 // yieldRow is yield for an expression that gives a row.
 func (c *compiler) yieldRow(text string) exec.Step {
-	unit, def := c.unit, c.def
-	nulls := c.yield(slices.Repeat([]exec.Expr{func(*exec.Frame) types.Value { return types.Null }}, len(def.Results)))
+	nulls := c.yield(slices.Repeat([]exec.Expr{func(*exec.Frame) types.Value { return types.Null }}, len(c.def.Results)))
 	yieldNull := func(f *exec.Frame) bool {
 		nulls(f)
 		f.HasRow = false
@@ -99,18 +98,18 @@ func (c *compiler) yieldRow(text string) exec.Step {
 	case c.isNullLiteral(text):
 		return yieldNull
 	case c.late:
-		value := c.anyValue(text)
+		value, yield := c.anyValue(text), c.yieldingLate(builtin.PLAssignment)
 		return func(f *exec.Frame) bool {
 			row := lateRow(value(f))
 			if row == nil {
 				return yieldNull(f)
 			}
-			yieldLate(f, unit, def, &result{fields: row.Fields, rows: [][]types.Value{slices.Clone(row.Values)}}, builtin.PLAssignment)
+			yield(f, &result{fields: row.Fields, rows: [][]types.Value{slices.Clone(row.Values)}})
 			return true
 		}
 	}
 	source := c.selecting(text)
-	return deferred(func() func(*exec.Frame) bool {
+	return deferred(c.unit, func() func(*exec.Frame) bool {
 		s := c.statement(source)
 		yield := c.yieldSpread(s, builtin.PLAssignment)
 		run := c.onlyRow(source, s)

@@ -39,6 +39,11 @@ type variable struct {
 	// check is set if it is a field of a RECORD that is assigned to, and fails if the record now lacks it.
 	check func(*exec.Frame)
 
+	domain uint32
+	// accept, if set, is given each value before it is assigned. It tests a domain, or passes the value on to where it belongs.
+	accept func(*exec.Frame, types.Value) types.Value
+	// fieldTest tests the domain of a field. It is not accept, since a query that finds no row leaves NULL in any field.
+	fieldTest plan.DomainTest
 	// A record that is not fixed is a RECORD: see record.go. The slot of any record is NULL if the record is.
 	record, fixed bool
 	// fields are shapes[shape], which is what the latest assignment in the text gives it.
@@ -78,7 +83,8 @@ func (c *compiler) declareRow(name string) *variable {
 func (c *compiler) declareTriggerRow(name string, slot int) {
 	v := &variable{name: name, slot: slot, record: true, fixed: true, ofTrigger: true}
 	for i, column := range c.unit.Trigger.Columns {
-		v.fields = append(v.fields, &variable{name: column.Name, slot: slot + 1 + i, typ: column.Type, collation: column.Collation})
+		v.fields = append(v.fields, &variable{name: column.Name, slot: slot + 1 + i, typ: column.Type, collation: column.Collation, domain: column.Domain})
+		v.fields[i].fieldTest = c.unit.DomainTest(column.Domain)
 	}
 	v.shapes, c.block.variables[name] = [][]*variable{v.fields}, v
 }
@@ -93,10 +99,10 @@ func (c *compiler) declareParameters() {
 		slices.SortStableFunc(params, func(a, b catalog.Parameter) int { return cmp.Compare(c.slotOf(a), c.slotOf(b)) })
 	}
 	for i, p := range params {
-		v := &variable{name: p.Name, slot: c.slotOf(p), typ: p.Type}
+		v := &variable{name: p.Name, slot: c.slotOf(p), typ: p.Type, collation: c.unit.DomainCollation(p.Domain), domain: p.Domain, accept: c.unit.DomainTest(p.Domain)}
 		if p.Table != 0 {
 			v.slot, v.record, v.fixed = c.unit.NewSlots(1), true, true
-			c.reshape(v, c.unit.FieldsOfOutput(p.Param))
+			c.declareFields(v, c.unit.FieldsOfOutput(p.Param))
 		}
 		names[p.Name], names["$"+strconv.Itoa(i+1)] = v, v
 	}
@@ -147,11 +153,11 @@ func (c *compiler) Lookup(name []string) (plan.Variable, bool) {
 	case v == nil || v.record:
 		return plan.Variable{}, false
 	case record != nil && !record.fixed:
-		return plan.Variable{Slot: v.slot, Type: v.typ, Collation: v.collation, Check: record.checkField(v)}, true
+		return plan.Variable{Slot: v.slot, Type: v.typ, Collation: v.collation, Domain: v.domain, Check: record.checkField(v)}, true
 	case record != nil:
-		return plan.Variable{Slot: v.slot, Type: v.typ, Collation: v.collation}, true
+		return plan.Variable{Slot: v.slot, Type: v.typ, Collation: v.collation, Domain: v.domain}, true
 	}
-	return plan.Variable{Slot: v.slot, Type: v.typ, Collation: cmp.Or(v.collation, c.unit.Collation)}, true
+	return plan.Variable{Slot: v.slot, Type: v.typ, Collation: cmp.Or(v.collation, c.unit.Collation), Domain: v.domain}, true
 }
 
 // Conflict implements plan.Variables.
@@ -182,6 +188,11 @@ func (c *compiler) declaration() action {
 		start = c.assignment(v)
 	} else if c.expect(";"); v.notNull {
 		fail.With("22004", "variable %q must have a default value, since it's declared NOT NULL", name)
+	} else if v.domain != 0 {
+		start = func(f *exec.Frame) signal {
+			v.set(f, types.Null)
+			return proceed
+		}
 	}
 	c.block.variables[name] = v
 	return start
@@ -213,26 +224,22 @@ func (c *compiler) declareType(v *variable, text string) {
 		}
 		v.record, c.records = true, append(c.records, v)
 	case s.accept("%", "rowtype"), whole && !isType(last.Relname) && c.unit.RowType(last) != nil:
-		var columns []plan.Column
 		if c.unit.RowType(last) == nil {
 			c.unit.Table(last) // which says why not
 		}
-		for _, column := range c.unit.RowType(last) {
-			columns = append(columns, plan.Column{Name: column.Name, Type: column.Type, Collation: column.Collation})
-		}
-		c.reshape(v, columns)
+		c.declareFields(v, plan.FieldsLike(c.unit.RowType(last)))
 		v.record, v.fixed = true, true
 	case s.accept("%", "type"):
 		if like, _ := c.find(name); like != nil && !like.record {
-			v.typ, v.collation = like.typ, like.collation
-			return
+			v.typ, v.collation, v.domain = like.typ, like.collation, like.domain
+			break
 		}
 		if len(name) == 1 {
 			fail.With("42704", "variable %q does not exist", name[0])
 		}
 		t := c.unit.TableForType(plan.RelationName(name[:len(name)-1]))
 		column := t.Columns[plan.ColumnOf(t.Table, last.Relname)]
-		v.typ, v.collation = column.Type, column.Collation
+		v.typ, v.collation, v.domain = column.Type, column.Collation, column.Domain
 	default:
 		if slices.Contains(strings.Fields(strings.ToLower(text)), "collate") {
 			fail.Unsupported("COLLATE in a declaration")
@@ -241,7 +248,17 @@ func (c *compiler) declareType(v *variable, text string) {
 		if cast == nil {
 			fail.With(parse.SyntaxError, "invalid type name %q", strings.TrimSpace(text))
 		}
-		v.typ = c.unit.TypeOf(cast.TypeName)
+		declared := c.unit.DeclaredType(cast.TypeName)
+		v.typ, v.collation, v.domain = declared.Type, c.unit.DomainCollation(declared.Domain), declared.Domain
+	}
+	v.accept = c.unit.DomainTest(v.domain)
+}
+
+// declareFields gives a record the fields that it will always have.
+func (c *compiler) declareFields(v *variable, columns []plan.Column) {
+	c.reshape(v, columns)
+	for _, field := range v.fields {
+		field.fieldTest = c.unit.DomainTest(field.domain)
 	}
 }
 
@@ -254,6 +271,9 @@ func isType(name string) bool {
 func (c *compiler) target() *variable {
 	name := c.dottedName()
 	v, record := c.find(name)
+	if part := c.partOfComposite(name); v == nil && part != nil {
+		return part
+	}
 	switch field := name[len(name)-1]; {
 	case record != nil && record.holdsRow():
 		return &variable{name: field, within: record}
@@ -266,10 +286,10 @@ func (c *compiler) target() *variable {
 	}
 	c.assigned = append(c.assigned, v)
 	if record != nil && !record.fixed {
-		return &variable{name: v.name, slot: v.slot, typ: v.typ, check: record.checkField(v)}
+		return &variable{name: v.name, slot: v.slot, typ: v.typ, accept: c.unit.DomainTest(v.domain), check: record.checkField(v)}
 	}
 	if record != nil {
-		return &variable{name: v.name, slot: v.slot, typ: v.typ, check: func(f *exec.Frame) { f.Slots[record.slot] = types.NewInt(0) }}
+		return &variable{name: v.name, slot: v.slot, typ: v.typ, accept: v.fieldTest, check: func(f *exec.Frame) { f.Slots[record.slot] = types.NewInt(0) }}
 	}
 	return v
 }
@@ -278,6 +298,9 @@ func (c *compiler) targets() []*variable {
 	list := []*variable{c.target()}
 	for !list[0].record && c.accept(",") {
 		list = append(list, c.target())
+	}
+	if len(list) == 1 && !list[0].record && list[0].typ.IsComposite() {
+		return c.partsOf(list[0])
 	}
 	return list
 }
@@ -288,6 +311,9 @@ func (v *variable) set(f *exec.Frame, value types.Value) {
 	}
 	if v.notNull && value.IsNull() {
 		fail.With("22004", "null value cannot be assigned to variable %q declared NOT NULL", v.name)
+	}
+	if v.accept != nil {
+		value = v.accept(f, value)
 	}
 	f.Slots[v.slot] = value
 }
@@ -350,7 +376,11 @@ func (c *compiler) storer(s *plan.Statement, targets []*variable) *storer {
 	for i, v := range st.targets {
 		value := func(*exec.Frame) types.Value { return types.Null }
 		if i < len(s.Columns) {
-			value = c.noteValue(c.unit.Convert(s.First+i, s.Columns[i].Type, v.typ, builtin.PLAssignment))
+			domain := v.domain
+			if v.accept != nil { // which tests it
+				domain = 0
+			}
+			value = c.noteValue(c.unit.ConvertColumn(s, i, v.typ, domain, builtin.PLAssignment))
 		}
 		st.values = append(st.values, value)
 	}

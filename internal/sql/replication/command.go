@@ -58,6 +58,8 @@ type Command struct {
 type Options struct {
 	Publications []string
 	Binary       bool
+	// Messages asks for those of pg_logical_emit_message.
+	Messages bool
 }
 
 // Option is one of those, as it was given.
@@ -222,7 +224,9 @@ func OptionsOf(list []Option) (options Options) {
 			options.Binary = o.flag()
 		case "two_phase":
 			RefuseTwoPhase(o.flag())
-		case "streaming", "messages": // These allow what never comes: changes before their commit, and pg_logical_emit_message.
+		case "messages":
+			options.Messages = o.flag()
+		case "streaming": // This allows what never comes: changes before their commit.
 			o.flag()
 		default:
 			fail.With(invalidArgument, "unrecognized pgoutput option: %s", o.Name)

@@ -70,7 +70,9 @@ func (d *Decoder) follow(run *exec.Run, s *plan.Schema) {
 		e.schema, e.relations = s, map[keys.Table]*relation{}
 		d.reader = changefeed.NewReader(run, c, d.slot.Database, changefeed.Subscribers)
 		d.reader.MaySplit, d.reader.Wants, d.reader.Progress = e.maySplit, e.sendsAny, e.progress
-		d.reader.GetsEmptying = e.sendsTruncate
+		if d.reader.GetsEmptying = e.sendsTruncate; e.Messages {
+			d.reader.Message = e.message
+		}
 	}
 	if names := d.encoder.names; len(names.coming) == 0 {
 		names.requireAll() // A slip shows at once, and not at the first change.

@@ -73,8 +73,8 @@ func (e *encoder) send(data []byte) {
 
 // begin is put off until a commit's first change, since most may have none that is published.
 func (e *encoder) begin() {
-	e.sent, e.most, e.emptiedWith = 0, keys.MostChanges(e.commit.Writes), nil
-	e.next = positionOf(e.commit, e.most, 0)
+	e.most, e.emptiedWith = keys.MostChanges(e.commit.Writes), nil
+	e.next = positionOf(e.commit, e.most, e.sent)
 	m := network.AppendUint64(append(e.buf, 'B'), uint64(e.commit.Timestamp))
 	e.send(network.AppendUint32(appendTime(m, e.commitTime()), e.xid()))
 }
@@ -85,6 +85,7 @@ func (e *encoder) advance() {
 }
 
 func (e *encoder) end() {
+	defer func() { e.sent = 0 }()
 	if e.next == 0 {
 		return
 	}
@@ -156,6 +157,25 @@ func (e *encoder) change(c changefeed.Change) bool {
 	return true
 }
 
+// message sends one that is not transactional without a Begin, if no change has come before it.
+func (e *encoder) message(m keys.Message) {
+	var flags byte
+	if m.Transactional {
+		if flags = 1; e.next == 0 {
+			e.begin()
+		}
+	}
+	e.sendTruncate()
+	at := positionOf(e.commit, keys.MostChanges(e.commit.Writes), e.sent)
+	data := appendName(network.AppendUint64(append(e.buf, 'M', flags), uint64(at)), m.Prefix)
+	e.emit(Message{at, e.xid(), append(network.AppendUint32(data, uint32(len(m.Content))), m.Content...)})
+	if e.next == 0 {
+		e.sent++
+	} else {
+		e.advance()
+	}
+}
+
 func (e *encoder) noteTruncate(r *relation, key keys.Key) {
 	if !slices.Contains(e.emptied, r.shown.OID) {
 		e.emptied = append(e.emptied, r.shown.OID)
@@ -173,11 +193,11 @@ func (e *encoder) noteTruncate(r *relation, key keys.Key) {
 
 func (e *encoder) sendRelation(r *relation) {
 	for _, c := range r.columns {
-		if !c.typ.HasEnum() {
+		if !c.typ.IsUsers() {
 			continue
 		}
 		schema, name := "", "text" // A type that has been dropped since goes as its labels.
-		if enum := catalog.Find(e.schema.Catalog.Enums, func(enum *catalog.Enum) bool { return enum.OID == c.typ.OID&^1 }); enum != nil {
+		if enum := e.schema.Catalog.EnumOf(c.typ); enum != nil {
 			schema, name = enum.Schema, enum.Name
 		}
 		if c.typ.IsArray() {

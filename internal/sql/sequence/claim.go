@@ -97,19 +97,30 @@ func asGap(err error) error {
 	return err
 }
 
-// Await is Commit for a client's statement, which it lets be cancelled, or run out of time, while the claims go on. They then leave a gap.
-func Await(ctx context.Context, db txn.Database, opts txn.Options, list ...Claim) ([]Block, clock.Timestamp, error) {
-	var taken []Block
-	var asOf clock.Timestamp
-	pending := &pendingClaim{done: make(chan struct{})}
+// Pending is a Commit that is under way.
+type Pending struct {
+	Claims []Claim
+	pendingClaim
+	taken []Block
+	asOf  clock.Timestamp
+}
+
+// Begin starts a Commit, and returns at once.
+func Begin(db txn.Database, opts txn.Options, list ...Claim) *Pending {
+	p := &Pending{Claims: list, pendingClaim: pendingClaim{done: make(chan struct{})}}
 	db.Env().Go(func() {
-		defer close(pending.done)
-		taken, asOf, pending.err = Commit(context.Background(), db, opts, list...)
+		defer close(p.done)
+		p.taken, p.asOf, p.err = Commit(context.Background(), db, opts, list...)
 	})
-	if err := pending.wait(ctx, db); err != nil {
+	return p
+}
+
+// Await is for a client's statement, which it lets be cancelled, or run out of time, while the claims go on. They then leave a gap.
+func (p *Pending) Await(ctx context.Context, db txn.Database) ([]Block, clock.Timestamp, error) {
+	if err := p.wait(ctx, db); err != nil {
 		return nil, 0, err
 	}
-	return taken, asOf, nil
+	return p.taken, p.asOf, nil
 }
 
 // Move is a setval.

@@ -34,6 +34,8 @@ type advisoryLocks struct {
 	stirred bool
 	// loading has those that the transaction has taken in case it is a loader.
 	loading []advisory.Claim
+	// transactionID goes with the lock in the space Transaction. No rollback to a savepoint gives that up.
+	transactionID clock.Timestamp
 	// keepsWritersOut says that the transaction has locked a table against writes.
 	keepsWritersOut bool
 	tables          map[advisory.Name]tableLock
@@ -153,7 +155,8 @@ func (r *runner) obtain(c advisory.Claim, wait bool, timeout time.Duration) (boo
 			r.releaseLeftovers()
 		}
 		acquire := s.acquiring(c, wait, timeout)
-		if r.startsOver && (c.Space == advisory.Relation || l.chase.startsOver(c, len(s.draws.latest) > 0)) {
+		keepsSnapshot := r.interactive && s.isolation == txn.RepeatableRead // As in PostgreSQL, where only a table's lock comes before that.
+		if r.startsOver && (c.Space == advisory.Relation || !keepsSnapshot && l.chase.startsOver(c, len(s.draws.latest) > 0)) {
 			r.resumeLater()
 			err := &txn.RetryAfter{Wait: acquire, Unasked: timeout == restOfRequest}
 			r.x.Abort(err)
@@ -183,7 +186,7 @@ func (r *runner) releaseLeftovers() {
 		wanted[step.claim] = true
 	}
 	s.keepLocks(func(c advisory.Claim) bool {
-		return c.Space == advisory.Relation || l.counts[c] > 0 || wanted[c] || l.chase.asked[c]
+		return c.Space == advisory.Relation || c.Space == advisory.Transaction || l.counts[c] > 0 || wanted[c] || l.chase.asked[c]
 	})
 }
 
@@ -330,13 +333,15 @@ func (r *runner) UnlockAll() {
 		r.needsGateway = true
 		return
 	}
-	r.session.unlockAll()
+	r.session.unlockAll(advisory.Origin)
 }
 
-func (s *Session) unlockAll() {
+func (s *Session) unlockAll(except ...advisory.Space) {
 	for c, count := range s.locks.counts {
-		s.dropTranscript()
-		s.locks.step(c, -count)
+		if !slices.Contains(except, c.Space) {
+			s.dropTranscript()
+			s.locks.step(c, -count)
+		}
 	}
 }
 
@@ -361,7 +366,9 @@ func (s *Session) releaseLocks() {
 			wanted[table.Writing()] = wanted[table.Writing()] || as == writing
 		}
 	}
-	s.keepLocks(func(c advisory.Claim) bool { return l.counts[c] > 0 || wanted[c] })
+	s.keepLocks(func(c advisory.Claim) bool {
+		return l.counts[c] > 0 || wanted[c] || c.Space == advisory.Transaction && s.open != nil
+	})
 	l.stirred = false
 }
 

@@ -44,13 +44,13 @@ func readArguments(p *portal, in *settings) (whole bool, err error) {
 	_, args := p.args.split()
 	for _, t := range params {
 		if header := args.uvarint(); header != 0 {
-			size += fail.Must((*types.Slab)(nil).Parse(t, args.take(header>>1-1), header&1 != 0, in.identity.zone)).Size()
+			size += fail.Must(in.identity.parse(nil, t, args.take(header>>1-1), header&1 != 0)).Size()
 		}
 		if size > maxReadValues {
 			return false, nil
 		}
 	}
-	return !slices.ContainsFunc(params, types.Type.HasEnum), nil // Only the catalog has their labels.
+	return !slices.ContainsFunc(params, types.Type.IsUsers), nil // Only the catalog has their labels.
 }
 
 // absorbBind comes just before the op that executes a portal.

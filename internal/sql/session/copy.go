@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 
@@ -10,6 +11,7 @@ import (
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/monitor"
 )
 
@@ -68,7 +70,7 @@ func (s *Session) startCopy(p *portal) {
 	switch whole := s.simple && s.open == nil; {
 	case whole && s.executes == 0 && len(s.rest) > 0 && !s.hasSavepoints():
 		s.describeOnly() // Nothing has been shown, so the transaction can still be one message.
-	case whole && (s.block != noBlock || s.executes > 0):
+	case whole && (s.block != noBlock || s.executes > 0) && !s.goesByStatement():
 		s.transcript = &transcript{oneMessage: true, memory: s.engine.kept.Account()}
 		fallthrough
 	default:
@@ -127,10 +129,11 @@ func (s *Session) afterCopy() {
 	}
 }
 
-func (r *runner) runCopy(plan *engine.Plan) (engine.Tag, error) {
+func (r *runner) runCopy(plan *engine.Plan) (_ engine.Tag, err error) {
+	defer fail.Catch(&err)
 	format, err := copyio.ParseOptions(plan.Copy.Options)
 	if err == nil {
-		err = format.SetColumns(plan.Columns, plan.Copy.In)
+		err = cmp.Or(format.SetColumns(plan.Columns, plan.Copy.In), format.SetClient(r.op.identity.charset, r.DayFirst()))
 	}
 	if err != nil {
 		return engine.Tag{}, err
@@ -145,7 +148,11 @@ func (r *runner) runCopy(plan *engine.Plan) (engine.Tag, error) {
 				r.x.Passing(size)
 			}
 		}
-		return r.x.CopyIn(plan, r.metered(plan, reader.Next))
+		tag, err := r.x.CopyIn(plan, r.metered(plan, reader.Next))
+		if row := r.x.FailedRow(); err != nil && row > 0 && isOfData(err) {
+			err = reader.InRow(err, row)
+		}
+		return tag, err
 	}
 	response := binary.AppendUvarint([]byte{byteOf(format.Binary)}, uint64(len(plan.Columns)))
 	r.out = appendRecord(r.out, recordCopyOut, string(response))
@@ -163,4 +170,10 @@ func (r *runner) runCopy(plan *engine.Plan) (engine.Tag, error) {
 	}
 	r.out = appendRecord(r.out, recordCopyDone, "")
 	return tag, nil
+}
+
+// isOfData reports whether an error is a value's, a constraint's or a trigger's own.
+func isOfData(err error) bool {
+	class := pgerr.From(err).Code[:2]
+	return class == "22" || class == "23" || class == "P0"
 }

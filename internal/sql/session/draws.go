@@ -44,6 +44,7 @@ type draws struct {
 	// opening is the fingerprint of its first statement, and expected what it will probably draw.
 	opening  uint64
 	expected needs
+	early    earlyClaim
 	// givenBack, if not nil, is closed once its unused values have been returned.
 	givenBack chan struct{}
 
@@ -306,8 +307,9 @@ func (d *draws) add(run valueRun) {
 // endDraws ends a transaction's draws.
 func (s *Session) endDraws(committed bool) {
 	d := &s.draws
+	s.joinEarlyClaim() // Its first statement may never have run.
 	s.keepCurrvals()
-	if s.habits != nil || len(d.runs) > 0 {
+	if s.habits != nil || len(d.runs) > 0 || d.early.key.opening != 0 {
 		s.learnHabit(committed)
 	}
 	s.giveBackUnused()

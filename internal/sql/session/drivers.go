@@ -50,7 +50,7 @@ func (s *Session) noteOpening(p *portal) {
 		return
 	}
 	if s.opening = openingOf(p); s.name == "" && s.opening == last.opening && s.requested == 1 {
-		s.name, s.repeats = last.name, true
+		s.name, s.giver, s.repeats = last.name, s.settings.identity, true
 	}
 }
 

@@ -49,6 +49,7 @@ type Engine struct {
 	statements, rerunStatements statementCache
 	buffered, kept              *governor.Budget
 	sequences                   sequence.Allocator
+	habits                      sharedHabits
 	locks                       *advisory.Manager
 	hub                         *notify.Hub
 	janitor                     janitor

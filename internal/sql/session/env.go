@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -38,6 +39,7 @@ func (r *runner) Role() string           { return r.op.identity.role }
 func (r *runner) Scope() engine.Scope    { return r.assumed.scope }
 func (r *runner) ISOIntervals() bool     { return cmp.Or(r.present, r.op.identity).isoIntervals }
 func (r *runner) Zone() *time.Location   { return cmp.Or(r.present, r.op.identity).zone }
+func (r *runner) DayFirst() bool         { return cmp.Or(r.present, r.op.identity).dayFirst }
 func (r *runner) InBlock() bool          { return r.op.inBlock }
 func (r *runner) ReadOnly() bool         { return r.op.readOnly }
 func (r *runner) TransactionTime() int64 { return r.program.now }
@@ -46,6 +48,7 @@ func (r *runner) TransactionTime() int64 { return r.program.now }
 type asBound struct{ *runner }
 
 func (b asBound) Zone() *time.Location { return b.op.identity.zone }
+func (b asBound) DayFirst() bool       { return b.op.identity.dayFirst }
 
 // asPrepared is the environment of the literals of a statement that was prepared in another zone.
 type asPrepared struct{ *runner }
@@ -61,6 +64,20 @@ func (r *runner) Resumer() exec.Resumer {
 		resumed.identity, resumed.settings, resumed.readOnly, resumed.received = id, in, readOnly, received
 		later.op = &resumed
 		return func() { later.op = own }
+	}
+}
+
+// NeedGateway implements engine.Env.
+func (r *runner) NeedGateway() {
+	if r.session == nil {
+		fail.Raise(r.sendBack())
+	}
+	r.stayed, r.session.draws.staysHere = true, true
+	if st := r.op.statement; st != nil && st.alters() {
+		return // No rerun of a schema change begins a plan that is Local.
+	}
+	if resources := r.tx.Resources(); resources != nil {
+		resources.KeepHere()
 	}
 }
 

@@ -88,6 +88,7 @@ func (s *Session) executeLater(p *portal, limit int, copied *copyIn) {
 	}
 	s.absorbBind(p)
 	o.endsQuery = s.simple && s.endsQuery && s.block == noBlock && p.prepared.under == nil && o.statement.isPlannable()
+	o.withholdsRows = limit == keepAll || o.statement.Node.GetExplainStmt() != nil
 	if copied != nil {
 		o.copyData, o.copyFile, o.announced = copied.data, copied.file, copied.announced
 	}
@@ -98,6 +99,7 @@ func (s *Session) executeLater(p *portal, limit int, copied *copyIn) {
 	} else if limit > 0 && s.mayOutlastLabels(p) {
 		o.noting, o.holdsWhole, p.holdsWhole = p, true, true
 	}
+	o.sentAtOnce = max(limit, 0)
 	s.postponeOrRun(o, reply{kind: replyResult, prepared: p.prepared, portal: p, limit: limit, undo: undo})
 }
 

@@ -79,6 +79,10 @@ func (s *Session) claimIfBusy(series sequence.Series, tx txn.Tx) error {
 // claimAhead claims what an interactive transaction is expected to draw, in place of asking for a fresh snapshot. It
 // returns the timestamp that serves as one, or 0.
 func (s *Session) claimAhead(opts *txn.Options) (clock.Timestamp, error) {
+	if opts.Isolation == txn.ReadCommitted {
+		s.planEarlyClaim()
+		return 0, nil
+	}
 	// One that waits for locks takes its snapshot later.
 	if h := s.recallHabit(); h == nil || len(h.expected) == 0 || opts.ReadOnly || opts.FirstLocks != nil || len(s.draws.runs) > 0 {
 		return 0, nil
@@ -94,6 +98,16 @@ func (s *Session) claimAhead(opts *txn.Options) (clock.Timestamp, error) {
 	return 0, nil
 }
 
+func (h *habit) learn(drawn needs) {
+	h.expected = nil
+	for _, q := range drawn {
+		if before := h.last.of(q.Series); before > 0 {
+			h.expected = h.expected.with(q.Source, max(before, q.Need))
+		}
+	}
+	h.last = drawn
+}
+
 // learnHabit follows a transaction.
 func (s *Session) learnHabit(committed bool) {
 	d := &s.draws
@@ -105,6 +119,11 @@ func (s *Session) learnHabit(committed bool) {
 		}
 	}
 	switch {
+	case d.early.key.opening != 0:
+		if committed {
+			s.engine.habits.learn(d.early.key, drawn, d.early.beforeDraws)
+		}
+		return
 	case len(drawn) == 0 || d.opening == 0:
 		delete(s.habits, d.opening)
 		return
@@ -115,13 +134,7 @@ func (s *Session) learnHabit(committed bool) {
 		h = new(habit)
 		s.habits[d.opening] = h
 	}
-	h.expected = nil
-	for _, q := range drawn {
-		if before := h.last.of(q.Series); before > 0 {
-			h.expected = h.expected.with(q.Source, max(before, q.Need))
-		}
-	}
-	if h.last = drawn; d.lostCounting {
+	if h.learn(drawn); d.lostCounting {
 		h.losses = min(h.losses+1, maxLosses)
 		h.skips = 1<<(h.losses-1) - 1
 	}

@@ -1,11 +1,13 @@
 package session
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"time"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/charset"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/types"
 )
@@ -27,6 +29,9 @@ type traits struct {
 	scope        engine.Scope
 	zoneName     string
 	isoIntervals bool
+	dayFirst     bool
+	// charset is the client's encoding.
+	charset *charset.Charset
 	// debugs says that the client or the log wants what RAISE DEBUG says. Otherwise that takes no room in an answer.
 	debugs bool
 	// tidies is temporary.tidies. Such a transaction stays with its gateway.
@@ -40,7 +45,11 @@ const (
 	identityHasScope = 1 << 2
 	identityISO      = 1 << 3
 	identityDebugs   = 1 << 4
+	identityReplica  = 1 << 5
+	identityAllRows  = 1 << 6
 )
+
+const identityDayFirst, identityCharset = "\x00", "\x01"
 
 func newIdentity(t traits) (id *identity, err error) {
 	encoded := appendString([]byte{byteOf(t.trusted)*identityTrusted | byteOf(t.isoIntervals)*identityISO | byteOf(t.debugs)*identityDebugs}, t.user)
@@ -52,9 +61,16 @@ func newIdentity(t traits) (id *identity, err error) {
 		encoded = appendString(encoded, t.role)
 	}
 	if t.scope != engine.DefaultScope {
-		encoded[0] |= identityHasScope
+		encoded[0] |= identityHasScope | byteOf(t.scope.Replica)*identityReplica | byteOf(t.scope.WantsAllRows)*identityAllRows
 		encoded = binary.AppendUvarint(encoded, uint64(t.scope.Database))
 		encoded = appendString(appendString(encoded, t.scope.SearchPath), t.scope.Temp)
+	}
+	// These are rare, so they go before the zone's name. An older release finds no such zone, and so refuses them.
+	if t.dayFirst {
+		encoded = append(encoded, identityDayFirst...)
+	}
+	if t.charset != nil {
+		encoded = appendString(append(encoded, identityCharset...), t.charset.Name)
 	}
 	id = &identity{traits: t, encoded: string(encoded)}
 	if t.zoneName != "UTC" {
@@ -77,6 +93,17 @@ func decodeIdentity(encoded []byte) (*identity, error) {
 	}
 	if flags&identityHasScope != 0 {
 		t.scope = engine.Scope{Database: uint32(r.uvarint()), SearchPath: string(r.bytes()), Temp: string(r.bytes())}
+		t.scope.Replica, t.scope.WantsAllRows = flags&identityReplica != 0, flags&identityAllRows != 0
+	}
+	if len(r.data) > 0 {
+		r.data, t.dayFirst = bytes.CutPrefix(r.data, []byte(identityDayFirst))
+	}
+	if rest, found := bytes.CutPrefix(r.data, []byte(identityCharset)); found {
+		var err error
+		r.data = rest
+		if t.charset, err = charset.Named(string(r.bytes())); err != nil {
+			return nil, err
+		}
 	}
 	if len(r.data) > 0 {
 		t.zoneName = string(r.data)
@@ -115,4 +142,15 @@ func (in *settings) change(edit func(*traits)) (err error) {
 	edit(&t)
 	in.identity, err = newIdentity(t)
 	return err
+}
+
+// Charset returns the client's encoding.
+func (s *Session) Charset() *charset.Charset { return s.settings.identity.charset }
+
+// parse reads a parameter as the identity's client means it.
+func (id *identity) parse(slab *types.Slab, t types.Type, data []byte, isBinary bool) (types.Value, error) {
+	if id.dayFirst && !isBinary {
+		return types.ParseInOrder(t, string(data), id.zone, true)
+	}
+	return slab.Parse(t, data, isBinary, id.zone)
 }

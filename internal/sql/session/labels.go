@@ -141,7 +141,7 @@ func (p *program) isRelabeled() bool {
 
 // holdsRows reports whether a type's values are or have rows, which tell only as they are read what their fields are.
 func holdsRows(t types.Type) bool {
-	return t.Is(types.Record) || t.IsArray() && t.Elem().Is(types.Record)
+	return t.IsRow() || t.IsArray() && t.Elem().IsRow()
 }
 
 // enumsOf returns those that some columns may have.

@@ -6,13 +6,13 @@ import (
 	"tidewater/internal/txn"
 )
 
-// followHolders comes when a run has a lock that its client has asked for. Under SERIALIZABLE the client must then see all that the
+// followHolders comes when a run has a lock that its client has asked for. The client must then see all that the
 // lock's earlier holders committed. As in PostgreSQL, REPEATABLE READ goes on with whatever snapshot it has.
 func (r *runner) followHolders(c advisory.Claim) (err error) {
 	s := r.session
 	at := s.locks.unfollowed[c]
 	delete(s.locks.unfollowed, c) // A snapshot moves only forward, so once is enough.
-	if at <= r.tx.Snapshot() || s.isolation != txn.Serializable {
+	if at <= r.tx.Snapshot() || s.isolation == txn.RepeatableRead {
 		return nil
 	}
 	grant := s.locks.holder.Grant(c, at)

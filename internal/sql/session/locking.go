@@ -10,14 +10,29 @@ import (
 )
 
 // runOp runs an op whose transaction has its snapshot.
-func (s *Session) runOp(r *runner, o *op) error {
+func (s *Session) runOp(r *runner, o *op) (err error) {
 	open := r.openTx()
+	byStatement, _ := open.(txn.ByStatement)
+	if byStatement != nil && o.kind != opFetch && o.statement != nil {
+		if err := r.nextStatement(byStatement, o); err != nil {
+			return err
+		}
+		if o.kind == opExecute {
+			defer s.beginStatement(byStatement)()
+		}
+		defer func() {
+			leftInPortal := o.sentAtOnce > 0 && r.rows > o.sentAtOnce
+			if err != nil || o.withholdsRows || leftInPortal { // After an error a client mostly drops the rows that it has had.
+				byStatement.Withheld()
+			}
+		}()
+	}
 	if open == nil || o.kind != opExecute || r.inParts(o) {
 		return r.run(o)
 	}
 	locks := func(part *op) bool {
 		plan, err := s.plan(part, s.guessIn(o.identity.sees(r.x.Schema())))
-		return err == nil && plan.Locks // An error is left for the op itself to raise.
+		return err == nil && mayLock(plan, byStatement != nil) // An error is left for the op itself to raise.
 	}
 	// A lock that is not foreseen is taken all the same, but cannot move the snapshot.
 	foreseen := locks(o) || o.argsBy != nil && locks(&op{statement: o.argsBy})
@@ -67,7 +82,13 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 	defer func() { r.spill, r.startsOver, s.locks.failures, s.locks.chase = spill, false, nil, chase{} }()
 
 	open.SetLockTimeout(r.op.settings.lockTimeout)
-	defer s.noteWait()
+	_, byStatement := open.(txn.ByStatement)
+	noteWait := func() {
+		if !byStatement || s.locks.holder != nil { // At that level the transaction knows its rows' last holders.
+			s.noteWait()
+		}
+	}
+	defer noteWait()
 	defer func() {
 		if answer != nil && isLockRefusal(answer) {
 			open.WaitOut()
@@ -78,7 +99,7 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 	ran := false
 	err := s.inPasses(open, func() error {
 		if ran {
-			s.noteWait()
+			noteWait()
 		}
 		ran = true
 		r.out, r.random = r.out[:start], random
@@ -106,7 +127,7 @@ func (s *Session) runLocking(open txn.Open, r *runner, run func() error) (answer
 func (s *Session) noteWait() { _, s.draws.waitedUntil = s.db.Written(keys.CounterTable) }
 
 // firstLocks returns a function that runs the program's first statement, if that locks rows, and otherwise nil.
-func (s *Session) firstLocks() func(txn.Tx) error {
+func (s *Session) firstLocks(level txn.Isolation) func(txn.Tx) error {
 	var first op
 	for _, first = range s.program.ops {
 		if first.kind == opExecute || first.kind == opFetch {
@@ -117,7 +138,7 @@ func (s *Session) firstLocks() func(txn.Tx) error {
 		return nil
 	}
 	// The node's latest catalog is only a hint. If it misleads, the statement takes a round trip more.
-	if plan, err := s.plan(&first, s.guessIn(first.identity.sees(s.engine.sql.Latest()))); err != nil || !plan.Locks || plan.Local {
+	if plan, err := s.plan(&first, s.guessIn(first.identity.sees(s.engine.sql.Latest()))); err != nil || !mayLock(plan, level == txn.ReadCommitted) || plan.Local {
 		return nil
 	}
 	if first.parts != nil && !first.parts.closed { // As lockAhead will.

@@ -20,8 +20,8 @@ type Login struct {
 	User string
 	// UserOID is that of its role, if it has one. Database is the OID of the one that it asked for.
 	UserOID, Database uint32
-	// CharacterType is the database's LC_CTYPE, if that is known.
-	DatabaseName, CharacterType string
+	// CharacterType and Collate are the database's LC_CTYPE and LC_COLLATE, if those are known.
+	DatabaseName, CharacterType, Collate string
 	// Trusted makes the user a superuser for as long as no role has its name.
 	Trusted     bool
 	Superuser   bool
@@ -209,7 +209,7 @@ func accountOf(c *catalog.Catalog, user, database string) Account {
 	case !c.AllowsOn(role, catalog.Connect, d.Object()):
 		account.Refusal = pgerr.New("42501", "permission denied for database %q: role %q lacks the privilege CONNECT", database, user)
 	default:
-		account.Database, account.DatabaseName, account.CharacterType = d.OID, d.Name, d.CharacterType()
+		account.Database, account.DatabaseName, account.CharacterType, account.Collate = d.OID, d.Name, d.CharacterType(), d.Collate
 		account.Settings = slices.DeleteFunc(c.SettingsFor(d.OID, user), func(s catalog.Setting) bool {
 			// Every statement would be refused, even the one that takes the setting back. PostgreSQL ignores it too.
 			return s.Name == "role" && s.Value != "none" && engine.CheckRole(c, user, s.Value) != nil

@@ -13,6 +13,8 @@ import (
 type naming struct {
 	// name is this transaction's, with its owners, and nextName is tidewater.next_name.
 	name, nextName string
+	// giver is who the session was when the transaction took its name.
+	giver *identity
 	// nextNameIsLocal says that SET LOCAL gave that, so that no later transaction may have it.
 	nextNameIsLocal bool
 }
@@ -57,6 +59,7 @@ func (s *Session) rollBackNextName(to naming) {
 func (s *Session) spendName() {
 	s.counts = true
 	if !s.executed && s.nextName != "" {
+		s.giver = s.settings.identity
 		s.name, s.nextName = s.own(s.nextName), ""
 	}
 }
@@ -86,12 +89,12 @@ func (s *Session) makeFinal(err *pgerr.Error) *pgerr.Error {
 	}
 	s.task.Pause()
 	if s.block == inBlock && s.savepoints != nil && s.open != nil && s.lost == nil { // The transaction may yet commit.
-		if at, _ := s.open.PeekOutcome(s.name); at != 0 {
+		if at, _ := s.open.PeekOutcome(s.presentName()); at != 0 {
 			return pgerr.From(txn.ErrNameCommitted(s.name))
 		}
 		return err
 	}
-	if refusal := s.db.Forbid(s.ctx, s.User(), s.nameToForbid(), s.txn.Waited()); refusal != nil {
+	if refusal := s.db.Forbid(s.ctx, txn.Options{Role: s.User(), Logins: logins{s}}, s.nameToForbid(), s.txn.Waited()); refusal != nil {
 		return pgerr.From(refusal)
 	}
 	return err
@@ -103,5 +106,5 @@ func (s *Session) nameToForbid() string {
 	if id.role == "" && id.loginIsSuperuser(s.siteSchema()) {
 		return text
 	}
-	return s.name
+	return s.presentName()
 }

@@ -19,7 +19,7 @@ func (s *Session) own(text string) string {
 	if s.engine.sql.Format() < wire.Format10 {
 		return text
 	}
-	id := s.settings.identity
+	id := s.giver
 	if id.user == catalog.Founder && id.role == "" { // It is in no role.
 		return txn.OwnedName(text, id.userOID)
 	}
@@ -93,6 +93,25 @@ func sharers(c *catalog.Catalog, spaces, own []string) (oids []uint32) {
 	}
 	return oids
 }
+
+// logins implements txn.Logins.
+type logins struct{ *Session }
+
+// IsDropped implements txn.Logins. A catalog from before the role was made proves nothing.
+func (l logins) IsDropped(oid uint32) bool {
+	c := l.siteSchema().Catalog
+	return oid < c.NextOID && !slices.ContainsFunc(c.Roles, func(role *catalog.Role) bool { return role.OID == oid })
+}
+
+// PresentName implements txn.Logins.
+func (l logins) PresentName(given string) string {
+	if given != l.name {
+		return given
+	}
+	return l.presentName()
+}
+
+func (s *Session) presentName() string { return s.own(txn.NameText(s.name)) }
 
 // asker remembers the owners for which a statement last asked, since to find them takes a pass over the catalog.
 type asker struct {

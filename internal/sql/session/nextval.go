@@ -65,6 +65,11 @@ func (r *runner) nextClaimed(source sequence.Source) (int64, error) {
 	// The client of a replay has asked to keep its values, and one that follows a setval could not get their like again.
 	// One beside an adjudicator has been sent no others.
 	keeps := s == nil || r.program.replays && (s.settings.replay || len(d.sets) > 0)
+	after := r.tx.Snapshot()
+	if tx, ok := r.tx.(txn.ByStatement); ok {
+		s.beforeDrawing()
+		after = tx.Follows()
+	}
 	for {
 		run := d.unused(source, claimed)
 		switch {
@@ -74,7 +79,7 @@ func (r *runner) nextClaimed(source sequence.Source) (int64, error) {
 			if err := r.claimMore(source); err != nil {
 				return 0, err
 			}
-		case !keeps && run.asOf < max(r.tx.Snapshot(), d.waitedUntil) && !s.isStillNext(run):
+		case !keeps && run.asOf < max(after, d.waitedUntil) && !s.isStillNext(run):
 			run.Count = run.used
 		case !keeps && r.interactive && run.received != s.received && !s.holdOver(run):
 			run.Count = run.used
@@ -165,12 +170,16 @@ func (r *runner) claimMore(source sequence.Source) error {
 
 // claim adds a run for each of some claims. Only the first must get any values.
 func (s *Session) claim(ctx context.Context, opts txn.Options, list ...sequence.Claim) error {
+	return s.awaitClaims(ctx, sequence.Begin(s.db, opts, list...))
+}
+
+func (s *Session) awaitClaims(ctx context.Context, pending *sequence.Pending) error {
 	began := s.engine.env.Now()
-	blocks, asOf, err := sequence.Await(ctx, s.db, opts, list...)
+	blocks, asOf, err := pending.Await(ctx, s.db)
 	s.txn.NoteWait(s.engine.env.Now().Sub(began))
 	for i, b := range blocks {
 		if b.Count > 0 {
-			s.draws.add(valueRun{source: list[i].Source, Block: b, origin: claimed, asOf: asOf, received: s.received})
+			s.draws.add(valueRun{source: pending.Claims[i].Source, Block: b, origin: claimed, asOf: asOf, received: s.received})
 		} else if i == 0 {
 			err = sequence.ErrExhausted
 		}
@@ -184,6 +193,7 @@ func (r *runner) Reached(def *catalog.Sequence, source sequence.Source, shown bo
 	if s == nil {
 		return at, r.sendBack()
 	}
+	s.joinEarlyClaim()
 	if held := s.draws.heldSetOf(source.Series); held != nil {
 		return sequence.Progress{Position: held.to}, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/charset"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/option"
@@ -53,19 +54,19 @@ var definitions = index(inertDefinitions(), []definition{
 	{"default_tablespace", "", option.String, 0, only("", "pg_default")},
 	// "repeatable read" is snapshot isolation, whose plain reads are not checked at the commit, and so cause no 40001. It is not
 	// the default because it allows write skew. Choose it for transactions that read much, and need none of it to stay as it was.
-	// The gain was not measured, and it has no journal entry; see docs/promises.md.
+	// The gain was not measured, and it has no journal entry; see docs/guarantees.md.
 	{"default_transaction_isolation", "serializable", option.String, 0, func(in *settings, v string) (_ string, err error) {
 		in.isolation, err = parseIsolation(v)
 		return isolationNames[in.isolation], err
 	}},
 	// This refuses writes, and so lets a plain BEGIN use tidewater.max_staleness. It is off as in PostgreSQL, since most clients
 	// write. Turn it on for connections that only report. No gain was measured, and it has no journal entry; see
-	// docs/applications.md.
+	// docs/use/transactions.md.
 	{"default_transaction_read_only", "off", option.Bool, reported, store(func(in *settings, v string) { in.readOnly = v == "on" })},
 	{"extra_float_digits", "1", option.Integer("", -15, 3), 0, only("1", "2", "3")},
 	// This timeout frees what a forgotten transaction holds. It is off as in PostgreSQL, and a transaction ends after 5 minutes
 	// anyway. Set it where clients may leave transactions open. No gain was measured, and it has no journal entry;
-	// docs/applications.md has the limits on a connection.
+	// docs/use/limits.md has the limits on a connection.
 	{"idle_in_transaction_session_timeout", "0", option.Millis, 0, store(func(in *settings, v string) { in.idleInTransactionTimeout = option.Duration(v) })},
 	// This timeout frees what a forgotten connection holds, such as an advisory lock. It is off as in PostgreSQL, since pools keep
 	// idle connections on purpose. Set it for roles that people use by hand. See journal/options.md.
@@ -82,7 +83,7 @@ var definitions = index(inertDefinitions(), []definition{
 	{"lc_time", "C", option.String, 0, onlyEnglish},
 	// lock_timeout gives up a wait for a lock with 55P03. It is off as in PostgreSQL, and a wait for rows ends after 10 s anyway.
 	// Set it where failing is better than waiting that long. No gain was measured. It has no journal entry of its own:
-	// journal/wait-queue.md has the queue, and docs/locks.md the rules.
+	// journal/wait-queue.md has the queue, and docs/use/locks.md the rules.
 	{"lock_timeout", "0", option.Millis, 0, store(func(in *settings, v string) { in.lockTimeout = option.Duration(v) })},
 	// These write statements, their times and their errors to the node's log. They are off because nothing then bounds how fast
 	// the log grows. Turn them on for the roles that are audited, or to find slow statements. See journal/options.md.
@@ -103,17 +104,20 @@ var definitions = index(inertDefinitions(), []definition{
 	{"max_wal_senders", strconv.Itoa(replication.MaxSlots), option.String, 0, nil},
 	{"pg_stat_statements.max", strconv.Itoa(monitor.MaxStatements), option.String, 0, nil},
 	{"role", "none", option.String, 0, setRole},
+	{"row_security", "on", option.Bool, 0, func(in *settings, v string) (string, error) {
+		return v, in.change(func(t *traits) { t.scope.WantsAllRows = v == "off" })
+	}},
 	{"search_path", engine.DefaultScope.SearchPath, option.String, 0, setSearchPath},
 	{"server_encoding", "UTF8", option.String, reported, nil},
 	{"server_version", "15.0 (Tidewater)", option.String, reported, nil},
 	{"server_version_num", "150000", option.String, 0, nil},
 	{"session_authorization", "", option.String, reported, nil},
-	{"session_replication_role", "origin", option.Enum("origin", "replica", "local"), 0, only("origin", "local")},
+	{"session_replication_role", "origin", option.Enum("origin", "replica", "local"), privileged, setReplicationRole},
 	{"shared_preload_libraries", "pg_stat_statements", option.String, 0, nil},
 	{"standard_conforming_strings", "on", option.Bool, reported, only("on")},
 	// statement_timeout ends a statement that takes too long, with 57014. It is off as in PostgreSQL, since no one limit suits
 	// both a fare and a report. Set it where a late answer is of no use. No gain was measured, and it has no journal entry; see
-	// docs/applications.md.
+	// docs/use/errors.md.
 	{"statement_timeout", "0", option.Millis, 0, store(func(in *settings, v string) { in.statementTimeout = option.Duration(v) })},
 	{"tcp_keepalives_count", "0", option.Integer("", 0, math.MaxInt32), 0, store(func(in *settings, v string) { in.keepalive.Count, _ = strconv.Atoi(v) })},
 	{"tcp_keepalives_idle", "0", option.Seconds, 0, store(func(in *settings, v string) { in.keepalive.Idle = option.Duration(v) })},
@@ -192,23 +196,35 @@ func onlyEnglish(_ *settings, value string) (string, error) {
 	return value, nil
 }
 
-func setEncoding(_ *settings, value string) (string, error) {
-	switch strings.ToUpper(strings.NewReplacer("-", "", "_", "", "'", "").Replace(value)) {
-	case "UTF8", "UNICODE":
-		return "UTF8", nil
-	case "SQLASCII": // which asks for no conversion
-		return "SQL_ASCII", nil
+func setEncoding(in *settings, value string) (name string, err error) {
+	var encoding *charset.Charset
+	if strings.EqualFold(strings.NewReplacer("-", "", "_", "", "'", "").Replace(value), "SQLASCII") { // which asks for no conversion
+		name = "SQL_ASCII"
+	} else if encoding, err = charset.Named(value); err != nil {
+		return "", err
+	} else if name = "UTF8"; encoding != nil {
+		name = encoding.Name
 	}
-	return "", pgerr.New(pgerr.NotSupported, "use UTF8")
+	return name, in.change(func(t *traits) { t.charset = encoding })
 }
 
-func setDateStyle(_ *settings, value string) (string, error) {
+func setDateStyle(in *settings, value string) (string, error) {
+	dayFirst := in.identity.dayFirst
 	for part := range strings.SplitSeq(strings.ToLower(value), ",") {
-		if !slices.Contains([]string{"iso", "mdy", "us", "noneuropean", "default"}, strings.TrimSpace(part)) {
-			return "", pgerr.New(pgerr.NotSupported, `use "ISO, MDY"`)
+		switch strings.TrimSpace(part) {
+		case "iso":
+		case "mdy", "us", "noneuro", "noneuropean", "default":
+			dayFirst = false
+		case "dmy", "euro", "european":
+			dayFirst = true
+		default:
+			return "", pgerr.New(pgerr.NotSupported, `use "ISO, MDY" or "ISO, DMY"`)
 		}
 	}
-	return "ISO, MDY", nil
+	if value = "ISO, MDY"; dayFirst {
+		value = "ISO, DMY"
+	}
+	return value, in.change(func(t *traits) { t.dayFirst = dayFirst })
 }
 
 func setIntervalStyle(in *settings, value string) (string, error) {
@@ -227,6 +243,10 @@ func setSearchPath(in *settings, value string) (string, error) {
 		return "", fmt.Errorf("use a list of names, of at most %d bytes", maxSearchPath)
 	}
 	return value, in.change(func(t *traits) { t.scope.SearchPath = value })
+}
+
+func setReplicationRole(in *settings, value string) (string, error) {
+	return value, in.change(func(t *traits) { t.scope.Replica = value == "replica" })
 }
 
 func setZone(in *settings, value string) (string, error) {
@@ -260,14 +280,16 @@ func (in *settings) shows(severity string) bool {
 	return severity == "INFO" || slices.Index(severities, logLevels[logLevelOf(severity)]) >= in.minSeverity
 }
 
-var isolationNames = [...]string{txn.Serializable: "serializable", txn.RepeatableRead: "repeatable read"}
+var isolationNames = [...]string{txn.Serializable: "serializable", txn.RepeatableRead: "repeatable read", txn.ReadCommitted: "read committed"}
 
 func parseIsolation(value string) (txn.Isolation, error) {
 	switch strings.ToLower(value) {
-	case "serializable", "read committed", "read uncommitted":
+	case "serializable":
 		return txn.Serializable, nil
+	case "read committed", "read uncommitted":
+		return txn.ReadCommitted, nil
 	case "repeatable read":
 		return txn.RepeatableRead, nil
 	}
-	return 0, fmt.Errorf("use %q or %q", isolationNames[0], isolationNames[1])
+	return 0, fmt.Errorf("use %q, %q or %q", isolationNames[0], isolationNames[1], isolationNames[2])
 }

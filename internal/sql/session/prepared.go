@@ -10,8 +10,12 @@ import (
 
 	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
+	"tidewater/internal/txn"
 )
 
 // The limits on what one connection may keep prepared. Each statement counts as its text and a charge.
@@ -182,7 +186,16 @@ func (s *Session) pin(p *prepared) error {
 }
 
 func (p *prepared) appendPinnedKey(dst []byte) []byte {
-	return appendKey(dst, p.shape.params, p.statement.Source)
+	params := p.shape.params
+	if declared := p.statement.query.Declared(); slices.ContainsFunc(declared, types.Type.IsUsers) { // The shape has only the base of a domain.
+		params = slices.Clone(params)
+		for i, t := range declared {
+			if t.IsUsers() {
+				params[i] = t
+			}
+		}
+	}
+	return appendKey(dst, params, p.statement.Source)
 }
 
 func (s *Session) findPrepared(name []byte) *prepared {
@@ -256,14 +269,9 @@ func (s *Session) deallocate(node *pg.DeallocateStmt) (tag string, err error) {
 
 // prepareCommand is the SQL command PREPARE.
 func (s *Session) prepareCommand(text string, node *pg.PrepareStmt) error {
-	declared := make([]types.Type, len(node.Argtypes))
-	for i, arg := range node.Argtypes {
-		names := parse.Names(arg.GetTypeName().GetNames())
-		t, err := types.Lookup(names[len(names)-1], nil, len(arg.GetTypeName().GetArrayBounds()) > 0)
-		if err != nil {
-			return err
-		}
-		declared[i] = t
+	declared, err := s.declaredTypes(node.Argtypes)
+	if err != nil || s.skipping {
+		return err
 	}
 	s.scratch = appendKey(s.scratch[:0], declared, textAfter(text, "as"))
 	st, err := single(s.parse(s.scratch))
@@ -271,6 +279,43 @@ func (s *Session) prepareCommand(text string, node *pg.PrepareStmt) error {
 		s.prepare(node.Name, st)
 	}
 	return err
+}
+
+// declaredTypes resolves the types of a PREPARE. Only a user's type needs a snapshot.
+func (s *Session) declaredTypes(list []*pg.Node) (declared []types.Type, err error) {
+	defer fail.Catch(&err)
+	var schema *engine.Schema
+	for _, arg := range list {
+		name := arg.GetTypeName()
+		parts := parse.Names(name.GetNames())
+		t, err := types.Lookup(parts[len(parts)-1], nil, len(name.GetArrayBounds()) > 0)
+		if err != nil {
+			if s.force(); s.skipping { // What is waiting to run may create the type.
+				return nil, nil
+			}
+			if schema == nil {
+				schema = s.settings.identity.sees(fail.Must(s.presentSchema()))
+			}
+			t = new(plan.NewUnit(schema.Schema).DeclaredType(name)).Declared()
+		}
+		declared = append(declared, t)
+	}
+	return declared, nil
+}
+
+// presentSchema returns that of the open transaction, or else of a fresh snapshot.
+func (s *Session) presentSchema() (*engine.Schema, error) {
+	if s.open != nil {
+		return s.engine.sql.SchemaOf(s.open)
+	}
+	aside := s.db.NewSession()
+	defer aside.Close()
+	tx, err := aside.Begin(s.ctx, txn.Options{Role: s.User(), ReadOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	defer tx.Rollback()
+	return s.engine.sql.SchemaOf(tx)
 }
 
 // answersLike is for a name that may have been given to another statement, since the client was told

@@ -149,6 +149,10 @@ type op struct {
 	inBlock  bool
 	// endsQuery is that of engine.Executor.Settle.
 	endsQuery bool
+	// withholdsRows says that its client may never get the rows of its query.
+	withholdsRows bool
+	// sentAtOnce, if not 0, is the row limit of a portal that is run to its end. It keeps the other rows.
+	sentAtOnce int
 	// precedesSettings says that the session has used its settings after it: see noteSettingsUsed.
 	precedesSettings bool
 	// received is when the op's message came.

@@ -44,7 +44,7 @@ type query struct {
 	resume func() (struct{}, bool)
 	stop   func()
 	err    error
-	// releaseSnapshot is nil unless it holds the snapshot of an open transaction.
+	// releaseSnapshot is nil unless it holds the snapshot of an open transaction, or keeps one of its own.
 	releaseSnapshot func()
 	// stack is what its deepest call has needed, which its coroutine keeps.
 	stack int
@@ -216,7 +216,11 @@ func (r *runner) freeze(o *op) error {
 	if q.err == nil {
 		own.x.NoteOrigin(asBound{own})
 		// So the snapshot cannot move past a change of what it uses.
-		_, q.err = own.plan()
+		var plan *engine.Plan
+		plan, q.err = own.plan()
+		if tx, ok := r.tx.(txn.ByStatement); ok && q.err == nil && plan.ReadOnly {
+			own.kept, q.releaseSnapshot = tx.KeepSnapshot()
+		}
 	}
 	if q.err != nil && own.fromTx(q.err) {
 		r.x.Abort(own.x.TxErr())

@@ -52,6 +52,8 @@ type runner struct {
 	suspend func() bool
 	// present is set on it too, and is the identity of the latest fetch. That of op is the one that the query began with.
 	present *identity
+	// kept may be set on it too, at READ COMMITTED, and has the query's own snapshot.
+	kept txn.Tx
 	// repeats says that a routine has run the whole program since the schema's keys last changed, so that its role and plans still hold.
 	repeats bool
 	// dryRun is set while that runs only to learn its locks.
@@ -83,6 +85,8 @@ type runner struct {
 	seeded bool
 	// needsGateway is set when an attempt beside an adjudicator asks for what only the session knows.
 	needsGateway bool
+	// stayed says that the running statement has called NeedGateway.
+	stayed bool
 	// startsOver says that whoever runs the statement will heed a txn.RetryAfter.
 	startsOver bool
 	// lacks is set if that was a value of a sequence.
@@ -395,7 +399,9 @@ func (r *runner) expected(o *op) uint32 {
 
 func (r *runner) describe(sh *shape) {
 	out, start := openRecord(r.out, recordShape)
-	r.op.seen = sh.hashes
+	if r.op.seen = sh.hashes; r.session != nil && r.op.statement.described.Load() != sh.wholeHash {
+		r.op.statement.described.Store(sh.wholeHash)
+	}
 	if sh.wholeHash != r.op.expect {
 		out = sh.append(out)
 	}
@@ -412,7 +418,7 @@ func (r *runner) sendBack() error {
 
 // notePlace is told of each plan of the program, as early as that is known.
 func (r *runner) notePlace(plan *engine.Plan) {
-	if plan.Local && r.session != nil {
+	if plan.LikelyStays() && r.session != nil {
 		r.session.draws.staysHere = true
 	}
 }
@@ -420,17 +426,27 @@ func (r *runner) notePlace(plan *engine.Plan) {
 func (r *runner) execute(plan *engine.Plan) error {
 	r.notePlace(plan)
 	switch {
-	case r.session == nil && plan.Local:
+	case r.session == nil && r.mustStay(plan):
 		return r.sendBack()
 	case r.session != nil && r.session.procedure.resumes(): // Its statement_timeout goes on too.
 		plan = r.session.procedure.from.Plan
 	case r.session != nil && !r.program.replays: // A replay is a part of its COMMIT.
 		r.session.startOp(r.op)
 	}
-	if plan.Local && r.suspend == nil { // A query that has shown rows cannot take a guess back.
-		return r.runGuessing(plan)
+	if !plan.Local || r.session == nil {
+		return r.runPlan(plan)
 	}
-	return r.runPlan(plan)
+	r.stayed = r.mustStay(plan)
+	defer func() { plan.NoteStayed(r.stayed) }()
+	if r.suspend != nil { // A query that has shown rows cannot take a guess back.
+		return r.runPlan(plan)
+	}
+	return r.runGuessing(plan)
+}
+
+// mustStay reports whether a plan may not even begin beside an adjudicator. Earlier releases let any attempt be made again there.
+func (r *runner) mustStay(plan *engine.Plan) bool {
+	return plan.Stays || plan.Local && (r.program.alters || r.x.Format() < wire.Format11)
 }
 
 func (r *runner) runPlan(plan *engine.Plan) (err error) {
@@ -441,6 +457,8 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 		fail.If(r.x.Begin(r.readOnlyTx(), r))
 	} else if r.suspend != nil && !plan.ReadOnly {
 		r.x.SetTx(r.readOnlyTx()) // The transaction may become READ ONLY between two fetches.
+	} else if r.kept != nil {
+		r.x.SetTx(r.kept)
 	}
 	r.watchGuesses()
 	if r.op.argsBy != nil {
@@ -469,7 +487,7 @@ func (r *runner) runPlan(plan *engine.Plan) (err error) {
 	r.forgetOwnOverrides()
 	var tag engine.Tag
 	r.columns, r.copy, r.rows = plan.Columns, nil, 0
-	if plan.MayPause() {
+	if plan.MayPause() && r.session != nil {
 		return r.runProcedure(plan)
 	} else if plan.Copy != nil {
 		tag, err = r.runCopy(plan)

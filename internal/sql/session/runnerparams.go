@@ -40,7 +40,7 @@ func (r *runner) bindParams(plan *engine.Plan) (err error) {
 				if r.x.Unwatched && types.Expands(plan.Params[n], data, header&1 != 0) {
 					return r.sendBack() // The watchdog's runner has it next.
 				}
-				v = fail.Must(r.slab.Parse(plan.Params[n], data, header&1 != 0, asBound{r}.Zone()))
+				v = fail.Must(r.op.identity.parse(&r.slab, plan.Params[n], data, header&1 != 0))
 				r.x.Parsed(v)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/monitor"
 	"tidewater/internal/sql/types"
 )
@@ -60,7 +61,11 @@ func (r *runner) appendValue(dst []byte, column int, v types.Value) []byte {
 	if r.formats.Binary(column) && (!r.op.holdsWhole || !r.columns[column].Type.HasEnum()) { // Labels are kept as text.
 		return types.AppendBinary(dst, r.columns[column].Type, v)
 	}
-	return types.AppendText(dst, r.columns[column].Type, v, r.x.Env().Zone())
+	text := types.AppendText(dst, r.columns[column].Type, v, r.x.Env().Zone())
+	if encoding := r.op.identity.charset; encoding != nil { // The connection converts it, when it is too late to fail.
+		fail.If(encoding.Check(text[len(dst):]))
+	}
+	return text
 }
 
 // restyled returns a row with the intervals that are sent as text in the session's style.

@@ -28,7 +28,7 @@ var transactionSettings = []string{"transaction_deferrable", "transaction_isolat
 func (s *Session) setting(in *settings, name string) (string, bool) {
 	switch name {
 	case "transaction_isolation":
-		return isolationNames[s.isolation], true
+		return isolationNames[s.level()], true
 	case "transaction_read_only":
 		return option.OnOff(s.readOnly), true
 	case "transaction_deferrable":

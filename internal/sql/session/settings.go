@@ -55,6 +55,9 @@ func startupSettings(login Login, parameters map[string]string) (in *settings, l
 	if login.CharacterType != "" {
 		in.values["lc_ctype"] = login.CharacterType
 	}
+	if login.Collate != "" {
+		in.values["lc_collate"] = login.Collate
+	}
 	who := traits{user: login.User, userOID: login.UserOID, trusted: login.Trusted, scope: engine.DefaultScope, zoneName: "UTC"}
 	who.scope.Database = cmp.Or(login.Database, who.scope.Database)
 	if in.identity, err = newIdentity(who); err != nil {

@@ -107,6 +107,7 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 		return exec.ErrReadOnly("setval()")
 	}
 	r.confirmBeforeActing()
+	r.session.joinEarlyClaim()
 	d := r.draws()
 	call := setCall{source.Series, to, d.used(source.Series)}
 	switch held := d.heldSetOf(source.Series); {

@@ -38,6 +38,8 @@ type statement struct {
 	fixed *shape
 	// latest is the shape of the plan that was used last.
 	latest atomic.Pointer[shape]
+	// described is the wholeHash of the last shape that a client was told.
+	described atomic.Uint32
 	// random is set once the statement has been seen to draw a random number.
 	random atomic.Bool
 	// shortages, once set, is never nil again.

@@ -32,7 +32,7 @@ func (r *runner) release(pool *sync.Pool) {
 	r.x.ShowProgress(nil)
 	r.x.Finish()
 	r.startsOver, r.interactive, r.queries, r.suspend = false, false, nil, nil
-	r.present, r.x.Origin = nil, nil
+	r.present, r.x.Origin, r.kept = nil, nil, nil
 	r.session, r.tx, r.program, r.op, r.out, r.spill = nil, nil, nil, nil, nil, nil
 	clear(r.params)
 	pool.Put(r)
@@ -45,6 +45,10 @@ func (s *Session) force() {
 	}
 	if s.trail.stage = offTrail; s.open == nil && s.block == noBlock && s.executes == 0 {
 		s.describeOnly()
+		return
+	}
+	// At REPEATABLE READ a Parse fixes the snapshot, as in PostgreSQL, where a client can tell.
+	if s.open == nil && s.isolation != txn.RepeatableRead && s.describeHere() {
 		return
 	}
 	s.startStatement(s.replies[0].state.settings)
@@ -79,7 +83,10 @@ func (s *Session) openTransaction() error {
 	next := s.newOp(opExecute, nil)
 	opts := s.options(s.readOnly && !s.wasWritable() && !next.mayWriteTemporary())
 	s.slotSnapshot.adjust(&opts)
-	opts.FirstLocks = s.firstLocks()
+	if s.goesByStatement() {
+		opts.Isolation = txn.ReadCommitted
+	}
+	opts.FirstLocks = s.firstLocks(opts.Isolation)
 	locked, err := s.beginLoad()
 	if err != nil {
 		return err
@@ -133,8 +140,8 @@ func (s *Session) wasWritable() bool {
 }
 
 func (s *Session) options(cannotWrite bool) txn.Options {
-	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.User(), Preamble: &s.preamble}
-	if s.locks.keepsWritersOut {
+	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.User(), Logins: logins{s}, Preamble: &s.preamble}
+	if s.locks.keepsWritersOut || s.isolation == txn.ReadCommitted { // A one-message transaction loses nothing by that.
 		opts.Isolation = txn.Serializable
 	}
 	opts.Bulk = opts.Role == catalog.Founder
@@ -220,34 +227,4 @@ func (s *Session) noteLoss(r *runner, err error) {
 	if s.dropTranscript(); pgerr.From(err).Code != pgerr.QueryCanceled {
 		s.lost = err
 	}
-}
-
-// describeOnly answers a program that runs no statement. Its snapshot is not one of the client's
-// transactions, so it keeps out of the connection's own txn.Session and its place in line.
-func (s *Session) describeOnly() {
-	if len(s.replies) == 0 {
-		return
-	}
-	var opts txn.Options
-	if s.firstSettings().maxStaleness > 0 && s.judge() == readsOnly {
-		opts.MaxStaleness = s.maxStaleness()
-	}
-	if !s.confirmLogin(opts.MaxStaleness) {
-		return
-	}
-	aside := s.db.NewSession()
-	defer aside.Close()
-	s.startStatement(s.firstSettings())
-	tx, err := s.beginReading(opts, func(opts txn.Options) (txn.Open, error) { return aside.Begin(s.ctx, opts) })
-	if err != nil {
-		s.giveUp(err)
-		return
-	}
-	defer tx.Rollback()
-	r := s.takeRunner()
-	r.spill = s.spillFunc
-	if err = r.begin(tx, &s.program, r.own[:0]); err == nil {
-		err = s.runOps(r)
-	}
-	s.deliverAll(r, asLostSnapshot(r, err))
 }

@@ -180,6 +180,11 @@ func (s *Session) settleOpen() error {
 		return nil
 	}
 	s.open.SetContext(s.ctx)
+	if byStatement, ok := s.open.(txn.ByStatement); ok && exec.PendingOf(s.open).Checks != nil { // They are run in passes.
+		if _, err := byStatement.NextStatement(0); err != nil {
+			return err
+		}
+	}
 	r := s.takeRunner()
 	defer r.release(&s.engine.runners)
 	err := r.begin(s.open, &program{ops: []op{s.newOp(opExecute, nil)}, now: s.program.now}, r.own[:0])

@@ -112,7 +112,7 @@ func (sh *shown) seal() {
 
 // startTranscript is called as a transaction takes its snapshot.
 func (s *Session) startTranscript() {
-	if s.settings.replay && s.transcript == nil {
+	if s.settings.replay && s.transcript == nil && !s.goesByStatement() {
 		s.transcript = &transcript{memory: s.engine.kept.Account()}
 	}
 	if s.program.hasSeed = false; s.transcript != nil {

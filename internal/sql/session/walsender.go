@@ -231,6 +231,9 @@ func (w *walsender) endExport() {
 }
 
 func (w *walsender) startStream(c *replication.Command) error {
+	if w.Charset() != nil {
+		return pgerr.New(pgerr.NotSupported, "changes are streamed only under the client_encoding UTF8")
+	}
 	if w.block != noBlock {
 		return pgerr.New(activeTransaction, "%s cannot run inside a transaction block", c.Verb)
 	}
@@ -316,4 +319,6 @@ func (e streamEnv) Trusted() bool        { return e.id.trusted }
 func (e streamEnv) Role() string         { return e.id.role }
 func (e streamEnv) Scope() engine.Scope  { return e.id.scope }
 func (e streamEnv) Zone() *time.Location { return e.id.zone }
+func (e streamEnv) DayFirst() bool       { return false }
 func (e streamEnv) ISOIntervals() bool   { return e.id.isoIntervals }
+func (e streamEnv) NeedGateway()         {}

@@ -108,7 +108,7 @@ func TestStatementsSeeTheirOwnWritesAsInPostgreSQL(t *testing.T) {
 		for i, step := range steps {
 			sql := expandOwnWrites(random, step)
 			if strings.HasSuffix(sql, "FOR UPDATE") {
-				// A STABLE function that writes is called only for the rows that are returned: see docs/sql.md.
+				// A STABLE function that writes is called only for the rows that are returned: see docs/use/differences.md.
 				sql = strings.ReplaceAll(sql, "sly(", "bump(")
 			}
 			history = append(history, sql)

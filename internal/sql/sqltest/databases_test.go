@@ -184,3 +184,27 @@ func TestDatabaseKeepsItsCharacterType(t *testing.T) {
 		s.connect("tidewater", database).gives(sql, want)
 	}
 }
+
+func TestDatabaseOrdersByItsLanguage(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must("CREATE DATABASE libc LOCALE 'en_US.UTF-8'", "CREATE DATABASE icu LOCALE_PROVIDER icu ICU_LOCALE 'sv-SE'")
+	admin.gives("CREATE DATABASE other LOCALE 'xx_XX.UTF-8'", "ERROR 0A000")
+	for _, database := range []string{"libc", "icu"} {
+		s.connect("tidewater", database).must(`CREATE TABLE "Zoo" (id text COLLATE "C" PRIMARY KEY, name text); CREATE INDEX by_name ON "Zoo" (name); CREATE TABLE a ()`,
+			`INSERT INTO "Zoo" SELECT n, n FROM unnest('{Zeta,acme,Ärger,a z}'::text[]) n`)
+	}
+	admin.gives("CREATE DATABASE other TEMPLATE libc LC_COLLATE 'C'", "ERROR 22023")
+	admin.must("CREATE DATABASE copied TEMPLATE libc")
+	const english = "| acme,Ärger,a z,Zeta | en_US.UTF-8 |"
+	for database, want := range map[string]string{"libc": english, "copied": english, "icu": "| a z,acme,Zeta,Ärger | C |"} {
+		c := s.connect("tidewater", database)
+		c.gives(`SELECT string_agg(name, ','), current_setting('lc_collate') FROM (SELECT name FROM "Zoo" WHERE name > 'a' ORDER BY name LIMIT 9) s`, want)
+		c.gives(`SELECT min(id), (SELECT min(relname::text) FROM pg_class WHERE relname IN ('a', 'Zoo')) FROM "Zoo"`, "| Zeta | Zoo |")
+		for _, query := range []string{"name FROM %s ORDER BY name LIMIT 1", "id FROM %s WHERE name = 'acme'", "max(name) FROM %s", "id FROM %s WHERE name IN ('a', 'b') ORDER BY name"} {
+			if plan := fmt.Sprint(c.run("EXPLAIN SELECT " + fmt.Sprintf(query, `"Zoo"`))); !strings.Contains(plan, "using by_name") || strings.Contains(plan, "Sort") {
+				t.Errorf("%s: %s", query, plan)
+			}
+		}
+	}
+}

@@ -67,6 +67,7 @@ func inOnePipeline(queries ...string) func(*client) []string {
 
 const (
 	sharedSerial = "CREATE TABLE s (id serial, n bigint DEFAULT nextval('s_id_seq'))"
+	sureColumn   = "CREATE DOMAIN sure AS int NOT NULL; CREATE TABLE t (n sure)"
 	twoLabels    = "CREATE TYPE e AS ENUM ('a', 'b'); CREATE TABLE t (v e, n int); INSERT INTO t VALUES ('a', 1), ('b', 2)"
 	swapLabels   = "ALTER TYPE e RENAME VALUE 'a' TO 'c'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'c' TO 'b'"
 )
@@ -84,7 +85,9 @@ var differences = []difference{
 		"BEGIN; INSERT INTO t VALUES (2, 1); DELETE FROM t WHERE id = 2", "COMMIT"), "COMMIT"},
 	{"arbiter that compares with true", lastOf("CREATE TABLE t (n int, d bool); CREATE UNIQUE INDEX ON t (n) WHERE d",
 		"INSERT INTO t VALUES (1, true) ON CONFLICT (n) WHERE d = true DO NOTHING"), "INSERT 0 1"},
+	{"outer join's NULL in a domain", lastOf(sureColumn, "INSERT INTO t SELECT t.n FROM (SELECT) one LEFT JOIN t ON false"), "INSERT 0 1"},
 
+	{"collation of a late record", lastOf(`DO $$DECLARE r record; BEGIN EXECUTE 'SELECT ''a'' COLLATE "en-x-icu" AS s' INTO r; RAISE NOTICE 'raised %', r.s < 'B'; END$$`), "NOTICE raised t"},
 	callsFor("distinct groups", "SELECT u FROM (SELECT DISTINCT count(*) n, noted(k) u FROM t GROUP BY k) s WHERE n > 5", "∅"),
 	callsFor("keys that contradict", "SELECT u FROM t o, LATERAL (SELECT id + 1 n, u FROM v WHERE id = o.k) y WHERE n = o.k", "∅"),
 	{"modifier behind a folded condition", storing("CASE WHEN n > 0 OR true THEN n ELSE 0 END", "1.26"), "| 1.3 |"},
@@ -93,6 +96,7 @@ var differences = []difference{
 	{"check after SET DEFAULT", lastOf("CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1)",
 		"CREATE TABLE t (p int DEFAULT 1 REFERENCES p ON DELETE SET DEFAULT INITIALLY DEFERRED); INSERT INTO t VALUES (1)",
 		"BEGIN", "DELETE FROM p"), "ERROR 23503"},
+	{"NULL in a late row", lastOf(sureColumn, "DO $$DECLARE r t; BEGIN EXECUTE 'SELECT NULL::int' INTO r; END$$"), "ERROR 23502"},
 	{"update that is ruled out", lastOf(lockedFunction, "RESET ROLE; CREATE TABLE u (n int PRIMARY KEY); GRANT ALL ON u TO public; SET ROLE sqltest_low",
 		"INSERT INTO u VALUES (1) ON CONFLICT (n) DO UPDATE SET n = locked(u.n) WHERE false"), "ERROR 42501"},
 	{"unread column of a shared query", lastOf("WITH w AS (SELECT g, 1 / g FROM generate_series(0, 1) g) SELECT x.g FROM w x, w y"), "ERROR 22012"},

@@ -1,6 +1,10 @@
 package sqltest
 
-import "testing"
+import (
+	"testing"
+
+	"tidewater/internal/base/wire"
+)
 
 // A commit of format 9 has no steps, so a swap goes as a deletion and an insertion, unless a filter could take only one of those.
 func TestSwapOfFormat9IsNotSplitUnderUnlikeFilters(t *testing.T) {
@@ -25,4 +29,18 @@ func TestSwapOfFormat10IsSentByItsSteps(t *testing.T) {
 	c.must("CREATE PUBLICATION p FOR TABLE ranks", createSlot, "UPDATE ranks SET rank = -rank; UPDATE ranks SET rank = 3 + rank",
 		"INSERT INTO ranks VALUES (3, 3); DELETE FROM ranks WHERE id = 3")
 	c.gives(messageKinds, "| BUUUUC |")
+}
+
+func TestNoCommitAfterFormat11SendsOnlyItsNetChanges(t *testing.T) {
+	s, finalize := serverUpgrading(t, wire.Format10, wire.Format11)
+	twice, once := s.connect("tidewater", "tidewater"), s.connect("tidewater", "tidewater")
+	twice.must("CREATE TABLE orders (); CREATE TABLE outbox (id int PRIMARY KEY)", "CREATE PUBLICATION p FOR TABLE outbox", createSlot)
+	const send = "BEGIN; INSERT INTO orders DEFAULT VALUES; INSERT INTO outbox VALUES (1); DELETE FROM outbox WHERE id = 1"
+	twice.must(send)
+	once.must("BEGIN; INSERT INTO outbox VALUES (2)")
+	finalize()
+	twice.gives("COMMIT", "ERROR 40001")
+	once.must("COMMIT")
+	twice.must(send, "COMMIT")
+	twice.gives(messageKinds, "| BICBIDC |")
 }

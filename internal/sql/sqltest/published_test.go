@@ -1,6 +1,9 @@
 package sqltest
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // messageKinds gives a letter for each message that slot s has for publication p, but for those that describe a table.
 const messageKinds = `SELECT string_agg(chr(get_byte(data, 0)), '') FILTER (WHERE chr(get_byte(data, 0)) <> 'R')
@@ -119,4 +122,23 @@ func TestChangesOfOneRowHavePositionsOfTheirOwn(t *testing.T) {
 		"DO 'BEGIN FOR i IN 1..3000 LOOP UPDATE t SET v = i; END LOOP; END'")
 	c.gives(`SELECT count(DISTINCT lsn) FILTER (WHERE chr(get_byte(data, 0)) = 'U')
 		FROM pg_logical_slot_peek_binary_changes('s', NULL, NULL, 'proto_version', '1', 'publication_names', 'p')`, "| 3000 |")
+}
+
+func TestMessagesAreSentInTheirPlaces(t *testing.T) {
+	const emit, loose = "SELECT pg_logical_emit_message(true, 'outbox', 'paid')", "SELECT pg_logical_emit_message(false, 'beat', '\\x01'::bytea)"
+	asked := strings.Replace(messageKinds, "'p')", "'p', 'messages', 'true')", 1)
+	for statements, kinds := range map[string]string{
+		emit: "BMC", loose: "M", loose + " FROM generate_series(1, 2)": "MM",
+		"INSERT INTO t VALUES (1); " + emit + "; " + emit + "; DELETE FROM t":            "BIMMDC",
+		"BEGIN; SAVEPOINT a; " + emit + "; ROLLBACK TO a; TRUNCATE t; " + emit + "; END": "BTMC",
+		"BEGIN; " + emit + "; ROLLBACK":                                                  "∅",
+	} {
+		t.Run(statements, func(t *testing.T) {
+			c := newServer(t).connect("tidewater", "tidewater")
+			c.must("CREATE TABLE t (k int PRIMARY KEY)", "CREATE PUBLICATION p FOR TABLE t", createSlot, statements)
+			c.gives(asked, "| "+kinds+" |")
+			c.gives("SELECT count(*) FROM ("+messageKinds+") m (kinds) WHERE kinds ~ 'M'", "| 0 |")
+			c.gives("BEGIN; "+loose, "ERROR 0A000")
+		})
+	}
 }

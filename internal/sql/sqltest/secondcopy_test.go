@@ -7,9 +7,9 @@ import (
 	"testing"
 )
 
-// printedAfter returns the SQL that follows some words in the guide for applications.
+// printedAfter returns the SQL that follows some words in the page on errors.
 func printedAfter(t *testing.T, words string) string {
-	guide, err := os.ReadFile("../../../docs/applications.md")
+	guide, err := os.ReadFile("../../../docs/use/errors.md")
 	_, rest, _ := strings.Cut(string(guide), words)
 	_, rest, _ = strings.Cut(rest, "```sql\n")
 	printed, _, found := strings.Cut(rest, "```")

@@ -216,20 +216,28 @@ func TestPsqlDescribesAlike(t *testing.T) {
 
 // These are apart from the zoo, since pg_restore --clean fails for a partition's key in PostgreSQL too.
 func TestPartitionsAreDumpedAndDescribedAlike(t *testing.T) {
-	script, err := os.ReadFile("testdata/partitioned.sql")
+	dumpedAndDescribedAlike(t, "partitioned",
+		`\d`, `\d feedings`, `\d+ feedings*`, `\d keepers`, `\d+ pens*`, `\di`, `\dP`, `\dPin`,
+		"INSERT INTO feedings (day) VALUES ('2024-02-02') ON CONFLICT (id, day) DO NOTHING RETURNING tableoid::regclass, *;")
+}
+
+func TestUsersTypesAndPoliciesAreDumpedAndDescribedAlike(t *testing.T) {
+	dumpedAndDescribedAlike(t, "declared", `\d+ move`, `\d+ flow`, `\d payee`, `\dD+`, `\dT+`, `\df flows`, `\sf net`, `\dp`, "SELECT net(after, move, paid) FROM move;")
+}
+
+// dumpedAndDescribedAlike compares what a script makes, its restored dump and its copy with what it makes in PostgreSQL.
+func dumpedAndDescribedAlike(t *testing.T, name string, commands ...string) {
+	script, err := os.ReadFile("testdata/" + name + ".sql")
 	if err != nil {
 		t.Fatal(err)
 	}
-	shown := strings.Join([]string{
-		`\d`, `\d feedings`, `\d+ feedings*`, `\d keepers`, `\d+ pens*`, `\di`, `\dP`, `\dPin`,
-		"INSERT INTO feedings (day) VALUES ('2024-02-02') ON CONFLICT (id, day) DO NOTHING RETURNING tableoid::regclass, *;",
-	}, "\n")
+	shown := strings.Join(commands, "\n")
 	ours, theirs := zoos(t)
-	made, source := ours.database("parts", string(script)), theirs.database("parts", string(script))
+	made, source := ours.database(name, string(script)), theirs.database(name, string(script))
 	original := theirs.dump(source)
 	want := theirs.psql(source, shown)
-	ours.psql(made, "CREATE DATABASE parts_copy TEMPLATE parts;")
-	for _, database := range []string{made, ours.database("parts_moved", original), ours.at("parts_copy")} {
+	ours.psql(made, "CREATE DATABASE "+name+"_copy TEMPLATE "+name+";")
+	for _, database := range []string{made, ours.database(name+"_moved", original), ours.at(name + "_copy")} {
 		sameLines(t, "the dump of "+database, ours.dump(database), original)
 		sameLines(t, "what psql shows of "+database, ours.psql(database, shown), want)
 	}

@@ -125,13 +125,21 @@ func TestAdditionsOfFormat11WaitForIt(t *testing.T) {
 	s, finalize := serverUpgrading(t, wire.Format10, wire.Format11)
 	c := s.connect("tidewater", "tidewater")
 	c.must("CREATE TYPE stage AS ENUM ('new'); CREATE TABLE t (s text, n int); CREATE FUNCTION size(int[]) RETURNS int RETURN cardinality($1)",
-		`SELECT 'a' ~ '\\y[\w]', to_char(1, '9'), to_timestamp(0)`)
+		`SELECT 'a' ~ '\\y[\w]', to_char(1, '9'), to_timestamp(0), 'xff'::text::bit(8)::int`)
 	c.must(`CREATE FUNCTION worded(s text) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN s ~ '\ya' AND to_number('1', '9') = 1; END$$`)
 	later := []string{
 		"SELECT worded('a')", "ALTER TABLE t ADD client inet DEFAULT inet_client_addr()", "SELECT inet_client_port()", "CREATE INDEX ON t (width_bucket(n, '{1}'))",
 		"SELECT array_replace('{1}', 1, 2)", "SELECT to_date('1', 'Y')", "SELECT to_timestamp('1', 'Y')", "SELECT to_number('1', '9')",
 		"SELECT to_char(1, '9MI')", `SELECT 'a' ~ '\ya'`, `SELECT 'a' COLLATE "C" ~* ANY (ARRAY['\ma'])`, `SELECT regexp_matches('a', 'a[[:>:]]')`,
 		"SELECT stage('new')", "SELECT size(VARIADIC '{1}')", "CREATE FUNCTION listed(VARIADIC int[]) RETURNS int RETURN 1",
+		"SELECT B'1'", "SELECT 1::bit(2)::int", "ALTER TABLE t ADD flags varbit", "SELECT ctid FROM t", "CREATE INDEX ON t USING brin (n)", "CREATE EXTENSION pg_trgm",
+		"SELECT txid_current()", "SELECT pg_current_snapshot()", "SELECT pg_logical_emit_message(true, '', '')", "SELECT pg_replication_origin_create('o')",
+		"SET LOCAL session_replication_role = replica; DELETE FROM t", "CREATE UNIQUE INDEX k ON t (n); ALTER TABLE t ADD PRIMARY KEY USING INDEX k",
+		"CREATE TYPE pair AS (a int)", "CREATE DOMAIN whole AS int", "SELECT NULL::t", "ALTER TABLE t ENABLE ROW LEVEL SECURITY", "CREATE POLICY p ON t", "CREATE ROLE r BYPASSRLS",
+		`SELECT 'a' COLLATE "sv-x-icu"`, `CREATE TABLE names (s text COLLATE "en_US")`, "CREATE DATABASE d LOCALE 'en_US.UTF-8'",
+		"ALTER DATABASE postgres SET DateStyle = DMY", "ALTER DATABASE postgres SET client_encoding = LATIN1",
+		"ALTER DATABASE postgres SET session_replication_role = replica",
+		"SELECT to_char(1, '$9')", "SELECT to_char(1::float8, '9')", "SELECT to_char(interval '1 h', 'MI')", "SELECT to_char(now(), 'OF')",
 	}
 	for _, sql := range later {
 		c.gives(sql, "ERROR 0A000")

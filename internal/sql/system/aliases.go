@@ -89,7 +89,7 @@ func formatType(r reader, args arguments) any {
 		return "-"
 	case !known:
 		return "???"
-	case !args[1].IsNull() && !t.HasEnum() && t.Category() != 0:
+	case !args[1].IsNull() && !t.IsUsers() && t.Category() != 0:
 		return r.schema.TypeName(t)
 	}
 	return name
@@ -138,10 +138,11 @@ func findType(r reader, text string) uint32 {
 	}
 	if t := r.schema.Find(plan.RelationName(parts)); t != nil {
 		if _, err := types.Lookup(t.Name, nil, false); err != nil {
-			return t.OID
+			return types.RowOf(t.OID).OID + uint32(min(len(cast.TypeName.ArrayBounds), 1))
 		}
 	}
-	return plan.NewUnit(r.schema).TypeOf(cast.TypeName).OID
+	declared := plan.NewUnit(r.schema).DeclaredType(cast.TypeName)
+	return declared.Declared().OID
 }
 
 // findFunction takes a name, with or without the types of the arguments.
@@ -152,10 +153,12 @@ func findFunction(r reader, text string) uint32 {
 	if oid := ioFunctionOID(name); oid != 0 {
 		return oid
 	}
-	args := each(object.Objargs, func(n *pg.Node) types.Type { return plan.NewUnit(r.schema).TypeOf(n.GetTypeName()).Base() })
+	args := each(object.Objargs, func(n *pg.Node) types.Type {
+		return new(plan.NewUnit(r.schema).DeclaredType(n.GetTypeName())).Declared().Base()
+	})
 	for _, in := range r.schema.Path(r.schema.Qualifier(parts)) {
 		found := slices.DeleteFunc(slices.Clone(r.functions), func(f *catalog.Function) bool {
-			return f.Name != name || f.Namespace != in || !object.ArgsUnspecified && !slices.Equal(f.ArgTypes(), args)
+			return f.Name != name || f.Namespace != in || !object.ArgsUnspecified && !slices.Equal(f.DeclaredArgs(), args)
 		})
 		if len(found) > 1 {
 			fail.With("42725", "more than one function named %q", name)
@@ -190,7 +193,7 @@ func functionName(r reader, oid uint32) string {
 
 func functionSignature(r reader, oid uint32) string {
 	if f := r.function[oid]; f != nil {
-		return r.schema.FunctionText(f) + "(" + strings.Join(each(f.ArgTypes(), r.typeName), ",") + ")"
+		return r.schema.FunctionText(f) + "(" + strings.Join(each(f.DeclaredArgs(), r.typeName), ",") + ")"
 	}
 	return functionName(r, oid)
 }

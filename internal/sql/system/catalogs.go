@@ -3,7 +3,6 @@ package system
 import (
 	"cmp"
 	"encoding/json"
-	"maps"
 	"slices"
 	"strings"
 
@@ -16,14 +15,13 @@ func catalogs() map[string]catalogRows {
 	return map[string]catalogRows{
 		"pg_class": classRows, "pg_attribute": attributeRows, "pg_attrdef": defaultRows, "pg_index": indexRows,
 		"pg_constraint": constraintRows, "pg_trigger": triggerRows, "pg_sequence": sequenceRows, "pg_rewrite": rewriteRows,
-		"pg_inherits": inheritanceRows, "pg_partitioned_table": partitionedRows,
+		"pg_policy": policyRows, "pg_inherits": inheritanceRows, "pg_partitioned_table": partitionedRows,
 		"pg_type": typeRows, "pg_enum": enumRows, "pg_opclass": classOfOperatorsRows, "pg_proc": functionRows,
 		"pg_namespace": namespaceRows, "pg_database": databaseRows, "pg_auth_members": memberRows, "pg_db_role_setting": settingRows,
 		"pg_extension": extensionRows, "pg_default_acl": defaultGrantRows, "pg_init_privs": initialGrantRows,
 		"pg_depend": dependencyRows, "pg_description": commentRows, "pg_shdescription": sharedCommentRows,
 		"pg_publication": publicationRows, "pg_publication_rel": publishedRelationRows, "pg_publication_namespace": publishedSchemaRows,
-		"pg_am": fixedRows(
-			row{"oid": heapOID, "amname": "heap", "amtype": "t"}, row{"oid": btreeOID, "amname": "btree", "amtype": "i"}, row{"oid": hashOID, "amname": "hash", "amtype": "i"}),
+		"pg_am": accessMethodRows,
 		"pg_language": fixedRows(
 			row{"oid": internalOID, "lanname": "internal", "lanowner": founderOID},
 			row{"oid": sqlOID, "lanname": "sql", "lanowner": founderOID, "lanpltrusted": true},
@@ -41,22 +39,13 @@ func fixedRows(rows ...row) catalogRows {
 	}
 }
 
-func collationRows(_ *inventory, emit func(row)) {
-	common := func(oid uint32, name string) row {
-		return row{"oid": oid, "collname": name, "collnamespace": catalogSchemaOID, "collowner": founderOID, "collisdeterministic": true, "collencoding": -1}
-	}
-	emit(common(defaultCollationOID, "default").with(row{"collprovider": "d"}))
-	for _, c := range slices.Sorted(maps.Keys(catalog.Collations)) {
-		locale := choose(c == "POSIX", "POSIX", "C")
-		emit(common(catalog.Collations[c], string(c)).with(row{"collprovider": "c", "collcollate": locale, "collctype": locale}))
-	}
-}
-
 // nodeTree is an entry of the list that a value of pg_node_tree holds. Only pg_get_expr reads it, and no client can make one.
 type nodeTree struct {
 	Expr string
 	// Type is what a default is assigned to.
 	Type types.Type `json:",omitzero"`
+	// Policy says that it is one's condition.
+	Policy bool `json:",omitempty"`
 	// BoundOf is the OID of a partition, whose bound takes the place of an expression.
 	BoundOf uint32 `json:",omitempty"`
 }
@@ -83,12 +72,15 @@ func classRows(db *inventory, emit func(row)) {
 		}
 		switch t := r.table; {
 		case r.index != nil:
-			class["relam"] = choose(r.index.Hash, hashOID, btreeOID)
+			class["relam"] = indexMethods[r.index.AccessMethod()]
 		case t != nil:
-			class.with(row{"relam": heapOID, "reltype": r.oid, "relhasindex": indexed[r.oid], "relchecks": len(t.Checks), "relhastriggers": db.hasTriggers(t)})
+			class.with(row{"relam": heapOID, "reltype": types.RowOf(r.oid).OID, "relhasindex": indexed[r.oid], "relchecks": len(t.Checks), "relhastriggers": db.hasTriggers(t)})
 			class.with(row{"relreplident": string(t.Replication.Identity.Letter()), "relispopulated": !t.Unpopulated, "relhasrules": r.view != nil})
+			class.with(row{"relrowsecurity": t.RowSecurity, "relforcerowsecurity": t.ForceRowSecurity})
+		case r.kind == compositeKind:
+			class.with(row{"reltype": types.RowOf(r.oid).OID, "relfilenode": 0})
 		case r.view != nil:
-			class.with(row{"reltype": r.oid, "relhasrules": true, "reloptions": viewOptions(r.view)})
+			class.with(row{"reltype": types.RowOf(r.oid).OID, "relhasrules": true, "reloptions": viewOptions(r.view)})
 		}
 		emit(class.with(db.partitionClass(r)))
 	}
@@ -119,11 +111,11 @@ func attributeRows(db *inventory, emit func(row)) {
 		for i, column := range r.columns {
 			t, inherited := column.Type, r.kind == tableKind && db.inherits[r.oid] != 0
 			emit(row{
-				"attrelid": r.oid, "attname": column.Name, "atttypid": t.OID, "attstattarget": -1, "attlen": int(t.Len()), "attnum": i + 1,
-				"attndims": choose(t.IsArray(), 1, 0), "attcacheoff": -1, "atttypmod": int(t.Typmod()), "attbyval": byValue(t), "attalign": alignment(t),
+				"attrelid": r.oid, "attname": column.Name, "atttypid": column.Declared().OID, "attstattarget": -1, "attlen": int(t.Len()), "attnum": i + 1,
+				"attndims": choose(t.IsArray(), 1, 0), "attcacheoff": -1, "atttypmod": int(column.Declared().Typmod()), "attbyval": byValue(t), "attalign": alignment(t),
 				"attstorage": storage(t), "attcompression": "", "attnotnull": column.NotNull, "atthasdef": column.Default+column.Generated != "",
 				"attidentity": string(column.Identity), "attgenerated": choose(column.Generated == "", "", "s"), "attislocal": !inherited, "attinhcount": choose(inherited, 1, 0),
-				"attcollation": cmp.Or(catalog.Collations[column.Collation], collationOf(t)),
+				"attcollation": cmp.Or(column.Collation.OID(), collationOf(t)),
 			})
 		}
 	}
@@ -162,7 +154,7 @@ func indexRows(db *inventory, emit func(row)) {
 		for i, column := range x.Columns {
 			key = append(key, choose(column.Expr == "", column.Ordinal+1, 0))
 			options = append(options, choose(column.Order.Descending, 1, 0)+choose(column.Order.NullsFirst, 2, 0))
-			classes, collations = append(classes, r.operatorClass(i).OID), append(collations, cmp.Or(catalog.Collations[r.columns[i].Collation], collationOf(r.columns[i].Type)))
+			classes, collations = append(classes, r.operatorClass(i).OID), append(collations, cmp.Or(r.columns[i].Collation.OID(), collationOf(r.columns[i].Type)))
 		}
 		emit(row{
 			"indexrelid": r.oid, "indrelid": r.table.OID, "indnatts": len(r.columns), "indnkeyatts": len(x.Columns), "indisunique": x.Unique || x.Constraint,
@@ -178,6 +170,7 @@ func indexRows(db *inventory, emit func(row)) {
 }
 
 func constraintRows(db *inventory, emit func(row)) {
+	domainCheckRows(db, emit)
 	for _, k := range db.constraints {
 		r := row{
 			"oid": k.oid, "conname": k.name, "connamespace": db.schemaOID(k.table.Namespace), "contype": k.kind, "conrelid": k.table.OID,
@@ -208,7 +201,7 @@ func triggerRows(db *inventory, emit func(row)) {
 	for _, r := range db.ofKind(tableKind) {
 		for _, g := range r.table.Triggers {
 			emit(row{
-				"oid": g.OID, "tgrelid": r.oid, "tgparentid": db.inherits[g.OID], "tgname": g.Name, "tgfoid": g.Function, "tgenabled": choose(g.Disabled, "D", "O"),
+				"oid": g.OID, "tgrelid": r.oid, "tgparentid": db.inherits[g.OID], "tgname": g.Name, "tgfoid": g.Function, "tgenabled": choose(g.Disabled, "D", cmp.Or(g.Replicas, "O")),
 				"tgtype": int(g.Events) + choose(g.ForEachRow, forEachRow, 0) + choose(g.Before, before, 0), "tgconstraint": choose(g.Constraint, g.OID, 0),
 				"tgdeferrable": g.Deferral != catalog.NotDeferrable, "tginitdeferred": g.Deferral == catalog.InitiallyDeferred,
 				"tgnargs": len(g.Args), "tgattr": append([]int{}, numbers(g.Columns)...), "tgqual": treeOf(nodeTree{Expr: g.When}),
@@ -252,9 +245,9 @@ func initialGrantRows(db *inventory, emit func(row)) {
 func databaseRows(db *inventory, emit func(row)) {
 	for _, d := range db.catalog.Databases {
 		emit(row{
-			"oid": d.OID, "datname": d.Name, "datdba": db.roleOID(d.Owner), "encoding": utf8Encoding, "datlocprovider": "c", "datallowconn": true,
-			"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": "C", "datctype": d.CharacterType(), "datacl": accessList(onDatabase, d.Owner, d.Grants),
-		})
+			"oid": d.OID, "datname": d.Name, "datdba": db.roleOID(d.Owner), "encoding": utf8Encoding, "datallowconn": true,
+			"datconnlimit": -1, "dattablespace": tablespaceOID, "datcollate": cmp.Or(d.Collate, "C"), "datctype": d.CharacterType(), "datacl": accessList(onDatabase, d.Owner, d.Grants),
+		}.with(choose(d.ICULocale == "", row{"datlocprovider": "c"}, row{"datlocprovider": "i", "daticulocale": d.ICULocale})))
 	}
 }
 

@@ -34,6 +34,9 @@ func (r reader) treeText(encoded string, of *relation, pretty bool) string {
 	if of != nil {
 		t = of.table
 	}
+	if tree[0].Policy && t != nil {
+		return r.schema.DescribePolicy(t, tree[0].Expr, r.style(pretty))
+	}
 	return strings.Join(each(tree, func(n nodeTree) string { return r.expression(t, n.Expr, n.Type, pretty) }), ", ")
 }
 
@@ -78,8 +81,11 @@ func (r reader) indexDefinition(x *relation, pretty bool) string {
 	var columns []string
 	for i, column := range x.index.Columns {
 		text := r.indexColumn(x, i, pretty)
+		if column.Collation != "" && collationOf(x.columns[i].Type) != 0 {
+			text += " COLLATE " + builtin.QuoteIdentifier(string(column.Collation))
+		}
 		if class := x.operatorClass(i); !class.Default {
-			text += " " + class.Name
+			text += " " + r.classText(class)
 		}
 		text += choose(column.Order.Descending, " DESC", "")
 		if column.Order.NullsFirst != column.Order.Descending {
@@ -89,7 +95,7 @@ func (r reader) indexDefinition(x *relation, pretty bool) string {
 	}
 	text := "CREATE " + choose(x.index.Unique || x.index.Constraint, "UNIQUE ", "") + "INDEX " + builtin.QuoteIdentifier(x.name) + " ON " +
 		choose(x.table.Partitioning == nil, "", "ONLY ") + r.tableName(x.table, pretty) +
-		" USING " + choose(x.index.Hash, "hash", "btree") + " (" + strings.Join(columns, ", ") + ")" + includeClause(x) + choose(x.index.NullsEqual, " NULLS NOT DISTINCT", "")
+		" USING " + x.index.AccessMethod() + " (" + strings.Join(columns, ", ") + ")" + includeClause(x) + choose(x.index.NullsEqual, " NULLS NOT DISTINCT", "")
 	if x.index.Where != "" {
 		text += " WHERE " + r.expression(x.table, x.index.Where, types.Bool, pretty)
 	}

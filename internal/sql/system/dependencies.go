@@ -65,12 +65,12 @@ func (d dependencies) onUses(from address, uses []catalog.Dependency) {
 		switch {
 		case d.constraint[use.OID] != nil: // a primary key by which a query groups
 			d.add(from, address{pgConstraint, use.OID, 0}, normal)
+		case d.catalog.EnumByOID(use.OID) != nil:
+			d.onType(from, d.catalog.EnumByOID(use.OID).Type())
 		case d.relation[use.OID] != nil:
 			d.onColumns(from, use.OID, use.Columns, normal)
 		case d.function[use.OID] != nil:
 			d.add(from, address{pgProc, use.OID, 0}, normal)
-		default:
-			d.onType(from, types.Type{OID: use.OID})
 		}
 	}
 }
@@ -97,8 +97,7 @@ func dependencyRows(db *inventory, emit func(row)) {
 		}
 	}
 	for _, e := range db.enums {
-		d.onSchema(address{pgType, e.OID, 0}, e.Namespace)
-		d.add(address{pgType, e.OID + 1, 0}, address{pgType, e.OID, 0}, internal)
+		d.ofType(e)
 	}
 	for _, f := range db.functions {
 		d.ofFunction(f)
@@ -111,6 +110,7 @@ func dependencyRows(db *inventory, emit func(row)) {
 			d.add(address{pgDefaultACL, grants.OID, 0}, address{pgNamespace, d.schemaOID(grants.Namespace), 0}, automatic)
 		}
 	}
+	d.ofClasses()
 	d.add(address{pgLanguage, plpgsqlOID, 0}, address{pgExtension, plpgsqlExtensionOID, 0}, ofExtension)
 	for _, e := range db.extensions()[1:] {
 		d.onSchema(address{pgExtension, e.OID, 0}, e.Namespace)
@@ -126,9 +126,12 @@ func (d dependencies) ofRelation(r *relation) {
 	}
 	d.onSchema(self, r.Namespace)
 	for i, column := range r.columns {
-		d.onType(address{pgClass, r.oid, i + 1}, column.Type)
+		d.onType(address{pgClass, r.oid, i + 1}, column.Declared())
 	}
 	switch r.kind {
+	case compositeKind:
+		d.add(self, address{pgType, types.RowOf(r.oid).OID, 0}, internal)
+		return
 	case sequenceKind:
 		if by := r.sequence.OwnedBy; by.Table != 0 {
 			d.onColumns(self, by.Table, []int{by.Ordinal}, choose(r.sequence.Identity, internal, automatic))
@@ -141,6 +144,7 @@ func (d dependencies) ofRelation(r *relation) {
 		if b := r.table.Bound; b != nil {
 			d.add(self, address{pgClass, b.Of, 0}, automatic)
 		}
+		d.ofPolicies(r.table)
 		for _, g := range r.table.Triggers {
 			d.add(address{pgTrigger, g.OID, 0}, self, automatic)
 			d.asCopy(address{pgTrigger, g.OID, 0}, r.table)
@@ -151,7 +155,9 @@ func (d dependencies) ofRelation(r *relation) {
 			d.onText(address{pgTrigger, g.OID, 0}, plan.Stored{Table: r.oid, OldAndNew: true}, g.When)
 		}
 	}
-	d.add(address{pgType, r.oid, 0}, self, internal)
+	rows := address{pgType, types.RowOf(r.oid).OID, 0}
+	d.add(rows, self, internal)
+	d.add(address{pgType, rows.oid + 1, 0}, rows, internal)
 }
 
 func (d dependencies) ofIndex(self address, r *relation) {
@@ -162,8 +168,11 @@ func (d dependencies) ofIndex(self address, r *relation) {
 	columns := unlessBroken(nil, func() []int { return plan.NewUnit(d.neutral).IndexColumns(exec.NewTable(r.table), r.index) })
 	d.onColumns(self, r.table.OID, slices.Concat(columns, r.index.Include), automatic)
 	d.onText(self, plan.Stored{Table: r.table.OID}, r.index.Where)
-	for _, column := range r.index.Columns {
+	for i, column := range r.index.Columns {
 		d.onText(self, plan.Stored{Table: r.table.OID}, column.Expr)
+		if class := r.operatorClass(i); class.Extension != "" {
+			d.add(self, address{pgOpclass, class.OID, 0}, normal)
+		}
 	}
 }
 
@@ -182,7 +191,7 @@ func (d dependencies) ofFunction(f *catalog.Function) {
 	d.onSchema(self, f.Namespace)
 	d.onType(self, d.resultType(f))
 	for _, p := range parameters(f) {
-		d.onType(self, p.Type)
+		d.onType(self, p.Declared())
 		d.onText(self, plan.Stored{Type: p.Type}, p.Default)
 	}
 	if f.Bound {
@@ -295,6 +304,9 @@ func (db *inventory) comments() (all commentList) {
 		for _, g := range r.table.Triggers {
 			all.add(pgTrigger, g.OID, 0, r.table.Comments[g.OID])
 		}
+		for _, p := range r.table.Policies {
+			all.add(pgPolicy, p.OID, 0, p.Comment)
+		}
 	}
 	for _, k := range db.constraints {
 		all.add(pgConstraint, k.oid, 0, choose(k.kind == triggerKind, "", k.comment))
@@ -303,7 +315,7 @@ func (db *inventory) comments() (all commentList) {
 		all.add(pgProc, f.OID, 0, f.Comment)
 	}
 	for _, e := range db.enums {
-		all.add(pgType, e.OID, 0, e.Comment)
+		all.add(pgType, e.Type().OID, 0, e.Comment)
 	}
 	for _, e := range db.extensions() {
 		all.add(pgExtension, e.OID, 0, e.Comment)

@@ -1,6 +1,7 @@
 package system
 
 import (
+	"cmp"
 	"encoding/hex"
 	"math"
 
@@ -75,6 +76,15 @@ func (d *feed) showAll(commits []txn.Commit) bool {
 	return true
 }
 
+// requireAllRows refuses a reader from whom a table's policies, or those of its partitioned table, hide rows. To leave those out would break its copy.
+func (d *feed) requireAllRows(then *catalog.Table) {
+	// A table that has been dropped keeps its last definition.
+	t := cmp.Or(d.Catalog.TableByOID(then.OID), then)
+	if root := d.Catalog.Partitioned(t); d.Catalog.Restricts(t, d.Role) || root != nil && d.Catalog.Restricts(root, d.Role) {
+		fail.With(plan.InsufficientPrivilege, "the changes of table %q are subject to row-level security; their reader needs BYPASSRLS", t.Name)
+	}
+}
+
 // show yields the rows that a commit wrote, and reports whether the reader wants more.
 func (d *feed) show(commit *txn.Commit) bool {
 	name := types.Null
@@ -95,6 +105,7 @@ func (d *feed) show(commit *txn.Commit) bool {
 	more := d.reader.Each(commit, func(c changefeed.Change) bool {
 		t := d.tables[c.Table.ID]
 		if t == nil || t.Table != c.Table {
+			d.requireAllRows(c.Table.Table)
 			t = newFeedTable(c.Table)
 			d.tables[t.ID] = t
 		}

@@ -83,7 +83,14 @@ func describingFunctions() []plan.Native {
 		}, types.OIDVector),
 
 		lookup("pg_describe_object", text, describeObject, oid, oid, types.Int4),
-		lookup("pg_table_is_visible", flag, ofRelation(func(r reader, rel *relation, _ arguments) any { return r.schema.Sees(rel.Namespace, rel.name) }), oid),
+		lookup("pg_table_is_visible", flag, ofRelation(func(r reader, rel *relation, _ arguments) any {
+			if rel.kind == compositeKind {
+				return r.schema.SeesEnum(r.catalog.EnumByOID(rel.oid))
+			}
+			return r.schema.Sees(rel.Namespace, rel.name)
+		}), oid),
+		lookup("row_security_active", flag, ofRelation(func(r reader, rel *relation, _ arguments) any { return r.isRestricted(rel) }), oid),
+		lookup("row_security_active", flag, func(r reader, args arguments) any { return r.isRestricted(r.relationNamed(args[0].Text())) }, text),
 		lookup("pg_function_is_visible", flag, func(r reader, args arguments) any {
 			return r.function[args.oid(0)] == nil || r.schema.SeesFunction(r.function[args.oid(0)])
 		}, oid),
@@ -228,7 +235,7 @@ func indexProperty(_ reader, x *relation, args arguments) any {
 	if x.index == nil || i < 0 || i >= len(x.index.Columns) {
 		return nil
 	}
-	order, ordered := x.index.Columns[i].Order, !x.index.Hash
+	order, ordered := x.index.Columns[i].Order, x.index.AccessMethod() == "btree"
 	has, known := map[string]bool{
 		"asc": !order.Descending, "desc": order.Descending, "nulls_first": order.NullsFirst, "nulls_last": !order.NullsFirst,
 		"orderable": true, "returnable": true, "search_array": true, "search_nulls": true, "distance_orderable": false,
@@ -246,7 +253,7 @@ func constraintText(r reader, args arguments) any {
 	if k := r.constraint[args.oid(0)]; k != nil {
 		return r.constraintDefinition(k, args[1].Bool())
 	}
-	return nil
+	return r.domainCheckText(args.oid(0), args[1].Bool())
 }
 
 func (db *inventory) trigger(oid uint32) (*catalog.Table, *catalog.Trigger) {
@@ -273,11 +280,12 @@ func viewText(_ reader, rel *relation, _ arguments) any {
 }
 
 func typeIsVisible(r reader, args arguments) any {
-	if rel := r.relation[args.oid(0)]; rel != nil && rel.oid >= types.FirstUserOID {
-		return r.schema.Sees(rel.Namespace, rel.name)
+	t := types.Type{OID: args.oid(0)}
+	if e := r.catalog.EnumOf(t); e != nil {
+		return r.schema.SeesEnum(e)
 	}
-	e := r.catalog.EnumOf(types.Type{OID: args.oid(0)})
-	return e == nil || r.schema.SeesEnum(e)
+	o, found := r.catalog.DefinerOf(t)
+	return !found || r.schema.Sees(*o.In, o.Name)
 }
 
 // objectComment takes the name of the object's catalog, or "" for any.

@@ -14,7 +14,7 @@ import (
 const (
 	founderOID, databaseOwnerOID           = 10, 6171
 	catalogSchemaOID, informationSchemaOID = 11, 13000
-	heapOID, btreeOID, hashOID             = 2, 403, 405
+	heapOID                                = 2
 	internalOID, sqlOID, plpgsqlOID        = 12, 14, 13561
 	plpgsqlExtensionOID, tablespaceOID     = 13560, 1663
 	defaultCollationOID, cCollationOID     = 100, 950
@@ -30,7 +30,7 @@ const (
 
 // inventory is one database as PostgreSQL would see it. It never changes.
 //
-// An OID need be unique only within its catalog. So a table's row type, a view's rule and a key's
+// An OID need be unique only within its catalog. So a view's rule and a key's
 // constraint have the OID of the relation that they belong to.
 type inventory struct {
 	catalog  *catalog.Catalog
@@ -55,7 +55,7 @@ type inventory struct {
 
 // The values of pg_class.relkind.
 const (
-	tableKind, indexKind, sequenceKind, viewKind, materializedKind = "r", "i", "S", "v", "m"
+	tableKind, indexKind, sequenceKind, viewKind, materializedKind, compositeKind = "r", "i", "S", "v", "m", "c"
 )
 
 type relation struct {
@@ -147,6 +147,12 @@ func (db *inventory) collect() {
 		db.add(v.Object(), &relation{kind: viewKind, columns: v.Columns, comment: v.Comment, view: v})
 	}
 	db.functions, db.enums = local(db, db.catalog.Functions), local(db, db.catalog.Enums)
+	for _, e := range db.enums {
+		if e.Fields != nil {
+			db.add(e.Object(), &relation{kind: compositeKind, columns: e.Fields})
+			db.relations[len(db.relations)-1].grants = nil // Those are the type's.
+		}
+	}
 }
 
 func (db *inventory) collectIndexes(t *catalog.Table) {
@@ -166,13 +172,22 @@ func (db *inventory) addIndex(t *catalog.Table, index *catalog.Index) {
 		Namespace: t.Namespace, oid: index.OID, name: index.Name, kind: indexKind, owner: t.Owner, comment: t.Comments[index.OID],
 		table: t, index: index, primary: index.OID == t.KeyOID,
 	}
-	for i, column := range index.Columns {
+	for _, column := range index.Columns {
+		var shown catalog.Column
 		if column.Expr == "" {
-			r.columns = append(r.columns, catalog.Column{Name: t.Columns[column.Ordinal].Name, Type: t.Columns[column.Ordinal].Type})
+			own := t.Columns[column.Ordinal]
+			shown = catalog.Column{Name: own.Name, Type: own.Type, Collation: own.Collation}
 		} else {
-			typ := unlessBroken(types.Unknown, func() types.Type { return plan.NewUnit(db.neutral).IndexType(exec.NewTable(t), index, i) })
-			r.columns = append(r.columns, catalog.Column{Name: expressionName(column.Expr), Type: typ})
+			shown.Name = expressionName(column.Expr)
+			shown.Type = unlessBroken(types.Unknown, func() (typ types.Type) {
+				typ, shown.Collation = plan.NewUnit(db.neutral).IndexColumn(exec.NewTable(t), column)
+				return typ
+			})
 		}
+		if column.Collation != "" && collationOf(shown.Type) != 0 {
+			shown.Collation = choose(column.Collation == catalog.DefaultCollation, "", column.Collation)
+		}
+		r.columns = append(r.columns, shown)
 	}
 	for _, ordinal := range index.Include {
 		r.columns = append(r.columns, catalog.Column{Name: t.Columns[ordinal].Name, Type: t.Columns[ordinal].Type})
@@ -240,7 +255,7 @@ func (db *inventory) schemaOID(in catalog.Namespace) uint32 {
 
 func (db *inventory) roles() []*catalog.Role {
 	return append([]*catalog.Role{
-		{OID: founderOID, Name: catalog.Founder, Login: true, Superuser: true, CreateDB: true}, {OID: databaseOwnerOID, Name: catalog.DatabaseOwner},
+		{OID: founderOID, Name: catalog.Founder, Login: true, Superuser: true, CreateDB: true, Replication: true, BypassRLS: true}, {OID: databaseOwnerOID, Name: catalog.DatabaseOwner},
 	}, db.catalog.Roles...)
 }
 

@@ -48,8 +48,13 @@ func lockRows(r reader, emit func(row)) {
 }
 
 func lockTarget(name advisory.Name) row {
-	if name.Space == advisory.Relation {
+	switch name.Space {
+	case advisory.Relation:
 		return row{"locktype": "relation", "relation": uint32(name.ID)}
+	case advisory.Transaction:
+		return row{"locktype": "transactionid"}
+	case advisory.Origin:
+		return row{"locktype": "object", "classid": pgReplicationOrigin, "objid": uint32(name.ID), "objsubid": 0}
 	}
 	return row{"locktype": "advisory", "classid": uint32(name.ID >> 32), "objid": uint32(name.ID), "objsubid": choose(name.Space == advisory.OneKey, 1, 2)}
 }

@@ -59,9 +59,9 @@ func partitionedRows(db *inventory, emit func(row)) {
 		by := r.table.Partitioning
 		described := row{
 			"partrelid": r.oid, "partstrat": string(by.Strategy), "partnatts": len(by.Columns), "partattrs": numbers(by.Columns),
-			"partclass": each(by.Columns, func(i int) uint32 { return operatorClass("", r.columns[i].Type).OID }),
+			"partclass": each(by.Columns, func(i int) uint32 { return ordinaryClass(r.columns[i].Type).OID }),
 			"partcollation": each(by.Columns, func(i int) uint32 {
-				return cmp.Or(catalog.Collations[r.columns[i].Collation], collationOf(r.columns[i].Type))
+				return cmp.Or(r.columns[i].Collation.OID(), collationOf(r.columns[i].Type))
 			}),
 		}
 		for _, p := range db.catalog.PartitionsOf(r.table) {

@@ -43,11 +43,11 @@ func (db *inventory) resultType(f *catalog.Function) types.Type {
 	case f.Trigger:
 		return types.Type{OID: triggerOID}
 	case db.relation[f.RowType] != nil:
-		return types.Type{OID: f.RowType}
+		return types.RowOf(f.RowType)
 	case len(f.Results) > 1 || f.Procedure && f.Outputs:
 		return types.Record
 	}
-	return f.Results[0].Type
+	return f.Results[0].Declared()
 }
 
 func functionRows(db *inventory, emit func(row)) {
@@ -66,14 +66,14 @@ func functionRows(db *inventory, emit func(row)) {
 			"prolang": choose(f.Language == "sql", sqlOID, plpgsqlOID), "procost": 100.0, "prorows": choose(f.Set, 1000.0, 0),
 			"prokind": choose(f.Procedure, "p", "f"), "prosecdef": f.SecurityDefiner, "proisstrict": f.Strict, "proretset": f.Set,
 			"provolatile": f.Volatility[:1], "proparallel": "u", "pronargs": len(f.Args), "pronargdefaults": len(defaults), "prorettype": db.resultType(f).OID,
-			"proargtypes": each(f.Args, func(p catalog.Param) uint32 { return p.Type.OID }), "proargdefaults": treeOf(defaults...),
+			"proargtypes": each(f.Args, func(p catalog.Param) uint32 { return p.Declared().OID }), "proargdefaults": treeOf(defaults...),
 			"prosrc": choose(f.Bound, "", f.Body), "proacl": accessList(onFunction, f.Owner, f.Grants),
 		}
 		if f.Variadic {
 			r["provariadic"] = f.Args[len(f.Args)-1].Type.Elem().OID
 		}
 		if f.Outputs || f.Variadic {
-			r["proallargtypes"] = each(params, func(p parameter) uint32 { return p.Type.OID })
+			r["proallargtypes"] = each(params, func(p parameter) uint32 { return p.Declared().OID })
 			r["proargmodes"] = each(params, func(p parameter) string { return p.mode })
 		}
 		if names := each(params, func(p parameter) string { return p.Name }); cmp.Or(names...) != "" {
@@ -94,10 +94,7 @@ func functionRows(db *inventory, emit func(row)) {
 }
 
 func (r reader) declaration(p catalog.Param) string {
-	if p.Table != 0 {
-		p.Type = types.Type{OID: p.Table}
-	}
-	return choose(p.Name == "", "", builtin.QuoteIdentifier(p.Name)+" ") + r.typeName(p.Type)
+	return choose(p.Name == "", "", builtin.QuoteIdentifier(p.Name)+" ") + r.typeName(p.Declared())
 }
 
 // parameterList leaves the columns of RETURNS TABLE to the result.

@@ -47,6 +47,23 @@ func slotRows(r reader, emit func(row)) {
 	})
 }
 
+// streamRows is pg_stat_replication. A reader's one position is what it has confirmed.
+func streamRows(r reader, emit func(row)) {
+	withSlots(r.frame, func(tx txn.Tx) {
+		slots := replication.Slots(tx)
+		activityRows(r, func(connection row) {
+			s := catalog.Find(slots, func(s *replication.Slot) bool { return s.Active(tx.Snapshot()) && connection["pid"] == s.Process })
+			if s == nil {
+				return
+			}
+			if at := s.Confirmed.Value(); connection["state"] != nil {
+				connection.with(row{"state": "streaming", "sent_lsn": at, "write_lsn": at, "flush_lsn": at, "replay_lsn": at, "sync_priority": 0, "sync_state": "async"})
+			}
+			emit(connection)
+		})
+	})
+}
+
 func slotFunctions() (all []plan.Native) {
 	name, lsn, flag := types.Name, types.LSN, types.Bool
 	for _, which := range []string{"pg_current_wal_lsn", "pg_current_wal_flush_lsn", "pg_current_wal_insert_lsn"} {
@@ -65,7 +82,7 @@ func slotFunctions() (all []plan.Native) {
 		replication.FindIdle(tx, args[0].Text()).Drop(tx)
 		r.frame.Slots[1] = void
 	}, []types.Type{name}, param("", types.Void))
-	all = append(all, drop, scalar("txid_current", types.Int8, readersID),
+	all = append(all, drop,
 		optional(onSlot("pg_create_logical_replication_slot", createSlot, []types.Type{name, name, flag, flag}, param("slot_name", name), param("lsn", lsn)), "false", "false"),
 		onSlot("pg_replication_slot_advance", advanceSlot, []types.Type{name, lsn}, param("slot_name", name), param("end_lsn", lsn)))
 
@@ -81,14 +98,6 @@ func slotFunctions() (all []plan.Native) {
 		}
 	}
 	return all
-}
-
-// readersID is for the tools that label their first copy of the tables with it. It may not be unique, and so must never be stored.
-func readersID(f *exec.Frame) types.Value {
-	if !f.Env.ReadOnly() {
-		fail.With(pgerr.NotSupported, "txid_current() is supported only in a READ ONLY transaction; see tidewater.next_name and tidewater.last_transaction()")
-	}
-	return types.NewInt(f.Env.TransactionTime())
 }
 
 func onSlot(name string, work func(reader, txn.Tx, arguments), args []types.Type, columns ...catalog.Param) plan.Native {

@@ -14,6 +14,7 @@ import (
 func standardViews() map[string]viewRows {
 	return map[string]viewRows{
 		"schemata": schemataRows, "tables": tableRows, "views": standardViewRows, "sequences": standardSequenceRows,
+		"domains": domainViewRows, "domain_constraints": domainConstraintRows,
 		"columns": columnRows, "column_udt_usage": columnRows, "element_types": elementRows,
 		"view_table_usage": viewUsageRows(false), "view_column_usage": viewUsageRows(true),
 		"table_constraints": tableConstraintRows, "check_constraints": checkRows, "key_column_usage": keyColumnRows,
@@ -25,8 +26,8 @@ func standardViews() map[string]viewRows {
 			emit(row{"character_set_name": "UTF8", "character_repertoire": "UCS", "form_of_use": "UTF8", "default_collate_catalog": r.database.Name})
 		},
 		"collations": func(r reader, emit func(row)) {
-			for _, name := range []string{"default", "C", "POSIX", "ucs_basic"} {
-				emit(r.named("collation", r.schema.Namespace(catalog.CatalogSchema), name).with(row{"pad_attribute": "NO PAD"}))
+			for _, name := range append(r.collations(), catalog.DefaultCollation) {
+				emit(r.named("collation", r.schema.Namespace(catalog.CatalogSchema), string(name)).with(row{"pad_attribute": "NO PAD"}))
 			}
 		},
 	}
@@ -124,6 +125,9 @@ func columnRows(r reader, emit func(row)) {
 				"column_name": column.Name, "ordinal_position": i + 1, "dtd_identifier": strconv.Itoa(i + 1), "is_nullable": yesOrNo(!column.NotNull),
 				"is_self_referencing": "NO", "is_identity": "NO", "identity_cycle": "NO", "is_generated": "NEVER", "is_updatable": yesOrNo(rel.updatable()),
 			})
+			if e := r.catalog.EnumByOID(column.Domain); e != nil {
+				described.with(r.named("domain", e.Namespace, e.Name)).with(row{"is_nullable": yesOrNo(!column.NotNull && !e.Base.NotNull)})
+			}
 			if column.Collation != "" {
 				described.with(r.named("collation", r.schema.Namespace(catalog.CatalogSchema), string(column.Collation)))
 			}

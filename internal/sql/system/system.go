@@ -18,7 +18,8 @@ import (
 // Functions returns the functions.
 func Functions() []plan.Native {
 	return slices.Concat(tidewaterFunctions(), sessionFunctions(), describingFunctions(), activityFunctions(), aliasFunctions(), privilegeFunctions(),
-		sequenceFunctions(), signalFunctions(), addressFunctions(), extensionFunctions(), sizeFunctions(), publicationFunctions(), slotFunctions())
+		sequenceFunctions(), signalFunctions(), addressFunctions(), extensionFunctions(), wordFunctions(), sizeFunctions(), publicationFunctions(), slotFunctions(),
+		transactionFunctions(), originFunctions())
 }
 
 func param(name string, t types.Type) catalog.Param { return catalog.Param{Name: name, Type: t} }

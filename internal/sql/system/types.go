@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
 )
 
@@ -19,7 +20,7 @@ func byValue(t types.Type) bool { return t.Len() > 0 && t.Len() <= 8 }
 
 func alignment(t types.Type) string {
 	switch length := t.Len(); {
-	case t.IsArray() && alignment(t.Elem()) == "d", length == 8, t.Is(types.Interval), t == types.Record:
+	case t.IsArray() && alignment(t.Elem()) == "d", length == 8, t.Is(types.Interval), t.IsRow():
 		return "d"
 	case length == 2:
 		return "s"
@@ -56,14 +57,14 @@ func collationOf(t types.Type) uint32 {
 func ioFunction(t types.Type, direction string) string {
 	underscored := []types.Type{
 		types.Numeric, types.UUID, types.Date, types.Time, types.Timestamp, types.Timestamptz, types.Interval, types.JSON, types.JSONB,
-		types.Inet, types.Cidr, types.LSN, types.Record, types.Void, types.NodeTree,
+		types.Inet, types.Cidr, types.LSN, types.Bit, types.Varbit, types.Snapshot, types.TxidSnapshot, types.Record, types.Void, types.NodeTree,
 	}
 	switch {
 	case t.IsArray() && !t.IsVector():
 		return "array_" + direction
 	case t.IsEnum():
 		return "enum_" + direction
-	case slices.Contains(underscored, t):
+	case t.IsComposite() || slices.Contains(underscored, t):
 		return t.Name() + "_" + direction
 	}
 	return t.Name() + direction
@@ -90,7 +91,7 @@ func ioFunctionOID(name string) uint32 {
 
 func typeRow(t types.Type) row {
 	array, _ := types.ArrayOf(t) // its OID is 0 if there is none
-	preferred := []types.Type{types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval, types.Inet}
+	preferred := []types.Type{types.Bool, types.Float8, types.OID, types.Text, types.Timestamptz, types.Interval, types.Inet, types.Varbit}
 	r := row{
 		"oid": t.OID, "typname": t.Name(), "typnamespace": catalogSchemaOID, "typowner": founderOID, "typlen": int(t.Len()), "typbyval": byValue(t),
 		"typtype": choose(t.Category() == 'P' || t == types.Unknown, "p", "b"), "typcategory": string(t.Category()), "typispreferred": slices.Contains(preferred, t),
@@ -112,16 +113,22 @@ func typeRows(db *inventory, emit func(row)) {
 	for _, oid := range slices.Sorted(maps.Keys(pseudoTypes)) {
 		emit(typeRow(types.Void).with(row{"oid": oid, "typname": pseudoTypes[oid]}))
 	}
+	emitWithArray := func(t types.Type, in catalog.Namespace, name, owner string, more row) {
+		where := row{"typnamespace": db.schemaOID(in), "typowner": db.roleOID(owner)}
+		emit(typeRow(t).with(where).with(row{"typname": name}).with(more))
+		emit(typeRow(fail.Must(types.ArrayOf(t))).with(where).with(row{"typname": "_" + name}))
+	}
 	for _, e := range db.enums {
-		where := row{"typnamespace": db.schemaOID(e.Namespace), "typowner": db.roleOID(e.Owner)}
-		emit(typeRow(e.Type()).with(where).with(row{"typname": e.Name, "typtype": "e", "typacl": accessList(onType, e.Owner, e.Grants)}))
-		emit(typeRow(types.Type{OID: e.OID + 1}).with(where).with(row{"typname": "_" + e.Name}))
+		more := row{"typtype": "e", "typacl": accessList(onType, e.Owner, e.Grants)}
+		if e.Fields != nil {
+			more.with(row{"typtype": "c", "typrelid": e.OID})
+		} else if e.Base != nil {
+			more.with(db.domainRow(e))
+		}
+		emitWithArray(e.Type(), e.Namespace, e.Name, e.Owner, more)
 	}
 	for _, r := range db.ofKind(tableKind, viewKind, materializedKind) {
-		emit(typeRow(types.Record).with(row{
-			"oid": r.oid, "typname": r.name, "typnamespace": db.schemaOID(r.Namespace), "typowner": db.roleOID(r.owner),
-			"typtype": "c", "typcategory": "C", "typrelid": r.oid, "typarray": 0,
-		}))
+		emitWithArray(types.RowOf(r.oid), r.Namespace, r.name, r.owner, row{"typtype": "c", "typrelid": r.oid})
 	}
 }
 
@@ -133,39 +140,10 @@ func enumRows(db *inventory, emit func(row)) {
 	}
 }
 
-func (r *relation) operatorClass(column int) catalog.OperatorClass {
-	return operatorClass(r.index.Columns[column].Class, r.columns[column].Type)
-}
-
-// operatorClass returns the class of a name, or else the default for a type.
-func operatorClass(name string, t types.Type) (found catalog.OperatorClass) {
-	for _, class := range catalog.OperatorClasses() {
-		if class.Name == name {
-			return class
-		}
-		if class.Default && class.Input == catalog.IndexedAs(t).OID {
-			found = class
-		}
-	}
-	return found
-}
-
-func classOfOperatorsRows(_ *inventory, emit func(row)) {
-	for _, class := range catalog.OperatorClasses() {
-		emit(row{
-			"oid": class.OID, "opcmethod": btreeOID, "opcname": class.Name, "opcnamespace": catalogSchemaOID, "opcowner": founderOID,
-			"opcintype": class.Input, "opcdefault": class.Default,
-		})
-	}
-}
-
 // typeText is format_type. It reports false if there is no such type.
 func (r reader) typeText(t types.Type) (string, bool) {
 	if name, ok := pseudoTypes[t.OID]; ok {
 		return name, true
-	}
-	if rel := r.relation[t.OID]; rel != nil && t.OID >= types.FirstUserOID {
-		return r.schema.RelationText(rel.Namespace, rel.name), true
 	}
 	return r.schema.TypeText(t)
 }
@@ -181,13 +159,10 @@ func (db *inventory) standardType(t types.Type, udtPrefix string) row {
 	if t.IsArray() {
 		shown = "ARRAY"
 	}
-	switch rel, e := db.relation[t.OID], db.catalog.EnumOf(t); {
-	case pseudoTypes[t.OID] != "":
+	if pseudoTypes[t.OID] != "" {
 		name, shown = pseudoTypes[t.OID], pseudoTypes[t.OID]
-	case rel != nil && t.OID >= types.FirstUserOID:
-		schema, name, shown = rel.Schema, rel.name, "USER-DEFINED"
-	case e != nil:
-		schema, name, shown = e.Schema, choose(t.IsArray(), "_", "")+e.Name, choose(t.IsArray(), shown, "USER-DEFINED")
+	} else if o, found := db.catalog.DefinerOf(t); found {
+		schema, name, shown = o.In.Schema, choose(t.IsArray(), "_", "")+o.Name, choose(t.IsArray(), shown, "USER-DEFINED")
 	}
 	return row{
 		"data_type":               shown,
@@ -212,6 +187,8 @@ func standardSizes(t types.Type) row {
 		return row{"character_octet_length": longestValue}
 	case t.Is(types.Varchar) || t.Is(types.BPChar):
 		return row{"character_maximum_length": t.MaxChars(), "character_octet_length": longestCharacter * t.MaxChars()}
+	case t.IsBits() && t.Mod != 0:
+		return row{"character_maximum_length": int(t.Typmod())}
 	case t == types.Date:
 		return row{"datetime_precision": 0}
 	case t.Kind() == types.KindTimestamp:

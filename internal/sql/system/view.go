@@ -88,7 +88,7 @@ func Views() (views []plan.Native) {
 		}
 		switch {
 		case catalogs[r.name] != nil:
-			n.Run = r.serveCatalog(catalogs[r.name])
+			n.Run, n.Anywhere = r.serveCatalog(catalogs[r.name]), true
 		case computed[r.name] != nil:
 			n.Run = func(s *plan.Schema, f *exec.Frame) {
 				computed[r.name](readerOf(s, f), func(values row) {
@@ -106,7 +106,7 @@ func Views() (views []plan.Native) {
 
 func (r *relation) serveCatalog(fill catalogRows) func(*plan.Schema, *exec.Frame) {
 	return func(s *plan.Schema, f *exec.Frame) {
-		f.Stream = slices.Values(plan.Memo(s, r.name, func() (rows [][]types.Value) {
+		f.Stream = slices.Values(plan.ReadyMemo(f, s, r.name, func() (rows [][]types.Value) {
 			fill(inventoryOf(s), func(values row) { rows = append(rows, r.values(values)) })
 			return rows
 		}))

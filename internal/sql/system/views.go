@@ -14,7 +14,7 @@ func pgViews() map[string]viewRows {
 		"pg_tables": perRelation(tableKind, func(r reader, rel *relation) row {
 			t := rel.table
 			return row{
-				"tablename": rel.name, "tableowner": rel.owner, "hasrules": false, "rowsecurity": false,
+				"tablename": rel.name, "tableowner": rel.owner, "hasrules": false, "rowsecurity": t.RowSecurity,
 				"hasindexes": len(t.Key) > 0 || slices.ContainsFunc(t.Indexes, (*catalog.Index).Exists), "hastriggers": r.hasTriggers(t),
 			}
 		}),
@@ -33,6 +33,7 @@ func pgViews() map[string]viewRows {
 		"pg_sequences": perRelation(sequenceKind, sequenceRow),
 		"pg_roles":     roleRows, "pg_user": userRows, "pg_group": groupRows,
 		"pg_publication_tables": publishedTableRows, "pg_replication_slots": slotRows,
+		"pg_policies": policyViewRows, "pg_stat_replication": streamRows, "pg_replication_origin": originRows, "pg_replication_origin_status": originStatusRows,
 		"pg_cursors": cursorRows, "pg_locks": lockRows, "pg_stat_statements": statementRows, "pg_stat_statements_info": statementInfoRows,
 		"pg_stat_activity": activityRows, "pg_settings": parameterRows, "pg_available_extensions": availableRows,
 		"pg_stat_progress_copy": copyProgressRows, "pg_stat_progress_create_index": indexProgressRows, "pg_stat_progress_alter_table": alterProgressRows,
@@ -83,7 +84,7 @@ func roleRows(r reader, emit func(row)) {
 		founder := role.OID == founderOID
 		emit(row{
 			"oid": role.OID, "rolname": role.Name, "rolsuper": role.Superuser, "rolinherit": true, "rolcreaterole": founder, "rolcreatedb": role.CreateDB,
-			"rolcanlogin": role.Login, "rolreplication": role.Replication, "rolconnlimit": -1, "rolpassword": hiddenPassword, "rolbypassrls": false,
+			"rolcanlogin": role.Login, "rolreplication": role.Replication, "rolconnlimit": -1, "rolpassword": hiddenPassword, "rolbypassrls": role.BypassRLS,
 			"rolconfig": r.settingsOf(0, role.Name),
 		})
 	}
@@ -94,7 +95,7 @@ func userRows(r reader, emit func(row)) {
 		if role.Login {
 			emit(row{
 				"usename": role.Name, "usesysid": role.OID, "usecreatedb": role.CreateDB, "usesuper": role.Superuser, "userepl": role.Replication,
-				"usebypassrls": false, "passwd": hiddenPassword, "useconfig": r.settingsOf(0, role.Name),
+				"usebypassrls": role.BypassRLS, "passwd": hiddenPassword, "useconfig": r.settingsOf(0, role.Name),
 			})
 		}
 	}

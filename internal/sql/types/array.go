@@ -195,7 +195,7 @@ func parseArrayBinary(t Type, b []byte) (Value, error) {
 	switch oid := network.Uint32(b[8:]); {
 	case network.Uint32(b[4:]) > 1, dimensions == 0 && len(b) > 12: // Its only flag says that it has a NULL.
 		return Null, badBinary(t)
-	case oid != t.Elem().OID && !t.HasEnum(): // Each server numbers its enums in its own way.
+	case oid != t.Elem().OID && !t.IsUsers(): // Each server numbers those in its own way.
 		return Null, pgerr.New("42804", "binary data has array element type %d instead of expected %d (%s)", oid, t.Elem().OID, t.Elem())
 	case dimensions == 0:
 		return NewArray(nil), nil

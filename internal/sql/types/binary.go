@@ -51,6 +51,12 @@ func AppendBinary(dst []byte, t Type, v Value) []byte {
 	if t.isInet() {
 		return appendInetBinary(dst, t, v.Inet())
 	}
+	if t.isSnapshot() {
+		return v.Snapshot().appendBinary(dst)
+	}
+	if t.IsBits() {
+		return appendBitsBinary(dst, v.Text())
+	}
 	if t == QChar {
 		return append(dst, byteOf(v.Text()))
 	}
@@ -80,7 +86,7 @@ func parseBinary(t Type, b []byte) (Value, error) {
 		return NewBool(b[0] != 0), nil
 	case KindInt:
 		switch t {
-		case Int8:
+		case Int8, XID8:
 			return NewInt(int64(network.Uint64(b))), nil
 		case Int4:
 			return NewInt(int64(int32(network.Uint32(b)))), nil
@@ -127,6 +133,16 @@ func parseBinary(t Type, b []byte) (Value, error) {
 		b = b[1:]
 	case KindArray:
 		return parseArrayBinary(t, b)
+	case KindRow:
+		if t.IsComposite() {
+			return NewBytes(string(b)), nil
+		}
+	}
+	if t.isSnapshot() {
+		return parseSnapshotBinary(t, b)
+	}
+	if t.IsBits() {
+		return parseBitsBinary(t, b)
 	}
 	if t == QChar {
 		if len(b) != 1 {

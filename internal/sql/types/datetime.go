@@ -126,10 +126,10 @@ func parseDatetime(t Type, s string, zone *time.Location) (Value, error) {
 		return Null, pgerr.New(pgerr.NotSupported, `the date/time input "%s" is not supported: use now() or current_date`, s)
 	}
 	f := datetimeFields{zone: zone}
-	rest, ok := f.readDate(trimmed)
-	if ok {
+	ok := f.readShown(trimmed)
+	if !ok {
 		var err error
-		if ok, err = f.readSuffixes(f.readClock(rest)); err != nil {
+		if ok, err = f.readAny(trimmed); err != nil {
 			return Null, err
 		}
 	}
@@ -148,6 +148,47 @@ func parseDatetime(t Type, s string, zone *time.Location) (Value, error) {
 		return v, err
 	}
 	return MakeTimestamp(FromLocal(v.n, f.zone))
+}
+
+func (f *datetimeFields) readAny(s string) (ok bool, err error) {
+	rest, ok := f.readDate(s)
+	if !ok {
+		return false, nil
+	}
+	return f.readSuffixes(f.readClock(rest))
+}
+
+// readShown is a quick readAny for what a dump has: a date, a time and an offset in hours, as they are shown. It leaves f alone otherwise.
+func (f *datetimeFields) readShown(s string) bool {
+	const date, clock = "0000-00-00", " 00:00:00"
+	fits := func(s, picture string) bool {
+		for i := range len(picture) {
+			if i == len(s) || s[i] != picture[i] && (picture[i] != '0' || s[i]-'0' > 9) {
+				return false
+			}
+		}
+		return true
+	}
+	if !fits(s, date) {
+		return false
+	}
+	g := datetimeFields{year: atoi(s[:4]), month: atoi(s[5:7]), day: atoi(s[8:10]), zone: f.zone}
+	if s = s[len(date):]; fits(s, clock) && s[1:3] < "24" && s[4] < '6' && s[7] < '6' {
+		g.micros = int64(atoi(s[1:3]))*Hour + int64(atoi(s[4:6]))*Minute + int64(atoi(s[7:9]))*Second
+		if s = s[len(clock):]; fits(s, ".0") {
+			s = s[1:]
+			for unit := int64(Second / 10); unit > 0 && fits(s, "0"); unit, s = unit/10, s[1:] {
+				g.micros += unit * int64(s[0]-'0')
+			}
+		}
+		if len(s) == 3 && (fits(s, "+00") || fits(s, "-00")) && s[1:] <= "15" {
+			g.zone, s = time.FixedZone("", 3600*atoi(s)), ""
+		}
+	}
+	if s == "" {
+		*f = g
+	}
+	return s == ""
 }
 
 func (f *datetimeFields) readDate(s string) (rest string, ok bool) {

@@ -7,7 +7,7 @@ import "strings"
 // which the planner has: ParseText gives it no rank.
 
 // FirstUserOID keeps the OIDs of users' objects clear of PostgreSQL's own. A type with an even OID from
-// there on is an enum, and the next OID is that of its arrays.
+// there on is an enum, unless it is composite, and the next OID is that of its arrays.
 const FirstUserOID = 16384
 
 // rankEnd is below every byte of a rank.
@@ -19,10 +19,10 @@ var (
 )
 
 // IsEnum reports whether t is an enum.
-func (t Type) IsEnum() bool { return t.OID >= FirstUserOID && t.OID%2 == 0 }
+func (t Type) IsEnum() bool { return t.HasEnum() && t.OID%2 == 0 }
 
 // HasEnum reports whether t is an enum or an array of one.
-func (t Type) HasEnum() bool { return t.OID >= FirstUserOID }
+func (t Type) HasEnum() bool { return t.IsUsers() && !t.hasComposite() }
 
 // NewEnum returns a value of an enum.
 func NewEnum(rank, label string) Value { return NewText(rank + rankEnd + label) }

@@ -12,12 +12,12 @@ import (
 const modifierBias = 4 + 1
 
 // absentTypes are PostgreSQL's other types: unsupported, rather than misspelt.
-var absentTypes = strings.Fields(`timetz money macaddr macaddr8 bit varbit xml point line
+var absentTypes = strings.Fields(`timetz money macaddr macaddr8 xml point line
 	lseg box path polygon circle tsvector tsquery int4range int8range numrange tsrange tstzrange daterange
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange jsonpath
-	xid xid8 tid cid refcursor trigger event_trigger anyelement anyarray anycompatible
+	xid cid refcursor trigger event_trigger anyelement anyarray anycompatible
 	anynonarray anyenum anyrange anymultirange anycompatiblearray anycompatiblenonarray anycompatiblerange
-	anycompatiblemultirange pg_snapshot txid_snapshot regconfig regcollation regdictionary cstring`)
+	anycompatiblemultirange regconfig regcollation regdictionary cstring`)
 
 // Lookup returns the type that has this name in pg_type, with the modifiers that the parser found.
 func Lookup(name string, mods []int32, array bool) (Type, error) {
@@ -63,9 +63,11 @@ func (t Type) modified(mods []int32) (Type, error) {
 			return t, pgerr.New(codeBadParameter, "length for type %s must be between 1 and %d", t, 10<<20)
 		}
 		t.Mod = first + modifierBias
+	case t.IsBits() && len(mods) == 1:
+		return t.withBits(first)
 	case t.Kind() == KindTimestamp && len(mods) == 1 && first >= 0:
 		t.Mod = min(first, 6) + 1
-	case t == Numeric || t == Interval || t == Varchar || t == BPChar || t.Kind() == KindTimestamp:
+	case t == Numeric || t == Interval || t == Varchar || t == BPChar || t.Kind() == KindTimestamp || t.IsBits():
 		return t, pgerr.New(codeBadParameter, "invalid type modifier")
 	default:
 		return t, pgerr.New("42601", "type modifier is not allowed for type %q", t.Name())
@@ -89,6 +91,9 @@ func Conform(t Type, v Value, explicit bool) (Value, error) {
 	}
 	switch v.kind {
 	case KindText, KindPadded:
+		if t.IsBits() {
+			return conformBits(t, v, explicit)
+		}
 		return conformText(t, v, explicit)
 	case KindNumeric:
 		return conformNumeric(t, v)

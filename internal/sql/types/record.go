@@ -9,8 +9,7 @@ import (
 	"tidewater/internal/base/pgerr"
 )
 
-// Row is a value of the type record. All rows have that one type, so each says what its fields are. It
-// can be computed with and shown, but not stored.
+// Row is a value of the type record, or of a composite type. Each says what its fields are.
 type Row struct {
 	Fields []Field
 	Values []Value
@@ -31,7 +30,7 @@ func NewRow(fields []Field, values []Value) (Value, error) {
 	row := &Row{Fields: fields, Values: values, size: int(unsafe.Sizeof(Row{}))}
 	for i, v := range values {
 		size := v.Size()
-		if t := fields[i].Type; t == Record || t.Elem() == Record {
+		if t := fields[i].Type; t.IsRow() || t.Elem().IsRow() {
 			size *= 2
 		}
 		row.size += size

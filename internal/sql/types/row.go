@@ -113,12 +113,12 @@ func (c *RowCodec) AppendPadded(dst []byte, row []Value) (_ []byte, spaces int) 
 	for i := range c.fields {
 		if v := c.fields[i].in(row); v.IsNull() {
 			dst[nulls+i/8] |= 1 << (i % 8)
-		} else if v.kind.isVarint() {
+		} else if v.kind.IsVarint() {
 			dst = binary.AppendVarint(dst, v.n)
 		} else {
 			requireRoom(dst)
 			start := len(dst)
-			if dst = appendField(dst, v); v.kind.mayBePadded() {
+			if dst = appendField(dst, v); v.kind.MayBePadded() {
 				fail.If(padding.add(dst[start:], v.kind))
 			}
 		}
@@ -158,18 +158,16 @@ func (c *RowCodec) DecodeFields(row []Value, want []bool, value []byte, slab *Sl
 		case i >= count:
 			v = f.Missing
 		case nulls[uint(i)/8]&(1<<(uint(i)%8)) != 0:
-		case f.kind.isVarint():
+		case f.kind.IsVarint():
 			n, size := readVarint(src)
 			if size <= 0 {
 				return 0, corrupt("row")
 			}
 			v, src = Value{kind: f.kind, n: n}, src[size:]
-		case wanted && f.kind.mayBePadded() && padding.add(src, f.kind) != nil:
+		case wanted && f.kind.MayBePadded() && padding.add(src, f.kind) != nil:
 			return 0, errRowTooLarge
-		case wanted && f.kind == KindJSON:
-			v, src = readStoredJSON(src)
 		default:
-			v, src = slab.readField(src, f.kind, wanted)
+			v, src = slab.ReadField(src, f.kind, wanted)
 		}
 		if wanted {
 			row[f.ordinal] = v
@@ -282,7 +280,7 @@ func AppendValue(dst []byte, v Value) []byte {
 
 // DecodeValue reads what AppendValue wrote from the front of src, and copies it.
 func DecodeValue(src []byte) (v Value, rest []byte, err error) {
-	if len(src) == 0 || Kind(src[0]) > KindArray || Padding(src) > MaxSize {
+	if len(src) == 0 || Kind(src[0]) > KindRow || Padding(src) > MaxSize {
 		return Null, nil, corrupt("value")
 	}
 	if Kind(src[0]) == KindNull {
@@ -294,8 +292,8 @@ func DecodeValue(src []byte) (v Value, rest []byte, err error) {
 	return v, rest, nil
 }
 
-// isVarint reports whether a field of the kind is one varint, and its key that of an integer.
-func (k Kind) isVarint() bool {
+// IsVarint reports whether a field of the kind is one varint, and its key that of an integer.
+func (k Kind) IsVarint() bool {
 	return 1<<k&(1<<KindInt|1<<KindBool|1<<KindDate|1<<KindTimestamp) != uint32(0)
 }
 
@@ -342,6 +340,8 @@ func appendField(dst []byte, v Value) []byte {
 		for _, elem := range v.Array() {
 			body = AppendValue(body, elem)
 		}
+	case KindRow:
+		body = v.Row().appendStored(nil)
 	}
 	return append(binary.AppendUvarint(dst, uint64(len(body))), body...)
 }
@@ -427,6 +427,8 @@ func (s *Slab) decodeBody(body []byte, kind Kind) Value {
 			return Null
 		}
 		return NewJSON(doc)
+	case KindRow:
+		return readStoredRow(body)
 	case KindArray:
 		var elems []Value
 		body, beginsAtZero := bytes.CutPrefix(body, []byte{fromZero})

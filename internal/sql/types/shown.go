@@ -26,7 +26,7 @@ func WithTypmod(oid uint32, typmod int64) Type {
 		scalar = t.Elem()
 	}
 	sized := scalar == Numeric || scalar == Varchar || scalar == BPChar
-	if sized && typmod >= modifierBias || typmod >= 0 && (scalar.Kind() == KindTimestamp || scalar == Interval) {
+	if sized && typmod >= modifierBias || typmod >= 0 && (scalar.Kind() == KindTimestamp || scalar == Interval || scalar.IsBits()) {
 		t.Mod = int32(typmod) + 1
 	}
 	return t
@@ -37,7 +37,7 @@ func (t Type) MayHoldInterval() bool {
 	if t.IsArray() {
 		t = t.Elem()
 	}
-	return t.Is(Interval) || t == Record
+	return t.Is(Interval) || t.IsRow()
 }
 
 // InISO8601 replaces an interval, or those of an array or a row, by its text under IntervalStyle iso_8601.

@@ -50,6 +50,9 @@ func AppendText(dst []byte, t Type, v Value, zone *time.Location) []byte {
 		if t == LSN {
 			return appendLSN(dst, v.LSN())
 		}
+		if t == TID {
+			return appendTID(dst, v)
+		}
 		return hex.AppendEncode(append(dst, `\x`...), []byte(v.Text()))
 	case KindUUID:
 		u := []byte(v.Text())
@@ -150,6 +153,9 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 		if t == LSN {
 			return parseLSN(s)
 		}
+		if t == TID {
+			return parseTID(s)
+		}
 		return parseBytes(s)
 	case KindUUID:
 		return parseUUID(s)
@@ -159,6 +165,9 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 		}
 		return parseDatetime(t.Base(), s, zone)
 	case KindRow:
+		if t.IsComposite() {
+			return NewText(s), nil
+		}
 		return Null, pgerr.New(pgerr.NotSupported, "input of anonymous composite types is not supported")
 	case KindInterval:
 		return parseInterval(t, s)
@@ -175,6 +184,12 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 	}
 	if t.IsEnum() {
 		return NewEnum("", s), nil
+	}
+	if t.isSnapshot() {
+		return parseSnapshot(s)
+	}
+	if t.IsBits() {
+		return parseBits(s)
 	}
 	switch t {
 	case JSON:
@@ -235,6 +250,8 @@ func (t Type) IntRange() (least, greatest int64) {
 	switch t {
 	case Int8:
 		return math.MinInt64, math.MaxInt64
+	case XID8:
+		return 0, math.MaxInt64
 	case Int4:
 		return math.MinInt32, math.MaxInt32
 	case Int2:
@@ -252,7 +269,7 @@ func parseInt(t Type, s string) (Value, error) {
 		return Null, badText(t, s)
 	}
 	least, greatest := t.IntRange()
-	if least == 0 && n < 0 && n >= math.MinInt32 {
+	if greatest == math.MaxUint32 && n < 0 && n >= math.MinInt32 {
 		n = int64(uint32(n))
 	}
 	if err != nil || n < least || n > greatest {

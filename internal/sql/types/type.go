@@ -55,6 +55,15 @@ var (
 	Regoperator  = define(2204, 2209, "regoperator", "regoperator", KindInt, 'N', 4)
 	Regrole      = define(4096, 4097, "regrole", "regrole", KindInt, 'N', 4)
 	LSN          = define(3220, 3221, "pg_lsn", "pg_lsn", KindBytes, 'U', 8)
+	// Bit and Varbit are held as their text.
+	Bit    = define(pgtype.BitOID, pgtype.BitArrayOID, "bit", "bit", KindText, 'V', -1)
+	Varbit = define(pgtype.VarbitOID, pgtype.VarbitArrayOID, "varbit", "bit varying", KindText, 'V', -1)
+	// TID is the type of ctid: see NewTID.
+	TID = define(pgtype.TIDOID, pgtype.TIDArrayOID, "tid", "tid", KindBytes, 'U', -1)
+	// XID8 is the id of a transaction. A snapshot is held as its text.
+	XID8         = define(5069, 271, "xid8", "xid8", KindInt, 'U', 8)
+	Snapshot     = define(5038, 5039, "pg_snapshot", "pg_snapshot", KindText, 'U', -1)
+	TxidSnapshot = define(2970, 2949, "txid_snapshot", "txid_snapshot", KindText, 'U', -1)
 	// ACLItem is a grant, and NodeTree a stored expression, as the system catalogs show them.
 	ACLItem  = define(pgtype.ACLItemOID, pgtype.ACLItemArrayOID, "aclitem", "aclitem", KindText, 'U', 12)
 	NodeTree = define(194, 0, "pg_node_tree", "pg_node_tree", KindText, 'Z', -1)
@@ -76,7 +85,7 @@ type description struct {
 }
 
 // descriptions is indexed by OID, because codecs ask for a type's kind once a value.
-var descriptions [4098]*description
+var descriptions [5070]*description
 
 func define(oid, arrayOID uint32, name, display string, kind Kind, category byte, length int16) Type {
 	t, array := Type{OID: oid}, Type{OID: arrayOID}
@@ -104,6 +113,10 @@ func (t Type) describe() *description {
 		return &enumDescription
 	case t.HasEnum():
 		return &enumArrayDescription
+	case t.IsComposite():
+		return &compositeDescription
+	case t.IsUsers():
+		return &compositeArrayDescription
 	}
 	return &undescribed
 }
@@ -152,12 +165,20 @@ func (t Type) IsArray() bool { return t.Kind() == KindArray }
 // IsVector reports whether t is an array whose first subscript is 0.
 func (t Type) IsVector() bool { return t == Int2Vector || t == OIDVector }
 
+// IsOfFormat11 reports whether the releases before that format lack the type.
+func (t Type) IsOfFormat11() bool {
+	if t.IsArray() {
+		t = t.Elem()
+	}
+	return t.IsBits() || t == TID || t == XID8 || t.isSnapshot()
+}
+
 // IsInteger reports whether t is smallint, integer or bigint.
 func (t Type) IsInteger() bool { return t == Int2 || t == Int4 || t == Int8 }
 
 // Elem returns the type of an array's elements.
 func (t Type) Elem() Type {
-	if t.HasEnum() && !t.IsEnum() {
+	if t.IsUsers() && t.OID%2 == 1 {
 		return Type{OID: t.OID - 1}
 	}
 	return Type{OID: t.describe().elem.OID, Mod: t.Mod}
@@ -166,7 +187,7 @@ func (t Type) Elem() Type {
 // ArrayOf returns the type of arrays of elem.
 func ArrayOf(elem Type) (Type, error) {
 	array := elem.describe().array
-	if elem.IsEnum() {
+	if elem.IsEnum() || elem.IsComposite() {
 		array.OID = elem.OID + 1
 	}
 	if array.OID == 0 {
@@ -180,7 +201,7 @@ func (t Type) Ordered() bool {
 	if t.IsArray() {
 		t = t.Elem()
 	}
-	return t != JSON && t != Void
+	return t != JSON && t != Void && !t.isSnapshot()
 }
 
 // String returns the type as format_type shows it, such as character varying(3).
@@ -197,6 +218,8 @@ func (t Type) String() string {
 	case t.Kind() == KindTimestamp:
 		name, zone, _ := strings.Cut(display, " ")
 		return fmt.Sprintf("%s(%d) %s", name, t.Typmod(), zone)
+	case t.IsBits():
+		return fmt.Sprintf("%s(%d)", display, t.Typmod())
 	case t.Is(Interval):
 		return display + t.intervalModifier()
 	}

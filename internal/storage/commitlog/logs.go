@@ -297,6 +297,7 @@ func (l *Logs) Flush() time.Duration {
 	var stuck, shipping bool
 	l.mend(view, now)
 	l.raiseWatermark(now)
+	l.tendRedo(now) // A busy log has no write in progress only here.
 	for _, r := range l.current {
 		r.write()
 		shipping = r.watchShipments(view, now) || shipping
@@ -311,7 +312,6 @@ func (l *Logs) Flush() time.Duration {
 		}
 		stuck = stuck || r.stuck(now)
 	}
-	l.tendRedo(now)
 	l.board.LogStuck.Store(stuck || l.watermark.stuck(now))
 	l.board.Shipping.Store(shipping)
 	if l.feedAll(now) {

@@ -326,7 +326,7 @@ func (l *Logs) askForGap(r *replica, cut clock.Timestamp, view *cluster.View, no
 	holder, first := others[r.turn%len(others)].Node, r.turn/len(others)%len(r.fragments)
 	asks := []askPast{r.gapBefore(r.fragments[first], cut)}
 	if r.leading = asks[0].hole; r.tries == mendTries {
-		l.env.Logger().Error("a log is damaged, and no node within reach has what is missing; see \"A bad disk\" in docs/runbook.md",
+		l.env.Logger().Error("a log is damaged, and no node within reach has what is missing; see \"A bad disk\" in docs/operate/recovery.md",
 			"file", r.fragments[first].path, "entry", asks[0].first)
 	}
 	if now >= r.othersDue {

@@ -133,8 +133,9 @@ func (d *redo) write(f *run, before point, entries []Entry, done func(error)) bo
 }
 
 // settle has a run's segment written and synced as far as the redo file is, ahead of all later work on the run's files.
+// It does nothing during a write. The segment's mark could then outrun the redo file, and a replay would take all before it for synced.
 func (d *redo) settle(f *run) {
-	if d.run != f || len(d.records) == 0 {
+	if d.run != f || d.writing || len(d.records) == 0 {
 		return
 	}
 	records, end := d.records, d.next

@@ -309,3 +309,37 @@ func TestSectorHasRoomForItsLargestFields(t *testing.T) {
 		t.Errorf("it takes %d bytes", size)
 	}
 }
+
+// A write to the redo file is slow, and the segment's turn comes meanwhile. The power then fails with only the segment's mark written.
+func TestSegmentsMarkNeverOutrunsTheRedoFile(t *testing.T) {
+	for name, askForSegment := range map[string]func(process){
+		"in time":          func(p process) { p.tendRedo(p.env.Time + settleAfter) },
+		"at its log's end": func(p process) { p.ensure(0).end() },
+	} {
+		fs := vfs.NewMem()
+		p := bootRedoing(t, fs, redoneSince)
+		p.voteForOne(0)
+		voted, r := p.voteForOne(0), p.ensure(0)
+		files, path := filesOf(fs), r.head().appending.path
+		r.add(testEntry(r.next()))
+		r.write()
+		slow := p.env.TakeJobs()
+		askForSegment(p)
+		p.env.Settle()
+		copy(files[path], filesOf(fs)[path][:markSize])
+		if m := restarted(t, diskWith(t, files)); m.damaged() || m.End != voted {
+			t.Errorf("%s: after a vote for %d, the next process says %+v", name, voted, m)
+		}
+
+		for _, job := range slow {
+			job()
+		}
+		askForSegment(p)
+		p.env.Settle()
+		files = filesOf(fs)
+		files[testRedo] = nil
+		if m := restarted(t, diskWith(t, files)); m.damaged() || m.End != testEntry(3).Closed() {
+			t.Errorf("%s: the segment has not caught up, and the next process says %+v", name, m)
+		}
+	}
+}

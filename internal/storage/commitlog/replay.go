@@ -22,6 +22,10 @@ func (d Disk) ReplayRedo() error {
 	if err != nil || !slices.Contains(names, redoFile) {
 		return err
 	}
+	// A process that was killed may not have synced its last write. The segment's mark must not get ahead of what a power loss leaves here.
+	if err := syncFile(d.FS, d.redoPath()); err != nil {
+		return fmt.Errorf("%w: %w", ErrDisk, err)
+	}
 	data, err := readSalvaging(d.FS, d.redoPath())
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDisk, err)

@@ -327,7 +327,9 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 			f.cache, f.cacheSize = append(f.cache, entry), f.cacheSize+len(entry)
 		}
 		f.shrinkCache(len(entries), cachedBytes)
-		f.writingSince = 0
+		if f.writingSince = 0; f.appending == nil {
+			f.endFile()
+		}
 		done()
 	})
 }
@@ -409,12 +411,17 @@ func (f *run) closeFile() {
 
 // retire frees what only a log that is still written needs.
 func (f *run) retire() {
-	if f.appending != nil {
-		f.settle()
-		f.inLane(f.closeFile, nil)
+	if f.appending != nil && f.writingSince == 0 {
+		f.endFile()
 	}
 	f.appending = nil
 	f.shrinkCache(0, 0)
+}
+
+// endFile follows the last append of a run that has been retired.
+func (f *run) endFile() {
+	f.settle()
+	f.inLane(f.closeFile, nil)
 }
 
 // oldestEnd returns the index after the oldest segment, and its last closed timestamp.

@@ -38,6 +38,12 @@ type sector struct {
 type segmentID struct{ name, header uint32 }
 
 func (s *sector) Fields(c *wire.Codec) {
+	s.common(c)
+	s.share(c)
+}
+
+// common codes what is the same in all sectors of a write.
+func (s *sector) common(c *wire.Codec) {
 	s.mark.Fields(c)
 	wire.Int(c, &s.sequence)
 	wire.Int(c, &s.nextPage)
@@ -45,6 +51,9 @@ func (s *sector) Fields(c *wire.Codec) {
 	wire.Int(c, &s.segment.name)
 	wire.Int(c, &s.segment.header)
 	wire.Int(c, &s.settled)
+}
+
+func (s *sector) share(c *wire.Codec) {
 	wire.Int(c, &s.skip)
 	wire.Bytes(c, &s.data)
 }
@@ -57,11 +66,14 @@ func pagesFor(bytes int) uint64 {
 
 // fill makes every sector of some pages a copy of s, with its share of the records.
 func (s sector) fill(pages, records []byte) {
-	for ; len(pages) > 0; pages = pages[sectorSize:] {
+	var room [sectorSize - sectorData]byte
+	c := wire.Encoder(room[:recordHeader])
+	s.common(&c)
+	for common := c.Buffer(); len(pages) > 0; pages = pages[sectorSize:] {
 		s.skip += len(s.data)
 		s.data = records[s.skip:min(s.skip+sectorData, len(records))]
-		c := wire.Encoder(pages[:recordHeader:sectorSize])
-		s.Fields(&c)
+		c = wire.Encoder(append(pages[:0:sectorSize], common...))
+		s.share(&c)
 		record := c.Buffer()
 		binary.LittleEndian.PutUint32(record, uint32(len(record)-recordHeader))
 		binary.LittleEndian.PutUint32(record[4:], wire.Checksum(record[recordHeader:])^checksumSalt)

@@ -89,7 +89,7 @@ func (b *batch) Deliver() int {
 
 func (s *session) Template() *txn.Template { return s.template }
 
-func (*session) PrefetchCall(int)                   {}
+func (*session) PrefetchCall()                      {}
 func (*session) NoteRead([]byte, int) *txn.Template { return nil }
 
 func (s *session) StartCall(in txn.Batch, c *txn.Call) bool {

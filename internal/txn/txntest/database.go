@@ -259,7 +259,9 @@ func (*session) UntilDeadline(ctx context.Context) (context.Context, func()) { r
 func (s *session) Close()                                                    {}
 
 func (s *session) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
-	s.startWatch(opts)
+	if s.startWatch(opts); opts.Isolation == txn.ReadCommitted {
+		opts.Isolation = txn.Serializable // There are no row locks here.
+	}
 	t := s.db.begin(ctx, opts)
 	if opts.Since != 0 {
 		t.start = opts.Since
@@ -307,6 +309,7 @@ func (s *session) run(ctx context.Context, opts txn.Options, program []byte, att
 		t.oneMessage = attempts == 1 || rerun
 		s.last = txn.Summary{Start: t.start, Attempts: attempts}
 		answer, commit, err := run(t)
+		rerun = rerun && !t.keptHere
 		switch {
 		case err != nil:
 			return nil, err
@@ -373,9 +376,12 @@ func (o *open) KeepingLocks(rollBack func()) { rollBack() }
 func (o *open) CheckLocks() error { return nil }
 
 func (o *open) PeekOutcome(name string) (clock.Timestamp, error) {
+	if err := o.doubt(name); err != nil {
+		return 0, err
+	}
 	o.db.mu.RLock()
 	defer o.db.mu.RUnlock()
-	return o.db.names[txn.NameText(name)].Answer(name)
+	return o.db.names[txn.NameText(name)].Answer(name, nil)
 }
 
 // Locking moves the snapshot only for a transaction that has touched nothing.
@@ -412,7 +418,7 @@ func (o *open) CommitOrReplay(program []byte, replay txn.Attempt) error {
 		return conflict
 	}
 	t, same := db.begin(o.ctx, o.opts), false
-	if db.opts.Rerun != nil && program != nil {
+	if db.opts.Rerun != nil && program != nil && !o.keptHere {
 		db.turn.Lock()
 		if o.opts.Preamble != nil {
 			program = slices.Concat(*o.opts.Preamble, program)
@@ -456,8 +462,8 @@ func Prepared(rerun txn.Rerun) txn.Rerun {
 }
 
 // Forbid implements txn.Database.
-func (db *Database) Forbid(ctx context.Context, _, name string, _ time.Duration) error {
-	committed, err := db.begin(ctx, txn.Options{}).Outcomes(name)
+func (db *Database) Forbid(ctx context.Context, by txn.Options, name string, _ time.Duration) error {
+	committed, err := db.begin(ctx, txn.Options{Logins: by.Logins}).Outcomes(name)
 	if len(committed) > 0 {
 		return txn.ErrNameCommitted(name)
 	}

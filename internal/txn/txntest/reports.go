@@ -21,6 +21,8 @@ func (t *tx) Resources() txn.Resources { return resources{t.db, t} }
 
 func (r resources) WorkMemory() int { return cmp.Or(r.opts.WorkMemory, math.MaxInt) }
 
+func (r resources) KeepHere() { r.tx.keptHere = true }
+
 func (r resources) Sample(table keys.Table) *store.Sample {
 	if r.opts.Scale == nil {
 		return nil
@@ -48,3 +50,31 @@ func (t *tx) summarized(rows []recent.Row, opts txn.ScanOptions) (all []recent.R
 	}
 	return slices.Insert(all, 0, rows[0]), len(all)
 }
+
+// forecast keeps nothing, but shows what a gateway's would.
+type forecast struct{ tx *tx }
+
+func (resources) HasBucket(keys.Bucket) bool { return false }
+
+func (r resources) NewForecast() txn.Forecast { return forecast{r.tx} }
+
+func (f forecast) Scans(spans []keys.Span, _ txn.ScanOptions, found func([]byte)) error {
+	for _, span := range spans {
+		for _, r := range f.tx.visible(span, txn.Present) {
+			found(r.Value)
+		}
+	}
+	return nil
+}
+
+func (f forecast) Rows(wanted []keys.Key, found func([]byte)) error {
+	for _, key := range wanted {
+		if value, _ := f.tx.Get(key, txn.Unchecked); value != nil {
+			found(value)
+		}
+	}
+	return nil
+}
+
+func (forecast) Bytes() int { return 0 }
+func (forecast) Drop()      {}

@@ -19,10 +19,12 @@ import (
 
 // tx implements txn.Tx.
 type tx struct {
-	db    *Database
-	ctx   context.Context
-	opts  txn.Options
-	start clock.Timestamp
+	// keptHere says that Options.Rerun may not decide it.
+	keptHere bool
+	db       *Database
+	ctx      context.Context
+	opts     txn.Options
+	start    clock.Timestamp
 
 	txn.Buffer
 	// writes counts the calls of Write.
@@ -182,7 +184,7 @@ func (t *tx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key, []b
 		}
 		break
 	}
-	if opts.Mode == txn.Guard || t.checks(txn.Plain) {
+	if opts.Mode == txn.Guard || opts.Mode != txn.Unchecked && t.checks(txn.Plain) {
 		t.spans = append(t.spans, spanRead{span, partsOf(opts.Use)})
 	}
 	return err
@@ -240,12 +242,25 @@ func (t *tx) Version(key keys.Key) (at clock.Timestamp, _ error) {
 	return at, nil
 }
 
+// doubt comes before the lock is taken for an answer, since Logins reads the catalog in a transaction of its own.
+func (t *tx) doubt(name string) error {
+	t.db.mu.RLock()
+	fates := t.db.names[txn.NameText(name)]
+	t.db.mu.RUnlock()
+	return fates.Doubt(name, t.opts.Logins)
+}
+
 func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
+	for _, name := range names {
+		if err := t.doubt(name); err != nil {
+			return nil, err
+		}
+	}
 	t.db.mu.Lock()
 	defer t.db.mu.Unlock()
 	committed := txn.Committed{}
 	for _, name := range names {
-		if at, err := t.db.names[txn.NameText(name)].Answer(name); err != nil {
+		if at, err := t.db.names[txn.NameText(name)].Answer(name, nil); err != nil {
 			return nil, err
 		} else if at != 0 {
 			committed[name] = at

@@ -1,6 +1,6 @@
 package history
 
-// Promise names one thing that the contract promises. docs/promises.md describes each.
+// Promise names one thing that the contract promises. internal/harness/check/README.md describes each.
 type Promise string
 
 // The promises. Door is that an overloaded cluster refuses at once, and Drag that a few wrong clocks do

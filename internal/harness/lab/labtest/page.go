@@ -49,7 +49,7 @@ type Shell struct {
 // Run returns a script's output. Every command must succeed, and each line "# prints: TEXT" must have its TEXT in that output.
 func (s Shell) Run(t testing.TB, script string) string {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute) // The longest script restarts nine nodes in turn.
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
 	shell.Dir, shell.SysProcAttr, shell.WaitDelay = s.Dir, &syscall.SysProcAttr{Setpgid: true}, time.Second

@@ -1,5 +1,5 @@
 // Package batches mixes small writes to indexed jsonb rows with statements that change many of the busiest at once,
-// and with others that drain an outbox. docs/loads.md describes it.
+// and with others that drain an outbox. docs/internals/workloads.md describes it.
 package batches
 
 import (

@@ -1,5 +1,5 @@
 // Package caps keeps a limit on the sum of a card's credits, with no parent row to stand for them. Interactive
-// transactions and function calls meet on the same ranges of rows. docs/ferrolink.md describes it.
+// transactions and function calls meet on the same ranges of rows. docs/internals/workloads.md describes it.
 package caps
 
 import (

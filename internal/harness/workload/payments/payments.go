@@ -1,5 +1,5 @@
 // Package payments is the load called ledger: a double-entry ledger as applications write them, in which most money
-// goes to a few merchants. docs/loads.md describes it.
+// goes to a few merchants. docs/internals/workloads.md describes it.
 package payments
 
 import (

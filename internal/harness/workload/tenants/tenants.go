@@ -1,4 +1,4 @@
-// Package tenants has some hundreds of tenants that share almost nothing, each with a few hot rows. docs/loads.md
+// Package tenants has some hundreds of tenants that share almost nothing, each with a few hot rows. docs/internals/workloads.md
 // describes it.
 package tenants
 

@@ -47,6 +47,12 @@ func Samples(t types.Type) []string {
 			"2023-03-11 12:00|1969-07-20 20:17:40Z|0044-03-15 12:00 BC|290000-01-01|infinity|-infinity"
 	case types.Time:
 		list = "00:00|24:00|12:30:45.5|23:59:59.999999|1:02:03 pm|04:05:06+02|2024-01-31 06:00|040506"
+	case types.Bit, types.Varbit:
+		list = "|0|1|10|0110|1011|xA5|100000001|xFFFFFFFF|x8000000000000001"
+	case types.XID8:
+		list = "0|1|10|19|4294967296|9223372036854775807"
+	case types.Snapshot, types.TxidSnapshot:
+		list = "1:1:|10:20:|10:20:10,14,14,19"
 	case types.LSN:
 		list = "0/0|0/1|16/b374D848|FFFFFFFF/FFFFFFFF"
 	case types.Inet:
