@@ -7,7 +7,7 @@ import (
 )
 
 // Release is the number that the changelog begins with. Between releases it ends in -dev.
-const Release = "0.3.0-dev"
+const Release = "0.3.1-dev"
 
 // stampedCommit is set by deploy/package.
 var stampedCommit string

@@ -24,6 +24,8 @@ const (
 	Format10
 	// Format11 is that of release 0.3.0.
 	Format11
+	// Format12 is that of release 0.3.1.
+	Format12
 )
 
 // Encoder returns a Codec that appends to buf in the format.

@@ -15,7 +15,7 @@ var Spoken = spoken()
 var rehearsal string
 
 func spoken() Range {
-	r := Range{Format9, Format11}
+	r := Range{Format9, Format12}
 	if newest, err := strconv.Atoi(rehearsal); err == nil {
 		r.Newest = Format(newest)
 	}
