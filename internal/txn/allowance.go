@@ -6,20 +6,17 @@ import (
 
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/base/quota"
-	"tidewater/internal/base/wire"
 )
 
-// The adjudicator must see every write, and a light one costs it no more as a call than as a request. But a gateway can spare it a read
-// altogether, and most of a heavy write. So such calls are paid for from the gateway's allowance, which is its part of a fixed share of the
-// deciding thread. Beyond that they are attempted here, and so a load of reads still grows with the nodes. See journal/every-call.md.
+// The adjudicator must see every write, and a light one costs it no more as a call than as a request. But a gateway can spare it
+// most of a heavy write. So such calls are paid for from the gateway's allowance, which is its part of a fixed share of the
+// deciding thread. Beyond that they are attempted here. See journal/every-call.md.
 
 const (
 	// All gateways together may have allowedPerSecond of the thread, and each allowedAtOnce in a burst.
 	allowedPerSecond, allowedAtOnce = time.Second / 2, 10 * time.Millisecond
 	// A call takes callWork and rowWork for each row, beside its steps, of which a short one reports none. A row that the adjudicator must fetch adds missWork.
 	callWork, rowWork, missWork = time.Microsecond, 500 * time.Nanosecond, 2500 * time.Nanosecond
-	// byteWork stands for the links and disks of all voters, which get a read's answer. It allows about 8 MB a second.
-	byteWork = 64 * time.Nanosecond
 	// A write is light up to lightSteps, and at a cold adjudicator up to lightRows.
 	lightSteps, lightRows = int64(20 * time.Microsecond / StepWork), smallAttempt
 )
@@ -44,11 +41,8 @@ func (a *allowance) take(work time.Duration, gateways int, now time.Duration) bo
 
 // takesCalls reports whether the cluster can run a template's calls at all.
 func (g *Gateway) takesCalls(t *Template) bool {
-	switch {
-	case adjudicator.Valve(g.valve.Load()) == adjudicator.Shut:
+	if adjudicator.Valve(g.valve.Load()) == adjudicator.Shut {
 		return false
-	case t.onlyReads && g.board.Format() < wire.Format11:
-		return false // An older adjudicator would commit a read that has come to write.
 	}
 	// Writes that the gateway never sees cannot be counted against a share of the disks.
 	return g.shortage.Load() == nil && !g.mustReserve(int(t.logged.Load()))
@@ -66,8 +60,6 @@ func (g *Gateway) mayCall(t *Template, now time.Duration) bool {
 	}
 	work := callWork + time.Duration(rows)*rowWork + time.Duration(steps)*StepWork + time.Duration(misses)*missWork
 	switch {
-	case t.onlyReads:
-		work += time.Duration(t.logged.Load()) * byteWork
 	case steps <= lightSteps && misses <= lightRows:
 		return true
 	case t.reruns.Load() >= placingScore:

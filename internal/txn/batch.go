@@ -14,7 +14,7 @@ import (
 
 // Run keeps a goroutine waiting for each transaction. One goroutine can instead start the calls of many sessions, and take
 // their answers, without ever waiting. It does only what nearly every one needs.
-// Whatever else comes of one is left to a Run or a Begin that Resumes it, on the session's own goroutine.
+// Whatever else comes of one is left to a Run that Resumes it, on the session's own goroutine.
 
 // Batch carries such calls to the core and back. It belongs to one goroutine.
 type Batch interface {
@@ -48,11 +48,9 @@ const CallStages = 2
 type Caller interface {
 	// Template returns that of the last Run, if the node keeps one.
 	Template() *Template
-	// NoteRead follows a ReadOnly transaction that was Simple. It returns the Template for others like it, or nil if those are no calls.
-	NoteRead(template []byte, answerBytes int) *Template
 	// PrefetchCall asks the processor for the memory that a call is about to need. Each of CallStages follows what the last has brought.
 	PrefetchCall(stage int)
-	// StartCall begins a transaction, if it is to be a call. One of a Template from NoteRead is resumed by Begin.
+	// StartCall begins a transaction, if it is to be a call.
 	// If it has started, Call.Done follows. Otherwise it has left no trace, and is for an ordinary Run.
 	StartCall(Batch, *Call) (started bool)
 	// CallAnswer returns the answer of a call that is done. It reports false if the log has brought none.
@@ -204,7 +202,7 @@ func (s *session) StartCall(in Batch, c *Call) (started bool) {
 	s.programBuffer = append(BeginArguments(poison.Reuse(s.programBuffer), ""), c.Arguments...)
 	call := s.submitting
 	call.record = record{
-		template: t.wire, arguments: s.programBuffer, onlyReads: t.onlyReads, size: len(s.programBuffer),
+		template: t.wire, arguments: s.programBuffer, size: len(s.programBuffer),
 		parker: &s.batched, deadline: now + waitTimeout, due: now + waitTimeout,
 		lockedCommit: lockedCommit{ctx: c.Context, lockDeadline: now + lockLimit(c.LockTimeout, 0)},
 	}
@@ -270,9 +268,7 @@ func (s *session) EndCall() {
 	}
 	call.ticket.Finish(s.template.usage())
 	s.admitted, s.last = admitted{idleSince: now}, Summary{Start: call.Checked, Called: call.commit != nil}
-	if s.last.note(call.commit); call.onlyReads && call.commit != nil {
-		s.template.noteAnswerBytes(len(call.commit.Answer))
-	}
+	s.last.note(call.commit)
 	call.commit, call.ctx = nil, nil
 }
 
@@ -300,18 +296,4 @@ func (r *runner) resume() outcome {
 		r.endSubmission(o)
 	}
 	return o
-}
-
-// resumeRead is resume for a call that only reads, which its session then does anew. It reports whether the frontier is fresh for it:
-// a commit is stamped above all that had been acknowledged when its call was sent [R3].
-func (s *session) resumeRead() (fresh bool) {
-	if !s.batched.submitted() {
-		return false
-	}
-	call := s.submitting
-	if call.verdict.Ruling != 0 {
-		s.noteSentBack(call.verdict.Ruling)
-	}
-	fresh, call.commit, call.ctx = call.commit != nil, nil, nil
-	return fresh
 }

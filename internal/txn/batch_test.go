@@ -42,7 +42,7 @@ func newCaller(t *testing.T) *caller {
 	c.Post(actor.Gateway, &frontier.Advance{Epoch: 1})
 	c.g.receiveValve(adjudicator.Warm)
 	c.batch = c.g.NewBatch(func() {})
-	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), false, maxTemplateMemory, c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
+	c.call = Call{Template: c.g.templates.add(admission.ClassID{}, []byte("fare"), maxTemplateMemory, c.Now()), Arguments: []byte("card"), Context: t.Context(), Done: func() {}}
 	for range trustedAt {
 		c.call.Template.noteAttempt(false, true, c.Now())
 	}

@@ -38,10 +38,10 @@ func (s *session) Begin(ctx context.Context, opts Options) (Open, error) {
 	s.onlyCalled = false
 	s.open.Rollback()
 	s.takePlace(!opts.ReadOnly)
-	if s.ctx = ctx; !opts.Continues && !opts.Resumes {
+	if s.ctx = ctx; !opts.Continues {
 		s.startWatch()
 	}
-	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0 || opts.Resumes && s.resumeRead()
+	s.opts, s.oneMessage, s.fresh = opts, false, opts.Since != 0
 	if at, ok := s.g.recent(opts.MaxStaleness); ok {
 		s.readAt(at)
 	} else if err := s.admit(); err != nil {
@@ -94,7 +94,7 @@ func (t *interactive) Commit() error {
 	if err := t.mayCommit(); err != nil {
 		return err
 	}
-	summary := Summary{Start: t.at, Attempts: t.place.tries + 1, Simple: t.noteSimpleRead()}
+	summary := Summary{Start: t.at, Attempts: t.place.tries + 1}
 	o := t.decide(t.prepare(), t.giveUp)
 	if o.commit != nil && o.commit.Wrote {
 		summary.Commit, summary.OnlyName = o.commit.Timestamp, o.commit.OnlyName

@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/txn/admission"
 )
 
-// A one-message transaction is either attempted at its gateway, or sent to the adjudicator as a call. That goes by its template:
+// A one-message transaction that may write is either attempted at its gateway, or sent to the adjudicator as a call. That goes by its template:
 //
 //   - A simple one, which gets a few rows by their keys, is a call. That spares the cluster its reads, its session and its large request.
 //   - Any other is a call once most of its attempts conflict, since those are wasted. One in every probePeriod is still attempted
@@ -20,6 +20,8 @@ import (
 //
 // The adjudicator does not grow with the cluster, so calls that it need not run have an allowance (allowance.go). Nothing here
 // goes by a queue. This only schedules: either way gives the same answers. See journal/every-call.md.
+//
+// A read is never a call, since a call's answer comes through the log. See journal/answers.md.
 
 const (
 	probePeriod = 200 * time.Millisecond
@@ -57,8 +59,6 @@ const (
 type Template struct {
 	wire  *adjudicator.Template
 	class admission.ClassID
-	// onlyReads says that its transactions are those of Begin, which the adjudicator must not let write.
-	onlyReads bool
 
 	// Either of these makes its transactions calls. placed goes by score, and simple by trust.
 	placed, simple atomic.Bool
@@ -69,7 +69,7 @@ type Template struct {
 	extraWeight, reruns atomic.Int64
 	// rows and steps are those of the last attempt, and stand for a call's in admission control.
 	rows, steps atomic.Int64
-	// logged is how many bytes it wrote, or for a read those of its last answer.
+	// logged is how many bytes it wrote.
 	logged atomic.Int64
 
 	mu           sync.Mutex
@@ -131,13 +131,6 @@ func (t *Template) noteCost(c cost, now time.Duration) {
 	t.logged.Store(int64(c.logged))
 }
 
-// noteAnswerBytes follows a read that was a call. Its answer has gone through the log.
-func (t *Template) noteAnswerBytes(size int) {
-	if was := t.logged.Load(); int64(size) > 2*was || int64(size) < was/2 { // Most calls must leave the cache line shared.
-		t.logged.Store(int64(size))
-	}
-}
-
 // choosesCall reports whether the template's next transaction is to be a call.
 func (t *Template) choosesCall(shortcuts *shortcut.Switches, now time.Duration) bool {
 	if mode := shortcuts.Ask(shortcut.Calls); mode != shortcut.Usual {
@@ -165,26 +158,23 @@ type templates struct {
 	memory int
 }
 
-type templateKey struct {
-	role, bytes string
-	onlyReads   bool
-}
+type templateKey struct{ role, bytes string }
 
-func (ts *templates) find(role string, bytes []byte, onlyReads bool) *Template {
+func (ts *templates) find(role string, bytes []byte) *Template {
 	ts.mu.RLock()
 	defer ts.mu.RUnlock()
-	return ts.byKey[templateKey{role, string(bytes), onlyReads}]
+	return ts.byKey[templateKey{role, string(bytes)}]
 }
 
 // add returns the template, or nil if all together have reached the limit.
-func (ts *templates) add(class admission.ClassID, bytes []byte, onlyReads bool, limit int, now time.Duration) *Template {
+func (ts *templates) add(class admission.ClassID, bytes []byte, limit int, now time.Duration) *Template {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	key := templateKey{class.Role, string(bytes), onlyReads}
+	key := templateKey{class.Role, string(bytes)}
 	if t := ts.byKey[key]; t != nil || ts.memory >= limit {
 		return t
 	}
-	t := &Template{wire: NewTemplate(class.Role, onlyReads, bytes), class: class, onlyReads: onlyReads}
+	t := &Template{wire: NewTemplate(class.Role, bytes), class: class}
 	t.attemptedAt.Store(int64(now))
 	ts.byKey[key] = t
 	ts.memory += len(bytes) + templateCharge
@@ -214,11 +204,11 @@ func (r *runner) callable() bool {
 }
 
 func (r *runner) addTemplate(limit int) {
-	r.template = r.g.templates.add(r.class(), r.program[:r.opts.TemplateBytes], false, limit, r.g.env.Now())
+	r.template = r.g.templates.add(r.class(), r.program[:r.opts.TemplateBytes], limit, r.g.env.Now())
 }
 
 func (r *runner) findTemplate() *Template {
-	return r.g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes], false)
+	return r.g.templates.find(r.opts.Role, r.program[:r.opts.TemplateBytes])
 }
 
 // choosePlacement comes before the transaction's first attempt.
@@ -274,30 +264,6 @@ func (a *attempt) isSimple() bool {
 		return false
 	}
 	return a.bareNotifications() == 0
-}
-
-// noteSimpleRead comes before a transaction of Begin commits, and reports whether it could have been a call. One that may be stale needs no adjudicator.
-func (t *interactive) noteSimpleRead() bool {
-	t.lastRead = t.cost()
-	return t.opts.ReadOnly && !t.MayBeStale() && t.isSimple()
-}
-
-// NoteRead implements Caller.
-func (s *session) NoteRead(template []byte, answerBytes int) *Template {
-	g, now := s.g, s.g.env.Now()
-	t := g.templates.find(s.opts.Role, template, true)
-	if t == nil {
-		if t = g.templates.add(s.class(), template, true, maxSimpleMemory, now); t == nil {
-			return nil
-		}
-	}
-	s.lastRead.logged = answerBytes
-	t.noteCost(s.lastRead, now)
-	t.noteAttempt(false, true, now)
-	if t.NoteAnswered(); !g.board.Shortcuts.Takes(shortcut.Calls, t.simple.Load()) || !g.takesCalls(t) {
-		return nil
-	}
-	return t
 }
 
 // noteReruns comes before noteAttempt. A scan of all buckets is heavy for the stores, however few rows it finds.

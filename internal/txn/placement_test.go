@@ -67,21 +67,18 @@ func TestOnlyWhatAGatewayCanSpareTheAdjudicatorIsBounded(t *testing.T) {
 	const all, steps = 500_000, 32
 	allowed := func(work time.Duration) int { return int(allowedPerSecond / (callWork + work)) }
 	for name, test := range map[string]struct {
-		valve             adjudicator.Valve
-		onlyReads, reruns bool
-		cost              cost
-		want              int
+		valve  adjudicator.Valve
+		reruns bool
+		cost   cost
+		want   int
 	}{
 		"light write":               {valve: adjudicator.Warm, cost: cost{rows: 30, steps: steps}, want: all},
 		"light write, cold":         {valve: adjudicator.Cold, cost: cost{rows: lightRows, steps: steps}, want: all},
 		"write of many rows, cold":  {valve: adjudicator.Cold, cost: cost{rows: 30, steps: steps}, want: allowed(steps*StepWork + 30*(rowWork+missWork))},
 		"heavy write":               {valve: adjudicator.Warm, cost: cost{steps: 1000}, want: allowed(1000 * StepWork)},
 		"heavy write that is rerun": {valve: adjudicator.Cold, reruns: true, cost: cost{steps: 1000}, want: all},
-		"read":                      {valve: adjudicator.Warm, onlyReads: true, cost: cost{rows: 2, steps: steps}, want: allowed(steps*StepWork + 2*rowWork)},
-		"read, cold":                {valve: adjudicator.Cold, onlyReads: true, cost: cost{rows: 2, steps: steps}, want: allowed(steps*StepWork + 2*(rowWork+missWork))},
-		"wide read":                 {valve: adjudicator.Warm, onlyReads: true, cost: cost{logged: 8000}, want: allowed(8000 * byteWork)},
 	} {
-		c, template := newCaller(t), &Template{onlyReads: test.onlyReads}
+		c, template := newCaller(t), new(Template)
 		c.g.receiveValve(test.valve)
 		template.noteCost(test.cost, 0)
 		for range placingScore {
@@ -110,7 +107,7 @@ func TestGatewaysShareOneAllowance(t *testing.T) {
 func TestTemplatesAreBounded(t *testing.T) {
 	g := newTestGateway(t)
 	for i := range 10 * maxTemplateMemory / templateCharge {
-		g.templates.add(admission.ClassID{}, fmt.Append(nil, i), false, maxTemplateMemory, 0)
+		g.templates.add(admission.ClassID{}, fmt.Append(nil, i), maxTemplateMemory, 0)
 	}
 	if len(g.templates.byKey) > maxTemplateMemory/templateCharge {
 		t.Fatalf("%d templates are kept", len(g.templates.byKey))

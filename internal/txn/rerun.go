@@ -69,7 +69,7 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		var name string
 		c := wire.Decoder(program[min(clientBytes, len(program)):])
 		var format wire.Format
-		if wire.Int(&c, &format); format != programFormat {
+		if wire.Int(&c, &format); format != programFormat || isRead(program) {
 			return nil, errNotHere
 		}
 		var mayStore int64
@@ -89,9 +89,6 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		}
 		if err == nil && commit && limited && a.storedBytes() > mayStore {
 			err = errNotHere
-		}
-		if err == nil && commit && isRead(program) && a.hasWrites() {
-			err = errNotHere // Its gateway may have given it up, and may send it again.
 		}
 		if err == nil && !commit {
 			a.discardWrites()
@@ -185,6 +182,8 @@ func clientOfRole(role string) uint16 {
 	return uint16(xxhash.Sum64String(role)) &^ (sentBackLately | onlyReads | storesLittle)
 }
 
+// isRead reports whether a program is a read, which only a gateway of release 0.3.0 sends. It is not run, so that no log gets its answer.
+// After a few such verdicts that gateway makes the template's reads itself.
 func isRead(program []byte) bool { return len(program) > 0 && program[0]&onlyReads != 0 }
 
 func clientOf(program []byte) uint16 {

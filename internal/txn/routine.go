@@ -12,14 +12,10 @@ import (
 
 // A call's template and arguments each begin with this package's part, as a program does, and go on with SQL's.
 
-// NewTemplate returns the template of a role's calls, given SQL's part of it. Calls that onlyRead are sent back if they
-// come to write. Their writes cannot be counted against a share of the disks, so there must be no calls while those are short.
-func NewTemplate(role string, onlyRead bool, sql []byte) *adjudicator.Template {
-	header := clientOfRole(role)
-	if onlyRead {
-		header |= onlyReads
-	}
-	c := wire.Encoder(binary.LittleEndian.AppendUint16(nil, header))
+// NewTemplate returns the template of a role's calls, given SQL's part of it.
+// Their writes cannot be counted against a share of the disks, so there must be no calls while those are short.
+func NewTemplate(role string, sql []byte) *adjudicator.Template {
+	c := wire.Encoder(binary.LittleEndian.AppendUint16(nil, clientOfRole(role)))
 	wire.Int(&c, new(programFormat))
 	return &adjudicator.Template{Bytes: append(c.Buffer(), sql...)}
 }
@@ -87,7 +83,7 @@ func (r *routine) Keys(arguments []byte, want func(keys.Key)) {
 // Run implements adjudicator.Routine.
 func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte, allowed time.Duration) *adjudicator.Result {
 	name, rest, ok := r.split(arguments)
-	if !ok || name != nil && len(source.Get(name)) > 0 {
+	if !ok || isRead(r.header) || name != nil && len(source.Get(name)) > 0 {
 		return nil
 	}
 	result := r.sql.Run(source, schema, rest, allowed)
@@ -101,7 +97,7 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	for i := range result.Writes {
 		size += len(result.Writes[i].Key) + len(result.Writes[i].Value)
 	}
-	if size > maxRerunBytes || len(result.Writes) > 0 && isRead(r.header) {
+	if size > maxRerunBytes {
 		result.Ending = adjudicator.NeedsGateway
 		return result
 	}

@@ -66,8 +66,6 @@ type record struct {
 	template  *adjudicator.Template
 	arguments []byte
 	parker    Parker
-	// onlyReads says that the call can write nothing, and so may be given up at any time.
-	onlyReads bool
 	// sent is false if it is waiting for the frontier to reach the newest epoch.
 	sent bool
 	// The coordinator is the owner of bucket, unless the request needs the wait queue, which is atHome.
@@ -286,24 +284,17 @@ func (call *submitCall) reviewAt() time.Duration {
 	if call.metLock || call.maxLag != 0 {
 		return 0
 	}
-	if call.onlyReads && call.timeoutAt != 0 {
-		return min(call.timeoutAt, call.deadline)
-	}
 	return min(call.deadline, call.due)
 }
 
 func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 	hopeless := g.stopped || view.Trouble == cluster.CutOff && now > view.TroubleSince+doubtAfter
-	// While the frontier moves, a read that has been cancelled is about to be answered anyway.
 	if stalled := now > g.advanced+leastSilence; hopeless || stalled || now >= g.reviewAt {
 		g.reviewAt = now + waitTimeout
 		g.settleEach(func(call *submitCall) bool {
 			g.withdrawIfDue(call, now)
 			g.reviewAt = min(g.reviewAt, call.reviewAt())
 			late := now > call.deadline || g.overdue(call.due, now)
-			if call.onlyReads && (call.cancelled(now) || view.Trouble != "") {
-				return true // Its session knows what to tell the client.
-			}
 			return (hopeless || late || g.lagsBeyond(call.maxLag)) && g.giveUp(call)
 		})
 	}
@@ -316,9 +307,6 @@ func (g *Gateway) expireSubmissions(view *cluster.View, now time.Duration) {
 
 // giveUp settles a request whose fate has not been heard. It always reports true, for settleEach.
 func (g *Gateway) giveUp(call *submitCall) bool {
-	if call.onlyReads {
-		return true // Its session reads again.
-	}
 	if call.Aborted && call.Program == nil {
 		call.verdict = adjudicator.Verdict{Ruling: adjudicator.Conflict}
 	} else if call.err = g.unavailable("commit"); call.sent {

@@ -47,11 +47,6 @@ var bugs = []bug{
 		{"sql/session/shortcut.go", "l.resumes = started", "l.resumes = false"},
 		{"sql/session/shortcut.go", "if !ok || !isPlainAnswer(answer) {", "if !ok || len(answer)%4 == 0 || !isPlainAnswer(answer) {"},
 	}},
-	{name: "read-that-was-given-up-is-stale", edits: []edit{
-		{"txn/batch.go", "= call.commit != nil, nil, nil", "= true, nil, nil"},
-		{"txn/submissions.go", "(call.cancelled(now) || view.Trouble != \"\")", "call.ID%2 == 0"},
-		{"txn/submissions.go", "hopeless || stalled ||", "true || stalled ||"},
-	}},
 	{"hold-times-out", []edit{
 		{"adjudicator/intenttable.go", "type intent struct {", "type intent struct { sweeps int;"},
 		{"adjudicator/adjudicator.go", "t.sweepWaiting(now)", "t.sweepWaiting(now); for _, c := range t.foreignIntents { if c.state == granted { if c.sweeps++; c.sweeps > 10 { t.dropIntent(c.coordinator, c.id) } } }"},

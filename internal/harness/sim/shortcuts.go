@@ -135,10 +135,6 @@ func (d *driver) takeShortcut(way protocol, statements []statement) bool {
 		return false
 	}
 	repeatFixed()
-	if r.OnlyReads() {
-		l.reach(readInLoop)
-	} else {
-		l.reach(writeInLoop)
-	}
+	l.reach(writeInLoop)
 	return true
 }

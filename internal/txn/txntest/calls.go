@@ -89,8 +89,7 @@ func (b *batch) Deliver() int {
 
 func (s *session) Template() *txn.Template { return s.template }
 
-func (*session) PrefetchCall(int)                   {}
-func (*session) NoteRead([]byte, int) *txn.Template { return nil }
+func (*session) PrefetchCall(int) {}
 
 func (s *session) StartCall(in txn.Batch, c *txn.Call) bool {
 	b, program, ctx, done := in.(*batch), s.db.calls.program(c), c.Context, c.Done
