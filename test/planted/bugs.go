@@ -165,7 +165,7 @@ var bugs = []bug{
 		{"storage/frontier/repair.go", "f.copier.Flush()", ""},
 	}},
 	{name: "vouch-for-the-page-cache", edits: []edit{
-		{"storage/commitlog/run.go", "err = syncFile(disk.FS, path)", ""},
+		{"storage/commitlog/segment.go", "err := syncFile(fs, path); err != nil", "err := error(nil); err != nil"},
 	}},
 	{name: "late-feed-is-thrown-away", edits: []edit{
 		{"storage/frontier/follower.go", "m.ID == s.id || slices.Contains(s.ids, m.ID)", "m.ID == s.id || slices.Contains(s.ids, m.ID) && m.ID == s.rival.id"},
@@ -318,13 +318,13 @@ var bugs = []bug{
 		{"storage/frontier/repair.go", "view.EverSecured()", "view.Secured()"},
 	}},
 	{name: "start-replays-no-redo-file", edits: []edit{
-		{"storage/commitlog/replay.go", "pieces := r.lackedBy(data)", "pieces := r.lackedBy(data)[:0]"},
+		{"storage/commitlog/redo.go", "if len(s.data) > 0 {", "if false {"},
+	}},
+	{name: "replay-believes-that-the-segment-was-synced", edits: []edit{
+		{"storage/commitlog/redo.go", "if len(s.data) > 0 {", "if len(s.data) > 0 && s.before.offset >= newestOf(sectors).settled {"},
 	}},
 	{name: "cut-redo-file-passes-for-whole", edits: []edit{
-		{"storage/commitlog/replay.go", "if r.mayHaveLostItsEnd() {", "if false {"},
-	}},
-	{name: "redo-file-overwrites-what-no-segment-has", edits: []edit{
-		{"storage/commitlog/redo.go", "d.settled.page+d.pages {", "d.settled.page+d.pages<<20 {"},
+		{"storage/commitlog/redo.go", "if err == nil && lost {", "if err == nil && lost && false {"},
 	}},
 	{name: "watermark-has-one-slot", edits: []edit{
 		{"storage/commitlog/watermarkfile.go", "w.sequence++", "w.sequence += slots"},

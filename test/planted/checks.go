@@ -28,6 +28,7 @@ type check struct {
 const (
 	simPackage = "internal/harness/sim"
 	sqlPackage = "internal/sql/sqltest"
+	logPackage = "internal/storage/commitlog"
 	// firstSeeds come before most scripts. They cost less, and most bugs of the commit path fail one.
 	firstSeeds = 100
 )

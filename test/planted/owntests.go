@@ -9,6 +9,10 @@ var (
 
 // ownTests has the test that is tried first for a bug. It is needed where no usual check would run that test.
 var ownTests = map[string]test{
+	"start-replays-no-redo-file":                  {logPackage, "TestRedoFileIsTakenIn"},
+	"replay-believes-that-the-segment-was-synced": {logPackage, "TestRedoFileFillsWhatAPowerLossOrAFailedWriteLeftOut"},
+	"cut-redo-file-passes-for-whole":              {logPackage, "TestNoFaultOfEitherFileHidesAVote"},
+
 	"stream-goes-by-the-newest-names":            trueCopy,
 	"stream-has-no-steps-of-a-swap":              {sqlPackage, "TestSwapOfFormat10IsSentByItsSteps"},
 	"stream-has-only-net-changes":                everyChange,

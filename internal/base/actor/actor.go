@@ -54,7 +54,6 @@ const (
 	Reads Lane = iota
 	LogTrims
 	LogWatermarks
-	LogRedo
 	StoreWrites
 	StoreFlushes
 	ControlWrites

@@ -38,9 +38,6 @@ const (
 	// HeirTables let an adjudicator begin with rows in memory. A process asks once for each epoch.
 	HeirTables
 
-	// Redo makes a voter's entries durable in the redo file, ahead of their segment.
-	Redo
-
 	count
 )
 
@@ -58,8 +55,6 @@ var names = [count]string{
 	Threads: "threads",
 
 	HeirTables: "heirs",
-
-	Redo: "redo",
 }
 
 func (s Shortcut) String() string { return names[s] }

@@ -72,7 +72,7 @@ func TestUncachedChainEndsOnceAndNoRefusedWritePassesForSynced(t *testing.T) {
 		t.Skip("this machine has no io_uring")
 	}
 	defer r.Close()
-	path := filepath.Join(t.TempDir(), "redo")
+	path := filepath.Join(t.TempDir(), "watermark")
 	if err := os.WriteFile(path, make([]byte, 2*uncached.Page), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -63,7 +63,7 @@ func (s *stage) awaitTwoCopies() {
 }
 
 func (m *machine) logBytes() (bytes int) {
-	for _, file := range m.logFiles() {
+	for _, file := range m.segmentFiles() {
 		bytes += len(file.data)
 	}
 	return bytes

@@ -49,7 +49,7 @@ func TestBadBytesInOldEntriesLoseNoLaterCommit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *stage) {
 				s.commitWithoutWest(c.away)
-				c.spoil(s, s.east.logFiles()[0].data, s.central.logFiles()[0].data)
+				c.spoil(s, s.east.segmentFiles()[0].data, s.central.segmentFiles()[0].data)
 				s.startAll()
 			}, func(s *shape) { s.segmentBytes = 1 << 20 })
 		})
@@ -61,7 +61,7 @@ func TestBadByteInTheLastFileButOneLosesNoLaterCommit(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(0)
-		files := s.central.logFiles()
+		files := s.central.segmentFiles()
 		files[len(files)-2].data[markSize+100] ^= 0xff
 		s.east.disk = newDisk()
 		s.startAll()
@@ -73,8 +73,8 @@ func TestClusterWaitsForAnEntryThatIsBadInEveryCopy(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(300 * ms)
-		epoch, at := s.record.epoch().Number, len(s.west.logFiles()[0].data)+40
-		flip := func(m *machine) { m.logFiles()[0].data[at] ^= 0xff }
+		epoch, at := s.record.epoch().Number, len(s.west.segmentFiles()[0].data)+40
+		flip := func(m *machine) { m.segmentFiles()[0].data[at] ^= 0xff }
 		flip(s.east)
 		flip(s.central)
 		s.startAll()
@@ -95,7 +95,7 @@ func TestSealWaitsForAGapThatCanBeFilled(t *testing.T) {
 		old := s.east.disk.copy()
 		s.commitWithoutWest(300 * ms)
 		s.east.disk = old
-		s.central.logFiles()[0].data[200] ^= 0xff
+		s.central.segmentFiles()[0].data[200] ^= 0xff
 		s.central.disk.engine.renew(nil) // Or its frontier would show what is missing.
 		heal := s.dropAll(s.machines, only(s.central), replication, "pastEntries")
 		s.startAll()
@@ -112,8 +112,8 @@ func TestEntriesAfterDamageCountWhereTheWatermarkIsOld(t *testing.T) {
 		oldEast, oldCentral := s.east.disk.copy(), s.central.disk.copy()
 		s.commitWithoutWest(300 * ms)
 		s.east.disk, s.central.disk = s.east.disk.with(oldEast, watermarkFile), s.central.disk.with(oldCentral, watermarkFile)
-		at := len(s.west.logFiles()[0].data) + 40
-		flip := func(m *machine) { m.logFiles()[0].data[at] ^= 0xff }
+		at := len(s.west.segmentFiles()[0].data) + 40
+		flip := func(m *machine) { m.segmentFiles()[0].data[at] ^= 0xff }
 		flip(s.east)
 		flip(s.central)
 		s.expectWait()
@@ -279,8 +279,8 @@ func TestEmptyDiskDoesNotDisproveEntriesAfterDamage(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(10 * time.Second)
-		files := s.east.logFiles()
-		files[0].data[len(s.west.logFiles()[0].data)-4] ^= 0xff
+		files := s.east.segmentFiles()
+		files[0].data[len(s.west.segmentFiles()[0].data)-4] ^= 0xff
 		s.central.disk = newDisk()
 		s.east.disk.engine.renew(nil) // Or its frontier would show what is missing.
 		s.east.start()
@@ -333,13 +333,13 @@ func TestTrimmedDiskIsNotTakenForAnEmptyOne(t *testing.T) {
 		epoch := s.nextEpoch(5 * time.Second)
 		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool { return nameOf(e.Message) == "councilMessage" }})
 		s.east.start()
-		s.within(time.Minute, "east has trimmed its logs", func() bool { return len(s.east.logFiles()) == 0 })
+		s.within(time.Minute, "east has trimmed its logs", func() bool { return len(s.east.segmentFiles()) == 0 })
 		s.west.kill()
 		s.runFor(2 * time.Second)
 		killAll(s.machines)
 		s.network.hindrances = nil
 		// The epoch has two logs, each in one file, and central adjudicates the first.
-		files := s.central.logFiles()
+		files := s.central.segmentFiles()
 		tail := files[len(files)-2].data
 		tail[len(tail)-100] ^= 0xff
 		s.startAll()

@@ -15,11 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tidewater/internal/base/actor"
-	"tidewater/internal/base/uncached"
-	"tidewater/internal/storage/commitlog"
 )
-
-const redoPath = "data/log/redo"
 
 var errDisk = errors.New("the disk has failed")
 
@@ -95,9 +91,7 @@ func (d *disk) losePower(random *rand.Rand) {
 			continue
 		}
 		for _, old := range slices.Backward(n.overwritten) {
-			if name == redoPath {
-				n.tear(old, random)
-			} else if random.IntN(2) == 0 {
+			if random.IntN(2) == 0 {
 				copy(n.data[min(int(old.Offset), len(n.data)):], old.Data)
 			}
 		}
@@ -106,25 +100,6 @@ func (d *disk) losePower(random *rand.Rand) {
 		d.names[name], n.synced = n, len(n.data)
 	}
 	d.durable = maps.Clone(d.names)
-}
-
-// tear undoes any of the sectors of an overwrite. It may also leave garbage in the one sector or page that the disk was writing.
-func (n *inode) tear(old actor.Piece, random *rand.Rand) {
-	const sector = 512
-	data := n.data[min(int(old.Offset), len(n.data)):]
-	data = data[:min(len(old.Data), len(data))]
-	share := oneOf(random, 0, 0.5, 1)
-	for at := 0; at < len(data); at += sector {
-		if random.Float64() < share {
-			copy(data[at:], old.Data[at:at+sector])
-		}
-	}
-	if unit := oneOf(random, 0, 0, sector, uncached.Page); unit > 0 && len(data) >= unit && old.Offset == n.overwritten[0].Offset {
-		garbage := data[random.IntN(len(data)/unit)*unit:][:unit]
-		for i := range garbage {
-			garbage[i] = byte(random.IntN(256))
-		}
-	}
 }
 
 // scramble lets what was not synced outlast a power loss at its full length, but with zeros or garbage in some part.
@@ -167,8 +142,6 @@ func (d *disk) damage(random *rand.Rand, tear bool) string {
 	name := oneOf(random, names...)
 	if segments := d.segments(); len(segments) > 0 && random.IntN(2) == 0 {
 		name = segments[len(segments)-1] // These matter most.
-	} else if d.names[redoPath] != nil && random.IntN(2) == 0 {
-		name = redoPath
 	}
 	if n := d.names[name]; len(n.data) > 0 && tear {
 		n.data = n.data[:random.IntN(len(n.data))]
@@ -275,15 +248,6 @@ func (f *file) SyncData() error {
 	}
 	f.disk.onSync(f.spared)
 	f.disk.onSync(f.data[f.synced:])
-	var pages []byte
-	for _, old := range f.overwritten {
-		if f.name == redoPath {
-			pages = append(pages, f.data[old.Offset:][:len(old.Data)]...)
-		} else if old.Offset > 0 && path.Ext(f.name) == ".log" {
-			f.disk.onSync(f.data[old.Offset:])
-		}
-	}
-	f.disk.onSync(commitlog.RedoneRecords(pages))
 	f.synced, f.overwritten, f.spared, f.disk.ahead = len(f.data), nil, nil, 0
 	return nil
 }

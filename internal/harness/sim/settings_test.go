@@ -132,9 +132,9 @@ func TestLongestHistoryIsKeptAtEverySite(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.restartWith(s.west, func(file *config.Cluster) { file.HistoryAge = time.Second })
-		before := s.west.logFiles()
+		before := s.west.segmentFiles()
 		s.work(time.Minute)
-		after := s.west.logFiles()
+		after := s.west.segmentFiles()
 		for _, file := range before {
 			s.expect(slices.Contains(after, file), "west keeps every file of its logs")
 		}

@@ -14,13 +14,13 @@ const watermarkFile part = "data/watermark"
 func smallFiles(s *shape) { s.segmentBytes = 256 }
 
 func cutLastCommit(m *machine) {
-	f := m.logFiles()[0]
+	f := m.segmentFiles()[0]
 	f.data = f.data[:lastCommitIn(f.data)+1]
 	f.synced = len(f.data)
 }
 
 func removeLastCommit(m *machine) {
-	paths, files := m.disk.segments(), m.logFiles()
+	paths, files := m.disk.segments(), m.segmentFiles()
 	for i, hadCommit := len(paths)-1, false; !hadCommit; i-- {
 		hadCommit = bytes.Contains(files[i].data, []byte(valueMark))
 		m.disk = m.disk.without(part(paths[i]))
@@ -108,7 +108,7 @@ func TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator(t *testing.T) {
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		s.runFor(time.Second)
-		heal, f := s.isolate(s.central), s.central.logFiles()[0]
+		heal, f := s.isolate(s.central), s.central.segmentFiles()[0]
 		s.runFor(100 * ms)
 		s.central.stuckUntil = s.now + time.Hour // The next write will not end.
 		lane := &s.central.process.lanes[actor.LogWrites(0)]
@@ -126,5 +126,5 @@ func TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator(t *testing.T) {
 		s.central.stuckUntil, s.east.disk = 0, newDisk()
 		s.startAll()
 		s.within(20*time.Second, "all serve", s.allServe)
-	}, coarse, oneFile, withoutRedo)
+	}, coarse, oneFile)
 }

@@ -21,7 +21,7 @@ func TestGoldenRecords(t *testing.T) {
 	wiretest.Golden(t, "votes", wire.Format8, wiretest.Always(&votes))
 	wiretest.Golden(t, "slot", wire.Format9, func(f wire.Format) wire.Value { return &slot{version: f, sequence: 6, watermark: votes} })
 	wiretest.Golden(t, "secured", wire.Format9, func(f wire.Format) wire.Value { return &secured{format: f, through: 3, owner: owner} })
-	wiretest.Golden(t, "sector", redoneSince, func(f wire.Format) wire.Value {
+	wiretest.Golden(t, "sector", wire.Format11, func(f wire.Format) wire.Value {
 		return &sector{mark{f, point{1, 2}, point{3, 4}}, 5, 6, 7, segmentID{8, 9}, 10, 11, []byte("records")}
 	})
 	key := keys.Append(nil, keys.FirstUserTable, []byte("key"))

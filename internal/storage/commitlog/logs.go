@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
@@ -41,7 +39,6 @@ type Logs struct {
 	boots     boots
 	used      bool
 	watermark watermarkFile
-	redo      redo
 	// unsaved is as in Unsaved, and held what waits for that.
 	unsaved cluster.EpochNumber
 	held    []heldWork
@@ -108,10 +105,8 @@ func (l *Logs) LastEpochs() map[uint64]cluster.EpochNumber {
 
 // Close closes the files. Background work must have ended.
 func (l *Logs) Close() {
-	for _, file := range [...]vfs.File{l.watermark.file, l.redo.file} {
-		if file != nil {
-			file.Close() // It is synced.
-		}
+	if l.watermark.file != nil {
+		l.watermark.file.Close() // It is synced.
 	}
 	for _, r := range l.replicas {
 		for _, run := range r.runs {
@@ -311,7 +306,6 @@ func (l *Logs) Flush() time.Duration {
 		}
 		stuck = stuck || r.stuck(now)
 	}
-	l.tendRedo(now)
 	l.board.LogStuck.Store(stuck || l.watermark.stuck(now))
 	l.board.Shipping.Store(shipping)
 	if l.feedAll(now) {

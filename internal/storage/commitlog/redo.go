@@ -1,162 +1,162 @@
 package commitlog
 
 import (
-	"fmt"
-	"math"
-	"time"
+	"bytes"
+	"errors"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"tidewater/internal/base/actor"
-	"tidewater/internal/base/poison"
-	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/uncached"
 	"tidewater/internal/base/wire"
 )
 
-const (
-	// redoneSince is the first format whose voters have a redo file.
-	redoneSince = wire.Format11
-	// The file is an eighth of a segment, within these bounds. The larger takes 200 ms of entries at peak.
-	leastRedoPages, mostRedoPages = 8, 1024
-	// The segment is written once a quarter of the file waits for that. No one write takes more than a quarter either.
-	redoParts = 4
-)
+// A voter of release 0.3.0 made small entries durable in a redo file, round and round, and gave them to their segments later.
+// Nothing writes that file any more. A start takes in one that it finds.
 
-// redo is the redo file as this process writes it. An append to a segment changes the file's length and its mark, and goes through the
-// page cache. So a small one is made durable by overwriting pages of the redo file, round and round, and the segment gets many at once.
-// A start puts into the segment what that lacks (replay.go). journal/one-sync.md shows that no fault is the worse for it.
+// replayRedo gives the segments what only the redo file has, and then removes that file. It is safe to repeat, and to interrupt.
 //
-// Invariant: the pages from settled to next, and no others, may have bytes that their segment has not synced. All are of one segment.
-type redo struct {
-	// file is nil until it has been made. That is not tried before makeAt.
-	file   vfs.File
-	makeAt time.Duration
-	pages  uint64
-	// writing says that a write is in progress, to which the file and buffer belong.
-	writing bool
-	buffer  []byte
-
-	// run is that of the last write, and last what each sector of that write has said.
-	run  *run
-	last sector
-	// These are the ends of the last write, of what the run's lane has been given for the segment, and of what that has synced.
-	next, handed, settled redoPoint
-	// records are the bytes after handed, the first of which came at heldSince. spare is room for those after them.
-	records, spare []byte
-	heldSince      time.Duration
-}
-
-// redoPoint is the place between two writes: in the redo file, counted through all its rounds, in the segment, and in the log.
-type redoPoint struct {
-	page   uint64
-	offset int64
-	index  uint64
-}
-
-// mayRedo reports whether a run's next write may go to the redo file.
-func (l *Logs) mayRedo(f *run) bool {
-	return l.redo.file != nil && l.votesInLoneLog() && f == l.current[0].head() && !f.isUnsaved() && l.board.Shortcuts.Allows(shortcut.Redo)
-}
-
-// tendRedo makes the file once this node could use it, and has the segment written when that is due.
-func (l *Logs) tendRedo(now time.Duration) {
-	d := &l.redo
-	if len(d.records) > 0 && (d.next.page-d.handed.page >= d.pages/redoParts || now >= d.heldSince+settleAfter) {
-		d.settle(d.run)
+// It judges no damage. A bad sector leaves a hole under the newest mark, which is then torn or damaged by the rules for any segment.
+// Only where no mark may be left of the last writes does it add an empty segment, which stands for a lost end without a bound.
+func (d Disk) replayRedo() error {
+	names, err := d.FS.List(d.Dir)
+	if err != nil || !slices.Contains(names, redoFile) {
+		return err
 	}
-	if d.file == nil && now >= d.makeAt && l.votesInLoneLog() && l.epoch.ActiveFormat() >= redoneSince {
-		l.makeRedo()
+	// A process that was killed may not have synced its last write, of which a power loss must not leave only the mark.
+	data, err := readDurable(d.FS, d.redoPath())
+	if err != nil {
+		return err
 	}
+	sectors, err := parseSectors(d.redoPath(), data)
+	if err != nil {
+		return err
+	}
+	watermark, err := loadWatermark(d)
+	if err != nil {
+		return err
+	}
+	r := replay{disk: d, sectors: sectors, watermark: watermark.bound()}
+	slices.Sort(names)
+	if err := r.run(slices.DeleteFunc(names, func(name string) bool { _, ok := parseFileName(name); return !ok })); err != nil {
+		return err
+	}
+	return diskError(errors.Join(d.FS.Remove(d.redoPath()), SyncDir(d.FS, d.Dir)))
 }
 
-func (l *Logs) votesInLoneLog() bool {
-	return len(l.epoch.Logs) == 1 && len(l.current) == 1 && l.current[0].voter != nil
+// replay is a redo file as a start has found it.
+type replay struct {
+	disk    Disk
+	sectors []*sector
+	// watermark is nil unless that is whole.
+	watermark *watermark
 }
 
-// makeRedo does not wait for room on a full disk. Until it succeeds, all writes go to the segments.
-func (l *Logs) makeRedo() {
-	d, disk := &l.redo, l.disk
-	d.makeAt, d.pages = math.MaxInt64, min(max(uint64(disk.SegmentBytes)/8/uncached.Page, leastRedoPages), mostRedoPages)
-	pages := int(d.pages)
-	var file vfs.File
-	l.env.Background(actor.LogTrims, func() {
-		if replaceFile(disk.impatient(), disk.redoPath(), blankRedo(pages)) != nil {
-			_ = disk.FS.Remove(disk.redoPath() + draftSuffix) // It takes room. If it stays, the next try replaces it.
-		} else if f, err := disk.FS.OpenReadWrite(disk.redoPath(), vfs.WriteCategoryUnspecified, uncached.Option{}); err == nil {
-			file = f
+func (r *replay) run(segments []string) error {
+	if len(segments) == 0 {
+		return nil // They were trimmed, or else the watermark tells of them.
+	}
+	lost, err := r.mayHaveLostItsEnd(segments[len(segments)-1])
+	if err == nil && lost {
+		err = r.disk.noteLostEnd()
+	}
+	for i := 0; err == nil && i < len(segments); i++ {
+		err = r.complete(segments[i])
+	}
+	return err
+}
+
+// newestOf returns a sector of the last write among them, or a blank one.
+func newestOf(sectors []*sector) *sector {
+	newest := new(sector)
+	for _, s := range sectors {
+		if s != nil && s.sequence >= newest.sequence {
+			newest = s
 		}
-	}, func() {
-		d.file, d.makeAt, d.buffer = file, l.env.Now()+remakeAfter, uncached.Pages(pages/redoParts)
-	})
+	}
+	return newest
 }
 
-// write begins to make entries durable that go after a point of the segment which a run is appending to.
-// It reports false, and does nothing, if there is no room for them.
-func (d *redo) write(f *run, before point, entries []Entry, done func(error)) bool {
-	pages, idle := pagesFor(sizeOf(entries)), d.settled.page == d.next.page
-	if d.writing || pages > d.pages/redoParts || d.next.page+pages > d.settled.page+d.pages {
-		return false
+// mayHaveLostItsEnd reports whether writes may have followed the newest, of which neither a sector nor the watermark tells.
+// A finished write replaces all sectors of its pages.
+func (r *replay) mayHaveLostItsEnd(lastSegment string) (bool, error) {
+	isLeft := func(page uint64) bool {
+		const perPage = uncached.Page / sectorSize
+		first := min(int(page)*perPage, len(r.sectors))
+		return slices.ContainsFunc(r.sectors[first:min(first+perPage, len(r.sectors))], func(s *sector) bool { return s != nil })
 	}
-	if idle {
-		d.next = redoPoint{d.next.page, before.offset, f.next()}
-		d.run, d.handed, d.settled = f, d.next, d.next
-	} else if d.last.segment != f.appending.id || d.next.offset != before.offset {
-		return false
+	switch newest := newestOf(r.sectors); {
+	case isLeft(newest.nextPage):
+		return false, nil
+	case r.watermark == nil:
+		return true, nil
+	case newest.pages != 0 && isLeft((newest.nextPage+1)%newest.pages):
+		return false, nil // Many disks tear a page as a whole. That is like any last write, of which the watermark tells.
 	}
-	held := len(d.records)
-	if held == 0 {
-		d.heldSince = f.env.Now()
-	}
-	var last point
-	d.records, last = appendEntries(d.records, before, entries)
-	at := int64(d.next.page%d.pages) * uncached.Page
-	d.next = redoPoint{d.next.page + pages, last.offset, f.next() + uint64(len(entries))}
-	d.last = sector{
-		mark: mark{redoneSince, before, last}, sequence: d.last.sequence + 1, nextPage: d.next.page % d.pages, pages: d.pages,
-		segment: f.appending.id, settled: d.settled.offset,
-	}
-	data := d.buffer[:pages*uncached.Page]
-	d.last.fill(data, d.records[held:])
-
-	fits := min(int64(len(data)), int64(d.pages)*uncached.Page-at)
-	pieces := []actor.Piece{{Offset: at, Data: data[:fits]}}
-	if wrapped := data[fits:]; len(wrapped) > 0 {
-		pieces = append(pieces, actor.Piece{Data: wrapped})
-	}
-	d.writing = true
-	actor.DurableWrite{File: d.file, Pieces: pieces}.Start(f.env, actor.LogRedo, func(err error) {
-		d.writing = false
-		done(err)
-	})
-	return true
+	// The watermark bounds what is gone, unless it has been put back. It then trails the segment by more than a write.
+	data, err := readDurable(r.disk.FS, r.disk.FS.PathJoin(r.disk.Dir, lastSegment))
+	named, _ := parseFileName(lastSegment)
+	m := parseMark(data)
+	return m == nil || r.watermark.of(named.name) < m.before.closed, err
 }
 
-// settle has a run's segment written and synced as far as the redo file is, ahead of all later work on the run's files.
-func (d *redo) settle(f *run) {
-	if d.run != f || len(d.records) == 0 {
-		return
+// complete gives a segment every byte that the redo file has of it. Neither its mark nor a sector's settled shows that it has
+// them: the mark may have landed alone, a write may have failed with later ones going on, and a torn page takes earlier bytes with it.
+func (r *replay) complete(name string) error {
+	sectors := slices.DeleteFunc(slices.Clone(r.sectors), func(s *sector) bool {
+		return s == nil || s.sequence == 0 || s.segment.name != wire.Checksum([]byte(name))
+	})
+	if len(sectors) == 0 {
+		return nil
 	}
-	records, end := d.records, d.next
-	pieces := []actor.Piece{{Offset: d.handed.offset, Data: records}, {Data: markRecord(d.last.before, d.last.last)}}
-	d.records, d.spare, d.handed = d.spare, nil, end
-	var err error
-	f.inLane(func() { err = actor.DurableWrite{File: f.file, Pieces: pieces}.Do() }, func() {
-		if err != nil {
-			f.env.Crash(fmt.Errorf("writing the commit log: %w", err))
-			return
+	path := r.disk.FS.PathJoin(r.disk.Dir, name)
+	found, err := readDurable(r.disk.FS, path)
+	if err != nil {
+		return err
+	}
+	if header, _, ok := nextRecord(found[min(markSize, len(found)):]); ok {
+		sectors = slices.DeleteFunc(sectors, func(s *sector) bool { return s.segment.header != wire.Checksum(header) })
+	}
+	if len(sectors) == 0 {
+		return nil // They are of another history.
+	}
+	data := slices.Clone(found)
+	for _, s := range sectors {
+		if len(s.data) > 0 {
+			data = overwrite(data, s.before.offset+int64(s.skip), s.data)
 		}
-		d.settled, d.spare = end, poison.Reuse(records)
-		if f.appending == nil {
-			f.shrinkCache(0, 0)
+	}
+	// The mark never goes back. Large writes went straight to the segment.
+	switch m, newest := parseMark(found), newestOf(sectors); {
+	case m != nil && m.last.offset >= newest.last.offset, m == nil && int64(len(found)) > newest.last.offset:
+	case m == nil && (r.watermark == nil || int64(len(found)) < newest.settled):
+		// A power loss may have torn the mark. But if the file was cut too, a new one would hide that later writes had gone to it.
+		if err := r.disk.noteLostEnd(); err != nil {
+			return err
 		}
-	})
+		fallthrough
+	default:
+		data = overwrite(data, 0, markRecord(newest.before, newest.last))
+	}
+	if bytes.Equal(data, found) {
+		return nil
+	}
+	return diskError(replaceFile(r.disk.FS, path, data))
 }
 
-// unsettled returns how many of a run's last entries cannot be read from its segment yet.
-func (d *redo) unsettled(f *run) int {
-	if d.run != f || d.settled.page == d.next.page {
-		return 0
+// noteLostEnd adds an empty segment to the newest log. The redo file's last writes were for that, or for one that has its cut.
+func (d Disk) noteLostEnd() error {
+	names, err := d.FS.List(d.Dir)
+	if err != nil {
+		return diskError(err)
 	}
-	return int(f.next() - min(d.settled.index, f.next()))
+	var newest segmentHeader
+	taken := map[string]bool{}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if h, ok := parseFileName(name); ok {
+			newest, taken[name] = h, true
+		}
+	}
+	if len(taken) == 0 {
+		return nil
+	}
+	return diskError(replaceFile(d.FS, d.FS.PathJoin(d.Dir, newest.fileName(taken)), nil))
 }

@@ -1,11 +1,14 @@
 package commitlog
 
 import (
+	"archive/zip"
 	"bytes"
+	"io/fs"
 	"maps"
-	"math"
 	"math/rand/v2"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,68 +16,32 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/uncached"
 	"tidewater/internal/base/wire"
 )
 
 const testRedo = "data/log/" + redoFile
 
-// redoDisk has a redo file of eight pages, which takes writes of up to two.
-func redoDisk(fs vfs.FS) Disk { return Disk{FS: fs, Dir: "data/log", SegmentBytes: 40 << 10} }
+// folder has the contents of a node's files by their paths. One that is nil is missing.
+type folder map[string][]byte
 
-func bootRedoing(t *testing.T, fs vfs.FS, format wire.Format) process {
-	p := bootOn(t, redoDisk(fs), format, 1, 3)
-	p.Flush()
-	p.env.Settle()
-	return p
+func (f folder) with(changes folder) folder {
+	changed := maps.Clone(f)
+	maps.Copy(changed, changes)
+	return changed
 }
 
-func restarted(t *testing.T, fs vfs.FS) *Sealed {
-	t.Helper()
-	return bootOn(t, redoDisk(fs), redoneSince, 2, 3).sealed()
+func (f folder) lastSegment() string {
+	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(f)), func(path string) bool { return !strings.HasSuffix(path, ".log") })
+	return paths[len(paths)-1]
 }
 
-// syncOne makes an entry durable, and leaves the watermark where it is.
-func (p process) syncOne(size int) {
-	r := p.ensure(0)
-	r.add(append(testEntry(r.next()), bytes.Repeat([]byte{byte(r.next())}, size)...))
-	r.write()
-	p.env.Settle()
-}
-
-// voteForOne returns the closed timestamp of the vote.
-func (p process) voteForOne(size int) clock.Timestamp {
-	p.syncOne(size)
-	p.Flush()
-	p.env.Settle()
-	p.Flush()
-	return p.ensure(0).voter.voted
-}
-
-// drawSize is mostly that of one page or two, and now and then too large for the redo file.
-func drawSize(random *rand.Rand) int {
-	return []int{0, 100, 900, 900, 5000, 5000, 5000, 9000}[random.IntN(8)]
-}
-
-func filesOf(fs vfs.FS) map[string][]byte {
-	files := map[string][]byte{}
-	names, _ := fs.List("data/log")
-	for _, name := range append(names, "") {
-		path := "data/log/" + name
-		if name == "" {
-			path = testWatermark
-		}
-		files[path], _ = readAt(fs, path, 0, -1)
+func (f folder) disk(t *testing.T) *vfs.MemFS {
+	fs := vfs.NewCrashableMem()
+	if fs.MkdirAll("data/log", 0o755) != nil || SyncDir(fs, "") != nil || SyncDir(fs, "data") != nil {
+		t.Fatal("cannot make the folder")
 	}
-	return files
-}
-
-// diskWith leaves out a file that is nil.
-func diskWith(t *testing.T, files map[string][]byte) vfs.FS {
-	fs := vfs.NewMem()
-	_ = fs.MkdirAll("data/log", 0o755)
-	for path, data := range files {
+	for path, data := range f {
 		if data != nil && replaceFile(fs, path, slices.Clone(data)) != nil {
 			t.Fatal("cannot write", path)
 		}
@@ -82,33 +49,105 @@ func diskWith(t *testing.T, files map[string][]byte) vfs.FS {
 	return fs
 }
 
-func segmentsOf(fs vfs.FS) map[string][]byte {
-	files := filesOf(fs)
-	maps.DeleteFunc(files, func(path string, _ []byte) bool { return !strings.HasSuffix(path, ".log") })
-	return files
+// moment is what a node of release 0.3.0 had on its disk, and how far it had voted. testdata/redo.go.txt has recorded them.
+type moment struct {
+	name  string
+	files folder
+	voted clock.Timestamp
 }
 
-func TestReplayLeavesTheSegmentsOfANodeWithoutARedoFile(t *testing.T) {
-	random, plainFS, fs := rand.New(rand.NewPCG(1, 1)), vfs.NewMem(), vfs.NewMem()
-	plain, p := bootRedoing(t, plainFS, redoneSince-1), bootRedoing(t, fs, redoneSince)
-	if filesOf(plainFS)[testRedo] != nil {
-		t.Fatal("an earlier format has a redo file")
+func recordedMoments(t *testing.T, kind string) (moments []moment) {
+	archive, err := zip.OpenReader("testdata/redo.zip")
+	if err != nil {
+		t.Fatal(err)
 	}
-	trailed := 0
-	for write := range 100 {
-		size := drawSize(random)
-		plain.voteForOne(size)
-		p.voteForOne(size)
-		if !maps.EqualFunc(segmentsOf(fs), segmentsOf(plainFS), bytes.Equal) {
-			trailed++
+	defer archive.Close()
+	names, _ := fs.Glob(archive, kind+"/*")
+	for _, name := range names {
+		m := moment{name: name, files: folder{}}
+		for _, f := range archive.File {
+			if path, ok := strings.CutPrefix(f.Name, name+"/"); ok {
+				m.files[path], _ = fs.ReadFile(archive, f.Name)
+			}
 		}
-		left := diskWith(t, filesOf(fs))
-		if err := redoDisk(left).ReplayRedo(); err != nil || !maps.EqualFunc(segmentsOf(left), segmentsOf(plainFS), bytes.Equal) {
-			t.Fatalf("after write %d the segments differ, with %v", write, err)
+		voted, err := strconv.Atoi(string(m.files["voted"]))
+		if delete(m.files, "voted"); err != nil || m.files[testRedo] == nil {
+			t.Fatalf("%s is incomplete: %v", name, err)
+		}
+		m.voted = clock.Timestamp(voted)
+		moments = append(moments, m)
+	}
+	if len(moments) == 0 {
+		t.Fatal("nothing is recorded under", kind)
+	}
+	return moments
+}
+
+func restart(t *testing.T, fs vfs.FS) process {
+	t.Helper()
+	return bootOn(t, Disk{FS: fs, Dir: "data/log", SegmentBytes: 40 << 10}, wire.Format11, 2, 3)
+}
+
+// expectWhole starts twice, since the first start must leave what the second needs. Each must be able to read every entry that has had a vote.
+func expectWhole(t *testing.T, what string, fs vfs.FS, voted clock.Timestamp) {
+	t.Helper()
+	for range 2 {
+		p := restart(t, fs)
+		if m := p.sealed(); m.damaged() || m.End < voted {
+			t.Fatalf("%s: after a vote for %d, the next process says %+v", what, voted, m)
+		}
+		for index := uint64(firstIndex); testEntry(index).Closed() <= voted; index++ {
+			if got := p.ensure(0).head().read(index, index+1, 0); len(got) != 1 || !bytes.HasPrefix(got[0], testEntry(index)) {
+				t.Fatalf("%s: entry %d cannot be read", what, index)
+			}
+		}
+		if _, err := fs.Stat(testRedo); err == nil {
+			t.Fatalf("%s: the redo file is left", what)
 		}
 	}
-	if trailed < 10 {
-		t.Errorf("the segments trailed after only %d writes", trailed)
+}
+
+func TestRedoFileIsTakenIn(t *testing.T) {
+	needed := 0
+	for _, m := range recordedMoments(t, "voted") {
+		expectWhole(t, m.name, m.files.disk(t), m.voted)
+		expectWhole(t, m.name+", with no watermark", m.files.with(folder{testWatermark: nil}).disk(t), m.voted)
+		if restart(t, m.files.with(folder{testRedo: nil}).disk(t)).sealed().End < m.voted {
+			needed++
+		}
+	}
+	if needed < 5 {
+		t.Errorf("the segments trailed at only %d moments", needed)
+	}
+}
+
+// The segment's mark is beyond entries that only the redo file has.
+func TestRedoFileFillsWhatAPowerLossOrAFailedWriteLeftOut(t *testing.T) {
+	for _, m := range recordedMoments(t, "faults") {
+		t.Run(path.Base(m.name), func(t *testing.T) { expectWhole(t, m.name, m.files.disk(t), m.voted) })
+	}
+}
+
+// The segment had synced the bytes of its last page, and the power failed as it added to them.
+func TestRedoFileMendsATornPageOfItsSegment(t *testing.T) {
+	mended := 0
+	for _, m := range recordedMoments(t, "voted") {
+		sectors, _ := parseSectors(testRedo, m.files[testRedo])
+		segment, newest := m.files.lastSegment(), newestOf(sectors)
+		data := slices.Clone(m.files[segment])
+		page := int64(len(data)) / uncached.Page * uncached.Page
+		inRedo := func(s *sector) bool {
+			at := s.before.offset + int64(s.skip)
+			return s.segment == newest.segment && at <= page && page < at+int64(len(s.data)) && newest.sequence-s.sequence < 3
+		}
+		if page > 0 && int64(len(data)) < newest.last.offset && slices.ContainsFunc(sectors, inRedo) {
+			clear(data[page:])
+			expectWhole(t, m.name, m.files.with(folder{segment: data}).disk(t), m.voted)
+			mended++
+		}
+	}
+	if mended == 0 {
+		t.Error("no moment has such a page")
 	}
 }
 
@@ -126,56 +165,57 @@ func spoilings(data []byte, random *rand.Rand) (spoiled [][]byte) {
 	return append(spoiled, data[:0], make([]byte, len(data)))
 }
 
-// These are G1 to G4 of journal/one-sync.md, for the redo file and for the segment that trails it.
+// These are G1, G3 and G4 of journal/one-sync.md, for the redo file and for the segment that trails it.
 func TestNoFaultOfEitherFileHidesAVote(t *testing.T) {
-	random, fs := rand.New(rand.NewPCG(2, 2)), vfs.NewMem()
-	p := bootRedoing(t, fs, redoneSince)
-	past, votes := []map[string][]byte{filesOf(fs)}, []clock.Timestamp{0}
-	for write := range 24 {
-		voted, files := p.voteForOne(drawSize(random)), filesOf(fs)
-		check := func(what string, least clock.Timestamp, changes map[string][]byte) *Sealed {
+	random, moments := rand.New(rand.NewPCG(2, 2)), recordedMoments(t, "voted")
+	for i, m := range moments[1:] {
+		check := func(what string, least clock.Timestamp, changes folder) {
 			t.Helper()
-			spoiled := maps.Clone(files)
-			maps.Copy(spoiled, changes)
-			left := diskWith(t, spoiled)
-			restarted(t, left) // A start must not make the disk pass for whole.
-			m := restarted(t, left)
-			if m.claims() < least {
-				t.Fatalf("after write %d, with %s, a vote for %d has become %+v", write, what, least, m)
-			}
-			return m
-		}
-		if check("no watermark", voted, map[string][]byte{testWatermark: nil}).damaged() {
-			t.Fatalf("after write %d, the lack of a watermark passes for damage", write)
-		}
-		for _, path := range []string{testRedo, p.ensure(0).head().appending.path} {
-			old := past[random.IntN(len(past))]
-			check(path+" removed", voted, map[string][]byte{path: nil})
-			check(path+" put back", voted, map[string][]byte{path: old[path]})
-			for _, data := range spoilings(files[path], random) {
-				check(path+" spoiled", voted, map[string][]byte{path: data})
-				check(path+" spoiled, and no watermark", voted, map[string][]byte{path: data, testWatermark: nil})
-				check(path+" spoiled, and an old watermark", votes[len(votes)-1], map[string][]byte{path: data, testWatermark: old[testWatermark]})
+			left := m.files.with(changes).disk(t)
+			restart(t, left) // A start must not make the disk pass for whole.
+			if got := restart(t, left).sealed(); got.claims() < least {
+				t.Fatalf("at %s, with %s, a vote for %d has become %+v", m.name, what, least, got)
 			}
 		}
-		past, votes = append(past, files), append(votes, voted)
+		segment := m.files.lastSegment()
+		for _, path := range []string{testRedo, segment} {
+			old := moments[random.IntN(i+1)]
+			check(path+" removed", m.voted, folder{path: nil})
+			check(path+" put back", m.voted, folder{path: old.files[path]})
+			// A watermark that is as far as the segment's last write cannot be told from one that is up to date.
+			shown := moments[i].voted
+			if path == testRedo && old.voted >= parseMark(m.files[segment]).before.closed {
+				shown = old.voted
+			}
+			for _, data := range spoilings(m.files[path], random) {
+				check(path+" spoiled", m.voted, folder{path: data})
+				check(path+" spoiled, and no watermark", m.voted, folder{path: data, testWatermark: nil})
+				check(path+" spoiled, and an old watermark", shown, folder{path: data, testWatermark: old.files[testWatermark]})
+			}
+		}
+	}
+}
+
+// The watermark says how much is missing, so that another site can give it back.
+func TestCutRedoFileIsLikeAMissingOne(t *testing.T) {
+	for _, m := range recordedMoments(t, "voted") {
+		for _, size := range []int{0, uncached.Page} {
+			if got := restart(t, m.files.with(folder{testRedo: m.files[testRedo][:size]}).disk(t)).sealed(); got.claims() != m.voted {
+				t.Fatalf("at %s, with %d bytes left, a vote for %d has become %+v", m.name, size, m.voted, got)
+			}
+		}
 	}
 }
 
 // This is G5. Each sector of a write is old or new, and the disk may have made garbage of one sector or one page.
 func TestTornRedoWriteIsNoDamage(t *testing.T) {
-	random, fs := rand.New(rand.NewPCG(3, 3)), vfs.NewMem()
-	p := bootRedoing(t, fs, redoneSince)
-	for range 30 {
-		voted := p.voteForOne(drawSize(random))
-		p.env.Settle()
-		before := filesOf(fs)
-		p.syncOne(drawSize(random))
-		after := filesOf(fs)[testRedo]
+	random, synced := rand.New(rand.NewPCG(3, 3)), recordedMoments(t, "synced")
+	for i, before := range recordedMoments(t, "voted")[:len(synced)-1] {
+		after := synced[i+1].files[testRedo]
 		for try := range 9 {
 			torn, written := slices.Clone(after), []int(nil)
 			for at := 0; at < len(torn); at += sectorSize {
-				if old := before[testRedo][at : at+sectorSize]; !bytes.Equal(old, after[at:at+sectorSize]) {
+				if old := before.files[testRedo][at : at+sectorSize]; !bytes.Equal(old, after[at:at+sectorSize]) {
 					if written = append(written, at); random.IntN(2) < try/3 {
 						copy(torn[at:], old)
 					}
@@ -184,128 +224,42 @@ func TestTornRedoWriteIsNoDamage(t *testing.T) {
 			if unit := []int{0, sectorSize, uncached.Page}[try%3]; unit > 0 && len(written) > 0 {
 				clear(torn[written[random.IntN(len(written))]/unit*unit:][:unit])
 			}
-			files := maps.Clone(before)
-			files[testRedo] = torn
-			if m := restarted(t, diskWith(t, files)); m.damaged() || m.End < voted {
-				t.Fatalf("after a vote for %d and a torn write, the next process says %+v", voted, m)
-			}
+			expectWhole(t, before.name, before.files.with(folder{testRedo: torn}).disk(t), before.voted)
 		}
 	}
 }
 
-// The power fails before each step of the writes, of the segment's catching up, and of the replay that follows.
-func TestPowerLossAtAnyStepOfTheRedoFileIsNoDamage(t *testing.T) {
-	random, fs := rand.New(rand.NewPCG(4, 4)), vfs.NewCrashableMem()
-	var r *replica
-	crash := func(fs *vfs.MemFS) *vfs.MemFS {
-		return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
-	}
-	beforeEachStep := func(fs vfs.FS, do func()) vfs.FS {
-		return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if r != nil && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				do()
+func TestPowerLossAtAnyStepOfAReplayIsNoDamage(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for _, m := range append(recordedMoments(t, "voted"), recordedMoments(t, "faults")...) {
+		fs := m.files.disk(t)
+		restart(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				expectWhole(t, m.name, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}), m.voted)
 			}
 			return nil
-		}))
-	}
-	check := func(left vfs.FS) {
-		if m := restarted(t, left); m.damaged() || m.End < r.voter.voted {
-			t.Fatalf("after a vote for %d, the next process says %+v", r.voter.voted, m)
-		}
-	}
-	p := bootRedoing(t, beforeEachStep(fs, func() {
-		left := crash(fs)
-		if err := redoDisk(beforeEachStep(left, func() { check(crash(left)) })).ReplayRedo(); err != nil {
-			t.Fatal(err)
-		}
-		check(left)
-	}), redoneSince)
-	r = p.ensure(0)
-	for range 20 {
-		p.voteForOne(drawSize(random))
+		})))
 	}
 }
 
 func TestTornMarkIsMadeAgainFromTheRedoFile(t *testing.T) {
-	fs := vfs.NewMem()
-	p := bootRedoing(t, fs, redoneSince)
-	p.voteForOne(0)
-	voted := p.voteForOne(0)
-	rewrite(t, fs, p.ensure(0).head().appending.path, func(data []byte) []byte { clear(data[20:markSize]); return append(data, 1, 2, 3) })
-	if m := restarted(t, fs); m.damaged() || m.End != voted {
-		t.Errorf("the next process says %+v", m)
-	}
+	m := recordedMoments(t, "faults")[3]
+	data := append(slices.Clone(m.files[m.files.lastSegment()]), 1, 2, 3)
+	clear(data[20:markSize])
+	expectWhole(t, m.name, m.files.with(folder{m.files.lastSegment(): data}).disk(t), m.voted)
 }
 
 func TestRedoFileOfAnotherHistoryIsNotReplayed(t *testing.T) {
-	ours, theirs := vfs.NewMem(), vfs.NewMem()
-	bootRedoing(t, ours, redoneSince).voteForOne(0)
-	other := bootRedoing(t, theirs, redoneSince)
-	other.epoch.Generation++
-	other.voteForOne(0)
-	other.voteForOne(0)
-	files := filesOf(ours)
-	files[testRedo] = filesOf(theirs)[testRedo]
-	if m := restarted(t, diskWith(t, files)); m.claims() != testEntry(1).Closed() {
-		t.Errorf("the next process says %+v", m)
+	m, fs := recordedMoments(t, "faults")[3], vfs.NewMem()
+	p := bootOn(t, Disk{FS: fs, Dir: "data/log", SegmentBytes: 40 << 10}, wire.Format11, 1, 3)
+	p.epoch.Generation++
+	p.ensure(0).add(testEntry(1))
+	p.Flush()
+	p.env.Settle()
+	if err := replaceFile(fs, testRedo, m.files[testRedo]); err != nil {
+		t.Fatal(err)
 	}
-}
-
-// A log's end is read at once when its epoch ends, and the segment may take long to get it.
-func TestEntriesCanBeReadUntilTheirSegmentHasThem(t *testing.T) {
-	p := bootRedoing(t, vfs.NewMem(), redoneSince)
-	for range 4 {
-		p.syncOne(0)
-	}
-	r := p.ensure(0)
-	r.end()
-	for range 2 {
-		if got := r.read(2, 5, math.MaxInt); len(got) != 3 || got[2].Closed() != testEntry(4).Closed() {
-			t.Errorf("%d entries can be read", len(got))
-		}
-		p.env.Settle()
-	}
-	if len(r.head().cache) > 0 {
-		t.Errorf("%d entries stay in memory", len(r.head().cache))
-	}
-}
-
-// Nothing asks for the segment to be written here, so the file fills.
-func TestFullRedoFileOverwritesNothing(t *testing.T) {
-	fs := vfs.NewMem()
-	p := bootRedoing(t, fs, redoneSince)
-	for range 3 * leastRedoPages {
-		p.syncOne(0)
-		if m := restarted(t, diskWith(t, filesOf(fs))); m.damaged() || m.End != p.ensure(0).synced() {
-			t.Fatalf("with %d synced, the next process says %+v", p.ensure(0).synced(), m)
-		}
-	}
-}
-
-func TestVoterDoesWithoutARedoFileUntilThereIsRoom(t *testing.T) {
-	fs, full := vfs.NewMem(), true
-	p := bootRedoing(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if full && op.Kind == errorfs.OpFileWrite && strings.HasPrefix(op.Path, testRedo) {
-			return errorfs.ErrInjected
-		}
-		return nil
-	})), redoneSince)
-	p.voteForOne(0)
-	if voted := p.voteForOne(0); voted != testEntry(2).Closed() || filesOf(fs)[testRedo+draftSuffix] != nil {
-		t.Fatalf("it has voted for %d, or has left a draft", voted)
-	}
-	full, p.env.Time = false, p.env.Time+remakeAfter
-	if p.voteForOne(0); p.redo.file == nil {
-		t.Error("the file was not made later")
-	}
-}
-
-func TestSectorHasRoomForItsLargestFields(t *testing.T) {
-	s := sector{
-		mark{redoneSince, point{math.MaxUint32, cluster.Never}, point{math.MaxUint32, cluster.Never}}, 1 << 40, mostRedoPages, mostRedoPages,
-		segmentID{math.MaxUint32, math.MaxUint32}, math.MaxUint32, mostRedoPages / redoParts * uncached.Page, make([]byte, sectorData),
-	}
-	if size := recordHeader + len(wire.Append(nil, &s)); size > sectorSize {
-		t.Errorf("it takes %d bytes", size)
+	if got := restart(t, fs).sealed(); got.claims() != testEntry(1).Closed() {
+		t.Errorf("the next process says %+v", got)
 	}
 }

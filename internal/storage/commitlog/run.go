@@ -82,7 +82,7 @@ type place struct {
 	offset, size uint32
 }
 
-// run is a stretch of a log on this node's disk: entries without a gap, all synced, in their segments or in the redo file.
+// run is a stretch of a log on this node's disk: entries without a gap, all synced.
 type run struct {
 	env  actor.Env
 	disk Disk
@@ -114,7 +114,7 @@ func load(env actor.Env, disk Disk) ([]*replica, error) {
 	if err := disk.FS.MkdirAll(disk.Dir, 0o755); err != nil {
 		return nil, err
 	}
-	if err := disk.ReplayRedo(); err != nil {
+	if err := disk.replayRedo(); err != nil {
 		return nil, err
 	}
 	names, err := disk.FS.List(disk.Dir)
@@ -135,14 +135,9 @@ func load(env actor.Env, disk Disk) ([]*replica, error) {
 			}
 			continue
 		}
-		// A process that was killed may have written what it had yet to sync.
-		err = syncFile(disk.FS, path)
+		data, err := readDurable(disk.FS, path)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrDisk, err)
-		}
-		data, err := readSalvaging(disk.FS, path)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrDisk, err)
+			return nil, err
 		}
 		s, places, err := parseSegment(path, data)
 		if errors.Is(err, errNoHeader) {
@@ -305,9 +300,8 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	s, header := f.appending, []byte(nil)
 	if s == nil || s.size >= f.disk.segmentLimit() {
 		s = &segment{segmentHeader: segmentHeader{wire.Format9, f.name, f.next(), f.closed(), durable, f.disk.owner()}}
-		name, body := s.fileName(f.files), wire.Append(nil, &s.segmentHeader)
-		s.path, s.id = f.disk.FS.PathJoin(f.disk.Dir, name), segmentID{nameChecksum(name), wire.Checksum(body)}
-		header = appendRecord(make([]byte, markSize), body)
+		s.path = f.disk.FS.PathJoin(f.disk.Dir, s.fileName(f.files))
+		header = appendRecord(make([]byte, markSize), wire.Append(nil, &s.segmentHeader))
 	}
 	before := point{s.size + int64(len(header)), f.closed()}
 	f.writingSince = f.env.Now()
@@ -332,30 +326,16 @@ func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	})
 }
 
-// shrinkCache drops old entries down to so many bytes. It keeps some of the last, and all that their segment has yet to get.
+// shrinkCache drops old entries down to so many bytes. It keeps some of the last.
 func (f *run) shrinkCache(last, bytes int) {
-	if l := f.disk.logs; l != nil {
-		last = max(last, l.redo.unsettled(f))
-	}
 	for len(f.cache) > last && (f.cacheSize > bytes || len(f.cache) > cachedEntries) {
 		f.cacheSize -= len(f.cache[0])
 		f.cache[0], f.cache = nil, f.cache[1:]
 	}
 }
 
-// settle has the segment get what only the redo file has.
-func (f *run) settle() {
-	if l := f.disk.logs; l != nil {
-		l.redo.settle(f)
-	}
-}
-
-// startWrite has write done, or else the redo file written, and then calls done.
+// startWrite has write done, and then calls done.
 func (f *run) startWrite(path string, header []byte, before point, entries []Entry, done func(error)) {
-	if l := f.disk.logs; header == nil && l != nil && l.mayRedo(f) && l.redo.write(f, before, entries, done) {
-		return
-	}
-	f.settle()
 	if header == nil && totalSize(entries) <= quickWrite && !f.isUnsaved() {
 		f.prepare(nil, before, entries).Start(f.env, actor.LogWrites(f.name.Log), done)
 		return
@@ -410,7 +390,6 @@ func (f *run) closeFile() {
 // retire frees what only a log that is still written needs.
 func (f *run) retire() {
 	if f.appending != nil {
-		f.settle()
 		f.inLane(f.closeFile, nil)
 	}
 	f.appending = nil

@@ -1,19 +1,11 @@
 package commitlog
 
-import (
-	"encoding/binary"
-
-	"tidewater/internal/base/uncached"
-	"tidewater/internal/base/wire"
-)
+import "tidewater/internal/base/wire"
 
 const (
 	// redoFile lies among the segments, so that it is lost, copied and put back with them.
-	redoFile = "redo"
-	// sectorSize is what a disk writes whole or not at all. No promise rests on that.
+	redoFile   = "redo"
 	sectorSize = 512
-	// sectorData is what is left of a sector beside its record's header, and its other fields at their longest.
-	sectorData = sectorSize - recordHeader - 64
 )
 
 func (d Disk) redoPath() string { return d.FS.PathJoin(d.Dir, redoFile) }
@@ -49,33 +41,6 @@ func (s *sector) Fields(c *wire.Codec) {
 	wire.Bytes(c, &s.data)
 }
 
-// pagesFor returns how many a write of some records takes.
-func pagesFor(bytes int) uint64 {
-	const pageData = uncached.Page / sectorSize * sectorData
-	return uint64((bytes + pageData - 1) / pageData)
-}
-
-// fill makes every sector of some pages a copy of s, with its share of the records.
-func (s sector) fill(pages, records []byte) {
-	for ; len(pages) > 0; pages = pages[sectorSize:] {
-		s.skip += len(s.data)
-		s.data = records[s.skip:min(s.skip+sectorData, len(records))]
-		c := wire.Encoder(pages[:recordHeader:sectorSize])
-		s.Fields(&c)
-		record := c.Buffer()
-		binary.LittleEndian.PutUint32(record, uint32(len(record)-recordHeader))
-		binary.LittleEndian.PutUint32(record[4:], wire.Checksum(record[recordHeader:])^checksumSalt)
-		clear(pages[len(record):sectorSize])
-	}
-}
-
-// blankRedo returns a new file's contents. Its sectors are whole, so that they differ from zeros that damage has left.
-func blankRedo(pages int) []byte {
-	data := make([]byte, pages*uncached.Page)
-	sector{mark: mark{version: redoneSince}, pages: uint64(pages)}.fill(data, nil)
-	return data
-}
-
 // parseSectors returns those of the data, with nil for each that is damaged.
 func parseSectors(path string, data []byte) ([]*sector, error) {
 	sectors := make([]*sector, len(data)/sectorSize)
@@ -93,15 +58,4 @@ func parseSectors(path string, data []byte) ([]*sector, error) {
 		}
 	}
 	return sectors, nil
-}
-
-// RedoneRecords returns the records that some pages of a redo file hold, for a checker that looks for commits on a disk.
-func RedoneRecords(pages []byte) (records []byte) {
-	sectors, _ := parseSectors(redoFile, pages)
-	for _, s := range sectors {
-		if s != nil {
-			records = append(records, s.data...)
-		}
-	}
-	return records
 }

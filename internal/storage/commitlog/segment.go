@@ -48,8 +48,6 @@ type segment struct {
 	segmentHeader
 	path string
 	size int64
-	// id is set if this process has begun it.
-	id segmentID
 	// mark is the one that was found at the start, or nil. headerAt is where the header lies, as far as is known.
 	mark     *mark
 	headerAt int
@@ -189,6 +187,30 @@ func readSalvaging(fs vfs.FS, path string) ([]byte, error) {
 		}
 	}
 	return data, nil
+}
+
+// readDurable returns what the disk has of a file. A process that was killed may have written what it had yet to sync.
+func readDurable(fs vfs.FS, path string) ([]byte, error) {
+	if err := syncFile(fs, path); err != nil {
+		return nil, diskError(err)
+	}
+	data, err := readSalvaging(fs, path)
+	return data, diskError(err)
+}
+
+// diskError makes an error an ErrDisk, unless it is nil.
+func diskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrDisk, err)
+}
+
+// overwrite puts bytes at an offset of a file's data, which grows by zeros if need be.
+func overwrite(data []byte, offset int64, bytes []byte) []byte {
+	data = append(data, make([]byte, max(int(offset)+len(bytes)-len(data), 0))...)
+	copy(data[offset:], bytes)
+	return data
 }
 
 // readAt reads size bytes of a file, or all of it if size is negative.

@@ -28,10 +28,6 @@ const (
 	// A small write that takes writeTimeout is stuck.
 	writeTimeout = time.Second
 
-	// A segment gets what only the redo file has within settleAfter. A redo file that could not be made is tried again after remakeAfter.
-	settleAfter = 250 * time.Millisecond
-	remakeAfter = 10 * time.Second
-
 	trimEvery = time.Second
 )
 

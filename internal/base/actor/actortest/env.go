@@ -44,6 +44,12 @@ func (e *Env) Settle() {
 	}
 }
 
+// TakeJobs returns the background work so far, which Settle then leaves to the caller.
+func (e *Env) TakeJobs() (jobs []func()) {
+	jobs, e.jobs = e.jobs, nil
+	return jobs
+}
+
 // Background implements actor.Env.
 func (e *Env) Background(_ actor.Lane, work, done func()) {
 	e.jobs = append(e.jobs, work)
