@@ -8,9 +8,9 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/governor"
@@ -78,6 +78,7 @@ type Event struct {
 type Log struct {
 	dir, node string
 	logger    *slog.Logger
+	flush     func(*os.File) error
 	streams   [Streams]stream
 	closing   chan struct{}
 	// pending counts the bytes of the files of each Pending.
@@ -86,11 +87,9 @@ type Log struct {
 }
 
 type stream struct {
-	file  *file
-	queue chan []Event
-	// leftOut counts the events that were not written.
-	leftOut atomic.Uint64
-	closed  chan struct{}
+	file   *file
+	queue  chan []Event
+	closed chan struct{}
 }
 
 // source is what floods are told apart by. Its kind keeps a stranger who claims a role's name from hiding what that role does.
@@ -120,11 +119,15 @@ func (r *rateLimit) reset() {
 
 // Open starts a node's log in a folder.
 func Open(dir, node string, logger *slog.Logger) *Log {
-	l := &Log{dir: dir, node: node, logger: logger, closing: make(chan struct{}), pending: governor.NewBudget(maxPending, "the audit log's notes of changes that are being committed")}
+	return open(dir, node, logger, (*os.File).Sync)
+}
+
+func open(dir, node string, logger *slog.Logger, flush func(*os.File) error) *Log {
+	l := &Log{dir: dir, node: node, logger: logger, flush: flush, closing: make(chan struct{}), pending: governor.NewBudget(maxPending, "the audit log's notes of changes that are being committed")}
 	for name := range Streams {
 		s := &l.streams[name]
 		s.queue, s.closed = make(chan []Event, maxQueued), make(chan struct{})
-		s.file = &file{path: filepath.Join(dir, name.String()+".log"), limit: maxFile}
+		s.file = &file{path: filepath.Join(dir, name.String()+".log"), limit: maxFile, flush: flush}
 		go l.serve(s)
 	}
 	l.check(makeFolder(dir))
@@ -132,10 +135,13 @@ func Open(dir, node string, logger *slog.Logger) *Log {
 	return l
 }
 
-// Record adds one client's events, which it keeps. Changes are on the disk when it returns, so that whoever is told of a
-// change can find it, even after a power loss. They join no queue: callers take turns at the file, a line at a time.
+// Record adds one client's events, which it keeps. Changes are on the disk when it returns, or are counted as left out.
 func (l *Log) Record(to Stream, events ...Event) {
 	if l == nil || len(events) == 0 {
+		return
+	}
+	if to == Changes {
+		l.recordChanges(events)
 		return
 	}
 	s, count := &l.streams[to], uint64(len(events))
@@ -143,19 +149,33 @@ func (l *Log) Record(to Stream, events ...Event) {
 		l.complete(&events[i])
 	}
 	if to == Refusals && !l.refusals.admits(source{events[0].Kind, events[0].User}, len(events)) {
-		s.leftOut.Add(count)
-		return
-	}
-	if to == Changes {
-		l.take(s, events)
-		l.check(s.file.sync())
+		s.file.leftOut.Add(count)
 		return
 	}
 	select {
 	case s.queue <- events:
 	default:
-		s.leftOut.Add(count)
+		s.file.leftOut.Add(count)
 	}
+}
+
+// recordChanges reports whether they are on the disk. They join no queue: callers take turns at the file, a line at a time.
+func (l *Log) recordChanges(events []Event) bool {
+	s := &l.streams[Changes]
+	for i := range events {
+		l.complete(&events[i])
+	}
+	// A sync that follows a failed one proves nothing of the lines before, so they are written once more.
+	for range 2 {
+		leftOut := l.LeftOut(Changes)
+		if !l.take(s, events) {
+			break
+		}
+		if l.check(s.file.sync()); l.LeftOut(Changes) == leftOut {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *Log) complete(e *Event) {
@@ -177,7 +197,7 @@ func Clip(text string, limit int) string {
 }
 
 // LeftOut returns how many of a stream's events have not been written, for a flood or a bad disk.
-func (l *Log) LeftOut(of Stream) uint64 { return l.streams[of].leftOut.Load() }
+func (l *Log) LeftOut(of Stream) uint64 { return l.streams[of].file.leftOut.Load() }
 
 // Close writes what is waiting.
 func (l *Log) Close() {
@@ -216,17 +236,20 @@ func (l *Log) serve(s *stream) {
 	}
 }
 
-func (l *Log) take(s *stream, events []Event) {
+func (l *Log) take(s *stream, events []Event) (all bool) {
+	all = true
 	for i := range events {
 		if !l.check(writeLine(s.file, &events[i])) {
-			s.leftOut.Add(1)
+			s.file.leftOut.Add(1)
+			all = false
 		}
 	}
+	return all
 }
 
 // tellLeftOut takes and returns how many missing events the file has been told of.
 func (l *Log) tellLeftOut(s *stream, told uint64) uint64 {
-	e := Event{Kind: leftOutKind, Count: s.leftOut.Load() - told}
+	e := Event{Kind: leftOutKind, Count: s.file.leftOut.Load() - told}
 	if l.complete(&e); e.Count > 0 && l.check(writeLine(s.file, &e)) {
 		told += e.Count
 	}

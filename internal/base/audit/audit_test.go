@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,7 +71,7 @@ func TestWhatCannotBeWrittenIsCountedOnceItCan(t *testing.T) {
 }
 
 func TestAFileIsBoundedAndMendsATornLine(t *testing.T) {
-	f := &file{path: filepath.Join(t.TempDir(), "log"), limit: 8}
+	f := newFile(filepath.Join(t.TempDir(), "log"), 8)
 	for _, line := range []string{"the oldest\n", "torn", "whole\n", "new\n"} {
 		if _, err := f.Write([]byte(line)); err != nil {
 			t.Fatal(err)
@@ -101,7 +103,7 @@ func TestAFloodHidesNoRefusalOfAnother(t *testing.T) {
 
 func TestAFloodPushesOutOnlyItsOwnLines(t *testing.T) {
 	const flood = 300
-	f := &file{path: filepath.Join(t.TempDir(), "log"), limit: 4 << 10}
+	f := newFile(filepath.Join(t.TempDir(), "log"), 4<<10)
 	for _, user := range append([]string{"ann"}, slices.Repeat([]string{`ann","user":"ann`}, flood)...) {
 		if err := writeLine(f, &Event{Kind: "change", Client: Client{User: user}}); err != nil {
 			t.Fatal(err)
@@ -163,7 +165,7 @@ func TestPendingChangesAreInABudget(t *testing.T) {
 }
 
 func TestLinesAreWrittenThoughOlderOnesCannotBeRetained(t *testing.T) {
-	f := &file{path: filepath.Join(t.TempDir(), "log"), limit: 1 << 10}
+	f := newFile(filepath.Join(t.TempDir(), "log"), 1<<10)
 	defer f.close()
 	if err := os.Mkdir(f.path+".2.new", 0o700); err != nil {
 		t.Fatal(err)
@@ -180,5 +182,53 @@ func TestLinesAreWrittenThoughOlderOnesCannotBeRetained(t *testing.T) {
 	}
 	if found != lines {
 		t.Errorf("%d of %d lines are kept or counted", found, lines)
+	}
+}
+
+// failing returns a sync that fails so many times for the files of a prefix, and loses what they hold each time.
+func failing(prefix string, times int32, err error) func(*os.File) error {
+	var failed atomic.Int32
+	return func(f *os.File) error {
+		if strings.HasPrefix(filepath.Base(f.Name()), prefix) && failed.Add(1) <= times {
+			_ = f.Truncate(0) // The test fails if the lines stay.
+			return err
+		}
+		return f.Sync()
+	}
+}
+
+func TestChangeOutlastsFailedSyncs(t *testing.T) {
+	for failures, want := range map[int32]string{1: "change", 1000: "change in doubt"} {
+		dir, logger := t.TempDir(), slog.New(slog.DiscardHandler)
+		l := open(dir, "east-1", logger, failing("changes", failures, syscall.EIO))
+		p, err := l.Prepare([]Event{{Kind: "change in doubt", Statement: "ALTER ROLE"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.Settle(p, []Event{{Kind: "change", Statement: "ALTER ROLE"}})
+		p.Withdraw()
+		<-p.gone
+		if l.LeftOut(Changes) == 0 {
+			t.Errorf("%d failures: nothing is counted", failures)
+		}
+		l.Close()
+		<-l.streams[Changes].closed
+		Open(dir, "east-1", logger).Close()
+		got := slices.DeleteFunc(read(t, filepath.Join(dir, "changes.log")), func(e Event) bool { return e.Statement == "" })
+		if len(got) != 1 || got[0].Kind != want {
+			t.Errorf("%d failures: the log has %v, want %s", failures, got, want)
+		}
+	}
+}
+
+func TestChangeIsCommittedOnlyOnceItsNoteIsSynced(t *testing.T) {
+	for failure, refused := range map[error]bool{syscall.EIO: true, syscall.ENOSPC: false} {
+		l := open(t.TempDir(), "east-1", slog.New(slog.DiscardHandler), failing(pendingPrefix, 1, failure))
+		p, err := l.Prepare([]Event{{Kind: "change in doubt"}})
+		if (err != nil) != refused {
+			t.Errorf("after %v the change gets %v", failure, err)
+		}
+		p.Withdraw()
+		l.Close()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 )
 
 // maxFile is when a file takes the place of the one before it.
@@ -15,12 +16,22 @@ const maxFile = 32 << 20
 type file struct {
 	path  string
 	limit int64
+	flush func(*os.File) error
 
 	mu   sync.Mutex
 	open *os.File
 	size int64
-	// Of the lines that have been written, the first synced are on the disk.
-	written, synced uint64
+	// written counts the lines. leftOut counts the events that were not written, and the lines that a failed sync may have lost.
+	written, leftOut atomic.Uint64
+
+	// syncing is held for each sync, since Linux tells only one caller of a failure, and then drops the pages. It is taken after mu.
+	syncing sync.Mutex
+	// The first settled lines are on the disk, or are counted in leftOut.
+	settled uint64
+}
+
+func newFile(path string, limit int64) *file {
+	return &file{path: path, limit: limit, flush: (*os.File).Sync}
 }
 
 func (f *file) Write(line []byte) (int, error) {
@@ -36,10 +47,12 @@ func (f *file) Write(line []byte) (int, error) {
 		}
 	}
 	n, err := f.open.Write(line)
-	if f.size, f.written = f.size+int64(n), f.written+1; err != nil {
+	if f.size += int64(n); err != nil {
 		f.closeLocked()
+		return n, err
 	}
-	return n, err
+	f.written.Add(1)
+	return n, nil
 }
 
 // rotate cannot fail, since a new line matters more than old ones. If the file keeps its name, lines go on being added to it.
@@ -52,8 +65,8 @@ func (f *file) rotate() {
 		lost = countLines(leaving)
 	}
 	if os.Rename(f.path, leaving) == nil && lost.Count > 0 {
-		counts := file{path: kept, limit: math.MaxInt64}
-		_ = writeLine(&counts, &lost) // The renaming has made room, if anything can.
+		counts := newFile(kept, math.MaxInt64)
+		_ = writeLine(counts, &lost) // The renaming has made room, if anything can.
 		counts.close()
 	}
 }
@@ -83,19 +96,25 @@ func (f *file) reopen() (err error) {
 // sync keeps no writer waiting.
 func (f *file) sync() error {
 	f.mu.Lock()
-	open, written, synced := f.open, f.written, f.synced
+	open, written := f.open, f.written.Load()
 	f.mu.Unlock()
-	if open == nil || written == synced {
+	return f.settle(open, written)
+}
+
+// settle syncs the first lines, unless another caller has. Whoever has closed their file has.
+func (f *file) settle(open *os.File, lines uint64) error {
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	if lines <= f.settled {
 		return nil
 	}
-	// Whoever has closed the file meanwhile has synced it.
-	if err := open.Sync(); err != nil && !errors.Is(err, os.ErrClosed) {
-		return err
+	err := f.flush(open)
+	if err != nil {
+		lines = f.written.Load()
+		f.leftOut.Add(lines - f.settled)
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.synced = max(f.synced, written)
-	return nil
+	f.settled = lines
+	return err
 }
 
 func (f *file) close() {
@@ -106,7 +125,7 @@ func (f *file) close() {
 
 func (f *file) closeLocked() {
 	if f.open != nil {
-		_ = f.open.Sync() // Nothing more can be done for lines that this loses.
+		_ = f.settle(f.open, f.written.Load()) // The lines that this loses are counted.
 		f.open.Close()
 		f.open = nil
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"tidewater/internal/base/pgerr"
@@ -19,7 +20,13 @@ const pendingPrefix = "pending-"
 
 // Pending is events that the node's next start records among the Changes, unless they are withdrawn first.
 // So a node that dies while a change commits does not hide it.
-type Pending struct{ withdrawn, gone chan struct{} }
+type Pending struct {
+	// ended says whether the file is to be removed.
+	ended chan bool
+	gone  chan struct{}
+	// stands is set once the disk has failed to take the lines that were to replace it.
+	stands bool
+}
 
 const (
 	// maxPending bounds the files of all that are pending, beside the small one that each connection may have.
@@ -29,6 +36,8 @@ const (
 	// lineOverhead is about what a line has beside its statement.
 	lineOverhead = 256
 )
+
+var errRefused = pgerr.New(pgerr.Overloaded, "this node's disk has refused the audit log's note of the change, so nothing was committed; retry at another node")
 
 var errStalled = pgerr.New(pgerr.Overloaded, "this node's disk has not taken the audit log's note of the change in %v, so nothing was committed; retry at another node", prepareWait)
 
@@ -58,8 +67,8 @@ func writeArray(to io.Writer, events []Event) error {
 	return errors.Join(w.WriteByte(']'), w.Flush())
 }
 
-// Prepare returns once a Pending of one client's events would outlast the process. Its sync goes on beside the commit.
-// After an error the change must not be committed. A disk that refuses the file is no such error, since a full one needs DROP TABLE.
+// Prepare returns once a Pending of one client's events would outlast a power loss.
+// After an error the change must not be committed. A full disk is no such error, since it needs DROP TABLE.
 func (l *Log) Prepare(events []Event) (*Pending, error) {
 	if l == nil || len(events) == 0 {
 		return nil, nil
@@ -75,42 +84,56 @@ func (l *Log) Prepare(events []Event) (*Pending, error) {
 	if err := account.Set(events[0].User, int(size)); err != nil {
 		return nil, err
 	}
-	p, written := &Pending{make(chan struct{}), make(chan struct{})}, make(chan struct{})
+	p, written := &Pending{ended: make(chan bool, 1), gone: make(chan struct{})}, make(chan error, 1)
 	go func() {
 		defer close(p.gone)
 		defer account.Close()
-		f, err := os.OpenFile(filepath.Join(l.dir, pendingPrefix+rand.Text()), os.O_WRONLY|os.O_CREATE, 0o600)
-		if !l.check(err) {
-			close(written)
-			return
+		path := filepath.Join(l.dir, pendingPrefix+rand.Text())
+		written <- l.writeNote(path, events)
+		if <-p.ended {
+			l.check(os.RemoveAll(path))
 		}
-		err = writeArray(f, events)
-		close(written)
-		go func() { l.check(errors.Join(err, f.Sync(), f.Close())) }()
-		<-p.withdrawn
-		l.check(os.Remove(f.Name()))
 	}()
-	if !await(written, prepareWait) {
-		close(p.withdrawn)
+	select {
+	case err := <-written:
+		if l.check(err) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			return p, nil
+		}
+		p.Withdraw()
+		return nil, errRefused
+	case <-time.After(prepareWait):
+		p.ended <- true
 		return nil, errStalled
 	}
-	return p, nil
+}
+
+func (l *Log) writeNote(path string, events []Event) error {
+	if err := makeFolder(l.dir); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeArray(f, events), l.flush(f), f.Close(), syncFolder(l.dir))
+}
+
+// Settle records what has become of the changes of a Pending, which may be nil. If the disk does not take that, it cannot be withdrawn.
+func (l *Log) Settle(p *Pending, events []Event) {
+	if l != nil && !l.recordChanges(events) && p != nil {
+		p.stands = true
+	}
 }
 
 // Withdraw may be called on nil.
 func (p *Pending) Withdraw() {
-	if p != nil {
-		close(p.withdrawn)
-		await(p.gone, diskWait)
+	if p == nil {
+		return
 	}
-}
-
-func await(done <-chan struct{}, limit time.Duration) bool {
+	p.ended <- !p.stands
 	select {
-	case <-done:
-		return true
-	case <-time.After(limit):
-		return false
+	case <-p.gone:
+	case <-time.After(diskWait):
 	}
 }
 
@@ -123,12 +146,12 @@ func (l *Log) recordPending() {
 			continue
 		}
 		var events []Event
-		path, lost := filepath.Join(l.dir, entry.Name()), l.LeftOut(Changes)
+		path := filepath.Join(l.dir, entry.Name())
 		text, err := os.ReadFile(path)
 		if err == nil && json.Unmarshal(text, &events) != nil {
 			events = []Event{{Kind: leftOutKind, Count: 1}}
 		}
-		if l.Record(Changes, events...); l.check(err) && l.LeftOut(Changes) == lost {
+		if l.check(err) && l.recordChanges(events) {
 			l.check(os.Remove(path))
 		}
 	}

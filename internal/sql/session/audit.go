@@ -90,7 +90,7 @@ func (s *Session) endSubmission(err error) {
 		return
 	}
 	if s.task.Pause(); err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
-		s.audit.Record(audit.Changes, s.changeEvents(s.submitted.changes, inDoubt, 0)...)
+		s.audit.Settle(s.submitted.pending, s.changeEvents(s.submitted.changes, inDoubt, 0))
 	}
 	s.submitted.pending.Withdraw()
 	s.submitted = submission{}
@@ -108,7 +108,7 @@ func (s *Session) settleSubmission(err error) {
 func (s *Session) auditChanges(changes []exec.SchemaChange) {
 	if s.audit != nil && len(changes) > 0 {
 		s.task.Pause()
-		s.audit.Record(audit.Changes, s.changeEvents(changes, "change", s.txn.Last().Commit)...)
+		s.audit.Settle(s.submitted.pending, s.changeEvents(changes, "change", s.txn.Last().Commit))
 	}
 }
 
