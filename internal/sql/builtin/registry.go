@@ -43,6 +43,8 @@ type overload struct {
 	variadic bool
 	// bind, if set, makes the code for a call whose types are known.
 	bind func(args []typ) any
+	// operator is set if it is a function and an operator too. Its work is estimated under that name, whichever it is called by.
+	operator string
 }
 
 // catalog maps a name to its overloads. It does not change once the package is initialized.
@@ -74,7 +76,8 @@ func (c catalog) addOptional(names string, result typ, code any, required int, a
 
 // nameLatest makes an operator's latest overload a function too.
 func nameLatest(operator, function string) {
-	functions[function] = append(functions[function], operators[operator][len(operators[operator])-1])
+	o := operators[operator][len(operators[operator])-1]
+	o.operator, functions[function] = operator, append(functions[function], o)
 }
 
 // addAbsent declares an overload that PostgreSQL has and Tidewater lacks, so that a call is refused

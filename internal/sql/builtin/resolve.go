@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -329,8 +330,9 @@ func (o *overload) instantiate(call, name string, signature, args []typ) (*Func,
 	if o.bind != nil {
 		f.setCode(o.bind(f.Args))
 	}
+	f.Name = cmp.Or(o.operator, name)
 	f.Work, f.Meter = withRepeats(&f, workOf(&f)), meterOf(&f)
-	f.Revisits = revisits(&f)
+	f.Revisits, f.Name = revisits(&f), name
 	return &f, nil
 }
 

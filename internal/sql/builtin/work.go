@@ -28,7 +28,9 @@ func workOf(f *Func) func(args []value) int {
 	}
 	switch f.Name {
 	case "array_fill":
-		return func(args []value) int { return args[0].Size() * int(max(0, argOr(elementsOf(args[1]), 0, null).Int())) }
+		return func(args []value) int {
+			return totalWeight(args) + args[0].Size()*int(max(0, argOr(elementsOf(args[1]), 0, null).Int()))
+		}
 	case "array_length", "array_lower", "array_upper", "cardinality", "jsonb_array_length", "jsonb_typeof", "->", "#>":
 		return nil
 	case "array_replace":
@@ -122,7 +124,7 @@ func documentWork(f *Func) func(args []value) int {
 	switch onDocument := f.Args[0] == types.JSONB; {
 	case f.Name == "jsonb_build_array" || f.Name == "jsonb_build_object":
 		return func(args []value) int { return shallow(args, 15) }
-	case onDocument && (f.Name == "jsonb_set" || f.Name == "||" || f.Name == "#-"):
+	case onDocument && (f.Name == "jsonb_set" || f.Name == "||" && f.Args[1] == types.JSONB || f.Name == "#-"):
 		return func(args []value) int { return shallow(args, 0) }
 	case onDocument && (f.Name == "->>" || f.Name == "#>>"):
 		// Only the part that is found is written out.

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -33,5 +34,28 @@ func TestFormatPaysForQuoting(t *testing.T) {
 		if work := f.Work([]value{types.NewText(strings.Repeat(specifier, 100)), types.NewText(long)}); work < 10*100*len(long) {
 			t.Errorf("%s is charged %d for quoting %d bytes", specifier, work, 100*len(long))
 		}
+	}
+}
+
+func TestFunctionIsChargedAsItsOperator(t *testing.T) {
+	shared := 0
+	for name, overloads := range functions {
+		for operator, its := range operators {
+			for _, o := range overloads {
+				if !slices.Contains(its, o) {
+					continue
+				}
+				shared++
+				f, op := instances(name, o)[0], instances(operator, o)[0]
+				combinations(f.Args, nil, func(args []value) {
+					if op.Work != nil && f.Work(args) != op.Work(args) {
+						t.Fatalf("%s is charged %d, and %s %d", name, f.Work(args), operator, op.Work(args))
+					}
+				})
+			}
+		}
+	}
+	if shared == 0 {
+		t.Error("no function shares an operator's code")
 	}
 }
