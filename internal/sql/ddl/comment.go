@@ -110,7 +110,7 @@ func (c *Change) commentOnPart(t *catalog.Table, oid uint32, text string) {
 func (c *Change) commentOnExtension(name, text string) {
 	switch e := c.extension(name); {
 	case e != nil:
-		c.requireOwner("extension", name, e.Owner)
+		c.requireOwner(e.Object())
 		e.Comment = text
 	case name != alwaysInstalled:
 		fail.With(undefinedObject, "extension %q does not exist", name)

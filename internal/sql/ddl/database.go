@@ -27,7 +27,7 @@ func (c *Change) databaseNamed(name string) *catalog.Database {
 
 func (c *Change) ownDatabase(name string) *catalog.Database {
 	d := c.databaseNamed(name)
-	c.requireOwner("database", name, d.Owner)
+	c.requireOwner(d.Object())
 	return d
 }
 

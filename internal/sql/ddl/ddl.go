@@ -173,7 +173,7 @@ func (c *Change) skip(code pgerr.Code, format string, args ...any) {
 func (c *Change) table(name *pg.RangeVar) *catalog.Table { return c.owned(c.editable(name)) }
 
 func (c *Change) owned(t *catalog.Table) *catalog.Table {
-	c.requireOwner(t.Object().Kind, t.Name, t.Owner)
+	c.requireOwner(t.Object())
 	// The change could not commit, but an index's function or a constraint would have seen the rows by then.
 	if c.run.Revoked(catalog.Select, t.Object()) {
 		fail.With(plan.InsufficientPrivilege, "must be owner of table %s", t.Name)

@@ -82,7 +82,7 @@ func (c *Change) ownEnum(name []*pg.Node) *catalog.Enum {
 	if err != nil {
 		fail.Raise(err)
 	}
-	c.requireOwner("type", e.Name, e.Owner)
+	c.requireOwner(e.Object())
 	return e
 }
 

@@ -30,7 +30,7 @@ func (c *Change) createExtension(n *pg.CreateExtensionStmt) string {
 		return "CREATE EXTENSION"
 	case installed:
 		fail.With("42710", "extension %q already exists", n.Extname)
-	case !c.Catalog.AllowsOn(c.run.Role, catalog.Create, c.database().Object()):
+	case !c.allows(catalog.Create, c.database().Object()):
 		fail.With(plan.InsufficientPrivilege, "permission denied to create extension %q", n.Extname)
 	}
 	name := []string{n.Extname}
@@ -76,7 +76,7 @@ func (c *Change) updateExtension(n *pg.AlterExtensionStmt) string {
 		requireVersion(n.Extname, option.GetDefElem())
 	}
 	if e != nil {
-		c.requireOwner("extension", e.Name, e.Owner)
+		c.requireOwner(e.Object())
 		c.addMembers(e)
 	}
 	return "ALTER EXTENSION"
@@ -97,7 +97,7 @@ func (c *Change) dropExtensionNamed(name string) *pgerr.Error {
 	if e == nil {
 		return pgerr.New(undefinedObject, "extension %q does not exist", name)
 	}
-	c.requireOwner("extension", name, e.Owner)
+	c.requireOwner(e.Object())
 	c.dropExtension(e)
 	return nil
 }

@@ -47,7 +47,7 @@ func (c *Change) addForeignKey(t *catalog.Table, k *pg.Constraint) {
 	found := c.after().Table(k.Pktable)
 	parent := requirePlain(c.Catalog.TableByOID(found.OID))
 	switch {
-	case !c.Catalog.AllowsOn(c.run.Role, catalog.References, parent.Object()):
+	case !c.allows(catalog.References, parent.Object()):
 		fail.With(plan.InsufficientPrivilege, "permission denied for table %s", parent.Name)
 	case t.Temporary() != parent.Temporary():
 		fail.With("42P16", "constraints on temporary tables may reference only temporary tables, and others only permanent ones")

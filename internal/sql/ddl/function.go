@@ -50,7 +50,7 @@ func (c *Change) createFunction(n *pg.CreateFunctionStmt) string {
 		if !n.Replace {
 			fail.With("42723", "function %q already exists with same argument types", def.Name)
 		}
-		c.requireOwner("function", old.Name, old.Owner)
+		c.requireOwner(old.Object())
 		requireCompatible(old, def)
 		def.OID, def.Owner, def.Grants, def.Comment, def.Extension = old.OID, old.Owner, old.Grants, old.Comment, old.Extension
 		c.Catalog.Functions[i] = def

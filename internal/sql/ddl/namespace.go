@@ -49,7 +49,10 @@ func (c *Change) namespaceForName(parts []string) catalog.Namespace {
 }
 
 func (c *Change) requireCreate(in catalog.Namespace) {
-	if !in.Temporary() && !c.Catalog.AllowsInSchema(c.run.Role, catalog.Create, in) {
+	if in.Temporary() {
+		return
+	}
+	if d := c.database(); d.Schema(in.Schema) == nil || !c.allows(catalog.Create, d.SchemaObject(d.Schema(in.Schema))) {
 		fail.With(plan.InsufficientPrivilege, "permission denied for schema %s", in.Schema)
 	}
 }
@@ -68,7 +71,7 @@ func (c *Change) schema(name string) *catalog.Schema {
 
 func (c *Change) ownSchema(name string) *catalog.Schema {
 	s := c.schema(name)
-	c.requireOwner("schema", name, c.database().OwnerOf(s))
+	c.requireOwner(c.database().SchemaObject(s))
 	return s
 }
 

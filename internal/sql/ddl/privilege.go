@@ -27,16 +27,42 @@ func (c *Change) requireSuperuser(action string) {
 	}
 }
 
-func (c *Change) requireOwner(kind, name, owner string) {
-	if !c.actsFor(owner) {
-		fail.With(plan.InsufficientPrivilege, "must be owner of %s %s", kind, name)
+// keeps reports whether a right that the user has on an object still holds in the newest catalog.
+func (c *Change) keeps(o catalog.Object, holds func(newer *catalog.Catalog, role *catalog.Role, now catalog.Object) bool) bool {
+	newer := c.run.Newer
+	if newer == nil {
+		return true
+	}
+	now, exists := newer.Find(o)
+	if !exists || holds(newer, c.run.NewestRole(), now) {
+		return true
+	}
+	c.run.RefuseIfOwn(o.OID)
+	return false
+}
+
+func (c *Change) owns(o catalog.Object) bool {
+	return c.actsFor(c.Catalog.OwnerOf(o)) && c.keeps(o, func(newer *catalog.Catalog, role *catalog.Role, now catalog.Object) bool {
+		return newer.Owns(role, newer.OwnerOf(now))
+	})
+}
+
+func (c *Change) allows(wanted catalog.Privileges, o catalog.Object) bool {
+	return c.Catalog.AllowsOn(c.run.Role, wanted, o) && c.keeps(o, func(newer *catalog.Catalog, role *catalog.Role, now catalog.Object) bool {
+		return newer.AllowsOn(role, wanted, now)
+	})
+}
+
+func (c *Change) requireOwner(o catalog.Object) {
+	if !c.owns(o) {
+		fail.With(plan.InsufficientPrivilege, "must be owner of %s", o)
 	}
 }
 
 // requireDrop also admits the owner of the object's schema, who could drop all of that.
 func (c *Change) requireDrop(o catalog.Object) {
-	if s := c.database().Schema(o.In.Schema); s == nil || o.In.Temporary() || !c.actsFor(c.database().OwnerOf(s)) {
-		c.requireOwner(o.Kind, o.Name, *o.Owner)
+	if s := c.database().Schema(o.In.Schema); s == nil || o.In.Temporary() || !c.owns(c.database().SchemaObject(s)) {
+		c.requireOwner(o)
 	}
 }
 
@@ -86,14 +112,14 @@ func (c *Change) giveDatabase(d *catalog.Database, heir string) {
 func (c *Change) createsDatabases() bool { return c.run.Role == nil || c.run.Role.CreateDB }
 
 func (c *Change) requireCreateInDatabase() {
-	if !c.Catalog.AllowsOn(c.run.Role, catalog.Create, c.database().Object()) {
+	if !c.allows(catalog.Create, c.database().Object()) {
 		fail.With(plan.InsufficientPrivilege, "permission denied for database %s", c.database().Name)
 	}
 }
 
 // requireUsage keeps a role from standing in the way of a type's owner, who could no longer drop it.
 func (c *Change) requireUsage(t types.Type) {
-	if e := c.Catalog.EnumOf(t); e != nil && !c.Catalog.AllowsOn(c.run.Role, catalog.Usage, e.Object()) {
+	if e := c.Catalog.EnumOf(t); e != nil && !c.allows(catalog.Usage, e.Object()) {
 		fail.With(plan.InsufficientPrivilege, "permission denied for type %s", e.Name)
 	}
 }

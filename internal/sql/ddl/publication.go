@@ -56,7 +56,7 @@ func (c *Change) ownPublication(name string) *catalog.Publication {
 	if p == nil {
 		fail.Raise(errNoPublication(name))
 	}
-	c.requireOwner(catalog.PublicationKind, name, p.Owner)
+	c.requireOwner(p.Object())
 	return p
 }
 
@@ -142,7 +142,7 @@ func (c *Change) addToPublication(p *catalog.Publication, objects []*pg.Node) {
 			continue
 		}
 		t := c.publishedTable(spec.Pubtable)
-		c.requireOwner("table", t.Name, t.Owner)
+		c.requireOwner(t.Object())
 		part := catalog.Selection{Columns: c.publishedColumns(t, spec.Pubtable.Columns), Filter: c.bind(t, spec.Pubtable.WhereClause)}
 		if part.Filter != "" {
 			c.before.RowFilter(exec.NewTable(t), part.Filter)

@@ -42,7 +42,7 @@ func (c *Change) reindex(n *pg.ReindexStmt) string {
 		if n.Name != "" && n.Name != d.Name {
 			fail.With(pgerr.NotSupported, "can only reindex the currently open database")
 		}
-		c.requireOwner("database", d.Name, d.Owner)
+		c.requireOwner(d.Object())
 		if n.Kind == pg.ReindexObjectType_REINDEX_OBJECT_DATABASE { // The system catalogs have no indexes.
 			c.rebuildTables(func(t *catalog.Table) bool { return !t.Temporary() })
 		}

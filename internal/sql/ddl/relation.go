@@ -22,7 +22,7 @@ func kindName(kind pg.ObjectType) string { return strings.ToLower(objectName(kin
 // ownRelation is relation for one that is about to be changed.
 func (c *Change) ownRelation(name *pg.RangeVar, kind string, missingOK bool) (o catalog.Object, found bool) {
 	if o, found = c.relation(name, kind, missingOK); found {
-		c.requireOwner(o.Kind, o.Name, *o.Owner)
+		c.requireOwner(o)
 	}
 	return o, found
 }

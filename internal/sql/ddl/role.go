@@ -265,7 +265,7 @@ func (c *Change) ownFunction(kind pg.ObjectType, object *pg.ObjectWithArgs) *cat
 	if err != nil {
 		fail.Raise(err)
 	}
-	c.requireOwner("function", def.Name, def.Owner)
+	c.requireOwner(def.Object())
 	return def
 }
 

@@ -17,7 +17,7 @@ func (c *Change) tempSchema() catalog.Namespace {
 	switch {
 	case name == "":
 		fail.Unsupported("creating a temporary object in this way")
-	case !c.Catalog.AllowsOn(c.run.Role, catalog.Temporary, d.Object()):
+	case !c.allows(catalog.Temporary, d.Object()):
 		fail.With(plan.InsufficientPrivilege, "permission denied to create temporary tables in database %q; it needs GRANT TEMPORARY", d.Name)
 	case d.Schema(name) == nil:
 		d.Schemas = append(d.Schemas, &catalog.Schema{OID: c.Catalog.NewOID(), Name: name, Owner: catalog.Founder})

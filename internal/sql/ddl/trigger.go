@@ -64,7 +64,7 @@ func (c *Change) createTrigger(n *pg.CreateTrigStmt) string {
 }
 
 func (c *Change) requireTriggers(t *catalog.Table) {
-	if !c.Catalog.AllowsOn(c.run.Role, catalog.Triggers, t.Object()) {
+	if !c.allows(catalog.Triggers, t.Object()) {
 		fail.With(plan.InsufficientPrivilege, "permission denied for table %s", t.Name)
 	}
 }
@@ -94,7 +94,7 @@ func (c *Change) triggerFunction(name []*pg.Node) *catalog.Function {
 	switch {
 	case err != nil:
 		fail.Raise(err)
-	case !c.Catalog.AllowsOn(c.run.Role, catalog.Execute, def.Object()):
+	case !c.allows(catalog.Execute, def.Object()):
 		fail.With(plan.InsufficientPrivilege, "permission denied for function %s", def.Name)
 	case !def.Trigger:
 		fail.With(invalidObject, "function %s must return type trigger", def.Name)

@@ -20,7 +20,7 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 		if slices.Contains(tables, t) {
 			return
 		}
-		if !c.Catalog.AllowsOn(c.run.Role, catalog.Truncate, t.Object()) {
+		if !c.allows(catalog.Truncate, t.Object()) {
 			fail.With(plan.InsufficientPrivilege, "permission denied for table %s", t.Name)
 		}
 		partitions := slices.DeleteFunc(c.Catalog.PartitionsOf(t), func(p *catalog.Table) bool { return slices.Contains(tables, p) })
@@ -113,7 +113,7 @@ func (c *Change) replaceEmptied(t *catalog.Table, restartIdentity bool) {
 	c.renew(t)
 	for _, s := range c.sequencesOf(t) {
 		if restartIdentity {
-			c.requireOwner("sequence", s.Name, s.Owner)
+			c.requireOwner(s.Object())
 			c.restart(s, s.Start)
 		}
 	}

@@ -36,7 +36,7 @@ func (c *Change) createView(n *pg.ViewStmt) string {
 	if old == nil {
 		fail.With(wrongKind, "%q is not a view", v.Name)
 	}
-	c.requireOwner(o.Kind, o.Name, old.Owner)
+	c.requireOwner(old.Object())
 	same := func(a, b catalog.Column) bool {
 		return a.Name == b.Name && a.Type == b.Type && a.Collation == b.Collation
 	}

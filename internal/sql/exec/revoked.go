@@ -60,6 +60,24 @@ func (r *Run) RevokedFrom(user string, privilege catalog.Privileges, old catalog
 	return true
 }
 
+// RefuseOutdated ends a statement that would use rights which an object's old definition had, and its new one has not.
+func (r *Run) RefuseOutdated(o catalog.Object) {
+	if r.Env.ReadOnly() { // It is promised no 40001.
+		fail.With("42501", "permission denied for %s, which has changed since the transaction began", o)
+	}
+	fail.With(pgerr.SerializationFailure, "could not serialize access: %s has changed since the transaction began", o)
+}
+
+// RequireSameOwner comes before a table's own code runs as its owner.
+func (r *Run) RequireSameOwner(old catalog.Object) {
+	if r.Newer == nil {
+		return
+	}
+	if now, exists := r.Newer.Find(old); exists && !r.Newer.Owns(r.Newer.Role(*now.Owner), *old.Owner) {
+		r.RefuseOutdated(old)
+	}
+}
+
 // RefuseIfOwn comes before a refusal that goes by what has an OID in Newer. If the transaction has given out that OID itself, then so has
 // a rival, for another object. Only one of them can commit.
 func (r *Run) RefuseIfOwn(oid uint32) {

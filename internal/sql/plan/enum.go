@@ -28,12 +28,16 @@ func (u *Unit) enum(t types.Type) *catalog.Enum {
 
 // enumNamed returns the enum that a type's name means, or nil.
 func (u *Unit) enumNamed(parts []string) *catalog.Enum {
+	return u.enumIn(u.Path, parts)
+}
+
+func (u *Unit) enumIn(path func(qualifier string) []catalog.Namespace, parts []string) *catalog.Enum {
 	name := parts[len(parts)-1]
 	if schema := qualifier(parts); schema != "" && !catalog.IsSystemSchema(schema) { // It may be denied, as in calledIn.
 		u.relyOnRelation(u.schema.Namespace(schema), name)
 		u.relyOnRelation(u.schema.Namespace(schema), strings.TrimPrefix(name, "_"))
 	}
-	for _, in := range u.Path(u.schema.Qualifier(parts)) {
+	for _, in := range path(u.schema.Qualifier(parts)) {
 		if _, err := types.Lookup(name, nil, false); in.Schema == catalog.CatalogSchema && err == nil {
 			break
 		}
@@ -67,7 +71,7 @@ func (u *Unit) enumCalled(n *pg.FuncCall) *catalog.Enum {
 	if _, oid := u.calledIn(n); oid != 0 {
 		return nil
 	}
-	return u.enumNamed(parse.Names(n.Funcname))
+	return u.enumIn(u.pathOfCalls, parse.Names(n.Funcname))
 }
 
 // enumCast compiles stage('new') as 'new'::stage, and has it stored so. It returns nil for any other call.

@@ -342,6 +342,7 @@ func (k *foreignKey) routine(caller *Unit, purpose string, statement func() *pg.
 		run := s.Bind(func(*exec.Frame) bool { return s.Changes })
 		owner := u.schema.Actor(k.child.Owner)
 		return func(f *exec.Frame) {
+			f.RequireSameOwner(k.child.Object())
 			caller, borrower := f.Actor, f.Borrower
 			defer func() { f.Actor, f.Borrower, f.Triggers = caller, borrower, f.Triggers-1 }()
 			f.Actor, f.Borrower = owner, caller.Role

@@ -240,28 +240,6 @@ func (r *Routine) guard() *guard {
 	return g
 }
 
-// asOwner makes the body of a SECURITY DEFINER function run with its owner's privileges.
-func (r *Routine) asOwner(run func(*exec.Frame)) func(*exec.Frame) {
-	owner := r.schema.Actor(r.Def.Owner)
-	return func(f *exec.Frame) {
-		caller := f.Actor
-		defer func() { f.Actor = caller }()
-		if f.Actor = owner; f.Roles != nil {
-			if role := f.Roles().Role(owner.User); role != nil && !role.Superuser {
-				f.Role = role
-			}
-		}
-		if f.Take != nil {
-			f.Outside(func() func() {
-				definer := f.Actor
-				f.Actor = caller
-				return func() { f.Actor = definer }
-			})
-		}
-		run(f)
-	}
-}
-
 // ActAs gives a run the privileges of a table's owner, until the function that it returns is called.
 // Whoever rebuilds a table or an index runs the owner's expressions, and must not lend them its own.
 func (s *Schema) ActAs(run *exec.Run, owner string) (restore func()) {

@@ -208,14 +208,9 @@ type candidates struct {
 func (u *Unit) candidatesOf(n *pg.FuncCall) (c candidates) {
 	schema, oid := u.calledIn(n)
 	name := lastName(n.Funcname)
-	for _, in := range u.Path(schema) {
-		switch {
-		case catalog.IsSystemSchema(in.Schema):
-			if builtin.IsIn(in.Schema, name) {
-				c.builtins, c.before = true, len(c.routines)
-			}
-		case schema == "" && in.Schema == u.schema.at.Temp:
-			continue
+	for _, in := range u.pathOfCalls(schema) {
+		if catalog.IsSystemSchema(in.Schema) && builtin.IsIn(in.Schema, name) {
+			c.builtins, c.before = true, len(c.routines)
 		}
 		c.routines = append(c.routines, u.schema.routinesIn(in, name)...)
 	}
@@ -236,6 +231,12 @@ func (u *Unit) candidatesOf(n *pg.FuncCall) (c candidates) {
 		u.relyOnSearch(catalog.FunctionName(name), schema, "")
 	}
 	return c
+}
+
+// pathOfCalls is Path for whatever is written as a call. That never means a temporary object unless it says so, since any
+// caller of a SECURITY DEFINER function may make one.
+func (u *Unit) pathOfCalls(qualifier string) []catalog.Namespace {
+	return slices.DeleteFunc(u.Path(qualifier), func(in catalog.Namespace) bool { return qualifier == "" && in.Schema == u.schema.at.Temp })
 }
 
 // standardDomains are the types of information_schema, which are taken for those that they are made of.

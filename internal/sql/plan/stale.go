@@ -126,6 +126,7 @@ func (u *Unit) generator(t *exec.Table, ordinal int) *Routine {
 		u.begin(nil)
 		value := u.lent(t, u.generatedValue(t, 0, ordinal).eval)
 		return func(f *exec.Frame) {
+			f.RequireSameOwner(t.Object())
 			borrower := f.Borrower
 			defer func() { f.Borrower = borrower }()
 			f.Borrower = f.Role

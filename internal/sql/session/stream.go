@@ -109,9 +109,6 @@ func (s *Session) continueTransaction() error {
 	if err := s.checkLocks(); err != nil {
 		return err
 	}
-	if s.settings.identity.user == catalog.Founder && s.settings.identity.role == "" {
-		return nil
-	}
 	return s.db.Peek(s.ctx, func(tx txn.Tx) error {
 		latest, err := s.engine.sql.SchemaOf(tx)
 		if err == nil && !latest.SameVersion(s.openedIn) {

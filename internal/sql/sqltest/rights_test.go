@@ -185,3 +185,89 @@ func TestReturningNeedsSelectOnlyToReadTheRow(t *testing.T) {
 		clerk.gives(write+" RETURNING 7", "| 7 |")
 	}
 }
+
+func TestTemporaryEnumTakesOverNoCall(t *testing.T) {
+	for _, path := range []string{"public", "pg_temp, public"} {
+		t.Run(path, func(t *testing.T) {
+			s := newServer(t)
+			s.connect("tidewater", "tidewater").must(`CREATE TYPE clearance AS ENUM ('open', 'secret'); CREATE USER clerk; GRANT TEMPORARY ON DATABASE tidewater TO clerk;
+			CREATE FUNCTION cleared(level text) RETURNS bool LANGUAGE plpgsql SECURITY DEFINER SET search_path = ` + path + `
+			AS $$ BEGIN RETURN clearance(level) <= clearance('open'); END $$`)
+			clerk := s.connect("clerk", "tidewater")
+			clerk.must("CREATE TYPE pg_temp.clearance AS ENUM ('secret', 'open')")
+			clerk.gives("SELECT cleared('secret')", "| f |")
+			clerk.gives("SELECT pg_temp.clearance('secret') < 'open'", "| t |")
+		})
+	}
+}
+
+func TestOpenTransactionRunsNothingAsAFormerOwner(t *testing.T) {
+	const replace = "CREATE OR REPLACE FUNCTION pin() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN RETURN 'none'; END $$; "
+	for change, want := range map[string]string{
+		"CREATE TABLE unrelated ()":                                       "| secret | keeper |",
+		"ALTER FUNCTION pin OWNER TO weak":                                "ERROR 42501",
+		"ALTER FUNCTION pin OWNER TO reader":                              "| secret | reader |",
+		"ALTER FUNCTION pin OWNER TO tidewater":                           "| secret | keeper |",
+		"ALTER FUNCTION pin SECURITY INVOKER":                             "ERROR 42501",
+		"CREATE ROLE later; ALTER FUNCTION pin OWNER TO later":            "ERROR 42501",
+		"REVOKE SELECT ON pins FROM keeper":                               "ERROR 42501",
+		replace + "ALTER FUNCTION pin OWNER TO reader":                    "ERROR 40001",
+		"DROP FUNCTION pin; CREATE FUNCTION pin() RETURNS text RETURN ''": "ERROR 40001",
+	} {
+		t.Run(change, func(t *testing.T) {
+			s := newServer(t)
+			admin := s.connect("tidewater", "tidewater")
+			admin.must(`CREATE USER gate; CREATE ROLE keeper; CREATE ROLE reader; CREATE ROLE weak;
+				CREATE TABLE pins (pin text); INSERT INTO pins VALUES ('secret'); GRANT SELECT ON pins TO keeper, reader;
+				CREATE FUNCTION pin() RETURNS text LANGUAGE plpgsql SECURITY DEFINER AS $$ BEGIN RETURN (TABLE pins) || ' | ' || current_user; END $$;
+				ALTER FUNCTION pin OWNER TO keeper`)
+			gate := s.connect("gate", "tidewater")
+			gate.must("BEGIN", "SELECT pin()")
+			admin.must(change)
+			gate.gives("SELECT pin()", want)
+		})
+	}
+}
+
+func TestSuperusersOpenTransactionMissesNoRevocationFromAnOwner(t *testing.T) {
+	s := newServer(t)
+	admin, open := s.connect("tidewater", "tidewater"), s.connect("tidewater", "tidewater")
+	admin.must(`CREATE ROLE keeper; CREATE TABLE pins (pin text); GRANT SELECT ON pins TO keeper;
+		CREATE FUNCTION pin() RETURNS text SECURITY DEFINER RETURN (TABLE pins); ALTER FUNCTION pin OWNER TO keeper`)
+	open.must("BEGIN", "SELECT pin()")
+	admin.must("REVOKE SELECT ON pins FROM keeper")
+	open.gives("SELECT pin()", "ERROR 42501")
+}
+
+func TestFormerOwnerChangesNothingInAnOpenTransaction(t *testing.T) {
+	for _, statement := range []string{
+		"TRUNCATE t", "ALTER TABLE t ADD CHECK (n < 0)", "DROP TABLE t", "CREATE INDEX ON t (n)", "ALTER SCHEMA s RENAME TO mine",
+		"CREATE TRIGGER g BEFORE INSERT ON t EXECUTE FUNCTION noop()", "CREATE TABLE child (n int REFERENCES t)", "CREATE TABLE s.u ()",
+	} {
+		t.Run(statement, func(t *testing.T) {
+			s := newServer(t)
+			admin := s.connect("tidewater", "tidewater")
+			admin.must(`CREATE USER gate; CREATE ROLE heir; GRANT CREATE ON SCHEMA public TO gate; GRANT CREATE ON DATABASE tidewater TO gate;
+				CREATE SCHEMA s AUTHORIZATION gate; CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t OWNER TO gate;
+				CREATE FUNCTION noop() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NEW; END $$`)
+			gate := s.connect("gate", "tidewater")
+			gate.must("BEGIN", "TABLE t")
+			admin.must("ALTER TABLE t OWNER TO heir; ALTER SCHEMA s OWNER TO heir")
+			gate.gives(statement, "ERROR 42501")
+		})
+	}
+}
+
+func TestCascadeRunsNoTriggerAsTheChildsFormerOwner(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(`CREATE USER gate; CREATE ROLE weak; CREATE TABLE pins (pin int); INSERT INTO pins VALUES (0);
+		CREATE TABLE parent (n int PRIMARY KEY); CREATE TABLE child (n int REFERENCES parent ON DELETE CASCADE);
+		INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1); GRANT ALL ON parent TO gate;
+		CREATE FUNCTION peek() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM 1 / pin FROM pins; RETURN OLD; END $$;
+		CREATE TRIGGER peek BEFORE DELETE ON child FOR EACH ROW EXECUTE FUNCTION peek()`)
+	gate := s.connect("gate", "tidewater")
+	gate.must("BEGIN", "TABLE parent")
+	admin.must("ALTER TABLE child OWNER TO weak")
+	gate.gives("DELETE FROM parent", "ERROR 40001")
+}
