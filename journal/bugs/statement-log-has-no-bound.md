@@ -11,4 +11,4 @@
 
 **Fix.** Each role has an allowance of its own: 32 MiB, and then 256 KiB a second. Its next line counts those that were left out.
 
-**Cost.** A role can hide its own statements behind a flood, though not that it has. Its schema changes are in the audit log all the same.
+**Cost.** A role could hide its own statements behind a flood, until [those were made to wait](flood-hides-a-logged-statement.md).

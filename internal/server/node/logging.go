@@ -22,7 +22,8 @@ const (
 // NewLogger returns a logger that no flood of one message, such as a client can cause, makes fill a disk. The
 // next line that is written of a message says how many were left out.
 func NewLogger(out io.Writer, level slog.Leveler) *slog.Logger {
-	limit := &logLimit{out: newLogOutput(out), allowances: map[string]*logAllowance{}}
+	output := newLogOutput(out)
+	limit := &logLimit{out: output, isBackedUp: output.isBackedUp, allowances: map[string]*logAllowance{}}
 	return slog.New(limitedHandler{slog.NewTextHandler(limit, &slog.HandlerOptions{Level: level}), limit})
 }
 
@@ -33,7 +34,8 @@ type limitedHandler struct {
 
 // logLimit is the writer of a limitedHandler, and of all that are derived from it.
 type logLimit struct {
-	out io.Writer
+	out        io.Writer
+	isBackedUp func() bool
 
 	// mu is held while a record is written, which is charged to current.
 	mu         sync.Mutex
@@ -61,13 +63,18 @@ func (h limitedHandler) Handle(ctx context.Context, r slog.Record) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	name, burst, rate := r.Message, float64(logBurst), float64(logRate)
-	if role, asked := session.AskedToLog(ctx); asked {
-		name, burst, rate = "\x00"+role, askedBurst, askedRate
+	asked, isAsked := session.AskedToLog(ctx)
+	if isAsked {
+		name, burst, rate = "\x00"+asked.Role, askedBurst, askedRate
 	}
 	a := l.allowanceOf(name)
 	a.spent, a.at = max(0, a.spent-rate*max(0, r.Time.Sub(a.at).Seconds())), r.Time
 	// An operator who has asked for debugging wants every line.
-	if a.spent > burst && !h.Enabled(ctx, slog.LevelDebug) {
+	overdrawn := a.spent > burst && !h.Enabled(ctx, slog.LevelDebug)
+	if asked.Waits && (overdrawn || l.isBackedUp()) {
+		return session.ErrLogIsFull
+	}
+	if overdrawn {
 		a.leftOut++
 		return nil
 	}

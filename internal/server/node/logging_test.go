@@ -1,6 +1,7 @@
 package node
 
 import (
+	"io"
 	"log/slog"
 	"strings"
 	"testing"
@@ -39,7 +40,7 @@ func TestOneRolesStatementsCannotFillTheLog(t *testing.T) {
 	log := func(role, statement string) {
 		r := slog.NewRecord(now, slog.LevelInfo, "statement", 0)
 		r.Add("statement", statement)
-		_ = handler.Handle(session.AskToLog(role), r)
+		_ = handler.Handle(session.AskToLog(session.Asked{Role: role}), r)
 	}
 	for range 1000 {
 		log("flood", strings.Repeat("x", askedBurst/500))
@@ -49,5 +50,24 @@ func TestOneRolesStatementsCannotFillTheLog(t *testing.T) {
 	log("flood", "later")
 	if end := out.String()[out.Len()-300:]; out.Len() > askedBurst*11/10 || !strings.Contains(end, "DROP TABLE") || !strings.Contains(end, "left_out=500") {
 		t.Errorf("the log has %d bytes, and ends with %q", out.Len(), end)
+	}
+}
+
+func TestLineThatWaitsIsNeverDropped(t *testing.T) {
+	line, now := session.AskToLog(session.Asked{Role: "flood", Waits: true}), time.Now()
+	taken := func(handler slog.Handler, size int) (lines int) {
+		for lines < 2*maxQueuedLines && handler.Handle(line, slog.NewRecord(now, slog.LevelInfo, strings.Repeat("x", size), 0)) == nil {
+			lines++
+		}
+		return lines
+	}
+	var out strings.Builder
+	if lines := taken(handlerInto(&out), askedBurst/100); lines != strings.Count(out.String(), "\n") || out.Len() > askedBurst*11/10 {
+		t.Errorf("%d lines were taken, and the log has %d, of %d bytes", lines, strings.Count(out.String(), "\n"), out.Len())
+	}
+	unread, stuck := io.Pipe()
+	defer unread.Close()
+	if lines := taken(NewLogger(stuck, slog.LevelInfo).Handler(), 1); lines > maxQueuedLines {
+		t.Errorf("a log that is stuck took %d lines, and has room for %d", lines, maxQueuedLines)
 	}
 }

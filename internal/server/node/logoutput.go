@@ -60,6 +60,9 @@ func (o *logOutput) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
+// isBackedUp reports whether lines that can wait should leave the queue to those that cannot.
+func (o *logOutput) isBackedUp() bool { return len(o.queue) > maxQueuedLines/2 }
+
 func (o *logOutput) keepsUp() bool {
 	select {
 	case <-o.written:

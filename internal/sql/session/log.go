@@ -13,6 +13,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/parse"
 )
@@ -74,17 +75,29 @@ func (l *logSettings) coversQuickRequests() bool {
 	return l.asked() && (l.statements != classNone || l.slow == 0 || l.durations)
 }
 
-type askedKey struct{}
-
-// AskToLog returns the context of a line that a superuser has asked for, about a role.
-func AskToLog(role string) context.Context {
-	return context.WithValue(context.Background(), askedKey{}, role)
+// Asked says whose line of the log a superuser has asked for.
+type Asked struct {
+	Role string
+	// Waits says that a line which does not fit must get ErrLogIsFull, since it will be offered again.
+	Waits bool
 }
 
-// AskedToLog reports whether a line of the log is one that a superuser has asked for, and about which role.
-func AskedToLog(ctx context.Context) (role string, asked bool) {
-	role, asked = ctx.Value(askedKey{}).(string)
-	return role, asked
+// ErrLogIsFull is a handler's answer to a line that Waits.
+var ErrLogIsFull = pgerr.New(pgerr.Overloaded, "the node's log has no room for this statement, which log_statement covers, so it was not run; send fewer or shorter statements")
+
+const longestLogWait, logPoll = 8 * time.Second, 20 * time.Millisecond
+
+type askedKey struct{}
+
+// AskToLog returns the context of such a line.
+func AskToLog(asked Asked) context.Context {
+	return context.WithValue(context.Background(), askedKey{}, asked)
+}
+
+// AskedToLog reports whether a line of the log is one that a superuser has asked for.
+func AskedToLog(ctx context.Context) (Asked, bool) {
+	asked, ok := ctx.Value(askedKey{}).(Asked)
+	return asked, ok
 }
 
 // logStatement comes before a portal is run. As in PostgreSQL, a statement is logged even if an error then keeps it from running.
@@ -109,7 +122,23 @@ func (s *Session) logStatement(p *portal) {
 	if _, params := p.args.split(); !st.Lifted && len(params.data) > 0 && l.maxParameter != 0 && !passes && !parse.MentionsPassword(st.Text) {
 		attrs = append(attrs, slog.String("parameters", describeParameters(params, l.maxParameter)))
 	}
-	s.writeLog(AskToLog(s.User()), "statement", attrs...)
+	if err := s.awaitLog(attrs); err != nil {
+		s.Fail(err)
+	}
+}
+
+// awaitLog holds a statement back until its line is in the log. If the line could be left out, a flood would hide the statement.
+func (s *Session) awaitLog(attrs []slog.Attr) error {
+	env, line := s.engine.env, AskToLog(Asked{Role: s.User(), Waits: true})
+	for began := env.Now(); s.offerLog(line, "statement", attrs) == ErrLogIsFull; {
+		if s.task.Pause(); env.Now().Sub(began) > longestLogWait {
+			return ErrLogIsFull
+		}
+		if !sched.Sleep(s.ctx, env, logPoll) {
+			return context.Cause(s.ctx)
+		}
+	}
+	return nil
 }
 
 // notePassword is given each text that the client sends or binds, before anything can be found wrong with it.
@@ -128,9 +157,9 @@ func (s *Session) passesPassword(text string) bool {
 func (s *Session) logRequest() {
 	l, took := &s.settings.log, s.requestAge()
 	if l.slow >= 0 && took >= l.slow {
-		s.writeLog(AskToLog(s.User()), "duration", slog.Duration("took", took), slog.String("statement", string(s.requestText)))
+		s.writeLog(AskToLog(Asked{Role: s.User()}), "duration", slog.Duration("took", took), slog.String("statement", string(s.requestText)))
 	} else if l.durations {
-		s.writeLog(AskToLog(s.User()), "duration", slog.Duration("took", took))
+		s.writeLog(AskToLog(Asked{Role: s.User()}), "duration", slog.Duration("took", took))
 	}
 	s.requestText = nil
 }
@@ -151,21 +180,25 @@ func (s *Session) logReport(in *settings, severity string, report *pgerr.Error) 
 	}
 	ctx := context.Background() // Any role can RAISE LOG.
 	if in.log.minMessage < levelLog {
-		ctx = AskToLog(s.User())
+		ctx = AskToLog(Asked{Role: s.User()})
 	}
 	s.writeLog(ctx, "report", attrs...)
 }
 
-// writeLog goes straight to the handler, since the session's settings decide what is logged, and not the node's level.
 func (s *Session) writeLog(ctx context.Context, message string, attrs ...slog.Attr) {
+	_ = s.offerLog(ctx, message, attrs) // As in PostgreSQL, a log that cannot be written stops no statement.
+}
+
+// offerLog goes straight to the handler, since the session's settings decide what is logged, and not the node's level.
+func (s *Session) offerLog(ctx context.Context, message string, attrs []slog.Attr) error {
 	if s.logger == nil {
-		return
+		return nil
 	}
 	record := slog.NewRecord(s.engine.env.Now(), slog.LevelInfo, message, 0)
 	application, _ := s.settings.get("application_name")
 	record.Add("user", s.User(), "database", s.databaseName, "application", application, "pid", s.process)
 	record.AddAttrs(attrs...)
-	_ = s.logger.Handler().Handle(ctx, record) // As in PostgreSQL, a log that cannot be written stops no statement.
+	return s.logger.Handler().Handle(ctx, record)
 }
 
 func appendClipped(dst []byte, text string) []byte {

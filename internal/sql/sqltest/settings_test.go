@@ -2,11 +2,13 @@ package sqltest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -210,5 +212,47 @@ func TestSecretThatTheCatalogAnnouncesIsNotShown(t *testing.T) {
 	}
 	if c.must("SELECT id, 'plain' FROM logins"); !strings.Contains(log.take(), "plain") {
 		t.Error("a query of that table is hidden too")
+	}
+}
+
+// fullLog has no room for a statement until it is opened. It tells of each that it turns away.
+type fullLog struct {
+	slog.Handler
+	opened     atomic.Bool
+	turnedAway chan struct{}
+}
+
+func (l *fullLog) Handle(ctx context.Context, r slog.Record) error {
+	if asked, _ := session.AskedToLog(ctx); asked.Waits && !l.opened.Load() {
+		select {
+		case l.turnedAway <- struct{}{}:
+		default:
+		}
+		return session.ErrLogIsFull
+	}
+	return l.Handler.Handle(ctx, r)
+}
+
+func TestStatementRunsOnlyOnceItIsLogged(t *testing.T) {
+	t.Parallel()
+	log := new(nodeLog)
+	full := &fullLog{Handler: slog.NewTextHandler(log, nil), turnedAway: make(chan struct{})}
+	s := server{t, serveAs(t, pgwire.Options{Engine: session.NewEngine(), Database: txntest.New(txntest.Options{}), Logger: slog.New(full)})}
+	admin := s.connect(catalog.Founder, catalog.DefaultDatabase)
+	admin.must("CREATE TABLE t (n int); CREATE USER ann; GRANT ALL ON t TO ann; ALTER ROLE ann SET log_statement = 'mod'")
+	ann := s.connect("ann", catalog.DefaultDatabase)
+	go func() {
+		<-full.turnedAway
+		_ = ann.conn.CancelRequest(t.Context()) // If this fails, so does the statement's answer.
+	}()
+	ann.gives("INSERT INTO t VALUES (1)", "ERROR 57014")
+	go func() {
+		<-full.turnedAway
+		full.opened.Store(true)
+	}()
+	ann.must("INSERT INTO t VALUES (2)")
+	admin.gives("TABLE t", "| 2 |")
+	if got := log.take(); !strings.Contains(got, "VALUES (2)") {
+		t.Errorf("the log has %q", got)
 	}
 }
