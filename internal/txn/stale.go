@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"math"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -21,11 +22,17 @@ func (g *Gateway) recent(maxAge time.Duration) (clock.Timestamp, bool) {
 	if maxAge <= 0 {
 		return 0, false
 	}
-	// The date is read first, so that it holds for the frontier that is read next.
-	asOf, asOfWall := time.Duration(g.asOf.Load()), clock.Timestamp(g.asOfWall.Load())
-	// The monotonic clock stands still while a machine is suspended, and the wall clock may be set back.
-	age := max(g.env.Now()-asOf, g.board.Clock.Wall().Sub(asOfWall))
+	age := g.Age() // It is read first, so that it holds for the frontier that is read next.
 	at, view := g.frontier(), g.board.View.Load()
-	return at, view.HasServed && view.Trouble != cluster.CatchingUp && g.board.Clock.Now().Sub(at)+clockDoubt <= maxAge &&
-		asOf != 0 && age <= maxAge
+	return at, view.HasServed && view.Trouble != cluster.CatchingUp && g.board.Clock.Now().Sub(at)+clockDoubt <= maxAge && age <= maxAge
+}
+
+// Age implements Database.
+func (g *Gateway) Age() time.Duration {
+	asOf, asOfWall := time.Duration(g.asOf.Load()), clock.Timestamp(g.asOfWall.Load())
+	if asOf == 0 {
+		return math.MaxInt64
+	}
+	// The monotonic clock stands still while a machine is suspended, and the wall clock may be set back.
+	return max(g.env.Now()-asOf, g.board.Clock.Wall().Sub(asOfWall))
 }

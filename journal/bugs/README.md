@@ -45,7 +45,6 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | --- | --- |
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
-| security | [At a site that is cut off, an old password or a revoked privilege still reads the old copy](cut-off-site-keeps-old-rights.md) |
 | hang | [After some pairs of faults, two sites that are in touch wait for the third](two-sites-wait-for-the-third.md) |
 | promise | [Over very slow links, a request took more than 10 s](answer-takes-over-10-s.md) |
 | promise | [A node whose clock is beyond the bound goes on committing if the others cannot show that](clock-near-its-bound-is-not-fenced.md) |
@@ -446,6 +445,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
 | security | [Any role could learn the fate of another's transaction name, or forbid it](any-role-settles-anothers-name.md) |
 | security | [A slow reader kept its change out of the audit log](audit-line-waits-for-a-slow-reader.md) |
+| security | [A failed sync or a power loss hid a committed change from the audit log](audit-log-loses-a-change-to-its-disk.md) |
 | security | [The audit log missed a change that only a rerun made](audit-misses-a-change-of-a-rerun.md) |
 | security | [The audit log missed a `TRUNCATE ONLY` that only its rerun carried out](audit-misses-a-truncate-of-a-rerun.md) |
 | security | [Notes for the audit log took gigabytes](audit-notes-exhaust-memory-and-disk.md) |
@@ -462,6 +462,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A `COPY` of 1,200 bytes took 4 GB of a node](copy-multiplies-its-input.md) |
 | security | [A COPY took data from a role that may not insert](copy-without-privilege-fills-the-disk.md) |
 | security | [The functions of a cursor kept a role that its own transaction had revoked](cursor-keeps-a-revoked-role.md) |
+| security | [At a site that was cut off, an old password or a revoked privilege worked for as long as the cut](cut-off-site-keeps-old-rights.md) |
 | security | [A deferred trigger ran with the role, the time zone or the search path of another moment](deferred-trigger-has-other-settings.md) |
 | security | [A role made things in a schema without CREATE, and made them depend on a type without USAGE](definitions-skip-privileges.md) |
 | security | [`DISCARD ALL` at the head of a pipeline was answered, and then taken back](discard-all-is-undone.md) |
@@ -472,8 +473,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [An error's message put a password in the node's log](error-logs-a-password.md) |
 | security | [Any role could run calls as a superuser, in the arguments of `EXECUTE`](execute-argument-runs-as-superuser.md) |
 | security | [Costly filters and many scans kept an adjudicator from all other commits](filters-stall-adjudicator.md) |
+| security | [A role hid its statements from `log_statement` behind a flood](flood-hides-a-logged-statement.md) |
 | security | [One role's flood lost another's lines of the audit log](flood-loses-anothers-audit-line.md) |
 | security | [A role could still read and write a table that had been taken from it](former-owner-keeps-its-grants.md) |
+| security | [`jsonb_exists_any` could not be cancelled](function-is-not-charged-as-its-operator.md) |
 | security | [Strangers could take a node's processors with TLS handshakes](handshakes-take-the-processors.md) |
 | security | [A role without `EXECUTE` on a function searched and sorted by its results](index-answers-without-execute.md) |
 | security | [A damaged index entry could show another table's row](index-entry-leads-to-another-table.md) |
@@ -489,6 +492,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [An old password got in at a node that was catching up](old-password-at-a-restarted-node.md) |
 | security | [A connection made with an old password at a node that was cut off outlasted the cut](old-password-outlasts-a-cut.md) |
 | security | [A few short queries stopped every long statement at a node](one-call-holds-every-slot.md) |
+| security | [An open transaction went on using the rights of a former owner](open-transaction-keeps-a-former-owner.md) |
 | security | [One role's temporary table made the system catalogs fail for everybody](own-table-breaks-catalogs-for-all.md) |
 | security | [A role that could make no database or schema gave one away](owner-is-changed-without-create.md) |
 | security | [A commit of a few kilobytes kept every reader of the changes busy for minutes](padded-commit-stalls-feed.md) |
@@ -520,6 +524,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [A client's syntax errors filled the disk of a node's log](syntax-error-floods-log.md) |
 | security | [A table's function called into a schema that its owner could not use](table-functions-use-the-builders-schemas.md) |
 | security | [A cluster could create or empty only 16.7 million tables in its life, and one role could use them all up](table-ids-run-out-for-good.md) |
+| security | [A caller's temporary enum took over a cast in a `SECURITY DEFINER` function](temporary-enum-takes-over-a-call.md) |
 | security | [A role with `TEMPORARY` ran its own code with the superuser as `session_user`](tidying-runs-a-users-code.md) |
 | security | [A trigger of `TRUNCATE` could crash or stall an adjudicator](trigger-of-schema-change-runs-beside-adjudicator.md) |
 | security | [One short statement ended every node, and again at each restart](truncates-end-every-node.md) |

@@ -1,32 +1,16 @@
-# At a site that is cut off, an old password or a revoked privilege still reads the old copy
+# At a site that was cut off, an old password or a revoked privilege worked for as long as the cut
 
 - **Kind:** security
-- **State:** limit
-- **Test:** `TestOldPasswordIsRefusedAtASiteThatIsCutOff` in `internal/sql/session`
-- **Found by:** a review of the documented limits
+- **State:** mended
+- **Test:** `TestOldPasswordIsRefusedAtASiteThatIsCutOff` in `internal/sql/sqltest`
+- **Found by:** a review of the documented limits, and a tester for the pages of a restarted node
 
-**How it showed.** A password is changed during a cut, and the old one still gets in at that site. It can see the node's status, and read what the site had, under `max_staleness`.
-A revocation does not arrive either. Neither can write, or [outlast the cut](old-password-outlasts-a-cut.md).
+**How it showed.** A password was changed during a cut, and the old one still got in at that site. It could see the node's status, and read what the site had, under `max_staleness`. A node that restarted with no peer in reach opened `/metrics`, `/status` and `/traffic` to a role that had been dropped while it was down.
 
-**Cause.** The site cannot hear of the change, and goes by its own copy.
+**Cause.** The site cannot hear of the change, and went by its own copy, of any age.
 
-**Fix.** None keeps what 0.1.0 promises. That is: a login at a site that is cut off "goes by the site's own copy after a second"; a read under `max_staleness` is served from any copy that is as recent as the reader asks,
-and crosses no link; and the other two sites go on committing, a change of rights included.
+**Fix.** A role is served from the site's own copy only while that is at most 30 s old, by the same dating as a stale read. That holds for a login, for the pages, for a read under `max_staleness`, and for statements that need no snapshot. A node that has not been in touch since it started cannot date its copy, and believes none of it. `tidewater` is exempt, since its password is in a file. A superuser can set another bound for a role, `tidewater.max_rights_age`.
 
-Take two runs, in which west is cut off at the same moment. In the first nothing changes. In the second, east changes a role's password and is answered. Then that role logs in at west, and reads.
-West has had the same messages in both runs, so it does the same in both. The promises have it serve the first, so it serves the second. A design can only refuse in both, or hold east's answer until west's copy is too old for any reader.
-A reader may ask for hours or days. A dismissed user's password could then not be changed for as long as a site is down, since east cannot tell that from a cut.
+We had called this a limit, by this argument: a site that is cut off gets the same messages whether or not a password has changed, so it must refuse both logins or neither. That is true, and only shows a price. A lease, for which each change of rights waits, would close the last 30 s too. But then no dismissed user's password could be changed promptly while a site is down.
 
-**What was tried.** A review proposed a lease on rights. A prototype had west's half of it: a copy that is over 5 s old admits nobody but `tidewater`, and serves no stale read.
-Three real nodes were run with and without it. West was cut off, one of two roles got a new password at east, and both then logged in at west and read under a bound of an hour:
-
-| | without the lease | with it |
-| --- | --- | --- |
-| the old password, just after the change | reads | reads, unless the change is made to wait out the lease. That half was not built |
-| the old password, over 10 s later | reads | refused |
-| the role that nobody has changed, over 10 s later | reads | **refused** |
-
-So the lease closes the hole only by breaking the promise for every role, in every cut that outlasts it. A longer lease moves the same loss to a later time, and makes each revocation wait for as long while a site is away.
-`TestStaleReadsGoOnThroughALongCut` now holds that promise, and fails with the prototype. Only rows that the role could read before the cut are exposed.
-
-**Cost.** None.
+**Cost.** From 30 s into a cut, that site serves no role's stale reads, though nothing may have changed. Its nodes' pages, and those of a node that has just started, get 503, for Prometheus too. A role whose bound is 0 has neither that cost nor the protection. A transaction that is open keeps its rights until it ends, which is within 5 minutes.

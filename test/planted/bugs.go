@@ -180,10 +180,10 @@ var bugs = []bug{
 		{"control/view.go", "case !c.everJoined && !siteLacks(view).Empty():", "case false:"},
 	}},
 	{name: "staleness-by-the-clock-alone", edits: []edit{
-		{"txn/stale.go", "asOf != 0 && age <= maxAge", "asOf >= 0"},
+		{"txn/stale.go", "&& age <= maxAge", "&& age >= 0"},
 	}},
 	{name: "staleness-of-a-node-that-has-just-started", edits: []edit{
-		{"txn/stale.go", "asOf != 0 && age <= maxAge", "asOf >= 0"},
+		{"txn/stale.go", "&& age <= maxAge", "&& age >= 0"},
 		{"txn/stale.go", "view.HasServed &&", "g.board.Clock.Now() != 0 &&"},
 	}},
 	{name: "clock-stays-apart", edits: []edit{

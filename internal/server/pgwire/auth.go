@@ -46,7 +46,7 @@ func (s *Server) NeedsPassword() bool { return s.founder.Load() != nil }
 type Access int
 
 const (
-	// ForFigures is for pages that show only a node's state. They are wanted most while it is behind, so its catalog may be of any age.
+	// ForFigures is for pages that show only a node's state. They are wanted most while it is behind, so its catalog may be as old as the role allows.
 	ForFigures Access = iota
 	// ForPages is for the other HTTP pages, which go by the site's catalog unless the node is behind.
 	ForPages
@@ -59,7 +59,7 @@ const (
 func (s *Server) account(ctx context.Context, user, database string, access Access) (session.Account, password.Verifier, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.opts.LoginTimeout)
 	defer cancel()
-	behind := s.opts.Database.Behind() // The node may catch up just after its catalog has been read.
+	behind, age := s.opts.Database.Behind(), s.opts.Database.Age() // The node may catch up just after its catalog has been read.
 	account, err := s.opts.Engine.Account(ctx, s.opts.Database, user, database, access == forSQL)
 	founder := s.founder.Load()
 	if err != nil || founder == nil {
@@ -68,8 +68,13 @@ func (s *Server) account(ctx context.Context, user, database string, access Acce
 	if user == catalog.Founder {
 		return account, founder.verifier, nil
 	}
-	if account.Provisional && behind != nil && access != ForFigures { // The password may have been changed, or its role dropped, long ago.
-		return account, password.Verifier{}, behind
+	if account.Provisional { // The password may have been changed, or its role dropped, long ago.
+		if behind != nil && access != ForFigures {
+			return account, password.Verifier{}, behind
+		}
+		if err := account.CheckAge(age); err != nil {
+			return account, password.Verifier{}, err
+		}
 	}
 	if verifier, ok := password.Decode(account.Verifier); ok {
 		return account, verifier, nil

@@ -149,11 +149,15 @@ func (s *Session) checkLogin() error {
 	return nil
 }
 
-// stillLoggedIn is checkLogin, once in a request. It fails the request if not.
+// stillLoggedIn is checkLogin, once in a request. It fails the request if not, or if the node cannot tell. An open transaction may end.
 func (s *Session) stillLoggedIn() bool {
 	if !s.loginChecked {
 		s.loginChecked = true
-		if err := s.checkLogin(); err != nil {
+		err := s.checkLogin()
+		if err == nil && s.block == noBlock && !s.defaults.identity.trusted {
+			err = s.settings.checkRightsAge(s.db.Age())
+		}
+		if err != nil {
 			s.Fail(err)
 		}
 	}

@@ -119,6 +119,9 @@ var definitions = index(inertDefinitions(), []definition{
 	{"tcp_keepalives_idle", "0", option.Seconds, 0, store(func(in *settings, v string) { in.keepalive.Idle = option.Duration(v) })},
 	{"tcp_keepalives_interval", "0", option.Seconds, 0, store(func(in *settings, v string) { in.keepalive.Interval = option.Duration(v) })},
 	{"tcp_user_timeout", "0", option.Millis, 0, store(func(in *settings, v string) { in.keepalive.Unacknowledged = option.Duration(v) })},
+	// max_rights_age bounds how long a site that is cut off goes by roles and privileges that may have changed. At 0 it does so for
+	// ever. Set that for a role whose old reads matter more than its dismissal. See journal/bugs/cut-off-site-keeps-old-rights.md.
+	{rightsAgeSetting, "30s", option.Millis, privileged, store(func(in *settings, v string) { in.maxRightsAge = option.Duration(v) })},
 	// max_staleness lets a read use its site's own snapshot, which saves the round trip to the nearest site: 70 or 110 ms on the
 	// default links, and 5 or 6 more at p99 (87b39b2). How long a stale read takes was not measured. It is off because such a read
 	// may miss acknowledged commits, the client's own too, and because a slow clock at a site that is cut off stretches the bound

@@ -37,7 +37,7 @@ type settings struct {
 	identity                                     *identity
 	isolation                                    txn.Isolation
 	readOnly, replay                             bool
-	maxStaleness                                 time.Duration
+	maxStaleness, maxRightsAge                   time.Duration
 	statementTimeout, lockTimeout                time.Duration
 	idleInTransactionTimeout, idleSessionTimeout time.Duration
 	minSeverity                                  int
@@ -48,9 +48,10 @@ type settings struct {
 // startupSettings also returns why any of the role's or the database's were left out.
 func startupSettings(login Login, parameters map[string]string) (in *settings, leftOut []error, err error) {
 	in = &settings{
-		values:      map[string]string{"session_authorization": login.User, "is_superuser": option.OnOff(login.Superuser)},
-		minSeverity: slices.Index(severities, "notice"),
-		log:         initialLogSettings,
+		values:       map[string]string{"session_authorization": login.User, "is_superuser": option.OnOff(login.Superuser)},
+		minSeverity:  slices.Index(severities, "notice"),
+		log:          initialLogSettings,
+		maxRightsAge: option.Duration(definitions[rightsAgeSetting].initial),
 	}
 	if login.CharacterType != "" {
 		in.values["lc_ctype"] = login.CharacterType

@@ -22,10 +22,10 @@ func (s *Session) firstSettings() *settings {
 
 // maxStaleness returns how old a snapshot all the program's statements allow.
 func (s *Session) maxStaleness() time.Duration {
-	bound := s.firstSettings().maxStaleness
+	bound := s.firstSettings().staleness()
 	for i := 0; i < len(s.program.ops) && bound > 0; i++ {
 		if o := &s.program.ops[i]; o.statement != nil {
-			bound = min(bound, o.settings.maxStaleness)
+			bound = min(bound, o.settings.staleness())
 		}
 	}
 	if bound == 0 || !s.isSureToRead(s.engine.sql.Latest()) {
@@ -36,7 +36,7 @@ func (s *Session) maxStaleness() time.Duration {
 
 // stalenessOf is maxStaleness for a portal that is not yet in the program.
 func (s *Session) stalenessOf(p *portal) time.Duration {
-	bound := s.settings.maxStaleness
+	bound := s.settings.staleness()
 	if bound == 0 || s.readOnly {
 		return bound
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -68,4 +69,60 @@ func TestNodeThatIsBehindBelievesNoPasswordOfItsCatalog(t *testing.T) {
 	if pgwire.NewServer(opts).Authorize(t.Context(), "app", "wrong", pgwire.ForFigures) == nil {
 		t.Error("a wrong password got the figures")
 	}
+}
+
+// cutOff is a node that has heard nothing from the other sites for age, if that is not 0.
+type cutOff struct {
+	txn.Database
+	age atomic.Int64
+}
+
+type cutOffSession struct {
+	txn.Session
+	node *cutOff
+}
+
+func (c *cutOff) Age() time.Duration      { return time.Duration(c.age.Load()) }
+func (c *cutOff) NewSession() txn.Session { return cutOffSession{c.Database.NewSession(), c} }
+
+func (s cutOffSession) Begin(ctx context.Context, opts txn.Options) (txn.Open, error) {
+	if opts.MaxStaleness < s.node.Age() {
+		return nil, pgerr.New(pgerr.CannotServe, "cut off")
+	}
+	return s.Session.Begin(ctx, opts)
+}
+
+func TestOldPasswordIsRefusedAtASiteThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	db := &cutOff{Database: txntest.New(txntest.Options{})}
+	opts := pgwire.Options{Engine: session.NewEngine(), Database: db, Passwords: []string{"x"}}
+	s := server{t, serveAs(t, opts)}
+	as := func(user string) *pgconn.Config {
+		config := s.config(user, "tidewater")
+		config.Password, config.RuntimeParams["tidewater.max_staleness"] = "x", "1h"
+		return config
+	}
+	admin := dial(t, as("tidewater"))
+	admin.must(`CREATE TABLE t (n int); INSERT INTO t VALUES (1); CREATE USER app SUPERUSER PASSWORD 'x'; CREATE USER clerk PASSWORD 'x';
+		CREATE USER kiosk SUPERUSER PASSWORD 'x'; ALTER ROLE kiosk SET tidewater.max_rights_age = '1h'`)
+	app := dial(t, as("app"))
+	dial(t, as("clerk")).gives("SET tidewater.max_rights_age = 0", "ERROR 42501")
+
+	db.age.Store(int64(29 * time.Second))
+	app.gives("TABLE t", "| 1 |")
+	dial(t, as("app")).gives("TABLE t", "| 1 |")
+
+	db.age.Store(int64(31 * time.Second))
+	for _, sql := range []string{"TABLE t", "SET tidewater.max_rights_age = 0", "SELECT tidewater.status()"} {
+		app.gives(sql, "ERROR 57P03")
+	}
+	for _, user := range []string{"app", "nobody"} {
+		_, err := pgconn.ConnectConfig(t.Context(), as(user))
+		wantCode(t, err, "57P03")
+		if err := pgwire.NewServer(opts).Authorize(t.Context(), user, "x", pgwire.ForFigures); err == nil || pgerr.From(err).Code != pgerr.CannotServe {
+			t.Errorf("the figures gave %s %v", user, err)
+		}
+	}
+	admin.gives("TABLE t", "| 1 |")
+	dial(t, as("kiosk")).gives("TABLE t", "| 1 |")
 }

@@ -466,3 +466,6 @@ func (db *Database) Forbid(ctx context.Context, _, name string, _ time.Duration)
 
 // Behind implements txn.Database.
 func (*Database) Behind() error { return nil }
+
+// Age implements txn.Database.
+func (*Database) Age() time.Duration { return 0 }
