@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/quota"
 	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
@@ -136,6 +137,7 @@ type term struct {
 	stages        stages
 	disks         cluster.Ledger
 	budget        budget
+	largeAnswers  quota.Bucket
 	intents       intentTable
 	// runnable are the intents to advance, in order.
 	runnable []*intent

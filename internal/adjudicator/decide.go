@@ -40,9 +40,9 @@ type txn struct {
 	checked  clock.Timestamp
 	drewAt   clock.Timestamp
 	reserved bool
-	// drewUnderLocks is too.
-	drewUnderLocks bool
-	announced      Announcement
+	// drewUnderLocks and wasCall are too.
+	drewUnderLocks, wasCall bool
+	announced               Announcement
 	// tried are the rows that its first attempt locked without waiting.
 	tried []lock.Lock
 	// locked are the other rows that it locked without asking, and metLock when it first had to wait for an explicit lock, or 0.
@@ -123,7 +123,7 @@ func (t *term) admit(gateway *transport.Stream, r *Request) {
 		thread: t.threads[0], gateway: gateway, client: reservation.Client{Gateway: gateway.Peer().Boot, Ticket: r.Ticket}, request: r.ID,
 		start: r.Start, drewAt: r.DrewAt, drewUnderLocks: r.DrewUnderLocks, timeout: r.Timeout, reserved: r.Reserved, tried: r.Tried, locked: r.Locked,
 		checked: r.Checked, relies: append(x.relies[:0], r.Relies...), earlyReading: t.earlyReading(r), floor: t.floorOf(r),
-		writes: slices.Grow(x.writes[:0], len(r.Accesses)), deltas: x.deltas[:0], cost: rerunState{class: r.Class}, announced: r.Announced,
+		writes: slices.Grow(x.writes[:0], len(r.Accesses)), deltas: x.deltas[:0], cost: rerunState{class: r.Class}, announced: r.Announced, wasCall: r.wasCall,
 	}
 	if r.Aborted {
 		x.attempt = aborted

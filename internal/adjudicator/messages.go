@@ -84,6 +84,8 @@ type Request struct {
 	Class uint16
 	// Announced comes with pieces, from wire.Format10 on. It only schedules.
 	Announced Announcement
+	// wasCall says that the adjudicator has made it of a call. It is never sent.
+	wasCall bool
 }
 
 // Access is a key that a transaction read, wrote, or both.

@@ -186,9 +186,14 @@ func (t *term) concludeRerun(s *source, result *Result) bool {
 	}
 	// New keys need new intents [R1], but this adjudicator's own are to be had on the spot.
 	if complete && !s.unsure && (!s.grew || x.current && !t.blocked(x)) {
-		if !t.yields(x, writes, result.Locked) {
-			t.commit(x, writes, result.Locked, answer)
+		if t.yields(x, writes, result.Locked) {
+			return false
 		}
+		if !t.affords(x, answer, writes) {
+			x.stopReruns()
+			return true
+		}
+		t.commit(x, writes, result.Locked, answer)
 		return false
 	}
 	if x.extensions++; x.extensions > maxExtensions || len(x.items) > maxItems {

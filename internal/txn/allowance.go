@@ -21,23 +21,22 @@ const (
 	lightSteps, lightRows = int64(20 * time.Microsecond / StepWork), smallAttempt
 )
 
-// allowance is safe for concurrent use.
+var allowedWork = quota.Rate{Burst: int(allowedAtOnce), PerSecond: int(allowedPerSecond)}
+
+// allowance is a gateway's part of something that all share. It is safe for concurrent use.
 type allowance struct {
 	mu     sync.Mutex
 	bucket quota.Bucket
 }
 
-// take reports whether one of so many gateways has the work left, and if so spends it.
-func (a *allowance) take(work time.Duration, gateways int, now time.Duration) bool {
-	rate := quota.Rate{Burst: int(allowedAtOnce), PerSecond: int(allowedPerSecond) / gateways}
+// take reports whether one of so many gateways has an amount left, and if so spends it.
+func (a *allowance) take(shared quota.Rate, amount, gateways int, now time.Duration) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.bucket.Wait(rate, int(work), now) > 0 {
-		return false
-	}
-	a.bucket.Take(rate, int(work), now)
-	return true
+	return a.bucket.TryTake(quota.Rate{Burst: shared.Burst, PerSecond: max(shared.PerSecond/gateways, 1)}, amount, now)
 }
+
+func (g *Gateway) gateways() int { return max(len(g.board.View.Load().Peers), 1) }
 
 // takesCalls reports whether the cluster can run a template's calls at all.
 func (g *Gateway) takesCalls(t *Template) bool {
@@ -65,5 +64,5 @@ func (g *Gateway) mayCall(t *Template, now time.Duration) bool {
 	case t.reruns.Load() >= placingScore:
 		return true // As a request it would be run again there, which costs more.
 	}
-	return g.allowance.take(work, max(len(g.board.View.Load().Peers), 1), now)
+	return g.allowance.take(allowedWork, int(work), g.gateways(), now)
 }

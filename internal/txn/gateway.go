@@ -107,10 +107,11 @@ type Gateway struct {
 	// shortage is nil while the disks have room.
 	shortage atomic.Pointer[diskShortage]
 	// valve is the adjudicator.Valve that was told last, or that is assumed.
-	valve     atomic.Uint32
-	allowance allowance
-	templates templates
-	lastStage atomic.Uint64
+	valve atomic.Uint32
+	// allowance is for heavy calls, and bringing for the rows that requests bring along.
+	allowance, bringing allowance
+	templates           templates
+	lastStage           atomic.Uint64
 	ledger
 	loans loans
 	// summaries counts the scans that the stores are reducing, which share the ScanSlots that a store is taken to have.

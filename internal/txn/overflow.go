@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/quota"
 	"tidewater/internal/base/recent"
 	"tidewater/internal/txn/spill"
 )
@@ -34,6 +35,9 @@ type Sizes struct {
 	FragmentBytes int
 	// RequestsAhead is how many of a session's requests may wait for the gateway's window, or be in it.
 	RequestsAhead int
+	// Any request may bring BroughtBytes of rows for a rerun. MoreBrought is for those of all gateways that have more.
+	BroughtBytes int
+	MoreBrought  quota.Rate
 	// A scan's pages grow from FirstPage rows to LastPage.
 	FirstPage, LastPage int
 	// WorkMemory is that of Resources.
@@ -47,6 +51,7 @@ type Sizes struct {
 var UsualSizes = Sizes{
 	WholeWrites: 32 << 10, WholeBytes: 1 << 20, TrackedParents: maxReadKeys / 2, RunBytes: 8 << 20,
 	RequestBytes: 64 << 10, PieceBytes: 8 << 10, FragmentBytes: 64 << 10, RequestsAhead: 192,
+	BroughtBytes: 2 << 10, MoreBrought: quota.Rate{Burst: 256 << 10, PerSecond: 4 << 20},
 	FirstPage: firstPage, LastPage: lastPage, WorkMemory: 64 << 20,
 }
 

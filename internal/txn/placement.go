@@ -251,7 +251,8 @@ func (r *runner) learnPlacement(o outcome) {
 	needsRerun := conflicted && o.commit != nil && !o.commit.Commuted
 	t.noteCost(r.cost(), now)
 	t.noteReruns(&r.attempt, needsRerun)
-	t.noteAttempt(conflicted && r.suitsAdjudicator(needsRerun), r.isSimple() && r.rerunnable(r.program, r.answer), now)
+	fits := r.rerunnable(r.program, r.answer) && !adjudicator.IsLargeAnswer(r.answer, r.writeBytes)
+	t.noteAttempt(fits && conflicted && r.suitsAdjudicator(needsRerun), fits && r.isSimple(), now)
 	r.summary.Simple = t.simple.Load() && r.g.takesCalls(t)
 }
 
@@ -283,7 +284,7 @@ func (t *Template) noteReruns(a *attempt, needsRerun bool) {
 // suitsAdjudicator reports whether the last attempt would have done well as a call. One that must be run again there costs
 // that thread no more as a call, however long it is.
 func (r *runner) suitsAdjudicator(needsRerun bool) bool {
-	return r.rerunnable(r.program, r.answer) && r.bareNotifications() == 0 && (needsRerun && r.writes > 0 || r.steps <= maxCallSteps) &&
+	return r.bareNotifications() == 0 && (needsRerun && r.writes > 0 || r.steps <= maxCallSteps) &&
 		!slices.ContainsFunc(r.spans, func(read spanRead) bool { return !read.suitsCall() })
 }
 

@@ -95,7 +95,7 @@ func TestGatewaysShareOneAllowance(t *testing.T) {
 	var a allowance
 	var spent time.Duration
 	for now := time.Duration(0); now < 10*time.Second; now += work {
-		if a.take(work, gateways, now) {
+		if a.take(allowedWork, int(work), gateways, now) {
 			spent += work
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/poison"
-	"tidewater/internal/base/recent"
 )
 
 const (
@@ -93,16 +92,11 @@ func (read *spanRead) request(rerun bool) adjudicator.SpanRead {
 	if read.skims != nil {
 		request.Skipping, request.Filter = read.skipping(), read.filter
 	}
-	request.Bare = !rerun || read.kept != keptRows
-	switch {
-	case read.kept == keptNothing:
-	case !request.Bare:
+	if read.kept != keptNothing {
 		request.Filter, request.Rows = read.filter, read.rows
-	case read.filter != nil:
-		request.Filter, request.Rows = read.filter, make([]recent.Row, len(read.rows))
-		for i := range request.Rows {
-			request.Rows[i].Key = read.rows[i].Key
-		}
+	}
+	if !rerun || read.kept != keptRows {
+		makeBare(&request)
 	}
 	return request
 }
@@ -159,6 +153,7 @@ func (s *session) submit(o outcome) outcome {
 // beginSubmission waits until there is room for the request.
 func (s *session) beginSubmission(call *submitCall) (err error) {
 	call.checks = catchUp{pinned: call.Checked}
+	s.g.limitBrought(&call.Request)
 	if call.paid, err = s.payForDisk(call.Program != nil); err != nil {
 		call.paid = 0
 		return err

@@ -22,6 +22,15 @@ func (b *Bucket) Take(r Rate, amount int, now time.Duration) {
 	b.fullAt = max(b.fullAt, now) + r.time(amount)
 }
 
+// TryTake takes the amount if the bucket has it, and reports whether it did.
+func (b *Bucket) TryTake(r Rate, amount int, now time.Duration) bool {
+	if b.Wait(r, amount, now) > 0 {
+		return false
+	}
+	b.Take(r, amount, now)
+	return true
+}
+
 // Add puts in the amount, as far as there is room.
 func (b *Bucket) Add(r Rate, amount int, now time.Duration) {
 	b.fullAt = max(b.fullAt-r.time(amount), now)

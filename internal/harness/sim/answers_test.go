@@ -2,9 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/shortcut"
+	"tidewater/internal/transport"
 )
 
 // secret is sent only backwards, so it is in nothing but answers.
@@ -30,4 +35,96 @@ func TestReadLeavesNothingInTheLog(t *testing.T) {
 		s.expectOnNoDisk(secret)
 		s.expect(countersOf(s.east).Commits.Load() == before, "no read is a commit")
 	}, withSQL, withCalls)
+}
+
+const documentBytes = 40_000
+
+// withDocuments makes documents 0 to 9, of which the last is large, and a function that counts a visit and returns one.
+func (s *stage) withDocuments() {
+	s.connect(s.central).run(`CREATE TABLE docs (id int PRIMARY KEY, body text); INSERT INTO docs SELECT g, repeat('x', g / 9 * %d) FROM generate_series(0, 9) g`, documentBytes)
+	s.connect(s.central).run(`CREATE FUNCTION visit(card bigint, doc int) RETURNS text LANGUAGE sql AS $$
+		UPDATE cards SET inspections = (inspections + 1) %% 1000000 WHERE id = card; SELECT body FROM docs WHERE id = doc $$`)
+	s.runFor(time.Second)
+}
+
+// answersSince returns the bytes of the answers that have been logged since there were so many commits.
+func (s *stage) answersSince(commits int) (size int) {
+	for _, c := range s.record.accepted[commits:] {
+		size += len(c.Answer)
+	}
+	return size
+}
+
+func TestLargeAnswerOfACallIsMadeAtItsGateway(t *testing.T) {
+	t.Parallel()
+	for _, rows := range []int{1 << 20, 64 << 20} { // The smaller table of rows keeps no large document.
+		script(t, func(s *stage) {
+			const visit = "SELECT visit($1, $2)"
+			s.withDocuments()
+			east := s.inLoop(s.connect(s.east), visit, 2, 0)
+			before := len(s.record.accepted)
+			got := east.call(visit, 1, 9).gets("").value()
+			s.expect(len(got) == documentBytes, "the answer is whole")
+			s.expect(countersOf(s.east).CallsSentBack.Load() == 1, "it was a call")
+			s.expect(s.answersSince(before) == 0, "the log has no answer")
+			s.expect(east.run("SELECT inspections FROM cards WHERE id = 1") == "1", "it has committed once")
+
+			for range 10 {
+				east.call(visit, 1, 9).gets("")
+			}
+			calls := countersOf(s.east).Calls.Load()
+			east.repeat(visit, 1, 9)
+			s.expect(countersOf(s.east).Calls.Load() == calls, "a template with large answers stays at its gateway")
+		}, withSQL, func(s *shape) { s.rows = adjudicator.RowLimitsFor(rows) })
+	}
+}
+
+// visitTogether has many clients at east send a statement at the same moment.
+func (s *stage) visitTogether(clients int, text string) {
+	var all []*terminal
+	for range clients {
+		all = append(all, s.connect(s.east))
+	}
+	for _, t := range all {
+		t.send(text)
+	}
+	for _, t := range all {
+		t.gets("")
+	}
+	got := all[0].run("SELECT inspections FROM cards WHERE id = 1")
+	s.expect(got == fmt.Sprint(clients), "each has committed once, but the sum is %s", got)
+}
+
+func TestRerunsLogOnlySoManyLargeAnswers(t *testing.T) {
+	t.Parallel()
+	for _, threads := range []shortcut.Mode{shortcut.Off, shortcut.Forced} {
+		script(t, func(s *stage) {
+			const clients = 50
+			s.withDocuments()
+			before := len(s.record.accepted)
+			s.visitTogether(clients, "SELECT visit(1, 9)")
+			logged := s.answersSince(before) / documentBytes
+			s.expect(logged > 10 && logged < clients*3/4, "some reruns are answered by the log, and not %d", logged)
+		}, withSQL, func(s *shape) { s.shortcuts[shortcut.Threads] = threads })
+	}
+}
+
+func TestRequestsBringOnlySoManyRows(t *testing.T) {
+	t.Parallel()
+	for _, read := range []string{"id = 9", "id > 8"} {
+		script(t, func(s *stage) {
+			const clients = 50
+			s.withDocuments()
+			sent := 0
+			s.hinder(hindrance{from: only(s.east), to: only(s.central), only: func(e *transport.Envelope) bool {
+				if p, is := e.Message.(*transport.Packet); is {
+					sent += len(p.Data)
+				}
+				return false
+			}})
+			s.visitTogether(clients, "UPDATE cards SET inspections = inspections + (SELECT length(body) / 40000 FROM docs WHERE "+read+") WHERE id = 1 RETURNING inspections")
+			s.expect(sent > documentBytes && sent < clients*documentBytes/4, "a few requests bring the document, but they have %d bytes", sent)
+			s.expect(s.adjudicator().counters().Conflicts.Load() == 0, "the others are run again all the same")
+		}, withSQL)
+	}
 }

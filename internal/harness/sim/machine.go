@@ -155,6 +155,9 @@ func (m *machine) start() {
 	if p.rows == (adjudicator.RowLimits{}) && p.board.Self.Boot%2 == 0 {
 		p.cores.Adjudicator.TurnRecords = 1 // A drawn run has too few clients to fill a real turn.
 	}
+	if sizes := &p.cores.Gateway.Sizes; p.rows == (adjudicator.RowLimits{}) && p.board.Self.Boot%3 == 0 {
+		sizes.BroughtBytes, sizes.MoreBrought.Burst = int(p.board.Self.Boot%5*8), 0 // A drawn run has only narrow rows.
+	}
 	if m.tinyPieces && !m.calm {
 		p.useTinyPieces()
 	}
