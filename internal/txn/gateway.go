@@ -149,6 +149,7 @@ type Gateway struct {
 	tickedAt clock.Timestamp
 	stopped  bool
 	stall    stallWatch
+	distrust distrust
 }
 
 // NewGateway returns the gateway of a node whose frontier keeps local and written.
@@ -298,7 +299,7 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 	case *loanCall, *loanRequest, *loanReply:
 		g.handleLoan(from.Node, m)
 	case wrongCommit:
-		g.distrustRows(m)
+		g.reportWrongCommit(m)
 	case stop:
 		g.stopped = true
 	case *lockCall:
@@ -353,6 +354,7 @@ func (g *Gateway) Flush() time.Duration {
 	if g.sweep.Due(now, sweepEvery) {
 		g.watchForStall(now)
 		g.expireSubmissions(view, now)
+		g.spreadDistrust(view, now)
 		g.expireAwaits(view, now)
 		g.sweepLocks(view, now)
 		g.reviewHistories(view, now)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"tidewater/internal/adjudicator"
 	"tidewater/internal/adjudicator/lock"
 	"tidewater/internal/base/clock"
@@ -24,6 +26,8 @@ type PlainSQL interface {
 	Drew() bool
 	// Follows reports whether an answer follows from a program and its rows, and tells nothing of the node that gave it.
 	Follows(answer []byte) bool
+	// WithShortcuts returns another, which runs SQL as the one that made the commit did.
+	WithShortcuts() PlainSQL
 }
 
 // verdict is that of a spot check.
@@ -49,6 +53,8 @@ type finding struct {
 	key keys.Key
 }
 
+func (f finding) differs() bool { return f.verdict != unsure && f.verdict != agrees }
+
 func isUsersRow(w keys.Write) bool { return w.Key.Table() >= keys.FirstUserTable }
 
 func keyText(key keys.Key) string { return fmt.Sprintf("%.64x", []byte(key)) }
@@ -66,6 +72,8 @@ type repeater struct {
 	scans bool
 	// read has the users' rows that it has got by their keys.
 	read []recent.Row
+	// outcome is a hash of the last run's answer and writes.
+	outcome uint64
 }
 
 func newRepeater(s *session, plain PlainSQL) *repeater {
@@ -98,6 +106,7 @@ func (r *repeater) judge(ctx context.Context, s *spot) finding {
 	r.session.readAt(s.snapshot)
 	defer r.session.pin.Store(0)
 	result := r.repeat(s.program)
+	r.outcome = hashOf(&result)
 	switch {
 	case r.doubtful || result.Ending != adjudicator.Finished || !r.plain.Follows(result.Answer):
 		return finding{}
@@ -113,6 +122,26 @@ func (r *repeater) judge(ctx context.Context, s *spot) finding {
 		return finding{verdict: agrees}
 	}
 	return r.compareRows(s.at, result.Writes)
+}
+
+func hashOf(result *adjudicator.Result) uint64 {
+	hash := xxhash.Sum64(result.Answer)
+	for _, w := range result.Writes {
+		hash = 31*(31*hash+w.Key.Hash()) + xxhash.Sum64(w.Value)
+	}
+	return hash
+}
+
+// confirm is judge, but a difference stands only if the transaction has one outcome on the same rows each time.
+func (r *repeater) confirm(ctx context.Context, s *spot) finding {
+	const confirmations = 3
+	f := r.judge(ctx, s)
+	for i, first := 0, r.outcome; i < confirmations && f.differs(); i++ {
+		if again := r.judge(ctx, s); again.verdict != unsure && r.outcome != first {
+			return finding{}
+		}
+	}
+	return f
 }
 
 func (r *repeater) repeat(program []byte) (result adjudicator.Result) {

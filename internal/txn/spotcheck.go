@@ -120,13 +120,14 @@ func (c *spotChecks) next(ctx context.Context) (spot, bool) {
 
 // SpotCheck checks commits until ctx ends: one in spotCheckOneIn, or all while there are under allUpTo a second. It may be called once.
 func (g *Gateway) SpotCheck(ctx context.Context, plain PlainSQL, allUpTo int) {
-	r := newRepeater(g.newSession(), plain)
-	defer r.session.Close()
+	session := g.newSession()
+	defer session.Close()
+	r, usual := newRepeater(session, plain), newRepeater(session, plain.WithShortcuts())
 	g.spots.mu.Lock()
 	g.spots.checker, g.spots.allUpTo = g.newParker(), allUpTo
 	g.spots.mu.Unlock()
 	for s, ok := g.spots.next(ctx); ok; s, ok = g.spots.next(ctx) {
-		switch f := r.judge(ctx, &s); {
+		switch f := r.confirm(ctx, &s); {
 		case f.verdict == unsure || !g.runsLikeItsAdjudicators(s.at):
 			g.Counters.SpotsSkipped.Add(1)
 		case f.verdict == agrees:
@@ -134,7 +135,7 @@ func (g *Gateway) SpotCheck(ctx context.Context, plain PlainSQL, allUpTo int) {
 		default:
 			g.Counters.SpotChecks.Add(1)
 			g.Counters.WrongCommits.Add(1)
-			g.env.Post(actor.Gateway, wrongCommit{s.at, f})
+			g.env.Post(actor.Gateway, wrongCommit{s.at, f, usual.blame(ctx, &s)})
 		}
 	}
 }
@@ -147,25 +148,61 @@ func (g *Gateway) runsLikeItsAdjudicators(at clock.Timestamp) bool {
 	})
 }
 
+// culprit is what a difference is put down to.
+type culprit uint8
+
+const (
+	rowsInMemory culprit = iota
+	// shortcutsOfSQL says that with those the stored rows give just what was committed. So the commit had the right rows.
+	shortcutsOfSQL
+)
+
+func (c culprit) String() string {
+	return [...]string{rowsInMemory: "rows in memory", shortcutsOfSQL: "the way in which SQL was run"}[c]
+}
+
+// blame is for a repeater that has SQL's shortcuts.
+func (r *repeater) blame(ctx context.Context, s *spot) culprit {
+	if r.judge(ctx, s).verdict == agrees {
+		return shortcutsOfSQL
+	}
+	return rowsInMemory
+}
+
 // wrongCommit is the event that tells the core of a difference.
 type wrongCommit struct {
 	at clock.Timestamp
 	finding
+	culprit culprit
 }
 
-// distrustRows has every table of rows dropped that may have led to a wrong commit, since a stale row is the likeliest cause.
-func (g *Gateway) distrustRows(m wrongCommit) {
+// distrust is the core's news that every table of rows which was begun before a commit may be wrong. A node may be out of reach, so it
+// is sent every distrustEvery, for distrustFor.
+type distrust struct {
+	before clock.Timestamp
+	until  time.Duration
+	again  actor.Every
+}
+
+const distrustEvery, distrustFor = time.Second, 10 * time.Minute
+
+func (g *Gateway) reportWrongCommit(m wrongCommit) {
 	var table keys.Table
 	if m.key != nil {
 		table = m.key.Table()
 	}
 	g.env.Logger().Error("a commit differs from its spot check, so its rows or its answer may be wrong; keep this log, and report it",
-		"commit_ts", int64(m.at), "difference", m.verdict.String(), "table", table, "key", keyText(m.key))
-	epoch := g.board.View.Load().Epoch
-	standby, elsewhere := epoch.Heirs()
-	for _, keeper := range [...]cluster.Process{epoch.Logs[epoch.Home].Adjudicator(), standby, elsewhere} {
-		if keeper.Node != "" {
-			g.env.Send(keeper.Node, actor.Adjudicator, &verify.Outvoted{Boot: keeper.Boot, At: m.at})
+		"commit_ts", int64(m.at), "difference", m.verdict.String(), "suspect", m.culprit.String(), "table", table, "key", keyText(m.key))
+	if m.culprit == rowsInMemory {
+		g.distrust = distrust{before: max(m.at, g.distrust.before), until: g.env.Now() + distrustFor}
+	}
+}
+
+// spreadDistrust tells every node, since one that has no role now may have kept a table for its next.
+func (g *Gateway) spreadDistrust(view *cluster.View, now time.Duration) {
+	if d := &g.distrust; now < d.until && d.again.Due(now, distrustEvery) {
+		for i := range view.Peers {
+			g.env.Send(view.Peers[i].Node, actor.Adjudicator, &verify.Outvoted{Boot: view.Peers[i].Boot, At: d.before})
 		}
 	}
 }

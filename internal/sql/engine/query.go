@@ -300,6 +300,8 @@ func (p *Plan) compile(q *Query, interrupt plan.Interrupt) {
 	p.Unpredictable = p.unit.Unpredictable()
 	effects := p.unit.AllEffects()
 	p.ReadOnly, p.Local, p.Online = p.change == nil && !(effects.Writes && analyzed), effects.Local, ddl.CanBeOnline(source.Node)
+	// A plan that is shown must be the gateway's: another engine may have other statistics and shortcuts.
+	p.Local = p.Local || source.Node.GetExplainStmt() != nil
 	// The query of CREATE TABLE AS, or of a plain REFRESH, is compiled only as it runs.
 	p.Locks = effects.Locks && analyzed || source.Node.GetCreateTableAsStmt() != nil || p.change != nil && source.Node.GetRefreshMatViewStmt() != nil
 	if (p.change == nil || p.needless != nil) && !effects.ReadsCatalog {

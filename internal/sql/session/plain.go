@@ -14,6 +14,7 @@ import (
 
 // plainSQL implements txn.PlainSQL.
 type plainSQL struct {
+	engine  *Engine
 	runner  *runner
 	decoder *programDecoder
 }
@@ -21,13 +22,25 @@ type plainSQL struct {
 // NewPlainSQL returns what repeats commits for spot checks. It has an engine of its own, so it shares no compiled plan with them.
 // Its plans are the usual ones, since another might meet rows in another order, but closures run them.
 func (e *Engine) NewPlainSQL() txn.PlainSQL {
-	plain := NewEngineIn(e.env)
-	plain.FollowFormat(e.sql.Format)
+	plain := e.newTwin()
 	plain.FollowShortcuts(shortcut.New(shortcut.All(shortcut.Off), 0))
 	plain.UseShortcuts(exec.UsualShortcuts().Without(exec.TypedPrograms | exec.Patches | exec.Deltas))
-	r := newRunner(plain.sql, plain.env)
-	r.x.CompiledOnly, r.x.Unwatched = true, true
-	return &plainSQL{r, &programDecoder{engine: plain.sql, statements: &plain.rerunStatements}}
+	return plain.repeater()
+}
+
+func (s *plainSQL) WithShortcuts() txn.PlainSQL { return s.engine.newTwin().repeater() }
+
+func (e *Engine) newTwin() *Engine {
+	twin := NewEngineIn(e.env)
+	twin.FollowFormat(e.sql.Format)
+	return twin
+}
+
+// repeater needs no watchdog: nobody waits for it, and a client's own attempt has taken as long.
+func (e *Engine) repeater() *plainSQL {
+	r := newRunner(e.sql, e.env)
+	r.x.CompiledOnly = true
+	return &plainSQL{e, r, &programDecoder{engine: e.sql, statements: &e.rerunStatements}}
 }
 
 var errNotRepeatable = errors.New("the transaction may rightly have another outcome each time")
