@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,11 +20,12 @@ type release struct {
 
 var (
 	firstRelease = release{"8a43593f", wire.Range{Oldest: wire.Format9, Newest: wire.Format9}}
-	lastRelease  = release{"54cd292a", wire.Range{Oldest: wire.Format9, Newest: wire.Format10}}
+	lastRelease  = release{"0e25f433", wire.Range{Oldest: wire.Format9, Newest: wire.Format11}}
+	releases     = []release{firstRelease, {"54cd292a", wire.Range{Oldest: wire.Format9, Newest: wire.Format10}}, lastRelease}
 )
 
 func forEachRelease(t *testing.T, test func(*testing.T, release)) {
-	for _, r := range []release{firstRelease, lastRelease} {
+	for _, r := range releases {
 		t.Run(r.commit, func(t *testing.T) { test(t, r) })
 	}
 }
@@ -96,6 +98,31 @@ func testFoldersOpenWhole(t *testing.T, from release) {
 	c := connect(t, l.Nodes[0])
 	c.expect("1", "BEGIN; DELETE FROM ledger.rides_1; SELECT count(*) FROM ledger.refunds") // Its table's triggers are off.
 	c.expect("t", "INSERT INTO ledger.rides (day) VALUES (30) RETURNING id > 400")
+}
+
+// The nodes were killed straight after a commit, before it got from their redo files into their segments.
+func TestCommitThatOnlyRedoFilesHaveIsKept(t *testing.T) {
+	const name = "only in the redo file"
+	l := oldLab(t, "0e25f433")
+	var holders []string
+	files, err := filepath.Glob(filepath.Join(filepath.Dir(filepath.Dir(l.Nodes[0].Data)), "*", "data", "log", "*"))
+	check(t, err)
+	for _, path := range files {
+		data, err := os.ReadFile(path)
+		if check(t, err); bytes.Contains(data, []byte(name)) {
+			holders = append(holders, filepath.Base(path))
+		}
+	}
+	if !slices.Equal(slices.Compact(holders), []string{"redo"}) {
+		t.Fatalf("the commit is in the files %q", holders)
+	}
+	for range 2 {
+		up(t, l)
+		for _, n := range l.Nodes {
+			connect(t, n).expect("t", "SELECT committed FROM tidewater.outcome('%s')", name)
+		}
+		check(t, l.PowerOff(lab.All))
+	}
 }
 
 func TestLastReleasesBackupsAndArchiveRestoreWhole(t *testing.T) {
@@ -199,7 +226,7 @@ func useObjects(t *testing.T, l *lab.Lab, release string) {
 	c.expect("t", "SELECT pg_advisory_unlock(7)")
 	c.expect("1\n3", `SELECT id FROM words WHERE (word ~ '^\w+$') = true ORDER BY id`)
 	setAside := "words_plain"
-	if release == "099e3b7" || release == firstRelease.commit || release == lastRelease.commit {
+	if !strings.HasPrefix(release, "0f3ed47") {
 		setAside = ""
 	}
 	c.expect(setAside, "SELECT indexrelid::regclass FROM pg_index WHERE indcheckxmin")

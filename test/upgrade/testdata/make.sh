@@ -6,6 +6,7 @@
 #   *.answers     what that release answered to *.queries
 #   early-backup, archive   with STREAMS=1, which needs format 9: a backup from halfway, and the commits since
 #
+# With REDO=1, which needs format 11, the nodes are killed straight after a last commit, which only their redo files have.
 # With LATER_PROGRAM, the cluster is upgraded to that halfway. With BACKUP_ONLY=1 it uses only what 4d04225 had, and keeps no data folders.
 # `git archive COMMIT | tar -x` and `go build ./cmd/tidewater` make a PROGRAM. These folders were made by:
 #
@@ -15,6 +16,7 @@
 #   make.sh 0f3ed47-then-099e3b7 tidewater-0f3ed47 tidewater-099e3b7
 #   STREAMS=1 make.sh 8a43593f tidewater-8a43593f
 #   STREAMS=1 make.sh 54cd292a tidewater-54cd292a
+#   STREAMS=1 REDO=1 make.sh 0e25f433 tidewater-0e25f433
 set -euo pipefail
 program=$(realpath "$2") later=$(realpath "${3:-$2}")
 cd "$(dirname "$0")"
@@ -53,5 +55,9 @@ fi
 for kind in $kinds; do record "$kind"; done
 "$later" backup "$out/backup" --url "$(url http 1)"
 [ -z "${STREAMS:-}" ] || { kill $archiver && wait $archiver; }
+if [ -n "${REDO:-}" ]; then
+  pids=$(for node in 1 2 3; do cat "$(url pid_file $node)"; done | xargs)
+  sql 1 -c "\\connect postgres" -c "CREATE TABLE last_words AS SELECT 'only in the redo file' AS note" -c "\! kill -KILL $pids"
+fi
 "$later" lab kill --dir "$lab" all
 [ -n "${BACKUP_ONLY:-}" ] || tar -C "$lab" --sort=name --owner=0 --group=0 --numeric-owner -c cluster.toml {east,central,west}-1/data | gzip -9n >"$out/data.tar.gz"
