@@ -8,7 +8,7 @@ import (
 
 // unsimulated are the files and folders of sessions' code that no seed runs, or whose chance reaches no outcome.
 var unsimulated = []string{
-	"sql/advisory/", "sql/notify/", "sql/password/", "sql/replication/", "sql/parse/child/", "sql/sequence/recall.go", "sql/engine/migrate.go",
+	"sql/advisory/", "sql/notify/", "sql/password/", "sql/replication/", "sql/parse/child/", "sql/sequence/recall.go", "sql/engine/migrate.go", "sql/engine/audit.go",
 	"sql/session/advisory.go", "sql/session/janitor.go", "sql/session/login.go", "sql/session/temporary.go",
 	"sql/engine/query.go", "sql/exec/figures.go", // EXPLAIN ANALYZE
 	"sql/exec/sample.go",   // the memory of large values

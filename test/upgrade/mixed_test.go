@@ -106,6 +106,8 @@ func testRollingUpgrade(t *testing.T, from release) {
 	l.Install(last)
 	up(t, l)
 	connect(t, l.Nodes[0]).expect("", "CREATE TABLE total (id int PRIMARY KEY, n int); INSERT INTO total VALUES (1, 0)")
+	// No write may be refused for this index while it is audited.
+	connect(t, l.Nodes[0]).expect("", "CREATE UNIQUE INDEX ON total (abs(n)); ALTER TABLE total ADD CHECK (n >= 0)")
 	stop := keepAdding(t, l)
 	roll := func(binary string, nodes ...lab.Node) {
 		l.Install(binary)

@@ -102,14 +102,14 @@ func testFoldersOpenWhole(t *testing.T, from release) {
 
 // The nodes were killed straight after a commit, before it got from their redo files into their segments.
 func TestCommitThatOnlyRedoFilesHaveIsKept(t *testing.T) {
-	const name = "only in the redo file"
+	const note = "only in the redo file"
 	l := oldLab(t, "0e25f433")
 	var holders []string
 	files, err := filepath.Glob(filepath.Join(filepath.Dir(filepath.Dir(l.Nodes[0].Data)), "*", "data", "log", "*"))
 	check(t, err)
 	for _, path := range files {
 		data, err := os.ReadFile(path)
-		if check(t, err); bytes.Contains(data, []byte(name)) {
+		if check(t, err); bytes.Contains(data, []byte(note)) {
 			holders = append(holders, filepath.Base(path))
 		}
 	}
@@ -119,7 +119,7 @@ func TestCommitThatOnlyRedoFilesHaveIsKept(t *testing.T) {
 	for range 2 {
 		up(t, l)
 		for _, n := range l.Nodes {
-			connect(t, n).expect("t", "SELECT committed FROM tidewater.outcome('%s')", name)
+			connectAs(t, n, "tidewater", "postgres").expect(note, "TABLE last_words")
 		}
 		check(t, l.PowerOff(lab.All))
 	}
@@ -152,9 +152,11 @@ func controlFormat(t *testing.T, n lab.Node) wire.Format {
 
 func checkWriteAndRestart(t *testing.T, l *lab.Lab, release string, kinds ...string) {
 	checkAnswers(t, l, release, kinds...)
+	waiting := connect(t, l.Nodes[0])
+	eventually(t, "no index is set aside", func() bool { return waiting.query("SELECT count(*) FROM pg_index WHERE indcheckxmin") == "0" })
 	useTables(t, l)
 	if slices.Contains(kinds, "objects") {
-		useObjects(t, l, release)
+		useObjects(t, l)
 	}
 	connect(t, l.Nodes[0]).expect("", "CREATE SCHEMA since; CREATE TABLE since.upgrade AS SELECT id FROM cards")
 	check(t, l.PowerOff(lab.All))
@@ -203,7 +205,7 @@ func useTables(t *testing.T, l *lab.Lab) {
 }
 
 // useObjects does the same for objects.sql.
-func useObjects(t *testing.T, l *lab.Lab, release string) {
+func useObjects(t *testing.T, l *lab.Lab) {
 	c := connect(t, l.Nodes[0])
 	// Every node had claimed blocks. No value that was handed out may come again, and the next ones lie beyond them all.
 	last := strings.Split(c.query("SELECT max(id), max(number), max(ticket), min(down) FROM trips"), "|")
@@ -225,11 +227,6 @@ func useObjects(t *testing.T, l *lab.Lab, release string) {
 	c.expect("", "SELECT pg_advisory_lock(7)") // Its holder was killed.
 	c.expect("t", "SELECT pg_advisory_unlock(7)")
 	c.expect("1\n3", `SELECT id FROM words WHERE (word ~ '^\w+$') = true ORDER BY id`)
-	setAside := "words_plain"
-	if !strings.HasPrefix(release, "0f3ed47") {
-		setAside = ""
-	}
-	c.expect(setAside, "SELECT indexrelid::regclass FROM pg_index WHERE indcheckxmin")
 
 	gate := connectAs(t, l.Nodes[1], "gate", "tidewater")
 	gate.expect("depot, public|45s", "SELECT current_setting('search_path'), current_setting('statement_timeout')")

@@ -47,7 +47,7 @@ func (n *node) transacting(page func(*process, http.ResponseWriter, *http.Reques
 func (n *node) copying(page backupPage) http.HandlerFunc {
 	return n.transacting(func(p *process, w http.ResponseWriter, r *http.Request) {
 		server := backup.Server{
-			Database: p.Gateway, Cluster: n.Cluster.Name, Log: p.Gateway.Log, Unready: n.unready, Migrate: p.migrateNow,
+			Database: p.Gateway, Cluster: n.Cluster.Name, Log: p.Gateway.Log, Unready: n.unready, Migrate: p.migrateRestored,
 			Epoch: func() *cluster.Epoch { return p.board.View.Load().Epoch },
 		}
 		// guard has checked the password.

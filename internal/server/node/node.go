@@ -85,6 +85,8 @@ type process struct {
 	copies sync.RWMutex
 	// verifying is held by `tidewater verify`.
 	verifying sync.Mutex
+	// migrating is held while the catalog is brought to the cluster's format.
+	migrating sync.Mutex
 }
 
 // crash is why a process stopped itself.
@@ -277,7 +279,7 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.workers.Go(func() { p.connectAll(running) })
 	p.workers.Go(func() { n.keepDiary(running, p) })
 	p.workers.Go(func() { n.watchPasswords(running, p) })
-	go p.migrate(running, sql, n.Logger)
+	go p.migrate(running)
 	go p.tidy(running, sql)         // It is a client of the cores, so they cannot wait for it.
 	go n.watchSpace(running, board) // A bad disk may keep it for ever.
 	go p.watchReaders(running)

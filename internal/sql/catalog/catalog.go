@@ -63,9 +63,6 @@ type Catalog struct {
 	System map[string]Grants `json:",omitempty"`
 	// Naming says how the texts name things.
 	Naming Naming `json:",omitempty"`
-	// Judged says that what earlier releases computed has been marked Stale or NotValid if need be: see migrate/distrust.go.
-	// Its stored name is new with each format that trusts less.
-	Judged bool `json:"JudgedBy8,omitempty"`
 }
 
 // Naming is a way in which stored texts name functions. A catalog that has an earlier one is converted before it is used.
@@ -172,6 +169,8 @@ type Check struct {
 	Name, Expr string
 	// NotValid says that the rows which are older than the constraint have not been checked.
 	NotValid bool `json:",omitempty"`
+	// Doubted says that rows have passed it under the meanings of an earlier format, and have yet to be tested again.
+	Doubted bool `json:",omitempty"`
 }
 
 // Index is a secondary index. An entry's value is its row's key. Its own key is the indexed columns,
@@ -213,6 +212,11 @@ type Index struct {
 
 // Exists reports whether the index has been published. Until then it has no name, and no effect.
 func (x *Index) Exists() bool { return x.Progress == 0 }
+
+// IsComputed reports whether the index has an expression or a predicate.
+func (x *Index) IsComputed() bool {
+	return x.Where != "" || slices.ContainsFunc(x.Columns, func(c IndexColumn) bool { return c.Expr != "" })
+}
 
 // IDs returns all those under which the index has keys.
 func (x *Index) IDs() []keys.Table {
@@ -335,7 +339,7 @@ func (f *Function) ReturnsRow() bool {
 // Empty returns the catalog of a new cluster.
 func Empty() *Catalog {
 	return &Catalog{
-		Format: wire.Spoken.Oldest, RowFormat: wire.Spoken.Oldest, Naming: ByOID, Judged: true,
+		Format: wire.Spoken.Oldest, RowFormat: wire.Spoken.Oldest, Naming: ByOID,
 		NextID: keys.FirstUserTable, NextOID: types.FirstUserOID, Databases: firstDatabases(), System: map[string]Grants{StatusFunction: {}},
 	}
 }

@@ -189,7 +189,7 @@ func (c *Change) validateConstraint(t *catalog.Table, name string) rowWork {
 	if i < 0 {
 		fail.With(wrongKind, "constraint %q of relation %q is not a foreign key or check constraint", name, t.Name)
 	}
-	t.Checks[i].NotValid = false
+	t.Checks[i].NotValid, t.Checks[i].Doubted = false, false
 	return rowWork{validate: true}
 }
 

@@ -110,6 +110,10 @@ type Engine struct {
 	// Format returns the cluster's, which its first catalog is given. It may be replaced likewise.
 	Format func() wire.Format
 
+	// audits is Migrate's. hopeless is Mend's, and has the ids of the indexes and tables that it leaves to their users.
+	audits   failedAudits
+	hopeless map[keys.Table]bool
+
 	// decoding is held while a catalog is made ready, which all transactions ask for at the same moment.
 	decoding sync.Mutex
 
@@ -128,6 +132,7 @@ func New() *Engine {
 	e.memory = governor.NewBudget(exec.NodeMemory, "running statements")
 	e.library = library
 	e.Random, e.Format = sched.Real{}.Random, func() wire.Format { return wire.Spoken.Newest }
+	library.NoCatalog = empty.Catalog
 	library.Format = func() wire.Format { return e.Format() }
 	e.latest.Store(e.empty)
 	return e

@@ -64,6 +64,11 @@ func (b *Build) claim(f *Frame, row keys.Key) bool {
 // has been filled. No mark or suspect is so short.
 func status(progress keys.Table) keys.Key { return keys.Append(nil, progress, nil) }
 
+// Spoil has a build fail with an error.
+func Spoil(r *Run, progress keys.Table, err error) {
+	r.Put(status(progress), fail.Must(json.Marshal(pgerr.From(err))))
+}
+
 // RequireUnspoiled raises the error that a writer has met in a build, if any has.
 func RequireUnspoiled(r *Run, progress keys.Table, mode txn.ReadMode) {
 	if stored := r.Get(status(progress), mode); len(stored) > 0 {
@@ -76,7 +81,7 @@ func RequireUnspoiled(r *Run, progress keys.Table, mode txn.ReadMode) {
 // apply is a writer's part.
 func (b *Build) apply(f *Frame, w *Writer, hasOld, hasNew bool) {
 	if err := f.Tolerate(func() { b.keepUp(f, w, hasOld, hasNew) }); err != nil {
-		f.Put(status(b.Progress), fail.Must(json.Marshal(pgerr.From(err))))
+		Spoil(f.Run, b.Progress, err)
 	}
 }
 

@@ -54,7 +54,10 @@ func Definitions(c *catalog.Catalog, base *plan.Schema, to wire.Format) {
 			s.definitions(base.With(c))
 		}
 	}
-	c.Format = max(c.Format, to)
+	if c.Format < to {
+		distrust(c)
+		c.Format = to
+	}
 }
 
 // Rows converts the rows of a catalog as far as a format, and notes that in it. The caller stores it in the same transaction.

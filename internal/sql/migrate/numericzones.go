@@ -20,22 +20,11 @@ func hasNumericZone(c *catalog.Catalog) bool {
 	return slices.ContainsFunc(c.Functions, func(f *catalog.Function) bool { return slices.ContainsFunc(f.Settings, showsNumericZone) })
 }
 
-// nameNumericZones has such functions show the zone's name, and sets aside what was computed by those that may read it.
+// nameNumericZones has such functions show the zone's name.
 func nameNumericZones(c *catalog.Catalog) {
-	for _, d := range c.Databases {
-		var named []string
-		for _, f := range c.Functions {
-			if i := slices.IndexFunc(f.Settings, showsNumericZone); i >= 0 && f.Database == d.OID {
-				f.Settings[i].Shown = types.ZoneName(f.Settings[i].Shown)
-				named = append(named, f.Name)
-			}
+	for _, f := range c.Functions {
+		if i := slices.IndexFunc(f.Settings, showsNumericZone); i >= 0 {
+			f.Settings[i].Shown = types.ZoneName(f.Settings[i].Shown)
 		}
-		if named == nil {
-			continue
-		}
-		readers := leadingTo(c, d.OID, func(_, text string) bool {
-			return hidesWords(text) || mentionsAny(text, []string{"current_setting", "pg_settings", "show"})
-		})
-		distrustUsers(c, d.OID, func(name, _ string) bool { return slices.Contains(named, name) && slices.Contains(readers, name) })
 	}
 }

@@ -2,6 +2,7 @@ package migrate_test
 
 import (
 	"errors"
+	"log/slog"
 	"testing"
 
 	"tidewater/internal/base/keys"
@@ -9,6 +10,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/migrate"
+	"tidewater/internal/sql/session"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
@@ -38,12 +40,12 @@ func TestRowsAreConvertedOnceAndWholeWhenTheFormatRises(t *testing.T) {
 	db := storing(t, "some")
 	expect := func(when string, to, rowFormat wire.Format, row string) {
 		t.Helper()
-		sql := engine.New() // Each call is another node's.
-		if err := sql.Migrate(t.Context(), db, to); to == next && !errors.Is(err, failure) || to != next && err != nil {
+		sql := session.NewEngine() // Each call is another node's.
+		if err := sql.Migrate(t.Context(), db, to, slog.Default()); to == next && !errors.Is(err, failure) || to != next && err != nil {
 			t.Fatalf("%s: %v", when, err)
 		}
 		err := db.Peek(t.Context(), func(tx txn.Tx) error {
-			schema, err := sql.SchemaOf(tx)
+			schema, err := engine.New().SchemaOf(tx)
 			if value, _ := tx.Get(key, txn.Plain); err == nil && (schema.Catalog.RowFormat != rowFormat || string(value) != row) {
 				t.Errorf("%s, the rows have format %d, and the step has written %q", when, schema.Catalog.RowFormat, value)
 			}
@@ -64,7 +66,7 @@ func TestRowsAreConvertedOnceAndWholeWhenTheFormatRises(t *testing.T) {
 func TestMigrationKeepsOutOfARestore(t *testing.T) {
 	for _, version := range []string{"", keys.Restoring + "1"} {
 		db := storing(t, version)
-		err := errors.Join(engine.New().Migrate(t.Context(), db, wire.Spoken.Newest+1), db.Peek(t.Context(), func(tx txn.Tx) error {
+		err := errors.Join(session.NewEngine().Migrate(t.Context(), db, wire.Spoken.Newest+1, slog.Default()), db.Peek(t.Context(), func(tx txn.Tx) error {
 			after, err := tx.Get(keys.SchemaVersion, txn.Plain)
 			if string(after) != version {
 				t.Errorf("the version %q has become %q", version, after)

@@ -38,16 +38,11 @@ type step struct {
 	concerns func(*catalog.Catalog) bool
 }
 
-// steps are run in this order, which is that of their formats.
+// steps are run in this order, which is that of their formats. A change of what an expression gives needs none: see distrust.go.
 var steps = []step{
 	{to: wire.Format4, name: "put all in one database and schema", fields: addNamespaces},
 	{to: wire.Format8, name: "bind stored texts to their functions", definitions: rebind},
-	{to: wire.Format8, name: "set aside what may now be computed otherwise", definitions: distrust},
 	{to: wire.Format9, name: "keep the default collation in tables' expressions", definitions: keepDefaultCollation},
-	{to: wire.Format9, name: "set aside what functions with another meaning have computed", definitions: distrustChangedCalls},
 	{to: wire.Format9, name: "give the watermark two slots", files: commitlog.MigrateWatermark},
-	{to: wire.Format10, name: "set aside what was computed from unknown zones", definitions: distrustCaughtZones, concerns: computesByCatching},
 	{to: wire.Format10, name: "name functions' numeric zones", fields: nameNumericZones, concerns: hasNumericZone},
-	{to: wire.Format11, name: "set aside what was computed from aliased rows", definitions: distrustAliasedRows, concerns: computesByAliasedRows},
-	{to: wire.Format11, name: "set aside what may call new built-in functions", definitions: distrustDisplacedCalls, concerns: computesByDisplacedCalls},
 }

@@ -24,8 +24,9 @@ import (
 
 // Library is what a schema has beside its catalog.
 type Library struct {
-	// Format returns the cluster's.
-	Format func() wire.Format
+	// Format returns the cluster's. It counts only for NoCatalog, which stands in until one has been stored.
+	Format    func() wire.Format
+	NoCatalog *catalog.Catalog
 	// Functions and Views are known by names with a schema, such as tidewater.changes. A view is a
 	// set-returning function without arguments.
 	Functions, Views []Native

@@ -27,13 +27,6 @@ func (u *Unit) staleSlots(t *exec.Table, row int) (stale slots) {
 	return stale
 }
 
-// IsImmutable reports whether a stored expression over a table's row depends on nothing else.
-func (s *Schema) IsImmutable(def *catalog.Table, text string) (immutable bool) {
-	u := NewUnit(s)
-	u.stored(exec.NewTable(def), 0, "a table's definition", func(in *scope) { immutable = !u.expr(s.parse(text), in).mutable })
-	return immutable
-}
-
 // IsConstrained reports whether a key, a unique index, a foreign key or a check has judged a column's stored values.
 func (s *Schema) IsConstrained(def *catalog.Table, ordinal int) bool {
 	u, t := NewUnit(s), exec.NewTable(def)

@@ -90,7 +90,7 @@ func (u *Unit) IndexColumns(t *exec.Table, index *catalog.Index) []int {
 
 // IndexCallsFunctions reports whether an index's expressions or predicate call a user's function.
 func (s *Schema) IndexCallsFunctions(t *catalog.Table, index *catalog.Index) bool {
-	if index.Where == "" && !slices.ContainsFunc(index.Columns, func(c catalog.IndexColumn) bool { return c.Expr != "" }) {
+	if !index.IsComputed() {
 		return false
 	}
 	u := NewUnit(s)
@@ -198,7 +198,7 @@ func (u *Unit) bareUpkeep(t *exec.Table, oldRow, newRow int, changed slots) upke
 	for _, check := range t.Checks {
 		e := u.storedCondition(t, newRow, check.Expr, "check constraints")
 		// Values that stay need no test if they are sure to have passed it. A user's function may have been replaced.
-		passed := !check.NotValid && !e.mutable && e.effectless() && len(e.refs) > 0
+		passed := !check.NotValid && !check.Doubted && !e.mutable && e.effectless() && len(e.refs) > 0
 		if !passed || e.refs.meets(changed) {
 			w.Checks = append(w.Checks, exec.Check{Name: check.Name, Expr: e.eval})
 			w.checks, w.reads = append(w.checks, e), w.reads.union(e.refs)

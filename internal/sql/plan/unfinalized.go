@@ -13,9 +13,13 @@ import (
 // mayGoBack reports whether a node of format 9 may yet have to run what is defined now. If it could not, it would refuse every write of the table.
 func (s *Schema) mayGoBack() bool { return s.before(wire.Format10) }
 
-// before reports whether the cluster may yet have nodes that lack a format.
+// before reports whether the meanings of a format are yet to come. They go by the catalog, and not by the cluster's format, which
+// rises first: an index may be trusted only under the meanings by which it was made or audited.
 func (s *Schema) before(format wire.Format) bool {
-	return s.Catalog.Format < format && s.library.Format() < format
+	if s.Catalog == s.library.NoCatalog {
+		return s.library.Format() < format
+	}
+	return s.Catalog.Format < format
 }
 
 // RequireFormat11 refuses a form that a node of an earlier format could not run for this one, or in its place.

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
@@ -146,6 +147,9 @@ func (r *runner) ClientAddress() netip.AddrPort {
 	if r.session == nil {
 		r.needsGateway = true
 		return netip.AddrPort{}
+	}
+	if r.session.standsIn { // What it computed would be wrong for every client.
+		fail.With("55000", "the expression depends on the address of a client")
 	}
 	return r.session.address
 }

@@ -217,6 +217,8 @@ type Session struct {
 	// transcript is set if the open transaction may be replayed.
 	transcript *transcript
 
+	// standsIn says that it has no client: see owners.go.
+	standsIn bool
 	// alteredFrom is the catalog that the present Run first tried to change, if any.
 	alteredFrom *catalog.Catalog
 	// attempts counts the calls of attemptFunc in the present Run.

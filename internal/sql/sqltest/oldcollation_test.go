@@ -10,15 +10,14 @@ import (
 )
 
 // ignoringCollate returns a database as format 8 would have left it, had the statements said "C" for "default".
-func ignoringCollate(t *testing.T, statements string) *client {
-	s, edit := editableServer(t)
+func ignoringCollate(t *testing.T, statements string) editable {
+	s := newEditable(t)
 	s.connect("tidewater", "tidewater").must(statements)
-	edit(func(c *catalog.Catalog) {
-		encoded := bytes.ReplaceAll(catalog.Encode(c), []byte(`\"default\"`), []byte(`\"C\"`))
-		*c = *fail.Must(catalog.Decode[catalog.Catalog](encoded))
-		c.Format = wire.Format8
+	s.edit(func(c *catalog.Catalog) {
+		replaceIn(c, `\"default\"`, `\"C\"`)
+		c.Format, c.RowFormat = wire.Format8, 0
 	})
-	return s.connect("tidewater", "tidewater")
+	return s
 }
 
 func TestWhatAFunctionComputedWithoutItsCollationIsSetAside(t *testing.T) {
@@ -28,36 +27,40 @@ func TestWhatAFunctionComputedWithoutItsCollationIsSetAside(t *testing.T) {
 		CREATE FUNCTION farther(s text) RETURNS text IMMUTABLE RETURN "Far ""one"""(s);
 		CREATE FUNCTION by_default(s text, same text DEFAULT lower('É' COLLATE "default")) RETURNS text IMMUTABLE RETURN replace(lower(s), 'é', same);
 		CREATE FUNCTION indirect(s text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT lower(s) AS collated$$;`
-	for function, setAside := range map[string]bool{"direct": true, "bound": true, "farther": true, "by_default": true, "indirect": false} {
+	for _, function := range []string{"direct", "bound", "farther", "by_default", "indirect"} {
 		t.Run(function, func(t *testing.T) {
-			c := ignoringCollate(t, functions+`CREATE TABLE t (id int PRIMARY KEY, s text CHECK (`+function+`(s) <> ''));
+			s := ignoringCollate(t, functions+`CREATE TABLE t (id int PRIMARY KEY, s text CHECK (`+function+`(s) = 'éa'));
 				CREATE UNIQUE INDEX ON t (`+function+`(s)); INSERT INTO t VALUES (1, 'Éa');
 				CREATE TABLE g (s text, kept text GENERATED ALWAYS AS (`+function+`(s)) STORED); INSERT INTO g VALUES ('Éa')`)
-			c.gives("SELECT id FROM t WHERE "+function+"(s) = "+function+"('Éa')", "| 1 |")
-			c.gives("SELECT kept = "+function+"(s) FROM g", "| t |")
-			duplicate, validated := "ERROR 23505", "| t |"
-			if setAside {
-				duplicate, validated = "ERROR 55000", "| f |"
+			c := s.connect("tidewater", "tidewater")
+			expect := func(duplicate string) {
+				c.gives("SELECT id FROM t WHERE "+function+"(s) = "+function+"('Éa')", "| 1 |")
+				c.gives("SELECT kept = "+function+"(s) FROM g", "| t |")
+				c.gives("BEGIN; ALTER TABLE t DROP CONSTRAINT t_s_check; INSERT INTO t VALUES (2, 'Éa')", duplicate)
+				c.must("ROLLBACK")
 			}
-			c.gives("INSERT INTO t VALUES (2, 'Éa')", duplicate)
-			c.gives("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", validated)
+			expect("ERROR 55000")
+			s.migrate()
+			expect("ERROR 23505")
+			c.gives("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", map[bool]string{true: "| t |", false: "| f |"}[function == "indirect"])
 		})
 	}
 }
 
 // Format 8 took a COLLATE on any type. Here it is put in the place of a harmless sum.
 func TestOldCollationOfANumberDoesNotStopWrites(t *testing.T) {
-	s, edit := editableServer(t)
+	s := newEditable(t)
 	s.connect("tidewater", "tidewater").must(`CREATE TABLE t (n int CHECK (abs(n + 0) < 9), twice int GENERATED ALWAYS AS (2 * abs(n + 0)) STORED);
 		CREATE UNIQUE INDEX ON t (abs(n + 0)); INSERT INTO t VALUES (1)`)
-	edit(func(c *catalog.Catalog) {
+	s.edit(func(c *catalog.Catalog) {
 		encoded := bytes.ReplaceAll(catalog.Encode(c), []byte("n + 0"), []byte(`n COLLATE \"C\"`))
 		if bytes.Count(encoded, []byte("COLLATE")) != 3 {
 			t.Errorf("the catalog is %s", encoded)
 		}
 		*c = *fail.Must(catalog.Decode[catalog.Catalog](encoded))
-		c.Format = wire.Format8
+		c.Format, c.RowFormat = wire.Format8, 0
 	})
+	s.migrate()
 	c := s.connect("tidewater", "tidewater")
 	c.gives("INSERT INTO t VALUES (2) RETURNING twice", "| 4 |")
 	c.gives("INSERT INTO t VALUES (-1)", "ERROR 23505")
@@ -66,9 +69,9 @@ func TestOldCollationOfANumberDoesNotStopWrites(t *testing.T) {
 
 // Format 8 had no hashtext. The user's own gets its name once the rows are stored.
 func TestWhatADisplacedFunctionComputedIsSetAside(t *testing.T) {
-	for call, setAside := range map[string]bool{"own_hash(s)": true, "far(s)": true, "built(s)": true, "public.own_hash(s)": false, "bound(s)": false} {
+	for _, call := range []string{"own_hash(s)", "far(s)", "built(s)", "public.own_hash(s)", "bound(s)"} {
 		t.Run(call, func(t *testing.T) {
-			s, edit := editableServer(t)
+			s := newEditable(t)
 			s.connect("tidewater", "tidewater").must(`CREATE FUNCTION own_hash(s text) RETURNS int IMMUTABLE RETURN length(s);
 				CREATE FUNCTION far(s text) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN own_hash(s); END';
 				CREATE FUNCTION built(s text, OUT n int) IMMUTABLE LANGUAGE plpgsql AS $$BEGIN EXECUTE E'SELECT\nown_hash($1)' INTO n USING s; END$$;
@@ -76,14 +79,17 @@ func TestWhatADisplacedFunctionComputedIsSetAside(t *testing.T) {
 				CREATE FUNCTION mail_key(s text) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT ` + call + `';
 				CREATE TABLE t (id int PRIMARY KEY, s text); CREATE UNIQUE INDEX ON t (mail_key(s)); INSERT INTO t VALUES (1, 'ada');
 				CREATE TABLE g (s text, kept int GENERATED ALWAYS AS (mail_key(s)) STORED); INSERT INTO g VALUES ('ada')`)
-			edit(func(c *catalog.Catalog) {
-				*c = *fail.Must(catalog.Decode[catalog.Catalog](bytes.ReplaceAll(catalog.Encode(c), []byte("own_hash"), []byte("hashtext"))))
-				c.Format = wire.Format8
+			s.edit(func(c *catalog.Catalog) {
+				replaceIn(c, "own_hash", "hashtext")
+				c.Format, c.RowFormat = wire.Format8, 0
 			})
 			c := s.connect("tidewater", "tidewater")
-			c.gives("SELECT id FROM t WHERE mail_key(s) = mail_key('ada')", "| 1 |")
-			c.gives("SELECT kept = mail_key(s) FROM g", "| t |")
-			c.gives("INSERT INTO t VALUES (2, 'ada')", map[bool]string{true: "ERROR 55000", false: "ERROR 23505"}[setAside])
+			for _, duplicate := range []string{"ERROR 55000", "ERROR 23505"} {
+				c.gives("SELECT id FROM t WHERE mail_key(s) = mail_key('ada')", "| 1 |")
+				c.gives("SELECT kept = mail_key(s) FROM g", "| t |")
+				c.gives("INSERT INTO t VALUES (2, 'ada')", duplicate)
+				s.migrate()
+			}
 		})
 	}
 }

@@ -66,7 +66,7 @@ func TestRecursivePathIsNotRoundedByItsTable(t *testing.T) {
 	c.gives("SELECT max(p[2]) FROM t", "| 1.26 |")
 }
 
-func TestAliasedRowChangesItsKeysOnlyWithItsIndexesSetAside(t *testing.T) {
+func TestAliasedRowChangesItsKeysOnlyWithItsIndexesRebuilt(t *testing.T) {
 	s, finalize := serverUpgrading(t, wire.Format10, wire.Format11)
 	c := s.connect("tidewater", "tidewater")
 	const returning = "(k int) RETURNS text IMMUTABLE LANGUAGE sql AS "
@@ -82,9 +82,10 @@ func TestAliasedRowChangesItsKeysOnlyWithItsIndexesSetAside(t *testing.T) {
 	c.gives("SELECT direct(1)", `| 1{"c": 1} |`)
 	c.gives("INSERT INTO t VALUES (1)", "ERROR 23505")
 	finalize()
-	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| direct_key by_view_key by_call_key |")
-	c.gives("SELECT k FROM t WHERE direct(k) = '1{\"a\": 1}'", "| 1 |")
+	for _, f := range []string{"direct", "by_view", "by_call"} {
+		c.findsBy(f+"_key", "SELECT k FROM t WHERE "+f+`(k) = '1{"a": 1}'`, "| 1 |")
+	}
 	c.must("DROP INDEX by_column_key")
-	c.gives("INSERT INTO t VALUES (1)", "ERROR 55000")
+	c.gives("INSERT INTO t VALUES (1)", "ERROR 23505")
 	c.gives("TABLE picked", "| 1 |")
 }

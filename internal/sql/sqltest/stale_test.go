@@ -3,11 +3,12 @@ package sqltest
 import (
 	"bytes"
 	"fmt"
-	"slices"
+	"log/slog"
 	"strings"
 	"testing"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/session"
@@ -21,20 +22,24 @@ func withOldRegexps(t *testing.T, statements string) *client {
 	return serverWithOldRegexps(t, statements).connect("tidewater", "tidewater")
 }
 
-func serverWithOldRegexps(t *testing.T, statements string) server {
+func serverWithOldRegexps(t *testing.T, statements string) editable {
 	return serverOfEarlierRelease(t, statements, "[a-z_]", `\\w`)
 }
 
 // serverOfEarlierRelease has that release write one text in the place of another, throughout its encoded catalog.
-func serverOfEarlierRelease(t *testing.T, statements, text, earlier string) server {
-	s, edit := editableServer(t)
+func serverOfEarlierRelease(t *testing.T, statements, text, earlier string) editable {
+	s := newEditable(t)
 	s.connect("tidewater", "tidewater").must(statements)
-	edit(func(c *catalog.Catalog) {
-		*c = *fail.Must(catalog.Decode[catalog.Catalog](bytes.ReplaceAll(catalog.Encode(c), []byte(text), []byte(earlier))))
+	s.edit(func(c *catalog.Catalog) {
+		replaceIn(c, text, earlier)
 		dropByRow(c)
-		c.Format, c.Naming, c.Judged = 0, catalog.BySchema, false
+		c.Format, c.RowFormat, c.Naming = 0, 0, catalog.BySchema
 	})
 	return s
+}
+
+func replaceIn(c *catalog.Catalog, text, other string) {
+	*c = *fail.Must(catalog.Decode[catalog.Catalog](bytes.ReplaceAll(catalog.Encode(c), []byte(text), []byte(other))))
 }
 
 // dropByRow leaves the indexes as an earlier release made them, so that a row's entry is computed again when it goes.
@@ -72,21 +77,44 @@ func (k indexKind) refusedIfComputed() string {
 
 // editableServer also returns a function that changes the stored catalog.
 func editableServer(t *testing.T) (server, func(change func(*catalog.Catalog))) {
+	s := newEditable(t)
+	return s.server, s.edit
+}
+
+// editable is a server whose stored catalog a test may change.
+type editable struct {
+	server
+	engine *session.Engine
+	db     txn.Database
+	edits  *int
+}
+
+func newEditable(t *testing.T) editable {
 	engine := session.NewEngine()
 	db := txntest.New(txntest.Options{Rerun: engine.NewRerun()})
-	edits := 0
-	return server{t, serveWith(t, engine, db)}, func(change func(*catalog.Catalog)) {
-		edits++
-		_, err := db.NewSession().Run(t.Context(), txn.Options{}, nil, func(tx txn.Tx) (_ []byte, commit bool, err error) {
-			defer fail.Catch(&err)
-			c := fail.Must(fail.Must(catalog.Read(tx)).Decode())
-			change(c)
-			return nil, true, catalog.Write(tx, keys.Update, fmt.Sprint("earlier ", edits), c, nil)
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
+	return editable{server{t, serveWith(t, engine, db)}, engine, db, new(int)}
+}
+
+func (s editable) edit(change func(*catalog.Catalog)) {
+	*s.edits++
+	_, err := s.db.NewSession().Run(s.t.Context(), txn.Options{}, nil, func(tx txn.Tx) (_ []byte, commit bool, err error) {
+		defer fail.Catch(&err)
+		c := fail.Must(fail.Must(catalog.Read(tx)).Decode())
+		change(c)
+		return nil, true, catalog.Write(tx, keys.Update, fmt.Sprint("earlier ", *s.edits), c, nil)
+	})
+	if err != nil {
+		s.t.Fatal(err)
 	}
+}
+
+// migrate does what a node does in the background, and returns what that has logged.
+func (s editable) migrate() string {
+	var log strings.Builder
+	if err := s.engine.Migrate(s.t.Context(), s.db, wire.Spoken.Newest, slog.New(slog.NewTextHandler(&log, nil))); err != nil {
+		s.t.Fatal(err)
+	}
+	return log.String()
 }
 
 func TestIndexesOfEarlierRegexpsAreNotTrusted(t *testing.T) {
@@ -95,8 +123,7 @@ func TestIndexesOfEarlierRegexpsAreNotTrusted(t *testing.T) {
 		CREATE FUNCTION inmost(s text) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT substring(s FROM '[a-z_]+')$$;
 		CREATE FUNCTION stem(s text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN INMOST(s); END';
 		CREATE INDEX partial ON t (s) WHERE s ~ '^[a-z_]+$'; CREATE INDEX called ON t (stem(s));
-		CREATE UNIQUE INDEX stems ON u (substring(s FROM '[a-z_]+'));
-		CREATE UNIQUE INDEX ON sound (regexp_replace(s, '\D', '', 'g')); CREATE UNIQUE INDEX ON sound (substring(s, 1, 2)) WHERE s ~ '^[0-9]*$'`)
+		CREATE UNIQUE INDEX stems ON u (substring(s FROM '[a-z_]+')); CREATE UNIQUE INDEX ON sound (s)`)
 	check := func() {
 		c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| partial called stems |")
 		c.gives(`SELECT k FROM t WHERE s = 'zoé' AND s ~ '^\w+$'`, "| 1 |")
@@ -110,24 +137,6 @@ func TestIndexesOfEarlierRegexpsAreNotTrusted(t *testing.T) {
 	check()
 	c.must(`CREATE UNIQUE INDEX ON u (substring(s FROM '\w+'))`, "DROP INDEX stems", "INSERT INTO u VALUES ('zo')")
 	c.gives("INSERT INTO u VALUES ('zoé')", "ERROR 23505")
-}
-
-func TestOnlyIndexesWithPatternsAreSetAside(t *testing.T) {
-	c := withOldRegexps(t, `CREATE TABLE t (s text, branch text);
-		CREATE FUNCTION part(s text, pattern text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT substring(s FROM pattern)';
-		CREATE UNIQUE INDEX ON t ((substring(s FROM 1 FOR 6) || '|' || coalesce(branch, '')));
-		CREATE UNIQUE INDEX ON t ((substring(s FROM position('*' IN s) + 1) || coalesce(branch, '')));
-		CREATE INDEX nested ON t (substring(coalesce(lower(s), branch) FROM '[a-z_]+'));
-		CREATE INDEX passed ON t (part(s, '[a-z_]+'));
-		CREATE INDEX negated ON t (s) WHERE s !~* '[a-z_]'`)
-	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| nested passed negated |")
-	c.must("INSERT INTO t VALUES ('zoé')")
-}
-
-func TestIndexesThatIgnoreCaseAreSetAside(t *testing.T) {
-	c := withOldRegexps(t, `CREATE TABLE t (s text); CREATE INDEX operator ON t (s) WHERE s ~* 'σ'; CREATE INDEX prefix ON t ((s ~ '(?i)s'));
-		CREATE INDEX flag ON t (regexp_replace(s, 'k', '', 'gi')); CREATE INDEX ON t (regexp_replace(s, 'k', '', 'g')) WHERE s ILIKE 'x' AND s ~~* 'k'`)
-	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| operator prefix flag |")
 }
 
 func TestGeneratedColumnOfAnEarlierRegexpIsComputedAgain(t *testing.T) {
@@ -194,9 +203,7 @@ func TestCopyOfATemplateDoesNotTrustItsStaleIndexes(t *testing.T) {
 func TestPatternThatComesFromAColumnIsNotTrusted(t *testing.T) {
 	c := withOldRegexps(t, `CREATE TABLE t (s text, pattern text, n int, fits bool GENERATED ALWAYS AS (s ~ pattern) STORED);
 		CREATE INDEX operand ON t (n) WHERE s !~* ('^' || pattern); CREATE INDEX argument ON t (regexp_replace(lower(s), pattern, ''));
-		CREATE INDEX part ON t (substring(s FROM pattern)); CREATE INDEX alike ON t (n) WHERE s SIMILAR TO pattern;
-		CREATE UNIQUE INDEX ON t (n) WHERE s ~ '^a' AND pattern <> ''; CREATE UNIQUE INDEX ON t (regexp_replace(s, 'a', pattern));
-		CREATE UNIQUE INDEX ON t (substring(s FROM n), substring(s FROM greatest(length(s), 1)), (~n), s) WHERE s ~~ pattern`)
+		CREATE INDEX part ON t (substring(s FROM pattern)); CREATE INDEX alike ON t (n) WHERE s SIMILAR TO pattern`)
 	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| operand argument part alike |")
 	c.must("CREATE INDEX ON t (fits)")
 	if plan := strings.Join(c.run("EXPLAIN SELECT n FROM t WHERE fits = true"), "\n"); strings.Contains(plan, "t_fits_idx") {
@@ -249,44 +256,47 @@ func TestTriggerGetsAsOldWhatItGotAsNew(t *testing.T) {
 	c.gives("SELECT string_agg(stem || n, ' ' ORDER BY stem) FROM (SELECT stem, sum(n) AS n FROM tally GROUP BY 1) sums", "| ann1 zo0 zoé1 |")
 }
 
-func TestEarlierReleaseIsTrustedOnlyForWhatHasNotChanged(t *testing.T) {
-	changed := []string{
+func TestNoExpressionOfAnEarlierReleaseIsTrustedUntilItsAudit(t *testing.T) {
+	expressions := []string{
 		"(at AT TIME ZONE 'MET')::date", "(at AT TIME ZONE s)::date", "s = '12:00MET'", "x IN (0.1, 0.2, r)",
 		"s SIMILAR TO '#w+' ESCAPE '#'", "s SIMILAR TO '[^]_]+'", "substring(s FROM lower(p))", "regexp_like(s, 'S', p)",
 		"s ~ (chr(92) || 'w')", "s ~ ANY (ARRAY['a', p])", "regexp_replace(s, 'a', '', p)", "regexp_replace(s, 'b*', '-', 'g')",
 		"regexp_replace(s, '^', '-', 'g')", "s ~ '[[:alpha:]]'", `s ~ '\x411'`, "day_text(d)", "public.upper(n)", "length(day_text(d)) + 1",
 		"date_trunc('day', at, 'MET')", "date_trunc('day', at, s)",
-	}
-	unchanged := []string{
-		"n", "lower(s)", "btrim(s) || coalesce(p, '-')", "x * 100 >= -n AND NOT (r IS NULL OR s = 'met')", "n IN (1, 2, -3)", "s NOT IN ('a', 'b')",
+		"lower(s)", "btrim(s) || coalesce(p, '-')", "x * 100 >= -n AND NOT (r IS NULL OR s = 'met')", "n IN (1, 2, -3)", "s NOT IN ('a', 'b')",
 		"s::varchar(9) = ANY (ARRAY['a'::varchar, 'b']::text[])", "n BETWEEN 1 AND 9", "(at AT TIME ZONE 'Europe/Paris')::date", "at > '2026-07-01'",
 		"extract(year FROM d)", "date_trunc('day', d::timestamp)", "doc -> 'a' ->> 'b'", "CASE n WHEN 1 THEN s ELSE nullif(p, '') END", "(n > 0) IS TRUE",
-		`s ~ '^[A-Z]{2}-(\d+|x\.y)$'`, "regexp_replace(s, '[^0-9]+', '', 'g')", "substring(s FROM n + 1)", `s LIKE 'a!%' ESCAPE '!'`, `s COLLATE "C"`,
+		`s ~ '^[A-Z]{2}-(\d+|x\.y)$'`, "regexp_replace(s, '[^0-9]+', '', 'g')", "substring(s FROM n + 1)", `s LIKE 'a!%' ESCAPE '!'`,
 		"tags[1]", "mood = 'calm'", "s IS DISTINCT FROM p", "least(n, 9)", "date_trunc('day', at, 'UTC')",
 	}
-	for _, e := range slices.Concat(changed, unchanged) {
+	for _, e := range expressions {
 		t.Run(e, func(t *testing.T) {
-			c := withOldRegexps(t, fmt.Sprintf(`CREATE TYPE mood AS ENUM ('calm');
+			s := serverWithOldRegexps(t, fmt.Sprintf(`CREATE TYPE mood AS ENUM ('calm');
 				CREATE FUNCTION day_text(d date) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT nullif(d, timestamp '2020-01-01')::text$$;
 				CREATE FUNCTION upper(n int) RETURNS int IMMUTABLE RETURN n;
 				CREATE TABLE t (n int, x numeric, r real, s text, p text, d date, at timestamptz, doc jsonb, tags text[], mood mood,
 					g bool GENERATED ALWAYS AS ((%[1]s) IS NULL) STORED, CHECK ((%[1]s) IS NOT NULL));
 				CREATE INDEX ON t ((%[1]s)); CREATE INDEX ON t (n) WHERE (%[1]s) IS NULL; CREATE INDEX plain ON t (g)`, e))
-			indexes, validated, trusted := "| 0 |", "| t |", slices.Contains(unchanged, e)
-			if !trusted {
-				indexes, validated = "| 2 |", "| f |"
+			c := s.connect("tidewater", "tidewater")
+			expect := func(setAside string, trusted bool) {
+				c.gives("SELECT count(*) FROM pg_index WHERE indcheckxmin", setAside)
+				if plan := strings.Join(c.run("EXPLAIN SELECT s FROM t WHERE g = true"), "\n"); strings.Contains(plan, "plain") != trusted {
+					t.Errorf("the generated column should be trusted: %v\n%s", trusted, plan)
+				}
 			}
-			c.gives("SELECT count(*) FROM pg_index WHERE indcheckxmin", indexes)
-			c.gives("SELECT convalidated FROM pg_constraint WHERE conname LIKE 't%check'", validated)
-			if plan := strings.Join(c.run("EXPLAIN SELECT s FROM t WHERE g = true"), "\n"); strings.Contains(plan, "plain") != trusted {
-				t.Errorf("the generated column should be trusted: %v\n%s", trusted, plan)
-			}
+			expect("| 2 |", false)
+			s.migrate()
+			expect("| 0 |", true)
 		})
 	}
 }
 
 func TestCheckOfAnEarlierReleaseMustBeValidatedAgain(t *testing.T) {
-	c := withOldRegexps(t, `CREATE TABLE t (s text CONSTRAINT no_word CHECK (s !~ '[a-z_]'), n int CHECK (n >= 0)); INSERT INTO t VALUES ('é'), ('-')`)
+	s := serverWithOldRegexps(t, `CREATE TABLE t (s text CONSTRAINT no_word CHECK (s !~ '[a-z_]'), n int CHECK (n >= 0)); INSERT INTO t VALUES ('é'), ('-')`)
+	c := s.connect("tidewater", "tidewater")
+	c.gives("UPDATE t SET n = 1", "ERROR 23514")
+	c.gives("ALTER TABLE t VALIDATE CONSTRAINT no_word", "ERROR 23514")
+	s.migrate()
 	c.gives("SELECT string_agg(conname, ' ') FROM pg_constraint WHERE NOT convalidated", "| no_word |")
 	c.gives("INSERT INTO t VALUES ('é')", "ERROR 23514")
 	c.gives("ALTER TABLE t VALIDATE CONSTRAINT no_word", "ERROR 23514")
@@ -325,9 +335,11 @@ func TestStaleColumnTakesNoNewValueUnderAUniqueIndex(t *testing.T) {
 		"CREATE UNIQUE INDEX ON t (k, lower(stem))", "CREATE UNIQUE INDEX ON t (k) WHERE stem = 'zoé'",
 	} {
 		t.Run(unique, func(t *testing.T) {
-			c := withOldRegexps(t, `CREATE TABLE t (k int, s text, n int, stem text GENERATED ALWAYS AS (substring(s FROM '[a-z_]+')) STORED); `+unique+`;
+			s := serverWithOldRegexps(t, `CREATE TABLE t (k int, s text, n int, stem text GENERATED ALWAYS AS (substring(s FROM '[a-z_]+')) STORED); `+unique+`;
 				CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
 				INSERT INTO t VALUES (1, 'zoé'), (1, 'ann'), (2, 'zoé'), (3, 'bob')`)
+			s.migrate()
+			c := s.connect("tidewater", "tidewater")
 			for _, sql := range []string{"INSERT INTO t VALUES (1, 'zoé')", "UPDATE t SET s = 'zoé' WHERE s = 'ann'", "UPDATE t SET k = 1 WHERE k = 2"} {
 				c.gives(sql, "ERROR 55000")
 			}

@@ -2,6 +2,7 @@ package sqltest
 
 import (
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 
@@ -24,7 +25,7 @@ func serverUpgrading(t *testing.T, from, to wire.Format) (s server, finalize fun
 	db := txntest.New(txntest.Options{})
 	return server{t, serveWith(t, engine, db)}, func() {
 		format.Store(uint32(to))
-		if err := engine.Migrate(t.Context(), db, to); err != nil {
+		if err := engine.Migrate(t.Context(), db, to, slog.New(slog.DiscardHandler)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -52,22 +53,6 @@ func TestNothingIsDefinedThatTheLastReleaseCannotRun(t *testing.T) {
 	for sql := range later {
 		c.must(sql)
 	}
-}
-
-func TestWhatAFunctionComputedFromAnUnknownZoneIsSetAside(t *testing.T) {
-	s, finalize := upgradingServer(t)
-	c := s.connect("tidewater", "tidewater")
-	const orNull = " IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN %s; EXCEPTION WHEN others THEN RETURN NULL; END'"
-	c.must("CREATE FUNCTION seconds(s text) RETURNS int IMMUTABLE RETURN extract(epoch FROM s::timestamptz)",
-		"CREATE FUNCTION try_at(s text) RETURNS timestamptz"+fmt.Sprintf(orNull, "s"),
-		"CREATE FUNCTION try_seconds(s text) RETURNS int"+fmt.Sprintf(orNull, "seconds(s)"),
-		"CREATE FUNCTION try_int(s text) RETURNS int"+fmt.Sprintf(orNull, "s::int"),
-		"CREATE FUNCTION known(s text) RETURNS bool IMMUTABLE RETURN try_at(s) IS NOT NULL", "CREATE TABLE t (s text)")
-	for _, f := range []string{"seconds", "try_at", "try_seconds", "try_int", "known"} {
-		c.must("CREATE INDEX by_" + f + " ON t (" + f + "(s))")
-	}
-	finalize()
-	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ' ORDER BY indexrelid) FROM pg_index WHERE indcheckxmin", "| by_try_at by_try_seconds by_known |")
 }
 
 func TestFinalizingStopsNoWriteForAMereWord(t *testing.T) {
@@ -146,11 +131,11 @@ func TestUsersFunctionKeepsItsCallsUntilFormat11(t *testing.T) {
 	const calls = "SELECT to_number('1', '9'), inet_client_port() = 0, by_name('1')"
 	c.must("CREATE FUNCTION to_number(text, text) RETURNS numeric IMMUTABLE RETURN 7; CREATE FUNCTION inet_client_port() RETURNS int RETURN 0",
 		"CREATE FUNCTION by_name(s text) RETURNS numeric IMMUTABLE LANGUAGE sql AS $$SELECT to_number(s, '9')$$",
-		"CREATE TABLE t (s text); CREATE INDEX bound ON t (to_number(s, '9')); CREATE INDEX named ON t (by_name(s))",
+		"CREATE TABLE t (s text); CREATE INDEX bound ON t (to_number(s, '9')); CREATE INDEX named ON t (by_name(s)); INSERT INTO t VALUES ('1')",
 		"CREATE VIEW v AS SELECT to_number('1', '9')")
 	c.gives(calls, "| 7 | t | 7 |")
 	finalize()
 	c.gives(calls, "| 1 | f | 1 |")
 	c.gives("SELECT * FROM v", "| 7 |")
-	c.gives("SELECT string_agg(indexrelid::regclass::text, ' ') FROM pg_index WHERE indcheckxmin", "| named |")
+	c.findsBy("named", "SELECT s FROM t WHERE by_name(s) = 1", "| 1 |")
 }
