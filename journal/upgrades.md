@@ -40,4 +40,4 @@ The real data of 0f3ed47 and 099e3b7, and a backup of 4d04225, all opened at the
 ## Not done
 
 No released format has yet changed a message, a log's entries or rows under these rules. Indexes do not record which format's functions computed them:
-a release that changes a function's meaning needs a step like `migrate/distrust.go`.
+a release that changes a function's meaning relies on [the audit](audits.md).

@@ -11,4 +11,4 @@
 
 **Fix.** A function counts only where its name comes before a parenthesis, unless the text may build a statement. `date` and `time` count only at the start of a word, or of a part of one.
 
-**Cost.** None.
+**Cost.** None. The search has since given way to [an audit of the rows](../audits.md).

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestEarlierReleaseIsTrustedOnlyForWhatHasNotChanged`, `TestCheckOfAnEarlierReleaseMustBeValidatedAgain` and `TestStaleColumnCanBeRepairedUnderAViewAndATrigger` in `internal/sql/sqltest`
+- **Test:** `TestNoExpressionOfAnEarlierReleaseIsTrustedUntilItsAudit`, `TestCheckOfAnEarlierReleaseMustBeValidatedAgain` and `TestStaleColumnCanBeRepairedUnderAViewAndATrigger` in `internal/sql/sqltest`
 - **Found by:** a tester of the operator's tools
 
 **How it showed.** After the upgrade from 0f3ed47, a unique index on `(at AT TIME ZONE 'MET')::date` missed its row and took a duplicate. So did
@@ -16,6 +16,8 @@ It knew of no change but those of regular expressions, and did not look at check
 has not changed. No user's function is on it, nor a built-in one that shares its name with a user's. A check that is not trusted becomes `NOT VALID`.
 A tester of this fix found that its list at first passed `date_trunc` with any zone, which is now judged as that of `AT TIME ZONE` is.
 Also, the `ALTER COLUMN TYPE` that ends a column's repair got 0A000 if a view or a trigger named the column, and now passes.
+
+That list has since given way to [an audit of the rows](../audits.md), which also does most of the repair.
 
 **Cost.** More sound indexes and columns are set aside until the runbook's steps are done, and a unique index refuses writes meanwhile.
 Indexes of plain columns, and Ferrolink's schema, are not affected.

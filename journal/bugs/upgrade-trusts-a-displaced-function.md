@@ -12,4 +12,4 @@
 **Fix.** It also sets aside the indexes, checks and generated columns that lead to a bare name which both a user's function and a built-in one have.
 There is no list of the new functions, which could miss one. A review showed that `EXECUTE` can hide the name, so no body that has that word, or a name with escapes, is trusted.
 
-**Cost.** A harmless namesake or `EXECUTE` costs a `REINDEX`. A cluster that 0.1.0 has already upgraded is not judged again, since nothing tells its old indexes from its new ones.
+**Cost.** A harmless namesake or `EXECUTE` cost a `REINDEX`, and a cluster that 0.1.0 had already upgraded was not judged again. [An audit of the rows](../audits.md) has since ended both.

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestOnlyIndexesWithPatternsAreSetAside` in `internal/sql/sqltest`
+- **Test:** `TestUpgradeRebuildsJustTheIndexesThatAreWrong` in `internal/sql/sqltest`
 - **Found by:** the developers or their reviewers, after 0f3ed47; which of them was not recorded
 
 **How it showed.** A unique index on `substring(code FROM 1 FOR 6) || coalesce(branch, '')` was [set aside](index-keeps-old-regexp.md), so inserts got 55000
@@ -12,4 +12,4 @@ and `pg_dump` left it out. One on `substring(coalesce(lower(s), branch) FROM '\w
 
 **Fix.** The call's arguments are counted by their tokens, and patterns are looked for only in literals.
 
-**Cost.** None. The search has since given way to [a list of what is trusted](upgrade-trusts-a-changed-expression.md), which has such calls of `substring`, but no user's function.
+**Cost.** None. The search has since given way to [an audit of the rows](../audits.md).
