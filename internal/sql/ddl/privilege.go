@@ -28,7 +28,7 @@ func (c *Change) requireSuperuser(action string) {
 }
 
 // keeps reports whether a right that the user has on an object still holds in the newest catalog.
-func (c *Change) keeps(o catalog.Object, holds func(newer *catalog.Catalog, role *catalog.Role, now catalog.Object) bool) bool {
+func (c *Change) keeps(o catalog.Object, holds func(*catalog.Catalog, *catalog.Role, catalog.Object) bool) bool {
 	newer := c.run.Newer
 	if newer == nil {
 		return true
@@ -37,19 +37,22 @@ func (c *Change) keeps(o catalog.Object, holds func(newer *catalog.Catalog, role
 	if !exists || holds(newer, c.run.NewestRole(), now) {
 		return true
 	}
-	c.run.RefuseIfOwn(o.OID)
+	opened := c.run.Opened
+	if then, existed := opened.Find(o); !existed || !holds(opened, opened.Role(c.run.User), then) {
+		c.run.RefuseOutdated(o) // Nothing was revoked. The right comes from the transaction's own change, which can no longer commit.
+	}
 	return false
 }
 
 func (c *Change) owns(o catalog.Object) bool {
-	return c.actsFor(c.Catalog.OwnerOf(o)) && c.keeps(o, func(newer *catalog.Catalog, role *catalog.Role, now catalog.Object) bool {
-		return newer.Owns(role, newer.OwnerOf(now))
+	return c.actsFor(c.Catalog.OwnerOf(o)) && c.keeps(o, func(in *catalog.Catalog, role *catalog.Role, o catalog.Object) bool {
+		return in.Owns(role, in.OwnerOf(o))
 	})
 }
 
 func (c *Change) allows(wanted catalog.Privileges, o catalog.Object) bool {
-	return c.Catalog.AllowsOn(c.run.Role, wanted, o) && c.keeps(o, func(newer *catalog.Catalog, role *catalog.Role, now catalog.Object) bool {
-		return newer.AllowsOn(role, wanted, now)
+	return c.Catalog.AllowsOn(c.run.Role, wanted, o) && c.keeps(o, func(in *catalog.Catalog, role *catalog.Role, o catalog.Object) bool {
+		return in.AllowsOn(role, wanted, o)
 	})
 }
 

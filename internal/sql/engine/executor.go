@@ -48,8 +48,8 @@ type Executor struct {
 
 	// Newer is the node's latest schema, if that has changed since the snapshot. It takes effect at Begin.
 	Newer *Schema
-	// FirstOwnOID is that of exec.Run.
-	FirstOwnOID uint32
+	// Opened is that of exec.Run.
+	Opened *catalog.Catalog
 	// Origin is set for a portal's query. Statements then run as acting, if that is set, and not as their Env's role.
 	Origin *exec.Origin
 	// asOf is set by KeepSnapshot.
@@ -117,7 +117,7 @@ func (x *Executor) NoteOrigin(literals builtin.Env) {
 // GoOnAs gives a query's functions the role of a later statement, and all that has been revoked by then.
 func (x *Executor) GoOnAs(later *Executor) {
 	x.Newer, x.run.Newer = later.Newer, later.run.Newer
-	x.FirstOwnOID, x.run.FirstOwnOID = later.FirstOwnOID, later.FirstOwnOID
+	x.Opened, x.run.Opened = later.Opened, later.Opened
 	x.actAs(later.run.Actor)
 }
 
@@ -140,7 +140,7 @@ func (x *Executor) use(schema *Schema) {
 	}
 	if x.Newer != nil {
 		x.admit(x.Newer)
-		x.run.Newer, x.run.FirstOwnOID = x.Newer.Catalog, x.FirstOwnOID
+		x.run.Newer, x.run.Opened = x.Newer.Catalog, x.Opened
 	}
 }
 

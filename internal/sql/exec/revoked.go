@@ -81,7 +81,7 @@ func (r *Run) RequireSameOwner(old catalog.Object) {
 // RefuseIfOwn comes before a refusal that goes by what has an OID in Newer. If the transaction has given out that OID itself, then so has
 // a rival, for another object. Only one of them can commit.
 func (r *Run) RefuseIfOwn(oid uint32) {
-	if r.FirstOwnOID != 0 && oid >= r.FirstOwnOID {
+	if r.Opened != nil && oid >= r.Opened.NextOID {
 		fail.With(pgerr.SerializationFailure, "could not serialize access: another transaction has changed the schema too")
 	}
 }

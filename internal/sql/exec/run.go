@@ -197,8 +197,8 @@ type Run struct {
 	Outdated bool
 	// Newer is set if the catalog has changed since the snapshot. What it has revoked is refused.
 	Newer *catalog.Catalog
-	// FirstOwnOID goes with Newer. What has that OID or a higher one in Catalog has been made by this transaction.
-	FirstOwnOID uint32
+	// Opened goes with Newer, and is the snapshot's catalog. What Catalog has beyond that is this transaction's own work.
+	Opened *catalog.Catalog
 	// Scout is Tx, if that may say of a row that it lacks that there is none.
 	Scout txn.Scout
 	// Unwatched says that no watchdog can stop the attempt.

@@ -210,7 +210,7 @@ func (r *runner) freeze(o *op) error {
 
 	own := q.runner
 	if q.err = own.begin(r.tx, &program{ops: []op{q.op}}, nil); q.err == nil {
-		own.x.Newer, own.x.FirstOwnOID = r.x.Newer, r.x.FirstOwnOID
+		own.x.Newer, own.x.Opened = r.x.Newer, r.x.Opened
 		q.err = own.assume()
 	}
 	if q.err == nil {

@@ -119,7 +119,7 @@ func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
 	r.x.Newer, r.freshSince = nil, 0
 	if r.interactive = r.session != nil && tx == txn.Tx(r.session.open); r.interactive {
 		if r.x.Newer = r.session.newer; r.x.Newer != nil {
-			r.x.FirstOwnOID = r.session.openedIn.Catalog.NextOID
+			r.x.Opened = r.session.openedIn.Catalog
 		}
 		r.queries = r.session.queries
 	}

@@ -271,3 +271,12 @@ func TestCascadeRunsNoTriggerAsTheChildsFormerOwner(t *testing.T) {
 	admin.must("ALTER TABLE child OWNER TO weak")
 	gate.gives("DELETE FROM parent", "ERROR 40001")
 }
+
+func TestOwnGrantBesideARivalsChangeMayBeRetried(t *testing.T) {
+	s := newServer(t)
+	admin, migration := s.connect("tidewater", "tidewater"), s.connect("tidewater", "tidewater")
+	admin.must("CREATE ROLE app; CREATE SCHEMA s")
+	migration.must("BEGIN", "GRANT ALL ON SCHEMA s TO app", "SET ROLE app")
+	admin.must("CREATE TABLE unrelated ()")
+	migration.gives("CREATE TABLE s.t ()", "ERROR 40001")
+}
