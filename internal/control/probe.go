@@ -35,6 +35,8 @@ type diskProbe struct {
 	// woke is when the node last ran again after a pause.
 	woke time.Duration
 	slow bool
+	// slowSince is when slow last became true.
+	slowSince time.Duration
 	// against counts the last probes that contradict slow.
 	against int
 	// wasted is how long the last probes have taken, since one that was quick.
@@ -137,6 +139,7 @@ func (p *diskProbe) tend(now time.Duration) {
 
 func (p *diskProbe) setSlow(slow bool) {
 	if slow && !p.slow {
+		p.slowSince = p.env.Now()
 		p.env.Logger().Warn("this node's disk is slow or full, so it gives up its logs if another is better")
 	} else if !slow && p.slow {
 		p.env.Logger().Info("this node's disk is well again")

@@ -63,6 +63,9 @@ func (c *Control) publish(now time.Duration) *cluster.View {
 	c.detector.beats.least = c.placement.leastSilence(now)
 	view.Trouble, view.Detail = c.diagnose(view, now)
 	view.HasServed, view.Loaded = c.everJoined, c.placement.isLoaded(now)
+	if c.probe.slow {
+		view.DiskSlowFor = now - c.probe.slowSince
+	}
 	status.Ready = c.joined && c.lag(view) == ""
 	for _, peer := range view.Peers {
 		if s := peer.Status; !peer.Alive || !s.Ready || s.Unwell() || peer.Sluggish {

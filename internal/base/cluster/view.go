@@ -219,6 +219,8 @@ type View struct {
 	Detail string
 	// Loaded says that the load is so heavy that the adjudicator moves only to a node that has the rows in memory, if it can wait.
 	Loaded bool
+	// DiskSlowFor is how long this node's disk has counted as slow, with no break.
+	DiskSlowFor time.Duration
 	// HasServed says that the node has caught up at some time since it started.
 	HasServed bool
 	// AwaitsHistory says that it has lost its disk, and has caught up but for the history that it held.

@@ -29,6 +29,9 @@ const (
 // siteLimit is several times what the adjudicators take to move to nodes that have only just started. It counts from when they are warm.
 const siteLimit = time.Minute
 
+// statusNotYet refuses a request for a state that may pass, such as a second of slow syncs. The command asks again until siteLimit.
+const statusNotYet = http.StatusTooEarly
+
 // SiteRequest is one of the commands under `tidewater site`.
 type SiteRequest struct {
 	Verb SiteVerb     `json:"verb"`
@@ -80,13 +83,17 @@ func (c *Client) ChangeSite(ctx context.Context, r SiteRequest, out io.Writer) e
 	began, overdue := time.Now(), time.NewTimer(siteLimit)
 	defer overdue.Stop()
 	for said := ""; ; {
-		if err := c.Post(ctx, "/sites", body); err != nil {
-			return err
+		asked := c.Post(ctx, "/sites", body)
+		if refusal, ok := errors.AsType[*Refusal](asked); asked != nil && (!ok || refusal.Code != statusNotYet) {
+			return asked
 		}
 		// That is also long enough for the node to learn of a plan that was made elsewhere just before.
 		select {
 		case <-time.After(askEvery):
 		case <-overdue.C:
+			if asked != nil {
+				return asked
+			}
 			return fmt.Errorf("stopped waiting after %v, but the change may go on; `tidewater status` says what is wrong", time.Since(began).Round(time.Second))
 		case <-ctx.Done():
 			return fmt.Errorf("stopped waiting, but the change may go on: %w", ctx.Err())
@@ -96,7 +103,10 @@ func (c *Client) ChangeSite(ctx context.Context, r SiteRequest, out io.Writer) e
 			return err
 		}
 		text, done := r.progress(report)
-		if !done && report.Warming && time.Since(began) < control.LongestWarming {
+		if asked != nil {
+			text, done = "The other sites could not commit by themselves just now. That may pass.", false
+		}
+		if !done && asked == nil && report.Warming && time.Since(began) < control.LongestWarming {
 			text += " " + status.WarmingNote
 			overdue.Reset(siteLimit)
 		}
@@ -117,7 +127,11 @@ func ReadSiteChange(w http.ResponseWriter, r *http.Request, view *cluster.View) 
 		return nil
 	}
 	if err := request.check(view); err != nil {
-		http.Error(w, err.Error(), http.StatusConflict)
+		code := http.StatusConflict
+		if refusal, ok := errors.AsType[*Refusal](err); ok {
+			code = refusal.Code
+		}
+		http.Error(w, err.Error(), code)
 		return nil
 	}
 	plan := request.apply(view.Epoch.SitePlan)
@@ -143,8 +157,12 @@ func (r SiteRequest) check(view *cluster.View) error {
 		return fmt.Errorf("site %s is drained, and commits need two sites; run `tidewater site undrain %[1]s` first", drained)
 	case r.Verb == Drain && drained == "":
 		if report := status.New("", view); !report.SurvivesLossOf(r.Site) {
-			return fmt.Errorf("site %s cannot be drained, since the other two could not commit without it. %s",
-				r.Site, strings.Join(append([]string{report.Summary}, report.Problems...), " "))
+			refusal := &Refusal{statusNotYet, fmt.Sprintf("site %s cannot be drained, since the other two could not commit without it. %s",
+				r.Site, strings.Join(append([]string{report.Summary}, report.Problems...), " "))}
+			if slices.ContainsFunc(report.Sites, func(s status.Site) bool { return s.Name != r.Site && s.NodesUp == 0 }) {
+				refusal.Code = http.StatusConflict
+			}
+			return refusal
 		}
 	}
 	return nil

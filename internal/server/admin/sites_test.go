@@ -2,6 +2,7 @@ package admin
 
 import (
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -46,6 +47,55 @@ func TestSiteCommandsWaitForAWarmSuccessor(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// planner is a node that grants at once what ReadSiteChange lets through.
+type planner struct {
+	view func() *cluster.View
+	plan cluster.SitePlan
+}
+
+func (p *planner) RoundTrip(r *http.Request) (*http.Response, error) {
+	view := p.view()
+	if view.Epoch.SitePlan = p.plan; r.Method == http.MethodGet {
+		return viewer(func() *cluster.View { return view }).RoundTrip(r)
+	}
+	w := httptest.NewRecorder()
+	if change := ReadSiteChange(w, r, view); change != nil {
+		p.plan = change.SitePlan
+	}
+	return w.Result(), nil
+}
+
+func TestDrainWaitsForTroubleThatMayPass(t *testing.T) {
+	slow := func(p *cluster.Peer) {
+		p.Status = &cluster.Status{Epoch: 1, Revision: 1, Ready: true, Seated: true, SlowDisk: true, Store: p.Status.Store, Links: p.Status.Links}
+	}
+	for _, c := range []struct {
+		trouble     func(*cluster.Peer)
+		lasts, most time.Duration
+		drains      bool
+	}{
+		{slow, 2 * time.Second, 4 * time.Second, true},
+		{slow, time.Hour, siteLimit, false},
+		{func(p *cluster.Peer) { p.Alive = false }, time.Hour, 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			node := &planner{view: func() *cluster.View {
+				view := healthyView([]cluster.Site{"central", "east", "west"})
+				if time.Since(began) < c.lasts {
+					c.trouble(&view.Peers[1])
+				}
+				return view
+			}}
+			client := &Client{&url.URL{Scheme: "http", Host: "127.0.0.1"}, &http.Client{Transport: node}}
+			err := client.ChangeSite(t.Context(), SiteRequest{Drain, "west"}, io.Discard)
+			if (err == nil) != c.drains || (node.plan.Drained != "") != c.drains || err != nil && !strings.Contains(err.Error(), "cannot be drained") || time.Since(began) > c.most {
+				t.Errorf("with trouble for %v it ended after %v, with %v", c.lasts, time.Since(began), err)
+			}
+		})
 	}
 }
 

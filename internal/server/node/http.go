@@ -112,11 +112,15 @@ func (n *node) unready() string {
 		return "draining: an operator has drained its site"
 	case !view.Self().Status.Ready && !p.sharesPause(view) || p.Gateway.Lags():
 		return "catching up: its newest snapshot is old"
-	case view.Self().Outpaced && goodDisksSuffice(view):
+	case view.Self().Outpaced && view.DiskSlowFor > passingSlowness && goodDisksSuffice(view):
 		return "slow: its disk is slow or full, and those of enough other nodes are not"
 	}
 	return ""
 }
+
+// Any disk has a bad second, and then counts as slow for about two. Its logs move meanwhile, so its node's clients feel nothing,
+// and to move them too would cost more than the disk does.
+const passingSlowness = 5 * time.Second
 
 // goodDisksSuffice reports whether at least half of all nodes are ready on good disks. Fewer would be overloaded by everybody's clients.
 func goodDisksSuffice(view *cluster.View) bool {

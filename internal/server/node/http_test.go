@@ -78,7 +78,11 @@ func TestNodeWithASlowDiskIsNotReady(t *testing.T) {
 	if why := n.unready(); why != "" {
 		t.Errorf("no other disk is clearly better, and it is %s", why)
 	}
-	if view.Self().Outpaced = true; n.unready() == "" {
+	view.Self().Outpaced, view.DiskSlowFor = true, 3*time.Second
+	if why := n.unready(); why != "" {
+		t.Errorf("its disk has had a bad second, and it is %s", why)
+	}
+	if view.DiskSlowFor = 6 * time.Second; n.unready() == "" {
 		t.Error("it has lost its roles for its disk, and is ready")
 	}
 	if other.SlowDisk = true; n.unready() != "" {
@@ -96,7 +100,7 @@ func TestFewGoodDisksDoNotGetAllClients(t *testing.T) {
 		for i := range c.nodes - 1 {
 			view.Peers = append(view.Peers, cluster.Peer{Alive: true, Status: &cluster.Status{Ready: true, SlowDisk: i >= c.good}})
 		}
-		view.Self().Outpaced = true
+		view.Self().Outpaced, view.DiskSlowFor = true, time.Minute
 		if why := n.unready(); (why == "") != c.ready {
 			t.Errorf("%d of %d disks are good, and a node with a slow one says %q", c.good, c.nodes, why)
 		}
@@ -114,7 +118,7 @@ func TestSlowDiskStaysReadyIfTheGoodOneIsNot(t *testing.T) {
 		view := board.View.Load()
 		view.Epoch.Members = append(view.Epoch.Members, cluster.Member{ID: "east-1", Site: "east"})
 		view.Peers = append(view.Peers, cluster.Peer{Process: cluster.Process{Node: "east-1"}, Site: "east", Alive: true, Status: &cluster.Status{Ready: true}})
-		view.Self().Outpaced = true
+		view.Self().Outpaced, view.DiskSlowFor = true, time.Minute
 		if withdraw(view); strings.HasPrefix(n.unready(), "slow") {
 			t.Errorf("the only node with a good disk is %s, and a load balancer is left with none", name)
 		}
