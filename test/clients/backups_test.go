@@ -21,6 +21,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"tidewater/internal/base/ports"
 	"tidewater/internal/harness/lab/labtest"
 	"tidewater/internal/server/backup/place"
 )
@@ -41,14 +42,12 @@ func startS3(t *testing.T) place.S3 {
 	weed := exec.CommandContext(t.Context(), "weed", "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false",
 		"-master.volumeSizeLimitMB=256", "-volume.max=30", "-volume.minFreeSpace=0", "-filer.localSocket=filer.sock",
 		"-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")
-	var reserved []net.Listener
-	for _, flag := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
-		port, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		reserved, weed.Args = append(reserved, port), append(weed.Args, fmt.Sprintf("-%s=%d", flag, port.Addr().(*net.TCPAddr).Port))
-	}
-	for _, port := range reserved {
-		port.Close()
+	flags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
+	reserved, err := ports.Reserve(dir, len(flags))
+	must(t, err)
+	for i, flag := range flags {
+		_, port, _ := net.SplitHostPort(reserved[i])
+		weed.Args = append(weed.Args, "-"+flag+"="+port)
 	}
 	var log strings.Builder
 	weed.Dir, weed.Env, weed.Stdout, weed.Stderr = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}, &log, &log
@@ -58,7 +57,7 @@ func startS3(t *testing.T) place.S3 {
 			t.Log(log.String())
 		}
 	})
-	address := reserved[0].Addr().String()
+	address := reserved[0]
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(s3.KeyID, s3.Secret, ""), MaxRetries: 1})
 	must(t, err)
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {

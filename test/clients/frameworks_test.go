@@ -42,7 +42,7 @@ func TestFrameworks(t *testing.T) {
 	}
 	for name, command := range commands {
 		t.Run(name, func(t *testing.T) {
-			got, path := mustRun(t, "", append(command, newDatabase(t, server).String())...), "testdata/frameworks/"+name+".out"
+			got, path := results(t, append(command, newDatabase(t, server).String())...), "testdata/frameworks/"+name+".out"
 			if *control != "" {
 				if err := os.WriteFile(path, []byte(got), 0o644); err != nil {
 					t.Fatal(err)

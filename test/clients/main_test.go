@@ -30,14 +30,33 @@ func TestClients(t *testing.T) {
 	t.Run("pgbench", func(t *testing.T) { testPgbench(t, urls) })
 }
 
-// run runs a program in the module's root, and returns all that it printed.
-func run(t *testing.T, stdin string, command ...string) (string, error) {
+// program returns one that runs in the module's root.
+func program(t *testing.T, command ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
-	defer cancel()
+	t.Cleanup(cancel)
 	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
-	cmd.Dir, cmd.Stdin = "../..", strings.NewReader(stdin)
+	cmd.Dir = "../.."
+	return cmd
+}
+
+// run returns all that a program printed.
+func run(t *testing.T, stdin string, command ...string) (string, error) {
+	cmd := program(t, command...)
+	cmd.Stdin = strings.NewReader(stdin)
 	out, err := cmd.CombinedOutput()
 	return string(out), err
+}
+
+// results returns a program's standard output. Its runtime and its libraries may warn of anything beside that.
+func results(t *testing.T, command ...string) string {
+	t.Helper()
+	cmd, warnings := program(t, command...), new(strings.Builder)
+	cmd.Stderr = warnings
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s\n%s", strings.Join(command, " "), err, warnings, out)
+	}
+	return string(out)
 }
 
 func mustRun(t *testing.T, stdin string, command ...string) string {

@@ -3,12 +3,14 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/harness/lab"
 	"tidewater/internal/harness/lab/labtest"
 )
@@ -213,19 +215,34 @@ func testLocksAreShown(t *testing.T, l *lab.Lab) {
 }
 
 func testMonitoringWithNodesAway(t *testing.T, l *lab.Lab) {
-	config, err := pgx.ParseConfig(l.Select("east")[0].SQL)
+	connectAs(t, l, "west-1", "bob")
+	connectAs(t, l, "west-2", "bob")
+	// Roles move on a busy machine, and to pause two voters would stop the queries too.
+	var stays, goes map[cluster.Site]string
+	eventually(t, "east and west each have a node that does not vote", func() bool {
+		report, err := operate(t, l, l.Nodes[0]).Status(t.Context())
+		check(t, err)
+		stays, goes = map[cluster.Site]string{}, map[cluster.Site]string{}
+		for _, n := range report.Nodes {
+			if !slices.Contains(n.Roles, "adjudicator") && !slices.Contains(n.Roles, "voter") && goes[n.Site] == "" {
+				goes[n.Site] = string(n.Name)
+			} else {
+				stays[n.Site] = string(n.Name)
+			}
+		}
+		return goes["east"] != "" && goes["west"] != ""
+	})
+	config, err := pgx.ParseConfig(l.Select(stays["east"])[0].SQL)
 	check(t, err)
 	var warning string
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { warning = notice.Message }
-	admin := client{t: t, node: l.Select("east")[0]}
+	admin := client{t: t, node: l.Select(stays["east"])[0]}
 	admin.conn, err = pgx.ConnectConfig(admin.context(), config)
 	check(t, err)
 	defer admin.conn.Close(t.Context())
-	connectAs(t, l, "west-1", "bob")
-	connectAs(t, l, "west-2", "bob")
-	check(t, errors.Join(l.Pause("west-2"), l.Pause("east-2")))
-	admin.expect("west-1", "SELECT node FROM pg_stat_activity WHERE usename = 'bob'")
-	if !strings.HasSuffix(warning, "did not answer: east-2, west-2") {
+	check(t, errors.Join(l.Pause(goes["west"]), l.Pause(goes["east"])))
+	admin.expect(stays["west"], "SELECT node FROM pg_stat_activity WHERE usename = 'bob'")
+	if !strings.HasSuffix(warning, "did not answer: "+goes["east"]+", "+goes["west"]) {
 		t.Errorf("the warning is %q", warning)
 	}
 	admin.expect("5000", "SELECT pg_stat_get_live_tuples('notes'::regclass)")

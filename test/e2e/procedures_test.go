@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/url"
 	"os"
 	"os/exec"
@@ -23,9 +24,10 @@ import (
 
 // installation is the cluster of deploy/cluster.toml, made of production nodes, and the folder of its operator.
 type installation struct {
-	t       *testing.T
-	shell   labtest.Shell
-	runbook labtest.Page
+	t        *testing.T
+	shell    labtest.Shell
+	runbook  labtest.Page
+	progress io.Writer
 	// preamble has the stand-ins and the runbook's definitions, and unused its blocks that have yet to run.
 	preamble string
 	unused   []string
@@ -52,6 +54,7 @@ func newInstallation(t *testing.T) *installation {
 	check(t, err)
 	in.nodes = cluster.Nodes
 	t.Cleanup(in.destroy)
+	in.progress = labtest.Progress(t)
 	return in
 }
 
@@ -84,7 +87,7 @@ func (in *installation) take(heading string, steps ...int) (script string) {
 
 func (in *installation) follow(heading string, steps ...int) {
 	in.t.Helper()
-	in.t.Log(time.Now().Format(time.TimeOnly), heading, steps)
+	fmt.Fprintln(in.progress, time.Now().Format(time.TimeOnly), heading, steps)
 	in.run(in.take(heading, steps...))
 }
 

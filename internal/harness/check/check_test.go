@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/base/shortcut"
 	"tidewater/internal/harness/check/history"
 	"tidewater/internal/harness/check/judge"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 // timed holds the promises that a busy machine can break by being slow, or by making a node seem lost.
@@ -28,7 +29,7 @@ func TestAnswersStayRightThroughFaults(t *testing.T) {
 		Executable: build(t), Placement: "auto", NodesPerSite: 1,
 		Seed: 1, Faults: []string{"cut-site", "power-loss", "empty-disk"}, Trials: 1, Hold: 6 * time.Second,
 		Clients: 6, Hot: 0.1, Load: 100,
-	}, t.Output())
+	}, labtest.Progress(t))
 	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
@@ -39,7 +40,7 @@ func TestAnswersStayRightThroughFaultsWithAllShortcuts(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "auto", NodesPerSite: 1, Shortcuts: shortcut.All(shortcut.Forced),
 		Seed: 1, Faults: []string{"pause-site"}, Trials: 1, Hold: 4 * time.Second, Clients: 6, Hot: 0.1, Load: 100,
-	}, t.Output())
+	}, labtest.Progress(t))
 	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
@@ -52,7 +53,7 @@ func TestClusterKeepsItsPromises(t *testing.T) {
 		Executable: build(t), Placement: "spread", NodesPerSite: 2,
 		Seed: 1, Faults: []string{"clock-skew", "power-loss", "empty-disk"}, Trials: 1, Hold: 6 * time.Second,
 		Clients: 6, Hot: 0.1,
-	}, t.Output())
+	}, labtest.Progress(t))
 	if !onlyBroke(err, history.Pause) {
 		t.Fatal(err)
 	}
@@ -64,7 +65,7 @@ func TestAimedClientsGetRightAnswers(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "auto", NodesPerSite: 2,
 		Seed: 1, Faults: []string{"late-node"}, Trials: 1, Hold: 9 * time.Second, Clients: 4, Hot: 0.1, Aimed: true,
-	}, t.Output())
+	}, labtest.Progress(t))
 	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
@@ -74,7 +75,7 @@ func TestMoneyAddsUpAfterTheAdjudicatorReturns(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "auto", NodesPerSite: 1,
 		Seed: 1, Faults: []string{adjudicatorAway}, Trials: 1, Hold: 3 * time.Second, Clients: 4, Hot: 0.1,
-	}, t.Output())
+	}, labtest.Progress(t))
 	if !onlyTimed(err) {
 		t.Fatal(err)
 	}
@@ -87,7 +88,7 @@ func TestLimitsHoldAgainstAHostileClient(t *testing.T) {
 	err := Run(t.Context(), Options{
 		Executable: build(t), Placement: "auto", NodesPerSite: 1, Seed: 1, Faults: []string{"none"}, Hold: time.Second,
 		Hostile: []string{"all"}, Clients: 6, Hot: 0.1,
-	}, t.Output())
+	}, labtest.Progress(t))
 	excused := []history.Promise{history.NoHarm, history.Pause, history.PlaceInLine, history.Conflicts}
 	// A node keeps one processor free of long statements, which does no good unless each of the three has two
 	// to itself, and so has the check.

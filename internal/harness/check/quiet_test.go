@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/knownbug"
 	"tidewater/internal/harness/check/history"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 // TestPausesKeepTheirLimits holds real processes to the promised pauses, and to all other promises of time, so it needs cores that nothing else uses.
@@ -24,7 +25,7 @@ func TestPausesKeepTheirLimits(t *testing.T) {
 			err := Run(t.Context(), Options{
 				Executable: executable, Placement: placement, NodesPerSite: 3,
 				Seed: 2, Faults: faults, Trials: 1, Hold: 4 * time.Second, Clients: 6, Hot: 0.1, Load: 150,
-			}, t.Output())
+			}, labtest.Progress(t))
 			switch {
 			case err == nil:
 			case placement == "spread" && onlyBroke(err, history.Pause):
