@@ -138,6 +138,7 @@ type term struct {
 	disks         cluster.Ledger
 	budget        budget
 	largeAnswers  quota.Bucket
+	answerKeys    answerKeys
 	intents       intentTable
 	// runnable are the intents to advance, in order.
 	runnable []*intent
@@ -315,6 +316,11 @@ func (t *term) fromGateway(gateway *transport.Stream, kind record, c *wire.Codec
 		t.receiveCall(gateway, t.templatesOf(gateway), c, false)
 	case templateRecord:
 		t.receiveTemplate(t.templatesOf(gateway), c)
+	case answerKeyRecord:
+		var key commitlog.AnswerKey
+		if key.Fields(c); c.Err() == nil {
+			t.answerKeys.learn(gateway.Peer().Boot, key)
+		}
 	case carriedRecord:
 		t.readRequest(gateway, c, (*term).admitCarried)
 	case lockRecord:

@@ -438,6 +438,7 @@ func (t *term) logCommit(c *commitlog.Commit, locked []lock.Lock) {
 		size += c.Writes[i].EncodedSize()
 	}
 	t.entry.Grow(size)
+	t.answerKeys.encrypt(c)
 	// A full entry leaves at once. The voters then have it while its writes are being remembered.
 	if c.Fields(&t.entry); len(t.entry.Buffer()) > entryBytes {
 		t.closeEntry(c.Timestamp, t.env.Now())

@@ -38,6 +38,7 @@ const (
 	templateRecord
 	callRecord
 	valveRecord
+	answerKeyRecord
 )
 
 func write(s *transport.Stream, kind record, v wire.Value) {

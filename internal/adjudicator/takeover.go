@@ -37,6 +37,8 @@ type Ahead struct {
 	// Sent is where the gateway's frontier was when it submitted the first. A frontier trails by the time that answers take to get
 	// there. So of all gateways' requests, those with the lowest would keep their clients waiting longest, and they go first.
 	Sent clock.Timestamp
+	// AnswerKey is the gateway's. It is zero before format 12.
+	AnswerKey commitlog.AnswerKey
 }
 
 func (m *Ahead) size() int { return len(m.Requests) + len(m.Calls) }
@@ -49,7 +51,9 @@ func (m *Ahead) Fields(c *wire.Codec) {
 	wire.Bytes(c, &m.Requests)
 	wire.Int(c, &m.Round)
 	wire.Bytes(c, &m.Calls)
-	wire.Fixed(c, &m.Sent)
+	if wire.Fixed(c, &m.Sent); c.Since(wire.Format12) {
+		m.AnswerKey.Fields(c)
+	}
 }
 
 // Carry writes a request of the last epoch to the stream to this one's adjudicator.
@@ -183,6 +187,9 @@ func (a *Adjudicator) takeAhead(from cluster.Process, m *Ahead) {
 
 func (t *term) readSentAhead(m sentAhead) {
 	gateway := t.gateway(m.from)
+	if m.AnswerKey != (commitlog.AnswerKey{}) {
+		t.answerKeys.learn(m.from.Boot, m.AnswerKey)
+	}
 	for c := m.Format.Decoder(m.Requests); c.More(); t.advanceAll() {
 		t.backlog.read++
 		t.readRequest(gateway, &c, (*term).admitCarried)

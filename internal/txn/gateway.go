@@ -164,6 +164,7 @@ func NewGateway(env actor.Env, board *cluster.Board, local *store.Store, written
 	g.templates.byKey = map[templateKey]*Template{}
 	g.rests.until = map[string]time.Duration{}
 	g.Sizes, g.Scratch = UsualSizes, spill.InMemory
+	g.UseAnswerKey(drawAnswerKey())
 	return g
 }
 

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/wire"
 )
 
 // When one lone adjudicator succeeds another, the gateway carries its pending requests over, and the new one
@@ -113,6 +114,9 @@ func (g *Gateway) sendAhead(heir cluster.Process, sent *sentAhead) {
 // copyAhead returns the message for some requests, and notes in each that it has a copy.
 func (g *Gateway) copyAhead(pending []*submitCall, round uint64) *adjudicator.Ahead {
 	m := &adjudicator.Ahead{Epoch: g.epoch.Number, Until: g.frontier().Add(aheadFor), Format: g.epoch.ActiveFormat(), Round: round}
+	if m.Format >= wire.Format12 {
+		m.AnswerKey = g.answers.key
+	}
 	out := m.Format.Encoder(nil)
 	calls, encoder := out, adjudicator.CallEncoder{}
 	for _, call := range pending {
@@ -146,10 +150,10 @@ func (g *Gateway) carryOver(former *cluster.Epoch) {
 }
 
 func (g *Gateway) carry(call *submitCall) {
-	if call.isCall() {
-		call.appendCall(&g.calls, &g.streams[0].Out, true)
+	if stream := g.streamForRequests(0); call.isCall() {
+		call.appendCall(&g.calls, &stream.Out, true)
 	} else {
-		adjudicator.Carry(g.streams[0], &call.Request)
+		adjudicator.Carry(stream, &call.Request)
 	}
 }
 

@@ -33,7 +33,8 @@ type submissions struct {
 	// Before reviewAt no pending request can be due for anything, so the sweep need not touch each.
 	reviewAt time.Duration
 	// voided are settled requests whose sessions have yet to be woken, oldest first.
-	voided []voidedCall
+	voided  []voidedCall
+	answers answerKey
 	hedging
 }
 
@@ -100,6 +101,7 @@ type voidedCall struct {
 
 func (g *Gateway) connect() {
 	g.streams, g.owners, g.calls = nil, g.epoch.Owners(), adjudicator.CallEncoder{}
+	g.answers.told = make([]bool, len(g.epoch.Logs))
 	for i := range g.epoch.Logs {
 		g.streams = append(g.streams, transport.NewStream(g.env, g.epoch, actor.Gateway, g.epoch.Logs[i].Adjudicator(), actor.Adjudicator))
 	}
@@ -129,7 +131,7 @@ func (g *Gateway) submit(call *submitCall) {
 	if call.lineEnd != 0 {
 		call.Timeout = min(call.Timeout, max(call.lineEnd-call.submitted, leastStep/4))
 	}
-	switch stream := g.streams[call.coordinator.log]; {
+	switch stream := g.streamForRequests(call.coordinator.log); {
 	case call.isCall():
 		g.Counters.Calls.Add(1)
 		call.appendCall(&g.calls, &stream.Out, false)
@@ -212,6 +214,7 @@ func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
 func (g *Gateway) advance(m *frontier.Advance) {
 	commits := len(m.Outcomes)
 	g.prefetchSettled(m.Outcomes)
+	g.answers.decrypt(m.Outcomes)
 	for _, commit := range m.Outcomes {
 		if floor, isAnswer := adjudicator.FloorIn(commit, m.Epoch); isAnswer {
 			g.receiveFloor(&floor)

@@ -14,6 +14,7 @@ var unsimulated = []string{
 	"sql/exec/sample.go",   // the memory of large values
 	"sql/system/system.go", // pg_sleep
 	"sql/monitor/",         // It times every statement, but only its views tell of that.
+	"txn/answerkey.go",     // The simulator replaces the key.
 	"txn/txntest/", "txn/watchdog.go",
 }
 

@@ -34,6 +34,19 @@ func init() {
 			{"txn/call.go", "poison.Reuse(r.programBuffer), r.opts.Name)", `poison.Reuse(r.programBuffer), "")`},
 		}},
 
+		{name: "answer-is-logged-in-the-clear", edits: []edit{
+			{"adjudicator/decide.go", "t.answerKeys.encrypt(c)", ""},
+		}},
+		{name: "call-that-is-sent-ahead-has-no-key", edits: []edit{
+			{"txn/standby.go", "m.AnswerKey = g.answers.key", ""},
+		}},
+		{name: "row-that-is-not-brought-counts-as-absent", edits: []edit{
+			{"txn/brought.go", "a.Seen, a.Old = false, nil", "a.Old = nil"},
+		}},
+		{name: "span-that-is-not-brought-counts-as-empty", edits: []edit{
+			{"txn/brought.go", "\tmakeBare(span)", "span.Rows = nil"},
+		}},
+
 		{name: "delta-is-applied-to-the-old-row", edits: []edit{
 			{"adjudicator/commutative.go", "a.was, write.Value, item.value)", "a.was, write.Value, a.was)"},
 		}},

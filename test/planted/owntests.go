@@ -15,6 +15,10 @@ var ownTests = map[string]test{
 
 	"stream-goes-by-the-newest-names":            trueCopy,
 	"stream-has-no-steps-of-a-swap":              {sqlPackage, "TestSwapOfFormat10IsSentByItsSteps"},
+	"answer-is-logged-in-the-clear":              {simPackage, "TestNoDiskHasTheAnswerOfAWrite"},
+	"call-that-is-sent-ahead-has-no-key":         {simPackage, "TestAnswerOfACallThatOutlastsItsAdjudicatorIsOnNoDisk"},
+	"row-that-is-not-brought-counts-as-absent":   {simPackage, "TestRequestsBringOnlySoManyRows"},
+	"span-that-is-not-brought-counts-as-empty":   {simPackage, "TestRequestsBringOnlySoManyRows"},
 	"stream-has-only-net-changes":                everyChange,
 	"heir-of-a-unique-value-needs-no-journal":    everyChange,
 	"journal-has-undone-writes":                  everyChange,

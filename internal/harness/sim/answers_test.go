@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/adjudicator"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/shortcut"
 	"tidewater/internal/transport"
 )
@@ -35,6 +36,51 @@ func TestReadLeavesNothingInTheLog(t *testing.T) {
 		s.expectOnNoDisk(secret)
 		s.expect(countersOf(s.east).Commits.Load() == before, "no read is a commit")
 	}, withSQL, withCalls)
+}
+
+const revealOnWrite = "UPDATE cards SET inspections = inspections + 1 WHERE id = $2 RETURNING reverse($1)"
+
+func TestNoDiskHasTheAnswerOfAWrite(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		text string
+		code pgerr.Code
+	}{
+		"a write":               {text: revealOnWrite},
+		"a write of no row":     {text: "SELECT reverse($1) FROM cards WHERE id = $2 FOR UPDATE"},
+		"the text of its error": {"UPDATE cards SET inspections = reverse($1)::int WHERE id = $2", "22P02"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			script(t, func(s *stage) {
+				east := s.connect(s.east).repeat(test.text, "1", 2)
+				before := len(s.record.accepted)
+				for range 5 {
+					got := east.call(test.text, backwards, 1).gets(test.code)
+					s.expect(strings.Contains(fmt.Sprint(got.value(), got.err), secret), "the client gets the secret")
+				}
+				s.expect(s.answersSince(before) > 0, "the adjudicator has answered")
+				s.expectOnNoDisk(secret)
+			}, withSQL, withCalls)
+		})
+	}
+}
+
+// The successor gets the call either ahead of its epoch, or carried over into it.
+func TestAnswerOfACallThatOutlastsItsAdjudicatorIsOnNoDisk(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []string{"nothing", "Ahead"} {
+		script(t, func(s *stage) {
+			east, old := s.inLoop(s.connect(s.east), revealOnWrite, "", 2), s.adjudicator()
+			heal := s.drop(s.east, s.site(1), lost)
+			old.kill()
+			got := east.call(revealOnWrite, backwards, 1).gets("").value()
+			s.expect(got == secret && s.adjudicator().counters().Carried.Load() == 1, "the successor answers, and not with %q", got)
+			s.expectOnNoDisk(secret)
+			heal()
+			old.start()
+		}, withSQL, fourNodes)
+	}
 }
 
 const documentBytes = 40_000

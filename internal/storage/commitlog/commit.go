@@ -38,6 +38,8 @@ type Commit struct {
 	Reruns   int
 	Commuted bool
 	Answer   []byte
+	// Encrypted says that Answer is, by the AnswerKey of its Origin. None is before format 12.
+	Encrypted bool
 	// Wrote stays true where a feed has left out the writes that its reader does not store.
 	// OnlyName says that its one write is that of its name.
 	Wrote, OnlyName bool
@@ -63,7 +65,7 @@ func (m *Commit) header(c *wire.Codec) (outer wire.Format) {
 	}
 	// Most of a feed's commits are another gateway's, and have only their writes.
 	hasOrigin, stamped, counts := m.Origin != 0, m.Format >= stampedSince, m.Format >= wire.Format10 && m.StagedWrites != 0
-	wire.Flags(c, &hasOrigin, &m.Commuted, &m.Wrote, &m.OnlyName, &stamped, &counts)
+	wire.Flags(c, &hasOrigin, &m.Commuted, &m.Wrote, &m.OnlyName, &stamped, &counts, &m.Encrypted)
 	if outer = c.Use(stampedSince - 1); stamped {
 		wire.Stamp(c, &m.Format)
 		c.Require(m.Format >= stampedSince)
