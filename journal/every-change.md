@@ -23,7 +23,7 @@ put a small commit's writes in the order of their writing, where they had that o
 | a unique value that passes between rows | a journal | steps, which every update of a unique value paid for, and which kept [85 bytes for each row](bugs/slots-memory-grows-with-a-commit.md) in the reader |
 | positions | the journal's note counts its events, and the adjudicator leaves room for so many | a key for each event, which doubles the keys that a commit may have |
 | a delta | lapses for a row in a journal, so that request is run again | letting the adjudicator amend the journal: it knows no tables |
-| the order of a large commit that writes each row once | by table and key, as before | a number for each row. It costs every bulk load, and the reader a sort on disk |
+| the order of a large commit that writes each row once | by table and key, as before. [That was wrong](large-commits-in-order.md) | a number for each row. It costs every bulk load, and the reader a sort on disk |
 
 No loser was built.
 

@@ -323,7 +323,10 @@ func (a *attempt) fetchedKeys() (fetched []keys.Key) {
 
 // Write implements Tx.
 func (a *attempt) Write(op keys.Op, key keys.Key, value []byte) error {
-	if a.writeBytes += len(key) + len(value); key.Table() < keys.FirstUserTable {
+	if a.log == nil || !key.IsEventPart() {
+		a.writeBytes += len(key) + len(value)
+	}
+	if key.Table() < keys.FirstUserTable {
 		a.ownBytes += len(key) + len(value)
 	} else if len(value) > MaxWholeBytes {
 		return pgerr.New(pgerr.LimitExceeded, "a row may have %d MiB", MaxWholeBytes>>20)

@@ -257,6 +257,9 @@ func (t *FlatTx) Remark([]byte) (repeats bool) {
 	return false
 }
 
+// KeepsOrder implements Tx.
+func (t *FlatTx) KeepsOrder() bool { return true }
+
 // WrittenSince implements Tx.
 func (t *FlatTx) WrittenSince(key keys.Key, command Command) bool {
 	i, _ := t.find(key)

@@ -85,7 +85,7 @@ func (s *session) announce(call *submitCall) (err error) {
 		return nil
 	}
 	rows := s.storedBytes() + s.tombstones()/2
-	pieces := max(rows-rowOverhead*int64(s.spilled+s.writes), 0)
+	pieces := max(rows-rowOverhead*int64(s.spilled+s.writes), 0) + s.journalBytes
 	if call.announced.Room = rows + 2*pieces; room.tightest.Level != cluster.SpaceAmple || call.announced.Room > room.forRequests {
 		call.announced.Frees, err = s.onlyFrees()
 	}

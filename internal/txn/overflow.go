@@ -78,6 +78,8 @@ type overflow struct {
 	hasUndone bool
 	// overwrites is as for Surveyor.UsePieces.
 	overwrites bool
+	// staysWhole says that KeepsOrder has promised a commit that is not in pieces.
+	staysWhole bool
 }
 
 type overflowCount struct {
@@ -85,6 +87,11 @@ type overflowCount struct {
 	records, spilled, storedRows, deletedRows int
 	// spilledBytes is about the room that the writes take in a store, and tombstoneBytes that of the deletions.
 	spilledBytes, tombstoneBytes int64
+	// spilledRemarks counts the records that have one.
+	spilledRemarks int
+	// The keys of a journal are not among the spilled, and count towards no limit: the writes that it repeats have done so.
+	// journalBytes is the room that they take in pieces.
+	journalBytes int64
 }
 
 // overflowedTable sums up all of a table's writes that have been in the log, undone or not.
@@ -117,7 +124,7 @@ func (a *attempt) isLarge(sizes *Sizes) bool {
 func (a *attempt) overflows(key keys.Key) bool {
 	if a.log == nil {
 		s, atGateway := a.backing.(*session)
-		if !atGateway || !a.isLarge(&s.g.Sizes) || !s.g.hasOneAdjudicator() {
+		if !atGateway || a.staysWhole || !a.isLarge(&s.g.Sizes) || !s.g.hasOneAdjudicator() {
 			return false
 		}
 		s.beginOverflow()
@@ -189,10 +196,13 @@ func (a *attempt) addToLog(w keys.Write) error {
 }
 
 func (c *overflowCount) count(w *keys.Write, sign int) {
-	switch w.Op {
-	case 0:
+	switch {
+	case w.Op == 0:
 		return
-	case keys.Delete:
+	case w.Key.IsEventPart():
+		c.journalBytes += int64(sign * len(w.Key))
+		return
+	case w.Op == keys.Delete:
 		c.deletedRows, c.tombstoneBytes = c.deletedRows+sign*countsAsRow(w.Key), c.tombstoneBytes+int64(sign)*2*storedSize(w.Key, nil)
 	default:
 		c.storedRows, c.spilledBytes = c.storedRows+sign*countsAsRow(w.Key), c.spilledBytes+int64(sign)*storedSize(w.Key, w.Value)

@@ -42,6 +42,7 @@ func (b *Buffer) Remark(text []byte) (repeats bool) {
 func (a *attempt) Remark(text []byte) (repeats bool) {
 	if a.lastWrite.row == overflowRow {
 		a.log.SetRemark(text)
+		a.spilledRemarks++
 		return a.lastWrite.repeats
 	}
 	repeats = a.Buffer.Remark(text)
@@ -52,6 +53,18 @@ func (a *attempt) Remark(text []byte) (repeats bool) {
 		}
 	}
 	return repeats
+}
+
+// KeepsOrder implements Tx.
+func (b *Buffer) KeepsOrder() bool { return true }
+
+// KeepsOrder implements Tx.
+func (a *attempt) KeepsOrder() bool {
+	if len(a.remarks)+a.spilledRemarks == 0 {
+		return true
+	}
+	a.staysWhole = a.log == nil
+	return a.staysWhole
 }
 
 func (b *Buffer) undoRemarks(point Savepoint) {

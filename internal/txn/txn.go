@@ -136,6 +136,9 @@ type Tx interface {
 	// Remark keeps some bytes with the Write just before it, and reports whether that was not the key's first. A commit that is
 	// not in pieces lists such keys in the order of their first writes.
 	Remark(text []byte) (repeats bool)
+	// KeepsOrder comes after the last write to a user's table. It reports whether the commit will list the keys with remarks
+	// in that order, as one in pieces does not. If so, no later write makes it one in pieces.
+	KeepsOrder() bool
 	// EachRemark visits in their order the writes that have one and have not been rolled back, even if others have replaced them.
 	// None of those is Commutative afterwards. visit may write, but makes no remark.
 	EachRemark(visit RemarkVisitor) error

@@ -10,6 +10,6 @@ that was dropped before its table was truncated.
 
 **Cause.** A large commit's rows follow its emptyings, and only those under the very id that was emptied were left out.
 
-**Fix.** All of a table's ids up to the last that was emptied are left out, and so are its dropped partitions.
+**Fix.** The rows were first left out, [which lost them](rows-before-a-truncate-are-not-sent.md). They now come before the `TRUNCATE`.
 
 **Cost.** None.

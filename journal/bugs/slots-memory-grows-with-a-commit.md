@@ -10,7 +10,7 @@ several hundred megabytes for each slot that reads it, and no budget counts them
 
 **Cause.** Values go to a scratch file, but [an entry for each such row](../replication.md#within-one-large-commit) stays in memory, since the steps come in another order than the net changes.
 
-**Fix.** From format 11 such a commit has [a journal](../every-change.md), which is read in one pass and takes nothing for each row. Older commits are read as before. For those three ways were weighed, and none was built.
+**Fix.** From format 11 such a commit has [a journal](../every-change.md), which is read in one pass and takes nothing for each row. So has [every large commit](../large-commits-in-order.md) of a published table. Older commits are read as before. For those three ways were weighed, and none was built.
 
 - A budget would stop a slot for good at a commit that exceeds it.
 - `rowMap` keeps its writes on disk, but about 13 bytes for each in memory. A row would need three or more, so that would halve the growth, for a read of the disk at each step.

@@ -19,7 +19,7 @@ func TestStreamGivesATrueCopy(t *testing.T) {
 	t.Run("Keys", func(t *testing.T) { testKeysKeepTheirText(t, l) })
 	t.Run("Filters", func(t *testing.T) { testFiltersRunAsInTheirDatabase(t, l) })
 	t.Run("TruncateOptions", func(t *testing.T) { testTruncateHasItsOptions(t, l) })
-	t.Run("LargeTruncate", func(t *testing.T) { testLargeCommitSendsNoTruncatedRow(t, l) })
+	t.Run("LargeTruncate", func(t *testing.T) { testLargeCommitSendsRowsBeforeTheirTruncate(t, l) })
 	t.Run("PartitionAndRoot", func(t *testing.T) { testPartitionAndRootAreEmptiedInTurn(t, l) })
 	t.Run("WriteThenDropColumn", func(t *testing.T) { testWritesKeepTheirColumns(t, l) })
 	t.Run("SomeActions", func(t *testing.T) { testNoWritePassesForAnotherKind(t, l) })
@@ -152,38 +152,31 @@ func testTruncateHasItsOptions(t *testing.T, l *lab.Lab) {
 	s.expectChanges("T child")
 }
 
-func testLargeCommitSendsNoTruncatedRow(t *testing.T, l *lab.Lab) {
+func testLargeCommitSendsRowsBeforeTheirTruncate(t *testing.T, l *lab.Lab) {
 	c, s := publish(t, l, "wasted", `CREATE TABLE wasted (id int PRIMARY KEY, n int, body text);
 		INSERT INTO wasted SELECT i, i, repeat('x', 1000) FROM generate_series(1, 2000) i;
 		CREATE TABLE root (id int, body text) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF root DEFAULT`, "wasted, root WITH (publish_via_partition_root)")
 	c.must("BEGIN; INSERT INTO wasted VALUES (-1, 0); ALTER TABLE wasted ALTER n TYPE text; TRUNCATE wasted; COMMIT")
 	c.must("BEGIN; INSERT INTO root SELECT i, repeat('x', 1000) FROM generate_series(1, 2000) i; DROP TABLE leaf; TRUNCATE root; COMMIT")
 	check(t, s.start("wasted", 0, "wasted"))
-	s.expectChanges("T wasted")
-	s.expectChanges("T root")
+	s.expectChanges("I wasted N(-1|0|null)", "T wasted")
+	var want []string
+	for i := range 2000 {
+		want = append(want, fmt.Sprintf("I root N(%d|%s)", i+1, strings.Repeat("x", 1000)))
+	}
+	s.expectChanges(append(want, "T root")...)
 }
 
-// A commit that empties the table must give a subscriber no key twice, and leave it what the table has.
+// As in PostgreSQL, a subscriber gets each insertion and each TRUNCATE of the table, and hears nothing of the partition's own.
 func testPartitionAndRootAreEmptiedInTurn(t *testing.T, l *lab.Lab) {
 	const partition = "CREATE TABLE twig PARTITION OF trunk DEFAULT"
 	c, s := publish(t, l, "trunk", "CREATE TABLE trunk (id int PRIMARY KEY) PARTITION BY RANGE (id); "+partition, "trunk WITH (publish_via_partition_root)")
 	statements := strings.NewReplacer("i", "INSERT INTO trunk VALUES (1);", "p", "TRUNCATE twig;", "r", "TRUNCATE trunk;", "d", "DROP TABLE twig; "+partition+";")
+	changes := strings.NewReplacer("i", "I trunk N(1);", "p", "", "r", "T trunk;", "d", "")
 	check(t, s.start("trunk", 0, "trunk"))
-	for _, order := range []string{"iprip", "iripi", "ipir", "rip", "ripi", "iridr", "ridri", "idri"} {
+	for _, order := range []string{"iprip", "iripi", "ipir", "rip", "ripi", "iridr", "ridri", "idri", "ir", "rid"} {
 		c.must("%s", statements.Replace(order))
-		changes, _, err := s.transaction()
-		check(t, err)
-		rows := 0
-		for _, change := range changes {
-			if rows++; change == "T trunk" {
-				rows = 0
-			} else if rows > 1 {
-				t.Errorf("%s sends a key twice: %q", order, changes)
-			}
-		}
-		if has := c.must("SELECT count(*) FROM trunk"); has != fmt.Sprint(rows) {
-			t.Errorf("%s leaves %s rows, and sends %q", order, has, changes)
-		}
+		s.expectChanges(strings.Split(strings.TrimSuffix(changes.Replace(order), ";"), ";")...)
 		c.must("TRUNCATE trunk")
 		s.expectChanges("T trunk")
 	}
@@ -313,7 +306,7 @@ func testWritesAfterAttachAreSent(t *testing.T, l *lab.Lab) {
 			UPDATE hops SET body = 'u' WHERE id = 1; INSERT INTO hops VALUES (3, 'i'), (4, 'i'); DELETE FROM hops WHERE id IN (2, 4);
 			SAVEPOINT undone; DELETE FROM hops WHERE id = 6; ROLLBACK TO undone; COMMIT`)
 		c.must("ALTER TABLE hops DETACH PARTITION aside")
-		// No row is written twice, so this one has no journal.
+		// No row is written twice.
 		c.must(`BEGIN; UPDATE aside SET body = repeat('y', 1000) WHERE id > 6; ALTER TABLE hops ATTACH PARTITION aside DEFAULT;
 			UPDATE hops SET body = 'v' WHERE id = 1; COMMIT`)
 		c.must("ALTER TABLE hops DETACH PARTITION aside")
@@ -359,16 +352,11 @@ func testMovedRowIsDeletedFirst(t *testing.T, l *lab.Lab) {
 		CREATE TABLE open PARTITION OF jobs FOR VALUES IN (false); CREATE TABLE closed PARTITION OF jobs DEFAULT; INSERT INTO jobs VALUES (1, false), (2, true)`,
 		"jobs WITH (publish_via_partition_root)")
 	check(t, s.start("jobs", 0, "jobs"))
-	for _, way := range []struct {
-		ballast int
-		want    []string
-	}{
-		{0, []string{"D jobs K(1|f)", "I jobs N(1|t)", "D jobs K(2|t)", "I jobs N(2|f)"}},
-		{2000, []string{"D jobs K(2|f)", "D jobs K(1|t)", "I jobs N(1|f)", "I jobs N(2|t)"}},
-	} {
-		c.must("UPDATE jobs SET done = NOT done; INSERT INTO ballast SELECT repeat('x', 1000) FROM generate_series(1, %d)", way.ballast)
-		s.expectChanges(way.want...)
-	}
+	const move = "UPDATE jobs SET done = NOT done; INSERT INTO ballast SELECT repeat('x', 1000) FROM generate_series(1, %d)"
+	c.must(move, 0)
+	s.expectChanges("D jobs K(1|f)", "I jobs N(1|t)", "D jobs K(2|t)", "I jobs N(2|f)")
+	c.must(move, 2000)
+	s.expectChanges("D jobs K(2|f)", "I jobs N(2|t)", "D jobs K(1|t)", "I jobs N(1|f)")
 }
 
 func testNoUpdateIsSplitUnderUnlikeFilters(t *testing.T, l *lab.Lab) {

@@ -147,7 +147,7 @@ func testOldRowsOfALargeCommit(t *testing.T, l *lab.Lab) {
 	}
 	copied.apply(t, changes)
 	copied.compare(c, "big")
-	// This one writes each row once, and so has no journal. Its old rows lie apart from its new ones.
+	// This one writes each row once.
 	c.must("BEGIN; UPDATE big SET body = body || 'b' WHERE id > 0; DELETE FROM big WHERE id < 0; INSERT INTO big VALUES (0, 0, ''); COMMIT")
 	changes, _, err = s.transaction()
 	check(t, err)

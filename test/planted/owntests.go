@@ -3,8 +3,9 @@ package main
 type test struct{ pkg, name string }
 
 var (
-	trueCopy    = test{"test/e2e", "TestStreamGivesATrueCopy"}
-	everyChange = test{sqlPackage, "TestEveryChangeOfARowIsSentInItsOrder"}
+	trueCopy      = test{"test/e2e", "TestStreamGivesATrueCopy"}
+	oldTruncation = test{sqlPackage, "TestCommitWithoutAJournalSendsRowsBeforeTheirTruncate"}
+	everyChange   = test{sqlPackage, "TestEveryChangeOfARowIsSentInItsOrder"}
 )
 
 // ownTests has the test that is tried first for a bug. It is needed where no usual check would run that test.
@@ -24,8 +25,11 @@ var ownTests = map[string]test{
 	"journal-has-undone-writes":                  everyChange,
 	"journal-has-a-value-from-before-its-delta":  {simPackage, "TestJournalHasWhatTheAttemptThatCountedWrote"},
 	"journal-gets-no-positions":                  {simPackage, "TestChangesOfCloseJournalsHavePositionsOfTheirOwn"},
-	"stream-sends-truncated-rows":                trueCopy,
-	"unsent-truncate-hides-rows":                 trueCopy,
+	"stream-sends-truncated-rows":                oldTruncation,
+	"large-commit-needs-no-journal":              {simPackage, "TestLargeCommitIsSentInItsOrder"},
+	"truncate-needs-no-journal":                  {sqlPackage, "TestEachTruncateIsSentInItsPlace"},
+	"net-changes-outlast-an-upgrade":             {sqlPackage, "TestNoCommitAfterAnUpgradeSendsOnlyItsNetChanges"},
+	"unsent-truncate-hides-rows":                 oldTruncation,
 	"writes-go-by-a-later-definition":            trueCopy,
 	"writes-after-an-attach-are-not-sent":        trueCopy,
 	"summary-misses-its-own-writes":              {simPackage, "TestReportInTheStoresSeesOneSnapshot"},

@@ -25,7 +25,7 @@ func init() {
 			{"adjudicator/positions.go", "after, keys.MostChanges(c.Writes)", "after, len(c.Writes)"},
 		}},
 		{name: "unsent-truncate-hides-rows", edits: []edit{
-			{"sql/changefeed/commit.go", "r.GetsEmptying == nil ||", "true ||"},
+			{"sql/changefeed/commit.go", "k.GetsEmptying == nil ||", "true ||"},
 		}},
 		{name: "writes-go-by-a-later-definition", edits: []edit{
 			{"sql/changefeed/reader.go", "WrittenUnderKey(t.ID, n-1)", "WrittenUnderKey(t.ID, -1)"},
@@ -34,7 +34,16 @@ func init() {
 			{"sql/ddl/ddl.go", "c.notePublishedLate(old)", ""},
 		}},
 		{name: "stream-sends-truncated-rows", edits: []edit{
-			{"sql/changefeed/commit.go", "case id <= lastEmptied[t.OID] &&", "case id == lastEmptied[t.OID] &&"},
+			{"sql/changefeed/commit.go", "id <= round.emptied[", "id == round.emptied["},
+		}},
+		{name: "large-commit-needs-no-journal", edits: []edit{
+			{"txn/remarks.go", "return a.staysWhole", "return true"},
+		}},
+		{name: "truncate-needs-no-journal", edits: []edit{
+			{"sql/ddl/truncate.go", "c.run.BeginTruncation()", ""},
+		}},
+		{name: "net-changes-outlast-an-upgrade", edits: []edit{
+			{"sql/engine/migrate.go", "changed = append(changed, catalog.NetChanges)", ""},
 		}},
 		{name: "commit-leaves-no-room-for-its-changes", edits: []edit{
 			{"base/position/position.go", "int64(changes)*l.lanes()-1", "0"},

@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/cespare/xxhash/v2"
@@ -54,6 +55,19 @@ func OrderedNote(table Table, row Key) Key {
 // IsEventPart reports whether a key holds a part of an Event.
 func (k Key) IsEventPart() bool {
 	return k.Table() == OldRowTable && k[HeaderLen:].Table() == eventTable
+}
+
+// Bounds returns copies of two keys between which k lies, for an index in memory. Those are k itself, unless it IsEventPart:
+// then they leave out its contents, and still enclose no other part.
+func (k Key) Bounds() (lower, upper Key) {
+	if k.IsEventPart() {
+		if _, _, part := k.OldPart(); len(part) > 0 {
+			name := len(k) - len(part) - 2
+			return bytes.Clone(k[:name+1]), PrefixEnd(k[:name])
+		}
+	}
+	lower = bytes.Clone(k)
+	return lower, lower
 }
 
 // Append appends the value to log.

@@ -23,6 +23,7 @@ type Keys struct {
 
 // Digest is the keys of one piece.
 type Digest struct {
+	// First and Last are the outer Bounds of its keys.
 	First, Last keys.Key
 	// Hashes are those of keys.Key.Hash, in rising order.
 	Hashes []uint64
@@ -30,7 +31,9 @@ type Digest struct {
 
 // NewDigest returns that of a piece's writes, of which there is one at least.
 func NewDigest(writes []keys.Write) *Digest {
-	d := &Digest{bytes.Clone(writes[0].Key), bytes.Clone(writes[len(writes)-1].Key), make([]uint64, len(writes))}
+	d := &Digest{Hashes: make([]uint64, len(writes))}
+	d.First, _ = writes[0].Key.Bounds()
+	_, d.Last = writes[len(writes)-1].Key.Bounds()
 	for i := range writes {
 		d.Hashes[i] = writes[i].Key.Hash()
 	}

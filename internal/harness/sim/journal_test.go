@@ -65,3 +65,25 @@ func TestChangesOfCloseJournalsHavePositionsOfTheirOwn(t *testing.T) {
 		}, withSQL, coarse)
 	}
 }
+
+// It may become large by its own rows, by later ones that are not published, or only by its name.
+func TestLargeCommitIsSentInItsOrder(t *testing.T) {
+	t.Parallel()
+	const rows = 9
+	for _, wholeWrites := range []int{0, rows / 2, rows + 2, 2*rows - 1} {
+		script(t, func(s *stage) {
+			c := s.connect(s.east)
+			c.run("CREATE TABLE outbox (id int PRIMARY KEY); CREATE TABLE other (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE outbox")
+			c.run("SELECT slot_name FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+			s.east.process.cores.Gateway.Sizes.WholeWrites = wholeWrites
+			const load = "INSERT INTO outbox SELECT %d - g FROM generate_series(1, 9) g; INSERT INTO other SELECT %[1]d - g FROM generate_series(1, 9) g"
+			c.name("one message")
+			c.run(load, 10)
+			c.name("a block")
+			c.run("BEGIN; "+load, 20)
+			c.run("COMMIT")
+			got := c.aside("SELECT string_agg(chr(get_byte(data, length(data) - 1)), '') FROM " + peekSlot + " WHERE get_byte(data, 0) = ascii('I')").value()
+			s.expect(got == "987654321987654321", "above %d writes the rows come as they were inserted, not as %s", wholeWrites, got)
+		}, withSQL, coarse)
+	}
+}

@@ -16,6 +16,8 @@ type lockSpy struct {
 	locked []lockedRow
 	// unseen are the keys that an Unchecked read does not find.
 	unseen map[string]bool
+	// inPieces says that the cluster has made the commit so, and the model must then write the same journal.
+	inPieces bool
 }
 
 type lockedRow struct {
@@ -75,10 +77,14 @@ func (t spiedTx) Scan(span keys.Span, opts txn.ScanOptions, visit func(keys.Key,
 	})
 }
 
+func (t spiedTx) KeepsOrder() bool { return !t.spy.inPieces }
+
 type spiedOpen struct {
 	txn.Open
 	reads spiedTx
 }
+
+func (o *spiedOpen) KeepsOrder() bool { return o.reads.KeepsOrder() }
 
 func (o *spiedOpen) Get(key keys.Key, mode txn.ReadMode) ([]byte, error) {
 	return o.reads.Get(key, mode)

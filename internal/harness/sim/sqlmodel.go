@@ -209,7 +209,7 @@ var stumble = sql("SELECT 1/0")
 // try runs a transaction on the model and takes it back. It returns how that differed, and the name of the check.
 func (s *sqlJudge) try(t trial) (check, difference string) {
 	mark := s.db.Mark()
-	s.spy.unseen = s.unseenBy(t.commit)
+	s.spy.unseen, s.spy.inPieces = s.unseenBy(t.commit), t.commit != nil && t.commit.StagedWrites > 0
 	for i, e := range t.op.sql.exchanges {
 		statements, got := e.statements, e.results
 		if t.guess && i == len(t.op.sql.exchanges)-1 {

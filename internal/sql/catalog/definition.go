@@ -22,6 +22,9 @@ var Global = keys.DefinitionOf("")
 // passwords is apart from Global, since anyone may change their own, and that must abort nobody else.
 var passwords = definitionIn(0, "passwords", "")
 
+// NetChanges says that subscribers get only a commit's net changes, as they do before format 11.
+var NetChanges = definitionIn(0, "net changes", "")
+
 func definitionIn(database uint32, kind, name string) keys.Definition {
 	return keys.DefinitionOf(strconv.FormatUint(uint64(database), 10) + " " + kind + " " + name)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 
 	"tidewater/internal/base/keys"
@@ -120,7 +121,7 @@ func (r *Reader) eachNet(commit *txn.Commit, scope scope, visit func(Change) boo
 		}
 	}
 	if !plain {
-		k.hidden = r.hiddenIn(commit)
+		k.hidden = r.copiesIn(commit)
 	}
 	if !plain && slices.ContainsFunc(writes, isRedefinition) {
 		if writes = slices.DeleteFunc(slices.Clone(writes), isRedefinition); r.audience == Observers && !k.redefine() {
@@ -130,6 +131,9 @@ func (r *Reader) eachNet(commit *txn.Commit, scope scope, visit func(Change) boo
 	defer k.close()
 	if mayKeepOrder && (ordered && updates < 2 || !k.passesValues(writes)) {
 		return k.each(writes, 0)
+	}
+	if !plain && r.audience == Subscribers {
+		k.hideMisplaced()
 	}
 	if updates > 1 {
 		k.noteHeirs(writes)
@@ -146,7 +150,63 @@ func (r *Reader) eachNet(commit *txn.Commit, scope scope, visit func(Change) boo
 	if !ordered || k.heirs != nil {
 		k.sortPartitions(writes)
 	}
-	return k.each(writes, 0) && (commit.Staged == nil || k.eachStaged())
+	if commit.Staged == nil {
+		return k.each(writes, 0)
+	}
+	return k.eachInRounds(writes)
+}
+
+// eachInRounds visits a large commit, given its own writes. Each round of emptyings follows the staged rows that it removes.
+func (k *walk) eachInRounds(writes []keys.Write) bool {
+	left := slices.Clone(k.commit.Staged.Tables)
+	for _, round := range k.roundsOf(writes) {
+		var removed []keys.Table
+		left = slices.DeleteFunc(left, func(id keys.Table) bool {
+			isRemoved := k.table(id) != nil && id <= round.emptied[k.table(id).OID]
+			if isRemoved {
+				removed = append(removed, id)
+			}
+			return isRemoved
+		})
+		// Observers keep a copy, and need no row that the commit has itself removed.
+		if k.audience == Subscribers && !k.eachStaged(removed) || !k.each(round.writes, 0) {
+			return false
+		}
+	}
+	return k.eachStaged(left)
+}
+
+// round is some writes in which no table is emptied twice. emptied has the id that ends, by the table's OID.
+type round struct {
+	writes  []keys.Write
+	emptied map[uint32]keys.Table
+}
+
+// roundsOf counts back from the end, as inRounds does.
+func (r *Reader) roundsOf(writes []keys.Write) (rounds []round) {
+	end, emptied := len(writes), map[uint32]keys.Table{}
+	for i, w := range slices.Backward(writes) {
+		t := r.emptiedBy(w)
+		if t == nil {
+			continue
+		}
+		if emptied[t.OID] != 0 {
+			rounds = append(rounds, round{writes[i+1 : end], emptied})
+			end, emptied = i+1, map[uint32]keys.Table{}
+		}
+		emptied[t.OID] = t.ID
+	}
+	rounds = append(rounds, round{writes[:end], emptied})
+	slices.Reverse(rounds)
+	return rounds
+}
+
+// emptiedBy returns the table that a write empties as far as the audience is told, or nil.
+func (r *Reader) emptiedBy(w keys.Write) *table {
+	if id, empties := w.Key.EmptiedTable(); empties && r.table(id) != nil && !r.skipsEmptying(r.table(id)) {
+		return r.table(id)
+	}
+	return nil
 }
 
 func (k *walk) close() {
@@ -257,13 +317,19 @@ func edited(commit *txn.Commit, edit func([]keys.Write) []keys.Write, more iter.
 	return &result
 }
 
-// eachStaged reads a large commit's pieces. It does so up to four times if their order will not do, and six if it needs their steps.
-func (k walk) eachStaged() bool {
-	k.steps = steps{}
-	defer k.close()
-	shown := slices.DeleteFunc(slices.Clone(k.commit.Staged.Tables), func(id keys.Table) bool { return !k.shows(k.defined(id), id) })
+// eachStaged reads a large commit's pieces for some of their tables. It does so up to four times if their order will not do, and six if it needs their steps.
+func (k walk) eachStaged(tables []keys.Table) bool {
+	shown := slices.DeleteFunc(tables, func(id keys.Table) bool { return !k.shows(k.defined(id), id) })
 	if len(shown) == 0 {
 		return true // It only fills an index or a copy, or is of tables that are not wanted.
+	}
+	k.steps, k.old, k.heirs, k.hidden = steps{}, oldRows{whole: k.old.whole}, maps.Clone(k.heirs), map[keys.Table]bool{}
+	defer k.close()
+	for _, id := range k.commit.Staged.Tables {
+		k.hidden[id] = true
+	}
+	for _, id := range shown {
+		delete(k.hidden, id)
 	}
 	// A turn is left out if it would show nothing, as do two of a bulk load's.
 	needed := [keys.Delete + 1]bool{0: true}
@@ -296,59 +362,72 @@ func (k walk) eachStaged() bool {
 		turn(keys.Update) && turn(keys.Insert)
 }
 
-// hiddenIn returns the ids under which a commit has only copied rows, or has written rows that it then removed.
-func (r *Reader) hiddenIn(commit *txn.Commit) map[keys.Table]bool {
-	ids, hidden := slices.Clone(stagedTables(commit)), map[keys.Table]bool{}
-	// lastEmptied has the last id that each table had when it was emptied, as far as the reader is told.
-	lastEmptied := map[uint32]keys.Table{}
+// writtenIDs returns in order those under which a commit has any write.
+func writtenIDs(commit *txn.Commit) []keys.Table {
+	ids := slices.Clone(stagedTables(commit))
 	for _, w := range commit.Writes {
 		ids = append(ids, w.Key.Table())
-		id, empties := w.Key.EmptiedTable()
-		if !empties || r.table(id) == nil {
-			continue
-		}
-		if t := r.table(id); r.audience == Subscribers && t.RewrittenTo != 0 {
-			hidden[t.RewrittenTo] = true
-		} else if r.GetsEmptying == nil || r.GetsEmptying(r.asOf(t, commit.Timestamp).Table) {
-			lastEmptied[t.OID] = max(lastEmptied[t.OID], id)
-		}
 	}
 	slices.Sort(ids)
-	ids = slices.Compact(ids)
+	return slices.Compact(ids)
+}
+
+// copiesIn returns the ids under which a commit has only copied rows.
+func (r *Reader) copiesIn(commit *txn.Commit) map[keys.Table]bool {
+	ids, copies := writtenIDs(commit), map[keys.Table]bool{}
+	for _, w := range commit.Writes {
+		if id, empties := w.Key.EmptiedTable(); empties && r.audience == Subscribers && r.table(id) != nil && r.table(id).RewrittenTo != 0 {
+			copies[r.table(id).RewrittenTo] = true
+		}
+	}
 	written := func(id keys.Table) bool {
 		_, found := slices.BinarySearch(ids, id)
 		return found
 	}
 	for _, id := range ids {
-		switch t := r.table(id); {
-		case t == nil:
-		case written(t.Predecessor) || written(t.Progress):
-			hidden[id] = true
-		case r.wentWithRoot(t, commit, lastEmptied): // Nothing tells which of the table's emptyings they came before.
-			hidden[id] = true
-		case id <= lastEmptied[t.OID] && commit.Staged != nil: // The rows of a large commit follow its emptyings.
-			hidden[id] = true
+		if t := r.table(id); t != nil && (written(t.Predecessor) || written(t.Progress)) {
+			copies[id] = true
 		}
 	}
-	return hidden
+	return copies
 }
 
-// rootIsAmong reports whether a partition goes out as one of some tables.
-func (r *Reader) rootIsAmong(t *table, commit *txn.Commit, tables map[uint32]keys.Table) bool {
-	return slices.ContainsFunc(r.asOf(t, commit.Timestamp).Replication.Outlets, func(o catalog.Outlet) bool { return o.Root != nil && tables[o.Root.OID] != 0 })
-}
-
-// wentWithRoot reports whether a commit has emptied or dropped a partition, and has emptied the table as which that goes out.
-func (r *Reader) wentWithRoot(t *table, commit *txn.Commit, emptied map[uint32]keys.Table) bool {
-	if r.audience != Subscribers || !r.rootIsAmong(t, commit, emptied) {
-		return false
+// hideMisplaced is for a commit whose order is lost. It hides the removed rows of a partition that goes out as its table, if nothing
+// tells which of that table's emptyings they came before. In the wrong place they would stay at a subscriber, or stop it.
+func (k *walk) hideMisplaced() {
+	emptyings, isSent, emptied := map[uint32]int{}, map[uint32]bool{}, map[keys.Table]bool{}
+	for _, w := range k.commit.Writes {
+		if t := k.emptiedBy(w); t != nil {
+			emptyings[t.OID]++
+			emptied[t.ID] = true
+			isSent[t.OID] = isSent[t.OID] || k.GetsEmptying == nil || k.GetsEmptying(k.defined(t.ID).Table)
+		}
 	}
-	for ; WrittenAt(r.Run, catalog.RetiredKey(t.ID)) == commit.Timestamp; t = r.table(t.RewrittenTo) {
+	for _, id := range writtenIDs(k.commit) {
+		t := k.table(id)
+		if t == nil {
+			continue
+		}
+		for _, o := range k.defined(id).Replication.Outlets {
+			if o.Root == nil || !isSent[o.Root.OID] {
+				continue
+			}
+			// Each TRUNCATE of the table empties the partition too, so if that had no other, their rounds agree.
+			if ended := k.endedIn(t); ended != nil && (!emptied[ended.ID] || emptyings[t.OID] != emptyings[o.Root.OID]) {
+				k.hidden[id] = true
+			}
+		}
+	}
+}
+
+// endedIn returns the id under which the commit has emptied or dropped a table, after any rewrites, or nil if it has done neither.
+func (k *walk) endedIn(t *table) *table {
+	for ; WrittenAt(k.Run, catalog.RetiredKey(t.ID)) == k.commit.Timestamp; t = k.table(t.RewrittenTo) {
 		if t.RewrittenTo == 0 {
-			return true
+			return t
 		}
 	}
-	return false
+	return nil
 }
 
 // inOrder returns a commit's writes with each emptying after the rows that it removes, and before those that it does not.
@@ -412,7 +491,7 @@ func (r *Reader) inRounds(writes []keys.Write) []keys.Write {
 			continue
 		}
 		step := 2 * emptied[t.OID]
-		if w.Key.Table() == keys.EmptiedTable && !r.skipsEmptying(t) {
+		if r.emptiedBy(w) != nil {
 			emptied[t.OID]++
 			step++
 		}

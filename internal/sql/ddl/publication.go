@@ -346,12 +346,10 @@ func (c *Change) hasChangesOf(t *catalog.Table) bool {
 	return !onlyCopied && c.run.Tx.HasWritten(t.ID)
 }
 
-// notePublishedLate takes the former definition of a published table that the transaction has written. A table that it has also
-// created or emptied has no net change but insertions.
+// notePublishedLate takes the former definition of a published table that the transaction has written.
 func (c *Change) notePublishedLate(old *catalog.Table) {
-	if pending := c.run.Pending(); !old.Published() && old.ID.Family() < pending.Committed.NextID {
-		pending.PublishedLate = append(slices.Clip(pending.PublishedLate), old.ID)
-		c.run.SetPending(pending, 0)
+	if !old.Published() {
+		c.run.NotePublishedLate(old.ID)
 	}
 }
 

@@ -50,6 +50,9 @@ func (c *Change) truncate(n *pg.TruncateStmt) string {
 		c.run.AdmitWriter(t)
 	}
 	c.fireOnTruncate(tables, true)
+	if slices.ContainsFunc(tables, (*catalog.Table).Published) {
+		c.run.BeginTruncation()
+	}
 	var published []keys.Table
 	for t := range paced(c, tables) {
 		t = c.Catalog.TableByOID(t.OID)

@@ -96,11 +96,14 @@ func (e *Engine) migrate(a *auditor, to wire.Format) (wrote bool) {
 	for _, progress := range migrate.OutdatedBuilds(c) {
 		exec.Spoil(run, progress, ddl.ErrOvertaken)
 	}
+	var changed []keys.Definition
 	if migrate.Changes(old.Catalog, to) {
-		revise(run, old, c, catalog.Global) // This aborts all transactions that are under way.
-	} else {
-		revise(run, old, c)
+		changed = append(changed, catalog.Global) // This aborts all transactions that are under way.
 	}
+	if old.Catalog.Format < wire.Format11 && to >= wire.Format11 {
+		changed = append(changed, catalog.NetChanges)
+	}
+	revise(run, old, c, changed...)
 	doubted := slices.DeleteFunc(slices.Clone(c.Tables), func(t *catalog.Table) bool { return !hasStaleIndex(t) && !hasStaleColumn(t) })
 	if len(doubted) == 0 || !e.audits.tryAgain() {
 		return true

@@ -2,14 +2,16 @@ package exec
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/txn"
 )
 
 // Each write that subscribers are to get has a remark in the Tx. Mostly nothing comes of those. But if the commit's own writes will not
-// tell it all, as when a row was written twice, they become its journal: see keys.JournalID.
+// tell it all in its order, as when a row was written twice or the commit is in pieces, they become its journal: see keys.JournalID.
 
 // remark has what a keys.Event needs beside the key and the value of its write.
 type remark struct {
@@ -54,6 +56,23 @@ func parseRemark(text []byte) remark {
 	return remark{remarkKind(text[0]), keys.Op(text[1]), int(definition), keys.Table(table), text[2+n+more:]}
 }
 
+// BeginTruncation comes before the first RemarkEmptied of a TRUNCATE. A list of writes does not tell where that begins, unless it is first.
+func (r *Run) BeginTruncation() {
+	if r.Tx.Command() != txn.Outset {
+		r.needJournal()
+	}
+}
+
+// NotePublishedLate says that the transaction has written a table, and only now publishes it.
+func (r *Run) NotePublishedLate(table keys.Table) {
+	// One that it has also created or emptied has no net change but insertions.
+	if pending := r.Pending(); table.Family() < pending.Committed.NextID {
+		pending.PublishedLate = append(slices.Clip(pending.PublishedLate), table)
+		r.SetPending(pending, 0)
+	}
+	r.needJournal()
+}
+
 // RemarkEmptied follows the write by which a TRUNCATE announces that it has emptied a published table.
 func (r *Run) RemarkEmptied(table keys.Table, isFirst bool) {
 	if isFirst {
@@ -69,12 +88,14 @@ func (r *Run) EndDefinition(table keys.Table, definition int) {
 	r.LogEvent(keys.Event{Kind: keys.EndOfDefinition, Tables: []keys.Table{table}, Definition: definition})
 }
 
-// journals reports whether the transaction can have a journal.
-func (r *Run) journals() bool { return r.Catalog.Format >= wire.Format11 }
-
-// needJournal does nothing if the transaction has begun to log its events one by one, before the format rose.
+// needJournal has the commit write one. A transaction whose format has none must commit before an upgrade is finalized or not at all,
+// since subscribers are promised every change from then on.
 func (r *Run) needJournal() {
-	if r.journals() && r.sending() == Net {
+	switch {
+	case r.Catalog.Format < wire.Format11:
+		r.Tx.Rely([]keys.Definition{catalog.NetChanges})
+		r.Get(keys.OrderedNote(0, nil), txn.ForUpdate) // So that is checked even if all its writes cancel out. Nobody writes this key.
+	case r.sending() == Net:
 		pending := r.Pending()
 		pending.Sending = Journaled
 		r.SetPending(pending, 0)
@@ -110,13 +131,19 @@ func (w *Writer) needsOwnOld(f *Frame, op keys.Op) bool {
 // noteHeir comes before an entry is inserted in a unique index. If another row has just given up that value, a subscriber
 // must get the two in their order, even from a commit whose pieces are sorted by key.
 func (x *IndexWriter) noteHeir(f *Frame) {
-	if x.Table.Published() && f.journals() && f.sending() == Net && f.Tx.WrittenSince(f.entry, txn.Outset) {
+	if x.Table.Published() && f.sending() == Net && f.Tx.WrittenSince(f.entry, txn.Outset) {
 		f.needJournal()
 	}
 }
 
+// LeavesWorkForCommit comes after a transaction's last statement, and reports whether it may have anything Pending, or need a journal.
+func LeavesWorkForCommit(tx txn.Tx) bool { return tx.Pending() != nil || !tx.KeepsOrder() }
+
 // WriteJournal comes after the last write of a row, and does nothing unless the commit needs one.
 func (r *Run) WriteJournal() {
+	if r.sending() == Net && !r.Tx.KeepsOrder() {
+		r.needJournal()
+	}
 	if r.sending() != Journaled {
 		return
 	}

@@ -123,6 +123,7 @@ func (e *encoder) change(c changefeed.Change) bool {
 	r, action := e.relationOf(c.Table), actions[c.Op]
 	if c.BeginsStatement {
 		e.sendTruncate()
+		clear(e.emptiedWith)
 	}
 	if c.Empties() {
 		action = catalog.OnTruncate

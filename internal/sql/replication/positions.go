@@ -21,6 +21,15 @@ func positionOf(commit *txn.Commit, changes, n int) LSN {
 	return LSN(commit.Lane.Before(commit.Timestamp, left))
 }
 
+// mostChanges bounds the room of any commit. A transaction has at most txn.MaxWrites keys, and memory for under 140 million writes,
+// of which two may make three events.
+const mostChanges = 1 << 28
+
+// Restart returns a position below all changes that the slot has yet to send. Those of a large commit reach back past earlier commits.
+func (s *Slot) Restart() LSN {
+	return s.Confirmed - min(s.Confirmed, LSN(position.Staged.Floor(0, mostChanges)))
+}
+
 const (
 	blockSize   = position.BlockSize
 	smallCommit = blockSize / 2

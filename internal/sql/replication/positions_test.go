@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/position"
 	"tidewater/internal/txn"
 )
 
@@ -33,5 +34,13 @@ func TestCommitsOfFormat9KeepTheirPositions(t *testing.T) {
 		if at := positionOf(&txn.Commit{Timestamp: 1 << 60, Writes: make([]keys.Write, writes)}, writes, 1); at != 1<<60-below {
 			t.Errorf("the second of %d changes is %d below its commit", writes, 1<<60-at)
 		}
+	}
+}
+
+func TestSlotRestartsBelowTheChangesOfItsNextCommit(t *testing.T) {
+	slot := Slot{Confirmed: 1 << 60}
+	next := &txn.Commit{Timestamp: 1<<60 + blockSize, Lane: position.Staged, Staged: &txn.Staged{MostWrites: txn.MaxWrites}}
+	if first := positionOf(next, txn.MaxWrites, 0); slot.Restart() > first {
+		t.Errorf("the slot restarts at %s, and has yet to send a change at %s", slot.Restart(), first)
 	}
 }

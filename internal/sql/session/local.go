@@ -110,6 +110,7 @@ func (noDatabase) Padded(int) error                                   { return n
 func (noDatabase) Commutative(keys.Key, []byte)                       {}
 func (noDatabase) Updated(keys.ColumnMask)                            {}
 func (noDatabase) Remark([]byte) bool                                 { return false }
+func (noDatabase) KeepsOrder() bool                                   { return true }
 func (noDatabase) EachRemark(txn.RemarkVisitor) error                 { return nil }
 func (noDatabase) Surveyor() txn.Surveyor                             { return nil }
 func (noDatabase) Resources() txn.Resources                           { return nil }

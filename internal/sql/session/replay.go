@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
 )
 
@@ -103,7 +104,7 @@ func (r *runner) replay(tx txn.Tx, p *program) error {
 	}
 	r.endQueries()
 	r.spill = nil
-	if err == nil && tx.Pending() != nil {
+	if err == nil && exec.LeavesWorkForCommit(tx) {
 		err = r.settleAndFinish()
 	}
 	// The gateway does not hear what a replay beside an adjudicator has drawn, and currval must stay true.

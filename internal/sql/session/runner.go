@@ -169,7 +169,7 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	}
 	r.endQueries()
 	ran, commits := err == nil, p.commit && !r.rollsBack
-	if ran && commits && tx.Pending() != nil {
+	if ran && commits && exec.LeavesWorkForCommit(tx) {
 		err = r.settleAndFinish()
 	}
 	// A setval commits even if its transaction fails, but not once the connection has lost its locks.

@@ -176,7 +176,7 @@ func (s *Session) commitAsRun() error {
 
 // settleOpen runs what the open transaction has deferred until its commit.
 func (s *Session) settleOpen() error {
-	if s.open.Pending() == nil && s.locks.holder == nil {
+	if s.locks.holder == nil && !exec.LeavesWorkForCommit(s.open) {
 		return nil
 	}
 	s.open.SetContext(s.ctx)

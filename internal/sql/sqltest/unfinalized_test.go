@@ -17,12 +17,16 @@ func upgradingServer(t *testing.T) (s server, finalize func()) {
 }
 
 func serverUpgrading(t *testing.T, from, to wire.Format) (s server, finalize func()) {
+	return serverUpgradingWith(t, txntest.Options{}, from, to)
+}
+
+func serverUpgradingWith(t *testing.T, opts txntest.Options, from, to wire.Format) (s server, finalize func()) {
 	t.Parallel()
 	var format atomic.Uint32
 	format.Store(uint32(from))
 	engine := session.NewEngine()
 	engine.FollowFormat(func() wire.Format { return wire.Format(format.Load()) })
-	db := txntest.New(txntest.Options{})
+	db := txntest.New(opts)
 	return server{t, serveWith(t, engine, db)}, func() {
 		format.Store(uint32(to))
 		if err := engine.Migrate(t.Context(), db, to, slog.New(slog.DiscardHandler)); err != nil {

@@ -31,7 +31,7 @@ func slotRows(r reader, emit func(row)) {
 			described := row{
 				"slot_name": s.Name, "plugin": replication.Plugin, "slot_type": "logical", "datoid": s.Database, "temporary": s.Temporary,
 				"active": active, "active_pid": choose[any](active, int(int32(s.Process)), nil), "two_phase": false,
-				"restart_lsn": s.Confirmed.Value(), "confirmed_flush_lsn": s.Confirmed.Value(), "wal_status": "reserved",
+				"restart_lsn": s.Restart().Value(), "confirmed_flush_lsn": s.Confirmed.Value(), "wal_status": "reserved",
 			}
 			if d := r.catalog.Database(s.Database); d != nil {
 				described["database"] = d.Name

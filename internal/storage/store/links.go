@@ -405,7 +405,8 @@ func (m *mover) movePiece(piece staged.Piece) (err error) {
 	if m.writes, err = piece.AppendWrites(m.writes[:0], m.fragments); err != nil || len(m.writes) == 0 {
 		return err
 	}
-	if table := m.writes[0].Key.Table(); !m.Writes(table, table) {
+	// The keys of OldRowTable are for the logs' readers. As tombstones they would take as much room again as the commit's rows.
+	if table := m.writes[0].Key.Table(); !m.Writes(table, table) || table == keys.OldRowTable {
 		return nil
 	}
 	if m.damaged != nil {

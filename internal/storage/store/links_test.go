@@ -60,3 +60,20 @@ func TestStoreThatCopiedABucketAsOfALinkGivesNoPatch(t *testing.T) {
 		}
 	}
 }
+
+func TestJournalOfALargeCommitLeavesNoTombstones(t *testing.T) {
+	r := newRig(t)
+	id, part := staged.NewID(1, r.Frontier(), 0), keys.AppendOldPart(nil, keys.JournalID(1).Row(0), 0, []byte("events"))
+	var b staged.Builder
+	b.Add(keys.Write{Op: keys.Delete, Key: part})
+	key, piece := b.Finish(id)
+	r.commit(time.Second, &cluster.View{}, keys.Write{Op: keys.Insert, Key: key, Value: piece})
+	r.commit(time.Second, &cluster.View{}, (&staged.Link{ID: id, Pieces: 1, Tables: []staged.Table{{ID: keys.OldRowTable}}}).Write())
+	for range 3 {
+		r.env.Settle()
+		r.flush()
+	}
+	if row := r.expect(part, r.Frontier(), Answered); r.written.links() > 0 || row.Version != 0 {
+		t.Errorf("with %d links left to move, the key has a version from %d", r.written.links(), row.Version)
+	}
+}

@@ -60,7 +60,8 @@ type bucket struct {
 type block struct {
 	offset int64
 	size   int
-	last   keys.Key
+	// last is the upper of the Bounds of its last key.
+	last keys.Key
 }
 
 // New returns an empty log, which writes a run whenever it has so many bytes in memory.
@@ -308,7 +309,7 @@ func (l *Log) appendBlocks(out []byte, marks []mark) []byte {
 		if l.indexed {
 			l.indexBlock(out[start:], len(l.blocks))
 		}
-		last := bytes.Clone(keyAt(record))
+		_, last := keyAt(record).Bounds()
 		l.blocks, l.kept = append(l.blocks, block{l.size + int64(start), len(out) - start, last}), l.kept+blockOverhead+len(last)
 		out = binary.LittleEndian.AppendUint32(out, wire.Checksum(out[start:]))
 		start = len(out)

@@ -44,6 +44,9 @@ type Options struct {
 	Scale func(keys.Table) float64
 	// WorkMemory, if not 0, is that of txn.Resources. It is off since the scratch files are in memory too.
 	WorkMemory int
+	// InPieces has the change feed show each commit as a large one, whose order is lost. Set it in a test of subscribers.
+	// It has no figures: see journal/large-commits-in-order.md.
+	InPieces bool
 }
 
 // Database implements txn.Database.

@@ -2,6 +2,7 @@ package txntest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -224,7 +225,29 @@ func (t *tx) Step(int) error {
 }
 
 func (t *tx) Changes(after clock.Timestamp, limit int) ([]txn.Commit, error) {
-	return t.db.commitsOf(after, limit, keys.Table.InChangeFeed), nil
+	commits := t.db.commitsOf(after, limit, keys.Table.InChangeFeed)
+	for i := 0; i < len(commits) && t.db.opts.InPieces; i++ {
+		stage(&commits[i])
+	}
+	return commits, nil
+}
+
+func (t *tx) KeepsOrder() bool { return !t.db.opts.InPieces }
+
+// stage moves a commit's writes to users' tables into one piece, by table, bucket and key.
+func stage(c *txn.Commit) {
+	isStaged := func(w keys.Write) bool { return w.Key.Table() >= keys.FirstUserTable }
+	piece := slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool { return !isStaged(w) })
+	slices.SortFunc(piece, func(a, b keys.Write) int {
+		return cmp.Or(cmp.Compare(a.Key.Table(), b.Key.Table()), bytes.Compare(a.Key, b.Key))
+	})
+	var tables []keys.Table
+	for _, w := range piece {
+		tables = append(tables, w.Key.Table())
+	}
+	c.Writes = slices.DeleteFunc(c.Writes, isStaged)
+	c.Staged = txn.NewStaged(slices.Compact(tables), func(visit func([]keys.Write) error) error { return visit(piece) })
+	c.Staged.MostWrites = len(piece)
 }
 
 func (t *tx) Version(key keys.Key) (at clock.Timestamp, _ error) {
