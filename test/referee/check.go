@@ -40,6 +40,9 @@ func check(h *History) *checker {
 	if c.Extras {
 		c.checkDeeds()
 	}
+	if c.Till > 0 {
+		c.checkTill()
+	}
 	c.checkCalls()
 	c.checkTurns()
 	c.checkFaults()

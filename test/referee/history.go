@@ -20,20 +20,25 @@ const never = tick(1) << 62
 
 // Meta opens a history.
 type Meta struct {
-	Seed     uint64
-	Plain    bool            // no Tidewater SQL, and PostgreSQL's rules for 40001
-	Epoch    int64           // the wall clock at tick 0, in nanoseconds
-	Duration tick            // of the load, at least
-	Recover  tick            // how long a repaired cluster may take to commit at every node
-	Nodes    []string        // SITE-N
-	Rate     int             `json:",omitempty"` // of the background load
-	Extras   bool            `json:",omitempty"` // the clients of extras.go ran too
-	Later    []string        `json:",omitempty"` // those of laterLoads and trialLoads that ran too
-	Huge     int64           `json:",omitempty"` // the rows of one very large commit
-	Crowd    int             `json:",omitempty"` // heavy clients at each site
-	Quiet    bool            `json:",omitempty"` // the lab had its cores to itself
-	Spread   bool            `json:",omitempty"` // the lab has that placement, under which epochs end with no fault
-	Floor    map[string]tick `json:",omitempty"` // round trip to the nearest other site, in a lab
+	Seed      uint64
+	Plain     bool            // no Tidewater SQL, and PostgreSQL's rules for 40001
+	Epoch     int64           // the wall clock at tick 0, in nanoseconds
+	Duration  tick            // of the load, at least
+	Recover   tick            // how long a repaired cluster may take to commit at every node
+	Nodes     []string        // SITE-N
+	Rate      int             `json:",omitempty"` // of the background load
+	Extras    bool            `json:",omitempty"` // the clients of extras.go ran too
+	Later     []string        `json:",omitempty"` // those of laterLoads and trialLoads that ran too
+	Huge      int64           `json:",omitempty"` // the rows of one very large commit
+	Crowd     int             `json:",omitempty"` // heavy clients at each site
+	Quiet     bool            `json:",omitempty"` // the lab had its cores to itself
+	Spread    bool            `json:",omitempty"` // the lab has that placement, under which epochs end with no fault
+	Till      int             `json:",omitempty"` // the clients of till.go at each site
+	TillThink tick            `json:",omitempty"`
+	Shapes    []Shape         `json:",omitempty"`
+	Chores    tick            `json:",omitempty"` // the longest time between large commits and schema changes on the till's tables
+	NoCalls   bool            `json:",omitempty"` // the lab has its calls turned off, or several adjudicators
+	Floor     map[string]tick `json:",omitempty"` // round trip to the nearest other site, in a lab
 }
 
 func siteOf(node string) string { return node[:max(strings.LastIndexByte(node, '-'), 0)] }
@@ -227,19 +232,24 @@ type Verified struct{ Said string }
 
 // An event is one line of history.jsonl. It has one field set.
 type event struct {
-	Meta    *Meta    `json:",omitempty"`
-	Op      *Op      `json:",omitempty"`
-	Page    *Page    `json:",omitempty"`
-	Outcome *Outcome `json:",omitempty"`
-	Final   *Final   `json:",omitempty"`
-	Fault   *Fault   `json:",omitempty"`
-	Deed    *Op      `json:",omitempty"`
-	Hearing *Hearing `json:",omitempty"`
-	Stock   *Stock   `json:",omitempty"`
-	Stream  *Stream  `json:",omitempty"`
-	Tally   *Tally   `json:",omitempty"`
-	Glance  *Glance  `json:",omitempty"`
-	Press   *Press   `json:",omitempty"`
+	Meta    *Meta            `json:",omitempty"`
+	Op      *Op              `json:",omitempty"`
+	Page    *Page            `json:",omitempty"`
+	Outcome *Outcome         `json:",omitempty"`
+	Final   *Final           `json:",omitempty"`
+	Fault   *Fault           `json:",omitempty"`
+	Deed    *Op              `json:",omitempty"`
+	Hearing *Hearing         `json:",omitempty"`
+	Stock   *Stock           `json:",omitempty"`
+	Stream  *Stream          `json:",omitempty"`
+	Tally   *Tally           `json:",omitempty"`
+	Glance  *Glance          `json:",omitempty"`
+	Press   *Press           `json:",omitempty"`
+	Sale    *Sale            `json:",omitempty"`
+	Inquiry *Inquiry         `json:",omitempty"`
+	Tape    *Tape            `json:",omitempty"`
+	Count   *Count           `json:",omitempty"`
+	Metrics map[string]int64 `json:",omitempty"`
 
 	Background *Background `json:",omitempty"`
 	Verified   *Verified   `json:",omitempty"`
@@ -260,6 +270,12 @@ type History struct {
 	Tallies  []*Tally
 	Glances  []*Glance
 	Presses  []*Press
+
+	Sales     []*Sale
+	Inquiries []*Inquiry
+	Tapes     []*Tape
+	Counts    []*Count
+	Metrics   map[string]int64 // what the nodes' counters of calls gained in all
 
 	Background *Background
 	Verified   *Verified
@@ -307,6 +323,16 @@ func readHistory(path string) (*History, error) {
 			h.Glances = append(h.Glances, e.Glance)
 		case e.Press != nil:
 			h.Presses = append(h.Presses, e.Press)
+		case e.Sale != nil:
+			h.Sales = append(h.Sales, e.Sale)
+		case e.Inquiry != nil:
+			h.Inquiries = append(h.Inquiries, e.Inquiry)
+		case e.Tape != nil:
+			h.Tapes = append(h.Tapes, e.Tape)
+		case e.Count != nil:
+			h.Counts = append(h.Counts, e.Count)
+		case e.Metrics != nil:
+			h.Metrics = e.Metrics
 		case e.Verified != nil:
 			h.Verified = e.Verified
 		case e.Background != nil:

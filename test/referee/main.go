@@ -50,6 +50,9 @@ func referee(ctx context.Context, args []string, w io.Writer) int {
 	flags.StringVar(&o.later, "later", strings.Join(optionalLoads, ","), "with the extras, and without -plain: also run these `loads`, or none")
 	flags.Int64Var(&o.Huge, "huge", 0, "with any later load: also insert so many `rows` in one transaction")
 	flags.IntVar(&o.Crowd, "crowd", 0, "after 15 s, overload the adjudicator with so many heavy `clients` a site")
+	flags.IntVar(&o.Till, "till", 10, "`clients` a site that send prepared reads and payments, which are played on a model")
+	flags.DurationVar(&o.TillThink, "till-think", 100*time.Millisecond, "the longest pause of such a client")
+	flags.DurationVar(&o.Chores, "chores", 6*time.Second, "the longest time between large commits and schema changes on the till's tables; 0 for none")
 	flags.BoolVar(&o.Quiet, "quiet", false, "the lab has its cores to itself, so judge the times of the faults of the set roles")
 	flags.BoolVar(&o.Plain, "plain", false, "skip Tidewater's own SQL, as for PostgreSQL")
 	flags.DurationVar(&o.Duration, "duration", time.Minute, "how long the load runs; the last fault may add to it")
@@ -110,6 +113,11 @@ func (o *options) record(ctx context.Context, w io.Writer) error {
 	if o.Seed == 0 {
 		o.Seed = 1 + rand.Uint64N(1e9)
 	}
+	if o.Plain {
+		o.Till = 0
+	} else if o.Till > 0 {
+		o.Shapes = drawShapes(o.Seed)
+	}
 	if o.out == "" {
 		o.out, err = os.MkdirTemp("", "referee-")
 	}
@@ -138,6 +146,7 @@ func (o *options) record(ctx context.Context, w io.Writer) error {
 			}
 		}
 		o.Floor, o.Spread = labFloor, strings.Contains(o.labFlags, "spread")
+		o.NoCalls = o.Spread || strings.Contains(o.labFlags, "off") || strings.Contains(o.labFlags, "--adjudicators")
 		for _, n := range l.Nodes {
 			o.Nodes, o.urls[n.Name] = append(o.Nodes, n.Name), n.SQL
 		}
@@ -158,6 +167,7 @@ func (o *options) record(ctx context.Context, w io.Writer) error {
 			}
 			if l != nil {
 				defer r.watch(l)()
+				defer r.countCalls(l)()
 			}
 			if l == nil || len(kinds) == 0 {
 				r.sleep(o.Duration)
