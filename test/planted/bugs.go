@@ -326,11 +326,26 @@ var bugs = []bug{
 	{name: "cut-redo-file-passes-for-whole", edits: []edit{
 		{"storage/commitlog/redo.go", "if err == nil && lost {", "if err == nil && lost && false {"},
 	}},
+	{name: "write-overwrites-the-image-that-guards-it", edits: []edit{
+		{"storage/commitlog/writer.go", "w.writes++", "w.writes += imageSlots"},
+	}},
+	{name: "first-page-has-no-image", edits: []edit{
+		{"storage/commitlog/writer.go", "if w.tail.Offset > markSize {", "if false {"},
+	}},
+	{name: "start-writes-pages-without-an-image", edits: []edit{
+		{"storage/commitlog/stored.go", "for _, p := range pages {", "for _, p := range pages[:0] {"},
+	}},
+	{name: "log-goes-on-after-a-failed-write", edits: []edit{
+		{"storage/commitlog/failure.go", "failed.Store(true)", "failed.Store(false)"},
+	}},
+	{name: "torn-watermark-bounds-no-vote", edits: []edit{
+		{"storage/commitlog/watermarkfile.go", "whole >= slotsWritten", "whole >= slots"},
+	}},
 	{name: "watermark-has-one-slot", edits: []edit{
-		{"storage/commitlog/watermarkfile.go", "w.sequence++", "w.sequence += slots"},
+		{"storage/commitlog/watermarkfile.go", "w.sequence++", "w.sequence += 2"},
 	}},
 	{name: "older-slot-bounds-every-vote", edits: []edit{
-		{"storage/commitlog/run.go", "watermark.bound()", "watermark.synced"},
+		{"storage/commitlog/load.go", "watermark.bound()", "watermark.synced"},
 	}},
 	{name: "discard-while-the-logs-are-away", edits: []edit{
 		{"storage/frontier/source.go", "&& !superseded(view)", "&& false"},
@@ -516,7 +531,7 @@ var bugs = []bug{
 		{"txn/scan.go", "opts.Summarizer != nil && len(own) == 0", "opts.Summarizer != nil"},
 	}},
 	{"bad-byte-ends-the-log", []edit{
-		{"storage/commitlog/run.go", "findFragments(s, places, data),", "[]*fragment(nil),"},
+		{"storage/commitlog/load.go", "findFragments(s, places, data)}", "nil}"},
 	}, "--faults corrupt-logs"},
 	{"candidate-never-waits-for-slow-votes", []edit{
 		{"control/council.go", "raft.StateCandidate && len(s.voteRequests) > 0", "raft.StateCandidate && false"},

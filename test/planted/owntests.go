@@ -12,6 +12,11 @@ var (
 var ownTests = map[string]test{
 	"start-replays-no-redo-file":                  {logPackage, "TestRedoFileIsTakenIn"},
 	"replay-believes-that-the-segment-was-synced": {logPackage, "TestRedoFileFillsWhatAPowerLossOrAFailedWriteLeftOut"},
+	"write-overwrites-the-image-that-guards-it":   {logPackage, "TestNoTornWriteHarmsAnEarlierEntry"},
+	"first-page-has-no-image":                     {logPackage, "TestNoTornWriteHarmsAnEarlierEntry"},
+	"start-writes-pages-without-an-image":         {logPackage, "TestTornWriteOfAReplayHarmsNoEntry"},
+	"log-goes-on-after-a-failed-write":            {logPackage, "TestNothingIsWrittenOrSentAfterAFailure"},
+	"torn-watermark-bounds-no-vote":               {logPackage, "TestTornWatermarkBesideATornWriteIsNoDamage"},
 	"cut-redo-file-passes-for-whole":              {logPackage, "TestNoFaultOfEitherFileHidesAVote"},
 
 	"stream-goes-by-the-newest-names":            trueCopy,

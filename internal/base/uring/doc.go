@@ -6,6 +6,6 @@ package uring
 
 import "errors"
 
-// ErrNotWritten says that a write failed or was short, and that nothing was synced. It is safe to try again in
+// ErrNotWritten says that a write was refused or short, and that nothing was synced. It is safe to try again in
 // the usual way, which will also tell why.
 var ErrNotWritten = errors.New("the kernel has not made a write")

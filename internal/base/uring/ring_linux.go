@@ -3,6 +3,7 @@ package uring
 import (
 	"errors"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -123,16 +124,17 @@ func (r *Ring) Start(fd uintptr, pieces []actor.Piece, done func(error)) bool {
 	first := r.requestTail.Load()
 	next := first
 	add := func(q request) { r.requests[next%uint32(len(r.requests))], next = q, next+1 }
-	// A write that goes around the page cache is handed to the disk at once, and needs none of the kernel's workers.
+	// Each goes to a worker of the kernel's. Even a write that goes around the page cache may wait for the file system's journal,
+	// and would keep the caller in a system call that the collector cannot interrupt.
 	selfSyncing := len(pieces) > 0 && uncached.Is(fd)
 	for i, p := range pieces {
 		address := uint64(uintptr(unsafe.Pointer(unsafe.SliceData(p.Data))))
 		q := request{op: opWrite, flags: flagAsync | flagLink | flagSkip, fd: int32(fd), offset: uint64(p.Offset), address: address, length: uint32(len(p.Data)), tag: r.lastTag}
 		if selfSyncing {
-			q.flags, q.opFlags = flagLink|flagSkip, unix.RWF_DSYNC
+			q.opFlags = unix.RWF_DSYNC
 		}
 		if selfSyncing && i == len(pieces)-1 {
-			q.flags, q.tag = 0, r.lastTag|1
+			q.flags, q.tag = flagAsync, r.lastTag|1
 		}
 		add(q)
 	}
@@ -169,16 +171,25 @@ func (r *Ring) Reap() {
 		c := r.chains[last.tag&^1]
 		delete(r.chains, last.tag&^1)
 		r.mu.Unlock()
-		switch {
-		case c.done == nil:
-		case last.tag&1 == 0 || unix.Errno(-last.value) == unix.ECANCELED: // A thread that exits cancels what it has begun.
-			c.done(ErrNotWritten)
-		case c.selfSyncing && int(last.value) != len(c.pieces[len(c.pieces)-1].Data):
-			c.done(ErrNotWritten) // Even if it was the flush that failed: no page cache can pass off the next try as done.
-		case last.value < 0:
-			c.done(os.NewSyscallError("fdatasync", unix.Errno(-last.value)))
-		default:
-			c.done(nil)
+		if c.done != nil {
+			c.done(c.outcome(last))
 		}
 	}
+}
+
+// unwritten are the errors of a write that has not reached the disk, and so may be tried again. A thread that exits cancels what it has begun.
+var unwritten = []unix.Errno{unix.ENOSPC, unix.EDQUOT, unix.EAGAIN, unix.EINTR, unix.ECANCELED, unix.EINVAL, unix.EPERM, unix.EBADF, unix.EOPNOTSUPP}
+
+// outcome returns what the result of its last request says of a chain.
+func (c *chain) outcome(last result) error {
+	errno, ofSync := unix.Errno(-last.value), last.tag&1 != 0 && !c.selfSyncing
+	switch {
+	case last.value >= 0 && (ofSync || last.tag&1 != 0 && int(last.value) == len(c.pieces[len(c.pieces)-1].Data)):
+		return nil
+	case ofSync && errno != unix.ECANCELED:
+		return os.NewSyscallError("fdatasync", errno)
+	case last.value >= 0 || slices.Contains(unwritten, errno):
+		return ErrNotWritten
+	}
+	return os.NewSyscallError("pwrite", errno)
 }

@@ -105,3 +105,39 @@ func TestUncachedChainEndsOnceAndNoRefusedWritePassesForSynced(t *testing.T) {
 		t.Errorf("the file does not have both pages, with %v", err)
 	}
 }
+
+// A disk that has failed a write or a flush may have dropped others with it.
+func TestWriteThatTheDiskHasFailedIsNotTriedAgain(t *testing.T) {
+	for _, selfSyncing := range []bool{false, true} {
+		for tag := range uint64(2) {
+			c := chain{pieces: []actor.Piece{{Data: []byte("entry")}}, selfSyncing: selfSyncing}
+			if err := c.outcome(result{tag: tag, value: -int32(unix.EIO)}); !errors.Is(err, unix.EIO) {
+				t.Errorf("request %d of a chain that syncs itself (%t) ends with %v", tag, selfSyncing, err)
+			}
+		}
+	}
+}
+
+// A write that the kernel begins in the caller's system call may wait there for the journal of ext4.
+func TestEveryRequestGoesToAWorker(t *testing.T) {
+	r, err := New(4)
+	if err != nil {
+		t.Skip("this machine has no io_uring")
+	}
+	defer r.Close()
+	path, page := filepath.Join(t.TempDir(), "watermark"), uncached.Pages(1)
+	if err := os.WriteFile(path, page, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified, uncached.Option{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	run(t, r, f.Fd(), []actor.Piece{{Data: page}, {Data: page}})
+	for _, q := range r.requests[:r.requestTail.Load()] {
+		if q.flags&flagAsync == 0 {
+			t.Errorf("the request %+v is begun by its caller", q)
+		}
+	}
+}

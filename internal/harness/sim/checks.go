@@ -7,10 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/txn"
 )
 
@@ -295,5 +297,29 @@ func (j *judge) checkChanges() {
 		}) {
 			j.fail("changes", "%v got %d changes after %s that are not the order's %d", op, len(op.changes.commits), stamp(op.changes.after), len(want))
 		}
+	}
+}
+
+func (p *process) logs() *commitlog.Logs { return p.cores.All[actor.CommitLog].(*commitlog.Logs) }
+
+// checkLogsAreKept holds each disk to what no crash, power loss or failed write may do. Other sites would mostly hide that.
+func (p *process) checkLogsAreKept() {
+	if !p.watchesDisks || p.disk.spoiled {
+		return
+	}
+	found := p.logs().Stretches()
+	for _, had := range p.disk.logged {
+		through := had.After
+		for _, s := range found {
+			if s.Epoch == had.Epoch && s.Log == had.Log && s.After <= through {
+				through = max(through, s.Through)
+			}
+		}
+		if through < had.Through {
+			p.fail("saved", "%s had synced %+v, and with a sound disk has that only through %d", p.id, had, through)
+		}
+	}
+	if err := p.logs().Damage(); err != nil {
+		p.fail("progress", "%s has a sound disk, and %v", p.id, err)
 	}
 }

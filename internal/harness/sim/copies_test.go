@@ -64,7 +64,7 @@ func (s *stage) awaitTwoCopies() {
 
 func (m *machine) logBytes() (bytes int) {
 	for _, file := range m.segmentFiles() {
-		bytes += len(file.data)
+		bytes += len(body(file.data))
 	}
 	return bytes
 }

@@ -10,8 +10,8 @@ import (
 	"tidewater/internal/transport"
 )
 
-// markSize is that of the record before a segment's header.
-const markSize = 41
+// A segment begins with two slots, and the room for a mark comes before its header.
+const slotSize, markSize = 8 << 10, 41
 
 // commitWithoutWest has east and central alone acknowledge a commit, and then cuts the power everywhere.
 func (s *stage) commitWithoutWest(away time.Duration) {
@@ -33,9 +33,16 @@ func TestBadBytesInOldEntriesLoseNoLaterCommit(t *testing.T) {
 	}{
 		"in different entries": {0, func(_ *stage, east, central []byte) { east[200] ^= 0xff; central[400] ^= 0xff }},
 		"in the same entry":    {0, func(_ *stage, east, central []byte) { east[200] ^= 0xff; central[200] ^= 0xff }},
-		"in the marks":         {0, func(_ *stage, east, central []byte) { east[10] ^= 0xff; central[1] ^= 0xff }},
-		"in the headers":       {0, func(_ *stage, east, central []byte) { east[markSize+10] ^= 0xff; central[markSize+1] ^= 0xff }},
-		"in marks and headers": {0, func(_ *stage, east, central []byte) { clear(east[:markSize+10]); clear(central[:markSize+10]) }},
+		"in the marks": {0, func(s *stage, _, _ []byte) {
+			s.east.logFiles()[0].data[10] ^= 0xff
+			s.central.logFiles()[0].data[slotSize+1] ^= 0xff
+		}},
+		"in the headers": {0, func(_ *stage, east, central []byte) { east[markSize+10] ^= 0xff; central[markSize+1] ^= 0xff }},
+		"in marks and headers": {0, func(s *stage, _, _ []byte) {
+			for _, m := range only(s.east, s.central) {
+				clear(m.logFiles()[0].data[:2*slotSize+markSize+10])
+			}
+		}},
 		"over many entries": {0, func(_ *stage, east, central []byte) {
 			clear(east[markSize:][100:300])
 			clear(central[markSize:][250:500])
@@ -49,7 +56,7 @@ func TestBadBytesInOldEntriesLoseNoLaterCommit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			script(t, func(s *stage) {
 				s.commitWithoutWest(c.away)
-				c.spoil(s, s.east.segmentFiles()[0].data, s.central.segmentFiles()[0].data)
+				c.spoil(s, body(s.east.logFiles()[0].data), body(s.central.logFiles()[0].data))
 				s.startAll()
 			}, func(s *shape) { s.segmentBytes = 1 << 20 })
 		})
@@ -61,8 +68,8 @@ func TestBadByteInTheLastFileButOneLosesNoLaterCommit(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(0)
-		files := s.central.segmentFiles()
-		files[len(files)-2].data[markSize+100] ^= 0xff
+		files := s.central.logFiles()
+		body(files[len(files)-2].data)[markSize+100] ^= 0xff
 		s.east.disk = newDisk()
 		s.startAll()
 	}, func(s *shape) { s.segmentBytes = 256 })
@@ -73,8 +80,8 @@ func TestClusterWaitsForAnEntryThatIsBadInEveryCopy(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(300 * ms)
-		epoch, at := s.record.epoch().Number, len(s.west.segmentFiles()[0].data)+40
-		flip := func(m *machine) { m.segmentFiles()[0].data[at] ^= 0xff }
+		epoch, at := s.record.epoch().Number, len(s.west.logFiles()[0].data)+40
+		flip := func(m *machine) { m.logFiles()[0].data[at] ^= 0xff }
 		flip(s.east)
 		flip(s.central)
 		s.startAll()
@@ -95,7 +102,7 @@ func TestSealWaitsForAGapThatCanBeFilled(t *testing.T) {
 		old := s.east.disk.copy()
 		s.commitWithoutWest(300 * ms)
 		s.east.disk = old
-		s.central.segmentFiles()[0].data[200] ^= 0xff
+		body(s.central.logFiles()[0].data)[200] ^= 0xff
 		s.central.disk.engine.renew(nil) // Or its frontier would show what is missing.
 		heal := s.dropAll(s.machines, only(s.central), replication, "pastEntries")
 		s.startAll()
@@ -112,8 +119,8 @@ func TestEntriesAfterDamageCountWhereTheWatermarkIsOld(t *testing.T) {
 		oldEast, oldCentral := s.east.disk.copy(), s.central.disk.copy()
 		s.commitWithoutWest(300 * ms)
 		s.east.disk, s.central.disk = s.east.disk.with(oldEast, watermarkFile), s.central.disk.with(oldCentral, watermarkFile)
-		at := len(s.west.segmentFiles()[0].data) + 40
-		flip := func(m *machine) { m.segmentFiles()[0].data[at] ^= 0xff }
+		at := len(s.west.logFiles()[0].data) + 40
+		flip := func(m *machine) { m.logFiles()[0].data[at] ^= 0xff }
 		flip(s.east)
 		flip(s.central)
 		s.expectWait()
@@ -279,8 +286,8 @@ func TestEmptyDiskDoesNotDisproveEntriesAfterDamage(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(10 * time.Second)
-		files := s.east.segmentFiles()
-		files[0].data[len(s.west.segmentFiles()[0].data)-4] ^= 0xff
+		files := s.east.logFiles()
+		files[0].data[len(s.west.logFiles()[0].data)-4] ^= 0xff
 		s.central.disk = newDisk()
 		s.east.disk.engine.renew(nil) // Or its frontier would show what is missing.
 		s.east.start()
@@ -333,13 +340,13 @@ func TestTrimmedDiskIsNotTakenForAnEmptyOne(t *testing.T) {
 		epoch := s.nextEpoch(5 * time.Second)
 		s.hinder(hindrance{from: s.machines, to: s.machines, loss: 1, only: func(e *transport.Envelope) bool { return nameOf(e.Message) == "councilMessage" }})
 		s.east.start()
-		s.within(time.Minute, "east has trimmed its logs", func() bool { return len(s.east.segmentFiles()) == 0 })
+		s.within(time.Minute, "east has trimmed its logs", func() bool { return len(s.east.logFiles()) == 0 })
 		s.west.kill()
 		s.runFor(2 * time.Second)
 		killAll(s.machines)
 		s.network.hindrances = nil
 		// The epoch has two logs, each in one file, and central adjudicates the first.
-		files := s.central.segmentFiles()
+		files := s.central.logFiles()
 		tail := files[len(files)-2].data
 		tail[len(tail)-100] ^= 0xff
 		s.startAll()

@@ -11,7 +11,7 @@ import (
 // runAhead lets central write on while it is cut off. It returns its log, and the offset of an entry there that no other site has.
 func (s *stage) runAhead(lasts time.Duration) (own, at int) {
 	own = slices.IndexFunc(s.record.epoch().Logs, func(l cluster.Log) bool { return l.Adjudicator().Node == s.central.id })
-	file := s.central.segmentFiles()[own]
+	file := s.central.logFiles()[own]
 	at = len(file.data) + 40
 	s.runFor(lasts)
 	s.expect(at < len(file.data), "central has written on")
@@ -20,7 +20,7 @@ func (s *stage) runAhead(lasts time.Duration) (own, at int) {
 
 // decay spoils a byte of a log under a running node.
 func (m *machine) decay(log, at int) {
-	m.segmentFiles()[log].data[at] ^= 0xff
+	m.logFiles()[log].data[at] ^= 0xff
 	m.decayed = true
 }
 

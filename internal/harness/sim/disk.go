@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -14,7 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
+	"tidewater/internal/storage/commitlog"
 )
 
 var errDisk = errors.New("the disk has failed")
@@ -29,25 +29,14 @@ type disk struct {
 
 	// fuse, if not 0, is 1 plus the number of changes that succeed before all fail.
 	fuse int
-	// failSync makes the next sync of a file fail.
-	failSync bool
+	// failing, if not nil, makes one of the next writes or syncs fail, and says what that leaves.
+	failing *rand.Rand
+	// spoiled says that a fault may have changed synced data. Otherwise the logs must keep all that they had when the last process ended.
+	spoiled bool
+	logged  []cluster.Stretch
 	// ahead is how long the running job has taken. Its clock shows that only after its first sync.
 	ahead  time.Duration
 	onSync func(data []byte)
-}
-
-type inode struct {
-	data []byte
-	// synced is the length of the data that is durable.
-	synced int
-	// overwritten has what the data had before each overwrite since the last sync.
-	overwritten []actor.Piece
-	// spared holds the records that outlasted a power loss by luck. They count once the file is synced.
-	spared []byte
-	// rotten says that bytes of it may have been inverted.
-	rotten bool
-	// hole is where a power loss has left zeros or garbage, or 0.
-	hole int
 }
 
 func newDisk() *disk {
@@ -57,8 +46,9 @@ func newDisk() *disk {
 // copy returns what a backup of the files would hold.
 func (d *disk) copy() *disk {
 	c := newDisk()
+	c.spoiled = true
 	for name, n := range d.names {
-		c.names[name] = &inode{slices.Clone(n.data), n.synced, slices.Clone(n.overwritten), slices.Clone(n.spared), n.rotten, n.hole}
+		c.names[name] = n.clone()
 	}
 	c.durable, c.engine.versions[0] = maps.Clone(c.names), d.engine.versions[0]
 	return c
@@ -79,8 +69,19 @@ func (d *disk) change() error {
 	return nil
 }
 
-// losePower keeps or undoes each change of a name that was not synced, and each overwrite. It cuts
-// each file anywhere beyond what was synced.
+// fails reports whether this is the write or the sync that fails. The file's pages are then dropped, as they are on the disk.
+func (d *disk) fails(n *inode) bool {
+	random := d.failing
+	if random == nil || random.IntN(3) > 0 {
+		return false
+	}
+	if d.failing = nil; n != nil {
+		n.tear(random)
+	}
+	return true
+}
+
+// losePower keeps or undoes each change of a name that was not synced, and tears each file.
 func (d *disk) losePower(random *rand.Rand) {
 	either := maps.Clone(d.names)
 	maps.Copy(either, d.durable)
@@ -90,47 +91,10 @@ func (d *disk) losePower(random *rand.Rand) {
 			delete(d.names, name)
 			continue
 		}
-		for _, old := range slices.Backward(n.overwritten) {
-			if random.IntN(2) == 0 {
-				copy(n.data[min(int(old.Offset), len(n.data)):], old.Data)
-			}
-		}
-		n.data, n.overwritten = n.data[:n.synced+oneOf(random, 0, random.IntN(len(n.data)-n.synced+1))], nil
-		n.spared = append(n.spared, wholeRecords(n.data[n.synced:])...)
-		d.names[name], n.synced = n, len(n.data)
+		n.tear(random)
+		d.names[name] = n
 	}
 	d.durable = maps.Clone(d.names)
-}
-
-// scramble lets what was not synced outlast a power loss at its full length, but with zeros or garbage in some part.
-func (n *inode) scramble(random *rand.Rand) {
-	from := n.synced + random.IntN(len(n.data)-n.synced)
-	written := slices.Clone(n.data)
-	hole, garbage := n.data[from:from+1+random.IntN(len(n.data)-from)], random.IntN(2)
-	for i := range hole {
-		hole[i] = byte(garbage * random.IntN(256))
-	}
-	// A zero in place of a zero harms no record.
-	intact := from
-	for intact < len(written) && n.data[intact] == written[intact] {
-		intact++
-	}
-	n.spared = append(n.spared, wholeRecords(n.data[n.synced:intact])...)
-	n.synced, n.hole = len(n.data), from
-}
-
-// wholeRecords drops a torn record from the end of a log's data: it can show a value that no restart
-// will get back. A record is four bytes of length, four of checksum, and its body.
-func wholeRecords(data []byte) []byte {
-	whole := 0
-	for len(data)-whole >= 8 {
-		end := whole + 8 + int(binary.LittleEndian.Uint32(data[whole:]))
-		if end > len(data) {
-			break
-		}
-		whole = end
-	}
-	return data[:whole]
 }
 
 // damage tears the end off a file, or inverts one of its bytes, and returns its name.
@@ -140,6 +104,7 @@ func (d *disk) damage(random *rand.Rand, tear bool) string {
 		return "nothing"
 	}
 	name := oneOf(random, names...)
+	d.spoiled = true
 	if segments := d.segments(); len(segments) > 0 && random.IntN(2) == 0 {
 		name = segments[len(segments)-1] // These matter most.
 	}
@@ -220,35 +185,30 @@ type file struct {
 func (f *file) Close() error { return nil }
 func (f *file) Fd() uintptr  { return vfs.InvalidFd }
 
-func (f *file) Write(p []byte) (int, error) {
-	if err := f.disk.change(); err != nil {
-		return 0, err
-	}
-	f.data = append(f.data, p...)
-	return len(p), nil
-}
+func (f *file) Write(p []byte) (int, error) { return f.WriteAt(p, int64(len(f.data))) }
 
-// WriteAt leaves no gap after the data.
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	if err := f.disk.change(); err != nil {
 		return 0, err
 	}
-	old := f.data[offset:min(int(offset)+len(p), len(f.data)):len(f.data)]
-	if len(old) > 0 {
-		f.overwritten = append(f.overwritten, actor.Piece{Offset: offset, Data: slices.Clone(old)})
+	if f.write(p, int(offset)); f.disk.fails(f.inode) {
+		return 0, errDisk
 	}
-	f.data = append(f.data, p[copy(old, p):]...)
 	return len(p), nil
 }
 
 func (f *file) SyncData() error {
-	if err := f.disk.change(); err != nil || f.disk.failSync {
-		f.disk.failSync = false
+	if err := f.disk.change(); err != nil || f.disk.fails(f.inode) {
 		return errDisk
 	}
-	f.disk.onSync(f.spared)
-	f.disk.onSync(f.data[f.synced:])
-	f.synced, f.overwritten, f.spared, f.disk.ahead = len(f.data), nil, nil, 0
+	if strings.HasSuffix(f.name, ".log") || strings.HasSuffix(f.name, ".log.new") {
+		// A torn record can show a value that no restart will get back.
+		from := min(max(f.counted, commitlog.HeaderOffset(f.data)), len(f.data))
+		f.counted = from + commitlog.WholeRecords(f.data[from:])
+		f.disk.onSync(f.data[from:f.counted])
+	}
+	f.sync()
+	f.disk.ahead = 0
 	return nil
 }
 
@@ -284,8 +244,8 @@ func (f *folder) Close() error { return nil }
 
 func (f *folder) Sync() error {
 	d := f.disk
-	if err := d.change(); err != nil {
-		return err
+	if d.change() != nil || d.fails(nil) {
+		return errDisk
 	}
 	inside := func(name string) bool {
 		dir, _ := path.Split(name)

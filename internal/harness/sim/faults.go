@@ -49,7 +49,7 @@ var allFaults = []fault{
 	{"wrong clock", wrongClock},
 	{"slow disk", each(func(m *machine) { m.slowSync = m.spread(20*ms, time.Second) }, func(m *machine) { m.slowSync = 0 })},
 	{"stuck disk", stuckDisk},
-	{"failed sync", each(func(m *machine) { m.disk.failSync = true }, func(m *machine) { m.disk.failSync = false })},
+	{"failed sync", each(func(m *machine) { m.disk.failing = m.rand }, func(m *machine) { m.disk.failing = nil })},
 	emptyDisk(),
 	{"old disk", damage(func(m *machine) { m.kill(); m.disk = m.nemesis.backups[m.index].copy() })},
 	{"torn file", damage(func(m *machine) { m.kill(); m.tracef("%s is torn", m.disk.damage(m.rand, true)) })},

@@ -166,8 +166,13 @@ func (l *loop) Crash(err error) {
 		l.fail("progress", "%s crashed with a sound disk: %v", l.id, err)
 	}
 	l.reach("a node stopped itself after a disk error")
-	l.dead = true
-	l.after(0, func() {
+	if l.ending {
+		return
+	}
+	// A real process goes on until its clients have gone, which a backup can put off for seconds.
+	lingers := oneOf(l.rand, 0, l.spread(ms, 2*time.Second))
+	l.ending, l.dead = true, lingers == 0
+	l.after(lingers, func() {
 		if l.machine.process == l.process {
 			l.kill()
 			l.after(500*ms, l.start)

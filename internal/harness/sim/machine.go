@@ -85,6 +85,8 @@ type process struct {
 	loop         *clientsLoop
 	clients      []*client
 	dead, paused bool
+	// ending says that a core has crashed.
+	ending bool
 	// frozen is what came due during the pause, and stalled when a pause or a stall last ended.
 	frozen  []func()
 	stalled time.Duration
@@ -112,7 +114,7 @@ func (m *machine) start() {
 	m.tracef("%s starts", m.id)
 	p := &process{machine: m, origin: m.between(time.Hour, 2*time.Hour), rate: (m.rand.Float64() - 0.5) / 5000}
 	p.board = cluster.NewBoard(cluster.Process{Node: m.id, Boot: cluster.Boot(m.rand.Uint64() | 1)}, p)
-	p.board.Formats = cmp.Or(m.formats, wire.Spoken)
+	p.board.Formats = cmp.Or(m.formats, m.spoken, wire.Spoken)
 	p.board.Shortcuts = shortcut.New(m.shortcuts, uint64(p.board.Self.Boot))
 	p.board.Room.Store(new(m.room))
 	if m.busy {
@@ -130,7 +132,7 @@ func (m *machine) start() {
 		settings.Nodes = append(slices.Clone(settings.Nodes), m.entry())
 	}
 	m.disk.onSync = func(data []byte) { m.record.noteSynced(m.site, data) }
-	m.disk.failSync = false // At the start that would be for an operator to see to.
+	m.disk.failing = nil // At the start that would be for an operator to see to.
 	if m.disk.engine.corrupt {
 		m.disk.engine.setAside() // A node does so with a store that it cannot open.
 	}
@@ -154,6 +156,7 @@ func (m *machine) start() {
 		m.fail("progress", "%s cannot start: %v", m.id, err)
 		return
 	}
+	p.checkLogsAreKept()
 	if p.rows == (adjudicator.RowLimits{}) && p.board.Self.Boot%2 == 0 {
 		p.cores.Adjudicator.TurnRecords = 1 // A drawn run has too few clients to fill a real turn.
 	}
@@ -197,13 +200,13 @@ func (m *machine) kill() {
 		return
 	}
 	m.tracef("%s is killed", m.id)
-	p.dead, m.process = true, nil
+	p.dead, m.process, m.disk.logged = true, nil, p.logs().Stretches()
 	for _, c := range p.clients {
 		c.kill()
 	}
 	for _, jobs := range p.lanes {
 		if len(jobs) > 0 && m.now >= m.stuckUntil && !m.full {
-			m.disk.failAfter(m.rand.IntN(6), jobs[0].work)
+			m.disk.failAfter(oneOf(m.rand, 0, 1, 2, 2, m.rand.IntN(10)), jobs[0].work)
 		}
 	}
 	m.disk.engine.crash(m.rand)

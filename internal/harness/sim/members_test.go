@@ -284,7 +284,7 @@ func TestAbandoningBesideADamagedLogWarnsOfLoss(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
 		s.commitWithoutWest(300 * ms)
-		s.east.segmentFiles()[0].data[len(s.west.segmentFiles()[0].data)+40] ^= 0xff
+		s.east.logFiles()[0].data[len(s.west.logFiles()[0].data)+40] ^= 0xff
 		s.east.start()
 		s.west.start()
 		s.runFor(5 * time.Second)

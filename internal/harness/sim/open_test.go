@@ -50,7 +50,7 @@ func TestCommitOutlivesTwoDisksThatLookOlder(t *testing.T) {
 	t.Parallel()
 	for name, spoil := range map[string]func(s *stage, east, central *disk){
 		"damage at home and a snapshot elsewhere": func(s *stage, east, _ *disk) {
-			data := s.central.segmentFiles()[0].data
+			data := s.central.logFiles()[0].data
 			clear(data[recordAround(data, lastCommitIn(data)-1):])
 			s.east.disk = east
 		},

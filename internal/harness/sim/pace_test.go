@@ -14,7 +14,7 @@ func TestManyGapsInALogAreMendedSideBySide(t *testing.T) {
 		s.runFor(20 * time.Second)
 		for _, m := range s.site(0) {
 			m.losePower()
-			for _, file := range m.segmentFiles() {
+			for _, file := range m.logFiles() {
 				m.rotEntries(file, 0.16)
 			}
 		}

@@ -123,7 +123,7 @@ func TestSlowForgottenVoterIsNotPassedOver(t *testing.T) {
 func TestDamagedLogOfAForgottenVoterIsNotPassedOver(t *testing.T) {
 	t.Parallel()
 	badByte := func(m *machine) {
-		data := m.segmentFiles()[0].data
+		data := m.logFiles()[0].data
 		data[recordAround(data, lastCommitIn(data))-1] ^= 0xff
 	}
 	for _, harm := range []func(*machine){badByte, cutLastCommit} {

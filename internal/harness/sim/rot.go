@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -10,6 +9,7 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/verify"
 	"tidewater/internal/transport"
@@ -63,7 +63,7 @@ func (m *machine) outvote() {
 
 func (m *machine) hasBadBlocks() bool { return len(m.disk.engine.bad) > 0 }
 
-// badEntries cuts the power, which cuts the writes that were under way or leaves holes in them. It also inverts a byte in some entries
+// badEntries cuts the power, and inverts a byte in some entries
 // of the logs, in each site in others. No disk is destroyed in the rest of the run.
 func badEntries(w *world, target []*machine, lasts time.Duration) func() {
 	if w.nemesis.damaged = slices.DeleteFunc(w.nemesis.damaged, (*machine).whole); len(w.nemesis.damaged) > 0 || w.nemesis.destroyed {
@@ -73,12 +73,6 @@ func badEntries(w *world, target []*machine, lasts time.Duration) func() {
 		target = w.machines
 	}
 	return each(func(m *machine) {
-		m.kill()
-		for _, file := range m.segmentFiles() {
-			if file.synced < len(file.data) && m.chance(0.5) {
-				file.scramble(m.rand)
-			}
-		}
 		m.losePower()
 		share := oneOf(w.rand, 0.01, 0.1)
 		for _, file := range m.segmentFiles() {
@@ -99,12 +93,13 @@ func (m *machine) rotEntries(file *inode, share float64) {
 	if file.rotten {
 		return // Its lengths may be wrong.
 	}
-	file.rotten = true
-	data := wholeRecords(file.data[:cmp.Or(file.hole, len(file.data))])
-	for at, record := 0, 0; at < len(data); record++ {
+	file.rotten, m.disk.spoiled = true, true
+	data := file.data[min(commitlog.HeaderOffset(file.data), len(file.data)):]
+	data = data[:commitlog.WholeRecords(data)]
+	for at := 0; at < len(data); {
 		end := at + 8 + int(binary.LittleEndian.Uint32(data[at:]))
-		// The first two records are the file's mark and its header.
-		if record >= 2 && int(wire.Checksum(data[at:end]))%len(siteNames) == m.site && m.chance(share) {
+		// The first record is the header.
+		if at > 0 && int(wire.Checksum(data[at:end]))%len(siteNames) == m.site && m.chance(share) {
 			data[at+m.rand.IntN(end-at)] ^= 0xff
 		}
 		at = end

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
 	"tidewater/internal/base/shortcut"
+	"tidewater/internal/base/wire"
 )
 
 const ms = time.Millisecond
@@ -69,6 +70,10 @@ type shape struct {
 	// rounds is the longest that the clients' loop leaves their calls and answers to gather.
 	rounds    time.Duration
 	shortcuts shortcut.Modes
+	// spoken, if not zero, are the formats of the nodes' release.
+	spoken wire.Range
+	// watchesDisks says that no script changes a file behind the disk's back.
+	watchesDisks bool
 	// sqlShape is nil unless the clients speak SQL.
 	*sqlShape
 }
@@ -139,6 +144,9 @@ func drawShape(random *rand.Rand) shape {
 	s.busy = s.length/ms%5 < 2 && s.settings.Placement != "spread"
 	s.tinyPieces = s.length/ms%7 < 3
 	s.verifies = s.length/ms%3 != 0
+	if s.watchesDisks = true; s.length/ms%11 < 2 {
+		s.spoken = wire.Range{Oldest: wire.Spoken.Oldest, Newest: wire.Format11} // Its segments have another layout.
+	}
 	s.gap = oneOf(random, 400*ms, time.Second, 2*time.Second)
 	if percent(6) {
 		s.length, s.gap, s.think = 6*s.length, 3*s.gap, 500*ms

@@ -16,7 +16,32 @@ import (
 func oneFile(s *shape) { s.segmentBytes = 1 << 20 }
 
 // recordAround returns the offset of the record that a byte of a segment lies in.
-func recordAround(data []byte, at int) int { return len(wholeRecords(data[:at])) }
+func recordAround(data []byte, at int) int {
+	header := commitlog.HeaderOffset(data)
+	return header + commitlog.WholeRecords(data[header:at])
+}
+
+// body returns a segment from the room for its mark on, which in earlier formats is all of it.
+func body(data []byte) []byte { return data[commitlog.HeaderOffset(data)-markSize:] }
+
+const checksumSalt = 0x7469_6465 // It is the commit log's.
+
+// logFiles returns a machine's segments, oldest first. Their slots keep their marks and lose their images, so that a script can spoil any entry.
+func (m *machine) logFiles() []*inode {
+	files := m.segmentFiles()
+	for _, f := range files {
+		for slot := range slices.Chunk(f.data[:commitlog.HeaderOffset(f.data)-markSize], slotSize) {
+			if commitlog.WholeRecords(slot) > 0 {
+				_, header := binary.Uvarint(slot[markSize:])
+				clear(slot[markSize+header:])
+				record := slot[8 : markSize+header+1]
+				binary.LittleEndian.PutUint32(slot, uint32(len(record)))
+				binary.LittleEndian.PutUint32(slot[4:], wire.Checksum(record)^checksumSalt)
+			}
+		}
+	}
+	return files
+}
 
 // lastCommitIn returns the offset of the last record that has a value.
 func lastCommitIn(data []byte) int {
@@ -42,9 +67,9 @@ func TestDamagedEndDoesNotPassForATornOne(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				script(t, func(s *stage) {
 					s.commitWithoutWest(300 * ms)
-					epoch, file := s.record.epoch().Number, s.east.segmentFiles()[0]
+					epoch, file := s.record.epoch().Number, s.east.logFiles()[0]
 					good := slices.Clone(file.data)
-					for _, f := range []*inode{file, s.central.segmentFiles()[0]} {
+					for _, f := range []*inode{file, s.central.logFiles()[0]} {
 						f.data = spoil(f.data)
 						f.synced = len(f.data)
 					}
@@ -70,8 +95,8 @@ func TestBadLengthAndChecksumLoseNoLaterCommit(t *testing.T) {
 	script(t, func(s *stage) {
 		s.commitWithoutWest(0)
 		for i, m := range only(s.east, s.central) {
-			data := m.segmentFiles()[0].data
-			at := recordAround(data, 200*(i+1))
+			data := m.logFiles()[0].data
+			at := recordAround(data, 2*slotSize+200*(i+1))
 			data[at+2], data[at+5] = 1, ^data[at+5]
 		}
 		s.startAll()
@@ -85,7 +110,7 @@ func TestDamagedEndInOneSiteIsMended(t *testing.T) {
 		script(t, func(s *stage) {
 			s.commit(s.east, credit(1))
 			killAll(s.machines)
-			data := s.site(site)[0].segmentFiles()[0].data
+			data := s.site(site)[0].logFiles()[0].data
 			clear(data[len(data)-40:])
 			s.startAll()
 			s.within(10*time.Second, "all serve", s.allServe)
@@ -102,7 +127,7 @@ func TestUnsyncedWritesBesideALostSiteNeedNoOperator(t *testing.T) {
 			s.commit(s.east, credit(1))
 			for _, m := range s.machines {
 				m.losePower()
-				f := m.segmentFiles()[0]
+				f := m.logFiles()[0]
 				f.data, f.synced = slices.Concat(f.data, tail), len(f.data)+len(tail)
 			}
 			s.west.disk = newDisk()
@@ -132,7 +157,7 @@ func TestDamagedTailBesideANewVoterDoesNotStopTheSeal(t *testing.T) {
 		added.losePower()
 		s.runFor(100 * ms)
 
-		files := s.central.segmentFiles()
+		files := s.central.logFiles()
 		last := files[len(files)-1]
 		heal, at := s.isolate(s.central), len(last.data)+40
 		s.runFor(400 * ms)
@@ -151,7 +176,6 @@ func TestDamagedTailBesideANewVoterDoesNotStopTheSeal(t *testing.T) {
 // Nothing in it was acknowledged.
 func TestWritesThatAreTornOutOfOrderDoNotStopTheSeal(t *testing.T) {
 	t.Parallel()
-	const checksumSalt = 0x7469_6465 // It is the commit log's.
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		s.runFor(time.Second)
@@ -163,7 +187,7 @@ func TestWritesThatAreTornOutOfOrderDoNotStopTheSeal(t *testing.T) {
 		entry.Close(later)
 		tail := binary.LittleEndian.AppendUint32(make([]byte, 4<<10), uint32(len(entry)))
 		tail = append(binary.LittleEndian.AppendUint32(tail, wire.Checksum(entry)^checksumSalt), entry...)
-		files := []*inode{s.east.segmentFiles()[0], s.central.segmentFiles()[0]}
+		files := []*inode{s.east.logFiles()[0], s.central.logFiles()[0]}
 		for _, f := range files {
 			f.data, f.synced = slices.Concat(f.data, tail), len(f.data)+len(tail)
 		}
@@ -179,7 +203,7 @@ func TestFolderThatHasLostItsSegmentsIsBlank(t *testing.T) {
 		script(t, func(s *stage) {
 			damaged, emptied := s.site(site)[0], s.site(1 - site)[0]
 			s.commitWithoutWest(300 * ms)
-			data, at := damaged.segmentFiles()[0].data, len(s.west.segmentFiles()[0].data)+40
+			data, at := damaged.logFiles()[0].data, len(s.west.logFiles()[0].data)+40
 			data[at] ^= 0xff
 			for _, path := range emptied.disk.segments() {
 				s.expect(emptied.disk.Remove(path) == nil, "a file is lost")
@@ -220,7 +244,7 @@ func TestOldCopyOfAnUpgradedDiskIsBlank(t *testing.T) {
 		s.restartAsVoter(s.east, func() { s.expect(s.east.disk.Remove("data/log/boots") == nil, "it had a list") })
 		s.restartAsVoter(s.east, func() { old = s.east.disk.copy() })
 		s.commitWithoutWest(300 * ms)
-		files := s.central.segmentFiles()
+		files := s.central.logFiles()
 		data := files[len(files)-1].data
 		good, at := slices.Clone(data), lastCommitIn(data)
 		clear(data[at:])
@@ -243,7 +267,7 @@ func TestEntryThatHomeLacksShowsThatItsDiskIsOld(t *testing.T) {
 			script(t, func(s *stage) {
 				old := s.central.disk.copy()
 				s.commitWithoutWest(300 * ms)
-				own, data := s.central.disk, s.east.segmentFiles()[0].data
+				own, data := s.central.disk, s.east.logFiles()[0].data
 				spoil(data[recordAround(data, lastCommitIn(data)-1):])
 				s.central.disk = old
 				s.expectWait()
@@ -261,7 +285,7 @@ func TestFilesThatWereMendedDoNotStopALaterSeal(t *testing.T) {
 	script(t, func(s *stage) {
 		epoch := s.record.epoch().Number
 		for _, m := range only(s.east, s.west) {
-			s.restartAsVoter(m, func() { clear(m.segmentFiles()[0].data) })
+			s.restartAsVoter(m, func() { clear(m.logFiles()[0].data) })
 			s.awaitHealth(s.central)
 		}
 		s.expect(s.record.epoch().Number == epoch, "the epoch has gone on")

@@ -140,6 +140,7 @@ func TestSeedsWithMixedReleases(t *testing.T) {
 }
 
 func (w *world) mixReleases() (finalizedAmongFaults bool) {
+	w.spoken = thisRelease
 	w.watchFormats()
 	w.startAll()
 	if !w.runUntil(recoveryLimit, w.allServe) {

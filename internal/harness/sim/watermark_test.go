@@ -14,13 +14,13 @@ const watermarkFile part = "data/watermark"
 func smallFiles(s *shape) { s.segmentBytes = 256 }
 
 func cutLastCommit(m *machine) {
-	f := m.segmentFiles()[0]
+	f := m.logFiles()[0]
 	f.data = f.data[:lastCommitIn(f.data)+1]
 	f.synced = len(f.data)
 }
 
 func removeLastCommit(m *machine) {
-	paths, files := m.disk.segments(), m.segmentFiles()
+	paths, files := m.disk.segments(), m.logFiles()
 	for i, hadCommit := len(paths)-1, false; !hadCommit; i-- {
 		hadCommit = bytes.Contains(files[i].data, []byte(valueMark))
 		m.disk = m.disk.without(part(paths[i]))
@@ -108,7 +108,7 @@ func TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator(t *testing.T) {
 	script(t, func(s *stage) {
 		s.commit(s.east, credit(1))
 		s.runFor(time.Second)
-		heal, f := s.isolate(s.central), s.central.segmentFiles()[0]
+		heal, f := s.isolate(s.central), s.central.logFiles()[0]
 		s.runFor(100 * ms)
 		s.central.stuckUntil = s.now + time.Hour // The next write will not end.
 		lane := &s.central.process.lanes[actor.LogWrites(0)]
@@ -116,9 +116,10 @@ func TestTornWriteWithItsMarkBesideALostSiteNeedsNoOperator(t *testing.T) {
 		s.expect(len(*lane) > 0, "a write is under way")
 		synced := len(f.data)
 		s.central.disk.failAfter(2, (*lane)[0].work)
-		s.expect(f.synced == synced && len(f.data) > synced && f.overwritten != nil, "it has written entries and its mark, and synced neither")
+		s.expect(f.synced == synced && len(f.data) > synced && len(f.unsynced) == 2, "it has written entries and its mark, and synced neither")
 		clear(f.data[synced:])
-		f.synced, f.overwritten = len(f.data), nil
+		f.sync()
+		s.central.logFiles() // Or its image would make up for the entries.
 		for _, m := range s.machines {
 			m.losePower()
 		}

@@ -85,9 +85,9 @@ func (l *Logs) Boots() (known []cluster.Boot, others bool) {
 func (l *Logs) Begin() error {
 	l.boots = append(l.boots[max(len(l.boots)+1-maxBoots, 0):], l.board.Self.Boot)
 	if err := l.beginWatermark(); err != nil {
-		return err
+		return diskError(err)
 	}
-	return l.boots.save(l.disk)
+	return diskError(l.boots.save(l.disk))
 }
 
 func (b boots) save(disk Disk) error {
@@ -116,9 +116,7 @@ func (l *Logs) forgetPredecessors() {
 	l.boots, _ = l.Boots() // Control's file may still name one of the others.
 	list, disk := l.boots, l.disk
 	l.env.Background(actor.LogWrites(0), func() {
-		if err := list.save(disk); err != nil {
-			l.env.Crash(fmt.Errorf("writing the commit log: %w", err))
-		}
+		disk.try(l.env, writingTheLog, func() error { return list.save(disk) })
 	}, nil)
 }
 

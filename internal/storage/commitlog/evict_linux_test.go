@@ -41,7 +41,7 @@ func (f *spyFile) ReadAt(p []byte, offset int64) (int, error) {
 func TestRestartReadsTheDiskAndNotThePageCache(t *testing.T) {
 	t.Chdir(t.TempDir())
 	env, f := writeLog(t, dotFS{vfs.Default}, 8)
-	f.closeFile()
+	f.writer.close()
 	if logs, err := load(env, Disk{FS: spyFS{vfs.Default, map[string]bool{}, t}, Dir: "log"}); err != nil || logs[0].synced() != f.closed() {
 		t.Fatal(err)
 	}

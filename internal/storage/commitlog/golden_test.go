@@ -3,6 +3,7 @@ package commitlog
 import (
 	"testing"
 
+	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
@@ -23,6 +24,9 @@ func TestGoldenRecords(t *testing.T) {
 	wiretest.Golden(t, "secured", wire.Format9, func(f wire.Format) wire.Value { return &secured{format: f, through: 3, owner: owner} })
 	wiretest.Golden(t, "sector", wire.Format11, func(f wire.Format) wire.Value {
 		return &sector{mark{f, point{1, 2}, point{3, 4}}, 5, 6, 7, segmentID{8, 9}, 10, 11, []byte("records")}
+	})
+	wiretest.Golden(t, "image", imagedSince, func(f wire.Format) wire.Value {
+		return &image{mark{f, point{1, 2}, point{3, 4}}, 5, []actor.Piece{{Offset: 6, Data: []byte("page")}}}
 	})
 	key := keys.Append(nil, keys.FirstUserTable, []byte("key"))
 	wiretest.Golden(t, "commit", wire.Format4, func(f wire.Format) wire.Value {

@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -124,4 +125,43 @@ func (r *replica) checkVotes(seen *standing) error {
 		return fmt.Errorf("has voted for %d, beyond its seal at %d", v.voted, r.seal.end)
 	}
 	return nil
+}
+
+// Stretches returns what the runs have, in the order in which they begin, for a checker.
+func (l *Logs) Stretches() (stretches []cluster.Stretch) {
+	for _, r := range l.replicas {
+		for _, run := range r.runs {
+			if len(run.places) > 0 {
+				stretches = append(stretches, cluster.Stretch{Epoch: r.name.Epoch, Log: r.name.Log, After: run.after, Through: run.closed()})
+			}
+		}
+	}
+	slices.SortStableFunc(stretches, func(a, b cluster.Stretch) int { return cmp.Compare(a.After, b.After) })
+	return stretches
+}
+
+// Damage tells a checker of a log for which a seal could have to wait. It is for a process that has just begun.
+func (l *Logs) Damage() error {
+	for _, r := range l.replicas {
+		lost := slices.ContainsFunc(r.lostEnds, func(e lostEnd) bool { return e.through > r.synced() })
+		if r.name.Epoch >= l.watermark.synced.epoch && (lost || r.beyond() != 0) {
+			return fmt.Errorf("log %v counts as damaged after %d: it has the lost ends %v, and entries up to %d", r.name, r.synced(), r.lostEnds, r.beyond())
+		}
+	}
+	return nil
+}
+
+// HeaderOffset returns where in a segment's file the header lies, which the entries follow. It is for a checker that looks at a disk.
+func HeaderOffset(file []byte) int { return int(layoutOf(file).base()) + markSize }
+
+// WholeRecords returns how many of the first bytes are those of whole records.
+func WholeRecords(data []byte) int {
+	rest := data
+	for {
+		_, next, ok := nextRecord(rest)
+		if !ok {
+			return len(data) - len(rest)
+		}
+		rest = next
+	}
 }

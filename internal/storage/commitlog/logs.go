@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/actor"
@@ -39,6 +40,8 @@ type Logs struct {
 	boots     boots
 	used      bool
 	watermark watermarkFile
+	// failed says that a write or a sync has.
+	failed atomic.Bool
 	// unsaved is as in Unsaved, and held what waits for that.
 	unsaved cluster.EpochNumber
 	held    []heldWork
@@ -110,7 +113,9 @@ func (l *Logs) Close() {
 	}
 	for _, r := range l.replicas {
 		for _, run := range r.runs {
-			run.closeFile()
+			if run.writer != nil {
+				run.writer.close() // Its images stay, since its last write may have failed.
+			}
 		}
 	}
 }
@@ -198,6 +203,9 @@ func (l *Logs) enter(epoch *cluster.Epoch) {
 
 // Handle implements actor.Core.
 func (l *Logs) Handle(from cluster.Process, message any) {
+	if l.failed.Load() {
+		return
+	}
 	if epoch, revision := needs(message); epoch > l.epoch.Number || revision > l.epoch.Revision {
 		l.early.Hold(from, message)
 		return
@@ -287,6 +295,10 @@ func (l *Logs) hear(from cluster.Process, m *progress) (*voter, *peer) {
 
 // Flush implements actor.Core.
 func (l *Logs) Flush() time.Duration {
+	if l.failed.Load() {
+		l.board.LogStuck.Store(true) // So the others take over its roles.
+		return idleWait
+	}
 	now, view := l.env.Now(), l.board.View.Load()
 	wait := idleWait
 	var stuck, shipping bool

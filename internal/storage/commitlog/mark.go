@@ -1,18 +1,14 @@
 package commitlog
 
 import (
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/wire"
 )
 
 // mark says how far its segment was written. Nothing at the end of a file can tell a write that was never synced from one that
-// was acknowledged and then damaged, since the damage may take that too. So the mark is the file's first record, and each
-// write replaces it under the same sync as its entries. No entry is voted for unless the mark on disk covers it.
+// was acknowledged and then damaged, since the damage may take that too. So the mark is at the start of the file, and each
+// write gives it a new one under the same sync as its entries. No entry is voted for unless the mark on disk covers it.
 //
 // What lies beyond the mark is thus a torn end, whatever it looks like. So is a write that the file is too short for, since a
 // sync makes the length durable. Anything else that is missing may have been acknowledged, and a seal is told so.
@@ -20,7 +16,8 @@ import (
 // That misjudges a last write which was cut off later, or whose pages came out of order. The watermark tells those.
 type mark struct {
 	version wire.Format
-	// last is the end of the last write, and before that of the one before.
+	// last is the end of the last write, and before that of the one before. An open end, which stands for a write whose own mark
+	// is lost, closes cluster.Never.
 	before, last point
 }
 
@@ -60,7 +57,7 @@ func parseMark(data []byte) *mark {
 // mayBeSynced returns how much of the file may have been synced.
 func (s *segment) mayBeSynced() point {
 	switch {
-	case s.mark != nil && !s.unwatched && s.mark.before.offset <= s.size && s.size < s.mark.last.offset:
+	case s.mark != nil && !s.unwatched && s.mark.last.closed != cluster.Never && s.mark.before.offset <= s.size && s.size < s.mark.last.offset:
 		return s.mark.before
 	case s.mark != nil:
 		return s.mark.last
@@ -97,17 +94,22 @@ func (s *segment) lostEnd(whole point) clock.Timestamp {
 	return 0
 }
 
-// extendMark has the mark cover whole entries that a process did not live to sync. The next will stand for them.
-func extendMark(fs vfs.FS, s *segment, whole point) error {
-	if s.mark == nil || whole.offset <= s.mayBeSynced().offset {
+// remark returns the mark that a start must give the segment, whose last whole entry ends at a point, or nil if it may keep its own.
+func (s *segment) remark(whole point) *mark {
+	m := s.mark
+	if m == nil {
 		return nil
 	}
-	f, err := fs.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	switch open := m.last.closed == cluster.Never; {
+	case !open && whole.offset > s.mayBeSynced().offset:
+		return &mark{m.version, whole, whole} // A process did not live to sync these entries, and the next will stand for them.
+	case s.tornAfter(whole) && whole != m.last, open && whole.offset == m.last.offset:
+		return &mark{m.version, m.before, whole} // Later votes must not count against a write that had none.
+	case open && whole.offset >= m.before.offset && s.voted != cluster.Never:
+		return &mark{m.version, m.before, point{m.last.offset, s.voted}}
+	case open && m.before != m.last:
+		// The watermark is lost, or more is missing than a power loss explains. The watermark that is made now must not excuse that.
+		return &mark{m.version, m.last, m.last}
 	}
-	if _, err = f.WriteAt(markRecord(whole, whole), 0); err == nil {
-		err = f.SyncData()
-	}
-	return errors.Join(err, f.Close())
+	return nil
 }

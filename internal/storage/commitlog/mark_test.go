@@ -78,7 +78,7 @@ func TestWriteThatWasNeverSyncedIsNoDamage(t *testing.T) {
 func TestEntryThatARestartKeepsIsMarked(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	_, f := writeLog(t, fs, 2)
-	if _, err := f.file.WriteAt(appendRecord(nil, testEntry(f.next())), f.segments[0].size); err != nil {
+	if _, err := f.writer.file.WriteAt(appendRecord(nil, testEntry(f.next())), f.segments[0].size); err != nil {
 		t.Fatal(err)
 	}
 	reported := claimed(t, fs)

@@ -1,7 +1,6 @@
 package commitlog
 
 import (
-	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -240,7 +239,7 @@ func (r *replica) removeIfUnused(path string) {
 		// If it came back after a power loss, its damage would count against the votes that have been given since.
 		r.env.Background(actor.LogTrims, func() {
 			if err := SyncDir(r.disk.FS, r.disk.Dir); err != nil {
-				r.env.Crash(fmt.Errorf("trimming the commit log: %w", err))
+				r.disk.fail(r.env, "trimming the commit log", err)
 			}
 		}, nil)
 	}

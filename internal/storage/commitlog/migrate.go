@@ -6,7 +6,7 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// MigrateWatermark gives the watermark in a data folder its two slots. It is safe to repeat, and to interrupt.
+// MigrateWatermark gives the watermark in a data folder its slots. It is safe to repeat, and to interrupt.
 //
 // In formats 7 and 8 the file is one record, with no slotMagic before it. Earlier formats have no such file.
 // A damaged file is left as it is, and counts as damaged in any format.

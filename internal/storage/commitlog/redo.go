@@ -1,7 +1,6 @@
 package commitlog
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -92,9 +91,9 @@ func (r *replay) mayHaveLostItsEnd(lastSegment string) (bool, error) {
 		return false, nil // Many disks tear a page as a whole. That is like any last write, of which the watermark tells.
 	}
 	// The watermark bounds what is gone, unless it has been put back. It then trails the segment by more than a write.
-	data, err := readDurable(r.disk.FS, r.disk.FS.PathJoin(r.disk.Dir, lastSegment))
+	found, err := r.disk.readStored(r.disk.FS.PathJoin(r.disk.Dir, lastSegment))
 	named, _ := parseFileName(lastSegment)
-	m := parseMark(data)
+	m := parseMark(found.data)
 	return m == nil || r.watermark.of(named.name) < m.before.closed, err
 }
 
@@ -107,39 +106,35 @@ func (r *replay) complete(name string) error {
 	if len(sectors) == 0 {
 		return nil
 	}
-	path := r.disk.FS.PathJoin(r.disk.Dir, name)
-	found, err := readDurable(r.disk.FS, path)
+	found, err := r.disk.readStored(r.disk.FS.PathJoin(r.disk.Dir, name))
 	if err != nil {
 		return err
 	}
-	if header, _, ok := nextRecord(found[min(markSize, len(found)):]); ok {
-		sectors = slices.DeleteFunc(sectors, func(s *sector) bool { return s.segment.header != wire.Checksum(header) })
+	if header, ok := headerChecksum(found.data); ok {
+		sectors = slices.DeleteFunc(sectors, func(s *sector) bool { return s.segment.header != header })
 	}
-	if len(sectors) == 0 {
+	if len(sectors) == 0 || found.layout != markInPlace {
 		return nil // They are of another history.
 	}
-	data := slices.Clone(found)
+	m, size := parseMark(found.data), int64(len(found.data))
 	for _, s := range sectors {
 		if len(s.data) > 0 {
-			data = overwrite(data, s.before.offset+int64(s.skip), s.data)
+			found.data = overwrite(found.data, s.before.offset+int64(s.skip), s.data)
 		}
 	}
 	// The mark never goes back. Large writes went straight to the segment.
-	switch m, newest := parseMark(found), newestOf(sectors); {
-	case m != nil && m.last.offset >= newest.last.offset, m == nil && int64(len(found)) > newest.last.offset:
-	case m == nil && (r.watermark == nil || int64(len(found)) < newest.settled):
+	switch newest := newestOf(sectors); {
+	case m != nil && m.last.offset >= newest.last.offset, m == nil && size > newest.last.offset:
+	case m == nil && (r.watermark == nil || size < newest.settled):
 		// A power loss may have torn the mark. But if the file was cut too, a new one would hide that later writes had gone to it.
 		if err := r.disk.noteLostEnd(); err != nil {
 			return err
 		}
 		fallthrough
 	default:
-		data = overwrite(data, 0, markRecord(newest.before, newest.last))
+		found.setMark(newest.before, newest.last)
 	}
-	if bytes.Equal(data, found) {
-		return nil
-	}
-	return diskError(replaceFile(r.disk.FS, path, data))
+	return found.save(r.disk)
 }
 
 // noteLostEnd adds an empty segment to the newest log. The redo file's last writes were for that, or for one that has its cut.

@@ -1,13 +1,10 @@
 package commitlog
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"sort"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +12,6 @@ import (
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
-	"tidewater/internal/base/poison"
 	"tidewater/internal/base/wire"
 )
 
@@ -27,8 +23,6 @@ const (
 	// cachedBytes of the newest entries stay in memory, for voters and subscribers that keep up.
 	cachedBytes   = 8 << 20
 	cachedEntries = 4096
-	// keptBuffer bounds the buffer that one write leaves to the next.
-	keptBuffer = 4 << 20
 	// quickWrite bounds the entries that the core makes into records itself.
 	quickWrite = 1 << 20
 )
@@ -68,6 +62,14 @@ func (d Disk) owner() cluster.Owner {
 	return d.logs.epoch.Owner(d.logs.board.Self.Node)
 }
 
+// layout returns that of a segment that is begun now.
+func (d Disk) layout() layout {
+	if d.logs == nil {
+		return markInPlace
+	}
+	return layoutIn(d.logs.epoch.ActiveFormat())
+}
+
 // segmentLimit is SegmentBytes, or less if the logs could not otherwise be trimmed to what the disk has room for.
 func (d Disk) segmentLimit() int64 {
 	if d.logs == nil || d.logs.maxBytes() >= d.logs.retention.Bytes {
@@ -76,7 +78,7 @@ func (d Disk) segmentLimit() int64 {
 	return min(d.SegmentBytes, d.logs.maxBytes()/4)
 }
 
-// place is where an entry lies in its segment.
+// place is where an entry lies in its segment's file.
 type place struct {
 	closed       clock.Timestamp
 	offset, size uint32
@@ -104,103 +106,8 @@ type run struct {
 	appending *segment
 	// writingSince is when the append in progress began, or 0.
 	writingSince time.Duration
-	// file and buffer belong to the append in progress, and to the lane once the run is retired.
-	file   vfs.File
-	buffer []byte
-}
-
-// load reads all logs in a directory. It leaves alone what is not a segment.
-func load(env actor.Env, disk Disk) ([]*replica, error) {
-	if err := disk.FS.MkdirAll(disk.Dir, 0o755); err != nil {
-		return nil, err
-	}
-	if err := disk.replayRedo(); err != nil {
-		return nil, err
-	}
-	names, err := disk.FS.List(disk.Dir)
-	if err != nil {
-		return nil, err
-	}
-	slices.Sort(names) // By log, and then by first index.
-	var logs []*replica
-	for _, name := range names {
-		path := disk.FS.PathJoin(disk.Dir, name)
-		base, draft := strings.CutSuffix(name, draftSuffix)
-		named, ok := parseFileName(base)
-		if !ok {
-			continue
-		} else if draft {
-			if err := disk.FS.Remove(path); err != nil {
-				return nil, err
-			}
-			continue
-		}
-		data, err := readDurable(disk.FS, path)
-		if err != nil {
-			return nil, err
-		}
-		s, places, err := parseSegment(path, data)
-		if errors.Is(err, errNoHeader) {
-			s.segmentHeader = named
-		} else if err != nil {
-			return nil, err
-		}
-		if disk.logs != nil {
-			s.watch(disk.logs.watermark.bound())
-		}
-		fragments, whole := findFragments(s, places, data), s.wholeThrough(places, data)
-		if len(fragments) > 0 {
-			whole = s.wholeThrough(fragments[len(fragments)-1].places, data)
-		}
-		lost := s.lostEnd(whole)
-		if len(places) == 0 && len(fragments) == 0 && lost == 0 {
-			env.Logger().Warn("removing a log segment that has no whole entry", "file", path)
-			if err := disk.FS.Remove(path); err != nil {
-				return nil, err
-			}
-			continue
-		}
-		if err := extendMark(disk.FS, s, whole); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrDisk, err)
-		}
-		if len(logs) == 0 || logs[len(logs)-1].name != s.name {
-			logs = append(logs, &replica{env: env, disk: disk, name: s.name, files: map[string]bool{}})
-		}
-		r := logs[len(logs)-1]
-		if r.files[name] = true; len(places) > 0 {
-			r.load(s, places)
-		}
-		for _, g := range fragments {
-			env.Logger().Warn("a log segment is damaged, and has whole entries after the damage", "file", path, "entries", len(g.places))
-			r.keep(g)
-		}
-		if lost != 0 {
-			env.Logger().Warn("a log segment is damaged at its end, which may have been synced", "file", path)
-			r.lostEnds, r.found = append(r.lostEnds, lostEnd{path, lost}), max(r.found, lost)
-		}
-	}
-	for _, r := range logs {
-		if len(r.runs) == 0 {
-			r.runs = append(r.runs, r.newRun(firstIndex, 0))
-		}
-	}
-	return logs, SyncDir(disk.FS, disk.Dir)
-}
-
-// load adds a segment that was found on disk, to the last run if it goes on from that.
-func (r *replica) load(s *segment, places []place) {
-	f := r.newRun(s.first, s.after)
-	switch {
-	case len(r.runs) == 0 || s.first > r.head().next():
-		r.runs = append(r.runs, f)
-	case s.first+uint64(len(places)) <= r.head().next():
-		r.runs = slices.Insert(r.runs, 0, f) // It is a second copy, and must not take the head's place.
-	default:
-		f = r.head()
-	}
-	r.durable = max(r.durable, s.durable)
-	f.places, f.segments = append(f.places[:s.first-f.first], places...), append(f.segments, s)
-	slices.SortStableFunc(r.runs, func(a, b *run) int { return cmp.Compare(a.next(), b.next()) })
+	// writer is that of the last segment that this process has begun, or nil. Like its files, it is the lane's.
+	writer *writer
 }
 
 // prepend takes over a run that ends where this one begins.
@@ -295,28 +202,23 @@ func readEntries(fs vfs.FS, path string, places []place, maxBytes int) (entries 
 	return entries, err
 }
 
-// append makes entries durable, and then calls done. One append runs at a time.
+// append makes entries durable, and then calls done. One append runs at a time, and one that fails never ends.
 func (f *run) append(entries []Entry, durable clock.Timestamp, done func()) {
 	s, header := f.appending, []byte(nil)
 	if s == nil || s.size >= f.disk.segmentLimit() {
-		s = &segment{segmentHeader: segmentHeader{wire.Format9, f.name, f.next(), f.closed(), durable, f.disk.owner()}}
-		s.path = f.disk.FS.PathJoin(f.disk.Dir, s.fileName(f.files))
-		header = appendRecord(make([]byte, markSize), wire.Append(nil, &s.segmentHeader))
+		layout := f.disk.layout()
+		s = &segment{segmentHeader: segmentHeader{layout.stamp(), f.name, f.next(), f.closed(), durable, f.disk.owner()}}
+		s.path, header = f.disk.FS.PathJoin(f.disk.Dir, s.fileName(f.files)), wire.Append(nil, &s.segmentHeader)
+		s.size = int64(markSize + recordHeader + len(header))
 	}
-	before := point{s.size + int64(len(header)), f.closed()}
 	f.writingSince = f.env.Now()
 	f.appending = s // If it is retired meanwhile, the next append must begin a new file.
-	f.startWrite(s.path, header, before, entries, func(err error) {
-		if err != nil {
-			// After a failed sync nobody can say what the file holds. A restart reads it to find out.
-			f.env.Crash(fmt.Errorf("writing the commit log: %w", err))
-			return
-		}
+	f.startWrite(s, header, entries, func() {
 		if header != nil {
-			f.segments, s.size = append(f.segments, s), int64(len(header))
+			f.segments = append(f.segments, s)
 		}
 		for _, entry := range entries {
-			f.places = append(f.places, place{max(f.closed(), entry.Closed()), uint32(s.size), uint32(len(entry))})
+			f.places = append(f.places, place{max(f.closed(), entry.Closed()), uint32(layoutIn(s.version).base() + s.size), uint32(len(entry))})
 			s.size += recordHeader + int64(len(entry))
 			f.cache, f.cacheSize = append(f.cache, entry), f.cacheSize+len(entry)
 		}
@@ -334,63 +236,56 @@ func (f *run) shrinkCache(last, bytes int) {
 	}
 }
 
-// startWrite has write done, and then calls done.
-func (f *run) startWrite(path string, header []byte, before point, entries []Entry, done func(error)) {
-	if header == nil && totalSize(entries) <= quickWrite && !f.isUnsaved() {
-		f.prepare(nil, before, entries).Start(f.env, actor.LogWrites(f.name.Log), done)
-		return
-	}
-	var err error
-	f.inLane(func() { err = f.write(path, header, before, entries) }, func() { done(err) })
-}
+const writingTheLog = "writing the commit log"
 
-// write runs in the lane. A header, which has room for the mark, begins a new file. The entries go after before.
-func (f *run) write(path string, header []byte, before point, entries []Entry) (err error) {
-	if header != nil {
-		f.closeFile()
-		if f.file, err = f.disk.FS.Create(path+draftSuffix, vfs.WriteCategoryUnspecified); err != nil {
-			return err
+// startWrite adds entries to a segment, which a header begins. It calls done if that succeeds.
+func (f *run) startWrite(s *segment, header []byte, entries []Entry, done func()) {
+	before, layout := point{s.size, f.closed()}, layoutIn(s.version)
+	switch {
+	case f.disk.hasFailed():
+	case header != nil:
+		f.writeInLane(done, func() error {
+			f.finishWriter()
+			f.writer = &writer{disk: f.disk, path: s.path, layout: layout}
+			return f.writer.create(header, before, entries)
+		})
+	case layout == markInSlots && totalSize(entries) <= quickWrite && !f.isUnsaved():
+		f.writer.append(before, entries).Start(f.env, actor.LogWrites(f.name.Log), func(err error) {
+			if err != nil {
+				f.disk.fail(f.env, writingTheLog, err)
+			} else {
+				done()
+			}
+		})
+	default:
+		f.writeInLane(done, func() error { return f.writer.append(before, entries).Do() })
+		if layout == markInPlace {
+			f.writeInLane(nil, func() error { return f.writer.saveImage() }) // Only the next write waits for it, and no vote.
 		}
 	}
-	if err := f.prepare(header, before, entries).Do(); err != nil || header == nil {
-		return err
-	}
-	return f.disk.publish(path)
 }
 
-// prepare returns the write of the entries' records, and of the mark that covers them.
-func (f *run) prepare(header []byte, before point, entries []Entry) actor.DurableWrite {
-	buf, last := appendEntries(append(poison.Reuse(f.buffer), header...), before, entries)
-	if cap(buf) <= keptBuffer {
-		f.buffer = buf
-	}
-	records := actor.Piece{Offset: before.offset - int64(len(header)), Data: buf}
-	if header != nil {
-		before = last // The file gets its name only once this is synced.
-	}
-	return actor.DurableWrite{File: f.file, Pieces: []actor.Piece{records, {Data: markRecord(before, last)}}}
+// writeInLane calls done, if that is not nil, once the work has succeeded.
+func (f *run) writeInLane(done func(), work func() error) {
+	succeeded := false
+	f.inLane(func() { succeeded = f.disk.try(f.env, writingTheLog, work) }, func() {
+		if succeeded && done != nil {
+			done()
+		}
+	})
 }
 
-// appendEntries appends the records of entries that go after a point, and returns their end.
-func appendEntries(buf []byte, end point, entries []Entry) ([]byte, point) {
-	for _, entry := range entries {
-		buf = appendRecord(buf, entry)
-		end = point{end.offset + recordHeader + int64(len(entry)), max(end.closed, entry.Closed())}
-	}
-	return buf, end
-}
-
-func (f *run) closeFile() {
-	if f.file != nil {
-		f.file.Close() // Everything in it is synced.
-		f.file, f.buffer = nil, nil
+func (f *run) finishWriter() {
+	if f.writer != nil {
+		f.writer.finish()
+		f.writer = nil
 	}
 }
 
 // retire frees what only a log that is still written needs.
 func (f *run) retire() {
 	if f.appending != nil {
-		f.inLane(f.closeFile, nil)
+		f.writeInLane(nil, func() error { f.finishWriter(); return nil })
 	}
 	f.appending = nil
 	f.shrinkCache(0, 0)
@@ -420,7 +315,7 @@ func (f *run) trimOldest() {
 func removeSegment(env actor.Env, disk Disk, path string) {
 	env.Background(actor.LogTrims, func() {
 		if err := disk.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			env.Crash(fmt.Errorf("trimming the commit log: %w", err))
+			disk.fail(env, "trimming the commit log", err)
 		}
 	}, nil)
 }

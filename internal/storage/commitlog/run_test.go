@@ -52,7 +52,9 @@ func reload(t *testing.T, fs vfs.FS) (first, next uint64) {
 	return f.first, f.next()
 }
 
+// rewrite changes a file. A segment loses its images too, which would undo the change.
 func rewrite(t *testing.T, fs vfs.FS, path string, change func([]byte) []byte) {
+	_ = fs.Remove(path + imagesSuffix)
 	data, err := readAt(fs, path, 0, -1)
 	if err != nil {
 		t.Fatal(err)
@@ -110,9 +112,9 @@ func TestRestartSyncsWhatItFinds(t *testing.T) {
 		fs := vfs.NewCrashableMem()
 		env, f := writeLog(t, fs, 2)
 		entry := testEntry(f.next())
-		_, err := f.file.WriteAt(appendRecord(nil, entry), f.segments[0].size)
+		_, err := f.writer.file.WriteAt(appendRecord(nil, entry), f.segments[0].size)
 		if before := (point{f.segments[0].size, f.closed()}); err == nil && marked {
-			_, err = f.file.WriteAt(markRecord(before, point{before.offset + recordHeader + int64(len(entry)), entry.Closed()}), 0)
+			_, err = f.writer.file.WriteAt(markRecord(before, point{before.offset + recordHeader + int64(len(entry)), entry.Closed()}), 0)
 		}
 		if err != nil {
 			t.Fatal(err)

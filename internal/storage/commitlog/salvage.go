@@ -38,7 +38,8 @@ func findFragments(s *segment, places []place, data []byte) (fragments []*fragme
 		if known {
 			g.gap = int64(next - begin)
 		}
-		g.unvoted = s.tornAfter(point{int64(bad), closed})
+		// A later process may have voted for some entries of the hole, which it had fetched again.
+		g.unvoted = s.tornAfter(point{int64(bad), max(closed, g.closed()-1)})
 		fragments, bad, closed = append(fragments, g), g.places[len(g.places)-1].end(), g.closed()
 	}
 }

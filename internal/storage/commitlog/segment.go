@@ -12,11 +12,13 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/uncached"
 	"tidewater/internal/base/wire"
 )
 
 // A segment is a file of records. A record is the length of its body, a checksum, and the body. The
 // first body is a mark, the second a segmentHeader, and each other is an Entry. Earlier formats have no mark.
+// From format 12 the marks lie in slots ahead of that: see layout.
 const recordHeader = 8
 
 // checksumSalt keeps a run of zeros from passing for an empty record.
@@ -47,6 +49,7 @@ func (h *segmentHeader) Fields(c *wire.Codec) {
 type segment struct {
 	segmentHeader
 	path string
+	// size leaves out the slots.
 	size int64
 	// mark is the one that was found at the start, or nil. headerAt is where the header lies, as far as is known.
 	mark     *mark
@@ -104,6 +107,13 @@ func appendRecord(buf, body []byte) []byte {
 	buf = binary.LittleEndian.AppendUint32(buf, uint32(len(body)))
 	buf = binary.LittleEndian.AppendUint32(buf, wire.Checksum(body)^checksumSalt)
 	return wire.Extend(buf, body)
+}
+
+// sealRecord fills in the header of a record whose body follows room for that.
+func sealRecord(record []byte) []byte {
+	binary.LittleEndian.PutUint32(record, uint32(len(record)-recordHeader))
+	binary.LittleEndian.PutUint32(record[4:], wire.Checksum(record[recordHeader:])^checksumSalt)
+	return record
 }
 
 // nextRecord splits off the first record's body. It reports false if that is torn or corrupt.
@@ -168,22 +178,28 @@ func parseEntries(data []byte, offset int, closed clock.Timestamp) (places []pla
 	}
 }
 
-// readSalvaging reads a whole file, with zeros for the pages that the disk cannot give. It fails if the last is
-// one of them, since what is missing would then pass for a torn end, and a disk may fail all reads for a while.
+// errEndUnread comes with the data of a file whose last page the disk cannot give. Unless a mark is left, what is missing would pass for
+// a torn end, and a disk may fail all reads for a while. But ext4 can also go on refusing the last page of a file once its write has failed.
+var errEndUnread = errors.New("its end cannot be read")
+
+// readSalvaging reads a whole file, with zeros for the pages that the disk cannot give. Those are whole pages, also the last,
+// since nothing less can be written over one.
 func readSalvaging(fs vfs.FS, path string) ([]byte, error) {
-	const page = 4 << 10
 	data, err := readAt(fs, path, 0, -1)
 	if err == nil || data == nil {
 		return data, err
 	}
-	for offset := 0; offset < len(data); offset += page {
-		part := data[offset:min(offset+page, len(data))]
-		if read, err := readAt(fs, path, int64(offset), int64(len(part))); err == nil {
+	for offset := 0; offset < len(data); offset += uncached.Page {
+		part := data[offset:min(offset+uncached.Page, len(data))]
+		switch read, err := readAt(fs, path, int64(offset), int64(len(part))); {
+		case err == nil:
 			copy(part, read)
-		} else if errors.Is(err, syscall.EIO) && offset+page < len(data) {
-			clear(part)
-		} else {
+		case !errors.Is(err, syscall.EIO):
 			return nil, err
+		case offset+uncached.Page < len(data):
+			clear(part)
+		default:
+			return append(data[:offset], make([]byte, uncached.Page)...), fmt.Errorf("%w: %w", errEndUnread, err)
 		}
 	}
 	return data, nil

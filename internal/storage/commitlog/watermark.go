@@ -2,7 +2,6 @@ package commitlog
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -74,7 +73,7 @@ func (w *watermark) raised(name Name, through clock.Timestamp) *watermark {
 	return next
 }
 
-// beginWatermark writes the file anew. If a slot was lost, it must also cover all that the segments tell of.
+// beginWatermark writes the file anew. If that was not whole, it must also cover all that the segments tell of.
 func (l *Logs) beginWatermark() error {
 	w := cmp.Or(l.watermark.synced, new(watermark))
 	for _, r := range l.replicas {
@@ -135,7 +134,7 @@ func (l *Logs) raiseWatermark(now time.Duration) {
 	w.writingSince = now
 	w.raise(next).Start(l.env, actor.LogWatermarks, func(err error) {
 		if err != nil {
-			l.env.Crash(fmt.Errorf("writing the commit log's watermark: %w", err))
+			l.disk.fail(l.env, "writing the commit log's watermark", err)
 			return
 		}
 		w.synced, w.writingSince = next, 0

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,21 +15,26 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// The watermark's file has two slots, which are written in turn. So a write, however it is torn, cannot
-// harm the watermark under which the last vote was given. A slot is slotMagic and one record.
+// The watermark's file has three slots. A write goes to the first two or the last two, in turn. So however it is torn, it leaves
+// one slot with the watermark under which the last vote was given. And any two whole slots include one that covers every vote, so one
+// that a power loss has spoiled is not mistaken for one that went bad after a vote. A slot is slotMagic and one record.
+//
+// Releases up to 0.3.0 have two slots, written one at a time, for which the same holds. They read only the first two, and so the newest.
 const (
 	// watermarkName is that of a file beside the logs' folder, so that it is not lost with that.
 	watermarkName = "watermark"
 	slotMagic     = "TWWM"
 	// slotSize has room for every LogID. It is a page, since the kernel writes whole pages.
 	slotSize = uncached.Page
-	slots    = 2
+	slots    = 3
+	// slotsWritten is how many each write fills, and so how many must be whole.
+	slotsWritten = 2
 )
 
 // slot is one version of the watermark.
 type slot struct {
 	version wire.Format
-	// sequence rises with each write, and says which slot that goes to.
+	// sequence rises with each write, and says which slots that goes to.
 	sequence uint64
 	watermark
 }
@@ -39,30 +45,35 @@ func (s *slot) Fields(c *wire.Codec) {
 	s.watermark.Fields(c)
 }
 
-func (s *slot) offset() int64 { return int64(s.sequence%slots) * slotSize }
+func (s *slot) offset() int64 { return int64(s.sequence%2) * slotSize }
 
-func (s *slot) bytes() []byte { return appendRecord([]byte(slotMagic), wire.Append(nil, s)) }
+// fill makes each of some slots a copy of this one.
+func (s *slot) fill(pages []byte) {
+	record := appendRecord([]byte(slotMagic), wire.Append(nil, s))
+	for page := range slices.Chunk(pages, slotSize) {
+		clear(page[copy(page, record):])
+	}
+}
 
 // watermarkFile is the watermark as this process keeps it.
 type watermarkFile struct {
 	// synced is the newest slot that is whole. Until Begin it is nil if there is none.
 	synced *watermark
-	// whole says that every slot was whole at the start. A torn slot looks like one that went bad after a
-	// vote, so without this, synced bounds only some of the votes.
+	// whole says that enough slots were whole at the start. Without this, synced bounds only some of the votes.
 	whole bool
 	// sequence is that of the last write.
 	sequence uint64
-	// writingSince is when the write in progress began, or 0. The file and the page belong to that.
+	// writingSince is when the write in progress began, or 0. The file and the pages belong to that.
 	writingSince time.Duration
 	file         vfs.File
-	page         []byte
+	pages        []byte
 }
 
 func (d Disk) watermarkPath() string { return d.FS.PathJoin(d.FS.PathDir(d.Dir), watermarkName) }
 
 // readWatermark returns no data if the file is missing, and zeros for what the disk cannot give.
 func readWatermark(disk Disk) ([]byte, error) {
-	data, err := readAt(disk.FS, disk.watermarkPath(), 0, -1)
+	data, err := readSalvaging(disk.FS, disk.watermarkPath())
 	if data == nil && err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", ErrDisk, err)
 	}
@@ -74,13 +85,12 @@ func loadWatermark(disk Disk) (watermarkFile, error) {
 	if err != nil {
 		return watermarkFile{}, err
 	}
-	w := watermarkFile{whole: true}
+	w, whole := watermarkFile{}, 0
 	for i := range slots {
 		s := new(slot)
 		record, marked := bytes.CutPrefix(data[min(i*slotSize, len(data)):], []byte(slotMagic))
 		body, _, ok := nextRecord(record)
 		if !marked || !ok {
-			w.whole = false
 			continue
 		}
 		malformed := wire.Decode(body, s) != nil
@@ -88,11 +98,13 @@ func loadWatermark(disk Disk) (watermarkFile, error) {
 			return watermarkFile{}, err
 		}
 		if malformed {
-			w.whole = false
-		} else if w.synced == nil || s.sequence > w.sequence {
+			continue
+		}
+		if whole++; w.synced == nil || s.sequence > w.sequence {
 			w.synced, w.sequence = &s.watermark, s.sequence
 		}
 	}
+	w.whole = whole >= slotsWritten
 	return w, nil
 }
 
@@ -104,31 +116,28 @@ func (w *watermarkFile) bound() *watermark {
 	return w.synced
 }
 
-// createWatermark replaces the file by one that has a watermark in every slot. Its last sequence number is slots-1.
+// createWatermark replaces the file by one that has a watermark in every slot.
 func createWatermark(disk Disk, w *watermark) error {
 	data := make([]byte, slots*slotSize)
-	for sequence := range uint64(slots) {
-		s := slot{wire.Format9, sequence, *w}
-		copy(data[s.offset():], s.bytes())
-	}
+	(&slot{wire.Format9, 0, *w}).fill(data)
 	return replaceFile(disk.FS, disk.watermarkPath(), data)
 }
 
 // begin writes the file anew, and opens it for raise.
 func (w *watermarkFile) begin(disk Disk, first *watermark) (err error) {
-	w.synced, w.whole, w.sequence, w.page = first, true, slots-1, uncached.Pages(1)
+	w.synced, w.whole, w.sequence, w.pages = first, true, 0, uncached.Pages(slotsWritten)
 	if err = createWatermark(disk, first); err == nil {
 		w.file, err = disk.FS.OpenReadWrite(disk.watermarkPath(), vfs.WriteCategoryUnspecified, uncached.Option{})
 	}
 	return err
 }
 
-// raise returns the write that puts a watermark in the older slot.
+// raise returns the write that puts a watermark in the older slot and the middle one.
 func (w *watermarkFile) raise(next *watermark) actor.DurableWrite {
 	w.sequence++
 	s := slot{wire.Format9, w.sequence, *next}
-	clear(w.page[copy(w.page, s.bytes()):])
-	return actor.DurableWrite{File: w.file, Pieces: []actor.Piece{{Offset: s.offset(), Data: w.page}}}
+	s.fill(w.pages)
+	return actor.DurableWrite{File: w.file, Pieces: []actor.Piece{{Offset: s.offset(), Data: w.pages}}}
 }
 
 func (w *watermarkFile) stuck(now time.Duration) bool {
