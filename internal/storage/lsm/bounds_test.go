@@ -43,8 +43,8 @@ type partsFile struct {
 	fs *partsFS
 }
 
-func (fs *partsFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	f, err := fs.FS.OpenReadWrite(name, category, opts...)
+func (fs *partsFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := fs.FS.Create(name, category)
 	return partsFile{f, fs}, err
 }
 

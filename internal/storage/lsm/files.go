@@ -13,6 +13,9 @@ import (
 // maxOpenFiles bounds the tables that are open for reading. Clients may take all but 1,024 of the process's files.
 const maxOpenFiles = 700
 
+// maxUnsyncedFiles bounds the tables that stay open until a Flush. Any more are synced as they are finished.
+const maxUnsyncedFiles = 64
+
 // files opens, closes and removes the tables of a folder.
 type files struct {
 	fs     vfs.FS
@@ -24,13 +27,16 @@ type files struct {
 	// open are in the order of their opening, and at most maxOpen.
 	open    []*table
 	maxOpen int
+	// unsynced has the files through which tables were written. Linux forgets that a write has failed if nobody has the file open.
+	unsynced    map[*table]vfs.File
+	maxUnsynced int
 	// discarded wait for a goroutine to remove them, since whoever closes a snapshot must not wait for the disk.
 	discarded []*table
 	remover   sync.WaitGroup
 }
 
 func newFiles(fs vfs.FS, dir string, cacheBytes int64, report func(error)) *files {
-	f := &files{fs: fs, dir: dir, report: report, maxOpen: maxOpenFiles}
+	f := &files{fs: fs, dir: dir, report: report, maxOpen: maxOpenFiles, unsynced: map[*table]vfs.File{}, maxUnsynced: maxUnsyncedFiles}
 	f.guides.limit, f.rows.limit = cacheBytes-cacheBytes/4, cacheBytes/4
 	return f
 }
@@ -101,14 +107,36 @@ func (t *table) sync() error {
 		t.content = nil
 		return nil
 	}
-	// Linux tells the first who syncs a file of any write to it that has failed, through whichever descriptor.
-	if _, err := t.files.fs.Stat(t.path()); err != nil {
-		return err
+	if file := t.files.takeUnsynced(t); file != nil {
+		return t.syncAndClose(file)
 	}
-	file, err := t.files.fs.OpenReadWrite(t.path(), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	return nil
+}
+
+// keepUnsynced takes the file that a table has just been written to.
+func (f *files) keepUnsynced(t *table, file vfs.File) error {
+	f.mu.Lock()
+	hasRoom := len(f.unsynced) < f.maxUnsynced
+	if hasRoom {
+		f.unsynced[t] = file
 	}
+	f.mu.Unlock()
+	if hasRoom {
+		return nil
+	}
+	return t.syncAndClose(file)
+}
+
+// takeUnsynced returns nil for a table that needs no sync.
+func (f *files) takeUnsynced(t *table) vfs.File {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	file := f.unsynced[t]
+	delete(f.unsynced, t)
+	return file
+}
+
+func (t *table) syncAndClose(file vfs.File) (err error) {
 	// The disk gets it in small parts, since the commit log's syncs wait behind whatever it has been given.
 	for done, whole := int64(eagerBytes), false; done < t.size && !whole && err == nil; done += eagerBytes {
 		whole, err = file.SyncTo(done)
@@ -145,6 +173,9 @@ func (f *files) discard(t *table) {
 // remove is for the first of the discarded, and returns the next.
 func (f *files) remove(t *table) *table {
 	f.caches.forget(t)
+	if file := f.takeUnsynced(t); file != nil {
+		_ = file.Close() // Nobody needs what it has.
+	}
 	if t.closeFile(); t.content == nil {
 		if err := f.fs.Remove(t.path()); err != nil && !errors.Is(err, os.ErrNotExist) {
 			f.report(err)
@@ -164,5 +195,8 @@ func (f *files) close() {
 	f.remover.Wait()
 	for _, t := range f.open {
 		t.closeFile()
+	}
+	for _, file := range f.unsynced {
+		_ = file.Close() // The manifest does not list it.
 	}
 }

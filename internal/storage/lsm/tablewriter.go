@@ -118,8 +118,11 @@ func (w *tableWriter) finish() (slice, error) {
 	if w.file == nil {
 		t.content = bytes.Clone(w.out)
 	} else {
-		w.write()
-		w.err = errors.Join(w.err, w.file.Close())
+		if w.write(); w.err == nil {
+			w.err = w.db.files.keepUnsynced(t, w.file)
+		} else {
+			w.err = errors.Join(w.err, w.file.Close())
+		}
 	}
 	err := w.err
 	w.table, w.file, w.out, w.groups, w.err = nil, nil, w.out[:0], nil, nil

@@ -95,7 +95,9 @@ func open(fs vfs.FS, dir string, logger *slog.Logger) (_ *pebble.DB, err error) 
 }
 
 func copyRows(db *lsm.DB, isRefusal func(error) bool, logger *slog.Logger) (err error) {
-	old, err := open(db.FS, db.Dir, logger)
+	fs := newHaltingFS(db.FS)
+	defer func() { err = errors.Join(fs.failed(), err) }()
+	old, err := open(fs, db.Dir, logger)
 	if err != nil {
 		return err
 	}
@@ -105,6 +107,9 @@ func copyRows(db *lsm.DB, isRefusal func(error) bool, logger *slog.Logger) (err 
 		return err
 	}
 	for {
+		if fs.failed() != nil {
+			return nil // It is added above.
+		}
 		more, err := copyStep(db, r, logger)
 		if err != nil {
 			return err

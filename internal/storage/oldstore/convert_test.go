@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -103,6 +104,26 @@ func TestConversionOutlastsACrashAtEveryWrite(t *testing.T) {
 			if err := convert(crash); err != nil {
 				t.Fatalf("after crash %d of %d, on a disk that is full: %v: %v", i, len(crashes), full, err)
 			}
+		}
+	}
+}
+
+// The node starts over, and tries again in the same process.
+func TestConversionOutlastsAFailureOfEverySync(t *testing.T) {
+	for failing, failed := int32(1), true; failed; failing++ {
+		var syncs atomic.Int32
+		disk := oldDisk(t)
+		err := convert(fullFS{errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && syncs.Add(1) == failing {
+				return syscall.EIO
+			}
+			return nil
+		}))})
+		if failed = syncs.Load() >= failing; failed != errors.Is(err, syscall.EIO) {
+			t.Fatalf("sync %d was reached: %t, and the conversion gave %v", failing, failed, err)
+		}
+		if err := convert(disk); err != nil {
+			t.Fatalf("after the failure of sync %d: %v", failing, err)
 		}
 	}
 }

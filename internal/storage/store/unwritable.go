@@ -41,12 +41,6 @@ func (fs watchingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return fs.watch(f, fs.note(err))
 }
 
-// OpenReadWrite is how a table is opened to be synced.
-func (fs watchingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	f, err := fs.FS.OpenReadWrite(name, category, opts...)
-	return fs.watch(f, fs.note(err))
-}
-
 func (fs watchingFS) OpenDir(name string) (vfs.File, error) {
 	f, err := fs.FS.OpenDir(name)
 	if !errors.Is(err, os.ErrNotExist) {
