@@ -1,5 +1,7 @@
 # How many syncs does a vote need?
 
+The redo file that this entry chose [has been removed](torn-pages.md). Its argument was wrong where it says that a mark shows what a segment has synced.
+
 ## The problem
 
 A voter appended its entries, rewrote the segment's mark, and synced. Then it wrote its watermark, and synced again. All that went through the page cache and io_uring's workers.

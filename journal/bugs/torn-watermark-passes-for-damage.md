@@ -1,0 +1,17 @@
+# A torn watermark made a torn write pass for damage
+
+- **Kind:** hang
+- **State:** mended
+- **Test:** `TestTornWatermarkBesideATornWriteIsNoDamage` and `TestTornWriteIsNotHeldAgainstLaterVotes` in `internal/storage/commitlog`
+- **Found by:** a tester, with ext4 on a disk that left garbage in one page
+
+**How it showed.** The power failed as the watermark and the next entries were written side by side, and another site was destroyed. Nothing acknowledged was missing,
+but the cluster waited, and status said that the log was damaged.
+
+**Cause.** A torn slot looked like one that had gone bad after a vote, so the other slot excused no torn write.
+A torn write could also pass for damage at the start after next, once the node had voted for some of the same entries again.
+
+**Fix.** The file has three slots, and each write fills two. Any two whole ones cover every vote. A start also moves the mark back to the end of a torn write's whole entries.
+A watermark that release 0.3.0 has left torn still has only one whole slot, and is judged as before.
+
+**Cost.** The watermark's one write has 8 KiB, and not 4.
