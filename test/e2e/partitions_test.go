@@ -48,6 +48,7 @@ func TestPartitionsAreLockedShownAndRestored(t *testing.T) {
 	restore := fmt.Sprintf("restore %s --archive %s --before %d --url ", backup, dir, dropped)
 	says(t, l, true, "loaded 400 rows", restore+node.HTTP+" --table old")
 	says(t, l, true, "loaded 2001 rows", restore+node.HTTP+" --table trips --as whole")
+	west.expect("old\nwhole", "SELECT table_name FROM tidewater.changes(%d, 100000, true) WHERE op = 'alter' ORDER BY commit_ts", dropped)
 	west.must("ALTER TABLE trips ATTACH PARTITION old FOR VALUES FROM (0) TO (1)")
 	west.expect("14008|14008", "SELECT sum(fare), (SELECT sum(fare) FROM whole) FROM trips")
 	check(t, l.Down())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -137,7 +138,9 @@ func TestRestoreSendsOneBatchAtATimeUntilOneHasGoneWell(t *testing.T) {
 	const refusals = 3
 	var arrived, answered atomic.Int32
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "/rows") {
+		if r.URL.Path == "/restore/count" {
+			fmt.Fprint(w, answered.Load())
+		} else if strings.HasSuffix(r.URL.Path, "/rows") {
 			if n := arrived.Add(1); n <= refusals {
 				time.Sleep(50 * time.Millisecond) // for another to come, if it may
 				if arrived.Load() != n {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -35,7 +36,7 @@ const (
 
 // RestoreTable carries out one step. The request's path has the values id, which is 0 for the first, and step.
 func (s Server) RestoreTable(w http.ResponseWriter, r *http.Request) {
-	step, ok := readStep(w, r, parseTableStep)
+	step, ok := readStep(w, r, s.parseTableStep)
 	if !ok {
 		return
 	}
@@ -50,13 +51,13 @@ func (s Server) RestoreTable(w http.ResponseWriter, r *http.Request) {
 	_, _ = w.Write(result) // It fails only if the client has gone.
 }
 
-func parseTableStep(name, idText string, body []byte) (func(txn.Tx, *catalog.Catalog) ([]byte, error), error) {
+func (s Server) parseTableStep(name, idText string, body []byte) (func(txn.Tx, *catalog.Catalog) ([]byte, error), error) {
 	number, err := strconv.ParseUint(idText, 10, 32)
 	id, copied, b := keys.Table(number), new(tableCopy), new(batch)
 	switch {
 	case err != nil:
 	case name == "begin":
-		return copied.begin, json.Unmarshal(body, copied)
+		return func(tx txn.Tx, c *catalog.Catalog) ([]byte, error) { return copied.begin(tx, c, historyOf(s.Epoch())) }, json.Unmarshal(body, copied)
 	case name == "rows":
 		return func(tx txn.Tx, c *catalog.Catalog) ([]byte, error) { return nil, fillTable(tx, c, id, b) }, wire.Decode(body, b)
 	case name == "finish":
@@ -65,7 +66,7 @@ func parseTableStep(name, idText string, body []byte) (func(txn.Tx, *catalog.Cat
 	return nil, errors.New("this is no step of `tidewater restore --table`")
 }
 
-func (p *tableCopy) begin(tx txn.Tx, c *catalog.Catalog) ([]byte, error) {
+func (p *tableCopy) begin(tx txn.Tx, c *catalog.Catalog, history History) ([]byte, error) {
 	in, exists := p.To.namespace(c)
 	switch {
 	case c.Format < wire.Spoken.Oldest:
@@ -76,6 +77,9 @@ func (p *tableCopy) begin(tx txn.Tx, c *catalog.Catalog) ([]byte, error) {
 		return nil, refusal("the backup's rows have another format than the cluster's; restore all of it into a new cluster, and copy the table from there")
 	}
 	if err := p.checkName(c, in); err != nil {
+		return nil, err
+	}
+	if err := p.checkObjects(c, history); err != nil {
 		return nil, err
 	}
 	if t := c.Table(in, p.Staging); isStaging(t) {
@@ -100,6 +104,31 @@ func (p *tableCopy) begin(tx txn.Tx, c *catalog.Catalog) ([]byte, error) {
 func (p *tableCopy) checkName(c *catalog.Catalog, in catalog.Namespace) error {
 	if c.HasRelation(in, p.To.Name) || c.Enum(in, p.To.Name) != nil {
 		return refusal(fmt.Sprintf("%s already exists, and a restore replaces nothing; give another name with --as", p.To))
+	}
+	// A subscriber copies a table that is new to it. But it may have one of the old name, and is sent none of these rows.
+	trial := catalog.Catalog{Databases: c.Databases, Publications: c.Publications, Tables: []*catalog.Table{{Namespace: in, Name: p.To.Name}}}
+	if trial.SetOutlets(); p.KeepsName && trial.Tables[0].Published() {
+		return refusal(fmt.Sprintf("%s would be in the publication %s, whose subscribers would silently lack its rows; "+
+			"give another name with --as, and copy the rows from there with INSERT", p.To, trial.Tables[0].Replication.Outlets[0].Publication))
+	}
+	return nil
+}
+
+// checkObjects refuses values that would name other objects than they did. In the backup's own cluster an OID never changes its object.
+func (p *tableCopy) checkObjects(c *catalog.Catalog, history History) error {
+	if p.Objects == nil || p.History == history {
+		return nil
+	}
+	names, taken := namesByOID(c), map[string]bool{}
+	for _, name := range names {
+		taken[name] = true
+	}
+	for _, oid := range slices.Sorted(maps.Keys(p.Objects)) {
+		was := p.Objects[oid]
+		if dropped := names[oid] == "" && oid < c.NextOID && !taken[was]; names[oid] != was && !dropped {
+			return refusal(fmt.Sprintf("a column of the table holds OIDs as names, as a regclass does, and in this cluster that of the %s means something else; "+
+				"restore all of the backup into a new cluster, and move the table with pg_dump", was))
+		}
 	}
 	return nil
 }
@@ -168,6 +197,11 @@ func (p *tableCopy) finish(tx txn.Tx, c *catalog.Catalog, id keys.Table) error {
 	staging := *t
 	if err := tx.Write(keys.Insert, catalog.FormerKey(t.ID, t.Renamings), catalog.Encode(t)); err != nil {
 		return err
+	}
+	if c.Format >= wire.Format10 { // The change feed has shown the rows under the staging name.
+		if err := tx.Write(keys.Delete, keys.Redefinition{Table: t.ID, Kind: keys.Altered}.Key(), nil); err != nil {
+			return err
+		}
 	}
 	if t.Name, t.Comment, t.Renamings = p.To.Name, "", t.Renamings+1; len(t.Key) > 0 {
 		t.KeyName = freeKeyName(c, t)

@@ -2,20 +2,128 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
 
 	"tidewater/internal/base/keys"
+	"tidewater/internal/server/admin"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
 )
 
+// target is a cluster that tables are restored into.
+type target struct {
+	Server
+	t      *testing.T
+	client *admin.Client
+}
+
+func newTarget(t *testing.T) target {
+	server, mux := Server{Database: txntest.New(txntest.Options{}), Epoch: firstEpoch}, http.NewServeMux()
+	mux.HandleFunc("/restore/table/{id}/{step}", server.RestoreTable)
+	mux.HandleFunc("/restore/count", server.Count)
+	return target{server, t, serve(t, mux)}
+}
+
+func (s target) edit(change func(*catalog.Catalog)) {
+	_, err := s.transact(s.t.Context(), txn.Options{}, func(tx txn.Tx) ([]byte, error) {
+		c, err := readCatalog(tx, txn.Guard)
+		must(s.t, err)
+		change(c)
+		return nil, publish(tx, c)
+	})
+	must(s.t, err)
+}
+
+// restore brings back the table t, of a backup that has one batch for each row.
+func (s target) restore(c *catalog.Catalog, history History, as string, rows ...keys.Key) error {
+	m := image{&header{catalog: catalog.Encode(c), history: history}, func(visit func(*batch) error) error {
+		for _, key := range rows {
+			must(s.t, visit(&batch{[]row{{key, []byte("v")}}}))
+		}
+		return nil
+	}}
+	return restoreTable(s.t.Context(), s.client, m, Selection{Table: "t", As: as}, io.Discard)
+}
+
+func (s target) table(name string) (t *catalog.Table) {
+	s.edit(func(c *catalog.Catalog) { t = c.Table(public, name) })
+	return t
+}
+
+var public = catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}
+
+// withTables returns a catalog whose tables have one column.
+func withTables(column types.Type, names ...string) *catalog.Catalog {
+	c := catalog.Empty()
+	for _, name := range names {
+		c.Tables = append(c.Tables, &catalog.Table{ID: c.NewID(), OID: c.NewOID(), Namespace: public, Name: name, Columns: []catalog.Column{{Name: "c", Type: column}}})
+	}
+	return c
+}
+
+func TestPartitionsThatShareHiddenKeysKeepAllTheirRows(t *testing.T) {
+	c, s := withTables(types.Int4, "t", "one", "two"), newTarget(t)
+	s.edit(func(*catalog.Catalog) {})
+	c.Tables[0].Partitioning = &catalog.Partitioning{}
+	var rows []keys.Key
+	for _, partition := range c.Tables[1:] {
+		partition.Bound = &catalog.Bound{Of: c.Tables[0].OID}
+		rows = append(rows, keys.Append(nil, partition.ID, make([]byte, 16)))
+	}
+	must(t, s.restore(c, 0, "", rows...))
+	if found, err := askForCount(t.Context(), s.client, fmt.Sprint("/restore/count?table=", uint32(s.table("t").ID))); found != len(rows) || err != nil {
+		t.Errorf("%d of %d rows are there: %v", found, len(rows), err)
+	}
+}
+
+func TestTableThatLacksRowsGetsNoName(t *testing.T) {
+	c, s := withTables(types.Int4, "t"), newTarget(t)
+	s.edit(func(*catalog.Catalog) {})
+	twice := keys.Append(nil, c.Tables[0].ID, make([]byte, 16))
+	if err := s.restore(c, 0, "", twice, twice); !strings.Contains(fmt.Sprint(err), "2 rows and index entries were sent, and the cluster has 1") || s.table("t") != nil {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+func TestTableThatWouldMisleadIsRefused(t *testing.T) {
+	own, other := historyOf(firstEpoch()), historyOf(firstEpoch())+1
+	published := func(c *catalog.Catalog) {
+		c.Publications = []*catalog.Publication{{OID: c.NewOID(), Namespace: catalog.Namespace{Database: public.Database}, Name: "p", AllTables: true}}
+	}
+	having := func(names ...string) func(*catalog.Catalog) {
+		return func(c *catalog.Catalog) { *c = *withTables(types.Int4, names...) }
+	}
+	unpopulated := withTables(types.Int4, "t")
+	unpopulated.Tables[0].Unpopulated = true
+	for name, c := range map[string]struct {
+		backup   *catalog.Catalog
+		history  History
+		cluster  func(*catalog.Catalog)
+		as, says string
+	}{
+		"published under its name":  {withTables(types.Int4, "t"), own, published, "", "subscribers would silently lack"},
+		"published under a new one": {withTables(types.Int4, "t"), own, published, "u", "<nil>"},
+		"unpopulated":               {unpopulated, own, having(), "", "had not been populated"},
+		"OIDs of another cluster":   {withTables(types.Regclass, "scratch", "t"), other, having("cards", "scratch"), "", "means something else"},
+		"OIDs of a restored one":    {withTables(types.Regclass, "scratch", "t"), other, having("scratch", "t"), "u", "<nil>"},
+		"OIDs of its own":           {withTables(types.Regclass, "scratch", "t"), own, having("renamed"), "", "<nil>"},
+	} {
+		s := newTarget(t)
+		s.edit(c.cluster)
+		if err := s.restore(c.backup, c.history, c.as); !strings.Contains(fmt.Sprint(err), c.says) {
+			t.Errorf("%s: got %v, and want %q", name, err, c.says)
+		}
+	}
+}
+
 // The restore is interrupted after its first rows. Then the cluster's schema changes, and the restore is run again.
 func TestOneTableGetsItsNameOnlyIfItIsWhole(t *testing.T) {
-	public := catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}
 	addEnum := func(c *catalog.Catalog) {
 		c.Enums = append(c.Enums, &catalog.Enum{Namespace: public, OID: c.NewEnumOID(), Name: "mood", Labels: []catalog.Label{{OID: c.NewOID(), Name: "glad", Rank: "m"}}})
 	}
@@ -35,22 +143,13 @@ func TestOneTableGetsItsNameOnlyIfItIsWhole(t *testing.T) {
 		"the enum is unlike": {func(c *catalog.Catalog) { c.Tables, c.Enums[0].Labels[0].Rank = nil, "n" }, "needs the type public.mood"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			server, mux := Server{Database: txntest.New(txntest.Options{})}, http.NewServeMux()
-			mux.HandleFunc("/restore/table/{id}/{step}", server.RestoreTable)
-			edit := func(change func(*catalog.Catalog)) {
-				_, err := server.transact(t.Context(), txn.Options{}, func(tx txn.Tx) ([]byte, error) {
-					c, err := readCatalog(tx, txn.Guard)
-					must(t, err)
-					change(c)
-					return nil, publish(tx, c)
-				})
-				must(t, err)
-			}
+			target := newTarget(t)
+			edit := target.edit
 			restore := func(end error) error {
 				m := image{&header{catalog: catalog.Encode(old)}, func(visit func(*batch) error) error {
 					return errors.Join(visit(&batch{[]row{{keys.Append(nil, old.Tables[0].ID, []byte("k")), []byte("v")}}}), end)
 				}}
-				return restoreTable(t.Context(), serve(t, mux), m, Selection{Table: "T", As: "public.back"}, io.Discard)
+				return restoreTable(t.Context(), target.client, m, Selection{Table: "T", As: "public.back"}, io.Discard)
 			}
 			edit(func(c *catalog.Catalog) { c.NewID(); c.NewEnumOID(); addEnum(c) })
 			if err := restore(io.ErrClosedPipe); !errors.Is(err, io.ErrClosedPipe) {
@@ -71,7 +170,6 @@ func TestOneTableGetsItsNameOnlyIfItIsWhole(t *testing.T) {
 }
 
 func TestOneTableDoesNotComeBackWithValuesThatNoQueryShowed(t *testing.T) {
-	public := catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}
 	for _, stale := range []string{"", "t", "part"} {
 		c := catalog.Empty()
 		for _, name := range []string{"t", "part"} {

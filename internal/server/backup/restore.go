@@ -137,14 +137,18 @@ func beginRestore(ctx context.Context, client *admin.Client, address string, bod
 
 // load takes the steps of a restore that follow its beginning. finish is the body of the last.
 func (m image) load(ctx context.Context, client *admin.Client, address string, atOnce int, finish []byte, log io.Writer) error {
-	loaded, pace := newProgress(log, "loaded"), newThrottle(atOnce)
+	loaded, pace, sent := newProgress(log, "loaded"), newThrottle(atOnce), tally{}
 	senders, sending := errgroup.WithContext(ctx)
 	senders.SetLimit(atOnce)
 	err := m.each(func(b *batch) error {
+		sent.add(b)
 		senders.Go(func() error { return insist(sending, client, pace, address+"rows", wire.Append(nil, b)) })
 		return errors.Join(loaded.add(b), sending.Err())
 	})
 	if err = cmp.Or(senders.Wait(), err); err == nil {
+		err = sent.compare(ctx, client, log)
+	}
+	if err == nil {
 		err = insist(ctx, client, pace, address+"finish", finish)
 	}
 	if err != nil {

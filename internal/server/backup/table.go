@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -58,6 +59,11 @@ type tableCopy struct {
 	Key       []int
 	Enums     []*catalog.Enum
 	RowFormat wire.Format
+	// KeepsName says that it is to have the name that it had.
+	KeepsName bool
+	// History is the backup's. Objects has the names that OIDs had there, if a column holds OIDs as names, as a regclass does.
+	History History
+	Objects map[uint32]string
 }
 
 // describeTable also returns the ids under which the image has the table's rows.
@@ -75,6 +81,9 @@ func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]boo
 	if t == nil {
 		return nil, nil, fmt.Errorf("there was no table %s as of %s", from, moment(m.taken))
 	}
+	if t.Unpopulated {
+		return nil, nil, fmt.Errorf("the materialized view %s had not been populated as of %s, so the backup has no rows of it", from, moment(m.taken))
+	}
 	if column := staleColumn(append(slices.Clip(c.PartitionsOf(t)), t)); column != "" {
 		return nil, nil, fmt.Errorf("the column %s of %s was computed as it was read, and its rows may hold other values; "+
 			"restore all of the backup into a new cluster, and copy the table from there", column, from)
@@ -83,7 +92,11 @@ func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]boo
 	// Only the same restore finds what an interrupted one has left.
 	sum := sha256.Sum256(fmt.Append(nil, m.id, t.ID, to))
 	copied := &tableCopy{To: to, Staging: fmt.Sprintf("%s%x", catalog.StagingPrefix, sum[:8]), Dropped: t.Dropped, Key: t.Key, RowFormat: c.RowFormat}
+	copied.KeepsName, copied.History = to.Schema == from.Schema && to.Name == from.Name, m.history
 	for _, column := range t.Columns {
+		if column.Type.IsAlias() || column.Type.Elem().IsAlias() {
+			copied.Objects = namesByOID(c)
+		}
 		copied.Columns = append(copied.Columns, catalog.Column{
 			Name: column.Name, Type: column.Type, Collation: column.Collation, NotNull: column.NotNull, Missing: column.Missing,
 		})
@@ -98,6 +111,25 @@ func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]boo
 		}
 	}
 	return copied, ids, err
+}
+
+// namesByOID names all that a regclass or one of its kin can stand for.
+func namesByOID(c *catalog.Catalog) map[uint32]string {
+	names := map[uint32]string{}
+	for o := range c.Objects() {
+		if o.In != nil && o.OID != 0 {
+			names[o.OID] = fmt.Sprintf("%s %q.%q", o.Kind, o.In.Schema, o.Name)
+		}
+	}
+	for _, t := range c.Tables {
+		for _, index := range t.Indexes {
+			names[index.OID] = fmt.Sprintf("index %q.%q", t.Schema, index.Name)
+		}
+	}
+	for _, role := range c.Roles {
+		names[role.OID] = fmt.Sprintf("role %q", role.Name)
+	}
+	return names
 }
 
 // staleColumn names a column whose values only the backup's own functions and OIDs can give, if the tables have one.
@@ -120,6 +152,19 @@ func (p *tableCopy) takesRowsOf(partition *catalog.Table) bool {
 		}
 	}
 	return slices.Equal(p.Key, partition.Key) && slices.Equal(p.Dropped, partition.Dropped)
+}
+
+// keyOf returns a stored row's key in the copy. Hidden keys are unique only within their partition: a table that was restored
+// has those of its original, and may have been attached beside it. So each partition's are moved to a part of their own.
+func (p *tableCopy) keyOf(old keys.Key, id keys.Table, partitioned bool) keys.Key {
+	if len(p.Key) > 0 || !partitioned {
+		return old.In(id)
+	}
+	hidden := slices.Clone(old.Columns())
+	mask := sha256.Sum256(fmt.Append(nil, uint32(old.Table())))
+	random := hidden[len(hidden)/2:] // The first half is a time.
+	subtle.XORBytes(random, random, mask[:])
+	return keys.Append(nil, id, hidden)
 }
 
 // restoreTable loads one table of an image into a cluster that is in use.
@@ -145,7 +190,7 @@ func restoreTable(ctx context.Context, client *admin.Client, m image, selection 
 		err := m.each(func(b *batch) (err error) {
 			for _, r := range b.rows {
 				if err == nil && oldIDs[r.key.Table()] {
-					err = out.add(r.key.In(keys.Table(newID)), r.value)
+					err = out.add(copied.keyOf(r.key, keys.Table(newID), len(oldIDs) > 1), r.value)
 				}
 			}
 			return err

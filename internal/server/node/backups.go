@@ -22,6 +22,7 @@ func (n *node) handleBackups(mux *http.ServeMux) {
 	handle("GET /archive", backup.Server.Archive)
 	handle("GET /archive/end", backup.Server.ArchiveEnd)
 	handle("POST /marks/{kind}", backup.Server.Mark)
+	handle("GET /restore/count", backup.Server.Count)
 	handle("POST /restore/{id}/{step}", backup.Server.Restore)
 	handle("POST /restore/table/{id}/{step}", backup.Server.RestoreTable)
 }
