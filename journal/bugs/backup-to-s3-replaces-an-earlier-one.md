@@ -14,4 +14,4 @@ same race.
 **Fix.** The request that names the object has `If-None-Match: *`. The client library drops that header from an upload in parts, so we send the parts
 ourselves. An object carries its upload's token, by which a repeat after a lost answer knows its own. Without links, writers take turns.
 
-**Cost.** One more request for each file. A server that ignores the header still has a short race, and cannot guard credentials that may only write.
+**Cost.** One more request for each file. Storage that ignores the header needed [more](backup-is-replaced-where-conditions-are-ignored.md).

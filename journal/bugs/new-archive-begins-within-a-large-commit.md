@@ -2,7 +2,7 @@
 
 - **Kind:** promise
 - **State:** mended
-- **Test:** `TestNewArchiveBeginsAfterALargeCommitWhosePiecesAreGone` in `internal/server/backup`
+- **Test:** `TestNewArchiveBeginsAfterALargeCommitWhosePiecesAreGone` and `TestSearchForPiecesTakesAsLongAsTheLogsNeed` in `internal/server/backup`
 - **Found by:** a review of the code
 
 **How it showed.** The last backup had been taken while a large commit was sending its pieces, and the logs had been trimmed to a point between the first piece and the backup.
@@ -12,4 +12,6 @@ Each new archive reached back to that backup, and stopped at the commit.
 
 **Fix.** Before a new archive reaches back, its node reads the first piece of each large commit since the backup. If one is gone, the archive begins at the present, and says so as it does for any backup that is too old.
 
-**Cost.** The first file takes up to a second longer. The search ends then, since the archiver waits no longer. So on a busy cluster an archive may still stop at such a commit, with its reason, until trimming has passed the backup.
+The search first ended after a second, since we thought that the archiver waits no longer. So on a busy cluster it missed such commits. But the archiver waits for as long as the node lives.
+
+**Cost.** The first file comes only once the logs since the backup have been read.

@@ -17,6 +17,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/server/backup/place"
 	"tidewater/internal/sql/catalog"
 )
@@ -211,4 +212,27 @@ func TestParseMoment(t *testing.T) {
 			t.Errorf("%q gave %v and %v", text, got, err)
 		}
 	}
+}
+
+func TestArchiveThatLacksItsNewestFilesIsNotWhole(t *testing.T) {
+	s := newStory(t, 1)
+	s.archive(storyHistory, 0, 20, 0)
+	must(t, os.Remove(s.archive(storyHistory, 20, 40, 0)))
+	var evidence error
+	if CheckArchive(t.Context(), s.folder, io.Discard) == nil {
+		evidence = errors.New("the check passes")
+	}
+	knownbug.Always(t, "archive-lacks-its-newest-files", evidence)
+}
+
+func TestFilesThatNameNoEpochAreNotJoinedAcrossHistories(t *testing.T) {
+	s, other := newStory(t, 1), newStory(t, 2)
+	other.folder = s.folder
+	s.archive(storyHistory, 0, 20, 0)
+	other.archive(storyHistory, 20, 40, 0)
+	var evidence error
+	if _, err := s.restore(5, Moment{}); err == nil {
+		evidence = errors.New("the restore has commits of both")
+	}
+	knownbug.Always(t, "first-releases-files-name-no-epoch", evidence)
 }

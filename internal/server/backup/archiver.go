@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type archiver struct {
 	// waiting has the files that have been fetched and not yet stored, in order, and room counts their bytes.
 	waiting chan fetched
 	room    *semaphore.Weighted
+	// anchor is that of the last file that was stored.
+	anchor place.Anchor
 }
 
 // Archive adds a file to an archive every so often. When ctx ends it adds all that has been acknowledged by then.
@@ -51,7 +54,10 @@ func Archive(ctx context.Context, nodes []*admin.Client, folder *place.Folder, e
 	defer stop()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(partingLimit, stop) })()
 
-	a := &archiver{folder, &newsLog{out: log, said: map[string]string{}}, make(chan fetched, maxWaitingFiles), semaphore.NewWeighted(maxWaitingBytes)}
+	a := &archiver{
+		folder: folder, log: &newsLog{out: log, said: map[string]string{}},
+		waiting: make(chan fetched, maxWaitingFiles), room: semaphore.NewWeighted(maxWaitingBytes),
+	}
 	f := &fetcher{nodes: nodes, folder: folder, last: last, log: a.log, deliver: a.enqueue}
 	fetchErr := make(chan error, 1)
 	go func() {
@@ -121,11 +127,19 @@ func markArchived(ctx context.Context, file fetched) {
 
 func (a *archiver) store(ctx context.Context, file fetched) error {
 	file.encrypted = a.folder.Encrypts()
-	// A file of that name is of the same epoch, and so has the same commits, whoever wrote it.
-	if err := a.folder.File(file.name()).Store(ctx, file.content); !errors.Is(err, fs.ErrExist) {
+	if err := a.anchor.Check(); err != nil {
 		return err
 	}
-	return nil
+	// A file of that name is of the same epoch, and so has the same commits, whoever wrote it.
+	stored := a.folder.File(file.name())
+	if err := stored.Store(ctx, file.content); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	anchor, err := stored.Anchor()
+	if err = cmp.Or(err, a.anchor.Check()); err == nil { // The disk may have gone just before the write.
+		a.anchor = anchor
+	}
+	return err
 }
 
 // newsLog logs only what has changed about a subject, since one that keeps failing says nothing new.

@@ -113,3 +113,28 @@ func serve(t *testing.T, pages http.Handler) *admin.Client {
 	must(t, err)
 	return client
 }
+
+func TestNoFileIsStoredBeneathADiskThatIsUnmounted(t *testing.T) {
+	for _, inside := range []string{"", "/commits"} {
+		dir := t.TempDir()
+		mount := func(what string) {
+			must(t, errors.Join(os.RemoveAll(dir+"/mount"), os.MkdirAll(dir+"/"+what, 0o700), os.Symlink(what, dir+"/mount")))
+		}
+		folder, err := place.Access{}.Folder(dir + "/mount" + inside)
+		must(t, err)
+		a := archiver{folder: folder}
+		store := func(after clock.Timestamp) error {
+			content, err := folder.Draft(func(io.Writer) error { return nil })
+			must(t, err)
+			return a.store(t.Context(), fetched{segment: segment{interval: interval{after, after + 1}}, content: content})
+		}
+		mount("disk")
+		must(t, store(1))
+		mount("bare")
+		if err := store(2); err == nil {
+			t.Errorf("in %q, a file went to the bare mount point", inside)
+		}
+		mount("disk")
+		must(t, store(2))
+	}
+}

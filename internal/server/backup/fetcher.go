@@ -113,7 +113,8 @@ func (f *fetcher) turnToNext() { f.nodes = slices.Concat(f.nodes[1:], f.nodes[:1
 func (f *fetcher) fetch(ctx context.Context, node *admin.Client, length time.Duration) (fetched, error) {
 	file := fetched{from: node, beginsArchive: f.last == segment{}}
 	content, err := f.folder.Draft(func(out io.Writer) error {
-		return download(ctx, node, tailRequest{f.last.history, f.last.through, length, f.last.epoch}.page(), tailStall, func(body io.Reader) (err error) {
+		request := tailRequest{f.last.history, f.last.through, length, f.last.epoch, clock.Timestamp(time.Now().UnixNano())}
+		return download(ctx, node, request.page(), tailStall, func(body io.Reader) (err error) {
 			file.segment, err = readSegment(io.TeeReader(body, out), func(*chunk) error { return nil })
 			if err == nil && !file.beginsArchive && (file.after != f.last.through || file.history != f.last.history || file.forksFrom(f.last)) {
 				return fmt.Errorf("the node sent %s, which does not follow %s", file.name(), f.last.name())

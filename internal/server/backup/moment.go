@@ -47,7 +47,7 @@ func (k *chunk) astray() time.Duration {
 
 // checkTime fails unless a time of day can be taken as a timestamp.
 //
-// Timestamps go astray when the cluster starts with wrong clocks, but that shows only once the clocks are set right. So a lead
+// Timestamps go astray when the cluster starts with wrong clocks. If the archiver's was wrong too, that shows only once one is set right. So a lead
 // in any later file counts, unless there is a start in between at which it can have come about.
 func (a *archive) checkTime(ctx context.Context, history History, at clock.Timestamp) error {
 	// leap is the most that timestamps may have leapt at one start since then.

@@ -44,12 +44,14 @@ type tailRequest struct {
 	length time.Duration
 	// follows is the epoch of the archive's last file, if that names one.
 	follows epochID
+	// asked is the archiver's own time of day, as a timestamp, or 0.
+	asked clock.Timestamp
 }
 
 const tailQuery = "history=%d&after=%d&length=%d"
 
 func (t tailRequest) page() string {
-	return "/archive?" + fmt.Sprintf(tailQuery, t.history, t.after, t.length) + fmt.Sprint("&follows=", t.follows) + archiveFile.query()
+	return "/archive?" + fmt.Sprintf(tailQuery, t.history, t.after, t.length) + fmt.Sprintf("&follows=%d&asked=%d", t.follows, t.asked) + archiveFile.query()
 }
 
 // tail is a file of an archive in progress.
@@ -63,6 +65,8 @@ type tail struct {
 	epoch cluster.Past
 	// admitted is the version of the schema in which the user was last checked.
 	admitted string
+	// witnessed is leadOverArchiver, as of the request.
+	witnessed time.Duration
 }
 
 // Archive answers with the next file of an archive. It reads the commit logs as the change feed does, so an
@@ -74,6 +78,8 @@ func (s Server) Archive(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_, _ = fmt.Sscan(r.FormValue("follows"), &t.follows) // An archiver of the release before names none.
+	_, _ = fmt.Sscan(r.FormValue("asked"), (*int64)(&t.asked))
+	t.witnessed = t.leadOverArchiver()
 	err := t.begin(r.Context())
 	if err != nil && pgerr.From(err).Code == pgerr.SnapshotTooOld {
 		err = refusal(fmt.Sprintf("the cluster no longer has the commits after %s, so the archive would have a gap"+startAnew, moment(t.after)))
@@ -157,14 +163,12 @@ func (s Server) firstStarts(ctx context.Context) ([]clock.Timestamp, error) {
 	if isForeign {
 		return withoutBackup, nil
 	}
-	// Logs that take longer to read are so busy that the backup's own commits are trimmed soon after such pieces.
-	search, cancel := context.WithTimeout(ctx, tailStall/2)
-	defer cancel()
-	switch err := s.findFirstPieces(search, backup.timestamp, now); {
+	// The archiver waits for this, as long as the node lives.
+	switch err := s.findFirstPieces(ctx, backup.timestamp, now); {
 	case isOutOfReach(err):
 		return withoutBackup, nil
-	case err != nil && search.Err() == nil:
-		return nil, err
+	case err != nil || ctx.Err() != nil:
+		return nil, cmp.Or(err, ctx.Err())
 	}
 	return slices.Sorted(slices.Values(append(starts, backup.timestamp))), nil
 }
@@ -256,6 +260,9 @@ func (t *tail) follow(ctx context.Context, out *writer) error {
 // write puts no commit behind a large one. One that was staged takes several chunks, each of which has a part of its writes.
 func (t *tail) write(out *writer) (size int, err error) {
 	k, flushed := chunk{lead: t.lead(), commits: make([]commit, 0, len(t.commits))}, 0
+	if k.astray() == 0 {
+		k.lead = t.witnessed
+	}
 	for i := range t.commits {
 		c := &t.commits[i]
 		err := c.Parts(func(writes []keys.Write) error {
@@ -286,6 +293,15 @@ func (s Server) lead() time.Duration {
 	timeOfDay := clock.Timestamp(s.Database.TimeOfDay())
 	// A pause between two of these readings must not pass for a lead.
 	return max(now.Sub(timeOfDay), 0) + min(s.Database.Now().Sub(timeOfDay), 0)
+}
+
+// leadOverArchiver is lead by the archiver's clock, which may be right when all the nodes' are wrong. It is the least that the request
+// proves, however late that is: the archive's end had passed when the archiver read its clock, and the present had not.
+func (t *tail) leadOverArchiver() time.Duration {
+	if t.asked == 0 || t.Unready() != "" { // Such a node may not know the cluster's time.
+		return 0
+	}
+	return max(t.after.Sub(t.asked), 0) + min(t.Database.Now().Sub(t.asked), 0)
 }
 
 // isTransient reports whether a write is of no use to a restore, such as that of an advisory lock.

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -98,6 +99,53 @@ func TestNewArchiveReachesBackToNoBackupOfAnotherHistory(t *testing.T) {
 		tail := &tail{Server: server}
 		if must(t, tail.begin(t.Context())); (tail.after <= 1) != (epoch.Generation == 0) {
 			t.Errorf("in generation %d the archive begins at %d", epoch.Generation, tail.after)
+		}
+	}
+}
+
+func TestSearchForPiecesTakesAsLongAsTheLogsNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backup, large = 1, 100
+		server := Server{Database: txntest.New(txntest.Options{}), Epoch: firstEpoch}
+		_, err := server.transact(t.Context(), txn.Options{}, func(tx txn.Tx) ([]byte, error) {
+			return nil, tx.Write(keys.Insert, backupMark.key(), wire.Append(nil, &mark{timestamp: backup}))
+		})
+		must(t, err)
+		server.Log = func(_ context.Context, after clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
+			if time.Sleep(100 * time.Millisecond); after < large {
+				return nil, after + 1, nil
+			}
+			gone := txn.NewStaged(nil, func(func([]keys.Write) error) error { return pgerr.New(pgerr.SnapshotTooOld, "trimmed") })
+			return []txn.Commit{{Timestamp: after + 1, Staged: gone}}, after + 1, nil
+		}
+		if starts, err := server.firstStarts(t.Context()); err != nil || starts[0] <= large {
+			t.Errorf("the archive may begin at %v: %v", starts, err)
+		}
+	})
+}
+
+// astray is a cluster whose clocks are all wrong alike.
+type astray struct {
+	txn.Database
+	by time.Duration
+}
+
+func (a astray) Now() clock.Timestamp { return clock.Timestamp(time.Now().UnixNano()).Add(a.by) }
+func (a astray) TimeOfDay() int64     { return int64(a.Now()) }
+
+func TestArchiversClockShowsThatAllOthersAreWrong(t *testing.T) {
+	for _, by := range []time.Duration{0, time.Hour, -time.Hour} {
+		db := astray{txntest.New(txntest.Options{}), by}
+		server := Server{Database: db, Unready: func() string { return "" }, Epoch: firstEpoch}
+		server.Log = func(context.Context, clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
+			return nil, db.Now(), nil
+		}
+		folder, err := place.Access{}.Folder(t.TempDir())
+		must(t, err)
+		f := fetcher{folder: folder, last: segment{interval: interval{1, db.Now()}, history: historyOf(firstEpoch())}}
+		file, err := f.fetch(t.Context(), serve(t, http.HandlerFunc(server.Archive)), 0)
+		if err != nil || file.lead.Round(time.Hour) != by || by == 0 && file.lead != 0 {
+			t.Errorf("with clocks that are %v off, a file has the lead %v: %v", by, file.lead, err)
 		}
 	}
 }

@@ -15,15 +15,31 @@ import (
 // disk is the path of a folder.
 type disk string
 
-func (d disk) create(_ context.Context, name string, content io.Reader) error {
+func (d disk) create(_ context.Context, name string, content io.Reader, _ rival) error {
 	path := filepath.Join(string(d), name)
+	err := d.name(path, content)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	// A caller may take a name that exists for durable, and whoever made it may not have come as far as this.
+	if failure := syncFolder(string(d)); failure != nil {
+		if err == nil {
+			os.Remove(path) // A later sync could succeed without writing it.
+		}
+		return failure
+	}
+	return err
+}
+
+// name gives the content its name, which is not yet durable.
+func (d disk) name(path string, content io.Reader) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fs.ErrExist
 	}
 	if err := makeFolder(filepath.Dir(path)); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(string(d), name+".partial-")
+	file, err := os.CreateTemp(string(d), filepath.Base(path)+".partial-")
 	if err != nil {
 		return err
 	}
@@ -39,10 +55,7 @@ func (d disk) create(_ context.Context, name string, content io.Reader) error {
 	if err = os.Link(file.Name(), path); err != nil && !errors.Is(err, fs.ErrExist) {
 		err = renameIfFree(file.Name(), path)
 	}
-	if err != nil {
-		return err
-	}
-	return syncFolder(string(d))
+	return err
 }
 
 // renameIfFree takes turns with other writers by a folder, which only one can make on any file system.
@@ -67,10 +80,44 @@ func makeFolder(path string) error {
 	} else if err != nil {
 		return err
 	}
-	return syncFolder(filepath.Dir(path))
+	err := syncFolder(filepath.Dir(path))
+	if err != nil {
+		os.Remove(path) // The next try must sync it again.
+	}
+	return err
 }
 
-func syncFolder(path string) error {
+// Anchor is where a folder on a disk was when it was given a file. A disk that is unmounted leaves another folder at the same path, or none.
+type Anchor struct {
+	folder fs.FileInfo
+	file   string
+}
+
+// Anchor follows the storing of a file.
+func (f File) Anchor() (a Anchor, err error) {
+	if d, onDisk := f.folder.medium.(disk); onDisk {
+		a.folder, err = os.Stat(string(d))
+		a.file = f.String()
+	}
+	return a, err
+}
+
+// Check fails unless the path still leads to that folder, or to one that has that file.
+func (a Anchor) Check() error {
+	if a.folder == nil {
+		return nil
+	}
+	if now, err := os.Stat(filepath.Dir(a.file)); err == nil && os.SameFile(now, a.folder) {
+		return nil
+	}
+	if _, err := os.Stat(a.file); err != nil {
+		return fmt.Errorf("the folder has gone, or is another one; see that its disk is mounted: %w", err)
+	}
+	return nil
+}
+
+// syncFolder is a variable for tests to make it fail.
+var syncFolder = func(path string) error {
 	folder, err := os.Open(path)
 	if err != nil {
 		return err
@@ -101,7 +148,7 @@ type pipe struct {
 	out io.Writer
 }
 
-func (p pipe) create(_ context.Context, _ string, content io.Reader) error {
+func (p pipe) create(_ context.Context, _ string, content io.Reader, _ rival) error {
 	_, err := io.Copy(p.out, content)
 	return err
 }
@@ -142,6 +189,6 @@ func (s scratchCopy) open(context.Context, string) (io.ReadCloser, error) {
 
 func (scratchCopy) list(context.Context, string) ([]string, error) { return nil, errors.ErrUnsupported }
 
-func (scratchCopy) create(context.Context, string, io.Reader) error {
+func (scratchCopy) create(context.Context, string, io.Reader, rival) error {
 	return errors.ErrUnsupported
 }

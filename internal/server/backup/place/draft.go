@@ -54,11 +54,11 @@ func (d *Draft) Discard() {
 	}
 }
 
-// Store makes the file from a draft of its folder. After a failure it may be called again.
+// Store makes the file from a draft of its folder, whose name says what it holds. After a failure it may be called again.
 func (f File) Store(ctx context.Context, d *Draft) error {
 	var content io.Reader = bytes.NewReader(d.head)
 	if d.rest != nil {
 		content = io.MultiReader(content, io.NewSectionReader(d.rest, 0, d.size-int64(len(d.head))))
 	}
-	return f.create(ctx, content)
+	return f.create(ctx, content, sameContent)
 }

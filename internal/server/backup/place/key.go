@@ -29,7 +29,7 @@ func NewKeyFile(path string) (public string, err error) {
 	}
 	public = secret.Recipient().String()
 	text := fmt.Sprintf("# public key: %s\n%s\n", public, secret)
-	if err := disk(filepath.Dir(path)).create(context.Background(), filepath.Base(path), strings.NewReader(text)); err != nil {
+	if err := disk(filepath.Dir(path)).create(context.Background(), filepath.Base(path), strings.NewReader(text), otherContent); err != nil {
 		return "", fmt.Errorf("no key was written to %s: %w", path, err)
 	}
 	return public, nil

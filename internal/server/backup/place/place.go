@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 )
 
@@ -26,10 +27,19 @@ type Access struct {
 	Scratch string
 }
 
+// rival says what another file of the same name would hold.
+type rival uint8
+
+const (
+	// otherContent must never be replaced, as a backup. To replace sameContent, as a file of an archive, would do no harm.
+	otherContent rival = iota
+	sameContent
+)
+
 // medium holds the files of one folder, as they are stored.
 type medium interface {
 	// create leaves no file unless content ends with io.EOF. Its error is fs.ErrExist if the name is taken.
-	create(ctx context.Context, name string, content io.Reader) error
+	create(ctx context.Context, name string, content io.Reader, r rival) error
 	open(ctx context.Context, name string) (io.ReadCloser, error)
 	// list leaves out the names up to after.
 	list(ctx context.Context, after string) ([]string, error)
@@ -98,7 +108,7 @@ func (f *Folder) ListAfter(ctx context.Context, name string) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be listed: %w", f, err)
 	}
-	return names, nil
+	return slices.DeleteFunc(names, func(name string) bool { return name == probeName }), nil
 }
 
 func (f File) String() string { return f.folder.prefix + f.name }
@@ -117,7 +127,7 @@ func (f File) Stream(ctx context.Context, write func(io.Writer) error) error {
 	content, feed := io.Pipe()
 	stored := make(chan error, 1)
 	go func() {
-		stored <- f.create(ctx, content)
+		stored <- f.create(ctx, content, otherContent)
 		content.Close()
 	}()
 	err := f.folder.access.Key.encrypt(feed, write)
@@ -143,10 +153,10 @@ func (f File) Write(ctx context.Context, content []byte) error {
 	})
 }
 
-func (f File) create(ctx context.Context, content io.Reader) error {
-	err := f.folder.medium.create(ctx, f.name, content)
+func (f File) create(ctx context.Context, content io.Reader, r rival) error {
+	err := f.folder.medium.create(ctx, f.name, content, r)
 	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s: %w, and a backup never replaces a file; give another name", f, fs.ErrExist)
+		return fmt.Errorf("%s: %w, and a backup never replaces a file; give another name", f, err)
 	} else if errors.Is(err, ErrInDoubt) {
 		return fmt.Errorf("%s: %w", f, err)
 	} else if err != nil {

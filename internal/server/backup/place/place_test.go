@@ -118,3 +118,19 @@ func TestNoFileIsReplacedOnADiskWithoutLinks(t *testing.T) {
 		t.Errorf("the second got %v, and the file has %q", err, kept)
 	}
 }
+
+func TestNameCountsOnlyOnceItsFolderIsSynced(t *testing.T) {
+	folder, err := Access{}.Folder(t.TempDir())
+	must(t, err)
+	working, failure := syncFolder, errors.New("input/output error")
+	defer func() { syncFolder = working }()
+	must(t, folder.File("old").Write(t.Context(), nil))
+	syncFolder = func(string) error { return failure }
+	for _, name := range []string{"old", "new", "new"} {
+		if err := folder.File(name).Write(t.Context(), nil); !errors.Is(err, failure) {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
+	syncFolder = working
+	must(t, folder.File("new").Write(t.Context(), nil))
+}

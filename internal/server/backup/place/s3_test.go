@@ -26,7 +26,7 @@ func object(t *testing.T, p patience, serve func(http.ResponseWriter, *http.Requ
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("ETag", `"0"`)
 		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
-		if serve(w, r) {
+		if path.Base(r.URL.Path) == probeName && refuse(w, r, http.StatusPreconditionFailed, "PreconditionFailed") || serve(w, r) {
 			return
 		}
 		_, _ = io.Copy(io.Discard, r.Body)
@@ -236,7 +236,7 @@ func TestPartsHaveOneSizeAndAreReadWhileOthersAreSent(t *testing.T) {
 		return false
 	})
 	file.folder.medium.(*bucket).partBytes = size
-	must(t, file.create(t.Context(), &content))
+	must(t, file.create(t.Context(), &content, otherContent))
 	if want := strings.Fields(fmt.Sprint(size, size, last)); !slices.Equal(sizes, want) {
 		t.Errorf("the parts have %v bytes, want %v", sizes, want)
 	}

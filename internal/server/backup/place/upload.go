@@ -38,14 +38,25 @@ var (
 type upload struct {
 	*bucket
 	key, token string
+	rival      rival
+	// mustClaim says that the storage does not heed If-None-Match, and that the upload holds no claim yet. It refuses that header if unconditional.
+	mustClaim, unconditional bool
 }
 
-func (b *bucket) create(ctx context.Context, name string, content io.Reader) error {
-	u := upload{b, b.prefix + name, rand.Text()}
-	if holder, err := u.holder(ctx); err != nil {
+func (b *bucket) create(ctx context.Context, name string, content io.Reader, r rival) error {
+	u := upload{bucket: b, key: b.prefix + name, token: rand.Text(), rival: r}
+	holder, err := u.holder(ctx)
+	if err != nil {
 		return err
 	} else if holder == another {
 		return fs.ErrExist
+	}
+	if r == otherContent {
+		if u.mustClaim, err = u.lacksConditions(ctx); err != nil {
+			return err
+		} else if u.mustClaim && holder == unknown {
+			return errMustLook
+		}
 	}
 	var part bytes.Buffer
 	if _, err := io.CopyN(&part, content, wholeBytes); err == nil {
@@ -54,10 +65,14 @@ func (b *bucket) create(ctx context.Context, name string, content io.Reader) err
 		return err
 	}
 	return u.finish(ctx, func(opts minio.PutObjectOptions) error {
-		opts.UserMetadata = u.metadata()
-		_, err := u.client.PutObject(ctx, u.name, u.key, bytes.NewReader(part.Bytes()), int64(part.Len()), checksum(part.Bytes()), "", opts)
-		return err
+		return u.put(ctx, part.Bytes(), opts)
 	})
+}
+
+func (u upload) put(ctx context.Context, content []byte, opts minio.PutObjectOptions) error {
+	opts.UserMetadata = u.metadata()
+	_, err := u.client.PutObject(ctx, u.name, u.key, bytes.NewReader(content), int64(len(content)), checksum(content), "", opts)
+	return err
 }
 
 func (u upload) metadata() map[string]string { return map[string]string{tokenHeader: u.token} }
@@ -116,15 +131,20 @@ func (u upload) inParts(ctx context.Context, part *bytes.Buffer, rest io.Reader)
 
 // finish sends the request that gives the object its name, on condition that the name is free.
 func (u upload) finish(ctx context.Context, send func(minio.PutObjectOptions) error) error {
-	// Some servers ignore the condition, and some refuse it. There, this look is the only guard.
+	if u.mustClaim {
+		release, err := u.claim(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	// Some servers ignore the condition, and some refuse it. There, this look and the claim are the only guard.
 	before, err := u.holder(ctx)
 	if err != nil {
 		return err
 	} else if before == another {
 		return fs.ErrExist
 	}
-	var ifFree minio.PutObjectOptions
-	ifFree.SetMatchETagExcept("*")
 	// A try that ends in no clear refusal may have stored the object.
 	mayHaveStored := false
 	insist := func(opts minio.PutObjectOptions) error {
@@ -134,12 +154,14 @@ func (u upload) finish(ctx context.Context, send func(minio.PutObjectOptions) er
 			return err
 		})
 	}
-	err = insist(ifFree)
-	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
-		if before != nobody {
-			return errors.New("the storage does not take If-None-Match, so the credentials must be allowed to see whether the name is taken")
-		}
+	if u.unconditional {
 		err = insist(minio.PutObjectOptions{})
+	} else if err = insist(ifFree()); refusesConditions(err) {
+		if before != nobody {
+			return errMustLook
+		}
+		u.unconditional, u.mustClaim = true, !u.mustClaim && u.rival == otherContent
+		return u.finish(ctx, send)
 	}
 	if err == nil {
 		return nil

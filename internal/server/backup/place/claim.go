@@ -1,0 +1,75 @@
+package place
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// Not all storage heeds If-None-Match, and some that does not says nothing. This file finds that out, and keeps two uploads to one name apart there.
+
+// probeName is that of an empty object, one in each folder of backups.
+const probeName = "tidewater.probe"
+
+var errMustLook = errors.New("the storage does not heed If-None-Match, so the credentials must be allowed to see whether the name is taken")
+
+func ifFree() (opts minio.PutObjectOptions) {
+	opts.SetMatchETagExcept("*")
+	return opts
+}
+
+func refusesConditions(err error) bool {
+	answer := minio.ToErrorResponse(err)
+	return answer.StatusCode == http.StatusNotImplemented || answer.Code == "NotImplemented"
+}
+
+// beside returns an upload of another object, with the same token.
+func (u upload) beside(key string) upload {
+	u.key = key
+	return u
+}
+
+func (u upload) putEmpty(ctx context.Context, opts minio.PutObjectOptions) error {
+	return u.patience.insist(ctx, func() error { return u.put(ctx, nil, opts) })
+}
+
+// lacksConditions makes one object twice. Credentials that may not make it cannot tell, and leave the answer to the upload itself.
+func (u upload) lacksConditions(ctx context.Context) (bool, error) {
+	for range 2 {
+		err := u.beside(u.prefix+probeName).putEmpty(ctx, ifFree())
+		switch {
+		case refusesConditions(err):
+			return true, nil
+		case mayPass(err) || ctx.Err() != nil || errors.Is(err, ErrExpired):
+			return false, err
+		case err != nil:
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// claim lets at most one of several uploads go on, by plain reads and writes: each signs, looks whether the door is shut, shuts it,
+// and reads the signature again. Of two that both found the door open, the one that signed first then reads the other's.
+func (u upload) claim(ctx context.Context) (release func(), err error) {
+	signature, door := u.beside(u.key+".claim"), u.beside(u.key+".claimed")
+	lost := fmt.Errorf("%w, or another upload is taking its name (if none is, remove %s)", fs.ErrExist, door.key)
+	for _, step := range [...]struct{ write, read upload }{{signature, door}, {door, signature}} {
+		if err := step.write.putEmpty(ctx, minio.PutObjectOptions{}); err != nil {
+			return nil, err
+		}
+		if holder, err := step.read.holder(ctx); err != nil {
+			return nil, err
+		} else if holder == another || holder == unknown {
+			return nil, lost
+		}
+	}
+	// Whoever comes through the door next finds the object, if it was made. The signature stays, so that no earlier rival finds it gone.
+	return func() {
+		_ = u.client.RemoveObject(ctx, u.name, door.key, minio.RemoveObjectOptions{}) // It only keeps the name from being used again.
+	}, nil
+}
