@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -40,8 +41,17 @@ func withSettings(def *catalog.Function, body func(*exec.Frame)) func(*exec.Fram
 	return exec.WithOverrides(clauses, body)
 }
 
+// listSettings are those that PostgreSQL lets have several values, and a connection set.
+var listSettings = []string{
+	"search_path", "datestyle", "temp_tablespaces", "local_preload_libraries", "session_preload_libraries", "log_destination",
+	"wal_consistency_checking", "restrict_nonsystem_relation_kind", "plpgsql.extra_warnings", "plpgsql.extra_errors",
+}
+
 // SettingText joins the values that follow SET.
 func SettingText(name string, args []*pg.Node) string {
+	if len(args) > 1 && !slices.Contains(listSettings, name) {
+		fail.With("22023", "SET %s takes only one argument", name)
+	}
 	parts := make([]string, len(args))
 	for i, arg := range args {
 		constant := arg.GetAConst()

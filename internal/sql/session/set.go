@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
+	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/option"
 	"tidewater/internal/sql/plan"
 	"tidewater/internal/sql/types"
@@ -134,7 +135,11 @@ func (s *Session) set(node *pg.VariableSetStmt) (tag string, err error) {
 	}
 	switch node.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:
-		return "SET", s.choose(name, plan.SettingText(name, node.Args), node.IsLocal)
+		var value string
+		if err := fail.Try(func() { value = plan.SettingText(name, node.Args) }); err != nil {
+			return "", err
+		}
+		return "SET", s.choose(name, value, node.IsLocal)
 	case pg.VariableSetKind_VAR_SET_DEFAULT:
 		return "SET", s.reset(name, node.IsLocal)
 	case pg.VariableSetKind_VAR_RESET:
