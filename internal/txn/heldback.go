@@ -3,7 +3,6 @@ package txn
 import (
 	"time"
 
-	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 )
@@ -58,23 +57,28 @@ func (r *runner) startInTurnOrAct() error {
 	return r.startInTurn(r.wantsFresh, true)
 }
 
-// refuseLater is Outcomes for such a run. Before format 11, a node would take a name that a commit forbids for that commit's own.
+// refuseLater is Outcomes for such a run.
 func (s *session) refuseLater(names []string) (Committed, error) {
-	cost := s.held.cost
-	for _, name := range names {
-		cost += nameCost(name)
+	switch {
+	case len(names) == 0 && s.oneMessage:
+		return nil, nil
+	case len(names) == 0: // The pass is about to act, and no conflict can have it made again.
+		return nil, s.refuseApart()
+	case s.g.board.Format() < wire.Format11: // A node would take a name that a commit forbids for that commit's own.
+		return s.g.outcomes(s.ctx, &s.opts, names, s.waited)
 	}
-	if len(names) == 0 || cost > namesAtOnce || s.g.board.Format() < wire.Format11 {
-		if err := s.refuseApart(); err != nil {
-			return nil, err
-		}
-		return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
+	found, err := s.peekOutcomes(names)
+	if err != nil || len(found.committed) > 0 {
+		return found.committed, err
 	}
-	committed, err := s.peekOutcomes(names)
-	if err == nil && len(committed) == 0 {
-		s.held.refusals, s.held.cost = append(s.held.refusals, names...), cost
+	for _, name := range found.open {
+		s.held.cost += nameCost(name)
 	}
-	return committed, err
+	if s.held.cost > nameAllowance.Burst {
+		return nil, errTooManyNames(s.opts.Role)
+	}
+	s.held.refusals = append(s.held.refusals, found.open...)
+	return nil, nil
 }
 
 // refuseApart forbids the names at once, in a transaction of their own. If one has committed meanwhile, the run must be made again.
@@ -83,7 +87,7 @@ func (s *session) refuseApart() error {
 	if s.held.refusals, s.held.cost = nil, 0; len(names) == 0 {
 		return nil
 	}
-	committed, err := s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
+	committed, err := s.g.outcomes(s.ctx, &s.opts, names, s.waited)
 	if err == nil && len(committed) > 0 {
 		return errNeedFresh
 	}
@@ -96,26 +100,5 @@ func (r *runner) refuse(writes bool) error {
 	if !writes || len(r.held.refusals) == 0 {
 		return r.refuseApart()
 	}
-	wanted := make([]keys.Key, len(r.held.refusals))
-	for i, name := range r.held.refusals {
-		wanted[i] = nameKey(name)
-	}
-	if err := r.Prefetch(wanted); err != nil {
-		return err
-	}
-	cost := 0
-	for _, name := range r.held.refusals {
-		fates, err := r.fatesOf(name)
-		if err == nil && !fates.Settled(name) {
-			cost += nameCost(name)
-			err = r.addFateToRead(fates, name, nameRefused)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if cost == 0 {
-		return nil
-	}
-	return r.payForBareNames(cost)
+	return r.forbid(r.held.refusals)
 }

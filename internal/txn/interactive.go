@@ -135,7 +135,7 @@ func (t *interactive) prepare() outcome {
 		}
 		t.attempt.reset(t.session) // Its reads stand at its snapshot, so only its name can conflict.
 	}
-	if err := t.claimName(t.opts.Name); err != nil {
+	if err := t.claimName(); err != nil {
 		return failure(err)
 	}
 	t.request(t.opts.Isolation, nil).Start = t.at

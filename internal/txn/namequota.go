@@ -31,10 +31,7 @@ const (
 	maxIdleRoles = 1024
 )
 
-func nameCost(name string) int {
-	_, colleagues := ownersOf(name) // They are not stored.
-	return len(name) - len(colleagues) + nameOverhead
-}
+func nameCost(name string) int { return len(name) + nameOverhead }
 
 // nameQuotas is safe for concurrent use.
 type nameQuotas struct {
@@ -94,11 +91,15 @@ func (s *session) payForBareNames(cost int) error {
 	wait, ok := s.g.names.spend(s.opts.Role, cost, s.g.env.Now(), max(waitTimeout/2-s.waited, 0))
 	switch {
 	case !ok:
-		return pgerr.New(pgerr.Overloaded, "role %q is over this node's limit on names that come with no write to a table, such as those for which "+
-			"tidewater.outcome says false: %d MiB, and then %d KiB a second; try again after a pause, or at another node",
-			s.opts.Role, nameAllowance.Burst>>20, nameAllowance.PerSecond>>10)
+		return errTooManyNames(s.opts.Role)
 	case wait > 0:
 		return s.sleepForRoom(wait)
 	}
 	return nil
+}
+
+func errTooManyNames(role string) error {
+	return pgerr.New(pgerr.Overloaded, "role %q is over this node's limit on names that come with no write to a table, such as those for which "+
+		"tidewater.outcome says false: %d MiB, and then %d KiB a second; try again after a pause, or at another node",
+		role, nameAllowance.Burst>>20, nameAllowance.PerSecond>>10)
 }

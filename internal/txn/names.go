@@ -2,9 +2,9 @@ package txn
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -21,50 +21,93 @@ const maxNameLen = 1024
 
 func nameKey(name string) keys.Key { return keys.Append(nil, keys.NameTable, []byte(NameText(name))) }
 
-// claimName makes the attempt insert its name, if it has one.
-func (a *attempt) claimName(name string) error {
-	others, err := a.freeName(name)
-	if err != nil || name == "" {
+// claimName makes the attempt insert its name, if it has one, with the owners that it has by the attempt's snapshot.
+func (s *session) claimName() error {
+	if s.opts.Name == "" {
+		return nil
+	}
+	others, err := s.fatesOf(s.opts.Name)
+	if err != nil {
 		return err
 	}
-	return a.addFateToRead(others, name, nameCommitted)
+	of, err := s.opts.Names().Give(&s.attempt, s.opts.Name, others, s.writtenTables)
+	if err != nil {
+		return s.ifFresh(err)
+	}
+	if text, guessed := SplitName(s.opts.Name); of != guessed {
+		s.opts.Name = OwnedName(text, of)
+	}
+	s.needsGateway = s.needsGateway || len(others) > 0 // A rerun judges no fates.
+	return s.addFate(others, s.opts.Name, nameCommitted)
 }
 
-// addFateToRead is addFate for what fatesOf has returned.
-func (a *attempt) addFateToRead(others Fates, name string, newest byte) (err error) {
-	if n := len(others); n > 0 && others[n-1].committed != 0 { // The row's version will no longer be that commit's.
-		if others[n-1].committed, err = a.Version(nameKey(name)); err != nil {
-			return err
+// writtenTables yields the tables and indexes that the attempt has written, perhaps several times.
+func (a *attempt) writtenTables(yield func(keys.Table) bool) {
+	for i := range a.rows {
+		if r := &a.rows[i]; r.op != 0 && !yield(r.Key.Table()) {
+			return
 		}
 	}
-	return a.addFate(others, name, newest)
+	for _, table := range a.overflowedTables() {
+		if !yield(table) {
+			return
+		}
+	}
 }
 
-func (a *attempt) addFate(earlier Fates, name string, newest byte) error {
-	op := keys.Insert
-	if len(earlier) > 0 {
-		if _, err := a.Get(nameKey(name), Guard); err != nil {
-			return err
-		}
+// addFate adds to the fates that fatesOf has returned.
+func (a *attempt) addFate(earlier Fates, name string, newest byte) (err error) {
+	op, n := keys.Insert, len(earlier)
+	if n > 0 {
 		op = keys.Update
 	}
-	of, _ := ownersOf(name)
+	if n > 0 && earlier[n-1].Committed != 0 { // The row's version will no longer be that commit's.
+		if earlier[n-1].Committed, err = a.Version(nameKey(name)); err != nil {
+			return err
+		}
+	}
+	_, of := SplitName(name)
 	return a.Write(op, nameKey(name), earlier.appendRow(nil, newest, of))
 }
 
-// checkName fails if the name is taken. That is for good, so it is true at any snapshot.
-func (a *attempt) checkName(name string) error {
-	_, err := a.freeName(name)
+// checkName fails if the transaction's name is taken. A fate is for good, so any snapshot that shows one will do.
+func (s *session) checkName() error {
+	if s.opts.Name == "" {
+		return nil
+	}
+	fates, err := s.fatesOf(s.opts.Name)
+	if err != nil || len(fates) == 0 {
+		return err
+	}
+	return s.ifFresh(s.opts.Names().Check(&s.attempt, s.opts.Name, fates))
+}
+
+// ifFresh keeps a name from being refused for a doubt that a newer catalog may have ended.
+func (s *session) ifFresh(err error) error {
+	if _, doubt := errors.AsType[nameInDoubt](err); doubt && s.oneMessage && !s.fresh {
+		return errNeedFresh
+	}
 	return err
 }
 
-// freeName is checkName, and returns the fates that the name's text has for other roles.
-func (a *attempt) freeName(name string) (Fates, error) {
+// requireNewName sends a rerun back to its gateway if anybody has used its name's text.
+func (a *attempt) requireNewName(name string) error {
 	if name == "" {
-		return nil, nil
+		return nil
 	}
 	fates, err := a.fatesOf(name)
-	return fates, cmp.Or(err, nameTaken(name, fates))
+	if len(fates) > 0 {
+		return errNotHere
+	}
+	return err
+}
+
+// NameOwners implements Named.
+func (a *attempt) NameOwners() Owners {
+	if b, beside := a.backing.(*accepted); beside {
+		return b.owners
+	}
+	return Everybody
 }
 
 // fatesOf reads a name's row, but not when its newest fate came about.
@@ -88,14 +131,23 @@ func checkLengths(names ...string) error {
 	return nil
 }
 
-func nameTaken(name string, fates Fates) error {
-	switch {
-	case !fates.Taken(name):
-		return nil
-	case fates.Committed(name) != 0:
-		return ErrNameCommitted(name)
-	}
+// ErrNameForbidden is the error for a transaction whose name can no longer commit.
+func ErrNameForbidden(name string) error {
 	return pgerr.New(pgerr.UniqueViolation, "the transaction named %q can no longer commit, since it has failed, or tidewater.outcome has said that it did not", NameText(name))
+}
+
+type nameInDoubt struct{ cause *pgerr.Error }
+
+func (d nameInDoubt) Error() string { return d.cause.Error() }
+func (d nameInDoubt) Unwrap() error { return d.cause }
+
+// ErrNameInDoubt is the error for a transaction whose name has a fate that may or may not be that of its own request.
+func ErrNameInDoubt(name string) error {
+	return nameInDoubt{&pgerr.Error{
+		Code:    pgerr.UniqueViolation,
+		Message: fmt.Sprintf("the transaction named %q cannot commit, since another role or name space has used that name, perhaps for the same request", NameText(name)),
+		Hint:    "Go by tidewater.outcome. To keep names apart, put each role in one name space.",
+	}}
 }
 
 // ErrNameCommitted is the error for another transaction of a name that has committed.
@@ -104,8 +156,8 @@ func ErrNameCommitted(name string) error {
 }
 
 // Forbid implements Database.
-func (g *Gateway) Forbid(ctx context.Context, role, name string, waited time.Duration) error {
-	committed, err := g.outcomes(ctx, role, []string{name}, waited)
+func (g *Gateway) Forbid(ctx context.Context, by Options, name string, waited time.Duration) error {
+	committed, err := g.outcomes(ctx, &by, []string{name}, waited)
 	if len(committed) > 0 && err == nil {
 		return ErrNameCommitted(name)
 	}
@@ -114,7 +166,7 @@ func (g *Gateway) Forbid(ctx context.Context, role, name string, waited time.Dur
 
 // outcomes settles names in transactions of its own, for a statement that has waited so long already.
 // It forbids them in order, a part at a time, and stops at the first part in which one has committed.
-func (g *Gateway) outcomes(ctx context.Context, role string, names []string, waited time.Duration) (Committed, error) {
+func (g *Gateway) outcomes(ctx context.Context, by *Options, names []string, waited time.Duration) (Committed, error) {
 	if err := checkLengths(names...); err != nil {
 		return nil, err
 	}
@@ -130,65 +182,114 @@ func (g *Gateway) outcomes(ctx context.Context, role string, names []string, wai
 		if done == 0 {
 			looked = names
 		}
-		if committed, err := s.settle(ctx, role, looked, part, waited); err != nil || len(committed) > 0 {
-			return committed, err
+		if found, err := s.settle(ctx, by, looked, part, waited); err != nil || len(found.committed) > 0 {
+			return found.committed, err
 		}
 		done += part
 	}
 	return Committed{}, nil
 }
 
-// settle returns those of the names that have committed. If there are none, it forbids the first count.
-func (s *session) settle(ctx context.Context, role string, names []string, count int, waited time.Duration) (Committed, error) {
-	rows, committed := make([]recent.Row, len(names)), Committed{}
-	for i, name := range names {
-		rows[i].Key = nameKey(name)
-	}
+// findings are what has become of some names. Those that are forbidden already are in neither.
+type findings struct {
+	committed Committed
+	open      []string
+}
+
+// settle looks at some names. If none has committed, it forbids the first count.
+func (s *session) settle(ctx context.Context, by *Options, names []string, count int, waited time.Duration) (found findings, err error) {
 	s.startWatch()
 	s.arrived, s.waited = s.arrived-waited, waited
-	_, err := s.run(ctx, Options{Role: role}, nil, func(Tx) ([]byte, bool, error) {
-		if err := s.refuseDuringRestore(); err != nil {
+	_, err = s.run(ctx, Options{Role: by.Role, NameRule: by.NameRule}, nil, func(Tx) (_ []byte, commit bool, err error) {
+		if found, err = s.lookAt(names); err != nil {
 			return nil, false, err
 		}
-		if err := s.fill(rows); err != nil {
-			return nil, false, err
-		}
-		byText := map[string]Fates{}
-		for i, row := range rows {
-			fates, err := DecodeFates(row.Value, row.Version)
-			if err != nil {
-				return nil, false, err
-			}
-			if at, err := fates.Answer(names[i]); err != nil {
-				return nil, false, err
-			} else if at != 0 {
-				committed[names[i]] = at
-			}
-			byText[NameText(names[i])] = fates
-		}
-		cost := 0
-		for i, name := range names[:count] {
-			fates := byText[NameText(name)]
-			if len(committed) > 0 || fates.Settled(name) {
-				continue
-			}
-			if err := s.addFate(fates, name, nameRefused); err != nil {
-				return nil, false, err
-			}
-			byText[NameText(name)] = fates.With(name, 0)
-			cost += nameCost(name) + len(rows[i].Value)
-		}
-		if cost == 0 {
+		if len(found.committed) > 0 || len(found.open) == 0 || count == 0 {
 			s.fresh = true // A fate never changes, so any snapshot that shows one is fresh enough.
 			return nil, false, nil
 		}
-		return nil, true, s.payForBareNames(cost)
+		err = s.forbid(names[:count])
+		s.fresh = s.fresh || !s.hasWrites()
+		return nil, s.hasWrites(), err
 	})
 	if err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown {
 		// The question itself has nothing to commit that the client could lose.
-		return nil, s.g.unavailable("learn the outcome")
+		return findings{}, s.g.unavailable("learn the outcome")
 	}
-	return committed, err
+	return found, err
+}
+
+// lookAt judges some names by the attempt's snapshot, and does not count them among its reads.
+func (s *session) lookAt(names []string) (findings, error) {
+	if err := s.refuseDuringRestore(); err != nil {
+		return findings{}, err
+	}
+	rows, found := make([]recent.Row, len(names)), findings{committed: Committed{}}
+	for i, name := range names {
+		rows[i].Key = nameKey(name)
+	}
+	if err := s.fill(rows); err != nil {
+		return findings{}, err
+	}
+	for i, row := range rows {
+		fates, err := DecodeFates(row.Value, row.Version)
+		if err != nil {
+			return findings{}, err
+		}
+		switch answer, err := s.ask(names[i], fates); {
+		case err != nil:
+			return findings{}, err
+		case answer.Committed != 0:
+			found.committed[names[i]] = answer.Committed
+		case answer.Open:
+			found.open = append(found.open, names[i])
+		}
+	}
+	return found, nil
+}
+
+// ask gives a refusal only from a fresh snapshot, since its cause may just have been removed.
+func (s *session) ask(name string, fates Fates) (Answer, error) {
+	answer, err := s.opts.Names().Ask(&s.attempt, name, fates)
+	if _, refused := errors.AsType[*pgerr.Error](err); refused && !s.fresh {
+		err = errNeedFresh
+	}
+	return answer, err
+}
+
+// forbid makes the answer no final for some names, by reads and writes of the attempt. It fails with errNeedFresh if one
+// has committed since it was looked at.
+func (s *session) forbid(names []string) error {
+	wanted := make([]keys.Key, len(names))
+	for i, name := range names {
+		wanted[i] = nameKey(name)
+	}
+	if err := s.Prefetch(wanted); err != nil {
+		return err
+	}
+	cost := 0
+	for _, name := range names {
+		fates, err := s.fatesOf(name)
+		if err != nil {
+			return err
+		}
+		switch answer, err := s.ask(name, fates); {
+		case err != nil:
+			return err
+		case answer.Committed != 0:
+			return errNeedFresh
+		case answer.Open:
+			owned := OwnedName(NameText(name), answer.Owners)
+			if err := s.addFate(fates, owned, nameRefused); err != nil {
+				return err
+			}
+			cost += nameCost(owned) + fates.size()
+		}
+	}
+	if cost == 0 {
+		return nil
+	}
+	return s.payForBareNames(cost)
 }
 
 var errRestoring = pgerr.New(pgerr.CannotServe,
@@ -229,21 +330,21 @@ func (s *session) Outcomes(names ...string) (Committed, error) {
 	if s.oneMessage || s.locks.pass != nil {
 		return s.refuseLater(names)
 	}
-	return s.g.outcomes(s.ctx, s.opts.Role, names, s.waited)
+	return s.g.outcomes(s.ctx, &s.opts, names, s.waited)
 }
 
 // PeekOutcome implements Open.
 func (t *interactive) PeekOutcome(name string) (clock.Timestamp, error) {
-	committed, err := t.peekOutcomes([]string{name})
-	return committed[name], err
+	found, err := t.peekOutcomes([]string{name})
+	return found.committed[name], err
 }
 
-// peekOutcomes returns those of some names that have committed, as far as this site knows, and forbids none.
-func (s *session) peekOutcomes(names []string) (Committed, error) {
+// peekOutcomes tells what has become of some names, as far as this site knows, and forbids none.
+func (s *session) peekOutcomes(names []string) (findings, error) {
 	if err := checkLengths(names...); err != nil {
-		return nil, err
+		return findings{}, err
 	}
 	aside := s.g.newSession()
 	defer aside.Close()
-	return aside.settle(s.ctx, s.opts.Role, names, 0, s.waited)
+	return aside.settle(s.ctx, &s.opts, names, 0, s.waited)
 }

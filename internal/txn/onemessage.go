@@ -175,7 +175,7 @@ func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 	if err := r.Prefetch(prefetch); err != nil {
 		return outcome{}, err
 	}
-	if err := r.checkName(r.opts.Name); err != nil {
+	if err := r.checkName(); err != nil {
 		return outcome{}, err
 	}
 	program := r.program
@@ -198,7 +198,7 @@ func (r *runner) attemptOnce(prefetch []keys.Key) (outcome, error) {
 	case !r.hasWrites() && !r.missedHolder && r.opts.Name != "" && !r.rerunnable(program, r.answer):
 		return r.commitName()
 	default:
-		if err := r.claimName(r.opts.Name); err != nil {
+		if err := r.claimName(); err != nil {
 			return outcome{}, err
 		}
 	}
@@ -255,7 +255,7 @@ func (r *runner) mustLockHere(program []byte, commit bool) bool {
 func (r *runner) runWithLocks() (commit bool, err error) {
 	r.attempt.reset(r.session)
 	r.locks.rewind(0)
-	if err := r.checkName(r.opts.Name); err != nil {
+	if err := r.checkName(); err != nil {
 		return false, err
 	}
 	err = r.Locking(func() (err error) {
@@ -273,7 +273,7 @@ func (r *runner) commitName() (outcome, error) {
 		return outcome{kind: needsFresh}, nil
 	}
 	r.attempt.reset(r.session)
-	if err := r.claimName(r.opts.Name); err != nil {
+	if err := r.claimName(); err != nil {
 		return outcome{}, err
 	}
 	r.request(Serializable, nil).Start = r.at

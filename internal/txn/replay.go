@@ -36,7 +36,7 @@ func (t *interactive) CommitOrReplay(program []byte, replay Attempt) error {
 
 // prepare fills in the request, and lets its adjudicator replay the attempt if that is small enough.
 func (r *replayer) prepare() outcome {
-	if err := r.claimName(r.opts.Name); err != nil {
+	if err := r.claimName(); err != nil {
 		return failure(err)
 	}
 	if !r.rerunnable(r.program, nil) {

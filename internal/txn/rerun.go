@@ -54,6 +54,8 @@ type accepted struct {
 	// allowed is in steps, and ownSteps are those that the attempt does not count itself.
 	allowed, ownSteps int
 	isCall            bool
+	// owners are those of the transaction's name.
+	owners Owners
 }
 
 // NewRunner returns the function with which an adjudicator runs requests again. It goes by work alone,
@@ -80,9 +82,10 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		if wire.String(&c, &name); c.Err() != nil {
 			return nil, errNotHere
 		}
-		if err := cmp.Or(backing.spend(len(program)/bytesPerStep), a.checkName(name)); err != nil {
+		if err := cmp.Or(backing.spend(len(program)/bytesPerStep), a.requireNewName(name)); err != nil {
 			return nil, err
 		}
+		_, backing.owners = SplitName(name)
 		answer, commit, err := rerun(&a, c.Buffer(), poison.Reuse(buf))
 		if err == nil && len(answer)+a.writeBytes > maxRerunBytes {
 			err = errNotHere
@@ -93,8 +96,8 @@ func NewRunner(rerun Rerun) adjudicator.Runner {
 		if err == nil && !commit {
 			a.discardWrites()
 		}
-		if err == nil && commit {
-			err = a.claimName(name)
+		if err == nil && commit && name != "" {
+			err = a.addFate(nil, name, nameCommitted)
 		}
 		return answer, err
 	}

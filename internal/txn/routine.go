@@ -40,14 +40,17 @@ func Routines(open func(template []byte) adjudicator.Routine) func(template []by
 		if sql == nil {
 			return nil
 		}
-		return &routine{sql: sql, header: template[:len(template)-len(c.Buffer())]}
+		checker, _ := sql.(OwnersChecker)
+		return &routine{sql: sql, checker: checker, header: template[:len(template)-len(c.Buffer())]}
 	}
 }
 
 // routine adds a transaction's name, and the limits of a rerun, to one of SQL's routines.
 type routine struct {
-	sql    adjudicator.Routine
-	header []byte
+	sql adjudicator.Routine
+	// checker is sql, or nil.
+	checker OwnersChecker
+	header  []byte
 	// These are reused from one call to the next.
 	name         keys.Key
 	owners, fate []byte
@@ -97,12 +100,12 @@ func (r *routine) Run(source adjudicator.Source, schema uint64, arguments []byte
 	for i := range result.Writes {
 		size += len(result.Writes[i].Key) + len(result.Writes[i].Value)
 	}
-	if size > maxRerunBytes {
+	if size > maxRerunBytes || name != nil && r.checker != nil && !r.checker.OwnersHold(r.owners) {
 		result.Ending = adjudicator.NeedsGateway
 		return result
 	}
 	if name != nil {
-		r.fate = Fates(nil).appendRow(r.fate[:0], nameCommitted, owners(r.owners))
+		r.fate = Fates(nil).appendRow(r.fate[:0], nameCommitted, Owners(r.owners))
 		r.writes = append(append(r.writes[:0], result.Writes...), keys.Write{Op: keys.Insert, Key: name, Value: r.fate})
 		if result.Writes = r.writes; result.Flat {
 			result.Hashes = append(result.Hashes, name.Hash())

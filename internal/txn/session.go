@@ -162,7 +162,7 @@ func (s *session) finish(summary Summary, staysInLine bool) {
 // nameTakenMeanwhile follows a conflict, and returns 23505 if the transaction can never commit. It ends the attempt.
 func (s *session) nameTakenMeanwhile() error {
 	if s.opts.Name != "" && s.start(s.place.floor, false, false) == nil {
-		if taken := s.checkName(s.opts.Name); taken != nil && pgerr.From(taken).Code == pgerr.UniqueViolation {
+		if taken := s.checkName(); taken != nil && pgerr.From(taken).Code == pgerr.UniqueViolation {
 			return taken
 		}
 	}

@@ -207,7 +207,7 @@ type Tx interface {
 	Version(key keys.Key) (clock.Timestamp, error)
 	// Outcomes asks after named transactions, apart from this one. If it returns none, then none has
 	// committed, and none ever will if this attempt's answer counts. Otherwise it has settled nothing about those that it leaves out.
-	// Even with no names, it ends a run that is only a guess, which is then made again. It then makes its earlier answers final at once.
+	// Even with no names, it ends a run that is only a guess, which is then made again. In an open transaction it then makes the earlier answers final.
 	Outcomes(names ...string) (Committed, error)
 }
 
@@ -281,6 +281,8 @@ type Options struct {
 	Isolation Isolation
 	// Name, if not empty, commits at most once: a second commit is error 23505.
 	Name string
+	// NameRule, if not nil, judges that name and those that the transaction asks after.
+	NameRule NameRule
 	// Role is who logged in. What it takes of the node's memory and of the stores counts against its share.
 	Role string
 	// Bulk lets it commit maxWholeWrites whole, whatever they are, and more than a role's share of the disks. It is for the operator, who loads dumps and rewrites tables.
@@ -475,7 +477,7 @@ type Database interface {
 	// Age returns how old the snapshot of Peek is at most. That is without bound until the node has been in touch with the others.
 	Age() time.Duration
 	// Forbid sees that a name can never commit. It fails with 23505 if it has.
-	Forbid(ctx context.Context, role, name string, waited time.Duration) error
+	Forbid(ctx context.Context, by Options, name string, waited time.Duration) error
 	// Written returns that snapshot's timestamp, and one above which the table has no write in it. It costs nothing.
 	Written(table keys.Table) (last, frontier clock.Timestamp)
 	// Notifications returns in order the commits in (after, through] that wrote keys.NotificationTable, with those

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -140,7 +141,7 @@ func TestEachRoleHasItsOwnFateOfAName(t *testing.T) {
 	script(t, func(s *stage) {
 		s.commit(s.west, credit(1))
 		fare := func(role uint32) request {
-			return request{steps: []step{credit(uint8(role))}, call: role == 1, Options: txn.Options{Name: txn.OwnedName("fare", role)}}
+			return request{steps: []step{credit(uint8(role))}, call: role == 1, Options: txn.Options{Name: txn.OwnedName("fare", txn.Owners(fmt.Sprint(role)))}}
 		}
 		east := s.caller(s.east)
 		fares := []*operation{s.submit(east, fare(1)), s.submit(s.west, fare(2)), s.submit(s.central, fare(3))}

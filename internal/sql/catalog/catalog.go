@@ -57,6 +57,8 @@ type Catalog struct {
 	Defaults   []*DefaultGrants `json:",omitempty"`
 	Roles      []*Role          `json:",omitempty"`
 	Settings   []Setting        `json:",omitempty"`
+	// FormerNameSpaces has, by a role's OID, the spaces of transactions' names that it has left. It is of format 12.
+	FormerNameSpaces map[uint32][]string `json:",omitempty"`
 	// Publications are those of all databases.
 	Publications []*Publication `json:",omitempty"`
 	// System has the grants on the cluster's own objects.

@@ -15,7 +15,7 @@ import (
 //
 // A name's definition has the owner and the grants of the object's schema too. So a new schema or database disturbs nobody.
 
-// Global is the definition on which every statement relies. It has the roles, and the grants on the
+// Global is the definition on which every statement relies. It has the roles, their name spaces, and the grants on the
 // cluster's own objects.
 var Global = keys.DefinitionOf("")
 

@@ -201,9 +201,9 @@ func (c *Catalog) commonParts() sums {
 	// A field that is added to Catalog is global until it is given a definition here.
 	rest := *c
 	rest.NextID, rest.NextOID, rest.Databases, rest.Tables, rest.Functions = 0, 0, nil, nil, nil
-	rest.Settings, rest.Sequences, rest.Views, rest.Enums = nil, nil, nil, nil
+	rest.Sequences, rest.Views, rest.Enums = nil, nil, nil
 	rest.Extensions, rest.Defaults, rest.Roles, rest.Taken = nil, nil, nil, nil
-	rest.Publications = nil
+	rest.Publications, rest.Settings = nil, c.nameSpaceSettings()
 	for _, role := range c.Roles {
 		withoutPassword := *role
 		withoutPassword.Verifier = ""

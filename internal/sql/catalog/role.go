@@ -93,6 +93,16 @@ func (c *Catalog) Role(name string) *Role {
 	return nil
 }
 
+// RoleByOID returns the role with that OID, or nil.
+func (c *Catalog) RoleByOID(oid uint32) *Role {
+	for _, r := range c.Roles {
+		if r.OID == oid {
+			return r
+		}
+	}
+	return nil
+}
+
 // Memberships returns the names of a role and of all those that it is in, directly or not.
 func (c *Catalog) Memberships(r *Role) []string {
 	names := []string{r.Name}

@@ -35,3 +35,83 @@ func (c *Catalog) InNameSpaces(spaces []string) (roles []*Role) {
 	}
 	return roles
 }
+
+// KnownNameSpaces yields every space that a role is in or has left, perhaps several times.
+func (c *Catalog) KnownNameSpaces(yield func(string) bool) {
+	for _, s := range c.nameSpaceSettings() {
+		if !yield(s.Value) {
+			return
+		}
+	}
+	for _, spaces := range c.FormerNameSpaces {
+		for _, space := range spaces {
+			if !yield(space) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Catalog) nameSpaceSettings() (found []Setting) {
+	for _, s := range c.Settings {
+		if s.Name == NameSpaceSetting {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// NoteFormerNameSpaces brings FormerNameSpaces up to date, given the catalog before a change.
+func (c *Catalog) NoteFormerNameSpaces(before *Catalog) {
+	sameGroups := func(a, b *Role) bool { return a.OID == b.OID && slices.Equal(a.MemberOf, b.MemberOf) }
+	if slices.Equal(before.nameSpaceSettings(), c.nameSpaceSettings()) && slices.EqualFunc(before.Roles, c.Roles, sameGroups) {
+		return
+	}
+	present := c.nameSpacesByRole()
+	for oid, was := range before.nameSpacesByRole() {
+		now, exists := present[oid]
+		left := slices.DeleteFunc(slices.Concat(was, c.FormerNameSpaces[oid]), func(space string) bool { return slices.Contains(now, space) })
+		slices.Sort(left)
+		// The names of a dropped role that never changed its space say all that there is to know. So logins that come and go leave nothing.
+		if left = slices.Compact(left); len(left) == 0 || !exists && len(left) == 1 {
+			delete(c.FormerNameSpaces, oid)
+			continue
+		}
+		if c.FormerNameSpaces == nil {
+			c.FormerNameSpaces = map[uint32][]string{}
+		}
+		c.FormerNameSpaces[oid] = left
+	}
+}
+
+// nameSpacesByRole has an entry for each role's OID.
+func (c *Catalog) nameSpacesByRole() map[uint32][]string {
+	byName, set := make(map[string]*Role, len(c.Roles)), map[string][]string{}
+	for _, r := range c.Roles {
+		byName[r.Name] = r
+	}
+	for _, s := range c.nameSpaceSettings() {
+		set[s.Role] = []string{s.Value}
+	}
+	all := make(map[uint32][]string, len(c.Roles))
+	var spacesOf func(*Role) []string
+	spacesOf = func(r *Role) []string {
+		spaces, known := all[r.OID]
+		if known {
+			return spaces
+		}
+		all[r.OID], spaces = nil, slices.Clone(set[r.Name])
+		for _, name := range r.MemberOf {
+			if group := byName[name]; group != nil {
+				spaces = append(spaces, spacesOf(group)...)
+			}
+		}
+		slices.Sort(spaces)
+		all[r.OID] = slices.Compact(spaces)
+		return all[r.OID]
+	}
+	for _, r := range c.Roles {
+		spacesOf(r)
+	}
+	return all
+}

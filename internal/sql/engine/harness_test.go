@@ -39,18 +39,18 @@ func (testEnv) Trusted() bool                  { return true }
 func (testEnv) Configure(_ string, value types.Value, _ bool) (string, error) {
 	return value.Text(), nil
 }
-func (testEnv) Setting(string) (string, bool)                     { return "", false }
-func (testEnv) PrivilegedSetting(string) bool                     { return false }
-func (testEnv) HasOpenQueryOf(uint32) bool                        { return false }
-func (testEnv) TempSchema() string                                { return "" }
-func (testEnv) Settings() []exec.Setting                          { return nil }
-func (testEnv) Notice(string, *pgerr.Error)                       {}
-func (testEnv) Outcome(string, []uint32) (clock.Timestamp, error) { return 0, nil }
-func (testEnv) Last() txn.Summary                                 { return txn.Summary{} }
-func (testEnv) ReadOnly() bool                                    { return false }
-func (testEnv) InBlock() bool                                     { return false }
-func (testEnv) AdmitWriter(advisory.Name) error                   { return nil }
-func (testEnv) AwaitLoaders([]advisory.Name) error                { return nil }
+func (testEnv) Setting(string) (string, bool)                          { return "", false }
+func (testEnv) PrivilegedSetting(string) bool                          { return false }
+func (testEnv) HasOpenQueryOf(uint32) bool                             { return false }
+func (testEnv) TempSchema() string                                     { return "" }
+func (testEnv) Settings() []exec.Setting                               { return nil }
+func (testEnv) Notice(string, *pgerr.Error)                            {}
+func (testEnv) Outcome(string, *catalog.Role) (clock.Timestamp, error) { return 0, nil }
+func (testEnv) Last() txn.Summary                                      { return txn.Summary{} }
+func (testEnv) ReadOnly() bool                                         { return false }
+func (testEnv) InBlock() bool                                          { return false }
+func (testEnv) AdmitWriter(advisory.Name) error                        { return nil }
+func (testEnv) AwaitLoaders([]advisory.Name) error                     { return nil }
 
 var public = catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}
 

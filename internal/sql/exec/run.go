@@ -103,9 +103,9 @@ type Env interface {
 	InBlock() bool
 	// Last describes the connection's last transaction. Only Local plans call it.
 	Last() txn.Summary
-	// Outcome returns the commit timestamp of a named transaction, or 0 if it will never have one. It speaks for some
-	// roles, or if that is nil for all. Only Local plans call it, and its errors are the Tx's.
-	Outcome(name string, roles []uint32) (clock.Timestamp, error)
+	// Outcome returns the commit timestamp of a named transaction, or 0 if it will never have one. The caller has the
+	// privileges of actor, or all if that is nil. Only Local plans call it, and its errors are the Tx's.
+	Outcome(name string, actor *catalog.Role) (clock.Timestamp, error)
 
 	// Nextval draws from a sequence, and Setval moves it. No rollback undoes either.
 	Nextval(def *catalog.Sequence, source sequence.Source) (int64, error)

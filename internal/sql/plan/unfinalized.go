@@ -22,6 +22,9 @@ func (s *Schema) before(format wire.Format) bool {
 	return s.Catalog.Format < format
 }
 
+// Reached reports whether every node has a format, and keeps what it adds to the catalog.
+func (s *Schema) Reached(format wire.Format) bool { return !s.before(format) }
+
 // RequireFormat11 refuses a form that a node of an earlier format could not run for this one, or in its place.
 func (u *Unit) RequireFormat11(form string) {
 	if u.schema.before(wire.Format11) {

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/txn"
 )
 
 // Drivers send transactions of which their applications know nothing. This file sees that tidewater.next_name
@@ -14,43 +15,79 @@ import (
 // They repeat only a statement that was alone in its request, and send nothing in between. Other drivers report the error, so the
 // name must pass to nothing else.
 type repeat struct {
-	name string
-	// opening is as in state.
-	opening uint64
+	name    string
+	opening opening
 }
+
+// opening has hashes of a transaction's first statement and of its parameters. It leaves out the formats of the results, which a
+// driver chooses anew. statement is 0 for one that the connection has never had, as when a pooler has replaced that.
+type opening struct{ statement, params uint64 }
 
 var openingSeed = maphash.MakeSeed()
 
-// openingOf leaves out the formats of the results, which a driver chooses anew.
-func openingOf(p *portal) uint64 {
-	var h maphash.Hash
-	h.SetSeed(openingSeed)
-	_, params := p.args.split()
-	maphash.WriteComparable(&h, p.prepared.statement.Source)
-	maphash.WriteComparable(&h, string(params.data))
+func hashOfText(text string) uint64 { return maphash.String(openingSeed, text) }
+
+func hashOfParams(args arguments) uint64 {
+	_, params := args.split()
+	return maphash.Bytes(openingSeed, params.data)
+}
+
+func openingOf(p *portal) opening {
+	o := opening{hashOfText(p.prepared.statement.Source), hashOfParams(p.args)}
 	if p.argsBy != nil {
-		maphash.WriteComparable(&h, p.argsBy.Source)
+		o.params ^= hashOfText(p.argsBy.Source)
 	}
-	return h.Sum64()
+	return o
+}
+
+var errMayBeRepeat = &pgerr.Error{
+	Code:    "26000",
+	Message: "the statement was not run, since it may be a driver's repeat of a named request whose prepared statement did not exist",
+	Hint:    "Send it again, with tidewater.next_name if it had one. Behind a pooler, set that after BEGIN.",
 }
 
 // noteOpening comes before a transaction's statements are run, up to its first real work. That takes the name, or if it is a repeat, its old one.
-func (s *Session) noteOpening(p *portal) {
+// It fails if it cannot tell: a repeat without the name would be called uncommitted, and another request with it would pass for the first.
+func (s *Session) noteOpening(p *portal) error {
 	last := s.repeat
 	switch s.purposeOfPortal(p) {
 	case ping:
 		s.repeat = repeat{} // No driver pings before it repeats.
-		return
+		return nil
 	case catalogLookup:
-		return
+		return nil
 	}
 	s.spendName()
 	s.executed = true
 	if s.repeat = (repeat{}); s.block != noBlock || s.name == "" && last.name == "" {
-		return
+		return nil
 	}
-	if s.opening = openingOf(p); s.name == "" && s.opening == last.opening && s.requested == 1 {
-		s.name, s.repeats = last.name, true
+	switch s.opening = openingOf(p); {
+	case s.name != "" || s.requested != 1:
+	case s.opening == last.opening:
+		s.own(txn.NameText(last.name))
+		s.repeats = true
+	case last.opening == opening{params: s.opening.params} && !s.simple:
+		return errMayBeRepeat
+	}
+	return nil
+}
+
+// maxDeallocated bounds Session.deallocated.
+const maxDeallocated = 256
+
+// noteDeallocated comes before SQL drops a prepared statement, which a driver may go on using.
+func (s *Session) noteDeallocated(name string) {
+	if s.deallocated == nil || len(s.deallocated) == maxDeallocated {
+		s.deallocated = map[uint64]uint64{}
+	}
+	s.deallocated[hashOfText(name)] = hashOfText(s.prepared[name].statement.Source)
+}
+
+// expectRepeatOfMissing follows a Bind of a statement that does not exist.
+func (s *Session) expectRepeatOfMissing(statement []byte, params []Param) {
+	if s.block == noBlock && s.name != "" && !s.executed {
+		s.repeat = repeat{s.name, opening{s.deallocated[hashOfText(string(statement))], hashOfParams(appendArguments(nil, params, nil))}}
 	}
 }
 

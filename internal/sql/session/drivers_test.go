@@ -46,6 +46,42 @@ func TestOnlyTheRepeatOfAStaleStatementGetsItsName(t *testing.T) {
 	}
 }
 
+func TestRepeatOfAMissingStatementKeepsItsNameOrFails(t *testing.T) {
+	const charge, refund = "INSERT INTO charges VALUES ($1)", "INSERT INTO charges VALUES (-$1::int)"
+	for name, c := range map[string]struct{ removal, missing, text, cents, answer, outcome string }{
+		"the same":                    {"DEALLOCATE old", "old", charge, "5", "INSERT 0 1, I", "true"},
+		"after DEALLOCATE ALL":        {"DEALLOCATE ALL", "old", charge, "5", "INSERT 0 1, I", "true"},
+		"other parameters":            {"DEALLOCATE old", "old", charge, "6", "INSERT 0 1, I", "false"},
+		"another statement":           {"DEALLOCATE old", "old", refund, "5", "INSERT 0 1, I", "false"},
+		"never here":                  {"", "elsewhere", charge, "5", "26000, I", "false"},
+		"never here, other arguments": {"", "elsewhere", charge, "6", "INSERT 0 1, I", "false"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, out := start(t, txntest.New(txntest.Options{}))
+			run := func(statement, cents string) {
+				s.Bind(nil, []byte(statement), []Param{{Data: []byte(cents)}}, nil)
+				s.Execute(nil, 0)
+				s.Sync()
+			}
+			s.Query([]byte("CREATE TABLE charges (cents int)"))
+			s.Parse([]byte("old"), []byte(charge), nil)
+			s.Sync()
+			s.Query([]byte(c.removal))
+			s.Query([]byte("SET tidewater.next_name = 'a'"))
+			out.take()
+			run(c.missing, "5")
+			out.expect(t, "26000, I")
+
+			s.Parse([]byte("new"), []byte(c.text), nil)
+			run("new", c.cents)
+			out.expect(t, c.answer)
+			run("new", c.cents) // It has no name, and is not refused.
+			out.expect(t, "INSERT 0 1, I")
+			expectRow(t, s, out, "SELECT FROM tidewater.outcome('a') WHERE committed = "+c.outcome, "I")
+		})
+	}
+}
+
 func TestOnlyALoneStatementIsTakenForARepeat(t *testing.T) {
 	for _, c := range []struct{ failed, next []string }{
 		{[]string{"other", "old"}, []string{"other"}},

@@ -97,10 +97,15 @@ func (e *Engine) NewRerun() txn.Rerun {
 		r.x.CompiledOnly = !p.alters
 		defer r.x.Finish()
 		if p.replays {
-			err = r.replay(tx, p)
-			return buf, err == nil, err
+			answer, err = buf, r.replay(tx, p)
+			commit = err == nil
+		} else {
+			answer, commit, err = r.attempt(tx, p, buf)
 		}
-		return r.attempt(tx, p, buf)
+		if named, ok := tx.(txn.Named); ok && commit && err == nil && !ownersHold(r, named.NameOwners()) {
+			return nil, false, errNeedsGateway
+		}
+		return answer, commit, err
 	}
 }
 

@@ -113,7 +113,10 @@ func (s *Session) startPortal(p *portal) (o op, ok bool) {
 		return o, false
 	}
 	if !s.executed {
-		s.noteOpening(p)
+		if err := s.noteOpening(p); err != nil {
+			s.Fail(err)
+			return o, false
+		}
 	}
 	s.start()
 	o = s.newOp(opExecute, prepared.statement)

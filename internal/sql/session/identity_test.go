@@ -11,7 +11,13 @@ import (
 
 // logIn connects as a role, through a node of its own.
 func logIn(t *testing.T, db txn.Database, user string, neighbours engine.Backends) (*Session, *viewer) {
-	e, out := NewEngine(), new(viewer)
+	s, out := logInTo(t, NewEngine(), db, user)
+	s.neighbours = neighbours
+	return s, out
+}
+
+func logInTo(t *testing.T, e *Engine, db txn.Database, user string) (*Session, *viewer) {
+	out := new(viewer)
 	account, err := e.Account(t.Context(), db, user, "tidewater", true)
 	if err != nil {
 		t.Fatal(err)
@@ -20,7 +26,6 @@ func logIn(t *testing.T, db txn.Database, user string, neighbours engine.Backend
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.neighbours = neighbours
 	t.Cleanup(s.Close)
 	return s, out
 }

@@ -125,6 +125,7 @@ func (s *Session) Bind(portalName, statementName []byte, params []Param, results
 	}
 	prepared := s.findPrepared(statementName)
 	if prepared == nil {
+		s.expectRepeatOfMissing(statementName, params)
 		return
 	}
 	notePassword(s, prepared.statement.Text)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/advisory"
 	"tidewater/internal/txn"
 )
@@ -13,6 +14,9 @@ import (
 type naming struct {
 	// name is this transaction's, with its owners, and nextName is tidewater.next_name.
 	name, nextName string
+	// giver is who the session was when the transaction took its name.
+	giver     *identity
+	lastAsker *lastAsker
 	// nextNameIsLocal says that SET LOCAL gave that, so that no later transaction may have it.
 	nextNameIsLocal bool
 }
@@ -57,7 +61,8 @@ func (s *Session) rollBackNextName(to naming) {
 func (s *Session) spendName() {
 	s.counts = true
 	if !s.executed && s.nextName != "" {
-		s.name, s.nextName = s.own(s.nextName), ""
+		s.own(s.nextName)
+		s.nextName = ""
 	}
 }
 
@@ -86,22 +91,24 @@ func (s *Session) makeFinal(err *pgerr.Error) *pgerr.Error {
 	}
 	s.task.Pause()
 	if s.block == inBlock && s.savepoints != nil && s.open != nil && s.lost == nil { // The transaction may yet commit.
-		if at, _ := s.open.PeekOutcome(s.name); at != 0 {
+		if at, doubt := s.open.PeekOutcome(s.declined()); at != 0 {
 			return pgerr.From(txn.ErrNameCommitted(s.name))
+		} else if doubt != nil && pgerr.From(doubt).Code == pgerr.UniqueViolation {
+			return pgerr.From(doubt)
 		}
 		return err
 	}
-	if refusal := s.db.Forbid(s.ctx, s.User(), s.nameToForbid(), s.txn.Waited()); refusal != nil {
+	if refusal := s.db.Forbid(s.ctx, txn.Options{Role: s.User(), NameRule: nameRule{s}}, s.declined(), s.txn.Waited()); refusal != nil {
 		return pgerr.From(refusal)
 	}
 	return err
 }
 
-// nameToForbid is the transaction's name as its client will ask after it, so that the question need write nothing more.
-func (s *Session) nameToForbid() string {
-	id, text := s.settings.identity, txn.NameText(s.name)
-	if id.role == "" && id.loginIsSuperuser(s.siteSchema()) {
+// declined is the question that forbids the transaction's name. It is for all roles if its client will ask so, and then need write nothing more.
+func (s *Session) declined() string {
+	id, text := s.giver, txn.NameText(s.name)
+	if s.engine.sql.Format() < wire.Format10 || id.role == "" && id.loginIsSuperuser(s.siteSchema()) {
 		return text
 	}
-	return s.name
+	return question(text, forDecline, 0, id.role)
 }

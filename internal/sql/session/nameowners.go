@@ -1,118 +1,169 @@
 package session
 
 import (
-	"cmp"
-	"slices"
+	"encoding/binary"
+	"iter"
 
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
-	"tidewater/internal/sql/engine"
+	"tidewater/internal/sql/nameowner"
 	"tidewater/internal/txn"
 )
 
-// This file says for whom a transaction's name is given, and for whom tidewater.outcome asks. The answer false is leave to send
-// a request again, so it must bind whoever sent the first. The cluster cannot tell a gate that asks after its own request from an
-// office that asks after the gate's. So only a role that a superuser has put in a name space may forbid a name.
+// This file tells package nameowner who gives a name or asks after it, by the catalog of the transaction that does.
 
-// own returns a name as the present transaction gives it.
-func (s *Session) own(text string) string {
-	if s.engine.sql.Format() < wire.Format10 {
-		return text
+// giver returns who an identity is by a catalog. It reports false if that lacks the role, or does not let the login take it.
+func (id *identity) giver(c *catalog.Catalog) (g nameowner.Giver, known bool) {
+	g = nameowner.Giver{Login: id.userOID, Acting: id.userOID}
+	if id.role == "" || id.role == catalog.Founder {
+		return g, true
 	}
-	id := s.settings.identity
-	if id.user == catalog.Founder && id.role == "" { // It is in no role.
-		return txn.OwnedName(text, id.userOID)
+	login, role := c.RoleByOID(id.userOID), c.Role(id.role)
+	if role == nil || login == nil && !id.trusted || !c.Owns(login, id.role) {
+		return g, false
 	}
-	schema, acting := s.siteSchema(), cmp.Or(id.role, id.user)
-	if id.role != "" && id.checkRole(schema) != nil {
-		if id.loginIsSuperuser(schema) { // The role may be too new for this site, and another copy of the request must still meet this.
-			return text
-		}
-		acting = id.user
-	}
-	role := schema.Catalog.Role(acting)
-	if role == nil || acting == id.user && role.OID != id.userOID {
-		return txn.OwnedName(text, id.userOID)
-	}
-	return text + ownersOfGiven(schema, s.engine.sql.Format(), id.userOID, role)
+	g.Acting = role.OID
+	return g, true
 }
 
-// ownersOfGiven returns what follows the text of a name that a login gives as a role.
-func ownersOfGiven(schema *engine.Schema, format wire.Format, login uint32, acting *catalog.Role) string {
-	c := schema.Catalog
-	roles := c.Memberships(acting)
-	spaces := c.NameSpaces(roles)
-	if i := slices.IndexFunc(c.Roles, func(r *catalog.Role) bool { return r.OID == login }); len(spaces) == 0 && i >= 0 {
-		spaces = c.NameSpaces(c.Memberships(c.Roles[i])) // A role that it has taken does not take it out of its own.
+// own gives the transaction a name. Its owners are a guess for a call, which has no snapshot. Whoever commits the name checks them.
+func (s *Session) own(text string) {
+	id, schema, format := s.settings.identity, s.engine.sql.Latest(), s.engine.sql.Format()
+	if format < wire.Format12 && !id.isBareFounder() { // An earlier release checks nothing.
+		schema = s.siteSchema()
 	}
-	if len(spaces) > 0 && format >= wire.Format11 {
-		return txn.SharedName("", login, acting.OID, spaces, sharers(c, spaces, roles))
+	owners := txn.Everybody
+	if g, known := id.giver(schema.Catalog); known || format < wire.Format12 && !id.loginIsSuperuser(schema) {
+		owners = nameowner.Owners(schema.Catalog, format, g)
+	} else if format >= wire.Format12 {
+		owners = nameowner.Unknown
 	}
-	// Nothing has been said. Another login that inherits the same right to write may still send a copy, which must not commit too.
-	owners := []uint32{login}
-	for _, name := range roles {
-		if oid := schema.RoleOID(name); oid != login && (name == acting.Name || c.LetsWrite(name)) {
-			owners = append(owners, oid)
-		}
-	}
-	return txn.OwnedName("", owners...)
+	s.name, s.giver = txn.OwnedName(text, owners), id
 }
 
-// ownersOfAsked returns what follows the text of a name after which a login asks, with the rights of some roles.
-func ownersOfAsked(schema *engine.Schema, format wire.Format, login uint32, oids []uint32) string {
-	c := schema.Catalog
-	var roles []string
-	for _, role := range c.Roles {
-		if slices.Contains(oids, role.OID) {
-			roles = append(roles, role.Name)
-		}
-	}
-	if format < wire.Format11 {
-		var colleagues []uint32
-		for _, name := range c.Colleagues(roles) {
-			colleagues = append(colleagues, schema.RoleOID(name))
-		}
-		return txn.AskedName("", oids, colleagues)
-	}
-	if spaces := c.NameSpaces(roles); len(spaces) > 0 {
-		return txn.SharedName("", login, login, spaces, sharers(c, spaces, roles))
-	}
-	return txn.NameInNoSpace("", append(sharers(c, nil, roles), login))
-}
+func (id *identity) isBareFounder() bool { return id.userOID == 0 && id.role == "" }
 
-// sharers returns the roles that are in some spaces, and the logins among a caller's own roles, whose requests it may mean
-// wherever they are. Its other groups do not count, since their members need have nothing to do with each other.
-func sharers(c *catalog.Catalog, spaces, own []string) (oids []uint32) {
-	for _, role := range c.InNameSpaces(spaces) {
-		oids = append(oids, role.OID)
-	}
-	for _, name := range own {
-		if role := c.Role(name); role != nil && role.Login && !slices.Contains(oids, role.OID) {
-			oids = append(oids, role.OID)
-		}
-	}
-	return oids
-}
-
-// asker remembers the owners for which a statement last asked, since to find them takes a pass over the catalog.
-type asker struct {
+// ownersCheck is for a runner beside an adjudicator, and remembers the last owners that have held.
+type ownersCheck struct {
 	catalog *catalog.Catalog
-	roles   []uint32
-	owners  string
+	owners  txn.Owners
 }
 
-// asked returns a name as the running statement asks after it, with the rights of some roles, or of all if that is nil.
-func (r *runner) asked(text string, roles []uint32) string {
-	schema, format := r.x.Schema(), r.session.engine.sql.Format()
-	if roles == nil || format < wire.Format10 {
-		return text
+// ownersHold follows an attempt. Like any statement that relies on the roles, it would not commit if they had changed since.
+func ownersHold[T []byte | txn.Owners](r *runner, of T) bool {
+	c, last := r.x.Schema().Catalog, &r.ownersChecked
+	if c == last.catalog && string(of) == string(last.owners) {
+		return true
 	}
-	if r.x.Newer != nil {
-		schema = r.x.Newer
+	if !nameowner.Hold(c, txn.Owners(of)) {
+		return false
 	}
-	last := &r.guesses.asker
-	if last.catalog != schema.Catalog || !slices.Equal(last.roles, roles) {
-		*last = asker{schema.Catalog, roles, ownersOfAsked(schema, format, r.UserOID(), roles)}
+	*last = ownersCheck{c, txn.Owners(of)}
+	return true
+}
+
+// OwnersHold implements txn.OwnersChecker.
+func (t *routine) OwnersHold(of []byte) bool { return ownersHold(t.runner, of) }
+
+// nameRule implements txn.NameRule for a session.
+type nameRule struct{ *Session }
+
+var roleDefinitions = []keys.Definition{catalog.Global}
+
+func (n nameRule) catalogOf(tx txn.Tx) (*catalog.Catalog, error) {
+	schema, err := n.engine.sql.SchemaOf(tx)
+	if err != nil {
+		return nil, err
 	}
-	return text + last.owners
+	tx.Rely(roleDefinitions)
+	return schema.Catalog, nil
+}
+
+func (n nameRule) Check(tx txn.Tx, name string, fates txn.Fates) error {
+	c, err := n.catalogOf(tx)
+	if err != nil {
+		return err
+	}
+	g, known := n.giver.giver(c)
+	if !known { // Its statement will fail, or the snapshot is too old to count.
+		return nil
+	}
+	return nameowner.NewJudge(c, n.engine.sql.Format(), g).Check(name, fates)
+}
+
+func (n nameRule) Give(tx txn.Tx, name string, fates txn.Fates, wrote iter.Seq[keys.Table]) (txn.Owners, error) {
+	format := n.engine.sql.Format()
+	if len(fates) == 0 && n.giver.isBareFounder() {
+		return nameowner.Owners(nil, format, nameowner.Giver{}), nil
+	}
+	c, err := n.catalogOf(tx)
+	if err != nil {
+		return txn.Everybody, err
+	}
+	g, _ := n.giver.giver(c)
+	if len(fates) > 0 {
+		err = nameowner.NewJudge(c, format, g).CheckWriter(name, fates, wrote)
+	}
+	return nameowner.Owners(c, format, g), err
+}
+
+// A question has, in place of owners, its purpose, the OID of the role whose privileges it has, and the role that the login has taken.
+// One for all roles is a plain text.
+type purposeOfQuestion byte
+
+const (
+	forOutcome purposeOfQuestion = iota
+	forDecline
+)
+
+func question(text string, purpose purposeOfQuestion, actor uint32, role string) string {
+	return txn.OwnedName(text, txn.Owners(append(binary.BigEndian.AppendUint32([]byte{byte(purpose)}, actor), role...)))
+}
+
+// lastAsker spares a statement that asks after many names a pass over the catalog for each.
+type lastAsker struct {
+	catalog *catalog.Catalog
+	format  wire.Format
+	of      txn.Owners
+	asker   *nameowner.Asker
+}
+
+func (n nameRule) Ask(tx txn.Tx, name string, fates txn.Fates) (txn.Answer, error) {
+	_, of := txn.SplitName(name)
+	if of == txn.Everybody {
+		return fates.AnswerFor(txn.Everybody), nil
+	}
+	c, err := n.catalogOf(tx)
+	if err != nil {
+		return txn.Answer{}, err
+	}
+	switch asker, err := n.askerFor(c, of); {
+	case err != nil:
+		return txn.Answer{}, err
+	case purposeOfQuestion(of[0]) == forDecline:
+		return asker.Decline(name, fates)
+	default:
+		return asker.Ask(name, fates)
+	}
+}
+
+func (n nameRule) askerFor(c *catalog.Catalog, of txn.Owners) (*nameowner.Asker, error) {
+	format := n.engine.sql.Format()
+	if last := n.lastAsker; last != nil && last.catalog == c && last.format == format && last.of == of {
+		return last.asker, nil
+	}
+	id := *n.settings.identity
+	id.role = string(of[5:])
+	g, known := id.giver(c)
+	actor := binary.BigEndian.Uint32([]byte(of[1:5]))
+	if purposeOfQuestion(of[0]) == forDecline {
+		actor = g.Acting
+	} else if !known || c.RoleByOID(actor) == nil {
+		return nil, pgerr.New("42501", "permission denied to settle an outcome, since the caller's role has been dropped or revoked, or has yet to commit")
+	}
+	asker := nameowner.NewAsker(c, format, g, actor)
+	n.lastAsker = &lastAsker{c, format, of, asker}
+	return asker, nil
 }

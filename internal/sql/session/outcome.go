@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/txn"
@@ -44,7 +46,6 @@ type guesses struct {
 	steps int
 	// known has the fates that are final, with 0 for a name that is forbidden.
 	known txn.Committed
-	asker asker
 }
 
 var errWrongGuess = errors.New("a name that was taken to be unused has committed")
@@ -91,11 +92,13 @@ func (r *runner) runGuessing(plan *engine.Plan) error {
 }
 
 // Outcome implements engine.Env.
-func (r *runner) Outcome(name string, roles []uint32) (clock.Timestamp, error) {
+func (r *runner) Outcome(name string, actor *catalog.Role) (clock.Timestamp, error) {
 	if strings.Contains(name, "\x00") {
 		fail.Raise(errZeroInName)
 	}
-	name = r.asked(name, roles)
+	if actor != nil && !actor.Superuser && r.session.engine.sql.Format() >= wire.Format10 {
+		name = question(name, forOutcome, actor.OID, r.Role())
+	}
 	if r.unasked() {
 		return r.dryRun.open.PeekOutcome(name)
 	}

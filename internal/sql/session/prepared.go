@@ -230,13 +230,16 @@ func (s *Session) replacePrepared(name string, p *prepared) {
 	}
 	if p != nil {
 		s.preparedBytes += p.size
-		s.prepared[name] = p
+		if s.prepared[name] = p; s.deallocated != nil {
+			delete(s.deallocated, hashOfText(name))
+		}
 	}
 }
 
 func (s *Session) deallocateAll() {
 	for _, name := range slices.Collect(maps.Keys(s.prepared)) {
 		if name != "" {
+			s.noteDeallocated(name)
 			s.setPrepared(name, nil)
 		}
 	}
@@ -250,6 +253,7 @@ func (s *Session) deallocate(node *pg.DeallocateStmt) (tag string, err error) {
 	if s.prepared[node.Name] == nil {
 		return "", errNoStatement(node.Name)
 	}
+	s.noteDeallocated(node.Name)
 	s.setPrepared(node.Name, nil)
 	return "DEALLOCATE", nil
 }

@@ -76,6 +76,8 @@ type runner struct {
 	slab    types.Slab
 	rows    int
 	guesses guesses
+	// ownersChecked is used beside an adjudicator.
+	ownersChecked ownersCheck
 	// comparison is used by replays.
 	comparison comparison
 

@@ -123,6 +123,8 @@ type Session struct {
 	hasPassword bool
 	// acted is what the latest statement under SET ROLE found its role to be.
 	acted exec.Actor
+	// deallocated has the hashOfText of the statements that SQL has lately dropped, by that of their names.
+	deallocated map[uint64]uint64
 	// last leaves out the snapshots that only served to describe a statement.
 	last txn.Summary
 	// counts says that the present transaction is more than a SET or a SHOW, and summed that last is its own.

@@ -130,7 +130,7 @@ func (s *Session) wasWritable() bool {
 }
 
 func (s *Session) options(cannotWrite bool) txn.Options {
-	opts := txn.Options{Isolation: s.isolation, Name: s.name, Role: s.User(), Preamble: &s.preamble}
+	opts := txn.Options{Isolation: s.isolation, Name: s.name, NameRule: nameRule{s}, Role: s.User(), Preamble: &s.preamble}
 	if s.locks.keepsWritersOut {
 		opts.Isolation = txn.Serializable
 	}

@@ -41,8 +41,8 @@ type state struct {
 	naming
 	// nameAtBegin is what nextName was at BEGIN.
 	nameAtBegin string
-	// opening is a hash of the first statement and its parameters, if the transaction has a name and is no block.
-	opening uint64
+	// opening is set if the transaction has a name and is no block.
+	opening opening
 	repeat  repeat
 	// repeats says that name has come from repeat.
 	repeats        bool

@@ -26,10 +26,10 @@ func TestSuperuserGivesANameOnceWhateverItsRole(t *testing.T) {
 
 func testSuperuserGivesANameOnceWhateverItsRole(t *testing.T, s server, said string) {
 	c := s.connect("tidewater", "tidewater")
-	c.must(gatesAndGuests, said, "SET ROLE gate")
+	c.must(gatesAndGuests, said, "CREATE ROLE clerk IN ROLE gate", "SET ROLE gate")
 	c.charges("a", charged)
 	c.learns("b", "f")
-	for _, change := range []string{"RESET ROLE", "SET ROLE guest"} {
+	for _, change := range []string{"RESET ROLE", "SET ROLE clerk"} {
 		c.must(change)
 		c.learns("a", "t")
 		c.charges("a", spent)

@@ -67,7 +67,9 @@ func TestGrantToAGroupReachesNoNamesOfItsMembers(t *testing.T) {
 
 	admin.must(inSpace("fares", "gate"))
 	guest.charges("b", charged)
-	gate.learns("b", "f")
+	gate.isDenied("b")
+	gate.charges("b", charged)
+	gate.learns("b", "t")
 	guest.charges("c", charged)
 	gate.charges("c", charged)
 
@@ -79,7 +81,7 @@ func TestGrantToAGroupReachesNoNamesOfItsMembers(t *testing.T) {
 
 func TestGrantOfAStrangerWithholdsNoOutcome(t *testing.T) {
 	s := newServer(t)
-	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff, "REVOKE staff FROM guest", inSpace("fares", "gate"))
+	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff, "REVOKE staff FROM guest", inSpace("fares", "gate"), inSpace("guests", "guest"))
 	s.connect("guest", "tidewater").must("CREATE TABLE bait ()", "GRANT SELECT ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
 	s.connect("gate", "tidewater").learns("a", "f")
 }
@@ -91,16 +93,19 @@ func TestRoleInTwoSpacesDoesNotJoinThem(t *testing.T) {
 	buses, trams, pool := s.connect("buses", "tidewater"), s.connect("trams", "tidewater"), s.connect("pool", "tidewater")
 	buses.charges("a", charged)
 	trams.learns("a", "f")
-	pool.learns("a", "t")
+	pool.isDenied("a") // It may mean either.
+	pool.charges("a", spent)
 	trams.learns("b", "f")
 	buses.charges("b", charged)
 	pool.learns("c", "f")
 	buses.charges("c", spent)
 	trams.charges("c", spent)
 	pool.must("SET ROLE buses")
+	pool.learns("a", "t")
 	pool.charges("d", charged)
 	buses.learns("d", "t")
-	trams.charges("d", charged)
+	pool.must("SET ROLE trams")
+	pool.charges("d", charged)
 }
 
 // Whatever changes between the first copy of a request and the second, or the question after it, nobody pays twice.
@@ -115,9 +120,9 @@ func TestNameOutlastsEveryChangeOfItsSpace(t *testing.T) {
 		"it is renamed":            {both, inSpace("rides", "blue", "green")},
 		"the first login has gone": {inSpace("fares", "app"), "DROP USER blue"},
 	} {
-		for _, from := range []wire.Format{wire.Format10, wire.Format11} {
+		for _, from := range []wire.Format{wire.Format10, wire.Format11, wire.Format12} {
 			t.Run(fmt.Sprint(name, " after format ", from), func(t *testing.T) {
-				s, finalize := serverUpgrading(t, from, wire.Format11)
+				s, finalize := serverUpgrading(t, from, max(from, wire.Format11))
 				admin := s.connect("tidewater", "tidewater")
 				admin.must(roles + ";" + c.before)
 				blue, green := s.connect("blue", "tidewater"), s.connect("green", "tidewater")
@@ -125,7 +130,11 @@ func TestNameOutlastsEveryChangeOfItsSpace(t *testing.T) {
 				finalize()
 				admin.must(c.change)
 				green.charges("a", spent)
-				green.learns("a", "t")
+				if name == "it is renamed" && from >= wire.Format11 { // That looks like a move into a space that has the same text.
+					green.isDenied("a")
+				} else {
+					green.learns("a", "t")
+				}
 			})
 		}
 	}
@@ -165,4 +174,65 @@ func TestOnlyASuperuserPutsARoleInASpace(t *testing.T) {
 	gate.learns("a", "f")
 	admin.must("ALTER ROLE gate RESET tidewater.name_space")
 	gate.isDenied("b")
+}
+
+func TestListIsRefusedForASettingOfOneValue(t *testing.T) {
+	admin := newServer(t).connect("tidewater", "tidewater")
+	admin.must("CREATE USER office", "SET search_path = a, public", "SET DateStyle = ISO, MDY", "ALTER ROLE office SET search_path = a, b")
+	for _, sql := range []string{
+		"ALTER ROLE office SET tidewater.name_space = 'fares', 'refunds'", "SET tidewater.next_name = a, b", "SET application_name = a, b",
+		"ALTER DATABASE tidewater SET app.tenant = 1, 2", "DO 'BEGIN SET app.tenant = 1, 2; END'", "CREATE FUNCTION f() RETURNS int SET app.tenant = 1, 2 RETURN 1",
+	} {
+		admin.gives(sql, "ERROR 22023")
+	}
+}
+
+func TestFalseBindsEveryRequestInNoSpace(t *testing.T) {
+	s := newServer(t)
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(gatesAndGuests, inSpace("fares", "office"))
+	office := s.connect("office", "tidewater")
+	for i, giver := range []*client{admin, s.connect("guest", "tidewater")} {
+		late, early := fmt.Sprint("late", i), fmt.Sprint("early", i)
+		giver.must("SET tidewater.next_name = "+late, "BEGIN", "INSERT INTO fares DEFAULT VALUES")
+		office.learns(late, "f")
+		giver.gives("COMMIT", spent)
+		giver.charges(early, charged)
+		office.isDenied(early)
+	}
+	office.charges("theirs", charged)
+	admin.charges("theirs", charged)
+}
+
+// A fellow member is a stranger if only its own grant has made the group write, and it could not have written what the request does.
+func TestMemberOfAGroupTakesOnlyNamesThatItCouldHaveSent(t *testing.T) {
+	for setUp, want := range map[string]string{
+		"SELECT":                                            charged,
+		"GRANT INSERT ON fares TO rival":                    spent,
+		"GRANT INSERT ON fares TO staff":                    spent,
+		"GRANT INSERT ON fares TO PUBLIC":                   spent,
+		"CREATE TABLE log (); GRANT INSERT ON log TO staff": spent,
+		"CREATE FUNCTION tap() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'INSERT INTO fares DEFAULT VALUES'": spent,
+	} {
+		for _, format := range []wire.Format{wire.Format10, wire.Format11, wire.Format12} {
+			t.Run(fmt.Sprint(setUp, " in ", format), func(t *testing.T) {
+				s, _ := serverUpgrading(t, format, format)
+				admin := s.connect("tidewater", "tidewater")
+				admin.must(`CREATE ROLE staff; CREATE USER gate IN ROLE staff; CREATE USER rival IN ROLE staff;
+					CREATE TABLE fares (); GRANT ALL ON fares TO gate; GRANT CREATE ON SCHEMA public TO rival`, setUp)
+				gate, rival := s.connect("gate", "tidewater"), s.connect("rival", "tidewater")
+				rival.must("CREATE TABLE bait ()", "GRANT INSERT ON bait TO staff")
+				for _, name := range []string{"a", "gone"} {
+					rival.must("SET tidewater.next_name = "+name, "INSERT INTO bait DEFAULT VALUES")
+				}
+				rival.must("SET tidewater.next_name = declined")
+				rival.gives("SELECT 1 / count(*) FROM bait WHERE false", "ERROR 22012")
+				gate.charges("a", want)
+				gate.charges("declined", want)
+
+				admin.must("REASSIGN OWNED BY rival TO staff", "DROP OWNED BY rival", "DROP USER rival")
+				gate.charges("gone", spent) // Nobody can tell any more what it could write.
+			})
+		}
+	}
 }

@@ -1,7 +1,6 @@
 package system
 
 import (
-	"cmp"
 	"slices"
 
 	"tidewater/internal/base/clock"
@@ -79,31 +78,7 @@ func nodeStatus(_ *plan.Schema, f *exec.Frame) {
 }
 
 func outcome(_ *plan.Schema, f *exec.Frame) {
-	at, err := f.Env.Outcome(f.Slots[0].Text(), answersFor(f))
+	at, err := f.Env.Outcome(f.Slots[0].Text(), f.NewestRole())
 	f.Check(err)
 	f.Return(types.NewBool(at != 0), timestamp(at))
-}
-
-// answersFor returns the roles whose names a caller may settle, or nil for all. Those of the login count under any role and in
-// any function: to hide a client's own commit from it would have it send the request again.
-func answersFor(f *exec.Frame) []uint32 {
-	actor := f.NewestRole()
-	if actor == nil || actor.Superuser {
-		return nil
-	}
-	c, roles := cmp.Or(f.Newer, f.Catalog), []uint32{f.Env.UserOID()}
-	names := c.Memberships(actor)
-	if login := c.Role(f.Env.User()); login != nil && login != actor && login.OID == roles[0] {
-		names = append(names, c.Memberships(login)...)
-	}
-	if taken := c.Role(f.Env.Role()); taken != nil && taken != actor { // A superuser need not be in the role that it has taken.
-		names = append(names, c.Memberships(taken)...)
-	}
-	for _, name := range names {
-		if role := c.Role(name); role != nil {
-			roles = append(roles, role.OID)
-		}
-	}
-	slices.Sort(roles)
-	return slices.Compact(roles)
 }

@@ -7,6 +7,7 @@ package txntest
 import (
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -64,9 +65,11 @@ type Database struct {
 	last    clock.Timestamp
 	rows    *btreemap.BTreeMap[string, *row]
 	commits []txn.Commit
-	// names goes by their texts.
-	names   map[string]txn.Fates
 	written map[keys.Table]clock.Timestamp
+
+	// naming guards names, which goes by their texts. It is taken before mu, since a txn.NameRule reads rows.
+	naming sync.Mutex
+	names  map[string]txn.Fates
 }
 
 // row is a key's versions, oldest first. A nil value is a deletion.
@@ -166,9 +169,33 @@ func (db *Database) begin(ctx context.Context, opts txn.Options) *tx {
 	return &tx{db: db, ctx: ctx, opts: opts, start: db.tick()}
 }
 
+func tablesOf(writes []keys.Write) iter.Seq[keys.Table] {
+	return func(yield func(keys.Table) bool) {
+		for _, w := range writes {
+			if !yield(w.Key.Table()) {
+				return
+			}
+		}
+	}
+}
+
+// ask judges a question by the newest catalog. The caller holds naming.
+func (t *tx) ask(name string) (txn.Answer, error) {
+	return t.opts.Names().Ask(t.db.begin(t.ctx, t.opts), name, t.db.names[txn.NameText(name)])
+}
+
 // commit checks t against the commits since its start, and returns 0 if it had nothing to write.
 func (db *Database) commit(t *tx) (clock.Timestamp, error) {
-	writes := t.netWrites()
+	writes, name := t.netWrites(), txn.NameText(t.opts.Name)
+	var owners txn.Owners
+	if name != "" {
+		db.naming.Lock()
+		defer db.naming.Unlock()
+		var err error
+		if owners, err = t.opts.Names().Give(t, t.opts.Name, db.names[name], tablesOf(writes)); err != nil {
+			return 0, err
+		}
+	}
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	for i := len(db.commits) - 1; i >= 0 && db.commits[i].Timestamp > t.start; i-- {
@@ -178,16 +205,12 @@ func (db *Database) commit(t *tx) (clock.Timestamp, error) {
 			}
 		}
 	}
-	name := txn.NameText(t.opts.Name)
-	if name != "" && db.names[name].Taken(t.opts.Name) {
-		return 0, pgerr.New(pgerr.UniqueViolation, "the transaction name %q has been used", name)
-	}
 	if len(writes) == 0 && name == "" {
 		return 0, nil
 	}
 	at := db.tick()
 	if name != "" {
-		db.names[name] = db.names[name].With(t.opts.Name, at)
+		db.names[name] = append(db.names[name], txn.Fate{Owners: owners, Committed: at})
 	}
 	for _, w := range writes {
 		_, r, ok := db.rows.Get(order(w.Key))
@@ -376,9 +399,10 @@ func (o *open) KeepingLocks(rollBack func()) { rollBack() }
 func (o *open) CheckLocks() error { return nil }
 
 func (o *open) PeekOutcome(name string) (clock.Timestamp, error) {
-	o.db.mu.RLock()
-	defer o.db.mu.RUnlock()
-	return o.db.names[txn.NameText(name)].Answer(name)
+	o.db.naming.Lock()
+	defer o.db.naming.Unlock()
+	answer, err := o.ask(name)
+	return answer.Committed, err
 }
 
 // Locking moves the snapshot only for a transaction that has touched nothing.
@@ -459,8 +483,8 @@ func Prepared(rerun txn.Rerun) txn.Rerun {
 }
 
 // Forbid implements txn.Database.
-func (db *Database) Forbid(ctx context.Context, _, name string, _ time.Duration) error {
-	committed, err := db.begin(ctx, txn.Options{}).Outcomes(name)
+func (db *Database) Forbid(ctx context.Context, by txn.Options, name string, _ time.Duration) error {
+	committed, err := db.begin(ctx, by).Outcomes(name)
 	if len(committed) > 0 {
 		return txn.ErrNameCommitted(name)
 	}

@@ -264,20 +264,24 @@ func (t *tx) Version(key keys.Key) (at clock.Timestamp, _ error) {
 }
 
 func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
-	t.db.mu.Lock()
-	defer t.db.mu.Unlock()
+	t.db.naming.Lock()
+	defer t.db.naming.Unlock()
 	committed := txn.Committed{}
 	for _, name := range names {
-		if at, err := t.db.names[txn.NameText(name)].Answer(name); err != nil {
+		if answer, err := t.ask(name); err != nil {
 			return nil, err
-		} else if at != 0 {
-			committed[name] = at
+		} else if answer.Committed != 0 {
+			committed[name] = answer.Committed
 		}
 	}
 	wrote := false
-	for _, name := range names {
-		if text := txn.NameText(name); len(committed) == 0 && !t.db.names[text].Settled(name) {
-			t.db.names[text], wrote = t.db.names[text].With(name, 0), true
+	for i := 0; i < len(names) && len(committed) == 0; i++ {
+		answer, err := t.ask(names[i])
+		if err != nil {
+			return nil, err
+		}
+		if text := txn.NameText(names[i]); answer.Open {
+			t.db.names[text], wrote = append(t.db.names[text], txn.Fate{Owners: answer.Owners}), true
 		}
 	}
 	if wrote {

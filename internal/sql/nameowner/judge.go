@@ -1,0 +1,192 @@
+package nameowner
+
+import (
+	"iter"
+	"slices"
+
+	"tidewater/internal/base/keys"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
+	"tidewater/internal/txn"
+)
+
+// bearing is what another transaction's fate is to a giver.
+type bearing uint8
+
+const (
+	// foreign is the fate of another name with the same text.
+	foreign bearing = iota
+	// unplaced is a fate in no space, which is foreign to a request of one that has a space. But a question may mean it.
+	unplaced
+	// doubtful may be that of a copy of the giver's request, or may not.
+	doubtful
+	// own is that of the giver's name.
+	own
+)
+
+// Judge weighs fates for one giver, by one catalog.
+type Judge struct {
+	roles
+	Giver
+	// spaces are those that it is in, and reached those that it has ever been in.
+	spaces, reached []string
+	// ownLogins are as roles.logins has them.
+	ownLogins []uint32
+}
+
+// NewJudge returns the judge of a giver.
+func NewJudge(c *catalog.Catalog, format wire.Format, g Giver) *Judge {
+	r := roles{c, format}
+	return &Judge{roles: r, Giver: g, spaces: r.spacesOf(g), reached: r.reach(g), ownLogins: r.logins(g)}
+}
+
+// couldSend reports whether some roles could have sent the giver's request themselves.
+type couldSend func([]*catalog.Role) bool
+
+func always([]*catalog.Role) bool { return true }
+
+// Check fails if the giver's name is taken, whatever its transaction will write.
+func (j *Judge) Check(name string, fates txn.Fates) error {
+	return j.check(name, fates, func([]*catalog.Role) bool { return false })
+}
+
+// CheckWriter fails if it is taken for a transaction that has written some tables.
+func (j *Judge) CheckWriter(name string, fates txn.Fates, wrote iter.Seq[keys.Table]) error {
+	return j.check(name, fates, func(others []*catalog.Role) bool { return !j.c.AreBeyond(wrote, others) })
+}
+
+func (j *Judge) check(name string, fates txn.Fates, could couldSend) (refusal error) {
+	forbidden := false
+	for _, f := range fates {
+		switch b, err := j.bearingOf(f, could); {
+		case err != nil:
+			return err
+		case b == own && f.Committed != 0:
+			return txn.ErrNameCommitted(name)
+		case b == own:
+			forbidden = true
+		case b == doubtful:
+			refusal = txn.ErrNameInDoubt(name)
+		}
+	}
+	if forbidden && refusal == nil {
+		return txn.ErrNameForbidden(name)
+	}
+	return refusal
+}
+
+func (j *Judge) bearingOf(f txn.Fate, could couldSend) (bearing, error) {
+	if f.Owners == txn.Everybody {
+		return own, nil
+	}
+	switch o, err := j.decode(f.Owners); {
+	case err != nil:
+		return doubtful, err
+	case len(o.spaces) > 0 && len(j.spaces) > 0:
+		return j.betweenSpaces(&o, f), nil
+	case len(o.spaces) > 0:
+		return j.fromNoSpace(&o, f), nil
+	case len(j.spaces) > 0:
+		return j.towardsNoSpace(&o, could), nil
+	default:
+		return j.withoutSpaces(&o, could), nil
+	}
+}
+
+func (j *Judge) betweenSpaces(o *owner, f txn.Fate) bearing {
+	switch {
+	case slices.Equal(o.spaces, j.spaces), f.Committed == 0 && includes(o.spaces, j.spaces):
+		return own
+	case j.hasCrossed(o):
+		return doubtful
+	}
+	return foreign
+}
+
+// hasCrossed reports whether the giver and an owner have ever had a space in common. A list has the roles that were in its spaces.
+func (j *Judge) hasCrossed(o *owner) bool {
+	return overlap(j.reached, o.spaces) || overlap(j.reached, j.reach(o.Giver)) || o.listed && slices.Contains(o.others, j.holder(j.Giver))
+}
+
+// fromNoSpace is for a giver that has none. Any space may mean its request, so each one's fate stops it.
+func (j *Judge) fromNoSpace(o *owner, f txn.Fate) bearing {
+	switch {
+	case o.Giver == j.Giver:
+		return own
+	case f.Committed != 0 && j.isSuperuser(j.Login) && o.Login != j.Login && !j.hasCrossed(o):
+		return foreign // A superuser is told of every space's commits, and would take this one for its own.
+	}
+	return doubtful
+}
+
+func (j *Judge) towardsNoSpace(o *owner, could couldSend) bearing {
+	entered := j.ever(o.roles()...)
+	switch {
+	case slices.Equal(entered, j.spaces):
+		return own
+	case overlap(entered, j.reached), j.isDropped(o.Login), j.isDropped(o.Acting), j.isAmong(o):
+		return doubtful
+	case len(entered) > 0:
+		return foreign
+	}
+	// They may have met through a group until the giver got its space. Either sign of a stranger will do, since a superuser has parted them.
+	if groups := j.commonWriters(o); len(groups) > 0 && !j.couldHaveGranted(o, groups) && could(j.living(o)) {
+		return doubtful
+	}
+	return unplaced
+}
+
+func (j *Judge) withoutSpaces(o *owner, could couldSend) bearing {
+	givers := []uint32{o.Login, o.Acting}
+	if o.listed {
+		givers = o.others
+	}
+	switch {
+	case overlap(j.ownLogins, givers):
+		return own
+	case j.isAmong(o), overlap(j.reached, j.ever(o.roles()...)):
+		return doubtful
+	}
+	// Members of a group that may write send each other's copies. But any member can grant it that right on a table of its own.
+	groups := j.commonWriters(o)
+	if len(groups) == 0 || j.couldHaveGranted(o, groups) && !could(j.living(o)) {
+		return foreign
+	}
+	return doubtful
+}
+
+// isAmong reports whether the giver is one of an owner's roles, or a member of a login that gave it.
+func (j *Judge) isAmong(o *owner) bool {
+	all := o.roles()
+	return slices.Contains(all, j.Login) || slices.Contains(all, j.Acting) || overlap(j.ownLogins, all[:2]) || o.listed && overlap(j.ownLogins, all)
+}
+
+func (j *Judge) commonWriters(o *owner) []uint32 {
+	all := o.roles()
+	return slices.DeleteFunc(j.writers(j.Giver), func(oid uint32) bool { return !slices.Contains(all, oid) })
+}
+
+// couldHaveGranted reports whether an owner's roles own all through which some groups may write. It is false if any of them is
+// unknown, or a superuser.
+func (j *Judge) couldHaveGranted(o *owner, groups []uint32) bool {
+	if slices.ContainsFunc(o.roles(), func(oid uint32) bool { return j.isDropped(oid) || j.isSuperuser(oid) }) {
+		return false
+	}
+	theirs := j.living(o)
+	for _, group := range groups {
+		for grantor := range j.c.OwnersThatLetWrite(j.c.RoleByOID(group).Name) {
+			if !slices.ContainsFunc(theirs, func(role *catalog.Role) bool { return j.c.Owns(role, grantor) }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// living returns an owner's roles. Those that the catalog lacks are nil, and so count as superusers.
+func (j *Judge) living(o *owner) (all []*catalog.Role) {
+	for _, oid := range o.roles() {
+		all = append(all, j.c.RoleByOID(oid))
+	}
+	return all
+}
