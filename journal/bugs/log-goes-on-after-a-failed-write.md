@@ -12,5 +12,6 @@ A write that io_uring had failed was also tried again, though the disk may have 
 
 **Fix.** The first failure of a write, a sync or a removal stops all logs of the process: they begin no write, send nothing, and report themselves stuck, so that others take over their roles.
 A write is tried again only if it has not reached the disk, as when that is full.
+A backup or a restore that is blocked on its client is cut off a second later, so that the node starts over and need not exit (`TestBackupThatNobodyReadsDoesNotKeepAProcess`).
 
 **Cost.** A node starts over after an EIO that a second try might have got past.

@@ -40,8 +40,32 @@ func (n *node) transacting(page func(*process, http.ResponseWriter, *http.Reques
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
 		defer context.AfterFunc(p.alive, cancel)()
+		defer hangUpAfter(p.alive, http.NewResponseController(w))()
 		page(p, w, r.WithContext(ctx))
 	})
+}
+
+// hangUpAfter makes a page's reads and writes fail soon after a process has begun to stop, which leaves it time to say why.
+// A slow client would otherwise keep the node from starting over. The result must be called before the page returns.
+func hangUpAfter(alive context.Context, conn *http.ResponseController) (stop func()) {
+	const grace = time.Second
+	returned, ended := make(chan struct{}), make(chan struct{})
+	watching := context.AfterFunc(alive, func() {
+		defer close(ended)
+		for { // The page may set a later deadline meanwhile.
+			select {
+			case <-time.After(grace):
+				_, _ = conn.SetReadDeadline(time.Now()), conn.SetWriteDeadline(time.Now()) // What has no deadlines cannot stall.
+			case <-returned:
+				return
+			}
+		}
+	})
+	return func() {
+		if close(returned); !watching() {
+			<-ended
+		}
+	}
 }
 
 // copying serves a backupPage to any superuser, who could do as much in SQL.

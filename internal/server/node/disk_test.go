@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -101,5 +103,29 @@ func TestNodeKeepsItsStoreWhileSyncsFail(t *testing.T) {
 	defer snapshot.Close()
 	if value, err := snapshot.Get([]byte("key")); string(value) != "value" {
 		t.Fatalf("the store has %q (%v) for its row", value, err)
+	}
+}
+
+// A node that is to start over waits for its backups, and exits if that takes too long.
+func TestBackupThatNobodyReadsDoesNotKeepAProcess(t *testing.T) {
+	alive, die := context.WithCancel(t.Context())
+	n, p, began := new(node), &process{alive: alive}, make(chan struct{})
+	n.current.Store(p)
+	server := httptest.NewServer(n.transacting(func(_ *process, w http.ResponseWriter, _ *http.Request) {
+		close(began)
+		for err := error(nil); err == nil; {
+			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Hour)) // So does a backup.
+			_, err = w.Write(make([]byte, 1<<20))
+		}
+	}))
+	defer server.Close()
+	answer, err := server.Client().Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	<-began
+	if die(); !awaitClosing(t.Context(), time.Minute, p.copies.Lock) {
+		t.Error("the backup still holds the process")
 	}
 }
