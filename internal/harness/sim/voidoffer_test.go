@@ -21,11 +21,15 @@ var (
 
 // seeded runs a story once for each seed, and returns how many of the runs reached each path.
 func seeded(t *testing.T, story func(*stage), changes ...func(*shape)) map[string]int {
+	return seededFrom(t, *firstStorySeed, story, changes...)
+}
+
+func seededFrom(t *testing.T, first uint64, story func(*stage), changes ...func(*shape)) map[string]int {
 	if testing.Short() {
 		t.Skip("it is slow")
 	}
 	reached := map[string]int{}
-	for seed := *firstStorySeed; seed < *firstStorySeed+*storySeeds; seed++ {
+	for seed := first; seed < first+*storySeeds; seed++ {
 		violation, trace := performSeed(t, seed, func(s *stage) {
 			story(s)
 			for path, times := range s.reached {
@@ -71,17 +75,22 @@ func (s *stage) offerDoubtfulCut() map[*machine]*disk {
 	return old
 }
 
-func expectVoidOffers(t *testing.T, reached map[string]int) {
-	t.Logf("of %d offers, %d were agreed and %d void", reached[wasOffered], reached[wasAgreed], reached[wasVoid])
-	if reached[wasVoid] == 0 && *storySeeds > 1 {
-		t.Error("no offer was void")
+// expectVoidOffers runs further seeds if none has made an offer void. About one in four does, and any change to the code draws them anew.
+func expectVoidOffers(t *testing.T, story func(*stage), changes ...func(*shape)) {
+	for round := range uint64(5) {
+		reached := seededFrom(t, *firstStorySeed+round**storySeeds, story, changes...)
+		t.Logf("of %d offers, %d were agreed and %d void", reached[wasOffered], reached[wasAgreed], reached[wasVoid])
+		if reached[wasVoid] > 0 || *storySeeds == 1 {
+			return
+		}
 	}
+	t.Error("no offer was void")
 }
 
 // The successor, or all of home, is struck and stays so.
 func TestClusterGoesOnAfterADoubtfulOffer(t *testing.T) {
 	t.Parallel()
-	expectVoidOffers(t, seeded(t, func(s *stage) {
+	expectVoidOffers(t, func(s *stage) {
 		struck := oneOf(s.rand, s.voters(1)[1:2], s.voters(1), s.site(1), s.site(1))
 		old, fault := s.offerDoubtfulCut(), oneOf(s.rand, slices.Sorted(maps.Keys(secondFaults))...)
 		s.tracef("FAULT %s on %v", fault, struck)
@@ -92,13 +101,13 @@ func TestClusterGoesOnAfterADoubtfulOffer(t *testing.T) {
 		s.expect(op.over && op.err == nil, "%v commits, with %v struck: %s", op, struck, fault)
 		s.network.hindrances = nil
 		s.startAll()
-	}, fourNodes))
+	}, fourNodes)
 }
 
 // Home is cut off, and faults of any kind strike those who must judge its offer.
 func TestDoubtfulOfferMeetsRandomFaults(t *testing.T) {
 	t.Parallel()
-	expectVoidOffers(t, seeded(t, func(s *stage) {
+	expectVoidOffers(t, func(s *stage) {
 		s.offerDoubtfulCut()
 		s.after(s.between(300*ms, 4*time.Second), s.isolate(s.site(1)...))
 		s.length, s.gap = 5*time.Second, s.spread(200*ms, 2*time.Second)
@@ -109,13 +118,13 @@ func TestDoubtfulOfferMeetsRandomFaults(t *testing.T) {
 			}
 		}
 		s.endFaults()
-	}, fourNodes))
+	}, fourNodes)
 }
 
 // Home never answers again, and east restarts, so the offer is judged on an operator's word.
 func TestHomeIsAbandonedDuringAnOffer(t *testing.T) {
 	t.Parallel()
-	expectVoidOffers(t, seeded(t, func(s *stage) {
+	expectVoidOffers(t, func(s *stage) {
 		home := s.site(1)
 		s.offerDoubtfulCut()
 		heal := s.isolate(home...)
@@ -138,5 +147,5 @@ func TestHomeIsAbandonedDuringAnOffer(t *testing.T) {
 		s.expect(!slices.ContainsFunc(home, (*machine).serving), "home is refused")
 		s.commit(s.east, credit(1))
 		s.wipe(home...)
-	}, threeNodes))
+	}, threeNodes)
 }
