@@ -54,5 +54,6 @@ An update of a unique value has become cheaper, since it logs no step: it alloca
 ## Tests that changed
 
 The referee compared each streamed commit with the rows of `tidewater.changes`, one for one. It now first folds a row's updates into its earlier change. An update that repeats a value, and any other second change, still differ.
+That left the values in between unjudged, so its load `till` now plays the commits on a model, and holds every streamed value against that.
 
 Five cases in `test/e2e` expected net changes, or deletions before all else. They now expect the statements' own order, change by change. Those of an `ATTACH` and of old rows have gained a commit without a journal.

@@ -10,7 +10,7 @@ Both came from a reader that guessed at an order which the commit had not kept.
 
 | option | for | against |
 | --- | --- | --- |
-| **a journal for every commit whose list of writes is not its events** (chosen) | no new bytes or reader, so it works in format 11, before an upgrade is finalized and for a transaction that is open then. One pass, and no memory for each row | a bulk load into a published table is logged twice |
+| **a journal for every commit whose list of writes is not its events** (chosen) | no new reader, so it works in format 11, before an upgrade is finalized and for a transaction that is open then. One pass, and no memory for each row | a bulk load into a published table is logged twice |
 | a number for each row, which the reader sorts by | a few bytes a row | a third way to record events, and a new format. Each slot sorts up to 4 GiB on disk before it sends a byte |
 | a journal of keys alone | half the bytes or less | the same, with a random read and 13 bytes of memory for each row |
 | a journal for every commit | one way only | a delta lapses in a journal, so hot rows would be run again, and flat programs would give up |
@@ -30,6 +30,7 @@ A load that was within the limits had to stay so.
 | the index of the scratch file | a key of 540 bytes for each 4 KiB, or 600 MB for the largest commit | 30 bytes, without the key's contents |
 | the adjudicator's digests | two such keys for each 8 KiB | likewise |
 | the stores | a tombstone of each key, for ten minutes, all in one bucket | its pieces, until they would be moved |
+| the streams of other publications and databases | a reading of all of it, at 32 MiB a second | nothing, from format 12: its note lists up to 1,000 tables. It is still read if the commit has redefined one |
 | the test of whether a deletion frees room | those tombstones | nothing, though its pieces are announced |
 
 ## Measured

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -24,10 +25,16 @@ func (id JournalID) Row(n int) Key {
 	return binary.BigEndian.AppendUint64(row, uint64(id))
 }
 
-// Note returns the key to delete in a commit that has the journal.
-func (id JournalID) Note(events int) Key {
+// MostNotedTables keeps a Note within the size of other keys.
+const MostNotedTables = 1000
+
+// Note returns the key to delete in a commit that has the journal. tables are all that its events are of, or none if they are not told, as before format 12.
+func (id JournalID) Note(events int, tables []Table) Key {
 	note := binary.BigEndian.AppendUint64(Redefinition{Table: eventTable, Kind: Journaled}.Key(), uint64(id))
 	note[0] = byte(id)
+	for _, table := range tables {
+		note = binary.BigEndian.AppendUint32(note, uint32(table))
+	}
 	return binary.BigEndian.AppendUint32(note, uint32(events))
 }
 
@@ -37,14 +44,31 @@ func (k Key) IsJournalNote() bool {
 	return note.Kind == Journaled
 }
 
-// JournaledEvents returns how many the journal among some writes has, or 0 if there is none.
-func JournaledEvents(writes []Write) int {
+func journalNote(writes []Write) Key {
 	for i := range writes {
 		if key := writes[i].Key; key.Table() == EmptiedTable && key.IsJournalNote() {
-			return int(binary.BigEndian.Uint32(key[len(key)-4:]))
+			return key
 		}
 	}
+	return nil
+}
+
+// JournaledEvents returns how many the journal among some writes has, or 0 if there is none.
+func JournaledEvents(writes []Write) int {
+	if note := journalNote(writes); note != nil {
+		return int(binary.BigEndian.Uint32(note[len(note)-4:]))
+	}
 	return 0
+}
+
+// JournaledTables returns those that the Note among some writes was given.
+func JournaledTables(writes []Write) (tables []Table) {
+	if note := journalNote(writes); note != nil {
+		for table := range slices.Chunk(note[len(JournalID(0).Note(0, nil))-4:len(note)-4], 4) {
+			tables = append(tables, Table(binary.BigEndian.Uint32(table)))
+		}
+	}
+	return tables
 }
 
 // MostChanges bounds those that a subscriber is sent for some writes.

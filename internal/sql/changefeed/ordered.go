@@ -38,6 +38,14 @@ func isOrdered(commit *txn.Commit) bool {
 
 // eachOrdered is Each for a commit that isOrdered.
 func (r *Reader) eachOrdered(commit *txn.Commit, visit func(Change) bool) bool {
+	k := walk{Reader: r, commit: commit}
+	mayShow := func(id keys.Table) bool {
+		t := k.defined(id)
+		return t.redefined || k.shows(t, id) // Its events may go by an earlier definition.
+	}
+	if tables := keys.JournaledTables(commit.Writes); tables != nil && !slices.ContainsFunc(tables, mayShow) {
+		return true
+	}
 	o := orderedCommit{Reader: r, commit: commit, truncated: map[keys.Table]bool{}, ended: map[keys.Table]int{}, late: map[keys.Table]bool{}}
 	defer o.earlier.close()
 	defer r.unpin()

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"tidewater/internal/base/keys"
@@ -147,11 +148,11 @@ func (r *Run) WriteJournal() {
 	if r.sending() != Journaled {
 		return
 	}
-	j := journal{run: r}
+	j := journal{run: r, tables: map[keys.Table]bool{}}
 	r.Check(r.Tx.EachRemark(j.add))
 	if j.endTruncation(); j.events > 0 {
 		j.logPack()
-		r.Write(keys.Delete, j.id.Note(j.events), nil)
+		r.Write(keys.Delete, j.id.Note(j.events, j.notedTables()), nil)
 	}
 }
 
@@ -164,6 +165,16 @@ type journal struct {
 	// old and emptied are gathered for the next event.
 	old     []byte
 	emptied []keys.Table
+	// tables are those of its events.
+	tables map[keys.Table]bool
+}
+
+// notedTables let a reader that wants none of them pass over a large commit unread.
+func (j *journal) notedTables() []keys.Table {
+	if j.run.Catalog.Format < wire.Format12 || len(j.tables) > keys.MostNotedTables {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(j.tables))
 }
 
 func (j *journal) add(key keys.Key, value, text []byte) error {
@@ -204,6 +215,9 @@ func (j *journal) endTruncation() {
 func (j *journal) append(e *keys.Event) {
 	if len(j.pack) >= packBytes {
 		j.logPack()
+	}
+	for _, table := range e.Tables {
+		j.tables[table] = true
 	}
 	j.pack, j.events = e.AppendToPack(j.pack), j.events+1
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/session"
 	"tidewater/internal/txn/txntest"
 )
 
@@ -44,6 +45,19 @@ func TestEachTruncateIsSentInItsPlace(t *testing.T) {
 }
 
 const adopt = "ALTER PUBLICATION p ADD TABLE aside"
+
+func TestLargeCommitOfAnotherPublicationIsNotRead(t *testing.T) {
+	db := txntest.New(txntest.Options{InPieces: true})
+	c := server{t, serveWith(t, session.NewEngine(), db)}.connect("tidewater", "tidewater")
+	c.must(truncatedTables, createSlot, "TRUNCATE t; INSERT INTO t VALUES (1)")
+	if c.gives(fmt.Sprintf(rowsAndTruncations, "inserts"), "| ∅ |"); db.PiecesRead() > 0 {
+		t.Errorf("its pieces were read %d times", db.PiecesRead())
+	}
+	c.must("INSERT INTO t VALUES (2); INSERT INTO root VALUES (3); DELETE FROM root")
+	c.gives(fmt.Sprintf(rowsAndTruncations, "inserts"), "| 3 |")
+	c.must("INSERT INTO root VALUES (4); DELETE FROM root; ALTER PUBLICATION inserts DROP TABLE root")
+	c.gives(fmt.Sprintf(rowsAndTruncations, "inserts"), "| 3 4 |")
+}
 
 // Such are the large commits that 0.3.0 has left in logs, and all before format 11.
 func TestCommitWithoutAJournalSendsRowsBeforeTheirTruncate(t *testing.T) {

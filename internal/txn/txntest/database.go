@@ -55,7 +55,7 @@ type Database struct {
 	opts                    Options
 	roundTrips, replaysHere atomic.Int64
 	startedCalls, scratch   atomic.Int64
-	flatRuns                atomic.Int64
+	flatRuns, piecesRead    atomic.Int64
 	refusing                atomic.Bool
 	calls                   calls
 	// turn gives Rerun one caller at a time. No other attempt holds it, since one may wait for another Run.
@@ -102,6 +102,9 @@ func (db *Database) RoundTrips() int64 { return db.roundTrips.Load() }
 
 // ReplaysHere counts the replays that Options.Rerun did not settle.
 func (db *Database) ReplaysHere() int64 { return db.replaysHere.Load() }
+
+// PiecesRead counts the readings of a commit's piece, under Options.InPieces.
+func (db *Database) PiecesRead() int64 { return db.piecesRead.Load() }
 
 // NewSession implements txn.Database.
 func (db *Database) NewSession() txn.Session { return &session{db: db} }

@@ -227,7 +227,7 @@ func (t *tx) Step(int) error {
 func (t *tx) Changes(after clock.Timestamp, limit int) ([]txn.Commit, error) {
 	commits := t.db.commitsOf(after, limit, keys.Table.InChangeFeed)
 	for i := 0; i < len(commits) && t.db.opts.InPieces; i++ {
-		stage(&commits[i])
+		t.db.stage(&commits[i])
 	}
 	return commits, nil
 }
@@ -235,7 +235,7 @@ func (t *tx) Changes(after clock.Timestamp, limit int) ([]txn.Commit, error) {
 func (t *tx) KeepsOrder() bool { return !t.db.opts.InPieces }
 
 // stage moves a commit's writes to users' tables into one piece, by table, bucket and key.
-func stage(c *txn.Commit) {
+func (db *Database) stage(c *txn.Commit) {
 	isStaged := func(w keys.Write) bool { return w.Key.Table() >= keys.FirstUserTable }
 	piece := slices.DeleteFunc(slices.Clone(c.Writes), func(w keys.Write) bool { return !isStaged(w) })
 	slices.SortFunc(piece, func(a, b keys.Write) int {
@@ -246,7 +246,10 @@ func stage(c *txn.Commit) {
 		tables = append(tables, w.Key.Table())
 	}
 	c.Writes = slices.DeleteFunc(c.Writes, isStaged)
-	c.Staged = txn.NewStaged(slices.Compact(tables), func(visit func([]keys.Write) error) error { return visit(piece) })
+	c.Staged = txn.NewStaged(slices.Compact(tables), func(visit func([]keys.Write) error) error {
+		db.piecesRead.Add(1)
+		return visit(piece)
+	})
 	c.Staged.MostWrites = len(piece)
 }
 
