@@ -11,6 +11,5 @@ The query for indexes that were set aside listed none. Our own tests had waited 
 **Cause.** Each node raised `Catalog.Format` by a poll, once a second, and neither command waited for that.
 
 **Fix.** Both end with the migration, on a fresh snapshot. Their tests now want the very next statement, at another node, to go by the new format.
-While the command still runs, zones go by the epoch, and so [an index that is about to be set aside](../../docs/old-formats.md) is used with the new ones for about a commit's time.
 
 **Cost.** `upgrade finalize` fails at a node that cannot commit, also if the format has already risen.

@@ -221,9 +221,11 @@ func (n *node) runProcess(ctx context.Context) error {
 	p.sql = sql
 	sql.NameNode(n.Name)
 	sql.FollowFormat(board.Format)
-	types.WithholdNewZones(func() bool {
-		view := board.View.Load()
-		return view != nil && view.Epoch.Number > 0 && board.Format() < wire.Format10 // A cluster has no format until it is founded.
+	types.FollowFormat(func() wire.Format {
+		if view := board.View.Load(); view == nil || view.Epoch.Number == 0 { // A cluster has no format until it is founded.
+			return wire.Spoken.Newest
+		}
+		return board.Format()
 	})
 	deciding := &deciding{sql: sql, logger: n.Logger}
 	p.Cores, err = Assemble(Parts{

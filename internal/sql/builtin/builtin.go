@@ -54,6 +54,8 @@ type Func struct {
 	Volatility Volatility
 	// OfFormat11 says that the releases before that format lack it.
 	OfFormat11 bool
+	// GoesByFormat says that its meaning does, and Pinned that InFormat has settled that. Its name then no longer leads back to it.
+	GoesByFormat, Pinned bool
 
 	Call Nary
 	// Unary or Binary may be set beside Call. They do the same, and need no slice.

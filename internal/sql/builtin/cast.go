@@ -76,7 +76,7 @@ func viaText(from, to typ) Conversion {
 	c := Conversion{Volatility: max(textVolatility(from), textVolatility(to))}
 	c.Convert = func(env Env, v value) (value, error) {
 		zone := zoneOf(env)
-		return types.ParseText(to, types.Format(from, v, zone), zone)
+		return zonesOf(env).ParseText(to, types.Format(from, v, zone), zone)
 	}
 	return c
 }

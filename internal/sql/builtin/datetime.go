@@ -53,8 +53,8 @@ func init() {
 		}, t).stable()
 	}
 
-	functions.add("timezone", instant, atZone(types.FromLocal), types.Text, local)
-	functions.add("timezone", local, atZone(types.ToLocal), types.Text, instant)
+	functions.add("timezone", instant, atZone(types.FromLocal), types.Text, local).goesByFormat()
+	functions.add("timezone", local, atZone(types.ToLocal), types.Text, instant).goesByFormat()
 	functions.addAbsent("timezone", interval, local)
 	functions.addAbsent("timezone", interval, instant)
 
@@ -177,11 +177,11 @@ func dateBin(_ Env, args []value) (value, error) {
 }
 
 func atZone(direction func(int64, *time.Location) int64) binaryCode {
-	return func(_ Env, name, v value) (value, error) {
+	return func(env Env, name, v value) (value, error) {
 		if !v.Finite() {
 			return v, nil
 		}
-		zone, err := types.LookupZone(name.Text())
+		zone, err := zonesOf(env).Lookup(name.Text())
 		if err != nil {
 			return null, err
 		}

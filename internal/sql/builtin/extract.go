@@ -22,13 +22,13 @@ func init() {
 			return truncateTimestamp(t, unit.Text(), v, zoneFor(t, env))
 		}, types.Text, t).Volatility = textVolatility(t)
 	}
-	functions.add("date_trunc", types.Timestamptz, func(_ Env, args []value) (value, error) {
-		zone, err := types.LookupZone(args[2].Text())
+	functions.add("date_trunc", types.Timestamptz, func(env Env, args []value) (value, error) {
+		zone, err := zonesOf(env).Lookup(args[2].Text())
 		if err != nil {
 			return null, err
 		}
 		return truncateTimestamp(types.Timestamptz, args[0].Text(), args[1], zone)
-	}, types.Text, types.Timestamptz, types.Text)
+	}, types.Text, types.Timestamptz, types.Text).goesByFormat()
 	functions.add("date_trunc", types.Interval, func(_ Env, word, v value) (value, error) {
 		unit, _ := types.UnitNamed(word.Text())
 		if d, ok := v.Interval().Truncate(unit, false); ok {

@@ -271,7 +271,7 @@ func numericExp(_ Env, a value) (value, error) {
 func roughLn(d *apd.Decimal) float64 {
 	var mantissa apd.Decimal
 	mantissa.Abs(d).Exponent -= magnitude(d)
-	return math.Log(floatOf(&mantissa)) + float64(magnitude(d))*math.Ln10
+	return math.Log(floatOf(&mantissa)) + float64(float64(magnitude(d))*math.Ln10) // Rounded, so that no processor fuses it with the sum.
 }
 
 // lnMagnitude estimates the magnitude of d's logarithm.

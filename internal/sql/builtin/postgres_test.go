@@ -57,7 +57,7 @@ func connect(t *testing.T) *oracle {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { o.conn.Close(t.Context()) })
-	if o.zone, err = types.LoadZone(zone); err != nil {
+	if o.zone, err = types.OwnZones.Load(zone); err != nil {
 		t.Fatal(err)
 	}
 	return o

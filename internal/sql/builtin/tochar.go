@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/types"
 )
 
@@ -15,29 +16,43 @@ func init() {
 			if !v.Finite() || template.Text() == "" {
 				return null, nil
 			}
-			return momentOf(t, v, zoneFor(t, env)).format(template.Text())
-		}, t, types.Text).stable()
+			return momentOf(t, v, zoneFor(t, env)).format(template.Text(), templateParts(formatOf(env)))
+		}, t, types.Text).stable().goesByFormat()
 	}
 	for _, t := range []typ{types.Float4, types.Float8, types.Interval} {
 		functions.addAbsent("to_char", t, types.Text)
 	}
 }
 
-// templatePart matches quoted text, or a pattern of to_char's with its prefix and suffix.
-var templatePart = func() *regexp.Regexp {
+var (
+	// templatePart knows no lone prefix but FM. It is for to_date, which refuses a TM, and for to_char before format 12.
+	templatePart = templatePartWith(`(FM|fm)()`)
+	// A prefix that has no pattern prints nothing, and the letter after it begins no other prefix.
+	printedPart = templatePartWith(`(FM|fm|TM|tm)([FfTt]?)`)
+)
+
+func templateParts(format wire.Format) *regexp.Regexp {
+	if format < wire.Format12 {
+		return templatePart
+	}
+	return printedPart
+}
+
+// templatePartWith matches quoted text, a pattern of to_char's with its prefix and suffix, or a lone prefix.
+func templatePartWith(lonePrefix string) *regexp.Regexp {
 	upper := `HH24|HH12|HH|MI|SSSSS|SSSS|SS|MS|US|FF[1-6]|AM|PM|[AP]\.M\.|Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|` +
 		`BC|AD|B\.C\.|A\.D\.|MONTH|MON|MM|DAY|DY|DDD|DD|D|WW|W|CC|J|Q|RM|TZH|TZM|TZ|OF|FX`
-	return regexp.MustCompile(`\\"|"(?:\\.|[^"])*"?|(FM|fm|TM|tm)?(Month|Mon|Day|Dy|` + upper + `|` + strings.ToLower(upper) + `)(TH|th|SP)?|(FM|fm)`)
-}()
+	return regexp.MustCompile(`\\"|"(?:\\.|[^"])*"?|(FM|fm|TM|tm)?(Month|Mon|Day|Dy|` + upper + `|` + strings.ToLower(upper) + `)(TH|th|SP)?|` + lonePrefix)
+}
 
 var templateQuoting = regexp.MustCompile(`\\(.)|"`)
 
-func (m moment) format(template string) (value, error) {
+func (m moment) format(template string, parts *regexp.Regexp) (value, error) {
 	var err error
-	text := templatePart.ReplaceAllStringFunc(template, func(part string) string {
-		groups := templatePart.FindStringSubmatch(part)
-		if groups[4] != "" { // a prefix that has no pattern
-			return ""
+	text := parts.ReplaceAllStringFunc(template, func(part string) string {
+		groups := parts.FindStringSubmatch(part)
+		if groups[4] != "" {
+			return groups[5]
 		}
 		if groups[2] == "" {
 			return templateQuoting.ReplaceAllString(part, "$1")

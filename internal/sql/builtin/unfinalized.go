@@ -3,8 +3,11 @@ package builtin
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/types"
 )
 
 func (o *overload) ofFormat11() *overload { o.OfFormat11 = true; return o }
@@ -31,4 +34,42 @@ func AsInFormat10(f *Func) *Func {
 		}
 		return nil
 	}))
+}
+
+// inFormat is an Env in which functions mean what they did in an earlier format. Its own Env is nil for an immutable function.
+type inFormat struct {
+	Env
+	format wire.Format
+}
+
+func (e inFormat) Zone() *time.Location { return zoneOf(e.Env) }
+
+func formatOf(env Env) wire.Format {
+	if earlier, ok := env.(inFormat); ok {
+		return earlier.format
+	}
+	return types.ClusterFormat()
+}
+
+func zonesOf(env Env) types.Zones { return types.ZonesOf(formatOf(env)) }
+
+func (o *overload) goesByFormat() *overload { o.GoesByFormat = true; return o }
+
+// InFormat returns a function that means what it did in a format, whatever the cluster's is by now.
+func InFormat(f *Func, format wire.Format) *Func {
+	if !f.GoesByFormat {
+		return f
+	}
+	changed := *f
+	changed.Pinned, changed.Unary, changed.Binary = true, nil, nil
+	changed.Call = func(env Env, args []value) (value, error) { return f.Call(inFormat{env, format}, args) }
+	return &changed
+}
+
+// CastInFormat is InFormat for a cast to a type. One to a date or a time may read the name of a zone.
+func CastInFormat(c Conversion, to types.Type, format wire.Format) Conversion {
+	if convert := c.Convert; convert != nil && (to.Category() == 'D' || to.IsArray() && to.Elem().Category() == 'D') {
+		c.Convert = func(env Env, v value) (value, error) { return convert(inFormat{env, format}, v) }
+	}
+	return c
 }

@@ -32,10 +32,10 @@ type Override struct {
 }
 
 // NewOverride takes a value that has been checked.
-func NewOverride(name, value string, extent Extent) Override {
+func NewOverride(name, value string, extent Extent, zones types.Zones) Override {
 	o := Override{Name: strings.ToLower(name), Value: value, Extent: extent}
 	if o.Name == "timezone" && value != "UTC" {
-		o.zone = fail.Must(types.LoadZone(value))
+		o.zone = fail.Must(zones.Load(value))
 	}
 	return o
 }

@@ -45,4 +45,5 @@ var steps = []step{
 	{to: wire.Format9, name: "keep the default collation in tables' expressions", definitions: keepDefaultCollation},
 	{to: wire.Format9, name: "give the watermark two slots", files: commitlog.MigrateWatermark},
 	{to: wire.Format10, name: "name functions' numeric zones", fields: nameNumericZones, concerns: hasNumericZone},
+	{to: wire.Format11, name: "keep the fields that texts select from aliased rows", definitions: keepSelectedFields, concerns: editsOnlyObjects},
 }

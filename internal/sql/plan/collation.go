@@ -131,6 +131,9 @@ func collatedOperands(node *pg.Node) (operands []*pg.Node) {
 
 // inCollation returns a built-in function as it works under a collation.
 func (u *Unit) inCollation(fn *builtin.Func, c collated) *builtin.Func {
+	if u.schema.before(wire.Spoken.Newest) {
+		fn = builtin.InFormat(fn, u.schema.format())
+	}
 	if u.schema.before(wire.Format11) {
 		fn = builtin.AsInFormat10(fn)
 	}

@@ -38,6 +38,8 @@ type definer struct {
 	query         bool
 	// history is set for a text of an earlier release.
 	history History
+	// unaliases is set by Unalias, and unaliased once that has something to edit.
+	unaliases, unaliased bool
 	// interrupt is that of the statement for which the text is compiled.
 	interrupt Interrupt
 	// A part of the tree may be compiled twice, so an edit must bear being made twice.

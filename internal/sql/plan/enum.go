@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
@@ -126,6 +127,9 @@ func (u *Unit) Ranker(t types.Type) func(types.Value) (types.Value, error) {
 // Cast is builtin.Cast for the catalog's types too.
 func (u *Unit) Cast(from, to types.Type, context builtin.Context) (builtin.Conversion, bool) {
 	conversion, ok := builtin.Cast(from, to, context)
+	if u.schema.before(wire.Spoken.Newest) {
+		conversion = builtin.CastInFormat(conversion, to, u.schema.format())
+	}
 	if to.Mod != 0 {
 		u.notePadding(to)
 	}

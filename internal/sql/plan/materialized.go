@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/parse"
+	"tidewater/internal/sql/types"
 )
 
 // useMaterialized refuses what a statement may not do with a materialized view.
@@ -45,6 +46,15 @@ func (u *Unit) Populate(t *catalog.Table) *Statement {
 // PopulatesQuietly reports whether the query of Populate neither writes nor locks. It follows CompileCalls.
 func (u *Unit) PopulatesQuietly() bool { return !u.populationWrites() }
 
+// requireDeclaredTypes keeps a query that has come to mean something else from storing rows that nothing could read.
+func requireDeclaredTypes(t *exec.Table, outputs []*expr) {
+	for i, e := range outputs {
+		if column := t.Columns[i]; e.typ != types.Unknown && !e.typ.Is(column.Type) {
+			fail.With("42804", "the query of materialized view %q now gives %s for its column %q of type %s; create the view again", t.Name, e.typ, column.Name, column.Type)
+		}
+	}
+}
+
 // refresh compiles the writes of a REFRESH.
 func (c *change) refresh(n *pg.RefreshMatViewStmt) *query {
 	t := c.Refreshed(n.Relation)
@@ -65,6 +75,7 @@ func (c *change) refresh(n *pg.RefreshMatViewStmt) *query {
 	c.populationWrites = writes
 	c.Writes, c.Local, c.UsesTables, c.Refreshes = true, true, true, true
 
+	requireDeclaredTypes(t, q.outputs())
 	r := q.rel
 	r.source, r.one = exec.Project(r.source, newRow, evalsOf(q.outputs())), false
 	w := c.write(catalog.OnInsert, c.target.row, newRow, everyColumn(t, newRow)).Writer

@@ -113,7 +113,7 @@ func needsNoCatalog(list ...types.Type) bool {
 // isPortable reports whether a function's name and signature lead back to it.
 func isPortable(fn *builtin.Func) bool {
 	found, err := builtinNamed(fn.Name, fn.Args)
-	return err == nil && slices.Equal(found.Args, fn.Args) && found.Result == fn.Result && needsNoCatalog(fn.Args...)
+	return err == nil && !fn.Pinned && slices.Equal(found.Args, fn.Args) && found.Result == fn.Result && needsNoCatalog(fn.Args...)
 }
 
 func builtinNamed(name string, signature []types.Type) (*builtin.Func, error) {

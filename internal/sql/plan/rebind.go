@@ -37,6 +37,15 @@ func (s *Schema) Rebind(kind Stored, text string, h History) (string, []catalog.
 	return s.redefine(kind, text, d), d.uses
 }
 
+// Unalias returns a text from before format 11 such that it selects the same fields of aliased rows in that format.
+func (s *Schema) Unalias(kind Stored, text string) string {
+	d := &definer{next: s.Catalog, unaliases: true}
+	if edited := s.redefine(kind, text, d); d.unaliased {
+		return edited
+	}
+	return text
+}
+
 // HasRelation reports whether a schema has a relation of that name, which may be a system view.
 func (s *Schema) HasRelation(in catalog.Namespace, name string) bool { return s.hasRelation(in, name) }
 

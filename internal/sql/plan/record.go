@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -170,6 +171,13 @@ func (u *Unit) relationsRow(r *relation, row []binding, witness *expr) *expr {
 	if r.oid == 0 || r.renamed == 0 {
 		return aliased
 	}
+	if u.definer != nil && u.definer.unaliases { // The aliases select, as before format 11. Each field tells its own name too.
+		for i := range r.renamed {
+			aliased.fields[i].otherName = r.own[i].Name
+		}
+		aliased.aliased = aliased.fields
+		return aliased
+	}
 	if u.schema.Catalog.Format < wire.Format11 && !slices.ContainsFunc(row, func(b binding) bool { return isOutsideJoin(b.name) }) {
 		return aliased
 	}
@@ -231,9 +239,9 @@ func (u *Unit) oneOf(e *expr, branches []*expr) *expr {
 }
 
 // selectField compiles (record).name.
-func (u *Unit) selectField(record *expr, name string) *expr {
+func (u *Unit) selectField(record *expr, written *pg.String) *expr {
 	u.takesRowApart()
-	fields := u.fieldsAsWritten(record)
+	fields, name := u.fieldsAsWritten(record), written.GetSval()
 	i := slices.IndexFunc(fields, func(c Column) bool { return c.Name == name })
 	if i < 0 { // A view or a function from before format 11 may select by an alias anywhere.
 		i = slices.IndexFunc(fields, func(c Column) bool { return c.otherName == name })
@@ -249,7 +257,18 @@ func (u *Unit) selectField(record *expr, name string) *expr {
 	case i < 0:
 		fail.With("42703", "could not identify column %q in record data type", name)
 	}
+	if d := u.defining(); d != nil && d.unaliases && record.aliased == nil && isMisleading(fields, i) {
+		d.unaliased = true
+		d.edit(func() { written.Sval = fields[i].otherName })
+	}
 	return fieldAt(record, fields, i).in(collated{name: fields[i].Collation})
+}
+
+// isMisleading reports whether a field's alias is the own name of another, which format 11 would select by it.
+func isMisleading(fields []Column, i int) bool {
+	own := func(c Column) string { return cmp.Or(c.otherName, c.Name) }
+	first := slices.IndexFunc(fields, func(c Column) bool { return own(c) == fields[i].Name })
+	return first >= 0 && first != i
 }
 
 func fieldAt(record *expr, fields []Column, i int) *expr {

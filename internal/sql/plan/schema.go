@@ -266,7 +266,7 @@ func (u *Unit) compileBody(def *catalog.Function) func(*exec.Frame) {
 	if def.Bound {
 		u.naming = asStored
 	}
-	return withSettings(def, u.schema.library.Compile(u, def))
+	return u.schema.withSettings(def, u.schema.library.Compile(u, def))
 }
 
 // Host is whoever runs the statement, for the functions that compile as they run.

@@ -30,13 +30,13 @@ func SetInFunction(n *pg.VariableSetStmt) exec.Step {
 }
 
 // withSettings runs a function's body under its SET clauses.
-func withSettings(def *catalog.Function, body func(*exec.Frame)) func(*exec.Frame) {
+func (s *Schema) withSettings(def *catalog.Function, body func(*exec.Frame)) func(*exec.Frame) {
 	if len(def.Settings) == 0 {
 		return body
 	}
 	var clauses []exec.Override
-	for _, s := range def.Settings {
-		clauses = append(clauses, exec.NewOverride(s.Name, s.Shown, exec.ForCall))
+	for _, clause := range def.Settings {
+		clauses = append(clauses, exec.NewOverride(clause.Name, clause.Shown, exec.ForCall, s.Zones()))
 	}
 	return exec.WithOverrides(clauses, body)
 }

@@ -17,7 +17,7 @@ func (u *Unit) subscript(n *pg.A_Indirection, s *scope) *expr {
 		indices := step.GetAIndices()
 		switch {
 		case indices == nil:
-			e = u.selectField(e, step.GetString_().GetSval())
+			e = u.selectField(e, step.GetString_())
 		case indices.IsSlice && (len(n.Indirection) > 1 || !e.typ.IsArray()):
 			fail.Unsupported("a slice of anything but an array of one dimension")
 		case indices.IsSlice:

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
+	"tidewater/internal/sql/types"
 	"tidewater/internal/storage/store"
 )
 
@@ -62,7 +63,7 @@ func (z portableZone) load() *time.Location {
 	case z.name == "":
 		return nil
 	}
-	return fail.Must(time.LoadLocation(z.name))
+	return fail.Must(types.ClusterZones().Load(z.name))
 }
 
 // Summarize compiles a program at a store. If it cannot, the rows are sent as they are.

@@ -13,14 +13,20 @@ import (
 // mayGoBack reports whether a node of format 9 may yet have to run what is defined now. If it could not, it would refuse every write of the table.
 func (s *Schema) mayGoBack() bool { return s.before(wire.Format10) }
 
-// before reports whether the meanings of a format are yet to come. They go by the catalog, and not by the cluster's format, which
-// rises first: an index may be trusted only under the meanings by which it was made or audited.
-func (s *Schema) before(format wire.Format) bool {
+// format returns the one whose meanings hold. It is the catalog's, and not the cluster's, which rises first: an index
+// may be trusted only under the meanings by which it was made or audited.
+func (s *Schema) format() wire.Format {
 	if s.Catalog == s.library.NoCatalog {
-		return s.library.Format() < format
+		return s.library.Format()
 	}
-	return s.Catalog.Format < format
+	return s.Catalog.Format
 }
+
+// before reports whether the meanings of a format are yet to come.
+func (s *Schema) before(format wire.Format) bool { return s.format() < format }
+
+// Zones returns the rules of time zones that its expressions go by.
+func (s *Schema) Zones() types.Zones { return types.ZonesOf(s.format()) }
 
 // Reached reports whether every node has a format, and keeps what it adds to the catalog.
 func (s *Schema) Reached(format wire.Format) bool { return !s.before(format) }

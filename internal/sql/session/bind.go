@@ -44,7 +44,7 @@ func readArguments(p *portal, in *settings) (whole bool, err error) {
 	_, args := p.args.split()
 	for _, t := range params {
 		if header := args.uvarint(); header != 0 {
-			size += fail.Must((*types.Slab)(nil).Parse(t, args.take(header>>1-1), header&1 != 0, in.identity.zone)).Size()
+			size += fail.Must((*types.Slab)(nil).Parse(t, args.take(header>>1-1), header&1 != 0, in.identity.zone())).Size()
 		}
 		if size > maxReadValues {
 			return false, nil

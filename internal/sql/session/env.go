@@ -38,20 +38,22 @@ func (r *runner) Trusted() bool          { return r.assumed.trusted }
 func (r *runner) Role() string           { return r.op.identity.role }
 func (r *runner) Scope() engine.Scope    { return r.assumed.scope }
 func (r *runner) ISOIntervals() bool     { return cmp.Or(r.present, r.op.identity).isoIntervals }
-func (r *runner) Zone() *time.Location   { return cmp.Or(r.present, r.op.identity).zone }
+func (r *runner) Zone() *time.Location   { return r.zones().Of(cmp.Or(r.present, r.op.identity).loaded) }
 func (r *runner) InBlock() bool          { return r.op.inBlock }
 func (r *runner) ReadOnly() bool         { return r.op.readOnly }
 func (r *runner) TransactionTime() int64 { return r.program.now }
 
+func (r *runner) zones() types.Zones { return r.x.Schema().Zones() }
+
 // asBound is the environment of a statement's parameters and literals, which no later SET concerns.
 type asBound struct{ *runner }
 
-func (b asBound) Zone() *time.Location { return b.op.identity.zone }
+func (b asBound) Zone() *time.Location { return b.zones().Of(b.op.identity.loaded) }
 
 // asPrepared is the environment of the literals of a statement that was prepared in another zone.
 type asPrepared struct{ *runner }
 
-func (p asPrepared) Zone() *time.Location { return p.op.preparedIn }
+func (p asPrepared) Zone() *time.Location { return p.zones().Of(p.op.preparedIn) }
 
 // Resumer implements engine.Env.
 func (r *runner) Resumer() exec.Resumer {

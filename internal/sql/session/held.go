@@ -98,7 +98,7 @@ func appendFetched(dst []byte, row Row, cursor *portal, formats Formats, now *id
 		if now.isoIntervals && t.MayHoldInterval() {
 			v = types.InISO8601(v)
 		}
-		dst = closeSized(types.AppendText(dst, t, v, now.zone), len(dst), 1)
+		dst = closeSized(types.AppendText(dst, t, v, now.zone()), len(dst), 1)
 	}
 	return closeSized(dst, start, 0), nil
 }

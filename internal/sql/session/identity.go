@@ -13,7 +13,8 @@ import (
 // identity is the part of a session that every statement may depend on. It never changes.
 type identity struct {
 	traits
-	zone    *time.Location
+	// loaded is the time zone, by the rules that held when the identity was made.
+	loaded  *time.Location
 	encoded string
 }
 
@@ -59,10 +60,13 @@ func newIdentity(t traits) (id *identity, err error) {
 	id = &identity{traits: t, encoded: string(encoded)}
 	if t.zoneName != "UTC" {
 		id.encoded += t.zoneName
-		id.zone, err = types.LoadZone(t.zoneName)
+		id.loaded, err = types.ClusterZones().Load(t.zoneName)
 	}
 	return id, err
 }
+
+// zone returns the time zone, for work outside any transaction.
+func (id *identity) zone() *time.Location { return types.ClusterZones().Of(id.loaded) }
 
 func decodeIdentity(encoded []byte) (*identity, error) {
 	r := reader{data: encoded}

@@ -44,7 +44,7 @@ func (r *runner) override(name string, value types.Value, local bool) (shown str
 		extent = exec.UntilCommit
 	}
 	shown = fail.Must(r.CheckSetting(name, text)).Value
-	r.x.Override(exec.NewOverride(name, shown, extent))
+	r.x.Override(exec.NewOverride(name, shown, extent, r.zones()))
 	return shown, nil
 }
 

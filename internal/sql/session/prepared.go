@@ -86,7 +86,7 @@ func (p *prepared) otherZone(now *identity) *time.Location {
 	if !quotes {
 		return nil
 	}
-	return cmp.Or(p.under.zone, time.UTC)
+	return cmp.Or(p.under.loaded, time.UTC)
 }
 
 // results returns the shape whose columns the statement returns.

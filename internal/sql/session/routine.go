@@ -173,7 +173,7 @@ func (t *routine) readKeyParams(plan *engine.Plan, args arguments) {
 		v := types.Null
 		if header := in.uvarint(); header != 0 {
 			if data := in.take(header>>1 - 1); inKey && len(data) <= maxKeyArgument {
-				v, _ = t.runner.slab.Parse(plan.Params[i], data, header&1 != 0, t.decoder.program.ops[0].identity.zone)
+				v, _ = t.runner.slab.Parse(plan.Params[i], data, header&1 != 0, t.decoder.program.ops[0].identity.zone())
 			}
 		}
 		t.params = append(t.params, v)

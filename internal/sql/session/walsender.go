@@ -242,7 +242,7 @@ func (w *walsender) startStream(c *replication.Command) error {
 		w.leases[c.Slot] = lease
 	}
 	timeout, _ := w.settings.get("wal_sender_timeout")
-	w.stream, w.wait = replication.NewStream(w.leases[c.Slot], c, w.settings.identity.zone, option.Duration(timeout), w.reader), 0
+	w.stream, w.wait = replication.NewStream(w.leases[c.Slot], c, w.settings.identity.zone(), option.Duration(timeout), w.reader), 0
 	w.copyBoth()
 	return nil
 }
@@ -315,5 +315,5 @@ func (e streamEnv) UserOID() uint32      { return e.id.userOID }
 func (e streamEnv) Trusted() bool        { return e.id.trusted }
 func (e streamEnv) Role() string         { return e.id.role }
 func (e streamEnv) Scope() engine.Scope  { return e.id.scope }
-func (e streamEnv) Zone() *time.Location { return e.id.zone }
+func (e streamEnv) Zone() *time.Location { return e.id.zone() }
 func (e streamEnv) ISOIntervals() bool   { return e.id.isoIntervals }

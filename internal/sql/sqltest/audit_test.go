@@ -188,3 +188,43 @@ func TestUpgradeTrustsNothingThatHasComeToDependOnTheClient(t *testing.T) {
 	c.gives(setAside, "| actors |")
 	c.gives("SELECT who = actor(s) AND who <> s FROM t WHERE actor(s) = actor('ada')", "| t |")
 }
+
+func TestViewsKeepTheFieldsThatTheyHaveSelectedByAnAlias(t *testing.T) {
+	s, finalize := serverUpgrading(t, wire.Format10, wire.Format11)
+	c := s.connect("tidewater", "tidewater")
+	const swapped = " FROM (SELECT x AS l FROM legs x (id, dst, src)) s"
+	c.must("CREATE TABLE legs (id int, src int, dst text); INSERT INTO legs VALUES (1, 10, 'b')",
+		"CREATE VIEW fields AS SELECT (l).src, (l).dst"+swapped, "CREATE VIEW star AS SELECT src, dst FROM (SELECT (l).*"+swapped+") a",
+		"CREATE VIEW nested AS SELECT src, dst FROM (SELECT (l).src, (l).dst"+swapped+" WHERE (l).dst = 10 ORDER BY src) a",
+		"CREATE VIEW direct AS SELECT (x).src, (x).dst FROM legs x (id, dst, src)", "CREATE MATERIALIZED VIEW kept AS SELECT (l).src, (l).dst"+swapped,
+		"CREATE FUNCTION bound() RETURNS text RETURN (SELECT (l).src"+swapped+")")
+	for range 2 {
+		c.must("REFRESH MATERIALIZED VIEW kept")
+		for _, view := range []string{"fields", "star", "nested", "direct", "kept"} {
+			c.gives("SELECT src, dst FROM "+view, "| b | 10 |")
+		}
+		c.gives("SELECT bound()", "| b |")
+		finalize()
+	}
+}
+
+// Release 0.3.0 has finalized without that.
+func TestRefreshStoresNoRowOfOtherTypes(t *testing.T) {
+	s := newEditable(t)
+	c := s.connect("tidewater", "tidewater")
+	c.must("CREATE MATERIALIZED VIEW kept AS SELECT length('ab') AS n")
+	s.edit(func(c *catalog.Catalog) { replaceIn(c, "length(", "lower(") })
+	c.gives("REFRESH MATERIALIZED VIEW kept", "ERROR 42804")
+	c.gives("TABLE kept", "| 2 |")
+}
+
+func TestLonePrefixOfToCharChangesWithTheFormat(t *testing.T) {
+	s, finalize := serverUpgrading(t, wire.Format11, wire.Format12)
+	c := s.connect("tidewater", "tidewater")
+	const reference = "SELECT to_char(d, 'STMT-YYYY') FROM t"
+	c.must("CREATE TABLE t (d timestamp, s text CHECK (s = to_char(d, 'STMT-YYYY'))); INSERT INTO t VALUES ('2027-01-10', 'STMT-2027')")
+	c.gives(reference, "| STMT-2027 |")
+	finalize()
+	c.gives(reference, "| ST-2027 |")
+	c.gives("SELECT convalidated FROM pg_constraint WHERE conname = 't_check'", "| f |")
+}

@@ -38,8 +38,7 @@ func serverUpgradingWith(t *testing.T, opts txntest.Options, from, to wire.Forma
 func TestNothingIsDefinedThatTheLastReleaseCannotRun(t *testing.T) {
 	s, finalize := upgradingServer(t)
 	c := s.connect("tidewater", "tidewater")
-	c.must("CREATE TABLE t (id int, prefix text CHECK (prefix <> 'ART'), at timestamptz)", "CREATE INDEX ON t ((at AT TIME ZONE 'CET'))",
-		"SELECT now() AT TIME ZONE 'IST'")
+	c.must("CREATE TABLE t (id int, prefix text CHECK (prefix <> 'ART'), at timestamptz)", "CREATE INDEX ON t ((at AT TIME ZONE 'CET'))")
 	c.must("CREATE VIEW writes AS SELECT op FROM tidewater.changes(0, 1)", "SELECT FROM tidewater.changes(0, 1, true)")
 	later := map[string]string{
 		"CREATE VIEW alters AS SELECT op FROM tidewater.changes(0, 1, true)":                               "0A000",
@@ -47,6 +46,7 @@ func TestNothingIsDefinedThatTheLastReleaseCannotRun(t *testing.T) {
 		"CREATE FUNCTION ops() RETURNS bigint RETURN (SELECT count(*) FROM tidewater.changes(0, 1, true))": "0A000",
 		"CREATE INDEX ON t ((prefix || id))":                                                               "42P17",
 		"ALTER TABLE t ADD code text GENERATED ALWAYS AS ('N' || id) STORED":                               "42P17",
+		"SELECT now() AT TIME ZONE 'IST'":                                                                  "22023",
 		"CREATE INDEX ON t ((at AT TIME ZONE 'IST'))":                                                      "22023",
 		"ALTER TABLE t ADD CHECK (at = date_trunc('day', at, 'art'::text))":                                "22023",
 	}

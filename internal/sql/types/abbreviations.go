@@ -3,7 +3,6 @@ package types
 import (
 	"slices"
 	"strings"
-	"sync/atomic"
 )
 
 // abbreviations are those of time zones that PostgreSQL knows by default, in minutes ahead of UTC.
@@ -50,15 +49,4 @@ func IsZoneOfFormat10(name string) bool {
 	name = strings.ToLower(name)
 	_, fixed := abbreviations[name]
 	return (fixed || changingAbbreviations[name] != "") && !slices.Contains(abbreviationsOfFormat9, name)
-}
-
-// withheld is of the process, since a text is read as a time in many places that know of no cluster.
-var withheld atomic.Pointer[func() bool]
-
-// WithholdNewZones keeps those zones unknown for as long as a function says, so that two releases compute the same.
-func WithholdNewZones(while func() bool) { withheld.Store(&while) }
-
-func isWithheld(name string) bool {
-	while := withheld.Load()
-	return while != nil && (*while)() && IsZoneOfFormat10(name)
 }

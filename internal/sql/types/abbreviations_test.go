@@ -3,12 +3,10 @@ package types
 import "testing"
 
 func TestNewZonesAreWithheld(t *testing.T) {
-	upgrading := true
-	WithholdNewZones(func() bool { return upgrading })
-	for _, upgrading = range []bool{true, false} {
+	for _, zones := range []Zones{FewerZones, MachineZones, OwnZones} {
 		for zone, isNew := range map[string]bool{"IST": true, "art": true, "CET": false, "SGT": false, "Asia/Kolkata": false} {
-			if _, err := ParseText(Timestamptz, "2026-03-01 10:00 "+zone, nil); (err != nil) != (isNew && upgrading) {
-				t.Errorf("%s gave %v; during an upgrade: %v", zone, err, upgrading)
+			if _, err := zones.ParseText(Timestamptz, "2026-03-01 10:00 "+zone, nil); (err != nil) != (isNew && zones == FewerZones) {
+				t.Errorf("%s gave %v by the zones %d", zone, err, zones)
 			}
 		}
 	}

@@ -76,20 +76,20 @@ func malformedArray(s string) error {
 	return pgerr.New(codeBadText, `malformed array literal: "%s"`, s)
 }
 
-func parseArray(elemType Type, s string, zone *time.Location) (Value, error) {
+func (z Zones) parseArray(elemType Type, s string, zone *time.Location) (Value, error) {
 	var bounds []string
 	if !strings.HasPrefix(s, "{") {
 		bounds = arrayBounds.FindStringSubmatch(s)
 	}
 	if bounds == nil {
-		return parseElements(elemType, s, zone)
+		return z.parseElements(elemType, s, zone)
 	}
 	first, _ := strconv.Atoi(cmp.Or(bounds[1], "1"))
 	last, _ := strconv.Atoi(bounds[2])
 	if last < first {
 		return Null, pgerr.New("2202E", "upper bound cannot be less than lower bound")
 	}
-	array, err := parseElements(elemType, s[len(bounds[0]):], zone)
+	array, err := z.parseElements(elemType, s[len(bounds[0]):], zone)
 	switch {
 	case err != nil:
 		return Null, err
@@ -109,7 +109,7 @@ func beginningAt(first int, array Value) (Value, error) {
 	return Null, unusualArray()
 }
 
-func parseElements(elemType Type, s string, zone *time.Location) (Value, error) {
+func (z Zones) parseElements(elemType Type, s string, zone *time.Location) (Value, error) {
 	malformed := func() (Value, error) { return Null, malformedArray(s) }
 	rest, opened := strings.CutPrefix(strings.Trim(s, spaces), "{")
 	rest = strings.TrimLeft(rest, spaces)
@@ -137,7 +137,7 @@ func parseElements(elemType Type, s string, zone *time.Location) (Value, error) 
 		}
 		rest = strings.TrimLeft(after[1:], spaces)
 	}
-	return MapArray(NewArray(texts), func(text Value) (Value, error) { return parseText(elemType, text.Text(), zone) })
+	return MapArray(NewArray(texts), func(text Value) (Value, error) { return z.parseText(elemType, text.Text(), zone) })
 }
 
 // cutElement reads one element of an array literal, quoted or bare, and the spaces after it.

@@ -134,7 +134,7 @@ func parseBinary(t Type, b []byte) (Value, error) {
 		}
 		return FirstByte(string(b)), nil
 	}
-	return parseText(t, string(b), nil)
+	return OwnZones.parseText(t, string(b), nil)
 }
 
 func shortBinary() error { return pgerr.New("08P01", "insufficient data left in message") }

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	_ "time/tzdata" // a machine with no zone files must still know the zones
 
 	"tidewater/internal/base/pgerr"
 )
@@ -137,12 +136,12 @@ var moscowStandard = func() *time.Location {
 
 var posixZone = regexp.MustCompile(`^(?:([A-Za-z]{3,})|<([^>]+)>)?([+-]?)(\d{1,3})(?::(\d\d)(?::(\d\d))?)?$`)
 
-// LoadZone returns the zone that a TimeZone setting names. A bare number is hours east of Greenwich.
-func LoadZone(name string) (*time.Location, error) {
+// Load returns the zone that a TimeZone setting names. A bare number is hours east of Greenwich.
+func (z Zones) Load(name string) (*time.Location, error) {
 	if offset, isNumber := secondsEast(name); isNumber {
 		return time.FixedZone(string(appendOffset(nil, offset*Second, false)), int(offset)), nil
 	}
-	if zone := namedZone(name); zone != nil {
+	if zone := z.named(name); zone != nil {
 		return zone, nil
 	}
 	return nil, pgerr.New(codeBadParameter, `invalid value for parameter "TimeZone": "%s"`, name)
@@ -153,7 +152,7 @@ func secondsEast(setting string) (seconds int64, isNumber bool) {
 	return int64(hours * 3600), err == nil && math.Abs(hours) < 24
 }
 
-// ZoneName returns a TimeZone setting as SHOW gives it. LoadZone and LookupZone agree on that, and not on a bare number.
+// ZoneName returns a TimeZone setting as SHOW gives it. Load and Lookup agree on that, and not on a bare number.
 func ZoneName(setting string) string {
 	if offset, isNumber := secondsEast(setting); isNumber {
 		return OffsetZoneName(offset * Second)
@@ -161,7 +160,7 @@ func ZoneName(setting string) string {
 	if posixZone.MatchString(setting) {
 		return strings.ToUpper(setting)
 	}
-	if zone := namedZone(setting); zone != nil {
+	if zone := OwnZones.named(setting); zone != nil {
 		return zone.String()
 	}
 	return setting
@@ -176,12 +175,12 @@ func OffsetZoneName(east int64) string {
 	return "<+" + size + ">-" + size
 }
 
-// LookupZone returns the zone that a value or AT TIME ZONE names. There, abbreviations come first.
-func LookupZone(name string) (*time.Location, error) {
+// Lookup returns the zone that a value or AT TIME ZONE names. There, abbreviations come first.
+func (z Zones) Lookup(name string) (*time.Location, error) {
 	if strings.EqualFold(name, "msk") {
 		return moscowStandard, nil
 	}
-	if isWithheld(name) {
+	if z == FewerZones && IsZoneOfFormat10(name) {
 		return nil, pgerr.New(codeBadParameter, `time zone "%s" not recognized`, name)
 	}
 	if place, ok := changingAbbreviations[strings.ToLower(name)]; ok {
@@ -190,7 +189,7 @@ func LookupZone(name string) (*time.Location, error) {
 	if minutes, ok := abbreviations[strings.ToLower(name)]; ok {
 		return time.FixedZone(strings.ToUpper(name), 60*minutes), nil
 	}
-	if zone := namedZone(name); zone != nil {
+	if zone := z.named(name); zone != nil {
 		return zone, nil
 	}
 	return nil, pgerr.New(codeBadParameter, `time zone "%s" not recognized`, name)
@@ -198,7 +197,7 @@ func LookupZone(name string) (*time.Location, error) {
 
 var zoneWord = regexp.MustCompile(`[A-Za-z]+`)
 
-func namedZone(name string) *time.Location {
+func (z Zones) named(name string) *time.Location {
 	// POSIX counts hours west of Greenwich.
 	if parts := posixZone.FindStringSubmatch(name); parts != nil {
 		offset := 3600*atoi(parts[4]) + 60*atoi(parts[5]) + atoi(parts[6])
@@ -216,7 +215,7 @@ func namedZone(name string) *time.Location {
 	}
 	titled := zoneWord.ReplaceAllStringFunc(name, func(word string) string { return strings.ToUpper(word[:1]) + strings.ToLower(word[1:]) })
 	for _, spelling := range []string{name, titled, strings.ToUpper(name)} {
-		if zone, err := time.LoadLocation(spelling); err == nil {
+		if zone := z.load(spelling); zone != nil {
 			return zone
 		}
 	}

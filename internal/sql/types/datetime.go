@@ -111,9 +111,10 @@ type datetimeFields struct {
 	micros           int64
 	badClock         bool
 	zone             *time.Location
+	zones            Zones
 }
 
-func parseDatetime(t Type, s string, zone *time.Location) (Value, error) {
+func (z Zones) parseDatetime(t Type, s string, zone *time.Location) (Value, error) {
 	trimmed := strings.Trim(s, spaces)
 	switch strings.ToLower(trimmed) {
 	case "infinity":
@@ -125,7 +126,7 @@ func parseDatetime(t Type, s string, zone *time.Location) (Value, error) {
 	case "now", "today", "tomorrow", "yesterday":
 		return Null, pgerr.New(pgerr.NotSupported, `the date/time input "%s" is not supported: use now() or current_date`, s)
 	}
-	f := datetimeFields{zone: zone}
+	f := datetimeFields{zone: zone, zones: z}
 	rest, ok := f.readDate(trimmed)
 	if ok {
 		var err error
@@ -222,7 +223,7 @@ func (f *datetimeFields) readSuffixes(s string) (ok bool, err error) {
 			f.zone = time.FixedZone("", atoi(parts[1]+"1")*(3600*hours+60*minutes+seconds))
 		} else if word[0] < 'A' {
 			return false, nil
-		} else if f.zone, err = LookupZone(word); err != nil {
+		} else if f.zone, err = f.zones.Lookup(word); err != nil {
 			if strings.Contains(word, "/") {
 				return false, err
 			}

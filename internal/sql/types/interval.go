@@ -261,9 +261,10 @@ func (sum *intervalSum) addAmount(amount, word string) {
 		sum.months += int64(math.RoundToEven(fraction * float64(size.Months)))
 		return
 	}
-	days, rest := math.Modf(fraction * float64(30*size.Months+size.Days))
+	// The conversions of the products keep a processor that can from fusing them with the sums, which would round otherwise.
+	days, rest := math.Modf(float64(fraction * float64(30*size.Months+size.Days)))
 	sum.days += int64(days)
-	micros := int64(math.RoundToEven(rest*float64(Day) + fraction*float64(size.Micros)))
+	micros := int64(math.RoundToEven(float64(rest*float64(Day)) + float64(fraction*float64(size.Micros))))
 	sum.overflow = sum.overflow || (sum.micros+micros < sum.micros) != (micros < 0)
 	sum.micros += micros
 }

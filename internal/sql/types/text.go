@@ -114,7 +114,12 @@ func appendFloat(dst []byte, f float64, bitSize int) []byte {
 // ParseText reads PostgreSQL's text format, and applies t's modifier as an assignment does. The value
 // may keep s. A nil zone is UTC.
 func ParseText(t Type, s string, zone *time.Location) (Value, error) {
-	v, err := parseText(t, s, zone)
+	return ClusterZones().ParseText(t, s, zone)
+}
+
+// ParseText is the function of that name, with these rules for a zone that the text names.
+func (z Zones) ParseText(t Type, s string, zone *time.Location) (Value, error) {
+	v, err := z.parseText(t, s, zone)
 	if err != nil {
 		// Bytes that are not text must not be echoed in a message.
 		if invalid := checkText(s); invalid != nil {
@@ -125,7 +130,7 @@ func ParseText(t Type, s string, zone *time.Location) (Value, error) {
 	return Conform(t, v, false)
 }
 
-func parseText(t Type, s string, zone *time.Location) (Value, error) {
+func (z Zones) parseText(t Type, s string, zone *time.Location) (Value, error) {
 	kind := t.Kind()
 	if kind == KindInt {
 		return parseInt(t, s)
@@ -157,7 +162,7 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 		if t.Is(Time) {
 			return parseTime(s)
 		}
-		return parseDatetime(t.Base(), s, zone)
+		return z.parseDatetime(t.Base(), s, zone)
 	case KindRow:
 		return Null, pgerr.New(pgerr.NotSupported, "input of anonymous composite types is not supported")
 	case KindInterval:
@@ -169,7 +174,7 @@ func parseText(t Type, s string, zone *time.Location) (Value, error) {
 		if t.IsVector() {
 			s = "{" + strings.Join(strings.Fields(s), ",") + "}"
 		}
-		return parseArray(t.Elem().Base(), s, zone)
+		return z.parseArray(t.Elem().Base(), s, zone)
 	case KindNull:
 		return Null, pgerr.New(pgerr.NotSupported, "the type with OID %d is not supported", t.OID)
 	}

@@ -1,0 +1,64 @@
+package sqltest
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"tidewater/internal/base/wire"
+)
+
+// summerTime is a zone file with the rules that Mexico City had until 2022.
+func summerTime() []byte {
+	header := "TZif2" + string(make([]byte, 15+4*4)) + "\x00\x00\x00\x01\x00\x00\x00\x04"
+	block := header + "\xff\xff\xab\xa0\x00\x00CST\x00"
+	return []byte(block + block + "\nCST6CDT,M4.1.0,M10.5.0\n")
+}
+
+// Package time reads ZONEINFO only once, so the test runs in a process of its own.
+func TestZonesAreTheMachinesOnlyUntilFormat12(t *testing.T) {
+	const marker = "TIDEWATER_TEST_OLD_ZONES"
+	if os.Getenv(marker) == "" {
+		t.Parallel()
+		dir := t.TempDir()
+		if err := errors.Join(os.Mkdir(filepath.Join(dir, "America"), 0o700), os.WriteFile(filepath.Join(dir, "America", "Mexico_City"), summerTime(), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), marker+"=1", "ZONEINFO="+dir, "TZ=Asia/Tokyo")
+		if out, err := child.CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
+		return
+	}
+	s, finalize := serverUpgrading(t, wire.Format11, wire.Format12)
+	c, report := s.connect("tidewater", "tidewater"), s.connect("tidewater", "tidewater")
+	c.must("CREATE TABLE t (at timestamptz, s text); INSERT INTO t VALUES ('2026-07-01 05:30Z', '2026-06-30 23:30 America/Mexico_City')",
+		"CREATE FUNCTION by_clause(at timestamptz) RETURNS date IMMUTABLE LANGUAGE sql SET timezone = 'America/Mexico_City' AS 'SELECT at::date'",
+		"CREATE FUNCTION by_text(s text) RETURNS timestamptz IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN s; END'")
+	// Each has an expression, and what that gives with summer time and without.
+	indexed := map[string][3]string{
+		"at_zone":   {"(at AT TIME ZONE 'America/Mexico_City')::date", "2026-07-01", "2026-06-30"},
+		"truncated": {"date_trunc('day', at, 'America/Mexico_City')", "2026-07-01 05:00Z", "2026-06-30 06:00Z"},
+		"clause":    {"by_clause(at)", "2026-07-01", "2026-06-30"},
+		"parsed":    {"by_text(s)", "2026-07-01 04:30Z", "2026-07-01 05:30Z"},
+	}
+	for name, e := range indexed {
+		c.must("CREATE UNIQUE INDEX " + name + " ON t ((" + e[0] + "))")
+	}
+	expect := func(c *client, rules int) {
+		for name, e := range indexed {
+			c.findsBy(name, "SELECT count(*) FROM t WHERE "+e[0]+" = '"+e[rules]+"'", "| 1 |")
+		}
+		c.gives("SELECT at::date FROM t", "| "+indexed["at_zone"][rules]+" |")
+	}
+	c.must("SET timezone = 'America/Mexico_City'")
+	expect(c, 1)
+	report.must("SET timezone = 'America/Mexico_City'", "BEGIN READ ONLY; TABLE t")
+	finalize()
+	expect(report, 1)
+	expect(c, 2)
+	c.gives("INSERT INTO t TABLE t", "ERROR 23505")
+}
