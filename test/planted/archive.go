@@ -19,7 +19,7 @@ func init() {
 			{"server/backup/frames.go", "if active < wire.Format10 {", "if false {"},
 		}},
 		{name: "upload-replaces-an-object", edits: []edit{
-			{"server/backup/place/upload.go", `ifFree.SetMatchETagExcept("*")`, ""},
+			{"server/backup/place/upload.go", "send, ifFree())", "send, minio.PutObjectOptions{})"},
 		}},
 		{name: "slow-upload-is-given-up", edits: []edit{
 			{"server/backup/place/patience.go", "b.alarm.Reset(b.limit)\n\treturn b.ReadCloser", "return b.ReadCloser"},

@@ -37,25 +37,33 @@ func (u upload) putEmpty(ctx context.Context, opts minio.PutObjectOptions) error
 	return u.patience.insist(ctx, func() error { return u.put(ctx, nil, opts) })
 }
 
-// lacksConditions makes one object twice. Credentials that may not make it cannot tell, and leave the answer to the upload itself.
-func (u upload) lacksConditions(ctx context.Context) (bool, error) {
+// heedsConditions makes one object twice. It is true where that cannot tell, or need not, which leaves the answer to the upload itself.
+func (u upload) heedsConditions(ctx context.Context) (bool, error) {
+	if u.rival == sameContent {
+		return true, nil
+	}
 	for range 2 {
 		err := u.beside(u.prefix+probeName).putEmpty(ctx, ifFree())
 		switch {
 		case refusesConditions(err):
-			return true, nil
+			return false, nil
 		case mayPass(err) || ctx.Err() != nil || errors.Is(err, ErrExpired):
 			return false, err
 		case err != nil:
-			return false, nil
+			return true, nil
 		}
 	}
-	return true, nil
+	return false, nil
 }
 
 // claim lets at most one of several uploads go on, by plain reads and writes: each signs, looks whether the door is shut, shuts it,
 // and reads the signature again. Of two that both found the door open, the one that signed first then reads the other's.
 func (u upload) claim(ctx context.Context) (release func(), err error) {
+	if holder, err := u.holder(ctx); err != nil {
+		return nil, err
+	} else if holder == unknown {
+		return nil, errMustLook
+	}
 	signature, door := u.beside(u.key+".claim"), u.beside(u.key+".claimed")
 	lost := fmt.Errorf("%w, or another upload is taking its name (if none is, remove %s)", fs.ErrExist, door.key)
 	for _, step := range [...]struct{ write, read upload }{{signature, door}, {door, signature}} {

@@ -39,24 +39,14 @@ type upload struct {
 	*bucket
 	key, token string
 	rival      rival
-	// mustClaim says that the storage does not heed If-None-Match, and that the upload holds no claim yet. It refuses that header if unconditional.
-	mustClaim, unconditional bool
 }
 
 func (b *bucket) create(ctx context.Context, name string, content io.Reader, r rival) error {
 	u := upload{bucket: b, key: b.prefix + name, token: rand.Text(), rival: r}
-	holder, err := u.holder(ctx)
-	if err != nil {
+	if holder, err := u.holder(ctx); err != nil {
 		return err
 	} else if holder == another {
 		return fs.ErrExist
-	}
-	if r == otherContent {
-		if u.mustClaim, err = u.lacksConditions(ctx); err != nil {
-			return err
-		} else if u.mustClaim && holder == unknown {
-			return errMustLook
-		}
 	}
 	var part bytes.Buffer
 	if _, err := io.CopyN(&part, content, wholeBytes); err == nil {
@@ -131,40 +121,40 @@ func (u upload) inParts(ctx context.Context, part *bytes.Buffer, rest io.Reader)
 
 // finish sends the request that gives the object its name, on condition that the name is free.
 func (u upload) finish(ctx context.Context, send func(minio.PutObjectOptions) error) error {
-	if u.mustClaim {
+	heeds, err := u.heedsConditions(ctx)
+	if err != nil {
+		return err
+	} else if heeds {
+		if err = u.giveName(ctx, send, ifFree()); !refusesConditions(err) {
+			return err
+		}
+	}
+	if u.rival == otherContent {
 		release, err := u.claim(ctx)
 		if err != nil {
 			return err
 		}
 		defer release()
 	}
-	// Some servers ignore the condition, and some refuse it. There, this look and the claim are the only guard.
-	before, err := u.holder(ctx)
-	if err != nil {
+	return u.giveName(ctx, send, minio.PutObjectOptions{})
+}
+
+// giveName sends that request once the name has been seen to be free, or cannot be seen.
+func (u upload) giveName(ctx context.Context, send func(minio.PutObjectOptions) error, opts minio.PutObjectOptions) error {
+	if before, err := u.holder(ctx); err != nil {
 		return err
 	} else if before == another {
 		return fs.ErrExist
 	}
 	// A try that ends in no clear refusal may have stored the object.
 	mayHaveStored := false
-	insist := func(opts minio.PutObjectOptions) error {
-		return u.patience.insist(ctx, func() error {
-			err := send(opts)
-			mayHaveStored = mayHaveStored || mayPass(err) || ctx.Err() != nil
-			return err
-		})
-	}
-	if u.unconditional {
-		err = insist(minio.PutObjectOptions{})
-	} else if err = insist(ifFree()); refusesConditions(err) {
-		if before != nobody {
-			return errMustLook
-		}
-		u.unconditional, u.mustClaim = true, !u.mustClaim && u.rival == otherContent
-		return u.finish(ctx, send)
-	}
-	if err == nil {
-		return nil
+	err := u.patience.insist(ctx, func() error {
+		err := send(opts)
+		mayHaveStored = mayHaveStored || mayPass(err) || ctx.Err() != nil
+		return err
+	})
+	if err == nil || refusesConditions(err) {
+		return err
 	} else if mayPass(err) || ctx.Err() != nil {
 		return fmt.Errorf("%w: %w", ErrInDoubt, err)
 	}
