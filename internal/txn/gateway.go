@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -199,7 +200,11 @@ func (g *Gateway) Peek(ctx context.Context, read func(Tx) error) error {
 	defer s.Close()
 	s.SetContext(ctx)
 	s.readAt(g.frontier())
-	return read(&s.attempt)
+	err := read(&s.attempt)
+	if errors.Is(err, errSnapshotLost) { // The node is behind its site's stores. The caller has no transaction to retry.
+		return g.unavailable("read")
+	}
+	return err
 }
 
 func (g *Gateway) frontier() clock.Timestamp { return g.board.Store.Load().Frontier }

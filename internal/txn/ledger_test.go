@@ -6,7 +6,9 @@ import (
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/txn/spill"
 )
 
 func TestWholeRequestsReserveTheirRoom(t *testing.T) {
@@ -46,6 +48,45 @@ func TestScratchFilesLeaveTheNodeItsReserve(t *testing.T) {
 	}
 	if written != 4 {
 		t.Errorf("a scratch file has taken %d MiB", written)
+	}
+}
+
+// flipping is a disk that gives back one bit wrongly.
+type flipping struct{ spill.File }
+
+func (f flipping) ReadAt(into []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(into, offset)
+	into[0] ^= 1
+	return n, err
+}
+
+func TestNoScratchFileIsBelievedUnchecked(t *testing.T) {
+	g := newTestGateway(t)
+	g.Scratch = func() (spill.File, error) {
+		f, err := spill.InMemory()
+		return flipping{f}, err
+	}
+	for _, open := range []func() (spill.File, error){g.OpenScratch, resources{g}.OpenScratch} {
+		file, err := open()
+		if err == nil {
+			_, err = file.Write([]byte("row"))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := make([]byte, 3)
+		if _, err := file.ReadAt(got, 0); err == nil {
+			t.Errorf("it gave back %q", got)
+		}
+	}
+}
+
+func TestLookThatLosesItsSnapshotIsNoConflict(t *testing.T) {
+	g := newTestGateway(t)
+	g.board.Store.Store(&cluster.StoreStatus{Frontier: 1})
+	g.board.View.Store(&cluster.View{Trouble: cluster.CatchingUp})
+	if err := g.Peek(t.Context(), func(Tx) error { return errSnapshotLost }); pgerr.From(err).Code != pgerr.CannotServe {
+		t.Errorf("it gave %v", err)
 	}
 }
 

@@ -28,7 +28,7 @@ func (g *Gateway) openScratch(limit int64) (spill.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &scratchFile{File: f, g: g, limit: limit}, nil
+	return &scratchFile{File: spill.Checked(f), g: g, limit: limit}, nil
 }
 
 func (f *scratchFile) Write(data []byte) (int, error) {

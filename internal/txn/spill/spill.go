@@ -8,17 +8,15 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/wire"
 )
 
 const (
-	// A look-up reads one block. Each ends in its checksum.
-	blockBytes, checksumBytes = 4 << 10, 4
+	// A look-up reads one block.
+	blockBytes = 4 << 10
 	// blockOverhead is about what a block takes in memory, beside its last key.
 	blockOverhead = 48
 	// writtenAtOnce is how much of a run is gathered for one write to the file.
@@ -213,20 +211,16 @@ func (r *Record) shows(below uint32, except numbers) bool {
 	return r.Command < below && !except.has(r.Number)
 }
 
-var errDamaged = errors.New("what was read from it is not what was written")
-
 func (l *Log) read(place int) ([]byte, error) {
 	b := &l.blocks[place]
-	data := make([]byte, b.size+checksumBytes)
+	data := make([]byte, b.size)
 	if n, err := l.file.ReadAt(data, b.offset); n < len(data) {
 		l.err = err
-	} else if wire.Checksum(data[:b.size]) != binary.LittleEndian.Uint32(data[b.size:]) {
-		l.err = errDamaged
 	}
 	if l.err != nil {
 		return nil, l.err
 	}
-	return data[:b.size], nil
+	return data, nil
 }
 
 // mark is 16 bytes of a record's key after the bucket, which decide most comparisons, and where the record lies.
@@ -311,7 +305,6 @@ func (l *Log) appendBlocks(out []byte, marks []mark) []byte {
 		}
 		_, last := keyAt(record).Bounds()
 		l.blocks, l.kept = append(l.blocks, block{l.size + int64(start), len(out) - start, last}), l.kept+blockOverhead+len(last)
-		out = binary.LittleEndian.AppendUint32(out, wire.Checksum(out[start:]))
 		start = len(out)
 	}
 	return out

@@ -108,12 +108,13 @@ func scanAgrees(l *Log, m model, span keys.Span, reverse bool, below uint32) boo
 }
 
 func TestDamagedFileFailsAllThatFollows(t *testing.T) {
-	l, key := New(InMemory, 1), keys.Append(nil, keys.FirstUserTable, []byte{1})
+	disk := new(memoryFile)
+	l, key := New(func() (File, error) { return Checked(disk), nil }, 1), keys.Append(nil, keys.FirstUserTable, []byte{1})
 	other := keys.Write{Op: keys.Delete, Key: keys.Append(nil, keys.FirstUserTable, []byte{2})}
 	if err := errors.Join(l.Add(keys.Write{Op: keys.Insert, Key: key, Value: []byte("row")}, 1), l.Add(other, 1)); err != nil {
 		t.Fatal(err)
 	}
-	l.file.(*memoryFile).Bytes()[12]++
+	disk.Bytes()[12]++
 	if _, _, err := l.Get(key, 2); err == nil || l.Add(other, 1) == nil || l.Scan(keys.Span{Table: key.Table()}, false, 2).Err() == nil {
 		t.Error("the damage went unnoticed")
 	}

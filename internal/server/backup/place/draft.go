@@ -4,7 +4,8 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"os"
+
+	"tidewater/internal/txn/spill"
 )
 
 // draftMemory is how much of a draft stays in memory.
@@ -15,7 +16,7 @@ const draftMemory = 64 << 20
 type Draft struct {
 	scratch string
 	head    []byte
-	rest    *os.File
+	rest    spill.File
 	size    int64
 }
 
@@ -31,15 +32,17 @@ func (f *Folder) Draft(write func(io.Writer) error) (*Draft, error) {
 
 type draftWriter struct{ *Draft }
 
-func (d draftWriter) Write(p []byte) (_ int, err error) {
+func (d draftWriter) Write(p []byte) (int, error) {
 	if d.size += int64(len(p)); d.size <= draftMemory {
 		d.head = append(d.head, p...)
 		return len(p), nil
 	}
 	if d.rest == nil {
-		if d.rest, err = newScratchFile(d.scratch); err != nil {
+		file, err := newScratchFile(d.scratch)
+		if err != nil {
 			return 0, err
 		}
+		d.rest = spill.Checked(file)
 	}
 	return d.rest.Write(p)
 }
