@@ -36,7 +36,7 @@ public class Fare {
                     inDoubt = false;
                     continue;
                 }
-                if (code.equals("40003") || code.startsWith("08")) inDoubt = true; // 08 is a broken connection.
+                if (code.equals("40003") || code.startsWith("08")) inDoubt = true; // 08 is a broken connection, also a pooler's.
                 else if (!List.of("53000", "57P01", "57P03").contains(code)) throw error; // These committed nothing.
                 if (conn != null) conn.close();
                 conn = null;
@@ -60,8 +60,8 @@ public class Fare {
         return retry(inDoubt -> {
             if (inDoubt && name != null && (Boolean) run("SELECT committed FROM tidewater.outcome(?)", name)) return balance;
             name = UUID.randomUUID().toString();
-            run("SET tidewater.next_name = '" + name + "'");
             conn.setAutoCommit(false);
+            run("SET LOCAL tidewater.next_name = '" + name + "'"); // After BEGIN, so that no pooler can part the two.
             balance = (Long) run("SELECT balance FROM cards WHERE id = ?", card) + AMOUNT;
             run("UPDATE cards SET balance = ? WHERE id = ?", balance, card);
             run("UPDATE accounts SET balance = balance - ? WHERE id = ?", AMOUNT, CLEARING_ACCOUNT);

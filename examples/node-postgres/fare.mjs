@@ -19,7 +19,8 @@ async function retry(work) {
       }
       return await work(inDoubt);
     } catch (error) {
-      const code = error instanceof pg.DatabaseError ? error.code : "broken";
+      // With class 08 a pooler says that its own connection has broken.
+      const code = error instanceof pg.DatabaseError && !error.code.startsWith("08") ? error.code : "broken";
       if (code === "40001") {
         // A conflict. Try again at once, on this connection, which keeps its place in line.
         inDoubt = false;
@@ -43,7 +44,7 @@ function topUp() {
   return retry(async (inDoubt) => {
     if (inDoubt && name && (await row("SELECT committed FROM tidewater.outcome($1)", name)).committed) return balance;
     name = randomUUID();
-    await conn.query(`SET tidewater.next_name = '${name}'; BEGIN`);
+    await conn.query(`BEGIN; SET LOCAL tidewater.next_name = '${name}'`); // After BEGIN, so that no pooler can part the two.
     try {
       balance = BigInt((await row("SELECT balance FROM cards WHERE id = $1", card)).balance) + amount;
       await row("UPDATE cards SET balance = $1 WHERE id = $2", balance, card);

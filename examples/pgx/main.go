@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -35,7 +36,8 @@ func (c *client) retry(ctx context.Context, work func(inDoubt bool) error) (err 
 			}
 		}
 		code := "broken"
-		if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		// With class 08 a pooler says that its own connection has broken.
+		if e, ok := errors.AsType[*pgconn.PgError](err); ok && !strings.HasPrefix(e.Code, "08") {
 			code = e.Code
 		}
 		switch code {
@@ -68,10 +70,11 @@ func (c *client) topUp(ctx context.Context, request, card int64) (balance int64,
 			}
 		}
 		name = rand.Text()
-		if _, err := c.conn.Exec(ctx, "SET tidewater.next_name = '"+name+"'"); err != nil {
-			return err
-		}
 		return pgx.BeginFunc(ctx, c.conn, func(tx pgx.Tx) error {
+			// After BEGIN, so that no pooler can part the two.
+			if _, err := tx.Exec(ctx, "SET LOCAL tidewater.next_name = '"+name+"'"); err != nil {
+				return err
+			}
 			if err := tx.QueryRow(ctx, "SELECT balance FROM cards WHERE id = $1", card).Scan(&balance); err != nil {
 				return err
 			}

@@ -25,7 +25,7 @@ def retry(work):
                 # A conflict. Try again at once, on this connection, which keeps its place in line.
                 in_doubt = False
                 continue
-            if error.sqlstate in ("40003", None):  # None is a broken connection.
+            if error.sqlstate in ("40003", None) or error.sqlstate.startswith("08"):  # None is a broken connection, and 08 a pooler's.
                 in_doubt = True
             elif error.sqlstate not in ("53000", "57P01", "57P03"):  # These committed nothing.
                 raise
@@ -45,8 +45,8 @@ def top_up():
         if in_doubt and name and conn.execute("SELECT committed FROM tidewater.outcome(%s)", [name]).fetchone()[0]:
             return balance
         name = str(uuid.uuid4())
-        conn.execute(f"SET tidewater.next_name = '{name}'")
         with conn.transaction():
+            conn.execute(f"SET LOCAL tidewater.next_name = '{name}'")  # After BEGIN, so that no pooler can part the two.
             balance = conn.execute("SELECT balance FROM cards WHERE id = %s", [card]).fetchone()[0] + AMOUNT
             conn.execute("UPDATE cards SET balance = %s WHERE id = %s", [balance, card])
             conn.execute("UPDATE accounts SET balance = balance - %s WHERE id = %s", [AMOUNT, CLEARING_ACCOUNT])

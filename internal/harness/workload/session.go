@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -28,9 +29,9 @@ const (
 	snapshotTooOld  = "72000"
 )
 
-// sqlState returns the server's code for err, or "" if the server did not answer.
+// sqlState returns the server's code for err, or "" if the server did not answer. A pooler says that with a code of class 08.
 func sqlState(err error) string {
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && !strings.HasPrefix(e.Code, "08") {
 		return e.Code
 	}
 	return ""
