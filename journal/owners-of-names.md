@@ -3,7 +3,7 @@
 [Any role could settle another's name](bugs/any-role-settles-anothers-name.md). The danger of every fix is the opposite mistake: a client that
 is told `false` of its own commit sends the request again. Nothing here was timed, since a new name costs one read and one insertion as before.
 
-Format 10 inferred the owners from grants, as the first three parts tell. From format 11 [they are said](#spaces-that-are-said).
+Format 10 inferred the owners from grants, as the first three parts tell. From format 11 [they are said](#spaces-that-are-said). [The present rule](#one-space-and-doubt) is that of 0.3.1.
 
 ## Who owns it
 
@@ -80,6 +80,38 @@ A name in a space lists the space's hash and every role in it. The hash alone wo
 one has the old owners, and one the new. They meet on the login. Two names that both have spaces do not meet on a mere member, or one office of two tenants would join them.
 The row's layout is that of format 10, and nothing is migrated.
 
+## One space, and doubt
+
+Testers of 0.3.0 found ten ways to a wrong answer. Most had one cause: two lists of roles, made at different times from catalogs that nobody checked, had to decide by themselves whether they meant one request, and could say only yes or no. The rule is now:
+
+1. A name is a text and a space: that of the role which acts, or else of its login, by the catalog of the transaction's own commit. A fate records both, and who gave it.
+2. A fate of one's own space is one's own. One of another space is nothing to one, unless either's role has been in the other's.
+3. A fate in no space belongs to the space that its roles have since entered. Until then it is their own, and any space may mean it.
+4. Any other fate that may be that of one's own request is **in doubt**. It refuses a copy with 23505, and a commit in doubt makes a question fail with 42501.
+
+A copy in doubt gets 23505, and not 42501, since the guide sends a client from there to `tidewater.outcome`. Any other code means "not committed", and invites a retry under a new name.
+
+A text that has no row is free by any catalog, and that is every usual fare. So all judging is at the gateway, in `sql/nameowner`, where it may take a pass over the catalog. Fates of formats 9 to 11 are judged by the same code, and until format 12 it writes their lists, which nodes of 0.3.0 judge as before.
+
+| for a role that changes its space | why not |
+| --- | --- |
+| list the space's roles in each fate, as format 11 does | [9 KB a name](bugs/name-lists-every-role-of-its-space.md) with 3,000 logins, and it knows nothing of later changes |
+| look only at where the first giver is now | a `false` in the old space would not bind a gate that has moved since, and a dropped giver is nowhere |
+| note that two spaces have exchanged a member | all names of two tenants would collide for one clerk's sake |
+| refuse the change while names are alive | they always are |
+| **keep the spaces that each role has left** | we chose this. It never expires, since that would have to trust a clock. So the texts of a role that has moved stay in doubt with its old space |
+
+| for a role in no space, once a space exists | why not |
+| --- | --- |
+| it may give no name | `tidewater` can be in none, and one tenant's space would stop all other applications |
+| it is a stranger to every space, as in 0.3.0 | [an office is told `false` of its commit](bugs/space-is-told-false-of-a-giver-in-no-space.md) |
+| **every space's `false` binds it, and its commit is in doubt for every space's question** | we chose this |
+
+We first meant to say `true` to a space of what its newcomer had committed in another. But the newcomer's `order-1001` is not the space's, whose payment would be refused and then called committed. A new name for a space looks the same, and so gets 42501 too.
+
+`TestNamesKeepTheirRuleInAllShortHistories` runs every pair of deeds by seven callers around up to two of twelve changes of roles, and around the finalizing of formats 10 and 11, on real sessions. It takes 25 s of processor time.
+With at most one change, the code of 0.3.0 broke the model's rules in 2,553 histories. Our first version broke them once: a name of format 10 was free again for a role that had left its space after the upgrade.
+
 ## Where it is kept
 
 - **One key, and 42501 for a stranger.** A back office without its grant would fail loudly. But the error tells that the name has been used, and a stranger that comes first still takes it.
@@ -93,4 +125,4 @@ The owners travel behind the text, after a zero byte, so programs and calls keep
 
 - A superuser is told `true` if any role has committed the text.
 - A stranger that uses a text while its owner's transaction is open can cost that a conflict, once for each role that it has.
-- A `false` stores about three bytes for each role that the caller is in.
+- A fate in a space stores the space's name and nine bytes. One in none stores three bytes for each role that its giver is in.

@@ -20,4 +20,4 @@ We tried a gate at the end of each attempt, which gave 40001 if the attempt had 
 and a one-message transaction is promised never to get 40001. So we took it out.
 
 **Cost.** A signal can come a round trip later, or a second. A commit that holds one back, and meets a lock, takes a round trip more.
-Names are still forbidden at once before format 11, whose nodes would take them for the commit's own, and before a signal or a `setval`, and when one run has asked after more than 256 KiB of them.
+Names are still forbidden at once before format 11, whose nodes would take them for the commit's own. [Two more exceptions have since gone](lost-run-forbids-a-name-before-an-act.md).

@@ -12,8 +12,8 @@ A role in no group granted a gate `SELECT` on its table, and committed a name. T
 Any grant of `EXECUTE` counts too, so tenants whose group has one share their names, and one is told `true` of a text that only another has committed.
 
 **Fix.** From format 11 no question goes by grants, and nor does a name that is given [in a space](../owners-of-names.md#spaces-that-are-said).
-A role that is in no space still gives its names to the groups from which it inherits a right to write, or two logins of one application would commit a name twice. So a fellow member can still commit such a text first, and
-its owner then gets 23505. It can no longer learn the name by a question, or forbid it by one, or pass its own commit off as the owner's.
+A role that is in no space still gives its names to the groups from which it inherits a right to write, or two logins of one application would commit a name twice. So a fellow member could still commit such a text first, and
+its owner then got 23505, [which was mended later](member-of-a-group-takes-anothers-name.md). It can no longer learn the name by a question, or forbid it by one, or pass its own commit off as the owner's.
 To count a grant only for a transaction that uses an object of its grantor [was built, and undone](../owners-of-names.md#whose-grant-counts), since [names then committed twice](name-commits-twice-by-what-it-uses.md).
 
 **Cost.** None. In 0.1.0 every role could learn and forbid every name.
