@@ -215,15 +215,25 @@ func newLabStutter() *cobra.Command {
 
 func newLabDisk() *cobra.Command {
 	f := pflag.NewFlagSet("disk", pflag.ContinueOnError)
-	delay := f.Duration("delay", 200*time.Millisecond, "add this to each sync; with --full, only if given")
+	delay := f.Duration("delay", 200*time.Millisecond, "add this to each sync; with --full or --fail, only if given")
 	// Off, so that a disk is only slow; for testing a node that has no room. journal/lab.md has the model of a disk.
 	full := f.Bool("full", false, "make writes fail for lack of space")
-	cmd := labAction("disk TARGET", "Make disks slow or full", "central-1 --delay 200ms", cobra.ExactArgs(1),
+	// Off likewise; for testing a node that must start over.
+	fail := f.Bool("fail", false, "make the next sync fail, and lose what it should have saved")
+	cmd := labAction("disk TARGET", "Make disks slow or full, or fail a sync", "central-1 --delay 200ms", cobra.ExactArgs(1),
 		func(l *lab.Lab, target, _ string) error {
 			if f.Changed("full") {
-				if err := l.FillDisk(target, *full); err != nil || !f.Changed("delay") {
+				if err := l.FillDisk(target, *full); err != nil {
 					return err
 				}
+			}
+			if *fail {
+				if err := l.FailDisk(target); err != nil {
+					return err
+				}
+			}
+			if (f.Changed("full") || *fail) && !f.Changed("delay") {
+				return nil
 			}
 			return l.SlowDisk(target, *delay)
 		})

@@ -115,6 +115,9 @@ func (l *Lab) FillDisk(target string, full bool) error {
 	return set(l, target, l.board.FillDisks, full)
 }
 
+// FailDisk makes the next sync at each node of target fail with EIO, and lose what it should have saved.
+func (l *Lab) FailDisk(target string) error { return set(l, target, l.board.FailDisks, true) }
+
 // Heal ends all cuts, slowness, noise and disk faults. It touches no clock and no process.
 func (l *Lab) Heal() error { return l.board.Heal() }
 

@@ -64,6 +64,8 @@ func (l *link) clear() bool { return l.delay() == 0 && !l.cut.Load() && l.noise.
 type diskSetting struct {
 	delay atomic.Int64
 	full  atomic.Bool
+	// failing makes the next sync of a file fail.
+	failing atomic.Bool
 }
 
 // A Path leads from one node to another.
@@ -157,6 +159,15 @@ func (b *Board) FillDisks(nodes []int, full bool) error {
 	})
 }
 
+// FailDisks makes the next sync of a file at each of the nodes fail, and lose what it should have saved.
+func (b *Board) FailDisks(nodes []int, failing bool) error {
+	return b.change(func() {
+		for _, n := range nodes {
+			b.disks[n].failing.Store(failing)
+		}
+	})
+}
+
 // Heal ends all cuts, slowness, noise and disk faults. Distances and clocks stay.
 func (b *Board) Heal() error {
 	return b.change(func() {
@@ -171,6 +182,7 @@ func (b *Board) Heal() error {
 			}
 			b.disks[from].delay.Store(0)
 			b.disks[from].full.Store(false)
+			b.disks[from].failing.Store(false)
 		}
 	})
 }

@@ -16,7 +16,7 @@ import (
 	"tidewater/internal/base/uncached"
 )
 
-// Disk is a node's file system. It is the real one, but can be slow or full, and keeps the ledgers
+// Disk is a node's file system. It is the real one, but can be slow, be full or fail, and keeps the ledgers
 // from which LoseUnsynced undoes what was not synced.
 //
 // Content is durable once its file is synced, and a name once its folder is. All that is on disk when the node starts counts as synced.
@@ -233,7 +233,7 @@ func (f *file) write(p []byte, offset int64, do func() (int, error)) (int, error
 
 // BeginDirect implements actor.DirectFile, for as long as nothing is wrong with the disk.
 func (f *file) BeginDirect(pieces []actor.Piece) (fd uintptr, end func(synced bool) error) {
-	if setting := f.disk.setting; f.ledger == nil || setting.full.Load() || setting.delay.Load() > 0 {
+	if setting := f.disk.setting; f.ledger == nil || setting.full.Load() || setting.failing.Load() || setting.delay.Load() > 0 {
 		return 0, nil
 	}
 	return f.Fd(), f.ledger.beginDirect(f.File, pieces)
@@ -267,6 +267,8 @@ func (f *file) sync(do func() error) error {
 	}
 	if f.folder {
 		return f.disk.names.sync(f.name, slowly)
+	} else if f.ledger != nil && f.disk.setting.failing.CompareAndSwap(true, false) {
+		return errors.Join(&fs.PathError{Op: "sync", Path: f.name, Err: syscall.EIO}, f.ledger.drop(f.File))
 	} else if f.ledger != nil {
 		return f.ledger.sync(f.File, slowly)
 	}

@@ -3,6 +3,7 @@ package fault
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -33,9 +34,9 @@ func overlay(content, p []byte, offset int) []byte {
 	return out
 }
 
-func TestPowerLossLeavesTheLastSyncAndATornWrite(t *testing.T) {
+func TestPowerLossTearsOnlyThePagesThatWereNotSynced(t *testing.T) {
 	_, d, data := newDisk(t)
-	lost, torn := 0, 0
+	lost, torn, garbled := 0, 0, 0
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		path := filepath.Join(data, "a")
@@ -44,7 +45,7 @@ func TestPowerLossLeavesTheLastSyncAndATornWrite(t *testing.T) {
 		var content, synced []byte
 		since := [][]byte{nil} // the content at the last sync, and after each write since
 		write := func() {
-			p, offset := noise(1+random.IntN(300)), min(random.IntN(2*len(content)+1), len(content))
+			p, offset := noise(1+random.IntN(3000)), min(random.IntN(2*len(content)+1), len(content))
 			_, err := f.WriteAt(p, int64(offset))
 			check(t, err)
 			content = overlay(content, p, offset)
@@ -66,7 +67,7 @@ func TestPowerLossLeavesTheLastSyncAndATornWrite(t *testing.T) {
 				f, err = d.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 				check(t, err)
 			case 2: // a direct write, whose sync may not come
-				p := actor.Piece{Offset: int64(min(random.IntN(2*len(content)+1), len(content))), Data: noise(1 + random.IntN(300))}
+				p := actor.Piece{Offset: int64(min(random.IntN(2*len(content)+1), len(content))), Data: noise(1 + random.IntN(3000))}
 				fd, end := f.(actor.DirectFile).BeginDirect([]actor.Piece{p})
 				_, err := syscall.Pwrite(int(fd), p.Data, p.Offset)
 				content = overlay(content, p.Data, int(p.Offset))
@@ -89,25 +90,25 @@ func TestPowerLossLeavesTheLastSyncAndATornWrite(t *testing.T) {
 			continue
 		}
 		torn++
-		if len(since) == 1 || len(got) < len(synced) || bytes.Equal(got, content) {
+		if len(since) == 1 || len(got) < len(synced) || len(got) > len(content) {
 			t.Fatalf("seed %d: %d bytes are left of %d, of which %d were synced", seed, len(got), len(content), len(synced))
 		}
-		first, last := len(got), 0
+		garbage := map[int]bool{}
 		for i := range got {
-			if i < len(synced) && got[i] == synced[i] {
-				continue
-			}
-			first, last = min(first, i), i
-			if !slices.ContainsFunc(since, func(c []byte) bool { return i < len(c) && c[i] == got[i] }) {
-				t.Fatalf("seed %d: byte %d is neither synced nor written since", seed, i)
+			if (i < len(synced) || got[i] != 0) && !slices.ContainsFunc(since, func(c []byte) bool { return i < len(c) && c[i] == got[i] }) {
+				garbage[i/uncached.Page] = true
 			}
 		}
-		if first < len(synced) && last-first >= 300 {
-			t.Fatalf("seed %d: bytes %d to %d differ from the last sync, which is more than one write", seed, first, last)
+		for page := range garbage {
+			of := func(c []byte) []byte { return c[min(page*uncached.Page, len(c)):min((page+1)*uncached.Page, len(c))] }
+			if len(garbage) > 1 || bytes.Equal(of(synced), of(content)) {
+				t.Fatalf("seed %d: the pages %v have garbage, and not just one that was being written", seed, garbage)
+			}
+			garbled += min(len(of(synced)), 1)
 		}
 	}
-	if lost < 20 || torn < 20 {
-		t.Fatalf("only %d runs lost whole writes, and %d tore one", lost, torn)
+	if lost < 5 || torn < 20 || garbled < 10 {
+		t.Fatalf("only %d runs lost whole writes, %d tore some, and %d garbled a page that had synced bytes", lost, torn, garbled)
 	}
 	if len(d.ledgers) != 0 {
 		t.Fatalf("%d ledgers outlived their files", len(d.ledgers))
@@ -199,25 +200,39 @@ func TestPowerLossUndoesARenameWhoseFolderWasNotSynced(t *testing.T) {
 	}
 }
 
-func TestPowerLossUndoesAnUncachedWrite(t *testing.T) {
-	_, d, data := newDisk(t)
-	path, page := filepath.Join(data, "a"), uncached.Pages(1)
-	check(t, os.WriteFile(path, noise(uncached.Page), 0o600))
-	f, err := d.OpenReadWrite(path, vfs.WriteCategoryUnspecified, uncached.Option{})
-	check(t, err)
-	synced := noise(uncached.Page)
-	copy(page, synced)
-	check(t, actor.DurableWrite{File: f, Pieces: []actor.Piece{{Data: page}}}.Do())
-	copy(page, noise(uncached.Page))
-	_, err = f.WriteAt(page, 0)
-	check(t, errors.Join(err, LoseUnsynced(data, d.ledgerDir, rand.New(rand.NewPCG(1, 1))), f.Close()))
-	got, err := os.ReadFile(path)
-	check(t, err)
-	kept := 0
-	for kept < len(got) && got[kept] == page[kept] {
-		kept++
-	}
-	if kept == len(page) || !bytes.Equal(got[kept:], synced[kept:]) {
-		t.Errorf("after %d bytes of the torn write, the file is not as it was synced", kept)
+func TestPowerLossAndAFailedSyncCanUndoAnUncachedWrite(t *testing.T) {
+	for name, lose := range map[string]func(b *Board, d *Disk, data string, f vfs.File, seed uint64){
+		"a power loss": func(_ *Board, d *Disk, data string, _ vfs.File, seed uint64) {
+			check(t, LoseUnsynced(data, d.ledgerDir, rand.New(rand.NewPCG(seed, 1))))
+		},
+		"a failed sync": func(b *Board, _ *Disk, _ string, f vfs.File, _ uint64) {
+			check(t, b.FailDisks([]int{0}, true))
+			if err := f.SyncData(); !errors.Is(err, syscall.EIO) {
+				t.Fatalf("the sync gave %v", err)
+			}
+			check(t, f.SyncData()) // As on Linux, the next tells of nothing.
+		},
+	} {
+		b, d, data := newDisk(t)
+		undone := false
+		for seed := uint64(0); !undone; seed++ {
+			if seed == 200 {
+				t.Fatalf("%s never undoes the write", name)
+			}
+			path, page := filepath.Join(data, fmt.Sprint(seed)), uncached.Pages(1)
+			check(t, os.WriteFile(path, noise(uncached.Page), 0o600))
+			f, err := d.OpenReadWrite(path, vfs.WriteCategoryUnspecified, uncached.Option{})
+			check(t, err)
+			synced := noise(uncached.Page)
+			copy(page, synced)
+			check(t, actor.DurableWrite{File: f, Pieces: []actor.Piece{{Data: page}}}.Do())
+			copy(page, noise(uncached.Page))
+			_, err = f.WriteAt(page, 0)
+			check(t, err)
+			lose(b, d, data, f, seed)
+			got, err := os.ReadFile(path)
+			check(t, errors.Join(err, f.Close()))
+			undone = bytes.Equal(got, synced)
+		}
 	}
 }

@@ -195,9 +195,29 @@ func (l *ledger) noteSync(h header) error {
 	return l.setHeader(h)
 }
 
+// drop is for a sync that fails. Linux then forgets the pages, of which the disk may have any.
+func (l *ledger) drop(f vfs.File) error {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	path := fmt.Sprint("/dev/fd/", f.Fd()) // It may have been renamed, or take only whole pages.
+	content, err := os.ReadFile(l.file.Name())
+	if err == nil {
+		err = tear(path, content, rand.New(rand.NewPCG(uint64(l.inode), uint64(l.length))))
+	}
+	if err != nil {
+		return err
+	}
+	left, err := os.ReadFile(path)
+	if l.length = int64(len(left)); l.shadow != nil {
+		l.shadow = left
+	}
+	return errors.Join(err, l.setHeader(header{synced: l.length, begin: headerSize, end: headerSize}))
+}
+
 // LoseUnsynced does to the files under dataDir what a loss of power would. Their node must be dead.
-// Some names go back to their folder's last sync. Each file goes back to its last sync,
-// but half of them keep a torn piece of the first write after it.
+// Some names go back to their folder's last sync. Each file keeps what tear leaves of the writes since its own.
 func LoseUnsynced(dataDir, ledgerDir string, random *rand.Rand) error {
 	if err := undoNames(ledgerDir, random); err != nil {
 		return err
@@ -216,46 +236,10 @@ func LoseUnsynced(dataDir, ledgerDir string, random *rand.Rand) error {
 			return err
 		}
 		if len(content) >= headerSize { // or the node died before the file's first write
-			if err := undo(path, info.Size(), content, random); err != nil {
+			if err := tear(path, content, random); err != nil {
 				return fmt.Errorf("undo the unsynced writes to %s: %w", path, err)
 			}
 		}
 		return os.Remove(ledgerPath)
 	})
-}
-
-func undo(path string, length int64, ledger []byte, random *rand.Rand) error {
-	type overwrite struct {
-		offset int64
-		old    []byte
-	}
-	var overwrites []overwrite
-	for records := ledger[order.Uint64(ledger[8:]):order.Uint64(ledger[16:])]; len(records) > 0; {
-		end := recordHead + order.Uint64(records[8:])
-		overwrites = append(overwrites, overwrite{int64(order.Uint64(records)), records[recordHead:end]})
-		records = records[end:]
-	}
-	synced := min(int64(order.Uint64(ledger)), length)
-
-	const page = 4096
-	if random.IntN(2) == 0 {
-		if len(overwrites) > 0 {
-			first := &overwrites[0]
-			kept := random.IntN(max(min(len(first.old), page), 1))
-			first.offset, first.old = first.offset+int64(kept), first.old[kept:]
-		} else if length > synced {
-			synced += random.Int64N(min(length-synced, page))
-		}
-	}
-
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	for _, o := range slices.Backward(overwrites) {
-		if _, err := f.WriteAt(o.old, o.offset); err != nil {
-			return errors.Join(err, f.Close())
-		}
-	}
-	return errors.Join(f.Truncate(synced), f.Close())
 }
