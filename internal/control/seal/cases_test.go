@@ -163,6 +163,10 @@ var cases = []sealCase{
 
 // notAboutTheVerdict has the entries that speak of a seal, and in which no verdict was wrong or could have helped.
 var notAboutTheVerdict = map[string]string{
+	"start-discards-the-redo-file":                     "a start destroyed the entries, and the seal rightly waited",
+	"torn-page-destroys-earlier-entries":               "a write destroyed the entries, and the seal rightly waited",
+	"log-goes-on-after-a-failed-write":                 "the log had a hole, and the seal rightly waited",
+	"old-watermark-and-no-redo-file-pass-for-whole":    "the disk's report was wrong, and no rule could have known",
 	"foreign-node-answers-at-first":                    "the transport drops another cluster's messages",
 	"pauses-exceed-their-limits":                       "it is about how long a hand-off takes",
 	"lost-history-passes-the-check-of-twins":           "it is about a disk that comes back after the cut",
