@@ -124,7 +124,7 @@ func (m *emitter) operand(e *expr) typed.Operand {
 		return m.Constant(e.value)
 	case operation == readsSlot:
 		return typed.Operand(e.slot)
-	case operation == casts && widens(e.args[0].typ, e.typ):
+	case operation == casts && widens(e.args[0].typ, e.made):
 		return m.operand(e.args[0])
 	}
 	m.value(m.free, e)
@@ -142,7 +142,7 @@ func (m emitter) value(slot int, e *expr) {
 	switch operation := m.operationOf(e); {
 	case operation == givesConstant, operation == readsSlot:
 		m.Move(slot, m.operand(e))
-	case operation == casts && widens(e.args[0].typ, e.typ):
+	case operation == casts && widens(e.args[0].typ, e.made):
 		m.value(slot, e.args[0])
 	case operation == callsRoutine && m.inlines(e.routine, e.form.guard):
 		m.call(e.routine, e.args, slot, 1)
