@@ -3,10 +3,10 @@ package txn
 import (
 	"bytes"
 	"cmp"
-	"runtime"
 	"slices"
 	"sort"
 
+	"tidewater/internal/base/governor"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/recent"
 )
@@ -132,10 +132,7 @@ func (b *Buffer) touch(key keys.Key) int {
 	if i := b.find(key); i >= 0 {
 		return i
 	}
-	if len(b.rows) == cap(b.rows) && len(b.rows) >= rowsPerCopy {
-		b.rows = enlarged(b.rows)
-	}
-	b.rows = append(b.rows, row{})
+	b.rows = append(governor.Grow(b.rows, 1), row{})
 	added := &b.rows[len(b.rows)-1]
 	added.Key, added.tag = b.arena.Copy(key), tagOf(key)
 	b.keyBytes += len(key)
@@ -179,20 +176,6 @@ func (b *Buffer) reindex(fixed int, moved map[int32]int32) {
 	for i := range b.rows {
 		b.rows[i].inPartition = false
 	}
-}
-
-// rowsPerCopy take well under a millisecond to copy.
-const rowsPerCopy = 4096
-
-// enlarged makes room for half as many rows again. append would move them all in one piece, which nothing can interrupt,
-// and if the collector wants to stop the process meanwhile, every client of the node waits.
-func enlarged(rows []row) []row {
-	larger := make([]row, 0, len(rows)+len(rows)/2)
-	for part := range slices.Chunk(rows, rowsPerCopy) {
-		larger = append(larger, part...)
-		runtime.Gosched()
-	}
-	return larger
 }
 
 // countsAsRow returns 1 for a user's row or a notification, and 0 for an index entry or the database's own key.

@@ -11,9 +11,16 @@ import (
 // The processors that have no slot are not always free: the collector takes just that quarter while it marks. Go then looks at
 // the network only every 10 ms, since a goroutine that yields, or hands on its slot, always leaves another that can run. Each message
 // would wait for that, and the node's neighbours would find it slow. So while no processor is idle, the holders of slots see to the network.
+//
+// A timer belongs to a processor, and the collector may keep that for all of its marking. Only a processor with nothing to do runs
+// another's timers. So now and then a holder leaves its processor idle.
 
-// pollEvery is far below the delay for which a store is found slow.
-const pollEvery = time.Millisecond
+const (
+	// pollEvery is far below the delay for which a store is found slow.
+	pollEvery = time.Millisecond
+	// A rest is long enough for the scheduler to have looked everywhere else. The kernel may make a millisecond of it.
+	restEvery, restFor = 5 * time.Millisecond, 50 * time.Microsecond
+)
 
 // giveWay lets small requests use the processor of a slot's holder.
 func giveWay() {
@@ -24,8 +31,8 @@ func giveWay() {
 
 // pollerPipe is a way to wait for Go's poller, which then wakes all others that have input too.
 type pollerPipe struct {
-	mu      sync.Mutex
-	visited time.Time
+	mu              sync.Mutex
+	visited, rested time.Time
 	// These are nil until the first visit. Invariant: the pipe is empty while mu is free.
 	in, out *os.File
 }
@@ -44,6 +51,10 @@ func (p *pollerPipe) visit() bool {
 	defer func() { p.visited = time.Now() }()
 	if hasIdleProcessor() {
 		return false
+	}
+	if time.Since(p.rested) >= restEvery {
+		time.Sleep(restFor)
+		p.rested = time.Now()
 	}
 	if p.in == nil {
 		var err error

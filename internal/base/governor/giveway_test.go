@@ -3,10 +3,12 @@ package governor
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	_ "unsafe" // for go:linkname
 )
 
 // One processor stands for those of the slots, while the collector has the rest. Nothing here is timed: input is late
@@ -53,5 +55,50 @@ func TestInputIsReadWhileSlotsHaveAllProcessors(t *testing.T) {
 		if sent < trials || late > trials/2 {
 			t.Errorf("beside %s, %d of %d messages waited for over %d turns", name, late, sent, patience)
 		}
+	}
+}
+
+// The runtime promises to keep these two: see go.dev/issue/67401.
+
+//go:linkname procPin runtime.procPin
+func procPin() int
+
+//go:linkname procUnpin runtime.procUnpin
+func procUnpin()
+
+// A pinned goroutine stands for the collector's worker, and a slot has the other processor. Nothing here is timed: a timer is late
+// if it has not fired after many turns at each of which a rest was due.
+func TestTimersFireWhileTheCollectorHasTheirProcessor(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A collection would wait for the pin.
+	const trials, patience = 10, 20
+	var turns atomic.Int64
+	var ended atomic.Bool
+	var holder sync.WaitGroup
+	holder.Go(func() {
+		var task Task
+		defer task.End()
+		for ; !ended.Load() && task.Spend(slice) == nil; turns.Add(1) {
+			for began := time.Now(); time.Since(began) < restEvery; {
+			}
+		}
+	})
+	late := 0
+	for range trials {
+		var fired atomic.Bool
+		procPin()
+		time.AfterFunc(restEvery, func() { fired.Store(true) })
+		// The clock only ends a pin for which something else is waiting.
+		for last, limit := turns.Load()+patience, time.Now().Add(time.Second); !fired.Load() && time.Now().Before(limit); {
+			if turns.Load() >= last {
+				late++
+				break
+			}
+		}
+		procUnpin()
+	}
+	ended.Store(true)
+	if holder.Wait(); late > trials/2 {
+		t.Errorf("%d of %d timers have waited for their own processor", late, trials)
 	}
 }

@@ -94,6 +94,19 @@ func TestTaskThatOverrunsKeepsOnlyItsOwnRoleWaiting(t *testing.T) {
 	own.End()
 }
 
+func TestASimulationIsNeverRefusedASlot(t *testing.T) {
+	defer func(was time.Duration) { maxSlotWait = was }(maxSlotWait)
+	defer waitsForEver.Store(false)
+	maxSlotWait = time.Millisecond
+	WaitForEver()
+	pool := NewPool("test", 1, 1, 0)
+	held, _ := pool.Take(Caller{}, 0)
+	time.AfterFunc(200*maxSlotWait, held.Give)
+	if _, err := pool.Take(Caller{}, 0); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRolesTakeTurnsAtAPool(t *testing.T) {
 	pool := NewPool("test", 1, 1, 0)
 	held, _ := pool.Take(Caller{Role: "a"}, 0)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/pgerr"
@@ -11,6 +12,11 @@ import (
 
 // maxSlotWait is within the 10 s in which every request is answered. It is a variable so that tests can shorten it.
 var maxSlotWait = 8 * time.Second
+
+var waitsForEver atomic.Bool
+
+// WaitForEver lifts that limit for the process. It is for the simulator, whose answers must not depend on how busy its machine is.
+func WaitForEver() { waitsForEver.Store(true) }
 
 // Caller is whom some work is for. The zero value is the node itself.
 type Caller struct {
@@ -71,7 +77,7 @@ func (p *Pool) Take(c Caller, rank time.Duration) (*Slot, error) {
 	const looks = 32
 	look := time.NewTicker(maxSlotWait / looks)
 	defer look.Stop()
-	for range looks {
+	for i := 0; i < looks || waitsForEver.Load(); i++ {
 		select {
 		case <-s.granted:
 			return s, nil

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/config"
+	"tidewater/internal/base/governor"
 )
 
 var siteNames = [...]cluster.Site{"east", "central", "west"}
@@ -54,6 +55,7 @@ type world struct {
 
 // newWorld returns a cluster whose nodes have yet to be started.
 func newWorld(s shape, random *rand.Rand) *world {
+	governor.WaitForEver() // All worlds share the parser's processes, which go by the real clock.
 	w := &world{shape: s, rand: random, reached: map[string]int{}, clocksErred: s.misled != 0}
 	w.record.frontiers = map[cluster.EpochNumber]clock.Timestamp{}
 	w.digest.Reset()

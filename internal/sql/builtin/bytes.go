@@ -110,7 +110,12 @@ func decode(_ Env, text, encoding value) (value, error) {
 	case "escape":
 		return types.ParseEscaped(text.Text())
 	case "base64":
-		b, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(text.Text()), ""))
+		var digits strings.Builder
+		digits.Grow(len(text.Text()))
+		for run := range strings.FieldsSeq(text.Text()) {
+			digits.WriteString(run)
+		}
+		b, err := base64.StdEncoding.DecodeString(digits.String())
 		if err != nil {
 			return null, pgerr.New(codeBadParameter, "invalid base64 sequence: %v", err)
 		}

@@ -7,6 +7,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/types"
 )
@@ -94,7 +95,7 @@ func joining(wrap func(string) value) binaryCode {
 		if err := checkLen(len(a.Text()) + len(b.Text())); err != nil {
 			return null, err
 		}
-		return wrap(a.Text() + b.Text()), nil
+		return wrap(governor.Concat(a.Text(), b.Text())), nil
 	}
 }
 

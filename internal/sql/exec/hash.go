@@ -1,6 +1,9 @@
 package exec
 
-import "tidewater/internal/sql/types"
+import (
+	"tidewater/internal/base/governor"
+	"tidewater/internal/sql/types"
+)
 
 // mapEntryBytes estimates what an entry of a Go map costs beside its key's bytes.
 const mapEntryBytes = 64
@@ -206,7 +209,7 @@ func NewSet(layout *Layout, input Source, value Expr) *Set {
 	s.fill = input(func(f *Frame) bool {
 		m, v := f.State[s.state].(*members), value(f)
 		if f.key = types.AppendKey(f.key[:0], v); m.add(f, f.key, 1) == 0 {
-			m.values, m.null = append(m.values, v), m.null || v.IsNull()
+			m.values, m.null = append(governor.Grow(m.values, 1), v), m.null || v.IsNull()
 			f.charge(v.Size())
 		}
 		return true

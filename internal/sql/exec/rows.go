@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/base/governor"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
@@ -216,6 +217,7 @@ func (b *buffer) add(f *Frame) {
 	if cap(b.values)-len(b.values) < len(b.slots) && len(b.values) < maxDoubled {
 		b.values = slices.Grow(b.values, len(b.values)+len(b.slots)) // append would copy them five times over.
 	}
+	b.values = governor.Grow(b.values, len(b.slots))
 	size := 1
 	for _, slot := range b.slots {
 		b.values = append(b.values, f.Slots[slot])

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"tidewater/internal/base/governor"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/types"
@@ -91,7 +92,7 @@ func (s *sorter) appendValue(f *Frame, dst []byte, v types.Value) []byte {
 	if v.Kind() != types.KindRow && v.Size() <= scratchBuffer && !slices.ContainsFunc(membersOf(v), isNested) {
 		return types.AppendValue(dst, v)
 	}
-	s.kept.values = append(s.kept.values, v)
+	s.kept.values = append(governor.Grow(s.kept.values, 1), v)
 	s.kept.charge(f, v.Size())
 	return binary.BigEndian.AppendUint32(append(dst, keptValue), uint32(len(s.kept.values)-1))
 }

@@ -79,7 +79,12 @@ func (v Verifier) Encode() string {
 
 // Decode reads what Encode or a PostgreSQL client has written.
 func Decode(text string) (v Verifier, ok bool) {
-	fields := strings.FieldsFunc(text, func(r rune) bool { return r == '$' || r == ':' })
+	var fields []string
+	for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '$' || r == ':' }) {
+		if fields = append(fields, field); len(fields) > 5 {
+			break
+		}
+	}
 	if len(fields) != 5 || fields[0] != Mechanism {
 		return v, false
 	}

@@ -2,7 +2,6 @@ package session
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"time"
 
@@ -127,12 +126,17 @@ func tempWordsOf(parsed *parse.Statement) tempWords {
 	default:
 		return tempWords{}
 	}
-	words := strings.FieldsFunc(strings.ToLower(parsed.Text), func(r rune) bool { return r != '_' && (r < 'a' || r > 'z') })
-	named := slices.ContainsFunc(words, func(word string) bool { return word == "temp" || word == "temporary" || word == catalog.TempSchema })
-	if slices.Contains(words, "commit") {
-		return tempWords{actsOnCommit, named}
+	// A list of the words would be many times as large as the text, and the whole node may have to wait while it grows.
+	w := tempWords{use: createsTemporary}
+	for word := range strings.FieldsFuncSeq(parsed.Text, func(r rune) bool { return r != '_' && (r|0x20 < 'a' || r|0x20 > 'z') }) {
+		switch {
+		case strings.EqualFold(word, "commit"):
+			w.use = actsOnCommit
+		case strings.EqualFold(word, "temp"), strings.EqualFold(word, "temporary"), strings.EqualFold(word, catalog.TempSchema):
+			w.named = true
+		}
 	}
-	return tempWords{createsTemporary, named}
+	return w
 }
 
 // discardTemporary leaves the session's temporary objects to be dropped, and forgets them at once.
