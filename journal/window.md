@@ -69,6 +69,18 @@ Two runs of the final form by itself gave 1,314 for TPC-C with the fares held, a
 - **That growth by half tells a culprit.** Under overload `peak`'s fares drifted to 1.6 times their baseline and its reads did not, and the narrow window then halved a node's fares. It now takes a doubling.
 - **That traffic which has just ended is no bystander.** The loading of the cards made `peak` a surge, which waited a second.
 
+## When to be lenient
+
+The 180 ms kept [a queue of 250 ms](bugs/lenient-window-keeps-a-queue.md) wherever processors were the limit. Each of these ended that in the model. The table has what each did to a busy host with room:
+8,000 a second of 10,000, with waits of 80 or 150 ms that no load explains, for a minute.
+
+| lenient only | refused, at 80 and at 150 ms | |
+| --- | --- | --- |
+| while answers are under 95% of their best | 22,905 and 46,204 | the best follows the answers down |
+| for a minute after they fell under 90% | 22,905 and 0 | a loss of 5% never shows, and real answers swing by more than that |
+| for a minute after the window has caused arrears | 22,905 and 70,869 | traffic that was always slow has no usual rate |
+| **while the node leaves a tenth of its processors unused** | **0 and 0** | no probe and no memory: it is narrow only while that idles nothing |
+
 ## What is left
 
 Goodput and a quick end of the backlog exclude each other. Even if a refusal cost only a quarter of a commit, to refuse all the excess of three times the capacity would leave a third of the goodput. We chose the goodput.

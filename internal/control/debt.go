@@ -35,13 +35,13 @@ func (p *placement) findSluggish(view *cluster.View, passed, now time.Duration) 
 	for i := range view.Peers {
 		suspect, accusers := &view.Peers[i], accused[view.Peers[i].Node]
 		debt, slow := &p.detector.peer(suspect.Node).debt, time.Duration(0)
-		switch stalling, starving := keepsStalling(view, suspect), starves(view, suspect); {
-		case (stalling || starving) && price < priceOfLoadedMove:
+		switch stalling := keepsStalling(view, suspect); {
+		case stalling && price < priceOfLoadedMove:
 			debt.owed, slow = price, passed // What made it a straggler has already cost more than so cheap a move.
 		case stalling, accusers >= 2, accusers == 1 && p.detector.partner(suspect.Node) != "":
 			slow = passed
-		case starving:
-			// The busiest machine of a site is short of processors for half of the time, and its successor would be too.
+		case now < p.busyUntil && starves(view, suspect):
+			// A quiet cluster's commits need next to no processor. And on shared hosts any machine is short of them for half of some seconds.
 			slow = passed * time.Duration(suspect.Status.Starvation-stragglerStalls) / (recentPeriods - stragglerStalls)
 		}
 		was := debt.sluggish

@@ -51,6 +51,9 @@ func (d *failureDetector) ownSupply(now time.Duration) (starved, served int) {
 	d.starved.note(supply == cpuwait.Starved, now)
 	// An idle node cannot know whether it would be served. It gets its chance: planner.sluggish keeps a role from moving on and on.
 	d.served.note(supply == cpuwait.Ample || supply == cpuwait.Unknown, now)
+	if bits.OnesCount64(d.starved.marks) > calmHiccups {
+		return d.starved.recent(), 0 // It is only between two bad spells.
+	}
 	return d.starved.recent(), d.served.recent()
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/actor"
+	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/cpuwait"
 	"tidewater/internal/base/knownbug"
 	"tidewater/internal/txn"
@@ -25,6 +26,35 @@ func TestStarvedNodeLosesItsRolesToIdleNeighbours(t *testing.T) {
 		starved := s.adjudicator()
 		starved.process.board.Supply.Store(uint32(cpuwait.Starved))
 		s.within(promisedPause, "another node adjudicates", func() bool { return s.adjudicator() != starved })
+	}, threeNodes, heavyLoad, coarse)
+}
+
+// Merges want processors when no client does.
+func TestStarvationMovesNoRoleInAQuietCluster(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		revision := s.record.epoch().Revision
+		s.starve(s.adjudicator())
+		s.runFor(5 * time.Second)
+		s.expect(s.record.epoch().Revision == revision, "no role has moved")
+	}, threeNodes, coarse)
+}
+
+func TestRolesStayAmongHostsThatAreBusyByTurns(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		var epoch cluster.EpochNumber
+		for round := range 4 {
+			if round == 1 {
+				epoch = s.record.epoch().Number // The first turn could have been a lasting fault.
+			}
+			for _, m := range s.site(1) {
+				heal := s.starve(m)
+				s.runFor(2800 * ms)
+				heal()
+			}
+		}
+		s.expect(s.record.epoch().Number == epoch, "the adjudicator has stayed, but epoch %d has followed %d", s.record.epoch().Number, epoch)
 	}, threeNodes, heavyLoad, coarse)
 }
 

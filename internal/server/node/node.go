@@ -78,8 +78,8 @@ type process struct {
 	*Cores
 	clients *pgwire.Server
 	sql     *session.Engine
-	// scheduling is the latest wait for a processor.
-	scheduling atomic.Int64
+	// scheduling is the latest wait for a processor, and usedPercent how much of its processors the process has lately used.
+	scheduling, usedPercent atomic.Int64
 	// alive ends when the process begins to stop. Backups and restores hold copies for reading.
 	alive  context.Context
 	copies sync.RWMutex

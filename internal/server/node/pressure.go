@@ -21,6 +21,7 @@ func (p *process) watchScheduling(ctx context.Context) {
 			runtime.Gosched() // To the back of the queue in which clients' goroutines wait.
 			p.scheduling.Store(int64(time.Since(due)))
 			p.board.Supply.Store(uint32(meter.Supply(p.clock.Mono(), runtime.GOMAXPROCS(0))))
+			p.usedPercent.Store(int64(100 * meter.Used()))
 		case <-ctx.Done():
 			return
 		}
@@ -29,7 +30,7 @@ func (p *process) watchScheduling(ctx context.Context) {
 
 // measure implements Parts.Measure.
 func (p *process) measure() admission.Node {
-	n := admission.Node{Scheduling: time.Duration(p.scheduling.Load())}
+	n := admission.Node{Scheduling: time.Duration(p.scheduling.Load()), Used: float64(p.usedPercent.Load()) / 100}
 	for _, part := range commitPath {
 		n.CoreDelay = max(n.CoreDelay, p.loops[part].takeDelay())
 	}

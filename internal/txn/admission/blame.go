@@ -39,12 +39,15 @@ type baseline struct {
 	crest average
 }
 
-// counts reports whether there is enough of it for others to give way to.
+// counts reports whether there is enough of it for others to give way to. Logins and the preparing of statements come in a burst
+// just before an application's first transactions, which are no surge beside them.
 func (c *class) counts() bool {
-	return min(c.arrivals, c.recent) >= leastBystanders && c.throughput > 0
+	return c.id.Statement != noStatement && min(c.arrivals, c.recent) >= leastBystanders && c.throughput > 0
 }
 
-func (c *class) isSettled() bool { return c.served >= settling && c.counts() }
+func (c *class) isSettled() bool {
+	return c.served >= settling && c.counts() && c.traffic().Growth < leastSurgeGrowth
+}
 
 func (c *class) isOnProbation() bool { return !c.founder && c.throughput == 0 && c.age < probation }
 
@@ -64,6 +67,19 @@ func (c *class) followBaseline(behind bool, interval time.Duration) {
 
 // traffic describes the class as a suspect, for which a rise counts at once.
 func (c *class) traffic() cluster.Traffic { return c.trafficAt(max(c.recent, c.arrivals)) }
+
+// witness describes the class as a bystander, which a swing of chance must not hide. But only one that was there before can show that
+// another has surged. When a node's clients come back, all classes rise together, and each would seem to outgrow the smaller ones.
+func (c *class) witness() cluster.Traffic {
+	t := c.traffic()
+	switch {
+	case c.founder || c.usual < leastBystanders:
+		t.Growth = math.Inf(1)
+	case t.Growth < leastSurgeGrowth:
+		t = c.trafficAt(c.recent)
+	}
+	return t
+}
 
 func (c *class) trafficAt(rate average) cluster.Traffic {
 	t := cluster.Traffic{Rate: float64(rate), Work: c.work(), Growth: 1}
@@ -103,7 +119,7 @@ func (g *Gate) sortClasses() {
 	var others []cluster.Traffic
 	for _, c := range g.classes {
 		if c.counts() {
-			others = append(others, c.trafficAt(c.recent))
+			others = append(others, c.witness())
 		}
 	}
 	g.ordinary.members, g.narrow.members = members{}, members{}

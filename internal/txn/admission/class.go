@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A ClassID tells kinds of transaction apart, as well as that can be done before they run.
 type ClassID struct {
@@ -8,6 +11,9 @@ type ClassID struct {
 	// Statement is a hash of the first, without its parameters and literals.
 	Statement uint64
 }
+
+// noStatement is the Statement of what the server does for itself or for a connection, and otherStatements that of those beyond maxClasses.
+const noStatement, otherStatements = 0, math.MaxUint64
 
 // Usage is what a transaction, or one try at an interactive one, has taken.
 type Usage struct {

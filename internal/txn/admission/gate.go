@@ -106,7 +106,7 @@ func (g *Gate) Enter(r Request, w Waiter, now time.Duration) (Decision, Ticket) 
 func (g *Gate) class(id ClassID) *class {
 	c := g.byID[id]
 	if c == nil && len(g.classes) >= maxClasses {
-		id = ClassID{}
+		id = ClassID{Statement: otherStatements}
 		c = g.byID[id]
 	}
 	if c == nil {

@@ -24,20 +24,6 @@ func (b bottleneck) kept() float64 {
 	return 0.97
 }
 
-// judge fails the test if a promise is broken, unless the case is one in which the lenient window is known to break it.
-func judge(t *testing.T, lenient, broken bool, format string, args ...any) {
-	t.Helper()
-	var evidence error
-	if broken {
-		evidence = fmt.Errorf(format, args...)
-	}
-	if lenient {
-		knownbug.Always(t, "lenient-window-keeps-a-queue", evidence)
-	} else if broken {
-		t.Error(evidence)
-	}
-}
-
 func TestASurgeIsRefusedAndBystandersAreNot(t *testing.T) {
 	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
 		for _, rows := range []int{ordinary, fiveOrdinary} {
@@ -82,21 +68,42 @@ func TestOverloadKeepsTheThroughputAndEndsWithItsSurge(t *testing.T) {
 				r := newRig(b, fares)
 				r.run(15 * time.Second)
 				fares.rate = rate
-				lenient := b == processors && connections == 2100
 				if r.run(30 * time.Second); float64(fares.ended)/30 < b.kept()*10_000 || fares.latestRefusal > 2*time.Second {
 					t.Errorf("offered %.0f a second on %d connections, it committed %d, and refused %d after up to %v", rate, connections, fares.ended/30, fares.refused, fares.latestRefusal)
 				}
-				judge(t, lenient, fares.refused == 0, "offered %.0f a second on %d connections, it refused none", rate, connections)
+				if fares.refused == 0 {
+					t.Errorf("offered %.0f a second on %d connections, it refused none", rate, connections)
+				}
 				if b == processors && rate > 12_000 {
 					continue // To refuse all of the excess would have cost the throughput, so it waits at the clients.
 				}
 				fares.rate = 5000
 				r.run(3 * time.Second)
 				r.run(5 * time.Second)
-				judge(t, lenient, fares.refused+fares.slow > 0, "3 s after %.0f a second on %d connections, %d were refused and %d slow", rate, connections, fares.refused, fares.slow)
+				if fares.refused+fares.slow > 0 {
+					t.Errorf("3 s after %.0f a second on %d connections, %d were refused and %d slow", rate, connections, fares.refused, fares.slow)
+				}
 			}
 		}
 	})
+}
+
+// This is a case of the test above, on processors that the cluster's own load fills, but no one node's.
+func TestSmallPoolIsRefusedWhereNodesShareTheirProcessors(t *testing.T) {
+	fares := &source{rate: 3000, rows: ordinary, connections: 2100}
+	r := newRig(processors, fares)
+	r.othersUse = 0.2
+	r.run(15 * time.Second)
+	fares.rate = 12_000
+	r.run(30 * time.Second)
+	refused := fares.refused
+	fares.rate = 5000
+	r.run(3 * time.Second)
+	var evidence error
+	if r.run(5 * time.Second); refused == 0 || fares.refused+fares.slow > 0 {
+		evidence = fmt.Errorf("it refused %d of the surge, and 3 s afterwards %d were refused and %d slow", refused, fares.refused, fares.slow)
+	}
+	knownbug.Always(t, "lenient-window-keeps-a-queue", evidence)
 }
 
 func TestTwiceTheCapacityEndsWithItsSurgeIfRefusalsAreCheap(t *testing.T) {
@@ -112,7 +119,9 @@ func TestTwiceTheCapacityEndsWithItsSurgeIfRefusalsAreCheap(t *testing.T) {
 			fares.rate = 5000
 			r.run(3 * time.Second)
 			r.run(5 * time.Second)
-			judge(t, b == processors && connections == 3000, fares.refused+fares.slow > 0, "3 s afterwards on %d connections, %d were refused and %d slow", connections, fares.refused, fares.slow)
+			if fares.refused+fares.slow > 0 {
+				t.Errorf("3 s afterwards on %d connections, %d were refused and %d slow", connections, fares.refused, fares.slow)
+			}
 		}
 	})
 }
@@ -177,6 +186,19 @@ func TestKeepsServingWhenTheWindowDoesNotShortenWaits(t *testing.T) {
 	}
 }
 
+// A window without its lenience would hold these back, and then refuse them.
+func TestABusyHostWithRoomKeepsNobodyWaiting(t *testing.T) {
+	for _, slowness := range []time.Duration{80 * time.Millisecond, 150 * time.Millisecond} {
+		fares := &source{rate: 8000, rows: ordinary, connections: 3000}
+		r := newRig(processors, fares)
+		r.slowness, r.noise = slowness, 5*time.Millisecond
+		r.run(5 * time.Second)
+		if r.run(30 * time.Second); fares.refused > 0 || fares.longest > slowness+100*time.Millisecond {
+			t.Errorf("with waits of %v that no load explains, %d were refused, and one waited %v", slowness, fares.refused, fares.longest)
+		}
+	}
+}
+
 // A start's first seconds are slow, and its clients have connections for 200 ms.
 func TestAColdStartIsNotRefused(t *testing.T) {
 	withEachBottleneck(t, func(t *testing.T, b bottleneck) {
@@ -191,6 +213,20 @@ func TestAColdStartIsNotRefused(t *testing.T) {
 			t.Errorf("%d are left", fares.backlog())
 		}
 	})
+}
+
+// The logins strain the node, and are over by then.
+func TestAPoolsFirstTransactionsDoNotGiveWayToItsLogins(t *testing.T) {
+	logins, fares := &source{rate: 600}, &source{rows: ordinary}
+	r := newRig(oneCore, logins, fares)
+	logins.Class.Statement, r.noise = noStatement, 2*shortOfProcessors
+	r.run(2 * time.Second)
+	logins.rate, r.noise = 0, 0
+	r.run(400 * time.Millisecond)
+	fares.rate = 9000
+	if r.run(2 * time.Second); fares.slow > 0 || fares.longest > 100*time.Millisecond {
+		t.Errorf("%d were slow, and one took %v", fares.slow, fares.longest)
+	}
 }
 
 // A start has strain, and latency that no window would shorten. What is held back then is a backlog for long.
@@ -422,7 +458,9 @@ func TestBystandersAreRefusedWhenThatAloneCanHelp(t *testing.T) {
 		if r.run(10 * time.Second); fares.refused == 0 {
 			t.Errorf("of %d fares, none was refused", fares.ended)
 		}
-		judge(t, b == processors, fares.slow > fares.ended/20, "of %d fares, %d were slow", fares.ended, fares.slow)
+		if fares.slow > fares.ended/20 {
+			t.Errorf("of %d fares, %d were slow", fares.ended, fares.slow)
+		}
 		if r.run(5 * time.Second); fares.longest > 500*time.Millisecond {
 			t.Errorf("once it had settled, a fare waited %v", fares.longest)
 		}
@@ -439,6 +477,40 @@ func TestASurgeThatFitsIsNeverRefused(t *testing.T) {
 			t.Errorf("of 15,000, %d were refused and %d are left, and one waited %v", batch.refused, batch.backlog(), batch.longest)
 		}
 	})
+}
+
+// Clients come back to a node that was away, or that had only a trickle of some kinds. That is nobody's surge.
+func TestTrafficThatReturnsIsNotHeldBack(t *testing.T) {
+	t.Parallel()
+	rates := []float64{5500, 800, 350, 200, 60, 700}
+	for _, away := range []time.Duration{time.Second, 3 * time.Second, 7 * time.Second} {
+		for _, ramp := range []time.Duration{TickEvery, 200 * time.Millisecond, time.Second} {
+			for trickling := range 3 {
+				var kinds []*source
+				for _, rate := range rates {
+					kinds = append(kinds, &source{rate: rate, rows: ordinary})
+				}
+				r := newRig(oneCore, kinds...)
+				r.slowness = 30 * time.Millisecond
+				r.run(4 * time.Second)
+				for i, kind := range kinds {
+					if kind.rate = 0; i < trickling {
+						kind.rate = 4
+					}
+				}
+				r.run(away)
+				for back := TickEvery; back < 3*time.Second; back += TickEvery {
+					for i, kind := range kinds {
+						kind.rate = rates[i] * min(float64(back)/float64(ramp), 1)
+					}
+					if r.run(TickEvery); r.gateways[0].Waiting() > 0 {
+						t.Errorf("after %v away, with %d kinds trickling and a ramp of %v, %d wait at %v", away, trickling, ramp, r.gateways[0].Waiting(), back)
+						break
+					}
+				}
+			}
+		}
+	}
 }
 
 func TestAHiccupsBacklogGoesStraightIn(t *testing.T) {

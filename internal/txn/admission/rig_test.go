@@ -46,11 +46,15 @@ type rig struct {
 	// refusalCost is work that a refusal takes of busy processors, and unseenCost work that it takes where no node sees it.
 	refusalCost, unseenCost float64
 	// spent is the work that has been taken from the next steps.
-	spent    float64
-	later    map[time.Duration][]func()
-	gateways []*gateway
-	sources  []*source
-	requests uint64
+	spent float64
+	// idle is the work for which there has been time since the last tick, and no demand.
+	idle float64
+	// othersUse is the share of a node's processors that other nodes on its machine use.
+	othersUse float64
+	later     map[time.Duration][]func()
+	gateways  []*gateway
+	sources   []*source
+	requests  uint64
 }
 
 type gateway struct {
@@ -234,6 +238,7 @@ func (r *rig) serve() {
 			r.queue = r.queue[1:]
 		}
 	}
+	r.idle += max(budget, 0)
 }
 
 func (r *rig) tick() {
@@ -244,6 +249,9 @@ func (r *rig) tick() {
 	node, home := Node{Scheduling: r.noise}, cluster.Load{}
 	if r.bottleneck == processors {
 		node.Scheduling += wait / 10
+		if r.speed > 0 {
+			node.Used = (1 - r.othersUse) * (1 - r.idle/(r.speed*rigCapacity*TickEvery.Seconds()))
+		}
 	} else {
 		home.Delay = wait
 	}
@@ -257,6 +265,7 @@ func (r *rig) tick() {
 			}
 		})
 	}
+	r.idle = 0
 	tell("home", home)
 	for _, g := range r.gateways {
 		node.Stalled, g.answered = !g.answered && r.speed == 0, false

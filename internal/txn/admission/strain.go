@@ -13,6 +13,8 @@ const (
 	standingDelay, longDelay = 10 * time.Millisecond, 35 * time.Millisecond
 	// When processors are short, a request waits about shortOfProcessors at each of a dozen hops, and no one queue shows it.
 	shortOfProcessors = 2 * time.Millisecond
+	// A node that uses ownProcessors of them itself is short of them by its own load, and not by its host's.
+	ownProcessors = 0.9
 	// A node that handles fewer requests a second than leastLoad is not slow on their account.
 	leastLoad = 500
 	// A sample counts for at most longestDelay, so that a pause is soon forgotten.
@@ -26,13 +28,13 @@ const (
 	noStrain strain = iota
 	// someStrain may also be that of a busy host, where fewer requests would wait as long.
 	someStrain
-	// A longQueue at some core shows that it has all the work that it can do.
+	// A longQueue at some core, or for processors that the node keeps busy itself, shows that it has all the work that it can do.
 	longQueue
 )
 
 func (g *gauges) strain(delayElsewhere time.Duration) strain {
 	switch delay := max(g.delay(), delayElsewhere); {
-	case delay >= longDelay:
+	case delay >= longDelay, g.fillsProcessors():
 		return longQueue
 	case delay >= standingDelay || g.lacksProcessors():
 		return someStrain
@@ -44,6 +46,8 @@ func (g *gauges) strain(delayElsewhere time.Duration) strain {
 type Node struct {
 	// Scheduling is a wait for a processor, and CoreDelay the least wait for the busiest core.
 	Scheduling, CoreDelay time.Duration
+	// Used is the share of its processors that the node has used itself.
+	Used float64
 	// Decided counts the requests that its adjudicator took, and Parked those that wait there now.
 	Decided, Parked int64
 	// Stalled says that its frontier has not moved.
@@ -51,12 +55,20 @@ type Node struct {
 }
 
 // gauges smooths a node's measures.
-type gauges struct{ scheduling, coreDelay, load average }
+type gauges struct {
+	scheduling, used, coreDelay, load average
+	// loadedFor is for how long it has had leastLoad.
+	loadedFor time.Duration
+}
 
 func (g *gauges) observe(n Node, requests int64, interval time.Duration) {
 	g.scheduling.add(float64(min(n.Scheduling, longestDelay)), interval, 400*time.Millisecond)
 	g.coreDelay.add(float64(min(n.CoreDelay, longestDelay)), interval, 150*time.Millisecond)
 	g.load.addRate(requests+n.Decided, interval, 400*time.Millisecond)
+	g.used.add(n.Used, interval, 400*time.Millisecond)
+	if g.loadedFor += interval; g.load < leastLoad {
+		g.loadedFor = 0
+	}
 }
 
 // delay returns the wait for this node's busiest core, if the load is to blame for it.
@@ -69,6 +81,11 @@ func (g *gauges) delay() time.Duration {
 
 func (g *gauges) lacksProcessors() bool {
 	return g.load >= leastLoad && time.Duration(g.scheduling) >= shortOfProcessors
+}
+
+// fillsProcessors is false during a start, whose work for new connections and plans no window would lessen.
+func (g *gauges) fillsProcessors() bool {
+	return g.lacksProcessors() && g.used >= ownProcessors && g.loadedFor >= warmUp
 }
 
 // surroundings sums up the nodes that this one's requests need: those of its own site, and the adjudicators.

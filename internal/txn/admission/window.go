@@ -30,7 +30,10 @@ type members struct {
 }
 
 func (m *members) add(c *class) {
-	m.inFlight, m.answers, m.best = m.inFlight+c.inFlight, m.answers+c.answers, m.best+c.best
+	m.inFlight, m.answers = m.inFlight+c.inFlight, m.answers+c.answers
+	if c.id.Statement != noStatement { // The rate of a pool's logins says nothing of the room that its transactions will need.
+		m.best += c.best
+	}
 	m.lately, m.usual, m.owed = m.lately+c.lately, m.usual+c.usual, m.owed+c.owed
 	if c.isHeld() {
 		m.heldAge = max(m.heldAge, c.age)
@@ -43,7 +46,7 @@ func (m *members) add(c *class) {
 // A shape has the constants of a window.
 type shape struct {
 	// On a busy host a request may take longer than the slack however few are in flight. So the slack is lenience longer, unless a
-	// long queue shows that the cluster has all the work that it can do.
+	// longQueue shows that the cluster has all the work that it can do.
 	slack, lenience time.Duration
 	// memory is for about how long it goes by a rate that is no longer reached.
 	memory time.Duration
