@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"strings"
 	"sync"
 	"unicode/utf8"
 
@@ -35,6 +36,8 @@ type piece struct {
 	// written and args are set if statement is a template.
 	written string
 	args    arguments
+	// commented is as for a portal.
+	commented string
 }
 
 // split returns the statements of a simple query.
@@ -65,11 +68,15 @@ func (s *Session) lift(query string) (pieces []piece) {
 	l := lifters.Get().(*parse.Lifter)
 	defer lifters.Put(l)
 	defer l.Reset("")
-	counted, offset, memory := 0, 0, 0
+	counted, offset, memory, begin := 0, 0, 0, 0
 	for l.Reset(query); l.Next(); {
 		counted, offset = l.Start, offset+utf8.RuneCountInString(query[counted:l.Start])
 		p := piece{statement: s.template(l), offset: int32(offset)}
-		if p.statement != nil {
+		end := l.Start + len(l.Statement)
+		if strings.TrimSpace(query[begin:l.Start]) != "" {
+			p.commented = strings.TrimSpace(query[begin:end])
+		}
+		if begin = end + len(";"); p.statement != nil {
 			p.written, p.args = l.Statement, literalArguments(l)
 		} else {
 			var err error

@@ -66,7 +66,7 @@ func (s *Session) continueQuery() {
 		if next.statement.empty() && s.block == noBlock && s.started {
 			s.commitAtOnce() // Its reply must not come before the error of a pipeline that it ends.
 		}
-		p := &portal{prepared: s.newPrepared(next.statement), args: next.args, written: next.written}
+		p := &portal{prepared: s.newPrepared(next.statement), args: next.args, written: next.written, commented: next.commented}
 		p.prepared.offset = next.offset
 		s.describeLater(p.prepared)
 		if next.statement.Lifted {

@@ -79,6 +79,7 @@ func (s *Session) beginCall(p *portal) {
 	if st.Lifted {
 		call.Written, call.Lifted = p.written, true
 	}
+	call.Written = cmp.Or(p.commented, call.Written)
 	call.Form, call.Text, call.Waits = &st.form, st.Text, call.Waits || st.query != nil && st.local == nil
 	call.HasSecret = parse.MayHaveString(cmp.Or(call.Written, call.Text)) && s.passesPassword(st.Text)
 	s.monitored.Begin(call)

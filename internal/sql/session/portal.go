@@ -34,6 +34,8 @@ type portal struct {
 	holdsWhole bool
 	// written is the statement with its literals, if prepared is its template.
 	written string
+	// commented has the comments before it too, if its statement has left those out so that it can be shared.
+	commented string
 	// savepointsBefore is how many savepoints its transaction had made before it.
 	savepointsBefore int
 

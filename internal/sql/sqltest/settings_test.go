@@ -147,6 +147,14 @@ func TestActivityFollowsTheApplicationName(t *testing.T) {
 	c.gives("SELECT application_name FROM pg_stat_activity", "| gate 7 |")
 }
 
+func TestActivityShowsTheCommentThatTagsAStatement(t *testing.T) {
+	c := tidewater(t)
+	for _, sql := range []string{"/* job */ SELECT query FROM pg_stat_activity", "/* job */ SELECT query FROM pg_stat_activity WHERE pid > 0"} {
+		c.gives(sql, "| "+sql+" |")
+		c.gives("SET application_name = a; "+sql+";", "| "+sql+" |")
+	}
+}
+
 func TestLoggedErrorHasNoPassword(t *testing.T) {
 	s, log := newLoggingServer(t)
 	c := s.connect(catalog.Founder, catalog.DefaultDatabase)
