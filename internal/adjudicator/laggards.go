@@ -12,7 +12,8 @@ import (
 // the whole second, one after another. So their reservations keep out only others who lock.
 //
 // Whatever the cause, it shows in how old the frontier is that the node was last heard to have, for that news has made the
-// same trip. It is compared with this node's own, so that a pause of all commits counts against nobody.
+// same trip. It is compared with this node's own, so that a pause of all commits counts against nobody. To be slower
+// than its neighbours is not enough: such a node's clients would never win a busy row, though they had the time.
 
 // A gateway lags if it is not known to have what this node had laggingAfter ago. In health that news takes up to
 // a round trip, and the time between two pings.
@@ -39,6 +40,5 @@ func (f *frontierTrail) extend(now time.Duration, frontier clock.Timestamp) {
 
 // lags reports whether a gateway's clients could not commit within a lease.
 func (t *term) lags(gateway cluster.Process) bool {
-	peer := t.board.View.Load().Peer(gateway.Node)
-	return peer.Sluggish || peer.Status.Store.Frontier < t.trail.passed
+	return t.board.View.Load().Peer(gateway.Node).Status.Store.Frontier < t.trail.passed
 }

@@ -234,12 +234,13 @@ func (a *attempt) writesSchema() bool {
 // has also left out rows that were only read, as it does for a large one.
 func (s *session) addTouched(set *lock.Set, large bool) (leftOut bool) {
 	isolation := s.opts.Isolation
-	// Rows that it would not wait for are probably not wanted again, unless it keeps losing.
-	withTried := s.place.guess.breadth >= askedRanges
+	// Rows that it would not wait for, or only adds to, are probably not what it has lost over, unless it keeps losing.
+	keepsLosing := s.place.guess.breadth >= askedRanges
 	for i := range s.rows {
 		r := &s.rows[i]
 		switch table := r.Key.Table(); {
-		case !r.checked(isolation) || r.tried && !withTried || table == keys.NameTable || s.onlyDraws(r.Key):
+		case !r.checked(isolation) || table == keys.NameTable || s.onlyDraws(r.Key):
+		case !keepsLosing && (r.tried || s.addsInLargeCommit(r)):
 		case r.lock >= noKeyUpdate:
 			set.Add(lock.Lock{Mode: lock.Exclusive, Key: bytes.Clone(r.Key)})
 		case r.op != 0 && len(r.written) <= maxForeseen && len(s.rows) <= maxBrought:
@@ -267,6 +268,12 @@ func (s *session) addTouched(set *lock.Set, large bool) (leftOut bool) {
 		}
 	}
 	return leftOut
+}
+
+// addsInLargeCommit reports whether a commit that goes in pieces sends a delta for the row, so that its other writers do not abort it.
+// Such a row is often a hot total, and to reserve it would stop all of those for as long as the pieces travel.
+func (s *session) addsInLargeCommit(r *row) bool {
+	return s.log != nil && r.lock == unlocked && s.sendsDeltas(s.opts.Isolation, nil) && s.commutative(r)
 }
 
 // addDefinitions adds locks for what the attempt was planned for.

@@ -39,7 +39,7 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		Start: s.ownStart(), ClockRead: s.clockRead, DrewAt: s.drewAt(), DrewUnderLocks: s.drew() && len(s.locks.rows) > 0,
 	}}
 	call.Tried, call.Locked = s.unaskedLocks()
-	sendsDeltas := s.mayCommute() && (program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughForDeltas())
+	sendsDeltas := s.sendsDeltas(isolation, program)
 	// The owner of its hottest key decides. The best guess at that is the one written last.
 	newest := clock.Timestamp(-2)
 	s.deltaBytes = 0
@@ -80,6 +80,11 @@ func (s *session) request(isolation Isolation, program []byte) *adjudicator.Requ
 		}
 	}
 	return &call.Request
+}
+
+// sendsDeltas reports whether the attempt's request has its adjudicator add to the newest values of the rows that it only adds to.
+func (s *session) sendsDeltas(isolation Isolation, program []byte) bool {
+	return s.mayCommute() && (program != nil || s.oneMessage && isolation == Serializable && s.smallEnoughForDeltas())
 }
 
 func (a *attempt) smallEnoughForDeltas() bool {

@@ -58,7 +58,7 @@ func (s *session) noteStrays(g *guess, reserved []lock.Lock) {
 	var byNewRows guess
 	for i := range s.rows {
 		switch r := &s.rows[i]; {
-		case !r.checked(s.opts.Isolation) || had[reach{key: string(r.Key)}]:
+		case !r.checked(s.opts.Isolation) || had[reach{key: string(r.Key)}] || s.addsInLargeCommit(r):
 		case r.usesOldRow():
 			g.strayIn(r.Key.Table())
 		default:

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/cpuwait"
 	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/control"
@@ -457,6 +458,26 @@ func TestClientsOfASlowSiteKeepNoWriterWaiting(t *testing.T) {
 		stopped = true
 		s.runFor(10 * time.Second)
 	})
+}
+
+// The node has fewer processors than its neighbours, and so is given no role. But it keeps up with the commits.
+func TestRetryWinsAtANodeThatIsSlowerThanItsNeighbours(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.west.process.board.Supply.Store(uint32(cpuwait.Starved))
+		s.within(10*time.Second, "it is found slow", func() bool { return s.adjudicator().process.board.View.Load().Peer(s.west.id).Sluggish })
+		s.runFor(2 * time.Second)
+		_, _, stop := s.writeAlways()
+		tries, won := 0, false
+		s.west.process.spawn(func(c *client) {
+			for ; !won; tries++ {
+				won = c.send(request{steps: []step{credit(1)}, interactive: true, linger: 400 * ms}).err == nil
+			}
+		})
+		s.within(5*time.Second, "it wins", func() bool { return won })
+		s.expect(tries == 2, "that takes two tries, and not %d", tries)
+		stop()
+	}, threeNodes, heavyLoad)
 }
 
 // The cards have one adjudicator, which keeps their reservations to itself. A transaction finds a claim taken, and so goes to
