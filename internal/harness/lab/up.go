@@ -120,8 +120,7 @@ func (l *Lab) waitForNode(ctx context.Context, i int) error {
 	}
 }
 
-// commit makes a real commit that shows in no table and not in the change feed: asking for the outcome
-// of a name that was never used commits the fact that it never will be.
+// commit makes a real commit that shows in no table and not in the change feed: a named transaction that only reads commits its name.
 func (n Node) commit(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
@@ -135,7 +134,7 @@ func (n Node) commit(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	_, err = conn.Exec(ctx, "SELECT committed FROM tidewater.outcome('lab-"+rand.Text()+"')").ReadAll()
+	_, err = conn.Exec(ctx, "SET tidewater.next_name = 'lab-"+rand.Text()+"'; SELECT FROM generate_series(1, 1)").ReadAll()
 	return err
 }
 

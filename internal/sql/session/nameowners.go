@@ -130,7 +130,26 @@ type lastAsker struct {
 	asker   *nameowner.Asker
 }
 
+var errNoSchemaYet = &pgerr.Error{
+	Code:    pgerr.CannotServe,
+	Message: "the outcome of a named transaction is not known in a cluster that has no schema yet, since a backup may be about to be restored",
+	Hint:    "Ask again once `tidewater restore` has ended, or anything has been created.",
+}
+
+// Ask forbids no name while a restore could still begin.
 func (n nameRule) Ask(tx txn.Tx, name string, fates txn.Fates) (txn.Answer, error) {
+	answer, err := n.ask(tx, name, fates)
+	if err != nil || !answer.Open {
+		return answer, err
+	}
+	version, err := tx.Get(keys.SchemaVersion, txn.Unchecked)
+	if err == nil && version == nil {
+		err = errNoSchemaYet
+	}
+	return answer, err
+}
+
+func (n nameRule) ask(tx txn.Tx, name string, fates txn.Fates) (txn.Answer, error) {
 	_, of := txn.SplitName(name)
 	if of == txn.Everybody {
 		return fates.AnswerFor(txn.Everybody), nil

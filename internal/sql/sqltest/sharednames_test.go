@@ -236,3 +236,13 @@ func TestMemberOfAGroupTakesOnlyNamesThatItCouldHaveSent(t *testing.T) {
 		}
 	}
 }
+
+func TestOutcomeIsNotKnownBeforeThereIsASchema(t *testing.T) {
+	admin := newServer(t).connect("tidewater", "tidewater")
+	admin.gives("SELECT committed FROM tidewater.outcome('a')", "ERROR 57P03")
+	admin.must("SET tidewater.next_name = a")
+	admin.gives("INSERT INTO fares DEFAULT VALUES", "ERROR 57P03") // To call that final would forbid the name too.
+	admin.must("CREATE TABLE fares ()")
+	admin.charges("a", charged)
+	admin.learns("b", "f")
+}
