@@ -93,6 +93,7 @@ func TestNameIsGivenInTheSpaceOfItsCommit(t *testing.T) {
 					gate.gets("")
 				}
 				gate.name("a")
+				calls := countersOf(s.west).Calls.Load()
 
 				heal := s.dropAll(s.machines, only(s.west), replication, "Feed")
 				admin.run("ALTER ROLE gate SET tidewater.name_space = cafe")
@@ -101,10 +102,15 @@ func TestNameIsGivenInTheSpaceOfItsCommit(t *testing.T) {
 				s.runFor(200 * ms)
 				heal()
 				gate.gets("")
+				s.expect(name != "call" || countersOf(s.west).Calls.Load() > calls, "it was sent as a call")
 				const ask = "SELECT committed::text FROM tidewater.outcome('a')"
 				s.expect(cafe.does(ask) == "true", "the new space has the name")
 				s.expect(shop.tries(ask) == "42501", "and the old one is not told that it has")
-			}, withSQL)
+			}, withSQL, func(shape *shape) {
+				if name == "call" {
+					withCalls(shape)
+				}
+			})
 		})
 	}
 }
