@@ -137,7 +137,7 @@ type term struct {
 	stages        stages
 	disks         cluster.Ledger
 	budget        budget
-	largeAnswers  quota.Bucket
+	unpaced       quota.Bucket
 	answerKeys    answerKeys
 	intents       intentTable
 	// runnable are the intents to advance, in order.

@@ -21,7 +21,7 @@ import (
 //   - Its routine finds all its rows in memory and nothing is in its way: it commits.
 //   - It misses rows. It is set aside, holding nothing, until the misses of its whole batch have been fetched, and then starts over.
 //   - It is costly, and waits for a turn that has the budget (postponed.go).
-//   - Its routine gives it up, its answer is large, or it meets a lock, a reservation or an intent. It then takes the ordinary way: it becomes
+//   - Its routine gives it up, its answer or a row that it writes is large, or it meets a lock, a reservation or an intent. It then takes the ordinary way: it becomes
 //     a request whose attempt has been aborted, and is run again, waits and is budgeted like one.
 //   - The stores do not answer, or too many wait: it is SentBack.
 
@@ -307,7 +307,7 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	case result.Ending == Unprepared:
 		s.prepare = result.Prepare
 		return nil, callUnprepared
-	case result.Ending == Finished && !isLarge(result.Answer, result.Writes):
+	case result.Ending == Finished && result.isSmall():
 		return result, callFinished
 	}
 	return nil, callGivenUp

@@ -189,7 +189,7 @@ func (t *term) concludeRerun(s *source, result *Result) bool {
 		if t.yields(x, writes, result.Locked) {
 			return false
 		}
-		if !t.affords(x, answer, writes) {
+		if !t.affords(x, result) {
 			x.stopReruns()
 			return true
 		}

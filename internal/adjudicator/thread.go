@@ -237,8 +237,8 @@ func (th *thread) attemptRequest(x *txn) {
 		th.nextUnfinished(result.Ending == OutOfWork)
 	case s.unsure:
 		th.lose(j)
-	case isLarge(result.Answer, result.Writes):
-		th.leave(j) // Only the core can pay for it.
+	case !result.isSmall():
+		th.leave(j)
 	default:
 		th.propose(j, x.commit(result.Writes, result.Answer), result.Locked, x.floor)
 	}

@@ -206,6 +206,7 @@ func (s *session) StartCall(in Batch, c *Call) (started bool) {
 		parker: &s.batched, deadline: now + waitTimeout, due: now + waitTimeout,
 		lockedCommit: lockedCommit{ctx: c.Context, lockDeadline: now + lockLimit(c.LockTimeout, 0)},
 	}
+	call.width = s.widthOf(s.bytesSent(call), t.class)
 	if c.StatementTimeout > 0 {
 		call.timeoutAt = now + c.StatementTimeout
 	}

@@ -383,6 +383,7 @@ func (g *Gateway) Flush() time.Duration {
 	g.flushLease(view, now)
 	g.flushLocks(now)
 	g.flushPieces(view, now)
+	g.flushWide(view, now)
 	wait := min(g.stores.Flush(now), sweepEvery)
 	for _, s := range g.streams {
 		s.Flush(view, now)

@@ -255,7 +255,7 @@ func (g *Gateway) reassertLocks() {
 	}
 	defer g.renewLease(now) // That also tells home that it has heard all.
 	committing := map[uint64]bool{}
-	for _, call := range g.pending {
+	for _, call := range slices.Concat(g.pending, slices.Concat(g.wide.lines...)) {
 		if call != nil && call.Reserved {
 			committing[call.Ticket] = true
 		}

@@ -38,6 +38,8 @@ type Sizes struct {
 	// Any request may bring BroughtBytes of rows for a rerun. MoreBrought is for those of all gateways that have more.
 	BroughtBytes int
 	MoreBrought  quota.Rate
+	// A request that sends more than NarrowBytes between sites waits for a window. Those of all gateways have LeastWindow bytes or more.
+	NarrowBytes, LeastWindow int
 	// A scan's pages grow from FirstPage rows to LastPage.
 	FirstPage, LastPage int
 	// WorkMemory is that of Resources.
@@ -52,6 +54,7 @@ var UsualSizes = Sizes{
 	WholeWrites: 32 << 10, WholeBytes: 1 << 20, TrackedParents: maxReadKeys / 2, RunBytes: 8 << 20,
 	RequestBytes: 64 << 10, PieceBytes: 8 << 10, FragmentBytes: 64 << 10, RequestsAhead: 192,
 	BroughtBytes: 2 << 10, MoreBrought: quota.Rate{Burst: 256 << 10, PerSecond: 4 << 20},
+	NarrowBytes: 4 << 10, LeastWindow: 2 << 20,
 	FirstPage: firstPage, LastPage: lastPage, WorkMemory: 64 << 20,
 }
 

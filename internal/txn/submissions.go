@@ -35,6 +35,7 @@ type submissions struct {
 	// voided are settled requests whose sessions have yet to be woken, oldest first.
 	voided  []voidedCall
 	answers answerKey
+	wide    wideWindow
 	hedging
 }
 
@@ -78,6 +79,7 @@ type record struct {
 	// lineEnd, if not 0, is when it stops waiting for others' turns.
 	lineEnd time.Duration
 	lockedCommit
+	width
 	// aheadUntil, if not 0, is that of the last copy that was sent ahead.
 	aheadUntil clock.Timestamp
 
@@ -110,8 +112,14 @@ func (g *Gateway) connect() {
 func (g *Gateway) submit(call *submitCall) {
 	if call.atHome && !call.Reserved && g.env.Now() < g.sendLocksFrom {
 		g.heldBack = append(g.heldBack, call)
-		return
+	} else if call.wideBytes > 0 {
+		g.wide.enqueue(call, g.env.Now())
+	} else {
+		g.send(call)
 	}
+}
+
+func (g *Gateway) send(call *submitCall) {
 	call.ID, call.submitted = g.firstID+uint64(len(g.pending)), g.env.Now()
 	call.aheadUntil = 0
 	call.verdict, call.sent = adjudicator.Verdict{}, g.following == g.epoch.Number && len(g.streams) > 0
@@ -172,6 +180,7 @@ func (g *Gateway) take(id uint64) *submitCall {
 		return nil
 	}
 	g.pending[id-g.firstID] = nil
+	g.wide.release(call)
 	g.inFlight.Add(-1)
 	g.inFlightBytes.Add(-int64(call.size))
 	return call
@@ -201,6 +210,7 @@ func (g *Gateway) receiveVerdict(verdict *adjudicator.Verdict) {
 	}
 	if verdict.Ruling == adjudicator.Waiting {
 		call.noteWaiting()
+		g.wide.release(call)
 		g.reviewAt = 0
 		return
 	}
@@ -219,7 +229,11 @@ func (g *Gateway) advance(m *frontier.Advance) {
 		if floor, isAnswer := adjudicator.FloorIn(commit, m.Epoch); isAnswer {
 			g.receiveFloor(&floor)
 			commits--
-		} else if call := g.take(commit.Request); call != nil {
+		} else if call := g.find(commit.Request); call != nil {
+			if call.counted {
+				g.wide.adapt(int(call.wideBytes), call.submitted, g.wide.congested, g.env.Now())
+			}
+			g.take(call.ID)
 			g.consider(commit, call.template, call.arguments, call.program())
 			call.commit, call.verdict = commit, adjudicator.Verdict{}
 			call.parker.Unpark()

@@ -147,6 +147,7 @@ func (s *session) submit(o outcome) outcome {
 		return s.tooLateToSubmit()
 	}
 	call.parker, call.Reserved, call.size, call.maxLag = s.parker, s.locks.asked, s.sizeOf(call), s.opts.MaxLag
+	call.width = s.widthOf(s.bytesSent(call), s.class())
 	call.deadline = s.deadline() + time.Duration(call.size)*time.Second/slowestRate
 	if call.due = s.due(); call.weight > 0 {
 		call.due = call.deadline // It may hold up the frontier itself, which is no stall.

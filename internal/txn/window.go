@@ -48,6 +48,11 @@ type pieceWindow struct {
 	// queued has a line for each stage, and the lines take turns.
 	queued [][]*pieceCall
 	flying []*pieceCall
+	pacer
+}
+
+// pacer sizes a window by how promptly what is in it commits.
+type pacer struct {
 	// size is the window, and bytes what is in it. cautious says that it has had to shrink, and so no longer doubles.
 	size, bytes int
 	cautious    bool
@@ -58,6 +63,15 @@ type pieceWindow struct {
 	// syncing is how much of a piece's time slow syncs may account for.
 	syncing time.Duration
 }
+
+// renew has the window begin anew with some size, if what it has learnt is out of date.
+func (w *pacer) renew(size int, epoch cluster.EpochNumber, now time.Duration) {
+	if w.bytes == 0 && now > w.advanced+windowLife || w.epoch != epoch {
+		w.size, w.cautious, w.promptest, w.epoch = size, false, waitTimeout, epoch
+	}
+}
+
+func (w *pacer) hasRoom(size int) bool { return w.bytes == 0 || w.bytes+size <= w.size }
 
 // pieceRound sums up the pieces that have committed since the window last changed. full says that others have had to wait for it.
 type pieceRound struct {
@@ -108,9 +122,7 @@ func (g *Gateway) flushPieces(view *cluster.View, now time.Duration) {
 	if len(w.flying)+len(w.queued) == 0 {
 		return
 	}
-	if len(w.flying) == 0 && now > w.advanced+windowLife || w.epoch != g.epoch.Number {
-		w.size, w.cautious, w.promptest, w.epoch = firstWindow, false, waitTimeout, g.epoch.Number
-	}
+	w.renew(firstWindow, g.epoch.Number, now)
 	behind := anyIsBehind(view, g.frontier())
 	w.syncing = syncDelay(view)
 	w.flying = slices.DeleteFunc(w.flying, func(call *pieceCall) bool {
@@ -118,11 +130,11 @@ func (g *Gateway) flushPieces(view *cluster.View, now time.Duration) {
 			return false
 		}
 		if w.bytes -= call.size; call.commit != nil {
-			w.adapt(call, behind, now)
+			w.adapt(call.size, call.submitted, behind, now)
 		}
 		return true
 	})
-	for len(w.queued) > 0 && (w.bytes == 0 || w.bytes+w.queued[0][0].size <= w.size) {
+	for len(w.queued) > 0 && w.hasRoom(w.queued[0][0].size) {
 		line := w.queued[0]
 		call := line[0]
 		if line[0], w.queued = nil, slices.Delete(w.queued, 0, 1); len(line) > 1 {
@@ -151,10 +163,10 @@ func (g *Gateway) submitPiece(call *pieceCall, now time.Duration) {
 
 // adapt follows the commit of a piece. The window changes once in a round, which ends with the first piece that was sent in it.
 // It goes by the round's mean, since one slow sync says nothing of queues.
-func (w *pieceWindow) adapt(call *pieceCall, siteIsBehind bool, now time.Duration) {
-	took, r := now-call.submitted, &w.round
+func (w *pacer) adapt(size int, submitted time.Duration, siteIsBehind bool, now time.Duration) {
+	took, r := now-submitted, &w.round
 	w.promptest, w.advanced = min(w.promptest, took), now
-	if r.took, r.count = r.took+took, r.count+1; call.submitted < r.began {
+	if r.took, r.count = r.took+took, r.count+1; submitted < r.began {
 		return
 	}
 	queueing := r.took/time.Duration(r.count) - w.promptest
@@ -162,7 +174,7 @@ func (w *pieceWindow) adapt(call *pieceCall, siteIsBehind bool, now time.Duratio
 		queueing = max(queueing-w.syncing, 0)
 	}
 	switch late := siteIsBehind || queueing > maxQueueing; {
-	case late && w.size <= call.size:
+	case late && w.size <= size:
 		w.promptest += queueing / 8 // It was alone, so it is mostly the commits that have become slower.
 	case late && queueing > 3*maxQueueing:
 		w.size, w.cautious = w.size/2, true
@@ -170,7 +182,7 @@ func (w *pieceWindow) adapt(call *pieceCall, siteIsBehind bool, now time.Duratio
 		w.size, w.cautious = w.size*7/8, true
 	case !r.full:
 	case w.cautious:
-		w.size = min(w.size+w.size/8+call.size/2, maxWindow)
+		w.size = min(w.size+w.size/8+size/2, maxWindow)
 	default:
 		w.size = min(2*w.size, maxWindow)
 	}

@@ -8,12 +8,12 @@ import (
 
 // roundTripsFor returns how many a window needs for some bytes, if nothing queues and each takes as long as took says.
 func roundTripsFor(bytes int, syncing time.Duration, took func() time.Duration) (trips int) {
-	w, size := pieceWindow{size: firstWindow, promptest: waitTimeout, syncing: syncing}, UsualSizes.RequestBytes
+	w, size := pacer{size: firstWindow, promptest: waitTimeout, syncing: syncing}, UsualSizes.RequestBytes
 	for now := time.Duration(0); bytes > 0; trips++ {
-		call := &pieceCall{submitCall: &submitCall{record: record{size: size, submitted: now}}}
+		submitted := now
 		now, w.round.full = now+took(), true
 		for range max(w.size/size, 1) {
-			w.adapt(call, false, now)
+			w.adapt(size, submitted, false, now)
 			bytes -= size
 		}
 	}
@@ -37,12 +37,12 @@ func TestWindowOpensThoughSyncsAreUneven(t *testing.T) {
 // The disks are as slow as the pieces make them.
 func TestWindowGivesWayToSyncsThatItSlows(t *testing.T) {
 	const floor, diskRate = 70 * time.Millisecond, 10 << 20
-	w := pieceWindow{size: firstWindow, promptest: waitTimeout}
+	w := pacer{size: firstWindow, promptest: waitTimeout}
 	for now := time.Duration(0); now < time.Minute; {
-		call := &pieceCall{submitCall: &submitCall{record: record{size: UsualSizes.RequestBytes, submitted: now}}}
+		submitted := now
 		w.syncing = time.Duration(w.size) * time.Second / diskRate
 		now, w.round.full = now+floor+w.syncing, true
-		if w.adapt(call, false, now); w.size > 2*heavyWindow {
+		if w.adapt(UsualSizes.RequestBytes, submitted, false, now); w.size > 2*heavyWindow {
 			t.Fatalf("the window has %d bytes, and syncs take %v", w.size, w.syncing)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/shortcut"
 	"tidewater/internal/transport"
+	"tidewater/internal/txn"
 )
 
 // secret is sent only backwards, so it is in nothing but answers.
@@ -155,22 +156,96 @@ func TestRerunsLogOnlySoManyLargeAnswers(t *testing.T) {
 	}
 }
 
+// countRequestBytes counts what east sends to the adjudicator from now on.
+func (s *stage) countRequestBytes() *int {
+	sent := new(int)
+	s.hinder(hindrance{from: only(s.east), to: only(s.central), only: func(e *transport.Envelope) bool {
+		if p, is := e.Message.(*transport.Packet); is {
+			*sent += len(p.Data)
+		}
+		return false
+	}})
+	return sent
+}
+
 func TestRequestsBringOnlySoManyRows(t *testing.T) {
 	t.Parallel()
 	for _, read := range []string{"id = 9", "id > 8"} {
 		script(t, func(s *stage) {
 			const clients = 50
 			s.withDocuments()
-			sent := 0
-			s.hinder(hindrance{from: only(s.east), to: only(s.central), only: func(e *transport.Envelope) bool {
-				if p, is := e.Message.(*transport.Packet); is {
-					sent += len(p.Data)
-				}
-				return false
-			}})
+			sent := s.countRequestBytes()
 			s.visitTogether(clients, "UPDATE cards SET inspections = inspections + (SELECT length(body) / 40000 FROM docs WHERE "+read+") WHERE id = 1 RETURNING inspections")
-			s.expect(sent > documentBytes && sent < clients*documentBytes/4, "a few requests bring the document, but they have %d bytes", sent)
+			s.expect(*sent > documentBytes && *sent < clients*documentBytes/4, "a few requests bring the document, but they have %d bytes", *sent)
 			s.expect(s.adjudicator().counters().Conflicts.Load() == 0, "the others are run again all the same")
 		}, withSQL)
 	}
+}
+
+func TestWideRequestsWaitAtTheirGateway(t *testing.T) {
+	t.Parallel()
+	const clients, measure = 60, "UPDATE cards SET inspections = inspections + sign(length($1))::int WHERE id = 1"
+	argument := strings.Repeat("x", 30_000)
+	for _, calls := range []shortcut.Mode{shortcut.Off, shortcut.Forced} {
+		script(t, func(s *stage) {
+			var all []*terminal
+			for range clients {
+				all = append(all, s.connect(s.east).repeat(measure, ""))
+			}
+			narrow, other, sent := s.connect(s.east), s.connect(s.east), s.countRequestBytes()
+			for _, t := range all {
+				t.call(measure, argument)
+			}
+			s.runFor(30 * ms)
+			s.expect(*sent > len(argument) && *sent < txn.UsualSizes.LeastWindow/3+len(argument), "a window is sent, and not %d bytes", *sent)
+			narrow.call(inspectCard, 2)
+			s.within(100*ms, "a narrow request commits", func() bool { return !narrow.waiting() })
+			other.call(measure+" + 2", argument).gets("")
+			for _, t := range all {
+				t.gets("")
+			}
+			got := narrow.run("SELECT inspections FROM cards WHERE id = 1")
+			s.expect(got == fmt.Sprint(clients), "each has committed once, but the sum is %s", got)
+		}, withSQL, func(s *shape) { s.shortcuts[shortcut.Calls] = calls })
+	}
+}
+
+func TestWideRequestsThatWaitForALockLetItsHolderCommit(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		measure := "UPDATE cards SET inspections = inspections + sign(length('" + strings.Repeat("x", 200_000) + "'))::int WHERE id = 1"
+		holder := s.connect(s.east)
+		holder.run("BEGIN; SELECT 1 FROM cards WHERE id = 1 FOR UPDATE; CREATE TABLE notes AS SELECT 1 AS id, repeat('x', 300000) AS body")
+		var all []*terminal
+		for range 8 {
+			all = append(all, s.connect(s.east).send(measure))
+		}
+		s.runFor(300 * ms)
+		holder.send("COMMIT")
+		s.within(200*ms, "the holder commits", func() bool { return !holder.waiting() })
+		for _, t := range append(all, holder) {
+			t.gets("")
+		}
+	}, withSQL)
+}
+
+func TestCallsWriteOnlySoManyWideRows(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		const clients, touch = 50, "UPDATE docs SET body = body || 'y' WHERE id = $1"
+		s.withDocuments()
+		var all []*terminal
+		for range clients {
+			all = append(all, s.inLoop(s.connect(s.east), touch, 0))
+		}
+		for _, t := range all {
+			t.call(touch, 9)
+		}
+		for _, t := range all {
+			t.gets("")
+		}
+		s.expect(countersOf(s.east).CallsSentBack.Load() > clients/4, "many are left to their gateway's window")
+		got := all[0].run("SELECT length(body) FROM docs WHERE id = 9")
+		s.expect(got == fmt.Sprint(documentBytes+clients), "each has committed once, but the length is %s", got)
+	}, withSQL)
 }

@@ -162,6 +162,7 @@ func (m *machine) start() {
 	}
 	if sizes := &p.cores.Gateway.Sizes; p.rows == (adjudicator.RowLimits{}) && p.board.Self.Boot%3 == 0 {
 		sizes.BroughtBytes, sizes.MoreBrought.Burst = int(p.board.Self.Boot%5*8), 0 // A drawn run has only narrow rows.
+		sizes.NarrowBytes, sizes.LeastWindow = 100, 3000
 	}
 	p.cores.Gateway.UseAnswerKey(md5.Sum(fmt.Append(nil, p.board.Self.Boot))) // A seed must give the same bytes each time.
 	if m.tinyPieces && !m.calm {

@@ -21,6 +21,7 @@ import (
 // leastSizes make every transaction that writes a large one, and every scan a long one.
 var leastSizes = txn.Sizes{
 	RunBytes: 1, RequestBytes: 4096, PieceBytes: 1, FragmentBytes: 64, RequestsAhead: 192,
+	NarrowBytes: txn.UsualSizes.NarrowBytes, LeastWindow: txn.UsualSizes.LeastWindow,
 	FirstPage: 1, LastPage: 64, WorkMemory: 1, SummarizeShort: true,
 }
 
