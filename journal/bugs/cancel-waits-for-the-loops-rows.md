@@ -13,4 +13,4 @@
 
 **Cost.** Both are looked at every 50 ms, so a cancel or a timeout can still be about that late while a store is silent.
 
-The loop's attempts have [since been deleted](../every-call.md), so the test is now of a read that is a call.
+The loop's attempts have [since been deleted](../every-call.md), and so have [reads as calls](../answers.md). The test is now of a read in its session.

@@ -35,7 +35,7 @@ var bugs = []bug{
 		{"txn/isolation.go", "case !f.writes && f.fresh:", "case !f.writes:"},
 	}, "--faults none"},
 	{name: "call-is-carried-over-as-new", edits: []edit{
-		{"txn/standby.go", "&g.streams[0].Out, true)", "&g.streams[0].Out, false)"},
+		{"txn/standby.go", "&stream.Out, true)", "&stream.Out, false)"},
 	}},
 	{name: "route-is-shared-across-roles", edits: []edit{
 		{"sql/session/basis.go", "= sha256.Sum256(data), s.settings", "= sha256.Sum256(data[:0]), s.settings"},
