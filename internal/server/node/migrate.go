@@ -45,11 +45,18 @@ func (p *process) migrate(ctx context.Context) {
 // migrateNow ends each command that lets them fall behind, so that the operator's next statement goes by the cluster's format.
 // If the command gives up, the first member does the work.
 func (p *process) migrateNow(ctx context.Context) error {
+	const tries = 3
 	done := make(chan error, 1)
 	go func() {
 		p.migrating.Lock()
 		defer p.migrating.Unlock()
-		done <- p.sql.MigrateNow(ctx, p.Gateway, p.board.Format(), p.logger)
+		// The first member may be at the same work, and can make a step lose.
+		for try := 1; ; try++ {
+			if err := p.sql.MigrateNow(ctx, p.Gateway, p.board.Format(), p.logger); err == nil || try == tries || ctx.Err() != nil {
+				done <- err
+				return
+			}
+		}
 	}()
 	select {
 	case err := <-done:

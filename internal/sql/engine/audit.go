@@ -25,7 +25,7 @@ type Owners interface {
 	Reindex(ctx context.Context, c *catalog.Catalog, t *catalog.Table, index *catalog.Index) error
 }
 
-// LongestStall is how long an audit may take over a few rows. Otherwise a function that never returns would hold up an upgrade for ever.
+// LongestStall is how long an audit or a rebuild may take over a few rows. Otherwise a function that never returns would hold up an upgrade for ever.
 var LongestStall = time.Minute
 
 var errStalled = errors.New("the expressions of a table do not return")
@@ -44,11 +44,12 @@ func audited(ctx context.Context, db txn.Database, owners Owners, work func(a *a
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(LongestStall, func() { cancel(errStalled) })
-	defer stall.Stop()
+	stall.Stop() // It runs only from an attempt's first table to its end.
 	task, session := new(governor.Task), db.NewSession()
 	defer session.Close()
 	defer task.End()
 	_, err := session.Run(task.Attach(ctx), txn.Options{Role: catalog.Founder, Bulk: true}, nil, func(tx txn.Tx) (_ []byte, commit bool, err error) {
+		defer stall.Stop()
 		defer owners.Release()
 		defer fail.Catch(&err)
 		return nil, work(&auditor{tx: tx, owners: owners, task: task, progress: func() { stall.Reset(LongestStall) }}), nil
@@ -63,6 +64,7 @@ func audited(ctx context.Context, db txn.Database, owners Owners, work func(a *a
 func (a *auditor) table(c *catalog.Catalog, t *catalog.Table, add func(*plan.Audit)) {
 	x := fail.Must(a.owners.Executor(a.tx, c, t))
 	x.Govern(a.task)
+	a.progress()
 	audit := x.schema.NewAudit(t)
 	audit.Progress = a.progress
 	if add(audit); t.Partitioning == nil {

@@ -110,9 +110,10 @@ type Engine struct {
 	// Format returns the cluster's, which its first catalog is given. It may be replaced likewise.
 	Format func() wire.Format
 
-	// audits is Migrate's. hopeless is Mend's, and has the ids of the indexes and tables that it leaves to their users.
-	audits   failedAudits
-	hopeless map[keys.Table]bool
+	// audits is Migrate's. hopeless is Mend's, and has the ids of the indexes and tables that it leaves to their users, while the catalog keeps one format.
+	audits     failedAudits
+	hopeless   map[keys.Table]bool
+	hopelessIn wire.Format
 
 	// decoding is held while a catalog is made ready, which all transactions ask for at the same moment.
 	decoding sync.Mutex

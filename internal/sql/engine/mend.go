@@ -21,10 +21,14 @@ import (
 // Mend sees to what a migration has left in doubt. It rebuilds the indexes that are set aside, and audits checks and generated columns.
 // What only a user can mend it logs, and does not try again. With nothing to do it costs one local read. A node calls it only once at a time.
 func (e *Engine) Mend(ctx context.Context, db txn.Database, owners Owners, logger *slog.Logger) error {
-	m := mender{e, ctx, db, owners, logger}
-	if e.hopeless == nil {
-		e.hopeless = map[keys.Table]bool{}
+	s, err := e.peek(ctx, db)
+	if err != nil {
+		return err
 	}
+	if e.hopeless == nil || e.hopelessIn != s.Catalog.Format {
+		e.hopeless, e.hopelessIn = map[keys.Table]bool{}, s.Catalog.Format
+	}
+	m := mender{e, ctx, db, owners, logger}
 	// The indexes come first, since writes may be waiting for them.
 	indexes := m.rebuildIndexes()
 	return errors.Join(indexes, m.auditRows())
@@ -48,7 +52,9 @@ func (m mender) rebuildIndexes() error {
 		if index == nil {
 			return nil
 		}
-		if err = errNamesakes; !hasNamesakes(s.Catalog, t.Database) || index.ByRow == 0 && !callsFunctions(s, t, index) {
+		if hasNamesakes(s.Catalog, t.Database) && callsFunctions(s, t, index) {
+			err = errNamesakes
+		} else {
 			err = m.owners.Reindex(m.ctx, s.Catalog, t, index)
 		}
 		if err != nil && (m.ctx.Err() != nil || mayPass(err)) {

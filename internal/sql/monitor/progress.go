@@ -78,6 +78,12 @@ func (m *Meter) Add(c Counts) {
 	m.with(func(p *Progress) { p.Counts = Counts{p.Rows + c.Rows, p.Bytes + c.Bytes, p.Buckets + c.Buckets} })
 }
 
+// Reading returns what it shows.
+func (m *Meter) Reading() (shown Progress) {
+	m.with(func(p *Progress) { shown = *p })
+	return shown
+}
+
 func (m *Meter) with(use func(*Progress)) {
 	if m == nil {
 		return

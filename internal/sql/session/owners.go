@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/sched"
 	"tidewater/internal/sql/builtin"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/engine"
@@ -44,7 +46,7 @@ func (o *owners) login(c *catalog.Catalog, t *catalog.Table, out Output) (*Sessi
 	}
 	s, err := o.engine.NewSession(Options{Database: o.db, Output: out, Login: login, Parameters: map[string]string{
 		"application_name": "tidewater upgrade", "search_path": scope.SearchPath, "default_transaction_read_only": "off",
-		"statement_timeout": fmt.Sprint(engine.LongestStall.Milliseconds()), "lock_timeout": "0",
+		"statement_timeout": "0", "lock_timeout": "0",
 	}})
 	if err == nil {
 		s.standsIn = true
@@ -88,9 +90,23 @@ func (o *owners) Reindex(ctx context.Context, c *catalog.Catalog, t *catalog.Tab
 		return err
 	}
 	defer s.Close()
-	defer context.AfterFunc(ctx, s.Abandon)()
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	longest := engine.LongestStall
+	o.engine.env.Go(func() { s.abandonIfStalled(ctx, longest) })
 	s.Query(fmt.Appendf(nil, "REINDEX INDEX %s.%s", builtin.QuoteIdentifier(t.Schema), builtin.QuoteIdentifier(index.Name)))
 	return out.err
+}
+
+// abandonIfStalled also does so once ctx has ended. A statement_timeout would not do, since a large table may rightly take hours.
+func (s *Session) abandonIfStalled(ctx context.Context, longest time.Duration) {
+	for {
+		before := s.monitored.Meter.Reading()
+		if sched.Sleep(ctx, s.engine.env, longest); ctx.Err() != nil || s.monitored.Meter.Reading() == before {
+			s.Abandon()
+			return
+		}
+	}
 }
 
 // unheard is an Output that keeps only the last error.

@@ -1,6 +1,7 @@
 package sqltest
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -227,4 +228,24 @@ func TestLonePrefixOfToCharChangesWithTheFormat(t *testing.T) {
 	finalize()
 	c.gives(reference, "| ST-2027 |")
 	c.gives("SELECT convalidated FROM pg_constraint WHERE conname = 't_check'", "| f |")
+}
+
+func TestWhatOneUpgradeCouldNotMendIsAuditedByTheNext(t *testing.T) {
+	t.Parallel()
+	s := newEditable(t)
+	c := s.connect("tidewater", "tidewater")
+	c.must(tail + "CREATE TABLE t (n int CHECK (tail(n) > 0), wrong int GENERATED ALWAYS AS (tail(n)) STORED); INSERT INTO t VALUES (110)")
+	for _, step := range []struct {
+		from, to, valid string
+		format          wire.Format
+	}{{"% 1000", "% 100", "| t |", wire.Format11}, {"% 100", "% 10", "| f |", wire.Format12}} {
+		s.edit(func(c *catalog.Catalog) {
+			replaceIn(c, step.from, step.to)
+			c.Format, c.RowFormat = step.format-1, step.format-1
+		})
+		if err := s.engine.Migrate(t.Context(), s.db, step.format, slog.New(slog.DiscardHandler)); err != nil {
+			t.Fatal(err)
+		}
+		c.gives("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", step.valid)
+	}
 }
