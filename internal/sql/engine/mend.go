@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
@@ -42,35 +43,41 @@ type mender struct {
 	logger *slog.Logger
 }
 
-func (m mender) rebuildIndexes() error {
+// rebuildIndexes tries each once, so that one which keeps failing holds up no other.
+func (m mender) rebuildIndexes() (passing error) {
+	tried := map[uint32]bool{}
 	for {
 		s, err := m.peek(m.ctx, m.db)
 		if err != nil {
 			return err
 		}
-		t, index := m.nextIndex(s.Catalog)
+		t, index := m.nextIndex(s.Catalog, tried)
 		if index == nil {
-			return nil
+			return passing
 		}
+		tried[index.OID] = true
 		if hasNamesakes(s.Catalog, t.Database) && callsFunctions(s, t, index) {
 			err = errNamesakes
 		} else {
 			err = m.owners.Reindex(m.ctx, s.Catalog, t, index)
 		}
-		if err != nil && (m.ctx.Err() != nil || mayPass(err)) {
+		switch {
+		case err == nil:
+		case m.ctx.Err() != nil:
 			return err
-		}
-		m.hopeless[index.ID] = true // If it has been rebuilt, it has another id.
-		if err != nil {
+		case mayPass(err):
+			passing = err
+		default:
+			m.hopeless[index.ID] = true
 			m.logger.Warn("an index is set aside, and could not be rebuilt; remove the cause and run REINDEX", "index", nameOf(s.Catalog, t, index.Name), "error", err)
 		}
 	}
 }
 
-func (m mender) nextIndex(c *catalog.Catalog) (*catalog.Table, *catalog.Index) {
+func (m mender) nextIndex(c *catalog.Catalog, tried map[uint32]bool) (*catalog.Table, *catalog.Index) {
 	for _, t := range c.Tables {
 		for _, index := range t.Indexes {
-			if index.Stale && index.Exists() && t.Partitioning == nil && !t.Temporary() && !m.hopeless[index.ID] {
+			if index.Stale && index.Exists() && t.Partitioning == nil && !t.Temporary() && !m.hopeless[index.ID] && !tried[index.OID] {
 				return t, index
 			}
 		}
@@ -112,8 +119,9 @@ func nameOf(c *catalog.Catalog, t *catalog.Table, name string) string {
 	return fmt.Sprintf("%s.%s.%s", c.Database(t.Database).Name, t.Schema, name)
 }
 
-// auditedFamily is a table with its partitions, as they were when they were found to be so.
+// auditedFamily is a table with its partitions, as they were at their audit.
 type auditedFamily struct {
+	format wire.Format
 	tables []*catalog.Table
 	found  *verdicts
 }
@@ -159,7 +167,7 @@ func withPartitions(c *catalog.Catalog, t *catalog.Table) []*catalog.Table {
 func (m mender) auditFamily(oid uint32) (family auditedFamily, err error) {
 	err = audited(m.ctx, m.db, m.owners, func(a *auditor) bool {
 		c := m.schemaOf(&exec.Run{Tx: a.tx}, false).Catalog
-		family = auditedFamily{withPartitions(c, c.TableByOID(oid)), newVerdicts()}
+		family = auditedFamily{c.Format, withPartitions(c, c.TableByOID(oid)), newVerdicts()}
 		for _, t := range family.tables {
 			a.table(c, t, func(audit *plan.Audit) {
 				family.found.claimColumns(audit)
@@ -171,7 +179,7 @@ func (m mender) auditFamily(oid uint32) (family auditedFamily, err error) {
 	return family, err
 }
 
-// storeVerdicts leaves out a table whose definition has changed since its audit. The next call of Mend has that.
+// storeVerdicts leaves out a table whose definition or format has changed since its audit. The next call of Mend has that.
 func (m mender) storeVerdicts(done []auditedFamily) error {
 	var c *catalog.Catalog
 	var stored []auditedFamily
@@ -181,7 +189,7 @@ func (m mender) storeVerdicts(done []auditedFamily) error {
 		old := m.schemaOf(run, false)
 		c, stored = catalog.Clone(old.Catalog), nil
 		for _, family := range done {
-			if family.tables == nil {
+			if family.tables == nil || family.format != c.Format {
 				continue
 			}
 			present := withPartitions(c, c.TableByOID(family.tables[0].OID))
