@@ -21,6 +21,7 @@ All figures are of three nodes on four cores of a busy machine, with runs in tur
 | the same, with all changes on this page and others of that day | 144, 140, 135, 137 | 176, 149, 161, 168 |
 
 We chose the second. It costs about 25 µs for a read on a node that does little else. In `peak` a node has few reads, and its caches are cold for each: the profile gave the sessions 150 µs a read.
+Nearly half of that is in the store, which must index its newest writes once anything reads them.
 There is one read for ten commits, so **`peak` took 4 to 23% more CPU on this lab**. It was not run at full size. The adjudicator's time did not change by more than the noise.
 If that CPU is wanted back, the first option is the way. It can keep the empty commit in the log, and so its proof of R3.
 

@@ -182,10 +182,13 @@ func TestRequestsBringOnlySoManyRows(t *testing.T) {
 	}
 }
 
+const measure = "UPDATE cards SET inspections = inspections + sign(length($1))::int WHERE id = 1"
+
+var wideArgument = strings.Repeat("x", 30_000)
+
 func TestWideRequestsWaitAtTheirGateway(t *testing.T) {
 	t.Parallel()
-	const clients, measure = 60, "UPDATE cards SET inspections = inspections + sign(length($1))::int WHERE id = 1"
-	argument := strings.Repeat("x", 30_000)
+	const clients = 60
 	for _, calls := range []shortcut.Mode{shortcut.Off, shortcut.Forced} {
 		script(t, func(s *stage) {
 			var all []*terminal
@@ -194,13 +197,13 @@ func TestWideRequestsWaitAtTheirGateway(t *testing.T) {
 			}
 			narrow, other, sent := s.connect(s.east), s.connect(s.east), s.countRequestBytes()
 			for _, t := range all {
-				t.call(measure, argument)
+				t.call(measure, wideArgument)
 			}
 			s.runFor(30 * ms)
-			s.expect(*sent > len(argument) && *sent < txn.UsualSizes.LeastWindow/3+len(argument), "a window is sent, and not %d bytes", *sent)
+			s.expect(*sent > len(wideArgument) && *sent < txn.UsualSizes.LeastWindow/3+len(wideArgument), "a window is sent, and not %d bytes", *sent)
 			narrow.call(inspectCard, 2)
 			s.within(100*ms, "a narrow request commits", func() bool { return !narrow.waiting() })
-			other.call(measure+" + 2", argument).gets("")
+			other.call(measure+" + 2", wideArgument).gets("")
 			for _, t := range all {
 				t.gets("")
 			}
@@ -213,12 +216,15 @@ func TestWideRequestsWaitAtTheirGateway(t *testing.T) {
 func TestWideRequestsThatWaitForALockLetItsHolderCommit(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
-		measure := "UPDATE cards SET inspections = inspections + sign(length('" + strings.Repeat("x", 200_000) + "'))::int WHERE id = 1"
-		holder := s.connect(s.east)
-		holder.run("BEGIN; SELECT 1 FROM cards WHERE id = 1 FOR UPDATE; CREATE TABLE notes AS SELECT 1 AS id, repeat('x', 300000) AS body")
+		s.withDocuments()
 		var all []*terminal
-		for range 8 {
-			all = append(all, s.connect(s.east).send(measure))
+		for range 40 {
+			all = append(all, s.connect(s.east))
+		}
+		holder := s.connect(s.east)
+		holder.run("BEGIN; SELECT 1 FROM cards WHERE id = 1 FOR UPDATE; UPDATE docs SET body = body || 'y' WHERE id = 9")
+		for _, t := range all {
+			t.call(measure, wideArgument)
 		}
 		s.runFor(300 * ms)
 		holder.send("COMMIT")
