@@ -134,7 +134,7 @@ func (k *clockKeeper) tend(peers map[cluster.NodeID]*peer, hasServed bool, now, 
 // wallOf returns what a peer's wall clock is taken to say. An offset supposes that both ways take as long, and may be wrong
 // by half its round trip. Over a link that is slow, that is more than healthy clocks differ by, so this node's own is the better guess.
 func (k *clockKeeper) wallOf(own clock.Timestamp, offset, trip time.Duration) clock.Timestamp {
-	if trip <= slowTrip || offset.Abs() <= threshold || offset.Abs() >= trip/2+ClockBound {
+	if trip/2 <= threshold || offset.Abs() <= threshold || offset.Abs() >= trip/2+ClockBound {
 		return k.wall.Add(offset)
 	}
 	// A wall clock that has left the cluster's time is no better guess. The offset is believed as far as that time bears it out.

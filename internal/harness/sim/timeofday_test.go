@@ -40,6 +40,22 @@ func TestStartBehindALinkThatIsSlowOneWayKeepsTheTime(t *testing.T) {
 	}
 }
 
+// The round trip is one that a link could also have evenly.
+func TestLinkThatIsALittleSlowOneWayMovesNoTime(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		s.east.kill()
+		s.runFor(2 * time.Second)
+		heal := s.hinder(hindrance{from: only(s.east), to: s.others(only(s.east)), delay: 240 * ms})
+		s.east.start()
+		s.runFor(10 * time.Second)
+		now := s.east.process.board.Clock.Now()
+		off := time.Duration(s.east.process.board.Clock.TimeOfDay(now)) - time.Duration(dawn) - s.now
+		s.expect(off.Abs() < control.ClockBound, "east has the time, and is not %v off", off)
+		heal()
+	})
+}
+
 func TestLinkThatStaysSlowOneWayMovesNoTime(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {
