@@ -18,7 +18,7 @@ import (
 func stayAway(t *testing.T, leave func(*lab.Lab, client)) *lab.Lab {
 	disk, err := vfs.Default.GetDiskUsage(os.TempDir())
 	check(t, err)
-	if room := cluster.MeasureRoom(int64(disk.TotalBytes), int64(disk.AvailBytes), 0, 0); room.ForReplay(0) < 1<<30 {
+	if room := cluster.MeasureRoom(int64(disk.TotalBytes), int64(disk.AvailBytes), 0, 0); room.ForReaders(0) < 1<<30 {
 		t.Skip("this disk has no room to keep logs for a reader")
 	}
 	o := labtest.Options(1)

@@ -30,6 +30,13 @@ func (r *Room) ForReplay(logs int64) int64 {
 	return max(min(part, logs+r.Free-part), 0)
 }
 
+// ForReaders is ForReplay for slots and the archive. A store that has missed some logs can still copy its rows, but a reader
+// would have a gap. So its logs leave free only what may be written before the next trimming.
+func (r *Room) ForReaders(logs int64) int64 {
+	part := r.Total / replayPart
+	return max(min(part, logs+r.Free-part/replayPart), 0)
+}
+
 // Fields implements wire.Value.
 func (r *Room) Fields(c *wire.Codec) {
 	wire.Int(c, &r.Stored)

@@ -63,6 +63,16 @@ func (s *stage) withholdHistory(from *machine) (heal func()) {
 	}
 }
 
+func TestReaderIsWaitedForOnDisksThatOthersMostlyFill(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		first := s.leaveReaderBehind()
+		s.showRoom(cluster.Room{Total: s.room.Total, Free: s.room.Total / 20})
+		s.runFor(10 * time.Second)
+		s.expectToRead(s.west, first)
+	}, coarse, disksOf(1<<30), outlivedAge)
+}
+
 func TestProposerWithoutRoomForgetsNoEpochOfAReader(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {

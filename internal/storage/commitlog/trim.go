@@ -37,8 +37,14 @@ func (l *Logs) keptForReplay(size int64) (after clock.Timestamp, bytes int64) {
 		l.foundBytes = cmp.Or(l.foundBytes, size)
 		return l.readersAfter, l.foundBytes + l.maxBytes()
 	}
-	if bytes = room.ForReplay(size); bytes == 0 {
+	bytes, forReaders := room.ForReplay(size), room.ForReaders(size)
+	if forReaders == 0 {
 		l.readersAfter = cluster.Never
+	}
+	switch {
+	case l.readersAfter != cluster.Never && bytes < min(size, forReaders):
+		return l.readersAfter, forReaders
+	case bytes == 0:
 		return cluster.Never, 0
 	}
 	return min(l.board.View.Load().NeededAfter(l.restoring.trimmed), pieces, l.readersAfter), bytes
