@@ -80,9 +80,10 @@ func (h *lastHolders) lastRivalOfAny(locks []lock.Lock, after clock.Timestamp) c
 	if h.newest <= after {
 		return max(h.newest, h.since)
 	}
-	at := h.since
+	at := h.began
 	for _, l := range locks {
-		at = max(at, h.lastRival(l))
+		// A transaction whose snapshot cannot move fails by this. So the holders of other tables' rows are no reason for doubt.
+		at = max(at, min(max(h.since, h.lastRival(l)), *h.lastIn(l.Table())))
 	}
 	return at
 }

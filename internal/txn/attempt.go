@@ -76,7 +76,8 @@ type attempt struct {
 	locked, locksRows, triesLocks bool
 	// locksUnlisted says that it has a lock which its request could not name, since the row is not kept.
 	locksUnlisted bool
-	outdated      []outdatedRow
+	// outdated are its locked rows of which the snapshot has old versions, and guarded what their writers have written beside them.
+	outdated, guarded []outdatedRow
 	// sorted counts the rows that its Skims list as sorted.
 	sorted int
 	// pinned counts the reads that rest on this very snapshot: scans that have not ended, and of the change feed.

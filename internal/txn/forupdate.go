@@ -88,10 +88,12 @@ type statement struct {
 // Locking implements Open.
 func (s *session) Locking(run func() error) error {
 	st := &statement{run: run, before: s.attempt.clone(), first: s.idle(), uses: len(s.locks.uses)}
-	defer s.endStatement()
 	if s.oneMessage {
+		defer s.endStatement()
 		return s.runUntilLocked(st)
 	}
+	defer s.awaitRelease()
+	defer s.endStatement()
 	defer func() { s.held = heldBack{} }()
 	for {
 		err := s.runUntilLocked(st)
@@ -192,9 +194,10 @@ func (s *session) lockNow(key keys.Key, st strength, policy LockPolicy) (bool, e
 
 // checkUnchanged is for rows that a statement has been granted in the middle of its run.
 func (s *session) checkUnchanged(p *pass, rows []keys.Key, lastHolder clock.Timestamp) error {
-	// As in take, a row may guard others.
-	blind := lastHolder > s.at && s.opts.Isolation == Serializable && !s.opts.Replays && s.mayMoveSnapshot(s.pinned)
-	if outdated, err := s.writtenMeanwhile(rows); err != nil || !outdated && !blind {
+	if lastHolder > s.at && s.mustSeeHolders() {
+		return s.missHolder(p)
+	}
+	if outdated, err := s.writtenMeanwhile(rows); err != nil || !outdated {
 		return err
 	}
 	return s.abortIfOutdated(p)
@@ -228,7 +231,9 @@ func (s *session) findTaken(st *statement, p *pass, timeout error) error {
 // waitToRetry waits as a RetryAfter asks, with the attempt as it was before the statement.
 func (s *session) waitToRetry(st *statement, retry *RetryAfter) error {
 	s.takeBack(st)
-	s.uncover(st)
+	if s.uncover(st); st.first && s.hasLockedTurn() {
+		return s.waitOutOfTurn(st, retry)
+	}
 	floor, err := retry.Wait()
 	if err != nil || floor <= s.at {
 		return err
@@ -236,6 +241,30 @@ func (s *session) waitToRetry(st *statement, retry *RetryAfter) error {
 	if err = s.await(floor, false, false); err == nil {
 		_, _, err = s.moveSnapshot(st, nil)
 	}
+	return err
+}
+
+// waitOutOfTurn is waitToRetry for the first statement of a retry that has had its last try's rows locked for it. Its client takes those only
+// after the lock that it now waits for, whose holder may need them. So it gives them up meanwhile, and then begins as it did before.
+func (s *session) waitOutOfTurn(st *statement, retry *RetryAfter) error {
+	s.releaseLocks()
+	floor, err := retry.Wait()
+	if err != nil {
+		return err
+	}
+	if call := s.askForTurn(adjudicator.LockRequest{Lease: s.place.lease}, retryWait); call != nil {
+		if err := s.awaitLocks(call); err != nil {
+			return err
+		}
+		s.place.missedTurn = !call.granted()
+	}
+	if err := s.await(floor, false, false); err != nil {
+		return err
+	}
+	use := s.open.use
+	defer func() { s.open.use = use }()
+	s.open.use = unqueried // At either level a retry takes its snapshot after its turn.
+	_, _, err = s.moveSnapshot(st, nil)
 	return err
 }
 
@@ -318,9 +347,8 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 	if call.reply.Floor <= s.at {
 		return call.Kind == adjudicator.WaitInLine, nil
 	}
-	// A row may serve only as a mutex for others, and its holder must then see what the last one wrote. So the snapshot
-	// moves unless it has to be repeatable. If a serializable one cannot, its commit would conflict in any case.
-	follows := call.reply.LastHolder > s.at && s.opts.Isolation == Serializable && s.mayMoveSnapshot(0)
+	// A row may serve only as a mutex for others, so that it has changed hands without being written.
+	follows := call.reply.LastHolder > s.at && s.mustSeeHolders()
 	only := rows
 	if follows {
 		only = nil
@@ -330,10 +358,14 @@ func (s *session) take(st *statement, p *pass, call *lockCall) (stands bool, err
 		}
 	}
 	moved, outdated, err := s.moveSnapshot(st, only)
-	if moved || err != nil || !outdated && !follows {
+	switch {
+	case moved || err != nil:
 		return false, err
-	}
-	if s.opts.Replays {
+	case follows:
+		return false, s.missHolder(p)
+	case !outdated:
+		return false, nil
+	case s.opts.Replays:
 		if goesOn, err := s.noteOutdated(st, rows); goesOn || err != nil {
 			return false, err
 		}
@@ -381,7 +413,7 @@ func (s *session) recordGrant(st *statement, p *pass, call *lockCall) (rows []ke
 	return rows
 }
 
-// abortIfOutdated follows the grant of rows that have changed, or changed hands, since a snapshot that cannot move. A client that has a lock acts
+// abortIfOutdated follows the grant of rows that have changed since a snapshot that cannot move. A client that has a lock acts
 // on what it is shown, so it is told at once. Its retry has all up to here reserved, and so can lose only further on.
 func (s *session) abortIfOutdated(p *pass) error {
 	if s.oneMessage {
@@ -422,7 +454,7 @@ func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated 
 			s.at = from
 		}
 	}()
-	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && len(rows) > 0 && !s.idle() || !s.mayMoveSnapshot(0) {
+	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && len(rows) > 0 && !s.idle() || !s.mayMoveSnapshot(0) || s.isRepeatable() {
 		return false, outdated, err
 	}
 	if changed, err := s.changedSince(from, Serializable, forMove); changed || err != nil {

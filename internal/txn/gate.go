@@ -17,3 +17,35 @@ func (t *interactive) HoldSnapshot() (release func()) {
 	*holds++
 	return func() { *holds, held = *holds-held, 0 }
 }
+
+// snapshotUse says what an open transaction's client has had of its snapshot.
+type snapshotUse uint8
+
+const (
+	// unqueried has at most locked tables, and had statements described.
+	unqueried snapshotUse = iota
+	queried
+	// repeatable has been queried at REPEATABLE READ, and so is moved by no lock.
+	repeatable
+)
+
+func (s *session) isRepeatable() bool { return !s.oneMessage && s.open.use == repeatable }
+
+// NoteQuery implements Open.
+func (t *interactive) NoteQuery(level Isolation) {
+	if t.use = queried; level == RepeatableRead {
+		t.use = repeatable
+	}
+}
+
+// HasQueried implements Open.
+func (t *interactive) HasQueried() bool { return t.use != unqueried }
+
+// Refresh implements Open.
+func (t *interactive) Refresh() error {
+	err := t.await(0, true, false)
+	if err == nil {
+		_, _, err = t.moveSnapshot(&statement{before: t.attempt.clone(), uses: len(t.locks.uses)}, nil)
+	}
+	return err
+}

@@ -312,6 +312,8 @@ func (g *Gateway) Handle(from cluster.Process, message any) {
 		g.startLock(m)
 	case *confirmCall:
 		m.began, g.lease.confirming = g.env.Now(), append(g.lease.confirming, m)
+	case *releaseCall:
+		g.startRelease(m)
 	case *lockWait:
 		g.waitForLock(m)
 	case *adjudicator.Unlock:
@@ -382,6 +384,7 @@ func (g *Gateway) Flush() time.Duration {
 	}
 	g.flushLease(view, now)
 	g.flushLocks(now)
+	g.flushReleases(now)
 	g.flushPieces(view, now)
 	g.flushWide(view, now)
 	wait := min(g.stores.Flush(now), sweepEvery)

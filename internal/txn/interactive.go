@@ -14,6 +14,7 @@ type interactive struct {
 	state openState
 	// holds, if not nil, counts those of HoldSnapshot. Each transaction has its own, so that a late release does no harm.
 	holds *int
+	use   snapshotUse
 }
 
 type openState uint8

@@ -27,6 +27,8 @@ type reservations struct {
 	// heldBack are commit requests that ask which rows are locked, and so must not be sent before sendLocksFrom either.
 	heldBack []*submitCall
 	lease    lockLease
+	// releasing are the sessions that wait for their rows to be free.
+	releasing []*releaseCall
 }
 
 const (

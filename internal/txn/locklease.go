@@ -35,8 +35,8 @@ type confirmCall struct {
 }
 
 func (g *Gateway) renewLease(now time.Duration) {
-	g.lease.sent = now
-	adjudicator.Renew(g.home(), &adjudicator.Renewal{Sent: now})
+	g.lease.sent = max(now, g.lease.sent+1) // So that a promise answers just one.
+	adjudicator.Renew(g.home(), &adjudicator.Renewal{Sent: g.lease.sent})
 }
 
 // renewIfDue renews nothing while home is not heard. Home may still hear this node, whose clients could not use their locks.

@@ -40,6 +40,8 @@ type lockClient struct {
 	pass *pass
 	// oneByOne is set during LockingOneByOne, and keeping during KeepingLocks.
 	oneByOne, keeping bool
+	// releasing says that it has given up rows which its client had locked, and that the adjudicator may not know yet.
+	releasing bool
 
 	transactionLocks
 }
@@ -48,6 +50,8 @@ type lockClient struct {
 type transactionLocks struct {
 	// asked says that there is something to release.
 	asked bool
+	// endedAtHome says that the adjudicator has released it all by itself, as it decided the transaction.
+	endedAtHome bool
 	heldRows
 	// lost is nil until it has asked for an explicit lock. The core sets it if they are revoked.
 	lost *atomic.Bool
@@ -165,6 +169,7 @@ func (s *session) releaseLocks() {
 	if s.locks.asked {
 		s.unlock(new(adjudicator.Unlock))
 	}
+	s.locks.releasing = s.locks.releasing || s.locks.count > 0 && !s.locks.endedAtHome
 	s.locks.transactionLocks = transactionLocks{}
 }
 
@@ -216,8 +221,10 @@ func (s *session) unlockSince(point Savepoint) {
 			l.uses[i].undoneBy = undoneBy
 		}
 	default:
+		l.releasing = true
 		if l.rewind(n); l.pass == nil {
 			s.unlockSurplus()
+			s.awaitRelease()
 		}
 	}
 }

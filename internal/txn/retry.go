@@ -304,6 +304,11 @@ func (p *place) wantsTurn() bool {
 	return len(p.touched)+len(p.wider) > 0 && (!p.verySlow || p.lostAgain)
 }
 
+// hasLockedTurn reports whether the transaction has the locks of a very slow retry, and none that its client has asked for.
+func (s *session) hasLockedTurn() bool {
+	return s.place.verySlow && s.locks.asked && len(s.locks.rows) == 0
+}
+
 // askForTurn sends a retry's lock request, unless it needs none or has had one granted.
 func (s *session) askForTurn(r adjudicator.LockRequest, longest time.Duration) *lockCall {
 	if !s.place.wantsTurn() || s.locks.asked || s.g.trouble(true) != "" {

@@ -157,6 +157,7 @@ func (s *session) finish(summary Summary, staysInLine bool) {
 	s.discharge(summary.Attempts)
 	s.pin.Store(0)
 	s.attempt.reset(s)
+	s.awaitRelease()
 }
 
 // nameTakenMeanwhile follows a conflict, and returns 23505 if the transaction can never commit. It ends the attempt.

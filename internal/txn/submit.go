@@ -199,6 +199,7 @@ func (s *session) endSubmission(o outcome) {
 
 // afterFate says what a settled request's fate means for its transaction.
 func (s *session) afterFate(call *submitCall) outcome {
+	s.locks.endedAtHome = call.err == nil && (call.commit != nil || call.verdict.Ruling == adjudicator.Conflict)
 	switch ruling := call.verdict.Ruling; {
 	case call.err != nil:
 		return failure(call.err)

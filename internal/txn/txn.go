@@ -377,6 +377,12 @@ type Open interface {
 	WaitOut()
 	// HoldSnapshot keeps the snapshot where it is, whatever is locked, until release is first called.
 	HoldSnapshot() (release func())
+	// NoteQuery says that the client has run a query in the snapshot, at the level that it has asked for. At RepeatableRead no lock moves that any more.
+	NoteQuery(Isolation)
+	// HasQueried reports whether NoteQuery has been called.
+	HasQueried() bool
+	// Refresh moves the snapshot to a fresh one, if a lock could.
+	Refresh() error
 	// KeepingLocks calls a function whose RollbackTo unlocks no row.
 	KeepingLocks(rollBack func())
 	// CheckLocks must come before each statement but the first. It gives 40001 if others may have had the rows that the
@@ -393,7 +399,7 @@ type Open interface {
 	// the client's place in line. They have no answers. One that may not commit leaves the error 40001:
 	// replay says so with commit false, and a Rerun of program with any error.
 	CommitOrReplay(program []byte, replay Attempt) error
-	// Rollback ends the transaction, and does nothing if it has ended.
+	// Rollback ends the transaction, and does nothing if it has ended. Like RollbackTo, it returns when others can have the rows that it unlocks.
 	Rollback()
 }
 
@@ -442,8 +448,9 @@ type Session interface {
 	UntilDeadline(ctx context.Context) (_ context.Context, stop func())
 	// NoteLockWait tells of its wait for a lock that it has not asked for, which counts like a wait for rows.
 	NoteLockWait(took time.Duration)
-	// FollowHolders tells the running attempt of a lock. If its snapshot may lack what an earlier holder committed, an open
-	// transaction ends with ErrMissedHolder, and an attempt of Run counts only if its reads still hold. Its errors are those of a Tx.
+	// FollowHolders tells the running attempt of a lock, and returns once this site has all that its earlier holders committed. If a serializable
+	// snapshot may lack some of that, an open transaction ends with ErrMissedHolder, and an attempt of Run counts only if its reads still hold.
+	// Its errors are those of a Tx.
 	FollowHolders(Grant) error
 	// BeforeWaiting is for an attempt of Run that holds an act back until it counts. If the transaction must first wait for a row, or
 	// sleeps, or takes long, act is called then, since the wait may be for its effect. It is dropped when another run begins.

@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestLockMovesNoSnapshotUnderACursor` in `internal/harness/sim`, and `TestLockMovesNoSnapshotOfASlot` in `test/e2e`
+- **Test:** `TestCursorKeepsItsSnapshotOrItsLockFails` in `internal/harness/sim`, and `TestLockMovesNoSnapshotOfASlot` in `test/e2e`
 - **Found by:** a test of real processes through their clients
 
 **How it showed.** After any lock, a cursor showed rows from after its `DECLARE`. A transaction in a slot's snapshot read the present rows, which the stream then sent again.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater/internal/harness/lab"
+	"tidewater/internal/harness/lab/labtest"
 )
 
 // A client checks, takes a lock, and checks again. In between another has had the lock, and changed what was checked.
@@ -54,6 +55,13 @@ func testLockProtectsOrConflicts(t *testing.T, l *lab.Lab) {
 	checker.must(check)
 	payer.must("TRUNCATE bills")
 	checker.expect("ERROR 40001", "LOCK bills IN SHARE MODE")
+	checker.must("ROLLBACK")
+
+	checker = connect(t, l, "east")
+	checker.must("BEGIN; CREATE TABLE receipts (n int)")
+	payer.must("TRUNCATE bills")
+	checker.expect("ERROR 40001", "LOCK bills IN SHARE MODE")
+	checker.must("ROLLBACK")
 }
 
 // The snapshot cannot move here either, but no earlier holder of the lock can have committed anything that it lacks.
@@ -89,4 +97,112 @@ func testOneMessageSeesTheLastHolder(t *testing.T, l *lab.Lab) {
 			holder.must("UPDATE batons SET at = at + 1; SELECT pg_advisory_unlock(%d)", at)
 		}
 	})
+}
+
+// whileItWaits has a holder commit, once another client is waiting for a lock.
+func whileItWaits(t *testing.T, l *lab.Lab, holder client, wait func()) {
+	together(t, 2, func(t *testing.T, i int) {
+		if i == 0 {
+			wait()
+			return
+		}
+		watcher := connect(t, l, "central")
+		eventually(t, "the next one waits", func() bool { return watcher.number("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0 })
+		holder.must("COMMIT")
+	})
+}
+
+// A first statement has been planned, or described, before its wait. The holder then replaces the table's rows by a change of the schema.
+func testFirstLockSeesItsHoldersSchemaChange(t *testing.T, l *lab.Lab) {
+	loader, day := connect(t, l, "central"), 0
+	loader.must("CREATE TABLE rates (day int); CREATE TABLE zones (n int)")
+	const lock, read = "LOCK rates IN SHARE MODE", "SELECT day FROM rates"
+	for _, c := range []struct{ begin, described, first string }{
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ", "", lock},
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ", lock, lock},
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ", "", "LOCK zones; " + lock},
+		{"BEGIN", "", lock},
+		{"BEGIN", read, lock},
+		{"BEGIN", read, "SELECT pg_advisory_xact_lock(78)"},
+	} {
+		day++
+		loader.must("BEGIN; SELECT pg_advisory_xact_lock(78); LOCK rates; TRUNCATE rates; INSERT INTO rates VALUES (%d)", day)
+		report := connect(t, l, "east")
+		if report.must("%s", c.begin); c.described != "" {
+			_, err := report.conn.PgConn().Prepare(t.Context(), "", c.described, nil)
+			check(t, err)
+		}
+		whileItWaits(t, l, loader, func() { report.expect(fmt.Sprint(day), "%s; %s", c.first, read) })
+		report.must("COMMIT")
+	}
+}
+
+// These are PostgreSQL's answers.
+func testRepeatableSnapshotIsThatOfItsFirstQuery(t *testing.T, l *lab.Lab) {
+	const begin, add, count = "BEGIN ISOLATION LEVEL REPEATABLE READ", "INSERT INTO stamps DEFAULT VALUES", "SELECT count(*) FROM stamps"
+	reader, writer := connect(t, l, "east"), connect(t, l, "central")
+	writer.must("CREATE TABLE stamps (n int); CREATE TABLE pads (n int)")
+	for _, lock := range []string{"SELECT pg_advisory_xact_lock(79)", "SELECT pg_try_advisory_xact_lock(79)", "LOCK pads IN SHARE MODE", "LOCK stamps"} {
+		was := writer.must(count)
+		reader.must("%s; SELECT FROM pads", begin)
+		writer.must(add)
+		reader.must("%s", lock)
+		reader.expect(was, count)
+		reader.must("COMMIT")
+	}
+
+	was := writer.must(count)
+	writer.must("BEGIN; SELECT pg_advisory_xact_lock(79); %s", add)
+	whileItWaits(t, l, writer, func() { reader.must("%s; SELECT pg_advisory_xact_lock(79)", begin) })
+	reader.expect(was, count)
+	reader.must("COMMIT")
+
+	reader.must("%s; LOCK pads", begin)
+	writer.must(add)
+	reader.expect(writer.must(count), count)
+	reader.must("COMMIT")
+}
+
+func testTableLockCoversNewPartitions(t *testing.T, l *lab.Lab) {
+	admin := connect(t, l, "central")
+	admin.must("CREATE TABLE tickets (month int) PARTITION BY LIST (month); CREATE TABLE tickets0 PARTITION OF tickets FOR VALUES IN (0); CREATE TABLE loose (month int)")
+	for month, level := range []string{"SERIALIZABLE", "REPEATABLE READ"} {
+		closer := connect(t, l, "east")
+		closer.must("BEGIN ISOLATION LEVEL %s; SELECT count(*) FROM tickets", level)
+		admin.must("CREATE TABLE tickets%d PARTITION OF tickets FOR VALUES IN (%[1]d); INSERT INTO tickets VALUES (%[1]d)", month+1)
+		if level == "SERIALIZABLE" {
+			closer.expect("ERROR 40001", "LOCK tickets IN SHARE MODE")
+			closer.must("ROLLBACK")
+			continue
+		}
+		closer.must("LOCK tickets IN SHARE MODE")
+		admin.must("SET lock_timeout = '100ms'")
+		for _, write := range []string{
+			"INSERT INTO tickets2 VALUES (2)", "DROP TABLE tickets1", "ALTER TABLE tickets DETACH PARTITION tickets1",
+			"ALTER TABLE tickets ATTACH PARTITION loose FOR VALUES IN (9)", "CREATE TABLE tickets9 PARTITION OF tickets FOR VALUES IN (9)",
+		} {
+			admin.expect("ERROR 55P03", "%s", write)
+		}
+		closer.must("COMMIT")
+	}
+}
+
+// A third try that is very slow has its rows locked for it. Its client takes an advisory lock first, and so does the rows' other writer.
+func TestSlowRetryHoldsNoRowWhileItWaitsForItsFirstLock(t *testing.T) {
+	l := labtest.Up(t, labtest.Options(1))
+	const begin, write = "BEGIN; SELECT pg_advisory_xact_lock(1)", "UPDATE tallies SET n = n + 1 WHERE id = 1"
+	slow, other := connect(t, l, "east"), connect(t, l, "central")
+	other.must("CREATE TABLE tallies (id int PRIMARY KEY, n int); INSERT INTO tallies VALUES (1, 0)")
+	for range 2 {
+		slow.must(begin)
+		slow.must(write)
+		other.must(write)
+		slow.must("SELECT pg_sleep(4.2)")
+		slow.expect("ERROR 40001", "COMMIT")
+	}
+	other.must("%s; %s", begin, write)
+	whileItWaits(t, l, other, func() { slow.must(begin) })
+	other.expect("ERROR 55P03", "SELECT FROM tallies WHERE id = 1 FOR UPDATE NOWAIT")
+	slow.must("%s; COMMIT", write)
+	other.expect("4", "SELECT n FROM tallies")
 }

@@ -60,7 +60,7 @@ var ownTests = map[string]test{
 	"copy-is-a-witness-for-its-source":           {simPackage, "TestCopyOfAWrongRowDoesNotOutvoteTheRightOne"},
 	"answer-outlives-a-doubt":                    {simPackage, "TestAnswerFromBeforeADoubtFillsNoTable"},
 	"key-share-drops-the-columns-read":           {simPackage, "TestColumnsReadForKeyShareAreChecked"},
-	"lock-moves-a-cursors-snapshot":              {simPackage, "TestLockMovesNoSnapshotUnderACursor"},
+	"lock-moves-a-cursors-snapshot":              {simPackage, "TestCursorKeepsItsSnapshotOrItsLockFails"},
 	"every-pass-makes-its-setval":                {simPackage, "TestRunThatLosesLeavesNoSetval"},
 	"unforeseen-lock-is-not-asked-for":           {simPackage, "TestFunctionLocksWhateverStatementCallsIt"},
 	"feed-shows-no-drop":                         {"internal/sql/engine", "TestCopyFromTheFeedFollowsSchemaChanges"},

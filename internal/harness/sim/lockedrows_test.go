@@ -141,7 +141,8 @@ func TestLockedRowIsUpdatedUnderReplay(t *testing.T) {
 			west.run("UPDATE seats SET n = 0")
 			east.does("SET tidewater.replay = on")
 			east.does("BEGIN; UPDATE seats SET n = n + 1 WHERE id = 2")
-			west.run("UPDATE seats SET n = 5")
+			west.run("UPDATE seats SET n = 5 WHERE id = 1") // What this wrote beside the locked row could not be scanned at all.
+			west.run("UPDATE seats SET n = 5 WHERE id > 1")
 			east.does("SELECT id FROM seats WHERE id = 1 FOR UPDATE")
 			got := east.tries("%s", c.statements)
 			s.expect(got == c.want, "%s gets %q, and not %q", c.statements, c.want, got)

@@ -153,6 +153,7 @@ func (c *Change) place(parent, t *catalog.Table, spec *pg.PartitionBoundSpec) {
 	if t.Temporary() != parent.Temporary() {
 		fail.With(wrongKind, "a partition of %q must be temporary if that is, and only then", parent.Name)
 	}
+	c.run.AdmitWriter(parent) // Whoever has locked that has no lock on this one.
 	t.Bound = c.boundOf(parent, spec)
 	c.Catalog.SetReactions(t, func(*catalog.ForeignKey) bool { return true })
 	if r := catalog.RangesOf(t); len(r) == 1 && bytes.Compare(r[0].Start, r[0].End) >= 0 {
@@ -249,6 +250,7 @@ func (c *Change) detachPartition(parent *catalog.Table, cmd *pg.PartitionCmd) {
 	}
 	c.requireNotInUse(t, "ALTER TABLE")
 	c.requireNothingDeferred(parent, "ALTER TABLE")
+	c.run.AdmitWriter(parent) // It loses rows.
 	c.cancelSuccessor(t)
 	t.Bound, t.Triggers = nil, slices.DeleteFunc(t.Triggers, func(g *catalog.Trigger) bool { return g.Inherits != 0 })
 	t.EachInheritance(func(oid uint32, inherits *uint32) {

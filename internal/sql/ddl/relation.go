@@ -230,7 +230,11 @@ func (c *Change) dropRelation(kind string, parts []string) *pgerr.Error {
 	c.requireDrop(o)
 	switch kind {
 	case "table", catalog.MaterializedKind:
-		c.dropTable(c.Catalog.TableByOID(o.OID))
+		t := c.Catalog.TableByOID(o.OID)
+		if parent := c.Catalog.Partitioned(t); parent != nil {
+			c.run.AdmitWriter(parent) // It loses rows.
+		}
+		c.dropTable(t)
 	case "view":
 		c.dropView(c.Catalog.View(in, name))
 	case "sequence":

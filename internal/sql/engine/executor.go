@@ -52,6 +52,8 @@ type Executor struct {
 	Opened *catalog.Catalog
 	// Origin is set for a portal's query. Statements then run as acting, if that is set, and not as their Env's role.
 	Origin *exec.Origin
+	// onlyLooks is set during WithoutRelying.
+	onlyLooks bool
 	// asOf is set by KeepSnapshot.
 	asOf   exec.Snapshot
 	acting exec.Actor
@@ -200,7 +202,7 @@ func (x *Executor) Plan(q *Query) (p *Plan, err error) {
 		p, err = x.schema.plan(q, x.run.Interrupt)
 	}
 	if err != nil {
-		x.run.RelyOnCatalog()
+		x.relyOn(nil)
 		return nil, err
 	}
 	if x.Unwatched && (p.Unpredictable != "" || p.definitions == nil) {
@@ -251,8 +253,21 @@ func (x *Executor) ShowProgress(meter *monitor.Meter) { x.run.Meter = meter }
 // Finish gives back what Spend or Anticipate has taken, when no statement follows them.
 func (x *Executor) Finish() { x.run.Finish() }
 
+// WithoutRelying runs something that only looks at plans. A change of what those were made for is then no conflict, until Plan is called again.
+func (x *Executor) WithoutRelying(look func()) {
+	x.onlyLooks = true
+	defer func() { x.onlyLooks = false }()
+	look()
+}
+
+// relyOn takes nil for a statement that does not compile, which rests on the whole catalog.
 func (x *Executor) relyOn(p *Plan) {
 	switch {
+	case x.onlyLooks:
+		return
+	case p == nil:
+		x.run.RelyOnCatalog()
+		return
 	case p == x.relied:
 	case p.definitions == nil:
 		x.run.RelyOnCatalog()

@@ -50,6 +50,7 @@ func (testEnv) Last() txn.Summary                                      { return 
 func (testEnv) ReadOnly() bool                                         { return false }
 func (testEnv) InBlock() bool                                          { return false }
 func (testEnv) AdmitWriter(advisory.Name) error                        { return nil }
+func (testEnv) NewestPartitions(uint32) ([]uint32, error)              { return nil, nil }
 func (testEnv) AwaitLoaders([]advisory.Name) error                     { return nil }
 
 var public = catalog.Namespace{Database: catalog.DefaultDatabaseOID, Schema: catalog.PublicSchema}

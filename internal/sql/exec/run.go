@@ -128,6 +128,8 @@ type Env interface {
 	Lock(c advisory.Claim, lifetime Lifetime, wait bool) (bool, error)
 	Unlock(advisory.Claim) bool
 	UnlockAll()
+	// NewestPartitions returns the OIDs of those that a table has now, whatever the snapshot. The transaction must have locked the table.
+	NewestPartitions(table uint32) ([]uint32, error)
 	// AdmitWriter is for Run.AdmitWriter.
 	AdmitWriter(table advisory.Name) error
 	// AwaitLoaders comes before a change of the definitions that have these locks.

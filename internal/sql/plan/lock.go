@@ -19,6 +19,8 @@ type lockTarget struct {
 	owner exec.Actor
 	// only says that a partitioned table is locked without its partitions, and implied that this is one of those, which needs no privilege.
 	only, implied bool
+	// hasPartitions says that it is a partitioned table, which is locked with those.
+	hasPartitions bool
 }
 
 // lockTables compiles LOCK. Its locks exclude writers and other LOCK statements. ACCESS SHARE, which is what any query
@@ -46,15 +48,32 @@ func (u *Unit) lockTables(n *pg.LockStmt) exec.Step {
 		}
 		tables = u.appendLockTargets(tables, lockTarget{Object: o, only: !name.Inh})
 	}
+	listed := map[uint32]bool{}
+	for _, t := range tables {
+		listed[t.OID] = true
+	}
 	if mode != advisory.AccessShare {
 		u.Writes, u.Locks, u.Local = true, true, true
 	}
 	return func(f *exec.Frame) bool {
 		for _, t := range tables {
-			t.authorize(f, anyOf)
-			claim := advisory.Claim{Name: advisory.Name{Space: advisory.Relation, ID: int64(t.OID)}, Mode: mode}
-			if mode != advisory.AccessShare && !f.Lock(claim, exec.ForTransaction, !n.Nowait) {
-				fail.With(pgerr.LockNotAvailable, "could not obtain lock on relation %q", t.Name)
+			if t.authorize(f, anyOf); mode == advisory.AccessShare {
+				continue
+			}
+			lock := func(oid uint32) {
+				claim := advisory.Claim{Name: advisory.Name{Space: advisory.Relation, ID: int64(oid)}, Mode: mode}
+				if !f.Lock(claim, exec.ForTransaction, !n.Nowait) {
+					fail.With(pgerr.LockNotAvailable, "could not obtain lock on relation %q", t.Name)
+				}
+			}
+			if lock(t.OID); !t.hasPartitions {
+				continue
+			}
+			// A snapshot that could not move may lack some, whose writers must wait too.
+			for _, oid := range fail.Must(f.Env.NewestPartitions(t.OID)) {
+				if !listed[oid] {
+					lock(oid)
+				}
 			}
 		}
 		return true
@@ -71,6 +90,7 @@ func (u *Unit) appendLockTargets(list []lockTarget, t lockTarget) []lockTarget {
 	u.relyOnRelation(*t.In, t.Name)
 	list = append(list, t)
 	if table := u.noteTable(u.schema.tables[qualified{*t.In, t.Name}]); table != nil && !t.only {
+		list[len(list)-1].hasPartitions = table.Partitioning != nil
 		for _, partition := range u.schema.Catalog.PartitionsOf(table.Table) {
 			list = append(list, lockTarget{Object: partition.Object(), implied: true})
 		}

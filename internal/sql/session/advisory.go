@@ -120,6 +120,9 @@ func (r *runner) Lock(c advisory.Claim, lifetime exec.Lifetime, wait bool) (bool
 		return false, pgerr.New(pgerr.LimitExceeded, "a transaction may take or release advisory locks %d times", maxLockSteps)
 	}
 	s.dropTranscript() // A replay could not give the same answers.
+	if r.op.queries() {
+		r.noteQuery() // As in PostgreSQL, a query has its snapshot before it waits.
+	}
 	if c.ExcludesWriters() {
 		if ok, err := r.beforeBarring(c.Name, wait); !ok {
 			return false, err

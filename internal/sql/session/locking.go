@@ -10,8 +10,15 @@ import (
 )
 
 // runOp runs an op whose transaction has its snapshot.
-func (s *Session) runOp(r *runner, o *op) error {
+func (s *Session) runOp(r *runner, o *op) (err error) {
 	open := r.openTx()
+	if o.queries() {
+		defer r.noteQuery()
+	}
+	if open != nil && o.kind == opDescribe && !open.HasQueried() {
+		r.x.WithoutRelying(func() { err = r.run(o) }) // The first statement may wait for a lock whose holder changes the table.
+		return err
+	}
 	if open == nil || o.kind != opExecute || r.inParts(o) {
 		return r.run(o)
 	}

@@ -37,6 +37,7 @@ func (s *Session) openForCopy(command string, at clock.Timestamp) error {
 	err := s.openTransaction()
 	if s.open != nil {
 		s.open.HoldSnapshot() // The slot's stream begins where this very snapshot ends.
+		s.open.NoteQuery(s.isolation)
 	}
 	return err
 }

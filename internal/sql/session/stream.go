@@ -109,6 +109,9 @@ func (s *Session) continueTransaction() error {
 	if err := s.checkLocks(); err != nil {
 		return err
 	}
+	if err := s.refreshAfterTableLocks(); err != nil {
+		return err
+	}
 	return s.db.Peek(s.ctx, func(tx txn.Tx) error {
 		latest, err := s.engine.sql.SchemaOf(tx)
 		if err == nil && !latest.SameVersion(s.openedIn) {
@@ -162,7 +165,9 @@ func (s *Session) spill(records []byte) error {
 // runOps runs the program in a snapshot.
 func (s *Session) runOps(r *runner) error {
 	defer r.endQueries()
-	if err := r.prefetch(); err != nil {
+	var err error
+	// A lock in an early statement must be free to move the snapshot past a change of what it, or a later one, was planned for.
+	if r.x.WithoutRelying(func() { err = r.prefetch() }); err != nil {
 		s.dropTranscript()
 		s.lost = err // Not even the program's savepoints have been made.
 		return err

@@ -251,12 +251,18 @@ func (*session) BeforeWaiting(func()) {}
 // FollowHolders implements txn.Session, for an open transaction. It conflicts only if the real one's snapshot could not have moved.
 func (s *session) FollowHolders(g txn.Grant) error {
 	o := s.open
-	if o == nil || o.ended {
+	if o == nil || o.ended || o.repeatable || o.opts.Isolation != txn.Serializable || g.At <= o.start {
 		return nil
+	}
+	missed, stays := false, o.holds > 0
+	if g.WasBypassed != nil {
+		var err error
+		if missed, err = g.WasBypassed(); err != nil {
+			return err
+		}
 	}
 	s.db.mu.RLock()
 	defer s.db.mu.RUnlock()
-	missed, stays := g.Bypassed, o.holds > 0
 	if _, r, ok := s.db.rows.Get(order(g.Row)); ok {
 		for i, v := range r.versions {
 			lastedIntoIt := i+1 == len(r.versions) || r.versions[i+1].at > o.start
@@ -367,6 +373,8 @@ func (s *session) commit(t *tx) (err error) {
 }
 
 type open struct {
+	// These are set by NoteQuery.
+	queried, repeatable bool
 	*tx
 	session *session
 	ended   bool
@@ -395,6 +403,22 @@ func (o *open) HoldSnapshot() (release func()) {
 	return sync.OnceFunc(func() { o.holds-- })
 }
 
+// NoteQuery implements txn.Open.
+func (o *open) NoteQuery(level txn.Isolation) {
+	o.queried, o.repeatable = true, level == txn.RepeatableRead
+}
+
+// HasQueried implements txn.Open.
+func (o *open) HasQueried() bool { return o.queried }
+
+// Refresh implements txn.Open.
+func (o *open) Refresh() error {
+	if o.holds == 0 {
+		o.start, o.keys, o.spans = o.db.begin(o.ctx, o.opts).start, nil, nil
+	}
+	return nil
+}
+
 // KeepingLocks implements txn.Open.
 func (o *open) KeepingLocks(rollBack func()) { rollBack() }
 
@@ -421,7 +445,7 @@ func (o *open) Locking(run func() error) error {
 		if _, err := retry.Wait(); err != nil {
 			return err
 		}
-		if idle && o.holds == 0 {
+		if idle && o.holds == 0 && !o.repeatable {
 			o.start, o.keys, o.spans = o.db.begin(o.ctx, o.opts).start, nil, nil
 		}
 	}
