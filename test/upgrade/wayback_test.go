@@ -107,7 +107,7 @@ func TestNewerBackupIsRestoredOnlyOnceTheUpgradeIsFinalized(t *testing.T) {
 	archived("*-*-*-*-*.commits")
 	// Without a schema change no catalog is stored, so only the files tell of the format.
 	c := connect(t, source.Nodes[0])
-	c.expect("f", "SELECT committed FROM tidewater.outcome('never')")
+	c.expect("1", "SET tidewater.next_name = 'bare'; SELECT * FROM generate_series(1, 1)") // It commits its name alone.
 	bare := back(labtest.Binary, "bare")
 	check(t, errors.Join(archiver.Process.Signal(os.Interrupt), archiver.Wait()))
 	c.expect("", "CREATE TABLE fares (id int); INSERT INTO fares VALUES (7)")
