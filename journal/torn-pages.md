@@ -53,7 +53,8 @@ Earlier releases read the first two, of which one is always the newest, so this 
 The simulator's disk now tears every file alike, and a crashed process lingers for up to 2 s. Each start on a disk that no fault has spoiled must have all that the last process had synced, and no damage.
 That check matters most: with it, one node's bad moment is enough.
 
-Of 300 seeds on the code of 0.3.0, ten now fail.
+On the code of 0.3.0, ten of 300 seeds now fail, most by a torn page or mark. With no page garbled, four of 1,200 still do: two after a power loss, and two after a failed write.
+None of those showed the torn watermark, which needs two writes torn at once. A test tries each such pair.
 
 ## Wrong guesses
 

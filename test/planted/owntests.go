@@ -17,6 +17,8 @@ var ownTests = map[string]test{
 	"start-writes-pages-without-an-image":         {logPackage, "TestTornWriteOfAReplayHarmsNoEntry"},
 	"log-goes-on-after-a-failed-write":            {logPackage, "TestNothingIsWrittenOrSentAfterAFailure"},
 	"torn-watermark-bounds-no-vote":               {logPackage, "TestTornWatermarkBesideATornWriteIsNoDamage"},
+	"watermark-has-one-slot":                      {logPackage, "TestBadSlotHidesNoVote"},
+	"older-slot-bounds-every-vote":                {logPackage, "TestBadSlotHidesNoVote"},
 	"cut-redo-file-passes-for-whole":              {logPackage, "TestNoFaultOfEitherFileHidesAVote"},
 
 	"stream-goes-by-the-newest-names":            trueCopy,

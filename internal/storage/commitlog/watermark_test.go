@@ -257,27 +257,32 @@ func TestTornWatermarkKeepsTheOneBefore(t *testing.T) {
 	}
 }
 
-// A slot that goes bad after its vote looks torn. The other slot must then not excuse a cut in the last write, and
+// Slots that go bad after their vote look torn. If only one is left, that must not excuse a cut in the last write, and
 // still tells of the votes before.
 func TestBadSlotHidesNoVote(t *testing.T) {
-	for bad := range slots {
+	for _, bad := range [][]int{{0}, {1}, {2}, {0, 1}, {0, 2}, {1, 2}} {
 		for writes := 2; writes <= 3; writes++ {
 			spoiled := func() (vfs.FS, *replica) {
 				fs := vfs.NewMem()
 				r := boot(t, fs, 1, 3).vote(writes)
-				rewrite(t, fs, testWatermark, func(data []byte) []byte { data[bad*slotSize+20] ^= 0xff; return data })
+				rewrite(t, fs, testWatermark, func(data []byte) []byte {
+					for _, slot := range bad {
+						data[slot*slotSize+20] ^= 0xff
+					}
+					return data
+				})
 				return fs, r
 			}
 			fs, r := spoiled()
 			rewrite(t, fs, r.head().appending.path, func(data []byte) []byte { return data[:len(data)-1] })
 			for number := cluster.Boot(2); number < 4; number++ {
 				if m := boot(t, fs, number, 3).sealed(); m.claims() < r.voter.voted {
-					t.Errorf("with slot %d bad after %d writes, process %d says %+v", bad, writes, number, m)
+					t.Errorf("with the slots %v bad after %d writes, process %d says %+v", bad, writes, number, m)
 				}
 			}
 			fs, r = spoiled()
 			if err := fs.RemoveAll("data/log"); err != nil || boot(t, fs, 2, 3).sealed().Lost < testEntry(r.next()-3).Closed() {
-				t.Errorf("with slot %d bad after %d writes, the other tells of nothing, with %v", bad, writes, err)
+				t.Errorf("with the slots %v bad after %d writes, the other tells of nothing, with %v", bad, writes, err)
 			}
 		}
 	}
