@@ -7,6 +7,7 @@ import (
 	"time"
 	"unsafe"
 
+	"tidewater/internal/base/governor"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/quota"
@@ -132,6 +133,11 @@ const maxMemory = 1 << 30
 func (s *session) reserve(bytes int) error {
 	if s.reserved+bytes > maxMemory {
 		return pgerr.New(pgerr.LimitExceeded, "a transaction may keep %d MiB of what it has read and written; split it into several", maxMemory>>20)
+	}
+	if s.reserved+bytes > 2*freeMemory { // The node may have far less than nodeMemory.
+		if err := governor.CheckHeap(); err != nil {
+			return err
+		}
 	}
 	if s.reserved == 0 {
 		s.payer = s.opts.Role

@@ -3,6 +3,9 @@ package txn
 import (
 	"context"
 	"encoding/binary"
+	"math"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"tidewater/internal/base/actor/actortest"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/governor"
 	"tidewater/internal/base/keys"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/recent"
@@ -363,5 +367,24 @@ func TestRoleRestsAfterAHeavyCommit(t *testing.T) {
 	commit("loader", 40_000)
 	if waited := commit("loader", 40_000); waited < 5*took {
 		t.Errorf("beside another role it waited %v", waited)
+	}
+}
+
+func TestWideRowIsNotKeptAboveTheLimitOfTheHeap(t *testing.T) {
+	runtime.GC()
+	before := debug.SetMemoryLimit(1 << 10)
+	governor.LimitHeap()
+	debug.SetMemoryLimit(before)
+	defer func() {
+		debug.SetMemoryLimit(math.MaxInt64 - 1)
+		governor.LimitHeap()
+		debug.SetMemoryLimit(before)
+	}()
+	g, key := newTestGateway(t), keys.Append(nil, keys.FirstUserTable, []byte("terms"))
+	if _, err := beginUniform(g, "app", make([]byte, 100<<10)).Get(key, Plain); err != nil {
+		t.Errorf("a small statement gets %v", err)
+	}
+	if _, err := beginUniform(g, "app", make([]byte, 1<<20)).Get(key, Plain); err == nil || pgerr.From(err).Code != pgerr.Overloaded {
+		t.Errorf("a reader of a wide row gets %v", err)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +19,8 @@ import (
 type meteredFS struct {
 	vfs.FS
 	read, written atomic.Int64
+	// onRead, if set, is called in each huge read.
+	onRead func()
 }
 
 type meteredFile struct {
@@ -35,7 +39,9 @@ func (fs *meteredFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 }
 
 func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.fs.read.Add(int64(len(p)))
+	if f.fs.read.Add(int64(len(p))); f.fs.onRead != nil && len(p) > hugeBlock {
+		f.fs.onRead()
+	}
 	return f.File.ReadAt(p, offset)
 }
 
@@ -126,6 +132,36 @@ func TestScansOfOtherRowsDoNotReadAWideOne(t *testing.T) {
 			}
 		}
 		must(t, it.Close())
+	}
+	must(t, s.Close(), db.Close())
+}
+
+func TestOnlyAFewReadAHugeRowAtOnce(t *testing.T) {
+	var reading, most atomic.Int64
+	fs, huge := &meteredFS{FS: vfs.NewMem()}, bytes.Repeat([]byte("w"), 8*hugeBlock)
+	fs.onRead = func() {
+		if n := reading.Add(1); n > most.Load() {
+			most.Store(n)
+		}
+		for range 1000 {
+			runtime.Gosched()
+		}
+		reading.Add(-1)
+	}
+	db := mustOpen(t, testOptions(t, fs))
+	put(t, db, huge, 1, same)
+	compact(t, db)
+	s := db.Snapshot()
+	var readers sync.WaitGroup
+	for range 10 * maxHugeReads {
+		readers.Go(func() {
+			if value, err := s.Get(numbered(0)); err != nil || !bytes.Equal(value, huge) {
+				t.Errorf("the row reads wrongly: %v", err)
+			}
+		})
+	}
+	if readers.Wait(); most.Load() == 0 || most.Load() > maxHugeReads {
+		t.Errorf("%d have read it at once", most.Load())
 	}
 	must(t, s.Close(), db.Close())
 }

@@ -22,6 +22,8 @@ type files struct {
 	dir    string
 	report func(error)
 	caches
+	// hugeReads has an element for each that is under way.
+	hugeReads chan struct{}
 
 	mu sync.Mutex
 	// open are in the order of their opening, and at most maxOpen.
@@ -37,6 +39,7 @@ type files struct {
 
 func newFiles(fs vfs.FS, dir string, cacheBytes int64, report func(error)) *files {
 	f := &files{fs: fs, dir: dir, report: report, maxOpen: maxOpenFiles, unsynced: map[*table]vfs.File{}, maxUnsynced: maxUnsyncedFiles}
+	f.hugeReads = make(chan struct{}, maxHugeReads)
 	f.guides.limit, f.rows.limit = cacheBytes-cacheBytes/4, cacheBytes/4
 	return f
 }

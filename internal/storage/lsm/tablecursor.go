@@ -95,10 +95,19 @@ func (c *tableCursor) wideAndBeyond() bool {
 	return blockPlace(c.index.value).size > blockBytes && bytes.Compare(c.index.key, c.end) >= 0
 }
 
+// A reader can be charged for a row only once it has it. So only maxHugeReads at a time get one of over hugeBlock bytes, and the rest wait with nothing.
+const hugeBlock, maxHugeReads = 128 << 10, 2
+
 // get returns a copy of a key's value, or nil, and whether the table has an entry for it.
 func (c *tableCursor) get(t *table, key []byte, hash uint64) (value []byte, found bool, err error) {
-	found = c.enter(t, key) && !c.lacks(hash) && c.loadIndex() && c.index.seek(key) && c.loadRows() && c.rows.seek(key) && bytes.Equal(c.rows.key, key)
-	if found {
+	if !c.enter(t, key) || c.lacks(hash) || !c.loadIndex() || !c.index.seek(key) {
+		return nil, false, c.err
+	}
+	if blockPlace(c.index.value).size > hugeBlock {
+		t.files.hugeReads <- struct{}{}
+		defer func() { <-t.files.hugeReads }()
+	}
+	if found = c.loadRows() && c.rows.seek(key) && bytes.Equal(c.rows.key, key); found {
 		value = bytes.Clone(c.rows.value)
 	}
 	return value, found, c.err
