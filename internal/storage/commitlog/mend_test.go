@@ -46,6 +46,7 @@ func TestFragmentIsPlacedInAnEmptyRunAtTheEndOfItsGap(t *testing.T) {
 // Some entries of a log go bad. Other nodes have only those, and give them back in any order and in any pieces, while the
 // head skips ahead and the node restarts. In the end the node has every entry again, each under its own index.
 func TestMendingGetsEveryEntryBack(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3000) {
 		m := newMendTrial(t, seed)
 		lacking := m.spoil()

@@ -167,6 +167,7 @@ func spoilings(data []byte, random *rand.Rand) (spoiled [][]byte) {
 
 // These are G1, G3 and G4 of journal/one-sync.md, for the redo file and for the segment that trails it.
 func TestNoFaultOfEitherFileHidesAVote(t *testing.T) {
+	t.Parallel()
 	random, moments := rand.New(rand.NewPCG(2, 2)), recordedMoments(t, "voted")
 	for i, m := range moments[1:] {
 		check := func(what string, least clock.Timestamp, changes folder) {
@@ -209,6 +210,7 @@ func TestCutRedoFileIsLikeAMissingOne(t *testing.T) {
 
 // This is G5. Each sector of a write is old or new, and the disk may have made garbage of one sector or one page.
 func TestTornRedoWriteIsNoDamage(t *testing.T) {
+	t.Parallel()
 	random, synced := rand.New(rand.NewPCG(3, 3)), recordedMoments(t, "synced")
 	for i, before := range recordedMoments(t, "voted")[:len(synced)-1] {
 		after := synced[i+1].files[testRedo]
@@ -230,6 +232,7 @@ func TestTornRedoWriteIsNoDamage(t *testing.T) {
 }
 
 func TestPowerLossAtAnyStepOfAReplayIsNoDamage(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(4, 4))
 	for _, m := range append(recordedMoments(t, "voted"), recordedMoments(t, "faults")...) {
 		fs := m.files.disk(t)

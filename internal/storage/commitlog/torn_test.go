@@ -155,6 +155,7 @@ func TestTornWriteOfAReplayHarmsNoEntry(t *testing.T) {
 
 // The watermark and the next entries are written side by side, and both are torn. Those entries have had no vote.
 func TestTornWatermarkBesideATornWriteIsNoDamage(t *testing.T) {
+	t.Parallel()
 	for _, format := range bothLayouts {
 		fs := &tearingFS{FS: vfs.NewMem(), random: rand.New(rand.NewPCG(7, 7))}
 		p := bootIn(t, fs, format)
@@ -291,6 +292,7 @@ func (e lingering) Crash(error) { *e.crashed = true }
 
 // Each write or sync fails in turn, with those of the watermark and of the entries side by side. Only the other of the two may still end.
 func TestNothingIsWrittenOrSentAfterAFailure(t *testing.T) {
+	t.Parallel()
 	for _, format := range bothLayouts {
 		for failing, crashed := 0, true; crashed; failing++ {
 			crashed = false

@@ -225,6 +225,7 @@ func TestUpgradeMakesAWatermark(t *testing.T) {
 
 // The watermark has every log that there can be, and so spans sectors. A write is torn anywhere, from either end.
 func TestTornWatermarkKeepsTheOneBefore(t *testing.T) {
+	t.Parallel()
 	disk, last := Disk{FS: vfs.NewMem(), Dir: "data/log"}, Name{Epoch: 3, Log: ^cluster.LogID(0)}
 	var file watermarkFile
 	if err := errors.Join(disk.FS.MkdirAll(disk.Dir, 0o755), file.begin(disk, new(watermark).raised(last, 1))); err != nil {

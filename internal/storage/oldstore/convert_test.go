@@ -82,6 +82,7 @@ func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestConversionOutlastsACrashAtEveryWrite(t *testing.T) {
+	t.Parallel()
 	for _, full := range []bool{false, true} {
 		disk, random := oldDisk(t), rand.New(rand.NewPCG(1, 2))
 		var mu sync.Mutex
@@ -110,6 +111,7 @@ func TestConversionOutlastsACrashAtEveryWrite(t *testing.T) {
 
 // The node starts over, and tries again in the same process.
 func TestConversionOutlastsAFailureOfEverySync(t *testing.T) {
+	t.Parallel()
 	for failing, failed := int32(1), true; failed; failing++ {
 		var syncs atomic.Int32
 		disk := oldDisk(t)
