@@ -13,7 +13,7 @@ func init() {
 			{"sql/session/name.go", "s.block == failedBlock || !isAnswer(err)", "true"},
 		}},
 		{name: "claimed-values-outlive-a-setval", edits: []edit{
-			{"sql/session/nextval.go", "&& !s.holdOver(run):", "&& false:"},
+			{"sql/session/nextval.go", "&& !r.holdOver(oid, run):", "&& false:"},
 		}},
 		{name: "function-that-writes-reads-stale", edits: []edit{
 			{"sql/engine/query.go", "StaysReadOnly() bool {", "StaysReadOnly() bool { if p.ReadOnly { return true };"},

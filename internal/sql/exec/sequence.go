@@ -42,6 +42,7 @@ func (s *Sequence) Next(r *Run) int64 {
 	r.Tick()
 	s.requireOpen(r)
 	s.refuseInReadOnly(r, "nextval()")
+	s = s.newest(r)
 	v, err := r.Env.Nextval(s.Sequence, s.source(r))
 	switch exhausted := errors.Is(err, sequence.ErrExhausted); {
 	case exhausted && s.Increment < 0:
@@ -50,6 +51,21 @@ func (s *Sequence) Next(r *Run) int64 {
 		fail.With("2200H", "nextval: reached maximum value of sequence %q (%d)", s.Name, s.Max)
 	}
 	return fail.Must(v, err)
+}
+
+// newest returns the sequence with the range that another has given it since the snapshot, unless this transaction has altered it too.
+func (s *Sequence) newest(r *Run) *Sequence {
+	if r.Newer == nil {
+		return s
+	}
+	opened, now := r.Opened.SequenceByOID(s.OID), r.Newer.SequenceByOID(s.OID)
+	// A change of direction begins a new series, which this snapshot lacks.
+	if opened == nil || now == nil || opened.Range != s.Range || now.Range == s.Range || (now.Increment < 0) != (s.Increment < 0) {
+		return s
+	}
+	def := *s.Sequence
+	def.Range = now.Range
+	return &Sequence{&def, s.handle}
 }
 
 // Current is currval.

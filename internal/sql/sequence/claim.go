@@ -139,21 +139,35 @@ func Set(ctx context.Context, db txn.Database, moves []Move, allowed func(txn.Tx
 	return generations, err
 }
 
-// StateNow is Source.StateAt a fresh snapshot. A caller's own may lack values that were given long ago, and
-// to check its read would let every draw abort it. since is as in txn.Options, and at can serve as the next one.
-// The source is as of the snapshot seen. If the sequence has been restarted since, the answer is of its new series.
-func StateNow(ctx context.Context, db txn.Database, of Handle, source Source, seen, since clock.Timestamp) (taken Progress, generation Generation, at clock.Timestamp, err error) {
+// ReadFresh reads a fresh snapshot, apart from the caller's transaction. since is as in txn.Options, and at can serve as the next one.
+func ReadFresh(ctx context.Context, db txn.Database, since clock.Timestamp, read func(txn.Tx) error) (at clock.Timestamp, err error) {
 	session := db.NewSession()
 	defer session.Close()
-	_, err = session.Run(ctx, txn.Options{ReadOnly: true, Since: since, Upkeep: true}, nil, func(tx txn.Tx) (_ []byte, _ bool, err error) {
-		restarted, err := of.RestartedSince(tx, seen)
-		if restarted {
-			source.Series, err = of.Current(tx)
-		}
-		if err == nil {
-			taken, generation, err = source.StateAt(tx)
-		}
-		return nil, false, err
-	})
-	return taken, generation, session.Last().Start, err
+	tx, err := session.Begin(ctx, txn.Options{ReadOnly: true, Since: since, Upkeep: true})
+	if err != nil {
+		return 0, err
+	}
+	defer tx.Rollback()
+	return tx.Snapshot(), read(tx)
+}
+
+// Latest is Source.StateAt a later snapshot than that of a sighting, and returns the series and the generation in a Source. If the
+// sequence has been restarted since, the answer is of the series that has come further: the caller's rows are numbered from the old one.
+func (s Source) Latest(seen Sighting, later txn.Tx) (taken Progress, of Source, err error) {
+	if taken, s.Generation, err = s.StateAt(later); err != nil {
+		return taken, s, err
+	}
+	started, err := later.Version(seen.key)
+	if err != nil || started <= seen.At {
+		return taken, s, err
+	}
+	next := s
+	if next.Series, err = seen.Current(later); err != nil {
+		return taken, s, err
+	}
+	nextTaken, generation, err := next.StateAt(later)
+	if next.Generation = generation; s.GoesBack(taken.Position, nextTaken.Position) {
+		return taken, s, err
+	}
+	return nextTaken, next, err
 }

@@ -297,6 +297,11 @@ func (s Series) LastMoved(tx txn.Tx) (clock.Timestamp, error) {
 	return tx.Version(newCounter(s, tx, txn.Unchecked).key(nil, keys.CounterTable))
 }
 
+// LastSet returns when its generation began, as of a transaction's snapshot, or 0.
+func (s Series) LastSet(tx txn.Tx) (clock.Timestamp, error) {
+	return tx.Version(newCounter(s, tx, txn.Unchecked).key(nil, keys.GenerationTable))
+}
+
 // Seal sets a series to where it stands in a transaction's snapshot. So that commits only if nobody has drawn since, and its retry keeps others from drawing.
 func (s Series) Seal(tx txn.Tx) error {
 	c := newCounter(s, tx, txn.Unchecked) // The writes conflict. A read would outlast a return to a savepoint, and meet the transaction's own claim.

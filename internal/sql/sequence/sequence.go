@@ -181,10 +181,24 @@ func (h Handle) Current(tx txn.Tx) (Series, error) {
 	return s, c.Err()
 }
 
-// RestartedSince reports whether a transaction sees another series than an earlier snapshot did.
-func (h Handle) RestartedSince(tx txn.Tx, earlier clock.Timestamp) (bool, error) {
-	started, err := tx.Version(h.key)
-	return started > earlier, err
+// Sighting is a sequence as a transaction has found it.
+type Sighting struct {
+	Handle
+	// At is that transaction's snapshot.
+	At clock.Timestamp
+	// mayBeOwn says that the transaction may have created the sequence, so that no other has its row.
+	mayBeOwn bool
+}
+
+// Sight returns the sighting of a sequence that a transaction has just used.
+func Sight(oid uint32, by txn.Tx) Sighting {
+	return Sighting{HandleOf(oid), by.Snapshot(), by.HasWritten(keys.SeriesTable)}
+}
+
+// HasEnded reports whether the sequence has been restarted or dropped since, as of a later snapshot.
+func (s Sighting) HasEnded(later txn.Tx) (bool, error) {
+	started, err := later.Version(s.key)
+	return err == nil && (started > s.At || started == 0 && !s.mayBeOwn), err
 }
 
 // Start makes a series the current one. op is keys.Insert for a sequence's first.

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/pgerr"
@@ -51,6 +52,9 @@ func (l *advisoryLocks) isWriting(table advisory.Name) bool {
 	return l.tables[table] == writing && l.holds(table.Writing())
 }
 
+// maxPassed bounds the search that each write makes.
+const maxPassed = 64
+
 // AdmitWriter implements engine.Env.
 func (r *runner) AdmitWriter(table advisory.Name) error {
 	s := r.session
@@ -58,7 +62,10 @@ func (r *runner) AdmitWriter(table advisory.Name) error {
 	case r.program.scouts:
 		return nil
 	case s == nil || s.open == nil || r.program.replays:
-		_, _, err := r.passBarrier(table, txn.Guard)
+		_, locked, err := r.passBarrier(table, txn.Guard)
+		if s != nil && !locked && len(r.passed) < maxPassed && !slices.Contains(r.passed, table) {
+			r.passed = append(r.passed, table)
+		}
 		return err
 	}
 	if _, passed := r.passedBarrier(table); passed {

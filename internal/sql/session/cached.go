@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/sequence"
 	"tidewater/internal/txn"
 )
@@ -12,9 +13,9 @@ import (
 // same keys, and a rerun beside an adjudicator, which cannot wait for a block, finds its values in the program.
 
 // nextCached draws from such a sequence.
-func (r *runner) nextCached(source sequence.Source, cache int64) (v int64, err error) {
+func (r *runner) nextCached(def *catalog.Sequence, source sequence.Source) (v int64, err error) {
 	d, s := r.draws(), r.session
-	if source.Generation, err = r.generation(source.Series); err != nil {
+	if source.Generation, err = r.generation(def.OID, source.Series); err != nil {
 		return 0, err
 	}
 	if run := d.unused(source, cached); run != nil {
@@ -24,27 +25,28 @@ func (r *runner) nextCached(source sequence.Source, cache int64) (v int64, err e
 		r.lacks = source
 		return 0, r.sendBack()
 	}
-	if v, err = s.engine.sequences.Next(s.ctx, s.db, source, cache); err == nil {
+	if v, err = s.engine.sequences.Next(s.ctx, s.db, source, def.Cache); err == nil {
 		d.addCached(source, v)
 	}
 	return v, err
 }
 
 // generation tells which blocks no setval has voided. The read is checked only to make up for a snapshot that is not fresh.
-func (r *runner) generation(series sequence.Series) (sequence.Generation, error) {
+func (r *runner) generation(oid uint32, series sequence.Series) (sequence.Generation, error) {
 	d, mode := r.draws(), txn.Guard
 	if r.program.replays || len(d.sets) > 0 || r.session != nil && r.session.open != nil {
 		mode = txn.Unchecked
 	}
 	d.reader.Reset(series, r.tx, mode)
 	generation, err := d.reader.Generation()
-	if s := r.session; s != nil && r.interactive && !r.program.replays && s.received != d.openedBy {
-		generation = max(generation, s.generationAtSite(series))
-	}
 	for _, set := range d.sets[:d.setsPassed] {
 		if set.series == series {
 			generation = max(generation, set.generation)
 		}
+	}
+	if s := r.session; s != nil && r.interactive && !r.program.replays && s.received != d.openedBy {
+		generation = max(generation, s.generationAtSite(series))
+		r.noteHeldOver(oid, series, generation)
 	}
 	return generation, err
 }
@@ -73,7 +75,6 @@ func (s *Session) generationAtSite(series sequence.Series) sequence.Generation {
 	}
 	heard.received = s.received
 	d.heard[series] = heard
-	d.noteHeldOver(series)
 	return heard.generation
 }
 

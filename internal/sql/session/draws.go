@@ -26,7 +26,9 @@ type draws struct {
 	// setting has the series that an attempt at a one-message transaction has set. Later ones would conflict with their own claims of those.
 	setting []sequence.Series
 	// heldOver has the series of which it has drawn a value that it had claimed, or whose block it had seen in force, in an earlier message.
-	heldOver []sequence.Series
+	heldOver []heldOver
+	// inForceAt has, for some series, the site's last change of any sequence as of which a draw has found them in force.
+	inForceAt map[sequence.Series]clock.Timestamp
 	// openedBy is the Session's received as of its snapshot, and heard what the site knew of generations in later messages.
 	openedBy int64
 	heard    map[sequence.Series]heardGeneration

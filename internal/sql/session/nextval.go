@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,10 +39,8 @@ func (r *runner) Nextval(def *catalog.Sequence, source sequence.Source) (v int64
 		v, err = held.next(source.Range)
 	case def.Cache <= 1 && d.mayMove(source.Series) || d.counterOf(source.Series) != nil:
 		v, err = d.nextCounted(source, r.tx)
-	case def.Cache <= 1:
-		v, err = r.nextClaimed(source)
 	default:
-		v, err = r.nextCached(source, def.Cache)
+		v, err = r.nextTaken(def, source)
 	}
 	if err != nil {
 		return 0, r.abortUnlessAnswer(err)
@@ -49,6 +48,19 @@ func (r *runner) Nextval(def *catalog.Sequence, source sequence.Source) (v int64
 	d.note(exec.Drawn{Sequence: def.ID(), Value: v})
 	d.last = def.ID()
 	return v, nil
+}
+
+// nextTaken draws a value that another transaction has taken from the counter.
+func (r *runner) nextTaken(def *catalog.Sequence, source sequence.Source) (v int64, err error) {
+	if def.Cache <= 1 {
+		v, err = r.nextClaimed(def.OID, source)
+	} else {
+		v, err = r.nextCached(def, source)
+	}
+	if err == nil || errors.Is(err, sequence.ErrExhausted) {
+		err = cmp.Or(r.requireInForce(def.OID, source.Series), err)
+	}
+	return v, err
 }
 
 // abortUnlessAnswer keeps an exception handler from catching what is no error of the statement.
@@ -60,7 +72,7 @@ func (r *runner) abortUnlessAnswer(err error) error {
 }
 
 // nextClaimed draws from an ordered sequence, for an attempt that may not move the counter itself.
-func (r *runner) nextClaimed(source sequence.Source) (int64, error) {
+func (r *runner) nextClaimed(oid uint32, source sequence.Source) (int64, error) {
 	d, s := r.draws(), r.session
 	// The client of a replay has asked to keep its values, and one that follows a setval could not get their like again.
 	// One beside an adjudicator has been sent no others.
@@ -76,7 +88,7 @@ func (r *runner) nextClaimed(source sequence.Source) (int64, error) {
 			}
 		case !keeps && run.asOf < max(r.tx.Snapshot(), d.waitedUntil) && !s.isStillNext(run):
 			run.Count = run.used
-		case !keeps && r.interactive && run.received != s.received && !s.holdOver(run):
+		case !keeps && r.interactive && run.received != s.received && !r.holdOver(oid, run):
 			run.Count = run.used
 		default:
 			if s != nil && !s.settings.replay {
@@ -99,40 +111,6 @@ func (s *Session) isStillNext(run *valueRun) (still bool) {
 		return err
 	})
 	return still
-}
-
-// holdOver reports whether a run of an earlier message may still be used, which it may not after a setval. This site may
-// have yet to hear of one, so the commit checks that again.
-func (s *Session) holdOver(run *valueRun) (inForce bool) {
-	_ = s.db.Peek(s.ctx, func(tx txn.Tx) error {
-		generation, err := run.source.GenerationAt(tx, txn.Unchecked)
-		inForce = err == nil && generation <= run.Generation
-		return err
-	})
-	if inForce {
-		s.draws.noteHeldOver(run.source.Series)
-	}
-	run.received = s.received
-	return inForce
-}
-
-func (d *draws) noteHeldOver(series sequence.Series) {
-	if !slices.Contains(d.heldOver, series) {
-		d.heldOver = append(d.heldOver, series)
-	}
-}
-
-// guardHeldOver makes the open transaction conflict with a setval of those series, unless it has made one itself, which would look the same.
-func (s *Session) guardHeldOver() error {
-	for _, series := range s.draws.heldOver {
-		if slices.ContainsFunc(s.draws.sets, func(set madeSet) bool { return set.series == series }) {
-			continue
-		}
-		if _, err := series.GenerationAt(s.open, txn.Guard); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // claimMore adds a run. Each claim takes a round trip, and what it leaves unused on a busy sequence is a gap. So it
@@ -198,7 +176,7 @@ func (r *runner) Reached(def *catalog.Sequence, source sequence.Source, shown bo
 	if tx, ok := r.tx.(txn.Stale); ok && tx.MayBeStale() {
 		at, source.Generation, err = source.StateAt(r.tx)
 	} else {
-		at, source.Generation, r.freshSince, err = sequence.StateNow(s.ctx, s.db, sequence.HandleOf(def.OID), source, r.tx.Snapshot(), r.freshSince)
+		at, source, err = r.stateNow(def, source)
 	}
 	if err != nil {
 		return at, r.abortUnlessAnswer(err)
@@ -213,6 +191,24 @@ func (r *runner) Reached(def *catalog.Sequence, source sequence.Source, shown bo
 		return at, nil // A draw from the node's block moves no counter, so it would not conflict with a Retire.
 	}
 	return s.engine.sequences.Reached(source, at), nil
+}
+
+// stateNow reads how far a sequence has come at a fresh snapshot. The attempt's own may lack values that were given long ago, and to
+// check its read would let every draw abort it.
+func (r *runner) stateNow(def *catalog.Sequence, source sequence.Source) (at sequence.Progress, of sequence.Source, err error) {
+	r.freshSince, err = sequence.ReadFresh(r.session.ctx, r.session.db, r.freshSince, func(fresh txn.Tx) (err error) {
+		at, of, err = source.Latest(sequence.Sight(def.OID, r.tx), fresh)
+		return err
+	})
+	if err != nil || !r.op.readOnly || def.OwnedBy == (catalog.ColumnRef{}) {
+		return at, of, err
+	}
+	// A dump has the table's rows as of its snapshot. In PostgreSQL, a job that empties the table and sets its sequence back waits for it.
+	then, generation, err := source.StateAt(r.tx)
+	if source.Generation = generation; of != source && source.GoesBack(then.Position, at.Position) {
+		return then, source, err
+	}
+	return at, of, err
 }
 
 func (r *runner) mayGoOnToWrite() bool {
@@ -230,7 +226,7 @@ func (r *runner) Retire(series sequence.Series) error {
 	switch {
 	case !d.lookedAt[series] || d.counterOf(series) != nil || d.heldSetOf(series) != nil:
 	case slices.ContainsFunc(d.runs, func(run valueRun) bool { return run.source.Series == series }):
-	case slices.ContainsFunc(d.sets, func(set madeSet) bool { return set.series == series }):
+	case d.hasSet(series):
 	default:
 		return series.Seal(r.tx)
 	}

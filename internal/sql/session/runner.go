@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/sched"
 	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/advisory"
 	"tidewater/internal/sql/copyio"
 	"tidewater/internal/sql/engine"
 	"tidewater/internal/sql/exec"
@@ -66,6 +67,8 @@ type runner struct {
 
 	// key is for the keys of barriers.
 	key []byte
+	// passed has the tables whose barriers a one-message attempt at its gateway has found open.
+	passed []advisory.Name
 
 	// The op that is running.
 	op      *op
@@ -107,7 +110,7 @@ func newRunner(e *engine.Engine, env sched.Env) *runner {
 }
 
 func (r *runner) begin(tx txn.Tx, p *program, out []byte) error {
-	r.tx, r.program, r.out, r.op, r.overrides = tx, p, out, &idleOp, nil
+	r.tx, r.program, r.out, r.op, r.overrides, r.passed = tx, p, out, &idleOp, nil, r.passed[:0]
 	if len(p.ops) > 0 {
 		r.op = &p.ops[0]
 	}

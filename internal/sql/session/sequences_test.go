@@ -53,17 +53,16 @@ func TestAlterSequenceThatIsRolledBackRepeatsNothing(t *testing.T) {
 	}
 }
 
-// A snapshot from before NO CYCLE may still wrap around, but only for itself.
+// A statement from before NO CYCLE may still wrap around, but only for itself.
 func TestOldSnapshotDoesNotWrapASequenceAround(t *testing.T) {
-	db := txntest.New(txntest.Options{})
-	s, out := start(t, db)
-	old, _ := join(t, db)
-	s.Query([]byte("CREATE SEQUENCE s MAXVALUE 5 CYCLE"))
-	s.Query([]byte("SELECT nextval('s') FROM generate_series(1, 4)"))
-	old.Query([]byte("BEGIN; SELECT FROM t"))
-	s.Query([]byte("ALTER SEQUENCE s MAXVALUE 100 NO CYCLE"))
-	old.Query([]byte("SELECT nextval('s') FROM generate_series(1, 2)"))
-	expectRow(t, s, out, "SELECT WHERE nextval('s') = 6", "I")
+	old := newClient(t, "CREATE SEQUENCE s MAXVALUE 5 CYCLE")
+	other := old.another()
+	other.gives("SELECT max(nextval('s')) FROM generate_series(1, 4)", "4")
+	old.neighbours = interlude{new(victims), func() { other.must("ALTER SEQUENCE s MAXVALUE 100 NO CYCLE") }}
+	old.must("BEGIN")
+	old.gives("SELECT pg_cancel_backend(1), nextval('s'), nextval('s')", "f|5|1")
+	other.gives("SELECT nextval('s')", "6")
+	old.gives("SELECT nextval('s')", "7")
 }
 
 func TestSequenceGoesOnFromWhereItHasWrappedTo(t *testing.T) {

@@ -36,9 +36,7 @@ type madeSet struct {
 type heldSet struct {
 	setCall
 	within sequence.Range
-	// The series was that of the sequence with this oid, in the snapshot seen.
-	oid  uint32
-	seen clock.Timestamp
+	seen   sequence.Sighting
 	// merged says that later calls of nextval or setval have moved it on.
 	merged bool
 	// calledAt is the site's newest snapshot as of the call. It is 0 with a CACHE, since a draw from a block moves no counter.
@@ -73,14 +71,9 @@ func (h *heldSet) overtakesNobody(tx txn.Tx) error {
 	return h.goesForward(tx)
 }
 
-var errRestarted = pgerr.New(pgerr.SerializationFailure, "could not serialize access: the sequence has been restarted since the transaction began")
-
-func (h *heldSet) isOfCurrentSeries(tx txn.Tx) error {
-	restarted, err := sequence.HandleOf(h.oid).RestartedSince(tx, h.seen)
-	if restarted {
-		return errRestarted
-	}
-	return err
+// hasSet reports whether a setval of the transaction has taken effect on a series.
+func (d *draws) hasSet(series sequence.Series) bool {
+	return slices.ContainsFunc(d.sets, func(set madeSet) bool { return set.series == series })
 }
 
 func (d *draws) heldSetOf(series sequence.Series) *heldSet {
@@ -120,15 +113,15 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	case held != nil:
 		held.to, held.merged = to, true
 	case d.finality == finalAtEnd:
-		set := heldSet{setCall: call, within: source.Range, oid: def.OID, seen: r.tx.Snapshot(), quietSince: d.recalled[source.Series]}
+		set := heldSet{setCall: call, within: source.Range, seen: sequence.Sight(def.OID, r.tx), quietSince: d.recalled[source.Series]}
 		if def.Cache <= 1 {
 			_, set.calledAt = r.session.db.Written(keys.CounterTable)
-			set.quietSince = max(set.calledAt, set.seen)
+			set.quietSince = max(set.calledAt, set.seen.At)
 		}
 		d.held = append(d.held, set)
 	default:
 		r.endIfOnlyAGuess()
-		d.held = append(d.held, heldSet{setCall: call, within: source.Range, oid: def.OID, seen: r.tx.Snapshot()})
+		d.held = append(d.held, heldSet{setCall: call, within: source.Range, seen: sequence.Sight(def.OID, r.tx)})
 		if !d.followsDraws(call, source.Range) {
 			err = r.session.commitHeldSets(r.session.ctx, r.openTx(), r.checkIfOvertaken(source))
 		} else if err = r.session.commitHeldSets(r.session.ctx, r.openTx(), (*heldSet).goesForward); errors.Is(err, errSetOvertaken) {
@@ -208,7 +201,7 @@ func (s *Session) commitHeldSets(ctx context.Context, open txn.Open, check func(
 	generations, err := sequence.Set(ctx, s.db, moves, func(tx txn.Tx) error {
 		err := s.stillHasLocks(open, tx)
 		for i := 0; i < len(held) && err == nil; i++ {
-			if err = held[i].isOfCurrentSeries(tx); err == nil && check != nil {
+			if err = requireCurrent(held[i].seen, tx); err == nil && check != nil {
 				err = check(&held[i], tx)
 			}
 		}
@@ -222,6 +215,7 @@ func (s *Session) commitHeldSets(ctx context.Context, open txn.Open, check func(
 		if d.dropUnused(h.series); h.merged {
 			s.dropTranscript() // A replay could not be compared with it.
 		}
+		d.settleHeldOver(h.series, generations[i])
 		d.sets = append(d.sets, madeSet{h.setCall, generations[i]})
 	}
 	d.setsPassed = len(d.sets)

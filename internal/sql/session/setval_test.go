@@ -153,3 +153,52 @@ func counterRows(t *testing.T, c *client) (rows int) {
 	}
 	return rows
 }
+
+func TestSetvalOfASequenceThatWasMadeAgainConflicts(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE s")
+	c.must("BEGIN; SELECT FROM log")
+	c.another().must("DROP SEQUENCE s; CREATE SEQUENCE s")
+	c.gives("SELECT setval('s', 9000)", "40001")
+	c.must("ROLLBACK; BEGIN; CREATE SEQUENCE own")
+	c.gives("SELECT setval('own', 7), nextval('own')", "7|8")
+}
+
+func TestSetvalUnderATablesLockGivesNoWriterItsOwnID(t *testing.T) {
+	const insert, set = "INSERT INTO orders DEFAULT VALUES", "SELECT setval('orders_id_seq', max(id)) FROM orders"
+	for _, cache := range []int{1, 50} {
+		c := newClient(t, fmt.Sprintf("CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY (CACHE %d) PRIMARY KEY)", cache))
+		operator := c.another()
+		repair := func() { operator.gives("BEGIN; LOCK TABLE orders; "+set+"; COMMIT", "1") }
+		c.must(insert)
+		c.must("BEGIN; " + insert)
+		repair()
+		c.gives(insert, "40001")
+		c.must("ROLLBACK; SET client_min_messages = error")
+
+		c.neighbours = interlude{new(victims), sync.OnceFunc(repair)}
+		c.gives(insert+"; SELECT pg_cancel_backend(1); "+insert, "f")
+		c.gives("SELECT count(*) FROM orders", "3")
+
+		// With no lock the id is given again, as in PostgreSQL.
+		c.must("BEGIN; " + insert)
+		operator.gives(set, "3")
+		c.gives(insert, "23505")
+	}
+}
+
+func TestOpenTransactionDrawsByTheNewestDefinition(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE s")
+	c.must("BEGIN")
+	c.gives("SELECT nextval('s')", "1")
+	c.another().must("ALTER SEQUENCE s INCREMENT 10 MAXVALUE 15")
+	c.gives("SELECT nextval('s')", "11")
+	c.gives("SELECT nextval('s')", "2200H")
+}
+
+func TestMessageDrawsFromTheSeriesOfARestartInItsMidst(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids CACHE 50")
+	other := c.another()
+	c.gives("SELECT nextval('ids')", "1")
+	c.neighbours = interlude{new(victims), sync.OnceFunc(func() { other.must("ALTER SEQUENCE ids RESTART 1001") })}
+	c.gives("SELECT pg_cancel_backend(1), nextval('ids')", "f|1001")
+}

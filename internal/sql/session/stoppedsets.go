@@ -52,10 +52,10 @@ func (r *runner) noteReached(def *catalog.Sequence, source sequence.Source, to s
 		r.endIfOnlyAGuess() // Nobody may get to check what it was computed from.
 	}
 	if d.reachedSetOf(source.Series) == nil {
-		d.reached = append(d.reached, heldSet{setCall: setCall{series: source.Series}, oid: def.OID})
+		d.reached = append(d.reached, heldSet{setCall: setCall{series: source.Series}})
 	}
 	set := d.reachedSetOf(source.Series)
-	set.within, set.to, set.seen, set.quietSince = source.Range, to, r.tx.Snapshot(), quietSince
+	set.within, set.to, set.seen, set.quietSince = source.Range, to, sequence.Sight(def.OID, r.tx), quietSince
 	return nil
 }
 

@@ -136,7 +136,7 @@ func (s *Session) commitOpen(commit bool) {
 	s.startStatement(s.settings)
 	err := s.settleOpen()
 	if err == nil {
-		err = s.guardHeldOver()
+		err = s.checkHeldOver()
 	}
 	if err == nil {
 		err = s.submitChanges(changesOf(s.open))

@@ -294,7 +294,7 @@ func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
 }
 
 // MayWaitForRows implements txn.Tx.
-func (t *tx) MayWaitForRows() bool { return false }
+func (t *tx) MayWaitForRows() bool { return t.writes > 0 }
 
 // NeedLocks implements txn.Tx.
 func (t *tx) NeedLocks() error { return nil }
