@@ -308,7 +308,7 @@ func (t *FlatTx) RollbackTo(Savepoint)                                 { t.err =
 func (t *FlatTx) UsedClaim(clock.Timestamp)                            { t.err = errNotFlat }
 func (t *FlatTx) Skipped(*Skims, keys.Key)                             { t.err = errNotFlat }
 func (t *FlatTx) Sorted([]keys.Key, ScanOptions)                       { t.err = errNotFlat }
-func (t *FlatTx) MayWaitForRows() bool                                 { return t.giveUp() != nil }
+func (t *FlatTx) HasWrites() bool                                      { return t.giveUp() != nil }
 func (t *FlatTx) TryLock(keys.Key, ReadMode, LockPolicy) (bool, error) { return false, t.giveUp() }
 func (t *FlatTx) Skim(*Skims, keys.Key, *Use, Command) ([]byte, error) { return nil, t.giveUp() }
 func (t *FlatTx) EachRemark(RemarkVisitor) error                       { return t.giveUp() }

@@ -8,41 +8,55 @@ import (
 )
 
 // An attempt at a one-message transaction, or a pass of a statement that locks, may be thrown away, and must then leave nothing behind.
-// This file has the two things that such a run does beside its writes: it says false of names, and its caller signals other connections.
+// This file has the two things that such a run does beside its writes: it says false of names, and its caller signals other connections or sets sequences.
 
 // heldBack is what the last run has yet to do.
 type heldBack struct {
 	// refusals are the names of which it has said false. They are forbidden once it counts. cost is their nameCost.
 	refusals []string
 	cost     int
-	// act, if not nil, was given to BeforeWaiting at since.
-	act   func()
-	since time.Duration
+	// act, if not nil, was given to BeforeDelay. It is told of Working at due, unless that is 0.
+	act func(Delay)
+	due time.Duration
 }
 
-// holdBackFor bounds how long a transaction works, or waits for its turn, before it acts. It may be waiting for the act's effect.
-const holdBackFor = time.Second
+// Delay is what keeps a run from its verdict.
+type Delay uint8
 
-// BeforeWaiting implements Session.
-func (s *session) BeforeWaiting(act func()) {
+const (
+	// Waiting is a wait for another client, or a sleep. Working is the run's own work, once that has taken workFor.
+	Waiting Delay = iota
+	Working
+)
+
+const (
+	// holdBackFor bounds how long a transaction waits for its turn before it acts. It may be waiting for the act's effect.
+	holdBackFor = time.Second
+	// workFor is about a round trip, by which an act would be late in any case.
+	workFor = 100 * time.Millisecond
+)
+
+// BeforeDelay implements Session.
+func (s *session) BeforeDelay(act func(Delay)) {
 	if !s.oneMessage {
-		act() // It is a replay, whose client has been told of the act already.
-	} else if s.held.act == nil {
-		s.held.act, s.held.since = act, s.g.env.Now()
+		act(Waiting) // It is a replay, whose client has been told of the act already.
+	} else if s.held.act = act; s.held.due == 0 {
+		s.held.due = s.g.env.Now() + workFor
 	}
 }
 
 // actNow comes before the transaction waits for another client, or takes its time.
 func (s *session) actNow() {
 	if act := s.held.act; act != nil {
-		s.held.act = nil
-		act()
+		s.held.act, s.held.due = nil, 0
+		act(Waiting)
 	}
 }
 
 func (s *session) actIfOverdue() {
-	if s.held.act != nil && s.g.env.Now() > s.held.since+holdBackFor {
-		s.actNow()
+	if s.held.due != 0 && s.g.env.Now() > s.held.due {
+		s.held.due = 0
+		s.held.act(Working)
 	}
 }
 

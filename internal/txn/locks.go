@@ -317,8 +317,8 @@ func (s *session) NeedLocks() error {
 	return nil
 }
 
-// MayWaitForRows implements Tx.
-func (a *attempt) MayWaitForRows() bool { return a.hasWrites() || a.NeedLocks() != nil }
+// HasWrites implements Tx.
+func (a *attempt) HasWrites() bool { return a.hasWrites() }
 
 // unaskedLocks returns the rows that the attempt has taken to be free, without having been granted them: those that it tried
 // for, and the others for which no write stands.

@@ -127,6 +127,8 @@ type Tx interface {
 	Command() Command
 	// WrittenSince reports whether the key has a write that a command does not see, and that has not been rolled back. That is no read of the key.
 	WrittenSince(key keys.Key, command Command) bool
+	// HasWrites reports whether the attempt has any.
+	HasWrites() bool
 	// HasWritten reports whether the attempt may have a write to a table.
 	HasWritten(table keys.Table) bool
 	// Padded comes before a Write whose value stands for so many bytes more, which every reader of the change feed must go through.
@@ -173,8 +175,6 @@ type Tx interface {
 	// NeedLocks comes before the statement spends time on purpose. An attempt takes rows to be free, and asks for their locks
 	// afterwards. This ends a run that lacks some, which is then made again with them.
 	NeedLocks() error
-	// MayWaitForRows reports whether the attempt has written or locked any, for whose locks its commit may have to wait.
-	MayWaitForRows() bool
 
 	// Rely makes the attempt conflict with a change of any of the definitions since its snapshot, at
 	// both levels, if it has to be adjudicated.
@@ -452,9 +452,9 @@ type Session interface {
 	// snapshot may lack some of that, an open transaction ends with ErrMissedHolder, and an attempt of Run counts only if its reads still hold.
 	// Its errors are those of a Tx.
 	FollowHolders(Grant) error
-	// BeforeWaiting is for an attempt of Run that holds an act back until it counts. If the transaction must first wait for a row, or
-	// sleeps, or takes long, act is called then, since the wait may be for its effect. It is dropped when another run begins.
-	BeforeWaiting(act func())
+	// BeforeDelay is for an attempt of Run that holds acts back until it counts. If the transaction must first wait for a row, or sleeps,
+	// act is called then, since the wait may be for their effect. It is also told if the attempt works on for long. It is dropped when another run begins.
+	BeforeDelay(act func(Delay))
 	// Close rolls back what is open.
 	Close()
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +31,7 @@ func TestHeldActDoesNotWaitForATurn(t *testing.T) {
 		began := s.now
 		err := s.converse(s.west, func(c *client) error {
 			return c.run(t, func(tx txn.Tx) error {
-				c.session.BeforeWaiting(func() { acted = true })
+				c.session.BeforeDelay(func(txn.Delay) { acted = true })
 				if _, err := tx.Get(rowKey(cardTable, 2), txn.Plain); err != nil {
 					return err
 				}
@@ -39,5 +40,22 @@ func TestHeldActDoesNotWaitForATurn(t *testing.T) {
 			})
 		})
 		s.expect(err == nil && acted && s.now-began < 3*time.Second, "it acts and commits, but got %v after %v", err, s.now-began)
+	})
+}
+
+// A signal waits for the verdict however long its run computes, since nothing there can be waiting for it.
+func TestRunThatOnlyWorksIsNotTakenToWait(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		var told []txn.Delay
+		err := s.converse(s.west, func(c *client) error {
+			return c.run(t, func(tx txn.Tx) error {
+				told = nil
+				c.session.BeforeDelay(func(d txn.Delay) { told = append(told, d) })
+				c.sleep(2 * time.Second)
+				return errors.Join(tx.Step(1<<20), tx.Write(keys.Insert, rowKey(claimTable, 1), []byte{1}))
+			})
+		})
+		s.expect(err == nil && slices.Equal(told, []txn.Delay{txn.Working}), "it is told only that it works, but got %v and %v", told, err)
 	})
 }

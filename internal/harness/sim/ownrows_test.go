@@ -118,6 +118,10 @@ func TestSetvalOutlastsATimeoutOfItsMessage(t *testing.T) {
 				{"SELECT setval('ids', 10), nextval('ids');" + lock, "12"},
 				{lock + "SELECT setval('ids', 200)", "13"}, // PostgreSQL would not have come so far.
 				{write + "SELECT setval('ids', 200)", "14"},
+				{"UPDATE seats SET n = 2 WHERE id = 2; SELECT setval('ids', 300);" + write + "SELECT setval('ids', 400)", "301"},
+				{"SELECT FROM seats WHERE id = 2 FOR UPDATE; SELECT setval('ids', 30);" + lock, "31"},
+				{"INSERT INTO seats VALUES (4, 0); DELETE FROM seats WHERE id = 3; SELECT setval('ids', 20);" + write, "21"},
+				{"DELETE FROM seats; SELECT setval('ids', 1)", "22"},
 			} {
 				got := west.tries("%s", c.message)
 				next := west.does("SELECT nextval('ids')")

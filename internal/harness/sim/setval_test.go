@@ -177,3 +177,30 @@ func TestSetvalFromAnOutdatedRowSetsNothing(t *testing.T) {
 		s.expect(west.does("SELECT nextval('ids')") == "500", "the sequence is as it was")
 	})
 }
+
+func TestDrawBesideAWaitingMessageSeesItsSetval(t *testing.T) {
+	withSeats(t, func(s *stage, east, central, west *terminal) {
+		const write, lock = "UPDATE seats SET n = n + 1 WHERE id = 1", "SELECT 1 FROM seats WHERE id = 1 FOR UPDATE"
+		west.does("SET lock_timeout = '3s'")
+		for _, cache := range []int{1, 50} {
+			for _, c := range []struct {
+				wait string
+				code pgerr.Code
+			}{{write, pgerr.LockNotAvailable}, {lock, pgerr.LockNotAvailable}, {lock, ""}} {
+				central.does("DROP SEQUENCE IF EXISTS ids; CREATE SEQUENCE ids START 100 CACHE %d", cache)
+				central.does("SELECT nextval('ids')")
+				east.does("BEGIN; "+lockSeat, 1, "UPDATE")
+				west.start(func() { west.last = west.conn.aside("SELECT setval('ids', 5); " + c.wait) })
+				s.runFor(1500 * ms)
+				beside := central.does("SELECT nextval('ids')")
+				if c.code != "" {
+					west.await()
+				}
+				east.does("ROLLBACK")
+				west.gets(c.code)
+				after := central.does("SELECT nextval('ids')")
+				s.expect(beside == "6" && after == "7", "CACHE %d, %v: the values are 6 and 7, and not %s and %s", cache, c, beside, after)
+			}
+		}
+	})
+}

@@ -266,7 +266,7 @@ func lockWait(timeout, heldUp time.Duration) time.Duration {
 
 // acquire asks for a lock, and notes a refusal. It returns what a snapshot must have once the lock is held, or 0.
 func (s *Session) acquire(c advisory.Claim, wait bool, timeout time.Duration) (clock.Timestamp, error) {
-	s.sendHeldSignals()
+	s.act(txn.Waiting)
 	l := &s.locks
 	ctx, stop := txn.UntilOverdue(s.ctx, s.db)
 	defer stop()

@@ -145,3 +145,27 @@ func TestSetvalThatFollowsABusySequenceRepeatsNoValue(t *testing.T) {
 		other.gives("SELECT count(*) - count(DISTINCT id) FROM tickets", "0")
 	}
 }
+
+func TestMessageThatLacksAnEarlierRunsSetvalDoesNotCommit(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids START 100; CREATE SEQUENCE divisors MINVALUE 0")
+	other := c.another()
+	c.neighbours = interlude{new(victims), func() {
+		if other.ask("SELECT nextval('ids')") == "6" {
+			other.gives(topUp+"; SELECT setval('divisors', 1)", "1")
+		}
+	}}
+	got := c.ask(`BEGIN; INSERT INTO log VALUES (1); SELECT setval('ids', 5) FROM c WHERE id = 1 AND n = 0; SAVEPOINT a; SELECT pg_cancel_backend(1);
+		SELECT 1 / (SELECT last_value FROM divisors WHERE pg_sleep(0) IS NOT NULL); COMMIT`)
+	if !strings.HasSuffix(got, "40001") {
+		t.Errorf("the sequence has gone back, and the message gave %q", got)
+	}
+	other.gives("SELECT count(*) FROM log", "0")
+}
+
+func TestTerminatedMessageKeepsItsSetval(t *testing.T) {
+	c := newClient(t, "CREATE SEQUENCE ids")
+	other := c.another()
+	c.neighbours = interlude{new(victims), func() { c.terminate(errTerminated) }}
+	c.gives("SELECT setval('ids', 300), pg_cancel_backend(1), pg_sleep(60)", "57P01")
+	other.gives("SELECT nextval('ids')", "301")
+}

@@ -190,7 +190,8 @@ func (s *Session) run() {
 		answer, err := s.txn.Run(s.ctx, opts, encoded, s.attemptFunc)
 		s.monitored.Await(monitor.NoWait)
 		if mayCount(answer, err) {
-			s.sendHeldSignals()
+			s.draws.sure = nil // They were a part of its commit.
+			s.act(txn.Waiting)
 		}
 		if s.noteOutcome(err); err != nil {
 			s.locks.rewind(0)
@@ -234,7 +235,7 @@ func (s *Session) run() {
 			s.refuse(s.commitReachedSets(err))
 			return
 		}
-		s.draws.reached = nil
+		s.draws.reached = reached{}
 		s.auditAnswer(answer)
 		switch s.noteRun(kind); {
 		case (kind == recordNeedsValues || kind == recordNeedsGateway) && s.txn.Last().Called: // An attempt here may find what it lacked.
@@ -271,7 +272,7 @@ func (s *Session) run() {
 // mayCount reports whether the last attempt of a Run is the transaction's last, and has not surely been thrown away.
 func mayCount(answer []byte, err error) bool {
 	if err != nil {
-		return pgerr.From(err).Code == pgerr.CompletionUnknown
+		return isInDoubt(err)
 	}
 	kind, _, _ := nextRecord(answer)
 	return !kind.repeats()
@@ -311,7 +312,7 @@ func (s *Session) rewindAttempt() {
 // attempt is the session's txn.Attempt. Only the first uses the session's buffer, since any may count.
 func (s *Session) attempt(tx txn.Tx) (answer []byte, commit bool, err error) {
 	r := s.takeRunner()
-	r.startsOver, s.draws.reached = true, nil
+	r.startsOver, s.draws.reached = true, reached{}
 	s.locks.rewind(0)
 	if s.attempts++; s.attempts == 1 {
 		answer, commit, err = r.attempt(tx, &s.program, s.answer[:0])

@@ -49,8 +49,10 @@ type draws struct {
 	// givenBack, if not nil, is closed once its unused values have been returned.
 	givenBack chan struct{}
 
-	// reached has the calls of setval to which an attempt at a one-message transaction came before anything could keep it waiting.
-	reached []heldSet
+	// reached is of the last attempt at a one-message transaction.
+	reached reached
+	// doubt is the error of a setval that has gone ahead of such an attempt, and may or may not have taken effect.
+	doubt error
 
 	// The rest is of the present attempt.
 	currvals
@@ -61,7 +63,7 @@ type draws struct {
 	counters []counter
 	// open is an index below which it has used up every run, and setsPassed counts the sets that it has come to.
 	open, setsPassed int
-	signalsPassed    map[signal]int
+	acts
 	// reader is used again for each read of a generation.
 	reader sequence.Counter
 }
@@ -140,7 +142,7 @@ func (d *draws) endCounting() { d.counting, d.finality = false, finalNow }
 
 // forgetAttempt drops an attempt that says nothing of whether a counter is busy.
 func (d *draws) forgetAttempt() {
-	d.counters, d.setting, d.reached = d.counters[:0], nil, nil
+	d.counters, d.setting, d.reached = d.counters[:0], nil, reached{}
 	d.beginAttempt(finalNow, false)
 }
 
@@ -148,7 +150,7 @@ func (d *draws) rewind() {
 	for i := range d.runs {
 		d.runs[i].used = 0
 	}
-	d.open, d.setsPassed, d.signalsPassed, d.held, d.currvals = 0, 0, nil, nil, currvals{latest: d.latest[:0]}
+	d.open, d.setsPassed, d.acts, d.held, d.currvals = 0, 0, acts{}, nil, currvals{latest: d.latest[:0]}
 }
 
 // mark returns a function that takes the present attempt back to where it is now. A counter stays where it has been moved to.
@@ -177,7 +179,8 @@ func (d *draws) counterOf(series sequence.Series) *counter {
 
 // mayMove reports whether the present attempt draws from a series by moving its counter.
 func (d *draws) mayMove(series sequence.Series) bool {
-	return d.counting || d.finality == finalAtCommit && slices.Contains(d.setting, series)
+	// Its snapshot may lack a setval that has gone ahead of it.
+	return d.counting && !d.hasSet(series) || d.finality == finalAtCommit && slices.Contains(d.setting, series)
 }
 
 // count returns the counter of a series, for the present attempt to move.
@@ -211,7 +214,7 @@ func (d *draws) nextCounted(source sequence.Source, tx txn.Tx) (int64, error) {
 	}
 	c.drawn++
 	v, err := c.Next(source.Range)
-	if set := d.reachedSetOf(source.Series); set != nil && c.isSet && err == nil && !tx.MayWaitForRows() {
+	if set := d.reached.lastOf(source.Series); set != nil && c.isSet && err == nil {
 		set.to = sequence.Position{Last: v, Called: true}
 	}
 	return v, err

@@ -37,7 +37,7 @@ func (s *Session) runUpToError() {
 // runUnseen runs the program in a new open transaction. It discards a run that does not count, and reports whether the client has been answered.
 //
 // Each setval waits for that verdict. If it could by then give out again what others have drawn since its call, the run is made once more,
-// and each takes effect at once. Should that run not count after all, a later one finds them made.
+// and each takes effect at once. Should that run not count after all, a later one finds them made, or fails: see acts.go.
 func (s *Session) runUnseen(judge func(err error, conflicts bool) (counts bool), refuse func(error)) bool {
 	d := &s.draws
 	defer func() { d.overtaken = nil }()
@@ -93,17 +93,3 @@ func (s *Session) runUnseen(judge func(err error, conflicts bool) (counts bool),
 func (d *draws) followsDraws(call setCall, within sequence.Range) bool {
 	return slices.ContainsFunc(d.overtaken, func(h heldSet) bool { return h.series == call.series && within.GoesBack(call.to, h.to) })
 }
-
-// passEarlySet reports whether a discarded run has made a setval already. To make it again would repeat what has been drawn since.
-func (d *draws) passEarlySet(call setCall) bool {
-	if c := d.counterOf(call.series); c != nil && c.isSet || d.heldSetOf(call.series) != nil {
-		return false // This run has another, which it must override.
-	}
-	early := d.sets[min(d.setsPassed, d.earlySets):d.earlySets]
-	i := slices.IndexFunc(early, func(set madeSet) bool { return set.series == call.series && set.to == call.to })
-	d.setsPassed += i + 1
-	return i >= 0
-}
-
-// forgetEarlySets follows the last run of a message.
-func (d *draws) forgetEarlySets() { d.earlySets, d.setsPassed = 0, len(d.sets) }

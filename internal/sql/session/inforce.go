@@ -136,7 +136,7 @@ func (s *Session) checkHeldOver() error {
 		return nil
 	}
 	// Reads cost no round trip. But only a writer's are checked, a replay passes over them, and its own setval would look like another's.
-	if s.open.MayWaitForRows() && !s.replaysAtCommit() && !slices.ContainsFunc(d.heldOver, func(h heldOver) bool { return d.hasSet(h.series) }) {
+	if s.open.HasWrites() && !s.replaysAtCommit() && !slices.ContainsFunc(d.heldOver, func(h heldOver) bool { return d.hasSet(h.series) }) {
 		for _, h := range d.heldOver {
 			if _, err := h.series.GenerationAt(s.open, txn.Guard); err != nil {
 				return err

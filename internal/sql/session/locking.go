@@ -170,4 +170,4 @@ func (s *Session) lockTimeout() time.Duration {
 
 func (noDatabase) NeedLocks() error { return nil }
 
-func (noDatabase) MayWaitForRows() bool { return false }
+func (noDatabase) HasWrites() bool { return false }

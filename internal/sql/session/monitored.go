@@ -98,7 +98,7 @@ func (r *runner) Cluster() *monitor.Reader {
 	if r.session == nil { // A schema change compiles its triggers and queries only as it runs, so its plan is not Local.
 		fail.Raise(r.sendBack())
 	}
-	r.session.sendHeldSignals()
+	r.session.act(txn.Waiting)
 	return r.session.lookAtCluster()
 }
 

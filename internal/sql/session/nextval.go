@@ -29,6 +29,9 @@ func (r *runner) Nextval(def *catalog.Sequence, source sequence.Source) (v int64
 		return 0, exec.ErrReadOnly("nextval()")
 	}
 	d := r.draws()
+	if err := d.countIfHeld(source.Series, r.tx); err != nil {
+		return 0, r.abortUnlessAnswer(err)
+	}
 	if d.staysHere && d.counting && len(d.counters) == 0 && def.Cache <= 1 {
 		if err := r.session.claimIfBusy(source.Series, r.tx); err != nil {
 			return 0, r.abortUnlessAnswer(err)
@@ -162,6 +165,9 @@ func (r *runner) Reached(def *catalog.Sequence, source sequence.Source, shown bo
 	if s == nil {
 		return at, r.sendBack()
 	}
+	if err := s.draws.countIfHeld(source.Series, r.tx); err != nil {
+		return at, r.abortUnlessAnswer(err)
+	}
 	if held := s.draws.heldSetOf(source.Series); held != nil {
 		return sequence.Progress{Position: held.to}, nil
 	}
@@ -223,6 +229,9 @@ func (r *runner) mayGoOnToWrite() bool {
 // So it conflicts with any draw since its snapshot, unless it has moved the series itself, which would look the same.
 func (r *runner) Retire(series sequence.Series) error {
 	d := r.draws()
+	if err := d.countIfHeld(series, r.tx); err != nil {
+		return err
+	}
 	switch {
 	case !d.lookedAt[series] || d.counterOf(series) != nil || d.heldSetOf(series) != nil:
 	case slices.ContainsFunc(d.runs, func(run valueRun) bool { return run.source.Series == series }):

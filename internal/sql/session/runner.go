@@ -177,6 +177,10 @@ func (r *runner) attempt(tx txn.Tx, p *program, buf []byte) (answer []byte, comm
 	if ran && commits && exec.LeavesWorkForCommit(tx) {
 		err = r.settleAndFinish()
 	}
+	if failure := r.endSets(err); failure != nil {
+		r.out = nil
+		return nil, false, failure
+	}
 	// A setval commits even if its transaction fails, but not once the connection has lost its locks.
 	if drawn.setsCounters() && (err == nil || !r.fromTx(err)) {
 		if shut := r.passFence(); shut != nil {

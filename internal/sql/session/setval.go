@@ -101,13 +101,16 @@ func (r *runner) Setval(def *catalog.Sequence, source sequence.Source, to sequen
 	}
 	r.confirmBeforeActing()
 	d := r.draws()
+	if err := d.countIfHeld(source.Series, r.tx); err != nil {
+		return r.abortUnlessAnswer(err)
+	}
 	call := setCall{source.Series, to, d.used(source.Series)}
 	switch held := d.heldSetOf(source.Series); {
 	case r.program.replays:
 		err = r.repeatSet(call)
 	case d.passEarlySet(call):
 	case d.finality == finalAtCommit:
-		if err = r.noteReached(def, source, to); err == nil {
+		if err = r.noteReached(def, source, to); err == nil && !r.holdIfSure(def, source, call) {
 			err = d.setCounter(source, r.tx, to)
 		}
 	case held != nil:
@@ -184,15 +187,19 @@ func (r *runner) repeatSet(call setCall) error {
 	return nil
 }
 
-// commitHeldSets commits them in a transaction of their own, and waits for its fate. Like any commit of the connection's, that
-// needs all its locks to be in force. Each must also pass a check there. open and check may be nil.
 func (s *Session) commitHeldSets(ctx context.Context, open txn.Open, check func(*heldSet, txn.Tx) error) error {
-	d := &s.draws
-	held, moves := d.held, make([]sequence.Move, len(d.held))
+	held := s.draws.held
+	s.draws.held = nil
+	return s.commitSets(ctx, held, open, check)
+}
+
+// commitSets commits some calls in a transaction of their own, and waits for its fate. Like any commit of the connection's, that
+// needs all its locks to be in force. Each must also pass a check there. open and check may be nil.
+func (s *Session) commitSets(ctx context.Context, held []heldSet, open txn.Open, check func(*heldSet, txn.Tx) error) error {
+	d, moves := &s.draws, make([]sequence.Move, len(held))
 	for i, h := range held {
 		moves[i] = sequence.Move{Series: h.series, Range: h.within, To: h.to}
 	}
-	d.held = nil
 
 	s.task.Pause()
 	ctx, stop := txn.UntilOverdue(ctx, s.db)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tidewater/internal/sql/engine"
-	"tidewater/internal/sql/fail"
 	"tidewater/internal/sql/monitor"
 )
 
@@ -64,16 +63,9 @@ func (s *Session) passSignal(target engine.Backend, kind monitor.Signal) {
 	switch calls := d.signalsPassed[passed]; {
 	case calls <= d.signals.sent[passed]:
 	case d.finality == finalAtCommit && target.ID != s.process && calls == 1: // One that is repeated may be in a loop that waits for its target to go.
-		s.txn.BeforeWaiting(s.sendHeldSignals)
+		s.txn.BeforeDelay(s.act)
 	default:
 		d.sendSignals()
-	}
-}
-
-// sendHeldSignals can fail only if the request has been cancelled, which its next wait will tell.
-func (s *Session) sendHeldSignals() {
-	if len(s.draws.signalsPassed) > 0 {
-		_ = fail.Try(s.draws.sendSignals)
 	}
 }
 

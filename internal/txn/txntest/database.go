@@ -245,8 +245,8 @@ func (s *session) Waited() time.Duration { return s.waited }
 // NoteLockWait implements txn.Session.
 func (s *session) NoteLockWait(took time.Duration) { s.waited += took }
 
-// BeforeWaiting implements txn.Session. No transaction here waits for a row.
-func (*session) BeforeWaiting(func()) {}
+// BeforeDelay implements txn.Session. No transaction here waits for a row.
+func (*session) BeforeDelay(func(txn.Delay)) {}
 
 // FollowHolders implements txn.Session, for an open transaction. It conflicts only if the real one's snapshot could not have moved.
 func (s *session) FollowHolders(g txn.Grant) error {

@@ -293,8 +293,21 @@ func (t *tx) Outcomes(names ...string) (txn.Committed, error) {
 	return committed, nil
 }
 
-// MayWaitForRows implements txn.Tx.
-func (t *tx) MayWaitForRows() bool { return t.writes > 0 }
+// HasWrites implements txn.Tx.
+func (t *tx) HasWrites() bool { return t.writes > 0 }
+
+// IsBlank implements txn.Provisional.
+func (t *tx) IsBlank() bool {
+	for key := range t.keys {
+		if keys.Key(key).Table() >= keys.FirstUserTable {
+			return false
+		}
+	}
+	return t.writes == 0 && len(t.spans) == 0
+}
+
+// EachRowTakenAsFree implements txn.Provisional. No row is ever locked here.
+func (t *tx) EachRowTakenAsFree(func(keys.Key, txn.ReadMode)) bool { return true }
 
 // NeedLocks implements txn.Tx.
 func (t *tx) NeedLocks() error { return nil }
