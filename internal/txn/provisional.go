@@ -9,7 +9,7 @@ import (
 // Provisional is an attempt of Run at its gateway. It tells what an act of the attempt rests on, for a caller that must know whether
 // the act would stand if the attempt did not commit.
 type Provisional interface {
-	// IsBlank reports whether it has written nothing, and read neither a user's row nor the clock. Any other run then comes as far.
+	// IsBlank reports whether it has written nothing, and read no user's row, no name's fate, nor the clock. Any other run then comes as far.
 	IsBlank() bool
 	// EachRowTakenAsFree visits the users' rows that it has written or locked, and has not been granted. The mode is Plain for an insertion,
 	// which waits for no lock. It reports false if it may have more to wait for than those.
@@ -21,7 +21,13 @@ const maxListed = 4096
 
 // IsBlank implements Provisional.
 func (a *attempt) IsBlank() bool {
-	if a.hasWrites() || a.clockRead != 0 || a.locked || len(a.spans) > 0 || len(a.surveyed) > 0 {
+	s, atGateway := a.backing.(*session)
+	switch {
+	case !atGateway || a.hasWrites() || a.locked:
+		return false
+	case len(a.spans) > 0 || a.pinned > 0 || len(a.surveyed) > 0: // A scan has no span until it ends.
+		return false
+	case a.clockRead != 0 || len(s.held.refusals) > 0:
 		return false
 	}
 	return !slices.ContainsFunc(a.rows, func(r row) bool { return r.read && r.Key.Table() >= keys.FirstUserTable })

@@ -11,4 +11,4 @@
 
 **Fix.** A claim of an earlier message is dropped if the site knows of a later `setval`. If it is used, the commit conflicts with any `setval` since the snapshot.
 
-**Cost.** Such a transaction can get 40001 for a `setval` that came after its last draw. One that writes nothing, has set the sequence itself, or is replayed has only the site's check, which misses a `setval` that is still crossing from another site.
+**Cost.** Such a transaction can get 40001 for a `setval` that came after its last draw. One that writes nothing, has set the sequence itself, or is replayed [had only the site's check](held-over-value-outlives-a-crossing-setval.md).

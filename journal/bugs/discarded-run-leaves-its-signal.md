@@ -14,7 +14,7 @@
 One that only reads, and a statement that locks, forbid them once their last run has ended, and run again if one has committed meanwhile.
 
 A one-message transaction sends its signals when its answer counts, or may. But it may go on to wait for a target to go, and to hold them back for good made `SELECT pg_terminate_backend(…); LOCK …` fail with 55P03. So it sends them
-before it asks for a lock, when its commit meets one, before it sleeps or looks at other connections, and after a second of work or of waiting for its turn. [That leaves a part](signal-before-a-wait-stands.md).
+before it asks for a lock, when its commit meets one, before it sleeps or looks at other connections, and after a second of waiting for its turn. [That leaves a part](signal-before-a-wait-stands.md).
 
 We tried a gate at the end of each attempt, which gave 40001 if the attempt had not come to every signal that an earlier one had sent. The test then passed, but the connection had still been ended,
 and a one-message transaction is promised never to get 40001. So we took it out.

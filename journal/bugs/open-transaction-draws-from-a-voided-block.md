@@ -11,4 +11,4 @@
 
 **Fix.** In each later message it goes by the generation that its site knows, and its commit conflicts with any `setval` since its snapshot.
 
-**Cost.** A local read for each such message, and 40001 for a writer that has drawn so beside a `setval`. As with claims, one that writes nothing, or has set the sequence itself, has only the site's check.
+**Cost.** A local read for each such message, and 40001 for a writer that has drawn so beside a `setval`. As with claims, one that writes nothing, or has set the sequence itself, [had only the site's check](held-over-value-outlives-a-crossing-setval.md).

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 )
 
@@ -202,5 +204,57 @@ func TestDrawBesideAWaitingMessageSeesItsSetval(t *testing.T) {
 				s.expect(beside == "6" && after == "7", "CACHE %d, %v: the values are 6 and 7, and not %s and %s", cache, c, beside, after)
 			}
 		}
+	})
+}
+
+func TestDrawBesideAWaitingMessageFollowsItsDraws(t *testing.T) {
+	withSeats(t, func(s *stage, east, central, west *terminal) {
+		central.does("CREATE SEQUENCE ids START 100")
+		east.does("BEGIN; "+lockSeat, 1, "UPDATE")
+		west.start(func() {
+			west.last = west.conn.aside("SELECT setval('ids', 5), nextval('ids'); SELECT currval('ids') FROM seats WHERE id = 1 FOR UPDATE")
+		})
+		s.runFor(1500 * ms)
+		beside := central.does("SELECT nextval('ids')")
+		east.does("ROLLBACK")
+		own := west.integer()
+		central.does("SELECT nextval('ids')")
+		s.expect(beside == "7" && (own == 6 || own == 8) && central.integer() == max(own, 7)+1, "no value repeats among %s, %d and %d", beside, own, central.integer())
+	})
+}
+
+// The value of this setval rests on a row, so its run may yet be thrown away, and others cannot see it while that waits.
+func TestDrawBesideAWaitingMessageSeesASetvalThatRestsOnRows(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		east, central, west := s.atEachSite()
+		east.run("CREATE SEQUENCE ids START 100")
+		east.does("BEGIN; SELECT n FROM hot FOR UPDATE")
+		west.does("SET lock_timeout = '3s'")
+		west.start(func() {
+			west.last = west.conn.aside("SELECT setval('ids', 4 + count(*)) FROM hot; SELECT n FROM hot FOR UPDATE")
+		})
+		s.runFor(1500 * ms)
+		if central.does("SELECT nextval('ids')"); central.integer() >= 100 {
+			evidence = fmt.Errorf("a draw after the call gives %d", central.integer())
+		}
+		west.gets(pgerr.LockNotAvailable)
+		east.does("ROLLBACK")
+	}, withSQL)
+	knownbug.Always(t, "draw-passes-a-setval-that-rests-on-rows", evidence)
+}
+
+func TestSetvalInTheMidstOfAScanWaitsForItsRun(t *testing.T) {
+	withSeats(t, func(s *stage, east, central, west *terminal) {
+		east.run("CREATE SEQUENCE ids START 100")
+		east.run("BEGIN; "+lockSeat, 1, "UPDATE")
+		west.start(func() {
+			west.last = west.conn.aside("SELECT setval('ids', 1) FROM seats WHERE n = 0 AND id + 0 = 1; SELECT 1 FROM seats WHERE id = 1 FOR UPDATE")
+		})
+		s.runFor(1500 * ms)
+		east.run("UPDATE seats SET n = 1 WHERE id = 1; COMMIT")
+		west.gets("")
+		s.expect(central.does("SELECT nextval('ids')") == "100", "the run that counts sets nothing, but the next value is %d", central.integer())
 	})
 }
