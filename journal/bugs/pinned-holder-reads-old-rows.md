@@ -2,7 +2,7 @@
 
 - **Kind:** wrong answer
 - **State:** mended
-- **Test:** `TestHolderWhoseSnapshotIsPinnedMissesNoEarlierHolder` and `TestReplayShowsNothingOldThatAWriterOfItsLockedRowGuarded` in `internal/harness/sim`
+- **Test:** `TestHolderWhoseSnapshotIsPinnedMissesNoEarlierHolder` and `TestReplayShowsNothingOldThatAWriterOfItsLockedRowGuarded` in `internal/harness/sim`, and `TestOnlyHoldersInItsTableAreRivalsOfALock` in `internal/adjudicator`
 - **Found by:** a tester, with a script on real processes
 
 **How it showed.** A worker locked a customer's row, and was shown an invoice as open that the last holder had paid. It had a cursor open, had read the change feed, had built an index, or was under replay. Only its `COMMIT` got 40001.

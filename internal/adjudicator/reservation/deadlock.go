@@ -1,6 +1,10 @@
 package reservation
 
-import "tidewater/internal/adjudicator/lock"
+import (
+	"time"
+
+	"tidewater/internal/adjudicator/lock"
+)
 
 // maxSearched bounds the search for a deadlock. One that it misses ends with the first lease or timeout in it.
 const maxSearched = 256
@@ -10,16 +14,25 @@ type search struct {
 	*Queue
 	to   Client
 	left int
+	// leased is a retry's reservation in force on the chain that it has found, or nil.
+	leased *Request
 }
 
 // newSearch begins a search. Its methods return the client's request at which a chain of waits ends, or nil if none does, and
 // the last request on the way that waits although its own client has been granted something.
 func (q *Queue) newSearch(to Client) *search {
 	q.searches++
-	return &search{q, to, maxSearched}
+	return &search{Queue: q, to: to, left: maxSearched}
 }
 
 func (s *search) from(r, holder *Request) (end, lastHolder *Request) {
+	if end, lastHolder = s.follow(r, holder); end != nil && r.hasLease() && r.isGuess() {
+		s.leased = r
+	}
+	return end, lastHolder
+}
+
+func (s *search) follow(r, holder *Request) (end, lastHolder *Request) {
 	if r == nil || r.searched == s.searches || s.left == 0 {
 		return nil, nil
 	}
@@ -63,7 +76,7 @@ func (q *Queue) waitsFor(r *Request, other Client) bool {
 
 // closesCycle reports whether r, if it waited for another request, would wait for something that its own client has been granted.
 // A client that is waited for only because it is older is never the victim.
-func (q *Queue) closesCycle(r, on *Request) bool {
+func (q *Queue) closesCycle(r, on *Request, now time.Duration) bool {
 	c := q.clients[r.Client]
 	if c == nil || r.origin != fromLine {
 		return false
@@ -71,7 +84,8 @@ func (q *Queue) closesCycle(r, on *Request) bool {
 	if c.waiting = r; len(c.requests) == 1 && c.requests[0] == r && len(r.waiters) == 0 {
 		return false // Nobody waits for this client.
 	}
-	end, holder := q.newSearch(r.Client).through(r, on, nil)
+	s := q.newSearch(r.Client)
+	end, holder := s.through(r, on, nil)
 	if end != nil && end.state != Granted && holder != nil {
 		q.wake(holder) // It will pass r, now that r waits for it, or find the cycle itself.
 		return false
@@ -80,7 +94,12 @@ func (q *Queue) closesCycle(r, on *Request) bool {
 		// A guess gives way, since its client can go on without it.
 		q.move(holder, Deadlocked)
 		q.wake(holder)
-		return q.closesCycle(r, on)
+		return q.closesCycle(r, on, now)
+	}
+	if end != nil && s.leased != nil && r.isLock() {
+		// So does one that is in force. Its client may not even be retrying, and PostgreSQL would have no deadlock.
+		q.endLease(s.leased, now)
+		return on.state != Idle && q.closesCycle(r, on, now)
 	}
 	return end != nil
 }

@@ -210,11 +210,13 @@ func (q *Queue) join(r *Request, now time.Duration, origin origin, state State) 
 // StartLease sets the end of a Granted reservation, which until then has none.
 func (q *Queue) StartLease(r *Request, now, lease time.Duration) { q.setDue(r, now+lease) }
 
+func (r *Request) hasLease() bool { return r.state == Granted && r.due != 0 && !r.Explicit }
+
 // Extend makes the leases that a client still has at least so long. One that is over stays so: others may have the rows by now.
 func (q *Queue) Extend(by Client, lease time.Duration) {
 	if c := q.clients[by]; c != nil {
 		for _, r := range c.requests {
-			if r.state == Granted && r.due != 0 && !r.Explicit {
+			if r.hasLease() {
 				r.due = max(r.due, r.since+lease)
 			}
 		}
@@ -225,7 +227,7 @@ func (q *Queue) Extend(by Client, lease time.Duration) {
 func (q *Queue) Lapse(by Client, now time.Duration) {
 	if c := q.clients[by]; c != nil {
 		for _, r := range slices.Clone(c.requests) {
-			if r.state == Granted && r.due != 0 && !r.Explicit {
+			if r.hasLease() {
 				q.endLease(r, now)
 			}
 		}

@@ -48,7 +48,7 @@ func (q *Queue) advance(r *Request, now time.Duration) bool {
 		if held := q.longLockOn(r, lock.Exclusive); held != nil {
 			r.due = 0
 			q.move(r, Aside)
-			q.park(r, held)
+			q.park(r, held, now)
 			return true
 		}
 	}
@@ -56,21 +56,21 @@ func (q *Queue) advance(r *Request, now time.Duration) bool {
 	case Queued, Resting:
 		if ahead := q.aheadInLine(r); ahead != nil {
 			q.become(r, Queued)
-			return q.park(r, ahead)
+			return q.park(r, ahead, now)
 		}
 		if (!r.Explicit || r.Slow) && q.rests(r, now) {
 			return false
 		}
 		if admitted := q.admittedBefore(r); admitted != nil {
 			q.become(r, Queued)
-			return q.park(r, admitted)
+			return q.park(r, admitted, now)
 		}
 		q.arrive(r, now)
 		q.move(r, Draining)
 		fallthrough
 	case Draining:
 		if earlier := q.earlier(r); earlier != nil {
-			return q.park(r, earlier)
+			return q.park(r, earlier, now)
 		}
 		q.become(r, Granted)
 		r.since, r.due = now, 0
@@ -253,11 +253,15 @@ func (q *Queue) keepsFrom(by Client, l *lock.Lock) bool {
 }
 
 // park makes r wait for another request. If that would close a cycle, then r is Deadlocked, and park reports true.
-func (q *Queue) park(r, on *Request) (deadlocked bool) {
+func (q *Queue) park(r, on *Request, now time.Duration) (deadlocked bool) {
 	r.unpark()
-	if r.waited = true; q.closesCycle(r, on) {
+	if r.waited = true; q.closesCycle(r, on, now) {
 		q.move(r, Deadlocked)
 		return true
+	}
+	if on.state == Idle { // It has given way.
+		q.wake(r)
+		return false
 	}
 	r.parkedOn, r.place, on.waiters = on, len(on.waiters), append(on.waiters, r)
 	return false
@@ -342,7 +346,7 @@ func (q *Queue) Block(commit *Request, locks []lock.Lock, o Obstacle, now time.D
 	commit.Locks = locks
 	q.move(commit, Blocked)
 	commit.noteDelay(o, now)
-	if q.park(commit, o.reservation) {
+	if q.park(commit, o.reservation, now) {
 		q.wake(commit)
 	}
 }

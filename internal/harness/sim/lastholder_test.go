@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"tidewater/internal/base/pgerr"
@@ -98,6 +100,36 @@ func TestRowIsFreeOnceItsHolderHasBeenAnswered(t *testing.T) {
 					holder.does("ROLLBACK")
 				}
 			}
+		}
+	})
+}
+
+// A client that has lost goes on to another row, and is taken for the retry. It locks just one row, and so can be in no deadlock.
+func TestReservationIsNoPartOfADeadlock(t *testing.T) {
+	withSeats(t, func(s *stage, east, _, _ *terminal) {
+		const read = "BEGIN; SELECT n FROM seats WHERE id = %d"
+		for _, guesserIsLast := range []bool{false, true} {
+			guesser, rival := s.connect(s.west), s.connect(s.east)
+			guesser.does(read, 1)
+			east.run("UPDATE seats SET n = n + 1 WHERE id = 1")
+			s.expect(guesser.tries(lockSeat, 1, "UPDATE") == pgerr.SerializationFailure, "it loses")
+			guesser.does("ROLLBACK")
+
+			rival.does("BEGIN; "+lockSeat, 2, "UPDATE")
+			guesser.does(read, 3)
+			wants := map[*terminal]int{guesser: 2, rival: 1}
+			order := []*terminal{guesser, rival}
+			if guesserIsLast {
+				slices.Reverse(order)
+			}
+			for _, c := range order {
+				c.start(func() { c.last = c.conn.aside(fmt.Sprintf(lockSeat, wants[c], "UPDATE")) })
+				s.runFor(150 * ms)
+			}
+			rival.gets("")
+			rival.does("ROLLBACK")
+			guesser.gets("")
+			guesser.does("ROLLBACK")
 		}
 	})
 }
