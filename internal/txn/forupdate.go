@@ -444,7 +444,8 @@ func (s *session) abort(why error) error {
 
 // moveSnapshot moves the snapshot to the frontier, if nothing that the transaction has touched before this
 // statement has changed. It stays if it is not outdated, which means that it lacks a write of one of the rows,
-// unless this is the first statement or no rows are given. The attempt is left as it was before the statement.
+// unless it need not be repeatable, and this is the first statement or no rows are given.
+// The attempt is left as it was before the statement.
 func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated bool, err error) {
 	from := s.at
 	s.takeBack(st)
@@ -454,8 +455,12 @@ func (s *session) moveSnapshot(st *statement, rows []keys.Key) (moved, outdated 
 			s.at = from
 		}
 	}()
-	if outdated, err = s.writtenSince(from, rows); err != nil || !outdated && len(rows) > 0 && !s.idle() || !s.mayMoveSnapshot(0) || s.isRepeatable() {
+	switch outdated, err = s.writtenSince(from, rows); {
+	case err != nil, !s.mayMoveSnapshot(0):
 		return false, outdated, err
+	case outdated: // The only other way on is 40001, which is what PostgreSQL gives.
+	case s.isRepeatable(), len(rows) > 0 && !s.idle():
+		return false, false, nil
 	}
 	if changed, err := s.changedSince(from, Serializable, forMove); changed || err != nil {
 		return false, outdated, err

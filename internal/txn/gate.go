@@ -25,7 +25,7 @@ const (
 	// unqueried has at most locked tables, and had statements described.
 	unqueried snapshotUse = iota
 	queried
-	// repeatable has been queried at REPEATABLE READ, and so is moved by no lock.
+	// repeatable has been queried at REPEATABLE READ, and so is moved only for a row that is locked and has changed.
 	repeatable
 )
 

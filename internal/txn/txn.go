@@ -377,7 +377,8 @@ type Open interface {
 	WaitOut()
 	// HoldSnapshot keeps the snapshot where it is, whatever is locked, until release is first called.
 	HoldSnapshot() (release func())
-	// NoteQuery says that the client has run a query in the snapshot, at the level that it has asked for. At RepeatableRead no lock moves that any more.
+	// NoteQuery says that the client has run a query in the snapshot, at the level that it has asked for. At RepeatableRead only the lock
+	// of a row that has changed moves that from then on.
 	NoteQuery(Isolation)
 	// HasQueried reports whether NoteQuery has been called.
 	HasQueried() bool

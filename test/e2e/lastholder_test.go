@@ -165,21 +165,21 @@ func testRepeatableSnapshotIsThatOfItsFirstQuery(t *testing.T, l *lab.Lab) {
 
 func testTableLockCoversNewPartitions(t *testing.T, l *lab.Lab) {
 	admin := connect(t, l, "central")
-	admin.must("CREATE TABLE tickets (month int) PARTITION BY LIST (month); CREATE TABLE tickets0 PARTITION OF tickets FOR VALUES IN (0); CREATE TABLE loose (month int)")
+	admin.must("CREATE TABLE vouchers (month int) PARTITION BY LIST (month); CREATE TABLE vouchers0 PARTITION OF vouchers FOR VALUES IN (0); CREATE TABLE loose (month int)")
 	for month, level := range []string{"SERIALIZABLE", "REPEATABLE READ"} {
 		closer := connect(t, l, "east")
-		closer.must("BEGIN ISOLATION LEVEL %s; SELECT count(*) FROM tickets", level)
-		admin.must("CREATE TABLE tickets%d PARTITION OF tickets FOR VALUES IN (%[1]d); INSERT INTO tickets VALUES (%[1]d)", month+1)
+		closer.must("BEGIN ISOLATION LEVEL %s; SELECT count(*) FROM vouchers", level)
+		admin.must("CREATE TABLE vouchers%d PARTITION OF vouchers FOR VALUES IN (%[1]d); INSERT INTO vouchers VALUES (%[1]d)", month+1)
 		if level == "SERIALIZABLE" {
-			closer.expect("ERROR 40001", "LOCK tickets IN SHARE MODE")
+			closer.expect("ERROR 40001", "LOCK vouchers IN SHARE MODE")
 			closer.must("ROLLBACK")
 			continue
 		}
-		closer.must("LOCK tickets IN SHARE MODE")
+		closer.must("LOCK vouchers IN SHARE MODE")
 		admin.must("SET lock_timeout = '100ms'")
 		for _, write := range []string{
-			"INSERT INTO tickets2 VALUES (2)", "DROP TABLE tickets1", "ALTER TABLE tickets DETACH PARTITION tickets1",
-			"ALTER TABLE tickets ATTACH PARTITION loose FOR VALUES IN (9)", "CREATE TABLE tickets9 PARTITION OF tickets FOR VALUES IN (9)",
+			"INSERT INTO vouchers2 VALUES (2)", "DROP TABLE vouchers1", "ALTER TABLE vouchers DETACH PARTITION vouchers1",
+			"ALTER TABLE vouchers ATTACH PARTITION loose FOR VALUES IN (9)", "CREATE TABLE vouchers9 PARTITION OF vouchers FOR VALUES IN (9)",
 		} {
 			admin.expect("ERROR 55P03", "%s", write)
 		}

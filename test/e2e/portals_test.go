@@ -47,11 +47,15 @@ func testLockOfADeferredTriggerMovesTheSnapshot(t *testing.T, l *lab.Lab) {
 			PERFORM pg_advisory_xact_lock(72);
 			IF (SELECT count(*) FROM seats) > 1 THEN RAISE 'full'; END IF; RETURN NULL; END $$;
 		CREATE CONSTRAINT TRIGGER one_seat AFTER INSERT ON seats INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION one_seat()`)
-	first.must("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO seats VALUES (1)")
-	second.must("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO seats VALUES (2)")
-	first.must("COMMIT")
-	if got := second.answer("COMMIT"); got != "ERROR P0001" {
-		t.Errorf("the second commit gave %q", got)
+	// At REPEATABLE READ PostgreSQL too counts the seats of the snapshot.
+	for level, want := range map[string]string{"SERIALIZABLE": "ERROR P0001", "REPEATABLE READ": "COMMIT"} {
+		first.must("DELETE FROM seats")
+		first.must("BEGIN ISOLATION LEVEL %s; INSERT INTO seats VALUES (1)", level)
+		second.must("BEGIN ISOLATION LEVEL %s; INSERT INTO seats VALUES (2)", level)
+		first.must("COMMIT")
+		if got := second.answer("COMMIT"); got != want {
+			t.Errorf("at %s the second commit gave %q", level, got)
+		}
 	}
 }
 

@@ -62,7 +62,7 @@ func TestReplayShowsNothingOldThatAWriterOfItsLockedRowGuarded(t *testing.T) {
 	})
 }
 
-func TestLockMovesNoRepeatableSnapshot(t *testing.T) {
+func TestLockOfAnUnchangedRowMovesNoRepeatableSnapshot(t *testing.T) {
 	withSeats(t, func(s *stage, _, _, west *terminal) {
 		for _, first := range []string{"SELECT n FROM seats WHERE id = 3", "SELECT count(*) FROM generate_series(1, 2)"} {
 			east := s.connect(s.east)
@@ -72,7 +72,7 @@ func TestLockMovesNoRepeatableSnapshot(t *testing.T) {
 			west.run("UPDATE seats SET n = n + 1 WHERE id = 2; COMMIT")
 			east.does(lockSeat, 1, "UPDATE")
 			s.expect(east.does("SELECT n FROM seats WHERE id = 2") == was, "it keeps its snapshot")
-			s.expect(east.tries(lockSeat, 2, "UPDATE") == pgerr.SerializationFailure, "and cannot lock a row that has changed")
+			s.expect(east.tries(lockSeat, 2, "UPDATE") == pgerr.SerializationFailure, "and cannot lock a row that has changed since it read it")
 			east.does("ROLLBACK")
 		}
 	})

@@ -8,7 +8,7 @@ import (
 )
 
 // In PostgreSQL a transaction takes its snapshot at its first query, and LOCK TABLE is none. Here it has one from its first message on.
-// So until that query nothing may tie the snapshot down, and at REPEATABLE READ no lock moves it afterwards.
+// So until that query nothing may tie the snapshot down, and at REPEATABLE READ no table's or advisory lock moves it afterwards.
 
 // queries reports whether an op needs the snapshot that its client will go on with.
 func (o *op) queries() bool {
