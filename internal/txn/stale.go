@@ -2,6 +2,7 @@ package txn
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -22,13 +23,23 @@ func (g *Gateway) recent(maxAge time.Duration) (clock.Timestamp, bool) {
 	if maxAge <= 0 {
 		return 0, false
 	}
-	age := g.Age() // It is read first, so that it holds for the frontier that is read next.
+	age := g.frontierAge() // It is read first, so that it holds for the frontier that is read next.
 	at, view := g.frontier(), g.board.View.Load()
 	return at, view.HasServed && view.Trouble != cluster.CatchingUp && g.board.Clock.Now().Sub(at)+clockDoubt <= maxAge && age <= maxAge
 }
 
-// Age implements Database.
+// Age implements Database. A cluster that stands still has missed nothing, however long that lasts, and its nodes are then watched most.
 func (g *Gateway) Age() time.Duration {
+	view, frontier := g.board.View.Load(), g.frontier()
+	inTouch := func(member cluster.Process) bool { return view.Peer(member.Node).Alive }
+	leads := func(peer cluster.Peer) bool { return peer.Alive && peer.Status.Store.Frontier > frontier }
+	if view.HasServed && view.Epoch.Decides(inTouch) && !slices.ContainsFunc(view.Peers, leads) {
+		return 0
+	}
+	return g.frontierAge()
+}
+
+func (g *Gateway) frontierAge() time.Duration {
 	asOf, asOfWall := time.Duration(g.asOf.Load()), clock.Timestamp(g.asOfWall.Load())
 	if asOf == 0 {
 		return math.MaxInt64

@@ -482,7 +482,7 @@ type Database interface {
 	Peek(ctx context.Context, read func(Tx) error) error
 	// Behind returns error 57P03 if the node has yet to catch up with what it missed, so that Peek may be of any age.
 	Behind() error
-	// Age returns how old the snapshot of Peek is at most. That is without bound until the node has been in touch with the others.
+	// Age returns how old a commit may be that the snapshot of Peek lacks. That is without bound until the node has been in touch with the others.
 	Age() time.Duration
 	// Forbid sees that a name can never commit. It fails with 23505 if it has.
 	Forbid(ctx context.Context, by Options, name string, waited time.Duration) error

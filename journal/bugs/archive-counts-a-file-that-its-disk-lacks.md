@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** mended
-- **Test:** `TestNameCountsOnlyOnceItsFolderIsSynced` in `internal/server/backup/place`, and `TestNoFileIsStoredBeneathADiskThatIsUnmounted` in `internal/server/backup`
+- **Test:** `TestNameCountsOnlyOnceItsFolderIsSynced` in `internal/server/backup/place`, and `TestNoFileIsStoredBeneathADiskThatIsUnmounted` and `TestArchiverThatResumesKeepsToItsDisk` in `internal/server/backup`
 - **Found by:** two testers
 
 **How it showed.** The archiver told the cluster that a file was stored, and the logs were trimmed. Once the disk was mounted again, the file was not there.

@@ -9,6 +9,6 @@
 
 **Cause.** The upload trusted the header unless it got 501, and its look at the name came a moment before the write.
 
-**Fix.** Before it takes its name, a backup makes an empty object twice, on that condition, to see whether the storage heeds it. If not, credentials that may not read are refused. Others take the name by two small objects, which let at most one of any number of rivals through with plain reads and writes. A listing would have been simpler, but needs one more right. The refusal is known by its code as well as its status.
+**Fix.** Before it takes its name, a backup makes a tiny object twice, on that condition, to see whether the storage heeds it. We first sent an empty one, and took any error for a yes: a tester then had a backup replaced through a 403 and a 411. If not, credentials that may not read are refused. Others take the name by two small objects, which let at most one of any number of rivals through with plain reads and writes. A listing would have been simpler, but needs one more right. The refusal is known by its code as well as its status.
 
-**Cost.** Each folder of backups has the object `tidewater.probe`, and on such storage each backup has a `.claim`. Rivals may all lose, and the name then stays taken until its `.claimed` is removed. Storage that heeds the header for a small object, and ignores it at the end of an upload in parts, is still trusted.
+**Cost.** Credentials must be allowed to write `tidewater.probe`. Each folder of backups has that object, and on such storage each backup has a `.claim`. Rivals may all lose, and the name then stays taken until its `.claimed` is removed. Storage that heeds the header for a small object, and ignores it at the end of an upload in parts, is still trusted.

@@ -17,4 +17,4 @@ A tester then ended the archive before the clocks were set right, so that no fil
 records the least lead that this proves: a late request can only make it smaller.
 
 **Cost.** A restore to a time reads all later files that 0.1.0 wrote. An archiver whose own clock was over a second off makes the times before that
-unusable too, and leaves commit timestamps. If its clock and the nodes' were wrong alike to the end, nothing shows it.
+unusable too, and leaves commit timestamps. If no right clock ran meanwhile, [nothing shows the lead](no-right-clock-saw-the-lead.md).

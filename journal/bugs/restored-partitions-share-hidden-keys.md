@@ -9,6 +9,6 @@
 
 **Cause.** All partitions' rows go into one table by their stored keys. Hidden keys are random, but a restore copies them, so two partitions had the same ones. Rows are written unseen, and nothing counted them.
 
-**Fix.** Each partition's hidden keys are changed by a mask of its own. Every restore, of one table or of all, has the cluster count what it holds before the tables get their names, and fails if that differs from what was sent.
+**Fix.** Each partition's hidden keys are changed by a mask of its own. Every restore, of one table or of all, has the cluster count what it holds before the tables get their names, and fails if that differs from what was sent. Its first form asked after too many tables at once, and a tester could not restore 900 (`TestRowsOfManyTablesAreCounted`).
 
 **Cost.** A restore reads its rows once more. A node of 0.3.0 cannot count, and the command then says so.

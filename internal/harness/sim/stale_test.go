@@ -89,6 +89,23 @@ func TestStaleReadIsNoOlderThanItsBound(t *testing.T) {
 }
 
 // The others commit without west, and nothing but the reader's own bound ends its reads there. A lease on rights would.
+func TestCopyAgesInACutAndNotWhileNobodyCommits(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		heal := s.isolate(s.west)
+		s.runFor(5 * time.Second)
+		s.expect(s.west.process.cores.Gateway.Age() >= 5*time.Second && s.east.process.cores.Gateway.Age() < time.Second, "only the copy that is cut off is old")
+		heal()
+		s.within(10*time.Second, "all serve", s.allServe)
+		s.delaySyncs(20*time.Second, []*machine{s.central, s.west})
+		defer s.endFaults()
+		s.runFor(8 * time.Second)
+		for _, m := range s.machines {
+			s.expect(m.process.cores.Gateway.Age() < time.Second, "%s has missed nothing, but its copy counts as %v old", m.id, m.process.cores.Gateway.Age())
+		}
+	}, coarse)
+}
+
 func TestStaleReadsGoOnThroughALongCut(t *testing.T) {
 	t.Parallel()
 	script(t, func(s *stage) {

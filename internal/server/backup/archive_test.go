@@ -236,3 +236,14 @@ func TestFilesThatNameNoEpochAreNotJoinedAcrossHistories(t *testing.T) {
 	}
 	knownbug.Always(t, "first-releases-files-name-no-epoch", evidence)
 }
+
+// The commits up to 20 were made before the time 15, by clocks that were ahead, and the archiver came only when they were right again.
+func TestTimeIsRefusedThoughNoClockSawTheLead(t *testing.T) {
+	s := newStory(t, 1)
+	s.archive(storyHistory, 0, 40, 0)
+	var evidence error
+	if got, err := s.restore(5, Moment{15, true}); err == nil && !maps.Equal(got, s.rowsAt(20)) {
+		evidence = errors.New("the restore lacks commits from before its time")
+	}
+	knownbug.Always(t, "no-right-clock-saw-the-lead", evidence)
+}

@@ -58,6 +58,11 @@ func Archive(ctx context.Context, nodes []*admin.Client, folder *place.Folder, e
 		folder: folder, log: &newsLog{out: log, said: map[string]string{}},
 		waiting: make(chan fetched, maxWaitingFiles), room: semaphore.NewWeighted(maxWaitingBytes),
 	}
+	if last != (segment{}) {
+		if a.anchor, err = folder.File(last.name()).Anchor(); err != nil {
+			return err
+		}
+	}
 	f := &fetcher{nodes: nodes, folder: folder, last: last, log: a.log, deliver: a.enqueue}
 	fetchErr := make(chan error, 1)
 	go func() {

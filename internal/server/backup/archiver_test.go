@@ -3,11 +3,13 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -136,5 +138,24 @@ func TestNoFileIsStoredBeneathADiskThatIsUnmounted(t *testing.T) {
 		}
 		mount("disk")
 		must(t, store(2))
+	}
+}
+
+// The disk goes while the archiver waits for its first file.
+func TestArchiverThatResumesKeepsToItsDisk(t *testing.T) {
+	db, dir := txntest.New(txntest.Options{}), t.TempDir()
+	last := segment{interval: interval{1, db.Now()}, history: historyOf(firstEpoch())}
+	must(t, errors.Join(os.MkdirAll(dir+"/mount/commits", 0o700), os.WriteFile(dir+"/mount/commits/"+last.name(), nil, 0o600)))
+	server := Server{Database: db, Unready: func() string { return "" }, Epoch: firstEpoch}
+	unmount := sync.OnceValue(func() error { return errors.Join(os.Rename(dir+"/mount", dir+"/disk"), os.Mkdir(dir+"/mount", 0o700)) })
+	server.Log = func(context.Context, clock.Timestamp) ([]txn.Commit, clock.Timestamp, error) {
+		return nil, db.Now(), unmount()
+	}
+	folder, err := place.Access{}.Folder(dir + "/mount/commits")
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if err := Archive(ctx, []*admin.Client{serve(t, http.HandlerFunc(server.Archive))}, folder, leastEvery, io.Discard); !strings.Contains(fmt.Sprint(err), "is mounted") {
+		t.Errorf("it ended with %v", err)
 	}
 }

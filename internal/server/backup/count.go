@@ -20,8 +20,8 @@ import (
 // A restore writes its rows unseen, so one that overwrote another, or never arrived, would show in no step's answer.
 // So it has them counted before it lets anybody use them.
 
-// tablesPerCount keeps a request's address short.
-const tablesPerCount = 4096
+// tablesPerCount keeps a request's address within the 32 KiB that a node takes, at 17 bytes for each.
+const tablesPerCount = 1024
 
 // Count answers with the number of rows that the request's tables have in all.
 func (s Server) Count(w http.ResponseWriter, r *http.Request) {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -110,25 +109,6 @@ func (p *tableCopy) checkName(c *catalog.Catalog, in catalog.Namespace) error {
 	if trial.SetOutlets(); p.KeepsName && trial.Tables[0].Published() {
 		return refusal(fmt.Sprintf("%s would be in the publication %s, whose subscribers would silently lack its rows; "+
 			"give another name with --as, and copy the rows from there with INSERT", p.To, trial.Tables[0].Replication.Outlets[0].Publication))
-	}
-	return nil
-}
-
-// checkObjects refuses values that would name other objects than they did. In the backup's own cluster an OID never changes its object.
-func (p *tableCopy) checkObjects(c *catalog.Catalog, history History) error {
-	if p.Objects == nil || p.History == history {
-		return nil
-	}
-	names, taken := namesByOID(c), map[string]bool{}
-	for _, name := range names {
-		taken[name] = true
-	}
-	for _, oid := range slices.Sorted(maps.Keys(p.Objects)) {
-		was := p.Objects[oid]
-		if dropped := names[oid] == "" && oid < c.NextOID && !taken[was]; names[oid] != was && !dropped {
-			return refusal(fmt.Sprintf("a column of the table holds OIDs as names, as a regclass does, and in this cluster that of the %s means something else; "+
-				"restore all of the backup into a new cluster, and move the table with pg_dump", was))
-		}
 	}
 	return nil
 }

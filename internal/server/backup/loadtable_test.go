@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"tidewater/internal/base/keys"
 	"tidewater/internal/server/admin"
 	"tidewater/internal/sql/catalog"
+	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/types"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
@@ -40,11 +42,11 @@ func (s target) edit(change func(*catalog.Catalog)) {
 	must(s.t, err)
 }
 
-// restore brings back the table t, of a backup that has one batch for each row.
+// restore brings back the table t, of a backup that has one batch for each row. Each holds the OID of the first table.
 func (s target) restore(c *catalog.Catalog, history History, as string, rows ...keys.Key) error {
 	m := image{&header{catalog: catalog.Encode(c), history: history}, func(visit func(*batch) error) error {
 		for _, key := range rows {
-			must(s.t, visit(&batch{[]row{{key, []byte("v")}}}))
+			must(s.t, visit(&batch{[]row{{key, exec.NewTable(c.Tables[0]).Codec.AppendValue(nil, []types.Value{types.NewInt(int64(c.Tables[0].OID))})}}}))
 		}
 		return nil
 	}}
@@ -91,6 +93,20 @@ func TestTableThatLacksRowsGetsNoName(t *testing.T) {
 	}
 }
 
+func TestRowsOfManyTablesAreCounted(t *testing.T) {
+	s, sent := newTarget(t), tally{}
+	node := httptest.NewUnstartedServer(http.HandlerFunc(s.Count))
+	node.Config.MaxHeaderBytes = 32 << 10
+	node.Start()
+	defer node.Close()
+	client, err := admin.NewClient(admin.Target{URL: node.URL})
+	must(t, err)
+	for i := range keys.Table(10_000) {
+		sent[keys.LastLoneTable-i] = 0
+	}
+	must(t, sent.compare(t.Context(), client, io.Discard))
+}
+
 func TestTableThatWouldMisleadIsRefused(t *testing.T) {
 	own, other := historyOf(firstEpoch()), historyOf(firstEpoch())+1
 	published := func(c *catalog.Catalog) {
@@ -111,12 +127,13 @@ func TestTableThatWouldMisleadIsRefused(t *testing.T) {
 		"published under a new one": {withTables(types.Int4, "t"), own, published, "u", "<nil>"},
 		"unpopulated":               {unpopulated, own, having(), "", "had not been populated"},
 		"OIDs of another cluster":   {withTables(types.Regclass, "scratch", "t"), other, having("cards", "scratch"), "", "means something else"},
-		"OIDs of a restored one":    {withTables(types.Regclass, "scratch", "t"), other, having("scratch", "t"), "u", "<nil>"},
+		"OIDs of a restored one":    {withTables(types.Regclass, "scratch", "t"), other, having("scratch", "renamed"), "u", "<nil>"},
 		"OIDs of its own":           {withTables(types.Regclass, "scratch", "t"), own, having("renamed"), "", "<nil>"},
 	} {
 		s := newTarget(t)
 		s.edit(c.cluster)
-		if err := s.restore(c.backup, c.history, c.as); !strings.Contains(fmt.Sprint(err), c.says) {
+		row := keys.Append(nil, c.backup.Table(public, "t").ID, make([]byte, 16))
+		if err := s.restore(c.backup, c.history, c.as, row); !strings.Contains(fmt.Sprint(err), c.says) {
 			t.Errorf("%s: got %v, and want %q", name, err, c.says)
 		}
 	}

@@ -61,7 +61,7 @@ type tableCopy struct {
 	RowFormat wire.Format
 	// KeepsName says that it is to have the name that it had.
 	KeepsName bool
-	// History is the backup's. Objects has the names that OIDs had there, if a column holds OIDs as names, as a regclass does.
+	// History is the backup's. Objects has the names that the rows' OIDs had there, in columns such as a regclass.
 	History History
 	Objects map[uint32]string
 }
@@ -94,9 +94,6 @@ func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]boo
 	copied := &tableCopy{To: to, Staging: fmt.Sprintf("%s%x", catalog.StagingPrefix, sum[:8]), Dropped: t.Dropped, Key: t.Key, RowFormat: c.RowFormat}
 	copied.KeepsName, copied.History = to.Schema == from.Schema && to.Name == from.Name, m.history
 	for _, column := range t.Columns {
-		if column.Type.IsAlias() || column.Type.Elem().IsAlias() {
-			copied.Objects = namesByOID(c)
-		}
 		copied.Columns = append(copied.Columns, catalog.Column{
 			Name: column.Name, Type: column.Type, Collation: column.Collation, NotNull: column.NotNull, Missing: column.Missing,
 		})
@@ -110,26 +107,10 @@ func describeTable(m image, selection Selection) (*tableCopy, map[keys.Table]boo
 			return nil, nil, fmt.Errorf("the partition %s keeps its rows otherwise than the rest of %s; restore the partitions one at a time", p.Name, from)
 		}
 	}
+	if err == nil {
+		copied.Objects, err = objectsNamedBy(m, c, append(slices.Clip(c.PartitionsOf(t)), t))
+	}
 	return copied, ids, err
-}
-
-// namesByOID names all that a regclass or one of its kin can stand for.
-func namesByOID(c *catalog.Catalog) map[uint32]string {
-	names := map[uint32]string{}
-	for o := range c.Objects() {
-		if o.In != nil && o.OID != 0 {
-			names[o.OID] = fmt.Sprintf("%s %q.%q", o.Kind, o.In.Schema, o.Name)
-		}
-	}
-	for _, t := range c.Tables {
-		for _, index := range t.Indexes {
-			names[index.OID] = fmt.Sprintf("index %q.%q", t.Schema, index.Name)
-		}
-	}
-	for _, role := range c.Roles {
-		names[role.OID] = fmt.Sprintf("role %q", role.Name)
-	}
-	return names
 }
 
 // staleColumn names a column whose values only the backup's own functions and OIDs can give, if the tables have one.

@@ -40,10 +40,11 @@ type viewNeeds struct {
 	needs []need
 }
 
-// checkNewer goes by whose privileges the view has now. One that has been dropped keeps its owner.
+// checkNewer goes by whose privileges the view has now, or the one that has taken its place. Without either it keeps its owner.
 func (v viewNeeds) checkNewer(f *exec.Frame) {
 	user := v.view.Owner
-	switch now := catalog.Find(f.Newer.Views, func(other *catalog.View) bool { return other.OID == v.view.OID }); {
+	now := catalog.Find(f.Newer.Views, func(other *catalog.View) bool { return other.OID == v.view.OID })
+	switch now = cmp.Or(now, f.Newer.View(v.view.Namespace, v.view.Name)); {
 	case now != nil && now.SecurityInvoker:
 		user = f.User
 	case now != nil:

@@ -2,8 +2,10 @@ package session
 
 import (
 	"context"
+	"errors"
 	"testing"
 
+	"tidewater/internal/base/knownbug"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn"
 	"tidewater/internal/txn/txntest"
@@ -102,4 +104,21 @@ func afterCutOffLogin(t *testing.T, site txn.Database, user, request string) str
 	defer s.Close()
 	s.Query([]byte(request))
 	return out.take()
+}
+
+func TestOldPasswordIsRefusedAsSoonAsItsSiteIsCutOff(t *testing.T) {
+	db := txntest.New(txntest.Options{})
+	far, _ := start(t, db)
+	far.Query([]byte("CREATE USER gate PASSWORD 'old'"))
+	old, err := NewEngine().Account(t.Context(), db, "gate", "tidewater", true)
+	if err != nil || old.Verifier == "" {
+		t.Fatalf("got %+v and %v", old, err)
+	}
+	site := cutOffSite{&laggingSite{Database: db, heard: far.last.Commit}}
+	far.Query([]byte("ALTER ROLE gate PASSWORD 'new'"))
+	var evidence error
+	if now, err := NewEngine().Account(t.Context(), site, "gate", "tidewater", true); err == nil && now.Refusal == nil && now.Verifier == old.Verifier {
+		evidence = errors.New("a login goes by the old password")
+	}
+	knownbug.Always(t, "old-rights-outlast-the-start-of-a-cut", evidence)
 }

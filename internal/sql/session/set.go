@@ -61,6 +61,9 @@ func (s *Session) isSuperuser(name string) bool {
 // actsAsSuperuser goes by the site's newest catalog, so that a superuser who has been demoted is none.
 func (s *Session) actsAsSuperuser() bool {
 	id, schema := s.settings.identity, s.siteSchema()
+	if !id.trusted && s.settings.checkRightsAge(s.db.Age()) != nil {
+		return false
+	}
 	if id.checkRole(schema) == nil {
 		return schema.Actor(cmp.Or(id.role, id.user)).Role == nil
 	}

@@ -112,7 +112,11 @@ func TestOldPasswordIsRefusedAtASiteThatIsCutOff(t *testing.T) {
 	app.gives("TABLE t", "| 1 |")
 	dial(t, as("app")).gives("TABLE t", "| 1 |")
 
+	open := dial(t, as("app"))
+	open.must("BEGIN")
+
 	db.age.Store(int64(31 * time.Second))
+	open.gives("SET tidewater.max_rights_age = 0", "ERROR 42501")
 	for _, sql := range []string{"TABLE t", "SET tidewater.max_rights_age = 0", "SELECT tidewater.status()"} {
 		app.gives(sql, "ERROR 57P03")
 	}

@@ -143,6 +143,7 @@ func TestRevocationsReachOpenTransactions(t *testing.T) {
 		{view, "TABLE v", "REVOKE SELECT ON s.pins FROM staff", "ERROR 42501"},
 		{view + "; CREATE VIEW w AS TABLE v; GRANT SELECT ON w TO gate", "TABLE w", "REVOKE SELECT ON s.pins FROM staff", "ERROR 42501"},
 		{view, "TABLE v", "ALTER VIEW v OWNER TO gate", "ERROR 42501"},
+		{view, "TABLE v", "DROP VIEW v; CREATE VIEW v AS TABLE s.pins; ALTER VIEW v OWNER TO gate", "ERROR 42501"},
 		{view, "TABLE v", "ALTER VIEW v SET (security_invoker)", "ERROR 42501"},
 		{view, "TABLE v", "DROP OWNED BY staff; DROP ROLE staff", "ERROR 42501"},
 		{view, "TABLE v", "REVOKE SELECT ON s.pins FROM gate", "| secret |"},

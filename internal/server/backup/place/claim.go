@@ -12,10 +12,11 @@ import (
 
 // Not all storage heeds If-None-Match, and some that does not says nothing. This file finds that out, and keeps two uploads to one name apart there.
 
-// probeName is that of an empty object, one in each folder of backups.
+// probeName is that of a tiny object, one in each folder of backups.
 const probeName = "tidewater.probe"
 
-var errMustLook = errors.New("the storage does not heed If-None-Match, so the credentials must be allowed to see whether the name is taken")
+var errMustLook = errors.New("the storage does not heed If-None-Match, or the credentials may not write " + probeName + " to test that; " +
+	"allow them that, or to read, and to write the backup's name with .claim and .claimed")
 
 func ifFree() (opts minio.PutObjectOptions) {
 	opts.SetMatchETagExcept("*")
@@ -33,24 +34,25 @@ func (u upload) beside(key string) upload {
 	return u
 }
 
-func (u upload) putEmpty(ctx context.Context, opts minio.PutObjectOptions) error {
-	return u.patience.insist(ctx, func() error { return u.put(ctx, nil, opts) })
+// putMark stores one byte, since the client would send an empty object in chunks, which some servers refuse.
+func (u upload) putMark(ctx context.Context, opts minio.PutObjectOptions) error {
+	return u.patience.insist(ctx, func() error { return u.put(ctx, []byte("\n"), opts) })
 }
 
-// heedsConditions makes one object twice. It is true where that cannot tell, or need not, which leaves the answer to the upload itself.
+// heedsConditions makes one object twice. Only a refusal for the condition counts, unless there is no need to know.
 func (u upload) heedsConditions(ctx context.Context) (bool, error) {
 	if u.rival == sameContent {
 		return true, nil
 	}
 	for range 2 {
-		err := u.beside(u.prefix+probeName).putEmpty(ctx, ifFree())
+		err := u.beside(u.prefix+probeName).putMark(ctx, ifFree())
 		switch {
+		case minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed:
+			return true, nil
 		case refusesConditions(err):
 			return false, nil
 		case mayPass(err) || ctx.Err() != nil || errors.Is(err, ErrExpired):
 			return false, err
-		case err != nil:
-			return true, nil
 		}
 	}
 	return false, nil
@@ -67,7 +69,7 @@ func (u upload) claim(ctx context.Context) (release func(), err error) {
 	signature, door := u.beside(u.key+".claim"), u.beside(u.key+".claimed")
 	lost := fmt.Errorf("%w, or another upload is taking its name (if none is, remove %s)", fs.ErrExist, door.key)
 	for _, step := range [...]struct{ write, read upload }{{signature, door}, {door, signature}} {
-		if err := step.write.putEmpty(ctx, minio.PutObjectOptions{}); err != nil {
+		if err := step.write.putMark(ctx, minio.PutObjectOptions{}); err != nil {
 			return nil, err
 		}
 		if holder, err := step.read.holder(ctx); err != nil {

@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// heedless is storage that ignores If-None-Match, or refuses it with a status. The key "writer" may not read.
+// heedless is storage that ignores If-None-Match, or refuses it with a status. The key "writer" may not read, and "narrow" not probe either.
 type heedless struct {
 	refusal int
 	mu      sync.Mutex
@@ -35,6 +35,10 @@ func (s *heedless) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("ETag", `"0"`)
 	w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 	switch token, exists := s.tokens[r.URL.Path]; {
+	case r.ContentLength < 0:
+		refuse(w, r, http.StatusLengthRequired, "MissingContentLength")
+	case strings.Contains(r.Header.Get("Authorization"), "=narrow/") && (r.Method == http.MethodHead || strings.HasSuffix(r.URL.Path, probeName)):
+		refuse(w, r, http.StatusForbidden, "AccessDenied")
 	case r.Method == http.MethodHead && strings.Contains(r.Header.Get("Authorization"), "=writer/"):
 		w.WriteHeader(http.StatusForbidden)
 	case r.Method == http.MethodHead && !exists:
@@ -65,8 +69,10 @@ func TestNoBackupIsReplacedOnStorageWithoutConditions(t *testing.T) {
 			return file.Write(t.Context(), []byte("rows"))
 		}
 		must(t, write("admin", "alone"))
-		if err := write("writer", "alone"); !errors.Is(err, errMustLook) {
-			t.Errorf("under %d, credentials that may only write got %v", refusal, err)
+		for _, user := range []string{"writer", "narrow"} {
+			if err := write(user, "alone"); !errors.Is(err, errMustLook) {
+				t.Errorf("under %d, %s got %v", refusal, user, err)
+			}
 		}
 		for round := range 20 {
 			name, errs := fmt.Sprint("contested", round), make(chan error)

@@ -93,7 +93,7 @@ type Anchor struct {
 	file   string
 }
 
-// Anchor follows the storing of a file.
+// Anchor is for a file that has just been stored or listed.
 func (f File) Anchor() (a Anchor, err error) {
 	if d, onDisk := f.folder.medium.(disk); onDisk {
 		a.folder, err = os.Stat(string(d))
