@@ -11,6 +11,7 @@ Every measured run is on record, the failed ones too: [in a lab](runs/lab.md), [
 
 Commit ff22a13 holds work that is not in the tree: adjudicators on several threads and machines, statistics, collations, rolling upgrades and packages.
 It was never reviewed. Its fixes were taken out of it one by one, and the features were left there.
+Commit d5e55d8c holds more, which followed 0.3.0. [One page](the-base.md) says what was taken from it.
 
 Start with the first three.
 
@@ -56,6 +57,11 @@ Start with the first three.
 | [years](years.md) | What gets worse as a cluster runs for longer, and how does the adjudicator know new keys among billions? |
 | [disk-room](disk-room.md) | Who may take the last room of a disk? |
 | [reserving-room](reserving-room.md) | How does work in flight reserve its room on the disks? |
+| [torn-pages](torn-pages.md) | How does a write keep away from the entries before it, and why did the redo file go? |
+| [answers](answers.md) | Why is no read a call, and what bounds the bytes that a request sends between sites? |
+| [large-commits-in-order](large-commits-in-order.md) | How does a large commit reach subscribers in its order? |
+| [audits](audits.md) | What may an upgrade trust of indexes, checks and generated columns? |
+| [zones](zones.md) | Whose rules of time zones count, and what else could an answer take from its machine? |
 | [damage](damage.md) | What does a node do when it meets a corrupt block? |
 | [slow-site](slow-site.md) | Why did one slow site hold up the other two? |
 | [neighbours](neighbours.md) | How is one client kept from using up what a node has? |

@@ -91,9 +91,19 @@ From 54cd292a to 1ba9a49e, most changes go with code that was deleted, or take t
 | the tests of names | 6d8add6a | no | **yes**: the old ones run under format 10, most also under 11, and three lost their marks |
 | `width_bucket`, and eight more mutants that are known | 0da2ccf6 | the statements were new | nothing that was compared is left out. But `width_bucket` is not compared at 1e308, or with 2,147,483,647 buckets |
 
+## After 0.3.0
+
+Each verdict is that of a tester who did not write the change.
+
+| test | was it wrong? | as strict? |
+| --- | --- | --- |
+| `TestMonitoring/NodesAway` | yes: it paused two nodes by name, which could have become voters | **yes**, for what it meant: it now picks two that do not vote |
+| `TestFrameworks` | yes: any library's warning failed it | **no**: what the programs print on standard error is no longer compared |
+| `TestNodeWithASlowDiskIsNotReady` | no: [the rule changed](bugs/bad-second-refuses-a-drain.md) | **yes**, for the new rule |
+| `TestOldPasswordIsRefusedAtASiteThatIsCutOff` | no: its bug is bounded now | it was weaker, since it takes the first 30 s. The old test is **restored** as `TestOldPasswordIsRefusedAsSoonAsItsSiteIsCutOff` |
+
 ## What is still weaker
 
-- The referee lets a stream have any value for a row that the same commit updates again. `TestEveryChangeOfARowIsSentInItsOrder` and the comparison with PostgreSQL judge those changes, but under no fault.
 - The load's audit takes a fresh snapshot at one site. Only `tidewater check`, the simulator and the load's sampled answers judge freshness at the others.
 - A listed mutant may give any answer but an internal error, and not only the one that its reason describes. About a third are listed only because earlier trials have moved the two servers' sequences apart.
 - The check takes a row for locked until 4 s after a holder has failed, and while any `SKIP LOCKED` is open.

@@ -166,3 +166,18 @@ Elsewhere:
 
 - A link that loses over 30% of its packets carries up to three times the bytes. If it also has jitter, it [takes longer](bugs/policer-is-taken-for-noise.md) to get up to speed.
 - A route returns to a healed link a second later. Two nodes of different sites that are cut from each other go through the third site, and not through a neighbour, unless that site is slow.
+
+## Release 0.3.1
+
+`bench/line --workload peak`, with nine nodes on one quiet machine of 32 cores, in turn, each run audited. The second build has the fixes of the log, the answers, the names, the streams and the upgrade, and not yet those of locks and sequences.
+Waits are the worst site's, in ms above its floor.
+
+| | 0e25f433 | ac769e07 |
+| --- | --- | --- |
+| 50,000 a second, a million cards, 12 s: µs a commit | 129, 118, 134 | 158, 162, 143 |
+| p99 | 37, 20, 24 | 21, 22, 18 |
+| 150,000 a second, 6 million cards, 25 s: µs a commit | 103, 95, 90 | 106, 109, 106 |
+| p50 | 25, 22, 17 | 29, 31, 20 |
+| p99 | 76, 72, 42 | 97, 78, 47 |
+
+Both held the peak in each run, and neither was on target there.

@@ -18,8 +18,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Where a site lacks rows, a statement pays a round trip between sites for each that it reads in turn](borrowed-rows-cost-a-round-trip-each.md) |
 | promise | [A site that is short of processors for everybody's commits bears all refusals](busy-site-bears-all-refusals.md) |
 | promise | [A claim of a sequence's values that is sent back gets no turn](claim-that-is-sent-back-starves.md) |
+| promise | [A client that gives its transactions up is taken to retry, and reserves a whole table](client-that-does-not-retry-reserves-a-table.md) |
 | promise | [A `COPY FROM` gets 0A000 if its columns change while its data arrives](copy-fails-beside-a-migration.md) |
 | promise | [A simple query that shows a result before its `COPY FROM STDIN` can get 40001](copy-query-gets-40001.md) |
+| promise | [A draw neither waits for nor sees the `setval` of a message that has read rows](draw-passes-a-setval-that-rests-on-rows.md) |
 | promise | [A dropped sequence leaves its counter's row for ever](dropped-sequence-leaves-its-counter.md) |
 | promise | [A fail-over waits for a site that catches up over a narrow link](fail-over-waits-for-a-copy.md) |
 | promise | [Near peak, a fault keeps clients waiting for longer than is promised](fault-near-peak-leaves-a-backlog.md) |
@@ -31,7 +33,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under spread, a fault can still keep a writer of a hot row waiting for over 2 s](pauses-exceed-their-limits.md) |
 | promise | [A query that waits for a lock after a savepoint outlasts its timeouts](repeated-query-starts-its-timeouts-anew.md) |
 | promise | [Under replay, the holder of a changed row gets 40001 if it uses an index of that table](replay-refuses-an-index-of-a-locked-row.md) |
+| promise | [A statement whose retries use up its time gets 55P03, though no row is locked](retry-over-a-slow-link-blames-a-lock.md) |
 | promise | [At peak, a rolling upgrade moves the adjudicator to a node that lacks its rows](rolling-restart-ends-at-a-cold-adjudicator.md) |
+| promise | [A signal that is sent before a wait stands, although its run is then thrown away](signal-before-a-wait-stands.md) |
 | promise | [A slot's memory grows with the rows of one large commit](slots-memory-grows-with-a-commit.md) |
 | promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
 | promise | [Some large commits still pause the others while they cross a narrow link](some-large-commits-cross-whole.md) |
@@ -43,14 +47,17 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
+| lost data | [An archive that lacks its newest files passes for whole](archive-lacks-its-newest-files.md) |
+| lost data | [Backups and archives of 0.1.0 can join two histories](first-releases-files-name-no-epoch.md) |
+| lost data | [A restore to a time is off if no right clock saw that the timestamps were](no-right-clock-saw-the-lead.md) |
 | lost data | [An acknowledged commit is lost if both its disks are spoiled, and one of them goes back whole](two-spoiled-disks-lose-a-commit.md) |
 | wrong answer | [At a site that is cut off, a clock that runs slow stretches max_staleness](slow-clock-stretches-staleness.md) |
+| security | [An old password or a revoked privilege works for the first 30 s of a cut](old-rights-outlast-the-start-of-a-cut.md) |
 | hang | [After some pairs of faults, two sites that are in touch wait for the third](two-sites-wait-for-the-third.md) |
 | promise | [Over very slow links, a request took more than 10 s](answer-takes-over-10-s.md) |
 | promise | [A node whose clock is beyond the bound goes on committing if the others cannot show that](clock-near-its-bound-is-not-fenced.md) |
 | promise | [A flood of TLS handshakes keeps out most new clients of its own address](handshake-flood-from-own-address.md) |
 | promise | [A read can see a commit whose writer never got its acknowledgement](read-sees-unacknowledged-commit.md) |
-| promise | [A signal that is sent before a wait stands, although its run is then thrown away](signal-before-a-wait-stands.md) |
 | promise | [After a start with most clocks ahead, timestamps stay ahead](timestamps-stay-ahead.md) |
 
 ## Mended
@@ -60,9 +67,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [`member abandon` said that nothing is lost, and a third of the rows was then gone](abandon-says-nothing-is-lost.md) |
 | lost data | [ADD PRIMARY KEY undid schema changes that had committed while it ran](add-primary-key-undoes-other-changes.md) |
 | lost data | [An answer from a store that had been outvoted could fill the next table of rows](answer-in-flight-outlives-a-doubt.md) |
+| lost data | [The archive got a gap from one failed sync, or from a disk that was unmounted](archive-counts-a-file-that-its-disk-lacks.md) |
 | lost data | [An archive whose address has a doubled slash begins anew at each restart](archive-is-not-listed-after-a-doubled-slash.md) |
 | lost data | [An archive joined two histories after the data folders were put back](archive-joins-two-histories.md) |
 | lost data | [An attempt of the clients' loop was sent again without its writes](attempt-of-a-loop-is-sent-again-empty.md) |
+| lost data | [A backup replaced another on S3 storage that ignores `If-None-Match`](backup-is-replaced-where-conditions-are-ignored.md) |
 | lost data | [A backup that passed its check restored to a broken schema](backup-keeps-dangling-temp-references.md) |
 | lost data | [A backup to S3 could replace an earlier one](backup-to-s3-replaces-an-earlier-one.md) |
 | lost data | [One bad byte at each site, in different rows, made all three empty their stores](bad-blocks-erase-every-copy.md) |
@@ -97,34 +106,46 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [Statements that a client sent before its Terminate were dropped](input-before-a-terminate-is-dropped.md) |
 | lost data | [A subscriber got net changes: no event of an outbox, and an insertion filtered by its later update](insertion-is-sent-with-its-later-update.md) |
 | lost data | [A large commit sent nothing from before a `TRUNCATE` that was itself not sent](large-commit-drops-changes-before-an-unsent-truncate.md) |
+| lost data | [A large commit's rows reached subscribers shuffled](large-commit-is-sent-shuffled.md) |
 | lost data | [An ALTER TABLE with a rewrite and another action changed all earlier commits](later-rewrite-changes-earlier-commits.md) |
 | lost data | [After two sites were spoiled, a log was ended below commits of which the third site's header told](log-ends-below-what-a-header-knows.md) |
+| lost data | [A log went on writing and voting after a write had failed](log-goes-on-after-a-failed-write.md) |
 | lost data | [A node that started on a failing disk denied commits that it had, or vouched for some that it had not](log-is-misread-at-start.md) |
 | lost data | [Disks of a lost history passed the check of twin epochs in three ways](lost-history-passes-the-check-of-twins.md) |
 | lost data | [Committed rows vanished, and strangers' rows appeared in new tables, after a schema change inside another](nested-ddl-erases-table.md) |
 | lost data | [In an upgraded cluster, an old disk beside a damaged log lost an acknowledged commit](old-copy-of-upgraded-disk-is-trusted.md) |
+| lost data | [A log that had lost its redo file passed for whole beside an old watermark](old-watermark-and-no-redo-file-pass-for-whole.md) |
 | lost data | [One disk that was full for ten seconds lost a slot at every node, and gave the archive a gap](one-full-disk-loses-history-everywhere.md) |
 | lost data | [An update by key set generated columns to NULL](patch-emptied-generated-columns.md) |
 | lost data | [A query that was fetched in parts lost writes, saw later ones, and leaked](portal-undoes-committed-writes.md) |
 | lost data | [A power loss just as a node started left its store unusable](power-loss-at-a-start-loses-the-marker.md) |
 | lost data | [After its node was removed and added again, a connection's `DELETE` emptied a lasting table](readded-node-loses-temporary-tables.md) |
+| lost data | [A slot was lost, and the archive got a gap, though every disk had room](reader-is-lost-on-a-disk-with-room.md) |
 | lost data | [Orderly removals, or sites emptied in turn, destroyed the history of `tidewater.changes` while status said healthy](removal-loses-history.md) |
 | lost data | [A stream skipped the commits from before its publication was renamed or replaced](renamed-publication-skips-commits.md) |
 | lost data | [An adjudicator that returned served rows from before an acknowledged large commit](replaced-adjudicator-undoes-a-large-commit.md) |
 | lost data | [A restore to a time left out commits after a start with wrong clocks](restore-to-a-time-after-wrong-clocks.md) |
+| lost data | [`restore --table` succeeded with half of a partitioned table's rows](restored-partitions-share-hidden-keys.md) |
+| lost data | [A restored table misled its subscribers, the change feed, or its own readers](restored-table-misleads.md) |
 | lost data | [A site never got the logs of the epochs that it had missed, and status said healthy](returned-site-lacks-the-history-of-its-absence.md) |
 | lost data | [A disk that came back adopted an epoch that was cut below its checkpoint](returning-disk-adopts-a-cut-below-its-checkpoint.md) |
+| lost data | [Rows that a transaction wrote before its `TRUNCATE` were not sent](rows-before-a-truncate-are-not-sent.md) |
+| lost data | [A bad bit in a scratch file was committed at every site](scratch-file-is-believed-unchecked.md) |
 | lost data | [A confirmed INSERT was lost, or an UPDATE undid a trigger's writes, when its function ran SET CONSTRAINTS](set-constraints-loses-an-insert.md) |
 | lost data | [If disks in two sites are spoiled, two kinds of sign that a commit is missing did not stop the seal](signs-of-a-lost-commit-are-passed-over.md) |
 | lost data | [After two sites were spoiled, the cluster went on without commits that a node with a slow disk had](slow-forgotten-voter-is-passed-over.md) |
 | lost data | [A snapshot of the adjudicator's disk, put back beside a damaged log, lost an acknowledged commit](snapshot-at-home-disproves-damaged-entries.md) |
 | lost data | [A row filter took the insertion of an update that had been split](split-update-loses-its-insertion.md) |
 | lost data | [While half of a council was being abandoned, that half decided a revision of its own, or crashed](stand-in-decides-another-revision.md) |
+| lost data | [A start discarded a redo file that had the only copies of acknowledged commits](start-discards-the-redo-file.md) |
 | lost data | [After two sites were spoiled, an epoch was cut below commits of a store that could not be opened](store-that-is-set-aside-shows-nothing.md) |
 | lost data | [Two sites deleted intact rows while their logs were away, and the loss of the third then lost them](stores-discard-rows-while-logs-are-away.md) |
 | lost data | [A subscriber missed the writes that came before a DROP COLUMN](subscriber-misses-writes-before-a-dropped-column.md) |
 | lost data | [A swap of unique values reset a subscriber's own columns](swap-resets-a-subscribers-columns.md) |
+| lost data | [A store's table was closed before its sync, which could then miss a failed write](table-is-closed-before-its-sync.md) |
 | lost data | [A thousand fail-overs lost every slot, and gave the archive a gap](thousand-epochs-lose-every-slot.md) |
+| lost data | [A power loss destroyed acknowledged entries in the page that the disk was writing](torn-page-destroys-earlier-entries.md) |
+| lost data | [A transaction that was open while an upgrade was finalized sent only its net changes](transaction-across-finalizing-sends-net-changes.md) |
 | lost data | [Two sites started on empty data folders, and the cluster silently went back to what the third had](two-emptied-sites-go-on.md) |
 | lost data | [Two nodes started on empty data folders, and the cluster silently went on without their last commits](two-emptied-voters-go-on.md) |
 | lost data | [Two sites that came back on their own disks went on without the commits that the third had made meanwhile](two-returned-sites-outvote-the-epoch.md) |
@@ -138,6 +159,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | lost data | [After the way back from an upgrade, a restore left out commits](way-back-loses-the-archives-files.md) |
 | lost data | [Updates and deletions after an `ATTACH` were not sent, if the transaction had written the table before](writes-after-an-attach-are-not-sent.md) |
 | lost data | [Writes were sent by a name or a publication that their table got later in the same transaction](writes-go-by-a-later-definition.md) |
+| wrong answer | [`pg_stat_activity` dropped the comment before a statement](activity-drops-a-leading-comment.md) |
 | wrong answer | [The `CHECK` of a new column was not tested on the existing rows](added-check-skips-the-existing-rows.md) |
 | wrong answer | [A second check under an advisory lock showed the old value](advisory-lock-shows-an-old-value.md) |
 | wrong answer | [An aggregate's argument computed a volatile `GROUP BY` key again](aggregate-computes-a-volatile-key-again.md) |
@@ -160,6 +182,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A commit finished a schema change with later settings, and from a moved sequence](commit-finishes-a-survey-by-later-settings.md) |
 | wrong answer | [Writes after a renaming reach a subscriber under the table's old name](commit-gives-a-renamed-table-one-name.md) |
 | wrong answer | [A deferred `STABLE` trigger did not see the rows that it was to check](constraint-trigger-misses-its-rows.md) |
+| wrong answer | [A copy of a named request committed at a site that had yet to hear of a new name space](copy-at-a-lagging-site-misses-a-new-name-space.md) |
 | wrong answer | [A `COPY FROM` escaped a migration that kept the names and types of its columns](copy-escapes-a-conversion.md) |
 | wrong answer | [A `COPY FROM` stored wrong values, if a migration renamed or converted its columns while its data arrived](copy-follows-renamed-columns.md) |
 | wrong answer | [In the copy of a template, a column generated as `t::oid` was not equal to `t::oid`](copy-keeps-a-generated-oid.md) |
@@ -184,6 +207,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`pg_terminate_backend` ended the connection of a row that `SKIP LOCKED` skipped](discarded-attempt-ends-connection.md) |
 | wrong answer | [A name could no longer commit, although no run that counted had asked for its outcome](discarded-attempt-forbids-name.md) |
 | wrong answer | [An attempt that did not count left traces](discarded-attempts-leave-traces.md) |
+| wrong answer | [A message committed without the `setval` that its earlier run had made](discarded-run-keeps-its-setval.md) |
 | wrong answer | [A run that was thrown away had already set a sequence](discarded-run-sets-a-sequence.md) |
 | wrong answer | [`SELECT DISTINCT gen_random_uuid(), gen_random_uuid()` gave one value twice](distinct-gives-two-random-columns-one-value.md) |
 | wrong answer | [DROP COLUMN silently dropped a check or an index of the whole row, and valid drops were refused](drop-column-takes-a-whole-row-check.md) |
@@ -191,6 +215,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`DROP TABLE t, t_pkey` dropped the table](drop-took-an-index-for-a-table.md) |
 | wrong answer | [A dump loaded with other defaults or swapped columns, or not at all](dump-changes-definitions.md) |
 | wrong answer | [A dump gave a materialized view the column names of its query](dump-forgets-materialized-view-columns.md) |
+| wrong answer | [A dump had a table's old rows and its restarted sequence](dump-has-old-rows-and-a-restarted-sequence.md) |
 | wrong answer | [`pg_dump` left out the indexes that an upgrade had set aside](dump-omits-stale-indexes.md) |
 | wrong answer | [A node of the surviving site was emptied, copied an abandoned disk, and was let in](emptied-node-joins-the-lost-history.md) |
 | wrong answer | [A delete left its row's index entry behind, if the predicate's function had changed its mind or the index was being built](entry-stays-when-its-function-changes.md) |
@@ -205,6 +230,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [The change feed showed old commits under today's names, and nothing of a TRUNCATE](feed-rewrites-old-commits.md) |
 | wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
 | wrong answer | [A `FETCH` that was prepared before its cursor existed always got 0A000](fetch-prepared-before-its-cursor.md) |
+| wrong answer | [Finalizing swapped a view's columns, and a refresh stored rows that nothing could read](finalize-swaps-a-views-columns.md) |
+| wrong answer | [`LOCK TABLE` in the first statement showed the rows from before its holder's `TRUNCATE`](first-lock-table-shows-old-rows.md) |
 | wrong answer | [A cluster's first schema change went by the old format](first-schema-change-has-the-old-format.md) |
 | wrong answer | [After a second, `FOR UPDATE` gave a second client a row that the first still had](for-update-has-two-holders.md) |
 | wrong answer | [`FOR UPDATE OF` a view locked nothing](for-update-of-view-locks-nothing.md) |
@@ -222,6 +249,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Grouping sets missed a key that an expression only implies](grouping-sets-miss-an-implied-key.md) |
 | wrong answer | [A row variable kept half of an assignment that had failed](half-assigned-row.md) |
 | wrong answer | [A cursor WITH HOLD kept the time zone of its DECLARE](held-cursor-keeps-its-styles.md) |
+| wrong answer | [A value below an acknowledged `setval` was given and kept](held-over-value-outlives-a-crossing-setval.md) |
 | wrong answer | [A setval that waited for its run was made twice, or too late](held-setval-is-made-twice-or-late.md) |
 | wrong answer | [A function stored a label that its enum no longer had](held-value-keeps-its-old-label.md) |
 | wrong answer | [The entry with the highest id was not the latest, even under a row lock](highest-id-is-not-the-latest.md) |
@@ -230,6 +258,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A regular expression that ignored case took σ for ς, and s for ſ](ignoring-case-mixes-letters.md) |
 | wrong answer | [`n IN (0.1, 0.2, r)` was false for 0.1](in-list-with-a-real-column-misses-a-number.md) |
 | wrong answer | [An index could depend on its writer's time zone, or on an enum's last label](index-depends-on-the-zone.md) |
+| wrong answer | [Around a finalizing, new functions met old index entries](index-is-trusted-across-finalize.md) |
 | wrong answer | [After an upgrade, an index on a regular expression missed rows and let duplicates in](index-keeps-old-regexp.md) |
 | wrong answer | [A row that two transactions had each inserted could be locked by both](inserted-row-has-two-holders.md) |
 | wrong answer | [A holder that inserted its row drew before one that had only locked its key](inserting-holder-draws-too-early.md) |
@@ -248,7 +277,10 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `BEFORE` trigger for a statement fired after that had written](later-with-query-takes-triggers.md) |
 | wrong answer | [An `UPDATE` that locked a free row for each of several workers found the same row for all](lateral-lock-takes-one-row-for-all.md) |
 | wrong answer | [A plain `LATERAL` lookup ran a volatile query for each outer row](lateral-lookup-repeats-volatile-calls.md) |
+| wrong answer | [A list of name spaces was taken for the name of one](list-of-name-spaces-is-taken-for-one.md) |
 | wrong answer | [A lock moved the snapshot of a cursor, or of a slot](lock-moves-a-held-snapshot.md) |
+| wrong answer | [A lock moved the snapshot at `REPEATABLE READ`](lock-moves-a-repeatable-snapshot.md) |
+| wrong answer | [`LOCK TABLE` missed a partition that was newer than the snapshot](lock-table-misses-a-new-partition.md) |
 | wrong answer | [LOCK TABLE stopped no writer](lock-table-stops-no-writer.md) |
 | wrong answer | [`EXCEPTION WHEN lock_not_available` did not catch a `lock_timeout`](lock-timeout-cannot-be-caught.md) |
 | wrong answer | [FOR UPDATE could show a row as it no longer was](locked-row-is-shown-as-it-was.md) |
@@ -268,9 +300,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A read under max_staleness could be 70 ms older than it allowed](max-staleness-is-loose.md) |
 | wrong answer | [Four mends of subqueries and sets broke queries that 0.1.0 answered](mends-of-subqueries-went-too-far.md) |
 | wrong answer | [`count(c)` counted the rows that a left join had not found](missing-row-of-outer-join-is-not-null.md) |
+| wrong answer | [`tidewater.outcome` said `false` of a name that committed before the asker did](moved-snapshot-passes-a-name-by.md) |
 | wrong answer | [A lock on a row that nobody wrote did not order ids and times](mutex-row-does-not-order-draws.md) |
 | wrong answer | [One node with a shorter name_age let a name commit twice](name-age-differs.md) |
 | wrong answer | [Two logins of one application committed a name twice, and its office was told `false` of a commit](name-commits-twice-by-what-it-uses.md) |
+| wrong answer | [A name that a login gave outside any space was free again once that login was dropped](name-of-a-dropped-login-is-free-again.md) |
 | wrong answer | [A name outlived SET LOCAL and ROLLBACK TO, or went to a driver's lookup](name-outlives-its-scope.md) |
 | wrong answer | [A named request was declined by an error, and then charged by its other copy](named-request-is-declined-and-charged.md) |
 | wrong answer | [After an abandonment, an old store of an earlier format was taken, and so was an old log without its list of boots](nameless-old-files-are-taken.md) |
@@ -296,10 +330,13 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After another's `RESTART`, an old transaction's `setval` set nothing](old-transaction-uses-a-retired-series.md) |
 | wrong answer | [A materialized view went back in time](older-refresh-overwrites-a-newer-one.md) |
 | wrong answer | [A temporary table outlived its `ON COMMIT`, if its transaction had become `READ ONLY`](on-commit-skipped-in-read-only.md) |
+| wrong answer | [A tenant's payment was refused for another tenant's name, and then called committed](one-login-joins-two-name-spaces.md) |
 | wrong answer | [One file of an abandoned history's log was taken, among a node's own](one-segment-of-the-lost-history.md) |
 | wrong answer | [An open transaction drew from a block that a `setval` had voided](open-transaction-draws-from-a-voided-block.md) |
+| wrong answer | [After a `RESTART`, an open transaction was given a value that another had](open-transaction-draws-from-an-ended-series.md) |
 | wrong answer | [Another request could commit under the name of one that had failed](other-pipeline-takes-the-name.md) |
 | wrong answer | [`tidewater.outcome` said false of a transaction that had committed](outcome-false-after-prepare.md) |
+| wrong answer | [`tidewater.outcome` said `false` at a new cluster that was about to be restored](outcome-false-before-a-restore.md) |
 | wrong answer | [During a restore, `tidewater.outcome` said false of transactions that the backup had as committed](outcome-false-during-restore.md) |
 | wrong answer | [A statement acted on a false from `tidewater.outcome` that was only a guess](outcome-guess-is-acted-on.md) |
 | wrong answer | [A role could be denied the table that it had just made](own-new-table-is-taken-for-a-rivals.md) |
@@ -310,7 +347,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [pg_depend lacked three kinds of row](pg-depend-lacks-some-rows.md) |
 | wrong answer | [With `pg_temp` first in `search_path`, `CREATE TABLE` made a lasting table](pg-temp-first-makes-a-lasting-table.md) |
 | wrong answer | [A pool's ping took the name that was meant for a payment](ping-takes-the-name.md) |
+| wrong answer | [The holder of a guard row read old rows, if its snapshot was pinned](pinned-holder-reads-old-rows.md) |
 | wrong answer | [A pipeline committed an INSERT that followed an error](pipeline-commits-after-error.md) |
+| wrong answer | [The table of errors called a pooler's report of a lost node uncommitted](poolers-lost-node-is-called-uncommitted.md) |
 | wrong answer | [A prepared statement's literals followed a later time zone](prepared-literal-follows-the-zone.md) |
 | wrong answer | [A prepared write missed the rows that its arguments had written](prepared-write-misses-its-arguments-rows.md) |
 | wrong answer | [A procedure that had committed got errors that tell clients to repeat it](procedure-is-told-to-start-again.md) |
@@ -337,6 +376,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A delete still left its index entry behind, in a table whose key had been added in batches](rekeyed-table-skips-the-entry-check.md) |
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
 | wrong answer | [A transaction that renamed a publication hid its own TRUNCATE](renaming-a-publication-hides-a-truncate.md) |
+| wrong answer | [A driver's repeat after 26000 committed without its name](repeat-after-26000-loses-its-name.md) |
 | wrong answer | [After `ADD COLUMN`, JDBC committed a named statement without its name, and its outcome was false](repeated-statement-loses-its-name.md) |
 | wrong answer | [A portal that had been replaced still held the snapshot](replaced-portal-holds-the-snapshot.md) |
 | wrong answer | [`CREATE OR REPLACE FUNCTION` broke a view, or gave it another column](replacing-a-function-renames-its-outputs.md) |
@@ -362,6 +402,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [In PL/pgSQL, an expression with a query left `ROW_COUNT` alone](row-count-after-an-expression.md) |
 | wrong answer | [`ROW_COUNT` was 1 after an `EXECUTE … INTO` that had changed three rows](row-count-of-execute-into.md) |
 | wrong answer | [`new := (SELECT t FROM …)` stored the whole row's text in the first column](row-is-assigned-to-first-field.md) |
+| wrong answer | [`NOWAIT` found a row locked after its holder's `ROLLBACK`](row-is-locked-after-its-rollback.md) |
 | wrong answer | [A row saw the `currval` or the setting of a later row](rows-made-ahead-show.md) |
 | wrong answer | [A sequence gave values below its new MINVALUE](sequence-goes-below-new-minimum.md) |
 | wrong answer | [A sequence was exhausted at one node while another still had values](sequence-is-exhausted-early.md) |
@@ -373,11 +414,14 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`lastval()` gave the value of a `setval` on another sequence](setval-changes-lastval.md) |
 | wrong answer | [Under replay, a `setval` from an outdated row outlasted its 40001](setval-goes-by-an-outdated-row.md) |
 | wrong answer | [A setval took effect after its error, or after its lock had gone](setval-lands-after-its-error.md) |
+| wrong answer | [A `setval` under `LOCK TABLE` gave a writer its own id again](setval-under-a-lock-gives-a-writer-its-own-id.md) |
 | wrong answer | [`'a.b' SIMILAR TO '[[:alpha:]_]+'` was true](similar-to-loses-its-place-after-a-class.md) |
 | wrong answer | [`SKIP LOCKED` left out a row whose lock had been undone, or did not exclude it](skip-locked-hides-free-row.md) |
 | wrong answer | [`SKIP LOCKED` passed over a job that had been made urgent, and let write skew commit](skip-locked-reads-too-little.md) |
+| wrong answer | [A slot's `restart_lsn` could lie above changes that it had yet to send](slot-restarts-above-its-changes.md) |
 | wrong answer | [A link that is slow one way set a node's time, though all clocks were right](slow-link-sets-the-time.md) |
 | wrong answer | [Many small things differed from PostgreSQL 15](small-differences-in-plain-sql.md) |
+| wrong answer | [`tidewater.outcome` told a name space `false` of a commit in no space](space-is-told-false-of-a-giver-in-no-space.md) |
 | wrong answer | [Groups that spilled were summed with another row's value](spilled-groups-sum-a-stale-volatile-key.md) |
 | wrong answer | [A `STABLE` or `IMMUTABLE` function could write, through a `WITH` query](stable-function-writes-in-with.md) |
 | wrong answer | [A `STABLE` trigger that a cascade fired saw what the statement had written](stable-trigger-sees-a-cascade.md) |
@@ -387,6 +431,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A statement saw `transaction_read_only` as a later one had set it](statement-reads-a-later-read-only.md) |
 | wrong answer | [`statement_timestamp()` was the time of the transaction](statement-timestamp-stands-still.md) |
 | wrong answer | [A cascade fired the child's statement triggers once for each parent](statement-trigger-fires-for-each-parent.md) |
+| wrong answer | [A message that was stopped dropped a `setval` that PostgreSQL keeps](stopped-message-drops-a-setval.md) |
 | wrong answer | [The `setval` of a stopped message gave out cached ids again](stopped-setval-repeats-cached-ids.md) |
 | wrong answer | [A store that came back with commits beyond its epoch's cut served rows that no other site had](store-beyond-the-cut-serves.md) |
 | wrong answer | [`TG_ARGV` began at 1 once it was stored in a table](stored-array-begins-at-one.md) |
@@ -400,9 +445,11 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [`DISABLE TRIGGER USER` of a partitioned table switched off a partition's own triggers](table-switches-its-partitions-own-triggers.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [A one-message `setval` was dropped after 57014 or 55P03](timeout-drops-a-setval.md) |
+| wrong answer | [`to_char` printed a `TM` that PostgreSQL takes for a prefix](to-char-prints-a-lone-prefix.md) |
 | wrong answer | [Under replay, a locked row that the transaction had written was shown as it was](trial-sees-a-locked-row-as-it-was.md) |
 | wrong answer | [A trigger named `Archive` found the children already deleted](trigger-fires-after-the-cascade.md) |
 | wrong answer | [A BEFORE UPDATE OF trigger of a generated column did not fire](trigger-of-a-generated-column-does-not-fire.md) |
+| wrong answer | [A failed spot check left some tables of rows in place](true-alarm-leaves-a-table-of-rows.md) |
 | wrong answer | [`TRUNCATE` beside a deferred foreign key was refused for the wrong table](truncate-beside-deferred-key.md) |
 | wrong answer | [A TRUNCATE went out without CASCADE and RESTART IDENTITY](truncate-loses-its-options.md) |
 | wrong answer | [`TRUNCATE ONLY` of an empty table was not sent to subscribers](truncate-only-of-an-empty-table-is-not-published.md) |
@@ -424,6 +471,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [An upgrade trusted an index whose function could now read more zones](upgrade-trusts-a-caught-zone.md) |
 | wrong answer | [After an upgrade, an index, a generated column or a check was trusted although its expression had changed its meaning](upgrade-trusts-a-changed-expression.md) |
 | wrong answer | [An upgrade trusted an index whose function now called a built-in one](upgrade-trusts-a-displaced-function.md) |
+| wrong answer | [After an upgrade, a unique index took duplicates because no list named its function](upgrade-trusts-what-no-list-names.md) |
 | wrong answer | [An upsert updated a row that its own function or trigger had just written](upsert-overwrites-its-functions-write.md) |
 | wrong answer | [A writer whose user is no role did not hear of a new schema of its name](user-without-a-role-misses-its-new-schema.md) |
 | wrong answer | [ALTER TABLE stored wrong values, or left a constraint or an index wrong](using-sees-columns-already-converted.md) |
@@ -435,6 +483,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A function that numbers rows gave one number to all, from a `WITH` query or a join](volatile-subquery-runs-ahead.md) |
 | wrong answer | [After `ADD COLUMN`, an index on the whole row kept a deleted row's entry](whole-row-index-keeps-an-entry.md) |
 | wrong answer | [A view of the whole row of an aliased join showed a column that was added later](whole-row-of-a-join-gains-a-column.md) |
+| wrong answer | [A cast to a smaller integer was left out if its result was widened](widened-cast-is-left-out.md) |
 | wrong answer | [A `WITH` query drew values and took advisory locks for rows that had not been read](with-query-draws-and-locks-ahead.md) |
 | wrong answer | [A `WITH` query that only `RETURNING` or `ON CONFLICT` read saw its statement's own writes](with-query-sees-its-statements-writes.md) |
 | wrong answer | [A write passed for a ping, and left its name to the next transaction](write-passes-for-a-ping.md) |
@@ -442,7 +491,9 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Under `spread`, a holder that wrote its row drew before one that had only locked it](writing-holder-draws-too-early-under-spread.md) |
 | wrong answer | [A node's time followed its wrong clock while another site was behind a slow link](wrong-clock-wins-beside-a-slow-link.md) |
 | wrong answer | [After an upgrade, a table with no regular expression refused every write, and an index with one was still trusted](wrong-indexes-are-set-aside.md) |
+| wrong answer | [Nodes with other zone files gave other answers, and a unique index took duplicates](zones-go-by-the-machine.md) |
 | security | [A small request could make a commit of any size](amendments-outgrow-request.md) |
+| security | [What a statement decrypted was stored on every site's disk](answers-are-stored-on-every-disk.md) |
 | security | [Any role could learn the fate of another's transaction name, or forbid it](any-role-settles-anothers-name.md) |
 | security | [A slow reader kept its change out of the audit log](audit-line-waits-for-a-slow-reader.md) |
 | security | [A failed sync or a power loss hid a committed change from the audit log](audit-log-loses-a-change-to-its-disk.md) |
@@ -486,6 +537,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | security | [The functions of a loop's query kept a privilege that its body had revoked](loop-keeps-revoked-privileges.md) |
 | security | [An open transaction read a revoked table through a view or a function that it made for the role that it had lost](lost-role-still-makes-definitions.md) |
 | security | [A node that sent false votes could crash another](lying-peer-ends-a-node.md) |
+| security | [A fellow member of a group took another's name](member-of-a-group-takes-anothers-name.md) |
 | security | [One write let a transaction send notifications at any pace](notifications-beside-a-write-are-unpaced.md) |
 | security | [A role read the name and the labels of an enum in a database that it could not connect to](oid-reaches-another-database.md) |
 | security | [A role called a function without `EXECUTE`, by deleting a row of its own](old-index-entry-calls-without-execute.md) |
@@ -549,6 +601,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [Compaction filled every disk, after new rows had been refused](compaction-fills-the-disks.md) |
 | hang | [On a nearly full disk, converting a store crawled](conversion-crawls-on-a-full-disk.md) |
 | hang | [A store that was being rebuilt could take a small disk's last room](copy-of-rows-reserves-no-room.md) |
+| hang | [Redo files that were cut at two sites stopped the cluster, though nothing was missing](cut-redo-files-stop-the-cluster.md) |
 | hang | [A damaged store is not replaced while large commits go on](damaged-store-is-never-replaced-beside-large-commits.md) |
 | hang | [The cluster waited for good if one log was damaged just as a new node of another site died](damaged-tail-beside-a-new-voter.md) |
 | hang | [One bad byte in entries that only home had stopped the cluster until that node was restarted](decayed-tail-stops-the-seal.md) |
@@ -559,6 +612,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A transaction that was rolled back for its age kept its table and advisory locks](expired-transaction-keeps-its-locks.md) |
 | hang | [One fail-over had a serving cluster take up the other history of a disk that had come back](fail-over-adopts-another-history.md) |
 | hang | [A node whose disk kept failing its flushes hung, and reported a dead cluster as healthy](failed-flush-freezes-node.md) |
+| hang | [A failed sync ended the process while a store of format 8 was converted](failed-sync-in-a-conversion-panics.md) |
+| hang | [After one failed write on ext4, a node started over for ever](failed-write-keeps-a-node-from-starting.md) |
 | hang | [A table's first copy never ended if its subscriber missed the drop of its slot, and came back late](first-copy-never-ends-after-a-minute.md) |
 | hang | [A table's first copy never ended if its node failed while it dropped the copy's slot](first-copy-never-ends.md) |
 | hang | [A cluster that served went back an epoch, and stopped for good, when an emptied site's own disks returned](forgotten-revision-undoes-an-epoch.md) |
@@ -571,6 +626,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [A link that had been very lossy stayed dead for some nodes after it had healed](healed-link-stays-dead.md) |
 | hang | [Eight nodes waited for the adjudicator, whose neighbours had lost power first](home-shrinks-before-a-loss-is-seen-to-spread.md) |
 | hang | [Cached statements keep old versions of the catalog, which no budget counts](kept-statements-keep-old-catalogs.md) |
+| hang | [Large answers of reads and of small writes stalled all commits](large-answers-stall-all-commits.md) |
 | hang | [A large commit that was lost on its way stopped all commits for a second a MiB](large-commit-lost-stops-all-commits.md) |
 | hang | [A large commit kept a stream silent until its subscriber hung up](large-commit-silences-a-stream.md) |
 | hang | [Large deletions, or loads side by side, filled every disk](large-commits-fill-every-disk.md) |
@@ -615,6 +671,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [Near capacity, one silent node made every site wait, or refuse requests, until it was back](silent-node-overloads-the-adjudicator.md) |
 | hang | [When a cut moved from one site to another after 23 s, commits stopped until it healed](site-lost-node-by-node-loses-its-vote.md) |
 | hang | [The functions that read a slot could never pass a large commit](slot-functions-cannot-pass-a-large-commit.md) |
+| hang | [A slow disk queued syncs without bound, and a fail-over waited for all of them](slow-disk-queues-syncs.md) |
 | hang | [On slow disks, members of the council deposed each other, and a fail-over took up to 40 s](slow-disks-make-members-duel.md) |
 | hang | [With slow disks or a slow site, a fail-over never ended](slow-disks-never-elect.md) |
 | hang | [Where every disk was slow, the council could take a minute to elect a leader](slow-disks-split-the-vote.md) |
@@ -627,12 +684,14 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [The cluster needed a lost site, did not say so, and refused to abandon it](stuck-council-is-not-reported.md) |
 | hang | [A swap in the transaction that rebuilt its index stopped a subscriber](swap-beside-reindex-stops-a-subscriber.md) |
 | hang | [An advisory lock was held by nobody, and never freed](timed-out-lock-is-orphaned.md) |
+| hang | [A torn watermark made a torn write pass for damage](torn-watermark-passes-for-damage.md) |
 | hang | [A write that was torn out of order, as another site was lost, made the cluster wait](torn-write-beside-a-lost-site-waits.md) |
 | hang | [With all nodes up and one bad byte in one site, the cluster waited for an operator](trimmed-disk-is-taken-for-an-empty-one.md) |
 | hang | [After an upgrade from format 4 or 5 with one disk emptied, the cluster waited for an operator](upgraded-standby-seems-emptied.md) |
 | hang | [A site whose links all lost over 30% of their packets nearly stopped](very-lossy-site-nearly-stops.md) |
 | hang | [On a slow disk, a vote in the council waited until every earlier revision had been saved](vote-waits-for-outdated-revisions.md) |
 | hang | [While every disk took 1.5 s to sync, no node took commits](watermark-stops-very-slow-disks.md) |
+| hang | [The rows and parameters in requests stalled all commits](wide-requests-stall-all-commits.md) |
 | hang | [One very wide row made scans of other rows slow, or fail](wide-row-slows-other-scans.md) |
 | hang | [Behind a narrow link, a wiped site never got past a large commit](wiped-site-never-passes-a-large-commit.md) |
 | hang | [The cluster waited for good if a power loss left a hole in the last write of two sites](write-torn-out-of-order-stops-the-seal.md) |
@@ -644,6 +703,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A backup gave up if other nodes restarted while it ran](backup-gives-up-after-restarts.md) |
 | promise | [A bad block among old versions kept a store from moving any large commit](bad-block-stops-the-move-of-large-commits.md) |
 | promise | [A parameter that its type could not read was refused at `Execute`, and not at `Bind`](bad-parameter-passes-bind.md) |
+| promise | [One second of slow syncs refused a drain, and failed `/readyz`](bad-second-refuses-a-drain.md) |
 | promise | [The ballast kept no room on a file system that only pretends to allocate](ballast-is-only-pretended.md) |
 | promise | [The ballast of a lab's nodes took their shared disk](ballast-of-a-lab-takes-a-shared-disk.md) |
 | promise | [Ballast took a disk below its reserve](ballast-takes-all-that-is-spare.md) |
@@ -700,6 +760,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A transaction that failed to begin kept its memory and its scratch file](failed-begin-keeps-its-scratch-file.md) |
 | promise | [One failed `statfs` had a sound store rebuilt](failed-statfs-condemns-a-store.md) |
 | promise | [A failed sync of a large table was taken for damage](failed-sync-of-a-table-is-called-damage.md) |
+| promise | [Any role could raise a false alarm that emptied the tables of rows](false-alarm-empties-the-tables-of-rows.md) |
 | promise | [After a restart, a read of many large commits from the change feed takes over 10 s](feed-fetches-pieces-one-commit-at-a-time.md) |
 | promise | [During a fault, `tidewater.changes` took 12 s to answer](feed-waits-past-its-deadline.md) |
 | promise | [A one-message transaction that fetched an enum got 40001](fetch-of-an-enum-opens-its-transaction.md) |
@@ -709,6 +770,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`upgrade finalize` said that it was refused, and the format rose](finalize-is-called-refused.md) |
 | promise | [Finalizing an upgrade stopped the writes of ordinary tables](finalizing-stops-writes-for-a-word.md) |
 | promise | [The first FOR UPDATE after an idle minute got 40001 if the adjudicator moved just then](first-reservation-is-lost-in-a-move.md) |
+| promise | [A pool's first transactions give way to its own logins](first-transactions-give-way-to-logins.md) |
 | promise | [A statement with a `Flush` before its `Sync` got 40001 at some sizes](flush-at-the-end-of-a-read.md) |
 | promise | [FOR UPDATE of the head of a queue starves the far site](for-update-of-a-queues-head-starves-the-far-site.md) |
 | promise | [A transaction that had written only 100,000 rows got 54000](full-commit-cannot-change-its-rows.md) |
@@ -737,6 +799,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A large commit paused the others for as long as it took to cross the links](large-commit-pauses-narrow-links.md) |
 | promise | [A large commit whose pieces take over 4 s to send can lose every retry](large-commit-that-sends-for-over-4-s-loses-every-retry.md) |
 | promise | [Before an upgrade was finalized, a short disk refused a `DELETE` that it had room for](large-delete-is-refused-before-finalizing.md) |
+| promise | [The retry of a large commit reserved a hot row that it only added to](large-retry-reserves-a-hot-total.md) |
 | promise | [A large transaction does not lock a row that it has inserted](large-transaction-does-not-lock-its-new-row.md) |
 | promise | [A large transaction's undone writes still counted as writes](large-transaction-keeps-undone-writes.md) |
 | promise | [A large commit that waits for a lock holds up other large commits](large-waiter-keeps-its-quota.md) |
@@ -757,6 +820,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [55P03 came just under 10 s on a node whose clock runs fast](lock-wait-ends-early-on-a-fast-clock.md) |
 | promise | [A statement that had waited for an advisory lock was then refused as overload](lock-wait-ends-in-a-refusal.md) |
 | promise | [A statement that took one advisory lock after another outlasted its statement_timeout](locks-restart-statement-timeout.md) |
+| promise | [A login got 40001 at a node that was starting](login-gets-40001-at-a-starting-node.md) |
+| promise | [A long `DO` block could stop its whole node for most of a second](long-block-stops-its-node.md) |
 | promise | [After a site was emptied, status took minutes to say healthy](long-history-delays-healthy.md) |
 | promise | [Very slow retries had the writers of a whole table refused, and those of one row three times in four](long-lease-refuses-writers.md) |
 | promise | [A few very slow connections had a row all of the time, if its other writers began with FOR UPDATE](long-leases-starve-lockers.md) |
@@ -767,10 +832,12 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A loop over a table could no longer grant on it, or create a table that refers to it](loop-cannot-grant.md) |
 | promise | [The index builds and temporary tables of a lost node stayed behind for good](lost-node-leaves-builds-and-temporary-tables.md) |
 | promise | [A node that was lost with a transaction open kept every store from freeing room](lost-node-pins-disk.md) |
+| promise | [A run that was thrown away forbade a name, if it went on to a signal or asked after many](lost-run-forbids-a-name-before-an-act.md) |
 | promise | [Many large commits that fill a link stall all commits, or leave a site behind](many-large-commits-stall-narrow-links.md) |
 | promise | [A loss of power while a node started could leave its store without a manifest](marker-outlasts-its-manifest.md) |
 | promise | [A node that moves before its host name does keeps the cluster degraded](moved-host-keeps-the-cluster-degraded-for-good.md) |
 | promise | [A few odd statements were refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
+| promise | [A name listed every role of its space](name-lists-every-role-of-its-space.md) |
 | promise | [A new archive began within a large commit whose first pieces were gone](new-archive-begins-within-a-large-commit.md) |
 | promise | [A new archive vouched for a backup that it could not roll forward](new-archive-vouches-for-a-foreign-backup.md) |
 | promise | [The dump of a table that names itself in a `regclass` default did not load](new-table-cannot-name-itself.md) |
@@ -788,6 +855,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [`ALTER TABLE ONLY` could not drop a partitioned table's primary key](only-left-a-partitions-primary-key.md) |
 | promise | [A store with many outvoted ranges in one bucket takes minutes to be rebuilt](outvoted-ranges-cost-a-round-trip-each.md) |
 | promise | [Reservations of many overlapping scans slowed every write to their table](overlapping-spans-slow-writes.md) |
+| promise | [The adjudicator leaves a machine for the waits that its own role causes](own-role-is-taken-for-starvation.md) |
 | promise | [`pg_restore --jobs` leaves materialized views unpopulated](parallel-restore-leaves-materialized-views-unpopulated.md) |
 | promise | [`pg_restore --jobs` leaves partitions empty](parallel-restore-leaves-partitions-empty.md) |
 | promise | [`pg_restore --jobs` got 40001 for most tables, and left them empty](parallel-restore-leaves-tables-empty.md) |
@@ -805,6 +873,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [After `SET TRANSACTION READ ONLY`, a cursor whose function uses `EXECUTE` got 25006](read-only-refuses-an-open-cursor.md) |
 | promise | [A `READ ONLY` transaction could not write a temporary table](read-only-refuses-temporary-tables.md) |
 | promise | [A subscriber or an archiver that was away for a minute at peak had to begin anew](reader-is-lost-in-a-minute.md) |
+| promise | [Readers of one wide row took a node to six times its limit of memory](readers-of-a-wide-row-pass-the-memory-limit.md) |
 | promise | [At a site whose disks are all full, reads of a table take seconds after a large commit to it](reads-wait-for-a-link-on-a-full-disk.md) |
 | promise | [`/readyz` passes on a node whose disk is slow](readyz-passes-on-a-slow-disk.md) |
 | promise | [A third of many clients got 53000 from `nextval`, while a sequence still had recalled values](recalled-values-are-refused-to-a-crowd.md) |
@@ -829,6 +898,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [If a line of over 53 s forms all at once, a retry that begins otherwise can need a sixth try](retry-that-passes-an-early-turn-needs-a-sixth-try.md) |
 | promise | [At `REPEATABLE READ`, a retry widens its reservation by one partition a try](retry-widens-one-partition-a-try.md) |
 | promise | [A retry that locked nothing had its snapshot moved](retry-without-a-lock-moves-its-snapshot.md) |
+| promise | [Clients that came back to a node were held in line as a surge](returning-clients-count-as-a-surge.md) |
 | promise | [`RETURNING 1` needed `SELECT` on its table](returning-needs-select.md) |
 | promise | [`RETURNING tableoid` needed no `SELECT` on its table](returning-tableoid-needs-no-select.md) |
 | promise | [The adjudicator's role went to nodes without rows](roles-go-to-cold-nodes.md) |
@@ -845,6 +915,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node whose disk was at its reserve fetched and trimmed the same logs again and again](short-disk-fetches-and-trims-in-turn.md) |
 | promise | [A sum of 1,000 rows counted as a read of over 10,000](short-sum-counts-as-a-large-read.md) |
 | promise | [One client's short `statement_timeout` sent its neighbours' reads to a further store](short-timeout-reroutes-others-reads.md) |
+| promise | [A held signal was sent after a second of work](signal-is-sent-for-mere-work.md) |
 | promise | [Under a heavy load, `site drain` and `site prefer` gave up before the adjudicator moved](site-commands-give-up-before-the-move.md) |
 | promise | [A quick transaction that began with `SKIP LOCKED` got 40001, with no fault in force](skip-locked-got-a-conflict.md) |
 | promise | [SKIP LOCKED on a nearly empty queue takes seconds at the far site, and can fail](skip-locked-waits-and-fails-at-the-far-site.md) |
@@ -852,14 +923,17 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A crowd of calls of `to_char` kept all others waiting for a second](slow-formats-pass-as-cheap.md) |
 | promise | [A row that nobody wanted kept its writers waiting for 2.5 s](slow-lease-goes-to-another-transaction.md) |
 | promise | [`clock_timestamp()` ran back after a slow link had led a gateway's time ahead](slow-link-leads-time-ahead.md) |
+| promise | [A very slow retry locked its rows ahead of its advisory lock](slow-retry-locks-rows-before-its-first-lock.md) |
 | promise | [Short scans that turned out slow kept a node's own cores from running](slow-short-scans-starve-the-cores.md) |
 | promise | [Clients of a slow site kept a row from all other sites](slow-site-holds-up-writers.md) |
 | promise | [A node that was cut from one site went round through a site that was seconds away](slow-third-site-as-relay.md) |
 | promise | [A transaction of 2 s never committed on a busy row](slow-transaction-never-commits.md) |
+| promise | [The clients of a node that was slower than its neighbours never won a busy row](slower-node-never-wins-a-busy-row.md) |
 | promise | [On a small disk that was nearly full, one role's updates had everybody's refused](small-disk-loses-its-reserve.md) |
 | promise | [A migration of 300 busy rows was refused for reading over 10,000, and no large busy table could be rewritten](small-migration-is-refused-as-a-large-read.md) |
 | promise | [Small writes starved behind large commits that took turns](small-writes-starve-behind-large-commits.md) |
 | promise | [With old logs in two sites the cluster waited for good, and status spoke of a fail-over](spoiled-sites-pass-for-a-fail-over.md) |
+| promise | [No commit that read a setting or matched a pattern was spot-checked](spot-checks-leave-out-settings-and-patterns.md) |
 | promise | [Under spread, a busy application's waits grew for as long as a fault lasted](spread-backlog-grows-in-a-fault.md) |
 | promise | [After an upgrade, `ADD PRIMARY KEY` always got 55006 on a table with an index that had been set aside](stale-index-blocks-a-primary-key.md) |
 | promise | [FOR UPDATE got 55P03 after 9 s, when the cluster had stalled](stall-in-a-lock-queue-blamed-on-rivals.md) |
@@ -876,6 +950,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
 | promise | [The temporary tables of closed connections pile up](temporary-tables-of-closed-connections-pile-up.md) |
 | promise | [Transactions whose keys follow from a hot row waited for seconds, once threads decided them](threads-starve-keys-that-follow-a-hot-row.md) |
+| promise | [Beside long statements, a node's timers could wait for a whole collection](timers-wait-for-the-collector.md) |
 | promise | [One TRUNCATE could go out as two, which stopped a subscriber for good](truncation-goes-out-in-two.md) |
 | promise | [On disks with uneven syncs, a commit of a megabyte takes seconds](uneven-syncs-close-the-window-of-pieces.md) |
 | promise | [A call that no row reached was not refused without `EXECUTE`](unreached-call-needs-no-execute.md) |
@@ -887,6 +962,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [An interactive transaction of over 4 s never committed on a row that others kept writing](very-slow-transaction-never-commits.md) |
 | promise | [A view could call a function that 0.1.0 lacks, before the upgrade was finalized](view-calls-a-function-of-the-next-format.md) |
 | promise | [`FOR UPDATE` of a view asked for the caller's privilege on its table](view-lock-asks-the-wrong-role.md) |
+| promise | [A vote's direct write could stall its node for half a second](vote-sleeps-in-a-raw-system-call.md) |
 | promise | [With several adjudicators, the cluster could wait for a site and not say so](wait-for-another-log-is-not-reported.md) |
 | promise | [A commit that has been in line then waits for room, beyond its 10 s](wait-for-room-outlasts-the-deadline.md) |
 | promise | [A retry that has a lock could have its snapshot moved at a plain statement](wary-retry-moves-its-snapshot-between-locks.md) |
@@ -910,6 +986,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | test | [A request's second copy could go to the silent node](second-copy-goes-to-the-silent-node.md) |
 | test | [About one simulator seed in 200 said that the change feed had left out commits](simulated-reader-stops-at-large-commits.md) |
 | test | [The simulator charged its own setup to the cluster's recovery](simulated-schema-outlasts-the-recovery-limit.md) |
+| test | [On a starved machine, seeds of SQL failed and could not be replayed](sql-seeds-depend-on-the-real-clock.md) |
 | test | [The tests on real processes excused wrong errors, and a commit under a wrong clock](tests-excuse-more-than-slowness.md) |
 
 ## Not a bug

@@ -3,7 +3,7 @@
 - **Kind:** promise
 - **State:** open
 - **Test:** `TestRetryOverASlowLinkBlamesNoLock` in `internal/harness/sim`
-- **Found by:** [the referee](../runs/last-check-0.3.0.md#what-the-slow-requests-waited-for), and a build that printed each step of every slow request
+- **Found by:** the referee, and a build that printed each step of every slow request
 
 **How it showed.** Over links that took seconds, or beside a schema change every second or two, one-message transactions got 55P03 after 10 s. Its text blames other transactions.
 The answer is in time, and nothing is committed. But the client is told to pause, where at a slow site it should go to another.

@@ -98,7 +98,7 @@ var bugs = []bug{
 	}},
 	{name: "late-pings-set-the-time-of-day", edits: []edit{
 		{"control/clocks.go", "longestTrip > slowTrip &&", "longestTrip > slowTrip && false &&"},
-		{"control/clocks.go", "trip <= slowTrip", "trip <= 1000*slowTrip"},
+		{"control/clocks.go", "trip/2 <= threshold", "trip/2 <= 1000*threshold"},
 	}},
 	{name: "spread-draws-before-its-locks", edits: []edit{
 		{"txn/order.go", "return len(tried)+len(locked) > 0", "return len(tried)+len(locked) < 0"},
@@ -184,7 +184,7 @@ var bugs = []bug{
 	}},
 	{name: "staleness-of-a-node-that-has-just-started", edits: []edit{
 		{"txn/stale.go", "&& age <= maxAge", "&& age >= 0"},
-		{"txn/stale.go", "view.HasServed &&", "g.board.Clock.Now() != 0 &&"},
+		{"txn/stale.go", "at, view.HasServed &&", "at, g.board.Clock.Now() != 0 &&"},
 	}},
 	{name: "clock-stays-apart", edits: []edit{
 		{"base/clock/steady.go", "switch apart := behind.Abs(); {", "switch apart := time.Duration(0); {"},
