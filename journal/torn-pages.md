@@ -13,7 +13,7 @@ Testers put ext4 on a disk of their own, which could reorder writes, fail one, a
 
 The simulator had seen none of it. It garbled pages of the redo file alone, its crashes were instant, and a loss on one disk showed only if the other sites lost the same entries.
 
-The redo file went first. [Its entry](one-sync.md) had shown no gain in CPU at peak, and it was the cause of five bugs. G1 to G6 of that entry still hold.
+The redo file went first. [Its entry](one-sync.md) had shown no gain in CPU at peak, and it was the cause of five bugs. G1 to G6 of that entry still hold, but for G4 in a folder that 0.3.0 has left ([the limit](bugs/cut-redo-files-stop-the-cluster.md)), and G3 if the watermark loses just the two separate pages of its last write.
 
 ## The options for a segment
 
@@ -37,7 +37,8 @@ new ones, the page of which slot N has an image, and the slot of N−1. Garbage 
 Until the upgrade is finalized the mark is still written in place. The image then follows in `NAME.log.images`, with a sync of its own. The next write waits for that, and the vote does not.
 Release 0.3.0 passes over the file. A node that goes back to it has that release's bugs again.
 
-The watermark has three slots, and each write fills two that lie side by side. One bad page then leaves a slot that covers every vote, whether it was torn or went bad later.
+The watermark has four slots, and each write fills the even or the odd ones. A torn write leaves the other two. One stretch that goes bad later leaves a slot that covers every vote, or too few to be believed.
+Three slots, with two written side by side, were cheaper, but made the cluster wait when a disk garbled the whole write.
 Earlier releases read the first two, of which one is always the newest, so this needs no format.
 
 ## What a start does

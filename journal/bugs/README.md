@@ -889,6 +889,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under replay, the UPDATE of a locked row that had changed got 40001](replay-refuses-the-update-of-a-locked-row.md) |
 | promise | [A report that scanned a busy table and wrote one row stopped all its writers for seconds](report-stops-all-fares.md) |
 | promise | [A one-message `SKIP LOCKED` or `NOWAIT` took a row that an open transaction had locked](rerun-takes-a-locked-row.md) |
+| promise | [A transaction that locked one row was told of a deadlock, beside a client that did not retry](reservation-closes-a-deadlock.md) |
 | promise | [A node that was slow to measure its disk dropped the logs that it had kept for a slot](restart-loses-a-slot.md) |
 | promise | [A restore stopped at a name that was `false` on both sides](restore-refuses-the-same-false.md) |
 | promise | [A table that was written to during its restore was given out as whole](restored-table-lacked-deleted-rows.md) |

@@ -65,7 +65,7 @@ type Ring struct {
 type chain struct {
 	// pieces are kept from the collector.
 	pieces []actor.Piece
-	// selfSyncing says that there is no sync, since each write makes itself durable. The last of them has the odd tag.
+	// selfSyncing says that there is no sync, since the one write makes itself durable, and has the odd tag.
 	selfSyncing bool
 	done        func(error)
 }
@@ -126,15 +126,12 @@ func (r *Ring) Start(fd uintptr, pieces []actor.Piece, done func(error)) bool {
 	add := func(q request) { r.requests[next%uint32(len(r.requests))], next = q, next+1 }
 	// Each goes to a worker of the kernel's. Even a write that goes around the page cache may wait for the file system's journal,
 	// and would keep the caller in a system call that the collector cannot interrupt.
-	selfSyncing := len(pieces) > 0 && uncached.Is(fd)
-	for i, p := range pieces {
+	selfSyncing := len(pieces) == 1 && uncached.Is(fd)
+	for _, p := range pieces {
 		address := uint64(uintptr(unsafe.Pointer(unsafe.SliceData(p.Data))))
 		q := request{op: opWrite, flags: flagAsync | flagLink | flagSkip, fd: int32(fd), offset: uint64(p.Offset), address: address, length: uint32(len(p.Data)), tag: r.lastTag}
 		if selfSyncing {
-			q.opFlags = unix.RWF_DSYNC
-		}
-		if selfSyncing && i == len(pieces)-1 {
-			q.flags, q.tag = flagAsync, r.lastTag|1
+			q.opFlags, q.flags, q.tag = unix.RWF_DSYNC, flagAsync, r.lastTag|1
 		}
 		add(q)
 	}

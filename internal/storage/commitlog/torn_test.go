@@ -93,16 +93,16 @@ func (f *tearingFile) WriteAt(p []byte, offset int64) (int, error) {
 	return f.File.WriteAt(p, offset)
 }
 
-// SyncData makes garbage of each page in turn, or of none. Of the others none have landed, or all, or any.
+// SyncData makes garbage of each page in turn, of none, or of all. Of the others none have landed, or all, or any.
 func (f *tearingFile) SyncData() error {
 	files, pages, random := filesOf(f.fs.FS), f.pages, f.fs.random
 	f.pages = nil
 	written := files[f.path]
-	for try := 0; written != nil && pages != nil && f.fs.show != nil && try < 3*(len(pages)+1); try++ {
+	for try := 0; written != nil && pages != nil && f.fs.show != nil && try < 3*(len(pages)+2); try++ {
 		data := overwrite(slices.Clone(f.synced), int64(len(written)), nil)
 		for i, page := range pages {
 			left := data[page*uncached.Page : min((page+1)*uncached.Page, len(data))]
-			if i == try/3 {
+			if i == try/3 || try/3 > len(pages) {
 				for at := range left {
 					left[at] = byte(random.Uint32())
 				}

@@ -180,7 +180,7 @@ func TestOldWatermarkHidesNoEarlierWrite(t *testing.T) {
 func TestLostWatermarkIsMadeAgainFromTheSegments(t *testing.T) {
 	fs := vfs.NewMem()
 	voted := boot(t, fs, 1, 3).vote(5).voter.voted
-	rewrite(t, fs, testWatermark, func(data []byte) []byte { data[10] ^= 0xff; data[slotSize+10] ^= 0xff; return data })
+	rewrite(t, fs, testWatermark, func(data []byte) []byte { clear(data[:(slots-1)*slotSize]); return data })
 	if m := boot(t, fs, 2, 3).sealed(); m.damaged() || m.End != voted {
 		t.Errorf("with a whole log it says %+v", m)
 	}
@@ -258,10 +258,10 @@ func TestTornWatermarkKeepsTheOneBefore(t *testing.T) {
 	}
 }
 
-// Slots that go bad after their vote look torn. If only one is left, that must not excuse a cut in the last write, and
+// Slots that go bad after their vote look torn. No stretch of them may excuse a cut in the last write, and one that is left
 // still tells of the votes before.
 func TestBadSlotHidesNoVote(t *testing.T) {
-	for _, bad := range [][]int{{0}, {1}, {2}, {0, 1}, {0, 2}, {1, 2}} {
+	for _, bad := range [][]int{{0}, {1}, {2}, {3}, {0, 1}, {1, 2}, {2, 3}, {0, 3}, {0, 1, 2}, {1, 2, 3}, {0, 1, 3}, {0, 2, 3}} {
 		for writes := 2; writes <= 3; writes++ {
 			spoiled := func() (vfs.FS, *replica) {
 				fs := vfs.NewMem()

@@ -15,9 +15,9 @@ import (
 	"tidewater/internal/base/wire"
 )
 
-// The watermark's file has three slots. A write goes to the first two or the last two, in turn. So however it is torn, it leaves
-// one slot with the watermark under which the last vote was given. And any two whole slots include one that covers every vote, so one
-// that a power loss has spoiled is not mistaken for one that went bad after a vote. A slot is slotMagic and one record.
+// The watermark's file has four slots. A write goes to the even ones or the odd ones, in turn. So however it is torn, it leaves
+// two with the watermark under which the last vote was given. Damage that takes both slots of a write that was done looks the same,
+// which is why those lie apart: no one stretch of bad bytes can take both and leave two others. A slot is slotMagic and one record.
 //
 // Releases up to 0.3.0 have two slots, written one at a time, for which the same holds. They read only the first two, and so the newest.
 const (
@@ -26,7 +26,7 @@ const (
 	slotMagic     = "TWWM"
 	// slotSize has room for every LogID. It is a page, since the kernel writes whole pages.
 	slotSize = uncached.Page
-	slots    = 3
+	slots    = 4
 	// slotsWritten is how many each write fills, and so how many must be whole.
 	slotsWritten = 2
 )
@@ -45,8 +45,6 @@ func (s *slot) Fields(c *wire.Codec) {
 	s.watermark.Fields(c)
 }
 
-func (s *slot) offset() int64 { return int64(s.sequence%2) * slotSize }
-
 // fill makes each of some slots a copy of this one.
 func (s *slot) fill(pages []byte) {
 	record := appendRecord([]byte(slotMagic), wire.Append(nil, s))
@@ -63,10 +61,10 @@ type watermarkFile struct {
 	whole bool
 	// sequence is that of the last write.
 	sequence uint64
-	// writingSince is when the write in progress began, or 0. The file and the pages belong to that.
+	// writingSince is when the write in progress began, or 0. The file and the page belong to that.
 	writingSince time.Duration
 	file         vfs.File
-	pages        []byte
+	page         []byte
 }
 
 func (d Disk) watermarkPath() string { return d.FS.PathJoin(d.FS.PathDir(d.Dir), watermarkName) }
@@ -125,19 +123,19 @@ func createWatermark(disk Disk, w *watermark) error {
 
 // begin writes the file anew, and opens it for raise.
 func (w *watermarkFile) begin(disk Disk, first *watermark) (err error) {
-	w.synced, w.whole, w.sequence, w.pages = first, true, 0, uncached.Pages(slotsWritten)
+	w.synced, w.whole, w.sequence, w.page = first, true, 0, uncached.Pages(1)
 	if err = createWatermark(disk, first); err == nil {
 		w.file, err = disk.FS.OpenReadWrite(disk.watermarkPath(), vfs.WriteCategoryUnspecified, uncached.Option{})
 	}
 	return err
 }
 
-// raise returns the write that puts a watermark in the older slot and the middle one.
+// raise returns the write that puts a watermark in the older slots.
 func (w *watermarkFile) raise(next *watermark) actor.DurableWrite {
 	w.sequence++
-	s := slot{wire.Format9, w.sequence, *next}
-	s.fill(w.pages)
-	return actor.DurableWrite{File: w.file, Pieces: []actor.Piece{{Offset: s.offset(), Data: w.pages}}}
+	(&slot{wire.Format9, w.sequence, *next}).fill(w.page)
+	first := int64(w.sequence%2) * slotSize
+	return actor.DurableWrite{File: w.file, Pieces: []actor.Piece{{Offset: first, Data: w.page}, {Offset: first + 2*slotSize, Data: w.page}}}
 }
 
 func (w *watermarkFile) stuck(now time.Duration) bool {
