@@ -101,6 +101,12 @@ Each verdict is that of a tester who did not write the change.
 | `TestFrameworks` | yes: any library's warning failed it | **no**: what the programs print on standard error is no longer compared |
 | `TestNodeWithASlowDiskIsNotReady` | no: [the rule changed](bugs/bad-second-refuses-a-drain.md) | **yes**, for the new rule |
 | `TestOldPasswordIsRefusedAtASiteThatIsCutOff` | no: its bug is bounded now | it was weaker, since it takes the first 30 s. The old test is **restored** as `TestOldPasswordIsRefusedAsSoonAsItsSiteIsCutOff` |
+| the tests of the redo file's writer, and `TestAScrambledRecordIsSparedOnlyIfItIsUnchanged` | no: their code is gone | rightly removed |
+| the tests of the redo file's replay | no: they now open files that 0.3.0 wrote | **no**: they have 28 recorded moments, where the power failed at every step of the writer, and [one case](bugs/cut-redo-files-stop-the-cluster.md) passes for whole. They also start twice, and tear the replay's writes |
+| the simulator's two tests of the redo file | no: the file is gone | removed. The tests of a segment's loss and of its torn write, which were there, now run on the real path. None has a garbled page beside a lost site |
+| `TestTornWatermarkKeepsTheOneBefore` | no: the file has more slots | **yes**: the file must still bound every vote |
+| the two tests of the lab's disk | no: [the disk is harsher](torn-pages.md) | **yes**, for the new model, but 5 seeds must lose whole writes, where 20 had to |
+| the three stories of void offers | no: the harsher disk changed their seeds | **yes** in each seed. They may take up to 60 seeds to make an offer void, where they had 12 |
 
 ## What is still weaker
 
