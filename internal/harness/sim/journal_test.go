@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewater/internal/base/knownbug"
+	"tidewater/internal/base/pgerr"
 	"tidewater/internal/base/shortcut"
 )
 
@@ -86,4 +88,35 @@ func TestLargeCommitIsSentInItsOrder(t *testing.T) {
 			s.expect(got == "987654321987654321", "above %d writes the rows come as they were inserted, not as %s", wholeWrites, got)
 		}, withSQL, coarse)
 	}
+}
+
+// A rewrite's copies cannot be told from insertions, so docs/replication.md promises none of them.
+func TestRowsFromBeforeAnAttachAreSentUnlessRewritten(t *testing.T) {
+	t.Parallel()
+	const load, rewrite = "INSERT INTO staging VALUES (1), (2);", "ALTER TABLE staging ADD PRIMARY KEY (id);"
+	const attach = "ALTER TABLE events ATTACH PARTITION staging DEFAULT;"
+	for steps, want := range map[string]string{load + attach: "2", load + attach + rewrite: "2", load + rewrite + attach: "0", rewrite + load + attach: "0"} {
+		script(t, func(s *stage) {
+			c := s.connect(s.east)
+			c.run("CREATE TABLE events (id int) PARTITION BY RANGE (id); CREATE PUBLICATION p FOR TABLE events")
+			c.run("SELECT slot_name FROM pg_create_logical_replication_slot('s', 'pgoutput')")
+			c.run("BEGIN; CREATE TABLE staging (id int); %s COMMIT", steps)
+			got := c.aside("SELECT count(*) FROM " + peekSlot + " WHERE get_byte(data, 0) = ascii('I')").value()
+			s.expect(got == want, "%s rows are sent, and not %s", want, got)
+		}, withSQL)
+	}
+}
+
+func TestLoadAfterTwoTruncationsFitsWithSeveralAdjudicators(t *testing.T) {
+	t.Parallel()
+	var evidence error
+	script(t, func(s *stage) {
+		c := s.connect(s.east)
+		c.run("CREATE TABLE a (id int PRIMARY KEY, body text); CREATE TABLE b (id int PRIMARY KEY); CREATE PUBLICATION p FOR TABLE a, b")
+		if err := c.aside("BEGIN; TRUNCATE b; TRUNCATE a; INSERT INTO a SELECT g, repeat('x', 1000000) FROM generate_series(1, 52) g; COMMIT").err; err != nil {
+			s.expect(err.Code == pgerr.LimitExceeded, "only the limit stops it, and not %v", err)
+			evidence = err
+		}
+	}, withSQL, spread)
+	knownbug.Always(t, "second-copy-halves-a-load-under-spread", evidence)
 }
