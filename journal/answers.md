@@ -43,7 +43,7 @@ The log's checksums cover the result. Such bytes do not compress: at 8,000 commi
 ## Large answers
 
 An answer is large if it has 1 KiB more than its transaction writes. A call with one is sent back, and after a few of those its template stays at the gateway.
-A request that has conflicted would have to take turns, at about ten commits a second, so reruns share 4 MiB a second of large answers.
+A request that has conflicted would have to take turns, at about ten commits a second. So its answer goes through the log, within [the adjudicator's window](#the-adjudicators-window).
 
 ## Wide requests
 
@@ -56,10 +56,26 @@ That mended the case which a tester had found. But parameters of 30 KB still sta
 | at least 1 MiB for each gateway, doubling | 6.6, 7.3 and 0.9 s; in the last the adjudicator moved |
 | **at least 2 MiB for all gateways, doubling only up to 512 KiB, and shrinking while any link is full** | 0.28, 0.27 and 0.35 s; 0.64 s on nine nodes; 0.22 s beside the parameters |
 
-A call counts in the window by what its template last wrote. It may write a much wider row, so such rows come out of the adjudicator's 4 MiB a second too.
+A call counts in the window by what its template last wrote. It may write much more, which only the adjudicator sees.
+
+## The adjudicator's window
+
+A call or a rerun that logs over 4 KiB which no gateway has seen, in keys, values and answer together, takes room in a window at the adjudicator. That is sized by the same code as the gateways' are, from 512 KiB.
+The bytes leave it when the node's frontier has passed them. With no room a call is sent back, and a request waits in line, holding nothing, and is run again.
+Each thread takes from its own share of what is free, so such calls keep their routines and their stretches. A small result costs one sum over its writes.
+
+| 100 clients on a hot row, on free links: commits a second | answers of 6 KB | of 48 KB |
+| --- | --- | --- |
+| 0.3.0 | 1,250 | 1,100 |
+| a fixed 4 MiB a second, and the rest take turns | 590, and hundreds get 53000 | 100, and thousands do |
+| **the window** | 1,260, with no error | 980, with no error |
+
+The first two rows are a tester's. Beside calls that write one row of 3.2 KB or thirty, the slowest commit took 5.5 to 7.1 s while only values of over 4 KiB counted, and takes 0.33 s.
+The line is first come, first served. So beside a flood, another statement's wide rerun waits with it, for up to 4 s.
 
 ## Wrong guesses
 
+- That a fixed rate would do as a backstop. It was a third of what the narrowest links carry, and far less of any others.
 - That a gateway's own commits show every queue. They need only two sites, and in one run the third waited 7 s while the others saw 0.2.
 - That a call with a large answer is seen by its routine. A small table of rows keeps no wide row, so the call becomes a request first. Only that way decides now.
 - That a request which is undecided after a second is a measure of the queue. As the first measure, it became the promptest time, and the window doubled.

@@ -12,7 +12,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/keys"
-	"tidewater/internal/base/quota"
 	"tidewater/internal/base/shortcut"
 	"tidewater/internal/base/wire"
 	"tidewater/internal/storage/commitlog"
@@ -137,7 +136,7 @@ type term struct {
 	stages        stages
 	disks         cluster.Ledger
 	budget        budget
-	unpaced       quota.Bucket
+	wide          wideWindow
 	answerKeys    answerKeys
 	intents       intentTable
 	// runnable are the intents to advance, in order.
@@ -430,12 +429,14 @@ func (a *Adjudicator) Flush() time.Duration {
 		t.sweepStages(now)
 		t.reviewContention(now)
 		t.reviewValve(now)
+		t.wide.Review(leastWideWindow, t.number, a.board.View.Load(), now)
 		t.rangeCache.dropIdle(now)
 		t.history.Age(now, a.board.Store.Load().Frontier)
 		t.sendSample(a.board.View.Load().Epoch, now)
 		t.countRows()
 		t.postWarmth(cluster.TableWarm)
 	}
+	t.flushWide(now)
 	t.advanceAll()
 	t.fetchForCalls(now)
 	nextPage := t.loadRows(now)

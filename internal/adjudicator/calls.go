@@ -307,7 +307,7 @@ func (th *thread) tryCall(c *call, source Source) (*Result, callOutcome) {
 	case result.Ending == Unprepared:
 		s.prepare = result.Prepare
 		return nil, callUnprepared
-	case result.Ending == Finished && result.isSmall():
+	case result.Ending == Finished && th.affordsCall(result):
 		return result, callFinished
 	}
 	return nil, callGivenUp

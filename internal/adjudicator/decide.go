@@ -87,7 +87,8 @@ type txn struct {
 	filters filterMeter
 
 	// paced says that it has had to wait for its rerun of a schema change.
-	paced bool
+	paced    bool
+	roomWait roomWait
 
 	// delayed is its place in the wait queue, once it has had to wait for a reservation.
 	delayed *reservation.Request

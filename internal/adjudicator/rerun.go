@@ -190,7 +190,6 @@ func (t *term) concludeRerun(s *source, result *Result) bool {
 			return false
 		}
 		if !t.affords(x, result) {
-			x.stopReruns()
 			return true
 		}
 		t.commit(x, writes, result.Locked, answer)

@@ -19,8 +19,10 @@ const maxLosses = 3
 
 // thread is all that one thread changes while it makes attempts. The first is the core's own, and is also used outside stretches.
 type thread struct {
-	t      *term
-	number int
+	// wideBytes is what it has taken of the window for wide results since the last flushWide.
+	wideBytes int
+	t         *term
+	number    int
 	// busy is the time that it has worked in stretches. hits has yet to be added to the counters.
 	busy   time.Duration
 	hits   uint64
@@ -237,7 +239,7 @@ func (th *thread) attemptRequest(x *txn) {
 		th.nextUnfinished(result.Ending == OutOfWork)
 	case s.unsure:
 		th.lose(j)
-	case !result.isSmall():
+	case !th.affordsRerun(x, &result):
 		th.leave(j)
 	default:
 		th.propose(j, x.commit(result.Writes, result.Answer), result.Locked, x.floor)

@@ -231,7 +231,7 @@ func (g *Gateway) advance(m *frontier.Advance) {
 			commits--
 		} else if call := g.find(commit.Request); call != nil {
 			if call.counted {
-				g.wide.adapt(int(call.wideBytes), call.submitted, g.wide.congested, g.env.Now())
+				g.wide.Adapt(int(call.wideBytes), call.submitted, g.wide.Congested, g.env.Now())
 			}
 			g.take(call.ID)
 			g.consider(commit, call.template, call.arguments, call.program())

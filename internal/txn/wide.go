@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/base/actor"
 	"tidewater/internal/base/cluster"
+	"tidewater/internal/base/pacer"
 	"tidewater/internal/base/pgerr"
 	"tidewater/internal/txn/admission"
 )
@@ -59,9 +60,7 @@ type wideWindow struct {
 	// sent has the numbers of those that may still be counted, oldest first.
 	sent  []uint64
 	sweep actor.Every
-	// congested says that some link is full. Commits need only two sites, so their promptness does not show that of the third.
-	congested bool
-	pacer
+	pacer.Window
 }
 
 // enqueue puts a request in line. Those that hold locks or reservations have lines of their own, since others wait for them.
@@ -77,7 +76,7 @@ func (w *wideWindow) enqueue(call *submitCall, now time.Duration) {
 // release takes a request out of the window, if it is in it.
 func (w *wideWindow) release(call *submitCall) {
 	if call.counted {
-		call.counted, w.bytes = false, w.bytes-int(call.wideBytes)
+		call.counted, w.Bytes = false, w.Bytes-int(call.wideBytes)
 	}
 }
 
@@ -90,40 +89,25 @@ func (g *Gateway) flushWide(view *cluster.View, now time.Duration) {
 				break
 			}
 			w.release(call)
-			w.size, w.cautious = w.size/2, true // It may just as well be queued.
+			w.Halve() // It may just as well be queued.
 		}
 	}
 	if len(w.lines) == 0 {
 		return
 	}
-	least := g.Sizes.LeastWindow / g.gateways()
-	if w.congested = anyLinkIsFull(view); w.congested {
-		least /= 4
-	}
-	w.renew(least, g.epoch.Number, now)
-	w.size, w.syncing = max(w.size, least), syncDelay(view)
-	w.cautious = w.cautious || w.size >= heavyWindow/2 // All gateways that double so much at once overflow a router's queue.
-	for len(w.lines) > 0 && w.hasRoom(int(w.lines[0][0].wideBytes)) {
+	w.Review(g.Sizes.LeastWindow/g.gateways(), g.epoch.Number, view, now)
+	for len(w.lines) > 0 && w.HasRoom(int(w.lines[0][0].wideBytes)) {
 		line := w.lines[0]
 		call := line[0]
 		if line[0], w.lines = nil, slices.Delete(w.lines, 0, 1); len(line) > 1 {
 			w.lines = append(w.lines, line[1:])
 		}
 		g.send(call)
-		call.counted, w.bytes, w.sent = true, w.bytes+int(call.wideBytes), append(w.sent, call.ID)
+		call.counted, w.Bytes, w.sent = true, w.Bytes+int(call.wideBytes), append(w.sent, call.ID)
 	}
-	if w.round.full = w.round.full || len(w.lines) > 0; w.sweep.Due(now, sweepEvery) {
+	if w.NoteWaiting(len(w.lines)); w.sweep.Due(now, sweepEvery) {
 		g.expireWide(now)
 	}
-}
-
-func anyLinkIsFull(view *cluster.View) bool {
-	for i := range view.Peers {
-		if p := &view.Peers[i]; p.Alive && p.Status != nil && slices.ContainsFunc(p.Status.Links, func(l cluster.Link) bool { return l.Full || l.Narrow && l.Hauling }) {
-			return true
-		}
-	}
-	return false
 }
 
 // expireWide refuses those that have waited too long. Nothing of them has been sent.

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/base/cluster"
 	"tidewater/internal/base/governor"
+	"tidewater/internal/base/pacer"
 	"tidewater/internal/base/sched"
 )
 
@@ -16,8 +17,8 @@ const (
 	yieldRows, freeRows = 4096, 64 << 10
 	// For yieldFor after a bad sign, they rest for restFactor times as long as they have worked, up to longestRest at a time.
 	yieldFor, restFactor, longestRest = time.Second, 7, 40 * time.Millisecond
-	// An idle cluster's frontier moves only when a gateway asks, so its age varies by as much again as maxQueueing.
-	maxFrontierDelay = 2 * maxQueueing
+	// An idle cluster's frontier moves only when a gateway asks, so its age varies by as much again as pacer.MaxQueueing.
+	maxFrontierDelay = 2 * pacer.MaxQueueing
 )
 
 // readPacer paces the reads of a session's surveys, builds and backups. It only schedules.

@@ -3,6 +3,8 @@ package txn
 import (
 	"testing"
 	"time"
+
+	"tidewater/internal/base/pacer"
 )
 
 func TestBulkReadsRestOnlyAfterABadSign(t *testing.T) {
@@ -20,7 +22,7 @@ func TestBulkReadsRestOnlyAfterABadSign(t *testing.T) {
 		for until := now + yieldFor; now < until; {
 			step(usual, false)
 		}
-		if rest := step(usual+maxQueueing, false); rest != 0 {
+		if rest := step(usual+pacer.MaxQueueing, false); rest != 0 {
 			t.Errorf("a healthy cluster made it rest for %v", rest)
 		}
 		if first, next := sign(), step(usual, false); first != restFactor*work || next != first {

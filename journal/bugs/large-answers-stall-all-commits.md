@@ -2,7 +2,7 @@
 
 - **Kind:** hang
 - **State:** mended
-- **Test:** `TestReadLeavesNothingInTheLog`, `TestLargeAnswerOfACallIsMadeAtItsGateway` and `TestRerunsLogOnlySoManyLargeAnswers` in `internal/harness/sim`
+- **Test:** `TestReadLeavesNothingInTheLog`, `TestLargeAnswerOfACallIsMadeAtItsGateway` and `TestLargeAnswersOfAHotRowWaitForTheLinksAlone` in `internal/harness/sim`
 - **Found by:** a tester, on 0.3.0
 
 **How it showed.** 750 clients read rows by key, of which a tenth had 800 KB. Or each counted a visit and got back 48 KB. On links of 110 Mbit/s, others' commits took 9 s or failed, the adjudicator moved, and the logs grew by gigabytes.
@@ -11,4 +11,4 @@
 
 **Fix.** No read is a call. The adjudicator [goes by an answer's true size](../answers.md#large-answers), and leaves a large one to the gateway. In the same runs the slowest commit takes 0.2 to 0.4 s.
 
-**Cost.** A call whose answer turns out large takes a second round trip. Transactions with large answers on a hot row take turns, once they pass 4 MiB a second.
+**Cost.** A call whose answer turns out large takes a second round trip. Transactions with large answers on a hot row wait while the links are full.

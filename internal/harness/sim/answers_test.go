@@ -142,7 +142,25 @@ func (s *stage) visitTogether(clients int, text string) {
 	s.expect(got == fmt.Sprint(clients), "each has committed once, but the sum is %s", got)
 }
 
-func TestRerunsLogOnlySoManyLargeAnswers(t *testing.T) {
+// mostLoggedWithin returns the most bytes that the commits after the first so many have in any span of time.
+func (s *stage) mostLoggedWithin(span time.Duration, commits int) (most int) {
+	all := s.record.accepted[commits:]
+	for i, first := range all {
+		size := 0
+		for _, c := range all[i:] {
+			if c.Timestamp.Sub(first.Timestamp) < span {
+				size += len(c.Answer)
+				for _, w := range c.Writes {
+					size += len(w.Value)
+				}
+			}
+		}
+		most = max(most, size)
+	}
+	return most
+}
+
+func TestLargeAnswersOfAHotRowWaitForTheLinksAlone(t *testing.T) {
 	t.Parallel()
 	for _, threads := range []shortcut.Mode{shortcut.Off, shortcut.Forced} {
 		script(t, func(s *stage) {
@@ -150,10 +168,26 @@ func TestRerunsLogOnlySoManyLargeAnswers(t *testing.T) {
 			s.withDocuments()
 			before := len(s.record.accepted)
 			s.visitTogether(clients, "SELECT visit(1, 9)")
-			logged := s.answersSince(before) / documentBytes
-			s.expect(logged > 10 && logged < clients*3/4, "some reruns are answered by the log, and not %d", logged)
+			s.expect(s.adjudicator().counters().Conflicts.Load() == 0, "none has to take turns")
+			most := s.mostLoggedWithin(20*ms, before) / documentBytes
+			s.expect(most > 10 && most < clients/2, "a window of answers is logged at a time, and not %d", most)
 		}, withSQL, func(s *shape) { s.shortcuts[shortcut.Threads] = threads })
 	}
+}
+
+func TestWindowOfLargeAnswersOpensOnFreeLinks(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		const clients = 40
+		s.withDocuments()
+		before := len(s.record.accepted)
+		for range 4 {
+			s.connect(s.central).run("UPDATE cards SET inspections = 0 WHERE id = 1")
+			s.visitTogether(clients, "SELECT visit(1, 9)")
+		}
+		most := s.mostLoggedWithin(20*ms, before) / documentBytes
+		s.expect(most > clients/2, "the window has grown, but it holds %d answers", most)
+	}, withSQL)
 }
 
 // countRequestBytes counts what east sends to the adjudicator from now on.
@@ -254,4 +288,36 @@ func TestCallsWriteOnlySoManyWideRows(t *testing.T) {
 		got := all[0].run("SELECT length(body) FROM docs WHERE id = 9")
 		s.expect(got == fmt.Sprint(documentBytes+clients), "each has committed once, but the length is %s", got)
 	}, withSQL)
+}
+
+func TestCallsWriteOnlySoManyNarrowRows(t *testing.T) {
+	t.Parallel()
+	for _, threads := range []shortcut.Mode{shortcut.Off, shortcut.Forced} {
+		script(t, func(s *stage) {
+			const clients, rows, rowBytes = 50, 12, 3000
+			const touch = "UPDATE notes SET n = n + 1 WHERE id = ANY($1::int[])"
+			owner := s.connect(s.central)
+			owner.run("CREATE TABLE notes (id int PRIMARY KEY, n int, body text); INSERT INTO notes SELECT g, 0, repeat('x', %d) FROM generate_series(0, %d) g", rowBytes, clients*rows)
+			s.runFor(time.Second)
+			var all []*terminal
+			for range clients {
+				all = append(all, s.inLoop(s.connect(s.east), touch, "{0}"))
+			}
+			before := len(s.record.accepted)
+			for i, t := range all {
+				var ids []string
+				for row := range rows {
+					ids = append(ids, fmt.Sprint(1+i*rows+row))
+				}
+				t.call(touch, "{"+strings.Join(ids, ",")+"}")
+			}
+			for _, t := range all {
+				t.gets("")
+			}
+			most := s.mostLoggedWithin(20*ms, before) / (rows * rowBytes)
+			s.expect(most < clients/2, "a window of them is logged at a time, and not %d", most)
+			got := owner.run("SELECT count(*) FROM notes WHERE id > 0 AND n = 1")
+			s.expect(got == fmt.Sprint(clients*rows), "each has committed once, but only %s rows show that", got)
+		}, withSQL, func(s *shape) { s.shortcuts[shortcut.Threads] = threads })
+	}
 }

@@ -1,4 +1,4 @@
-package txn
+package pacer
 
 import (
 	"math/rand/v2"
@@ -6,14 +6,16 @@ import (
 	"time"
 )
 
+const firstWindow, partBytes = 128 << 10, 64 << 10
+
 // roundTripsFor returns how many a window needs for some bytes, if nothing queues and each takes as long as took says.
 func roundTripsFor(bytes int, syncing time.Duration, took func() time.Duration) (trips int) {
-	w, size := pacer{size: firstWindow, promptest: waitTimeout, syncing: syncing}, UsualSizes.RequestBytes
+	w, size := Window{Size: firstWindow, promptest: unmeasured, Syncing: syncing}, partBytes
 	for now := time.Duration(0); bytes > 0; trips++ {
 		submitted := now
 		now, w.round.full = now+took(), true
-		for range max(w.size/size, 1) {
-			w.adapt(size, submitted, false, now)
+		for range max(w.Size/size, 1) {
+			w.Adapt(size, submitted, false, now)
 			bytes -= size
 		}
 	}
@@ -34,16 +36,16 @@ func TestWindowOpensThoughSyncsAreUneven(t *testing.T) {
 	}
 }
 
-// The disks are as slow as the pieces make them.
+// The disks are as slow as the parts make them.
 func TestWindowGivesWayToSyncsThatItSlows(t *testing.T) {
 	const floor, diskRate = 70 * time.Millisecond, 10 << 20
-	w := pacer{size: firstWindow, promptest: waitTimeout}
+	w := Window{Size: firstWindow, promptest: unmeasured}
 	for now := time.Duration(0); now < time.Minute; {
 		submitted := now
-		w.syncing = time.Duration(w.size) * time.Second / diskRate
-		now, w.round.full = now+floor+w.syncing, true
-		if w.adapt(UsualSizes.RequestBytes, submitted, false, now); w.size > 2*heavyWindow {
-			t.Fatalf("the window has %d bytes, and syncs take %v", w.size, w.syncing)
+		w.Syncing = time.Duration(w.Size) * time.Second / diskRate
+		now, w.round.full = now+floor+w.Syncing, true
+		if w.Adapt(partBytes, submitted, false, now); w.Size > 2*heavyWindow {
+			t.Fatalf("the window has %d bytes, and syncs take %v", w.Size, w.Syncing)
 		}
 	}
 }
