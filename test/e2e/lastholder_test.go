@@ -121,6 +121,8 @@ func testFirstLockSeesItsHoldersSchemaChange(t *testing.T, l *lab.Lab) {
 		{"BEGIN ISOLATION LEVEL REPEATABLE READ", "", lock},
 		{"BEGIN ISOLATION LEVEL REPEATABLE READ", lock, lock},
 		{"BEGIN ISOLATION LEVEL REPEATABLE READ", "", "LOCK zones; " + lock},
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ; SET CONSTRAINTS ALL DEFERRED", "", lock},
+		{"BEGIN ISOLATION LEVEL REPEATABLE READ; NOTIFY rates; LISTEN zones", "", lock},
 		{"BEGIN", "", lock},
 		{"BEGIN", read, lock},
 		{"BEGIN", read, "SELECT pg_advisory_xact_lock(78)"},

@@ -3,6 +3,8 @@ package session
 import (
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/txn"
 )
@@ -16,9 +18,19 @@ func (o *op) queries() bool {
 	case opFetch, opFreeze:
 		return true
 	case opExecute:
-		return o.statement != nil && o.statement.local == nil && o.statement.Node.GetLockStmt() == nil
+		return o.statement != nil && o.statement.local == nil && takesSnapshot(o.statement.Node)
 	}
 	return false
+}
+
+// takesSnapshot reports whether PostgreSQL takes one for a statement that is not the session's own.
+func takesSnapshot(statement *pg.Node) bool {
+	switch statement.GetNode().(type) {
+	case *pg.Node_LockStmt, *pg.Node_ConstraintsSetStmt, *pg.Node_NotifyStmt, *pg.Node_ListenStmt, *pg.Node_UnlistenStmt,
+		*pg.Node_VariableSetStmt, *pg.Node_VariableShowStmt, *pg.Node_TransactionStmt, *pg.Node_CheckPointStmt:
+		return false
+	}
+	return true
 }
 
 // noteQuery follows a query, or the part of it that comes before an advisory lock or a table's.
