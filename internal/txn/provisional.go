@@ -9,7 +9,7 @@ import (
 // Provisional is an attempt of Run at its gateway. It tells what an act of the attempt rests on, for a caller that must know whether
 // the act would stand if the attempt did not commit.
 type Provisional interface {
-	// IsBlank reports whether it has written nothing, and read no user's row, no name's fate, nor the clock. Any other run then comes as far.
+	// IsBlank reports whether it holds no turn, has written nothing, and read no user's row, no name's fate, nor the clock. Any other run then comes as far.
 	IsBlank() bool
 	// EachRowTakenAsFree visits the users' rows that it has written or locked, and has not been granted. The mode is Plain for an insertion,
 	// which waits for no lock. It reports false if it may have more to wait for than those.
@@ -24,6 +24,8 @@ func (a *attempt) IsBlank() bool {
 	s, atGateway := a.backing.(*session)
 	switch {
 	case !atGateway || a.hasWrites() || a.locked:
+		return false
+	case s.place.wantsTurn(): // What it does ahead of its commit would wait for its own reservation.
 		return false
 	case len(a.spans) > 0 || a.pinned > 0 || len(a.surveyed) > 0: // A scan has no span until it ends.
 		return false

@@ -5,7 +5,7 @@
 - **Test:** `TestDrawBesideAWaitingMessageSeesASetvalThatRestsOnRows` in `internal/harness/sim`
 - **Found by:** the mending of [a dropped `setval`](stopped-message-drops-a-setval.md)
 
-**How it showed.** A message read a table, set a sequence back, and then waited or slept. Another client drew meanwhile, as if it had not been set. So it is in a named transaction.
+**How it showed.** A message read a table, set a sequence back, and then waited or slept. Another client drew meanwhile, as if it had not been set. So it is in a named transaction, in a retry, after the message's own draw, and once one of its calls has gone ahead.
 The message is then run again, and sets the sequence as if it had come later. If it is stopped first, it sets nothing. Nor does it with nobody drawing, if the `setval` goes back after a schema change or over 4,096 rows.
 
 **Cause.** Others may not see the call while its run can still be thrown away, and to make it afterwards would give their values out again.

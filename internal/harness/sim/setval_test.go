@@ -207,19 +207,54 @@ func TestDrawBesideAWaitingMessageSeesItsSetval(t *testing.T) {
 	})
 }
 
-func TestDrawBesideAWaitingMessageFollowsItsDraws(t *testing.T) {
+func TestRerunDrawsFromWhereItsSetvalSaid(t *testing.T) {
 	withSeats(t, func(s *stage, east, central, west *terminal) {
 		central.does("CREATE SEQUENCE ids START 100")
-		east.does("BEGIN; "+lockSeat, 1, "UPDATE")
+		east.run("BEGIN; "+lockSeat, 1, "UPDATE")
 		west.start(func() {
 			west.last = west.conn.aside("SELECT setval('ids', 5), nextval('ids'); SELECT currval('ids') FROM seats WHERE id = 1 FOR UPDATE")
 		})
 		s.runFor(1500 * ms)
-		beside := central.does("SELECT nextval('ids')")
-		east.does("ROLLBACK")
+		east.run("UPDATE seats SET n = 1 WHERE id = 1; COMMIT")
 		own := west.integer()
 		central.does("SELECT nextval('ids')")
-		s.expect(beside == "7" && (own == 6 || own == 8) && central.integer() == max(own, 7)+1, "no value repeats among %s, %d and %d", beside, own, central.integer())
+		s.expect(own == 6 && central.integer() == 7, "the values are 6 and 7, and not %d and %d", own, central.integer())
+	})
+}
+
+// The holder lets go just after the stop. The message had not got past its row, so the rows that are still there keep their ids.
+func TestMessageThatStopsAtARowSetsNoSequenceBack(t *testing.T) {
+	withSeats(t, func(s *stage, east, central, west *terminal) {
+		east.run("CREATE SEQUENCE ids START 100")
+		west.does("SET statement_timeout = 1000")
+		for late := 100 * ms; late < 300*ms; late += 50 * ms {
+			before := central.does("SELECT nextval('ids') + 1")
+			east.does("BEGIN; "+lockSeat, 2, "UPDATE")
+			west.start(func() { west.last = west.conn.aside("DELETE FROM seats; SELECT setval('ids', 1)") })
+			s.runFor(1000*ms + late)
+			east.does("ROLLBACK")
+			west.gets(pgerr.QueryCanceled)
+			after := central.does("SELECT nextval('ids')")
+			s.expect(after == before, "with a rollback %v after the stop, the next value is %s, and not %s", late, before, after)
+		}
+	})
+}
+
+// The retry's turn has the counter, so a setval that went ahead of it would wait for that.
+func TestRetryKeepsItsSetvalInItsTurn(t *testing.T) {
+	withSeats(t, func(s *stage, east, central, west *terminal) {
+		west.does("CREATE SEQUENCE ids START 100")
+		s.runFor(time.Second)
+		began := s.now
+		east.send("UPDATE seats SET n = 1")
+		// Only the retry sleeps.
+		west.start(func() {
+			west.last = west.conn.aside("SELECT setval('ids', 5); SELECT pg_sleep(0.01) FROM seats WHERE id = 1 AND n = 1")
+		})
+		west.gets("")
+		east.gets("")
+		s.expect(s.now-began < 1200*ms, "nobody is in its way, but it took %v", s.now-began)
+		s.expect(central.does("SELECT nextval('ids')") == "6", "the next value is 6, and not %d", central.integer())
 	})
 }
 

@@ -21,9 +21,8 @@ import (
 type acts struct {
 	// signalsPassed counts its calls of each signal, of which some may have been sent.
 	signalsPassed map[signal]int
-	// sure has its sure calls of setval, of series from which it has at most drawn since. sureBy is the attempt.
-	sure   []heldSet
-	sureBy txn.Tx
+	// sure has its sure calls of setval, of series with which it has done nothing else.
+	sure []heldSet
 	// sureIn is the schema that they were planned for. It is nil once they have been tried in vain, after which they would be late.
 	sureIn *engine.Schema
 }
@@ -45,43 +44,27 @@ func (r *runner) holdIfSure(def *catalog.Sequence, source sequence.Source, call 
 		return false
 	case s.name != "": // Another copy of the transaction may commit in its place.
 		return false
-	case d.setsPassed < len(d.sets): // Later runs must find the calls in their order.
+	case len(d.sets) > 0: // Later runs must find the calls in their order, and each time ahead takes two round trips.
 		return false
 	case len(d.counters) > 0 || len(d.runs) > 0 || d.last != 0 || d.lookedAt != nil || s.cluster != nil || !attempt.IsBlank():
 		return false
 	}
 	if len(d.sure) == 0 {
-		d.sureBy, d.sureIn = r.tx, r.x.Schema()
+		d.sureIn = r.x.Schema()
 	}
-	d.sure = append(d.sure, heldSet{setCall: call, calledTo: call.to, within: source.Range, seen: sequence.Sight(def.OID, r.tx)})
+	d.sure = append(d.sure, heldSet{setCall: call, within: source.Range, seen: sequence.Sight(def.OID, r.tx)})
 	s.txn.BeforeDelay(s.act)
 	return true
 }
 
-func (d *draws) sureSetOf(series sequence.Series) *heldSet {
-	if i := slices.IndexFunc(d.sure, func(set heldSet) bool { return set.series == series }); i >= 0 {
-		return &d.sure[i]
-	}
-	return nil
-}
-
-// nextAfterSure draws a value that follows a sure setval, which then takes the series that much further.
-func (d *draws) nextAfterSure(set *heldSet, in sequence.Range) (int64, error) {
-	v, err := set.next(in)
-	if reached := d.reached.lastOf(set.series); reached != nil {
-		reached.to = set.to
-	}
-	return v, err
-}
-
-// countIfHeld comes before the attempt does anything else with a series. A sure setval of that becomes a part of its commit, like any other.
+// countIfHeld comes before the attempt does more with a series. A sure setval of that becomes a part of its commit, like any other.
 func (d *draws) countIfHeld(series sequence.Series, tx txn.Tx) error {
-	held := d.sureSetOf(series)
-	if held == nil {
+	i := slices.IndexFunc(d.sure, func(set heldSet) bool { return set.series == series })
+	if i < 0 {
 		return nil
 	}
-	set := *held
-	d.sure = slices.DeleteFunc(d.sure, func(set heldSet) bool { return set.series == series })
+	set := d.sure[i]
+	d.sure = slices.Delete(d.sure, i, i+1)
 	return d.setCounter(sequence.Source{Series: series, Range: set.within}, tx, set.to)
 }
 
@@ -102,7 +85,7 @@ func (s *Session) commitSureSets() {
 	}
 	s.task.Pause()
 	isCurrent := false // The attempt's snapshot need not be fresh, and its names and privileges have yet to be checked.
-	at, err := sequence.ReadFresh(s.ctx, s.db, 0, func(fresh txn.Tx) error {
+	_, err := sequence.ReadFresh(s.ctx, s.db, 0, func(fresh txn.Tx) error {
 		now, err := s.engine.sql.SchemaOf(fresh)
 		isCurrent = err == nil && now.SameVersion(plannedFor)
 		return err
@@ -114,12 +97,9 @@ func (s *Session) commitSureSets() {
 	case isInDoubt(err):
 		d.doubt = err
 	case err == nil:
-		d.reached.sets = slices.DeleteFunc(d.reached.sets, func(set reachedSet) bool { return d.sureSetOf(set.series) != nil })
-		for i, set := range d.sure {
-			if d.sets[len(d.sets)-len(d.sure)+i].to = set.calledTo; set.merged {
-				d.sureBy.UsedClaim(at) // Others draw above its values from now on.
-			}
-		}
+		d.reached.sets = slices.DeleteFunc(d.reached.sets, func(r reachedSet) bool {
+			return slices.ContainsFunc(d.sure, func(made heldSet) bool { return made.series == r.series })
+		})
 		d.sure, d.earlySets = nil, len(d.sets)
 	}
 }
@@ -152,6 +132,7 @@ func (r *runner) endSets(ended error) error {
 	case ended == nil && d.setsPassed < d.earlySets:
 		return errSetStands
 	default:
+		r.noteLastRows()
 		return d.countSureSets(r.tx)
 	}
 }

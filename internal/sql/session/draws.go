@@ -230,7 +230,7 @@ func (d *draws) writeCounters(tx txn.Tx) (err error) {
 
 // hideUncommitted follows an attempt that was not decided. Others may get the values that it counted, so currval must not show them.
 func (d *draws) hideUncommitted() {
-	if len(d.counters) > 0 || slices.ContainsFunc(d.sure, func(set heldSet) bool { return set.merged }) {
+	if len(d.counters) > 0 {
 		d.latest, d.last = d.latest[:0], 0
 	}
 }

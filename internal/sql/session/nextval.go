@@ -29,6 +29,9 @@ func (r *runner) Nextval(def *catalog.Sequence, source sequence.Source) (v int64
 		return 0, exec.ErrReadOnly("nextval()")
 	}
 	d := r.draws()
+	if err := d.countIfHeld(source.Series, r.tx); err != nil {
+		return 0, r.abortUnlessAnswer(err)
+	}
 	if d.staysHere && d.counting && len(d.counters) == 0 && def.Cache <= 1 {
 		if err := r.session.claimIfBusy(source.Series, r.tx); err != nil {
 			return 0, r.abortUnlessAnswer(err)
@@ -37,8 +40,6 @@ func (r *runner) Nextval(def *catalog.Sequence, source sequence.Source) (v int64
 	switch held := d.heldSetOf(source.Series); {
 	case held != nil:
 		v, err = held.next(source.Range)
-	case d.sureSetOf(source.Series) != nil:
-		v, err = d.nextAfterSure(d.sureSetOf(source.Series), source.Range)
 	case def.Cache <= 1 && d.mayMove(source.Series) || d.counterOf(source.Series) != nil:
 		v, err = d.nextCounted(source, r.tx)
 	default:

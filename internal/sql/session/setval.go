@@ -39,8 +39,6 @@ type heldSet struct {
 	seen   sequence.Sighting
 	// merged says that later calls of nextval or setval have moved it on.
 	merged bool
-	// calledTo is where a sure one was before that.
-	calledTo sequence.Position
 	// calledAt is the site's newest snapshot as of the call. It is 0 with a CACHE, since a draw from a block moves no counter.
 	calledAt clock.Timestamp
 	// quietSince is a snapshot, no later than the call, since which every draw has moved the counter. It may be 0.

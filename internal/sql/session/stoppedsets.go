@@ -95,6 +95,13 @@ func (r *runner) noteReached(def *catalog.Sequence, source sequence.Source, to s
 	return nil
 }
 
+// noteLastRows ends an attempt. One of the rows after its last setval may be the one that it is stopped at.
+func (r *runner) noteLastRows() {
+	if attempt, ok := r.tx.(txn.Provisional); ok && len(r.draws().reached.sets) > 0 {
+		attempt.EachRowTakenAsFree(r.draws().reached.noteRow)
+	}
+}
+
 // recallBlocks comes before a setval takes back a sequence with a CACHE. A draw from a node's block moves no counter, so nothing
 // would tell whether the setval is still in time when it takes effect. If it never does, the blocks are only a gap.
 func (s *Session) recallBlocks(source sequence.Source) (clock.Timestamp, error) {
@@ -156,7 +163,8 @@ func (s *Session) afterStop() (context.Context, context.CancelFunc) {
 
 func isInDoubt(err error) bool { return err != nil && pgerr.From(err).Code == pgerr.CompletionUnknown }
 
-// probeRows returns how many of the first rows nobody has locked, and how many of those nobody has written since the attempt's snapshot.
+// probeRows returns how many of the first rows nobody has locked, and how many of those it has surely passed as they are now.
+// If none is locked, the one that it waited for may have been let go since the stop, and could be any.
 func (s *Session) probeRows(re *reached) (free, unchanged int) {
 	if len(re.rows) == 0 {
 		return 0, 0
@@ -185,6 +193,9 @@ func (s *Session) probeRows(re *reached) (free, unchanged int) {
 	}
 	for ; unchanged < free; unchanged++ {
 		row := re.rows[unchanged]
+		if row.mode.Locks() && free == len(re.rows) {
+			break
+		}
 		version, err := tx.Version(row.key)
 		if err != nil || version > re.sets[0].seen.At || version == 0 && row.mode.Locks() {
 			break
