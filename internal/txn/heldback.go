@@ -13,7 +13,9 @@ import (
 // heldBack is what the last run has yet to do.
 type heldBack struct {
 	// refusals are the names of which it has said false. They are forbidden once it counts. cost is their nameCost.
+	// Each is there once, however often a join asks after it, and refused has the same.
 	refusals []string
+	refused  map[string]bool
 	cost     int
 	// act, if not nil, was given to BeforeDelay. It is told of Working at due, unless that is 0.
 	act func(Delay)
@@ -85,20 +87,26 @@ func (s *session) refuseLater(names []string) (Committed, error) {
 	if err != nil || len(found.committed) > 0 {
 		return found.committed, err
 	}
+	if s.held.refused == nil {
+		s.held.refused = map[string]bool{}
+	}
 	for _, name := range found.open {
-		s.held.cost += nameCost(name)
+		if !s.held.refused[name] {
+			s.held.refused[name] = true
+			s.held.refusals = append(s.held.refusals, name)
+			s.held.cost += nameCost(name)
+		}
 	}
 	if s.held.cost > nameAllowance.Burst {
 		return nil, errTooManyNames(s.opts.Role)
 	}
-	s.held.refusals = append(s.held.refusals, found.open...)
 	return nil, nil
 }
 
 // refuseApart forbids the names at once, in a transaction of their own. If one has committed meanwhile, the run must be made again.
 func (s *session) refuseApart() error {
 	names := s.held.refusals
-	if s.held.refusals, s.held.cost = nil, 0; len(names) == 0 {
+	if s.held.refusals, s.held.refused, s.held.cost = nil, nil, 0; len(names) == 0 {
 		return nil
 	}
 	committed, err := s.g.outcomes(s.ctx, &s.opts, names, s.waited)

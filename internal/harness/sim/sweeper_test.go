@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -89,5 +90,25 @@ func TestLostRunForbidsNoNameWhateverItGoesOnTo(t *testing.T) {
 			s.expect(err == nil, "the sweeper ends, and does not get %v", err)
 			s.gets(s.submit(s.east, request{steps: []step{credit(9)}, Options: txn.Options{Name: many[400]}}), pgerr.UniqueViolation)
 		})
+	})
+}
+
+// A join asks after a few names again and again. Together the questions are longer than a role's allowance.
+func TestNameThatIsAskedOftenCountsOnce(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		names := slices.Repeat([]string{strings.Repeat("x", 1000)}, 1000)
+		err := s.converse(s.west, func(c *client) error {
+			return c.run(t, func(tx txn.Tx) error {
+				for range 40 {
+					if _, err := tx.Outcomes(names...); err != nil {
+						return err
+					}
+				}
+				return tx.Write(keys.Insert, rowKey(claimTable, 2), []byte{1})
+			})
+		})
+		s.expect(err == nil, "one name is within the limit, but the sweeper got %v", err)
+		s.gets(s.submit(s.east, request{steps: []step{credit(9)}, Options: txn.Options{Name: names[0]}}), pgerr.UniqueViolation)
 	})
 }
