@@ -85,7 +85,7 @@ The row's layout is that of format 10, and nothing is migrated.
 Testers of 0.3.0 found ten ways to a wrong answer. Most had one cause: two lists of roles, made at different times from catalogs that nobody checked, had to decide by themselves whether they meant one request, and could say only yes or no. The rule is now:
 
 1. A name is a text and a space: that of the role which acts, or else of its login, by the catalog of the transaction's own commit. A fate records both, and who gave it.
-2. A fate of one's own space is one's own. One of another space is nothing to one, unless either's role has been in the other's.
+2. A fate of one's own space is one's own. One of another space is nothing to one, unless the two are [tied](#ties).
 3. A fate in no space belongs to the space that its roles have since entered. Until then it is their own, and any space may mean it.
 4. Any other fate that may be that of one's own request is **in doubt**. It refuses a copy with 23505, and a commit in doubt makes a question fail with 42501.
 
@@ -112,6 +112,22 @@ We first meant to say `true` to a space of what its newcomer had committed in an
 `TestNamesKeepTheirRuleInAllShortHistories` runs every pair of deeds by seven callers around up to two of twelve changes of roles, and around the finalizing of formats 10 and 11, on real sessions. It takes 25 s of processor time.
 With at most one change, the code of 0.3.0 broke the model's rules in 2,553 histories. Our first version broke them once: a name of format 10 was free again for a role that had left its space after the upgrade.
 
+## Ties
+
+The first form of that rule compared only the spaces of the roles that act, and a tester broke it in seven ways. What they share is that a caller can mean more than the one space in which it gives a name.
+So there is one test, `isTiedTo`, for requests, questions and functions alike. A tie only ever gives a doubt. Two callers are tied by:
+
+- **a space that either could have meant:** one that it or any of its groups has been in, the one that is set for its login itself, or its login's from before its role got one. A dropped login follows the others if all have left its space.
+- **a role:** both act as it, or have one superuser's login.
+
+| for a login that takes a role with a space | why not |
+| --- | --- |
+| it is tied to all its login's spaces | a pool's login is in every tenant's, so no tenant could be told `false` of another's text |
+| it is tied to none | an office under a reporting role is told `false` of its gate's commit |
+| **it is tied to the space that is set for the login itself** | we chose this. An office that has its space from a group looks just like a pool, and is taken for one |
+
+We first meant to note a login's space as one that its taken role had left. But a pool's second tenant is often granted before it gets its space, and would then meet the first for ever. So the catalog counts such changes, a fate records the count, and only older fates are in doubt.
+
 ## Where it is kept
 
 - **One key, and 42501 for a stranger.** A back office without its grant would fail loudly. But the error tells that the name has been used, and a stranger that comes first still takes it.
@@ -125,4 +141,4 @@ The owners travel behind the text, after a zero byte, so programs and calls keep
 
 - A superuser is told `true` if any role has committed the text.
 - A stranger that uses a text while its owner's transaction is open can cost that a conflict, once for each role that it has.
-- A fate in a space stores the space's name and nine bytes. One in none stores three bytes for each role that its giver is in.
+- A fate in a space stores the space's name and eleven bytes, and under a role also the space that is set for its login. One in none stores three bytes for each role that its giver is in.

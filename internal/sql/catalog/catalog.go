@@ -59,6 +59,10 @@ type Catalog struct {
 	Settings   []Setting        `json:",omitempty"`
 	// FormerNameSpaces has, by a role's OID, the spaces of transactions' names that it has left. It is of format 12.
 	FormerNameSpaces map[uint32][]string `json:",omitempty"`
+	// NameEra counts the changes that gave a space to a role under which logins had gone by their own. BorrowedUntil has the era
+	// that began so, by that role's OID. Both are of format 12.
+	NameEra       int            `json:",omitempty"`
+	BorrowedUntil map[uint32]int `json:",omitempty"`
 	// Publications are those of all databases.
 	Publications []*Publication `json:",omitempty"`
 	// System has the grants on the cluster's own objects.

@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // NameSpaceSetting is the setting of a role that puts it, and its members, in a space of transactions' names. Only a superuser
 // gives it, so no grant of a privilege bears on who shares a space: see journal/owners-of-names.md.
@@ -61,15 +64,32 @@ func (c *Catalog) nameSpaceSettings() (found []Setting) {
 	return found
 }
 
-// NoteFormerNameSpaces brings FormerNameSpaces up to date, given the catalog before a change.
+// PastNameSpaces returns the spaces that a role or any of its groups has left. The role may have been dropped.
+func (c *Catalog) PastNameSpaces(oid uint32) []string {
+	spaces := slices.Clone(c.FormerNameSpaces[oid])
+	if role := c.RoleByOID(oid); role != nil && len(c.FormerNameSpaces) > 0 {
+		for _, name := range c.Memberships(role) {
+			if group := c.Role(name); group != nil {
+				spaces = append(spaces, c.FormerNameSpaces[group.OID]...)
+			}
+		}
+	}
+	return spaces
+}
+
+// NoteFormerNameSpaces brings FormerNameSpaces and BorrowedUntil up to date, given the catalog before a change.
 func (c *Catalog) NoteFormerNameSpaces(before *Catalog) {
 	sameGroups := func(a, b *Role) bool { return a.OID == b.OID && slices.Equal(a.MemberOf, b.MemberOf) }
 	if slices.Equal(before.nameSpaceSettings(), c.nameSpaceSettings()) && slices.EqualFunc(before.Roles, c.Roles, sameGroups) {
 		return
 	}
-	present := c.nameSpacesByRole()
-	for oid, was := range before.nameSpacesByRole() {
+	past, present := before.nameSpacesByRole(), c.nameSpacesByRole()
+	c.noteBorrowers(before, past, present)
+	for oid, was := range past {
 		now, exists := present[oid]
+		if exists && !slices.Equal(was, now) { // It may be leaving the group that remembers for it.
+			was = slices.Concat(was, before.PastNameSpaces(oid))
+		}
 		left := slices.DeleteFunc(slices.Concat(was, c.FormerNameSpaces[oid]), func(space string) bool { return slices.Contains(now, space) })
 		slices.Sort(left)
 		// The names of a dropped role that never changed its space say all that there is to know. So logins that come and go leave nothing.
@@ -81,6 +101,30 @@ func (c *Catalog) NoteFormerNameSpaces(before *Catalog) {
 			c.FormerNameSpaces = map[uint32][]string{}
 		}
 		c.FormerNameSpaces[oid] = left
+	}
+}
+
+// noteBorrowers begins an era if a role gets a space, and could until now be taken by a login that had one. A login in several
+// is a pool with a new tenant: it was told of no other role's commit.
+func (c *Catalog) noteBorrowers(before *Catalog, past, present map[uint32][]string) {
+	maps.DeleteFunc(c.BorrowedUntil, func(oid uint32, _ int) bool { _, exists := present[oid]; return !exists })
+	hasEntered := func(r *Role) bool { return r != nil && len(past[r.OID]) == 0 && len(present[r.OID]) > 0 }
+	if !slices.ContainsFunc(before.Roles, hasEntered) {
+		return
+	}
+	era := c.NameEra + 1
+	for _, login := range before.Roles {
+		if !login.Login || len(past[login.OID]) != 1 {
+			continue
+		}
+		for _, name := range before.Memberships(login) {
+			if role := before.Role(name); hasEntered(role) {
+				if c.BorrowedUntil == nil {
+					c.BorrowedUntil = map[uint32]int{}
+				}
+				c.NameEra, c.BorrowedUntil[role.OID] = era, era
+			}
+		}
 	}
 }
 

@@ -28,8 +28,8 @@ func NewAsker(c *catalog.Catalog, format wire.Format, caller Giver, actor uint32
 	if actor != caller.Acting {
 		a.judges = append(a.judges, NewJudge(c, format, Giver{actor, actor}))
 	}
-	for _, j := range a.judges {
-		if len(j.spaces) > 0 {
+	if slices.ContainsFunc(a.judges, func(j *Judge) bool { return len(j.spaces) > 0 }) {
+		for _, j := range a.judges {
 			a.spaces = ordered(slices.Concat(a.spaces, j.reached))
 		}
 	}
@@ -57,9 +57,9 @@ func (a *Asker) find(fates txn.Fates) (found findings, err error) {
 				return found, err
 			case f.Committed == 0:
 				found.ended, found.bound = found.ended || b == own, found.bound || a.isBoundBy(f)
-			case b == own && (found.committed == 0 || a.isBoundBy(f)): // One from before the space gives way to the space's own.
+			case b == own && (found.committed == 0 || a.coversSpaces(f)): // One from before the space gives way to the space's own.
 				found.committed = f.Committed
-			case len(j.spaces) > 0 || len(a.spaces) == 0:
+			case !a.overlooks(j, f):
 				found.closest = max(found.closest, b)
 			}
 		}
@@ -67,8 +67,26 @@ func (a *Asker) find(fates txn.Fates) (found findings, err error) {
 	return found, nil
 }
 
-// isBoundBy reports whether a fate stops every request that the asker's false would.
+// overlooks reports whether a judge doubts a fate only for want of a space, which the other judge supplies.
+func (a *Asker) overlooks(j *Judge, f txn.Fate) bool {
+	if len(j.spaces) > 0 || len(a.spaces) == 0 || f.Owners == txn.Everybody {
+		return false
+	}
+	o, err := j.decode(f.Owners)
+	return err == nil && len(o.spaces) > 0 && !j.isTiedTo(&o)
+}
+
+// isBoundBy reports whether a fate stops every request that the asker's false would. A role that the caller has taken ties it to
+// more than its spaces.
 func (a *Asker) isBoundBy(f txn.Fate) bool {
+	if caller := a.judges[0]; caller.Acting != caller.Login {
+		return f.Owners == txn.Everybody || f.Owners == a.owners
+	}
+	return a.coversSpaces(f)
+}
+
+// coversSpaces reports whether a fate is of all the asker's spaces.
+func (a *Asker) coversSpaces(f txn.Fate) bool {
 	if f.Owners == txn.Everybody || f.Owners == a.owners {
 		return true
 	}
@@ -153,7 +171,7 @@ func errUnknown(name string) error {
 	return &pgerr.Error{
 		Code:    insufficientPrivilege,
 		Message: fmt.Sprintf("permission denied to settle the outcome of %q, under which a transaction has committed that may or may not be of this name space", txn.NameText(name)),
-		Detail:  "Its role was in no space, or either role is in several, or has changed its space.",
+		Detail:  "Its role was in no space, or either role is in several or has changed its space, or the two share a role.",
 		Hint: "If this role is in several spaces, take a role that is in one. Otherwise have a superuser ask when the name committed, and look at " +
 			"what it wrote. Do not send the request under another name before that.",
 	}

@@ -97,15 +97,34 @@ func (j *Judge) betweenSpaces(o *owner, f txn.Fate) bearing {
 	switch {
 	case slices.Equal(o.spaces, j.spaces), f.Committed == 0 && includes(o.spaces, j.spaces):
 		return own
-	case j.hasCrossed(o):
+	case j.isTiedTo(o):
 		return doubtful
 	}
 	return foreign
 }
 
-// hasCrossed reports whether the giver and an owner have ever had a space in common. A list has the roles that were in its spaces.
-func (j *Judge) hasCrossed(o *owner) bool {
-	return overlap(j.reached, o.spaces) || overlap(j.reached, j.reach(o.Giver)) || o.listed && slices.Contains(o.others, j.holder(j.Giver))
+// mayMean returns the spaces in which a request of the giver may have been given, at the time of an owner's fate or since.
+func (j *Judge) mayMean(o *owner) []string {
+	return slices.Concat(j.reached, j.loginSpaces(j.Giver), j.borrowed(j.Giver, o.era))
+}
+
+// isTiedTo reports whether the giver and an owner that has a space may send one request, though their spaces differ.
+func (j *Judge) isTiedTo(o *owner) bool { return j.sharesASpace(o) || j.sharesARole(o) }
+
+// sharesASpace never compares one login's space with the other's, or a pool that has one would join its tenants.
+func (j *Judge) sharesASpace(o *owner) bool {
+	if overlap(j.mayMean(o), slices.Concat(o.spaces, j.reach(o.Giver), j.borrowed(o.Giver, o.era))) || overlap(j.reached, o.loginSpaces) {
+		return true
+	}
+	if j.isDropped(o.Login) && overlap(j.reached, j.heirs(o.spaces)) { // It was not there to move with the others.
+		return true
+	}
+	return o.listed && slices.Contains(o.others, j.holder(j.Giver)) // A list has the roles that were in its spaces.
+}
+
+// sharesARole does not count a login under two roles, which is a pool. But a superuser needs no grant, so nothing says that it is one.
+func (j *Judge) sharesARole(o *owner) bool {
+	return j.actsAs(j.Giver, o.Acting) || j.actsAs(o.Giver, j.Acting) || o.Login == j.Login && j.isSuperuser(j.Login)
 }
 
 // fromNoSpace is for a giver that has none. Any space may mean its request, so each one's fate stops it.
@@ -113,18 +132,22 @@ func (j *Judge) fromNoSpace(o *owner, f txn.Fate) bearing {
 	switch {
 	case o.Giver == j.Giver:
 		return own
-	case f.Committed != 0 && j.isSuperuser(j.Login) && o.Login != j.Login && !j.hasCrossed(o):
+	case f.Committed != 0 && j.isSuperuser(j.Login) && o.Login != j.Login && !j.isTiedTo(o):
 		return foreign // A superuser is told of every space's commits, and would take this one for its own.
 	}
 	return doubtful
 }
 
 func (j *Judge) towardsNoSpace(o *owner, could couldSend) bearing {
-	entered := j.ever(o.roles()...)
-	switch {
-	case slices.Equal(entered, j.spaces):
+	var entered []string
+	for _, oid := range o.roles() {
+		entered = ordered(append(entered, j.present(oid)...))
+	}
+	// A space that its roles have left may be from before the fate or after it, and so only gives a doubt.
+	switch ever := j.ever(o.roles()...); {
+	case slices.Equal(entered, j.spaces) && slices.Equal(ever, j.spaces):
 		return own
-	case overlap(entered, j.reached), j.isDropped(o.Login), j.isDropped(o.Acting), j.isAmong(o):
+	case overlap(j.mayMean(o), ever), j.isDropped(o.Login), j.isDropped(o.Acting), j.isAmong(o):
 		return doubtful
 	case len(entered) > 0:
 		return foreign

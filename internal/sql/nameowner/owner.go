@@ -1,7 +1,8 @@
 // Package nameowner says whose a transaction's name is, and what the fate of a text means to whoever gives it again or asks after it.
 //
 //  1. A name is a text and a space: that of the role which acts, or else of its login. A fate records both, and who gave it.
-//  2. A fate of one's own space is one's own. One of another space is nothing to one, unless either's role has been in the other's.
+//  2. A fate of one's own space is one's own. One of another space is nothing to one, unless the two are tied: by a space that
+//     either could have meant, or by a role.
 //  3. A fate in no space belongs to the space that its roles have since entered. Until then it is their own.
 //  4. Any other fate that may be that of one's own request is in doubt. It refuses a copy, and a commit in doubt is never called true or false.
 //
@@ -29,6 +30,9 @@ type owner struct {
 	spaces []string
 	// others are the groups of a giver that has no space. In an owner that is listed they are all its roles.
 	others []uint32
+	// loginSpaces is as roles.loginSpaces had it, and era is the catalog's NameEra.
+	loginSpaces []string
+	era         int
 	// listed says that it is a list of OIDs, as before format 12. One with no space does not tell who acted.
 	listed bool
 }
@@ -41,6 +45,8 @@ func (o *owner) Fields(c *wire.Codec) {
 	wire.Int(c, &o.Acting)
 	wire.Each(c, &o.spaces, wire.String)
 	wire.Each(c, &o.others, wire.Int)
+	wire.Each(c, &o.loginSpaces, wire.String)
+	wire.Int(c, &o.era)
 }
 
 func (o *owner) roles() []uint32 { return append([]uint32{o.Login, o.Acting}, o.others...) }
@@ -65,7 +71,7 @@ const Unknown = txn.Owners(rune(recordMark))
 func (r roles) record(g Giver, spaces []string) txn.Owners {
 	switch {
 	case r.format >= wire.Format12:
-		o := owner{Giver: g, spaces: spaces}
+		o := owner{Giver: g, spaces: spaces, loginSpaces: r.loginSpaces(g), era: r.c.NameEra}
 		if len(spaces) == 0 {
 			o.others = r.groups(g.Acting)
 		}
@@ -110,6 +116,7 @@ func (r roles) decode(of txn.Owners) (o owner, err error) {
 	}
 	if len(o.spaces) > 0 && len(o.others) > 1 {
 		o.Acting = o.others[1]
+		o.loginSpaces = r.loginSpaces(o.Giver)
 	}
 	return o, nil
 }

@@ -32,8 +32,8 @@ func TestOwnersKeepTheirBytes(t *testing.T) {
 		{wire.Format11, Giver{guest, guest}, "838001"},
 		{wire.Format11, Giver{gate, gate}, "81800181800180800181800186dc91a00e"},
 		{wire.Format12, Giver{}, "00"},
-		{wire.Format12, Giver{guest, guest}, "018380018380010001828001"},
-		{wire.Format12, Giver{gate, gate}, "018180018180010105666172657300"},
+		{wire.Format12, Giver{guest, guest}, "0183800183800100018280010000"},
+		{wire.Format12, Giver{gate, gate}, "0181800181800101056661726573000000"},
 	} {
 		if got := fmt.Sprintf("%x", Owners(gatesAndGuest(), c.format, c.giver)); got != c.want {
 			t.Errorf("%v in format %d is %s, want %s", c.giver, c.format, got, c.want)

@@ -75,16 +75,54 @@ func (r roles) holder(g Giver) uint32 {
 
 func (r roles) spacesOf(g Giver) []string { return r.present(r.holder(g)) }
 
-// ever returns the spaces that any of some roles is in, or has been in.
+// loginSpaces returns the space that has been set for a login itself, if it has taken a role. Those of its groups do not count, since
+// a pool's login is in every tenant's.
+func (r roles) loginSpaces(g Giver) []string {
+	if g.Acting == g.Login || r.format < wire.Format11 {
+		return nil
+	}
+	if login := r.c.RoleByOID(g.Login); login != nil {
+		return r.c.NameSpaces([]string{login.Name})
+	}
+	return nil
+}
+
+// actsAs reports whether a role is a giver's login, the role that it has taken, or a login that this is a member of.
+func (r roles) actsAs(g Giver, oid uint32) bool {
+	return oid == g.Login || slices.Contains(r.logins(Giver{g.Acting, g.Acting}), oid)
+}
+
+// ever returns the spaces that any of some roles or their groups is in, or has been in.
 func (r roles) ever(oids ...uint32) (spaces []string) {
 	for _, oid := range oids {
-		spaces = slices.Concat(spaces, r.present(oid), r.c.FormerNameSpaces[oid])
+		spaces = slices.Concat(spaces, r.present(oid), r.c.PastNameSpaces(oid))
 	}
 	return ordered(spaces)
 }
 
 // reach returns the spaces in which a giver may have given a copy of its request.
 func (r roles) reach(g Giver) []string { return r.ever(g.Acting, r.holder(g)) }
+
+// borrowed returns the spaces of a giver's login, if the giver has gone by those since an era, for want of its own.
+func (r roles) borrowed(g Giver, since int) []string {
+	if since < r.c.BorrowedUntil[g.Acting] {
+		return r.ever(g.Login)
+	}
+	return nil
+}
+
+// heirs returns the spaces of the roles that have left some spaces, if no role is in those any more. That is how a space is renamed.
+func (r roles) heirs(of []string) (spaces []string) {
+	if len(r.c.FormerNameSpaces) == 0 || len(r.c.InNameSpaces(of)) > 0 {
+		return nil
+	}
+	for oid, left := range r.c.FormerNameSpaces {
+		if overlap(left, of) {
+			spaces = append(spaces, r.present(oid)...)
+		}
+	}
+	return ordered(spaces)
+}
 
 func (r roles) isDropped(oid uint32) bool { return oid != 0 && r.c.RoleByOID(oid) == nil }
 

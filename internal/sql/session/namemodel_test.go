@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -253,10 +254,12 @@ type nameHistory struct {
 
 func (h *nameHistory) everIn(c party) (spaces []string) {
 	for i, w := range h.worlds {
-		if c.role != "" && i > 0 && i < len(h.worlds)-1 { // It does nothing in between, and so never falls back on its login's.
-			spaces = append(spaces, w.spacesOfRole(c.role)...)
-		} else {
-			spaces = append(spaces, w.spaces(c)...)
+		spaces = append(spaces, w.spaces(c)...)
+		// A new member stands where its group's older members do.
+		for _, group := range w.memberships(cmp.Or(c.role, c.login)) {
+			for _, earlier := range h.worlds[:i] {
+				spaces = append(spaces, earlier.spacesOfRole(group)...)
+			}
 		}
 	}
 	slices.Sort(spaces)

@@ -35,6 +35,14 @@ func testSuperuserGivesANameOnceWhateverItsRole(t *testing.T, s server, said str
 		c.charges("a", spent)
 		c.charges("b", spent)
 	}
+	c.must("SET ROLE guest")
+	if said == gatesApartFromGuests { // It may be a pool, whose other tenant has used the text.
+		c.isDenied("a")
+	} else {
+		c.learns("a", "t")
+	}
+	c.charges("a", spent)
+	c.charges("b", spent)
 }
 
 func TestLoginsThatInheritOneRoleShareTheirNames(t *testing.T) {

@@ -79,11 +79,24 @@ func TestGrantToAGroupReachesNoNamesOfItsMembers(t *testing.T) {
 	gate.charges("d", charged)
 }
 
+// The commit of a role in no space is in doubt for every space, with or without its grant.
 func TestGrantOfAStrangerWithholdsNoOutcome(t *testing.T) {
 	s := newServer(t)
-	s.connect("tidewater", "tidewater").must(gateAndGuestOnStaff, "REVOKE staff FROM guest", inSpace("fares", "gate"), inSpace("guests", "guest"))
-	s.connect("guest", "tidewater").must("CREATE TABLE bait ()", "GRANT SELECT ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
-	s.connect("gate", "tidewater").learns("a", "f")
+	admin := s.connect("tidewater", "tidewater")
+	admin.must(gateAndGuestOnStaff, "REVOKE staff FROM guest", inSpace("fares", "gate"))
+	gate, guest := s.connect("gate", "tidewater"), s.connect("guest", "tidewater")
+	guest.must("CREATE TABLE bait ()", "SET tidewater.next_name = 'before'", "INSERT INTO bait DEFAULT VALUES")
+	gate.isDenied("before")
+	guest.must("GRANT SELECT ON bait TO gate", "SET tidewater.next_name = 'a'", "INSERT INTO bait DEFAULT VALUES")
+	gate.isDenied("a")
+	gate.learns("unused", "f")
+	gate.charges("before", charged)
+	gate.learns("before", "t")
+
+	admin.must(inSpace("guests", "guest"))
+	gate.learns("a", "f")
+	guest.must("SET tidewater.next_name = 'b'", "INSERT INTO bait DEFAULT VALUES")
+	gate.learns("b", "f")
 }
 
 func TestRoleInTwoSpacesDoesNotJoinThem(t *testing.T) {
@@ -120,9 +133,12 @@ func TestNameOutlastsEveryChangeOfItsSpace(t *testing.T) {
 		"it is renamed":            {both, inSpace("rides", "blue", "green")},
 		"the first login has gone": {inSpace("fares", "app"), "DROP USER blue"},
 	} {
-		for _, from := range []wire.Format{wire.Format10, wire.Format11, wire.Format12} {
-			t.Run(fmt.Sprint(name, " after format ", from), func(t *testing.T) {
-				s, finalize := serverUpgrading(t, from, max(from, wire.Format11))
+		for _, formats := range [][2]wire.Format{
+			{wire.Format10, wire.Format11}, {wire.Format10, wire.Format12}, {wire.Format11, wire.Format11}, {wire.Format11, wire.Format12}, {wire.Format12, wire.Format12},
+		} {
+			from, to := formats[0], formats[1]
+			t.Run(fmt.Sprint(name, " from format ", from, " to ", to), func(t *testing.T) {
+				s, finalize := serverUpgrading(t, from, to)
 				admin := s.connect("tidewater", "tidewater")
 				admin.must(roles + ";" + c.before)
 				blue, green := s.connect("blue", "tidewater"), s.connect("green", "tidewater")
@@ -130,7 +146,7 @@ func TestNameOutlastsEveryChangeOfItsSpace(t *testing.T) {
 				finalize()
 				admin.must(c.change)
 				green.charges("a", spent)
-				if name == "it is renamed" && from >= wire.Format11 { // That looks like a move into a space that has the same text.
+				if name == "it is renamed" && (from >= wire.Format11 || to >= wire.Format12) { // That looks like a move into a space that has the same text.
 					green.isDenied("a")
 				} else {
 					green.learns("a", "t")
