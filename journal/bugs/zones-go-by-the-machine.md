@@ -11,4 +11,4 @@
 
 **Fix.** From format 12 [only the program's copy counts](../zones.md). The change goes by the catalog, so the upgrade's audit rebuilds what other rules have computed.
 
-**Cost.** New rules come only with a release that has a new format. Names that only a machine had, such as `posix/Europe/Paris`, are refused. The program grows by 0.5 MB.
+**Cost.** New rules come only with a release that has a new format. The program grows by 0.5 MB.

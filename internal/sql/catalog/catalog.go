@@ -42,6 +42,8 @@ type Catalog struct {
 	// Format is that of the definitions, and RowFormat that of all other rows. Both are 0 before format 9. Only package migrate raises them.
 	Format    wire.Format `json:",omitempty"`
 	RowFormat wire.Format `json:",omitempty"`
+	// FormerFormat is the one from which Format last rose, if that was to 12 or later.
+	FormerFormat wire.Format `json:",omitempty"`
 
 	NextID  keys.Table
 	NextOID uint32

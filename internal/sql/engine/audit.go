@@ -1,16 +1,18 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"time"
 
 	"tidewater/internal/base/governor"
+	"tidewater/internal/base/wire"
 	"tidewater/internal/sql/catalog"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
-	"tidewater/internal/sql/plan"
 	"tidewater/internal/txn"
 )
 
@@ -19,11 +21,21 @@ import (
 // Owners runs tables' expressions as their owners would, since they may call any code of theirs.
 type Owners interface {
 	// Executor returns one that has begun in tx, and may only read. It is good until Release.
-	Executor(tx txn.Tx, c *catalog.Catalog, t *catalog.Table) (*Executor, error)
+	Executor(tx txn.Tx, c *catalog.Catalog, t *catalog.Table, locale Locale) (*Executor, error)
 	Release()
 	// Reindex runs that statement.
 	Reindex(ctx context.Context, c *catalog.Catalog, t *catalog.Table, index *catalog.Index) error
 }
+
+// Locale is a time zone and a style of intervals.
+type Locale uint8
+
+// The last two tell whether an expression depends on those.
+const (
+	OwnersLocale Locale = iota
+	FarEast
+	FarWest
+)
 
 // LongestStall is how long an audit or a rebuild may take over a few rows. Otherwise a function that never returns would hold up an upgrade for ever.
 var LongestStall = time.Minute
@@ -37,6 +49,8 @@ type auditor struct {
 	task     *governor.Task
 	progress func()
 	watches  []txn.Watch
+	// caughtUp says that the snapshot moves no more.
+	caughtUp bool
 }
 
 // audited runs a transaction that may audit.
@@ -60,15 +74,57 @@ func audited(ctx context.Context, db txn.Database, owners Owners, work func(a *a
 	return err
 }
 
-// table tests the claims that add makes of a table of the transaction's catalog.
-func (a *auditor) table(c *catalog.Catalog, t *catalog.Table, add func(*plan.Audit)) {
-	x := fail.Must(a.owners.Executor(a.tx, c, t))
+// meanings is a catalog, which need not be stored, under its own format and under the one before.
+type meanings struct{ present, former *Schema }
+
+func (e *Engine) meaningsOf(like *Schema, c *catalog.Catalog) meanings {
+	in := func(format wire.Format) *Schema {
+		edited := catalog.Clone(c)
+		edited.Format = format
+		image := like.image.Next(edited)
+		return e.newSchema(e.empty.Sharing(image.Catalog, like.Schema), rand.Text(), image)
+	}
+	return meanings{in(c.Format), in(cmp.Or(c.FormerFormat, c.Format-1))}
+}
+
+// test returns a claim for each finding, and the watches that keep them true.
+func (a *auditor) test(s *Schema, locale Locale, t *catalog.Table, findings []*finding) (claims []*exec.Claim, watches []txn.Watch) {
+	if len(findings) == 0 {
+		return nil, nil
+	}
+	x := fail.Must(a.owners.Executor(a.tx, s.Catalog, t, locale))
+	x.use(s)
 	x.Govern(a.task)
 	a.progress()
 	audit := x.schema.NewAudit(t)
-	audit.Progress = a.progress
-	if add(audit); t.Partitioning == nil {
-		a.watches = append(a.watches, audit.Run(x.run)...)
+	audit.Progress, audit.Checked = a.progress, a.caughtUp
+	for _, f := range findings {
+		claims = append(claims, f.claim(audit))
+	}
+	if t.Partitioning == nil {
+		watches = audit.Run(x.run)
+	}
+	return claims, watches
+}
+
+// table completes some findings of a table. Those that disagree with its rows are tested further, to learn why.
+func (a *auditor) table(m meanings, t *catalog.Table, findings []*finding) {
+	claims, watches := a.test(m.present, OwnersLocale, t, findings)
+	for i, f := range findings {
+		f.table, f.present = t, claims[i]
+	}
+	findings = slices.DeleteFunc(slices.Clone(findings), func(f *finding) bool { return f.present.Holds() })
+	claims, more := a.test(m.former, OwnersLocale, t, findings)
+	a.watches = append(append(a.watches, watches...), more...)
+	for i, f := range findings {
+		f.former, f.bySession = claims[i], claims[i].Denied || asksSession(m.present.Catalog, t.Database, f.texts)
+	}
+	for _, locale := range []Locale{FarEast, FarWest} {
+		findings = slices.DeleteFunc(findings, func(f *finding) bool { return f.bySession || f.former.Holds() })
+		claims, _ = a.test(m.former, locale, t, findings)
+		for i, f := range findings {
+			f.bySession = claims[i].Outcome != f.former.Outcome
+		}
 	}
 }
 
@@ -77,87 +133,7 @@ func (a *auditor) catchUp() {
 	if v := a.tx.Surveyor(); v != nil && len(a.watches) > 0 {
 		fail.If(v.CatchUp(a.watches))
 	}
-}
-
-// verdicts has the claims that have been made of the parts of some tables.
-type verdicts struct {
-	indexes map[uint32]*exec.Claim
-	// A partitioned table is read by its own definition, so a column or a check is of it and all its partitions.
-	columns map[familyColumn][]*exec.Claim
-	checks  map[familyCheck][]*exec.Claim
-}
-
-type familyColumn struct {
-	family  uint32
-	ordinal int
-}
-
-type familyCheck struct {
-	family     uint32
-	name, expr string
-}
-
-func newVerdicts() *verdicts {
-	return &verdicts{map[uint32]*exec.Claim{}, map[familyColumn][]*exec.Claim{}, map[familyCheck][]*exec.Claim{}}
-}
-
-func familyOf(t *catalog.Table) uint32 {
-	if t.Bound != nil {
-		return t.Bound.Of
-	}
-	return t.OID
-}
-
-func (v *verdicts) claimIndexes(audit *plan.Audit) {
-	for _, index := range audit.Table.Indexes {
-		if index.Stale {
-			v.indexes[index.OID] = audit.Index(index)
-		}
-	}
-}
-
-func (v *verdicts) claimColumns(audit *plan.Audit) {
-	for i, column := range audit.Table.Columns {
-		if key := (familyColumn{familyOf(audit.Table.Table), i}); column.Stale {
-			v.columns[key] = append(v.columns[key], audit.Column(i))
-		}
-	}
-}
-
-func (v *verdicts) claimChecks(audit *plan.Audit) {
-	for _, check := range audit.Table.Checks {
-		key := familyCheck{familyOf(audit.Table.Table), check.Name, check.Expr}
-		if check.Doubted && !check.NotValid {
-			v.checks[key] = append(v.checks[key], audit.Check(check))
-		}
-	}
-}
-
-func allHold(claims []*exec.Claim) bool {
-	return !slices.ContainsFunc(claims, func(c *exec.Claim) bool { return !c.Holds() })
-}
-
-// trust ends the doubt in those indexes and columns of a table that have been found right.
-func (v *verdicts) trust(t *catalog.Table) {
-	for _, index := range t.Indexes {
-		if claim := v.indexes[index.OID]; claim != nil && claim.Holds() {
-			index.Stale = false
-		}
-	}
-	for i := range t.Columns {
-		if claims := v.columns[familyColumn{familyOf(t), i}]; claims != nil && allHold(claims) {
-			t.Columns[i].Stale = false
-		}
-	}
-}
-
-// settleChecks leaves each check of a table as valid as it has been found.
-func (v *verdicts) settleChecks(t *catalog.Table) {
-	for i := range t.Checks {
-		check := &t.Checks[i]
-		check.NotValid = check.NotValid || !allHold(v.checks[familyCheck{familyOf(t), check.Name, check.Expr}])
-		check.Doubted = false
-	}
+	a.caughtUp = true
 }
 
 func hasStaleIndex(t *catalog.Table) bool {

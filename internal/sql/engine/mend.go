@@ -15,7 +15,6 @@ import (
 	"tidewater/internal/sql/ddl"
 	"tidewater/internal/sql/exec"
 	"tidewater/internal/sql/fail"
-	"tidewater/internal/sql/plan"
 	"tidewater/internal/txn"
 )
 
@@ -56,9 +55,7 @@ func (m mender) rebuildIndexes() (passing error) {
 			return passing
 		}
 		tried[index.OID] = true
-		if hasNamesakes(s.Catalog, t.Database) && callsFunctions(s, t, index) {
-			err = errNamesakes
-		} else {
+		if err = m.refuseGuess(s, t, index); err == nil {
 			err = m.owners.Reindex(m.ctx, s.Catalog, t, index)
 		}
 		switch {
@@ -85,20 +82,23 @@ func (m mender) nextIndex(c *catalog.Catalog, tried map[uint32]bool) (*catalog.T
 	return nil, nil
 }
 
-var errNamesakes = errors.New("several schemas have functions of one name, so its entries may depend on the search_path of the table's writers")
+var errBySession = errors.New("its entries may depend on the settings, the role or the search_path of the table's writers")
 
-func hasNamesakes(c *catalog.Catalog, database uint32) bool {
-	schemas := map[string]string{}
-	for _, f := range c.Functions {
-		if f.Database != database || f.Temporary() {
-			continue
-		}
-		if other, seen := schemas[f.Name]; seen && other != f.Schema {
-			return true
-		}
-		schemas[f.Name] = f.Schema
+// refuseGuess keeps an index from being rebuilt in a session that may compute other entries than its writers do.
+func (m mender) refuseGuess(s *Schema, t *catalog.Table, index *catalog.Index) error {
+	if !callsFunctions(s, t, index) {
+		return nil
 	}
-	return false
+	var f *finding
+	err := audited(m.ctx, m.db, m.owners, func(a *auditor) bool {
+		f = indexFinding(index)
+		a.table(m.meaningsOf(s, s.Catalog), t, []*finding{f})
+		return false
+	})
+	if err == nil && !f.rebuildable() {
+		return errBySession
+	}
+	return err
 }
 
 // callsFunctions is true of an index that does not compile.
@@ -134,11 +134,12 @@ func (m mender) auditRows() error {
 		return err
 	}
 	var done []auditedFamily
+	var known knownMeanings
 	for _, t := range s.Catalog.Tables {
 		if t.Bound != nil || m.hopeless[t.ID] || !slices.ContainsFunc(withPartitions(s.Catalog, t), isInDoubt) {
 			continue
 		}
-		family, failure := m.auditFamily(t.OID)
+		family, failure := m.auditFamily(t.OID, &known)
 		switch {
 		case failure == nil:
 			done = append(done, family)
@@ -164,15 +165,21 @@ func withPartitions(c *catalog.Catalog, t *catalog.Table) []*catalog.Table {
 	return append([]*catalog.Table{t}, c.PartitionsOf(t)...)
 }
 
-func (m mender) auditFamily(oid uint32) (family auditedFamily, err error) {
+// knownMeanings spares each table a copy of the catalog.
+type knownMeanings struct {
+	of string
+	meanings
+}
+
+func (m mender) auditFamily(oid uint32, known *knownMeanings) (family auditedFamily, err error) {
 	err = audited(m.ctx, m.db, m.owners, func(a *auditor) bool {
-		c := m.schemaOf(&exec.Run{Tx: a.tx}, false).Catalog
-		family = auditedFamily{c.Format, withPartitions(c, c.TableByOID(oid)), newVerdicts()}
+		s := m.schemaOf(&exec.Run{Tx: a.tx}, false)
+		if known.of != s.id {
+			*known = knownMeanings{s.id, m.meaningsOf(s, s.Catalog)}
+		}
+		family = auditedFamily{s.Catalog.Format, withPartitions(s.Catalog, s.Catalog.TableByOID(oid)), newVerdicts()}
 		for _, t := range family.tables {
-			a.table(c, t, func(audit *plan.Audit) {
-				family.found.claimColumns(audit)
-				family.found.claimChecks(audit)
-			})
+			a.table(known.meanings, t, append(family.found.addColumns(t, t), family.found.addChecks(t)...))
 		}
 		return false
 	})
@@ -216,13 +223,14 @@ func (m mender) storeVerdicts(done []auditedFamily) error {
 
 func (m mender) report(c *catalog.Catalog, family auditedFamily) {
 	t := family.tables[0]
-	for key, claims := range family.found.checks {
-		if !allHold(claims) {
+	family.found.reportExcused(c, m.logger)
+	for key, findings := range family.found.checks {
+		if !allStand(findings) {
 			m.logger.Warn("a check does not hold of all rows, and is now NOT VALID; mend the rows and run VALIDATE CONSTRAINT", "table", nameOf(c, t, t.Name), "constraint", key.name)
 		}
 	}
-	for key, claims := range family.found.columns {
-		if !allHold(claims) {
+	for key, findings := range family.found.columns {
+		if !allStand(findings) {
 			m.hopeless[t.ID] = true
 			m.logger.Warn("a generated column has stored other values than its expression gives; update it to DEFAULT, and alter it to the type that it has",
 				"table", nameOf(c, t, t.Name), "column", t.Columns[key.ordinal].Name)

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"log/slog"
 	"testing"
 
 	"tidewater/internal/base/keys"
@@ -25,7 +26,7 @@ func TestBuildThatSpansAChangeOfMeaningStartsAgain(t *testing.T) {
 			encoded := bytes.ReplaceAll(catalog.Encode(fail.Must(fail.Must(catalog.Read(tx)).Decode())), []byte("% 1000"), []byte("% 100"))
 			fail.If(catalog.Write(tx, keys.Update, "changed", fail.Must(catalog.Decode[catalog.Catalog](encoded)), nil))
 			fail.If(tx.Commit())
-			fail.If(db.engine.MigrateNow(t.Context(), db.Database, noOwners{}, wire.Spoken.Newest+1))
+			fail.If(db.engine.MigrateNow(t.Context(), db.Database, noOwners{}, wire.Spoken.Newest+1, slog.Default()))
 		})
 		if err != nil {
 			t.Fatal(err)

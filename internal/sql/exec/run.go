@@ -184,6 +184,8 @@ type Run struct {
 	Rebuilding bool
 	// Indexing is set while a user's function computes an index entry.
 	Indexing bool
+	// CaughtDenial tells an audit that a function has caught an error which DependsOnSession.
+	CaughtDenial bool
 	// Vet, if set, comes before each use of a user's function, table or view, and may refuse it.
 	Vet func(catalog.Object)
 	// Borrower is the role for which a foreign key's action, or a stale column, runs as its table's owner. It is nil for a superuser.

@@ -56,6 +56,9 @@ func Definitions(c *catalog.Catalog, base *plan.Schema, to wire.Format) {
 	}
 	if c.Format < to {
 		distrust(c)
+		if to >= wire.Format12 {
+			c.FormerFormat = max(c.Format, wire.Spoken.Oldest)
+		}
 		c.Format = to
 	}
 }

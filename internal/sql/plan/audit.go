@@ -30,7 +30,10 @@ func (a *Audit) Index(index *catalog.Index) *exec.Claim {
 func (a *Audit) Column(ordinal int) *exec.Claim {
 	return a.claim(func(u *Unit, c *exec.Claim) slots {
 		e := u.generatedValue(a.Table, 0, ordinal)
-		c.Test = func(f *exec.Frame) bool { return types.Identical(e.eval(f), f.Slots[ordinal]) }
+		c.Test = func(f *exec.Frame) (types.Value, bool) {
+			v := e.eval(f)
+			return v, types.Identical(v, f.Slots[ordinal])
+		}
 		return e.refs.union(slots{ordinal})
 	})
 }
@@ -39,9 +42,9 @@ func (a *Audit) Column(ordinal int) *exec.Claim {
 func (a *Audit) Check(check catalog.Check) *exec.Claim {
 	return a.claim(func(u *Unit, c *exec.Claim) slots {
 		e := u.storedCondition(a.Table, 0, check.Expr, "check constraints")
-		c.Test = func(f *exec.Frame) bool {
+		c.Test = func(f *exec.Frame) (types.Value, bool) {
 			v := e.eval(f)
-			return v.IsNull() || v.Bool()
+			return v, v.IsNull() || v.Bool()
 		}
 		return e.refs
 	})
@@ -50,8 +53,10 @@ func (a *Audit) Check(check catalog.Check) *exec.Claim {
 func (a *Audit) claim(compile func(*Unit, *exec.Claim) slots) *exec.Claim {
 	u := unitWithRow(a.schema, a.Table)
 	c := &exec.Claim{Layout: &u.Layout}
-	err := fail.Try(func() { a.Columns = append(a.Columns, compile(u, c)...) })
-	fail.IfTransient(err)
-	c.Refuted, a.Claims = err != nil, append(a.Claims, c)
+	if err := fail.Try(func() { a.Columns = append(a.Columns, compile(u, c)...) }); err != nil {
+		c.Fail(1, nil, err)
+	} else {
+		a.Claims = append(a.Claims, c)
+	}
 	return c
 }

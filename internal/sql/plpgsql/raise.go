@@ -247,6 +247,7 @@ func (c *compiler) handlers(body action) action {
 		f.Unwind(mark)
 		f.RestoreEnv(env)
 		f.Spend(raiseWork)
+		f.CaughtDenial = f.CaughtDenial || exec.DependsOnSession(e.Code)
 		for j, part := range partsOf(e) {
 			f.Slots[b.caught+j] = types.NewText(*part)
 		}

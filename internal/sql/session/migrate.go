@@ -12,7 +12,7 @@ import (
 // Calls of it and of MigrateNow must take turns.
 func (e *Engine) Migrate(ctx context.Context, db txn.Database, to wire.Format, logger *slog.Logger) error {
 	o := &owners{engine: e, db: db}
-	if err := e.sql.Migrate(ctx, db, o, to); err != nil {
+	if err := e.sql.Migrate(ctx, db, o, to, logger); err != nil {
 		return err
 	}
 	return e.sql.Mend(ctx, db, o, logger)
@@ -20,7 +20,7 @@ func (e *Engine) Migrate(ctx context.Context, db txn.Database, to wire.Format, l
 
 // MigrateNow is Migrate for a command that must not return before it has been done.
 func (e *Engine) MigrateNow(ctx context.Context, db txn.Database, to wire.Format, logger *slog.Logger) error {
-	if err := e.sql.MigrateNow(ctx, db, &owners{engine: e, db: db}, to); err != nil {
+	if err := e.sql.MigrateNow(ctx, db, &owners{engine: e, db: db}, to, logger); err != nil {
 		return err
 	}
 	return e.Migrate(ctx, db, to, logger)

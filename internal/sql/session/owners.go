@@ -21,15 +21,19 @@ import (
 type owners struct {
 	engine  *Engine
 	db      txn.Database
-	runners map[ownerIn]*runner
+	runners map[standIn]*runner
+	// now is that of all the runners, so that they can agree.
+	now int64
 }
 
-type ownerIn struct {
-	owner string
-	in    catalog.Namespace
+type standIn struct {
+	owner   string
+	in      catalog.Namespace
+	catalog *catalog.Catalog
+	locale  engine.Locale
 }
 
-func (o *owners) login(c *catalog.Catalog, t *catalog.Table, out Output) (*Session, error) {
+func (o *owners) login(c *catalog.Catalog, t *catalog.Table, locale engine.Locale, out Output) (*Session, error) {
 	d := c.Database(t.Database)
 	login := accountOf(c, t.Owner, d.Name).Login
 	login.Database, login.DatabaseName, login.CharacterType = d.OID, d.Name, d.CharacterType() // The role need not be one that may log in.
@@ -44,10 +48,17 @@ func (o *owners) login(c *catalog.Catalog, t *catalog.Table, out Output) (*Sessi
 	if usual := o.engine.sql.Latest().With(c).In(scope, t.Owner).SearchPath(false); !slices.Contains(usual, t.Schema) && !t.Temporary() {
 		scope.SearchPath = builtin.QuoteIdentifier(t.Schema) + ", " + scope.SearchPath
 	}
-	s, err := o.engine.NewSession(Options{Database: o.db, Output: out, Login: login, Parameters: map[string]string{
+	parameters := map[string]string{
 		"application_name": "tidewater upgrade", "search_path": scope.SearchPath, "default_transaction_read_only": "off",
 		"statement_timeout": "0", "lock_timeout": "0",
-	}})
+	}
+	switch locale {
+	case engine.FarEast:
+		parameters["timezone"], parameters["intervalstyle"] = "14.25", "iso_8601"
+	case engine.FarWest:
+		parameters["timezone"], parameters["intervalstyle"] = "-12.25", "postgres"
+	}
+	s, err := o.engine.NewSession(Options{Database: o.db, Output: out, Login: login, Parameters: parameters})
 	if err == nil {
 		s.standsIn = true
 	}
@@ -55,21 +66,21 @@ func (o *owners) login(c *catalog.Catalog, t *catalog.Table, out Output) (*Sessi
 }
 
 // Executor implements engine.Owners.
-func (o *owners) Executor(tx txn.Tx, c *catalog.Catalog, t *catalog.Table) (*engine.Executor, error) {
-	who := ownerIn{t.Owner, t.Namespace}
+func (o *owners) Executor(tx txn.Tx, c *catalog.Catalog, t *catalog.Table, locale engine.Locale) (*engine.Executor, error) {
+	who := standIn{t.Owner, t.Namespace, c, locale}
 	if r := o.runners[who]; r != nil {
 		return r.x, nil
 	}
-	s, err := o.login(c, t, new(unheard))
+	s, err := o.login(c, t, locale, new(unheard))
 	if err != nil {
 		return nil, err
 	}
 	r, reading := s.takeRunner(), s.newOp(opExecute, new(statement))
 	if reading.readOnly = true; o.runners == nil {
-		o.runners = map[ownerIn]*runner{}
+		o.runners, o.now = map[standIn]*runner{}, o.db.TimeOfDay()
 	}
 	o.runners[who] = r
-	return r.x, r.begin(tx, &program{ops: []op{reading}, now: o.db.TimeOfDay()}, nil)
+	return r.x, r.begin(tx, &program{ops: []op{reading}, now: o.now}, nil)
 }
 
 // Release implements engine.Owners.
@@ -85,7 +96,7 @@ func (o *owners) Release() {
 // Reindex implements engine.Owners.
 func (o *owners) Reindex(ctx context.Context, c *catalog.Catalog, t *catalog.Table, index *catalog.Index) error {
 	out := new(unheard)
-	s, err := o.login(c, t, out)
+	s, err := o.login(c, t, engine.OwnersLocale, out)
 	if err != nil {
 		return err
 	}

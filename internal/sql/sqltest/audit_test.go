@@ -122,14 +122,14 @@ func TestUpgradeRunsATablesCodeAsItsOwnerWould(t *testing.T) {
 		CREATE FUNCTION far(n int) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN near(n) || session_user::text; END';
 		CREATE FUNCTION notes(n int) RETURNS bool LANGUAGE sql AS 'INSERT INTO seen VALUES (n) RETURNING true';
 		CREATE TABLE t (n int, small int CHECK (notes(small))); INSERT INTO t VALUES (101, 1);
-		CREATE UNIQUE INDEX wrong ON t (far(n)); CREATE UNIQUE INDEX sound ON t (far(small))`)
+		CREATE UNIQUE INDEX wrong ON t (near(n)); CREATE UNIQUE INDEX sound ON t (far(small))`)
 	root.must("ALTER ROLE ann NOLOGIN")
 	s.changeMeaning()
 	before := s.indexIDs()
-	if s.migrate(); s.indexIDs()["sound"] != before["sound"] {
-		t.Error("a sound index has been rebuilt")
+	if log := s.migrate(); s.indexIDs()["sound"] != before["sound"] || strings.Contains(log, "sound") {
+		t.Error("a sound index has not been confirmed", log)
 	}
-	ann.findsBy("wrong", "SELECT n FROM t WHERE far(n) = '1ann'", "| 101 |")
+	ann.findsBy("wrong", "SELECT n FROM t WHERE near(n) = 1", "| 101 |")
 	ann.gives("SELECT count(*) FROM seen", "| 1 |")
 }
 
@@ -143,8 +143,8 @@ func TestUpgradeRebuildsNoIndexWhoseFunctionsDependOnThePath(t *testing.T) {
 		"SET search_path = app, public", "CREATE INDEX by_path ON t (key_of(n)); CREATE INDEX built_in ON t ((n % 1000)); INSERT INTO t VALUES (101)")
 	s.changeMeaning()
 	s.migrate()
-	c.gives(setAside, "| by_path |")
-	c.gives("SELECT n FROM t WHERE key_of(n) = -101", "| 101 |")
+	c.gives(setAside, "| none |")
+	c.findsBy("by_path", "SELECT n FROM t WHERE key_of(n) = -101", "| 101 |")
 }
 
 func TestFunctionThatNeverReturnsHoldsUpNoUpgrade(t *testing.T) {

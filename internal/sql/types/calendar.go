@@ -161,7 +161,7 @@ func ZoneName(setting string) string {
 		return strings.ToUpper(setting)
 	}
 	if zone := OwnZones.named(setting); zone != nil {
-		return zone.String()
+		return nameOf(zone)
 	}
 	return setting
 }

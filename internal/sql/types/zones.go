@@ -2,6 +2,7 @@ package types
 
 import (
 	"cmp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,11 +85,33 @@ func (s zoneSource) read() (*time.Location, error) {
 	if !s.own {
 		return time.LoadLocation(s.name)
 	}
-	zone, err := gotz.Load(s.name)
+	zone, err := gotz.Load(plainName(s.name))
 	if err != nil {
 		return nil, err
 	}
 	return zone.Location()
+}
+
+// plainName returns IANA's for a name that operating systems add. The files in right/ differ by leap seconds, which timestamps do not count.
+func plainName(name string) string {
+	folder, rest, _ := strings.Cut(name, "/")
+	switch {
+	case name == "posixrules":
+		return "America/New_York"
+	case folder != "posix" && folder != "right" || rest == "":
+		return name
+	case rest == "UTC":
+		return "Etc/UTC" // Each name needs a Location of its own, and UTC's is shared.
+	}
+	return rest
+}
+
+// nameOf returns the name by which one of OwnZones was loaded.
+func nameOf(zone *time.Location) string {
+	if source, ok := zoneSources.Load(zone); ok {
+		return source.(zoneSource).name
+	}
+	return zone.String()
 }
 
 // Of returns these rules for a zone that may have been loaded by others, as that of a connection which outlasts an upgrade.
