@@ -58,6 +58,8 @@ That mended the case which a tester had found. But parameters of 30 KB still sta
 
 A call counts in the window by what its template last wrote. It may write much more, which only the adjudicator sees.
 
+Requests of megabytes wait for the same window. [Requests for locks](bugs/long-keys-stall-a-site.md) have one of their own, which they leave when their packet is acknowledged, since a wait for a row says nothing of a link.
+
 ## The adjudicator's window
 
 A call or a rerun that logs over 4 KiB which no gateway has seen, in keys, values and answer together, takes room in a window at the adjudicator. That is sized by the same code as the gateways' are, from 512 KiB.

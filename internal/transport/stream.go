@@ -110,6 +110,12 @@ func (s *Stream) Stalled(now time.Duration) time.Duration {
 	return now - s.progressed
 }
 
+// NextPacket returns the number of the packet with which the next Flush begins.
+func (s *Stream) NextPacket() uint64 { return s.acked + uint64(len(s.unacked)) }
+
+// HasArrived reports whether the peer has acknowledged a packet.
+func (s *Stream) HasArrived(packet uint64) bool { return packet < s.acked }
+
 // Receive returns the data that the packet completes, which is whole flushes in order, or nil.
 func (s *Stream) Receive(p *Packet) []byte {
 	if n := p.Ack - s.acked; p.Ack > s.acked && n <= uint64(len(s.unacked)) {
@@ -174,7 +180,7 @@ func (s *Stream) Flush(view *cluster.View, now time.Duration) {
 		for rest := data; len(rest) > 0; {
 			size := min(len(rest), maxPiece)
 			next := piece{rest[:size], size < len(rest)}
-			s.send(s.acked+uint64(len(s.unacked)), next)
+			s.send(s.NextPacket(), next)
 			s.unacked, rest = append(s.unacked, next), rest[size:]
 		}
 		s.Out = s.format.Encoder(make([]byte, 0, min(len(data)+len(data)/4, 64<<10)))

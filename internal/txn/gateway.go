@@ -387,6 +387,7 @@ func (g *Gateway) Flush() time.Duration {
 	g.flushReleases(now)
 	g.flushPieces(view, now)
 	g.flushWide(view, now)
+	g.flushWideLocks(view, now)
 	wait := min(g.stores.Flush(now), sweepEvery)
 	for _, s := range g.streams {
 		s.Flush(view, now)

@@ -25,8 +25,9 @@ type reservations struct {
 	// answeredLocks are those among them that wait for the frontier.
 	answeredLocks []*lockCall
 	// heldBack are commit requests that ask which rows are locked, and so must not be sent before sendLocksFrom either.
-	heldBack []*submitCall
-	lease    lockLease
+	heldBack  []*submitCall
+	lease     lockLease
+	wideLocks lockWindow
 	// releasing are the sessions that wait for their rows to be free.
 	releasing []*releaseCall
 }
@@ -59,6 +60,9 @@ type lockCall struct {
 	deadline, statementDeadline time.Duration
 	state                       lockCallState
 	sentAt                      time.Duration
+	// wideBytes is as in a width. It was last put in line at queuedAt.
+	wideBytes int
+	queuedAt  time.Duration
 	// lost is the transaction's, if it has asked for explicit locks.
 	lost *atomic.Bool
 	// parker is nil until the session waits.
@@ -73,6 +77,8 @@ type lockCallState uint8
 
 const (
 	lockUnsent lockCallState = iota
+	// lockQueued waits for room in the lockWindow.
+	lockQueued
 	lockSent
 	// lockAnswered waits for the frontier to reach the reply's floor.
 	lockAnswered
@@ -103,13 +109,25 @@ func (g *Gateway) startLock(call *lockCall) {
 }
 
 func (g *Gateway) sendLock(call *lockCall, now time.Duration) {
-	if call.state == lockUnsent && now >= g.sendLocksFrom && len(g.streams) > 0 {
-		call.state, call.sentAt = lockSent, now
-		if g.lease.sent+renewEvery <= now {
-			g.renewLease(now) // Its promise then comes before the grant.
-		}
-		adjudicator.Lock(g.home(), &call.LockRequest)
+	switch {
+	case call.state != lockUnsent || !g.maySendLocks(now):
+	case call.wideBytes > 0:
+		call.state, call.queuedAt, g.wideLocks.line = lockQueued, now, append(g.wideLocks.line, call)
+	default:
+		g.writeLock(call, now)
 	}
+}
+
+func (g *Gateway) maySendLocks(now time.Duration) bool {
+	return now >= g.sendLocksFrom && len(g.streams) > 0
+}
+
+func (g *Gateway) writeLock(call *lockCall, now time.Duration) {
+	call.state, call.sentAt = lockSent, now
+	if g.lease.sent+renewEvery <= now {
+		g.renewLease(now) // Its promise then comes before the grant.
+	}
+	adjudicator.Lock(g.home(), &call.LockRequest)
 }
 
 func (g *Gateway) waitForLock(w *lockWait) {
@@ -207,6 +225,8 @@ func (g *Gateway) sweepLocks(view *cluster.View, now time.Duration) {
 			stalled := now <= call.deadline || g.trouble(false) != "" // Only one that has had all its time in line may blame its rivals.
 			if call.reply = (adjudicator.LockReply{}); hopeless || stalled {
 				call.err = g.unavailable("lock the rows")
+			} else if call.state == lockQueued {
+				call.err = errNoRoomOnLinks
 			}
 			g.unlock(&adjudicator.Unlock{ID: call.ID, Ticket: call.Ticket})
 		}

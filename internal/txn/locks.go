@@ -104,6 +104,7 @@ func (s *session) requestLocks(r adjudicator.LockRequest, limit time.Duration) *
 	}
 	now := s.g.env.Now()
 	call := &lockCall{LockRequest: r, lost: s.locks.lost, deadline: now + s.timeInLine(limit), statementDeadline: s.due()}
+	call.wideBytes = s.g.wideBytesOf(&r)
 	s.g.env.Post(actor.Gateway, call)
 	return call
 }

@@ -37,9 +37,9 @@ type width struct {
 	counted bool
 }
 
-// widthOf returns that of a request of so many bytes. One that is larger still is bounded by makeWay.
+// widthOf returns that of a request of so many bytes.
 func (s *session) widthOf(bytes int, class admission.ClassID) width {
-	if bytes <= s.g.Sizes.NarrowBytes || bytes > bulkWeight {
+	if bytes <= s.g.Sizes.NarrowBytes {
 		return width{}
 	}
 	return width{wideBytes: int32(bytes), line: clientOfRole(class.Role) ^ uint16(class.Statement)}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/pgerr"
+	"tidewater/internal/txn/admission"
 )
 
 // countingParker counts how often it is woken.
@@ -41,5 +42,19 @@ func TestWideRequestsTakeTurnsAndAreRefusedUnsent(t *testing.T) {
 	last := flood[len(flood)-1]
 	if g.expireWide(began + maxWideWait); woken != len(flood)-2 || last.sent || pgerr.From(last.err).Code != pgerr.Overloaded {
 		t.Errorf("%d are refused, the last with %v", woken, last.err)
+	}
+}
+
+func TestRequestsOfMegabytesGoOneAtATime(t *testing.T) {
+	c := newCaller(t)
+	g, s := c.g, new(session)
+	s.g = g
+	for range 3 {
+		call := &submitCall{record: record{parker: nobody{}, deadline: c.Time + waitTimeout, due: c.Time + waitTimeout}}
+		call.width = s.widthOf(maxReadKeyBytes, admission.ClassID{})
+		g.submit(call)
+	}
+	if g.flushWide(g.board.View.Load(), c.Time); g.InFlight() != 1 {
+		t.Errorf("%d are in flight", g.InFlight())
 	}
 }

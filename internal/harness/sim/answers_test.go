@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -320,4 +321,30 @@ func TestCallsWriteOnlySoManyNarrowRows(t *testing.T) {
 			s.expect(got == fmt.Sprint(clients*rows), "each has committed once, but only %s rows show that", got)
 		}, withSQL, func(s *shape) { s.shortcuts[shortcut.Threads] = threads })
 	}
+}
+
+func TestWideLockRequestsWaitAtTheirGateway(t *testing.T) {
+	t.Parallel()
+	script(t, func(s *stage) {
+		const clients, count, keyBytes = 8, 400, 1000
+		s.connect(s.central).run("CREATE TABLE urls (url text PRIMARY KEY); INSERT INTO urls SELECT g || repeat('x', %d) FROM generate_series(1, %d) g", keyBytes, count)
+		s.runFor(time.Second)
+		var all []*terminal
+		for range clients {
+			all = append(all, s.connect(s.east))
+		}
+		sent, most := s.countRequestBytes(), 0
+		for _, t := range all {
+			t.send("BEGIN; SELECT count(*) FROM (SELECT FROM urls FOR SHARE) u; ROLLBACK")
+		}
+		for slices.ContainsFunc(all, (*terminal).waiting) {
+			*sent = 0
+			s.runFor(20 * ms)
+			most = max(most, *sent)
+		}
+		for _, t := range all {
+			t.gets("")
+		}
+		s.expect(most > count*keyBytes && most < clients*count*keyBytes/2, "a window is sent at a time, and not %d bytes", most)
+	}, withSQL)
 }
