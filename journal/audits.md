@@ -49,6 +49,7 @@ We did not try other roles' settings: a role could then choose, by its path, wha
 
 - We meant to check after the format had risen. Then nothing can keep a unique index in use meanwhile but a scan for each write.
 - We took an agreeing audit for proof. But a function that now calls the built-in `inet_client_addr` gave NULL in a session with no client, just as the user's stub had. That call now fails in such a session.
+- For the former meanings we first lowered the format of the converted catalog. But a step may edit functions, as that for numeric zones does, so the migration asks the stored one.
 - We meant to rebuild every index that disagrees. It may be [right for its writers](bugs/audit-takes-its-session-for-the-writers.md), and wrong only for our session.
 
 ## Costs

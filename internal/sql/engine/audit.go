@@ -77,14 +77,16 @@ func audited(ctx context.Context, db txn.Database, owners Owners, work func(a *a
 // meanings is a catalog, which need not be stored, under its own format and under the one before.
 type meanings struct{ present, former *Schema }
 
-func (e *Engine) meaningsOf(like *Schema, c *catalog.Catalog) meanings {
-	in := func(format wire.Format) *Schema {
-		edited := catalog.Clone(c)
-		edited.Format = format
-		image := like.image.Next(edited)
-		return e.newSchema(e.empty.Sharing(image.Catalog, like.Schema), rand.Text(), image)
-	}
-	return meanings{in(c.Format), in(cmp.Or(c.FormerFormat, c.Format-1))}
+// meaningsOf is for a catalog whose format has risen already.
+func (e *Engine) meaningsOf(s *Schema) meanings {
+	return meanings{s, e.unstored(s, s.Catalog, cmp.Or(s.Catalog.FormerFormat, s.Catalog.Format-1))}
+}
+
+func (e *Engine) unstored(like *Schema, c *catalog.Catalog, format wire.Format) *Schema {
+	edited := catalog.Clone(c)
+	edited.Format = format
+	image := like.image.Next(edited)
+	return e.newSchema(e.empty.Sharing(image.Catalog, like.Schema), rand.Text(), image)
 }
 
 // test returns a claim for each finding, and the watches that keep them true.

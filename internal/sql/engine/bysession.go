@@ -16,6 +16,9 @@ var sessionWords = strings.Fields(`current_setting pg_settings show current_sche
 // word matches a name, with the dot before it if it is qualified.
 var word = regexp.MustCompile(`(\.?)(?:"([^"]+)"|([\pL_][\pL\pN_$]*))`)
 
+// zoneSetting does not count, since the audit tries other zones. A function may well set its own.
+var zoneSetting = regexp.MustCompile(`(?i)current_setting\s*\(\s*'timezone'`)
+
 // asksSession reports whether bound texts lead to one of sessionWords, or to a name whose meaning is up to the search_path.
 // It goes by words alone, and errs towards yes.
 func asksSession(c *catalog.Catalog, database uint32, texts []string) bool {
@@ -59,7 +62,7 @@ func (n *reach) note(name string, in catalog.Namespace) {
 
 func (n *reach) asks(f *catalog.Function) bool {
 	byPath := !f.Bound && f.SearchPath == nil
-	for _, match := range word.FindAllStringSubmatch(f.Body, -1) {
+	for _, match := range word.FindAllStringSubmatch(zoneSetting.ReplaceAllString(f.Body, ""), -1) {
 		name, qualified := match[2]+strings.ToLower(match[3]), match[1] != ""
 		if byPath && !qualified && n.ambiguous[name] {
 			return true

@@ -92,7 +92,7 @@ func (m mender) refuseGuess(s *Schema, t *catalog.Table, index *catalog.Index) e
 	var f *finding
 	err := audited(m.ctx, m.db, m.owners, func(a *auditor) bool {
 		f = indexFinding(index)
-		a.table(m.meaningsOf(s, s.Catalog), t, []*finding{f})
+		a.table(m.meaningsOf(s), t, []*finding{f})
 		return false
 	})
 	if err == nil && !f.rebuildable() {
@@ -175,7 +175,7 @@ func (m mender) auditFamily(oid uint32, known *knownMeanings) (family auditedFam
 	err = audited(m.ctx, m.db, m.owners, func(a *auditor) bool {
 		s := m.schemaOf(&exec.Run{Tx: a.tx}, false)
 		if known.of != s.id {
-			*known = knownMeanings{s.id, m.meaningsOf(s, s.Catalog)}
+			*known = knownMeanings{s.id, m.meaningsOf(s)}
 		}
 		family = auditedFamily{s.Catalog.Format, withPartitions(s.Catalog, s.Catalog.TableByOID(oid)), newVerdicts()}
 		for _, t := range family.tables {

@@ -157,7 +157,7 @@ func isSetAside(t *catalog.Table) bool { return hasStaleIndex(t) || hasStaleColu
 
 // auditChanged audits the tables that s has, and that since has not or has otherwise. raised is the catalog of s in the new format.
 func (e *Engine) auditChanged(a *auditor, found *verdicts, since, s *Schema, raised *catalog.Catalog) {
-	m := e.meaningsOf(s, raised)
+	m := meanings{e.unstored(s, raised, raised.Format), s} // A step may have edited the functions too.
 	for _, t := range raised.Tables {
 		before, known := s.Catalog.TableByOID(t.OID), since.Catalog.TableByOID(t.OID)
 		if isSetAside(t) && (known == nil || !bytes.Equal(catalog.Encode(known), catalog.Encode(before))) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"log/slog"
+	"maps"
 	"strings"
 	"testing"
 
@@ -267,7 +268,7 @@ func TestNoExpressionOfAnEarlierReleaseIsTrustedUntilItsAudit(t *testing.T) {
 		"s::varchar(9) = ANY (ARRAY['a'::varchar, 'b']::text[])", "n BETWEEN 1 AND 9", "(at AT TIME ZONE 'Europe/Paris')::date", "at > '2026-07-01'",
 		"extract(year FROM d)", "date_trunc('day', d::timestamp)", "doc -> 'a' ->> 'b'", "CASE n WHEN 1 THEN s ELSE nullif(p, '') END", "(n > 0) IS TRUE",
 		`s ~ '^[A-Z]{2}-(\d+|x\.y)$'`, "regexp_replace(s, '[^0-9]+', '', 'g')", "substring(s FROM n + 1)", `s LIKE 'a!%' ESCAPE '!'`,
-		"tags[1]", "mood = 'calm'", "s IS DISTINCT FROM p", "least(n, 9)", "date_trunc('day', at, 'UTC')",
+		"tags[1]", "mood = 'calm'", "s IS DISTINCT FROM p", "least(n, 9)", "date_trunc('day', at, 'UTC')", "n", `s COLLATE "C"`,
 	}
 	for _, e := range expressions {
 		t.Run(e, func(t *testing.T) {
@@ -275,8 +276,9 @@ func TestNoExpressionOfAnEarlierReleaseIsTrustedUntilItsAudit(t *testing.T) {
 				CREATE FUNCTION day_text(d date) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT nullif(d, timestamp '2020-01-01')::text$$;
 				CREATE FUNCTION upper(n int) RETURNS int IMMUTABLE RETURN n;
 				CREATE TABLE t (n int, x numeric, r real, s text, p text, d date, at timestamptz, doc jsonb, tags text[], mood mood,
-					g bool GENERATED ALWAYS AS ((%[1]s) IS NULL) STORED, CHECK ((%[1]s) IS NOT NULL));
-				CREATE INDEX ON t ((%[1]s)); CREATE INDEX ON t (n) WHERE (%[1]s) IS NULL; CREATE INDEX plain ON t (g)`, e))
+					g bool GENERATED ALWAYS AS ((%[1]s) IS NULL) STORED, CHECK ((%[1]s) IS NOT NULL OR n = 1));
+				CREATE INDEX ON t ((%[1]s)); CREATE INDEX ON t (n) WHERE (%[1]s) IS NULL; CREATE INDEX plain ON t (g);
+				INSERT INTO t VALUES (1, 0.1, 0.5, 'UTC', 'i', '2026-07-01', '2026-07-01Z', '{"a": {"b": 1}}', '{a}', 'calm')`, e))
 			c := s.connect("tidewater", "tidewater")
 			expect := func(setAside string, trusted bool) {
 				c.gives("SELECT count(*) FROM pg_index WHERE indcheckxmin", setAside)
@@ -284,9 +286,17 @@ func TestNoExpressionOfAnEarlierReleaseIsTrustedUntilItsAudit(t *testing.T) {
 					t.Errorf("the generated column should be trusted: %v\n%s", trusted, plan)
 				}
 			}
-			expect("| 2 |", false)
-			s.migrate()
+			if e == "n" || e == `s COLLATE "C"` {
+				expect("| 1 |", false) // An index of a bare column computes nothing.
+			} else {
+				expect("| 2 |", false)
+			}
+			before := s.indexIDs()
+			if log := s.migrate(); log != "" || !maps.Equal(before, s.indexIDs()) {
+				t.Errorf("what agrees with its row has been rebuilt or doubted: %s", log)
+			}
 			expect("| 0 |", true)
+			c.gives("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", "| t |")
 		})
 	}
 }

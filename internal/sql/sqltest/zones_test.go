@@ -2,12 +2,14 @@ package sqltest
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"tidewater/internal/base/wire"
+	"tidewater/internal/sql/catalog"
 )
 
 // summerTime is a zone file with the rules that Mexico City had until 2022.
@@ -61,4 +63,45 @@ func TestZonesAreTheMachinesOnlyUntilFormat12(t *testing.T) {
 	expect(report, 1)
 	expect(c, 2)
 	c.gives("INSERT INTO t TABLE t", "ERROR 23505")
+}
+
+func TestWhatAFunctionComputedFromAnUnknownZoneIsRebuilt(t *testing.T) {
+	s, finalize := upgradingServer(t)
+	c := s.connect("tidewater", "tidewater")
+	const orNull = " IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN %s; EXCEPTION WHEN others THEN RETURN NULL; END'"
+	c.must("CREATE FUNCTION seconds(s text) RETURNS int IMMUTABLE RETURN extract(epoch FROM s::timestamptz)",
+		"CREATE FUNCTION try_at(s text) RETURNS timestamptz"+fmt.Sprintf(orNull, "s"),
+		"CREATE FUNCTION try_seconds(s text) RETURNS int"+fmt.Sprintf(orNull, "seconds(s)"),
+		"CREATE FUNCTION known(s text) RETURNS bool IMMUTABLE RETURN try_at(s) IS NOT NULL",
+		"CREATE TABLE t (s text); INSERT INTO t VALUES ('2027-01-10 12:00 IST')")
+	functions := []string{"try_at", "try_seconds", "known"}
+	for _, f := range functions {
+		c.must("CREATE INDEX by_" + f + " ON t (" + f + "(s))")
+	}
+	c.gives("SELECT known(s) FROM t", "| f |")
+	finalize()
+	c.gives("SELECT known(s) FROM t", "| t |")
+	for _, f := range functions {
+		c.findsBy("by_"+f, fmt.Sprintf("SELECT count(*) FROM t WHERE %s(s) = %[1]s('2027-01-10 12:00 IST')", f), "| 1 |")
+	}
+}
+
+func TestWhatAFunctionComputedFromItsNumericZoneIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	s := newEditable(t)
+	c := s.connect("tidewater", "tidewater")
+	const hour = "(at timestamptz) RETURNS int IMMUTABLE LANGUAGE sql SET timezone = 9 AS $$SELECT extract(hour FROM at AT TIME ZONE current_setting(%s))::int$$"
+	c.must("CREATE FUNCTION plainly"+fmt.Sprintf(hour, "'TimeZone'"), "CREATE FUNCTION obscurely"+fmt.Sprintf(hour, "'time' || 'zone'"),
+		"CREATE TABLE t (at timestamptz); CREATE INDEX by_plainly ON t (plainly(at)); CREATE INDEX ON t (obscurely(at))")
+	s.edit(func(c *catalog.Catalog) {
+		for _, f := range c.Functions {
+			f.Settings[0].Shown = "9"
+		}
+		c.Format, c.RowFormat = wire.Format9, wire.Format9
+	})
+	c.must("INSERT INTO t VALUES ('2027-01-10Z'); ALTER TABLE t ADD CHECK (plainly(at) = 15)")
+	s.migrate()
+	c.findsBy("by_plainly", "SELECT count(*) FROM t WHERE plainly(at) = 9", "| 1 |")
+	c.gives("SELECT count(*) FROM t WHERE obscurely(at) = 9", "| 1 |")
+	c.gives("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", "| f |")
 }
