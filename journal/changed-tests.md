@@ -98,7 +98,7 @@ Each verdict is that of a tester who did not write the change.
 | test | was it wrong? | as strict? |
 | --- | --- | --- |
 | `TestMonitoring/NodesAway` | yes: it paused two nodes by name, which could have become voters | **yes**, for what it meant: it now picks two that do not vote |
-| `TestFrameworks` | yes: any library's warning failed it | **no**: what the programs print on standard error is no longer compared |
+| `TestFrameworks` | yes: any library's warning failed it, and GORM printed each statement that took over 200 ms | **no**: what the programs print on standard error is no longer compared |
 | `TestNodeWithASlowDiskIsNotReady` | no: [the rule changed](bugs/bad-second-refuses-a-drain.md) | **yes**, for the new rule |
 | `TestOldPasswordIsRefusedAtASiteThatIsCutOff` | no: its bug is bounded now | it was weaker, since it takes the first 30 s. The old test is **restored** as `TestOldPasswordIsRefusedAsSoonAsItsSiteIsCutOff` |
 | the tests of the redo file's writer, and `TestAScrambledRecordIsSparedOnlyIfItIsUnchanged` | no: their code is gone | rightly removed |

@@ -7,6 +7,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 
 | kind | bug |
 | --- | --- |
+| wrong answer | [A role that changes its name space before format 12 leaves no doubt behind](move-before-format-12-is-not-noted.md) |
+| wrong answer | [An upgrade misses a change of meaning that only the writers' session shows](upgrade-cannot-see-the-writers-session.md) |
 | security | [A secret in a statement that has no word for a password is logged](unannounced-secret-is-logged.md) |
 | hang | [While every disk takes over 2 s to sync, no commit is confirmed](commits-fail-while-every-sync-takes-seconds.md) |
 | hang | [A loader can hold up all schema changes of its own user](loader-holds-up-all-schema-changes.md) |
@@ -35,6 +37,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [Under replay, the holder of a changed row gets 40001 if it uses an index of that table](replay-refuses-an-index-of-a-locked-row.md) |
 | promise | [A statement whose retries use up its time gets 55P03, though no row is locked](retry-over-a-slow-link-blames-a-lock.md) |
 | promise | [At peak, a rolling upgrade moves the adjudicator to a node that lacks its rows](rolling-restart-ends-at-a-cold-adjudicator.md) |
+| promise | [With several adjudicators, a load after two truncations has half the room](second-copy-halves-a-load-under-spread.md) |
 | promise | [A signal that is sent before a wait stands, although its run is then thrown away](signal-before-a-wait-stands.md) |
 | promise | [A slot's memory grows with the rows of one large commit](slots-memory-grows-with-a-commit.md) |
 | promise | [In some corners, SQL answers otherwise than PostgreSQL 15](small-differences-from-postgres.md) |
@@ -166,6 +169,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [The JSON of an aliased row had the aliases as keys](aliased-row-has-other-keys.md) |
 | wrong answer | [ALTER TABLE left a valid foreign key over orphans](alter-table-function-orphans-rows.md) |
 | wrong answer | [A foreign key was validated, and a child had no parent](attach-and-validate-lets-an-orphan-past-a-foreign-key.md) |
+| wrong answer | [An upgrade rebuilt a sound index under other settings, or stopped its writes](audit-takes-its-session-for-the-writers.md) |
 | wrong answer | [A call beside `tidewater.last_transaction()` or `tidewater.outcome` was made twice](call-beside-one-row-is-made-twice.md) |
 | wrong answer | [In PL/pgSQL, `CALL` set `FOUND`, and `NOTIFY` cleared it](call-sets-found.md) |
 | wrong answer | [Volatile calls came in another order or number than in PostgreSQL](calls-in-another-order.md) |
@@ -202,6 +206,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [Under replay, a `FOR UPDATE` that lost a deadlock returned rows that `SKIP LOCKED` then took](deadlocks-loser-locks-nothing.md) |
 | wrong answer | [A deferred trigger that took a lock closed the connection, or read an old snapshot](deferred-lock-closes-connection.md) |
 | wrong answer | [A superuser under a role was told `false` of its own commit](definer-hides-a-superusers-own-commit.md) |
+| wrong answer | [A `SECURITY DEFINER` function turned its caller's doubt into `false`](definer-turns-a-doubt-into-false.md) |
 | wrong answer | [A stream named a deleted row by another text than it was inserted under](deletion-has-another-key-than-its-insertion.md) |
 | wrong answer | [`DISABLE TRIGGER ALL` on a table switched off its partitions' own foreign keys](disable-trigger-reaches-a-partitions-own-keys.md) |
 | wrong answer | [`pg_terminate_backend` ended the connection of a row that `SKIP LOCKED` skipped](discarded-attempt-ends-connection.md) |
@@ -231,6 +236,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [The change feed shows nothing of DROP TABLE, or of a primary key that is built in batches](feed-shows-no-schema-changes.md) |
 | wrong answer | [A `FETCH` that was prepared before its cursor existed always got 0A000](fetch-prepared-before-its-cursor.md) |
 | wrong answer | [Finalizing swapped a view's columns, and a refresh stored rows that nothing could read](finalize-swaps-a-views-columns.md) |
+| wrong answer | [Finalizing took away the zones' names that operating systems add](finalizing-drops-names-of-zones.md) |
 | wrong answer | [`LOCK TABLE` in the first statement showed the rows from before its holder's `TRUNCATE`](first-lock-table-shows-old-rows.md) |
 | wrong answer | [A cluster's first schema change went by the old format](first-schema-change-has-the-old-format.md) |
 | wrong answer | [After a second, `FOR UPDATE` gave a second client a row that the first still had](for-update-has-two-holders.md) |
@@ -288,6 +294,8 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A locking subquery in `UPDATE … SET` returned rows that the statement had already updated](locking-subquery-sees-updated-rows.md) |
 | wrong answer | [In `SET`, a view with `FOR UPDATE` showed rows that the statement had already updated](locking-view-in-set-is-read-once.md) |
 | wrong answer | [A connection lacked the stored settings of its database for its whole life](login-forgets-stored-settings.md) |
+| wrong answer | [A login under a role with a name space was told `false` of a commit in its own](login-under-a-role-is-told-false.md) |
+| wrong answer | [Two logins of different name spaces took one role, and each committed one name](logins-that-take-one-role-charge-twice.md) |
 | wrong answer | [A statement could be prepared on a table that had been dropped](lone-parse-sees-old-catalog.md) |
 | wrong answer | [A long table's constraints and sequences had other names than in PostgreSQL](long-names-are-cut-otherwise.md) |
 | wrong answer | [Correlated lookups shared the random values and ids of one run](lookups-share-volatile-values.md) |
@@ -375,6 +383,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A `SKIP LOCKED` subquery forgot the lookup of a row that its reader rejected](rejected-row-forgets-its-lookup.md) |
 | wrong answer | [A delete still left its index entry behind, in a table whose key had been added in batches](rekeyed-table-skips-the-entry-check.md) |
 | wrong answer | [After RENAME VALUE an index missed its rows, and a unique one took duplicates](renamed-label-stays-in-an-index.md) |
+| wrong answer | [A new login of a renamed name space did not meet the names of a dropped one](renamed-space-and-new-login-charge-twice.md) |
 | wrong answer | [A transaction that renamed a publication hid its own TRUNCATE](renaming-a-publication-hides-a-truncate.md) |
 | wrong answer | [A driver's repeat after 26000 committed without its name](repeat-after-26000-loses-its-name.md) |
 | wrong answer | [After `ADD COLUMN`, JDBC committed a named statement without its name, and its outcome was false](repeated-statement-loses-its-name.md) |
@@ -396,6 +405,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [After ALTER COLUMN TYPE a check let in rows that it had refused, and an index held other values](retyping-changes-what-a-check-means.md) |
 | wrong answer | [`ALTER COLUMN TYPE … USING` changed the rows of a table that another had locked](rewrite-ignores-lock-table.md) |
 | wrong answer | [`is_superuser` stayed on after `SET ROLE`, and `has_type_privilege` was always true](role-is-said-to-have-what-it-lacks.md) |
+| wrong answer | [What a role committed after it had left its name space was called that space's](role-that-left-its-space-still-names-in-it.md) |
 | wrong answer | [Numbers that had been reserved with `setval` were given again after a rollback](rollback-undoes-setval.md) |
 | wrong answer | [A sequence repeated its values after an ALTER SEQUENCE was rolled back](rolled-back-alter-repeats-sequence.md) |
 | wrong answer | [`(nextval('s'), 1) < (1, 2)` drew up to three numbers](row-comparison-repeats-a-call.md) |
@@ -443,6 +453,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | wrong answer | [A node whose monotonic clock had stood still served reads beyond `max_staleness`](suspended-node-serves-an-old-snapshot.md) |
 | wrong answer | [A table that was made from a query lacked a precision or a length](table-of-a-query-lacks-a-precision.md) |
 | wrong answer | [`DISABLE TRIGGER USER` of a partitioned table switched off a partition's own triggers](table-switches-its-partitions-own-triggers.md) |
+| wrong answer | [A role that got a name space forgot the names of the logins that took it](taken-role-gets-a-space-and-forgets-its-logins.md) |
 | wrong answer | [The copy of a template trusted an index that had been set aside](template-trusts-a-stale-index.md) |
 | wrong answer | [A one-message `setval` was dropped after 57014 or 55P03](timeout-drops-a-setval.md) |
 | wrong answer | [`to_char` printed a `TM` that PostgreSQL takes for a prefix](to-char-prints-a-lone-prefix.md) |
@@ -597,6 +608,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a large commit, every insert read a store for an hour](bulk-load-makes-every-insert-read-a-store-for-an-hour.md) |
 | hang | [On a busy machine, copies and large reads of the change feed crawled for minutes](busy-machine-slows-copies-for-minutes.md) |
 | hang | [A call could stall the adjudicator, and so every commit](call-stalled-the-adjudicator.md) |
+| hang | [Calls that wrote many narrow rows stalled all commits](calls-of-many-narrow-rows-stall-all-commits.md) |
 | hang | [After a split vote, every member of the council waited for another](candidates-wait-for-each-other.md) |
 | hang | [Compaction filled every disk, after new rows had been refused](compaction-fills-the-disks.md) |
 | hang | [On a nearly full disk, converting a store crawled](conversion-crawls-on-a-full-disk.md) |
@@ -635,6 +647,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | hang | [After a power loss, a node refused its own log as not being the one that was vouched for](list-of-boots-outruns-control.md) |
 | hang | [An advisory lock on an id that the statement had just drawn was never granted](lock-on-a-fresh-id-never-returns.md) |
 | hang | [Transactions that lock, and writes that wait for them, could all stand still](lockers-and-writers-stand-still.md) |
+| hang | [Transactions that read or locked megabytes of keys stalled their site](long-keys-stall-a-site.md) |
 | hang | [A transaction with over 8 s of scans never got through its COMMIT while others wrote the same tables](long-transaction-rechecks-for-ever.md) |
 | hang | [Around a very lossy link, the requests of one pair of nodes stood still for 5 to 9 s](lossy-link-holds-requests-for-seconds.md) |
 | hang | [Log files that had been mended long before kept the cluster from coming back](mended-file-stops-a-later-seal.md) |
@@ -742,6 +755,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A one-message transaction with `DISCARD SEQUENCES` after a write could get 40001](discard-sequences-gets-40001.md) |
 | promise | [Transactions that each took one advisory lock met a deadlock](discarded-run-keeps-an-advisory-lock.md) |
 | promise | [A signal, or a `false` of `tidewater.outcome`, stood although its run was thrown away](discarded-run-leaves-its-signal.md) |
+| promise | [The docs promised rows that a rewrite hides from subscribers](docs-promise-rows-of-a-rewritten-table.md) |
 | promise | [`member drain` could print "512 of the 256 buckets"](drain-counts-buckets-twice.md) |
 | promise | [`DROP SCHEMA pg_temp CASCADE` ended the connection](drop-of-pg-temp-ends-the-connection.md) |
 | promise | [`DROP OWNED` and `REASSIGN OWNED` were refused to a role's members](drop-owned-needs-a-superuser.md) |
@@ -784,6 +798,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A queue of heavy transactions sent all light calls back to the gateways](heavy-queue-sends-light-calls-away.md) |
 | promise | [An emptied site took over a minute to be healthy again](history-comes-back-slowly.md) |
 | promise | [A hostile client's large commits took the others' p99 past 300 ms](hostile-client-delays-others.md) |
+| promise | [A pool on a hot row was refused if its answers were large](hot-row-with-large-answers-is-refused.md) |
 | promise | [A hung disk was not left for one that had just recovered](hung-disk-waits-for-a-trusted-one.md) |
 | promise | [FOR UPDATE waited for seconds for a row that nobody held or wanted](idle-row-is-locked.md) |
 | promise | [A statement that changed nothing kept a new cluster from being restored into](idle-schema-change-blocks-a-restore.md) |
@@ -838,6 +853,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A node that moves before its host name does keeps the cluster degraded](moved-host-keeps-the-cluster-degraded-for-good.md) |
 | promise | [A few odd statements were refused that PostgreSQL runs, or run that it refuses](mutants-differ-from-postgres.md) |
 | promise | [A name listed every role of its space](name-lists-every-role-of-its-space.md) |
+| promise | [A statement that asked after ten names very often got 53000 every time](name-that-is-asked-often-counts-each-time.md) |
 | promise | [A new archive began within a large commit whose first pieces were gone](new-archive-begins-within-a-large-commit.md) |
 | promise | [A new archive vouched for a backup that it could not roll forward](new-archive-vouches-for-a-foreign-backup.md) |
 | promise | [The dump of a table that names itself in a `regclass` default did not load](new-table-cannot-name-itself.md) |
@@ -949,6 +965,7 @@ Each file says who found a bug, how it showed, what caused it, how it was mended
 | promise | [A subquery failed on a row that its reader leaves out](subquery-fails-on-rows-that-are-left-out.md) |
 | promise | [A commit that passed a unique value from one row to another stopped a subscriber for good](swap-stops-a-subscriber.md) |
 | promise | [A role that may insert could fill every disk](tables-have-no-quota.md) |
+| promise | [Temporary tables aborted an upgrade's audit, and all tenants' writes were then refused](temporary-tables-abort-the-audit.md) |
 | promise | [The temporary tables of closed connections pile up](temporary-tables-of-closed-connections-pile-up.md) |
 | promise | [Transactions whose keys follow from a hot row waited for seconds, once threads decided them](threads-starve-keys-that-follow-a-hot-row.md) |
 | promise | [Beside long statements, a node's timers could wait for a whole collection](timers-wait-for-the-collector.md) |

@@ -16,6 +16,7 @@ import (
 	"github.com/pressly/goose/v3/lock"
 	"gorm.io/driver/postgres"
 	"gorm.io/gorm"
+	"gorm.io/gorm/logger"
 )
 
 func main() {
@@ -45,7 +46,8 @@ type Card struct {
 }
 
 func useGORM(url string) {
-	db := must(gorm.Open(postgres.Open(url)))
+	// By default it prints any statement that takes over 200 ms among the results.
+	db := must(gorm.Open(postgres.Open(url), &gorm.Config{Logger: logger.New(log.Default(), logger.Config{LogLevel: logger.Error})}))
 	for range 2 {
 		check(db.AutoMigrate(&Rider{}, &Card{}))
 	}
