@@ -110,6 +110,9 @@ Each verdict is that of a tester who did not write the change.
 | `TestLockMovesNoSnapshotUnderACursor`, and the lock of a deferred trigger | yes: they pinned a holder's old rows, and a move at `REPEATABLE READ` | **yes**, for the new rule |
 | `TestLockedRowIsUpdatedUnderReplay` | no: the lock is stricter | **no**: the rival's write is split in two, since the one write now gives 40001 |
 | `testMovedRowIsDeletedFirst`, `testOldRowsOfALargeCommit` | no: a large commit has a journal now | **no**: they no longer cover the commits of 0.3.0, which have none |
+| the tests of names: a stranger's grant, a superuser, and the referee's judge of spaces | no: the rule changed | they were weaker, and were **restored** to their old set-ups. The model of histories now counts fewer callers as strangers, and has had no second reader |
+| the tests of expressions of an earlier release, and of numeric and unknown zones | no: an audit took the lists' place | they were weaker, and were **restored**. The later changes to the audit's tests have had no second reader |
+| `TestRerunsLogOnlySoManyLargeAnswers`, `TestBadSlotHidesNoVote`, `TestDrawBesideAWaitingMessageFollowsItsDraws` | the first and the last pinned what a tester showed to be a bug. The second follows the watermark's four slots, and leaves out [the two of its last write](bugs/torn-watermark-passes-for-damage.md) | no second reader yet |
 | the referee's run against PostgreSQL | no: the rule of names changed | **no**: it leaves out the judge of name spaces |
 
 ## What is still weaker
