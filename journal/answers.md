@@ -62,7 +62,7 @@ Requests of megabytes wait for the same window. [Requests for locks](bugs/long-k
 
 ## The adjudicator's window
 
-A call or a rerun that logs over 4 KiB which no gateway has seen, in keys, values and answer together, takes room in a window at the adjudicator. That is sized by the same code as the gateways' are, from 512 KiB.
+A call or a rerun that logs over 16 KiB which no gateway has seen, or an answer of over 4 KiB, takes room in a window at the adjudicator. With 4 KiB for both, an eighth of TPC-C's calls were sent back. That is sized by the same code as the gateways' are, from 512 KiB.
 The bytes leave it when the node's frontier has passed them. With no room a call is sent back, and a request waits in line, holding nothing, and is run again.
 Each thread takes from its own share of what is free, so such calls keep their routines and their stretches. A small result costs one sum over its writes.
 

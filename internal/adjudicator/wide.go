@@ -15,8 +15,9 @@ import (
 // A request waits: it has conflicted, so its retries would have to take turns. This only schedules. See journal/answers.md.
 
 const (
-	// A result is wide if it logs over narrowBytes that no gateway has seen.
-	narrowBytes     = 4 << 10
+	// A result is wide if its answer has over narrowAnswer, or it logs over narrowBytes that no gateway has seen. An order with its lines has less.
+	narrowAnswer    = 4 << 10
+	narrowBytes     = 16 << 10
 	leastWideWindow = 512 << 10
 	// A result leaves the window after countedFor, since this node's store may be all that is behind.
 	countedFor = time.Second
@@ -47,10 +48,10 @@ type roomWait struct {
 
 // wideBytes returns what a result takes of the window, given the writes that its request has brought.
 func (r *Result) wideBytes(written int, brought []keys.Write) int {
-	if len(r.Answer)+written <= narrowBytes {
+	if len(r.Answer)+written <= narrowAnswer {
 		return 0
 	}
-	if size := len(r.Answer) + max(written-writtenBytes(brought), 0); size > narrowBytes {
+	if size := len(r.Answer) + max(written-writtenBytes(brought), 0); size > narrowBytes || len(r.Answer) > narrowAnswer {
 		return size
 	}
 	return 0

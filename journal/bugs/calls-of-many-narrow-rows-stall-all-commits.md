@@ -11,4 +11,4 @@
 
 **Fix.** [It counts all that a call logs](../answers.md#the-adjudicators-window), and all that a rerun logs beyond its first attempt.
 
-**Cost.** A call that logs over 4 KiB takes a second round trip while the window is full.
+**Cost.** A call that logs over 16 KiB takes a second round trip while the window is full.
