@@ -49,6 +49,7 @@ type frameWriter struct {
 	to io.Writer
 	// plain says that it never does. Inside a site, TCP carries a byte for less than compression takes to save it.
 	plain  bool
+	packer *packer
 	packed []byte
 }
 
@@ -77,13 +78,11 @@ func (w *frameWriter) pack(frames []byte) []byte {
 	if w.plain || len(frames) < minPacked || len(frames) > maxPacked {
 		return frames
 	}
-	w.packed = slices.Grow(w.packed[:0], frameHeader+s2.MaxEncodedLen(len(frames)))
-	size := frameHeader + len(s2.Encode(w.packed[frameHeader:cap(w.packed)], frames))
-	if size > len(frames)*7/8 {
+	if w.packed = w.packer.append(append(w.packed[:0], make([]byte, frameHeader)...), frames); len(w.packed) > len(frames)*7/8 {
 		return frames
 	}
-	fillHeader(w.packed[:size], packedBit)
-	return w.packed[:size]
+	fillHeader(w.packed, packedBit)
+	return w.packed
 }
 
 // frameReader reads messages, whether or not they were packed.

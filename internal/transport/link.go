@@ -166,7 +166,7 @@ func (l *link) serve() error {
 	ctx, hangUp := context.WithCancel(l.mesh.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { raw.Close() })
-	socket := spillingConn{raw, &spill{to: raw}}
+	socket := spillingConn{raw, &spill{to: raw, underTLS: l.mesh.opts.TLS != nil}}
 	conn, err := l.handshake(socket, hangUp)
 	if err != nil {
 		return err
@@ -191,7 +191,11 @@ func (l *link) serve() error {
 		hangUp()
 	})
 	stream := &spill{to: far}
-	return l.write(ctx, &outlet{frameWriter{to: stream}, stream})
+	out := &outlet{frameWriter{to: stream}, stream}
+	if l.class == Normal {
+		out.packer = &l.mesh.packer
+	}
+	return l.write(ctx, out)
 }
 
 // serveNear writes to a peer of the same site, where a loss costs TCP little. socket lies under conn.

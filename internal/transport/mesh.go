@@ -58,6 +58,7 @@ type Mesh struct {
 	// complained is when a peer was last complained of, in seconds, to keep the log readable.
 	complained atomic.Int64
 	endpoint   datagram.Endpoint
+	packer     packer
 }
 
 type linkID struct {

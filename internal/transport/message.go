@@ -53,7 +53,15 @@ func Register[T any, P interface {
 }
 
 // ClassOf returns the class of a registered message.
-func ClassOf(message wire.Value) Class { return byType[reflect.TypeOf(message)].class }
+func ClassOf(message wire.Value) Class {
+	if m, ok := message.(deferrable); ok && m.CanWait() {
+		return Bulk
+	}
+	return byType[reflect.TypeOf(message)].class
+}
+
+// A deferrable message says itself whether it is Bulk. It may then be overtaken by others of its kind.
+type deferrable interface{ CanWait() bool }
 
 // Envelope is a message with its addresses. It names both ends, since a third node may relay it.
 type Envelope struct {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 
+	"tidewater/internal/base/poison"
 	"tidewater/internal/transport/nowait"
 )
 
@@ -19,6 +20,10 @@ func (o *outlet) writeNow(frames []byte) bool {
 	o.spill.hurried = true
 	o.spill.err = o.write(frames)
 	o.spill.hurried = false
+	if s := o.spill; len(s.records) > 0 {
+		s.pass(s.records)
+		s.records = poison.Reuse(s.records)
+	}
 	return o.spill.err == nil && len(o.spill.rest) == 0
 }
 
@@ -38,18 +43,30 @@ type spill struct {
 	hurried bool
 	rest    []byte
 	err     error
+	// underTLS has it gather a hurried write's records. Each has 16 KiB at most, and would take a system call, and wake the peer.
+	underTLS bool
+	records  []byte
 }
 
 func (s *spill) Write(p []byte) (int, error) {
-	if !s.hurried {
+	switch {
+	case !s.hurried:
 		return s.to.Write(p)
+	case s.underTLS:
+		s.records = append(s.records, p...)
+	default:
+		s.pass(p)
 	}
+	return len(p), nil
+}
+
+// pass writes what there is room for, and keeps the rest.
+func (s *spill) pass(p []byte) {
 	taken := 0
 	if direct, can := s.to.(nowait.Writer); can && len(s.rest) == 0 {
 		taken = direct.WriteNow(p)
 	}
 	s.rest = append(s.rest, p[taken:]...)
-	return len(p), nil
 }
 
 // spillingConn is a connection whose writes pass through a spill.
