@@ -2,21 +2,21 @@ package fault
 
 import (
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"tidewater/internal/transport/nowait"
 )
 
 // alarm wakes one goroutine at a set time. It is a timerfd, because an idle Go process rounds its
 // own timers up to whole milliseconds.
 type alarm struct {
-	file  *os.File
-	raw   syscall.RawConn
-	count [8]byte
+	file *os.File
+	raw  syscall.RawConn
+	// at is how long after the start it is to ring, or never once it has. Setting the timerfd empties it, so nobody need read it.
+	at atomic.Int64
 }
 
 func newAlarm() (*alarm, error) {
@@ -25,12 +25,14 @@ func newAlarm() (*alarm, error) {
 		return nil, err
 	}
 	a := &alarm{file: os.NewFile(uintptr(fd), "timerfd")}
+	a.at.Store(int64(never))
 	a.raw, err = a.file.SyscallConn()
 	return a, err
 }
 
 // set replaces the alarm's time. It can fail only once the alarm is closed, when nobody waits.
 func (a *alarm) set(d time.Duration) {
+	a.at.Store(int64(time.Since(started) + d))
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(d, 1)))} // 0 would mean never
 	_ = a.raw.Control(func(fd uintptr) {
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
@@ -39,9 +41,9 @@ func (a *alarm) set(d time.Duration) {
 
 // wait returns true when the alarm rings, and false when it is closed.
 func (a *alarm) wait() bool {
-	return a.raw.Read(func(fd uintptr) bool {
-		_, err := nowait.Read(fd, a.count[:])
-		return err != syscall.EAGAIN
+	return a.raw.Read(func(uintptr) bool {
+		at := a.at.Load()
+		return time.Duration(at) <= time.Since(started) && a.at.CompareAndSwap(at, int64(never))
 	}) == nil
 }
 

@@ -71,7 +71,7 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts .
 	}
 	f, err := d.FS.OpenReadWrite(name, category, opts...)
 	if f, err = d.writable(name, f, err); err == nil && shadow != nil {
-		f.(*file).ledger.shadow = shadow
+		f.(*file).ledger.setShadow(shadow)
 	}
 	return f, err
 }

@@ -12,7 +12,9 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -54,6 +56,9 @@ type ledger struct {
 	record []byte
 	// shadow has the content of a file that is not in the page cache, so that no overwrite waits for a read of the disk.
 	shadow []byte
+	// mapped, if not nil, is the start of the ledger's file. Such a file is written for every vote, and three system calls for each
+	// would cost the node half as much again as the write.
+	mapped []byte
 }
 
 type header struct{ synced, begin, end int64 }
@@ -75,7 +80,30 @@ func newLedger(dir string, info fs.FileInfo) (*ledger, error) {
 	return l, l.setHeader(header{synced: l.length, begin: headerSize, end: headerSize})
 }
 
+// setShadow gives the ledger its file's content.
+func (l *ledger) setShadow(content []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shadow = content
+	// The room is filled first, since a full disk would otherwise end the process at a later store. If that fails, writes will do.
+	size := headerSize + 2*recordHead + int64(len(content))/2
+	if l.mapped != nil || l.header.end > size {
+		return
+	}
+	if _, err := l.file.WriteAt(make([]byte, size-l.header.end), l.header.end); err == nil {
+		l.mapped, _ = syscall.Mmap(int(l.file.Fd()), 0, int(size), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	}
+}
+
 func (l *ledger) setHeader(h header) error {
+	if l.mapped != nil && h.synced == l.header.synced && h.begin == l.header.begin {
+		// One store cannot be torn by SIGKILL, and this one follows those of the record.
+		var end [8]byte
+		order.PutUint64(end[:], uint64(h.end))
+		(*atomic.Uint64)(unsafe.Pointer(&l.mapped[16])).Store(binary.NativeEndian.Uint64(end[:]))
+		l.header = h
+		return nil
+	}
 	var b [headerSize]byte
 	order.PutUint64(b[0:], uint64(h.synced))
 	order.PutUint64(b[8:], uint64(h.begin))
@@ -92,6 +120,9 @@ func (l *ledger) clean() bool {
 }
 
 func (l *ledger) discard() {
+	if l.mapped != nil {
+		_ = syscall.Munmap(l.mapped) // It fails only for what is not mapped.
+	}
 	l.file.Close()
 	os.Remove(l.file.Name())
 }
@@ -101,19 +132,7 @@ func (l *ledger) write(f vfs.File, p []byte, offset int64, do func() (int, error
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if overlap := int(min(int64(len(p)), l.length-offset)); overlap > 0 {
-		l.record = slices.Grow(l.record[:0], recordHead+overlap)[:recordHead+overlap]
-		n, err := l.readOld(f, l.record[recordHead:], offset)
-		if err != nil && err != io.EOF {
-			return 0, err
-		}
-		order.PutUint64(l.record[0:], uint64(offset))
-		order.PutUint64(l.record[8:], uint64(n))
-		h := l.header
-		if _, err := l.cached.WriteAt(l.record[:recordHead+n], h.end); err != nil {
-			return 0, err
-		}
-		h.end += int64(recordHead + n)
-		if err := l.setHeader(h); err != nil {
+		if err := l.addRecord(f, offset, overlap); err != nil {
 			return 0, err
 		}
 	}
@@ -123,6 +142,30 @@ func (l *ledger) write(f vfs.File, p []byte, offset int64, do func() (int, error
 	n, err := do()
 	l.length = max(l.length, offset+int64(n))
 	return n, err
+}
+
+// addRecord keeps some bytes of f that are about to be overwritten.
+func (l *ledger) addRecord(f vfs.File, offset int64, size int) error {
+	h := l.header
+	record, inPlace := l.mapped[min(h.end, int64(len(l.mapped))):], true
+	if len(record) < recordHead+size {
+		l.record = slices.Grow(l.record[:0], recordHead+size)
+		record, inPlace = l.record, false
+	}
+	n, err := l.readOld(f, record[recordHead:recordHead+size], offset)
+	if err != nil && err != io.EOF {
+		return err
+	}
+	record = record[:recordHead+n]
+	order.PutUint64(record[0:], uint64(offset))
+	order.PutUint64(record[8:], uint64(n))
+	if !inPlace {
+		if _, err := l.cached.WriteAt(record, h.end); err != nil {
+			return err
+		}
+	}
+	h.end += int64(len(record))
+	return l.setHeader(h)
 }
 
 func (l *ledger) readOld(f vfs.File, into []byte, offset int64) (int, error) {
