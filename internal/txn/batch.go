@@ -41,15 +41,12 @@ type Call struct {
 	Done             func()
 }
 
-// CallStages counts those of Caller.PrefetchCall.
-const CallStages = 2
-
 // Caller is the part of a Session that makes calls. None of its methods waits.
 type Caller interface {
 	// Template returns that of the last Run, if the node keeps one.
 	Template() *Template
-	// PrefetchCall asks the processor for the memory that a call is about to need. Each of CallStages follows what the last has brought.
-	PrefetchCall(stage int)
+	// PrefetchCall asks the processor for the memory that a call is about to need.
+	PrefetchCall()
 	// StartCall begins a transaction, if it is to be a call.
 	// If it has started, Call.Done follows. Otherwise it has left no trace, and is for an ordinary Run.
 	StartCall(Batch, *Call) (started bool)
@@ -135,6 +132,9 @@ func (b *batch) Deliver() int {
 		prefetch.Line(c)
 	}
 	for _, c := range b.delivering {
+		prefetch.Func(c.done)
+	}
+	for _, c := range b.delivering {
 		if s := c.session; !c.sent && s.entrant.decision == admission.Admit && b.g.trouble(true) == "" && b.g.takesCalls(s.template) {
 			b.send(s)
 		} else {
@@ -163,13 +163,9 @@ func (c *batchedCall) Unpark() {
 func (s *session) Template() *Template { return s.template }
 
 // PrefetchCall implements Caller.
-func (s *session) PrefetchCall(stage int) {
-	if stage == 0 {
-		prefetch.Whole(&s.calling)
-		return
-	}
-	s.submitting.prefetch()
-	prefetch.Slice(s.programBuffer)
+func (s *session) PrefetchCall() {
+	prefetch.Whole(&s.calling)
+	s.submitRoom.prefetch()
 }
 
 // becomeCaller reports whether the session's transactions may be calls of a batch, until it runs another.
@@ -178,7 +174,7 @@ func (s *session) becomeCaller() bool {
 		return false // A client that has conflicted has a place in line to keep or to lose.
 	}
 	if s.submitting == nil {
-		s.submitting = new(submitCall)
+		s.submitting = &s.submitRoom
 	}
 	*s.submitting = submitCall{Request: adjudicator.Request{Ticket: s.id, Accesses: s.submitting.Accesses[:0]}}
 	s.onlyCalled = true

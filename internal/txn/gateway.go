@@ -177,6 +177,7 @@ func (g *Gateway) newSession() *session {
 	defer g.mu.Unlock()
 	g.lastSession++
 	s := &session{calling: calling{g: g, id: g.lastSession, arrived: g.env.Now()}, parker: g.newParker()}
+	s.programBuffer = s.programRoom[:0]
 	s.noteRole()
 	g.sessions[s.id] = s
 	return s

@@ -16,7 +16,9 @@ import (
 // outlasts a transaction, and what the two kinds of transaction share: a snapshot, an attempt and a deadline.
 type session struct {
 	calling
-	parker Parker
+	// submitRoom is where submitting lies. A call needs only its start.
+	submitRoom submitCall
+	parker     Parker
 	// pin is the open snapshot, or 0, and checkPin the newer one that a long check reads. The core reads them.
 	pin, checkPin atomic.Int64
 	// pinnedBy is the role of that snapshot, and payer the one that the attempt's memory counts against.
@@ -70,6 +72,8 @@ type calling struct {
 	submitting *submitCall
 	// programBuffer is for wrapped, and for a call's arguments.
 	programBuffer []byte
+	// programRoom is where that lies until it outgrows it. A page of its own would cost each call two more walks of the page tables.
+	programRoom [64]byte
 	// onlyCalled says that there have been only calls of a batch since the session was found fit for them. So it has no place in a
 	// line for rows, and submitting has nothing but a call's fields.
 	onlyCalled bool

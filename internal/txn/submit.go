@@ -25,7 +25,7 @@ const (
 // request fills in the session's request from its attempt.
 func (s *session) request(isolation Isolation, program []byte) *adjudicator.Request {
 	if s.submitting == nil {
-		s.submitting = new(submitCall)
+		s.submitting = &s.submitRoom
 	}
 	if s.place.age == 0 {
 		s.place.age = s.at

@@ -9,7 +9,7 @@ func init() {
 			{"server/pgwire/pattern.go", "!bytes.HasPrefix(whole[headerLen:], want.names)", "len(want.names) == 0"},
 		}, inAForcedLab},
 		{"loop-serves-a-request-twice", []edit{
-			{"server/pgwire/loop.go", "c.taken += c.loan.requestBytes", "if time.Now().UnixMicro()%64 != 0 { c.taken += c.loan.requestBytes }"},
+			{"server/pgwire/visit.go", "c.taken += c.loan.requestBytes", "if time.Now().UnixMicro()%64 != 0 { c.taken += c.loan.requestBytes }"},
 		}, inAForcedLab},
 
 		{name: "batch-answers-the-wrong-client", edits: []edit{

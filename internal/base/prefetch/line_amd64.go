@@ -2,3 +2,6 @@ package prefetch
 
 //go:noescape
 func line(first *byte)
+
+//go:noescape
+func linesToWrite(first *byte, bytes uintptr)

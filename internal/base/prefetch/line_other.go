@@ -6,3 +6,5 @@ import "runtime"
 
 //go:norace
 func line(first *byte) { runtime.KeepAlive(*first) }
+
+func linesToWrite(*byte, uintptr) {}

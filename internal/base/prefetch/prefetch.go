@@ -9,6 +9,13 @@ import "unsafe"
 // Line asks for the cache line in which a value begins.
 func Line[T any](value *T) { line((*byte)(unsafe.Pointer(value))) }
 
+// Func asks for the variables that a function has captured.
+func Func(f func()) {
+	if f != nil {
+		line(*(**byte)(unsafe.Pointer(&f)))
+	}
+}
+
 // Whole asks for all the lines of a value, unless it is nil.
 func Whole[T any](value *T) {
 	if value != nil {
@@ -31,4 +38,20 @@ func First[T any](value *T, bytes uintptr) {
 		line((*byte)(unsafe.Add(unsafe.Pointer(value), at)))
 	}
 	line((*byte)(unsafe.Add(unsafe.Pointer(value), bytes-1))) // The value need not begin with a line.
+}
+
+// ToWrite asks for the lines of some elements, and takes them from the caches of other processors.
+func ToWrite[T any](s []T) {
+	if len(s) > 0 {
+		linesToWrite((*byte)(unsafe.Pointer(&s[0])), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	}
+}
+
+// Ahead is for memory that is filled in order, some dozens of bytes at a time, between other work. It asks for the lines a little
+// beyond a place. A store that waits for its line holds up all later stores, and each load that reads across two of those.
+func Ahead(b []byte, place int) {
+	const distance, bytes = 384, 128
+	if place+distance+bytes <= cap(b) {
+		ToWrite(b[place+distance : place+distance+bytes])
+	}
 }

@@ -6,8 +6,12 @@ import (
 	"tidewater/internal/txn"
 )
 
-// A gateway with more requests than busyGateway in flight works in rounds.
-const busyGateway = 100
+const (
+	// A gateway with more requests than busyGateway in flight works in rounds.
+	busyGateway = 100
+	// But the clients' loops have rounds of their own. So sessions must also make a call in each round on average, over roundsCounted.
+	roundsCounted = 25
+)
 
 // poller is what a pacer needs of a nowait.Poller.
 type poller interface {
@@ -26,11 +30,14 @@ type pacer struct {
 	gathered []mail
 	// due is when the next round is, or 0 while the gateway is not busy. Calls then go straight to it.
 	due time.Duration
+	// calls are those of sessions since countedFrom, and callsBefore those of the span before.
+	calls, callsBefore int
+	countedFrom        time.Duration
 }
 
 // gather keeps a call for the next round, and reports false if there are no rounds.
 func (p *pacer) gather(call mail) bool {
-	if p.due != 0 {
+	if p.calls++; p.due != 0 {
 		p.gathered = append(p.gathered, call)
 	}
 	return p.due != 0
@@ -41,7 +48,10 @@ func (p *pacer) step(now time.Duration, inbox []mail) []mail {
 	if now < p.due {
 		return inbox
 	}
-	if p.inFlight() > busyGateway {
+	if now >= p.countedFrom+roundsCounted*txn.Round {
+		p.calls, p.callsBefore, p.countedFrom = 0, p.calls, now
+	}
+	if p.inFlight() > busyGateway && max(p.calls, p.callsBefore) >= roundsCounted {
 		p.poller.Poll()
 		p.due = now + txn.Round
 	} else {

@@ -21,6 +21,9 @@ func TestPacerHoldsCallsForOneRoundAndOnlyWhileBusy(t *testing.T) {
 	if p.step(now, nil); p.gather(mail{}) || !clients.listening {
 		t.Fatal("an idle gateway makes its clients wait")
 	}
+	for range roundsCounted {
+		p.gather(mail{})
+	}
 	for _, inFlight = range []int{2 * busyGateway, 1000 * busyGateway} {
 		p.step(now, nil)
 		polls := clients.polls
@@ -34,5 +37,29 @@ func TestPacerHoldsCallsForOneRoundAndOnlyWhileBusy(t *testing.T) {
 	p.gather(mail{})
 	if inFlight = 0; len(p.step(now+txn.Round, nil)) != 1 || p.gather(mail{}) || !clients.listening {
 		t.Error("a gateway that is no longer busy still makes its clients wait")
+	}
+}
+
+func TestPacerMakesNoRoundsForTheLoopsCallsAlone(t *testing.T) {
+	clients, now := new(countingPoller), time.Second
+	p := pacer{poller: clients, inFlight: func() int { return 1000 * busyGateway }}
+	roundsWith := func(oneCallIn int) int {
+		before := clients.polls
+		for i := range 10 * roundsCounted {
+			if now += txn.Round; i%oneCallIn == 0 {
+				p.gather(mail{})
+			}
+			p.step(now, nil)
+		}
+		return clients.polls - before
+	}
+	if rounds := roundsWith(3); rounds > 0 {
+		t.Errorf("a few sessions had %d rounds", rounds)
+	}
+	if rounds := roundsWith(1); rounds < 8*roundsCounted {
+		t.Errorf("busy sessions had %d rounds", rounds)
+	}
+	if roundsWith(3); !clients.listening {
+		t.Error("the rounds outlast the sessions' calls")
 	}
 }

@@ -37,6 +37,8 @@ const (
 // conn is one client.
 type conn struct {
 	served
+	// inRoom is where in lies while it is small, and so mostly in the same page as the rest.
+	inRoom [smallBuffer]byte
 	socket net.Conn
 	// id and secret are the key of a cancel request.
 	id     uint32
@@ -92,6 +94,7 @@ type served struct {
 
 func newConn(server *Server, nc net.Conn, id uint32) *conn {
 	c := &conn{served: served{server: server, stream: nc}, socket: nc, id: id}
+	c.in, c.loan.routes = c.inRoom[:0], c.loan.routesRoom[:0]
 	c.login, c.endLogin = context.WithCancel(context.Background())
 	rand.Read(c.secret[:])
 	c.joinLoop()
@@ -261,7 +264,11 @@ func (c *conn) fill() error {
 		if err := c.buffer.Set(c.session.User(), size); err != nil {
 			return err
 		}
-		c.in = append(make([]byte, 0, size), unread...)
+		room := c.inRoom[:0]
+		if size != smallBuffer {
+			room = make([]byte, 0, size)
+		}
+		c.in = append(room, unread...)
 	} else if c.taken > 0 {
 		c.in = append(c.in[:0], unread...)
 	}

@@ -35,10 +35,14 @@ type loan struct {
 	// routes are valid for the session's version.
 	routes  routes
 	version uint64
-	misses  int
+	// routesRoom is where they lie while they are few.
+	routesRoom [6]*route
+	misses     int
 	// pattern and requestBytes are of the request whose call is on its way, with which the connection's unhandled input begins.
 	pattern      *pattern
 	requestBytes int
+	// reply is that request's, from when it is made until it is sent. It lies in the loop's memory.
+	reply []byte
 	// returned gets one signal for each loan.
 	returned chan struct{}
 	// enlist is called when it has input, and when its call is done.

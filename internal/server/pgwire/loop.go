@@ -3,11 +3,8 @@ package pgwire
 import (
 	"errors"
 	"runtime"
-	"slices"
 	"time"
 
-	"tidewater/internal/base/prefetch"
-	"tidewater/internal/sql/session"
 	"tidewater/internal/transport/nowait"
 	"tidewater/internal/txn"
 )
@@ -32,10 +29,15 @@ type loop struct {
 	members int
 	// due are the connections that a Poll or a Deliver has just named.
 	due []*conn
+	// coming are those of them that are to be served next, and whose memory is being fetched.
+	coming warming
 	matcher
-	// in and out stand in for each connection's buffers, which are not in the processor's cache.
-	in  [maxLoopBytes]byte
-	out []byte
+	// now is the time since the server started, as of the present step of a group.
+	now time.Duration
+	// in and out stand in for each connection's buffers, which are not in the processor's cache. outLeft is what a group's replies have left of out.
+	in      [maxLoopBytes]byte
+	out     [2 * largeBuffer]byte
+	outLeft []byte
 }
 
 // startLoops starts those that the server is to have. It does without if it must.
@@ -112,107 +114,4 @@ func (l *loop) run() {
 			}
 		}
 	}
-}
-
-// takeInputs serves the lent connections that have input. If the loop has one already, its input waits for the answer.
-func (l *loop) takeInputs() {
-	for _, c := range l.due {
-		prefetch.Line(&c.loan.holder)
-	}
-	l.due = slices.DeleteFunc(l.due, func(c *conn) bool { return !c.loan.pass(nobody, theLoop) })
-	l.visit((*loop).takeInput)
-}
-
-func (l *loop) takeInput(c *conn) {
-	defer l.survive(c)
-	l.serveNext(c)
-}
-
-// visit attends to the connections that are due. None of their memory is in the processor's cache, and each part leads to the
-// next. So it asks for one part of several connections at a time.
-func (l *loop) visit(attend func(*loop, *conn)) {
-	const together = 8
-	for conns := range slices.Chunk(l.due, together) {
-		for _, c := range conns {
-			prefetch.Whole(&c.served)
-		}
-		for _, c := range conns {
-			c.loan.socket.Prefetch()
-			prefetch.Slice(c.in)
-			prefetch.Slice(c.loan.routes)
-		}
-		for stage := range session.CallStages {
-			for _, c := range conns {
-				c.session.PrefetchCall(stage)
-			}
-		}
-		for _, c := range conns {
-			attend(l, c)
-		}
-	}
-	clear(l.due)
-	l.due = l.due[:0]
-}
-
-// survive keeps a bug that one connection meets from ending the others.
-func (l *loop) survive(c *conn) {
-	if r := recover(); r != nil {
-		c.logPanic(r)
-		c.writeErr = errPanicked
-		c.loan.giveBack(theLoop)
-	}
-}
-
-var errPanicked = errors.New("the connection met a bug in its loop")
-
-// serveNext starts the call of a connection's next request, or lets go of the connection.
-func (l *loop) serveNext(c *conn) {
-	if c.loan.recalled.Load() || c.writeErr != nil || c.loan.socket.Backlogged() {
-		c.loan.giveBack(theLoop)
-		return
-	}
-	input := c.in[c.taken:]
-	if len(input) == 0 {
-		n, err := c.read(l.in[:])
-		if n == 0 && errors.Is(err, nowait.ErrNoInput) {
-			c.loan.release()
-			return
-		}
-		input, c.arrived = l.in[:n], time.Since(l.server.started)
-		c.in, c.taken = append(c.in[:0], input...), 0
-	}
-	r, size := l.match(c.loan.routes, input)
-	if r == nil || !c.session.StartCall(l.batch, &r.Shortcut, &l.arguments) {
-		c.loan.misses++
-		c.loan.giveBack(theLoop)
-		return
-	}
-	c.loan.pattern, c.loan.requestBytes, c.loan.misses = r.pattern, size, 0
-	c.phase.Add(1)
-}
-
-// answer is called when the fate of a connection's call has come.
-func (l *loop) answer(c *conn) {
-	defer l.survive(c)
-	c.phase.Add(1)
-	replies, own := c.loan.pattern.replies, c.out
-	c.out = l.out[:0]
-	answered, beforeResult := true, func() { c.out, replies = append(c.out, replies[0]...), replies[1:] }
-	switch {
-	case c.session.FinishCall(beforeResult):
-		c.out = append(c.out, replies[0]...)
-		c.flush()
-	case c.session.FinishRefusal(beforeResult):
-		c.out = appendReady(c.out, 'I')
-		c.flush()
-	default:
-		answered = false
-	}
-	if c.out, l.out = own, c.out; !answered {
-		c.loan.giveBack(theLoop)
-		return
-	}
-	c.taken += c.loan.requestBytes
-	c.noteAnswer()
-	l.serveNext(c)
 }

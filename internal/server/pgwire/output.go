@@ -176,7 +176,7 @@ func appendReady(out []byte, status byte) []byte { return append(out, 'Z', 0, 0,
 func (c *conn) Ready(status byte) {
 	c.out = appendReady(c.out, status)
 	c.flush()
-	if c.noteAnswer(); c.loan.loop != nil {
+	if c.noteAnswer(time.Since(c.server.started)); c.loan.loop != nil {
 		c.learnRoutes()
 	}
 	c.recording.reset(status)
@@ -186,9 +186,9 @@ func (c *conn) Ready(status byte) {
 	}
 }
 
-func (c *conn) noteAnswer() {
+func (c *conn) noteAnswer(now time.Duration) {
 	if onAnswer := c.server.opts.OnAnswer; onAnswer != nil && c.arrived != 0 {
-		onAnswer(time.Since(c.server.started)-c.arrived, c.session.TakeCommitting())
+		onAnswer(now-c.arrived, c.session.TakeCommitting())
 	}
 }
 

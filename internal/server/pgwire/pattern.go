@@ -149,6 +149,14 @@ func (p *pattern) learnReplies(replies []byte, sc *session.Shortcut) bool {
 	return true
 }
 
+// sameBytes reports whether another fits the same requests, and has the same replies.
+func (p *pattern) sameBytes(other *pattern) bool {
+	sameBind := func(a, b bindPattern) bool {
+		return bytes.Equal(a.before, b.before) && bytes.Equal(a.names, b.names) && a.params == b.params && bytes.Equal(a.results, b.results)
+	}
+	return slices.EqualFunc(p.binds, other.binds, sameBind) && bytes.Equal(p.end, other.end) && slices.EqualFunc(p.replies, other.replies, bytes.Equal)
+}
+
 // patterns lets connections share theirs, which then stay in the processor's cache. It is safe for concurrent use.
 type patterns struct {
 	mu     sync.Mutex

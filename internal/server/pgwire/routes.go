@@ -120,9 +120,12 @@ func (c *conn) routeOfRequest() (r *route, isNew bool) {
 	if !p.learnRequest(c.recording.request) || !p.learnReplies(c.recording.replies, &sc) {
 		return r, false
 	}
-	p, c.loan.misses = c.server.patterns.share(p), 0
-	r = &route{pattern: p, Shortcut: sc}
-	return r, !slices.ContainsFunc(c.loan.routes, r.isSame)
+	c.loan.misses = 0
+	// Requests that the loop gives back come here again and again, and must not pay for the shared patterns each time.
+	if slices.ContainsFunc(c.loan.routes, func(known *route) bool { return known.Equal(&sc) && known.sameBytes(p) }) {
+		return nil, false
+	}
+	return &route{pattern: c.server.patterns.share(p), Shortcut: sc}, true
 }
 
 // adoptRoutes takes those that the connection would itself learn, as far as it has room.
@@ -140,6 +143,7 @@ func (c *conn) adoptRoutes(shared routes) {
 
 func (c *conn) dropLapsedRoutes() {
 	if version := c.session.ShortcutVersion(); version != c.loan.version {
-		c.loan.routes, c.loan.version = nil, version
+		clear(c.loan.routesRoom[:])
+		c.loan.routes, c.loan.version = c.loan.routesRoom[:0], version
 	}
 }

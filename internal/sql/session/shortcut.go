@@ -239,12 +239,12 @@ func (a *Arguments) Add(params []Param, results Formats) {
 }
 
 // CallStages counts those of PrefetchCall.
-const CallStages = 1 + txn.CallStages
+const CallStages = 2
 
 // PrefetchCall asks the processor for the memory that StartCall or FinishCall is about to need. Each stage follows what the last has brought.
 func (s *Session) PrefetchCall(stage int) {
 	if stage > 0 {
-		s.txn.PrefetchCall(stage - 1)
+		s.txn.PrefetchCall()
 		return
 	}
 	prefetch.First(s, unsafe.Offsetof(s.neighbours))

@@ -15,7 +15,7 @@ func (noInput) Temporary() bool { return true }
 //
 // While it is lent, no call waits or heeds a deadline. Read returns ErrNoInput, and Write keeps as a backlog what there is no room for.
 type Lendable interface {
-	// Lend has onInput called by the Set's Poll whenever input comes. It reports false if that cannot be done.
+	// Lend has onInput called by the Set's Poll whenever input comes. That must be the same function each time. Lend reports false if that cannot be done.
 	Lend(to *Set, onInput func()) bool
 	// Reclaim ends that, though one more call of onInput may be under way.
 	Reclaim()

@@ -19,7 +19,7 @@ type Set struct {
 	poller *Poller
 	fd     int
 	// id stands for it in the prompt set, which reports it once after each Listen.
-	id        int32
+	id        id
 	wake      func()
 	listening atomic.Bool
 
@@ -35,7 +35,7 @@ func (p *Poller) NewSet(wake func()) (*Set, error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := &Set{poller: p, fd: fd, id: ^int32(len(p.sets)), wake: wake}
+	s := &Set{poller: p, fd: fd, id: setID(len(p.sets)), wake: wake}
 	if err := control(p.prompt, unix.EPOLL_CTL_ADD, fd, s.id, unix.EPOLLONESHOT); err != nil {
 		return nil, errors.Join(err, unix.Close(fd))
 	}
@@ -63,8 +63,12 @@ func (s *Set) Poll() (more bool) {
 	}
 	s.poller.mu.Lock()
 	for i := range events {
-		s.sockets[i] = s.poller.sockets[events[i].Fd]
-		prefetch.Whole(s.sockets[i])
+		prefetch.Whole(s.poller.sockets[events[i].Fd])
+	}
+	for i := range events {
+		if s.sockets[i] = s.poller.socketOf(&events[i]); s.sockets[i] != nil && s.sockets[i].lent() {
+			prefetch.Func(s.sockets[i].onInput)
+		}
 	}
 	s.poller.mu.Unlock()
 	for i, socket := range s.sockets[:len(events)] {
@@ -72,8 +76,8 @@ func (s *Set) Poll() (more bool) {
 			continue
 		}
 		socket.notify(events[i].Events)
-		if onInput := socket.onInput.Load(); onInput != nil && socket.Readable() {
-			(*onInput)()
+		if socket.lent() && socket.Readable() {
+			socket.onInput()
 		}
 	}
 	clear(s.sockets[:len(events)])
@@ -85,13 +89,16 @@ func (s *socket) Lend(to *Set, onInput func()) bool {
 	if !s.moveTo(to.fd) {
 		return false
 	}
-	s.onInput.Store(&onInput)
+	if s.onInput == nil {
+		s.onInput = onInput
+	}
+	s.isLent.Store(true)
 	return true
 }
 
 // Reclaim implements Lendable.
 func (s *socket) Reclaim() {
-	s.onInput.Store(nil)
+	s.isLent.Store(false)
 	s.readAt = time.Since(origin)
 }
 
@@ -104,7 +111,7 @@ func (s *socket) Readable() bool { return s.in.ready.Load() }
 // Backlogged implements Lendable.
 func (s *socket) Backlogged() bool { return s.backlog.Load() != nil }
 
-func (s *socket) lent() bool { return s.onInput.Load() != nil }
+func (s *socket) lent() bool { return s.isLent.Load() }
 
 func (s *socket) readLent(p []byte) (int, error) {
 	if !s.in.ready.Swap(false) {

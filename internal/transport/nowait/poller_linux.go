@@ -25,20 +25,34 @@ type Poller struct {
 	// polled says that the patient set is left to Poll. Otherwise it is a member of the prompt one.
 	polled atomic.Bool
 
-	mu      sync.Mutex
-	closed  bool
-	sockets map[int32]*socket
-	lastID  int32
-	sets    []*Set
-	events  [256]unix.EpollEvent
+	mu     sync.Mutex
+	closed bool
+	// sockets has each at its descriptor's number.
+	sockets    []*socket
+	lastSerial int32
+	sets       []*Set
+	events     [256]unix.EpollEvent
 }
 
-// patientID stands for the patient set among the IDs of sockets, which are positive. Those of Sets are negative.
-const patientID = 0
+// An id is what a set tells of one of its members. That of a socket has its descriptor, which may be another's by then, and a serial
+// number, which is not. The others have a negative number in the place of a descriptor.
+type id struct{ fd, serial int32 }
+
+var patientID = id{fd: -1}
+
+func setID(index int) id { return id{fd: int32(-2 - index)} }
+
+// socketOf returns nil if the socket has been closed. The caller holds mu.
+func (p *Poller) socketOf(event *unix.EpollEvent) *socket {
+	if s := p.sockets[event.Fd]; s != nil && s.id.serial == event.Pad {
+		return s
+	}
+	return nil
+}
 
 // NewPoller returns a Poller that runs until Close.
 func NewPoller() (*Poller, error) {
-	p := &Poller{sockets: map[int32]*socket{}}
+	p := new(Poller)
 	var err error
 	if p.prompt, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
@@ -112,11 +126,11 @@ func (p *Poller) drain(set int) (inputs int) {
 	for n := len(p.events); n == len(p.events) && !p.closed; {
 		n = len(pollNow(set, p.events[:]))
 		for _, event := range p.events[:n] {
-			if event.Fd == patientID {
+			if event.Fd == patientID.fd {
 				nested = true
 			} else if event.Fd < 0 {
-				p.sets[^event.Fd].heard()
-			} else if s := p.sockets[event.Fd]; s != nil && s.notify(event.Events) {
+				p.sets[setID(0).fd-event.Fd].heard()
+			} else if s := p.socketOf(&event); s != nil && s.notify(event.Events) {
 				inputs++
 			}
 		}
@@ -149,15 +163,14 @@ func (p *Poller) Adopt(conn net.Conn) net.Conn {
 	s := newSocket(p, fd, conn)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for s.id == patientID || p.sockets[s.id] != nil {
-		p.lastID = p.lastID%(1<<31-1) + 1
-		s.id = p.lastID
-	}
+	p.lastSerial++
+	s.id = id{int32(fd), p.lastSerial}
 	if p.closed || control(s.set, unix.EPOLL_CTL_ADD, fd, s.id, socketEvents) != nil {
 		unix.Close(fd)
 		return Wrap(conn)
 	}
-	p.sockets[s.id] = s
+	p.sockets = append(p.sockets, make([]*socket, max(fd+1-len(p.sockets), 0))...)
+	p.sockets[fd] = s
 	conn.Close()
 	return s
 }
@@ -165,9 +178,9 @@ func (p *Poller) Adopt(conn net.Conn) net.Conn {
 func (p *Poller) forget(s *socket) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.sockets, s.id)
+	p.sockets[s.id.fd] = nil
 }
 
-func control(set, op, fd int, id int32, events uint32) error {
-	return os.NewSyscallError("epoll_ctl", syscall.EpollCtl(set, op, fd, &syscall.EpollEvent{Events: events, Fd: id}))
+func control(set, op, fd int, member id, events uint32) error {
+	return os.NewSyscallError("epoll_ctl", syscall.EpollCtl(set, op, fd, &syscall.EpollEvent{Events: events, Fd: member.fd, Pad: member.serial}))
 }

@@ -29,13 +29,14 @@ var origin = time.Now()
 // fails. This one forgets no event, so once a read has come up short it can wait without looking.
 type socket struct {
 	poller        *Poller
-	id            int32
+	id            id
 	fd            int
 	local, remote net.Addr
 	in, out       direction
 	hungUp        atomic.Bool
-	// onInput is set while it is lent.
-	onInput atomic.Pointer[func()]
+	// onInput is set before isLent first is, and never changes.
+	isLent  atomic.Bool
+	onInput func()
 	backlog atomic.Pointer[[]byte]
 
 	// These belong to the reader. set is the epoll set that has it, and readAt when it last got input.

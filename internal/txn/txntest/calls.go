@@ -89,7 +89,7 @@ func (b *batch) Deliver() int {
 
 func (s *session) Template() *txn.Template { return s.template }
 
-func (*session) PrefetchCall(int) {}
+func (*session) PrefetchCall() {}
 
 func (s *session) StartCall(in txn.Batch, c *txn.Call) bool {
 	b, program, ctx, done := in.(*batch), s.db.calls.program(c), c.Context, c.Done
